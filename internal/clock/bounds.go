@@ -1,0 +1,41 @@
+package clock
+
+// Bounds brackets a peer's clock from samples of it. It keeps the tightest sample on each side, not
+// the latest, because one delayed sample would otherwise expire every deadline.
+type Bounds struct {
+	lower, upper sample
+}
+
+type sample struct {
+	peer, local Time
+	valid       bool
+}
+
+// ObserveArrival records that the peer's clock read peerTime in a message that had arrived by
+// arrivalTime. The caller must read arrivalTime after it reads the message.
+func (b *Bounds) ObserveArrival(peerTime, arrivalTime Time) {
+	if !b.lower.valid || peerTime > b.GetEarliest(arrivalTime) {
+		b.lower = sample{peerTime, arrivalTime, true}
+	}
+}
+
+// ObserveRoundTrip records that the peer's clock read peerTime in the reply to a request that was
+// sent no earlier than requestTime, and that the reply had arrived by arrivalTime.
+func (b *Bounds) ObserveRoundTrip(peerTime, requestTime, arrivalTime Time) {
+	b.ObserveArrival(peerTime, arrivalTime)
+	if !b.upper.valid || peerTime < b.GetLatest(requestTime) {
+		b.upper = sample{peerTime, requestTime, true}
+	}
+}
+
+// GetEarliest returns a lower bound on the peer's clock at localTime. A deadline translated with it
+// can only be early. It requires an earlier ObserveArrival or ObserveRoundTrip.
+func (b *Bounds) GetEarliest(localTime Time) Time {
+	return b.lower.peer.Add(Shrink(localTime.Sub(b.lower.local)))
+}
+
+// GetLatest returns an upper bound on the peer's clock at localTime. A deadline in the peer's clock
+// that is later than this has not passed. It requires an earlier ObserveRoundTrip.
+func (b *Bounds) GetLatest(localTime Time) Time {
+	return b.upper.peer.Add(Stretch(localTime.Sub(b.upper.local)))
+}

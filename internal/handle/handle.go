@@ -1,0 +1,57 @@
+// Package handle seals routes and credentials under a group's key, so that routers need no
+// per-phone table. The level that seals a kind of handle defines its contents.
+package handle
+
+// Kind is the purpose of a handle. A handle opens only as the kind that it was sealed as.
+type Kind uint8
+
+// The kinds of handle.
+const (
+	KindRelay Kind = iota + 1
+	KindSpine
+	KindUplink
+	KindSender
+	KindResume
+	KindReply
+	KindPeer
+)
+
+const (
+	headerSize = 2 // Key generation and the low byte of the epoch.
+	nonceSize  = 16
+	tagSize    = 16
+	// Overhead is the number of bytes that sealing adds to the contents.
+	Overhead = headerSize + nonceSize + tagSize
+)
+
+// The length of each kind of handle.
+const (
+	RelaySize  = Overhead + 2*16
+	SpineSize  = Overhead + 2 + RelaySize + 32
+	UplinkSize = Overhead + 2 + 32
+	SenderSize = Overhead + 32 + 8 + 32
+	ResumeSize = Overhead + 32 + 8 + 32
+	ReplySize  = Overhead + 32 + 8
+	PeerSize   = Overhead + 2 + ReplySize
+)
+
+type (
+	// Relay holds a phone's two portal tokens. A relay group seals it.
+	Relay [RelaySize]byte
+	// Spine holds a region, a Relay handle and the phone-spine key. A spine group seals it.
+	Spine [SpineSize]byte
+	// Uplink holds a lighthouse group and the phone-spine key. A spine group seals it for the phone.
+	Uplink [UplinkSize]byte
+	// Sender holds an identity, a tenure and the phone-lighthouse key. A lighthouse group seals it
+	// for the phone.
+	Sender [SenderSize]byte
+	// Resume holds an identity, its certificate's expiry and a secret. A lighthouse group seals it,
+	// so that the phone's next registration needs no public-key operation there.
+	Resume [ResumeSize]byte
+	// Reply holds an identity and a tenure. The sender's lighthouse group seals it for the
+	// recipient's group.
+	Reply [ReplySize]byte
+	// Peer holds a lighthouse group and a Reply handle. The recipient's lighthouse group seals it, so
+	// that the recipient does not learn the sender's group.
+	Peer [PeerSize]byte
+)
