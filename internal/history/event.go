@@ -1,0 +1,130 @@
+// Package history defines the record of what the phones' applications observed during a run, and its
+// JSON Lines encoding. docs/promises.md specifies the format.
+package history
+
+import "time"
+
+// Kind is the type of an event.
+type Kind uint8
+
+// The kinds of event. Each comment lists the fields of [Event] that the kind uses besides Time.
+const (
+	KindPhase           Kind = iota + 1 // Note
+	KindFault                           // Note
+	KindShard                           // Note
+	KindLogin                           // Identity, Incarnation
+	KindRegisterAck                     // Identity, Incarnation, Version, Delay
+	KindPowerOff                        // Identity, Incarnation
+	KindLogout                          // Identity, Incarnation
+	KindCallStart                       // Call, Identity (the caller), Incarnation, Callee
+	KindRing                            // Call, Identity, Incarnation, Version
+	KindRingback                        // Call
+	KindOutcome                         // Call, Outcome, Reason
+	KindCalleeConnected                 // Call
+	KindHangup                          // Call, Side
+	KindCallEnd                         // Call, Side, Reason
+)
+
+var kindNames = []string{
+	"", "phase", "fault", "shard", "login", "register_ack", "power_off", "logout",
+	"call_start", "ring", "ringback", "outcome", "callee_connected", "hangup", "call_end",
+}
+
+func (k Kind) String() string { return kindNames[k] }
+
+// Side is one party of a call.
+type Side uint8
+
+// The sides.
+const (
+	Caller Side = iota
+	Callee
+)
+
+var sideNames = []string{"caller", "callee"}
+
+func (s Side) String() string { return sideNames[s] }
+
+// GetPeer returns the other side.
+func (s Side) GetPeer() Side { return 1 - s }
+
+// Outcome is the result of a call attempt at the caller.
+type Outcome uint8
+
+// The outcomes.
+const (
+	Connected Outcome = iota + 1
+	Rejected
+	Busy
+	TimedOut
+)
+
+var outcomeNames = []string{"", "connected", "rejected", "busy", "timed_out"}
+
+func (o Outcome) String() string { return outcomeNames[o] }
+
+// Reason qualifies an outcome or the end of a call. The set is open: [Symbols.InternReason] maps any
+// text to a Reason.
+type Reason uint16
+
+// The reasons that the checker and the report interpret.
+const (
+	ReasonNone Reason = iota
+	ReasonCancelled
+	ReasonOverload
+	ReasonCalleeBusy
+	ReasonPowerOff
+	ReasonSuperseded
+)
+
+var reasonNames = []string{"", "cancelled", "overload", "callee_busy", "power_off", "superseded"}
+
+// The names of the last two phases of a complete run.
+const (
+	PhaseDrain    = "drain"
+	PhaseRollCall = "roll_call"
+)
+
+// ActionRecover is the action of the fault event that ends an earlier one.
+const ActionRecover = "recover"
+
+// Identity is a dense index of an identity. Consumers size their tables by the largest one.
+type Identity uint32
+
+// Event is one line of a history. It holds no pointer, so that buffers of events cost the garbage
+// collector nothing; text is in [Symbols].
+type Event struct {
+	// Time is the offset from an origin that all shards of a run share.
+	Time time.Duration
+	// Call is unique over all shards.
+	Call uint64
+	// Incarnation is unique among the incarnations of Identity.
+	Incarnation uint64
+	Version     uint64
+	// Delay is the time from the start of a roam to its acknowledgment, or zero. The delay of a login
+	// follows from its event.
+	Delay    time.Duration
+	Identity Identity
+	Callee   Identity
+	Note     NoteID
+	Reason   Reason
+	// Shard is the index of the file that the event was read from. Producers leave it zero.
+	Shard   uint16
+	Kind    Kind
+	Side    Side
+	Outcome Outcome
+}
+
+// Note holds the variable-length fields of a phase, fault or shard event.
+type Note struct {
+	// Name is a phase's name, a fault's action or a shard's name.
+	Name string
+	// Routers names the routers of a fault.
+	Routers []string
+	// ClockSkew bounds the difference between a shard's times and the common clock, from its shard
+	// event onward.
+	ClockSkew time.Duration
+}
+
+// NoteID is the index of a Note in [Symbols].
+type NoteID uint32

@@ -1,0 +1,47 @@
+package history
+
+// field is a key of an event's JSON object.
+type field uint8
+
+const (
+	fieldTime field = iota
+	fieldEvent
+	fieldCall
+	fieldIdentity
+	fieldIncarnation
+	fieldVersion
+	fieldCaller
+	fieldCallee
+	fieldSide
+	fieldOutcome
+	fieldReason
+	fieldDelay
+	fieldName
+	fieldAction
+	fieldRouters
+	fieldClockSkew
+	fieldCount
+)
+
+var fieldNames = [fieldCount]string{
+	"t", "event", "call", "identity", "incarnation", "version", "caller", "callee", "side", "outcome",
+	"reason", "roam_delay", "name", "action", "routers", "clock_skew",
+}
+
+// kindFields lists the fields of each kind of event that follow fieldTime and fieldEvent.
+var kindFields = [...][]field{
+	KindPhase:           {fieldName},
+	KindFault:           {fieldAction, fieldRouters},
+	KindShard:           {fieldName, fieldClockSkew},
+	KindLogin:           {fieldIdentity, fieldIncarnation},
+	KindRegisterAck:     {fieldIdentity, fieldIncarnation, fieldVersion, fieldDelay},
+	KindPowerOff:        {fieldIdentity, fieldIncarnation},
+	KindLogout:          {fieldIdentity, fieldIncarnation},
+	KindCallStart:       {fieldCall, fieldCaller, fieldCallee, fieldIncarnation},
+	KindRing:            {fieldCall, fieldIdentity, fieldIncarnation, fieldVersion},
+	KindRingback:        {fieldCall},
+	KindOutcome:         {fieldCall, fieldOutcome, fieldReason},
+	KindCalleeConnected: {fieldCall},
+	KindHangup:          {fieldCall, fieldSide},
+	KindCallEnd:         {fieldCall, fieldSide, fieldReason},
+}

@@ -1,0 +1,126 @@
+// Package report computes ring success, delays and outcomes from a history, and formats the result of
+// a run.
+package report
+
+// Report is the result of a run. [Builder] fills what follows from the history; the fields marked
+// "measured" are the caller's to set.
+type Report struct {
+	// Violations is the number of promise violations (measured).
+	Violations int `json:"violations"`
+	// RouterCount is the number of router processes (measured).
+	RouterCount int `json:"router_count"`
+	// Audit is nil if no audit ran (measured).
+	Audit *Audit `json:"audit,omitempty"`
+	// Phases holds the workload's phases, in order.
+	Phases []Phase `json:"phases"`
+	// Setup covers the time before the first phase.
+	Setup    *Phase  `json:"setup,omitempty"`
+	Drain    *Phase  `json:"drain,omitempty"`
+	RollCall *Phase  `json:"roll_call,omitempty"`
+	Faults   []Fault `json:"faults,omitempty"`
+	// Series has one element for each second from the start of the first phase.
+	Series []Second `json:"series,omitempty"`
+}
+
+// Audit summarizes an audit of the routers.
+type Audit struct {
+	Routers  int `json:"routers"`
+	Findings int `json:"findings"`
+}
+
+// Phase describes the attempts and registrations that started in one phase.
+type Phase struct {
+	Name string `json:"name"`
+	// StartSeconds is the offset from the start of the first phase.
+	StartSeconds    float64 `json:"start_seconds"`
+	DurationSeconds float64 `json:"duration_seconds"`
+	Attempts        int     `json:"attempts"`
+	// Skipped counts arrivals with no idle caller (measured).
+	Skipped  int      `json:"skipped"`
+	Outcomes Outcomes `json:"outcomes"`
+	// Reasons counts the attempts by "outcome/reason".
+	Reasons  map[string]int `json:"reasons,omitempty"`
+	Eligible int            `json:"eligible"`
+	// RingSuccess is the share of eligible attempts with a ringback within 2 s, or 1 if there are none.
+	RingSuccess            float64     `json:"ring_success"`
+	WorstWindowRingSuccess float64     `json:"worst_window_ring_success"`
+	ConnectedPerSecond     float64     `json:"connected_per_second"`
+	PostDialMilliseconds   Percentiles `json:"post_dial_ms"`
+	Registrations          int         `json:"registrations"`
+	RegisterMilliseconds   Percentiles `json:"register_ms"`
+	// RouterCPUSeconds and RouterRSSBytes are sums over the routers of each level (measured).
+	RouterCPUSeconds Levels[float64] `json:"router_cpu_seconds"`
+	RouterRSSBytes   Levels[int64]   `json:"router_rss_bytes"`
+	// RouterCPUMicrosecondsPerCall is the CPU time of all levels per attempt. SetRouterUsage sets it.
+	RouterCPUMicrosecondsPerCall float64 `json:"router_cpu_us_per_call"`
+	// Generator holds the load generator's figures about itself, by name (measured).
+	Generator map[string]float64 `json:"generator,omitempty"`
+	// Misses samples the eligible attempts that had no ringback in time.
+	Misses []Miss `json:"misses,omitempty"`
+}
+
+// SetRouterUsage records the routers' resource use during the phase.
+func (p *Phase) SetRouterUsage(cpuSeconds Levels[float64], rssBytes Levels[int64]) {
+	p.RouterCPUSeconds, p.RouterRSSBytes = cpuSeconds, rssBytes
+	if p.Attempts > 0 {
+		p.RouterCPUMicrosecondsPerCall = cpuSeconds.Sum() * 1e6 / float64(p.Attempts)
+	}
+}
+
+// Outcomes counts attempts by outcome.
+type Outcomes struct {
+	Connected int `json:"connected"`
+	Rejected  int `json:"rejected"`
+	Busy      int `json:"busy"`
+	TimedOut  int `json:"timed_out"`
+}
+
+// Percentiles summarizes a distribution.
+type Percentiles struct {
+	P50 float64 `json:"p50"`
+	P99 float64 `json:"p99"`
+	Max float64 `json:"max"`
+}
+
+// Levels holds one value for each level of routers.
+type Levels[T int64 | float64] struct {
+	Portal     T `json:"portal"`
+	Relay      T `json:"relay"`
+	Spine      T `json:"spine"`
+	Lighthouse T `json:"lighthouse"`
+}
+
+// Sum returns the total over the levels.
+func (l Levels[T]) Sum() T { return l.Portal + l.Relay + l.Spine + l.Lighthouse }
+
+// Fault is one fault event or recovery.
+type Fault struct {
+	AtSeconds float64  `json:"at_seconds"`
+	Action    string   `json:"action"`
+	Routers   []string `json:"routers"`
+}
+
+// Second describes the attempts that started, and the registrations that completed, in one second.
+type Second struct {
+	Attempts      int      `json:"attempts"`
+	Eligible      int      `json:"eligible"`
+	Missed        int      `json:"missed"`
+	Outcomes      Outcomes `json:"outcomes"`
+	Registrations int      `json:"registrations"`
+	// PostDialMilliseconds is zero if no attempt had a ringback.
+	PostDialMilliseconds Percentiles `json:"post_dial_ms"`
+}
+
+// Miss is an eligible attempt that had no ringback in time.
+type Miss struct {
+	Call      string  `json:"call"`
+	Caller    string  `json:"caller"`
+	Callee    string  `json:"callee"`
+	AtSeconds float64 `json:"at_seconds"`
+	// Result is "outcome/reason".
+	Result string `json:"result"`
+	// RingMilliseconds and RingbackMilliseconds count from the start of the attempt. They are omitted
+	// if the event never happened.
+	RingMilliseconds     float64 `json:"ring_ms,omitempty"`
+	RingbackMilliseconds float64 `json:"ringback_ms,omitempty"`
+}
