@@ -1,0 +1,136 @@
+// Package codec lets one function define both directions of a fixed-layout, big-endian encoding, so
+// that an encoder and its parser cannot disagree. It does not allocate, and parsed slices alias the
+// input.
+package codec
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+)
+
+// Codec either appends fields to a buffer or parses them from one. The first parse error is sticky.
+type Codec struct {
+	buffer  []byte
+	parsing bool
+	failed  bool
+}
+
+// NewEncoder returns a Codec that appends to destination.
+func NewEncoder(destination []byte) Codec { return Codec{buffer: destination} }
+
+// NewParser returns a Codec that parses source.
+func NewParser(source []byte) Codec { return Codec{buffer: source, parsing: true} }
+
+// GetBytes returns an encoder's buffer.
+func (c *Codec) GetBytes() []byte { return c.buffer }
+
+// IsComplete reports whether a parser consumed exactly its input without an error.
+func (c *Codec) IsComplete() bool { return !c.failed && len(c.buffer) == 0 }
+
+// Require fails the parse unless condition holds.
+func (c *Codec) Require(condition bool) { c.failed = c.failed || !condition }
+
+// take consumes size bytes, or fails the parse.
+func (c *Codec) take(size int) ([]byte, bool) {
+	if len(c.buffer) < size {
+		c.failed = true
+		return nil, false
+	}
+	field := c.buffer[:size:size]
+	c.buffer = c.buffer[size:]
+	return field, true
+}
+
+// Array transcodes the bytes of a fixed-size field by copying them.
+func (c *Codec) Array(field []byte) {
+	if !c.parsing {
+		c.buffer = append(c.buffer, field...)
+	} else if source, ok := c.take(len(field)); ok {
+		copy(field, source)
+	}
+}
+
+// Slice transcodes a field of size bytes without copying it when parsing.
+func (c *Codec) Slice(field *[]byte, size int) {
+	if c.parsing {
+		*field, _ = c.take(size)
+	} else {
+		c.buffer = append(c.buffer, (*field)[:size]...)
+	}
+}
+
+// Rest transcodes the last field of a message, which extends to its end.
+func (c *Codec) Rest(field *[]byte) {
+	if c.parsing {
+		*field, c.buffer = c.buffer, nil
+	} else {
+		c.buffer = append(c.buffer, *field...)
+	}
+}
+
+// Padding transcodes size zero bytes.
+func (c *Codec) Padding(size int) {
+	if !c.parsing {
+		c.buffer = append(c.buffer, make([]byte, size)...)
+		return
+	}
+	padding, _ := c.take(size)
+	c.Require(!slices.ContainsFunc(padding, func(value byte) bool { return value != 0 }))
+}
+
+// Bool transcodes one byte that is 0 or 1.
+func (c *Codec) Bool(field *bool) {
+	var value uint8
+	if *field {
+		value = 1
+	}
+	Uint8(c, &value)
+	c.Require(value <= 1)
+	*field = value == 1
+}
+
+// Milliseconds transcodes a duration of under 49 days as 32-bit milliseconds, rounded up.
+func (c *Codec) Milliseconds(field *time.Duration) {
+	value := uint32((*field + time.Millisecond - 1) / time.Millisecond)
+	Uint32(c, &value)
+	if c.parsing {
+		*field = time.Duration(value) * time.Millisecond
+	}
+}
+
+// Uint8 transcodes one byte.
+func Uint8[T ~uint8](c *Codec, field *T) {
+	if !c.parsing {
+		c.buffer = append(c.buffer, uint8(*field))
+	} else if source, ok := c.take(1); ok {
+		*field = T(source[0])
+	}
+}
+
+// Uint16 transcodes two bytes.
+func Uint16[T ~uint16](c *Codec, field *T) {
+	if !c.parsing {
+		c.buffer = binary.BigEndian.AppendUint16(c.buffer, uint16(*field))
+	} else if source, ok := c.take(2); ok {
+		*field = T(binary.BigEndian.Uint16(source))
+	}
+}
+
+// Uint32 transcodes four bytes.
+func Uint32[T ~uint32](c *Codec, field *T) {
+	if !c.parsing {
+		c.buffer = binary.BigEndian.AppendUint32(c.buffer, uint32(*field))
+	} else if source, ok := c.take(4); ok {
+		*field = T(binary.BigEndian.Uint32(source))
+	}
+}
+
+// Uint64 transcodes eight bytes.
+func Uint64[T ~uint64 | ~int64](c *Codec, field *T) {
+	if !c.parsing {
+		c.buffer = binary.BigEndian.AppendUint64(c.buffer, uint64(*field))
+	} else if source, ok := c.take(8); ok {
+		*field = T(binary.BigEndian.Uint64(source))
+	}
+}

@@ -1,0 +1,40 @@
+package signaling
+
+import (
+	"github.com/vanterra/mist/internal/crypt"
+	"github.com/vanterra/mist/internal/handle"
+	"github.com/vanterra/mist/internal/identity"
+	"github.com/vanterra/mist/internal/topology"
+)
+
+const (
+	boxLabel        = "callee box"
+	boxSealedOffset = 1 + len(crypt.Encapsulation{})
+)
+
+// Box names a callee to its lighthouse group only: a key generation, an HPKE encapsulation and the
+// sealed identity. All transmissions and fragments of one attempt carry the same box, so that a
+// lighthouse opens it once.
+type Box [boxSealedOffset + crypt.LayerOverhead + len(identity.ID{})]byte
+
+// SealBox returns a fresh box for callee, whose lighthouse group has groupKey.
+func SealBox(groupKey topology.GroupKey, callee identity.ID, random *crypt.Random) (Box, error) {
+	encapsulation, key, err := crypt.Encapsulate(groupKey.PublicKey, boxLabel, random)
+	if err != nil {
+		return Box{}, err
+	}
+	box := Box{groupKey.Generation}
+	copy(box[1:], encapsulation[:])
+	key.Seal(box[:boxSealedOffset], crypt.Uplink, callee[:], random)
+	return box, nil
+}
+
+// Open returns the callee. It costs one X25519 operation.
+func (b *Box) Open(keyring *handle.Keyring) (identity.ID, bool) {
+	var callee identity.ID
+	key, ok := keyring.Decapsulate(b[0], crypt.Encapsulation(b[1:]), boxLabel)
+	if ok {
+		_, ok = key.Open(callee[:0], crypt.Uplink, b[boxSealedOffset:])
+	}
+	return callee, ok
+}
