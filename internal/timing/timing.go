@@ -29,6 +29,37 @@ const (
 )
 
 // Router links.
+const (
+	// LinkTick is the resolution of link timers. An idle router runs no such ticks.
+	LinkTick = 50 * time.Millisecond
+	// LinkAckDelay is how long, plus at most one LinkTick, an acknowledgment waits for a frame to
+	// travel with.
+	LinkAckDelay = 50 * time.Millisecond
+	// LinkSuspectTimeout is how long, beyond the round-trip time and both routers' queueing delays,
+	// output may be unacknowledged before the link is unhealthy. One LinkTick may pass in addition.
+	LinkSuspectTimeout = 250 * time.Millisecond
+	// LinkCloseTimeout is the same for closing the connection. A new one recovers from a partition
+	// sooner than TCP's exponential backoff does.
+	LinkCloseTimeout = 3 * time.Second
+	// LinkProbeInterval is the period at which a router probes its silent links.
+	LinkProbeInterval = 5 * time.Second
+	// LinkSelectionHold is how long a router keeps its choice of a group's member.
+	LinkSelectionHold = 20 * time.Millisecond
+	// LinkRedialInterval is the longest pause between attempts to connect to a neighbor.
+	LinkRedialInterval = 250 * time.Millisecond
+	// LinkConnectTimeout bounds the TCP handshake.
+	LinkConnectTimeout = time.Second
+	// LinkHandshakeTimeout bounds the TLS handshake.
+	LinkHandshakeTimeout = 5 * time.Second
+	// QueueDelayWindow is the period over which a router averages its queueing delay.
+	QueueDelayWindow = 20 * time.Millisecond
+	// DeliverySlice is how long a router handles one kind of input before it polls its sockets again.
+	DeliverySlice = 2 * time.Millisecond
+	// DrainQuietPeriod is how long a draining router must receive no phone traffic before it exits.
+	DrainQuietPeriod = 500 * time.Millisecond
+	// DrainTimeout bounds a graceful drain.
+	DrainTimeout = 5 * time.Second
+)
 
 // Replication.
 

@@ -1,0 +1,102 @@
+package link
+
+import (
+	"time"
+
+	"github.com/vanterra/mist/internal/clock"
+	"github.com/vanterra/mist/internal/timing"
+)
+
+// Health is judged by acknowledgments of the traffic itself, so failure detection is fast on a link
+// in use and costs almost nothing on an idle one. An acknowledgment names a stream offset, so it
+// proves that both directions work and that the neighbor's event loop runs.
+
+// initialRoundTrip stands in until the first measurement.
+const initialRoundTrip = 300 * time.Millisecond
+
+func (m *Mesh) handleHeader(p *peer, h header) {
+	p.connected, p.advertised = true, h.advertisement
+	p.peerTime, p.peerTimeArrival = h.time, m.now
+	p.peerClock.ObserveArrival(h.time, m.now)
+	if h.hasEcho {
+		// Follow a shorter sample at once and a longer one slowly, which filters out queueing.
+		sample := max(0, m.now.Sub(h.echo)-h.echoHold)
+		p.roundTrip = min(sample, p.roundTrip+p.roundTrip/16+10*time.Microsecond)
+	}
+	if h.receivedOffset != p.acknowledgedOffset {
+		p.acknowledgedOffset = h.receivedOffset
+		p.awaiting = p.awaiting && int32(p.awaitedOffset-h.receivedOffset) > 0
+		p.awaitingSince, p.suspected = m.now, false
+	}
+	if h.probe {
+		m.scheduleFlush(p)
+	}
+}
+
+func (m *Mesh) sendProbe(p *peer) {
+	p.probePending = true
+	m.scheduleFlush(p)
+}
+
+func (m *Mesh) scheduleAck(p *peer) {
+	if !p.owesAck {
+		p.owesAck, p.owesAckSince = true, m.now
+		m.scheduleTick()
+	}
+}
+
+// awaitAck records that the neighbor must acknowledge everything written so far.
+func (m *Mesh) awaitAck(p *peer) {
+	p.awaitedOffset = p.sentOffset
+	if !p.awaiting {
+		p.awaiting, p.awaitingSince = true, m.now
+		m.scheduleTick()
+	}
+}
+
+func (m *Mesh) scheduleTick() { m.nextTick = min(m.nextTick, m.now.Add(timing.LinkTick)) }
+
+func (m *Mesh) runTimers() {
+	if m.now >= m.nextProbe {
+		m.nextProbe = m.now.Add(timing.LinkProbeInterval)
+		for _, p := range m.peers {
+			if p.open && !p.awaiting && m.now.Sub(p.peerTimeArrival) >= timing.LinkProbeInterval {
+				m.sendProbe(p)
+			}
+		}
+	}
+	if m.now < m.nextTick {
+		return
+	}
+	lateness, current := m.now.Sub(m.nextTick), m.getAdvertisement()
+	m.nextTick = clock.Never
+	for _, p := range m.peers {
+		if p.awaiting {
+			m.checkHealth(p, lateness, current.queueDelay)
+		}
+		if p.owesAck && m.now.Sub(p.owesAckSince) >= timing.LinkAckDelay || p.sent.overstates(current) {
+			m.scheduleFlush(p)
+		} else if p.owesAck {
+			m.scheduleTick()
+		}
+		if p.awaiting || p.sent.hasDelay() {
+			m.scheduleTick()
+		}
+	}
+}
+
+// checkHealth times out unacknowledged output. The lateness of the tick is time in which this router
+// did not run, and may have left the acknowledgment unread, so it does not count against the neighbor.
+func (m *Mesh) checkHealth(p *peer, lateness, ownDelay time.Duration) {
+	p.awaitingSince = min(p.awaitingSince.Add(lateness), m.now)
+	// Both the output and the acknowledgment wait for a CPU, and a wait can be twice its average.
+	queueing := min(2*(p.advertised.queueDelay+ownDelay), timing.LinkCloseTimeout)
+	switch overdue := m.now.Sub(p.awaitingSince) - p.roundTrip - queueing; {
+	case overdue >= timing.LinkCloseTimeout:
+		m.config.Metrics.GetEventCounter("link_timed_out").Inc()
+		m.closeStream(p)
+	case overdue >= timing.LinkSuspectTimeout && !p.suspected:
+		m.config.Metrics.GetEventCounter("link_suspected").Inc()
+		p.suspected = true
+	}
+}
