@@ -1,22 +1,13 @@
 // Package topology describes the network: the operator's whole topology, each router's view of it,
 // and the directory that phones use.
+//
+// The cbor tags define signed formats: never renumber them.
 package topology
 
 import (
 	"crypto/ed25519"
 	"net/netip"
 	"time"
-)
-
-// Level is a router's level in the tree.
-type Level uint8
-
-// The levels, from the phone upward.
-const (
-	Portal Level = iota + 1
-	Relay
-	Spine
-	Lighthouse
 )
 
 // RouterID identifies a router. It is never zero and never reused.
@@ -31,66 +22,81 @@ const SlotCount = 4096
 
 // Router is one router as its neighbors know it.
 type Router struct {
-	ID    RouterID
-	Name  string
-	Level Level
-	Group GroupID
+	ID    RouterID `cbor:"1,keyasint,omitempty"`
+	Name  string   `cbor:"2,keyasint,omitempty"`
+	Level Level    `cbor:"3,keyasint,omitempty"`
+	Group GroupID  `cbor:"4,keyasint,omitempty"`
 	// Address is the host:port at which neighbors dial the router's link listener.
-	Address string
+	Address string `cbor:"5,keyasint,omitempty"`
+	// PublicKey is the only Ed25519 key with which the router may authenticate, so a view revokes a
+	// credential by omitting it.
+	PublicKey [32]byte `cbor:"6,keyasint,omitempty"`
 }
 
 // View is the part of the topology that one router may know.
 type View struct {
-	Version   uint64
-	Self      Router
-	Neighbors []Router
+	Version   uint64   `cbor:"1,keyasint,omitempty"`
+	Self      Router   `cbor:"2,keyasint,omitempty"`
+	Neighbors []Router `cbor:"3,keyasint,omitempty"`
 	// Authorities are the keys that may sign certificates and topologies.
-	Authorities []ed25519.PublicKey
+	Authorities []ed25519.PublicKey `cbor:"4,keyasint,omitempty"`
 	// KeyGeneration selects the group secret that seals new handles.
-	KeyGeneration uint8
+	KeyGeneration uint8 `cbor:"5,keyasint,omitempty"`
 	// HandleEpoch is the rotation period of handle keys.
-	HandleEpoch time.Duration
+	HandleEpoch time.Duration `cbor:"6,keyasint,omitempty"`
 	// Slots maps each slot to its lighthouse group. Only lighthouses have it.
-	Slots []GroupID
+	Slots SlotMap `cbor:"7,keyasint,omitempty"`
 	// RevokedMembers holds the SHA-256 hashes of revoked identity keys. Only lighthouses have it.
-	RevokedMembers [][32]byte
+	RevokedMembers [][32]byte `cbor:"8,keyasint,omitempty"`
 }
 
 // Directory is the part of the topology that phones know. It holds no address above the portals.
 type Directory struct {
-	Version     uint64
-	Authorities []ed25519.PublicKey
+	Version     uint64              `cbor:"1,keyasint,omitempty"`
+	Authorities []ed25519.PublicKey `cbor:"2,keyasint,omitempty"`
 	// HandleEpoch is the rotation period of handle keys. A handle opens for at least this long, so
 	// a phone registers again within it.
-	HandleEpoch time.Duration
-	Regions     []Region
-	Spines      []GroupKey
-	Lighthouses []GroupKey
+	HandleEpoch time.Duration `cbor:"3,keyasint,omitempty"`
+	Regions     []Region      `cbor:"4,keyasint,omitempty"`
+	Spines      []GroupKey    `cbor:"5,keyasint,omitempty"`
+	Lighthouses []GroupKey    `cbor:"6,keyasint,omitempty"`
 	// Slots maps each slot to its lighthouse group.
-	Slots []GroupID
+	Slots SlotMap `cbor:"7,keyasint,omitempty"`
 }
 
 // Region lists the portals of one region.
 type Region struct {
-	ID      GroupID
-	Name    string
-	Portals []PortalEntry
+	ID      GroupID       `cbor:"1,keyasint,omitempty"`
+	Name    string        `cbor:"2,keyasint,omitempty"`
+	Portals []PortalEntry `cbor:"3,keyasint,omitempty"`
+	// KeyGeneration is the generation under which the region's relays seal. A phone registers again
+	// when it changes, or that of its spine or lighthouse group.
+	KeyGeneration uint8 `cbor:"4,keyasint,omitempty"`
 }
 
 // PortalEntry tells a phone how to attach to a portal.
 type PortalEntry struct {
-	ID RouterID
+	ID RouterID `cbor:"1,keyasint,omitempty"`
 	// Addresses are the portal's UDP endpoints, IPv4 or IPv6.
-	Addresses []netip.AddrPort
+	Addresses []netip.AddrPort `cbor:"2,keyasint,omitempty"`
 	// WebSocketURL is the fallback for networks that block UDP. It may be empty.
-	WebSocketURL string
+	WebSocketURL string `cbor:"3,keyasint,omitempty"`
 	// PublicKey is the portal's static X25519 key.
-	PublicKey [32]byte
+	PublicKey [32]byte `cbor:"4,keyasint,omitempty"`
 }
 
 // GroupKey is the HPKE public key of a spine or lighthouse group.
 type GroupKey struct {
-	ID         GroupID
-	Generation uint8
-	PublicKey  [32]byte
+	ID         GroupID  `cbor:"1,keyasint,omitempty"`
+	Generation uint8    `cbor:"2,keyasint,omitempty"`
+	PublicKey  [32]byte `cbor:"3,keyasint,omitempty"`
+}
+
+// Bootstrap is what a phone needs to fetch its first Directory.
+type Bootstrap struct {
+	// Version is that of the directory from which the file was derived.
+	Version     uint64              `cbor:"1,keyasint,omitempty"`
+	Authorities []ed25519.PublicKey `cbor:"2,keyasint,omitempty"`
+	// Regions holds a few portals of a few regions.
+	Regions []Region `cbor:"3,keyasint,omitempty"`
 }

@@ -1,0 +1,72 @@
+// Package textfile reads text files as editors, shells and mail clients save them, and writes them
+// atomically.
+package textfile
+
+import (
+	"bytes"
+	"encoding/pem"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// MaxSize bounds a file, in bytes.
+const MaxSize = 16 << 20
+
+// Read returns the contents of a file of at most MaxSize bytes, after [Normalize].
+func Read(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	contents, err := io.ReadAll(io.LimitReader(file, MaxSize+1))
+	if err != nil {
+		return nil, err
+	}
+	if len(contents) > MaxSize {
+		return nil, fmt.Errorf("%s: file is larger than the limit of %d bytes", path, MaxSize)
+	}
+	return Normalize(contents), nil
+}
+
+// Normalize removes a byte order mark, and converts the UTF-16 that one announces to UTF-8.
+func Normalize(contents []byte) []byte {
+	if bytes.IndexAny(contents[:min(len(contents), 3)], "\ufeff\ufffd") != 0 {
+		return contents
+	}
+	// The decoders replace invalid input, so they cannot fail.
+	converted, _, _ := transform.Bytes(unicode.BOMOverride(transform.Nop), contents)
+	return converted
+}
+
+// DecodePEM returns the bytes of the first PEM block of contents, which must have type blockType.
+func DecodePEM(contents []byte, blockType string) ([]byte, error) {
+	block, _ := pem.Decode(Normalize(contents))
+	if block == nil {
+		return nil, fmt.Errorf("no complete block from \"-----BEGIN %[1]s-----\" to \"-----END %[1]s-----\"", blockType)
+	}
+	if block.Type != blockType {
+		return nil, fmt.Errorf("block has type %q, expected %q", block.Type, blockType)
+	}
+	return block.Bytes, nil
+}
+
+// WritePrivate replaces a file atomically and durably. Only its owner can read it.
+func WritePrivate(path string, contents []byte) error {
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	// A temporary file in the same directory keeps secrets out of the system's temporary directory.
+	if err := renameio.WriteFile(path, contents, 0o600, renameio.WithTempDir(directory.Name()), renameio.WithStaticPermissions(0o600)); err != nil {
+		return err
+	}
+	return directory.Sync()
+}

@@ -1,0 +1,122 @@
+package topology
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+const (
+	// MaxDocumentSize bounds a signed view, directory or bootstrap file.
+	MaxDocumentSize = 4 << 20
+
+	// maxSuccessions bounds the signatures that one document can make its reader verify.
+	maxSuccessions  = 256
+	envelopeVersion = 1
+	successionLabel = "mist/1 authority succession"
+)
+
+// ErrUntrusted reports a document that no trusted authority, and no successor of one, signed.
+var ErrUntrusted = errors.New("not signed by a trusted authority")
+
+// Succession is one authority key in the history of a network.
+type Succession struct {
+	PublicKey ed25519.PublicKey `cbor:"1,keyasint"`
+	// Endorsement is the preceding key's signature of PublicKey. The first key has none.
+	Endorsement []byte `cbor:"2,keyasint,omitempty"`
+}
+
+// Signer signs documents with the newest authority key. Every document carries the whole history,
+// so a phone that was offline during any number of rotations can still verify it, and a retired
+// private key can be destroyed.
+type Signer struct {
+	PrivateKey ed25519.PrivateKey
+	// History lists the network's keys from the first to that of PrivateKey.
+	History []Succession
+}
+
+// NewSigner returns the signer of a network's first authority key.
+func NewSigner(privateKey ed25519.PrivateKey) Signer {
+	return Signer{privateKey, []Succession{{PublicKey: getPublicKey(privateKey)}}}
+}
+
+// Endorse returns the signer of the key that succeeds s.
+func (s Signer) Endorse(successor ed25519.PrivateKey) Signer {
+	publicKey := getPublicKey(successor)
+	endorsement := ed25519.Sign(s.PrivateKey, addLabel(successionLabel, publicKey))
+	return Signer{successor, append(slices.Clone(s.History), Succession{publicKey, endorsement})}
+}
+
+// GetPublicKey returns the key that verifies the signer's documents.
+func (s Signer) GetPublicKey() ed25519.PublicKey { return getPublicKey(s.PrivateKey) }
+
+func getPublicKey(privateKey ed25519.PrivateKey) ed25519.PublicKey {
+	return slices.Clone(ed25519.PublicKey(privateKey[ed25519.SeedSize:]))
+}
+
+func addLabel(label string, message []byte) []byte { return append([]byte(label+"\x00"), message...) }
+
+// envelope is the encoding of every signed document.
+type envelope struct {
+	Version   uint8        `cbor:"1,keyasint"`
+	History   []Succession `cbor:"2,keyasint"`
+	Payload   []byte       `cbor:"3,keyasint"`
+	Signature []byte       `cbor:"4,keyasint"`
+}
+
+func (s Signer) signDocument(label string, document any) ([]byte, error) {
+	payload, err := cbor.Marshal(document)
+	if err != nil {
+		return nil, fmt.Errorf("encode document: %w", err)
+	}
+	signed, err := cbor.Marshal(envelope{envelopeVersion, s.History, payload, ed25519.Sign(s.PrivateKey, addLabel(label, payload))})
+	if err != nil {
+		return nil, fmt.Errorf("encode document: %w", err)
+	}
+	if len(signed) > MaxDocumentSize {
+		return nil, fmt.Errorf("document has %d bytes, the limit is %d", len(signed), MaxDocumentSize)
+	}
+	return signed, nil
+}
+
+func decodeEnvelope(signed []byte) (*envelope, error) {
+	if len(signed) > MaxDocumentSize {
+		return nil, fmt.Errorf("document has %d bytes, the limit is %d", len(signed), MaxDocumentSize)
+	}
+	var decoded envelope
+	if err := cbor.Unmarshal(signed, &decoded); err != nil {
+		return nil, fmt.Errorf("document is malformed: %w", err)
+	}
+	if decoded.Version != envelopeVersion {
+		return nil, fmt.Errorf("document has format version %d, expected %d", decoded.Version, envelopeVersion)
+	}
+	if count := len(decoded.History); count == 0 || count > maxSuccessions {
+		return nil, fmt.Errorf("document has %d authority keys, expected 1 to %d", count, maxSuccessions)
+	}
+	for _, succession := range decoded.History {
+		if len(succession.PublicKey) != ed25519.PublicKeySize {
+			return nil, errMalformedAuthority
+		}
+	}
+	return &decoded, nil
+}
+
+var errMalformedAuthority = errors.New("document has an authority key of the wrong length")
+
+// verify follows the endorsements back from the signing key until it reaches a trusted key.
+func (e *envelope) verify(label string, trusted []ed25519.PublicKey) error {
+	message, signature := addLabel(label, e.Payload), e.Signature
+	for _, succession := range slices.Backward(e.History) {
+		if !ed25519.Verify(succession.PublicKey, message, signature) {
+			break
+		}
+		if slices.ContainsFunc(trusted, func(key ed25519.PublicKey) bool { return key.Equal(succession.PublicKey) }) {
+			return nil
+		}
+		message, signature = addLabel(successionLabel, succession.PublicKey), succession.Endorsement
+	}
+	return ErrUntrusted
+}
