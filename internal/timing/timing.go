@@ -68,3 +68,26 @@ const (
 // Calls.
 
 // Admission.
+const (
+	// AdmissionTarget is the standing queueing delay above which a portal refuses new work. Levels
+	// above it tolerate multiples of it, so that the cheapest refusal comes first.
+	AdmissionTarget = 15 * time.Millisecond
+	// CommitDelayTarget is the age of the oldest uncommitted registration above which a lighthouse
+	// refuses new ones. It exceeds a round trip between distant replicas.
+	CommitDelayTarget = 500 * time.Millisecond
+	// AdmissionInterval is the period at which a limiter adjusts its rate.
+	AdmissionInterval = 50 * time.Millisecond
+	// AdmissionHold is how long a limiter keeps its rate after the last refusal.
+	AdmissionHold = 2 * time.Second
+	// QuotaWindow is the period of per-attachment and per-identity quotas.
+	QuotaWindow = 3 * time.Second
+	// ThrottleDuration is how long a phone follows a portal's advice to throttle itself.
+	ThrottleDuration = 3 * time.Second
+	// MinRetryAfter and MaxRetryAfter bound the delay given to a refused registration or handshake.
+	MinRetryAfter = 300 * time.Millisecond
+	MaxRetryAfter = 20 * time.Second
+	// StartupGrace is how long a new router waits for all its links before it reports ready.
+	StartupGrace = 2 * time.Second
+	// DrainNoticeInterval paces the notices that a draining portal sends to its phones.
+	DrainNoticeInterval = 10 * time.Millisecond
+)

@@ -13,6 +13,9 @@ import (
 	"github.com/vanterra/mist/internal/topology"
 )
 
+// MaxPayloadSize bounds a payload: what remains of a 1,200-byte datagram after the access layer.
+const MaxPayloadSize = 1149
+
 // Flags modify how a frame is routed.
 type Flags uint8
 
@@ -61,6 +64,7 @@ func (u *Up) transcode(c *codec.Codec, sender topology.Level) {
 	}
 	c.Slice(&u.Route, upRouteSizes[sender])
 	c.Rest(&u.Payload)
+	c.Require(len(u.Payload) <= MaxPayloadSize)
 }
 
 // Append appends the encoding to destination.
@@ -90,6 +94,7 @@ func (d *Down) transcode(c *codec.Codec, receiver topology.Level) {
 	codec.Uint8(c, &d.Flags)
 	c.Slice(&d.Route, downRouteSizes[receiver])
 	c.Rest(&d.Payload)
+	c.Require(len(d.Payload) <= MaxPayloadSize)
 }
 
 // Append appends the encoding to destination.

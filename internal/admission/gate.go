@@ -1,0 +1,51 @@
+package admission
+
+import (
+	"time"
+
+	"github.com/vanterra/mist/internal/clock"
+	"github.com/vanterra/mist/internal/node"
+	"github.com/vanterra/mist/internal/topology"
+)
+
+// Gate admits work bound for one group of neighbors, so that a slow group costs only its own users.
+type Gate struct {
+	*Limiter
+	network node.Network
+	members []topology.RouterID
+}
+
+// Gates holds the gate of each neighboring group of one level.
+type Gates map[topology.GroupID]*Gate
+
+// NewGates returns a gate for each group of the view's neighbors at level.
+func NewGates(network node.Network, view *topology.View, level topology.Level, target time.Duration) Gates {
+	gates := Gates{}
+	for _, neighbor := range view.Neighbors {
+		if neighbor.Level != level {
+			continue
+		}
+		if gates[neighbor.Group] == nil {
+			gates[neighbor.Group] = &Gate{Limiter: NewLimiter(target), network: network}
+		}
+		gates[neighbor.Group].members = append(gates[neighbor.Group].members, neighbor.ID)
+	}
+	return gates
+}
+
+// GetDelay returns the queueing delay of the group's best healthy member. The backlog for a failed
+// member is no sign of overload, because the others take over.
+func (g *Gate) GetDelay() time.Duration {
+	delay := time.Duration(-1)
+	for _, member := range g.members {
+		if peer := g.network.GetPeer(member); peer.Healthy && (delay < 0 || peer.QueueDelay < delay) {
+			delay = peer.QueueDelay
+		}
+	}
+	return max(delay, 0)
+}
+
+// Admit decides on one request by the group's delay.
+func (g *Gate) Admit(now clock.Time, class node.Class, source uint8) bool {
+	return g.Limiter.Admit(now, g.GetDelay(), class, source)
+}

@@ -1,0 +1,167 @@
+// Package admission decides which new work a router accepts. A [Limiter] follows measured queueing
+// delay, so no operator sets a rate. A [Quota] caps what one phone or identity may send.
+package admission
+
+import (
+	"time"
+
+	"github.com/vanterra/mist/internal/clock"
+	"github.com/vanterra/mist/internal/node"
+	"github.com/vanterra/mist/internal/timing"
+	"github.com/vanterra/mist/internal/wire"
+)
+
+const (
+	// growthGain and excessGain weigh the change of the delay and its distance from the target, each
+	// as a share of the interval, in the control law of RCP and XCP.
+	growthGain = 0.3
+	excessGain = 0.1
+	// minRateFactor and maxRateFactor bound one adjustment.
+	minRateFactor = 0.6
+	maxRateFactor = 1.1
+	// congestedIntervalLimit consecutive intervals above the target start limiting. A shorter spike,
+	// such as a pause of the process, drains by itself.
+	congestedIntervalLimit = 2
+	// minRate, in calls per second, is never refused: so little work cannot be the cause of a delay.
+	minRate = 50
+	// minBucketDepth, in calls, keeps the thresholds of heavy and light senders apart at low rates.
+	minBucketDepth = 30
+	// usageDecay gives usage a memory of about ten intervals.
+	usageDecay = 0.9
+	// retryOverbooking schedules retries faster than the rate, because jitter spreads them out and
+	// unused capacity is lost.
+	retryOverbooking = 3
+)
+
+// classCosts is the approximate CPU cost of a request, in calls.
+var classCosts = [node.ClassCount]float64{node.ClassRegister: 2, node.ClassInvite: 1}
+
+// Limiter admits registrations and invites at the rate that holds a queueing delay at its target.
+// It admits everything until the delay has stayed above the target.
+//
+// While it limits, a request needs a fuller token bucket the more its class and its source have
+// recently been given. The heaviest users therefore absorb the refusals, and the shares converge to
+// max-min fairness.
+type Limiter struct {
+	target time.Duration
+
+	interval           interval
+	previousDelay      time.Duration
+	congestedIntervals int
+
+	// rate is in calls per second, and zero while everything is admitted.
+	rate        float64
+	tokens      float64
+	refillTime  clock.Time
+	refusalTime clock.Time
+	// retryTime is the end of the queue of refused requests that were told when to return.
+	retryTime clock.Time
+	usage     usage
+}
+
+// interval accumulates the samples of one timing.AdmissionInterval.
+type interval struct {
+	start              clock.Time
+	minDelay, delaySum time.Duration
+	sampleCount        int
+	admittedCost       float64
+	refused            bool
+}
+
+// usage is the recently admitted cost.
+type usage struct {
+	total   float64
+	classes [node.ClassCount]float64
+	sources [256]float32
+}
+
+// NewLimiter returns a limiter that holds the delay at target.
+func NewLimiter(target time.Duration) *Limiter { return &Limiter{target: target} }
+
+// IsLimiting reports whether the limiter has a rate in force.
+func (l *Limiter) IsLimiting() bool { return l.rate > 0 }
+
+// Admit decides on one request of ClassRegister or ClassInvite. delay is the current queueing delay
+// of the resources that the request needs. Requests with equal source share one fair share.
+func (l *Limiter) Admit(now clock.Time, delay time.Duration, class node.Class, source uint8) bool {
+	if now.Sub(l.interval.start) >= timing.AdmissionInterval || l.interval.sampleCount == 0 {
+		l.adjustRate(now)
+		l.interval = interval{start: now, minDelay: delay}
+	}
+	l.interval.minDelay = min(l.interval.minDelay, delay)
+	l.interval.delaySum += delay
+	l.interval.sampleCount++
+	if l.IsLimiting() && !l.takeTokens(now, class, source) {
+		l.interval.refused, l.refusalTime = true, now
+		return false
+	}
+	l.interval.admittedCost += classCosts[class]
+	return true
+}
+
+// NewRefusal returns the reply to a refused request. A registration's retry delay grows with the
+// number of requests already waiting, so that a storm of any size costs few refusals per phone.
+func (l *Limiter) NewRefusal(now clock.Time, class node.Class) wire.Refusal {
+	if class != node.ClassRegister {
+		return wire.Refusal{Reason: wire.ReasonOverload}
+	}
+	spacing := classCosts[node.ClassRegister] / (retryOverbooking * max(l.rate, minRate))
+	earliest := max(l.retryTime, now.Add(timing.MinRetryAfter))
+	l.retryTime = min(earliest.Add(time.Duration(spacing*float64(time.Second))), now.Add(timing.MaxRetryAfter))
+	return wire.Refusal{Reason: wire.ReasonOverload, RetryAfter: l.retryTime.Sub(now)}
+}
+
+func (l *Limiter) takeTokens(now clock.Time, class node.Class, source uint8) bool {
+	depth := max(2*l.rate*timing.AdmissionInterval.Seconds(), minBucketDepth)
+	l.tokens = min(l.tokens+l.rate*now.Sub(l.refillTime).Seconds(), depth)
+	l.refillTime = now
+	cost := classCosts[class]
+	recentShare := (l.usage.classes[class] + float64(l.usage.sources[source])) / (2 * (l.usage.total + cost))
+	if l.tokens < cost+recentShare*depth*0.75 {
+		return false
+	}
+	l.tokens -= cost
+	l.usage.total += cost
+	l.usage.classes[class] += cost
+	l.usage.sources[source] += float32(cost)
+	return true
+}
+
+// adjustRate applies the control law to the interval that ends now.
+func (l *Limiter) adjustRate(now clock.Time) {
+	if l.interval.sampleCount == 0 {
+		return
+	}
+	elapsed := now.Sub(l.interval.start).Seconds()
+	admittedRate := l.interval.admittedCost / elapsed
+	delay := l.interval.delaySum / time.Duration(l.interval.sampleCount)
+	factor := 1 - (growthGain*(delay-l.previousDelay).Seconds()+excessGain*(delay-l.target).Seconds())/elapsed
+	factor = min(max(factor, minRateFactor), maxRateFactor)
+	l.previousDelay = delay
+
+	switch {
+	case !l.IsLimiting():
+		l.congestedIntervals++
+		if l.interval.minDelay <= l.target || admittedRate <= minRate {
+			l.congestedIntervals = 0
+		} else if l.congestedIntervals >= congestedIntervalLimit {
+			l.rate, l.refusalTime = max(admittedRate*factor, minRate), now
+			l.tokens, l.refillTime = minBucketDepth, now
+		}
+	case now.Sub(l.refusalTime) > timing.AdmissionHold && delay <= l.target:
+		*l = Limiter{target: l.target}
+	case factor < 1 || l.interval.refused:
+		l.rate = max(l.rate*factor, minRate)
+		l.usage.decay()
+	}
+}
+
+func (u *usage) decay() {
+	u.total *= usageDecay
+	for class := range u.classes {
+		u.classes[class] *= usageDecay
+	}
+	for source := range u.sources {
+		u.sources[source] *= usageDecay
+	}
+}

@@ -1,0 +1,137 @@
+package lighthouse
+
+import (
+	"github.com/vanterra/mist/internal/admission"
+	"github.com/vanterra/mist/internal/clock"
+	"github.com/vanterra/mist/internal/crypt"
+	"github.com/vanterra/mist/internal/handle"
+	"github.com/vanterra/mist/internal/node"
+	"github.com/vanterra/mist/internal/registry"
+	"github.com/vanterra/mist/internal/signaling"
+	"github.com/vanterra/mist/internal/timing"
+	"github.com/vanterra/mist/internal/wire"
+)
+
+var statuses = [...]signaling.Status{
+	registry.Committed:    signaling.StatusCommitted,
+	registry.Acknowledged: signaling.StatusAcknowledged,
+	registry.Conflict:     signaling.StatusConflict,
+	registry.Superseded:   signaling.StatusSuperseded,
+}
+
+// handleRegistration authenticates l.envelope and submits it to the registry. The cheap checks come
+// before any public-key operation.
+func (l *Lighthouse) handleRegistration(now clock.Time, origin *origin) {
+	if !l.replica.IsLeader() {
+		l.Metrics.CountDrop("not_leader")
+		return
+	}
+	if !l.commitLimiter.Admit(now, l.replica.GetCommitDelay(now), node.ClassRegister, 0) {
+		l.refuseEnvelope(origin, l.commitLimiter.NewRefusal(now, node.ClassRegister), "commit_overload")
+		return
+	}
+	// Resumed registrations are a source of their own, so that a storm of logins does not stop roams.
+	if !l.limiter.Admit(now, l.Network.GetQueueDelay(), node.ClassRegister, uint8(l.envelope.Kind)) {
+		l.refuseEnvelope(origin, l.limiter.NewRefusal(now, node.ClassRegister), "lighthouse_overload")
+		return
+	}
+	member, opened := l.openRegistrationKey()
+	if !opened {
+		l.refuseEnvelope(origin, wire.Refusal{Reason: wire.ReasonStaleKey}, "stale_lighthouse_key")
+		return
+	}
+	var registration signaling.Registration
+	if plaintext, ok := member.key.Open(l.opened[:0], crypt.Uplink, l.envelope.Sealed); !ok || !registration.Parse(plaintext, l.envelope.Kind) {
+		l.Metrics.CountDrop("invalid_lighthouse_layer")
+		return
+	}
+	if !l.checkMembership(&member, &registration) {
+		l.refuseEnvelope(origin, wire.Refusal{Reason: wire.ReasonDenied}, "denied")
+		return
+	}
+	switch l.senderQuota.Check(now, getQuotaKey(&member.identity), node.ClassRegister) {
+	case admission.Accept:
+		origin.route.Key = member.key
+		l.submitRegistration(now, origin, &member, &registration)
+	case admission.Refuse:
+		l.refuseEnvelope(origin, admission.QuotaRefusal, "sender_quota")
+	case admission.Drop:
+		l.Metrics.CountDrop("sender_quota")
+	}
+}
+
+// openRegistrationKey returns the phone-lighthouse key, and for a resumption the member too. It
+// refuses to resume where only a full registration can succeed or is safe: after the certificate
+// has expired, and across key generations, since whoever seized the old one knows the secret.
+func (l *Lighthouse) openRegistrationKey() (contents, bool) {
+	if l.envelope.Kind == signaling.EnvelopeFull {
+		key, opened := l.keyring.Decapsulate(l.envelope.Generation, l.envelope.Encapsulation, signaling.KeyLabel)
+		return contents{key: key}, opened
+	}
+	member, opened := l.openHandle(handle.KindResume, l.envelope.Resume[:])
+	member.key = signaling.DeriveResumedKey(&member.key, &l.envelope.Salt)
+	return member, opened && l.keyring.HasCurrentGeneration(l.envelope.Resume[:]) && !l.hasExpired(&member)
+}
+
+// checkMembership verifies a full registration's proof and copies its identity and expiry to member.
+func (l *Lighthouse) checkMembership(member *contents, registration *signaling.Registration) bool {
+	if l.envelope.Kind == signaling.EnvelopeFull {
+		certificate := &registration.Certificate
+		if !certificate.Verify(l.view.Authorities) || !registration.VerifySignature(&member.key) {
+			return false
+		}
+		member.identity, member.certificateExpiry = certificate.GetID(), certificate.GetExpiry().Unix()
+	}
+	return !l.hasExpired(member) && !l.isRevoked(&member.identity) && l.view.Slots[member.identity.GetSlot()] == l.view.Self.Group
+}
+
+func (l *Lighthouse) hasExpired(member *contents) bool {
+	return l.ReadWallClock().Unix() >= member.certificateExpiry
+}
+
+func (l *Lighthouse) submitRegistration(now clock.Time, origin *origin, member *contents, registration *signaling.Registration) {
+	request := registry.Request{
+		Identity:          member.identity,
+		ExpectedVersion:   registration.ExpectedVersion,
+		Device:            registration.Device,
+		Incarnation:       registration.Incarnation,
+		RequestID:         registration.RequestID,
+		Takeover:          registration.Takeover,
+		Logout:            registration.Logout,
+		Route:             origin.route,
+		CertificateExpiry: member.certificateExpiry,
+	}
+	if !l.replica.Submit(now, &request) {
+		l.refuseEnvelope(origin, l.commitLimiter.NewRefusal(now, node.ClassRegister), "registry_backlog")
+	}
+}
+
+// sendResult answers a registration, and tells the phone that it displaced.
+func (l *Lighthouse) sendResult(now clock.Time, result *registry.Result) {
+	request, binding, deadline := &result.Request, &result.Binding, now.Add(timing.FrameLifetime)
+	if result.Displaced.SpineGroup != 0 && !request.Logout {
+		l.sendSuperseded(&result.Displaced, binding, wire.FlagRetransmission, deadline)
+	}
+
+	l.delivery = signaling.Delivery{Kind: signaling.KindRegistration, Reply: signaling.RegistrationReply{
+		Status: statuses[result.Outcome], RequestID: request.RequestID,
+		Version: binding.Version, Tenure: binding.Tenure, Incarnation: binding.Incarnation,
+	}}
+	l.sealHandle(l.delivery.Reply.Resume[:], handle.KindResume, &contents{
+		identity: request.Identity, certificateExpiry: request.CertificateExpiry, key: signaling.DeriveResumeSecret(&request.Route.Key),
+	})
+	var flags wire.Flags
+	if (result.Outcome == registry.Committed || result.Outcome == registry.Acknowledged) && !request.Logout {
+		flags = wire.FlagRegistered
+		l.sealHandle(l.delivery.Reply.Sender[:], handle.KindSender, &contents{identity: request.Identity, tenure: binding.Tenure, key: request.Route.Key})
+	}
+	l.sendDelivery(&request.Route, flags, deadline)
+}
+
+// sendSuperseded tells the phone at the end of route that binding has ended its tenure.
+func (l *Lighthouse) sendSuperseded(route *registry.Route, binding *registry.Binding, flags wire.Flags, deadline clock.Time) {
+	l.delivery = signaling.Delivery{
+		Kind: signaling.KindRefusal, Version: binding.Version, Tenure: binding.Tenure, Refusal: wire.Refusal{Reason: wire.ReasonSuperseded},
+	}
+	l.sendDelivery(route, flags, deadline)
+}

@@ -1,0 +1,38 @@
+package portal
+
+import (
+	"github.com/vanterra/mist/internal/access"
+	"github.com/vanterra/mist/internal/clock"
+	"github.com/vanterra/mist/internal/node"
+	"github.com/vanterra/mist/internal/timing"
+	"github.com/vanterra/mist/internal/topology"
+	"github.com/vanterra/mist/internal/wire"
+)
+
+// HandleFrame implements node.Core.
+func (p *Portal) HandleFrame(now clock.Time, frame node.Frame) {
+	var down wire.Down
+	if !down.Parse(frame.Payload, topology.Portal) {
+		p.Metrics.CountDrop("malformed_frame")
+		return
+	}
+	token := (*wire.Token)(down.Route)
+	entry := p.attachments.findByDelivery(token.GetDelivery())
+	if entry == nil || token.GetBoot() != p.boot {
+		p.Metrics.CountDrop("unknown_attachment")
+		return
+	}
+	if down.Flags.Has(wire.FlagRegistered) {
+		p.attachments.markRegistered(entry)
+	}
+	p.sendReply(now, entry, &access.Reply{Kind: access.MessageFrame, Flags: down.Flags, Deadline: frame.Deadline, Payload: down.Payload})
+}
+
+// sendReply adds the portal's advice to reply and sends it.
+func (p *Portal) sendReply(now clock.Time, entry *attachment, reply *access.Reply) {
+	reply.Advice = access.Advice{Isolated: p.isolated, Draining: p.draining, Throttle: p.throttle.GetShare(now)}
+	if reply.Advice.Throttle > 0 {
+		reply.Advice.ThrottleDuration = timing.ThrottleDuration
+	}
+	p.socket.SendPacket(entry.endpoint, entry.session.Seal(p.output[:0], reply.Append(p.plaintext[:0])))
+}

@@ -1,0 +1,112 @@
+package portal
+
+import (
+	"encoding/binary"
+
+	"github.com/vanterra/mist/internal/access"
+	"github.com/vanterra/mist/internal/admission"
+	"github.com/vanterra/mist/internal/clock"
+	"github.com/vanterra/mist/internal/node"
+	"github.com/vanterra/mist/internal/timing"
+	"github.com/vanterra/mist/internal/topology"
+	"github.com/vanterra/mist/internal/wire"
+)
+
+func (p *Portal) handleData(now clock.Time, from access.Endpoint, packet *access.Packet) {
+	entry := p.attachments.findByID(packet.ID)
+	if entry == nil {
+		p.Metrics.CountRefusal("unknown_attachment")
+		p.sendPacket(from, &access.Packet{Kind: access.PacketReset, ID: packet.ID, ResetToken: p.deriveResetToken(packet.ID)})
+		return
+	}
+	plaintext, authentic := entry.session.Open(p.received[:0], packet)
+	if !authentic {
+		p.Metrics.CountDrop("forged_or_replayed_packet")
+		return
+	}
+	var request access.Request
+	if !request.Parse(plaintext) {
+		p.Metrics.CountDrop("malformed_request")
+		return
+	}
+	entry.idleSweeps = 0
+	if entry.session.IsNewest(packet) {
+		entry.endpoint = from
+	}
+
+	switch p.quota.Check(now, entry.delivery, request.Class) {
+	case admission.Accept:
+		p.handleRequest(now, entry, &request)
+	case admission.Refuse:
+		p.refuse(now, entry, &request, admission.QuotaRefusal, "attachment_quota")
+	case admission.Drop:
+		p.Metrics.CountDrop("attachment_quota")
+	}
+}
+
+func (p *Portal) handleRequest(now clock.Time, entry *attachment, request *access.Request) {
+	reply := access.Reply{Kind: request.Kind, DirectoryVersion: p.directoryVersion}
+	switch request.Kind {
+	case access.MessageFrame:
+		p.forwardUp(now, entry, request)
+	case access.MessageKeepalive:
+		reply.Echo, reply.PortalTime = request.Echo, now
+		p.sendReply(now, entry, &reply)
+	case access.MessageDirectory:
+		chunk := p.directory[min(uint64(request.Offset), uint64(len(p.directory))):]
+		reply.DirectorySize, reply.Offset = uint32(len(p.directory)), request.Offset
+		reply.Payload = chunk[:min(len(chunk), access.DirectoryChunkSize)]
+		p.sendReply(now, entry, &reply)
+	case access.MessageDetach:
+		p.attachments.remove(entry)
+	}
+}
+
+func (p *Portal) forwardUp(now clock.Time, entry *attachment, request *access.Request) {
+	if request.Deadline <= now {
+		p.Metrics.CountDrop("expired_request")
+		return
+	}
+	relay, found := p.Network.Select(topology.Relay, p.view.Self.Group, request.Flags.GetPolicy(node.SelectUniform))
+	if !found {
+		p.refuse(now, entry, request, wire.Refusal{Reason: wire.ReasonNoRelay}, "no_relay")
+		return
+	}
+	if request.Class != node.ClassInCall && !p.admit(now, entry.endpoint, request.Class) {
+		p.refuse(now, entry, request, p.relayGate.NewRefusal(now, request.Class), "portal_overload")
+		return
+	}
+
+	token := wire.NewToken(p.view.Self.ID, p.boot, entry.delivery)
+	route := append(append(p.plaintext[:0], token[:]...), request.OtherToken[:]...)
+	up := wire.Up{Flags: request.Flags, SpineGroup: request.SpineGroup, Tag: request.Tag, Route: route, Payload: request.Payload}
+	p.Network.Send(relay, request.Class, min(request.Deadline, now.Add(timing.FrameLifetime)), up.Append(p.output[:0], topology.Portal))
+}
+
+// admit decides on new work by the delay of the portal and of its relays.
+func (p *Portal) admit(now clock.Time, from access.Endpoint, class node.Class) bool {
+	delay := max(p.Network.GetQueueDelay(), p.relayGate.GetDelay())
+	admitted := p.relayGate.Limiter.Admit(now, delay, class, p.hashSource(from))
+	if class == node.ClassInvite {
+		p.throttle.Record(now, admitted)
+	}
+	return admitted
+}
+
+// hashSource assigns an IPv4 address or an IPv6 /64 to a fair share, by multiply-shift hashing. No
+// address has a fixed limit, so the phones behind one carrier NAT can use all spare capacity.
+func (p *Portal) hashSource(from access.Endpoint) uint8 {
+	prefix := binary.BigEndian.Uint64(from.IP[:])
+	if prefix == 0 {
+		prefix = binary.BigEndian.Uint64(from.IP[8:])
+	}
+	return uint8(prefix * p.sourceSeed >> 56)
+}
+
+func (p *Portal) refuse(now clock.Time, entry *attachment, request *access.Request, refusal wire.Refusal, metricReason string) {
+	p.Metrics.CountRefusal(metricReason)
+	refusal.Tag = request.Tag
+	p.sendReply(now, entry, &access.Reply{
+		Kind: access.MessageFrame, Flags: wire.FlagRefusal, Deadline: now.Add(timing.FrameLifetime), Payload: refusal.Append(p.received[:0]),
+	})
+}

@@ -1,0 +1,38 @@
+package spine
+
+import (
+	"github.com/vanterra/mist/internal/clock"
+	"github.com/vanterra/mist/internal/crypt"
+	"github.com/vanterra/mist/internal/handle"
+	"github.com/vanterra/mist/internal/node"
+	"github.com/vanterra/mist/internal/topology"
+	"github.com/vanterra/mist/internal/wire"
+)
+
+// forwardDown opens the spine handle and adds the phone-spine layer. It never refuses explicitly: a
+// refusal from here would tell the caller which region the callee is in.
+func (s *Spine) forwardDown(now clock.Time, frame *node.Frame, down *wire.Down) {
+	phone, opened := s.openHandle(handle.KindSpine, down.Route)
+	if !opened {
+		s.Metrics.CountDrop("invalid_spine_handle")
+		return
+	}
+	relay, found := s.Network.Select(topology.Relay, phone.group, down.Flags.GetPolicy(node.SelectNearest))
+	if !found {
+		s.Metrics.CountDrop("no_relay")
+		return
+	}
+	if frame.Class == node.ClassInvite && !s.regionGates[phone.group].Admit(now, frame.Class, 0) {
+		s.Metrics.CountDrop("region_overload")
+		return
+	}
+
+	s.downlink = wire.SpineDownlink{HasUplink: down.Flags.Has(wire.FlagRegistered), Payload: down.Payload}
+	if s.downlink.HasUplink {
+		s.sealHandle(s.downlink.Uplink[:], handle.KindUplink, &contents{group: frame.From.Group, key: phone.key})
+	}
+	header := wire.Down{Flags: down.Flags &^ wire.FlagRefusal, Route: phone.relayHandle}
+	output := header.Append(s.output[:0], topology.Relay)
+	output = phone.key.Seal(output, crypt.Downlink, s.downlink.Append(s.plaintext[:0]), s.Random)
+	s.Network.Send(relay, frame.Class, frame.Deadline, output)
+}
