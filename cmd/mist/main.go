@@ -41,7 +41,8 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(
-	// One command per line.
+		// One command per line.
+		newCheckCommand(),
 	)
 	return root
 }

@@ -16,7 +16,7 @@ const (
 	KindRegisterAck                     // Identity, Incarnation, Version, Delay
 	KindPowerOff                        // Identity, Incarnation
 	KindLogout                          // Identity, Incarnation
-	KindCallStart                       // Call, Identity (the caller), Incarnation, Callee
+	KindCallStart                       // Call, Identity (the caller), Incarnation, Callee, Cohort
 	KindRing                            // Call, Identity, Incarnation, Version
 	KindRingback                        // Call
 	KindOutcome                         // Call, Outcome, Reason
@@ -79,6 +79,10 @@ const (
 
 var reasonNames = []string{"", "cancelled", "overload", "callee_busy", "power_off", "superseded"}
 
+// Cohort names a set of attempts that the report also shows separately. Zero is no cohort.
+// [Symbols.InternCohort] maps any text to a Cohort.
+type Cohort uint16
+
 // The names of the last two phases of a complete run.
 const (
 	PhaseDrain    = "drain"
@@ -108,6 +112,7 @@ type Event struct {
 	Callee   Identity
 	Note     NoteID
 	Reason   Reason
+	Cohort   Cohort
 	// Shard is the index of the file that the event was read from. Producers leave it zero.
 	Shard   uint16
 	Kind    Kind
@@ -124,6 +129,8 @@ type Note struct {
 	// ClockSkew bounds the difference between a shard's times and the common clock, from its shard
 	// event onward.
 	ClockSkew time.Duration
+	// ShardCount is the number of shards of the run, or zero if it is not stated.
+	ShardCount int
 }
 
 // NoteID is the index of a Note in [Symbols].

@@ -15,33 +15,40 @@ const (
 	fieldSide
 	fieldOutcome
 	fieldReason
+	fieldCohort
 	fieldDelay
 	fieldName
 	fieldAction
 	fieldRouters
 	fieldClockSkew
+	fieldShardCount
 	fieldCount
 )
 
 var fieldNames = [fieldCount]string{
 	"t", "event", "call", "identity", "incarnation", "version", "caller", "callee", "side", "outcome",
-	"reason", "roam_delay", "name", "action", "routers", "clock_skew",
+	"reason", "cohort", "roam_delay", "name", "action", "routers", "clock_skew", "shard_count",
 }
 
 // kindFields lists the fields of each kind of event that follow fieldTime and fieldEvent.
 var kindFields = [...][]field{
 	KindPhase:           {fieldName},
 	KindFault:           {fieldAction, fieldRouters},
-	KindShard:           {fieldName, fieldClockSkew},
+	KindShard:           {fieldName, fieldClockSkew, fieldShardCount},
 	KindLogin:           {fieldIdentity, fieldIncarnation},
 	KindRegisterAck:     {fieldIdentity, fieldIncarnation, fieldVersion, fieldDelay},
 	KindPowerOff:        {fieldIdentity, fieldIncarnation},
 	KindLogout:          {fieldIdentity, fieldIncarnation},
-	KindCallStart:       {fieldCall, fieldCaller, fieldCallee, fieldIncarnation},
+	KindCallStart:       {fieldCall, fieldCaller, fieldCallee, fieldIncarnation, fieldCohort},
 	KindRing:            {fieldCall, fieldIdentity, fieldIncarnation, fieldVersion},
 	KindRingback:        {fieldCall},
 	KindOutcome:         {fieldCall, fieldOutcome, fieldReason},
 	KindCalleeConnected: {fieldCall},
 	KindHangup:          {fieldCall, fieldSide},
 	KindCallEnd:         {fieldCall, fieldSide, fieldReason},
+}
+
+// isOptional reports whether an event may omit the field.
+func (f field) isOptional() bool {
+	return f == fieldReason || f == fieldCohort || f == fieldDelay || f == fieldRouters || f == fieldShardCount
 }

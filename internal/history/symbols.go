@@ -7,8 +7,8 @@ import (
 	"sync"
 )
 
-// Symbols holds the text that events refer to. The zero value is ready to use. AddNote, GetNote,
-// InternReason and FormatReason are safe for concurrent use.
+// Symbols holds the text that events refer to. The zero value is ready to use. The methods for
+// notes, reasons and cohorts are safe for concurrent use.
 type Symbols struct {
 	mutex sync.Mutex
 	notes []Note
@@ -66,6 +66,12 @@ func (s *Symbols) FormatReason(reason Reason) string {
 	defer s.mutex.Unlock()
 	return s.reasons[int(reason)-len(reasonNames)]
 }
+
+// InternCohort returns the Cohort for name. Cohorts share the table of reasons.
+func (s *Symbols) InternCohort(name string) Cohort { return Cohort(s.InternReason(name)) }
+
+// FormatCohort returns the name of cohort.
+func (s *Symbols) FormatCohort(cohort Cohort) string { return s.FormatReason(Reason(cohort)) }
 
 // firstToken is the ID of the first interned name. Smaller integers in a file stand for themselves.
 const firstToken = 1 << 63

@@ -40,7 +40,7 @@ func (s *Symbols) appendFields(line []byte, event *Event) []byte {
 	line = strconv.AppendInt(append(line, `{"t":`...), int64(event.Time), 10)
 	line = appendString(append(line, `,"event":`...), event.Kind.String())
 	for _, field := range kindFields[event.Kind] {
-		if field == fieldDelay && event.Delay == 0 {
+		if (field == fieldDelay && event.Delay == 0) || (field == fieldCohort && event.Cohort == 0) {
 			continue
 		}
 		line = append(append(append(line, `,"`...), fieldNames[field]...), `":`...)
@@ -58,6 +58,8 @@ func (s *Symbols) appendValue(line []byte, field field, event *Event) []byte {
 		return append(line, routers...)
 	case fieldClockSkew:
 		return strconv.AppendInt(line, int64(s.GetNote(event.Note).ClockSkew), 10)
+	case fieldShardCount:
+		return strconv.AppendInt(line, int64(s.GetNote(event.Note).ShardCount), 10)
 	case fieldIdentity, fieldCaller:
 		return s.appendIdentity(line, event.Identity)
 	case fieldCallee:
@@ -72,6 +74,8 @@ func (s *Symbols) appendValue(line []byte, field field, event *Event) []byte {
 		return strconv.AppendInt(line, int64(event.Delay), 10)
 	case fieldOutcome:
 		return appendString(line, event.Outcome.String())
+	case fieldCohort:
+		return appendString(line, s.FormatCohort(event.Cohort))
 	case fieldSide:
 		return appendString(line, event.Side.String())
 	default:

@@ -55,6 +55,8 @@ type Phase struct {
 	RouterCPUMicrosecondsPerCall float64 `json:"router_cpu_us_per_call"`
 	// Generator holds the load generator's figures about itself, by name (measured).
 	Generator map[string]float64 `json:"generator,omitempty"`
+	// Cohorts describes the attempts of each cohort like a phase of their own.
+	Cohorts map[string]Phase `json:"cohorts,omitempty"`
 	// Misses samples the eligible attempts that had no ringback in time.
 	Misses []Miss `json:"misses,omitempty"`
 }

@@ -1,0 +1,80 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vanterra/mist/internal/checker"
+	"github.com/vanterra/mist/internal/history"
+	"github.com/vanterra/mist/internal/report"
+)
+
+type checkOptions struct {
+	clockSkew            time.Duration
+	reportPath, htmlPath string
+}
+
+func newCheckCommand() *cobra.Command {
+	var options checkOptions
+	command := &cobra.Command{
+		Use:   "check HISTORY...",
+		Short: "Check recorded histories against the promises",
+		Long: `Check recorded histories against the promises P1, P2, P3 and P5.
+
+Several files are merged as the shards of one run. If an identity logs in in more than one of them,
+they are different runs, and each is checked by itself.
+
+The exit code is 1 on a violation, and 2 if a history cannot be read.`,
+		Example: "  mist check run.jsonl\n  mist check --html run.html shard-*.jsonl",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, paths []string) error {
+			violationCount, err := options.checkRun(command.OutOrStdout(), paths)
+			if errors.Is(err, history.ErrNotShards) && options.reportPath == "" && options.htmlPath == "" {
+				command.PrintErrf("%v; checking each file by itself\n", err)
+				violationCount, err = options.checkSeparateRuns(command.OutOrStdout(), paths)
+			}
+			if err == nil && violationCount > 0 {
+				return markFailure(fmt.Errorf("promise violations: %d", violationCount))
+			}
+			return err
+		},
+	}
+	command.Flags().DurationVar(&options.clockSkew, "clock-skew", 0,
+		"bound on each shard's clock error, where it exceeds what the history states")
+	command.Flags().StringVar(&options.reportPath, "report", "", "write the report as JSON to `FILE`")
+	command.Flags().StringVar(&options.htmlPath, "html", "", "write a timeline page to `FILE`")
+	return command
+}
+
+func (o *checkOptions) checkSeparateRuns(output io.Writer, paths []string) (violationCount int, err error) {
+	for _, path := range paths {
+		fmt.Fprintf(output, "\n%s:\n", path)
+		count, err := o.checkRun(output, []string{path})
+		if err != nil {
+			return 0, err
+		}
+		violationCount += count
+	}
+	return violationCount, nil
+}
+
+// checkRun checks the shards of one run.
+func (o *checkOptions) checkRun(output io.Writer, paths []string) (violationCount int, err error) {
+	symbols := new(history.Symbols)
+	promises, builder := checker.New(symbols), report.NewBuilder(symbols)
+	for shard := range paths {
+		promises.AssumeClockSkew(uint16(shard), o.clockSkew)
+	}
+	if err := history.ReadFiles(paths, symbols, promises, builder); err != nil {
+		return 0, err
+	}
+	result, summary := promises.Finish(), builder.Finish()
+	summary.Violations = result.Count
+	summary.Print(output)
+	result.Print(output)
+	return result.Count, summary.WriteFiles(o.reportPath, o.htmlPath)
+}

@@ -1,0 +1,70 @@
+package checker
+
+// Rule is one condition that every history must meet.
+type Rule struct {
+	Name string
+	// Promise is the promise that a violation breaks.
+	Promise string
+	// Statement describes a violation.
+	Statement string
+}
+
+// The rules. docs/promises.md gives the reasoning, and testdata/invalid has a history for each.
+var (
+	RuleUnreachable = defineRule("P1", "unreachable",
+		"an acknowledged, powered and free identity did not ring in the roll call")
+	RuleVersionRegression = defineRule("P1", "version-regression",
+		"a version was acknowledged after a higher one")
+
+	RuleVersionShared = defineRule("P2", "version-shared",
+		"two incarnations used the same version")
+	RuleStaleRing = defineRule("P2", "stale-ring",
+		"a phone rang under a version older than an acknowledged one")
+	RuleSupersededRing = defineRule("P2", "superseded-ring",
+		"an incarnation rang after another one was acknowledged")
+	RuleUnacknowledgedRing = defineRule("P2", "unacknowledged-ring",
+		"an incarnation rang before its first acknowledgment")
+	RulePoweredOffRing = defineRule("P2", "powered-off-ring",
+		"an incarnation rang after it lost power")
+
+	RuleMissingOutcome = defineRule("P3", "missing-outcome",
+		"an attempt has no outcome")
+	RuleSecondOutcome = defineRule("P3", "second-outcome",
+		"an attempt has more than one outcome")
+	RuleSecondRing = defineRule("P3", "second-ring",
+		"an attempt rang more than once")
+	RuleRepeatedEvent = defineRule("P3", "repeated-event",
+		"a call has a second call_start, ringback, callee_connected or call_end of one side")
+	RuleWrongCallee = defineRule("P3", "wrong-callee",
+		"an identity other than the callee rang")
+	RuleUnknownCall = defineRule("P3", "unknown-call",
+		"an event of a call has no call_start before it")
+	RuleRingbackWithoutRing = defineRule("P3", "ringback-without-ring",
+		"the caller had a ringback with no ring before it")
+	RuleConnectedWithoutRing = defineRule("P3", "connected-without-ring",
+		"the caller connected with no ring before it")
+	RuleCalleeConnectedAlone = defineRule("P3", "callee-connected-alone",
+		"the callee connected with no connected outcome before it")
+	RuleConnectedAfterEnd = defineRule("P3", "connected-after-end",
+		"the callee connected after its call_end")
+	RuleUnexpectedEnd = defineRule("P3", "unexpected-end",
+		"a call_end has no ring (callee) or connected outcome (caller) before it")
+	RuleMissingEnd = defineRule("P3", "missing-end",
+		"a powered phone has no call_end for a ring or a connected call")
+
+	RuleDroppedCall = defineRule("P5", "dropped-call",
+		"a connected call ended without a hang-up, power-off or takeover")
+	RuleLostHangup = defineRule("P5", "lost-hangup",
+		"a hang-up did not end the call at the other phone within "+hangupTimeout.String())
+	RuleLateRefusal = defineRule("P5", "late-refusal",
+		"an attempt was refused for overload after its ringback")
+)
+
+// Rules lists every rule.
+var Rules []*Rule
+
+func defineRule(promise, name, statement string) *Rule {
+	rule := &Rule{name, promise, statement}
+	Rules = append(Rules, rule)
+	return rule
+}

@@ -1,0 +1,180 @@
+package history
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// maxMagnitude bounds every number, so that the sum of two times cannot overflow.
+const maxMagnitude = math.MaxInt64 / 2
+
+// rawFields holds the JSON text of each field of one line, or nil for an absent or null field.
+type rawFields [fieldCount][]byte
+
+// splitLine extracts the known fields of a JSON object.
+func splitLine(line []byte, fields *rawFields) error {
+	var object map[string]json.RawMessage
+	if err := json.Unmarshal(line, &object); err != nil {
+		return fmt.Errorf("line is not a JSON object: %w", err)
+	}
+	for field, name := range fieldNames {
+		if fields[field] = object[name]; string(fields[field]) == "null" {
+			fields[field] = nil
+		}
+	}
+	return nil
+}
+
+// decodeEvent overwrites event with the event in line.
+func (s *Symbols) decodeEvent(line []byte, event *Event) error {
+	var fields rawFields
+	if err := splitLine(line, &fields); err != nil {
+		return err
+	}
+	*event = Event{}
+	var note Note
+	decodeFields := func(expected ...field) error {
+		for _, field := range expected {
+			if fields[field] == nil && field.isOptional() {
+				continue
+			}
+			if fields[field] == nil {
+				return fmt.Errorf("field %q is missing", fieldNames[field])
+			}
+			if err := s.decodeValue(field, fields[field], event, &note); err != nil {
+				return fmt.Errorf("field %q is %.80q: %w", fieldNames[field], bytes.Trim(fields[field], `"`), err)
+			}
+		}
+		return nil
+	}
+	if err := decodeFields(fieldTime, fieldEvent); err != nil {
+		return err
+	}
+	if err := decodeFields(kindFields[event.Kind]...); err != nil {
+		return fmt.Errorf("%s event: %w", event.Kind, err)
+	}
+	if event.Kind == KindPhase || event.Kind == KindFault || event.Kind == KindShard {
+		event.Note = s.AddNote(note)
+	}
+	return nil
+}
+
+func (s *Symbols) decodeValue(field field, raw []byte, event *Event, note *Note) (err error) {
+	var text []byte
+	switch field {
+	case fieldTime:
+		event.Time, err = decodeInteger[time.Duration](raw, -maxMagnitude)
+	case fieldEvent:
+		event.Kind, err = decodeEnum[Kind](raw, kindNames)
+	case fieldCall:
+		event.Call, err = s.decodeID(raw)
+	case fieldIncarnation:
+		event.Incarnation, err = s.decodeID(raw)
+	case fieldIdentity, fieldCaller:
+		event.Identity, err = s.decodeIdentity(raw)
+	case fieldCallee:
+		event.Callee, err = s.decodeIdentity(raw)
+	case fieldVersion:
+		event.Version, err = decodeInteger[uint64](raw, 0)
+	case fieldSide:
+		event.Side, err = decodeEnum[Side](raw, sideNames)
+	case fieldOutcome:
+		event.Outcome, err = decodeEnum[Outcome](raw, outcomeNames)
+	case fieldDelay:
+		event.Delay, err = decodeInteger[time.Duration](raw, 0)
+	case fieldClockSkew:
+		note.ClockSkew, err = decodeInteger[time.Duration](raw, 0)
+	case fieldShardCount:
+		note.ShardCount, err = decodeInteger[int](raw, 0)
+	case fieldRouters:
+		note.Routers = decodeList(raw)
+	case fieldReason:
+		text, err = decodeString(raw)
+		event.Reason = s.InternReason(string(text))
+	case fieldCohort:
+		text, err = decodeString(raw)
+		event.Cohort = s.InternCohort(string(text))
+	default:
+		text, err = decodeString(raw)
+		note.Name = string(text)
+	}
+	return err
+}
+
+// decodeInteger also accepts an integer in floating-point notation, such as 1.5e9.
+func decodeInteger[T ~int | ~int64 | ~uint64](raw []byte, minimum int64) (T, error) {
+	if number, isNumber := parseDecimal(raw); isNumber && number <= maxMagnitude {
+		return T(number), nil
+	}
+	number, err := strconv.ParseInt(string(raw), 10, 64)
+	if err != nil {
+		float, err := strconv.ParseFloat(string(raw), 64)
+		if err != nil || float != math.Trunc(float) || math.Abs(float) > maxMagnitude {
+			return 0, errors.New("expected an unquoted integer")
+		}
+		number = int64(float)
+	}
+	if number < minimum || number > maxMagnitude {
+		return 0, fmt.Errorf("expected an integer from %d to %d", minimum, maxMagnitude)
+	}
+	return T(number), nil
+}
+
+func decodeString(raw []byte) ([]byte, error) {
+	if raw[0] != '"' {
+		return nil, errors.New("expected a string")
+	}
+	if bytes.IndexByte(raw, '\\') < 0 {
+		return raw[1 : len(raw)-1], nil
+	}
+	var text string
+	err := json.Unmarshal(raw, &text)
+	return []byte(text), err
+}
+
+func decodeEnum[T ~uint8](raw []byte, names []string) (T, error) {
+	text, _ := decodeString(raw) // Any other value matches no name.
+	for index, name := range names {
+		if name != "" && name == string(text) {
+			return T(index), nil
+		}
+	}
+	return 0, fmt.Errorf("expected one of %s", strings.TrimPrefix(strings.Join(names, ", "), ", "))
+}
+
+func (s *Symbols) decodeID(raw []byte) (uint64, error) {
+	if raw[0] == '-' || ('0' <= raw[0] && raw[0] <= '9') {
+		return s.internToken(raw), nil
+	}
+	text, err := decodeString(raw)
+	if err != nil {
+		return 0, errors.New("expected a string or an integer")
+	}
+	return s.internToken(text), nil
+}
+
+func (s *Symbols) decodeIdentity(raw []byte) (Identity, error) {
+	token, err := s.decodeID(raw)
+	return s.internIdentity(token), err
+}
+
+// decodeList accepts any value, because routers are only displayed.
+func decodeList(raw []byte) []string {
+	var elements []json.RawMessage
+	if json.Unmarshal(raw, &elements) != nil {
+		elements = []json.RawMessage{raw}
+	}
+	list := make([]string, len(elements))
+	for index, element := range elements {
+		if json.Unmarshal(element, &list[index]) != nil {
+			list[index] = string(element)
+		}
+	}
+	return list
+}
