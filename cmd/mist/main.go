@@ -43,6 +43,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		// One command per line.
 		newCheckCommand(),
+		newRouterCommand(),
 	)
 	return root
 }

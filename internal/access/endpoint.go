@@ -11,6 +11,9 @@ const (
 	TransportWebSocket
 )
 
+// WebSocketProtocol is the subprotocol of TransportWebSocket, in which one binary message is one packet.
+const WebSocketProtocol = "mist.v1"
+
 // Endpoint is a phone's network address as a portal sees it. It holds no pointer, and has no String
 // method so that it cannot reach a log in readable form by accident.
 type Endpoint struct {

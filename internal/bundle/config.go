@@ -31,6 +31,10 @@ type Config struct {
 	// DataDirectory holds a lighthouse's bindings. The default is "data".
 	DataDirectory string     `toml:"data_directory"`
 	LogLevel      slog.Level `toml:"log_level"`
+	// Debug enables /debug/pprof, the runtime's crash reports and core dumps, which help to find a bug.
+	// It is off because all three can reveal phones' data; turn it on only in a test network. See
+	// journal/router-process.md.
+	Debug bool `toml:"debug,omitempty"`
 	// SourceAddress is the local address of outgoing links. If it is not valid, the kernel chooses.
 	SourceAddress netip.Addr `toml:"source_address,omitempty"`
 	Listen        Listen     `toml:"listen"`

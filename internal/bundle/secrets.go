@@ -48,6 +48,9 @@ func (b *Bundle) EraseRetiredKeys(now time.Time) error {
 	return b.saveContents()
 }
 
+// EraseSecrets overwrites the group's secrets in memory, once a reload has replaced b.
+func (b *Bundle) EraseSecrets() { clear(b.contents.Secrets) }
+
 func (b *Bundle) saveContents() error {
 	encoded := b.contents.Encode()
 	defer clear(encoded)

@@ -4,6 +4,7 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"fmt"
+	"reflect"
 
 	"github.com/vanterra/mist/internal/crypt"
 )
@@ -64,9 +65,21 @@ func (k *Keyring) Load(secrets []Secret, generation uint8, epoch uint64) error {
 	if loaded.privateKeys[generation] == nil {
 		return fmt.Errorf("no group secret has key generation %d", generation)
 	}
-	*k = loaded
+	k.Replace(&loaded)
 	return nil
 }
+
+// Replace takes over the keys of next, and overwrites its own, which would otherwise stay in freed
+// memory.
+func (k *Keyring) Replace(next *Keyring) {
+	for _, key := range k.keys {
+		eraseCipher(key.aead)
+	}
+	*k, *next = *next, Keyring{}
+}
+
+// eraseCipher zeroes the key schedule that a library's cipher points to. No library has a call for it.
+func eraseCipher(pointer any) { reflect.ValueOf(pointer).Elem().SetZero() }
 
 // newEpochKey prepares AES-256-GCM with a 128-bit nonce. Members share the key and draw nonces at
 // random, because a counter would reveal which member sealed a handle, and when.
@@ -77,6 +90,7 @@ func newEpochKey(secret *Secret) (epochKey, error) {
 		return epochKey{}, fmt.Errorf("prepare handle key: %w", err)
 	}
 	aead, err := cipher.NewGCMWithNonceSize(block, nonceSize)
+	eraseCipher(block) // The AEAD has its own copy.
 	if err != nil {
 		return epochKey{}, fmt.Errorf("prepare handle key: %w", err)
 	}

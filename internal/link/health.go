@@ -65,9 +65,16 @@ func (m *Mesh) runTimers() {
 			}
 		}
 	}
-	if m.now < m.nextTick {
-		return
+	if m.now >= m.nextTick {
+		m.runTick()
 	}
+	// The estimate falls only as steps run, so they must continue after the load has ended.
+	if m.GetQueueDelay() > negligibleDelay {
+		m.scheduleTick()
+	}
+}
+
+func (m *Mesh) runTick() {
 	lateness, current := m.now.Sub(m.nextTick), m.getAdvertisement()
 	m.nextTick = clock.Never
 	for _, p := range m.peers {

@@ -18,7 +18,7 @@ import (
 // A frame's type is its class, its time is its deadline in the receiver's clock, and its body is the
 // payload. A header's type is 0x80 + Version, its time is the sender's clock, and its body is:
 //
-//	flags u8 | received offset u32 | echo i64 | echo hold u32 | queue delay u32 | upstream delay u32 | boot u32
+//	flags u8 | received offset u32 | echo i64 | echo hold u32 | queue delay u32 | boot u32
 //
 // Times are in nanoseconds and durations in microseconds.
 const (
@@ -27,7 +27,7 @@ const (
 
 	typeHeader     = 0x80 + Version
 	prefixSize     = 12
-	headerBodySize = 29
+	headerBodySize = 25
 )
 
 const (
@@ -79,7 +79,7 @@ func (h *header) append(buffer []byte) []byte {
 	buffer = append(appendPrefix(buffer, typeHeader, headerBodySize, h.time), flags)
 	buffer = binary.BigEndian.AppendUint32(buffer, h.receivedOffset)
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(h.echo))
-	for _, duration := range [...]time.Duration{h.echoHold, h.queueDelay, h.status.UpstreamDelay} {
+	for _, duration := range [...]time.Duration{h.echoHold, h.queueDelay} {
 		buffer = binary.BigEndian.AppendUint32(buffer, uint32(min(max(duration.Microseconds(), 0), math.MaxUint32)))
 	}
 	return binary.BigEndian.AppendUint32(buffer, h.status.Boot)
@@ -97,10 +97,7 @@ func parseHeader(headerTime clock.Time, body []byte) header {
 	parseDuration := func(offset int) time.Duration {
 		return time.Duration(binary.BigEndian.Uint32(body[offset:])) * time.Microsecond
 	}
-	status := node.Status{
-		Ready: body[0]&flagReady != 0, Leader: body[0]&flagLeader != 0,
-		UpstreamDelay: parseDuration(21), Boot: binary.BigEndian.Uint32(body[25:]),
-	}
+	status := node.Status{Ready: body[0]&flagReady != 0, Leader: body[0]&flagLeader != 0, Boot: binary.BigEndian.Uint32(body[21:])}
 	return header{
 		advertisement:  advertisement{status, parseDuration(17)},
 		time:           headerTime,

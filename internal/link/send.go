@@ -60,9 +60,6 @@ func (m *Mesh) flush() {
 		}
 	}
 	m.flushList = m.flushList[:0]
-	if current.hasDelay() {
-		m.scheduleTick()
-	}
 	if cap(m.batch) > retainedBytes {
 		m.batch = nil
 	}

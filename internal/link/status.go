@@ -9,10 +9,8 @@ import (
 // negligibleDelay is the largest advertised delay that is not worth a batch of its own to correct.
 const negligibleDelay = 4 * time.Millisecond
 
-// SetStatus implements node.Network. A change of Ready, Leader or Boot is written to every neighbor at
-// once. A rising delay travels with acknowledgments, so it reaches the neighbors that cause it.
+// SetStatus implements node.Network. A change is written to every neighbor at once.
 func (m *Mesh) SetStatus(status node.Status) {
-	m.status.UpstreamDelay = status.UpstreamDelay
 	if status != m.status {
 		m.status = status
 		m.advertiseToAll()
@@ -43,13 +41,10 @@ func (m *Mesh) getAdvertisement() advertisement {
 }
 
 // hasDelay reports whether the advertisement may later need a correction.
-func (a advertisement) hasDelay() bool {
-	return max(a.queueDelay, a.status.UpstreamDelay) > negligibleDelay
-}
+func (a advertisement) hasDelay() bool { return a.queueDelay > negligibleDelay }
 
-// overstates reports whether a delay has fallen substantially. A neighbor that stopped sending because
-// of the delay gets no acknowledgments, so it must be told.
+// overstates reports whether the delay has fallen substantially. A rising delay travels with
+// acknowledgments to the neighbors that cause it, but one that has stopped sending gets none.
 func (a advertisement) overstates(current advertisement) bool {
-	hasFallen := func(sent, current time.Duration) bool { return sent > negligibleDelay && current < sent*3/4 }
-	return hasFallen(a.queueDelay, current.queueDelay) || hasFallen(a.status.UpstreamDelay, current.status.UpstreamDelay)
+	return a.hasDelay() && current.queueDelay < a.queueDelay*3/4
 }

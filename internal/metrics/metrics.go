@@ -30,6 +30,13 @@ func (s *Set) newCounterVector(name, help, label string) *prometheus.CounterVec 
 // CountDrop increments mist_drops_total for a constant reason.
 func (s *Set) CountDrop(reason string) { s.drops.WithLabelValues(reason).Inc() }
 
+// CountDrops is CountDrop for count packets. It is cheap if count is zero.
+func (s *Set) CountDrops(reason string, count uint64) {
+	if count > 0 {
+		s.drops.WithLabelValues(reason).Add(float64(count))
+	}
+}
+
 // CountRefusal increments mist_refusals_total for a constant reason.
 func (s *Set) CountRefusal(reason string) { s.refusals.WithLabelValues(reason).Inc() }
 

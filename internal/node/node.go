@@ -48,8 +48,6 @@ type Status struct {
 	Leader bool
 	// Boot is a portal's random boot ID, and zero for other levels.
 	Boot uint32
-	// UpstreamDelay is the queueing delay that the router sees at the level above it.
-	UpstreamDelay time.Duration
 }
 
 // Peer is the state of the link to one neighbor.

@@ -34,6 +34,8 @@ type Report struct {
 	ReloadError          string `json:"reload_error,omitempty"`
 	NeighborCount        int    `json:"neighbors"`
 	HealthyNeighborCount int    `json:"healthy_neighbors"`
+	// UnhealthyNeighbors names the neighbors that are disconnected or leave frames unacknowledged.
+	UnhealthyNeighbors []string `json:"unhealthy_neighbors,omitempty"`
 	// Metrics holds the router's own counters and gauges, keyed as in the Prometheus text format:
 	// `mist_attachments`, `mist_events_total{event="invite"}`.
 	Metrics map[string]float64 `json:"metrics"`

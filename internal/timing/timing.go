@@ -55,10 +55,16 @@ const (
 	QueueDelayWindow = 20 * time.Millisecond
 	// DeliverySlice is how long a router handles one kind of input before it polls its sockets again.
 	DeliverySlice = 2 * time.Millisecond
+	// WebSocketSetupTimeout bounds a phone's handshakes, and then the wait for its first packet.
+	WebSocketSetupTimeout = 10 * time.Second
+	// WallClockCheckInterval is how soon a router notices a step of its wall clock.
+	WallClockCheckInterval = 15 * time.Second
+	// CertificateWarningInterval is the period of warnings about a router's own certificate.
+	CertificateWarningInterval = time.Hour
 	// DrainQuietPeriod is how long a draining router must receive no phone traffic before it exits.
 	DrainQuietPeriod = 500 * time.Millisecond
 	// DrainTimeout bounds a graceful drain.
-	DrainTimeout = 5 * time.Second
+	DrainTimeout = 10 * time.Second
 )
 
 // Replication.

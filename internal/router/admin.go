@@ -1,0 +1,94 @@
+package router
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/vanterra/mist/internal/status"
+)
+
+// adminTimeout bounds the wait for a request's header, and for the event loop's answer.
+const adminTimeout = 5 * time.Second
+
+// serveAdmin serves the admin endpoints until ctx ends.
+func (r *Router) serveAdmin(ctx context.Context) {
+	server := &http.Server{
+		// A page in the operator's browser must not be able to drain the router.
+		Handler:           http.NewCrossOriginProtection().Handler(r.newAdminHandler()),
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ReadHeaderTimeout: adminTimeout,
+		IdleTimeout:       time.Minute,
+		// The server's own messages name the client's address.
+		ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelError),
+	}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	_ = server.Serve(r.adminListener) // It ends with ctx.
+}
+
+func (r *Router) newAdminHandler() http.Handler {
+	mux := http.NewServeMux()
+	// Every GET needs the event loop, so a stalled router is not reported as healthy.
+	handleReport := func(path string, respond func(http.ResponseWriter, *http.Request, *status.Report)) {
+		mux.HandleFunc("GET "+path, func(writer http.ResponseWriter, request *http.Request) {
+			ctx, cancel := context.WithTimeout(request.Context(), adminTimeout)
+			defer cancel()
+			if report := r.getReport(ctx); report != nil {
+				respond(writer, request, report)
+			} else {
+				http.Error(writer, "the event loop does not respond", http.StatusServiceUnavailable)
+			}
+		})
+	}
+	handleReport("/healthz", func(writer http.ResponseWriter, _ *http.Request, _ *status.Report) { _, _ = fmt.Fprintln(writer, "ok") })
+	handleReport("/readyz", respondReadiness)
+	handleReport("/status", r.respondStatus)
+	metricsHandler := promhttp.HandlerFor(r.metrics.Registry, promhttp.HandlerOpts{DisableCompression: true})
+	handleReport("/metrics", func(writer http.ResponseWriter, request *http.Request, _ *status.Report) {
+		metricsHandler.ServeHTTP(writer, request)
+	})
+	mux.HandleFunc("POST /reload", func(writer http.ResponseWriter, request *http.Request) {
+		if err := r.Reload(request.Context()); err != nil {
+			http.Error(writer, err.Error(), http.StatusUnprocessableEntity)
+		}
+	})
+	mux.HandleFunc("POST /drain", func(writer http.ResponseWriter, _ *http.Request) {
+		r.Drain()
+		writer.WriteHeader(http.StatusAccepted)
+	})
+	if r.configuration.Load().Config.Debug {
+		mux.HandleFunc("GET /debug/pprof/", pprof.Index)
+		mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	}
+	return mux
+}
+
+func respondReadiness(writer http.ResponseWriter, _ *http.Request, report *status.Report) {
+	switch {
+	case report.Ready:
+		_, _ = fmt.Fprintln(writer, "ready")
+	case report.Draining:
+		http.Error(writer, "draining", http.StatusServiceUnavailable)
+	case report.CertificateError != "":
+		http.Error(writer, report.CertificateError, http.StatusServiceUnavailable)
+	default:
+		http.Error(writer, fmt.Sprintf("not ready: %d of %d neighbors are healthy", report.HealthyNeighborCount, report.NeighborCount), http.StatusServiceUnavailable)
+	}
+}
+
+func (r *Router) respondStatus(writer http.ResponseWriter, _ *http.Request, report *status.Report) {
+	var err error
+	if report.Metrics, err = r.getMetricValues(); err != nil {
+		http.Error(writer, err.Error(), http.StatusInternalServerError)
+		return
+	}
+	writer.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(writer).Encode(report) // The client may have gone.
+}

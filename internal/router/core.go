@@ -1,0 +1,66 @@
+package router
+
+import (
+	"fmt"
+
+	"github.com/vanterra/mist/internal/access"
+	"github.com/vanterra/mist/internal/bundle"
+	"github.com/vanterra/mist/internal/clock"
+	"github.com/vanterra/mist/internal/lighthouse"
+	"github.com/vanterra/mist/internal/node"
+	"github.com/vanterra/mist/internal/phonenet"
+	"github.com/vanterra/mist/internal/portal"
+	"github.com/vanterra/mist/internal/registry"
+	"github.com/vanterra/mist/internal/relay"
+	"github.com/vanterra/mist/internal/spine"
+	"github.com/vanterra/mist/internal/topology"
+)
+
+func (r *Router) createCore(loaded *bundle.Bundle, environment node.Environment) error {
+	r.drainCore = func() {}
+	switch loaded.View.Self.Level {
+	case topology.Portal:
+		return r.createPortal(loaded, environment)
+	case topology.Relay:
+		r.core = relay.New(environment, loaded.View, &r.keyring)
+	case topology.Spine:
+		r.core = spine.New(environment, loaded.View, &r.keyring)
+	case topology.Lighthouse:
+		return r.createLighthouse(loaded, environment)
+	}
+	return nil
+}
+
+func (r *Router) createPortal(loaded *bundle.Bundle, environment node.Environment) error {
+	r.sockets = phonenet.New(r.loop, r.metrics, func(now clock.Time, from access.Endpoint, packet []byte) {
+		r.portal.HandlePacket(now, from, packet)
+	})
+	r.closers = append(r.closers, r.sockets.Close)
+	for _, address := range loaded.Config.Listen.UDP {
+		if err := r.sockets.ListenUDP(address); err != nil {
+			return fmt.Errorf("listen.udp: %w", err)
+		}
+	}
+	r.portal = portal.New(environment, loaded.View, portal.Config{StaticKey: loaded.StaticKey, Socket: r.sockets})
+	r.portal.SetDirectory(loaded.DirectoryVersion, loaded.Directory)
+	r.core, r.drainCore = r.portal, r.portal.Drain
+	return nil
+}
+
+func (r *Router) createLighthouse(loaded *bundle.Bundle, environment node.Environment) error {
+	storage, err := registry.OpenDiskStorage(loaded.Config.DataDirectory, r.loop.Wake)
+	if err != nil {
+		return fmt.Errorf("data_directory: %w", err)
+	}
+	r.closers = append(r.closers, func() {
+		if err := storage.Close(); err != nil {
+			r.logger.Error("closing the data directory failed", "error", err)
+		}
+	})
+	replica, err := registry.New(environment, loaded.View, storage)
+	if err != nil {
+		return fmt.Errorf("data_directory %s: %w", loaded.Config.DataDirectory, err)
+	}
+	r.core, r.drainCore = lighthouse.New(environment, loaded.View, &r.keyring, replica), replica.Drain
+	return nil
+}

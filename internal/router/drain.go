@@ -1,0 +1,57 @@
+package router
+
+import (
+	"context"
+	"time"
+
+	"github.com/vanterra/mist/internal/node"
+	"github.com/vanterra/mist/internal/timing"
+)
+
+// Drain makes Run return once the router's traffic has moved elsewhere. It does not block.
+func (r *Router) Drain() {
+	if !r.isDraining.Swap(true) {
+		close(r.drainRequested)
+	}
+}
+
+// awaitDrain returns when a drain has completed or timed out, or ctx has ended. The router serves
+// whatever reaches it throughout.
+func (r *Router) awaitDrain(ctx context.Context) {
+	select {
+	case <-r.drainRequested:
+	case <-ctx.Done():
+		return
+	}
+	r.logger.Info("drain started")
+	ctx, cancel := context.WithTimeout(ctx, timing.DrainTimeout)
+	defer cancel()
+	var previousCounts [node.ClassCount]uint64
+	r.loop.Call(ctx, func() {
+		r.loop.Mesh.Drain()
+		r.drainCore()
+		previousCounts = r.getPhoneFrameCounts()
+	})
+	for isIdle := false; ; {
+		select {
+		case <-time.After(timing.DrainQuietPeriod):
+		case <-ctx.Done():
+			r.logger.Warn("drain ended while the router was still in use")
+			return
+		}
+		if r.loop.Call(ctx, func() {
+			counts := r.getPhoneFrameCounts()
+			isIdle = counts == previousCounts && !r.loop.Mesh.GetStatus().Leader && (r.portal == nil || r.portal.GetAttachmentCount() == 0)
+			previousCounts = counts
+		}) && isIdle {
+			return
+		}
+	}
+}
+
+// getPhoneFrameCounts leaves out replication, which continues until the router exits.
+func (r *Router) getPhoneFrameCounts() [node.ClassCount]uint64 {
+	counts := r.loop.Mesh.GetCounts().Received
+	counts[node.ClassControl] = 0
+	return counts
+}

@@ -1,0 +1,54 @@
+package router
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/vanterra/mist/internal/bundle"
+	"github.com/vanterra/mist/internal/topology"
+)
+
+// ConfigureProcess prepares a process that will run only the given router. It replaces os.Stderr.
+func ConfigureProcess(loaded *bundle.Bundle) error {
+	// One thread runs the event loop. Idle processors would only spin each time that it wakes. A
+	// lighthouse has a second one for its disk.
+	if os.Getenv("GOMAXPROCS") == "" {
+		processorCount := 1
+		if loaded.View.Self.Level == topology.Lighthouse {
+			processorCount = 2
+		}
+		runtime.GOMAXPROCS(processorCount)
+	}
+	if loaded.Config.Debug {
+		return nil
+	}
+	// The limit, unlike PR_SET_DUMPABLE, leaves /proc/PID/mem readable for `mist audit`.
+	if err := errors.Join(unix.Setrlimit(unix.RLIMIT_CORE, &unix.Rlimit{}), discardRuntimeOutput()); err != nil {
+		return fmt.Errorf("disable crash dumps: %w", err)
+	}
+	return nil
+}
+
+// discardRuntimeOutput moves os.Stderr to another descriptor and points descriptor 2 at the null
+// device. The runtime writes a fatal error's stacks there, with arguments that may be a phone's data,
+// and a program can neither recover from that nor lower the traceback level.
+func discardRuntimeOutput() error {
+	descriptor, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	null, err := os.OpenFile(os.DevNull, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer null.Close()
+	runtimeStderr, os.Stderr = os.Stderr, os.NewFile(uintptr(descriptor), "stderr")
+	return unix.Dup3(int(null.Fd()), unix.Stderr, 0)
+}
+
+// runtimeStderr keeps the garbage collector from closing descriptor 2, which a socket would then reuse.
+var runtimeStderr *os.File //nolint:unused // Only the reference matters.

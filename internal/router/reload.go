@@ -1,0 +1,144 @@
+package router
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"reflect"
+	"time"
+
+	"github.com/vanterra/mist/internal/bundle"
+	"github.com/vanterra/mist/internal/clock"
+	"github.com/vanterra/mist/internal/handle"
+	"github.com/vanterra/mist/internal/logging"
+	"github.com/vanterra/mist/internal/timing"
+)
+
+// Reload installs the configuration and bundle that are on disk. On an error the running ones stay.
+func (r *Router) Reload(ctx context.Context) error {
+	result := make(chan error, 1)
+	select {
+	case r.reloadRequests <- result:
+		return <-result
+	case <-ctx.Done():
+		return errStopped
+	}
+}
+
+// runControl is the control goroutine.
+func (r *Router) runControl(ctx context.Context) {
+	for {
+		now := time.Now()
+		r.checkCertificate(now)
+		r.rotateKeys(ctx, now)
+		// A timer runs on the monotonic clock, so only polling notices a step of the wall clock.
+		select {
+		case <-time.After(min(timing.WallClockCheckInterval, r.configuration.Load().GetNextEpochStart(now).Sub(now))):
+		case result := <-r.reloadRequests:
+			err := r.reload(ctx)
+			if err != nil {
+				r.recordReloadFailure(err)
+			}
+			result <- err
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (r *Router) reload(ctx context.Context) error {
+	now, previous := time.Now(), r.configuration.Load()
+	next, err := previous.Reload(now)
+	if err != nil {
+		return err
+	}
+	var keyring handle.Keyring
+	if err := next.LoadKeyring(&keyring, now); err != nil {
+		return err
+	}
+	// The bundle is installed on disk by now, so it takes effect even if the operator's certificate is bad.
+	certificate, certificateErr := loadWebSocketCertificate(next)
+	if certificateErr != nil {
+		certificate = previous.webSocketCertificate
+	}
+	isInstalled := r.loop.Call(ctx, func() {
+		r.keyring.Replace(&keyring)
+		r.loop.SetCredentials(next.View, next.Credentials)
+		r.core.SetView(clock.Now(), next.View)
+		if r.portal != nil {
+			r.portal.SetStaticKey(next.StaticKey)
+			r.portal.SetDirectory(next.DirectoryVersion, next.Directory)
+		}
+		r.configuration.Store(&configuration{Bundle: next, webSocketCertificate: certificate})
+	})
+	if !isInstalled {
+		return errStopped
+	}
+	previous.EraseSecrets()
+	r.connector.SetCredentials(next.View, next.Credentials)
+	r.logLevel.Set(next.Config.LogLevel)
+	r.epoch, r.lastWarning = 0, time.Time{}
+	r.logger.Info("configuration reloaded", "topology_version", next.View.Version, "key_generation", next.View.KeyGeneration)
+	if requiresRestart(previous.Config, next.Config) {
+		r.logger.Warn("changes to listen, source_address, data_directory and debug take effect after a restart")
+	}
+	return certificateErr
+}
+
+func requiresRestart(previous, next bundle.Config) bool {
+	next.BundleDirectory, next.LogLevel, next.WebSocketTLS = previous.BundleDirectory, previous.LogLevel, previous.WebSocketTLS
+	return !reflect.DeepEqual(previous, next)
+}
+
+func (r *Router) recordReloadFailure(err error) {
+	failed := *r.configuration.Load()
+	failed.reloadErr = err
+	r.configuration.Store(&failed)
+	r.logger.Error("reload refused; the working configuration stays", logging.KeyCause, err.Error())
+}
+
+func loadWebSocketCertificate(loaded *bundle.Bundle) (*tls.Certificate, error) {
+	files := loaded.Config.WebSocketTLS
+	if files.CertificateFile == "" {
+		return new(loaded.Credentials.GetCertificate()), nil
+	}
+	certificate, err := tls.LoadX509KeyPair(files.CertificateFile, files.KeyFile)
+	if err != nil {
+		return nil, fmt.Errorf("websocket_tls: %s and %s: %w", files.CertificateFile, files.KeyFile, err)
+	}
+	return &certificate, nil
+}
+
+// rotateKeys moves the keyring to the epoch of now, and erases the retired keys. It retries a failure
+// at its next call.
+func (r *Router) rotateKeys(ctx context.Context, now time.Time) {
+	current := r.configuration.Load()
+	if epoch := bundle.GetEpoch(now, current.View.HandleEpoch); epoch != r.epoch {
+		var keyring handle.Keyring
+		if err := current.LoadKeyring(&keyring, now); err != nil {
+			r.logger.Error("handle key rotation failed", logging.KeyCause, err.Error())
+			return
+		}
+		r.loop.Call(ctx, func() { r.keyring.Replace(&keyring) })
+		r.epoch = epoch
+	}
+	if err := current.EraseRetiredKeys(now); err != nil {
+		r.logger.Error("erasing retired handle keys failed", logging.KeyCause, err.Error())
+	}
+}
+
+// checkCertificate only reports. Every handshake checks validity anew, so a router whose clock is
+// corrected, or whose certificate starts, connects by itself.
+func (r *Router) checkCertificate(now time.Time) {
+	credentials := r.configuration.Load().Credentials
+	if now.Sub(r.lastWarning) < timing.CertificateWarningInterval {
+		return
+	}
+	if err := credentials.CheckValidity(now); err != nil {
+		r.logger.Error("neighbors refuse new links until this router's certificate is valid", logging.KeyCause, err.Error())
+		r.lastWarning = now
+	} else if credentials.IsExpiring(now) {
+		r.logger.Warn("this router's certificate expires soon; install a renewed bundle", "expiry", credentials.GetExpiry())
+		r.lastWarning = now
+	}
+}

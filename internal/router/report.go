@@ -1,0 +1,122 @@
+package router
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+
+	"github.com/vanterra/mist/internal/link"
+	"github.com/vanterra/mist/internal/metrics"
+	"github.com/vanterra/mist/internal/node"
+	"github.com/vanterra/mist/internal/status"
+	"github.com/vanterra/mist/internal/topology"
+)
+
+var classNames = [node.ClassCount]string{"control", "in_call", "register", "invite"}
+
+// gauges are the metrics that getReport brings up to date, so that the hot path does not.
+type gauges struct {
+	ready, leader, topologyVersion, certificateExpiry, reloadSuccessful prometheus.Gauge
+	neighbors, healthyNeighbors, queueDelay                             prometheus.Gauge
+	frames                                                              *prometheus.CounterVec
+	// countedFrames is the part of the mesh's counts that frames includes.
+	countedFrames link.Counts
+}
+
+func newGauges(set *metrics.Set, self *topology.Router, version string) gauges {
+	info := prometheus.NewGauge(prometheus.GaugeOpts{
+		Name: "mist_info", Help: "Always 1; the labels describe the router.",
+		ConstLabels: prometheus.Labels{"level": self.Level.String(), "group": strconv.Itoa(int(self.Group)), "version": version},
+	})
+	info.Set(1)
+	frames := prometheus.NewCounterVec(prometheus.CounterOpts{Name: "mist_frames_total", Help: "Frames on links."}, []string{"class", "direction"})
+	set.Registry.MustRegister(info, frames, collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return gauges{
+		ready:             set.NewGauge("ready", "Whether the router can do its whole job."),
+		leader:            set.NewGauge("leader", "Whether the lighthouse accepts registrations."),
+		topologyVersion:   set.NewGauge("topology_version", "Version of the installed topology."),
+		certificateExpiry: set.NewGauge("certificate_expiry_timestamp_seconds", "End of the router's certificate."),
+		reloadSuccessful:  set.NewGauge("last_reload_successful", "Whether the last reload was accepted."),
+		neighbors:         set.NewGauge("neighbors", "Neighbors in the topology."),
+		healthyNeighbors:  set.NewGauge("neighbors_healthy", "Neighbors that are connected and acknowledge frames."),
+		queueDelay:        set.NewGauge("queue_delay_seconds", "How long input waits for the router."),
+		frames:            frames,
+	}
+}
+
+// getReport returns the router's state without Metrics, and updates the gauges. It returns nil if the
+// event loop does not answer before ctx ends.
+func (r *Router) getReport(ctx context.Context) *status.Report {
+	var report *status.Report
+	if !r.loop.Call(ctx, func() { report = r.buildReport(); r.updateGauges(report) }) {
+		return nil
+	}
+	return report
+}
+
+func (r *Router) buildReport() *status.Report {
+	current, advertised := r.configuration.Load(), r.loop.Mesh.GetStatus()
+	self := &current.View.Self
+	report := &status.Report{
+		Name: self.Name, Level: self.Level, Group: self.Group, Version: r.options.Version,
+		Ready: advertised.Ready, Draining: r.isDraining.Load(), Leader: advertised.Leader,
+		TopologyVersion: current.View.Version, KeyGeneration: current.View.KeyGeneration,
+		CertificateExpiry: current.Credentials.GetExpiry(), NeighborCount: len(current.View.Neighbors),
+	}
+	if err := current.Credentials.CheckValidity(time.Now()); err != nil {
+		report.CertificateError = err.Error()
+	}
+	if current.reloadErr != nil {
+		report.ReloadError = current.reloadErr.Error()
+	}
+	for _, neighbor := range current.View.Neighbors {
+		if r.loop.Mesh.GetPeer(neighbor.ID).Healthy {
+			report.HealthyNeighborCount++
+		} else {
+			report.UnhealthyNeighbors = append(report.UnhealthyNeighbors, neighbor.Name)
+		}
+	}
+	return report
+}
+
+func (r *Router) updateGauges(report *status.Report) {
+	g, toNumber := &r.gauges, map[bool]float64{true: 1}
+	g.ready.Set(toNumber[report.Ready])
+	g.leader.Set(toNumber[report.Leader])
+	g.reloadSuccessful.Set(toNumber[report.ReloadError == ""])
+	g.topologyVersion.Set(float64(report.TopologyVersion))
+	g.certificateExpiry.Set(float64(report.CertificateExpiry.Unix()))
+	g.neighbors.Set(float64(report.NeighborCount))
+	g.healthyNeighbors.Set(float64(report.HealthyNeighborCount))
+	g.queueDelay.Set(r.loop.Mesh.GetQueueDelay().Seconds())
+	counts := r.loop.Mesh.GetCounts()
+	for class, name := range classNames {
+		g.frames.WithLabelValues(name, "received").Add(float64(counts.Received[class] - g.countedFrames.Received[class]))
+		g.frames.WithLabelValues(name, "sent").Add(float64(counts.Sent[class] - g.countedFrames.Sent[class]))
+	}
+	g.countedFrames = counts
+}
+
+// getMetricValues returns every counter and gauge, keyed as in the Prometheus text format.
+func (r *Router) getMetricValues() (map[string]float64, error) {
+	families, err := r.metrics.Registry.Gather()
+	values := make(map[string]float64)
+	for _, family := range families {
+		for _, metric := range family.GetMetric() {
+			key, labels := family.GetName(), []string(nil)
+			for _, label := range metric.GetLabel() {
+				labels = append(labels, fmt.Sprintf("%s=%q", label.GetName(), label.GetValue()))
+			}
+			if len(labels) > 0 {
+				key += "{" + strings.Join(labels, ",") + "}"
+			}
+			values[key] = metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
+		}
+	}
+	return values, err
+}

@@ -1,0 +1,180 @@
+// Package router runs one router: it joins a bundle, a core, the event loop and the listeners, and
+// provides reload, key rotation, drain and the admin endpoints.
+//
+// The event loop's goroutine owns the core, the mesh and the keyring. The control goroutine owns the
+// bundle and does all file I/O, so neither a reload nor a key rotation stalls traffic.
+package router
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/vanterra/mist/internal/bundle"
+	"github.com/vanterra/mist/internal/crypt"
+	"github.com/vanterra/mist/internal/eventloop"
+	"github.com/vanterra/mist/internal/handle"
+	"github.com/vanterra/mist/internal/linktls"
+	"github.com/vanterra/mist/internal/logging"
+	"github.com/vanterra/mist/internal/metrics"
+	"github.com/vanterra/mist/internal/node"
+	"github.com/vanterra/mist/internal/phonenet"
+	"github.com/vanterra/mist/internal/portal"
+)
+
+var (
+	errPanic   = errors.New("the router stopped after a panic; its log has the stack")
+	errStopped = errors.New("the router is stopping")
+)
+
+// Options is what a Router needs besides its bundle.
+type Options struct {
+	// Version is that of the software.
+	Version   string
+	LogOutput io.Writer
+}
+
+// Router is one router of any level.
+type Router struct {
+	options  Options
+	logLevel slog.LevelVar
+	logger   *slog.Logger
+	metrics  *metrics.Set
+	gauges   gauges
+	// configuration is replaced as a whole, by the control goroutine only.
+	configuration atomic.Pointer[configuration]
+
+	loop    *eventloop.Loop
+	core    node.Core
+	keyring handle.Keyring
+	// drainCore starts the core's own part of a drain.
+	drainCore func()
+	// portal and sockets are nil above the lowest level.
+	portal  *portal.Portal
+	sockets *phonenet.Sockets
+
+	linkListener, webSocketListener, adminListener net.Listener
+	connector                                      *linktls.Connector
+	// closers release resources, last first.
+	closers []func()
+
+	// epoch is that of the keyring, and lastWarning the time of the last certificate warning.
+	epoch       uint64
+	lastWarning time.Time
+
+	reloadRequests chan chan<- error
+	drainRequested chan struct{}
+	isDraining     atomic.Bool
+}
+
+// configuration is everything that a reload replaces.
+type configuration struct {
+	*bundle.Bundle
+	webSocketCertificate *tls.Certificate
+	// reloadErr tells why the last reload was refused.
+	reloadErr error
+}
+
+// New binds the listeners and loads the stored state. Run releases them.
+func New(loaded *bundle.Bundle, options Options) (*Router, error) {
+	r := &Router{options: options, metrics: metrics.NewSet(), reloadRequests: make(chan chan<- error), drainRequested: make(chan struct{})}
+	r.logLevel.Set(loaded.Config.LogLevel)
+	r.logger = logging.New(options.LogOutput, &r.logLevel).With(logging.KeyRouter, loaded.View.Self.Name)
+	if err := r.initialize(loaded); err != nil {
+		r.release()
+		return nil, err
+	}
+	if loaded.RefusedUpdate != nil {
+		r.recordReloadFailure(loaded.RefusedUpdate)
+	}
+	return r, nil
+}
+
+func (r *Router) initialize(loaded *bundle.Bundle) (err error) {
+	certificate, err := loadWebSocketCertificate(loaded)
+	if err != nil {
+		return err
+	}
+	r.configuration.Store(&configuration{Bundle: loaded, webSocketCertificate: certificate})
+	r.gauges = newGauges(r.metrics, &loaded.View.Self, r.options.Version)
+	listen := loaded.Config.Listen
+	if err := errors.Join(r.listen(&r.adminListener, "listen.admin", listen.Admin), r.listen(&r.linkListener, "listen.link", listen.Link),
+		r.listen(&r.webSocketListener, "listen.websocket", listen.WebSocket), loaded.LoadKeyring(&r.keyring, time.Now())); err != nil {
+		return err
+	}
+	random := crypt.NewRandom()
+	r.loop, err = eventloop.New(eventloop.Config{View: loaded.View, Credentials: loaded.Credentials, Random: random, Metrics: r.metrics, Logger: r.logger})
+	if err != nil {
+		return err
+	}
+	r.closers = append(r.closers, r.loop.Close)
+	return r.createCore(loaded, node.Environment{Network: r.loop.Mesh, Random: random, Metrics: r.metrics, Logger: r.logger, ReadWallClock: time.Now})
+}
+
+// listen binds *listener if address is valid.
+func (r *Router) listen(listener *net.Listener, key string, address netip.AddrPort) (err error) {
+	if !address.IsValid() {
+		return nil
+	}
+	// Every protocol here has its own timeouts, so TCP keepalives would only add wake-ups.
+	if *listener, err = (&net.ListenConfig{KeepAlive: -1}).Listen(context.Background(), "tcp", address.String()); err != nil {
+		return fmt.Errorf("%s: %w", key, err)
+	}
+	r.closers = append(r.closers, func() { _ = (*listener).Close() })
+	return nil
+}
+
+func (r *Router) release() {
+	for _, closer := range slices.Backward(r.closers) {
+		closer()
+	}
+}
+
+// Run serves until a drain completes, ctx ends or the core fails, and then releases everything.
+func (r *Router) Run(ctx context.Context) error {
+	defer r.release()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	current := r.configuration.Load()
+	r.logger.Info("router started", "topology_version", current.View.Version)
+	r.connector = linktls.NewConnector(linktls.Config{
+		Listener: r.linkListener, SourceAddress: current.Config.SourceAddress, HandleStream: r.loop.AdoptStream, Metrics: r.metrics, Logger: r.logger,
+	}, current.View, current.Credentials)
+
+	var goroutines sync.WaitGroup
+	goroutines.Go(func() { r.runControl(ctx) })
+	goroutines.Go(func() { r.awaitDrain(ctx); stop() })
+	if r.adminListener != nil {
+		goroutines.Go(func() { r.serveAdmin(ctx) })
+	}
+	if r.webSocketListener != nil {
+		goroutines.Go(func() {
+			r.sockets.ServeWebSocket(ctx, r.webSocketListener, func() *tls.Certificate { return r.configuration.Load().webSocketCertificate })
+		})
+	}
+	err := r.runLoop(ctx)
+	stop()
+	goroutines.Wait()
+	r.connector.Close()
+	r.logger.Info("router stopped")
+	return err
+}
+
+func (r *Router) runLoop(ctx context.Context) (err error) {
+	defer func() {
+		if recovered := recover(); recovered != nil {
+			logging.LogPanic(r.logger, recovered)
+			err = errPanic
+		}
+	}()
+	return r.loop.Run(ctx, r.core)
+}
