@@ -12,13 +12,12 @@ import (
 )
 
 const (
-	// growthGain and excessGain weigh the change of the delay and its distance from the target, each
-	// as a share of the interval, in the control law of RCP and XCP.
-	growthGain = 0.3
-	excessGain = 0.1
-	// minRateFactor and maxRateFactor bound one adjustment.
-	minRateFactor = 0.6
-	maxRateFactor = 1.1
+	// drainTime is the time constant at which the rate works off delay above the target.
+	drainTime = 4 * timing.AdmissionInterval
+	// capacityGain is the relative change of the capacity estimate per interval, for a delay that is
+	// one target away from the target. maxCapacityError bounds that distance.
+	capacityGain     = 0.03
+	maxCapacityError = 5
 	// congestedIntervalLimit consecutive intervals above the target start limiting. A shorter spike,
 	// such as a pause of the process, drains by itself.
 	congestedIntervalLimit = 2
@@ -49,8 +48,10 @@ type Limiter struct {
 	previousDelay      time.Duration
 	congestedIntervals int
 
-	// rate is in calls per second, and zero while everything is admitted.
-	rate        float64
+	// capacity estimates the rate that holds the delay constant, and rate is the one in force. Both are
+	// in calls per second, and zero while everything is admitted.
+	capacity, rate float64
+
 	tokens      float64
 	refillTime  clock.Time
 	refusalTime clock.Time
@@ -127,33 +128,40 @@ func (l *Limiter) takeTokens(now clock.Time, class node.Class, source uint8) boo
 	return true
 }
 
-// adjustRate applies the control law to the interval that ends now.
+// adjustRate is a proportional-integral controller over the interval that ends now.
 func (l *Limiter) adjustRate(now clock.Time) {
 	if l.interval.sampleCount == 0 {
 		return
 	}
-	elapsed := now.Sub(l.interval.start).Seconds()
-	admittedRate := l.interval.admittedCost / elapsed
+	elapsed := now.Sub(l.interval.start)
 	delay := l.interval.delaySum / time.Duration(l.interval.sampleCount)
-	factor := 1 - (growthGain*(delay-l.previousDelay).Seconds()+excessGain*(delay-l.target).Seconds())/elapsed
-	factor = min(max(factor, minRateFactor), maxRateFactor)
+	growth := float64(delay-l.previousDelay) / float64(elapsed)
+	excess := delay - l.target
 	l.previousDelay = delay
 
 	switch {
 	case !l.IsLimiting():
+		admittedRate := l.interval.admittedCost / elapsed.Seconds()
 		l.congestedIntervals++
 		if l.interval.minDelay <= l.target || admittedRate <= minRate {
 			l.congestedIntervals = 0
-		} else if l.congestedIntervals >= congestedIntervalLimit {
-			l.rate, l.refusalTime = max(admittedRate*factor, minRate), now
-			l.tokens, l.refillTime = minBucketDepth, now
 		}
-	case now.Sub(l.refusalTime) > timing.AdmissionHold && delay <= l.target:
+		if l.congestedIntervals < congestedIntervalLimit {
+			return
+		}
+		// A queue's delay grows at admittedRate / capacity - 1.
+		l.capacity = admittedRate / (1 + max(growth, 0))
+		l.tokens, l.refillTime, l.refusalTime = minBucketDepth, now, now
+	case now.Sub(l.refusalTime) > timing.AdmissionHold && excess <= 0:
 		*l = Limiter{target: l.target}
-	case factor < 1 || l.interval.refused:
-		l.rate = max(l.rate*factor, minRate)
-		l.usage.decay()
+		return
+	case excess > 0 && growth >= 0, excess < 0 && l.interval.refused:
+		// The estimate stays put while a backlog drains or the rate is unused, or it would wind up.
+		l.capacity *= 1 - capacityGain*min(float64(excess)/float64(l.target), maxCapacityError)
 	}
+	l.capacity = max(l.capacity, minRate)
+	l.rate = max(l.capacity/(1+float64(max(excess, -drainTime/4))/float64(drainTime)), minRate)
+	l.usage.decay()
 }
 
 func (u *usage) decay() {
