@@ -42,6 +42,7 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(
 		// One command per line.
+		newClusterCommand(),
 		newCheckCommand(),
 		newRouterCommand(),
 	)

@@ -38,6 +38,15 @@ func Decode(path string, contents []byte, destination any) error {
 	return nil
 }
 
+// Write replaces the file at path with the encoding of value.
+func Write(path string, value any) error {
+	contents, err := toml.Marshal(value)
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return textfile.WritePrivate(path, contents)
+}
+
 func describeError(path string, err *toml.DecodeError, cause string) error {
 	line, column := err.Position()
 	if key := strings.Join(err.Key(), "."); key != "" {

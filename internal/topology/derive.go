@@ -36,11 +36,13 @@ func (n *Network) GetDirectory() *Directory {
 		}
 		region := Region{ID: group.Key.ID, Name: group.Name, KeyGeneration: group.Key.Generation}
 		for index := range n.Nodes {
-			if node := &n.Nodes[index]; node.Level == Portal && node.Group == region.ID {
+			if node := &n.Nodes[index]; node.Level == Portal && node.Group == region.ID && !node.Revoked {
 				region.Portals = append(region.Portals, PortalEntry{node.ID, node.Spec.UDP, node.Spec.WebSocketURL, node.StaticKey})
 			}
 		}
-		directory.Regions = append(directory.Regions, region)
+		if len(region.Portals) > 0 {
+			directory.Regions = append(directory.Regions, region)
+		}
 	}
 	return directory
 }

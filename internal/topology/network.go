@@ -40,6 +40,8 @@ type Node struct {
 	Spec RouterSpec
 	// StaticKey is the public X25519 key of a portal.
 	StaticKey [32]byte
+	// Revoked marks a router that awaits a new key. It has none meanwhile, and phones do not see it.
+	Revoked bool
 }
 
 // Resolve validates spec and returns the version that follows previous, which is nil for the first.

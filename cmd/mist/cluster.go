@@ -1,0 +1,112 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vanterra/mist/internal/cluster"
+)
+
+const clusterTopologyUsage = "preset (minimal, small, medium, full) or topology file (default small)"
+
+func newClusterCommand() *cobra.Command {
+	return newParentCommand("cluster", "Run a test network as local processes", newClusterUpCommand(), newClusterGenerateCommand())
+}
+
+// newParentCommand returns a command that only groups others, and refuses an unknown one.
+func newParentCommand(name, summary string, children ...*cobra.Command) *cobra.Command {
+	parent := &cobra.Command{
+		Use: name, Short: summary, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	parent.AddCommand(children...)
+	return parent
+}
+
+func newClusterUpCommand() *cobra.Command {
+	options := cluster.Options{Resume: true}
+	var cpuList string
+	command := &cobra.Command{
+		Use:   "up",
+		Short: "Start every router of a topology, until interrupted",
+		Long: "Generate keys and start every router of a topology as its own process, until interrupted.\n" +
+			"If --data-dir already holds a cluster, that cluster starts again with its keys and data.",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if options.RouterCPUs, err = cluster.ParseCPUList(cpuList); err != nil {
+				return err
+			}
+			options.OnExit = func(err error) { command.PrintErrln("mist:", err) }
+			return runCluster(command.Context(), options, command.OutOrStdout())
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.Topology, "topology", "", clusterTopologyUsage)
+	flags.StringVar(&options.DataDirectory, "data-dir", "", "keep each router's configuration, data, log and pid file here (default: a temporary directory)")
+	flags.StringVar(&cpuList, "router-cpus", "", "pin the routers to these CPUs, as in 0-3,8")
+	flags.TextVar(&options.LogLevel, "log-level", options.LogLevel, "`level` of a new cluster's logs: debug, info, warn or error")
+	flags.StringVar(&options.Source, "from", "", "start one host's share of the network that 'mist cluster generate' wrote to this directory")
+	flags.StringVar(&options.Host, "host", "", "the host whose share to start")
+	command.MarkFlagsRequiredTogether("from", "host")
+	command.MarkFlagsMutuallyExclusive("from", "topology")
+	command.MarkFlagsMutuallyExclusive("from", "log-level")
+	return command
+}
+
+func runCluster(ctx context.Context, options cluster.Options, output io.Writer) error {
+	startTime := time.Now()
+	running, err := cluster.Launch(ctx, options)
+	if errors.As(err, new(cluster.InputError)) {
+		return err
+	}
+	if err == nil {
+		fmt.Fprintf(output, "Started %d routers in %s\n", len(running.Routers), running.Path)
+		if err = running.WaitUntilReady(ctx); err == nil {
+			fmt.Fprintf(output, "Cluster ready after %.1f s. Interrupt to stop it.\n  bootstrap file: %s\n  authority:      %s\n  topology:       %s\n",
+				time.Since(startTime).Seconds(), running.GetBootstrapPath(), running.GetAuthorityPath(), running.GetTopologyPath())
+			<-ctx.Done()
+		}
+		if closeErr := running.Close(); closeErr != nil {
+			return markFailure(closeErr)
+		}
+	}
+	if ctx.Err() != nil {
+		return nil //nolint:nilerr // An interrupt is the normal way to stop, also during start-up.
+	}
+	return markFailure(err)
+}
+
+func newClusterGenerateCommand() *cobra.Command {
+	var options cluster.GenerateOptions
+	command := &cobra.Command{
+		Use:     "generate --output DIR HOST[@SITE]...",
+		Short:   "Write a test network that is spread over several machines",
+		Example: "  mist cluster generate --topology medium --output net a@east b@east c@west d@north\n  mist cluster up --from net --host a --data-dir /var/tmp/mist   # on each host",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, hosts []string) error {
+			for _, text := range hosts {
+				host, err := cluster.ResolveHost(command.Context(), text)
+				if err != nil {
+					return err
+				}
+				options.Hosts = append(options.Hosts, host)
+			}
+			manifest, err := cluster.Generate(options)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), "Wrote %d routers on %d hosts to %s\n", manifest.RouterCount, len(hosts), manifest.Path)
+			return nil
+		},
+	}
+	command.Flags().StringVar(&options.Topology, "topology", "", clusterTopologyUsage)
+	command.Flags().StringVar(&options.OutputDirectory, "output", "", "directory for the network's keys and configuration")
+	command.Flags().BoolVar(&options.ExposeAdmin, "expose-admin", false, "let other machines reach the unauthenticated admin listeners, for 'mist status'")
+	cobra.CheckErr(command.MarkFlagRequired("output"))
+	return command
+}

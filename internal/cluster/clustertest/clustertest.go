@@ -1,0 +1,89 @@
+// Package clustertest builds the mist binary and starts clusters for tests.
+package clustertest
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/vanterra/mist/internal/cluster"
+)
+
+// buildOnce keeps one binary for each checkout in the user's cache directory. The go command replaces
+// it only if a source has changed, so the test packages of one run share a single link step.
+var buildOnce = sync.OnceValues(func() (string, error) {
+	module, moduleErr := exec.Command("go", "env", "GOMOD").Output() //nolint:noctx // It outlives the first test.
+	cache, cacheErr := os.UserCacheDir()
+	if err := errors.Join(moduleErr, cacheErr); err != nil {
+		return "", err
+	}
+	directory := filepath.Join(cache, "mist-test", fmt.Sprintf("%.8x", sha256.Sum256(module)))
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return "", err
+	}
+	lock, err := os.Open(directory)
+	if err != nil {
+		return "", err
+	}
+	defer lock.Close()
+	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX); err != nil {
+		return "", err
+	}
+	path := filepath.Join(directory, "mist")
+	build := exec.Command("go", "build", "-buildvcs=false", "-o", path, "github.com/vanterra/mist/cmd/mist") //nolint:noctx // As above.
+	if output, err := build.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build mist: %w\n%s", err, output)
+	}
+	return path, markSourcesAsInputs(filepath.Dir(strings.TrimSpace(string(module))))
+})
+
+// markSourcesAsInputs stats every source file of the module. The go command records that, and so does
+// not reuse a cached test result after a change that only the binary depends on.
+func markSourcesAsInputs(root string) error {
+	for _, pattern := range []string{"*/*.go", "*/*/*.go", "*/*/*/*.go"} {
+		paths, err := filepath.Glob(filepath.Join(root, pattern))
+		if err != nil {
+			return err
+		}
+		for _, path := range paths {
+			if _, err := os.Stat(path); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// BuildBinary returns the path of a mist binary of the current sources.
+func BuildBinary(tb testing.TB) string {
+	tb.Helper()
+	path, err := buildOnce()
+	require.NoError(tb, err)
+	return path
+}
+
+// Start returns a ready cluster that is closed with the test, which fails if a router has exited by
+// itself. The default topology is minimal.
+func Start(tb testing.TB, options cluster.Options) *cluster.Cluster {
+	tb.Helper()
+	if options.Source == "" {
+		options.Topology = cmp.Or(options.Topology, "minimal")
+	}
+	if options.Executable == "" {
+		options.Executable = BuildBinary(tb)
+	}
+	started, err := cluster.Start(tb.Context(), options)
+	require.NoError(tb, err)
+	tb.Cleanup(func() { require.NoError(tb, errors.Join(started.CheckProcesses(), started.Close())) })
+	return started
+}

@@ -1,0 +1,150 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+)
+
+// Action is a kind of fault, spelled as in a workload file.
+type Action string
+
+// The actions.
+const (
+	// ActionKill crashes a router.
+	ActionKill Action = "kill"
+	// ActionPause freezes a router. Its connections stay open.
+	ActionPause Action = "pause"
+	// ActionPartition silently cuts a router from its neighbors. Phones still reach a portal.
+	ActionPartition Action = "partition"
+	// ActionWipe crashes a router and empties its data directory.
+	ActionWipe Action = "wipe"
+	// ActionRestore crashes a router and puts back the data directory that SaveDisks copied.
+	ActionRestore Action = "restore"
+)
+
+// Inject applies a fault to all routers at once, and returns the function that ends it.
+func (c *Cluster) Inject(action Action, routers ...*Router) (recoverRouters func() error, err error) {
+	switch action {
+	case ActionKill:
+		c.Kill(routers...)
+	case ActionPause:
+		c.Pause(routers...)
+		return func() error { c.Resume(routers...); return nil }, nil
+	case ActionPartition:
+		return func() error { c.Heal(routers...); return nil }, c.Partition(routers...)
+	case ActionWipe:
+		err = c.Wipe(routers...)
+	case ActionRestore:
+		err = c.RestoreDisks(routers...)
+	default:
+		return nil, fmt.Errorf("action %q is not kill, pause, partition, wipe or restore", action)
+	}
+	return func() error { return c.Restart(routers...) }, err
+}
+
+// Kill sends SIGKILL to all routers, and then waits until they have exited.
+func (c *Cluster) Kill(routers ...*Router) { c.stopRouters(syscall.SIGKILL, routers) }
+
+// Drain sends SIGTERM to all routers, and then waits until they have drained and exited.
+func (c *Cluster) Drain(routers ...*Router) { c.stopRouters(syscall.SIGTERM, routers) }
+
+func (c *Cluster) stopRouters(signal syscall.Signal, routers []*Router) {
+	var exits []<-chan struct{}
+	for _, router := range routers {
+		exits = append(exits, c.processes[router].stop(signal))
+	}
+	for _, exited := range exits {
+		<-exited
+	}
+}
+
+// Restart starts those of routers that are not running. It does not wait for readiness.
+func (c *Cluster) Restart(routers ...*Router) error {
+	return runForEach(len(routers), func(index int) error { return c.processes[routers[index]].start(c.spawner) })
+}
+
+// Pause freezes routers with SIGSTOP.
+func (c *Cluster) Pause(routers ...*Router) {
+	for _, router := range routers {
+		c.processes[router].setPaused(true)
+	}
+}
+
+// Resume ends a Pause.
+func (c *Cluster) Resume(routers ...*Router) {
+	for _, router := range routers {
+		c.processes[router].setPaused(false)
+	}
+}
+
+// Partition silently cuts every link of routers. It requires Options.Partitionable.
+func (c *Cluster) Partition(routers ...*Router) error {
+	if !c.options.Partitionable {
+		return errors.New("cluster was started without the proxies that a partition needs")
+	}
+	c.proxy.setPartitioned(routers, true)
+	return nil
+}
+
+// Heal ends a Partition. What the links held back is then delivered, as TCP would retransmit it.
+func (c *Cluster) Heal(routers ...*Router) {
+	if c.proxy != nil {
+		c.proxy.setPartitioned(routers, false)
+	}
+}
+
+// Wipe kills routers and removes their data. Their keys and bundles stay.
+func (c *Cluster) Wipe(routers ...*Router) error {
+	c.Kill(routers...)
+	return runForEach(len(routers), func(index int) error { return os.RemoveAll(routers[index].GetDataPath()) })
+}
+
+// SaveDisks copies the data of routers, or by default of every router, for RestoreDisks. A router is
+// frozen during its copy, which is therefore what a crash would have left. They take turns, so that
+// no group loses its quorum.
+func (c *Cluster) SaveDisks(routers ...*Router) error {
+	if len(routers) == 0 {
+		routers = c.Routers
+	}
+	for _, router := range routers {
+		wasPaused := c.processes[router].setPaused(true)
+		err := replaceDirectory(c.getSavedDiskPath(router), router.GetDataPath())
+		c.processes[router].setPaused(wasPaused)
+		if err != nil {
+			return fmt.Errorf("save the disk of %s: %w", router.Name, err)
+		}
+	}
+	return nil
+}
+
+// RestoreDisks kills routers and replaces their data with what SaveDisks copied.
+func (c *Cluster) RestoreDisks(routers ...*Router) error {
+	for _, router := range routers {
+		if _, err := os.Stat(c.getSavedDiskPath(router)); err != nil {
+			return fmt.Errorf("router %s has no saved disk: %w", router.Name, err)
+		}
+	}
+	c.Kill(routers...)
+	return runForEach(len(routers), func(index int) error {
+		return replaceDirectory(routers[index].GetDataPath(), c.getSavedDiskPath(routers[index]))
+	})
+}
+
+func (c *Cluster) getSavedDiskPath(router *Router) string {
+	return filepath.Join(c.Path, savedDisksDirectory, router.Name)
+}
+
+// replaceDirectory makes destination a copy of source. A source that does not exist counts as empty.
+func replaceDirectory(destination, source string) error {
+	if err := errors.Join(os.RemoveAll(destination), os.MkdirAll(destination, 0o700)); err != nil {
+		return err
+	}
+	if _, err := os.Stat(source); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return os.CopyFS(destination, os.DirFS(source))
+}

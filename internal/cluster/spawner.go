@@ -1,0 +1,76 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// spawner forks every router from one thread that lives until Close. The kernel sends Pdeathsig when
+// the forking thread exits, not its process, and Go ends the threads of goroutines that exit locked.
+type spawner struct {
+	executable string
+	cpus       []int
+	requests   chan func()
+	done       chan struct{}
+}
+
+func newSpawner(executable string, cpus []int) (_ *spawner, err error) {
+	if executable == "" {
+		if executable, err = os.Executable(); err != nil {
+			return nil, err
+		}
+	}
+	s := &spawner{executable, cpus, make(chan func()), make(chan struct{})}
+	go func() {
+		runtime.LockOSThread() // Never unlocked, so that no other goroutine inherits the affinity.
+		defer close(s.done)
+		for request := range s.requests {
+			request()
+		}
+	}()
+	return s, nil
+}
+
+// startRouter starts a router whose output is appended to its log.
+func (s *spawner) startRouter(router *Router) (*exec.Cmd, error) {
+	log, err := os.OpenFile(router.GetLogPath(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer log.Close()
+	command := exec.Command(s.executable, "router", "--config", router.GetConfigPath()) //nolint:noctx // Close ends it.
+	command.Stdout, command.Stderr = log, log
+	// In its own process group, a router does not see the terminal's interrupt as a request to drain.
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
+	result := make(chan error)
+	s.requests <- func() { result <- s.startPinned(command) }
+	if err := <-result; err != nil {
+		return nil, fmt.Errorf("start router %s: %w", router.Name, err)
+	}
+	return command, nil
+}
+
+// startPinned lets the child inherit its affinity, so that its Go runtime sizes itself accordingly.
+func (s *spawner) startPinned(command *exec.Cmd) error {
+	if len(s.cpus) > 0 {
+		if err := unix.SchedSetaffinity(0, newCPUSet(s.cpus)); err != nil {
+			return fmt.Errorf("pin to CPUs %v: %w", s.cpus, err)
+		}
+	}
+	return command.Start()
+}
+
+// Close ends the thread, and with it any router that is still running.
+func (s *spawner) Close() error {
+	close(s.requests)
+	<-s.done
+	return nil
+}
+
+var errClosed = errors.New("cluster is closed")
