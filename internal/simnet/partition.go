@@ -1,0 +1,93 @@
+package simnet
+
+import (
+	"slices"
+)
+
+// Partition blocks traffic until Heal. Packets of phones are lost. Streams between routers stall, as
+// TCP's do, and deliver their data after Heal unless the receiver has closed them.
+type Partition struct {
+	network *Network
+	// blocks holds the blocked directions: pairs of a sender and a receiver.
+	blocks         map[[2]*Machine]bool
+	stalledStreams []*stream
+}
+
+// Block cuts the traffic from each of senders to each of receivers, in that direction only.
+func (n *Network) Block(senders, receivers []Node) *Partition {
+	p := &Partition{network: n, blocks: map[[2]*Machine]bool{}}
+	p.block(senders, receivers)
+	n.partitions = append(n.partitions, p)
+	return p
+}
+
+// Separate cuts the traffic between the two sides, in both directions.
+func (n *Network) Separate(left, right []Node) *Partition {
+	p := n.Block(left, right)
+	p.block(right, left)
+	return p
+}
+
+// Isolate separates nodes from every other router and phone that exists now.
+func (n *Network) Isolate(nodes ...Node) *Partition {
+	return n.Separate(nodes, n.GetOtherNodes(nodes...))
+}
+
+// GetOtherNodes returns every router and phone but excluded.
+func (n *Network) GetOtherNodes(excluded ...Node) []Node {
+	return slices.DeleteFunc(append(ToNodes(n.Routers...), ToNodes(n.Phones...)...), func(node Node) bool {
+		return slices.Contains(excluded, node)
+	})
+}
+
+// ToNodes converts routers or phones to a side of a partition.
+func ToNodes[N Node](nodes ...N) []Node {
+	converted := make([]Node, len(nodes))
+	for index, node := range nodes {
+		converted[index] = node
+	}
+	return converted
+}
+
+func (p *Partition) block(senders, receivers []Node) {
+	p.network.Logf(nil, "block %v > %v", senders, receivers)
+	for _, sender := range senders {
+		for _, receiver := range receivers {
+			p.blocks[[2]*Machine{sender.getMachine(), receiver.getMachine()}] = true
+		}
+	}
+}
+
+// Heal ends the partition. A second call does nothing.
+func (p *Partition) Heal() {
+	n := p.network
+	index := slices.Index(n.partitions, p)
+	if index < 0 {
+		return
+	}
+	n.Logf(nil, "heal partition %d of %d", index+1, len(n.partitions))
+	n.partitions = slices.Delete(n.partitions, index, index+1)
+	for _, s := range p.stalledStreams {
+		// TCP retransmits on each connection at a different time.
+		n.Schedule(n.drawDelay(0, n.Conditions.LinkDelay+10*n.Conditions.LinkJitter), s.deliverOutput)
+	}
+}
+
+func (p *Partition) addStalledStream(s *stream) {
+	if !slices.Contains(p.stalledStreams, s) {
+		p.stalledStreams = append(p.stalledStreams, s)
+	}
+}
+
+func (n *Network) findPartition(sender, receiver Node) *Partition {
+	for _, p := range n.partitions {
+		if p.blocks[[2]*Machine{sender.getMachine(), receiver.getMachine()}] {
+			return p
+		}
+	}
+	return nil
+}
+
+func (n *Network) isBlocked(sender, receiver Node) bool {
+	return n.findPartition(sender, receiver) != nil
+}
