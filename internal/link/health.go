@@ -23,8 +23,8 @@ func (m *Mesh) handleHeader(p *peer, h header) {
 		sample := max(0, m.now.Sub(h.echo)-h.echoHold)
 		p.roundTrip = min(sample, p.roundTrip+p.roundTrip/16+10*time.Microsecond)
 	}
-	if h.receivedOffset != p.acknowledgedOffset {
-		p.acknowledgedOffset = h.receivedOffset
+	if int32(h.receivedOffset-p.progressOffset) > 0 {
+		p.progressOffset = h.receivedOffset
 		p.awaiting = p.awaiting && int32(p.awaitedOffset-h.receivedOffset) > 0
 		p.awaitingSince, p.suspected = m.now, false
 	}
@@ -45,11 +45,11 @@ func (m *Mesh) scheduleAck(p *peer) {
 	}
 }
 
-// awaitAck records that the neighbor must acknowledge everything written so far.
-func (m *Mesh) awaitAck(p *peer) {
+// awaitAck records that the neighbor must acknowledge the batch of size bytes just written.
+func (m *Mesh) awaitAck(p *peer, size int) {
 	p.awaitedOffset = p.sentOffset
 	if !p.awaiting {
-		p.awaiting, p.awaitingSince = true, m.now
+		p.awaiting, p.awaitingSince, p.progressOffset = true, m.now, p.sentOffset-uint32(size)
 		m.scheduleTick()
 	}
 }

@@ -37,9 +37,9 @@ type stream struct {
 	peerTime, peerTimeArrival clock.Time
 
 	// The offsets count the bytes of the stream, modulo 2^32.
-	receivedOffset, sentOffset, acknowledgedOffset uint32
-	// awaitedOffset is the end of the latest output that the neighbor must acknowledge.
-	awaitedOffset uint32
+	receivedOffset, sentOffset uint32
+	// The neighbor must acknowledge the output from progressOffset to awaitedOffset.
+	progressOffset, awaitedOffset uint32
 	// awaiting reports unacknowledged output, with no progress since awaitingSince.
 	awaiting      bool
 	awaitingSince clock.Time

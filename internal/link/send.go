@@ -81,7 +81,7 @@ func (m *Mesh) writeBatch(p *peer, current advertisement) {
 	p.sent, p.owesAck, p.probePending = current, false, false
 	p.sentOffset += uint32(len(m.batch))
 	if h.probe || len(m.batch) > headerSize {
-		m.awaitAck(p)
+		m.awaitAck(p, len(m.batch))
 	}
 	p.writable = m.config.Transport.Write(p.router.ID, m.batch)
 }
