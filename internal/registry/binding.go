@@ -1,5 +1,3 @@
-// Package registry replicates the bindings of one lighthouse group: Raft, storage, read leases, the
-// fence and rejoining.
 package registry
 
 import (
@@ -73,4 +71,48 @@ type Result struct {
 	Binding Binding
 	// Displaced is the route of the tenure that the request ended, if any. It is set once.
 	Displaced Route
+}
+
+// isRetransmission reports whether binding is the result of the request.
+func (r *Request) isRetransmission(binding *Binding) bool {
+	return binding.Version != 0 && binding.RequestID == r.RequestID && binding.Device == r.Device &&
+		binding.Incarnation == r.getStoredIncarnation()
+}
+
+// findRefusal returns Superseded or Conflict if the request may not replace binding, and else zero.
+func (r *Request) findRefusal(binding *Binding) Outcome {
+	switch {
+	case r.isRetransmission(binding):
+		return 0
+	case binding.Version != 0 && binding.Device != r.Device && !r.Takeover:
+		return Superseded
+	case binding.Version != r.ExpectedVersion:
+		return Conflict
+	}
+	return 0
+}
+
+// buildBinding returns the binding with which the request replaces previous.
+func (r *Request) buildBinding(previous *Binding) Binding {
+	binding := Binding{
+		Version:     previous.Version + 1,
+		Tenure:      previous.Tenure,
+		Device:      r.Device,
+		Incarnation: r.getStoredIncarnation(),
+		RequestID:   r.RequestID,
+	}
+	if r.Logout || binding.Incarnation != previous.Incarnation || binding.Device != previous.Device {
+		binding.Tenure = binding.Version
+	}
+	if !r.Logout {
+		binding.Route = r.Route
+	}
+	return binding
+}
+
+func (r *Request) getStoredIncarnation() uint64 {
+	if r.Logout {
+		return 0
+	}
+	return r.Incarnation
 }

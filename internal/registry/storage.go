@@ -10,20 +10,9 @@ type Storage interface {
 	Append(record []byte)
 	// Sync requests that every record appended so far become durable.
 	Sync()
-	// Compact permits the storage to discard the records before firstIndex, which must be durable.
+	// Compact discards the records before firstIndex, which must be durable: all of them or, after a
+	// crash, none.
 	Compact(firstIndex uint64)
 	// Poll returns the index of the last durable record. An error is permanent.
 	Poll() (durableIndex uint64, err error)
 }
-
-// DiskStorage is the production Storage.
-type DiskStorage struct{ Storage }
-
-// OpenDiskStorage opens or creates the log in directory. It calls wake, from another goroutine,
-// whenever the result of Poll changes; wake must not block and must make the driver call Advance.
-func OpenDiskStorage(directory string, wake func()) (*DiskStorage, error) {
-	return &DiskStorage{}, nil
-}
-
-// Close writes the queued records and releases the directory.
-func (s *DiskStorage) Close() error { return nil }

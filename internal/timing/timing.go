@@ -68,6 +68,41 @@ const (
 )
 
 // Replication.
+const (
+	// LeaseRenewalInterval is the age at which a replica renews its read lease.
+	LeaseRenewalInterval = time.Second
+	// ReplicationRetryInterval is the retransmission interval of hellos, lease requests, pre-votes and
+	// heartbeats. Nothing is sent at this rate unless a reply is outstanding.
+	ReplicationRetryInterval = 250 * time.Millisecond
+	// ProposalInterval is the mean time between Raft proposals under load, which sets the size of a
+	// group commit. See journal/registry-group-commit.md.
+	ProposalInterval = 50 * time.Millisecond
+	// ProposalBurst is how far proposals may run ahead of ProposalInterval after an idle period.
+	ProposalBurst = 200 * time.Millisecond
+	// CommitNoticeDelay is how long a committed registration may await its fence without a reply.
+	CommitNoticeDelay = 150 * time.Millisecond
+	// LeaderProbeInterval is the silence after which a follower in an active group probes its leader.
+	LeaderProbeInterval = 150 * time.Millisecond
+	// GroupActivityWindow is how long a group counts as active after a registration.
+	GroupActivityWindow = 10 * time.Second
+	// UnhealthyLeaderTimeout is how long a probe may stay unanswered if the link is unhealthy.
+	UnhealthyLeaderTimeout = 200 * time.Millisecond
+	// LeaderTimeout is how long a probe may stay unanswered if the link is healthy.
+	LeaderTimeout = 1500 * time.Millisecond
+	// MinElectionTimeout is the time allowed for an election. It doubles after each one that fails.
+	MinElectionTimeout = 600 * time.Millisecond
+	// MaxElectionTimeout bounds that doubling.
+	MaxElectionTimeout = 5 * time.Second
+	// DiskStallTimeout is how long a write may stay unsynced before a replica gives up leadership.
+	DiskStallTimeout = 2 * time.Second
+	// TransferRetryInterval is the retransmission interval of snapshot chunks.
+	TransferRetryInterval = time.Second
+	// RejoinTimeout is how long a replica waits for all its peers before it logs the recovery command,
+	// or applies it.
+	RejoinTimeout = 5 * time.Second
+	// RejoinWarningInterval is the interval at which that log message repeats.
+	RejoinWarningInterval = 30 * time.Second
+)
 
 // Phone registration.
 

@@ -1,0 +1,170 @@
+package registry
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+
+	"github.com/tidwall/wal"
+	"golang.org/x/sys/unix"
+)
+
+// segmentSize bounds a file of the log. tidwall/wal keeps the last file in memory.
+const segmentSize = 1 << 20
+
+// DiskStorage is the production Storage: a tidwall/wal log that one goroutine writes.
+type DiskStorage struct {
+	// directory holds the lock.
+	directory *os.File
+	log       *wal.Log
+	wake      func()
+	signal    chan struct{}
+	done      chan struct{}
+
+	mutex        sync.Mutex
+	queue        [][]byte
+	compactIndex uint64
+	durableIndex uint64
+	failure      error
+}
+
+// OpenDiskStorage opens or creates the log in directory, and discards a torn last write. It calls
+// wake, from another goroutine, whenever the result of Poll changes; wake must not block and must make
+// the driver call Advance.
+func OpenDiskStorage(directory string, wake func()) (*DiskStorage, error) {
+	s := &DiskStorage{wake: wake, signal: make(chan struct{}, 1), done: make(chan struct{})}
+	if err := s.openLog(directory); err != nil {
+		_ = s.directory.Close() // A nil file returns an error.
+		return nil, fmt.Errorf("open registry data in %s: %w", directory, err)
+	}
+	go s.runWriter()
+	return s, nil
+}
+
+func (s *DiskStorage) openLog(directory string) (err error) {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	if s.directory, err = os.Open(directory); err != nil { //nolint:gosec // The operator names the directory.
+		return err
+	}
+	if err := unix.Flock(int(s.directory.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil { //nolint:gosec // A descriptor fits an int.
+		return fmt.Errorf("a running lighthouse holds its lock: %w", err)
+	}
+	if err := repairSegments(directory); err != nil {
+		return err
+	}
+	s.log, err = wal.Open(directory, &wal.Options{SegmentSize: segmentSize, SegmentCacheSize: 1, NoCopy: true, DirPerms: 0o700, FilePerms: 0o600})
+	if err != nil {
+		return err
+	}
+	s.durableIndex, err = s.log.LastIndex()
+	// A crashed process may have left its last write in the page cache.
+	return errors.Join(err, s.log.Sync(), syncDirectories(directory))
+}
+
+// Load implements Storage.
+func (s *DiskStorage) Load(visit func(record []byte) error) (uint64, error) {
+	firstIndex, err := s.log.FirstIndex()
+	for index := max(firstIndex, 1); err == nil && index <= s.durableIndex; index++ {
+		var envelope []byte
+		if envelope, err = s.log.Read(index); err == nil {
+			err = visit(envelope[envelopeSize:]) // repairSegments has verified it.
+		}
+	}
+	if err != nil {
+		return 0, fmt.Errorf("%s: %w", s.directory.Name(), err)
+	}
+	return s.durableIndex, s.log.ClearCache()
+}
+
+// Append implements Storage.
+func (s *DiskStorage) Append(record []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.queue = append(s.queue, record)
+}
+
+// Sync implements Storage.
+func (s *DiskStorage) Sync() {
+	select {
+	case s.signal <- struct{}{}:
+	default:
+	}
+}
+
+// Compact implements Storage.
+func (s *DiskStorage) Compact(firstIndex uint64) {
+	s.mutex.Lock()
+	s.compactIndex = firstIndex
+	s.mutex.Unlock()
+	s.Sync()
+}
+
+// Poll implements Storage.
+func (s *DiskStorage) Poll() (uint64, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.durableIndex, s.failure
+}
+
+// Close completes the requested syncs and releases the directory. No other method may follow it.
+func (s *DiskStorage) Close() error {
+	close(s.signal)
+	<-s.done
+	return errors.Join(s.failure, s.log.Close(), s.directory.Close())
+}
+
+// runWriter ends at the first error. After a failed fsync the kernel may have dropped the dirty pages,
+// so a retry could succeed without the data.
+func (s *DiskStorage) runWriter() {
+	defer close(s.done)
+	var batch wal.Batch
+	for range s.signal {
+		s.mutex.Lock()
+		records, compactIndex := s.queue, s.compactIndex
+		s.queue, s.compactIndex = nil, 0
+		s.mutex.Unlock()
+
+		err := s.writeRecords(&batch, records)
+		if err == nil && compactIndex != 0 {
+			err = errors.Join(s.log.TruncateFront(compactIndex), s.directory.Sync())
+		}
+		if err != nil {
+			s.publish(0, err)
+			return
+		}
+	}
+}
+
+func (s *DiskStorage) writeRecords(batch *wal.Batch, records [][]byte) error {
+	if len(records) == 0 {
+		return nil
+	}
+	firstIndex := s.durableIndex + 1 // Only this goroutine changes it.
+	index := firstIndex
+	for _, record := range records {
+		batch.Write(index, sealEnvelope(index, firstIndex, record))
+		index++
+	}
+	if err := s.log.WriteBatch(batch); err != nil {
+		return err
+	}
+	// tidwall/wal does not sync the directory entry of a new file.
+	if hasSegment(s.directory.Name(), firstIndex, index) {
+		if err := s.directory.Sync(); err != nil {
+			return err
+		}
+	}
+	s.publish(uint64(len(records)), nil)
+	return nil
+}
+
+func (s *DiskStorage) publish(durableCount uint64, err error) {
+	s.mutex.Lock()
+	s.durableIndex += durableCount
+	s.failure = err
+	s.mutex.Unlock()
+	s.wake()
+}

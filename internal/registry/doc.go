@@ -1,0 +1,15 @@
+// Package registry replicates the bindings of one lighthouse group.
+//
+// A [Replica] is a single-threaded core around etcd/raft. The leader evaluates each compare-and-swap
+// and replicates its result, a row, so applying an entry means keeping the row with the higher
+// version. That makes replay idempotent and lets snapshots be copied from the live table in chunks.
+//
+// Three rules carry the promises, and docs/replication.md argues each:
+//
+//   - The lease (Replica.HasLease): a replica routes invites and sends acknowledgments only shortly
+//     after the leader has confirmed that its table was current.
+//   - The fence (pendingRequest.getFenceTime): a registration is acknowledged only when every invite
+//     to an earlier version, and every acknowledgment to an earlier tenure, has expired.
+//   - Rejoining (Replica.assessReports): a replica never trusts its disk to be current. It takes part
+//     in Raft only when all its peers have told it how much it may have forgotten.
+package registry

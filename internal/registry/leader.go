@@ -1,0 +1,220 @@
+package registry
+
+import (
+	"time"
+
+	"github.com/vanterra/mist/internal/clock"
+	"github.com/vanterra/mist/internal/identity"
+	"github.com/vanterra/mist/internal/timing"
+)
+
+// Bounds on the leader's backlog.
+const (
+	// maxQueuedCount bounds the requests that are not yet proposed or await a read round.
+	maxQueuedCount = 8 * chunkRowCount
+	// maxPendingCount bounds the requests that await their commit or fence.
+	maxPendingCount = 1 << 16
+	// maxUncommittedBatchCount bounds pipelining, so that a slow disk gets larger batches.
+	maxUncommittedBatchCount = 4
+)
+
+// leadership is the state that a leader has for one term. It is discarded with the role: phones
+// retransmit, and the next leader derives each fence anew from the members' usage logs.
+type leadership struct {
+	// isCurrent is set once an entry of this term is applied, and with it all earlier ones.
+	isCurrent bool
+	isServing bool
+
+	queue        []Request
+	proposalTime clock.Time
+	// pending has at most one request for each identity.
+	pending map[identity.ID]*pendingRequest
+	// batches holds, by entry index, the batches that have a pending request.
+	batches     map[uint64]*batch
+	uncommitted []*batch
+	timers      requestHeap
+	// silentClearTimes bounds, by seat, the clear time of a member that reports nothing.
+	silentClearTimes [MaxMemberCount]clock.Time
+
+	round         *readRound
+	nextRound     readRound
+	renewalTime   clock.Time
+	heartbeatTime clock.Time
+
+	transfers [MaxMemberCount]*transfer
+}
+
+func newLeadership(now clock.Time) *leadership {
+	l := &leadership{
+		proposalTime:  distantPast,
+		pending:       map[identity.ID]*pendingRequest{},
+		batches:       map[uint64]*batch{},
+		renewalTime:   distantPast,
+		heartbeatTime: now.Add(timing.ReplicationRetryInterval),
+	}
+	// Every lease of an earlier term was requested before this election ended.
+	for seat := range MaxMemberCount {
+		l.recordLease(now, seat)
+	}
+	return l
+}
+
+// forgetBoot drops the work for a peer's previous boot. That boot's leases still delay the fence.
+func (l *leadership) forgetBoot(peer *peer) {
+	l.transfers[peer.seat], l.nextRound.leaseRequests[peer.seat] = nil, nil
+	if l.round != nil {
+		l.round.leaseRequests[peer.seat] = nil
+	}
+}
+
+// IsLeader reports whether the replica accepts registrations.
+func (r *Replica) IsLeader() bool { return r.leadership != nil && r.leadership.isServing }
+
+// Submit copies request and queues it for the next Advance. It returns false if the replica is not
+// the serving leader, the backlog is full or request.Incarnation is zero. An accepted request gets
+// no Result if leadership is lost or a later request for the identity replaces it.
+func (r *Replica) Submit(now clock.Time, request *Request) bool {
+	r.hasWork = true
+	r.election.recordActivity(now) // A spine turns to a follower when it suspects the leader.
+	l := r.leadership
+	if !r.IsLeader() || request.Incarnation == 0 ||
+		len(l.queue)+len(l.nextRound.refusals) >= maxQueuedCount || len(l.pending)+len(l.queue) >= maxPendingCount {
+		return false
+	}
+	if r.store.table.getRowCount()+len(l.pending)+len(l.queue) >= maxBindingCount {
+		if _, found := r.Lookup(&request.Identity); !found {
+			return false
+		}
+	}
+	l.queue = append(l.queue, *request)
+	return true
+}
+
+// GetCommitDelay returns the age of the oldest proposal that has not been applied.
+func (r *Replica) GetCommitDelay(now clock.Time) time.Duration {
+	if r.leadership == nil || len(r.leadership.uncommitted) == 0 {
+		return 0
+	}
+	return now.Sub(r.leadership.uncommitted[0].proposalTime)
+}
+
+func (r *Replica) advanceLeadership(now clock.Time) {
+	l := r.leadership
+	isHandingOver := r.advanceHandover(now)
+	l.isServing = l.isCurrent && r.HasLease(now) && r.hasHealthyQuorum() && !isHandingOver
+	if l.isCurrent && r.HasLease(now) {
+		r.reportDueRequests(now)
+		if !isHandingOver && r.isProposalDue(now) {
+			r.proposeBatch(now)
+		}
+	}
+	if l.isCurrent {
+		r.startReadRound(now)
+	}
+	r.advanceTransfers(now)
+
+	// Read rounds supply the heartbeats of an idle group. A tick retransmits what is outstanding.
+	isWaiting := !l.isCurrent || l.round != nil || len(l.uncommitted) > 0 || isHandingOver
+	if isWaiting && r.isDue(now, l.heartbeatTime) {
+		r.raft.Tick()
+		r.schedule(&l.heartbeatTime, now.Add(timing.ReplicationRetryInterval))
+	}
+}
+
+// isProposalDue paces proposals, because a commit costs about the same for one request as for many.
+func (r *Replica) isProposalDue(now clock.Time) bool {
+	l := r.leadership
+	return len(l.queue) > 0 && len(l.uncommitted) < maxUncommittedBatchCount && r.isDue(now, l.proposalTime)
+}
+
+// proposeBatch evaluates queued requests and proposes their rows as one entry.
+func (r *Replica) proposeBatch(now clock.Time) {
+	l := r.leadership
+	batch := &batch{entryIndex: r.store.getLastPosition().Index + 1, proposalTime: now}
+	rows := make([]byte, 0, min(len(l.queue), chunkRowCount)*rowSize)
+	queue := l.queue
+	l.queue = nil
+	for index := range queue {
+		if request := &queue[index]; len(rows) == chunkSize || !r.evaluateRequest(now, request, batch, &rows) {
+			l.queue = append(l.queue, *request)
+		}
+	}
+	if len(rows) < chunkSize {
+		l.proposalTime = max(l.proposalTime, now.Add(-timing.ProposalBurst)).Add(timing.ProposalInterval)
+	}
+	r.hasWork = true
+	if len(rows) == 0 {
+		return
+	}
+	l.batches[batch.entryIndex], l.uncommitted = batch, append(l.uncommitted, batch)
+	if len(l.uncommitted) == 1 && l.round == nil {
+		l.heartbeatTime = now.Add(timing.ReplicationRetryInterval)
+	}
+	r.metrics.proposals.Inc()
+	if err := r.raft.Propose(rows); err != nil {
+		panic(err) // The caller has checked that this replica leads and is not handing over.
+	}
+}
+
+// evaluateRequest answers request or adds its row to batch. It returns false if the request must wait
+// for an uncommitted one for the same identity.
+//
+// The table is the state to which the row will be applied: all entries of earlier terms are applied,
+// and no entry of this term is outstanding for the identity.
+func (r *Replica) evaluateRequest(now clock.Time, request *Request, batch *batch, rows *[]byte) bool {
+	l := r.leadership
+	pending := l.pending[request.Identity]
+	if pending != nil && pending.isRepeatedBy(request) {
+		pending.request = *request
+		if pending.isCommitted {
+			r.reportPending(now, pending, Committed)
+		}
+		return true
+	}
+	if pending != nil && !pending.isCommitted {
+		return false
+	}
+	binding, index, _ := r.store.table.lookup(&request.Identity)
+	if request.findRefusal(&binding) != 0 {
+		l.nextRound.refusals, l.nextRound.isNeeded = append(l.nextRound.refusals, *request), true
+		return true
+	}
+	var displaced Route
+	if !request.isRetransmission(&binding) {
+		if binding.Incarnation != request.Incarnation {
+			displaced = binding.Route
+		}
+		binding = request.buildBinding(&binding)
+	} else if usage, _ := r.usage.get(index); usage.acknowledgedVersion == binding.Version {
+		r.reportResult(now, request, Acknowledged, Route{})
+		return true
+	}
+	// A retransmission whose fence is unknown repeats its row, which makes every member report.
+	if pending != nil {
+		r.replacePending(now, pending)
+	}
+	l.addPending(batch, request, binding.Version, displaced)
+	*rows = appendRow(*rows, &request.Identity, &binding)
+	return true
+}
+
+// reportRefusal answers a request after a read round has shown that no other leader has changed its
+// binding. A deposed leader's Superseded would log the current device out.
+func (r *Replica) reportRefusal(now clock.Time, request *Request) {
+	binding, _ := r.Lookup(&request.Identity)
+	if outcome := request.findRefusal(&binding); outcome != 0 {
+		r.reportResult(now, request, outcome, Route{})
+	} else {
+		r.leadership.queue = append(r.leadership.queue, *request)
+	}
+}
+
+// reportResult calls the result handler with the identity's current binding.
+func (r *Replica) reportResult(now clock.Time, request *Request, outcome Outcome, displaced Route) {
+	binding, index, _ := r.store.table.lookup(&request.Identity)
+	if outcome == Acknowledged {
+		r.usage.recordAcknowledgment(now, index, binding.Version)
+	}
+	r.result = Result{*request, outcome, binding, displaced}
+	r.handleResult(now, &r.result)
+}
