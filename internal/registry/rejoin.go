@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/vanterra/mist/internal/clock"
+	"github.com/vanterra/mist/internal/logging"
 	"github.com/vanterra/mist/internal/timing"
 )
 
@@ -147,18 +148,15 @@ func (r *Replica) finishRejoin(now clock.Time) {
 }
 
 func (r *Replica) logRejoinWarning() {
-	var absent, rebuilding []string
+	var names []string
 	for _, peer := range r.peers {
-		if peer.report == nil || !peer.link.isHealthy {
-			absent = append(absent, peer.router.Name)
-		} else if peer.report.IsRebuilding {
-			rebuilding = append(rebuilding, peer.router.Name)
+		if peer.report == nil || !peer.link.isHealthy || peer.report.IsRebuilding {
+			names = append(names, peer.router.Name)
 		}
 	}
-	r.environment.Logger.Warn("waiting for the group's other members, because this disk may be stale. "+
-		"Start the absent members, on empty disks if theirs are lost. If that is impossible, or two disks are lost, "+
-		"stop a member that has its data, run `"+RecoverCommand+"` there and start it again",
-		"absent", strings.Join(absent, ","), "rebuilding", strings.Join(rebuilding, ","), "self_rebuilding", r.store.state.IsRebuilding)
+	r.environment.Logger.Warn("cannot rejoin while a member is absent or two have lost their disks; "+
+		"start the absent member, with an empty disk if need be, or else stop a member that has its data and run the command there",
+		logging.KeyNeighbor, strings.Join(names, ","), logging.KeyCommand, RecoverCommand)
 }
 
 // ForceRecovery makes the next replica that loads storage rejoin with any majority of its group.
