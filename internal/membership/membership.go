@@ -14,10 +14,12 @@ import (
 	"github.com/vanterra/mist/internal/textfile"
 )
 
+// CertificateBlockType labels the PEM block of a certificate file.
+const CertificateBlockType = "MIST MEMBERSHIP CERTIFICATE"
+
 const (
-	requestBlockType     = "MIST MEMBERSHIP REQUEST V1"
-	certificateBlockType = "MIST MEMBERSHIP CERTIFICATE"
-	requestLabel         = "mist/1 membership request"
+	requestBlockType = "MIST MEMBERSHIP REQUEST V1"
+	requestLabel     = "mist/1 membership request"
 )
 
 // Request asks for a certificate. Its encoding is a signature by the identity, the identity, and the
@@ -64,12 +66,12 @@ func validateDisplayName(displayName string) error {
 
 // EncodeCertificate returns the contents of a certificate file.
 func EncodeCertificate(certificate *identity.Certificate) []byte {
-	return pem.EncodeToMemory(&pem.Block{Type: certificateBlockType, Bytes: certificate[:]})
+	return pem.EncodeToMemory(&pem.Block{Type: CertificateBlockType, Bytes: certificate[:]})
 }
 
 // ParseCertificate decodes a certificate file. The caller verifies the certificate.
 func ParseCertificate(contents []byte) (identity.Certificate, error) {
-	encoded, err := textfile.DecodePEM(contents, certificateBlockType)
+	encoded, err := textfile.DecodePEM(contents, CertificateBlockType)
 	if err != nil {
 		return identity.Certificate{}, err
 	}

@@ -20,7 +20,8 @@ import (
 )
 
 const (
-	keyBlockType     = "PRIVATE KEY"
+	// KeyBlockType labels the PEM block of a key file.
+	KeyBlockType     = "PRIVATE KEY"
 	requestBlockType = "CERTIFICATE REQUEST"
 	// staticKeyPrefix starts the subject alternative name that carries a request's static key.
 	staticKeyPrefix = "mist:static-key:"
@@ -39,7 +40,7 @@ func EncodeKey(key ed25519.PrivateKey) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("encode key: %w", err)
 	}
-	return pem.EncodeToMemory(&pem.Block{Type: keyBlockType, Bytes: encoded}), nil
+	return pem.EncodeToMemory(&pem.Block{Type: KeyBlockType, Bytes: encoded}), nil
 }
 
 // ReadKey reads a key file.
@@ -48,14 +49,23 @@ func ReadKey(path string) (ed25519.PrivateKey, error) {
 	if err != nil {
 		return nil, err
 	}
-	encoded, err := textfile.DecodePEM(contents, keyBlockType)
+	key, err := ParseKey(contents)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return key, nil
+}
+
+// ParseKey decodes the contents of a key file.
+func ParseKey(contents []byte) (ed25519.PrivateKey, error) {
+	encoded, err := textfile.DecodePEM(contents, KeyBlockType)
+	if err != nil {
+		return nil, err
 	}
 	parsed, err := x509.ParsePKCS8PrivateKey(encoded)
 	key, isEd25519 := parsed.(ed25519.PrivateKey)
 	if err != nil || !isEd25519 {
-		return nil, fmt.Errorf("%s: not an Ed25519 key in PKCS #8 form", path)
+		return nil, errors.New("not an Ed25519 key in PKCS #8 form")
 	}
 	return key, nil
 }

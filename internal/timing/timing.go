@@ -132,3 +132,35 @@ const (
 	// DrainNoticeInterval paces the notices that a draining portal sends to its phones.
 	DrainNoticeInterval = 10 * time.Millisecond
 )
+
+// Clients.
+const (
+	// ProbeHeadStart is how long a phone probes only its previous region. A region whose round trip is
+	// within it of the best one is kept.
+	ProbeHeadStart = 50 * time.Millisecond
+	// ProbeInterval and WebSocketProbeInterval separate the rounds of a search for the nearest region.
+	ProbeInterval          = 400 * time.Millisecond
+	WebSocketProbeInterval = 2 * time.Second
+	// WebSocketDelay is how long a search tries only UDP. It covers two rounds.
+	WebSocketDelay = 700 * time.Millisecond
+	// SearchTimeout ends a search that got no reply.
+	SearchTimeout = 8 * time.Second
+	// WebSocketDialTimeout bounds the TCP, TLS and HTTP handshakes together.
+	WebSocketDialTimeout = 10 * time.Second
+	// WebSocketIdleTimeout closes a connection that no attachment uses. It exceeds KeepaliveInterval.
+	WebSocketIdleTimeout = 2 * KeepaliveInterval
+	// SourceAddressInterval is the period at which a phone checks whether its address changed.
+	SourceAddressInterval = 2 * time.Second
+	// CloseTimeout bounds a closing phone's wait for the acknowledgments of its hang-ups.
+	CloseTimeout = time.Second
+	// DialTimeout ends the unanswered attempts of `mist phone` and the SIP gateway.
+	DialTimeout = 60 * time.Second
+	// LogoutTimeout bounds the wait of `mist phone` for the acknowledgment of a logout.
+	LogoutTimeout = 15 * time.Second
+	// SIPRegistrationLifetime is the default and the longest lifetime of a softphone's registration.
+	SIPRegistrationLifetime = time.Hour
+	// SIPOverlapWait is how long an INVITE waits for the previous call or INVITE to finish.
+	SIPOverlapWait = 2 * time.Second
+	// SIPTeardownTimeout bounds each wait for the response to a CANCEL, BYE or hang-up.
+	SIPTeardownTimeout = 4 * time.Second
+)

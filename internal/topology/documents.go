@@ -17,7 +17,8 @@ const (
 	directoryLabel = "mist/1 directory"
 	bootstrapLabel = "mist/1 bootstrap"
 
-	bootstrapBlockType = "MIST BOOTSTRAP"
+	// BootstrapBlockType labels the PEM block of a bootstrap file.
+	BootstrapBlockType = "MIST BOOTSTRAP"
 )
 
 // SignView returns the signed encoding of view.
@@ -34,7 +35,7 @@ func (s Signer) SignBootstrap(bootstrap *Bootstrap) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return pem.EncodeToMemory(&pem.Block{Type: bootstrapBlockType, Bytes: signed}), nil
+	return pem.EncodeToMemory(&pem.Block{Type: BootstrapBlockType, Bytes: signed}), nil
 }
 
 // VerifyView decodes a view that one of trusted, or a successor of one, signed. The caller refuses
@@ -56,7 +57,7 @@ func ParseView(signed []byte) (*View, error) { return parseAnchor[View](viewLabe
 // ParseBootstrap decodes the contents of a bootstrap file. The file is a phone's trust anchor, so its
 // signature proves only that it is intact.
 func ParseBootstrap(contents []byte) (*Bootstrap, error) {
-	signed, err := textfile.DecodePEM(contents, bootstrapBlockType)
+	signed, err := textfile.DecodePEM(contents, BootstrapBlockType)
 	if err != nil {
 		return nil, err
 	}
