@@ -37,12 +37,16 @@ func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "mist",
 		Short:         "An anonymous call-setup overlay",
+		Version:       getVersion(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
 	root.AddCommand(
 		// One command per line.
+		newAuthorityCommand(),
 		newClusterCommand(),
+		newStatusCommand(),
+		newVersionCommand(),
 		newCheckCommand(),
 		newRouterCommand(),
 	)

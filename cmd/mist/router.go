@@ -4,7 +4,6 @@ import (
 	"context"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"syscall"
 	"time"
 
@@ -27,6 +26,7 @@ SIGTERM or SIGINT drains the router and then exits. A second one exits at once.`
 		RunE: func(command *cobra.Command, _ []string) error { return runRouter(command.Context(), configPath) },
 	}
 	command.Flags().StringVar(&configPath, "config", bundle.ConfigFile, "the router's configuration `FILE`")
+	command.AddCommand(newRouterInitCommand(), newRouterCheckCommand())
 	return command
 }
 
@@ -41,8 +41,7 @@ func runRouter(interrupted context.Context, configPath string) error {
 	if err := router.ConfigureProcess(loaded); err != nil {
 		return markFailure(err)
 	}
-	buildInfo, _ := debug.ReadBuildInfo()
-	instance, err := router.New(loaded, router.Options{Version: buildInfo.Main.Version, LogOutput: os.Stderr})
+	instance, err := router.New(loaded, router.Options{Version: getVersion(), LogOutput: os.Stderr})
 	if err != nil {
 		return markFailure(err)
 	}

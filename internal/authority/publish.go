@@ -1,7 +1,6 @@
 package authority
 
 import (
-	"crypto/ed25519"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -59,10 +58,7 @@ func (a *Authority) Publish(publication Publication) error {
 		return fmt.Errorf("%s: %w", publication.Spec.Source, err)
 	}
 	a.assignGroupKeys(network, publication.Now)
-	for _, key := range a.state.Keys.Keys {
-		network.Authorities = append(network.Authorities, ed25519.PublicKey(key[ed25519.SeedSize:]))
-	}
-	network.RevokedMembers = a.state.RevokedMembers
+	network.Authorities, network.RevokedMembers = a.listTrustedKeys(), a.state.RevokedMembers
 	directory := a.deriveDirectory(network)
 	signedDirectory, err := a.getSigner().SignDirectory(directory)
 	if err != nil {

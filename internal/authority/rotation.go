@@ -111,16 +111,6 @@ func (a *Authority) RotateGroupKeys(path string, stage Stage, now time.Time) err
 	return nil
 }
 
-// ListRotations returns the next stage of every unfinished rotation, by group path or "authority".
-func (a *Authority) ListRotations() map[string]Stage {
-	stages := map[string]Stage{"authority": a.state.Keys.getNextStage()}
-	for path, secrets := range a.state.Secrets {
-		stages[path] = secrets.getNextStage()
-	}
-	maps.DeleteFunc(stages, func(_ string, stage Stage) bool { return stage == StageAdd })
-	return stages
-}
-
 // generateSecret starts the chain one epoch back, for members whose clocks are behind.
 func generateSecret(generation uint8, now time.Time, epochLength time.Duration) handle.Secret {
 	secret := handle.Secret{Generation: generation, Epoch: max(bundle.GetEpoch(now, epochLength), 1) - 1}

@@ -44,26 +44,46 @@ type Bundle struct {
 
 // Load reads the router whose configuration file is at configPath, and installs a pending update.
 func Load(configPath string, now time.Time) (*Bundle, error) {
-	loader, err := newLoader(configPath)
+	loader, installed, err := readInstalled(configPath)
 	if err != nil {
 		return nil, err
 	}
-	installed, err := loader.readBundle(InstalledFile)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	updated, err := loader.installUpdate(installed, now)
+	if err == nil || installed == nil {
+		return updated, err
+	}
+	if !errors.Is(err, errNoUpdate) {
+		installed.RefusedUpdate = err
+	}
+	return installed, nil
+}
+
+// Check returns the bundle that Load would run, or why it would refuse one. It changes no file.
+func Check(configPath string, now time.Time) (*Bundle, error) {
+	loader, installed, err := readInstalled(configPath)
+	if err != nil {
 		return nil, err
 	}
-	updated, updateErr := loader.installUpdate(installed, now)
-	switch {
-	case updateErr == nil:
-		return updated, nil
-	case errors.Is(updateErr, errNoUpdate):
-		return installed, err
-	case installed == nil:
-		return nil, updateErr
-	default:
-		installed.RefusedUpdate = updateErr
-		return installed, nil
+	result, err := loader.readUpdate(installed, now)
+	if errors.Is(err, errNoUpdate) && installed != nil {
+		result = installed
+	} else if err != nil {
+		return nil, err
 	}
+	return result, result.Credentials.CheckValidity(now)
+}
+
+// readInstalled returns a nil bundle if none is installed yet.
+func readInstalled(configPath string) (*loader, *Bundle, error) {
+	loader, err := newLoader(configPath)
+	if err != nil {
+		return nil, nil, err
+	}
+	installed, err := loader.readBundle(InstalledFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return loader, nil, nil
+	}
+	return loader, installed, err
 }
 
 // Reload is Load for a running router. On an error the router keeps b, and otherwise stops using it.
@@ -104,7 +124,7 @@ func (b *Bundle) checkSuccession(previous *Bundle, now time.Time) error {
 	return b.Credentials.CheckValidity(now)
 }
 
-var errNoUpdate = errors.New("no update is pending")
+var errNoUpdate = errors.New("no such file; copy the bundle that `mist authority sign` wrote for this router there")
 
 // loader reads the bundles of one router.
 type loader struct {
@@ -134,12 +154,12 @@ func (l *loader) annotateError(name string, err error) error {
 	return fmt.Errorf("%s: %w", l.getPath(name), err)
 }
 
-// installUpdate moves a valid UpdateFile into place. A router with no installed bundle trusts the
-// first one that was issued for its key.
-func (l *loader) installUpdate(installed *Bundle, now time.Time) (*Bundle, error) {
+// readUpdate returns UpdateFile if it may replace installed. A router with no installed bundle trusts
+// the first one that was issued for its key.
+func (l *loader) readUpdate(installed *Bundle, now time.Time) (*Bundle, error) {
 	update, err := l.readBundle(UpdateFile)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, errNoUpdate
+		return nil, l.annotateError(UpdateFile, errNoUpdate)
 	} else if err != nil {
 		return nil, err
 	}
@@ -147,6 +167,15 @@ func (l *loader) installUpdate(installed *Bundle, now time.Time) (*Bundle, error
 		if err := update.checkSuccession(installed, now); err != nil {
 			return nil, l.annotateError(UpdateFile, err)
 		}
+	}
+	return update, nil
+}
+
+// installUpdate moves a valid UpdateFile into place.
+func (l *loader) installUpdate(installed *Bundle, now time.Time) (*Bundle, error) {
+	update, err := l.readUpdate(installed, now)
+	if err != nil {
+		return nil, err
 	}
 	if err := update.saveContents(); err != nil {
 		return nil, err

@@ -23,10 +23,8 @@ const (
 	localBasePort = 17400
 )
 
-// The offsets of a router's ports from its base port, which carries its links or its UDP traffic.
+// Offsets from a router's base port, after those of package bundle.
 const (
-	webSocketPortOffset = 1
-	adminPortOffset     = 2
 	// proxiedPortOffset is where a router listens when a proxy has its base port.
 	proxiedPortOffset = 3
 	// reservationPortOffset is bound on a block's first address for as long as a cluster uses it.
@@ -60,15 +58,14 @@ func reserveFreeBlock(ctx context.Context) (block netip.Prefix, listener net.Lis
 // assignEndpoint makes router reachable at endpoint, and returns the configuration with which it
 // listens on listenAddress. Its admin listener is on adminAddress.
 func assignEndpoint(router *topology.RouterSpec, endpoint netip.AddrPort, listenAddress, adminAddress netip.Addr) bundle.Config {
-	config, base := bundle.NewDefaultConfig(), netip.AddrPortFrom(listenAddress, endpoint.Port())
-	config.Listen.Admin = netip.AddrPortFrom(adminAddress, endpoint.Port()+adminPortOffset)
+	config := bundle.NewDefaultConfig()
+	config.SetListeners(router.Level, netip.AddrPortFrom(listenAddress, endpoint.Port()), adminAddress)
 	*router = topology.RouterSpec{Name: router.Name, Level: router.Level, Group: router.Group, AdminAddress: config.Listen.Admin.String()}
 	if router.Level == topology.Portal {
-		router.UDP, config.Listen.UDP = []netip.AddrPort{endpoint}, []netip.AddrPort{base}
-		router.WebSocketURL = fmt.Sprintf("wss://%s/", addPortOffset(endpoint, webSocketPortOffset))
-		config.Listen.WebSocket = addPortOffset(base, webSocketPortOffset)
+		router.UDP = []netip.AddrPort{endpoint}
+		router.WebSocketURL = fmt.Sprintf("wss://%s/", addPortOffset(endpoint, bundle.WebSocketPortOffset))
 	} else {
-		router.Address, config.Listen.Link = endpoint.String(), base
+		router.Address = endpoint.String()
 	}
 	return config
 }

@@ -24,7 +24,7 @@ import (
 const (
 	firstHostPort  = 10000
 	hostPortLimit  = 16384
-	portsPerRouter = adminPortOffset + 1
+	portsPerRouter = bundle.AdminPortOffset + 1
 )
 
 // Host is one machine of a test network.

@@ -51,7 +51,8 @@ func (p *process) start(spawner *spawner) error {
 
 // waitForState blocks until the child is in one of the states in options, and leaves it waitable.
 func waitForState(pid, options int) {
-	for errors.Is(unix.Waitid(unix.P_PID, pid, new(unix.Siginfo), options|unix.WNOWAIT, nil), unix.EINTR) { //nolint:revive // The condition is the work.
+	for err := error(unix.EINTR); errors.Is(err, unix.EINTR); {
+		err = unix.Waitid(unix.P_PID, pid, new(unix.Siginfo), options|unix.WNOWAIT, nil)
 	}
 }
 

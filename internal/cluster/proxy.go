@@ -128,7 +128,7 @@ func (p *proxy) carryLink(ctx context.Context, inbound *net.TCPConn, target *Rou
 	defer inbound.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	sourceAddress := inbound.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap() //nolint:errcheck,forcetypeassert // A TCPConn has a TCPAddr.
+	sourceAddress := inbound.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()
 	source := p.routersByAddress[sourceAddress]
 	if healed := p.getPartition(source, target); healed != nil {
 		// The dial would have gone unanswered: hold it until the dialer gives up or can succeed.

@@ -35,7 +35,7 @@ func EncodeRequest(key *identity.PrivateKey, displayName string) ([]byte, error)
 		return nil, err
 	}
 	id := key.GetID()
-	body := append(id[:], displayName...)
+	body := slices.Concat(id[:], []byte(displayName))
 	signature := ed25519.Sign(key[:], slices.Concat([]byte(requestLabel), body))
 	return pem.EncodeToMemory(&pem.Block{Type: requestBlockType, Bytes: slices.Concat(signature, body)}), nil
 }

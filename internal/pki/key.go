@@ -117,7 +117,7 @@ func ParseRequest(contents []byte) (Request, error) {
 		staticKey, err = hex.DecodeString(strings.TrimPrefix(parsed.URIs[0].String(), staticKeyPrefix))
 	}
 	if !isEd25519 || err != nil || len(staticKey) != crypt.KeySize {
-		return Request{}, errors.New("request lacks an Ed25519 key or a static key; create it with `mist authority request`")
+		return Request{}, errors.New("request lacks an Ed25519 key or a static key; create it with `mist router init`")
 	}
 	if err := topology.ValidateName(parsed.Subject.CommonName); err != nil {
 		return Request{}, fmt.Errorf("router name: %w", err)

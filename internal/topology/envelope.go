@@ -2,9 +2,11 @@ package topology
 
 import (
 	"crypto/ed25519"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/fxamacker/cbor/v2"
 )
@@ -119,4 +121,13 @@ func (e *envelope) verify(label string, trusted []ed25519.PublicKey) error {
 		message, signature = addLabel(successionLabel, succession.PublicKey), succession.Endorsement
 	}
 	return ErrUntrusted
+}
+
+// FormatAuthorities returns the keys in a form that people can compare over another channel.
+func FormatAuthorities(authorities []ed25519.PublicKey) string {
+	var texts []string
+	for _, authority := range authorities {
+		texts = append(texts, base64.RawStdEncoding.EncodeToString(authority))
+	}
+	return strings.Join(texts, ", ")
 }

@@ -51,10 +51,10 @@ func (l *Level) UnmarshalText(text []byte) (err error) {
 // IsNeighbor reports whether the two routers share a link. The relation is symmetric.
 func (r *Router) IsNeighbor(other *Router) bool {
 	lower, upper := min(r.Level, other.Level), max(r.Level, other.Level)
-	switch {
-	case lower == Lighthouse:
+	switch lower {
+	case Lighthouse:
 		return r.ID != other.ID
-	case lower == Portal:
+	case Portal:
 		return upper == Relay && r.Group == other.Group
 	default:
 		return upper == lower+1

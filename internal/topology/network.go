@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -58,9 +59,7 @@ func Resolve(spec *Spec, previous *Network) (*Network, error) {
 		Version: previous.Version + 1, HandleEpoch: spec.HandleEpoch.Duration, Slots: previous.Slots,
 		LastRouterID: previous.LastRouterID, LastGroupID: map[Level]GroupID{},
 	}
-	for level, id := range previous.LastGroupID {
-		network.LastGroupID[level] = id
-	}
+	maps.Copy(network.LastGroupID, previous.LastGroupID)
 	for _, router := range spec.Routers {
 		if err := network.addNode(router, previous); err != nil {
 			return nil, fmt.Errorf("%s: %w", spec.Source, err)

@@ -92,7 +92,7 @@ func (r *RouterSpec) validate() error {
 		return fmt.Errorf("group: %w", err)
 	}
 	if r.AdminAddress != "" {
-		if err := validateAddress(r.AdminAddress); err != nil {
+		if err := ValidateAddress(r.AdminAddress); err != nil {
 			return fmt.Errorf("admin_address: %w", err)
 		}
 	}
@@ -102,7 +102,7 @@ func (r *RouterSpec) validate() error {
 	if len(r.UDP) > 0 || r.WebSocketURL != "" {
 		return fmt.Errorf("udp, websocket_url: only a portal has them, and this is a %s", r.Level)
 	}
-	if err := validateAddress(r.Address); err != nil {
+	if err := ValidateAddress(r.Address); err != nil {
 		return fmt.Errorf("address: %w", err)
 	}
 	return nil
@@ -116,7 +116,7 @@ func (r *RouterSpec) validatePortal() error {
 		return errors.New(`udp: a portal needs a public endpoint, such as ["192.0.2.1:7400"]`)
 	}
 	for _, address := range r.UDP {
-		if err := validateAddress(address.String()); err != nil {
+		if err := ValidateAddress(address.String()); err != nil {
 			return fmt.Errorf("udp: %w", err)
 		}
 	}
@@ -130,8 +130,8 @@ func (r *RouterSpec) validatePortal() error {
 
 var hostNamePattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9._-]*$`)
 
-// validateAddress checks a host:port that others dial.
-func validateAddress(address string) error {
+// ValidateAddress checks a host:port that others dial.
+func ValidateAddress(address string) error {
 	host, portText, splitErr := net.SplitHostPort(address)
 	ip, ipErr := netip.ParseAddr(host)
 	if splitErr != nil || ipErr != nil && !hostNamePattern.MatchString(host) {

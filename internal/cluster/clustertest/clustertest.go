@@ -22,7 +22,7 @@ import (
 // buildOnce keeps one binary for each checkout in the user's cache directory. The go command replaces
 // it only if a source has changed, so the test packages of one run share a single link step.
 var buildOnce = sync.OnceValues(func() (string, error) {
-	module, moduleErr := exec.Command("go", "env", "GOMOD").Output() //nolint:noctx // It outlives the first test.
+	module, moduleErr := exec.Command("go", "env", "GOMOD").Output()
 	cache, cacheErr := os.UserCacheDir()
 	if err := errors.Join(moduleErr, cacheErr); err != nil {
 		return "", err
@@ -40,7 +40,7 @@ var buildOnce = sync.OnceValues(func() (string, error) {
 		return "", err
 	}
 	path := filepath.Join(directory, "mist")
-	build := exec.Command("go", "build", "-buildvcs=false", "-o", path, "github.com/vanterra/mist/cmd/mist") //nolint:noctx // As above.
+	build := exec.Command("go", "build", "-buildvcs=false", "-o", path, "github.com/vanterra/mist/cmd/mist")
 	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build mist: %w\n%s", err, output)
 	}

@@ -1,0 +1,209 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vanterra/mist/internal/authority"
+	"github.com/vanterra/mist/internal/membership"
+	"github.com/vanterra/mist/internal/pki"
+	"github.com/vanterra/mist/internal/textfile"
+	"github.com/vanterra/mist/internal/topology"
+)
+
+// authorityCommands builds the subcommands of `mist authority`, which share its --dir flag.
+type authorityCommands struct{ directory string }
+
+func newAuthorityCommand() *cobra.Command {
+	a := new(authorityCommands)
+	command := newParentCommand("authority", "Sign topologies, credentials and memberships, on an offline machine",
+		a.newInitCommand(), a.newShowCommand(), a.newEnrollCommand(), a.newCheckCommand(), a.newSignCommand(), a.newIssueMemberCommand(),
+		a.newRevokeRouterCommand(), a.newRevokeMemberCommand(), a.newRotateKeysCommand(), a.newRotateCommand())
+	command.PersistentFlags().StringVar(&a.directory, "dir", "authority", "the authority's directory")
+	return command
+}
+
+// updateAuthority applies change, and prints the message that it returns once the change is saved.
+func (a *authorityCommands) updateAuthority(command *cobra.Command, change func(*authority.Authority) (string, error)) error {
+	var message string
+	if err := authority.Update(a.directory, func(signer *authority.Authority) (err error) {
+		message, err = change(signer)
+		return err
+	}); err != nil {
+		return err
+	}
+	fmt.Fprintln(command.OutOrStdout(), message)
+	return nil
+}
+
+// parseInput parses the file at path, or standard input if path is "-".
+func parseInput[T any](command *cobra.Command, path string, parse func([]byte) (T, error)) (result T, err error) {
+	var contents []byte
+	if path == "-" {
+		contents, err = io.ReadAll(io.LimitReader(command.InOrStdin(), textfile.MaxSize))
+	} else {
+		contents, err = textfile.Read(path)
+	}
+	if err != nil {
+		return result, err
+	}
+	if result, err = parse(contents); err != nil {
+		return result, fmt.Errorf("%s: %w", path, err)
+	}
+	return result, nil
+}
+
+// addLifetimeFlag adds --days, and returns the function that reads it.
+func addLifetimeFlag(command *cobra.Command) func() (time.Duration, error) {
+	const day, maxDayCount = 24 * time.Hour, 36500
+	dayCount := command.Flags().Int("days", int(authority.DefaultCertificateLifetime/day), "validity period of certificates")
+	return func() (time.Duration, error) {
+		if *dayCount < 1 || *dayCount > maxDayCount {
+			return 0, fmt.Errorf("--days: is %d, expected 1 to %d", *dayCount, maxDayCount)
+		}
+		return time.Duration(*dayCount) * day, nil
+	}
+}
+
+func (a *authorityCommands) newInitCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "init",
+		Short: "Create a network's authority",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			signer, err := authority.Create(a.directory)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), "Created %s. Keep it offline, and back it up after every change.\n%s", a.directory, signer.FormatSummary())
+			return nil
+		},
+	}
+}
+
+func (a *authorityCommands) newShowCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "show",
+		Short: "Print the authority's public keys, topology version and unfinished rotations",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			signer, err := authority.Read(a.directory)
+			if err != nil {
+				return err
+			}
+			fmt.Fprint(command.OutOrStdout(), signer.FormatSummary())
+			return nil
+		},
+	}
+}
+
+func (a *authorityCommands) newEnrollCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "enroll REQUEST_FILE...",
+		Short: "Accept the keys in the requests that `mist router init` printed",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, paths []string) error {
+			return a.updateAuthority(command, func(signer *authority.Authority) (message string, err error) {
+				message = "Enrolled:"
+				for _, path := range paths {
+					request, err := parseInput(command, path, pki.ParseRequest)
+					if err != nil {
+						return "", err
+					}
+					if err := signer.EnrollRouter(request); err != nil {
+						return "", fmt.Errorf("%s: %w", path, err)
+					}
+					message += " " + request.Name
+				}
+				return message, nil
+			})
+		},
+	}
+}
+
+func (a *authorityCommands) newCheckCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "check TOPOLOGY_FILE",
+		Short: "Validate a topology file; this needs no authority",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			spec, err := topology.LoadSpec(arguments[0])
+			if err != nil {
+				return err
+			}
+			if err := spec.Validate(); err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), "%s: valid, %d routers\n", spec.Source, len(spec.Routers))
+			return nil
+		},
+	}
+}
+
+func (a *authorityCommands) newSignCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "sign TOPOLOGY_FILE",
+		Short: "Sign the next topology version, and write every router's bundle and the bootstrap file",
+		Long: "Sign the next topology version, with every revocation and rotation since the last one. Each router\n" +
+			"gets OUTPUT/routers/NAME/update.bundle, with a fresh certificate. Bundles hold secrets: copy each\n" +
+			"to its router over SSH, then delete it.",
+		Args: cobra.ExactArgs(1),
+	}
+	outputDirectory := command.Flags().String("output", "bundles", "output directory")
+	getLifetime := addLifetimeFlag(command)
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		publication := authority.Publication{OutputDirectory: *outputDirectory, Now: time.Now()}
+		if publication.CertificateLifetime, err = getLifetime(); err != nil {
+			return err
+		}
+		if publication.Spec, err = topology.LoadSpec(arguments[0]); err != nil {
+			return err
+		}
+		return a.updateAuthority(command, func(signer *authority.Authority) (string, error) {
+			if err := signer.Publish(publication); err != nil {
+				return "", err
+			}
+			return fmt.Sprintf("%sWrote the bundles and %s to %s", signer.FormatSummary(), authority.BootstrapFile, *outputDirectory), nil
+		})
+	}
+	return command
+}
+
+func (a *authorityCommands) newIssueMemberCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "issue-member REQUEST_FILE",
+		Short: "Print the membership certificate for a phone's request (- reads standard input)",
+		Args:  cobra.ExactArgs(1),
+	}
+	outputPath := command.Flags().String("output", "", "write the certificate to this file instead")
+	getLifetime := addLifetimeFlag(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		lifetime, err := getLifetime()
+		if err != nil {
+			return err
+		}
+		signer, err := authority.Read(a.directory)
+		if err != nil {
+			return err
+		}
+		request, err := parseInput(command, arguments[0], membership.ParseRequest)
+		if err != nil {
+			return err
+		}
+		certificate, err := signer.IssueMembership(request.ID, request.DisplayName, time.Now().Add(lifetime))
+		if err != nil {
+			return err
+		}
+		// Callees see this name, so the operator must see what was certified. %q escapes control characters.
+		command.PrintErrf("Certified %q as %s until %s\n", request.DisplayName, request.ID, certificate.GetExpiry().Format(time.DateOnly))
+		if *outputPath != "" {
+			return textfile.WritePrivate(*outputPath, membership.EncodeCertificate(&certificate))
+		}
+		_, err = command.OutOrStdout().Write(membership.EncodeCertificate(&certificate))
+		return markFailure(err)
+	}
+	return command
+}

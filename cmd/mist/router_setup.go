@@ -1,0 +1,68 @@
+package main
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vanterra/mist/internal/bundle"
+	"github.com/vanterra/mist/internal/topology"
+)
+
+func newRouterInitCommand() *cobra.Command {
+	var directory string
+	var port uint16
+	command := &cobra.Command{
+		Use:   "init LEVEL NAME",
+		Short: "Create a router's key and configuration, and print its request for the authority",
+		Long: "Create a router's private key and configuration on its own host, and print the request that\n" +
+			"`mist authority enroll` takes. Files that already exist are kept.",
+		Example: "  mist router init relay relay-de-1 --dir /var/lib/mist/relay-de-1 > relay-de-1.request",
+		Args:    cobra.ExactArgs(2),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			level, err := topology.ParseLevel(arguments[0])
+			if err != nil {
+				return err
+			}
+			if limit := uint16(math.MaxUint16 - bundle.AdminPortOffset); port == 0 || port > limit {
+				return fmt.Errorf("--port: is %d, expected 1 to %d", port, limit)
+			}
+			request, err := bundle.CreateRequest(directory, arguments[1])
+			if err != nil {
+				return err
+			}
+			if err := bundle.CreateConfig(directory, level, port); err != nil {
+				return err
+			}
+			_, err = command.OutOrStdout().Write(request)
+			return markFailure(err)
+		},
+	}
+	command.Flags().StringVar(&directory, "dir", ".", "the router's directory")
+	command.Flags().Uint16Var(&port, "port", bundle.DefaultPort, "port of links or UDP; WebSocket uses the next one, and admin the one after")
+	return command
+}
+
+func newRouterCheckCommand() *cobra.Command {
+	var configPath string
+	command := &cobra.Command{
+		Use:   "check --config FILE",
+		Short: "Verify a router's configuration and pending bundle, and change nothing",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			loaded, err := bundle.Check(configPath, time.Now())
+			if err != nil {
+				return err
+			}
+			view := loaded.View
+			fmt.Fprintf(command.OutOrStdout(), "%s %s: topology version %d, %d neighbors, certificate valid until %s\nauthority: %s\n",
+				view.Self.Level, view.Self.Name, view.Version, len(view.Neighbors),
+				loaded.Credentials.GetExpiry().Format(time.DateOnly), topology.FormatAuthorities(view.Authorities))
+			return nil
+		},
+	}
+	command.Flags().StringVar(&configPath, "config", bundle.ConfigFile, "the router's configuration `FILE`")
+	return command
+}

@@ -1,0 +1,81 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vanterra/mist/internal/bundle"
+	"github.com/vanterra/mist/internal/cluster"
+	"github.com/vanterra/mist/internal/status"
+	"github.com/vanterra/mist/internal/topology"
+)
+
+func newStatusCommand() *cobra.Command {
+	var topologyPath, clusterDirectory string
+	var printsJSON bool
+	command := &cobra.Command{
+		Use:   "status [--topology FILE | --data-dir DIR | ADMIN_ADDRESS...]",
+		Short: "Summarize the health of a network",
+		Long: "Ask routers for their state, and list what needs attention. The output holds counts only, never who\n" +
+			"is online. With no argument it asks the router on this host. Exit status 1 means a problem.",
+		RunE: func(command *cobra.Command, addresses []string) error {
+			routers, err := listStatusRouters(topologyPath, clusterDirectory, addresses)
+			if err != nil {
+				return err
+			}
+			network := status.Survey(command.Context(), routers, time.Now())
+			if printsJSON {
+				err = json.NewEncoder(command.OutOrStdout()).Encode(network)
+			} else {
+				err = network.WriteSummary(command.OutOrStdout())
+			}
+			if network.ProblemCount > 0 {
+				err = errors.Join(err, errors.New("the network has problems"))
+			}
+			return markFailure(err)
+		},
+	}
+	command.Flags().StringVar(&topologyPath, "topology", "", "ask every router of this topology file at its admin_address")
+	command.Flags().StringVar(&clusterDirectory, "data-dir", "", "ask every router of the cluster in this directory")
+	command.Flags().BoolVar(&printsJSON, "json", false, "print every router's report as JSON")
+	command.MarkFlagsMutuallyExclusive("topology", "data-dir")
+	return command
+}
+
+func listStatusRouters(topologyPath, clusterDirectory string, addresses []string) (routers []*status.Router, err error) {
+	if topologyPath != "" {
+		spec, err := topology.LoadSpec(topologyPath)
+		if err != nil {
+			return nil, err
+		}
+		if err := spec.Validate(); err != nil {
+			return nil, err
+		}
+		for _, router := range spec.Routers {
+			routers = append(routers, &status.Router{Name: router.Name, Level: router.Level, AdminAddress: router.AdminAddress})
+		}
+	}
+	if clusterDirectory != "" {
+		manifest, err := cluster.Open(clusterDirectory)
+		if err != nil {
+			return nil, err
+		}
+		for _, router := range manifest.Routers {
+			routers = append(routers, &status.Router{Name: router.Name, Level: router.Level, AdminAddress: router.AdminAddress})
+		}
+	}
+	if len(routers)+len(addresses) == 0 {
+		addresses = []string{bundle.NewDefaultConfig().Listen.Admin.String()}
+	}
+	for _, address := range addresses {
+		if err := topology.ValidateAddress(address); err != nil {
+			return nil, fmt.Errorf("admin address: %w", err)
+		}
+		routers = append(routers, &status.Router{AdminAddress: address})
+	}
+	return routers, nil
+}

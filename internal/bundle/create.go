@@ -1,0 +1,71 @@
+package bundle
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/netip"
+	"os"
+	"path/filepath"
+
+	"github.com/vanterra/mist/internal/pki"
+	"github.com/vanterra/mist/internal/textfile"
+	"github.com/vanterra/mist/internal/tomlfile"
+	"github.com/vanterra/mist/internal/topology"
+)
+
+// CreateRequest returns the certificate request of the router in directory. It generates KeyFile if
+// there is none, and never replaces one.
+func CreateRequest(directory, name string) ([]byte, error) {
+	if err := topology.ValidateName(name); err != nil {
+		return nil, fmt.Errorf("router name: %w", err)
+	}
+	path := filepath.Join(directory, KeyFile)
+	key, err := pki.ReadKey(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		key = pki.GenerateKey()
+		var encoded []byte
+		if encoded, err = pki.EncodeKey(key); err != nil {
+			return nil, err
+		}
+		if err := os.MkdirAll(directory, 0o700); err != nil {
+			return nil, err
+		}
+		err = textfile.WritePrivate(path, encoded)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return pki.CreateRequest(name, key)
+}
+
+// DefaultPort is the port of links and of UDP traffic in a new configuration.
+const DefaultPort = 7400
+
+// CreateConfig writes ConfigFile for a router of the level that listens on all addresses. It keeps an
+// existing file.
+func CreateConfig(directory string, level topology.Level, port uint16) error {
+	path := filepath.Join(directory, ConfigFile)
+	if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	config := NewDefaultConfig()
+	config.SetListeners(level, netip.AddrPortFrom(netip.IPv4Unspecified(), port), config.Listen.Admin.Addr())
+	return tomlfile.Write(path, &config)
+}
+
+// The conventional offsets of a router's ports from the port of its links or its UDP traffic.
+const (
+	WebSocketPortOffset = 1
+	AdminPortOffset     = 2
+)
+
+// SetListeners gives a router of the level its listeners at the conventional offsets from base.
+func (c *Config) SetListeners(level topology.Level, base netip.AddrPort, adminAddress netip.Addr) {
+	c.Listen = Listen{Admin: netip.AddrPortFrom(adminAddress, base.Port()+AdminPortOffset)}
+	if level == topology.Portal {
+		c.Listen.UDP, c.Listen.WebSocket = []netip.AddrPort{base}, netip.AddrPortFrom(base.Addr(), base.Port()+WebSocketPortOffset)
+	} else {
+		c.Listen.Link = base
+	}
+}
