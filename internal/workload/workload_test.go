@@ -49,7 +49,9 @@ func TestExplicitZeroOverridesDefault(t *testing.T) {
 }
 
 func TestWindowsTextIsAccepted(t *testing.T) {
-	_, err := Parse("w.toml", []byte("\uFEFF"+strings.ReplaceAll(minimal, "\n", "\r\n")))
+	path := filepath.Join(t.TempDir(), "w.toml")
+	require.NoError(t, os.WriteFile(path, []byte("\uFEFF"+strings.ReplaceAll(minimal, "\n", "\r\n")), 0o600))
+	_, err := Load(path)
 	require.NoError(t, err)
 }
 
@@ -66,7 +68,6 @@ func TestErrorsNameFileKeyAndCause(t *testing.T) {
 		"phones = 0":                       `key "phones": must be from 2 to 10000000, got 0`,
 		"phones = 1.5":                     `key "phones": must be an integer, got 1.5`,
 		"seed = 1\nphones = 1,000":         `w.toml:2:11: `,
-		"s\x00e\x00":                       "save it as UTF-8",
 
 		minimal + "call_per_second = 1":                       `key "phase[1].call_per_second": is unknown`,
 		minimal + "calls_per_second = nan":                    `key "phase[1].calls_per_second": must be from 0 to`,

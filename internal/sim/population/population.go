@@ -88,6 +88,11 @@ func (p *Population) GetCountry(identity history.Identity) int {
 // IsOffline reports whether an identity registers and then switches off.
 func (p *Population) IsOffline(identity history.Identity) bool { return p.offline[identity] }
 
+// IsBehindNAT reports whether an identity's devices use the carrier NAT's address.
+func (p *Population) IsBehindNAT(identity history.Identity) bool {
+	return float64(mixBits(uint64(identity)+1)>>11)/(1<<53) < p.settings.SharedAddress
+}
+
 // GetPoweredCount returns the number of identities that are not offline.
 func (p *Population) GetPoweredCount() int { return p.poweredCount }
 

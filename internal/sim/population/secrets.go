@@ -16,10 +16,9 @@ import (
 const (
 	markerSize = 16
 
-	// Phones use 127.32.0.0 and up; routers use the loopback addresses below.
-	firstAddress = 127<<24 | 32<<16
-	// addressCount is the largest prime for which every address is below 127.255.255.255.
-	addressCount = 14_680_063
+	// Phones use 127.32.0.0 and up, except the broadcast address. These are the low 24 bits.
+	firstHost = 32 << 16
+	hostCount = 1<<24 - 1 - firstHost
 )
 
 // Secrets derives a run's keys, names, addresses and session descriptions from one random value, so
@@ -28,8 +27,8 @@ type Secrets struct {
 	// NameMarker and DescriptionMarker start every display name and every description.
 	NameMarker, DescriptionMarker string
 
-	keySeed                          crypt.Key
-	addressMultiplier, addressOffset uint64
+	keySeed   crypt.Key
+	roundKeys [4]uint64
 }
 
 // NewSecrets returns the secrets that root determines.
@@ -42,7 +41,7 @@ func NewSecrets(root crypt.Key) *Secrets {
 	}
 	s := &Secrets{
 		NameMarker: drawMarker(), DescriptionMarker: drawMarker(),
-		addressMultiplier: 1 + random.Uint64N(addressCount-1), addressOffset: random.Uint64N(addressCount),
+		roundKeys: [...]uint64{random.Uint64(), random.Uint64(), random.Uint64(), random.Uint64()},
 	}
 	random.Fill(s.keySeed[:])
 	return s
@@ -59,10 +58,18 @@ func (s *Secrets) FormatDisplayName(index history.Identity) string {
 }
 
 // DeriveAddress returns a loopback address. Serial numbers below 14 million give distinct addresses.
+// The mapping is a Feistel permutation with cycle walking, because the audit compares the addresses
+// with random decoys, and a regular sequence would match the counters in a router's memory.
 func (s *Secrets) DeriveAddress(serial uint64) netip.Addr {
-	var address [4]byte
-	binary.BigEndian.PutUint32(address[:], uint32(firstAddress+(serial%addressCount*s.addressMultiplier+s.addressOffset)%addressCount))
-	return netip.AddrFrom4(address)
+	const halfBits, halfMask = 12, 1<<12 - 1
+	for host := firstHost + serial%hostCount; ; {
+		for _, key := range s.roundKeys {
+			host = host&halfMask<<halfBits | (host>>halfBits^mixBits(key+host&halfMask))&halfMask
+		}
+		if host >= firstHost && host < firstHost+hostCount {
+			return netip.AddrFrom4([4]byte{127, byte(host >> 16), byte(host >> 8), byte(host)})
+		}
+	}
 }
 
 // Token is the content of a simulated session description.

@@ -1,0 +1,173 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vanterra/mist/internal/cluster"
+	"github.com/vanterra/mist/internal/sim"
+	"github.com/vanterra/mist/internal/sim/shard"
+	"github.com/vanterra/mist/internal/workload"
+)
+
+type simFlags struct {
+	topology, dataDirectory, routerCPUs  string
+	reportPath, historyPath, htmlPath    string
+	clusterDirectory, shard, coordinator string
+}
+
+func newSimCommand() *cobra.Command {
+	var flags simFlags
+	command := &cobra.Command{
+		Use:   "sim WORKLOAD",
+		Short: "Run a workload against a cluster and check the promises",
+		Long: `Start a local cluster, or use a running one, run a workload of simulated phones against it,
+and check the promises. docs/simulator.md describes the workload file.
+
+The exit code is 1 on a violation, an audit finding or a failed run, and 2 on bad usage or input.`,
+		Example: `  mist sim workloads/smoke.toml
+  mist sim workloads/crisis.toml --topology medium --report report.json --html timeline.html
+  mist sim load.toml --cluster network --shard 2/4 --coordinator 192.0.2.1:7000 --history shard-2.jsonl`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return flags.runSimulation(command, arguments[0])
+		},
+	}
+	set := command.Flags()
+	set.StringVar(&flags.topology, "topology", cluster.DefaultTopology, "start this topology: minimal, small, medium, full or a file (`NAME|FILE`)")
+	set.StringVar(&flags.dataDirectory, "data-dir", "", "keep each router's configuration, data, log and pid file in `DIR`")
+	set.StringVar(&flags.routerCPUs, "router-cpus", "", "pin the routers to the CPUs in `LIST`, such as 0-3,8, and the phones to the others")
+	set.StringVar(&flags.reportPath, "report", "", "write the report as JSON to `FILE`")
+	set.StringVar(&flags.historyPath, "history", "", "write the history as JSON Lines to `FILE`")
+	set.StringVar(&flags.htmlPath, "html", "", "write a timeline page to `FILE`")
+	set.StringVar(&flags.clusterDirectory, "cluster", "", "use the running network whose directory is `DIR`, and start no routers")
+	set.StringVar(&flags.shard, "shard", "", "simulate share `I/N` of the phones; needs --cluster, --coordinator and --history")
+	set.StringVar(&flags.coordinator, "coordinator", "", "the `HOST:PORT` on which shard 1 listens for the other shards")
+	command.MarkFlagsMutuallyExclusive("cluster", "topology")
+	command.MarkFlagsMutuallyExclusive("cluster", "data-dir")
+	command.MarkFlagsRequiredTogether("shard", "coordinator")
+	return command
+}
+
+func (f *simFlags) runSimulation(command *cobra.Command, workloadPath string) (err error) {
+	options := sim.Options{Progress: command.ErrOrStderr()}
+	if options.Workload, err = workload.Load(workloadPath); err != nil {
+		return err
+	}
+	if options.Shard, err = f.parseShard(); err != nil {
+		return err
+	}
+	if err := f.checkOutputs(workloadPath); err != nil {
+		return err
+	}
+	if err := f.openNetwork(command.Context(), &options); err != nil {
+		return err
+	}
+	if options.Cluster != nil {
+		defer func() { err = errors.Join(err, markFailure(options.Cluster.Close())) }()
+	}
+	if f.historyPath != "" {
+		file, createErr := os.Create(f.historyPath)
+		if createErr != nil {
+			return fmt.Errorf("--history: %w", createErr)
+		}
+		defer func() { err = errors.Join(err, markFailure(file.Close())) }()
+		options.History = file
+	}
+
+	sim.TuneGarbageCollector(options.Workload.Phones)
+	result, err := sim.Run(command.Context(), options)
+	if errors.As(err, new(sim.InputError)) {
+		return fmt.Errorf("%s: %w", workloadPath, err)
+	}
+	if options.Cluster != nil {
+		err = errors.Join(err, options.Cluster.CheckProcesses())
+	}
+	if result != nil {
+		result.Print(command.OutOrStdout())
+		err = errors.Join(err, result.Report.WriteFiles(f.reportPath, f.htmlPath))
+		if result.Report.Violations > 0 {
+			err = errors.Join(err, fmt.Errorf("promise violations: %d", result.Report.Violations))
+		}
+	}
+	return markFailure(err)
+}
+
+func (f *simFlags) parseShard() (*shard.Config, error) {
+	if f.shard == "" {
+		return nil, nil //nolint:nilnil // The run is not sharded.
+	}
+	index, count, err := shard.ParsePosition(f.shard)
+	if err != nil {
+		return nil, fmt.Errorf("--shard: %w", err)
+	}
+	if _, _, err := net.SplitHostPort(f.coordinator); err != nil {
+		return nil, fmt.Errorf("--coordinator: %w", err)
+	}
+	if f.clusterDirectory == "" || f.historyPath == "" {
+		return nil, errors.New("--shard needs --cluster, and --history for `mist check` to merge")
+	}
+	return &shard.Config{Index: index, Count: count, Coordinator: f.coordinator}, nil
+}
+
+// checkOutputs finds, before a long run and not after it, an output file that cannot be written or
+// that would overwrite another file of the run.
+func (f *simFlags) checkOutputs(workloadPath string) error {
+	uses := map[string]string{}
+	for _, file := range [][2]string{{"the workload", workloadPath}, {"--report", f.reportPath}, {"--history", f.historyPath}, {"--html", f.htmlPath}} {
+		if file[1] == "" {
+			continue
+		}
+		path, err := filepath.Abs(file[1])
+		if err != nil {
+			return fmt.Errorf("%s: %w", file[0], err)
+		}
+		if other, isUsed := uses[path]; isUsed {
+			return fmt.Errorf("%s: %s is also %s", file[0], file[1], other)
+		}
+		uses[path] = file[0]
+		if info, err := os.Stat(path); err == nil && info.IsDir() {
+			return fmt.Errorf("%s: %s is a directory", file[0], file[1])
+		}
+		if err := os.MkdirAll(filepath.Dir(path), 0o750); err != nil {
+			return fmt.Errorf("%s: %w", file[0], err)
+		}
+	}
+	return nil
+}
+
+// openNetwork sets options.Manifest, and options.Cluster if it starts one.
+func (f *simFlags) openNetwork(ctx context.Context, options *sim.Options) error {
+	cpus, err := cluster.ParseCPUList(f.routerCPUs)
+	if err == nil {
+		err = cluster.AvoidCPUs(cpus)
+	}
+	if err != nil {
+		return fmt.Errorf("--router-cpus: %w", err)
+	}
+	if f.clusterDirectory != "" {
+		options.Manifest, err = cluster.Open(f.clusterDirectory)
+		if err == nil && options.Manifest.AddressBlock.IsValid() && !options.Manifest.IsRunning() {
+			return fmt.Errorf("--cluster: the cluster in %s is not running; start it with `mist cluster up`", f.clusterDirectory)
+		}
+		return err
+	}
+	fmt.Fprintf(options.Progress, "starting the routers of topology %s\n", f.topology)
+	options.Cluster, err = cluster.Start(ctx, cluster.Options{
+		Topology: f.topology, DataDirectory: f.dataDirectory, RouterCPUs: cpus,
+		BackboneDelay: options.Workload.Backbone.Delay, Partitionable: sim.HasAction(options.Workload, cluster.ActionPartition),
+	})
+	if errors.As(err, new(cluster.InputError)) {
+		return err
+	} else if err != nil {
+		return markFailure(err)
+	}
+	options.Manifest = options.Cluster.Manifest
+	return nil
+}

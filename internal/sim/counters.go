@@ -1,0 +1,66 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+)
+
+const (
+	// maxViolationSamples bounds the messages that each worker keeps.
+	maxViolationSamples = 3
+	// lateThreshold is the generator lag from which an arrival counts as late.
+	lateThreshold = 100 * time.Millisecond
+)
+
+// counters is what a worker tells the controller.
+type counters struct {
+	generatorHealth
+	// skipped holds the arrivals of each phase that found no idle caller.
+	skipped []int
+
+	attemptCount, ringbackCount   int
+	pendingLogins, pendingReboots int
+	// unverifiedCount counts the identities that the roll call gave up on.
+	unverifiedCount int
+
+	violationCount   int
+	violationSamples []string
+}
+
+// generatorHealth shows whether the simulator kept up during one phase.
+type generatorHealth struct {
+	arrivalCount, lateCount         int
+	totalLag, maxLag, maxSocketWait time.Duration
+}
+
+func (h *generatorHealth) observeLag(lag time.Duration) {
+	h.arrivalCount++
+	h.totalLag += lag
+	h.maxLag = max(h.maxLag, lag)
+	if lag > lateThreshold {
+		h.lateCount++
+	}
+}
+
+func (h *generatorHealth) add(other generatorHealth) {
+	h.arrivalCount += other.arrivalCount
+	h.lateCount += other.lateCount
+	h.totalLag += other.totalLag
+	h.maxLag = max(h.maxLag, other.maxLag)
+	h.maxSocketWait = max(h.maxSocketWait, other.maxSocketWait)
+}
+
+// addViolation records a breach that the history cannot show.
+func (w *worker) addViolation(format string, arguments ...any) {
+	if w.counters.violationCount++; w.counters.violationCount <= maxViolationSamples {
+		w.counters.violationSamples = append(w.counters.violationSamples, fmt.Sprintf(format, arguments...))
+	}
+}
+
+// checkOperation reports whether an operation succeeded whose preconditions the simulator had met.
+func (w *worker) checkOperation(name string, err error) bool {
+	if err != nil {
+		w.addViolation("a phone refused a %s: %v", name, err)
+	}
+	return err == nil
+}

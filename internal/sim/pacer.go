@@ -1,0 +1,50 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/vanterra/mist/internal/clock"
+	"github.com/vanterra/mist/internal/workload"
+)
+
+const (
+	minPacerWindow   = 4
+	minPacerInterval = 200 * time.Millisecond
+	// lossPenalty times the loss rate estimates the mean delay that retransmissions add to an operation.
+	lossPenalty = 8 * time.Second
+)
+
+// pacer bounds the operations in flight, so that they complete as fast as the routers admit them and
+// no faster. The window is the measured completion rate times a latency budget (Little's law): it
+// grows while operations take less than the budget, and it cannot exceed what the routers serve
+// within the budget, whether they queue the excess or refuse it. The zero value admits nothing.
+type pacer struct {
+	// slack is the budget beyond twice the least latency.
+	slack             time.Duration
+	minLatency        time.Duration
+	window, minWindow int
+	intervalStart     clock.Time
+	completionCount   int
+}
+
+func newPacer(now clock.Time, queueingDelay time.Duration, network workload.Network) pacer {
+	return pacer{
+		slack:      queueingDelay + 2*network.Jitter + time.Duration(network.Loss/(1-network.Loss)*float64(lossPenalty)),
+		minLatency: time.Hour, minWindow: minPacerWindow, intervalStart: now,
+	}
+}
+
+// admit reports whether another operation may start.
+func (p *pacer) admit(inFlightCount int) bool { return inFlightCount < max(p.window, p.minWindow) }
+
+func (p *pacer) observeCompletion(now clock.Time, latency time.Duration) {
+	p.minLatency = min(p.minLatency, latency)
+	p.completionCount++
+	if elapsed := now.Sub(p.intervalStart); elapsed >= max(minPacerInterval, 2*p.minLatency) {
+		p.window = int(float64(p.completionCount) * float64(2*p.minLatency+p.slack) / float64(elapsed))
+		p.intervalStart, p.completionCount = now, 0
+	}
+}
+
+// observeTimeout widens the window, since operations that get no response would otherwise fill it.
+func (p *pacer) observeTimeout() { p.minWindow += minPacerWindow }

@@ -1,0 +1,236 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"github.com/vanterra/mist/internal/access"
+	"github.com/vanterra/mist/internal/clock"
+	"github.com/vanterra/mist/internal/crypt"
+	"github.com/vanterra/mist/internal/history"
+	"github.com/vanterra/mist/internal/phone"
+	"github.com/vanterra/mist/internal/poll"
+	"github.com/vanterra/mist/internal/sim/accessnet"
+	"github.com/vanterra/mist/internal/sim/population"
+	"github.com/vanterra/mist/internal/sim/wheel"
+	"github.com/vanterra/mist/internal/topology"
+	"github.com/vanterra/mist/internal/udp"
+)
+
+const (
+	// maxWorkers bounds the workers of a shard. It spaces the call numbers of different workers.
+	maxWorkers = 256
+	// publishInterval is how often a worker hands its events to the recorder.
+	publishInterval = 50 * time.Millisecond
+	// startBatchSize bounds the attempts, roams or logins that one iteration starts. It is small
+	// beside udp.BatchSize, so a worker that is short of CPU delays new work, which is reported as
+	// generator lag, before it drops the packets of work in progress.
+	startBatchSize = 4
+)
+
+// worker runs a fixed set of users on one goroutine and one socket. Other goroutines reach it only
+// through commands.
+type worker struct {
+	*world
+	index    int
+	random   *rand.Rand
+	socket   *udp.Socket
+	poller   *poll.Poller
+	network  *accessnet.Network
+	host     *phone.Host
+	commands chan func()
+	// isStopped ends the loop.
+	isStopped atomic.Bool
+
+	// now is read again before each operation on a phone, and stamps the events that it causes. A
+	// cause on one worker therefore has an earlier time than its effect on another.
+	now         clock.Time
+	timers      *wheel.Wheel[timer]
+	events      []history.Event
+	nextPublish clock.Time
+
+	directory *topology.Directory
+	users     []user
+	devices   []*device
+	idle      idleSet
+	calls     map[callKey]call
+	callers   population.Distribution
+
+	setup      setupState
+	generators []generator
+	isDraining bool
+	rollCall   rollCall
+
+	callCount, addressCount uint64
+	description             []byte
+	counters                counters
+}
+
+func newWorker(world *world, index int, identities []history.Identity) (*worker, error) {
+	socket, err := udp.Listen(netip.AddrPortFrom(netip.IPv4Unspecified(), 0))
+	if err != nil {
+		return nil, err
+	}
+	w := &worker{
+		world: world, index: index, socket: socket, directory: world.initialDirectory,
+		random:   population.NewRandom(world.load.Seed, population.StreamWorker, uint64(index*world.shardCount+world.shardIndex)),
+		commands: make(chan func(), 1), timers: wheel.New[timer](clock.Now()), calls: make(map[callKey]call),
+	}
+	if w.poller, err = poll.New(); err != nil {
+		socket.Close()
+		return nil, err
+	}
+	if err := w.poller.Add(socket.Descriptor); err != nil {
+		w.close()
+		return nil, fmt.Errorf("watch the phones' socket: %w", err)
+	}
+	w.network = accessnet.New(socket, world.load.Network, w.random, w.deliverPacket)
+	w.host = phone.NewHost(phone.HostConfig{
+		Directory: w.directory, Random: crypt.NewRandom(), FetchDirectory: true,
+		SendPacket: w.sendPacket,
+		TrackAttachment: func(owner *phone.Phone, id access.AttachmentID, isOpen bool) {
+			w.network.TrackAttachment(owner.GetIndex(), id, isOpen)
+		},
+	})
+	w.addUsers(identities)
+	w.setup.pacer = newPacer(clock.Now(), setupQueueingDelay, world.load.Network)
+	return w, nil
+}
+
+func (w *worker) close() {
+	w.poller.Close()
+	w.socket.Close()
+}
+
+func (w *worker) runLoop() {
+	for !w.isStopped.Load() {
+		datagrams, wait := w.socket.Receive()
+		arrival := clock.Now()
+		w.counters.maxSocketWait = max(w.counters.maxSocketWait, wait)
+		for index := range datagrams {
+			w.network.Receive(arrival, &datagrams[index])
+		}
+		w.now = clock.Now()
+		w.network.ReleasePackets(w.now, 2*udp.BatchSize)
+		w.timers.Expire(w.now, udp.BatchSize, w.handleTimer)
+		w.socket.Flush()
+
+		hasBacklog := w.continueSetup()
+		hasBacklog = w.continueRollCall() || hasBacklog
+		w.runGenerators()
+		select {
+		case command := <-w.commands:
+			w.now = clock.Now()
+			command()
+		default:
+		}
+		w.socket.Flush()
+
+		if w.now >= w.nextPublish {
+			w.publishEvents(min(w.now, w.getNextArrival(), w.timers.GetHorizon()))
+		}
+		if !hasBacklog && len(datagrams) < udp.BatchSize {
+			w.poller.Wait(w.timers.GetNextExpiry(w.network.GetNextRelease(min(w.nextPublish, w.getNextArrival()))))
+		}
+	}
+	w.publishEvents(clock.Never)
+}
+
+// publishEvents hands the buffered events to the recorder. No later event may precede watermark.
+func (w *worker) publishEvents(watermark clock.Time) {
+	w.recorder.submitBatch(w.index, w.events, watermark)
+	w.events = make([]history.Event, 0, len(w.events)+len(w.events)/2)
+	w.nextPublish = w.now.Add(publishInterval)
+}
+
+// recordEvent adds an event at the current time.
+func (w *worker) recordEvent(event history.Event) { w.recordEventAt(w.now, event) }
+
+func (w *worker) recordEventAt(at clock.Time, event history.Event) {
+	event.Time = at.Sub(w.origin)
+	w.events = append(w.events, event)
+}
+
+func (w *worker) sendPacket(sender *phone.Phone, portal *topology.PortalEntry, packet []byte) {
+	if address, found := findIPv4Address(portal); found {
+		w.network.Send(w.now, sender.GetIndex(), address, packet)
+	}
+}
+
+func findIPv4Address(portal *topology.PortalEntry) (netip.AddrPort, bool) {
+	for _, address := range portal.Addresses {
+		if address.Addr().Unmap().Is4() {
+			return address, true
+		}
+	}
+	return netip.AddrPort{}, false
+}
+
+func (w *worker) deliverPacket(deviceIndex uint32, packet []byte) {
+	if device := w.devices[deviceIndex]; device.isPowered {
+		w.now = clock.Now()
+		device.phone.HandlePacket(w.now, packet)
+		w.settleDevice(device)
+	}
+}
+
+// settleDevice follows every operation on a phone. It handles the events, which may cause further
+// operations on the same phone, and then brings the phone's timer and the idle set up to date.
+func (w *worker) settleDevice(device *device) {
+	for event, found := w.host.PollEvent(); found; event, found = w.host.PollEvent() {
+		w.handleEvent(device, &event)
+	}
+	if next := device.phone.GetNextTimer(); next < device.timerDue {
+		device.timerDue = next
+		*w.timers.Add(next) = timer{kind: timerAdvance, key: callKey{device: device.phone.GetIndex()}}
+	}
+	w.updateIdleSet(device.user)
+}
+
+// timerKind is what a timer does.
+type timerKind uint8
+
+const (
+	timerAdvance timerKind = iota
+	timerAnswer
+	// timerEndCall rejects, cancels or hangs up, according to the state of the call.
+	timerEndCall
+	timerCancel
+	timerRedial
+	timerReboot
+	timerRetryRollCall
+)
+
+// timer is a scheduled action of a device. Timers are never removed: one that is obsolete does nothing.
+type timer struct {
+	kind timerKind
+	key  callKey
+	// target is the callee's identity for timerRedial, and its user index for timerRetryRollCall.
+	target uint32
+}
+
+func (w *worker) handleTimer(due clock.Time, timer *timer) {
+	w.now = clock.Now()
+	device := w.devices[timer.key.device]
+	switch timer.kind {
+	case timerAdvance:
+		if due != device.timerDue {
+			return
+		}
+		device.timerDue = clock.Never
+		device.phone.Advance(w.now)
+	case timerAnswer, timerEndCall, timerCancel:
+		w.actOnCall(timer.kind, timer.key)
+	case timerRedial:
+		w.redial(due, device.user, history.Identity(timer.target))
+	case timerReboot:
+		w.rebootUser(due, device)
+	case timerRetryRollCall:
+		w.rollCall.queue = append(w.rollCall.queue, timer.target)
+		w.rollCall.retryingCount--
+	}
+	w.settleDevice(device)
+}
