@@ -66,7 +66,7 @@ func (r *Replica) handleRaftMessage(now clock.Time, peer *peer, body []byte) err
 			return nil
 		}
 	case raftpb.MsgSnap:
-		message.Snapshot.Metadata.ConfState = r.store.buildConfState()
+		message.Snapshot.Metadata.ConfState = buildConfState()
 		fallthrough
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		if message.GetTerm() >= r.store.state.Term {

@@ -7,7 +7,8 @@ import (
 	"sync"
 
 	"github.com/tidwall/wal"
-	"golang.org/x/sys/unix"
+
+	"github.com/vanterra/mist/internal/textfile"
 )
 
 // segmentSize bounds a file of the log. tidwall/wal keeps the last file in memory.
@@ -46,11 +47,8 @@ func (s *DiskStorage) openLog(directory string) (err error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
-	if s.directory, err = os.Open(directory); err != nil { //nolint:gosec // The operator names the directory.
+	if s.directory, err = textfile.LockDirectory(directory); err != nil {
 		return err
-	}
-	if err := unix.Flock(int(s.directory.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil { //nolint:gosec // A descriptor fits an int.
-		return fmt.Errorf("a running lighthouse holds its lock: %w", err)
 	}
 	if err := repairSegments(directory); err != nil {
 		return err

@@ -34,14 +34,14 @@ type leadership struct {
 	uncommitted []*batch
 	timers      requestHeap
 	// silentClearTimes bounds, by seat, the clear time of a member that reports nothing.
-	silentClearTimes [MaxMemberCount]clock.Time
+	silentClearTimes [memberCount]clock.Time
 
 	round         *readRound
 	nextRound     readRound
 	renewalTime   clock.Time
 	heartbeatTime clock.Time
 
-	transfers [MaxMemberCount]*transfer
+	transfers [memberCount]*transfer
 }
 
 func newLeadership(now clock.Time) *leadership {
@@ -53,7 +53,7 @@ func newLeadership(now clock.Time) *leadership {
 		heartbeatTime: now.Add(timing.ReplicationRetryInterval),
 	}
 	// Every lease of an earlier term was requested before this election ended.
-	for seat := range MaxMemberCount {
+	for seat := range memberCount {
 		l.recordLease(now, seat)
 	}
 	return l
@@ -73,9 +73,8 @@ func (r *Replica) IsLeader() bool { return r.leadership != nil && r.leadership.i
 // Submit copies request and queues it for the next Advance. It returns false if the replica is not
 // the serving leader, the backlog is full or request.Incarnation is zero. An accepted request gets
 // no Result if leadership is lost or a later request for the identity replaces it.
-func (r *Replica) Submit(now clock.Time, request *Request) bool {
+func (r *Replica) Submit(_ clock.Time, request *Request) bool {
 	r.hasWork = true
-	r.election.recordActivity(now) // A spine turns to a follower when it suspects the leader.
 	l := r.leadership
 	if !r.IsLeader() || request.Incarnation == 0 ||
 		len(l.queue)+len(l.nextRound.refusals) >= maxQueuedCount || len(l.pending)+len(l.queue) >= maxPendingCount {

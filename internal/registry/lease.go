@@ -74,7 +74,7 @@ type readRound struct {
 	sequence  uint64
 	startTime clock.Time
 	// leaseRequests is indexed by seat.
-	leaseRequests [MaxMemberCount]*leaseRequest
+	leaseRequests [memberCount]*leaseRequest
 	// refusals are requests that were refused by a table that the round shows to be current.
 	refusals []Request
 	isNeeded bool

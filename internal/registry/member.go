@@ -1,7 +1,6 @@
 package registry
 
 import (
-	"fmt"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -13,10 +12,10 @@ import (
 )
 
 const (
-	// MaxMemberCount bounds the size of a lighthouse group.
-	MaxMemberCount = 5
-	// selfRaftID is this replica's Raft ID. Raft IDs are local to a process: the link tells who sent a
-	// message, and votes are not stored. A new router can therefore take a retired one's seat.
+	memberCount = topology.LighthouseGroupSize
+	quorumSize  = memberCount/2 + 1
+	// selfRaftID is this replica's Raft ID. Raft IDs are local to a process, because the link tells who
+	// sent a message and votes are not stored.
 	selfRaftID = 1
 )
 
@@ -60,8 +59,6 @@ func listPeerRouters(view *topology.View) []topology.Router {
 	return routers
 }
 
-func (r *Replica) getQuorumSize() int { return (len(r.peers)+1)/2 + 1 }
-
 // findPeer returns the peer with a router ID, or nil.
 func (r *Replica) findPeer(id topology.RouterID) *peer {
 	for _, peer := range r.peers {
@@ -80,23 +77,12 @@ func (r *Replica) getRaftPeer(raftID uint64) *peer {
 	return r.peers[raftID-selfRaftID-1]
 }
 
-// SetView installs a newer view. A router that replaces a member is treated as that member with an
-// empty disk. A view that changes the size of the group is not applied.
-func (r *Replica) SetView(now clock.Time, view *topology.View) {
+// SetView implements node.Core. A group's router IDs never change: a replaced machine keeps its ID.
+func (r *Replica) SetView(_ clock.Time, view *topology.View) {
 	routers := listPeerRouters(view)
-	if len(routers) != len(r.peers) {
-		r.environment.Logger.Error(fmt.Sprintf("the topology changes this lighthouse group from %d to %d members; "+
-			"members can only be replaced, so the group keeps its members", len(r.peers)+1, len(routers)+1))
-		return
+	if len(routers) != len(r.peers) || slices.ContainsFunc(routers, func(router topology.Router) bool { return r.findPeer(router.ID) == nil }) {
+		r.environment.Logger.Error("the topology changes the router IDs of this lighthouse group; the registry keeps the old ones")
 	}
-	added := slices.DeleteFunc(slices.Clone(routers), func(router topology.Router) bool { return r.findPeer(router.ID) != nil })
-	for _, peer := range r.peers {
-		if !slices.ContainsFunc(routers, func(router topology.Router) bool { return router.ID == peer.router.ID }) {
-			r.replaceBoot(now, peer, 0)
-			peer.router, added = added[0], added[1:]
-		}
-	}
-	r.hasWork = true
 }
 
 // pollLinks refreshes each peer's link state, and reports whether any changed.
@@ -120,7 +106,7 @@ func (r *Replica) hasHealthyQuorum() bool {
 			healthyCount++
 		}
 	}
-	return healthyCount >= r.getQuorumSize()
+	return healthyCount >= quorumSize
 }
 
 // replaceBoot ends the session with the peer's previous boot. Nothing from or for that boot is

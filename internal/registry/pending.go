@@ -26,7 +26,7 @@ type pendingRequest struct {
 	isCommitted bool
 	// clearTimes holds, by seat, the time from which nothing that the member sent to an earlier version
 	// or tenure is alive.
-	clearTimes [MaxMemberCount]clock.Time
+	clearTimes [memberCount]clock.Time
 	// noticeTime is when Committed is reported if the fence is pending, or clock.Never once it has been.
 	noticeTime clock.Time
 
@@ -99,9 +99,6 @@ func (r *Replica) commitBatch(now clock.Time, entryIndex uint64, ownClearTimes [
 			if !peer.link.isHealthy {
 				pending.expectDelay(now, pending.clearTimes[peer.seat])
 			}
-		}
-		for seat := len(r.peers) + 1; seat < MaxMemberCount; seat++ {
-			pending.clearTimes[seat] = distantPast
 		}
 		heap.Push(&l.timers, pending)
 		l.reschedule(pending)

@@ -29,7 +29,6 @@ const (
 // never votes in the term in which it starts.
 type durableState struct {
 	Group        topology.GroupID
-	MemberCount  uint8
 	Generation   uint32
 	Term         uint64
 	AppliedIndex uint64

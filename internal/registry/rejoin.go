@@ -56,9 +56,9 @@ func (r *Replica) assessReports() (term uint64, floor logPosition, ok bool) {
 		}
 	}
 	if r.rejoin.isForced {
-		return term, floor, len(reports) >= r.getQuorumSize()
+		return term, floor, len(reports) >= quorumSize
 	}
-	return term, floor, len(reports) == len(r.peers)+1 && (rebuildingCount <= 1 || floor.Index == 0)
+	return term, floor, len(reports) == memberCount && (rebuildingCount <= 1 || floor.Index == 0)
 }
 
 // listReports returns this replica's report and those that it has from its peers.

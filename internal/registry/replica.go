@@ -51,14 +51,14 @@ type Replica struct {
 // New loads storage and returns a replica that has yet to rejoin its group.
 func New(environment node.Environment, view *topology.View, storage Storage) (*Replica, error) {
 	routers := listPeerRouters(view)
-	if len(routers) >= MaxMemberCount {
-		return nil, fmt.Errorf("lighthouse group %d has %d members; the limit is %d", view.Self.Group, len(routers)+1, MaxMemberCount)
+	if len(routers)+1 != memberCount {
+		return nil, fmt.Errorf("lighthouse group %d has %d members, expected %d", view.Self.Group, len(routers)+1, memberCount)
 	}
 	store, err := loadStore(storage)
 	if err != nil {
 		return nil, err
 	}
-	if err := store.bindToGroup(view.Self.Group, uint8(len(routers)+1)); err != nil { //nolint:gosec // Checked above.
+	if err := store.bindToGroup(view.Self.Group); err != nil {
 		return nil, err
 	}
 	r := &Replica{

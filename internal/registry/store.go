@@ -51,14 +51,13 @@ type checkpoint struct {
 }
 
 // bindToGroup initializes an empty store, and refuses one that belongs to another group.
-func (s *store) bindToGroup(group topology.GroupID, memberCount uint8) error {
+func (s *store) bindToGroup(group topology.GroupID) error {
 	if s.lastIndex == 0 {
-		s.state.Group, s.state.MemberCount = group, memberCount
+		s.state.Group = group
 		s.appendRecord(encodeLogRecord(recordCheckpoint, &logHeader{State: s.state}, nil))
 	}
-	if s.state.Group != group || s.state.MemberCount != memberCount {
-		return fmt.Errorf("the registry data belongs to lighthouse group %d with %d members, but the topology has this router in group %d with %d members",
-			s.state.Group, s.state.MemberCount, group, memberCount)
+	if s.state.Group != group {
+		return fmt.Errorf("the registry data belongs to lighthouse group %d, but the topology has this router in group %d", s.state.Group, group)
 	}
 	return nil
 }
@@ -138,7 +137,7 @@ func (s *store) poll() (hasAdvanced bool, err error) {
 
 // resetLog replaces the log by an empty one after base, whose rows the table must hold.
 func (s *store) resetLog(base logPosition) {
-	_ = s.log.ApplySnapshot(s.buildSnapshot(base)) // It refuses only an older snapshot, which callers exclude.
+	_ = s.log.ApplySnapshot(buildSnapshot(base)) // It refuses only an older snapshot, which callers exclude.
 	s.state.AppliedIndex, s.appliedSize = base.Index, 0
 }
 
@@ -185,17 +184,17 @@ func (s *store) advanceCheckpoint() {
 	}
 }
 
-func (s *store) buildConfState() *raftpb.ConfState {
+func buildConfState() *raftpb.ConfState {
 	state := &raftpb.ConfState{}
-	for seat := range uint64(s.state.MemberCount) {
+	for seat := range uint64(memberCount) {
 		state.Voters = append(state.Voters, selfRaftID+seat)
 	}
 	return state
 }
 
 // buildSnapshot returns a snapshot without data. Rows travel in chunks.
-func (s *store) buildSnapshot(position logPosition) *raftpb.Snapshot {
-	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Term: &position.Term, Index: &position.Index, ConfState: s.buildConfState()}}
+func buildSnapshot(position logPosition) *raftpb.Snapshot {
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Term: &position.Term, Index: &position.Index, ConfState: buildConfState()}}
 }
 
 // raftStorage is Raft's view of a store.
@@ -207,10 +206,10 @@ type raftStorage struct {
 // InitialState claims a vote in the current term, which an earlier boot may have cast.
 func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	state := s.store.state
-	return &raftpb.HardState{Term: &state.Term, Vote: new(uint64(selfRaftID)), Commit: &state.AppliedIndex}, s.store.buildConfState(), nil
+	return &raftpb.HardState{Term: &state.Term, Vote: new(uint64(selfRaftID)), Commit: &state.AppliedIndex}, buildConfState(), nil
 }
 
 // Snapshot describes the live table.
 func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
-	return s.store.buildSnapshot(s.store.getPosition(s.store.state.AppliedIndex)), nil
+	return buildSnapshot(s.store.getPosition(s.store.state.AppliedIndex)), nil
 }

@@ -84,7 +84,7 @@ const (
 	// LeaderProbeInterval is the silence after which a follower in an active group probes its leader.
 	LeaderProbeInterval = 150 * time.Millisecond
 	// GroupActivityWindow is how long a group counts as active after a registration.
-	GroupActivityWindow = 10 * time.Second
+	GroupActivityWindow = 30 * time.Second
 	// UnhealthyLeaderTimeout is how long a probe may stay unanswered if the link is unhealthy.
 	UnhealthyLeaderTimeout = 200 * time.Millisecond
 	// LeaderTimeout is how long a probe may stay unanswered if the link is healthy.
