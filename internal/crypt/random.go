@@ -24,7 +24,7 @@ func NewRandom() *Random {
 // NewSeededRandom returns the generator that seed determines.
 func NewSeededRandom(seed [32]byte) *Random {
 	source := rand.NewChaCha8(seed)
-	return &Random{rand.New(source), source} //nolint:gosec // ChaCha8 is a CSPRNG.
+	return &Random{rand.New(source), source}
 }
 
 // Read implements io.Reader and never fails.

@@ -47,7 +47,7 @@ func NewNetwork(self topology.Router, neighbors ...topology.Router) *Network {
 // NewEnvironment returns a deterministic environment on the network.
 func (n *Network) NewEnvironment() node.Environment {
 	return node.Environment{
-		Network: n, Random: crypt.NewSeededRandom([32]byte{1}), Metrics: n.metrics,
+		Network: n, Random: crypt.NewSeededRandom([32]byte{byte(n.View.Self.ID)}), Metrics: n.metrics,
 		Logger: slog.New(slog.DiscardHandler), ReadWallClock: time.Now,
 	}
 }
