@@ -138,13 +138,15 @@ const (
 	// ProbeHeadStart is how long a phone probes only its previous region. A region whose round trip is
 	// within it of the best one is kept.
 	ProbeHeadStart = 50 * time.Millisecond
-	// ProbeInterval and WebSocketProbeInterval separate the rounds of a search for the nearest region.
-	ProbeInterval          = 400 * time.Millisecond
+	// UDPProbeInterval and WebSocketProbeInterval separate the rounds of a search for the nearest region.
+	UDPProbeInterval       = 400 * time.Millisecond
 	WebSocketProbeInterval = 2 * time.Second
 	// WebSocketDelay is how long a search tries only UDP. It covers two rounds.
 	WebSocketDelay = 700 * time.Millisecond
 	// SearchTimeout ends a search that got no reply.
 	SearchTimeout = 8 * time.Second
+	// RouteTrialPeriod is how long a phone tries to attach over a route before it searches for another.
+	RouteTrialPeriod = 2500 * time.Millisecond
 	// WebSocketDialTimeout bounds the TCP, TLS and HTTP handshakes together.
 	WebSocketDialTimeout = 10 * time.Second
 	// WebSocketIdleTimeout closes a connection that no attachment uses. It exceeds KeepaliveInterval.
