@@ -78,7 +78,7 @@ func TestFrameExpiresInAPausedReceiversSocket(t *testing.T) {
 	spine.isPaused = false
 	n.run(time.Second)
 	require.Empty(t, spine.frames)
-	require.EqualValues(t, 1, spine.getCount("link_expired"))
+	require.Equal(t, 1, spine.getCount("link_expired"))
 }
 
 func TestReceiverClampsADeadline(t *testing.T) {
@@ -100,7 +100,7 @@ func TestBacklogIsBoundedPrioritizedAndMeasured(t *testing.T) {
 	for _, class := range []node.Class{node.ClassInvite, node.ClassRegister, node.ClassInCall} {
 		for n.relay.send(spine, class, payload) {
 		}
-		require.EqualValues(t, 1, n.relay.getCount(classLimits[class].fullReason))
+		require.Equal(t, 1, n.relay.getCount(classLimits[class].fullReason))
 	}
 	require.True(t, n.relay.send(spine, node.ClassControl, payload))
 	n.run(300 * time.Millisecond)
@@ -126,7 +126,7 @@ func TestSendRefusesWhatCannotBeDelivered(t *testing.T) {
 	require.True(t, n.relay.Send(spine.id, node.ClassControl, clock.Never, make([]byte, node.MaxPayload)))
 	n.relay.Disconnect(spine.id)
 	require.False(t, n.relay.send(spine, node.ClassInvite, ""))
-	require.EqualValues(t, 3, n.relay.getCount("link_disconnected"))
+	require.Equal(t, 3, n.relay.getCount("link_disconnected"))
 	require.Equal(t, node.Peer{}, n.relay.GetPeer(spine.id))
 }
 

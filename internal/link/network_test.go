@@ -135,13 +135,13 @@ func (r *testRouter) send(to *testRouter, class node.Class, payload string) bool
 	return r.Send(to.id, class, r.readClock().Add(timing.FrameLifetime), []byte(payload))
 }
 
-func (r *testRouter) getCount(reason string) (count float64) {
+func (r *testRouter) getCount(reason string) (count int) {
 	families, err := r.metrics.Registry.Gather()
 	require.NoError(r.network.t, err)
 	for _, family := range families {
 		for _, metric := range family.GetMetric() {
 			if metric.GetLabel()[0].GetValue() == reason {
-				count += metric.GetCounter().GetValue()
+				count += int(metric.GetCounter().GetValue())
 			}
 		}
 	}

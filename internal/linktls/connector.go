@@ -93,7 +93,7 @@ func (c *Connector) Close() {
 // maintainConnection dials whenever there is no connection, but spaces the attempts.
 func (c *Connector) maintainConnection(ctx context.Context, neighbor topology.Router) {
 	for ctx.Err() == nil {
-		nextAttempt := time.Now().Add(timing.LinkRedialInterval/2 + rand.N(timing.LinkRedialInterval/2)) //nolint:gosec // Jitter.
+		nextAttempt := time.Now().Add(timing.LinkRedialInterval/2 + rand.N(timing.LinkRedialInterval/2))
 		if stream, err := c.dial(ctx, &neighbor); err == nil {
 			c.config.HandleStream(stream)
 			select {

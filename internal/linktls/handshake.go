@@ -29,7 +29,7 @@ type rejectionError struct{ error }
 // runHandshake authenticates connection, as the client if dialed is not zero, and closes it: the
 // Stream has a duplicate of the socket, which the runtime's network poller does not watch.
 func runHandshake(ctx context.Context, connection *net.TCPConn, credentials *pki.Credentials, dialed topology.RouterID) (*Stream, error) {
-	defer connection.Close() //nolint:errcheck // Nothing is buffered.
+	defer connection.Close()
 	stream := &Stream{buffers: &bufferedConn{Conn: connection}, closed: make(chan struct{})}
 	config, newConn := credentials.NewServerConfig(), tls.Server
 	if dialed != 0 {

@@ -16,8 +16,10 @@ import (
 
 // The attribute keys under which text is logged.
 const (
-	// KeyRouter is the router's own name, and KeyNeighbor that of a router in its view.
-	KeyRouter, KeyNeighbor = "router", "neighbor"
+	// KeyRouter is the router's own name.
+	KeyRouter = "router"
+	// KeyNeighbor is the name of a router in its view.
+	KeyNeighbor = "neighbor"
 	// KeyCause is a constant, a result of GetErrorCode, or an error about the operator's own files.
 	KeyCause = "cause"
 	// KeyCommand is a command that the operator should run.

@@ -1,0 +1,199 @@
+package router
+
+import (
+	"bytes"
+	"crypto/tls"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/coder/websocket"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/mist/internal/access"
+	"github.com/vanterra/mist/internal/bundle"
+	"github.com/vanterra/mist/internal/clock"
+	"github.com/vanterra/mist/internal/cluster"
+	"github.com/vanterra/mist/internal/crypt"
+	"github.com/vanterra/mist/internal/handle"
+	"github.com/vanterra/mist/internal/node"
+	"github.com/vanterra/mist/internal/status"
+	"github.com/vanterra/mist/internal/topology"
+)
+
+var phoneAddress = netip.MustParseAddr("127.201.202.203")
+
+func (c *testCluster) requestAdmin(method, path string, header http.Header) (statusCode int, body string) {
+	c.t.Helper()
+	request, err := http.NewRequestWithContext(c.t.Context(), method, "http://"+c.portal.AdminAddress+path, http.NoBody)
+	require.NoError(c.t, err)
+	request.Header, request.Close = header, true
+	response, err := new(http.Transport).RoundTrip(request)
+	require.NoError(c.t, err)
+	defer response.Body.Close()
+	contents, err := io.ReadAll(response.Body)
+	require.NoError(c.t, err)
+	return response.StatusCode, string(contents)
+}
+
+func (c *testCluster) getWebSocketAddress() netip.AddrPort {
+	config, err := bundle.ReadConfig(c.portal.GetConfigPath())
+	require.NoError(c.t, err)
+	return config.Listen.WebSocket
+}
+
+func TestAdminEndpoints(t *testing.T) {
+	c := startCluster(t, cluster.Options{})
+	for path, expected := range map[string]int{"/healthz": http.StatusOK, "/readyz": http.StatusOK, "/debug/pprof/": http.StatusNotFound} {
+		statusCode, _ := c.requestAdmin(http.MethodGet, path, http.Header{})
+		require.Equal(t, expected, statusCode, path)
+	}
+	_, metrics := c.requestAdmin(http.MethodGet, "/metrics", http.Header{})
+	require.Contains(t, metrics, "\nmist_neighbors_healthy 2\n")
+	statusCode, _ := c.requestAdmin(http.MethodPost, "/drain", http.Header{"Sec-Fetch-Site": {"cross-site"}})
+	require.Equal(t, http.StatusForbidden, statusCode)
+
+	relays := c.ListRouters(topology.Relay)
+	c.Kill(relays...)
+	c.waitForStatus(c.portal, func(report *status.Report) bool { return !report.Ready })
+	statusCode, body := c.requestAdmin(http.MethodGet, "/readyz", http.Header{})
+	require.Equal(t, http.StatusServiceUnavailable, statusCode)
+	require.Contains(t, body, "0 of 2 neighbors")
+	require.NoError(t, c.Restart(relays...))
+	c.waitForStatus(c.portal, hasAllLinks)
+}
+
+func TestDrainHandsOverLeadershipAndExits(t *testing.T) {
+	c := startCluster(t, cluster.Options{})
+	lighthouses, leaderIndex := c.ListRouters(topology.Lighthouse), -1
+	c.waitUntil(func() bool {
+		leaderIndex = slices.IndexFunc(lighthouses, func(router *cluster.Router) bool {
+			report, err := router.FetchStatus(t.Context())
+			return err == nil && report.Leader
+		})
+		return leaderIndex >= 0
+	})
+	drained := []*cluster.Router{lighthouses[leaderIndex], c.spine, c.relay, c.portal}
+	c.Drain(drained...)
+	for _, router := range drained {
+		require.Contains(t, c.readLog(router), "router stopped")
+		require.NotContains(t, c.readLog(router), "still in use")
+	}
+}
+
+func TestWebSocketCarriesPackets(t *testing.T) {
+	c := startCluster(t, cluster.Options{})
+	options := &websocket.DialOptions{
+		HTTPClient:   &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}},
+		Subprotocols: []string{access.WebSocketProtocol},
+	}
+	connection, _, err := websocket.Dial(t.Context(), "wss://"+c.getWebSocketAddress().String(), options) //nolint:bodyclose // Dial closes it.
+	require.NoError(t, err)
+	defer connection.CloseNow() //nolint:errcheck // The portal has closed it.
+
+	require.NoError(t, connection.Write(t.Context(), websocket.MessageBinary, (&access.Packet{Kind: access.PacketProbe, ID: 7}).Append(nil)))
+	_, reply, err := connection.Read(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, (&access.Packet{Kind: access.PacketProbeReply, ID: 7}).Append(nil), reply)
+
+	require.NoError(t, connection.Write(t.Context(), websocket.MessageBinary, make([]byte, access.MaxPacketSize+2)))
+	_, _, err = connection.Read(t.Context())
+	require.Equal(t, websocket.StatusMessageTooBig, websocket.CloseStatus(err))
+}
+
+// Scenario 18.
+func TestBadInputAndACrashLogNoPhoneAddress(t *testing.T) {
+	c := startCluster(t, cluster.Options{LogLevel: slog.LevelDebug})
+	send := func(network string, local net.Addr, remote netip.AddrPort) net.Conn {
+		connection, err := (&net.Dialer{LocalAddr: local}).DialContext(t.Context(), network, remote.String())
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = connection.Close() })
+		_, err = connection.Write([]byte("GET /" + phoneAddress.String() + " HTTP/1.0\r\n\r\n"))
+		require.NoError(t, err)
+		return connection
+	}
+	send("udp", &net.UDPAddr{IP: phoneAddress.AsSlice()}, c.portal.Address)
+	for _, listener := range []netip.AddrPort{c.getWebSocketAddress(), c.relay.Address} {
+		_, _ = io.ReadAll(send("tcp", &net.TCPAddr{IP: phoneAddress.AsSlice()}, listener))
+	}
+	c.waitForLog(c.relay, "inbound link handshake failed")
+	c.waitForStatus(c.portal, func(report *status.Report) bool {
+		return report.Metrics[`mist_drops_total{reason="malformed_packet"}`] == 1
+	})
+
+	for _, router := range []*cluster.Router{c.portal, c.relay} {
+		metrics, err := status.FetchMetrics(t.Context(), router.AdminAddress)
+		require.NoError(t, err)
+		// The runtime answers SIGQUIT, like any fatal error, with the arguments of every function.
+		c.sendSignal(router, syscall.SIGQUIT)
+		c.waitUntil(func() bool { return c.CheckProcesses() != nil })
+		require.NotContains(t, c.readLog(router)+string(metrics), phoneAddress.String())
+		require.NotContains(t, c.readLog(router), "goroutine")
+		require.NoError(t, c.Restart(router))
+	}
+}
+
+// loadStoppedRouter takes a router out of the cluster and creates it in this process.
+func (c *testCluster) loadStoppedRouter(router *cluster.Router, logOutput io.Writer) *Router {
+	c.t.Helper()
+	c.Kill(router)
+	loaded, err := bundle.Load(router.GetConfigPath(), time.Now())
+	require.NoError(c.t, err)
+	instance, err := New(loaded, Options{LogOutput: logOutput})
+	require.NoError(c.t, err)
+	return instance
+}
+
+type panickingCore struct{ node.Core }
+
+func (panickingCore) Advance(clock.Time) (clock.Time, error) { panic(phoneAddress.String()) }
+
+// Scenario 18.
+func TestPanicStopsTheRouterWithoutPrintingItsValue(t *testing.T) {
+	c := startCluster(t, cluster.Options{})
+	var log strings.Builder
+	instance := c.loadStoppedRouter(c.portal, &log)
+	instance.core = panickingCore{}
+	require.ErrorIs(t, instance.Run(t.Context()), errPanic)
+	require.Contains(t, log.String(), "panickingCore.Advance")
+	require.NotContains(t, log.String(), phoneAddress.String())
+}
+
+func TestRetiredHandleKeysAreErased(t *testing.T) {
+	c := startCluster(t, cluster.Options{})
+	instance := c.loadStoppedRouter(c.relay, io.Discard)
+	stopped := make(chan error)
+	go func() { stopped <- instance.loop.Run(t.Context(), instance.core) }()
+	t.Cleanup(func() { require.NoError(t, <-stopped); instance.release() })
+	readBundle := func() []byte {
+		contents, err := os.ReadFile(filepath.Join(c.relay.Directory, bundle.InstalledFile))
+		require.NoError(t, err)
+		return contents
+	}
+	now, firstBundle, sealed := time.Now(), readBundle(), make([]byte, handle.Overhead)
+	instance.loop.Call(t.Context(), func() { instance.keyring.Seal(sealed, handle.KindRelay, nil, crypt.NewRandom()) })
+	for epochCount, expected := range []bool{true, true, false} {
+		instance.rotateKeys(t.Context(), now.Add(time.Duration(epochCount)*topology.DefaultHandleEpoch))
+		var isOpened bool
+		instance.loop.Call(t.Context(), func() { _, isOpened = instance.keyring.Open(nil, handle.KindRelay, sealed) })
+		require.Equal(t, expected, isOpened, "after %d epochs", epochCount)
+	}
+	require.False(t, bytes.Equal(firstBundle, readBundle()))
+
+	// Turning the clock back does not recover the key from disk.
+	loaded, err := bundle.Load(c.relay.GetConfigPath(), now)
+	require.NoError(t, err)
+	var keyring handle.Keyring
+	require.NoError(t, loaded.LoadKeyring(&keyring, now))
+	_, isOpened := keyring.Open(nil, handle.KindRelay, sealed)
+	require.False(t, isOpened)
+}
