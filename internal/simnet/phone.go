@@ -39,7 +39,7 @@ type Phone struct {
 	// MaxCalls is phone.Config.MaxCalls from the next Reboot on.
 	MaxCalls uint16
 	// AdmitCaller, if set, is phone.HostConfig.AdmitCaller.
-	AdmitCaller func(phone.Caller) bool
+	AdmitCaller func(phone.Caller) phone.Admission
 	// HandleEvent, if set, is called after each event was recorded. It may act on the phone.
 	HandleEvent func(*Event)
 	// Events holds the events of all incarnations.
@@ -102,10 +102,15 @@ func (p *Phone) powerOn() {
 	p.stopProcess()
 	p.resetClock()
 	p.host = phone.NewHost(phone.HostConfig{
-		Directory:   n.deployment.directory,
-		Random:      n.newRandom(),
-		SendPacket:  func(_ *phone.Phone, portal *topology.PortalEntry, packet []byte) { p.sendUplink(portal, packet) },
-		AdmitCaller: func(_ *phone.Phone, caller phone.Caller) bool { return p.AdmitCaller == nil || p.AdmitCaller(caller) },
+		Directory:  n.deployment.directory,
+		Random:     n.newRandom(),
+		SendPacket: func(_ *phone.Phone, portal *topology.PortalEntry, packet []byte) { p.sendUplink(portal, packet) },
+		AdmitCaller: func(_ *phone.Phone, caller phone.Caller) phone.Admission {
+			if p.AdmitCaller == nil {
+				return phone.AdmissionRing
+			}
+			return p.AdmitCaller(caller)
+		},
 	})
 	core := phone.New(p.host, phone.Config{
 		PrivateKey: p.Identity.privateKey, Certificate: p.Identity.certificate, Device: p.device, MaxCalls: p.MaxCalls,

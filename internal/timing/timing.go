@@ -104,9 +104,89 @@ const (
 	RejoinWarningInterval = 30 * time.Second
 )
 
-// Phone registration.
+// Schedule lists the waits after the first, second and later transmissions of one message. The last
+// element repeats. journal/phone-retransmission.md explains the values.
+type Schedule []time.Duration
+
+// The retransmission schedules of a phone.
+var (
+	// HandshakeSchedule holds the timeouts of successive portal handshakes of a login.
+	HandshakeSchedule = Schedule{time.Second, 2 * time.Second, 4 * time.Second, 8 * time.Second, 16 * time.Second}
+	// RoamHandshakeSchedule replaces it for a registered phone, which may be missing calls.
+	RoamHandshakeSchedule = Schedule{400 * time.Millisecond, 800 * time.Millisecond, 2 * time.Second, 4 * time.Second, 8 * time.Second, 16 * time.Second}
+	// KeepaliveSchedule does not repeat: the portal is replaced at its end.
+	KeepaliveSchedule = Schedule{500 * time.Millisecond, 700 * time.Millisecond, time.Second, 1800 * time.Millisecond, 3 * time.Second}
+	// DownloadSchedule does not repeat: the directory download is abandoned at its end.
+	DownloadSchedule = Schedule{500 * time.Millisecond, time.Second, 2 * time.Second, 4 * time.Second}
+
+	// RegistrationSchedule is for a login, a logout, and a phone that is still reachable.
+	RegistrationSchedule = Schedule{time.Second, time.Second, 2 * time.Second, 2 * time.Second, 4 * time.Second, 4 * time.Second, 8 * time.Second}
+	// RoamSchedule is for a registered phone that is unreachable. It stays dense through an election.
+	RoamSchedule = Schedule{
+		400 * time.Millisecond, 300 * time.Millisecond, 300 * time.Millisecond, 300 * time.Millisecond, 400 * time.Millisecond,
+		500 * time.Millisecond, 500 * time.Millisecond, 500 * time.Millisecond, time.Second, time.Second, 2 * time.Second, 4 * time.Second, 8 * time.Second,
+	}
+	// FenceSchedule is for a committed registration whose acknowledgment may have been lost.
+	FenceSchedule = Schedule{2 * time.Second}
+
+	// InviteSchedule makes six transmissions in the first 1.65 s.
+	InviteSchedule = Schedule{
+		400 * time.Millisecond, 300 * time.Millisecond, 300 * time.Millisecond, 300 * time.Millisecond, 350 * time.Millisecond,
+		1500 * time.Millisecond, 4 * time.Second, 8 * time.Second,
+	}
+	// InCallSchedule is for ANSWER, REJECT, CANCEL, HANGUP and description offers.
+	InCallSchedule = Schedule{700 * time.Millisecond, 700 * time.Millisecond, time.Second, time.Second, 2 * time.Second, 2 * time.Second, 4 * time.Second}
+)
+
+// Backoff of a phone.
+const (
+	// MinJitteredInterval is the shortest element of a Schedule that varies by 25% either way.
+	MinJitteredInterval = time.Second
+	// ThrottledBackoffFactor stretches every Schedule while a portal reports overload.
+	ThrottledBackoffFactor = 2
+)
+
+// Attachments and registration of a phone.
+const (
+	// KeepaliveJitter is the most by which a phone shortens KeepaliveInterval.
+	KeepaliveJitter = time.Second
+	// PortalSilence is the silence after which a retransmission also probes the portal.
+	PortalSilence = 2 * time.Second
+	// MaxClockUncertainty is the handshake duration above which a phone samples the portal's clock again.
+	MaxClockUncertainty = time.Second
+	// IsolationTimeout is how long a phone keeps a portal that has no relay.
+	IsolationTimeout = 10 * time.Second
+	// ReplacementJitter spreads the handshakes of the phones that leave one portal.
+	ReplacementJitter = time.Second
+	// LoginPortalWait is how long a login with one attachment waits for the second.
+	LoginPortalWait = 2500 * time.Millisecond
+	// RoamPortalWait, plus half the first handshake's round trip, is how long a roam waits for it.
+	RoamPortalWait = 50 * time.Millisecond
+	// KeyRefreshWindow spreads the registrations that follow a new key generation.
+	KeyRefreshWindow = 30 * time.Second
+)
 
 // Calls.
+const (
+	// RefusalGrace is how long a caller waits for an earlier invite after a router refused a later one.
+	RefusalGrace = 600 * time.Millisecond
+	// DuplicateWindow is the time within which the two copies of a retransmission draw one response.
+	DuplicateWindow = 100 * time.Millisecond
+	// AnswerTimeout is how long a callee repeats ANSWER.
+	AnswerTimeout = 20 * time.Second
+	// UpdateTimeout is how long a phone repeats a description offer.
+	UpdateTimeout = 30 * time.Second
+	// HangupTimeout is how long a phone repeats HANGUP.
+	HangupTimeout = 60 * time.Second
+	// CallProbeInterval is the period of the probe in a ringing or connected call.
+	CallProbeInterval = 60 * time.Second
+	// CallLinger is how long an ended call keeps its keys, to respond to the peer's retransmissions.
+	CallLinger = AnswerTimeout + FrameLifetime
+	// UnconfirmedHangupLinger replaces it if the peer was unreachable throughout HangupTimeout.
+	UnconfirmedHangupLinger = 10 * time.Minute
+	// CallIDRetention is how long a callee remembers an invite.
+	CallIDRetention = MaxAttempt + FrameLifetime + FenceMargin
+)
 
 // Admission.
 const (
