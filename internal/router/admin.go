@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"net/netip"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -54,20 +55,32 @@ func (r *Router) newAdminHandler() http.Handler {
 	handleReport("/metrics", func(writer http.ResponseWriter, request *http.Request, _ *status.Report) {
 		metricsHandler.ServeHTTP(writer, request)
 	})
-	mux.HandleFunc("POST /reload", func(writer http.ResponseWriter, request *http.Request) {
+	handleLocal := func(pattern string, handler http.HandlerFunc) { mux.Handle(pattern, requireLocalClient(handler)) }
+	handleLocal("POST /reload", func(writer http.ResponseWriter, request *http.Request) {
 		if err := r.Reload(request.Context()); err != nil {
 			http.Error(writer, err.Error(), http.StatusUnprocessableEntity)
 		}
 	})
-	mux.HandleFunc("POST /drain", func(writer http.ResponseWriter, _ *http.Request) {
+	handleLocal("POST /drain", func(writer http.ResponseWriter, _ *http.Request) {
 		r.Drain()
 		writer.WriteHeader(http.StatusAccepted)
 	})
 	if r.configuration.Load().Config.Debug {
-		mux.HandleFunc("GET /debug/pprof/", pprof.Index)
-		mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+		handleLocal("GET /debug/pprof/", pprof.Index)
+		handleLocal("GET /debug/pprof/profile", pprof.Profile)
 	}
 	return mux
+}
+
+// requireLocalClient refuses other hosts, so that the listener can be exposed for monitoring.
+func requireLocalClient(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if client, err := netip.ParseAddrPort(request.RemoteAddr); err != nil || !client.Addr().IsLoopback() {
+			http.Error(writer, "only loopback clients may do this; send the router SIGHUP or SIGTERM instead", http.StatusForbidden)
+			return
+		}
+		handler.ServeHTTP(writer, request)
+	})
 }
 
 func respondReadiness(writer http.ResponseWriter, _ *http.Request, report *status.Report) {

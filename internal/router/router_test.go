@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -25,6 +26,7 @@ import (
 	"github.com/vanterra/mist/internal/cluster"
 	"github.com/vanterra/mist/internal/crypt"
 	"github.com/vanterra/mist/internal/handle"
+	"github.com/vanterra/mist/internal/metrics"
 	"github.com/vanterra/mist/internal/node"
 	"github.com/vanterra/mist/internal/status"
 	"github.com/vanterra/mist/internal/topology"
@@ -57,8 +59,8 @@ func TestAdminEndpoints(t *testing.T) {
 		statusCode, _ := c.requestAdmin(http.MethodGet, path, http.Header{})
 		require.Equal(t, expected, statusCode, path)
 	}
-	_, metrics := c.requestAdmin(http.MethodGet, "/metrics", http.Header{})
-	require.Contains(t, metrics, "\nmist_neighbors_healthy 2\n")
+	_, exposition := c.requestAdmin(http.MethodGet, "/metrics", http.Header{})
+	require.Contains(t, exposition, "\nmist_neighbors_healthy 2\n")
 	statusCode, _ := c.requestAdmin(http.MethodPost, "/drain", http.Header{"Sec-Fetch-Site": {"cross-site"}})
 	require.Equal(t, http.StatusForbidden, statusCode)
 
@@ -70,6 +72,18 @@ func TestAdminEndpoints(t *testing.T) {
 	require.Contains(t, body, "0 of 2 neighbors")
 	require.NoError(t, c.Restart(relays...))
 	c.waitForStatus(c.portal, hasAllLinks)
+}
+
+func TestOtherHostsCannotReloadOrDrain(t *testing.T) {
+	instance := new(Router)
+	instance.metrics = metrics.NewSet()
+	instance.configuration.Store(&configuration{Bundle: new(bundle.Bundle)})
+	for _, path := range []string{"/reload", "/drain"} {
+		// The request has a documentation address as its source, and goes to no socket.
+		response := httptest.NewRecorder()
+		instance.newAdminHandler().ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), http.MethodPost, path, http.NoBody))
+		require.Equal(t, http.StatusForbidden, response.Code)
+	}
 }
 
 func TestDrainHandsOverLeadershipAndExits(t *testing.T) {
@@ -131,12 +145,12 @@ func TestBadInputAndACrashLogNoPhoneAddress(t *testing.T) {
 	})
 
 	for _, router := range []*cluster.Router{c.portal, c.relay} {
-		metrics, err := status.FetchMetrics(t.Context(), router.AdminAddress)
+		exposition, err := status.FetchMetrics(t.Context(), router.AdminAddress)
 		require.NoError(t, err)
 		// The runtime answers SIGQUIT, like any fatal error, with the arguments of every function.
 		c.sendSignal(router, syscall.SIGQUIT)
 		c.waitUntil(func() bool { return c.CheckProcesses() != nil })
-		require.NotContains(t, c.readLog(router)+string(metrics), phoneAddress.String())
+		require.NotContains(t, c.readLog(router)+string(exposition), phoneAddress.String())
 		require.NotContains(t, c.readLog(router), "goroutine")
 		require.NoError(t, c.Restart(router))
 	}
