@@ -10,6 +10,7 @@ import (
 	"github.com/vanterra/mist/internal/authority"
 	"github.com/vanterra/mist/internal/membership"
 	"github.com/vanterra/mist/internal/pki"
+	"github.com/vanterra/mist/internal/safetext"
 	"github.com/vanterra/mist/internal/textfile"
 	"github.com/vanterra/mist/internal/topology"
 )
@@ -197,8 +198,8 @@ func (a *authorityCommands) newIssueMemberCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		// Callees see this name, so the operator must see what was certified. %q escapes control characters.
-		command.PrintErrf("Certified %q as %s until %s\n", request.DisplayName, request.ID, certificate.GetExpiry().Format(time.DateOnly))
+		// Callees see this name, so the operator must see what was certified.
+		command.PrintErrf("Certified %s as %s until %s\n", safetext.Quote(request.DisplayName), request.ID, certificate.GetExpiry().Format(time.DateOnly))
 		if *outputPath != "" {
 			return textfile.WritePrivate(*outputPath, membership.EncodeCertificate(&certificate))
 		}

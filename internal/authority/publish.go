@@ -15,6 +15,7 @@ import (
 	"github.com/vanterra/mist/internal/handle"
 	"github.com/vanterra/mist/internal/pki"
 	"github.com/vanterra/mist/internal/textfile"
+	"github.com/vanterra/mist/internal/timing"
 	"github.com/vanterra/mist/internal/topology"
 )
 
@@ -31,8 +32,6 @@ const (
 const (
 	// DefaultCertificateLifetime is the validity period of router and membership certificates.
 	DefaultCertificateLifetime = 365 * 24 * time.Hour
-	// clockTolerance backdates certificates, for routers whose clocks are behind the authority's.
-	clockTolerance = time.Hour
 	// writerCount overlaps the fsync calls of a large network's files.
 	writerCount = 32
 )
@@ -149,7 +148,7 @@ func (a *Authority) writeBundle(node *topology.Node, signedDirectory []byte, pub
 	if contents.View, err = a.getSigner().SignView(a.state.Network.GetView(node)); err != nil {
 		return err
 	}
-	notBefore, notAfter := publication.Now.Add(-clockTolerance), publication.Now.Add(publication.CertificateLifetime)
+	notBefore, notAfter := publication.Now.Add(-timing.CertificateBackdating), publication.Now.Add(publication.CertificateLifetime)
 	if contents.Certificate, err = pki.IssueCertificate(a.GetIssuingKey(), &node.Router, notBefore, notAfter); err != nil {
 		return err
 	}

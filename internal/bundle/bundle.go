@@ -40,6 +40,9 @@ type Bundle struct {
 
 	configPath string
 	contents   *Contents
+	// earlierReading and hasUnsavedRatchet belong to EraseRetiredKeys.
+	earlierReading    time.Time
+	hasUnsavedRatchet bool
 }
 
 // Load reads the router whose configuration file is at configPath, and installs a pending update.

@@ -2,16 +2,18 @@ package bundle
 
 import (
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/vanterra/mist/internal/handle"
 	"github.com/vanterra/mist/internal/textfile"
+	"github.com/vanterra/mist/internal/timing"
 	"github.com/vanterra/mist/internal/topology"
 )
 
 // GetEpoch returns the number of handle epochs of the given length between the Unix epoch and now.
 func GetEpoch(now time.Time, length time.Duration) uint64 {
-	return uint64(max(now.UnixNano(), 0) / int64(length))
+	return uint64(max(now.Sub(time.Unix(0, 0)), 0) / length)
 }
 
 // RatchetSecrets erases the keys that no keyring opens at now, and reports whether there were any.
@@ -38,14 +40,25 @@ func (b *Bundle) LoadKeyring(keyring *handle.Keyring, now time.Time) error {
 }
 
 // EraseRetiredKeys ratchets the group's secrets in memory and in InstalledFile, so that a later
-// seizure opens no handle from before the previous epoch. It erases nothing while the router's
-// certificate is not valid at now: the clock may be wrong, and a ratchet cannot be undone.
+// seizure opens no handle from before the previous epoch. Call it periodically.
+//
+// A ratchet cannot be undone, and one that followed a wrong clock would cut the router off from its
+// group's handles. So it goes only as far as two readings agree that lie a settling time apart on the
+// monotonic clock, and not at all while the router's certificate shows the clock to be wrong.
 func (b *Bundle) EraseRetiredKeys(now time.Time) error {
-	isClockPlausible := b.Credentials.CheckValidity(now) == nil
-	if !isClockPlausible || !RatchetSecrets(b.contents.Secrets, now, b.View.HandleEpoch) {
+	settlingTime := min(timing.ClockSettlingTime, b.View.HandleEpoch/4)
+	if b.Credentials.CheckValidity(now) == nil && now.Sub(b.earlierReading).Abs() >= settlingTime {
+		// Round drops the monotonic readings, so that the wall clock's are compared.
+		agreedTime := slices.MinFunc([]time.Time{b.earlierReading.Round(0), now.Round(0)}, time.Time.Compare)
+		b.hasUnsavedRatchet = RatchetSecrets(b.contents.Secrets, agreedTime, b.View.HandleEpoch) || b.hasUnsavedRatchet
+		b.earlierReading = now
+	}
+	if !b.hasUnsavedRatchet {
 		return nil
 	}
-	return b.saveContents()
+	err := b.saveContents()
+	b.hasUnsavedRatchet = err != nil
+	return err
 }
 
 // EraseSecrets overwrites the group's secrets in memory, once a reload has replaced b.

@@ -8,11 +8,9 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/vanterra/mist/internal/timing"
 	"github.com/vanterra/mist/internal/topology"
 )
-
-// expiryWarningPeriod is how long before its expiry a certificate counts as expiring.
-const expiryWarningPeriod = 30 * 24 * time.Hour
 
 // ErrUnknownPeer reports a peer that the view does not list with the key that it presented: it is no
 // neighbor, or was removed or revoked. The error omits the peer's name, which this router may not
@@ -54,7 +52,7 @@ func (c *Credentials) GetExpiry() time.Time { return c.certificate.Leaf.NotAfter
 func (c *Credentials) IsExpiring(now time.Time) bool { return IsExpiring(c.GetExpiry(), now) }
 
 // IsExpiring reports whether the operator should renew a certificate that ends at expiry.
-func IsExpiring(expiry, now time.Time) bool { return expiry.Sub(now) < expiryWarningPeriod }
+func IsExpiring(expiry, now time.Time) bool { return expiry.Sub(now) < timing.ExpiryWarningPeriod }
 
 // CheckValidity returns a *ValidityError if the router's own certificate is not valid at now.
 func (c *Credentials) CheckValidity(now time.Time) error {

@@ -66,7 +66,7 @@ func (r *Router) buildReport() *status.Report {
 		Name: self.Name, Level: self.Level, Group: self.Group, Version: r.options.Version,
 		Ready: advertised.Ready, Draining: r.isDraining.Load(), Leader: advertised.Leader,
 		TopologyVersion: current.View.Version, KeyGeneration: current.View.KeyGeneration,
-		CertificateExpiry: current.Credentials.GetExpiry(), NeighborCount: len(current.View.Neighbors),
+		CertificateExpiry: current.Credentials.GetExpiry(), NeighborCount: len(current.View.Neighbors), WallClock: time.Now(),
 	}
 	if err := current.Credentials.CheckValidity(time.Now()); err != nil {
 		report.CertificateError = err.Error()

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strconv"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -14,6 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vanterra/mist/internal/pki"
+	"github.com/vanterra/mist/internal/safetext"
+	"github.com/vanterra/mist/internal/timing"
 	"github.com/vanterra/mist/internal/topology"
 )
 
@@ -109,6 +110,9 @@ func (r *Report) listProblems(newestVersion uint64, now time.Time) []string {
 	if r.ReloadError != "" {
 		problems = append(problems, "refused a reload: "+r.ReloadError)
 	}
+	if r.WallClock.Sub(now).Abs() > timing.MaxClockSkew {
+		problems = append(problems, fmt.Sprintf("its clock reads %s, and this machine's %s", r.WallClock.UTC().Format(time.RFC3339), now.UTC().Format(time.RFC3339)))
+	}
 	if r.CertificateError != "" {
 		problems = append(problems, r.CertificateError)
 	} else if pki.IsExpiring(r.CertificateExpiry, now) {
@@ -117,7 +121,8 @@ func (r *Report) listProblems(newestVersion uint64, now time.Time) []string {
 	return problems
 }
 
-// WriteSummary writes one row for each level, and then the problems.
+// WriteSummary writes one row for each level, and then the problems. It escapes what routers
+// report, because a seized one may answer.
 func (n *Network) WriteSummary(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "LEVEL\tREADY\tLINKS UP\tSOFTWARE\tHOLDS")
@@ -127,7 +132,7 @@ func (n *Network) WriteSummary(output io.Writer) error {
 	fmt.Fprintf(table, "\nTopology version: %d. Problems: %d.\n", n.TopologyVersion, n.ProblemCount)
 	for _, router := range n.Routers {
 		for _, problem := range router.Problems {
-			fmt.Fprintln(table, escapeText(fmt.Sprintf("  %s: %s", cmp.Or(router.Name, router.AdminAddress), problem)))
+			fmt.Fprintln(table, safetext.Escape(fmt.Sprintf("  %s: %s", cmp.Or(router.Name, router.AdminAddress), problem)))
 		}
 	}
 	return table.Flush()
@@ -148,7 +153,7 @@ func (n *Network) writeLevel(table io.Writer, level topology.Level) {
 				readyCount++
 			}
 			linkCount, healthyLinkCount = linkCount+report.NeighborCount, healthyLinkCount+report.HealthyNeighborCount
-			versions = append(versions, escapeText(report.Version))
+			versions = append(versions, safetext.Escape(report.Version))
 			attachmentCount += report.Metrics[attachmentsMetric]
 			// The replicas of a group hold the same bindings.
 			groupBindingCounts[report.Group] = max(groupBindingCounts[report.Group], report.Metrics[bindingsMetric])
@@ -165,17 +170,4 @@ func (n *Network) writeLevel(table io.Writer, level topology.Level) {
 		fmt.Fprintf(table, "%s\t%d/%d\t%d/%d\t%s\t%s\n", level, readyCount, routerCount, healthyLinkCount, linkCount,
 			strings.Join(slices.Compact(versions), " "), cmp.Or(holdings[level], "-"))
 	}
-}
-
-// escapeText keeps the report of a seized router from controlling the operator's terminal.
-func escapeText(text string) string {
-	var escaped strings.Builder
-	for _, character := range text {
-		if strconv.IsPrint(character) {
-			escaped.WriteRune(character)
-		} else {
-			fmt.Fprintf(&escaped, "\\u%04x", character)
-		}
-	}
-	return escaped.String()
 }

@@ -28,6 +28,8 @@ type Report struct {
 	TopologyVersion   uint64    `json:"topology_version"`
 	KeyGeneration     uint8     `json:"key_generation"`
 	CertificateExpiry time.Time `json:"certificate_expiry"`
+	// WallClock is the router's time. It selects the epoch of handle keys.
+	WallClock time.Time `json:"wall_clock"`
 	// CertificateError tells why the router's own certificate is not valid now.
 	CertificateError string `json:"certificate_error,omitempty"`
 	// ReloadError tells why the last reload was refused.

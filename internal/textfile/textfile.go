@@ -65,7 +65,15 @@ func WritePrivate(path string, contents []byte) error {
 	}
 	defer directory.Close()
 	// A temporary file in the same directory keeps secrets out of the system's temporary directory.
-	if err := renameio.WriteFile(path, contents, 0o600, renameio.WithTempDir(directory.Name()), renameio.WithStaticPermissions(0o600)); err != nil {
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(directory.Name()), renameio.WithStaticPermissions(0o600))
+	if err != nil {
+		return err
+	}
+	defer file.Cleanup() //nolint:errcheck // It only removes the temporary file after a failure.
+	if _, err := file.Write(contents); err != nil {
+		return err
+	}
+	if err := file.CloseAtomicallyReplace(); err != nil {
 		return err
 	}
 	return directory.Sync()

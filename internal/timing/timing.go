@@ -213,6 +213,20 @@ const (
 	DrainNoticeInterval = 10 * time.Millisecond
 )
 
+// Operations.
+const (
+	// ClockSettlingTime is how long a wall clock's reading must stand before keys are erased by it.
+	ClockSettlingTime = time.Hour
+	// CertificateBackdating lets a router whose wall clock is behind the authority's use a new certificate.
+	CertificateBackdating = time.Hour
+	// ExpiryWarningPeriod is how long before its expiry a router's certificate causes warnings.
+	ExpiryWarningPeriod = 30 * 24 * time.Hour
+	// MinHandleEpoch leaves phones time to register again within every handle epoch.
+	MinHandleEpoch = 30 * time.Second
+	// MaxClockSkew is the error of a router's wall clock above which `mist status` reports it.
+	MaxClockSkew = 5 * time.Minute
+)
+
 // Clients.
 const (
 	// ProbeHeadStart is how long a phone probes only its previous region. A region whose round trip is

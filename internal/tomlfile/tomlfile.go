@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"reflect"
 	"strings"
 	"time"
 
@@ -20,12 +21,13 @@ func Read(path string, destination any) error {
 	if err != nil {
 		return err
 	}
-	return Decode(path, contents, destination)
-}
-
-// Decode decodes contents into destination. Errors start with path.
-func Decode(path string, contents []byte, destination any) error {
-	err := toml.NewDecoder(bytes.NewReader(contents)).DisallowUnknownFields().Decode(destination)
+	var values map[string]any
+	if err = toml.Unmarshal(contents, &values); err == nil {
+		err = checkTypes("", values, reflect.TypeOf(destination))
+	}
+	if err == nil {
+		err = toml.NewDecoder(bytes.NewReader(contents)).DisallowUnknownFields().Decode(destination)
+	}
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		return describeError(path, &unknown.Errors[0], "unknown key")
 	}
@@ -55,8 +57,7 @@ func describeError(path string, err *toml.DecodeError, cause string) error {
 	return fmt.Errorf("%s:%d:%d: %s", path, line, column, cause)
 }
 
-// Duration is a time.Duration written as a string with a unit, such as "90s". It is a struct so that
-// a bare number is an error, and not a count of nanoseconds.
+// Duration is a time.Duration written as a string with a unit, such as "90s".
 type Duration struct{ time.Duration }
 
 // MarshalText implements encoding.TextMarshaler.

@@ -10,7 +10,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
+
+	"github.com/vanterra/mist/internal/timing"
 )
 
 const (
@@ -22,8 +23,6 @@ const (
 
 	// minGroupSize lets a group survive the crash of one member.
 	minGroupSize = 2
-	// minHandleEpoch leaves phones time to register again within an epoch.
-	minHandleEpoch = 30 * time.Second
 )
 
 // namePattern keeps names usable as file names and as text on a terminal.
@@ -48,8 +47,8 @@ func (s *Spec) Validate() error {
 }
 
 func (s *Spec) validateLimits() error {
-	if s.HandleEpoch.Duration < minHandleEpoch {
-		return fmt.Errorf("handle_epoch: is %s, the minimum is %s", s.HandleEpoch, minHandleEpoch)
+	if s.HandleEpoch.Duration < timing.MinHandleEpoch {
+		return fmt.Errorf("handle_epoch: is %s, the minimum is %s", s.HandleEpoch, timing.MinHandleEpoch)
 	}
 	if len(s.Routers) > MaxRouters {
 		return fmt.Errorf("router: has %d tables, the limit is %d", len(s.Routers), MaxRouters)

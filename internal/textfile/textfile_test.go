@@ -1,0 +1,43 @@
+package textfile
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestReadNormalizes(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "file")
+	for _, contents := range []string{"aé", "\ufeffaé", "\xff\xfea\x00\xe9\x00", "\xfe\xff\x00a\x00\xe9"} {
+		require.NoError(t, WritePrivate(path, []byte(contents)))
+		text, err := Read(path)
+		require.NoError(t, err)
+		require.Equal(t, "aé", string(text))
+	}
+	require.NoError(t, os.Truncate(path, MaxSize+1))
+	_, err := Read(path)
+	require.ErrorContains(t, err, "larger than the limit")
+}
+
+func TestWritePrivateRestrictsAnExistingFile(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "file")
+	require.NoError(t, os.WriteFile(path, nil, 0o644))
+	require.NoError(t, WritePrivate(path, []byte("secret")))
+	info, err := os.Stat(path)
+	require.NoError(t, err)
+	require.EqualValues(t, 0o600, info.Mode())
+}
+
+func TestLockDirectoryExcludes(t *testing.T) {
+	directory := t.TempDir()
+	lock, err := LockDirectory(directory)
+	require.NoError(t, err)
+	_, err = LockDirectory(directory)
+	require.ErrorIs(t, err, ErrLocked)
+	require.NoError(t, lock.Close())
+	lock, err = LockDirectory(directory)
+	require.NoError(t, err)
+	require.NoError(t, lock.Close())
+}

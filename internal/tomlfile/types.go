@@ -1,0 +1,58 @@
+package tomlfile
+
+import (
+	"encoding"
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+	"strings"
+)
+
+// checkTypes compares a generically decoded value with its destination. The decoder alone would take
+// the number 3 as an enumeration's value, and names Go types but no key when a type is wrong.
+func checkTypes(key string, value any, destination reflect.Type) error {
+	if destination.Kind() == reflect.Pointer {
+		destination = destination.Elem()
+	}
+	if actual, expected := describeType(reflect.TypeOf(value)), describeType(destination); actual != expected {
+		return fmt.Errorf("%s: is %s, expected %s", key, actual, expected)
+	}
+	switch value := value.(type) {
+	case []any:
+		for _, element := range value {
+			if err := checkTypes(key, element, destination.Elem()); err != nil {
+				return err
+			}
+		}
+	case map[string]any:
+		for _, name := range slices.Sorted(maps.Keys(value)) {
+			for field := range destination.Fields() {
+				if tag, _, _ := strings.Cut(field.Tag.Get("toml"), ","); !strings.EqualFold(tag, name) {
+					continue
+				}
+				if err := checkTypes(strings.TrimPrefix(key+"."+name, "."), value[name], field.Type); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func describeType(goType reflect.Type) string {
+	switch kind := goType.Kind(); {
+	case kind == reflect.String || reflect.PointerTo(goType).Implements(reflect.TypeFor[encoding.TextUnmarshaler]()):
+		return "a string"
+	case kind == reflect.Bool:
+		return "true or false"
+	case kind == reflect.Slice:
+		return "an array"
+	case kind == reflect.Map || kind == reflect.Struct:
+		return "a table"
+	case kind == reflect.Float64:
+		return "a decimal number"
+	default:
+		return "an integer"
+	}
+}
