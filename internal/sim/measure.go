@@ -15,14 +15,15 @@ import (
 type sample struct {
 	routers map[topology.Level]cluster.Usage
 	// health covers the time since the previous sample.
-	health      generatorHealth
-	socketDrops int
-	cpuTime     time.Duration
-	maxRSSBytes int64
+	health           generatorHealth
+	socketDrops      int
+	cpuTime          time.Duration
+	maxRSSBytes      int64
+	floodPacketCount int64
 }
 
 func (c *controller) takeSample() {
-	var current sample
+	current := sample{floodPacketCount: c.floodPacketCount.Load()}
 	if c.options.Cluster != nil {
 		current.routers = c.options.Cluster.ReadUsage()
 	} else {
@@ -94,6 +95,7 @@ func (c *controller) describeUsage(phase *report.Phase, before, after sample) {
 		"max_lag_ms":         toMilliseconds(after.health.maxLag),
 		"late_arrivals":      float64(after.health.lateCount),
 		"max_socket_wait_ms": toMilliseconds(after.health.maxSocketWait),
+		"flood_packets":      float64(after.floodPacketCount - before.floodPacketCount),
 		"socket_drops":       float64(after.socketDrops - before.socketDrops),
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/vanterra/mist/internal/checker"
@@ -22,6 +23,7 @@ import (
 	"github.com/vanterra/mist/internal/cluster"
 	"github.com/vanterra/mist/internal/history"
 	"github.com/vanterra/mist/internal/report"
+	"github.com/vanterra/mist/internal/sim/accessnet"
 	"github.com/vanterra/mist/internal/sim/shard"
 	"github.com/vanterra/mist/internal/topology"
 	"github.com/vanterra/mist/internal/workload"
@@ -90,8 +92,9 @@ type controller struct {
 	progressMutex sync.Mutex
 	nextProgress  clock.Time
 	// samples holds the measurements at the start of the setup, of each phase and of the drain.
-	samples []sample
-	result  Result
+	samples          []sample
+	result           Result
+	floodPacketCount atomic.Int64
 }
 
 // Run registers the phones, runs the phases, drains, makes the roll call and checks the history. An
@@ -161,7 +164,7 @@ func newController(ctx context.Context, options Options, symbols *history.Symbol
 func checkPortalAddresses(directory *topology.Directory) error {
 	for _, region := range directory.Regions {
 		for index := range region.Portals {
-			if _, found := findIPv4Address(&region.Portals[index]); !found {
+			if _, found := accessnet.FindAddress(&region.Portals[index]); !found {
 				return fmt.Errorf("a portal of region %q has no IPv4 address, which simulated phones need", region.Name)
 			}
 		}

@@ -42,6 +42,11 @@ func (c *controller) runSteps(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	eventContext, stopEvents := context.WithCancel(ctx)
 	group.Go(func() error { return c.runEvents(eventContext, start) })
+	for index := range c.load.Floods {
+		if index%c.shardCount == c.shardIndex {
+			group.Go(func() error { return c.runFlood(ctx, index, start) })
+		}
+	}
 	group.Go(func() error {
 		defer stopEvents()
 		if err := c.runPhases(ctx, start); err != nil {

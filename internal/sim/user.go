@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -67,23 +69,23 @@ func (w *worker) addUsers(identities []history.Identity) {
 func (w *worker) bootDevice(deviceIndex uint32) {
 	device := w.devices[deviceIndex]
 	user := &w.users[device.user]
-	key := w.secrets.DerivePrivateKey(user.identity)
+	config := w.newPhoneConfig(user.identity, deviceIndex)
 	if user.incarnationCount == 0 {
-		w.identityKeys[user.identity] = key.GetID()
+		w.identityKeys[user.identity] = config.PrivateKey.GetID()
 	}
 	user.incarnationCount++
-	device.phone = phone.New(w.host, phone.Config{
-		PrivateKey: key, Certificate: w.issueCertificate(key.GetID(), user.identity),
-		Device: w.deviceIDSalt + uint64(deviceIndex), Index: deviceIndex,
-	})
+	device.phone = phone.New(w.host, config)
 	device.incarnation, device.isPowered, device.timerDue = user.incarnationCount, true, clock.Never
 	w.assignAddress(device)
 }
 
-func (w *world) issueCertificate(id identity.ID, index history.Identity) identity.Certificate {
+func (w *world) newPhoneConfig(index history.Identity, deviceIndex uint32) phone.Config {
+	key := w.secrets.DerivePrivateKey(index)
 	// A simulated display name is short ASCII, so this cannot fail.
-	certificate, _ := identity.IssueCertificate(w.authority, id, w.secrets.FormatDisplayName(index), time.Now().Add(membershipLifetime))
-	return certificate
+	certificate, _ := identity.IssueCertificate(w.authority, key.GetID(), w.secrets.FormatDisplayName(index), time.Now().Add(membershipLifetime))
+	// Device IDs are unrelated, like real ones, so that the order of registration shows in no dump.
+	digest := sha256.Sum256(binary.BigEndian.AppendUint32(key[:], deviceIndex))
+	return phone.Config{PrivateKey: key, Certificate: certificate, Device: binary.BigEndian.Uint64(digest[:]) | 1, Index: deviceIndex}
 }
 
 func (w *worker) assignAddress(device *device) {

@@ -11,6 +11,7 @@ import (
 	"github.com/vanterra/mist/internal/clock"
 	"github.com/vanterra/mist/internal/crypt"
 	"github.com/vanterra/mist/internal/history"
+	"github.com/vanterra/mist/internal/node"
 	"github.com/vanterra/mist/internal/phone"
 	"github.com/vanterra/mist/internal/poll"
 	"github.com/vanterra/mist/internal/sim/accessnet"
@@ -89,8 +90,10 @@ func newWorker(world *world, index int, identities []history.Identity) (*worker,
 	}
 	w.network = accessnet.New(socket, world.load.Network, w.random, w.deliverPacket)
 	w.host = phone.NewHost(phone.HostConfig{
-		Directory: w.directory, Random: crypt.NewRandom(), FetchDirectory: true,
-		SendPacket: w.sendPacket,
+		Directory: w.directory, Random: crypt.NewRandom(), FetchDirectory: true, GetCopyCount: w.getCopyCount,
+		SendPacket: func(sender *phone.Phone, portal *topology.PortalEntry, packet []byte) {
+			w.network.Send(w.now, sender.GetIndex(), portal, packet)
+		},
 		TrackAttachment: func(owner *phone.Phone, id access.AttachmentID, isOpen bool) {
 			w.network.TrackAttachment(owner.GetIndex(), id, isOpen)
 		},
@@ -154,19 +157,9 @@ func (w *worker) recordEventAt(at clock.Time, event history.Event) {
 	w.events = append(w.events, event)
 }
 
-func (w *worker) sendPacket(sender *phone.Phone, portal *topology.PortalEntry, packet []byte) {
-	if address, found := findIPv4Address(portal); found {
-		w.network.Send(w.now, sender.GetIndex(), address, packet)
-	}
-}
-
-func findIPv4Address(portal *topology.PortalEntry) (netip.AddrPort, bool) {
-	for _, address := range portal.Addresses {
-		if address.Addr().Unmap().Is4() {
-			return address, true
-		}
-	}
-	return netip.AddrPort{}, false
+// getCopyCount implements workload.Population.RegisterOnce, from the end of the initial registration.
+func (w *worker) getCopyCount(_ *phone.Phone, class node.Class) int {
+	return boolToInt(class != node.ClassRegister || !w.load.Population.RegisterOnce || w.generators == nil)
 }
 
 func (w *worker) deliverPacket(deviceIndex uint32, packet []byte) {

@@ -4,7 +4,6 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"math"
-	"math/rand/v2"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -14,6 +13,7 @@ import (
 	"github.com/vanterra/mist/internal/history"
 	"github.com/vanterra/mist/internal/identity"
 	"github.com/vanterra/mist/internal/phone"
+	"github.com/vanterra/mist/internal/sim/accessnet"
 	"github.com/vanterra/mist/internal/sim/population"
 	"github.com/vanterra/mist/internal/topology"
 	"github.com/vanterra/mist/internal/workload"
@@ -39,7 +39,6 @@ type world struct {
 	initialDirectory *topology.Directory
 	// hasOwnAddresses is set if the portals are on loopback, where each phone can have its own address.
 	hasOwnAddresses bool
-	deviceIDSalt    uint64
 
 	shardIndex, shardCount, workerCount int
 	locations                           []location
@@ -67,10 +66,10 @@ func newWorld(load *workload.Workload, directory *topology.Directory, authority 
 		load: load, population: population.New(load, len(directory.Regions)),
 		secrets:   population.NewSecrets(root.Derive("simulation", []byte(nonce))),
 		authority: authority, initialDirectory: directory, cohorts: newCohorts(load, symbols),
-		deviceIDSalt: 1 + rand.Uint64()>>1, shardCount: 1, origin: clock.Now(), //nolint:gosec // Only uniqueness matters.
+		shardCount: 1, origin: clock.Now(),
 		identityKeys: make([]identity.ID, load.Phones), disruptionTimes: make([]atomic.Int64, load.Phones),
 	}
-	address, _ := findIPv4Address(&directory.Regions[0].Portals[0])
+	address, _ := accessnet.FindAddress(&directory.Regions[0].Portals[0])
 	w.hasOwnAddresses = address.Addr().IsLoopback()
 	for reason := range w.reasons {
 		w.reasons[reason] = symbols.InternReason(phone.Reason(reason).String())

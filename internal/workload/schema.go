@@ -18,12 +18,13 @@ const (
 	MinDescriptionSize = 64
 	MaxDescriptionSize = 8 << 10
 
-	maxRate         = 10_000_000
-	maxZipf         = 10
-	maxPerMinute    = 600
-	maxGroups       = math.MaxUint16
-	maxFloodSources = 100_000
-	maxLinkDelay    = time.Minute
+	maxRate           = 10_000_000
+	maxZipf           = 10
+	maxPerMinute      = 600
+	maxGroups         = math.MaxUint16
+	maxFloodMembers   = 100
+	maxFloodAddresses = 100_000
+	maxLinkDelay      = time.Minute
 )
 
 func readWorkload(t *table) *Workload {
@@ -152,11 +153,15 @@ func readEvent(t *table) Event {
 
 func readFlood(t *table) Flood {
 	t.requireKeys("kind", "per_second")
+	kind, maxSources := t.getChoice("kind", "", FloodInvite, FloodInCall, FloodRegister, FloodGarbage, FloodHandshake), maxFloodMembers
+	if kind == FloodGarbage || kind == FloodHandshake {
+		maxSources = maxFloodAddresses
+	}
 	return Flood{
-		Kind:      t.getChoice("kind", "", FloodInvite, FloodInCall, FloodRegister, FloodGarbage, FloodHandshake),
+		Kind:      kind,
 		At:        t.getDuration("at", 0, 0, maxDuration),
 		Duration:  t.getDuration("duration", Never, time.Millisecond, maxDuration),
-		Sources:   t.getCount("sources", 1, 1, maxFloodSources),
+		Sources:   t.getCount("sources", 1, 1, maxSources),
 		PerSecond: t.getNumber("per_second", 0, maxRate),
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/vanterra/mist/internal/access"
 	"github.com/vanterra/mist/internal/clock"
 	"github.com/vanterra/mist/internal/sim/wheel"
+	"github.com/vanterra/mist/internal/topology"
 	"github.com/vanterra/mist/internal/udp"
 	"github.com/vanterra/mist/internal/workload"
 )
@@ -95,8 +96,22 @@ func (n *Network) TrackAttachment(phone uint32, id access.AttachmentID, isOpen b
 	}
 }
 
-// Send transmits a packet from a phone to the IPv4 address of a portal.
-func (n *Network) Send(now clock.Time, phone uint32, portalAddress netip.AddrPort, packet []byte) {
+// FindAddress returns the address by which simulated phones reach a portal, which is IPv4.
+func FindAddress(portal *topology.PortalEntry) (netip.AddrPort, bool) {
+	for _, address := range portal.Addresses {
+		if address.Addr().Unmap().Is4() {
+			return address, true
+		}
+	}
+	return netip.AddrPort{}, false
+}
+
+// Send transmits a packet from a phone to a portal.
+func (n *Network) Send(now clock.Time, phone uint32, entry *topology.PortalEntry, packet []byte) {
+	portalAddress, isReachable := FindAddress(entry)
+	if !isReachable {
+		return
+	}
 	link, portal := &n.links[phone], newEndpoint(portalAddress)
 	link.mappings = slices.DeleteFunc(link.mappings, func(m mapping) bool { return m.portal == portal || m.expiry <= now })
 	link.mappings = append(link.mappings, mapping{portal, now.Add(n.settings.NATTimeout)})

@@ -18,7 +18,8 @@ const (
 
 	// Phones use 127.32.0.0 and up, except the broadcast address. These are the low 24 bits.
 	firstHost = 32 << 16
-	hostCount = 1<<24 - 1 - firstHost
+	// AddressCount is the number of distinct addresses.
+	AddressCount = 1<<24 - 1 - firstHost
 )
 
 // Secrets derives a run's keys, names, addresses and session descriptions from one random value, so
@@ -57,16 +58,16 @@ func (s *Secrets) FormatDisplayName(index history.Identity) string {
 	return s.NameMarker + " " + strconv.FormatUint(uint64(index), 10)
 }
 
-// DeriveAddress returns a loopback address. Serial numbers below 14 million give distinct addresses.
+// DeriveAddress returns a loopback address. Serial numbers below AddressCount give distinct addresses.
 // The mapping is a Feistel permutation with cycle walking, because the audit compares the addresses
 // with random decoys, and a regular sequence would match the counters in a router's memory.
 func (s *Secrets) DeriveAddress(serial uint64) netip.Addr {
 	const halfBits, halfMask = 12, 1<<12 - 1
-	for host := firstHost + serial%hostCount; ; {
+	for host := firstHost + serial%AddressCount; ; {
 		for _, key := range s.roundKeys {
 			host = host&halfMask<<halfBits | (host>>halfBits^mixBits(key+host&halfMask))&halfMask
 		}
-		if host >= firstHost && host < firstHost+hostCount {
+		if host >= firstHost && host < firstHost+AddressCount {
 			return netip.AddrFrom4([4]byte{127, byte(host >> 16), byte(host >> 8), byte(host)})
 		}
 	}
