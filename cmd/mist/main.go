@@ -49,6 +49,7 @@ func newRootCommand() *cobra.Command {
 		newVersionCommand(),
 		newCheckCommand(),
 		newRouterCommand(),
+		newLighthouseCommand(),
 		newSimCommand(),
 	)
 	return root

@@ -86,7 +86,7 @@ func (r *Replica) advanceElection(now clock.Time) {
 		if r.isLeaderSuspect(now) {
 			_ = r.raft.ForgetLeader() // A follower never refuses it.
 		}
-	case r.rejoin.isCaughtUp && !r.isYielding(now) && r.isDue(now, r.election.campaignTime):
+	case r.mayCampaign() && !r.isYielding(now) && r.isDue(now, r.election.campaignTime):
 		r.startCampaign(now)
 	}
 }
@@ -116,7 +116,7 @@ func (r *Replica) startCampaign(now clock.Time) {
 // filterElectionMessage reports whether Raft may see a MsgPreVote, MsgVote or MsgTimeoutNow.
 func (r *Replica) filterElectionMessage(now clock.Time, sender *peer, message *raftpb.Message) bool {
 	if message.GetType() == raftpb.MsgTimeoutNow {
-		return r.rejoin.isCaughtUp && !r.isYielding(now)
+		return r.mayCampaign() && !r.isYielding(now)
 	}
 	r.processRaftOutput(now)
 	candidate := logPosition{message.GetLogTerm(), message.GetIndex()}
@@ -134,9 +134,9 @@ func (r *Replica) filterElectionMessage(now clock.Time, sender *peer, message *r
 func (r *Replica) isBetterCandidate(now clock.Time, other *peer, otherPosition logPosition) bool {
 	position := r.store.getLastPosition()
 	if position == otherPosition {
-		return r.rejoin.isCaughtUp && !r.isYielding(now) && r.routerID < other.router.ID
+		return r.mayCampaign() && !r.isYielding(now) && r.routerID < other.router.ID
 	}
-	return r.rejoin.isCaughtUp && otherPosition.isBefore(position)
+	return r.mayCampaign() && otherPosition.isBefore(position)
 }
 
 // isYielding reports whether another member would make a better leader.

@@ -153,7 +153,6 @@ func (g *testGroup) describe() (text string) {
 		if m.Replica != nil {
 			text += fmt.Sprintf("member %d: %+v %+v %+v log %v\n", m.index, m.store.state, m.rejoin, m.election, m.store.getLastPosition())
 		}
-		text += m.log.String()
 	}
 	return text
 }

@@ -2,6 +2,7 @@ package registry
 
 import (
 	"errors"
+	"slices"
 	"strings"
 
 	"github.com/vanterra/mist/internal/clock"
@@ -23,13 +24,17 @@ type rejoin struct {
 	isCaughtUp bool
 	// isDurable is set once the log that caught up is on disk.
 	isDurable bool
+	// startedEmpty is set if the disk was empty, or still being rebuilt, at the start.
+	startedEmpty bool
 	// isForced waives absent and rebuilding members, on the operator's order to this replica or a peer.
 	isForced bool
 
 	startTime, helloTime, warningTime clock.Time
 }
 
-func newRejoin() rejoin { return rejoin{startTime: clock.Never, helloTime: distantPast} }
+func newRejoin(startedEmpty bool) rejoin {
+	return rejoin{startedEmpty: startedEmpty, startTime: clock.Never, helloTime: distantPast}
+}
 
 // permitsLog reports whether a member whose log ends at position may get this replica's vote.
 func (j *rejoin) permitsLog(position logPosition) bool {
@@ -74,7 +79,17 @@ func (r *Replica) listReports() []report {
 
 func (r *Replica) buildReport() report {
 	state := &r.store.state
-	return report{Term: state.Term, LogPosition: r.store.getLastPosition(), IsRebuilding: state.IsRebuilding, IsForced: state.IsForced}
+	isRebuilding := r.rejoin.startedEmpty && !r.rejoin.isDurable
+	return report{Term: state.Term, LogPosition: r.store.getLastPosition(), IsRebuilding: isRebuilding, IsForced: state.IsForced}
+}
+
+// mayCampaign reports whether the replica may stand for election. A new group waits until all three
+// disks are initialized, because one that is still empty would later count as a lost disk.
+func (r *Replica) mayCampaign() bool {
+	if !r.rejoin.isCaughtUp || r.store.getLastPosition().Index > 0 || r.rejoin.isForced {
+		return r.rejoin.isCaughtUp
+	}
+	return !slices.ContainsFunc(r.listReports(), func(report report) bool { return report.IsRebuilding })
 }
 
 func (r *Replica) advanceRejoin(now clock.Time) {
@@ -104,7 +119,7 @@ func (r *Replica) advanceRejoin(now clock.Time) {
 	if r.raft != nil && j.permitsLog(r.store.getLastPosition()) {
 		j.isCaughtUp, r.store.state.IsRebuilding = true, false
 		r.store.saveState()
-		r.runWhenDurable(now, func(clock.Time) { j.isDurable = true })
+		r.runWhenDurable(now, func(clock.Time) { j.isDurable, j.helloTime = true, distantPast })
 		r.hasWork = true
 	} else if r.election.leader == nil && r.isDue(now, j.warningTime) {
 		r.logRejoinWarning()

@@ -67,7 +67,7 @@ func New(environment node.Environment, view *topology.View, storage Storage) (*R
 		handleResult: func(clock.Time, *Result) {},
 		routerID:     view.Self.ID,
 		store:        store,
-		rejoin:       newRejoin(),
+		rejoin:       newRejoin(store.state.IsRebuilding),
 		election:     newElection(),
 		lease:        newLease(),
 		usage:        newUsageLog(),

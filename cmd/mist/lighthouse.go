@@ -1,0 +1,49 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vanterra/mist/internal/bundle"
+	"github.com/vanterra/mist/internal/registry"
+)
+
+func newLighthouseCommand() *cobra.Command {
+	var configPath string
+	recoverCommand := &cobra.Command{
+		Use:   "recover --config FILE",
+		Short: "Let a stopped lighthouse rejoin without its whole group",
+		Long: `Let this lighthouse and one other member resume their group at its next start.
+
+A lighthouse that starts waits for both other members, because its disk may be stale. Starting an
+absent member, with an empty disk if need be, ends that wait and loses nothing. Use this command
+only if that is impossible, or if two members have lost their disks.
+
+Stop the lighthouse, run the command and start it again. Registrations that only the absent or lost
+disks held are lost. A member that was absent must return with an empty data directory.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			config, err := bundle.ReadConfig(configPath)
+			if err != nil {
+				return err
+			}
+			storage, err := registry.OpenDiskStorage(config.DataDirectory, func() {})
+			if err != nil {
+				return markFailure(err)
+			}
+			bindingCount, err := registry.ForceRecovery(storage)
+			if err := errors.Join(err, storage.Close()); err != nil {
+				return markFailure(fmt.Errorf("%s: %w", config.DataDirectory, err))
+			}
+			_, err = fmt.Fprintf(command.OutOrStdout(), "%s holds %d bindings. Start this lighthouse and one other member to resume the group.\n",
+				config.DataDirectory, bindingCount)
+			return markFailure(err)
+		},
+	}
+	recoverCommand.Flags().StringVar(&configPath, "config", bundle.ConfigFile, "the lighthouse's configuration `FILE`")
+	command := &cobra.Command{Use: "lighthouse", Short: "Repair a lighthouse group"}
+	command.AddCommand(recoverCommand)
+	return command
+}
