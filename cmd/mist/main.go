@@ -48,6 +48,7 @@ func newRootCommand() *cobra.Command {
 		newStatusCommand(),
 		newVersionCommand(),
 		newCheckCommand(),
+		newAuditCommand(),
 		newRouterCommand(),
 		newLighthouseCommand(),
 		newSimCommand(),

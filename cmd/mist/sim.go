@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/vanterra/mist/internal/audit"
 	"github.com/vanterra/mist/internal/cluster"
 	"github.com/vanterra/mist/internal/sim"
 	"github.com/vanterra/mist/internal/sim/shard"
@@ -20,6 +22,8 @@ type simFlags struct {
 	topology, dataDirectory, routerCPUs  string
 	reportPath, historyPath, htmlPath    string
 	clusterDirectory, shard, coordinator string
+	audit                                bool
+	auditSampleSize                      int
 }
 
 func newSimCommand() *cobra.Command {
@@ -46,6 +50,8 @@ The exit code is 1 on a violation, an audit finding or a failed run, and 2 on ba
 	set.StringVar(&flags.reportPath, "report", "", "write the report as JSON to `FILE`")
 	set.StringVar(&flags.historyPath, "history", "", "write the history as JSON Lines to `FILE`")
 	set.StringVar(&flags.htmlPath, "html", "", "write a timeline page to `FILE`")
+	set.BoolVar(&flags.audit, "audit", false, "examine every router on this machine for P4 after the last phase")
+	set.IntVar(&flags.auditSampleSize, "audit-sample", 0, "like --audit, but examine `N` random routers of each level")
 	set.StringVar(&flags.clusterDirectory, "cluster", "", "use the running network whose directory is `DIR`, and start no routers")
 	set.StringVar(&flags.shard, "shard", "", "simulate share `I/N` of the phones; needs --cluster, --coordinator and --history")
 	set.StringVar(&flags.coordinator, "coordinator", "", "the `HOST:PORT` on which shard 1 listens for the other shards")
@@ -56,7 +62,10 @@ The exit code is 1 on a violation, an audit finding or a failed run, and 2 on ba
 }
 
 func (f *simFlags) runSimulation(command *cobra.Command, workloadPath string) (err error) {
-	options := sim.Options{Progress: command.ErrOrStderr()}
+	options := sim.Options{Progress: command.ErrOrStderr(), Audit: f.audit || f.auditSampleSize > 0, AuditSampleSize: f.auditSampleSize}
+	if directory := cmp.Or(f.dataDirectory, f.clusterDirectory); directory != "" && f.shard == "" {
+		options.SecretsPath = filepath.Join(directory, audit.SecretsFile)
+	}
 	if options.Workload, err = workload.Load(workloadPath); err != nil {
 		return err
 	}
@@ -94,6 +103,9 @@ func (f *simFlags) runSimulation(command *cobra.Command, workloadPath string) (e
 		err = errors.Join(err, result.Report.WriteFiles(f.reportPath, f.htmlPath))
 		if result.Report.Violations > 0 {
 			err = errors.Join(err, fmt.Errorf("promise violations: %d", result.Report.Violations))
+		}
+		if result.Audit != nil && len(result.Audit.Findings) > 0 {
+			err = errors.Join(err, fmt.Errorf("audit findings: %d", len(result.Audit.Findings)))
 		}
 	}
 	return markFailure(err)

@@ -28,6 +28,9 @@ func (s *Secret) Ratchet(epoch uint64) {
 	}
 }
 
+// DeriveHandleKey returns the key that seals handles at Epoch.
+func (s *Secret) DeriveHandleKey() crypt.Key { return s.Chain.Derive("handle key", nil) }
+
 // Keyring holds the keys that a member of a group uses now. It is not safe for concurrent use.
 type Keyring struct {
 	// keys starts with the key that seals.
@@ -84,7 +87,7 @@ func eraseCipher(pointer any) { reflect.ValueOf(pointer).Elem().SetZero() }
 // newEpochKey prepares AES-256-GCM with a 128-bit nonce. Members share the key and draw nonces at
 // random, because a counter would reveal which member sealed a handle, and when.
 func newEpochKey(secret *Secret) (epochKey, error) {
-	key := secret.Chain.Derive("handle key", nil)
+	key := secret.DeriveHandleKey()
 	block, err := aes.NewCipher(key[:])
 	if err != nil {
 		return epochKey{}, fmt.Errorf("prepare handle key: %w", err)
@@ -117,6 +120,14 @@ func (k *Keyring) Open(destination []byte, kind Kind, handle []byte) ([]byte, bo
 		}
 	}
 	return nil, false
+}
+
+// ListHeaders returns the leading bytes of the handles that the keyring may open.
+func (k *Keyring) ListHeaders() (headers [][]byte) {
+	for index := range k.keys {
+		headers = append(headers, k.keys[index].header[:])
+	}
+	return headers
 }
 
 // HasCurrentGeneration reports whether handle names the generation that seals now.

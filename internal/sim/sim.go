@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/vanterra/mist/internal/audit"
 	"github.com/vanterra/mist/internal/checker"
 	"github.com/vanterra/mist/internal/clock"
 	"github.com/vanterra/mist/internal/cluster"
@@ -43,8 +44,12 @@ type Options struct {
 	Shard *shard.Config
 	// History, if set, receives the history. Progress receives a line every few seconds.
 	History, Progress io.Writer
-	// AfterPhases, if set, is called between the last phase and the drain, with the calls still up.
-	AfterPhases func(ctx context.Context) error
+	// Audit examines the local routers after the last phase: AuditSampleSize of each level, or all if
+	// that is zero.
+	Audit           bool
+	AuditSampleSize int
+	// SecretsPath, if set, receives the phones' secrets before the first phase and after the roll call.
+	SecretsPath string
 }
 
 // InputError marks an error that the workload or the options caused.
@@ -55,6 +60,8 @@ type Result struct {
 	Report *report.Report
 	// Check is nil for a shard, whose history can only be checked together with the others.
 	Check *checker.Result
+	// Audit is nil unless Options.Audit is set.
+	Audit *audit.Result
 	// Violations samples the violations that a history cannot show. Report.Violations counts them all.
 	Violations []string
 	// Warnings says why figures may not describe the routers.
@@ -64,6 +71,9 @@ type Result struct {
 // Print writes the readable summary.
 func (r *Result) Print(output io.Writer) {
 	r.Report.Print(output)
+	if r.Audit != nil {
+		r.Audit.Print(output)
+	}
 	for _, warning := range r.Warnings {
 		fmt.Fprintln(output, "WARNING", warning)
 	}
@@ -127,6 +137,9 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	if c.member == nil {
 		c.result.Check = new(promises.Finish())
 		c.result.Report.Violations = c.result.Check.Count
+	}
+	if audited := c.result.Audit; audited != nil {
+		c.result.Report.Audit = &report.Audit{Routers: audited.RouterCount, Findings: len(audited.Findings)}
 	}
 	c.completeReport()
 	return &c.result, nil

@@ -29,6 +29,9 @@ func (c *controller) runSteps(ctx context.Context) error {
 	if err := c.registerPhones(ctx); err != nil {
 		return err
 	}
+	if err := c.saveSecrets(); err != nil {
+		return err
+	}
 	start, err := c.waitForShards(ctx)
 	if err != nil {
 		return err
@@ -55,7 +58,10 @@ func (c *controller) runSteps(ctx context.Context) error {
 		if err := c.drainCalls(ctx); err != nil {
 			return err
 		}
-		return c.runRollCall(ctx)
+		if err := c.runRollCall(ctx); err != nil {
+			return err
+		}
+		return c.saveSecrets()
 	})
 	return group.Wait()
 }
@@ -128,10 +134,7 @@ func (c *controller) runPhases(ctx context.Context, start clock.Time) error {
 		return context.Cause(ctx)
 	case <-c.eventsStarted:
 	}
-	if c.options.AfterPhases != nil {
-		return c.options.AfterPhases(ctx)
-	}
-	return nil
+	return c.auditRouters(ctx)
 }
 
 func countCalls(w *worker) int { return len(w.calls) }

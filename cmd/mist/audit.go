@@ -1,0 +1,63 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vanterra/mist/internal/audit"
+	"github.com/vanterra/mist/internal/cluster"
+)
+
+func newAuditCommand() *cobra.Command {
+	var dataDirectory, secretsPath string
+	var options audit.Options
+	command := &cobra.Command{
+		Use:   "audit --data-dir DIR",
+		Short: "Examine the routers of a running cluster for what they must never hold",
+		Long: `Check promise P4 on the routers of a cluster that run on this machine. The routers keep running.
+
+The audit reads each router's whole memory, its files, its log and its metrics, and searches them
+for the phones' secrets and for the names and keys of other levels. Reading memory needs Linux and
+permission to trace the routers.
+
+"mist sim" leaves its phones' secrets in DIR/` + audit.SecretsFile + `. For other phones, write a file of lines:
+
+  identity mist1...
+  address 192.0.2.17
+  name Display Name
+  description a=ice-pwd:a-unique-part-of-a-description
+
+The exit code is 1 on a finding, and 2 on bad usage or input.`,
+		Example: "  mist audit --data-dir cluster\n  mist audit --data-dir cluster --sample 5 --secrets phones.txt",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if options.Cluster, err = cluster.Open(dataDirectory); err != nil {
+				return err
+			}
+			options.Secrets, err = audit.ReadSecrets(cmp.Or(secretsPath, filepath.Join(dataDirectory, audit.SecretsFile)))
+			if errors.Is(err, fs.ErrNotExist) && secretsPath == "" {
+				return fmt.Errorf(`%w; run "mist sim" on this cluster first, or pass --secrets`, err)
+			} else if err != nil {
+				return err
+			}
+			result, err := audit.Run(command.Context(), options)
+			if err != nil {
+				return markFailure(err)
+			}
+			if result.Print(command.OutOrStdout()); len(result.Findings) > 0 {
+				return markFailure(fmt.Errorf("audit findings: %d", len(result.Findings)))
+			}
+			return nil
+		},
+	}
+	command.Flags().StringVar(&dataDirectory, "data-dir", "", "the cluster's directory `DIR`, as given to \"mist cluster up\"")
+	command.Flags().StringVar(&secretsPath, "secrets", "", "read the phones' secrets from `FILE`")
+	command.Flags().IntVar(&options.SampleSize, "sample", 0, "examine `N` random routers of each level (default: all)")
+	cobra.CheckErr(command.MarkFlagRequired("data-dir"))
+	return command
+}
