@@ -184,6 +184,9 @@ const (
 	recordOfferAnswer
 	recordOfferReject
 	recordOfferCrossed
+
+	// recordRejectBusy is recordReject for a call that rang while the user was busy elsewhere.
+	recordRejectBusy
 )
 
 // record is the plaintext of a body under the call's keys.
@@ -198,7 +201,7 @@ type record struct {
 
 func (r *record) transcode(c *codec.Codec) {
 	codec.Uint8(c, &r.kind)
-	c.Require(r.kind >= recordRinging && r.kind <= recordOfferCrossed)
+	c.Require(r.kind >= recordRinging && r.kind <= recordRejectBusy)
 	codec.Uint32(c, &r.sequence)
 	r.fragment.transcode(c)
 	transcodeData(c, &r.data, recordCapacity)

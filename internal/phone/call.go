@@ -1,6 +1,7 @@
 package phone
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -208,7 +209,7 @@ func (p *Phone) startClosing(now clock.Time, c *call) {
 	case c.state > stateRinging:
 		c.finalKind, deadline = recordHangup, now.Add(timing.HangupTimeout)
 	case c.side == SideCallee:
-		c.finalKind = recordReject
+		c.finalKind = cmp.Or(c.finalKind, recordReject)
 	case c.invite != nil && !c.invite.wasSent:
 		c.close(now)
 		return

@@ -174,6 +174,16 @@ func (p *Phone) Reject(now clock.Time, id CallID) error {
 	return err
 }
 
+// RejectBusy is like Reject, but gives the caller OutcomeBusy.
+func (p *Phone) RejectBusy(now clock.Time, id CallID) error {
+	c, err := p.findRingingCall(id)
+	if err == nil {
+		c.finalKind = recordRejectBusy
+		p.terminateCall(now, c, ReasonCalleeBusy)
+	}
+	return err
+}
+
 func (p *Phone) findRingingCall(id CallID) (*call, error) {
 	c, err := p.findActiveCall(id)
 	if err == nil && (c.side != SideCallee || c.state != stateRinging) {

@@ -171,6 +171,11 @@ func (p *Phone) handleResponse(now clock.Time, c *call, via path, r *record) {
 	case recordReject, recordHangup:
 		p.reportRingback(now, c)
 		p.acceptEnd(now, c, via, ReasonDeclined)
+	case recordRejectBusy:
+		p.reportRingback(now, c)
+		p.reportEnd(c, OutcomeBusy, ReasonCalleeBusy)
+		c.close(now)
+		p.acceptEnd(now, c, via, ReasonNone)
 	case recordAnswer:
 		p.reportRingback(now, c)
 		if description, isComplete := c.incoming.add(r.fragment, r.data); isComplete && len(description) <= MaxDescriptionSize {

@@ -80,7 +80,7 @@ func (p *Phone) handleConnectedRecord(now clock.Time, c *call, via path, r *reco
 // handleLateRecord processes a record of a call that has ended at this phone.
 func (p *Phone) handleLateRecord(now clock.Time, c *call, via path, r *record) {
 	switch r.kind {
-	case recordReject, recordCancel, recordHangup:
+	case recordReject, recordRejectBusy, recordCancel, recordHangup:
 		p.acceptEnd(now, c, via, ReasonNone)
 	case recordHangupAck, recordBusy, recordCrossed, recordRefuse:
 		c.close(now)
