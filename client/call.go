@@ -1,0 +1,157 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/vanterra/mist/internal/clock"
+	"github.com/vanterra/mist/internal/phone"
+)
+
+// MaxDescriptionSize bounds a session description, in bytes.
+const MaxDescriptionSize = phone.MaxDescriptionSize
+
+// DialOptions configures one call attempt.
+type DialOptions struct {
+	// Timeout is the time until OutcomeTimedOut. Zero means the maximum, two minutes.
+	Timeout time.Duration
+	// WithholdCallerID shows the callee only that the caller is a member. The description still reaches
+	// the callee, and an address in it can identify the caller.
+	WithholdCallerID bool
+}
+
+// Call is one call, from its first invite to its end.
+type Call struct {
+	phone *Phone
+	id    phone.CallID
+	peer  Peer
+
+	ringing, decided, done chan struct{}
+	// released is closed when the peer knows of the end, or the core has given up telling it.
+	released chan struct{}
+	offers   chan []byte
+
+	// Phone.mutex guards the fields below.
+	result      Result
+	endReason   Reason
+	description []byte
+	// offer is the peer's description update that awaits a response.
+	offer []byte
+	// updateResult receives the end of the pending Update.
+	updateResult chan *phone.Event
+}
+
+func (p *Phone) addCall(id phone.CallID, peer Peer) *Call {
+	call := &Call{
+		phone: p, id: id, peer: peer, offers: make(chan []byte, 1),
+		ringing: make(chan struct{}), decided: make(chan struct{}), done: make(chan struct{}), released: make(chan struct{}),
+	}
+	p.calls[id] = call
+	return call
+}
+
+// Dial starts a call attempt that offers description, and returns at once. If ctx ends before the attempt
+// has an outcome, it is cancelled; a connected call does not depend on ctx.
+func (p *Phone) Dial(ctx context.Context, callee Address, description []byte, options DialOptions) (*Call, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	var call *Call
+	err := p.runStep(func(now clock.Time) error {
+		id, err := p.core.Call(now, phone.Attempt{
+			Callee: callee.id, Description: description, Timeout: options.Timeout, WithholdCallerID: options.WithholdCallerID,
+		})
+		if err != nil {
+			return err
+		}
+		call = p.addCall(id, Peer{Address: callee})
+		p.goroutines.Go(func() {
+			if waitForSignal(ctx, call.decided) != nil {
+				_ = call.Cancel() // It fails if the outcome came first, which then stands.
+			}
+		})
+		return nil
+	})
+	return call, err
+}
+
+// GetPeer returns the other party. For an outgoing call only its Address is set.
+func (c *Call) GetPeer() Peer { return c.peer }
+
+// GetPeerDescription returns the peer's description that is in effect: that of the invite or answer, or
+// of the last completed update. The caller must not modify it.
+func (c *Call) GetPeerDescription() []byte {
+	c.phone.mutex.Lock()
+	defer c.phone.mutex.Unlock()
+	return c.description
+}
+
+// Ringing returns a channel that is closed once the callee's phone has rung.
+func (c *Call) Ringing() <-chan struct{} { return c.ringing }
+
+// Decided returns a channel that is closed once the call is connected, or can no longer connect.
+func (c *Call) Decided() <-chan struct{} { return c.decided }
+
+// Done returns a channel that is closed when the call has ended, whether or not it was connected.
+func (c *Call) Done() <-chan struct{} { return c.done }
+
+// GetResult returns the call's only Result once Decided is closed, and the zero value before.
+func (c *Call) GetResult() Result {
+	c.phone.mutex.Lock()
+	defer c.phone.mutex.Unlock()
+	return c.result
+}
+
+// WaitOutcome waits until Decided is closed and returns the Result. It fails only if ctx ends.
+func (c *Call) WaitOutcome(ctx context.Context) (Result, error) {
+	if err := waitForSignal(ctx, c.decided); err != nil {
+		return Result{}, err
+	}
+	return c.GetResult(), nil
+}
+
+// GetEndReason returns why the call ended once Done is closed, and the empty string before.
+func (c *Call) GetEndReason() Reason {
+	c.phone.mutex.Lock()
+	defer c.phone.mutex.Unlock()
+	return c.endReason
+}
+
+// Answer accepts a ringing incoming call with description, and waits until the caller confirms it. It
+// returns ErrCallEnded if the caller gave up first. If ctx ends first, it hangs up.
+func (c *Call) Answer(ctx context.Context, description []byte) error {
+	if err := c.phone.runStep(func(now clock.Time) error { return c.phone.core.Answer(now, c.id, description) }); err != nil {
+		return err
+	}
+	result, err := c.WaitOutcome(ctx)
+	if err != nil {
+		_ = c.runOperation((*phone.Phone).Hangup)
+		return err
+	}
+	if result.Outcome != OutcomeConnected {
+		return fmt.Errorf("%w: %s", ErrCallEnded, result.Reason)
+	}
+	return nil
+}
+
+// Reject declines a ringing incoming call. The caller gets OutcomeRejected.
+func (c *Call) Reject() error { return c.runOperation((*phone.Phone).Reject) }
+
+// RejectBusy declines a ringing incoming call. The caller gets OutcomeBusy.
+func (c *Call) RejectBusy() error { return c.runOperation((*phone.Phone).RejectBusy) }
+
+// Cancel abandons an outgoing attempt. It returns ErrCallState if the call has connected meanwhile.
+func (c *Call) Cancel() error { return c.runOperation((*phone.Phone).Cancel) }
+
+// HangUp ends the call in any state, and is harmless if it has ended. The call ends at once; HangUp then
+// waits until the peer has acknowledged that, or the retransmissions have timed out. If ctx ends first,
+// they continue in the background.
+func (c *Call) HangUp(ctx context.Context) error {
+	_ = c.runOperation((*phone.Phone).Hangup) // It fails only for a call that has ended.
+	return waitForSignal(ctx, c.released)
+}
+
+func (c *Call) runOperation(operation func(*phone.Phone, clock.Time, phone.CallID) error) error {
+	return c.phone.runStep(func(now clock.Time) error { return operation(&c.phone.core, now, c.id) })
+}

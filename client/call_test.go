@@ -1,0 +1,192 @@
+package client_test
+
+import (
+	"context"
+	"crypto/rand"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/mist/client"
+	"github.com/vanterra/mist/internal/cluster"
+	"github.com/vanterra/mist/internal/cluster/clustertest"
+	. "github.com/vanterra/mist/internal/localphone/localphonetest"
+)
+
+func drawBytes(size int) []byte {
+	contents := make([]byte, size)
+	_, _ = rand.Read(contents)
+	return contents
+}
+
+// startRinging returns both sides of a ringing call.
+func startRinging(tb testing.TB, caller, callee Member, description []byte, options client.DialOptions) (outgoing, incoming *client.Call) {
+	tb.Helper()
+	outgoing, err := caller.Dial(tb.Context(), callee.GetAddress(), description, options)
+	require.NoError(tb, err)
+	incoming = Receive(tb, callee.Incoming())
+	Receive(tb, outgoing.Ringing())
+	return outgoing, incoming
+}
+
+// connectCall checks that descriptions of size arrive intact in both directions.
+func connectCall(tb testing.TB, caller, callee Member, size int) (outgoing, incoming *client.Call) {
+	tb.Helper()
+	offer, answer := drawBytes(size), drawBytes(size)
+	outgoing, incoming = startRinging(tb, caller, callee, offer, client.DialOptions{})
+	require.NoError(tb, incoming.Answer(NewContext(tb), answer))
+	require.Equal(tb, client.Result{Outcome: client.OutcomeConnected}, outgoing.GetResult())
+	require.Equal(tb, string(offer), string(incoming.GetPeerDescription()))
+	require.Equal(tb, string(answer), string(outgoing.GetPeerDescription()))
+	return outgoing, incoming
+}
+
+func hangUp(tb testing.TB, own, peer *client.Call) {
+	tb.Helper()
+	require.NoError(tb, own.HangUp(NewContext(tb)))
+	require.Equal(tb, client.ReasonHangup, own.GetEndReason())
+	require.Equal(tb, client.ReasonPeerHangup, peer.GetEndReason())
+}
+
+func completeCall(tb testing.TB, caller, callee Member, size int) {
+	tb.Helper()
+	outgoing, incoming := connectCall(tb, caller, callee, size)
+	hangUp(tb, outgoing, incoming)
+}
+
+func requireResult(t *testing.T, call *client.Call, outcome client.Outcome, reason client.Reason) {
+	t.Helper()
+	result, err := call.WaitOutcome(NewContext(t))
+	require.NoError(t, err)
+	require.Equal(t, client.Result{Outcome: outcome, Reason: reason}, result)
+	Receive(t, call.Done())
+	require.Equal(t, reason, call.GetEndReason())
+}
+
+func dial(t *testing.T, caller, callee Member, options client.DialOptions) *client.Call {
+	t.Helper()
+	call, err := caller.Dial(t.Context(), callee.GetAddress(), nil, options)
+	require.NoError(t, err)
+	return call
+}
+
+func TestCalls(t *testing.T) {
+	t.Parallel()
+	network := clustertest.Start(t, cluster.Options{})
+	runCase := func(name string, calleeOptions client.Options, body func(t *testing.T, alice, bob Member)) {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			body(t, LogIn(t, network, "Alice", client.Options{}), LogIn(t, network, "Bob", calleeOptions))
+		})
+	}
+
+	runCase("descriptions of every size", client.Options{}, func(t *testing.T, alice, bob Member) {
+		for _, size := range []int{0, 200, client.MaxDescriptionSize} {
+			completeCall(t, alice, bob, size)
+		}
+		_, err := alice.Dial(t.Context(), bob.GetAddress(), drawBytes(client.MaxDescriptionSize+1), client.DialOptions{})
+		require.ErrorIs(t, err, client.ErrDescriptionTooLarge)
+		require.ErrorContains(t, err, "8193 bytes, the limit is 8192")
+	})
+
+	runCase("caller ID", client.Options{}, func(t *testing.T, alice, bob Member) {
+		outgoing, incoming := startRinging(t, alice, bob, nil, client.DialOptions{})
+		require.Equal(t, client.Peer{Address: alice.GetAddress(), DisplayName: "Alice"}, incoming.GetPeer())
+		require.NoError(t, outgoing.HangUp(NewContext(t)))
+		_, incoming = startRinging(t, alice, bob, nil, client.DialOptions{WithholdCallerID: true})
+		require.Equal(t, client.Peer{IsWithheld: true}, incoming.GetPeer())
+		require.NoError(t, incoming.Answer(NewContext(t), nil))
+	})
+
+	runCase("reject", client.Options{}, func(t *testing.T, alice, bob Member) {
+		outgoing, incoming := startRinging(t, alice, bob, nil, client.DialOptions{})
+		require.NoError(t, incoming.Reject())
+		requireResult(t, outgoing, client.OutcomeRejected, client.ReasonDeclined)
+		require.ErrorIs(t, incoming.Answer(t.Context(), nil), client.ErrCallEnded)
+		outgoing, incoming = startRinging(t, alice, bob, nil, client.DialOptions{})
+		require.NoError(t, incoming.RejectBusy())
+		requireResult(t, outgoing, client.OutcomeBusy, client.ReasonCalleeBusy)
+	})
+
+	runCase("busy", client.Options{}, func(t *testing.T, alice, bob Member) {
+		connectCall(t, alice, bob, 0)
+		carol := LogIn(t, network, "Carol", client.Options{})
+		requireResult(t, dial(t, carol, bob, client.DialOptions{}), client.OutcomeBusy, client.ReasonCalleeBusy)
+		_, err := alice.Dial(t.Context(), carol.GetAddress(), nil, client.DialOptions{})
+		require.ErrorIs(t, err, client.ErrTooManyCalls)
+	})
+
+	runCase("the context cancels an attempt but not a connected call", client.Options{}, func(t *testing.T, alice, bob Member) {
+		ctx, cancel := context.WithCancel(t.Context())
+		outgoing, err := alice.Dial(ctx, bob.GetAddress(), nil, client.DialOptions{})
+		require.NoError(t, err)
+		incoming := Receive(t, bob.Incoming())
+		cancel()
+		requireResult(t, outgoing, client.OutcomeRejected, client.ReasonCancelled)
+		requireResult(t, incoming, client.OutcomeRejected, client.ReasonCancelled)
+
+		ctx, cancel = context.WithCancel(t.Context())
+		outgoing, err = alice.Dial(ctx, bob.GetAddress(), nil, client.DialOptions{})
+		require.NoError(t, err)
+		incoming = Receive(t, bob.Incoming())
+		require.NoError(t, incoming.Answer(NewContext(t), nil))
+		cancel()
+		require.ErrorIs(t, outgoing.Cancel(), client.ErrCallState)
+		hangUp(t, incoming, outgoing)
+	})
+
+	screenCall := func(caller client.Peer) client.Verdict {
+		if caller.IsWithheld {
+			return client.VerdictReject
+		}
+		return client.VerdictIgnore
+	}
+	runCase("screening", client.Options{ScreenCall: screenCall}, func(t *testing.T, alice, bob Member) {
+		ignored := dial(t, alice, bob, client.DialOptions{Timeout: time.Second})
+		requireResult(t, ignored, client.OutcomeTimedOut, client.ReasonTimeout)
+		requireResult(t, dial(t, alice, bob, client.DialOptions{WithholdCallerID: true}), client.OutcomeRejected, client.ReasonWithheldRefused)
+		require.Empty(t, bob.Incoming())
+	})
+
+	runCase("description update", client.Options{}, func(t *testing.T, alice, bob Member) {
+		outgoing, incoming := connectCall(t, alice, bob, 10)
+		updateDescription(t, incoming, outgoing)
+		previous, results := incoming.GetPeerDescription(), make(chan error, 1)
+		go func() {
+			_, err := outgoing.Update(t.Context(), []byte("unacceptable"))
+			results <- err
+		}()
+		Receive(t, incoming.Offers())
+		require.NoError(t, incoming.RejectUpdate())
+		require.ErrorIs(t, Receive(t, results), client.ErrUpdateRejected)
+		require.Equal(t, previous, incoming.GetPeerDescription())
+	})
+
+	runCase("Close hangs up", client.Options{}, func(t *testing.T, alice, bob Member) {
+		outgoing, incoming := connectCall(t, alice, bob, 0)
+		require.NoError(t, alice.Close())
+		Receive(t, incoming.Done())
+		require.Equal(t, client.ReasonPeerHangup, incoming.GetEndReason())
+		require.NoError(t, outgoing.HangUp(t.Context()))
+		require.Nil(t, Receive(t, alice.Incoming()))
+		require.ErrorIs(t, alice.Login(t.Context()), client.ErrClosed)
+	})
+}
+
+func updateDescription(t *testing.T, offering, answering *client.Call) {
+	t.Helper()
+	offer, answer, results := drawBytes(client.MaxDescriptionSize), drawBytes(300), make(chan error, 1)
+	var received []byte
+	go func() {
+		var err error
+		received, err = offering.Update(t.Context(), offer)
+		results <- err
+	}()
+	require.Equal(t, offer, Receive(t, answering.Offers()))
+	require.NoError(t, answering.AnswerUpdate(answer))
+	require.NoError(t, Receive(t, results))
+	require.Equal(t, answer, received)
+	require.Equal(t, answer, offering.GetPeerDescription())
+	require.Equal(t, offer, answering.GetPeerDescription())
+}

@@ -1,0 +1,264 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/vanterra/mist/client/internal/transport"
+	"github.com/vanterra/mist/internal/clock"
+	"github.com/vanterra/mist/internal/phone"
+	"github.com/vanterra/mist/internal/timing"
+	"github.com/vanterra/mist/internal/topology"
+)
+
+// connection is the part of a Phone that chooses and owns its way to the portals.
+type connection struct {
+	// sockets is nil while the phone is offline.
+	sockets *transport.Sockets
+	// route is the route in use, or the last one.
+	route transport.Route
+	// routeTime is when a search last confirmed route.
+	routeTime clock.Time
+	// cancelSearch ends the running search for a route. It is nil if none runs.
+	cancelSearch context.CancelFunc
+	// isLoginPending means that the core logs in, with takeover, once a search has found a route.
+	isLoginPending, takeover bool
+	// failedRouteCount is the number of consecutive routes that answered probes but gave no attachment.
+	failedRouteCount int
+}
+
+// ReportNetworkChange tells the phone that its address changed, for example from Wi-Fi to mobile data.
+// The phone moves to a fresh socket and fresh portals, so that no portal links the two addresses, and
+// looks for a nearer region. Calls continue. [Phone.WaitOnline] waits for the new registration.
+//
+// The phone also detects a new source address by itself, a few seconds later.
+func (p *Phone) ReportNetworkChange() {
+	_ = p.runStep(func(now clock.Time) error {
+		p.changeNetwork(now)
+		return nil
+	})
+}
+
+// SetRegion replaces Options.Region, and then acts like [Phone.ReportNetworkChange].
+func (p *Phone) SetRegion(name string) error {
+	return p.runStep(func(now clock.Time) error {
+		if name != "" && p.store.isComplete() {
+			region, err := p.findRegion(name)
+			if err != nil {
+				return err
+			}
+			p.route.Region = region.ID
+		}
+		p.options.Region = name
+		p.changeNetwork(now)
+		return nil
+	})
+}
+
+func (p *Phone) changeNetwork(now clock.Time) {
+	if p.sockets == nil {
+		return
+	}
+	p.replaceSockets()
+	p.failedRouteCount = 0
+	if p.status.State == StateOnline {
+		p.setState(StateReconnecting, nil)
+	}
+	// The previous route usually still works, so the core need not wait for the search. It fails if the
+	// core is offline or the region is gone, and the search then supplies one.
+	_ = p.core.ChangeNetwork(now, p.route.Region)
+	p.startSearch()
+}
+
+func (p *Phone) startLogin(takeover bool) {
+	if p.sockets == nil {
+		p.replaceSockets()
+	}
+	p.isLoginPending, p.takeover, p.failedRouteCount = true, takeover, 0
+	p.setState(StateLoggingIn, nil)
+	p.startSearch()
+}
+
+func (p *Phone) goOffline(cause error) {
+	p.core.PowerOff()
+	p.stopSearch()
+	p.closeSockets()
+	p.isLoginPending = false
+	p.setState(StateOffline, cause)
+}
+
+func (p *Phone) replaceSockets() {
+	p.stopSearch()
+	p.closeSockets()
+	p.sockets = transport.Open(transport.Config{
+		ListenPacket: p.options.ListenPacket,
+		DialContext:  p.options.DialContext,
+		HandlePacket: func(packet []byte) {
+			_ = p.runStep(func(now clock.Time) error { p.core.HandlePacket(now, packet); return nil })
+		},
+		HandleDisconnect: func(portal topology.RouterID) {
+			_ = p.runStep(func(now clock.Time) error { p.core.ProbePortal(now, portal); return nil })
+		},
+		HandleNetworkChange: p.ReportNetworkChange,
+	})
+}
+
+// closeSockets closes them in the background, because their handlers wait for the mutex.
+func (p *Phone) closeSockets() {
+	if p.sockets != nil {
+		p.goroutines.Go(p.sockets.Close)
+		p.sockets = nil
+	}
+}
+
+func (p *Phone) stopSearch() {
+	if p.cancelSearch != nil {
+		p.cancelSearch()
+		p.cancelSearch = nil
+	}
+}
+
+func (p *Phone) startSearch() {
+	p.stopSearch()
+	query, err := p.buildQuery()
+	if err != nil {
+		p.goOffline(err)
+		return
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	p.cancelSearch = cancel
+	sockets := p.sockets
+	p.goroutines.Go(func() {
+		route, err := sockets.FindRoute(ctx, query)
+		_ = p.runStep(func(now clock.Time) error {
+			if ctx.Err() == nil {
+				p.stopSearch()
+				p.finishSearch(now, route, err)
+			}
+			return nil
+		})
+	})
+}
+
+func (p *Phone) buildQuery() (transport.Query, error) {
+	query := transport.Query{Regions: p.store.directory.Regions, Preferred: p.route.Region}
+	if p.options.Region != "" {
+		// A bootstrap file lists only some regions. Any of them can supply the directory.
+		if region, err := p.findRegion(p.options.Region); err == nil {
+			query.Regions = []topology.Region{*region}
+		} else if p.store.isComplete() {
+			return query, err
+		}
+	}
+	// A probe can succeed where an attachment cannot. The first failure may be an outage that has ended.
+	// The second suggests a firewall that passes only a few datagrams, the third a broken region.
+	switch p.failedRouteCount % 4 {
+	case 2:
+		query.SkipUDP = true
+	case 3:
+		isCurrent := func(region topology.Region) bool { return region.ID == p.route.Region }
+		if len(query.Regions) > 1 {
+			query.Regions = slices.DeleteFunc(slices.Clone(query.Regions), isCurrent)
+		}
+	}
+	return query, nil
+}
+
+func (p *Phone) findRegion(name string) (*topology.Region, error) {
+	var names []string
+	for index := range p.store.directory.Regions {
+		region := &p.store.directory.Regions[index]
+		if strings.EqualFold(region.Name, name) {
+			return region, nil
+		}
+		names = append(names, region.Name)
+	}
+	return nil, fmt.Errorf("%w: %q is not one of %s", ErrUnknownRegion, name, strings.Join(names, ", "))
+}
+
+func (p *Phone) finishSearch(now clock.Time, route transport.Route, err error) {
+	if err != nil {
+		if p.failedRouteCount%4 == 2 {
+			p.failedRouteCount++
+		} else {
+			p.failedRouteCount = 0
+		}
+		if p.status.State != StateOnline {
+			p.setState(p.status.State, err)
+			p.startSearch()
+		}
+		return
+	}
+	previous := p.route
+	p.route, p.routeTime = route, now
+	switch {
+	case p.isLoginPending:
+		err = p.core.Login(now, route.Region, p.takeover)
+		p.isLoginPending = err != nil
+	case route != previous:
+		if err = p.core.ChangeNetwork(now, route.Region); p.status.State == StateOnline {
+			p.setState(StateReconnecting, nil)
+		}
+	}
+	if errors.Is(err, phone.ErrUnknownRegion) { // A new directory arrived during the search.
+		p.startSearch()
+		return
+	}
+	p.publishRoute(p.status.State)
+}
+
+func (p *Phone) publishRoute(state State) {
+	status := Status{State: state, Transport: p.route.Kind.String()}
+	for _, region := range p.store.directory.Regions {
+		if region.ID == p.route.Region {
+			status.Region = region.Name
+		}
+	}
+	p.setStatus(status)
+}
+
+func (p *Phone) handleRegistered() {
+	if p.isLoginPending || p.status.State == StateLoggingOut {
+		return
+	}
+	p.failedRouteCount = 0
+	if err := p.store.saveRegion(p.route.Region); err != nil {
+		p.options.Logger.Warn("cannot save the phone's state", "error", err)
+	}
+	p.publishRoute(StateOnline)
+}
+
+func (p *Phone) handleUnreachable(now clock.Time) {
+	if p.sockets == nil {
+		return
+	}
+	if p.status.State == StateOnline {
+		p.setState(StateReconnecting, nil)
+	}
+	if p.cancelSearch == nil && now.Sub(p.routeTime) >= timing.RouteTrialPeriod {
+		p.failedRouteCount++
+		p.startSearch()
+	}
+}
+
+func (p *Phone) handleDirectory(now clock.Time, signed []byte) {
+	wasComplete := p.store.isComplete()
+	if err := p.store.acceptDirectory(signed); err != nil {
+		p.options.Logger.Warn("rejected a directory from a portal", "error", err)
+		return
+	}
+	if err := p.store.saveDirectory(signed); err != nil {
+		p.options.Logger.Warn("cannot cache the directory", "error", err)
+	}
+	p.host.SetDirectory(p.store.directory)
+	if !wasComplete && p.status.State == StateLoggingIn {
+		// The bootstrap file listed only some regions. Choose among all before the first registration.
+		p.core.PowerOff()
+		p.route.Region = 0
+		p.startLogin(p.takeover)
+	}
+	p.core.Advance(now)
+}

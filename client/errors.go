@@ -1,0 +1,53 @@
+package client
+
+import (
+	"errors"
+
+	"github.com/vanterra/mist/client/internal/transport"
+	"github.com/vanterra/mist/internal/phone"
+)
+
+// Errors about a [Profile]. Test for them, and for all others, with [errors.Is].
+var (
+	ErrNoIdentity     = errors.New("the profile has no identity")
+	ErrIdentityExists = errors.New("the profile already has an identity")
+	ErrNoMembership   = errors.New("the profile has no membership certificate")
+	ErrNoBootstrap    = errors.New("the profile has no bootstrap file")
+	ErrWrongFile      = errors.New("wrong or incomplete file")
+	ErrProfileInUse   = errors.New("another phone is running on the profile")
+)
+
+// Errors about a [Phone].
+var (
+	ErrClosed        = errors.New("the phone is closed")
+	ErrNotOnline     = errors.New("the phone is not logged in")
+	ErrSuperseded    = errors.New("another device has logged in with this identity")
+	ErrDenied        = errors.New("the network refused the membership certificate: it is expired, revoked or of another network")
+	ErrUnreachable   = transport.ErrNoReply
+	ErrUnknownRegion = errors.New("the network has no such region")
+)
+
+// Errors about a [Call].
+var (
+	ErrInvalidCallee       = phone.ErrInvalidCallee
+	ErrTooManyCalls        = phone.ErrTooManyCalls
+	ErrDescriptionTooLarge = phone.ErrDescriptionTooLarge
+	ErrCallEnded           = errors.New("the call has ended")
+	ErrCallState           = phone.ErrCallState
+	ErrUpdatePending       = phone.ErrUpdatePending
+	ErrUpdateRejected      = errors.New("the peer rejected the description update")
+	ErrUpdateCrossed       = errors.New("the peer offered a description update at the same time, and its offer has priority")
+	ErrUpdateTimeout       = errors.New("the peer did not respond to the description update")
+)
+
+// translateError replaces the errors of the core whose wording is not the SDK's.
+func translateError(err error) error {
+	switch {
+	case errors.Is(err, phone.ErrNotRegistered):
+		return ErrNotOnline
+	case errors.Is(err, phone.ErrUnknownCall):
+		return ErrCallEnded
+	default:
+		return err
+	}
+}

@@ -1,0 +1,90 @@
+package client
+
+import (
+	"github.com/vanterra/mist/internal/clock"
+	"github.com/vanterra/mist/internal/phone"
+)
+
+func newPeer(caller phone.Caller) Peer {
+	return Peer{Address: Address{caller.ID}, DisplayName: caller.DisplayName, IsWithheld: caller.Withheld}
+}
+
+func (p *Phone) admitCaller(_ *phone.Phone, caller phone.Caller) phone.Admission {
+	if p.options.ScreenCall == nil {
+		return phone.AdmissionRing
+	}
+	switch p.options.ScreenCall(newPeer(caller)) {
+	case VerdictRing:
+		return phone.AdmissionRing
+	case VerdictReject:
+		return phone.AdmissionRefuse
+	default:
+		return phone.AdmissionIgnore
+	}
+}
+
+func (p *Phone) handleRing(now clock.Time, event *phone.Event) {
+	call := p.addCall(event.Call, newPeer(event.Caller))
+	call.description = event.Data
+	close(call.ringing)
+	select {
+	case p.incoming <- call:
+	default:
+		_ = p.core.RejectBusy(now, event.Call) // It fails only for a call that has ended.
+	}
+}
+
+func (c *Call) handleEvent(event *phone.Event) {
+	reason := Reason(event.Reason.String())
+	switch event.Kind {
+	case phone.EventRingback:
+		close(c.ringing)
+	case phone.EventOutcome:
+		c.description = event.Data
+		c.setResult(Result{Outcome(event.Outcome.String()), reason})
+		if event.Outcome != phone.OutcomeConnected {
+			c.setEndReason(reason)
+		}
+	case phone.EventCalleeConnected:
+		c.setResult(Result{Outcome: OutcomeConnected})
+	case phone.EventCallEnd:
+		if reason == ReasonTimeout {
+			c.setResult(Result{OutcomeTimedOut, reason})
+		} else {
+			c.setResult(Result{OutcomeRejected, reason})
+		}
+		c.finishUpdate(*event)
+		c.setEndReason(reason)
+	case phone.EventUpdateOffered:
+		c.queueOffer(event.Data)
+	case phone.EventUpdateAnswered:
+		c.description = event.Data
+		c.finishUpdate(*event)
+	case phone.EventUpdateFailed:
+		c.finishUpdate(*event)
+	default:
+	}
+}
+
+// setResult keeps the first result.
+func (c *Call) setResult(result Result) {
+	if c.result.Outcome == "" {
+		c.result = result
+		close(c.decided)
+	}
+}
+
+func (c *Call) setEndReason(reason Reason) {
+	c.endReason = reason
+	close(c.done)
+}
+
+// releaseCalls forgets the calls that have ended, once the core has stopped telling their peers.
+func (p *Phone) releaseCalls() {
+	for id, call := range p.calls {
+		if call.endReason != "" && !p.core.IsClosing(id) {
+			delete(p.calls, id)
+			close(call.released)
+		}
+	}
+}

@@ -1,0 +1,58 @@
+package client
+
+import (
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/vanterra/mist/internal/identity"
+	"github.com/vanterra/mist/internal/membership"
+	"github.com/vanterra/mist/internal/pki"
+	"github.com/vanterra/mist/internal/textfile"
+	"github.com/vanterra/mist/internal/topology"
+)
+
+// Export returns the private key, the membership certificate and the bootstrap file as one text, for
+// [ImportProfile] on another device. Whoever reads it can act as this identity.
+func (p *Profile) Export() ([]byte, error) {
+	key, keyErr := p.readFile(keyFileName, ErrNoIdentity)
+	certificate, certificateErr := p.readFile(membershipFileName, ErrNoMembership)
+	bootstrap, bootstrapErr := p.readFile(bootstrapFileName, ErrNoBootstrap)
+	if err := errors.Join(keyErr, certificateErr, bootstrapErr); err != nil {
+		return nil, err
+	}
+	return slices.Concat(key, certificate, bootstrap), nil
+}
+
+// ImportProfile creates a profile for a new device from the result of [Profile.Export]. It never
+// replaces an identity. [Phone.Login] then moves the identity to this device.
+func ImportProfile(directory string, exported []byte) (*Profile, error) {
+	keyBlock, keyErr := extractBlock(exported, pki.KeyBlockType)
+	certificate, certificateErr := extractBlock(exported, membership.CertificateBlockType)
+	bootstrap, bootstrapErr := extractBlock(exported, topology.BootstrapBlockType)
+	if err := errors.Join(keyErr, certificateErr, bootstrapErr); err != nil {
+		return nil, err
+	}
+	key, err := pki.ParseKey(keyBlock)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := (&Profile{privateKey: identity.PrivateKey(key)}).parseCertificate(certificate); err != nil {
+		return nil, err
+	}
+	if _, err := topology.ParseBootstrap(bootstrap); err != nil {
+		return nil, err
+	}
+	return createProfile(directory, key, map[string][]byte{membershipFileName: certificate, bootstrapFileName: bootstrap})
+}
+
+// extractBlock returns the first PEM block of blockType, without the text around it.
+func extractBlock(contents []byte, blockType string) ([]byte, error) {
+	for block, rest := pem.Decode(textfile.Normalize(contents)); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type == blockType {
+			return pem.EncodeToMemory(block), nil
+		}
+	}
+	return nil, fmt.Errorf("%w: it has no intact block from \"-----BEGIN %[2]s-----\" to \"-----END %[2]s-----\"", ErrWrongFile, blockType)
+}

@@ -1,0 +1,166 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"github.com/vanterra/mist/internal/access"
+	"github.com/vanterra/mist/internal/crypt"
+	"github.com/vanterra/mist/internal/timing"
+	"github.com/vanterra/mist/internal/topology"
+)
+
+// portalsPerRound is the number of portals of a region that one round probes, so that one dead portal
+// or lost packet does not hide the region.
+const portalsPerRound = 2
+
+// ErrNoReply reports that no portal answered within timing.SearchTimeout.
+var ErrNoReply = errors.New("no portal answered over UDP or WebSocket")
+
+// Route is a region and a way to reach its portals.
+type Route struct {
+	Region topology.GroupID
+	Kind   Kind
+}
+
+// Query describes a search for a Route.
+type Query struct {
+	Regions []topology.Region
+	// Preferred is probed timing.ProbeHeadStart before the other regions. While it is nearby, no other
+	// region learns the phone's address.
+	Preferred topology.GroupID
+	SkipUDP   bool
+}
+
+// search is one run of FindRoute.
+type search struct {
+	sockets *Sockets
+	query   Query
+	// found receives the route of the first reply.
+	found      chan Route
+	goroutines sync.WaitGroup
+}
+
+// FindRoute probes portals and returns the route of the first reply, which is the one with the shortest
+// round trip. WebSocket probes start timing.WebSocketDelay after those over UDP. Close does not end it.
+func (s *Sockets) FindRoute(ctx context.Context, query Query) (Route, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, timing.SearchTimeout, ErrNoReply)
+	search := &search{sockets: s, query: query, found: make(chan Route, 1)}
+	defer search.goroutines.Wait()
+	defer cancel()
+
+	var delay time.Duration
+	if s.udp != nil && !query.SkipUDP {
+		search.scheduleRounds(ctx, 0, timing.ProbeHeadStart, timing.UDPProbeInterval, search.probeUDP)
+		delay = timing.WebSocketDelay
+	}
+	// A WebSocket probe takes four round trips: TCP, TLS, the upgrade and the probe itself.
+	search.scheduleRounds(ctx, delay, 4*timing.ProbeHeadStart, timing.WebSocketProbeInterval, search.probeWebSocket)
+	select {
+	case route := <-search.found:
+		return route, nil
+	case <-ctx.Done():
+		if s.udpError != nil {
+			return Route{}, fmt.Errorf("%w (%w)", context.Cause(ctx), s.udpError)
+		}
+		return Route{}, context.Cause(ctx)
+	}
+}
+
+// probeFunc probes portal, and reports a reply that arrives before ctx ends.
+type probeFunc func(ctx context.Context, region topology.GroupID, portal *topology.PortalEntry)
+
+// scheduleRounds probes each region after delay, and then at every interval.
+func (s *search) scheduleRounds(ctx context.Context, delay, headStart, interval time.Duration, probe probeFunc) {
+	hasPreferred := slices.ContainsFunc(s.query.Regions, func(region topology.Region) bool { return region.ID == s.query.Preferred })
+	for _, region := range s.query.Regions {
+		wait := delay
+		if hasPreferred && region.ID != s.query.Preferred {
+			wait += headStart
+		}
+		s.goroutines.Go(func() {
+			order := crypt.NewRandom().Perm(len(region.Portals))
+			for next := 0; sleep(ctx, wait); wait = interval {
+				for range min(portalsPerRound, len(order)) {
+					portal := &region.Portals[order[next%len(order)]]
+					next++
+					s.goroutines.Go(func() { probe(ctx, region.ID, portal) })
+				}
+			}
+		})
+	}
+}
+
+// sleep reports whether duration passed before ctx ended.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+func (s *search) reportRoute(route Route) {
+	select {
+	case s.found <- route:
+	default:
+	}
+}
+
+func newProbe() access.Packet {
+	return access.Packet{Kind: access.PacketProbe, ID: access.AttachmentID(crypt.NewRandom().Uint64())}
+}
+
+func (s *search) probeUDP(ctx context.Context, region topology.GroupID, portal *topology.PortalEntry) {
+	for _, address := range portal.Addresses {
+		probe := newProbe()
+		s.sockets.trackProbe(ctx, probe.ID, func() { s.reportRoute(Route{region, getKind(address)}) })
+		s.sockets.sendDatagram(address, probe.Append(nil))
+	}
+}
+
+func (s *search) probeWebSocket(ctx context.Context, region topology.GroupID, portal *topology.PortalEntry) {
+	if portal.WebSocketURL == "" {
+		return
+	}
+	connection, err := s.sockets.dialWebSocket(ctx, portal.WebSocketURL)
+	if err != nil {
+		return
+	}
+	defer func() { _ = connection.CloseNow() }()
+	probe := newProbe()
+	if connection.Write(ctx, websocket.MessageBinary, probe.Append(nil)) != nil {
+		return
+	}
+	var reply access.Packet
+	_, message, err := connection.Read(ctx)
+	if err == nil && reply.Parse(message) && reply.Kind == access.PacketProbeReply && reply.ID == probe.ID {
+		s.reportRoute(Route{region, WebSocket})
+	}
+}
+
+// trackProbe calls handleReply for each reply with id, until ctx ends.
+func (s *Sockets) trackProbe(ctx context.Context, id access.AttachmentID, handleReply func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.probes[id] = handleReply
+	context.AfterFunc(ctx, func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		delete(s.probes, id)
+	})
+}
+
+func (s *Sockets) completeProbe(id access.AttachmentID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if handleReply := s.probes[id]; handleReply != nil {
+		handleReply()
+	}
+}

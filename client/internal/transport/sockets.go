@@ -1,0 +1,141 @@
+// Package transport carries access packets between a phone and portals, over UDP or WebSocket, and
+// finds the nearest region by probing.
+package transport
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"sync"
+
+	"github.com/vanterra/mist/internal/access"
+	"github.com/vanterra/mist/internal/topology"
+)
+
+// Kind selects how packets reach a portal.
+type Kind uint8
+
+// The kinds. A UDP kind names the preferred address family; a portal without it gets the other.
+const (
+	UDP4 Kind = iota
+	UDP6
+	WebSocket
+)
+
+func (k Kind) String() string { return [...]string{"udp4", "udp6", "websocket"}[k] }
+
+// Config connects Sockets to the operating system and to the phone. The handlers run on goroutines of
+// the Sockets, and must not call Close.
+type Config struct {
+	// ListenPacket and DialContext may be nil, for the system's default sockets.
+	ListenPacket func() (net.PacketConn, error)
+	DialContext  func(ctx context.Context, network, address string) (net.Conn, error)
+	// HandlePacket receives every packet except probe replies. packet is valid only during the call.
+	HandlePacket func(packet []byte)
+	// HandleDisconnect reports that an established WebSocket failed.
+	HandleDisconnect func(portal topology.RouterID)
+	// HandleNetworkChange reports, at most once, that the default sockets have a new source address.
+	HandleNetworkChange func()
+}
+
+// Sockets are the sockets of one stay on one network. Nothing carries over to the next Sockets, so
+// neither a source port nor a TLS session links two addresses of a phone.
+type Sockets struct {
+	config Config
+	// udp is nil if the system refused a UDP socket, which leaves WebSocket.
+	udp      net.PacketConn
+	udpError error
+
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	watchOnce  sync.Once
+
+	mutex sync.Mutex
+	// queues holds the send queue of each open WebSocket.
+	queues map[topology.RouterID]chan []byte
+	// probes maps the ID of each outstanding UDP probe to the function that receives its reply.
+	probes map[access.AttachmentID]func()
+}
+
+// Open creates the UDP socket. WebSockets open on demand.
+func Open(config Config) *Sockets {
+	s := &Sockets{
+		config: config,
+		queues: make(map[topology.RouterID]chan []byte),
+		probes: make(map[access.AttachmentID]func()),
+	}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	listen := config.ListenPacket
+	if listen == nil {
+		listen = func() (net.PacketConn, error) { return net.ListenUDP("udp", nil) }
+	}
+	if udp, err := listen(); err != nil {
+		s.udpError = err
+	} else {
+		s.udp = udp
+		s.goroutines.Go(s.receiveDatagrams)
+	}
+	return s
+}
+
+// Close closes every socket and waits for the handlers to return. It must not overlap Send.
+func (s *Sockets) Close() {
+	s.cancel()
+	if s.udp != nil {
+		_ = s.udp.Close()
+	}
+	s.goroutines.Wait()
+}
+
+// Send transmits packet without blocking or retaining it. Any failure is equivalent to packet loss.
+func (s *Sockets) Send(kind Kind, portal *topology.PortalEntry, packet []byte) {
+	if s.config.ListenPacket == nil {
+		s.watchOnce.Do(func() { s.watchSourceAddresses(portal.Addresses, findSourceAddress) })
+	}
+	if portal.WebSocketURL != "" && (kind == WebSocket || len(portal.Addresses) == 0) {
+		s.sendMessage(portal, packet)
+		return
+	}
+	for _, address := range portal.Addresses {
+		if getKind(address) == kind {
+			s.sendDatagram(address, packet)
+			return
+		}
+	}
+	if len(portal.Addresses) > 0 {
+		s.sendDatagram(portal.Addresses[0], packet)
+	}
+}
+
+func getKind(address netip.AddrPort) Kind {
+	if address.Addr().Unmap().Is4() {
+		return UDP4
+	}
+	return UDP6
+}
+
+func (s *Sockets) sendDatagram(address netip.AddrPort, packet []byte) {
+	if s.udp != nil {
+		_, _ = s.udp.WriteTo(packet, net.UDPAddrFromAddrPort(address))
+	}
+}
+
+func (s *Sockets) receiveDatagrams() {
+	// The extra byte keeps a truncated oversized datagram from parsing.
+	buffer := make([]byte, access.MaxPacketSize+1)
+	var packet access.Packet
+	for s.ctx.Err() == nil {
+		size, _, err := s.udp.ReadFrom(buffer)
+		switch {
+		case errors.Is(err, net.ErrClosed):
+			return
+		case err != nil || !packet.Parse(buffer[:size]):
+		case packet.Kind == access.PacketProbeReply:
+			s.completeProbe(packet.ID)
+		default:
+			s.config.HandlePacket(buffer[:size])
+		}
+	}
+}

@@ -1,0 +1,39 @@
+package transport
+
+import (
+	"net"
+	"net/netip"
+
+	"github.com/vanterra/mist/internal/timing"
+)
+
+// findSourceAddress returns the address that the system would send from to reach destination, or the
+// zero value if it has no route. It sends nothing.
+func findSourceAddress(destination netip.AddrPort) netip.Addr {
+	connection, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(destination))
+	if err != nil {
+		return netip.Addr{}
+	}
+	defer connection.Close()
+	source, _ := netip.ParseAddrPort(connection.LocalAddr().String())
+	return source.Addr()
+}
+
+// watchSourceAddresses reports a network change when one of destinations gets a new source address.
+// Losing the route is not a change, because the same address may return.
+func (s *Sockets) watchSourceAddresses(destinations []netip.AddrPort, findSource func(netip.AddrPort) netip.Addr) {
+	sources := make([]netip.Addr, len(destinations))
+	for index, destination := range destinations {
+		sources[index] = findSource(destination)
+	}
+	s.goroutines.Go(func() {
+		for sleep(s.ctx, timing.SourceAddressInterval) {
+			for index, destination := range destinations {
+				if source := findSource(destination); source.IsValid() && source != sources[index] {
+					s.config.HandleNetworkChange()
+					return
+				}
+			}
+		}
+	})
+}

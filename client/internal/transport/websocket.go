@@ -1,0 +1,117 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"net/http"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"github.com/vanterra/mist/internal/access"
+	"github.com/vanterra/mist/internal/timing"
+	"github.com/vanterra/mist/internal/topology"
+)
+
+const (
+	// sendQueueSize holds several fragmented descriptions.
+	sendQueueSize = 64
+	// maxWebSockets bounds the connections of two attachments and of those that they replaced.
+	maxWebSockets = 32
+)
+
+// sendMessage queues packet for the portal's WebSocket, and opens it if necessary.
+func (s *Sockets) sendMessage(portal *topology.PortalEntry, packet []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	queue, isOpen := s.queues[portal.ID]
+	if !isOpen {
+		if len(s.queues) == maxWebSockets {
+			return
+		}
+		queue = make(chan []byte, sendQueueSize)
+		s.queues[portal.ID] = queue
+		s.goroutines.Go(func() {
+			hasFailed := s.serveWebSocket(portal.WebSocketURL, queue)
+			s.mutex.Lock()
+			delete(s.queues, portal.ID)
+			s.mutex.Unlock()
+			if hasFailed {
+				s.config.HandleDisconnect(portal.ID)
+			}
+		})
+	}
+	select {
+	case queue <- bytes.Clone(packet):
+	default:
+	}
+}
+
+// serveWebSocket runs one connection until it fails or the phone stops using it. It reports a failure
+// only if the connection had delivered a packet, so that a reconnection cannot loop.
+func (s *Sockets) serveWebSocket(url string, queue <-chan []byte) (hasFailed bool) {
+	connection, err := s.dialWebSocket(s.ctx, url)
+	if err != nil {
+		return false
+	}
+	ctx, cancel := context.WithCancel(s.ctx)
+	isIdle := make(chan bool)
+	go func() {
+		result := writeMessages(ctx, connection, queue)
+		_ = connection.CloseNow()
+		isIdle <- result
+	}()
+	hasDelivered := false
+	for {
+		_, packet, err := connection.Read(ctx)
+		if err != nil {
+			break
+		}
+		hasDelivered = true
+		s.config.HandlePacket(packet)
+	}
+	cancel()
+	return !<-isIdle && hasDelivered && s.ctx.Err() == nil
+}
+
+// writeMessages reports whether it stopped because the queue stayed empty.
+func writeMessages(ctx context.Context, connection *websocket.Conn, queue <-chan []byte) (isIdle bool) {
+	for {
+		select {
+		case packet := <-queue:
+			if connection.Write(ctx, websocket.MessageBinary, packet) != nil {
+				return false
+			}
+		case <-time.After(timing.WebSocketIdleTimeout):
+			return true
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
+func (s *Sockets) dialWebSocket(ctx context.Context, url string) (*websocket.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, timing.WebSocketDialTimeout)
+	defer cancel()
+	transport := &http.Transport{
+		Proxy:       http.ProxyFromEnvironment,
+		DialContext: s.config.DialContext,
+		// TLS only gets the packets through firewalls. The Noise handshake inside it authenticates the
+		// portal against the signed directory, as it does over UDP.
+		TLSClientConfig: &tls.Config{InsecureSkipVerify: true, MinVersion: tls.VersionTLS12}, //nolint:gosec // See above.
+	}
+	defer transport.CloseIdleConnections()
+	client := &http.Client{
+		Transport: transport,
+		// The phone contacts only the addresses that the directory lists.
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+	options := &websocket.DialOptions{HTTPClient: client, Subprotocols: []string{access.WebSocketProtocol}}
+	connection, _, err := websocket.Dial(ctx, url, options) //nolint:bodyclose // Dial closes the body.
+	if err != nil {
+		return nil, err
+	}
+	connection.SetReadLimit(access.MaxPacketSize)
+	return connection, nil
+}

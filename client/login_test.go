@@ -1,0 +1,95 @@
+package client_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/mist/client"
+	"github.com/vanterra/mist/internal/cluster"
+	"github.com/vanterra/mist/internal/cluster/clustertest"
+	"github.com/vanterra/mist/internal/identity"
+	. "github.com/vanterra/mist/internal/localphone/localphonetest"
+	"github.com/vanterra/mist/internal/membership"
+	"github.com/vanterra/mist/internal/topology"
+)
+
+func waitForStatus(t *testing.T, phone *client.Phone, isExpected func(client.Status) bool) client.Status {
+	t.Helper()
+	for {
+		status, changed := phone.GetStatus()
+		if isExpected(status) {
+			return status
+		}
+		Receive(t, changed)
+	}
+}
+
+func TestLoginOnNewDevice(t *testing.T) {
+	t.Parallel()
+	network, ctx := clustertest.Start(t, cluster.Options{}), NewContext(t)
+	alice, oldDevice := LogIn(t, network, "Alice", client.Options{}), LogIn(t, network, "Bob", client.Options{})
+	exported, err := oldDevice.Export()
+	require.NoError(t, err)
+	profile, err := client.ImportProfile(t.TempDir(), exported)
+	require.NoError(t, err)
+	require.Equal(t, oldDevice.GetAddress(), profile.GetAddress())
+	newDevice := Member{Phone: StartPhone(t, profile, client.Options{}), Profile: profile}
+
+	require.ErrorIs(t, newDevice.Resume(ctx), client.ErrSuperseded)
+	require.NoError(t, newDevice.Login(ctx))
+	completeCall(t, alice, newDevice, 10)
+	require.Empty(t, oldDevice.Incoming())
+	oldDevice.ReportNetworkChange()
+	require.ErrorIs(t, oldDevice.WaitOnline(ctx), client.ErrSuperseded)
+}
+
+func TestLogoutAndRestart(t *testing.T) {
+	t.Parallel()
+	network, ctx := clustertest.Start(t, cluster.Options{}), NewContext(t)
+	alice, bob := LogIn(t, network, "Alice", client.Options{}), LogIn(t, network, "Bob", client.Options{})
+	require.NoError(t, bob.Close())
+	bob.Phone = StartPhone(t, bob.Profile, client.Options{})
+	require.NoError(t, bob.Resume(ctx), "the device ID survives a restart")
+
+	outgoing, incoming := connectCall(t, alice, bob, 10)
+	require.NoError(t, bob.Logout(ctx))
+	require.Equal(t, client.ReasonLoggedOut, incoming.GetEndReason())
+	Receive(t, outgoing.Done())
+	requireResult(t, dial(t, alice, bob, client.DialOptions{Timeout: time.Second}), client.OutcomeTimedOut, client.ReasonTimeout)
+	_, err := bob.Dial(ctx, alice.GetAddress(), nil, client.DialOptions{})
+	require.ErrorIs(t, err, client.ErrNotOnline)
+	require.ErrorIs(t, bob.Logout(ctx), client.ErrNotOnline)
+}
+
+func TestLoginFailures(t *testing.T) {
+	t.Parallel()
+	network, ctx := clustertest.Start(t, cluster.Options{}), NewContext(t)
+	profile := NewProfile(t, network, "Alice")
+	phone := StartPhone(t, profile, client.Options{Region: "atlantis"})
+	require.ErrorIs(t, phone.Login(ctx), client.ErrUnknownRegion)
+	require.NoError(t, phone.Close())
+
+	issuer, err := network.ReadAuthority()
+	require.NoError(t, err)
+	id, err := identity.ParseAddress(profile.GetAddress().String())
+	require.NoError(t, err)
+	expired, err := identity.IssueCertificate(issuer.GetIssuingKey(), id, "Alice", time.Now().Add(-48*time.Hour))
+	require.NoError(t, err)
+	require.NoError(t, profile.InstallMembership(membership.EncodeCertificate(&expired)))
+	phone = StartPhone(t, profile, client.Options{})
+	require.ErrorIs(t, phone.Login(ctx), client.ErrDenied)
+
+	network.Kill(network.ListRouters(topology.Portal)...)
+	loginCtx, cancel := context.WithCancel(ctx)
+	results := make(chan error, 1)
+	go func() { results <- phone.Login(loginCtx) }()
+	status := waitForStatus(t, phone, func(status client.Status) bool { return status.State == client.StateLoggingIn && status.Err != nil })
+	require.ErrorIs(t, status.Err, client.ErrUnreachable)
+	cancel()
+	require.ErrorIs(t, Receive(t, results), context.Canceled)
+	status, _ = phone.GetStatus()
+	require.Equal(t, client.Status{State: client.StateOffline}, status)
+}

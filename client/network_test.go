@@ -1,0 +1,230 @@
+package client_test
+
+import (
+	"bytes"
+	"context"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/mist/client"
+	"github.com/vanterra/mist/internal/access"
+	"github.com/vanterra/mist/internal/bundle"
+	"github.com/vanterra/mist/internal/cluster"
+	"github.com/vanterra/mist/internal/cluster/clustertest"
+	. "github.com/vanterra/mist/internal/localphone/localphonetest"
+	"github.com/vanterra/mist/internal/status"
+	"github.com/vanterra/mist/internal/tomlfile"
+	"github.com/vanterra/mist/internal/topology"
+)
+
+// filterFunc returns the delay of an outgoing datagram, or false to drop it silently.
+type filterFunc func(packet []byte, destination netip.AddrPort) (time.Duration, bool)
+
+// accessNetwork is the network between a phone and the portals.
+type accessNetwork struct {
+	filter      atomic.Pointer[filterFunc]
+	socketCount atomic.Int32
+	// oversizedCount counts the datagrams above the limit, in either direction.
+	oversizedCount atomic.Int32
+}
+
+func (n *accessNetwork) setFilter(filter filterFunc) { n.filter.Store(&filter) }
+
+func (n *accessNetwork) getOptions() client.Options {
+	return client.Options{ListenPacket: func() (net.PacketConn, error) {
+		n.socketCount.Add(1)
+		socket, err := net.ListenUDP("udp", nil)
+		return filteredSocket{socket, n}, err
+	}}
+}
+
+type filteredSocket struct {
+	net.PacketConn
+	network *accessNetwork
+}
+
+func (s filteredSocket) checkSize(size int) {
+	if size > 1200 {
+		s.network.oversizedCount.Add(1)
+	}
+}
+
+func (s filteredSocket) ReadFrom(buffer []byte) (int, net.Addr, error) {
+	size, source, err := s.PacketConn.ReadFrom(buffer)
+	s.checkSize(size)
+	return size, source, err
+}
+
+func (s filteredSocket) WriteTo(packet []byte, destination net.Addr) (int, error) {
+	s.checkSize(len(packet))
+	filter := s.network.filter.Load()
+	if filter == nil {
+		return s.PacketConn.WriteTo(packet, destination)
+	}
+	if delay, isPassed := (*filter)(packet, netip.MustParseAddrPort(destination.String())); isPassed {
+		packet = bytes.Clone(packet)
+		time.AfterFunc(delay, func() { _, _ = s.PacketConn.WriteTo(packet, destination) })
+	}
+	return len(packet), nil
+}
+
+func dropAll([]byte, netip.AddrPort) (time.Duration, bool) { return 0, false }
+
+func waitForTransport(t *testing.T, phone *client.Phone, transport string) {
+	t.Helper()
+	waitForStatus(t, phone, func(status client.Status) bool {
+		return status.State == client.StateOnline && status.Transport == transport
+	})
+}
+
+func TestNetworkChangeKeepsCall(t *testing.T) {
+	t.Parallel()
+	network, link := clustertest.Start(t, cluster.Options{}), new(accessNetwork)
+	alice, bob := LogIn(t, network, "Alice", client.Options{}), LogIn(t, network, "Bob", link.getOptions())
+	outgoing, incoming := connectCall(t, alice, bob, client.MaxDescriptionSize)
+	bob.ReportNetworkChange()
+	require.EqualValues(t, 2, link.socketCount.Load())
+	updateDescription(t, incoming, outgoing)
+	hangUp(t, outgoing, incoming)
+	completeCall(t, alice, bob, 10)
+	require.Zero(t, link.oversizedCount.Load())
+}
+
+func TestWebSocketFallback(t *testing.T) {
+	t.Parallel()
+	network := clustertest.Start(t, cluster.Options{})
+	for name, filter := range map[string]filterFunc{
+		"UDP is dropped": dropAll,
+		"only probes pass": func(source []byte, _ netip.AddrPort) (time.Duration, bool) {
+			var packet access.Packet
+			return 0, packet.Parse(source) && packet.Kind == access.PacketProbe
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			link := new(accessNetwork)
+			link.setFilter(filter)
+			alice, bob := LogIn(t, network, "Alice", client.Options{}), LogIn(t, network, "Bob", link.getOptions())
+			waitForTransport(t, bob.Phone, "websocket")
+			completeCall(t, alice, bob, client.MaxDescriptionSize)
+			completeCall(t, bob, alice, client.MaxDescriptionSize)
+		})
+	}
+	t.Run("the system refuses a UDP socket", func(t *testing.T) {
+		t.Parallel()
+		alice := LogIn(t, network, "Alice", client.Options{ListenPacket: func() (net.PacketConn, error) { return nil, os.ErrPermission }})
+		waitForTransport(t, alice.Phone, "websocket")
+	})
+	t.Run("UDP stops during a call", func(t *testing.T) {
+		t.Parallel()
+		link := new(accessNetwork)
+		alice, bob := LogIn(t, network, "Alice", client.Options{}), LogIn(t, network, "Bob", link.getOptions())
+		outgoing, incoming := connectCall(t, alice, bob, 10)
+		link.setFilter(dropAll)
+		hangUp(t, incoming, outgoing)
+		waitForTransport(t, bob.Phone, "websocket")
+	})
+}
+
+func TestWebSocketPhoneSurvivesPortalRestart(t *testing.T) {
+	t.Parallel()
+	network, link := clustertest.Start(t, cluster.Options{}), new(accessNetwork)
+	link.setFilter(dropAll)
+	alice, bob := LogIn(t, network, "Alice", client.Options{}), LogIn(t, network, "Bob", link.getOptions())
+	portals := network.ListRouters(topology.Portal)
+	network.Kill(portals...)
+	require.NoError(t, network.Restart(portals...))
+	require.NoError(t, network.WaitUntilReady(NewContext(t)))
+	completeCall(t, alice, bob, 10)
+}
+
+func TestIPv6(t *testing.T) {
+	t.Parallel()
+	network := clustertest.Start(t, cluster.Options{})
+	portals := network.ListRouters(topology.Portal)
+	network.Kill(portals...)
+	Publish(t, network, network.Path, func(portal *topology.RouterSpec) {
+		listener, err := net.ListenTCP("tcp6", &net.TCPAddr{IP: net.IPv6loopback})
+		require.NoError(t, err, "the test needs the IPv6 loopback address")
+		address := netip.MustParseAddrPort(listener.Addr().String())
+		require.NoError(t, listener.Close())
+		portal.UDP, portal.WebSocketURL = []netip.AddrPort{address}, "wss://"+address.String()+"/"
+		path := network.FindRouter(portal.Name).GetConfigPath()
+		config, err := bundle.ReadConfig(path)
+		require.NoError(t, err)
+		config.Listen.UDP, config.Listen.WebSocket = portal.UDP, address
+		require.NoError(t, tomlfile.Write(path, &config))
+	})
+	require.NoError(t, network.Restart(portals...))
+	require.NoError(t, network.WaitUntilReady(NewContext(t)))
+
+	link := new(accessNetwork)
+	link.setFilter(dropAll)
+	alice, bob := LogIn(t, network, "Alice", client.Options{DialContext: refuseTCP}), LogIn(t, network, "Bob", link.getOptions())
+	waitForTransport(t, alice.Phone, "udp6")
+	waitForTransport(t, bob.Phone, "websocket")
+	completeCall(t, alice, bob, client.MaxDescriptionSize)
+	completeCall(t, bob, alice, client.MaxDescriptionSize)
+}
+
+func TestPhoneFindsReachableRegion(t *testing.T) {
+	t.Parallel()
+	// The bootstrap file lists four of the five regions.
+	path := filepath.Join(t.TempDir(), "topology.toml")
+	require.NoError(t, os.WriteFile(path, []byte("[generate]\nlighthouse_groups = 1\nspine_groups = 1\nspines_per_group = 2\n"+
+		"regions = 5\nrelays_per_region = 2\nportals_per_region = 2\n"), 0o600))
+	network, link := clustertest.Start(t, cluster.Options{Topology: path}), new(accessNetwork)
+	directory, _, err := network.ReadDirectory()
+	require.NoError(t, err)
+	regionNames := make(map[netip.AddrPort]string)
+	for _, portal := range network.ListRouters(topology.Portal) {
+		regionNames[portal.Address] = portal.GroupName
+	}
+	moveTo := func(region topology.Region) {
+		link.setFilter(func(_ []byte, destination netip.AddrPort) (time.Duration, bool) {
+			return 0, regionNames[destination] == region.Name
+		})
+	}
+	isOnlineIn := func(region topology.Region) func(client.Status) bool {
+		return func(status client.Status) bool { return status.State == client.StateOnline && status.Region == region.Name }
+	}
+	options := link.getOptions()
+	options.DialContext = refuseTCP
+
+	moveTo(directory.Regions[1])
+	bob := LogIn(t, network, "Bob", options)
+	waitForStatus(t, bob.Phone, isOnlineIn(directory.Regions[1]))
+	moveTo(directory.Regions[4])
+	bob.ReportNetworkChange()
+	waitForStatus(t, bob.Phone, isOnlineIn(directory.Regions[4]))
+	alice := LogIn(t, network, "Alice", client.Options{Region: directory.Regions[4].Name})
+	require.Equal(t, directory.Regions[4].Name, waitForStatus(t, alice.Phone, func(client.Status) bool { return true }).Region)
+	completeCall(t, alice, bob, 10)
+	require.ErrorIs(t, alice.SetRegion("atlantis"), client.ErrUnknownRegion)
+}
+
+func TestDirectoryUpdateIsFetchedAndCached(t *testing.T) {
+	t.Parallel()
+	network := clustertest.Start(t, cluster.Options{})
+	alice := LogIn(t, network, "Alice", client.Options{})
+	Publish(t, network, network.Path, func(portal *topology.RouterSpec) { portal.WebSocketURL += "moved" })
+	for _, router := range network.Routers {
+		require.NoError(t, status.RequestReload(t.Context(), router.AdminAddress))
+	}
+	_, expected, err := network.ReadDirectory()
+	require.NoError(t, err)
+	alice.ReportNetworkChange()
+	require.Eventually(t, func() bool {
+		cached, err := os.ReadFile(filepath.Join(alice.GetDirectory(), "directory.cbor"))
+		return err == nil && bytes.Equal(expected, cached)
+	}, Timeout, 10*time.Millisecond)
+}
+
+func refuseTCP(context.Context, string, string) (net.Conn, error) { return nil, os.ErrPermission }

@@ -1,0 +1,243 @@
+package client
+
+import (
+	"context"
+	"log/slog"
+	"math"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/vanterra/mist/internal/clock"
+	"github.com/vanterra/mist/internal/crypt"
+	"github.com/vanterra/mist/internal/phone"
+	"github.com/vanterra/mist/internal/timing"
+	"github.com/vanterra/mist/internal/topology"
+)
+
+// incomingQueueSize bounds the incoming calls, ended ones included, that the application has not read.
+const incomingQueueSize = 16
+
+// Options configures a Phone. The zero value is a good default.
+type Options struct {
+	// MaxCalls bounds the calls in progress; further callers get OutcomeBusy. Zero means one.
+	MaxCalls uint16
+	// ScreenCall decides what happens to each incoming call before it rings. Nil lets every call ring.
+	// It must return quickly, and must not use the Phone or its calls.
+	ScreenCall func(caller Peer) Verdict
+	// Region restricts the phone to the portals of the named region. Empty means the nearest region.
+	Region string
+	// ListenPacket creates the UDP socket, at the start and after each network change. Nil means a
+	// dual-stack socket on a random port. If it fails, the phone uses WebSocket. An application that
+	// sets it must call ReportNetworkChange, because the phone cannot tell which route the socket uses.
+	ListenPacket func() (net.PacketConn, error)
+	// DialContext creates the TCP connections of the WebSocket fallback. Nil means [net.Dialer].
+	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
+	// Logger receives warnings that no method can return, such as a rejected directory. Nil discards
+	// them.
+	Logger *slog.Logger
+}
+
+// Phone is a running client: one identity on one device.
+type Phone struct {
+	options    Options
+	incoming   chan *Call
+	goroutines sync.WaitGroup
+	closeOnce  sync.Once
+
+	// mutex serializes the core, and guards the fields below and those of every Call.
+	mutex    sync.Mutex
+	isClosed bool
+	store    *store
+	host     *phone.Host
+	core     phone.Phone
+	timer    *time.Timer
+	// calls holds each call until it is released.
+	calls         map[phone.CallID]*Call
+	status        Status
+	statusChanged chan struct{}
+	connection
+}
+
+// Start locks the profile and returns an offline phone, which sends nothing before [Phone.Login] or
+// [Phone.Resume]. The profile needs a membership certificate and a bootstrap file.
+func Start(profile *Profile, options Options) (*Phone, error) {
+	certificate, err := profile.readCertificate()
+	if err != nil {
+		return nil, err
+	}
+	store, err := openStore(profile)
+	if err != nil {
+		return nil, err
+	}
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	p := &Phone{
+		options:       options,
+		incoming:      make(chan *Call, incomingQueueSize),
+		store:         store,
+		calls:         make(map[phone.CallID]*Call),
+		status:        Status{State: StateOffline},
+		statusChanged: make(chan struct{}),
+	}
+	p.route.Region = store.state.Region
+	p.host = phone.NewHost(phone.HostConfig{
+		Directory:      store.directory,
+		Random:         crypt.NewRandom(),
+		SendPacket:     p.sendPacket,
+		AdmitCaller:    p.admitCaller,
+		FetchDirectory: true,
+	})
+	p.core = phone.New(p.host, phone.Config{
+		PrivateKey: profile.privateKey, Certificate: certificate, Device: store.state.Device, MaxCalls: options.MaxCalls,
+	})
+	p.timer = time.AfterFunc(math.MaxInt64, func() {
+		_ = p.runStep(func(now clock.Time) error { p.core.Advance(now); return nil })
+	})
+	return p, nil
+}
+
+// Login makes the identity reachable at this device, and displaces any other device. It returns when
+// the network has acknowledged that. If ctx ends first, the phone is offline again.
+//
+// Call it on the user's explicit request. A program that restarts calls [Phone.Resume].
+func (p *Phone) Login(ctx context.Context) error { return p.logIn(ctx, true) }
+
+// Resume is like [Phone.Login], but fails with ErrSuperseded if another device holds the identity.
+func (p *Phone) Resume(ctx context.Context) error { return p.logIn(ctx, false) }
+
+func (p *Phone) logIn(ctx context.Context, takeover bool) error {
+	if err := p.runStep(func(clock.Time) error { p.startLogin(takeover); return nil }); err != nil {
+		return err
+	}
+	err := p.WaitOnline(ctx)
+	if err == nil || ctx.Err() == nil {
+		return err
+	}
+	_ = p.runStep(func(clock.Time) error { p.goOffline(nil); return nil })
+	return err
+}
+
+// Logout ends all calls and removes the registration, so that the network holds no route to this
+// device. If ctx ends first, the phone keeps trying until it is closed.
+func (p *Phone) Logout(ctx context.Context) error {
+	err := p.runStep(func(now clock.Time) error {
+		switch {
+		case p.status.State == StateLoggingOut:
+			return nil
+		case p.core.GetState() == phone.StateOffline:
+			p.goOffline(nil) // A login may still be searching for a portal.
+			return ErrNotOnline
+		}
+		p.isLoginPending = false
+		if err := p.core.Logout(now); err != nil {
+			return err
+		}
+		p.setState(StateLoggingOut, nil)
+		return nil
+	})
+	for err == nil {
+		status, changed := p.GetStatus()
+		if status.State != StateLoggingOut {
+			return status.Err
+		}
+		err = waitForSignal(ctx, changed)
+	}
+	return err
+}
+
+// Incoming returns the channel of incoming calls, each of which is ringing or has already ended. While
+// 16 are unread, further callers get OutcomeBusy. Close closes the channel.
+func (p *Phone) Incoming() <-chan *Call { return p.incoming }
+
+// Close hangs up all calls, waits briefly for the peers to acknowledge that, and releases the sockets and
+// the profile. It does not log out: callers get OutcomeTimedOut, as for a phone that is switched off.
+func (p *Phone) Close() (err error) {
+	p.closeOnce.Do(func() {
+		p.hangUpAll()
+		_ = p.runStep(func(clock.Time) error {
+			p.goOffline(ErrClosed)
+			p.isClosed = true
+			return nil
+		})
+		p.timer.Stop()
+		p.goroutines.Wait()
+		close(p.incoming)
+		err = p.store.close()
+	})
+	return err
+}
+
+func (p *Phone) hangUpAll() {
+	var calls []*Call
+	_ = p.runStep(func(now clock.Time) error {
+		for id, call := range p.calls {
+			_ = p.core.Hangup(now, id) // It fails only for a call that is already ending.
+			calls = append(calls, call)
+		}
+		return nil
+	})
+	ctx, cancel := context.WithTimeout(context.Background(), timing.CloseTimeout)
+	defer cancel()
+	for _, call := range calls {
+		_ = waitForSignal(ctx, call.released)
+	}
+}
+
+// runStep runs operation with exclusive access to the core, and then handles the events that it caused.
+func (p *Phone) runStep(operation func(now clock.Time) error) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isClosed {
+		return ErrClosed
+	}
+	now := clock.Now()
+	err := operation(now)
+	for event, exists := p.host.PollEvent(); exists; event, exists = p.host.PollEvent() {
+		p.handleEvent(now, &event)
+	}
+	p.releaseCalls()
+	if next := p.core.GetNextTimer(); next != clock.Never {
+		p.timer.Reset(next.Sub(now))
+	}
+	return translateError(err)
+}
+
+func (p *Phone) handleEvent(now clock.Time, event *phone.Event) {
+	switch event.Kind {
+	case phone.EventRegistered:
+		p.handleRegistered()
+	case phone.EventSuperseded:
+		p.goOffline(ErrSuperseded)
+	case phone.EventDenied:
+		p.goOffline(ErrDenied)
+	case phone.EventLoggedOut:
+		p.goOffline(nil)
+	case phone.EventUnreachable:
+		p.handleUnreachable(now)
+	case phone.EventDirectoryFetched:
+		p.handleDirectory(now, event.Data)
+	case phone.EventRing:
+		p.handleRing(now, event)
+	default:
+		if call := p.calls[event.Call]; call != nil {
+			call.handleEvent(event)
+		}
+	}
+}
+
+func (p *Phone) sendPacket(_ *phone.Phone, portal *topology.PortalEntry, packet []byte) {
+	if p.sockets != nil {
+		p.sockets.Send(p.route.Kind, portal, packet)
+	}
+}
+
+func waitForSignal(ctx context.Context, signal <-chan struct{}) error {
+	select {
+	case <-signal:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,186 @@
+package client
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/vanterra/mist/internal/identity"
+	"github.com/vanterra/mist/internal/membership"
+	"github.com/vanterra/mist/internal/pki"
+	"github.com/vanterra/mist/internal/textfile"
+	"github.com/vanterra/mist/internal/topology"
+)
+
+// The files of a profile. Each is replaced atomically and has mode 0600.
+const (
+	keyFileName        = "identity.key"
+	membershipFileName = "membership.pem"
+	bootstrapFileName  = "bootstrap.pem"
+	directoryFileName  = "directory.cbor"
+	stateFileName      = "state.json"
+)
+
+// Profile is a directory that holds one identity on one device: its private key, its membership
+// certificate, the network's bootstrap file and the phone's state. Move an identity to another device with
+// [Profile.Export], not by copying the directory: the network could not tell the copies apart.
+type Profile struct {
+	directory  string
+	privateKey identity.PrivateKey
+}
+
+// CreateProfile generates an identity in directory, which it creates if necessary. It never replaces an
+// identity.
+func CreateProfile(directory string) (*Profile, error) {
+	return createProfile(directory, pki.GenerateKey(), nil)
+}
+
+// createProfile writes the key last, so that a failure leaves no identity.
+func createProfile(directory string, key ed25519.PrivateKey, files map[string][]byte) (*Profile, error) {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	profile := &Profile{directory, identity.PrivateKey(key)}
+	lock, err := profile.acquireLock()
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	if _, err := os.Lstat(profile.getPath(keyFileName)); err == nil {
+		return nil, fmt.Errorf("%s: %w", directory, ErrIdentityExists)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	for name, contents := range files {
+		if err := textfile.WritePrivate(profile.getPath(name), contents); err != nil {
+			return nil, err
+		}
+	}
+	contents, err := pki.EncodeKey(key)
+	if err == nil {
+		err = textfile.WritePrivate(profile.getPath(keyFileName), contents)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return profile, nil
+}
+
+// OpenProfile opens the identity in directory. Several processes may open one profile, but only one can
+// [Start] a phone on it.
+func OpenProfile(directory string) (*Profile, error) {
+	key, err := pki.ReadKey(filepath.Join(directory, keyFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s: %w", directory, ErrNoIdentity)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &Profile{directory, identity.PrivateKey(key)}, nil
+}
+
+// GetAddress returns the address at which others call this identity.
+func (p *Profile) GetAddress() Address { return Address{p.privateKey.GetID()} }
+
+// GetDirectory returns the profile's directory. An application may keep its own files there.
+func (p *Profile) GetDirectory() string { return p.directory }
+
+// RequestMembership returns a request file for the network's authority, which answers with a membership
+// certificate. The request holds the address and displayName, and no secret.
+func (p *Profile) RequestMembership(displayName string) ([]byte, error) {
+	return membership.EncodeRequest(&p.privateKey, displayName)
+}
+
+// InstallBootstrap stores the contents of a network's bootstrap file. The file decides whom the phone
+// trusts, so it must come from a trusted source. It takes effect at the next [Start].
+func (p *Profile) InstallBootstrap(contents []byte) error {
+	block, err := extractBlock(contents, topology.BootstrapBlockType)
+	if err != nil {
+		return err
+	}
+	if _, err := topology.ParseBootstrap(block); err != nil {
+		return err
+	}
+	return textfile.WritePrivate(p.getPath(bootstrapFileName), block)
+}
+
+// InstallMembership verifies and stores the contents of a certificate file. It needs the bootstrap file,
+// and takes effect at the next [Start].
+func (p *Profile) InstallMembership(contents []byte) error {
+	block, err := extractBlock(contents, membership.CertificateBlockType)
+	if err != nil {
+		return err
+	}
+	certificate, err := p.parseCertificate(block)
+	if err != nil {
+		return err
+	}
+	directory, err := p.readDirectory()
+	if err != nil {
+		return err
+	}
+	if !certificate.Verify(directory.Authorities) {
+		return errors.New("membership certificate is corrupt, or not signed by this network's authority; " +
+			"if the authority's key has changed, install the current bootstrap file first")
+	}
+	return textfile.WritePrivate(p.getPath(membershipFileName), block)
+}
+
+// Membership is the contents of a membership certificate.
+type Membership struct {
+	DisplayName string
+	Expiry      time.Time
+}
+
+// ReadMembership returns the installed membership, or ErrNoMembership.
+func (p *Profile) ReadMembership() (Membership, error) {
+	certificate, err := p.readCertificate()
+	if err != nil {
+		return Membership{}, err
+	}
+	return Membership{certificate.GetDisplayName(), certificate.GetExpiry()}, nil
+}
+
+func (p *Profile) readCertificate() (identity.Certificate, error) {
+	contents, err := p.readFile(membershipFileName, ErrNoMembership)
+	if err != nil {
+		return identity.Certificate{}, err
+	}
+	certificate, err := p.parseCertificate(contents)
+	if err != nil {
+		return certificate, fmt.Errorf("%s: %w", p.getPath(membershipFileName), err)
+	}
+	return certificate, nil
+}
+
+func (p *Profile) parseCertificate(contents []byte) (identity.Certificate, error) {
+	certificate, err := membership.ParseCertificate(contents)
+	if err == nil && certificate.GetID() != p.privateKey.GetID() {
+		err = fmt.Errorf("membership certificate is for %s, but this identity is %s", certificate.GetID(), p.GetAddress())
+	}
+	return certificate, err
+}
+
+func (p *Profile) getPath(name string) string { return filepath.Join(p.directory, name) }
+
+// readFile returns errMissing if the file does not exist.
+func (p *Profile) readFile(name string, errMissing error) ([]byte, error) {
+	contents, err := textfile.Read(p.getPath(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s: %w", p.directory, errMissing)
+	}
+	return contents, err
+}
+
+func (p *Profile) acquireLock() (io.Closer, error) {
+	lock, err := textfile.LockDirectory(p.directory)
+	if errors.Is(err, textfile.ErrLocked) {
+		return nil, fmt.Errorf("%s: %w", p.directory, ErrProfileInUse)
+	}
+	return lock, err
+}

@@ -1,0 +1,76 @@
+package client
+
+// Peer is the other party of a call.
+type Peer struct {
+	// Address is authenticated end to end. It is zero if IsWithheld is set.
+	Address Address
+	// DisplayName is the name that the authority certified. Several members may have the same one.
+	DisplayName string
+	// IsWithheld means that the caller is a member who withheld the caller ID.
+	IsWithheld bool
+}
+
+// Verdict is the decision of Options.ScreenCall.
+type Verdict uint8
+
+const (
+	// VerdictRing lets the call ring.
+	VerdictRing Verdict = iota
+	// VerdictReject gives the caller OutcomeRejected at once.
+	VerdictReject
+	// VerdictIgnore sends no reply, so the caller cannot tell the phone from one that is switched off.
+	VerdictIgnore
+)
+
+// Result is how a call's setup ended.
+type Result struct {
+	Outcome Outcome
+	// Reason is empty for OutcomeConnected.
+	Reason Reason
+}
+
+// Outcome classifies a Result.
+type Outcome string
+
+// The outcomes. An unknown callee and one that is switched off both give OutcomeTimedOut. An incoming
+// call that does not connect has OutcomeTimedOut with ReasonTimeout, and otherwise OutcomeRejected.
+const (
+	OutcomeConnected Outcome = "connected"
+	OutcomeRejected  Outcome = "rejected"
+	OutcomeBusy      Outcome = "busy"
+	OutcomeTimedOut  Outcome = "timed_out"
+)
+
+// Reason explains an outcome or the end of a call. Later versions may add reasons.
+type Reason string
+
+const (
+	// ReasonCancelled means that the caller abandoned the attempt.
+	ReasonCancelled Reason = "cancelled"
+	// ReasonDeclined means that the callee rejected the call.
+	ReasonDeclined Reason = "declined"
+	// ReasonWithheldRefused means that the callee accepts no call with a withheld caller ID.
+	ReasonWithheldRefused Reason = "withheld_refused"
+	// ReasonCalleeBusy means that the callee is in another call.
+	ReasonCalleeBusy Reason = "callee_busy"
+	// ReasonOverload means that the network refused the attempt. Wait before the next one.
+	ReasonOverload Reason = "overload"
+	// ReasonCrossed means that both parties called each other at once. The peer's call rings instead.
+	ReasonCrossed Reason = "crossed"
+	// ReasonTimeout means that the peer did not respond in time.
+	ReasonTimeout Reason = "timeout"
+	// ReasonHangup means that this phone hung up.
+	ReasonHangup Reason = "hangup"
+	// ReasonPeerHangup means that the peer hung up.
+	ReasonPeerHangup Reason = "peer_hangup"
+	// ReasonGone means that the peer restarted, logged out or logged in on another device.
+	ReasonGone Reason = "gone"
+	// ReasonSuperseded means that another device logged in with this phone's identity.
+	ReasonSuperseded Reason = "superseded"
+	// ReasonDenied means that this phone's membership ended.
+	ReasonDenied Reason = "denied"
+	// ReasonLoggedOut means that this phone logged out.
+	ReasonLoggedOut Reason = "logged_out"
+	// ReasonPowerOff means that this phone was closed, or that its login was abandoned.
+	ReasonPowerOff Reason = "power_off"
+)

@@ -1,0 +1,86 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+)
+
+// State is the state of a phone's registration.
+type State string
+
+// The states.
+const (
+	// StateOffline is the state before a login, after a logout, and after ErrSuperseded or ErrDenied.
+	StateOffline State = "offline"
+	// StateLoggingIn lasts until the first registration is acknowledged.
+	StateLoggingIn State = "logging_in"
+	// StateOnline means that the identity is reachable at this phone.
+	StateOnline State = "online"
+	// StateReconnecting lasts from a network change or outage until the next acknowledged registration.
+	// Calls continue, and new ones may start.
+	StateReconnecting State = "reconnecting"
+	// StateLoggingOut lasts until the network has acknowledged the logout.
+	StateLoggingOut State = "logging_out"
+)
+
+// Status describes a phone's connection to the network.
+type Status struct {
+	State State
+	// Err is ErrSuperseded, ErrDenied, ErrUnknownRegion or ErrClosed if that ended the login, and
+	// ErrUnreachable while no portal answers. Otherwise it is nil.
+	Err error
+	// Region is the name of the region whose portals the phone uses. It is empty until one answers.
+	Region string
+	// Transport is "udp4", "udp6" or "websocket". It is empty until a portal answers.
+	Transport string
+}
+
+// GetStatus returns the current status, and a channel that is closed when it next changes.
+func (p *Phone) GetStatus() (Status, <-chan struct{}) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.status, p.statusChanged
+}
+
+// WaitOnline waits until the state is StateOnline. It fails when the phone is offline.
+func (p *Phone) WaitOnline(ctx context.Context) error {
+	for {
+		status, changed := p.GetStatus()
+		switch {
+		case status.State == StateOnline:
+			return nil
+		case status.State == StateOffline && status.Err != nil:
+			return status.Err
+		case status.State == StateOffline || status.State == StateLoggingOut:
+			return ErrNotOnline
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			if status.Err != nil {
+				return fmt.Errorf("%w: %w", ctx.Err(), status.Err)
+			}
+			return ctx.Err()
+		}
+	}
+}
+
+func (p *Phone) setStatus(status Status) {
+	previous := p.status
+	p.status = status
+	isSameError := errors.Is(previous.Err, status.Err)
+	previous.Err, status.Err = nil, nil
+	if previous != status || !isSameError {
+		close(p.statusChanged)
+		p.statusChanged = make(chan struct{})
+	}
+}
+
+func (p *Phone) setState(state State, err error) {
+	status := p.status
+	if status.State, status.Err = state, err; state == StateOffline {
+		status.Region, status.Transport = "", ""
+	}
+	p.setStatus(status)
+}

@@ -1,0 +1,136 @@
+package client
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+
+	"github.com/vanterra/mist/internal/crypt"
+	"github.com/vanterra/mist/internal/textfile"
+	"github.com/vanterra/mist/internal/topology"
+)
+
+const stateVersion = 1
+
+// deviceState is the contents of stateFileName.
+type deviceState struct {
+	Version int `json:"version"`
+	// Device is not part of an export, so that the network can tell two devices of one identity apart.
+	Device uint64 `json:"device,string"`
+	// Region is the region of the last registration, which the next start probes first.
+	Region topology.GroupID `json:"region,omitempty"`
+}
+
+// store is the part of a profile that a running Phone changes. It holds the profile's lock.
+type store struct {
+	profile *Profile
+	lock    io.Closer
+	state   deviceState
+	// directory is the newest verified directory, or the partial one of the bootstrap file.
+	directory *topology.Directory
+}
+
+func openStore(profile *Profile) (*store, error) {
+	lock, err := profile.acquireLock()
+	if err != nil {
+		return nil, err
+	}
+	s := &store{profile: profile, lock: lock}
+	if s.directory, err = profile.readDirectory(); err == nil {
+		err = s.loadState()
+	}
+	if err != nil {
+		return nil, errors.Join(err, s.close())
+	}
+	return s, nil
+}
+
+func (s *store) close() error { return s.lock.Close() }
+
+func (s *store) loadState() error {
+	path := s.profile.getPath(stateFileName)
+	contents, err := textfile.Read(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		s.state = deviceState{Version: stateVersion, Device: crypt.NewRandom().Uint64() | 1}
+		return s.saveState()
+	}
+	if err != nil {
+		return err
+	}
+	err = json.Unmarshal(contents, &s.state)
+	switch {
+	case s.state.Version > stateVersion:
+		return fmt.Errorf("%s: format version %d is newer than this program's, %d", path, s.state.Version, stateVersion)
+	case err != nil || s.state.Version != stateVersion || s.state.Device == 0:
+		return fmt.Errorf("%s: file is corrupt; delete it and log in again", path)
+	default:
+		return nil
+	}
+}
+
+func (s *store) saveState() error {
+	contents, err := json.Marshal(s.state)
+	if err != nil {
+		return err
+	}
+	return textfile.WritePrivate(s.profile.getPath(stateFileName), append(contents, '\n'))
+}
+
+func (s *store) saveRegion(region topology.GroupID) error {
+	if s.state.Region == region {
+		return nil
+	}
+	s.state.Region = region
+	return s.saveState()
+}
+
+// isComplete reports whether the directory is more than that of the bootstrap file.
+func (s *store) isComplete() bool { return len(s.directory.Slots) > 0 }
+
+// acceptDirectory replaces the directory in memory with a verified successor.
+func (s *store) acceptDirectory(signed []byte) error {
+	directory, err := verifySuccessor(s.directory, signed)
+	if err == nil {
+		s.directory = directory
+	}
+	return err
+}
+
+func (s *store) saveDirectory(signed []byte) error {
+	return textfile.WritePrivate(s.profile.getPath(directoryFileName), signed)
+}
+
+// verifySuccessor decodes a directory that current's authorities signed, unless it is older.
+func verifySuccessor(current *topology.Directory, signed []byte) (*topology.Directory, error) {
+	directory, err := topology.VerifyDirectory(signed, current.Authorities)
+	if err != nil {
+		return nil, err
+	}
+	if directory.Version < current.Version {
+		return nil, fmt.Errorf("directory has version %d, which is older than version %d", directory.Version, current.Version)
+	}
+	return directory, nil
+}
+
+// readDirectory returns the cached directory if it succeeds the bootstrap file, and otherwise the
+// partial directory of that file. The phone downloads a missing or corrupt cache again.
+func (p *Profile) readDirectory() (*topology.Directory, error) {
+	contents, err := p.readFile(bootstrapFileName, ErrNoBootstrap)
+	if err != nil {
+		return nil, err
+	}
+	bootstrap, err := topology.ParseBootstrap(contents)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", p.getPath(bootstrapFileName), err)
+	}
+	directory := &topology.Directory{Version: bootstrap.Version, Authorities: bootstrap.Authorities, Regions: bootstrap.Regions}
+	if signed, err := os.ReadFile(p.getPath(directoryFileName)); err == nil {
+		if cached, err := verifySuccessor(directory, signed); err == nil {
+			return cached, nil
+		}
+	}
+	return directory, nil
+}
