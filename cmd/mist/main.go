@@ -52,6 +52,9 @@ func newRootCommand() *cobra.Command {
 		newRouterCommand(),
 		newLighthouseCommand(),
 		newSimCommand(),
+		newDemoCommand(),
+		newPhoneCommand(),
+		newSIPGatewayCommand(),
 	)
 	return root
 }

@@ -1,0 +1,198 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/vanterra/mist/client"
+	"github.com/vanterra/mist/internal/console"
+	"github.com/vanterra/mist/internal/contacts"
+	"github.com/vanterra/mist/internal/localphone"
+	"github.com/vanterra/mist/internal/textfile"
+	"github.com/vanterra/mist/internal/timing"
+)
+
+// phoneFlags are the flags that `mist phone` and `mist sip-gateway` share.
+type phoneFlags struct {
+	directory    string
+	region       string
+	localAddress netip.Addr
+	takeover     bool
+}
+
+func (f *phoneFlags) addProfileFlag(flags *pflag.FlagSet) {
+	var fallback string
+	if base, err := os.UserConfigDir(); err == nil {
+		fallback = filepath.Join(base, "mist", "phone")
+	}
+	flags.StringVar(&f.directory, "profile", fallback, "`directory` of the identity, contacts and state")
+}
+
+func (f *phoneFlags) addNetworkFlags(flags *pflag.FlagSet) {
+	flags.BoolVar(&f.takeover, "login", false, "take the identity over if another device holds it")
+	flags.StringVar(&f.region, "region", "", "use only the portals of this region (default: the nearest)")
+	flags.TextVar(&f.localAddress, "local-address", netip.Addr{}, "send to portals from this IP `address` (default: the system chooses)")
+}
+
+func (f *phoneFlags) openProfile() (*client.Profile, *contacts.Store, error) {
+	profile, err := client.OpenProfile(f.directory)
+	if err != nil {
+		return nil, nil, addSetupHint(err)
+	}
+	store, err := contacts.Open(f.directory)
+	return profile, store, err
+}
+
+func (f *phoneFlags) startPhone(profile *client.Profile, options client.Options) (*client.Phone, error) {
+	if options.Region = f.region; f.localAddress.IsValid() {
+		localphone.BindSockets(&options, func() netip.Addr { return f.localAddress })
+	}
+	phone, err := client.Start(profile, options)
+	return phone, addSetupHint(err)
+}
+
+// addSetupHint names the command that supplies a missing file.
+func addSetupHint(err error) error {
+	switch {
+	case errors.Is(err, client.ErrNoIdentity):
+		return fmt.Errorf("%w; run 'mist phone create', or select another profile with --profile", err)
+	case errors.Is(err, client.ErrNoMembership):
+		return fmt.Errorf("%w; run 'mist phone request', then 'mist phone install' with the authority's reply", err)
+	case errors.Is(err, client.ErrNoBootstrap):
+		return fmt.Errorf("%w; run 'mist phone install' with the network's bootstrap file", err)
+	default:
+		return err
+	}
+}
+
+func newPhoneCommand() *cobra.Command {
+	var (
+		flags           phoneFlags
+		config          console.Config
+		descriptionPath string
+	)
+	command := &cobra.Command{
+		Use:   "phone",
+		Short: "Place and take calls, in a terminal or from a script",
+		Long: "Place and take calls. In a terminal, type \"help\" for the commands. With --json, or when standard\n" +
+			"input is not a terminal, commands and events are JSON Lines. The subcommands manage the profile.",
+		Example: "  mist phone --profile alice join Alice CLUSTER_DIRECTORY   # on a test network\n  mist phone --profile alice",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if config.Profile, config.Contacts, err = flags.openProfile(); err != nil {
+				return err
+			}
+			if config.Description, err = readDescription(descriptionPath); err != nil {
+				return err
+			}
+			return runConsole(command, &flags, config)
+		},
+	}
+	flags.addProfileFlag(command.PersistentFlags())
+	flags.addNetworkFlags(command.Flags())
+	command.PersistentFlags().BoolVar(&config.IsJSON, "json", false, "use JSON Lines, also in a terminal")
+	command.Flags().StringVar(&descriptionPath, "description-file", "", "`file` with the session description for calls and answers (default: an empty one)")
+	command.AddCommand(newProfileCommands(&flags)...)
+	command.AddCommand(newPhoneLogoutCommand(&flags))
+	for _, entry := range console.ListCommands() {
+		if entry.IsOffline {
+			command.AddCommand(newOfflineCommand(entry, &flags, &config))
+		}
+	}
+	return command
+}
+
+func readDescription(path string) (string, error) {
+	if path == "" {
+		return "", nil
+	}
+	contents, err := textfile.Read(path)
+	if len(contents) > client.MaxDescriptionSize {
+		return "", fmt.Errorf("%s: description has %d bytes, the limit is %d", path, len(contents), client.MaxDescriptionSize)
+	}
+	return string(contents), err
+}
+
+func runConsole(command *cobra.Command, flags *phoneFlags, config console.Config) (err error) {
+	config.Output, config.Takeover = command.OutOrStdout(), flags.takeover
+	config.IsJSON = config.IsJSON || !console.IsTerminal(os.Stdin)
+	input, warnings := console.NewLineReader(os.Stdin), command.ErrOrStderr()
+	if !config.IsJSON && console.IsTerminal(config.Output) {
+		terminal, err := console.OpenTerminal(os.Stdin, config.Output)
+		if err != nil {
+			return markFailure(err)
+		}
+		defer terminal.Close()
+		input, config.Output, warnings, config.HasColor = terminal.ReadLine, terminal, terminal, true
+	}
+	config.Phone, err = flags.startPhone(config.Profile, client.Options{ScreenCall: config.Contacts.ScreenCall, Logger: newClientLogger(warnings)})
+	if err != nil {
+		return err
+	}
+	return markFailure(console.Run(command.Context(), config, input))
+}
+
+func newClientLogger(output io.Writer) *slog.Logger {
+	return slog.New(slog.NewTextHandler(output, nil))
+}
+
+// newOfflineCommand offers a command of the console that needs no running phone as a subcommand.
+func newOfflineCommand(entry console.Command, flags *phoneFlags, config *console.Config) *cobra.Command {
+	return &cobra.Command{
+		Use: strings.TrimSpace(entry.Name + " " + entry.Arguments), Short: entry.Summary,
+		RunE: func(command *cobra.Command, arguments []string) (err error) {
+			if config.Profile, config.Contacts, err = flags.openProfile(); err != nil {
+				return err
+			}
+			config.Output, config.HasColor = command.OutOrStdout(), console.IsTerminal(command.OutOrStdout())
+			return console.RunOffline(command.Context(), *config, entry.Name+" "+strings.Join(arguments, " "))
+		},
+	}
+}
+
+func newPhoneLogoutCommand(flags *phoneFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use: "logout", Short: "Remove your registration from the network", Args: cobra.NoArgs,
+		Long: "Remove your registration from the network. With --login, remove it even if another device holds it.",
+		RunE: func(command *cobra.Command, _ []string) error {
+			profile, _, err := flags.openProfile()
+			if err != nil {
+				return err
+			}
+			phone, err := flags.startPhone(profile, client.Options{ScreenCall: func(client.Peer) client.Verdict { return client.VerdictIgnore }})
+			if err != nil {
+				return err
+			}
+			defer phone.Close()
+			ctx, cancel := context.WithTimeout(command.Context(), timing.LogoutTimeout)
+			defer cancel()
+			if err = flags.logIn(ctx, phone); err == nil {
+				err = console.LogOut(command.Context(), phone)
+			}
+			return markFailure(err)
+		},
+	}
+	flags.addNetworkFlags(command.Flags())
+	return command
+}
+
+func (f *phoneFlags) logIn(ctx context.Context, phone *client.Phone) error {
+	if f.takeover {
+		return phone.Login(ctx)
+	}
+	err := phone.Resume(ctx)
+	if errors.Is(err, client.ErrSuperseded) {
+		return fmt.Errorf("%w; --login moves it to this device", err)
+	}
+	return err
+}

@@ -1,0 +1,97 @@
+package console
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"golang.org/x/term"
+
+	"github.com/vanterra/mist/client"
+)
+
+// maxLineSize admits a description of the maximum size in which JSON escapes every byte.
+const maxLineSize = 8 * client.MaxDescriptionSize
+
+// LineReader returns the next line without its terminator, or io.EOF.
+type LineReader func() (string, error)
+
+// NewLineReader reads the lines of a pipe or file. It truncates a line to maxLineSize + 1 bytes, which the
+// console then refuses.
+func NewLineReader(input io.Reader) LineReader {
+	reader := bufio.NewReaderSize(input, maxLineSize+1)
+	return func() (string, error) {
+		contents, hasMore, err := reader.ReadLine()
+		line := string(contents)
+		for hasMore && err == nil {
+			_, hasMore, err = reader.ReadLine()
+		}
+		return line, err
+	}
+}
+
+// Terminal is a terminal with line editing and history. Output appears above the line being typed.
+type Terminal struct {
+	*term.Terminal
+	descriptor int
+	savedState *term.State
+}
+
+// OpenTerminal puts the terminal of input in raw mode, until Close.
+func OpenTerminal(input *os.File, output io.Writer) (*Terminal, error) {
+	descriptor := int(input.Fd()) //nolint:gosec // A descriptor fits an int.
+	savedState, err := term.MakeRaw(descriptor)
+	if err != nil {
+		return nil, fmt.Errorf("configure the terminal: %w", err)
+	}
+	terminal := term.NewTerminal(struct {
+		io.Reader
+		io.Writer
+	}{input, output}, "mist> ")
+	if width, height, err := term.GetSize(descriptor); err == nil && width > 0 {
+		_ = terminal.SetSize(width, height) // It fails only if the output does.
+	}
+	return &Terminal{terminal, descriptor, savedState}, nil
+}
+
+// Close removes the prompt and restores the terminal's mode.
+func (t *Terminal) Close() error {
+	t.SetPrompt("")
+	_, err := t.Write(nil)
+	return errors.Join(err, term.Restore(t.descriptor, t.savedState))
+}
+
+// IsTerminal reports whether stream, which is a reader or a writer, is a terminal.
+func IsTerminal(stream any) bool {
+	file, isFile := stream.(*os.File)
+	return isFile && term.IsTerminal(int(file.Fd())) //nolint:gosec // A descriptor fits an int.
+}
+
+type line struct {
+	text string
+	err  error
+}
+
+// readLines closes its channel at the end of the input. Nothing can interrupt a read of standard input,
+// so its goroutine is the only one that may outlive Run; it ends with that read.
+func readLines(ctx context.Context, input LineReader) <-chan line {
+	lines := make(chan line)
+	go func() {
+		defer close(lines)
+		for {
+			text, err := input()
+			if errors.Is(err, io.EOF) {
+				return
+			}
+			select {
+			case lines <- line{text, err}:
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return lines
+}
