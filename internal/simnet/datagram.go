@@ -49,7 +49,7 @@ func (p *process) SendPacket(to access.Endpoint, packet []byte) {
 // for each copy that reaches the receiver's network.
 func (n *Network) sendDatagram(message *Message, packet []byte, arrive func()) {
 	if len(packet) > access.MaxPacketSize {
-		n.addViolation(RuleOversizedPacket, "%s sent %s", message.From, message)
+		n.AddViolation(RuleOversizedPacket, "%s sent %s", message.From, message)
 	}
 	message.Data = slices.Clone(packet)
 	message.transmit = func() {

@@ -14,7 +14,10 @@ import (
 // Event is an event of a phone's core.
 type Event struct {
 	phone.Event
-	Time time.Duration
+	Phone *Phone
+	Time  time.Duration
+	// Cause is the packet that the phone was handling, or nil.
+	Cause *Message
 	// Call is nil unless the event belongs to a call.
 	Call *Call
 }
@@ -48,14 +51,17 @@ func (n *Network) recordPhase(name string) {
 func (p *Phone) drainEvents() {
 	n, first := p.network, len(p.Events)
 	for polled, isPending := p.host.PollEvent(); isPending; polled, isPending = p.host.PollEvent() {
-		event := &Event{Event: polled, Time: n.now, Call: n.callsByID[polled.Call]}
+		event := &Event{Event: polled, Phone: p, Time: n.now, Cause: n.cause, Call: n.callsByID[polled.Call]}
 		n.Logf(p, "EVENT %s", event)
 		p.Events = append(p.Events, event)
+		for _, observer := range n.observers {
+			observer.ObserveEvent(event)
+		}
 		switch {
 		case event.Call != nil:
 			p.recordCallEvent(event)
 		case event.Kind >= phone.EventRing:
-			n.addViolation(RuleCorruptCall, "%s reports %s of a call that nobody started", p, event.Kind)
+			n.AddViolation(RuleCorruptCall, "%s reports %s of a call that nobody started", p, event.Kind)
 		case event.Kind == phone.EventRegistered:
 			p.Version, p.isAwaitingAck = event.Version, false
 			p.record(history.Event{Kind: history.KindRegisterAck, Version: event.Version})
@@ -105,7 +111,7 @@ func (c *Call) checkDescription(event *Event) {
 	sent := c.descriptions[1-event.Side]
 	index := slices.IndexFunc(sent, func(description []byte) bool { return bytes.Equal(description, event.Data) })
 	if isSetup := event.Kind == phone.EventRing || event.Kind == phone.EventOutcome; index < 0 || isSetup != (index == 0) {
-		c.Caller.network.addViolation(RuleCorruptCall, "%s holds %d bytes that the peer did not send for it", event, len(event.Data))
+		c.Caller.network.AddViolation(RuleCorruptCall, "%s holds %d bytes that the peer did not send for it", event, len(event.Data))
 	}
 }
 
@@ -115,6 +121,6 @@ func (c *Call) checkCaller(event *Event) {
 		expected = phone.Caller{Withheld: true}
 	}
 	if event.Caller != expected {
-		c.Caller.network.addViolation(RuleCorruptCall, "%s shows the caller %+v, expected %+v", event, event.Caller, expected)
+		c.Caller.network.AddViolation(RuleCorruptCall, "%s shows the caller %+v, expected %+v", event, event.Caller, expected)
 	}
 }

@@ -21,6 +21,8 @@ type Node interface{ getMachine() *Machine }
 type Machine struct {
 	Name  string
 	Level topology.Level
+	// Group is zero for a phone. The group of a portal or relay is its region.
+	Group topology.GroupID
 
 	network *Network
 	// The clock read bootReading at the true time bootTime, and runs fast by driftPPM.

@@ -16,11 +16,13 @@ type Message struct {
 	// Class is ClassControl for handshakes, keepalives and replication. Replies to registrations, and
 	// refusals, are ClassInCall.
 	Class node.Class
-	// Cause is the message that From was handling when it sent this one, or nil.
+	// Cause is the message that a router was handling when it sent this one, or nil.
 	Cause *Message
 	// Origin is the phone whose packet began the chain of causes. It is nil for replication, and for the
 	// replies to a registration, which follow a commit.
 	Origin *Phone
+	// Time is the true time at which the core sent the message.
+	Time time.Duration
 	// Deadline is the true time at which a frame expires. It is zero for a packet.
 	Deadline time.Duration
 	Data     []byte
@@ -51,11 +53,15 @@ func (m *Message) String() string {
 
 // send passes a new message through the rules. The first rule that takes it decides.
 func (n *Network) send(m *Message) {
-	if m.Cause = n.cause; m.Cause != nil {
-		m.Origin, m.id = m.Cause.Origin, m.Cause.id
+	if n.cause != nil && m.Origin == nil {
+		m.Cause, m.Origin, m.id = n.cause, n.cause.Origin, n.cause.id
 	} else {
 		n.messageCount++
 		m.id = n.messageCount
+	}
+	m.Time = n.now
+	for _, observer := range n.observers {
+		observer.ObserveSend(m)
 	}
 	for _, rule := range n.rules {
 		if rule.take(m) {
@@ -68,6 +74,11 @@ func (n *Network) send(m *Message) {
 
 // deliver calls handle with message, which may be nil, as the cause of whatever handle sends.
 func (n *Network) deliver(message *Message, handle func()) {
+	for _, observer := range n.observers {
+		if message != nil {
+			observer.ObserveDelivery(message)
+		}
+	}
 	n.cause = message
 	handle()
 	n.cause = nil

@@ -26,6 +26,7 @@ import (
 	"time"
 
 	"github.com/vanterra/mist/internal/crypt"
+	"github.com/vanterra/mist/internal/handle"
 	"github.com/vanterra/mist/internal/history"
 	"github.com/vanterra/mist/internal/phone"
 	"github.com/vanterra/mist/internal/topology"
@@ -92,6 +93,7 @@ type Network struct {
 	cause        *Message
 	messageCount int
 
+	observers  []Observer
 	symbols    history.Symbols
 	history    []history.Event
 	violations []Violation
@@ -121,6 +123,11 @@ func New(config Config) *Network {
 
 // GetRouter returns the router with id.
 func (n *Network) GetRouter(id topology.RouterID) *Router { return n.Routers[id-1] }
+
+// GetKeyring returns the keys of a relay, spine or lighthouse group.
+func (n *Network) GetKeyring(level topology.Level, group topology.GroupID) *handle.Keyring {
+	return n.deployment.keyrings[groupName{level, group}]
+}
 
 // GetLevel returns the routers of a level.
 func (n *Network) GetLevel(level topology.Level) []*Router {

@@ -148,6 +148,9 @@ func (p *Phone) GetPortals() (portals []*Router) {
 	return portals
 }
 
+// GetAddress returns the phone's public address.
+func (p *Phone) GetAddress() netip.AddrPort { return p.address }
+
 // CountEvents returns the number of Events of a kind.
 func (p *Phone) CountEvents(kind phone.EventKind) int {
 	return len(slices.DeleteFunc(slices.Clone(p.Events), func(event *Event) bool { return event.Kind != kind }))
@@ -233,8 +236,10 @@ func (p *Phone) mustAct(description string, call func(now clock.Time) error) {
 }
 
 func (p *Phone) handlePacket(message *Message) {
-	p.core.HandlePacket(p.readClock(), slices.Clone(message.Data))
-	p.serveCore()
+	p.network.deliver(message, func() {
+		p.core.HandlePacket(p.readClock(), slices.Clone(message.Data))
+		p.serveCore()
+	})
 }
 
 func (p *Phone) advance() {

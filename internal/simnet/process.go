@@ -46,7 +46,7 @@ func (r *Router) startProcess() {
 		Network: interceptedNetwork{p.mesh, p}, Random: random, Metrics: p.metrics, Logger: slog.New(n.newLogHandler(r)),
 		ReadWallClock: func() time.Time { return wallClockOrigin.Add(n.now + r.WallClockOffset) },
 	}
-	keyring := n.deployment.keyrings[groupName{r.Level, r.Group}]
+	keyring := n.GetKeyring(r.Level, r.Group)
 	switch r.Level {
 	case topology.Portal:
 		p.portal = portal.New(environment, r.view, portal.Config{StaticKey: n.deployment.staticKeys[r.ID], Socket: p})
@@ -58,7 +58,7 @@ func (r *Router) startProcess() {
 	case topology.Lighthouse:
 		var err error
 		if p.replica, err = registry.New(environment, r.view, r.disk); err != nil {
-			n.addViolation(RuleRouterFailed, "%s does not start: %v", r, err)
+			n.AddViolation(RuleRouterFailed, "%s does not start: %v", r, err)
 			return
 		}
 		p.core = lighthouse.New(environment, r.view, keyring, p.replica)
@@ -82,7 +82,7 @@ func (p *process) step() {
 	next, err := p.mesh.Step(interceptedCore{p.core, p})
 	if err != nil {
 		if r.diskError == nil || !errors.Is(err, r.diskError) {
-			n.addViolation(RuleRouterFailed, "%s stopped: %v", r, err)
+			n.AddViolation(RuleRouterFailed, "%s stopped: %v", r, err)
 		}
 		r.Crash()
 		return

@@ -12,8 +12,7 @@ import (
 // Router is a machine that runs one router, with the disk that outlives its processes.
 type Router struct {
 	Machine
-	ID    topology.RouterID
-	Group topology.GroupID
+	ID topology.RouterID
 	// WallClockOffset is the error of the wall clock, which only certificate expiry depends on.
 	WallClockOffset time.Duration
 
@@ -31,10 +30,10 @@ type Router struct {
 
 func newRouter(network *Network, node *topology.Node) *Router {
 	return &Router{
-		Machine: Machine{Name: node.Name, Level: node.Level, network: network, wakeTime: never},
-		ID:      node.ID, Group: node.Group,
-		view: network.deployment.GetView(node),
-		disk: &registrytest.Storage{Manual: true},
+		Machine: Machine{Name: node.Name, Level: node.Level, Group: node.Group, network: network, wakeTime: never},
+		ID:      node.ID,
+		view:    network.deployment.GetView(node),
+		disk:    &registrytest.Storage{Manual: true},
 	}
 }
 

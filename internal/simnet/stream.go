@@ -166,7 +166,7 @@ func (s *stream) receive(input segment) {
 		p.wake()
 	default:
 		if err := p.mesh.Receive(s.getPeerID(), input.data); err != nil {
-			p.network.addViolation(RuleRouterFailed, "%s cannot parse the stream from %s: %v", p.router, s.peer.process.router, err)
+			p.network.AddViolation(RuleRouterFailed, "%s cannot parse the stream from %s: %v", p.router, s.peer.process.router, err)
 		}
 		p.wake()
 	}

@@ -33,11 +33,26 @@ func (v Violation) String() string {
 	return fmt.Sprintf("%.6f %s: %s", v.Time.Seconds(), v.Rule, v.Detail)
 }
 
-func (n *Network) addViolation(rule, format string, arguments ...any) {
+// AddViolation records a violation of rule at the current time.
+func (n *Network) AddViolation(rule, format string, arguments ...any) {
 	violation := Violation{rule, n.now, fmt.Sprintf(format, arguments...)}
 	n.Logf(nil, "VIOLATION %s: %s", rule, violation.Detail)
 	n.violations = append(n.violations, violation)
 }
+
+// Observer watches a network with more knowledge than any of its machines has.
+type Observer interface {
+	// ObserveSend is called when a core sends message, before any rule applies.
+	ObserveSend(message *Message)
+	// ObserveDelivery is called before a core handles a packet or a signaling frame.
+	ObserveDelivery(message *Message)
+	ObserveEvent(event *Event)
+	// Finish is called after the roll call.
+	Finish()
+}
+
+// AddObserver makes observer watch the rest of the run.
+func (n *Network) AddObserver(observer Observer) { n.observers = append(n.observers, observer) }
 
 // Heal ends every fault: it removes all rules and partitions, resumes every machine, restarts the
 // stopped routers and restores DefaultConditions. Held messages stay held.
@@ -68,6 +83,9 @@ func (n *Network) Finish() []Violation {
 	if n.awaitRecovery() {
 		n.runRollCall()
 	}
+	for _, observer := range n.observers {
+		observer.Finish()
+	}
 	promises := checker.New(&n.symbols)
 	for index := range n.history {
 		promises.Observe(&n.history[index])
@@ -90,8 +108,11 @@ func (n *Network) awaitRecovery() bool {
 // endCalls hangs up at one side only, so that a hang-up that does not arrive leaves a call in a table.
 func (n *Network) endCalls() bool {
 	for _, c := range n.Calls {
+		// After an error the call stays active, which is reported below.
 		if c.IsActive(phone.SideCaller) {
-			_ = c.Hangup(phone.SideCaller) // After an error the call stays active, which is reported below.
+			_ = c.Hangup(phone.SideCaller)
+		} else if c.IsActive(phone.SideCallee) && !c.Caller.IsPowered() {
+			_ = c.Hangup(phone.SideCallee) // Silence never ends a call.
 		}
 	}
 	return n.awaitPhones((*Phone).IsIdle, "still has a call in its table")
@@ -109,9 +130,27 @@ func (n *Network) runRollCall() {
 		if callee != caller.Identity && slices.ContainsFunc(callee.Phones, (*Phone).IsRegistered) {
 			c := must(caller.StartCall(callee, CallOptions{}))
 			n.RunUntil(func() bool { return c.HasRingback() || c.HasOutcome() }, RecoveryTimeout)
-			n.endCalls()
+			if holder := n.findHolder(callee); holder != nil && !slices.Contains(c.Rings, holder) {
+				n.AddViolation(RuleNoRecovery, "%s holds the binding, but %s did not ring it", holder, c)
+			}
+			if !n.endCalls() {
+				return
+			}
 		}
 	}
+}
+
+// findHolder returns the registered phone that has the acknowledgment of the current binding, or nil.
+func (n *Network) findHolder(member *Identity) *Phone {
+	if leader := n.GetLeader(member.Group); leader != nil {
+		binding, _ := leader.GetReplica().Lookup(&member.ID)
+		for _, p := range member.Phones {
+			if p.IsRegistered() && p.Version == binding.Version {
+				return p
+			}
+		}
+	}
+	return nil
 }
 
 func (n *Network) awaitPhones(condition func(*Phone) bool, failure string) bool {
@@ -126,7 +165,7 @@ func (n *Network) awaitPhones(condition func(*Phone) bool, failure string) bool 
 func (n *Network) awaitProgress(condition func() bool, failure string) bool {
 	isMet := n.RunUntil(condition, RecoveryTimeout)
 	if !isMet {
-		n.addViolation(RuleNoRecovery, "%s after %s without faults", failure, RecoveryTimeout)
+		n.AddViolation(RuleNoRecovery, "%s after %s without faults", failure, RecoveryTimeout)
 	}
 	return isMet
 }
