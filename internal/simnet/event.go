@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/vanterra/mist/internal/history"
@@ -30,7 +29,7 @@ func (e *Event) String() string {
 	if e.Version != 0 {
 		parts = append(parts, fmt.Sprint("version ", e.Version))
 	}
-	return strings.Join(slices.DeleteFunc(parts, func(part string) bool { return part == "" }), ", ")
+	return joinWords(parts...)
 }
 
 // GetHistory returns the history so far, and the symbols that it refers to.

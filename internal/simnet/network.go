@@ -97,6 +97,8 @@ type Network struct {
 	symbols    history.Symbols
 	history    []history.Event
 	violations []Violation
+	// stoppedCounts holds the counters of the router processes that have ended.
+	stoppedCounts map[string]int
 }
 
 // New returns a network whose routers have just been started.
@@ -109,6 +111,7 @@ func New(config Config) *Network {
 		config:          config,
 		random:          rand.New(rand.NewPCG(config.Seed, 0)), //nolint:gosec // A seed must replay the run.
 		phonesByAddress: map[netip.AddrPort]*Phone{},
+		stoppedCounts:   map[string]int{},
 		callsByID:       map[phone.CallID]*Call{},
 	}
 	n.deployment = newDeployment(config.Shape, n.newRandom())

@@ -36,7 +36,7 @@ type Phone struct {
 	Identity *Identity
 	// Region is where the next login attaches. It starts as 1.
 	Region topology.GroupID
-	// MaxCalls is phone.Config.MaxCalls from the next Reboot on.
+	// MaxCalls is phone.Config.MaxCalls. It takes effect at the first login of an incarnation.
 	MaxCalls uint16
 	// AdmitCaller, if set, is phone.HostConfig.AdmitCaller.
 	AdmitCaller func(phone.Caller) phone.Admission
@@ -51,7 +51,8 @@ type Phone struct {
 	incarnation uint64
 	host        *phone.Host
 	// core is nil while the phone has no power.
-	core *phone.Phone
+	core        *phone.Phone
+	hasLoggedIn bool
 	// isAwaitingAck is set from a login or roam until its acknowledgment.
 	isAwaitingAck bool
 	address       netip.AddrPort
@@ -112,10 +113,13 @@ func (p *Phone) powerOn() {
 			return p.AdmitCaller(caller)
 		},
 	})
-	core := phone.New(p.host, phone.Config{
+	p.core, p.incarnation, p.Version, p.hasLoggedIn = p.newCore(), n.lastIncarnation, 0, false
+}
+
+func (p *Phone) newCore() *phone.Phone {
+	return new(phone.New(p.host, phone.Config{
 		PrivateKey: p.Identity.privateKey, Certificate: p.Identity.certificate, Device: p.device, MaxCalls: p.MaxCalls,
-	})
-	p.core, p.incarnation, p.Version = &core, n.lastIncarnation, 0
+	}))
 }
 
 // IsPowered reports whether the phone has a process, paused or not.
@@ -163,6 +167,9 @@ func (p *Phone) Login() { p.login(true) }
 func (p *Phone) LoginWithoutTakeover() { p.login(false) }
 
 func (p *Phone) login(takeover bool) {
+	if p.IsPowered() && !p.hasLoggedIn {
+		p.core, p.hasLoggedIn = p.newCore(), true
+	}
 	p.record(history.Event{Kind: history.KindLogin})
 	p.isAwaitingAck = true
 	p.mustAct(fmt.Sprintf("login in region %d, takeover %t", p.Region, takeover), func(now clock.Time) error {

@@ -82,6 +82,7 @@ func (r *Router) stop(keptUnsyncedCount int) {
 	for _, neighbor := range r.view.Neighbors {
 		r.process.closeStream(neighbor.ID)
 	}
+	r.process.addCounts(r.network.stoppedCounts)
 	r.process, r.disk, r.diskError = nil, r.disk.Clone(keptUnsyncedCount), nil
 	r.stopProcess()
 }

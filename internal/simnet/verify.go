@@ -40,6 +40,9 @@ func (n *Network) AddViolation(rule, format string, arguments ...any) {
 	n.violations = append(n.violations, violation)
 }
 
+// GetViolations returns the violations so far. Those that only the history shows are found by Finish.
+func (n *Network) GetViolations() []Violation { return n.violations }
+
 // Observer watches a network with more knowledge than any of its machines has.
 type Observer interface {
 	// ObserveSend is called when a core sends message, before any rule applies.

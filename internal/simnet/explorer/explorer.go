@@ -1,0 +1,123 @@
+// Package explorer runs a random scenario of users and faults on a simulated network, and checks every
+// promise. A seed determines the scenario and every byte of its run. docs/testing.md has the commands.
+package explorer
+
+import (
+	"io"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"github.com/vanterra/mist/internal/simnet"
+	"github.com/vanterra/mist/internal/simnet/oracle"
+	"github.com/vanterra/mist/internal/topology"
+)
+
+// RulePanic reports a panic of a core, or of the simulation itself.
+const RulePanic = "panic"
+
+// Result is the verdict on one run.
+type Result struct {
+	Violations []simnet.Violation
+	// Counts holds how often each action, phone event and router counter occurred. It shows that the
+	// scenarios reach the states that they are meant to.
+	Counts map[string]int
+	// Duration is the virtual time of the run.
+	Duration time.Duration
+}
+
+// HasViolation reports whether any of rules was violated.
+func (r *Result) HasViolation(rules ...string) bool {
+	return slices.ContainsFunc(r.Violations, func(violation simnet.Violation) bool { return slices.Contains(rules, violation.Rule) })
+}
+
+// run is the state of one execution of a Scenario.
+type run struct {
+	*Scenario
+	network *simnet.Network
+	counts  map[string]int
+	// isOver is set when the faults end. Scheduled actions and recoveries then do nothing.
+	isOver bool
+	// staleReplicas holds, by group, the replica that has not rejoined since it lost its disk.
+	staleReplicas map[topology.GroupID]*simnet.Router
+	backups       map[*simnet.Router][]simnet.Disk
+	drained       map[*simnet.Router]bool
+	// triggers holds the reactions that wait for a phone event. Each returns true once it has fired.
+	triggers []func(*simnet.Event) bool
+}
+
+// Run executes the scenario. It writes a trace unless trace is nil.
+func (s *Scenario) Run(trace io.Writer) (result Result) {
+	network := simnet.New(simnet.Config{Seed: s.Seed, Shape: s.Shape, Trace: trace})
+	r := &run{
+		Scenario: s, network: network, counts: map[string]int{},
+		staleReplicas: map[topology.GroupID]*simnet.Router{}, backups: map[*simnet.Router][]simnet.Disk{}, drained: map[*simnet.Router]bool{},
+	}
+	defer func() {
+		if cause := recover(); cause != nil {
+			network.AddViolation(RulePanic, "%v\n%s", cause, debug.Stack())
+		}
+		result = Result{network.GetViolations(), r.counts, network.GetTime()}
+	}()
+	network.Logf(nil, "scenario %+v", s.Parameters)
+	network.Conditions = s.Conditions
+	oracle.Attach(network)
+	r.addUsers()
+	for _, step := range s.Steps {
+		network.Schedule(step.Time, func() {
+			network.Logf(nil, "STEP %s", step.Action.name)
+			r.counts["step "+step.Action.name]++
+			step.Action.apply(actor{r, newRandom(step.Seed)})
+		})
+	}
+	network.Run(s.Duration)
+
+	r.isOver = true
+	for _, router := range network.Routers {
+		if r.drained[router] {
+			router.Restart()
+		}
+	}
+	network.Finish()
+	for name, count := range network.GetCounts() {
+		r.counts[name] += count
+	}
+	return result
+}
+
+// Reduce returns a scenario with a subset of the steps that still violates rule, and from which no
+// single step can be removed.
+func (s *Scenario) Reduce(rule string) *Scenario {
+	for chunkSize := len(s.Steps) / 2; chunkSize > 0; {
+		stepCount := len(s.Steps)
+		for end := stepCount; end > 0; end -= chunkSize {
+			candidate := *s
+			candidate.Steps = slices.Delete(slices.Clone(s.Steps), max(end-chunkSize, 0), end)
+			if result := candidate.Run(nil); result.HasViolation(rule) {
+				s = &candidate
+			}
+		}
+		if chunkSize > 1 || len(s.Steps) == stepCount {
+			chunkSize /= 2
+		}
+	}
+	return s
+}
+
+// actor performs one step. It has a generator of its own, so that removing a step from a scenario
+// changes the other steps as little as possible.
+type actor struct {
+	*run
+	random
+}
+
+// schedule calls action after delay, unless the faults have ended by then.
+func (a actor) schedule(delay time.Duration, action func()) {
+	a.network.Schedule(delay, func() {
+		if !a.isOver {
+			action()
+		}
+	})
+}
+
+func (a actor) logf(format string, arguments ...any) { a.network.Logf(nil, format, arguments...) }
