@@ -38,8 +38,8 @@ type run struct {
 	counts  map[string]int
 	// isOver is set when the faults end. Scheduled actions and recoveries then do nothing.
 	isOver bool
-	// staleReplicas holds, by group, the replica that has not rejoined since it lost its disk.
-	staleReplicas map[topology.GroupID]*simnet.Router
+	// staleReplicas holds the lighthouses that have not joined their group since they got their disk.
+	staleReplicas map[*simnet.Router]bool
 	backups       map[*simnet.Router][]simnet.Disk
 	drained       map[*simnet.Router]bool
 	// triggers holds the reactions that wait for a phone event. Each returns true once it has fired.
@@ -51,7 +51,7 @@ func (s *Scenario) Run(trace io.Writer) (result Result) {
 	network := simnet.New(simnet.Config{Seed: s.Seed, Shape: s.Shape, Trace: trace})
 	r := &run{
 		Scenario: s, network: network, counts: map[string]int{},
-		staleReplicas: map[topology.GroupID]*simnet.Router{}, backups: map[*simnet.Router][]simnet.Disk{}, drained: map[*simnet.Router]bool{},
+		staleReplicas: map[*simnet.Router]bool{}, backups: map[*simnet.Router][]simnet.Disk{}, drained: map[*simnet.Router]bool{},
 	}
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -62,6 +62,9 @@ func (s *Scenario) Run(trace io.Writer) (result Result) {
 	network.Logf(nil, "scenario %+v", s.Parameters)
 	network.Conditions = s.Conditions
 	oracle.Attach(network)
+	for _, replica := range network.GetLevel(topology.Lighthouse) {
+		r.markStale(replica)
+	}
 	r.addUsers()
 	for _, step := range s.Steps {
 		network.Schedule(step.Time, func() {

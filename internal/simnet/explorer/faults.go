@@ -161,10 +161,9 @@ func (a actor) loseDisk() {
 // replaceDisk stops replica and gives it an empty or old disk. It refuses to while another member has
 // not rejoined with such a disk, because the design tolerates only one stale disk in a group.
 func (a actor) replaceDisk(replica *simnet.Router) bool {
-	if stale := a.staleReplicas[replica.Group]; stale != nil && stale != replica && !stale.HasLease() {
+	if slices.ContainsFunc(a.listPeers(replica), func(peer *simnet.Router) bool { return a.staleReplicas[peer] }) {
 		return false
 	}
-	a.staleReplicas[replica.Group] = replica
 	if backups := a.backups[replica]; len(backups) > 0 && a.drawBool(0.7) {
 		a.counts["old disk"]++
 		replica.RestoreDisk(drawElement(a.random, backups))
@@ -172,7 +171,15 @@ func (a actor) replaceDisk(replica *simnet.Router) bool {
 		a.counts["empty disk"]++
 		replica.WipeDisk()
 	}
+	a.markStale(replica)
 	return true
+}
+
+// markStale keeps replica in staleReplicas until it has a lease.
+func (r *run) markStale(replica *simnet.Router) {
+	if r.staleReplicas[replica] = !replica.HasLease(); r.staleReplicas[replica] {
+		r.network.Schedule(50*time.Millisecond, func() { r.markStale(replica) })
+	}
 }
 
 func (a actor) stallDisk() { a.drawReplica(a.drawIdentity()).StallDisk(a.drawFaultDuration()) }

@@ -44,7 +44,8 @@ func (o *Oracle) checkDelivery(member *simnet.Identity, delivery *signaling.Deli
 	o.checkFence(RuleLiveInvite, member, &f.invites)
 	o.checkFence(RuleLiveAcknowledgment, member, &f.acknowledgments)
 	for _, replica := range o.network.GetGroup(topology.Lighthouse, member.Group) {
-		if !replica.HasLease() {
+		// The first version needs no fence: a replica that lacks it drops an invite, which is retransmitted.
+		if !replica.HasLease() || f.invites.floor <= 1 {
 			continue
 		}
 		if binding, _ := replica.GetReplica().Lookup(&member.ID); binding.Version < f.invites.floor {

@@ -23,8 +23,7 @@ type registrations struct {
 	firstArrivals map[uint64]time.Duration
 }
 
-// binding is the state of the specification, which is written from docs/replication.md and shares no
-// code with the registry.
+// binding is the state of the specification, which shares no code with the registry.
 type binding struct {
 	version, tenure, device, incarnation, requestID uint64
 	// isFinal is set by the last operation. Writes that had no effect are ordered after it.
@@ -65,7 +64,7 @@ func (b binding) apply(w write) (bool, binding) {
 	if b.isFinal {
 		return true, b
 	}
-	isHeldByOtherDevice := b.incarnation != 0 && b.device != w.device
+	isHeldByOtherDevice := b.version != 0 && b.device != w.device
 	if w.expectedVersion != b.version || isHeldByOtherDevice && !w.takeover {
 		return false, b
 	}
@@ -73,7 +72,7 @@ func (b binding) apply(w write) (bool, binding) {
 	if w.logout {
 		next.incarnation = 0
 	}
-	if next.incarnation != b.incarnation {
+	if w.logout || next.incarnation != b.incarnation {
 		next.tenure = next.version
 	}
 	return true, next
