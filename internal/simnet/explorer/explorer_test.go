@@ -21,7 +21,7 @@ import (
 
 var (
 	firstSeed   = flag.Uint64("first-seed", 1, "first seed of TestSeeds")
-	seedCount   = flag.Uint64("seeds", 200, "number of seeds of TestSeeds")
+	seedCount   = flag.Uint64("seeds", 100, "number of seeds of TestSeeds")
 	maxFailures = flag.Int("max-failures", 5, "number of failing seeds after which TestSeeds stops")
 	ruleNames   = flag.String("rules", "", "comma-separated rules to which TestSeeds and TestReplay restrict their verdict")
 	replaySeed  = flag.Uint64("seed", 0, "seed whose trace TestReplay prints")

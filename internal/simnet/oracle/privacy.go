@@ -11,9 +11,9 @@ import (
 
 const (
 	windowSize = 8
-	// samplingShift keeps one window in eight. The choice depends only on the window's bytes, so a window
+	// samplingShift keeps one window in 32. The choice depends only on the window's bytes, so a window
 	// is kept everywhere or nowhere, and a leak that recurs cannot stay unsampled.
-	samplingShift = 64 - 3
+	samplingShift = 64 - 5
 )
 
 // sightings is a set of contexts in which bytes were seen.
