@@ -9,6 +9,7 @@ import (
 // processes so far. Examples of names are "phone outcome rejected cancelled" and "drops link_expired".
 func (n *Network) GetCounts() map[string]int {
 	counts := maps.Clone(n.stoppedCounts)
+	counts["messages"] = n.messageCount
 	for _, router := range n.Routers {
 		if router.IsRunning() {
 			router.process.addCounts(counts)

@@ -53,10 +53,12 @@ func (m *Message) String() string {
 
 // send passes a new message through the rules. The first rule that takes it decides.
 func (n *Network) send(m *Message) {
+	if n.messageCount++; n.messageCount == n.config.MaxMessageCount {
+		panic(fmt.Sprintf("message storm: %s sends message number %d", m.From, n.messageCount))
+	}
 	if n.cause != nil && m.Origin == nil {
 		m.Cause, m.Origin, m.id = n.cause, n.cause.Origin, n.cause.id
 	} else {
-		n.messageCount++
 		m.id = n.messageCount
 	}
 	m.Time = n.now

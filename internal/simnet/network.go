@@ -49,6 +49,9 @@ type Config struct {
 	Shape topology.Shape
 	// Trace, if set, receives a line for every action, fault, phone event, log record and message.
 	Trace io.Writer
+	// MaxMessageCount, if set, makes the network panic at that many messages. It ends a run in which cores
+	// answer each other in an endless loop.
+	MaxMessageCount int
 }
 
 // Conditions is the behavior of the simulated hardware. Each delay is one way, and its jitter is a

@@ -9,6 +9,9 @@ import (
 	"github.com/vanterra/mist/internal/topology"
 )
 
+// quietPeriod is the time from the last step to the end of all faults, in which the last races play out.
+const quietPeriod = 8 * time.Second
+
 // Scenario is everything that happens in one run, before all faults end and the network must recover.
 type Scenario struct {
 	Parameters
@@ -41,7 +44,7 @@ type action struct {
 	apply     func(actor)
 }
 
-// actions lists what users and hardware can do. Each scenario uses a random half of them, each at a
+// actions lists what users and hardware can do. Each scenario uses calls and a random share of the others, each at a
 // random multiple of its rate (swarm testing): with all faults at once, few registrations would get far
 // enough to race.
 var actions = []*action{
@@ -70,9 +73,9 @@ var actions = []*action{
 	{"stall_disk", 4, actor.stallDisk},
 	{"fail_disk", 1, actor.failDisk},
 
-	{"race_invite", 4, actor.raceInviteWithMove},
+	{"race_invite", 10, actor.raceInviteWithMove},
 	{"race_retransmission", 4, actor.raceRetransmissionWithMove},
-	{"race_stale_replica", 3, actor.raceStaleReplica},
+	{"race_stale_replica", 6, actor.raceStaleReplica},
 	{"race_forgotten_commit", 3, actor.raceForgottenCommit},
 	{"race_pending_fence", 4, actor.racePendingFence},
 }
@@ -88,16 +91,16 @@ func NewScenario(seed uint64) *Scenario {
 		},
 		Conditions:    drawConditions(r),
 		IdentityCount: 2 + r.IntN(4),
-		Duration:      r.drawUniform(20*time.Second, 50*time.Second),
+		Duration:      r.drawUniform(25*time.Second, 50*time.Second),
 	}}
-	intensity := drawElement(r, []float64{0.25, 0.5, 1})
+	share, intensity := drawElement(r, []float64{0.15, 0.3, 0.6}), drawElement(r, []float64{0.25, 0.5, 1})
 	for index, kind := range actions {
-		if index > 0 && r.drawBool(0.5) {
+		if index > 0 && !r.drawBool(share) {
 			continue
 		}
 		meanCount := kind.perMinute * s.Duration.Minutes() * drawElement(r, []float64{0.5, 1, 2}) * intensity
 		for range r.IntN(int(2*meanCount) + 2) {
-			s.Steps = append(s.Steps, Step{r.drawUniform(0, s.Duration), kind, r.Uint64()})
+			s.Steps = append(s.Steps, Step{r.drawUniform(0, s.Duration-quietPeriod), kind, r.Uint64()})
 		}
 	}
 	slices.SortStableFunc(s.Steps, func(a, b Step) int { return cmp.Compare(a.Time, b.Time) })

@@ -27,7 +27,7 @@ func (r *run) addUsers() {
 // installApplication makes the user of p react to its events.
 func (a actor) installApplication(p *simnet.Phone) {
 	user := actor{a.run, newRandom(a.Uint64())}
-	p.Region, p.MaxCalls = a.drawRegion(), drawElement(a.random, []uint16{1, 4, 4})
+	p.Region, p.MaxCalls = a.drawRegion(), drawElement(a.random, []uint16{1, 2, 8, 8})
 	p.HandleEvent = func(event *simnet.Event) {
 		user.reactToEvent(event)
 		pending := a.triggers
@@ -111,12 +111,17 @@ func (a actor) callIdentity(callee *simnet.Identity) {
 }
 
 func (a actor) startCall(caller *simnet.Phone, callee *simnet.Identity) {
+	timeouts := []time.Duration{a.drawLogUniform(50*time.Millisecond, 10*time.Second), 10 * time.Second, 20 * time.Second, timing.MaxAttempt}
+	sizes := []int{32 + a.IntN(2000), phone.MaxDescriptionSize}
+	if a.drawBool(0.85) {
+		sizes = []int{32}
+	}
 	c, err := caller.StartCall(callee, simnet.CallOptions{
-		Timeout:          drawElement(a.random, []time.Duration{a.drawLogUniform(50*time.Millisecond, 10*time.Second), 15 * time.Second, timing.MaxAttempt}),
-		DescriptionSize:  drawElement(a.random, []int{32, 32, 32, 32, 32 + a.IntN(2000), phone.MaxDescriptionSize}),
+		Timeout:          drawElement(a.random, timeouts),
+		DescriptionSize:  drawElement(a.random, sizes),
 		WithholdCallerID: a.drawBool(0.2),
 	})
-	if err == nil && a.drawBool(0.25) {
+	if err == nil && a.drawBool(0.2) {
 		a.scheduleCallAction(c, phone.SideCaller, 5*time.Second, c.Cancel)
 	}
 }
