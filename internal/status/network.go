@@ -24,7 +24,7 @@ const (
 	maxListedNeighbors = 3
 
 	attachmentsMetric = "mist_attachments"
-	bindingsMetric    = "mist_bindings"
+	bindingsMetric    = "mist_registry_bindings"
 )
 
 // Router is one router of a Network.
