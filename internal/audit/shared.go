@@ -26,11 +26,12 @@ const (
 // window is anchorSize consecutive bytes, the size of the shortest per-phone value.
 type window = uint64
 
-// looksRandom rejects integers, pointers, padding, text and most bitmaps, and accepts 5 in 6 random windows.
+// looksRandom rejects integers, pointers, padding, most bitmaps, and any window of which one half is
+// ASCII, such as the end of a key followed by a label. It accepts 3 in 4 random windows.
 func looksRandom(w window) bool {
 	const ones, highBits = 0x0101010101010101, 0x8080808080808080
 	hasZeroByte := func(w window) bool { return (w-ones)&^w&highBits != 0 }
-	return !hasZeroByte(w) && bits.OnesCount64(w&highBits) >= 2 &&
+	return !hasZeroByte(w) && uint32(w&highBits) != 0 && w&highBits>>32 != 0 &&
 		!hasZeroByte(w^bits.RotateLeft64(w, 8)) && !hasZeroByte(w^bits.RotateLeft64(w, 16)) && !hasZeroByte(w^bits.RotateLeft64(w, 24))
 }
 
