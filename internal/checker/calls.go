@@ -71,25 +71,25 @@ func (c *Checker) checkOpenSide(call *replay.Call, side history.Side) {
 	}
 	isConnected, hasHungUp := call.Outcome == history.Connected, call.Has(replay.GetHangupStep(side))
 	switch {
-	case isConnected && !hasHungUp && call.Has(replay.GetHangupStep(side.GetPeer())) && c.areBothAvailable(call):
+	case isConnected && !hasHungUp && call.Has(replay.GetHangupStep(side.GetPeer())) && c.areBothUndisturbed(call):
 		c.addCallViolation(RuleLostHangup, call)
 	case !isConnected || hasHungUp || c.isDraining:
 		c.addCallViolation(RuleMissingEnd, call)
 	}
 }
 
-// areBothAvailable reports whether neither phone has lost power or may have been superseded since it
+// areBothUndisturbed reports whether neither phone has lost power or may have been superseded since it
 // entered the call. A login counts from its start, because it may commit long before, or without, its
 // acknowledgment.
-func (c *Checker) areBothAvailable(call *replay.Call) bool {
-	return c.state.IsAvailable(call.Phones[history.Caller], call.Times[replay.Start]) &&
-		c.state.IsAvailable(call.Phones[history.Callee], call.Times[replay.Ring])
+func (c *Checker) areBothUndisturbed(call *replay.Call) bool {
+	return c.state.IsUndisturbed(call.Phones[history.Caller], call.Times[replay.Start]) &&
+		c.state.IsUndisturbed(call.Phones[history.Callee], call.Times[replay.Ring])
 }
 
 // checkEnd checks that the end of a connected call at side has a cause. The stated reason cannot
 // excuse it.
 func (c *Checker) checkEnd(call *replay.Call, side history.Side) {
-	if call.Outcome != history.Connected || !call.Has(replay.Ring) || !c.areBothAvailable(call) {
+	if call.Outcome != history.Connected || !call.Has(replay.Ring) || !c.areBothUndisturbed(call) {
 		return
 	}
 	end, peerHangup := replay.GetEndStep(side), replay.GetHangupStep(side.GetPeer())

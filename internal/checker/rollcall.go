@@ -33,7 +33,7 @@ func (c *Checker) checkRollCallAttempt(call *replay.Call) {
 	}
 	isRefused := call.Outcome == history.Busy && call.Reason != history.ReasonCalleeBusy
 	if isRefused || call.Reason == history.ReasonCancelled ||
-		!c.state.IsAvailable(call.Phones[history.Caller], call.Times[replay.Start]) {
+		!c.state.IsUndisturbed(call.Phones[history.Caller], call.Times[replay.Start]) {
 		return
 	}
 	since, calleeID := call.Times[replay.Start]-2*c.maxSkew, c.state.GetCurrentPhoneID(call.Callee)

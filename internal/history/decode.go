@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,42 +10,54 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/valyala/fastjson"
 )
 
 // maxMagnitude bounds every number, so that the sum of two times cannot overflow.
 const maxMagnitude = math.MaxInt64 / 2
 
-// rawFields holds the JSON text of each field of one line, or nil for an absent or null field.
-type rawFields [fieldCount][]byte
+// splitter extracts the JSON text of the known fields of a line, without allocating.
+type splitter struct {
+	parser fastjson.Parser
+	// fields is empty for an absent or null field.
+	fields [fieldCount][]byte
+}
 
-// splitLine extracts the known fields of a JSON object.
-func splitLine(line []byte, fields *rawFields) error {
-	var object map[string]json.RawMessage
-	if err := json.Unmarshal(line, &object); err != nil {
-		return fmt.Errorf("line is not a JSON object: %w", err)
+func (s *splitter) splitLine(line []byte) error {
+	// The parser alone accepts malformed numbers and escapes.
+	value, err := s.parser.ParseBytes(line)
+	if err != nil || value.Type() != fastjson.TypeObject || fastjson.ValidateBytes(line) != nil {
+		// This reports the cause briefly, where fastjson quotes the input.
+		cause := cmp.Or(json.Unmarshal(line, new(any)), errors.New("expected one event between braces"))
+		return fmt.Errorf("line is not a JSON object: %w", cause)
 	}
-	for field, name := range fieldNames {
-		if fields[field] = object[name]; string(fields[field]) == "null" {
-			fields[field] = nil
+	for field := range s.fields {
+		s.fields[field] = s.fields[field][:0]
+	}
+	value.GetObject().Visit(func(key []byte, value *fastjson.Value) {
+		for field, name := range &fieldNames {
+			if name == string(key) {
+				if s.fields[field] = value.MarshalTo(s.fields[field][:0]); string(s.fields[field]) == "null" {
+					s.fields[field] = s.fields[field][:0]
+				}
+				return
+			}
 		}
-	}
+	})
 	return nil
 }
 
-// decodeEvent overwrites event with the event in line.
-func (s *Symbols) decodeEvent(line []byte, event *Event) error {
-	var fields rawFields
-	if err := splitLine(line, &fields); err != nil {
-		return err
-	}
+// decodeEvent overwrites event with the event that has fields.
+func (s *Symbols) decodeEvent(fields *[fieldCount][]byte, event *Event) error {
 	*event = Event{}
 	var note Note
 	decodeFields := func(expected ...field) error {
 		for _, field := range expected {
-			if fields[field] == nil && field.isOptional() {
+			if len(fields[field]) == 0 && field.isOptional() {
 				continue
 			}
-			if fields[field] == nil {
+			if len(fields[field]) == 0 {
 				return fmt.Errorf("field %q is missing", fieldNames[field])
 			}
 			if err := s.decodeValue(field, fields[field], event, &note); err != nil {

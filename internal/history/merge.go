@@ -9,7 +9,7 @@ import (
 	"slices"
 )
 
-// Observer consumes the events of one run in time order. It must not retain the pointer.
+// Observer consumes the events of one run in time order. It must not change or retain one.
 type Observer interface {
 	Observe(event *Event)
 }
@@ -17,7 +17,8 @@ type Observer interface {
 // ErrNotShards reports that files which were merged cannot be the shards of one run.
 var ErrNotShards = errors.New("histories are not shards of one run")
 
-// ReadFiles merges the histories at paths and passes each event to every observer.
+// ReadFiles merges the histories at paths and passes each event to every observer. The observers
+// run concurrently with each other, and have finished when it returns.
 func ReadFiles(paths []string, symbols *Symbols, observers ...Observer) error {
 	readers := make([]*Reader, len(paths))
 	for index, path := range paths {
@@ -28,7 +29,9 @@ func ReadFiles(paths []string, symbols *Symbols, observers ...Observer) error {
 		defer file.Close()
 		readers[index] = NewReader(path, file, symbols)
 	}
-	return Merge(readers, observers...)
+	pipeline := startPipeline(observers)
+	defer pipeline.close()
+	return Merge(readers, pipeline)
 }
 
 // shard is one input of a merge, with its next event.

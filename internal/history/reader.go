@@ -17,6 +17,7 @@ const MaxLineSize = 1 << 20
 type Reader struct {
 	name       string
 	scanner    *bufio.Scanner
+	splitter   splitter
 	symbols    *Symbols
 	lineNumber int
 	eventCount int
@@ -42,7 +43,10 @@ func (r *Reader) Read(event *Event) error {
 		if r.eventCount == 0 && bytes.IndexByte(line, 0) >= 0 {
 			return r.formatError("file is binary, compressed or UTF-16; expected JSON Lines in UTF-8")
 		}
-		if err := r.symbols.decodeEvent(line, event); err != nil {
+		if err := r.splitter.splitLine(line); err != nil {
+			return r.formatError("%w", err)
+		}
+		if err := r.symbols.decodeEvent(&r.splitter.fields, event); err != nil {
 			return r.formatError("%w", err)
 		}
 		if event.Time < r.lastTime {

@@ -7,8 +7,8 @@ import (
 	"sync"
 )
 
-// Symbols holds the text that events refer to. The zero value is ready to use. The methods for
-// notes, reasons and cohorts are safe for concurrent use.
+// Symbols holds the text that events refer to. The zero value is ready to use, and the exported
+// methods are safe for concurrent use.
 type Symbols struct {
 	mutex sync.Mutex
 	notes []Note
@@ -16,7 +16,7 @@ type Symbols struct {
 	reasons   []string
 	reasonIDs map[string]Reason
 
-	// The remaining tables are filled by readers only.
+	// The remaining tables are written only by the goroutine of the readers, which alone uses the maps.
 	identities  []uint64
 	identityIDs map[uint64]Identity
 	tokens      []string
@@ -88,7 +88,9 @@ func (s *Symbols) internToken(text []byte) uint64 {
 			s.tokenIDs = make(map[string]uint64)
 		}
 		id = firstToken + uint64(len(s.tokens))
+		s.mutex.Lock()
 		s.tokens = append(s.tokens, string(text))
+		s.mutex.Unlock()
 		s.tokenIDs[s.tokens[id-firstToken]] = id
 	}
 	return id
@@ -116,7 +118,9 @@ func (s *Symbols) internIdentity(token uint64) Identity {
 			s.identityIDs = make(map[uint64]Identity)
 		}
 		identity = Identity(len(s.identities))
+		s.mutex.Lock()
 		s.identities = append(s.identities, token)
+		s.mutex.Unlock()
 		s.identityIDs[token] = identity
 	}
 	return identity
@@ -131,6 +135,8 @@ func (s *Symbols) FormatIdentity(identity Identity) string {
 }
 
 func (s *Symbols) appendID(line []byte, id uint64) []byte {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if id >= firstToken && id-firstToken < uint64(len(s.tokens)) {
 		return appendString(line, s.tokens[id-firstToken])
 	}
@@ -138,8 +144,11 @@ func (s *Symbols) appendID(line []byte, id uint64) []byte {
 }
 
 func (s *Symbols) appendIdentity(line []byte, identity Identity) []byte {
+	id := uint64(identity)
+	s.mutex.Lock()
 	if int(identity) < len(s.identities) {
-		return s.appendID(line, s.identities[identity])
+		id = s.identities[identity]
 	}
-	return strconv.AppendUint(line, uint64(identity), 10)
+	s.mutex.Unlock()
+	return s.appendID(line, id)
 }

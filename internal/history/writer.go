@@ -6,6 +6,8 @@ import (
 	"io"
 	"strconv"
 	"strings"
+
+	"github.com/vanterra/mist/internal/safetext"
 )
 
 // Writer encodes events as JSON Lines. It is not safe for concurrent use.
@@ -83,14 +85,14 @@ func (s *Symbols) appendValue(line []byte, field field, event *Event) []byte {
 	}
 }
 
-// appendString appends text as a JSON string.
+// appendString appends text as a JSON string that is safe to show in a terminal.
 func appendString(line []byte, text string) []byte {
 	needsEscape := func(character rune) bool {
 		return character < ' ' || character > '~' || character == '"' || character == '\\'
 	}
 	if strings.ContainsFunc(text, needsEscape) {
 		quoted, _ := json.Marshal(text) // Strings always encode.
-		return append(line, quoted...)
+		return append(line, safetext.Escape(string(quoted))...)
 	}
 	return append(append(append(line, '"'), text...), '"')
 }

@@ -7,9 +7,10 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"strconv"
 	"strings"
 	"text/tabwriter"
+
+	"github.com/vanterra/mist/internal/safetext"
 )
 
 // WriteJSON writes the report as one JSON object.
@@ -56,7 +57,7 @@ func (r *Report) buildTables() []table {
 	delays.addRow("phase\tpost-dial p50\tp99\tmax\tregistrations\tregister p50\tp99\tmax")
 	routers.addRow("phase\tportal\trelay\tspine\tlighthouse\tCPU µs per call")
 	for _, phase := range r.listPhases() {
-		name, outcomes := quoteIfNeeded(phase.Name), phase.Outcomes
+		name, outcomes := safetext.Escape(phase.Name), phase.Outcomes
 		if phase.Attempts > 0 {
 			calls.addRow("%s\t%.1f\t%d\t%d\t%d\t%d\t%d\t%d\t%.0f\t%s", name, phase.DurationSeconds,
 				phase.Attempts, phase.Skipped, outcomes.Connected, outcomes.Rejected, outcomes.Busy, outcomes.TimedOut,
@@ -64,7 +65,7 @@ func (r *Report) buildTables() []table {
 		}
 		for _, cohortName := range slices.Sorted(maps.Keys(phase.Cohorts)) {
 			cohort := phase.Cohorts[cohortName]
-			cohorts.addRow("%s\t%s\t%d\t%s\t%s", name, quoteIfNeeded(cohortName), cohort.Attempts,
+			cohorts.addRow("%s\t%s\t%d\t%s\t%s", name, safetext.Escape(cohortName), cohort.Attempts,
 				formatRingSuccess(&cohort), formatPercentiles(cohort.PostDialMilliseconds))
 		}
 		delays.addRow("%s\t%s\t%d\t%s", name, formatPercentiles(phase.PostDialMilliseconds),
@@ -114,12 +115,4 @@ func formatPercentiles(percentiles Percentiles) string {
 		return "-\t-\t-"
 	}
 	return fmt.Sprintf("%.1f\t%.1f\t%.1f", percentiles.P50, percentiles.P99, percentiles.Max)
-}
-
-// quoteIfNeeded keeps control characters in a name from reaching a terminal.
-func quoteIfNeeded(name string) string {
-	if quoted := strconv.QuoteToGraphic(name); len(quoted) != len(name)+2 {
-		return quoted
-	}
-	return name
 }

@@ -43,6 +43,12 @@ type Binding struct {
 	// login is known to have no effect. It may have committed all the same.
 	abandonedTime time.Duration
 	pendingLogins uint32
+	hasEvents     bool
+
+	// Most identities have one incarnation, which is stored here to save the cache misses of a map.
+	hasFirstPhone    bool
+	firstIncarnation uint64
+	firstPhone       Phone
 }
 
 // IsRegistered reports whether any registration has been acknowledged.
@@ -59,7 +65,16 @@ func (s *State) GetBinding(identity history.Identity) *Binding {
 var newPhone = Phone{LoginTime: Never, PowerOffTime: Never, LastCallEndTime: math.MinInt64, requestTime: math.MinInt64}
 
 // GetPhone returns the state of an incarnation.
-func (s *State) GetPhone(id PhoneID) *Phone { return getOrAdd(&s.phoneIDs, &s.phones, id, &newPhone) }
+func (s *State) GetPhone(id PhoneID) *Phone {
+	binding := s.GetBinding(id.Identity)
+	if !binding.hasFirstPhone {
+		binding.firstPhone, binding.firstIncarnation, binding.hasFirstPhone = newPhone, id.Incarnation, true
+	}
+	if binding.firstIncarnation == id.Incarnation {
+		return &binding.firstPhone
+	}
+	return getOrAdd(&s.phoneIDs, &s.phones, id, &newPhone)
+}
 
 // GetCurrentPhoneID returns the incarnation that holds the highest acknowledged version of identity.
 func (s *State) GetCurrentPhoneID(identity history.Identity) PhoneID {
@@ -73,8 +88,14 @@ func (s *State) IsAvailable(id PhoneID, since time.Duration) bool {
 	return binding.Incarnation == id.Incarnation && binding.AvailableSince != Never && binding.AvailableSince <= since
 }
 
+// IsUndisturbed is IsAvailable, but also holds for an identity whose registrations the history omits.
+func (s *State) IsUndisturbed(id PhoneID, since time.Duration) bool {
+	return s.IsAvailable(id, since) || !s.GetBinding(id.Identity).hasEvents
+}
+
 func (s *State) applyRegistration(event *history.Event) {
 	binding, phone := s.GetBinding(event.Identity), s.GetPhone(PhoneID{event.Identity, event.Incarnation})
+	binding.hasEvents = true
 	wasPending := phone.LoginTime != Never
 	if wasPending {
 		binding.pendingLogins--
