@@ -193,7 +193,9 @@ func TestPhoneFindsReachableRegion(t *testing.T) {
 		})
 	}
 	isOnlineIn := func(region topology.Region) func(client.Status) bool {
-		return func(status client.Status) bool { return status.State == client.StateOnline && status.Region == region.Name }
+		return func(status client.Status) bool {
+			return status.State == client.StateOnline && status.Region == region.Name
+		}
 	}
 	options := link.getOptions()
 	options.DialContext = refuseTCP

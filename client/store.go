@@ -60,14 +60,20 @@ func (s *store) loadState() error {
 	if err != nil {
 		return err
 	}
-	err = json.Unmarshal(contents, &s.state)
-	switch {
-	case s.state.Version > stateVersion:
-		return fmt.Errorf("%s: format version %d is newer than this program's, %d", path, s.state.Version, stateVersion)
-	case err != nil || s.state.Version != stateVersion || s.state.Device == 0:
-		return fmt.Errorf("%s: file is corrupt; delete it and log in again", path)
+	if s.state, err = parseState(contents); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+func parseState(contents []byte) (state deviceState, err error) {
+	switch err := json.Unmarshal(contents, &state); {
+	case state.Version > stateVersion:
+		return state, fmt.Errorf("format version %d is newer than this program's, %d", state.Version, stateVersion)
+	case err != nil || state.Version != stateVersion || state.Device == 0:
+		return state, errors.New("file is corrupt; delete it and log in again")
 	default:
-		return nil
+		return state, nil
 	}
 }
 
