@@ -61,9 +61,14 @@ type Gateway struct {
 	dialogs sync.Map
 }
 
-// allowLargeDatagrams lifts sipgo's limit of 1,300 bytes per UDP message. A softphone that registered
-// over UDP may not listen on TCP, and loopback carries a whole description in one datagram.
-var allowLargeDatagrams = sync.OnceFunc(func() { sip.UDPMTUSize = math.MaxUint16 })
+// configureLibrary changes the settings that sipgo has only as globals.
+var configureLibrary = sync.OnceFunc(func() {
+	// The default refuses UDP messages above 1,300 bytes. A softphone that registered over UDP may not
+	// listen on TCP, and loopback carries a whole description in one datagram.
+	sip.UDPMTUSize = math.MaxUint16
+	// sipgo logs whole messages, which name both parties.
+	sip.SetDefaultLogger(slog.New(slog.DiscardHandler))
+})
 
 // ParseAddress decodes a SIP endpoint as people write it: IP:PORT, IP, localhost:PORT or a "sip:" URI
 // with one of those.
@@ -101,7 +106,7 @@ func Listen(config Config) (*Gateway, error) {
 	if err := config.Validate(); err != nil {
 		return nil, err
 	}
-	allowLargeDatagrams()
+	configureLibrary()
 	tcp, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(config.Listen))
 	if err != nil {
 		return nil, err

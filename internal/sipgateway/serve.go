@@ -2,7 +2,6 @@ package sipgateway
 
 import (
 	"context"
-	"log/slog"
 	"sync"
 
 	"github.com/emiago/sipgo"
@@ -54,22 +53,14 @@ func (g *Gateway) Serve(ctx context.Context, phone *client.Phone, logIn func(con
 }
 
 func (g *Gateway) newServer(ctx context.Context) (*sipgo.Server, error) {
-	// sipgo logs whole messages, which name both parties.
-	discard := slog.New(slog.DiscardHandler)
-	agent, err := sipgo.NewUA(
-		sipgo.WithUserAgentTransportLayerOptions(sip.WithTransportLayerLogger(discard)),
-		sipgo.WithUserAgentTransactionLayerOptions(
-			sip.WithTransactionLayerLogger(discard),
-			sip.WithTransactionLayerUnhandledResponseHandler(func(*sip.Response) {}),
-		),
-	)
+	agent, err := sipgo.NewUA()
 	if err != nil {
 		return nil, err
 	}
-	if g.client, err = sipgo.NewClient(agent, sipgo.WithClientLogger(discard)); err != nil {
+	if g.client, err = sipgo.NewClient(agent); err != nil {
 		return nil, err
 	}
-	server, err := sipgo.NewServer(agent, sipgo.WithServerLogger(discard))
+	server, err := sipgo.NewServer(agent)
 	if err != nil {
 		return nil, err
 	}
