@@ -126,9 +126,11 @@ func readDescription(path string) (string, error) {
 func runConsole(command *cobra.Command, flags *phoneFlags, config console.Config) (err error) {
 	config.Output, config.Takeover = command.OutOrStdout(), flags.takeover
 	config.IsJSON = config.IsJSON || !console.IsTerminal(os.Stdin)
+	ctx, cancel := context.WithCancel(command.Context())
+	defer cancel()
 	input, warnings := console.NewLineReader(os.Stdin), command.ErrOrStderr()
 	if !config.IsJSON && console.IsTerminal(config.Output) {
-		terminal, err := console.OpenTerminal(os.Stdin, config.Output)
+		terminal, err := console.OpenTerminal(os.Stdin, config.Output, cancel)
 		if err != nil {
 			return markFailure(err)
 		}
@@ -139,7 +141,7 @@ func runConsole(command *cobra.Command, flags *phoneFlags, config console.Config
 	if err != nil {
 		return err
 	}
-	return markFailure(console.Run(command.Context(), config, input))
+	return markFailure(console.Run(ctx, config, input))
 }
 
 func newClientLogger(output io.Writer) *slog.Logger {

@@ -38,10 +38,12 @@ type Terminal struct {
 	*term.Terminal
 	descriptor int
 	savedState *term.State
+	interrupt  func()
 }
 
-// OpenTerminal puts the terminal of input in raw mode, until Close.
-func OpenTerminal(input *os.File, output io.Writer) (*Terminal, error) {
+// OpenTerminal puts the terminal of input in raw mode, until Close. Control-C raises no signal in that
+// mode, so the Terminal calls interrupt for it.
+func OpenTerminal(input *os.File, output io.Writer, interrupt func()) (*Terminal, error) {
 	descriptor := int(input.Fd()) //nolint:gosec // A descriptor fits an int.
 	savedState, err := term.MakeRaw(descriptor)
 	if err != nil {
@@ -54,7 +56,16 @@ func OpenTerminal(input *os.File, output io.Writer) (*Terminal, error) {
 	if width, height, err := term.GetSize(descriptor); err == nil && width > 0 {
 		_ = terminal.SetSize(width, height) // It fails only if the output does.
 	}
-	return &Terminal{terminal, descriptor, savedState}, nil
+	return &Terminal{terminal, descriptor, savedState, interrupt}, nil
+}
+
+// ReadLine is a LineReader.
+func (t *Terminal) ReadLine() (string, error) {
+	line, err := t.Terminal.ReadLine()
+	if errors.Is(err, io.EOF) {
+		t.interrupt()
+	}
+	return line, err
 }
 
 // Close removes the prompt and restores the terminal's mode.

@@ -1,6 +1,7 @@
 package contacts
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -91,7 +92,9 @@ func (s *Store) readBook() (*Book, error) {
 
 func parseBook(contents []byte) (*Book, error) {
 	book := new(Book)
-	if err := json.Unmarshal(contents, book); err != nil {
+	decoder := json.NewDecoder(bytes.NewReader(contents))
+	decoder.DisallowUnknownFields() // A misspelled "blocked" must not unblock anyone.
+	if err := decoder.Decode(book); err != nil {
 		return nil, err
 	}
 	if book.Version != formatVersion {

@@ -1,0 +1,112 @@
+package contacts
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vanterra/mist/client"
+)
+
+func parseAddresses(tb testing.TB) (first, second client.Address) {
+	tb.Helper()
+	require.NoError(tb, first.UnmarshalText([]byte("mist1kv2dq26akyd4zf3rd6csp2ywpreavst2intkjh6gzxhk4oifxxekbw2x")))
+	require.NoError(tb, second.UnmarshalText([]byte("mist1w3mxwik7hj7dvyrd5oxjwcnv3pm4hkgkylvdvzst4ep7yzp2uci3dczd")))
+	return first, second
+}
+
+func TestOpensVersion1(t *testing.T) {
+	contact, blocked := parseAddresses(t)
+	store, err := Open(filepath.Join("testdata", "v1"))
+	require.NoError(t, err)
+	require.Equal(t, "Zoë K", store.GetBook().FindName(contact))
+	require.Equal(t, client.VerdictRing, store.ScreenCall(client.Peer{Address: contact}))
+	require.Equal(t, client.VerdictIgnore, store.ScreenCall(client.Peer{Address: blocked}))
+	require.Equal(t, client.VerdictReject, store.ScreenCall(client.Peer{IsWithheld: true}))
+}
+
+func TestNames(t *testing.T) {
+	first, second := parseAddresses(t)
+	var book Book
+	require.NoError(t, book.Add(" Zoë  K ", first))
+	resolved, err := book.Resolve("ZOE\u0308 k")
+	require.NoError(t, err)
+	require.Equal(t, first, resolved)
+	require.ErrorContains(t, book.Add("zoë k", second), "another address")
+	require.ErrorContains(t, book.Add("a\x1b[2J", second), "control character")
+	require.ErrorContains(t, book.Add(strings.Repeat("a", 97), second), "1 to 96")
+
+	require.NoError(t, book.Add(first.String(), second))
+	resolved, err = book.Resolve(first.String())
+	require.NoError(t, err)
+	require.Equal(t, first, resolved, "a name never shadows an address")
+	_, err = book.Resolve(first.String()[:60] + "a")
+	require.ErrorContains(t, err, "checksum")
+
+	require.NoError(t, book.Remove("ZOË K"))
+	require.ErrorContains(t, book.Remove("Zoë K"), "no contact")
+}
+
+func TestConcurrentEditsAreAllKept(t *testing.T) {
+	const editorCount = 16
+	directory := t.TempDir()
+	address, _ := parseAddresses(t)
+	var editors errgroup.Group
+	for index := range editorCount {
+		editors.Go(func() error {
+			store, err := Open(directory)
+			if err != nil {
+				return err
+			}
+			return store.Edit(func(book *Book) error { return book.Add(fmt.Sprint(index), address) })
+		})
+	}
+	require.NoError(t, editors.Wait())
+	store, err := Open(directory)
+	require.NoError(t, err)
+	require.Len(t, store.GetBook().Contacts, editorCount)
+	info, err := os.Stat(store.path)
+	require.NoError(t, err)
+	require.Equal(t, os.FileMode(0o600), info.Mode())
+}
+
+func TestUnreadableFileKeepsBlocksAndIsNotOverwritten(t *testing.T) {
+	address, _ := parseAddresses(t)
+	for contents, expected := range map[string]string{
+		`{"version": 1, "blocked": [`:   "unexpected EOF",
+		`{"version": 2}`:                `"version" is 2`,
+		`{"version": 1, "blocekd": []}`: `unknown field "blocekd"`,
+	} {
+		store, err := Open(t.TempDir())
+		require.NoError(t, err)
+		require.NoError(t, store.Edit(func(book *Book) error { return book.SetBlocked(address, true) }))
+		require.NoError(t, os.WriteFile(store.path, []byte(contents), 0o600))
+		require.Equal(t, client.VerdictIgnore, store.ScreenCall(client.Peer{Address: address}))
+		require.ErrorContains(t, store.Edit(func(*Book) error { return nil }), expected)
+		kept, err := os.ReadFile(store.path)
+		require.NoError(t, err)
+		require.Equal(t, contents, string(kept))
+	}
+}
+
+func FuzzParseBook(f *testing.F) {
+	contents, err := os.ReadFile(filepath.Join("testdata", "v1", fileName))
+	require.NoError(f, err)
+	f.Add(contents)
+	f.Fuzz(func(t *testing.T, contents []byte) {
+		book, err := parseBook(contents)
+		if err != nil {
+			return
+		}
+		encoded, err := json.Marshal(book)
+		require.NoError(t, err)
+		_, err = parseBook(encoded)
+		require.NoError(t, err)
+	})
+}
