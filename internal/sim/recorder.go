@@ -69,7 +69,7 @@ func (r *recorder) runLoop() {
 		r.pending = append(r.pending, batch.events...)
 		if now := clock.Now(); now >= nextRelease {
 			r.releaseEvents(min(now, slices.Min(r.watermarks)).Sub(r.origin))
-			nextRelease = clock.Now().Add(2 * publishInterval)
+			nextRelease = clock.Now().Add(4 * publishInterval)
 		}
 	}
 	r.releaseEvents(math.MaxInt64)

@@ -192,7 +192,7 @@ func (c *controller) runWorkers(ctx context.Context, symbols *history.Symbols, o
 		if err != nil {
 			return err
 		}
-		defer worker.close()
+		defer worker.socket.Close()
 		c.workers = append(c.workers, worker)
 	}
 	var recording, working sync.WaitGroup
@@ -228,7 +228,6 @@ func (c *controller) runOnWorkers(command func(*worker)) {
 			command(worker)
 			pending.Done()
 		}
-		worker.poller.Wake()
 	}
 	pending.Wait()
 }

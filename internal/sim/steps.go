@@ -143,7 +143,9 @@ func countCalls(w *worker) int { return len(w.calls) }
 // call rate of the last phase, which is less load than that phase.
 func (c *controller) drainCalls(ctx context.Context) error {
 	rate := max(minDrainRate, 2*c.load.Phases[len(c.load.Phases)-1].CallsPerSecond) / float64(c.shardCount)
-	duration := time.Duration(float64(c.sumOverWorkers(countCalls)) / 2 / rate * float64(time.Second))
+	callCount := c.sumOverWorkers(countCalls) / 2
+	c.printProgress("drain: %d calls and attempts are in progress", callCount)
+	duration := time.Duration(float64(callCount) / rate * float64(time.Second))
 	c.runOnWorkers(func(w *worker) { w.startDrain(duration) })
 
 	if _, err := c.waitUntilZero(ctx, "phones to reboot", c.getLongestPowerCut()+stallTimeout, func(w *worker) int {

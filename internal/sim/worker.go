@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"net/netip"
 	"sync/atomic"
@@ -13,7 +12,6 @@ import (
 	"github.com/vanterra/mist/internal/history"
 	"github.com/vanterra/mist/internal/node"
 	"github.com/vanterra/mist/internal/phone"
-	"github.com/vanterra/mist/internal/poll"
 	"github.com/vanterra/mist/internal/sim/accessnet"
 	"github.com/vanterra/mist/internal/sim/population"
 	"github.com/vanterra/mist/internal/sim/wheel"
@@ -24,8 +22,9 @@ import (
 const (
 	// maxWorkers bounds the workers of a shard. It spaces the call numbers of different workers.
 	maxWorkers = 256
-	// publishInterval is how often a worker hands its events to the recorder.
-	publishInterval = 50 * time.Millisecond
+	// publishInterval is how often a worker hands its events to the recorder. It also bounds a sleep,
+	// and therefore the wait of a command.
+	publishInterval = 25 * time.Millisecond
 	// startBatchSize bounds the attempts, roams or logins that one iteration starts. It is small
 	// beside udp.BatchSize, so a worker that is short of CPU delays new work, which is reported as
 	// generator lag, before it drops the packets of work in progress.
@@ -39,7 +38,7 @@ type worker struct {
 	index    int
 	random   *rand.Rand
 	socket   *udp.Socket
-	poller   *poll.Poller
+	sleeper  sleeper
 	network  *accessnet.Network
 	host     *phone.Host
 	commands chan func()
@@ -76,17 +75,9 @@ func newWorker(world *world, index int, identities []history.Identity) (*worker,
 		return nil, err
 	}
 	w := &worker{
-		world: world, index: index, socket: socket, directory: world.initialDirectory,
+		world: world, index: index, socket: socket, sleeper: newSleeper(socket, world.load.Network), directory: world.initialDirectory,
 		random:   population.NewRandom(world.load.Seed, population.StreamWorker, uint64(index*world.shardCount+world.shardIndex)),
 		commands: make(chan func(), 1), timers: wheel.New[timer](clock.Now()), calls: make(map[callKey]call),
-	}
-	if w.poller, err = poll.New(); err != nil {
-		socket.Close()
-		return nil, err
-	}
-	if err := w.poller.Add(socket.Descriptor); err != nil {
-		w.close()
-		return nil, fmt.Errorf("watch the phones' socket: %w", err)
 	}
 	w.network = accessnet.New(socket, world.load.Network, w.random, w.deliverPacket)
 	w.host = phone.NewHost(phone.HostConfig{
@@ -103,15 +94,11 @@ func newWorker(world *world, index int, identities []history.Identity) (*worker,
 	return w, nil
 }
 
-func (w *worker) close() {
-	w.poller.Close()
-	w.socket.Close()
-}
-
 func (w *worker) runLoop() {
 	for !w.isStopped.Load() {
 		datagrams, wait := w.socket.Receive()
 		arrival := clock.Now()
+		w.sleeper.countPackets(arrival, len(datagrams))
 		w.counters.maxSocketWait = max(w.counters.maxSocketWait, wait)
 		for index := range datagrams {
 			w.network.Receive(arrival, &datagrams[index])
@@ -136,7 +123,7 @@ func (w *worker) runLoop() {
 			w.publishEvents(min(w.now, w.getNextArrival(), w.timers.GetHorizon()))
 		}
 		if !hasBacklog && len(datagrams) < udp.BatchSize {
-			w.poller.Wait(w.timers.GetNextExpiry(w.network.GetNextRelease(min(w.nextPublish, w.getNextArrival()))))
+			w.sleeper.sleep(w.timers.GetNextExpiry(w.network.GetNextRelease(min(w.nextPublish, w.getNextArrival()))))
 		}
 	}
 	w.publishEvents(clock.Never)
