@@ -3,6 +3,8 @@ package signaling
 import (
 	"crypto/ed25519"
 
+	uncached "github.com/cloudflare/circl/sign/ed25519"
+
 	"github.com/vanterra/mist/internal/codec"
 	"github.com/vanterra/mist/internal/crypt"
 	"github.com/vanterra/mist/internal/handle"
@@ -58,7 +60,9 @@ func (r *Registration) Parse(source []byte, kind EnvelopeKind) bool {
 // Sign proves that the holder of the phone-lighthouse key also holds the identity key. The layer's
 // AEAD authenticates the other fields.
 func (r *Registration) Sign(privateKey *identity.PrivateKey, key *crypt.Key) {
-	r.Signature = [ed25519.SignatureSize]byte(ed25519.Sign(privateKey[:], deriveChallenge(key)))
+	// crypto/ed25519 caches each key under a weak pointer, which takes quadratic time for the keys of
+	// many phones in one slice.
+	r.Signature = [ed25519.SignatureSize]byte(uncached.Sign(privateKey[:], deriveChallenge(key)))
 }
 
 // VerifySignature checks the proof that Sign made, but not the certificate.
