@@ -164,6 +164,7 @@ const registerOnce = `
 seed = 1
 phones = 24
 population = {register_once = true}
+caller = {timeout = "10s"}
 phase = [{duration = "1ms", calls_per_second = 0, roam_per_minute = 0}]`
 
 func TestEveryIdentityIsCallableAfterACrashAtEveryLevel(t *testing.T) {
