@@ -172,9 +172,10 @@ const (
 	recordCrossed
 	recordRefuse
 
-	// recordReject, recordCancel and recordHangup end a call, and recordHangupAck confirms them. A
-	// caller sends recordHangup only after OutcomeConnected, so it implies recordAck.
+	// The next four end a call, and recordHangupAck confirms them. A caller sends recordHangup only
+	// after OutcomeConnected, so it implies recordAck.
 	recordReject
+	recordRejectBusy
 	recordCancel
 	recordHangup
 	recordHangupAck
@@ -184,9 +185,6 @@ const (
 	recordOfferAnswer
 	recordOfferReject
 	recordOfferCrossed
-
-	// recordRejectBusy is recordReject for a call that rang while the user was busy elsewhere.
-	recordRejectBusy
 )
 
 // record is the plaintext of a body under the call's keys.
@@ -201,7 +199,7 @@ type record struct {
 
 func (r *record) transcode(c *codec.Codec) {
 	codec.Uint8(c, &r.kind)
-	c.Require(r.kind >= recordRinging && r.kind <= recordRejectBusy)
+	c.Require(r.kind >= recordRinging && r.kind <= recordOfferCrossed)
 	codec.Uint32(c, &r.sequence)
 	r.fragment.transcode(c)
 	transcodeData(c, &r.data, recordCapacity)

@@ -1,7 +1,6 @@
 package phone
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -37,9 +36,10 @@ const (
 
 // call is one entry of the call table.
 type call struct {
-	id        CallID
-	side      Side
-	state     callState
+	id    CallID
+	side  Side
+	state callState
+	// finalKind is the message by which this side ends the call.
 	finalKind recordKind
 	// lighthouseTag is the call's reference for refusals in the phone-lighthouse layer.
 	lighthouseTag uint32
@@ -208,8 +208,6 @@ func (p *Phone) startClosing(now clock.Time, c *call) {
 		deadline = now.Add(timing.AnswerTimeout)
 	case c.state > stateRinging:
 		c.finalKind, deadline = recordHangup, now.Add(timing.HangupTimeout)
-	case c.side == SideCallee:
-		c.finalKind = cmp.Or(c.finalKind, recordReject)
 	case c.invite != nil && !c.invite.wasSent:
 		c.close(now)
 		return

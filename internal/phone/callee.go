@@ -60,7 +60,7 @@ func (p *Phone) handleInviteFragment(now clock.Time, via path, delivery *signali
 	if verdict == verdictSilent {
 		return
 	}
-	c := &call{id: b.id, side: SideCallee, peer: delivery.From}
+	c := &call{id: b.id, side: SideCallee, finalKind: recordReject, peer: delivery.From}
 	if c.session, ok = invite.respond(); !ok {
 		return
 	}
@@ -174,7 +174,7 @@ func (p *Phone) Reject(now clock.Time, id CallID) error {
 	return err
 }
 
-// RejectBusy is like Reject, but gives the caller OutcomeBusy.
+// RejectBusy declines a ringing call so that the caller gets OutcomeBusy.
 func (p *Phone) RejectBusy(now clock.Time, id CallID) error {
 	c, err := p.findRingingCall(id)
 	if err == nil {

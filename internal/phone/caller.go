@@ -173,9 +173,7 @@ func (p *Phone) handleResponse(now clock.Time, c *call, via path, r *record) {
 		p.acceptEnd(now, c, via, ReasonDeclined)
 	case recordRejectBusy:
 		p.reportRingback(now, c)
-		p.reportEnd(c, OutcomeBusy, ReasonCalleeBusy)
-		c.close(now)
-		p.acceptEnd(now, c, via, ReasonNone)
+		p.acceptEnd(now, c, via, ReasonCalleeBusy)
 	case recordAnswer:
 		p.reportRingback(now, c)
 		if description, isComplete := c.incoming.add(r.fragment, r.data); isComplete && len(description) <= MaxDescriptionSize {

@@ -123,7 +123,7 @@ const (
 	ReasonDeclined
 	// ReasonWithheldRefused means that the callee accepts no call with a withheld caller ID.
 	ReasonWithheldRefused
-	// ReasonCalleeBusy means that the callee has reached Config.MaxCalls.
+	// ReasonCalleeBusy means that the callee has reached Config.MaxCalls, or called RejectBusy.
 	ReasonCalleeBusy
 	// ReasonOverload means that a router refused the attempt, or that a portal throttled it.
 	ReasonOverload

@@ -98,7 +98,11 @@ func (p *Phone) handleLateRecord(now clock.Time, c *call, via path, r *record) {
 // acceptEnd ends the call on the peer's initiative, unless it has ended already, and confirms it.
 func (p *Phone) acceptEnd(now clock.Time, c *call, via path, reason Reason) {
 	if c.state != stateClosed {
-		p.reportEnd(c, OutcomeRejected, reason)
+		outcome := OutcomeRejected
+		if reason == ReasonCalleeBusy {
+			outcome = OutcomeBusy
+		}
+		p.reportEnd(c, outcome, reason)
 		c.close(now)
 	}
 	p.respondWith(now, c, via, record{kind: recordHangupAck})

@@ -116,6 +116,11 @@ func (c *Call) Answer() error {
 // Reject declines at the callee.
 func (c *Call) Reject() error { return c.act(phone.SideCallee, "reject", (*phone.Phone).Reject) }
 
+// RejectBusy declines at the callee, as busy.
+func (c *Call) RejectBusy() error {
+	return c.act(phone.SideCallee, "reject as busy", (*phone.Phone).RejectBusy)
+}
+
 // Cancel abandons the attempt at the caller.
 func (c *Call) Cancel() error { return c.act(phone.SideCaller, "cancel", (*phone.Phone).Cancel) }
 
