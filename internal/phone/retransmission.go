@@ -20,7 +20,8 @@ type path struct {
 
 // retransmitter is the state of one message that is repeated until it is answered.
 type retransmitter struct {
-	timer clock.Time
+	// startTime is the time of the first transmission, and timer that of the next.
+	startTime, timer clock.Time
 	// tags holds the access-layer tags of the last two transmissions. Each transmission has a fresh
 	// one, because a constant tag would link the portals before and after a roam.
 	tags              [2]uint32
@@ -33,15 +34,21 @@ func (r *retransmitter) hasTag(tag uint32) bool {
 }
 
 // startTransmission counts a transmission through one of usable, which must not be empty, and sets
-// the timer for the next. A retransmission changes portal and probes the one that stayed silent.
+// the timer for the next. A retransmission changes portal. It also probes each portal that has been
+// silent since the first transmission, so that the following ones avoid a dead portal.
 func (p *Phone) startTransmission(now clock.Time, r *retransmitter, usable attachmentSet, schedule timing.Schedule) path {
 	next := path{attachmentIndex: int(p.preferredIndex), tag: drawNonzero[uint32](p.host.config.Random)}
 	if r.transmissionCount > 0 {
 		next.attachmentIndex, next.flags = 1-int(r.attachmentIndex), wire.FlagRetransmission
 	}
 	next.attachmentIndex = p.selectAttachment(next.attachmentIndex, usable)
-	if previous := int(r.attachmentIndex); r.transmissionCount > 0 && now.Sub(p.attachments[previous].receiveTime) > timing.PortalSilence {
-		p.probeAttachment(now, previous)
+	if r.transmissionCount == 0 {
+		r.startTime = now
+	}
+	for index := range p.attachments {
+		if r.transmissionCount > 0 && p.attachments[index].receiveTime <= r.startTime {
+			p.probeAttachment(now, index)
+		}
 	}
 	r.transmissionCount = increment(r.transmissionCount)
 	r.attachmentIndex, r.tags = uint8(next.attachmentIndex), [2]uint32{next.tag, r.tags[0]}

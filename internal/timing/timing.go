@@ -150,8 +150,6 @@ const (
 const (
 	// KeepaliveJitter is the most by which a phone shortens KeepaliveInterval.
 	KeepaliveJitter = time.Second
-	// PortalSilence is the silence after which a retransmission also probes the portal.
-	PortalSilence = 2 * time.Second
 	// MaxClockUncertainty is the handshake duration above which a phone samples the portal's clock again.
 	MaxClockUncertainty = time.Second
 	// IsolationTimeout is how long a phone keeps a portal that has no relay.
