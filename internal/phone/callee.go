@@ -34,8 +34,8 @@ func (p *Phone) mayRing(now clock.Time, delivery *signaling.Delivery) bool {
 
 func (p *Phone) handleInviteFragment(now clock.Time, via path, delivery *signaling.Delivery, b *body) {
 	if c := p.findCall(b.id); c != nil {
-		// The caller has no response yet.
-		if c.side == SideCallee && c.state <= stateClosing && c.session.noiseResponse != nil && b.fragment.isLast() && c.shouldRespond(now, via) {
+		isUnconfirmed := c.side == SideCallee && c.state <= stateClosing && c.session.noiseResponse != nil
+		if isUnconfirmed && b.fragment.isLast() && (p.isUrgent(now, delivery.Age) || c.shouldRespond(now, via)) {
 			p.sendStateMessage(now, c, via)
 		}
 		return

@@ -1,6 +1,8 @@
 package phone
 
 import (
+	"time"
+
 	"github.com/vanterra/mist/internal/clock"
 	"github.com/vanterra/mist/internal/signaling"
 	"github.com/vanterra/mist/internal/timing"
@@ -21,7 +23,12 @@ func (p *Phone) transmitCall(now clock.Time, c *call) {
 	case c.state == stateInviting && c.invite.isRefused:
 		c.timer = clock.Never
 	case c.state == stateInviting:
-		p.sendInvite(now, c, p.startTransmission(now, &c.retransmitter, usable, timing.InviteSchedule))
+		via := p.startTransmission(now, &c.retransmitter, usable, timing.InviteSchedule)
+		p.sendInvite(now, c, via)
+		if p.isUrgent(now, now.Sub(c.invite.startTime)) && len(c.invite.message) <= inviteCapacity {
+			via.attachmentIndex, via.tag = p.selectAttachment(1-via.attachmentIndex, usable), 0
+			p.sendInvite(now, c, via)
+		}
 	case c.invite != nil && c.transmissionCount == maxBlindCancelCount:
 		c.abandon(now)
 	case c.invite != nil:
@@ -32,6 +39,13 @@ func (p *Phone) transmitCall(now clock.Time, c *call) {
 	default:
 		p.sendStateMessage(now, c, p.startTransmission(now, &c.retransmitter, usable, timing.InCallSchedule))
 	}
+}
+
+// isUrgent reports whether an attempt of this age has probably lost two transmissions and can still
+// ring in time. Its INVITE is then sent twice, and every copy draws a response: a router learns of a
+// silent failure only by losing a frame, so on a quiet network each dead link costs one.
+func (p *Phone) isUrgent(now clock.Time, age time.Duration) bool {
+	return age >= timing.UrgentAgeStart && age < timing.UrgentAgeEnd && p.getThrottle(now) == 0
 }
 
 // resumeCalls repeats every call's message at once and resets its backoff, when the phone can send

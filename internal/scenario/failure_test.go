@@ -175,6 +175,7 @@ func TestPhoneReplacesAFailedPortal(t *testing.T) {
 			network, alice, bob := startPair(t)
 			failed, survivor := bob.GetPortals()[0], bob.GetPortals()[1]
 			test.fail(network, failed)
+			t.Cleanup(failed.Restart)
 			require.True(t, network.RunUntil(hasReplaced(bob, failed), test.timeout))
 
 			// The replacement alone now keeps the phone reachable.
@@ -187,7 +188,7 @@ func TestPhoneReplacesAFailedPortal(t *testing.T) {
 func TestPhoneStaysReachableWhileBothItsPortalsDrain(t *testing.T) {
 	network, alice, bob := startPair(t)
 	for _, portal := range bob.GetPortals() {
-		portal.Drain()
+		drain(t, portal)
 	}
 	for range 20 {
 		requireRing(t, network, alice, bob)

@@ -130,6 +130,13 @@ func hasReplaced(p *simnet.Phone, portal *simnet.Router) func() bool {
 	}
 }
 
+// drain drains portal until the end of the test.
+func drain(t *testing.T, portal *simnet.Router) {
+	t.Helper()
+	portal.Drain()
+	t.Cleanup(portal.Restart)
+}
+
 // crashLeader crashes the leader of p's lighthouse group and waits for the next.
 func crashLeader(network *simnet.Network, p *simnet.Phone) {
 	network.GetLeader(p.Identity.Group).Crash()

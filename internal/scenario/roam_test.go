@@ -40,7 +40,7 @@ func TestInviteHeldAcrossAPortalReplacementIsNotDelivered(t *testing.T) {
 	network.Run(time.Second)
 	alice.PowerOff()
 	drained := bob.GetPortals()[0]
-	drained.Drain()
+	drain(t, drained)
 	network.WaitUntil(hasReplaced(bob, drained))
 
 	held.Release()
@@ -53,7 +53,7 @@ func TestLateTeardownLeavesTheNewBinding(t *testing.T) {
 	network, alice, bob := startPair(t)
 	drained := bob.GetPortals()[0]
 	teardown := network.Hold(simnet.From(bob), simnet.To(drained), simnet.OfClass(node.ClassControl))
-	drained.Drain()
+	drain(t, drained)
 	network.WaitUntil(hasReplaced(bob, drained))
 	require.True(t, teardown.HasMatched())
 	requireRing(t, network, alice, bob)

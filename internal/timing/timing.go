@@ -166,6 +166,9 @@ const (
 
 // Calls.
 const (
+	// UrgentAgeStart and UrgentAgeEnd bound the ages at which an invite and its response are duplicated.
+	UrgentAgeStart = 650 * time.Millisecond
+	UrgentAgeEnd   = 2 * time.Second
 	// RefusalGrace is how long a caller waits for an earlier invite after a router refused a later one.
 	RefusalGrace = 600 * time.Millisecond
 	// DuplicateWindow is the time within which the two copies of a retransmission draw one response.
