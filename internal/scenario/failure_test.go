@@ -76,17 +76,26 @@ func TestHangupArrivesAfterARouterOnThePathCrashes(t *testing.T) {
 	}
 }
 
-func TestCallRingsRightAfterASilentFailureAtEveryLevel(t *testing.T) {
-	for seed := range uint64(16) {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			network, alice, bob := startSeededPair(t, seed)
-			victim := []*simnet.Phone{alice, bob}[seed%2]
-			victim.GetPortals()[seed/2%2].Pause()
-			network.GetGroup(topology.Relay, victim.Region)[seed/4%2].Pause()
-			network.GetLevel(topology.Spine)[seed/4].Pause()
-			network.GetLeader(victim.Identity.Group).Pause()
-			requireRing(t, network, alice, bob)
-		})
+// selectRouters returns one router of each level that may carry the calls of victim.
+func selectRouters(network *simnet.Network, victim *simnet.Phone, choice uint64) []*simnet.Router {
+	return []*simnet.Router{
+		victim.GetPortals()[choice%2],
+		network.GetGroup(topology.Relay, victim.Region)[choice/2%2],
+		network.GetLevel(topology.Spine)[choice/2%4],
+		network.GetLeader(victim.Identity.Group),
+	}
+}
+
+// No other traffic reveals the failure, so the attempt's own transmissions must.
+func TestCallRingsInTimeRightAfterASilentFailure(t *testing.T) {
+	for levelIndex, level := range []string{"portal", "relay", "spine", "lighthouse"} {
+		for seed := range uint64(8) {
+			t.Run(fmt.Sprintf("%s, seed %d", level, seed), func(t *testing.T) {
+				network, alice, bob := startSeededPair(t, seed)
+				selectRouters(network, network.Phones[seed%2], seed/2)[levelIndex].Pause()
+				requireRing(t, network, alice, bob)
+			})
+		}
 	}
 }
 
