@@ -84,7 +84,7 @@ func runCluster(ctx context.Context, options cluster.Options, output io.Writer) 
 func newClusterGenerateCommand() *cobra.Command {
 	var options cluster.GenerateOptions
 	command := &cobra.Command{
-		Use:     "generate --output DIR HOST[@SITE]...",
+		Use:     "generate --output DIR HOST[@SITE][=LEVEL]...",
 		Short:   "Write a test network that is spread over several machines",
 		Example: "  mist cluster generate --topology medium --output net a@east b@east c@west d@north\n  mist cluster up --from net --host a --data-dir /var/tmp/mist   # on each host",
 		Args:    cobra.MinimumNArgs(1),

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -33,11 +32,20 @@ type Host struct {
 	// Site names the machine's failure domain.
 	Site    string
 	Address netip.Addr
+	// Level is the only level that the machine runs, or zero if it runs any.
+	Level topology.Level
 }
 
-// ResolveHost decodes "NAME" or "NAME@SITE", where NAME is an IP address or a host name.
+func (h Host) acceptsLevel(level topology.Level) bool { return h.Level == 0 || h.Level == level }
+
+// ResolveHost decodes "NAME[@SITE][=LEVEL]", where NAME is an IP address or a host name.
 func ResolveHost(ctx context.Context, text string) (Host, error) {
-	name, site, _ := strings.Cut(strings.TrimSpace(text), "@")
+	location, levelName, hasLevel := strings.Cut(strings.TrimSpace(text), "=")
+	level, err := topology.ParseLevel(levelName)
+	if hasLevel && err != nil {
+		return Host{}, fmt.Errorf("host %q: %w", text, err)
+	}
+	name, site, _ := strings.Cut(location, "@")
 	addresses, err := net.DefaultResolver.LookupNetIP(ctx, "ip", name)
 	if err != nil {
 		return Host{}, fmt.Errorf("host %q: %w", text, err)
@@ -46,7 +54,7 @@ func ResolveHost(ctx context.Context, text string) (Host, error) {
 		addresses[index] = addresses[index].Unmap()
 	}
 	// The order puts IPv4 first.
-	return Host{name, site, slices.MinFunc(addresses, netip.Addr.Compare)}, nil
+	return Host{name, site, slices.MinFunc(addresses, netip.Addr.Compare), level}, nil
 }
 
 // GenerateOptions describes a test network on separate machines.
@@ -70,8 +78,10 @@ func Generate(options GenerateOptions) (*Manifest, error) {
 	if limit := (hostPortLimit - firstHostPort) / portsPerRouter; len(spec.Routers) > limit {
 		return nil, fmt.Errorf("%s: has %d routers, and there are ports for %d", spec.Source, len(spec.Routers), limit)
 	}
-	if len(options.Hosts) == 0 {
-		return nil, errors.New("no host is given")
+	for _, level := range topology.Levels {
+		if !slices.ContainsFunc(options.Hosts, func(host Host) bool { return host.acceptsLevel(level) }) {
+			return nil, fmt.Errorf("no host is given for the level %s", level)
+		}
 	}
 	spec.TestNetwork = true
 	configs := make([]bundle.Config, len(spec.Routers))
@@ -117,7 +127,8 @@ func placeRouters(routers []topology.RouterSpec, hosts []Host) []Host {
 				{host.Site, host.Name, 0, ""},
 			}
 		}
-		placement[index] = slices.MinFunc(hosts, func(a, b Host) int {
+		candidates := slices.DeleteFunc(slices.Clone(hosts), func(host Host) bool { return !host.acceptsLevel(router.Level) })
+		placement[index] = slices.MinFunc(candidates, func(a, b Host) int {
 			scopesA, scopesB := listScopes(a), listScopes(b)
 			return slices.CompareFunc(scopesA[:], scopesB[:], func(a, b scope) int { return cmp.Compare(counts[a], counts[b]) })
 		})

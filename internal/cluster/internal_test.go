@@ -106,3 +106,19 @@ func FuzzManifest(f *testing.F) {
 		}
 	})
 }
+
+func TestHostWithALevelRunsNoOther(t *testing.T) {
+	spec, err := topology.LoadSpec("small")
+	require.NoError(t, err)
+	var hosts []Host
+	for index, level := range topology.Levels {
+		host, err := ResolveHost(t.Context(), fmt.Sprintf("127.0.0.%d@east=%s", index+1, level))
+		require.NoError(t, err)
+		hosts = append(hosts, host)
+	}
+	for index, host := range placeRouters(spec.Routers, hosts) {
+		require.Equal(t, spec.Routers[index].Level, host.Level)
+	}
+	_, err = Generate(GenerateOptions{Hosts: hosts[1:], OutputDirectory: t.TempDir()})
+	require.ErrorContains(t, err, "no host is given for the level portal")
+}
