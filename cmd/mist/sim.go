@@ -69,6 +69,9 @@ func (f *simFlags) runSimulation(command *cobra.Command, workloadPath string) (e
 	if options.Workload, err = workload.Load(workloadPath); err != nil {
 		return err
 	}
+	if f.auditSampleSize < 0 {
+		return errors.New("--audit-sample: must not be negative")
+	}
 	if options.Shard, err = f.parseShard(); err != nil {
 		return err
 	}

@@ -131,7 +131,7 @@ recover_after = "100ms"`)
 		`"login"`, `"address":"mist1`, `"register_ack"`, `"roam_delay"`, `"power_off"`, `"call_start"`, `"ring"`, `"ringback"`,
 		`"connected"`, `"cancelled"`, `"declined"`, `"timed_out"`, `"callee_connected"`, `"hangup"`, `"call_end"`,
 	} {
-		require.True(t, strings.Contains(recorded.String(), expected), "the history lacks %s", expected)
+		require.Positive(t, strings.Count(recorded.String(), expected), "the history lacks %s", expected)
 	}
 	path := filepath.Join(t.TempDir(), "history.jsonl")
 	require.NoError(t, os.WriteFile(path, recorded.Bytes(), 0o600))

@@ -96,10 +96,12 @@ func (m *members) handleDatagram(now clock.Time, datagram *udp.Datagram) {
 
 func (m *members) handleEvents() {
 	for event, found := m.host.PollEvent(); found; event, found = m.host.PollEvent() {
-		if event.Kind == phone.EventRegistered {
+		switch event.Kind {
+		case phone.EventRegistered:
 			m.phones[event.Phone.GetIndex()].isRegistered = true
-		} else if event.Kind == phone.EventRing {
+		case phone.EventRing:
 			_ = event.Phone.Reject(m.now, event.Call) // The call may have ended already.
+		default:
 		}
 	}
 }

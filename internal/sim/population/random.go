@@ -20,7 +20,7 @@ const (
 // NewRandom returns the generator for one index of a stream. It models behavior and must not
 // generate keys.
 func NewRandom(seed int64, stream Stream, index uint64) *rand.Rand {
-	return rand.New(rand.NewPCG(mixBits(uint64(seed)+mixBits(uint64(stream))), mixBits(index))) //nolint:gosec // See above.
+	return rand.New(rand.NewPCG(mixBits(uint64(seed)+mixBits(uint64(stream))), mixBits(index)))
 }
 
 // mixBits is the SplitMix64 finalizer. Without it, consecutive indexes would give correlated draws.

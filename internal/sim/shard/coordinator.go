@@ -47,8 +47,8 @@ type coordinator struct {
 	lastSeen []clock.Time
 }
 
-func startCoordinator(config Config) (*coordinator, error) {
-	listener, err := net.Listen("tcp", config.Coordinator)
+func startCoordinator(ctx context.Context, config Config) (*coordinator, error) {
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", config.Coordinator)
 	if err != nil {
 		return nil, fmt.Errorf("listen as the shards' coordinator: %w", err)
 	}
@@ -61,8 +61,7 @@ func startCoordinator(config Config) (*coordinator, error) {
 		_ = listener.Close()
 		return nil, fmt.Errorf("start the shards' coordinator: %w", err)
 	}
-	var ctx context.Context
-	ctx, c.closeConnections = context.WithCancel(context.Background())
+	ctx, c.closeConnections = context.WithCancel(ctx)
 	c.connections.Go(func() {
 		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
 			context.AfterFunc(ctx, func() { _ = connection.Close() })

@@ -76,7 +76,7 @@ func Join(ctx context.Context, config Config) (*Member, error) {
 	m := &Member{request: Request{Index: config.Index, Count: config.Count, Fingerprint: config.Fingerprint, Session: rand.Text()}}
 	var err error
 	if config.Index == 0 {
-		if m.coordinator, err = startCoordinator(config); err != nil {
+		if m.coordinator, err = startCoordinator(ctx, config); err != nil {
 			return nil, err
 		}
 	}
@@ -93,7 +93,10 @@ func Join(ctx context.Context, config Config) (*Member, error) {
 	now := clock.Now()
 	m.Nonce, m.Origin = m.reply.Nonce, now-(m.bounds.GetEarliest(now)+m.bounds.GetLatest(now))/2
 	m.polling.Go(func() {
-		for m.synchronize(ctx) == nil && waitForInterval(ctx) == nil {
+		for waitForInterval(ctx) == nil {
+			if m.synchronize(ctx) != nil {
+				return
+			}
 		}
 	})
 	return m, nil
