@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"math"
+	"net/netip"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -13,7 +14,9 @@ import (
 
 func newRouterInitCommand() *cobra.Command {
 	var directory string
-	var port uint16
+	var listenAddress netip.AddrPort
+	var adminIP netip.Addr
+	config := bundle.NewDefaultConfig()
 	command := &cobra.Command{
 		Use:   "init LEVEL NAME",
 		Short: "Create a router's key and configuration, and print its request for the authority",
@@ -26,14 +29,15 @@ func newRouterInitCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if limit := uint16(math.MaxUint16 - bundle.AdminPortOffset); port == 0 || port > limit {
-				return fmt.Errorf("--port: is %d, expected 1 to %d", port, limit)
+			if limit := uint16(math.MaxUint16 - bundle.AdminPortOffset); listenAddress.Port() == 0 || listenAddress.Port() > limit {
+				return fmt.Errorf("--listen: has port %d, expected 1 to %d", listenAddress.Port(), limit)
 			}
+			config.SetListeners(level, listenAddress, adminIP)
 			request, err := bundle.CreateRequest(directory, arguments[1])
 			if err != nil {
 				return err
 			}
-			if err := bundle.CreateConfig(directory, level, port); err != nil {
+			if err := bundle.CreateConfig(directory, &config); err != nil {
 				return err
 			}
 			_, err = command.OutOrStdout().Write(request)
@@ -41,7 +45,9 @@ func newRouterInitCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&directory, "dir", ".", "the router's directory")
-	command.Flags().Uint16Var(&port, "port", bundle.DefaultPort, "port of links or UDP; WebSocket uses the next one, and admin the one after")
+	command.Flags().TextVar(&listenAddress, "listen", netip.MustParseAddrPort("0.0.0.0:7400"),
+		"local `IP:PORT` of links or UDP; WebSocket uses the next port, and admin the one after")
+	command.Flags().TextVar(&adminIP, "admin-ip", config.Listen.Admin.Addr(), "local `IP` of the admin listener")
 	return command
 }
 

@@ -39,19 +39,13 @@ func CreateRequest(directory, name string) ([]byte, error) {
 	return pki.CreateRequest(name, key)
 }
 
-// DefaultPort is the port of links and of UDP traffic in a new configuration.
-const DefaultPort = 7400
-
-// CreateConfig writes ConfigFile for a router of the level that listens on all addresses. It keeps an
-// existing file.
-func CreateConfig(directory string, level topology.Level, port uint16) error {
+// CreateConfig writes config to ConfigFile in directory. It keeps an existing file.
+func CreateConfig(directory string, config *Config) error {
 	path := filepath.Join(directory, ConfigFile)
 	if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	config := NewDefaultConfig()
-	config.SetListeners(level, netip.AddrPortFrom(netip.IPv4Unspecified(), port), config.Listen.Admin.Addr())
-	return tomlfile.Write(path, &config)
+	return tomlfile.Write(path, config)
 }
 
 // The conventional offsets of a router's ports from the port of its links or its UDP traffic.

@@ -1,5 +1,7 @@
 package topology
 
+import "slices"
+
 // A bootstrap file lists a few portals in each of a few regions: enough to survive outages, and small
 // enough to paste.
 const (
@@ -30,13 +32,16 @@ func (n *Network) GetDirectory() *Directory {
 		Version: n.DirectoryVersion, Authorities: n.Authorities, HandleEpoch: n.HandleEpoch,
 		Spines: n.listGroupKeys(Spine), Lighthouses: n.listGroupKeys(Lighthouse), Slots: n.Slots,
 	}
+	directory.Spines = slices.DeleteFunc(directory.Spines, func(key GroupKey) bool {
+		return !slices.ContainsFunc(n.Nodes, func(node Node) bool { return node.Level == Spine && node.Group == key.ID && node.isListed() })
+	})
 	for _, group := range n.Groups {
 		if group.Level != Relay {
 			continue
 		}
 		region := Region{ID: group.Key.ID, Name: group.Name, KeyGeneration: group.Key.Generation}
 		for index := range n.Nodes {
-			if node := &n.Nodes[index]; node.Level == Portal && node.Group == region.ID && !node.Revoked {
+			if node := &n.Nodes[index]; node.Level == Portal && node.Group == region.ID && node.isListed() {
 				region.Portals = append(region.Portals, PortalEntry{node.ID, node.Spec.UDP, node.Spec.WebSocketURL, node.StaticKey})
 			}
 		}
@@ -46,6 +51,8 @@ func (n *Network) GetDirectory() *Directory {
 	}
 	return directory
 }
+
+func (n *Node) isListed() bool { return !n.Revoked && !n.Spec.Retiring }
 
 // GetBootstrap returns the first portals of regions spread evenly over the directory.
 func (d *Directory) GetBootstrap() *Bootstrap {

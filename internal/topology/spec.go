@@ -42,6 +42,9 @@ type RouterSpec struct {
 	UDP []netip.AddrPort `toml:"udp,omitempty"`
 	// WebSocketURL is the public fallback endpoint of a portal.
 	WebSocketURL string `toml:"websocket_url,omitempty"`
+	// Retiring takes a portal out of the directory, or a spine group if all its members have it. The
+	// routers keep working while their phones move elsewhere.
+	Retiring bool `toml:"retiring,omitempty"`
 	// AdminAddress is the host:port at which `mist status` reaches the router. No bundle holds it.
 	AdminAddress string `toml:"admin_address,omitempty"`
 }

@@ -95,6 +95,9 @@ func (r *RouterSpec) validate() error {
 			return fmt.Errorf("admin_address: %w", err)
 		}
 	}
+	if r.Retiring && r.Level != Portal && r.Level != Spine {
+		return fmt.Errorf("retiring: only phones' choice of portals and spine groups can change, and this is a %s", r.Level)
+	}
 	if r.Level == Portal {
 		return r.validatePortal()
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/vanterra/mist/client"
 	"github.com/vanterra/mist/internal/audit"
 	"github.com/vanterra/mist/internal/authority"
+	"github.com/vanterra/mist/internal/authority/authoritytest"
 	"github.com/vanterra/mist/internal/cluster"
 	"github.com/vanterra/mist/internal/identity"
 	"github.com/vanterra/mist/internal/localphone"
@@ -77,18 +78,15 @@ func LogIn(tb testing.TB, network *cluster.Cluster, displayName string, options 
 // the cluster's own, each router installs it at its next reload or start.
 func Publish(tb testing.TB, network *cluster.Cluster, outputDirectory string, edit func(portal *topology.RouterSpec)) {
 	tb.Helper()
-	spec, err := topology.LoadSpec(network.GetTopologyPath())
-	require.NoError(tb, err)
-	for index := range spec.Routers {
-		if spec.Routers[index].Level == topology.Portal {
-			edit(&spec.Routers[index])
+	authoritytest.Publish(tb, network.Manifest, func(_ *authority.Authority, publication *authority.Publication) error {
+		publication.OutputDirectory = outputDirectory
+		for index := range publication.Spec.Routers {
+			if router := &publication.Spec.Routers[index]; router.Level == topology.Portal {
+				edit(router)
+			}
 		}
-	}
-	require.NoError(tb, authority.Update(network.GetAuthorityPath(), func(signer *authority.Authority) error {
-		return signer.Publish(authority.Publication{
-			Spec: spec, OutputDirectory: outputDirectory, Now: time.Now(), CertificateLifetime: authority.DefaultCertificateLifetime,
-		})
-	}))
+		return nil
+	})
 }
 
 // Secrets collects what an audit must search for.

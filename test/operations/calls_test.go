@@ -1,0 +1,132 @@
+package operations
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/mist/client"
+	"github.com/vanterra/mist/internal/authority"
+	"github.com/vanterra/mist/internal/localphone/localphonetest"
+	"github.com/vanterra/mist/internal/topology"
+)
+
+// callInterval keeps one caller within its quota.
+const callInterval = 500 * time.Millisecond
+
+var twoRegions = topology.Shape{LighthouseGroups: 1, SpineGroups: 1, SpinesPerGroup: 2, Regions: 2, RelaysPerRegion: 2, PortalsPerRegion: 3}
+
+func connectCall(ctx context.Context, caller, callee localphonetest.Member) (outgoing, incoming *client.Call, err error) {
+	if outgoing, err = caller.Dial(ctx, callee.GetAddress(), nil, client.DialOptions{}); err != nil {
+		return nil, nil, err
+	}
+	select {
+	case incoming = <-callee.Incoming():
+		return outgoing, incoming, incoming.Answer(ctx, nil)
+	case <-outgoing.Done():
+		return nil, nil, fmt.Errorf("call ended before it rang: %+v", outgoing.GetResult())
+	}
+}
+
+func hangUp(ctx context.Context, own, peer *client.Call) error {
+	if err := own.HangUp(ctx); err != nil {
+		return fmt.Errorf("hang up: %w", err)
+	}
+	if reason := peer.GetEndReason(); reason != client.ReasonPeerHangup {
+		return fmt.Errorf("the peer's call ended with reason %q", reason)
+	}
+	return nil
+}
+
+// runWithCalls requires that one call lasts through procedure, and that every one of a continuous
+// series of calls connects, including two after it.
+func (n *network) runWithCalls(procedure func(*network)) {
+	t := n.t
+	var members []localphonetest.Member
+	for index := range 4 {
+		members = append(members, localphonetest.LogIn(t, n.Cluster, fmt.Sprint("member ", index), client.Options{}))
+	}
+	// A network change makes a phone fetch the directory at once, not at its next keepalive.
+	n.waitForPhones = func() {
+		_, expected, err := n.ReadDirectory()
+		require.NoError(t, err)
+		for _, member := range members {
+			member.ReportNetworkChange()
+			require.Eventually(t, func() bool {
+				cached, _ := os.ReadFile(filepath.Join(member.GetDirectory(), authority.DirectoryFile))
+				return bytes.Equal(expected, cached)
+			}, timeout, pollInterval)
+			member.ReportNetworkChange()
+			require.NoError(t, member.WaitOnline(localphonetest.NewContext(t)))
+		}
+	}
+	longOutgoing, longIncoming, err := connectCall(localphonetest.NewContext(t), members[0], members[1])
+	require.NoError(t, err)
+
+	var isFinished atomic.Bool
+	result := make(chan error, 1)
+	go func() {
+		var err error
+		for remainingCount := 2; remainingCount > 0 && err == nil; <-time.After(callInterval) {
+			if isFinished.Load() {
+				remainingCount--
+			}
+			err = completeCall(t.Context(), members[2], members[3])
+		}
+		result <- err
+	}()
+	procedure(n)
+	isFinished.Store(true)
+	require.NoError(t, <-result)
+	require.NoError(t, hangUp(localphonetest.NewContext(t), longOutgoing, longIncoming))
+	n.waitUntilHealthy()
+}
+
+func completeCall(ctx context.Context, caller, callee localphonetest.Member) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	outgoing, incoming, err := connectCall(ctx, caller, callee)
+	if err != nil {
+		return err
+	}
+	return hangUp(ctx, outgoing, incoming)
+}
+
+func TestProceduresKeepCalls(t *testing.T) {
+	t.Parallel()
+	for name, procedure := range map[string]func(*network){
+		"rolling_restart": (*network).restartEveryRouter,
+		"key_replacement": (*network).replaceGroupKeys,
+		"topology_change": (*network).changeTopology,
+		"seizure":         (*network).respondToSeizure,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			startNetwork(t, twoRegions, topology.DefaultHandleEpoch).runWithCalls(procedure)
+		})
+	}
+}
+
+func TestRevokedMemberIsCutOff(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, twoRegions, topology.DefaultHandleEpoch)
+	revoked, other := localphonetest.LogIn(t, n.Cluster, "revoked", client.Options{}), localphonetest.LogIn(t, n.Cluster, "other", client.Options{})
+	require.NoError(t, completeCall(t.Context(), revoked, other))
+	n.publishChange("revoke-member", revoked.GetAddress().String())
+	for _, pair := range [][2]localphonetest.Member{{other, revoked}, {revoked, other}} {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		_, _, err := connectCall(ctx, pair[0], pair[1])
+		cancel()
+		require.Error(t, err)
+	}
+	require.NoError(t, revoked.Close())
+	err := localphonetest.StartPhone(t, revoked.Profile, client.Options{}).Login(localphonetest.NewContext(t))
+	require.ErrorIs(t, err, client.ErrDenied)
+}

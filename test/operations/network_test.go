@@ -1,0 +1,166 @@
+// Package operations tests the procedures of docs/operations.md and docs/runbook.md on real routers,
+// through the commands that an operator types.
+package operations
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/mist/internal/authority"
+	"github.com/vanterra/mist/internal/bundle"
+	"github.com/vanterra/mist/internal/cluster"
+	"github.com/vanterra/mist/internal/cluster/clustertest"
+	"github.com/vanterra/mist/internal/localphone/localphonetest"
+	"github.com/vanterra/mist/internal/status"
+	"github.com/vanterra/mist/internal/tomlfile"
+	"github.com/vanterra/mist/internal/topology"
+)
+
+const timeout, pollInterval = localphonetest.Timeout, 50 * time.Millisecond
+
+// runMist returns the command's standard output, and an error that holds its standard error.
+func runMist(t *testing.T, arguments ...string) (string, error) {
+	t.Helper()
+	var diagnostics strings.Builder
+	command := exec.Command(clustertest.BuildBinary(t), arguments...)
+	command.Stderr = &diagnostics
+	output, err := command.Output()
+	if err != nil {
+		err = fmt.Errorf("mist %s: %w: %s%s", strings.Join(arguments, " "), err, output, &diagnostics)
+	}
+	return string(output), err
+}
+
+func mustRunMist(t *testing.T, arguments ...string) string {
+	t.Helper()
+	output, err := runMist(t, arguments...)
+	require.NoError(t, err)
+	return output
+}
+
+// network is a running cluster in the hands of its operator.
+type network struct {
+	*cluster.Cluster
+	t    *testing.T
+	spec *topology.Spec
+	// lastAddress is the highest address in use.
+	lastAddress netip.Addr
+	// waitForPhones returns once every phone has followed the current directory.
+	waitForPhones func()
+}
+
+func startNetwork(t *testing.T, shape topology.Shape, handleEpoch time.Duration) *network {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "topology.toml")
+	require.NoError(t, tomlfile.Write(path, topology.Spec{Generate: &shape, HandleEpoch: tomlfile.Duration{Duration: handleEpoch}}))
+	n := &network{Cluster: clustertest.Start(t, cluster.Options{Topology: path}), t: t}
+	var err error
+	n.spec, err = topology.LoadSpec(n.GetTopologyPath())
+	require.NoError(t, err)
+	n.lastAddress = n.Routers[len(n.Routers)-1].Address.Addr()
+	return n
+}
+
+func (n *network) runAuthority(arguments ...string) string {
+	n.t.Helper()
+	return mustRunMist(n.t, append([]string{"authority", "--dir", n.GetAuthorityPath()}, arguments...)...)
+}
+
+func (n *network) getDirectory(name string) string {
+	return filepath.Join(n.Path, authority.RoutersDirectory, name)
+}
+
+// signTopology leaves a pending bundle in the directory of every router of n.spec.
+func (n *network) signTopology() {
+	n.t.Helper()
+	require.NoError(n.t, tomlfile.Write(n.GetTopologyPath(), n.spec))
+	n.runAuthority("sign", n.GetTopologyPath(), "--output", n.Path)
+}
+
+// installBundles reloads the routers that have a pending bundle, from the lighthouses down.
+func (n *network) installBundles() {
+	n.t.Helper()
+	for _, level := range slices.Backward(topology.Levels[:]) {
+		for _, router := range n.spec.Routers {
+			if _, err := os.Stat(filepath.Join(n.getDirectory(router.Name), bundle.UpdateFile)); err == nil && router.Level == level {
+				require.NoError(n.t, status.RequestReload(n.t.Context(), router.AdminAddress))
+			}
+		}
+	}
+}
+
+// publishChange runs an authority command, and brings its result to every router.
+func (n *network) publishChange(arguments ...string) {
+	n.t.Helper()
+	n.runAuthority(arguments...)
+	n.signTopology()
+	n.installBundles()
+}
+
+func (n *network) waitUntilHealthy() {
+	n.t.Helper()
+	require.EventuallyWithT(n.t, func(t *assert.CollectT) {
+		_, err := runMist(n.t, "status", "--topology", n.GetTopologyPath())
+		require.NoError(t, err)
+	}, timeout, pollInterval)
+}
+
+func (n *network) waitForReport(adminAddress string, check func(require.TestingT, *status.Report)) {
+	n.t.Helper()
+	require.EventuallyWithT(n.t, func(t *assert.CollectT) {
+		report, err := status.Fetch(context.Background(), adminAddress)
+		require.NoError(t, err)
+		check(t, report)
+	}, timeout, pollInterval)
+}
+
+// prepareMachine creates and enrolls a key and a configuration at a new address, and enters that
+// address in router.
+func (n *network) prepareMachine(router *topology.RouterSpec) {
+	n.t.Helper()
+	n.lastAddress = n.lastAddress.Next()
+	endpoint := netip.AddrPortFrom(n.lastAddress, n.Routers[0].Address.Port())
+	if router.Level == topology.Portal {
+		router.UDP, router.WebSocketURL = []netip.AddrPort{endpoint}, ""
+	} else {
+		router.Address = endpoint.String()
+	}
+	router.AdminAddress = netip.AddrPortFrom(n.lastAddress, endpoint.Port()+bundle.AdminPortOffset).String()
+	request := mustRunMist(n.t, "router", "init", router.Level.String(), router.Name,
+		"--dir", n.getDirectory(router.Name), "--listen", endpoint.String(), "--admin-ip", n.lastAddress.String())
+	path := filepath.Join(n.t.TempDir(), "request")
+	require.NoError(n.t, os.WriteFile(path, []byte(request), 0o600))
+	n.runAuthority("enroll", path)
+}
+
+// startRouter runs a router that the cluster does not know, until the test ends.
+func (n *network) startRouter(router *topology.RouterSpec) {
+	n.t.Helper()
+	command := exec.CommandContext(n.t.Context(), clustertest.BuildBinary(n.t), "router", "--config", filepath.Join(n.getDirectory(router.Name), bundle.ConfigFile))
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	require.NoError(n.t, command.Start())
+	n.t.Cleanup(func() { _ = command.Wait() })
+	n.waitForReport(router.AdminAddress, func(require.TestingT, *status.Report) {})
+}
+
+func (n *network) findSpec(name string) *topology.RouterSpec {
+	return &n.spec.Routers[slices.IndexFunc(n.spec.Routers, func(router topology.RouterSpec) bool { return router.Name == name })]
+}
+
+func (n *network) countLogLines(router *cluster.Router, text string) int {
+	log, err := os.ReadFile(router.GetLogPath())
+	require.NoError(n.t, err)
+	return strings.Count(string(log), text)
+}
