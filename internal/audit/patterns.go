@@ -58,13 +58,7 @@ func newPatterns(secrets *Secrets, network *topology.Network, targets []*target,
 	}
 	p.addAddresses(secrets.Addresses, p.addNetwork(network))
 	p.addGroupSecrets(targets)
-	portalNames := make(map[topology.RouterID]string)
-	for _, node := range network.Nodes {
-		portalNames[node.ID] = node.Name
-	}
-	for token := range tokens {
-		p.addSubject(subject{category: Portals, name: portalNames[token.GetPortal()]}, token[:])
-	}
+	p.addTokens(network, tokens)
 	p.buildTables()
 	return p
 }
@@ -148,6 +142,20 @@ func (p *patterns) addNetwork(network *topology.Network) (routerAddresses map[ne
 		}
 	}
 	return routerAddresses
+}
+
+func (p *patterns) addTokens(network *topology.Network, tokens map[wire.Token]bool) {
+	portalNames := make(map[topology.RouterID]string)
+	for _, node := range network.Nodes {
+		if node.Level == topology.Portal {
+			portalNames[node.ID] = node.Name
+		}
+	}
+	for token := range tokens {
+		if name, isPortal := portalNames[token.GetPortal()]; isPortal {
+			p.addSubject(subject{category: Portals, name: name}, token[:])
+		}
+	}
 }
 
 // addAddresses indexes IPv6 addresses as patterns, and IPv4 addresses as a set with decoys.

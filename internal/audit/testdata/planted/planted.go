@@ -1,0 +1,53 @@
+// Package planted holds the faults that the audit's tests compile into routers. Files in the directory
+// that MIST_PLANTED names stand for a flaw of the protocol that carries data to the wrong level.
+package planted
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+)
+
+func getPath(name string) string { return filepath.Join(os.Getenv("MIST_PLANTED"), name) }
+
+// Publish appends data to the channel with the given name.
+func Publish(channel string, data []byte) {
+	file, err := os.OpenFile(getPath(channel), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
+	if err != nil {
+		panic(err)
+	}
+	defer file.Close()
+	if _, err := file.Write(data); err != nil {
+		panic(err)
+	}
+}
+
+// Receive returns everything published to channel. A caller that drops it leaves it in the freed heap.
+func Receive(channel string) []byte {
+	data, _ := os.ReadFile(getPath(channel))
+	return data
+}
+
+// Log prints value past the router's logger.
+func Log(value any) { fmt.Fprintln(os.Stderr, value) }
+
+// Store writes data beside the router's configuration, which is its last argument.
+func Store(data []byte) {
+	if err := os.WriteFile(filepath.Join(filepath.Dir(os.Args[len(os.Args)-1]), "planted"), data, 0o600); err != nil {
+		panic(err)
+	}
+}
+
+// PanicOnRequest panics with the contents of the channel that the process's ID names, once there is one.
+func PanicOnRequest(isRecoverable bool) {
+	secret := Receive(strconv.Itoa(os.Getpid()))
+	if len(secret) == 0 {
+		return
+	}
+	if isRecoverable {
+		panic(errors.New(string(secret)))
+	}
+	go func() { panic(string(secret)) }()
+}
