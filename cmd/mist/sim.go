@@ -75,7 +75,7 @@ func (f *simFlags) runSimulation(command *cobra.Command, workloadPath string) (e
 	if options.Shard, err = f.parseShard(); err != nil {
 		return err
 	}
-	if err := f.checkOutputs(workloadPath); err != nil {
+	if err := checkOutputs([]string{workloadPath}, map[string]string{"--report": f.reportPath, "--history": f.historyPath, "--html": f.htmlPath}); err != nil {
 		return err
 	}
 	if err := f.openNetwork(command.Context(), &options); err != nil {
@@ -129,32 +129,6 @@ func (f *simFlags) parseShard() (*shard.Config, error) {
 		return nil, errors.New("--shard needs --cluster, and --history for `mist check` to merge")
 	}
 	return &shard.Config{Index: index, Count: count, Coordinator: f.coordinator}, nil
-}
-
-// checkOutputs finds, before a long run and not after it, an output file that cannot be written or
-// that would overwrite another file of the run.
-func (f *simFlags) checkOutputs(workloadPath string) error {
-	uses := map[string]string{}
-	for _, file := range [][2]string{{"the workload", workloadPath}, {"--report", f.reportPath}, {"--history", f.historyPath}, {"--html", f.htmlPath}} {
-		if file[1] == "" {
-			continue
-		}
-		path, err := filepath.Abs(file[1])
-		if err != nil {
-			return fmt.Errorf("%s: %w", file[0], err)
-		}
-		if other, isUsed := uses[path]; isUsed {
-			return fmt.Errorf("%s: %s is also %s", file[0], file[1], other)
-		}
-		uses[path] = file[0]
-		if info, err := os.Stat(path); err == nil && info.IsDir() {
-			return fmt.Errorf("%s: %s is a directory", file[0], file[1])
-		}
-		if err := os.MkdirAll(filepath.Dir(path), 0o750); err != nil {
-			return fmt.Errorf("%s: %w", file[0], err)
-		}
-	}
-	return nil
 }
 
 // openNetwork sets options.Manifest, and options.Cluster if it starts one.
