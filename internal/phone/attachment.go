@@ -264,7 +264,7 @@ func (p *Phone) handleHandshakePacket(now clock.Time, index int, packet *access.
 // handleCookie repeats the initiation with the portal's cookie. The packet is not authenticated, so
 // its delay is capped, and a handshake that only ever draws cookies moves on to another portal.
 func (p *Phone) handleCookie(now clock.Time, a *attachment, packet *access.Packet) {
-	isRepeated := a.initiator.Packet.Cookie == packet.Cookie && packet.RetryAfter == 0
+	isRepeated := a.initiator.Packet.Cookie != access.Cookie{} && packet.RetryAfter == 0
 	// A draining or full portal gives the longest delay. Another portal is tried at the timeout.
 	isClosed := packet.RetryAfter >= timing.MaxRetryAfter && a.unansweredCount <= maxClosedPortalCount
 	if a.isCookiePending || isRepeated || isClosed || now.Sub(a.requestTime) > timing.CookieLifetime {
