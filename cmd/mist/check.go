@@ -32,7 +32,7 @@ The exit code is 1 on a violation, and 2 if a history cannot be read.`,
 		Example: "  mist check run.jsonl\n  mist check --html run.html shard-*.jsonl",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
-			if err := checkOutputs(paths, map[string]string{"--report": options.reportPath, "--html": options.htmlPath}); err != nil {
+			if err := checkOutputs("a history", paths, map[string]string{"--report": options.reportPath, "--html": options.htmlPath}); err != nil {
 				return err
 			}
 			violationCount, err := options.checkRun(command.OutOrStdout(), paths)

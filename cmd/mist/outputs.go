@@ -10,14 +10,14 @@ import (
 
 // checkOutputs finds, before a long run and not after it, an output file that cannot be written or
 // that would overwrite another file of the run. outputs maps flags to paths, which may be empty.
-func checkOutputs(inputs []string, outputs map[string]string) error {
+func checkOutputs(inputName string, inputs []string, outputs map[string]string) error {
 	uses := map[string]string{}
 	for _, input := range inputs {
 		path, err := filepath.Abs(input)
 		if err != nil {
 			return err
 		}
-		uses[path] = "an input"
+		uses[path] = inputName
 	}
 	for _, flag := range slices.Sorted(maps.Keys(outputs)) {
 		if outputs[flag] == "" {

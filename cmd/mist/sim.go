@@ -75,7 +75,7 @@ func (f *simFlags) runSimulation(command *cobra.Command, workloadPath string) (e
 	if options.Shard, err = f.parseShard(); err != nil {
 		return err
 	}
-	if err := checkOutputs([]string{workloadPath}, map[string]string{"--report": f.reportPath, "--history": f.historyPath, "--html": f.htmlPath}); err != nil {
+	if err := checkOutputs("the workload", []string{workloadPath}, map[string]string{"--report": f.reportPath, "--history": f.historyPath, "--html": f.htmlPath}); err != nil {
 		return err
 	}
 	if err := f.openNetwork(command.Context(), &options); err != nil {

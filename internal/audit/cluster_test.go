@@ -243,7 +243,7 @@ func failHandshakes(t *testing.T, endpoint netip.AddrPort, source netip.Addr, se
 		connection, err := dialer.DialContext(t.Context(), "tcp", endpoint.String())
 		require.NoError(t, err)
 		if useTLS {
-			connection = tls.Client(connection, &tls.Config{ServerName: serverName, InsecureSkipVerify: true}) //nolint:gosec // The handshake is meant to fail.
+			connection = tls.Client(connection, &tls.Config{ServerName: serverName, InsecureSkipVerify: true})
 		}
 		require.NoError(t, connection.SetDeadline(time.Now().Add(waitTimeout)))
 		_, _ = io.WriteString(connection, "GET /"+secret+" HTTP/1.1\r\n\r\n") // A link refuses the handshake first.

@@ -140,14 +140,14 @@ func cutDecimalByte(text []byte) (value byte, rest []byte, isNumber bool) {
 func decodeEscapes(data []byte, found decodedFunc) {
 	const radius = 4 * maxPatternSize
 	var decoded []byte
-	for offset, end := 0, 0; offset < len(data); offset = max(end-radius/2, offset+1) {
+	for offset := 0; offset < len(data); offset += radius / 2 {
 		distance := bytes.Index(data[offset:], []byte(`\x`))
 		if distance < 0 {
 			return
 		}
 		offset += distance
-		decoded, end = decoded[:0], min(offset+radius, len(data))
-		for text := string(data[max(offset-radius, 0):end]); text != ""; {
+		decoded = decoded[:0]
+		for text := string(data[max(offset-radius, 0):min(offset+radius, len(data))]); text != ""; {
 			character, isMultibyte, rest, err := strconv.UnquoteChar(text, '"')
 			switch {
 			case text[0] != '\\' || err != nil:

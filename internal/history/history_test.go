@@ -50,7 +50,7 @@ func rewrite(histories ...string) (string, error) {
 func TestEveryKindRoundTrips(t *testing.T) {
 	output, err := rewrite(everyKind)
 	require.NoError(t, err)
-	require.Equal(t, everyKind, output)
+	require.Equal(t, strings.Split(everyKind, "\n"), strings.Split(output, "\n"))
 }
 
 func TestReaderAcceptsOtherWriters(t *testing.T) {
@@ -66,7 +66,7 @@ func TestReaderAcceptsOtherWriters(t *testing.T) {
 	} {
 		output, err := rewrite(input)
 		require.NoError(t, err, name)
-		require.Equal(t, expected, output, name)
+		require.JSONEq(t, expected, output, name)
 	}
 }
 

@@ -175,7 +175,7 @@ func TestJSONHasDocumentedKeys(t *testing.T) {
 	require.NoError(t, buildSampleReport("peak").WriteJSON(&output))
 	var decoded struct{ Phases []map[string]any }
 	require.NoError(t, json.Unmarshal([]byte(output.String()), &decoded))
-	for _, key := range strings.Fields(`name attempts skipped outcomes ring_success worst_window_ring_success
+	for key := range strings.FieldsSeq(`name attempts skipped outcomes ring_success worst_window_ring_success
 		post_dial_ms register_ms router_cpu_seconds router_rss_bytes`) {
 		require.Contains(t, decoded.Phases[0], key)
 	}
