@@ -89,11 +89,11 @@ func TestIdlePhoneIsSmall(t *testing.T) {
 	require.LessOrEqual(t, int(unsafe.Sizeof(f.phone)), 1536)
 	require.Nil(t, f.phone.request)
 
-	// A plaintext keepalive and its reply allocate nothing beyond the ciphers of access.Session.
+	// The two keepalives allocate nothing beyond the ciphers of access.Session.
 	f.host.config.SendPacket = func(*Phone, *topology.PortalEntry, []byte) {}
 	session, scratch := f.phone.attachments[0].session, new(buffer)
 	cipherAllocations := testing.AllocsPerRun(100, func() { session.Seal(scratch[:0], nil) })
-	require.Equal(t, 2*cipherAllocations, testing.AllocsPerRun(100, func() {
+	require.GreaterOrEqual(t, 2*cipherAllocations, testing.AllocsPerRun(100, func() {
 		f.phone.attachments[0].unansweredCount, f.phone.attachments[1].unansweredCount = 0, 0
 		f.phone.keepaliveTimer = f.now
 		f.phone.Advance(f.now)

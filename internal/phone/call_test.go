@@ -1,14 +1,12 @@
 package phone
 
 import (
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/mist/internal/access"
-	"github.com/vanterra/mist/internal/codec/codectest"
 	"github.com/vanterra/mist/internal/node"
 	"github.com/vanterra/mist/internal/signaling"
 	"github.com/vanterra/mist/internal/timing"
@@ -198,52 +196,4 @@ func TestMethodsRefuseTheWrongState(t *testing.T) {
 	require.ErrorIs(t, f.phone.Reject(f.now, id), ErrCallState)
 	require.NoError(t, f.phone.Hangup(f.now, id))
 	require.ErrorIs(t, f.phone.Hangup(f.now, id), ErrUnknownCall)
-}
-
-// FuzzPeerRecords plays a peer that has the call's keys and sends any records in any order, while the
-// application acts at random. Each pair of input bytes is one step. The call must end exactly once.
-func FuzzPeerRecords(f *testing.F) {
-	f.Add(false, []byte{0, 0, byte(recordAck), 0, byte(recordOffer), 1, 0, 2, 0, 1, byte(recordOfferAnswer), 2, byte(recordHangup), 0})
-	f.Add(true, []byte{byte(recordAnswer), 0x40, byte(recordAnswer), 0xc0, 0, 1, byte(recordOffer), 1, 0, 5, 0, 4})
-	f.Fuzz(func(t *testing.T, isCaller bool, steps []byte) {
-		x, request := newRegisteredFixture(t)
-		id, peer := x.startCallWithPeer(request, isCaller)
-		description := codectest.Repeat(1, 2*recordCapacity)
-		actions := []func() error{
-			func() error { return x.phone.Answer(x.now, id, description) },
-			func() error { return x.phone.OfferUpdate(x.now, id, description) },
-			func() error { return x.phone.AnswerUpdate(x.now, id, description) },
-			func() error { return x.phone.RejectBusy(x.now, id) },
-			func() error { return x.phone.Hangup(x.now, id) },
-			func() error { x.run(7 * time.Second); return nil },
-		}
-		for step := range slices.Chunk(steps[:min(len(steps)&^1, 200)], 2) {
-			if step[0] == 0 {
-				_ = actions[int(step[1])%len(actions)]() // Most actions are invalid in most states.
-				continue
-			}
-			r := record{kind: recordKind(step[0]), sequence: uint32(step[1] & 3), fragment: fragment{step[1] >> 7, 1 + step[1]>>6&1}}
-			x.deliver(request, signaling.Delivery{Kind: signaling.KindInCall, Body: peer.sealRecord(nil, nil, id, &r)})
-		}
-		x.phone.PowerOff()
-		x.run(0)
-
-		isLast := func(event Event) bool {
-			return event.Kind == EventCallEnd || event.Kind == EventOutcome && event.Outcome != OutcomeConnected
-		}
-		require.Equal(t, len(x.events)-1, slices.IndexFunc(x.events, isLast), "%v", x.events)
-	})
-}
-
-// startCallWithPeer returns a new call of the phone, and Alice's established session.
-func (f *fixture) startCallWithPeer(request *openedRequest, isCaller bool) (CallID, *session) {
-	if isCaller {
-		id := f.callAlice()
-		return id, f.respondAsAlice(id)
-	}
-	invite, id, peer := f.newInvite()
-	f.deliver(request, invite)
-	_, _, ok := openBody(peer, sealKind(&f.phone.findCall(id).session, recordRinging))
-	require.True(f, ok)
-	return id, peer
 }

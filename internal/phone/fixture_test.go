@@ -215,13 +215,17 @@ func (f *fixture) takeRequest() *openedRequest {
 		request.lighthouseKey, _ = groupKey.Decapsulate(envelope.Encapsulation, signaling.KeyLabel)
 	}
 	plaintext, ok = request.lighthouseKey.Open(nil, crypt.Uplink, envelope.Sealed)
-	require.True(f, ok && request.Registration.Parse(plaintext, envelope.Kind))
+	require.True(f, ok && request.Parse(plaintext, envelope.Kind))
 	return request
 }
 
 // respond sends response down the route of request.
 func (f *fixture) respond(request *openedRequest, response signaling.Response) {
-	downlink := wire.SpineDownlink{HasUplink: true, Payload: response.Append(nil)}
+	f.sendDownlink(request, response.Append(nil))
+}
+
+func (f *fixture) sendDownlink(request *openedRequest, response []byte) {
+	downlink := wire.SpineDownlink{HasUplink: true, Payload: response}
 	f.random.Fill(downlink.Uplink[:])
 	payload := request.spineKey.Seal(nil, crypt.Downlink, downlink.Append(nil), f.random)
 	f.sendReply(request.session, access.Reply{Kind: access.MessageFrame, Deadline: f.now.Add(timing.FrameLifetime), Payload: payload})
@@ -229,7 +233,11 @@ func (f *fixture) respond(request *openedRequest, response signaling.Response) {
 }
 
 func (f *fixture) deliver(request *openedRequest, delivery signaling.Delivery) {
-	f.respond(request, signaling.Response{Sealed: request.lighthouseKey.Seal(nil, crypt.Downlink, delivery.Append(nil), f.random)})
+	f.sendDelivery(request, delivery.Append(nil))
+}
+
+func (f *fixture) sendDelivery(request *openedRequest, delivery []byte) {
+	f.respond(request, signaling.Response{Sealed: request.lighthouseKey.Seal(nil, crypt.Downlink, delivery, f.random)})
 }
 
 func (f *fixture) reply(request *openedRequest, reply signaling.RegistrationReply) {

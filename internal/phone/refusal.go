@@ -64,8 +64,6 @@ func (p *Phone) handleUnopenedRefusal(now clock.Time, r *route, refusal *wire.Re
 		for _, c := range p.calls {
 			p.handleOverload(now, c)
 		}
-	case refusal.Reason == wire.ReasonDenied:
-		p.goOffline(EventDenied, ReasonDenied)
 	}
 }
 

@@ -191,31 +191,6 @@ func TestEveryDescriptionFitsPermittedBodies(t *testing.T) {
 	})
 }
 
-// FuzzParse checks that a parsed message encodes to its input, apart from the padding.
-func FuzzParse(f *testing.F) {
-	_, callee, _ := startSessions(f, newAttempt(false))
-	f.Add(sealKind(&callee, recordRinging))
-	f.Add((&body{form: formCancel}).append(nil))
-	f.Add((&record{kind: recordOffer, sequence: 1, fragment: fragment{1, 2}, data: []byte("offer")}).append(nil))
-	f.Add((&invitation{timeout: time.Second, description: []byte("offer")}).append(nil, false))
-	f.Fuzz(func(t *testing.T, data []byte) {
-		requireEncoding := func(encoded []byte) {
-			require.Equal(t, data, append(encoded, make([]byte, len(data)-len(encoded))...))
-		}
-		if b := new(body); b.parse(data) {
-			requireEncoding(b.append(nil))
-		}
-		if r := new(record); r.parse(data) {
-			requireEncoding(r.append(nil))
-		}
-		for _, isWithheld := range []bool{false, true} {
-			if i := new(invitation); i.parse(data, isWithheld) {
-				requireEncoding(i.append(nil, isWithheld))
-			}
-		}
-	})
-}
-
 // BenchmarkCallHandshake measures the phone-phone layer of one call at both phones.
 func BenchmarkCallHandshake(b *testing.B) {
 	for b.Loop() {

@@ -10,6 +10,7 @@ import (
 	"github.com/vanterra/mist/internal/node"
 	"github.com/vanterra/mist/internal/phone"
 	"github.com/vanterra/mist/internal/simnet"
+	"github.com/vanterra/mist/internal/simnet/oracle"
 )
 
 // ringTarget is the time within which an eligible attempt must have its ringback.
@@ -25,8 +26,8 @@ var (
 	sides     = []phone.Side{phone.SideCaller, phone.SideCallee}
 )
 
-// startPair returns a network with two registered phones of different lighthouse groups. Each portal's
-// advice and each fence of the start has expired.
+// startPair returns a network with two registered phones of different lighthouse groups. Their tenures
+// are a second old, so that the age rule admits the test's attempts.
 func startPair(t *testing.T) (network *simnet.Network, alice, bob *simnet.Phone) {
 	t.Helper()
 	return startSeededPair(t, 0)
@@ -36,6 +37,7 @@ func startSeededPair(t *testing.T, seed uint64) (network *simnet.Network, alice,
 	t.Helper()
 	t.Parallel()
 	network = simnet.Start(t, simnet.Config{Seed: seed})
+	oracle.Attach(network)
 	alice, bob = network.AddPhone("alice"), network.AddPhone("bob")
 	bob.Region = 2
 	network.Register(alice, bob)

@@ -1,0 +1,61 @@
+# What a phone keeps about a call, and for how long
+
+## Problem
+
+Routers hold no call state, so the two phones alone must give one ring and one outcome, with bounded memory and as few
+messages as possible. These choices were made by argument and checked by scenario tests; no alternative was built.
+
+## The timeout travels in the invite
+
+A fifth of the attempts in the default workload are never answered. Ending them with CANCEL and HANGUP_ACK doubles their
+cost, and a lost CANCEL or a dead caller needs a callee-side timer anyway. So the invite holds the caller's timeout, the
+callee subtracts the age, and both end the call in silence: two messages instead of four. The price is that the callee
+rings longer by the invite's flight time, and an ANSWER in that gap is told CANCEL.
+
+## Ended calls linger, rather than a stateless reset
+
+A late ANSWER or a repeated HANGUP needs a response after the call has ended.
+
+| Option | For | Against |
+| --- | --- | --- |
+| Reply "unknown call" to any record, with a QUIC-style token | No state; reaches a peer that returns after hours | Any former peer, even a blocked one, can test whether the phone is on, for as long as the tenure lasts |
+| **Keep the keys for 25 s** | Every response is authenticated; silence afterwards | Up to 64 entries; a peer that is away longer is not told |
+
+The first was my first design, until the presence test showed up against call blocking. The gap of the second is closed
+for the one case that matters: a HANGUP that was never confirmed lingers for 10 minutes. Lingering sets no timer; the next
+keepalive removes the entry.
+
+## A full call-ID memory fails safe by the age rule
+
+Refusing all invites when the memory is full would let a flood silence a phone for two minutes. Evicting the oldest ID
+would allow a second ring. But the age rule already refuses attempts older than some instant. Evicting an ID that rang
+moves a second such instant to that ID's arrival plus the frame lifetime, so only attempts that could be the evicted one
+are refused, and new ones ring. IDs that did not ring are evicted first and move nothing.
+
+## Busy is stateless, but final
+
+A busy phone keeps only the ID and the verdict, and repeats the handshake for a retransmission. Without the verdict, a
+duplicate that arrives after the other call has ended would ring for a caller who has already been told `busy`.
+
+## Records are encrypted again for each transmission
+
+Storing ciphertexts would rule out nonce reuse, but the callee's form changes once the handshake is confirmed. A counter
+that rises with every transmission rules it out as well, costs under 1 µs, and tells the receiver which handle is newest.
+Only the invite is stored, because Noise fixes its nonce.
+
+## One sequence for both sides' offers
+
+With a counter per side, a callee's offer that lost a glare and then arrives late looks new. The caller answers it, the
+callee ignores the answer, and the two disagree about the media. In one shared sequence its number is already used.
+
+## One registration request at a time
+
+Concurrent requests would each need their keys kept, and all but one would conflict on the version. So a request whose
+attachments still work always finishes first. The cost: a roam that registered with one portal adds the second only
+after its fence, up to about 5.5 s later. A login waits 2.5 s for the second portal instead, because its acknowledgment
+should survive the loss of either; a roam waits about 100 ms, because it is missing calls.
+
+## Found by tests
+
+A portal, or anyone on the path, that answered each initiation with a new cookie drew an endless exchange, because only
+an identical cookie was ignored. Now only a handshake's first cookie is answered without a delay.
