@@ -53,8 +53,9 @@ func (m *Message) String() string {
 
 // send passes a new message through the rules. The first rule that takes it decides.
 func (n *Network) send(m *Message) {
-	if n.messageCount++; n.messageCount == n.config.MaxMessageCount {
-		panic(fmt.Sprintf("message storm: %s sends message number %d", m.From, n.messageCount))
+	n.messageCount, n.trafficSize = n.messageCount+1, n.trafficSize+len(m.Data)
+	if limit := n.config.MaxTrafficSize; limit > 0 && n.trafficSize > limit {
+		panic(fmt.Sprintf("message storm: %d messages total more than %d bytes", n.messageCount, limit))
 	}
 	if n.cause != nil && m.Origin == nil {
 		m.Cause, m.Origin, m.id = n.cause, n.cause.Origin, n.cause.id

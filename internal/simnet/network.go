@@ -49,9 +49,9 @@ type Config struct {
 	Shape topology.Shape
 	// Trace, if set, receives a line for every action, fault, phone event, log record and message.
 	Trace io.Writer
-	// MaxMessageCount, if set, makes the network panic at that many messages. It ends a run in which cores
-	// answer each other in an endless loop.
-	MaxMessageCount int
+	// MaxTrafficSize, if set, makes the network panic when the messages total that many bytes. It ends a run
+	// in which cores answer each other in an endless loop.
+	MaxTrafficSize int
 }
 
 // Conditions is the behavior of the simulated hardware. Each delay is one way, and its jitter is a
@@ -93,8 +93,8 @@ type Network struct {
 	rules      []*Rule
 	partitions []*Partition
 	// cause is the message that a core is handling now, if any.
-	cause        *Message
-	messageCount int
+	cause                     *Message
+	messageCount, trafficSize int
 
 	observers  []Observer
 	symbols    history.Symbols

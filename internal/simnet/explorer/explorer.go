@@ -16,8 +16,8 @@ import (
 // RulePanic reports a panic of a core, or of the simulation itself.
 const RulePanic = "panic"
 
-// maxMessageCount is about twenty times the mean of a run.
-const maxMessageCount = 200_000
+// maxTrafficSize is far above what any run of correct cores sends.
+const maxTrafficSize = 64 << 20
 
 // Result is the verdict on one run.
 type Result struct {
@@ -51,7 +51,7 @@ type run struct {
 
 // Run executes the scenario. It writes a trace unless trace is nil.
 func (s *Scenario) Run(trace io.Writer) (result Result) {
-	network := simnet.New(simnet.Config{Seed: s.Seed, Shape: s.Shape, Trace: trace, MaxMessageCount: maxMessageCount})
+	network := simnet.New(simnet.Config{Seed: s.Seed, Shape: s.Shape, Trace: trace, MaxTrafficSize: maxTrafficSize})
 	r := &run{
 		Scenario: s, network: network, counts: map[string]int{},
 		staleReplicas: map[*simnet.Router]bool{}, backups: map[*simnet.Router][]simnet.Disk{}, drained: map[*simnet.Router]bool{},
