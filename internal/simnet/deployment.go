@@ -4,8 +4,10 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"net/netip"
+	"slices"
 	"time"
 
+	"github.com/vanterra/mist/internal/bundle"
 	"github.com/vanterra/mist/internal/crypt"
 	"github.com/vanterra/mist/internal/handle"
 	"github.com/vanterra/mist/internal/topology"
@@ -14,13 +16,19 @@ import (
 // wallClockOrigin is the wall-clock time at which every network is created.
 var wallClockOrigin = time.Date(2030, time.January, 1, 12, 0, 0, 0, time.UTC)
 
-// deployment is what an authority holds: the topology and every key.
+// deployment is what an authority holds: the topology and every key. Package authority keeps the same
+// in files and draws it from the system's generator, so a seed could not replay it.
 type deployment struct {
 	*topology.Network
+	random     *crypt.Random
 	authority  ed25519.PrivateKey
-	directory  *topology.Directory
-	keyrings   map[groupName]*handle.Keyring
 	staticKeys map[topology.RouterID]crypt.Key
+	// secrets holds every generation of each group, of which the first retiredCounts are retired.
+	secrets       map[groupName][]handle.Secret
+	retiredCounts map[groupName]int
+	// directory and signedDirectory are those of the current version.
+	directory       *topology.Directory
+	signedDirectory []byte
 }
 
 type groupName struct {
@@ -28,21 +36,28 @@ type groupName struct {
 	id    topology.GroupID
 }
 
-func newDeployment(shape topology.Shape, random *crypt.Random) *deployment {
+// routerBundle is one router's share of a version of the deployment.
+type routerBundle struct {
+	view            *topology.View
+	secrets         []handle.Secret
+	signedDirectory []byte
+}
+
+func newDeployment(config *Config, random *crypt.Random) *deployment {
 	seed := drawKey(random)
 	d := &deployment{
-		Network:    must(topology.Resolve(newSpec(shape), nil)),
-		authority:  ed25519.NewKeyFromSeed(seed[:]),
-		keyrings:   map[groupName]*handle.Keyring{},
-		staticKeys: map[topology.RouterID]crypt.Key{},
+		Network:       must(topology.Resolve(newSpec(config), nil)),
+		random:        random,
+		authority:     ed25519.NewKeyFromSeed(seed[:]),
+		staticKeys:    map[topology.RouterID]crypt.Key{},
+		secrets:       map[groupName][]handle.Secret{},
+		retiredCounts: map[groupName]int{},
 	}
-	d.Authorities, d.DirectoryVersion = []ed25519.PublicKey{d.authority.Public().(ed25519.PublicKey)}, d.Version
-	for index := range d.Groups {
-		group := &d.Groups[index]
-		secret := handle.Secret{Generation: 1, ExchangeSeed: drawKey(random), Chain: drawKey(random), Epoch: 1}
-		group.Key.Generation, group.Key.PublicKey = secret.Generation, crypt.NewPrivateKey(secret.ExchangeSeed).Public
-		keyring := &handle.Keyring{}
-		d.keyrings[groupName{group.Level, group.Key.ID}] = must(keyring, keyring.Load([]handle.Secret{secret}, secret.Generation, secret.Epoch))
+	d.Authorities = []ed25519.PublicKey{d.authority.Public().(ed25519.PublicKey)}
+	for _, group := range d.Groups {
+		name := groupName{group.Level, group.Key.ID}
+		d.addSecret(name)
+		d.activateSecret(name)
 	}
 	for index := range d.Nodes {
 		if node := &d.Nodes[index]; node.Level == topology.Portal {
@@ -50,15 +65,69 @@ func newDeployment(shape topology.Shape, random *crypt.Random) *deployment {
 			node.StaticKey = [32]byte(crypt.NewNoiseKey(d.staticKeys[node.ID]).Public)
 		}
 	}
-	d.directory = d.GetDirectory()
+	d.publish()
 	return d
+}
+
+func (d *deployment) addSecret(name groupName) {
+	d.secrets[name] = append(d.secrets[name], handle.Secret{
+		Generation: uint8(len(d.secrets[name]) + 1), ExchangeSeed: drawKey(d.random), Chain: drawKey(d.random),
+		Epoch: bundle.GetEpoch(wallClockOrigin, d.HandleEpoch) - 1,
+	})
+}
+
+func (d *deployment) activateSecret(name groupName) {
+	secret := d.secrets[name][len(d.secrets[name])-1]
+	index := slices.IndexFunc(d.Groups, func(group topology.Group) bool { return groupName{group.Level, group.Key.ID} == name })
+	d.Groups[index].Key = topology.GroupKey{ID: name.id, Generation: secret.Generation, PublicKey: crypt.NewPrivateKey(secret.ExchangeSeed).Public}
+}
+
+func (d *deployment) publish() {
+	d.Version++
+	d.DirectoryVersion = d.Version
+	d.directory = d.GetDirectory()
+	d.signedDirectory = must(topology.NewSigner(d.authority).SignDirectory(d.directory))
+}
+
+func (d *deployment) getBundle(id topology.RouterID) routerBundle {
+	node := &d.Nodes[id-1]
+	name := groupName{node.Level, node.Group}
+	return routerBundle{d.GetView(node), d.secrets[name][d.retiredCounts[name]:], d.signedDirectory}
+}
+
+// AddGroupKey publishes a version in which a relay, spine or lighthouse group has another key that
+// nobody uses yet. Every router must Reload each of the three stages of a rotation before the next.
+func (n *Network) AddGroupKey(level topology.Level, group topology.GroupID) {
+	n.Logf(nil, "add a key to %s group %d", level, group)
+	n.deployment.addSecret(groupName{level, group})
+	n.deployment.publish()
+}
+
+// ActivateGroupKey publishes a version in which the group and the phones use its newest key.
+func (n *Network) ActivateGroupKey(level topology.Level, group topology.GroupID) {
+	n.Logf(nil, "activate the newest key of %s group %d", level, group)
+	n.deployment.activateSecret(groupName{level, group})
+	n.deployment.publish()
+}
+
+// RetireGroupKeys publishes a version in which the group has only its newest key.
+func (n *Network) RetireGroupKeys(level topology.Level, group topology.GroupID) {
+	n.Logf(nil, "retire the old keys of %s group %d", level, group)
+	name := groupName{level, group}
+	n.deployment.retiredCounts[name] = len(n.deployment.secrets[name]) - 1
+	n.deployment.publish()
+}
+
+// GetGroupSecrets returns every generation of a group's secret, retired or not.
+func (n *Network) GetGroupSecrets(level topology.Level, group topology.GroupID) []handle.Secret {
+	return n.deployment.secrets[groupName{level, group}]
 }
 
 // newSpec names each router LEVEL-GROUP-MEMBER. The names of topology.LoadSpec are random, so a seed
 // would not replay its trace.
-func newSpec(shape topology.Shape) *topology.Spec {
-	spec := &topology.Spec{Source: "simnet", TestNetwork: true}
-	spec.HandleEpoch.Duration = topology.DefaultHandleEpoch
+func newSpec(config *Config) *topology.Spec {
+	spec, shape := &topology.Spec{Source: "simnet", TestNetwork: true}, config.Shape
+	spec.HandleEpoch.Duration = config.HandleEpoch
 	addGroups := func(level topology.Level, groupCount, memberCount int) {
 		for index := range groupCount * memberCount {
 			group := fmt.Sprintf("%s-%d", max(level, topology.Relay), index/memberCount+1)

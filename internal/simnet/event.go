@@ -61,6 +61,8 @@ func (p *Phone) drainEvents() {
 			p.recordCallEvent(event)
 		case event.Kind >= phone.EventRing:
 			n.AddViolation(RuleCorruptCall, "%s reports %s of a call that nobody started", p, event.Kind)
+		case event.Kind == phone.EventDirectoryFetched:
+			p.installDirectory(event.Data)
 		case event.Kind == phone.EventRegistered:
 			p.Version, p.isAwaitingAck = event.Version, false
 			p.record(history.Event{Kind: history.KindRegisterAck, Version: event.Version})

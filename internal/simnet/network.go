@@ -18,6 +18,7 @@
 package simnet
 
 import (
+	"cmp"
 	"encoding/binary"
 	"io"
 	"math/rand/v2"
@@ -26,7 +27,6 @@ import (
 	"time"
 
 	"github.com/vanterra/mist/internal/crypt"
-	"github.com/vanterra/mist/internal/handle"
 	"github.com/vanterra/mist/internal/history"
 	"github.com/vanterra/mist/internal/phone"
 	"github.com/vanterra/mist/internal/topology"
@@ -47,6 +47,8 @@ type Config struct {
 	Seed uint64
 	// Shape defaults to DefaultShape. Groups and regions are numbered from 1.
 	Shape topology.Shape
+	// HandleEpoch defaults to topology.DefaultHandleEpoch.
+	HandleEpoch time.Duration
 	// Trace, if set, receives a line for every action, fault, phone event, log record and message.
 	Trace io.Writer
 	// MaxTrafficSize, if set, makes the network panic when the messages total that many bytes. It ends a run
@@ -106,9 +108,7 @@ type Network struct {
 
 // New returns a network whose routers have just been started.
 func New(config Config) *Network {
-	if config.Shape == (topology.Shape{}) {
-		config.Shape = DefaultShape
-	}
+	config.Shape, config.HandleEpoch = cmp.Or(config.Shape, DefaultShape), cmp.Or(config.HandleEpoch, topology.DefaultHandleEpoch)
 	n := &Network{
 		Conditions:      DefaultConditions,
 		config:          config,
@@ -117,7 +117,7 @@ func New(config Config) *Network {
 		stoppedCounts:   map[string]int{},
 		callsByID:       map[phone.CallID]*Call{},
 	}
-	n.deployment = newDeployment(config.Shape, n.newRandom())
+	n.deployment = newDeployment(&config, n.newRandom())
 	for index := range n.deployment.Nodes {
 		n.Routers = append(n.Routers, newRouter(n, &n.deployment.Nodes[index]))
 	}
@@ -129,11 +129,6 @@ func New(config Config) *Network {
 
 // GetRouter returns the router with id.
 func (n *Network) GetRouter(id topology.RouterID) *Router { return n.Routers[id-1] }
-
-// GetKeyring returns the keys of a relay, spine or lighthouse group.
-func (n *Network) GetKeyring(level topology.Level, group topology.GroupID) *handle.Keyring {
-	return n.deployment.keyrings[groupName{level, group}]
-}
 
 // GetLevel returns the routers of a level.
 func (n *Network) GetLevel(level topology.Level) []*Router {

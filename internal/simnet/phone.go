@@ -49,7 +49,9 @@ type Phone struct {
 
 	device      uint64
 	incarnation uint64
-	host        *phone.Host
+	// directory is the newest one that the phone has fetched. It survives a reboot.
+	directory *topology.Directory
+	host      *phone.Host
 	// core is nil while the phone has no power.
 	core        *phone.Phone
 	hasLoggedIn bool
@@ -89,7 +91,7 @@ func (p *Phone) AddProcess() *Phone { return p.network.addPhone(p.Identity, p.de
 func (n *Network) addPhone(member *Identity, device uint64) *Phone {
 	p := &Phone{
 		Machine:  Machine{Name: fmt.Sprintf("%s/%d", member.Name, len(member.Phones)+1), Level: PhoneLevel, network: n},
-		Identity: member, Region: 1, device: device, natExpiries: map[topology.RouterID]time.Duration{},
+		Identity: member, Region: 1, device: device, directory: n.deployment.directory, natExpiries: map[topology.RouterID]time.Duration{},
 	}
 	p.moveAddress(n.drawIP())
 	p.powerOn()
@@ -103,9 +105,10 @@ func (p *Phone) powerOn() {
 	p.stopProcess()
 	p.resetClock()
 	p.host = phone.NewHost(phone.HostConfig{
-		Directory:  n.deployment.directory,
-		Random:     n.newRandom(),
-		SendPacket: func(_ *phone.Phone, portal *topology.PortalEntry, packet []byte) { p.sendUplink(portal, packet) },
+		Directory:      p.directory,
+		FetchDirectory: true,
+		Random:         n.newRandom(),
+		SendPacket:     func(_ *phone.Phone, portal *topology.PortalEntry, packet []byte) { p.sendUplink(portal, packet) },
 		AdmitCaller: func(_ *phone.Phone, caller phone.Caller) phone.Admission {
 			if p.AdmitCaller == nil {
 				return phone.AdmissionRing
@@ -247,6 +250,14 @@ func (p *Phone) handlePacket(message *Message) {
 		p.core.HandlePacket(p.readClock(), slices.Clone(message.Data))
 		p.serveCore()
 	})
+}
+
+func (p *Phone) installDirectory(signed []byte) {
+	if directory := must(topology.VerifyDirectory(signed, p.directory.Authorities)); directory.Version > p.directory.Version {
+		p.directory = directory
+		p.host.SetDirectory(directory)
+		p.wakeBy(0, p.advance)
+	}
 }
 
 func (p *Phone) advance() {

@@ -6,7 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vanterra/mist/internal/bundle"
 	"github.com/vanterra/mist/internal/clock"
+	"github.com/vanterra/mist/internal/handle"
 	"github.com/vanterra/mist/internal/lighthouse"
 	"github.com/vanterra/mist/internal/link"
 	"github.com/vanterra/mist/internal/metrics"
@@ -25,6 +27,7 @@ type process struct {
 	metrics *metrics.Set
 	mesh    *link.Mesh
 	core    node.Core
+	keyring handle.Keyring
 	portal  *portal.Portal    // Portals only
 	replica *registry.Replica // Lighthouses only
 
@@ -44,26 +47,27 @@ func (r *Router) startProcess() {
 	p.mesh = link.NewMesh(link.Config{Transport: p, ReadClock: r.readClock, Random: random, Metrics: p.metrics}, r.view)
 	environment := node.Environment{
 		Network: interceptedNetwork{p.mesh, p}, Random: random, Metrics: p.metrics, Logger: slog.New(n.newLogHandler(r)),
-		ReadWallClock: func() time.Time { return wallClockOrigin.Add(n.now + r.WallClockOffset) },
+		ReadWallClock: r.readWallClock,
 	}
-	keyring := n.GetKeyring(r.Level, r.Group)
 	switch r.Level {
 	case topology.Portal:
 		p.portal = portal.New(environment, r.view, portal.Config{StaticKey: n.deployment.staticKeys[r.ID], Socket: p})
 		p.core = p.portal
 	case topology.Relay:
-		p.core = relay.New(environment, r.view, keyring)
+		p.core = relay.New(environment, r.view, &p.keyring)
 	case topology.Spine:
-		p.core = spine.New(environment, r.view, keyring)
+		p.core = spine.New(environment, r.view, &p.keyring)
 	case topology.Lighthouse:
 		var err error
 		if p.replica, err = registry.New(environment, r.view, r.disk); err != nil {
 			n.AddViolation(RuleRouterFailed, "%s does not start: %v", r, err)
 			return
 		}
-		p.core = lighthouse.New(environment, r.view, keyring, p.replica)
+		p.core = lighthouse.New(environment, r.view, &p.keyring, p.replica)
 	}
 	r.process = p
+	p.installKeys()
+	p.scheduleKeyRotation()
 	for _, neighbor := range r.view.Neighbors {
 		p.scheduleDial(neighbor.ID)
 	}
@@ -102,6 +106,33 @@ func (p *process) scheduleSync() {
 			p.syncPending = false
 			r.disk.Complete()
 			p.wake()
+		}
+	})
+}
+
+func (p *process) reload() {
+	p.installKeys()
+	p.mesh.SetView(p.router.view)
+	p.core.SetView(p.router.readClock(), p.router.view)
+	p.wake()
+}
+
+// installKeys gives a portal the directory, and any other router its group's keys for this epoch.
+func (p *process) installKeys() {
+	r := p.router
+	if p.portal != nil {
+		p.portal.SetDirectory(r.view.Version, r.signedDirectory)
+	} else if err := p.keyring.Load(r.secrets, r.view.KeyGeneration, bundle.GetEpoch(r.readWallClock(), r.view.HandleEpoch)); err != nil {
+		panic(err)
+	}
+}
+
+func (p *process) scheduleKeyRotation() {
+	r := p.router
+	p.network.Schedule(r.view.HandleEpoch-time.Duration(r.readWallClock().UnixNano())%r.view.HandleEpoch, func() {
+		if r.process == p {
+			r.execute(p.installKeys)
+			p.scheduleKeyRotation()
 		}
 	})
 }

@@ -13,10 +13,10 @@ import (
 type Router struct {
 	Machine
 	ID topology.RouterID
-	// WallClockOffset is the error of the wall clock, which only certificate expiry depends on.
+	// WallClockOffset is the error of the wall clock, which certificate expiry and handle epochs depend on.
 	WallClockOffset time.Duration
 
-	view *topology.View
+	routerBundle
 	// process is nil while the router is stopped.
 	process *process
 	// powered reports that the kernel runs, and therefore resets the connections of a dead process.
@@ -30,10 +30,10 @@ type Router struct {
 
 func newRouter(network *Network, node *topology.Node) *Router {
 	return &Router{
-		Machine: Machine{Name: node.Name, Level: node.Level, Group: node.Group, network: network, wakeTime: never},
-		ID:      node.ID,
-		view:    network.deployment.GetView(node),
-		disk:    &registrytest.Storage{Manual: true},
+		Machine:      Machine{Name: node.Name, Level: node.Level, Group: node.Group, network: network, wakeTime: never},
+		ID:           node.ID,
+		routerBundle: network.deployment.getBundle(node.ID),
+		disk:         &registrytest.Storage{Manual: true},
 	}
 }
 
@@ -98,6 +98,19 @@ func (r *Router) Restart() {
 		r.resetClock()
 	}
 	r.startProcess()
+}
+
+// Reload installs the latest version of the deployment. A stopped router uses it from its next start.
+func (r *Router) Reload() {
+	r.routerBundle = r.network.deployment.getBundle(r.ID)
+	r.network.Logf(r, "reload version %d", r.view.Version)
+	if r.IsRunning() {
+		r.execute(r.process.reload)
+	}
+}
+
+func (r *Router) readWallClock() time.Time {
+	return wallClockOrigin.Add(r.network.now + r.WallClockOffset)
 }
 
 // Drain starts a graceful stop. The router keeps running until Crash or Restart.

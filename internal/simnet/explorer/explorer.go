@@ -45,13 +45,15 @@ type run struct {
 	staleReplicas map[*simnet.Router]bool
 	backups       map[*simnet.Router][]simnet.Disk
 	drained       map[*simnet.Router]bool
+	// rotation is the replacement of a group's keys that is in progress, if any.
+	rotation *rotation
 	// triggers holds the reactions that wait for a phone event. Each returns true once it has fired.
 	triggers []func(*simnet.Event) bool
 }
 
 // Run executes the scenario. It writes a trace unless trace is nil.
 func (s *Scenario) Run(trace io.Writer) (result Result) {
-	network := simnet.New(simnet.Config{Seed: s.Seed, Shape: s.Shape, Trace: trace, MaxTrafficSize: maxTrafficSize})
+	network := simnet.New(simnet.Config{Seed: s.Seed, Shape: s.Shape, HandleEpoch: s.HandleEpoch, Trace: trace, MaxTrafficSize: maxTrafficSize})
 	r := &run{
 		Scenario: s, network: network, counts: map[string]int{},
 		staleReplicas: map[*simnet.Router]bool{}, backups: map[*simnet.Router][]simnet.Disk{}, drained: map[*simnet.Router]bool{},
@@ -68,6 +70,7 @@ func (s *Scenario) Run(trace io.Writer) (result Result) {
 	for _, replica := range network.GetLevel(topology.Lighthouse) {
 		r.markStale(replica)
 	}
+	r.skewWallClocks()
 	r.addUsers()
 	for _, step := range s.Steps {
 		network.Schedule(step.Time, func() {
@@ -84,6 +87,7 @@ func (s *Scenario) Run(trace io.Writer) (result Result) {
 			router.Restart()
 		}
 	}
+	r.outliveKeys()
 	network.Finish()
 	for name, count := range network.GetCounts() {
 		r.counts[name] += count

@@ -21,9 +21,10 @@ type Scenario struct {
 
 // Parameters holds the settings that last for a whole run.
 type Parameters struct {
-	Seed       uint64
-	Shape      topology.Shape
-	Conditions simnet.Conditions
+	Seed        uint64
+	Shape       topology.Shape
+	HandleEpoch time.Duration
+	Conditions  simnet.Conditions
 	// IdentityCount is small, so that faults, logins and calls keep meeting at the same binding.
 	IdentityCount int
 	Duration      time.Duration
@@ -72,6 +73,7 @@ var actions = []*action{
 	{"lose_disk", 4, actor.loseDisk},
 	{"stall_disk", 4, actor.stallDisk},
 	{"fail_disk", 1, actor.failDisk},
+	{"rotate_keys", 0.5, actor.rotateKeys},
 
 	{"race_invite", 10, actor.raceInviteWithMove},
 	{"race_retransmission", 4, actor.raceRetransmissionWithMove},
@@ -89,10 +91,14 @@ func NewScenario(seed uint64) *Scenario {
 			LighthouseGroups: 1 + r.IntN(2), SpineGroups: 1 + r.IntN(2), SpinesPerGroup: 2,
 			Regions: 1 + r.IntN(2), RelaysPerRegion: 2, PortalsPerRegion: 2 + r.IntN(2),
 		},
+		HandleEpoch:   topology.DefaultHandleEpoch,
 		Conditions:    drawConditions(r),
 		IdentityCount: 2 + r.IntN(4),
 		Duration:      r.drawUniform(25*time.Second, 50*time.Second),
 	}}
+	if r.drawBool(0.05) {
+		s.HandleEpoch = r.drawUniform(minHandleEpoch, 2*minHandleEpoch)
+	}
 	share, intensity := drawElement(r, []float64{0.15, 0.3, 0.6}), drawElement(r, []float64{0.25, 0.5, 1})
 	for index, kind := range actions {
 		if index > 0 && !r.drawBool(share) {

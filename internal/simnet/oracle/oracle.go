@@ -80,7 +80,9 @@ func (o *Oracle) ObserveDelivery(message *simnet.Message) {
 
 // ObserveEvent implements simnet.Observer.
 func (o *Oracle) ObserveEvent(event *simnet.Event) {
-	o.checkBytes(event.Data, seenInDescription, event)
+	if event.Call != nil {
+		o.checkBytes(event.Data, seenInDescription, event)
+	}
 	if event.Kind == phone.EventRing && event.Cause != nil {
 		o.checkExpiry(event.Cause)
 	}

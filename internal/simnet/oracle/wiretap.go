@@ -46,10 +46,8 @@ func (w *wiretap) openRegistration(message *simnet.Message) *signaling.Registrat
 		secret := w.resumeSecrets[envelope.Resume]
 		key = signaling.DeriveResumedKey(&secret, &envelope.Salt)
 	} else if !isKnown {
-		keyring := w.network.GetKeyring(topology.Lighthouse, message.To.Group)
-		if key, isKnown = keyring.Decapsulate(envelope.Generation, envelope.Encapsulation, signaling.KeyLabel); !isKnown {
-			return nil // The key generation is retired, so the lighthouse refuses it too.
-		}
+		secret := w.network.GetGroupSecrets(topology.Lighthouse, message.To.Group)[envelope.Generation-1]
+		key, _ = crypt.NewPrivateKey(secret.ExchangeSeed).Decapsulate(envelope.Encapsulation, signaling.KeyLabel)
 		w.fullKeys[envelope.Encapsulation] = key
 	}
 	var registration signaling.Registration
