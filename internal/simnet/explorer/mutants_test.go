@@ -55,6 +55,25 @@ var ruleMutants = []mutant{
 	{"rejoin", []patch{{"registry", "assessReports", "return 0, logPosition{}, true"}}, lostRegistrationRules},
 }
 
+// partMutants measure how fine a defect the search finds. They break a margin that the oracle checks.
+var partMutants = []mutant{
+	{"link-deadline", []patch{{"link", "hasExpired", "return false"}}, []string{oracle.RuleExpiredInvite}},
+	{"phone-deadline", []patch{{"phone", "isExpired", "return false"}}, []string{oracle.RuleExpiredInvite}},
+	{"clock-drift", []patch{{"clock", "computeDrift", "return 0"}}, []string{oracle.RuleExpiredInvite}},
+	{"invite-record", []patch{{"registry", "recordInvite", "return"}}, []string{oracle.RuleLiveInvite}},
+	{"acknowledgment-record", []patch{{"registry", "recordAcknowledgment", "return"}}, []string{oracle.RuleLiveAcknowledgment}},
+	{"silent-replica", []patch{{"registry", "recordLease", "return"}}, []string{oracle.RuleLiveInvite, oracle.RuleStaleLease}},
+	{
+		"restarted-replica", []patch{{"registry", "computeEarlierBootClearTime", "return distantPast"}},
+		[]string{oracle.RuleLiveInvite, oracle.RuleLiveAcknowledgment},
+	},
+	{"vote-floor", []patch{{"registry", "permitsLog", "return true"}}, lostRegistrationRules},
+	{"fsync", []patch{{"registry", "isSynced", "return true"}}, lostRegistrationRules},
+	{"compare-and-swap", []patch{{"registry", "findRefusal", "return 0"}}, []string{oracle.RuleNotLinearizable}},
+	{"call-memory", []patch{{"phone", "findVerdict", "return 0, false"}}, []string{checker.RuleSecondRing.Name}},
+	{"handle-nonce", []patch{{"handle", "Seal", "random = crypt.NewSeededRandom([32]byte{})"}}, []string{oracle.RuleLeak}},
+}
+
 func TestMutants(t *testing.T) {
 	mutants := ruleMutants
 	if *allMutants {
@@ -115,5 +134,3 @@ func applyPatch(t *testing.T, p patch) (patchedPath string, patched []byte) {
 	require.Equal(t, 1, matchCount, "package %s must have exactly one function %s; update the mutant", p.packageName, p.function)
 	return patchedPath, patched
 }
-
-var partMutants = []mutant{}

@@ -1,8 +1,6 @@
 package explorer
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"github.com/vanterra/mist/internal/simnet"
@@ -15,7 +13,6 @@ const quietPeriod = 8 * time.Second
 // Scenario is everything that happens in one run, before all faults end and the network must recover.
 type Scenario struct {
 	Parameters
-	// Steps is in time order.
 	Steps []Step
 }
 
@@ -36,6 +33,8 @@ type Step struct {
 	Action *action
 	Seed   uint64
 }
+
+func (s Step) String() string { return s.Action.name }
 
 // action is one kind of step.
 type action struct {
@@ -109,7 +108,6 @@ func NewScenario(seed uint64) *Scenario {
 			s.Steps = append(s.Steps, Step{r.drawUniform(0, s.Duration-quietPeriod), kind, r.Uint64()})
 		}
 	}
-	slices.SortStableFunc(s.Steps, func(a, b Step) int { return cmp.Compare(a.Time, b.Time) })
 	return s
 }
 
