@@ -195,7 +195,8 @@ func (p *Phone) sendInitiation(now clock.Time, a *attachment) {
 
 func (p *Phone) getHandshakeTimeout(a *attachment) time.Duration {
 	if p.state == StateRegistered {
-		return p.getInterval(timing.RoamHandshakeSchedule, a.unansweredCount)
+		// On a slow access link the schedule alone would abandon every first handshake.
+		return max(p.getInterval(timing.RoamHandshakeSchedule, a.unansweredCount), min(2*p.handshakeDuration, timing.HandshakeSchedule[0]))
 	}
 	return p.getInterval(timing.HandshakeSchedule, a.unansweredCount)
 }
@@ -287,6 +288,7 @@ func (p *Phone) establishAttachment(now clock.Time, index int, session *access.S
 	}
 	a.bounds.ObserveRoundTrip(welcome.PortalTime, requestTime, now)
 	roundTripTime := now.Sub(requestTime)
+	p.handshakeDuration = roundTripTime
 	if roundTripTime > timing.MaxClockUncertainty {
 		p.probeAttachment(now, index)
 	}

@@ -10,6 +10,7 @@ package phone
 
 import (
 	"errors"
+	"time"
 
 	"github.com/vanterra/mist/internal/clock"
 	"github.com/vanterra/mist/internal/identity"
@@ -74,6 +75,8 @@ type Phone struct {
 	state          State
 	region         topology.GroupID
 	keepaliveTimer clock.Time
+	// handshakeDuration is that of the latest handshake.
+	handshakeDuration time.Duration
 	// throttle is the latest access.Advice.Throttle, valid until throttleExpiry.
 	throttle       uint8
 	throttleExpiry clock.Time

@@ -236,3 +236,17 @@ func TestCallerLeavesADeadSpineGroup(t *testing.T) {
 	network.Run(time.Second)
 	network.WaitUntil(alice.Call(carol).HasRingback)
 }
+
+// A phone reads no wall clock, and every machine's monotonic clock has a random origin and drift. What
+// remains of a clock step is a suspend, after which all timers and clock bounds are stale at once.
+func TestCallSurvivesALongSuspend(t *testing.T) {
+	network, alice, bob := startPair(t)
+	call := network.Connect(alice, bob)
+	bob.Pause()
+	network.Run(20 * time.Minute)
+	version := bob.Version
+	bob.Resume()
+	require.True(t, network.RunUntil(func() bool { return bob.Version > version }, ringTarget))
+	requireHangup(t, network, call, phone.SideCaller)
+	requireRing(t, network, alice, bob)
+}

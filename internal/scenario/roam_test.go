@@ -130,3 +130,12 @@ func TestCalleeRingsAlthoughTheRepliesToItsRoamAreLost(t *testing.T) {
 	call := alice.Call(bob)
 	require.True(t, network.RunUntil(call.HasRingback, timing.RoamSchedule[0]/2))
 }
+
+func TestRoamOnASlowLinkCompletesItsFirstHandshakes(t *testing.T) {
+	network, _, bob := startPair(t)
+	network.Conditions.AccessDelay = 300 * time.Millisecond
+	bob.Roam(1)
+	network.WaitUntil(bob.IsRegistered)
+	bob.Roam(2)
+	require.True(t, network.RunUntil(bob.IsRegistered, 4*network.Conditions.AccessDelay+100*time.Millisecond))
+}
