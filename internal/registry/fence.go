@@ -115,7 +115,7 @@ func (r *Replica) sendFenceReport(now clock.Time, leader *peer, entryIndex uint6
 		for _, clearTime := range clearTimes {
 			// No delay approaches the limit, which the leader's bound for a silent member would undercut.
 			unitCount := min((max(clearTime, now).Sub(now)+fenceDelayUnit-1)/fenceDelayUnit, math.MaxUint16)
-			buffer = binary.BigEndian.AppendUint16(buffer, uint16(unitCount)) //nolint:gosec // Clamped above.
+			buffer = binary.BigEndian.AppendUint16(buffer, uint16(unitCount))
 		}
 		return buffer
 	})

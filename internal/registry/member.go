@@ -46,7 +46,7 @@ type peer struct {
 
 type linkState struct{ isConnected, isHealthy, isReady bool }
 
-func (p *peer) getRaftID() uint64 { return uint64(selfRaftID + p.seat) } //nolint:gosec // A seat is positive.
+func (p *peer) getRaftID() uint64 { return uint64(selfRaftID + p.seat) }
 
 // listPeerRouters returns the other members of the group of view.Self.
 func listPeerRouters(view *topology.View) []topology.Router {

@@ -119,7 +119,7 @@ func parseExact[T any](data []byte) (T, error) {
 func appendMessage(buffer []byte, kind messageKind, appendBody func([]byte) []byte) []byte {
 	start := len(buffer)
 	buffer = appendBody(append(buffer, 0, 0, 0, 0))
-	binary.BigEndian.PutUint32(buffer[start:], uint32(kind)<<24|uint32(len(buffer)-start-4)) //nolint:gosec // A body is smaller than a frame.
+	binary.BigEndian.PutUint32(buffer[start:], uint32(kind)<<24|uint32(len(buffer)-start-4))
 	return buffer
 }
 

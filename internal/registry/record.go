@@ -50,7 +50,7 @@ func encodeLogRecord(kind recordKind, header *logHeader, entries []*raftpb.Entry
 	for _, entry := range entries {
 		size := len(entry.GetData())
 		record = binary.BigEndian.AppendUint64(record, entry.GetTerm())
-		record = append(append(record, byte(size>>16), byte(size>>8), byte(size)), entry.GetData()...) //nolint:gosec // The bytes of a 24-bit length.
+		record = append(append(record, byte(size>>16), byte(size>>8), byte(size)), entry.GetData()...)
 	}
 	return record
 }

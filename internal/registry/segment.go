@@ -35,7 +35,7 @@ const (
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
 func computeChecksum(index uint64, envelope []byte) uint32 {
-	return crc32.Update(uint32(index), checksumTable, envelope[magicOffset:]) //nolint:gosec // The low bits detect a misplaced record.
+	return crc32.Update(uint32(index), checksumTable, envelope[magicOffset:])
 }
 
 func sealEnvelope(index, writeIndex uint64, record []byte) []byte {
@@ -138,7 +138,7 @@ func hasSegment(directory string, first, last uint64) bool {
 // syncDirectories makes a new directory and its entries durable.
 func syncDirectories(directory string) error {
 	for _, path := range []string{directory, filepath.Join(directory, "..")} {
-		file, err := os.Open(path) //nolint:gosec // The operator names the directory.
+		file, err := os.Open(path)
 		if err != nil {
 			return err
 		}

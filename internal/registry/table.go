@@ -57,7 +57,7 @@ func (t *table) merge(incoming *row) (rowIndex, change) {
 	defer runtime.KeepAlive(t)
 	key, index, found := t.find(incoming.getID())
 	if !found {
-		index = rowIndex(t.getRowCount()) //nolint:gosec // The leader enforces maxBindingCount.
+		index = rowIndex(t.getRowCount())
 		if index%pageRowCount == 0 {
 			t.addPage()
 		}
@@ -85,7 +85,7 @@ func (t *table) appendChunk(buffer []byte, chunkIndex int) []byte {
 
 // find returns the key and row of id, or the key that id would take.
 func (t *table) find(id *identity.ID) (key uint32, index rowIndex, found bool) {
-	for key = uint32(maphash.Bytes(t.seed, id[:])); ; key++ { //nolint:gosec // Truncation is intended.
+	for key = uint32(maphash.Bytes(t.seed, id[:])); ; key++ {
 		if index, found = t.indexes[key]; !found || *t.getRow(index).getID() == *id {
 			return key, index, found
 		}

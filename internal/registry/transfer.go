@@ -62,7 +62,7 @@ func (r *Replica) sendChunks(now clock.Time, peer *peer, t *transfer) {
 	for ; t.nextChunk < min(t.firstMissing+transferWindow, len(t.isReceived)); t.nextChunk++ {
 		if !t.isReceived[t.nextChunk] {
 			r.send(now, peer, kindChunk, func(buffer []byte) []byte {
-				header := chunkHeader{t.id, uint32(t.nextChunk)} //nolint:gosec // maxBindingCount bounds it.
+				header := chunkHeader{t.id, uint32(t.nextChunk)}
 				return r.store.table.appendChunk(appendFixed(buffer, &header), t.nextChunk)
 			})
 		}
