@@ -13,7 +13,7 @@ import (
 
 const (
 	// quorumCheckTickCount is the number of heartbeat retransmissions after which a leader that has
-	// heard from no quorum steps down, or abandons a handover.
+	// heard from no quorum steps down.
 	quorumCheckTickCount = 8
 	maxInflightAppends   = 64
 	maxInflightSize      = 2 << 20

@@ -145,12 +145,17 @@ func (r *Replica) isYielding(now clock.Time) bool {
 }
 
 // advanceHandover transfers leadership to the ready peer with the longest log, if the leader is
-// yielding. It reports whether a transfer is in progress.
+// yielding. It reports whether a transfer is in progress, during which Raft accepts no proposal.
 func (r *Replica) advanceHandover(now clock.Time) bool {
+	l := r.leadership
 	if r.raft.BasicStatus().LeadTransferee != raft.None {
-		return true
+		if !r.isDue(now, l.handoverTime) {
+			return true
+		}
+		r.raft.TransferLeader(selfRaftID) // This cancels the transfer.
+		l.handoverTime = now.Add(timing.HandoverRetryInterval)
 	}
-	if !r.isYielding(now) {
+	if !r.isYielding(now) || !r.isDue(now, l.handoverTime) {
 		return false
 	}
 	var successor, longestMatch uint64
@@ -162,6 +167,7 @@ func (r *Replica) advanceHandover(now clock.Time) bool {
 	})
 	if successor != raft.None {
 		r.raft.TransferLeader(successor)
+		r.schedule(&l.handoverTime, now.Add(timing.MinElectionTimeout))
 	}
 	return successor != raft.None
 }

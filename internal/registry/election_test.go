@@ -107,3 +107,13 @@ func TestDrainingLeaderServesUntilAPeerIsReady(t *testing.T) {
 	second.start()
 	g.waitUntil(second.IsLeader)
 }
+
+func TestLeaderResumesAfterAFailedHandover(t *testing.T) {
+	g, leader, first, second := startRegisteredGroup(t)
+	leader.Drain()
+	leader.advance()
+	first.Drain() // The successor starts draining before the handover reaches it.
+	second.Drain()
+	require.False(t, leader.IsLeader())
+	require.Less(t, g.waitUntil(leader.IsLeader), timing.MinElectionTimeout+promptDelay)
+}

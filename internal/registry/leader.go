@@ -40,6 +40,8 @@ type leadership struct {
 	nextRound     readRound
 	renewalTime   clock.Time
 	heartbeatTime clock.Time
+	// handoverTime is when the handover in progress is canceled, or else when the next may start.
+	handoverTime clock.Time
 
 	transfers [memberCount]*transfer
 }
@@ -50,6 +52,7 @@ func newLeadership(now clock.Time) *leadership {
 		pending:       map[identity.ID]*pendingRequest{},
 		batches:       map[uint64]*batch{},
 		renewalTime:   distantPast,
+		handoverTime:  distantPast,
 		heartbeatTime: now.Add(timing.ReplicationRetryInterval),
 	}
 	// Every lease of an earlier term was requested before this election ended.
@@ -113,7 +116,7 @@ func (r *Replica) advanceLeadership(now clock.Time) {
 	r.advanceTransfers(now)
 
 	// Read rounds supply the heartbeats of an idle group. A tick retransmits what is outstanding.
-	isWaiting := !l.isCurrent || l.round != nil || len(l.uncommitted) > 0 || isHandingOver
+	isWaiting := !l.isCurrent || l.round != nil || len(l.uncommitted) > 0
 	if isWaiting && r.isDue(now, l.heartbeatTime) {
 		r.raft.Tick()
 		r.schedule(&l.heartbeatTime, now.Add(timing.ReplicationRetryInterval))

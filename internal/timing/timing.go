@@ -95,6 +95,8 @@ const (
 	MaxElectionTimeout = 5 * time.Second
 	// DiskStallTimeout is how long a write may stay unsynced before a replica gives up leadership.
 	DiskStallTimeout = 2 * time.Second
+	// HandoverRetryInterval is how long a leader serves after a failed attempt to hand over its role.
+	HandoverRetryInterval = time.Second
 	// TransferRetryInterval is the retransmission interval of snapshot chunks.
 	TransferRetryInterval = time.Second
 	// RejoinTimeout is how long a replica waits for all its peers before it logs the recovery command,
