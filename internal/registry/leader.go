@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"slices"
 	"time"
 
 	"github.com/vanterra/mist/internal/clock"
@@ -18,6 +19,9 @@ const (
 	maxUncommittedBatchCount = 4
 )
 
+// fullBatchCount is the number of requests that is worth a commit without waiting for more.
+const fullBatchCount = 128
+
 // leadership is the state that a leader has for one term. It is discarded with the role: phones
 // retransmit, and the next leader derives each fence anew from the members' usage logs.
 type leadership struct {
@@ -25,7 +29,9 @@ type leadership struct {
 	isCurrent bool
 	isServing bool
 
-	queue        []Request
+	queue []Request
+	// blockedCount is the number of queued requests that wait for an earlier one of their identity.
+	blockedCount int
 	proposalTime clock.Time
 	// pending has at most one request for each identity.
 	pending map[identity.ID]*pendingRequest
@@ -126,7 +132,8 @@ func (r *Replica) advanceLeadership(now clock.Time) {
 // isProposalDue paces proposals, because a commit costs about the same for one request as for many.
 func (r *Replica) isProposalDue(now clock.Time) bool {
 	l := r.leadership
-	return len(l.queue) > 0 && len(l.uncommitted) < maxUncommittedBatchCount && r.isDue(now, l.proposalTime)
+	return len(l.queue) > 0 && len(l.uncommitted) < maxUncommittedBatchCount &&
+		(len(l.queue)-l.blockedCount >= fullBatchCount || r.isDue(now, l.proposalTime))
 }
 
 // proposeBatch evaluates queued requests and proposes their rows as one entry.
@@ -134,16 +141,15 @@ func (r *Replica) proposeBatch(now clock.Time) {
 	l := r.leadership
 	batch := &batch{entryIndex: r.store.getLastPosition().Index + 1, proposalTime: now}
 	rows := make([]byte, 0, min(len(l.queue), chunkRowCount)*rowSize)
-	queue := l.queue
-	l.queue = nil
-	for index := range queue {
-		if request := &queue[index]; len(rows) == chunkSize || !r.evaluateRequest(now, request, batch, &rows) {
-			l.queue = append(l.queue, *request)
+	var blocked []Request
+	unread := l.queue
+	for l.queue = nil; len(unread) > 0 && len(rows) < chunkSize; unread = unread[1:] {
+		if !r.evaluateRequest(now, &unread[0], batch, &rows) {
+			blocked = append(blocked, unread[0])
 		}
 	}
-	if len(rows) < chunkSize {
-		l.proposalTime = max(l.proposalTime, now.Add(-timing.ProposalBurst)).Add(timing.ProposalInterval)
-	}
+	l.queue, l.blockedCount = slices.Concat(blocked, unread, l.queue), len(blocked)
+	l.proposalTime = min(max(l.proposalTime, now.Add(-timing.ProposalBurst)), now).Add(timing.ProposalInterval)
 	r.hasWork = true
 	if len(rows) == 0 {
 		return

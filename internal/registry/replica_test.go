@@ -197,3 +197,28 @@ func FuzzHandleMessage(f *testing.F) {
 		g.register(g.buildRequest(2, 0, 1))
 	})
 }
+
+func TestRegistrationsShareCommitsUnderLoad(t *testing.T) {
+	g := startTestGroup(t)
+	leader, _, _ := g.getRoles()
+	for number := range 1000 {
+		require.True(t, leader.submit(g.buildRequest(number, 0, 1)))
+		g.run(10 * time.Millisecond)
+	}
+	require.Less(t, leader.store.getLastPosition().Index, uint64(110))
+	require.GreaterOrEqual(t, len(g.results), 1000-int(timing.ProposalInterval/(10*time.Millisecond)))
+
+	start := g.now
+	g.populate(1000, fullBatchCount)
+	require.Less(t, g.now-start, promptDelay, "a full batch does not wait")
+}
+
+func TestManyRequestsForOneIdentityAreAllAnswered(t *testing.T) {
+	g := startTestGroup(t)
+	leader, _, _ := g.getRoles()
+	for range 2 * fullBatchCount {
+		require.True(t, leader.submit(g.buildRequest(1, 0, 1)))
+	}
+	g.waitUntil(func() bool { return len(g.results) == 2*fullBatchCount })
+	require.Equal(t, 1, g.oracle.acknowledgmentCount)
+}
