@@ -34,7 +34,7 @@ var (
 
 // member is one replica of the group under test.
 type member struct {
-	core    node.Core
+	core    *Lighthouse
 	network *nodetest.Network
 }
 
@@ -71,14 +71,15 @@ func newFixture(t testing.TB) *fixture {
 		environment.ReadWallClock = func() time.Time { return f.wallTime }
 		replica, err := registry.New(environment, network.View, new(registrytest.Storage))
 		require.NoError(t, err)
-		lighthouse := New(environment, network.View, keyring, replica)
-		f.members[self.ID] = member{lighthouse, network}
-		if index == 0 {
-			f.Lighthouse, f.network = lighthouse, network
-		}
+		f.members[self.ID] = member{New(environment, network.View, keyring, replica), network}
 	}
 	f.run(time.Second)
-	require.Equal(t, node.Status{Ready: true, Leader: true}, f.network.Status)
+	for _, member := range f.members {
+		if member.network.Status.Leader {
+			f.Lighthouse, f.network = member.core, member.network
+		}
+	}
+	require.NotNil(t, f.Lighthouse, "the group has no leader")
 	return f
 }
 

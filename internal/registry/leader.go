@@ -32,7 +32,8 @@ type leadership struct {
 	queue []Request
 	// blockedCount is the number of queued requests that wait for an earlier one of their identity.
 	blockedCount int
-	proposalTime clock.Time
+	// proposalTime is when the queue is evaluated next.
+	proposalTime, lastProposalTime clock.Time
 	// pending has at most one request for each identity.
 	pending map[identity.ID]*pendingRequest
 	// batches holds, by entry index, the batches that have a pending request.
@@ -54,12 +55,13 @@ type leadership struct {
 
 func newLeadership(now clock.Time) *leadership {
 	l := &leadership{
-		proposalTime:  distantPast,
-		pending:       map[identity.ID]*pendingRequest{},
-		batches:       map[uint64]*batch{},
-		renewalTime:   distantPast,
-		handoverTime:  distantPast,
-		heartbeatTime: now.Add(timing.ReplicationRetryInterval),
+		proposalTime:     distantPast,
+		lastProposalTime: distantPast,
+		pending:          map[identity.ID]*pendingRequest{},
+		batches:          map[uint64]*batch{},
+		renewalTime:      distantPast,
+		handoverTime:     distantPast,
+		heartbeatTime:    now.Add(timing.ReplicationRetryInterval),
 	}
 	// Every lease of an earlier term was requested before this election ended.
 	for seat := range memberCount {
@@ -89,10 +91,12 @@ func (r *Replica) Submit(_ clock.Time, request *Request) bool {
 		len(l.queue)+len(l.nextRound.refusals) >= maxQueuedCount || len(l.pending)+len(l.queue) >= maxPendingCount {
 		return false
 	}
-	if r.store.table.getRowCount()+len(l.pending)+len(l.queue) >= maxBindingCount {
-		if _, found := r.Lookup(&request.Identity); !found {
-			return false
-		}
+	binding, found := r.Lookup(&request.Identity)
+	if !found && r.store.table.getRowCount()+len(l.pending)+len(l.queue) >= maxBindingCount {
+		return false
+	}
+	if binding.Incarnation != request.Incarnation {
+		l.proposalTime = min(l.proposalTime, l.lastProposalTime.Add(timing.LoginProposalInterval))
 	}
 	l.queue = append(l.queue, *request)
 	return true
@@ -150,7 +154,7 @@ func (r *Replica) proposeBatch(now clock.Time) {
 	}
 	l.queue, l.blockedCount = slices.Concat(blocked, unread, l.queue), len(blocked)
 	l.proposalTime = min(max(l.proposalTime, now.Add(-timing.ProposalBurst)), now).Add(timing.ProposalInterval)
-	r.hasWork = true
+	l.lastProposalTime, r.hasWork = now, true
 	if len(rows) == 0 {
 		return
 	}

@@ -198,19 +198,25 @@ func FuzzHandleMessage(f *testing.F) {
 	})
 }
 
-func TestRegistrationsShareCommitsUnderLoad(t *testing.T) {
+func TestRoamsShareCommitsUnderLoad(t *testing.T) {
+	const roamCount, roamInterval = 1000, 10 * time.Millisecond
 	g := startTestGroup(t)
+	g.populate(0, roamCount)
 	leader, _, _ := g.getRoles()
-	for number := range 1000 {
-		require.True(t, leader.submit(g.buildRequest(number, 0, 1)))
-		g.run(10 * time.Millisecond)
+	firstIndex := leader.store.getLastPosition().Index
+	for number := range roamCount {
+		require.True(t, leader.submit(g.buildRequest(number, 1, 1)))
+		g.run(roamInterval)
 	}
-	require.Less(t, leader.store.getLastPosition().Index, uint64(110))
-	require.GreaterOrEqual(t, len(g.results), 1000-int(timing.ProposalInterval/(10*time.Millisecond)))
+	require.Less(t, leader.store.getLastPosition().Index-firstIndex, uint64(roamCount/9))
+	require.GreaterOrEqual(t, len(g.results), 2*roamCount-int(timing.ProposalInterval/roamInterval))
+	require.Less(t, g.register(g.buildRequest(roamCount, 0, 1)), 2*timing.LoginProposalInterval)
 
-	start := g.now
-	g.populate(1000, fullBatchCount)
-	require.Less(t, g.now-start, promptDelay, "a full batch does not wait")
+	for number := range fullBatchCount {
+		require.True(t, leader.submit(g.buildRequest(number, 2, 1)))
+	}
+	leader.advance()
+	require.Empty(t, leader.leadership.queue, "a full batch does not wait")
 }
 
 func TestManyRequestsForOneIdentityAreAllAnswered(t *testing.T) {

@@ -74,9 +74,11 @@ const (
 	// ReplicationRetryInterval is the retransmission interval of hellos, lease requests, pre-votes and
 	// heartbeats. Nothing is sent at this rate unless a reply is outstanding.
 	ReplicationRetryInterval = 250 * time.Millisecond
-	// ProposalInterval is how long a leader under load collects registrations for one commit, unless
+	// ProposalInterval is how long a leader under load collects roams for one commit, unless
 	// they fill a batch sooner. See journal/registry-group-commit.md.
 	ProposalInterval = 100 * time.Millisecond
+	// LoginProposalInterval replaces ProposalInterval while a login waits. A login may need two commits.
+	LoginProposalInterval = 25 * time.Millisecond
 	// ProposalBurst is how far proposals may run ahead of ProposalInterval after an idle period.
 	ProposalBurst = 500 * time.Millisecond
 	// CommitNoticeDelay is how long a committed registration may await its fence without a reply.
