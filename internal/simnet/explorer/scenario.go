@@ -1,6 +1,7 @@
 package explorer
 
 import (
+	"slices"
 	"time"
 
 	"github.com/vanterra/mist/internal/simnet"
@@ -73,11 +74,15 @@ var actions = []*action{
 	{"stall_disk", 4, actor.stallDisk},
 	{"fail_disk", 1, actor.failDisk},
 	{"rotate_keys", 0.5, actor.rotateKeys},
+}
 
-	{"race_invite", 10, actor.raceInviteWithMove},
-	{"race_retransmission", 4, actor.raceRetransmissionWithMove},
-	{"race_stale_replica", 6, actor.raceStaleReplica},
-	{"race_forgotten_commit", 3, actor.raceForgottenCommit},
+// races are actions that take a group's quorum or a phone's traffic for many seconds. Several at once
+// mostly cancel each other, so each scenario starts with one, and has few others.
+var races = []*action{
+	{"race_invite", 2, actor.raceInviteWithMove},
+	{"race_retransmission", 2, actor.raceRetransmissionWithMove},
+	{"race_stale_replica", 1, actor.raceStaleReplica},
+	{"race_forgotten_commit", 1, actor.raceForgottenCommit},
 	{"race_pending_fence", 4, actor.racePendingFence},
 }
 
@@ -98,8 +103,9 @@ func NewScenario(seed uint64) *Scenario {
 	if r.drawBool(0.05) {
 		s.HandleEpoch = r.drawUniform(minHandleEpoch, 2*minHandleEpoch)
 	}
-	share, intensity := drawElement(r, []float64{0.15, 0.3, 0.6}), drawElement(r, []float64{0.25, 0.5, 1})
-	for index, kind := range actions {
+	s.Steps = []Step{{r.drawUniform(2*time.Second, 10*time.Second), drawElement(r, races), r.Uint64()}}
+	share, intensity := drawElement(r, []float64{0.05, 0.15, 0.3, 0.6}), drawElement(r, []float64{0.25, 0.5, 1})
+	for index, kind := range slices.Concat(actions, races) {
 		if index > 0 && !r.drawBool(share) {
 			continue
 		}

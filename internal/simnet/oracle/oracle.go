@@ -42,8 +42,10 @@ type record struct {
 
 // Attach starts checking network, in which no phone has sent anything yet. Network.Finish returns the
 // violations.
-func Attach(network *simnet.Network) {
-	network.AddObserver(&Oracle{network, newWiretap(network), map[*simnet.Identity]*record{}, windowTable{}})
+func Attach(network *simnet.Network) { network.AddObserver(newOracle(network)) }
+
+func newOracle(network *simnet.Network) *Oracle {
+	return &Oracle{network, newWiretap(network), map[*simnet.Identity]*record{}, windowTable{}}
 }
 
 func (o *Oracle) getRecord(member *simnet.Identity) *record {
