@@ -55,7 +55,7 @@ func (a actor) raceStaleReplica() {
 	member := a.drawIdentity()
 	replica := a.drawReplica(member)
 	a.cut(simnet.ToNodes(replica), simnet.ToNodes(a.listPeers(replica)...), raceDuration)
-	if a.drawBool(0.5) {
+	if a.drawBool(0.7) {
 		// Only the stale replica then gets to ring anyone.
 		a.schedule(raceDuration, a.network.Drop(simnet.OfClass(node.ClassInvite), func(message *simnet.Message) bool {
 			return message.To.Level == topology.Lighthouse && message.To.Group == member.Group && message.To != &replica.Machine
@@ -63,8 +63,8 @@ func (a actor) raceStaleReplica() {
 	}
 	a.schedule(a.drawLogUniform(10*time.Millisecond, 2*time.Second), func() { a.move(member) })
 	a.awaitEvent(member, phone.EventRegistered, func() { a.callIdentity(member) })
-	for range 3 {
-		a.schedule(a.drawUniform(0, raceDuration), func() { a.callIdentity(member) })
+	for range 2 {
+		a.schedule(a.drawUniform(timing.FrameLifetime, raceDuration), func() { a.callIdentity(member) })
 	}
 }
 
