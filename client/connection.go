@@ -70,7 +70,7 @@ func (p *Phone) changeNetwork(now clock.Time) {
 	// The previous route usually still works, so the core need not wait for the search. It fails if the
 	// core is offline or the region is gone, and the search then supplies one.
 	_ = p.core.ChangeNetwork(now, p.route.Region)
-	p.startSearch()
+	p.startSearch(false)
 }
 
 func (p *Phone) startLogin(takeover bool) {
@@ -79,7 +79,7 @@ func (p *Phone) startLogin(takeover bool) {
 	}
 	p.isLoginPending, p.takeover, p.failedRouteCount = true, takeover, 0
 	p.setState(StateLoggingIn, nil)
-	p.startSearch()
+	p.startSearch(false)
 }
 
 func (p *Phone) goOffline(cause error) {
@@ -121,13 +121,14 @@ func (p *Phone) stopSearch() {
 	}
 }
 
-func (p *Phone) startSearch() {
+func (p *Phone) startSearch(skipUDP bool) {
 	p.stopSearch()
 	query, err := p.buildQuery()
 	if err != nil {
 		p.goOffline(err)
 		return
 	}
+	query.SkipUDP = query.SkipUDP || skipUDP
 	ctx, cancel := context.WithCancel(context.Background())
 	p.cancelSearch = cancel
 	sockets := p.sockets
@@ -188,7 +189,7 @@ func (p *Phone) finishSearch(now clock.Time, route transport.Route, err error) {
 		}
 		if p.status.State != StateOnline {
 			p.setState(p.status.State, err)
-			p.startSearch()
+			p.startSearch(false)
 		}
 		return
 	}
@@ -204,7 +205,7 @@ func (p *Phone) finishSearch(now clock.Time, route transport.Route, err error) {
 		}
 	}
 	if errors.Is(err, phone.ErrUnknownRegion) { // A new directory arrived during the search.
-		p.startSearch()
+		p.startSearch(false)
 		return
 	}
 	p.publishRoute(p.status.State)
@@ -240,7 +241,7 @@ func (p *Phone) handleUnreachable(now clock.Time) {
 	}
 	if p.cancelSearch == nil && now.Sub(p.routeTime) >= timing.RouteTrialPeriod {
 		p.failedRouteCount++
-		p.startSearch()
+		p.startSearch(false)
 	}
 }
 
@@ -256,9 +257,10 @@ func (p *Phone) handleDirectory(now clock.Time, signed []byte) {
 	p.host.SetDirectory(p.store.directory)
 	if !wasComplete && p.status.State == StateLoggingIn {
 		// The bootstrap file listed only some regions. Choose among all before the first registration.
+		// The transport is known by now, and waiting for UDP again would double the time to log in.
 		p.core.PowerOff()
-		p.route.Region = 0
-		p.startLogin(p.takeover)
+		p.route.Region, p.isLoginPending = 0, true
+		p.startSearch(p.route.Kind == transport.WebSocket)
 	}
 	p.core.Advance(now)
 }
