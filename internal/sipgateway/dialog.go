@@ -51,20 +51,6 @@ func (g *Gateway) newDialog(softphone softphone) *dialog {
 	return d
 }
 
-// acquireLine waits briefly for an earlier call to end, because the acknowledgment of its hang-up may
-// still be under way. Without the wait, a quick redial could overtake the hang-up and get "busy".
-func (g *Gateway) acquireLine(ctx context.Context) bool {
-	select {
-	case g.lines <- struct{}{}:
-		return true
-	case <-time.After(timing.SIPOverlapWait):
-	case <-ctx.Done():
-	}
-	return false
-}
-
-func (g *Gateway) releaseLine() { <-g.lines }
-
 // open makes the dialog receive the softphone's requests for call, until close.
 func (d *dialog) open(call *client.Call) {
 	d.call = call

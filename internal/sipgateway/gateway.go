@@ -15,6 +15,7 @@ import (
 	"net/netip"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/emiago/sipgo"
 	"github.com/emiago/sipgo/sip"
@@ -50,6 +51,9 @@ type Gateway struct {
 	registrar     registrar
 	// lines holds one element for each call, until both of its sides have ended.
 	lines chan struct{}
+	// dialMutex guards lastDialTime.
+	dialMutex    sync.Mutex
+	lastDialTime time.Time
 
 	// Serve sets these before it handles a request.
 	phone  *client.Phone

@@ -39,6 +39,7 @@ func (g *Gateway) placeCall(ctx context.Context, t serverTransaction) {
 		return
 	}
 	defer g.releaseLine()
+	g.paceDial(attemptCtx)
 	call, err := g.phone.Dial(attemptCtx, callee, t.request.Body(), client.DialOptions{
 		Timeout: timing.DialTimeout, WithholdCallerID: g.config.WithholdCallerID || requestsPrivacy(t.request),
 	})

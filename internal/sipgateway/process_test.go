@@ -18,8 +18,9 @@ import (
 )
 
 var (
-	sippCallCount = flag.Int("sipp-calls", 30, "number of calls in TestSIPp")
-	sippCallRate  = flag.Int("sipp-rate", 10, "calls per second in TestSIPp")
+	sippCallCount = flag.Int("sipp-calls", 100, "number of calls in TestSIPp")
+	sippCallLimit = flag.Int("sipp-limit", 1, "concurrent calls in TestSIPp")
+	sippCallRate  = flag.Int("sipp-rate", 100, "calls per second in TestSIPp")
 )
 
 // gatewayProcess is a running `mist sip-gateway` of a new member.
@@ -47,7 +48,8 @@ func startSIPp(t *testing.T, path string, address netip.Addr, arguments ...strin
 	}, arguments...)...)
 }
 
-// TestSIPp runs SIPp's built-in scenarios, which neither register nor authenticate.
+// TestSIPp runs SIPp's built-in scenarios, which neither register nor authenticate. By default it
+// offers more calls, and faster, than one member's quota of invites admits.
 func TestSIPp(t *testing.T) {
 	t.Parallel()
 	path := localphonetest.RequireProgram(t, "sipp", "sip-tester")
@@ -57,7 +59,8 @@ func TestSIPp(t *testing.T) {
 	callee := startGatewayProcess(t, network, secrets, "--no-auth", "--softphone", serverAddress.String())
 	caller := startGatewayProcess(t, network, secrets, "--no-auth")
 	sippClient := startSIPp(t, path, localphone.DrawLoopbackAddress(),
-		"-sn", "uac", "-r", strconv.Itoa(*sippCallRate), "-s", callee.profile.GetAddress().String(), caller.address)
+		"-sn", "uac", "-r", strconv.Itoa(*sippCallRate), "-l", strconv.Itoa(*sippCallLimit),
+		"-s", callee.profile.GetAddress().String(), caller.address)
 
 	timeout := localphonetest.Timeout + time.Duration(*sippCallCount)*time.Second
 	for _, process := range []*localphonetest.Process{sippClient, server} {
