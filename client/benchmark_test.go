@@ -13,7 +13,7 @@ import (
 	"github.com/vanterra/mist/client"
 	"github.com/vanterra/mist/internal/cluster"
 	"github.com/vanterra/mist/internal/cluster/clustertest"
-	. "github.com/vanterra/mist/internal/localphone/localphonetest"
+	"github.com/vanterra/mist/internal/localphone/localphonetest"
 )
 
 // reportLatency runs sample, which returns the duration of its timed part, and reports percentiles. Each
@@ -48,14 +48,14 @@ func BenchmarkSDK(b *testing.B) {
 	}{{"udp", client.Options{}}, {"udp-dropped", blocked.getOptions()}} {
 		b.Run("first-login/"+variant.name, func(b *testing.B) {
 			reportLatency(b, func() time.Duration {
-				phone := StartPhone(b, NewProfile(b, network, "Alice"), variant.options)
+				phone := localphonetest.StartPhone(b, localphonetest.NewProfile(b, network, "Alice"), variant.options)
 				defer phone.Close()
 				return measure(func() { require.NoError(b, phone.Login(b.Context())) })
 			})
 		})
 		b.Run("network-change/"+variant.name, func(b *testing.B) {
 			reportLatency(b, func() time.Duration {
-				alice := LogIn(b, network, "Alice", variant.options)
+				alice := localphonetest.LogIn(b, network, "Alice", variant.options)
 				defer alice.Close()
 				return measure(func() {
 					alice.ReportNetworkChange()
@@ -71,7 +71,7 @@ func BenchmarkSDK(b *testing.B) {
 		for _, size := range []int{300, client.MaxDescriptionSize} {
 			b.Run(fmt.Sprintf("call/%s/%d", variant.name, size), func(b *testing.B) {
 				reportLatency(b, func() time.Duration {
-					alice, bob := LogIn(b, network, "Alice", variant.options), LogIn(b, network, "Bob", variant.options)
+					alice, bob := localphonetest.LogIn(b, network, "Alice", variant.options), localphonetest.LogIn(b, network, "Bob", variant.options)
 					defer bob.Close()
 					defer alice.Close()
 					return measure(func() { connectCall(b, alice, bob, size) })

@@ -11,7 +11,7 @@ import (
 	"github.com/vanterra/mist/client"
 	"github.com/vanterra/mist/internal/cluster"
 	"github.com/vanterra/mist/internal/cluster/clustertest"
-	. "github.com/vanterra/mist/internal/localphone/localphonetest"
+	"github.com/vanterra/mist/internal/localphone/localphonetest"
 )
 
 func drawBytes(size int) []byte {
@@ -21,21 +21,21 @@ func drawBytes(size int) []byte {
 }
 
 // startRinging returns both sides of a ringing call.
-func startRinging(tb testing.TB, caller, callee Member, description []byte, options client.DialOptions) (outgoing, incoming *client.Call) {
+func startRinging(tb testing.TB, caller, callee localphonetest.Member, description []byte, options client.DialOptions) (outgoing, incoming *client.Call) {
 	tb.Helper()
 	outgoing, err := caller.Dial(tb.Context(), callee.GetAddress(), description, options)
 	require.NoError(tb, err)
-	incoming = Receive(tb, callee.Incoming())
-	Receive(tb, outgoing.Ringing())
+	incoming = localphonetest.Receive(tb, callee.Incoming())
+	localphonetest.Receive(tb, outgoing.Ringing())
 	return outgoing, incoming
 }
 
 // connectCall checks that descriptions of size arrive intact in both directions.
-func connectCall(tb testing.TB, caller, callee Member, size int) (outgoing, incoming *client.Call) {
+func connectCall(tb testing.TB, caller, callee localphonetest.Member, size int) (outgoing, incoming *client.Call) {
 	tb.Helper()
 	offer, answer := drawBytes(size), drawBytes(size)
 	outgoing, incoming = startRinging(tb, caller, callee, offer, client.DialOptions{})
-	require.NoError(tb, incoming.Answer(NewContext(tb), answer))
+	require.NoError(tb, incoming.Answer(localphonetest.NewContext(tb), answer))
 	require.Equal(tb, client.Result{Outcome: client.OutcomeConnected}, outgoing.GetResult())
 	require.Equal(tb, string(offer), string(incoming.GetPeerDescription()))
 	require.Equal(tb, string(answer), string(outgoing.GetPeerDescription()))
@@ -44,12 +44,12 @@ func connectCall(tb testing.TB, caller, callee Member, size int) (outgoing, inco
 
 func hangUp(tb testing.TB, own, peer *client.Call) {
 	tb.Helper()
-	require.NoError(tb, own.HangUp(NewContext(tb)))
+	require.NoError(tb, own.HangUp(localphonetest.NewContext(tb)))
 	require.Equal(tb, client.ReasonHangup, own.GetEndReason())
 	require.Equal(tb, client.ReasonPeerHangup, peer.GetEndReason())
 }
 
-func completeCall(tb testing.TB, caller, callee Member, size int) {
+func completeCall(tb testing.TB, caller, callee localphonetest.Member, size int) {
 	tb.Helper()
 	outgoing, incoming := connectCall(tb, caller, callee, size)
 	hangUp(tb, outgoing, incoming)
@@ -57,14 +57,14 @@ func completeCall(tb testing.TB, caller, callee Member, size int) {
 
 func requireResult(t *testing.T, call *client.Call, outcome client.Outcome, reason client.Reason) {
 	t.Helper()
-	result, err := call.WaitOutcome(NewContext(t))
+	result, err := call.WaitOutcome(localphonetest.NewContext(t))
 	require.NoError(t, err)
 	require.Equal(t, client.Result{Outcome: outcome, Reason: reason}, result)
-	Receive(t, call.Done())
+	localphonetest.Receive(t, call.Done())
 	require.Equal(t, reason, call.GetEndReason())
 }
 
-func dial(t *testing.T, caller, callee Member, options client.DialOptions) *client.Call {
+func dial(t *testing.T, caller, callee localphonetest.Member, options client.DialOptions) *client.Call {
 	t.Helper()
 	call, err := caller.Dial(t.Context(), callee.GetAddress(), nil, options)
 	require.NoError(t, err)
@@ -74,14 +74,14 @@ func dial(t *testing.T, caller, callee Member, options client.DialOptions) *clie
 func TestCalls(t *testing.T) {
 	t.Parallel()
 	network := clustertest.Start(t, cluster.Options{})
-	runCase := func(name string, calleeOptions client.Options, body func(t *testing.T, alice, bob Member)) {
+	runCase := func(name string, calleeOptions client.Options, body func(t *testing.T, alice, bob localphonetest.Member)) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			body(t, LogIn(t, network, "Alice", client.Options{}), LogIn(t, network, "Bob", calleeOptions))
+			body(t, localphonetest.LogIn(t, network, "Alice", client.Options{}), localphonetest.LogIn(t, network, "Bob", calleeOptions))
 		})
 	}
 
-	runCase("descriptions of every size", client.Options{}, func(t *testing.T, alice, bob Member) {
+	runCase("descriptions of every size", client.Options{}, func(t *testing.T, alice, bob localphonetest.Member) {
 		for _, size := range []int{0, 200, client.MaxDescriptionSize} {
 			completeCall(t, alice, bob, size)
 		}
@@ -90,16 +90,16 @@ func TestCalls(t *testing.T) {
 		require.ErrorContains(t, err, "8193 bytes, the limit is 8192")
 	})
 
-	runCase("caller ID", client.Options{}, func(t *testing.T, alice, bob Member) {
+	runCase("caller ID", client.Options{}, func(t *testing.T, alice, bob localphonetest.Member) {
 		outgoing, incoming := startRinging(t, alice, bob, nil, client.DialOptions{})
 		require.Equal(t, client.Peer{Address: alice.GetAddress(), DisplayName: "Alice"}, incoming.GetPeer())
-		require.NoError(t, outgoing.HangUp(NewContext(t)))
+		require.NoError(t, outgoing.HangUp(localphonetest.NewContext(t)))
 		_, incoming = startRinging(t, alice, bob, nil, client.DialOptions{WithholdCallerID: true})
 		require.Equal(t, client.Peer{IsWithheld: true}, incoming.GetPeer())
-		require.NoError(t, incoming.Answer(NewContext(t), nil))
+		require.NoError(t, incoming.Answer(localphonetest.NewContext(t), nil))
 	})
 
-	runCase("reject", client.Options{}, func(t *testing.T, alice, bob Member) {
+	runCase("reject", client.Options{}, func(t *testing.T, alice, bob localphonetest.Member) {
 		outgoing, incoming := startRinging(t, alice, bob, nil, client.DialOptions{})
 		require.NoError(t, incoming.Reject())
 		requireResult(t, outgoing, client.OutcomeRejected, client.ReasonDeclined)
@@ -109,19 +109,19 @@ func TestCalls(t *testing.T) {
 		requireResult(t, outgoing, client.OutcomeBusy, client.ReasonCalleeBusy)
 	})
 
-	runCase("busy", client.Options{}, func(t *testing.T, alice, bob Member) {
+	runCase("busy", client.Options{}, func(t *testing.T, alice, bob localphonetest.Member) {
 		connectCall(t, alice, bob, 0)
-		carol := LogIn(t, network, "Carol", client.Options{})
+		carol := localphonetest.LogIn(t, network, "Carol", client.Options{})
 		requireResult(t, dial(t, carol, bob, client.DialOptions{}), client.OutcomeBusy, client.ReasonCalleeBusy)
 		_, err := alice.Dial(t.Context(), carol.GetAddress(), nil, client.DialOptions{})
 		require.ErrorIs(t, err, client.ErrTooManyCalls)
 	})
 
-	runCase("the context cancels an attempt but not a connected call", client.Options{}, func(t *testing.T, alice, bob Member) {
+	runCase("the context cancels an attempt but not a connected call", client.Options{}, func(t *testing.T, alice, bob localphonetest.Member) {
 		ctx, cancel := context.WithCancel(t.Context())
 		outgoing, err := alice.Dial(ctx, bob.GetAddress(), nil, client.DialOptions{})
 		require.NoError(t, err)
-		incoming := Receive(t, bob.Incoming())
+		incoming := localphonetest.Receive(t, bob.Incoming())
 		cancel()
 		requireResult(t, outgoing, client.OutcomeRejected, client.ReasonCancelled)
 		requireResult(t, incoming, client.OutcomeRejected, client.ReasonCancelled)
@@ -129,8 +129,8 @@ func TestCalls(t *testing.T) {
 		ctx, cancel = context.WithCancel(t.Context())
 		outgoing, err = alice.Dial(ctx, bob.GetAddress(), nil, client.DialOptions{})
 		require.NoError(t, err)
-		incoming = Receive(t, bob.Incoming())
-		require.NoError(t, incoming.Answer(NewContext(t), nil))
+		incoming = localphonetest.Receive(t, bob.Incoming())
+		require.NoError(t, incoming.Answer(localphonetest.NewContext(t), nil))
 		cancel()
 		require.ErrorIs(t, outgoing.Cancel(), client.ErrCallState)
 		hangUp(t, incoming, outgoing)
@@ -142,14 +142,14 @@ func TestCalls(t *testing.T) {
 		}
 		return client.VerdictIgnore
 	}
-	runCase("screening", client.Options{ScreenCall: screenCall}, func(t *testing.T, alice, bob Member) {
+	runCase("screening", client.Options{ScreenCall: screenCall}, func(t *testing.T, alice, bob localphonetest.Member) {
 		ignored := dial(t, alice, bob, client.DialOptions{Timeout: time.Second})
 		requireResult(t, ignored, client.OutcomeTimedOut, client.ReasonTimeout)
 		requireResult(t, dial(t, alice, bob, client.DialOptions{WithholdCallerID: true}), client.OutcomeRejected, client.ReasonWithheldRefused)
 		require.Empty(t, bob.Incoming())
 	})
 
-	runCase("description update", client.Options{}, func(t *testing.T, alice, bob Member) {
+	runCase("description update", client.Options{}, func(t *testing.T, alice, bob localphonetest.Member) {
 		outgoing, incoming := connectCall(t, alice, bob, 10)
 		updateDescription(t, incoming, outgoing)
 		previous, results := incoming.GetPeerDescription(), make(chan error, 1)
@@ -157,19 +157,19 @@ func TestCalls(t *testing.T) {
 			_, err := outgoing.Update(t.Context(), []byte("unacceptable"))
 			results <- err
 		}()
-		Receive(t, incoming.Offers())
+		localphonetest.Receive(t, incoming.Offers())
 		require.NoError(t, incoming.RejectUpdate())
-		require.ErrorIs(t, Receive(t, results), client.ErrUpdateRejected)
+		require.ErrorIs(t, localphonetest.Receive(t, results), client.ErrUpdateRejected)
 		require.Equal(t, previous, incoming.GetPeerDescription())
 	})
 
-	runCase("Close hangs up", client.Options{}, func(t *testing.T, alice, bob Member) {
+	runCase("Close hangs up", client.Options{}, func(t *testing.T, alice, bob localphonetest.Member) {
 		outgoing, incoming := connectCall(t, alice, bob, 0)
 		require.NoError(t, alice.Close())
-		Receive(t, incoming.Done())
+		localphonetest.Receive(t, incoming.Done())
 		require.Equal(t, client.ReasonPeerHangup, incoming.GetEndReason())
 		require.NoError(t, outgoing.HangUp(t.Context()))
-		require.Nil(t, Receive(t, alice.Incoming()))
+		require.Nil(t, localphonetest.Receive(t, alice.Incoming()))
 		require.ErrorIs(t, alice.Login(t.Context()), client.ErrClosed)
 	})
 }
@@ -183,9 +183,9 @@ func updateDescription(t *testing.T, offering, answering *client.Call) {
 		received, err = offering.Update(t.Context(), offer)
 		results <- err
 	}()
-	require.Equal(t, offer, Receive(t, answering.Offers()))
+	require.Equal(t, offer, localphonetest.Receive(t, answering.Offers()))
 	require.NoError(t, answering.AnswerUpdate(answer))
-	require.NoError(t, Receive(t, results))
+	require.NoError(t, localphonetest.Receive(t, results))
 	require.Equal(t, answer, received)
 	require.Equal(t, answer, offering.GetPeerDescription())
 	require.Equal(t, offer, answering.GetPeerDescription())

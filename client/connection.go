@@ -2,14 +2,11 @@ package client
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"slices"
-	"strings"
+	"net/netip"
+	"time"
 
 	"github.com/vanterra/mist/client/internal/transport"
 	"github.com/vanterra/mist/internal/clock"
-	"github.com/vanterra/mist/internal/phone"
 	"github.com/vanterra/mist/internal/timing"
 	"github.com/vanterra/mist/internal/topology"
 )
@@ -28,6 +25,8 @@ type connection struct {
 	isLoginPending, takeover bool
 	// failedRouteCount is the number of consecutive routes that answered probes but gave no attachment.
 	failedRouteCount int
+	// searchDelay postpones the next search, after one that got no reply.
+	searchDelay time.Duration
 }
 
 // ReportNetworkChange tells the phone that its address changed, for example from Wi-Fi to mobile data.
@@ -63,7 +62,7 @@ func (p *Phone) changeNetwork(now clock.Time) {
 		return
 	}
 	p.replaceSockets()
-	p.failedRouteCount = 0
+	p.failedRouteCount, p.searchDelay = 0, 0
 	if p.status.State == StateOnline {
 		p.setState(StateReconnecting, nil)
 	}
@@ -77,7 +76,8 @@ func (p *Phone) startLogin(takeover bool) {
 	if p.sockets == nil {
 		p.replaceSockets()
 	}
-	p.isLoginPending, p.takeover, p.failedRouteCount = true, takeover, 0
+	p.isLoginPending, p.takeover = true, takeover
+	p.failedRouteCount, p.searchDelay = 0, 0
 	p.setState(StateLoggingIn, nil)
 	p.startSearch(false)
 }
@@ -102,8 +102,21 @@ func (p *Phone) replaceSockets() {
 		HandleDisconnect: func(portal topology.RouterID) {
 			_ = p.runStep(func(now clock.Time) error { p.core.ProbePortal(now, portal); return nil })
 		},
+		WatchedAddresses:    p.listWatchedAddresses(),
 		HandleNetworkChange: p.ReportNetworkChange,
 	})
+}
+
+// listWatchedAddresses returns the addresses of one portal. All portals share the default route.
+func (p *Phone) listWatchedAddresses() []netip.AddrPort {
+	for _, region := range p.store.directory.Regions {
+		for _, portal := range region.Portals {
+			if len(portal.Addresses) > 0 {
+				return portal.Addresses
+			}
+		}
+	}
+	return nil
 }
 
 // closeSockets closes them in the background, because their handlers wait for the mutex.
@@ -112,103 +125,6 @@ func (p *Phone) closeSockets() {
 		p.goroutines.Go(p.sockets.Close)
 		p.sockets = nil
 	}
-}
-
-func (p *Phone) stopSearch() {
-	if p.cancelSearch != nil {
-		p.cancelSearch()
-		p.cancelSearch = nil
-	}
-}
-
-func (p *Phone) startSearch(skipUDP bool) {
-	p.stopSearch()
-	query, err := p.buildQuery()
-	if err != nil {
-		p.goOffline(err)
-		return
-	}
-	query.SkipUDP = query.SkipUDP || skipUDP
-	ctx, cancel := context.WithCancel(context.Background())
-	p.cancelSearch = cancel
-	sockets := p.sockets
-	p.goroutines.Go(func() {
-		route, err := sockets.FindRoute(ctx, query)
-		_ = p.runStep(func(now clock.Time) error {
-			if ctx.Err() == nil {
-				p.stopSearch()
-				p.finishSearch(now, route, err)
-			}
-			return nil
-		})
-	})
-}
-
-func (p *Phone) buildQuery() (transport.Query, error) {
-	query := transport.Query{Regions: p.store.directory.Regions, Preferred: p.route.Region}
-	if p.options.Region != "" {
-		// A bootstrap file lists only some regions. Any of them can supply the directory.
-		if region, err := p.findRegion(p.options.Region); err == nil {
-			query.Regions = []topology.Region{*region}
-		} else if p.store.isComplete() {
-			return query, err
-		}
-	}
-	// A probe can succeed where an attachment cannot. The first failure may be an outage that has ended.
-	// The second suggests a firewall that passes only a few datagrams, the third a broken region.
-	switch p.failedRouteCount % 4 {
-	case 2:
-		query.SkipUDP = true
-	case 3:
-		isCurrent := func(region topology.Region) bool { return region.ID == p.route.Region }
-		if len(query.Regions) > 1 {
-			query.Regions = slices.DeleteFunc(slices.Clone(query.Regions), isCurrent)
-		}
-	}
-	return query, nil
-}
-
-func (p *Phone) findRegion(name string) (*topology.Region, error) {
-	var names []string
-	for index := range p.store.directory.Regions {
-		region := &p.store.directory.Regions[index]
-		if strings.EqualFold(region.Name, name) {
-			return region, nil
-		}
-		names = append(names, region.Name)
-	}
-	return nil, fmt.Errorf("%w: %q is not one of %s", ErrUnknownRegion, name, strings.Join(names, ", "))
-}
-
-func (p *Phone) finishSearch(now clock.Time, route transport.Route, err error) {
-	if err != nil {
-		if p.failedRouteCount%4 == 2 {
-			p.failedRouteCount++
-		} else {
-			p.failedRouteCount = 0
-		}
-		if p.status.State != StateOnline {
-			p.setState(p.status.State, err)
-			p.startSearch(false)
-		}
-		return
-	}
-	previous := p.route
-	p.route, p.routeTime = route, now
-	switch {
-	case p.isLoginPending:
-		err = p.core.Login(now, route.Region, p.takeover)
-		p.isLoginPending = err != nil
-	case route != previous:
-		if err = p.core.ChangeNetwork(now, route.Region); p.status.State == StateOnline {
-			p.setState(StateReconnecting, nil)
-		}
-	}
-	if errors.Is(err, phone.ErrUnknownRegion) { // A new directory arrived during the search.
-		p.startSearch(false)
-		return
-	}
-	p.publishRoute(p.status.State)
 }
 
 func (p *Phone) publishRoute(state State) {
@@ -225,7 +141,7 @@ func (p *Phone) handleRegistered() {
 	if p.isLoginPending || p.status.State == StateLoggingOut {
 		return
 	}
-	p.failedRouteCount = 0
+	p.failedRouteCount, p.searchDelay = 0, 0
 	if err := p.store.saveRegion(p.route.Region); err != nil {
 		p.options.Logger.Warn("cannot save the phone's state", "error", err)
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/vanterra/mist/internal/cluster"
 	"github.com/vanterra/mist/internal/cluster/clustertest"
 	"github.com/vanterra/mist/internal/identity"
-	. "github.com/vanterra/mist/internal/localphone/localphonetest"
+	"github.com/vanterra/mist/internal/localphone/localphonetest"
 	"github.com/vanterra/mist/internal/membership"
 	"github.com/vanterra/mist/internal/topology"
 )
@@ -23,20 +23,20 @@ func waitForStatus(t *testing.T, phone *client.Phone, isExpected func(client.Sta
 		if isExpected(status) {
 			return status
 		}
-		Receive(t, changed)
+		localphonetest.Receive(t, changed)
 	}
 }
 
 func TestLoginOnNewDevice(t *testing.T) {
 	t.Parallel()
-	network, ctx := clustertest.Start(t, cluster.Options{}), NewContext(t)
-	alice, oldDevice := LogIn(t, network, "Alice", client.Options{}), LogIn(t, network, "Bob", client.Options{})
+	network, ctx := clustertest.Start(t, cluster.Options{}), localphonetest.NewContext(t)
+	alice, oldDevice := localphonetest.LogIn(t, network, "Alice", client.Options{}), localphonetest.LogIn(t, network, "Bob", client.Options{})
 	exported, err := oldDevice.Export()
 	require.NoError(t, err)
 	profile, err := client.ImportProfile(t.TempDir(), exported)
 	require.NoError(t, err)
 	require.Equal(t, oldDevice.GetAddress(), profile.GetAddress())
-	newDevice := Member{Phone: StartPhone(t, profile, client.Options{}), Profile: profile}
+	newDevice := localphonetest.Member{Phone: localphonetest.StartPhone(t, profile, client.Options{}), Profile: profile}
 
 	require.ErrorIs(t, newDevice.Resume(ctx), client.ErrSuperseded)
 	require.NoError(t, newDevice.Login(ctx))
@@ -48,16 +48,16 @@ func TestLoginOnNewDevice(t *testing.T) {
 
 func TestLogoutAndRestart(t *testing.T) {
 	t.Parallel()
-	network, ctx := clustertest.Start(t, cluster.Options{}), NewContext(t)
-	alice, bob := LogIn(t, network, "Alice", client.Options{}), LogIn(t, network, "Bob", client.Options{})
+	network, ctx := clustertest.Start(t, cluster.Options{}), localphonetest.NewContext(t)
+	alice, bob := localphonetest.LogIn(t, network, "Alice", client.Options{}), localphonetest.LogIn(t, network, "Bob", client.Options{})
 	require.NoError(t, bob.Close())
-	bob.Phone = StartPhone(t, bob.Profile, client.Options{})
+	bob.Phone = localphonetest.StartPhone(t, bob.Profile, client.Options{})
 	require.NoError(t, bob.Resume(ctx), "the device ID survives a restart")
 
 	outgoing, incoming := connectCall(t, alice, bob, 10)
 	require.NoError(t, bob.Logout(ctx))
 	require.Equal(t, client.ReasonLoggedOut, incoming.GetEndReason())
-	Receive(t, outgoing.Done())
+	localphonetest.Receive(t, outgoing.Done())
 	requireResult(t, dial(t, alice, bob, client.DialOptions{Timeout: time.Second}), client.OutcomeTimedOut, client.ReasonTimeout)
 	_, err := bob.Dial(ctx, alice.GetAddress(), nil, client.DialOptions{})
 	require.ErrorIs(t, err, client.ErrNotOnline)
@@ -66,9 +66,9 @@ func TestLogoutAndRestart(t *testing.T) {
 
 func TestLoginFailures(t *testing.T) {
 	t.Parallel()
-	network, ctx := clustertest.Start(t, cluster.Options{}), NewContext(t)
-	profile := NewProfile(t, network, "Alice")
-	phone := StartPhone(t, profile, client.Options{Region: "atlantis"})
+	network, ctx := clustertest.Start(t, cluster.Options{}), localphonetest.NewContext(t)
+	profile := localphonetest.NewProfile(t, network, "Alice")
+	phone := localphonetest.StartPhone(t, profile, client.Options{Region: "atlantis"})
 	require.ErrorIs(t, phone.Login(ctx), client.ErrUnknownRegion)
 	require.NoError(t, phone.Close())
 
@@ -79,7 +79,7 @@ func TestLoginFailures(t *testing.T) {
 	expired, err := identity.IssueCertificate(issuer.GetIssuingKey(), id, "Alice", time.Now().Add(-48*time.Hour))
 	require.NoError(t, err)
 	require.NoError(t, profile.InstallMembership(membership.EncodeCertificate(&expired)))
-	phone = StartPhone(t, profile, client.Options{})
+	phone = localphonetest.StartPhone(t, profile, client.Options{})
 	require.ErrorIs(t, phone.Login(ctx), client.ErrDenied)
 
 	network.Kill(network.ListRouters(topology.Portal)...)
@@ -89,7 +89,7 @@ func TestLoginFailures(t *testing.T) {
 	status := waitForStatus(t, phone, func(status client.Status) bool { return status.State == client.StateLoggingIn && status.Err != nil })
 	require.ErrorIs(t, status.Err, client.ErrUnreachable)
 	cancel()
-	require.ErrorIs(t, Receive(t, results), context.Canceled)
+	require.ErrorIs(t, localphonetest.Receive(t, results), context.Canceled)
 	status, _ = phone.GetStatus()
 	require.Equal(t, client.Status{State: client.StateOffline}, status)
 }

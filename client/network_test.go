@@ -18,7 +18,7 @@ import (
 	"github.com/vanterra/mist/internal/bundle"
 	"github.com/vanterra/mist/internal/cluster"
 	"github.com/vanterra/mist/internal/cluster/clustertest"
-	. "github.com/vanterra/mist/internal/localphone/localphonetest"
+	"github.com/vanterra/mist/internal/localphone/localphonetest"
 	"github.com/vanterra/mist/internal/status"
 	"github.com/vanterra/mist/internal/tomlfile"
 	"github.com/vanterra/mist/internal/topology"
@@ -87,7 +87,7 @@ func waitForTransport(t *testing.T, phone *client.Phone, transport string) {
 func TestNetworkChangeKeepsCall(t *testing.T) {
 	t.Parallel()
 	network, link := clustertest.Start(t, cluster.Options{}), new(accessNetwork)
-	alice, bob := LogIn(t, network, "Alice", client.Options{}), LogIn(t, network, "Bob", link.getOptions())
+	alice, bob := localphonetest.LogIn(t, network, "Alice", client.Options{}), localphonetest.LogIn(t, network, "Bob", link.getOptions())
 	outgoing, incoming := connectCall(t, alice, bob, client.MaxDescriptionSize)
 	bob.ReportNetworkChange()
 	require.EqualValues(t, 2, link.socketCount.Load())
@@ -111,7 +111,7 @@ func TestWebSocketFallback(t *testing.T) {
 			t.Parallel()
 			link := new(accessNetwork)
 			link.setFilter(filter)
-			alice, bob := LogIn(t, network, "Alice", client.Options{}), LogIn(t, network, "Bob", link.getOptions())
+			alice, bob := localphonetest.LogIn(t, network, "Alice", client.Options{}), localphonetest.LogIn(t, network, "Bob", link.getOptions())
 			waitForTransport(t, bob.Phone, "websocket")
 			completeCall(t, alice, bob, client.MaxDescriptionSize)
 			completeCall(t, bob, alice, client.MaxDescriptionSize)
@@ -119,13 +119,13 @@ func TestWebSocketFallback(t *testing.T) {
 	}
 	t.Run("the system refuses a UDP socket", func(t *testing.T) {
 		t.Parallel()
-		alice := LogIn(t, network, "Alice", client.Options{ListenPacket: func() (net.PacketConn, error) { return nil, os.ErrPermission }})
+		alice := localphonetest.LogIn(t, network, "Alice", client.Options{ListenPacket: func() (net.PacketConn, error) { return nil, os.ErrPermission }})
 		waitForTransport(t, alice.Phone, "websocket")
 	})
 	t.Run("UDP stops during a call", func(t *testing.T) {
 		t.Parallel()
 		link := new(accessNetwork)
-		alice, bob := LogIn(t, network, "Alice", client.Options{}), LogIn(t, network, "Bob", link.getOptions())
+		alice, bob := localphonetest.LogIn(t, network, "Alice", client.Options{}), localphonetest.LogIn(t, network, "Bob", link.getOptions())
 		outgoing, incoming := connectCall(t, alice, bob, 10)
 		link.setFilter(dropAll)
 		hangUp(t, incoming, outgoing)
@@ -137,11 +137,11 @@ func TestWebSocketPhoneSurvivesPortalRestart(t *testing.T) {
 	t.Parallel()
 	network, link := clustertest.Start(t, cluster.Options{}), new(accessNetwork)
 	link.setFilter(dropAll)
-	alice, bob := LogIn(t, network, "Alice", client.Options{}), LogIn(t, network, "Bob", link.getOptions())
+	alice, bob := localphonetest.LogIn(t, network, "Alice", client.Options{}), localphonetest.LogIn(t, network, "Bob", link.getOptions())
 	portals := network.ListRouters(topology.Portal)
 	network.Kill(portals...)
 	require.NoError(t, network.Restart(portals...))
-	require.NoError(t, network.WaitUntilReady(NewContext(t)))
+	require.NoError(t, network.WaitUntilReady(localphonetest.NewContext(t)))
 	completeCall(t, alice, bob, 10)
 }
 
@@ -150,7 +150,7 @@ func TestIPv6(t *testing.T) {
 	network := clustertest.Start(t, cluster.Options{})
 	portals := network.ListRouters(topology.Portal)
 	network.Kill(portals...)
-	Publish(t, network, network.Path, func(portal *topology.RouterSpec) {
+	localphonetest.Publish(t, network, network.Path, func(portal *topology.RouterSpec) {
 		listener, err := net.ListenTCP("tcp6", &net.TCPAddr{IP: net.IPv6loopback})
 		require.NoError(t, err, "the test needs the IPv6 loopback address")
 		address := netip.MustParseAddrPort(listener.Addr().String())
@@ -163,11 +163,11 @@ func TestIPv6(t *testing.T) {
 		require.NoError(t, tomlfile.Write(path, &config))
 	})
 	require.NoError(t, network.Restart(portals...))
-	require.NoError(t, network.WaitUntilReady(NewContext(t)))
+	require.NoError(t, network.WaitUntilReady(localphonetest.NewContext(t)))
 
 	link := new(accessNetwork)
 	link.setFilter(dropAll)
-	alice, bob := LogIn(t, network, "Alice", client.Options{DialContext: refuseTCP}), LogIn(t, network, "Bob", link.getOptions())
+	alice, bob := localphonetest.LogIn(t, network, "Alice", client.Options{DialContext: refuseTCP}), localphonetest.LogIn(t, network, "Bob", link.getOptions())
 	waitForTransport(t, alice.Phone, "udp6")
 	waitForTransport(t, bob.Phone, "websocket")
 	completeCall(t, alice, bob, client.MaxDescriptionSize)
@@ -201,12 +201,12 @@ func TestPhoneFindsReachableRegion(t *testing.T) {
 	options.DialContext = refuseTCP
 
 	moveTo(directory.Regions[1])
-	bob := LogIn(t, network, "Bob", options)
+	bob := localphonetest.LogIn(t, network, "Bob", options)
 	waitForStatus(t, bob.Phone, isOnlineIn(directory.Regions[1]))
 	moveTo(directory.Regions[4])
 	bob.ReportNetworkChange()
 	waitForStatus(t, bob.Phone, isOnlineIn(directory.Regions[4]))
-	alice := LogIn(t, network, "Alice", client.Options{Region: directory.Regions[4].Name})
+	alice := localphonetest.LogIn(t, network, "Alice", client.Options{Region: directory.Regions[4].Name})
 	require.Equal(t, directory.Regions[4].Name, waitForStatus(t, alice.Phone, func(client.Status) bool { return true }).Region)
 	completeCall(t, alice, bob, 10)
 	require.ErrorIs(t, alice.SetRegion("atlantis"), client.ErrUnknownRegion)
@@ -215,8 +215,8 @@ func TestPhoneFindsReachableRegion(t *testing.T) {
 func TestDirectoryUpdateIsFetchedAndCached(t *testing.T) {
 	t.Parallel()
 	network := clustertest.Start(t, cluster.Options{})
-	alice := LogIn(t, network, "Alice", client.Options{})
-	Publish(t, network, network.Path, func(portal *topology.RouterSpec) { portal.WebSocketURL += "moved" })
+	alice := localphonetest.LogIn(t, network, "Alice", client.Options{})
+	localphonetest.Publish(t, network, network.Path, func(portal *topology.RouterSpec) { portal.WebSocketURL += "moved" })
 	for _, router := range network.Routers {
 		require.NoError(t, status.RequestReload(t.Context(), router.AdminAddress))
 	}
@@ -226,7 +226,7 @@ func TestDirectoryUpdateIsFetchedAndCached(t *testing.T) {
 	require.Eventually(t, func() bool {
 		cached, err := os.ReadFile(filepath.Join(alice.GetDirectory(), "directory.cbor"))
 		return err == nil && bytes.Equal(expected, cached)
-	}, Timeout, 10*time.Millisecond)
+	}, localphonetest.Timeout, 10*time.Millisecond)
 }
 
 func refuseTCP(context.Context, string, string) (net.Conn, error) { return nil, os.ErrPermission }

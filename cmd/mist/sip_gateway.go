@@ -40,17 +40,17 @@ func newSIPGatewayCommand() *cobra.Command {
 				return err
 			}
 			config.Logger = newClientLogger(command.ErrOrStderr())
-			passwordNote := "none: every local program can call as you"
+			authenticationNote := "none: every local program can call as you"
 			if !skipAuthentication {
 				path := filepath.Join(flags.directory, sipgateway.PasswordFileName)
 				if config.Password, err = sipgateway.LoadPassword(path); err != nil {
 					return err
 				}
-				passwordNote = "in " + path
+				authenticationNote = "in " + path
 			}
 			return runSIPGateway(command.Context(), &flags, profile, config, func(address netip.AddrPort) {
 				fmt.Fprintf(command.OutOrStdout(), "Gateway ready. Interrupt to stop it.\n  your address: %s\n  SIP server:   %s (UDP and TCP)\n  password:     %s\n",
-					profile.GetAddress(), address, passwordNote)
+					profile.GetAddress(), address, authenticationNote)
 			})
 		},
 	}

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net"
 	"net/netip"
 	"os"
@@ -51,9 +52,7 @@ func startOnlinePhone(t *testing.T, profile *client.Profile, arguments ...string
 func (p phoneProcess) send(command string, fields object) {
 	p.t.Helper()
 	request := object{"command": command}
-	for key, value := range fields {
-		request[key] = value
-	}
+	maps.Copy(request, fields)
 	line, err := json.Marshal(request)
 	require.NoError(p.t, err)
 	p.WriteLine(string(line))

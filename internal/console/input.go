@@ -44,7 +44,7 @@ type Terminal struct {
 // OpenTerminal puts the terminal of input in raw mode, until Close. Control-C raises no signal in that
 // mode, so the Terminal calls interrupt for it.
 func OpenTerminal(input *os.File, output io.Writer, interrupt func()) (*Terminal, error) {
-	descriptor := int(input.Fd()) //nolint:gosec // A descriptor fits an int.
+	descriptor := int(input.Fd())
 	savedState, err := term.MakeRaw(descriptor)
 	if err != nil {
 		return nil, fmt.Errorf("configure the terminal: %w", err)
@@ -78,7 +78,7 @@ func (t *Terminal) Close() error {
 // IsTerminal reports whether stream, which is a reader or a writer, is a terminal.
 func IsTerminal(stream any) bool {
 	file, isFile := stream.(*os.File)
-	return isFile && term.IsTerminal(int(file.Fd())) //nolint:gosec // A descriptor fits an int.
+	return isFile && term.IsTerminal(int(file.Fd()))
 }
 
 type line struct {

@@ -110,7 +110,7 @@ func parseDescription(request *request, arguments string) {
 }
 
 func parseCall(request *request, arguments string) {
-	for _, word := range strings.Fields(arguments) {
+	for word := range strings.FieldsSeq(arguments) {
 		if word == "--withhold" {
 			request.Withhold = true
 		} else {

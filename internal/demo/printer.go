@@ -54,11 +54,15 @@ func formatDuration(duration time.Duration) string {
 
 func (p printer) printHoldings(result *audit.Result) {
 	const titleFormat, cellFormat = "     %-6s %-21s", "%11s"
-	header := fmt.Sprintf(titleFormat, "", "most in one router")
-	for _, level := range topology.Levels {
-		header += fmt.Sprintf(cellFormat, level)
+	printRow := func(title string, getCell func(topology.Level) (string, style)) {
+		fmt.Fprint(p.output, title)
+		for _, level := range topology.Levels {
+			text, style := getCell(level)
+			fmt.Fprint(p.output, p.emphasize(style, fmt.Sprintf(cellFormat, text)))
+		}
+		p.printLine("")
 	}
-	p.printLine("\n" + p.emphasize(bold, header))
+	printRow(fmt.Sprintf("\n"+titleFormat, "", "most in one router"), func(level topology.Level) (string, style) { return level.String(), bold })
 	for _, row := range []struct {
 		group    string
 		category audit.Category
@@ -67,15 +71,12 @@ func (p printer) printHoldings(result *audit.Result) {
 		{"where", audit.PhoneAddresses}, {"", audit.Portals}, {"", audit.Regions},
 		{"what", audit.Descriptions},
 	} {
-		line := fmt.Sprintf(titleFormat, row.group, row.category)
-		for _, level := range topology.Levels {
-			text, style := "-", faint
+		printRow(fmt.Sprintf(titleFormat, row.group, row.category), func(level topology.Level) (string, style) {
 			if count := result.Levels[level].Counts[row.category]; count > 0 {
-				text, style = strconv.Itoa(count), yellow
+				return strconv.Itoa(count), yellow
 			}
-			line += p.emphasize(style, fmt.Sprintf(cellFormat, text))
-		}
-		p.printLine(line)
+			return "-", faint
+		})
 	}
 	p.printLine("")
 }

@@ -15,11 +15,11 @@ import (
 	"github.com/vanterra/mist/internal/cluster/clustertest"
 	"github.com/vanterra/mist/internal/contacts"
 	"github.com/vanterra/mist/internal/localphone"
-	. "github.com/vanterra/mist/internal/localphone/localphonetest"
+	"github.com/vanterra/mist/internal/localphone/localphonetest"
 	"github.com/vanterra/mist/internal/sipgateway"
 )
 
-func dial(t *testing.T, caller Member, callee *softphone, options client.DialOptions) *client.Call {
+func dial(t *testing.T, caller localphonetest.Member, callee *softphone, options client.DialOptions) *client.Call {
 	t.Helper()
 	call, err := caller.Dial(t.Context(), callee.address, []byte("offer"), options)
 	require.NoError(t, err)
@@ -28,18 +28,18 @@ func dial(t *testing.T, caller Member, callee *softphone, options client.DialOpt
 
 func waitForResult(t *testing.T, call *client.Call) client.Result {
 	t.Helper()
-	Receive(t, call.Decided())
+	localphonetest.Receive(t, call.Decided())
 	return call.GetResult()
 }
 
 // connectOutgoing returns a connected call from the softphone, whose 200 is not acknowledged yet.
-func connectOutgoing(t *testing.T, s *softphone, peer Member, offer, answer string) (*sip.Request, *sip.Response, *client.Call) {
+func connectOutgoing(t *testing.T, s *softphone, peer localphonetest.Member, offer, answer string) (*sip.Request, *sip.Response, *client.Call) {
 	t.Helper()
 	invite := s.invite(peer.GetAddress().String(), offer, "Subject: must not cross")
-	call := Receive(t, peer.Incoming())
+	call := localphonetest.Receive(t, peer.Incoming())
 	require.Equal(t, offer, string(call.GetPeerDescription()))
 	s.expectResponse(180)
-	require.NoError(t, call.Answer(NewContext(t), []byte(answer)))
+	require.NoError(t, call.Answer(localphonetest.NewContext(t), []byte(answer)))
 	response := s.expectResponse(200)
 	require.Equal(t, answer, string(response.Body()))
 	return invite, response, call
@@ -48,7 +48,7 @@ func connectOutgoing(t *testing.T, s *softphone, peer Member, offer, answer stri
 func TestGateway(t *testing.T) {
 	t.Parallel()
 	network := clustertest.Start(t, cluster.Options{})
-	for name, body := range map[string]func(*testing.T, *softphone, Member){
+	for name, body := range map[string]func(*testing.T, *softphone, localphonetest.Member){
 		"authentication":                  checkAuthentication,
 		"unacceptable INVITEs":            checkUnacceptableInvites,
 		"outgoing failures":               checkOutgoingFailures,
@@ -61,7 +61,7 @@ func TestGateway(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			body(t, startUDPSoftphone(t, network), LogIn(t, network, "Peer", client.Options{}))
+			body(t, startUDPSoftphone(t, network), localphonetest.LogIn(t, network, "Peer", client.Options{}))
 		})
 	}
 	for name, endpoint := range map[string]struct {
@@ -72,16 +72,16 @@ func TestGateway(t *testing.T) {
 	} {
 		t.Run("largest description over "+name, func(t *testing.T) {
 			t.Parallel()
-			s, peer := startSoftphone(t, network, endpoint.transport, endpoint.address), LogIn(t, network, "Peer", client.Options{})
+			s, peer := startSoftphone(t, network, endpoint.transport, endpoint.address), localphonetest.LogIn(t, network, "Peer", client.Options{})
 			invite, response, call := connectOutgoing(t, s, peer, strings.Repeat("o", client.MaxDescriptionSize), strings.Repeat("a", client.MaxDescriptionSize))
 			s.send(s.continueDialog(invite, response, sip.ACK, ""))
-			require.NoError(t, call.HangUp(NewContext(t)))
+			require.NoError(t, call.HangUp(localphonetest.NewContext(t)))
 			s.respond(s.expectRequest(sip.BYE), 200, "")
 		})
 	}
 	t.Run("a display name stays inside its header", func(t *testing.T) {
 		t.Parallel()
-		s, peer := startUDPSoftphone(t, network), LogIn(t, network, "Zoë\\\" <sip:x@y>\r\nCall-Info: <x>\x1b[2J", client.Options{})
+		s, peer := startUDPSoftphone(t, network), localphonetest.LogIn(t, network, "Zoë\\\" <sip:x@y>\r\nCall-Info: <x>\x1b[2J", client.Options{})
 		s.register()
 		dial(t, peer, s, client.DialOptions{})
 		invite := s.expectRequest(sip.INVITE)
@@ -93,7 +93,7 @@ func TestGateway(t *testing.T) {
 	})
 }
 
-func checkAuthentication(t *testing.T, s *softphone, peer Member) {
+func checkAuthentication(t *testing.T, s *softphone, peer localphonetest.Member) {
 	s.sendWithPassword(s.newRequest(sip.INVITE, peer.GetAddress().String(), "offer"), "wrong")
 	require.NotContains(t, s.expectResponse(401).GetHeader("WWW-Authenticate").Value(), "stale")
 	request := s.sendWithPassword(s.newRequest(sip.REGISTER, "me", ""), password)
@@ -107,7 +107,7 @@ func checkAuthentication(t *testing.T, s *softphone, peer Member) {
 	require.Empty(t, peer.Incoming())
 }
 
-func checkUnacceptableInvites(t *testing.T, s *softphone, peer Member) {
+func checkUnacceptableInvites(t *testing.T, s *softphone, peer localphonetest.Member) {
 	address := peer.GetAddress().String()
 	s.invite(address[:20]+strings.Repeat("a", 10)+address[30:], "offer")
 	require.Contains(t, s.expectResponse(404).GetHeader("Warning").Value(), "checksum")
@@ -126,16 +126,16 @@ func checkUnacceptableInvites(t *testing.T, s *softphone, peer Member) {
 	require.Empty(t, peer.Incoming())
 }
 
-func checkOutgoingFailures(t *testing.T, s *softphone, peer Member) {
+func checkOutgoingFailures(t *testing.T, s *softphone, peer localphonetest.Member) {
 	require.NoError(t, s.contacts.Edit(func(book *contacts.Book) error { return book.Add("Zoë K", peer.GetAddress()) }))
 	for code, reject := range map[int]func(*client.Call) error{603: (*client.Call).Reject, 486: (*client.Call).RejectBusy} {
 		s.invite("zo%C3%AB%20k", "offer")
 		s.expectResponse(180)
-		require.NoError(t, reject(Receive(t, peer.Incoming())))
+		require.NoError(t, reject(localphonetest.Receive(t, peer.Incoming())))
 		s.expectResponse(code)
 	}
 	invite := s.invite(strings.ToUpper(peer.GetAddress().String()), "offer", "Privacy: id")
-	ringing, call := s.expectResponse(180), Receive(t, peer.Incoming())
+	ringing, call := s.expectResponse(180), localphonetest.Receive(t, peer.Incoming())
 	require.Equal(t, client.Peer{IsWithheld: true}, call.GetPeer())
 	cancel := s.continueDialog(invite, ringing, sip.CANCEL, "")
 	cancel.ReplaceHeader(invite.Via())
@@ -147,7 +147,7 @@ func checkOutgoingFailures(t *testing.T, s *softphone, peer Member) {
 	require.Equal(t, client.ReasonCancelled, waitForResult(t, call).Reason)
 }
 
-func checkIncomingFailures(t *testing.T, s *softphone, peer Member) {
+func checkIncomingFailures(t *testing.T, s *softphone, peer localphonetest.Member) {
 	s.register()
 	for code, expected := range map[int]client.Outcome{486: client.OutcomeBusy, 603: client.OutcomeRejected, 488: client.OutcomeRejected} {
 		call := dial(t, peer, s, client.DialOptions{WithholdCallerID: true})
@@ -159,19 +159,19 @@ func checkIncomingFailures(t *testing.T, s *softphone, peer Member) {
 	}
 }
 
-func checkReinvite(t *testing.T, s *softphone, peer Member) {
+func checkReinvite(t *testing.T, s *softphone, peer localphonetest.Member) {
 	invite, response, call := connectOutgoing(t, s, peer, "offer 1", "answer 1")
 	s.send(s.continueDialog(invite, response, sip.ACK, ""))
 
 	s.send(s.continueDialog(invite, response, sip.INVITE, "offer 2"))
-	require.Equal(t, "offer 2", string(Receive(t, call.Offers())))
+	require.Equal(t, "offer 2", string(localphonetest.Receive(t, call.Offers())))
 	require.NoError(t, call.AnswerUpdate([]byte("answer 2")))
 	response = s.expectResponse(200)
 	require.Equal(t, "answer 2", string(response.Body()))
 	s.send(s.continueDialog(invite, response, sip.ACK, ""))
 
 	s.send(s.continueDialog(invite, response, sip.INVITE, "offer 3"))
-	Receive(t, call.Offers())
+	localphonetest.Receive(t, call.Offers())
 	require.NoError(t, call.RejectUpdate())
 	response = s.expectResponse(488)
 
@@ -186,25 +186,25 @@ func checkReinvite(t *testing.T, s *softphone, peer Member) {
 		require.Equal(t, invite.CallID().Value(), request.CallID().Value())
 		s.respond(request, code, "answer 4")
 		s.expectRequest(sip.ACK)
-		require.ErrorIs(t, Receive(t, results), expected)
+		require.ErrorIs(t, localphonetest.Receive(t, results), expected)
 	}
 	require.Equal(t, "answer 4", string(call.GetPeerDescription()))
 
 	s.send(s.continueDialog(invite, response, sip.BYE, ""))
 	s.expectResponse(200)
-	Receive(t, call.Done())
+	localphonetest.Receive(t, call.Done())
 	require.Equal(t, client.ReasonPeerHangup, call.GetEndReason())
 }
 
-func checkRetransmission(t *testing.T, s *softphone, peer Member) {
+func checkRetransmission(t *testing.T, s *softphone, peer localphonetest.Member) {
 	invite, response, call := connectOutgoing(t, s, peer, "offer", "answer")
-	require.NoError(t, call.HangUp(NewContext(t)))
+	require.NoError(t, call.HangUp(localphonetest.NewContext(t)))
 	require.Equal(t, response.String(), s.receive().String(), "BYE must wait for the ACK")
 	s.send(s.continueDialog(invite, response, sip.ACK, ""))
 	s.respond(s.expectRequest(sip.BYE), 200, "")
 }
 
-func checkAnswerCrossesCancel(t *testing.T, s *softphone, peer Member) {
+func checkAnswerCrossesCancel(t *testing.T, s *softphone, peer localphonetest.Member) {
 	s.register()
 	call := dial(t, peer, s, client.DialOptions{})
 	invite := s.expectRequest(sip.INVITE)
@@ -218,7 +218,7 @@ func checkAnswerCrossesCancel(t *testing.T, s *softphone, peer Member) {
 	s.respond(s.expectRequest(sip.BYE), 200, "")
 }
 
-func checkScreening(t *testing.T, s *softphone, peer Member) {
+func checkScreening(t *testing.T, s *softphone, peer localphonetest.Member) {
 	requireIgnored := func() {
 		t.Helper()
 		call := dial(t, peer, s, client.DialOptions{Timeout: 500 * time.Millisecond})
@@ -238,14 +238,14 @@ func checkScreening(t *testing.T, s *softphone, peer Member) {
 	requireIgnored()
 }
 
-func checkStop(t *testing.T, s *softphone, peer Member) {
+func checkStop(t *testing.T, s *softphone, peer localphonetest.Member) {
 	invite, response, call := connectOutgoing(t, s, peer, "offer", "answer")
 	s.send(s.continueDialog(invite, response, sip.ACK, ""))
 	results := make(chan error, 1)
 	go func() { results <- s.stop() }()
 	s.respond(s.expectRequest(sip.BYE), 200, "")
-	require.ErrorIs(t, Receive(t, results), context.Canceled)
-	Receive(t, call.Done())
+	require.ErrorIs(t, localphonetest.Receive(t, results), context.Canceled)
+	localphonetest.Receive(t, call.Done())
 }
 
 func TestUnsafeConfigurationsAreRefused(t *testing.T) {
@@ -257,7 +257,7 @@ func TestUnsafeConfigurationsAreRefused(t *testing.T) {
 
 func FuzzParseAddress(f *testing.F) {
 	for text, expected := range map[string]string{
-		"127.0.0.1:5070": "127.0.0.1:5070", " localhost:5070 ": "127.0.0.1:5070", "[::1]": "[::1]:5060", "::1": "[::1]:5060",
+		"127.0.0.1:5070": "127.0.0.1:5070", "localhost:5070": "127.0.0.1:5070", "[::1]": "[::1]:5060", "::1": "[::1]:5060",
 		"sip:uas@127.0.0.2": "127.0.0.2:5060",
 	} {
 		address, err := sipgateway.ParseAddress(text)

@@ -85,5 +85,5 @@ func getRequestedLifetime(request *sip.Request) (time.Duration, error) {
 		return timing.SIPRegistrationLifetime, nil
 	}
 	seconds, err := strconv.ParseUint(text, 10, 32)
-	return min(time.Duration(seconds)*time.Second, timing.SIPRegistrationLifetime), err //nolint:gosec // seconds has 32 bits.
+	return min(time.Duration(seconds)*time.Second, timing.SIPRegistrationLifetime), err
 }

@@ -237,19 +237,22 @@ const (
 	// ProbeHeadStart is how long a phone probes only its previous region. A region whose round trip is
 	// within it of the best one is kept.
 	ProbeHeadStart = 50 * time.Millisecond
-	// UDPProbeInterval and WebSocketProbeInterval separate the rounds of a search for the nearest region.
+	// UDPProbeInterval and WebSocketProbeInterval separate the first rounds of a search for the nearest region.
 	UDPProbeInterval       = 400 * time.Millisecond
 	WebSocketProbeInterval = 2 * time.Second
 	// WebSocketDelay is how long a search tries only UDP. It covers two rounds.
 	WebSocketDelay = 700 * time.Millisecond
 	// SearchTimeout ends a search that got no reply.
 	SearchTimeout = 8 * time.Second
+	// SearchBackoff is added to the pause between searches for each that got no reply, up to MaxSearchBackoff.
+	SearchBackoff    = 2 * time.Second
+	MaxSearchBackoff = 30 * time.Second
 	// RouteTrialPeriod is how long a phone tries to attach over a route before it searches for another.
 	RouteTrialPeriod = 2500 * time.Millisecond
 	// WebSocketDialTimeout bounds the TCP, TLS and HTTP handshakes together.
 	WebSocketDialTimeout = 10 * time.Second
-	// WebSocketIdleTimeout closes a connection that no attachment uses. It exceeds KeepaliveInterval.
-	WebSocketIdleTimeout = 2 * KeepaliveInterval
+	// WebSocketIdleTimeout closes a connection on which nothing arrives: it is unused, or its path is dead.
+	WebSocketIdleTimeout = KeepaliveInterval + 10*time.Second
 	// SourceAddressInterval is the period at which a phone checks whether its address changed.
 	SourceAddressInterval = 2 * time.Second
 	// CloseTimeout bounds a closing phone's wait for the acknowledgments of its hang-ups.

@@ -36,6 +36,8 @@ type Query struct {
 	// region learns the phone's address.
 	Preferred topology.GroupID
 	SkipUDP   bool
+	// Delay postpones the search.
+	Delay time.Duration
 }
 
 // search is one run of FindRoute.
@@ -50,6 +52,9 @@ type search struct {
 // FindRoute probes portals and returns the route of the first reply, which is the one with the shortest
 // round trip. WebSocket probes start timing.WebSocketDelay after those over UDP. Close does not end it.
 func (s *Sockets) FindRoute(ctx context.Context, query Query) (Route, error) {
+	if !sleep(ctx, query.Delay) {
+		return Route{}, ctx.Err()
+	}
 	ctx, cancel := context.WithTimeoutCause(ctx, timing.SearchTimeout, ErrNoReply)
 	search := &search{sockets: s, query: query, found: make(chan Route, 1)}
 	defer search.goroutines.Wait()
@@ -76,7 +81,7 @@ func (s *Sockets) FindRoute(ctx context.Context, query Query) (Route, error) {
 // probeFunc probes portal, and reports a reply that arrives before ctx ends.
 type probeFunc func(ctx context.Context, region topology.GroupID, portal *topology.PortalEntry)
 
-// scheduleRounds probes each region after delay, and then at every interval.
+// scheduleRounds probes each region after delay, again after interval, and then at doubling intervals.
 func (s *search) scheduleRounds(ctx context.Context, delay, headStart, interval time.Duration, probe probeFunc) {
 	hasPreferred := slices.ContainsFunc(s.query.Regions, func(region topology.Region) bool { return region.ID == s.query.Preferred })
 	for _, region := range s.query.Regions {
@@ -86,7 +91,8 @@ func (s *search) scheduleRounds(ctx context.Context, delay, headStart, interval 
 		}
 		s.goroutines.Go(func() {
 			order := crypt.NewRandom().Perm(len(region.Portals))
-			for next := 0; sleep(ctx, wait); wait = interval {
+			for round, next := 0, 0; sleep(ctx, wait); round++ {
+				wait = interval << round
 				for range min(portalsPerRound, len(order)) {
 					portal := &region.Portals[order[next%len(order)]]
 					next++

@@ -106,12 +106,12 @@ func runSearch(t *testing.T, preferred topology.GroupID, getRoundTrip func(regio
 	return result
 }
 
-func overIPv4(milliseconds ...time.Duration) func(int, int, Kind) time.Duration {
+func overIPv4(milliseconds ...int) func(int, int, Kind) time.Duration {
 	return func(region, _ int, kind Kind) time.Duration {
 		if kind == UDP6 {
 			return 0
 		}
-		return milliseconds[region-1] * time.Millisecond
+		return time.Duration(milliseconds[region-1]) * time.Millisecond
 	}
 }
 

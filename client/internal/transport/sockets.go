@@ -4,7 +4,6 @@ package transport
 
 import (
 	"context"
-	"errors"
 	"net"
 	"net/netip"
 	"sync"
@@ -33,9 +32,11 @@ type Config struct {
 	DialContext  func(ctx context.Context, network, address string) (net.Conn, error)
 	// HandlePacket receives every packet except probe replies. packet is valid only during the call.
 	HandlePacket func(packet []byte)
-	// HandleDisconnect reports that an established WebSocket failed.
+	// HandleDisconnect reports that a WebSocket which had worked is closed.
 	HandleDisconnect func(portal topology.RouterID)
-	// HandleNetworkChange reports, at most once, that the default sockets have a new source address.
+	// HandleNetworkChange reports, at most once, that the system has a new source address for one of
+	// WatchedAddresses. It applies only to the default sockets.
+	WatchedAddresses    []netip.AddrPort
 	HandleNetworkChange func()
 }
 
@@ -50,7 +51,6 @@ type Sockets struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
-	watchOnce  sync.Once
 
 	mutex sync.Mutex
 	// queues holds the send queue of each open WebSocket.
@@ -70,6 +70,7 @@ func Open(config Config) *Sockets {
 	listen := config.ListenPacket
 	if listen == nil {
 		listen = func() (net.PacketConn, error) { return net.ListenUDP("udp", nil) }
+		s.watchSourceAddresses(config.WatchedAddresses, findSourceAddress)
 	}
 	if udp, err := listen(); err != nil {
 		s.udpError = err
@@ -91,9 +92,6 @@ func (s *Sockets) Close() {
 
 // Send transmits packet without blocking or retaining it. Any failure is equivalent to packet loss.
 func (s *Sockets) Send(kind Kind, portal *topology.PortalEntry, packet []byte) {
-	if s.config.ListenPacket == nil {
-		s.watchOnce.Do(func() { s.watchSourceAddresses(portal.Addresses, findSourceAddress) })
-	}
 	if portal.WebSocketURL != "" && (kind == WebSocket || len(portal.Addresses) == 0) {
 		s.sendMessage(portal, packet)
 		return
@@ -126,12 +124,12 @@ func (s *Sockets) receiveDatagrams() {
 	// The extra byte keeps a truncated oversized datagram from parsing.
 	buffer := make([]byte, access.MaxPacketSize+1)
 	var packet access.Packet
-	for s.ctx.Err() == nil {
+	for {
 		size, _, err := s.udp.ReadFrom(buffer)
 		switch {
-		case errors.Is(err, net.ErrClosed):
+		case err != nil:
 			return
-		case err != nil || !packet.Parse(buffer[:size]):
+		case !packet.Parse(buffer[:size]):
 		case packet.Kind == access.PacketProbeReply:
 			s.completeProbe(packet.ID)
 		default:

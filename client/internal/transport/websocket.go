@@ -33,11 +33,12 @@ func (s *Sockets) sendMessage(portal *topology.PortalEntry, packet []byte) {
 		queue = make(chan []byte, sendQueueSize)
 		s.queues[portal.ID] = queue
 		s.goroutines.Go(func() {
-			hasFailed := s.serveWebSocket(portal.WebSocketURL, queue)
+			hasDelivered := s.serveWebSocket(portal.WebSocketURL, queue)
 			s.mutex.Lock()
 			delete(s.queues, portal.ID)
 			s.mutex.Unlock()
-			if hasFailed {
+			// The handler reconnects, which would loop on a connection that never worked.
+			if hasDelivered && s.ctx.Err() == nil {
 				s.config.HandleDisconnect(portal.ID)
 			}
 		})
@@ -48,46 +49,35 @@ func (s *Sockets) sendMessage(portal *topology.PortalEntry, packet []byte) {
 	}
 }
 
-// serveWebSocket runs one connection until it fails or the phone stops using it. It reports a failure
-// only if the connection had delivered a packet, so that a reconnection cannot loop.
-func (s *Sockets) serveWebSocket(url string, queue <-chan []byte) (hasFailed bool) {
+// serveWebSocket runs one connection until it fails or falls silent. Keepalives prevent the latter while an
+// attachment uses it and the path works. It reports whether any packet arrived.
+func (s *Sockets) serveWebSocket(url string, queue <-chan []byte) (hasDelivered bool) {
 	connection, err := s.dialWebSocket(s.ctx, url)
 	if err != nil {
 		return false
 	}
+	defer func() { _ = connection.CloseNow() }()
 	ctx, cancel := context.WithCancel(s.ctx)
-	isIdle := make(chan bool)
-	go func() {
-		result := writeMessages(ctx, connection, queue)
-		_ = connection.CloseNow()
-		isIdle <- result
-	}()
-	hasDelivered := false
-	for {
+	defer cancel()
+	silence := time.AfterFunc(timing.WebSocketIdleTimeout, cancel)
+	defer silence.Stop()
+	s.goroutines.Go(func() {
+		for {
+			select {
+			case packet := <-queue:
+				_ = connection.Write(ctx, websocket.MessageBinary, packet) // A failure also ends Read.
+			case <-ctx.Done():
+				return
+			}
+		}
+	})
+	for ; ; hasDelivered = true {
 		_, packet, err := connection.Read(ctx)
 		if err != nil {
-			break
+			return hasDelivered
 		}
-		hasDelivered = true
+		silence.Reset(timing.WebSocketIdleTimeout)
 		s.config.HandlePacket(packet)
-	}
-	cancel()
-	return !<-isIdle && hasDelivered && s.ctx.Err() == nil
-}
-
-// writeMessages reports whether it stopped because the queue stayed empty.
-func writeMessages(ctx context.Context, connection *websocket.Conn, queue <-chan []byte) (isIdle bool) {
-	for {
-		select {
-		case packet := <-queue:
-			if connection.Write(ctx, websocket.MessageBinary, packet) != nil {
-				return false
-			}
-		case <-time.After(timing.WebSocketIdleTimeout):
-			return true
-		case <-ctx.Done():
-			return false
-		}
 	}
 }
 

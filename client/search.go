@@ -1,0 +1,123 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/vanterra/mist/client/internal/transport"
+	"github.com/vanterra/mist/internal/clock"
+	"github.com/vanterra/mist/internal/phone"
+	"github.com/vanterra/mist/internal/timing"
+	"github.com/vanterra/mist/internal/topology"
+)
+
+// A probe can succeed where an attachment cannot, so the search changes with connection.failedRouteCount.
+// One failure may be an outage that has ended. A second suggests a firewall that passes only a few
+// datagrams, and a third a broken region.
+const (
+	remedyWebSocket   = 2
+	remedyOtherRegion = 3
+	remedyCount       = 4
+)
+
+func (p *Phone) stopSearch() {
+	if p.cancelSearch != nil {
+		p.cancelSearch()
+		p.cancelSearch = nil
+	}
+}
+
+func (p *Phone) startSearch(skipUDP bool) {
+	p.stopSearch()
+	query, err := p.buildQuery()
+	if err != nil {
+		p.goOffline(err)
+		return
+	}
+	query.SkipUDP = query.SkipUDP || skipUDP
+	ctx, cancel := context.WithCancel(context.Background())
+	p.cancelSearch = cancel
+	sockets := p.sockets
+	p.goroutines.Go(func() {
+		route, err := sockets.FindRoute(ctx, query)
+		_ = p.runStep(func(now clock.Time) error {
+			if ctx.Err() == nil {
+				p.stopSearch()
+				p.finishSearch(now, route, err)
+			}
+			return nil
+		})
+	})
+}
+
+func (p *Phone) buildQuery() (transport.Query, error) {
+	query := transport.Query{Regions: p.store.directory.Regions, Preferred: p.route.Region, Delay: p.searchDelay}
+	if p.options.Region != "" {
+		// A bootstrap file lists only some regions. Any of them can supply the directory.
+		if region, err := p.findRegion(p.options.Region); err == nil {
+			query.Regions = []topology.Region{*region}
+		} else if p.store.isComplete() {
+			return query, err
+		}
+	}
+	switch p.failedRouteCount % remedyCount {
+	case remedyWebSocket:
+		query.SkipUDP = true
+	case remedyOtherRegion:
+		isCurrent := func(region topology.Region) bool { return region.ID == p.route.Region }
+		if len(query.Regions) > 1 {
+			query.Regions = slices.DeleteFunc(slices.Clone(query.Regions), isCurrent)
+		}
+	}
+	return query, nil
+}
+
+func (p *Phone) findRegion(name string) (*topology.Region, error) {
+	var names []string
+	for index := range p.store.directory.Regions {
+		region := &p.store.directory.Regions[index]
+		if strings.EqualFold(region.Name, name) {
+			return region, nil
+		}
+		names = append(names, region.Name)
+	}
+	return nil, fmt.Errorf("%w: %q is not one of %s", ErrUnknownRegion, name, strings.Join(names, ", "))
+}
+
+func (p *Phone) finishSearch(now clock.Time, route transport.Route, err error) {
+	if err != nil {
+		p.retrySearch(err)
+		return
+	}
+	previous := p.route
+	p.route, p.routeTime, p.searchDelay = route, now, 0
+	switch {
+	case p.isLoginPending:
+		err = p.core.Login(now, route.Region, p.takeover)
+		p.isLoginPending = err != nil
+	case route != previous:
+		if err = p.core.ChangeNetwork(now, route.Region); p.status.State == StateOnline {
+			p.setState(StateReconnecting, nil)
+		}
+	}
+	if errors.Is(err, phone.ErrUnknownRegion) { // A new directory arrived during the search.
+		p.startSearch(false)
+		return
+	}
+	p.publishRoute(p.status.State)
+}
+
+func (p *Phone) retrySearch(cause error) {
+	// No reply at all says nothing against the route, unless the search skipped UDP.
+	if p.failedRouteCount++; p.failedRouteCount%remedyCount != remedyOtherRegion {
+		p.failedRouteCount = 0
+	}
+	if p.status.State != StateOnline {
+		p.searchDelay = min(p.searchDelay+timing.SearchBackoff, timing.MaxSearchBackoff)
+		p.setState(p.status.State, cause)
+		p.startSearch(false)
+	}
+}
