@@ -31,6 +31,8 @@ type Options struct {
 type auditor struct {
 	patterns   *patterns
 	comparison comparison
+	// comparedPortals are the portals whose bytes the comparison is offered.
+	comparedPortals []*target
 
 	mutex  sync.Mutex
 	result Result
@@ -59,6 +61,7 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	}
 	a := &auditor{patterns: newPatterns(options.Secrets, network, allTargets, tokens)}
 	a.result.Omissions = a.patterns.omissions
+	a.comparedPortals = targets[topology.Portal][:min(len(targets[topology.Portal]), maxComparedPortals)]
 	if err := forEach(ctx, targets[topology.Portal], a.examinePortal); err != nil {
 		return nil, err
 	}
@@ -134,6 +137,9 @@ func (a *auditor) examineRouter(ctx context.Context, target *target, visit func(
 }
 
 func (a *auditor) examinePortal(ctx context.Context, portal *target) error {
+	if !slices.Contains(a.comparedPortals, portal) {
+		return a.examineRouter(ctx, portal, func(*examination) {})
+	}
 	var windows portalWindows
 	err := a.examineRouter(ctx, portal, func(e *examination) { windows.addChunk(e.chunk.data, a.patterns.addresses) })
 	a.comparison.addPortal(&windows)

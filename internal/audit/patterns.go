@@ -3,9 +3,7 @@ package audit
 import (
 	"fmt"
 	"net/netip"
-	"runtime"
 	"slices"
-	"sync"
 
 	"github.com/vanterra/mist/internal/identity"
 	"github.com/vanterra/mist/internal/topology"
@@ -14,10 +12,8 @@ import (
 
 const (
 	// keyPrefixSize bytes of a key identify it, so that a truncated copy is found too. A chance match
-	// among 10 million keys in a terabyte has a probability of 1e-10.
+	// among 10 million keys in a terabyte has a probability of about 1e-10.
 	keyPrefixSize = 12
-	// formsPerIdentity counts an identity's Ed25519 key, X25519 key and SHA-256 hash.
-	formsPerIdentity = 3
 	// maxPatternSize splits long text, so that one fragment of a description is enough to find it.
 	maxPatternSize = 48
 )
@@ -61,32 +57,6 @@ func newPatterns(secrets *Secrets, network *topology.Network, targets []*target,
 	p.addTokens(network, tokens)
 	p.buildTables()
 	return p
-}
-
-// addIdentities runs in parallel, since each X25519 form costs two field exponentiations.
-func (p *patterns) addIdentities() {
-	const stride = formsPerIdentity * keyPrefixSize
-	p.text, p.ends = make([]byte, len(p.identities)*stride), make([]uint32, len(p.identities)*formsPerIdentity)
-	var workers sync.WaitGroup
-	workerCount := runtime.GOMAXPROCS(0)
-	for worker := range workerCount {
-		workers.Go(func() {
-			for index := worker * len(p.identities) / workerCount; index < (worker+1)*len(p.identities)/workerCount; index++ {
-				id := &p.identities[index]
-				hash := id.Hash()
-				noiseKey, isOnCurve := id.GetNoisePublicKey()
-				if !isOnCurve {
-					noiseKey = id[:]
-				}
-				for form, key := range [formsPerIdentity][]byte{id[:], noiseKey, hash[:]} {
-					start := index*stride + form*keyPrefixSize
-					copy(p.text[start:], key[:keyPrefixSize])
-					p.ends[index*formsPerIdentity+form] = uint32(start + keyPrefixSize)
-				}
-			}
-		})
-	}
-	workers.Wait()
 }
 
 func (p *patterns) addSubject(subject subject, pattern []byte) {

@@ -263,6 +263,13 @@ func FuzzMappings(f *testing.F) {
 	})
 }
 
+func BenchmarkIndex(b *testing.B) {
+	secrets := generateSecrets(3_000_000)
+	for b.Loop() {
+		newTestPatterns(secrets)
+	}
+}
+
 // BenchmarkSearch scans random bytes, which is the worst case for the caches.
 func BenchmarkSearch(b *testing.B) {
 	data := generateBytes(3, 16<<20)

@@ -11,8 +11,9 @@ import (
 // Two dumps of the same program have much in common: constants, published keys, and the bitmaps of
 // the garbage collector. This file separates that from bytes that are tied to a phone.
 const (
-	// maxWindows bounds the portals' bytes that are compared. A flaw of the protocol shows in every portal.
-	maxWindows = 1 << 23
+	// maxComparedPortals and maxWindows bound the portals' bytes that are compared. A flaw of the protocol
+	// shows in every portal.
+	maxComparedPortals, maxWindows = 12, 1 << 23
 	// maxPortalsPerCall portals can see the bytes of one call. Whatever more of them hold is common.
 	maxPortalsPerCall = 4
 	// recordRadius is the distance from a phone's address within which bytes may describe that phone.
