@@ -56,20 +56,3 @@ func TestLowOrderKeysAreRejected(t *testing.T) {
 	_, err := NoiseSuite.DH(NewNoiseKey(Key{7}).Private, make([]byte, 32))
 	require.Error(t, err)
 }
-
-func BenchmarkLayer(b *testing.B) {
-	key, random := Key{1}, NewRandom()
-	plaintext, sealed := make([]byte, 300), make([]byte, 400)
-	for b.Loop() {
-		key.Open(plaintext[:0], Uplink, key.Seal(sealed[:0], Uplink, plaintext, random))
-	}
-}
-
-func BenchmarkDecapsulate(b *testing.B) {
-	privateKey := NewPrivateKey(Key{7})
-	encapsulation, _, err := Encapsulate(privateKey.Public, "test", NewRandom())
-	require.NoError(b, err)
-	for b.Loop() {
-		privateKey.Decapsulate(encapsulation, "test")
-	}
-}

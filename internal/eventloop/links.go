@@ -2,7 +2,6 @@ package eventloop
 
 import (
 	"log/slog"
-	"time"
 
 	"github.com/vanterra/mist/internal/link"
 	"github.com/vanterra/mist/internal/linktls"
@@ -55,8 +54,8 @@ func (l *links) adopt(stream *linktls.Stream) {
 	l.serve(c)
 }
 
-// serve handles the readiness of a connection. It returns the amount and the wait of the input.
-func (l *links) serve(c *connection) (byteCount int, wait time.Duration) {
+// serve handles the readiness of a connection.
+func (l *links) serve(c *connection) Input {
 	if c.blocked {
 		if flushed, err := c.Flush(); l.handleWrite(c, flushed, err) {
 			l.mesh.SetWritable(c.peer.ID)
@@ -71,7 +70,7 @@ func (l *links) serve(c *connection) (byteCount int, wait time.Duration) {
 	if err != nil {
 		l.closeConnection(c, logging.GetErrorCode(err))
 	}
-	return len(data), wait
+	return Input{len(data), wait, len(data) >= linktls.FullReadSize}
 }
 
 // Write implements link.Transport.

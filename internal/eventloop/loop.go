@@ -35,11 +35,19 @@ type Config struct {
 
 // Source is a socket other than a link, such as a portal's UDP socket.
 type Source interface {
-	// ReadInput handles a bounded amount of waiting input. It returns the number of bytes, and how
-	// long the oldest had waited.
-	ReadInput() (byteCount int, wait time.Duration)
+	// ReadInput handles a bounded amount of waiting input.
+	ReadInput() Input
 	// FlushOutput ends every iteration.
 	FlushOutput()
+}
+
+// Input describes one read of a socket.
+type Input struct {
+	ByteCount int
+	// Wait is how long the input had been in the socket.
+	Wait time.Duration
+	// HasMore reports that the read stopped at its bound.
+	HasMore bool
 }
 
 // Loop is the event loop of one router. Only Post, Call, Wake and AdoptStream may be used by other
@@ -52,6 +60,7 @@ type Loop struct {
 	links   links
 	sources map[int]Source
 	tasks   chan func()
+	pacer   pacer
 	// stopped is closed when Run returns.
 	stopped chan struct{}
 }
@@ -94,21 +103,30 @@ func (l *Loop) Run(ctx context.Context, core node.Core) error {
 		if l.links.closeFailedStreams() {
 			next = 0 // The core must see the change.
 		}
-		l.readInput(l.poller.Wait(next))
+		l.awaitInput(next)
 	}
 	return nil
 }
 
-func (l *Loop) readInput(descriptors []int) {
+// awaitInput reads the sockets that are ready by deadline, after any pause that the pacer asks for.
+func (l *Loop) awaitInput(deadline clock.Time) {
+	var paused, lateness time.Duration
+	if now, resumeTime := clock.Now(), min(l.pacer.getResumeTime(), deadline); resumeTime > now {
+		l.poller.Sleep(resumeTime)
+		paused, lateness = resumeTime.Sub(now), clock.Now().Sub(resumeTime)
+	}
+	descriptors := l.poller.Wait(deadline)
+	l.pacer.startIteration(clock.Now())
 	for _, descriptor := range descriptors {
-		var byteCount int
-		var wait time.Duration
+		var input Input
 		if c := l.links.byDescriptor[descriptor]; c != nil {
-			byteCount, wait = l.links.serve(c)
+			input = l.links.serve(c)
 		} else if source := l.sources[descriptor]; source != nil {
-			byteCount, wait = source.ReadInput()
+			input = source.ReadInput()
 		}
-		l.Mesh.ObserveInput(wait, byteCount)
+		// The pause is deliberate, and therefore no queueing delay.
+		l.Mesh.ObserveInput(max(input.Wait-paused, lateness), input.ByteCount)
+		l.pacer.hasBacklog = l.pacer.hasBacklog || input.HasMore
 	}
 }
 

@@ -14,8 +14,12 @@ import (
 	"github.com/vanterra/mist/internal/topology"
 )
 
-// retainedBytes is the largest output buffer that an idle stream keeps.
-const retainedBytes = 256 << 10
+const (
+	// FullReadSize is less than what Stream.Read returns if it leaves input in the socket.
+	FullReadSize = 32 << 10
+	// retainedBytes is the largest output buffer that an idle stream keeps.
+	retainedBytes = 256 << 10
+)
 
 // Stream is an established connection to a neighbor. No method blocks, and one goroutine at a time
 // may use it.

@@ -4,7 +4,6 @@ package phonenet
 import (
 	"math"
 	"net/netip"
-	"time"
 
 	"github.com/vanterra/mist/internal/access"
 	"github.com/vanterra/mist/internal/clock"
@@ -78,25 +77,26 @@ type udpSocket struct {
 }
 
 // ReadInput handles datagrams until the socket is empty or timing.DeliverySlice has passed.
-func (u *udpSocket) ReadInput() (byteCount int, longestWait time.Duration) {
+func (u *udpSocket) ReadInput() (input eventloop.Input) {
 	for sliceEnd := clock.Never; ; {
 		datagrams, wait := u.Receive()
 		now := clock.Now() // After the read, so that the core sees how old each packet may be.
-		sliceEnd, longestWait = min(sliceEnd, now.Add(timing.DeliverySlice)), max(longestWait, wait)
+		sliceEnd, input.Wait = min(sliceEnd, now.Add(timing.DeliverySlice)), max(input.Wait, wait)
 		for index := range datagrams {
 			datagram := &datagrams[index]
 			from := access.NewEndpoint(datagram.Remote, access.TransportUDP)
 			from.Local = u.getLocalIndex(datagram.Local)
-			byteCount += len(datagram.Payload)
+			input.ByteCount += len(datagram.Payload)
 			u.owner.handlePacket(now, from, datagram.Payload)
 		}
 		if len(datagrams) < udp.BatchSize {
-			return byteCount, longestWait
+			return input
 		}
 		drops := u.GetReceiveDrops()
 		u.owner.metrics.CountDrops("udp_receive_buffer_full", uint64(drops-u.countedDrops))
 		if u.countedDrops = drops; clock.Now() >= sliceEnd {
-			return byteCount, longestWait
+			input.HasMore = true
+			return input
 		}
 	}
 }

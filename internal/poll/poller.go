@@ -28,18 +28,23 @@ const (
 
 // Poller waits for descriptors, a deadline or a call of Wake. Only Wake is safe for concurrent use.
 type Poller struct {
-	epoll, timer int
-	// file registers the epoll descriptor with the runtime, so that Wait parks only its goroutine.
-	file       *os.File
+	// epoll holds the added descriptors and wake. gate holds timer, and epoll except during Sleep.
+	epoll, gate, timer int
+	isGateOpen         bool
+	// gateFile registers the gate with the runtime, so that waiting parks only the goroutine.
+	gateFile   *os.File
 	connection syscall.RawConn
-	collect    func(uintptr) bool
+	// isDone is checkCompletion, bound once so that waiting does not allocate.
+	isDone func(uintptr) bool
 
-	events        [maxEvents]unix.EpollEvent
-	eventCount    int
-	ready         []int
-	timerDeadline clock.Time
-	attemptCount  int
-	lastParkTime  clock.Time
+	// deadline is that of the current wait, and timerDeadline is what the timer was last set to.
+	deadline, timerDeadline clock.Time
+	checkCount              int
+	lastParkTime            clock.Time
+
+	events     [maxEvents]unix.EpollEvent
+	eventCount int
+	ready      []int
 
 	wakeMutex sync.Mutex
 	wake      int
@@ -48,90 +53,117 @@ type Poller struct {
 // New returns a Poller with no descriptors.
 func New() (*Poller, error) {
 	epoll, epollErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	gate, gateErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	timer, timerErr := unix.TimerfdCreate(unix.CLOCK_BOOTTIME, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
 	wake, wakeErr := unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
-	p := &Poller{epoll: epoll, timer: timer, wake: wake, timerDeadline: clock.Never}
-	// Edge triggering reports each expiry and each Wake without a read to reset the descriptor.
-	err := errors.Join(epollErr, timerErr, wakeErr, unix.SetNonblock(epoll, true),
-		p.control(unix.EPOLL_CTL_ADD, timer, unix.EPOLLIN|unix.EPOLLET),
-		p.control(unix.EPOLL_CTL_ADD, wake, unix.EPOLLIN|unix.EPOLLET))
-	p.file = os.NewFile(uintptr(epoll), "epoll")
+	p := &Poller{epoll: epoll, gate: gate, timer: timer, wake: wake, isGateOpen: true}
+	// Edge triggering reports each Wake without a read to reset the descriptor.
+	err := errors.Join(epollErr, gateErr, timerErr, wakeErr, unix.SetNonblock(gate, true),
+		control(epoll, unix.EPOLL_CTL_ADD, wake, unix.EPOLLIN|unix.EPOLLET),
+		control(gate, unix.EPOLL_CTL_ADD, timer, unix.EPOLLIN),
+		control(gate, unix.EPOLL_CTL_ADD, epoll, unix.EPOLLIN))
+	p.gateFile, p.isDone = os.NewFile(uintptr(gate), "epoll"), p.checkCompletion
 	if err == nil {
-		p.connection, err = p.file.SyscallConn()
+		p.connection, err = p.gateFile.SyscallConn()
 	}
 	if err != nil {
 		p.Close()
 		return nil, fmt.Errorf("create poller: %w", err)
-	}
-	p.collect = func(uintptr) bool {
-		p.attemptCount++
-		p.collectEvents()
-		return p.eventCount > 0
 	}
 	return p, nil
 }
 
 // Add makes Wait report descriptor for as long as it is readable. Closing the descriptor removes it.
 func (p *Poller) Add(descriptor int) error {
-	return p.control(unix.EPOLL_CTL_ADD, descriptor, unix.EPOLLIN)
+	return control(p.epoll, unix.EPOLL_CTL_ADD, descriptor, unix.EPOLLIN)
 }
 
 // Remove undoes Add. It is needed if a child process may share the descriptor when it is closed.
-func (p *Poller) Remove(descriptor int) error { return p.control(unix.EPOLL_CTL_DEL, descriptor, 0) }
+func (p *Poller) Remove(descriptor int) error {
+	return control(p.epoll, unix.EPOLL_CTL_DEL, descriptor, 0)
+}
 
 // WatchWritable sets whether Wait also reports an added descriptor while it is writable.
 func (p *Poller) WatchWritable(descriptor int, enabled bool) error {
 	if enabled {
-		return p.control(unix.EPOLL_CTL_MOD, descriptor, unix.EPOLLIN|unix.EPOLLOUT)
+		return control(p.epoll, unix.EPOLL_CTL_MOD, descriptor, unix.EPOLLIN|unix.EPOLLOUT)
 	}
-	return p.control(unix.EPOLL_CTL_MOD, descriptor, unix.EPOLLIN)
+	return control(p.epoll, unix.EPOLL_CTL_MOD, descriptor, unix.EPOLLIN)
 }
 
-func (p *Poller) control(operation, descriptor int, events uint32) error {
-	return unix.EpollCtl(p.epoll, operation, descriptor, &unix.EpollEvent{Events: events, Fd: int32(descriptor)})
+func control(epoll, operation, descriptor int, events uint32) error {
+	event := unix.EpollEvent{Events: events, Fd: int32(descriptor)}
+	if _, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_CTL, uintptr(epoll), uintptr(operation), uintptr(descriptor),
+		uintptr(unsafe.Pointer(&event)), 0, 0); errno != 0 {
+		return errno
+	}
+	return nil
 }
 
-// Wait returns the ready descriptors, once there is one, deadline has passed or Wake was called. It
-// may return early. The result is valid until the next call.
+// Wait returns the ready descriptors, once there is one, deadline has passed or Wake was called. The
+// result is valid until the next call.
 func (p *Poller) Wait(deadline clock.Time) []int {
-	now := clock.Now()
-	if now.Sub(p.lastParkTime) > maxUnparkedTime {
+	// After a Sleep there usually is input, and then the gate can stay closed.
+	if p.eventCount = 0; !p.isGateOpen {
+		p.collectEvents()
+	}
+	if p.eventCount == 0 {
+		p.park(deadline, true)
+	}
+	if now := clock.Now(); now.Sub(p.lastParkTime) > maxUnparkedTime {
 		_, _, _ = unix.Syscall(unix.SYS_GETPID, 0, 0, 0) // Any ordinary system call starts the monitor.
 		p.lastParkTime = now
 	}
-	if deadline <= now {
-		p.collectEvents()
-	} else {
-		p.armTimer(deadline)
-		p.attemptCount = 0
-		_ = p.connection.Read(p.collect) // Fails only after Close.
-		if p.attemptCount > 1 {
-			p.lastParkTime = clock.Now()
-		}
-	}
 	p.ready = p.ready[:0]
 	for _, event := range p.events[:p.eventCount] {
-		switch descriptor := int(event.Fd); descriptor {
-		case p.timer:
-			p.timerDeadline = clock.Never
-		case p.wake:
-		default:
-			p.ready = append(p.ready, descriptor)
+		if int(event.Fd) != p.wake {
+			p.ready = append(p.ready, int(event.Fd))
 		}
 	}
 	return p.ready
 }
 
-// armTimer keeps a timer that expires earlier: under load one early wake-up costs less than
-// reprogramming the timer in every iteration.
-func (p *Poller) armTimer(deadline clock.Time) {
-	if deadline >= p.timerDeadline {
-		return
+// Sleep returns when deadline has passed. Input that arrives meanwhile wakes no thread, which saves
+// both this process and the sender the cost of a wake-up.
+func (p *Poller) Sleep(deadline clock.Time) { p.park(deadline, false) }
+
+func (p *Poller) park(deadline clock.Time, wakeOnEvents bool) {
+	if p.isGateOpen != wakeOnEvents {
+		p.isGateOpen = wakeOnEvents
+		events := uint32(0)
+		if wakeOnEvents {
+			events = unix.EPOLLIN
+		}
+		_ = control(p.gate, unix.EPOLL_CTL_MOD, p.epoll, events) // Modifying an entry cannot fail.
 	}
-	p.timerDeadline = deadline
-	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(deadline))}
-	_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(p.timer), unix.TFD_TIMER_ABSTIME,
-		uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
+	p.deadline, p.checkCount = deadline, 0
+	_ = p.connection.Read(p.isDone) // Fails only after Close.
+}
+
+// checkCompletion is called before the goroutine parks, and each time that the gate wakes it. The
+// runtime forgets earlier readiness before the first call, so that call must check everything.
+func (p *Poller) checkCompletion(uintptr) bool {
+	now := clock.Now()
+	if p.checkCount++; p.checkCount > 1 {
+		p.lastParkTime = now
+	}
+	if p.isGateOpen {
+		if p.collectEvents(); p.eventCount > 0 {
+			return true
+		}
+	}
+	if now >= p.deadline {
+		return true
+	}
+	// A pending timer that expires earlier stays: under load one early wake-up costs less than
+	// reprogramming it in every iteration.
+	if p.deadline < p.timerDeadline || p.timerDeadline <= now {
+		p.timerDeadline = p.deadline
+		setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(p.deadline))}
+		_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(p.timer), unix.TFD_TIMER_ABSTIME,
+			uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
+	}
+	return false
 }
 
 func (p *Poller) collectEvents() {
@@ -155,8 +187,6 @@ func (p *Poller) Wake() {
 func (p *Poller) Close() {
 	p.wakeMutex.Lock()
 	defer p.wakeMutex.Unlock()
-	_ = p.file.Close()
-	_ = unix.Close(p.timer)
-	_ = unix.Close(p.wake)
+	_ = errors.Join(p.gateFile.Close(), unix.Close(p.epoll), unix.Close(p.timer), unix.Close(p.wake))
 	p.wake = -1
 }
