@@ -73,6 +73,7 @@ func New(config Config) (*Loop, error) {
 	}
 	l := &Loop{poller: poller, sources: make(map[int]Source), tasks: make(chan func(), maxTasks), stopped: make(chan struct{})}
 	l.Mesh = link.NewMesh(link.Config{Transport: &l.links, ReadClock: clock.Now, Random: config.Random, Metrics: config.Metrics}, config.View)
+	l.pacer.level = int(config.View.Self.Level)
 	l.links.initialize(config, l.Mesh, poller)
 	return l, nil
 }
