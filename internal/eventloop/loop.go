@@ -1,7 +1,7 @@
 // Package eventloop drives a router's core and its link.Mesh with real sockets, on one goroutine.
 //
 // An iteration reads every ready socket, runs link.Mesh.Step and writes all output. No frame crosses
-// a goroutine, and batches grow by themselves with the load.
+// a goroutine, and batches grow with the load: by themselves, and deliberately when CPUs are scarce.
 package eventloop
 
 import (
@@ -56,24 +56,30 @@ type Loop struct {
 	// Mesh is the core's node.Network.
 	Mesh *link.Mesh
 
-	poller  *poll.Poller
-	links   links
-	sources map[int]Source
-	tasks   chan func()
-	pacer   pacer
+	poller   *poll.Poller
+	cpuMeter *poll.CPUMeter
+	links    links
+	sources  map[int]Source
+	tasks    chan func()
+	pacer    pacer
 	// stopped is closed when Run returns.
 	stopped chan struct{}
 }
 
 // New returns a Loop that is not yet running.
 func New(config Config) (*Loop, error) {
+	cpuMeter, err := poll.NewCPUMeter()
+	if err != nil {
+		return nil, err
+	}
 	poller, err := poll.New()
 	if err != nil {
+		cpuMeter.Close()
 		return nil, err
 	}
 	l := &Loop{poller: poller, sources: make(map[int]Source), tasks: make(chan func(), maxTasks), stopped: make(chan struct{})}
 	l.Mesh = link.NewMesh(link.Config{Transport: &l.links, ReadClock: clock.Now, Random: config.Random, Metrics: config.Metrics}, config.View)
-	l.pacer.level = int(config.View.Self.Level)
+	l.cpuMeter, l.pacer = cpuMeter, pacer{readUtilization: cpuMeter.ReadUtilization, level: config.View.Self.Level}
 	l.links.initialize(config, l.Mesh, poller)
 	return l, nil
 }
@@ -112,12 +118,14 @@ func (l *Loop) Run(ctx context.Context, core node.Core) error {
 // awaitInput reads the sockets that are ready by deadline, after any pause that the pacer asks for.
 func (l *Loop) awaitInput(deadline clock.Time) {
 	var paused, lateness time.Duration
-	if now, resumeTime := clock.Now(), min(l.pacer.getResumeTime(), deadline); resumeTime > now {
+	now := clock.Now()
+	if resumeTime := min(l.pacer.getResumeTime(), deadline); resumeTime > now {
 		l.poller.Sleep(resumeTime)
-		paused, lateness = resumeTime.Sub(now), clock.Now().Sub(resumeTime)
+		paused, now = resumeTime.Sub(now), clock.Now()
+		lateness = now.Sub(resumeTime)
 	}
 	descriptors := l.poller.Wait(deadline)
-	l.pacer.startIteration(clock.Now())
+	l.pacer.startIteration(now, clock.Now())
 	for _, descriptor := range descriptors {
 		var input Input
 		if c := l.links.byDescriptor[descriptor]; c != nil {
@@ -130,6 +138,9 @@ func (l *Loop) awaitInput(deadline clock.Time) {
 		l.pacer.hasBacklog = l.pacer.hasBacklog || input.HasMore
 	}
 }
+
+// GetBatchPeriod returns the current period of the loop's iterations, or zero if it runs on demand.
+func (l *Loop) GetBatchPeriod() time.Duration { return l.pacer.getPeriod() }
 
 // Wake makes the loop run an iteration, and therefore the core's Advance. It does not block.
 func (l *Loop) Wake() { l.poller.Wake() }
@@ -179,4 +190,7 @@ func (l *Loop) SetCredentials(view *topology.View, credentials *pki.Credentials)
 }
 
 // Close releases the Loop. Run must have returned, or never have been called.
-func (l *Loop) Close() { l.poller.Close() }
+func (l *Loop) Close() {
+	l.poller.Close()
+	l.cpuMeter.Close()
+}

@@ -22,7 +22,7 @@ var classNames = [node.ClassCount]string{"control", "in_call", "register", "invi
 // gauges are the metrics that getReport brings up to date, so that the hot path does not.
 type gauges struct {
 	ready, leader, topologyVersion, certificateExpiry, reloadSuccessful prometheus.Gauge
-	neighbors, healthyNeighbors, queueDelay                             prometheus.Gauge
+	neighbors, healthyNeighbors, queueDelay, batchPeriod                prometheus.Gauge
 	frames                                                              *prometheus.CounterVec
 	// countedFrames is the part of the mesh's counts that frames includes.
 	countedFrames link.Counts
@@ -45,6 +45,7 @@ func newGauges(set *metrics.Set, self *topology.Router, version string) gauges {
 		neighbors:         set.NewGauge("neighbors", "Neighbors in the topology."),
 		healthyNeighbors:  set.NewGauge("neighbors_healthy", "Neighbors that are connected and acknowledge frames."),
 		queueDelay:        set.NewGauge("queue_delay_seconds", "How long input waits for the router."),
+		batchPeriod:       set.NewGauge("batch_period_seconds", "How long the router collects input to save CPU time; 0 while its CPUs have time to spare."),
 		frames:            frames,
 	}
 }
@@ -94,6 +95,7 @@ func (r *Router) updateGauges(report *status.Report) {
 	g.neighbors.Set(float64(report.NeighborCount))
 	g.healthyNeighbors.Set(float64(report.HealthyNeighborCount))
 	g.queueDelay.Set(r.loop.Mesh.GetQueueDelay().Seconds())
+	g.batchPeriod.Set(r.loop.GetBatchPeriod().Seconds())
 	counts := r.loop.Mesh.GetCounts()
 	for class, name := range classNames {
 		g.frames.WithLabelValues(name, "received").Add(float64(counts.Received[class] - g.countedFrames.Received[class]))

@@ -55,6 +55,10 @@ const (
 	QueueDelayWindow = 20 * time.Millisecond
 	// DeliverySlice is how long a router handles one kind of input before it polls its sockets again.
 	DeliverySlice = 2 * time.Millisecond
+	// MaxBatchPeriod is the longest time for which a router collects input to save CPU time.
+	MaxBatchPeriod = 24 * time.Millisecond
+	// UtilizationInterval is the period at which a busy router samples the load on its CPUs.
+	UtilizationInterval = 250 * time.Millisecond
 	// WebSocketSetupTimeout bounds a phone's handshakes, and then the wait for its first packet.
 	WebSocketSetupTimeout = 10 * time.Second
 	// WallClockCheckInterval is how soon a router notices a step of its wall clock.
