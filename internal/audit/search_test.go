@@ -137,8 +137,10 @@ func TestComparisonFindsOnlyPerPhoneStrings(t *testing.T) {
 	secrets := generateSecrets(1)
 	constant, common, ciphertext, attachmentID := generateBytes(6, 64), generateBytes(7, 64), generateBytes(8, 64), []byte("\x91\x12\xa3\x34\xb5\x56\xc7\x78")
 	padding := make([]byte, 2*recordRadius)
+	cpuSeconds, err := binary.Append(nil, binary.LittleEndian, []float64{632.57, 215.29, 249.36, 1307.11})
+	require.NoError(t, err)
 	var portal portalWindows
-	portal.addChunk(slices.Concat(ciphertext, padding, attachmentID, []byte(mappedPrefix), secrets.Addresses[0].AsSlice(),
+	portal.addChunk(slices.Concat(cpuSeconds, padding, ciphertext, padding, attachmentID, []byte(mappedPrefix), secrets.Addresses[0].AsSlice(),
 		constant, []byte{0x99}, common), newTestPatterns(secrets).addresses)
 	var c comparison
 	c.addPortal(&portal)
@@ -155,6 +157,7 @@ func TestComparisonFindsOnlyPerPhoneStrings(t *testing.T) {
 	}
 	require.Positive(t, countStrings(ciphertext))
 	require.Equal(t, 1, countStrings(attachmentID))
+	require.Zero(t, countStrings(cpuSeconds))
 	require.Zero(t, countStrings(slices.Concat(constant, []byte{0x99}, padding, common, ciphertext[:10])))
 }
 

@@ -36,10 +36,14 @@ func looksRandom(w window) bool {
 		!hasZeroByte(w^bits.RotateLeft64(w, 8)) && !hasZeroByte(w^bits.RotateLeft64(w, 16)) && !hasZeroByte(w^bits.RotateLeft64(w, 24))
 }
 
-// isLongAndRandom rejects the bitmaps that pass looksRandom, which use few of the 16 hexadecimal digits.
+// isLongAndRandom rejects what passes looksRandom without being random: bitmaps, which use few of the 16
+// hexadecimal digits, and arrays of similar 64-bit numbers, such as the host's CPU times.
 func isLongAndRandom(data []byte) bool {
 	var digits uint16
-	for _, value := range data {
+	for index, value := range data {
+		if index >= 16 && value == data[index-8] && value == data[index-16] {
+			return false
+		}
 		digits |= 1<<(value>>4) | 1<<(value&15)
 	}
 	return len(data) >= minLongStringSize && bits.OnesCount16(digits) >= 14
