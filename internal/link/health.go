@@ -38,6 +38,23 @@ func (m *Mesh) sendProbe(p *peer) {
 	m.scheduleFlush(p)
 }
 
+func (m *Mesh) probeSilentLinks(silence time.Duration) {
+	for _, p := range m.peers {
+		if p.open && !p.awaiting && m.now.Sub(p.peerTimeArrival) >= silence {
+			m.sendProbe(p)
+		}
+	}
+}
+
+// probeAfterRetransmission tests all quiet links at once, because a phone has lost a frame somewhere.
+// Otherwise each of them would have to lose a frame of its own before a failure behind it is noticed.
+func (m *Mesh) probeAfterRetransmission() {
+	if m.now >= m.nextRetransmissionProbe {
+		m.nextRetransmissionProbe = m.now.Add(timing.LinkSuspectTimeout)
+		m.probeSilentLinks(timing.LinkSuspectTimeout)
+	}
+}
+
 func (m *Mesh) scheduleAck(p *peer) {
 	if !p.owesAck {
 		p.owesAck, p.owesAckSince = true, m.now
@@ -59,11 +76,7 @@ func (m *Mesh) scheduleTick() { m.nextTick = min(m.nextTick, m.now.Add(timing.Li
 func (m *Mesh) runTimers() {
 	if m.now >= m.nextProbe {
 		m.nextProbe = m.now.Add(timing.LinkProbeInterval)
-		for _, p := range m.peers {
-			if p.open && !p.awaiting && m.now.Sub(p.peerTimeArrival) >= timing.LinkProbeInterval {
-				m.sendProbe(p)
-			}
-		}
+		m.probeSilentLinks(timing.LinkProbeInterval)
 	}
 	if m.now >= m.nextTick {
 		m.runTick()

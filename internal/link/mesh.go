@@ -53,7 +53,8 @@ type Mesh struct {
 	draining bool
 	counts   Counts
 
-	nextTick, nextProbe clock.Time
+	nextTick, nextProbe     clock.Time
+	nextRetransmissionProbe clock.Time
 	// batch is the buffer in which output is assembled.
 	batch []byte
 }

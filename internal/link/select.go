@@ -40,6 +40,9 @@ func (m *Mesh) Select(level topology.Level, id topology.GroupID, policy node.Pol
 	if bestRank == 0 {
 		return 0, false
 	}
+	if policy == node.SelectAlternate {
+		m.probeAfterRetransmission()
+	}
 	choice := &g.choices[policy]
 	if policy == node.SelectAlternate || choice.member == nil || m.now >= choice.expiry || choice.member.getRank(policy) < bestRank {
 		choice.member, choice.expiry = m.drawMember(g, policy, bestRank), m.now.Add(timing.LinkSelectionHold)

@@ -99,6 +99,18 @@ func TestCallRingsInTimeRightAfterASilentFailure(t *testing.T) {
 	}
 }
 
+func TestCallRingsInTimeRightAfterASilentFailureAtEveryLevel(t *testing.T) {
+	for seed := range uint64(16) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			network, alice, bob := startSeededPair(t, seed)
+			for _, router := range selectRouters(network, network.Phones[seed%2], seed/2) {
+				router.Pause()
+			}
+			requireRing(t, network, alice, bob)
+		})
+	}
+}
+
 func TestKilledPhoneRingsAgainAndItsPeerLearnsGone(t *testing.T) {
 	for _, target := range stages {
 		for _, side := range sides {
