@@ -129,16 +129,19 @@ func (p *Phone) retransmitRequest(now clock.Time) {
 
 func (p *Phone) transmitRequest(now clock.Time) {
 	r := p.request
-	schedule := timing.RegistrationSchedule
+	schedule, isRoam := timing.RegistrationSchedule, false
 	switch {
 	case r.isCommitted:
 		schedule = timing.FenceSchedule
 	case p.state == StateRegistered && p.binding.attachments == 0:
-		schedule = timing.RoamSchedule
+		schedule, isRoam = timing.RoamSchedule, true
 	}
 	r.isRefused, r.unansweredCount = false, increment(r.unansweredCount)
 	via := p.startTransmission(now, &r.retransmitter, r.route.attachments, schedule)
 	p.sendFrame(now, via, &r.route, node.ClassRegister, r.payload)
+	if isRoam && p.isUrgent(now, now.Sub(r.startTime)) && r.unansweredCount > 2 {
+		p.sendFrame(now, p.getDuplicatePath(via, r.route.attachments), &r.route, node.ClassRegister, r.payload)
+	}
 }
 
 func (p *Phone) handleRequestRefusal(now clock.Time, refusal *wire.Refusal) {

@@ -60,6 +60,11 @@ func (p *Phone) startTransmission(now clock.Time, r *retransmitter, usable attac
 	return next
 }
 
+// getDuplicatePath returns the path of a second copy of a transmission. A refusal of it is ignored.
+func (p *Phone) getDuplicatePath(original path, usable attachmentSet) path {
+	return path{attachmentIndex: p.selectAttachment(1-original.attachmentIndex, usable), flags: original.flags}
+}
+
 // selectAttachment returns index, unless the other attachment is more likely to work.
 func (p *Phone) selectAttachment(index int, usable attachmentSet) int {
 	if p.rankAttachment(1-index, usable) > p.rankAttachment(index, usable) {

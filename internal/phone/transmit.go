@@ -26,8 +26,7 @@ func (p *Phone) transmitCall(now clock.Time, c *call) {
 		via := p.startTransmission(now, &c.retransmitter, usable, timing.InviteSchedule)
 		p.sendInvite(now, c, via)
 		if p.isUrgent(now, now.Sub(c.invite.startTime)) && len(c.invite.message) <= inviteCapacity {
-			via.attachmentIndex, via.tag = p.selectAttachment(1-via.attachmentIndex, usable), 0
-			p.sendInvite(now, c, via)
+			p.sendInvite(now, c, p.getDuplicatePath(via, usable))
 		}
 	case c.invite != nil && c.transmissionCount == maxBlindCancelCount:
 		c.abandon(now)
