@@ -17,6 +17,8 @@ const maxClosedPortalCount = 3
 // attachmentSet has bit n set for Phone.attachments[n].
 type attachmentSet uint8
 
+const bothAttachments attachmentSet = 0b11
+
 func (s attachmentSet) contains(index int) bool { return s>>index&1 != 0 }
 
 // attachment is the phone's relation to one portal: closed, in a handshake, or established.
@@ -69,6 +71,20 @@ func (p *Phone) getEstablished() (established attachmentSet) {
 	return established
 }
 
+// getAnswering returns the established attachments that have not missed a whole keepalive exchange.
+func (p *Phone) getAnswering() attachmentSet {
+	answering := p.getEstablished()
+	for index := range p.attachments {
+		if int(p.attachments[index].unansweredCount) > len(timing.KeepaliveSchedule) {
+			answering &^= 1 << index
+		}
+	}
+	return answering
+}
+
+// isReachable reports whether the binding leads to a portal that answers.
+func (p *Phone) isReachable() bool { return p.binding.attachments&p.getAnswering() != 0 }
+
 // startVisit replaces both attachments. The old portals are not told: a packet from the new address
 // would link the two visits.
 func (p *Phone) startVisit(now clock.Time, region topology.GroupID) {
@@ -76,7 +92,7 @@ func (p *Phone) startVisit(now clock.Time, region topology.GroupID) {
 		p.closeAttachment(index)
 		p.attachments[index].timer = now
 	}
-	p.region, p.registrationTimer, p.throttle = region, clock.Never, 0
+	p.region, p.registrationTimer, p.throttle, p.login.deferralEnd = region, clock.Never, 0, 0
 	// A random phase keeps phones that boot together from sending their keepalives together.
 	p.keepaliveTimer = now.Add(p.drawBetween(timing.KeepaliveInterval/4, timing.KeepaliveInterval))
 }
@@ -112,7 +128,7 @@ func (p *Phone) replaceAttachment(now clock.Time, index int) {
 		p.scheduleRegistration(now)
 	}
 	p.attachments[index].timer = now
-	if p.binding.attachments != 0 {
+	if p.isReachable() {
 		p.attachments[index].timer = now.Add(p.drawBetween(0, timing.ReplacementJitter))
 	}
 }
@@ -168,7 +184,8 @@ func (p *Phone) scheduleRetirement(now clock.Time, a *attachment) {
 func (p *Phone) startHandshake(now clock.Time, index int) {
 	a := &p.attachments[index]
 	unansweredCount := a.unansweredCount
-	if unansweredCount > 0 && index == 0 && p.getEstablished() == 0 {
+	// Of two attachments that both fail to open, only the first reports it.
+	if unansweredCount > 0 && p.getAnswering() == 0 && (index == 0 || p.attachments[0].isEstablished) {
 		p.emitEvent(Event{Kind: EventUnreachable})
 	}
 	p.closeAttachment(index)
@@ -263,12 +280,12 @@ func (p *Phone) handleHandshakePacket(now clock.Time, index int, packet *access.
 }
 
 // handleCookie repeats the initiation with the portal's cookie. The packet is not authenticated, so
-// its delay is capped, and a handshake that only ever draws cookies moves on to another portal.
+// its delay is capped, and a handshake that outlasts the cookie starts anew after the delay.
 func (p *Phone) handleCookie(now clock.Time, a *attachment, packet *access.Packet) {
 	isRepeated := a.initiator.Packet.Cookie != access.Cookie{} && packet.RetryAfter == 0
 	// A draining or full portal gives the longest delay. Another portal is tried at the timeout.
 	isClosed := packet.RetryAfter >= timing.MaxRetryAfter && a.unansweredCount <= maxClosedPortalCount
-	if a.isCookiePending || isRepeated || isClosed || now.Sub(a.requestTime) > timing.CookieLifetime {
+	if a.isCookiePending || isRepeated || isClosed {
 		return
 	}
 	a.initiator.Packet.Cookie = packet.Cookie
@@ -276,7 +293,9 @@ func (p *Phone) handleCookie(now clock.Time, a *attachment, packet *access.Packe
 		p.sendInitiation(now, a)
 		return
 	}
-	a.isCookiePending, a.timer = true, now.Add(p.drawRetryDelay(packet.RetryAfter))
+	a.timer = now.Add(p.drawRetryDelay(packet.RetryAfter))
+	a.isCookiePending = a.timer.Sub(a.requestTime) < timing.CookieLifetime
+	p.login.deferralEnd = max(p.login.deferralEnd, min(a.timer.Add(timing.LoginPortalWait), p.login.startTime.Add(timing.MaxLoginDeferral)))
 }
 
 func (p *Phone) establishAttachment(now clock.Time, index int, session *access.Session, welcome *access.Welcome) {

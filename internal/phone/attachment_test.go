@@ -12,6 +12,7 @@ import (
 	"github.com/vanterra/mist/internal/node"
 	"github.com/vanterra/mist/internal/timing"
 	"github.com/vanterra/mist/internal/topology"
+	"github.com/vanterra/mist/internal/wire"
 )
 
 func TestHandshakeHonorsCookieAndRetryAfter(t *testing.T) {
@@ -27,6 +28,31 @@ func TestHandshakeHonorsCookieAndRetryAfter(t *testing.T) {
 	f.login()
 	f.run(6 * time.Second)
 	require.NotContains(t, f.phone.GetPortals(), topology.RouterID(0))
+}
+
+func TestLoginWaitsForASecondPortalThatDefersIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		deferral     time.Duration
+		hasTwoTokens bool
+	}{
+		"beyond the cookie's lifetime": {2 * timing.CookieLifetime, true},
+		"forever":                      {time.Hour, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			start, initiationCount := f.now, 0
+			f.handleInitiation = func(_ topology.RouterID, initiation *access.Packet) *access.Packet {
+				if initiationCount++; initiationCount == 1 || f.now.Sub(start) > test.deferral {
+					return nil
+				}
+				return &access.Packet{Kind: access.PacketCookie, ID: initiation.ID, Cookie: access.Cookie{7}, RetryAfter: 10 * time.Second}
+			}
+			f.login()
+			f.run(timing.MaxLoginDeferral)
+			require.Equal(t, test.hasTwoTokens, f.takeFrames(node.ClassRegister)[0].OtherToken != wire.Token{})
+			require.Less(t, initiationCount, 20)
+		})
+	}
 }
 
 func TestHandshakeSkipsDrainingPortals(t *testing.T) {

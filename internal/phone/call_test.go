@@ -98,9 +98,23 @@ func TestInviteRetransmissionsAlternateAndBackOff(t *testing.T) {
 	require.LessOrEqual(t, len(f.takeFrames(node.ClassInvite)), 6)
 }
 
-func TestRefusedInviteIsBusyAtOnce(t *testing.T) {
+func TestRefusedInviteIsRepeatedOnce(t *testing.T) {
 	f, _ := newRegisteredFixture(t)
 	f.callAlice()
+	first := f.takeFrame(node.ClassInvite)
+	f.refuse(first, wire.ReasonOverload, 0)
+	f.run(timing.RefusalRetryDelay)
+	require.Empty(t, f.takeEvents())
+	second := f.takeFrame(node.ClassInvite)
+	require.NotSame(t, first.session, second.session)
+	f.refuse(second, wire.ReasonOverload, 0)
+	require.Equal(t, []string{"busy overload"}, f.takeEvents())
+}
+
+func TestRefusalWithThrottlingIsBusyAtOnce(t *testing.T) {
+	f, _ := newRegisteredFixture(t)
+	f.callAlice()
+	f.advice = access.Advice{Throttle: 1, ThrottleDuration: time.Second}
 	f.refuse(f.takeFrame(node.ClassInvite), wire.ReasonOverload, 0)
 	require.Equal(t, []string{"busy overload"}, f.takeEvents())
 	f.run(time.Minute)
@@ -145,6 +159,7 @@ func TestRingingAfterARefusalIsCancelled(t *testing.T) {
 	f, request := newRegisteredFixture(t)
 	id := f.callAlice()
 	ringing := f.newRinging(id)
+	f.advice = access.Advice{Throttle: 1, ThrottleDuration: time.Second}
 	f.refuse(f.takeFrame(node.ClassInvite), wire.ReasonOverload, 0)
 	f.deliver(request, ringing)
 	require.Equal(t, []string{"busy overload"}, f.takeEvents())

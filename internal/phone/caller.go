@@ -34,7 +34,7 @@ type outgoingInvite struct {
 	// startTime is the origin of the invite's age, and deadline the attempt's timeout.
 	startTime, deadline clock.Time
 
-	isWithheld, wasSent bool
+	isWithheld, wasSent, isFirstRefused bool
 	// isRefused is set if a router refused a transmission while another may still be delivered.
 	isRefused bool
 }
@@ -141,7 +141,10 @@ func (p *Phone) handleOverload(now clock.Time, c *call) {
 	case c.invite == nil || c.state > stateClosing:
 	case c.state == stateClosing:
 		c.abandon(now)
-	case c.transmissionCount == 1:
+	case c.transmissionCount == 1 && p.getThrottle(now) == 0:
+		// Without throttling the overload is brief or local, and another path probably admits the invite.
+		c.invite.isFirstRefused, c.timer = true, min(c.timer, now.Add(timing.RefusalRetryDelay))
+	case c.transmissionCount == 1 || c.transmissionCount == 2 && c.invite.isFirstRefused:
 		p.reportEnd(c, OutcomeBusy, ReasonOverload)
 		c.abandon(now)
 	case !c.invite.isRefused:

@@ -28,12 +28,19 @@ func (p *Phone) probeAttachment(now clock.Time, index int) {
 // sendKeepalive sends the next keepalive of an exchange, or gives the portal up after the last one.
 func (p *Phone) sendKeepalive(now clock.Time, index int) {
 	a := &p.attachments[index]
-	if int(a.unansweredCount) == len(timing.KeepaliveSchedule) {
+	switch {
+	case int(a.unansweredCount) < len(timing.KeepaliveSchedule):
+		a.timer = now.Add(timing.KeepaliveSchedule[a.unansweredCount])
+	case p.binding.attachments == 1<<index && len(getPortals(p.directory, p.region)) > 1:
+		// An overloaded portal drops keepalives and defers handshakes, but still delivers. The binding's
+		// last attachment therefore stays until the other one can take over.
+		a.timer = now.Add(p.getInterval(timing.SilentPortalSchedule, 1))
+		a.echo, a.requestTime = p.host.config.Random.Uint32(), now
+	default:
 		p.replaceAttachment(now, index)
 		return
 	}
-	a.timer = now.Add(timing.KeepaliveSchedule[a.unansweredCount])
-	a.unansweredCount++
+	a.unansweredCount = increment(a.unansweredCount)
 	p.sendRequest(a, &access.Request{Kind: access.MessageKeepalive, Echo: a.echo})
 }
 

@@ -108,7 +108,7 @@ func (p *Phone) Login(now clock.Time, region topology.GroupID, takeover bool) er
 		return ErrUnknownRegion
 	}
 	wasAttached := p.state != StateOffline && p.region == region
-	p.state, p.login = StateLoggingIn, login{takeover: takeover}
+	p.state, p.login = StateLoggingIn, login{startTime: now, takeover: takeover}
 	p.restartRegistration(now)
 	if !wasAttached {
 		p.startVisit(now, region)

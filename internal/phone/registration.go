@@ -43,7 +43,11 @@ type resumption struct {
 
 // login is the progress of the latest Login.
 type login struct {
-	takeover bool
+	startTime clock.Time
+	// deferralEnd is the time until which the login waits for a second portal that has deferred its
+	// handshake. A binding with one portal would not survive that portal, and would soon be replaced.
+	deferralEnd clock.Time
+	takeover    bool
 	// isCommitted is set once the login has held the binding. It never displaces anyone afterwards.
 	isCommitted bool
 	// rivalTenure is the tenure of the first other incarnation that the login met, or zero.
@@ -76,6 +80,8 @@ func (p *Phone) getRegistrationTimer() clock.Time {
 		return p.request.timer
 	case p.getEstablished() == 0 || isBootstrap(p.directory):
 		return clock.Never
+	case p.state == StateLoggingIn && p.getEstablished() != bothAttachments:
+		return max(p.registrationTimer, p.login.deferralEnd)
 	default:
 		return p.registrationTimer
 	}
@@ -159,7 +165,7 @@ func (p *Phone) adoptBinding(now clock.Time, reply *signaling.RegistrationReply)
 	if reply.Tenure != p.tenure {
 		p.endTenure(ReasonSuperseded)
 	}
-	wasUnreachable := p.binding.attachments == 0 || p.binding.spineGroup != r.route.spineGroup
+	wasUnreachable := !p.isReachable() || p.binding.spineGroup != r.route.spineGroup
 	r.isCommitted, r.previous, p.binding = true, p.binding, r.route
 	r.timer = now.Add(p.getInterval(timing.FenceSchedule, 1))
 	p.version, p.tenure, p.login.isCommitted = reply.Version, reply.Tenure, true

@@ -133,7 +133,7 @@ func (p *Phone) transmitRequest(now clock.Time) {
 	switch {
 	case r.isCommitted:
 		schedule = timing.FenceSchedule
-	case p.state == StateRegistered && p.binding.attachments == 0:
+	case p.state == StateRegistered && !p.isReachable():
 		schedule, isRoam = timing.RoamSchedule, true
 	}
 	r.isRefused, r.unansweredCount = false, increment(r.unansweredCount)

@@ -217,6 +217,32 @@ func TestPhoneStaysReachableWhileBothItsPortalsDrain(t *testing.T) {
 	}
 }
 
+// An overloaded portal loses keepalives and handshakes in its socket buffer, and still delivers.
+func TestPhoneStaysReachableWhileItsPortalsDropKeepalives(t *testing.T) {
+	network, alice, bob := startPair(t)
+	network.Drop(simnet.From(bob), simnet.OfClass(node.ClassControl))
+	network.Conditions.NATTimeout = time.Hour
+	requireRing(t, network, alice, bob)
+	requireRing(t, network, bob, alice)
+	for range 3 {
+		network.Run(timing.KeepaliveInterval)
+		requireRing(t, network, alice, bob)
+	}
+	require.Len(t, bob.GetPortals(), 1)
+}
+
+func TestPhoneReplacesBothPortalsIfBothDie(t *testing.T) {
+	network, alice, bob := startPair(t)
+	dead := bob.GetPortals()
+	for _, portal := range dead {
+		portal.CutPower()
+	}
+	version := bob.Version
+	require.True(t, network.RunUntil(func() bool { return bob.Version > version }, 2*timing.KeepaliveInterval))
+	requireRing(t, network, alice, bob)
+	network.WaitUntil(func() bool { return len(bob.GetPortals()) == 1 && !slices.Contains(dead, bob.GetPortals()[0]) })
+}
+
 func TestPhoneReportsAnUnreachableRegionAndRecovers(t *testing.T) {
 	network, alice, bob := startPair(t)
 	outage := network.Isolate(bob)

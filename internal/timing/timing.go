@@ -124,6 +124,8 @@ var (
 	RoamHandshakeSchedule = Schedule{400 * time.Millisecond, 800 * time.Millisecond, 2 * time.Second, 4 * time.Second, 8 * time.Second, 16 * time.Second}
 	// KeepaliveSchedule does not repeat: the portal is replaced at its end.
 	KeepaliveSchedule = Schedule{500 * time.Millisecond, 700 * time.Millisecond, time.Second, 1800 * time.Millisecond, 3 * time.Second}
+	// SilentPortalSchedule continues it for the last attachment of a binding.
+	SilentPortalSchedule = Schedule{8 * time.Second}
 	// DownloadSchedule does not repeat: the directory download is abandoned at its end.
 	DownloadSchedule = Schedule{500 * time.Millisecond, time.Second, 2 * time.Second, 4 * time.Second}
 
@@ -166,6 +168,8 @@ const (
 	ReplacementJitter = time.Second
 	// LoginPortalWait is how long a login with one attachment waits for the second.
 	LoginPortalWait = 2500 * time.Millisecond
+	// MaxLoginDeferral bounds a login's wait for a second portal that keeps deferring the handshake.
+	MaxLoginDeferral = 2 * time.Minute
 	// RoamPortalWait, plus half the first handshake's round trip, is how long a roam waits for it.
 	RoamPortalWait = 50 * time.Millisecond
 	// KeyRefreshWindow spreads the registrations that follow a new key generation.
@@ -177,6 +181,8 @@ const (
 	// UrgentAgeStart and UrgentAgeEnd bound the ages at which an invite and its response are duplicated.
 	UrgentAgeStart = 650 * time.Millisecond
 	UrgentAgeEnd   = 2 * time.Second
+	// RefusalRetryDelay precedes the one repetition of a refused invite.
+	RefusalRetryDelay = 200 * time.Millisecond
 	// RefusalGrace is how long a caller waits for an earlier invite after a router refused a later one.
 	RefusalGrace = 600 * time.Millisecond
 	// DuplicateWindow is the time within which the two copies of a retransmission draw one response.
