@@ -112,7 +112,7 @@ func New(config Config) *Network {
 	n := &Network{
 		Conditions:      DefaultConditions,
 		config:          config,
-		random:          rand.New(rand.NewPCG(config.Seed, 0)), //nolint:gosec // A seed must replay the run.
+		random:          rand.New(rand.NewPCG(config.Seed, 0)),
 		phonesByAddress: map[netip.AddrPort]*Phone{},
 		stoppedCounts:   map[string]int{},
 		callsByID:       map[phone.CallID]*Call{},

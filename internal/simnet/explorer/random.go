@@ -12,7 +12,7 @@ import (
 type random struct{ *rand.Rand }
 
 func newRandom(seed uint64) random {
-	return random{rand.New(rand.NewPCG(seed, 1))} //nolint:gosec // A seed must replay the run.
+	return random{rand.New(rand.NewPCG(seed, 1))}
 }
 
 func (r random) drawBool(probability float64) bool { return r.Float64() < probability }
@@ -30,13 +30,18 @@ func (r random) drawLogUniform(low, high time.Duration) time.Duration {
 }
 
 // drawFaultDuration favors the durations near a protocol timer, where a missing margin shows.
-func (r random) drawFaultDuration() time.Duration {
+func (a actor) drawFaultDuration() time.Duration {
+	r := a.random
+	if a.HasLongFaults && r.drawBool(0.3) {
+		return r.drawUniform(timing.KeepaliveInterval, timing.AttachmentTimeout+2*timing.AttachmentSweepInterval)
+	}
 	switch r.IntN(3) {
 	case 0:
 		boundary := drawElement(r, []time.Duration{
 			timing.ReadLease, timing.FrameLifetime, timing.FrameLifetime + timing.FenceMargin, timing.ReadLease + timing.FrameLifetime,
 		})
-		return boundary + drawElement(r, []time.Duration{-1, 1})*r.drawLogUniform(time.Millisecond, time.Second)
+		distance := r.drawLogUniform(time.Millisecond, time.Second)
+		return r.drawUniform(boundary-distance, boundary+distance)
 	case 1:
 		return r.drawUniform(0, 4*timing.FrameLifetime)
 	default:

@@ -26,6 +26,8 @@ type Parameters struct {
 	// IdentityCount is small, so that faults, logins and calls keep meeting at the same binding.
 	IdentityCount int
 	Duration      time.Duration
+	// HasLongFaults lets faults outlast NAT mappings, attachments, attempts and retransmissions.
+	HasLongFaults bool
 }
 
 // Step is one action at a fixed time.
@@ -100,8 +102,12 @@ func NewScenario(seed uint64) *Scenario {
 		IdentityCount: 2 + r.IntN(4),
 		Duration:      r.drawUniform(25*time.Second, 50*time.Second),
 	}}
-	if r.drawBool(0.05) {
+	minuteCount := s.Duration.Minutes()
+	switch r.IntN(16) {
+	case 0:
 		s.HandleEpoch = r.drawUniform(minHandleEpoch, 2*minHandleEpoch)
+	case 1:
+		s.HasLongFaults, s.Duration, minuteCount = true, 6*s.Duration, 2*minuteCount
 	}
 	s.Steps = []Step{{r.drawUniform(2*time.Second, 10*time.Second), drawElement(r, races), r.Uint64()}}
 	share, intensity := drawElement(r, []float64{0.05, 0.15, 0.3, 0.6}), drawElement(r, []float64{0.25, 0.5, 1})
@@ -109,7 +115,7 @@ func NewScenario(seed uint64) *Scenario {
 		if index > 0 && !r.drawBool(share) {
 			continue
 		}
-		meanCount := kind.perMinute * s.Duration.Minutes() * drawElement(r, []float64{0.5, 1, 2}) * intensity
+		meanCount := kind.perMinute * minuteCount * drawElement(r, []float64{0.5, 1, 2}) * intensity
 		for range r.IntN(int(2*meanCount) + 2) {
 			s.Steps = append(s.Steps, Step{r.drawUniform(0, s.Duration-quietPeriod), kind, r.Uint64()})
 		}
