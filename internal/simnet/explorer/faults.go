@@ -140,7 +140,11 @@ func (a actor) cutGroupPower() {
 	if first.Level == topology.Lighthouse && a.drawBool(0.5) {
 		a.replaceDisk(first)
 	}
-	for _, router := range a.network.GetGroup(first.Level, first.Group) {
+	a.cutPowerOf(a.network.GetGroup(first.Level, first.Group))
+}
+
+func (a actor) cutPowerOf(routers []*simnet.Router) {
+	for _, router := range routers {
 		router.CutPower()
 		a.scheduleRestart(router, a.drawLogUniform(100*time.Millisecond, 8*time.Second))
 	}

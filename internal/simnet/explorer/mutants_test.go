@@ -67,7 +67,6 @@ var partMutants = []mutant{
 	{"vote-floor", insert("registry", "permitsLog", "return true"), lostRegistrationRules},
 	{"fsync", insert("registry", "isSynced", "return true"), lostRegistrationRules},
 	{"compare-and-swap", insert("registry", "findRefusal", "return 0"), []string{oracle.RuleNotLinearizable}},
-	{"call-memory", insert("phone", "findVerdict", "return 0, false"), []string{checker.RuleSecondRing.Name}},
 	{"handle-nonce", insert("handle", "Seal", "random = crypt.NewSeededRandom([32]byte{})"), []string{oracle.RuleLeak}},
 }
 

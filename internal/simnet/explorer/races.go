@@ -93,6 +93,18 @@ func (a actor) raceForgottenCommit() {
 	})
 }
 
+// raceUnsyncedCommit stalls a group's disks during a registration, and cuts its power at the
+// acknowledgment.
+func (a actor) raceUnsyncedCommit() {
+	member := a.drawIdentity()
+	group := a.network.GetGroup(topology.Lighthouse, member.Group)
+	for _, replica := range group {
+		replica.StallDisk(a.drawLogUniform(200*time.Millisecond, 10*time.Second))
+	}
+	a.move(member)
+	a.awaitEvent(member, phone.EventRegistered, func() { a.cutPowerOf(group) })
+}
+
 // racePendingFence disturbs a registration whose fence a recent invite delays.
 func (a actor) racePendingFence() {
 	member := a.drawIdentity()

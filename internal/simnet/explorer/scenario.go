@@ -85,6 +85,7 @@ var races = []*action{
 	{"race_retransmission", 2, actor.raceRetransmissionWithMove},
 	{"race_stale_replica", 1, actor.raceStaleReplica},
 	{"race_forgotten_commit", 1, actor.raceForgottenCommit},
+	{"race_unsynced_commit", 1, actor.raceUnsyncedCommit},
 	{"race_pending_fence", 4, actor.racePendingFence},
 }
 
