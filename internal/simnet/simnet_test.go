@@ -169,3 +169,17 @@ func TestFinishReportsAGroupThatLostItsData(t *testing.T) {
 	violations := network.Finish()
 	require.True(t, slices.ContainsFunc(violations, func(violation simnet.Violation) bool { return violation.Rule == "unreachable" }), violations)
 }
+
+// The script of docs/testing.md.
+func TestDocumentedScenario(t *testing.T) {
+	network := simnet.Start(t, simnet.Config{})
+	alice, bob := network.AddPhone("alice"), network.AddPhone("bob")
+	network.Register(alice, bob)
+
+	invites := network.Hold(simnet.SentBy(alice), simnet.AtHop(simnet.SpineToRelay))
+	call := alice.Call(bob)
+	network.WaitUntil(invites.HasMatched)
+	network.Register(bob.AddDevice())
+	invites.Release()
+	require.False(t, network.RunUntil(call.HasRung, 10*time.Second))
+}
