@@ -1,6 +1,7 @@
 package textfile
 
 import (
+	"encoding/pem"
 	"os"
 	"path/filepath"
 	"testing"
@@ -40,4 +41,16 @@ func TestLockDirectoryExcludes(t *testing.T) {
 	lock, err = LockDirectory(directory)
 	require.NoError(t, err)
 	require.NoError(t, lock.Close())
+}
+
+func FuzzDecodePEM(f *testing.F) {
+	f.Add([]byte("\ufeff-----BEGIN A-----\r\nAQID\r\n-----END A-----\r\n"))
+	f.Add([]byte("\xff\xfe-\x00"))
+	f.Fuzz(func(t *testing.T, contents []byte) {
+		if decoded, err := DecodePEM(contents, "A"); err == nil {
+			again, err := DecodePEM(pem.EncodeToMemory(&pem.Block{Type: "A", Bytes: decoded}), "A")
+			require.NoError(t, err)
+			require.Equal(t, string(decoded), string(again))
+		}
+	})
 }

@@ -1,0 +1,122 @@
+package operations
+
+import (
+	"encoding/json"
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/mist/internal/membership"
+	"github.com/vanterra/mist/internal/topology"
+)
+
+func readFile(t *testing.T, elements ...string) []byte {
+	t.Helper()
+	contents, err := os.ReadFile(filepath.Join(elements...))
+	require.NoError(t, err)
+	return contents
+}
+
+func TestFilesOfVersion1StillOpen(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	require.NoError(t, os.CopyFS(directory, os.DirFS("testdata/v1")))
+	getPath := func(name string) string { return filepath.Join(directory, name) }
+	runAuthority := func(arguments ...string) string {
+		return mustRunMist(t, append([]string{"authority", "--dir", getPath("authority")}, arguments...)...)
+	}
+	checkRouters := func(expected string) {
+		for _, name := range []string{"lighthouse-a-1", "spine-north-1", "relay-de-1", "portal-de-1"} {
+			require.Contains(t, mustRunMist(t, "router", "check", "--config", getPath("routers/"+name+"/router.toml")), name+expected)
+		}
+	}
+	checkRouters(": topology version 2,")
+	bootstrap, err := topology.ParseBootstrap(readFile(t, directory, "bootstrap.pem"))
+	require.NoError(t, err)
+	phoneDirectory, err := topology.VerifyDirectory(readFile(t, directory, "directory.cbor"), bootstrap.Authorities[:1])
+	require.NoError(t, err)
+	require.Equal(t, bootstrap, phoneDirectory.GetBootstrap())
+	require.Equal(t, "192.0.2.1:7400", phoneDirectory.Regions[0].Portals[0].Addresses[0].String())
+	certificate, err := membership.ParseCertificate(readFile(t, directory, "member.pem"))
+	require.NoError(t, err)
+	require.True(t, certificate.Verify(phoneDirectory.Authorities))
+	require.Equal(t, "Зоя", certificate.GetDisplayName())
+
+	require.Regexp(t, `(?s)revoked: relay-de-2.*revoked members: 1.*rotate activate.*activate relay/de.*activate spine/north`, runAuthority("show"))
+	runAuthority("issue-member", getPath("member.request"))
+	runAuthority("enroll", getPath("portal-de-1.request"))
+	runAuthority("rotate", "activate")
+	runAuthority("sign", getPath("topology.toml"), "--output", directory)
+	checkRouters(": topology version 3,")
+	next, err := topology.VerifyDirectory(readFile(t, directory, "directory.cbor"), bootstrap.Authorities)
+	require.NoError(t, err)
+	require.Equal(t, phoneDirectory, next, "the stored secrets must yield the same public keys")
+}
+
+func TestBadInputExitsWithItsCause(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	mustRunMist(t, "authority", "init", "--dir", directory)
+	state := readFile(t, directory, "authority.json")
+	for arguments, expected := range map[string]string{
+		"init":                                     "already holds an authority",
+		"bogus":                                    "unknown command",
+		"sign ../../deploy/topology.toml":          `router "lighthouse-a-1": is not enrolled`,
+		"sign ../../deploy/topology.toml --days 0": "--days: is 0",
+		"enroll testdata/v1/member.request":        `expected "CERTIFICATE REQUEST"`,
+		"enroll testdata/v1/portal-de-1.request x": "x: no such file",
+		"issue-member testdata/v1/member.pem":      "member.pem: block has type",
+		"revoke-router nobody":                     "is not enrolled",
+		"revoke-member mist1abc":                   "address has 8 characters",
+		"rotate-keys add":                          "or else pass --all",
+		"rotate retire":                            "the next stage is add",
+	} {
+		_, err := runMist(t, append([]string{"authority", "--dir", directory}, strings.Fields(arguments)...)...)
+		require.ErrorContains(t, err, expected)
+		exit, _ := errors.AsType[*exec.ExitError](err)
+		require.Equal(t, 2, exit.ExitCode(), arguments)
+		require.Equal(t, state, readFile(t, directory, "authority.json"), arguments)
+	}
+}
+
+func TestDeployFilesNameRealMetrics(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, twoRegions, topology.DefaultHandleEpoch)
+	exported := map[string]bool{"mist_refusals_total": true, "mist_drops_total": true} // They appear with their first event.
+	for _, router := range n.Routers {
+		report, err := router.FetchStatus(t.Context())
+		require.NoError(t, err)
+		for key := range report.Metrics {
+			name, _, _ := strings.Cut(key, "{")
+			exported[name] = true
+		}
+	}
+	dashboard := readFile(t, "../../deploy/grafana-dashboard.json")
+	require.True(t, json.Valid(dashboard))
+	names := regexp.MustCompile(`\b(mist|process)_[a-z_]+`).FindAllString(string(dashboard)+string(readFile(t, "../../deploy/alerts.yml")), -1)
+	require.NotEmpty(t, names)
+	for _, name := range names {
+		require.Contains(t, exported, name)
+	}
+}
+
+// The linter checks direct imports. This covers the indirect ones.
+func TestLevelsCannotReachForbiddenTypes(t *testing.T) {
+	const prefix = "github.com/vanterra/mist/internal/"
+	for name, forbidden := range map[string][]string{
+		"portal": {"identity"}, "relay": {"identity", "access"}, "spine": {"identity", "access"}, "lighthouse": {"access"},
+		"bundle": {"identity", "authority"}, "router": {"authority", "cluster"},
+	} {
+		output, err := exec.Command("go", "list", "-deps", prefix+name).Output()
+		require.NoError(t, err)
+		for _, dependency := range forbidden {
+			require.NotContains(t, strings.Fields(string(output)), prefix+dependency, name)
+		}
+	}
+}
