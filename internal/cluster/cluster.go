@@ -10,8 +10,10 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"math"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -38,6 +40,9 @@ type Options struct {
 	Executable string
 	// RouterCPUs pins every router to these CPUs.
 	RouterCPUs []int
+	// FavorCaller lowers the priority of routers that share their CPUs with this process and greatly
+	// outnumber them. The scheduler would otherwise give this process one share among a thousand.
+	FavorCaller bool
 	// LogLevel is the level of a new cluster's logs.
 	LogLevel slog.Level
 	// BackboneDelay is added, one way, to links above the relays and between lighthouses.
@@ -46,6 +51,15 @@ type Options struct {
 	Partitionable bool
 	// OnExit, if set, is told when a router exits without being told to. It may be called concurrently.
 	OnExit func(err error)
+}
+
+// getNiceness gives this process about half of a saturated machine, if a quarter of the routers are
+// runnable. Each step of niceness divides a thread's share by 1.25.
+func (o *Options) getNiceness(routerCount int) int {
+	if !o.FavorCaller || len(o.RouterCPUs) > 0 {
+		return 0
+	}
+	return int(math.Round(math.Log(float64(routerCount)/4/float64(runtime.NumCPU())) / math.Log(1.25)))
 }
 
 // needsProxy relies on the lower level of each link dialing the upper one.
@@ -185,7 +199,7 @@ func (c *Cluster) resumeManifest(ctx context.Context, existing *Manifest) error 
 
 // launchRouters starts from the top, so that most dials find their listener at the first attempt.
 func (c *Cluster) launchRouters(ctx context.Context) (err error) {
-	if c.spawner, err = newSpawner(c.options.Executable, c.options.RouterCPUs); err != nil {
+	if c.spawner, err = newSpawner(c.options.Executable, c.options.RouterCPUs, c.options.getNiceness(len(c.Routers))); err != nil {
 		return err
 	}
 	c.resources = append(c.resources, c.spawner)

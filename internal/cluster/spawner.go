@@ -16,17 +16,18 @@ import (
 type spawner struct {
 	executable string
 	cpus       []int
+	niceness   int
 	requests   chan func()
 	done       chan struct{}
 }
 
-func newSpawner(executable string, cpus []int) (_ *spawner, err error) {
+func newSpawner(executable string, cpus []int, niceness int) (_ *spawner, err error) {
 	if executable == "" {
 		if executable, err = os.Executable(); err != nil {
 			return nil, err
 		}
 	}
-	s := &spawner{executable, cpus, make(chan func()), make(chan struct{})}
+	s := &spawner{executable, cpus, niceness, make(chan func()), make(chan struct{})}
 	go func() {
 		runtime.LockOSThread() // Never unlocked, so that no other goroutine inherits the affinity.
 		defer close(s.done)
@@ -62,6 +63,10 @@ func (s *spawner) startPinned(command *exec.Cmd) error {
 		if err := unix.SchedSetaffinity(0, newCPUSet(s.cpus)); err != nil {
 			return fmt.Errorf("pin to CPUs %v: %w", s.cpus, err)
 		}
+	}
+	if s.niceness > 0 {
+		// On Linux this sets the calling thread only. It fails only if the priority is lower already.
+		_ = unix.Setpriority(unix.PRIO_PROCESS, 0, s.niceness)
 	}
 	return command.Start()
 }

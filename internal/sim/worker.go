@@ -25,9 +25,8 @@ const (
 	// publishInterval is how often a worker hands its events to the recorder. It also bounds a sleep,
 	// and therefore the wait of a command.
 	publishInterval = 25 * time.Millisecond
-	// startBatchSize bounds the attempts, roams or logins that one iteration starts. It is small
-	// beside udp.BatchSize, so a worker that is short of CPU delays new work, which is reported as
-	// generator lag, before it drops the packets of work in progress.
+	// These bound the work between two reads of the socket to a few milliseconds.
+	timerBatchSize = 32
 	startBatchSize = 4
 )
 
@@ -94,23 +93,13 @@ func newWorker(world *world, index int, identities []history.Identity) (*worker,
 	return w, nil
 }
 
+// runLoop serves packets, then timers, then new work, in strict priority. Real phones do not share a
+// CPU, so a worker that is short of one must not make its phones time out on replies that have already
+// arrived: they would replace their portals, and that work would keep the worker behind for good
+// (journal/simulator-scheduling.md). It starts new work late instead, which it reports as lag.
 func (w *worker) runLoop() {
 	for !w.isStopped.Load() {
-		datagrams, wait := w.socket.Receive()
-		arrival := clock.Now()
-		w.sleeper.countPackets(arrival, len(datagrams))
-		w.counters.maxSocketWait = max(w.counters.maxSocketWait, wait)
-		for index := range datagrams {
-			w.network.Receive(arrival, &datagrams[index])
-		}
-		w.now = clock.Now()
-		w.network.ReleasePackets(w.now, 2*udp.BatchSize)
-		w.timers.Expire(w.now, udp.BatchSize, w.handleTimer)
-		w.socket.Flush()
-
-		hasBacklog := w.continueSetup()
-		hasBacklog = w.continueRollCall() || hasBacklog
-		w.runGenerators()
+		hasBacklog := w.servePackets() || w.serveTimers() || w.startWork()
 		select {
 		case command := <-w.commands:
 			w.now = clock.Now()
@@ -118,15 +107,42 @@ func (w *worker) runLoop() {
 		default:
 		}
 		w.socket.Flush()
-
 		if w.now >= w.nextPublish {
 			w.publishEvents(min(w.now, w.getNextArrival(), w.timers.GetHorizon()))
 		}
-		if !hasBacklog && len(datagrams) < udp.BatchSize {
+		if !hasBacklog {
 			w.sleeper.sleep(w.timers.GetNextExpiry(w.network.GetNextRelease(min(w.nextPublish, w.getNextArrival()))))
 		}
 	}
 	w.publishEvents(clock.Never)
+}
+
+// servePackets handles one batch of packets, and reports whether more are waiting.
+func (w *worker) servePackets() bool {
+	datagrams, wait := w.socket.Receive()
+	now := clock.Now()
+	w.now = now
+	w.sleeper.countPackets(now, len(datagrams))
+	w.counters.maxSocketWait = max(w.counters.maxSocketWait, wait)
+	for index := range datagrams {
+		w.network.Receive(now, &datagrams[index])
+	}
+	w.network.ReleasePackets(now, 2*udp.BatchSize)
+	w.socket.Flush()
+	return len(datagrams) == udp.BatchSize || w.network.GetNextRelease(now+1) <= now
+}
+
+// serveTimers handles one batch of timers, and reports whether more are due.
+func (w *worker) serveTimers() bool {
+	now := w.now
+	w.timers.Expire(now, timerBatchSize, w.handleTimer)
+	return w.timers.GetNextExpiry(now+1) <= now
+}
+
+// startWork starts one batch of each kind of work, and reports whether it could start more at once.
+func (w *worker) startWork() bool {
+	w.runGenerators()
+	return w.continueSetup() || w.continueRollCall()
 }
 
 // publishEvents hands the buffered events to the recorder. No later event may precede watermark.
