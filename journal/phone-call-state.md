@@ -55,7 +55,12 @@ attachments still work always finishes first. The cost: a roam that registered w
 after its fence, up to about 5.5 s later. A login waits 2.5 s for the second portal instead, because its acknowledgment
 should survive the loss of either; a roam waits about 100 ms, because it is missing calls.
 
-## Found by tests
+## Found by tests and load runs
+
+Overload runs showed two wrong assumptions about portals. Silence is not death: a portal whose socket buffer is full drops
+keepalives, yet delivers. Phones closed both attachments, were told to wait for new ones, and failed the roll call. The
+binding's last attachment now outlives any silence. And a slow second portal is not a dead one: a login that gave up on a
+portal which had only deferred it was acknowledged with one portal, and registered again later, doubling the storm.
 
 A portal, or anyone on the path, that answered each initiation with a new cookie drew an endless exchange, because only
 an identical cookie was ignored. Now only a handshake's first cookie is answered without a delay.

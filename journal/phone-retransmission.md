@@ -48,12 +48,30 @@ Starting at the third transmission keeps the duplication off the calls whose rou
 is off while a portal advises throttling. Its cost is four more invites per attempt to a switched-off phone.
 
 The rest is the routers' part. With the last variant, a router that probes a group's quiet links when it forwards a
-retransmission gave 95.2%, and one that probes all its quiet links 99.2%.
+retransmission gave 95.2%, and one that probes all its quiet links 99.2%. The second is in `link`, limited to once in
+250 ms, which changed nothing in the result. A busy link is never quiet for that long, and a loss-free network has no
+retransmissions.
+
+A roam meets the same dead links, so a second experiment combined the two: the callee roams within 600 ms of a partition
+of one router at every level, and is called 1 s after the partition (120 seeds, 25 ms per link, no other traffic).
+
+| Variant | Missed 2 s | Slowest |
+| --- | --- | --- |
+| without the routers' probes | 55 | 8.6 s |
+| with them | 13 | 3.5 s |
+| and the roam's request sent twice, like an invite | 8 | 3.5 s |
+
+With only the lighthouse leader cut off, no attempt missed in any variant.
 
 ## Overload
 
-- A refusal of the only transmission is `busy` at once. A refusal of a later one waits 600 ms without sending: the first
-  may have been admitted, and giving up would waste it and leave the callee ringing.
+- At first, a refusal of the only transmission was `busy` at once. In a run on a contended machine (200 calls/s, 2% loss,
+  a fault at every level), 15 of the 20 listed misses were `busy` within one 3.5 s span. A refused first invite is now
+  repeated once, through the other portal, unless a portal advises throttling. A portal advises it from 10% refusals on,
+  so the repetition adds at most that share to its load. Refusals from above the portal are doubled. The gain by itself
+  was not measured, because the contention could not be reproduced.
+- A refusal of a later transmission waits 600 ms without sending: the first may have been admitted, and giving up would
+  waste it and leave the callee ringing.
 - A retransmission arrives through both portals. Responding to both copies would double the traffic at each exchange,
   so the second copy within 100 ms draws nothing, outside the urgent window above.
 - A throttled attempt ends before any public-key operation: 590 µs for both phones' handshakes (`BenchmarkCallHandshake`,

@@ -51,6 +51,7 @@ func getLighthouseKey(directory *topology.Directory, id *identity.ID) topology.G
 
 // adoptDirectory retires the portals and keys that the host's directory no longer lists.
 func (p *Phone) adoptDirectory(now clock.Time) {
+	hasShorterEpoch := p.directory != nil && p.host.config.Directory.HandleEpoch < p.directory.HandleEpoch
 	p.directory = p.host.config.Directory
 	portals := getPortals(p.directory, p.region)
 	for index := range p.attachments {
@@ -79,7 +80,7 @@ func (p *Phone) adoptDirectory(now clock.Time) {
 	}
 	if r := p.request; r != nil && !r.isCommitted && p.hasStaleKeys(&r.route) {
 		p.restartRegistration(now)
-	} else if p.binding.attachments != 0 && p.hasStaleKeys(&p.binding) {
+	} else if p.binding.attachments != 0 && (hasShorterEpoch || p.hasStaleKeys(&p.binding)) {
 		p.scheduleRegistration(now.Add(p.drawBetween(0, window)))
 	}
 }

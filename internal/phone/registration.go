@@ -177,13 +177,14 @@ func (p *Phone) adoptBinding(now clock.Time, reply *signaling.RegistrationReply)
 // completeRequest accepts the acknowledgment and, with the request, erases the keys of the previous
 // version.
 func (p *Phone) completeRequest(now clock.Time) {
+	// The handles were sealed at the request's start, however long its fence took.
+	if epoch := p.directory.HandleEpoch; epoch > 0 {
+		p.scheduleRegistration(p.request.startTime.Add(p.drawBetween(epoch/2, epoch*3/4)))
+	}
 	*p.request = request{}
 	p.request, p.state = nil, StateRegistered
 	if !p.isTenureAcknowledged {
 		p.isTenureAcknowledged, p.tenureStart = true, now
-	}
-	if epoch := p.directory.HandleEpoch; epoch > 0 {
-		p.scheduleRegistration(now.Add(p.drawBetween(epoch/2, epoch*3/4)))
 	}
 	p.emitEvent(Event{Kind: EventRegistered, Version: p.version})
 }

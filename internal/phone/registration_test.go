@@ -127,6 +127,7 @@ func TestNewKeyGenerationCausesARegistration(t *testing.T) {
 		isRegistered, isResumed bool
 	}{
 		"none":       {func(*topology.Directory) {}, false, false},
+		"epoch":      {func(d *topology.Directory) { d.HandleEpoch /= 2 }, true, true},
 		"relay":      {func(d *topology.Directory) { d.Regions[0].KeyGeneration++ }, true, true},
 		"spine":      {func(d *topology.Directory) { d.Spines[0].Generation, d.Spines[1].Generation = 1, 1 }, true, true},
 		"lighthouse": {func(d *topology.Directory) { d.Lighthouses[0].Generation++ }, true, false},

@@ -51,7 +51,7 @@ func (r *request) noteCommitted(now clock.Time) {
 // abandoned request that had transmissionCount transmissions.
 func (p *Phone) startRequest(now clock.Time, transmissionCount uint8) {
 	r := &request{id: drawNonzero[uint64](p.host.config.Random), expectedVersion: p.version}
-	r.route.attachments, r.transmissionCount = p.getEstablished(), transmissionCount
+	r.route.attachments, r.startTime, r.transmissionCount = p.getEstablished(), now, transmissionCount
 	if err := p.sealRequest(r); err != nil {
 		// The directory holds an invalid group key. Another spine group or directory may not.
 		p.spineGroup = 0
