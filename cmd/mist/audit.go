@@ -32,7 +32,7 @@ permission to trace the routers.
   name Display Name
   description a=ice-pwd:a-unique-part-of-a-description
 
-The exit code is 1 on a finding, and 2 on bad usage or input.`,
+The exit code is 1 on a finding, and 2 on bad usage or input, or if no router is running.`,
 		Example: "  mist audit --data-dir cluster\n  mist audit --data-dir cluster --sample 5 --secrets phones.txt",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
@@ -51,6 +51,9 @@ The exit code is 1 on a finding, and 2 on bad usage or input.`,
 			}
 			if result.Print(command.OutOrStdout()); len(result.Findings) > 0 {
 				return markFailure(fmt.Errorf("audit findings: %d", len(result.Findings)))
+			}
+			if !result.IncludesMemory() {
+				return fmt.Errorf("no router of %s is running, so only disks and logs were examined", dataDirectory)
 			}
 			return nil
 		},

@@ -112,14 +112,10 @@ func collectTokens(ctx context.Context, relays []*target) (map[wire.Token]bool, 
 		// The phone chooses the second token, and may leave it zero.
 		tokens[wire.Token(contents)] = true
 	}
-	return tokens, forEach(ctx, relays, func(_ context.Context, relay *target) error {
-		if relay.pid == 0 {
-			return nil
-		}
-		if err := readMemory(relay.pid, func(chunk chunk) { relay.openHandles(chunk.data, addTokens) }); err != nil {
-			return fmt.Errorf("read the memory of %s: %w", relay.Name, err)
-		}
-		return nil
+	return tokens, forEach(ctx, relays, func(ctx context.Context, relay *target) error {
+		// The examination of the relay reports any error.
+		_ = relay.readSource(ctx, Memory, func(chunk chunk) { relay.openHandles(chunk.data, addTokens) })
+		return ctx.Err()
 	})
 }
 

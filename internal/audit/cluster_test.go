@@ -125,6 +125,15 @@ func TestProductionRouters(t *testing.T) {
 		require.NoError(t, os.WriteFile(copyPath, contents, 0o600))
 		require.Equal(t, []string{"lighthouse disk: keys of other groups", "lighthouse disk: portals", "lighthouse disk: regions"},
 			listFindings(runAudit(t, options)))
+		require.NoError(t, os.Remove(copyPath))
+	})
+
+	t.Run("leave only disks and logs when stopped", func(t *testing.T) {
+		routers.Kill(routers.Routers...)
+		result := runAudit(t, options)
+		require.Empty(t, result.Findings)
+		require.False(t, result.IncludesMemory())
+		require.Equal(t, phoneCount, result.Levels[topology.Lighthouse].Counts[audit.Identities])
 	})
 }
 

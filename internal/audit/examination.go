@@ -29,7 +29,9 @@ type examination struct {
 	addresses   [sourceCount][formCount]addressSighting
 	handleCount int
 	byteCount   int64
-	omissions   []string
+	// isExamined records the sources that were read completely, and omissions describes the others.
+	isExamined [sourceCount]bool
+	omissions  []string
 }
 
 // sighting is the distinct values of one category in one source.
@@ -91,6 +93,7 @@ func (e *examination) examineSources(ctx context.Context, visit func(*examinatio
 				visit(e)
 			}
 		})
+		e.isExamined[e.source] = err == nil
 		if errors.Is(err, errUnavailable) {
 			e.omissions = append(e.omissions, fmt.Sprintf("%s of %s: %v", e.source, e.Name, err))
 		} else if err != nil {

@@ -43,8 +43,9 @@ type Holdings struct {
 	// Counts holds, by category, the most distinct values that one source of one router has.
 	Counts [categoryCount]int
 
-	// isSeen records where each category was found, for the controls.
-	isSeen [sourceCount][categoryCount]bool
+	// isExamined and isSeen record what was read and what was found in it, for the controls.
+	isExamined [sourceCount]bool
+	isSeen     [sourceCount][categoryCount]bool
 }
 
 // Result is the outcome of an audit. It is clean if it has no findings.
@@ -59,6 +60,11 @@ type Result struct {
 	Omissions []string
 }
 
+// IncludesMemory reports whether any router was running, without which the audit says little.
+func (r *Result) IncludesMemory() bool {
+	return slices.ContainsFunc(r.Levels[:], func(holdings Holdings) bool { return holdings.isExamined[Memory] })
+}
+
 func (r *Result) addExamination(e *examination) {
 	holdings := &r.Levels[e.Level]
 	r.RouterCount++
@@ -67,6 +73,7 @@ func (r *Result) addExamination(e *examination) {
 	holdings.HandleCount += e.handleCount
 	r.Omissions = append(r.Omissions, e.omissions...)
 	for source := range sourceCount {
+		holdings.isExamined[source] = holdings.isExamined[source] || e.isExamined[source]
 		for category := range categoryCount {
 			sighting := e.sightings[source][category]
 			if count := len(sighting.values); count > 0 && (category != SharedBytes || count >= minSharedStrings) {
@@ -97,7 +104,7 @@ func (r *Result) conclude(patterns *patterns) {
 		{Finding{Level: topology.Relay, Source: Memory, Category: Portals}, patterns.hasSubject(Portals)},
 		{Finding{Level: topology.Spine, Source: Memory, Category: Lighthouses}, patterns.hasSubject(Lighthouses)},
 	} {
-		if holdings := &r.Levels[control.Level]; control.isApplicable && holdings.RouterCount > 0 &&
+		if holdings := &r.Levels[control.Level]; control.isApplicable && holdings.isExamined[control.Source] &&
 			!holdings.isSeen[control.Source][control.Category] {
 			r.Findings = append(r.Findings, control.Finding)
 		}

@@ -120,7 +120,11 @@ func (t *target) readSource(ctx context.Context, source Source, visit visitFunc)
 	case t.pid == 0:
 		return fmt.Errorf("%w: the router is not running", errUnavailable)
 	case source == Memory:
-		return readMemory(t.pid, visit)
+		err := readMemory(t.pid, visit)
+		if pid, _ := t.ReadPID(); err != nil && pid != t.pid {
+			return fmt.Errorf("%w: the router exited during the audit", errUnavailable)
+		}
+		return err
 	}
 	metrics, err := status.FetchMetrics(ctx, t.AdminAddress)
 	if err != nil {
