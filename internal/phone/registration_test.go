@@ -180,3 +180,17 @@ func TestAcknowledgmentErasesThePreviousKeys(t *testing.T) {
 	f.deliver(first, invite)
 	require.Empty(t, f.takeFrames(node.ClassInCall))
 }
+
+func TestRetiredGroupKeyMakesThePhoneFetchTheDirectory(t *testing.T) {
+	f, _ := newRegisteredFixture(t)
+	request := f.roam()
+	f.directoryVersion, f.signedDirectory = 2, []byte{1}
+	f.refuse(request.sentFrame, wire.ReasonStaleKey, 0)
+	require.Equal(t, []string{"directory_fetched"}, f.takeEvents())
+
+	directory := newDirectory()
+	directory.Spines[0].Generation, directory.Spines[1].Generation = 1, 1
+	f.host.SetDirectory(directory)
+	f.phone.Advance(f.now)
+	require.NotEqual(t, request.RequestID, f.takeRequest().RequestID)
+}

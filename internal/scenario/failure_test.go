@@ -208,13 +208,18 @@ func TestPhoneReplacesAFailedPortal(t *testing.T) {
 
 func TestPhoneStaysReachableWhileBothItsPortalsDrain(t *testing.T) {
 	network, alice, bob := startPair(t)
-	for _, portal := range bob.GetPortals() {
-		drain(t, portal)
-	}
-	for range 20 {
-		requireRing(t, network, alice, bob)
-		network.Run(300 * time.Millisecond)
-	}
+	draining := bob.GetPortals()
+	handshakes := network.Drop(simnet.From(bob), func(m *simnet.Message) bool {
+		return m.To != &draining[0].Machine && m.To != &draining[1].Machine
+	})
+	drain(t, draining[0])
+	drain(t, draining[1])
+	network.Run(5 * timing.ReplacementJitter)
+	requireRing(t, network, alice, bob)
+
+	handshakes.Remove()
+	network.WaitUntil(func() bool { return len(bob.GetPortals()) == 1 && !slices.Contains(draining, bob.GetPortals()[0]) })
+	requireRing(t, network, alice, bob)
 }
 
 // An overloaded portal loses keepalives and handshakes in its socket buffer, and still delivers.

@@ -139,3 +139,14 @@ func TestRoamOnASlowLinkCompletesItsFirstHandshakes(t *testing.T) {
 	bob.Roam(2)
 	require.True(t, network.RunUntil(bob.IsRegistered, 4*network.Conditions.AccessDelay+100*time.Millisecond))
 }
+
+func TestAttemptCancelledDuringARoamSendsNothing(t *testing.T) {
+	network, alice, bob := startPair(t)
+	invites := network.Copy(simnet.From(alice), isInvite)
+	alice.Roam(2)
+	call := alice.Call(bob)
+	require.NoError(t, call.Cancel())
+	network.WaitUntil(alice.IsRegistered)
+	requireOutcome(t, call, phone.OutcomeRejected, phone.ReasonCancelled)
+	require.False(t, invites.HasMatched())
+}
