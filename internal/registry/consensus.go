@@ -17,6 +17,7 @@ const (
 	quorumCheckTickCount = 8
 	maxInflightAppends   = 64
 	maxInflightSize      = 2 << 20
+	maxDeferredCount     = 256
 )
 
 // deferredAction runs when the storage record at storageIndex is durable.
@@ -72,6 +73,9 @@ func (r *Replica) handleRaftMessage(now clock.Time, peer *peer, body []byte) err
 		if message.GetTerm() >= r.store.state.Term {
 			r.election.recordLeaderContact(now)
 		}
+		if message.GetType() != raftpb.MsgHeartbeat && r.isDiskBehind() {
+			return nil
+		}
 	default:
 	}
 	return r.raft.Step(message)
@@ -87,8 +91,7 @@ func (r *Replica) processRaftOutput(now clock.Time) {
 		for _, message := range ready.Messages {
 			switch message.GetType() {
 			case raftpb.MsgStorageAppend:
-				r.store.saveRaftState(message.GetTerm(), message.GetSnapshot().GetMetadata(), message.GetEntries())
-				r.runWhenDurable(now, func(now clock.Time) { r.deliverRaftMessages(now, message.GetResponses()...) })
+				r.appendToLog(now, message)
 			case raftpb.MsgStorageApply:
 				for _, entry := range message.GetEntries() {
 					r.applyEntry(now, entry)
@@ -105,6 +108,23 @@ func (r *Replica) processRaftOutput(now clock.Time) {
 		}
 	}
 }
+
+// appendToLog stores what a MsgStorageAppend holds. Votes and acknowledgments of entries, also the
+// leader's own, wait for the disk. MsgStorageAppendResp does not: it only lets Raft apply the entries
+// once they commit, and they are then durable on a majority. One slow disk thus delays no commit.
+func (r *Replica) appendToLog(now clock.Time, message *raftpb.Message) {
+	r.store.saveRaftState(message.GetTerm(), message.GetSnapshot().GetMetadata(), message.GetEntries())
+	for _, response := range message.GetResponses() {
+		if response.GetType() == raftpb.MsgStorageAppendResp {
+			r.deliverRaftMessages(now, response)
+		} else {
+			r.runWhenDurable(now, func(now clock.Time) { r.deliverRaftMessages(now, response) })
+		}
+	}
+}
+
+// isDiskBehind reports whether so much waits for the disk that the replica takes no more entries.
+func (r *Replica) isDiskBehind() bool { return len(r.deferredActions) >= maxDeferredCount }
 
 func (r *Replica) deliverRaftMessages(now clock.Time, messages ...*raftpb.Message) {
 	for _, message := range messages {

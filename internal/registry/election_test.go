@@ -59,6 +59,7 @@ func TestLeaderIsReplacedIfItCannotServe(t *testing.T) {
 			g, leader, first, second := startRegisteredGroup(t)
 			injectFault(g, leader, first, second)
 			require.Equal(t, uint64(2), g.commit(g.buildRequest(1, 1, 1)).Binding.Version)
+			g.waitUntil(func() bool { return first.IsLeader() || second.IsLeader() })
 			require.False(t, leader.IsLeader())
 		})
 	}
@@ -87,6 +88,19 @@ func TestNoElectionWithoutCause(t *testing.T) {
 			}
 			require.Equal(t, term, leader.election.term)
 		})
+	}
+}
+
+func TestOneStalledDiskDelaysNoCommit(t *testing.T) {
+	for index := range memberCount {
+		g, _, _, _ := startRegisteredGroup(t)
+		g.members[index].isDiskStalled = true
+		for version := range uint64(10) {
+			start := g.now
+			require.Equal(t, version+2, g.commit(g.buildRequest(1, version+1, 1)).Binding.Version)
+			require.Less(t, g.now-start, timing.CommitNoticeDelay+promptDelay)
+			g.run(time.Second)
+		}
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/mist/internal/clock"
 	"github.com/vanterra/mist/internal/timing"
 )
 
@@ -70,13 +71,35 @@ func TestFenceOutlastsASilentMembersLease(t *testing.T) {
 	require.EqualValues(t, 3, silent.invite(1))
 }
 
-func TestMemberWithAStalledDiskStopsDelayingTheFence(t *testing.T) {
+func TestMemberThatCannotApplyStopsDelayingTheFence(t *testing.T) {
 	g, _, stalled, _ := startRegisteredGroup(t)
 	stalled.isDiskStalled = true
-	g.register(g.buildRequest(1, 1, 1))
-	g.run(timing.ReadLease)
-	require.False(t, stalled.hasLease())
-	require.Less(t, g.register(g.buildRequest(1, 2, 1)), promptDelay)
+	version := uint64(1)
+	for ; stalled.hasLease(); version++ { // The leader stops sending when too much is unacknowledged.
+		require.Less(t, version, uint64(4*maxInflightAppends))
+		g.commit(g.buildRequest(1, version, 1))
+	}
+	g.run(time.Minute)
+	require.Less(t, g.register(g.buildRequest(1, version, 1)), promptDelay)
+	require.LessOrEqual(t, len(stalled.deferredActions), maxDeferredCount)
+}
+
+func TestFenceAllowsForClockDrift(t *testing.T) {
+	g := newTestGroup(t, 1)
+	g.delay, g.syncDelay = time.Microsecond, time.Microsecond
+	g.members[0].driftPPM, g.members[1].driftPPM = clock.MaxDriftPPM, -clock.MaxDriftPPM
+	g.startAll()
+	g.register(g.buildRequest(1, 0, 1))
+	g.run(time.Second / 2)
+	fast, slow := g.members[0], g.members[1]
+	require.True(t, fast.IsLeader())
+	g.isolate(slow)
+	roam := g.buildRequest(1, 1, 1)
+	g.commit(roam)
+	for slow.invite(1) == 1 {
+		g.run(100 * time.Microsecond)
+	}
+	g.register(roam)
 }
 
 func TestFenceCoversInvitesFromBeforeARestart(t *testing.T) {

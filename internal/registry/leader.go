@@ -136,7 +136,7 @@ func (r *Replica) advanceLeadership(now clock.Time) {
 // isProposalDue paces proposals, because a commit costs about the same for one request as for many.
 func (r *Replica) isProposalDue(now clock.Time) bool {
 	l := r.leadership
-	return len(l.queue) > 0 && len(l.uncommitted) < maxUncommittedBatchCount &&
+	return len(l.queue) > 0 && len(l.uncommitted) < maxUncommittedBatchCount && !r.isDiskBehind() &&
 		(len(l.queue)-l.blockedCount >= fullBatchCount || r.isDue(now, l.proposalTime))
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/vanterra/mist/internal/timing"
 )
@@ -96,6 +97,31 @@ func TestAdmittedMemberVotesOnlyForALogThatReachesItsFloor(t *testing.T) {
 	require.False(t, lagging.IsLeader())
 	g.heal()
 	g.verifyRecovery()
+}
+
+// The wiped member may have voted for the leader, which the third member has not heard of.
+func TestWipedMemberCastsNoSecondVote(t *testing.T) {
+	g, leader, wiped, other := startRegisteredGroup(t)
+	wiped.wipe()
+	wiped.start()
+	g.waitUntil(func() bool { return wiped.raft != nil })
+	request := &raftpb.Message{Type: raftpb.MsgVote.Enum(), Term: new(leader.election.term), LogTerm: new(leader.election.term), Index: new(uint64(1000))}
+	candidate := wiped.findPeer(other.routerID)
+	require.NoError(t, wiped.handleRaftMessage(wiped.readClock(), candidate, appendRaftMessage(nil, request)))
+	require.Equal(t, leader.election.term, wiped.raft.BasicStatus().GetTerm())
+	require.NotEqual(t, candidate.getRaftID(), wiped.raft.BasicStatus().GetVote())
+}
+
+func TestDelayedHelloDoesNotRestoreAnEarlierBoot(t *testing.T) {
+	g, leader, restarted, _ := startRegisteredGroup(t)
+	peer := leader.findPeer(restarted.routerID)
+	delayed := appendMessage(appendFixed(nil, &frameHeader{protocolVersion, restarted.boot, leader.boot, 0}), kindHello,
+		func(buffer []byte) []byte { return appendFixed(buffer, &hello{Echo: peer.challenge}) })
+	restarted.crash()
+	restarted.start()
+	g.waitUntil(g.isServing)
+	require.NoError(t, leader.handleMessages(leader.readClock(), peer, delayed))
+	require.Equal(t, restarted.boot, peer.boot)
 }
 
 func TestGroupRecoversFromPowerLossWithOneStaleDisk(t *testing.T) {
@@ -260,6 +286,7 @@ func TestLogAndStorageStayBounded(t *testing.T) {
 
 	g.heal()
 	require.Less(t, g.waitUntil(absent.hasLease), 2*timing.LeaseRenewalInterval)
+	require.EqualValues(t, 1001, absent.invite(1))
 	for _, m := range g.members {
 		m.cutPower(0)
 	}
