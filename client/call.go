@@ -9,7 +9,7 @@ import (
 	"github.com/vanterra/mist/internal/phone"
 )
 
-// MaxDescriptionSize bounds a session description, in bytes.
+// MaxDescriptionSize bounds a session description: 8,192 bytes.
 const MaxDescriptionSize = phone.MaxDescriptionSize
 
 // DialOptions configures one call attempt.

@@ -243,6 +243,7 @@ func (d *demo) auditRouters(ctx context.Context) error {
 	}
 	d.printResult(startTime, "Searched the memory, disks and logs of %d routers (%d MiB)", result.RouterCount, byteCount>>20)
 	d.printHoldings(result)
+	d.printNote("\"portals\" and \"regions\" count names of routers, which every portal serves to phones.")
 	for _, omission := range result.Omissions {
 		d.printNote("Not examined: %s", omission)
 	}
