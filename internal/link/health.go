@@ -38,21 +38,28 @@ func (m *Mesh) sendProbe(p *peer) {
 	m.scheduleFlush(p)
 }
 
-func (m *Mesh) probeSilentLinks(silence time.Duration) {
+func (m *Mesh) probeSilentLinks(minSilence time.Duration) {
 	for _, p := range m.peers {
-		if p.open && !p.awaiting && m.now.Sub(p.peerTimeArrival) >= silence {
+		if p.open && !p.awaiting && m.now.Sub(p.peerTimeArrival) >= minSilence {
 			m.sendProbe(p)
 		}
 	}
 }
 
-// probeAfterRetransmission tests all quiet links at once, because a phone has lost a frame somewhere.
-// Otherwise each of them would have to lose a frame of its own before a failure behind it is noticed.
-func (m *Mesh) probeAfterRetransmission() {
-	if m.now >= m.nextRetransmissionProbe {
-		m.nextRetransmissionProbe = m.now.Add(timing.LinkSuspectTimeout)
+// searchForFailures treats a retransmission as a sign that some router has failed. Without it, each
+// retransmission of a call on a quiet network would discover one more dead link by being lost on it.
+func (m *Mesh) searchForFailures() {
+	// A portal selects between steps, when the last reading may be seconds old.
+	if m.now = m.config.ReadClock(); m.now >= m.nextSearch {
+		m.nextSearch = m.now.Add(timing.LinkSearchInterval)
 		m.probeSilentLinks(timing.LinkSuspectTimeout)
 	}
+}
+
+// isAckLate reports whether a working neighbor would normally have acknowledged by now. It is too
+// hasty for health, but is a reason to send a retransmission elsewhere.
+func (p *peer) isAckLate(now clock.Time) bool {
+	return p.awaiting && now.Sub(p.awaitingSince) > p.roundTrip+timing.LinkAckDelay+timing.LinkTick+2*timing.MaxBatchPeriod
 }
 
 func (m *Mesh) scheduleAck(p *peer) {

@@ -45,6 +45,20 @@ func TestIdleLinkToADeadNeighborIsClosed(t *testing.T) {
 	require.False(t, n.relay.GetPeer(n.spines[0].id).Connected)
 }
 
+func TestRetransmissionFindsADeadNeighborOnAnIdleLink(t *testing.T) {
+	n := newTestNetwork(t, 0, 0)
+	n.spines[0].isPaused = true
+	n.relay.Select(topology.Spine, testGroup, node.SelectAlternate)
+	n.run(200 * time.Millisecond)
+	require.True(t, n.relay.GetPeer(n.spines[0].id).Healthy)
+	for range 20 {
+		selected, _ := n.relay.Select(topology.Spine, testGroup, node.SelectAlternate)
+		require.Equal(t, n.spines[1].id, selected)
+	}
+	n.run(110 * time.Millisecond)
+	require.False(t, n.relay.GetPeer(n.spines[0].id).Healthy)
+}
+
 func TestIdleRouterRarelyWakes(t *testing.T) {
 	n := newTestNetwork(t, 0, 0, 0)
 	n.relay.stepCount = 0

@@ -53,8 +53,7 @@ type Mesh struct {
 	draining bool
 	counts   Counts
 
-	nextTick, nextProbe     clock.Time
-	nextRetransmissionProbe clock.Time
+	nextTick, nextProbe, nextSearch clock.Time
 	// batch is the buffer in which output is assembled.
 	batch []byte
 }

@@ -33,36 +33,38 @@ func (m *Mesh) Select(level topology.Level, id topology.GroupID, policy node.Pol
 	if g == nil {
 		return 0, false
 	}
+	if policy == node.SelectAlternate {
+		m.searchForFailures()
+	}
 	bestRank := 0
 	for _, p := range g.members {
-		bestRank = max(bestRank, p.getRank(policy))
+		bestRank = max(bestRank, p.getRank(policy, m.now))
 	}
 	if bestRank == 0 {
 		return 0, false
 	}
-	if policy == node.SelectAlternate {
-		m.probeAfterRetransmission()
-	}
 	choice := &g.choices[policy]
-	if policy == node.SelectAlternate || choice.member == nil || m.now >= choice.expiry || choice.member.getRank(policy) < bestRank {
+	if policy == node.SelectAlternate || choice.member == nil || m.now >= choice.expiry || choice.member.getRank(policy, m.now) < bestRank {
 		choice.member, choice.expiry = m.drawMember(g, policy, bestRank), m.now.Add(timing.LinkSelectionHold)
 	}
 	return choice.member.router.ID, true
 }
 
 // getRank orders the members of a group by preference. It is zero for one that cannot be selected.
-func (p *peer) getRank(policy node.Policy) int {
+func (p *peer) getRank(policy node.Policy, now clock.Time) int {
 	switch {
 	case !p.connected:
 		return 0
 	case p.suspected:
 		return 1
 	case policy == node.SelectLeader && p.advertised.status.Leader:
-		return 4
-	case p.advertised.status.Ready:
+		return 5
+	case !p.advertised.status.Ready:
+		return 2
+	case policy == node.SelectAlternate && p.isAckLate(now):
 		return 3
 	}
-	return 2
+	return 4
 }
 
 // drawMember draws uniformly among the members of the given rank. Only SelectNearest looks at
@@ -76,13 +78,13 @@ func (m *Mesh) drawMember(g *group, policy node.Policy, rank int) (drawn *peer) 
 	}
 	lowest := time.Duration(clock.Never)
 	for _, p := range g.members {
-		if p.getRank(policy) == rank {
+		if p.getRank(policy, m.now) == rank {
 			lowest = min(lowest, getLatency(p))
 		}
 	}
 	candidateCount := 0
 	for _, p := range g.members {
-		if p.getRank(policy) == rank && getLatency(p) <= lowest+lowest/4+nearnessTolerance {
+		if p.getRank(policy, m.now) == rank && getLatency(p) <= lowest+lowest/4+nearnessTolerance {
 			if candidateCount++; m.config.Random.IntN(candidateCount) == 0 {
 				drawn = p
 			}

@@ -23,6 +23,9 @@ func ParseControl(control []byte) iter.Seq2[*unix.Cmsghdr, []byte] {
 	return func(yield func(*unix.Cmsghdr, []byte) bool) {
 		for len(control) >= unix.SizeofCmsghdr {
 			header := (*unix.Cmsghdr)(unsafe.Pointer(&control[0]))
+			if header.Len < unix.SizeofCmsghdr || uint64(header.Len) > uint64(len(control)) {
+				return
+			}
 			data := control[unix.SizeofCmsghdr:header.Len]
 			if !yield(header, data) {
 				return
@@ -36,7 +39,7 @@ func ParseControl(control []byte) iter.Seq2[*unix.Cmsghdr, []byte] {
 // timestamp. The kernel stamps with the wall clock, so a step of that clock falsifies one result.
 func GetSocketWait(control []byte) time.Duration {
 	for header, data := range ParseControl(control) {
-		if header.Level == unix.SOL_SOCKET && header.Type == unix.SCM_TIMESTAMPNS {
+		if header.Level == unix.SOL_SOCKET && header.Type == unix.SCM_TIMESTAMPNS && len(data) == TimestampSpace-unix.SizeofCmsghdr {
 			arrival := (*unix.Timespec)(unsafe.Pointer(&data[0]))
 			return max(0, time.Duration(time.Now().UnixNano()-arrival.Nano()))
 		}

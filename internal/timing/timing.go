@@ -43,6 +43,8 @@ const (
 	LinkCloseTimeout = 3 * time.Second
 	// LinkProbeInterval is the period at which a router probes its silent links.
 	LinkProbeInterval = 5 * time.Second
+	// LinkSearchInterval is the shortest period at which retransmissions make it probe them.
+	LinkSearchInterval = 350 * time.Millisecond
 	// LinkSelectionHold is how long a router keeps its choice of a group's member.
 	LinkSelectionHold = 20 * time.Millisecond
 	// LinkRedialInterval is the longest pause between attempts to connect to a neighbor.

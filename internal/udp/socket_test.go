@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/vanterra/mist/internal/clock"
 	"github.com/vanterra/mist/internal/poll"
@@ -68,4 +69,18 @@ func TestRefusedDatagramDoesNotAffectItsBatch(t *testing.T) {
 	}
 	require.EqualValues(t, count+1, client.SendFailures)
 	require.Zero(t, server.GetReceiveDrops())
+}
+
+func FuzzDecodeControl(f *testing.F) {
+	var valid [controlSize]byte
+	f.Add(valid[:encodeLocalAddress(&valid, netip.IPv6Loopback(), false)])
+	f.Add(make([]byte, unix.SizeofCmsghdr))
+	f.Fuzz(func(t *testing.T, control []byte) {
+		aligned := new(batch).controls[0][:]
+		aligned = aligned[:copy(aligned, control)]
+		if decodeLocalAddress(aligned).IsValid() {
+			require.GreaterOrEqual(t, len(aligned), unix.CmsgLen(unix.SizeofInet4Pktinfo))
+		}
+		require.GreaterOrEqual(t, poll.GetSocketWait(aligned), time.Duration(0))
+	})
 }
