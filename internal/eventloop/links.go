@@ -76,7 +76,7 @@ func (l *links) serve(c *connection) Input {
 // Write implements link.Transport.
 func (l *links) Write(to topology.RouterID, data []byte) bool {
 	c := l.byID[to]
-	flushed, err := c.Write(data)
+	flushed, err := c.Write(data, &l.buffers)
 	return l.handleWrite(c, flushed, err)
 }
 

@@ -27,8 +27,9 @@ var classLimits = [node.ClassCount]struct {
 
 const (
 	entryHeaderSize = 24
-	// retainedBytes is the largest buffer that an empty queue keeps.
-	retainedBytes = 256 << 10
+	// retainedBytes is the largest buffer that an empty queue keeps. It exceeds a normal batch, because
+	// growing a buffer again costs page faults.
+	retainedBytes = 1 << 20
 )
 
 // entry is one queued frame.

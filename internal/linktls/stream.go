@@ -14,12 +14,8 @@ import (
 	"github.com/vanterra/mist/internal/topology"
 )
 
-const (
-	// FullReadSize is less than what Stream.Read returns if it leaves input in the socket.
-	FullReadSize = 32 << 10
-	// retainedBytes is the largest output buffer that an idle stream keeps.
-	retainedBytes = 256 << 10
-)
+// FullReadSize is less than what Stream.Read returns if it leaves input in the socket.
+const FullReadSize = 32 << 10
 
 // Stream is an established connection to a neighbor. No method blocks, and one goroutine at a time
 // may use it.
@@ -62,11 +58,12 @@ func (c *bufferedConn) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// Buffers is the memory for reading, which all the streams of one event loop share.
+// Buffers is the scratch memory that all the streams of one event loop share.
 type Buffers struct {
 	ciphertext [64 << 10]byte
 	// plaintext also holds the records that were incomplete or buffered before the read.
 	plaintext [128 << 10]byte
+	output    [128 << 10]byte
 }
 
 // Read decrypts the waiting input into buffers. wait is how long the input was in the socket. A new
@@ -85,27 +82,29 @@ func (s *Stream) Read(buffers *Buffers) (data []byte, wait time.Duration, err er
 	return buffers.plaintext[:size], wait, err
 }
 
-// Write encrypts all of data and calls Flush.
-func (s *Stream) Write(data []byte) (flushed bool, err error) {
-	if _, err := s.records.Write(data); err != nil {
-		return false, err
+// Write encrypts all of data and writes it. It reports whether the socket took all output; the
+// Stream keeps the rest for Flush.
+func (s *Stream) Write(data []byte, buffers *Buffers) (flushed bool, err error) {
+	// The shared buffer is in the CPU's cache, which one per stream would not be.
+	s.buffers.output = append(buffers.output[:0], s.buffers.output...)
+	if _, err = s.records.Write(data); err == nil {
+		flushed, err = s.Flush()
 	}
-	return s.Flush()
+	s.buffers.output = append([]byte(nil), s.buffers.output...)
+	return flushed, err
 }
 
 // Flush writes buffered output and reports whether the socket took all of it.
 func (s *Stream) Flush() (flushed bool, err error) {
-	output := s.buffers.output
-	if len(output) == 0 {
-		return true, nil
+	if len(s.buffers.output) > 0 {
+		var count int
+		count, err = poll.WriteStream(s.Descriptor, s.buffers.output)
+		s.buffers.output = s.buffers.output[count:]
 	}
-	count, err := poll.WriteStream(s.Descriptor, output)
-	if count == len(output) && cap(output) > retainedBytes {
+	if len(s.buffers.output) == 0 {
 		s.buffers.output = nil
-	} else {
-		s.buffers.output = output[:copy(output, output[count:])]
 	}
-	return count == len(output), err
+	return s.buffers.output == nil, err
 }
 
 // FindPeer returns the neighbor at the other end, or an error if credentials do not list it.
