@@ -72,7 +72,9 @@ func Listen(address netip.AddrPort) (*Socket, error) {
 func (s *Socket) bind() error {
 	ip, port := s.Address.Addr(), int(s.Address.Port())
 	set := func(level, option, value int) error { return unix.SetsockoptInt(s.Descriptor, level, option, value) }
-	err := errors.Join(poll.EnableTimestamps(s.Descriptor),
+	// Datagrams fit every path unfragmented, as in QUIC. The kernel then needs no IP IDs, which cost a
+	// hash and a shared counter each.
+	err := errors.Join(poll.EnableTimestamps(s.Descriptor), set(unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE),
 		set(unix.SOL_SOCKET, unix.SO_RCVBUF, kernelBufferSize), set(unix.SOL_SOCKET, unix.SO_SNDBUF, kernelBufferSize))
 	switch {
 	case err != nil:
@@ -107,7 +109,11 @@ func (s *Socket) bind() error {
 func (s *Socket) Receive() (datagrams []Datagram, wait time.Duration) {
 	input := &s.input
 	for index := range input.count {
-		input.setLengths(index, unix.SizeofSockaddrInet6, controlSize, MaxPayload)
+		controlLength := controlSize
+		if index > 0 && !s.Address.Addr().IsUnspecified() {
+			controlLength = 0 // Only the first timestamp is used.
+		}
+		input.setLengths(index, unix.SizeofSockaddrInet6, controlLength, MaxPayload)
 	}
 	count, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(s.Descriptor),
 		uintptr(unsafe.Pointer(&input.messages)), BatchSize, 0, 0, 0)
