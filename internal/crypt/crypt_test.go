@@ -1,8 +1,7 @@
 package crypt
 
 import (
-	"crypto/ecdh"
-	"crypto/hpke"
+	"encoding/hex"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -32,22 +31,20 @@ func TestLayerRejectsReflectionAndTruncation(t *testing.T) {
 	}
 }
 
-func TestEncapsulationInteroperatesWithTheStandardLibrary(t *testing.T) {
-	seed := Key{7}
-	privateKey := NewPrivateKey(seed)
+// The vector is that of RFC 9180, appendix A.1.1.
+func TestEncapsulationMatchesThePublishedVector(t *testing.T) {
+	decode := func(text string) Key { return Key(must(hex.DecodeString(text))) }
+	privateKey := NewPrivateKey(decode("6db9df30aa07dd42ee5e8181afdb977e538f5e1fec8a06223f33f7013e525037"))
+	sharedSecret := decode("fe0e18c9f024ce43799ae393c7e8fe8fce9d218875e8227b0187c04e7d2ea1fc")
+	decapsulated, opened := privateKey.Decapsulate(Encapsulation(decode("37fda3567bdbd628e88668c3c8d7e97d1d1253b6d4ea6d44c150f741f1bf4431")), "test")
+	require.True(t, opened)
+	require.Equal(t, sharedSecret.Derive("test", nil), decapsulated)
+
 	encapsulation, key, err := Encapsulate(privateKey.Public, "test", NewRandom())
 	require.NoError(t, err)
-	decapsulated, opened := privateKey.Decapsulate(encapsulation, "test")
+	decapsulated, opened = privateKey.Decapsulate(encapsulation, "test")
 	require.True(t, opened)
 	require.Equal(t, key, decapsulated)
-
-	referenceKey, err := hpke.DHKEM(ecdh.X25519()).DeriveKeyPair(seed[:])
-	require.NoError(t, err)
-	recipient, err := hpke.NewRecipient(encapsulation[:], referenceKey, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), []byte("mist/1 test"))
-	require.NoError(t, err)
-	exported, err := recipient.Export("", KeySize)
-	require.NoError(t, err)
-	require.Equal(t, exported, key[:])
 }
 
 func TestLowOrderKeysAreRejected(t *testing.T) {

@@ -7,10 +7,7 @@ import (
 	"github.com/cloudflare/circl/kem"
 )
 
-var (
-	hpkeSuite = hpke.NewSuite(hpke.KEM_X25519_HKDF_SHA256, hpke.KDF_HKDF_SHA256, hpke.AEAD_ChaCha20Poly1305)
-	hpkeKEM   = hpke.KEM_X25519_HKDF_SHA256.Scheme()
-)
+var hpkeKEM = hpke.KEM_X25519_HKDF_SHA256.Scheme()
 
 // Encapsulation is an HPKE (RFC 9180) encapsulated key.
 type Encapsulation [32]byte
@@ -28,22 +25,24 @@ func NewPrivateKey(seed Key) *PrivateKey {
 	return &PrivateKey{key: private, Public: [32]byte(must(public.MarshalBinary()))}
 }
 
-// Encapsulate sets up a fresh key with the holder of publicKey, as the export of an HPKE base-mode
-// context whose info is the label.
+// Encapsulate sets up a fresh key with the holder of publicKey: the shared secret of HPKE's
+// DHKEM(X25519, HKDF-SHA256), derived with label. HPKE's key schedule would add a quarter to the cost
+// and yield no more than this one key.
 func Encapsulate(publicKey [32]byte, label string, random *Random) (Encapsulation, Key, error) {
-	recipient := must(hpkeKEM.UnmarshalBinaryPublicKey(publicKey[:]))
-	encapsulation, context, err := must(hpkeSuite.NewSender(recipient, []byte(labelPrefix+label))).Setup(random)
+	var seed Key
+	random.Fill(seed[:])
+	encapsulation, secret, err := hpkeKEM.EncapsulateDeterministically(must(hpkeKEM.UnmarshalBinaryPublicKey(publicKey[:])), seed[:])
 	if err != nil {
 		return Encapsulation{}, Key{}, fmt.Errorf("encapsulate %s key: %w", label, err)
 	}
-	return Encapsulation(encapsulation), Key(context.Export(nil, KeySize)), nil
+	return Encapsulation(encapsulation), (*Key)(secret).Derive(label, nil), nil
 }
 
 // Decapsulate returns the key that Encapsulate set up. It costs one X25519 operation.
 func (p *PrivateKey) Decapsulate(encapsulation Encapsulation, label string) (Key, bool) {
-	context, err := must(hpkeSuite.NewReceiver(p.key, []byte(labelPrefix+label))).Setup(encapsulation[:])
+	secret, err := hpkeKEM.Decapsulate(p.key, encapsulation[:])
 	if err != nil {
 		return Key{}, false
 	}
-	return Key(context.Export(nil, KeySize)), true
+	return (*Key)(secret).Derive(label, nil), true
 }
