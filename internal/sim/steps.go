@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"fmt"
+	"math"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -148,8 +149,14 @@ func (c *controller) drainCalls(ctx context.Context) error {
 	duration := time.Duration(float64(callCount) / rate * float64(time.Second))
 	c.runOnWorkers(func(w *worker) { w.startDrain(duration) })
 
+	end := c.phaseEnds[len(c.phaseEnds)-1]
+	if _, err := c.waitUntilZero(ctx, "ms of overdue arrivals to start", stallTimeout, func(w *worker) int {
+		return int(math.Ceil(max(0, end.Sub(w.getNextArrival())).Seconds() * 1000 / float64(len(c.workers))))
+	}); err != nil {
+		return err
+	}
 	if _, err := c.waitUntilZero(ctx, "phones to reboot", c.getLongestPowerCut()+stallTimeout, func(w *worker) int {
-		return w.counters.pendingReboots + boolToInt(w.getNextArrival() != clock.Never)
+		return w.counters.pendingReboots
 	}); err != nil {
 		return err
 	}
