@@ -5,6 +5,7 @@ import (
 
 	"github.com/vanterra/mist/internal/history"
 	"github.com/vanterra/mist/internal/history/replay"
+	"github.com/vanterra/mist/internal/timing"
 )
 
 // hangupTimeout is the delay after which a hang-up counts as lost. Without a bound, the other user's
@@ -99,14 +100,18 @@ func (c *Checker) checkEnd(call *replay.Call, side history.Side) {
 			c.addCallViolation(RuleLostHangup, call)
 		}
 	case c.mayPrecede(call, replay.GetHangupStep(side), end):
-	case !call.Has(replay.CalleeConnected) && c.mayPrecede(call, replay.CalleeEnd, end) &&
-		call.EndReasons[side] != history.ReasonOverload:
-		// The callee never received the ACK. It cannot distinguish that from a caller who timed out,
-		// so it must give up, and the call was never connected at both sides.
+	case hasAnswerTimedOut(call) && c.mayPrecede(call, replay.CalleeEnd, end):
 		if side == history.Caller {
 			c.result.HalfOpenCallCount++
 		}
 	default:
 		c.addCallViolation(RuleDroppedCall, call)
 	}
+}
+
+// hasAnswerTimedOut reports whether the callee may have left for lack of an ACK. It cannot distinguish
+// that from a caller who timed out, so it must give up, but not while an ACK can still be in flight.
+func hasAnswerTimedOut(call *replay.Call) bool {
+	return !call.Has(replay.CalleeConnected) && call.Has(replay.CalleeEnd) &&
+		call.Times[replay.CalleeEnd]-call.Times[replay.Ring] > timing.FrameLifetime
 }
