@@ -89,7 +89,7 @@ func decodeText(data []byte, found decodedFunc) {
 		for _, radix := range radixes {
 			findRuns(text, func(character byte) bool { return radix.values[character] != notDigit }, func(run []byte, offset int) {
 				for alignment := range radix.alignments {
-					decoded = radix.appendDecoded(decoded[:0], run[alignment:])
+					decoded = radix.appendDecoded(decoded[:0], run, alignment)
 					found(radix.name, decoded, textOffset+offset)
 				}
 			})
@@ -102,10 +102,15 @@ func decodeText(data []byte, found decodedFunc) {
 	})
 }
 
-func (r *radix) appendDecoded(decoded, run []byte) []byte {
+// appendDecoded decodes run without its first skipCount digits.
+func (r *radix) appendDecoded(decoded, run []byte, skipCount int) []byte {
 	var accumulator, bitCount uint
 	for _, character := range run {
-		if value := r.values[character]; value >= 0 {
+		switch value := r.values[character]; {
+		case value == separator:
+		case skipCount > 0:
+			skipCount--
+		default:
 			if accumulator, bitCount = accumulator<<r.bits|uint(value), bitCount+r.bits; bitCount >= 8 {
 				bitCount -= 8
 				decoded = append(decoded, byte(accumulator>>bitCount))

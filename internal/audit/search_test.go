@@ -251,8 +251,11 @@ func FuzzSearch(f *testing.F) {
 	secrets := generateSecrets(10)
 	patterns := newTestPatterns(secrets)
 	f.Add([]byte(`\x41\u00e9 [1 2 300, 4 5 6 7] 127.40.1.2`), []byte("QUJD\nREVG\\"), uint8(0))
+	f.Add([]byte(" 4"), []byte(nil), uint8(1)) // A separator must not count as a digit of the alignment.
 	f.Fuzz(func(t *testing.T, before, after []byte, format uint8) {
-		encoded := fmt.Appendf(nil, []string{"%s", "%x", "%v"}[format%3], secrets.Identities[0][:])
+		id := secrets.Identities[0]
+		encoded := fmt.Appendf(nil, []string{"%[1]s", "%[1]x", "%[1]v", "%[1]q", "%[2]s", "%[3]s"}[format%6],
+			id[:], id, base64.StdEncoding.EncodeToString(id[:]))
 		require.NotEmpty(t, searchBytes(patterns, slices.Concat(before, encoded, after))[Identities].values)
 	})
 }
