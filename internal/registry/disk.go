@@ -118,14 +118,13 @@ func (s *DiskStorage) Close() error {
 // so a retry could succeed without the data.
 func (s *DiskStorage) runWriter() {
 	defer close(s.done)
-	var batch wal.Batch
 	for range s.signal {
 		s.mutex.Lock()
 		records, compactIndex := s.queue, s.compactIndex
 		s.queue, s.compactIndex = nil, 0
 		s.mutex.Unlock()
 
-		err := s.writeRecords(&batch, records)
+		err := s.writeRecords(records)
 		if err == nil && compactIndex != 0 {
 			err = errors.Join(s.log.TruncateFront(compactIndex), s.directory.Sync())
 		}
@@ -136,12 +135,12 @@ func (s *DiskStorage) runWriter() {
 	}
 }
 
-func (s *DiskStorage) writeRecords(batch *wal.Batch, records [][]byte) error {
+func (s *DiskStorage) writeRecords(records [][]byte) error {
 	if len(records) == 0 {
 		return nil
 	}
 	firstIndex := s.durableIndex + 1 // Only this goroutine changes it.
-	index := firstIndex
+	index, batch := firstIndex, &wal.Batch{}
 	for _, record := range records {
 		batch.Write(index, sealEnvelope(index, firstIndex, record))
 		index++
@@ -149,9 +148,9 @@ func (s *DiskStorage) writeRecords(batch *wal.Batch, records [][]byte) error {
 	if err := s.log.WriteBatch(batch); err != nil {
 		return err
 	}
-	// tidwall/wal does not sync the directory entry of a new file.
+	// tidwall/wal does not sync the directory entry of a new file, and caches the previous one.
 	if hasSegment(s.directory.Name(), firstIndex, index) {
-		if err := s.directory.Sync(); err != nil {
+		if err := errors.Join(s.directory.Sync(), s.log.ClearCache()); err != nil {
 			return err
 		}
 	}

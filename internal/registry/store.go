@@ -13,7 +13,7 @@ import (
 const (
 	// The log in memory keeps applied entries of this share of the table's size, plus minLogSize, so that
 	// a follower that was briefly away needs no snapshot.
-	logRetentionDivisor = 16
+	logRetentionDivisor = 32
 	minLogSize          = 4 << 10
 	// maxLogSize bounds the applied entries that are kept for a follower that is catching up.
 	maxLogSize = 32 << 20
