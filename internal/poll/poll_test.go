@@ -1,6 +1,8 @@
 package poll
 
 import (
+	"runtime"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -38,6 +40,19 @@ func TestWaitEndsOnInputWakeOrDeadlineAndSleepOnlyOnDeadline(t *testing.T) {
 		count, _, err := ReadStream(sockets[0], make([]byte, 10))
 		require.NoError(t, err)
 		require.Equal(t, len("input"), count)
+	}
+}
+
+func TestLoopThatIsNeverIdleLetsOtherGoroutinesRun(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	poller, err := New()
+	require.NoError(t, err)
+	defer poller.Close()
+	var hasFired atomic.Bool
+	time.AfterFunc(time.Millisecond, func() { hasFired.Store(true) })
+	for start := clock.Now(); !hasFired.Load() || poller.lastParkTime < start.Add(maxUnparkedTime); {
+		require.Less(t, clock.Now(), start.Add(time.Minute))
+		poller.Wait(0)
 	}
 }
 

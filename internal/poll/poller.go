@@ -21,8 +21,8 @@ import (
 
 const (
 	maxEvents = 256
-	// maxUnparkedTime is how long a loop may run without parking before Wait starts the runtime's
-	// monitor thread, without which other goroutines would be neither polled nor scheduled.
+	// maxUnparkedTime is how long a loop may run before Wait parks it although input is waiting. With
+	// the monitor thread asleep, that is when the runtime polls for and schedules other goroutines.
 	maxUnparkedTime = 5 * time.Millisecond
 )
 
@@ -104,15 +104,11 @@ func control(epoll, operation, descriptor int, events uint32) error {
 // result is valid until the next call.
 func (p *Poller) Wait(deadline clock.Time) []int {
 	// After a Sleep there usually is input, and then the gate can stay closed.
-	if p.eventCount = 0; !p.isGateOpen {
+	if p.eventCount = 0; !p.isGateOpen && !p.isYieldDue(clock.Now()) {
 		p.collectEvents()
 	}
 	if p.eventCount == 0 {
 		p.park(deadline, true)
-	}
-	if now := clock.Now(); now.Sub(p.lastParkTime) > maxUnparkedTime {
-		_, _, _ = unix.Syscall(unix.SYS_GETPID, 0, 0, 0) // Any ordinary system call starts the monitor.
-		p.lastParkTime = now
 	}
 	p.ready = p.ready[:0]
 	for _, event := range p.events[:p.eventCount] {
@@ -126,6 +122,8 @@ func (p *Poller) Wait(deadline clock.Time) []int {
 // Sleep returns when deadline has passed. Input that arrives meanwhile wakes no thread, which saves
 // both this process and the sender the cost of a wake-up.
 func (p *Poller) Sleep(deadline clock.Time) { p.park(deadline, false) }
+
+func (p *Poller) isYieldDue(now clock.Time) bool { return now.Sub(p.lastParkTime) > maxUnparkedTime }
 
 func (p *Poller) park(deadline clock.Time, wakeOnEvents bool) {
 	if p.isGateOpen != wakeOnEvents {
@@ -148,12 +146,14 @@ func (p *Poller) checkCompletion(uintptr) bool {
 		p.lastParkTime = now
 	}
 	if p.isGateOpen {
-		if p.collectEvents(); p.eventCount > 0 {
+		p.collectEvents()
+	}
+	if p.isGateOpen && p.eventCount > 0 || now >= p.deadline {
+		if !p.isGateOpen || !p.isYieldDue(now) {
 			return true
 		}
-	}
-	if now >= p.deadline {
-		return true
+		p.Wake()
+		return false
 	}
 	// A pending timer that expires earlier stays: under load one early wake-up costs less than
 	// reprogramming it in every iteration.
