@@ -5,12 +5,15 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"runtime/debug"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/vanterra/mist/internal/bundle"
 	"github.com/vanterra/mist/internal/topology"
 )
+
+const portalGCPercent = 50
 
 // ConfigureProcess prepares a process that will run only the given router. It replaces os.Stderr.
 func ConfigureProcess(loaded *bundle.Bundle) error {
@@ -22,6 +25,11 @@ func ConfigureProcess(loaded *bundle.Bundle) error {
 			processorCount = 2
 		}
 		runtime.GOMAXPROCS(processorCount)
+	}
+	// A portal's heap is mostly its attachment table, which holds no pointers and costs a collection
+	// nothing. The default would let garbage grow to the size of the table.
+	if os.Getenv("GOGC") == "" && loaded.View.Self.Level == topology.Portal {
+		debug.SetGCPercent(portalGCPercent)
 	}
 	if loaded.Config.Debug {
 		return nil
