@@ -46,6 +46,6 @@ func (g *Gate) GetDelay() time.Duration {
 }
 
 // Admit decides on one request by the group's delay.
-func (g *Gate) Admit(now clock.Time, class node.Class, source uint8) bool {
-	return g.Limiter.Admit(now, g.GetDelay(), class, source)
+func (g *Gate) Admit(now clock.Time, request Request) bool {
+	return g.Limiter.Admit(now, g.GetDelay(), request)
 }

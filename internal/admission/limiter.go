@@ -32,8 +32,18 @@ const (
 	retryOverbooking = 3
 )
 
-// classCosts is the approximate CPU cost of a request, in calls.
-var classCosts = [node.ClassCount]float64{node.ClassRegister: 2, node.ClassInvite: 1}
+// Request describes one piece of new work.
+type Request struct {
+	// Class is ClassInvite, ClassRegister, or ClassControl for a handshake.
+	Class node.Class
+	// Cost approximates the CPU time that the request takes at the protected resource, in calls.
+	Cost float64
+	// Source groups the requests that share one fair share.
+	Source uint8
+}
+
+// Invite is the Request of an invite from source 0.
+var Invite = Request{Class: node.ClassInvite, Cost: 1}
 
 // Limiter admits registrations and invites at the rate that holds a queueing delay at its target.
 // It admits everything until the delay has stayed above the target.
@@ -82,9 +92,8 @@ func NewLimiter(target time.Duration) *Limiter { return &Limiter{target: target}
 // IsLimiting reports whether the limiter has a rate in force.
 func (l *Limiter) IsLimiting() bool { return l.rate > 0 }
 
-// Admit decides on one request of ClassRegister or ClassInvite. delay is the current queueing delay
-// of the resources that the request needs. Requests with equal source share one fair share.
-func (l *Limiter) Admit(now clock.Time, delay time.Duration, class node.Class, source uint8) bool {
+// Admit decides on one request. delay is the current queueing delay of the resources that it needs.
+func (l *Limiter) Admit(now clock.Time, delay time.Duration, request Request) bool {
 	if now.Sub(l.interval.start) >= timing.AdmissionInterval || l.interval.sampleCount == 0 {
 		l.adjustRate(now)
 		l.interval = interval{start: now, minDelay: delay}
@@ -92,31 +101,31 @@ func (l *Limiter) Admit(now clock.Time, delay time.Duration, class node.Class, s
 	l.interval.minDelay = min(l.interval.minDelay, delay)
 	l.interval.delaySum += delay
 	l.interval.sampleCount++
-	if l.IsLimiting() && !l.takeTokens(now, class, source) {
+	if l.IsLimiting() && !l.takeTokens(now, request) {
 		l.interval.refused, l.refusalTime = true, now
 		return false
 	}
-	l.interval.admittedCost += classCosts[class]
+	l.interval.admittedCost += request.Cost
 	return true
 }
 
 // NewRefusal returns the reply to a refused request. A registration's retry delay grows with the
 // number of requests already waiting, so that a storm of any size costs few refusals per phone.
-func (l *Limiter) NewRefusal(now clock.Time, class node.Class) wire.Refusal {
-	if class != node.ClassRegister {
+func (l *Limiter) NewRefusal(now clock.Time, request Request) wire.Refusal {
+	if request.Class == node.ClassInvite {
 		return wire.Refusal{Reason: wire.ReasonOverload}
 	}
-	spacing := classCosts[node.ClassRegister] / (retryOverbooking * max(l.rate, minRate))
+	spacing := request.Cost / (retryOverbooking * max(l.capacity, minRate))
 	earliest := max(l.retryTime, now.Add(timing.MinRetryAfter))
-	l.retryTime = min(earliest.Add(time.Duration(spacing*float64(time.Second))), now.Add(timing.MaxRetryAfter))
+	l.retryTime = min(earliest.Add(time.Duration(spacing*float64(time.Second))), now.Add(timing.MaxOverloadRetryAfter))
 	return wire.Refusal{Reason: wire.ReasonOverload, RetryAfter: l.retryTime.Sub(now)}
 }
 
-func (l *Limiter) takeTokens(now clock.Time, class node.Class, source uint8) bool {
-	depth := max(2*l.rate*timing.AdmissionInterval.Seconds(), minBucketDepth)
+func (l *Limiter) takeTokens(now clock.Time, request Request) bool {
+	depth := max(2*l.capacity*timing.AdmissionInterval.Seconds(), minBucketDepth)
 	l.tokens = min(l.tokens+l.rate*now.Sub(l.refillTime).Seconds(), depth)
 	l.refillTime = now
-	cost := classCosts[class]
+	class, cost, source := request.Class, request.Cost, request.Source
 	recentShare := (l.usage.classes[class] + float64(l.usage.sources[source])) / (2 * (l.usage.total + cost))
 	if l.tokens < cost+recentShare*depth*0.75 {
 		return false
@@ -160,7 +169,7 @@ func (l *Limiter) adjustRate(now clock.Time) {
 		l.capacity *= 1 - capacityGain*min(float64(excess)/float64(l.target), maxCapacityError)
 	}
 	l.capacity = max(l.capacity, minRate)
-	l.rate = max(l.capacity/(1+float64(max(excess, -drainTime/4))/float64(drainTime)), minRate)
+	l.rate = max(l.capacity*(1-float64(max(excess, -drainTime/4))/float64(drainTime)), minRate)
 	l.usage.decay()
 }
 

@@ -17,6 +17,8 @@ const (
 	step     = 10 * time.Microsecond
 )
 
+var classCosts = [node.ClassCount]float64{node.ClassRegister: 2, node.ClassInvite: 1}
+
 // flow is a Poisson source of requests.
 type flow struct {
 	class  node.Class
@@ -53,7 +55,7 @@ func (s *server) run(duration time.Duration, flows ...*flow) {
 				continue
 			}
 			f.offeredCount++
-			if s.limiter.Admit(s.now, s.delay, f.class, f.source) {
+			if s.limiter.Admit(s.now, s.delay, Request{f.class, classCosts[f.class], f.source}) {
 				f.admittedCount++
 				s.delay += time.Duration(classCosts[f.class] * float64(time.Second) / capacity)
 			}
@@ -83,7 +85,7 @@ func TestPauseBelowCapacityRefusesNothing(t *testing.T) {
 
 	s.now = s.now.Add(10 * time.Second)
 	for range 5000 {
-		require.True(t, s.limiter.Admit(s.now, 5*time.Second, node.ClassInvite, 0))
+		require.True(t, s.limiter.Admit(s.now, 5*time.Second, Invite))
 	}
 	s.run(5*time.Second, invites)
 	require.Equal(t, invites.offeredCount, invites.admittedCount)
@@ -112,11 +114,11 @@ func TestBothClassesProgressWhenBothAreInExcess(t *testing.T) {
 }
 
 func TestRetryDelayGrowsWithTheBacklogUpToItsLimit(t *testing.T) {
-	limiter := NewLimiter(timing.AdmissionTarget)
-	first := limiter.NewRefusal(0, node.ClassRegister).RetryAfter
+	limiter, registration := NewLimiter(timing.AdmissionTarget), Request{Class: node.ClassRegister, Cost: 2}
+	first := limiter.NewRefusal(0, registration).RetryAfter
 	require.InDelta(t, timing.MinRetryAfter, first, float64(timing.MinRetryAfter/4))
 	for range 100_000 {
-		limiter.NewRefusal(0, node.ClassRegister)
+		limiter.NewRefusal(0, registration)
 	}
-	require.Equal(t, timing.MaxRetryAfter, limiter.NewRefusal(0, node.ClassRegister).RetryAfter)
+	require.Equal(t, timing.MaxOverloadRetryAfter, limiter.NewRefusal(0, registration).RetryAfter)
 }

@@ -59,7 +59,7 @@ func (l *Lighthouse) deliverInvite(now clock.Time, senderGroup topology.GroupID,
 	box := &l.forward.Callee
 	cached := &l.boxes[int(binary.LittleEndian.Uint16(box[1:]))%len(l.boxes)]
 	if cached.box != *box {
-		if !l.limiter.Admit(now, l.Network.GetQueueDelay(), node.ClassInvite, 0) {
+		if !l.limiter.Admit(now, l.Network.GetQueueDelay(), admission.Invite) {
 			l.refuseForward(now, senderGroup, deadline, wire.ReasonOverload, "lighthouse_overload")
 			return
 		}

@@ -19,6 +19,13 @@ var statuses = [...]signaling.Status{
 	registry.Superseded:   signaling.StatusSuperseded,
 }
 
+// registrationRequests makes resumed registrations a source of their own, so that a storm of logins does
+// not stop roams, nor the second request of a login that met a conflict.
+var registrationRequests = [...]admission.Request{
+	signaling.EnvelopeFull:   {Class: node.ClassRegister, Cost: 3},
+	signaling.EnvelopeResume: {Class: node.ClassRegister, Cost: 0.5, Source: 1},
+}
+
 // handleRegistration authenticates l.envelope and submits it to the registry. The cheap checks come
 // before any public-key operation.
 func (l *Lighthouse) handleRegistration(now clock.Time, origin *origin) {
@@ -26,13 +33,13 @@ func (l *Lighthouse) handleRegistration(now clock.Time, origin *origin) {
 		l.Metrics.CountDrop("not_leader")
 		return
 	}
-	if !l.commitLimiter.Admit(now, l.replica.GetCommitDelay(now), node.ClassRegister, 0) {
-		l.refuseEnvelope(origin, l.commitLimiter.NewRefusal(now, node.ClassRegister), "commit_overload")
+	request := registrationRequests[l.envelope.Kind]
+	if !l.commitLimiter.Admit(now, l.replica.GetCommitDelay(now), request) {
+		l.refuseEnvelope(origin, l.commitLimiter.NewRefusal(now, request), "commit_overload")
 		return
 	}
-	// Resumed registrations are a source of their own, so that a storm of logins does not stop roams.
-	if !l.limiter.Admit(now, l.Network.GetQueueDelay(), node.ClassRegister, uint8(l.envelope.Kind)) {
-		l.refuseEnvelope(origin, l.limiter.NewRefusal(now, node.ClassRegister), "lighthouse_overload")
+	if !l.limiter.Admit(now, l.Network.GetQueueDelay(), request) {
+		l.refuseEnvelope(origin, l.limiter.NewRefusal(now, request), "lighthouse_overload")
 		return
 	}
 	member, opened := l.openRegistrationKey()
@@ -102,7 +109,7 @@ func (l *Lighthouse) submitRegistration(now clock.Time, origin *origin, member *
 		CertificateExpiry: member.certificateExpiry,
 	}
 	if !l.replica.Submit(now, &request) {
-		l.refuseEnvelope(origin, l.commitLimiter.NewRefusal(now, node.ClassRegister), "registry_backlog")
+		l.refuseEnvelope(origin, l.commitLimiter.NewRefusal(now, registrationRequests[l.envelope.Kind]), "registry_backlog")
 	}
 }
 

@@ -52,7 +52,7 @@ func (l *Lighthouse) handleSubmission(now clock.Time, origin *origin) {
 // admitInvite decides on l.submission by the delay of the callee's group, unless that is this one.
 func (l *Lighthouse) admitInvite(now clock.Time) bool {
 	gate := l.groupGates[l.submission.CalleeGroup]
-	return gate == nil || l.submission.CalleeGroup == l.view.Self.Group || gate.Admit(now, node.ClassInvite, 0)
+	return gate == nil || l.submission.CalleeGroup == l.view.Self.Group || gate.Admit(now, admission.Invite)
 }
 
 func (l *Lighthouse) forwardSubmission(now clock.Time, origin *origin, sender *contents) {

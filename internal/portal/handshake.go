@@ -30,8 +30,8 @@ func (p *Portal) handleInitiation(now clock.Time, from access.Endpoint, initiati
 		p.refuseHandshake(now, from, initiation, 0, "cookie_required")
 		return
 	}
-	if !p.admit(now, from, node.ClassRegister) {
-		p.refuseHandshake(now, from, initiation, p.relayGate.NewRefusal(now, node.ClassRegister).RetryAfter, "handshake_overload")
+	if refusal, admitted := p.admit(now, from, node.ClassControl); !admitted {
+		p.refuseHandshake(now, from, initiation, refusal.RetryAfter, "handshake_overload")
 		return
 	}
 	delivery, evicted := p.attachments.reserveDelivery(p.Random)

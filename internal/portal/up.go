@@ -72,9 +72,11 @@ func (p *Portal) forwardUp(now clock.Time, entry *attachment, request *access.Re
 		p.refuse(now, entry, request, wire.Refusal{Reason: wire.ReasonNoRelay}, "no_relay")
 		return
 	}
-	if request.Class != node.ClassInCall && !p.admit(now, entry.endpoint, request.Class) {
-		p.refuse(now, entry, request, p.relayGate.NewRefusal(now, request.Class), "portal_overload")
-		return
+	if request.Class != node.ClassInCall {
+		if refusal, admitted := p.admit(now, entry.endpoint, request.Class); !admitted {
+			p.refuse(now, entry, request, refusal, "portal_overload")
+			return
+		}
 	}
 
 	token := wire.NewToken(p.view.Self.ID, p.boot, entry.delivery)
@@ -83,14 +85,21 @@ func (p *Portal) forwardUp(now clock.Time, entry *attachment, request *access.Re
 	p.Network.Send(relay, request.Class, min(request.Deadline, now.Add(timing.FrameLifetime)), up.Append(p.output[:0], topology.Portal))
 }
 
+// costs holds what a portal spends on a handshake, a registration and a call. A registration is cheap
+// here, so in a storm the refusals fall on handshakes and the phones that have paid for theirs finish.
+var costs = [node.ClassCount]float64{node.ClassControl: 3, node.ClassRegister: 0.3, node.ClassInvite: 1}
+
 // admit decides on new work by the delay of the portal and of its relays.
-func (p *Portal) admit(now clock.Time, from access.Endpoint, class node.Class) bool {
-	delay := max(p.Network.GetQueueDelay(), p.relayGate.GetDelay())
-	admitted := p.relayGate.Limiter.Admit(now, delay, class, p.hashSource(from))
+func (p *Portal) admit(now clock.Time, from access.Endpoint, class node.Class) (wire.Refusal, bool) {
+	request := admission.Request{Class: class, Cost: costs[class], Source: p.hashSource(from)}
+	admitted := p.relayGate.Limiter.Admit(now, max(p.Network.GetQueueDelay(), p.relayGate.GetDelay()), request)
 	if class == node.ClassInvite {
 		p.throttle.Record(now, admitted)
 	}
-	return admitted
+	if admitted {
+		return wire.Refusal{}, true
+	}
+	return p.relayGate.NewRefusal(now, request), false
 }
 
 // hashSource assigns an IPv4 address or an IPv6 /64 to a fair share, by multiply-shift hashing. No

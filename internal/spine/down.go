@@ -1,6 +1,7 @@
 package spine
 
 import (
+	"github.com/vanterra/mist/internal/admission"
 	"github.com/vanterra/mist/internal/clock"
 	"github.com/vanterra/mist/internal/crypt"
 	"github.com/vanterra/mist/internal/handle"
@@ -22,7 +23,7 @@ func (s *Spine) forwardDown(now clock.Time, frame *node.Frame, down *wire.Down) 
 		s.Metrics.CountDrop("no_relay")
 		return
 	}
-	if frame.Class == node.ClassInvite && !s.regionGates[phone.group].Admit(now, frame.Class, 0) {
+	if frame.Class == node.ClassInvite && !s.regionGates[phone.group].Admit(now, admission.Invite) {
 		s.Metrics.CountDrop("region_overload")
 		return
 	}

@@ -10,13 +10,17 @@ import (
 	"github.com/vanterra/mist/internal/wire"
 )
 
+// costs holds what a spine, and about what a lighthouse, spends on a registration and on a call.
+var costs = [node.ClassCount]float64{node.ClassRegister: 2, node.ClassInvite: 1}
+
 // forwardUp removes the phone-spine layer of s.envelope and passes the rest to the phone's lighthouse
 // group, with a spine handle in place of the relay handle.
 func (s *Spine) forwardUp(now clock.Time, frame *node.Frame, up *wire.Up) {
 	// Regions share the capacity fairly, so a hot one absorbs the refusals.
-	isNewWork, source := frame.Class != node.ClassInCall, uint8(frame.From.Group)
-	if isNewWork && !s.limiter.Admit(now, s.Network.GetQueueDelay(), frame.Class, source) {
-		s.refuseOverload(now, frame, up, s.limiter, "spine_overload")
+	request := admission.Request{Class: frame.Class, Cost: costs[frame.Class], Source: uint8(frame.From.Group)}
+	isNewWork := frame.Class != node.ClassInCall
+	if isNewWork && !s.limiter.Admit(now, s.Network.GetQueueDelay(), request) {
+		s.refuse(frame, up, s.limiter.NewRefusal(now, request), "spine_overload")
 		return
 	}
 	phone, opened := s.openKey(frame.Class)
@@ -39,8 +43,8 @@ func (s *Spine) forwardUp(now clock.Time, frame *node.Frame, up *wire.Up) {
 		s.Metrics.CountDrop("no_lighthouse")
 		return
 	}
-	if gate := s.lighthouseGates[phone.group]; isNewWork && !gate.Admit(now, frame.Class, source) {
-		s.refuseOverload(now, frame, up, gate.Limiter, "lighthouse_group_overload")
+	if gate := s.lighthouseGates[phone.group]; isNewWork && !gate.Admit(now, request) {
+		s.refuse(frame, up, gate.NewRefusal(now, request), "lighthouse_group_overload")
 		return
 	}
 	s.sealHandle(s.spineHandle[:], handle.KindSpine, &contents{frame.From.Group, phone.key, up.Route})
@@ -55,10 +59,6 @@ func (s *Spine) openKey(class node.Class) (contents, bool) {
 	}
 	key, opened := s.keyring.Decapsulate(s.envelope.Generation, s.envelope.Encapsulation, wire.SpineKeyLabel)
 	return contents{key: key}, opened
-}
-
-func (s *Spine) refuseOverload(now clock.Time, frame *node.Frame, up *wire.Up, limiter *admission.Limiter, metricReason string) {
-	s.refuse(frame, up, limiter.NewRefusal(now, frame.Class), metricReason)
 }
 
 // refuse answers along the frame's relay handle.

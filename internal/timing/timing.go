@@ -221,8 +221,11 @@ const (
 	QuotaWindow = 3 * time.Second
 	// ThrottleDuration is how long a phone follows a portal's advice to throttle itself.
 	ThrottleDuration = 3 * time.Second
-	// MinRetryAfter and MaxRetryAfter bound the delay given to a refused registration or handshake.
-	MinRetryAfter = 300 * time.Millisecond
+	// MinRetryAfter and MaxOverloadRetryAfter bound the delay given to a registration or handshake that
+	// is refused for overload.
+	MinRetryAfter         = 300 * time.Millisecond
+	MaxOverloadRetryAfter = 15 * time.Second
+	// MaxRetryAfter is the delay that a draining or full portal gives, and the longest that a phone obeys.
 	MaxRetryAfter = 20 * time.Second
 	// StartupGrace is how long a new router waits for all its links before it reports ready.
 	StartupGrace = 2 * time.Second
