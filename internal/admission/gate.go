@@ -5,6 +5,7 @@ import (
 
 	"github.com/vanterra/mist/internal/clock"
 	"github.com/vanterra/mist/internal/node"
+	"github.com/vanterra/mist/internal/timing"
 	"github.com/vanterra/mist/internal/topology"
 )
 
@@ -33,16 +34,25 @@ func NewGates(network node.Network, view *topology.View, level topology.Level, t
 	return gates
 }
 
-// GetDelay returns the queueing delay of the group's best healthy member. The backlog for a failed
-// member is no sign of overload, because the others take over.
+// GetDelay returns the mean queueing delay of the group's healthy and ready members. The backlog for a
+// failed member is no sign of overload, because the others take over.
 func (g *Gate) GetDelay() time.Duration {
-	delay := time.Duration(-1)
+	var sum, count time.Duration
 	for _, member := range g.members {
-		if peer := g.network.GetPeer(member); peer.Healthy && (delay < 0 || peer.QueueDelay < delay) {
-			delay = peer.QueueDelay
+		if peer := g.network.GetPeer(member); peer.Healthy && peer.Ready {
+			sum, count = sum+peer.QueueDelay, count+1
 		}
 	}
-	return max(delay, 0)
+	return sum / max(count, 1)
+}
+
+// GetMinDelay returns the delay of the fastest group. It is high only if all groups are slow.
+func (g Gates) GetMinDelay() time.Duration {
+	delay := timing.FrameLifetime
+	for _, gate := range g {
+		delay = min(delay, gate.GetDelay())
+	}
+	return delay
 }
 
 // Admit decides on one request by the group's delay.

@@ -17,16 +17,15 @@ const (
 	// capacityGain is the relative change of the capacity estimate per interval, for a delay that is
 	// one target away from the target. maxCapacityError bounds that distance.
 	capacityGain     = 0.03
-	maxCapacityError = 5
-	// congestedIntervalLimit consecutive intervals above the target start limiting. A shorter spike,
-	// such as a pause of the process, drains by itself.
+	maxCapacityError = 2
+	// congestedIntervalLimit consecutive intervals above congestionFactor times the target start
+	// limiting. A shorter spike, such as a pause of the process, drains by itself.
+	congestionFactor       = 2
 	congestedIntervalLimit = 2
 	// minRate, in calls per second, is never refused: so little work cannot be the cause of a delay.
 	minRate = 50
 	// minBucketDepth, in calls, keeps the thresholds of heavy and light senders apart at low rates.
 	minBucketDepth = 30
-	// usageDecay gives usage a memory of about ten intervals.
-	usageDecay = 0.9
 	// retryOverbooking schedules retries faster than the rate, because jitter spreads them out and
 	// unused capacity is lost.
 	retryOverbooking = 3
@@ -46,7 +45,7 @@ type Request struct {
 var Invite = Request{Class: node.ClassInvite, Cost: 1}
 
 // Limiter admits registrations and invites at the rate that holds a queueing delay at its target.
-// It admits everything until the delay has stayed above the target.
+// It admits everything until the delay has stayed well above the target.
 //
 // While it limits, a request needs a fuller token bucket the more its class and its source have
 // recently been given. The heaviest users therefore absorb the refusals, and the shares converge to
@@ -77,13 +76,6 @@ type interval struct {
 	sampleCount        int
 	admittedCost       float64
 	refused            bool
-}
-
-// usage is the recently admitted cost.
-type usage struct {
-	total   float64
-	classes [node.ClassCount]float64
-	sources [256]float32
 }
 
 // NewLimiter returns a limiter that holds the delay at target.
@@ -125,15 +117,11 @@ func (l *Limiter) takeTokens(now clock.Time, request Request) bool {
 	depth := max(2*l.capacity*timing.AdmissionInterval.Seconds(), minBucketDepth)
 	l.tokens = min(l.tokens+l.rate*now.Sub(l.refillTime).Seconds(), depth)
 	l.refillTime = now
-	class, cost, source := request.Class, request.Cost, request.Source
-	recentShare := (l.usage.classes[class] + float64(l.usage.sources[source])) / (2 * (l.usage.total + cost))
-	if l.tokens < cost+recentShare*depth*0.75 {
+	if l.tokens < request.Cost+l.usage.getShare(request)*depth*0.75 {
 		return false
 	}
-	l.tokens -= cost
-	l.usage.total += cost
-	l.usage.classes[class] += cost
-	l.usage.sources[source] += float32(cost)
+	l.tokens -= request.Cost
+	l.usage.add(request)
 	return true
 }
 
@@ -152,7 +140,7 @@ func (l *Limiter) adjustRate(now clock.Time) {
 	case !l.IsLimiting():
 		admittedRate := l.interval.admittedCost / elapsed.Seconds()
 		l.congestedIntervals++
-		if l.interval.minDelay <= l.target || admittedRate <= minRate {
+		if l.interval.minDelay <= congestionFactor*l.target || admittedRate <= minRate {
 			l.congestedIntervals = 0
 		}
 		if l.congestedIntervals < congestedIntervalLimit {
@@ -171,14 +159,4 @@ func (l *Limiter) adjustRate(now clock.Time) {
 	l.capacity = max(l.capacity, minRate)
 	l.rate = max(l.capacity*(1-float64(max(excess, -drainTime/4))/float64(drainTime)), minRate)
 	l.usage.decay()
-}
-
-func (u *usage) decay() {
-	u.total *= usageDecay
-	for class := range u.classes {
-		u.classes[class] *= usageDecay
-	}
-	for source := range u.sources {
-		u.sources[source] *= usageDecay
-	}
 }

@@ -122,3 +122,17 @@ func TestRetryDelayGrowsWithTheBacklogUpToItsLimit(t *testing.T) {
 	}
 	require.Equal(t, timing.MaxOverloadRetryAfter, limiter.NewRefusal(0, registration).RetryAfter)
 }
+
+func TestFeedbackIsProportionalToUse(t *testing.T) {
+	var feedback Feedback
+	for index := range 10_000 {
+		request := Invite
+		if index%5 == 0 {
+			request.Source = 1
+		}
+		feedback.Record(clock.Time(index)*clock.Time(time.Millisecond), request)
+	}
+	for source, expected := range []time.Duration{time.Second, time.Second / 4, 0} {
+		require.InDelta(t, expected, feedback.GetDelay(time.Second, uint8(source)), float64(time.Second/50), "source %d", source)
+	}
+}

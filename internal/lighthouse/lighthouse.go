@@ -21,7 +21,7 @@ import (
 
 // refusalTarget is the delay above which a lighthouse refuses new work. Spines refuse on its behalf
 // before that.
-const refusalTarget = 5 * timing.AdmissionTarget
+const refusalTarget = 8 * timing.AdmissionTarget
 
 // Lighthouse implements node.Core.
 type Lighthouse struct {

@@ -1,6 +1,8 @@
 package portal
 
 import (
+	"time"
+
 	"github.com/vanterra/mist/internal/access"
 	"github.com/vanterra/mist/internal/clock"
 	"github.com/vanterra/mist/internal/node"
@@ -9,6 +11,9 @@ import (
 	"github.com/vanterra/mist/internal/wire"
 )
 
+// spineDelaySmoothing is the number of frames over which a portal averages the reports of the spines.
+const spineDelaySmoothing = 16
+
 // HandleFrame implements node.Core.
 func (p *Portal) HandleFrame(now clock.Time, frame node.Frame) {
 	var down wire.Down
@@ -16,6 +21,8 @@ func (p *Portal) HandleFrame(now clock.Time, frame node.Frame) {
 		p.Metrics.CountDrop("malformed_frame")
 		return
 	}
+	previous := p.getSpineDelay(now)
+	p.spineDelay, p.spineDelayTime = previous+(down.Delay-previous)/spineDelaySmoothing, now
 	token := (*wire.Token)(down.Route)
 	entry := p.attachments.findByDelivery(token.GetDelivery())
 	if entry == nil || token.GetBoot() != p.boot {
@@ -26,6 +33,14 @@ func (p *Portal) HandleFrame(now clock.Time, frame node.Frame) {
 		p.attachments.markRegistered(entry)
 	}
 	p.sendReply(now, entry, &access.Reply{Kind: access.MessageFrame, Flags: down.Flags, Deadline: frame.Deadline, Payload: down.Payload})
+}
+
+// getSpineDelay returns the delay above the relays, or zero if no recent frame has reported it.
+func (p *Portal) getSpineDelay(now clock.Time) time.Duration {
+	if now.Sub(p.spineDelayTime) > timing.AdmissionHold {
+		return 0
+	}
+	return p.spineDelay
 }
 
 // sendReply adds the portal's advice to reply and sends it.

@@ -4,6 +4,7 @@ package portal
 
 import (
 	"math"
+	"time"
 
 	"github.com/flynn/noise"
 	"github.com/prometheus/client_golang/prometheus"
@@ -54,10 +55,13 @@ type Portal struct {
 	// dropped keepalives.
 	hadBacklog bool
 
-	relayGate  *admission.Gate
-	quota      admission.Quota
-	throttle   admission.Throttle
-	sourceSeed uint64
+	relayGate *admission.Gate
+	// spineDelay is the smoothed wire.Down.Delay, as of spineDelayTime.
+	spineDelay     time.Duration
+	spineDelayTime clock.Time
+	quota          admission.Quota
+	throttle       admission.Throttle
+	sourceSeed     uint64
 
 	directory        []byte
 	directoryVersion uint64

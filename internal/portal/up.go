@@ -89,10 +89,10 @@ func (p *Portal) forwardUp(now clock.Time, entry *attachment, request *access.Re
 // here, so in a storm the refusals fall on handshakes and the phones that have paid for theirs finish.
 var costs = [node.ClassCount]float64{node.ClassControl: 3, node.ClassRegister: 0.3, node.ClassInvite: 1}
 
-// admit decides on new work by the delay of the portal and of its relays.
+// admit decides on new work by the queueing delay of the whole path to the lighthouses.
 func (p *Portal) admit(now clock.Time, from access.Endpoint, class node.Class) (wire.Refusal, bool) {
 	request := admission.Request{Class: class, Cost: costs[class], Source: p.hashSource(from)}
-	admitted := p.relayGate.Limiter.Admit(now, max(p.Network.GetQueueDelay(), p.relayGate.GetDelay()), request)
+	admitted := p.relayGate.Limiter.Admit(now, p.Network.GetQueueDelay()+p.relayGate.GetDelay()+p.getSpineDelay(now), request)
 	if class == node.ClassInvite {
 		p.throttle.Record(now, admitted)
 	}

@@ -1,11 +1,14 @@
 package spine
 
 import (
+	"time"
+
 	"github.com/vanterra/mist/internal/admission"
 	"github.com/vanterra/mist/internal/clock"
 	"github.com/vanterra/mist/internal/crypt"
 	"github.com/vanterra/mist/internal/handle"
 	"github.com/vanterra/mist/internal/node"
+	"github.com/vanterra/mist/internal/timing"
 	"github.com/vanterra/mist/internal/topology"
 	"github.com/vanterra/mist/internal/wire"
 )
@@ -32,8 +35,17 @@ func (s *Spine) forwardDown(now clock.Time, frame *node.Frame, down *wire.Down) 
 	if s.downlink.HasUplink {
 		s.sealHandle(s.downlink.Uplink[:], handle.KindUplink, &contents{group: frame.From.Group, key: phone.key})
 	}
-	header := wire.Down{Flags: down.Flags &^ wire.FlagRefusal, Route: phone.relayHandle}
+	header := wire.Down{Flags: down.Flags &^ wire.FlagRefusal, Delay: s.getRegionDelay(now, phone.group), Route: phone.relayHandle}
 	output := header.Append(s.output[:0], topology.Relay)
 	output = phone.key.Seal(output, crypt.Downlink, s.downlink.Append(s.plaintext[:0]), s.Random)
 	s.Network.Send(relay, frame.Class, frame.Deadline, output)
+}
+
+// getRegionDelay returns the delay that region is told. One slow lighthouse group adds nothing to it,
+// because a portal cannot tell that group's phones from the others.
+func (s *Spine) getRegionDelay(now clock.Time, region topology.GroupID) time.Duration {
+	if now.Sub(s.lighthouseDelayTime) >= timing.QueueDelayWindow {
+		s.lighthouseDelay, s.lighthouseDelayTime = s.lighthouseGates.GetMinDelay(), now
+	}
+	return s.feedback.GetDelay(s.Network.GetQueueDelay()+s.lighthouseDelay, uint8(region))
 }

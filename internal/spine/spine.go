@@ -4,6 +4,8 @@
 package spine
 
 import (
+	"time"
+
 	"github.com/vanterra/mist/internal/admission"
 	"github.com/vanterra/mist/internal/clock"
 	"github.com/vanterra/mist/internal/handle"
@@ -15,10 +17,10 @@ import (
 
 const (
 	// refusalTarget is the delay above which a spine refuses upward work.
-	refusalTarget = 3 * timing.AdmissionTarget
+	refusalTarget = 5 * timing.AdmissionTarget
 	// sheddingTarget is the delay of a region above which invites to it are dropped. A drop is the
 	// last resort, because the caller learns nothing from it.
-	sheddingTarget = 10 * timing.AdmissionTarget
+	sheddingTarget = 15 * timing.AdmissionTarget
 )
 
 // Spine implements node.Core.
@@ -31,6 +33,10 @@ type Spine struct {
 	limiter         *admission.Limiter
 	lighthouseGates admission.Gates
 	regionGates     admission.Gates
+	feedback        admission.Feedback
+	// lighthouseDelay is the delay that all lighthouse groups had at lighthouseDelayTime.
+	lighthouseDelay     time.Duration
+	lighthouseDelayTime clock.Time
 
 	// Scratch space, so that a frame costs no allocation.
 	envelope                       wire.SpineEnvelope

@@ -133,6 +133,22 @@ func TestInvitesToAnOverloadedRegionAreShedWithoutAReply(t *testing.T) {
 	}
 }
 
+func TestDelayIsReportedOnlyIfEveryLighthouseGroupIsSlow(t *testing.T) {
+	f := newFixture(t)
+	phone := f.register(&firstLighthouse)
+	getReportedDelay := func() time.Duration {
+		f.now = f.now.Add(time.Second)
+		f.sendDown(phone, &firstLighthouse, node.ClassInCall, 0)
+		var down wire.Down
+		require.True(t, down.Parse(f.network.TakeOne(t).Payload, topology.Relay))
+		return down.Delay
+	}
+	f.setDelay(&firstLighthouse, time.Second)
+	require.Zero(t, getReportedDelay())
+	f.setDelay(&secondLighthouse, 50*time.Millisecond)
+	require.InDelta(t, 50*time.Millisecond, getReportedDelay(), float64(time.Millisecond))
+}
+
 func FuzzHandleFrame(f *testing.F) {
 	f.Add(make([]byte, 300), uint8(node.ClassRegister))
 	f.Add(make([]byte, 300), uint8(node.ClassInvite))

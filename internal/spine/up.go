@@ -20,13 +20,13 @@ func (s *Spine) forwardUp(now clock.Time, frame *node.Frame, up *wire.Up) {
 	request := admission.Request{Class: frame.Class, Cost: costs[frame.Class], Source: uint8(frame.From.Group)}
 	isNewWork := frame.Class != node.ClassInCall
 	if isNewWork && !s.limiter.Admit(now, s.Network.GetQueueDelay(), request) {
-		s.refuse(frame, up, s.limiter.NewRefusal(now, request), "spine_overload")
+		s.refuse(now, frame, up, s.limiter.NewRefusal(now, request), "spine_overload")
 		return
 	}
 	phone, opened := s.openKey(frame.Class)
 	var uplink wire.SpineUplink
 	if !opened {
-		s.refuse(frame, up, wire.Refusal{Reason: wire.ReasonStaleKey}, "stale_spine_key")
+		s.refuse(now, frame, up, wire.Refusal{Reason: wire.ReasonStaleKey}, "stale_spine_key")
 		return
 	}
 	if plaintext, ok := phone.key.Open(s.plaintext[:0], crypt.Uplink, s.envelope.Sealed); !ok || !uplink.Parse(plaintext, frame.Class) {
@@ -44,8 +44,11 @@ func (s *Spine) forwardUp(now clock.Time, frame *node.Frame, up *wire.Up) {
 		return
 	}
 	if gate := s.lighthouseGates[phone.group]; isNewWork && !gate.Admit(now, request) {
-		s.refuse(frame, up, gate.NewRefusal(now, request), "lighthouse_group_overload")
+		s.refuse(now, frame, up, gate.NewRefusal(now, request), "lighthouse_group_overload")
 		return
+	}
+	if isNewWork {
+		s.feedback.Record(now, request)
 	}
 	s.sealHandle(s.spineHandle[:], handle.KindSpine, &contents{frame.From.Group, phone.key, up.Route})
 	up.Route, up.Payload = s.spineHandle[:], uplink.Payload
@@ -62,9 +65,9 @@ func (s *Spine) openKey(class node.Class) (contents, bool) {
 }
 
 // refuse answers along the frame's relay handle.
-func (s *Spine) refuse(frame *node.Frame, up *wire.Up, refusal wire.Refusal, metricReason string) {
+func (s *Spine) refuse(now clock.Time, frame *node.Frame, up *wire.Up, refusal wire.Refusal, metricReason string) {
 	s.Metrics.CountRefusal(metricReason)
 	refusal.Tag = up.Tag
-	down := wire.Down{Flags: wire.FlagRefusal, Route: up.Route, Payload: refusal.Append(s.plaintext[:0])}
+	down := wire.Down{Flags: wire.FlagRefusal, Delay: s.getRegionDelay(now, frame.From.Group), Route: up.Route, Payload: refusal.Append(s.plaintext[:0])}
 	s.Network.Send(frame.From.ID, node.ClassInCall, frame.Deadline, down.Append(s.output[:0], topology.Relay))
 }

@@ -207,9 +207,10 @@ const (
 
 // Admission.
 const (
-	// AdmissionTarget is the standing queueing delay above which a portal refuses new work. Levels
-	// above it tolerate multiples of it, so that the cheapest refusal comes first.
-	AdmissionTarget = 15 * time.Millisecond
+	// AdmissionTarget is the queueing delay, summed over the four levels, at which an overloaded portal
+	// holds it. It keeps routers that share CPUs just short of saturation (journal/admission.md). Higher
+	// levels tolerate multiples of it, so that the cheapest refusal comes first.
+	AdmissionTarget = 14 * time.Millisecond
 	// CommitDelayTarget is the age of the oldest uncommitted registration above which a lighthouse
 	// refuses new ones. It exceeds a round trip between distant replicas.
 	CommitDelayTarget = 500 * time.Millisecond
@@ -220,7 +221,7 @@ const (
 	// QuotaWindow is the period of per-attachment and per-identity quotas.
 	QuotaWindow = 3 * time.Second
 	// ThrottleDuration is how long a phone follows a portal's advice to throttle itself.
-	ThrottleDuration = 3 * time.Second
+	ThrottleDuration = 4 * time.Second
 	// MinRetryAfter and MaxOverloadRetryAfter bound the delay given to a registration or handshake that
 	// is refused for overload.
 	MinRetryAfter         = 300 * time.Millisecond

@@ -7,6 +7,8 @@
 package wire
 
 import (
+	"time"
+
 	"github.com/vanterra/mist/internal/codec"
 	"github.com/vanterra/mist/internal/handle"
 	"github.com/vanterra/mist/internal/node"
@@ -85,6 +87,9 @@ func (u *Up) Parse(source []byte, sender topology.Level) bool {
 // Down is a frame to a spine, relay or portal from the level above.
 type Down struct {
 	Flags Flags
+	// Delay is the queueing delay above the relays that the region's portals must act on. It starts at
+	// the spine.
+	Delay time.Duration
 	// Route is a handle.Spine for a spine, a handle.Relay for a relay and one Token for a portal.
 	Route   []byte
 	Payload []byte
@@ -92,6 +97,9 @@ type Down struct {
 
 func (d *Down) transcode(c *codec.Codec, receiver topology.Level) {
 	codec.Uint8(c, &d.Flags)
+	if receiver != topology.Spine {
+		c.Milliseconds(&d.Delay)
+	}
 	c.Slice(&d.Route, downRouteSizes[receiver])
 	c.Rest(&d.Payload)
 	c.Require(len(d.Payload) <= MaxPayloadSize)
