@@ -37,6 +37,11 @@ func TestOrderingConstraints(t *testing.T) {
 		{"a link is suspect before the next retransmission", LinkSuspectTimeout, InviteSchedule[1]},
 		{"a caller that gave up still responds to the last ANSWER", AnswerTimeout, CallLinger},
 		{"a peer's probe meets an unconfirmed hang-up", CallProbeInterval, UnconfirmedHangupLinger},
+		{"only a closed portal gives the longest retry delay", MaxOverloadRetryAfter, MaxRetryAfter},
+		{"a cookie outlives the longest wait for overload, with its jitter", MaxOverloadRetryAfter * 3 / 2, CookieLifetime},
+		{"a limiter sees a fresh delay in every interval", QueueDelayWindow, AdmissionInterval},
+		{"a limiter acts before queueing makes a link suspect", 2*AdmissionInterval + 2*AdmissionTarget, LinkSuspectTimeout},
+		{"a lease is renewed twice before it expires", 2 * LeaseRenewalInterval, ReadLease + 1},
 	} {
 		require.Less(t, constraint.shorter, constraint.longer, constraint.reason)
 	}
