@@ -23,7 +23,7 @@ const (
 	congestionFactor       = 2
 	congestedIntervalLimit = 2
 	// minRate, in calls per second, is never refused: so little work cannot be the cause of a delay.
-	minRate = 50
+	minRate = 100
 	// minBucketDepth, in calls, keeps the thresholds of heavy and light senders apart at low rates.
 	minBucketDepth = 30
 	// retryOverbooking schedules retries faster than the rate, because jitter spreads them out and

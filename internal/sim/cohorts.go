@@ -34,7 +34,7 @@ func newCohorts(load *workload.Workload, symbols *history.Symbols) cohorts {
 		enableCohort(&c.slowGroup, "slow_group", event.Action == workload.ActionSlow)
 		enableCohort(&c.largestCountry, "largest_country", event.Action == workload.ActionPowerCut)
 	}
-	enableCohort(&c.largestCountry, "largest_country", len(load.Floods) > 0)
+	enableCohort(&c.largestCountry, "largest_country", len(load.Floods) > 0 || load.Population.CountryZipf > 0)
 	enableCohort(&c.sharedAddress, "shared_address", load.Population.SharedAddress > 0)
 	return c
 }
