@@ -229,12 +229,15 @@ func checkScreening(t *testing.T, s *softphone, peer localphonetest.Member) {
 		default:
 		}
 	}
+	setBlocked := func(isBlocked bool) {
+		require.NoError(t, s.contacts.Edit(func(book *contacts.Book) error { return book.SetBlocked(peer.GetAddress(), isBlocked) }))
+	}
 	requireIgnored()
+	setBlocked(true)
 	require.Contains(t, s.register("Expires: 86400").Contact().Value(), "expires=3600")
-	require.Nil(t, s.register("Expires: 0").Contact())
 	requireIgnored()
-	require.NoError(t, s.contacts.Edit(func(book *contacts.Book) error { return book.SetBlocked(peer.GetAddress(), true) }))
-	s.register()
+	require.Nil(t, s.register("Expires: 0").Contact())
+	setBlocked(false)
 	requireIgnored()
 }
 
