@@ -1,6 +1,7 @@
 package client
 
 import (
+	"crypto/ed25519"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -28,23 +29,32 @@ func (p *Profile) Export() ([]byte, error) {
 // ImportProfile creates a profile for a new device from the result of [Profile.Export]. It never
 // replaces an identity. [Phone.Login] then moves the identity to this device.
 func ImportProfile(directory string, exported []byte) (*Profile, error) {
+	key, files, err := parseExport(exported)
+	if err != nil {
+		return nil, err
+	}
+	return createProfile(directory, key, files)
+}
+
+// parseExport returns the private key, and the contents of the profile's other files by name.
+func parseExport(exported []byte) (ed25519.PrivateKey, map[string][]byte, error) {
 	keyBlock, keyErr := extractBlock(exported, pki.KeyBlockType)
 	certificate, certificateErr := extractBlock(exported, membership.CertificateBlockType)
 	bootstrap, bootstrapErr := extractBlock(exported, topology.BootstrapBlockType)
 	if err := errors.Join(keyErr, certificateErr, bootstrapErr); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	key, err := pki.ParseKey(keyBlock)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if _, err := (&Profile{privateKey: identity.PrivateKey(key)}).parseCertificate(certificate); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if _, err := topology.ParseBootstrap(bootstrap); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return createProfile(directory, key, map[string][]byte{membershipFileName: certificate, bootstrapFileName: bootstrap})
+	return key, map[string][]byte{membershipFileName: certificate, bootstrapFileName: bootstrap}, nil
 }
 
 // extractBlock returns the first PEM block of blockType, without the text around it.

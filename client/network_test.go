@@ -3,6 +3,7 @@ package client_test
 import (
 	"bytes"
 	"context"
+	"io"
 	"net"
 	"net/netip"
 	"os"
@@ -150,18 +151,24 @@ func TestIPv6(t *testing.T) {
 	network := clustertest.Start(t, cluster.Options{})
 	portals := network.ListRouters(topology.Portal)
 	network.Kill(portals...)
+	var reservations []io.Closer
 	localphonetest.Publish(t, network, network.Path, func(portal *topology.RouterSpec) {
 		listener, err := net.ListenTCP("tcp6", &net.TCPAddr{IP: net.IPv6loopback})
 		require.NoError(t, err, "the test needs the IPv6 loopback address")
+		socket, err := net.ListenUDP("udp6", &net.UDPAddr{IP: net.IPv6loopback})
+		require.NoError(t, err)
 		address := netip.MustParseAddrPort(listener.Addr().String())
-		require.NoError(t, listener.Close())
-		portal.UDP, portal.WebSocketURL = []netip.AddrPort{address}, "wss://"+address.String()+"/"
+		portal.UDP, portal.WebSocketURL = []netip.AddrPort{netip.MustParseAddrPort(socket.LocalAddr().String())}, "wss://"+address.String()+"/"
+		reservations = append(reservations, listener, socket)
 		path := network.FindRouter(portal.Name).GetConfigPath()
 		config, err := bundle.ReadConfig(path)
 		require.NoError(t, err)
 		config.Listen.UDP, config.Listen.WebSocket = portal.UDP, address
 		require.NoError(t, tomlfile.Write(path, &config))
 	})
+	for _, reservation := range reservations {
+		require.NoError(t, reservation.Close())
+	}
 	require.NoError(t, network.Restart(portals...))
 	require.NoError(t, network.WaitUntilReady(localphonetest.NewContext(t)))
 

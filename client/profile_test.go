@@ -161,13 +161,13 @@ func TestDirectoryNeverRollsBack(t *testing.T) {
 	require.False(t, openTestStore(t, profile).isComplete())
 }
 
-func FuzzImportProfile(f *testing.F) {
+func FuzzParseExport(f *testing.F) {
 	f.Add(readTestFile(f, "testdata/v1/export.pem"))
 	f.Fuzz(func(t *testing.T, exported []byte) {
-		directory := t.TempDir()
-		_, importErr := ImportProfile(directory, exported)
-		_, openErr := OpenProfile(directory)
-		require.Equal(t, importErr == nil, openErr == nil)
+		if key, files, err := parseExport(exported); err == nil {
+			require.Len(t, key, ed25519.PrivateKeySize)
+			require.NotContains(t, string(files[membershipFileName])+string(files[bootstrapFileName]), "BEGIN PRIVATE KEY")
+		}
 	})
 }
 

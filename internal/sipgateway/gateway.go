@@ -111,20 +111,30 @@ func Listen(config Config) (*Gateway, error) {
 		return nil, err
 	}
 	configureLibrary()
-	tcp, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(config.Listen))
-	if err != nil {
-		return nil, err
+	g := &Gateway{config: config, authenticator: authenticator{password: config.Password}, lines: make(chan struct{}, config.MaxCalls)}
+	for attemptCount := 1; ; attemptCount++ {
+		err := g.bindSockets()
+		if err == nil {
+			return g, nil
+		}
+		// The free TCP port that the kernel selects for port 0 may be in use for UDP.
+		if config.Listen.Port() != 0 || attemptCount == maxBindAttemptCount {
+			return nil, err
+		}
 	}
-	address := netip.MustParseAddrPort(tcp.Addr().String())
-	udp, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(address))
-	if err != nil {
-		return nil, errors.Join(err, tcp.Close())
+}
+
+const maxBindAttemptCount = 16
+
+func (g *Gateway) bindSockets() (err error) {
+	if g.tcp, err = net.ListenTCP("tcp", net.TCPAddrFromAddrPort(g.config.Listen)); err != nil {
+		return err
 	}
-	return &Gateway{
-		config: config, address: address, udp: udp, tcp: tcp,
-		authenticator: authenticator{password: config.Password},
-		lines:         make(chan struct{}, config.MaxCalls),
-	}, nil
+	g.address = netip.MustParseAddrPort(g.tcp.Addr().String())
+	if g.udp, err = net.ListenUDP("udp", net.UDPAddrFromAddrPort(g.address)); err != nil {
+		return errors.Join(err, g.tcp.Close())
+	}
+	return nil
 }
 
 // GetAddress returns the address at which the gateway listens.

@@ -54,6 +54,7 @@ func TestGateway(t *testing.T) {
 		"outgoing failures":               checkOutgoingFailures,
 		"incoming failures":               checkIncomingFailures,
 		"re-INVITE":                       checkReinvite,
+		"crossed re-INVITEs":              checkCrossedReinvites,
 		"200 is repeated until the ACK":   checkRetransmission,
 		"an answer crosses the cancel":    checkAnswerCrossesCancel,
 		"screening and registration":      checkScreening,
@@ -194,6 +195,24 @@ func checkReinvite(t *testing.T, s *softphone, peer localphonetest.Member) {
 	s.expectResponse(200)
 	localphonetest.Receive(t, call.Done())
 	require.Equal(t, client.ReasonPeerHangup, call.GetEndReason())
+}
+
+func checkCrossedReinvites(t *testing.T, s *softphone, peer localphonetest.Member) {
+	invite, response, call := connectOutgoing(t, s, peer, "offer", "answer")
+	s.send(s.continueDialog(invite, response, sip.ACK, ""))
+	results := make(chan error, 1)
+	go func() {
+		_, err := call.Update(t.Context(), []byte("the peer's offer"))
+		results <- err
+	}()
+	request := s.expectRequest(sip.INVITE)
+	s.send(s.continueDialog(invite, response, sip.INVITE, "the softphone's offer"))
+	s.expectResponse(491)
+	s.respond(request, 200, "the softphone's answer")
+	s.expectRequest(sip.ACK)
+	require.NoError(t, localphonetest.Receive(t, results))
+	require.Equal(t, "the softphone's answer", string(call.GetPeerDescription()))
+	require.Empty(t, call.Offers())
 }
 
 func checkRetransmission(t *testing.T, s *softphone, peer localphonetest.Member) {
