@@ -48,7 +48,7 @@ and a spine as well. Only what most of them hold is exempt now.
 
 A threshold alone, such as 500 windows, would have been simpler, and would miss an 8-byte ID in a run of 100 phones. The
 planted test leaks exactly that. The threshold of four strings is slack: built with a threshold of one, the
-audit found nothing in three audits of `medium` in a row.
+audit found nothing in three audits of `medium` in a row, or in the 1,219 routers of `full`.
 
 Sampling windows by hash, to bound the index, was built first and dropped. It breaks up runs, so overlaps with constants
 could not be seen. The bound is on the number of portals instead, since a flaw of the protocol is in all of them.
@@ -68,4 +68,4 @@ not help, perhaps because the hypervisor's own pages are small. Indexing four of
 quadruple the filter; it was not built, since the routers are scanned in parallel and the audit is not on a critical path.
 
 A whole audit of those 118 routers takes 6 to 8 s. With a secrets file of 3 million identities and addresses it takes 18 s, of
-which reading the file is 7 s.
+which reading the file is about 7 s. All of `full` with 40,000 phones, 7.6 GiB, takes at most 24 s.
