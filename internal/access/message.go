@@ -53,6 +53,8 @@ type Request struct {
 	Deadline clock.Time
 	// OtherToken is the token of the phone's other attachment, or zero. Only ClassRegister has it.
 	OtherToken wire.Token
+	// RelayGeneration is the region's key generation in the phone's directory. Only ClassRegister has it.
+	RelayGeneration uint8
 	// Payload is a wire.SpineEnvelope.
 	Payload []byte
 }
@@ -70,6 +72,7 @@ func (r *Request) transcode(c *codec.Codec) {
 		codec.Uint64(c, &r.Deadline)
 		if r.Class == node.ClassRegister {
 			c.Array(r.OtherToken[:])
+			codec.Uint8(c, &r.RelayGeneration)
 		}
 		c.Rest(&r.Payload)
 		c.Require(r.Class != node.ClassControl && r.Class < node.ClassCount)

@@ -5,6 +5,7 @@ import (
 	"crypto/cipher"
 	"fmt"
 	"reflect"
+	"slices"
 
 	"github.com/vanterra/mist/internal/crypt"
 )
@@ -41,17 +42,20 @@ type Keyring struct {
 type epochKey struct {
 	header [headerSize]byte
 	aead   cipher.AEAD
+	// isUpcoming marks this epoch's key of a generation after the one that seals.
+	isUpcoming bool
 }
 
 // kindLabels is the associated data of each kind.
 var kindLabels = [...]byte{0, 1, 2, 3, 4, 5, 6, 7}
 
 // Load replaces the keys. The keyring then seals under the given generation at epoch, and opens
-// every generation in secrets from epoch - 1 to epoch + 1, which tolerates unequal wall clocks within
-// the group. On an error the keyring is unchanged.
+// every generation in secrets, which is ordered from the oldest, from epoch - 1 to epoch + 1. That
+// tolerates unequal wall clocks within the group. On an error the keyring is unchanged.
 func (k *Keyring) Load(secrets []Secret, generation uint8, epoch uint64) error {
 	loaded := Keyring{privateKeys: make(map[uint8]*crypt.PrivateKey, len(secrets))}
 	for _, secret := range secrets {
+		isUpcoming := loaded.privateKeys[generation] != nil
 		loaded.privateKeys[secret.Generation] = crypt.NewPrivateKey(secret.ExchangeSeed)
 		current := max(epoch, secret.Epoch)
 		for secret.Ratchet(max(current, 1) - 1); secret.Epoch <= current+1; secret.Ratchet(secret.Epoch + 1) {
@@ -59,6 +63,7 @@ func (k *Keyring) Load(secrets []Secret, generation uint8, epoch uint64) error {
 			if err != nil {
 				return err
 			}
+			key.isUpcoming = isUpcoming && secret.Epoch == current
 			loaded.keys = append(loaded.keys, key)
 			if secret.Generation == generation && secret.Epoch == current {
 				loaded.keys[0], loaded.keys[len(loaded.keys)-1] = key, loaded.keys[0]
@@ -97,12 +102,26 @@ func newEpochKey(secret *Secret) (epochKey, error) {
 	if err != nil {
 		return epochKey{}, fmt.Errorf("prepare handle key: %w", err)
 	}
-	return epochKey{[headerSize]byte{secret.Generation, byte(secret.Epoch)}, aead}, nil
+	return epochKey{header: [headerSize]byte{secret.Generation, byte(secret.Epoch)}, aead: aead}, nil
 }
 
 // Seal overwrites handle, whose length must be len(contents) + Overhead.
 func (k *Keyring) Seal(handle []byte, kind Kind, contents []byte, random *crypt.Random) {
-	key := &k.keys[0]
+	k.keys[0].seal(handle, kind, contents, random)
+}
+
+// SealForGeneration is Seal for a phone whose directory names generation. Portals may announce a
+// generation before this router is told to use it. The phone then replaces its handles for the last
+// time, so they must not be sealed under the key that is about to be retired.
+func (k *Keyring) SealForGeneration(generation uint8, handle []byte, kind Kind, contents []byte, random *crypt.Random) {
+	index := slices.IndexFunc(k.keys, func(key epochKey) bool { return key.isUpcoming && key.header[0] == generation })
+	k.keys[max(index, 0)].seal(handle, kind, contents, random)
+}
+
+// GetGeneration returns the generation under which handle is sealed.
+func GetGeneration(handle []byte) uint8 { return handle[0] }
+
+func (key *epochKey) seal(handle []byte, kind Kind, contents []byte, random *crypt.Random) {
 	copy(handle, key.header[:])
 	nonce := handle[headerSize : headerSize+nonceSize]
 	random.Fill(nonce)

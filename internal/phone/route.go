@@ -50,7 +50,7 @@ func (p *Phone) sendSubmission(now clock.Time, via path, submission *signaling.S
 func (p *Phone) sendFrame(now clock.Time, via path, r *route, class node.Class, payload []byte) {
 	a := &p.attachments[via.attachmentIndex]
 	request := access.Request{
-		Kind: access.MessageFrame, Class: class, Flags: via.flags, SpineGroup: r.spineGroup, Tag: via.tag,
+		Kind: access.MessageFrame, Class: class, Flags: via.flags, SpineGroup: r.spineGroup, RelayGeneration: r.relayGeneration, Tag: via.tag,
 		Deadline: a.bounds.GetEarliest(now.Add(timing.FrameLifetime)), Payload: payload,
 	}
 	if otherIndex := 1 - via.attachmentIndex; class == node.ClassRegister && r.attachments.contains(otherIndex) {

@@ -81,7 +81,10 @@ func (p *Portal) forwardUp(now clock.Time, entry *attachment, request *access.Re
 
 	token := wire.NewToken(p.view.Self.ID, p.boot, entry.delivery)
 	route := append(append(p.plaintext[:0], token[:]...), request.OtherToken[:]...)
-	up := wire.Up{Flags: request.Flags, SpineGroup: request.SpineGroup, Tag: request.Tag, Route: route, Payload: request.Payload}
+	up := wire.Up{
+		Flags: request.Flags, SpineGroup: request.SpineGroup, RelayGeneration: request.RelayGeneration,
+		Tag: request.Tag, Route: route, Payload: request.Payload,
+	}
 	p.Network.Send(relay, request.Class, min(request.Deadline, now.Add(timing.FrameLifetime)), up.Append(p.output[:0], topology.Portal))
 }
 

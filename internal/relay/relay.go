@@ -63,7 +63,7 @@ func (r *Relay) forwardUp(frame *node.Frame, up *wire.Up) {
 		r.Network.Send(frame.From.ID, node.ClassInCall, frame.Deadline, r.output)
 		return
 	}
-	r.keyring.Seal(r.handle[:], handle.KindRelay, up.Route, r.Random)
+	r.keyring.SealForGeneration(up.RelayGeneration, r.handle[:], handle.KindRelay, up.Route, r.Random)
 	up.Route = r.handle[:]
 	r.output = up.Append(r.output[:0], topology.Relay)
 	r.Network.Send(spine, frame.Class, frame.Deadline, r.output)

@@ -23,10 +23,10 @@ func (h *contents) transcode(c *codec.Codec) {
 	c.Rest(&h.relayHandle)
 }
 
-func (s *Spine) sealHandle(destination []byte, kind handle.Kind, plaintext *contents) {
+func (s *Spine) sealHandle(generation uint8, destination []byte, kind handle.Kind, plaintext *contents) {
 	encoder := codec.NewEncoder(s.sealedContents[:0])
 	plaintext.transcode(&encoder)
-	s.keyring.Seal(destination, kind, encoder.GetBytes(), s.Random)
+	s.keyring.SealForGeneration(generation, destination, kind, encoder.GetBytes(), s.Random)
 }
 
 // openHandle returns contents whose relayHandle is valid until the next call.

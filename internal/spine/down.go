@@ -33,7 +33,7 @@ func (s *Spine) forwardDown(now clock.Time, frame *node.Frame, down *wire.Down) 
 
 	s.downlink = wire.SpineDownlink{HasUplink: down.Flags.Has(wire.FlagRegistered), Payload: down.Payload}
 	if s.downlink.HasUplink {
-		s.sealHandle(s.downlink.Uplink[:], handle.KindUplink, &contents{group: frame.From.Group, key: phone.key})
+		s.sealHandle(handle.GetGeneration(down.Route), s.downlink.Uplink[:], handle.KindUplink, &contents{group: frame.From.Group, key: phone.key})
 	}
 	header := wire.Down{Flags: down.Flags &^ wire.FlagRefusal, Delay: s.getRegionDelay(now, phone.group), Route: phone.relayHandle}
 	output := header.Append(s.output[:0], topology.Relay)

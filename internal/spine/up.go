@@ -50,7 +50,7 @@ func (s *Spine) forwardUp(now clock.Time, frame *node.Frame, up *wire.Up) {
 	if isNewWork {
 		s.feedback.Record(now, request)
 	}
-	s.sealHandle(s.spineHandle[:], handle.KindSpine, &contents{frame.From.Group, phone.key, up.Route})
+	s.sealHandle(s.envelope.Generation, s.spineHandle[:], handle.KindSpine, &contents{frame.From.Group, phone.key, up.Route})
 	up.Route, up.Payload = s.spineHandle[:], uplink.Payload
 	s.Network.Send(lighthouse, frame.Class, frame.Deadline, up.Append(s.output[:0], topology.Spine))
 }

@@ -48,6 +48,9 @@ type Up struct {
 	Flags Flags
 	// SpineGroup is the phone's spine group. Only a portal sends it.
 	SpineGroup topology.GroupID
+	// RelayGeneration is the region's key generation in a registering phone's directory. Only a portal
+	// sends it.
+	RelayGeneration uint8
 	// Tag is the phone's reference for a Refusal. It ends at the spine.
 	Tag uint32
 	// Route is two Tokens from a portal, a handle.Relay from a relay and a handle.Spine from a spine.
@@ -60,6 +63,7 @@ func (u *Up) transcode(c *codec.Codec, sender topology.Level) {
 	c.Require(u.Flags&^FlagRetransmission == 0)
 	if sender == topology.Portal {
 		codec.Uint16(c, &u.SpineGroup)
+		codec.Uint8(c, &u.RelayGeneration)
 	}
 	if sender != topology.Spine {
 		codec.Uint32(c, &u.Tag)

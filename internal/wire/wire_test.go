@@ -20,7 +20,7 @@ type vector struct {
 func getVectors() []vector {
 	token := NewToken(7, 8, 9)
 	return []vector{
-		{"Up frame", (&Up{Flags: FlagRetransmission, SpineGroup: 2, Tag: 3, Route: append(token[:], make([]byte, TokenSize)...), Payload: []byte("mist")}).Append(nil, topology.Portal)},
+		{"Up frame", (&Up{Flags: FlagRetransmission, SpineGroup: 2, RelayGeneration: 5, Tag: 3, Route: append(token[:], make([]byte, TokenSize)...), Payload: []byte("mist")}).Append(nil, topology.Portal)},
 		{"Down frame", (&Down{Flags: FlagRefusal, Delay: 20 * time.Millisecond, Route: token[:], Payload: (&Refusal{ReasonOverload, 3, time.Second}).Append(nil)}).Append(nil, topology.Portal)},
 		{"Spine envelope", (&SpineEnvelope{Generation: 1, Encapsulation: crypt.Encapsulation(codectest.Repeat(0xee, 32)), Sealed: []byte("mist")}).Append(nil, node.ClassRegister)},
 	}
