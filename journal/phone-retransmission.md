@@ -76,3 +76,17 @@ With only the lighthouse leader cut off, no attempt missed in any variant.
   so the second copy within 100 ms draws nothing, outside the urgent window above.
 - A throttled attempt ends before any public-key operation: 590 µs for both phones' handshakes (`BenchmarkCallHandshake`,
   busy machine) would otherwise be 19 cores at 32,000 attempts/s.
+
+## On real processes
+
+One run each, on a 32-core machine that other work kept at a load average of 30 to 200, so the delays are upper bounds.
+
+| Workload | Eligible attempts | Ring success, worst window | Post-dial p99 |
+| --- | --- | --- | --- |
+| `smoke.toml` | 2,227 | 100% | 10 ms |
+| `faults.toml` | 53,859 | 100% | 415 ms |
+| `crisis.toml`, `medium` | 97,200 | 99.973% | 754 ms |
+
+The first two ran before the routers' probes and the repeated refused invite. The two misses that the third listed were
+`busy` within 130 ms, 55 ms apart, in the largest country, 5 s after the crash of one of its portals and relays and during
+its reboot storm: too early for a repetition, so a portal was advising throttling.
