@@ -44,7 +44,9 @@ Neither should need a rate, since capacity ranges from one CPU to 1,219 routers.
 | **Window = completion rate × latency budget** | Chosen. It cannot exceed what the routers complete within the budget, whether they queue or refuse. |
 
 The first two were rejected by reasoning and not built. On `small`, the setup holds its p50 at 87 to 103 ms for a budget of
-about 100 ms. Timeouts widen the roll call's window, or a dead lighthouse group would stretch it to many minutes.
+about 100 ms. The same rule failed in the roll call after `overload.toml`: it crawled at 45 identities per second with idle routers. The
+window shrinks whenever latency exceeds the budget, whatever the cause. The roll call sees refusals, so its window now also grows
+by 200 attempts for each second without one.
 
 The roll call pairs callers and callees on the same worker, so it knows without a race that the callee is in no other call.
 Dedicated caller identities were the alternative, but they would appear in the history as phones that the workload never had.

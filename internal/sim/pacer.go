@@ -17,25 +17,25 @@ const (
 // pacer bounds the operations in flight, so that they complete as fast as the routers admit them and
 // no faster. The window is the measured completion rate times a latency budget (Little's law): it
 // grows while operations take less than the budget, and it cannot exceed what the routers serve
-// within the budget, whether they queue the excess or refuse it. The zero value admits nothing.
+// within the budget, whether they queue the excess or refuse it.
 type pacer struct {
 	// slack is the budget beyond twice the least latency.
-	slack             time.Duration
-	minLatency        time.Duration
-	window, minWindow int
-	intervalStart     clock.Time
-	completionCount   int
+	slack           time.Duration
+	minLatency      time.Duration
+	window          int
+	intervalStart   clock.Time
+	completionCount int
 }
 
 func newPacer(now clock.Time, queueingDelay time.Duration, network workload.Network) pacer {
 	return pacer{
 		slack:      queueingDelay + 2*network.Jitter + time.Duration(network.Loss/(1-network.Loss)*float64(lossPenalty)),
-		minLatency: time.Hour, minWindow: minPacerWindow, intervalStart: now,
+		minLatency: time.Hour, intervalStart: now,
 	}
 }
 
 // admit reports whether another operation may start.
-func (p *pacer) admit(inFlightCount int) bool { return inFlightCount < max(p.window, p.minWindow) }
+func (p *pacer) admit(inFlightCount int) bool { return inFlightCount < max(p.window, minPacerWindow) }
 
 func (p *pacer) observeCompletion(now clock.Time, latency time.Duration) {
 	p.minLatency = min(p.minLatency, latency)
@@ -45,6 +45,3 @@ func (p *pacer) observeCompletion(now clock.Time, latency time.Duration) {
 		p.intervalStart, p.completionCount = now, 0
 	}
 }
-
-// observeTimeout widens the window, since operations that get no response would otherwise fill it.
-func (p *pacer) observeTimeout() { p.minWindow += minPacerWindow }

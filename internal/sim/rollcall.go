@@ -14,6 +14,9 @@ const (
 	minRollCallTimeout = 10 * time.Second
 	// rollCallQueueingDelay is the queueing delay that the roll call aims for.
 	rollCallQueueingDelay = 10 * time.Millisecond
+	// rollCallGrowth is how many more attempts may be in flight after each second without a refusal.
+	// The pacer alone would crawl if attempts are slow for another reason than load, such as timeouts.
+	rollCallGrowth = 200
 	// An attempt that ends as busy is repeated, since a refusal shows nothing about the binding.
 	rollCallRetryDelay  = time.Second
 	maxRollCallAttempts = 30
@@ -23,6 +26,8 @@ const (
 // worker, so it knows without a race that neither is in another call.
 type rollCall struct {
 	pacer pacer
+	// lastRefusal is the time of the last busy outcome, or of the start.
+	lastRefusal clock.Time
 	// queue holds the indexes of the users that are yet to be invited.
 	queue                        []uint32
 	inFlightCount, retryingCount int
@@ -32,8 +37,9 @@ func (r *rollCall) getRemainingCount() int { return len(r.queue) + r.inFlightCou
 
 // continueRollCall starts attempts, and reports whether it could start more at once.
 func (w *worker) continueRollCall() bool {
+	extraCount := int(w.now.Sub(w.rollCall.lastRefusal).Seconds() * rollCallGrowth / float64(w.workerCount*w.shardCount))
 	for range startBatchSize {
-		if len(w.rollCall.queue) == 0 || !w.rollCall.pacer.admit(w.rollCall.inFlightCount) {
+		if len(w.rollCall.queue) == 0 || !w.rollCall.pacer.admit(w.rollCall.inFlightCount-extraCount) {
 			return false
 		}
 		calleeIndex := w.rollCall.queue[0]
@@ -79,9 +85,9 @@ func (w *worker) finishRollCallAttempt(call *call, outcome phone.Outcome) {
 	w.reserveUser(calleeIndex, false)
 	switch outcome {
 	case phone.OutcomeBusy:
+		w.rollCall.lastRefusal = w.now
 		w.retryRollCall(calleeIndex)
 	case phone.OutcomeTimedOut:
-		w.rollCall.pacer.observeTimeout()
 	default:
 		w.rollCall.pacer.observeCompletion(w.now, w.now.Sub(call.startTime))
 	}
