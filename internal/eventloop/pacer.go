@@ -20,10 +20,11 @@ var periods = [...]struct {
 	lowerBelow, raiseAbove float64
 }{
 	{0, 0, 0.80},
-	{timing.MaxBatchPeriod / 16, 0.45, 0.60},
-	{timing.MaxBatchPeriod / 8, 0.45, 0.55},
+	{timing.MaxBatchPeriod / 32, 0.45, 0.75},
+	{timing.MaxBatchPeriod / 16, 0.55, 0.70},
+	{timing.MaxBatchPeriod / 8, 0.55, 0.62},
 	// Beyond this step the gain is small unless dozens of routers share each CPU.
-	{timing.MaxBatchPeriod / 4, 0.45, 0.92},
+	{timing.MaxBatchPeriod / 4, 0.50, 0.92},
 	{timing.MaxBatchPeriod / 2, 0.80, 0.95},
 	{timing.MaxBatchPeriod, 0.85, 1},
 }
