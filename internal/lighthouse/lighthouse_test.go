@@ -76,6 +76,17 @@ func TestForwardToAnotherGroupNamesNeitherParty(t *testing.T) {
 	}
 }
 
+func TestPlainBoxStaysInItsGroup(t *testing.T) {
+	f := newFixture(t)
+	caller, callee := f.register(f.newPhone(1), full), f.register(f.newPhone(2), full)
+	invite := f.newInvite(callee)
+	invite.Callee, invite.CalleeGroup = signaling.NewPlainBox(callee.privateKey.GetID(), f.Random), otherLighthouse.Group
+	f.submit(caller, node.ClassInvite, invite)
+	invite.CalleeGroup = 1
+	f.submit(caller, node.ClassInvite, invite)
+	require.Equal(t, signaling.KindInvite, f.takeDelivery(callee).Kind, "only the second invite may be sent")
+}
+
 func TestPeerHandleFollowsARoamAndEndsWithTheTenure(t *testing.T) {
 	f := newFixture(t)
 	caller, callee := f.register(f.newPhone(1), full), f.register(f.newPhone(2), full)

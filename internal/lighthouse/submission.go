@@ -79,6 +79,11 @@ func (l *Lighthouse) sendForward(now clock.Time, group topology.GroupID, deadlin
 		l.deliverForward(now, group, deadline)
 		return
 	}
+	// A client with this bug shows its callees to its own group. Its calls must fail, so that it is fixed.
+	if l.forward.Kind == signaling.KindInvite && l.forward.Callee.IsPlain() {
+		l.Metrics.CountDrop("invalid_box")
+		return
+	}
 	lighthouse, found := l.Network.Select(topology.Lighthouse, group, l.forward.Flags.GetPolicy(node.SelectNearest))
 	if !found {
 		l.Metrics.CountDrop("no_lighthouse")

@@ -118,11 +118,18 @@ func (p *Phone) sendBlindCancel(now clock.Time, c *call, via path) {
 	p.sendByIdentity(now, c, via, &body{form: formCancel, id: c.id, secret: c.invite.secret})
 }
 
+func (p *Phone) createBox(groupKey topology.GroupKey, callee identity.ID) (signaling.Box, error) {
+	if self := p.config.PrivateKey.GetID(); getLighthouseKey(p.directory, &self).ID == groupKey.ID {
+		return signaling.NewPlainBox(callee, p.host.config.Random), nil
+	}
+	return signaling.SealBox(groupKey, callee, p.host.config.Random)
+}
+
 // sendByIdentity stamps the age and the deadline from the same clock reading, as the age rule requires.
 func (p *Phone) sendByIdentity(now clock.Time, c *call, via path, b *body) {
 	invite := c.invite
 	if groupKey := getLighthouseKey(p.directory, &invite.callee); groupKey != invite.groupKey {
-		box, err := signaling.SealBox(groupKey, invite.callee, p.host.config.Random)
+		box, err := p.createBox(groupKey, invite.callee)
 		if err != nil {
 			return // The directory holds an invalid group key, so the attempt times out.
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/vanterra/mist/internal/access"
 	"github.com/vanterra/mist/internal/codec/codectest"
 	"github.com/vanterra/mist/internal/crypt"
+	"github.com/vanterra/mist/internal/handle"
 	"github.com/vanterra/mist/internal/identity"
 	"github.com/vanterra/mist/internal/node"
 	"github.com/vanterra/mist/internal/node/nodetest"
@@ -47,6 +48,17 @@ func TestBoxOpensOnlyUnmodified(t *testing.T) {
 		_, opened = modified.Open(keyring)
 		require.False(t, opened, "byte %d", index)
 	}
+}
+
+func TestPlainBoxNeedsNoKeyAndIsFresh(t *testing.T) {
+	box := NewPlainBox(identity.ID{9}, crypt.NewRandom())
+	callee, opened := box.Open(new(handle.Keyring))
+	require.True(t, opened)
+	require.Equal(t, identity.ID{9}, callee)
+	require.NotEqual(t, box, NewPlainBox(identity.ID{9}, crypt.NewRandom()))
+	box[len(box)-1] = 1
+	_, opened = box.Open(new(handle.Keyring))
+	require.False(t, opened)
 }
 
 func TestSignatureIsBoundToTheLayerKey(t *testing.T) {
