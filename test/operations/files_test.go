@@ -65,9 +65,9 @@ func TestBadInputExitsWithItsCause(t *testing.T) {
 	mustRunMist(t, "authority", "init", "--dir", directory)
 	state := readFile(t, directory, "authority.json")
 	for arguments, expected := range map[string]string{
-		"init":                                     "already holds an authority",
-		"bogus":                                    "unknown command",
-		"sign ../../deploy/topology.toml":          `router "lighthouse-a-1": is not enrolled`,
+		"init":                            "already holds an authority",
+		"bogus":                           "unknown command",
+		"sign ../../deploy/topology.toml": `router "lighthouse-a-1": is not enrolled`,
 		"sign ../../deploy/topology.toml --days 0": "--days: is 0",
 		"enroll testdata/v1/member.request":        `expected "CERTIFICATE REQUEST"`,
 		"enroll testdata/v1/portal-de-1.request x": "x: no such file",

@@ -3,6 +3,7 @@ package operations
 import (
 	"bufio"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -21,12 +22,12 @@ import (
 	"github.com/vanterra/mist/internal/topology"
 )
 
-var runsLoad = flag.Bool("load", false, "measure each procedure under `mist sim` load; needs an idle machine and takes minutes")
+var phoneCount = flag.Int("phones", 0, "measure each procedure under the load of this many simulated phones; needs an idle machine")
 
-// loadWorkload is the load of workloads/faults.toml. The procedure starts with the second phase.
+// loadWorkload, with 30,000 phones, is the load of workloads/faults.toml. The procedure starts with the second phase.
 const loadWorkload = `
 seed = 7
-phones = 30000
+phones = %[1]d
 [population]
 country_zipf = 0.8
 callee_zipf = 0.5
@@ -38,18 +39,20 @@ timeout = "10s"
 [[phase]]
 name = "before"
 duration = "5s"
-calls_per_second = 400
+calls_per_second = %[2]d
 roam_per_minute = 0.2
 [[phase]]
 name = "procedure"
-duration = "%s"
-calls_per_second = 400
+duration = "%[3]s"
+calls_per_second = %[2]d
 roam_per_minute = 0.2
 device_swap_per_minute = 0.02
 `
 
 const (
 	minRingSuccess = 0.999
+	// phonesPerCallRate is the number of phones for each call per second.
+	phonesPerCallRate = 75
 	// loadAfterProcedure is the least time for which the load must outlast a procedure.
 	loadAfterProcedure = 10 * time.Second
 )
@@ -57,8 +60,8 @@ const (
 var smallShape = topology.Shape{LighthouseGroups: 2, SpineGroups: 2, SpinesPerGroup: 2, Regions: 4, RelaysPerRegion: 2, PortalsPerRegion: 3}
 
 func TestProceduresUnderLoad(t *testing.T) {
-	if !*runsLoad {
-		t.Skip("run with -load")
+	if *phoneCount == 0 {
+		t.Skip("run with -phones 30000")
 	}
 	const day = topology.DefaultHandleEpoch
 	for name, test := range map[string]struct {
@@ -84,10 +87,9 @@ func (n *network) runUnderLoad(procedure func(*network), duration time.Duration)
 	// An operator cannot see phones, and waits for as long as the protocol gives them.
 	n.waitForPhones = func() { time.Sleep(timing.KeepaliveInterval + timing.KeyRefreshWindow + timing.FrameLifetime) }
 	workloadPath, reportPath := filepath.Join(directory, "workload.toml"), filepath.Join(directory, "report.json")
-	require.NoError(t, os.WriteFile(workloadPath, fmt.Appendf(nil, loadWorkload, duration), 0o600))
-	var summary strings.Builder
+	require.NoError(t, os.WriteFile(workloadPath, fmt.Appendf(nil, loadWorkload, *phoneCount, *phoneCount/phonesPerCallRate, duration), 0o600))
 	simulator := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), "sim", workloadPath, "--cluster", n.Path, "--report", reportPath)
-	simulator.Stdout = &summary
+	simulator.Stdout = t.Output()
 	progress, err := simulator.StderrPipe()
 	require.NoError(t, err)
 	require.NoError(t, simulator.Start())
@@ -100,18 +102,18 @@ func (n *network) runUnderLoad(procedure func(*network), duration time.Duration)
 	n.waitUntilHealthy()
 	elapsed := time.Since(start)
 
-	diagnostics, err := io.ReadAll(progress)
-	require.NoError(t, err)
-	require.NoError(t, simulator.Wait(), "%s%s", diagnostics, &summary)
+	t.Logf("the procedure took %.0f s", elapsed.Seconds())
+	_, err = io.Copy(t.Output(), progress)
+	require.NoError(t, errors.Join(err, simulator.Wait()))
 	encoded, err := os.ReadFile(reportPath)
 	require.NoError(t, err)
 	var result report.Report
 	require.NoError(t, json.Unmarshal(encoded, &result))
 	phase := result.Phases[1]
-	t.Logf("took %.0f s; %d violations; %d attempts; ring success %.5f, worst window %.5f; post-dial p99 %.0f ms, max %.0f ms",
-		elapsed.Seconds(), result.Violations, phase.Attempts, phase.RingSuccess, phase.WorstWindowRingSuccess,
+	t.Logf("%d violations; %d attempts; ring success %.5f, worst window %.5f; post-dial p99 %.0f ms, max %.0f ms",
+		result.Violations, phase.Attempts, phase.RingSuccess, phase.WorstWindowRingSuccess,
 		phase.PostDialMilliseconds.P99, phase.PostDialMilliseconds.Max)
 	require.Less(t, elapsed, duration-loadAfterProcedure, "the load ended too early to judge the procedure")
 	require.Zero(t, result.Violations)
-	require.GreaterOrEqual(t, phase.WorstWindowRingSuccess, minRingSuccess, "%s%+v", &summary, phase.Misses)
+	require.GreaterOrEqual(t, phase.WorstWindowRingSuccess, minRingSuccess, "%+v", phase.Misses)
 }

@@ -64,9 +64,13 @@ func markSourcesAsInputs(root string) error {
 	return nil
 }
 
-// BuildBinary returns the path of a mist binary of the current sources.
+// BuildBinary returns the path of a mist binary of the current sources. The environment variable
+// MIST_TEST_BINARY names another, such as a release build.
 func BuildBinary(tb testing.TB) string {
 	tb.Helper()
+	if path := os.Getenv("MIST_TEST_BINARY"); path != "" {
+		return path
+	}
 	path, err := buildOnce()
 	require.NoError(tb, err)
 	return path
