@@ -160,9 +160,14 @@ func (p *Phone) advanceAttachments(now clock.Time) {
 	}
 }
 
-// retireAttachment replaces a working attachment, but not while the binding depends on it alone.
+// retireAttachment replaces a working attachment, but not while the binding depends on it alone, or
+// while the driver has yet to leave a region that the directory no longer lists.
 func (p *Phone) retireAttachment(now clock.Time, index int) {
-	if p.binding.attachments == 1<<index {
+	isRegionRemoved := len(getPortals(p.directory, p.region)) == 0
+	if isRegionRemoved {
+		p.emitEvent(Event{Kind: EventUnreachable})
+	}
+	if isRegionRemoved || p.binding.attachments == 1<<index {
 		p.attachments[index].retireTimer = now.Add(timing.ReplacementJitter)
 		return
 	}

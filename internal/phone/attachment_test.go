@@ -174,6 +174,17 @@ func TestNoDownloadWithoutReason(t *testing.T) {
 	}
 }
 
+func TestRemovedRegionIsReportedWhileItStillWorks(t *testing.T) {
+	f, _ := newRegisteredFixture(t)
+	portals, directory := f.phone.GetPortals(), newDirectory()
+	directory.Regions[0].ID = 9
+	f.host.SetDirectory(directory)
+	f.phone.Advance(f.now)
+	f.run(2 * timing.ReplacementJitter)
+	require.Contains(t, f.takeEvents(), "unreachable")
+	require.Equal(t, portals, f.phone.GetPortals())
+}
+
 func TestPhoneLeavesAPortalThatTheDirectoryRemoves(t *testing.T) {
 	f, _ := newRegisteredFixture(t)
 	removed, directory := f.phone.GetPortals()[0], newDirectory()
