@@ -74,12 +74,15 @@ func TestBadUpdateChangesNothing(t *testing.T) {
 	valid := issueUpdate()
 	corruptSecret := bytes.Clone(valid)
 	corruptSecret[60] = map[bool]byte{true: 'B', false: 'A'}[corruptSecret[60] == 'A']
+	withoutSecrets, err := bundle.DecodeContents(valid)
+	require.NoError(t, err)
+	withoutSecrets.Secrets = nil
 	updates := map[string][]byte{
 		"rollback refused: bundle has topology version 2, and version 3 is installed": older,
 		"another router's key":              readFile(t, other, bundle.UpdateFile),
 		"truncated or corrupt":              valid[:len(valid)-40],
 		"checksum of a group secret":        corruptSecret,
-		"no group secret":                   valid[bytes.Index(valid, []byte("-----BEGIN CERT")):],
+		"no group secret":                   withoutSecrets.Encode(),
 		"expired at":                        issueUpdate(authoritytest.SetValidity(time.Now().Add(-2*day), time.Now().Add(-day))),
 		"not yet valid":                     issueUpdate(authoritytest.SetValidity(time.Now().Add(day), time.Now().Add(2*day))),
 		"not signed by a trusted authority": issueFromOtherAuthority(t, network, router),
@@ -99,7 +102,7 @@ func TestBadUpdateChangesNothing(t *testing.T) {
 
 	require.NoError(t, os.Remove(filepath.Join(router.Directory, bundle.UpdateFile)))
 	writeFile(t, router, bundle.InstalledFile, older)
-	_, err := running.Reload(time.Now())
+	_, err = running.Reload(time.Now())
 	require.ErrorContains(t, err, "rollback refused")
 }
 

@@ -97,7 +97,7 @@ func TestSharedHosts(t *testing.T) {
 func TestLoadSpecNamesFileKeyAndCause(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "topology.toml")
 	for contents, expected := range map[string]string{
-		"[[router]]\nadress = 'a:1'":   ":2:1: router.adress: unknown key",
+		"[[router]]\nendpoint = 'a:1'": ":2:1: router.endpoint: unknown key",
 		"[[router]]\nlevel = 'tower'":  `router.level: level "tower" is not portal`,
 		"[[router]]\nlevel = 3":        "router.level",
 		"[[router]]\nudp = ['a:1']":    "router.udp",
