@@ -12,13 +12,17 @@ import (
 	"github.com/vanterra/mist/internal/simnet"
 )
 
+// maxSearchSteps makes a search that would not end fail instead. Unlike a timeout, it is deterministic.
+const maxSearchSteps = 5_000_000
+
 // registrations is the history of one binding, in the terms of registerModel.
 //
 // A request may take effect at any time after it first reached a lighthouse, or never, so it is a write
 // that does not return. Each reply is a read of the state that it reports, between that time and its own.
 type registrations struct {
 	operations []porcupine.Operation
-	writes     map[write]bool
+	// known holds every write, and every reply by its request ID and read.
+	known map[any]bool
 	// firstArrivals holds the time at which each request ID first reached a lighthouse.
 	firstArrivals map[uint64]time.Duration
 }
@@ -84,15 +88,15 @@ func (b binding) matches(r read) bool {
 }
 
 func (r *registrations) addRequest(now time.Duration, request *signaling.Registration) {
-	if r.writes == nil {
-		r.writes, r.firstArrivals = map[write]bool{}, map[uint64]time.Duration{}
+	if r.known == nil {
+		r.known, r.firstArrivals = map[any]bool{}, map[uint64]time.Duration{}
 	}
 	if _, isKnown := r.firstArrivals[request.RequestID]; !isKnown {
 		r.firstArrivals[request.RequestID] = now
 	}
 	w := write{request.ExpectedVersion, request.Device, request.Incarnation, request.RequestID, request.Takeover, request.Logout}
-	if !r.writes[w] {
-		r.writes[w] = true
+	if !r.known[w] {
+		r.known[w] = true
 		r.operations = append(r.operations, porcupine.Operation{Input: w, Call: int64(now), Return: math.MaxInt64})
 	}
 }
@@ -106,7 +110,12 @@ func (r *registrations) addReply(now time.Duration, delivery *signaling.Delivery
 	if reply.Status == signaling.StatusCommitted || reply.Status == signaling.StatusAcknowledged {
 		observed.requestID = reply.RequestID
 	}
-	r.addRead(r.firstArrivals[reply.RequestID], now, observed)
+	// A repeated reply has the same start and a later end, so it proves nothing new. The search would try
+	// every subset of the repetitions.
+	if key := [2]any{reply.RequestID, observed}; !r.known[key] {
+		r.known[key] = true
+		r.addRead(r.firstArrivals[reply.RequestID], now, observed)
+	}
 }
 
 func (r *registrations) addRead(start, end time.Duration, observed read) {
@@ -115,7 +124,13 @@ func (r *registrations) addRead(start, end time.Duration, observed read) {
 
 func (r *registrations) isLinearizable() bool {
 	final := porcupine.Operation{Input: finalOperation{}, Call: math.MaxInt64 - 1, Return: math.MaxInt64}
-	return porcupine.CheckOperations(registerModel, append(r.operations, final))
+	model, stepCount := registerModel, 0
+	model.Step = func(state, input, output any) (bool, any) {
+		stepCount++
+		isLegal, next := registerModel.Step(state, input, output)
+		return isLegal && stepCount <= maxSearchSteps, next
+	}
+	return porcupine.CheckOperations(model, append(r.operations, final))
 }
 
 // checkLinearizability ends the history with a read of the leader's binding, so that a write that was
@@ -134,5 +149,5 @@ func (o *Oracle) checkLinearizability(member *simnet.Identity) {
 		fmt.Fprintf(&lines, "\n    %.6f to %.6f %T%+v",
 			time.Duration(operation.Call).Seconds(), min(time.Duration(operation.Return), now).Seconds(), operation.Input, operation.Input)
 	}
-	o.network.AddViolation(RuleNotLinearizable, "no order explains the registrations of %s:%s", member.Name, lines.String())
+	o.network.AddViolation(RuleNotLinearizable, "found no order that explains the registrations of %s:%s", member.Name, lines.String())
 }
