@@ -1,0 +1,84 @@
+# Admission control
+
+## Problem
+
+Without admission control the network collapses and stays down. With the limiter disabled, `overload.toml` on one
+CPU connected 1,972 calls/s at 2,000 offered, 221 at 4,000 and none from 8,000 on. It had not recovered a minute
+after the load fell to 500/s, and 19,804 of 20,000 identities failed the roll call.
+
+The experiments below are single runs on 8-vCPU virtual machines whose speed differs by up to a factor of 2, so
+compare the shape within a row and not the level between rows. All 30 routers share one CPU.
+
+## Round 1: each level limits by its own delay
+
+Commit `941d68b`, before write batching. Connected calls/s at each offered rate, and the range of the p99 post-dial
+delay past the peak:
+
+| Policy | 2,000 | 4,000 | 8,000 | 16,000 | 32,000 | p99 (ms) | Timeouts |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| none | 1,972 | 221 | 0 | 0 | 0 | | 94 to 100% |
+| refuse whenever delay > target (15, 45, 75 ms by level) | 874 | 996 | 936 | 965 | 962 | 1,232 to 2,610 | none |
+| rate controller, the same targets | 891 | 1,768 | 1,670 | 1,555 | 1,537 | 1,211 to 2,175 | none |
+| rate controller, targets halved | 2,014 | 1,769 | 2,159 | 1,831 | 1,956 | 916 to 1,550 | none |
+| rate controller, targets doubled | 933 | 1,302 | 324 | 518 | 776 | 1,682 to 4,841 | up to 8% |
+| rate controller without throttle advice | 1,041 | 839 | 85 | 65 | 17 | 1,835 to 8,564 | up to 32% |
+
+- Throttle advice is not optional. Without it the portals spend their share of the CPU on refusals, their socket
+  buffers overflow, and in-call messages are lost with the rest.
+- A plain threshold also refused 1 call in 600 at 500 calls/s, on scheduling noise alone.
+- The run with doubled targets broke a promise: a phone whose keepalives were dropped closed both attachments, was
+  told to wait for new ones, and missed the roll call. A phone now keeps its last attachment through any silence.
+
+The first controller multiplied the rate by a factor from the delay and its growth, as RCP does. In a queue model it
+failed before it reached a cluster: after a step to 5 times capacity the rate fell to its floor while the backlog
+drained, and took 6 s to climb back (92% of capacity over the next 10 s). It was replaced by a capacity estimate that
+does not move while a backlog drains, and a separate proportional term.
+
+## Wrong guess: batching will fix the delay
+
+With a fixed batch period of 8 or 16 ms, five settings of period and target still gave a p99 of 0.6 to 3.5 s.
+
+## Wrong guess: it is the retransmissions
+
+Phones retransmit an invite after 400 ms, so a slow network gets more load. Removing all retransmissions in the first
+2 s changed the p99 at 5,000 offered from 742 to 1,941 ms (3 runs) to 785 to 1,038 ms (3 runs). They deepen the
+oscillation but do not cause it.
+
+## The cause
+
+A trace of every limiter at 50 ms resolution showed portals at 5 to 15 ms while one or two lighthouses stood at 100 to
+600 ms. A fair scheduler lets the light processes run at once, so the whole excess queues at the heaviest ones. There a
+refusal costs half a call, the limiter sees 30 bursty samples per interval, and nothing tells phones to throttle. The
+portal, where a refusal is cheap, saw no reason to refuse.
+
+## Round 2: the portal limits by the delay of the whole path
+
+Spines put their own and the lighthouses' delay into each downward frame, and the portal adds its own and its relays'.
+With adaptive batching, two runs per row:
+
+| Signal, target | 4,000 | 8,000 | 16,000 | p99 (ms) | Refusals above the portal |
+| --- | --- | --- | --- | --- | --- |
+| fastest group, 12 ms | 2,006; 2,172 | 1,969; 2,271 | 2,030; 2,533 | 236 to 449 | 0 to 0.2% |
+| fastest group, 18 ms | 2,311; 2,992 | 2,995; 2,561 | 3,117; 2,898 | 381 to 701 | 9 to 13% |
+| slowest group, 24 ms | 3,725; 2,012 | 4,397; 2,556 | 4,290; 3,019 | 262 to 646 | 13 to 19% |
+| slowest group, 36 ms | 2,711; 2,516 | 2,632; 2,477 | 2,697; 2,668 | 582 to 715 | 16 to 19% |
+
+Targets of 25 and 40 ms, with fixed batching, still oscillated (p99 0.5 to 1.5 s). The stable region is just short of
+CPU saturation, at about 90%: past it, queues grow without bound in whichever process loses the race. The choice is the
+fastest group at 14 ms. It gives up some peak throughput for a flat plateau, and unlike the slowest group it keeps one
+slow group from refusing everyone's calls. So low a target could refuse on noise, so a limiter starts only above twice
+the target.
+
+Advertising one delay to all relays would have been simpler, but then a hot region slows every region alike. The report
+is therefore scaled by the region's share of the spine's work.
+
+## Storms
+
+In the first burst run, 13,017 of 50,000 rebooted phones were acknowledged in 75 s, against 1,430/s in the same run's
+paced setup. Portals charged a registration as much as a handshake, so they refused phones that had already paid for
+two handshakes, and a phone with one handshake registered twice. Now each request is charged its own cost, which moves
+the refusals to the handshakes, and a login waits for a second portal that has told it to.
+
+The floor of the rate was 50 calls/s. On a machine starved by other jobs, limiters sat at the floor, which was just
+below the handshake rate of ordinary roaming; phones stayed unreachable for up to 78 s and hang-ups were late. It is now
+100.
