@@ -4,15 +4,12 @@ import (
 	"time"
 
 	"github.com/vanterra/mist/internal/clock"
-	"github.com/vanterra/mist/internal/timing"
 	"github.com/vanterra/mist/internal/workload"
 )
 
 const (
 	minPacerWindow   = 4
 	minPacerInterval = 200 * time.Millisecond
-	// maxBatchingLatency is what batching adds to a call: half a period at each of 16 routers.
-	maxBatchingLatency = 8 * timing.MaxBatchPeriod
 	// lossPenalty times the loss rate estimates the mean delay that retransmissions add to an operation.
 	lossPenalty = 8 * time.Second
 )
@@ -23,12 +20,11 @@ const (
 // within the budget, whether they queue the excess or refuse it.
 type pacer struct {
 	// slack is the budget beyond twice the least latency.
-	slack              time.Duration
-	minLatency         time.Duration
-	intervalMinLatency time.Duration
-	window             int
-	intervalStart      clock.Time
-	completionCount    int
+	slack           time.Duration
+	minLatency      time.Duration
+	window          int
+	intervalStart   clock.Time
+	completionCount int
 }
 
 func newPacer(now clock.Time, queueingDelay time.Duration, network workload.Network) pacer {
@@ -42,12 +38,14 @@ func newPacer(now clock.Time, queueingDelay time.Duration, network workload.Netw
 func (p *pacer) admit(inFlightCount int) bool { return inFlightCount < max(p.window, minPacerWindow) }
 
 func (p *pacer) observeCompletion(now clock.Time, latency time.Duration) {
-	p.minLatency, p.intervalMinLatency = min(p.minLatency, latency), min(p.intervalMinLatency, latency)
+	p.minLatency = min(p.minLatency, latency)
 	p.completionCount++
 	if elapsed := now.Sub(p.intervalStart); elapsed >= max(minPacerInterval, 2*p.minLatency) {
 		p.window = int(float64(p.completionCount) * float64(2*p.minLatency+p.slack) / float64(elapsed))
-		// Routers that start to batch add latency at any rate, so an old minimum must not shrink the window.
-		p.minLatency = max(p.minLatency, min(p.intervalMinLatency, maxBatchingLatency))
-		p.intervalStart, p.completionCount, p.intervalMinLatency = now, 0, time.Hour
+		p.intervalStart, p.completionCount = now, 0
+		// So few operations cause no queue. The least latency has risen, as it does when routers batch.
+		if p.window < minPacerWindow {
+			p.minLatency = latency
+		}
 	}
 }
