@@ -71,7 +71,7 @@ func (r *Replica) handleRaftMessage(now clock.Time, peer *peer, body []byte) err
 		fallthrough
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		if message.GetTerm() >= r.store.state.Term {
-			r.election.recordLeaderContact(now)
+			r.recordLeaderContact(now, peer)
 		}
 		if message.GetType() != raftpb.MsgHeartbeat && r.isDiskBehind() {
 			return nil

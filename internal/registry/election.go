@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/vanterra/mist/internal/clock"
+	"github.com/vanterra/mist/internal/logging"
 	"github.com/vanterra/mist/internal/timing"
 )
 
@@ -28,13 +29,38 @@ type election struct {
 	activeUntil  clock.Time
 	campaignTime clock.Time
 	timeout      time.Duration
+
+	// slack lengthens the timeouts of a probe under overload. It is a peak that decays from slackTime on.
+	slack     time.Duration
+	slackTime clock.Time
 }
+
+const (
+	// queueDelayFactor allows for the longest wait behind a mean queueing delay.
+	queueDelayFactor = 4
+	// slackDecayDivisor is the ratio of elapsed time to the decay of election.slack.
+	slackDecayDivisor = 10
+)
 
 func newElection() election {
-	return election{probeTime: clock.Never, activeUntil: distantPast, campaignTime: distantPast, timeout: timing.MinElectionTimeout}
+	return election{probeTime: clock.Never, activeUntil: distantPast, campaignTime: distantPast, slackTime: distantPast, timeout: timing.MinElectionTimeout}
 }
 
-func (e *election) recordLeaderContact(now clock.Time) { e.contactTime, e.probeTime = now, clock.Never }
+func (e *election) getSlack(now clock.Time) time.Duration {
+	return max(e.slack-now.Sub(e.slackTime)/slackDecayDivisor, 0)
+}
+
+// recordLeaderContact notes a message from the leader, and any sign that the leader is short of CPU.
+// A starved process is silent for several times its mean delay, and then cannot say so.
+func (r *Replica) recordLeaderContact(now clock.Time, leader *peer) {
+	e, network := &r.election, r.environment.Network
+	slack := queueDelayFactor * (network.GetQueueDelay() + network.GetPeer(leader.router.ID).QueueDelay)
+	if e.probeTime != clock.Never && leader == e.leader {
+		slack = max(slack, 2*now.Sub(e.probeTime)-timing.UnhealthyLeaderTimeout)
+	}
+	e.slack, e.slackTime = min(max(slack, e.getSlack(now)), timing.MaxLeaderSlack), now
+	e.contactTime, e.probeTime = now, clock.Never
+}
 
 func (e *election) recordActivity(now clock.Time) {
 	e.activeUntil = now.Add(timing.GroupActivityWindow)
@@ -58,7 +84,8 @@ func (r *Replica) handleRoleChange(now clock.Time) {
 	isNewTerm, previousLeader := status.GetTerm() != e.term, e.leader
 	e.term, e.role, e.leader = status.GetTerm(), status.RaftState, r.getRaftPeer(status.Lead)
 
-	if r.leadership != nil && (isNewTerm || e.role != raft.StateLeader) {
+	isDeposed := r.leadership != nil && (isNewTerm || e.role != raft.StateLeader)
+	if isDeposed {
 		r.leadership = nil
 		r.environment.Logger.Info("lost leadership", "term", e.term)
 	}
@@ -73,6 +100,9 @@ func (r *Replica) handleRoleChange(now clock.Time) {
 		if isNewTerm || e.leader != previousLeader {
 			r.lease.renewalTime = distantPast
 		}
+	case isDeposed:
+		// If the challenger fails, this replica probably has the longest log, so it goes first.
+		e.campaignTime = now.Add(timing.ReplicationRetryInterval)
 	case isNewTerm:
 		e.campaignTime = now.Add(r.addJitter(e.timeout))
 		e.timeout = min(2*e.timeout, timing.MaxElectionTimeout)
@@ -83,7 +113,9 @@ func (r *Replica) advanceElection(now clock.Time) {
 	switch {
 	case r.leadership != nil:
 	case r.election.leader != nil:
-		if r.isLeaderSuspect(now) {
+		if leader := r.election.leader; r.isLeaderSuspect(now) {
+			r.environment.Logger.Info("suspecting the leader", logging.KeyNeighbor, leader.router.Name,
+				"connected", leader.link.isConnected, "healthy", leader.link.isHealthy, "silence", now.Sub(r.election.contactTime))
 			_ = r.raft.ForgetLeader() // A follower never refuses it.
 		}
 	case r.mayCampaign() && !r.isYielding(now) && r.isDue(now, r.election.campaignTime):
@@ -92,7 +124,7 @@ func (r *Replica) advanceElection(now clock.Time) {
 }
 
 // isLeaderSuspect reports whether the leader has disconnected or has left a probe unanswered. The
-// timeout grows with this router's queueing delay, since the answer may be waiting in its input.
+// timeout also grows with this router's present queueing delay: the answer may be waiting in its input.
 func (r *Replica) isLeaderSuspect(now clock.Time) bool {
 	link := r.election.leader.link
 	if !link.isConnected {
@@ -105,7 +137,7 @@ func (r *Replica) isLeaderSuspect(now clock.Time) bool {
 	if !link.isHealthy {
 		timeout = timing.UnhealthyLeaderTimeout
 	}
-	return r.isDue(now, r.election.probeTime.Add(timeout+2*r.environment.Network.GetQueueDelay()))
+	return r.isDue(now, r.election.probeTime.Add(timeout+r.election.slack+2*r.environment.Network.GetQueueDelay()))
 }
 
 func (r *Replica) startCampaign(now clock.Time) {
@@ -120,8 +152,10 @@ func (r *Replica) filterElectionMessage(now clock.Time, sender *peer, message *r
 	}
 	r.processRaftOutput(now)
 	candidate := logPosition{message.GetLogTerm(), message.GetIndex()}
-	if message.GetType() == raftpb.MsgPreVote && r.election.leader == nil && r.leadership == nil && r.isBetterCandidate(now, sender, candidate) {
-		if r.election.role != raft.StateCandidate {
+	// A pre-vote for the current term is late: answering it with a campaign would disturb that election.
+	isNewPreVote := message.GetType() == raftpb.MsgPreVote && message.GetTerm() > r.election.term
+	if isNewPreVote && r.election.leader == nil && r.leadership == nil && r.isBetterCandidate(now, sender, candidate) {
+		if r.election.role != raft.StateCandidate && r.mayCampaign() {
 			r.startCampaign(now)
 		}
 		return false
@@ -134,9 +168,9 @@ func (r *Replica) filterElectionMessage(now clock.Time, sender *peer, message *r
 func (r *Replica) isBetterCandidate(now clock.Time, other *peer, otherPosition logPosition) bool {
 	position := r.store.getLastPosition()
 	if position == otherPosition {
-		return r.mayCampaign() && !r.isYielding(now) && r.routerID < other.router.ID
+		return r.rejoin.isCaughtUp && !r.isYielding(now) && r.routerID < other.router.ID
 	}
-	return r.mayCampaign() && otherPosition.isBefore(position)
+	return r.rejoin.isCaughtUp && otherPosition.isBefore(position)
 }
 
 // isYielding reports whether another member would make a better leader.
@@ -166,6 +200,7 @@ func (r *Replica) advanceHandover(now clock.Time) bool {
 		}
 	})
 	if successor != raft.None {
+		r.environment.Logger.Info("handing over leadership", "draining", r.isDraining)
 		r.raft.TransferLeader(successor)
 		r.schedule(&l.handoverTime, now.Add(timing.MinElectionTimeout))
 	}

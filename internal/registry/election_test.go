@@ -91,6 +91,32 @@ func TestNoElectionWithoutCause(t *testing.T) {
 	}
 }
 
+func TestNewGroupHoldsOneElection(t *testing.T) {
+	for seed := range uint64(200) {
+		g := newTestGroup(t, seed)
+		g.jitter = 10 * time.Millisecond
+		g.startAll()
+		g.run(3 * time.Second)
+		leader, _, _ := g.getRoles()
+		require.EqualValues(t, 1, leader.election.term, "seed %d", seed)
+	}
+}
+
+func TestStarvedLeaderIsNotReplaced(t *testing.T) {
+	g, leader, _, _ := startRegisteredGroup(t)
+	term := leader.election.term
+	for range 10 {
+		leader.queueDelay = 150 * time.Millisecond
+		g.run(time.Second)
+		leader.queueDelay = 0
+		g.run(time.Second)
+		leader.isPaused = true
+		g.run(600 * time.Millisecond)
+		leader.resume()
+	}
+	require.Equal(t, term, leader.election.term)
+}
+
 func TestOneStalledDiskDelaysNoCommit(t *testing.T) {
 	for index := range memberCount {
 		g, _, _, _ := startRegisteredGroup(t)

@@ -296,7 +296,7 @@ func (m *testMember) GetPeer(id topology.RouterID) node.Peer {
 		return node.Peer{}
 	}
 	isHealthy := m.group.now-m.silentSince[other.index] < timing.LinkSuspectTimeout
-	return node.Peer{Connected: true, Healthy: isHealthy, Status: node.Status{Ready: other.IsComplete() && !other.isDraining}}
+	return node.Peer{Connected: true, Healthy: isHealthy, QueueDelay: other.queueDelay, Status: node.Status{Ready: other.IsComplete() && !other.isDraining}}
 }
 
 func (m *testMember) GetQueueDelay() time.Duration { return m.queueDelay }

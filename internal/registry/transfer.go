@@ -74,8 +74,9 @@ func (r *Replica) handleChunk(now clock.Time, peer *peer, body []byte) error {
 	if err != nil || !areRowsValid(rows) {
 		return errMalformed
 	}
-	if r.store.getUnsyncedCount() >= 2*transferWindow {
-		return nil // The disk is behind, and this chunk is probably a retransmission.
+	// A leader's rows change only by its own entries. A disk this far behind has the chunk queued already.
+	if r.leadership != nil || r.store.getUnsyncedCount() >= 2*transferWindow {
+		return nil
 	}
 	r.mergeRows(rows)
 	r.store.saveRows(rows)

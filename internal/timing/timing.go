@@ -97,6 +97,8 @@ const (
 	UnhealthyLeaderTimeout = 200 * time.Millisecond
 	// LeaderTimeout is how long a probe may stay unanswered if the link is healthy.
 	LeaderTimeout = 1500 * time.Millisecond
+	// MaxLeaderSlack bounds what recent signs of overload add to both timeouts.
+	MaxLeaderSlack = 2 * time.Second
 	// MinElectionTimeout is the time allowed for an election. It doubles after each one that fails.
 	MinElectionTimeout = 600 * time.Millisecond
 	// MaxElectionTimeout bounds that doubling.

@@ -1,0 +1,43 @@
+# Storage and snapshots of the registry
+
+## Problem
+
+A replica needs an fsync per commit that never blocks the event loop, at most 450 B of memory per binding, and
+snapshots of 120,000 bindings (29 MB) that neither stall the loop nor double its memory.
+
+## Library
+
+One synced 1,250-byte record every 10 ms, 200 records, three alternating rounds, GOMAXPROCS 2, on a busy 32-vCPU VM.
+CPU is per record, after subtracting the 215 µs of the sleep alone.
+
+| library | CPU, µs | wall time, µs | modules | notes |
+| --- | --- | --- | --- | --- |
+| **tidwall/wal v1.2.1** | 285 to 580 | 610 to 865 | 5 | No checksums, no torn-write recovery, no directory sync. |
+| pebble v2.1.7 | 600 to 715 | 675 to 895 | 31 | Complete, but links the Sentry client into every router, and needs memtables. |
+| bbolt v1.5.1 | 680 to 820 | 1,265 to 1,295 | 2 | Two syncs per commit. Its mapping would count every row twice in the resident set. |
+| hashicorp/raft-wal v0.4.0 | not run | | | Calls itself experimental, and stores the time of each segment. |
+| preallocated file and `fdatasync` | 390 to 470 | 550 to 775 | 0 | The floor, for comparison. |
+
+I expected preallocation to be far cheaper. It is not: the flush and its wake-ups dominate, so the gain has to come
+from fewer commits (registry-group-commit.md).
+
+tidwall/wal is the cheapest, and the price is `segment.go`, which adds what it lacks. Each record names the first
+index of its write. Damage that is followed by a later write was synced, and stops the router; other damage is a torn
+write, and is cut off. Treating all damage in the last file as torn would have been simpler, but would silently turn
+two corrupt disks into two stale ones.
+
+## Snapshots
+
+Copying the table is 29 MB of memory and several milliseconds. Copy-on-write pages avoid the stall but not the memory.
+Neither was built, because logging *results* instead of commands removes the need: rows merge by version, so any mix
+of committed rows that is at least as new as index `i` is a valid snapshot at `i`. Checkpoints and transfers read the
+live table 512 rows at a time. Merging one chunk took 0.39 ms on a machine with a load average above 100.
+
+A wiped replica of 120,000 bindings was complete 0.65 s after its start, under calls and roams on that machine.
+
+## Memory
+
+A row is 240 B. On the Go heap, with the default GOGC, rows alone would take 480 B, so they live in anonymous
+mappings. Lowering GOGC instead would make every call pay for more collections. The index is a built-in map from a
+32-bit hash to a row number, which grows in small steps and holds no pointer.
+
