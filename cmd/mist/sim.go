@@ -22,6 +22,7 @@ type simFlags struct {
 	topology, dataDirectory, routerCPUs  string
 	reportPath, historyPath, htmlPath    string
 	clusterDirectory, shard, coordinator string
+	secretsPath                          string
 	audit                                bool
 	auditSampleSize                      int
 }
@@ -52,6 +53,7 @@ The exit code is 1 on a violation, an audit finding or a failed run, and 2 on ba
 	set.StringVar(&flags.htmlPath, "html", "", "write a timeline page to `FILE`")
 	set.BoolVar(&flags.audit, "audit", false, "examine every router on this machine for P4 after the last phase")
 	set.IntVar(&flags.auditSampleSize, "audit-sample", 0, "like --audit, but examine `N` random routers of each level")
+	set.StringVar(&flags.secretsPath, "secrets", "", "write the phones' secrets to `FILE`, for 'mist audit' on other machines")
 	set.StringVar(&flags.clusterDirectory, "cluster", "", "use the running network whose directory is `DIR`, and start no routers")
 	set.StringVar(&flags.shard, "shard", "", "simulate share `I/N` of the phones; needs --cluster, --coordinator and --history")
 	set.StringVar(&flags.coordinator, "coordinator", "", "the `HOST:PORT` on which shard 1 listens for the other shards")
@@ -66,6 +68,7 @@ func (f *simFlags) runSimulation(command *cobra.Command, workloadPath string) (e
 	if directory := cmp.Or(f.dataDirectory, f.clusterDirectory); directory != "" && f.shard == "" {
 		options.SecretsPath = filepath.Join(directory, audit.SecretsFile)
 	}
+	options.SecretsPath = cmp.Or(f.secretsPath, options.SecretsPath)
 	if options.Workload, err = workload.Load(workloadPath); err != nil {
 		return err
 	}
@@ -75,7 +78,7 @@ func (f *simFlags) runSimulation(command *cobra.Command, workloadPath string) (e
 	if options.Shard, err = f.parseShard(); err != nil {
 		return err
 	}
-	if err := checkOutputs("the workload", []string{workloadPath}, map[string]string{"--report": f.reportPath, "--history": f.historyPath, "--html": f.htmlPath}); err != nil {
+	if err := checkOutputs("the workload", []string{workloadPath}, map[string]string{"--report": f.reportPath, "--history": f.historyPath, "--html": f.htmlPath, "--secrets": f.secretsPath}); err != nil {
 		return err
 	}
 	if err := f.openNetwork(command.Context(), &options); err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/netip"
+	"sync"
 
 	"github.com/vanterra/mist/internal/audit"
 	"github.com/vanterra/mist/internal/clock"
@@ -18,9 +19,15 @@ func (c *controller) collectSecrets() *audit.Secrets {
 		Identities:   make([]identity.ID, c.load.Phones),
 		DisplayNames: []string{c.secrets.NameMarker}, Descriptions: []string{c.secrets.DescriptionMarker},
 	}
-	for index := range secrets.Identities {
-		secrets.Identities[index] = c.getIdentityKey(history.Identity(index))
+	var deriving sync.WaitGroup
+	for first := range c.workerCount {
+		deriving.Go(func() {
+			for index := first; index < c.load.Phones; index += c.workerCount {
+				secrets.Identities[index] = c.getIdentityKey(history.Identity(index))
+			}
+		})
 	}
+	deriving.Wait()
 	if !c.hasOwnAddresses {
 		return secrets
 	}
