@@ -17,7 +17,7 @@ const segmentSize = 1 << 20
 // DiskStorage is the production Storage: a tidwall/wal log that one goroutine writes.
 type DiskStorage struct {
 	// directory holds the lock.
-	directory *os.File
+	directory textfile.DirectoryLock
 	log       *wal.Log
 	wake      func()
 	signal    chan struct{}

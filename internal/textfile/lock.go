@@ -13,16 +13,25 @@ import (
 // ErrLocked reports a directory that another process, or another part of this one, has locked.
 var ErrLocked = errors.New("directory is in use by another process")
 
-// LockDirectory takes an exclusive lock without waiting. Closing the file releases it.
-func LockDirectory(path string) (*os.File, error) {
+// DirectoryLock is an open directory with an exclusive lock.
+type DirectoryLock struct{ *os.File }
+
+// Close releases the lock. Closing the descriptor alone would not, while a child process between fork
+// and exec holds a duplicate of it.
+func (l DirectoryLock) Close() error {
+	return errors.Join(unix.Flock(int(l.Fd()), unix.LOCK_UN), l.File.Close())
+}
+
+// LockDirectory takes an exclusive lock without waiting.
+func LockDirectory(path string) (DirectoryLock, error) {
 	directory, err := os.Open(path)
 	if err != nil {
-		return nil, err
+		return DirectoryLock{}, err
 	}
 	if err = unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB); err == nil {
-		return directory, nil
+		return DirectoryLock{directory}, nil
 	} else if errors.Is(err, unix.EWOULDBLOCK) {
 		err = ErrLocked
 	}
-	return nil, errors.Join(fmt.Errorf("%s: %w", path, err), directory.Close())
+	return DirectoryLock{}, errors.Join(fmt.Errorf("%s: %w", path, err), directory.Close())
 }

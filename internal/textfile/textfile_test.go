@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 func TestReadNormalizes(t *testing.T) {
@@ -37,6 +38,20 @@ func TestLockDirectoryExcludes(t *testing.T) {
 	require.NoError(t, err)
 	_, err = LockDirectory(directory)
 	require.ErrorIs(t, err, ErrLocked)
+	require.NoError(t, lock.Close())
+	lock, err = LockDirectory(directory)
+	require.NoError(t, err)
+	require.NoError(t, lock.Close())
+}
+
+func TestCloseUnlocksWhileAChildHoldsTheDescriptor(t *testing.T) {
+	directory := t.TempDir()
+	lock, err := LockDirectory(directory)
+	require.NoError(t, err)
+	inherited, err := unix.Dup(int(lock.Fd()))
+	require.NoError(t, err)
+	defer unix.Close(inherited)
+
 	require.NoError(t, lock.Close())
 	lock, err = LockDirectory(directory)
 	require.NoError(t, err)
