@@ -64,6 +64,24 @@ func TestLogoutAndRestart(t *testing.T) {
 	require.ErrorIs(t, bob.Logout(ctx), client.ErrNotOnline)
 }
 
+func TestPeerLearnsOfACallThatAnAbandonedLoginEnded(t *testing.T) {
+	t.Parallel()
+	network, ctx := clustertest.Start(t, cluster.Options{}), localphonetest.NewContext(t)
+	alice, bob := localphonetest.LogIn(t, network, "Alice", client.Options{}), localphonetest.LogIn(t, network, "Bob", client.Options{})
+	outgoing, incoming := connectCall(t, alice, bob, 10)
+	network.Pause(network.ListRouters(topology.Portal)...)
+	cancelledCtx, cancel := context.WithCancel(ctx)
+	cancel()
+	require.ErrorIs(t, bob.Login(cancelledCtx), context.Canceled)
+	require.Equal(t, client.ReasonPowerOff, incoming.GetEndReason())
+	network.Resume(network.ListRouters(topology.Portal)...)
+	require.NoError(t, bob.Login(ctx))
+
+	_, err := outgoing.Update(ctx, nil)
+	require.ErrorIs(t, err, client.ErrCallEnded)
+	require.Equal(t, client.ReasonGone, outgoing.GetEndReason())
+}
+
 func TestLoginFailures(t *testing.T) {
 	t.Parallel()
 	network, ctx := clustertest.Start(t, cluster.Options{}), localphonetest.NewContext(t)

@@ -66,7 +66,7 @@ type Phone struct {
 	calls    []*call
 	// partialInvites holds the fragments of invites that are not complete yet.
 	partialInvites []*partialInvite
-	// memory lives as long as the incarnation, through every logout and login.
+	// memory lives as long as the Phone, through every logout and login.
 	memory callMemory
 
 	attachments [2]attachment
@@ -152,8 +152,12 @@ func (p *Phone) ChangeNetwork(now clock.Time, region topology.GroupID) error {
 }
 
 // PowerOff ends all calls with ReasonPowerOff, closes the attachments and erases the keys, without
-// sending anything. The binding stays.
+// sending anything. The binding stays. A later Login starts a new tenure, by which the peers of those
+// calls learn that they have ended.
 func (p *Phone) PowerOff() {
+	if p.tenure != 0 {
+		p.incarnation = drawNonzero[uint64](p.host.config.Random)
+	}
 	p.endTenure(ReasonPowerOff)
 	for index := range p.attachments {
 		p.closeAttachment(index)

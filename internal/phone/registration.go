@@ -145,8 +145,9 @@ func (p *Phone) handleConflict(now clock.Time, reply *signaling.RegistrationRepl
 	p.restartRegistration(now)
 }
 
-// admitRival reports whether the login may replace the other incarnation's binding in reply. It may
-// replace only the first tenure that it meets, so that two concurrent logins cannot livelock.
+// admitRival reports whether the login may replace the other incarnation's binding in reply. A takeover
+// may replace only the first tenure that it meets, so that two devices cannot livelock. Any other login
+// gets a conflict only from an earlier run on its own device, whose last request may commit late.
 func (l *login) admitRival(reply *signaling.RegistrationReply) bool {
 	if l.isCommitted {
 		return false
@@ -155,7 +156,7 @@ func (l *login) admitRival(reply *signaling.RegistrationReply) bool {
 	if l.rivalTenure == 0 {
 		l.rivalTenure = reply.Tenure
 	}
-	return isLoggedOut || l.rivalTenure == reply.Tenure
+	return isLoggedOut || !l.takeover || l.rivalTenure == reply.Tenure
 }
 
 // adoptBinding makes the committed request's route the binding. The previous route still receives

@@ -19,9 +19,9 @@ func (f *fixture) roam() *openedRequest {
 	return f.takeRequest()
 }
 
-func TestLoginRetriesOnlyAgainstTheFirstRival(t *testing.T) {
+func TestTakeoverRetriesOnlyAgainstTheFirstRival(t *testing.T) {
 	f := newFixture(t)
-	f.login()
+	require.NoError(t, f.phone.Login(f.now, 1, true))
 	first := f.takeRequest()
 	require.False(t, first.isResumed)
 	f.reply(first, signaling.RegistrationReply{Status: signaling.StatusConflict, Version: 4, Tenure: 3, Incarnation: 7})

@@ -201,3 +201,26 @@ func TestExpiredMembershipIsDenied(t *testing.T) {
 	network.WaitUntil(hasEvent(bob, phone.EventDenied))
 	require.True(t, bob.IsOffline())
 }
+
+func TestRebootIsNotSupersededByALateLoginOfTheSameDevice(t *testing.T) {
+	network, alice, bob := startPair(t)
+	// Each incarnation first learns the version from a conflict. Its second request is held.
+	rebootAndHoldRequest := func() *simnet.Rule {
+		bob.Reboot()
+		network.WaitUntil(network.Copy(simnet.To(bob), isInCall).HasMatched)
+		request := network.Hold(simnet.From(bob), isRegistration)
+		network.WaitUntil(request.HasMatched)
+		request.Remove()
+		return request
+	}
+	lateRequest := rebootAndHoldRequest()
+	request := rebootAndHoldRequest()
+	lateRequest.Release()
+	network.Run(200 * time.Millisecond)
+	request.Release()
+
+	network.WaitUntil(func() bool { return bob.IsRegistered() || bob.IsOffline() })
+	require.Zero(t, bob.CountEvents(phone.EventSuperseded))
+	network.Run(time.Second)
+	requireRing(t, network, alice, bob)
+}
