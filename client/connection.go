@@ -137,12 +137,12 @@ func (p *Phone) publishRoute(state State) {
 	p.setStatus(status)
 }
 
-func (p *Phone) handleRegistered() {
+func (p *Phone) handleRegistered(version uint64) {
 	if p.isLoginPending || p.status.State == StateLoggingOut {
 		return
 	}
 	p.failedRouteCount, p.searchDelay = 0, 0
-	if err := p.store.saveRegion(p.route.Region); err != nil {
+	if err := p.store.saveRegistration(p.route.Region, version); err != nil {
 		p.options.Logger.Warn("cannot save the phone's state", "error", err)
 	}
 	p.publishRoute(StateOnline)

@@ -90,7 +90,8 @@ func Start(profile *Profile, options Options) (*Phone, error) {
 		FetchDirectory: true,
 	})
 	p.core = phone.New(p.host, phone.Config{
-		PrivateKey: profile.privateKey, Certificate: certificate, Device: store.state.Device, MaxCalls: options.MaxCalls,
+		PrivateKey: profile.privateKey, Certificate: certificate, MaxCalls: options.MaxCalls,
+		Device: store.state.Device, VersionHint: store.state.BindingVersion,
 	})
 	p.timer = time.AfterFunc(math.MaxInt64, func() {
 		_ = p.runStep(func(now clock.Time) error { p.core.Advance(now); return nil })
@@ -207,7 +208,7 @@ func (p *Phone) runStep(operation func(now clock.Time) error) error {
 func (p *Phone) handleEvent(now clock.Time, event *phone.Event) {
 	switch event.Kind {
 	case phone.EventRegistered:
-		p.handleRegistered()
+		p.handleRegistered(event.Version)
 	case phone.EventSuperseded:
 		p.goOffline(ErrSuperseded)
 	case phone.EventDenied:

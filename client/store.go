@@ -22,6 +22,8 @@ type deviceState struct {
 	Device uint64 `json:"device,string"`
 	// Region is the region of the last registration, which the next start probes first.
 	Region topology.GroupID `json:"region,omitempty"`
+	// BindingVersion is that of the last registration, which saves the next start a round trip.
+	BindingVersion uint64 `json:"binding_version,omitempty"`
 }
 
 // store is the part of a profile that a running Phone changes. It holds the profile's lock.
@@ -85,11 +87,8 @@ func (s *store) saveState() error {
 	return textfile.WritePrivate(s.profile.getPath(stateFileName), append(contents, '\n'))
 }
 
-func (s *store) saveRegion(region topology.GroupID) error {
-	if s.state.Region == region {
-		return nil
-	}
-	s.state.Region = region
+func (s *store) saveRegistration(region topology.GroupID, version uint64) error {
+	s.state.Region, s.state.BindingVersion = region, version
 	return s.saveState()
 }
 

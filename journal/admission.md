@@ -82,3 +82,9 @@ the refusals to the handshakes, and a login waits for a second portal that has t
 The floor of the rate was 50 calls/s. On a machine starved by other jobs, limiters sat at the floor, which was just
 below the handshake rate of ordinary roaming; phones stayed unreachable for up to 78 s and hang-ups were late. It is now
 100.
+
+With that, 60,000 phones rebooting in one second drained in 51 s on two CPUs, 75% of the rate of the paced setup. Two
+things made a reboot dearer than a first login. The phone had forgotten its version, so it always met a conflict and
+registered a second time; it now keeps the version in its state file as a hint. And retries were scheduled at three
+times the capacity, which cost 384,000 refused handshakes; at 1.5 times it was 203,000. Together (they were not measured
+apart) the same storm drained in 38 s, at 102% of the setup's rate, and used 14% less CPU.

@@ -28,7 +28,7 @@ const (
 	minBucketDepth = 30
 	// retryOverbooking schedules retries faster than the rate, because jitter spreads them out and
 	// unused capacity is lost.
-	retryOverbooking = 3
+	retryOverbooking = 1.5
 )
 
 // Request describes one piece of new work.

@@ -35,6 +35,9 @@ type Config struct {
 	Certificate identity.Certificate
 	// Device is random, never zero, and the same after a restart.
 	Device uint64
+	// VersionHint is the last version that the device had acknowledged before this incarnation. If it is
+	// still current, the first login needs one request in place of two. Any value is safe.
+	VersionHint uint64
 	// MaxCalls bounds the calls and attempts in progress. Zero means one.
 	MaxCalls uint16
 	// Index is for the driver's own use.

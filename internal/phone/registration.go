@@ -107,7 +107,7 @@ func (p *Phone) handleRegistrationReply(now clock.Time, reply *signaling.Registr
 	if reply.Version < p.version && (r.isCommitted || r.transmissionCount < maxUnansweredCount) {
 		return
 	}
-	r.unansweredCount = 0
+	r.unansweredCount, p.config.VersionHint = 0, 0
 	p.resumption = resumption{reply.Resume, signaling.DeriveResumeSecret(&r.route.lighthouseKey), r.route.lighthouseGeneration, true}
 	switch {
 	case reply.Status == signaling.StatusConflict || reply.Status == signaling.StatusSuperseded:

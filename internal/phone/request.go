@@ -51,6 +51,9 @@ func (r *request) noteCommitted(now clock.Time) {
 // abandoned request that had transmissionCount transmissions.
 func (p *Phone) startRequest(now clock.Time, transmissionCount uint8) {
 	r := &request{id: drawNonzero[uint64](p.host.config.Random), expectedVersion: p.version}
+	if p.state == StateLoggingIn {
+		r.expectedVersion = max(p.version, p.config.VersionHint)
+	}
 	r.route.attachments, r.startTime, r.transmissionCount = p.getEstablished(), now, transmissionCount
 	if err := p.sealRequest(r); err != nil {
 		// The directory holds an invalid group key. Another spine group or directory may not.

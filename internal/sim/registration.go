@@ -62,7 +62,7 @@ func (w *worker) handleRegistered(device *device, version uint64) {
 	w.recordDeviceEvent(device, event)
 	isFirst := device.isLoggingIn && w.setup.registeredCount < len(w.users)
 	w.setLoggingIn(device, false)
-	device.isTakingOver, device.requestTime = false, 0
+	device.isTakingOver, device.requestTime, device.savedVersion = false, 0, version
 	if isFirst {
 		w.setup.registeredCount++
 		w.setup.pacer.observeCompletion(w.now, latency)

@@ -38,7 +38,9 @@ type device struct {
 	phone       phone.Phone
 	user        uint32
 	incarnation uint32
-	isPowered   bool
+	// savedVersion is what the SDK keeps in the phone's state file, so it survives a power cut.
+	savedVersion uint64
+	isPowered    bool
 	// isLoggingIn lasts from a login to its acknowledgment, and isTakingOver likewise for a device
 	// swap. A power cut ends only the former.
 	isLoggingIn, isTakingOver bool
@@ -70,6 +72,7 @@ func (w *worker) bootDevice(deviceIndex uint32) {
 	device := w.devices[deviceIndex]
 	user := &w.users[device.user]
 	config := w.newPhoneConfig(user.identity, deviceIndex)
+	config.VersionHint = device.savedVersion
 	if user.incarnationCount == 0 {
 		w.identityKeys[user.identity] = config.PrivateKey.GetID()
 	}

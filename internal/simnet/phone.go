@@ -122,6 +122,7 @@ func (p *Phone) powerOn() {
 func (p *Phone) newCore() *phone.Phone {
 	return new(phone.New(p.host, phone.Config{
 		PrivateKey: p.Identity.privateKey, Certificate: p.Identity.certificate, Device: p.device, MaxCalls: p.MaxCalls,
+		VersionHint: p.Version,
 	}))
 }
 
