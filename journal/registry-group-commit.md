@@ -44,3 +44,4 @@ leader with a stalled disk then blocked roams until it handed over, and 35 of 12
 was to hand over after 500 ms instead of 2 s, which would cause elections on disks that are merely slow. Instead the
 replica tells Raft at once that the entries are stable, and holds back only its acknowledgments and votes (df37dad).
 A committed entry is on two other disks, so applying it is safe.
+Afterward 0 of 2,796 attempts missed (`TestFailover` in `internal/simnet/explorer`, 800 seeds).

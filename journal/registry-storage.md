@@ -33,7 +33,7 @@ Neither was built, because logging *results* instead of commands removes the nee
 of committed rows that is at least as new as index `i` is a valid snapshot at `i`. Checkpoints and transfers read the
 live table 512 rows at a time. Merging one chunk took 0.39 ms on a machine with a load average above 100.
 
-A wiped replica of 120,000 bindings was complete 0.65 s after its start, under calls and roams on that machine.
+A wiped replica of 120,000 bindings was complete 0.65 s and 0.84 s (two runs) after its start, under calls and roams on that machine.
 
 ## Memory
 
@@ -41,3 +41,12 @@ A row is 240 B. On the Go heap, with the default GOGC, rows alone would take 480
 mappings. Lowering GOGC instead would make every call pay for more collections. The index is a built-in map from a
 32-bit hash to a row number, which grows in small steps and holds no pointer.
 
+Anonymous resident memory of a lighthouse process with 120,000 bindings, beyond the 5.5 MiB of an idle one, sampled
+every 4 s under `mist sim --topology minimal` with a wipe of the leader:
+
+| version | load | steady, B per binding | peak, during the transfer |
+| --- | --- | --- | --- |
+| df37dad | 1,000 roams/s offered, overloaded | 390 to 470 | 610 |
+| 699e883: half the log retention, no cached segment, no reused write buffer | 100 roams/s | 335 to 390 | 420 |
+
+The loads differ, so the table does not isolate that change, which removes about 3 MB of live heap by calculation.
