@@ -90,6 +90,14 @@ func (p *Phone) goOffline(cause error) {
 	p.setState(StateOffline, cause)
 }
 
+// handleTenureEnd lets a pending login continue: the core has not started it, so the event concerns an
+// earlier one.
+func (p *Phone) handleTenureEnd(cause error) {
+	if !p.isLoginPending {
+		p.goOffline(cause)
+	}
+}
+
 func (p *Phone) replaceSockets() {
 	p.stopSearch()
 	p.closeSockets()

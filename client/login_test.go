@@ -2,6 +2,8 @@ package client_test
 
 import (
 	"context"
+	"net"
+	"os"
 	"testing"
 	"time"
 
@@ -27,16 +29,22 @@ func waitForStatus(t *testing.T, phone *client.Phone, isExpected func(client.Sta
 	}
 }
 
+// addDevice returns another, offline device of member's identity.
+func addDevice(t *testing.T, member localphonetest.Member) localphonetest.Member {
+	t.Helper()
+	exported, err := member.Export()
+	require.NoError(t, err)
+	profile, err := client.ImportProfile(t.TempDir(), exported)
+	require.NoError(t, err)
+	require.Equal(t, member.GetAddress(), profile.GetAddress())
+	return localphonetest.Member{Phone: localphonetest.StartPhone(t, profile, client.Options{}), Profile: profile}
+}
+
 func TestLoginOnNewDevice(t *testing.T) {
 	t.Parallel()
 	network, ctx := clustertest.Start(t, cluster.Options{}), localphonetest.NewContext(t)
 	alice, oldDevice := localphonetest.LogIn(t, network, "Alice", client.Options{}), localphonetest.LogIn(t, network, "Bob", client.Options{})
-	exported, err := oldDevice.Export()
-	require.NoError(t, err)
-	profile, err := client.ImportProfile(t.TempDir(), exported)
-	require.NoError(t, err)
-	require.Equal(t, oldDevice.GetAddress(), profile.GetAddress())
-	newDevice := localphonetest.Member{Phone: localphonetest.StartPhone(t, profile, client.Options{}), Profile: profile}
+	newDevice := addDevice(t, oldDevice)
 
 	require.ErrorIs(t, newDevice.Resume(ctx), client.ErrSuperseded)
 	require.NoError(t, newDevice.Login(ctx))
@@ -44,6 +52,22 @@ func TestLoginOnNewDevice(t *testing.T) {
 	require.Empty(t, oldDevice.Incoming())
 	oldDevice.ReportNetworkChange()
 	require.ErrorIs(t, oldDevice.WaitOnline(ctx), client.ErrSuperseded)
+}
+
+func TestLoginOutlastsANoticeAboutTheEarlierTenure(t *testing.T) {
+	t.Parallel()
+	network, ctx, link := clustertest.Start(t, cluster.Options{}), localphonetest.NewContext(t), new(accessNetwork)
+	options := link.getOptions()
+	options.DialContext = func(context.Context, string, string) (net.Conn, error) { return nil, os.ErrPermission }
+	oldDevice := localphonetest.LogIn(t, network, "Bob", options)
+	link.setFilter(dropAll) // The login below cannot finish its search for a portal.
+	results := make(chan error, 1)
+	go func() { results <- oldDevice.Login(ctx) }()
+	waitForStatus(t, oldDevice.Phone, func(status client.Status) bool { return status.State == client.StateLoggingIn })
+	require.NoError(t, addDevice(t, oldDevice).Login(ctx))
+
+	link.filter.Store(nil)
+	require.NoError(t, localphonetest.Receive(t, results))
 }
 
 func TestLogoutAndRestart(t *testing.T) {

@@ -100,7 +100,8 @@ func Start(profile *Profile, options Options) (*Phone, error) {
 }
 
 // Login makes the identity reachable at this device, and displaces any other device. It returns when
-// the network has acknowledged that. If ctx ends first, the phone is offline again.
+// the network has acknowledged that. If ctx ends first, the phone is offline again. It fails with
+// ErrSuperseded if another device logs in or restarts at the same moment; calling it again is safe.
 //
 // Call it on the user's explicit request. A program that restarts calls [Phone.Resume].
 func (p *Phone) Login(ctx context.Context) error { return p.logIn(ctx, true) }
@@ -210,11 +211,11 @@ func (p *Phone) handleEvent(now clock.Time, event *phone.Event) {
 	case phone.EventRegistered:
 		p.handleRegistered(event.Version)
 	case phone.EventSuperseded:
-		p.goOffline(ErrSuperseded)
+		p.handleTenureEnd(ErrSuperseded)
 	case phone.EventDenied:
 		p.goOffline(ErrDenied)
 	case phone.EventLoggedOut:
-		p.goOffline(nil)
+		p.handleTenureEnd(nil)
 	case phone.EventUnreachable:
 		p.handleUnreachable(now)
 	case phone.EventDirectoryFetched:
