@@ -94,8 +94,8 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
-// A failover that does not work loses a tenth of the attempts or more. The rare slow attempts of one that
-// works are logged, and docs/testing.md explains them.
+// A few attempts in 10,000 lose several retransmissions in a row to routers that are not suspected yet.
+// Those are logged, and only their share is limited.
 func TestFailover(t *testing.T) {
 	const maxSlowShare = 0.01
 	attemptCounts, slowCounts := map[string]int{}, map[string]int{}

@@ -21,8 +21,9 @@ const maxSearchSteps = 5_000_000
 // that does not return. Each reply is a read of the state that it reports, between that time and its own.
 type registrations struct {
 	operations []porcupine.Operation
-	// known holds every write, and every reply by its request ID and read.
-	known map[any]bool
+	writes     map[write]bool
+	// readStarts holds the latest start of each distinct read.
+	readStarts map[read]time.Duration
 	// firstArrivals holds the time at which each request ID first reached a lighthouse.
 	firstArrivals map[uint64]time.Duration
 }
@@ -88,15 +89,15 @@ func (b binding) matches(r read) bool {
 }
 
 func (r *registrations) addRequest(now time.Duration, request *signaling.Registration) {
-	if r.known == nil {
-		r.known, r.firstArrivals = map[any]bool{}, map[uint64]time.Duration{}
+	if r.writes == nil {
+		r.writes, r.readStarts, r.firstArrivals = map[write]bool{}, map[read]time.Duration{}, map[uint64]time.Duration{}
 	}
 	if _, isKnown := r.firstArrivals[request.RequestID]; !isKnown {
 		r.firstArrivals[request.RequestID] = now
 	}
 	w := write{request.ExpectedVersion, request.Device, request.Incarnation, request.RequestID, request.Takeover, request.Logout}
-	if !r.known[w] {
-		r.known[w] = true
+	if !r.writes[w] {
+		r.writes[w] = true
 		r.operations = append(r.operations, porcupine.Operation{Input: w, Call: int64(now), Return: math.MaxInt64})
 	}
 }
@@ -110,11 +111,12 @@ func (r *registrations) addReply(now time.Duration, delivery *signaling.Delivery
 	if reply.Status == signaling.StatusCommitted || reply.Status == signaling.StatusAcknowledged {
 		observed.requestID = reply.RequestID
 	}
-	// A repeated reply has the same start and a later end, so it proves nothing new. The search would try
-	// every subset of the repetitions.
-	if key := [2]any{reply.RequestID, observed}; !r.known[key] {
-		r.known[key] = true
-		r.addRead(r.firstArrivals[reply.RequestID], now, observed)
+	// A read whose interval contains that of an equal read proves nothing new, and the search would try
+	// every subset of such reads.
+	start := r.firstArrivals[reply.RequestID]
+	if previous, exists := r.readStarts[observed]; !exists || start > previous {
+		r.readStarts[observed] = start
+		r.addRead(start, now, observed)
 	}
 }
 
