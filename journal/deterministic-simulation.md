@@ -1,0 +1,79 @@
+# Deterministic simulation
+
+## Problem
+
+P1 to P3 break only when several rare events meet at one binding: a held invite, a takeover, and an old device that
+missed its notice. Real processes produce that too seldom, and cannot replay it. The design's own evidence was a
+model with Raft abstracted away, which says nothing about the code.
+
+## Decisions
+
+**Run the link core too.** A fake `node.Network` that passes frames with true deadlines would have been shorter. It
+would have left out deadline translation, health and member selection. The `clock-drift` mutant and the slow
+failover below both live there.
+
+**Steer frames at the sender, and streams separately.** A TCP stream cannot hold one frame and pass the next, but
+scenario tests need that. Holding a frame at the receiver would need an expiry check in the harness, which would hide
+the removal of the real one. A rule therefore holds a frame in front of `Mesh.Send`, and partitions stall bytes.
+
+**Check invariants by wiretap.** The oracle decrypts the phone-lighthouse layer with the group's key, so it needs no
+hook in a router and does not trust the registry's account of itself. It is far more sensitive than the history.
+Without the lease, 3 of 200 seeds rang a superseded phone, while 10 of the first 70 had an oracle violation. The five
+rule mutants must still be exposed by a promise violation, because an invariant that restates a rule proves little
+about the need for that rule.
+
+**Model every registration as a write that never returns, and every reply as a read.** At the phone's API, one login
+may commit any number of times, which leaves a model that accepts almost anything. On the wire each request is one
+compare-and-swap. A write that would have no effect is illegal until a final operation, or the search would try every
+subset of the outdated requests.
+
+## What the search found
+
+| Finding | How | Fix |
+| --- | --- | --- |
+| **A key rotation could strand a phone (P1).** At `activate`, a phone fetched the new directory from a portal and registered through a relay or spine that had not reloaded. It got a handle under the old key and took it for a new one. `retire` then made it unreachable for up to 18 hours. | 12 of 144,000 seeds; the fix alone cures all 12. The window is as long as the rollout: up to 4 s here, minutes for an operator. | 91597dd, with `TestPhoneLearnsOfANewKeyBeforeItsGroupDoes`. |
+| On quiet links, each router found a silent neighbor only by losing a frame of its own, so successive retransmissions died on different links. | `TestFailover`: 43 of 93,448 attempts slow. | A retransmission probes all quiet links (a70484d), and avoids a member whose acknowledgment is late (d51500d): 15 of 93,468. |
+| A leader with a stalled disk committed nothing for 2 s, although both followers had synced. Roaming phones missed calls. | `TestFailover`: 35 of 12,452. | The leader applies what the followers have synced: 0 of 12,452. |
+
+Three fixes for the rotation were considered. A fourth stage that announces the generation after all routers use it
+costs the operator a step during a seizure. Reloading portals last is a rule that nothing enforces. Registering again
+at `retire` leaves a gap of up to a minute. The chosen one adds one byte to a registration, and needs no order.
+
+The first 3,000 seeds found nothing, which is why the mutants matter: a search that finds nothing looks the same as
+one that cannot. The rotation bug appeared only after key rotation was added to the scenarios, and at a rate that the
+quick set would need about 120 runs to meet.
+
+## Wrong guesses
+
+- `stale-lease` failed all 200 first seeds. The first version of a binding is acknowledged without a fence, since a
+  replica that lacks it can only drop an invite. The oracle was wrong.
+- The model failed 51 of 1,000 seeds, because a logout of an identity that never registered also begins a tenure.
+- One seed deadlocked a group by wiping one replica while another had crashed before it first joined. That is two
+  empty disks, outside the design's assumption, so a replica counts as stale until its first lease.
+- More races per seed made the search worse at what they aim at: overlapping partitions left no quorum, so nothing
+  was acknowledged. Seeds that exposed the lease and deadline mutants: 2 of 300 each with half of all steps enabled,
+  5 of 400 each with a variable share, and 3 of 200 each with one race at the start and few others.
+- Independent faults never exposed a replica that acknowledges before its fsync (0 of 400), because all three
+  disks must lose the entry. A race that stalls them and cuts the power at the acknowledgment does (2 of 150).
+- Removing the phone's memory of call IDs changed nothing in 400 seeds. The call table keeps an ended call for longer
+  than a frame lives, so the memory matters only after an eviction, which these scenarios do not reach. That mutant
+  was dropped; the phone's unit tests cover the memory.
+- Without the rejoin rule, Raft's leader and an emptied follower reject each other's frames forever, and one search
+  took 209 s instead of 9. A limit on messages did not help, because the frames grow. The limit is now in bytes.
+- The linearizability check looked linear, and was not. Identical replies to a retransmitted request are concurrent
+  reads, and after one wrong choice the search tries every subset of them. It hung 7 of 25 shards of the first long
+  run, at up to 15 GB. Repeated replies are now left out, and the search fails at a step limit instead of hanging.
+  One of the next 110,000 seeds (103820) reached that limit, with equal replies to 15 different requests. Leaving out
+  every read that another implies made it pass in 0.2 s. The other seeds had passed, and were not run again.
+- Comparing one window in 8 for leaks took 32% of the CPU. It is now one in 32, chosen by content, so that a window is
+  sampled at every level or at none.
+- Reduction works on scenarios with few steps (seed 170279 came down to two), and poorly on failover scenarios:
+  removing a step shifts the network's random choices, and the miss goes away.
+
+## Fuzzing
+
+The one finding was in the audit: hexadecimal text after a separator and an odd digit was decoded at the wrong
+alignment, so an identity in it went unseen (b4d0fe0). Two properties of `go test -fuzz` cost time. Its default
+minimization can use a slow target's whole budget (17 executions in 20 s), so the script limits it to 20 attempts.
+It also sometimes reports the end of `-fuzztime` as `context deadline exceeded`, which the script does not count as
+a failure unless an input was saved.
