@@ -18,8 +18,8 @@ const (
 	rateWindow = 50 * time.Millisecond
 )
 
-// sleeper decides how a worker waits. It blocks the worker's own thread: parking the goroutine in the
-// runtime's poller cost as much CPU time as the phones did (journal/simulator-scheduling.md).
+// sleeper decides how a worker waits. It blocks its own thread, because parking a goroutine in the
+// runtime's poller involves the scheduler's lock and other threads (journal/simulator-scheduling.md).
 //
 // A quiet worker wakes for each packet. A busy one wakes at fixed intervals instead, which batches its
 // system calls. It also spares the portals the wake-ups, which loopback charges to the sender and a
