@@ -119,11 +119,12 @@ func placeRouters(routers []topology.RouterSpec, hosts []Host) []Host {
 	}
 	counts, placement := map[scope]int{}, make([]Host, len(routers))
 	for index, router := range routers {
-		listScopes := func(host Host) [4]scope {
+		listScopes := func(host Host) [5]scope {
 			return [...]scope{
 				{host.Site, "", router.Level, router.Group},
 				{host.Site, host.Name, router.Level, router.Group},
 				{host.Site, host.Name, router.Level, ""},
+				{host.Site, "", router.Level, ""},
 				{host.Site, host.Name, 0, ""},
 			}
 		}
