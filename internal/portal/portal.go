@@ -18,8 +18,9 @@ import (
 	"github.com/vanterra/mist/internal/topology"
 )
 
-// drainNoticeBatchSize notices per timing.DrainNoticeInterval cannot fill a socket buffer.
-const drainNoticeBatchSize = 100
+// drainBatchCount divides a drain's notices. Sent at once, they would make the portal's phones all
+// register again within a second.
+const drainBatchCount = uint32(timing.DrainNoticePeriod / timing.DrainNoticeInterval)
 
 // Socket sends packets to phones.
 type Socket interface {
@@ -134,7 +135,8 @@ func (p *Portal) announceDrain(now clock.Time) clock.Time {
 	}
 	if now >= p.drainTime {
 		p.drainTime = now.Add(timing.DrainNoticeInterval)
-		for end := min(p.drainIndex+drainNoticeBatchSize, p.attachments.getCapacity()); p.drainIndex < end; p.drainIndex++ {
+		capacity := p.attachments.getCapacity()
+		for end := min(p.drainIndex+(capacity+drainBatchCount-1)/drainBatchCount, capacity); p.drainIndex < end; p.drainIndex++ {
 			if entry := p.attachments.getEntry(p.drainIndex); entry.delivery != 0 {
 				p.sendReply(now, entry, &access.Reply{Kind: access.MessageDetach})
 			}

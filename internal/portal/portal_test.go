@@ -267,7 +267,7 @@ func TestDrainNotifiesPhonesAndKeepsServingThem(t *testing.T) {
 	f := newFixture(t)
 	phone := f.attach()
 	f.Drain()
-	for range chunkSize/drainNoticeBatchSize + 1 {
+	for range drainBatchCount {
 		f.advance(timing.DrainNoticeInterval)
 	}
 	require.True(t, f.openReply(phone, f.takePacket()).Advice.Draining)

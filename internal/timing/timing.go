@@ -232,8 +232,10 @@ const (
 	MaxRetryAfter = 20 * time.Second
 	// StartupGrace is how long a new router waits for all its links before it reports ready.
 	StartupGrace = 2 * time.Second
-	// DrainNoticeInterval paces the notices that a draining portal sends to its phones.
-	DrainNoticeInterval = 10 * time.Millisecond
+	// A draining portal sends a batch of notices every DrainNoticeInterval, and has told all its phones
+	// after DrainNoticePeriod.
+	DrainNoticeInterval = 50 * time.Millisecond
+	DrainNoticePeriod   = 7 * time.Second
 )
 
 // Operations.

@@ -24,6 +24,7 @@ func TestOrderingConstraints(t *testing.T) {
 		reason          string
 		shorter, longer time.Duration
 	}{
+		{"a draining portal's last phone leaves before the portal exits", DrainNoticePeriod + 2*ReplacementJitter, DrainTimeout},
 		{"the fence covers the drift of two phones over an attempt", clock.Stretch(MaxAttempt+FrameLifetime) - MaxAttempt - FrameLifetime, FenceMargin},
 		{"a callee remembers an attempt while an invite of it can arrive", clock.Stretch(MaxAttempt + FrameLifetime), CallIDRetention},
 		{"every repetition of a keepalive precedes the NAT's timeout", KeepaliveInterval + sumIntervals(KeepaliveSchedule[:len(KeepaliveSchedule)-1]), natTimeout},
