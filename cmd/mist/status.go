@@ -27,7 +27,7 @@ func newStatusCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			network := status.Survey(command.Context(), routers, time.Now())
+			network := status.FetchNetwork(command.Context(), routers, time.Now())
 			if printsJSON {
 				err = json.NewEncoder(command.OutOrStdout()).Encode(network)
 			} else {

@@ -117,25 +117,26 @@ func TestStagesMustBePublishedInOrder(t *testing.T) {
 
 func TestSeizedKeysOpenNothingNew(t *testing.T) {
 	network := authoritytest.Generate(t)
-	victim, survivor := network.Routers[0], network.Routers[1]
-	// The victim is seized in the middle of a routine rotation, so it also holds the next generation.
-	authoritytest.Publish(t, network, rotateGroup(victim, authority.StageAdd))
-	seized := loadBundle(t, victim)
-	authoritytest.Publish(t, network, revokeRouter(victim))
-	require.NoFileExists(t, filepath.Join(victim.Directory, bundle.UpdateFile))
-	for _, neighbor := range loadBundle(t, survivor).View.Neighbors {
+	revoked, other := network.Routers[0], network.Routers[1]
+	// The router is seized in the middle of a routine rotation, so it also holds the next generation.
+	authoritytest.Publish(t, network, rotateGroup(revoked, authority.StageAdd))
+	seized := loadBundle(t, revoked)
+	authoritytest.Publish(t, network)
+	authoritytest.Publish(t, network, revokeRouter(revoked))
+	require.NoFileExists(t, filepath.Join(revoked.Directory, bundle.UpdateFile))
+	for _, neighbor := range loadBundle(t, other).View.Neighbors {
 		require.NotEqual(t, seized.View.Self.PublicKey, neighbor.PublicKey)
 	}
-	authoritytest.Publish(t, network, rotateGroup(victim, authority.StageActivate))
-	require.False(t, canOpen(t, seized, loadBundle(t, survivor)))
+	authoritytest.Publish(t, network, rotateGroup(revoked, authority.StageActivate))
+	require.False(t, canOpen(t, seized, loadBundle(t, other)))
 
-	require.ErrorContains(t, authoritytest.Enroll(victim)(readAuthority(t, network), nil), "its key is revoked")
-	require.NoError(t, os.Remove(filepath.Join(victim.Directory, bundle.KeyFile)))
-	require.NoError(t, os.Remove(filepath.Join(victim.Directory, bundle.InstalledFile)))
-	authoritytest.Publish(t, network, authoritytest.Enroll(victim))
-	replacement := loadBundle(t, victim)
-	require.Equal(t, victim.ID, replacement.View.Self.ID)
-	require.True(t, canOpen(t, replacement, loadBundle(t, survivor)))
+	require.ErrorContains(t, authoritytest.Enroll(revoked)(readAuthority(t, network), nil), "its key is revoked")
+	require.NoError(t, os.Remove(filepath.Join(revoked.Directory, bundle.KeyFile)))
+	require.NoError(t, os.Remove(filepath.Join(revoked.Directory, bundle.InstalledFile)))
+	authoritytest.Publish(t, network, authoritytest.Enroll(revoked))
+	replacement := loadBundle(t, revoked)
+	require.Equal(t, revoked.ID, replacement.View.Self.ID)
+	require.True(t, canOpen(t, replacement, loadBundle(t, other)))
 }
 
 func TestRevokedPortalLeavesTheDirectory(t *testing.T) {

@@ -86,6 +86,8 @@ func (a *Authority) Publish(publication Publication) error {
 	for index := range network.Nodes {
 		if node := &network.Nodes[index]; !node.Revoked {
 			writers.Go(func() error { return a.writeBundle(node, signedDirectory, publication) })
+		} else { // An undelivered earlier bundle must not reach it either.
+			writers.Go(func() error { return os.RemoveAll(publication.getBundlePath(node)) })
 		}
 	}
 	return writers.Wait()
@@ -158,9 +160,13 @@ func (a *Authority) writeBundle(node *topology.Node, signedDirectory []byte, pub
 		contents.Secrets = slices.Clone(a.state.Secrets[getGroupPath(node.Level, node.Spec.Group)].Keys)
 		bundle.RatchetSecrets(contents.Secrets, publication.Now, a.state.Network.HandleEpoch)
 	}
-	directory := filepath.Join(publication.OutputDirectory, RoutersDirectory, node.Name)
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	path := publication.getBundlePath(node)
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	return textfile.WritePrivate(filepath.Join(directory, bundle.UpdateFile), contents.Encode())
+	return textfile.WritePrivate(path, contents.Encode())
+}
+
+func (p *Publication) getBundlePath(node *topology.Node) string {
+	return filepath.Join(p.OutputDirectory, RoutersDirectory, node.Name, bundle.UpdateFile)
 }

@@ -43,25 +43,25 @@ func TestEveryFaultIsNoticedAndRecovered(t *testing.T) {
 	running := clustertest.Start(t, cluster.Options{Partitionable: true})
 	require.NoError(t, running.SaveDisks())
 	for _, action := range []cluster.Action{cluster.ActionKill, cluster.ActionPause, cluster.ActionPartition, cluster.ActionWipe, cluster.ActionRestore} {
-		victims, err := running.SelectRouters(t.Context(), "lighthouse", 1, cluster.TargetRandom, rand.New(rand.NewPCG(1, 1)))
+		targets, err := running.SelectRouters(t.Context(), "lighthouse", 1, cluster.TargetRandom, rand.New(rand.NewPCG(1, 1)))
 		require.NoError(t, err)
-		marker := filepath.Join(victims[0].GetDataPath(), "marker")
+		marker := filepath.Join(targets[0].GetDataPath(), "marker")
 		require.NoError(t, os.WriteFile(marker, nil, 0o600))
 		before := running.ReadUsage()[topology.Lighthouse]
 
-		recoverRouters, err := running.Inject(action, victims...)
+		recoverRouters, err := running.Inject(action, targets...)
 		require.NoError(t, err)
 		require.GreaterOrEqual(t, running.ReadUsage()[topology.Lighthouse].CPUTime, before.CPUTime, "CPU time survives %s", action)
 		require.EventuallyWithT(t, func(t *assert.CollectT) {
 			var unhealthyNeighbors []string
 			for _, router := range running.ListRouters(topology.Lighthouse) {
-				if router != victims[0] {
+				if router != targets[0] {
 					report, err := router.FetchStatus(context.Background())
 					require.NoError(t, err)
 					unhealthyNeighbors = append(unhealthyNeighbors, report.UnhealthyNeighbors...)
 				}
 			}
-			require.Contains(t, unhealthyNeighbors, victims[0].Name)
+			require.Contains(t, unhealthyNeighbors, targets[0].Name)
 		}, timeout, pollInterval, action)
 		_, err = os.Stat(marker)
 		require.Equal(t, action == cluster.ActionWipe || action == cluster.ActionRestore, os.IsNotExist(err), action)

@@ -183,6 +183,12 @@ func (m *Manifest) FindRouter(name string) *Router {
 	return nil
 }
 
+// IsNeighbor reports whether the two routers share a link.
+func (r *Router) IsNeighbor(other *Router) bool {
+	self := topology.Router{ID: r.ID, Level: r.Level, Group: r.Group}
+	return self.IsNeighbor(&topology.Router{ID: other.ID, Level: other.Level, Group: other.Group})
+}
+
 // GetConfigPath returns the path of the router's configuration file.
 func (r *Router) GetConfigPath() string { return filepath.Join(r.Directory, bundle.ConfigFile) }
 
@@ -206,7 +212,7 @@ func (r *Router) ReadPID() (int, error) {
 	if err != nil {
 		return 0, fmt.Errorf("%s: %w", r.getPIDPath(), err)
 	}
-	// A supervisor that was killed leaves its pid files behind, and the kernel reuses IDs.
+	// A cluster that has ended leaves its pid files behind, and the kernel reuses IDs.
 	commandLine, err := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
 	if err != nil || !strings.Contains(string(commandLine), filepath.Join(r.Name, bundle.ConfigFile)) {
 		return 0, fmt.Errorf("router %s is not running: its pid file is stale", r.Name)

@@ -60,8 +60,10 @@ func (p *process) reapCommand(command *exec.Cmd, exited chan<- struct{}) {
 	defer close(exited)
 	waitForState(command.Process.Pid, unix.WEXITED)
 	p.mutex.Lock()
-	_ = command.Wait()                   // ProcessState holds the result.
-	_ = os.Remove(p.router.getPIDPath()) // ReadPID detects a stale file.
+	_ = command.Wait() // ProcessState holds the result.
+	if !p.closed {     // The files of a finished run stay complete. ReadPID detects a stale one.
+		_ = os.Remove(p.router.getPIDPath())
+	}
 	p.command, p.isPaused = nil, false
 	p.pastCPUTime += command.ProcessState.UserTime() + command.ProcessState.SystemTime()
 	if !p.isExitExpected {

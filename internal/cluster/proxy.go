@@ -64,8 +64,7 @@ func checkFileLimit(routers []*Router, options *Options) error {
 	fileCount := uint64(spareFileCount)
 	for index, first := range routers {
 		for _, second := range routers[:index] {
-			a, b := topology.Router{ID: first.ID, Level: first.Level, Group: first.Group}, topology.Router{ID: second.ID, Level: second.Level, Group: second.Group}
-			if a.IsNeighbor(&b) && options.needsProxy(max(a.Level, b.Level)) {
+			if first.IsNeighbor(second) && options.needsProxy(max(first.Level, second.Level)) {
 				fileCount += 2
 			}
 		}

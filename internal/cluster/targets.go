@@ -11,7 +11,7 @@ import (
 	"github.com/vanterra/mist/internal/topology"
 )
 
-// Target is a rule for choosing the victims of a fault, spelled as in a workload file.
+// Target is a rule for choosing the routers of a fault, spelled as in a workload file.
 type Target string
 
 // The targets.

@@ -46,8 +46,8 @@ type Network struct {
 	ProblemCount    int    `json:"problem_count"`
 }
 
-// Survey fetches the report of every router, and lists what needs an operator's attention.
-func Survey(ctx context.Context, routers []*Router, now time.Time) *Network {
+// FetchNetwork fetches the report of every router, and lists what needs an operator's attention.
+func FetchNetwork(ctx context.Context, routers []*Router, now time.Time) *Network {
 	var requests errgroup.Group
 	requests.SetLimit(concurrentRequestCount)
 	for _, router := range routers {
@@ -68,7 +68,7 @@ func Survey(ctx context.Context, routers []*Router, now time.Time) *Network {
 	for _, router := range routers {
 		if report := router.Report; report != nil {
 			router.Problems = report.listProblems(network.TopologyVersion, now)
-			// Only a survey of the whole group can tell that none of its members leads.
+			// Only the reports of the whole group show that none of its members leads.
 			if report.Level == topology.Lighthouse && replicaCounts[report.Group] == topology.LighthouseGroupSize && !hasLeader[report.Group] {
 				router.Problems = append(router.Problems, "its group has no leader")
 			}

@@ -15,8 +15,8 @@ import (
 
 var now = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 
-// surveyGroup serves the reports of a healthy lighthouse group, whose leader change has edited.
-func surveyGroup(t *testing.T, change func(*Report)) (*Network, string) {
+// fetchGroup serves the reports of a healthy lighthouse group, whose leader change has edited.
+func fetchGroup(t *testing.T, change func(*Report)) (*Network, string) {
 	t.Helper()
 	var routers []*Router
 	for index, name := range []string{"a", "b", "c"} {
@@ -33,13 +33,13 @@ func surveyGroup(t *testing.T, change func(*Report)) (*Network, string) {
 		routers = append(routers, &Router{Name: name, Level: report.Level, AdminAddress: server.Listener.Addr().String()})
 	}
 	var summary strings.Builder
-	network := Survey(t.Context(), routers, now)
+	network := FetchNetwork(t.Context(), routers, now)
 	require.NoError(t, network.WriteSummary(&summary))
 	return network, summary.String()
 }
 
 func TestHealthyNetwork(t *testing.T) {
-	network, summary := surveyGroup(t, func(*Report) {})
+	network, summary := fetchGroup(t, func(*Report) {})
 	require.Zero(t, network.ProblemCount)
 	require.Regexp(t, `lighthouse +3/3 +12/12 +v1 +7 bindings`, summary)
 }
@@ -56,7 +56,7 @@ func TestProblems(t *testing.T) {
 		"links are down, such as to s":    func(r *Report) { r.HealthyNeighborCount, r.UnhealthyNeighbors = 3, []string{"s"} },
 		`refused a reload: \u001b[2Jtext`: func(r *Report) { r.ReloadError = "\x1b[2Jtext" },
 	} {
-		network, summary := surveyGroup(t, change)
+		network, summary := fetchGroup(t, change)
 		require.Positive(t, network.ProblemCount)
 		require.Contains(t, summary, expected)
 	}

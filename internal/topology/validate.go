@@ -188,11 +188,11 @@ func (s *Spec) validateHosts() error {
 		return nil
 	}
 	const override = "; only a network with test_network = true may do that"
-	residents := map[string][]*RouterSpec{}
+	routersByHost := map[string][]*RouterSpec{}
 	for index := range s.Routers {
 		router := &s.Routers[index]
 		for _, host := range router.listHosts() {
-			for _, other := range residents[host] {
+			for _, other := range routersByHost[host] {
 				if (router.Level == Lighthouse) != (other.Level == Lighthouse) {
 					return fmt.Errorf("%s %q and %s %q share host %s, so one seizure could link identities to locations%s",
 						other.Level, other.Name, router.Level, router.Name, host, override)
@@ -202,7 +202,7 @@ func (s *Spec) validateHosts() error {
 						router.Level, other.Name, router.Name, router.Group, host, override)
 				}
 			}
-			residents[host] = append(residents[host], router)
+			routersByHost[host] = append(routersByHost[host], router)
 		}
 	}
 	return nil

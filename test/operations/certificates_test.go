@@ -94,15 +94,15 @@ func (n *network) activateNewAuthority() {
 	require.ErrorContains(t, err, expiring.Name+": certificate of "+expiring.Name+" expired at")
 
 	// A neighbor that restarts now fails every handshake with the expired router.
-	witness := n.ListRouters(topology.Relay)[2]
-	n.Drain(witness)
-	require.NoError(t, n.Restart(witness))
+	restarted := n.ListRouters(topology.Relay)[2]
+	n.Drain(restarted)
+	require.NoError(t, n.Restart(restarted))
 	const rejectionCount = 20
-	n.waitForReport(witness.AdminAddress, func(t require.TestingT, report *status.Report) {
+	n.waitForReport(restarted.AdminAddress, func(t require.TestingT, report *status.Report) {
 		require.GreaterOrEqual(t, report.Metrics[`mist_events_total{event="link_peer_rejected"}`], float64(rejectionCount))
 	})
-	require.Positive(t, n.countLogLines(witness, "expired at"))
-	require.Less(t, n.countLogLines(witness, "expired at"), rejectionCount*3/4, "errors are rate-limited")
+	require.Positive(t, n.countLogLines(restarted, "expired at"))
+	require.Less(t, n.countLogLines(restarted, "expired at"), rejectionCount*3/4, "errors are rate-limited")
 
 	n.signTopology()
 	n.installBundles()
@@ -114,7 +114,7 @@ func TestAuthorityRotation(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, twoRegions, topology.DefaultHandleEpoch)
 	// These two phones are switched off throughout, and know only the first authority.
-	renewed, lapsed := localphonetest.NewProfile(t, n.Cluster, "renewed"), localphonetest.NewProfile(t, n.Cluster, "lapsed")
+	renewed, outdated := localphonetest.NewProfile(t, n.Cluster, "renewed"), localphonetest.NewProfile(t, n.Cluster, "outdated")
 	n.runWithCalls(func(n *network) {
 		n.activateNewAuthority()
 		request, err := renewed.RequestMembership("renewed")
@@ -132,5 +132,5 @@ func TestAuthorityRotation(t *testing.T) {
 	callee := localphonetest.Member{Phone: localphonetest.StartPhone(t, renewed, client.Options{}), Profile: renewed}
 	require.NoError(t, callee.Login(localphonetest.NewContext(t)))
 	require.NoError(t, completeCall(t.Context(), localphonetest.LogIn(t, n.Cluster, "new", client.Options{}), callee))
-	require.ErrorIs(t, localphonetest.StartPhone(t, lapsed, client.Options{}).Login(localphonetest.NewContext(t)), client.ErrDenied)
+	require.ErrorIs(t, localphonetest.StartPhone(t, outdated, client.Options{}).Login(localphonetest.NewContext(t)), client.ErrDenied)
 }

@@ -70,7 +70,7 @@ func TestProceduresUnderLoad(t *testing.T) {
 	}{
 		"rolling_restart": {(*network).restartEveryRouter, day, 100 * time.Second},
 		"key_replacement": {(*network).replaceGroupKeys, day, 90 * time.Second},
-		"epoch_rotation":  {(*network).outlastEpochs, timing.MinHandleEpoch, 110 * time.Second},
+		"epoch_rotation":  {(*network).waitForKeyErasure, timing.MinHandleEpoch, 110 * time.Second},
 		"topology_change": {(*network).changeTopology, day, 100 * time.Second},
 		"seizure":         {(*network).respondToSeizure, day, 100 * time.Second},
 		"authority":       {(*network).activateNewAuthority, day, 50 * time.Second},

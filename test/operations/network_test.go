@@ -50,7 +50,7 @@ func mustRunMist(t *testing.T, arguments ...string) string {
 	return output
 }
 
-// network is a running cluster in the hands of its operator.
+// network is a running cluster, with the commands and files of its operator.
 type network struct {
 	*cluster.Cluster
 	t    *testing.T

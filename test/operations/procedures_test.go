@@ -55,8 +55,8 @@ func (n *network) replaceGroupKeys() {
 	}
 }
 
-// outlastEpochs returns when every router has erased the handle keys that are in use now.
-func (n *network) outlastEpochs() {
+// waitForKeyErasure returns when every router has erased the handle keys that are in use now.
+func (n *network) waitForKeyErasure() {
 	epoch := bundle.GetEpoch(time.Now(), n.spec.HandleEpoch.Duration)
 	for _, router := range n.Routers {
 		if router.Level != topology.Portal {
@@ -138,7 +138,7 @@ func (n *network) respondToSeizure() {
 	for _, router := range seized {
 		n.waitForReport(router.AdminAddress, func(t require.TestingT, report *status.Report) {
 			for _, other := range n.Routers {
-				if isLinked(router, other) && !slices.Contains(seized, other) {
+				if router.IsNeighbor(other) && !slices.Contains(seized, other) {
 					require.Contains(t, report.UnhealthyNeighbors, other.Name)
 				}
 			}
@@ -158,8 +158,4 @@ func (n *network) respondToSeizure() {
 		n.startRouter(n.findSpec(router.Name))
 	}
 	n.installBundles()
-}
-
-func isLinked(a, b *cluster.Router) bool {
-	return (&topology.Router{ID: a.ID, Level: a.Level, Group: a.Group}).IsNeighbor(&topology.Router{ID: b.ID, Level: b.Level, Group: b.Group})
 }
