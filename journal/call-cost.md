@@ -1,0 +1,57 @@
+# CPU per call and per roam
+
+## Problem
+
+With [batching](batching.md), a call still cost about 290 µs against Kamailio's 200, and the lighthouses alone used
+125, above their half of it. `perf` showed one large item, the HPKE box at 28% of a lighthouse, and a long tail.
+
+## Each change
+
+The cost workload with 30,000 phones, routers on four CPUs of an otherwise idle machine, three alternating runs, in µs
+per call. The host's other tenants move a run by 10% or more, so a change of a few percent cannot be seen this way.
+
+| change | level | before | after | verdict |
+| --- | --- | --- | --- | --- |
+| Batching (`c563d05`) | all | 518, 642, 635 (`baseline`, 210,000 phones) | 387, 300, 273 | The one large gain. |
+| A plain box within one group (`9db10e0`) | lighthouse | 132, 114, 108 | 87, 82, 78 | 30 µs with two groups. With 25 groups it applies to 4% of calls. |
+| HPKE's KEM without its key schedule (`870b981`) | lighthouse | 153, 131, 118 | 120, 112, 107 | About 10 µs. Allocations per box fell from 103 to 35. |
+| No IP IDs and fewer timestamps (`606a544`) | portal | 119, 86, 80 | 86, 81, 76 | About 4 µs, within the noise. `__ip_select_ident` had been 2% of the profile, and is gone. |
+| One output buffer for all streams (`ec94ea7`) | relay | 52, 36, 33 | 38, 35, 33 | Nothing measurable. Kept, because it also frees a buffer per link. |
+| Yielding without the monitor thread (`6a31660`) | all | | | The monitor was 5 to 7% of profiles on a contended machine and is gone from them. Nothing measurable on a quiet one. |
+| One processor instead of two for lighthouses | lighthouse | 120, 112, 107 | 115, 119, 110 | No gain, so not adopted: the second one keeps `fsync` from stalling the loop. |
+
+The third to fifth rows were measured in one series; each acts on another level, except that the buffer change acts on
+all of them and did nothing at the relays. The first "before" run of that series was disturbed by the host.
+
+The plain box is safe because the caller's own group would open a sealed one in the same process. It has the same
+length, so lower levels see no difference, and a lighthouse refuses to forward one to another group.
+
+## What is left
+
+The total is 222 to 296 µs, 1.3 times Kamailio, so the target is missed. The estimate that promised 170 µs counted
+neither keepalives nor cold caches: seven routers share each CPU, so every batch starts with none of its data in L2.
+
+| idea | estimate | why not |
+| --- | --- | --- |
+| Remove three of the eight copies that a frame undergoes in user space | 4 µs | `memmove` is 7% of a relay. It would mean bypassing the class queues. |
+| Answer only every fourth keepalive | 6 µs | A phone would need 100 s to notice a dead portal. |
+| Open addressing and huge pages for bindings | 5 µs | Lookups are 10% of a lighthouse, nearly all cache misses, and half would remain. |
+| FourQ in place of X25519 for the box | 15 µs | It is not a standardized curve, and lives depend on this. |
+| Symmetric tickets in place of the box | 25 µs | The callee's group could link one caller's calls. |
+| A period of 8 ms | 5 µs | p99 was 89 to 228 ms. |
+
+## Roams
+
+A roam costs about 830 µs at 2,500 per second, against a target of 300. Two NK handshakes take four X25519
+multiplications at 43 µs and two key generations at 28, and the spine's key takes a fifth multiplication: 271 µs before
+any packet moves. X25519 is 44% of a portal's profile, Noise's hashing 10%, and most of the rest is wake-ups and UDP.
+The target therefore needs another protocol. None of these was built:
+
+- A resumption ticket from a portal or spine. Whoever can open it can link the phone's visits, and a spine would learn
+  its travel between regions.
+- One ephemeral key per portal for a few seconds, signed, with a single multiplication per handshake. It saves 142 µs
+  and keeps forward secrecy in practice, but Noise forbids reusing an ephemeral key, so it would be a construction of our
+  own. The roam would still cost over 400 µs.
+- Noise N, with one multiplication. A seized portal's static key would open all recorded access traffic.
+- Keeping the attachments and changing only the address. It is nearly free, and NAT rebinding works that way, but the
+  portal would see a person's old and new address together.
