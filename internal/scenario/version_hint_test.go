@@ -22,7 +22,7 @@ func TestRebootSucceedsWithAnyVersionHint(t *testing.T) {
 			network.Run(2 * timing.FrameLifetime)
 
 			requests := network.Copy(simnet.SentBy(alice), simnet.AtHop(simnet.PhoneToPortal), simnet.OfClass(node.ClassRegister))
-			alice.Version = test.hint
+			alice.SavedVersion = test.hint
 			alice.Reboot()
 			network.WaitUntil(alice.IsRegistered)
 			require.EqualValues(t, 2, alice.Version)

@@ -64,7 +64,7 @@ func (p *Phone) drainEvents() {
 		case event.Kind == phone.EventDirectoryFetched:
 			p.installDirectory(event.Data)
 		case event.Kind == phone.EventRegistered:
-			p.Version, p.isAwaitingAck = event.Version, false
+			p.Version, p.SavedVersion, p.isAwaitingAck = event.Version, event.Version, false
 			p.record(history.Event{Kind: history.KindRegisterAck, Version: event.Version})
 		}
 	}

@@ -46,6 +46,8 @@ type Phone struct {
 	Events []*Event
 	// Version is the last one that this incarnation had acknowledged.
 	Version uint64
+	// SavedVersion is the same for the device, and survives a reboot.
+	SavedVersion uint64
 
 	device      uint64
 	incarnation uint64
@@ -122,7 +124,7 @@ func (p *Phone) powerOn() {
 func (p *Phone) newCore() *phone.Phone {
 	return new(phone.New(p.host, phone.Config{
 		PrivateKey: p.Identity.privateKey, Certificate: p.Identity.certificate, Device: p.device, MaxCalls: p.MaxCalls,
-		VersionHint: p.Version,
+		VersionHint: p.SavedVersion,
 	}))
 }
 
