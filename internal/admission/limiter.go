@@ -17,11 +17,16 @@ const (
 	// capacityGain is the relative change of the capacity estimate per interval, for a delay that is
 	// one target away from the target. maxCapacityError bounds that distance.
 	capacityGain     = 0.03
-	maxCapacityError = 2
+	maxCapacityError = 3
 	// congestedIntervalLimit consecutive intervals above congestionFactor times the target start
 	// limiting. A shorter spike, such as a pause of the process, drains by itself.
 	congestionFactor       = 2
 	congestedIntervalLimit = 2
+	// surgeFactor times the recent rate is a surge, for which one interval above the target is enough.
+	surgeFactor = 1.3
+	// Below minSurgeRate an interval holds too few requests to tell a surge from chance.
+	minSurgeRate   = 2 * minRate
+	recentRateTime = time.Second
 	// minRate, in calls per second, is never refused: so little work cannot be the cause of a delay.
 	minRate = 100
 	// minBucketDepth, in calls, keeps the thresholds of heavy and light senders apart at low rates.
@@ -56,6 +61,8 @@ type Limiter struct {
 	interval           interval
 	previousDelay      time.Duration
 	congestedIntervals int
+	// recentRate is the admitted rate, averaged over recentRateTime, while everything is admitted.
+	recentRate float64
 
 	// capacity estimates the rate that holds the delay constant, and rate is the one in force. Both are
 	// in calls per second, and zero while everything is admitted.
@@ -134,29 +141,44 @@ func (l *Limiter) adjustRate(now clock.Time) {
 	delay := l.interval.delaySum / time.Duration(l.interval.sampleCount)
 	growth := float64(delay-l.previousDelay) / float64(elapsed)
 	excess := delay - l.target
+	relativeExcess := float64(excess) / float64(l.target)
 	l.previousDelay = delay
 
 	switch {
 	case !l.IsLimiting():
-		admittedRate := l.interval.admittedCost / elapsed.Seconds()
-		l.congestedIntervals++
-		if l.interval.minDelay <= congestionFactor*l.target || admittedRate <= minRate {
-			l.congestedIntervals = 0
-		}
-		if l.congestedIntervals < congestedIntervalLimit {
+		if !l.detectCongestion(elapsed, growth) {
 			return
 		}
-		// A queue's delay grows at admittedRate / capacity - 1.
-		l.capacity = admittedRate / (1 + max(growth, 0))
 		l.tokens, l.refillTime, l.refusalTime = minBucketDepth, now, now
 	case now.Sub(l.refusalTime) > timing.AdmissionHold && excess <= 0:
-		*l = Limiter{target: l.target}
+		*l = Limiter{target: l.target, recentRate: l.interval.admittedCost / elapsed.Seconds()}
 		return
-	case excess > 0 && growth >= 0, excess < 0 && l.interval.refused:
-		// The estimate stays put while a backlog drains or the rate is unused, or it would wind up.
-		l.capacity *= 1 - capacityGain*min(float64(excess)/float64(l.target), maxCapacityError)
+	// The estimate stays put while a backlog drains or the rate is unused, or it would wind up.
+	case excess > 0 && growth >= 0:
+		l.capacity *= 1 - capacityGain*min(relativeExcess, maxCapacityError)
+	case excess < 0 && l.interval.refused:
+		// The cubic term makes a far too low estimate, which leaves the queue empty, recover quickly.
+		l.capacity *= 1 - capacityGain*(relativeExcess+4*relativeExcess*relativeExcess*relativeExcess)
 	}
 	l.capacity = max(l.capacity, minRate)
 	l.rate = max(l.capacity*(1-float64(max(excess, -drainTime/4))/float64(drainTime)), minRate)
 	l.usage.decay()
+}
+
+// detectCongestion reports whether limiting must start, and then sets the first capacity estimate.
+func (l *Limiter) detectCongestion(elapsed time.Duration, delayGrowth float64) bool {
+	admittedRate := l.interval.admittedCost / elapsed.Seconds()
+	l.recentRate += (admittedRate - l.recentRate) * min(float64(elapsed)/float64(recentRateTime), 1)
+	isSurge := admittedRate > surgeFactor*max(l.recentRate, minSurgeRate) && l.interval.minDelay > l.target
+	l.congestedIntervals++
+	if l.interval.minDelay <= congestionFactor*l.target || admittedRate <= minRate {
+		l.congestedIntervals = 0
+	}
+	if !isSurge && l.congestedIntervals < congestedIntervalLimit {
+		return false
+	}
+	// One queue's delay grows at admittedRate / capacity - 1. A path of several hides part of the
+	// excess at first, so the rate that it was just carrying is the safer bound.
+	l.capacity = min(admittedRate/(1+max(delayGrowth, 0)), surgeFactor*l.recentRate)
+	return true
 }
