@@ -17,7 +17,7 @@ per call. The host's other tenants move a run by 10% or more, so a change of a f
 | HPKE's KEM without its key schedule (`870b981`) | lighthouse | 153, 131, 118 | 120, 112, 107 | About 10 µs. Allocations per box fell from 103 to 35. |
 | No IP IDs and fewer timestamps (`606a544`) | portal | 119, 86, 80 | 86, 81, 76 | About 4 µs, within the noise. `__ip_select_ident` had been 2% of the profile, and is gone. |
 | One output buffer for all streams (`ec94ea7`) | relay | 52, 36, 33 | 38, 35, 33 | Nothing measurable. Kept, because it also frees a buffer per link. |
-| Yielding without the monitor thread (`6a31660`) | all | | | The monitor was 5 to 7% of profiles on a contended machine and is gone from them. Nothing measurable on a quiet one. |
+| Yielding without the monitor thread (`6a31660`) | all | | | The monitor was 5 to 7% of profiles on a contended machine and is 1 to 4% now; collections still wake it. Nothing measurable on a quiet one. |
 | One processor instead of two for lighthouses | lighthouse | 120, 112, 107 | 115, 119, 110 | No gain, so not adopted: the second one keeps `fsync` from stalling the loop. |
 
 The third to fifth rows were measured in one series; each acts on another level, except that the buffer change acts on

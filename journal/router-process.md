@@ -39,3 +39,10 @@ The first design closed links one at a time after a certificate reload, so that 
 drop them all together when the old certificate expired. It became unnecessary once the signed view
 pinned each neighbor's key: an established link stays as long as the view lists its key, and validity
 periods apply to handshakes only. A three-stage authority rotation closes no link.
+
+## Connection floods
+
+Handshakes run in goroutines that share the router's one processor with the event loop, and Go's scheduler has no
+priorities. A bound on concurrent handshakes limits memory, but 512 of them at about 0.5 ms each would still delay every
+iteration by a quarter of a second. Listeners therefore accept at most 300 connections per second. A flood can then delay
+new links and new WebSocket phones, but not the traffic that is already flowing.

@@ -59,7 +59,7 @@ func (r *Router) reload(ctx context.Context) error {
 	// The bundle is installed on disk by now, so it takes effect even if the operator's certificate is bad.
 	certificate, certificateErr := loadWebSocketCertificate(next)
 	if certificateErr != nil {
-		certificate = previous.webSocketCertificate
+		certificate, certificateErr = previous.webSocketCertificate, fmt.Errorf("%w; everything else was reloaded", certificateErr)
 	}
 	isInstalled := r.loop.Call(ctx, func() {
 		r.keyring.Replace(&keyring)

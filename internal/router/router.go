@@ -9,11 +9,9 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
 	"net"
-	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -118,19 +116,6 @@ func (r *Router) initialize(loaded *bundle.Bundle) (err error) {
 	}
 	r.closers = append(r.closers, r.loop.Close)
 	return r.createCore(loaded, node.Environment{Network: r.loop.Mesh, Random: random, Metrics: r.metrics, Logger: r.logger, ReadWallClock: time.Now})
-}
-
-// listen binds *listener if address is valid.
-func (r *Router) listen(listener *net.Listener, key string, address netip.AddrPort) (err error) {
-	if !address.IsValid() {
-		return nil
-	}
-	// Every protocol here has its own timeouts, so TCP keepalives would only add wake-ups.
-	if *listener, err = (&net.ListenConfig{KeepAlive: -1}).Listen(context.Background(), "tcp", address.String()); err != nil {
-		return fmt.Errorf("%s: %w", key, err)
-	}
-	r.closers = append(r.closers, func() { _ = (*listener).Close() })
-	return nil
 }
 
 func (r *Router) release() {
