@@ -18,8 +18,8 @@ func TestWaitEndsOnInputWakeOrDeadlineAndSleepOnlyOnDeadline(t *testing.T) {
 	defer poller.Close()
 	sockets, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM, 0)
 	require.NoError(t, err)
-	defer unix.Close(sockets[0]) //nolint:errcheck // Nothing is buffered.
-	defer unix.Close(sockets[1]) //nolint:errcheck // Nothing is buffered.
+	defer unix.Close(sockets[0])
+	defer unix.Close(sockets[1])
 	require.NoError(t, poller.Add(sockets[0]))
 
 	// Each round starts with the timer and the gate in the state that the previous one left.

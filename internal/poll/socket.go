@@ -23,7 +23,7 @@ func ParseControl(control []byte) iter.Seq2[*unix.Cmsghdr, []byte] {
 	return func(yield func(*unix.Cmsghdr, []byte) bool) {
 		for len(control) >= unix.SizeofCmsghdr {
 			header := (*unix.Cmsghdr)(unsafe.Pointer(&control[0]))
-			if header.Len < unix.SizeofCmsghdr || uint64(header.Len) > uint64(len(control)) {
+			if length := int(header.Len); length < unix.SizeofCmsghdr || length > len(control) {
 				return
 			}
 			data := control[unix.SizeofCmsghdr:header.Len]

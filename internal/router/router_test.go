@@ -29,6 +29,7 @@ import (
 	"github.com/vanterra/mist/internal/metrics"
 	"github.com/vanterra/mist/internal/node"
 	"github.com/vanterra/mist/internal/status"
+	"github.com/vanterra/mist/internal/timing"
 	"github.com/vanterra/mist/internal/topology"
 )
 
@@ -201,6 +202,8 @@ func TestRetiredHandleKeysAreErased(t *testing.T) {
 		instance.loop.Call(t.Context(), func() { _, isOpened = instance.keyring.Open(nil, handle.KindRelay, sealed) })
 		require.Equal(t, expected, isOpened, "after %d epochs", epochCount)
 	}
+	// The disk follows once a second reading has confirmed the clock.
+	instance.rotateKeys(t.Context(), now.Add(2*topology.DefaultHandleEpoch+timing.ClockSettlingTime))
 	require.False(t, bytes.Equal(firstBundle, readBundle()))
 
 	// Turning the clock back does not recover the key from disk.
