@@ -9,6 +9,7 @@ import (
 	"github.com/vanterra/mist/internal/codec/codectest"
 	"github.com/vanterra/mist/internal/crypt"
 	"github.com/vanterra/mist/internal/node"
+	"github.com/vanterra/mist/internal/propertytest"
 	"github.com/vanterra/mist/internal/wire"
 )
 
@@ -57,7 +58,7 @@ func TestSessionAcceptsEachPacketInTheWindowOnce(t *testing.T) {
 	for index := range packets {
 		require.True(t, packets[index].Parse(established.phone.Seal(nil, []byte{byte(index)})))
 	}
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		portal, highest, accepted := established.portal, 0, map[int]bool{}
 		for _, index := range append([]int{0}, rapid.SliceOf(rapid.IntRange(0, len(packets)-1)).Draw(t, "arrivals")...) {
 			plaintext, opened := portal.Open(nil, &packets[index])

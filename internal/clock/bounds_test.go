@@ -6,10 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/vanterra/mist/internal/propertytest"
 )
 
 func TestBoundsBracketADriftingPeer(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		newClock := func(name string) func(time.Duration) Time {
 			offset := rapid.Int64Range(0, 1e15).Draw(t, name+" offset")
 			drift := rapid.Int64Range(-MaxDriftPPM, MaxDriftPPM).Draw(t, name+" drift")

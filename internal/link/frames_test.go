@@ -11,6 +11,7 @@ import (
 
 	"github.com/vanterra/mist/internal/clock"
 	"github.com/vanterra/mist/internal/node"
+	"github.com/vanterra/mist/internal/propertytest"
 	"github.com/vanterra/mist/internal/timing"
 	"github.com/vanterra/mist/internal/topology"
 )
@@ -26,7 +27,7 @@ func TestHeaderVector(t *testing.T) {
 }
 
 func TestFramesSurviveAnySegmentation(t *testing.T) {
-	rapid.Check(t, func(property *rapid.T) {
+	propertytest.Check(t, func(property *rapid.T) {
 		n := newTestNetwork(t, 0)
 		spine := n.spines[0]
 		var expected, actual [node.ClassCount][]string

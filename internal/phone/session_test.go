@@ -12,6 +12,7 @@ import (
 	"github.com/vanterra/mist/internal/codec/codectest"
 	"github.com/vanterra/mist/internal/crypt"
 	"github.com/vanterra/mist/internal/identity"
+	"github.com/vanterra/mist/internal/propertytest"
 	"github.com/vanterra/mist/internal/signaling"
 )
 
@@ -162,7 +163,7 @@ func TestCalleeSendsTheHandshakeUntilTheCallerConfirmsIt(t *testing.T) {
 }
 
 func TestEveryDescriptionFitsPermittedBodies(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		attempt := newAttempt(rapid.Bool().Draw(t, "isWithheld"))
 		size := rapid.OneOf(rapid.IntRange(0, MaxDescriptionSize), rapid.Just(MaxDescriptionSize)).Draw(t, "size")
 		attempt.Description = codectest.Repeat(7, size)

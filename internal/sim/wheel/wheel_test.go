@@ -8,10 +8,11 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/vanterra/mist/internal/clock"
+	"github.com/vanterra/mist/internal/propertytest"
 )
 
 func TestEachTimerFiresOnceWithinATick(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		now := clock.Time(rapid.Int64Range(1e9, 1e15).Draw(t, "start"))
 		wheel, pending, nextID := New[int](now), map[int]clock.Time{}, 0
 		drawDelay := rapid.OneOf(rapid.Int64Range(1, int64(5*Tick)), rapid.Int64Range(1, int64(2*time.Minute)))
