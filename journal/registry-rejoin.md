@@ -11,7 +11,7 @@ the entries that it acknowledged. Removing the rule below (an overlay of `assess
 | option | result |
 | --- | --- |
 | Trust the disk. | Loses commits: a stale member and a lagging one form a majority. An emptied follower also panics with `tocommit(1) is out of range`, reproduced on etcd/raft v3.7.0. |
-| The starting design: commit a barrier on both peers, then install the state out of band. | Not built. It needs a leader and both peers for the whole transfer, so a leader crash during a rebuild (scenario 14) stops the group until that leader returns. Power loss and first start have no leader to commit a barrier, so each needs a protocol of its own. |
+| The starting design: commit a barrier on both peers, then install the state out of band. | Not built. It needs a leader and both peers for the whole transfer, so a leader crash during a rebuild stops the group until that leader returns. Power loss and first start have no leader to commit a barrier, so each needs a protocol of its own. |
 | Remove the member and add it under a new Raft ID. | Not built. It needs a quorum too, and replicated configuration for a group whose size is fixed. |
 | **A floor on votes.** Both peers report their term and last log position. The replica adopts the highest term, and votes only for logs that reach the highest position. | Chosen (df8e8d5). One function covers restart, wipe, restore, power loss and first start. |
 

@@ -17,7 +17,7 @@ disk that the registry needs anyway, and not a membership change. These options 
 | **The signed view pins each neighbor's key** | 32 bytes for each neighbor. Revoking is omitting the key. A reload closes exactly the links whose key is gone. |
 
 With pins, X.509 adds only the validity period. Expiry refuses new handshakes and leaves established links alone. That
-is why a certificate can expire in the test of scenario 17 and no call is lost.
+is why a certificate can expire in the test of an authority rotation and no call is lost.
 
 ## Installing a bundle
 
@@ -32,7 +32,7 @@ a later seizure of that key would give back every erased epoch.
 ## Erasing keys by a clock that may be wrong
 
 The handle key chain is a one-way ratchet, driven by the wall clock. The first version ratcheted as soon as the clock
-passed an epoch. Working through scenario 16 showed that a machine that boots a few days ahead would erase the keys its
+passed an epoch. Working through a boot with a wrong clock showed that a machine that boots a few days ahead would erase the keys its
 group still uses, for good, seconds before NTP corrects it. A router now erases only as far as two readings agree that
 are an hour apart on the monotonic clock, which delays erasure by one to two hours of a 24-hour epoch. The authority has
 the same rule between two signings.

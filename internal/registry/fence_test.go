@@ -139,7 +139,7 @@ func TestNewLeaderAssumesTheOldOneHoldsALease(t *testing.T) {
 	require.GreaterOrEqual(t, g.register(roam), fenceWindow-promptDelay)
 }
 
-// Scenario 5: a takeover is committed, its fence is pending, and the new device roams or the leader
+// A takeover is committed, its fence is pending, and the new device roams or the leader
 // changes.
 func TestPendingFenceCarriesOver(t *testing.T) {
 	for name, test := range map[string]struct{ roams, changesLeader bool }{

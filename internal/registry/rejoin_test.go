@@ -195,7 +195,7 @@ func TestNeedlessForcedRecoveryExcludesNobody(t *testing.T) {
 	require.False(t, leader.store.state.IsForced)
 }
 
-// Scenario 14: a replica rebuilds during a storm, the transfer is interrupted, and then the leader
+// A replica rebuilds during a storm, the transfer is interrupted, and then the leader
 // crashes.
 func TestInterruptedRebuildDuringAStorm(t *testing.T) {
 	const identityCount = 3 * transferWindow * chunkRowCount
@@ -241,7 +241,7 @@ func TestInterruptedRebuildDuringAStorm(t *testing.T) {
 	g.oracle.checkDurability(survivor)
 }
 
-// Scenario 15: a replica is partitioned or restored from an old disk, and an old REGISTER is replayed.
+// A replica is partitioned or restored from an old disk, and an old REGISTER is replayed.
 func TestOldVersionNeverWins(t *testing.T) {
 	for _, isRestored := range []bool{false, true} {
 		for index := range memberCount {

@@ -53,7 +53,6 @@ func TestBadReloadKeepsTheWorkingConfiguration(t *testing.T) {
 	require.Empty(t, c.waitForStatus(c.relay, hasAllLinks).ReloadError)
 }
 
-// Scenario 16.
 func TestRouterThatBootsBeforeItsCertificateStartsRecovers(t *testing.T) {
 	c := startCluster(t, cluster.Options{})
 	c.Kill(c.portal)
@@ -65,7 +64,6 @@ func TestRouterThatBootsBeforeItsCertificateStartsRecovers(t *testing.T) {
 	require.Empty(t, c.waitForStatus(c.portal, hasAllLinks).CertificateError)
 }
 
-// Scenario 17.
 func TestAuthorityRotationClosesNoLink(t *testing.T) {
 	c := startCluster(t, cluster.Options{})
 	for _, stage := range []authority.Stage{authority.StageAdd, authority.StageActivate, authority.StageRetire} {
@@ -83,7 +81,6 @@ func TestAuthorityRotationClosesNoLink(t *testing.T) {
 	require.EqualValues(t, 4, c.waitForStatus(c.spine, hasAllLinks).TopologyVersion)
 }
 
-// Scenario 17.
 func TestCertificateExpiryIsAnnouncedAndRenewable(t *testing.T) {
 	c := startCluster(t, cluster.Options{})
 	c.publish(time.Now().Add(-time.Minute), time.Second, nil)

@@ -125,7 +125,6 @@ func TestWebSocketCarriesPackets(t *testing.T) {
 	require.Equal(t, websocket.StatusMessageTooBig, websocket.CloseStatus(err))
 }
 
-// Scenario 18.
 func TestBadInputAndACrashLogNoPhoneAddress(t *testing.T) {
 	c := startCluster(t, cluster.Options{LogLevel: slog.LevelDebug})
 	send := func(network string, local net.Addr, remote netip.AddrPort) net.Conn {
@@ -172,7 +171,6 @@ type panickingCore struct{ node.Core }
 
 func (panickingCore) Advance(clock.Time) (clock.Time, error) { panic(phoneAddress.String()) }
 
-// Scenario 18.
 func TestPanicStopsTheRouterWithoutPrintingItsValue(t *testing.T) {
 	c := startCluster(t, cluster.Options{})
 	var log strings.Builder

@@ -37,7 +37,7 @@ func retryWithLongerDelay(t *testing.T, attempt func(bound time.Time) (wasInTime
 	}
 }
 
-// Scenario 16: a router boots before its certificate's start date.
+// A router boots before its certificate's start date.
 func TestRouterBootsBeforeItsCertificateStarts(t *testing.T) {
 	t.Parallel()
 	startNetwork(t, twoRegions, topology.DefaultHandleEpoch).runWithCalls(func(n *network) {
@@ -109,7 +109,7 @@ func (n *network) activateNewAuthority() {
 	n.waitUntilHealthy()
 }
 
-// Scenario 17: the authority is rotated under load; one new certificate is bad; one expires.
+// The authority is rotated under load; one new certificate is bad; one expires.
 func TestAuthorityRotation(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, twoRegions, topology.DefaultHandleEpoch)
