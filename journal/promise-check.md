@@ -1,0 +1,91 @@
+# The independent promise check
+
+`mist sim`, `mist check` and `mist audit` share their authors' blind spots. This check was written by someone who wrote
+none of the product, outside the repository, and imports only the public `client` package.
+
+## What is promised
+
+| Source | Promise | Rule of the check |
+| --- | --- | --- |
+| P1 | An acknowledged registration survives one crash per level, without registering again. | Every identity rings in a roll call with those four routers down and all handshakes blocked. Versions never regress. |
+| replication.md | A group recovers unattended from any restarts, with one stale disk at a time. | Every member is ready within 30 s, no router exits by itself, and phones that registered once still ring. |
+| P2 | No invite reaches an earlier device or location after the acknowledgment. | Only the last acknowledged device decrypts an invite. No invite fragment reaches a closed socket, by kernel timestamp. |
+| sdk.md | Only `Login` displaces a device. The holder is never told `superseded`. | The result of every login, resume, roam and logout. |
+| P3 | One outcome, one ring, one call. | The outcome exists, never changes and fits what both users did. At most one ring, at the callee, and it ends. |
+| P4 | Each level holds only its row of the table. | A search of every writable mapping, file and log, with decoys and positive controls. |
+| P5 | Overload refuses only new attempts. | No call ends without a cause, every hang-up arrives, no refusal follows a ringback. |
+| calls.md | Descriptions up to 8 KiB and their updates arrive intact, once. Caller ID is right or absent. No datagram exceeds 1,200 bytes. | Digests and sizes at both ends. |
+
+Speed, key rotation, revocation, the WebSocket transport and the SIP gateway were not checked.
+
+## Method
+
+**SDK run.** 300 identities with two devices each run against `mist cluster up`, with 4,000 simulated phones as
+background load. They roam, restart, log out, take over (also racing with the holder's roam, restart or login), cross
+and cancel calls, withhold caller ID and update descriptions. A third have 12% loss, and 15% duplicates up to 9 s late.
+A displaced device is kept from hearing its notice, because it would otherwise go offline and hide a stale invite.
+
+Both lighthouse groups cycle through: all three members killed and the leader's disk lost; three leaders in turn; the
+leader killed while a follower rebuilds; a follower frozen while the leader loses its disk; the leader frozen; two
+members frozen. In a second round the portals of a region also fail in turn, and so do whole relay and spine groups.
+
+**Simulator runs.** The same checker reads the histories of workloads that differ from the shipped ones:
+
+| Workload | Contents |
+| --- | --- |
+| lossy | 6% loss, 10% duplicates, 250 ms jitter, 45 ms backbone, two roams per phone-minute, two power cuts, seven faults of two routers each (followers too), the last without recovery |
+| durability | No phone can register again. Both leaders are wiped, then restored, then two routers per level are killed for good. |
+| overload | 5,000 attempts/s plus redials on one router CPU, a hot callee, a power cut and three faults |
+
+**The checker can fail.** Each run corrupts its own record in 22 (SDK) or 14 (simulator) ways, and each must be
+reported under the expected rule. Builds with a rule removed also fail the SDK run:
+
+| Removed | Reported |
+| --- | --- |
+| the fence and the age rule | 71 stale locations, 1 stale device, 34 second rings |
+| the rejoin rule | 2 logins wrongly superseded, 1 holder offline |
+| (added) a lighthouse logs identities | 5 logs |
+
+A first planted leak, a `println`, was not reported, and rightly: routers point descriptor 2 at the null device.
+
+## Findings
+
+No run and no reading of the lease, fence, rejoin, deadline and age code gave a stale ring, a second ring, a lost
+binding or a leak. The defects were in the login paths, which the simulators use in only one way. Each has a regression
+test; the tests of the last three were seen to fail before the fix.
+
+| Found by | Defect | Fix |
+| --- | --- | --- |
+| the SDK run | `Start` failed with `ErrProfileInUse` right after `ImportProfile`. A child process between fork and exec held a duplicate of the lock's descriptor. | Unlock before closing. |
+| the SDK run | `Login` failed with `ErrSuperseded` if the notice about the earlier tenure arrived during the search for a portal. The core handles that race, but had not been told of the login yet. | The SDK keeps a pending login. |
+| reading | After two quick restarts, the first one's request could commit between the second one's conflict and its retry. The only device went offline as `superseded`. | The first-rival rule applies only to a takeover. Any other login conflicts only with its own device. |
+| reading | An abandoned login ended calls silently, and the next login continued the tenure. The peers never got `gone`, and stayed connected for ever. | `PowerOff` ends the incarnation if it held a tenure. |
+
+These limits were undocumented, and are now in `docs/`:
+
+- **P1 assumes a NAT timeout of 30 s.** With 15 s, both checkers report the same 44 of 2,000 identities as unreachable.
+  Sending the two portals' keepalives 12.5 s apart should cover it with no more packets, but would wake the radio twice
+  as often. That was not built.
+- A phone depends on one portal until it has replaced a lost one, and briefly after a roam whose second handshake is slow.
+- `Login` loses to the holder's restart at the same moment (4 times in one run, which provokes it). The
+  checker first reported this; the design specifies it, so the rule now allows it.
+
+Left as they are, from reading alone: a `Logout` during an uncommitted login can complete before that login commits,
+which leaves a binding to closed attachments; and `Resume` is `superseded` even if the other device has logged out.
+
+## Runs
+
+The machine had 32 cores and a load average of 100 to 500, so the runs say nothing about speed.
+
+| Commit | Run | Result |
+| --- | --- | --- |
+| e633ef7 | lossy, durability, overload | No violation. The SDK run stopped at the lock defect. |
+| e633ef7 with the lock fix | SDK | 5 logins wrongly `superseded`: the 4 races above, and the notice defect |
+| c16abf3 | SDK, at a load average of 400 to 500 | No violation until its timeout, in the memory search |
+| e860602 | all four, in 196 s | No violation in 916,528 events. The SDK run had 83 kills, 49 pauses, 21 lost disks, 8,580 attempts and 4.2 GiB searched. 100 of its 600 roll call attempts were refused as overload, so the roll call now repeats those. |
+| 76d4134 | SDK | No violation; all 600 roll calls rang. |
+
+A workload with a permanent partition at each level and a power cut of all phones in its last second had no violation
+in two runs. One with 20% loss, 8 KiB descriptions and 0.5 to 1.5 s of jitter timed out twice, and has no verdict: the
+simulator's setup crawls on such links, and in the second try many roll call attempts timed out at a load average of 500.
+In `internal/simnet`, 40 of 40 such calls rang at 0.5 s of jitter without faults, which points to the machine.
