@@ -36,6 +36,9 @@ The exit code is 1 on a finding, and 2 on bad usage or input, or if no router is
 		Example: "  mist audit --data-dir cluster\n  mist audit --data-dir cluster --sample 5 --secrets phones.txt",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if options.SampleSize < 0 {
+				return fmt.Errorf("--sample: must not be negative, got %d", options.SampleSize)
+			}
 			if options.Cluster, err = cluster.Open(dataDirectory); err != nil {
 				return err
 			}
@@ -58,7 +61,7 @@ The exit code is 1 on a finding, and 2 on bad usage or input, or if no router is
 			return nil
 		},
 	}
-	command.Flags().StringVar(&dataDirectory, "data-dir", "", "the cluster's directory `DIR`, as given to \"mist cluster up\"")
+	command.Flags().StringVar(&dataDirectory, "data-dir", "", "examine the cluster in `DIR`, the --data-dir of 'mist cluster up' or 'mist sim'")
 	command.Flags().StringVar(&secretsPath, "secrets", "", "read the phones' secrets from `FILE`")
 	command.Flags().IntVar(&options.SampleSize, "sample", 0, "examine `N` random routers of each level (default: all)")
 	cobra.CheckErr(command.MarkFlagRequired("data-dir"))

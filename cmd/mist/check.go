@@ -25,13 +25,16 @@ func newCheckCommand() *cobra.Command {
 		Short: "Check recorded histories against the promises",
 		Long: `Check recorded histories against the promises P1, P2, P3 and P5.
 
-Several files are merged as the shards of one run. If an identity logs in in more than one of them,
+Several files are merged as the shards of one run. If an identity has logins in more than one of them,
 they are different runs, and each is checked by itself.
 
 The exit code is 1 on a violation, and 2 if a history cannot be read.`,
 		Example: "  mist check run.jsonl\n  mist check --html run.html shard-*.jsonl",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
+			if options.clockSkew < 0 {
+				return fmt.Errorf("--clock-skew: must not be negative, got %s", options.clockSkew)
+			}
 			if err := checkOutputs("a history", paths, map[string]string{"--report": options.reportPath, "--html": options.htmlPath}); err != nil {
 				return err
 			}

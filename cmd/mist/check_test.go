@@ -24,6 +24,7 @@ func TestCheckCommand(t *testing.T) {
 		"separate runs":     {[]string{invalid, valid}, exitFailure, "checking each file by itself"},
 		"shards":            {skewed, exitFailure, "ringback-without-ring"},
 		"larger clock skew": {append([]string{"--clock-skew", "1s"}, skewed...), 0, "Violations: 0"},
+		"negative skew":     {[]string{"--clock-skew", "-1s", valid}, exitUsage, "--clock-skew: must not be negative"},
 		"missing shard":     {skewed[:1], exitUsage, "run has 2 shards"},
 		"missing file":      {[]string{"absent.jsonl"}, exitUsage, "absent.jsonl: no such file"},
 		"not a history":     {[]string{"check.go"}, exitUsage, "check.go:1: line is not a JSON object"},

@@ -18,16 +18,6 @@ func newClusterCommand() *cobra.Command {
 	return newParentCommand("cluster", "Run a test network as local processes", newClusterUpCommand(), newClusterGenerateCommand())
 }
 
-// newParentCommand returns a command that only groups others, and refuses an unknown one.
-func newParentCommand(name, summary string, children ...*cobra.Command) *cobra.Command {
-	parent := &cobra.Command{
-		Use: name, Short: summary, Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
-	}
-	parent.AddCommand(children...)
-	return parent
-}
-
 func newClusterUpCommand() *cobra.Command {
 	options := cluster.Options{Resume: true}
 	var cpuList string
@@ -39,7 +29,7 @@ func newClusterUpCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if options.RouterCPUs, err = cluster.ParseCPUList(cpuList); err != nil {
-				return err
+				return fmt.Errorf("--router-cpus: %w", err)
 			}
 			options.OnExit = func(err error) { command.PrintErrln("mist:", err) }
 			return runCluster(command.Context(), options, command.OutOrStdout())

@@ -43,7 +43,5 @@ disks held are lost. A member that was absent must return with an empty data dir
 		},
 	}
 	recoverCommand.Flags().StringVar(&configPath, "config", bundle.ConfigFile, "the lighthouse's configuration `FILE`")
-	command := &cobra.Command{Use: "lighthouse", Short: "Repair a lighthouse group"}
-	command.AddCommand(recoverCommand)
-	return command
+	return newParentCommand("lighthouse", "Repair a lighthouse group", recoverCommand)
 }

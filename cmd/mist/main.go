@@ -33,6 +33,16 @@ func markFailure(err error) error {
 	return failure{err}
 }
 
+// newParentCommand returns a command that only groups others, and refuses an unknown one.
+func newParentCommand(name, summary string, children ...*cobra.Command) *cobra.Command {
+	parent := &cobra.Command{
+		Use: name, Short: summary, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	parent.AddCommand(children...)
+	return parent
+}
+
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "mist",
@@ -42,7 +52,6 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(
-		// One command per line.
 		newAuthorityCommand(),
 		newClusterCommand(),
 		newStatusCommand(),

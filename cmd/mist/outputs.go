@@ -1,11 +1,15 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
+
+	"golang.org/x/sys/unix"
 )
 
 // checkOutputs finds, before a long run and not after it, an output file that cannot be written or
@@ -31,12 +35,28 @@ func checkOutputs(inputName string, inputs []string, outputs map[string]string) 
 			return fmt.Errorf("%s: %s is also %s", flag, outputs[flag], other)
 		}
 		uses[path] = flag
-		if info, err := os.Stat(path); err == nil && info.IsDir() {
-			return fmt.Errorf("%s: %s is a directory", flag, outputs[flag])
-		}
-		if err := os.MkdirAll(filepath.Dir(path), 0o750); err != nil {
+		if err := prepareOutput(outputs[flag]); err != nil {
 			return fmt.Errorf("%s: %w", flag, err)
 		}
+	}
+	return nil
+}
+
+// prepareOutput creates the directory of path, and checks that path is writable without changing it.
+func prepareOutput(path string) error {
+	info, err := os.Stat(path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		path = filepath.Dir(path)
+		err = os.MkdirAll(path, 0o750)
+	case err == nil && info.IsDir():
+		err = fmt.Errorf("%s is a directory", path)
+	}
+	if err != nil {
+		return err
+	}
+	if err := unix.Access(path, unix.W_OK); err != nil {
+		return fmt.Errorf("%s is not writable: %w", path, err)
 	}
 	return nil
 }

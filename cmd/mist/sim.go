@@ -45,7 +45,7 @@ The exit code is 1 on a violation, an audit finding or a failed run, and 2 on ba
 		},
 	}
 	set := command.Flags()
-	set.StringVar(&flags.topology, "topology", cluster.DefaultTopology, "start this topology: minimal, small, medium, full or a file (`NAME|FILE`)")
+	set.StringVar(&flags.topology, "topology", cluster.DefaultTopology, "start the topology `NAME|FILE`: minimal, small, medium, full or a topology file")
 	set.StringVar(&flags.dataDirectory, "data-dir", "", "keep each router's configuration, data, log and pid file in `DIR`")
 	set.StringVar(&flags.routerCPUs, "router-cpus", "", "pin the routers to the CPUs in `LIST`, such as 0-3,8, and the phones to the others")
 	set.StringVar(&flags.reportPath, "report", "", "write the report as JSON to `FILE`")
@@ -78,7 +78,8 @@ func (f *simFlags) runSimulation(command *cobra.Command, workloadPath string) (e
 	if options.Shard, err = f.parseShard(); err != nil {
 		return err
 	}
-	if err := checkOutputs("the workload", []string{workloadPath}, map[string]string{"--report": f.reportPath, "--history": f.historyPath, "--html": f.htmlPath, "--secrets": f.secretsPath}); err != nil {
+	outputs := map[string]string{"--report": f.reportPath, "--history": f.historyPath, "--html": f.htmlPath, "--secrets": f.secretsPath}
+	if err := checkOutputs("the workload", []string{workloadPath}, outputs); err != nil {
 		return err
 	}
 	if err := f.openNetwork(command.Context(), &options); err != nil {

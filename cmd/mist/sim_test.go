@@ -59,6 +59,7 @@ func TestSimRefusesBadInput(t *testing.T) {
 		"--router-cpus":                        {"w.toml", "--router-cpus", "3-1"},
 		"w.toml is also the workload":          {"w.toml", "--history", "w.toml"},
 		"--report: . is a directory":           {"w.toml", "--report", "."},
+		"w.toml/r.json: not a directory":       {"w.toml", "--report", "w.toml/r.json"},
 		"holds no cluster":                     {"w.toml", "--cluster", "."},
 		`--shard: "3/2" is not I/N`:            {"w.toml", "--shard", "3/2", "--coordinator", "127.0.0.1:0"},
 		"--shard needs --cluster":              {"w.toml", "--shard", "1/2", "--coordinator", "127.0.0.1:0"},

@@ -21,7 +21,7 @@ func newStatusCommand() *cobra.Command {
 		Use:   "status [--topology FILE | --data-dir DIR | ADMIN_ADDRESS...]",
 		Short: "Summarize the health of a network",
 		Long: "Ask routers for their state, and list what needs attention. The output holds counts only, never who\n" +
-			"is online. With no argument it asks the router on this host. Exit status 1 means a problem.",
+			"is online. With no argument it asks the router on this host. The exit code is 1 on a problem.",
 		RunE: func(command *cobra.Command, addresses []string) error {
 			routers, err := listStatusRouters(topologyPath, clusterDirectory, addresses)
 			if err != nil {
