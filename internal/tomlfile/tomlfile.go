@@ -21,23 +21,50 @@ func Read(path string, destination any) error {
 	if err != nil {
 		return err
 	}
-	var values map[string]any
-	if err = toml.Unmarshal(contents, &values); err == nil {
-		err = checkTypes("", values, reflect.TypeOf(destination))
+	values, err := Parse(path, contents)
+	if err != nil {
+		return err
 	}
-	if err == nil {
+	if err = checkTypes("", values, reflect.TypeOf(destination)); err == nil {
 		err = toml.NewDecoder(bytes.NewReader(contents)).DisallowUnknownFields().Decode(destination)
 	}
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		return describeError(path, &unknown.Errors[0], "unknown key")
 	}
+	return annotateError(path, err)
+}
+
+// Parse decodes text without a schema. A syntax error quotes its line, so that it shows an invisible
+// character such as a no-break space.
+func Parse(fileName string, text []byte) (values map[string]any, err error) {
+	err = toml.Unmarshal(text, &values)
 	if invalid, ok := errors.AsType[*toml.DecodeError](err); ok {
-		return describeError(path, invalid, strings.TrimPrefix(invalid.Error(), "toml: "))
+		lineNumber, _ := invalid.Position()
+		return nil, fmt.Errorf("%w, in %.80q", annotateError(fileName, err), getLine(text, lineNumber))
 	}
-	if err != nil {
-		return fmt.Errorf("%s: %s", path, strings.TrimPrefix(err.Error(), "toml: "))
+	return values, annotateError(fileName, err)
+}
+
+// getLine returns the line of text with the given number, counted from 1.
+func getLine(text []byte, lineNumber int) []byte {
+	for line := range bytes.Lines(text) {
+		if lineNumber--; lineNumber == 0 {
+			return bytes.Trim(line, " \t\r\n")
+		}
 	}
 	return nil
+}
+
+// annotateError adds the file name to a non-nil err, and the position and key if it has them.
+func annotateError(fileName string, err error) error {
+	if err == nil {
+		return nil
+	}
+	cause := strings.TrimPrefix(err.Error(), "toml: ")
+	if invalid, ok := errors.AsType[*toml.DecodeError](err); ok {
+		return describeError(fileName, invalid, cause)
+	}
+	return fmt.Errorf("%s: %s", fileName, cause)
 }
 
 // Write replaces the file at path with the encoding of value.

@@ -67,6 +67,7 @@ func TestErrorsNameFileKeyAndCause(t *testing.T) {
 		"Seed = 1":                         `key "Seed": is unknown; the keys here are seed, phones`,
 		"phones = 0":                       `key "phones": must be from 2 to 10000000, got 0`,
 		"phones = 1.5":                     `key "phones": must be an integer, got 1.5`,
+		"seed =\u00a01":                    `in "seed =\u00a01"`,
 		"seed = 1\nphones = 1,000":         `w.toml:2:11: `,
 
 		minimal + "call_per_second = 1":                       `key "phase[1].call_per_second": is unknown`,
