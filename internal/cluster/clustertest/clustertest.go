@@ -3,7 +3,6 @@ package clustertest
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
@@ -19,15 +18,15 @@ import (
 	"github.com/vanterra/mist/internal/cluster"
 )
 
-// buildOnce keeps one binary for each checkout in the user's cache directory. The go command replaces
+// buildOnce keeps the binary in the checkout's bin directory, which git ignores. The go command replaces
 // it only if a source has changed, so the test packages of one run share a single link step.
 var buildOnce = sync.OnceValues(func() (string, error) {
-	module, moduleErr := exec.Command("go", "env", "GOMOD").Output()
-	cache, cacheErr := os.UserCacheDir()
-	if err := errors.Join(moduleErr, cacheErr); err != nil {
+	module, err := exec.Command("go", "env", "GOMOD").Output()
+	if err != nil {
 		return "", err
 	}
-	directory := filepath.Join(cache, "mist-test", fmt.Sprintf("%.8x", sha256.Sum256(module)))
+	root := filepath.Dir(strings.TrimSpace(string(module)))
+	directory := filepath.Join(root, "bin", "test")
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return "", err
 	}
@@ -44,7 +43,7 @@ var buildOnce = sync.OnceValues(func() (string, error) {
 	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build mist: %w\n%s", err, output)
 	}
-	return path, markSourcesAsInputs(filepath.Dir(strings.TrimSpace(string(module))))
+	return path, markSourcesAsInputs(root)
 })
 
 // markSourcesAsInputs stats every source file of the module. The go command records that, and so does
