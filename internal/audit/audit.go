@@ -148,7 +148,7 @@ func (a *auditor) examineRelayOrSpine(ctx context.Context, target *target) error
 		a.comparison.index.findPatterns(e.chunk.data, func(number uint32, _ int) { numbers = append(numbers, number) })
 	})
 	if target.pid != 0 {
-		a.comparison.countWitness(numbers)
+		a.comparison.countHolder(numbers)
 	}
 	return err
 }

@@ -25,8 +25,8 @@ type examination struct {
 	source   Source
 	chunk    chunk
 
-	sightings   [sourceCount][categoryCount]sighting
-	addresses   [sourceCount][formCount]addressSighting
+	matches     [sourceCount][categoryCount]matchSet
+	addresses   [sourceCount][formCount]addressMatches
 	handleCount int
 	byteCount   int64
 	// isExamined records the sources that were read completely, and omissions describes the others.
@@ -34,8 +34,8 @@ type examination struct {
 	omissions  []string
 }
 
-// sighting is the distinct values of one category in one source.
-type sighting struct {
+// matchSet is the distinct values of one category in one source.
+type matchSet struct {
 	values map[value]struct{}
 	// example describes the first of them.
 	example string
@@ -47,14 +47,14 @@ type value struct {
 	name   string
 }
 
-func (s *sighting) add(seen value, describe func() string) {
+func (s *matchSet) add(seen value, describe func() string) {
 	if s.values == nil {
 		s.values, s.example = make(map[value]struct{}), describe()
 	}
 	s.values[seen] = struct{}{}
 }
 
-type addressSighting struct{ phones, decoys sighting }
+type addressMatches struct{ phones, decoys matchSet }
 
 // origin locates decoded bytes in the current chunk.
 type origin struct {
@@ -108,11 +108,11 @@ func (e *examination) examineSources(ctx context.Context, visit func(*examinatio
 func (e *examination) search(data []byte, at origin) {
 	e.patterns.findPatterns(data, func(number uint32, offset int) { e.recordPattern(number, at.resolve(offset)) })
 	e.patterns.addresses.findAddresses(data, func(form addressForm, address uint32, offset int) {
-		sighting := &e.addresses[e.source][form].decoys
+		found := &e.addresses[e.source][form].decoys
 		if e.patterns.addresses.isPhone(address) {
-			sighting = &e.addresses[e.source][form].phones
+			found = &e.addresses[e.source][form].phones
 		}
-		sighting.add(value{number: address}, func() string {
+		found.add(value{number: address}, func() string {
 			text := netip.AddrFrom4([4]byte(binary.BigEndian.AppendUint32(nil, address)))
 			return e.describe(fmt.Sprintf("%s as %s", text, form), at.resolve(offset))
 		})
@@ -123,7 +123,7 @@ func (e *examination) search(data []byte, at origin) {
 	e.openHandles(data, func(level topology.Level, contents []byte, offset int) {
 		e.handleCount++
 		if level != e.Level {
-			e.sightings[e.source][ForeignKeys].add(value{name: level.String()}, func() string {
+			e.matches[e.source][ForeignKeys].add(value{name: level.String()}, func() string {
 				return e.describe(fmt.Sprintf("a handle of the %s level that its keys open", level), at.resolve(offset))
 			})
 		}
@@ -138,20 +138,20 @@ func (e *examination) search(data []byte, at origin) {
 func (e *examination) recordPattern(number uint32, at origin) {
 	identityPatternCount := uint32(len(e.patterns.identities) * formsPerIdentity)
 	if index := number / formsPerIdentity; number < identityPatternCount {
-		e.sightings[e.source][Identities].add(value{number: index}, func() string {
+		e.matches[e.source][Identities].add(value{number: index}, func() string {
 			form := [formsPerIdentity]string{"the key", "the X25519 key", "the hash"}[number%formsPerIdentity]
 			return e.describe(fmt.Sprintf("%s of %s", form, e.patterns.identities[index]), at)
 		})
 		return
 	}
 	if subject := e.patterns.subjects[number-identityPatternCount]; subject.owner != e.getGroupID() {
-		e.sightings[e.source][subject.category].add(value{name: subject.name}, func() string {
+		e.matches[e.source][subject.category].add(value{name: subject.name}, func() string {
 			return e.describe(fmt.Sprintf("%.60q", subject.name), at)
 		})
 	}
 }
 
-// concludeAddresses adds the IPv4 addresses of each form to the sightings, unless chance explains them.
+// concludeAddresses adds the IPv4 addresses of each form to the matches, unless chance explains them.
 func (e *examination) concludeAddresses() {
 	for source := range sourceCount {
 		for form := range formCount {
@@ -166,7 +166,7 @@ func (e *examination) concludeAddresses() {
 				continue
 			}
 			for address := range phones.values {
-				e.sightings[source][PhoneAddresses].add(address, func() string {
+				e.matches[source][PhoneAddresses].add(address, func() string {
 					return fmt.Sprintf("%s; %d phones match in this form, against %.1f of as many decoys",
 						phones.example, len(phones.values), e.patterns.addresses.scaleDecoyCount(len(decoys.values)))
 				})

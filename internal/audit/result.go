@@ -75,20 +75,20 @@ func (r *Result) addExamination(e *examination) {
 	for source := range sourceCount {
 		holdings.isExamined[source] = holdings.isExamined[source] || e.isExamined[source]
 		for category := range categoryCount {
-			sighting := e.sightings[source][category]
-			if count := len(sighting.values); count > 0 && (category != SharedBytes || count >= minSharedStrings) {
-				r.addSighting(Finding{e.Level, e.Name, source, category, len(sighting.values), sighting.example})
+			found := e.matches[source][category]
+			if count := len(found.values); count > 0 && (category != SharedBytes || count >= minSharedStrings) {
+				r.addMatch(Finding{e.Level, e.Name, source, category, len(found.values), found.example})
 			}
 		}
 	}
 }
 
-func (r *Result) addSighting(sighting Finding) {
-	holdings := &r.Levels[sighting.Level]
-	holdings.Counts[sighting.Category] = max(holdings.Counts[sighting.Category], sighting.Count)
-	holdings.isSeen[sighting.Source][sighting.Category] = true
-	if !isPermitted(sighting.Category, sighting.Level, sighting.Source) {
-		r.Findings = append(r.Findings, sighting)
+func (r *Result) addMatch(match Finding) {
+	holdings := &r.Levels[match.Level]
+	holdings.Counts[match.Category] = max(holdings.Counts[match.Category], match.Count)
+	holdings.isSeen[match.Source][match.Category] = true
+	if !isPermitted(match.Category, match.Level, match.Source) {
+		r.Findings = append(r.Findings, match)
 	}
 }
 

@@ -43,11 +43,11 @@ func generateSecrets(phoneCount int) *Secrets {
 }
 
 // searchBytes examines data as the memory of a spine.
-func searchBytes(patterns *patterns, data []byte) *[categoryCount]sighting {
+func searchBytes(patterns *patterns, data []byte) *[categoryCount]matchSet {
 	e := &examination{target: &target{Router: &cluster.Router{Level: topology.Spine}}, patterns: patterns}
 	e.search(data, origin{})
 	e.concludeAddresses()
-	return &e.sightings[Memory]
+	return &e.matches[Memory]
 }
 
 func newTestPatterns(secrets *Secrets) *patterns {
@@ -101,7 +101,7 @@ func TestDecoysSeparateChanceFromLeak(t *testing.T) {
 		}
 	})
 	require.Greater(t, chanceMatchCount, 50)
-	require.Equal(t, new([categoryCount]sighting), searchBytes(patterns, noise))
+	require.Equal(t, new([categoryCount]matchSet), searchBytes(patterns, noise))
 
 	for _, test := range []struct {
 		form   addressForm
@@ -149,7 +149,7 @@ func TestComparisonFindsOnlyPerPhoneStrings(t *testing.T) {
 	for range 3 {
 		var numbers []uint32
 		c.index.findPatterns(common, func(number uint32, _ int) { numbers = append(numbers, number) })
-		c.countWitness(numbers)
+		c.countHolder(numbers)
 	}
 	countStrings := func(data []byte) (count int) {
 		c.findSharedStrings(data, func([]byte, int) { count++ })

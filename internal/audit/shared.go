@@ -80,7 +80,7 @@ func sortDistinct(windows []window) []window {
 }
 
 // comparison finds the per-phone bytes that portals share with a lighthouse. Its steps are addPortal,
-// buildIndex, markPublic and countWitness, then findSharedStrings; each is safe for concurrent use
+// buildIndex, markPublic and countHolder, then findSharedStrings; each is safe for concurrent use
 // within its step, except buildIndex and markPublic.
 type comparison struct {
 	mutex       sync.Mutex
@@ -90,13 +90,13 @@ type comparison struct {
 	// index has one pattern for each distinct window, and traits describes it.
 	index  patternIndex
 	traits []windowTraits
-	// witnessCount is the number of relays and spines examined.
-	witnessCount int
+	// examinedCount is the number of relays and spines examined.
+	examinedCount int
 }
 
 type windowTraits struct {
-	// witnessCount is the number of relays and spines that hold the window.
-	witnessCount            uint16
+	// holderCount is the number of relays and spines that hold the window.
+	holderCount             uint16
 	isPublic, isNearAddress bool
 }
 
@@ -137,20 +137,20 @@ func (c *comparison) markPublic(data []byte) {
 	c.index.findPatterns(data, func(number uint32, _ int) { c.traits[number].isPublic = true })
 }
 
-// countWitness records the pattern numbers that one relay or spine holds. A frame passes through few of
+// countHolder records the pattern numbers that one relay or spine holds. A frame passes through few of
 // them, so what most of them hold is common.
-func (c *comparison) countWitness(numbers []uint32) {
+func (c *comparison) countHolder(numbers []uint32) {
 	slices.Sort(numbers)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.witnessCount++
+	c.examinedCount++
 	for _, number := range slices.Compact(numbers) {
-		c.traits[number].witnessCount++
+		c.traits[number].holderCount++
 	}
 }
 
 func (c *comparison) isCommon(traits windowTraits) bool {
-	return traits.isPublic || (traits.witnessCount > 2 && 2*int(traits.witnessCount) > c.witnessCount)
+	return traits.isPublic || (traits.holderCount > 2 && 2*int(traits.holderCount) > c.examinedCount)
 }
 
 // findSharedStrings calls found for each per-phone string in data that a portal holds. Overlapping
@@ -184,7 +184,7 @@ func (c *comparison) findSharedStrings(data []byte, found func(shared []byte, of
 // compareWithPortals searches the current chunk of a lighthouse.
 func (e *examination) compareWithPortals(comparison *comparison) {
 	comparison.findSharedStrings(e.chunk.data, func(shared []byte, offset int) {
-		e.sightings[e.source][SharedBytes].add(value{name: string(shared[:anchorSize])}, func() string {
+		e.matches[e.source][SharedBytes].add(value{name: string(shared[:anchorSize])}, func() string {
 			return e.describe(fmt.Sprintf("%.32x (%d bytes)", shared, len(shared)), origin{offset: offset})
 		})
 	})

@@ -195,7 +195,7 @@ func (d *demo) updateDescription(ctx context.Context) error {
 }
 
 func (d *demo) crashPath(ctx context.Context) (err error) {
-	if d.crashed, err = d.selectVictims(ctx); err != nil {
+	if d.crashed, err = d.selectCrashTargets(ctx); err != nil {
 		return err
 	}
 	d.cluster.Kill(d.crashed...)

@@ -46,10 +46,10 @@ func (d *demo) listPathRouters(level topology.Level) []*cluster.Router {
 	return slices.DeleteFunc(slices.Clone(d.path), func(router *cluster.Router) bool { return router.Level != level })
 }
 
-// selectVictims returns one router of the path for each level. It prefers Bob's own portal and relay, and
+// selectCrashTargets returns one router of the path for each level. It prefers Bob's own portal and relay, and
 // a lighthouse that leads its group.
-func (d *demo) selectVictims(ctx context.Context) ([]*cluster.Router, error) {
-	var victims []*cluster.Router
+func (d *demo) selectCrashTargets(ctx context.Context) ([]*cluster.Router, error) {
+	var targets []*cluster.Router
 	for _, level := range topology.Levels {
 		candidates := d.listPathRouters(level)
 		if len(candidates) == 0 {
@@ -62,9 +62,9 @@ func (d *demo) selectVictims(ctx context.Context) ([]*cluster.Router, error) {
 			report, err := router.FetchStatus(ctx)
 			return err == nil && report.Leader
 		})
-		victims = append(victims, candidates[max(index, 0)])
+		targets = append(targets, candidates[max(index, 0)])
 	}
-	return victims, nil
+	return targets, nil
 }
 
 func (d *demo) printPath(title string) {

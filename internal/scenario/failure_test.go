@@ -76,13 +76,13 @@ func TestHangupArrivesAfterARouterOnThePathCrashes(t *testing.T) {
 	}
 }
 
-// selectRouters returns one router of each level that may carry the calls of victim.
-func selectRouters(network *simnet.Network, victim *simnet.Phone, choice uint64) []*simnet.Router {
+// selectRouters returns one router of each level that may carry the calls of target.
+func selectRouters(network *simnet.Network, target *simnet.Phone, choice uint64) []*simnet.Router {
 	return []*simnet.Router{
-		victim.GetPortals()[choice%2],
-		network.GetGroup(topology.Relay, victim.Region)[choice/2%2],
+		target.GetPortals()[choice%2],
+		network.GetGroup(topology.Relay, target.Region)[choice/2%2],
 		network.GetLevel(topology.Spine)[choice/2%4],
-		network.GetLeader(victim.Identity.Group),
+		network.GetLeader(target.Identity.Group),
 	}
 }
 

@@ -15,7 +15,7 @@ const (
 	// rollCallQueueingDelay is the queueing delay that the roll call aims for.
 	rollCallQueueingDelay = 10 * time.Millisecond
 	// rollCallGrowth is how many more attempts may be in flight after each second without a refusal.
-	// The pacer alone would crawl if attempts are slow for another reason than load, such as timeouts.
+	// The pacer alone would admit too few if attempts are slow for another reason than load, such as timeouts.
 	rollCallGrowth = 200
 	// An attempt that ends as busy is repeated, since a refusal shows nothing about the binding.
 	rollCallRetryDelay  = time.Second

@@ -68,26 +68,26 @@ func (a actor) raceStaleReplica() {
 	}
 }
 
-// raceForgottenCommit lets two replicas commit a registration, and then takes the disk of one and the
-// presence of the other. The two that remain form a majority that has never seen it.
+// raceForgottenCommit lets two replicas commit a registration, then replaces the disk of one and makes
+// the other unreachable. The two that remain form a majority that has never seen it.
 func (a actor) raceForgottenCommit() {
 	member := a.drawIdentity()
 	group := a.network.GetGroup(topology.Lighthouse, member.Group)
 	order := a.Perm(len(group))
-	lagging, forgetful, witness := group[order[0]], group[order[1]], group[order[2]]
-	a.saveDiskOf(forgetful)
-	partition := a.network.Separate(simnet.ToNodes(lagging), simnet.ToNodes(forgetful, witness))
+	lagging, restored, current := group[order[0]], group[order[1]], group[order[2]]
+	a.saveDiskOf(restored)
+	partition := a.network.Separate(simnet.ToNodes(lagging), simnet.ToNodes(restored, current))
 	a.schedule(raceDuration, partition.Heal)
 	a.move(member)
 	a.awaitEvent(member, phone.EventRegistered, func() {
-		if !a.replaceDisk(forgetful) {
+		if !a.replaceDisk(restored) {
 			return
 		}
-		a.scheduleRestart(forgetful, a.drawLogUniform(10*time.Millisecond, time.Second))
+		a.scheduleRestart(restored, a.drawLogUniform(10*time.Millisecond, time.Second))
 		if absence := a.drawFaultDuration(); a.drawBool(0.5) {
-			a.stop(witness, absence)
+			a.stop(current, absence)
 		} else {
-			a.cut(simnet.ToNodes(witness), simnet.ToNodes(lagging, forgetful), absence)
+			a.cut(simnet.ToNodes(current), simnet.ToNodes(lagging, restored), absence)
 		}
 		a.schedule(a.drawLogUniform(time.Millisecond, time.Second), partition.Heal)
 	})

@@ -59,7 +59,7 @@ func TestLeakIsFoundInEitherOrderAndAtAnyOffset(t *testing.T) {
 	secret := make([]byte, 1000)
 	crypt.NewSeededRandom([32]byte{}).Fill(secret)
 	for _, test := range []struct {
-		first, second sightings
+		first, second contextSet
 		isLeak        bool
 	}{
 		{seenAtPortal, seenAtLighthouse, true},
@@ -70,7 +70,7 @@ func TestLeakIsFoundInEitherOrderAndAtAnyOffset(t *testing.T) {
 		{seenInAddress, seenAtPortal, false},
 		{seenAtPortal, seenAtSpine, false},
 	} {
-		for _, order := range [][2]sightings{{test.first, test.second}, {test.second, test.first}} {
+		for _, order := range [][2]contextSet{{test.first, test.second}, {test.second, test.first}} {
 			table := windowTable{}
 			require.Empty(t, table.add(secret, order[0]))
 			require.Equal(t, test.isLeak, table.add(append([]byte("abc"), secret...), order[1]) != "", order)

@@ -16,11 +16,11 @@ const (
 	samplingShift = 64 - 5
 )
 
-// sightings is a set of contexts in which bytes were seen.
-type sightings uint8
+// contextSet is a set of contexts in which bytes were seen.
+type contextSet uint8
 
 const (
-	seenAtPortal sightings = 1 << iota
+	seenAtPortal contextSet = 1 << iota
 	seenAtRelay
 	seenAtSpine
 	seenAtLighthouse
@@ -31,13 +31,13 @@ const (
 	seenAtAnyRouter = seenAtPortal | seenAtRelay | seenAtSpine | seenAtLighthouse
 )
 
-var levelSightings = [...]sightings{
+var levelContexts = [...]contextSet{
 	topology.Portal: seenAtPortal, topology.Relay: seenAtRelay, topology.Spine: seenAtSpine, topology.Lighthouse: seenAtLighthouse,
 }
 
 // leaks lists the contexts that must share no bytes: any of left with any of right.
 var leaks = []struct {
-	left, right sightings
+	left, right contextSet
 	description string
 }{
 	{seenAtLighthouse, seenAtPortal | seenAtRelay, "bytes are visible both at a lighthouse and below the spines"},
@@ -46,11 +46,11 @@ var leaks = []struct {
 	{seenInDescription, seenAtAnyRouter, "a session description is visible at a router"},
 }
 
-// windowTable holds the sightings of each sampled run of windowSize bytes.
-type windowTable map[uint64]sightings
+// windowTable holds the contexts of each sampled run of windowSize bytes.
+type windowTable map[uint64]contextSet
 
 // add records data, and returns the description of a leak that it completes, or "".
-func (t windowTable) add(data []byte, context sightings) (leak string) {
+func (t windowTable) add(data []byte, context contextSet) (leak string) {
 	for ; len(data) >= windowSize; data = data[1:] {
 		window := binary.LittleEndian.Uint64(data)
 		// Counters, group IDs and padding are equal by chance, and all of them are mostly zeros.
@@ -61,7 +61,7 @@ func (t windowTable) add(data []byte, context sightings) (leak string) {
 		current := previous | context
 		t[window] = current
 		for _, candidate := range leaks {
-			isLeak := func(seen sightings) bool { return seen&candidate.left != 0 && seen&candidate.right != 0 }
+			isLeak := func(seen contextSet) bool { return seen&candidate.left != 0 && seen&candidate.right != 0 }
 			if isLeak(current) && !isLeak(previous) {
 				leak = fmt.Sprintf("%s: %x", candidate.description, data[:windowSize])
 			}
@@ -70,14 +70,14 @@ func (t windowTable) add(data []byte, context sightings) (leak string) {
 	return leak
 }
 
-func (o *Oracle) checkBytes(data []byte, context sightings, source any) {
+func (o *Oracle) checkBytes(data []byte, context contextSet, source any) {
 	if leak := o.windows.add(data, context); leak != "" {
 		o.network.AddViolation(RuleLeak, "%s, in %v", leak, source)
 	}
 }
 
 func (o *Oracle) checkMessageBytes(message *simnet.Message) {
-	o.checkBytes(message.Data, levelSightings[message.From.Level]|levelSightings[message.To.Level], message)
+	o.checkBytes(message.Data, levelContexts[message.From.Level]|levelContexts[message.To.Level], message)
 	if message.From.Level == simnet.PhoneLevel {
 		address := message.Origin.GetAddress().Addr()
 		o.checkBytes(address.AsSlice(), seenInAddress, message.From)
