@@ -58,7 +58,9 @@ func TestRegistrationIsRefused(t *testing.T) {
 			test.prepare(f, phone)
 			sent := f.sendRegistration(phone, test.kind)
 			require.Len(t, sent, 1)
-			require.Equal(t, test.expected, f.openDelivery(phone, sent[0]).Refusal.Reason)
+			delivery := f.openDelivery(phone, sent[0])
+			require.Equal(t, test.expected, delivery.Refusal.Reason)
+			require.Equal(t, test.expected == wire.ReasonDenied, delivery.Kind == signaling.KindRefusal, "only a denial is sealed")
 		})
 	}
 }

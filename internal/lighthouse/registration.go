@@ -52,13 +52,16 @@ func (l *Lighthouse) handleRegistration(now clock.Time, origin *origin) {
 		l.Metrics.CountDrop("invalid_lighthouse_layer")
 		return
 	}
+	origin.route.Key = member.key
 	if !l.checkMembership(&member, &registration) {
-		l.refuseEnvelope(origin, wire.Refusal{Reason: wire.ReasonDenied}, "denied")
+		// A denial takes the phone offline, so it is sealed: a spine must not be able to forge it.
+		l.Metrics.CountRefusal("denied")
+		l.delivery = signaling.Delivery{Kind: signaling.KindRefusal, Refusal: wire.Refusal{Reason: wire.ReasonDenied}}
+		l.sendDelivery(&origin.route, origin.flags, origin.deadline)
 		return
 	}
 	switch l.senderQuota.Check(now, getQuotaKey(&member.identity), node.ClassRegister) {
 	case admission.Accept:
-		origin.route.Key = member.key
 		l.submitRegistration(now, origin, &member, &registration)
 	case admission.Refuse:
 		l.refuseEnvelope(origin, admission.QuotaRefusal, "sender_quota")

@@ -50,8 +50,8 @@ func (p *Phone) handleAccessRefusal(now clock.Time, index int, refusal *wire.Ref
 	}
 }
 
-// handleUnopenedRefusal processes a refusal by a lighthouse that did not open the phone's envelope,
-// and therefore knows no tag. It concerns the latest message that was sent by r.
+// handleUnopenedRefusal processes a lighthouse's refusal of a whole envelope that was sent by r. A spine
+// can forge one, so it never ends the registration. Only a registration is refused like this for overload.
 func (p *Phone) handleUnopenedRefusal(now clock.Time, r *route, refusal *wire.Refusal) {
 	switch {
 	case p.request != nil && r == &p.request.route:
@@ -60,10 +60,8 @@ func (p *Phone) handleUnopenedRefusal(now clock.Time, r *route, refusal *wire.Re
 	case refusal.Reason == wire.ReasonStaleKey:
 		p.resumption = resumption{}
 		p.refreshBinding(now)
-	case refusal.Reason == wire.ReasonOverload:
-		for _, c := range p.calls {
-			p.handleOverload(now, c)
-		}
+	case refusal.Reason == wire.ReasonOverload && p.request != nil && p.request.isCommitted:
+		p.handleRequestRefusal(now, refusal)
 	}
 }
 
@@ -76,8 +74,6 @@ func (p *Phone) handleLighthouseRefusal(now clock.Time, isPending bool, delivery
 		p.handleSupersededNotice(isPending, delivery)
 	case refusal.Reason == wire.ReasonDenied:
 		p.goOffline(EventDenied, ReasonDenied)
-	case isPending && refusal.Tag == 0:
-		p.handleRequestRefusal(now, refusal)
 	default:
 		for _, c := range p.calls {
 			if c.lighthouseTag == refusal.Tag {

@@ -158,8 +158,6 @@ func (p *Phone) handleRequestRefusal(now clock.Time, refusal *wire.Refusal) {
 		p.restartRegistration(now)
 	case refusal.Reason == wire.ReasonStaleKey:
 		p.probeDirectory(now)
-	case refusal.Reason == wire.ReasonDenied:
-		p.goOffline(EventDenied, ReasonDenied)
 	}
 }
 
