@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"net/netip"
+	"net/url"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -77,6 +78,11 @@ func requireLocalClient(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if client, err := netip.ParseAddrPort(request.RemoteAddr); err != nil || !client.Addr().IsLoopback() {
 			http.Error(writer, "only loopback clients may do this; send the router SIGHUP or SIGTERM instead", http.StatusForbidden)
+			return
+		}
+		// A page whose own host name resolves to loopback passes the cross-origin check (DNS rebinding).
+		if host := (&url.URL{Host: request.Host}).Hostname(); host != "localhost" && net.ParseIP(host) == nil {
+			http.Error(writer, "the request's host must be an IP address or localhost", http.StatusForbidden)
 			return
 		}
 		handler.ServeHTTP(writer, request)

@@ -80,10 +80,13 @@ func TestOtherHostsCannotReloadOrDrain(t *testing.T) {
 	instance.metrics = metrics.NewSet()
 	instance.configuration.Store(&configuration{Bundle: new(bundle.Bundle)})
 	for _, path := range []string{"/reload", "/drain"} {
-		// The request has a documentation address as its source, and goes to no socket.
-		response := httptest.NewRecorder()
-		instance.newAdminHandler().ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), http.MethodPost, path, http.NoBody))
-		require.Equal(t, http.StatusForbidden, response.Code)
+		for source, host := range map[string]string{"192.0.2.1:1234": "127.0.0.1:7402", "127.0.0.1:1234": "rebound.example:7402"} {
+			// The request goes to no socket.
+			request, response := httptest.NewRequestWithContext(t.Context(), http.MethodPost, path, http.NoBody), httptest.NewRecorder()
+			request.RemoteAddr, request.Host = source, host
+			instance.newAdminHandler().ServeHTTP(response, request)
+			require.Equal(t, http.StatusForbidden, response.Code)
+		}
 	}
 }
 
