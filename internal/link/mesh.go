@@ -162,13 +162,5 @@ func (m *Mesh) GetPeer(id topology.RouterID) node.Peer {
 	return node.Peer{Status: p.advertised.status, Connected: true, Healthy: !p.suspected, QueueDelay: p.getQueueDelay(m.now)}
 }
 
-// GetRoundTrip returns the round-trip time to a connected neighbor, without queueing.
-func (m *Mesh) GetRoundTrip(id topology.RouterID) time.Duration {
-	if p := m.peersByID[id]; p != nil {
-		return p.roundTrip
-	}
-	return 0
-}
-
 // GetCounts returns the frame counts.
 func (m *Mesh) GetCounts() Counts { return m.counts }
