@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -29,13 +28,9 @@ disks held are lost. A member that was absent must return with an empty data dir
 			if err != nil {
 				return err
 			}
-			storage, err := registry.OpenDiskStorage(config.DataDirectory, func() {})
+			bindingCount, err := registry.ForceRecoveryOnDisk(config.DataDirectory)
 			if err != nil {
 				return markFailure(err)
-			}
-			bindingCount, err := registry.ForceRecovery(storage)
-			if err := errors.Join(err, storage.Close()); err != nil {
-				return markFailure(fmt.Errorf("%s: %w", config.DataDirectory, err))
 			}
 			_, err = fmt.Fprintf(command.OutOrStdout(), "%s holds %d bindings. Start this lighthouse and one other member to resume the group.\n",
 				config.DataDirectory, bindingCount)

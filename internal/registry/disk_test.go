@@ -195,6 +195,35 @@ func TestFullDiskIsReportedAndLosesNoSyncedRecord(t *testing.T) {
 	require.Equal(t, records[:1], readDirectory(t, directory))
 }
 
+// The null device accepts a write and fails its fsync.
+func TestFailedSyncIsNeverReportedAsDurable(t *testing.T) {
+	directory := writeDirectory(t, []byte{1})
+	d := mustOpenTestDisk(t, directory)
+	null, err := os.OpenFile(os.DevNull, os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer null.Close()
+	require.NoError(t, unix.Dup3(int(null.Fd()), findDescriptor(t, getSegmentPath(directory, 1)), unix.O_CLOEXEC))
+	require.ErrorContains(t, d.write([]byte{2}), "sync ")
+	durableIndex, err := d.Poll()
+	require.ErrorIs(t, err, unix.EINVAL)
+	require.EqualValues(t, 1, durableIndex)
+	require.ErrorIs(t, d.Close(), unix.EINVAL)
+	require.Equal(t, [][]byte{{1}}, readDirectory(t, directory))
+}
+
+// findDescriptor returns the descriptor by which this process has path open.
+func findDescriptor(t *testing.T, path string) int {
+	var expected, actual unix.Stat_t
+	require.NoError(t, unix.Stat(path, &expected))
+	for descriptor := range 4096 {
+		if unix.Fstat(descriptor, &actual) == nil && actual.Dev == expected.Dev && actual.Ino == expected.Ino {
+			return descriptor
+		}
+	}
+	require.FailNow(t, "no descriptor refers to "+path)
+	return -1
+}
+
 func listRecords(t testing.TB, storage Storage) (records [][]byte) {
 	_, err := storage.Load(func(record []byte) error { records = append(records, record); return nil })
 	require.NoError(t, err)

@@ -173,19 +173,3 @@ func (r *Replica) logRejoinWarning() {
 		"start the absent member, with an empty disk if need be, or else stop a member that has its data and run the command there",
 		logging.KeyNeighbor, strings.Join(names, ","), logging.KeyCommand, RecoverCommand)
 }
-
-// ForceRecovery makes the next replica that loads storage rejoin with any majority of its group.
-// Registrations that only the other members held are lost. The order is durable once the storage has
-// synced. ForceRecovery returns the number of bindings in storage.
-func ForceRecovery(storage Storage) (bindingCount int, err error) {
-	store, err := loadStore(storage)
-	if err != nil {
-		return 0, err
-	}
-	if store.state.IsRebuilding {
-		return 0, errors.New("this member has no complete copy of the registry; run the command on a member that has its data")
-	}
-	store.state.IsForced = true
-	store.saveState()
-	return store.table.getRowCount(), nil
-}
