@@ -43,9 +43,22 @@ func reserveBlock(ctx context.Context, block netip.Prefix) (net.Listener, error)
 	return listener, nil
 }
 
-// reserveFreeBlock starts at a random block, so that a new cluster rarely takes that of a stopped one.
-func reserveFreeBlock(ctx context.Context) (block netip.Prefix, listener net.Listener, err error) {
-	for _, index := range rand.Perm(blockCount) {
+// orderBlocks returns the index of every block, in the order in which a new cluster tries them. A stopped
+// cluster can resume only in its own block, so the order is random, and disposable clusters try the lower
+// half, which resumable ones prefer, last.
+func orderBlocks(isResumable bool) []int {
+	lower, upper := rand.Perm(blockCount/2), rand.Perm(blockCount/2)
+	for index := range upper {
+		upper[index] += blockCount / 2
+	}
+	if isResumable {
+		return append(lower, upper...)
+	}
+	return append(upper, lower...)
+}
+
+func reserveFreeBlock(ctx context.Context, isResumable bool) (block netip.Prefix, listener net.Listener, err error) {
+	for _, index := range orderBlocks(isResumable) {
 		address := binary.BigEndian.AppendUint32(nil, uint32(firstBlockAddress+index<<(32-blockPrefixLength)))
 		block = netip.PrefixFrom(netip.AddrFrom4([4]byte(address)), blockPrefixLength)
 		if listener, err = reserveBlock(ctx, block); err == nil {

@@ -153,7 +153,7 @@ func (c *Cluster) prepareDirectory(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	block, reservation, err := reserveFreeBlock(ctx)
+	block, reservation, err := reserveFreeBlock(ctx, options.Resume)
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package cluster
 import (
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"os"
@@ -34,9 +35,15 @@ func TestPlacementSpreadsGroupsOverSites(t *testing.T) {
 	}
 }
 
+func TestDisposableClustersAvoidTheBlocksOfResumableOnes(t *testing.T) {
+	resumable, disposable := orderBlocks(true), orderBlocks(false)
+	require.ElementsMatch(t, rand.Perm(blockCount), disposable)
+	require.ElementsMatch(t, resumable[:blockCount/2], disposable[blockCount/2:])
+}
+
 func TestProxyDelaysAndHoldsBytes(t *testing.T) {
 	const delay = 30 * time.Millisecond
-	block, reservation, err := reserveFreeBlock(t.Context())
+	block, reservation, err := reserveFreeBlock(t.Context(), false)
 	require.NoError(t, err)
 	defer reservation.Close()
 	relay := &Router{ID: 1, Level: topology.Relay, Address: netip.AddrPortFrom(block.Addr().Next(), localBasePort)}
