@@ -55,3 +55,11 @@ The target therefore needs another protocol. None of these was built:
 - Noise N, with one multiplication. A seized portal's static key would open all recorded access traffic.
 - Keeping the attachments and changing only the address. It is nearly free, and NAT rebinding works that way, but the
   portal would see a person's old and new address together.
+
+## Memory per attachment
+
+An attachment is a 128-byte row and a map entry, but at Go's default the heap grows to twice its live size, and the
+baseline took 335 B each. With `GOGC` at 50 a portal takes 280 B after registration and 315 B under 12,000 calls/s. I
+tried 30 (`432f0fc`) to get the second figure under 300 too. In one pair of runs on a busy machine, with 35,000
+attachments per portal, it went from 319 to 306 B, and the portals' CPU per login rose by a fifth. A storm needs that
+CPU more, so it is back at 50. Rows in anonymous mappings, as the registry has, would remove the slack; that is not built.

@@ -13,7 +13,7 @@ import (
 	"github.com/vanterra/mist/internal/topology"
 )
 
-const portalGCPercent = 30
+const portalGCPercent = 50
 
 // ConfigureProcess prepares a process that will run only the given router. It replaces os.Stderr.
 func ConfigureProcess(loaded *bundle.Bundle) error {
