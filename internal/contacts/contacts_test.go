@@ -80,6 +80,7 @@ func TestUnreadableFileKeepsBlocksAndIsNotOverwritten(t *testing.T) {
 	address, _ := parseAddresses(t)
 	for contents, expected := range map[string]string{
 		`{"version": 1, "blocked": [`:   "unexpected EOF",
+		`{"version": 1} {"version": 1}`: "text follows the JSON object",
 		`{"version": 2}`:                `"version" is 2`,
 		`{"version": 1, "blocekd": []}`: `unknown field "blocekd"`,
 	} {

@@ -97,6 +97,10 @@ func parseBook(contents []byte) (*Book, error) {
 	if err := decoder.Decode(book); err != nil {
 		return nil, err
 	}
+	// The next edit would discard the rest, such as a second file that was appended.
+	if offset := decoder.InputOffset(); len(bytes.TrimSpace(contents[offset:])) > 0 {
+		return nil, fmt.Errorf("text follows the JSON object, after byte %d", offset)
+	}
 	if book.Version != formatVersion {
 		return nil, fmt.Errorf("key \"version\" is %d, expected %d", book.Version, formatVersion)
 	}
