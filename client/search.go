@@ -18,9 +18,9 @@ import (
 // One failure may be an outage that has ended. A second suggests a firewall that passes only a few
 // datagrams, and a third a broken region.
 const (
-	remedyWebSocket   = 2
-	remedyOtherRegion = 3
-	remedyCount       = 4
+	fallbackWebSocket   = 2
+	fallbackOtherRegion = 3
+	fallbackCount       = 4
 )
 
 func (p *Phone) stopSearch() {
@@ -63,10 +63,10 @@ func (p *Phone) buildQuery() (transport.Query, error) {
 			return query, err
 		}
 	}
-	switch p.failedRouteCount % remedyCount {
-	case remedyWebSocket:
+	switch p.failedRouteCount % fallbackCount {
+	case fallbackWebSocket:
 		query.SkipUDP = true
-	case remedyOtherRegion:
+	case fallbackOtherRegion:
 		isCurrent := func(region topology.Region) bool { return region.ID == p.route.Region }
 		if len(query.Regions) > 1 {
 			query.Regions = slices.DeleteFunc(slices.Clone(query.Regions), isCurrent)
@@ -112,7 +112,7 @@ func (p *Phone) finishSearch(now clock.Time, route transport.Route, err error) {
 
 func (p *Phone) retrySearch(cause error) {
 	// No reply at all says nothing against the route, unless the search skipped UDP.
-	if p.failedRouteCount++; p.failedRouteCount%remedyCount != remedyOtherRegion {
+	if p.failedRouteCount++; p.failedRouteCount%fallbackCount != fallbackOtherRegion {
 		p.failedRouteCount = 0
 	}
 	if p.status.State != StateOnline {

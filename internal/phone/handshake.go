@@ -21,7 +21,7 @@ func (p *Phone) startHandshake(now clock.Time, index int) {
 		p.emitEvent(Event{Kind: EventUnreachable})
 	}
 	p.closeAttachment(index)
-	a.unansweredCount = increment(unansweredCount)
+	a.unansweredCount = incrementSaturating(unansweredCount)
 	a.timer = now.Add(p.getHandshakeTimeout(a))
 	portal := p.selectPortal(index)
 	if portal == nil {

@@ -40,7 +40,7 @@ func (p *Phone) sendKeepalive(now clock.Time, index int) {
 		p.replaceAttachment(now, index)
 		return
 	}
-	a.unansweredCount = increment(a.unansweredCount)
+	a.unansweredCount = incrementSaturating(a.unansweredCount)
 	p.sendRequest(a, &access.Request{Kind: access.MessageKeepalive, Echo: a.echo})
 }
 

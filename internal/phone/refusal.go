@@ -68,11 +68,10 @@ func (p *Phone) handleUnopenedRefusal(now clock.Time, r *route, refusal *wire.Re
 // handleLighthouseRefusal processes an authentic refusal. isPending is set if it arrived by the route
 // of a request that the phone does not know to be committed.
 func (p *Phone) handleLighthouseRefusal(now clock.Time, isPending bool, delivery *signaling.Delivery) {
-	refusal := &delivery.Refusal
-	switch {
-	case refusal.Reason == wire.ReasonSuperseded:
+	switch refusal := &delivery.Refusal; refusal.Reason {
+	case wire.ReasonSuperseded:
 		p.handleSupersededNotice(isPending, delivery)
-	case refusal.Reason == wire.ReasonDenied:
+	case wire.ReasonDenied:
 		p.goOffline(EventDenied, ReasonDenied)
 	default:
 		for _, c := range p.calls {

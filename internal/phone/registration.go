@@ -50,8 +50,8 @@ type login struct {
 	takeover    bool
 	// isCommitted is set once the login has held the binding. It never displaces anyone afterwards.
 	isCommitted bool
-	// rivalTenure is the tenure of the first other incarnation that the login met, or zero.
-	rivalTenure uint64
+	// conflictingTenure is the tenure of the first other incarnation that the login met, or zero.
+	conflictingTenure uint64
 }
 
 // scheduleRegistration makes a new request start no later than startTime, or when the one in progress
@@ -135,7 +135,7 @@ func (p *Phone) handleConflict(now clock.Time, reply *signaling.RegistrationRepl
 		p.goOffline(EventLoggedOut, ReasonLoggedOut)
 		return
 	}
-	if reply.Status == signaling.StatusSuperseded || !isOwn && reply.Version != 0 && !p.login.admitRival(reply) {
+	if reply.Status == signaling.StatusSuperseded || !isOwn && reply.Version != 0 && !p.login.mayReplaceBinding(reply) {
 		p.goOffline(EventSuperseded, ReasonSuperseded)
 		return
 	}
@@ -145,18 +145,19 @@ func (p *Phone) handleConflict(now clock.Time, reply *signaling.RegistrationRepl
 	p.restartRegistration(now)
 }
 
-// admitRival reports whether the login may replace the other incarnation's binding in reply. A takeover
-// may replace only the first tenure that it meets, so that two devices cannot livelock. Any other login
-// gets a conflict only from an earlier run on its own device, whose last request may commit late.
-func (l *login) admitRival(reply *signaling.RegistrationReply) bool {
+// mayReplaceBinding reports whether the login may replace the other incarnation's binding in reply. A
+// takeover may replace only the first tenure that it meets, so that two devices cannot livelock. Any
+// other login gets a conflict only from an earlier run on its own device, whose last request may
+// commit late.
+func (l *login) mayReplaceBinding(reply *signaling.RegistrationReply) bool {
 	if l.isCommitted {
 		return false
 	}
 	isLoggedOut := reply.Incarnation == 0
-	if l.rivalTenure == 0 {
-		l.rivalTenure = reply.Tenure
+	if l.conflictingTenure == 0 {
+		l.conflictingTenure = reply.Tenure
 	}
-	return isLoggedOut || !l.takeover || l.rivalTenure == reply.Tenure
+	return isLoggedOut || !l.takeover || l.conflictingTenure == reply.Tenure
 }
 
 // adoptBinding makes the committed request's route the binding. The previous route still receives

@@ -19,7 +19,7 @@ func (f *fixture) roam() *openedRequest {
 	return f.takeRequest()
 }
 
-func TestTakeoverRetriesOnlyAgainstTheFirstRival(t *testing.T) {
+func TestTakeoverRetriesOnlyAgainstTheFirstConflictingTenure(t *testing.T) {
 	f := newFixture(t)
 	require.NoError(t, f.phone.Login(f.now, 1, true))
 	first := f.takeRequest()

@@ -139,7 +139,7 @@ func (p *Phone) transmitRequest(now clock.Time) {
 	case p.state == StateRegistered && !p.isReachable():
 		schedule, isRoam = timing.RoamSchedule, true
 	}
-	r.isRefused, r.unansweredCount = false, increment(r.unansweredCount)
+	r.isRefused, r.unansweredCount = false, incrementSaturating(r.unansweredCount)
 	via := p.startTransmission(now, &r.retransmitter, r.route.attachments, schedule)
 	p.sendFrame(now, via, &r.route, node.ClassRegister, r.payload)
 	if isRoam && p.isUrgent(now, now.Sub(r.startTime)) && r.unansweredCount > 2 {

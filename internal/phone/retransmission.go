@@ -50,7 +50,7 @@ func (p *Phone) startTransmission(now clock.Time, r *retransmitter, usable attac
 			p.probeAttachment(now, index)
 		}
 	}
-	r.transmissionCount = increment(r.transmissionCount)
+	r.transmissionCount = incrementSaturating(r.transmissionCount)
 	r.attachmentIndex, r.tags = uint8(next.attachmentIndex), [2]uint32{next.tag, r.tags[0]}
 	interval := p.getInterval(schedule, r.transmissionCount)
 	if p.getThrottle(now) > 0 {
@@ -105,5 +105,4 @@ func (p *Phone) drawBetween(low, high time.Duration) time.Duration {
 	return low + time.Duration(p.host.config.Random.Int64N(int64(high-low)+1))
 }
 
-// increment saturates.
-func increment(count uint8) uint8 { return min(count, math.MaxUint8-1) + 1 }
+func incrementSaturating(count uint8) uint8 { return min(count, math.MaxUint8-1) + 1 }

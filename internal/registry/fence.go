@@ -103,10 +103,10 @@ func computeLeaseClearTime(now clock.Time) clock.Time {
 	return now.Add(clock.Stretch(timing.ReadLease + fenceWindow))
 }
 
-// recordLease notes that the member in seat may hold a lease from now. It must precede the read
+// recordLease notes that the member at memberIndex may hold a lease from now. It must precede the read
 // index of that lease, because an entry that commits in between may be missing from the lease.
-func (l *leadership) recordLease(now clock.Time, seat int) {
-	l.silentClearTimes[seat] = computeLeaseClearTime(now)
+func (l *leadership) recordLease(now clock.Time, memberIndex int) {
+	l.silentClearTimes[memberIndex] = computeLeaseClearTime(now)
 }
 
 func (r *Replica) sendFenceReport(now clock.Time, leader *peer, entryIndex uint64, clearTimes []clock.Time) {
@@ -140,7 +140,7 @@ func (r *Replica) handleFenceReport(now clock.Time, peer *peer, body []byte) err
 		if unitCount := binary.BigEndian.Uint16(delays[2*index:]); unitCount > 0 {
 			clearTime = now.Add(clock.Stretch(time.Duration(unitCount) * fenceDelayUnit))
 		}
-		request.clearTimes[peer.seat] = min(request.clearTimes[peer.seat], clearTime)
+		request.clearTimes[peer.memberIndex] = min(request.clearTimes[peer.memberIndex], clearTime)
 		request.expectDelay(now, clearTime)
 		r.leadership.reschedule(request)
 	}

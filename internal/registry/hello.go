@@ -25,7 +25,7 @@ func (r *Replica) sendHellos(now clock.Time) {
 		message.Report.IsReceiverIncluded = peer.isIncluded
 		if l := r.leadership; l != nil {
 			message.Report.IsLeader = true
-			message.Report.FenceDelay = max(l.silentClearTimes[peer.seat].Sub(now), 0)
+			message.Report.FenceDelay = max(l.silentClearTimes[peer.memberIndex].Sub(now), 0)
 		}
 		r.sendFixed(now, peer, kindHello, &message)
 		peer.isHelloDue, peer.needsReply = false, false

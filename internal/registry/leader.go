@@ -40,7 +40,7 @@ type leadership struct {
 	batches     map[uint64]*batch
 	uncommitted []*batch
 	timers      requestHeap
-	// silentClearTimes bounds, by seat, the clear time of a member that reports nothing.
+	// silentClearTimes bounds, by memberIndex, the clear time of a member that reports nothing.
 	silentClearTimes [memberCount]clock.Time
 
 	round         *readRound
@@ -64,17 +64,17 @@ func newLeadership(now clock.Time) *leadership {
 		heartbeatTime:    now.Add(timing.ReplicationRetryInterval),
 	}
 	// Every lease of an earlier term was requested before this election ended.
-	for seat := range memberCount {
-		l.recordLease(now, seat)
+	for memberIndex := range memberCount {
+		l.recordLease(now, memberIndex)
 	}
 	return l
 }
 
 // forgetBoot drops the work for a peer's previous boot. That boot's leases still delay the fence.
 func (l *leadership) forgetBoot(peer *peer) {
-	l.transfers[peer.seat], l.nextRound.leaseRequests[peer.seat] = nil, nil
+	l.transfers[peer.memberIndex], l.nextRound.leaseRequests[peer.memberIndex] = nil, nil
 	if l.round != nil {
-		l.round.leaseRequests[peer.seat] = nil
+		l.round.leaseRequests[peer.memberIndex] = nil
 	}
 }
 

@@ -73,7 +73,7 @@ func (r *Replica) acceptGrant(grant leaseGrant) {
 type readRound struct {
 	sequence  uint64
 	startTime clock.Time
-	// leaseRequests is indexed by seat.
+	// leaseRequests is indexed by memberIndex.
 	leaseRequests [memberCount]*leaseRequest
 	// refusals are requests that were refused by a table that the round shows to be current.
 	refusals []Request
@@ -90,8 +90,8 @@ func (r *Replica) handleProbe() {
 func (r *Replica) handleLeaseRequest(now clock.Time, peer *peer, body []byte) error {
 	request, err := parseExact[leaseRequest](body)
 	if l := r.leadership; err == nil && l != nil {
-		l.recordLease(now, peer.seat)
-		l.nextRound.leaseRequests[peer.seat], l.nextRound.isNeeded = &request, true
+		l.recordLease(now, peer.memberIndex)
+		l.nextRound.leaseRequests[peer.memberIndex], l.nextRound.isNeeded = &request, true
 	}
 	return err
 }
@@ -122,7 +122,7 @@ func (r *Replica) finishReadRound(now clock.Time, state raft.ReadState) {
 	l.round = nil
 	r.acceptGrant(leaseGrant{round.startTime, state.Index})
 	for _, peer := range r.peers {
-		if request := round.leaseRequests[peer.seat]; request != nil {
+		if request := round.leaseRequests[peer.memberIndex]; request != nil {
 			r.sendFixed(now, peer, kindLeaseGrant, &leaseGrant{request.RequestTime, state.Index})
 		}
 	}

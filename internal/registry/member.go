@@ -22,9 +22,9 @@ const (
 // peer is another member of the group.
 type peer struct {
 	router topology.Router
-	// seat indexes per-member arrays, in which this replica has seat 0.
-	seat int
-	link linkState
+	// memberIndex indexes per-member arrays, in which this replica has index 0.
+	memberIndex int
+	link        linkState
 
 	// boot is the only run of the peer whose messages are accepted, or zero.
 	boot uint64
@@ -46,7 +46,7 @@ type peer struct {
 
 type linkState struct{ isConnected, isHealthy, isReady bool }
 
-func (p *peer) getRaftID() uint64 { return uint64(selfRaftID + p.seat) }
+func (p *peer) getRaftID() uint64 { return uint64(selfRaftID + p.memberIndex) }
 
 // listPeerRouters returns the other members of the group of view.Self.
 func listPeerRouters(view *topology.View) []topology.Router {

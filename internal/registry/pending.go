@@ -24,8 +24,8 @@ type pendingRequest struct {
 	version     uint64
 	displaced   Route
 	isCommitted bool
-	// clearTimes holds, by seat, the time from which nothing that the member sent to an earlier version
-	// or tenure is alive.
+	// clearTimes holds, by memberIndex, the time from which nothing that the member sent to an earlier
+	// version or tenure is alive.
 	clearTimes [memberCount]clock.Time
 	// noticeTime is when Committed is reported if the fence is pending, or clock.Never once it has been.
 	noticeTime clock.Time
@@ -51,8 +51,8 @@ func (p *pendingRequest) expectDelay(now, clearTime clock.Time) {
 
 func (l *leadership) addPending(batch *batch, request *Request, version uint64, displaced Route) {
 	pending := &pendingRequest{request: *request, version: version, displaced: displaced, batch: batch, batchIndex: len(batch.requests)}
-	for seat := range pending.clearTimes {
-		pending.clearTimes[seat] = clock.Never
+	for memberIndex := range pending.clearTimes {
+		pending.clearTimes[memberIndex] = clock.Never
 	}
 	batch.requests = append(batch.requests, pending)
 	batch.pendingCount++
@@ -95,9 +95,9 @@ func (r *Replica) commitBatch(now clock.Time, entryIndex uint64, ownClearTimes [
 		pending.clearTimes[0] = ownClearTimes[index]
 		pending.expectDelay(now, ownClearTimes[index])
 		for _, peer := range r.peers {
-			pending.clearTimes[peer.seat] = min(pending.clearTimes[peer.seat], l.silentClearTimes[peer.seat])
+			pending.clearTimes[peer.memberIndex] = min(pending.clearTimes[peer.memberIndex], l.silentClearTimes[peer.memberIndex])
 			if !peer.link.isHealthy {
-				pending.expectDelay(now, pending.clearTimes[peer.seat])
+				pending.expectDelay(now, pending.clearTimes[peer.memberIndex])
 			}
 		}
 		heap.Push(&l.timers, pending)

@@ -75,7 +75,7 @@ func New(environment node.Environment, view *topology.View, storage Storage) (*R
 	}
 	r.boot = r.drawNonzero()
 	for index, router := range routers {
-		r.peers = append(r.peers, &peer{router: router, seat: index + 1, challenge: r.drawNonzero()})
+		r.peers = append(r.peers, &peer{router: router, memberIndex: index + 1, challenge: r.drawNonzero()})
 	}
 	return r, nil
 }

@@ -186,8 +186,8 @@ func (s *store) advanceCheckpoint() {
 
 func buildConfState() *raftpb.ConfState {
 	state := &raftpb.ConfState{}
-	for seat := range uint64(memberCount) {
-		state.Voters = append(state.Voters, selfRaftID+seat)
+	for memberIndex := range uint64(memberCount) {
+		state.Voters = append(state.Voters, selfRaftID+memberIndex)
 	}
 	return state
 }

@@ -32,7 +32,7 @@ func (r *Replica) startTransfer(snapshot *raftpb.Message) {
 		return
 	}
 	r.metrics.transfers.Inc()
-	r.leadership.transfers[r.getRaftPeer(snapshot.GetTo()).seat] = &transfer{
+	r.leadership.transfers[r.getRaftPeer(snapshot.GetTo()).memberIndex] = &transfer{
 		id:         r.drawNonzero(),
 		snapshot:   snapshot,
 		isReceived: make([]bool, r.store.table.getChunkCount()),
@@ -42,12 +42,12 @@ func (r *Replica) startTransfer(snapshot *raftpb.Message) {
 
 func (r *Replica) advanceTransfers(now clock.Time) {
 	for _, peer := range r.peers {
-		switch t := r.leadership.transfers[peer.seat]; {
+		switch t := r.leadership.transfers[peer.memberIndex]; {
 		case t == nil:
 		case t.firstMissing == len(t.isReceived):
 			r.deliverRaftMessages(now, t.snapshot)
 			r.raft.ReportSnapshot(peer.getRaftID(), raft.SnapshotFinish)
-			r.leadership.transfers[peer.seat] = nil
+			r.leadership.transfers[peer.memberIndex] = nil
 		case peer.link.isHealthy:
 			r.sendChunks(now, peer, t)
 		}
@@ -89,7 +89,7 @@ func (r *Replica) handleChunkReceipt(now clock.Time, peer *peer, body []byte) er
 	if err != nil || r.leadership == nil {
 		return err
 	}
-	t := r.leadership.transfers[peer.seat]
+	t := r.leadership.transfers[peer.memberIndex]
 	if t == nil || t.id != header.TransferID || int(header.ChunkIndex) >= len(t.isReceived) {
 		return nil
 	}

@@ -49,8 +49,8 @@ type Gateway struct {
 	tcp           *net.TCPListener
 	authenticator authenticator
 	registrar     registrar
-	// lines holds one element for each call, until both of its sides have ended.
-	lines chan struct{}
+	// callSlots holds one element for each call, until both of its sides have ended.
+	callSlots chan struct{}
 	// dialMutex guards lastDialTime.
 	dialMutex    sync.Mutex
 	lastDialTime time.Time
@@ -61,7 +61,7 @@ type Gateway struct {
 
 	// handlers is read-locked by each running request handler, so that Serve can wait for them.
 	handlers sync.RWMutex
-	// dialogs maps the gateway's own tag to a *dialog. lines bounds it.
+	// dialogs maps the gateway's own tag to a *dialog. callSlots bounds it.
 	dialogs sync.Map
 }
 
@@ -111,7 +111,7 @@ func Listen(config Config) (*Gateway, error) {
 		return nil, err
 	}
 	configureLibrary()
-	g := &Gateway{config: config, authenticator: authenticator{password: config.Password}, lines: make(chan struct{}, config.MaxCalls)}
+	g := &Gateway{config: config, authenticator: authenticator{password: config.Password}, callSlots: make(chan struct{}, config.MaxCalls)}
 	for attemptCount := 1; ; attemptCount++ {
 		err := g.bindSockets()
 		if err == nil {

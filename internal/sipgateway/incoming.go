@@ -13,11 +13,11 @@ import (
 func (g *Gateway) deliverCall(ctx context.Context, call *client.Call) {
 	// Rejecting fails only if the caller has given up meanwhile.
 	softphone, exists := g.findSoftphone()
-	if !exists || !g.acquireLine(ctx) {
+	if !exists || !g.acquireCallSlot(ctx) {
 		_ = call.RejectBusy()
 		return
 	}
-	defer g.releaseLine()
+	defer g.releaseCallSlot()
 	g.config.Logger.Info("incoming call")
 	d := g.newDialog(softphone)
 	d.callID, d.local, d.remote = sip.CallIDHeader(rand.Text()), g.describeCaller(call.GetPeer()), sip.ToHeader{Address: softphone.target}

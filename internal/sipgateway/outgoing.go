@@ -34,11 +34,11 @@ func (g *Gateway) placeCall(ctx context.Context, t serverTransaction) {
 		return
 	}
 	t.respond(statusTrying)
-	if !g.acquireLine(attemptCtx) {
+	if !g.acquireCallSlot(attemptCtx) {
 		t.respondError(client.ErrTooManyCalls)
 		return
 	}
-	defer g.releaseLine()
+	defer g.releaseCallSlot()
 	g.paceDial(attemptCtx)
 	call, err := g.phone.Dial(attemptCtx, callee, t.request.Body(), client.DialOptions{
 		Timeout: timing.DialTimeout, WithholdCallerID: g.config.WithholdCallerID || requestsPrivacy(t.request),

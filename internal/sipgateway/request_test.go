@@ -52,7 +52,7 @@ func FuzzHandleRequest(f *testing.F) {
 		if !isRequest || request == nil {
 			return
 		}
-		gateway := &Gateway{config: Config{Contacts: store, Logger: slog.New(slog.DiscardHandler)}, phone: phone, lines: make(chan struct{}, 1)}
+		gateway := &Gateway{config: Config{Contacts: store, Logger: slog.New(slog.DiscardHandler)}, phone: phone, callSlots: make(chan struct{}, 1)}
 		if hasPassword {
 			gateway.authenticator.password = strings.Repeat("p", 26)
 		}

@@ -41,7 +41,7 @@ func (f *recoveryFixture) waitForBindings(lighthouses ...*cluster.Router) {
 	for _, lighthouse := range lighthouses {
 		f.waitForReport(lighthouse.AdminAddress, func(t require.TestingT, report *status.Report) {
 			require.True(t, report.Ready)
-			require.EqualValues(t, 2, report.Metrics["mist_registry_bindings"])
+			require.Equal(t, 2, int(report.Metrics["mist_registry_bindings"]))
 		})
 	}
 }

@@ -7,11 +7,11 @@ import (
 	"github.com/vanterra/mist/internal/timing"
 )
 
-// acquireLine waits briefly for an earlier call to end, because the acknowledgment of its hang-up may
+// acquireCallSlot waits briefly for an earlier call to end, because the acknowledgment of its hang-up may
 // still be under way. Without the wait, a quick redial could overtake the hang-up and get "busy".
-func (g *Gateway) acquireLine(ctx context.Context) bool {
+func (g *Gateway) acquireCallSlot(ctx context.Context) bool {
 	select {
-	case g.lines <- struct{}{}:
+	case g.callSlots <- struct{}{}:
 		return true
 	case <-time.After(timing.SIPOverlapWait):
 	case <-ctx.Done():
@@ -19,7 +19,7 @@ func (g *Gateway) acquireLine(ctx context.Context) bool {
 	return false
 }
 
-func (g *Gateway) releaseLine() { <-g.lines }
+func (g *Gateway) releaseCallSlot() { <-g.callSlots }
 
 // paceDial keeps a softphone that dials automatically within the network's quota of invites per member,
 // which would otherwise refuse its calls.
