@@ -10,6 +10,8 @@ import (
 const (
 	minPacerWindow   = 4
 	minPacerInterval = 200 * time.Millisecond
+	// minPacerRate, per second, widens the least window on a bad link, whose delays say nothing about load.
+	minPacerRate = 50
 	// lossPenalty times the loss rate estimates the mean delay that retransmissions add to an operation.
 	lossPenalty = 8 * time.Second
 )
@@ -20,22 +22,24 @@ const (
 // within the budget, whether they queue the excess or refuse it.
 type pacer struct {
 	// slack is the budget beyond twice the least latency.
-	slack           time.Duration
-	minLatency      time.Duration
-	window          int
-	intervalStart   clock.Time
-	completionCount int
+	slack             time.Duration
+	minLatency        time.Duration
+	window, minWindow int
+	intervalStart     clock.Time
+	completionCount   int
 }
 
 func newPacer(now clock.Time, queueingDelay time.Duration, network workload.Network) pacer {
+	// A login crosses the access link four times.
+	linkDelay := 4*network.Jitter + time.Duration(network.Loss/(1-network.Loss)*float64(lossPenalty))
 	return pacer{
-		slack:      queueingDelay + 2*network.Jitter + time.Duration(network.Loss/(1-network.Loss)*float64(lossPenalty)),
+		slack: queueingDelay + linkDelay, minWindow: minPacerWindow + int(linkDelay.Seconds()*minPacerRate),
 		minLatency: time.Hour, intervalStart: now,
 	}
 }
 
 // admit reports whether another operation may start.
-func (p *pacer) admit(inFlightCount int) bool { return inFlightCount < max(p.window, minPacerWindow) }
+func (p *pacer) admit(inFlightCount int) bool { return inFlightCount < max(p.window, p.minWindow) }
 
 func (p *pacer) observeCompletion(now clock.Time, latency time.Duration) {
 	p.minLatency = min(p.minLatency, latency)
