@@ -88,3 +88,21 @@ things made a reboot dearer than a first login. The phone had forgotten its vers
 registered a second time; it now keeps the version in its state file as a hint. And retries were scheduled at three
 times the capacity, which cost 384,000 refused handshakes; at 1.5 times it was 203,000. Together (they were not measured
 apart) the same storm drained in 38 s, at 102% of the setup's rate, and used 14% less CPU.
+
+## Urgent handshakes
+
+A run of the full topology on one saturated machine showed a flaw that a storm on dedicated CPUs hides. The portals of the
+storm's region sat at their floor, and only 3,818 of 80,000 phones were acknowledged in 80 s. A login needs two
+handshakes, and they were admitted independently, so progress was quadratic in the admitted share: 27% of the handshakes
+complete 7% of the phones. Roams in that region waited in the same queue, and 31 hang-ups took over 60 s.
+
+A phone now marks the second handshake of a login, and both of a roam, as urgent. The limiter needed no priorities for
+it: the first handshake is charged most of the login's cost, which makes urgent ones the light class. The mark cannot be
+verified, but like the declared traffic class it only moves a sender within its source's fair share.
+
+## The start of an overload
+
+The first overloaded phase had a p99 of 612 to 972 ms (five runs on quiet hosts), and later phases 254 to 509 ms. The first
+capacity estimate was derived from the surge's own rate. It is now bounded by 1.3 times the rate of the second before,
+and a surge starts limiting after one interval: 344 ms in the one comparable run on a quiet host. Two more runs of the
+same comparison were disturbed by the host, which withheld 112 and 431 CPU-seconds, and had 804 and 758 ms.

@@ -56,7 +56,10 @@ type Packet struct {
 	Kind PacketKind
 	ID   AttachmentID
 
-	Cookie     Cookie        // PacketInitiation (zero if the phone has none), PacketCookie
+	Cookie Cookie // PacketInitiation (zero if the phone has none), PacketCookie
+	// IsUrgent marks a handshake that a registered phone needs to be reachable, or that completes the pair
+	// of a login. Under overload it is preferred, within the fair share of its source address.
+	IsUrgent   bool          // PacketInitiation
 	RetryAfter time.Duration // PacketCookie
 	ResetToken ResetToken    // PacketReset
 	Counter    uint64        // PacketData
@@ -71,6 +74,7 @@ func (p *Packet) transcode(c *codec.Codec) {
 	codec.Uint64(c, &p.ID)
 	switch p.Kind {
 	case PacketInitiation:
+		c.Bool(&p.IsUrgent)
 		c.Array(p.Cookie[:])
 		c.Slice(&p.Ciphertext, handshakeMessageSize)
 	case PacketResponse:

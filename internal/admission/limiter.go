@@ -38,7 +38,7 @@ const (
 
 // Request describes one piece of new work.
 type Request struct {
-	// Class is ClassInvite, ClassRegister, or ClassControl for a handshake.
+	// Class is ClassInvite or ClassRegister. A portal uses the other two for handshakes.
 	Class node.Class
 	// Cost approximates the CPU time that the request takes at the protected resource, in calls.
 	Cost float64
@@ -71,9 +71,9 @@ type Limiter struct {
 	tokens      float64
 	refillTime  clock.Time
 	refusalTime clock.Time
-	// retryTime is the end of the queue of refused requests that were told when to return.
-	retryTime clock.Time
-	usage     usage
+	// retryTimes holds the end of each class's queue of refused requests that were told when to return.
+	retryTimes [node.ClassCount]clock.Time
+	usage      usage
 }
 
 // interval accumulates the samples of one timing.AdmissionInterval.
@@ -115,9 +115,10 @@ func (l *Limiter) NewRefusal(now clock.Time, request Request) wire.Refusal {
 		return wire.Refusal{Reason: wire.ReasonOverload}
 	}
 	spacing := request.Cost / (retryOverbooking * max(l.capacity, minRate))
-	earliest := max(l.retryTime, now.Add(timing.MinRetryAfter))
-	l.retryTime = min(earliest.Add(time.Duration(spacing*float64(time.Second))), now.Add(timing.MaxOverloadRetryAfter))
-	return wire.Refusal{Reason: wire.ReasonOverload, RetryAfter: l.retryTime.Sub(now)}
+	retryTime := &l.retryTimes[request.Class]
+	earliest := max(*retryTime, now.Add(timing.MinRetryAfter))
+	*retryTime = min(earliest.Add(time.Duration(spacing*float64(time.Second))), now.Add(timing.MaxOverloadRetryAfter))
+	return wire.Refusal{Reason: wire.ReasonOverload, RetryAfter: retryTime.Sub(now)}
 }
 
 func (l *Limiter) takeTokens(now clock.Time, request Request) bool {

@@ -39,6 +39,8 @@ func (p *Phone) startHandshake(now clock.Time, index int) {
 
 func (p *Phone) sendInitiation(now clock.Time, a *attachment) {
 	a.timer = now.Add(p.getHandshakeTimeout(a))
+	a.initiator.Packet.IsUrgent = p.state == StateRegistered && p.binding.attachments == 0 ||
+		p.state == StateLoggingIn && p.getEstablished() != 0
 	p.host.config.SendPacket(p, a.portal, a.initiator.Packet.Append(p.host.outbound[0][:0]))
 }
 
@@ -118,6 +120,11 @@ func (p *Phone) establishAttachment(now clock.Time, index int, session *access.S
 	p.handshakeDuration = roundTripTime
 	if roundTripTime > timing.MaxClockUncertainty {
 		p.probeAttachment(now, index)
+	}
+
+	// The other handshake of a login has just become urgent, and need not wait for its turn.
+	if other := &p.attachments[1-index]; p.state == StateLoggingIn && other.isCookiePending {
+		other.timer = now
 	}
 
 	// One registration that names both portals is cheaper than two, and survives the loss of either.

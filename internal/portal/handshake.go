@@ -30,7 +30,11 @@ func (p *Portal) handleInitiation(now clock.Time, from access.Endpoint, initiati
 		p.refuseHandshake(now, from, initiation, 0, "cookie_required")
 		return
 	}
-	if refusal, admitted := p.admit(now, from, node.ClassControl); !admitted {
+	class := classHandshake
+	if initiation.IsUrgent {
+		class = classUrgentHandshake
+	}
+	if refusal, admitted := p.admit(now, from, class); !admitted {
 		p.refuseHandshake(now, from, initiation, refusal.RetryAfter, "handshake_overload")
 		return
 	}

@@ -254,6 +254,23 @@ func TestOverloadRefusesInvitesAndAdvisesThrottlingButForwardsInCallMessages(t *
 	f.network.TakeOne(t)
 }
 
+func TestUrgentHandshakesPassAStormOfLogins(t *testing.T) {
+	f := newFixture(t)
+	f.network.QueueDelay = 200 * time.Millisecond
+	initiation := f.newInitiator().Packet
+	var refusalCounts [2]int
+	for index := range 6000 {
+		f.advance(time.Millisecond)
+		initiation.ID++
+		initiation.Cookie, initiation.IsUrgent = f.deriveCookie(f.now, phoneEndpoint), index%100 == 0
+		if reply := f.exchange(phoneEndpoint, initiation.Append(nil)); reply.Kind == access.PacketCookie && index > 1000 {
+			refusalCounts[min(index%100, 1)]++
+		}
+	}
+	require.Zero(t, refusalCounts[0], "urgent handshakes")
+	require.Greater(t, refusalCounts[1], 4500, "other handshakes")
+}
+
 func TestPortalWithoutRelaysSaysSo(t *testing.T) {
 	f := newFixture(t)
 	phone := f.attach()

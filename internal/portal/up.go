@@ -88,9 +88,16 @@ func (p *Portal) forwardUp(now clock.Time, entry *attachment, request *access.Re
 	p.Network.Send(relay, request.Class, min(request.Deadline, now.Add(timing.FrameLifetime)), up.Append(p.output[:0], topology.Portal))
 }
 
-// costs holds what a portal spends on a handshake, a registration and a call. A registration is cheap
-// here, so in a storm the refusals fall on handshakes and the phones that have paid for theirs finish.
-var costs = [node.ClassCount]float64{node.ClassControl: 3, node.ClassRegister: 0.3, node.ClassInvite: 1}
+// Handshakes have no class of their own, and use those that admission otherwise leaves unused.
+const (
+	classHandshake       = node.ClassControl
+	classUrgentHandshake = node.ClassInCall
+)
+
+// costs holds what a portal charges for each kind of new work. The first handshake of a login pays most
+// of the login's cost. In a storm the refusals therefore fall on phones that have not started, while
+// roams, and the logins that have started, finish.
+var costs = [node.ClassCount]float64{classHandshake: 5, classUrgentHandshake: 1, node.ClassRegister: 0.3, node.ClassInvite: 1}
 
 // admit decides on new work by the queueing delay of the whole path to the lighthouses.
 func (p *Portal) admit(now clock.Time, from access.Endpoint, class node.Class) (wire.Refusal, bool) {
