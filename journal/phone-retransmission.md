@@ -14,6 +14,14 @@ and an estimated 460 ms with routers at sites 80 ms apart. The 1 s target theref
 while a timeout below the round trip costs two more messages per call. 400 ms was chosen: no waste on one continent,
 and the target holds across several, at an estimated third more messages there.
 
+Measured at the design load across four sites, the estimate was 13 ms short, so the timeout is now 350 ms. The later
+transmissions keep their times. One run each:
+
+| First timeout | p50 ms | p99 ms | Invites sent | Router cores |
+| --- | --- | --- | --- | --- |
+| 400 ms | 473 | 1,013 | 3.9 million | 53.5 |
+| 350 ms | 478 | 969 | 4.1 million | 55.4 |
+
 Deriving the timeout from the registration's round trip was designed and dropped. The sample includes a Raft commit,
 is inflated exactly when many phones boot, and the bounds above leave it a range of only 300 to 500 ms.
 

@@ -145,7 +145,7 @@ var (
 
 	// InviteSchedule makes six transmissions in the first 1.65 s.
 	InviteSchedule = Schedule{
-		400 * time.Millisecond, 300 * time.Millisecond, 300 * time.Millisecond, 300 * time.Millisecond, 350 * time.Millisecond,
+		350 * time.Millisecond, 350 * time.Millisecond, 300 * time.Millisecond, 300 * time.Millisecond, 350 * time.Millisecond,
 		1500 * time.Millisecond, 4 * time.Second, 8 * time.Second,
 	}
 	// InCallSchedule is for ANSWER, REJECT, CANCEL, HANGUP and description offers.
