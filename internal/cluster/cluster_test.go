@@ -101,7 +101,10 @@ func TestUnexpectedExitIsReported(t *testing.T) {
 	require.Equal(t, 1, affinity.Count())
 	require.NoError(t, syscall.Kill(readPID(t, router), syscall.SIGKILL))
 	require.ErrorContains(t, <-exits, router.Name+" exited unexpectedly")
-	require.ErrorContains(t, running.CheckProcesses(), "router started", "the error quotes the log")
+	log, err := os.ReadFile(router.GetLogPath())
+	require.NoError(t, err)
+	require.NotEmpty(t, log)
+	require.ErrorContains(t, running.CheckProcesses(), string(log[max(0, len(log)-1000):]), "the error quotes the end of the log")
 	require.NoError(t, running.Restart(router))
 }
 
