@@ -46,7 +46,7 @@ func New(symbols *history.Symbols) *Checker {
 		result:     Result{CountByRule: make(map[*Rule]int)},
 		skews:      make(map[uint16]time.Duration),
 		earlyRings: make(map[history.Identity]history.Event),
-		rollCall:   rollCall{failures: make(map[history.Identity]rollCallFailure)},
+		rollCall:   rollCall{failures: make(map[history.Identity]rollCallFailure), reached: make(map[history.Identity]bool)},
 	}
 }
 
@@ -114,6 +114,7 @@ func (c *Checker) Finish() Result {
 		c.checkCall(call)
 		c.concludeRollCallAttempt(call)
 	}
+	c.result.RollCallIdentityCount = len(c.rollCall.reached)
 	slices.SortStableFunc(c.result.Violations, func(a, b Violation) int { return cmp.Compare(a.Time, b.Time) })
 	return c.result
 }

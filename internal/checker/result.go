@@ -31,6 +31,9 @@ type Result struct {
 	EventCount, CallCount int
 	// RollCallRingCount of the RollCallAttemptCount attempts of the roll call rang.
 	RollCallAttemptCount, RollCallRingCount int
+	// RollCallIdentityCount counts the identities that rang. One whose attempt rang and was also refused
+	// is called again, and rings twice.
+	RollCallIdentityCount int
 	// HalfOpenCallCount counts the calls that the callee gave up before it connected, although the
 	// caller had.
 	HalfOpenCallCount int

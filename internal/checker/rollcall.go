@@ -10,6 +10,8 @@ import (
 type rollCall struct {
 	hasStarted bool
 	failures   map[history.Identity]rollCallFailure
+	// reached holds the identities that have rung.
+	reached map[history.Identity]bool
 }
 
 // rollCallFailure is the first attempt to an identity that had to ring and did not.
@@ -53,6 +55,7 @@ func (c *Checker) concludeRollCallAttempt(call *replay.Call) {
 	c.result.RollCallAttemptCount++
 	if call.Has(replay.Ring) {
 		c.result.RollCallRingCount++
+		c.rollCall.reached[call.Callee] = true
 	}
 	if failure := c.rollCall.failures[call.Callee]; failure.call == call {
 		c.addCallViolation(RuleUnreachable, call, failure.acknowledgment)

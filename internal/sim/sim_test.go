@@ -143,7 +143,7 @@ recover_after = "100ms"`)
 	require.Positive(t, busy.RouterCPUSeconds.Lighthouse)
 	require.Contains(t, busy.Cohorts, "hot_identity")
 	require.Equal(t, 30, result.Report.RouterCount)
-	require.Equal(t, 270, result.Check.RollCallRingCount)
+	require.Equal(t, 270, result.Check.RollCallIdentityCount)
 }
 
 func TestArrivalsWithoutAnIdleCallerAreSkipped(t *testing.T) {
@@ -181,7 +181,7 @@ func TestEveryIdentityIsCallableAfterACrashAtEveryLevel(t *testing.T) {
 				routers.Kill(routers.Routers[indexes[0]], routers.Routers[indexes[1]], routers.Routers[indexes[2]], routers.Routers[indexes[3]])
 			})
 			result := runWithoutViolation(t, options)
-			require.Equal(t, 24, result.Check.RollCallRingCount)
+			require.Equal(t, 24, result.Check.RollCallIdentityCount)
 			require.Zero(t, result.Report.Drain.Registrations+result.Report.RollCall.Registrations)
 		})
 	}
@@ -231,7 +231,7 @@ func TestShardsCallEachOther(t *testing.T) {
 	require.NoError(t, shards.Wait())
 	merged := checkFiles(t, paths...)
 	require.Empty(t, merged.Violations)
-	require.Equal(t, 300, merged.RollCallRingCount)
+	require.Equal(t, 300, merged.RollCallIdentityCount)
 
 	calls, rings := listCalls(t, paths[0], "call_start"), listCalls(t, paths[1], "ring")
 	require.True(t, slices.ContainsFunc(rings, func(call uint64) bool { return slices.Contains(calls, call) }), "no call crossed shards")
