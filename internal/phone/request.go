@@ -125,6 +125,9 @@ func (p *Phone) retransmitRequest(now clock.Time) {
 	case r.isRefused && r.route.attachments != p.getEstablished():
 		// The second portal has answered meanwhile. One request for both halves the cost of a storm.
 		p.startRequest(now, r.transmissionCount)
+	case r.route.attachments&p.getAnswering() == 0 && p.getAnswering() != 0:
+		// The request names only a silent portal, and another one answers.
+		p.startRequest(now, r.transmissionCount)
 	default:
 		p.transmitRequest(now)
 	}

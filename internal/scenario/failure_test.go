@@ -166,6 +166,28 @@ func TestCallTablesAreEmptyAfterALossySoak(t *testing.T) {
 	}
 }
 
+// Both portals fail while a login awaits its fence. Until the phone has a new one, every request names only
+// the silent portal that the binding keeps.
+func TestLoginMovesToANewPortalWhenItsOwnAreSilent(t *testing.T) {
+	for seed := range uint64(16) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			network, alice, bob := startSeededPair(t, seed)
+			requireRing(t, network, alice, bob)
+			bob.Reboot()
+			network.Run(time.Second)
+			require.False(t, bob.IsRegistered())
+			silent := bob.GetPortals()
+			for _, portal := range silent {
+				portal.Pause()
+			}
+			network.WaitUntil(func() bool {
+				return slices.ContainsFunc(bob.GetPortals(), func(portal *simnet.Router) bool { return !slices.Contains(silent, portal) })
+			})
+			require.True(t, network.RunUntil(bob.IsRegistered, slices.Max(timing.RegistrationSchedule)*5/4+time.Second), "the next transmission did not use the new portal")
+		})
+	}
+}
+
 func TestPhoneRingsAtOnceAfterItsPortalRestarts(t *testing.T) {
 	for index := range 2 {
 		t.Run(fmt.Sprint("attachment ", index), func(t *testing.T) {
