@@ -32,7 +32,11 @@ call), and underestimated the tunnels, which took 40 to 55 of their 132 vCPUs an
 | One quarter of the load | No miss in 242,155 attempts, on 23 cores. |
 | 0.4 of the load | Fine until the storm. Then 76,182 of its 80,000 logins waited until the calls stopped, and 31 hang-ups took over 60 s. |
 
-The last row is an open defect. About 50 logins/s completed in the region while 98% of calls were still admitted. My unconfirmed
+In the last row, about 50 logins/s completed in the region while 98% of calls were still admitted. My unconfirmed
 reading is that the shortage of CPU is machine-wide, so refusing does not lower a portal's delay and its limiter falls to its floor of
 100 calls/s. That covers the portal's invites, but a small part of a storm, and a roaming phone cannot hear a hang-up until it has
 attached and registered again.
+
+Preferring the handshakes of roams and of logins that have started (4e76369) removed the late hang-ups: a second run had no violation.
+It did not help the storm. 70,643 registrations still waited for the drain, and the worst window fell from 97.7% to 92.1%. That run also
+had the 350 ms retransmission, and the two effects were not separated. A storm on a saturated machine remains an open defect.
