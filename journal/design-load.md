@@ -28,7 +28,7 @@ call), and underestimated the tunnels, which took 40 to 55 of their 132 vCPUs an
 | --- | --- |
 | 600,000 phones, before routers batched | The simulator collapsed (`simulator-scheduling.md`). |
 | 3,000,000 phones beside six fuzzers at niceness 19 | 2,500 registrations/s with 17% of the CPUs idle and up to 67 runnable threads on one CPU. The likely cause is that the kernel groups processes by session, so niceness gave the fuzzers no lower share. |
-| The same, with this session's group favored | 10,500 registrations/s at first, and about 1,900 of 12,000 calls/s rang. It hit a 10-minute limit in the drain, so it was not checked. |
+| The same, with the run's scheduling group favored | 10,500 registrations/s at first, and about 1,900 of 12,000 calls/s rang. It hit a 10-minute limit in the drain, so it was not checked. |
 | One quarter of the load | No miss in 242,155 attempts, on 23 cores. |
 | 0.4 of the load | Fine until the storm. Then 76,182 of its 80,000 logins waited until the calls stopped, and 31 hang-ups took over 60 s. |
 

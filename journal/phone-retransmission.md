@@ -98,3 +98,14 @@ One run each, on a 32-core machine that other work kept at a load average of 30 
 The first two ran before the routers' probes and the repeated refused invite. The two misses that the third listed were
 `busy` within 130 ms, 55 ms apart, in the largest country, 5 s after the crash of one of its portals and relays and during
 its reboot storm: too early for a repetition, so a portal was advising throttling.
+
+## A request that names only a silent portal
+
+A run with a power cut, a crashed portal and then a paused one in the same region left one login of 400 pending for over
+100 s. `mist check` accepted that, because a pending login excuses a missed ring; the roll call's "359 of 360" showed it.
+
+Two rules that are each right had combined. The binding keeps its last attachment however silent it is, and a request
+names only the attachments that exist at its start. A request that started just before the new portal answered was
+therefore sent ten times to the silent one, 8 s apart. A retransmission now starts a new request if only the other
+attachment answers (`0417015`). In `TestLoginMovesToANewPortalWhenItsOwnAreSilent`, 10 of 16 seeds failed before, and none
+after. The random search had not found it, since it allows three minutes for recovery.
