@@ -74,3 +74,20 @@ func FuzzParseCPUTicks(f *testing.F) {
 		parseCPUTicks(contents, &cpus)
 	})
 }
+
+func TestReadStreamDoesNotAllocate(t *testing.T) {
+	sockets, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_DGRAM, 0)
+	require.NoError(t, err)
+	defer unix.Close(sockets[0])
+	defer unix.Close(sockets[1])
+	require.NoError(t, EnableTimestamps(sockets[0]))
+
+	const runCount = 100
+	buffer, byteCount := make([]byte, 1), 0
+	require.Zero(t, testing.AllocsPerRun(runCount, func() {
+		_, _ = WriteStream(sockets[1], buffer)
+		count, _, _ := ReadStream(sockets[0], buffer)
+		byteCount += count
+	}))
+	require.Equal(t, runCount+1, byteCount) // AllocsPerRun adds one warm-up run.
+}

@@ -2,7 +2,6 @@ package poll
 
 import (
 	"io"
-	"iter"
 	"time"
 	"unsafe"
 
@@ -17,32 +16,29 @@ func EnableTimestamps(descriptor int) error {
 	return unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
 }
 
-// ParseControl iterates over the control messages that the kernel wrote to an aligned buffer. Unlike
+// FindControl returns the payload of the control message of the given level and type in an aligned
+// buffer that the kernel wrote, or nil if there is none of the size of T. Unlike
 // unix.ParseSocketControlMessage it does not allocate.
-func ParseControl(control []byte) iter.Seq2[*unix.Cmsghdr, []byte] {
-	return func(yield func(*unix.Cmsghdr, []byte) bool) {
-		for len(control) >= unix.SizeofCmsghdr {
-			header := (*unix.Cmsghdr)(unsafe.Pointer(&control[0]))
-			if length := int(header.Len); length < unix.SizeofCmsghdr || length > len(control) {
-				return
-			}
-			data := control[unix.SizeofCmsghdr:header.Len]
-			if !yield(header, data) {
-				return
-			}
-			control = control[min(unix.CmsgSpace(len(data)), len(control)):]
+func FindControl[T any](control []byte, level, messageType int32) *T {
+	for len(control) > unix.SizeofCmsghdr {
+		header := (*unix.Cmsghdr)(unsafe.Pointer(&control[0]))
+		size := int(header.Len) - unix.SizeofCmsghdr
+		if size < 0 || int(header.Len) > len(control) {
+			break
 		}
+		if header.Level == level && header.Type == messageType && size == int(unsafe.Sizeof(*new(T))) {
+			return (*T)(unsafe.Pointer(&control[unix.SizeofCmsghdr]))
+		}
+		control = control[min(unix.CmsgSpace(size), len(control)):]
 	}
+	return nil
 }
 
 // GetSocketWait returns how long ago the input described by control arrived, or zero if it has no
 // timestamp. The kernel stamps with the wall clock, so a step of that clock falsifies one result.
 func GetSocketWait(control []byte) time.Duration {
-	for header, data := range ParseControl(control) {
-		if header.Level == unix.SOL_SOCKET && header.Type == unix.SCM_TIMESTAMPNS && len(data) == TimestampSpace-unix.SizeofCmsghdr {
-			arrival := (*unix.Timespec)(unsafe.Pointer(&data[0]))
-			return max(0, time.Duration(time.Now().UnixNano()-arrival.Nano()))
-		}
+	if arrival := FindControl[unix.Timespec](control, unix.SOL_SOCKET, unix.SCM_TIMESTAMPNS); arrival != nil {
+		return max(0, time.Duration(time.Now().UnixNano()-arrival.Nano()))
 	}
 	return 0
 }

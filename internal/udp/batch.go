@@ -77,13 +77,11 @@ func encodeName(name *unix.RawSockaddrInet6, address netip.AddrPort, isIPv4 bool
 }
 
 func decodeLocalAddress(control []byte) netip.Addr {
-	for header, data := range poll.ParseControl(control) {
-		switch {
-		case header.Level == unix.IPPROTO_IP && header.Type == unix.IP_PKTINFO && len(data) == unix.SizeofInet4Pktinfo:
-			return netip.AddrFrom4((*unix.Inet4Pktinfo)(unsafe.Pointer(&data[0])).Addr)
-		case header.Level == unix.IPPROTO_IPV6 && header.Type == unix.IPV6_PKTINFO && len(data) == unix.SizeofInet6Pktinfo:
-			return netip.AddrFrom16((*unix.Inet6Pktinfo)(unsafe.Pointer(&data[0])).Addr).Unmap()
-		}
+	if info := poll.FindControl[unix.Inet4Pktinfo](control, unix.IPPROTO_IP, unix.IP_PKTINFO); info != nil {
+		return netip.AddrFrom4(info.Addr)
+	}
+	if info := poll.FindControl[unix.Inet6Pktinfo](control, unix.IPPROTO_IPV6, unix.IPV6_PKTINFO); info != nil {
+		return netip.AddrFrom16(info.Addr).Unmap()
 	}
 	return netip.Addr{}
 }
