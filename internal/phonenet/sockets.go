@@ -45,7 +45,7 @@ func (s *Sockets) ListenUDP(address netip.AddrPort) error {
 	if err != nil {
 		return err
 	}
-	source := &udpSocket{Socket: socket, owner: s, localIndexes: map[netip.Addr]uint8{{}: uint8(len(s.locals))}}
+	source := &udpSocket{Socket: socket, owner: s, defaultIndex: uint8(len(s.locals)), localIndexes: map[netip.Addr]uint8{}}
 	s.udpSockets, s.locals = append(s.udpSockets, source), append(s.locals, local{socket: socket})
 	return s.loop.AddSource(socket.Descriptor, source)
 }
@@ -70,7 +70,9 @@ func (s *Sockets) Close() {
 // udpSocket implements eventloop.Source.
 type udpSocket struct {
 	*udp.Socket
-	owner        *Sockets
+	owner *Sockets
+	// defaultIndex is the local whose source address the kernel selects.
+	defaultIndex uint8
 	localIndexes map[netip.Addr]uint8
 	// countedDrops is the part of the kernel's drop count that the metrics include.
 	countedDrops uint32
@@ -104,11 +106,14 @@ func (u *udpSocket) ReadInput() (input eventloop.Input) {
 // getLocalIndex numbers the addresses at which a wildcard socket is reached. Once the numbers have
 // run out, the kernel selects the source of replies to further addresses.
 func (u *udpSocket) getLocalIndex(address netip.Addr) uint8 {
+	if !address.IsValid() {
+		return u.defaultIndex
+	}
 	index, isKnown := u.localIndexes[address]
 	switch {
 	case isKnown:
 	case len(u.owner.locals) > math.MaxUint8:
-		index = u.localIndexes[netip.Addr{}]
+		index = u.defaultIndex
 	default:
 		index = uint8(len(u.owner.locals))
 		u.localIndexes[address], u.owner.locals = index, append(u.owner.locals, local{u.Socket, address})
