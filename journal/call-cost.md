@@ -26,6 +26,34 @@ all of them and did nothing at the relays. The first "before" run of that series
 The plain box is safe because the caller's own group would open a sealed one in the same process. It has the same
 length, so lower levels see no difference, and a lighthouse refuses to forward one to another group.
 
+## The long tail
+
+I expected allocations, struct copies and map lookups to hide 10% or more. They do not. These are shares of the routers'
+samples in `perf record -g`, with the cost workload at 24,000 phones on four CPUs of a busy machine. A share repeats
+to about half a point for the large items, so it resolves changes that the total cannot.
+
+| work | share | | work | share |
+| --- | --- | --- | --- | --- |
+| UDP system calls | 19% | | Handles | 5% |
+| TCP system calls | 16% | | Binding lookups | 3.5% |
+| TLS with its copies | 11% | | Quota counts | 2.2% |
+| Opening boxes | 10% | | Allocation, and collection | 2.1% and 0.6% |
+| Parking and waking the loop | 5% | | Reading the clock | 1.4% |
+| Every core's `Advance` | 0.3% | | Random bytes, and zeroing memory | 0.4% and 0.3% |
+
+Each change, from one profile before and one after:
+
+| change | before | after | verdict |
+| --- | --- | --- | --- |
+| Find control messages without an iterator, which made a buffer escape in every TCP read | 0.11% | 0 | Kept; the callers are shorter too. |
+| Skip the lookup of the local address on a bound UDP socket | 0.21% | 0 | Kept. |
+| Clear `TCP_QUICKACK` before each read, so that the next write carries the acknowledgment | 2.5% | 2.3%, and 0.3% for `setsockopt` | Not adopted. Most reads still send an acknowledgment. |
+| Profile-guided optimization, from a profile of all 30 routers | 283 µs per call | 280 µs | Not adopted. The difference is within the noise, the share of X25519 as a fixed reference did not rise (7.5 to 7.3%), and the build recompiles every package, in 95 CPU-seconds. |
+
+The ChaCha20-Poly1305 object is half of all allocation time, 1.1%. Every phone has its own key, the library cannot rekey
+an object, and its constructor exceeds the inliner's budget. Only overwriting the library's private field would avoid the
+allocation, and 1% does not justify that.
+
 ## What is left
 
 The total is 222 to 296 µs, 1.3 times Kamailio, so the target is missed. The estimate that promised 170 µs counted
