@@ -51,7 +51,7 @@ refused across key generations, or a seized key would keep opening the chain.
 | A roaming phone "keeps making calls" while its fence is pending, but its only uplink handle would link its old and new portals. | The lighthouse sends a `committed` reply with fresh handles before the acknowledgment. |
 | Translating downward deadlines into the phone's clock needs a clock sample per attachment, and a phone's uptime is a fingerprint across visits. | Both directions use the portal's clock; the phone keeps an upper and a lower bound on it. |
 | A token bucket per attachment is a timestamp of its last call, which a caller could look for in a dump. | Quotas are counts in a table that is erased every 3 s. |
-| A replay bitmap of received packets shows how many arrived. | The bitmap records the missing ones, and is zero on a healthy link. |
+| A replay bitmap of received packets shows how many arrived. | The bitmap records the missing ones, and is zero on a healthy link. The first version rejected every counter before the first one received, which cost one reordered packet per 30 attachments; counters now start from the handshake hash. |
 | Phones are anonymous to portals, so anyone could fill the table. | A committed registration marks its attachments; unmarked ones are capped and evict only each other. |
 | The phone chooses its second token, so it could make a relay send a portal's frame to a spine. | A relay delivers only to a neighbor that advertises a matching non-zero boot ID. |
 | Certificate length would reveal the display name's length to the portal. | Certificates have one length. |

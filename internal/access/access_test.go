@@ -27,10 +27,10 @@ func runHandshake(t require.TestingT) handshake {
 	require.True(t, authentic)
 
 	forged := Packet{Ciphertext: codectest.Repeat(9, handshakeMessageSize)}
-	_, _, authentic = initiator.Finish(&forged, random)
+	_, _, authentic = initiator.Finish(&forged)
 	require.False(t, authentic)
 
-	phone, welcome, authentic := initiator.Finish(&response, random)
+	phone, welcome, authentic := initiator.Finish(&response)
 	require.True(t, authentic)
 	require.Equal(t, expected, welcome)
 	return handshake{initiator.Packet.Append(nil), response.Append(nil), phone, portal}
@@ -59,8 +59,8 @@ func TestSessionAcceptsEachPacketInTheWindowOnce(t *testing.T) {
 		require.True(t, packets[index].Parse(established.phone.Seal(nil, []byte{byte(index)})))
 	}
 	propertytest.Check(t, func(t *rapid.T) {
-		portal, highest, accepted := established.portal, 0, map[int]bool{}
-		for _, index := range append([]int{0}, rapid.SliceOf(rapid.IntRange(0, len(packets)-1)).Draw(t, "arrivals")...) {
+		portal, highest, accepted := established.portal, -1, map[int]bool{}
+		for _, index := range rapid.SliceOf(rapid.IntRange(0, len(packets)-1)).Draw(t, "arrivals") {
 			plaintext, opened := portal.Open(nil, &packets[index])
 			require.Equal(t, !accepted[index] && highest-index < replayWindowSize, opened, "packet %d", index)
 			if opened {

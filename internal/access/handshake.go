@@ -64,7 +64,7 @@ func NewInitiator(portalKey [32]byte, random *crypt.Random) (*Initiator, error) 
 }
 
 // Finish processes a PacketResponse. After a failure it can process another.
-func (i *Initiator) Finish(response *Packet, random *crypt.Random) (Session, Welcome, bool) {
+func (i *Initiator) Finish(response *Packet) (Session, Welcome, bool) {
 	payload, uplink, downlink, err := i.handshake.ReadMessage(nil, response.Ciphertext)
 	if err != nil {
 		return Session{}, Welcome{}, false
@@ -72,7 +72,8 @@ func (i *Initiator) Finish(response *Packet, random *crypt.Random) (Session, Wel
 	var welcome Welcome
 	parser := codec.NewParser(payload)
 	welcome.transcode(&parser)
-	return newSession(i.Packet.ID, uplink, downlink, random), welcome, parser.IsComplete()
+	session, _ := newSessions(i.Packet.ID, i.handshake, uplink, downlink)
+	return session, welcome, parser.IsComplete()
 }
 
 // Respond is the portal's side of a handshake. It costs three X25519 operations, or one if the
@@ -92,5 +93,6 @@ func Respond(staticKey noise.DHKey, initiation *Packet, welcome *Welcome, random
 		return Session{}, Packet{}, false
 	}
 	response := Packet{Kind: PacketResponse, ID: initiation.ID, Ciphertext: message}
-	return newSession(initiation.ID, downlink, uplink, random), response, true
+	_, session := newSessions(initiation.ID, handshake, uplink, downlink)
+	return session, response, true
 }

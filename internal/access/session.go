@@ -25,13 +25,20 @@ type Session struct {
 	// sendCounter starts at a random value, so that a dump does not show how much traffic it carried.
 	sendCounter uint64
 	// highestCounter is the highest counter received. Bit n of missing is set while highestCounter - n
-	// is still acceptable. Counters before the first one received are never acceptable, so missing does
-	// not show how many packets arrived either.
+	// is still acceptable. It is zero on a link without loss, so it does not show how many packets
+	// arrived either.
 	highestCounter, missing uint64
 }
 
-func newSession(id AttachmentID, send, receive *noise.CipherState, random *crypt.Random) Session {
-	return Session{ID: id, sendKey: send.UnsafeKey(), receiveKey: receive.UnsafeKey(), sendCounter: random.Uint64() >> 1}
+// newSessions returns both sides' sessions. The counters start from the handshake hash, which looks
+// random and is not kept, so each side accepts the other's first packets in any order.
+func newSessions(id AttachmentID, handshake *noise.HandshakeState, uplink, downlink *noise.CipherState) (phone, portal Session) {
+	hash := handshake.ChannelBinding()
+	uplinkStart, downlinkStart := binary.BigEndian.Uint64(hash)>>1, binary.BigEndian.Uint64(hash[8:])>>1
+	clear(hash)
+	phone = Session{ID: id, sendKey: uplink.UnsafeKey(), receiveKey: downlink.UnsafeKey(), sendCounter: uplinkStart, highestCounter: downlinkStart}
+	portal = Session{ID: id, sendKey: phone.receiveKey, receiveKey: phone.sendKey, sendCounter: downlinkStart, highestCounter: uplinkStart}
+	return phone, portal
 }
 
 // Seal appends a PacketData that holds plaintext to destination, which must not overlap it.
@@ -62,16 +69,11 @@ func (s *Session) Open(destination []byte, packet *Packet) ([]byte, bool) {
 func (s *Session) IsNewest(packet *Packet) bool { return packet.Counter == s.highestCounter }
 
 func (s *Session) recordCounter(counter uint64) {
-	switch {
-	case s.highestCounter == 0:
-		s.highestCounter = counter
-	case counter > s.highestCounter:
+	if counter > s.highestCounter {
 		distance := min(counter-s.highestCounter, replayWindowSize)
-		s.missing = (s.missing<<distance | (1<<distance - 1)) &^ 1
-		s.highestCounter = counter
-	default:
-		s.missing &^= 1 << (s.highestCounter - counter)
+		s.missing, s.highestCounter = s.missing<<distance|(1<<distance-1), counter
 	}
+	s.missing &^= 1 << (s.highestCounter - counter)
 }
 
 // reserveNonce writes the Noise ChaChaPoly nonce of counter into the spare capacity of buffer, beyond

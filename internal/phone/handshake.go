@@ -82,7 +82,7 @@ func (p *Phone) handleHandshakePacket(now clock.Time, index int, packet *access.
 	case access.PacketCookie:
 		p.handleCookie(now, a, packet)
 	case access.PacketResponse:
-		if session, welcome, ok := a.initiator.Finish(packet, p.host.config.Random); ok {
+		if session, welcome, ok := a.initiator.Finish(packet); ok {
 			p.establishAttachment(now, index, &session, &welcome)
 		}
 	default:
