@@ -106,3 +106,11 @@ The first overloaded phase had a p99 of 612 to 972 ms (five runs on quiet hosts)
 capacity estimate was derived from the surge's own rate. It is now bounded by 1.3 times the rate of the second before,
 and a surge starts limiting after one interval: 344 ms in the one comparable run on a quiet host. Two more runs of the
 same comparison were disturbed by the host, which withheld 112 and 431 CPU-seconds, and had 804 and 758 ms.
+
+## Refusals after a pause
+
+One `faults.toml` run on a shared machine had a worst window of 99.43%: 16 calls got `busy` in the 4 s after the paused
+routers resumed. The likely chain, from reading and not from a trace: the resumed routers report seconds of delay just as
+phones replace their attachments, which starts a portal's limiter; the floor was one rate for all classes, so handshakes
+left invites short; and a few refusals became throttle advice that lasts 4 s. Now each class has the floor to itself, and
+advice needs 50 refusals a second. The same floor raises the login rate of a storm on a saturated machine.

@@ -27,7 +27,8 @@ const (
 	// Below minSurgeRate an interval holds too few requests to tell a surge from chance.
 	minSurgeRate   = 2 * minRate
 	recentRateTime = time.Second
-	// minRate, in calls per second, is never refused: so little work cannot be the cause of a delay.
+	// minRate, in calls per second, is never refused in any class: so little work cannot be the cause of
+	// a delay. It is also each class's minimum share.
 	minRate = 100
 	// minBucketDepth, in calls, keeps the thresholds of heavy and light senders apart at low rates.
 	minBucketDepth = 30
@@ -105,6 +106,7 @@ func (l *Limiter) Admit(now clock.Time, delay time.Duration, request Request) bo
 		return false
 	}
 	l.interval.admittedCost += request.Cost
+	l.usage.add(request)
 	return true
 }
 
@@ -125,11 +127,11 @@ func (l *Limiter) takeTokens(now clock.Time, request Request) bool {
 	depth := max(2*l.capacity*timing.AdmissionInterval.Seconds(), minBucketDepth)
 	l.tokens = min(l.tokens+l.rate*now.Sub(l.refillTime).Seconds(), depth)
 	l.refillTime = now
-	if l.tokens < request.Cost+l.usage.getShare(request)*depth*0.75 {
+	isBelowMinRate := l.usage.classes[request.Class] < minRate*usageMemory.Seconds()
+	if !isBelowMinRate && l.tokens < request.Cost+l.usage.getShare(request)*depth*0.75 {
 		return false
 	}
-	l.tokens -= request.Cost
-	l.usage.add(request)
+	l.tokens = max(l.tokens-request.Cost, 0)
 	return true
 }
 
@@ -144,6 +146,7 @@ func (l *Limiter) adjustRate(now clock.Time) {
 	excess := delay - l.target
 	relativeExcess := float64(excess) / float64(l.target)
 	l.previousDelay = delay
+	l.usage.decay()
 
 	switch {
 	case !l.IsLimiting():
@@ -163,7 +166,6 @@ func (l *Limiter) adjustRate(now clock.Time) {
 	}
 	l.capacity = max(l.capacity, minRate)
 	l.rate = max(l.capacity*(1-float64(max(excess, -drainTime/4))/float64(drainTime)), minRate)
-	l.usage.decay()
 }
 
 // detectCongestion reports whether limiting must start, and then sets the first capacity estimate.

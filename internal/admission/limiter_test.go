@@ -136,3 +136,25 @@ func TestFeedbackIsProportionalToUse(t *testing.T) {
 		require.InDelta(t, expected, feedback.GetDelay(time.Second, uint8(source)), float64(time.Second/50), "source %d", source)
 	}
 }
+
+func TestSparseInvitesPassWhateverTheDelayAndTheOtherClasses(t *testing.T) {
+	limiter, random := NewLimiter(timing.AdmissionTarget), rand.New(rand.NewPCG(3, 4))
+	for now := clock.Time(0); now < clock.Time(time.Minute); now = now.Add(time.Millisecond) {
+		limiter.Admit(now, 5*time.Second, Request{Class: node.ClassControl, Cost: 5})
+		limiter.Admit(now, 5*time.Second, Request{Class: node.ClassInCall, Cost: 1})
+		if random.Float64() < 0.5*minRate/1000 {
+			require.True(t, limiter.Admit(now, 5*time.Second, Invite), "at %v", time.Duration(now))
+		}
+	}
+	require.True(t, limiter.IsLimiting())
+}
+
+func TestThrottleIgnoresAFewRefusals(t *testing.T) {
+	for refusalCount, expected := range map[int]uint8{minRefusalCount - 1: 0, minRefusalCount: 255} {
+		var throttle Throttle
+		for range refusalCount {
+			throttle.Record(1, false)
+		}
+		require.Equal(t, expected, throttle.GetShare(clock.Time(1).Add(throttleInterval)))
+	}
+}

@@ -1,9 +1,16 @@
 package admission
 
-import "github.com/vanterra/mist/internal/node"
+import (
+	"github.com/vanterra/mist/internal/node"
+	"github.com/vanterra/mist/internal/timing"
+)
 
-// usageDecay, applied once per interval, gives usage a memory of about ten intervals.
-const usageDecay = 0.9
+const (
+	// usageDecay is applied once per interval. A steady rate then sums to the cost of one usageMemory.
+	usageDecay  = 0.9
+	minUsage    = 0.01
+	usageMemory = 10 * timing.AdmissionInterval
+)
 
 // usage is the recently admitted cost.
 type usage struct {
@@ -29,6 +36,9 @@ func (u *usage) decay() {
 		u.classes[class] *= usageDecay
 	}
 	for source := range u.sources {
-		u.sources[source] *= usageDecay
+		// Zero replaces a remainder that would date the source's last request, and slow the arithmetic.
+		if u.sources[source] *= usageDecay; u.sources[source] < minUsage {
+			u.sources[source] = 0
+		}
 	}
 }

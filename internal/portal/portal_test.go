@@ -88,7 +88,7 @@ func (f *fixture) newInitiator() *access.Initiator {
 func (f *fixture) attach() *testPhone {
 	initiator := f.newInitiator()
 	response := f.exchange(phoneEndpoint, initiator.Packet.Append(nil))
-	session, welcome, authentic := initiator.Finish(&response, f.random)
+	session, welcome, authentic := initiator.Finish(&response)
 	require.True(f.t, authentic)
 	return &testPhone{session, welcome}
 }
