@@ -47,8 +47,12 @@ Each change, from one profile before and one after:
 | --- | --- | --- | --- |
 | Find control messages without an iterator, which made a buffer escape in every TCP read | 0.11% | 0 | Kept; the callers are shorter too. |
 | Skip the lookup of the local address on a bound UDP socket | 0.21% | 0 | Kept. |
-| Clear `TCP_QUICKACK` before each read, so that the next write carries the acknowledgment | 2.5% | 2.3%, and 0.3% for `setsockopt` | Not adopted. Most reads still send an acknowledgment. |
+| Clear `TCP_QUICKACK` before each read, so that the next write carries the acknowledgment | 2.5% | 2.3%, and 0.3% for `setsockopt` | Not adopted: no net gain. |
 | Profile-guided optimization, from a profile of all 30 routers | 283 µs per call | 280 µs | Not adopted. The difference is within the noise, the share of X25519 as a fixed reference did not rise (7.5 to 7.3%), and the build recompiles every package, in 95 CPU-seconds. |
+
+The total does not show the two kept changes. On an otherwise idle machine with 210,000 phones, `25beec8` took 263, 283
+and 257 µs per connected call, and `9dc2ba3`, which also has unrelated changes, took 266, 296 and 253. The host disturbed
+both second runs: ring success was 92.4 and 85.5%. The first run of `25beec8` had a p99 of 185 ms. Kamailio took 186 to 212 µs.
 
 The ChaCha20-Poly1305 object is half of all allocation time, 1.1%. Every phone has its own key, the library cannot rekey
 an object, and its constructor exceeds the inliner's budget. Only overwriting the library's private field would avoid the
@@ -56,7 +60,7 @@ allocation, and 1% does not justify that.
 
 ## What is left
 
-The total is 222 to 296 µs, 1.3 times Kamailio, so the target is missed. The estimate that promised 170 µs counted
+The total is 253 to 296 µs, 1.3 times Kamailio, so the target is missed. The estimate that promised 170 µs counted
 neither keepalives nor cold caches: seven routers share each CPU, so every batch starts with none of its data in L2.
 
 | idea | estimate | why not |
