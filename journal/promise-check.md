@@ -89,3 +89,18 @@ A workload with a permanent partition at each level and a power cut of all phone
 in two runs. One with 20% loss, 8 KiB descriptions and 0.5 to 1.5 s of jitter timed out twice, and has no verdict: the
 simulator's setup crawls on such links, and in the second try many roll call attempts timed out at a load average of 500.
 In `internal/simnet`, 40 of 40 such calls rang at 0.5 s of jitter without faults, which points to the machine.
+
+## Repetition after the last fixes
+
+The check was repeated at `95c0e37`. The SDK, lossy and durability runs passed. The overload run (all routers on one CPU,
+about 9,000 attempts a second with redials, every phone roaming once a minute, a power cut and three faults) failed: two
+hang-ups arrived after 88 and 113 s. Both phones of each call had roamed, and their roams took 30 to 73 s, waiting in the
+same retry queue as everyone else. By then HANGUP had stopped repeating, so it arrived only with the peer's next probe, 19
+and 38 s after both were reachable.
+
+A phone that roams during a connected call now waits about 1 s at most after a refusal, and repeats an unconfirmed HANGUP
+as soon as its roam commits.
+
+That run also shows a limit that remains. When a portal gets too little CPU even to refuse, its socket buffer overflows and
+throttle advice is lost with everything else: 120 calls connected in 30 s. Three variants of the limiter's floors and
+costs did not remove that.

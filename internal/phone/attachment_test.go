@@ -195,3 +195,21 @@ func TestPhoneLeavesAPortalThatTheDirectoryRemoves(t *testing.T) {
 	require.NotContains(t, f.phone.GetPortals(), removed)
 	require.NotZero(t, f.takeRequest().OtherToken)
 }
+
+func TestRoamDuringACallShortensRetryAfter(t *testing.T) {
+	f := newFixture(t)
+	f.login()
+	request := f.takeRequest()
+	f.acknowledge(request, 1)
+	f.run(time.Second)
+	id, _ := f.startCallWithPeer(request, false)
+	f.phone.findCall(id).enterState(stateConnected, clock.Never)
+	initiationCount := 0
+	f.handleInitiation = func(_ topology.RouterID, initiation *access.Packet) *access.Packet {
+		initiationCount++
+		return &access.Packet{Kind: access.PacketCookie, ID: initiation.ID, Cookie: access.Cookie{7}, RetryAfter: timing.MaxOverloadRetryAfter}
+	}
+	require.NoError(t, f.phone.ChangeNetwork(f.now, f.phone.region))
+	f.run(6 * timing.InCallRetryAfter)
+	require.GreaterOrEqual(t, initiationCount, 2*4)
+}

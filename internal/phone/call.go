@@ -101,6 +101,11 @@ func (c *call) abandon(now clock.Time) {
 	c.enterState(stateAbandoned, now.Add(linger))
 }
 
+// isConnectedAtPeer reports whether the peer may consider the call connected.
+func (c *call) isConnectedAtPeer() bool {
+	return c.state == stateConnected || c.finalKind == recordHangup && c.state != stateClosed
+}
+
 // GetCallCount returns the number of calls and attempts that the application has in progress.
 func (p *Phone) GetCallCount() int {
 	count := 0

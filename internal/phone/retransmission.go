@@ -2,6 +2,7 @@ package phone
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/vanterra/mist/internal/clock"
@@ -98,6 +99,10 @@ func (p *Phone) getInterval(schedule timing.Schedule, transmissionCount uint8) t
 // drawRetryDelay returns a delay whose mean is the retryAfter of a router.
 func (p *Phone) drawRetryDelay(retryAfter time.Duration) time.Duration {
 	retryAfter = min(max(retryAfter, timing.MinRetryAfter), timing.MaxRetryAfter)
+	// A connected call is accepted work, and cannot be ended while the phone is unreachable.
+	if p.binding.attachments == 0 && slices.ContainsFunc(p.calls, (*call).isConnectedAtPeer) {
+		retryAfter = min(retryAfter, timing.InCallRetryAfter)
+	}
 	return p.drawBetween(retryAfter/2, retryAfter*3/2)
 }
 

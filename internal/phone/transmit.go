@@ -54,6 +54,8 @@ func (p *Phone) resumeCalls(now clock.Time) {
 		if c.state <= stateClosing && now < c.deadline {
 			c.transmissionCount = 0
 			p.transmitCall(now, c)
+		} else if c.state == stateAbandoned && c.finalKind == recordHangup {
+			p.startClosing(now, c) // The phone itself may have been the reason that HANGUP did not arrive.
 		}
 	}
 }

@@ -228,6 +228,8 @@ const (
 	// is refused for overload.
 	MinRetryAfter         = 300 * time.Millisecond
 	MaxOverloadRetryAfter = 15 * time.Second
+	// InCallRetryAfter is the longest that an unreachable phone with a connected call obeys.
+	InCallRetryAfter = time.Second
 	// MaxRetryAfter is the delay that a draining or full portal gives, and the longest that a phone obeys.
 	MaxRetryAfter = 20 * time.Second
 	// StartupGrace is how long a new router waits for all its links before it reports ready.
