@@ -99,7 +99,8 @@ same retry queue as everyone else. By then HANGUP had stopped repeating, so it a
 and 38 s after both were reachable.
 
 A phone that roams during a connected call now waits about 1 s at most after a refusal, and repeats an unconfirmed HANGUP
-as soon as its roam commits.
+as soon as its roam commits. With that, all four runs passed at `4edf4c1`. One pass does not show that a hang-up always
+arrives within 60 s: it cannot while either phone's roam is outstanding.
 
 That run also shows a limit that remains. When a portal gets too little CPU even to refuse, its socket buffer overflows and
 throttle advice is lost with everything else: 120 calls connected in 30 s. Three variants of the limiter's floors and

@@ -22,10 +22,11 @@ func EnableTimestamps(descriptor int) error {
 func FindControl[T any](control []byte, level, messageType int32) *T {
 	for len(control) > unix.SizeofCmsghdr {
 		header := (*unix.Cmsghdr)(unsafe.Pointer(&control[0]))
-		size := int(header.Len) - unix.SizeofCmsghdr
-		if size < 0 || int(header.Len) > len(control) {
+		length := int(header.Len)
+		if length < unix.SizeofCmsghdr || length > len(control) {
 			break
 		}
+		size := length - unix.SizeofCmsghdr
 		if header.Level == level && header.Type == messageType && size == int(unsafe.Sizeof(*new(T))) {
 			return (*T)(unsafe.Pointer(&control[unix.SizeofCmsghdr]))
 		}
