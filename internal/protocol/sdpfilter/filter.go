@@ -1,6 +1,6 @@
 // Package sdpfilter keeps a phone's address out of the session descriptions and ICE candidates that it
 // sends. It understands SDP (RFC 8866) and single candidates (RFC 8839), as text or inside JSON strings.
-// Other data is opaque, and passes unchanged.
+// It refuses them in any other form that it recognizes. Other data is opaque, and passes unchanged.
 package sdpfilter
 
 import (
@@ -13,13 +13,16 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"unicode/utf8"
 )
+
+const byteOrderMark = "\uFEFF"
 
 var (
 	// candidatePattern and sdpPattern also match inside an unknown encoding.
 	candidatePattern = regexp.MustCompile(`(?i)\S+\s+\d+\s+typ\s+(host|srflx|prflx|relay)`)
 	sdpPattern       = regexp.MustCompile(`(?i)[aco]=(?:[^\r\n]*\s)?IN\s+IP[46]\s|candidate:\S+\s+\d+\s`)
+	// candidateStartPattern captures the address if the candidate is a well-formed relayed one.
+	candidateStartPattern = regexp.MustCompile(`(?i)candidate:(?:\S+ \d+ \w+ \d+ (\S+) \d+ typ relay)?`)
 
 	jsonStringPattern = regexp.MustCompile(`"(?:[^"\\]|\\.)*"`)
 	plainStartPattern = regexp.MustCompile(`(?i)^\s*(?:[a-z]=|candidate:)`)
@@ -46,24 +49,25 @@ func HasCandidate(data []byte) (isFound bool) {
 
 // FilterOutgoing removes the addresses and names that media does not need: the origin, the contact lines,
 // the related addresses of relayed candidates, and further candidates of a component.
-// It fails if any other address is not a relay's.
+// It fails if any other address is not a relay's, or if it cannot rewrite the SDP.
 func (f *Filter) FilterOutgoing(data []byte) ([]byte, error) {
 	return rewriteSDP(data, func(text []byte) ([]byte, error) {
-		if isPlainText(text) {
-			return rewriteLines(f.selectCandidates(text), f.filterLine)
+		if !isPlainText(text) {
+			return nil, errors.New("SDP and candidates can be filtered only as UTF-8 or 8-bit text, alone or in a JSON string")
 		}
-		if f.hasOtherAddress(string(text)) || f.hasDirectCandidate(string(text)) {
-			return nil, errors.New("SDP inside an encoding other than JSON has an address that is not a TURN server's")
-		}
-		return text, nil
+		return rewriteLines(f.selectCandidates(text), f.filterLine)
 	})
 }
 
 // FilterIncoming removes the peer's candidates that are not on a relay. An ICE agent would resolve their
-// names, and might send its checks to them from the phone's own address.
+// names, and might send its checks to them from the phone's own address. Data from which they cannot be removed
+// becomes empty.
 func (f *Filter) FilterIncoming(data []byte) []byte {
 	filtered, _ := rewriteSDP(data, func(text []byte) ([]byte, error) {
 		if !isPlainText(text) {
+			if f.hasDirectCandidate(string(removeZeroBytes(text))) || slices.ContainsFunc(listStructuredCandidates(text), f.isDirect) {
+				return nil, nil
+			}
 			return text, nil
 		}
 		return rewriteLines(text, func(line string) (string, error) {
@@ -76,18 +80,33 @@ func (f *Filter) FilterIncoming(data []byte) []byte {
 	return filtered
 }
 
+// hasDirectCandidate also reports a candidate whose address or type it cannot find.
 func (f *Filter) hasDirectCandidate(text string) bool {
+	if slices.ContainsFunc(candidateStartPattern.FindAllStringSubmatch(text, -1), func(match []string) bool { return !f.isRelay(match[1]) }) {
+		return true
+	}
 	return slices.ContainsFunc(candidatePattern.FindAllStringSubmatch(text, -1), func(match []string) bool {
 		return !strings.EqualFold(match[1], "relay") || !f.isRelay(strings.Fields(match[0])[0])
 	})
 }
 
-func isPlainText(data []byte) bool { return utf8.Valid(data) && plainStartPattern.Match(data) }
+// isPlainText accepts any 8-bit character set, as RFC 8866, 6.10 does.
+func isPlainText(data []byte) bool { return plainStartPattern.Match(data) }
+
+// removeZeroBytes makes the ASCII characters of UTF-16 and UTF-32 text match the patterns.
+func removeZeroBytes(data []byte) []byte { return bytes.ReplaceAll(data, []byte{0}, nil) }
 
 // rewriteSDP applies rewrite to data, or to each string of a JSON document, if it holds SDP.
 func rewriteSDP(data []byte, rewrite func([]byte) ([]byte, error)) ([]byte, error) {
+	if text := bytes.TrimLeft(data, byteOrderMark); len(text) < len(data) {
+		rewritten, err := rewriteSDP(text, rewrite)
+		if bytes.Equal(rewritten, text) {
+			return data, err
+		}
+		return rewritten, err
+	}
 	if !json.Valid(data) {
-		if sdpPattern.Match(data) || candidatePattern.Match(data) {
+		if text := removeZeroBytes(data); sdpPattern.Match(text) || candidatePattern.Match(text) {
 			return rewrite(data)
 		}
 		return data, nil
@@ -106,6 +125,9 @@ func rewriteSDP(data []byte, rewrite func([]byte) ([]byte, error)) ([]byte, erro
 	})
 	if firstErr != nil {
 		return nil, firstErr
+	}
+	if len(listStructuredCandidates(result)) > 0 {
+		return rewrite(result)
 	}
 	return result, nil
 }
