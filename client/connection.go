@@ -17,6 +17,8 @@ import (
 type connection struct {
 	// sockets is nil while the phone is offline.
 	sockets *transport.Sockets
+	// pendingPackets holds what the core has sent in the current step.
+	pendingPackets []pendingPacket
 	// route is the route in use, or zero until the sockets have one.
 	route transport.Route
 	// routeTime is when a search last confirmed route.
@@ -36,6 +38,12 @@ type connection struct {
 	udpRetry udpRetry
 	// searchResult describes route for the next wake.
 	searchResult *savedRoute
+}
+
+type pendingPacket struct {
+	kind   transport.Kind
+	portal topology.PortalEntry
+	data   []byte
 }
 
 // ReportNetworkChange tells the phone that its address changed, for example from Wi-Fi to mobile data.
@@ -156,6 +164,7 @@ func (p *Phone) listWatchedAddresses() []netip.AddrPort {
 func (p *Phone) closeSockets() {
 	p.renewal.stopRequest()
 	if p.sockets != nil {
+		p.flushPackets()
 		p.goroutines.Go(p.sockets.Close)
 		p.sockets = nil
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"log/slog"
 	"math"
@@ -212,6 +213,7 @@ func (p *Phone) runStep(operation func(now clock.Time) error) error {
 	p.updateStatus()
 	p.checkSuspendInterrupted()
 	if p.sockets != nil {
+		p.flushPackets()
 		p.timer.Reset(min(p.core.GetNextTimer(), now.Add(timing.SuspendCheckInterval)).Sub(now))
 	}
 	return translateError(err)
@@ -262,8 +264,16 @@ func (p *Phone) sendMappingProbe(_ *phone.Phone, portal *topology.PortalEntry, p
 
 func (p *Phone) sendPacket(_ *phone.Phone, portal *topology.PortalEntry, _ node.Class, packet []byte) {
 	if p.sockets != nil {
-		p.sockets.Send(p.route.Kind, portal, packet)
+		p.pendingPackets = append(p.pendingPackets, pendingPacket{p.route.Kind, *portal, bytes.Clone(packet)})
 	}
+}
+
+// flushPackets runs after a step's events, so that no peer learns of a ring before the application can.
+func (p *Phone) flushPackets() {
+	for _, packet := range p.pendingPackets {
+		p.sockets.Send(packet.kind, &packet.portal, packet.data)
+	}
+	p.pendingPackets = nil
 }
 
 func waitForSignal(ctx context.Context, signal <-chan struct{}) error {
