@@ -56,7 +56,8 @@ func (i *issuerCommands) newServeCommand() *cobra.Command {
 		if err != nil {
 			return markFailure(err)
 		}
-		logger := slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil))
+		ignoreTerminalSignals()
+		logger := slog.New(slog.NewJSONHandler(openLog(command.ErrOrStderr()), nil))
 		if isNew {
 			logger.Warn("created an empty database; if the network has had an issuer, stop this one and restore its database", "path", i.database)
 		}

@@ -5,9 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
-	"os/signal"
-	"syscall"
 
 	"github.com/spf13/cobra"
 )
@@ -72,13 +71,26 @@ func newRootCommand() *cobra.Command {
 }
 
 func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := newRootCommand().ExecuteContext(ctx)
+	root, ctx, stop := newRootCommand(), context.Background(), func() {}
+	// A router executes itself again, which would discard a signal that it had already caught.
+	if command, _, _ := root.Find(os.Args[1:]); command.CommandPath() != "mist router" {
+		ctx, stop = notifyOnInterrupt()
+	}
+	err := root.ExecuteContext(ctx)
 	stop()
+	if err != nil {
+		var output io.Writer = os.Stderr
+		if queue := logQueues[output]; queue != nil {
+			output = queue
+		}
+		fmt.Fprintln(output, "mist:", err)
+	}
+	for _, queue := range logQueues {
+		queue.Close()
+	}
 	if err == nil {
 		return
 	}
-	fmt.Fprintln(os.Stderr, "mist:", err)
 	if errors.As(err, new(failure)) {
 		os.Exit(exitFailure)
 	}

@@ -161,7 +161,7 @@ func runConsole(command *cobra.Command, flags *phoneFlags, config console.Config
 		defer terminal.Close()
 		input, config.Output, warnings, config.HasColor = terminal.ReadLine, terminal, terminal, true
 	}
-	config.Phone, err = flags.startPhone(config.Profile, client.Options{ScreenCall: config.Contacts.ScreenCall, Logger: newClientLogger(warnings)})
+	config.Phone, err = flags.startPhone(config.Profile, client.Options{ScreenCall: config.Contacts.ScreenCall, Logger: newClientLogger(openLog(warnings))})
 	if err != nil {
 		return err
 	}

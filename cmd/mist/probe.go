@@ -51,9 +51,11 @@ func newProbeCommand() *cobra.Command {
 		if !metricsAddress.IsValid() {
 			return markFailure(probeOnce(command.Context(), prober, command.OutOrStdout()))
 		}
+		ignoreTerminalSignals()
+		output := openLog(command.OutOrStdout())
 		tasks, ctx := errgroup.WithContext(command.Context())
 		tasks.Go(func() error { return serveMetrics(ctx, metricsAddress, prober) })
-		tasks.Go(func() error { return probeContinuously(ctx, prober, *interval, command.OutOrStdout()) })
+		tasks.Go(func() error { return probeContinuously(ctx, prober, *interval, output) })
 		return markFailure(tasks.Wait())
 	}
 	return command

@@ -46,7 +46,8 @@ func newPushGatewayCommand() *cobra.Command {
 			if buffered, hasBuffer := socket.(interface{ SetReadBuffer(int) error }); hasBuffer {
 				_ = buffered.SetReadBuffer(pushgateway.ReadBufferSize) // A lighthouse repeats a request that a smaller one loses.
 			}
-			gateway := pushgateway.New(file, command.ErrOrStderr())
+			ignoreTerminalSignals()
+			gateway := pushgateway.New(file, openLog(command.ErrOrStderr()))
 			servers, ctx := errgroup.WithContext(command.Context())
 			servers.Go(func() error {
 				return gateway.Serve(ctx, reachability.AnswerPings(socket, file.GetKeys().Request, time.Now))

@@ -24,17 +24,20 @@ func newRouterCommand() *cobra.Command {
 SIGHUP reloads the configuration and installs a pending bundle; a bad one changes nothing.
 SIGTERM or SIGINT drains the router and then exits. A second one exits at once.`,
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return runRouter(command.Context(), configPath) },
+		RunE: func(*cobra.Command, []string) error { return runRouter(configPath) },
 	}
 	command.Flags().StringVar(&configPath, "config", bundle.ConfigFile, "the router's configuration `FILE`")
 	command.AddCommand(newRouterInitCommand(), newRouterCheckCommand(), newRouterSubmitCommand())
 	return command
 }
 
-func runRouter(interrupted context.Context, configPath string) error {
+func runRouter(configPath string) error {
+	ignoreTerminalSignals()
 	if err := erasure.ConfigureRuntime(); err != nil {
 		return markFailure(err)
 	}
+	interrupted, stopNotifying := notifyOnInterrupt()
+	defer stopNotifying()
 	signals := make(chan os.Signal, 4)
 	signal.Notify(signals, syscall.SIGHUP, syscall.SIGTERM, os.Interrupt)
 	defer signal.Stop(signals)
@@ -45,7 +48,7 @@ func runRouter(interrupted context.Context, configPath string) error {
 	if err := router.ConfigureProcess(loaded); err != nil {
 		return markFailure(err)
 	}
-	instance, err := router.New(loaded, router.Options{Version: getVersion(), LogOutput: os.Stderr})
+	instance, err := router.New(loaded, router.Options{Version: getVersion(), LogOutput: openLog(os.Stderr)})
 	if err != nil {
 		return markFailure(err)
 	}

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"os/signal"
 	"path/filepath"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -46,7 +48,8 @@ func newSIPGatewayCommand() *cobra.Command {
 			if showPassword {
 				return printSIPPassword(command, profile)
 			}
-			config.Storage, config.Logger = profile.GetStorage(), newClientLogger(command.ErrOrStderr())
+			signal.Ignore(syscall.SIGPIPE) // The reader of the log may exit during a call.
+			config.Storage, config.Logger = profile.GetStorage(), newClientLogger(openLog(command.ErrOrStderr()))
 			config.DirectMedia, config.LocalAddress = flags.directMedia, flags.localAddress
 			authenticationNote := "none: every local program can call as you"
 			if !skipAuthentication {

@@ -151,3 +151,9 @@ func (p *Process) GetOutput() string {
 	defer p.mutex.Unlock()
 	return strings.Join(p.lines, "\n")
 }
+
+// SendSignal does not wait for the signal's effect.
+func (p *Process) SendSignal(signal syscall.Signal) {
+	p.tb.Helper()
+	require.NoError(p.tb, p.command.Process.Signal(signal))
+}

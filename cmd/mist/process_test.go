@@ -1,0 +1,59 @@
+package main
+
+import (
+	"os"
+	"os/exec"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/vanterra/mist/client"
+	"github.com/vanterra/mist/internal/lab/cluster"
+	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/testutil/clustertest"
+	"github.com/vanterra/mist/internal/testutil/localphonetest"
+)
+
+func TestRouterServesAndStopsWithBlockedLog(t *testing.T) {
+	network := clustertest.Start(t, cluster.Options{})
+	portal := network.ListRouters(topology.Portal)[0]
+	network.Kill(portal)
+	reader, log, err := os.Pipe()
+	require.NoError(t, err)
+	defer reader.Close()
+	defer log.Close()
+	capacity, err := unix.FcntlInt(log.Fd(), unix.F_GETPIPE_SZ, 0)
+	require.NoError(t, err)
+	_, err = log.Write(make([]byte, capacity))
+	require.NoError(t, err)
+
+	command := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), "router", "--config", portal.GetConfigPath())
+	command.Stderr = log
+	require.NoError(t, command.Start())
+	exit := make(chan error, 1)
+	go func() { exit <- command.Wait() }()
+	require.Eventually(t, func() bool {
+		report, err := portal.FetchStatus(t.Context())
+		return err == nil && report.Ready
+	}, localphonetest.Timeout, 50*time.Millisecond)
+	require.NoError(t, command.Process.Signal(syscall.SIGTERM))
+	require.NoError(t, localphonetest.Receive(t, exit))
+}
+
+func TestPhoneHangsUpWhenItsTerminalCloses(t *testing.T) {
+	network := clustertest.Start(t, cluster.Options{})
+	bob := localphonetest.LogIn(t, network, "Bob", client.Options{})
+	// The test itself may run under nohup, whose ignored signal a child process inherits.
+	alice := localphonetest.StartProcess(t, "env", "--default-signal=HUP", clustertest.BuildBinary(t),
+		"phone", "--profile", localphonetest.NewProfile(t, network, "Alice").GetDirectory())
+	alice.WaitForLine(`"online"`)
+	alice.WriteLine(`{"command":"call","peer":"` + bob.GetAddress().String() + `"}`)
+	call := localphonetest.Receive(t, bob.Incoming())
+	require.NoError(t, call.Answer(localphonetest.NewContext(t), nil))
+	alice.SendSignal(syscall.SIGHUP)
+	require.Zero(t, alice.Wait(localphonetest.Timeout))
+	localphonetest.Receive(t, call.Done())
+}
