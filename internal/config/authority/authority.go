@@ -52,6 +52,8 @@ type state struct {
 	// Routers holds the enrolled routers by name. A nil value marks a revoked router.
 	Routers           map[string]*pki.Request
 	RevokedRouterKeys [][32]byte
+	// AbsentRouterKeys holds the keys whose enrollment a recovery ended, by name, so that they can still be revoked.
+	AbsentRouterKeys map[string][32]byte `json:",omitempty"`
 	// RevokedMembers holds the hashes of the newest entries of Members.Revocations, oldest first.
 	RevokedMembers [][32]byte
 	Members        memberState
@@ -68,6 +70,10 @@ type state struct {
 	// Network is the last published version, or nil.
 	Network     *topologyfile.Network
 	PublishTime time.Time
+	// RecentDirectories holds the directories after Network.OldestDirectoryVersion, oldest first.
+	RecentDirectories []directoryPublication `json:",omitempty"`
+	// Unwritten is set from the signature of a version until all its output files are written.
+	Unwritten *unwrittenPublication `json:",omitempty"`
 }
 
 // Create makes a new authority in directory, which must not hold one.
@@ -143,7 +149,7 @@ func (s *state) decode(contents []byte) error {
 	for _, secrets := range s.Secrets {
 		isIntact = isIntact && secrets != nil && secrets.isValid()
 	}
-	if !isIntact {
+	if !isIntact || s.Unwritten != nil && !s.Unwritten.Predecessor.isValid() {
 		return errors.New("state is corrupt: a key is missing or malformed")
 	}
 	if s.Members.Seed == (crypt.Key{}) {
@@ -174,7 +180,7 @@ func (a *Authority) getSigner() topology.Signer {
 
 // EnrollRouter accepts the key in a router's request. A name keeps its key until it is revoked.
 func (a *Authority) EnrollRouter(request pki.Request) error {
-	if slices.Contains(a.state.RevokedRouterKeys, request.PublicKey) {
+	if a.isRevokedRouterKey(request.PublicKey) {
 		return fmt.Errorf("router %q: its key is revoked; create a new key and request", request.Name)
 	}
 	if key, found := a.findRouterKey(request.Name); found && key != request.PublicKey {
@@ -186,11 +192,17 @@ func (a *Authority) EnrollRouter(request pki.Request) error {
 		}
 	}
 	a.state.Routers[request.Name] = &request
+	delete(a.state.AbsentRouterKeys, request.Name)
 	return nil
 }
 
+// isRevokedRouterKey includes the keys of which a recovery found only the digest.
+func (a *Authority) isRevokedRouterKey(key [32]byte) bool {
+	return slices.Contains(a.state.RevokedRouterKeys, key) || slices.Contains(a.getPublishedNetwork().RevokedRouters, topology.HashRouterKey(key))
+}
+
 // findRouterKey returns a router's key unless it is revoked. After [Authority.Recover], only the
-// topology may have it.
+// topology or AbsentRouterKeys may have it.
 func (a *Authority) findRouterKey(name string) (key [32]byte, found bool) {
 	enrolled, isKnown := a.state.Routers[name]
 	if enrolled != nil {
@@ -199,7 +211,8 @@ func (a *Authority) findRouterKey(name string) (key [32]byte, found bool) {
 	if node := a.getPublishedNetwork().FindNode(name); node != nil && !isKnown {
 		return node.PublicKey, true
 	}
-	return key, false
+	key, found = a.state.AbsentRouterKeys[name]
+	return key, found && !isKnown
 }
 
 // RevokeRouter withdraws a router's key for good. If the router has received its group's secret, it
@@ -213,6 +226,7 @@ func (a *Authority) RevokeRouter(name string, now time.Time) (group string, err 
 	}
 	a.state.RevokedRouterKeys = append(a.state.RevokedRouterKeys, key)
 	a.state.Routers[name] = nil
+	delete(a.state.AbsentRouterKeys, name)
 	network := a.getPublishedNetwork()
 	network.FormerNodes = slices.DeleteFunc(network.FormerNodes, func(node topologyfile.Node) bool { return node.Name == name })
 	path, found := a.state.SecretHolders[name]

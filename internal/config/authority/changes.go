@@ -27,6 +27,9 @@ func (a *Authority) ListChanges(publication Publication) ([]string, error) {
 	previous, next := a.getPublishedNetwork(), trial.state.Network
 	changes := slices.Concat(listGroupChanges(previous, next), listRouterChanges(previous, next), listTURNChanges(previous, next), listPushChanges(previous, next),
 		a.listIssuerChanges(next, publication.Spec.Issuer), a.listUnsignedChanges())
+	if retiresAuthorityKey(previous, next) {
+		changes = append(changes, "retire an authority key: every membership that it signed ends, and all lighthouse groups get new keys")
+	}
 	if publication.IsDistributed {
 		changes = append(changes, a.listDistributionSteps(next)...)
 	}
@@ -35,6 +38,9 @@ func (a *Authority) ListChanges(publication Publication) ([]string, error) {
 	}
 	if previous.Version > 0 && next.DirectoryVersion != previous.DirectoryVersion {
 		changes = append(changes, "every phone fetches the directory again")
+	}
+	if unwritten := a.state.Unwritten; unwritten != nil {
+		changes = slices.Concat(unwritten.Changes, slices.DeleteFunc(changes, func(change string) bool { return slices.Contains(unwritten.Changes, change) }))
 	}
 	return changes, nil
 }

@@ -4,6 +4,8 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"reflect"
+	"slices"
+	"time"
 
 	"github.com/vanterra/mist/internal/config/servicefile"
 	"github.com/vanterra/mist/internal/config/topologyfile"
@@ -21,26 +23,41 @@ func (a *Authority) GetRosterKey() *crypt.PrivateKey {
 	return crypt.NewPrivateKey(a.state.Members.Seed.Derive("roster key", nil))
 }
 
-// revokesIssuerKey reports whether spec ends the trust in a published key of the issuer.
-func (a *Authority) revokesIssuerKey(spec *topologyfile.IssuerSpec) bool {
-	previous := a.getPublishedNetwork()
-	if spec == nil {
-		return previous.Issuer.View != nil
+// listIssuerKeys returns the issuer's public signing keys of the generations from oldest to newest.
+func (a *Authority) listIssuerKeys(oldest, newest uint8) (keys [][ed25519.PublicKeySize]byte) {
+	for offset := range newest - oldest + 1 {
+		signing := enrollment.DeriveKeys(a.deriveIssuerSeed(oldest+offset), 0).Signing
+		keys = append(keys, [ed25519.PublicKeySize]byte(signing[ed25519.SeedSize:]))
 	}
-	return previous.Version > 0 && spec.OldestKeyGeneration > previous.Issuer.OldestKeyGeneration
+	return keys
 }
 
-// invalidateResumptions replaces the lighthouses' keys if publication revokes a key of the issuer. A resumed
+// revokesIssuerKey reports whether next ends the trust in an issuer key of previous.
+func revokesIssuerKey(previous, next *topologyfile.Network) bool {
+	return previous.Issuer.View != nil && slices.ContainsFunc(previous.Issuer.View.SigningKeys, func(key [ed25519.PublicKeySize]byte) bool {
+		return next.Issuer.View == nil || !slices.Contains(next.Issuer.View.SigningKeys, key)
+	})
+}
+
+// retiresAuthorityKey reports whether next ends the trust in an authority key of previous.
+func retiresAuthorityKey(previous, next *topologyfile.Network) bool {
+	return slices.ContainsFunc(previous.Authorities, func(key ed25519.PublicKey) bool {
+		return !slices.ContainsFunc(next.Authorities, func(other ed25519.PublicKey) bool { return key.Equal(other) })
+	})
+}
+
+// invalidateResumptions replaces the lighthouses' keys if next ends the trust in a signer of memberships. A resumed
 // registration shows no certificate, and is refused across key generations.
-func (a *Authority) invalidateResumptions(publication Publication) error {
-	if !a.revokesIssuerKey(publication.Spec.Issuer) {
+func (a *Authority) invalidateResumptions(next *topologyfile.Network, now time.Time) error {
+	previous := a.getPublishedNetwork()
+	if !revokesIssuerKey(previous, next) && !retiresAuthorityKey(previous, next) {
 		return nil
 	}
-	for _, group := range a.state.Network.Groups {
+	for _, group := range previous.Groups {
 		if group.Level != topology.Lighthouse {
 			continue
 		}
-		if err := a.RotateGroupKeys(getGroupPath(group.Level, group.Name), StageAdd, publication.Now); err != nil {
+		if err := a.RotateGroupKeys(getGroupPath(group.Level, group.Name), StageAdd, now); err != nil {
 			return err
 		}
 	}
@@ -57,11 +74,7 @@ func (a *Authority) assignIssuer(network *topologyfile.Network, spec *topologyfi
 		return fmt.Errorf("issuer: key_generation and oldest_key_generation are %d and %d, expected at least the published %d and %d",
 			spec.KeyGeneration, spec.OldestKeyGeneration, previous.KeyGeneration, previous.OldestKeyGeneration)
 	}
-	var signingKeys [][ed25519.PublicKeySize]byte
-	for offset := range spec.KeyGeneration - spec.OldestKeyGeneration + 1 {
-		signing := enrollment.DeriveKeys(a.deriveIssuerSeed(spec.OldestKeyGeneration+offset), 0).Signing
-		signingKeys = append(signingKeys, [ed25519.PublicKeySize]byte(signing[ed25519.SeedSize:]))
-	}
+	signingKeys := a.listIssuerKeys(spec.OldestKeyGeneration, spec.KeyGeneration)
 	keys := enrollment.DeriveKeys(a.deriveIssuerSeed(spec.KeyGeneration), network.ChannelGeneration)
 	network.Issuer = topologyfile.Issuer{
 		KeyGeneration: spec.KeyGeneration, OldestKeyGeneration: spec.OldestKeyGeneration, HasRoster: spec.HasRoster,
@@ -101,7 +114,7 @@ func (a *Authority) listIssuerChanges(next *topologyfile.Network, spec *topology
 	} else if previous.Issuer.View != nil && previous.ChannelGeneration != next.ChannelGeneration {
 		changes = append(changes, "new key between the lighthouses and the issuer: unused invitation codes become invalid")
 	}
-	if a.revokesIssuerKey(spec) {
+	if revokesIssuerKey(previous, next) {
 		changes = append(changes, "revoke an issuer key: every membership that it signed ends, and all lighthouse groups get new keys")
 	}
 	return changes

@@ -40,6 +40,8 @@ const (
 	DefaultCertificateLifetime = 365 * 24 * time.Hour
 	// writerCount overlaps the fsync calls of a large network's files.
 	writerCount = 32
+	// maxRecentDirectories bounds state.RecentDirectories.
+	maxRecentDirectories = 256
 )
 
 // Publication is the parameters of [Authority.Publish].
@@ -56,9 +58,10 @@ type Publication struct {
 
 // Publish signs the next version of the topology, with every recorded change, and writes the bootstrap
 // file, the directory, the update file, and a bundle with a fresh certificate for each router. After an error
-// the Authority must be read again.
+// the Authority must be read again, and the next publication also writes the files that this one owed.
 func (a *Authority) Publish(publication Publication) error {
-	if err := a.invalidateResumptions(publication); err != nil {
+	changes, err := a.ListChanges(publication)
+	if err != nil {
 		return err
 	}
 	previous, err := a.getPredecessor()
@@ -78,6 +81,7 @@ func (a *Authority) Publish(publication Publication) error {
 		return err
 	}
 	// The state is saved before any bundle exists, so that no version is ever signed twice.
+	a.state.Unwritten = &unwrittenPublication{Predecessor: previous, Changes: changes}
 	if err := a.saveState(); err != nil {
 		return err
 	}
@@ -93,7 +97,11 @@ func (a *Authority) Publish(publication Publication) error {
 			writers.Go(func() error { return os.RemoveAll(publication.getBundlePath(node)) })
 		}
 	}
-	return writers.Wait()
+	if err := writers.Wait(); err != nil {
+		return fmt.Errorf("%w; the output is incomplete, so repeat the command", err)
+	}
+	a.state.Unwritten, a.state.Members.IsListUnwritten = nil, false
+	return a.saveState()
 }
 
 // signNextVersion advances the state in memory, and returns the documents for phones, TURN servers and push gateways by file name.
@@ -105,22 +113,24 @@ func (a *Authority) signNextVersion(publication Publication) (map[string][]byte,
 	if a.state.HasExposedChannelKeys {
 		network.ChannelGeneration, a.state.HasExposedChannelKeys = network.ChannelGeneration+1, false
 	}
-	if err := cmp.Or(a.assignRouterKeys(network), a.assignIssuer(network, publication.Spec.Issuer)); err != nil {
+	if err := cmp.Or(a.assignRouterKeys(network), a.assignIssuer(network, publication.Spec.Issuer), a.assignPushSecret(network)); err != nil {
 		return nil, fmt.Errorf("%s: %w", publication.Spec.Source, err)
+	}
+	network.Authorities = a.listTrustedKeys()
+	if err := a.invalidateResumptions(network, publication.Now); err != nil {
+		return nil, err
 	}
 	if publication.IsDistributed {
 		a.finishRotations()
 	}
 	a.assignGroupKeys(network, publication.Now)
 	a.assignTURNSecret(network, publication.Spec.TURNSecretGeneration)
-	a.assignPushSecret(network)
 	var tag [4]byte
 	_, _ = rand.Read(tag[:]) // Documented never to fail.
 	for index := range network.Groups {
 		group := &network.Groups[index]
 		group.Lineage = group.Lineage.Merge(topology.Revision{Version: network.Version, Tag: binary.BigEndian.Uint32(tag[:])})
 	}
-	network.Authorities = a.listTrustedKeys()
 	signedList, err := a.assignRevocations(network, publication.Now)
 	if err != nil {
 		return nil, err
@@ -158,6 +168,9 @@ func (a *Authority) recordSecretHolder(node *topologyfile.Node) {
 }
 
 func (a *Authority) assignRouterKeys(network *topologyfile.Network) error {
+	for _, key := range a.state.RevokedRouterKeys {
+		network.AddRevokedRouters(topology.HashRouterKey(key))
+	}
 	for index := range network.Nodes {
 		node := &network.Nodes[index]
 		request, found := a.state.Routers[node.Name]
@@ -214,14 +227,27 @@ func (a *Authority) deriveDirectory(network *topologyfile.Network) *topology.Dir
 	return network.GetDirectory()
 }
 
+// directoryPublication is the time at which a version of the directory was first signed.
+type directoryPublication struct {
+	Version uint64
+	Time    time.Time
+}
+
 // signBootstrap lets new phones accept the directory that portals serve before they have network. The authority
 // cannot tell which updates were submitted, so it takes a publication to be active after timing.SubmissionPeriod.
 func (a *Authority) signBootstrap(network *topologyfile.Network, directory *topology.Directory, now time.Time) ([]byte, error) {
 	previous := a.getPublishedNetwork()
-	network.OldestDirectoryVersion = previous.OldestDirectoryVersion
-	if previous.OldestDirectoryVersion == 0 || now.Sub(a.state.PublishTime) >= timing.SubmissionPeriod {
-		network.OldestDirectoryVersion = max(previous.DirectoryVersion, 1)
+	network.OldestDirectoryVersion = cmp.Or(previous.OldestDirectoryVersion, previous.DirectoryVersion, 1)
+	recent := a.state.RecentDirectories
+	if len(recent) == 0 || recent[len(recent)-1].Version < previous.DirectoryVersion {
+		recent = append(recent[:min(len(recent), maxRecentDirectories-1)], directoryPublication{previous.DirectoryVersion, a.state.PublishTime})
 	}
+	for _, published := range recent {
+		if now.Sub(published.Time) >= timing.SubmissionPeriod {
+			network.OldestDirectoryVersion = max(network.OldestDirectoryVersion, published.Version)
+		}
+	}
+	a.state.RecentDirectories = slices.DeleteFunc(recent, func(published directoryPublication) bool { return published.Version <= network.OldestDirectoryVersion })
 	bootstrap := directory.GetBootstrap()
 	bootstrap.OldestVersion = network.OldestDirectoryVersion
 	return a.getSigner().SignBootstrap(bootstrap)

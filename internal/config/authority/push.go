@@ -10,14 +10,24 @@ import (
 	"github.com/vanterra/mist/internal/protocol/crypt"
 )
 
-// assignPushSecret keeps the published secret until the operator changes its generation.
-func (a *Authority) assignPushSecret(network *topologyfile.Network) {
-	secret := &network.PushSecret
-	*secret = a.getPublishedNetwork().PushSecret
-	if network.Push != nil && (secret.Seed == crypt.Key{} || secret.Generation != network.Push.KeyGeneration) {
-		secret.Generation = network.Push.KeyGeneration
-		_, _ = rand.Read(secret.Seed[:]) // Documented never to fail.
+// assignPushSecret keeps the published secret until the operator raises its generation.
+func (a *Authority) assignPushSecret(network *topologyfile.Network) error {
+	secret := a.getPublishedNetwork().PushSecret
+	switch spec := network.Push; {
+	case spec == nil:
+	case spec.KeyGeneration < secret.Generation:
+		return fmt.Errorf("push.key_generation: is %d, expected at least the published %d", spec.KeyGeneration, secret.Generation)
+	case spec.KeyGeneration > secret.Generation || secret.Seed == crypt.Key{}:
+		var salt [16]byte
+		_, _ = rand.Read(salt[:]) // Documented never to fail.
+		secret = a.derivePushSecret(spec.KeyGeneration, salt)
 	}
+	network.PushSecret = secret
+	return nil
+}
+
+func (a *Authority) derivePushSecret(generation uint8, salt [16]byte) topologyfile.PushSecret {
+	return topologyfile.PushSecret{Generation: generation, Seed: a.state.Members.Seed.Derive("push seed", salt[:]), Salt: salt}
 }
 
 func addPushFile(documents map[string][]byte, network *topologyfile.Network) (err error) {

@@ -21,6 +21,8 @@ import (
 type InstalledBundle struct {
 	view    *topology.View
 	secrets rotation[handle.Secret]
+	// directoryVersion is that of the directory in use, or zero if the bundle has none.
+	directoryVersion uint64
 }
 
 // ParseBundle decodes a router's bundle, and verifies that this authority or a successor signed it.
@@ -34,6 +36,15 @@ func (a *Authority) ParseBundle(encoded []byte) (InstalledBundle, error) {
 		return InstalledBundle{}, fmt.Errorf("topology: %w", err)
 	}
 	installed := InstalledBundle{view: view}
+	if contents.Previous != nil {
+		installed.directoryVersion = contents.Previous.DirectoryVersion
+	} else if len(contents.Directory) > 0 {
+		directory, err := topology.VerifyDirectory(contents.Directory, view.Authorities)
+		if err != nil {
+			return InstalledBundle{}, fmt.Errorf("directory: %w", err)
+		}
+		installed.directoryVersion = directory.Version
+	}
 	if view.Self.Level != topology.Portal {
 		installed.secrets.Keys = contents.Secrets
 		installed.secrets.ActiveIndex, err = contents.FindSecret(view.KeyGeneration)
@@ -66,19 +77,27 @@ func (a *Authority) Recover(spec *topologyfile.Spec, bundles []InstalledBundle, 
 	if err != nil {
 		return nil, err
 	}
-	a.state.Network = network
+	a.state.Network, a.state.Unwritten, a.state.RecentDirectories = network, nil, nil
 	if err := errors.Join(a.recoverAuthorityKeys(views[len(views)-1].Authorities), checkCoverage(spec, network, sourceVersions, bundles)); err != nil {
 		return nil, err
 	}
 	if err := a.recoverMemberSeed(); err != nil {
 		return nil, err
 	}
-	findings := []string{fmt.Sprintf("topology version %d", network.Version)}
+	serviceFindings, err := a.recoverServices(views)
+	if err != nil {
+		return nil, err
+	}
+	a.recoverOldestDirectory(bundles)
+	if len(network.RevokedRouters) > len(previous.RevokedRouters) {
+		a.replaceFormerSecrets(now)
+	}
+	findings := append([]string{fmt.Sprintf("topology version %d", network.Version)}, serviceFindings...)
 	findings = append(findings, a.recoverRouters(sourceVersions)...)
 	findings = append(findings, a.withdrawAbsentRouters()...)
 	findings = append(findings, a.recoverRevokedMembers()...)
 	for _, installed := range bundles {
-		if self := &installed.view.Self; !isCurrentKey(network, self) || slices.Contains(a.state.RevokedRouterKeys, self.PublicKey) {
+		if self := &installed.view.Self; !isCurrentKey(network, self) || a.isRevokedRouterKey(self.PublicKey) {
 			return nil, fmt.Errorf("router %q: its key is revoked or removed; pass the bundle of another member of its group", self.Name)
 		}
 	}
@@ -88,6 +107,27 @@ func (a *Authority) Recover(spec *topologyfile.Spec, bundles []InstalledBundle, 
 		}
 	}
 	return findings, nil
+}
+
+// recoverOldestDirectory makes new bootstrap files refuse the directories that all of bundles have replaced.
+func (a *Authority) recoverOldestDirectory(bundles []InstalledBundle) {
+	var versions []uint64
+	for _, installed := range bundles {
+		if installed.directoryVersion != 0 {
+			versions = append(versions, installed.directoryVersion)
+		}
+	}
+	if network := a.state.Network; len(versions) > 0 {
+		network.OldestDirectoryVersion = max(network.OldestDirectoryVersion, slices.Min(versions))
+	}
+}
+
+// replaceFormerSecrets replaces the secrets of every removed group. The digest of a revoked key does not
+// tell which of them its router held.
+func (a *Authority) replaceFormerSecrets(now time.Time) {
+	for _, group := range a.state.Network.FormerGroups {
+		a.replaceSecrets(getGroupPath(group.Level, group.Name), now, a.state.Network.HandleEpoch)
+	}
 }
 
 func isCurrentKey(network *topologyfile.Network, router *topology.Router) bool {
@@ -146,6 +186,10 @@ func (a *Authority) recoverRouters(sourceVersions topologyfile.SourceVersions) (
 		switch {
 		case slices.Contains(a.state.RevokedRouterKeys, node.PublicKey):
 			continue // The revocation is newer than the bundles.
+		case a.isRevokedRouterKey(node.PublicKey): // Only a lighthouse's bundle has the revocation.
+			a.state.RevokedRouterKeys, a.state.Routers[node.Name] = append(a.state.RevokedRouterKeys, node.PublicKey), nil
+			findings = append(findings, node.Name+" was revoked")
+			continue
 		case enrolled != nil && enrolled.PublicKey != node.PublicKey:
 			a.state.RevokedRouterKeys = append(a.state.RevokedRouterKeys, enrolled.PublicKey)
 			fallthrough
@@ -166,12 +210,22 @@ func (a *Authority) recoverRouters(sourceVersions topologyfile.SourceVersions) (
 	return findings
 }
 
-// withdrawAbsentRouters ends the enrollment of each router that the network does not have. No view
-// tells whether it was revoked before its removal, and an old topology file would admit its key again.
+// withdrawAbsentRouters ends the enrollment of each router that the network does not have. A view without a
+// topology.KeyHistory does not tell whether it was revoked, and an old topology file would admit its key again.
 func (a *Authority) withdrawAbsentRouters() (findings []string) {
+	if a.state.AbsentRouterKeys == nil {
+		a.state.AbsentRouterKeys = map[string][32]byte{}
+	}
 	for _, name := range slices.Sorted(maps.Keys(a.state.Routers)) {
-		if a.state.Routers[name] != nil && a.state.Network.FindNode(name) == nil {
-			delete(a.state.Routers, name)
+		enrolled := a.state.Routers[name]
+		if enrolled == nil || a.state.Network.FindNode(name) != nil {
+			continue
+		}
+		delete(a.state.Routers, name)
+		if a.isRevokedRouterKey(enrolled.PublicKey) {
+			findings = append(findings, name+" was revoked and removed")
+		} else {
+			a.state.AbsentRouterKeys[name] = enrolled.PublicKey
 			findings = append(findings, name+" is not in the network and may have been revoked, so it is no longer enrolled")
 		}
 	}

@@ -40,6 +40,8 @@ type memberState struct {
 	// ListVersion and ListSigner are those of the last signed list, or zero.
 	ListVersion uint64
 	ListSigner  ed25519.PublicKey
+	// IsListUnwritten is set from the signature of a list until its file is written.
+	IsListUnwritten bool `json:",omitempty"`
 }
 
 // deriveMemberSeed is deterministic, so that a backup of an older format yields the same seed.
@@ -169,6 +171,7 @@ func (a *Authority) updateExpiries(now time.Time) {
 func (a *Authority) signRevocations() ([]byte, error) {
 	members, signer := &a.state.Members, a.getSigner()
 	members.ListVersion, members.ListSigner = members.ListVersion+1, signer.GetPublicKey()
+	members.IsListUnwritten = true
 	signed, err := revocation.Sign(signer, members.ListVersion, members.Revocations, members.getListKey())
 	if err != nil {
 		return nil, err
@@ -180,7 +183,7 @@ func (a *Authority) signRevocations() ([]byte, error) {
 // stop trusting the signer of the last.
 func (a *Authority) assignRevocations(network *topologyfile.Network, now time.Time) (signedList []byte, err error) {
 	members := &a.state.Members
-	isOutdated := members.countUnsigned() > 0 || !members.ListSigner.Equal(a.getSigner().GetPublicKey())
+	isOutdated := members.IsListUnwritten || members.countUnsigned() > 0 || !members.ListSigner.Equal(a.getSigner().GetPublicKey())
 	a.updateExpiries(now)
 	if isOutdated && (members.ListVersion > 0 || members.OmittedCount > 0) {
 		signedList, err = a.signRevocations()
@@ -209,7 +212,11 @@ func (a *Authority) PublishRevocations(outputDirectory string, now time.Time) (p
 		return "", err
 	}
 	path = filepath.Join(outputDirectory, document.GetFileName(topology.KindRevocations))
-	return path, textfile.WritePrivate(path, signed)
+	if err := textfile.WritePrivate(path, signed); err != nil {
+		return "", err
+	}
+	a.state.Members.IsListUnwritten = false
+	return path, a.saveState()
 }
 
 // MergeRevocations adds the entries of an update file that was signed after the backup of this state.

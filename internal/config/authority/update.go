@@ -14,47 +14,72 @@ import (
 
 // predecessor is what the running routers hold before a publication.
 type predecessor struct {
-	network         *topologyfile.Network
-	signedDirectory []byte
-	secrets         map[string]rotation[handle.Secret]
-	hasDeliveryKeys bool
+	Network         *topologyfile.Network
+	SignedDirectory []byte
+	Secrets         map[string]rotation[handle.Secret]
+	HasDeliveryKeys bool
+}
+
+// unwrittenPublication is what the next publication needs to replace one whose output files may be missing.
+type unwrittenPublication struct {
+	Predecessor *predecessor
+	// Changes is the result of [Authority.ListChanges], which the operator has not seen.
+	Changes []string
 }
 
 func (a *Authority) getPredecessor() (_ *predecessor, err error) {
-	p := &predecessor{network: a.getPublishedNetwork(), secrets: map[string]rotation[handle.Secret]{}, hasDeliveryKeys: a.state.DeliverySeed != crypt.Key{}}
+	if a.state.Unwritten != nil {
+		return a.state.Unwritten.Predecessor, nil
+	}
+	p := &predecessor{Network: a.getPublishedNetwork(), Secrets: map[string]rotation[handle.Secret]{}, HasDeliveryKeys: a.state.DeliverySeed != crypt.Key{}}
 	for _, path := range a.ListGroups() {
 		secrets := *a.state.Secrets[path]
 		secrets.Keys = slices.Clone(secrets.Keys)
-		p.secrets[path] = secrets
+		p.Secrets[path] = secrets
 	}
-	if p.network.DirectoryVersion != 0 {
-		p.signedDirectory, err = a.getSigner().SignDirectory(p.network.GetDirectory())
+	if p.Network.DirectoryVersion != 0 {
+		p.SignedDirectory, err = a.getSigner().SignDirectory(p.Network.GetDirectory())
 	}
 	return p, err
 }
 
+func (p *predecessor) isValid() bool {
+	if p == nil || p.Network == nil {
+		return false
+	}
+	for _, secrets := range p.Secrets {
+		if !secrets.isValid() {
+			return false
+		}
+	}
+	return true
+}
+
 // canOpenUpdate reports whether node has had a bundle with which it can install an update.
 func (p *predecessor) canOpenUpdate(node *topologyfile.Node) bool {
-	old := p.network.FindNode(node.Name)
-	return old != nil && old.PublicKey == node.PublicKey && (p.hasDeliveryKeys || node.Level == topology.Portal)
+	old := p.Network.FindNode(node.Name)
+	return old != nil && old.PublicKey == node.PublicKey && (p.HasDeliveryKeys || node.Level == topology.Portal)
 }
 
 // addOutgoingState puts a first bundle into the stage in which the running routers install the update, so that
 // its router may start at any time.
 func (p *predecessor) addOutgoingState(node *topologyfile.Node, contents *bundle.Contents) {
-	if p.network.Version == 0 {
+	if p.Network.Version == 0 {
 		return
 	}
 	contents.Previous = new(bundle.Selection)
 	if node.Level <= topology.Relay {
-		contents.Previous.Directory, contents.Previous.DirectoryVersion = p.signedDirectory, p.network.DirectoryVersion
+		contents.Previous.Directory, contents.Previous.DirectoryVersion = p.SignedDirectory, p.Network.DirectoryVersion
 	}
 	if node.Level == topology.Portal {
 		return
 	}
 	contents.Previous.KeyGeneration = contents.Secrets[0].Generation
-	if secrets, isRunning := p.secrets[getGroupPath(node.Level, node.Spec.Group)]; isRunning {
-		contents.Previous.KeyGeneration, contents.OutgoingSecrets = secrets.getActiveKey().Generation, slices.Clone(secrets.Keys[:len(secrets.Keys)-1])
+	if secrets, isRunning := p.Secrets[getGroupPath(node.Level, node.Spec.Group)]; isRunning {
+		contents.Previous.KeyGeneration = secrets.getActiveKey().Generation
+		contents.OutgoingSecrets = slices.DeleteFunc(slices.Clone(secrets.Keys), func(secret handle.Secret) bool {
+			return secret.Generation == contents.Secrets[0].Generation
+		})
 	}
 }
 
@@ -65,9 +90,12 @@ func (a *Authority) listDistributionSteps(next *topologyfile.Network) (steps []s
 			steps = append(steps, "all remaining stages of the keys of "+path)
 		}
 	}
-	previous := predecessor{network: a.getPublishedNetwork(), hasDeliveryKeys: a.state.DeliverySeed != crypt.Key{}}
+	previous := predecessor{Network: a.getPublishedNetwork(), HasDeliveryKeys: a.state.DeliverySeed != crypt.Key{}}
+	if a.state.Unwritten != nil {
+		previous = *a.state.Unwritten.Predecessor
+	}
 	for index := range next.Nodes {
-		if node := &next.Nodes[index]; previous.network.Version > 0 && !node.Revoked && !previous.canOpenUpdate(node) {
+		if node := &next.Nodes[index]; previous.Network.Version > 0 && !node.Revoked && !previous.canOpenUpdate(node) {
 			steps = append(steps, node.Name+" needs its bundle installed by hand")
 		}
 	}
@@ -84,7 +112,7 @@ func (a *Authority) finishRotations() {
 // signUpdate returns the update file of the current version, and the bundles that the operator installs by hand,
 // by router name.
 func (a *Authority) signUpdate(previous *predecessor, signedDirectory []byte, publication Publication) ([]byte, map[string]*bundle.Contents, error) {
-	if !previous.hasDeliveryKeys {
+	if !previous.HasDeliveryKeys {
 		crypt.NewRandom().Fill(a.state.DeliverySeed[:])
 	}
 	network := a.state.Network

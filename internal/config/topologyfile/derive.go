@@ -24,6 +24,10 @@ func (n *Network) GetView(node *Node) *topology.View {
 		view.Push, view.Revocations, view.Issuer = n.getPushView(), n.Revocations, n.Issuer.View
 		view.Move, view.InitialSlots, view.ChannelGeneration = n.Move, n.InitialSlots, n.ChannelGeneration
 		view.IntermediateSlots = n.IntermediateSlots
+		view.KeyHistory = topology.KeyHistory{
+			RevokedRouters: n.RevokedRouters, IssuerGeneration: n.Issuer.KeyGeneration, OldestIssuerGeneration: n.Issuer.OldestKeyGeneration,
+			PushGeneration: n.PushSecret.Generation, PushSalt: n.PushSecret.Salt,
+		}
 	}
 	return view
 }

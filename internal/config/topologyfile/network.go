@@ -31,6 +31,8 @@ type Network struct {
 	Revocations    topology.RevocationView
 	TURNServers    []topology.TURNServer
 	TURNSecret     topology.TURNSecret
+	// RevokedRouters is topology.KeyHistory.RevokedRouters.
+	RevokedRouters []topology.RouterKeyDigest `json:",omitempty"`
 	// Push is nil if the network has no push gateway.
 	Push       *PushSpec  `json:",omitempty"`
 	PushSecret PushSecret `json:",omitzero"`
@@ -94,7 +96,7 @@ func Resolve(spec *Spec, previous *Network) (*Network, error) {
 	}
 	network := &Network{
 		Version: previous.Version + 1, HandleEpoch: spec.HandleEpoch.Duration, ChannelGeneration: previous.ChannelGeneration,
-		LastRouterID: previous.LastRouterID, LastGroupID: map[topology.Level]topology.GroupID{},
+		LastRouterID: previous.LastRouterID, LastGroupID: map[topology.Level]topology.GroupID{}, RevokedRouters: slices.Clone(previous.RevokedRouters),
 	}
 	maps.Copy(network.LastGroupID, previous.LastGroupID)
 	for _, router := range spec.Routers {
@@ -184,6 +186,15 @@ func (n *Network) checkSuccession(previous *Network) error {
 		}
 	}
 	return nil
+}
+
+// AddRevokedRouters adds the digests that RevokedRouters lacks.
+func (n *Network) AddRevokedRouters(digests ...topology.RouterKeyDigest) {
+	for _, digest := range digests {
+		if !slices.Contains(n.RevokedRouters, digest) {
+			n.RevokedRouters = append(n.RevokedRouters, digest)
+		}
+	}
 }
 
 // FindNode returns the router with the name, or nil.

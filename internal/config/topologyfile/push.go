@@ -21,7 +21,7 @@ type PushSpec struct {
 	Services []string `toml:"services"`
 	// Contact is the subject of VAPID, at which a push service can reach the operator.
 	Contact string `toml:"contact"`
-	// KeyGeneration replaces the gateways' keys when it changes.
+	// KeyGeneration replaces the gateways' keys when it rises.
 	KeyGeneration uint8             `toml:"key_generation,omitempty"`
 	Gateways      []PushGatewaySpec `toml:"gateway"`
 }
@@ -38,6 +38,8 @@ type PushGatewaySpec struct {
 type PushSecret struct {
 	Generation uint8
 	Seed       crypt.Key
+	// Salt is topology.KeyHistory.PushSalt.
+	Salt [16]byte `json:",omitzero"`
 }
 
 // ListAddresses returns the addresses of the gateways.

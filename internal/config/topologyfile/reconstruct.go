@@ -34,6 +34,7 @@ func Reconstruct(spec *Spec, previous *Network, views []*topology.View) (*Networ
 		TURNServers: previous.TURNServers, TURNSecret: previous.TURNSecret, Push: previous.Push, PushSecret: previous.PushSecret,
 		Move: previous.Move, InitialSlots: previous.InitialSlots, IntermediateSlots: previous.IntermediateSlots, ChannelGeneration: previous.ChannelGeneration,
 		LastRouterID: previous.LastRouterID, LastGroupID: map[topology.Level]topology.GroupID{},
+		RevokedRouters: slices.Clone(previous.RevokedRouters), OldestDirectoryVersion: previous.OldestDirectoryVersion,
 	}
 	maps.Copy(network.LastGroupID, previous.LastGroupID)
 	routers, sourceVersions := map[string]topology.Router{}, SourceVersions{}
@@ -46,6 +47,7 @@ func Reconstruct(spec *Spec, previous *Network, views []*topology.View) (*Networ
 			network.Slots, network.RevokedMembers, network.TURNSecret = view.Slots, view.RevokedMembers, view.TURNSecret
 			network.Revocations, network.Move, network.InitialSlots, network.IntermediateSlots = view.Revocations, view.Move, view.InitialSlots, view.IntermediateSlots
 			network.ChannelGeneration = max(network.ChannelGeneration, view.ChannelGeneration)
+			network.AddRevokedRouters(view.KeyHistory.RevokedRouters...)
 		}
 		maps.DeleteFunc(routers, func(_ string, router topology.Router) bool { return wouldList(view, &router) })
 		for _, router := range slices.Concat(view.Neighbors, []topology.Router{view.Self}) {

@@ -70,6 +70,8 @@ type View struct {
 	// ChannelGeneration is that of the keys which lighthouses share with the issuer and the push gateways.
 	// It rises whenever a lighthouse is revoked. Only lighthouses have it.
 	ChannelGeneration uint32 `cbor:"42,keyasint,omitempty"`
+	// KeyHistory is zero unless the router is a lighthouse.
+	KeyHistory KeyHistory `cbor:"43,keyasint,omitzero"`
 }
 
 // Directory is the part of the topology that phones know. It holds no address above the portals.

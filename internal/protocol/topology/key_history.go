@@ -1,0 +1,24 @@
+package topology
+
+import "crypto/sha256"
+
+// RouterKeyDigest identifies a revoked key, but not its router.
+type RouterKeyDigest [8]byte
+
+// HashRouterKey returns the digest of a Router.PublicKey.
+func HashRouterKey(publicKey [32]byte) RouterKeyDigest {
+	digest := sha256.Sum256(append([]byte("mist/1 revoked router key"), publicKey[:]...))
+	return RouterKeyDigest(digest[:])
+}
+
+// KeyHistory tells an authority that was restored from a backup which keys have been withdrawn since. It
+// outlives the routers and services that held them, and contains no secret.
+type KeyHistory struct {
+	RevokedRouters []RouterKeyDigest `cbor:"1,keyasint,omitempty"`
+	// IssuerGeneration, OldestIssuerGeneration and PushGeneration are the last published values of the topology file.
+	IssuerGeneration       uint8 `cbor:"2,keyasint,omitempty"`
+	OldestIssuerGeneration uint8 `cbor:"3,keyasint,omitempty"`
+	PushGeneration         uint8 `cbor:"4,keyasint,omitempty"`
+	// PushSalt derives the push gateways' seed from a secret of the authority. It is zero for a random seed.
+	PushSalt [16]byte `cbor:"5,keyasint,omitzero"`
+}
