@@ -39,6 +39,7 @@ type congestionController struct {
 	overload   overloadDetector
 	// limiter is the zero value unless the link is congested.
 	limiter rateLimiter
+	review  limitReview
 }
 
 // congestionRound describes one round trip. It ends, after timing.LinkMinRound at least, when a packet that was sent
@@ -145,6 +146,7 @@ func (c *congestionController) recordAcked(byteCount int) {
 // recordLost ignores a packet that was sent before the last reduction of the rate, because that reduction has already
 // accounted for it.
 func (c *congestionController) recordLost(byteCount int, sendTime clock.Time) {
+	c.review.recordLost(byteCount)
 	if sendTime < c.limiter.reductionTime {
 		return
 	}
@@ -174,12 +176,19 @@ func (c *congestionController) advanceRound(now clock.Time, largestAcked, nextNu
 	switch {
 	case c.overload.addRound(round, roundTrip, round.peakBytes >= c.window):
 		c.limiter, c.overload.duration = newRateLimiter(now, c.overload.deliveryRate, roundTrip.smoothed), 0
+		c.review.ackedBytes, c.review.lostBytes, c.review.limitedDuration = 0, 0, 0
 	case !c.isCongested():
 	case c.limiter.isUnneeded(now, round):
 		c.limiter = rateLimiter{}
 	default:
 		pause := c.limiter.addRound(now, round)
 		c.pacingTime = c.pacingTime.Add(pause)
+	}
+	switch {
+	case !c.isCongested():
+		c.review = limitReview{}
+	case c.review.addRound(round, roundTrip):
+		c.limiter, c.overload.duration, c.pacingTime = rateLimiter{}, 0, min(c.pacingTime, now)
 	}
 	if !c.isOverloaded() && round.peakBytes*windowHeadroom > c.window {
 		c.window = min(2*c.window, maxWindow)

@@ -122,6 +122,8 @@ const (
 	LinkProbeDelay = 3 * time.Second
 	// LinkCongestionMemory is how long after its last reduction a link keeps a rate limit that it does not reach.
 	LinkCongestionMemory = 10 * time.Second
+	// LinkLimitReviewPeriod is how long a limited link's round trip must be steady to show that it has no queue.
+	LinkLimitReviewPeriod = 3 * LinkOverloadTime
 	// LinkMaxQueueDelay is the queue whose further growth shows an overload without any loss.
 	LinkMaxQueueDelay = 250 * time.Millisecond
 	// LinkOverloadTime is how long a path must deliver less than a link sends before the link limits its rate. It
