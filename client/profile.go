@@ -73,11 +73,38 @@ func createProfile(options ProfileOptions, key ed25519.PrivateKey, files map[str
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
+	if err := prepareStorage(storage); err != nil {
+		return nil, err
+	}
 	records := &recordStore{backend: storage}
 	if err := records.commitKey(key, options.Secret, files); err != nil {
 		return nil, err
 	}
+	if options.Storage == nil {
+		if err := storage.Remove(incompleteFileName); err != nil {
+			return nil, err
+		}
+	}
 	return &Profile{records, identity.PrivateKey(key)}, nil
+}
+
+// prepareStorage erases what an interrupted wipe or import has left in a storage without a key file, so that a new
+// identity adopts none of it. Any other directory keeps its files, except for the state of another identity's phone.
+func prepareStorage(storage Storage) (err error) {
+	directory, ok := storage.(directoryStorage)
+	if !ok {
+		return removeRecords(storage)
+	}
+	state, _ := directory.Read(stateFileName) // Start reports an unreadable one.
+	if _, stateErr := parseState(textfile.Normalize(state)); directory.hasFile(incompleteFileName) {
+		err = directory.eraseDataRecords()
+	} else if stateErr == nil {
+		err = directory.eraseRecord(stateFileName)
+	}
+	if err := errors.Join(err, directory.eraseTemporaryFiles()); err != nil {
+		return err
+	}
+	return directory.Write(incompleteFileName, nil)
 }
 
 // OpenProfile opens the identity in directory. Several processes may open one profile, but only one can

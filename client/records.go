@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"encoding/pem"
 	"errors"
@@ -27,6 +28,9 @@ const (
 	// pendingFileName exists while an encrypted profile may have unencrypted records. It is encrypted
 	// itself, so that only the holder of the secret can make the profile adopt a record.
 	pendingFileName = "encryption-pending"
+	// incompleteFileName marks a directory as a profile while it may have records but no key file: during its
+	// creation and its wipe.
+	incompleteFileName = "profile-incomplete"
 )
 
 // The records that a program keeps through [Profile.GetStorage].
@@ -72,6 +76,8 @@ func (r *recordStore) Read(name string) ([]byte, error) {
 	defer r.mutex.RUnlock()
 	contents, err := r.backend.Read(name)
 	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, cmp.Or(r.checkKeyFile(), err) // A wiped record must not pass for one that was never written.
 	case err != nil || r.recordKey == nil && !hasAgeHeader(contents):
 		return contents, err
 	case !hasAgeHeader(contents):
@@ -94,9 +100,6 @@ func (r *recordStore) Write(name string, contents []byte) error {
 	}
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	if err := r.checkKeyFile(); err != nil {
-		return err
-	}
 	return r.writeRecord(r.recordKey, name, contents)
 }
 
@@ -125,6 +128,17 @@ func (r *recordStore) checkKeyFile() error {
 	return err
 }
 
+// checkProfile is checkKeyFile, and also covers a profile whose key file is yet to be written.
+func (r *recordStore) checkProfile() error {
+	if r.keyFile != nil {
+		return r.checkKeyFile()
+	}
+	if directory, ok := r.backend.(directoryStorage); ok && !directory.hasFile(incompleteFileName) {
+		return addLocation(r, "", ErrProfileChanged)
+	}
+	return nil
+}
+
 func (r *recordStore) writeRecord(recordKey *age.X25519Identity, name string, contents []byte) (err error) {
 	if recordKey != nil {
 		contents, err = encryptBytes(contents, recordKey.Recipient())
@@ -132,7 +146,7 @@ func (r *recordStore) writeRecord(recordKey *age.X25519Identity, name string, co
 			return err
 		}
 	}
-	return r.backend.Write(name, contents)
+	return writeConditionally(r.backend, name, contents, r.checkProfile)
 }
 
 func (r *recordStore) isEncrypted() bool {
@@ -198,11 +212,6 @@ func encodeKeyFile(privateKey ed25519.PrivateKey, recordKey *age.X25519Identity,
 func (r *recordStore) commitKey(privateKey ed25519.PrivateKey, secret Secret, records map[string][]byte) (err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.keyFile != nil {
-		if err := r.checkKeyFile(); err != nil {
-			return err
-		}
-	}
 	recordKey := r.recordKey
 	if recordKey == nil && !secret.IsZero() {
 		recordKey, err = age.GenerateX25519Identity()
@@ -222,7 +231,7 @@ func (r *recordStore) commitKey(privateKey ed25519.PrivateKey, secret Secret, re
 			return err
 		}
 	}
-	if err := r.backend.Write(keyFileName, keyFile); err != nil {
+	if err := writeConditionally(r.backend, keyFileName, keyFile, r.checkProfile); err != nil {
 		return err
 	}
 	r.keyFile, r.recordKey = keyFile, recordKey

@@ -1,10 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
+	"sync"
 
 	"github.com/vanterra/mist/internal/config/textfile"
 )
@@ -33,7 +35,40 @@ func (d directoryStorage) Read(name string) ([]byte, error) {
 }
 
 func (d directoryStorage) Write(name string, contents []byte) error {
-	return textfile.WritePrivate(d.getPath(name), contents)
+	return writeConditionally(d, name, contents, func() error { return nil })
+}
+
+// resolvePath follows a symbolic link to a record. The target of a link to one of the network's public files is not
+// part of the profile, because other profiles may share it.
+func (d directoryStorage) resolvePath(name string) (string, error) {
+	if name == bootstrapFileName || name == directoryFileName {
+		return d.getPath(name), nil
+	}
+	return textfile.ResolveLink(d.getPath(name))
+}
+
+// wipeMutex orders a wipe of an application's Storage with the writes of this process.
+var wipeMutex sync.RWMutex
+
+// writeConditionally writes a record if checkProfile succeeds, so that no record outlasts a concurrent wipe. In a
+// directory the check follows the creation of the temporary file: a later wipe removes either that file or the record.
+func writeConditionally(storage Storage, name string, contents []byte, checkProfile func() error) error {
+	if directory, ok := storage.(directoryStorage); ok {
+		path, err := directory.resolvePath(name)
+		if err == nil {
+			err = textfile.ReplacePrivate(path, contents, checkProfile)
+		}
+		if err != nil {
+			return cmp.Or(checkProfile(), err)
+		}
+		return nil
+	}
+	wipeMutex.RLock()
+	defer wipeMutex.RUnlock()
+	if err := checkProfile(); err != nil {
+		return err
+	}
+	return storage.Write(name, contents)
 }
 
 func (d directoryStorage) Remove(name string) error { return textfile.Remove(d.getPath(name)) }

@@ -18,6 +18,8 @@ const stateVersion = 1
 // deviceState is the contents of stateFileName.
 type deviceState struct {
 	Version int `json:"version"`
+	// Address is that of the identity to which the state belongs. Earlier releases did not write it.
+	Address string `json:"address,omitempty"`
 	// Device is not part of an export, so that the network can tell two devices of one identity apart.
 	Device uint64 `json:"device,string"`
 	// BindingVersion is that of the last registration, which saves the next start a round trip.
@@ -55,11 +57,11 @@ func openStore(profile *Profile) (*store, error) {
 
 func (s *store) close() error { return s.lock.Close() }
 
+// loadState replaces the state of another identity, whose resumption secret would register that identity.
 func (s *store) loadState() error {
 	contents, err := s.profile.readFile(stateFileName, fs.ErrNotExist)
 	if errors.Is(err, fs.ErrNotExist) {
-		s.state = deviceState{Version: stateVersion, Device: crypt.NewRandom().Uint64() | 1}
-		return s.saveState()
+		return s.resetState()
 	}
 	if err != nil {
 		return err
@@ -68,7 +70,15 @@ func (s *store) loadState() error {
 	if err != nil {
 		return addLocation(s.profile.storage, stateFileName, err)
 	}
+	if s.state.Address != "" && s.state.Address != s.profile.GetAddress().String() {
+		return s.resetState()
+	}
 	return nil
+}
+
+func (s *store) resetState() error {
+	s.state = deviceState{Version: stateVersion, Device: crypt.NewRandom().Uint64() | 1}
+	return s.saveState()
 }
 
 func parseState(contents []byte) (state deviceState, err error) {
@@ -83,6 +93,7 @@ func parseState(contents []byte) (state deviceState, err error) {
 }
 
 func (s *store) saveState() error {
+	s.state.Address = s.profile.GetAddress().String()
 	contents, err := json.Marshal(s.state)
 	if err != nil {
 		return err

@@ -1,11 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
-	"slices"
+	"path/filepath"
 	"time"
 
 	"github.com/vanterra/mist/internal/config/textfile"
@@ -14,7 +15,8 @@ import (
 
 // WipeProfile erases every record of a profile, the private key first. It needs no secret and no network,
 // continues after a failure, and can be repeated after a crash. It keeps a directory's other files, and
-// refuses a directory without a key file with ErrNoIdentity.
+// refuses a directory that holds neither a key file nor an interrupted import with ErrNoIdentity. It follows
+// symbolic links to records, except those to the network's bootstrap file and directory.
 //
 // A running phone does not prevent the wipe, but has the key in memory, so WipeProfile returns ErrProfileInUse.
 // If the profile is a directory, that phone closes itself within two seconds, and its Status.Err is
@@ -31,9 +33,11 @@ func WipeProfile(options ProfileOptions) error {
 	if directory, ok := storage.(directoryStorage); ok {
 		err = directory.eraseRecords()
 	} else {
-		for _, name := range listRecordNames() {
-			err = errors.Join(err, storage.Remove(name))
-		}
+		// The key does not wait for a write in progress.
+		err = storage.Remove(keyFileName)
+		wipeMutex.Lock()
+		defer wipeMutex.Unlock()
+		err = errors.Join(err, removeRecords(storage))
 	}
 	if err == nil && errors.Is(lockErr, ErrProfileInUse) {
 		return fmt.Errorf("the profile is wiped, but %w; it has the key in memory until it stops", ErrProfileInUse)
@@ -62,47 +66,107 @@ func (r *recordStore) isWiped() bool {
 	return errors.Is(r.checkKeyFile(), ErrProfileChanged)
 }
 
-// eraseRecords removes the overwritten key file last, because it marks the directory as a profile. Other
-// programs have a state.json or a bootstrap.pem too.
-func (d directoryStorage) eraseRecords() error {
-	_, err := os.Lstat(d.getPath(keyFileName))
-	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%s: %w, so nothing was wiped", d, ErrNoIdentity)
-	} else if err != nil {
-		return err
-	}
-	d.overwriteFile(keyFileName)
-	err = errors.Join(d.eraseTemporaryFiles(), d.Remove(ContactsRecord+".lock"))
-	for _, name := range slices.Backward(listRecordNames()) {
-		err = errors.Join(err, d.eraseFile(name))
+// removeRecords removes the records of an application's Storage.
+func removeRecords(storage Storage) (err error) {
+	for _, name := range listRecordNames() {
+		err = errors.Join(err, storage.Remove(name))
 	}
 	return err
 }
 
-func (d directoryStorage) eraseFile(name string) error {
-	d.overwriteFile(name)
-	return d.Remove(name)
+func (d directoryStorage) hasFile(name string) bool {
+	_, err := os.Lstat(d.getPath(name))
+	return err == nil
+}
+
+// checkIsProfile looks for the files that mark a profile. Other programs have a state.json or a bootstrap.pem too.
+func (d directoryStorage) checkIsProfile() error {
+	for _, name := range []string{keyFileName, incompleteFileName, pendingFileName} {
+		paths, err := listTemporaryFiles(d.getPath(name))
+		if d.hasFile(name) || len(paths) > 0 {
+			return nil
+		} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return fmt.Errorf("%s: %w, so nothing was wiped", d, ErrNoIdentity)
+}
+
+// eraseRecords destroys the key first, which also stops every writer. A marker stays until all else is gone, so
+// that the wipe can be repeated.
+func (d directoryStorage) eraseRecords() error {
+	if err := d.checkIsProfile(); err != nil {
+		return err
+	}
+	keyPath, err := d.resolvePath(keyFileName)
+	if err == nil {
+		overwriteFile(keyPath)
+	}
+	if d.Write(incompleteFileName, nil) != nil {
+		// On a full disk the overwritten key file is the marker. The second pass below reports any error.
+		_ = d.eraseDataRecords()
+	}
+	// A concurrent Encrypt may still rename a temporary file to the key file.
+	if err := cmp.Or(d.eraseTemporaryFiles(), d.eraseRecord(keyFileName), d.eraseDataRecords()); err != nil {
+		return err
+	}
+	return d.Remove(incompleteFileName)
+}
+
+// eraseDataRecords erases the temporary files first, so that none becomes a record afterward.
+func (d directoryStorage) eraseDataRecords() error {
+	err := errors.Join(d.eraseTemporaryFiles(), d.Remove(ContactsRecord+".lock"))
+	for _, name := range dataRecordNames {
+		err = errors.Join(err, d.eraseRecord(name))
+	}
+	return errors.Join(err, d.eraseRecord(pendingFileName))
+}
+
+// eraseRecord fails for a dangling link, whose target may be on a volume that is not mounted. It removes a link
+// before its overwritten target, so that a crash leaves no such link.
+func (d directoryStorage) eraseRecord(name string) error {
+	path, err := d.resolvePath(name)
+	if err != nil || !d.hasFile(name) {
+		return err
+	}
+	overwriteFile(path)
+	return errors.Join(d.Remove(name), textfile.Remove(path))
 }
 
 // overwriteFile reports no failure, since flash memory may keep the old blocks in any case.
-func (d directoryStorage) overwriteFile(name string) {
-	if info, err := os.Lstat(d.getPath(name)); err == nil && info.Mode().IsRegular() {
-		if file, err := os.OpenFile(d.getPath(name), os.O_WRONLY, 0); err == nil {
+func overwriteFile(path string) {
+	if info, err := os.Lstat(path); err == nil && info.Mode().IsRegular() {
+		_ = os.Chmod(path, 0o600)
+		if file, err := os.OpenFile(path, os.O_WRONLY, 0); err == nil {
 			_, _ = file.Write(make([]byte, min(info.Size(), textfile.MaxSize)))
 			_, _ = file.Sync(), file.Close()
 		}
 	}
 }
 
-// eraseTemporaryFiles erases the copies of records that a crash during a write has left.
-func (d directoryStorage) eraseTemporaryFiles() error {
-	entries, err := os.ReadDir(string(d))
-	for _, name := range listRecordNames() {
-		for _, entry := range entries {
-			if textfile.IsTemporaryName(entry.Name(), name) {
-				err = errors.Join(err, d.eraseFile(entry.Name()))
-			}
+// eraseTemporaryFiles erases the copies of records that a crash during a write has left, also beside a link's target.
+func (d directoryStorage) eraseTemporaryFiles() (err error) {
+	for _, name := range append(listRecordNames(), incompleteFileName) {
+		paths, listErr := listTemporaryFiles(d.getPath(name))
+		if target, linkErr := d.resolvePath(name); linkErr == nil && target != d.getPath(name) {
+			targetPaths, targetErr := listTemporaryFiles(target)
+			paths, listErr = append(paths, targetPaths...), cmp.Or(listErr, targetErr)
+		}
+		err = cmp.Or(err, listErr)
+		for _, path := range paths {
+			overwriteFile(path)
+			err = errors.Join(err, textfile.Remove(path))
 		}
 	}
 	return err
+}
+
+func listTemporaryFiles(targetPath string) (paths []string, err error) {
+	entries, err := os.ReadDir(filepath.Dir(targetPath))
+	for _, entry := range entries {
+		if textfile.IsTemporaryName(entry.Name(), filepath.Base(targetPath)) {
+			paths = append(paths, filepath.Join(filepath.Dir(targetPath), entry.Name()))
+		}
+	}
+	return paths, err
 }

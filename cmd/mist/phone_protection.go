@@ -71,6 +71,10 @@ func wipeProfile(command *cobra.Command, directory string, isConfirmed bool) err
 	err := client.WipeProfile(client.ProfileOptions{Directory: directory})
 	if errors.Is(err, client.ErrProfileInUse) && waitUntilUnlocked(directory) {
 		fmt.Fprintln(command.OutOrStdout(), "Stopped the running phone.")
+		// The lock's holder may have been an import that had not written anything yet.
+		if err := client.WipeProfile(client.ProfileOptions{Directory: directory}); err != nil && !errors.Is(err, client.ErrNoIdentity) {
+			return markFailure(err)
+		}
 	} else if err != nil {
 		return markFailure(err)
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -52,7 +53,7 @@ func (s *Store) GetBook() *Book {
 func (s *Store) ScreenCall(caller client.Peer) client.Verdict { return s.GetBook().ScreenCall(caller) }
 
 // Edit applies change to the file atomically. It writes nothing if change fails.
-func (s *Store) Edit(change func(book *Book) error) error {
+func (s *Store) Edit(change func(book *Book) error) (err error) {
 	if s.profile.GetDirectory() == "" {
 		editMutex.Lock()
 		defer editMutex.Unlock()
@@ -61,7 +62,12 @@ func (s *Store) Edit(change func(book *Book) error) error {
 		if err := lock.Lock(); err != nil {
 			return fmt.Errorf("lock %s: %w", s.getPath(), err)
 		}
-		defer func() { _ = lock.Unlock() }()
+		defer func() {
+			_ = lock.Unlock()
+			if errors.Is(err, client.ErrProfileChanged) && s.isWiped() {
+				_ = os.Remove(lock.Path()) // This edit may have created it after the wipe.
+			}
+		}()
 	}
 	book, err := s.readBook()
 	if err != nil {
@@ -79,6 +85,11 @@ func (s *Store) Edit(change func(book *Book) error) error {
 	}
 	s.lastBook.Store(book)
 	return nil
+}
+
+func (s *Store) isWiped() bool {
+	_, err := client.OpenProfile(s.profile.GetDirectory())
+	return errors.Is(err, client.ErrNoIdentity)
 }
 
 func (s *Store) getPath() string {

@@ -11,8 +11,9 @@ import (
 	"github.com/google/renameio/v2"
 )
 
-// WritePrivate replaces a file atomically and durably. Only its owner can read it.
-func WritePrivate(path string, contents []byte) error {
+// ReplacePrivate is [WritePrivate], but replaces a symbolic link itself. It calls checkPrecondition once the
+// temporary file exists, and writes nothing if that fails.
+func ReplacePrivate(path string, contents []byte, checkPrecondition func() error) error {
 	directory, err := os.Open(filepath.Dir(path))
 	if err != nil {
 		return err
@@ -24,6 +25,14 @@ func WritePrivate(path string, contents []byte) error {
 		return err
 	}
 	defer file.Cleanup() //nolint:errcheck // It only removes the temporary file after a failure.
+	// The lock tells removeAbandonedFiles that this writer is alive. Without support for locks, that removes nothing.
+	if lock, err := LockDirectory(file.Name()); err == nil {
+		defer lock.Close()
+	}
+	if err := checkPrecondition(); err != nil {
+		return err
+	}
+	removeAbandonedFiles(directory, filepath.Base(path))
 	if _, err := file.Write(contents); err != nil {
 		return err
 	}
@@ -31,6 +40,27 @@ func WritePrivate(path string, contents []byte) error {
 		return err
 	}
 	return directory.Sync()
+}
+
+// minRandomDigits distinguishes the random suffix of a temporary file from a number or a date that a user has appended.
+const minRandomDigits = 15
+
+// removeAbandonedFiles removes the temporary files that killed writers of targetName have left, which may hold
+// outdated keys. An empty one may belong to a writer that has not taken its lock yet.
+func removeAbandonedFiles(directory *os.File, targetName string) {
+	names, _ := directory.Readdirnames(0) // The write must not depend on this cleanup.
+	for _, name := range names {
+		if len(name) <= len(targetName)+minRandomDigits || !IsTemporaryName(name, targetName) {
+			continue
+		}
+		path := filepath.Join(directory.Name(), name)
+		if info, err := os.Lstat(path); err != nil || !info.Mode().IsRegular() || info.Size() == 0 {
+			continue
+		}
+		if lock, err := LockDirectory(path); err == nil {
+			_, _ = os.Remove(path), lock.Close()
+		}
+	}
 }
 
 // Remove removes a file durably. A missing file is no error.

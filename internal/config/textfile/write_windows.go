@@ -19,13 +19,17 @@ const (
 	maxRenameDelay   = 512 * time.Millisecond
 )
 
-// WritePrivate replaces a file atomically and durably. Only its owner can read it.
-func WritePrivate(path string, contents []byte) error {
+// ReplacePrivate is [WritePrivate], but replaces a symbolic link itself. It calls checkPrecondition once the
+// temporary file exists, and writes nothing if that fails.
+func ReplacePrivate(path string, contents []byte, checkPrecondition func() error) error {
 	file, err := createPrivateFile(drawTemporaryPath(path), windows.CREATE_NEW, windows.FILE_ATTRIBUTE_NORMAL)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(contents)
+	err = checkPrecondition()
+	if err == nil {
+		_, err = file.Write(contents)
+	}
 	err = errors.Join(err, file.Sync(), file.Close())
 	if err == nil {
 		err = renameDurably(file.Name(), path)
