@@ -91,14 +91,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} ({{ $labels.level }} group {{ $labels.group_name }}) keeps rejecting a revoked, expired or unknown certificate."
-      # A group removes bindings only when their slots move.
+      # A group removes bindings only when their slots move, so only the counts since its last move are compared.
+      - record: mist:move_timestamp_seconds
+        expr: |
+          time() * max by (group) (mist:expected_router and on (instance)
+            (changes(mist_slots[15m]) > 0 or max_over_time(mist_registry_moving_slots[15m]) > 0))
       - alert: MistBindingsLost
         expr: |
           mist:expected_group{level="lighthouse"} and on (group)
           max by (group) (mist_registry_bindings * on (instance) group_left (group) mist_info and on (instance) mist_registry_complete == 1)
-            < 0.9 * max by (group) (max_over_time(mist_registry_bindings[1d])
-              * on (instance) group_right max by (instance, group) (last_over_time(mist_info[1d])))
-            unless on (group) (mist:expected_router and on (instance) changes(mist_slots[25h]) > 0)
+            < 0.9 * max_over_time((
+              max by (group) (mist_registry_bindings * on (instance) group_left (group) mist_info)
+                unless on (group) last_over_time(mist:move_timestamp_seconds[1d] @ end()) >= time())[1d:1m])
         labels: {severity: critical}
         annotations:
           summary: "Lighthouse group {{ $labels.group_name }} has lost bindings. Its phones restore them within 15 minutes."

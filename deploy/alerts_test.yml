@@ -184,6 +184,23 @@ tests:
           - exp_labels: {severity: warning, group: "2", group_name: "y"}
             exp_annotations: {summary: Lighthouse group y has not finished moving its slots.}
       - {eval_time: 21m, alertname: MistBindingsLost}
+  - name: a lighthouse group loses a fifth of its bindings an hour after a move
+    interval: 1m
+    input_series:
+      - {series: 'up{job="mist",instance="a"}', values: 1x110}
+      - {series: 'mist_info{instance="a",level="lighthouse",group="1",group_name="x"}', values: 1x110}
+      - {series: 'mist_registry_complete{instance="a"}', values: 1x110}
+      - {series: 'mist_registry_bindings{instance="a"}', values: 1000x39 500x59 400x10}
+      - {series: 'mist_slots{instance="a"}', values: 4096x9 2048x100}
+      - {series: 'mist_registry_moving_slots{instance="a"}', values: 0x9 2048x29 0x70}
+    alert_rule_test:
+      - {eval_time: 41m, alertname: MistBindingsLost}
+      - {eval_time: 99m, alertname: MistBindingsLost}
+      - eval_time: 101m
+        alertname: MistBindingsLost
+        exp_alerts:
+          - exp_labels: {severity: critical, level: lighthouse, group: "1", group_name: x}
+            exp_annotations: {summary: Lighthouse group x has lost bindings. Its phones restore them within 15 minutes.}
   - name: services, endpoints and a clock fail
     interval: 1m
     input_series:

@@ -4,10 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime/debug"
 	"slices"
 	"time"
 
 	"go.etcd.io/bbolt"
+	bolterrors "go.etcd.io/bbolt/errors"
+	"golang.org/x/sys/unix"
 
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/identity"
@@ -19,6 +22,8 @@ import (
 const databaseFormat = 2
 
 var (
+	errDamagedDatabase = errors.New("the file is damaged; move it away, put the newest backup in its place if there is one, and run `mist issuer recover`")
+
 	// noRosterEntry is the value of a member who was recorded without a roster key.
 	noRosterEntry = []byte{0}
 
@@ -106,17 +111,41 @@ func (d Database) Recover(isNewest bool, now time.Time) (deletedCount int, err e
 	return deletedCount, err
 }
 
-func (d Database) lockFile(creationFlag int, use func(*bbolt.DB) error) error {
+// useFile converts the panics and memory faults with which bbolt reacts to a damaged page into errDamagedDatabase.
+func (d Database) useFile(creationFlag int, use func(*bbolt.DB) error) (err error) {
+	var underlying *os.File
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if cause := recover(); cause != nil {
+			// The memory mapping remains, and would keep the lock after Close.
+			err = errors.Join(fmt.Errorf("%w (%v)", errDamagedDatabase, cause), unix.Flock(int(underlying.Fd()), unix.LOCK_UN), underlying.Close())
+		}
+	}()
+	_, statErr := os.Stat(string(d))
 	file, err := bbolt.Open(string(d), 0o600, &bbolt.Options{
 		Timeout: timing.IssuerLockTimeout,
-		OpenFile: func(path string, flags int, mode os.FileMode) (*os.File, error) {
-			return os.OpenFile(path, flags&^os.O_CREATE|creationFlag, mode)
+		OpenFile: func(path string, flags int, mode os.FileMode) (_ *os.File, err error) {
+			underlying, err = os.OpenFile(path, flags&^os.O_CREATE|creationFlag, mode)
+			return underlying, err
 		},
 	})
-	isMissing := errors.Is(err, os.ErrNotExist) && creationFlag == 0
 	switch {
 	case err == nil:
-		err = errors.Join(use(file), file.Close())
+		return errors.Join(use(file), file.Close())
+	case errors.Is(err, bolterrors.ErrInvalid) || errors.Is(err, bolterrors.ErrChecksum):
+		return fmt.Errorf("%w (%w)", errDamagedDatabase, err)
+	case creationFlag != 0 && underlying != nil && errors.Is(statErr, os.ErrNotExist) && !errors.Is(err, bolterrors.ErrTimeout):
+		// This call created the file, and could not write its first pages.
+		return errors.Join(err, os.Remove(string(d)))
+	}
+	return err
+}
+
+func (d Database) lockFile(creationFlag int, use func(*bbolt.DB) error) error {
+	err := d.useFile(creationFlag, use)
+	_, statErr := os.Stat(string(d))
+	isMissing := errors.Is(err, os.ErrNotExist) && statErr != nil && creationFlag == 0
+	switch {
 	case isMissing && d.hasMarker():
 		err = fmt.Errorf("the file is lost, and if a backup replaces it, %w", ErrOutdatedDatabase)
 	case isMissing:

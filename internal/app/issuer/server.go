@@ -40,7 +40,7 @@ func NewServer(issuer *Issuer, logger *slog.Logger) *Server {
 	return &Server{prometheus.NewCounterVec(options, []string{"result"}), issuer, logger}
 }
 
-// Serve runs until ctx ends or the database is outdated, and closes socket.
+// Serve runs until ctx ends or the database is outdated or damaged, and closes socket.
 func (s *Server) Serve(ctx context.Context, socket net.PacketConn) error {
 	queue := make(chan exchange, queueSize)
 	reader, ctx := errgroup.WithContext(ctx)
@@ -55,7 +55,7 @@ func (s *Server) Serve(ctx context.Context, socket net.PacketConn) error {
 		for range len(queue) {
 			batch = append(batch, <-queue)
 		}
-		if err := s.answerBatch(socket, batch); errors.Is(err, ErrOutdatedDatabase) {
+		if err := s.answerBatch(socket, batch); errors.Is(err, ErrOutdatedDatabase) || errors.Is(err, errDamagedDatabase) {
 			return errors.Join(err, socket.Close(), reader.Wait())
 		}
 	}

@@ -94,6 +94,10 @@ func (g *Gateway) startPush(ctx context.Context, now time.Time, token *push.Seal
 	if err != nil {
 		return resultUnlistedService
 	}
+	// A request that is not sent must not be charged to the endpoint's rate limit.
+	if g.serviceSenders[serviceIndex].isBackingOff(now, subscription.Endpoint) {
+		return resultThrottled
+	}
 	if !g.inFlight[serviceIndex].TryAcquire(1) {
 		return resultOverload
 	}
