@@ -59,9 +59,9 @@ func TestRateDoesNotDependOnEarlierConditions(t *testing.T) {
 		for _, frameRate := range []float64{200, 800} {
 			t.Run(fmt.Sprintf("sequence %d at %v frames per second", index, frameRate), func(t *testing.T) {
 				t.Parallel()
-				expected := measureAfterChanges(t, uint64(index), frameRate, sequence[len(sequence)-1])
-				require.InEpsilon(t, 10*frameRate, expected, 0.1, "%+v", sequence)
-				require.Greater(t, measureAfterChanges(t, uint64(index), frameRate, sequence...), expected*9/10, "%+v", sequence)
+				freshCount := measureAfterChanges(t, uint64(index), frameRate, sequence[len(sequence)-1])
+				require.InEpsilon(t, 10*frameRate, freshCount, 0.1, "%+v", sequence)
+				require.Greater(t, measureAfterChanges(t, uint64(index), frameRate, sequence...), freshCount*9/10, "%+v", sequence)
 			})
 		}
 	}

@@ -1,0 +1,77 @@
+package scenario
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/mist/internal/config/topologyfile"
+	"github.com/vanterra/mist/internal/lab/simnet"
+	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/testutil/knownissue"
+)
+
+func TestSupersededPhoneWithStoppedClockDoesNotRing(t *testing.T) {
+	knownissue.ExpectFailure(t, "the superseded device rang", func(t *testing.T) {
+		network, alice, bob := startPair(t)
+		network.Run(20 * time.Second)
+		bob.StopClock()
+		call := alice.Call(bob)
+		network.Run(time.Second)
+		network.Register(bob.AddDevice())
+		network.Run(5 * time.Second)
+		bob.Resume()
+		network.Run(time.Second)
+		require.False(t, slices.Contains(call.Rings, bob), "the superseded device rang")
+	})
+}
+
+func TestCallRingsAfterSequentialPortalCrashes(t *testing.T) {
+	knownissue.ExpectFailure(t, "no ringback within 2 s", func(t *testing.T) {
+		shape := topologyfile.Shape{LighthouseGroups: 1, SpineGroups: 1, SpinesPerGroup: 2, Regions: 2, RelaysPerRegion: 2, PortalsPerRegion: 25}
+		for seed := range uint64(20) {
+			network := simnet.Start(t, simnet.Config{Seed: seed, Shape: shape})
+			alice, bob := network.AddPhone("alice"), network.AddPhone("bob")
+			bob.Region = 2
+			network.Register(alice, bob)
+			network.Run(time.Minute + time.Duration(seed)*time.Second)
+			portals := bob.GetPortals()
+			portals[0].Restart()
+			network.Run(40 * time.Second)
+			portals[1].Crash()
+			require.True(t, network.RunUntil(alice.Call(bob).HasRingback, 2*time.Second), "no ringback within 2 s")
+		}
+	})
+}
+
+func TestPortalWithoutPathToSpinesIsNotReady(t *testing.T) {
+	knownissue.ExpectFailure(t, "an isolated portal is ready", func(t *testing.T) {
+		network, _, _ := startPair(t)
+		network.Separate(simnet.ToNodes(network.GetLevel(topology.Relay)...), simnet.ToNodes(network.GetLevel(topology.Spine)...))
+		network.Run(30 * time.Second)
+		require.False(t, network.GetLevel(topology.Portal)[0].IsReady(), "an isolated portal is ready")
+	})
+}
+
+func TestDisplacedDeviceStaysDisplacedAfterDataLoss(t *testing.T) {
+	knownissue.ExpectFailure(t, "the displaced device rang", func(t *testing.T) {
+		network, alice, bob := startPair(t)
+		require.NoError(t, bob.StartSuspension())
+		network.WaitUntil(bob.IsSuspended)
+		holder := bob.AddDevice()
+		network.Register(holder)
+		require.NoError(t, holder.StartSuspension())
+		network.WaitUntil(holder.IsSuspended)
+		for group := range topology.GroupID(len(network.GetLevel(topology.Lighthouse)) / 3) {
+			network.WipeGroup(group + 1)
+		}
+		network.Run(time.Minute)
+		bob.Wake()
+		network.Run(20 * time.Minute)
+		call := alice.Call(bob)
+		network.Run(10 * time.Second)
+		require.False(t, slices.Contains(call.Rings, bob), "the displaced device rang")
+	})
+}
