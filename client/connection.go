@@ -96,7 +96,7 @@ func (p *Phone) startLogin(takeover bool) { p.startRegistration(StateLoggingIn, 
 // startRegistration finds a portal, at which logInCore then logs in, or out if state is StateLoggingOut.
 func (p *Phone) startRegistration(state State, takeover bool) {
 	if p.status.State != StateLoggingIn {
-		p.loginOrigin = p.getLoginOrigin()
+		p.loginOrigin, p.offlineCause = p.getLoginOrigin(), nil
 	}
 	if p.sockets == nil {
 		p.replaceSockets()
@@ -121,6 +121,7 @@ func (p *Phone) goOffline(cause error) {
 // earlier one.
 func (p *Phone) handleTenureEnd(cause error) {
 	p.discardSuspension()
+	p.loginOrigin, p.offlineCause = originOffline, cause
 	if !p.isLoginPending {
 		p.goOffline(cause)
 	}

@@ -14,8 +14,12 @@ import (
 type logins struct {
 	// waitingCount is the number of calls of Login and Resume in progress.
 	waitingCount int
+	// takeoverCount is the number of calls of Login in progress. The phone sends a takeover only while it is positive.
+	takeoverCount int
 	// loginOrigin is the state from which the login in progress started.
 	loginOrigin loginOrigin
+	// offlineCause is the error that ended the previous tenure while the login in progress was pending.
+	offlineCause error
 	// logoutCount is the number of completed logouts.
 	logoutCount int
 	// registrationCount is the number of registrations that have set StateOnline.
@@ -33,10 +37,16 @@ const (
 	// originSuspended: the login continues, because it may already have replaced the suspension. That includes one
 	// that the core has abandoned.
 	originSuspended
+	// originLoggingOut: the logout continues.
+	originLoggingOut
+	// originTakeoverSent: the login continues without takeover, because it may already have displaced another device.
+	originTakeoverSent
 )
 
 func (p *Phone) getLoginOrigin() loginOrigin {
 	switch {
+	case p.status.State == StateLoggingOut:
+		return originLoggingOut
 	case p.core.GetState() == phone.StateRegistered:
 		return originRegistered
 	case p.core.GetState() == phone.StateSuspending || p.isAsleep() || p.status.State == StateReconnecting:
@@ -47,9 +57,11 @@ func (p *Phone) getLoginOrigin() loginOrigin {
 }
 
 // Login makes the identity reachable at this device, and displaces any other device. It returns when
-// the network has acknowledged that. If ctx ends first, the phone is as it was before, except that one
-// with a push subscription continues its wake. It fails with ErrSuperseded if another device logs in, restarts or
-// suspends at the same moment; calling it again is safe.
+// the network has acknowledged that. It fails with ErrSuperseded if another device logs in at the same moment.
+//
+// If ctx ends first, the phone sends nothing more that could displace a device, and is as it was before. There are
+// two exceptions, in which it continues as for [Phone.Resume] and its status shows the result: it has a push
+// subscription, or the network may already have accepted its request.
 //
 // Call it on the user's explicit request. A program that restarts calls [Phone.Resume].
 func (p *Phone) Login(ctx context.Context) error { return p.logIn(ctx, true) }
@@ -66,6 +78,9 @@ func (p *Phone) logIn(ctx context.Context, takeover bool) error {
 			return err
 		}
 		p.waitingCount++
+		if takeover {
+			p.takeoverCount++
+		}
 		previousCount = p.registrationCount
 		if !takeover && p.status.State == StateLoggingIn && !p.isLoginPending && p.core.IsCallable() {
 			p.core.HandlePush(now) // The login has committed, and awaits its fence.
@@ -80,6 +95,9 @@ func (p *Phone) logIn(ctx context.Context, takeover bool) error {
 	err = p.WaitOnline(ctx)
 	return p.runStep(func(now clock.Time) error {
 		p.waitingCount--
+		if takeover {
+			p.releaseTakeover(now)
+		}
 		switch {
 		case p.status.State == StateOnline || p.status.State == StateReconnecting:
 			return nil
@@ -92,16 +110,47 @@ func (p *Phone) logIn(ctx context.Context, takeover bool) error {
 	})
 }
 
+// releaseTakeover withdraws the takeover from both the SDK and the core when the last call of Login returns.
+func (p *Phone) releaseTakeover(now clock.Time) {
+	p.takeoverCount--
+	if p.takeoverCount > 0 {
+		return
+	}
+	p.takeover = false
+	if mayHaveCommitted := p.core.CancelTakeover(now); mayHaveCommitted && p.loginOrigin != originRegistered {
+		p.loginOrigin = originTakeoverSent
+	}
+}
+
 func (p *Phone) cancelLogin(now clock.Time) {
 	switch {
 	case p.loginOrigin == originOffline && p.core.GetCallCount() == 0:
-		p.goOffline(nil)
+		p.goOffline(p.offlineCause)
+	case p.loginOrigin == originLoggingOut && p.core.GetCallCount() == 0:
+		_ = p.startLogout(now) // It fails only if the logout has completed meanwhile.
 	case p.loginOrigin == originRegistered && p.core.CancelLogin(now):
 		p.isLoginPending = false
 		p.setState(StateReconnecting, p.status.Err)
-	case p.takeover:
-		p.startLogin(false)
 	}
+}
+
+func (p *Phone) startLogout(now clock.Time) error {
+	switch {
+	case p.status.State == StateLoggingOut:
+		return nil
+	case p.isAsleep():
+		p.startRegistration(StateLoggingOut, false)
+		return nil
+	case p.core.GetState() == phone.StateOffline:
+		p.goOffline(nil) // A login may still be searching for a portal.
+		return ErrNotOnline
+	}
+	p.isLoginPending = false
+	if err := p.core.Logout(now); err != nil {
+		return err
+	}
+	p.setState(StateLoggingOut, nil)
+	return nil
 }
 
 // Logout ends all calls and removes the registration, so that the network holds no route to this
@@ -111,22 +160,7 @@ func (p *Phone) Logout(ctx context.Context) error {
 	var previousCount int
 	err := p.runStep(func(now clock.Time) error {
 		previousCount = p.logoutCount
-		switch {
-		case p.status.State == StateLoggingOut:
-			return nil
-		case p.isAsleep():
-			p.startRegistration(StateLoggingOut, false)
-			return nil
-		case p.core.GetState() == phone.StateOffline:
-			p.goOffline(nil) // A login may still be searching for a portal.
-			return ErrNotOnline
-		}
-		p.isLoginPending = false
-		if err := p.core.Logout(now); err != nil {
-			return err
-		}
-		p.setState(StateLoggingOut, nil)
-		return nil
+		return p.startLogout(now)
 	})
 	for err == nil {
 		p.mutex.Lock()

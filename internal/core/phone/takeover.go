@@ -1,0 +1,17 @@
+package phone
+
+import "github.com/vanterra/mist/internal/protocol/clock"
+
+// CancelTakeover makes the login in progress continue without takeover. It reports whether a takeover has been
+// transmitted, and so may have committed or may do so until its frame expires.
+func (p *Phone) CancelTakeover(now clock.Time) bool {
+	g := &p.registration
+	if g.state != StateLoggingIn || !g.login.takeover {
+		return false
+	}
+	g.login.takeover = false
+	if g.request != nil && !g.request.isCommitted {
+		g.restartRequest(now) // Its sealed payload has the flag.
+	}
+	return g.login.isCommitted || g.takeoverExpiry > g.login.startTime
+}
