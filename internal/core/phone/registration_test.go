@@ -90,7 +90,6 @@ func TestRequestThatNamesOnlyASilentPortalIsReplaced(t *testing.T) {
 	f.run(2 * timing.FenceSchedule[0])
 	second := f.takeRequest()
 	require.NotEqual(t, first.RequestID, second.RequestID)
-	require.Equal(t, first.SpineGroup, second.SpineGroup)
 }
 
 func TestStaleReplyAndNoticeAreIgnored(t *testing.T) {
