@@ -68,6 +68,8 @@ func (u *tokenUploads) erase(now clock.Time) clock.Time {
 		u.rotationTime = 0
 		if len(u.previous) > 0 {
 			u.rotationTime = now.Add(timing.TokenUploadLifetime / 2)
+		} else {
+			u.previous = nil // An empty map still holds its deleted keys.
 		}
 	}
 	return cmp.Or(u.rotationTime, clock.Never)

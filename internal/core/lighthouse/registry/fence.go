@@ -2,11 +2,11 @@ package registry
 
 import (
 	"encoding/binary"
-	"maps"
 	"math"
 	"slices"
 	"time"
 
+	"github.com/vanterra/mist/internal/core/erasable"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
@@ -50,7 +50,7 @@ type usage struct {
 // usageLog holds each usage for one to two fence windows, or three if its groupClearTime needs that. It is
 // separate from the table so that a seized replica does not show when an identity last registered or was called.
 type usageLog struct {
-	current, previous map[rowIndex]usage
+	current, previous erasable.Map[rowIndex, usage]
 	rotationTime      clock.Time
 	// earlierBootClearTime covers whatever this member sent before its start.
 	earlierBootClearTime clock.Time
@@ -59,7 +59,7 @@ type usageLog struct {
 }
 
 func newUsageLog() *usageLog {
-	return &usageLog{map[rowIndex]usage{}, map[rowIndex]usage{}, distantPast, clock.Never, clock.Never}
+	return &usageLog{rotationTime: distantPast, earlierBootClearTime: clock.Never, tableClearTime: clock.Never}
 }
 
 // start must be called when the replica joins its group.
@@ -69,8 +69,8 @@ func (u *usageLog) start(now, earlierBootClearTime clock.Time) {
 
 func (u *usageLog) expire(now clock.Time) {
 	if now >= u.rotationTime {
-		maps.DeleteFunc(u.previous, func(index rowIndex, entry usage) bool {
-			_, isReplaced := u.current[index]
+		u.previous.DeleteFunc(func(index rowIndex, entry usage) bool {
+			_, isReplaced := u.current.Lookup(index)
 			return isReplaced || now >= entry.groupClearTime
 		})
 		u.current, u.previous, u.rotationTime = u.previous, u.current, now.Add(fenceWindow)
@@ -78,10 +78,10 @@ func (u *usageLog) expire(now clock.Time) {
 }
 
 func (u *usageLog) get(index rowIndex) (usage, bool) {
-	if entry, found := u.current[index]; found {
+	if entry, found := u.current.Lookup(index); found {
 		return entry, true
 	}
-	if entry, found := u.previous[index]; found {
+	if entry, found := u.previous.Lookup(index); found {
 		return entry, true
 	}
 	return usage{distantPast, distantPast, distantPast, distantPast, 0}, false
@@ -90,13 +90,13 @@ func (u *usageLog) get(index rowIndex) (usage, bool) {
 func (u *usageLog) recordInvite(now clock.Time, index rowIndex) {
 	entry, _ := u.get(index)
 	entry.inviteClearTime = now.Add(fenceWindow)
-	u.current[index] = entry
+	u.current.Set(index, entry)
 }
 
 func (u *usageLog) recordAcknowledgment(now clock.Time, index rowIndex, version uint64) {
 	entry, _ := u.get(index)
 	entry.acknowledgmentClearTime, entry.acknowledgedVersion = now.Add(fenceWindow), version
-	u.current[index] = entry
+	u.current.Set(index, entry)
 }
 
 // recordChange returns the time from which this member is clear of the row's earlier versions.
@@ -107,7 +107,7 @@ func (u *usageLog) recordChange(index rowIndex, change change) clock.Time {
 		if change.isNewTenure {
 			entry.staleClearTime = max(entry.staleClearTime, entry.acknowledgmentClearTime)
 		}
-		u.current[index] = entry
+		u.current.Set(index, entry)
 	}
 	return max(entry.staleClearTime, u.earlierBootClearTime)
 }
@@ -117,7 +117,7 @@ func (u *usageLog) recordCommit(now clock.Time, index rowIndex, needsFence bool)
 	entry, _ := u.get(index)
 	if needsFence {
 		entry.groupClearTime = computeLeaseClearTime(now)
-		u.current[index] = entry
+		u.current.Set(index, entry)
 	}
 	return max(entry.groupClearTime, u.tableClearTime)
 }

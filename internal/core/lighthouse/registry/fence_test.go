@@ -170,6 +170,6 @@ func TestUsageIsForgotten(t *testing.T) {
 	g, leader, _, _ := startRegisteredGroup(t)
 	leader.invite(1)
 	g.run(2*fenceWindow + 3*timing.LeaseRenewalInterval)
-	require.Empty(t, leader.usage.current)
-	require.Empty(t, leader.usage.previous)
+	require.Zero(t, leader.usage.current.Len())
+	require.Zero(t, leader.usage.previous.Len())
 }

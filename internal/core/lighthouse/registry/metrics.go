@@ -31,7 +31,7 @@ func newReplicaMetrics(set *metrics.Set) replicaMetrics {
 func (r *Replica) updateGauges(now clock.Time) {
 	pendingCount := 0
 	if r.leadership != nil {
-		pendingCount = len(r.leadership.registrar.pending)
+		pendingCount = r.leadership.registrar.pending.Len()
 	}
 	r.metrics.pending.Set(float64(pendingCount))
 	r.metrics.bindings.Set(float64(r.store.table.bindingCount))

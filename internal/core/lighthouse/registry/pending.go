@@ -72,13 +72,13 @@ func (r *registrar) addPending(batch *batch, request *Request, binding *Binding,
 	}
 	batch.requests = append(batch.requests, pending)
 	batch.pendingCount++
-	r.pending[request.Identity] = pending
+	r.pending.Set(request.Identity, pending)
 }
 
 // removePending erases a committed request, whose times would date the registration beside its identity.
 func (r *registrar) removePending(pending *pendingRequest) {
 	heap.Remove(&r.timers, pending.heapIndex)
-	delete(r.pending, pending.request.Identity)
+	r.pending.Delete(pending.request.Identity)
 	batch := pending.batch
 	batch.requests[pending.batchIndex] = nil
 	batch.pendingCount--

@@ -14,7 +14,7 @@ func TestFinishedRequestKeepsNoTimeOrIdentity(t *testing.T) {
 	id := identity.ID{1}
 	l := &registrar{pending: map[identity.ID]*pendingRequest{}}
 	l.addPending(new(batch), &Request{Identity: id}, &Binding{Version: 1}, Route{})
-	pending := l.pending[id]
+	pending := l.pending.Get(id)
 	pending.addBounds(1, 0, clearBounds{own: 2, group: 3})
 	heap.Push(&l.timers, pending)
 	l.removePending(pending)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vanterra/mist/internal/core/erasable"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/timing"
@@ -46,7 +47,7 @@ type registrar struct {
 	proposalTime, lastProposalTime clock.Time
 
 	// pending has at most one request for each identity.
-	pending map[identity.ID]*pendingRequest
+	pending erasable.Map[identity.ID, *pendingRequest]
 	// batches holds, by entry index, the batches that have a pending request.
 	batches     map[uint64]*batch
 	uncommitted []*batch
@@ -60,7 +61,7 @@ type registrar struct {
 func newRegistrar(now clock.Time, group *group, scheduler *scheduler, usage *usageLog, mover *mover, handleResult func(clock.Time, *Result)) *registrar {
 	r := &registrar{
 		group: group, table: group.store.table, scheduler: scheduler, usage: usage, mover: mover, handleResult: handleResult,
-		proposalTime: distantPast, lastProposalTime: distantPast, pending: map[identity.ID]*pendingRequest{}, batches: map[uint64]*batch{},
+		proposalTime: distantPast, lastProposalTime: distantPast, batches: map[uint64]*batch{},
 	}
 	// Every lease of an earlier term was requested before this election ended.
 	for memberIndex := range memberCount {
@@ -75,7 +76,7 @@ func (r *registrar) hasRoom(isUrgent bool) bool {
 	if !isUrgent {
 		count += pipelineCount
 	}
-	return count+len(r.refusals) < maxQueuedCount && count+len(r.pending) < maxPendingCount
+	return count+len(r.refusals) < maxQueuedCount && count+r.pending.Len() < maxPendingCount
 }
 
 func (r *registrar) getServiceInterval(now clock.Time) time.Duration {
@@ -89,7 +90,7 @@ func (r *registrar) getServiceInterval(now clock.Time) time.Duration {
 // enqueue returns false if the table has no room for a new identity.
 func (r *registrar) enqueue(request *Request) bool {
 	binding, _, found := r.table.lookup(&request.Identity)
-	if !found && r.table.getRowCount()+len(r.pending)+len(r.queue) >= maxBindingCount {
+	if !found && r.table.getRowCount()+r.pending.Len()+len(r.queue) >= maxBindingCount {
 		return false
 	}
 	if binding.Incarnation != request.Incarnation {
@@ -146,7 +147,7 @@ func (r *registrar) evaluateRequest(now clock.Time, request *Request, batch *bat
 	if !r.mover.mayEvaluate(&request.Identity) {
 		return true // The retransmission is referred to the slot's next owner.
 	}
-	pending := r.pending[request.Identity]
+	pending := r.pending.Get(request.Identity)
 	if pending != nil && pending.isRepeatedBy(request) {
 		pending.request = *request
 		if pending.isCommitted {
