@@ -127,6 +127,9 @@ func (l *Limiter) Admit(now clock.Time, delay time.Duration, request Request) bo
 	}
 	l.interval.admittedCost += request.Cost
 	l.usage.add(request)
+	if !l.IsLimiting() {
+		l.usage.sources[request.Source] = 0 // At a portal, Source is a hash of the phone's address.
+	}
 	return true
 }
 

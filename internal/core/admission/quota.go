@@ -118,11 +118,15 @@ const (
 
 // Check counts one frame against SenderLimits.
 func (q *Quota) Check(now clock.Time, key uint64, class node.Class) Verdict {
-	count, limit := q.incrementCounter(now, key*countersPerKey+uint64(class)), SenderLimits[class]
+	return GetVerdict(class, q.incrementCounter(now, key*countersPerKey+uint64(class))-SenderLimits[class])
+}
+
+// GetVerdict decides on a frame of class that takes its sender excessCount frames beyond its quota.
+func GetVerdict(class node.Class, excessCount int) Verdict {
 	switch {
-	case count <= limit:
+	case excessCount <= 0:
 		return Accept
-	case count <= 2*limit && class >= node.ClassRegister:
+	case excessCount <= SenderLimits[class] && class >= node.ClassRegister:
 		return Refuse
 	default:
 		return Drop

@@ -32,6 +32,25 @@ type attachment struct {
 	isUnproven bool
 	// repairNumber is the index in the repairTable plus one, or zero.
 	repairNumber uint32
+	quota        frameQuota
+}
+
+// removeSourceHash returns from as an attachment stores it. In place of a WebSocket's IP, the driver passes the byte 1,
+// a hash of the phone's address and the connection's name. That hash must not outlast the connection.
+func removeSourceHash(from access.Endpoint) access.Endpoint {
+	if from.Transport == access.TransportWebSocket && from.IP[0] == 1 {
+		from.IP[1] = 0
+	}
+	return from
+}
+
+// RemoveAttachments erases the attachments for whose endpoints shouldRemove returns true.
+func (p *Portal) RemoveAttachments(shouldRemove func(endpoint *access.Endpoint) bool) {
+	for entry := range p.attachments.visitBatch(0, 1) {
+		if shouldRemove(&entry.endpoint) {
+			p.removeAttachment(entry)
+		}
+	}
 }
 
 // VisitEndpoints yields the endpoint of each attachment, and whether the attachment is registered. A

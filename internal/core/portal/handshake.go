@@ -59,9 +59,12 @@ func (p *Portal) handleInitiation(now clock.Time, from access.Endpoint, initiati
 		p.Metrics.CountDrop("invalid_handshake")
 		return
 	}
-	p.attachments.insertEntry(&attachment{
-		session: session, delivery: delivery, endpoint: from, remainingSweeps: p.countSweeps(now, timing.InitialLeaseDuration), isUnproven: isUnproven,
-	})
+	entry := attachment{
+		session: session, delivery: delivery, endpoint: removeSourceHash(from),
+		remainingSweeps: p.countSweeps(now, timing.InitialLeaseDuration), isUnproven: isUnproven,
+	}
+	entry.quota.refill(p.Random.Uint64())
+	p.attachments.insertEntry(&entry)
 	p.socket.SendPacket(from, response)
 }
 

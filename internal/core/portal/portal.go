@@ -59,7 +59,9 @@ type Portal struct {
 	// spineDelay is the smoothed wire.Down.Delay, as of spineDelayTime.
 	spineDelay     time.Duration
 	spineDelayTime clock.Time
+	// quota counts only handshakes. Each attachment has a frameQuota, whose window ends at quotaWindowEnd unless that is zero.
 	quota          admission.Quota
+	quotaWindowEnd clock.Time
 	throttle       admission.Throttle
 	loginBacklog   admission.BacklogReport
 	yield          admission.Yield
@@ -139,7 +141,7 @@ func (p *Portal) Advance(now clock.Time) (clock.Time, error) {
 		Isolated: !ready || p.unreachableSpines == health.AllGroups, Draining: p.draining, UnreachableSpines: p.unreachableSpines,
 		ClockEpoch: p.clockEpoch.number,
 	}
-	next = min(next, p.sweepTime, p.health.Timer, p.advanceRepairs(now), p.announceAdvice(now, advice))
+	next = min(next, p.sweepTime, p.health.Timer, p.advanceQuotas(now), p.advanceRepairs(now), p.announceAdvice(now, advice))
 	if p.getSpineDelay(now) == 0 {
 		p.spineDelay, p.spineDelayTime = 0, 0 // The time dates the last frame.
 	}

@@ -253,7 +253,7 @@ func TestRepairLeavesNoTraceInTheAttachment(t *testing.T) {
 		f.advance(timing.RepairTick)
 	}
 	require.Len(t, f.sent, 1+5, "the keepalive's reply, and five copies of the unacknowledged frame")
-	expected.session = entry.session // Its counters started at random values.
+	expected.session, expected.quota = entry.session, entry.quota // Their counters started at random values.
 	require.Equal(t, expected, *entry)
 	require.Zero(t, f.repairs.repairs[:1][0])
 	require.Zero(t, [...][len(f.output)]byte{f.received, f.plaintext, f.output})
@@ -264,6 +264,12 @@ func TestFloodingAttachmentIsRefusedAndThenIgnored(t *testing.T) {
 	flooder, neighbor := f.attach(), f.attach()
 	for class := node.ClassInCall; class < node.ClassCount; class++ {
 		limit, refusalCount := admission.SenderLimits[class], 0
+		for range limit + 3*maxNoiseTerm {
+			f.sendFrame(flooder, class)
+		}
+		require.InDelta(t, limit+maxNoiseTerm, len(f.network.TakeSent()), maxNoiseTerm, "the first window of a flood has noise")
+		f.advance(timing.QuotaWindow)
+		f.sent = nil
 		for range 3 * limit {
 			if packet := f.sendFrame(flooder, class); packet.Kind != 0 {
 				require.Equal(t, wire.ReasonOverload, f.openRefusal(flooder, packet).Reason)

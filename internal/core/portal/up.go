@@ -28,9 +28,9 @@ func (p *Portal) handleData(now clock.Time, from access.Endpoint, packet *access
 		entry.isUnproven = false
 		p.quota.RefundRequest(unprovenHandshakeKey)
 	}
-	hasMoved := incoming.IsNewest && from != entry.endpoint
+	hasMoved := incoming.IsNewest && removeSourceHash(from) != entry.endpoint
 	if hasMoved {
-		entry.endpoint = from
+		entry.endpoint = removeSourceHash(from)
 	}
 	if incoming.FollowsGap {
 		p.scheduleGapExpiry(now, entry)
@@ -46,7 +46,11 @@ func (p *Portal) handleData(now clock.Time, from access.Endpoint, packet *access
 		return
 	case request.Kind == access.MessageEmpty:
 		return
-	case request.Kind == access.MessageFrame && !request.Flags.Has(wire.FlagBestEffort):
+	case request.Kind != access.MessageFrame || request.Flags.Has(wire.FlagBestEffort):
+	case request.Flags.Has(wire.FlagRetransmission) && request.Class != node.ClassInvite && entry.repairNumber == 0:
+		// A phone retransmits for minutes, and the repair of each delayed acknowledgment would name its attachment.
+		p.sendReply(now, entry, &access.Reply{Kind: access.MessageEmpty})
+	default:
 		p.scheduleAcknowledgment(now, entry)
 	}
 	if request.Lease.Seconds != 0 {
@@ -55,13 +59,13 @@ func (p *Portal) handleData(now clock.Time, from access.Endpoint, packet *access
 	// The quota would show for seconds which phones test their NAT, which they do soon after a wake. Like a probe,
 	// these requests cost no more than a reply of their own size.
 	if request.Kind == access.MessageKeepalive || request.Kind == access.MessageLease || request.Kind == access.MessageMappingTest {
-		p.handleRequest(now, entry, &request, hasMoved)
+		p.handleRequest(now, from, entry, &request, hasMoved)
 		return
 	}
 
-	switch p.quota.Check(now, entry.delivery, request.Class) {
+	switch p.chargeQuota(now, entry, request.Class) {
 	case admission.Accept:
-		p.handleRequest(now, entry, &request, hasMoved)
+		p.handleRequest(now, from, entry, &request, hasMoved)
 	case admission.Refuse:
 		p.refuse(now, entry, &request, admission.QuotaRefusal, "attachment_quota")
 	case admission.Drop:
@@ -69,11 +73,11 @@ func (p *Portal) handleData(now clock.Time, from access.Endpoint, packet *access
 	}
 }
 
-func (p *Portal) handleRequest(now clock.Time, entry *attachment, request *access.Request, hasMoved bool) {
+func (p *Portal) handleRequest(now clock.Time, from access.Endpoint, entry *attachment, request *access.Request, hasMoved bool) {
 	reply := access.Reply{Kind: request.Kind, DirectoryVersion: p.directoryVersion}
 	switch request.Kind {
 	case access.MessageFrame:
-		p.forwardUp(now, entry, request)
+		p.forwardUp(now, from, entry, request)
 	case access.MessageKeepalive:
 		reply.Echo, reply.PortalTime, reply.HasMoved = request.Echo, now, hasMoved
 		p.sendReply(now, entry, &reply)
@@ -93,7 +97,7 @@ func (p *Portal) handleRequest(now clock.Time, entry *attachment, request *acces
 	}
 }
 
-func (p *Portal) forwardUp(now clock.Time, entry *attachment, request *access.Request) {
+func (p *Portal) forwardUp(now clock.Time, from access.Endpoint, entry *attachment, request *access.Request) {
 	if request.Deadline <= now {
 		p.Metrics.CountDrop("expired_request")
 		return
@@ -111,7 +115,7 @@ func (p *Portal) forwardUp(now clock.Time, entry *attachment, request *access.Re
 		return
 	}
 	if request.Class != node.ClassInCall {
-		if refusal, admitted := p.admit(now, entry.endpoint, frameRequests[request.Class], request.Tag); !admitted {
+		if refusal, admitted := p.admit(now, from, frameRequests[request.Class], request.Tag); !admitted {
 			p.refuse(now, entry, request, refusal, "portal_overload")
 			return
 		}

@@ -27,7 +27,7 @@ type connection struct {
 	// nonce tells the users of one descriptor apart, and fixes when the sweeps serve the connection.
 	nonce   uint32
 	backlog erasure.Buffer
-	// hasFailed reports that the stream has lost output. The next read closes the connection.
+	// hasFailed reports that the stream has lost output or timed out. The next read or sweep closes the connection.
 	hasFailed bool
 	// isRenewalDue reports that the periodic renewal has yet to find the socket idle.
 	isRenewalDue bool
@@ -46,6 +46,8 @@ func (c *connection) getEndpoint() access.Endpoint {
 	binary.BigEndian.PutUint32(endpoint.IP[12:], uint32(c.descriptor))
 	return endpoint
 }
+
+func getNonce(endpoint *access.Endpoint) uint32 { return binary.BigEndian.Uint32(endpoint.IP[8:]) }
 
 func getDescriptor(endpoint *access.Endpoint) int {
 	return int(binary.BigEndian.Uint32(endpoint.IP[12:]))
@@ -79,7 +81,7 @@ func (c *connection) writeOutput(data []byte) {
 	if err != nil || c.backlog.Len() > maxBacklog {
 		// The session may be in use further up the stack. The shutdown makes the socket readable.
 		c.hasFailed = true
-		_ = unix.Shutdown(c.descriptor, unix.SHUT_RDWR)
+		_ = unix.Shutdown(c.descriptor, unix.SHUT_RD)
 	}
 }
 
@@ -102,5 +104,8 @@ func (c *connection) advanceTimers() bool {
 	if c.isAttached {
 		c.unattachedSilence = 0
 	}
-	return c.unerasedSilence <= timing.KeyUpdateTimeout && c.unattachedSilence <= timing.UnattachedWebSocketTimeout
+	return c.unattachedSilence <= timing.UnattachedWebSocketTimeout
 }
+
+// isKeyUpdateOverdue reports whether the connection still shows its traffic, and must not survive the next sweep.
+func (c *connection) isKeyUpdateOverdue() bool { return c.unerasedSilence >= timing.KeyUpdateTimeout }

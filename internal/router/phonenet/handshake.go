@@ -37,7 +37,6 @@ func (h *handshake) establishSession(certificate *tls.Certificate, adopt func(es
 	defer h.socket.Close()
 	session, err := wss.Handshake(h.ctx, h.socket, certificate, h)
 	if err != nil {
-		_ = useDescriptor(h.socket, disableLingerIfSilent)
 		return err
 	}
 	defer func() { *session = wss.Session{} }()
@@ -45,16 +44,6 @@ func (h *handshake) establishSession(certificate *tls.Certificate, adopt func(es
 		adopt(establishedSocket{descriptor, session, h.source})
 		return nil
 	})
-}
-
-// disableLingerIfSilent makes close discard a socket that has received no data. Its peer's address may be forged, and
-// the kernel would retransmit a FIN to it for minutes.
-func disableLingerIfSilent(descriptor int) error {
-	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err != nil || info.Bytes_received > 0 {
-		return err
-	}
-	return unix.SetsockoptLinger(descriptor, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
 }
 
 // Acquire fails if the phone has given up meanwhile, as it does when another portal answers its probe.

@@ -47,8 +47,12 @@ func listenTCP(address netip.AddrPort, prepare func(descriptor int) error) (file
 }
 
 // configureSocket sets the options of a connection, which an accepted one inherits from the listener.
+//
+// A linger time of zero makes every close a reset. After an orderly close the kernel would keep the phone's address for
+// minutes, with the unacknowledged bytes and a timer that dates the close.
 func configureSocket(descriptor int) error {
 	return errors.Join(poll.EnableTimestamps(descriptor), unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1),
+		unix.SetsockoptLinger(descriptor, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1}),
 		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_SNDBUF, sendBufferSize),
 		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, receiveWindowSize))
 }

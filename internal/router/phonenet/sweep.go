@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/vanterra/mist/internal/protocol/location/access"
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
@@ -77,7 +78,26 @@ func (w *webSockets) runSweep(ctx context.Context) {
 	}
 }
 
+// failOverdueConnections makes the sweep close the connections whose key updates are overdue, and removes their attachments. A
+// call to a silent phone causes that timeout, so an attachment without a connection would show the callee's portal.
+func (w *webSockets) failOverdueConnections() {
+	hasOverdueConnection := false
+	for c := range w.visitConnections {
+		if c.isKeyUpdateOverdue() {
+			w.metrics.CountDrop("websocket_timed_out")
+			c.hasFailed, hasOverdueConnection = true, true
+		}
+	}
+	if hasOverdueConnection {
+		w.core.RemoveAttachments(func(endpoint *access.Endpoint) bool {
+			c := w.findConnection(endpoint)
+			return c != nil && c.isKeyUpdateOverdue()
+		})
+	}
+}
+
 func (w *webSockets) startSweep() {
+	w.failOverdueConnections()
 	s := &w.sweep
 	s.buffer = s.buffer[:0]
 	for c := range w.visitConnections {

@@ -132,7 +132,7 @@ func (w *webSockets) closeConnection(c *connection) {
 // findConnection returns nil if endpoint is no open WebSocket.
 func (w *webSockets) findConnection(endpoint *access.Endpoint) *connection {
 	if endpoint.Transport == access.TransportWebSocket {
-		if c := w.getSlot(getDescriptor(endpoint)); c.getEndpoint() == *endpoint {
+		if c := w.getSlot(getDescriptor(endpoint)); c.nonce == getNonce(endpoint) {
 			return c
 		}
 	}

@@ -3,6 +3,7 @@ package phonenet
 import (
 	"context"
 	"crypto/tls"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -60,6 +61,10 @@ func (p *testPortal) VisitEndpoints(yield func(*access.Endpoint, bool) bool) {
 	for endpoint, isRegistered := range p.attachments {
 		yield(&endpoint, isRegistered)
 	}
+}
+
+func (p *testPortal) RemoveAttachments(shouldRemove func(*access.Endpoint) bool) {
+	maps.DeleteFunc(p.attachments, func(endpoint access.Endpoint, _ bool) bool { return shouldRemove(&endpoint) })
 }
 
 func startPortal(t *testing.T, maxConnectionCount int) *testPortal {

@@ -1,0 +1,73 @@
+package portal
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/mist/internal/core/admission"
+	"github.com/vanterra/mist/internal/core/node"
+	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/location/access"
+	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/wire"
+)
+
+func (f *fixture) sendRetransmission(phone *testPhone, from access.Endpoint, class node.Class) access.Packet {
+	request := access.Request{Kind: access.MessageFrame, Class: class, Flags: wire.FlagRetransmission, Deadline: clock.Never, Payload: make([]byte, 100)}
+	return f.exchange(from, phone.session.Seal(nil, request.Append(nil)))
+}
+
+func TestRetransmissionCreatesNoStateThatNamesItsSender(t *testing.T) {
+	for _, class := range []node.Class{node.ClassInCall, node.ClassRegister} {
+		var limiters []admission.Limiter
+		for _, from := range []access.Endpoint{phoneEndpoint, otherEndpoint} {
+			f := newFixture(t)
+			phone := f.attach()
+			f.advance(timing.AdmissionMemory)
+			acknowledgment := f.sendRetransmission(phone, from, class)
+			f.network.TakeOne(t)
+			require.Zero(t, f.quota)
+			require.Empty(t, f.repairs.repairs)
+			require.Equal(t, access.MessageEmpty, f.openReply(phone, acknowledgment).Kind)
+			limiters = append(limiters, *f.relayGate.Limiter)
+		}
+		require.Equal(t, limiters[0], limiters[1])
+	}
+}
+
+func TestQuotaOfARetransmittingPhoneIsDistributedLikeAnIdleOne(t *testing.T) {
+	const windowCount = 4000
+	f := newFixture(t)
+	sender, idle := f.attach(), f.attach()
+	getQuota := func(phone *testPhone) int16 {
+		f.sendRequest(phone, &access.Request{Kind: access.MessageLease, Lease: access.Lease{Seconds: 60}})
+		return f.attachments.findByID(phone.session.ID).quota[node.ClassRegister]
+	}
+	lowerCount, belowLimitCount := 0, 0
+	for range windowCount {
+		f.advance(timing.QuotaWindow)
+		f.sendRetransmission(sender, phoneEndpoint, node.ClassRegister)
+		f.network.TakeOne(t)
+		if getQuota(sender) < getQuota(idle) {
+			lowerCount++
+		}
+		if int(getQuota(sender)) < admission.SenderLimits[node.ClassRegister] {
+			belowLimitCount++
+		}
+	}
+	require.InDelta(t, windowCount/2, lowerCount, windowCount/25)
+	require.Less(t, belowLimitCount, 10)
+}
+
+func TestWebSocketAttachmentHoldsNoHashOfTheAddress(t *testing.T) {
+	f := newFixture(t)
+	from := access.Endpoint{IP: [16]byte{0: 1, 1: 0xAB, 8: 7, 15: 9}, Transport: access.TransportWebSocket}
+	expected := access.Endpoint{IP: [16]byte{0: 1, 8: 7, 15: 9}, Transport: access.TransportWebSocket}
+	f.exchange(from, f.newInitiator().Packet.Append(nil))
+	f.sendRetransmission(f.attach(), from, node.ClassInCall)
+	f.attach()
+	require.Equal(t, 3, f.GetAttachmentCount())
+	f.RemoveAttachments(func(endpoint *access.Endpoint) bool { return *endpoint == expected })
+	require.Equal(t, 1, f.GetAttachmentCount())
+}
