@@ -48,8 +48,6 @@ type registration struct {
 	refreshAgeSeconds    uint16
 	state                State
 	isTenureAcknowledged bool
-	// isSpineGroupCommitted reports that a lighthouse has stored spineGroup, so that the next request must draw anew.
-	isSpineGroupCommitted bool
 }
 
 // resumption lets the next request omit the public-key operations of the phone-lighthouse layer.
@@ -73,6 +71,8 @@ type login struct {
 	isCommitted bool
 	// noSpineCount is the number of consecutive refusals for wire.ReasonNoSpine.
 	noSpineCount uint8
+	// isSpineGroupCommitted reports that a lighthouse has stored registration.spineGroup, so that the next request draws anew.
+	isSpineGroupCommitted bool
 	// conflictingTenure is the tenure of the first other incarnation that the login met, or zero.
 	conflictingTenure uint64
 }
@@ -199,7 +199,7 @@ func (g *registration) handleCommit(now clock.Time, reply *signaling.Registratio
 func (g *registration) handleConflict(now clock.Time, reply *signaling.RegistrationReply) {
 	g.version = reply.Version
 	isOwn := reply.Incarnation == g.incarnation
-	g.isSpineGroupCommitted = isOwn // An earlier request has committed without a reply.
+	g.login.isSpineGroupCommitted = isOwn // An earlier request has committed without a reply.
 	if !isOwn && g.state == StateLoggingOut {
 		g.handleLogoutConflict(now, reply)
 		return
@@ -265,7 +265,7 @@ func (g *registration) adoptBinding(now clock.Time, reply *signaling.Registratio
 		g.login.startTime = now
 	}
 	wasUnreachable := !g.phone.visit.isReachable() || g.binding.spineGroup != r.route.spineGroup
-	r.isCommitted, r.previous, g.binding, g.isSpineGroupCommitted = true, g.binding, r.route, true
+	r.isCommitted, r.previous, g.binding, g.login.isSpineGroupCommitted = true, g.binding, r.route, true
 	r.timer = now.Add(g.phone.host.drawInterval(timing.FenceSchedule, 1))
 	g.version, g.heldVersion, g.tenure, g.login.isCommitted = reply.Version, reply.Version, reply.Tenure, true
 	if wasUnreachable {

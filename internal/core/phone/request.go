@@ -80,7 +80,7 @@ func (g *registration) sealRequest(r *request) error {
 	if err != nil {
 		return err
 	}
-	if g.isSpineGroupCommitted {
+	if g.login.isSpineGroupCommitted {
 		g.spineGroup = 0 // An unchanged group would distinguish the replacement of a portal from a roam.
 	}
 	spine, isListed := findGroupKey(g.phone.directory.Spines, g.spineGroup)
@@ -247,6 +247,6 @@ func (g *registration) selectOtherSpineGroup() topology.GroupKey {
 		spines = slices.DeleteFunc(spines, func(spine topology.GroupKey) bool { return spine.ID == g.spineGroup })
 	}
 	spine := spines[g.phone.host.config.Random.IntN(len(spines))]
-	g.spineGroup, g.isSpineGroupCommitted = spine.ID, false
+	g.spineGroup, g.login.isSpineGroupCommitted = spine.ID, false
 	return spine
 }

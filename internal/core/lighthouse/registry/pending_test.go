@@ -12,7 +12,7 @@ import (
 // The time of a commit gives the phone's round trip to anyone who knows when its login began.
 func TestFinishedRequestKeepsNoTimeOrIdentity(t *testing.T) {
 	id := identity.ID{1}
-	l := &registrar{pending: map[identity.ID]*pendingRequest{}}
+	l := &registrar{}
 	l.addPending(new(batch), &Request{Identity: id}, &Binding{Version: 1}, Route{})
 	pending := l.pending.Get(id)
 	pending.addBounds(1, 0, clearBounds{own: 2, group: 3})
