@@ -57,7 +57,8 @@ func (p *Phone) getLoginOrigin() loginOrigin {
 }
 
 // Login makes the identity reachable at this device, and displaces any other device. It returns when
-// the network has acknowledged that. It fails with ErrSuperseded if another device logs in at the same moment.
+// the network has acknowledged that. It fails with ErrSuperseded if another device logs in, restarts or
+// suspends at the same moment; calling it again is safe.
 //
 // If ctx ends first, the phone sends nothing more that could displace a device, and is as it was before. There are
 // two exceptions, in which it continues as for [Phone.Resume] and its status shows the result: it has a push
