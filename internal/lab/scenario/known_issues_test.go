@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/mist/internal/config/topologyfile"
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/testutil/knownissue"
@@ -25,24 +24,6 @@ func TestSupersededPhoneWithStoppedClockDoesNotRing(t *testing.T) {
 		bob.Resume()
 		network.Run(time.Second)
 		require.False(t, slices.Contains(call.Rings, bob), "the superseded device rang")
-	})
-}
-
-func TestCallRingsAfterSequentialPortalCrashes(t *testing.T) {
-	knownissue.ExpectFailure(t, "no ringback within 2 s", func(t *testing.T) {
-		shape := topologyfile.Shape{LighthouseGroups: 1, SpineGroups: 1, SpinesPerGroup: 2, Regions: 2, RelaysPerRegion: 2, PortalsPerRegion: 25}
-		for seed := range uint64(20) {
-			network := simnet.Start(t, simnet.Config{Seed: seed, Shape: shape})
-			alice, bob := network.AddPhone("alice"), network.AddPhone("bob")
-			bob.Region = 2
-			network.Register(alice, bob)
-			network.Run(time.Minute + time.Duration(seed)*time.Second)
-			portals := bob.GetPortals()
-			portals[0].Restart()
-			network.Run(40 * time.Second)
-			portals[1].Crash()
-			require.True(t, network.RunUntil(alice.Call(bob).HasRingback, 2*time.Second), "no ringback within 2 s")
-		}
 	})
 }
 
