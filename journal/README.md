@@ -113,3 +113,86 @@ describes the code of its time, so its package paths and figures may be outdated
 - [Wide-area links in the simulator](link-emulation.md)
 - [Faults from outside, without root](cluster-faults.md)
 - [Tests on a busy machine](flaky-tests.md)
+
+## Bugs
+
+- [Open: abandoned long invite](bug-abandoned-long-invite.md)
+- [A killed writer left a temporary file with old keys](bug-abandoned-temporary-files.md)
+- [Open: answer waits for evicted attempt](bug-answer-waits-for-evicted-attempt.md)
+- [One 429 delayed the push of a later call](bug-backoff-drains-push-limit.md)
+- [`MistBindingsLost` was muted for 25 hours after a move](bug-binding-loss-alert-muted.md)
+- [Open: blocked caller rings](bug-blocked-caller-rings.md)
+- [A blocked log stopped a router](bug-blocked-log.md)
+- [Open: blocked stdout ignores signals](bug-blocked-stdout-ignores-signals.md)
+- [Open: cancel hides missed call](bug-cancel-hides-missed-call.md)
+- [Open: candidate batch](bug-candidate-batch.md)
+- [Open: daily wake never renews](bug-daily-wake-never-renews.md)
+- [Open: damaged checkpoint](bug-damaged-checkpoint.md)
+- [A damaged `issuer.db` crashed `serve` and `recover`](bug-damaged-issuer-database.md)
+- [Open: denial of service](bug-denial-of-service.md)
+- [Open: detour counts as isolation](bug-detour-counts-as-isolation.md)
+- [Open: dial fails during wake](bug-dial-fails-during-wake.md)
+- [Open: disk from before data loss](bug-disk-from-before-data-loss.md)
+- [Open: displaced device restores itself](bug-displaced-device-restores-itself.md)
+- [Open: displaced device stays online](bug-displaced-device-stays-online.md)
+- [Open: ended attempt rings](bug-ended-attempt-rings.md)
+- [A failed Login displaced another device later](bug-failed-login-takes-over-later.md)
+- [A failed Resume dropped a pending logout](bug-failed-resume-drops-logout.md)
+- [One byte turned the address filter off](bug-filter-fails-open.md)
+- [Frequent publications kept old directories valid for new phones](bug-frequent-publications-keep-old-directories.md)
+- [Open: full uplink gives timeout](bug-full-uplink-gives-timeout.md)
+- [Open: gateway drops connected call](bug-gateway-drops-connected-call.md)
+- [Open: gateway offer answer errors](bug-gateway-offer-answer-errors.md)
+- [Open: hangup lost at suspend](bug-hangup-lost-at-suspend.md)
+- [SIGHUP ended programs without their shutdown](bug-hangup-signal.md)
+- [Open: interrupted wake loses call](bug-interrupted-wake-loses-call.md)
+- [Open: isolated portal is ready](bug-isolated-portal-is-ready.md)
+- [A restored snapshot of the issuer's disk makes spent codes valid (open)](bug-issuer-disk-snapshot.md)
+- [Open: json console commands](bug-json-console-commands.md)
+- [Open: killed phone loses call](bug-killed-phone-loses-call.md)
+- [A lighthouse showed the identities of a stopped portal](bug-lighthouse-shows-stopped-portal.md)
+- [A link stayed throttled on a longer, lossy route](bug-link-stays-throttled.md)
+- [A Login that timed out in its fence left both devices offline](bug-login-cancelled-in-fence.md)
+- [Open: login loses to old device](bug-login-loses-to-old-device.md)
+- [Open: login reverted after move](bug-login-reverted-after-move.md)
+- [A call can cause no push, or two (open)](bug-missing-and-extra-pushes.md)
+- [Open: move stalls on cut link](bug-move-stalls-on-cut-link.md)
+- [Open: moved suspended phone](bug-moved-suspended-phone.md)
+- [Open: nat shortens timeout](bug-nat-shortens-timeout.md)
+- [A new identity registered as the wiped one](bug-new-identity-adopts-wiped-state.md)
+- [A lighthouse with an outdated revocation list serves revoked members (open)](bug-outdated-revocation-list.md)
+- [Open: passphrase keeps record key](bug-passphrase-keeps-record-key.md)
+- [Open: portal loss shows in log](bug-portal-loss-shows-in-log.md)
+- [Open: profile keeps ring times](bug-profile-keeps-ring-times.md)
+- [Open: quoted contact parameters](bug-quoted-contact-parameters.md)
+- [`authority recover` forgot the revocation of a removed router](bug-recovery-forgets-revoked-routers.md)
+- [Open: recovery hides server changes](bug-recovery-hides-server-changes.md)
+- [Open: recovery keeps stale floor](bug-recovery-keeps-stale-floor.md)
+- [`authority recover` brought back seized issuer and push keys](bug-recovery-restores-service-keys.md)
+- [A repeated `publish` omitted the files of the failed one](bug-repeated-publication-omits-files.md)
+- [Memberships of a retired authority key kept working](bug-retired-authority-key-resumes.md)
+- [Retransmissions marked a phone at its portal](bug-retransmissions-mark-phone.md)
+- [Open: ring outlasts gateway](bug-ring-outlasts-gateway.md)
+- [A ringback left before the application had the call](bug-ringback-before-queue.md)
+- [A router that joins during a key rotation lacks the outgoing key (open)](bug-router-joins-during-rotation.md)
+- [Open: rung call shown as missed](bug-rung-call-shown-as-missed.md)
+- [Open: sdp fragment skips filter](bug-sdp-fragment-skips-filter.md)
+- [Open: secret in json log](bug-secret-in-json-log.md)
+- [Seized keys outlast `sign`, and a rollback passes after 256 versions (open)](bug-seized-keys-outlast-sign-and-lineage.md)
+- [Calls ring late after a phone's two portals crash in turn](bug-sequential-portal-crashes.md)
+- [A call to a silent WebSocket phone marked its socket](bug-silent-websocket-marks-callee.md)
+- [Open: slow clock lowers version floor](bug-slow-clock-lowers-version-floor.md)
+- [Open: slow clock prevents renewal](bug-slow-clock-prevents-renewal.md)
+- [Open: snapshot never ends](bug-snapshot-never-ends.md)
+- [Open: softphone rings twice](bug-softphone-rings-twice.md)
+- [Open: stale nat flow](bug-stale-nat-flow.md)
+- [Open: starved routers drop hangups](bug-starved-routers-drop-hangups.md)
+- [Open: stopped clocks](bug-stopped-clocks.md)
+- [Writes and wipes did not follow symbolic links](bug-symbolic-link-not-followed.md)
+- [Open: traceable websockets](bug-traceable-websockets.md)
+- [Open: truncated gateway state](bug-truncated-gateway-state.md)
+- [Open: turn allocation mismatch](bug-turn-allocation-mismatch.md)
+- [Open: udp read error](bug-udp-read-error.md)
+- [A write beside a wipe brought the contacts back](bug-wipe-races-with-write.md)
+- [A wipe left the private key of a killed import](bug-wipe-refuses-interrupted-import.md)
+- [Open: witness crash](bug-witness-crash.md)
