@@ -182,9 +182,9 @@ func (p *Phone) handleSuspended(now clock.Time, event *phone.Event) {
 	case err != nil:
 		p.abandonSuspension(fmt.Errorf("save the suspension: %w", err))
 	default:
-		p.finishSuspend(nil)
 		p.stopSearch()
-		p.closeSockets()
+		p.closeSockets() // It sends the last packets, which must precede the return of Suspend.
+		p.finishSuspend(nil)
 		p.setStatus(Status{State: StateSuspended})
 	}
 }

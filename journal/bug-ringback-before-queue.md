@@ -7,3 +7,4 @@
 - **Fix.** The SDK holds a step's packets until it has handled the events, or closes the sockets. The intermittent test is unchanged.
 - **Cost.** One copy of each packet. A packet also waits for a profile write of its own step.
 - **Test.** `TestCallIsQueuedBeforeItsRingbackIsSent` in `client` reads the queue's length inside the socket's write, so it fails every time without the fix.
+- **A regression of this fix.** `Suspend` could return before its last packets left: `TestSuspend` failed in 12 of 60 runs under load. It now returns after they are sent.
