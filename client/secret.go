@@ -46,6 +46,9 @@ func (s Secret) IsZero() bool { return s == Secret{} }
 // Format keeps the secret out of logs.
 func (Secret) Format(state fmt.State, _ rune) { fmt.Fprint(state, "[secret]") }
 
+// MarshalText keeps the secret out of structured logs, also as a field of another value.
+func (s Secret) MarshalText() ([]byte, error) { return fmt.Append(nil, s), nil }
+
 func (s Secret) parse() (age.Recipient, age.Identity, error) {
 	switch {
 	case s.IsZero():

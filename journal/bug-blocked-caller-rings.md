@@ -1,8 +1,16 @@
-# Open: blocked caller rings
+# A blocked caller rang while the contacts were unreadable
 
-- **Found by** an independent tester of the SDK (a model).
-- **Trigger.** `Storage` fails after `SetBlocked`.
-- **Symptom.** A blocked caller rings.
-- **Cause, by reading.** An unreadable contact book blocks nobody.
-- **Fix.** None yet.
-- **Test.** None yet.
+**Found by.** An independent tester of the SDK (a model).
+
+**Symptom.** A blocked caller rang a phone whose profile had just been wiped, or whose `Storage` failed after `SetBlocked`.
+
+**Cause.** A wiped record read as an empty book. After a read error the phone used its own last copy, which lacked the
+changes of other writers.
+
+**Fix.** Reading a record of a wiped profile gives `ErrProfileChanged`, and the phone ignores every caller while the book is
+unreadable. A shared copy would not have covered other processes.
+
+**Cost.** No call rings while the contacts cannot be read.
+
+**Tests.** `TestBlockByAnotherStoreHoldsWhileTheBookIsUnreadable` in `contacts`, and `TestWipedRecordIsNotReportedAsMissing`
+in `client`.

@@ -1,8 +1,13 @@
-# Open: secret in json log
+# A Secret appeared in a JSON log
 
-- **Found by** an independent tester of the SDK (a model).
-- **Trigger.** An application logs a `Secret` as JSON.
-- **Symptom.** The log has the passphrase.
-- **Cause, by reading.** The type hides its value only from text formatting.
-- **Fix.** None yet.
-- **Test.** None yet.
+**Found by.** An independent tester of the SDK (a model).
+
+**Symptom.** slog's JSON handler wrote the passphrase.
+
+**Cause.** `Secret` hid itself only from package `fmt`.
+
+**Fix.** It also implements `encoding.TextMarshaler`. `slog.LogValuer` would not cover a `Secret` inside `ProfileOptions`.
+
+**Cost.** An application cannot store a `Secret` with `json.Marshal`. It must store the field itself.
+
+**Test.** `TestSecretStaysOutOfJSONLogs` in `client`.

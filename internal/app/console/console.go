@@ -106,6 +106,10 @@ func Run(ctx context.Context, config Config, input LineReader) error {
 		}
 	}
 	err := s.Phone.Close()
+	cancel()
+	for s.pendingCount > 0 {
+		s.finishCommand(<-s.results)
+	}
 	s.reportCalls()
 	return errors.Join(exitErr, err)
 }
@@ -136,17 +140,12 @@ const maxPendingCount = 16
 var errPending = errors.New("the command is in progress")
 
 // runInBackground runs the part of a command that waits for the network.
-func (s *session) runInBackground(ctx context.Context, request *request, operation func() error) error {
+func (s *session) runInBackground(_ context.Context, request *request, operation func() error) error {
 	if s.pendingCount == maxPendingCount {
 		return errors.New("too many commands are waiting for the network")
 	}
 	s.pendingCount++
-	s.goroutines.Go(func() {
-		select {
-		case s.results <- result{request, operation()}:
-		case <-ctx.Done():
-		}
-	})
+	s.goroutines.Go(func() { s.results <- result{request, operation()} })
 	return errPending
 }
 

@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"unicode"
 
@@ -79,7 +81,45 @@ func parseJSON(line string) (*request, error) {
 	if decoder.InputOffset() != int64(len(line)) {
 		return decoded, errors.New("invalid command: text follows the JSON object")
 	}
-	return decoded, nil
+	return decoded, checkFields(decoded.Command, line)
+}
+
+// commandFields lists the JSON fields of each command, besides "command" and "id".
+var commandFields = map[string][]string{
+	"call":     {"peer", "withhold", "description", "timeout"},
+	"answer":   {"call", "description"},
+	"reject":   {"call"},
+	"cancel":   {"call"},
+	"hangup":   {"call"},
+	"update":   {"call", "description"},
+	"add":      {"name", "address"},
+	"remove":   {"name"},
+	"block":    {"peer"},
+	"unblock":  {"peer"},
+	"withheld": {"policy"},
+	"callers":  {"policy"},
+	"roam":     {"region"},
+	"suspend":  {"endpoint", "p256dh", "auth"},
+}
+
+// checkFields refuses a value in another command's field. The command would otherwise act on its default, such as
+// the last caller.
+func checkFields(commandName, line string) error {
+	if _, err := findCommand(commandName); err != nil {
+		return err
+	}
+	var fields map[string]json.RawMessage
+	if err := json.Unmarshal([]byte(line), &fields); err != nil {
+		return fmt.Errorf("invalid command: %w", err)
+	}
+	expected := append([]string{"command", "id"}, commandFields[commandName]...)
+	for _, name := range slices.Sorted(maps.Keys(fields)) {
+		isZero := slices.Contains([]string{"null", `""`, "0", "false"}, string(fields[name]))
+		if !isZero && !slices.Contains(expected, strings.ToLower(name)) {
+			return fmt.Errorf("%s has no field %s; its fields are %s", commandName, safetext.Quote(name), strings.Join(expected, ", "))
+		}
+	}
+	return nil
 }
 
 func parseText(line string) (*request, error) {

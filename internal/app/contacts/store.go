@@ -41,7 +41,7 @@ func Open(profile *client.Profile) (*Store, error) {
 }
 
 // GetBook returns the current contents, which the caller must not modify. While the file is unreadable
-// it returns the previous ones, so that blocked callers stay blocked.
+// it returns the previous ones.
 func (s *Store) GetBook() *Book {
 	if book, err := s.readBook(); err == nil {
 		s.lastBook.Store(book)
@@ -49,8 +49,16 @@ func (s *Store) GetBook() *Book {
 	return s.lastBook.Load()
 }
 
-// ScreenCall applies [Book.ScreenCall] to the current contents.
-func (s *Store) ScreenCall(caller client.Peer) client.Verdict { return s.GetBook().ScreenCall(caller) }
+// ScreenCall applies [Book.ScreenCall] to the current contents. While the file is unreadable it ignores every
+// caller, because another Store may have added a block since the last read.
+func (s *Store) ScreenCall(caller client.Peer) client.Verdict {
+	book, err := s.readBook()
+	if err != nil {
+		return client.VerdictIgnore
+	}
+	s.lastBook.Store(book)
+	return book.ScreenCall(caller)
+}
 
 // Edit applies change to the file atomically. It writes nothing if change fails.
 func (s *Store) Edit(change func(book *Book) error) (err error) {
