@@ -1,8 +1,7 @@
 # Open: move stalls on cut link
 
-- **Found by** an independent tester of the registry (a model).
-- **Trigger.** One link of a leader is cut during a move of slots.
-- **Symptom.** The move stalls, and some users cannot log in or be called.
-- **Cause, by reading.** A move counts spines, not spine groups, and takes no detour.
-- **Fix.** None yet.
-- **Test.** None yet.
+- **Found by** an independent tester of the registry, and a review of the journal (models).
+- **Symptom.** No slot moves while the target's leader lacks a link to one spine, or to the source's leader.
+- **Cause.** The target waited until it reached as many spines as the source. A move's messages take no detour.
+- **Fix.** The target counts spine groups. The link between the leaders has no fix yet.
+- **Tests.** `TestMoveEndsWhileTheTargetLeaderLacksOneSpine`, and `TestMoveEndsWhileTheLeadersHaveNoLink`, which is expected to fail.

@@ -1,8 +1,13 @@
-# Open: recovery keeps stale floor
+# A forced recovery waited for a failed member
 
-- **Found by** an independent tester of the registry (a model).
-- **Trigger.** `lighthouse recover` runs after the absent member ran briefly.
-- **Symptom.** The group does not resume.
-- **Cause, by reading.** The second member keeps that member's report as its floor.
-- **Fix.** None yet.
-- **Test.** None yet.
+Found by an independent tester of the registry (a model).
+
+**Symptom.** The group did not resume if the absent member had run briefly before the recovery.
+
+**Cause.** Its report stayed part of another member's floor.
+
+**Fix.** A member drops that report when it adopts a recovery, and the forced member drops those of absent peers.
+
+**Cost and limits.** A member that has failed since its report is excluded, and needs an empty disk.
+
+**Tests.** `TestForcedRecoveryIgnoresTheReportOfAMemberThatHasFailedSince`.

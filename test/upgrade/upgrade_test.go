@@ -68,8 +68,11 @@ func completeCall(caller *localphonetest.Process, contact string, getCallee func
 }
 
 func (d *deployment) requireMembersKept(m members) {
-	d.startPhone("bob-displaced").WaitForLine(`"reason":"superseded"`)
-	d.startPhone("revoked").WaitForLine(`"reason":"denied"`)
+	for profile, reason := range map[string]string{"bob-displaced": "superseded", "revoked": "denied"} {
+		refused := d.startPhone(profile)
+		refused.WaitForLine(fmt.Sprintf(`"reason":%q`, reason))
+		refused.Stop()
+	}
 	require.Equal(d.t, []string{m.aliceAddress, m.bobAddress}, []string{d.runPhone("alice", "address"), d.runPhone("bob", "address")})
 	alice, bob := d.logIn("alice"), d.logIn("bob")
 	completeCall(alice, "bob", func() *localphonetest.Process { return bob })

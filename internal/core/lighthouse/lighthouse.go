@@ -31,7 +31,6 @@ type Lighthouse struct {
 	otherMembers   []topology.RouterID
 	otherGroups    []topology.GroupID
 	slotHistory    topology.SlotHistory
-	versionFloor   uint64
 	revokedMembers map[[32]byte]bool
 	turnIssuer     turnrest.Issuer
 
@@ -69,7 +68,6 @@ func New(environment node.Environment, view *topology.View, keyring *handle.Keyr
 		Environment:  environment,
 		keyring:      keyring,
 		replica:      replica,
-		versionFloor: registry.GetVersionFloor(environment.ReadWallClock()),
 		heldInvites:  newHeldInvites(),
 		tokenUploads: newTokenUploads(environment.Metrics),
 		limiter:      admission.NewLimiter(2 * timing.InteriorAdmissionTarget),

@@ -174,7 +174,7 @@ func (l *Lighthouse) submitRegistration(now clock.Time, origin *origin, member *
 		l.shareRequest(now, origin)
 	}
 	if registration.Takeover {
-		request.VersionFloor = l.versionFloor
+		request.VersionFloor = l.replica.GetVersionFloor(&member.identity)
 	}
 	if len(registration.TokenPart) > 0 {
 		request.PushToken = l.tokenUploads.addPart(now, &member.identity, registration)

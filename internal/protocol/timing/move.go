@@ -6,6 +6,8 @@ import "time"
 const (
 	// MoveRetryInterval is the first retransmission timeout of a move's chunks. Released slots are not served meanwhile.
 	MoveRetryInterval = ReplicationRetryInterval
+	// TransferQueueDelay is the queueing delay on a link at which a snapshot or a move reduces its window.
+	TransferQueueDelay = UnhealthyLeaderTimeout / 2
 	// MoveReviewInterval paces the steps of a move that no call waits for.
 	MoveReviewInterval = time.Second
 	// MoveErasureInterval separates the steps in which a replica erases moved rows.

@@ -18,6 +18,7 @@ const (
 type checkpoint struct {
 	firstIndex, lastIndex uint64
 	nextChunk, chunkCount int
+	hasEnded              bool
 }
 
 // getErasureDelay returns how long a replaced row may stay in the storage and the log, where it shows an
@@ -34,15 +35,14 @@ func (s *store) advanceCheckpoint(now clock.Time) {
 	}
 	switch c := s.checkpoint; {
 	case c == nil || s.durableIndex < c.lastIndex:
-	case c.nextChunk < c.chunkCount:
-		s.appendRecord(s.table.appendChunk(startRecord(recordRows), c.nextChunk))
-		c.nextChunk, c.lastIndex = c.nextChunk+1, s.lastIndex
+	case !c.hasEnded:
+		s.extendCheckpoint(c)
 	default:
 		s.storage.Compact(c.firstIndex)
 		s.checkpoint = nil
 	}
 	switch {
-	case s.checkpoint != nil:
+	case s.checkpoint != nil || s.isUnverified:
 	case now >= s.erasureTime:
 		s.erasureTime, s.erasureIndex = clock.Never, s.state.AppliedIndex
 		s.startCheckpoint()
@@ -51,9 +51,22 @@ func (s *store) advanceCheckpoint(now clock.Time) {
 	}
 }
 
+// extendCheckpoint appends the next chunk, and after the last one the end record.
+func (s *store) extendCheckpoint(c *checkpoint) {
+	if c.nextChunk < c.chunkCount {
+		s.appendRecord(s.table.appendChunk(startRecord(recordRows), c.nextChunk))
+		c.nextChunk++
+	}
+	if c.nextChunk == c.chunkCount {
+		s.appendRecord(appendFixed(startRecord(recordCheckpointEnd), s.history))
+		c.hasEnded = true
+	}
+	c.lastIndex = s.lastIndex
+}
+
 func (s *store) startCheckpoint() {
 	tail := s.getEntries(s.state.AppliedIndex, s.getLastPosition().Index)
-	s.appendRecord(encodeLogRecord(recordCheckpoint, &logHeader{s.state, s.getPosition(s.state.AppliedIndex)}, tail))
+	s.appendRecord(encodeLogRecord(recordCheckpointStart, &logHeader{s.state, s.getPosition(s.state.AppliedIndex)}, tail))
 	// The tail does not count, or one that exceeds a small table would start the next checkpoint at once.
 	s.storedSize = 0
 	s.checkpoint = &checkpoint{firstIndex: s.lastIndex, lastIndex: s.lastIndex, chunkCount: s.table.getChunkCount()}

@@ -38,6 +38,10 @@ func (r *Replica) HandleMoveFrame(now clock.Time, frame node.Frame) {
 
 func (r *Replica) handleMessages(now clock.Time, peer *peer, payload []byte) error {
 	header, messages, err := r.group.parseFrame(peer, payload)
+	status := parseStatus(payload)
+	if err == nil && r.group.isInSession(peer, &header) {
+		peer.status = status
+	}
 	for err == nil && len(messages) > 0 && r.failure == nil {
 		var kind messageKind
 		var body []byte
@@ -45,8 +49,8 @@ func (r *Replica) handleMessages(now clock.Time, peer *peer, payload []byte) err
 		switch {
 		case err != nil:
 		case kind == kindHello:
-			err = r.handleHello(now, peer, &header, body)
-		case !r.group.isInSession(peer, &header) || header.RecoveryCount != r.store.state.RecoveryCount:
+			err = r.handleHello(now, peer, &header, status, body)
+		case !r.group.isInSession(peer, &header) || r.group.hasOtherHistory(peer) || header.RecoveryCount != r.store.state.RecoveryCount:
 			peer.requestHello(true)
 		case r.consensus.isStarted() && !r.demotion.isDemoted(peer):
 			err = r.handleMessage(now, peer, kind, body)
@@ -95,7 +99,7 @@ func (r *Replica) sendHellos(now clock.Time) {
 	}
 }
 
-func (r *Replica) handleHello(now clock.Time, peer *peer, header *frameHeader, body []byte) error {
+func (r *Replica) handleHello(now clock.Time, peer *peer, header *frameHeader, status *memberStatus, body []byte) error {
 	message, err := parseExact[hello](body)
 	if err != nil {
 		return err
@@ -108,6 +112,7 @@ func (r *Replica) handleHello(now clock.Time, peer *peer, header *frameHeader, b
 		peer.requestHello(true)
 		return nil
 	}
+	peer.status = status
 	if message.NeedsReply {
 		peer.requestHello(false)
 		if r.leadership != nil {
@@ -172,6 +177,10 @@ func (r *Replica) mergeRow(now clock.Time, incoming *row, token *push.SealedToke
 	index, change := r.store.table.merge(incoming, token)
 	if change.isRestoredOverDevice {
 		r.restorations.recordDisplacement(now, index)
+	}
+	if change.isNewVersion && incoming.isSlotRow() {
+		slot := incoming.getRecordedSlot()
+		r.restorations.recordSlotChange(now, slot, r.store.table.getSlotRecord(slot))
 	}
 	return index, change
 }
@@ -266,7 +275,8 @@ func (r *Replica) applyEntry(now clock.Time, entry *raftpb.Entry) {
 	for row, token := range iterateRows(entry.GetData()) {
 		index, change := r.mergeRow(now, row, token)
 		bounds = append(bounds, r.usage.recordRow(now, index, change, row.hasFlag(flagFirst)))
-		if change.isNewVersion && r.lease.isHeld(now) {
+		// A move imports rows before it acquires their slot, and their phones may have suspended at the source.
+		if change.isNewVersion && r.lease.isHeld(now) && !r.HasMoved(row.getID()) {
 			r.store.table.markAwake(index)
 		}
 		if change.isNewVersion {

@@ -41,7 +41,7 @@
 // # Moves
 //
 // A view holds every slot map so far, so the moves of a slot run in order even if they were published at once. The
-// target starts a move once it reaches as many spines as the source. A group that has lost all its disks asks the
+// target starts a move once it reaches as many spine groups as the source. A group that has lost all its disks asks the
 // source of each of its moves before it serves that slot again.
 //
 // # Forced recovery

@@ -28,6 +28,9 @@ type group struct {
 	// boot is a random name for this run of the process.
 	boot  uint64
 	peers []*peer
+	// versionFloor and hasJoined are sent in the memberStatus.
+	versionFloor uint64
+	hasJoined    bool
 
 	spines     []topology.Router
 	spineLinks spineLinks
@@ -54,6 +57,8 @@ type peer struct {
 	isHelloDue, needsReply bool
 	// report is the peer's latest report since it accepted this boot, or nil.
 	report *report
+	// status is from the peer's latest frame within a session. It is nil if that frame had none.
+	status *memberStatus
 
 	// outbox holds the messages of the next frame.
 	outbox []byte
@@ -77,6 +82,7 @@ func (p *peer) clearOutbox() {
 
 func newGroup(environment node.Environment, store *store, view *topology.View) *group {
 	g := &group{environment: environment, store: store, routerID: view.Self.ID, boot: drawNonzero(environment.Random), spines: listSpines(view)}
+	g.versionFloor = getVersionFloor(environment.ReadWallClock())
 	for index, router := range listPeerRouters(view) {
 		g.peers = append(g.peers, &peer{router: router, memberIndex: index + 1, challenge: drawNonzero(environment.Random)})
 	}
@@ -181,7 +187,7 @@ func (g *group) sendFixed(now clock.Time, peer *peer, kind messageKind, body any
 // flushOutbox sends the queued messages as one frame. Every message is retried or has a timeout.
 func (g *group) flushOutbox(now clock.Time, peer *peer) {
 	if len(peer.outbox) > 0 && peer.link.isConnected {
-		g.frame = appendFixed(g.frame[:0], &frameHeader{protocolVersion, g.boot, peer.boot, g.store.state.RecoveryCount})
+		g.frame = appendFixed(g.appendStatus(g.frame[:0]), &frameHeader{protocolVersion, g.boot, peer.boot, g.store.state.RecoveryCount})
 		g.frame = append(g.frame, peer.outbox...)
 		g.environment.Network.Send(peer.router.ID, node.ClassControl, now.Add(timing.FrameLifetime), g.frame)
 		clear(g.frame)

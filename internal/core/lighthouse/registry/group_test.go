@@ -45,6 +45,10 @@ type testGroup struct {
 	// A frame is lost if it exceeds maxFrameSize, unless that is zero.
 	maxFrameSize                    int
 	frameCount, oversizedFrameCount int
+
+	// bitRate limits each member's outgoing bits per second, unless it is zero. idleTimes holds when each has sent its queue.
+	bitRate   int
+	idleTimes [memberCount]time.Duration
 }
 
 type testEvent struct {
@@ -56,15 +60,16 @@ type testEvent struct {
 type testMember struct {
 	node.Network
 	*Replica
-	group       *testGroup
-	index       int
-	disk        *registrytest.Storage
-	log         bytes.Buffer
-	clockOffset clock.Time
-	driftPPM    int64
-	startTime   time.Duration
-	wakeTime    time.Duration
-	isPaused    bool
+	group           *testGroup
+	index           int
+	disk            *registrytest.Storage
+	log             bytes.Buffer
+	clockOffset     clock.Time
+	wallClockOffset time.Duration
+	driftPPM        int64
+	startTime       time.Duration
+	wakeTime        time.Duration
+	isPaused        bool
 	// heldInput is what arrived during a pause.
 	heldInput                []func()
 	isDiskStalled, isSyncing bool
@@ -211,11 +216,15 @@ func (m *testMember) readClock() clock.Time {
 }
 
 func (m *testMember) buildView() *topology.View {
-	return &topology.View{Self: m.group.routers[m.index], Neighbors: slices.Delete(slices.Clone(m.group.routers), m.index, m.index+1)}
+	slots := slices.Repeat([]topology.GroupID{1}, topology.SlotCount)
+	return &topology.View{Self: m.group.routers[m.index], Slots: slots, Neighbors: slices.Delete(slices.Clone(m.group.routers), m.index, m.index+1)}
 }
 
 func (m *testMember) buildEnvironment() node.Environment {
-	return node.Environment{Network: m, Random: m.group.random, Metrics: metrics.NewSet(), Logger: slog.New(slog.NewTextHandler(&m.log, nil))}
+	return node.Environment{
+		Network: m, Random: m.group.random, Metrics: metrics.NewSet(), Logger: slog.New(slog.NewTextHandler(&m.log, nil)),
+		ReadWallClock: func() time.Time { return time.Unix(1_800_000_000, 0).Add(m.group.now + m.wallClockOffset) },
+	}
 }
 
 func (m *testMember) start() { m.startOn(m.disk) }
@@ -331,7 +340,12 @@ func (m *testMember) Send(to topology.RouterID, _ node.Class, _ clock.Time, payl
 		}
 	}
 	if !isBlocked {
-		g.schedule(g.delay+time.Duration(g.random.Int64N(int64(g.jitter)+1)), deliver)
+		var queueDelay time.Duration
+		if g.bitRate > 0 {
+			g.idleTimes[m.index] = max(g.idleTimes[m.index], g.now) + time.Duration(8*len(payload))*time.Second/time.Duration(g.bitRate)
+			queueDelay = g.idleTimes[m.index] - g.now
+		}
+		g.schedule(queueDelay+g.delay+time.Duration(g.random.Int64N(int64(g.jitter)+1)), deliver)
 	}
 	return true
 }

@@ -14,8 +14,9 @@ import (
 // loadStore replays storage.
 func loadStore(storage Storage) (*store, error) {
 	s := &store{storage: storage, state: durableState{IsRebuilding: true}, table: newTable(), log: raft.NewMemoryStorage()}
+	var checkpoint firstCheckpoint
 	lastIndex, err := storage.Load(func(record []byte) error {
-		if err := s.replayRecord(record); err != nil {
+		if err := s.replayRecord(record, &checkpoint); err != nil {
 			return fmt.Errorf("%w: %w", err, node.ErrCorruptData)
 		}
 		s.storedSize += len(record)
@@ -26,25 +27,40 @@ func loadStore(storage Storage) (*store, error) {
 	}
 	s.lastIndex, s.durableIndex = lastIndex, lastIndex
 	s.hasChanged, s.erasureTime = lastIndex > 0, clock.Never
+	if err := s.checkCompleteness(&checkpoint); err != nil {
+		return nil, fmt.Errorf("load registry data: %w", err)
+	}
 	return s, nil
 }
 
-func (s *store) replayRecord(record []byte) error {
+func (s *store) replayRecord(record []byte, checkpoint *firstCheckpoint) error {
 	kind, format, body, err := splitRecord(record)
 	isFirst := s.storedSize == 0
+	checkpoint.noteRecord(kind)
 	switch {
 	case err != nil:
 		return err
-	case isFirst && kind != recordCheckpoint:
+	case isFirst && !kind.isCheckpoint():
 		return errors.New("the first record is not a checkpoint")
 	case kind == recordRows:
 		rows, err := format.convertRows(body)
 		s.replayRows(rows)
+		checkpoint.noteChunk(rows)
 		return err
-	case kind != recordLog && kind != recordSnapshot && kind != recordCheckpoint:
+	case kind == recordHistory || kind == recordCheckpointEnd:
+		s.history, err = parseExact[historyID](body)
+		return err
+	case kind != recordLog && kind != recordSnapshot && !kind.isCheckpoint():
 		return errMalformed
 	}
+	return s.replayLogRecord(kind, format, body, isFirst)
+}
+
+func (s *store) replayLogRecord(kind recordKind, format routeFormat, body []byte, isFirst bool) error {
 	header, entries, err := parseLogRecord(body, format)
+	if kind == recordCheckpointStart && header.Base.Index == 0 {
+		s.clearLog() // discardLog may have written the record.
+	}
 	if err != nil || header.Base.Index < s.state.AppliedIndex || header.Base.Index > math.MaxInt64 {
 		return errMalformed
 	}

@@ -39,8 +39,8 @@ type moveMessage struct {
 	ReceiverID uint64
 	// IsReleased reports that the source has stopped serving the slots, and IsLast that no row follows the chunk.
 	IsReleased, IsLast bool
-	// SpineCount is the number of spines that the source reaches.
-	SpineCount uint16
+	// SpineGroupCount is the number of spine groups that the source reaches.
+	SpineGroupCount uint16
 }
 
 // moveEntry is a Raft entry that awaits its proposal: imported rows, and then a record for each of slots.
@@ -226,7 +226,11 @@ func (m *mover) proposeSlotState(slot int, move topology.Move, state slotState) 
 	}
 	m.proposedVersions[slot] = version
 	entry := m.reserveRows(1)
-	entry.slots, entry.records = append(entry.slots, slot), append(entry.records, slotRecord{version: version, owner: move.Target})
+	record := slotRecord{version: version, owner: move.Target, versionFloor: m.table.getSlotRecord(slot).versionFloor}
+	if state == slotAcquired {
+		record.versionFloor = max(record.versionFloor, getVersionFloor(m.environment.ReadWallClock()))
+	}
+	entry.slots, entry.records = append(entry.slots, slot), append(entry.records, record)
 }
 
 // reserveRows returns the last entry, which is a new one if the previous one has no room for rowCount rows.

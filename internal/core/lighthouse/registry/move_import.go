@@ -52,8 +52,8 @@ func (m *mover) mayImport(chunk *moveMessage) bool {
 			return false
 		}
 	}
-	// A spine has no link to a new group until it has the new topology.
-	reachesSpines := chunk.IsReleased || m.spineLinks.healthyCount >= chunk.SpineCount
+	// A spine has no link to a new group until it has the new topology. One member of its group suffices as a detour.
+	reachesSpines := chunk.IsReleased || m.spineLinks.groupCount >= chunk.SpineGroupCount
 	return reachesSpines && len(m.receipts) < maxReceiptCount && m.isNextMove(chunk.Move, &chunk.Slots)
 }
 

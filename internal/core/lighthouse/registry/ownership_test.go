@@ -17,7 +17,7 @@ func TestRecordsOfAnIncompleteHistoryKeepTheirMeaning(t *testing.T) {
 	for group, state := range map[topology.GroupID]slotState{1: slotErased, 2: slotSettled, 3: slotErased} {
 		store, err := loadStore(&registrytest.Storage{})
 		require.NoError(t, err)
-		require.NoError(t, store.bindToGroup(group))
+		require.NoError(t, store.bindToGroup(group, 1))
 		store.replayRows(appendSlotRow(nil, slot, slotRecord{version: getSlotVersion(3, state), owner: 2}))
 		view := topology.View{Self: topology.Router{Level: topology.Lighthouse, Group: group}, InitialSlots: newMap(1), Move: 4, Slots: newMap(2)}
 		for other := range topology.GroupID(3) {

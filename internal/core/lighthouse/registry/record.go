@@ -19,11 +19,20 @@ const (
 	// the header's Base.
 	recordSnapshot
 	// recordCheckpoint is like recordLog, with every entry after Base. The rows up to Base follow it, and
-	// then the records before it are discarded. It is the first record of every storage.
+	// then the records before it are discarded. From storage format 4 on, it only starts a new storage.
 	recordCheckpoint
 	// recordRows is committed rows.
 	recordRows
+	// recordCheckpointStart is a recordCheckpoint whose rows are followed by a recordCheckpointEnd.
+	recordCheckpointStart
+	// recordCheckpointEnd repeats the historyID. It is durable before any record is discarded.
+	recordCheckpointEnd
+	// recordHistory is a historyID.
+	recordHistory
 )
+
+// isCheckpoint reports whether a record of this kind may be the first of a storage.
+func (k recordKind) isCheckpoint() bool { return k == recordCheckpoint || k == recordCheckpointStart }
 
 // routeFormatFlag is set in a record's first byte if the routeFormat of its rows follows. Only records
 // of storage format 1 lack it, and those have firstRouteFormat.

@@ -86,6 +86,8 @@ func (j *rejoin) listReports() []report {
 	for _, peer := range j.group.peers {
 		if peer.report != nil {
 			reports = append(reports, *peer.report)
+		} else if j.group.hasEarlierHistory(peer) && !j.isForced {
+			reports = append(reports, report{IsRebuilding: true})
 		}
 	}
 	return reports
@@ -121,6 +123,9 @@ func (j *rejoin) requestReports(now clock.Time) {
 // handleReport keeps a peer's report if it describes the same history as this replica's log. A replica
 // that a forced recovery left out gets errExcluded, unless it has no data.
 func (j *rejoin) handleReport(sender *peer, recoveryCount uint32, report *report) (isAccepted bool, err error) {
+	if err := j.compareHistories(sender); err != nil || j.group.hasOtherHistory(sender) {
+		return false, err
+	}
 	state := &j.store.state
 	isAwaitingRecovery := state.IsForced && !j.consensus.isStarted()
 	switch {
@@ -129,6 +134,7 @@ func (j *rejoin) handleReport(sender *peer, recoveryCount uint32, report *report
 	case recoveryCount <= state.RecoveryCount:
 	case report.IsReceiverIncluded || isAwaitingRecovery || j.store.isEmpty():
 		state.RecoveryCount = recoveryCount
+		j.group.getOtherPeer(sender).report = nil // It may describe a log that the recovery has excluded.
 		j.demotion.cancelAll()
 		j.store.saveState()
 	case report.IsForced:
@@ -171,14 +177,23 @@ func (j *rejoin) advance(now clock.Time, hasLeader bool) error {
 func (j *rejoin) joinRaft(now clock.Time) error {
 	isOrdered := j.store.state.IsForced && now >= j.startTime.Add(timing.RejoinTimeout)
 	j.isForced = j.isForced || isOrdered
+	for _, peer := range j.group.peers {
+		if j.store.state.IsForced && peer.isAbsent() {
+			peer.report = nil // No running member may have the log that it describes.
+		}
+	}
 	term, floor, ok := j.assessReports()
+	if ok && j.store.isUnverified {
+		j.verifyTable()
+		term, floor, ok = j.assessReports()
+	}
 	if !ok {
 		return nil
 	}
 	if isOrdered {
 		j.startForcedRecovery()
 	}
-	j.floor, j.helloTime = floor, distantPast
+	j.floor, j.helloTime, j.group.hasJoined = floor, distantPast, true
 	j.usage.start(now, j.computeEarlierBootClearTime(now, term, floor))
 	return j.consensus.start(term)
 }

@@ -44,7 +44,8 @@ func New(environment node.Environment, view *topology.View, storage Storage) (*R
 	if err != nil {
 		return nil, err
 	}
-	if err := store.bindToGroup(view.Self.Group); err != nil {
+	group := newGroup(environment, store, view)
+	if err := store.bindToGroup(view.Self.Group, group.buildHistoryID()); err != nil {
 		return nil, err
 	}
 	r := &Replica{
@@ -54,7 +55,7 @@ func New(environment node.Environment, view *topology.View, storage Storage) (*R
 		restorations:       restorationLog{bootTime: clock.Never},
 		ownership:          newOwnership(store, view),
 		eraser:             slotEraser{chunkTime: distantPast},
-		group:              newGroup(environment, store, view),
+		group:              group,
 		metrics:            newReplicaMetrics(environment.Metrics),
 		handleResult:       func(clock.Time, *Result) {},
 		handleRegistration: func(*identity.ID) {},
@@ -131,7 +132,7 @@ func (r *Replica) LookupForInvite(now clock.Time, id *identity.ID) (Binding, boo
 		r.usage.recordInvite(now, index)
 	}
 	if binding.isRestored {
-		binding.earliestStart = r.restorations.getEarliestStart(index)
+		binding.earliestStart = r.restorations.getEarliestStart(index, id.GetSlot())
 	}
 	return binding, found
 }

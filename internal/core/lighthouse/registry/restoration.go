@@ -2,19 +2,34 @@ package registry
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
 // A group that has lost data restores each binding from the device that claims the highest version. Two rules
 // keep that from undoing a login or causing a second ring. See journal/lost-data.md.
 
-// GetVersionFloor returns the least version of a takeover at a leader that started at bootTime. A group that
-// has lost data has restarted since, so the takeover outranks every version that a device has kept from before.
-func GetVersionFloor(bootTime time.Time) uint64 {
-	return min(uint64(max(bootTime.Unix(), 0)), maxHeldVersion/2/DeviceVersionGap) * DeviceVersionGap
+// getVersionFloor returns a version that outranks every version from before wallTime.
+func getVersionFloor(wallTime time.Time) uint64 {
+	return min(uint64(max(wallTime.Unix(), 0)), maxHeldVersion/2/DeviceVersionGap) * DeviceVersionGap
+}
+
+// GetVersionFloor returns the least version of a takeover of id, which outranks every version that a device has kept
+// from before a loss of data. Every member has started since a loss by this group, and the slot was acquired after
+// a loss by an earlier owner. The median of the members' start times tolerates one wrong clock.
+func (r *Replica) GetVersionFloor(id *identity.ID) uint64 {
+	floors := append(make([]uint64, 0, memberCount), r.group.versionFloor)
+	for _, peer := range r.group.peers {
+		if peer.status != nil {
+			floors = append(floors, peer.status.VersionFloor)
+		}
+	}
+	slices.Sort(floors)
+	return max(floors[len(floors)/2], r.store.table.getSlotRecord(id.GetSlot()).versionFloor)
 }
 
 // restorationLog dates the restored tenures. Their phones apply the age rule from an acknowledgment that
@@ -25,6 +40,24 @@ type restorationLog struct {
 	// clearTimes holds, for a restored row that has replaced another device, when no member can route to that one.
 	clearTimes map[rowIndex]clock.Time
 	sweepTime  clock.Time
+	// acquisitions is keyed by slot. The loss may have been that of the slot's previous owner, after bootTime.
+	acquisitions map[int]acquisition
+}
+
+// acquisition holds when no member of the source of a move can route to the slot.
+type acquisition struct {
+	move      uint64
+	clearTime clock.Time
+}
+
+func (r *restorationLog) recordSlotChange(now clock.Time, slot int, record slotRecord) {
+	if record.getState() < slotAcquired || r.acquisitions[slot].move == record.getMove() {
+		return
+	}
+	if r.acquisitions == nil {
+		r.acquisitions = map[int]acquisition{}
+	}
+	r.acquisitions[slot] = acquisition{record.getMove(), now.Add(clock.Stretch(timing.ReadLease))}
 }
 
 func (r *restorationLog) recordDisplacement(now clock.Time, index rowIndex) {
@@ -46,11 +79,15 @@ func (r *restorationLog) advance(now clock.Time) {
 
 // getEarliestStart returns the time before which an attempt may have rung at another device than that of
 // the restored row at index.
-func (r *restorationLog) getEarliestStart(index rowIndex) clock.Time {
+func (r *restorationLog) getEarliestStart(index rowIndex, slot int) clock.Time {
+	start := r.bootTime
 	if clearTime, exists := r.clearTimes[index]; exists {
-		return clearTime
+		start = clearTime
 	}
-	return r.bootTime
+	if acquisition, exists := r.acquisitions[slot]; exists {
+		start = max(start, acquisition.clearTime)
+	}
+	return start
 }
 
 // PermitsAttempt reports whether an invite with age and deadline may be forwarded to a binding from

@@ -41,6 +41,8 @@ type slotRecord struct {
 	// recoveryCount and entryIndex name the entry that held the record.
 	recoveryCount uint32
 	entryIndex    uint64
+	// versionFloor is the least version of a takeover in the slot.
+	versionFloor uint64
 }
 
 func getSlotVersion(move uint64, state slotState) uint64 {
@@ -56,11 +58,14 @@ func appendSlotRow(buffer []byte, slot int, record slotRecord) []byte {
 	binary.BigEndian.PutUint16(id[:], uint16(slot))
 	copy(id[2:], slotRowSuffix)
 	return appendRow(buffer, &id, &Binding{
-		Version: record.version, Tenure: record.version, Device: uint64(record.owner), Incarnation: uint64(record.recoveryCount), RequestID: record.entryIndex,
+		Version: record.version, Tenure: record.versionFloor, Device: uint64(record.owner), Incarnation: uint64(record.recoveryCount), RequestID: record.entryIndex,
 	})
 }
 
 func (r *row) isSlotRow() bool { return string(r[2:versionOffset]) == slotRowSuffix }
+
+// getRecordedSlot returns the slot that a slot row describes.
+func (r *row) getRecordedSlot() int { return int(binary.BigEndian.Uint16(r[:]) % topology.SlotCount) }
 
 // isBinding is false for a slot row and for an erased row.
 func (r *row) isBinding() bool { return r.getVersion() != 0 && !r.isSlotRow() }
@@ -71,8 +76,8 @@ func (t *table) indexSlotRow(stored *row) {
 		t.slots = new([topology.SlotCount]slotRecord)
 	}
 	fields := stored.getBinding()
-	t.slots[binary.BigEndian.Uint16(stored[:])%topology.SlotCount] = slotRecord{
-		fields.Version, topology.GroupID(fields.Device), uint32(fields.Incarnation), fields.RequestID,
+	t.slots[stored.getRecordedSlot()] = slotRecord{
+		fields.Version, topology.GroupID(fields.Device), uint32(fields.Incarnation), fields.RequestID, fields.Tenure,
 	}
 	t.slotChangeCount++
 }

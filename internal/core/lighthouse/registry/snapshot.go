@@ -5,6 +5,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/push"
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
@@ -25,12 +26,33 @@ type snapshotSender struct {
 type snapshotTransfer struct {
 	transfer
 	snapshot *raftpb.Message
+	// boundaries holds the first row of each chunk, and then the end of the last.
+	boundaries []rowIndex
 }
 
 func (s *snapshotSender) startTransfer(snapshot *raftpb.Message) {
+	boundaries := s.store.table.listChunkBoundaries()
 	s.transfers[s.group.getRaftPeer(snapshot.GetTo()).memberIndex] = &snapshotTransfer{
-		newTransfer(s.group.environment.Random, s.store.table.getChunkCount(), timing.TransferRetryInterval), snapshot,
+		newTransfer(s.group.environment.Random, len(boundaries)-1, timing.TransferRetryInterval), snapshot, boundaries,
 	}
+}
+
+// listChunkBoundaries divides the table into chunks of at most chunkSize bytes, push tokens included, which bounds
+// the time for which one chunk occupies a link.
+func (t *table) listChunkBoundaries() []rowIndex {
+	var boundaries []rowIndex
+	size := chunkSize
+	for index := range rowIndex(t.getRowCount()) {
+		encodedSize := rowSize
+		if t.pushTokens[index] != nil {
+			encodedSize += push.SealedTokenSize
+		}
+		size += encodedSize
+		if size > chunkSize {
+			boundaries, size = append(boundaries, index), encodedSize
+		}
+	}
+	return append(boundaries, rowIndex(t.getRowCount()))
 }
 
 func (s *snapshotSender) forgetBoot(peer *peer) { s.transfers[peer.memberIndex] = nil }
@@ -46,7 +68,7 @@ func (s *snapshotSender) advance(now clock.Time) {
 		case peer.link.isHealthy:
 			s.scheduler.requestAdvance(now, t.sendDueChunks(now, func(header chunkHeader) int {
 				return s.group.send(now, peer, kindChunk, func(buffer []byte) []byte {
-					return s.store.table.appendChunk(appendFixed(buffer, &header), int(header.ChunkIndex))
+					return s.store.table.appendRowRange(appendFixed(buffer, &header), t.boundaries[header.ChunkIndex], t.boundaries[header.ChunkIndex+1])
 				})
 			}))
 		}

@@ -28,8 +28,14 @@ const (
 type store struct {
 	storage Storage
 	state   durableState
+	history historyID
 	table   *table
-	log     *raft.MemoryStorage
+	// unterminatedSize counts the records of a loaded checkpoint of storage format 1 to 3 that may lack its last
+	// chunks, and is zero for any other. isUnverified is then set until rejoin.verifyTable has run.
+	unterminatedSize uint32
+	isUnverified     bool
+
+	log *raft.MemoryStorage
 	// appliedSize is the size of the applied entries in log.
 	appliedSize int
 
@@ -52,10 +58,11 @@ type store struct {
 }
 
 // bindToGroup initializes an empty store, and refuses one that belongs to another group.
-func (s *store) bindToGroup(group topology.GroupID) error {
+func (s *store) bindToGroup(group topology.GroupID, newHistory historyID) error {
 	if s.lastIndex == 0 {
 		s.state.Group = group
 		s.appendRecord(encodeLogRecord(recordCheckpoint, &logHeader{State: s.state}, nil))
+		s.saveHistory(newHistory)
 	}
 	if s.state.Group != group {
 		return fmt.Errorf("the registry data belongs to lighthouse group %d, but the topology has this router in group %d", s.state.Group, group)

@@ -81,11 +81,13 @@ func TestDataDirectoryFixturesOpen(t *testing.T) {
 		g.waitUntil(g.isServing)
 		for number := range fixtureIdentityCount {
 			request := buildFixtureRequest(number, uint64(max(1-number, 0)))
-			if version < storage.FormatVersion {
+			if version < 3 { // Later formats have the current route format.
 				request.Route = Route{}
 			}
 			binding, _ := g.members[2].Lookup(&request.Identity)
-			require.Equal(t, Binding{Version: request.ExpectedVersion + 1, Tenure: 1, Device: 7, Incarnation: 8, RequestID: request.RequestID, Route: request.Route}, binding)
+			expected := Binding{Version: request.ExpectedVersion + 1, Tenure: 1, Device: 7, Incarnation: 8, RequestID: request.RequestID, Route: request.Route}
+			expected.isFirst = version >= 4 && request.ExpectedVersion == 0 // The earlier fixtures predate this flag.
+			require.Equal(t, expected, binding)
 		}
 
 		// The log now gets records of the current format, and must open again.

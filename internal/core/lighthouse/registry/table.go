@@ -127,11 +127,15 @@ func (t *table) getChunkCount() int { return (t.getRowCount() + chunkRowCount - 
 
 // appendChunk appends the current rows of one chunk to buffer.
 func (t *table) appendChunk(buffer []byte, chunkIndex int) []byte {
-	defer runtime.KeepAlive(t)
 	first := chunkIndex * chunkRowCount
-	rowCount := min(chunkRowCount, t.getRowCount()-first)
-	buffer = slices.Grow(buffer, rowCount*rowSize)
-	for index := rowIndex(first); index < rowIndex(first+rowCount); index++ {
+	return t.appendRowRange(buffer, rowIndex(first), rowIndex(min(first+chunkRowCount, t.getRowCount())))
+}
+
+// appendRowRange appends the current rows from first up to, but not including, end.
+func (t *table) appendRowRange(buffer []byte, first, end rowIndex) []byte {
+	defer runtime.KeepAlive(t)
+	buffer = slices.Grow(buffer, int(end-first)*rowSize)
+	for index := first; index < end; index++ {
 		buffer = t.appendStoredRow(buffer, index)
 	}
 	return buffer

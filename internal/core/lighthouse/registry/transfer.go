@@ -5,6 +5,7 @@ import (
 
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/crypt"
+	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
 const (
@@ -18,6 +19,9 @@ const (
 
 // transfer is the sender's side of a sequence of chunks, for a snapshot or a move. It sends one chunk at a
 // time, with a timeout that doubles, until a receipt arrives, and returns to that after every timeout.
+//
+// Heartbeats wait behind the chunks on the same link, so the window grows only while receipts show a queueing
+// delay below timing.TransferQueueDelay, and halves otherwise.
 type transfer struct {
 	id uint64
 	// isReceived is indexed by chunk. Every chunk before firstMissing is received.
@@ -25,6 +29,13 @@ type transfer struct {
 	firstMissing, nextChunk int
 	// sizes holds the size of each chunk from firstMissing to nextChunk, at its index modulo transferWindow.
 	sizes [transferWindow]int
+	// sendTimes is indexed like sizes, and holds the first transmission of each chunk before firstUnsent.
+	sendTimes   [transferWindow]clock.Time
+	firstUnsent int
+	// window is the number of chunks that may lack a receipt.
+	window int
+	// latency is the time from the latest received chunk to its receipt.
+	latency, minLatency time.Duration
 
 	retryInterval time.Duration
 	retryTime     clock.Time
@@ -33,7 +44,10 @@ type transfer struct {
 }
 
 func newTransfer(random *crypt.Random, chunkCount int, retryInterval time.Duration) transfer {
-	return transfer{id: drawNonzero(random), isReceived: make([]bool, chunkCount), retryInterval: retryInterval, retryTime: distantPast}
+	return transfer{
+		id: drawNonzero(random), isReceived: make([]bool, chunkCount), window: 1, minLatency: timing.FrameLifetime,
+		retryInterval: retryInterval, retryTime: distantPast,
+	}
 }
 
 func (t *transfer) isComplete() bool { return t.firstMissing == len(t.isReceived) }
@@ -44,7 +58,7 @@ func (t *transfer) sendDueChunks(now clock.Time, sendChunk func(chunkHeader) int
 		t.nextChunk, t.retryTime = t.firstMissing, now.Add(t.retryInterval<<min(t.probeCount, maxBackoffExponent))
 		t.probeCount++
 	}
-	window := transferWindow
+	window := t.window
 	if t.probeCount > 0 {
 		window = 1
 	}
@@ -55,18 +69,31 @@ func (t *transfer) sendDueChunks(now clock.Time, sendChunk func(chunkHeader) int
 		if index >= t.nextChunk {
 			t.sizes[index%transferWindow], t.nextChunk = sendChunk(chunkHeader{t.id, uint32(index)}), index+1
 		}
+		if index >= t.firstUnsent {
+			t.sendTimes[index%transferWindow], t.firstUnsent = now, index+1
+		}
 		size += t.sizes[index%transferWindow]
 	}
 	return t.retryTime
 }
 
 func (t *transfer) handleReceipt(now clock.Time, header chunkHeader) {
-	if header.TransferID != t.id || uint64(header.ChunkIndex) >= uint64(len(t.isReceived)) {
+	if header.TransferID != t.id || uint64(header.ChunkIndex) >= uint64(t.firstUnsent) || t.isReceived[header.ChunkIndex] {
 		return
 	}
+	t.adjustWindow(now.Sub(t.sendTimes[header.ChunkIndex%transferWindow]))
 	t.isReceived[header.ChunkIndex] = true
 	for !t.isComplete() && t.isReceived[t.firstMissing] {
 		t.firstMissing++
-		t.probeCount, t.retryTime = 0, now.Add(t.retryInterval)
+		t.probeCount, t.retryTime = 0, now.Add(t.retryInterval+min(t.latency, timing.TransferRetryInterval))
+	}
+}
+
+func (t *transfer) adjustWindow(latency time.Duration) {
+	t.latency, t.minLatency = latency, min(t.minLatency, latency)
+	if latency < t.minLatency+timing.TransferQueueDelay {
+		t.window = min(t.window+1, transferWindow)
+	} else {
+		t.window = max(t.window/2, 1)
 	}
 }

@@ -34,8 +34,10 @@ func TestTransferBoundsItsWindowInBytes(t *testing.T) {
 		}
 		sender.sendDueChunks(0, sendChunk)
 		require.Len(t, sent, 1)
-		sender.handleReceipt(0, sent[0])
-		sender.sendDueChunks(0, sendChunk)
-		require.Len(t, sent, 1+expectedCount)
+		for index := range 2 * transferWindow {
+			sender.handleReceipt(0, sent[index])
+			sender.sendDueChunks(0, sendChunk)
+			require.Len(t, sent[index+1:], min(index+2, expectedCount))
+		}
 	}
 }

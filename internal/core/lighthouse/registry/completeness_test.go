@@ -1,0 +1,140 @@
+package registry
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/mist/internal/core/node"
+	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/router/storage"
+	"github.com/vanterra/mist/internal/testutil/registrytest"
+)
+
+// newCompactedStorage returns a storage whose records follow a discarded one.
+func newCompactedStorage(records [][]byte) *registrytest.Storage {
+	disk := newMemoryStorage(append([][]byte{nil}, records...)...)
+	disk.Compact(2)
+	return disk
+}
+
+// convertToFormat3 returns the records that storage format 3 has in place of records.
+func convertToFormat3(records [][]byte) (converted [][]byte) {
+	for _, record := range records {
+		switch kind, _, body, _ := splitRecord(record); kind {
+		case recordCheckpointEnd, recordHistory:
+		case recordCheckpointStart:
+			converted = append(converted, append(startRecord(recordCheckpoint), body...))
+		default:
+			converted = append(converted, record)
+		}
+	}
+	return converted
+}
+
+// buildCheckpointedLogs returns a stopped group and its members' records, which start with a checkpoint of rowCount
+// rows. With hasSnapshot, member 0 has then received a snapshot that includes the slot row of a move.
+func buildCheckpointedLogs(t *testing.T, rowCount int, hasSnapshot bool) (g *testGroup, logs [memberCount][][]byte) {
+	g = startTestGroup(t)
+	g.populate(0, rowCount)
+	g.run(2 * timing.RowErasureDelay)
+	if hasSnapshot {
+		g.isolate(g.members[0])
+		g.run(5 * time.Second)
+		g.populate(rowCount, chunkRowCount/2)
+		g.findLeader().leadership.mover.reserveRows(1).rows = appendSlotRow(nil, 0, slotRecord{version: getSlotVersion(1, slotSettled), owner: 1})
+		g.run(time.Second)
+		g.heal()
+		g.verifyRecovery()
+	} else {
+		g.register(g.buildRequest(0, 1, 1))
+	}
+	for _, m := range g.members {
+		m.crash()
+		logs[m.index] = listRecords(t, m.disk)
+	}
+	require.Equal(t, hasSnapshot, slices.ContainsFunc(logs[0], func(record []byte) bool { return record[0] == startRecord(recordSnapshot)[0] }))
+	return g, logs
+}
+
+func TestTruncatedLogIsRefusedOrCompleted(t *testing.T) {
+	for _, rowCount := range []int{24, 2 * chunkRowCount, 2*chunkRowCount + 76} {
+		for _, hasSnapshot := range []bool{false, true} {
+			for _, format := range []int{3, 4} {
+				t.Run(fmt.Sprint(rowCount, " rows, snapshot ", hasSnapshot, ", format ", format), func(t *testing.T) {
+					g, logs := buildCheckpointedLogs(t, rowCount, hasSnapshot)
+					for index := range logs {
+						if format == 3 {
+							logs[index] = convertToFormat3(logs[index])
+						}
+					}
+					for keptCount := 1; keptCount <= len(logs[0]); keptCount++ {
+						verifyTruncation(g, logs, keptCount)
+					}
+				})
+			}
+		}
+	}
+}
+
+// verifyTruncation starts g on logs, of which member 0 has only keptCount records.
+func verifyTruncation(g *testGroup, logs [memberCount][][]byte, keptCount int) {
+	isTruncated := keptCount < len(logs[0])
+	logs[0] = logs[0][:keptCount]
+	if _, err := loadStore(newCompactedStorage(logs[0])); err != nil && isTruncated {
+		require.ErrorIs(g.t, err, node.ErrCorruptData)
+		return
+	}
+	for _, m := range g.members {
+		m.restore(newCompactedStorage(logs[m.index]))
+	}
+	// The members are killed at each step of the conversion to the current format.
+	for delay := range 40 {
+		g.startAll()
+		g.run(time.Duration(delay) * time.Millisecond)
+		for _, m := range g.members {
+			m.cutPower(delay % 2)
+		}
+	}
+	g.startAll()
+	g.verifyRecovery()
+}
+
+func TestDamagedFileIsRefusedOrHoldsItsCheckpoint(t *testing.T) {
+	const rowCount = 2*chunkRowCount + 76
+	_, logs := buildCheckpointedLogs(t, rowCount, true)
+	directory := t.TempDir()
+	disk, err := storage.Open(directory, func() {})
+	require.NoError(t, err)
+	for _, record := range logs[0] {
+		disk.Append(record)
+	}
+	disk.Sync() // The records form one write, so any damage looks like a torn write.
+	require.NoError(t, disk.Close())
+	path := filepath.Join(directory, fmt.Sprintf("%020d", 1))
+	data := readFiles(t, directory)
+	for offset := 0; offset < len(data); {
+		size, prefixSize := binary.Uvarint(data[offset:])
+		offset += prefixSize + int(size)
+		flipped := bytes.Clone(data)
+		flipped[offset-1] ^= 1
+		for _, damaged := range [][]byte{flipped, data[:offset-1], data[:offset]} {
+			require.NoError(t, os.WriteFile(path, damaged, 0o600))
+			disk, err := storage.Open(directory, func() {})
+			require.NoError(t, err)
+			if s, err := loadStore(disk); err != nil {
+				require.ErrorIs(t, err, node.ErrCorruptData)
+			} else if !s.isEmpty() {
+				require.GreaterOrEqual(t, s.table.bindingCount, rowCount, "damage at byte %d", offset)
+			}
+			require.NoError(t, disk.Close())
+		}
+	}
+}

@@ -1,0 +1,89 @@
+package registry
+
+import (
+	"errors"
+	"slices"
+)
+
+// A history is the log that a group has written since it last started from three empty disks. Terms, indexes and
+// recovery counts are comparable only within one history. See journal/bug-disk-from-before-data-loss.md.
+
+var errOtherHistory = errors.New("this member's data is from another history of the group, which has lost all its disks since; " +
+	"empty its data directory and start it again")
+
+// historyID names a history by the Unix time of its start and historyRandomBitCount random bits. It is zero for a
+// history that started in storage format 3 or earlier.
+type historyID uint64
+
+const historyRandomBitCount = 28
+
+// buildHistoryID returns the ID that this boot proposes for a new history.
+func (g *group) buildHistoryID() historyID {
+	return historyID(max(g.environment.ReadWallClock().Unix(), 1))<<historyRandomBitCount | historyID(g.boot>>(64-historyRandomBitCount))
+}
+
+// hasOtherHistory reports whether the latest frame of peer named another history than this replica's.
+func (g *group) hasOtherHistory(peer *peer) bool {
+	return peer.status != nil && peer.status.History != g.store.history
+}
+
+// compareHistories must be called after each hello. It returns errOtherHistory if the group runs without this
+// replica's history.
+func (j *rejoin) compareHistories(sender *peer) error {
+	if j.store.isEmpty() && j.floor.Index == 0 {
+		j.adoptHistory(sender)
+	}
+	for _, peer := range j.group.peers {
+		if !j.group.hasOtherHistory(peer) {
+			continue
+		}
+		peer.report, j.demotion.getState(peer).report = nil, demotionReport{}
+		if peer.status.HasData && peer.status.HasJoined && !j.store.isEmpty() && !j.consensus.isStarted() {
+			return errOtherHistory
+		}
+	}
+	return nil
+}
+
+// adoptHistory gives an empty replica the history of the member with the highest rank. A new group thus agrees on
+// the highest ID. A sender without a status runs a release that stores no ID.
+func (j *rejoin) adoptHistory(sender *peer) {
+	best := j.group.buildStatus()
+	for _, peer := range j.group.peers {
+		if peer.status != nil && slices.Compare(peer.status.getRank(), best.getRank()) > 0 {
+			best = *peer.status
+		}
+	}
+	if other := j.group.getOtherPeer(sender); !best.HasData && (sender.status == nil || other.status == nil && other.report != nil) {
+		best.History = 0
+	}
+	if best.History != j.store.history {
+		j.store.saveHistory(best.History)
+		j.helloTime = distantPast
+	}
+}
+
+// getRank orders members by their claim to hold the group's current history.
+func (s *memberStatus) getRank() []uint64 {
+	switch {
+	case s.HasData && s.HasJoined:
+		return []uint64{3, uint64(s.History)}
+	case s.HasData && s.IsForced:
+		return []uint64{2, uint64(s.History)}
+	case s.HasData:
+		return []uint64{1, uint64(s.History)}
+	default:
+		return []uint64{0, uint64(s.History)}
+	}
+}
+
+// hasEarlierHistory reports whether the disk of peer precedes this replica's data, and so counts as empty. A later
+// history never does: two old disks must not resume the group without a current one.
+func (g *group) hasEarlierHistory(peer *peer) bool {
+	return peer.status != nil && peer.status.HasData && peer.status.History < g.store.history && !g.store.isEmpty()
+}
+
+func (s *store) saveHistory(history historyID) {
+	s.history = history
+	s.appendRequiredRecord(appendFixed(startRecord(recordHistory), history))
+}

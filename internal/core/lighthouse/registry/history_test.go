@@ -1,0 +1,126 @@
+package registry
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/mist/internal/testutil/knownissue"
+	"github.com/vanterra/mist/internal/testutil/registrytest"
+)
+
+// startSecondHistory returns a group that has acknowledged a registration after the loss of all its disks, and
+// copies of those disks, which have longer logs. With isForced they also have a higher recovery count.
+func startSecondHistory(t *testing.T, isForced bool) (g *testGroup, backups []*registrytest.Storage) {
+	g = startTestGroup(t)
+	for number := range 10 {
+		g.register(g.buildRequest(number, 0, 1))
+	}
+	if isForced {
+		g.members[2].wipe()
+		g.members[0].restartByForce()
+		g.waitUntil(g.members[0].hasLease)
+		g.startAll()
+	}
+	g.verifyRecovery()
+	for _, m := range g.members {
+		backups = append(backups, m.disk.Clone(0))
+		m.wipe()
+	}
+	clear(g.oracle.identities)
+	g.startAll()
+	g.register(g.buildRequest(100, 0, 2))
+	return g, backups
+}
+
+func TestDiskFromBeforeALossOfDataIsRefused(t *testing.T) {
+	for _, isForced := range []bool{false, true} {
+		for _, restartsAll := range []bool{false, true} {
+			for index := range memberCount {
+				t.Run(fmt.Sprint("forced ", isForced, ", all restart ", restartsAll, ", member ", index), func(t *testing.T) {
+					g, backups := startSecondHistory(t, isForced)
+					restored := g.members[index]
+					for _, backup := range []*registrytest.Storage{backups[index], newMemoryStorage(convertToFormat3(listRecords(t, backups[index]))...)} {
+						for _, m := range g.members {
+							if restartsAll {
+								m.crash()
+							}
+						}
+						restored.restore(backup)
+						g.startAll()
+						g.run(10 * time.Second)
+						require.ErrorIs(t, restored.advanceErr, errOtherHistory)
+						leader, _, _ := g.getRoles()
+						g.oracle.checkDurability(leader)
+						restored.wipe()
+						restored.start()
+						g.verifyRecovery()
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestTwoDisksFromBeforeALossOfDataDoNotOverruleTheThird(t *testing.T) {
+	g, backups := startSecondHistory(t, true)
+	g.members[2].crash()
+	for _, m := range g.members[:2] {
+		m.restore(backups[m.index])
+	}
+	g.startAll()
+	g.requireWaiting(g.members...)
+	g.members[0].wipe()
+	g.members[1].wipe()
+	g.members[2].restartByForce()
+	g.startAll()
+	g.verifyRecovery()
+}
+
+func TestVersionFloorToleratesOneWrongClock(t *testing.T) {
+	for _, offset := range []time.Duration{-time.Hour, time.Hour} {
+		g := newTestGroup(t, 1)
+		expected := getVersionFloor(g.members[0].buildEnvironment().ReadWallClock())
+		g.members[0].wallClockOffset = offset
+		g.startAll()
+		g.waitUntil(g.isServing)
+		require.Equal(t, expected, g.members[0].GetVersionFloor(new(makeID(1))))
+	}
+}
+
+func TestForcedRecoveryIgnoresTheReportOfAMemberThatHasFailedSince(t *testing.T) {
+	for _, reportsToForced := range []bool{false, true} {
+		t.Run(fmt.Sprint("the forced member has the report ", reportsToForced), func(t *testing.T) {
+			g, absent, emptied, intact := commitOnTwoMembers(t, true)
+			intact.crash()
+			absent.crash()
+			g.heal()
+			emptied.start()
+			absent.start()
+			if reportsToForced {
+				intact.restartByForce()
+				emptied.crash()
+			}
+			g.run(2 * time.Second)
+			absent.crash()
+			if reportsToForced {
+				emptied.start()
+			} else {
+				intact.restartByForce()
+			}
+			g.waitUntil(func() bool { return intact.hasLease() && emptied.hasLease() })
+		})
+	}
+}
+
+func TestDemotedMemberReplacesACrashedWitness(t *testing.T) {
+	knownissue.ExpectFailure(t, "two connected members have no leader", func(t *testing.T) {
+		g, _, _, witness := demoteMember(t, 0)
+		witness.crash()
+		g.heal()
+		g.run(time.Minute)
+		require.True(t, g.hasLeader(), "two connected members have no leader")
+	})
+}

@@ -1,0 +1,62 @@
+package registry
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/mist/internal/protocol/push"
+	"github.com/vanterra/mist/internal/protocol/timing"
+)
+
+// buildLargeCheckpoint returns the records of a checkpoint with bindingCount bindings.
+func buildLargeCheckpoint(bindingCount int, token *push.SealedToken) [][]byte {
+	header := logHeader{durableState{Group: 1, Term: 1, AppliedIndex: 100}, logPosition{1, 100}}
+	records := [][]byte{encodeLogRecord(recordCheckpoint, &header, nil)}
+	for number := range bindingCount {
+		if number%chunkRowCount == 0 {
+			records = append(records, startRecord(recordRows))
+		}
+		last := &records[len(records)-1]
+		*last = appendRow(*last, new(makeID(number)), &Binding{Version: 1, Tenure: 1, Device: 1, Incarnation: 1, PushToken: token})
+	}
+	return records
+}
+
+func TestSnapshotToTheOnlyFollowerEndsOnASlowLink(t *testing.T) {
+	const bindingCount, bitRate = 120_000, 5_000_000
+	for _, token := range []*push.SealedToken{nil, {1}} {
+		records := buildLargeCheckpoint(bindingCount, token)
+		for _, recovery := range []string{"empty disk", "old disk", "forced"} {
+			t.Run(fmt.Sprint(recovery, ", push tokens ", token != nil), func(t *testing.T) {
+				g := newTestGroup(t, 1)
+				for _, m := range g.members {
+					m.disk = newMemoryStorage(records...)
+				}
+				g.startAll()
+				g.waitUntil(g.isServing)
+				leader, follower, lost := g.getRoles()
+				lost.crash()
+				g.run(2 * timing.DemotionDelay)
+				g.bitRate, g.delay = bitRate, 20*time.Millisecond
+				follower.wipe()
+				switch recovery {
+				case "old disk":
+					follower.disk = newMemoryStorage(records...)
+				case "forced":
+					leader.restartByForce()
+				}
+				follower.start()
+				start, transmissionTime := g.now, time.Duration(8*leader.store.table.getSize()/bitRate)*time.Second
+				for !follower.hasLease() {
+					require.Less(t, g.now-start, 2*transmissionTime, "the snapshot has not ended")
+					g.run(time.Second)
+				}
+				require.Equal(t, bindingCount, follower.store.table.bindingCount)
+				t.Logf("the recovery took %s of virtual time, and the table alone takes %s", g.now-start, transmissionTime)
+			})
+		}
+	}
+}

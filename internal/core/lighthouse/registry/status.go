@@ -1,0 +1,47 @@
+package registry
+
+import (
+	"encoding/binary"
+
+	"github.com/vanterra/mist/internal/protocol/codec"
+)
+
+// statusOptionType is the type of the optional field that holds a memberStatus. It is the first field of a frame.
+const statusOptionType = codec.OptionBit | 1
+
+// memberStatus describes the sender of a frame between members.
+type memberStatus struct {
+	History historyID
+	// VersionFloor is the result of getVersionFloor for the start of the sender.
+	VersionFloor uint64
+	// UnterminatedSize is store.unterminatedSize.
+	UnterminatedSize uint32
+	RowCount         uint32
+	// HasData is false for an empty store, HasJoined is set once Raft runs, and IsForced is durableState.IsForced.
+	HasData, HasJoined, IsForced bool
+}
+
+var statusSize = binary.Size(memberStatus{})
+
+func (g *group) buildStatus() memberStatus {
+	return memberStatus{
+		g.store.history, g.versionFloor, g.store.unterminatedSize, uint32(g.store.table.getRowCount()),
+		!g.store.isEmpty(), g.hasJoined, g.store.state.IsForced,
+	}
+}
+
+func (g *group) appendStatus(buffer []byte) []byte {
+	return appendFixed(append(buffer, statusOptionType, byte(statusSize)), new(g.buildStatus()))
+}
+
+// parseStatus returns the status at the start of payload, or nil if it has none.
+func parseStatus(payload []byte) *memberStatus {
+	for len(payload) >= 2 && payload[0]&codec.OptionBit != 0 && len(payload) >= 2+int(payload[1]) {
+		end := 2 + int(payload[1])
+		if status, _, err := parseFixed[memberStatus](payload[2:end]); err == nil && payload[0] == statusOptionType {
+			return &status
+		}
+		payload = payload[end:]
+	}
+	return nil
+}
