@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -36,7 +37,7 @@ func (g *Gateway) deliverCall(ctx context.Context, call *client.Call) {
 		_ = call.RejectMedia()
 		return
 	}
-	r := ringer{bridge: b, offer: b.translator.translateForSoftphone(call.GetPeerDescription()), branches: map[*clientInvite]*branch{}}
+	r := ringer{bridge: b, offer: b.translator.translateForSoftphone(call.GetPeerDescription()), branches: map[*clientInvite]*branch{}, callID: rand.Text()}
 	r.ringSoftphones(ctx)
 	if r.session != nil {
 		r.session.answerCall(ctx)
@@ -75,6 +76,11 @@ func (s *session) answerCall(ctx context.Context) {
 // branch is the INVITE to one softphone.
 type branch struct {
 	dialog dialog
+	// softphone is the latest registration. If isRedirected is set, it is newer than the INVITE.
+	softphone    binding
+	isRedirected bool
+	// ringing is the last provisional response above 100.
+	ringing *sip.Response
 	// responseTime is the clock.Time of the last response to the INVITE or a probe, or else of the INVITE.
 	responseTime atomic.Int64
 	// description is the last one received. Some softphones do not repeat that of a 183 in the 200.
@@ -87,11 +93,27 @@ func (b *branch) recordResponse(response *sip.Response) {
 	}
 }
 
+// isRegisteredBy reports whether change.binding belongs to the softphone of b.
+func (b *branch) isRegisteredBy(change softphoneChange) bool {
+	return change.replacesFlow(b.dialog.flow) || b.softphone.hasSameSoftphone(*change.binding) || b.softphone.hasContact(change.binding.contact)
+}
+
+// isTargetObsolete reports whether failure comes from a restarted softphone that has not rung, and that has
+// another contact than the INVITE names.
+func (b *branch) isTargetObsolete(failure *sip.Response) bool {
+	return b.isRedirected && !isSameURI(b.dialog.target, b.softphone.contact.Address) && failure.StatusCode != sip.StatusLoopDetected &&
+		(b.ringing == nil || getTag(b.ringing.To().Params) != getTag(failure.To().Params))
+}
+
 // ringer is the state of a bridge that rings all softphones at once.
 type ringer struct {
 	*bridge
 	offer    []byte
 	branches map[*clientInvite]*branch
+	// callID is shared by the branches, so a softphone that gets two refuses the second (RFC 3261, 8.2.2.2).
+	callID string
+	// rungBranches also holds those that have ended. Their softphones get no other INVITE.
+	rungBranches []*branch
 	// verificationTimeout ends the branches that are silent since verificationTime.
 	verificationTimeout <-chan time.Time
 	verificationTime    clock.Time
@@ -104,7 +126,7 @@ type ringer struct {
 // ringSoftphones sets r.session, or else ends the call.
 func (r *ringer) ringSoftphones(ctx context.Context) {
 	for _, softphone := range r.gateway.listSoftphones() {
-		r.addBranch(softphone)
+		r.addBranch(softphone, r.callID)
 	}
 	probeTicker := time.NewTicker(timing.SIPProbeInterval)
 	defer probeTicker.Stop()
@@ -140,10 +162,10 @@ func (r *ringer) ringSoftphones(ctx context.Context) {
 	}
 }
 
-func (r *ringer) addBranch(softphone binding) {
-	b := &branch{dialog: dialog{
+func (r *ringer) addBranch(softphone binding, callID string) {
+	b := &branch{softphone: softphone, dialog: dialog{
 		localAddress: r.gateway.address, flow: softphone.flow, target: softphone.contact.Address,
-		callID: sip.CallIDHeader(rand.Text()), local: r.gateway.describeCaller(r.call.GetPeer()), remote: sip.ToHeader{Address: softphone.contact.Address},
+		callID: sip.CallIDHeader(callID), local: r.gateway.describeCaller(r.call.GetPeer()), remote: sip.ToHeader{Address: softphone.contact.Address},
 	}}
 	b.dialog.local.Params.Add("tag", r.tag)
 	b.responseTime.Store(int64(clock.Now()))
@@ -164,7 +186,10 @@ func (r *ringer) cancelSilentBranches(since clock.Time) {
 }
 
 func (r *ringer) probeBranches() {
-	for _, b := range r.branches {
+	for invite, b := range r.branches {
+		if b.isRedirected { // No timer repeats an INVITE that has had a provisional response.
+			invite.transaction.RetransmitRequest()
+		}
 		probe := b.dialog
 		probe.callID, probe.local = sip.CallIDHeader(rand.Text()), sip.FromHeader{Address: newURI("", r.gateway.address)}
 		probe.local.Params.Add("tag", rand.Text())
@@ -180,21 +205,25 @@ func (r *ringer) verifyBranches() {
 	}
 }
 
-// handleChange rings a softphone that has just started or moved, instead of its previous address.
+// handleChange rings a softphone that has just registered. One that already has a branch gets a
+// retransmission of its INVITE, which makes it ring only if it has lost the transaction in a restart.
 func (r *ringer) handleChange(change softphoneChange) {
 	if change.binding == nil {
 		r.verifyBranches()
 		return
 	}
-	flow := change.binding.flow
-	isReplaced := func(b *branch) bool { return change.replacesFlow(b.dialog.flow) || flow.HasSameSocket(b.dialog.flow) }
 	for invite, b := range r.branches {
-		if isReplaced(b) {
-			invite.setFlow(flow) // A softphone that has only moved must get the CANCEL.
+		if b.isRegisteredBy(change) {
+			b.softphone, b.isRedirected, b.dialog.flow = *change.binding, true, change.binding.flow
+			b.responseTime.Store(int64(clock.Now()))
+			invite.setFlow(b.dialog.flow)
+			invite.transaction.RetransmitRequest()
+			return
 		}
 	}
-	r.cancelBranches(isReplaced)
-	r.addBranch(*change.binding)
+	if !slices.ContainsFunc(r.rungBranches, func(b *branch) bool { return b.isRegisteredBy(change) }) {
+		r.addBranch(*change.binding, r.callID)
+	}
 }
 
 func (r *ringer) handleRequest(t serverTransaction) {
@@ -222,6 +251,10 @@ func (r *ringer) handleResponse(invite *clientInvite, response *sip.Response) {
 	case response.StatusCode == statusTrying.code: // A proxy sends it without having reached the softphone.
 		return
 	case response.IsProvisional():
+		if b.ringing == nil {
+			r.rungBranches = append(r.rungBranches, b)
+		}
+		b.ringing = response
 		r.gateway.calls.setConfirmed(r.bridge, true)
 		_ = r.call.ConfirmRinging()
 		return
@@ -236,6 +269,8 @@ func (r *ringer) handleResponse(invite *clientInvite, response *sip.Response) {
 		defer r.verifyBranches()
 	case isRejection(response):
 		r.isDeclined = true
+	case b.isTargetObsolete(response):
+		r.addBranch(b.softphone, rand.Text()) // With r.callID it would match the transaction that has just failed.
 	default:
 		r.gateway.config.Logger.Warn("the softphone cannot take the call", "status", response.StatusCode)
 	}

@@ -3,6 +3,7 @@ package endpoint
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"github.com/emiago/sipgo/sip"
 )
@@ -120,6 +121,8 @@ type ClientTransaction struct {
 	// responses decouples the socket from machine.Receive, which can block for seconds.
 	responses chan *sip.Response
 	completed chan struct{}
+	// hasFinalResponse is set before machine acknowledges the response.
+	hasFinalResponse atomic.Bool
 }
 
 // SendRequest starts a transaction for request, which needs a Via branch and a CSeq. Other goroutines call
@@ -192,14 +195,22 @@ func (t *ClientTransaction) Terminate() { t.machine.Terminate() }
 // SetFlow redirects the later messages of the transaction.
 func (t *ClientTransaction) SetFlow(flow Flow) { t.writer.flow.Store(&flow) }
 
-// RetransmitRequest repairs a loss on the previous flow, which no timer does for TCP.
-func (t *ClientTransaction) RetransmitRequest() { _ = t.writer.WriteMsg(t.machine.Origin()) }
+// RetransmitRequest repairs a loss on the previous flow, which no timer does for TCP. It has no effect after a
+// final response, when the receiver could take the request for a new one.
+func (t *ClientTransaction) RetransmitRequest() {
+	if !t.hasFinalResponse.Load() {
+		_ = t.writer.WriteMsg(t.machine.Origin())
+	}
+}
 
 func (e *Endpoint) handleResponse(response *sip.Response) {
 	key, _ := sip.ClientTxKeyMake(response) // No transaction has the empty key.
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if t := e.clientTransactions[key]; t != nil {
+		if !response.IsProvisional() {
+			t.hasFinalResponse.Store(true)
+		}
 		select {
 		case t.responses <- response:
 		default:
