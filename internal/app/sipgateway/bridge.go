@@ -129,6 +129,14 @@ func (b *bridge) sendProbe() {
 	})
 }
 
+// checkClosure ends the call of a silent softphone early only if its socket is closed. One that merely
+// stalls keeps its call, whatever other softphones do.
+func (b *bridge) checkClosure() {
+	if b.gateway.endpoint.IsFlowClosed(b.dialog.flow) {
+		b.endCause = errSoftphoneGone
+	}
+}
+
 // sendBye ends the dialog, unless the softphone has done so. It waits for the response of a softphone that
 // may still be there, so that the next call does not find it busy.
 func (b *bridge) sendBye(ctx context.Context) {

@@ -18,6 +18,8 @@ const (
 	maxCorrectionCount = 4
 	// maxRetryCount bounds the repetitions of a re-INVITE that the softphone defers.
 	maxRetryCount = 8
+	// maxRefreshCount bounds the session refreshes that the softphone refuses in one interval (RFC 4028, 10).
+	maxRefreshCount = 5
 )
 
 type side uint8
@@ -36,6 +38,11 @@ const (
 type exchanges struct {
 	// requestCancelled is closed by a CANCEL of bridge.pendingRequest.
 	requestCancelled <-chan struct{}
+	requestTimeout   <-chan time.Time
+	// forwardedRequest is the last request whose offer went to the peer.
+	forwardedRequest *serverTransaction
+	// minSessionInterval is the Min-SE of the softphone's last 422, or zero.
+	minSessionInterval time.Duration
 	// peerResult is non-nil while an operation awaits the peer. It delivers the function that completes it.
 	peerResult chan func()
 	// peerOffer awaits the softphone's answer. inviteOffer is that of bridge.pendingInvite.
@@ -58,12 +65,22 @@ func (e *exchanges) requestCorrection(outdatedSide side) {
 }
 
 func (s *session) startNextExchange(ctx context.Context) {
-	if s.pendingRequest != nil && s.peerResult == nil {
+	if s.pendingRequest != nil {
 		s.processRequest(ctx)
 	}
-	if s.peerResult != nil || s.pendingInvite != nil || s.accepted != nil || s.retryDue != nil {
+	if s.pendingInvite != nil || s.accepted != nil || s.retryDue != nil {
 		return
 	}
+	if s.peerResult == nil {
+		s.startDueExchange(ctx)
+	}
+	if s.needsRefresh && s.peerResult != nil && s.pendingRequest == nil && s.peerOffer == nil {
+		s.sendReinvite(new(s.atSoftphone.peer)) // The session could expire before the peer responds.
+	}
+}
+
+// startDueExchange requires that no exchange is in progress.
+func (s *session) startDueExchange(ctx context.Context) {
 	switch mayCorrect := s.correctionCount < maxCorrectionCount; {
 	case s.peerOffer != nil:
 		s.sendReinvite(s.peerOffer)
@@ -106,6 +123,7 @@ func (s *session) startPeerOperation(operation func() error, complete func(error
 
 func (s *session) sendUpdate(ctx context.Context, offer []byte, complete func(error)) {
 	var answer []byte
+	descriptionAtStart := s.atSoftphone.softphone
 	s.startPeerOperation(func() error {
 		translated, err := s.translator.translateForPeer(ctx, offer)
 		if err == nil {
@@ -117,6 +135,9 @@ func (s *session) sendUpdate(ctx context.Context, offer []byte, complete func(er
 			s.atPeer, s.isPeerOfferer = descriptionPair{softphone: offer, peer: answer}, false
 		}
 		complete(err)
+		if current := s.atSoftphone.softphone; !isSameDescription(current, descriptionAtStart) && !isSameDescription(current, s.atPeer.softphone) {
+			s.outdatedSide = sidePeer // A refresh has changed the softphone's description meanwhile.
+		}
 	})
 }
 
@@ -178,7 +199,11 @@ func (s *session) sendReinvite(offer *[]byte) {
 	if len(description) == 0 { // The peer has never sent one.
 		description = rejectStreams(s.atSoftphone.softphone)
 	}
-	s.pendingInvite = s.sendInvite(&s.dialog, description, s.timer.listHeaders(nil)...)
+	headers := s.timer.listHeaders(nil)
+	if s.minSessionInterval > 0 {
+		headers = append(headers, newMinIntervalHeader(s.minSessionInterval))
+	}
+	s.pendingInvite = s.sendInvite(&s.dialog, description, headers...)
 	s.inviteOffer, s.inviteTimeout = offer, time.After(timing.SIPTransactionTimeout+sip.T1)
 }
 
@@ -199,7 +224,11 @@ func (s *session) handleInviteResponse(ctx context.Context, event inviteResponse
 		return
 	}
 	s.liveness.recordActivity()
-	if delay, isDeferred := getRetryDelay(response, s.isIncoming); isDeferred && s.retryCount < maxRetryCount {
+	delay, isDeferred := getRetryDelay(response, s.isIncoming)
+	if interval := getMinInterval(response); interval > s.timer.interval && s.timer.interval > 0 { // RFC 4028, 7.4.
+		s.timer.interval, s.minSessionInterval, delay, isDeferred = interval, interval, 0, true
+	}
+	if isDeferred && s.retryCount < maxRetryCount {
 		s.retryCount, s.retryDue = s.retryCount+1, time.After(delay)
 		return
 	}
@@ -210,8 +239,8 @@ func (s *session) handleInviteResponse(ctx context.Context, event inviteResponse
 	}
 	s.dialog.applySuccess(response, false)
 	event.invite.sendAcknowledgment(nil)
-	s.timer = parseSessionTimer(response)
-	s.timerDue, s.atSoftphone.peer = s.timer.start(), *s.inviteOffer
+	s.startTimer(parseSessionTimer(response))
+	s.atSoftphone.peer = *s.inviteOffer
 	if answer := getDescription(response); len(answer) > 0 {
 		s.atSoftphone.softphone = answer
 	}
@@ -226,7 +255,7 @@ func (s *session) failReinvite() {
 	if s.inviteOffer == s.peerOffer {
 		s.peerOffer = nil
 		_ = s.call.RejectUpdate()
-	} else {
+	} else if !isSameDescription(*s.inviteOffer, s.atSoftphone.peer) { // A refused refresh cancels no correction.
 		s.outdatedSide = sideNone
 	}
 }

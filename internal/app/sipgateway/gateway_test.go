@@ -71,6 +71,7 @@ func TestGateway(t *testing.T) {
 		"password change":                      checkPasswordChange,
 		"restart in a call, then REGISTER":     checkRestartAndRegister,
 		"restart in a call, then INVITE":       checkRestartAndDial,
+		"exit in a call, then INVITE":          checkExitAndDial,
 		"restart while dialing":                checkRestartWhileDialing,
 		"restart while ringing":                checkRestartWhileRinging,
 		"exit in a call":                       checkExitInCall,

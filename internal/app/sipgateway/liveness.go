@@ -14,6 +14,8 @@ import (
 // liveness schedules the OPTIONS requests that detect a softphone which left its call without a BYE.
 type liveness struct {
 	probeDue, timeout <-chan time.Time
+	// closureCheckDue precedes timeout after evidence of a restart.
+	closureCheckDue <-chan time.Time
 	// isVerifying is set from evidence of a restart until the softphone's next message.
 	isVerifying bool
 }
@@ -32,8 +34,9 @@ func (l *liveness) requestVerification() {
 func (l *liveness) recordProbe() {
 	l.probeDue = time.After(timing.SIPProbeInterval)
 	if l.isVerifying {
-		l.timeout = time.After(timing.SIPResponseTimeout)
-	} else if l.timeout == nil {
+		l.closureCheckDue = time.After(timing.SIPResponseTimeout)
+	}
+	if l.timeout == nil {
 		l.timeout = time.After(timing.SIPTransactionTimeout)
 	}
 }
@@ -62,6 +65,19 @@ func parseSessionTimer(message sip.Message) sessionTimer {
 		return sessionTimer{max(interval, timing.SIPMinSessionInterval), !slices.Contains(fields, "refresher=uas")}
 	}
 	return sessionTimer{interval, slices.Contains(fields, "refresher=uas") || !supportsTimer(message)}
+}
+
+func newMinIntervalHeader(interval time.Duration) sip.Header {
+	return sip.NewHeader("Min-SE", fmt.Sprintf("%.0f", interval.Seconds()))
+}
+
+// getMinInterval returns the Min-SE of a 422, and zero for any other response.
+func getMinInterval(response *sip.Response) time.Duration {
+	text, _, _ := strings.Cut(strings.Join(listValues(response, "Min-SE"), ","), ";")
+	if interval, isValid := parseSeconds(text); isValid && response.StatusCode == statusIntervalTooSmall.code {
+		return interval
+	}
+	return 0
 }
 
 func supportsTimer(message sip.Message) bool {

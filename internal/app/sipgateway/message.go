@@ -200,7 +200,7 @@ func (t serverTransaction) checkSessionRequest() bool {
 	case err != nil:
 		t.respondError(err)
 	case interval > 0 && interval < timing.SIPMinSessionInterval:
-		t.respond(statusIntervalTooSmall, sip.NewHeader("Min-SE", fmt.Sprint(timing.SIPMinSessionInterval.Seconds())))
+		t.respond(statusIntervalTooSmall, newMinIntervalHeader(timing.SIPMinSessionInterval))
 	default:
 		return true
 	}

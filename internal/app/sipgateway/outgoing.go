@@ -130,6 +130,8 @@ func (b *bridge) waitForCallee(invite serverTransaction) status {
 				b.endCause = errSoftphoneGone
 			}
 			b.liveness.recordActivity()
+		case <-b.liveness.closureCheckDue:
+			b.checkClosure()
 		case <-b.liveness.timeout:
 			b.endCause = errSoftphoneGone
 		}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/mist/client"
+	"github.com/vanterra/mist/internal/lab/localphone"
 	"github.com/vanterra/mist/internal/testutil/localphonetest"
 )
 
@@ -38,6 +40,21 @@ func checkRestartAndDial(t *testing.T, s *softphone, peer localphonetest.Member)
 	d := establishDialog(t, s, peer)
 	establishDialog(t, s.addSoftphone("udp"), peer)
 	requirePeerHangup(t, d.call)
+}
+
+func checkExitAndDial(t *testing.T, s *softphone, peer localphonetest.Member) {
+	local := netip.AddrPortFrom(localphone.DrawLoopbackAddress(), 5060) // No other test can bind it once it is free.
+	for _, address := range []net.Addr{net.UDPAddrFromAddrPort(local), net.TCPAddrFromAddrPort(local)} {
+		socket, err := (&net.Dialer{LocalAddr: address}).Dial(address.Network(), s.listenAddress.String())
+		require.NoError(t, err)
+		d, restarted := establishDialog(t, s.newSoftphone(socket), peer), s.addSoftphone("udp")
+		require.NoError(t, d.socket.Close())
+		// The INVITE expires before the timeout for a silent softphone.
+		next := establishDialog(t, restarted, peer, "Expires: 30")
+		requirePeerHangup(t, d.call)
+		next.sendRequest(sip.BYE, "")
+		next.expectResponse(200)
+	}
 }
 
 func checkRestartWhileDialing(t *testing.T, s *softphone, peer localphonetest.Member) {

@@ -67,9 +67,8 @@ func checkRestartWithNewContact(t *testing.T, s *softphone, peer localphonetest.
 	call, invite := startRinging(t, s, peer)
 	s.register(fmt.Sprintf("Contact: <sip:restarted@%s>", s.socket.LocalAddr()))
 	s.respond(s.expectRetransmission(invite), 404, "")
-	for !invite.IsInvite() || invite.Recipient.User != "restarted" { // The ACK and the new INVITE have no order.
-		invite = s.receiveNew().(*sip.Request)
-	}
+	invite = s.expectInvite()
+	require.Equal(t, "restarted", invite.Recipient.User)
 	s.respond(invite, 200, "answer")
 	require.Equal(t, client.OutcomeConnected, waitForResult(t, call).Outcome)
 }

@@ -20,7 +20,7 @@ func (g *Gateway) Serve(ctx context.Context, phone *client.Phone, logIn func(con
 	g.phone = phone
 	g.endpoint.Start(func(request *sip.Request, transaction endpoint.ServerTransaction) {
 		g.handleRequest(ctx, serverTransaction{transaction, request})
-	}, cancel)
+	})
 	for _, stored := range g.interruptedDialogs {
 		g.endStoredDialog(&stored)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/emiago/sipgo/sip"
 
+	"github.com/vanterra/mist/client"
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
@@ -29,6 +30,8 @@ type session struct {
 	accepted      *acceptedInvite
 	timer         sessionTimer
 	timerDue      <-chan time.Time
+	// refreshCount is the number of the gateway's refreshes since the timer started.
+	refreshCount int
 	exchanges
 }
 
@@ -53,6 +56,8 @@ func (s *session) relayCall(ctx context.Context) {
 		select {
 		case t := <-s.requests:
 			s.handleRequest(t)
+		case <-s.requestTimeout:
+			s.handleRequestTimeout()
 		case event := <-s.responses:
 			s.handleInviteResponse(ctx, event)
 		case <-s.inviteTimeout:
@@ -86,6 +91,8 @@ func (s *session) relayCall(ctx context.Context) {
 			s.sendProbe()
 		case response := <-s.probeResponses:
 			s.handleProbeResponse(response)
+		case <-s.liveness.closureCheckDue:
+			s.checkClosure()
 		case <-s.liveness.timeout:
 			s.endCause = errSoftphoneGone
 		case <-callDone:
@@ -112,8 +119,13 @@ func (s *session) endDialog(ctx context.Context) {
 }
 
 func (s *session) handleRequest(t serverTransaction) {
+	if !s.admitRequest(t) {
+		return
+	}
+	if !t.request.IsAck() && !s.timer.isGatewayRefresher {
+		s.startTimer(s.timer) // The softphone has refreshed, even if the peer delays or rejects its offer.
+	}
 	switch {
-	case !s.admitRequest(t):
 	case t.request.IsAck():
 		s.handleAcknowledgment(t.request)
 	case t.request.Method == sip.UPDATE && len(t.request.Body()) == 0:
@@ -129,16 +141,23 @@ func (s *session) handleRequest(t serverTransaction) {
 			t.respond(statusTrying)
 		}
 		if t.OnCancel(func(*sip.Request) { close(cancelled) }) {
-			s.pendingRequest, s.requestCancelled = &t, cancelled
+			s.pendingRequest, s.requestCancelled, s.requestTimeout = &t, cancelled, time.After(timing.SIPRequestTimeout)
 		}
 	}
 }
 
-// processRequest responds to s.pendingRequest, or forwards its offer to the peer.
+// processRequest responds to s.pendingRequest, or forwards its offer once no other operation awaits the
+// peer. A session refresh, which has no offer or an unchanged one, does not depend on the network.
 func (s *session) processRequest(ctx context.Context) {
 	t := s.pendingRequest
 	switch offer := t.request.Body(); {
 	case isClosed(s.requestCancelled):
+	case t == s.forwardedRequest:
+		return
+	case len(offer) > 0 && bytes.Equal(offer, s.atSoftphone.softphone):
+		s.acceptRequest(*t, s.atSoftphone.peer)
+	case s.peerResult != nil && (len(offer) > 0 || s.peerOffer != nil):
+		return
 	case s.peerOffer != nil:
 		t.respond(statusRequestPending)
 	case len(offer) == 0:
@@ -149,9 +168,8 @@ func (s *session) processRequest(ctx context.Context) {
 		if s.acceptRequest(*t, offer) {
 			s.atSoftphone.peer = offer
 		}
-	case bytes.Equal(offer, s.atSoftphone.softphone): // A session refresh, which must not depend on the network.
-		s.acceptRequest(*t, s.atSoftphone.peer)
 	default:
+		s.forwardedRequest = t
 		s.sendUpdate(ctx, offer, func(err error) { s.completeRequest(t, err) })
 		return
 	}
@@ -160,16 +178,25 @@ func (s *session) processRequest(ctx context.Context) {
 
 // completeRequest takes the result of the update that forwarded the offer of t.
 func (s *session) completeRequest(t *serverTransaction, err error) {
-	if s.pendingRequest == t {
+	isPending := s.pendingRequest == t
+	if isPending {
 		s.pendingRequest = nil
 	}
 	switch {
-	case err != nil:
+	case err != nil && isPending:
 		t.respondError(err)
-	case s.acceptRequest(*t, s.atPeer.peer):
+	case err != nil:
+	case isPending && s.acceptRequest(*t, s.atPeer.peer):
 		s.atSoftphone = s.atPeer
-	default: // The softphone has cancelled the offer that the peer has now applied.
+	default: // The peer has applied an offer that was cancelled or has timed out.
 		s.requestCorrection(sidePeer)
+	}
+}
+
+func (s *session) handleRequestTimeout() {
+	if s.pendingRequest != nil {
+		s.pendingRequest.respondError(client.ErrUpdateTimeout)
+		s.pendingRequest = nil
 	}
 }
 
@@ -183,7 +210,7 @@ func (s *session) acceptRequest(t serverTransaction, description []byte) bool {
 	if t.Respond(response) != nil {
 		return false
 	}
-	s.timer, s.timerDue = timer, timer.start()
+	s.startTimer(timer)
 	if t.request.IsInvite() {
 		s.accepted = &acceptedInvite{
 			response: response, isOffer: len(t.request.Body()) == 0 && len(description) > 0,
@@ -218,11 +245,21 @@ func (s *session) handleAcknowledgment(request *sip.Request) {
 	s.requestCorrection(sidePeer)
 }
 
+func (s *session) startTimer(timer sessionTimer) {
+	s.timer, s.timerDue, s.refreshCount = timer, timer.start(), 0
+}
+
+// handleSessionTimer spreads maxRefreshCount refreshes over the second half of the interval. The first
+// that succeeds restarts the timer.
 func (s *session) handleSessionTimer() {
-	if s.timer.isGatewayRefresher {
-		s.needsRefresh = true
-	} else {
+	if !s.timer.isGatewayRefresher {
 		s.endCause = errSessionExpired
+		return
+	}
+	s.needsRefresh = true
+	s.refreshCount++
+	if s.refreshCount < maxRefreshCount {
+		s.timerDue = time.After(s.timer.interval / 2 / maxRefreshCount)
 	}
 }
 

@@ -206,7 +206,8 @@ func (s *softphone) receive() sip.Message {
 // receiveNew skips retransmissions and 100 Trying, and responds to OPTIONS without looking the dialog up.
 func (s *softphone) receiveNew() sip.Message {
 	s.t.Helper()
-	for {
+	for deadline := time.Now().Add(localphonetest.Timeout); ; {
+		require.True(s.t, time.Now().Before(deadline), "only probes and retransmissions have arrived")
 		message := s.receive()
 		if request, isRequest := message.(*sip.Request); isRequest && request.Method == sip.OPTIONS {
 			s.respond(request, 200, "")
@@ -231,6 +232,19 @@ func (s *softphone) expectRequest(method sip.RequestMethod) *sip.Request {
 	request, isRequest := message.(*sip.Request)
 	require.True(s.t, isRequest && request.Method == method, "expected %s, got:\n%s", method, message)
 	return request
+}
+
+// expectInvite skips the ACK of an earlier failure, which may precede or follow the INVITE.
+func (s *softphone) expectInvite() *sip.Request {
+	s.t.Helper()
+	for {
+		message := s.receiveNew()
+		if message.CSeq().MethodName != sip.ACK {
+			request, isRequest := message.(*sip.Request)
+			require.True(s.t, isRequest && request.IsInvite(), "expected INVITE, got:\n%s", message)
+			return request
+		}
+	}
 }
 
 func (s *softphone) respond(request *sip.Request, code int, body string, headers ...sip.Header) {

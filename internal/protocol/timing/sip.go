@@ -18,6 +18,11 @@ const (
 	// SIPProbeInterval is the silence in a call after which the gateway sends OPTIONS. It exceeds
 	// SIPResponseTimeout, which each probe may restart.
 	SIPProbeInterval = 10 * time.Second
+	// SIPRequestTimeout bounds the time for which a softphone's request waits for the peer. It is below
+	// SIPTransactionTimeout, after which the softphone would end the call.
+	SIPRequestTimeout = 31 * time.Second
+	// SIPSocketRetryInterval follows a failed accept or read.
+	SIPSocketRetryInterval = 50 * time.Millisecond
 	// SIPMinSessionInterval is the lowest Session-Expires that RFC 4028 permits.
 	SIPMinSessionInterval = 90 * time.Second
 	// SIPGlareMaxDelay bounds the random delay after a 491 (RFC 3261, 14.1). The owner of the Call-ID waits

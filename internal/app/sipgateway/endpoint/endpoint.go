@@ -12,8 +12,11 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"time"
 
 	"github.com/emiago/sipgo/sip"
+
+	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
 const maxBindAttemptCount = 16
@@ -77,11 +80,11 @@ func (e *Endpoint) bindSockets(address netip.AddrPort) (err error) {
 // GetAddress returns the address of both sockets.
 func (e *Endpoint) GetAddress() netip.AddrPort { return e.address }
 
-// Start receives messages until Close. reportError gets the error that ends each socket.
-func (e *Endpoint) Start(handler Handler, reportError func(error)) {
+// Start receives messages until Close.
+func (e *Endpoint) Start(handler Handler) {
 	e.handler = handler
-	e.goroutines.Go(func() { reportError(e.readDatagrams()) })
-	e.goroutines.Go(func() { reportError(e.acceptConnections()) })
+	e.goroutines.Go(e.readDatagrams)
+	e.goroutines.Go(e.acceptConnections)
 }
 
 // Close ends every connection and transaction, and waits for their goroutines.
@@ -115,12 +118,15 @@ func (e *Endpoint) SendMessage(message sip.Message, flow Flow) {
 	}
 }
 
-func (e *Endpoint) readDatagrams() error {
+func (e *Endpoint) readDatagrams() {
 	parser, buffer := newParser(), make([]byte, math.MaxUint16)
 	for {
 		size, source, err := e.udp.ReadFromUDPAddrPort(buffer)
-		if err != nil {
-			return err
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil {
+			time.Sleep(timing.SIPSocketRetryInterval)
+			continue
 		}
 		message, err := parser.ParseSIP(buffer[:size])
 		e.handleMessage(message, err, Flow{Transport: UDP, Address: source})

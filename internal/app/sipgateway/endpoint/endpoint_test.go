@@ -3,6 +3,7 @@ package endpoint
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -14,6 +15,8 @@ import (
 
 	"github.com/emiago/sipgo/sip"
 	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
 func formatRequest(sequence, bodySize int) string {
@@ -26,12 +29,16 @@ func startEndpoint(t *testing.T) func(transport string) net.Conn {
 	e, err := Listen(netip.MustParseAddrPort("127.0.0.1:0"))
 	require.NoError(t, err)
 	t.Cleanup(e.Close)
+	return serveEndpoint(t, e)
+}
+
+func serveEndpoint(t *testing.T, e *Endpoint) func(transport string) net.Conn {
 	e.Start(func(request *sip.Request, transaction ServerTransaction) {
 		flow := GetFlow(request)
 		flow.ListenPort = e.GetAddress().Port()
 		transaction.SetFlow(flow)
 		_ = transaction.Respond(sip.NewResponseFromRequest(request, sip.StatusOK, "OK", nil))
-	}, func(error) {})
+	})
 	return func(transport string) net.Conn {
 		socket, err := net.Dial(transport, e.GetAddress().String())
 		require.NoError(t, err)
@@ -60,6 +67,22 @@ func TestRequestsKeepTheirOrder(t *testing.T) {
 		requests, expected = append(requests, formatRequest(sequence, 0)), append(expected, fmt.Sprintf("CSeq: %d OPTIONS", sequence))
 	}
 	requireLines(t, startEndpoint(t)("tcp"), strings.Join(requests, ""), expected...)
+}
+
+func TestSocketErrorsDoNotEndTheEndpoint(t *testing.T) {
+	e, err := Listen(netip.MustParseAddrPort("127.0.0.1:0"))
+	require.NoError(t, err)
+	t.Cleanup(e.Close)
+	setDeadlines := func(deadline time.Time) {
+		require.NoError(t, errors.Join(e.tcp.SetDeadline(deadline), e.udp.SetReadDeadline(deadline)))
+	}
+	setDeadlines(time.Now()) // Every accept and read fails.
+	connect := serveEndpoint(t, e)
+	time.Sleep(3 * timing.SIPSocketRetryInterval)
+	setDeadlines(time.Time{})
+	for index, transport := range []string{"udp", "tcp"} {
+		requireLines(t, connect(transport), formatRequest(index, 0), "SIP/2.0 200 OK")
+	}
 }
 
 func TestKeepaliveGetsAResponse(t *testing.T) {

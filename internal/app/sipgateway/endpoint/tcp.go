@@ -41,11 +41,14 @@ func (c *connection) queueData(data []byte) {
 	}
 }
 
-func (e *Endpoint) acceptConnections() error {
+func (e *Endpoint) acceptConnections() {
 	for {
 		socket, err := e.tcp.Accept()
-		if err != nil {
-			return err
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil { // For example, no file descriptor is free.
+			time.Sleep(timing.SIPSocketRetryInterval)
+			continue
 		}
 		e.mutex.Lock()
 		c := e.addConnection(netip.MustParseAddrPort(socket.RemoteAddr().String()), socket)

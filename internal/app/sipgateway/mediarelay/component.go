@@ -1,6 +1,7 @@
 package mediarelay
 
 import (
+	"errors"
 	"net"
 	"net/netip"
 	"sync"
@@ -86,8 +87,11 @@ func (c *component) admitSource(source netip.AddrPort) bool {
 func (c *component) forwardToPeer(canonicalName string) {
 	for buffer := make([]byte, maxPacketSize); ; {
 		size, source, err := c.socket.ReadFromUDPAddrPort(buffer)
-		if err != nil {
+		if errors.Is(err, net.ErrClosed) {
 			return
+		} else if err != nil {
+			time.Sleep(timing.SIPSocketRetryInterval)
+			continue
 		}
 		if current := c.getRoute(); c.admitSource(source) && current.allocation != nil && isDestination(current.peer) && current.peer != current.refusedPeer {
 			if packet := filterPacket(buffer[:size], canonicalName); packet != nil {
