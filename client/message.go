@@ -29,8 +29,11 @@ var (
 // waits until Answer, and other messages may overtake it meanwhile. No message overtakes the answer.
 func (c *Call) SendMessage(message []byte) error {
 	return c.phone.runFilteredStep(&c.filter, message, func(now clock.Time, message []byte) error {
-		if !c.phone.options.DirectMedia && !c.filter.AdmitMessage(message) {
-			return nil
+		if !c.phone.options.DirectMedia && len(message) <= MaxDescriptionSize { // Longer data was not filtered.
+			var isAdmitted bool
+			if message, isAdmitted = c.filter.SelectInMessage(message); !isAdmitted {
+				return nil
+			}
 		}
 		mustWait := c.isUnanswered && sdpfilter.HasCandidate(message) || !c.isUnanswered && len(c.heldMessages) > 0
 		switch {

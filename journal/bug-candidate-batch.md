@@ -1,8 +1,9 @@
-# Open: candidate batch
+# A batch of trickled candidates passed whole
 
 - **Found by** an independent tester of the SDK (a model).
-- **Trigger.** One message has several trickled candidates of a component.
-- **Symptom.** The peer gets all, and learns of the phone's transports.
-- **Cause, by reading.** `AdmitMessage` selects only among single candidates.
-- **Fix.** None yet.
-- **Test.** `TestBatchPassesOneCandidateOfAComponent`, which is expected to fail.
+- **Symptom.** A message with several relay candidates of one component reached the peer unchanged, and showed which transports the phone has.
+- **Cause.** The selection skipped every message that did not have exactly one candidate, and took it for a description.
+- **Fix.** `SelectInMessage` walks JSON arrays, objects and lines of text, and removes each candidate whose component the peer already has.
+  The fields around a candidate, or the preceding `a=mid`, name its stream. A message of which no candidate remains is not sent.
+- **Cost.** JSON from which something is removed is encoded again, so its keys are sorted.
+- **Tests.** `TestBatchPassesOneCandidateOfAComponent` and `TestBatchKeepsTheCandidatesOfDifferentStreams`.

@@ -61,3 +61,32 @@ func TestStructuredCandidatesDoNotPass(t *testing.T) {
 	require.NoError(t, err)
 	require.JSONEq(t, other, string(actual))
 }
+
+func TestDescriptionWithoutAnAddressLineIsFiltered(t *testing.T) {
+	actual, err := filter.FilterOutgoing([]byte("v=0\r\ns=Alice\r\ne=alice@example.org\r\n"))
+	require.NoError(t, err)
+	require.Equal(t, "v=0\r\ns=-\r\n", string(actual))
+	for _, text := range []string{"a=ssrc:1 cname:198.51.100.7\r\n", "51.100.7\r\ns=Alice\r\nm=audio 9 RTP/AVP 0\r\n", "a=remote-candidates:1 198.51.100.7 5000"} {
+		_, err := filter.FilterOutgoing([]byte(text))
+		require.Error(t, err, text)
+	}
+}
+
+func TestEscapedDescriptionDoesNotPass(t *testing.T) {
+	for _, lineBreak := range []string{`\r\n`, `\\n`, `\u000A`, "&#13;&#10;", "&#xA;", "%0D%0A"} {
+		for _, text := range []string{namedHeader, "v=0\r\ns=Alice\r\n"} {
+			escaped := strings.ReplaceAll(text, "\r\n", lineBreak)
+			for _, data := range [][]byte{[]byte(escaped), encodeJSON(t, escaped)} {
+				_, err := filter.FilterOutgoing(data)
+				require.Error(t, err, escaped)
+			}
+		}
+	}
+}
+
+func TestStructuredCandidatesInJSONLinesDoNotPass(t *testing.T) {
+	lines := []byte(`{"type":"hello"}` + "\n" + `{"type":"host","address":"198.51.100.7","port":5000}` + "\n")
+	_, err := filter.FilterOutgoing(lines)
+	require.Error(t, err)
+	require.Empty(t, filter.FilterIncoming(lines))
+}

@@ -15,12 +15,21 @@ import (
 	"strings"
 )
 
-const byteOrderMark = "\uFEFF"
+const (
+	byteOrderMark = "\uFEFF"
+	// escapedLineBreak matches CR or LF in a string literal, in XML and in a URL.
+	escapedLineBreak = `(?i:\\+[rn]|\\+u000[ad]|&#0*1[03];|&#x0*[ad];|%0[ad])`
+)
 
 var (
 	// candidatePattern and sdpPattern also match inside an unknown encoding.
 	candidatePattern = regexp.MustCompile(`(?i)\S+\s+\d+\s+typ\s+(host|srflx|prflx|relay)`)
 	sdpPattern       = regexp.MustCompile(`(?i)[aco]=(?:[^\r\n]*\s)?IN\s+IP[46]\s|candidate:\S+\s+\d+\s`)
+	// fragmentPattern recognizes a part of a description that has no address line.
+	fragmentPattern = regexp.MustCompile(`(?:^|[\r\n]|` + escapedLineBreak + `)\s*(?:v=0(?:[\r\n]|` + escapedLineBreak + `)+[a-z]=|o=\S+ \d+ \d+ |` +
+		`m=(?:audio|video|application|text|image|message) \d+|a=(?:ssrc|ice-\w+|rtcp|mid|msid|fingerprint|rtpmap|fmtp|remote-candidates|source-filter|tool):)`)
+	// escapedLinesPattern matches where several SDP lines would be filtered as one.
+	escapedLinesPattern = regexp.MustCompile(escapedLineBreak + `[a-z]=`)
 	// candidateStartPattern captures the address if the candidate is a well-formed relayed one.
 	candidateStartPattern = regexp.MustCompile(`(?i)candidate:(?:\S+ \d+ \w+ \d+ (\S+) \d+ typ relay)?`)
 
@@ -38,7 +47,7 @@ type Filter struct {
 	usernameFragment string
 }
 
-// HasCandidate reports whether data holds an ICE candidate or a connection address.
+// HasCandidate reports whether data holds an ICE candidate or another part of a description.
 func HasCandidate(data []byte) (isFound bool) {
 	_, _ = rewriteSDP(data, func(text []byte) ([]byte, error) {
 		isFound = true
@@ -65,7 +74,7 @@ func (f *Filter) FilterOutgoing(data []byte) ([]byte, error) {
 func (f *Filter) FilterIncoming(data []byte) []byte {
 	filtered, _ := rewriteSDP(data, func(text []byte) ([]byte, error) {
 		if !isPlainText(text) {
-			if f.hasDirectCandidate(string(removeZeroBytes(text))) || slices.ContainsFunc(listStructuredCandidates(text), f.isDirect) {
+			if ascii := removeZeroBytes(text); f.hasDirectCandidate(string(ascii)) || slices.ContainsFunc(listStructuredCandidates(ascii), f.isDirect) {
 				return nil, nil
 			}
 			return text, nil
@@ -91,7 +100,9 @@ func (f *Filter) hasDirectCandidate(text string) bool {
 }
 
 // isPlainText accepts any 8-bit character set, as RFC 8866, 6.10 does.
-func isPlainText(data []byte) bool { return plainStartPattern.Match(data) }
+func isPlainText(data []byte) bool {
+	return plainStartPattern.Match(data) && !escapedLinesPattern.Match(data)
+}
 
 // removeZeroBytes makes the ASCII characters of UTF-16 and UTF-32 text match the patterns.
 func removeZeroBytes(data []byte) []byte { return bytes.ReplaceAll(data, []byte{0}, nil) }
@@ -106,7 +117,8 @@ func rewriteSDP(data []byte, rewrite func([]byte) ([]byte, error)) ([]byte, erro
 		return rewritten, err
 	}
 	if !json.Valid(data) {
-		if text := removeZeroBytes(data); sdpPattern.Match(text) || candidatePattern.Match(text) {
+		if text := removeZeroBytes(data); sdpPattern.Match(text) || candidatePattern.Match(text) || fragmentPattern.Match(text) ||
+			len(listStructuredCandidates(text)) > 0 {
 			return rewrite(data)
 		}
 		return data, nil

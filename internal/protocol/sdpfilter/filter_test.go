@@ -106,7 +106,7 @@ func FuzzFilter(f *testing.F) {
 			data := []byte(before + candidate + after)
 			filter.FilterIncoming(data)
 			filtered, _ := filter.FilterOutgoing(data)
-			filter.AdmitMessage(filtered)
+			filter.SelectInMessage(filtered)
 			require.NotRegexp(t, leakPattern, string(filtered))
 		}
 	})

@@ -119,19 +119,14 @@ func (f *Filter) selectInStream(stream, usernameFragment string, lines []string)
 	})
 }
 
-// AdmitMessage reports false for a trickled candidate of a component for which the peer already has another.
-// message is a result of FilterOutgoing.
-func (f *Filter) AdmitMessage(message []byte) bool {
-	text := string(message)
-	matches := candidateFieldsPattern.FindAllStringSubmatch(text, -1)
-	if len(matches) != 1 || strings.Contains(text, "a=ice-ufrag:") {
-		return true
-	}
-	stream := cmp.Or(strings.TrimPrefix(strings.TrimSpace(strings.Replace(text, matches[0][0], "", 1)), "a="), "0")
+// admitCandidate reports false if the peer already has another candidate for the component of the one in text.
+func (f *Filter) admitCandidate(text string) bool {
+	fields := candidateFieldsPattern.FindStringSubmatch(text)
+	stream := cmp.Or(strings.TrimPrefix(strings.TrimSpace(strings.Replace(text, fields[0], "", 1)), "a="), "0")
 	if match := mediaIndexPattern.FindStringSubmatch(text); match != nil {
 		stream = match[1]
 	}
-	c, usernameFragment := parseCandidate(stream, matches[0]), cmp.Or(findUsernameFragment(text), f.usernameFragment)
+	c, usernameFragment := parseCandidate(stream, fields), cmp.Or(findUsernameFragment(text), f.usernameFragment)
 	if announced, exists := f.announced[c.component]; exists && usernameFragment == announced.usernameFragment {
 		return announced.address == c.address && announced.port == c.port
 	}

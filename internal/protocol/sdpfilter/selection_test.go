@@ -1,6 +1,7 @@
 package sdpfilter
 
 import (
+	"encoding/json"
 	"fmt"
 	"strings"
 	"testing"
@@ -44,7 +45,7 @@ func TestOneCandidateTricklesForEachComponentAndRestart(t *testing.T) {
 		f := &Filter{RelayAddresses: filter.RelayAddresses}
 		for _, usernameFragment := range []string{"first", "restarted"} {
 			isAdmitted := func(componentID, priority, port int) bool {
-				return f.AdmitMessage([]byte(filterText(t, f, fmt.Sprintf(format, formatCandidate(componentID, priority, port), usernameFragment))))
+				return selectInText(t, f, fmt.Sprintf(format, formatCandidate(componentID, priority, port), usernameFragment)) != ""
 			}
 			port := 1000 * len(usernameFragment)
 			filterText(t, f, header+formatStream(usernameFragment, 9))
@@ -60,9 +61,46 @@ func TestLaterDescriptionRepeatsTheTrickledCandidate(t *testing.T) {
 	f := &Filter{RelayAddresses: filter.RelayAddresses}
 	filterText(t, f, header+formatStream("a", 9)+formatStream("v", 9))
 	for index, port := range []int{5002, 6000} {
-		require.True(t, f.AdmitMessage(fmt.Appendf(nil, `{"candidate":%q,"sdpMLineIndex":%d}`, formatCandidate(1, tcpPriority, port), index)))
+		require.NotEmpty(t, selectInText(t, f, fmt.Sprintf(`{"candidate":%q,"sdpMLineIndex":%d}`, formatCandidate(1, tcpPriority, port), index)))
 	}
 	filtered := filterText(t, f, header+formatStream("a", 9, formatCandidate(1, udpPriority, 5000), formatCandidate(1, tcpPriority, 5002)))
 	require.Contains(t, filtered, " 5002 ")
 	require.NotContains(t, filtered, " 5000 ")
+}
+
+// selectInText returns what the peer gets of a message.
+func selectInText(t *testing.T, f *Filter, text string) string {
+	if selected, isAdmitted := f.SelectInMessage([]byte(filterText(t, f, text))); isAdmitted {
+		return string(selected)
+	}
+	return ""
+}
+
+func TestBatchPassesOneCandidateOfAComponent(t *testing.T) {
+	for _, format := range []string{
+		`[%q,%q,%q]`, "a=%s\r\na=%s\r\na=%s\r\n", "a=ice-ufrag:abcd\r\na=%s\r\na=%s\r\na=%s\r\n", `{"lines":"%s\n%s\n%s"}`,
+		`{"sdpMLineIndex":0,"candidates":[%q,%q,%q]}`,
+		`{"type":"ice","batch":[{"candidate":%q,"sdpMLineIndex":0},{"candidate":%q,"sdpMLineIndex":0},{"candidate":%q,"sdpMLineIndex":0}]}`,
+	} {
+		f := &Filter{RelayAddresses: filter.RelayAddresses}
+		formatBatch := func(port int) string {
+			return fmt.Sprintf(format, formatCandidate(1, udpPriority, port), formatCandidate(1, tcpPriority, port+2), formatCandidate(2, udpPriority, port+1))
+		}
+		selected := selectInText(t, f, formatBatch(5000))
+		require.Regexp(t, `(?s) 5000 typ .* 5001 typ `, selected, format)
+		require.NotContains(t, selected, " 5002 ", format)
+		require.Equal(t, json.Valid([]byte(formatBatch(5000))), json.Valid([]byte(selected)), format)
+		require.Empty(t, selectInText(t, f, formatBatch(6000)), format)
+	}
+}
+
+func TestBatchKeepsTheCandidatesOfDifferentStreams(t *testing.T) {
+	for _, format := range []string{
+		`[{"sdpMLineIndex":0,"candidate":%q}, {"sdpMLineIndex":1,"candidate":%q}]`, `{"video":[%q],"audio":[%q]}`,
+		"a=mid:0\r\na=%s\r\na=mid:1\r\na=%s\r\n", `{"sdp":"m=audio 9 UDP 0\r\na=%s\r\nm=video 9 UDP 0\r\na=%s\r\n"}`,
+	} {
+		f := &Filter{RelayAddresses: filter.RelayAddresses}
+		batch := fmt.Sprintf(format, formatCandidate(1, udpPriority, 5000), formatCandidate(1, udpPriority, 5002))
+		require.Equal(t, filterText(t, f, batch), selectInText(t, f, batch), format)
+	}
 }

@@ -14,13 +14,17 @@ type structuredCandidate struct {
 	hasFoundation                       bool
 }
 
-// listStructuredCandidates returns nothing if data is not JSON.
-func listStructuredCandidates(data []byte) []structuredCandidate {
+// listStructuredCandidates searches the sequence of JSON documents with which data starts.
+func listStructuredCandidates(data []byte) (candidates []structuredCandidate) {
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.UseNumber()
-	var document any
-	_ = decoder.Decode(&document) // An error leaves document nil.
-	return appendStructuredCandidates(nil, document)
+	for {
+		var document any
+		if decoder.Decode(&document) != nil {
+			return candidates
+		}
+		candidates = appendStructuredCandidates(candidates, document)
+	}
 }
 
 func appendStructuredCandidates(candidates []structuredCandidate, value any) []structuredCandidate {
