@@ -1,8 +1,19 @@
-# Open: nat shortens timeout
+# A phone missed calls for 30 minutes after its NAT shortened its timeout
 
-- **Found by** a review of the journal and the documents (a model).
-- **Trigger.** A NAT's timeout becomes shorter.
-- **Symptom.** Calls are late or lost for up to 30 minutes.
-- **Cause, by reading.** The phone trusts its measurement for that long.
-- **Fix.** None yet.
-- **Test.** None yet.
+**Found by.** A review of the journal and the documents (a model).
+
+**Symptom.** After a change from 120 to 30 s, 13 of 20 calls to phones that showed `online` were late or lost.
+
+**Cause.** The phone measured the timeout every 30 minutes. A changed port restarted the measurement, but many NATs reuse the
+port.
+
+**Fix.** Between searches, the phone tests the interval in use on its second socket every 64 to 80 s. The packets leave with its
+keepalives, so the radio wakes no more often. A failure selects the shortest interval at once and starts a search.
+
+**Limit.** Calls can be late until a check fails, about 2 minutes after the change at most. A NAT announces nothing, so only the
+shortest interval for every phone would avoid that.
+
+**Cost.** An idle hour takes 48,886 bytes in place of 39,910, and 35,605 in place of 25,988 behind a 120 s NAT. A portal gets 40
+to 73% more packets from an idle phone.
+
+**Tests.** `TestEveryCallRingsSoonAfterTheNATShortensItsTimeout` and `TestPhoneNoticesThatTheNATTimeoutHasShrunk` in `scenario`.

@@ -182,7 +182,13 @@ func (s *Sockets) receiveDatagrams(socket net.PacketConn, handleProbeReply probe
 			continue
 		}
 		if err != nil {
-			return
+			// An error can concern one datagram, such as an ICMP message. The delay keeps a permanent one from using the CPU.
+			select {
+			case <-s.ctx.Done():
+				return
+			case <-time.After(timing.SocketErrorDelay):
+				continue
+			}
 		}
 		if s.dispatchPacket(buffer[:size], handleProbeReply) {
 			s.datagramCount.Add(1)

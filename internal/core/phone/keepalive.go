@@ -88,9 +88,7 @@ func (v *visit) handleKeepaliveReply(now clock.Time, index int, reply *access.Re
 	a.bounds.ObserveEpoch(reply.Advice.ClockEpoch, reply.PortalTime, now)
 	a.bounds.ObserveRoundTrip(reply.PortalTime, sendTime, now)
 	if reply.HasMoved && v.mapping.index > 0 && v.attachments[0].isEstablished {
-		// The NAT has probably dropped the mapping sooner than it used to.
-		v.mapping = mappingSearch{timer: now, upper: longestMappingIndex}
-		v.mappingTimer = now.Add(v.mapping.getRefreshInterval())
+		v.restartMappingSearch(now)
 	}
 	if a.isRefreshDue {
 		v.measureExchange(now, index, now.Sub(sendTime), reply.Echo == a.echo)
@@ -133,6 +131,9 @@ func (v *visit) advanceKeepalives(now clock.Time) {
 	var refreshed attachmentSet
 	isFullSizeDue := v.estimate.needsFullSizeSample(v.schedule.intervalSeconds == 0)
 	v.mappingTimer = now.Add(interval)
+	if v.attachments[0].isEstablished {
+		v.mapping.advanceCheck(now, isKeepaliveDue)
+	}
 	standbyIndex := -1
 	if isKeepaliveDue {
 		if interval <= timing.KeepaliveInterval && !isFullSizeDue {

@@ -101,9 +101,10 @@ func TestSwitchedOffCalleeCostsFewFrames(t *testing.T) {
 }
 
 func TestPhoneStaysReachableWhileItLearnsTheNATTimeout(t *testing.T) {
+	const checkPacketCount = 4.0 // A check runs in every first, second or third keepalive round.
 	for natTimeout, expectedPacketRate := range map[time.Duration]float64{
-		10 * time.Second: 7 / 24.5, 20 * time.Second: 5 / 24.5, 30 * time.Second: 3 / 24.5,
-		50 * time.Second: 2 * 2.0 / 39.5, 2 * time.Minute: 2 * 2.0 / 63.5,
+		10 * time.Second: 7 / 24.5, 20 * time.Second: (5 + checkPacketCount/3) / 24.5, 30 * time.Second: (3 + checkPacketCount/3) / 24.5,
+		50 * time.Second: (4 + checkPacketCount/2) / 39.5, 2 * time.Minute: (4 + checkPacketCount) / 63.5,
 	} {
 		t.Run(natTimeout.String(), func(t *testing.T) {
 			network, alice, bob := startPair(t)
@@ -120,8 +121,34 @@ func TestPhoneStaysReachableWhileItLearnsTheNATTimeout(t *testing.T) {
 	}
 }
 
+// maxMappingCheckDelay covers a check that has just passed, the longest time between checks, and the retransmissions of a test.
+const maxMappingCheckDelay = 2*timing.MaxKeepaliveInterval + 5*time.Second
+
+func TestEveryCallRingsSoonAfterTheNATShortensItsTimeout(t *testing.T) {
+	for _, timeouts := range [][2]time.Duration{{120, 30}, {120, 50}, {120, 12}, {50, 30}, {30, 20}, {20, 12}} {
+		offsets := []time.Duration{0, 25, 50} // They cover the phases of the checks.
+		if timeouts[1] == 30 && timeouts[0] == 120 {
+			offsets = append(offsets, 1700, 1760, 1820) // The next search is in progress.
+		}
+		for _, offset := range offsets {
+			t.Run(fmt.Sprintf("%d s to %d s at %d s", timeouts[0], timeouts[1], offset), func(t *testing.T) {
+				network, alice, bob := startPair(t)
+				network.Conditions.NATTimeout = timeouts[0] * time.Second
+				bob.Roam(2)
+				network.Run(4*time.Minute + offset*time.Second)
+				network.Conditions.NATTimeout = timeouts[1] * time.Second
+				network.Run(maxMappingCheckDelay)
+				for range 6 {
+					requireRing(t, network, alice, bob)
+					network.Run(network.Conditions.NATTimeout + 3*time.Second)
+				}
+			})
+		}
+	}
+}
+
 func TestPhoneNoticesThatTheNATTimeoutHasShrunk(t *testing.T) {
-	for keepsPort, delay := range map[bool]time.Duration{true: timing.MappingRetestInterval, false: timing.KeepaliveInterval} {
+	for keepsPort, delay := range map[bool]time.Duration{true: maxMappingCheckDelay, false: timing.KeepaliveInterval} {
 		t.Run(fmt.Sprint("the NAT keeps the port: ", keepsPort), func(t *testing.T) {
 			network, alice, bob := startPair(t)
 			network.Run(mappingSearchDuration)

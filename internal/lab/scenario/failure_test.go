@@ -31,7 +31,7 @@ func TestKeepalivesHoldTheNATOpenAndStopAtThePortal(t *testing.T) {
 	for _, phone := range network.Phones {
 		require.True(t, slices.Contains(origins, phone), "a phone sent no refresh")
 	}
-	require.InDelta(t, 20, len(keepalives.Messages), 2)
+	require.InDelta(t, 20+6, len(keepalives.Messages), 2) // Every third round has the two packets of a check of the NAT.
 	requireRing(t, network, alice, bob)
 }
 

@@ -32,10 +32,10 @@ func TestBytesOnTheAir(t *testing.T) {
 	})
 	// The window includes the keepalives that install the new attachments' leases.
 	measure("roam", 2500, func() { alice.Roam(1); network.Run(timing.KeepaliveInterval / 4) })
-	measure("idle hour", 45_000, func() { network.Run(time.Hour) })
+	measure("idle hour", 54_000, func() { network.Run(time.Hour) })
 	network.Conditions.NATTimeout = 2 * time.Minute
 	alice.Roam(1)
-	measure("idle hour behind a 120 s NAT", 26_500, func() { network.Run(time.Hour) })
+	measure("idle hour behind a 120 s NAT", 37_000, func() { network.Run(time.Hour) })
 }
 
 func TestBrowserOfferWithVideoFitsOnePacket(t *testing.T) {

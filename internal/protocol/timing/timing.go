@@ -76,7 +76,9 @@ const (
 	RoundTripTolerance = 50 * time.Millisecond
 	// RoundTripRetestDelay is how soon a phone repeats a measurement by which its link has become slow.
 	RoundTripRetestDelay = time.Second
-	// MappingRetestInterval is how long a phone trusts its measurement of the NAT's timeout.
+	// SocketErrorDelay separates a failed read of a phone's UDP socket from the next read.
+	SocketErrorDelay = 50 * time.Millisecond
+	// MappingRetestInterval is roughly the time between a phone's searches for the NAT's timeout.
 	MappingRetestInterval = 30 * time.Minute
 )
 
