@@ -143,7 +143,7 @@ func (p *Profile) GetStorage() Storage { return p.storage }
 // IsEncrypted reports whether the profile is stored under a Secret.
 func (p *Profile) IsEncrypted() bool { return p.storage.isEncrypted() }
 
-// Encrypt encrypts every record under secret, which replaces any previous one. It fails with
+// Encrypt encrypts every record under secret, which replaces any previous one and its record key. It fails with
 // ErrProfileInUse while a phone runs. After a crash the profile opens whole, either as before or with
 // secret, and opening it then completes the encryption.
 func (p *Profile) Encrypt(secret Secret) error {

@@ -26,7 +26,8 @@ const (
 	directoryFileName  = "directory.cbor"
 	stateFileName      = "state.json"
 	// pendingFileName exists while an encrypted profile may have unencrypted records. It is encrypted
-	// itself, so that only the holder of the secret can make the profile adopt a record.
+	// itself, so that only the holder of the secret can make the profile adopt a record. During a change of
+	// the secret it holds the previous record key.
 	pendingFileName = "encryption-pending"
 	// incompleteFileName marks a directory as a profile while it may have records but no key file: during its
 	// creation and its wipe.
@@ -69,11 +70,17 @@ type recordStore struct {
 	keyFile []byte
 	// recordKey is nil in an unencrypted profile.
 	recordKey *age.X25519Identity
+	// previousKey is nil unless some records may still be encrypted under it.
+	previousKey *age.X25519Identity
 }
 
 func (r *recordStore) Read(name string) ([]byte, error) {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
+	return r.readRecord(name)
+}
+
+func (r *recordStore) readRecord(name string) ([]byte, error) {
 	contents, err := r.backend.Read(name)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -82,13 +89,16 @@ func (r *recordStore) Read(name string) ([]byte, error) {
 		return contents, err
 	case !hasAgeHeader(contents):
 		return nil, addLocation(r, name, ErrUnencryptedRecord)
-	case r.recordKey != nil:
-		contents, err = decryptBytes(contents, r.recordKey)
-		if err == nil {
-			return contents, nil
+	}
+	for _, key := range []*age.X25519Identity{r.recordKey, r.previousKey} {
+		if key == nil {
+			continue
+		}
+		if plaintext, err := decryptBytes(contents, key); err == nil {
+			return plaintext, nil
 		}
 	}
-	return nil, addLocation(r, name, errors.New("encrypted record is corrupt, or belongs to another profile"))
+	return nil, cmp.Or(r.checkKeyFile(), addLocation(r, name, errors.New("encrypted record is corrupt, or belongs to another profile")))
 }
 
 func (r *recordStore) Write(name string, contents []byte) error {
@@ -168,7 +178,13 @@ func openRecords(backend Storage, secret Secret) (*recordStore, ed25519.PrivateK
 		return nil, nil, addLocation(backend, keyFileName, err)
 	}
 	r := &recordStore{backend: backend, keyFile: keyFile, recordKey: recordKey}
-	if _, err := r.Read(pendingFileName); recordKey != nil && err == nil {
+	if pending, err := r.Read(pendingFileName); recordKey != nil && err == nil {
+		if len(pending) > 0 {
+			r.previousKey, err = age.ParseX25519Identity(string(pending))
+			if err != nil {
+				return nil, nil, addLocation(backend, pendingFileName, errors.New("malformed record key"))
+			}
+		}
 		lock, err := backend.Lock()
 		if err != nil {
 			return nil, nil, err
@@ -207,13 +223,18 @@ func encodeKeyFile(privateKey ed25519.PrivateKey, recordKey *age.X25519Identity,
 	return secret.encryptText(append(text, pem.EncodeToMemory(&pem.Block{Type: recordKeyBlockType, Bytes: []byte(recordKey.String())})...))
 }
 
-// commitKey writes records and then the key file, and encrypts the other records unless secret is zero. A
-// crash before the key file is written leaves the previous profile, or none. It requires the storage's lock.
+// commitKey writes records and then the key file, and encrypts the other records under a new key unless secret is zero.
+// A crash before the key file is written leaves the previous profile, or none. It requires the storage's lock.
 func (r *recordStore) commitKey(privateKey ed25519.PrivateKey, secret Secret, records map[string][]byte) (err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	recordKey := r.recordKey
-	if recordKey == nil && !secret.IsZero() {
+	if r.previousKey != nil { // An earlier call has failed, and pendingFileName has the only copy of that key.
+		if err := r.encryptRecords(); err != nil {
+			return err
+		}
+	}
+	var recordKey *age.X25519Identity
+	if !secret.IsZero() {
 		recordKey, err = age.GenerateX25519Identity()
 		if err != nil {
 			return err
@@ -223,7 +244,9 @@ func (r *recordStore) commitKey(privateKey ed25519.PrivateKey, secret Secret, re
 	if err != nil {
 		return err
 	}
-	if recordKey != nil {
+	if r.recordKey != nil {
+		records[pendingFileName] = []byte(r.recordKey.String())
+	} else if recordKey != nil {
 		records[pendingFileName] = nil
 	}
 	for name, contents := range records {
@@ -234,30 +257,43 @@ func (r *recordStore) commitKey(privateKey ed25519.PrivateKey, secret Secret, re
 	if err := writeConditionally(r.backend, keyFileName, keyFile, r.checkProfile); err != nil {
 		return err
 	}
-	r.keyFile, r.recordKey = keyFile, recordKey
+	r.keyFile, r.recordKey, r.previousKey = keyFile, recordKey, r.recordKey
 	if recordKey == nil {
 		return nil
 	}
 	return r.encryptRecords()
 }
 
-// encryptRecords replaces each unencrypted record. It requires the storage's lock.
+// encryptRecords replaces each record that is unencrypted or under previousKey. It requires the storage's lock.
 func (r *recordStore) encryptRecords() error {
+	if err := endConcurrentWrites(r.backend); err != nil {
+		return err
+	}
 	for _, name := range dataRecordNames {
-		contents, err := r.backend.Read(name)
-		if err == nil && !hasAgeHeader(contents) {
-			err = r.writeRecord(r.recordKey, name, contents)
-		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := r.encryptRecord(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
-	if directory, ok := r.backend.(directoryStorage); ok {
-		if err := directory.eraseTemporaryFiles(); err != nil {
-			return err
+	if err := r.backend.Remove(pendingFileName); err != nil {
+		return err
+	}
+	r.previousKey = nil
+	return nil
+}
+
+func (r *recordStore) encryptRecord(name string) error {
+	contents, err := r.backend.Read(name)
+	switch {
+	case err != nil:
+		return err
+	case !hasAgeHeader(contents):
+		return r.writeRecord(r.recordKey, name, contents)
+	case r.previousKey != nil:
+		if plaintext, err := decryptBytes(contents, r.previousKey); err == nil {
+			return r.writeRecord(r.recordKey, name, plaintext)
 		}
 	}
-	return r.backend.Remove(pendingFileName)
+	return nil
 }
 
 // listRecordNames returns the key file first.

@@ -71,6 +71,16 @@ func writeConditionally(storage Storage, name string, contents []byte, checkProf
 	return storage.Write(name, contents)
 }
 
+// endConcurrentWrites returns when no call of writeConditionally that has already passed its check can still replace a record.
+func endConcurrentWrites(storage Storage) error {
+	if directory, ok := storage.(directoryStorage); ok {
+		return directory.eraseTemporaryFiles()
+	}
+	wipeMutex.Lock()
+	defer wipeMutex.Unlock()
+	return nil
+}
+
 func (d directoryStorage) Remove(name string) error { return textfile.Remove(d.getPath(name)) }
 
 func (d directoryStorage) Lock() (io.Closer, error) {
