@@ -8,8 +8,10 @@ import (
 	"log/slog"
 	"net/netip"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -148,12 +150,14 @@ func readDescription(path string) (string, error) {
 }
 
 func runConsole(command *cobra.Command, flags *phoneFlags, config console.Config) (err error) {
-	config.Output, config.Takeover = command.OutOrStdout(), flags.takeover
 	config.IsJSON = config.IsJSON || !console.IsTerminal(os.Stdin)
 	ctx, cancel := context.WithCancel(command.Context())
 	defer cancel()
+	signal.Ignore(syscall.SIGPIPE) // The phone must hang up if the reader of its output exits.
+	output := console.NewInterruptibleOutput(ctx, command.OutOrStdout(), cancel)
+	config.Output, config.Takeover = output, flags.takeover
 	input, warnings := console.NewLineReader(os.Stdin), command.ErrOrStderr()
-	if !config.IsJSON && console.IsTerminal(config.Output) {
+	if !config.IsJSON && console.IsTerminal(command.OutOrStdout()) {
 		terminal, err := console.OpenTerminal(os.Stdin, config.Output, cancel)
 		if err != nil {
 			return markFailure(err)
@@ -165,7 +169,8 @@ func runConsole(command *cobra.Command, flags *phoneFlags, config console.Config
 	if err != nil {
 		return err
 	}
-	return markFailure(console.Run(ctx, config, input))
+	err = console.Run(ctx, config, input)
+	return markFailure(errors.Join(err, output.GetError()))
 }
 
 func newClientLogger(output io.Writer) *slog.Logger {

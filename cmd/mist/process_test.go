@@ -1,6 +1,8 @@
 package main
 
 import (
+	"bytes"
+	"fmt"
 	"os"
 	"os/exec"
 	"syscall"
@@ -56,4 +58,44 @@ func TestPhoneHangsUpWhenItsTerminalCloses(t *testing.T) {
 	alice.SendSignal(syscall.SIGHUP)
 	require.Zero(t, alice.Wait(localphonetest.Timeout))
 	localphonetest.Receive(t, call.Done())
+}
+
+func TestPhoneHangsUpWithBlockedOrClosedOutput(t *testing.T) {
+	network := clustertest.Start(t, cluster.Options{})
+	for name, expectedExitCode := range map[string]int{"blocked": 0, "closed": exitFailure} {
+		t.Run(name, func(t *testing.T) {
+			bob := localphonetest.LogIn(t, network, "Bob", client.Options{})
+			reader, output, err := os.Pipe()
+			require.NoError(t, err)
+			defer reader.Close()
+			defer output.Close()
+			command := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), "phone", "--profile", localphonetest.NewProfile(t, network, "Alice").GetDirectory())
+			commands, input, err := os.Pipe()
+			require.NoError(t, err)
+			defer commands.Close()
+			defer input.Close()
+			command.Stdin, command.Stdout = commands, output
+			require.NoError(t, command.Start())
+			exit := make(chan error, 1)
+			go func() { exit <- command.Wait() }()
+			_, err = fmt.Fprintf(input, `{"command":"call","peer":"%s"}`+"\n", bob.GetAddress())
+			require.NoError(t, err)
+			call := localphonetest.Receive(t, bob.Incoming())
+			require.NoError(t, call.Answer(localphonetest.NewContext(t), nil))
+
+			if name == "closed" {
+				require.NoError(t, reader.Close())
+				_, _ = fmt.Fprintln(input, `{"command":"status"}`) // An earlier event may have ended the phone.
+			} else {
+				// The phone reads a command only after it has written the previous reply, and these exceed both pipes.
+				require.NoError(t, input.SetWriteDeadline(time.Now().Add(2*time.Second)))
+				_, err = input.Write(bytes.Repeat([]byte(`{"command":"status"}`+"\n"), 50_000))
+				require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+				require.NoError(t, command.Process.Signal(syscall.SIGTERM))
+			}
+			_ = localphonetest.Receive(t, exit)
+			require.Equal(t, expectedExitCode, command.ProcessState.ExitCode())
+			localphonetest.Receive(t, call.Done())
+		})
+	}
 }

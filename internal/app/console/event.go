@@ -118,7 +118,7 @@ func (s *session) emitReply(request *request, err error) {
 	s.emit(reply)
 }
 
-// emit ignores write errors: a closed standard output ends the process with SIGPIPE.
+// emit leaves write errors to InterruptibleOutput.
 func (s *session) emit(report *event) {
 	if !s.IsJSON {
 		if text := formatEvent(report); text != "" {
