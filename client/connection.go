@@ -68,6 +68,7 @@ func (p *Phone) SetRegion(name string) error {
 			}
 		}
 		p.options.Region = name
+		p.forgetRoute()
 		p.changeNetwork()
 		return nil
 	})

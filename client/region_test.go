@@ -83,3 +83,18 @@ func TestSetRegionMovesThePhoneAndKeepsItsCall(t *testing.T) {
 	require.Equal(t, other, getStatus(bob).Region)
 	hangUp(t, outgoing, incoming)
 }
+
+func TestSetRegionWhileSuspendedDiscardsTheSavedRoute(t *testing.T) {
+	t.Parallel()
+	f := startWakeFixture(t)
+	subscription, _ := f.createSubscription(t)
+	require.NoError(t, f.callee.Suspend(localphonetest.NewContext(t), subscription))
+	readState := func() string {
+		state, err := os.ReadFile(filepath.Join(f.callee.GetDirectory(), "state.json"))
+		require.NoError(t, err)
+		return string(state)
+	}
+	require.Contains(t, readState(), `"route"`)
+	require.NoError(t, f.callee.SetRegion(""))
+	require.NotContains(t, readState(), `"route"`)
+}

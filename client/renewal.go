@@ -58,9 +58,18 @@ func (p *Phone) advanceRenewal(now clock.Time) {
 		return
 	}
 	p.adoptCertificate(now, &certificate)
-	if isRenewalDue(&certificate, p.store.directory, time.Now()) {
+	if isRenewalDue(&certificate, p.store.directory, p.estimateWallTime()) {
 		p.startRenewal(certificate)
 	}
+}
+
+// estimateWallTime returns the later of the phone's time and that of the latest registration at its lighthouse, whose clock
+// decides when the membership ends.
+func (p *Phone) estimateWallTime() time.Time {
+	if issueTime := p.media.credential.GetIssueTime(p.store.directory.HandleEpoch); issueTime.After(time.Now()) {
+		return issueTime
+	}
+	return time.Now()
 }
 
 func (p *Phone) adoptCertificate(now clock.Time, certificate *identity.Certificate) {
@@ -70,13 +79,13 @@ func (p *Phone) adoptCertificate(now clock.Time, certificate *identity.Certifica
 
 func (p *Phone) updateExpiryWarning(certificate *identity.Certificate) {
 	p.renewal.expiryWarning = time.Time{}
-	if expiry := certificate.GetExpiry(); time.Until(expiry) < p.getMembershipSchedule().WarningPeriod {
+	if expiry := certificate.GetExpiry(); expiry.Sub(p.estimateWallTime()) < p.getMembershipSchedule().WarningPeriod {
 		p.renewal.expiryWarning = expiry
 	}
 }
 
 // isRenewalDue reports whether certificate expires soon, or its signer has a successor. An issuer's certificate
-// that seems to last too long is also due: the phone's clock may be so far behind that it would miss the expiry.
+// that seems to last too long is also due: the phone's clock may be far behind, and an earlier release's lighthouse may send no time.
 func isRenewalDue(certificate *identity.Certificate, directory *topology.Directory, wallTime time.Time) bool {
 	if directory.Issuer == nil {
 		return false

@@ -1,15 +1,22 @@
 package client
 
 import (
+	"context"
 	"crypto/ed25519"
+	"net"
+	"os"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/mist/internal/config/membership"
 	"github.com/vanterra/mist/internal/config/pki"
+	"github.com/vanterra/mist/internal/core/phone"
+	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/turnrest"
 )
 
 func TestRenewalIsDue(t *testing.T) {
@@ -37,5 +44,35 @@ func TestRenewalIsDue(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, test.expected, isRenewalDue(&certificate, directory, time.Now()), name)
 		require.False(t, isRenewalDue(&certificate, &topology.Directory{Authorities: directory.Authorities}, time.Now()), name)
+	}
+}
+
+func TestPhoneWithASlowClockRenewsByTheTimeOfItsLighthouse(t *testing.T) {
+	const day = 24 * time.Hour
+	for _, turnSecret := range []string{"", "secret"} {
+		for clockLag, expected := range map[time.Duration]bool{0: false, 990 * day: true} {
+			profile, authority := copyFixture(t), pki.GenerateKey()
+			certificate, err := identity.IssueCertificate(authority, profile.privateKey.GetID(), "", time.Now().Add(1000*day))
+			require.NoError(t, err)
+			require.NoError(t, profile.storage.Write(membershipFileName, membership.EncodeCertificate(&certificate)))
+			p, err := Start(profile, Options{
+				ListenPacket: func() (net.PacketConn, error) { return nil, os.ErrPermission },
+				DialContext:  func(context.Context, string, string) (net.Conn, error) { return nil, os.ErrPermission },
+			})
+			require.NoError(t, err)
+			issuer := turnrest.NewIssuer(&topology.View{TURNSecret: topology.TURNSecret{Text: turnSecret}, HandleEpoch: time.Hour})
+			var isRenewing, hasWarning bool
+			require.NoError(t, p.runStep(func(now clock.Time) error {
+				directory := p.store.directory
+				directory.Authorities, directory.HandleEpoch = []ed25519.PublicKey{ed25519.PublicKey(authority[32:])}, time.Hour
+				directory.Issuer = &topology.IssuerDirectory{Lifetime: 100 * day, SigningKeys: make([][32]byte, 1)}
+				p.handleEvent(now, &phone.Event{Kind: phone.EventRegistered, Version: 1, TURN: issuer.IssueCredential(time.Now().Add(clockLag))})
+				p.advanceRenewal(now)
+				isRenewing, hasWarning = p.renewal.cancel != nil, !p.deriveStatus().MembershipExpiry.IsZero()
+				return nil
+			}))
+			require.NoError(t, p.Close())
+			require.Equal(t, []bool{expected, expected}, []bool{isRenewing, hasWarning}, "TURN secret %q, clock lag %s", turnSecret, clockLag)
+		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha1" //nolint:gosec // The scheme prescribes HMAC-SHA1.
 	"encoding/base64"
+	"encoding/binary"
 	"strconv"
 	"time"
 
@@ -21,7 +22,8 @@ import (
 // CredentialSize is the length of an encoded Credential.
 const CredentialSize = 1 + 4 + sha1.Size
 
-// Credential authorizes allocations on every TURN server of a network. The zero value is no credential.
+// Credential authorizes allocations on every TURN server of a network. One whose Expiry is zero is no credential, and
+// its MAC starts with the issuer's time, so that every phone learns that time from a reply of one size.
 type Credential struct {
 	// Generation is that of the secret.
 	Generation uint8
@@ -43,6 +45,19 @@ func (c *Credential) GetUsername() string { return strconv.FormatUint(uint64(c.E
 // GetPassword returns the TURN password.
 func (c *Credential) GetPassword() string { return base64.StdEncoding.EncodeToString(c.MAC[:]) }
 
+// GetIssueTime returns the start of the period in which the credential was issued, by the issuer's clock. It is the
+// Unix epoch for the zero value.
+func (c *Credential) GetIssueTime(handleEpoch time.Duration) time.Time {
+	if c.Expiry == 0 {
+		return time.Unix(int64(binary.BigEndian.Uint32(c.MAC[:])), 0)
+	}
+	return time.Unix(int64(c.Expiry), 0).Add(-timing.TURNCredentialPeriod - getLifetime(handleEpoch))
+}
+
+func getLifetime(handleEpoch time.Duration) time.Duration {
+	return timing.GetMaxRegistrationInterval(handleEpoch) + timing.TURNCredentialMargin
+}
+
 // Issuer computes the credential of each period once.
 type Issuer struct {
 	secret   topology.TURNSecret
@@ -52,13 +67,17 @@ type Issuer struct {
 
 // NewIssuer returns the issuer of a lighthouse.
 func NewIssuer(view *topology.View) Issuer {
-	return Issuer{secret: view.TURNSecret, lifetime: timing.GetMaxRegistrationInterval(view.HandleEpoch) + timing.TURNCredentialMargin}
+	return Issuer{secret: view.TURNSecret, lifetime: getLifetime(view.HandleEpoch)}
 }
 
-// IssueCredential returns the zero value if the network has no TURN server.
-func (i *Issuer) IssueCredential(now time.Time) Credential {
+// IssueCredential returns only the time if the network has no TURN server.
+func (i *Issuer) IssueCredential(now time.Time) (credential Credential) {
+	if i.secret.Text == "" {
+		binary.BigEndian.PutUint32(credential.MAC[:], uint32(now.Truncate(timing.TURNCredentialPeriod).Unix()))
+		return credential
+	}
 	expiry := uint32(now.Truncate(timing.TURNCredentialPeriod).Add(timing.TURNCredentialPeriod + i.lifetime).Unix())
-	if i.secret.Text != "" && i.current.Expiry != expiry {
+	if i.current.Expiry != expiry {
 		i.current = Credential{Generation: i.secret.Generation, Expiry: expiry}
 		mac := hmac.New(sha1.New, []byte(i.secret.Text))
 		mac.Write([]byte(i.current.GetUsername()))

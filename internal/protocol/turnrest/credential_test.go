@@ -12,7 +12,7 @@ import (
 func TestCredentialDependsOnlyOnTheHour(t *testing.T) {
 	view, start := &topology.View{HandleEpoch: 24 * time.Hour}, time.Unix(1_800_000_000, 0)
 	issuer := NewIssuer(view)
-	require.Zero(t, issuer.IssueCredential(start))
+	require.Zero(t, issuer.IssueCredential(start).Expiry)
 
 	view.TURNSecret = topology.TURNSecret{Generation: 3, Text: "secret"}
 	issuer = NewIssuer(view)
