@@ -49,7 +49,8 @@ func (o *InterruptibleOutput) Write(data []byte) (int, error) {
 		}
 	case <-o.interrupted:
 		select {
-		case <-result:
+		case err := <-result:
+			o.isAbandoned = err != nil
 		case <-time.After(timing.LogFlushTimeout):
 			o.isAbandoned = true
 		}

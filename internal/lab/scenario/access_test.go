@@ -125,18 +125,18 @@ func TestPhoneStaysReachableWhileItLearnsTheNATTimeout(t *testing.T) {
 const maxMappingCheckDelay = 2*timing.MaxKeepaliveInterval + 5*time.Second
 
 func TestEveryCallRingsSoonAfterTheNATShortensItsTimeout(t *testing.T) {
-	for _, timeouts := range [][2]time.Duration{{120, 30}, {120, 50}, {120, 12}, {50, 30}, {30, 20}, {20, 12}} {
-		offsets := []time.Duration{0, 25, 50} // They cover the phases of the checks.
+	for _, timeouts := range [][2]int{{120, 30}, {120, 50}, {120, 12}, {50, 30}, {30, 20}, {20, 12}} {
+		offsets := []int{0, 25, 50} // They cover the phases of the checks.
 		if timeouts[1] == 30 && timeouts[0] == 120 {
 			offsets = append(offsets, 1700, 1760, 1820) // The next search is in progress.
 		}
 		for _, offset := range offsets {
 			t.Run(fmt.Sprintf("%d s to %d s at %d s", timeouts[0], timeouts[1], offset), func(t *testing.T) {
 				network, alice, bob := startPair(t)
-				network.Conditions.NATTimeout = timeouts[0] * time.Second
+				network.Conditions.NATTimeout = time.Duration(timeouts[0]) * time.Second
 				bob.Roam(2)
-				network.Run(4*time.Minute + offset*time.Second)
-				network.Conditions.NATTimeout = timeouts[1] * time.Second
+				network.Run(4*time.Minute + time.Duration(offset)*time.Second)
+				network.Conditions.NATTimeout = time.Duration(timeouts[1]) * time.Second
 				network.Run(maxMappingCheckDelay)
 				for range 6 {
 					requireRing(t, network, alice, bob)
