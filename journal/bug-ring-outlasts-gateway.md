@@ -1,8 +1,14 @@
-# Open: ring outlasts gateway
+# A ring outlasted the gateway or the calling softphone
 
 - **Found by** an independent tester of the SIP gateway (a model).
-- **Trigger.** The SIP gateway stops, or a calling softphone restarts, during a ring.
-- **Symptom.** The other side rings for a minute or more.
-- **Cause, by reading.** Only connected calls are ended.
-- **Fix.** None yet.
-- **Test.** None yet.
+- **Symptom.** After a gateway was killed, its softphone rang without end. After SIGTERM, the caller heard the ring for a minute. After a calling baresip restarted at the
+  same port, the callee rang for a minute, and the redial got 486.
+- **Cause.** The state file held only connected calls. A stopping gateway ignored its ringing call before the phone could send `gone`. A restarted baresip accepts OPTIONS
+  for any dialog.
+- **Fix.** The state file also holds each INVITE without a final response, and the next process sends its CANCEL or 487. The INVITE has `Expires: 120`, in case there is no next
+  process. A stopping gateway leaves a call that has rung to the phone's `Close`. When a softphone registers or dials during an attempt, the gateway checks whether the offer's
+  media port is still bound. If it cannot see that port, a registration from the same socket under another user name ends the attempt.
+- **Also.** If the softphone answered but the answer could not be sent, the caller heard the ring until the timeout. It now gets `unsupported_media`.
+- **Limit.** A softphone on another host that restarts with the same socket and contact, and accepts any OPTIONS, looks like one that still waits. Its attempt ends at the timeout of 60 s.
+- **Cost.** One more write of the state file per call, outside the call's goroutine. The file has a new optional field, which older versions ignore.
+- **Tests.** `TestInterruptedRingEndsOnBothSides`, `TestBaresipCrashes`.

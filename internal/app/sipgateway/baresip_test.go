@@ -197,6 +197,20 @@ func TestBaresipCrashes(t *testing.T) {
 			bob.WaitForLine(`session closed`)
 			alice.WriteLine("/hangup")
 
+			t.Log("both gateways restart during a ring")
+			alice.ring(bob)
+			for _, softphone := range []*baresip{&alice, &bob} {
+				require.Eventually(t, func() bool {
+					contents, _ := os.ReadFile(filepath.Join(softphone.gateway.profile.GetDirectory(), "sip-state.json"))
+					return bytes.Contains(contents, []byte(`"invites"`))
+				}, localphonetest.Timeout, 20*time.Millisecond)
+				softphone.gateway.Kill()
+			}
+			alice.gateway.startProcess(t)
+			alice.WaitForLine(`session closed: 487`)
+			bob.gateway.startProcess(t)
+			bob.WaitForLine(`session closed`)
+
 			t.Log("the softphone restarts in a call")
 			alice.connectCall(bob)
 			bob.Kill()

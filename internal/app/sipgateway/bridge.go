@@ -21,6 +21,7 @@ const maxQueuedEventCount = 32
 var (
 	errByeReceived      = errors.New("the softphone hung up")
 	errSoftphoneGone    = errors.New("the softphone does not respond, or no longer has the call")
+	errStopped          = errors.New("the gateway has stopped")
 	errNoAcknowledgment = errors.New("the softphone did not acknowledge the response")
 	errNoAnswer         = errors.New("the ACK has no SDP answer")
 	errWebRTCPeer       = errors.New("the peer uses WebRTC, which needs ICE from end to end: that takes --direct-media and a softphone with ICE and DTLS-SRTP")
@@ -44,6 +45,8 @@ type bridge struct {
 	pendingInvite *clientInvite
 	// endCause is set once the SIP side has ended the call.
 	endCause error
+	// hasRung is set once the caller of an incoming call has been told that it rings.
+	hasRung bool
 
 	requests       chan serverTransaction
 	responses      chan inviteResponse
@@ -52,7 +55,7 @@ type bridge struct {
 
 	// callTable.mutex guards the fields below.
 	confirmedCall *client.Call
-	storedDialog  *storedDialog
+	storedCall    storedCall
 }
 
 func (g *Gateway) newBridge() *bridge {
@@ -175,6 +178,9 @@ func (b *bridge) hangUp(ctx context.Context) {
 	logger := b.gateway.config.Logger
 	if b.endCause != nil && !errors.Is(b.endCause, errByeReceived) {
 		logger.Warn("ending the call", "error", b.endCause)
+	}
+	if errors.Is(b.endCause, errStopped) {
+		return
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timing.SIPResponseTimeout)
 	defer cancel()

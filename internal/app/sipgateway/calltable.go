@@ -11,7 +11,7 @@ import (
 // callTable holds each call until both of its sides have ended.
 type callTable struct {
 	capacity int
-	// dialogsChanged holds an element while listDialogs has a result that is not saved.
+	// dialogsChanged holds an element while listStoredCalls has a result that is not saved.
 	dialogsChanged chan struct{}
 
 	mutex sync.Mutex
@@ -67,6 +67,7 @@ func (c *callTable) removeBridge(b *bridge) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	delete(c.bridges, b.tag)
+	c.replaceStoredCall(b, storedCall{})
 	c.notifyWaiters()
 }
 
@@ -84,25 +85,29 @@ func (c *callTable) setConfirmed(b *bridge, isConfirmed bool) {
 	}
 }
 
-// setDialog records the confirmed dialog of b, or its end if stored is nil.
-func (c *callTable) setDialog(b *bridge, stored *storedDialog) {
+// setStoredCall records what the next process must end if this one is killed.
+func (c *callTable) setStoredCall(b *bridge, stored storedCall) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if !reflect.DeepEqual(b.storedDialog, stored) {
-		b.storedDialog = stored
+	c.replaceStoredCall(b, stored)
+}
+
+func (c *callTable) replaceStoredCall(b *bridge, stored storedCall) {
+	if !reflect.DeepEqual(b.storedCall, stored) {
+		b.storedCall = stored
 		trySend(c.dialogsChanged, struct{}{})
 	}
 }
 
-func (c *callTable) listDialogs() (dialogs []storedDialog) {
+// listStoredCalls merges the records of all calls.
+func (c *callTable) listStoredCalls() (merged storedCall) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, b := range c.bridges {
-		if b.storedDialog != nil {
-			dialogs = append(dialogs, *b.storedDialog)
-		}
+		merged.Dialogs = append(merged.Dialogs, b.storedCall.Dialogs...)
+		merged.Invites = append(merged.Invites, b.storedCall.Invites...)
 	}
-	return dialogs
+	return merged
 }
 
 func (c *callTable) notifyWaiters() {

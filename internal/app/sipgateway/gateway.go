@@ -55,9 +55,9 @@ type Gateway struct {
 	// phone is set by Serve before it handles a request.
 	phone *client.Phone
 
-	// interruptedDialogs are those that the previous process did not end.
-	interruptedDialogs []storedDialog
-	saveMutex          sync.Mutex
+	// interruptedCalls are those that the previous process did not end.
+	interruptedCalls storedCall
+	saveMutex        sync.Mutex
 
 	// dialMutex guards lastDialTime.
 	dialMutex    sync.Mutex

@@ -1,9 +1,11 @@
 package sipgateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -54,23 +56,40 @@ func (s *session) answerCall(ctx context.Context) {
 	}
 	answerCtx, cancelAnswer := context.WithCancel(ctx)
 	answer, answerReturned := s.atSoftphone.softphone, make(chan struct{})
+	var answerErr error
 	s.startPeerOperation(func() error {
 		defer close(answerReturned)
-		translated, err := s.translator.translateForPeer(answerCtx, answer)
-		if err != nil {
-			_ = s.call.Ignore() // The user has not declined.
-			return err
+		var translated []byte
+		translated, answerErr = s.translator.translateForPeer(answerCtx, answer)
+		if answerErr == nil {
+			answerErr = s.call.Answer(answerCtx, translated)
 		}
-		return s.call.Answer(answerCtx, translated)
+		return answerErr
 	}, func(err error) {
-		if err != nil && !errors.Is(err, client.ErrCallEnded) {
+		if err != nil && !errors.Is(err, client.ErrCallEnded) && ctx.Err() == nil {
 			s.endCause = err
-			_ = s.call.Ignore() // The answer is too large, but the user has not declined.
+			s.endUnansweredCall(ctx, s.call.RejectMedia)
 		}
 	})
 	s.relayCall(ctx)
 	cancelAnswer()
 	<-answerReturned // A hang-up that overtook the answer would decline the call.
+	if answerErr != nil && !isClosed(s.call.Decided()) {
+		s.endUnansweredCall(ctx, s.call.Reject) // The softphone has left before its answer was ready.
+	}
+}
+
+// endUnansweredCall tells only a caller who has heard a ring, with reject. If the gateway is stopping, it
+// leaves that to the phone's Close, because nobody has declined the call.
+func (b *bridge) endUnansweredCall(ctx context.Context, reject func() error) {
+	switch {
+	case !b.hasRung:
+		_ = b.call.Ignore()
+	case ctx.Err() != nil:
+		b.endCause = errStopped
+	default:
+		_ = reject()
+	}
 }
 
 // branch is the INVITE to one softphone.
@@ -131,6 +150,7 @@ func (r *ringer) ringSoftphones(ctx context.Context) {
 	probeTicker := time.NewTicker(timing.SIPProbeInterval)
 	defer probeTicker.Stop()
 	for len(r.branches) > 0 && r.session == nil && !r.isDeclined && ctx.Err() == nil && !isClosed(r.call.Done()) {
+		r.storeBranches()
 		select {
 		case event := <-r.responses:
 			r.handleResponse(event.invite, event.response)
@@ -158,8 +178,17 @@ func (r *ringer) ringSoftphones(ctx context.Context) {
 	case r.hasRefusedMedia:
 		_ = r.call.RejectMedia()
 	default:
-		_ = r.call.Ignore()
+		r.endUnansweredCall(ctx, r.call.Ignore)
 	}
+}
+
+func (r *ringer) storeBranches() {
+	var stored storedCall
+	for invite, b := range r.branches {
+		stored.Invites = append(stored.Invites, storedInvite{storedDialog: newStoredDialog(&b.dialog), Sequence: b.dialog.localSequence, Branch: invite.viaBranch})
+	}
+	slices.SortFunc(stored.Invites, func(a, b storedInvite) int { return cmp.Compare(a.Branch, b.Branch) })
+	r.gateway.calls.setStoredCall(r.bridge, stored)
 }
 
 func (r *ringer) addBranch(softphone binding, callID string) {
@@ -169,7 +198,8 @@ func (r *ringer) addBranch(softphone binding, callID string) {
 	}}
 	b.dialog.local.Params.Add("tag", r.tag)
 	b.responseTime.Store(int64(clock.Now()))
-	r.branches[r.sendInvite(&b.dialog, r.offer)] = b
+	// Expires ends the ring if the gateway is killed and does not restart (RFC 3261, 13.3.1).
+	r.branches[r.sendInvite(&b.dialog, r.offer, sip.NewHeader("Expires", fmt.Sprint(timing.MaxAttempt.Seconds())))] = b
 }
 
 func (r *ringer) cancelBranches(shouldCancel func(*branch) bool) {
@@ -254,7 +284,7 @@ func (r *ringer) handleResponse(invite *clientInvite, response *sip.Response) {
 		if b.ringing == nil {
 			r.rungBranches = append(r.rungBranches, b)
 		}
-		b.ringing = response
+		b.ringing, r.hasRung = response, true
 		r.gateway.calls.setConfirmed(r.bridge, true)
 		_ = r.call.ConfirmRinging()
 		return

@@ -19,6 +19,8 @@ type clientInvite struct {
 	endpoint            *endpoint.Endpoint
 	transaction         *endpoint.ClientTransaction
 	isInitial, hasOffer bool
+	// viaBranch identifies the transaction.
+	viaBranch string
 	// abandoned is closed when the call takes no more responses.
 	abandoned chan struct{}
 
@@ -48,6 +50,7 @@ func (b *bridge) sendInvite(d *dialog, offer []byte, headers ...sip.Header) *cli
 	request := d.newRequest(sip.INVITE, offer, append(listCapabilities(d.newContact()), headers...)...)
 	i.dialog, i.cancelRequest = *d, d.newRequest(sip.CANCEL, nil)
 	i.cancelRequest.Via().Params = request.Via().Params.Clone()
+	i.viaBranch = getParameter(request.Via().Params, "branch")
 	i.transaction = i.endpoint.SendRequest(request, d.flow, func(response *sip.Response) {
 		if response == nil || i.handleResponse(response) {
 			select {

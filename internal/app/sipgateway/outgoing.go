@@ -2,12 +2,15 @@ package sipgateway
 
 import (
 	"context"
+	"errors"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/emiago/sipgo/sip"
 
 	"github.com/vanterra/mist/client"
+	"github.com/vanterra/mist/internal/app/sipgateway/endpoint"
 	"github.com/vanterra/mist/internal/app/sipgateway/mediarelay"
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
@@ -105,7 +108,9 @@ func (g *Gateway) paceDial(ctx context.Context) {
 // waitForCallee sends 180 when the callee rings, and returns the status of the final response to invite.
 func (b *bridge) waitForCallee(invite serverTransaction) status {
 	b.liveness.recordActivity()
+	hasLostAttempt := b.watchAttempt(invite.request)
 	for ringing := b.call.Ringing(); b.endCause == nil; {
+		b.gateway.calls.setStoredCall(b, newStoredAttempt(&b.dialog, invite.request))
 		b.gateway.calls.setConfirmed(b, !b.liveness.isVerifying)
 		select {
 		case <-ringing:
@@ -121,6 +126,9 @@ func (b *bridge) waitForCallee(invite serverTransaction) status {
 				t.respondInEarlyDialog(b.dialog.newContact())
 			}
 		case change := <-b.changes:
+			if hasLostAttempt(change) {
+				b.endCause = errSoftphoneGone
+			}
 			b.handleChange(change)
 		case <-b.liveness.probeDue:
 			b.sendProbe()
@@ -137,4 +145,20 @@ func (b *bridge) waitForCallee(invite serverTransaction) status {
 		}
 	}
 	return statusTerminated
+}
+
+// watchAttempt returns a function that reports whether the softphone has lost invite in a restart. No request
+// shows that: a softphone may accept OPTIONS for any dialog, and refuse every other request for an early one.
+//
+// An offerer keeps its media port open (RFC 3264, 5.1), which the gateway can check on its own host. Otherwise
+// the evidence is a registration from the same socket with a new Call-ID and another contact.
+func (b *bridge) watchAttempt(invite *sip.Request) func(softphoneChange) bool {
+	mediaAddress := mediarelay.GetRTPAddress(invite.Body())
+	if mediaAddress.IsValid() && errors.Is(endpoint.ProbeUDPPort(mediaAddress), syscall.EADDRINUSE) {
+		return func(softphoneChange) bool { return endpoint.ProbeUDPPort(mediaAddress) == nil }
+	}
+	return func(change softphoneChange) bool {
+		return change.binding != nil && change.binding.flow.HasSameSocket(b.dialog.flow) &&
+			change.binding.contact.Address.User != b.dialog.target.User
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"net/netip"
 	"testing"
 	"time"
 
@@ -12,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/mist/client"
-	"github.com/vanterra/mist/internal/lab/localphone"
 	"github.com/vanterra/mist/internal/testutil/localphonetest"
 )
 
@@ -43,8 +41,8 @@ func checkRestartAndDial(t *testing.T, s *softphone, peer localphonetest.Member)
 }
 
 func checkExitAndDial(t *testing.T, s *softphone, peer localphonetest.Member) {
-	local := netip.AddrPortFrom(localphone.DrawLoopbackAddress(), 5060) // No other test can bind it once it is free.
-	for _, address := range []net.Addr{net.UDPAddrFromAddrPort(local), net.TCPAddrFromAddrPort(local)} {
+	local := drawFixedAddress()
+	for _, address := range []net.Addr{local, net.TCPAddrFromAddrPort(local.AddrPort())} {
 		socket, err := (&net.Dialer{LocalAddr: address}).Dial(address.Network(), s.listenAddress.String())
 		require.NoError(t, err)
 		d, restarted := establishDialog(t, s.newSoftphone(socket), peer), s.addSoftphone("udp")

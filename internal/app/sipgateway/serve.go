@@ -12,7 +12,7 @@ import (
 )
 
 // Serve calls logIn, and translates calls until ctx ends or the phone goes offline. It ends every call on
-// both sides, and returns the cause.
+// both sides, closes phone, and returns the cause.
 func (g *Gateway) Serve(ctx context.Context, phone *client.Phone, logIn func(context.Context) error) error {
 	defer g.Close()
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -21,9 +21,7 @@ func (g *Gateway) Serve(ctx context.Context, phone *client.Phone, logIn func(con
 	g.endpoint.Start(func(request *sip.Request, transaction endpoint.ServerTransaction) {
 		g.handleRequest(ctx, serverTransaction{transaction, request})
 	})
-	for _, stored := range g.interruptedDialogs {
-		g.endStoredDialog(&stored)
-	}
+	g.endInterruptedCalls()
 	defer g.saveState()
 	g.goroutines.Go(func() { g.saveDialogChanges(ctx) })
 	g.goroutines.Go(func() { g.logStatus(ctx) })
@@ -52,6 +50,10 @@ func (g *Gateway) Serve(ctx context.Context, phone *client.Phone, logIn func(con
 	teardownCtx, cancelTeardown := context.WithTimeout(context.WithoutCancel(ctx), timing.SIPResponseTimeout)
 	defer cancelTeardown()
 	g.goroutines.Wait()
+	closeErr := phone.Close() // The caller of each call that still rings gets client.ReasonGone.
+	if closeErr != nil {
+		g.config.Logger.Warn("cannot close the phone", "error", closeErr)
+	}
 	g.endpoint.WaitForResponses(teardownCtx)
 	return context.Cause(ctx)
 }

@@ -48,7 +48,7 @@ func (s *session) relayCall(ctx context.Context) {
 		}
 		s.translator.media.SetDescriptions(s.atSoftphone.softphone, s.atPeer.peer)
 		s.gateway.calls.setConfirmed(s.bridge, !s.liveness.isVerifying && !s.needsRefresh)
-		s.gateway.calls.setDialog(s.bridge, newStoredDialog(&s.dialog))
+		s.gateway.calls.setStoredCall(s.bridge, storedCall{Dialogs: []storedDialog{newStoredDialog(&s.dialog)}})
 		var retransmit, acknowledgmentTimeout <-chan time.Time
 		if s.accepted != nil {
 			retransmit, acknowledgmentTimeout = s.accepted.retransmit, s.accepted.timeout
@@ -115,7 +115,7 @@ func (s *session) endDialog(ctx context.Context) {
 	}
 	s.pendingRequest, s.pendingInvite = nil, nil
 	s.sendBye(ctx)
-	s.gateway.calls.setDialog(s.bridge, nil)
+	s.gateway.calls.setStoredCall(s.bridge, storedCall{})
 }
 
 func (s *session) handleRequest(t serverTransaction) {

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
 	"time"
 
 	"github.com/emiago/sipgo/sip"
@@ -27,7 +26,7 @@ type stateFile struct {
 	// PasswordHash makes a change of password revoke the bindings.
 	PasswordHash string          `json:"password_hash"`
 	Bindings     []storedBinding `json:"bindings"`
-	Dialogs      []storedDialog  `json:"dialogs"`
+	storedCall
 }
 
 type storedBinding struct {
@@ -37,16 +36,6 @@ type storedBinding struct {
 	Sequence uint32        `json:"cseq"`
 	// Expiry is wall-clock time, because the monotonic clock restarts with the device.
 	Expiry time.Time `json:"expiry"`
-}
-
-// storedDialog suffices for the BYE that ends a call after a crash. It does not name the peer.
-type storedDialog struct {
-	Flow      endpoint.Flow `json:"flow"`
-	Target    storedURI     `json:"target"`
-	Routes    []storedURI   `json:"routes"`
-	CallID    string        `json:"call_id"`
-	LocalTag  string        `json:"local_tag"`
-	RemoteTag string        `json:"remote_tag"`
 }
 
 // storedURI is a URI with its header parameters, stored in the syntax of a Contact header.
@@ -61,33 +50,11 @@ func (u *storedURI) UnmarshalText(text []byte) error {
 	return err
 }
 
-func newStoredDialog(d *dialog) *storedDialog {
-	stored := &storedDialog{d.flow, storedURI{Address: d.target}, nil, d.callID.Value(), getTag(d.local.Params), getTag(d.remote.Params)}
-	for _, route := range d.routes {
-		stored.Routes = append(stored.Routes, storedURI{Address: route})
-	}
-	return stored
-}
-
-func (g *Gateway) endStoredDialog(stored *storedDialog) {
-	d := dialog{
-		localAddress: g.address, flow: stored.Flow, target: stored.Target.Address, callID: sip.CallIDHeader(stored.CallID),
-		local: sip.FromHeader{Address: newURI(anonymousUser, g.address)}, remote: sip.ToHeader{Address: stored.Target.Address},
-		localSequence: math.MaxInt32 - 1, // The BYE has the highest CSeq number, since the last one is unknown.
-	}
-	d.local.Params.Add("tag", stored.LocalTag)
-	d.remote.Params.Add("tag", stored.RemoteTag)
-	for _, route := range stored.Routes {
-		d.routes = append(d.routes, route.Address)
-	}
-	g.endpoint.SendRequest(d.newRequest(sip.BYE, nil, newWarningHeader("the gateway has restarted")), d.flow, ignoreResponse)
-}
-
 // saveState continues after a failure, because a full disk must not make the user unreachable.
 func (g *Gateway) saveState() {
 	g.saveMutex.Lock()
 	defer g.saveMutex.Unlock()
-	now, file := clock.Now(), stateFile{Version: stateFileVersion, PasswordHash: hashPassword(g.config.Password), Dialogs: g.calls.listDialogs()}
+	now, file := clock.Now(), stateFile{Version: stateFileVersion, PasswordHash: hashPassword(g.config.Password), storedCall: g.calls.listStoredCalls()}
 	for _, b := range g.registrar.listBindings(now) {
 		file.Bindings = append(file.Bindings, storedBinding{storedURI(*b.contact), b.flow, b.callID, b.sequence, time.Now().Add(b.expiry.Sub(now)).UTC()})
 	}
@@ -123,7 +90,7 @@ func (g *Gateway) loadState() {
 		g.config.Logger.Warn("cannot restore the registrations; make the softphone register again", "file", client.SIPStateRecord, "error", err)
 	}
 	g.registrar.setBindings(file.listBindings(clock.Now()))
-	g.interruptedDialogs = file.Dialogs
+	g.interruptedCalls = file.storedCall
 }
 
 func parseState(contents []byte, password string) (file stateFile, err error) {
@@ -133,7 +100,7 @@ func parseState(contents []byte, password string) (file stateFile, err error) {
 	case file.Version != stateFileVersion:
 		return stateFile{}, fmt.Errorf("format version is %d, expected %d", file.Version, stateFileVersion)
 	case file.PasswordHash != hashPassword(password) && len(file.Bindings) > 0:
-		return stateFile{Dialogs: file.Dialogs}, errors.New("the password has changed")
+		return stateFile{storedCall: file.storedCall}, errors.New("the password has changed")
 	default:
 		return file, nil
 	}

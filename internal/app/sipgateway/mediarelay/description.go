@@ -147,6 +147,12 @@ func formatAddress(address netip.Addr) string {
 	return "IN IP6 " + address.WithZone("").String()
 }
 
+// GetRTPAddress returns the address of the first stream of text. It is invalid if there is none.
+func GetRTPAddress(text []byte) netip.AddrPort {
+	parsed := parseDescription(text)
+	return parsed.getEndpoint(0, componentRTP)
+}
+
 // IsWebRTC reports whether text, which may be inside JSON, is a description of a WebRTC stack. Such a peer sends
 // no media before an ICE check has succeeded, and a Relay carries none.
 func IsWebRTC(text []byte) bool {

@@ -1,0 +1,148 @@
+package sipgateway_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net"
+	"net/netip"
+	"testing"
+
+	"github.com/emiago/sipgo/sip"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/mist/client"
+	"github.com/vanterra/mist/internal/lab/cluster"
+	"github.com/vanterra/mist/internal/lab/localphone"
+	"github.com/vanterra/mist/internal/testutil/clustertest"
+	"github.com/vanterra/mist/internal/testutil/localphonetest"
+)
+
+func TestInterruptedRingEndsOnBothSides(t *testing.T) {
+	t.Parallel()
+	network := clustertest.Start(t, cluster.Options{})
+	runChecks(t, network, map[string]func(*testing.T, *softphone, localphonetest.Member){
+		"gateway stops":                      checkStopWhileRinging,
+		"gateway is killed in a ring":        checkKillWhileRinging,
+		"gateway is killed in an attempt":    checkKillWhileDialing,
+		"caller restarts with a new contact": checkCallerRestartWithNewContact,
+		"caller closes its media port":       checkCallerRestartWithSameContact,
+		"answer cannot be sent":              checkUnsendableAnswer,
+	})
+}
+
+// waitForState returns the state file once it contains expected.
+func (g *testGateway) waitForState(expected string) (contents []byte) {
+	g.t.Helper()
+	require.Eventually(g.t, func() bool {
+		contents, _ = g.profile.GetStorage().Read(client.SIPStateRecord)
+		return bytes.Contains(contents, []byte(expected))
+	}, localphonetest.Timeout, pollInterval)
+	return contents
+}
+
+// restartWithState starts the gateway with contents as its state file, as after a kill. It discards the
+// messages of the previous gateway's orderly exit.
+func (s *softphone) restartWithState(contents []byte) *softphone {
+	s.t.Helper()
+	require.ErrorIs(s.t, s.stop(), context.Canceled)
+	require.NoError(s.t, s.profile.GetStorage().Write(client.SIPStateRecord, contents))
+	s = s.reopenSocket()
+	s.startGateway(password)
+	return s
+}
+
+// reopenSocket returns a softphone at the same fixed UDP address, with an empty receive buffer.
+func (s *softphone) reopenSocket() (reopened *softphone) {
+	s.t.Helper()
+	require.NoError(s.t, s.socket.Close())
+	// Between its fork and its exec, a child process of another test holds the socket.
+	require.Eventually(s.t, func() bool {
+		socket, err := (&net.Dialer{LocalAddr: s.socket.LocalAddr()}).Dial("udp", s.listenAddress.String())
+		if err == nil {
+			reopened = s.newSoftphone(socket)
+		}
+		return err == nil
+	}, localphonetest.Timeout, pollInterval)
+	return reopened
+}
+
+// drawFixedAddress returns an address that no other test can bind while it is free.
+func drawFixedAddress() *net.UDPAddr {
+	return net.UDPAddrFromAddrPort(netip.AddrPortFrom(localphone.DrawLoopbackAddress(), 5060))
+}
+
+func (g *testGateway) addFixedSoftphone() *softphone {
+	g.t.Helper()
+	socket, err := net.DialUDP("udp", drawFixedAddress(), net.UDPAddrFromAddrPort(g.listenAddress))
+	require.NoError(g.t, err)
+	return g.newSoftphone(socket)
+}
+
+func checkStopWhileRinging(t *testing.T, s *softphone, peer localphonetest.Member) {
+	call, _ := startRinging(t, s, peer)
+	require.ErrorIs(t, s.stop(), context.Canceled)
+	s.expectRequest(sip.CANCEL)
+	require.Equal(t, client.Result{Outcome: client.OutcomeTimedOut, Reason: client.ReasonGone}, waitForResult(t, call))
+}
+
+func checkKillWhileRinging(t *testing.T, s *softphone, peer localphonetest.Member) {
+	s = s.addFixedSoftphone()
+	_, invite := startRinging(t, s, peer)
+	require.Equal(t, "120", invite.GetHeader("Expires").Value())
+	contents := s.waitForState(invite.CallID().Value())
+	require.NotContains(t, string(contents), peer.GetAddress().String())
+	cancel := s.restartWithState(contents).expectRequest(sip.CANCEL)
+	require.Equal(t, invite.Via().Value(), cancel.Via().Value())
+	require.Equal(t, invite.CallID(), cancel.CallID())
+	require.Equal(t, invite.CSeq().SeqNo, cancel.CSeq().SeqNo)
+	require.Equal(t, invite.From().Params, cancel.From().Params)
+	require.Empty(t, cancel.To().Params)
+}
+
+func checkKillWhileDialing(t *testing.T, s *softphone, peer localphonetest.Member) {
+	s = s.addFixedSoftphone()
+	invite := s.invite(peer.GetAddress().String(), "offer")
+	ringing := s.expectResponse(180)
+	contents := s.waitForState(invite.CallID().Value())
+	require.NotContains(t, string(contents), peer.GetAddress().String())
+	response := s.restartWithState(contents).expectResponse(487)
+	require.Equal(t, invite.Via().Value(), response.Via().Value())
+	require.Equal(t, invite.CSeq(), response.CSeq())
+	require.Equal(t, ringing.To().Params, response.To().Params)
+	require.Equal(t, invite.From().Params, response.From().Params)
+}
+
+func checkCallerRestartWithNewContact(t *testing.T, s *softphone, peer localphonetest.Member) {
+	s.invite(peer.GetAddress().String(), "offer")
+	s.expectResponse(180)
+	call := localphonetest.Receive(t, peer.Incoming())
+	s.register(fmt.Sprintf("Contact: <sip:restarted@%s>", s.socket.LocalAddr()))
+	s.expectResponse(487)
+	require.Equal(t, client.ReasonCancelled, waitForResult(t, call).Reason)
+}
+
+func checkCallerRestartWithSameContact(t *testing.T, s *softphone, peer localphonetest.Member) {
+	socket, err := net.ListenUDP("udp", drawFixedAddress())
+	require.NoError(t, err)
+	defer socket.Close()
+	s.invite(peer.GetAddress().String(), describeSockets("sendrecv", mediaSocket{socket, t, netip.MustParseAddrPort(socket.LocalAddr().String())}))
+	s.expectResponse(180)
+	call := localphonetest.Receive(t, peer.Incoming())
+	s.register(fmt.Sprintf("Contact: <sip:second-account@%s>", s.socket.LocalAddr()))
+	s.waitForProbes(1)
+	require.Empty(t, call.GetEndReason(), "the media port is still open")
+	require.NoError(t, socket.Close())
+	s.waitForProbes(1) // A child process of another test may hold the socket until its exec.
+	s.register()
+	s.expectResponse(487)
+	require.Equal(t, client.ReasonCancelled, waitForResult(t, call).Reason)
+}
+
+func checkUnsendableAnswer(t *testing.T, s *softphone, peer localphonetest.Member) {
+	call, invite := startRinging(t, s, peer)
+	s.respond(invite, 200, string(bytes.Repeat([]byte("x"), client.MaxDescriptionSize+1)))
+	s.expectRequest(sip.ACK)
+	s.expectRequest(sip.BYE)
+	require.Equal(t, client.ReasonUnsupportedMedia, waitForResult(t, call).Reason)
+}
