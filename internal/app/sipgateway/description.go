@@ -90,6 +90,10 @@ func removeHold(answer []byte) []byte {
 	return directionPattern.ReplaceAllLiteral(answer, []byte("a=sendrecv"))
 }
 
+func hasSameDirections(a, b []byte) bool {
+	return slices.EqualFunc(directionPattern.FindAll(a, -1), directionPattern.FindAll(b, -1), bytes.Equal)
+}
+
 // rejectStreams returns the answer that rejects every stream of offer (RFC 3264, 6).
 func rejectStreams(offer []byte) []byte {
 	answer := []byte("v=0\r\no=- 0 0 IN IP4 0.0.0.0\r\ns=-\r\nc=IN IP4 0.0.0.0\r\nt=0 0\r\n")

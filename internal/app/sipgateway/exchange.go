@@ -81,13 +81,14 @@ func (s *session) startNextExchange(ctx context.Context) {
 
 // startDueExchange requires that no exchange is in progress.
 func (s *session) startDueExchange(ctx context.Context) {
-	switch mayCorrect := s.correctionCount < maxCorrectionCount; {
+	mayCorrect := s.outdatedSide != sideNone && s.correctionCount < maxCorrectionCount
+	isPeerOutdated, isSoftphoneOutdated := !isSameDescription(s.atPeer.softphone, s.atSoftphone.softphone), s.isSoftphoneOutdated()
+	switch {
 	case s.peerOffer != nil:
 		s.sendReinvite(s.peerOffer)
-	case mayCorrect && s.outdatedSide == sidePeer && !isSameDescription(s.atPeer.softphone, s.atSoftphone.softphone):
-		s.correctionCount++
+	case mayCorrect && isPeerOutdated && (s.outdatedSide == sidePeer || !isSoftphoneOutdated):
 		s.sendUpdate(ctx, s.atSoftphone.softphone, s.completeCorrection)
-	case mayCorrect && s.outdatedSide != sideNone && !isSameDescription(s.atSoftphone.peer, s.atPeer.peer):
+	case mayCorrect && isSoftphoneOutdated:
 		s.correctionCount++
 		s.sendReinvite(new(s.atPeer.peer))
 	case s.needsRefresh:
@@ -104,7 +105,8 @@ func (s *session) moveMedia(ctx context.Context) {
 	s.sendUpdate(ctx, s.atPeer.softphone, func(err error) {
 		if err != nil {
 			s.gateway.config.Logger.Warn("cannot restore the call's media", "error", err)
-			s.needsAllocations, s.retryDue = true, time.After(sip.T1+rand.N(timing.SIPGlareMaxDelay))
+			s.needsAllocations = true
+			s.scheduleUpdateRetry()
 		} else {
 			s.requestCorrection(sideSoftphone)
 		}
@@ -132,7 +134,7 @@ func (s *session) sendUpdate(ctx context.Context, offer []byte, complete func(er
 		return err
 	}, func(err error) {
 		if err == nil {
-			s.atPeer, s.isPeerOfferer = descriptionPair{softphone: offer, peer: answer}, false
+			s.atPeer, s.hasPeerChosenDirections = descriptionPair{softphone: offer, peer: answer}, false
 		}
 		complete(err)
 		if current := s.atSoftphone.softphone; !isSameDescription(current, descriptionAtStart) && !isSameDescription(current, s.atPeer.softphone) {
@@ -141,12 +143,26 @@ func (s *session) sendUpdate(ctx context.Context, offer []byte, complete func(er
 	})
 }
 
+// completeCorrection repeats an update that did not reach the peer for as long as the call lasts.
 func (s *session) completeCorrection(err error) {
-	if err == nil || errors.Is(err, client.ErrUpdateRejected) {
-		s.outdatedSide = sideSoftphone
-	} else {
-		s.retryDue = time.After(sip.T1)
+	isRefused := errors.Is(err, client.ErrUpdateRejected) || errors.Is(err, client.ErrRevealsAddress) || errors.Is(err, client.ErrDescriptionTooLarge)
+	if err != nil && !isRefused {
+		s.scheduleUpdateRetry()
+		return
 	}
+	s.correctionCount++
+	s.outdatedSide = sideSoftphone
+	if isRefused && !s.isSoftphoneOutdated() {
+		s.outdatedSide = sideNone
+	}
+}
+
+func (s *session) scheduleUpdateRetry() {
+	s.retryDue = time.After(sip.T1 + rand.N(timing.SIPGlareMaxDelay))
+}
+
+func (s *session) isSoftphoneOutdated() bool {
+	return !isSameDescription(s.atSoftphone.peer, s.atPeer.peer)
 }
 
 // isAnswerDue reports whether the ACK of the first INVITE, which had no offer, awaits the peer's description.
@@ -191,7 +207,8 @@ func (s *session) completeAnswer(answer []byte, err error) {
 		s.requestCorrection(sideSoftphone)
 		return
 	}
-	s.atPeerBeforeAnswer, s.atPeer, s.isPeerOfferer = s.atPeer, s.atSoftphone, true
+	s.hasPeerChosenDirections = s.hasPeerChosenDirections || !hasSameDirections(s.atPeer.peer, s.atSoftphone.peer)
+	s.atPeerBeforeAnswer, s.atPeer = s.atPeer, s.atSoftphone
 }
 
 func (s *session) sendReinvite(offer *[]byte) {

@@ -311,7 +311,7 @@ func (r *ringer) startSession(invite *clientInvite, b *branch, response *sip.Res
 	r.dialog = b.dialog
 	r.dialog.applySuccess(response, true)
 	descriptions, timer := descriptionPair{softphone: b.description, peer: r.call.GetPeerDescription()}, parseSessionTimer(response)
-	r.session = &session{bridge: r.bridge, atSoftphone: descriptions, atPeer: descriptions, isPeerOfferer: true, timer: timer, timerDue: timer.start()}
+	r.session = &session{bridge: r.bridge, atSoftphone: descriptions, atPeer: descriptions, hasPeerChosenDirections: true, timer: timer, timerDue: timer.start()}
 	if invite.hasOffer || len(b.description) == 0 {
 		invite.sendAcknowledgment(nil)
 		return

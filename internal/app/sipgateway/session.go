@@ -25,11 +25,12 @@ type session struct {
 	atSoftphone, atPeer descriptionPair
 	// atPeerBeforeAnswer is in effect again if the latest answer to the peer arrives too late.
 	atPeerBeforeAnswer descriptionPair
-	// isPeerOfferer is set if atPeer.peer was an offer, and so states the peer's own directions.
-	isPeerOfferer bool
-	accepted      *acceptedInvite
-	timer         sessionTimer
-	timerDue      <-chan time.Time
+	// hasPeerChosenDirections is set if the directions of atPeer.peer come from an offer that changed them. Those of an
+	// answer may mirror the softphone's hold, also after the peer's gateway has repeated them in an offer.
+	hasPeerChosenDirections bool
+	accepted                *acceptedInvite
+	timer                   sessionTimer
+	timerDue                <-chan time.Time
 	// refreshCount is the number of the gateway's refreshes since the timer started.
 	refreshCount int
 	exchanges
@@ -65,7 +66,7 @@ func (s *session) relayCall(ctx context.Context) {
 		case offer := <-s.call.Offers():
 			s.handlePeerOffer(ctx, offer)
 		case <-s.call.Reverted():
-			s.atPeer, s.isPeerOfferer = s.atPeerBeforeAnswer, false
+			s.atPeer, s.hasPeerChosenDirections = s.atPeerBeforeAnswer, false
 			s.requestCorrection(sideSoftphone)
 		case handleResult := <-s.peerResult:
 			s.peerResult = nil
@@ -155,14 +156,14 @@ func (s *session) processRequest(ctx context.Context) {
 	case t == s.forwardedRequest:
 		return
 	case len(offer) > 0 && bytes.Equal(offer, s.atSoftphone.softphone):
-		s.acceptRequest(*t, s.atSoftphone.peer)
+		s.acceptRequest(*t, deriveAnswer(s.atSoftphone.peer, offer))
 	case s.peerResult != nil && (len(offer) > 0 || s.peerOffer != nil):
 		return
 	case s.peerOffer != nil:
 		t.respond(statusRequestPending)
 	case len(offer) == 0:
 		offer = s.atPeer.peer
-		if !s.isPeerOfferer {
+		if !s.hasPeerChosenDirections {
 			offer = removeHold(offer)
 		}
 		if s.acceptRequest(*t, offer) {
