@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"io"
 	"net"
@@ -20,6 +21,11 @@ import (
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
+
+// maxAddressCount is the number of source addresses that a client tries after a 437 (RFC 8656, 7.4).
+const maxAddressCount = 3
+
+var errAllocationMismatch = errors.New("the server still has an allocation for the source address (437)")
 
 // Allocation is one relayed address on a TURN server.
 type Allocation struct {
@@ -52,7 +58,7 @@ func dialServer(ctx context.Context, url string, localAddress netip.Addr) (net.C
 	return dialer.DialContext(ctx, endpoint.Transport, endpoint.GetAddress())
 }
 
-// connect returns an Allocation without a relayed address, and a context that ends with its connection.
+// connect returns an Allocation without a relayed address, and a context that ends with its connection or a 437.
 func connect(ctx context.Context, server client.ICEServer, localAddress netip.Addr) (*Allocation, context.Context, error) {
 	connection, err := dialServer(ctx, server.URL, localAddress)
 	if err != nil {
@@ -75,13 +81,22 @@ func connect(ctx context.Context, server client.ICEServer, localAddress netip.Ad
 	ctx, cancel := context.WithCancelCause(ctx)
 	go func() {
 		defer close(a.done)
-		cancel(a.readConnection())
+		cancel(a.readConnection(cancel))
 	}()
 	return a, ctx, nil
 }
 
 // Allocate requests a relayed address. localAddress may be invalid.
 func Allocate(ctx context.Context, server client.ICEServer, localAddress netip.Addr) (*Allocation, error) {
+	for addressCount := 1; ; addressCount++ {
+		a, err := allocateFromNewPort(ctx, server, localAddress)
+		if !errors.Is(err, errAllocationMismatch) || addressCount == maxAddressCount {
+			return a, err
+		}
+	}
+}
+
+func allocateFromNewPort(ctx context.Context, server client.ICEServer, localAddress netip.Addr) (*Allocation, error) {
 	ctx, cancel := context.WithTimeout(ctx, timing.TURNAllocationTimeout)
 	defer cancel()
 	a, ctx, err := connect(ctx, server, localAddress)
@@ -95,6 +110,15 @@ func Allocate(ctx context.Context, server client.ICEServer, localAddress netip.A
 		return nil, err
 	}
 	return a, nil
+}
+
+func isAllocationMismatch(packet []byte) bool {
+	if !stun.IsMessage(packet) || binary.BigEndian.Uint16(packet) != stun.NewType(stun.MethodAllocate, stun.ClassErrorResponse).Value() {
+		return false
+	}
+	var message stun.Message
+	var code stun.ErrorCodeAttribute
+	return stun.Decode(packet, &message) == nil && code.GetFrom(&message) == nil && code.Code == stun.CodeAllocMismatch
 }
 
 // checkBinding returns nil if the server at url answers a STUN binding request, which needs no credential.
@@ -120,11 +144,14 @@ func IsForbiddenPeer(err error) bool {
 }
 
 // readConnection replaces turn.Client.Listen, which stops at the first malformed message.
-func (a *Allocation) readConnection() error {
+func (a *Allocation) readConnection(cancelRequest context.CancelCauseFunc) error {
 	for buffer := make([]byte, 1<<17); ; { // It holds the longest message of a stream.
 		size, source, err := a.connection.ReadFrom(buffer)
 		if err != nil {
 			return err
+		}
+		if isAllocationMismatch(buffer[:size]) {
+			cancelRequest(errAllocationMismatch) // turn.Client discards an unsigned 437, or hides its code.
 		}
 		_, _ = a.client.HandleInbound(buffer[:size], source)
 	}

@@ -25,17 +25,9 @@ func TestAllocationOverTLS(t *testing.T) {
 	allocate := func(host string) (*Allocation, error) {
 		listener, err := tls.Listen("tcp", host+":0", certified.TLS)
 		require.NoError(t, err)
-		server, err := turn.NewServer(turn.ServerConfig{
-			Realm: "test",
-			AuthHandler: func(*turn.RequestAttributes) (string, []byte, bool) {
-				return "user", turn.GenerateAuthKey("user", "test", "password"), true
-			},
-			ListenerConfigs: []turn.ListenerConfig{{
-				Listener: listener, RelayAddressGenerator: &turn.RelayAddressGeneratorStatic{RelayAddress: net.ParseIP(host), Address: host},
-			}},
-		})
-		require.NoError(t, err)
-		t.Cleanup(func() { require.NoError(t, server.Close()) })
+		startServer(t, turn.ServerConfig{ListenerConfigs: []turn.ListenerConfig{{
+			Listener: listener, RelayAddressGenerator: &turn.RelayAddressGeneratorStatic{RelayAddress: net.ParseIP(host), Address: host},
+		}}})
 		return Allocate(t.Context(), client.ICEServer{URL: "turns:" + listener.Addr().String(), Username: "user", Credential: "password"}, netip.Addr{})
 	}
 	a, err := allocate("127.0.0.1")
