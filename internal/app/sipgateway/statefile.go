@@ -46,7 +46,8 @@ func (u storedURI) MarshalText() ([]byte, error) {
 }
 
 func (u *storedURI) UnmarshalText(text []byte) error {
-	_, err := sip.ParseAddressValue(string(text), &u.Address, &u.Params)
+	contact, err := endpoint.ParseContact(string(text))
+	*u = storedURI(*contact)
 	return err
 }
 

@@ -106,6 +106,12 @@ func TestOptionalWhiteSpaceIsAccepted(t *testing.T) {
 	}
 }
 
+func TestQuotedParametersOfFromAndToAreUnchanged(t *testing.T) {
+	const from, to = `From: <sip:a>;x="a b;tag=2";tag=1`, `To: <sip:b>;y="c=d, e";tag=3`
+	request := strings.NewReplacer("From: <sip:a>;tag=1", from, "To: <sip:b>", to).Replace(formatRequest(1, 0))
+	requireLines(t, startEndpoint(t)("udp"), request, "SIP/2.0 200 OK", from, to)
+}
+
 func TestMethodsAreCaseSensitive(t *testing.T) {
 	connect := startEndpoint(t)
 	for index, method := range []string{"unknown", "ack", "Cancel"} { // The handler accepts all but an ACK or a CANCEL.

@@ -17,13 +17,16 @@ var (
 	firstValuePattern = regexp.MustCompile(`^(?:` + quotedStringPattern + `|[^,"])*`)
 )
 
-// newParser returns sipgo's parser, which by itself misreads the optional white space of RFC 3261, 25.1.
+// newParser returns sipgo's parser, which by itself misreads the optional white space and quoted strings of RFC 3261, 25.1.
 func newParser() *sip.Parser {
 	parsers := maps.Clone(sip.DefaultHeadersParser())
-	for _, name := range []string{"from", "f", "to", "t", "cseq"} {
-		parseHeader := parsers[name]
-		parsers[name] = func(name []byte, text string) (sip.Header, error) { return parseHeader(name, normalizeHeader(text)) }
+	for _, name := range []string{"from", "f", "to", "t"} {
+		parsers[name] = wrapPartyParser(parsers[name])
 	}
+	parsers["contact"] = wrapContactParser(parsers["contact"])
+	parsers["m"] = parsers["contact"]
+	parseSequence := parsers["cseq"]
+	parsers["cseq"] = func(name []byte, text string) (sip.Header, error) { return parseSequence(name, normalizeHeader(text)) }
 	parseVia := parsers["via"]
 	parsers["via"] = func(name []byte, text string) (sip.Header, error) {
 		// sipgo continues at the offset of the next comma, so the first value must keep its length.
