@@ -36,7 +36,11 @@ func (g *Gateway) deliverCall(ctx context.Context, call *client.Call) {
 	defer b.hangUp(ctx)
 	if !g.config.DirectMedia && mediarelay.IsWebRTC(call.GetPeerDescription()) {
 		b.endCause = errWebRTCPeer
-		_ = call.RejectMedia()
+		if g.probeSoftphones(ctx) {
+			_ = call.RejectMedia()
+		} else {
+			_ = call.Ignore()
+		}
 		return
 	}
 	r := ringer{bridge: b, offer: b.translator.translateForSoftphone(call.GetPeerDescription()), branches: map[*clientInvite]*branch{}, callID: rand.Text()}
@@ -220,11 +224,37 @@ func (r *ringer) probeBranches() {
 		if b.isRedirected { // No timer repeats an INVITE that has had a provisional response.
 			invite.transaction.RetransmitRequest()
 		}
-		probe := b.dialog
-		probe.callID, probe.local = sip.CallIDHeader(rand.Text()), sip.FromHeader{Address: newURI("", r.gateway.address)}
-		probe.local.Params.Add("tag", rand.Text())
-		r.gateway.endpoint.SendRequest(probe.newRequest(sip.OPTIONS, nil), probe.flow, b.recordResponse)
+		r.gateway.sendSoftphoneProbe(b.softphone, b.recordResponse)
 	}
+}
+
+// sendSoftphoneProbe sends OPTIONS outside a dialog.
+func (g *Gateway) sendSoftphoneProbe(softphone binding, handleResponse func(*sip.Response)) {
+	probe := dialog{
+		localAddress: g.address, flow: softphone.flow, target: softphone.contact.Address, callID: sip.CallIDHeader(rand.Text()),
+		local: sip.FromHeader{Address: newURI("", g.address)}, remote: sip.ToHeader{Address: softphone.contact.Address},
+	}
+	probe.local.Params.Add("tag", rand.Text())
+	g.endpoint.SendRequest(probe.newRequest(sip.OPTIONS, nil), probe.flow, handleResponse)
+}
+
+// probeSoftphones reports whether a softphone runs. A registration outlasts its softphone.
+func (g *Gateway) probeSoftphones(ctx context.Context) bool {
+	responded := make(chan struct{}, 1)
+	for _, softphone := range g.listSoftphones() {
+		g.sendSoftphoneProbe(softphone, func(response *sip.Response) {
+			if response != nil && (response.IsSuccess() || isBusyResponse(response) || response.StatusCode == statusMethodNotAllowed.code) {
+				trySend(responded, struct{}{})
+			}
+		})
+	}
+	select {
+	case <-responded:
+		return true
+	case <-time.After(timing.SIPResponseTimeout):
+	case <-ctx.Done():
+	}
+	return false
 }
 
 // verifyBranches ends the branches of softphones that are gone early, because another result waits for them.

@@ -40,7 +40,10 @@ func TestUnusableMediaIsRefusedWithItsCause(t *testing.T) {
 		respond()
 		require.Equal(t, client.Result{Outcome: client.OutcomeRejected, Reason: client.ReasonUnsupportedMedia}, waitForResult(t, call))
 	}
-	requireRefusal(relayed, func() { relayed.log.waitForText(t, "the peer uses WebRTC") })
+	requireRefusal(relayed, func() {
+		relayed.waitForProbes(1)
+		relayed.log.waitForText(t, "the peer uses WebRTC")
+	})
 	requireRefusal(direct, func() {
 		direct.respond(direct.expectRequest(sip.INVITE), 488, "")
 		direct.expectRequest(sip.ACK)
@@ -55,6 +58,16 @@ func TestUnusableMediaIsRefusedWithItsCause(t *testing.T) {
 	relayed.expectResponse(180)
 	_ = localphonetest.Receive(t, peer.Incoming()).Answer(localphonetest.NewContext(t), offer) // The hang-up may overtake the confirmation.
 	require.Contains(t, relayed.expectResponse(488).GetHeader("Warning").Value(), "the peer uses WebRTC")
+}
+
+func TestWebRTCCallerDoesNotLearnOfAGatewayWithoutSoftphone(t *testing.T) {
+	t.Parallel()
+	network := clustertest.Start(t, cluster.Options{})
+	s, peer := startUDPSoftphone(t, network), localphonetest.LogIn(t, network, "Peer", client.Options{})
+	s.register() // The softphone responds to nothing from now on.
+	call, err := peer.Dial(t.Context(), s.address, createWebRTCOffer(t), shortAttempt)
+	require.NoError(t, err)
+	requireSwitchedOff(t, call)
 }
 
 func TestRefusedPermissionIsReportedAndKeepsTheAllocation(t *testing.T) {
