@@ -19,10 +19,13 @@ const segmentSize = 1 << 20
 type Disk struct {
 	// directory holds the lock.
 	directory textfile.DirectoryLock
-	log       *wal.Log
-	wake      func()
-	signal    chan struct{}
-	done      chan struct{}
+	// syncDirectory makes the entries of directory durable.
+	syncDirectory func() error
+
+	log    *wal.Log
+	wake   func()
+	signal chan struct{}
+	done   chan struct{}
 
 	mutex        sync.Mutex
 	queue        [][]byte
@@ -52,15 +55,27 @@ func (s *Disk) openLog(directory string) (err error) {
 	if err != nil {
 		return err
 	}
+	s.syncDirectory = s.directory.Sync
 	if err := repairSegments(directory); err != nil {
 		return err
 	}
-	s.log, err = wal.Open(directory, &wal.Options{SegmentSize: segmentSize, SegmentCacheSize: 1, NoCopy: true, DirPerms: 0o700, FilePerms: 0o600})
-	if err != nil {
+	if err := s.openSegments(); err != nil {
 		return err
 	}
 	s.durableIndex, err = s.log.LastIndex()
 	return errors.Join(err, syncDirectories(directory))
+}
+
+// openSegments completes any compaction, and replaces log unless it fails.
+func (s *Disk) openSegments() error {
+	if err := s.removeObsoleteSegments(); err != nil {
+		return err
+	}
+	log, err := wal.Open(s.directory.Name(), &wal.Options{SegmentSize: segmentSize, SegmentCacheSize: 1, NoCopy: true, DirPerms: 0o700, FilePerms: 0o600})
+	if err == nil {
+		s.log = log
+	}
+	return err
 }
 
 // Load implements registry.Storage.
@@ -128,7 +143,7 @@ func (s *Disk) runWriter() {
 
 		err := s.writeRecords(records)
 		if err == nil && compactIndex != 0 {
-			err = errors.Join(s.log.TruncateFront(compactIndex), s.directory.Sync())
+			err = s.compactLog(compactIndex)
 		}
 		if err != nil {
 			s.publish(0, err)
@@ -152,7 +167,7 @@ func (s *Disk) writeRecords(records [][]byte) error {
 	}
 	// tidwall/wal does not sync the directory entry of a new file, and caches the previous one.
 	if hasSegment(s.directory.Name(), firstIndex, index) {
-		if err := errors.Join(s.directory.Sync(), s.log.ClearCache()); err != nil {
+		if err := errors.Join(s.syncDirectory(), s.log.ClearCache()); err != nil {
 			return err
 		}
 	}

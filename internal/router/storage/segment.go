@@ -138,19 +138,19 @@ func repairSegments(directory string) error {
 			return fmt.Errorf("record %d at byte %d of %s is damaged or missing: %w", nextIndex, intactSize, filepath.Base(segment.path), node.ErrCorruptData)
 		}
 		if position == len(segments)-1 {
-			return rewriteSegment(segment.path, data[:intactSize])
+			// After a failed fsync Linux keeps the unwritten pages in its cache as clean ones, so the old file reads and
+			// syncs without an error until the next reboot. A segment has a successor only once its own sync has succeeded.
+			return writeSegment(segment.path, data[:intactSize], segment.path)
 		}
 	}
 	return nil
 }
 
-// rewriteSegment replaces the file at path by a synced one that holds data. After a failed fsync Linux
-// keeps the unwritten pages in its cache as clean ones, so the old file reads and syncs without an
-// error until the next reboot. A segment has a successor only once its own sync has succeeded.
-func rewriteSegment(path string, data []byte) error {
+// writeSegment creates or replaces the file at path with a synced one that holds data, and has the owner of sourcePath.
+func writeSegment(path string, data []byte, sourcePath string) error {
 	var status unix.Stat_t
-	if err := unix.Stat(path, &status); err != nil {
-		return &os.PathError{Op: "stat", Path: path, Err: err}
+	if err := unix.Stat(sourcePath, &status); err != nil {
+		return &os.PathError{Op: "stat", Path: sourcePath, Err: err}
 	}
 	file, err := os.OpenFile(path+temporarySuffix, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {

@@ -17,9 +17,9 @@ const (
 	// extensionDecayDivisor is the ratio of elapsed time to the decay of election.extension.
 	extensionDecayDivisor = 10
 	// maxSyncsPerWrite is the number of fsyncs for which a write can wait on a healthy disk: three for a write
-	// that starts a segment, two for a compaction, and its own. A commit takes at least one on the group's
+	// that starts a segment, three for a compaction, and its own. A commit takes at least one on the group's
 	// second fastest disk, so a leader whose disk is no slower than that never counts as stalled.
-	maxSyncsPerWrite = 6
+	maxSyncsPerWrite = 7
 )
 
 // election decides when to campaign. It affects availability only, never safety.
