@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"flag"
+	"os/exec"
 	"slices"
 	"testing"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/testutil/clustertest"
 	"github.com/vanterra/mist/internal/testutil/localphonetest"
+	"github.com/vanterra/mist/internal/testutil/overlaytest"
 )
 
 func waitForState(t *testing.T, phone localphonetest.Member, state client.State) {
@@ -100,11 +102,22 @@ func TestPhoneNoticesAResumeFromSuspend(t *testing.T) {
 	completeCall(t, alice, bob, 10)
 }
 
-var runsDataLoss = flag.Bool("data-loss", false, "run TestPhonesReturnAfterTheirGroupLosesAllDisks, which takes 15 minutes")
+var runsDataLoss = flag.Bool("data-loss", false, "run TestPhonesReturnAfterTheirGroupLosesAllDisks with the compiled intervals, which takes up to 15 minutes")
 
+// Without -data-loss the test runs itself in a build whose phones send a refresh with every keepalive. The scenario
+// TestPhonesReturnInTimeDespiteALostRefresh covers the real intervals in virtual time.
 func TestPhonesReturnAfterTheirGroupLosesAllDisks(t *testing.T) {
+	t.Parallel()
 	if !*runsDataLoss {
-		t.Skip("needs -data-loss")
+		clustertest.SkipIfShort(t)
+		overlay := overlaytest.Write(t, []overlaytest.Patch{
+			{Package: "timing", Constant: "BindingRefreshInterval", Statement: "time.Second + 0*"},
+			{Package: "timing", Constant: "BindingRecoveryTime", Statement: "2*(BindingRefreshInterval+MaxKeepaliveInterval) + 0*"},
+		})
+		output, err := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-count=1", "-v", "-overlay", overlay, ".", "-run", "^"+t.Name()+"$", "-data-loss").CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		require.Contains(t, string(output), "the phone rang")
+		return
 	}
 	network, _ := startRegions(t, 1)
 	alice, bob := localphonetest.LogIn(t, network, "Alice", client.Options{}), localphonetest.LogIn(t, network, "Bob", client.Options{})
