@@ -1,16 +1,14 @@
 # A member served from an incomplete checkpoint
 
-Found by an independent tester of the registry (a model).
-
-**Symptom.** After one flipped bit or the loss of its newest file, a member reported ready with 3 of 24 bindings, and a superseded device rang.
-
-**Cause.** A checkpoint had no end record, so damage to its last chunks passed as a torn write.
-
-**Fix.** Storage format 4 ends each checkpoint with a record that is durable before the compaction. A log without it is refused.
-In earlier formats a partial chunk marks the end. A member without one compares its table with its peers', and is rebuilt unless one confirms it.
-A first version rebuilt it whenever a peer had a verified table. A kill during the conversion then left two members rebuilding.
-
-**Cost and limits.** Earlier releases cannot open format 4. Two cases in the earlier formats stay undetected: damage to the group's only copy,
-and a checkpoint that is cut after the partial chunk of an unfinished snapshot.
-
-**Tests.** `TestTruncatedLogIsRefusedOrCompleted`, `TestDamagedFileIsRefusedOrHoldsItsCheckpoint`.
+- **Found by** independent testers of the registry and of field failures (models).
+- **Symptom.** After one flipped bit or the loss of its newest file, a member reported ready with 3 of 24 bindings, and a superseded device rang.
+- **Cause.** A checkpoint had no end record, so damage to its last chunks passed as a torn write.
+- **Fix.** Storage format 4 ends each checkpoint with a record that is durable before the compaction. A log without it is refused.
+  In earlier formats a partial chunk marks the end. A member without one compares its table with its peers', and is rebuilt unless one confirms it.
+- **Failed attempt.** A first version rebuilt it whenever a peer had a verified table. A kill during the conversion then left two members rebuilding.
+- **Cost.** Earlier releases cannot open format 4. At its first start after the upgrade, a member may copy the table needlessly.
+- **Limits.** In the earlier formats, damage stays undetected if it is in the group's only copy, if an earlier release has since written a
+  checkpoint of the incomplete table, or if the log ends after the partial chunk of an unfinished snapshot. The comparison counts rows, so the
+  rows of slots that have just moved away can also hide it.
+- **Tests.** `TestTruncatedLogIsRefusedOrCompleted`, `TestLogWithMissingFilesIsRefusedOrCompleted`, `TestDamagedFileIsRefusedOrHoldsItsCheckpoint`,
+  `TestRollingUpgradeOfLighthousesFrom569f4cb`.

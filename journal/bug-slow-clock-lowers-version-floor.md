@@ -1,13 +1,8 @@
-# A slow clock lowered the version floor
+# A slow clock or a forced recovery left the version floor too low
 
-Found by a review of the journal and the documents (a model).
-
-**Symptom.** After a loss of data, a leader that started with a slow clock could write a version that an earlier device outranks.
-
-**Cause.** The floor came from one clock.
-
-**Fix.** The floor is the median of the three members' floors.
-
-**Cost and limits.** Two wrong clocks still defeat it.
-
-**Tests.** `TestVersionFloorToleratesOneWrongClock`.
+- **Found by** a review of the journal and the documents, and for the forced recovery a review of the fix (models).
+- **Symptom.** After a loss of data, a takeover could get a version that an earlier device outranks, which reverts the login.
+- **Cause.** The floor came from one clock, at the leader's start. The second member of a forced recovery need not have restarted.
+- **Fix.** The floor is the median of the three members' floors. Each member raises its own when it enters a forced recovery.
+- **Limits.** Two wrong clocks in a group still defeat it, as does a wrong clock of the leader that acquires a slot.
+- **Tests.** `TestVersionFloorToleratesOneWrongClock`, `TestForcedRecoveryRaisesTheVersionFloor`.

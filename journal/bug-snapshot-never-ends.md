@@ -1,13 +1,8 @@
 # A snapshot on a slow link never ended
 
-Found by an independent tester of the registry (a model).
-
-**Symptom.** With one member demoted and 5 Mbit/s, ten snapshots started and none ended.
-
-**Cause.** Heartbeats waited behind up to 2 MiB of chunks, so the leader lost its quorum.
-
-**Fix.** The window starts at one chunk, and halves when receipts show 100 ms of queueing. A snapshot's chunks are bounded in bytes, push tokens included.
-
-**Cost and limits.** In virtual time, 120,000 bindings take 35 s at 5 Mbit/s, or 5 minutes with push tokens. The bytes alone take 32 s and 249 s. A forced recovery adds 5 s.
-
-**Tests.** `TestSnapshotToTheOnlyFollowerEndsOnASlowLink`.
+- **Found by** an independent tester of the registry (a model).
+- **Symptom.** With one member demoted and 5 Mbit/s, ten snapshots started and none ended.
+- **Cause.** Heartbeats waited behind up to 2 MiB of chunks, so the leader lost its quorum.
+- **Fix.** The window starts at one chunk, and halves when receipts show 100 ms of queueing. A snapshot's chunks are bounded in bytes, push tokens included.
+- **Cost and limits.** In virtual time, 120,000 bindings take 35 s at 5 Mbit/s, or 5 minutes with push tokens. The bytes alone take 32 s and 249 s. A forced recovery adds 5 s.
+- **Tests.** `TestSnapshotToTheOnlyFollowerEndsOnASlowLink`.

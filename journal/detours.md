@@ -43,5 +43,4 @@ either way, with logins within 10.1 s. Each figure is from one run.
 
 ## What remains
 
-A path that needs two detours is not found. Replication and slot moves use direct links only, so a cut between two groups' leaders
-delays a move between them. A cut in one direction closes the link, because acknowledgments need the other.
+A path that needs two detours is not found. Replication uses direct links only. A cut in one direction closes the link, because acknowledgments need the other.

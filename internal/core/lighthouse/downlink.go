@@ -27,6 +27,8 @@ type origin struct {
 	isUnauthorized bool
 	// referralCount is zero unless another group has opened the envelope.
 	referralCount uint8
+	// resume is that of a referred registration, or zero.
+	resume handle.Resume
 }
 
 // framing is what portals and relays see of a downward frame, besides its class.

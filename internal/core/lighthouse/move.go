@@ -31,6 +31,9 @@ const (
 // maxReferralCount ends the loop between two groups while neither serves a slot.
 const maxReferralCount = 3
 
+// resumeOptionType is the type of the optional field that holds referral.resume.
+const resumeOptionType = codec.OptionBit | 1
+
 // referral carries a message between the group whose keys open it and the group that has the binding.
 // The two differ after a move of slots, until the phones have new handles and the new directory.
 type referral struct {
@@ -39,6 +42,8 @@ type referral struct {
 	count uint8
 	flags wire.Flags
 	route registry.Route // referRegistration, referSubmission
+	// resume is sealed by the group to which the phone sends its refreshes. It is zero if the field is absent.
+	resume handle.Resume // referRegistration
 	// phone has the locator, tenure and issueMinute of the sender or recipient.
 	phone contents    // referSubmission, referDelivery
 	peer  handle.Peer // referPeerHandle
@@ -72,7 +77,17 @@ func (r *referral) transcode(c *codec.Codec) {
 	c.Rest(&r.payload)
 }
 
+func (r *referral) append(destination []byte) []byte {
+	if r.resume != (handle.Resume{}) {
+		destination = codec.AppendOption(destination, resumeOptionType, r.resume[:])
+	}
+	return codec.Append(destination, func(c *codec.Codec) { r.transcode(c) })
+}
+
 func (r *referral) parse(source []byte) bool {
+	if value, _ := codec.FindOption(source, resumeOptionType); len(value) == handle.ResumeSize {
+		r.resume = handle.Resume(value)
+	}
 	return codec.Parse(codec.SkipOptions(source), func(c *codec.Codec) { r.transcode(c) })
 }
 
@@ -118,8 +133,7 @@ func (l *Lighthouse) sendReferral(group topology.GroupID, message *referral, cla
 		l.Metrics.CountDrop("no_lighthouse")
 		return
 	}
-	encoded := codec.Append(l.buffers.output[:0], func(c *codec.Codec) { message.transcode(c) })
-	l.Network.Forward(route, class, deadline, encoded)
+	l.Network.Forward(route, class, deadline, message.append(l.buffers.output[:0]))
 }
 
 // referToLeaseholder passes an invite, once, to a member that may route it. The sender may reach no other member.
@@ -131,7 +145,7 @@ func (l *Lighthouse) referToLeaseholder(forward *signaling.Forward, source forwa
 	}
 	message := l.newForwardReferral(referForward, forward, source)
 	message.count = 1
-	l.Network.Send(member, node.ClassInvite, source.deadline, codec.Append(l.buffers.output[:0], func(c *codec.Codec) { message.transcode(c) }))
+	l.Network.Send(member, node.ClassInvite, source.deadline, message.append(l.buffers.output[:0]))
 }
 
 // referIfMoved reports whether another group serves the recipient of forward, and then passes it on.
@@ -160,7 +174,7 @@ func (l *Lighthouse) handleReferral(now clock.Time, frame *node.Frame) bool {
 	if !message.parse(frame.Payload) {
 		return false
 	}
-	origin := origin{route: message.route, class: frame.Class, flags: message.flags, deadline: frame.Deadline, referralCount: message.count}
+	origin := origin{route: message.route, class: frame.Class, flags: message.flags, deadline: frame.Deadline, referralCount: message.count, resume: message.resume}
 	source := forwardSource{group: message.senderGroup, deadline: frame.Deadline}
 	switch {
 	case (message.kind == referRegistration) != (frame.Class == node.ClassRegister):
@@ -224,7 +238,7 @@ func (l *Lighthouse) handleReferredRegistration(now clock.Time, origin *origin, 
 }
 
 func (l *Lighthouse) referRegistration(origin *origin, id *identity.ID, plaintext []byte) {
-	message := referral{kind: referRegistration, count: origin.referralCount, flags: origin.flags, route: origin.route, payload: plaintext}
+	message := referral{kind: referRegistration, count: origin.referralCount, flags: origin.flags, route: origin.route, resume: origin.resume, payload: plaintext}
 	l.referToOwner(id.GetSlot(), &message, node.ClassRegister, origin.deadline)
 }
 

@@ -10,12 +10,24 @@ import (
 
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/codec"
+	"github.com/vanterra/mist/internal/protocol/handle"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
+	"github.com/vanterra/mist/internal/protocol/push"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
 func encodeReferral(message *referral) []byte {
 	return codec.Append(nil, message.transcode)
+}
+
+func TestLargestReferredRegistrationFitsTheErasedBuffer(t *testing.T) {
+	registration := signaling.Registration{TokenPart: make([]byte, push.TokenPartSize)}
+	message := referral{kind: referRegistration, count: 1, resume: handle.Resume{1}, payload: registration.Append(nil, signaling.EnvelopeFull)}
+	encoded := message.append(nil)
+	require.LessOrEqual(t, len(encoded), len(buffers{}.output))
+	var parsed referral
+	require.True(t, parsed.parse(encoded))
+	require.Equal(t, message, parsed)
 }
 
 func FuzzReferral(f *testing.F) {

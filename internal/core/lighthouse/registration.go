@@ -9,6 +9,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/handle"
+	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/wire"
@@ -99,6 +100,9 @@ func (l *Lighthouse) processRegistration(now clock.Time, origin *origin, kind si
 	case admission.Accept:
 		switch {
 		case l.replica.HasMoved(&member.identity):
+			if origin.referralCount == 0 {
+				origin.resume = l.sealResumeHandle(&member.identity, member.certificateExpiry, &member.key)
+			}
 			l.referRegistration(origin, &member.identity, plaintext)
 		case !l.servesIdentity(&member.identity):
 			// The phone's directory may be newer than this router's view.
@@ -166,6 +170,7 @@ func (l *Lighthouse) submitRegistration(now clock.Time, origin *origin, member *
 		Route:             origin.route,
 		CertificateExpiry: member.certificateExpiry,
 		Flags:             origin.flags,
+		Resume:            origin.resume,
 	}
 	if registration.Takeover && origin.isStandby {
 		return true // A logout relies on a takeover's deadline, and no link has checked that since it was kept.
@@ -200,16 +205,22 @@ func (l *Lighthouse) sendResult(now clock.Time, result *registry.Result) {
 
 	delivery := signaling.Delivery{Kind: signaling.KindRegistration, Reply: signaling.RegistrationReply{
 		Status: statuses[result.Outcome], RequestID: request.RequestID,
-		Version: binding.Version, Tenure: binding.Tenure, Incarnation: binding.Incarnation,
+		Version: binding.Version, Tenure: binding.Tenure, Incarnation: binding.Incarnation, Resume: request.Resume,
 	}}
-	l.sealHandle(delivery.Reply.Resume[:], handle.KindResume, &contents{
-		identity: request.Identity, certificateExpiry: request.CertificateExpiry, key: signaling.DeriveResumeSecret(&request.Route.Key),
-	})
+	if request.Resume == (handle.Resume{}) {
+		delivery.Reply.Resume = l.sealResumeHandle(&request.Identity, request.CertificateExpiry, &request.Route.Key)
+	}
 	if (result.Outcome == registry.Committed || result.Outcome == registry.Acknowledged) && !request.Logout {
 		l.sealHandle(delivery.Reply.Sender[:], handle.KindSender, &contents{locator: signaling.NewLocator(&request.Identity), tenure: binding.Tenure, key: request.Route.Key})
 		delivery.Reply.TURN, delivery.Reply.Token = l.turnIssuer.IssueCredential(l.ReadWallClock()), binding.PushToken.GetStatus()
 	}
 	l.sendDelivery(&request.Route, &delivery, newRegistrationFraming(now, request.Flags))
+}
+
+// sealResumeHandle returns the handle by which a phone resumes or refreshes the registration that has key.
+func (l *Lighthouse) sealResumeHandle(id *identity.ID, certificateExpiry int64, key *crypt.LayerKey) (sealed handle.Resume) {
+	l.sealHandle(sealed[:], handle.KindResume, &contents{identity: *id, certificateExpiry: certificateExpiry, key: signaling.DeriveResumeSecret(key)})
+	return sealed
 }
 
 // sendSuperseded tells the phone at the end of route that binding has ended its tenure.

@@ -4,13 +4,14 @@ import (
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/codec"
+	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
 // A router whose own paths to a destination have failed or degraded sends its outgoing frame to a sibling, another
 // member of its group. The sibling's link passes the frame on as its own, with the same class and deadline. Members
 // share their keys, so the receiver cannot tell the difference, and the previous hop learns nothing.
 
-// detourMarker starts a signaling frame that a sibling must pass on. No core's frame starts with it.
+// detourMarker starts a frame that a sibling must pass on. No core's frame starts with it.
 const detourMarker = 0x73
 
 type detour struct {
@@ -47,7 +48,7 @@ func (m *Mesh) handleSiblingFrame(p *peer, frame *node.Frame) bool {
 	switch marker, rest := payload[0], payload[1:]; {
 	case marker == costTableMarker && frame.Class == node.ClassControl:
 		p.receivedCosts, isValid = append(p.receivedCosts[:0], rest...), len(rest)%costEntrySize == 0
-	case marker == detourMarker && frame.Class != node.ClassControl:
+	case marker == detourMarker:
 		isValid = m.completeDetour(frame, rest)
 	default:
 		return false
@@ -63,7 +64,9 @@ func (m *Mesh) handleSiblingFrame(p *peer, frame *node.Frame) bool {
 func (m *Mesh) completeDetour(frame *node.Frame, encoded []byte) bool {
 	var d detour
 	isValid := codec.Parse(encoded, func(c *codec.Codec) { d.transcode(c) })
-	if !isValid || d.destination == node.GetDestination(m.self) {
+	// The only control frames that take a detour are those of a move of slots.
+	isBetweenLighthouses := m.self.Level == topology.Lighthouse && d.destination.Level == topology.Lighthouse
+	if !isValid || d.destination == node.GetDestination(m.self) || frame.Class == node.ClassControl && !isBetweenLighthouses {
 		return false
 	}
 	member := m.selectHop(d.destination, d.policy).member

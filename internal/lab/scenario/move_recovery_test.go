@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,7 +10,6 @@ import (
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
-	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
 func TestLoginAfterALossOfDataAndAMoveStands(t *testing.T) {
@@ -69,12 +69,41 @@ func TestMoveEndsWhileTheTargetLeaderLacksOneSpine(t *testing.T) {
 }
 
 func TestMoveEndsWhileTheLeadersHaveNoLink(t *testing.T) {
-	knownissue.ExpectFailure(t, "the move has not ended", func(t *testing.T) {
-		network := simnet.Start(t, simnet.Config{})
-		bob := network.AddPhone("bob")
-		network.Register(bob)
-		cutRouterLink(network, network.GetLeader(1), network.GetLeader(2))
-		startMove(network, bob)
-		require.True(t, network.RunUntil(network.HasFinishedMoves, time.Minute), "the move has not ended")
-	})
+	for _, messageCount := range []int{0, 1, 2, 3, 4, 5, 6, 7} {
+		t.Run(fmt.Sprint("cut after message ", messageCount), func(t *testing.T) {
+			network, alice, bob := startPair(t)
+			messages := network.Copy(isMoveMessage)
+			first, second := network.GetLeader(1), network.GetLeader(2)
+			startMove(network, bob)
+			network.WaitUntil(func() bool { return len(messages.Messages) >= messageCount })
+			cutRouterLink(network, first, second)
+			require.True(t, network.HasFinishedMoves(), "the move has not ended")
+			require.Equal(t, []*simnet.Router{first, second}, []*simnet.Router{network.GetLeader(1), network.GetLeader(2)})
+			requireRing(t, network, alice, bob)
+		})
+	}
+}
+
+// Bob registers at the target while the source still serves his slot, and sends his refreshes to the target.
+func TestRefreshRestoresABindingThatWasRegisteredByReferral(t *testing.T) {
+	for _, hasPushToken := range []bool{false, true} {
+		t.Run(fmt.Sprint("push token ", hasPushToken), func(t *testing.T) {
+			network, alice, bob := startPair(t)
+			blocked := network.Drop(isMoveMessage)
+			source, target := startMove(network, bob)
+			reloadLevels(network, topology.Levels[:]...)
+			network.Run(refreshTime)
+			if hasPushToken {
+				require.NoError(t, bob.SetSubscription()) // Its parts are the largest referrals.
+				network.Run(refreshTime)
+				binding, _ := network.GetLeader(source).GetReplica().Lookup(&bob.Identity.ID)
+				require.NotNil(t, binding.PushToken)
+			}
+			blocked.Remove()
+			network.WaitUntil(network.HasFinishedMoves)
+			network.WipeGroup(target)
+			network.Run(timing.BindingRecoveryTime)
+			requireRing(t, network, alice, bob)
+		})
+	}
 }

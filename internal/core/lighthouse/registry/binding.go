@@ -70,9 +70,10 @@ type Request struct {
 	Route Route
 	// PushToken, if set, replaces the device's token.
 	PushToken *push.SealedToken
-	// CertificateExpiry and the frame's Flags are returned in each Result and are not replicated.
+	// CertificateExpiry, the frame's Flags and a referral's Resume are returned in each Result and are not replicated.
 	CertificateExpiry int64
 	Flags             wire.Flags
+	Resume            handle.Resume
 }
 
 // Outcome is the state of a Request.

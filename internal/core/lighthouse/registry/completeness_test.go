@@ -75,8 +75,12 @@ func TestTruncatedLogIsRefusedOrCompleted(t *testing.T) {
 							logs[index] = convertToFormat3(logs[index])
 						}
 					}
+					_, err := loadStore(newCompactedStorage(logs[0]))
+					require.NoError(t, err, "the intact log is refused")
 					for keptCount := 1; keptCount <= len(logs[0]); keptCount++ {
-						verifyTruncation(g, logs, keptCount)
+						truncated := logs
+						truncated[0] = logs[0][:keptCount]
+						verifyDamagedLog(g, truncated)
 					}
 				})
 			}
@@ -84,11 +88,9 @@ func TestTruncatedLogIsRefusedOrCompleted(t *testing.T) {
 	}
 }
 
-// verifyTruncation starts g on logs, of which member 0 has only keptCount records.
-func verifyTruncation(g *testGroup, logs [memberCount][][]byte, keptCount int) {
-	isTruncated := keptCount < len(logs[0])
-	logs[0] = logs[0][:keptCount]
-	if _, err := loadStore(newCompactedStorage(logs[0])); err != nil && isTruncated {
+// verifyDamagedLog starts g on logs, unless member 0 refuses its own.
+func verifyDamagedLog(g *testGroup, logs [memberCount][][]byte) {
+	if _, err := loadStore(newCompactedStorage(logs[0])); err != nil {
 		require.ErrorIs(g.t, err, node.ErrCorruptData)
 		return
 	}
@@ -105,6 +107,30 @@ func verifyTruncation(g *testGroup, logs [memberCount][][]byte, keptCount int) {
 	}
 	g.startAll()
 	g.verifyRecovery()
+}
+
+// A segment can start at any record, so missing first files remove any number of records. This log ends within a second
+// checkpoint, whose start becomes the first record if the files before it are missing.
+func TestLogWithMissingFilesIsRefusedOrCompleted(t *testing.T) {
+	for _, format := range []int{3, 4} {
+		g, logs := buildCheckpointedLogs(t, 2*chunkRowCount+76, true)
+		disk := newCompactedStorage(logs[0])
+		s, err := loadStore(disk)
+		require.NoError(t, err)
+		s.startCheckpoint()
+		s.extendCheckpoint(s.checkpoint)
+		logs[0] = listRecords(t, disk)
+		for index := range logs {
+			if format == 3 {
+				logs[index] = convertToFormat3(logs[index])
+			}
+		}
+		for removedCount := 1; removedCount < len(logs[0]); removedCount++ {
+			damaged := logs
+			damaged[0] = logs[0][removedCount:]
+			verifyDamagedLog(g, damaged)
+		}
+	}
 }
 
 func TestDamagedFileIsRefusedOrHoldsItsCheckpoint(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
 // demoteMember returns a group in which the member at index is isolated, and the other two are each
@@ -70,6 +71,35 @@ func TestDemotedMemberFormsNoQuorumWithoutTheWitness(t *testing.T) {
 			g.verifyRecovery()
 		})
 	}
+}
+
+func TestDemotedMemberReplacesACrashedWitness(t *testing.T) {
+	knownissue.ExpectFailure(t, "two connected members have no leader", func(t *testing.T) {
+		g, _, _, witness := demoteMember(t, 0)
+		witness.crash()
+		g.heal()
+		g.run(time.Minute)
+		require.True(t, g.hasLeader(), "two connected members have no leader")
+	})
+}
+
+// This is the counterexample of journal/bug-witness-crash.md to every rule by which two members end a demotion alone.
+func TestEndingADemotionWithoutTheWitnessLosesARegistration(t *testing.T) {
+	g, returned, first, witness := demoteMember(t, 0)
+	backup := first.disk.Clone(0)
+	g.heal()
+	g.isolate(witness)
+	g.run(time.Minute)
+	first.demotion.endDemotion()
+	g.register(g.buildRequest(1, 1, 1))
+
+	first.restore(backup)
+	g.heal()
+	g.isolate(returned)
+	first.start()
+	g.waitUntil(first.hasLease)
+	binding, _ := first.Lookup(new(makeID(1)))
+	require.EqualValues(t, 1, binding.Version, "version 2 is acknowledged, and the witness has admitted a member without it")
 }
 
 func TestForcedRecoveryEndsADemotion(t *testing.T) {

@@ -35,7 +35,7 @@
 // else the lower router ID, is the candidate.
 //
 // A leader hands over when it drains, or when it has reached fewer spine groups than another member for 1.5 s. It also
-// does when a write has waited for its disk for 2 s plus six times the latest commit's latency, so a group whose disks
+// does when a write has waited for its disk for 2 s plus seven times the latest commit's latency, so a group whose disks
 // are all slow keeps its leader.
 //
 // # Moves
@@ -47,5 +47,6 @@
 // # Forced recovery
 //
 // "mist lighthouse recover" lets a member resume the group with one other, once, if the usual conditions still fail 5
-// s after its start. The absent member then stops with an error until its data directory is emptied.
+// s after its start. The second member may restart meanwhile. The absent member stops
+// with an error until its data directory is emptied.
 package registry

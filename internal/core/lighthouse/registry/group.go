@@ -82,7 +82,7 @@ func (p *peer) clearOutbox() {
 
 func newGroup(environment node.Environment, store *store, view *topology.View) *group {
 	g := &group{environment: environment, store: store, routerID: view.Self.ID, boot: drawNonzero(environment.Random), spines: listSpines(view)}
-	g.versionFloor = getVersionFloor(environment.ReadWallClock())
+	g.raiseVersionFloor()
 	for index, router := range listPeerRouters(view) {
 		g.peers = append(g.peers, &peer{router: router, memberIndex: index + 1, challenge: drawNonzero(environment.Random)})
 	}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/mist/internal/testutil/knownissue"
 	"github.com/vanterra/mist/internal/testutil/registrytest"
 )
 
@@ -115,12 +114,51 @@ func TestForcedRecoveryIgnoresTheReportOfAMemberThatHasFailedSince(t *testing.T)
 	}
 }
 
-func TestDemotedMemberReplacesACrashedWitness(t *testing.T) {
-	knownissue.ExpectFailure(t, "two connected members have no leader", func(t *testing.T) {
-		g, _, _, witness := demoteMember(t, 0)
-		witness.crash()
-		g.heal()
-		g.run(time.Minute)
-		require.True(t, g.hasLeader(), "two connected members have no leader")
-	})
+func TestForcedRecoveryEndsIfTheSecondMemberRestartsAtAnyStep(t *testing.T) {
+	for _, isWiped := range []bool{false, true} {
+		for _, isThirdEmpty := range []bool{false, true} {
+			for step := range 40 {
+				t.Run(fmt.Sprint("wiped ", isWiped, ", third member empty ", isThirdEmpty, ", step ", step), func(t *testing.T) {
+					g, third, forced, second := startRegisteredGroup(t)
+					third.wipe()
+					second.crash()
+					if isThirdEmpty {
+						second.wipe()
+						third.start()
+					}
+					second.start()
+					forced.restartByForce()
+					g.waitUntil(forced.consensus.isStarted)
+					g.run(time.Duration(step) * g.delay / 2)
+					second.cutPower(0)
+					if isWiped {
+						second.wipe()
+					}
+					if isThirdEmpty && !forced.IsComplete() {
+						third.crash()
+					}
+					second.start()
+					if isThirdEmpty {
+						g.startAll()
+					}
+					g.waitUntil(func() bool { return forced.hasLease() && second.hasLease() })
+					g.startAll()
+					g.verifyRecovery()
+				})
+			}
+		}
+	}
+}
+
+// The absent member alone may have held a takeover, whose device must not outrank the next one.
+func TestForcedRecoveryRaisesTheVersionFloor(t *testing.T) {
+	g, absent, forced, second := startRegisteredGroup(t)
+	g.run(time.Minute)
+	absent.crash()
+	lossFloor := getVersionFloor(forced.buildEnvironment().ReadWallClock())
+	forced.restartByForce()
+	g.waitUntil(func() bool { return forced.hasLease() && second.hasLease() })
+	for _, m := range []*testMember{forced, second} {
+		require.GreaterOrEqual(t, m.GetVersionFloor(new(makeID(1))), lossFloor)
+	}
 }

@@ -69,7 +69,8 @@ type mover struct {
 	// clearTimes holds, by the entry that acquired slots, when their previous owner is clear.
 	clearTimes map[uint64]clock.Time
 	exports    []*slotExport
-	receipts   []pendingReceipt
+	// receipts wait until the queue of entries is short, which paces the source.
+	receipts   []moveMessage
 	reviewTime clock.Time
 	// slotChangeCount is the table's after the latest applied entry.
 	slotChangeCount uint64
@@ -123,11 +124,9 @@ func (m *mover) reviewMoves(now clock.Time) {
 	m.exports = slices.DeleteFunc(m.exports, func(export *slotExport) bool { return !m.isNextMove(export.move, &export.slots) })
 	for index := range queries {
 		query := &queries[index]
-		if leader, found := m.selectLeader(m.ownership.getOtherParty(query.Move)); found {
-			m.sendMessage(now, leader, query, nil)
-			if query.Move.Source == m.ownership.view.Self.Group {
-				m.startExport(query.Move, &query.Slots, leader)
-			}
+		m.sendMessage(now, query, nil)
+		if query.Move.Source == m.ownership.view.Self.Group {
+			m.startExport(query.Move, &query.Slots)
 		}
 	}
 }
@@ -150,11 +149,11 @@ func (m *mover) handleMessage(now clock.Time, from *topology.Router, message *mo
 	case !isIncoming && !isOutgoing:
 		m.environment.Metrics.CountDrop("registry_other_move")
 	case message.Kind == moveChunk && isIncoming:
-		m.importChunk(now, from.ID, message, rows)
+		m.importChunk(now, message, rows)
 	case message.Kind == moveReceipt && isOutgoing:
 		m.handleReceipt(now, message)
 	case message.Kind == moveQuery:
-		m.confirmMove(now, from.ID, message)
+		m.confirmMove(now, message)
 	case message.Kind == moveConfirmation:
 		m.handleConfirmation(message)
 	default:
@@ -162,7 +161,7 @@ func (m *mover) handleMessage(now clock.Time, from *topology.Router, message *mo
 	}
 }
 
-func (m *mover) confirmMove(now clock.Time, to topology.RouterID, query *moveMessage) {
+func (m *mover) confirmMove(now clock.Time, query *moveMessage) {
 	confirmation := moveMessage{Kind: moveConfirmation, Move: query.Move}
 	for slot := range query.Slots.iterateSlots() {
 		if m.ownership.hasFinished(slot, query.Move) {
@@ -170,7 +169,7 @@ func (m *mover) confirmMove(now clock.Time, to topology.RouterID, query *moveMes
 		}
 	}
 	if confirmation.Slots != (slotSet{}) {
-		m.sendMessage(now, to, &confirmation, nil)
+		m.sendMessage(now, &confirmation, nil)
 	}
 }
 
@@ -200,15 +199,18 @@ func (m *mover) acquireWithoutRows(slot int, incoming topology.Move) {
 	m.proposeSlotState(slot, incoming, slotAcquired)
 }
 
-func (m *mover) selectLeader(group topology.GroupID) (topology.RouterID, bool) {
-	return m.environment.Network.Select(topology.Lighthouse, group, node.SelectLeader)
+// selectRoute returns the route to the leader of the other party of move. It may be a detour through a follower.
+func (m *mover) selectRoute(move topology.Move) (node.Route, bool) {
+	return m.environment.Network.SelectRoute(node.NewGroupDestination(topology.Lighthouse, m.ownership.getOtherParty(move)), node.SelectLeader)
 }
 
 // sendMessage sends message, followed by the bindings of its slots among the rows at indexes. It returns the size.
-func (m *mover) sendMessage(now clock.Time, to topology.RouterID, message *moveMessage, indexes []rowIndex) int {
+func (m *mover) sendMessage(now clock.Time, message *moveMessage, indexes []rowIndex) int {
 	message.Version = protocolVersion
 	m.frame = m.table.appendBindings(appendFixed(m.frame[:0], message), indexes, &message.Slots)
-	m.environment.Network.Send(to, node.ClassControl, now.Add(timing.FrameLifetime), m.frame)
+	if route, found := m.selectRoute(message.Move); found {
+		m.environment.Network.Forward(route, node.ClassControl, now.Add(timing.FrameLifetime), m.frame)
+	}
 	clear(m.frame)
 	return len(m.frame)
 }

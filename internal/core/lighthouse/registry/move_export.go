@@ -19,8 +19,8 @@ const exportSlotCount = 64
 type slotExport struct {
 	move  topology.Move
 	slots slotSet
-	// receiver is the target's leader. receiverID is its mover.id, or zero before its first receipt.
-	receiver   topology.RouterID
+	// nextHop is that of the route to the target's leader. receiverID is its mover.id, or zero before its first receipt.
+	nextHop    topology.RouterID
 	receiverID uint64
 
 	round transfer
@@ -32,7 +32,7 @@ type slotExport struct {
 }
 
 // startExport selects some of candidates, unless move has an export. Released slots go first, because nobody serves them.
-func (m *mover) startExport(move topology.Move, candidates *slotSet, receiver topology.RouterID) {
+func (m *mover) startExport(move topology.Move, candidates *slotSet) {
 	if slices.ContainsFunc(m.exports, func(export *slotExport) bool { return export.move == move }) {
 		return
 	}
@@ -40,7 +40,7 @@ func (m *mover) startExport(move topology.Move, candidates *slotSet, receiver to
 	if released := slices.DeleteFunc(slices.Clone(slots), m.ownership.isOwned); len(released) > 0 {
 		slots = released
 	}
-	export := &slotExport{move: move, receiver: receiver, changed: map[rowIndex]struct{}{}}
+	export := &slotExport{move: move, changed: map[rowIndex]struct{}{}}
 	for _, slot := range slots[:min(len(slots), exportSlotCount)] {
 		export.slots.add(slot)
 	}
@@ -59,18 +59,18 @@ func (m *mover) startRound(export *slotExport, indexes []rowIndex) {
 	clear(export.changed)
 }
 
-// advanceExports abandons an export whose target has another leader, which may lack the rows sent so far.
+// advanceExports retransmits at once by a new route. If that leads to another leader, its receipt restarts the export.
 func (m *mover) advanceExports(now clock.Time) {
-	m.exports = slices.DeleteFunc(m.exports, func(export *slotExport) bool {
-		leader, found := m.selectLeader(export.move.Target)
-		if found && leader != export.receiver {
-			m.requestReview()
-			return true
+	for _, export := range m.exports {
+		if route, found := m.selectRoute(export.move); found {
+			if route.Neighbor != export.nextHop {
+				export.nextHop = route.Neighbor
+				export.round.resetPath()
+			}
+			m.advanceExport(now, export)
 		}
-		m.advanceExport(now, export)
-		m.scheduler.requestAdvance(now, now.Add(timing.MoveRetryInterval)) // No event reports a new leader.
-		return false
-	})
+		m.scheduler.requestAdvance(now, now.Add(timing.MoveRetryInterval)) // No event reports a new route.
+	}
 }
 
 func (m *mover) requestReview() { m.reviewTime, m.scheduler.hasWork = distantPast, true }
@@ -90,7 +90,7 @@ func (m *mover) advanceExport(now clock.Time, export *slotExport) {
 	}
 	m.scheduler.requestAdvance(now, export.round.sendDueChunks(now, func(header chunkHeader) int {
 		indexes := export.indexes[int(header.ChunkIndex)*chunkRowCount:]
-		return m.sendMessage(now, export.receiver, &moveMessage{
+		return m.sendMessage(now, &moveMessage{
 			Kind: moveChunk, Move: export.move, Slots: export.slots, Chunk: header, ReceiverID: export.receiverID,
 			IsReleased: isReleased, IsLast: export.isLastRound, SpineGroupCount: m.spineLinks.groupCount,
 		}, indexes[:min(len(indexes), chunkRowCount)])

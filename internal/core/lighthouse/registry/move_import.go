@@ -9,14 +9,8 @@ import (
 // maxReceiptCount bounds the chunks that a leader has queued and not answered. It drops further ones.
 const maxReceiptCount = 8 * transferWindow
 
-// pendingReceipt waits until the queue of entries is short, which paces the source.
-type pendingReceipt struct {
-	to      topology.RouterID
-	message moveMessage
-}
-
 // importChunk queues the rows of a chunk, and after the last one the acquisition of its slots.
-func (m *mover) importChunk(now clock.Time, from topology.RouterID, chunk *moveMessage, rows []byte) {
+func (m *mover) importChunk(now clock.Time, chunk *moveMessage, rows []byte) {
 	rowCount := 0
 	for incoming := range iterateRows(rows) {
 		if !incoming.isBinding() || !chunk.Slots.contains(incoming.getID().GetSlot()) {
@@ -26,7 +20,7 @@ func (m *mover) importChunk(now clock.Time, from topology.RouterID, chunk *moveM
 		rowCount++
 	}
 	if !m.mayImport(chunk) {
-		m.confirmMove(now, from, chunk)
+		m.confirmMove(now, chunk)
 		return
 	}
 	// This record ends any earlier slotErased before the first row arrives.
@@ -43,7 +37,7 @@ func (m *mover) importChunk(now clock.Time, from topology.RouterID, chunk *moveM
 		}
 		return
 	}
-	m.receipts = append(m.receipts, pendingReceipt{from, moveMessage{Kind: moveReceipt, Move: chunk.Move, Chunk: chunk.Chunk, ReceiverID: m.id}})
+	m.receipts = append(m.receipts, moveMessage{Kind: moveReceipt, Move: chunk.Move, Chunk: chunk.Chunk, ReceiverID: m.id})
 }
 
 func (m *mover) mayImport(chunk *moveMessage) bool {
@@ -62,7 +56,7 @@ func (m *mover) sendReceipts(now clock.Time) {
 		return
 	}
 	for index := range m.receipts {
-		m.sendMessage(now, m.receipts[index].to, &m.receipts[index].message, nil)
+		m.sendMessage(now, &m.receipts[index], nil)
 	}
 	m.receipts = nil
 }

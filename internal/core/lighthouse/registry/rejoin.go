@@ -37,7 +37,8 @@ type rejoin struct {
 	// isForced waives absent and rebuilding members, on the operator's order to this replica or a peer.
 	isForced bool
 	// isIncluded is set, by memberIndex, if this replica's forced recovery used the report of a peer's boot.
-	isIncluded [memberCount]bool
+	// wasIncluded stays set for the peer's later boots.
+	isIncluded, wasIncluded [memberCount]bool
 
 	startTime, helloTime, warningTime clock.Time
 }
@@ -127,15 +128,17 @@ func (j *rejoin) handleReport(sender *peer, recoveryCount uint32, report *report
 		return false, err
 	}
 	state := &j.store.state
+	if j.wasIncluded[sender.memberIndex] && !j.isIncluded[sender.memberIndex] && recoveryCount <= state.RecoveryCount {
+		j.includeNewBoot(sender, recoveryCount, report)
+	}
 	isAwaitingRecovery := state.IsForced && !j.consensus.isStarted()
 	switch {
 	case recoveryCount < state.RecoveryCount && !isAwaitingRecovery:
 		return false, nil
 	case recoveryCount <= state.RecoveryCount:
 	case report.IsReceiverIncluded || isAwaitingRecovery || j.store.isEmpty():
-		state.RecoveryCount = recoveryCount
+		j.setRecoveryCount(recoveryCount)
 		j.group.getOtherPeer(sender).report = nil // It may describe a log that the recovery has excluded.
-		j.demotion.cancelAll()
 		j.store.saveState()
 	case report.IsForced:
 		return false, nil
@@ -144,6 +147,36 @@ func (j *rejoin) handleReport(sender *peer, recoveryCount uint32, report *report
 	}
 	sender.report, j.isForced = report, j.isForced || report.IsReceiverIncluded
 	return true, nil
+}
+
+// includeNewBoot lets a member of this replica's forced recovery rejoin after a restart.
+func (j *rejoin) includeNewBoot(peer *peer, recoveryCount uint32, report *report) {
+	switch {
+	case j.store.state.IsForced:
+		// The order stands, and a restart of this replica would repeat the recovery too.
+		j.dropAbsentReports()
+		peer.report = report
+		j.startForcedRecovery()
+	case recoveryCount == j.store.state.RecoveryCount && j.group.getOtherPeer(peer).boot == 0:
+		// The third member needs this replica's report to join, so this replica has been in every quorum, like a witness.
+		j.isIncluded[peer.memberIndex] = true
+	}
+}
+
+// dropAbsentReports precedes a forced recovery, because no running member may have the logs that they describe.
+func (j *rejoin) dropAbsentReports() {
+	for _, peer := range j.group.peers {
+		if peer.isAbsent() {
+			peer.report = nil
+		}
+	}
+}
+
+// setRecoveryCount enters a forced recovery, which may have lost registrations.
+func (j *rejoin) setRecoveryCount(recoveryCount uint32) {
+	j.store.state.RecoveryCount, j.wasIncluded = recoveryCount, [memberCount]bool{}
+	j.demotion.cancelAll()
+	j.group.raiseVersionFloor()
 }
 
 func (j *rejoin) forgetBoot(peer *peer) { j.isIncluded[peer.memberIndex] = false }
@@ -177,10 +210,8 @@ func (j *rejoin) advance(now clock.Time, hasLeader bool) error {
 func (j *rejoin) joinRaft(now clock.Time) error {
 	isOrdered := j.store.state.IsForced && now >= j.startTime.Add(timing.RejoinTimeout)
 	j.isForced = j.isForced || isOrdered
-	for _, peer := range j.group.peers {
-		if j.store.state.IsForced && peer.isAbsent() {
-			peer.report = nil // No running member may have the log that it describes.
-		}
+	if j.store.state.IsForced {
+		j.dropAbsentReports()
 	}
 	term, floor, ok := j.assessReports()
 	if ok && j.store.isUnverified {
@@ -226,11 +257,11 @@ func (j *rejoin) computeEarlierBootClearTime(now clock.Time, term uint64, floor 
 
 // startForcedRecovery excludes the members whose logs a forced recovery could not take into account.
 func (j *rejoin) startForcedRecovery() {
-	j.store.state.RecoveryCount++
-	j.demotion.cancelAll()
+	j.setRecoveryCount(j.store.state.RecoveryCount + 1)
 	for _, peer := range j.group.peers {
 		j.isIncluded[peer.memberIndex] = peer.report != nil
 	}
+	j.wasIncluded = j.isIncluded
 	j.group.environment.Logger.Warn("recovering the group by force", "generation", j.store.state.RecoveryCount)
 }
 

@@ -18,9 +18,14 @@ func getVersionFloor(wallTime time.Time) uint64 {
 	return min(uint64(max(wallTime.Unix(), 0)), maxHeldVersion/2/DeviceVersionGap) * DeviceVersionGap
 }
 
+// raiseVersionFloor must be called at the start, and at each forced recovery.
+func (g *group) raiseVersionFloor() {
+	g.versionFloor = max(g.versionFloor, getVersionFloor(g.environment.ReadWallClock()))
+}
+
 // GetVersionFloor returns the least version of a takeover of id, which outranks every version that a device has kept
-// from before a loss of data. Every member has started since a loss by this group, and the slot was acquired after
-// a loss by an earlier owner. The median of the members' start times tolerates one wrong clock.
+// from before a loss of data. Two members have raised their floors since a loss by this group, and the slot was
+// acquired after a loss by an earlier owner. The median of the members' floors tolerates one wrong clock.
 func (r *Replica) GetVersionFloor(id *identity.ID) uint64 {
 	floors := append(make([]uint64, 0, memberCount), r.group.versionFloor)
 	for _, peer := range r.group.peers {

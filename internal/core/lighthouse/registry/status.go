@@ -12,7 +12,7 @@ const statusOptionType = codec.OptionBit | 1
 // memberStatus describes the sender of a frame between members.
 type memberStatus struct {
 	History historyID
-	// VersionFloor is the result of getVersionFloor for the start of the sender.
+	// VersionFloor is group.versionFloor.
 	VersionFloor uint64
 	// UnterminatedSize is store.unterminatedSize.
 	UnterminatedSize uint32
@@ -36,12 +36,10 @@ func (g *group) appendStatus(buffer []byte) []byte {
 
 // parseStatus returns the status at the start of payload, or nil if it has none.
 func parseStatus(payload []byte) *memberStatus {
-	for len(payload) >= 2 && payload[0]&codec.OptionBit != 0 && len(payload) >= 2+int(payload[1]) {
-		end := 2 + int(payload[1])
-		if status, _, err := parseFixed[memberStatus](payload[2:end]); err == nil && payload[0] == statusOptionType {
-			return &status
-		}
-		payload = payload[end:]
+	value, _ := codec.FindOption(payload, statusOptionType)
+	status, _, err := parseFixed[memberStatus](value)
+	if err != nil {
+		return nil
 	}
-	return nil
+	return &status
 }

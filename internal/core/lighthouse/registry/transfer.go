@@ -44,10 +44,14 @@ type transfer struct {
 }
 
 func newTransfer(random *crypt.Random, chunkCount int, retryInterval time.Duration) transfer {
-	return transfer{
-		id: drawNonzero(random), isReceived: make([]bool, chunkCount), window: 1, minLatency: timing.FrameLifetime,
-		retryInterval: retryInterval, retryTime: distantPast,
-	}
+	t := transfer{id: drawNonzero(random), isReceived: make([]bool, chunkCount), retryInterval: retryInterval}
+	t.resetPath()
+	return t
+}
+
+// resetPath forgets what the transfer has measured, and makes the first missing chunk due.
+func (t *transfer) resetPath() {
+	t.window, t.minLatency, t.probeCount, t.retryTime = 1, timing.FrameLifetime, 0, distantPast
 }
 
 func (t *transfer) isComplete() bool { return t.firstMissing == len(t.isReceived) }
