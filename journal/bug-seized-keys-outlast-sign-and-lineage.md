@@ -1,13 +1,20 @@
-# Seized keys outlast `sign`, and a rollback passes after 256 versions (open)
+# Seized keys outlasted `sign`, and a rollback passed after 256 versions
 
 **Found by** a review of the journal and the documents (a model).
 
-**`sign`.** After `revoke-router`, `sign` publishes only the stage `add`, so the seized key stays in use until the other stages or a `publish`.
-It prints the next stage as unfinished. The same holds for the lighthouse keys that change when a signer of memberships is withdrawn. Bundles are installed
-by hand in any order, so each must work with the one before. A fix would have `sign` write bundles that go through the stages by themselves. That has not been tried.
+**`sign`.** After `revoke-router`, `sign` published only the stage `add`, so the seized key stayed in use until the other stages or a `publish`.
+The same held for the lighthouse keys that change when a signer of memberships is withdrawn. The state now records that keys are exposed.
+`sign` then finishes the rotation, and writes bundles with the outgoing keys, which go through the stages by themselves once the update is submitted.
 
-**Lineage.** A view lists its last 256 revisions. A restored authority that signs 256 refused versions without `recover` is accepted from then on, because
-a router cannot tell that from having been offline for as long. Group keys and revoked members have checks of their own; a revoked portal has none.
-Refusing would lock out every router that really was offline, and a complete lineage has no bound. No other fix has been tried.
+The first version left no way to install each stage by hand, which the help of `rotate-keys` describes: `activate` found no rotation. That procedure now
+needs `sign --staged` after a revocation. Signing two versions, one for the bundles and a finished one for the update, was rejected: the authority
+cannot tell which one the routers have.
 
-**Tests.** `TestSignAfterARevocationReplacesTheGroupKeys` and `TestRollbackIsRefusedBeyondTheLineage` in `internal/config/authority`, expected to fail.
+**Lineage.** A view lists its last 256 revisions. A restored authority that signed 256 refused versions without `recover` was accepted from then on.
+Group keys and revoked members had checks of their own; a revoked portal, an issuer key and a push key had none. Every view now has the digests of all revoked
+router keys, a lighthouse's also has the generations of those services, and a router refuses a view that lacks any. `recover` applies the same test, so it no
+longer skips such a bundle as old. Other changes, such as an address, can still be undone after 256 versions.
+
+**Cost.** 9 bytes in every view for each revoked router. An authority cannot return to a binary that writes no such history.
+
+**Tests.** `TestSignAfterARevocationReplacesTheGroupKeys` and `TestRollbackIsRefusedBeyondTheLineage` in `internal/config/authority`.

@@ -28,7 +28,8 @@ func (a *authorityCommands) newSignCommand() *cobra.Command {
 		Short: "Sign the next topology version, and write every router's bundle for installation by hand",
 		Long: "Sign the next topology version, with every revocation and stage of a rotation since the last one. Each\n" +
 			"router gets OUTPUT/routers/NAME/update.bundle, with a fresh certificate. Bundles hold secrets: copy each\n" +
-			"to its router over SSH, then delete it. OUTPUT/topology.update serves the routers that you leave out.",
+			"to its router over SSH, then delete it. OUTPUT/topology.update serves the routers that you leave out.\n" +
+			"After a revocation, submit that update too: the routers then replace the exposed keys by themselves.",
 	})
 }
 
@@ -37,6 +38,9 @@ func (a *authorityCommands) addPublication(publication authority.Publication, co
 	command.Args = cobra.ExactArgs(1)
 	outputDirectory := command.Flags().String("output", "bundles", "output directory")
 	isDryRun := command.Flags().Bool("dry-run", false, "print what would change, and write nothing")
+	if !publication.IsDistributed {
+		command.Flags().BoolVar(&publication.IsStaged, "staged", false, "keep exposed group keys in use until you sign and install the other stages of rotate-keys")
+	}
 	getLifetime := addLifetimeFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		publication.OutputDirectory, publication.Now = *outputDirectory, time.Now()

@@ -116,7 +116,7 @@ func (d *deployment) writeTopology() (path string) {
 
 func (d *deployment) signTopology(flags ...string) string {
 	d.t.Helper()
-	return d.mustRunAuthority(append([]string{"sign", d.writeTopology(), "--output", d.path}, flags...)...)
+	return d.mustRunAuthority(append([]string{"sign", "--staged", d.writeTopology(), "--output", d.path}, flags...)...)
 }
 
 // installBundles does what each router does at its start.

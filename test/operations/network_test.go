@@ -94,7 +94,7 @@ func (n *network) getDirectory(name string) string {
 func (n *network) signTopology() {
 	n.t.Helper()
 	require.NoError(n.t, tomlfile.Write(n.GetTopologyPath(), n.spec))
-	n.runAuthority("sign", n.GetTopologyPath(), "--output", n.Path)
+	n.runAuthority("sign", "--staged", n.GetTopologyPath(), "--output", n.Path)
 }
 
 // installBundles reloads the routers that have a pending bundle, from the lighthouses down.

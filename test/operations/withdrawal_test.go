@@ -156,3 +156,60 @@ func TestRepeatedPublicationWritesTheOutputsOfTheFailedOne(t *testing.T) {
 		})
 	}
 }
+
+func TestRecoveryNamesChangedServers(t *testing.T) {
+	d := newDeployment(t)
+	seized, replacement := topologyfile.TURNServerSpec{URLs: []string{"turn:192.0.2.20"}}, topologyfile.TURNServerSpec{URLs: []string{"turn:192.0.2.21"}}
+	d.spec.Push, d.spec.TURNServers = newPushSpec(0), []topologyfile.TURNServerSpec{seized}
+	d.publishTopology()
+	backup := d.readFile(stateFile)
+	d.spec.TURNServers, d.spec.Push.Services = []topologyfile.TURNServerSpec{replacement}, []string{"https://other.example.org"}
+	d.spec.Push.Gateways[0].Address = netip.MustParseAddrPort("192.0.2.10:7400")
+	d.publishTopology()
+	currentPush := d.spec.Push
+
+	d.spec.Push, d.spec.TURNServers = newPushSpec(0), []topologyfile.TURNServerSpec{seized}
+	findings := d.restoreAndRecover(backup)
+	require.Contains(t, findings, "remove TURN server [turn:192.0.2.20]")
+	require.Contains(t, findings, "[push] needs the gateways [192.0.2.10:7400] and the services [https://other.example.org]")
+	changes := d.signTopology("--dry-run")
+	require.Contains(t, changes, "add TURN server [turn:192.0.2.20]")
+	require.Contains(t, changes, "push gateways [192.0.2.9:7400] need")
+
+	d.spec.Push, d.spec.TURNServers = currentPush, []topologyfile.TURNServerSpec{replacement}
+	require.NotRegexp(t, "TURN server|push gateways", d.signTopology("--dry-run"))
+}
+
+func TestRemovedIssuerNeedsANewKey(t *testing.T) {
+	d := newDeployment(t)
+	for _, spec := range []*topologyfile.IssuerSpec{newIssuerSpec(0), nil, nil} {
+		d.spec.Issuer = spec
+		d.publishTopology()
+	}
+	d.spec.Issuer = newIssuerSpec(0)
+	d.requireRefusal("expected at least the published 1 and 1", "sign", d.writeTopology(), "--output", d.path)
+}
+
+func TestRecoveryKeepsTheActiveAuthorityKey(t *testing.T) {
+	d := newDeployment(t)
+	d.publishChanges("rotate add")
+	backup := d.readFile(stateFile)
+	d.publishChanges("rotate activate")
+	require.Contains(t, d.restoreAndRecover(backup), "a newer authority key was activated")
+	require.Contains(t, d.signTopology(), "unfinished: mist authority rotate retire")
+}
+
+func TestPublicationAfterAMergeHasTheRefusedRevocations(t *testing.T) {
+	d := newDeployment(t)
+	backup, listName := d.readFile(stateFile), "revocations.update"
+	publishRevocation := func(id identity.ID) {
+		d.mustRunAuthority("revoke-member", id.String())
+		d.mustRunAuthority("publish-revocations", "--output", d.path)
+	}
+	publishRevocation(identity.ID{1})
+	d.writeFile("installed.update", d.readFile(listName))
+	d.writeFile(stateFile, backup)
+	publishRevocation(identity.ID{2})
+	d.mustRunAuthority(append(d.getRecoveryArguments(groupMembers...), d.getPath("installed.update"))...)
+	require.Contains(t, d.signTopology(), "new revocation list")
+}

@@ -65,6 +65,9 @@ type state struct {
 	// HasExposedChannelKeys is set from the revocation of a lighthouse until the next publication, which replaces
 	// the keys that it shared with the issuer and the push gateways.
 	HasExposedChannelKeys bool `json:",omitempty"`
+	// HasExposedGroupKeys is set from the withdrawal of a holder of group keys, or of a signer of memberships, until a
+	// publication that replaces those keys is written.
+	HasExposedGroupKeys bool `json:",omitempty"`
 	// DeliverySeed derives each router's bundle.DeliveryKey. It is zero until a state of an older format publishes.
 	DeliverySeed crypt.Key
 	// Network is the last published version, or nil.
@@ -155,7 +158,7 @@ func (s *state) decode(contents []byte) error {
 	if s.Members.Seed == (crypt.Key{}) {
 		s.initializeMembers(true)
 	}
-	return s.Members.Revocations.Validate()
+	return errors.Join(s.Members.Revocations.Validate(), s.Members.ExpiredRevocations.Validate())
 }
 
 func (a *Authority) saveState() error {
@@ -241,5 +244,5 @@ func (a *Authority) RevokeRouter(name string, now time.Time) (group string, err 
 		a.replaceSecrets(path, now, network.HandleEpoch)
 		return "", nil
 	}
-	return path, a.RotateGroupKeys(path, StageAdd, now)
+	return path, a.replaceExposedKeys(path, now)
 }

@@ -30,8 +30,13 @@ func (a *Authority) ListChanges(publication Publication) ([]string, error) {
 	if retiresAuthorityKey(previous, next) {
 		changes = append(changes, "retire an authority key: every membership that it signed ends, and all lighthouse groups get new keys")
 	}
+	if len(a.listOverratchetedGroups(publication.Now)) > 0 {
+		changes = append(changes, "this machine's clock is behind that of earlier publications, so check it: groups get new keys, and their phones register again")
+	}
 	if publication.IsDistributed {
 		changes = append(changes, a.listDistributionSteps(next)...)
+	} else if trial.finishesRotations(publication) {
+		changes = append(changes, "all remaining stages of exposed group keys: submit topology.update too, or routers keep the old keys and directory")
 	}
 	if trial.state.Members.ListVersion != a.state.Members.ListVersion {
 		changes = append(changes, "new revocation list: submit revocations.update too")

@@ -3,6 +3,7 @@ package authority
 import (
 	"crypto/ed25519"
 	"fmt"
+	"math"
 	"reflect"
 	"slices"
 	"time"
@@ -57,17 +58,23 @@ func (a *Authority) invalidateResumptions(next *topologyfile.Network, now time.T
 		if group.Level != topology.Lighthouse {
 			continue
 		}
-		if err := a.RotateGroupKeys(getGroupPath(group.Level, group.Name), StageAdd, now); err != nil {
+		if err := a.replaceExposedKeys(getGroupPath(group.Level, group.Name), now); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+func getNextGeneration(generation uint8) uint8 { return min(generation, math.MaxUint8-1) + 1 }
+
 func (a *Authority) assignIssuer(network *topologyfile.Network, spec *topologyfile.IssuerSpec) error {
 	previous := a.getPublishedNetwork().Issuer
 	if spec == nil {
 		network.Issuer = topologyfile.Issuer{KeyGeneration: previous.KeyGeneration, OldestKeyGeneration: previous.OldestKeyGeneration}
+		if previous.View != nil { // The removal revokes its keys for good.
+			generation := getNextGeneration(previous.KeyGeneration)
+			network.Issuer = topologyfile.Issuer{KeyGeneration: generation, OldestKeyGeneration: generation}
+		}
 		return nil
 	}
 	if spec.KeyGeneration < previous.KeyGeneration || spec.OldestKeyGeneration < previous.OldestKeyGeneration {

@@ -19,7 +19,7 @@ func TestRevokedIssuerKeyNeverReturns(t *testing.T) {
 	require.NoError(t, err)
 	publishGenerations := func(oldest, newest uint8) (*topology.View, error) {
 		spec.Issuer = &topologyfile.IssuerSpec{Address: netip.MustParseAddrPort("192.0.2.9:7400"), OldestKeyGeneration: oldest, KeyGeneration: newest}
-		err := readAuthority(t, network).Publish(authority.Publication{Spec: spec, OutputDirectory: network.Path, Now: time.Now(), CertificateLifetime: day})
+		err := readAuthority(t, network).Publish(authority.Publication{Spec: spec, OutputDirectory: network.Path, Now: time.Now(), CertificateLifetime: day, IsStaged: true})
 		return loadBundle(t, network.Routers[0]).View, err
 	}
 	before, err := publishGenerations(0, 1)

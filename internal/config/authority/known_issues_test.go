@@ -16,37 +16,6 @@ import (
 	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
-func TestSignAfterARevocationReplacesTheGroupKeys(t *testing.T) {
-	knownissue.ExpectFailure(t, "the seized key opens new handles", func(t *testing.T) {
-		network := authoritytest.Generate(t)
-		spines := network.ListRouters(topology.Spine)
-		seized := loadBundle(t, spines[0])
-		authoritytest.Publish(t, network, revokeRouter(spines[0]))
-		completed, err := loadBundle(t, spines[1]).ApplyStage(topology.StageComplete)
-		require.NoError(t, err)
-		require.False(t, canOpen(t, seized, completed), "the seized key opens new handles")
-	})
-}
-
-func TestRollbackIsRefusedBeyondTheLineage(t *testing.T) {
-	knownissue.ExpectFailure(t, "the relay accepts the revoked portal again", func(t *testing.T) {
-		network := authoritytest.Generate(t)
-		relay, statePath := network.ListRouters(topology.Relay)[0], filepath.Join(network.GetAuthorityPath(), authority.StateFile)
-		backup, err := os.ReadFile(statePath)
-		require.NoError(t, err)
-		authoritytest.Publish(t, network, revokeRouter(network.ListRouters(topology.Portal)[0]))
-		loadBundle(t, relay)
-		require.NoError(t, os.WriteFile(statePath, backup, 0o600))
-		authoritytest.Publish(t, network, func(signer *authority.Authority, _ *authority.Publication) error {
-			signer.GetNetwork().Version += topology.LineageLength // The effect of that many refused publications.
-			return nil
-		})
-		loaded, err := bundle.Load(relay.GetConfigPath(), time.Now())
-		require.NoError(t, err)
-		require.Error(t, loaded.RefusedUpdate, "the relay accepts the revoked portal again")
-	})
-}
-
 func TestRouterThatJoinsDuringARotationOpensHandlesInUse(t *testing.T) {
 	knownissue.ExpectFailure(t, "the new spine lacks the outgoing key", func(t *testing.T) {
 		network := authoritytest.Generate(t)

@@ -54,6 +54,9 @@ type Publication struct {
 	// IsDistributed relies on the update file. It finishes every rotation of group keys, and writes a bundle
 	// only for the routers that cannot open an update.
 	IsDistributed bool
+	// IsStaged leaves the remaining stages to the operator even if a group's keys are exposed. Otherwise such a
+	// publication finishes every rotation, also without IsDistributed.
+	IsStaged bool
 }
 
 // Publish signs the next version of the topology, with every recorded change, and writes the bootstrap
@@ -100,7 +103,7 @@ func (a *Authority) Publish(publication Publication) error {
 	if err := writers.Wait(); err != nil {
 		return fmt.Errorf("%w; the output is incomplete, so repeat the command", err)
 	}
-	a.state.Unwritten, a.state.Members.IsListUnwritten = nil, false
+	a.state.Unwritten, a.state.Members.IsListUnwritten, a.state.HasExposedGroupKeys = nil, false, false
 	return a.saveState()
 }
 
@@ -120,7 +123,10 @@ func (a *Authority) signNextVersion(publication Publication) (map[string][]byte,
 	if err := a.invalidateResumptions(network, publication.Now); err != nil {
 		return nil, err
 	}
-	if publication.IsDistributed {
+	if err := a.replaceOverratchetedKeys(publication.Now); err != nil {
+		return nil, err
+	}
+	if a.finishesRotations(publication) {
 		a.finishRotations()
 	}
 	a.assignGroupKeys(network, publication.Now)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/vanterra/mist/internal/config/bundle"
+	"github.com/vanterra/mist/internal/config/pki"
 	"github.com/vanterra/mist/internal/config/topologyfile"
 	"github.com/vanterra/mist/internal/protocol/handle"
 	"github.com/vanterra/mist/internal/protocol/topology"
@@ -23,6 +24,10 @@ type InstalledBundle struct {
 	secrets rotation[handle.Secret]
 	// directoryVersion is that of the directory in use, or zero if the bundle has none.
 	directoryVersion uint64
+	// directory belongs to view, or is nil.
+	directory *topology.Directory
+	// certificate is signed by the authority's active key.
+	certificate []byte
 }
 
 // ParseBundle decodes a router's bundle, and verifies that this authority or a successor signed it.
@@ -35,15 +40,16 @@ func (a *Authority) ParseBundle(encoded []byte) (InstalledBundle, error) {
 	if err != nil {
 		return InstalledBundle{}, fmt.Errorf("topology: %w", err)
 	}
-	installed := InstalledBundle{view: view}
-	if contents.Previous != nil {
-		installed.directoryVersion = contents.Previous.DirectoryVersion
-	} else if len(contents.Directory) > 0 {
-		directory, err := topology.VerifyDirectory(contents.Directory, view.Authorities)
+	installed := InstalledBundle{view: view, certificate: contents.Certificate}
+	if len(contents.Directory) > 0 {
+		installed.directory, err = topology.VerifyDirectory(contents.Directory, view.Authorities)
 		if err != nil {
 			return InstalledBundle{}, fmt.Errorf("directory: %w", err)
 		}
-		installed.directoryVersion = directory.Version
+		installed.directoryVersion = installed.directory.Version
+	}
+	if contents.Previous != nil {
+		installed.directoryVersion = contents.Previous.DirectoryVersion
 	}
 	if view.Self.Level != topology.Portal {
 		installed.secrets.Keys = contents.Secrets
@@ -88,6 +94,7 @@ func (a *Authority) Recover(spec *topologyfile.Spec, bundles []InstalledBundle, 
 	if err != nil {
 		return nil, err
 	}
+	serviceFindings = slices.Concat(serviceFindings, a.recoverServers(previous, bundles), a.recoverActiveKey(bundles))
 	a.recoverOldestDirectory(bundles)
 	if len(network.RevokedRouters) > len(previous.RevokedRouters) {
 		a.replaceFormerSecrets(now)
@@ -176,6 +183,18 @@ func (a *Authority) recoverAuthorityKeys(trusted []ed25519.PublicKey) error {
 	return nil
 }
 
+// recoverActiveKey repeats a StageActivate that one of bundles shows.
+func (a *Authority) recoverActiveKey(bundles []InstalledBundle) (findings []string) {
+	keys := &a.state.Keys
+	for index := keys.ActiveIndex + 1; index < len(keys.Keys); index++ {
+		key := topology.Signer{PrivateKey: keys.Keys[index]}.GetPublicKey()
+		if slices.ContainsFunc(bundles, func(installed InstalledBundle) bool { return pki.IsIssuedBy(installed.certificate, key) }) {
+			keys.ActiveIndex, findings = index, []string{"a newer authority key was activated"}
+		}
+	}
+	return findings
+}
+
 // recoverRouters revokes each enrolled key that the routers no longer accept.
 func (a *Authority) recoverRouters(sourceVersions topologyfile.SourceVersions) (findings []string) {
 	for _, node := range a.state.Network.Nodes {
@@ -253,7 +272,7 @@ func (a *Authority) recoverSecrets(group *topologyfile.Group, previous *topology
 		}
 		if node.Revoked && sourceVersions[node.Name] > version || slices.Contains(a.state.RevokedRouterKeys, node.PublicKey) {
 			a.state.HasExposedChannelKeys = a.state.HasExposedChannelKeys || group.Level == topology.Lighthouse
-			return a.RotateGroupKeys(path, StageAdd, now)
+			return a.replaceExposedKeys(path, now)
 		}
 	}
 	return nil

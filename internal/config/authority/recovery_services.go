@@ -34,7 +34,7 @@ func (a *Authority) recoverIssuer(view *topology.View) (findings []string, err e
 			return nil, err
 		}
 	case issuer.View != nil: // The removal of the issuer revoked all its keys.
-		newest = min(max(newest, issuer.KeyGeneration), math.MaxUint8-1) + 1
+		newest = max(newest, getNextGeneration(issuer.KeyGeneration))
 		oldest = newest
 	}
 	if oldest > issuer.OldestKeyGeneration || newest > issuer.KeyGeneration {

@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -33,6 +34,8 @@ type memberState struct {
 	// or those that were signed after the backup from which the state was recovered.
 	HasUnknownLifetimes bool
 	Revocations         revocation.List
+	// ExpiredRevocations holds the entries that have left Revocations. They return if the clock was ahead.
+	ExpiredRevocations revocation.List `json:",omitempty"`
 	// UpdateDay is the day of the last publication of a topology or a list.
 	UpdateDay revocation.Day
 	// OmittedCount is the number of revocations that have left state.RevokedMembers.
@@ -40,7 +43,7 @@ type memberState struct {
 	// ListVersion and ListSigner are those of the last signed list, or zero.
 	ListVersion uint64
 	ListSigner  ed25519.PublicKey
-	// IsListUnwritten is set from the signature of a list until its file is written.
+	// IsListUnwritten is set while the routers need a list whose file has not been written.
 	IsListUnwritten bool `json:",omitempty"`
 }
 
@@ -155,15 +158,25 @@ func (a *Authority) updateExpiries(now time.Time) {
 		expiry = revocation.GetDay(startTime.Add(members.LongestLifetime + timing.RevocationMargin))
 	}
 	today, kept := revocation.GetDay(now), make(revocation.List, 0, len(members.Revocations))
+	var entries, expired []revocation.Entry
 	for entry := range members.Revocations.All() {
 		if entry.GetExpiry() == revocation.Unsigned {
 			entry = entry.ReplaceExpiry(expiry)
 		}
-		// Dropping cannot be undone, so one publication with a clock that is ahead must not cause it.
+		entries = append(entries, entry)
+	}
+	for entry := range revocation.NewList(slices.AppendSeq(entries, members.ExpiredRevocations.All())).All() {
+		// One publication with a clock that is ahead drops nothing.
 		if entry.GetExpiry() >= min(today, members.UpdateDay) {
 			kept = append(kept, entry[:]...)
+		} else {
+			expired = append(expired, entry)
 		}
 	}
+	// No view has the entries that return.
+	members.IsListUnwritten = members.IsListUnwritten || members.Revocations.CountMissing(kept, 0) > 0
+	slices.SortFunc(expired, func(a, b revocation.Entry) int { return cmp.Compare(b.GetExpiry(), a.GetExpiry()) })
+	members.ExpiredRevocations = revocation.NewList(expired[:min(len(expired), max(revocation.MaxEntryCount-kept.Len(), 0))])
 	members.Revocations, members.UpdateDay = kept, today
 	a.trimViewRevocations()
 }
@@ -183,9 +196,9 @@ func (a *Authority) signRevocations() ([]byte, error) {
 // stop trusting the signer of the last.
 func (a *Authority) assignRevocations(network *topologyfile.Network, now time.Time) (signedList []byte, err error) {
 	members := &a.state.Members
-	isOutdated := members.IsListUnwritten || members.countUnsigned() > 0 || !members.ListSigner.Equal(a.getSigner().GetPublicKey())
+	isOutdated := members.countUnsigned() > 0 || !members.ListSigner.Equal(a.getSigner().GetPublicKey())
 	a.updateExpiries(now)
-	if isOutdated && (members.ListVersion > 0 || members.OmittedCount > 0) {
+	if (isOutdated || members.IsListUnwritten) && (members.ListVersion > 0 || members.OmittedCount > 0) {
 		signedList, err = a.signRevocations()
 	}
 	network.RevokedMembers = a.state.RevokedMembers
@@ -231,6 +244,8 @@ func (a *Authority) MergeRevocations(encoded []byte) error {
 		return err
 	}
 	members.Revocations = revocation.NewList(slices.AppendSeq(slices.Collect(list.All()), members.Revocations.All()))
+	// The routers have refused any list that this state signed before the merge.
+	members.IsListUnwritten = members.IsListUnwritten || members.Revocations.Len() > list.Len() || members.ListVersion > verified.Version
 	members.ListVersion = max(members.ListVersion, verified.Version)
 	return nil
 }
@@ -245,6 +260,7 @@ func (a *Authority) recoverRevokedMembers() (findings []string) {
 		a.addRevocations(missing)
 		findings = append(findings, fmt.Sprintf("more revoked members: %d", len(missing)))
 	}
+	members.IsListUnwritten = members.IsListUnwritten || members.ListVersion > network.Revocations.ListVersion
 	members.OmittedCount = max(members.OmittedCount, network.Revocations.OmittedCount)
 	members.ListVersion = max(members.ListVersion, network.Revocations.ListVersion)
 	return findings

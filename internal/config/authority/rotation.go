@@ -128,6 +128,30 @@ func (a *Authority) RotateGroupKeys(path string, stage Stage, now time.Time) err
 	return nil
 }
 
+// replaceExposedKeys starts a rotation that the next publication finishes, unless Publication.IsStaged is set.
+func (a *Authority) replaceExposedKeys(path string, now time.Time) error {
+	a.state.HasExposedGroupKeys = true
+	return a.RotateGroupKeys(path, StageAdd, now)
+}
+
+// listOverratchetedGroups returns the groups whose newest secret lacks an epoch that is in use at now, because earlier
+// publications had a clock that was ahead.
+func (a *Authority) listOverratchetedGroups(now time.Time) []string {
+	return slices.DeleteFunc(a.ListGroups(), func(path string) bool {
+		return a.state.Secrets[path].getNewestKey().Epoch <= bundle.GetOldestEpoch(now, a.state.Network.HandleEpoch)
+	})
+}
+
+// replaceOverratchetedKeys lets routers keep their own copy of such a secret while the phones move to a new one.
+func (a *Authority) replaceOverratchetedKeys(now time.Time) error {
+	for _, path := range a.listOverratchetedGroups(now) {
+		if err := a.replaceExposedKeys(path, now); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // replaceSecrets gives a group one new secret, of a generation after all that it has had.
 func (a *Authority) replaceSecrets(path string, now time.Time, epochLength time.Duration) {
 	generation := uint8(1)

@@ -18,7 +18,7 @@ func (a *Authority) assignTURNSecret(network *topologyfile.Network, generation u
 	}
 }
 
-func listTURNChanges(previous, next *topologyfile.Network) (changes []string) {
+func listTURNServerChanges(previous, next *topologyfile.Network) (changes []string) {
 	listMissing := func(verb string, servers, others []topology.TURNServer) {
 		for _, server := range servers {
 			if !slices.ContainsFunc(others, func(other topology.TURNServer) bool { return reflect.DeepEqual(server, other) }) {
@@ -28,6 +28,11 @@ func listTURNChanges(previous, next *topologyfile.Network) (changes []string) {
 	}
 	listMissing("remove", previous.TURNServers, next.TURNServers)
 	listMissing("add", next.TURNServers, previous.TURNServers)
+	return changes
+}
+
+func listTURNChanges(previous, next *topologyfile.Network) []string {
+	changes := listTURNServerChanges(previous, next)
 	if next.TURNSecret != previous.TURNSecret {
 		changes = append(changes, "every TURN server needs the new "+TURNSecretFile)
 	}

@@ -102,6 +102,11 @@ func (a *Authority) listDistributionSteps(next *topologyfile.Network) (steps []s
 	return steps
 }
 
+// finishesRotations reports whether routers go through the stages of publication by themselves.
+func (a *Authority) finishesRotations(publication Publication) bool {
+	return publication.IsDistributed || a.state.HasExposedGroupKeys && !publication.IsStaged
+}
+
 // finishRotations leaves each group its newest generation. Routers go through the stages by themselves.
 func (a *Authority) finishRotations() {
 	for _, secrets := range a.state.Secrets {
@@ -129,10 +134,10 @@ func (a *Authority) signUpdate(previous *predecessor, signedDirectory []byte, pu
 		if err := builder.AddRouter(&node.Router, contents); err != nil {
 			return nil, nil, err
 		}
-		if publication.IsDistributed {
-			if previous.canOpenUpdate(node) {
-				continue
-			}
+		if publication.IsDistributed && previous.canOpenUpdate(node) {
+			continue
+		}
+		if a.finishesRotations(publication) {
 			previous.addOutgoingState(node, contents)
 			bundle.RatchetSecrets(contents.OutgoingSecrets, publication.Now, network.HandleEpoch)
 		}

@@ -194,7 +194,7 @@ func (b *Bundle) takeOverFrom(working *Bundle, now time.Time) error {
 		return err
 	}
 	for index := range b.contents.Secrets {
-		b.contents.Secrets[index].Ratchet(min(working.contents.Secrets[0].Epoch, getOldestEpoch(now, b.View.HandleEpoch)))
+		b.contents.Secrets[index].Ratchet(min(working.contents.Secrets[0].Epoch, GetOldestEpoch(now, b.View.HandleEpoch)))
 	}
 	b.earlierReading, b.hasUnsavedRatchet = working.earlierReading, working.hasUnsavedRatchet
 	return nil

@@ -16,14 +16,14 @@ func GetEpoch(now time.Time, length time.Duration) uint64 {
 	return uint64(max(now.Sub(time.Unix(0, 0)), 0) / length)
 }
 
-// getOldestEpoch returns the first epoch whose handles a keyring opens at now.
-func getOldestEpoch(now time.Time, length time.Duration) uint64 {
+// GetOldestEpoch returns the first epoch whose handles a keyring opens at now.
+func GetOldestEpoch(now time.Time, length time.Duration) uint64 {
 	return max(GetEpoch(now, length), 1) - 1
 }
 
 // RatchetSecrets erases the keys that no keyring opens at now, and reports whether there were any.
 func RatchetSecrets(secrets []handle.Secret, now time.Time, epochLength time.Duration) bool {
-	oldestEpoch, changed := getOldestEpoch(now, epochLength), false
+	oldestEpoch, changed := GetOldestEpoch(now, epochLength), false
 	for index := range secrets {
 		changed = changed || secrets[index].Epoch < oldestEpoch
 		secrets[index].Ratchet(oldestEpoch)

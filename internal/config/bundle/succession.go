@@ -111,7 +111,7 @@ func (r *record) checkSuccession(previous *record) error {
 	}
 	// The lineage alone detects every rollback. The other checks name the harm, and cover a previous
 	// view that has no lineage or is older than topology.LineageLength versions.
-	for _, check := range []func(*record) error{r.checkSecrets, r.checkDirectory, r.checkRevocations, r.checkLineage} {
+	for _, check := range []func(*record) error{r.checkSecrets, r.checkDirectory, r.checkRevocations, r.checkLineage, r.checkKeyHistory} {
 		if err := check(previous); err != nil {
 			return fmt.Errorf("rollback refused: %w: %w", err, errStaleAuthority)
 		}
@@ -130,6 +130,10 @@ func (r *record) checkLineage(previous *record) error {
 		return fmt.Errorf("topology version %d lacks the changes of the installed version %d", next.Version, old.Version)
 	}
 	return nil
+}
+
+func (r *record) checkKeyHistory(previous *record) error {
+	return r.view.KeyHistory.CheckIncludes(&previous.view.KeyHistory)
 }
 
 // isOlderGeneration compares generation numbers, which wrap around, as RFC 1982 does.

@@ -64,6 +64,12 @@ func checkAuthority(certificate *x509.Certificate, authorities []ed25519.PublicK
 	return nil
 }
 
+// IsIssuedBy reports whether authority has signed the DER certificate encoded.
+func IsIssuedBy(encoded []byte, authority ed25519.PublicKey) bool {
+	certificate, err := x509.ParseCertificate(encoded)
+	return err == nil && checkAuthority(certificate, []ed25519.PublicKey{authority}) == nil
+}
+
 func checkValidity(certificate *x509.Certificate, now time.Time) error {
 	if now.Before(certificate.NotBefore) || now.After(certificate.NotAfter) {
 		return &ValidityError{certificate.Subject.CommonName, now, certificate.NotBefore, certificate.NotAfter}

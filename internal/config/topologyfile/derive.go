@@ -16,6 +16,7 @@ func (n *Network) GetView(node *Node) *topology.View {
 	}
 	group := n.FindGroup(getGroupLevel(node.Level), node.Spec.Group)
 	view.Lineage, view.GroupName, view.IsRetiring = group.Lineage, group.Name, n.isRetiring(node)
+	view.KeyHistory.RevokedRouters = n.RevokedRouters
 	if node.Level != topology.Portal {
 		view.KeyGeneration = group.Key.Generation
 	}
@@ -24,12 +25,16 @@ func (n *Network) GetView(node *Node) *topology.View {
 		view.Push, view.Revocations, view.Issuer = n.getPushView(), n.Revocations, n.Issuer.View
 		view.Move, view.InitialSlots, view.ChannelGeneration = n.Move, n.InitialSlots, n.ChannelGeneration
 		view.IntermediateSlots = n.IntermediateSlots
-		view.KeyHistory = topology.KeyHistory{
-			RevokedRouters: n.RevokedRouters, IssuerGeneration: n.Issuer.KeyGeneration, OldestIssuerGeneration: n.Issuer.OldestKeyGeneration,
-			PushGeneration: n.PushSecret.Generation, PushSalt: n.PushSecret.Salt,
-		}
+		view.KeyHistory = *n.getKeyHistory()
 	}
 	return view
+}
+
+func (n *Network) getKeyHistory() *topology.KeyHistory {
+	return &topology.KeyHistory{
+		RevokedRouters: n.RevokedRouters, IssuerGeneration: n.Issuer.KeyGeneration, OldestIssuerGeneration: n.Issuer.OldestKeyGeneration,
+		PushGeneration: n.PushSecret.Generation, PushSalt: n.PushSecret.Salt,
+	}
 }
 
 // isRetiring includes the relays of a region whose portals all retire.

@@ -14,6 +14,9 @@ type SourceVersions map[string]uint64
 
 // Includes reports whether the network descends from the publication that signed view.
 func (n *Network) Includes(view *topology.View) bool {
+	if n.getKeyHistory().CheckIncludes(&view.KeyHistory) != nil { // The lineage cannot tell for an old view.
+		return false
+	}
 	groups := slices.Concat(n.Groups, n.FormerGroups)
 	if len(view.Lineage) == 0 { // It was signed before views had a lineage, and so before every revision.
 		return view.Version <= n.Version && !slices.ContainsFunc(groups, func(group Group) bool {
@@ -47,8 +50,8 @@ func Reconstruct(spec *Spec, previous *Network, views []*topology.View) (*Networ
 			network.Slots, network.RevokedMembers, network.TURNSecret = view.Slots, view.RevokedMembers, view.TURNSecret
 			network.Revocations, network.Move, network.InitialSlots, network.IntermediateSlots = view.Revocations, view.Move, view.InitialSlots, view.IntermediateSlots
 			network.ChannelGeneration = max(network.ChannelGeneration, view.ChannelGeneration)
-			network.AddRevokedRouters(view.KeyHistory.RevokedRouters...)
 		}
+		network.AddRevokedRouters(view.KeyHistory.RevokedRouters...)
 		maps.DeleteFunc(routers, func(_ string, router topology.Router) bool { return wouldList(view, &router) })
 		for _, router := range slices.Concat(view.Neighbors, []topology.Router{view.Self}) {
 			routers[router.Name], sourceVersions[router.Name] = router, view.Version

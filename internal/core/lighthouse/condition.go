@@ -3,9 +3,9 @@ package lighthouse
 import "github.com/vanterra/mist/internal/protocol/clock"
 
 // Condition is what a lighthouse's readiness depends on, apart from its links.
-type Condition struct{ HasStaleKeys, IsRejoining, LacksLease bool }
+type Condition struct{ HasStaleKeys, IsRejoining, LacksLease, LacksRevocations bool }
 
 // GetCondition lets a driver explain why the lighthouse is not ready.
 func (l *Lighthouse) GetCondition(now clock.Time) Condition {
-	return Condition{HasStaleKeys: l.hasStaleKeys(), IsRejoining: !l.replica.IsComplete(), LacksLease: !l.replica.HasLease(now)}
+	return Condition{HasStaleKeys: l.hasStaleKeys(), IsRejoining: !l.replica.IsComplete(), LacksLease: !l.replica.HasLease(now), LacksRevocations: !l.hasRevocations}
 }

@@ -92,6 +92,10 @@ func (l *Lighthouse) deliverInvite(now clock.Time, forward *signaling.Forward, c
 		l.Metrics.CountDrop("callee_not_registered")
 		return
 	}
+	if !l.hasRevocations {
+		l.Metrics.CountDrop("revocations_behind")
+		return
+	}
 	if !binding.PermitsAttempt(forward.Age, source.deadline) {
 		l.Metrics.CountDrop("older_than_restoration")
 		return

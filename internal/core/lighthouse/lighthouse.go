@@ -36,7 +36,9 @@ type Lighthouse struct {
 
 	revocations       revocation.List
 	revocationVersion uint64
-	issuer            issuerChannel
+	// hasRevocations is set once the lighthouse has known every revocation of its view.
+	hasRevocations bool
+	issuer         issuerChannel
 
 	// limiter has the highest target delay, so spines and other groups refuse on the lighthouse's behalf first.
 	limiter *admission.Limiter
@@ -97,10 +99,7 @@ func (l *Lighthouse) installView(view *topology.View) {
 	}
 	l.otherGroups, l.slotHistory = view.ListOtherLighthouseGroups(), view.GetSlotHistory()
 	l.groupGates = admission.NewGates(l.Network, view, topology.Lighthouse, timing.InteriorAdmissionTarget, admission.GetExchangeDelay)
-	l.revokedMembers = make(map[[32]byte]bool, len(view.RevokedMembers))
-	for _, hash := range view.RevokedMembers {
-		l.revokedMembers[hash] = true
-	}
+	l.updateRevokedMembers()
 }
 
 // Advance implements node.Core.
@@ -111,7 +110,7 @@ func (l *Lighthouse) Advance(now clock.Time) (clock.Time, error) {
 	replicaNext = min(replicaNext, l.advanceStandbyRequests(now))
 	l.buffers = buffers{}
 	ready, next := l.readiness.Check(now, l.Network, l.view)
-	l.Network.SetStatus(node.Status{Ready: ready && l.replica.HasLease(now), Leader: l.replica.IsLeader(), Keys: l.keyring.GetGenerations()})
+	l.Network.SetStatus(node.Status{Ready: ready && l.hasRevocations && l.replica.HasLease(now), Leader: l.replica.IsLeader(), Keys: l.keyring.GetGenerations()})
 	next = min(next, l.senderQuota.Advance(now), l.calleePacer.Advance(now), l.limiter.Advance(now), l.loginRetries.Advance(now), l.groupGates.Advance(now))
 	return min(next, replicaNext, l.boxes.erase(now)), err
 }

@@ -107,6 +107,8 @@ func (l *Lighthouse) processRegistration(now clock.Time, origin *origin, kind si
 		case !l.servesIdentity(&member.identity):
 			// The phone's directory may be newer than this router's view.
 			l.refuseEnvelope(now, origin, wire.Refusal{Reason: wire.ReasonUnavailable}, "slot_not_served")
+		case !l.hasRevocations:
+			l.refuseEnvelope(now, origin, wire.Refusal{Reason: wire.ReasonUnavailable}, "revocations_behind")
 		case !l.submitRegistration(now, origin, member, &registration):
 			l.refuseForBacklog(now, origin, kind)
 		}

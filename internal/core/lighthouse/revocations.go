@@ -8,6 +8,23 @@ import (
 // SetRevocations replaces the revocation list, which applies in addition to the view's revocations.
 func (l *Lighthouse) SetRevocations(list revocation.List, version uint64) {
 	l.revocations, l.revocationVersion = list, version
+	l.updateRevokedMembers()
+}
+
+// updateRevokedMembers keeps the revocations of earlier views until the list has them. A lighthouse that starts
+// without that list cannot tell who is revoked, and admits no registration and no invite.
+func (l *Lighthouse) updateRevokedMembers() {
+	newest := l.view.RevokedMembers
+	// The view omits only older revocations than its first, so a list with that one has them too.
+	isListSufficient := l.view.Revocations.OmittedCount == 0 || l.revocationVersion >= l.view.Revocations.ListVersion ||
+		len(newest) > 0 && l.revocations.Contains(newest[0])
+	if isListSufficient || l.revokedMembers == nil {
+		l.revokedMembers = make(map[[32]byte]bool, len(newest))
+	}
+	for _, hash := range newest {
+		l.revokedMembers[hash] = true
+	}
+	l.hasRevocations = l.hasRevocations || isListSufficient
 }
 
 func (l *Lighthouse) isRevoked(id *identity.ID) bool {

@@ -58,6 +58,8 @@ func (l *Lighthouse) routeSubmission(now clock.Time, origin *origin, sender *con
 		l.refuseSubmission(now, origin, &submission, &binding, wire.ReasonOverload, "sender_quota")
 	case submission.Kind == signaling.KindSuspension:
 		l.handleSuspension(now, origin, &id, &binding, submission.Version)
+	case origin.class == node.ClassInvite && !l.hasRevocations:
+		l.refuseSubmission(now, origin, &submission, &binding, wire.ReasonOverload, "revocations_behind")
 	case origin.class == node.ClassInvite && !l.admitInvite(now, submission.CalleeGroup, submission.Tag):
 		l.refuseSubmission(now, origin, &submission, &binding, wire.ReasonOverload, "lighthouse_group_overload")
 	default:

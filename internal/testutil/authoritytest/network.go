@@ -33,7 +33,7 @@ func Publish(tb testing.TB, manifest *cluster.Manifest, changes ...Change) {
 	tb.Helper()
 	spec, err := topologyfile.LoadSpec(manifest.GetTopologyPath())
 	require.NoError(tb, err)
-	publication := authority.Publication{Spec: spec, OutputDirectory: manifest.Path, Now: time.Now(), CertificateLifetime: authority.DefaultCertificateLifetime}
+	publication := authority.Publication{Spec: spec, OutputDirectory: manifest.Path, Now: time.Now(), CertificateLifetime: authority.DefaultCertificateLifetime, IsStaged: true}
 	require.NoError(tb, authority.Update(manifest.GetAuthorityPath(), func(signer *authority.Authority) error {
 		for _, change := range changes {
 			if err := change(signer, &publication); err != nil {

@@ -1,0 +1,45 @@
+package authority_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/mist/internal/config/authority"
+	"github.com/vanterra/mist/internal/protocol/document"
+	"github.com/vanterra/mist/internal/protocol/identity"
+	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/testutil/authoritytest"
+)
+
+func TestHandlesOpenAfterPublicationsWithAClockAhead(t *testing.T) {
+	network := authoritytest.Generate(t)
+	before := loadBundle(t, network.ListRouters(topology.Spine)[0])
+	for _, offset := range []time.Duration{3 * day, 3 * day, 0} {
+		authoritytest.Publish(t, network, distributeAt(time.Now().Add(offset)))
+	}
+	encoded, err := os.ReadFile(filepath.Join(network.Path, document.GetFileName(topology.KindTopology)))
+	require.NoError(t, err)
+	update, err := document.Parse(encoded, before.View)
+	require.NoError(t, err)
+	installed, err := before.InstallUpdate(update, time.Now())
+	require.NoError(t, err)
+	require.True(t, canOpen(t, installed, before))
+	require.NotEqual(t, before.View.KeyGeneration, installed.View.KeyGeneration, "phones must learn that their handles end")
+}
+
+func TestRevocationReturnsAfterPublicationsWithAClockAhead(t *testing.T) {
+	network, revoked := authoritytest.Generate(t), identity.ID{1}
+	authoritytest.Publish(t, network, func(signer *authority.Authority, _ *authority.Publication) error {
+		return signer.RevokeMembers(revoked)
+	})
+	for _, offset := range []time.Duration{800 * day, 800 * day, 0} {
+		authoritytest.Publish(t, network, distributeAt(time.Now().Add(offset)))
+	}
+	list, version := readRevocations(t, network)
+	require.True(t, list.Contains(revoked.Hash()))
+	require.Equal(t, version, readAuthority(t, network).GetNetwork().Revocations.ListVersion)
+}
