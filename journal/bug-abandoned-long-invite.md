@@ -1,8 +1,7 @@
-# Open: abandoned long invite
+# An abandoned long invite was not shown, and blocked `Suspend`
 
-- **Found by** an independent tester of client records (a model).
-- **Trigger.** A caller with a long description vanishes before the wake.
-- **Symptom.** No missed call is shown, and `Suspend` fails until the timeout.
-- **Cause, by reading.** The incomplete invite stays in the call table.
-- **Fix.** None yet.
-- **Test.** None yet.
+- **Found by** an independent tester of histories (a model).
+- **Symptom.** The caller vanished before the wake. `Suspend` failed until the attempt's timeout.
+- **Cause.** An acknowledged, incomplete invite counted as a call, and expired without a report.
+- **Fix.** A stale one expires after a few seconds of silence, and is shown as missed. The suspension waits for that.
+- **Test.** `TestAbandonedLongInviteIsMissedAndPermitsASuspension`.

@@ -1,6 +1,7 @@
 package lighthouse
 
 import (
+	"cmp"
 	"container/list"
 	"slices"
 
@@ -17,7 +18,7 @@ const (
 	// maxHeldPerCallee keeps the callers of one phone from evicting the invites of others.
 	maxHeldPerCallee = 16
 	// maxHeldSize bounds the memory of heldInvites. At the design load a member holds 200 new attempts a
-	// second, most of them for 2 s.
+	// second, most of them whole for 6 s. Their first fragments then take about 25 MiB until they expire, and are evicted first.
 	maxHeldSize = 32 << 20
 	// heldInviteOverhead approximates the memory of a heldInvite without its fragments.
 	heldInviteOverhead = 640
@@ -30,26 +31,34 @@ type heldInvite struct {
 	fragments [maxHeldFragments][]byte
 	// isCancelled is set once only the first fragment remains, which names the caller of the missed call.
 	isCancelled bool
-	// isDue is set once the callee has registered again.
-	isDue      bool
+	// isReleased is set from the first complete release on, and selects the list of element.
+	isReleased bool
+	// dueCount numbers the callee's registrations since the last complete release. Only the latest dueInvite applies.
+	dueCount   uint32
 	expiryTime clock.Time
 	element    *list.Element
 }
 
 type dueInvite struct {
-	attempt push.AttemptID
-	// erasureTime is set by the next Advance.
-	erasureTime clock.Time
+	attempt  push.AttemptID
+	dueCount uint32
+	// repeatTime is set by the next Advance.
+	repeatTime clock.Time
 }
 
-// heldInvites keeps invites until their callee registers again. It holds no session description that it can read.
+// heldInvites keeps invites until they expire, because no lighthouse learns whether a phone has shown one.
+// It holds no session description that it can read.
 type heldInvites struct {
 	byAttempt map[push.AttemptID]*heldInvite
-	// byCallee and order list the oldest invite first.
-	byCallee map[identity.ID][]*heldInvite
-	order    list.List
-	size     int
-	due      []dueInvite
+	// byCallee, order and releasedOrder list the oldest invite first. Each invite is in one of the last two.
+	byCallee             map[identity.ID][]*heldInvite
+	order, releasedOrder list.List
+	size                 int
+	due                  []dueInvite
+	// sentCount is the length of the prefix of due that this member has released once.
+	sentCount int
+	// backlogs is indexed like Lighthouse.otherMembers.
+	backlogs []copyBacklog
 }
 
 func newHeldInvites() *heldInvites {
@@ -66,13 +75,17 @@ func (h *heldInvites) addFragment(now clock.Time, header *recentDelivery, body [
 	invite := h.byAttempt[attempt]
 	if invite == nil {
 		if others := h.byCallee[header.recipient]; len(others) == maxHeldPerCallee {
-			h.remove(others[0])
+			h.remove(others[max(0, slices.IndexFunc(others, func(other *heldInvite) bool { return other.isReleased }))])
 		}
 		invite = &heldInvite{header: *header, expiryTime: now.Add(timing.InviteHoldTime)}
-		invite.element, h.size = h.order.PushBack(invite), h.size+heldInviteOverhead
+		if header.delivery.IsStale {
+			invite.expiryTime = invite.expiryTime.Add(-header.delivery.Age)
+		}
+		h.insertInOrder(invite)
+		h.size += heldInviteOverhead
 		h.byAttempt[attempt], h.byCallee[header.recipient] = invite, append(h.byCallee[header.recipient], invite)
 	}
-	if index == 0 {
+	if index == 0 && header.deadline >= invite.header.deadline {
 		invite.header = *header
 	}
 	isNew = invite.fragments[index] == nil && (index == 0 || !invite.isCancelled)
@@ -80,12 +93,39 @@ func (h *heldInvites) addFragment(now clock.Time, header *recentDelivery, body [
 		invite.fragments[index], h.size = slices.Clone(body), h.size+len(body)
 	}
 	for h.size > maxHeldSize {
-		h.remove(h.getOldest())
+		h.remove(cmp.Or(h.releasedOrder.Front(), h.order.Front()).Value.(*heldInvite))
 	}
 	return isNew
 }
 
-func (h *heldInvites) getOldest() *heldInvite { return h.order.Front().Value.(*heldInvite) }
+func (h *heldInvites) getList(invite *heldInvite) *list.List {
+	if invite.isReleased {
+		return &h.releasedOrder
+	}
+	return &h.order
+}
+
+// insertInOrder adds invite to its list, which is sorted by expiryTime.
+func (h *heldInvites) insertInOrder(invite *heldInvite) {
+	order := h.getList(invite)
+	for element := order.Back(); element != nil; element = element.Prev() {
+		if element.Value.(*heldInvite).expiryTime <= invite.expiryTime {
+			invite.element = order.InsertAfter(invite, element)
+			return
+		}
+	}
+	invite.element = order.PushFront(invite)
+}
+
+// markReleased keeps only the first fragment, which names the caller. A caller that still waits sends the others again.
+func (h *heldInvites) markReleased(invite *heldInvite) {
+	h.eraseFragments(invite.fragments[1:])
+	if !invite.isReleased {
+		h.order.Remove(invite.element)
+		invite.isReleased = true
+		h.insertInOrder(invite)
+	}
+}
 
 func (h *heldInvites) cancel(attempt push.AttemptID) {
 	if invite := h.byAttempt[attempt]; invite != nil {
@@ -109,7 +149,7 @@ func (h *heldInvites) remove(invite *heldInvite) {
 		delete(h.byCallee, callee)
 	}
 	delete(h.byAttempt, invite.header.attempt)
-	h.order.Remove(invite.element)
+	h.getList(invite).Remove(invite.element)
 	h.eraseFragments(invite.fragments[:])
 	h.size -= heldInviteOverhead
 	*invite = heldInvite{}
@@ -117,11 +157,16 @@ func (h *heldInvites) remove(invite *heldInvite) {
 
 // removeExpired returns when it must run again.
 func (h *heldInvites) removeExpired(now clock.Time) clock.Time {
-	for h.order.Len() > 0 {
-		if expiryTime := h.getOldest().expiryTime; now < expiryTime {
-			return expiryTime
+	return min(h.removeExpiredFrom(now, &h.order), h.removeExpiredFrom(now, &h.releasedOrder))
+}
+
+func (h *heldInvites) removeExpiredFrom(now clock.Time, order *list.List) clock.Time {
+	for order.Len() > 0 {
+		oldest := order.Front().Value.(*heldInvite)
+		if now < oldest.expiryTime {
+			return oldest.expiryTime
 		}
-		h.remove(h.getOldest())
+		h.remove(oldest)
 	}
 	return clock.Never
 }
@@ -135,7 +180,16 @@ func (h *heldInvites) noteRegistration(id *identity.ID) {
 
 // markDue marks a held invite for release. It does nothing for nil.
 func (h *heldInvites) markDue(invite *heldInvite) {
-	if invite != nil && !invite.isDue {
-		invite.isDue, h.due = true, append(h.due, dueInvite{attempt: invite.header.attempt})
+	if invite != nil {
+		invite.dueCount++
+		h.due = append(h.due, dueInvite{attempt: invite.header.attempt, dueCount: invite.dueCount})
 	}
+}
+
+// findDue returns nil if the invite of due is gone, or has become due again.
+func (h *heldInvites) findDue(due dueInvite) *heldInvite {
+	if invite := h.byAttempt[due.attempt]; invite != nil && invite.dueCount == due.dueCount {
+		return invite
+	}
+	return nil
 }

@@ -10,12 +10,19 @@ import (
 // inviteCopyMarker is the first byte of an inviteCopy. It differs from every signaling.Kind and referralKind.
 const inviteCopyMarker = 0x20
 
+// The optional fields of an inviteCopy besides signaling.OptionStale. They have no value.
+const (
+	optionCancelled = signaling.OptionStale + 1 + iota
+	optionReleased
+)
+
 // inviteCopy passes a held fragment to the other members, so that whichever leads at the wake has it. It travels
 // as an invite, whose deadline the link translates.
 type inviteCopy struct {
 	// header has no times.
-	header recentDelivery
-	body   []byte
+	header     recentDelivery
+	body       []byte
+	isReleased bool
 }
 
 func (i *inviteCopy) transcode(c *codec.Codec) {
@@ -32,12 +39,27 @@ func (i *inviteCopy) transcode(c *codec.Codec) {
 }
 
 func (i *inviteCopy) parse(source []byte) bool {
-	i.header.delivery.Kind = signaling.KindInvite
+	delivery := &i.header.delivery
+	delivery.Kind, delivery.IsStale, delivery.IsCancelled = signaling.KindInvite, codec.HasOption(source, signaling.OptionStale), codec.HasOption(source, optionCancelled)
+	i.isReleased = codec.HasOption(source, optionReleased)
 	return codec.Parse(codec.SkipOptions(source), func(c *codec.Codec) { i.transcode(c) })
 }
 
+func (i *inviteCopy) append(destination []byte) []byte {
+	if i.header.delivery.IsStale {
+		destination = append(destination, signaling.OptionStale, 0)
+	}
+	if i.header.delivery.IsCancelled {
+		destination = append(destination, optionCancelled, 0)
+	}
+	if i.isReleased {
+		destination = append(destination, optionReleased, 0)
+	}
+	return codec.Append(destination, func(c *codec.Codec) { i.transcode(c) })
+}
+
 func (l *Lighthouse) sendInviteCopies(message *inviteCopy) {
-	encoded := codec.Append(l.buffers.output[:0], func(c *codec.Codec) { message.transcode(c) })
+	encoded := message.append(l.buffers.output[:0])
 	for _, member := range l.otherMembers {
 		// A newer link would not show that the clock has stood still since the deadline was set.
 		if peer := l.Network.GetPeer(member); peer.Connected && peer.StartTime <= message.header.confirmationTime {
@@ -54,9 +76,20 @@ func (l *Lighthouse) handleInviteCopy(now clock.Time, frame *node.Frame) bool {
 	}
 	header := &message.header
 	header.sendTime, header.deadline, header.confirmationTime = now, frame.Deadline, l.Network.GetConfirmationTime()
-	l.heldInvites.addFragment(now, header, message.body)
-	if binding, _ := l.replica.Lookup(&header.recipient); binding.Version > header.delivery.Version {
-		l.heldInvites.markDue(l.heldInvites.byAttempt[header.attempt])
+	h, isCancelled := l.heldInvites, header.delivery.IsCancelled
+	if own := h.byAttempt[header.attempt]; own != nil && header.delivery.IsStale && l.isAgeConfirmed(own) {
+		*header = own.header
+	}
+	isNew := h.addFragment(now, header, message.body)
+	if isCancelled {
+		h.cancel(header.attempt)
+	}
+	invite := h.byAttempt[header.attempt]
+	if invite != nil && message.isReleased {
+		h.markReleased(invite)
+	}
+	if binding, _ := l.replica.Lookup(&header.recipient); (isNew || header.delivery.IsStale) && binding.Version > header.delivery.Version {
+		h.markDue(invite)
 	}
 	return true
 }

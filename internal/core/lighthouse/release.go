@@ -4,72 +4,113 @@ import (
 	"github.com/vanterra/mist/internal/core/lighthouse/registry"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
-// releaseInvites sends the held invites of the phones that have registered down their new bindings. Only the
-// leader does, which learns of a commit first. A follower keeps its copies in case it leads next. It returns when
-// it must run again.
+// releaseInvites sends the held invites of the phones that have registered down their new bindings, at once and again
+// after timing.ReleaseRepeatDelay. Only the leader does, which learns of a commit first. A follower keeps them due in
+// case it leads next. It returns when it must run again.
 func (l *Lighthouse) releaseInvites(now clock.Time) clock.Time {
 	h := l.heldInvites
-	mayRelease := l.replica.IsLeader() && l.replica.HasLease(now)
-	for index := len(h.due) - 1; index >= 0 && h.due[index].erasureTime == 0; index-- {
-		h.due[index].erasureTime = now.Add(timing.DueInviteLifetime)
+	next := min(h.removeExpired(now), l.advanceCopyBacklogs(now))
+	for index := len(h.due) - 1; index >= 0 && h.due[index].repeatTime == 0; index-- {
+		h.due[index].repeatTime = now.Add(timing.ReleaseRepeatDelay)
 	}
-	for len(h.due) > 0 && (mayRelease || now >= h.due[0].erasureTime) {
-		if invite := h.byAttempt[h.due[0].attempt]; invite != nil && invite.isDue {
+	hasLease := l.replica.HasLease(now)
+	mayRelease := hasLease && l.replica.IsLeader()
+	for ; mayRelease && h.sentCount < len(h.due); h.sentCount++ {
+		if invite := h.findDue(h.due[h.sentCount]); invite != nil {
+			l.releaseInvite(now, invite)
+		}
+	}
+	for len(h.due) > 0 {
+		invite := h.findDue(h.due[0])
+		switch {
+		case invite == nil:
+		case now < h.due[0].repeatTime:
+			return min(next, h.due[0].repeatTime)
+		case !hasLease:
+			return next
+		default:
 			l.finishDueInvite(now, invite, mayRelease)
 		}
-		h.due[0], h.due = dueInvite{}, h.due[1:]
+		h.due[0], h.due, h.sentCount = dueInvite{}, h.due[1:], max(h.sentCount-1, 0)
 	}
-	if len(h.due) > 0 {
-		// Erasing in batches saves a follower one wake-up for each call.
-		return min(h.removeExpired(now), h.due[0].erasureTime.Add(timing.DueInviteLifetime))
-	}
-	return h.removeExpired(now)
+	return next
 }
 
-// finishDueInvite keeps an invite for the next wake if the new version has been suspended meanwhile.
+// finishDueInvite repeats the release, whose frame a failed router may have lost.
 func (l *Lighthouse) finishDueInvite(now clock.Time, invite *heldInvite, mayRelease bool) {
-	if binding, _ := l.replica.Lookup(&invite.header.recipient); binding.Presence == registry.PresenceSuspended {
-		invite.isDue = false
-		return
+	invite.dueCount = 0
+	// An invite that the phone has not answered before its suspension waits whole for the next wake.
+	if binding, _ := l.replica.Lookup(&invite.header.recipient); binding.Presence != registry.PresenceSuspended || binding.Version > invite.header.delivery.Version {
+		l.heldInvites.markReleased(invite)
 	}
 	if mayRelease {
 		l.releaseInvite(now, invite)
 	}
-	l.heldInvites.remove(invite)
+}
+
+// postponeDeadline returns the header of an invite that is sent at now.
+//
+// It postpones the deadline by the time of the wait, and adds at least as much to the age. That keeps
+// what the age rule assumes: an invite expires within its age and timing.FrameLifetime of its attempt's start.
+func (i *heldInvite) postponeDeadline(now clock.Time) recentDelivery {
+	header, holdTime := i.header, now.Sub(i.header.sendTime)
+	header.sendTime, header.deadline = now, header.deadline.Add(holdTime)
+	header.delivery.Age += clock.Stretch(holdTime)
+	header.delivery.IsCancelled, header.delivery.IsStale = i.isCancelled, true
+	return header
+}
+
+// isAgeConfirmed reports whether a link has lasted since the invite's arrival. A stop of the clock, which would
+// make the age too low, ends every link.
+func (l *Lighthouse) isAgeConfirmed(invite *heldInvite) bool {
+	for index := range l.view.Neighbors {
+		if peer := l.Network.GetPeer(l.view.Neighbors[index].ID); peer.Healthy && peer.StartTime <= invite.header.confirmationTime {
+			return true
+		}
+	}
+	return false
 }
 
 // releaseInvite is a new forward, so it needs the lease and delays the next fence.
 //
-// It postpones the deadline by the time of the wait, and adds at least as much to the age. That keeps
-// what the age rule assumes: an invite expires within its age and timing.FrameLifetime of its attempt's start.
+// A recent transmission keeps its deadline, and rings like any frame that was delayed. An older one is stale: the
+// phone rings only after the caller has answered an age query.
 func (l *Lighthouse) releaseInvite(now clock.Time, invite *heldInvite) {
-	header, holdTime := invite.header, now.Sub(invite.header.sendTime)
-	header.delivery.Age += clock.Stretch(holdTime)
+	header := invite.postponeDeadline(now)
 	binding, _ := l.replica.Lookup(&header.recipient)
 	// A phone may have forgotten that an older attempt has rung, and would report it as missed.
-	if binding.Device != header.device || l.isRevoked(&header.recipient) || header.delivery.Age > timing.InviteHoldTime {
+	if binding.Device != header.device || binding.Presence == registry.PresenceSuspended || l.isRevoked(&header.recipient) ||
+		header.delivery.Age > timing.InviteHoldTime || !l.isAgeConfirmed(invite) {
 		return
 	}
 	binding, _ = l.replica.LookupForInvite(now, &header.recipient)
 	if binding.Route.SpineGroup == 0 {
 		return
 	}
-	header.sendTime, header.deadline = now, header.deadline.Add(holdTime)
+	isOlderLink := func(spine topology.RouterID) bool {
+		return l.Network.GetPeer(spine).StartTime <= header.confirmationTime
+	}
+	if _, found := l.findSpine(binding.Route.SpineGroup, isOlderLink); !found {
+		header.confirmationTime = l.Network.GetConfirmationTime() // The caller's report replaces the age of a stale invite.
+	} else if original := &invite.header; !original.delivery.IsStale && !invite.isCancelled && original.deadline.Sub(now) >= timing.MinReleaseLifetime {
+		header.deadline, header.delivery.IsStale = original.deadline, false
+	}
 	header.delivery.Version, header.delivery.Tenure = binding.Version, binding.Tenure
-	header.delivery.IsCancelled = invite.isCancelled
 	var flags wire.Flags
-	if invite.fragments[1] == nil {
+	if invite.fragments[1] == nil && !invite.isReleased {
 		// Like the reply that it follows, it takes both portals. Copies of a longer invite would congest a thin link.
 		flags = wire.FlagRegistered
 	}
 	for _, fragment := range invite.fragments {
 		if fragment != nil {
 			l.sendLoggedDelivery(&binding.Route, &header, fragment, flags)
-			l.deliveries.add(&header, fragment)
 		}
 	}
-	l.Metrics.Events.Get("invite_released").Inc()
+	if !invite.isReleased {
+		l.Metrics.Events.Get("invite_released").Inc()
+	}
 }

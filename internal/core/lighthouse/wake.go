@@ -40,7 +40,10 @@ func (l *Lighthouse) holdInvite(now clock.Time, binding *registry.Binding, heade
 	if binding.PushToken.GetStatus().IsGone {
 		return
 	}
-	if l.heldInvites.addFragment(now, header, body) {
+	// The leader needs a recent deadline to release the invite without an age query.
+	previous := l.heldInvites.byAttempt[header.attempt]
+	isLater := previous != nil && header.delivery.Age.Truncate(timing.AgeStep) > previous.header.delivery.Age
+	if l.heldInvites.addFragment(now, header, body) || isLater {
 		l.sendInviteCopies(&inviteCopy{header: *header, body: body})
 	}
 	if l.heldInvites.byAttempt[header.attempt] != nil && !l.pushes.start(now, header.attempt, &header.recipient, binding.Presence) {

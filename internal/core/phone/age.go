@@ -47,14 +47,15 @@ func (r *ageReport) parse(source []byte) bool {
 }
 
 // needsAgeQuery reports whether the invite fails only the age rule, and by so little that a report can
-// satisfy it. Of two crossed attempts the phone's own rings instead.
+// satisfy it. Of two crossed attempts the phone's own rings instead. A stale invite needs a report even if it passes.
 func (t *callTable) needsAgeQuery(now clock.Time, partial *partialInvite) bool {
 	age, caller := partial.delivery.Age, &partial.opened.caller
-	if partial.ageQuery.hasReport || t.isNewerThanTenure(now, age) || !t.isNewerThanTenure(now, age-timing.FrameLifetime) {
+	isStale := partial.delivery.IsStale
+	if !isStale && (partial.ageQuery.hasReport || t.isNewerThanTenure(now, age)) || !t.isNewerThanTenure(now, age-timing.FrameLifetime) {
 		return false
 	}
 	_, isDecided := t.memory.findVerdict(partial.id)
-	return !isDecided && t.isCurrent(now, &partial.delivery) && t.findCrossedAttempt(caller) == nil &&
+	return !isDecided && t.isCurrent(now, &partial.delivery) && (isStale || t.findCrossedAttempt(caller) == nil) &&
 		t.phone.screenCaller(*caller) != ScreeningIgnore
 }
 
@@ -99,13 +100,4 @@ func (q *ageQuery) applyReport(now clock.Time, delivery signaling.Delivery) *sig
 		delivery.Age = min(delivery.Age, max(now.Sub(q.earliestStart)-timing.FrameLifetime, 0))
 	}
 	return &delivery
-}
-
-// notePendingQueryAsMissed must precede the removal of an invite whose caller has given up.
-func (t *callTable) notePendingQueryAsMissed(now clock.Time, id CallID) {
-	for _, partial := range t.partialInvites {
-		if partial.id == id {
-			t.noteUnansweredQuery(now, partial)
-		}
-	}
 }

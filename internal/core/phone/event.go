@@ -27,10 +27,9 @@ const (
 	// EventSuspended completes Suspend: Version, Data (the record for Wake). The phone is offline.
 	EventSuspended
 	// EventRecord asks the driver to replace the saved record of a phone that has a push token: Version, Data.
-	// With it, a phone that was killed reports no call as missed that it has already shown.
 	EventRecord
-	// EventShownCalls replaces it at a phone without a push token, after a takeover and before a ring or a missed call:
-	// Data (for RestoreShownCalls).
+	// EventShownCalls asks the driver to replace a second record, after a takeover and before a ring or a missed call:
+	// Data (for RestoreShownCalls). With it, no later process reports a call as missed that this one has shown.
 	EventShownCalls
 	// EventResumed reports that a wake has committed in its tenure: Version, TURN. The phone rings and may
 	// call. EventRegistered follows the fence.

@@ -26,6 +26,8 @@ type partialInvite struct {
 	// session is established by the first response. The caller accepts no other after an acknowledgment.
 	session  session
 	ageQuery ageQuery
+	// staleDeadline is when the caller counts as gone if delivery is still stale, and queryTimer when it is asked again.
+	staleDeadline, queryTimer clock.Time
 }
 
 // getExpiryTime returns when the caller gives up.
@@ -37,7 +39,21 @@ func (p *partialInvite) getExpiryTime() clock.Time {
 	if remaining <= 0 || p.delivery.IsCancelled {
 		return p.arrivalTime
 	}
+	if p.isAwaitingCaller() {
+		return min(p.arrivalTime.Add(clock.Stretch(remaining)), p.staleDeadline)
+	}
 	return p.arrivalTime.Add(clock.Stretch(remaining))
+}
+
+// isAwaitingCaller reports whether the phone has asked the caller of a stale invite, and nothing has arrived from it since.
+func (p *partialInvite) isAwaitingCaller() bool { return p.staleDeadline != 0 }
+
+// getResponseTimer returns when respondToInvite is due without a further fragment.
+func (p *partialInvite) getResponseTimer() clock.Time {
+	if p.isAwaitingCaller() {
+		return min(p.getAckTimer(), p.queryTimer)
+	}
+	return p.getAckTimer()
 }
 
 // isNewerThanTenure is the age rule. An attempt that could have rung under an earlier tenure began at
@@ -47,9 +63,9 @@ func (t *callTable) isNewerThanTenure(now clock.Time, age time.Duration) bool {
 	return now.Sub(t.phone.registration.tenureStart) > age
 }
 
-// mayRing reports whether the invite cannot have rung anywhere, if memory does not hold its call ID.
+// mayRing reports whether the caller still waits and the invite cannot have rung anywhere, if memory does not hold its call ID.
 func (t *callTable) mayRing(now clock.Time, delivery *signaling.Delivery) bool {
-	return t.isCurrent(now, delivery) && t.isNewerThanTenure(now, delivery.Age)
+	return !delivery.IsStale && t.isCurrent(now, delivery) && t.isNewerThanTenure(now, delivery.Age)
 }
 
 // isCurrent is mayRing without the age rule.
@@ -61,16 +77,25 @@ func (t *callTable) isCurrent(now clock.Time, delivery *signaling.Delivery) bool
 
 func (t *callTable) handleInviteFragment(now clock.Time, via path, delivery *signaling.Delivery, b *body) {
 	if c := t.findCall(b.id); c != nil {
-		c.handleRepeatedInvite(now, via, delivery.Age)
+		if !delivery.IsStale {
+			c.handleRepeatedInvite(now, via, delivery.Age)
+		} else if delivery.IsCancelled {
+			t.handleBlindCancel(now, via, b.id)
+		}
 		return
 	}
 	partial := t.findPartialInvite(b)
-	if partial != nil {
+	if partial != nil && !partial.delivery.IsStale {
 		// Each fragment states an upper bound. One that is rounded up must not fail the age rule afterward.
 		delivery.Age = min(delivery.Age, partial.delivery.Age+now.Sub(partial.arrivalTime))
 	}
 	verdict, isKnown := t.memory.findVerdict(b.id)
-	if isKnown && (verdict == recordRinging || verdict == verdictSilent) || b.fragment.index == 0 && !t.mayBeMissed(now, delivery) && !t.isInviting() {
+	switch {
+	case b.fragment.index == 0 && !t.mayBeMissed(now, delivery) && !t.isInviting():
+		return
+	case verdict == verdictDiscarded:
+		delivery.IsCancelled = true
+	case isKnown && (delivery.IsStale || verdict == recordRinging || verdict == verdictSilent || verdict == verdictMissed):
 		return
 	}
 	if partial == nil {
@@ -83,6 +108,9 @@ func (t *callTable) handleInviteFragment(now clock.Time, via path, delivery *sig
 	partial.add(now, via, b.fragment, b.ciphertext)
 	partial.delivery = *delivery
 	partial.delivery.Body = nil
+	if !delivery.IsStale {
+		partial.staleDeadline = 0
+	}
 	if partial.opened == nil && b.fragment.index == 0 {
 		p := t.phone
 		if invite, ok := openInvite(b.id, b.form == formWithheldInvite, b.ciphertext, &p.config.PrivateKey, p.directory.ListMemberSigners(), p.host.config.Random); ok {
@@ -92,6 +120,8 @@ func (t *callTable) handleInviteFragment(now clock.Time, via path, delivery *sig
 	switch {
 	case partial.opened == nil:
 		partial.isAckDue = false
+	case now >= partial.getExpiryTime() && (delivery.IsCancelled || delivery.IsStale):
+		t.abandonInvite(now, partial)
 	case now >= partial.getExpiryTime():
 		partial.isAckDue = false
 		t.noteUnansweredInvite(now, delivery, b.id, &partial.opened.caller)
@@ -100,7 +130,8 @@ func (t *callTable) handleInviteFragment(now clock.Time, via path, delivery *sig
 		partial.isRestOpened = true
 		t.respondToInvite(now, partial)
 	default:
-		t.discardInvite(now, b.id)
+		t.removeInvite(b.id)
+		t.memory.remember(now, b.id, verdictSilent)
 	}
 }
 
@@ -135,18 +166,28 @@ func (t *callTable) removeInvite(id CallID) {
 	t.partialInvites = slices.DeleteFunc(t.partialInvites, func(partial *partialInvite) bool { return partial.id == id })
 }
 
-// discardInvite leaves a tombstone, so that the invite never rings.
+// discardInvite leaves a tombstone, so that the invite never rings. It is therefore missed at once, if its caller is known.
 func (t *callTable) discardInvite(now clock.Time, id CallID) {
-	t.removeInvite(id)
-	if _, isKnown := t.memory.findVerdict(id); !isKnown {
-		t.memory.remember(now, id, verdictSilent)
+	for _, partial := range t.partialInvites {
+		if partial.id == id {
+			t.noteAbandonedInvite(now, partial)
+		}
 	}
+	t.removeInvite(id)
+	t.memory.remember(now, id, verdictDiscarded)
+	t.expediteMissedCall(now, id)
+}
+
+// abandonInvite is discardInvite for an invite that need not be in the table.
+func (t *callTable) abandonInvite(now clock.Time, partial *partialInvite) {
+	t.noteAbandonedInvite(now, partial)
+	t.discardInvite(now, partial.id)
 }
 
 // respondToInvite sends the verdict, or acknowledges the fragments of an invite that would ring. It must
-// be called for a complete invite only when a fragment has just arrived, as the fence requires.
+// be called for a complete invite that is not stale only when a fragment has just arrived, as the fence requires.
 func (t *callTable) respondToInvite(now clock.Time, partial *partialInvite) {
-	partial.isAckDue = false
+	partial.isAckDue, partial.queryTimer = false, now.Add(t.phone.visit.estimate.getPathTimeout())
 	caller := partial.opened.caller
 	verdict := recordAgeQuery
 	if !t.needsAgeQuery(now, partial) {
@@ -156,11 +197,17 @@ func (t *callTable) respondToInvite(now clock.Time, partial *partialInvite) {
 			t.discardInvite(now, partial.id) // It would otherwise prevent a suspension until the caller gives up.
 		}
 	}
+	if verdict == recordAgeQuery && partial.delivery.IsStale && !partial.isAwaitingCaller() {
+		partial.staleDeadline = now.Add(timing.MissedCallDelay + 2*t.phone.visit.estimate.getPathTimeout())
+	}
 	if verdict == verdictSilent || verdict != recordRinging && !t.claimRejection(now) {
 		return
 	}
 	if g := &t.phone.registration; g.state == StateSuspending && (verdict == recordRinging || verdict == recordAgeQuery) {
-		g.abandonSuspension(now) // No record exists yet, so the phone may still ring.
+		// No record exists yet, so the phone may still ring. A suspension that has not been sent waits for a stale invite's caller.
+		if !partial.delivery.IsStale || g.pushState.transmissionCount > 0 {
+			g.abandonSuspension(now)
+		}
 	}
 	if !partial.session.isEstablished() {
 		var ok bool
@@ -174,6 +221,9 @@ func (t *callTable) respondToInvite(now clock.Time, partial *partialInvite) {
 		peer: caller, isWithheld: caller.Withheld, peerHandle: partial.delivery.From,
 	}
 	switch {
+	case verdict == recordAgeQuery && partial.delivery.IsStale && !partial.isComplete():
+		// The missing fragments show as well as a report that the caller waits.
+		c.sendMessage(now, partial.via, record{kind: recordFragmentAck, ackedKind: kindInvite, ack: partial.takeAck(now)})
 	case verdict == recordAgeQuery:
 		c.sendMessage(now, partial.via, t.startAgeQuery(now, partial))
 	case verdict != recordRinging:
@@ -219,16 +269,16 @@ func (t *callTable) startRinging(now clock.Time, invite *partialInvite, c *call)
 }
 
 func (t *callTable) advanceInvites(now clock.Time) {
-	t.partialInvites = slices.DeleteFunc(t.partialInvites, func(partial *partialInvite) bool {
-		hasExpired := now >= partial.getExpiryTime()
-		if hasExpired && !t.isReplaceable(partial) {
-			t.noteUnansweredQuery(now, partial)
-			t.memory.remember(now, partial.id, verdictSilent) // A late copy would ring with another session.
-		}
-		return hasExpired
-	})
-	for _, partial := range slices.Clone(t.partialInvites) { // respondToInvite may remove its argument.
-		if now >= partial.getAckTimer() {
+	for _, partial := range slices.Clone(t.partialInvites) { // Each case may remove the invite.
+		switch hasExpired := now >= partial.getExpiryTime(); {
+		case hasExpired && !t.isReplaceable(partial):
+			t.discardInvite(now, partial.id) // A late copy would ring with another session.
+		case hasExpired:
+			t.partialInvites = slices.DeleteFunc(t.partialInvites, func(other *partialInvite) bool { return other == partial })
+		case now >= partial.getAckTimer():
+			t.respondToInvite(now, partial)
+		case now >= partial.getResponseTimer():
+			partial.via = path{attachmentIndex: 1 - partial.via.attachmentIndex, flags: wire.FlagRetransmission}
 			t.respondToInvite(now, partial)
 		}
 	}
@@ -237,7 +287,6 @@ func (t *callTable) advanceInvites(now clock.Time) {
 // handleBlindCancel ends the call, or leaves a tombstone if the CANCEL has overtaken the invite.
 func (t *callTable) handleBlindCancel(now clock.Time, via path, id CallID) {
 	if c := t.findCall(id); c == nil {
-		t.notePendingQueryAsMissed(now, id)
 		t.discardInvite(now, id)
 	} else if c.side == SideCallee {
 		c.handleRecord(now, via, &record{kind: recordCancel})

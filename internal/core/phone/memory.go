@@ -11,8 +11,15 @@ import (
 // maxRememberedCalls bounds a callMemory.
 const maxRememberedCalls = 512
 
-// verdictSilent is the verdict on an invite that was cancelled before it arrived, or ignored.
-const verdictSilent recordKind = 0
+// The verdicts on an invite that gets no response.
+const (
+	// verdictSilent: the caller is ignored.
+	verdictSilent recordKind = 0
+	// verdictDiscarded: the invite must not ring, but has yet to be shown as missed.
+	verdictDiscarded = recordCancel
+	// verdictMissed: the invite has been shown as missed.
+	verdictMissed = recordTimeout
+)
 
 // callMemory holds the IDs of recent invites, so that no retransmission rings again.
 type callMemory struct {
@@ -28,8 +35,9 @@ type callMemory struct {
 type rememberedCall struct {
 	id          CallID
 	arrivalTime clock.Time
-	// verdict is the first response: recordRinging, recordBusy, recordCrossed, recordRefuse or
-	// verdictSilent.
+	// savedTime is the rounded arrivalTime in the record from which the entry was restored, or zero.
+	savedTime clock.Time
+	// verdict is the first response (recordRinging, recordBusy, recordCrossed or recordRefuse), or why there was none.
 	verdict recordKind
 }
 
@@ -61,17 +69,39 @@ func mergeHorizons(first, second clock.Time) clock.Time {
 	return max(first, second)
 }
 
+// isUnreported reports whether neither the user nor the caller has been told of the invite, and it is not ignored.
+func (m *callMemory) isUnreported(id CallID) bool {
+	verdict, isKnown := m.findVerdict(id)
+	return !isKnown || verdict == verdictDiscarded
+}
+
+// remember keeps the first verdict on id, unless that is verdictDiscarded.
 func (m *callMemory) remember(now clock.Time, id CallID, verdict recordKind) {
 	m.removeExpired(now)
+	m.insertEntry(rememberedCall{id: id, arrivalTime: now, verdict: verdict})
+}
+
+func (m *callMemory) insertEntry(added rememberedCall) {
+	if index := slices.IndexFunc(m.entries, func(entry rememberedCall) bool { return entry.id == added.id }); index >= 0 {
+		if m.entries[index].verdict == verdictDiscarded {
+			m.entries[index].verdict = added.verdict
+		}
+		return
+	}
 	if len(m.entries) == maxRememberedCalls {
 		// Only an entry that rang is needed for safety, so a flood of others cannot move the horizon.
-		index := slices.IndexFunc(m.entries, func(entry rememberedCall) bool { return entry.verdict != recordRinging })
+		index := slices.IndexFunc(m.entries, func(entry rememberedCall) bool {
+			return entry.verdict != recordRinging && entry.verdict != verdictMissed
+		})
+		if index < 0 {
+			index = slices.IndexFunc(m.entries, func(entry rememberedCall) bool { return entry.verdict == verdictMissed })
+		}
 		if index < 0 {
 			index, m.horizon = 0, m.entries[0].arrivalTime.Add(timing.FrameLifetime+timing.FenceMargin)
 		}
 		m.entries = slices.Delete(m.entries, index, index+1)
 	}
-	m.entries = append(m.entries, rememberedCall{id, now, verdict})
+	m.entries = append(m.entries, added)
 }
 
 func (m *callMemory) removeExpired(now clock.Time) {

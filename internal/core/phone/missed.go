@@ -29,6 +29,8 @@ func (t *callTable) mayBeMissed(now clock.Time, delivery *signaling.Delivery) bo
 // getMissedCallDelay returns how long a later transmission of an invite that cannot ring now may still do so.
 func (t *callTable) getMissedCallDelay(now clock.Time, delivery *signaling.Delivery) time.Duration {
 	switch g := &t.phone.registration; {
+	case g.isTenureAcknowledged && !t.isNewerThanTenure(now, delivery.Age-timing.FrameLifetime):
+		return 0 // No transmission overstates its age by that much.
 	case g.isTenureAcknowledged:
 	case now.Sub(g.login.startTime) > delivery.Age:
 		return timing.FencedMissedCallDelay
@@ -46,11 +48,28 @@ func (t *callTable) noteUnansweredInvite(now clock.Time, delivery *signaling.Del
 	}
 }
 
-// noteUnansweredQuery schedules the report of an invite whose caller has given up during an age query.
-func (t *callTable) noteUnansweredQuery(now clock.Time, partial *partialInvite) {
-	if partial.ageQuery.isPending() && !t.memory.mayPrecedeTakeover(partial.arrivalTime, partial.delivery.Age) {
-		t.scheduleMissedCall(partial.id, &partial.opened.caller, now.Add(timing.MissedCallDelay))
+// noteAbandonedInvite schedules the immediate report of an invite that will never ring, if it was meant for this tenure.
+func (t *callTable) noteAbandonedInvite(now clock.Time, partial *partialInvite) {
+	if partial.opened != nil && t.mayBeMissed(partial.arrivalTime, &partial.delivery) && !t.memory.mayPrecedeTakeover(partial.arrivalTime, partial.delivery.Age) {
+		t.scheduleMissedCall(partial.id, &partial.opened.caller, now)
 	}
+}
+
+// expediteMissedCall makes the report of id due, if one is scheduled.
+func (t *callTable) expediteMissedCall(now clock.Time, id CallID) {
+	for missed := t.missedCalls; missed != nil; missed = missed.next {
+		if missed.id == id {
+			missed.reportTime = min(missed.reportTime, now)
+		}
+	}
+}
+
+// flushMissedCalls reports every authentic invite that has not rung, because the phone is about to go offline.
+func (t *callTable) flushMissedCalls(now clock.Time) {
+	for _, partial := range t.partialInvites {
+		t.noteAbandonedInvite(now, partial)
+	}
+	t.reportMissedCalls(now, clock.Never)
 }
 
 // scheduleMissedCall sends nothing, because the attempt may be ringing at another device.
@@ -59,11 +78,10 @@ func (t *callTable) scheduleMissedCall(id CallID, caller *Caller, reportTime clo
 	for ; *link != nil && (*link).id != id; link = &(*link).next {
 		count++
 	}
-	_, isKnown := t.memory.findVerdict(id)
 	switch {
 	case *link != nil:
 		(*link).reportTime = min((*link).reportTime, reportTime)
-	case !isKnown && count < maxMissedCalls && t.phone.screenCaller(*caller) == ScreeningRing:
+	case t.memory.isUnreported(id) && count < maxMissedCalls && t.phone.screenCaller(*caller) == ScreeningRing:
 		*link = &missedCall{id: id, caller: *caller, reportTime: reportTime}
 	}
 }
@@ -86,8 +104,9 @@ func (t *callTable) reportMissedCalls(now, dueTime clock.Time) {
 			continue
 		}
 		*link = missed.next
-		if verdict, _ := t.memory.findVerdict(missed.id); verdict == verdictSilent {
-			t.discardInvite(now, missed.id)
+		if t.memory.isUnreported(missed.id) {
+			t.removeInvite(missed.id)
+			t.memory.remember(now, missed.id, verdictMissed)
 			t.phone.emitShownCalls(now)
 			t.phone.emitEvent(Event{Kind: EventMissedCall, Call: missed.id, Side: SideCallee, Caller: missed.caller})
 		}

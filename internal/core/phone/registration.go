@@ -189,9 +189,8 @@ func (g *registration) handleCommit(now clock.Time, reply *signaling.Registratio
 		g.phone.handleEarlyInvites(now, earlyInvites, g.binding.attachments)
 		if g.phone.calls.memory.takeoverHorizon > now {
 			g.phone.emitShownCalls(now) // The next incarnation must not report what has rung at the other device.
-		} else {
-			g.phone.emitRecord(now)
 		}
+		g.phone.emitRecord(now)
 	}
 }
 

@@ -1,6 +1,9 @@
 package phone
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/push"
@@ -33,11 +36,13 @@ func (p *Phone) encodeRecord(now clock.Time, isFinal bool) []byte {
 	g := &p.registration
 	p.calls.memory.removeExpired(now)
 	saved := savedState{
-		format: savedStateFormat, device: p.config.Device, version: g.heldVersion, tenureStart: now, memory: p.calls.memory,
+		format: savedStateFormat, device: p.config.Device, version: g.heldVersion, tenureStart: now, memory: p.calls.memory.roundTimes(now),
 		resumption: g.resumption, digest: g.pushState.digest, tokenID: g.pushState.tokenID,
 	}
 	if isFinal {
 		saved.tenure, saved.tenureStart = g.tenure, g.tenureStart
+	} else {
+		saved.memory.entries = nil // The record of EventShownCalls has them, and its driver erases it when they expire.
 	}
 	return saved.encode(now)
 }
@@ -51,12 +56,28 @@ func (p *Phone) emitRecord(now clock.Time) {
 
 // emitShownCalls must precede EventRing and EventMissedCall, so that no later incarnation reports that call as missed.
 func (p *Phone) emitShownCalls(now clock.Time) {
-	if p.registration.pushState != nil {
-		p.emitRecord(now)
-		return
+	p.emitEvent(Event{Kind: EventShownCalls, Data: p.EncodeShownCalls(now)})
+}
+
+// EncodeShownCalls returns a current record for RestoreShownCalls. The time at which a driver has saved that of
+// EventShownCalls is the time of a call, so it replaces that one before it exits.
+func (p *Phone) EncodeShownCalls(now clock.Time) []byte {
+	p.calls.memory.removeExpired(now)
+	saved := savedState{format: savedStateFormat, device: p.config.Device, tenureStart: now, memory: p.calls.memory.roundTimes(now)}
+	return saved.encode(now)
+}
+
+// roundTimes returns a copy whose arrival times are rounded up to timing.SavedCallTimeStep. A restored time is not
+// rounded again, because its entry would then never expire.
+func (m *callMemory) roundTimes(now clock.Time) callMemory {
+	rounded := *m
+	rounded.entries = slices.Clone(m.entries)
+	for index := range rounded.entries {
+		entry := &rounded.entries[index]
+		stepEnd := clock.Time(0).Add(entry.arrivalTime.Sub(0).Truncate(timing.SavedCallTimeStep) + timing.SavedCallTimeStep)
+		entry.arrivalTime = min(cmp.Or(entry.savedTime, stepEnd), now.Add(timing.SavedCallTimeStep))
 	}
-	saved := savedState{format: savedStateFormat, device: p.config.Device, tenureStart: now, memory: p.calls.memory}
-	p.emitEvent(Event{Kind: EventShownCalls, Data: saved.encode(now)})
+	return rounded
 }
 
 func (s *savedState) encode(now clock.Time) []byte {
@@ -100,7 +121,8 @@ func (s *savedState) transcode(c *codec.Codec, saveTime clock.Time) {
 		c.Array(entry.id[:])
 		transcodeTime(&entry.arrivalTime)
 		codec.Uint8(c, &entry.verdict)
-		c.Require(entry.verdict <= recordRinging || entry.verdict >= recordBusy && entry.verdict <= recordRefuse)
+		c.Require(entry.verdict <= recordRinging || entry.verdict >= recordBusy && entry.verdict <= recordRefuse ||
+			entry.verdict == verdictDiscarded || entry.verdict == verdictMissed)
 	}
 	if s.format == 1 {
 		return

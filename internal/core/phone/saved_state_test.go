@@ -14,7 +14,7 @@ const testSuspendTime = clock.Time(time.Hour)
 func newSavedState(now clock.Time) savedState {
 	return savedState{
 		format: savedStateFormat, device: 1, version: 3, tenure: 2, tenureStart: now.Add(-time.Minute),
-		memory:     callMemory{[]rememberedCall{{CallID{4}, now.Add(-time.Second), recordRinging}}, now.Add(time.Second), now.Add(-2 * time.Second)},
+		memory:     callMemory{[]rememberedCall{{id: CallID{4}, arrivalTime: now.Add(-time.Second), verdict: recordRinging}}, now.Add(time.Second), now.Add(-2 * time.Second)},
 		resumption: resumption{group: 5, generation: 6}, digest: subscriptionDigest{7}, tokenID: 9,
 	}
 }

@@ -27,7 +27,8 @@ func (p *Phone) Suspend(now clock.Time, subscription push.Subscription) error {
 	case p.IsSubscriptionGone() && g.pushState.digest == digest:
 		return ErrSubscriptionGone
 	case p.GetCallCount() > 0 || slices.ContainsFunc(calls.partialInvites, func(partial *partialInvite) bool {
-		return now < partial.getExpiryTime() && !calls.isReplaceable(partial)
+		isCallerResponsive := !partial.delivery.IsStale && now.Sub(partial.arrivalTime) < timing.SilenceTimeout
+		return isCallerResponsive && now < partial.getExpiryTime() && !calls.isReplaceable(partial)
 	}):
 		return ErrCallInProgress
 	}
@@ -53,10 +54,10 @@ func (g *registration) acceptsInvites() bool {
 	return g.state != StateOffline && g.state != StateLoggingOut && !g.renewsTenure()
 }
 
-// isReadyToSuspend reports whether no request of the phone can change the binding any more.
+// isReadyToSuspend reports whether no request of the phone can change the binding any more, and no stale invite may ring.
 func (g *registration) isReadyToSuspend() bool {
 	return g.state == StateSuspending && g.isTenureAcknowledged && g.binding.attachments != 0 && (g.request == nil || g.request.isCommitted) &&
-		g.pushState.upload == nil && !g.pushState.renewsTenure
+		g.pushState.upload == nil && !g.pushState.renewsTenure && !slices.ContainsFunc(g.phone.calls.partialInvites, (*partialInvite).isAwaitingCaller)
 }
 
 func (g *registration) getSuspensionTimer() clock.Time {
@@ -92,7 +93,7 @@ func (g *registration) handleSuspensionReply(now clock.Time, reply *signaling.De
 		}
 	default:
 		h.subscription = nil
-		p.calls.reportMissedCalls(now, clock.Never)
+		p.calls.flushMissedCalls(now)
 		p.emitEvent(Event{Kind: EventSuspended, Version: g.heldVersion, Data: p.encodeRecord(now, true)})
 		p.detach()
 	}

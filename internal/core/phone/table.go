@@ -57,8 +57,9 @@ func (p *Phone) IsClosing(id CallID) bool {
 }
 
 // EndCalls ends every call with reason and tells the peers, because the phone is about to go offline.
-// The caller of a ringing call gets ReasonGone, since nobody declined it.
+// The caller of a ringing call gets ReasonGone, since nobody declined it. Invites that have not rung are reported as missed.
 func (p *Phone) EndCalls(now clock.Time, reason Reason) {
+	p.calls.flushMissedCalls(now)
 	for _, c := range p.calls.entries {
 		if c.state == stateRinging {
 			c.finalKind = recordGone
@@ -156,7 +157,10 @@ func (t *callTable) getNextTimer() clock.Time {
 		next = min(next, c.getNextTimer())
 	}
 	for _, partial := range t.partialInvites {
-		next = min(next, partial.getAckTimer())
+		next = min(next, partial.getResponseTimer())
+		if partial.opened != nil {
+			next = min(next, partial.getExpiryTime())
+		}
 	}
 	return next
 }

@@ -67,7 +67,15 @@ func (p *Phone) loadCalls(now clock.Time, record []byte, recordAge time.Duration
 	case !saved.parse(record, now.Add(-min(max(recordAge, 0), maxSavedAge))) || saved.device != p.config.Device:
 		return saved, ErrInvalidSuspension
 	}
+	for index := range saved.memory.entries {
+		entry := &saved.memory.entries[index]
+		entry.arrivalTime, entry.savedTime = min(entry.arrivalTime, now), entry.arrivalTime
+	}
 	p.calls.restoreMemory(&saved.memory)
+	if saved.tenure != 0 {
+		// The tenure's acknowledgment has lowered the bound that was saved at its commit.
+		p.calls.memory.takeoverHorizon = saved.memory.takeoverHorizon
+	}
 	return saved, nil
 }
 
@@ -92,9 +100,7 @@ func (t *callTable) restoreMemory(saved *callMemory) {
 	t.memory.horizon = mergeHorizons(saved.horizon, own.horizon)
 	t.memory.takeoverHorizon = mergeHorizons(saved.takeoverHorizon, own.takeoverHorizon)
 	for _, entry := range own.entries {
-		if _, isKnown := t.memory.findVerdict(entry.id); !isKnown {
-			t.memory.remember(entry.arrivalTime, entry.id, entry.verdict)
-		}
+		t.memory.insertEntry(entry)
 	}
 }
 
@@ -102,6 +108,9 @@ func (t *callTable) restoreMemory(saved *callMemory) {
 // EventCommitted on, because only a ring needs the fence of its new tenure.
 func (p *Phone) mayCall() bool {
 	g := &p.registration
+	if g.isWaking() && g.binding.attachments != 0 {
+		return true // A registered phone logs in again, as it does for a push message.
+	}
 	return g.state == StateRegistered || g.state == StateLoggingIn && g.pushState != nil && g.tenure != 0 && g.login.isCommitted && !g.login.takeover && !g.renewsTenure()
 }
 

@@ -18,8 +18,9 @@ type handset struct {
 	// record is the saved state from which a wake continues. It was saved at recordTime.
 	record     []byte
 	recordTime clock.Time
-	// hasOnlyCalls is set if record is that of phone.EventShownCalls.
-	hasOnlyCalls bool
+	// shownCalls is the record of phone.EventShownCalls, which was saved at shownCallsTime.
+	shownCalls     []byte
+	shownCallsTime clock.Time
 	// lingerEnd is when the current idle period ends, or zero outside one.
 	lingerEnd clock.Time
 	// renewalTime is the start of the latest wake or suspension. Either may begin a new tenure.
@@ -79,9 +80,16 @@ func (w *worker) suspendPhone(device *device) {
 }
 
 func (w *worker) saveRecord(device *device, event *phone.Event) {
-	device.record, device.recordTime, device.hasOnlyCalls = event.Data, w.now, event.Kind == phone.EventShownCalls
-	if !device.hasOnlyCalls {
-		device.savedVersion = event.Version
+	if event.Kind == phone.EventShownCalls {
+		device.shownCalls, device.shownCallsTime = event.Data, w.now
+	} else {
+		device.record, device.recordTime, device.savedVersion = event.Data, w.now, event.Version
+	}
+}
+
+func (w *worker) restoreShownCalls(device *device) {
+	if device.shownCalls != nil {
+		w.checkOperation("restoration", device.phone.RestoreShownCalls(w.now, device.shownCalls, w.now.Sub(device.shownCallsTime)))
 	}
 }
 
@@ -111,7 +119,8 @@ func (w *worker) wakePhone(device *device) {
 	w.setLoggingIn(device, true)
 	device.isWaking, device.requestTime, device.renewalTime = true, w.now, w.now
 	region := w.getRegion(&w.users[device.user])
-	if device.record != nil && !device.hasOnlyCalls {
+	w.restoreShownCalls(device)
+	if device.record != nil {
 		w.checkOperation("wake", device.phone.Wake(w.now, region, device.record, w.now.Sub(device.recordTime)))
 	} else {
 		w.checkOperation("login", device.phone.Login(w.now, region, false))

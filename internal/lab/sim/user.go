@@ -81,10 +81,9 @@ func (w *worker) bootDevice(deviceIndex uint32) {
 	w.startProcess(deviceIndex)
 	user.incarnationCount++
 	device.incarnation, device.isPowered = user.incarnationCount, true
-	device.handset = handset{record: device.record, recordTime: device.recordTime, hasOnlyCalls: device.hasOnlyCalls}
-	if device.hasOnlyCalls {
-		w.checkOperation("restoration", device.phone.RestoreShownCalls(w.now, device.record, w.now.Sub(device.recordTime)))
-	} else if device.record != nil {
+	device.handset = handset{record: device.record, recordTime: device.recordTime, shownCalls: device.shownCalls, shownCallsTime: device.shownCallsTime}
+	w.restoreShownCalls(device)
+	if device.record != nil {
 		w.checkOperation("restoration", device.phone.RestoreRecord(w.now, device.record, w.now.Sub(device.recordTime)))
 	}
 	w.assignAddress(device)

@@ -226,9 +226,7 @@ func (p *Phone) LoginWithoutTakeover() { p.login(false) }
 func (p *Phone) login(takeover bool) {
 	if p.IsPowered() && !p.hasLoggedIn {
 		p.core, p.hasLoggedIn = p.newCore(), true
-		if saved := p.shownCalls; saved != nil {
-			p.mustAct("restore the shown calls", func(now clock.Time) error { return p.core.RestoreShownCalls(now, saved.data, p.network.now-saved.time) })
-		}
+		p.restoreShownCalls()
 	}
 	p.record(history.Event{Kind: history.KindLogin})
 	p.isAwaitingAck = true
@@ -279,9 +277,6 @@ func (p *Phone) PowerOff() {
 func (p *Phone) Reboot() {
 	p.PowerOff()
 	p.powerOn()
-	if p.latestRecord != nil {
-		p.latestRecord, p.memoryStart = nil, p.network.now
-	}
 	p.LoginWithoutTakeover()
 }
 

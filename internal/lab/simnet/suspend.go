@@ -21,6 +21,8 @@ type SavedRecord struct {
 	// incarnation is the history's name for the phone, which a wake continues. It is zero unless the record
 	// completed a suspension.
 	incarnation uint64
+	// shownCalls is the record of phone.EventShownCalls that the storage held when this one was saved.
+	shownCalls *SavedRecord
 }
 
 // Sleep is the part of a Phone that outlives its process.
@@ -43,7 +45,7 @@ type Sleep struct {
 	latestRecord *SavedRecord
 	// shownCalls is the record of the latest phone.EventShownCalls.
 	shownCalls *SavedRecord
-	// memoryStart is the last time at which a process started without the latest record of its predecessor.
+	// memoryStart is the last time at which a process started from a restored backup, or with a storage of its own.
 	memoryStart time.Duration
 }
 
@@ -79,10 +81,16 @@ func (p *Phone) IsSuspended() bool {
 }
 
 func (p *Phone) saveRecord(event *Event) {
-	p.Record = &SavedRecord{data: event.Data, version: event.Version, time: event.Time}
+	p.Record = &SavedRecord{data: event.Data, version: event.Version, time: event.Time, shownCalls: p.shownCalls}
 	p.latestRecord = p.Record
 	if event.Kind == phone.EventSuspended {
 		p.Record.incarnation, p.SavedVersion = p.incarnation, event.Version
+	}
+}
+
+func (p *Phone) restoreShownCalls() {
+	if saved := p.shownCalls; saved != nil {
+		p.mustAct("restore the shown calls", func(now clock.Time) error { return p.core.RestoreShownCalls(now, saved.data, p.network.now-saved.time) })
 	}
 }
 
@@ -120,8 +128,10 @@ func (p *Phone) Wake() {
 	p.PowerOff()
 	p.powerOn()
 	if saved != p.latestRecord {
-		p.latestRecord, p.memoryStart = nil, p.network.now
+		// A restored backup replaces the whole profile.
+		p.latestRecord, p.shownCalls, p.memoryStart = saved, saved.shownCalls, p.network.now
 	}
+	p.restoreShownCalls()
 	p.incarnation, p.hasLoggedIn, p.isAwaitingAck = cmp.Or(saved.incarnation, p.incarnation), true, true
 	p.record(history.Event{Kind: history.KindLogin})
 	p.mustAct(fmt.Sprintf("wake from version %d in region %d", saved.version, p.Region), func(now clock.Time) error {

@@ -144,11 +144,7 @@ func (n *Network) runRollCall() {
 			suspended.IgnoresPush = false
 		}
 		if suspended != nil || callee != caller.Identity && slices.ContainsFunc(callee.Phones, (*Phone).IsRegistered) {
-			c, hasOtherRung := n.runAttempt(caller, callee)
-			// The wake also releases a held invite whose caller has vanished, which can make the phone busy.
-			if suspended != nil && hasOtherRung && c.Reason == phone.ReasonCalleeBusy && n.endCalls() {
-				c, _ = n.runAttempt(caller, callee)
-			}
+			c := n.runAttempt(caller, callee)
 			if holder := cmp.Or(suspended, n.findHolder(callee)); holder != nil && !slices.Contains(c.Rings, holder) {
 				n.AddViolation(RuleNoRecovery, "%s holds the binding, but %s did not ring it", holder, c)
 			}
@@ -174,18 +170,17 @@ func (n *Network) callKilledPhone(caller *Phone, callee *Identity) bool {
 		!n.endCalls() || !n.awaitProgress(holder.IsRegistered, holder.Name+" has not registered after a kill") {
 		return false
 	}
-	if second, _ := n.runAttempt(caller, callee); !slices.Contains(second.Rings, holder) {
+	if second := n.runAttempt(caller, callee); !slices.Contains(second.Rings, holder) {
 		n.AddViolation(RuleNoRecovery, "%s has registered after a kill, but %s did not ring it", holder, second)
 	}
 	return n.endCalls()
 }
 
-// runAttempt runs an attempt until its ringback or outcome, and reports whether an earlier one has rung meanwhile.
-func (n *Network) runAttempt(caller *Phone, callee *Identity) (c *Call, hasOtherRung bool) {
-	silentCalls := slices.DeleteFunc(slices.Clone(n.Calls), func(other *Call) bool { return other.Callee != callee || other.HasRung() })
-	c = must(caller.StartCall(callee, CallOptions{}))
+// runAttempt runs an attempt until its ringback or outcome.
+func (n *Network) runAttempt(caller *Phone, callee *Identity) *Call {
+	c := must(caller.StartCall(callee, CallOptions{}))
 	n.RunUntil(func() bool { return c.HasRingback() || c.HasOutcome() }, RecoveryTimeout)
-	return c, slices.ContainsFunc(silentCalls, (*Call).HasRung)
+	return c
 }
 
 // findHolder returns the registered phone that has the acknowledgment of the current binding, or nil.

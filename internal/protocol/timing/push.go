@@ -31,8 +31,16 @@ const (
 	AwakePushAge = 1500 * time.Millisecond
 	// InviteHoldTime bounds the time for which a lighthouse holds an attempt's invite for a wake.
 	InviteHoldTime = MaxAttempt
-	// DueInviteLifetime is how long a follower keeps an invite after the wake, to release it after an election.
-	DueInviteLifetime = time.Second
+	// ReleaseRepeatDelay separates a wake from the second release of its invites. It exceeds ReadLease, so a member that
+	// then has a lease knows that the group has had a leader since the wake.
+	ReleaseRepeatDelay = CoreLifetime
+	// MinReleaseLifetime is the least remaining lifetime with which a held invite keeps its deadline. If it expires
+	// on a slower path, the second release replaces it.
+	MinReleaseLifetime = time.Second
+	// InviteCopyInterval separates the batches of held invites for a member that has reconnected.
+	InviteCopyInterval = 20 * time.Millisecond
+	// SavedCallTimeStep is the precision of a call's time in a phone's saved records.
+	SavedCallTimeStep = MaxAttempt
 	// StandbyRequestLifetime is how long a follower keeps a registration, to process it after an election.
 	StandbyRequestLifetime = time.Second
 	// PushMemory is the least time for which lighthouses and gateways remember that an attempt was pushed.

@@ -169,6 +169,8 @@ type Delivery struct {
 	Age time.Duration // KindInvite
 	// IsCancelled marks a held invite whose caller has given up. It can only be shown as a missed call.
 	IsCancelled bool // KindInvite
+	// IsStale marks a held invite whose deadline a lighthouse has postponed. It does not show that its caller still waits.
+	IsStale bool // KindInvite
 	// From is a fresh handle for the sender, or zero if omitted. A phone adopts it only from an authentic body.
 	From handle.Peer // KindInvite, KindInCall
 	Body []byte      // KindInvite, KindInCall
@@ -180,6 +182,9 @@ type Delivery struct {
 
 // HasFrom reports whether the delivery has a handle for the sender.
 func (d *Delivery) HasFrom() bool { return d.From != handle.Peer{} }
+
+// OptionStale is the optional field, without a value, that encodes Delivery.IsStale.
+const OptionStale = codec.OptionBit | 0x10
 
 // transcodeAge puts IsCancelled in the highest bit of the age's milliseconds.
 func (d *Delivery) transcodeAge(c *codec.Codec) {
@@ -225,11 +230,14 @@ func (d *Delivery) transcode(c *codec.Codec) {
 
 // Append appends the encoding to destination.
 func (d *Delivery) Append(destination []byte) []byte {
+	if d.IsStale {
+		destination = append(destination, OptionStale, 0)
+	}
 	return codec.Append(destination, func(c *codec.Codec) { d.transcode(c) })
 }
 
 // Parse overwrites d and reports whether source is well formed.
 func (d *Delivery) Parse(source []byte) bool {
-	*d = Delivery{}
+	*d = Delivery{IsStale: codec.HasOption(source, OptionStale)}
 	return codec.Parse(codec.SkipOptions(source), func(c *codec.Codec) { d.transcode(c) })
 }

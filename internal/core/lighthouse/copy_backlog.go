@@ -1,0 +1,76 @@
+package lighthouse
+
+import (
+	"container/list"
+
+	"github.com/vanterra/mist/internal/core/node"
+	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/push"
+	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/topology"
+)
+
+// copyBatchSize is the number of bytes of fragments per timing.InviteCopyInterval: 1.6 Mbit/s, or about 500 invites a second.
+const copyBatchSize = 4 << 10
+
+// copyBacklog lists the held invites that another member may lack, because its link is newer than they are.
+type copyBacklog struct {
+	linkStartTime, timer clock.Time
+	// attempts starts with those that have not been released. The size of heldInvites bounds it.
+	attempts []push.AttemptID
+}
+
+// advanceCopyBacklogs copies the held invites to each member that has reconnected, so that they survive a rolling
+// restart. It returns when it must run again.
+func (l *Lighthouse) advanceCopyBacklogs(now clock.Time) clock.Time {
+	h, next := l.heldInvites, clock.Never
+	if len(h.backlogs) != len(l.otherMembers) {
+		h.backlogs = make([]copyBacklog, len(l.otherMembers))
+	}
+	for index, member := range l.otherMembers {
+		backlog, peer := &h.backlogs[index], l.Network.GetPeer(member)
+		switch {
+		case !peer.Connected:
+			*backlog = copyBacklog{}
+		case peer.StartTime != backlog.linkStartTime:
+			*backlog = copyBacklog{linkStartTime: peer.StartTime, timer: now, attempts: h.listAttempts()}
+		}
+		if len(backlog.attempts) > 0 && now >= backlog.timer {
+			l.sendCopyBatch(now, member, backlog)
+		}
+		if len(backlog.attempts) > 0 {
+			next = min(next, backlog.timer)
+		}
+	}
+	return next
+}
+
+func (h *heldInvites) listAttempts() (attempts []push.AttemptID) {
+	for _, order := range [...]*list.List{&h.order, &h.releasedOrder} {
+		for element := order.Front(); element != nil; element = element.Next() {
+			attempts = append(attempts, element.Value.(*heldInvite).header.attempt)
+		}
+	}
+	return attempts
+}
+
+func (l *Lighthouse) sendCopyBatch(now clock.Time, member topology.RouterID, backlog *copyBacklog) {
+	backlog.timer = now.Add(timing.InviteCopyInterval)
+	if !l.Network.GetPeer(member).Healthy {
+		return
+	}
+	for size := 0; size < copyBatchSize && len(backlog.attempts) > 0; backlog.attempts = backlog.attempts[1:] {
+		invite := l.heldInvites.byAttempt[backlog.attempts[0]]
+		backlog.attempts[0] = push.AttemptID{}
+		if invite == nil || !l.isAgeConfirmed(invite) {
+			continue
+		}
+		message := inviteCopy{header: invite.postponeDeadline(now), isReleased: invite.isReleased}
+		for _, message.body = range invite.fragments {
+			if message.body != nil {
+				l.Network.Send(member, node.ClassInvite, message.header.deadline, message.append(l.buffers.output[:0]))
+				size += len(message.body)
+			}
+		}
+	}
+}

@@ -1,0 +1,164 @@
+package scenario
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/mist/internal/core/phone"
+	"github.com/vanterra/mist/internal/lab/simnet"
+	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/topology"
+)
+
+// startHeldAttempt returns an attempt whose invite waits for bob. He is suspended, and its push does not reach him.
+func startHeldAttempt(t *testing.T, descriptionSize int) (network *simnet.Network, bob *simnet.Phone, call *simnet.Call) {
+	t.Helper()
+	network, alice, bob := startSubscribedPair(t)
+	bob.IgnoresPush = true
+	suspendPhone(t, network, bob)
+	network.Run(10 * time.Second)
+	call = startCall(t, alice, bob, simnet.CallOptions{Timeout: timing.MaxAttempt, DescriptionSize: descriptionSize})
+	network.Run(2 * time.Second)
+	return network, bob, call
+}
+
+func startCancelledAttempt(t *testing.T) (network *simnet.Network, bob *simnet.Phone, call *simnet.Call) {
+	t.Helper()
+	network, bob, call = startHeldAttempt(t, 64)
+	require.NoError(t, call.Cancel())
+	network.Run(10 * time.Second)
+	return network, bob, call
+}
+
+func requireMissedOnce(t *testing.T, network *simnet.Network, call *simnet.Call) {
+	t.Helper()
+	network.Run(15 * time.Second)
+	require.Empty(t, getRingNames(call))
+	require.Len(t, call.Misses, 1)
+}
+
+func TestEndedAttemptDoesNotRingAtALaterWake(t *testing.T) {
+	for _, descriptionSize := range []int{64, 3000} {
+		t.Run(fmt.Sprint(descriptionSize), func(t *testing.T) {
+			network, bob, ended := startHeldAttempt(t, descriptionSize)
+			ended.Caller.PowerOff()
+			carol := network.AddPhone("carol")
+			network.Register(carol)
+			network.Run(20 * time.Second)
+			bob.IgnoresPush = false
+			requireRing(t, network, carol, bob)
+			requireMissedOnce(t, network, ended)
+		})
+	}
+}
+
+func TestStaleInviteRingsIfItsCallerStillWaits(t *testing.T) {
+	for _, descriptionSize := range []int{64, 3000, phone.MaxDescriptionSize} {
+		for delay := 10 * time.Second; delay < 18*time.Second; delay += 2 * time.Second {
+			t.Run(fmt.Sprint(descriptionSize, " bytes after ", delay), func(t *testing.T) {
+				network, bob, call := startHeldAttempt(t, descriptionSize)
+				network.Run(delay)
+				bob.Wake()
+				require.True(t, network.RunUntil(call.HasRingback, time.Second))
+			})
+		}
+	}
+}
+
+func TestLateWakeOfAKilledPhoneShowsTheCallBeforeASecondKill(t *testing.T) {
+	network, alice, bob := startSubscribedPair(t)
+	bob.IgnoresPush = true
+	bob.PowerOff()
+	call := startCall(t, alice, bob, simnet.CallOptions{Timeout: 45 * time.Second})
+	network.Run(14 * time.Second) // The last transmission has expired, so the login needs no fence.
+	bob.Wake()
+	network.WaitUntil(bob.IsRegistered)
+	network.Run(time.Second)
+	bob.PowerOff()
+	requireMissedOnce(t, network, call)
+}
+
+func TestInterruptedWakeShowsTheMissedCall(t *testing.T) {
+	for name, interrupt := range map[string]func(*testing.T, *simnet.Network, *simnet.Phone){
+		"lost frame": func(*testing.T, *simnet.Network, *simnet.Phone) {},
+		"roam":       func(_ *testing.T, _ *simnet.Network, bob *simnet.Phone) { bob.Roam(1) },
+		"kill":       func(_ *testing.T, _ *simnet.Network, bob *simnet.Phone) { bob.Wake() },
+		"suspension": func(t *testing.T, network *simnet.Network, bob *simnet.Phone) {
+			t.Helper()
+			suspendPhone(t, network, bob)
+			network.Run(time.Minute)
+			bob.Wake()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			network, bob, call := startCancelledAttempt(t)
+			releases := network.Drop(simnet.AtHop(simnet.LighthouseToSpine), isInvite).Limit(1)
+			bob.Wake()
+			network.WaitUntil(releases.HasMatched, bob.IsRegistered)
+			interrupt(t, network, bob)
+			requireMissedOnce(t, network, call)
+			bob.Wake()
+			requireMissedOnce(t, network, call)
+		})
+	}
+}
+
+func TestHeldInviteSurvivesARollingRestart(t *testing.T) {
+	for _, level := range []topology.Level{topology.Lighthouse, topology.Spine} {
+		t.Run(level.String(), func(t *testing.T) {
+			network, bob, call := startCancelledAttempt(t)
+			for _, router := range network.GetLevel(level) {
+				router.Crash()
+				router.Restart()
+				network.WaitUntil(network.IsReady)
+				network.Run(time.Second)
+			}
+			bob.Wake()
+			requireMissedOnce(t, network, call)
+		})
+	}
+}
+
+func TestCancelBeforeTheHeldInviteLeavesAMissedCall(t *testing.T) {
+	network, alice, bob := startSubscribedPair(t)
+	bob.PushDelay = 8 * time.Second
+	invites := network.Drop(simnet.AtHop(simnet.LighthouseToSpine), isInvite)
+	call := alice.Call(bob)
+	network.Run(5 * time.Second)
+	invites.Remove()
+	require.NoError(t, call.Cancel())
+	requireMissedOnce(t, network, call)
+}
+
+func TestAbandonedLongInviteIsMissedAndPermitsASuspension(t *testing.T) {
+	network, bob, call := startHeldAttempt(t, phone.MaxDescriptionSize)
+	call.Caller.PowerOff()
+	network.Run(5 * time.Second)
+	bob.Wake()
+	network.WaitUntil(bob.IsRegistered)
+	network.Run(500 * time.Millisecond)
+	require.NoError(t, bob.StartSuspension())
+	require.True(t, network.RunUntil(bob.IsSuspended, 5*time.Second))
+	requireMissedOnce(t, network, call)
+}
+
+func TestCallThatRangBeforeALogoutIsNotMissedAfterARestart(t *testing.T) {
+	network, alice, bob := startSubscribedPair(t)
+	dropResponses(network, bob)
+	call := alice.Call(bob)
+	network.WaitUntil(call.HasRung)
+	require.NoError(t, bob.Logout())
+	network.WaitUntil(bob.IsOffline)
+	bob.Reboot()
+	network.WaitUntil(bob.IsRegistered, call.HasOutcome)
+	require.Zero(t, bob.CountEvents(phone.EventMissedCall))
+}
+
+func TestRegisteredPhoneCallsWhileItLogsInAgain(t *testing.T) {
+	network, alice, bob := startSubscribedPair(t)
+	bob.LoginWithoutTakeover()
+	requireRing(t, network, bob, alice)
+}
