@@ -8,5 +8,6 @@
   The deterministic roll call no longer repeats an attempt after `busy`.
 - **Cost.** Up to one round trip between the phones. In virtual time, with a push of 7 s, the median ringback follows the push by 1.45 s, so that case's
   limit rose from 1.4 to 1.6 s. Members copy up to one transmission a second to each other. Phones of 569f4cb ignore the mark.
-- **Failed attempt.** Requiring 1.5 s of lifetime made the invite stale after a push of 3 s.
+- **Failed attempt.** Requiring 1.5 s of lifetime made the invite stale after a push of 3 s. Judging the timeout by the
+  report's own age, which is up to 4 s too high, showed a live call as missed.
 - **Test.** `TestEndedAttemptDoesNotRingAtALaterWake`, `TestStaleInviteRingsIfItsCallerStillWaits`.

@@ -28,6 +28,8 @@ type partialInvite struct {
 	ageQuery ageQuery
 	// staleDeadline is when the caller counts as gone if delivery is still stale, and queryTimer when it is asked again.
 	staleDeadline, queryTimer clock.Time
+	// lowestAge is the least age that any fragment implies at arrivalTime. It includes stale ones, so the age rule must not use it.
+	lowestAge time.Duration
 }
 
 // getExpiryTime returns when the caller gives up.
@@ -35,7 +37,7 @@ func (p *partialInvite) getExpiryTime() clock.Time {
 	if p.opened == nil {
 		return p.arrivalTime.Add(timing.CallLinger)
 	}
-	remaining := min(p.opened.timeout, timing.MaxAttempt) - p.delivery.Age
+	remaining := min(p.opened.timeout, timing.MaxAttempt) - p.lowestAge
 	if remaining <= 0 || p.delivery.IsCancelled {
 		return p.arrivalTime
 	}
@@ -99,10 +101,12 @@ func (t *callTable) handleInviteFragment(now clock.Time, via path, delivery *sig
 		return
 	}
 	if partial == nil {
-		partial = &partialInvite{id: b.id}
+		partial = &partialInvite{id: b.id, lowestAge: delivery.Age}
 		if b.fragment.count > 1 {
 			t.insertPartialInvite(now, partial)
 		}
+	} else {
+		partial.lowestAge = min(delivery.Age, partial.lowestAge+now.Sub(partial.arrivalTime))
 	}
 	partial.ageQuery.acceptReport(now, b)
 	partial.add(now, via, b.fragment, b.ciphertext)
