@@ -73,7 +73,9 @@ func TestLateWakeOfAKilledPhoneShowsTheCallBeforeASecondKill(t *testing.T) {
 	bob.IgnoresPush = true
 	bob.PowerOff()
 	call := startCall(t, alice, bob, simnet.CallOptions{Timeout: 45 * time.Second})
-	network.Run(14 * time.Second) // The last transmission has expired, so the login needs no fence.
+	network.Run(4 * time.Second)
+	network.Drop(isUplink, isInvite)
+	network.Run(12 * time.Second) // The last transmission has expired, so the login needs no fence.
 	bob.Wake()
 	network.WaitUntil(bob.IsRegistered)
 	network.Run(time.Second)
