@@ -9,3 +9,4 @@
   now shows for the whole 2 minutes that a sleeping identity was called. An invite holds no route.
 - **Limit.** A phone that suspends between a lost release and the second one sees the call only if it wakes again within the hold time.
 - **Test.** `TestInterruptedWakeShowsTheMissedCall`, `TestHeldInviteSurvivesARollingRestart`.
+- **Open.** `mist phone` still shows no missed call if it quits 1 s after its wake, for an attempt that has just timed out. This was not traced.
