@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 	"log/slog"
 	"math"
 	"net"
@@ -157,8 +158,11 @@ func (p *Phone) Close() error { return p.closeWithCause(ErrClosed) }
 func (p *Phone) closeWithCause(cause error) (err error) {
 	p.closeOnce.Do(func() {
 		p.hangUpAll()
-		_ = p.runStep(func(clock.Time) error {
+		_ = p.runStep(func(now clock.Time) error {
 			p.goOffline(cause)
+			if !errors.Is(cause, ErrProfileChanged) && p.refreshShownCalls(now) {
+				p.warnIfUnsaved(p.store.saveState())
+			}
 			p.isClosed = true
 			if p.wipeTimer != nil {
 				p.wipeTimer.Stop()

@@ -13,6 +13,17 @@ func (p *Phone) saveShownCalls(now clock.Time, record []byte) {
 	p.warnIfUnsaved(p.store.saveState())
 }
 
+// refreshShownCalls replaces the record before the process may exit, because the time at which saveShownCalls wrote it
+// is the exact time of a call. It reports whether a record exists. The caller must then save the state.
+func (p *Phone) refreshShownCalls(now clock.Time) bool {
+	p.eraseShownCalls(now)
+	if p.store.state.ShownCalls == nil {
+		return false
+	}
+	p.store.state.ShownCalls = newSavedRecord(now, p.core.EncodeShownCalls(now))
+	return true
+}
+
 func (p *Phone) restoreShownCalls(now clock.Time) {
 	if saved := p.store.state.ShownCalls; saved != nil {
 		_ = p.core.RestoreShownCalls(now, saved.Record, saved.getAge(now, time.Now())) // A damaged record can only repeat a notice.

@@ -26,7 +26,7 @@ type deviceState struct {
 	BindingVersion uint64 `json:"binding_version,omitempty"`
 	// Suspension is set for as long as a push can start the phone.
 	Suspension *savedRecord `json:"suspension,omitempty"`
-	// ShownCalls is set for about two minutes after a call or a takeover, at a phone without a push subscription.
+	// ShownCalls is set for about two minutes after a call or a takeover.
 	ShownCalls *savedRecord `json:"shown_calls,omitempty"`
 }
 

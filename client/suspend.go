@@ -48,7 +48,8 @@ func (p *Phone) GetVAPIDKey() (key string, err error) {
 
 // MissedCalls returns the channel of callers whose attempt could not ring: it ended while the phone slept, or it
 // began before this phone's login and may have rung elsewhere. Each attempt that ScreenCall lets ring appears
-// once. While 16 are unread, further ones are discarded. Close closes the channel.
+// once. While 16 are unread, further ones are discarded. Close adds the attempts that it interrupts, and closes
+// the channel, so read it until it is closed.
 func (p *Phone) MissedCalls() <-chan Peer { return p.missedCalls }
 
 // SetPushSubscription makes each call that finds the phone suspended or silent send one push message to
@@ -176,6 +177,7 @@ func (p *Phone) abandonSuspension(cause error) {
 }
 
 func (p *Phone) handleSuspended(now clock.Time, event *phone.Event) {
+	p.refreshShownCalls(now)
 	err := p.saveRecord(now, event)
 	switch {
 	case p.isLoginPending: // That login wakes the phone.

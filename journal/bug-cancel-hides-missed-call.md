@@ -1,8 +1,7 @@
-# Open: cancel hides missed call
+# A CANCEL before the held invite suppressed the missed call
 
 - **Found by** an independent tester of the SDK (a model).
-- **Trigger.** A CANCEL reaches a waking phone before its invite.
-- **Symptom.** No missed call is shown.
-- **Cause, by reading.** A tombstone does not tell a cancelled call from a shown one.
-- **Fix.** None yet.
-- **Test.** None yet.
+- **Symptom.** A push arrived, but neither a ring nor a missed call.
+- **Cause.** One kind of tombstone meant cancelled, ignored and shown.
+- **Fix.** They are three verdicts. An invite that meets the first is shown as missed.
+- **Test.** `TestCancelBeforeTheHeldInviteLeavesAMissedCall`.

@@ -1,8 +1,7 @@
-# Open: dial fails during wake
+# `Dial` failed while an online phone handled a push
 
 - **Found by** an independent tester of the SDK (a model).
-- **Trigger.** `Dial` runs while an online phone handles a push.
-- **Symptom.** It gives `ErrNotOnline`.
-- **Cause, by reading.** The wake leaves the online state.
-- **Fix.** None yet.
-- **Test.** None yet.
+- **Symptom.** `Dial` returned `ErrNotOnline` during `Resume`.
+- **Cause.** The core refused calls during every login, also if it still had an acknowledged binding.
+- **Fix.** It calls by that binding.
+- **Test.** `TestRegisteredPhoneCallsWhileItLogsInAgain`.

@@ -1,8 +1,11 @@
-# Open: interrupted wake loses call
+# An interrupted wake or a rolling restart lost the missed call
 
 - **Found by** an independent tester of the SDK (a model).
-- **Trigger.** `Close` or a network change interrupts a wake, or the lighthouses restart in turn.
-- **Symptom.** The missed call is lost.
-- **Cause, by reading.** A held invite is sent once and erased.
-- **Fix.** None yet.
-- **Test.** None yet.
+- **Symptom.** `Close` or a network change during a wake, or a restart of each lighthouse before it, left neither a ring nor a missed call.
+- **Cause.** A held invite was sent once and erased. A restarted member got no copy, and a release needed a spine link older than the invite.
+- **Fix.** Invites stay until they expire, are released twice for each version, and are copied to a member that reconnects. Any link that has lasted
+  confirms the age. `Close` queues the pending missed calls, and `mist phone` and the mobile bindings read that queue to its end.
+- **Cost.** One more frame for each wake, and an estimated 25 MiB for each member at the design load, within the unchanged bound of 32 MiB. A lighthouse
+  now shows for the whole 2 minutes that a sleeping identity was called. An invite holds no route.
+- **Limit.** A phone that suspends between a lost release and the second one sees the call only if it wakes again within the hold time.
+- **Test.** `TestInterruptedWakeShowsTheMissedCall`, `TestHeldInviteSurvivesARollingRestart`, `TestExitReportsQueuedMissedCalls`.

@@ -1,8 +1,11 @@
-# Open: profile keeps ring times
+# The profile kept the exact times of calls
 
 - **Found by** an independent tester of the SDK (a model).
-- **Trigger.** A phone quits or suspends after a call.
-- **Symptom.** `state.json` keeps the ring times.
-- **Cause, by reading.** Only a running phone erases them.
-- **Fix.** None yet.
-- **Test.** None yet.
+- **Symptom.** After a phone had quit or suspended, or while it had a push subscription, `state.json` gave the time of each recent ring.
+- **Cause.** Both saved records listed exact arrival times. Only a running phone without a subscription erased its record.
+- **Fix.** Times are rounded up to 2 minutes. Only a suspension's record lists calls, besides the one that a running phone erases.
+  `Close` and `Suspend` write that one again, because the time at which it was saved is that of the last ring.
+- **Cost.** A restarted phone remembers a call for up to 4 minutes, and `Close` writes the state once more after a recent call.
+- **Limit.** A stopped process cannot erase anything, and a restart within 2 minutes needs the IDs. Its file therefore shows how many
+  attempts arrived in its last minutes. After a kill, the file's own time is that of the last one.
+- **Tests.** `TestSavedCallTimesAreRoundedUpOnce`, `TestStoppedPhoneKeepsNoRecordThatWasSavedAtARing`.

@@ -78,6 +78,7 @@ func (p *Phone) queueEvent(event *Event) {
 }
 
 func (p *Phone) forwardEvents(statusChanged <-chan struct{}) {
+	incomingCalls := p.phone.Incoming()
 	for {
 		select {
 		case <-statusChanged:
@@ -89,9 +90,10 @@ func (p *Phone) forwardEvents(statusChanged <-chan struct{}) {
 				return
 			}
 			p.queueEvent(&Event{Kind: EventMissed, Peer: convertPeer(caller)})
-		case incoming, isOpen := <-p.phone.Incoming():
+		case incoming, isOpen := <-incomingCalls:
 			if !isOpen {
-				return
+				incomingCalls = nil // MissedCalls may still hold the callers that Close has added.
+				continue
 			}
 			call := newCall(incoming)
 			p.queueEvent(&Event{Kind: EventIncoming, Call: call})

@@ -111,6 +111,9 @@ func Run(ctx context.Context, config Config, input LineReader) error {
 		s.finishCommand(<-s.results)
 	}
 	s.reportCalls()
+	for caller := range s.Phone.MissedCalls() {
+		s.reportMissedCall(caller)
+	}
 	return errors.Join(exitErr, err)
 }
 

@@ -202,7 +202,7 @@ func (t *callTable) respondToInvite(now clock.Time, partial *partialInvite) {
 		}
 	}
 	if verdict == recordAgeQuery && partial.delivery.IsStale && !partial.isAwaitingCaller() {
-		partial.staleDeadline = now.Add(timing.MissedCallDelay + 2*t.phone.visit.estimate.getPathTimeout())
+		partial.staleDeadline = now.Add(timing.MaxRoundTrip + 2*t.phone.visit.estimate.getPathTimeout())
 	}
 	if verdict == verdictSilent || verdict != recordRinging && !t.claimRejection(now) {
 		return

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
 const testSuspendTime = clock.Time(time.Hour)
@@ -33,4 +34,17 @@ func FuzzSavedState(f *testing.F) {
 			require.Equal(t, record, parsed.encode(testSuspendTime))
 		}
 	})
+}
+
+func TestSavedCallTimesAreRoundedUpOnce(t *testing.T) {
+	stepStart := clock.Time(0).Add(30 * timing.SavedCallTimeStep)
+	stepEnd := stepStart.Add(timing.SavedCallTimeStep)
+	memory := callMemory{entries: []rememberedCall{
+		{arrivalTime: stepStart.Add(time.Second)},
+		{arrivalTime: stepStart.Add(time.Minute)},
+		{arrivalTime: stepStart.Add(time.Minute), savedTime: stepStart.Add(time.Minute)},
+	}}
+	rounded := memory.roundTimes(stepStart.Add(time.Minute)).entries
+	require.Equal(t, []clock.Time{stepEnd, stepEnd, stepStart.Add(time.Minute)},
+		[]clock.Time{rounded[0].arrivalTime, rounded[1].arrivalTime, rounded[2].arrivalTime})
 }

@@ -68,6 +68,19 @@ func TestStaleInviteRingsIfItsCallerStillWaits(t *testing.T) {
 	}
 }
 
+func TestStaleInviteRingsIfItsCallerHasASlowLink(t *testing.T) {
+	for delay := 10 * time.Second; delay < 18*time.Second; delay += 2 * time.Second {
+		t.Run(delay.String(), func(t *testing.T) {
+			network, bob, call := startHeldAttempt(t, 64)
+			call.Caller.ExtraDelay = 1600 * time.Millisecond
+			network.Run(delay)
+			bob.Wake()
+			network.WaitUntil(func() bool { return call.HasRung() || len(call.Misses) > 0 })
+			require.Empty(t, call.Misses)
+		})
+	}
+}
+
 func TestLateWakeOfAKilledPhoneShowsTheCallBeforeASecondKill(t *testing.T) {
 	network, alice, bob := startSubscribedPair(t)
 	bob.IgnoresPush = true

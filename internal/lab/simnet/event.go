@@ -64,7 +64,7 @@ func (p *Phone) drainEvents() {
 			p.saveRecord(event)
 			p.exitSuspended()
 		case event.Kind == phone.EventShownCalls:
-			p.shownCalls = &SavedRecord{data: event.Data, time: event.Time}
+			p.saveShownCalls(event)
 		case event.Kind == phone.EventRecord:
 			p.saveRecord(event)
 		case event.Kind == phone.EventRegistered:

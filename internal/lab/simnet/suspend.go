@@ -21,7 +21,7 @@ type SavedRecord struct {
 	// incarnation is the history's name for the phone, which a wake continues. It is zero unless the record
 	// completed a suspension.
 	incarnation uint64
-	// shownCalls is the record of phone.EventShownCalls that the storage held when this one was saved.
+	// shownCalls is the record of phone.EventShownCalls that the storage held beside this one.
 	shownCalls *SavedRecord
 }
 
@@ -85,6 +85,16 @@ func (p *Phone) saveRecord(event *Event) {
 	p.latestRecord = p.Record
 	if event.Kind == phone.EventSuspended {
 		p.Record.incarnation, p.SavedVersion = p.incarnation, event.Version
+	}
+}
+
+// saveShownCalls also replaces Record, which stands for the whole profile. An earlier one is then a backup without the call.
+func (p *Phone) saveShownCalls(event *Event) {
+	p.shownCalls = &SavedRecord{data: event.Data, time: event.Time}
+	if p.Record != nil && p.Record == p.latestRecord {
+		updated := *p.Record
+		updated.shownCalls = p.shownCalls
+		p.Record, p.latestRecord = &updated, &updated
 	}
 }
 

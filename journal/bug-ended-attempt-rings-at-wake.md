@@ -1,13 +1,0 @@
-# An ended attempt rang at a later wake
-
-- **Found by** a review of the journal and the documents (a model).
-- **Symptom.** After a lost CANCEL, a sleeping phone rang for the ended attempt at its next wake, and the live caller got `busy`.
-- **Cause.** The phone took a held invite as proof that its caller still waited.
-- **Fix.** A lighthouse that postpones an invite's deadline marks it as stale. The phone then queries the caller, and shows a missed call if
-  nothing arrives. An invite with 1 s of lifetime left keeps its deadline and rings like a frame in flight, which spares most wakes the round trip.
-  The deterministic roll call no longer repeats an attempt after `busy`.
-- **Cost.** Up to one round trip between the phones. In virtual time, with a push of 7 s, the median ringback follows the push by 1.45 s, so that case's
-  limit rose from 1.4 to 1.6 s. Members copy up to one transmission a second to each other. Phones of 569f4cb ignore the mark.
-- **Failed attempt.** Requiring 1.5 s of lifetime made the invite stale after a push of 3 s. Judging the timeout by the
-  report's own age, which is up to 4 s too high, showed a live call as missed.
-- **Test.** `TestEndedAttemptDoesNotRingAtALaterWake`, `TestStaleInviteRingsIfItsCallerStillWaits`.
