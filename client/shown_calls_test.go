@@ -22,7 +22,7 @@ func TestStoppedPhoneKeepsNoRecordThatWasSavedAtARing(t *testing.T) {
 		stopTime := time.Now()
 		require.NoError(t, stopPhone())
 
-		contents, err := os.ReadFile(filepath.Join(f.callee.Profile.GetDirectory(), "state.json"))
+		contents, err := os.ReadFile(filepath.Join(f.callee.GetDirectory(), "state.json"))
 		require.NoError(t, err)
 		var state struct {
 			ShownCalls struct {

@@ -61,8 +61,12 @@ func (l *Lighthouse) sendCopyBatch(now clock.Time, member topology.RouterID, bac
 	}
 	for size := 0; size < copyBatchSize && len(backlog.attempts) > 0; backlog.attempts = backlog.attempts[1:] {
 		invite := l.heldInvites.byAttempt[backlog.attempts[0]]
+		isConfirmed := invite != nil && l.confirmAge(invite) >= backlog.linkStartTime
+		if invite != nil && !isConfirmed && now.Sub(backlog.linkStartTime) < timing.LinkCloseTimeout {
+			return // The older links need a round trip to confirm the clock.
+		}
 		backlog.attempts[0] = push.AttemptID{}
-		if invite == nil || !l.isAgeConfirmed(invite) {
+		if !isConfirmed {
 			continue
 		}
 		message := inviteCopy{header: invite.postponeDeadline(now), isReleased: invite.isReleased}

@@ -4,7 +4,6 @@ import (
 	"github.com/vanterra/mist/internal/core/lighthouse/registry"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
-	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
@@ -64,15 +63,16 @@ func (i *heldInvite) postponeDeadline(now clock.Time) recentDelivery {
 	return header
 }
 
-// isAgeConfirmed reports whether a link has lasted since the invite's arrival. A stop of the clock, which would
-// make the age too low, ends every link.
-func (l *Lighthouse) isAgeConfirmed(invite *heldInvite) bool {
+// confirmAge advances and returns the invite's confirmationTime, until which links have shown that the clock has not
+// stood still since its arrival. A stop would make its age too low, so only a link that started by then may carry it.
+func (l *Lighthouse) confirmAge(invite *heldInvite) clock.Time {
+	confirmed := &invite.header.confirmationTime
 	for index := range l.view.Neighbors {
-		if peer := l.Network.GetPeer(l.view.Neighbors[index].ID); peer.Healthy && peer.StartTime <= invite.header.confirmationTime {
-			return true
+		if peer := l.Network.GetPeer(l.view.Neighbors[index].ID); peer.Connected && peer.StartTime <= *confirmed {
+			*confirmed = max(*confirmed, peer.ConfirmationTime)
 		}
 	}
-	return false
+	return *confirmed
 }
 
 // releaseInvite is a new forward, so it needs the lease and delays the next fence.
@@ -80,23 +80,19 @@ func (l *Lighthouse) isAgeConfirmed(invite *heldInvite) bool {
 // A recent transmission keeps its deadline, and rings like any frame that was delayed. An older one is stale: the
 // phone rings only after the caller has answered an age query.
 func (l *Lighthouse) releaseInvite(now clock.Time, invite *heldInvite) {
+	l.confirmAge(invite)
 	header := invite.postponeDeadline(now)
 	binding, _ := l.replica.Lookup(&header.recipient)
 	// A phone may have forgotten that an older attempt has rung, and would report it as missed.
 	if binding.Device != header.device || binding.Presence == registry.PresenceSuspended || l.isRevoked(&header.recipient) ||
-		header.delivery.Age > timing.InviteHoldTime || !l.isAgeConfirmed(invite) {
+		header.delivery.Age > timing.InviteHoldTime {
 		return
 	}
 	binding, _ = l.replica.LookupForInvite(now, &header.recipient)
 	if binding.Route.SpineGroup == 0 {
 		return
 	}
-	isOlderLink := func(spine topology.RouterID) bool {
-		return l.Network.GetPeer(spine).StartTime <= header.confirmationTime
-	}
-	if _, found := l.findSpine(binding.Route.SpineGroup, isOlderLink); !found {
-		header.confirmationTime = l.Network.GetConfirmationTime() // The caller's report replaces the age of a stale invite.
-	} else if original := &invite.header; !original.delivery.IsStale && !invite.isCancelled && original.deadline.Sub(now) >= timing.MinReleaseLifetime {
+	if original := &invite.header; !original.delivery.IsStale && !invite.isCancelled && original.deadline.Sub(now) >= timing.MinReleaseLifetime {
 		header.deadline, header.delivery.IsStale = original.deadline, false
 	}
 	header.delivery.Version, header.delivery.Tenure = binding.Version, binding.Tenure

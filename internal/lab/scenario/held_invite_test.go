@@ -137,6 +137,23 @@ func TestHeldInviteSurvivesARollingRestart(t *testing.T) {
 	}
 }
 
+// The link to a neighbor that is silent cannot show that the clock has stood still.
+func TestStoppedClockDoesNotLowerTheAgeOfACopiedInvite(t *testing.T) {
+	network, bob, call := startCancelledAttempt(t)
+	members := network.GetGroup(topology.Lighthouse, bob.Identity.Group)
+	network.GetGroup(topology.Lighthouse, call.Caller.Identity.Group)[0].Pause()
+	applyToAll(members[1:], (*simnet.Router).Crash)
+	network.Run(100 * time.Millisecond)
+	members[0].StopClock()
+	network.Run(20 * time.Second)
+	applyToAll(members[1:], (*simnet.Router).Restart)
+	members[0].Resume()
+	network.Run(5 * time.Second)
+	bob.Wake()
+	network.Run(15 * time.Second)
+	require.Empty(t, network.GetViolations())
+}
+
 func TestCancelBeforeTheHeldInviteLeavesAMissedCall(t *testing.T) {
 	network, alice, bob := startSubscribedPair(t)
 	bob.PushDelay = 8 * time.Second
