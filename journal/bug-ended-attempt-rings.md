@@ -6,8 +6,8 @@
 - **Fix.** A lighthouse that postpones an invite's deadline marks it as stale. The phone then queries the caller, and shows a missed call if
   nothing arrives. An invite with 1 s of lifetime left keeps its deadline and rings like a frame in flight, which spares most wakes the round trip.
   The deterministic roll call no longer repeats an attempt after `busy`.
-- **Cost.** Up to one round trip between the phones. In virtual time, with a push of 7 s, the median ringback follows the push by 1.45 s, so that case's
-  limit rose from 1.4 to 1.6 s. Members copy up to one transmission a second to each other. Phones of 569f4cb ignore the mark, and
+- **Cost.** Up to one round trip between the phones. It applies only after a push of more than about 5 s. The test of the ringback's delay
+  keeps its limit of 1.4 s, and bounds that round trip separately. Members copy up to one transmission a second to each other. Phones of 569f4cb ignore the mark, and
   its lighthouses do not set it, so the bug lasts until both are upgraded.
 - **Failed attempt.** Requiring 1.5 s of lifetime made the invite stale after a push of 3 s. Judging the timeout by the
   report's own age, which is up to 4 s too high, showed a live call as missed. So did a wait of 2 s for the report, if the caller's link was slow.

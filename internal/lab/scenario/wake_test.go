@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/lab/simnet/oracle"
@@ -43,7 +44,7 @@ func addWideAreaDelays(network *simnet.Network) {
 }
 
 func TestMedianRingbackFollowsThePushWithinItsLimit(t *testing.T) {
-	const limit, callCount = 1400 * time.Millisecond, 8
+	const limit, maxRoundTrip, callCount = 1400 * time.Millisecond, time.Second, 8
 	for _, descriptionSize := range []int{64, 3000, 6144} {
 		for _, pushDelay := range []time.Duration{300 * time.Millisecond, time.Second, 3 * time.Second, 7 * time.Second, 25 * time.Second} {
 			t.Run(fmt.Sprint(descriptionSize, " bytes after ", pushDelay), func(t *testing.T) {
@@ -58,23 +59,29 @@ func TestMedianRingbackFollowsThePushWithinItsLimit(t *testing.T) {
 				network.Register(alice, bob)
 				bob.PushDelay = pushDelay
 				var delays []time.Duration
+				var maxQueryTime time.Duration
 				for range callCount {
 					suspendPhone(t, network, bob)
 					network.Run(3 * time.Second)
 					call := startCall(t, alice, bob, simnet.CallOptions{DescriptionSize: descriptionSize})
+					responses := network.Copy(simnet.SentBy(bob), isUplink, simnet.OfClass(node.ClassInCall))
+					network.WaitUntil(call.HasRung)
+					// A late push can find the invite stale, which adds one round trip between the phones.
+					var queryTime time.Duration
+					if pushDelay > timing.CoreLifetime {
+						queryTime = network.GetTime() - responses.Messages[0].Time
+						require.Less(t, queryTime, maxRoundTrip)
+					}
+					responses.Remove()
 					network.WaitUntil(call.HasRingback)
-					delays = append(delays, network.GetTime()-call.StartTime-pushDelay)
+					delays = append(delays, network.GetTime()-call.StartTime-pushDelay-queryTime)
+					maxQueryTime = max(maxQueryTime, queryTime)
 					require.NoError(t, call.Cancel())
 					network.WaitUntil(call.HasEnded, alice.IsIdle)
 				}
 				slices.Sort(delays)
-				t.Logf("dial to ringback, less the push's delay: median %s, maximum %s", delays[callCount/2], slices.Max(delays))
-				var queryTime time.Duration
-				if pushDelay == 7*time.Second {
-					// The wake falls between the expiry of one transmission and the arrival of the next, so the invite is stale.
-					queryTime = 200 * time.Millisecond
-				}
-				require.Less(t, delays[callCount/2], limit+queryTime)
+				t.Logf("dial to ringback, less the push's delay and a query of up to %s: median %s, maximum %s", maxQueryTime, delays[callCount/2], slices.Max(delays))
+				require.Less(t, delays[callCount/2], limit)
 				require.Equal(t, callCount, bob.PushCount)
 			})
 		}
