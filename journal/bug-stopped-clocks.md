@@ -1,8 +1,25 @@
-# Open: stopped clocks
+# A superseded device rang after two neighbors' clocks stopped together
 
-- **Found by** a review of the journal and the documents (a model).
-- **Trigger.** A phone's clock stops, or two neighbors' clocks stop together.
-- **Symptom.** A superseded device rings.
-- **Cause, by reading.** A frame's deadline does not pass.
-- **Fix.** None yet.
-- **Test.** `TestSupersededPhoneWithStoppedClockDoesNotRing`, which is expected to fail.
+- **Found by** a seed of the explorer, and listed by a review of the journal (a model).
+- **Symptom.** A lighthouse and a spine were paused as one host across a takeover. After the resume the old device rang.
+- **Cause.** Their link showed no stop, so it confirmed the expired lease, and the spine passed the invite to a relay over a new link.
+- **Fix.** Such a frame can leave the stopped routers only on a new link. A router keeps the clock bounds of each ended link. If the next link
+  to that neighbor shows that the neighbor's clock has jumped ahead, it carries no signaling for 10 s, a lease and a lifetime or the longest lifetime. A link that cannot
+  be compared follows the others ([links.md](../docs/links.md#stopped-clocks)). Two things outlast 10 s. For the phones' samples of a portal's clock, a quarantined
+  link starts a new clock epoch. For held invites, two neighbors that show the stop make all links count as new; one could be lying.
+- **Options.**
+
+  | option | result |
+  | --- | --- |
+  | Quarantine every new link. | Not built. Every start, restart and healed partition would add 10 s without rings. |
+  | Quarantine every link whose clocks differ from the previous one's. | Built. A rebooted group was ready, but unreachable for 10 s. |
+  | Each invite carries the time that confirmed it. | Not built. Complete, but portals would read the phase of a lease, which identifies the callee's group. |
+  | The quarantine alone. | Built. In 3 of 4,000 seeds a held invite left with too low an age after it. |
+
+- **Cost.** A router whose clock has stopped, even alone, is not ready for 10 s afterward. So is a link to a neighbor that moved to a machine with a longer uptime.
+  A link to a rebooted neighbor waits up to 10 s if another neighbor has just failed. A seized relay can start clock epochs at its portals. No format changes.
+- **What remains.** A stopped router that finds no stop on any link has no evidence: all its running neighbors have rebooted or were never connected. And
+  a lighthouse that reaches fewer than two running neighbors, or a portal that reaches none, can understate an age after the 10 s.
+- **Tests.** `TestClocksThatStopTogetherDoNotExtendALease`, whose nine cases all fail without the quarantine, and `TestLinkIsQuarantinedOnlyIfTheLocalClockMayHaveStopped`.
+  The explorer now stops up to five connected routers, and must expose the mutant `quarantine`. The quarantine hides the older rules for one
+  stopped clock from most seeds, so their mutants remove it too.

@@ -81,20 +81,11 @@ repeating its packets until the partition healed, and the last of them was recen
 
 - A stop shorter than a link's usual round trip, plus 20 ms, is invisible, and comes out of the fence's margin of 0.5 s.
 - Two neighbors that stop for equally long keep their link, and with it the lease. I had missed this; a seed found it (2470 at
-  5dd6042), in which a lighthouse and a spine both stopped for exactly 22.5 s. In practice it takes a shared host. It is a
-  choice, not a necessity; see the table below.
+  5dd6042), in which a lighthouse and a spine both stopped for exactly 22.5 s. [bug-stopped-clocks.md](bug-stopped-clocks.md) has the fix.
 - A callee can be paused between its check of a deadline and its ring, so no protocol prevents a late ring there. A paused
-  caller understates `age`.
+  caller understates `age`. See [bug-stopped-phone-clock.md](bug-stopped-phone-clock.md).
 
-Only the first and third are unavoidable. None of these remedies for the second was built:
-
-| option | why not |
-| --- | --- |
-| A link that reveals a stop voids the router's other links. | Incomplete: a neighbor that restarted, or whose close arrives first, reveals nothing. |
-| A new link carries no invite for a lease and a lifetime. | Every healed partition and restart would add about 8 s without rings. |
-| Each invite carries the time that confirmed it, and no hop uses a newer link. | Complete for any set of routers. But portals would read the phase of a lighthouse's lease, which identifies the callee's group, and lighthouses a time of the caller's path. |
-
-The explorer stops the clocks of all routers, but not both ends of one link. Scripted tests stop those of phones.
+The explorer stops the clocks of up to five connected routers at once. Scripted tests stop those of phones.
 
 ## A portal's stop, and its callers
 

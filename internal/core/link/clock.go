@@ -19,6 +19,9 @@ type localClock struct {
 	confirmationTime clock.Time
 	// latestStartTime is the highest node.Peer.StartTime so far.
 	latestStartTime clock.Time
+	// provenStopTime is when two neighbors last showed that this clock had stopped. One alone could be lying. The core then sees
+	// every link as new, because a held invite outlasts any quarantine.
+	provenStopTime clock.Time
 }
 
 func newLocalClock(read func() clock.Time) localClock {
@@ -109,6 +112,8 @@ func (m *Mesh) observeClock(p *peer, h *header) bool {
 	switch {
 	case hasEcho && p.peerClock.RevealsStop(h.time, h.echo, m.now):
 		return false
+	case hasEcho && m.checkContinuity(p, h) && isStarted:
+		return false // The link's queues hold frames that it must not carry.
 	case hasEcho:
 		if !isStarted {
 			m.latestStartTime = m.now

@@ -66,6 +66,8 @@ type Mesh struct {
 	counts  Counts
 
 	nextStep, nextRefresh clock.Time
+	// quarantineTimer is when a quarantine next starts or ends.
+	quarantineTimer clock.Time
 	// detourFrame is where a detour is assembled. It is all zeros in between.
 	detourFrame [node.MaxSignalingPayload]byte
 }
@@ -83,6 +85,7 @@ type Output struct{ Frames, Packets, Bytes uint64 }
 // NewMesh returns a Mesh in which every neighbor is disconnected.
 func NewMesh(config Config, view *topology.View) *Mesh {
 	m := &Mesh{config: config, localClock: newLocalClock(config.ReadClock), pool: pool{metrics: config.Metrics}, nextStep: clock.Never}
+	m.quarantineTimer = clock.Never
 	m.output = transmitter{
 		transport: config.Transport, pool: &m.pool, advertiser: &m.advertiser, counts: &m.counts,
 		repairCounter: config.Metrics.GetEventCounter("link_packet_repeated"),
@@ -159,6 +162,7 @@ func (m *Mesh) resetLink(p *peer) {
 	m.pool.releaseAll(&p.inFlight)
 	m.pool.releaseAll(&p.delivered)
 	p.releaseFragments(&m.pool)
+	p.recordLinkEnd(m.getTime(), &p.peerClock.Bounds)
 	p.session, m.hasPeerChanged = session{}, true
 }
 
@@ -171,6 +175,7 @@ func (m *Mesh) Step(core node.Core) (clock.Time, error) {
 	if m.now >= m.nextRefresh {
 		m.refreshLinks()
 	}
+	quarantineTime := m.advanceQuarantines()
 	if m.hasPeerChanged {
 		m.redirectFromSuspects()
 	}
@@ -183,7 +188,7 @@ func (m *Mesh) Step(core node.Core) (clock.Time, error) {
 	if len(m.active) > 0 {
 		m.readClock()
 	}
-	next = min(next, costTime, m.serveActivePeers(m.now, m.serveLink), m.nextRefresh, m.getSampleTime(m.now))
+	next = min(next, costTime, quarantineTime, m.serveActivePeers(m.now, m.serveLink), m.nextRefresh, m.getSampleTime(m.now))
 	m.nextStep, m.isTimeCurrent = max(next, m.now), false
 	if hasBacklog || m.hasPeerChanged {
 		m.nextStep = m.now
@@ -213,11 +218,13 @@ func (m *Mesh) GetPeer(id topology.RouterID) node.Peer {
 	if p == nil || !p.connected {
 		return node.Peer{}
 	}
+	isQuarantined := p.isQuarantined(m.now)
 	return node.Peer{
-		Status: p.status, Connected: true, StartTime: p.peerClock.GetStartTime(), Healthy: !p.suspected,
+		Status: p.status, Connected: true, StartTime: max(p.peerClock.GetStartTime(), m.provenStopTime), Healthy: !p.suspected && !isQuarantined,
 		Stalling: p.delays[delayStall] > timing.LinkSlownessTolerance, QueueDelay: p.delays[delayQueue],
 		SendDelay: p.getSendDelay(m.now), ReceiveDelay: p.delays[delaySend], PathDelay: p.roundTrip.getPathDelay(),
 		LossRate: p.getLossRate(), IsTooNarrow: p.isTooNarrow(), ConfirmationTime: p.peerClock.GetConfirmationTime(),
+		IsQuarantined: isQuarantined,
 	}
 }
 

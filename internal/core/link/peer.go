@@ -13,6 +13,7 @@ type peer struct {
 	// timer has expired.
 	isActive, hasChanged bool
 	timer                clock.Time
+	clockHistory
 	session
 }
 
@@ -33,6 +34,7 @@ type session struct {
 	// sentCosts and receivedCosts are the latest tables on a link to a sibling.
 	sentCosts, receivedCosts costTable
 	peerClock                peerClock
+	continuity               continuity
 	// status and delays are the neighbor's latest advertisement.
 	status node.Status
 	delays delays

@@ -39,7 +39,7 @@ func (c *criteria) getRank(p *peer) rank {
 	switch {
 	case !p.connected:
 		return rankDisconnected
-	case p.suspected || p.isTooNarrow() || c.mustAvoid(p):
+	case p.suspected || p.isTooNarrow() || p.isQuarantined(c.now) || c.mustAvoid(p):
 		return rankSuspected
 	case c.policy == node.SelectLeader && p.status.Leader:
 		return rankLeader

@@ -21,6 +21,8 @@ func (m *Mesh) Send(to topology.RouterID, class node.Class, deadline clock.Time,
 		reason = "link_expired"
 	case class != node.ClassControl && m.startedAfterConfirmation(p):
 		reason = "link_too_new"
+	case class != node.ClassControl && p.isQuarantined(m.now):
+		reason = "link_quarantined"
 	case len(payload) > maxSize:
 		reason = "link_oversized"
 	case p.outbound[class].length+len(payload)/fragmentSize >= classLimits[class].outboundLength:

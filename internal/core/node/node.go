@@ -59,12 +59,15 @@ type Peer struct {
 	Status
 	// Connected reports that Send can queue frames.
 	Connected bool
-	// StartTime is the link's clock.Bounds.GetStartTime. A lease that was requested earlier may have
-	// expired while the local clock stood still, and the link would not show it.
+	// StartTime is the link's clock.Bounds.GetStartTime, or a later time at which other links showed a stop of the local
+	// clock. A lease that was requested earlier may have expired while the local clock stood still, and the link would not show it.
 	StartTime clock.Time
 	// ConfirmationTime is the time until which the link has shown that the local clock has not stopped since StartTime.
 	ConfirmationTime clock.Time
-	// Healthy reports that the link is connected and the neighbor has not left frames unanswered.
+	// IsQuarantined reports that the link does not carry signaling yet, because the local clock may have stopped together
+	// with that of another neighbor.
+	IsQuarantined bool
+	// Healthy reports that the link is connected and not quarantined, and the neighbor has not left frames unanswered.
 	Healthy bool
 	// Stalling reports that the neighbor has, within the last seconds, repeatedly or for long not run.
 	Stalling bool

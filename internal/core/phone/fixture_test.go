@@ -234,7 +234,7 @@ func (f *fixture) refuseEnvelope(request *openedRequest, refusal wire.Refusal) {
 
 func (f *fixture) sendDownlink(request *openedRequest, downlink []byte) {
 	payload := request.spineKey.Seal(nil, crypt.Downlink, downlink)
-	f.sendReply(request.session, access.Reply{Kind: access.MessageFrame, Deadline: f.now.Add(timing.FrameLifetime), Payload: payload})
+	f.sendReply(request.session, access.Reply{Kind: access.MessageFrame, Deadline: f.now.Add(timing.CoreLifetime - timing.CoreTransitStep), Payload: payload})
 	f.run(0)
 }
 

@@ -146,3 +146,9 @@ func (v *visit) handleDataPacket(now clock.Time, index int, packet *access.Packe
 func (a *attachment) isExpired(now, deadline clock.Time) bool {
 	return a.bounds.GetLatest(now) >= deadline
 }
+
+// revealsLocalStop reports whether deadline, that of a spine's frame, is later than any that the portal can have received
+// yet. The phone's clock has then stood still, and the frame may have expired meanwhile.
+func (a *attachment) revealsLocalStop(now, deadline clock.Time) bool {
+	return deadline > a.bounds.GetLatest(now).Add(timing.CoreLifetime-timing.CoreTransitStep+clock.StopTolerance)
+}

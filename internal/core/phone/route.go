@@ -59,6 +59,10 @@ func (p *Phone) handleFrame(now clock.Time, index int, frame *access.Reply) {
 		}
 		return
 	}
+	if p.visit.attachments[index].revealsLocalStop(now, frame.Deadline) {
+		p.visit.probeAttachment(now, index) // The reply ends the attachment.
+		return
+	}
 	p.host.observeLayer(frame.Payload)
 	routes := [...]*route{&p.registration.binding, nil}
 	if p.registration.request != nil {

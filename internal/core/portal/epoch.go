@@ -16,7 +16,8 @@ type clockEpoch struct {
 }
 
 // updateClockEpoch adds the links that a link of the epoch has confirmed. It starts the next epoch if new links exist, and
-// no link of the current one is healthy.
+// no link of the current one is healthy. It also does so for a quarantined link, because the clock of the confirming relay
+// may have stopped together with the portal's.
 func (p *Portal) updateClockEpoch() {
 	epoch := &p.clockEpoch
 	confirmationTime, hasHealthyLink := epoch.lastStartTime, false
@@ -25,12 +26,12 @@ func (p *Portal) updateClockEpoch() {
 			confirmationTime, hasHealthyLink = max(confirmationTime, peer.ConfirmationTime), hasHealthyLink || peer.Healthy
 		}
 	}
-	hasGap := false
+	hasGap, previousStartTime := false, epoch.lastStartTime
 	for index := range p.view.Neighbors {
 		peer := p.Network.GetPeer(p.view.Neighbors[index].ID)
-		isConfirmed := peer.StartTime <= confirmationTime
-		if peer.Connected && peer.StartTime != clock.Never && (isConfirmed || !hasHealthyLink) {
-			epoch.lastStartTime, hasGap = max(epoch.lastStartTime, peer.StartTime), hasGap || !isConfirmed
+		isConfirmed, isDiscontinuous := peer.StartTime <= confirmationTime, peer.IsQuarantined && peer.StartTime > previousStartTime
+		if peer.Connected && peer.StartTime != clock.Never && (isConfirmed || isDiscontinuous || !hasHealthyLink) {
+			epoch.lastStartTime, hasGap = max(epoch.lastStartTime, peer.StartTime), hasGap || !isConfirmed || isDiscontinuous
 		}
 	}
 	if hasGap {

@@ -47,6 +47,9 @@ func TestStoppedClockDoesNotExtendALease(t *testing.T) {
 			network, alice, bob := startSeededPair(t, seed)
 			group := getLighthouses(network, bob)
 			paused := group[seed%3]
+			// The resumed member is not ready, so it gets invites only from a group that reaches no other.
+			network.Separate(simnet.ToNodes(getLighthouses(network, alice)...), simnet.ToNodes(group[(seed+1)%3], group[(seed+2)%3]))
+			network.Run(2 * timing.LinkQuarantineTime)
 			paused.StopClock()
 			takeOverSilently(network, bob)
 			network.Run(time.Duration(seed) * 2 * time.Second)
@@ -118,7 +121,6 @@ func TestPartitionDoesNotHideAStoppedClock(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			network, alice, bob := startSeededPair(t, seed)
 			const stopDuration = 600 * time.Millisecond
-			// The members of a group are neighbors, whose clocks must not stop together.
 			spines := []*simnet.Router{network.GetGroup(topology.Spine, 1)[0], network.GetGroup(topology.Spine, 2)[0]}
 			partition := network.Block(simnet.ToNodes(network.GetGroup(topology.Relay, alice.Region)...), simnet.ToNodes(network.GetLevel(topology.Spine)...))
 			startCalls := func() {
@@ -176,7 +178,7 @@ func TestStoppedPortalClockDoesNotExtendACallersDeadline(t *testing.T) {
 			require.True(t, held.HasMatched())
 
 			held.Release()
-			network.Run(timing.FrameLifetime)
+			network.Run(timing.LinkQuarantineTime)
 			require.Empty(t, getRingNames(call))
 			requireRing(t, network, alice, bob)
 		})

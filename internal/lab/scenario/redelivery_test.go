@@ -59,15 +59,20 @@ func TestInviteInFlightToACrashingRouterTakesAnother(t *testing.T) {
 
 // The lighthouse sends the invite over a link from before the stop, which then fails.
 func TestRedirectionDoesNotExtendALeaseAcrossAStoppedClock(t *testing.T) {
-	network, alice, bob := startPair(t)
+	// With a second neighbor that shows the stop, the lighthouse would send no invite.
+	shape := simnet.DefaultShape
+	shape.LighthouseGroups, shape.SpineGroups = 1, 1
+	network := simnet.Start(t, simnet.Config{Shape: shape})
+	alice, bob := network.AddPhone("alice"), network.AddPhone("bob")
+	network.Register(alice, bob)
 	group := getLighthouses(network, bob)
 	paused := group[0]
-	network.Separate(simnet.ToNodes(paused), simnet.ToNodes(network.GetGroup(topology.Spine, 1)[0], network.GetGroup(topology.Spine, 2)[0]))
+	network.Separate(simnet.ToNodes(paused), simnet.ToNodes(network.GetGroup(topology.Spine, 1)[0]))
 	paused.StopClock()
 	takeOverSilently(network, bob)
 	group[1].CutPower()
 	group[2].CutPower()
-	network.Run(timing.LinkRefreshInterval + timing.LinkCloseTimeout)
+	network.Run(timing.LinkRefreshInterval + timing.LinkCloseTimeout + timing.LinkQuarantineTime)
 	sent := network.Copy(isInvite, simnet.From(paused), simnet.AtHop(simnet.LighthouseToSpine))
 	paused.Resume()
 

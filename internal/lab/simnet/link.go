@@ -2,6 +2,7 @@ package simnet
 
 import (
 	"encoding/binary"
+	"time"
 
 	"github.com/vanterra/mist/internal/core/link"
 	"github.com/vanterra/mist/internal/protocol/clock"
@@ -22,14 +23,22 @@ type linkEnd struct {
 	openTime clock.Time
 }
 
-// HasStoppedNeighbor reports whether the router has a link during which the other end's clock has stood still.
-func (r *Router) HasStoppedNeighbor() bool {
-	for _, end := range r.process.links {
-		if k := end.peer.kernel; k.state == clocksStopped || k.getStoppedTime(end.peer.openTime) > 0 {
-			return true
-		}
+// HasLinkTo reports whether the running router has a link to neighbor.
+func (r *Router) HasLinkTo(neighbor *Router) bool { return r.process.links[neighbor.ID] != nil }
+
+// getDeadlineReduction returns by how much stops of the clock shorten a frame that the process sends to a neighbor now. A
+// link translates deadlines as if neither clock had stood still since linkStart, so stops of both ends cancel out. A lease
+// from before such a stop still dates its frames from before it.
+func (p *process) getDeadlineReduction(to topology.RouterID, linkStart clock.Time) time.Duration {
+	k := p.router.kernel
+	reduction := k.getStoppedTime(linkStart)
+	if end := p.links[to]; end != nil {
+		reduction = max(0, reduction-end.peer.kernel.getStoppedTime(end.peer.openTime))
 	}
-	return false
+	if p.replica != nil {
+		reduction = max(reduction, k.getStoppedTime(max(linkStart, p.replica.GetLeaseStart(), p.router.readClock().Add(-timing.ReadLease))))
+	}
+	return reduction
 }
 
 // scheduleDial connects to a neighbor after a pause, if this router is the one that dials.

@@ -131,9 +131,14 @@ func (m *Machine) fireTimer() {
 	}
 }
 
-// resetClock starts a clock that is unrelated to the previous one, as a reboot does.
+// resetClock starts a clock that is unrelated to the previous one, as a reboot does. A router's starts below the previous one,
+// like the uptime of a machine, unless Config.HasArbitraryBootClocks is set.
 func (m *Machine) resetClock() {
+	previous := m.kernel
 	m.kernel = newKernel(m.network)
+	if previous != nil && m.Level != PhoneLevel && !m.network.config.HasArbitraryBootClocks {
+		m.kernel.counters.raw = time.Millisecond + m.kernel.counters.raw%previous.ReadRawClock()/2
+	}
 	m.clock = clock.NewReader(m.kernel)
 }
 

@@ -224,9 +224,8 @@ func (i interceptedNetwork) Forward(route node.Route, class node.Class, deadline
 		From: &p.router.Machine, To: &receiver.Machine, Class: class,
 		Deadline: p.router.toTrueTime(deadline), Data: slices.Clone(payload),
 	}
-	// A link translates deadlines as if the clock had not stood still since the link's start.
 	linkStart := i.GetPeer(to).StartTime
-	message.Deadline -= p.router.kernel.getStoppedTime(linkStart)
+	message.Deadline -= p.getDeadlineReduction(to, linkStart)
 	message.transmit = func() {
 		if p.router.process != p {
 			return

@@ -119,15 +119,31 @@ func (a actor) pauseRouter() {
 	}
 }
 
-// mayStopClock reports whether the promises allow router's virtual machine to be paused. Two ends of one link that stop for equally long show each other nothing.
-func (a actor) mayStopClock(router *simnet.Router) bool {
-	return router.IsRunning() && !router.HasStoppedNeighbor()
+// stopHostClocks pauses the virtual machine of router, and in half of the cases those of other routers on the same host. It
+// returns the function that resumes them all.
+func (a actor) stopHostClocks(router *simnet.Router) (resume func()) {
+	stopped := []*simnet.Router{router}
+	for range drawElement(a.random, []int{0, 0, 0, 1, 2, 4}) {
+		neighbors := slices.DeleteFunc(slices.Clone(a.network.Routers), func(other *simnet.Router) bool {
+			return !other.IsRunning() || slices.Contains(stopped, other) || !stopped[len(stopped)-1].HasLinkTo(other)
+		})
+		if len(neighbors) > 0 {
+			stopped = append(stopped, drawElement(a.random, neighbors))
+		}
+	}
+	for _, member := range stopped {
+		member.StopClock()
+	}
+	return func() {
+		for _, member := range stopped {
+			member.Resume()
+		}
+	}
 }
 
 func (a actor) stopRouterClock() {
-	if router := a.drawRouter(); a.mayStopClock(router) {
-		router.StopClock()
-		a.schedule(a.drawFaultDuration(), router.Resume)
+	if router := a.drawRouter(); router.IsRunning() {
+		a.schedule(a.drawFaultDuration(), a.stopHostClocks(router))
 	}
 }
 

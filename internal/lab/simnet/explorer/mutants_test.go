@@ -38,6 +38,12 @@ func insert(packageName, function, statement string) []overlaytest.Patch {
 	return []overlaytest.Patch{{Package: packageName, Function: function, Statement: statement}}
 }
 
+// withoutQuarantine adds to patches the removal of the links' quarantine. The rules for a single stopped clock matter only on a
+// link that escapes it, such as a router's first, and the search seldom finds one.
+func withoutQuarantine(patches []overlaytest.Patch) []overlaytest.Patch {
+	return append(patches, insert("link", "isQuarantined", "return false")...)
+}
+
 var (
 	staleRingRules        = []string{checker.RuleStaleRing.Name, checker.RuleSupersededRing.Name}
 	lateInviteRules       = append([]string{oracle.RuleExpiredInvite, checker.RuleSecondRing.Name}, staleRingRules...)
@@ -73,7 +79,8 @@ var ruleMutants = []mutant{
 		[]string{checker.RuleCrossedWithoutRing.Name},
 	},
 	{"withdrawal", insert("phone", "startWithdrawal", "return"), []string{checker.RuleDescriptionMismatch.Name}},
-	{"stopped-lease", insert("lighthouse", "isCoveredByLease", "return true"), staleRingRules},
+	{"stopped-lease", withoutQuarantine(insert("lighthouse", "isCoveredByLease", "return true")), staleRingRules},
+	{"quarantine", withoutQuarantine(nil), lateInviteRules},
 	{"commit-bound", insert("registry", "recordCommit", "needsFence = false"), staleRingRules},
 	{"detour", insert("link", "findSibling", "return nil"), []string{explorer.RuleLastingOutage}},
 	{"witness", insert("registry", "hasWitness", "return d.group.peers[0].report != nil || d.group.peers[1].report != nil"), lostRegistrationRules},
@@ -98,9 +105,9 @@ var partMutants = []mutant{
 	{"missed-record", insert("phone", "restoreMemory", "return"), []string{checker.RuleRungAndMissed.Name}},
 	{"clock-drift", insert("clock", "computeDrift", "return 0"), []string{oracle.RuleExpiredInvite}},
 	{"suspended-clock", insert("clock", "readSuspendedTime", "return 0"), lateInviteRules},
-	{"stopped-deadline", insert("link", "startedAfterConfirmation", "return false"), lateInviteRules},
-	{"stopped-redirection", insert("link", "isConfirmedBy", "return true"), lateInviteRules},
-	{"stopped-redelivery", insert("link", "GetConfirmationTime", "return c.now"), lateInviteRules},
+	{"stopped-deadline", withoutQuarantine(insert("link", "startedAfterConfirmation", "return false")), lateInviteRules},
+	{"stopped-redirection", withoutQuarantine(insert("link", "isConfirmedBy", "return true")), lateInviteRules},
+	{"stopped-redelivery", withoutQuarantine(insert("link", "GetConfirmationTime", "return c.now")), lateInviteRules},
 	{"stop-detection", insert("clock", "RevealsStop", "return false"), lateInviteRules},
 	{"invite-record", insert("registry", "recordInvite", "return"), []string{oracle.RuleLiveInvite}},
 	{"acknowledgment-record", insert("registry", "recordAcknowledgment", "return"), []string{oracle.RuleLiveAcknowledgment}},
@@ -131,8 +138,8 @@ var partMutants = []mutant{
 // TestScenarioMutants covers the defects that fewer than one in mutantSeedLimit seeds expose.
 func TestScenarioMutants(t *testing.T) {
 	for scenario, patches := range map[string][]overlaytest.Patch{
-		"TestPartitionDoesNotHideAStoppedClock":               insert("clock", "isUsualLength", "return true"),
-		"TestStoppedPortalClockDoesNotExtendACallersDeadline": insert("portal", "updateClockEpoch", "p.clockEpoch.lastStartTime = clock.Never; return"),
+		"TestPartitionDoesNotHideAStoppedClock":               withoutQuarantine(insert("clock", "isUsualLength", "return true")),
+		"TestStoppedPortalClockDoesNotExtendACallersDeadline": withoutQuarantine(insert("portal", "updateClockEpoch", "p.clockEpoch.lastStartTime = clock.Never; return")),
 	} {
 		t.Run(scenario, func(t *testing.T) {
 			output, err := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlaytest.Write(t, patches), "../../scenario",

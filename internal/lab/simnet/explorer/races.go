@@ -151,14 +151,13 @@ func (a actor) raceStoppedRedelivery() {
 	replicas := a.network.GetGroup(topology.Lighthouse, member.Group)
 	watch := a.network.Copy(simnet.OfClass(node.ClassInvite), func(message *simnet.Message) bool {
 		index := slices.IndexFunc(replicas, func(replica *simnet.Router) bool { return &replica.Machine == message.To })
-		if isStarted || index < 0 || !a.mayStopClock(replicas[index]) {
+		if isStarted || index < 0 || !replicas[index].IsRunning() {
 			return false
 		}
 		isStarted = true
 		partition := a.network.Separate(simnet.ToNodes(message.From), simnet.ToNodes(message.To))
 		stopDuration := a.drawUniform(timing.FrameLifetime, timing.MaxFrameLifetime)
-		message.To.StopClock()
-		a.schedule(stopDuration, message.To.Resume)
+		a.schedule(stopDuration, a.stopHostClocks(replicas[index]))
 		a.schedule(stopDuration+a.drawUniform(500*time.Millisecond, 2*time.Second), func() {
 			partition.Heal()
 			a.roamIdentity(member)
@@ -171,15 +170,15 @@ func (a actor) raceStoppedRedelivery() {
 
 // stopClockAcrossMove calls atResume when the move is acknowledged and the router resumes.
 func (a actor) stopClockAcrossMove(member *simnet.Identity, router *simnet.Router, atResume func()) {
-	if !a.mayStopClock(router) {
+	if !router.IsRunning() {
 		return
 	}
-	router.StopClock()
-	a.schedule(raceDuration, router.Resume)
+	resume := a.stopHostClocks(router)
+	a.schedule(raceDuration, resume)
 	a.replaceBinding(member)
 	a.awaitEvent(member, phone.EventRegistered, func() {
 		atResume()
-		router.Resume()
+		resume()
 	})
 }
 

@@ -89,6 +89,10 @@ func (o *Oracle) checkExpiry(message *simnet.Message) {
 		if hop.From.HasClockStopped() || hop.Via != nil && hop.Via.HasClockStopped() {
 			tolerance = o.getStopTolerance()
 		}
+		if isInviteOfStoppedLighthouse(hop) && hop.To.HasClockStopped() {
+			_, delivery := o.decryptor.openDelivery(hop)
+			o.checkAge(delivery, hop, o.network.GetTime())
+		}
 		deadline := hop.Deadline
 		if deadline == 0 {
 			deadline = hop.Time + clock.Stretch(timing.MaxFrameLifetime) // checkAge accounts for the excess.
@@ -98,6 +102,10 @@ func (o *Oracle) checkExpiry(message *simnet.Message) {
 			return
 		}
 	}
+}
+
+func isInviteOfStoppedLighthouse(message *simnet.Message) bool {
+	return message.GetHop() == simnet.LighthouseToSpine && message.Class == node.ClassInvite && message.From.HasClockStopped()
 }
 
 // getStopTolerance bounds the extension of a deadline by the stops that no link could notice.
@@ -112,13 +120,13 @@ func (o *Oracle) getStopTolerance() (total time.Duration) {
 
 // checkAge checks what the age rule assumes: an invite expires within its stated age and
 // timing.FrameLifetime of its attempt's start. It also covers a redelivery, which has no earlier hops.
-func (o *Oracle) checkAge(delivery *signaling.Delivery, message *simnet.Message) {
+func (o *Oracle) checkAge(delivery *signaling.Delivery, message *simnet.Message, deadline time.Duration) {
 	if delivery.Kind != signaling.KindInvite {
 		return
 	}
 	// The call ID follows the form. A CANCEL has none, and never rings.
 	if call := o.network.FindCall(phone.CallID(delivery.Body[1:])); call != nil {
-		if excess := message.Deadline - call.StartTime - clock.Stretch(delivery.Age+timing.FrameLifetime); excess > o.getStopTolerance() {
+		if excess := deadline - call.StartTime - clock.Stretch(delivery.Age+timing.FrameLifetime); excess > o.getStopTolerance() {
 			o.network.AddViolation(RuleExpiredInvite, "%s lives %s longer than its age of %s permits", message, excess, delivery.Age)
 		}
 	}

@@ -7,7 +7,6 @@ package oracle
 import (
 	"slices"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/topology"
@@ -69,7 +68,7 @@ func (o *Oracle) ObserveSend(message *simnet.Message) {
 	if member, delivery := o.decryptor.openDelivery(message); delivery != nil {
 		o.checkDelivery(member, delivery, message)
 		if !message.From.HasClockStopped() {
-			o.checkAge(delivery, message)
+			o.checkAge(delivery, message, message.Deadline)
 		}
 		o.getRecord(member).addReply(message.Time, delivery)
 	}
@@ -82,10 +81,11 @@ func (o *Oracle) ObserveDelivery(message *simnet.Message) {
 			o.getRecord(message.Origin.Identity).addRequest(o.network.GetTime(), registration)
 		}
 	}
-	// After a stop of its clock, a lighthouse may rely on its link to drop an invite.
-	if message.GetHop() == simnet.LighthouseToSpine && message.Class == node.ClassInvite && message.From.HasClockStopped() {
+	// After a stop of its clock, a lighthouse may rely on its link to drop an invite. If the spine's clock has stopped too,
+	// checkExpiry checks the age at the later hops.
+	if isInviteOfStoppedLighthouse(message) && !message.To.HasClockStopped() {
 		_, delivery := o.decryptor.openDelivery(message)
-		o.checkAge(delivery, message)
+		o.checkAge(delivery, message, message.Deadline)
 	}
 	// A packet's deadline is inside its encryption, so its receiver must handle it to find out.
 	if message.Deadline != 0 {

@@ -1,0 +1,146 @@
+package link
+
+import (
+	"slices"
+
+	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/timing"
+)
+
+// Neighbors whose clocks stop together keep the links between them, and go on confirming each other's expired leases and
+// deadlines. Such a frame can leave them only on a link that started after the stop. A router therefore compares each new
+// link with the previous one to the same neighbor. If its own clock may have stopped in between, the link is quarantined: it
+// carries no signaling until all those frames have expired. See journal/clocks.md.
+
+// continuity is the result of that comparison.
+type continuity uint8
+
+const (
+	// continuityUnknown means that no earlier link can show a stop: there was none, it ended more than timing.MaxLinkGap ago,
+	// or the neighbor's clock has fallen behind, as it does at a reboot.
+	continuityUnknown continuity = iota
+	continuityConfirmed
+	// continuityBroken means that the neighbor's clock has jumped ahead, so the local one has stopped.
+	continuityBroken
+)
+
+// clockHistory is what a peer keeps across its links.
+type clockHistory struct {
+	// previous bounds the neighbor's clock as an earlier link measured it, until previousEndTime. That is zero once the
+	// current link has lasted for timing.LinkQuarantineTime, because its first round trips may be too long to reveal a stop.
+	previous        clock.Bounds
+	previousEndTime clock.Time
+	// endTime is that of the latest link, and zero once the next one has started.
+	endTime clock.Time
+	// stopTime is when a link last showed continuityBroken, or zero.
+	stopTime          clock.Time
+	quarantineEndTime clock.Time
+}
+
+func (h *clockHistory) isQuarantined(now clock.Time) bool { return now < h.quarantineEndTime }
+
+// recordLinkEnd keeps the bounds of a link that ends at now.
+func (h *clockHistory) recordLinkEnd(now clock.Time, bounds *clock.Bounds) {
+	if bounds.GetStartTime() == clock.Never {
+		return
+	}
+	h.endTime = now
+	if h.previousEndTime == 0 {
+		h.previous, h.previousEndTime = *bounds, now
+		h.previous.Rebase(now)
+	}
+}
+
+// compareRoundTrip compares the round trip in received, on a link that has started at startTime, with the previous link.
+func (h *clockHistory) compareRoundTrip(now, startTime clock.Time, received *header) continuity {
+	switch {
+	case received.time > h.previous.GetLatest(now).Add(clock.StopTolerance):
+		return continuityBroken
+	case startTime.Sub(h.previousEndTime) > timing.MaxLinkGap, h.previous.RevealsStop(received.time, received.echo, now):
+		return continuityUnknown
+	}
+	return continuityConfirmed
+}
+
+// checkContinuity must be called for each round trip, before the link's bounds observe it. It reports whether that
+// round trip has shown a stop of the local clock.
+func (m *Mesh) checkContinuity(p *peer, h *header) (hasStopped bool) {
+	startTime, previousResult := min(p.peerClock.GetStartTime(), m.now), p.continuity
+	isNewLink := p.peerClock.GetStartTime() == clock.Never
+	if p.previousEndTime != 0 {
+		p.continuity = p.compareRoundTrip(m.now, startTime, h)
+		hasStopped = p.continuity == continuityBroken
+		if p.continuity != continuityConfirmed || m.now.Sub(startTime) >= timing.LinkQuarantineTime {
+			p.previous, p.previousEndTime = clock.Bounds{}, 0
+		}
+	}
+	if hasStopped {
+		m.config.Metrics.GetEventCounter("link_quarantined").Inc()
+		p.stopTime = m.now
+		if slices.ContainsFunc(m.peers, func(other *peer) bool {
+			return other != p && other.stopTime != 0 && m.now.Sub(other.stopTime) < timing.LinkQuarantineTime
+		}) {
+			m.provenStopTime = m.now
+		}
+	}
+	if isNewLink || p.continuity != previousResult {
+		p.endTime = 0
+		m.updateQuarantines(p)
+	}
+	return hasStopped
+}
+
+// updateQuarantines runs when a link starts or changes its continuity. A link of continuityUnknown depends on the others: a
+// stop ends every link to a running neighbor, and the next link to that neighbor shows it.
+func (m *Mesh) updateQuarantines(changed *peer) {
+	var suspects []*peer
+	for _, p := range m.peers {
+		if latest := max(p.stopTime, p.endTime); latest != 0 && m.now.Sub(latest) < timing.LinkQuarantineTime {
+			suspects = append(suspects, p)
+		}
+	}
+	for _, p := range m.peers {
+		startTime, causeTime := p.peerClock.GetStartTime(), p.stopTime
+		if p == changed {
+			startTime = min(startTime, m.now)
+		}
+		if startTime == clock.Never {
+			continue
+		}
+		if p.continuity == continuityUnknown {
+			causeTime = max(causeTime, findLatestSuspicion(suspects, startTime))
+		}
+		wasQuarantined := p.isQuarantined(m.now)
+		p.quarantineEndTime = 0
+		if causeTime != 0 {
+			p.quarantineEndTime = causeTime.Add(timing.LinkQuarantineTime)
+		}
+		if wasQuarantined || p.isQuarantined(m.now) {
+			m.quarantineTimer = m.now
+		}
+	}
+}
+
+// findLatestSuspicion returns the latest time until startTime before which, by suspects, the local clock may have stopped, or zero.
+func findLatestSuspicion(suspects []*peer, startTime clock.Time) (latest clock.Time) {
+	for _, suspect := range suspects {
+		latest = max(latest, min(suspect.stopTime, startTime))
+		if suspect.endTime <= startTime {
+			latest = max(latest, suspect.endTime)
+		}
+	}
+	return latest
+}
+
+// advanceQuarantines reports the start and end of each quarantine as a change of its peer, and returns when it must run again.
+func (m *Mesh) advanceQuarantines() clock.Time {
+	if m.now >= m.quarantineTimer {
+		m.hasPeerChanged, m.quarantineTimer = true, clock.Never
+		for _, p := range m.peers {
+			if p.isQuarantined(m.now) {
+				m.quarantineTimer = min(m.quarantineTimer, p.quarantineEndTime)
+			}
+		}
+	}
+	return m.quarantineTimer
+}

@@ -1,0 +1,93 @@
+package link
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/mist/internal/core/node"
+	"github.com/vanterra/mist/internal/protocol/timing"
+)
+
+// disconnect ends the relay's link to spine at both ends.
+func (n *testNetwork) disconnect(spine *testRouter) {
+	n.relay.Disconnect(spine.id)
+	spine.Disconnect(n.relay.id)
+	n.relay.inputs[spine.id].chunks, n.relay.outputs[spine.id].chunks = nil, nil
+}
+
+// reconnectWithJump replaces the relay's link to spine, whose clock moves by clockJump in between.
+func (n *testNetwork) reconnectWithJump(spine *testRouter, clockJump time.Duration) {
+	n.disconnect(spine)
+	spine.clockOffset += clockJump
+	spine.nextRefresh = spine.nextRefresh.Add(clockJump)
+	require.True(n.t, n.relay.Connect(spine.id, &Session{}) && spine.Connect(n.relay.id, &Session{}))
+	n.run(100 * time.Millisecond)
+}
+
+func TestLinkIsQuarantinedOnlyIfTheLocalClockMayHaveStopped(t *testing.T) {
+	const stop, reboot = time.Second, -time.Minute
+	for name, test := range map[string]struct {
+		applyFault    func(n *testNetwork, spine, other *testRouter)
+		isQuarantined bool
+	}{
+		"same clock": {func(n *testNetwork, spine, _ *testRouter) { n.reconnectWithJump(spine, 0) }, false},
+		"local stop": {func(n *testNetwork, spine, _ *testRouter) { n.reconnectWithJump(spine, stop) }, true},
+		"reboot":     {func(n *testNetwork, spine, _ *testRouter) { n.reconnectWithJump(spine, reboot) }, false},
+		"another link's stop": {func(n *testNetwork, spine, other *testRouter) {
+			n.reconnectWithJump(spine, 0)
+			n.reconnectWithJump(other, stop)
+		}, false},
+		"reboot after a stop": {func(n *testNetwork, spine, other *testRouter) {
+			n.reconnectWithJump(other, stop)
+			n.reconnectWithJump(spine, reboot)
+		}, true},
+		"reboot before a stop": {func(n *testNetwork, spine, other *testRouter) {
+			n.reconnectWithJump(spine, reboot)
+			n.reconnectWithJump(other, stop)
+		}, true},
+		"reboot after an unexplained link end": {func(n *testNetwork, spine, other *testRouter) {
+			n.disconnect(other)
+			n.reconnectWithJump(spine, reboot)
+		}, true},
+		"reboot after an explained link end": {func(n *testNetwork, spine, other *testRouter) {
+			n.disconnect(other)
+			n.reconnectWithJump(spine, reboot)
+			n.reconnectWithJump(other, 0)
+		}, false},
+		"long gap and a link end": {func(n *testNetwork, spine, other *testRouter) {
+			n.disconnect(spine)
+			n.run(timing.MaxLinkGap + time.Second)
+			n.disconnect(other)
+			n.reconnectWithJump(spine, 0)
+		}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := newTestNetwork(t, 5*time.Millisecond, 5*time.Millisecond)
+			n.run(timing.LinkQuarantineTime)
+			spine := n.spines[0]
+			test.applyFault(n, spine, n.spines[1])
+			require.Equal(t, !test.isQuarantined, n.relay.GetPeer(spine.id).Healthy)
+			require.True(t, n.relay.send(spine, node.ClassControl, "control"))
+			n.run(timing.LinkQuarantineTime - timing.FenceMargin)
+			require.Equal(t, !test.isQuarantined, n.relay.send(spine, node.ClassInvite, "invite"))
+
+			n.run(timing.FenceMargin)
+			require.True(t, n.relay.GetPeer(spine.id).Healthy)
+			require.True(t, n.relay.send(spine, node.ClassInvite, "invite"))
+		})
+	}
+}
+
+func TestOnlyTwoNeighborsCanProveAStopForAllLinks(t *testing.T) {
+	n := newTestNetwork(t, 5*time.Millisecond, 5*time.Millisecond, 5*time.Millisecond)
+	getStartTime := func() int64 { return int64(n.relay.GetPeer(n.spines[2].id).StartTime) }
+	startTime := getStartTime()
+	n.reconnectWithJump(n.spines[0], time.Second)
+	n.reconnectWithJump(n.spines[0], time.Second)
+	require.Equal(t, startTime, getStartTime())
+	n.reconnectWithJump(n.spines[1], time.Second)
+	require.Greater(t, getStartTime(), startTime)
+}

@@ -1,0 +1,80 @@
+package scenario
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/mist/internal/lab/simnet"
+	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/topology"
+)
+
+// stopClocks stops the clocks of routers at one instant, as a pause of their host does, and returns the function that resumes them.
+func stopClocks(routers ...*simnet.Router) (resume func()) {
+	for _, router := range routers {
+		router.StopClock()
+	}
+	return func() {
+		for _, router := range routers {
+			router.Resume()
+		}
+	}
+}
+
+// The lighthouse keeps its lease and its links to the spines. Their links to the relays start after the stop.
+func TestClocksThatStopTogetherDoNotExtendALease(t *testing.T) {
+	faults := []struct {
+		name  string
+		apply func(relay *simnet.Router)
+	}{
+		{"running", func(*simnet.Router) {}},
+		{"restarted", (*simnet.Router).Restart},
+		{"rebooted", func(relay *simnet.Router) { relay.CutPower(); relay.Restart() }},
+	}
+	for _, fault := range faults {
+		for seed := range uint64(3) {
+			t.Run(fmt.Sprint(fault.name, " relays ", seed), func(t *testing.T) {
+				network := simnet.Start(t, simnet.Config{Seed: seed})
+				alice, bob := network.AddPhoneInGroup("alice", 1), network.AddPhoneInGroup("bob", 1)
+				network.Register(alice, bob)
+				paused := getLighthouses(network, bob)[seed]
+				host := []*simnet.Router{paused, network.GetGroup(topology.Spine, 1)[0], network.GetGroup(topology.Spine, 2)[0]}
+				resume := stopClocks(host...)
+				takeOverSilently(network, bob)
+				for _, router := range network.Routers {
+					if router.Level == topology.Relay {
+						fault.apply(router)
+					} else if router.Level != topology.Portal && !slices.Contains(host, router) {
+						router.Crash() // No neighbor shows the stop to the lighthouse.
+					}
+				}
+				network.Run(4 * time.Second)
+				resume()
+
+				for range 30 {
+					startCall(t, alice, bob, simnet.CallOptions{Timeout: 50 * time.Millisecond})
+					network.Run(timing.ReadLease / 45)
+				}
+				network.Run(timing.FrameLifetime)
+				require.False(t, slices.ContainsFunc(network.Calls, (*simnet.Call).HasRung))
+			})
+		}
+	}
+}
+
+func TestPhoneDropsAnInviteThatArrivedWhileItsClockStoodStill(t *testing.T) {
+	network, alice, bob := startPair(t)
+	network.Run(20 * time.Second)
+	bob.StopClock()
+	network.Run(time.Second)
+	call := alice.Call(bob)
+	network.Run(time.Second)
+	network.Register(bob.AddDevice())
+	bob.Resume()
+	network.Run(time.Second)
+	require.NotContains(t, getRingNames(call), bob.Name)
+}
