@@ -80,9 +80,13 @@ func requireRecords(t *testing.T, profile *Profile, expected map[string][]byte) 
 	t.Helper()
 	require.Equal(t, fixtureAddress, profile.GetAddress().String())
 	for _, name := range dataRecordNames {
+		expectedContents, exists := expected[name]
+		if !exists {
+			continue
+		}
 		contents, err := profile.GetStorage().Read(name)
 		require.NoError(t, err)
-		require.Equal(t, expected[name], contents, name)
+		require.Equal(t, expectedContents, contents, name)
 	}
 }
 
@@ -97,7 +101,9 @@ func requireOnlyCiphertext(t *testing.T, files map[string][]byte) {
 func TestOpensEncryptedVersion1(t *testing.T) {
 	profile, err := OpenProfileWith(ProfileOptions{Directory: "testdata/v1/encrypted", Secret: fixtureSecret})
 	require.NoError(t, err)
-	requireRecords(t, profile, buildPlaintextRecords(t))
+	expected := buildPlaintextRecords(t)
+	delete(expected, SIPStateCopyRecord) // It is newer than the fixture.
+	requireRecords(t, profile, expected)
 }
 
 func TestEncryptionSurvivesCrashAtEveryWrite(t *testing.T) {

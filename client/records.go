@@ -42,6 +42,8 @@ const (
 	ContactsRecord    = "contacts.json"
 	SIPPasswordRecord = "sip-password"
 	SIPStateRecord    = "sip-state.json"
+	// SIPStateCopyRecord replaces a damaged SIPStateRecord.
+	SIPStateCopyRecord = "sip-state-copy.json"
 )
 
 // DirectoryRecord caches the network's signed directory. A program with several profiles may copy it between them.
@@ -50,7 +52,7 @@ const DirectoryRecord = directoryFileName
 // dataRecordNames is every record that a recordStore writes, so none can escape encryption or a wipe.
 var dataRecordNames = []string{
 	ContactsRecord, membershipFileName, stateFileName, ApplicationRecord,
-	SIPPasswordRecord, SIPStateRecord, bootstrapFileName, directoryFileName,
+	SIPPasswordRecord, SIPStateRecord, SIPStateCopyRecord, bootstrapFileName, directoryFileName,
 }
 
 // recordKeyBlockType includes the format version of an encrypted profile.

@@ -17,8 +17,8 @@
 //     is on another host and has a new UDP port. An incoming call that still rings reaches it.
 //   - The softphone stalls for less than 32 s: The call continues, also if another softphone registers or dials.
 //   - The softphone's address or connection changes: The call follows its next REGISTER or request in the dialog.
-//   - The gateway restarts: It reads sip-state.json in the profile, keeps the registrations unless the password has
-//     changed, and ends interrupted calls with BYE, CANCEL or 487. The file names no peer.
+//   - The gateway restarts: It reads sip-state.json in the profile, or else sip-state-copy.json. It keeps the
+//     registrations unless the password has changed, and ends interrupted calls with BYE, CANCEL or 487. The file names no peer.
 //   - The gateway stops during a ring: The caller gets "gone".
 //   - The softphone answers, but no TURN server does: It gets BYE, and a caller who has heard it ring gets "unsupported media".
 //

@@ -3,9 +3,12 @@ package sipgateway_test
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
 	"net"
 	"net/netip"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/emiago/sipgo/sip"
@@ -145,4 +148,42 @@ func checkUnsendableAnswer(t *testing.T, s *softphone, peer localphonetest.Membe
 	s.expectRequest(sip.ACK)
 	s.expectRequest(sip.BYE)
 	require.Equal(t, client.ReasonUnsupportedMedia, waitForResult(t, call).Reason)
+}
+
+func TestDamagedStateFileLosesNothing(t *testing.T) {
+	t.Parallel()
+	network := clustertest.Start(t, cluster.Options{})
+	s := startSoftphone(t, network, "udp", localphone.DrawLoopbackAddress(), true).addFixedSoftphone()
+	peer := localphonetest.LogIn(t, network, "Peer", client.Options{MaxCalls: 2, DirectMedia: true})
+	d := establishDialog(t, s, peer)
+	s.waitForState(`"dialogs":[{`)
+	s.register() // Its response follows a complete save.
+	d.answerReinvite(string(d.response.Body()), string(d.request.Body()))
+	paths, err := filepath.Glob(filepath.Join(s.profile.GetDirectory(), "sip-state*"))
+	require.NoError(t, err)
+	files := map[string][]byte{}
+	for _, path := range paths {
+		files[filepath.Base(path)], err = os.ReadFile(path)
+		require.NoError(t, err)
+	}
+	for damagedName := range files {
+		require.ErrorIs(t, s.stop(), context.Canceled)
+		for name, contents := range files {
+			if name == damagedName {
+				contents = contents[:100]
+			}
+			require.NoError(t, s.profile.GetStorage().Write(name, contents))
+		}
+		s = s.reopenSocket()
+		s.startGateway(password)
+		bye := s.expectRequest(sip.BYE)
+		require.Equal(t, d.request.CallID(), bye.CallID())
+		s.respond(bye, 200, "")
+		call := dial(t, peer, s, client.DialOptions{})
+		s.respond(s.expectRequest(sip.INVITE), 603, "")
+		require.Equal(t, client.ReasonDeclined, waitForResult(t, call).Reason)
+		repaired, err := s.profile.GetStorage().Read(damagedName)
+		require.NoError(t, err)
+		require.True(t, json.Valid(repaired))
+	}
 }

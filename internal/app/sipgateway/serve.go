@@ -22,6 +22,7 @@ func (g *Gateway) Serve(ctx context.Context, phone *client.Phone, logIn func(con
 		g.handleRequest(ctx, serverTransaction{transaction, request})
 	})
 	g.endInterruptedCalls()
+	g.saveState() // It repairs a damaged record.
 	defer g.saveState()
 	g.goroutines.Go(func() { g.saveDialogChanges(ctx) })
 	g.goroutines.Go(func() { g.logStatus(ctx) })

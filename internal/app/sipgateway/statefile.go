@@ -20,6 +20,11 @@ import (
 
 const stateFileVersion = 1
 
+// stateRecordNames hold the same contents. The first that is intact counts.
+var stateRecordNames = []string{client.SIPStateRecord, client.SIPStateCopyRecord}
+
+var errPasswordChanged = errors.New("the password has changed")
+
 // stateFile is what the gateway needs after a restart.
 type stateFile struct {
 	Version int `json:"version"`
@@ -61,7 +66,9 @@ func (g *Gateway) saveState() {
 	}
 	contents, err := json.Marshal(file)
 	if err == nil {
-		err = g.config.Storage.Write(client.SIPStateRecord, append(contents, '\n'))
+		for _, name := range stateRecordNames {
+			err = errors.Join(err, g.config.Storage.Write(name, append(contents, '\n')))
+		}
 	}
 	if err != nil {
 		g.config.Logger.Warn("the registrations will not survive a restart of the gateway", "error", err)
@@ -80,15 +87,20 @@ func (g *Gateway) saveDialogChanges(ctx context.Context) {
 	}
 }
 
-// loadState continues without a file that it cannot read, because softphones register again.
+// loadState continues if it can read neither record, because softphones register again.
 func (g *Gateway) loadState() {
 	var file stateFile
-	contents, err := g.config.Storage.Read(client.SIPStateRecord)
-	if err == nil {
-		file, err = parseState(textfile.Normalize(contents), g.config.Password)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		g.config.Logger.Warn("cannot restore the registrations; make the softphone register again", "file", client.SIPStateRecord, "error", err)
+	for _, name := range stateRecordNames {
+		contents, err := g.config.Storage.Read(name)
+		if err == nil {
+			file, err = parseState(textfile.Normalize(contents), g.config.Password)
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			g.config.Logger.Warn("cannot restore the registrations from this file", "file", name, "error", err)
+		}
+		if err == nil || errors.Is(err, errPasswordChanged) {
+			break
+		}
 	}
 	g.registrar.setBindings(file.listBindings(clock.Now()))
 	g.interruptedCalls = file.storedCall
@@ -101,7 +113,7 @@ func parseState(contents []byte, password string) (file stateFile, err error) {
 	case file.Version != stateFileVersion:
 		return stateFile{}, fmt.Errorf("format version is %d, expected %d", file.Version, stateFileVersion)
 	case file.PasswordHash != hashPassword(password) && len(file.Bindings) > 0:
-		return stateFile{storedCall: file.storedCall}, errors.New("the password has changed")
+		return stateFile{storedCall: file.storedCall}, errPasswordChanged
 	default:
 		return file, nil
 	}
