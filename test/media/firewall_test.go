@@ -63,7 +63,7 @@ func TestFirewallRulesLimitWhatMembersCanDoWithCoturn(t *testing.T) {
 	credential := issuer.IssueCredential(time.Now())
 	allocateFrom := func(source string) (*turnclient.Allocation, error) {
 		server := client.ICEServer{URL: "turn:" + address.String(), Username: credential.GetUsername(), Credential: credential.GetPassword()}
-		a, err := turnclient.Allocate(t.Context(), server, netip.MustParseAddr(source))
+		a, err := turnclient.Allocate(t.Context(), server, turnclient.Dialer{LocalAddress: netip.MustParseAddr(source)})
 		if err == nil {
 			t.Cleanup(a.Close)
 		}

@@ -8,5 +8,3 @@ const (
 	errConnectionReset  = syscall.ECONNRESET
 	errDatagramTooLarge = syscall.EMSGSIZE
 )
-
-var noRouteErrors = []error{syscall.ENETUNREACH, syscall.EHOSTUNREACH, syscall.EAFNOSUPPORT, syscall.EADDRNOTAVAIL}

@@ -7,5 +7,3 @@ const (
 	errConnectionReset  = windows.WSAECONNRESET
 	errDatagramTooLarge = windows.WSAEMSGSIZE
 )
-
-var noRouteErrors = []error{windows.WSAENETUNREACH, windows.WSAEHOSTUNREACH, windows.WSAEAFNOSUPPORT, windows.WSAEADDRNOTAVAIL}

@@ -2,8 +2,6 @@ package transport
 
 import (
 	"context"
-	"encoding/binary"
-	"io"
 	"net"
 	"net/netip"
 	"os"
@@ -13,9 +11,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/net/dns/dnsmessage"
 
+	"github.com/vanterra/mist/internal/protocol/nat64"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/testutil/dnstest"
 )
 
 // nat64Examples are those of RFC 6052, section 2.4. No real socket receives these addresses.
@@ -31,34 +30,6 @@ var (
 		"64:ff9b::/96":          "64:ff9b::192.0.2.33",
 	}
 )
-
-// newDNS64 returns a resolver whose server is in memory, and counts its queries.
-func newDNS64(prefix netip.Prefix, queryCount *atomic.Int32) *net.Resolver {
-	serve := func(stream net.Conn) {
-		defer stream.Close()
-		var size uint16
-		var message dnsmessage.Message
-		_ = binary.Read(stream, binary.BigEndian, &size)
-		if query, _ := io.ReadAll(io.LimitReader(stream, int64(size))); message.Unpack(query) != nil {
-			return
-		}
-		message.Response, message.RecursionAvailable = true, true
-		if question := message.Questions[0]; question.Name.String() == "ipv4only.arpa." && question.Type == dnsmessage.TypeAAAA {
-			message.Answers = []dnsmessage.Resource{{
-				Header: dnsmessage.ResourceHeader{Name: question.Name, Class: question.Class},
-				Body:   &dnsmessage.AAAAResource{AAAA: embedAddress(prefix, netip.MustParseAddrPort("192.0.0.170:0")).Addr().As16()},
-			}}
-		}
-		reply, _ := message.Pack()
-		_, _ = stream.Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(reply))), reply...))
-	}
-	return &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
-		queryCount.Add(1)
-		client, server := net.Pipe()
-		go serve(server)
-		return client, nil
-	}}
-}
 
 var errNoRoute = &net.OpError{Err: os.NewSyscallError("connect", syscall.ENETUNREACH)}
 
@@ -94,7 +65,7 @@ func TestIPv6OnlyPhoneReachesIPv4PortalThroughNAT64(t *testing.T) {
 		t.Run(prefix, func(t *testing.T) {
 			t.Parallel()
 			var queryCount atomic.Int32
-			resolver, translated := newDNS64(netip.MustParsePrefix(prefix), &queryCount), netip.AddrPortFrom(netip.MustParseAddr(address), examplePortal.Port())
+			resolver, translated := dnstest.NewDNS64(netip.MustParsePrefix(prefix), &queryCount), netip.AddrPortFrom(netip.MustParseAddr(address), examplePortal.Port())
 			sockets := openIPv6Only(t, resolver, translated)
 			region := topology.Region{ID: 1, Portals: []topology.PortalEntry{{Addresses: []netip.AddrPort{examplePortal}}}}
 			for range 2 {
@@ -112,18 +83,16 @@ func TestIPv6OnlyPhoneReachesIPv4PortalThroughNAT64(t *testing.T) {
 
 func TestResolverIsAskedOnlyIfAGlobalIPv4AddressHasNoRoute(t *testing.T) {
 	var queryCount atomic.Int32
-	sockets := openIPv6Only(t, newDNS64(wellKnownPrefix, &queryCount), examplePortal)
+	sockets := openIPv6Only(t, dnstest.NewDNS64(nat64.WellKnownPrefix, &queryCount), examplePortal)
 	for _, address := range []string{examplePortal.String(), "127.0.0.1:7400", "[2001:db8::1]:7400", "portal.example:443"} {
 		_, _ = sockets.dialTCP(t.Context(), "tcp", address)
 	}
 	require.Zero(t, queryCount.Load())
-	require.False(t, needsNAT64(examplePortal.Addr(), syscall.ECONNREFUSED))
+	require.False(t, nat64.IsNeeded(examplePortal.Addr(), syscall.ECONNREFUSED))
 }
 
 func TestNetworkWithoutNAT64KeepsItsError(t *testing.T) {
 	resolver := &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) { return nil, os.ErrClosed }}
-	_, err := openIPv6Only(t, resolver, embedAddress(wellKnownPrefix, examplePortal)).dialTCP(t.Context(), "tcp", examplePortal.String())
+	_, err := openIPv6Only(t, resolver, nat64.EmbedAddress(nat64.WellKnownPrefix, examplePortal)).dialTCP(t.Context(), "tcp", examplePortal.String())
 	require.ErrorIs(t, err, syscall.ENETUNREACH)
-	_, found := findPrefix([]netip.Addr{netip.MustParseAddr("2001:db8::1"), netip.MustParseAddr("::ffff:192.0.0.170"), discoveryAddresses[0]})
-	require.False(t, found)
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/vanterra/mist/internal/protocol/location/access"
+	"github.com/vanterra/mist/internal/protocol/nat64"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
@@ -74,7 +75,7 @@ type Sockets struct {
 	webSockets map[topology.RouterID]*webSocket
 	// probes maps the ID of each outstanding probe to the function that receives its reply.
 	probes map[access.AttachmentID]func()
-	nat64  nat64
+	nat64  nat64State
 }
 
 // Open creates the UDP socket. WebSockets open on demand.
@@ -166,9 +167,9 @@ func (s *Sockets) sendDatagram(socket net.PacketConn, address netip.AddrPort, pa
 	if socket == nil {
 		return
 	}
-	if _, err := socket.WriteTo(packet, net.UDPAddrFromAddrPort(address)); needsNAT64(address.Addr(), err) {
+	if _, err := socket.WriteTo(packet, net.UDPAddrFromAddrPort(address)); nat64.IsNeeded(address.Addr(), err) {
 		if prefix, _ := s.requestPrefix(); prefix.IsValid() {
-			_, _ = socket.WriteTo(packet, net.UDPAddrFromAddrPort(embedAddress(prefix, address)))
+			_, _ = socket.WriteTo(packet, net.UDPAddrFromAddrPort(nat64.EmbedAddress(prefix, address)))
 		}
 	}
 }

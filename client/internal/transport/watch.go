@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 
+	"github.com/vanterra/mist/internal/protocol/nat64"
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
@@ -12,8 +13,8 @@ import (
 // zero value if it has no route. It sends nothing.
 func findSourceAddress(destination netip.AddrPort) netip.Addr {
 	connection, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(destination))
-	if needsNAT64(destination.Addr(), err) { // Any NAT64 prefix shares the default IPv6 route.
-		return findSourceAddress(embedAddress(wellKnownPrefix, destination))
+	if nat64.IsNeeded(destination.Addr(), err) { // Any NAT64 prefix shares the default IPv6 route.
+		return findSourceAddress(nat64.EmbedAddress(nat64.WellKnownPrefix, destination))
 	}
 	if err != nil {
 		return netip.Addr{}

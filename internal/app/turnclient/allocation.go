@@ -4,7 +4,6 @@ package turnclient
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -19,7 +18,6 @@ import (
 
 	"github.com/vanterra/mist/client"
 	"github.com/vanterra/mist/internal/protocol/timing"
-	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
 // maxAddressCount is the number of source addresses that a client tries after a 437 (RFC 8656, 7.4).
@@ -43,24 +41,9 @@ type connectedSocket struct{ *net.UDPConn }
 
 func (s connectedSocket) WriteTo(packet []byte, _ net.Addr) (int, error) { return s.Write(packet) }
 
-func dialServer(ctx context.Context, url string, localAddress netip.Addr) (net.Conn, error) {
-	endpoint, err := topology.ParseTURNURL(url)
-	if err != nil {
-		return nil, err
-	}
-	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: localAddress.AsSlice()}}
-	switch endpoint.Transport {
-	case "tls":
-		return (&tls.Dialer{NetDialer: &dialer}).DialContext(ctx, "tcp", endpoint.GetAddress())
-	case "udp":
-		dialer.LocalAddr = &net.UDPAddr{IP: localAddress.AsSlice()}
-	}
-	return dialer.DialContext(ctx, endpoint.Transport, endpoint.GetAddress())
-}
-
 // connect returns an Allocation without a relayed address, and a context that ends with its connection or a 437.
-func connect(ctx context.Context, server client.ICEServer, localAddress netip.Addr) (*Allocation, context.Context, error) {
-	connection, err := dialServer(ctx, server.URL, localAddress)
+func connect(ctx context.Context, server client.ICEServer, dialer Dialer) (*Allocation, context.Context, error) {
+	connection, err := dialer.dialServer(ctx, server.URL)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -86,20 +69,20 @@ func connect(ctx context.Context, server client.ICEServer, localAddress netip.Ad
 	return a, ctx, nil
 }
 
-// Allocate requests a relayed address. localAddress may be invalid.
-func Allocate(ctx context.Context, server client.ICEServer, localAddress netip.Addr) (*Allocation, error) {
+// Allocate requests a relayed address.
+func Allocate(ctx context.Context, server client.ICEServer, dialer Dialer) (*Allocation, error) {
 	for addressCount := 1; ; addressCount++ {
-		a, err := allocateFromNewPort(ctx, server, localAddress)
+		a, err := allocateFromNewPort(ctx, server, dialer)
 		if !errors.Is(err, errAllocationMismatch) || addressCount == maxAddressCount {
 			return a, err
 		}
 	}
 }
 
-func allocateFromNewPort(ctx context.Context, server client.ICEServer, localAddress netip.Addr) (*Allocation, error) {
+func allocateFromNewPort(ctx context.Context, server client.ICEServer, dialer Dialer) (*Allocation, error) {
 	ctx, cancel := context.WithTimeout(ctx, timing.TURNAllocationTimeout)
 	defer cancel()
-	a, ctx, err := connect(ctx, server, localAddress)
+	a, ctx, err := connect(ctx, server, dialer)
 	if err != nil {
 		return nil, err
 	}
@@ -125,7 +108,7 @@ func isAllocationMismatch(packet []byte) bool {
 func checkBinding(ctx context.Context, url string) error {
 	ctx, cancel := context.WithTimeout(ctx, timing.TURNAllocationTimeout)
 	defer cancel()
-	a, ctx, err := connect(ctx, client.ICEServer{URL: url}, netip.Addr{})
+	a, ctx, err := connect(ctx, client.ICEServer{URL: url}, Dialer{})
 	if err != nil {
 		return err
 	}

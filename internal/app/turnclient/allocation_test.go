@@ -5,7 +5,6 @@ import (
 	"encoding/pem"
 	"net"
 	"net/http/httptest"
-	"net/netip"
 	"os"
 	"path/filepath"
 	"testing"
@@ -28,7 +27,7 @@ func TestAllocationOverTLS(t *testing.T) {
 		startServer(t, turn.ServerConfig{ListenerConfigs: []turn.ListenerConfig{{
 			Listener: listener, RelayAddressGenerator: &turn.RelayAddressGeneratorStatic{RelayAddress: net.ParseIP(host), Address: host},
 		}}})
-		return Allocate(t.Context(), client.ICEServer{URL: "turns:" + listener.Addr().String(), Username: "user", Credential: "password"}, netip.Addr{})
+		return Allocate(t.Context(), client.ICEServer{URL: "turns:" + listener.Addr().String(), Username: "user", Credential: "password"}, Dialer{})
 	}
 	a, err := allocate("127.0.0.1")
 	require.NoError(t, err)

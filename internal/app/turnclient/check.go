@@ -22,7 +22,7 @@ func NewEndpoint(server client.ICEServer, peers []netip.Addr) reachability.Endpo
 		if server.Credential == "" {
 			return "", ""
 		}
-		a, err := Allocate(ctx, server, netip.Addr{})
+		a, err := Allocate(ctx, server, Dialer{})
 		if err != nil {
 			return reachability.CauseRefused, fmt.Sprintf("it gives no allocation; check its secret, its clock and its relay ports: %v", err)
 		}

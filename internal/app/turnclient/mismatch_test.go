@@ -2,7 +2,6 @@ package turnclient
 
 import (
 	"net"
-	"net/netip"
 	"testing"
 
 	"github.com/pion/stun/v4"
@@ -54,7 +53,7 @@ func TestAllocationMismatchIsRetried(t *testing.T) {
 				PacketConn:            &mismatchSocket{socket, refusesAuthenticated, refusalCount, map[[stun.TransactionIDSize]byte]bool{}},
 				RelayAddressGenerator: &turn.RelayAddressGeneratorStatic{RelayAddress: net.IPv4(127, 0, 0, 1), Address: "127.0.0.1"},
 			}}})
-			a, err := Allocate(t.Context(), client.ICEServer{URL: "turn:" + socket.LocalAddr().String(), Username: "user", Credential: "password"}, netip.Addr{})
+			a, err := Allocate(t.Context(), client.ICEServer{URL: "turn:" + socket.LocalAddr().String(), Username: "user", Credential: "password"}, Dialer{})
 			if expectedError != "" {
 				require.ErrorContains(t, err, expectedError)
 				continue

@@ -230,7 +230,7 @@ func (r *Relay) allocateAtServer(ctx context.Context, s *stream, server client.I
 	allocators, ctx := errgroup.WithContext(ctx)
 	for index := range allocations {
 		allocators.Go(func() (err error) {
-			allocations[index], err = turnclient.Allocate(ctx, server, r.config.LocalAddress)
+			allocations[index], err = turnclient.Allocate(ctx, server, turnclient.NewPhoneDialer(r.config.LocalAddress))
 			return err
 		})
 	}

@@ -1,0 +1,106 @@
+package turnclient
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"net/netip"
+	"net/url"
+
+	"golang.org/x/net/http/httpproxy"
+
+	"github.com/vanterra/mist/internal/protocol/nat64"
+	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/topology"
+)
+
+// Dialer connects to TURN servers. The zero value does so directly.
+type Dialer struct {
+	// LocalAddress, if valid, is the source of every connection.
+	LocalAddress netip.Addr
+
+	// getProxy, unless nil, returns the proxy for TCP and TLS, or nil.
+	getProxy func(target *url.URL) (*url.URL, error)
+	// resolver, unless nil, finds the NAT64 prefix.
+	resolver *net.Resolver
+	// dialSocket, unless nil, replaces net.Dialer.
+	dialSocket func(ctx context.Context, network, address string) (net.Conn, error)
+}
+
+// NewPhoneDialer returns a Dialer that uses HTTPS_PROXY and NAT64, as a phone does for its portals.
+func NewPhoneDialer(localAddress netip.Addr) Dialer {
+	return Dialer{LocalAddress: localAddress, getProxy: httpproxy.FromEnvironment().ProxyFunc(), resolver: net.DefaultResolver}
+}
+
+func (d Dialer) dialServer(ctx context.Context, serverURL string) (net.Conn, error) {
+	endpoint, err := topology.ParseTURNURL(serverURL)
+	if err != nil {
+		return nil, err
+	}
+	if endpoint.Transport == "udp" {
+		return d.DialContext(ctx, "udp", endpoint.GetAddress())
+	}
+	connection, err := d.dialStream(ctx, endpoint.GetAddress())
+	if err != nil || endpoint.Transport != "tls" {
+		return connection, err
+	}
+	return startTLS(ctx, connection, endpoint.GetAddress())
+}
+
+// dialStream connects directly if the proxy fails, since many permit only port 443. That reveals no more
+// than UDP, which never uses a proxy.
+func (d Dialer) dialStream(ctx context.Context, address string) (connection net.Conn, proxyErr error) {
+	var proxyURL *url.URL
+	if d.getProxy != nil {
+		proxyURL, proxyErr = d.getProxy(&url.URL{Scheme: "https", Host: address})
+	}
+	if proxyURL != nil {
+		proxyCtx, cancel := context.WithTimeout(ctx, timing.TURNAllocationTimeout/2)
+		defer cancel()
+		connection, proxyErr = d.dialThroughProxy(proxyCtx, proxyURL, address)
+		if proxyErr == nil {
+			return connection, nil
+		}
+	}
+	connection, err := d.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, errors.Join(proxyErr, err)
+	}
+	return connection, nil
+}
+
+// DialContext connects without a proxy, through NAT64 if address needs it. DNS64 covers host names.
+func (d Dialer) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
+	dial := d.dialSocket
+	if dial == nil {
+		dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: d.LocalAddress.AsSlice()}}
+		if network == "udp" {
+			dialer.LocalAddr = &net.UDPAddr{IP: d.LocalAddress.AsSlice()}
+		}
+		dial = dialer.DialContext
+	}
+	connection, err := dial(ctx, network, address)
+	if destination, _ := netip.ParseAddrPort(address); d.resolver != nil && nat64.IsNeeded(destination.Addr(), err) {
+		if prefix, found := nat64.LookUpPrefix(ctx, d.resolver); found {
+			return dial(ctx, network, nat64.EmbedAddress(prefix, destination).String())
+		}
+	}
+	return connection, err
+}
+
+// Dial completes the interface that the SOCKS client requires.
+func (d Dialer) Dial(network, address string) (net.Conn, error) {
+	return d.DialContext(context.Background(), network, address)
+}
+
+// startTLS verifies the host of address, and closes connection if it fails.
+func startTLS(ctx context.Context, connection net.Conn, address string) (net.Conn, error) {
+	host, _, _ := net.SplitHostPort(address) // The dial has parsed it.
+	secured := tls.Client(connection, &tls.Config{ServerName: host})
+	if err := secured.HandshakeContext(ctx); err != nil {
+		_ = connection.Close()
+		return nil, err
+	}
+	return secured, nil
+}
