@@ -36,7 +36,7 @@
 //
 // A leader hands over when it drains, or when it has reached fewer spine groups than another member for 1.5 s. It also
 // does when a write has waited for its disk for 2 s plus seven times the latest commit's latency, so a group whose disks
-// are all slow keeps its leader.
+// are all slow keeps its leader. It does when it has lacked CPU time for 3 s, unless its registrations explain that.
 //
 // # Moves
 //

@@ -76,6 +76,7 @@ type testMember struct {
 	// silentSince is indexed by peer, and is never if the peer is answering.
 	silentSince [memberCount]time.Duration
 	queueDelay  time.Duration
+	isStalling  bool
 	advanceErr  error
 }
 
@@ -305,10 +306,13 @@ func (m *testMember) GetPeer(id topology.RouterID) node.Peer {
 		return node.Peer{}
 	}
 	isHealthy := m.group.now-m.silentSince[other.index] < timing.LinkSuspectTimeout
-	return node.Peer{Connected: true, Healthy: isHealthy, QueueDelay: other.queueDelay, Status: node.Status{Ready: other.IsComplete() && !other.election.isDraining}}
+	return node.Peer{
+		Connected: true, Healthy: isHealthy, Stalling: other.isStalling, QueueDelay: other.queueDelay,
+		Status: node.Status{Ready: other.IsComplete() && !other.election.isDraining},
+	}
 }
 
-func (m *testMember) IsStalling() bool { return false }
+func (m *testMember) IsStalling() bool { return m.isStalling }
 
 func (m *testMember) GetConfirmationTime() clock.Time { return clock.Never }
 

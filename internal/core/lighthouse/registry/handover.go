@@ -19,25 +19,30 @@ type handover struct {
 	// deadline is when the handover in progress is canceled, or else when the next may start.
 	deadline clock.Time
 	// preferenceTimes holds, by memberIndex, when a member will have reached more spine groups than the
-	// leader for timing.SpineLossTimeout, or clock.Never.
+	// leader for timing.SpineLossTimeout, or has been found to have more CPU time, or clock.Never.
 	preferenceTimes [memberCount]clock.Time
+	starvations     [memberCount]starvation
 }
 
 func newHandover(consensus *consensus, scheduler *scheduler, demotion *demotion) *handover {
 	h := &handover{group: consensus.group, scheduler: scheduler, consensus: consensus, demotion: demotion, deadline: distantPast}
 	for memberIndex := range h.preferenceTimes {
-		h.preferenceTimes[memberIndex] = clock.Never
+		h.preferenceTimes[memberIndex], h.starvations[memberIndex].startTime = clock.Never, clock.Never
 	}
 	return h
 }
 
-// compareSpineLinks notes how many spine groups a follower reaches. The phones of a group that the
-// leader does not reach cannot register.
-func (h *handover) compareSpineLinks(now clock.Time, follower *peer, groupCount uint16) {
+// compareFollower notes how many spine groups a follower reaches, and whether it has the CPU time that the leader lacks.
+// The phones of a group that the leader does not reach cannot register. requestCount is registrar.requestCount.
+func (h *handover) compareFollower(now clock.Time, follower *peer, groupCount uint16, requestCount uint64) {
 	preferenceTime := &h.preferenceTimes[follower.memberIndex]
 	*preferenceTime = min(*preferenceTime, now.Add(timing.SpineLossTimeout))
 	if groupCount <= h.group.spineLinks.groupCount {
 		*preferenceTime = clock.Never
+	}
+	hasMoreCPUTime := h.starvations[follower.memberIndex].update(now, h.group.environment.Network, follower, requestCount)
+	if hasMoreCPUTime && groupCount >= h.group.spineLinks.groupCount {
+		*preferenceTime = now
 	}
 }
 

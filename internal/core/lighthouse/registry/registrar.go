@@ -39,6 +39,8 @@ type registrar struct {
 	result Result
 
 	queue []Request
+	// requestCount is the number of requests that have entered the queue.
+	requestCount uint64
 	// blockedCount is the number of queued requests that wait for an earlier one of their identity.
 	blockedCount int
 	// refusals holds the refused requests that await the next read round.
@@ -96,7 +98,7 @@ func (r *registrar) enqueue(request *Request) bool {
 	if binding.Incarnation != request.Incarnation {
 		r.proposalTime = min(r.proposalTime, r.lastProposalTime.Add(timing.LoginProposalInterval))
 	}
-	r.queue = append(r.queue, *request)
+	r.queue, r.requestCount = append(r.queue, *request), r.requestCount+1
 	return true
 }
 
