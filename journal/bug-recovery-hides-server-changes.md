@@ -6,4 +6,5 @@
 - **Cause.** Recovery took the servers from the backup, so the old topology file seemed unchanged.
 - **Fix.** It takes the TURN servers and push services from the newest directory, and the gateways from the newest lighthouse view. `recover` names each
   difference, and `publish` lists it as a change. The contact address of `[push]` is in no bundle, and comes from the file.
-- **Test.** `TestRecoveryNamesChangedServers` in `test/operations`.
+  A later tester found the same for a portal's `retiring`, `udp` and WebSocket settings, which now come from that directory too.
+- **Tests.** `TestRecoveryNamesChangedServers` and `TestDryRunAfterARecoveryNamesThePortalsThatWouldReturn` in `test/operations`.

@@ -60,14 +60,18 @@ func (a *authorityCommands) addPublication(publication authority.Publication, co
 			if err != nil {
 				return "", err
 			}
+			// A repetition would not list the changes of a publication that ends before it reports.
+			if _, err := fmt.Fprint(command.OutOrStdout(), changes); err != nil {
+				return "", err
+			}
 			if err := signer.Publish(publication); err != nil {
 				return "", err
 			}
 			if publication.IsDistributed && signer.GetNetwork().Version > 1 {
-				return fmt.Sprintf("%s%sWrote the update and %s to %s. On any router's host, run: mist router submit %s", changes, signer.FormatSummary(),
+				return fmt.Sprintf("%sWrote the update and %s to %s. On any router's host, run: mist router submit %s", signer.FormatSummary(),
 					authority.BootstrapFile, *outputDirectory, document.GetFileName(topology.KindTopology)), nil
 			}
-			return fmt.Sprintf("%s%sWrote the bundles and %s to %s", changes, signer.FormatSummary(), authority.BootstrapFile, *outputDirectory), nil
+			return fmt.Sprintf("%sWrote the bundles and %s to %s", signer.FormatSummary(), authority.BootstrapFile, *outputDirectory), nil
 		})
 	}
 	return command

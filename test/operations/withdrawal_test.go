@@ -3,6 +3,7 @@ package operations
 import (
 	"net/netip"
 	"os"
+	"os/exec"
 	"strings"
 	"testing"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/vanterra/mist/internal/config/topologyfile"
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/testutil/clustertest"
 )
 
 func newIssuerSpec(generation uint8) *topologyfile.IssuerSpec {
@@ -212,4 +214,34 @@ func TestPublicationAfterAMergeHasTheRefusedRevocations(t *testing.T) {
 	publishRevocation(identity.ID{2})
 	d.mustRunAuthority(append(d.getRecoveryArguments(groupMembers...), d.getPath("installed.update"))...)
 	require.Contains(t, d.signTopology(), "new revocation list")
+}
+
+func TestDryRunAfterARecoveryNamesThePortalsThatWouldReturn(t *testing.T) {
+	d := newDeployment(t)
+	d.addRegion("fr")
+	d.publishTopology()
+	backup := d.readFile(stateFile)
+	setRetiring := func(isRetiring bool) {
+		for index := range d.spec.Routers {
+			d.spec.Routers[index].Retiring = isRetiring && strings.HasPrefix(d.spec.Routers[index].Name, "portal-fr-")
+		}
+	}
+	setRetiring(true)
+	d.publishTopology()
+	setRetiring(false)
+	d.writeFile(stateFile, backup)
+	d.mustRunAuthority(d.getRecoveryArguments(append([]string{"relay-fr-1"}, groupMembers...)...)...)
+	require.Contains(t, d.signTopology("--dry-run"), "change portal portal-fr-1: retiring from true to false")
+}
+
+func TestNothingIsPublishedIfItsChangesCannotBePrinted(t *testing.T) {
+	d := newDeployment(t)
+	d.spec.Issuer = newIssuerSpec(0)
+	output, err := os.OpenFile("/dev/full", os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer output.Close()
+	command := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), "authority", "--dir", d.getPath("authority"), "publish", d.writeTopology(), "--output", d.path)
+	command.Stdout = output
+	require.Error(t, command.Run())
+	require.Contains(t, d.signTopology(), "needs the new "+servicefile.IssuerName)
 }

@@ -60,7 +60,7 @@ func TestJavaScriptPlacesACall(t *testing.T) {
 	skipIfShort(t)
 	node, binary := localphonetest.RequireProgram(t, "node", "nodejs"), filepath.Join(t.TempDir(), "caller.wasm")
 	if exec.Command(node, "--experimental-websocket", "-e", "WebSocket").Run() != nil {
-		t.Skip("Node.js before 20.10 has no WebSocket")
+		localphonetest.SkipUnlessCI(t, "Node.js before 20.10 has no WebSocket")
 	}
 	loader := filepath.Join(runCommand(t, "go", "env", "GOROOT"), "lib", "wasm", "wasm_exec_node.js")
 	runCommand(t, "env", "GOOS=js", "GOARCH=wasm", "go", "test", "-exec", "env -i "+node+" "+loader, "-run", "WallClock", moduletest.GetPath(t, "internal/protocol/clock"))

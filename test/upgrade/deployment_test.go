@@ -26,7 +26,7 @@ func buildRelease(t *testing.T, commit string) (binary, sourceDirectory string) 
 	root, sourceDirectory := moduletest.GetPath(t, "."), t.TempDir()
 	archive := filepath.Join(t.TempDir(), "source.tar")
 	if output, err := exec.CommandContext(t.Context(), "git", "-C", root, "archive", "--output", archive, commit).CombinedOutput(); err != nil {
-		t.Skipf("this checkout lacks commit %s; run `git fetch --unshallow`: %s", commit, output)
+		localphonetest.SkipUnlessCI(t, "this checkout lacks commit %s; run `git fetch --unshallow`: %s", commit, output)
 	}
 	runCommand(t, sourceDirectory, "tar", "-xf", archive)
 	runCommand(t, sourceDirectory, "go", "build", "-trimpath", "-buildvcs=false", "-o", "mist", "./cmd/mist")

@@ -36,8 +36,11 @@ func (d *deployment) readRegistrationVersion(profile string) uint64 {
 }
 
 // createMembers deploys the network with Alice, Bob, a device that Bob has left, and a revoked member.
-func (d *deployment) createMembers() members {
+func (d *deployment) createMembers(startServices ...func()) members {
 	d.signTopology("sign")
+	for _, startService := range startServices {
+		startService()
+	}
 	m := members{aliceAddress: d.admitMember("alice"), bobAddress: d.admitMember("bob-displaced")}
 	d.runMist("authority", "revoke-member", d.admitMember("revoked"))
 	d.signTopology("sign")
@@ -164,24 +167,41 @@ func suspendPhone(phone *localphonetest.Process, subscription *pushtest.Subscrip
 	phone.Stop()
 }
 
-func TestUpgradeFromB33afc4(t *testing.T) {
-	t.Parallel()
-	binary, sourceDirectory := buildRelease(t, "b33afc4")
-	d, service := newDeployment(t, binary), pushtest.Start(t)
+// createServices is createMembers for a network with TURN, an issuer and a push gateway. It adds Carol, who is suspended.
+func (d *deployment) createServices() (m members, invitationCode string, subscription *pushtest.Subscription) {
+	service := pushtest.Start(d.t)
 	startTURNServer := d.listTURNServer()
 	d.topology += fmt.Sprintf("[issuer]\naddress = %q\n[push]\nservices = [%q]\ncontact = \"mailto:operator@example.org\"\n[[push.gateway]]\naddress = %q\n",
 		drawEndpoint(), service.URL, drawEndpoint())
 	d.servers = append(d.servers, []string{"push-gateway", "--config", d.getPath("push-gateway.json")},
 		[]string{"issuer", "serve", "--config", d.getPath("issuer.json"), "--database", d.getPath("issuer.db")})
-	m := d.createMembers()
-	startTURNServer()
-	code := strings.Fields(d.runMist("issuer", "invite", "Dave"))[0]
+	m = d.createMembers(startTURNServer)
+	invitationCode = strings.Fields(d.runMist("issuer", "invite", "Dave"))[0]
 	d.runPhone("alice", "add", "Carol", d.admitMember("carol"))
 	d.runPhone("carol", "add", "Alice", m.aliceAddress)
 	carol := d.logIn("carol")
 	carol.WriteLine(`{"command":"vapid-key"}`)
-	subscription := service.Subscribe(carol.WaitForLine(`"key":"([^"]+)"`)[1])
+	subscription = service.Subscribe(carol.WaitForLine(`"key":"([^"]+)"`)[1])
 	suspendPhone(carol, subscription)
+	return m, invitationCode, subscription
+}
+
+// wakeCarol calls the suspended Carol, and suspends her again.
+func (d *deployment) wakeCarol(alice *localphonetest.Process, subscription *pushtest.Subscription) {
+	var carol *localphonetest.Process
+	completeCall(alice, "carol", func() *localphonetest.Process {
+		localphonetest.Receive(d.t, subscription.Messages)
+		carol = d.startPhone("carol")
+		return carol
+	})
+	suspendPhone(carol, subscription)
+}
+
+func TestUpgradeFromB33afc4(t *testing.T) {
+	t.Parallel()
+	binary, sourceDirectory := buildRelease(t, "b33afc4")
+	d := newDeployment(t, binary)
+	m, code, subscription := d.createServices()
 
 	d.binary = clustertest.BuildBinary(t)
 	for name := range d.adminAddresses {
@@ -195,12 +215,7 @@ func TestUpgradeFromB33afc4(t *testing.T) {
 	// The first wake uses the token and the record of the release, and the second their successors.
 	alice := d.logIn("alice")
 	for range 2 {
-		completeCall(alice, "carol", func() *localphonetest.Process {
-			localphonetest.Receive(t, subscription.Messages)
-			carol = d.startPhone("carol")
-			return carol
-		})
-		suspendPhone(carol, subscription)
+		d.wakeCarol(alice, subscription)
 	}
 	alice.Stop()
 	d.logIn("dave", "--bootstrap", d.getPath("bootstrap.pem"), "--invitation", code)

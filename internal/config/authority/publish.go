@@ -116,7 +116,8 @@ func (a *Authority) signNextVersion(publication Publication) (map[string][]byte,
 	if a.state.HasExposedChannelKeys {
 		network.ChannelGeneration, a.state.HasExposedChannelKeys = network.ChannelGeneration+1, false
 	}
-	if err := cmp.Or(a.assignRouterKeys(network), a.assignIssuer(network, publication.Spec.Issuer), a.assignPushSecret(network)); err != nil {
+	if err := cmp.Or(a.assignRouterKeys(network), a.assignIssuer(network, publication.Spec.Issuer), a.assignPushSecret(network),
+		a.assignTURNSecret(network, publication.Spec.TURNSecretGeneration)); err != nil {
 		return nil, fmt.Errorf("%s: %w", publication.Spec.Source, err)
 	}
 	network.Authorities = a.listTrustedKeys()
@@ -130,7 +131,6 @@ func (a *Authority) signNextVersion(publication Publication) (map[string][]byte,
 		a.finishRotations()
 	}
 	a.assignGroupKeys(network, publication.Now)
-	a.assignTURNSecret(network, publication.Spec.TURNSecretGeneration)
 	var tag [4]byte
 	_, _ = rand.Read(tag[:]) // Documented never to fail.
 	for index := range network.Groups {

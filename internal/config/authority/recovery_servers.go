@@ -10,7 +10,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
-// recoverServers adopts the TURN servers, push gateways and push services of the newest bundles that previous does
+// recoverServers adopts the portals' settings, TURN servers, push gateways and push services of the newest bundles that previous does
 // not include, so that the next publication lists what an outdated topology file would undo. bundles is sorted by version.
 func (a *Authority) recoverServers(previous *topologyfile.Network, bundles []InstalledBundle) (findings []string) {
 	network := a.state.Network
@@ -21,8 +21,12 @@ func (a *Authority) recoverServers(previous *topologyfile.Network, bundles []Ins
 			continue
 		}
 		if directory := installed.directory; directory != nil {
+			adoptPortalSettings(network, directory)
 			network.TURNServers, hasPush = directory.TURNServers, directory.Push != nil
 			pushSpec.Services = cmp.Or(directory.Push, new(topology.PushDirectory)).Services
+		}
+		if node := network.FindNode(installed.view.Self.Name); node != nil && node.Level == topology.Spine {
+			node.Spec.Retiring = installed.view.IsRetiring
 		}
 		if view := installed.view; view.Self.Level == topology.Lighthouse {
 			hasPush = view.Push != nil
@@ -49,4 +53,23 @@ func (a *Authority) recoverServers(previous *topologyfile.Network, bundles []Ins
 		findings = append(findings, "the topology file needs this change: remove [push]")
 	}
 	return findings
+}
+
+// adoptPortalSettings replaces the settings that topologyfile.Reconstruct has taken from the topology file.
+func adoptPortalSettings(network *topologyfile.Network, directory *topology.Directory) {
+	entries := map[topology.RouterID]topology.PortalEntry{}
+	for _, region := range directory.Regions {
+		for _, entry := range region.Portals {
+			entries[entry.ID] = entry
+		}
+	}
+	for index := range network.Nodes {
+		if node := &network.Nodes[index]; node.Level == topology.Portal && !node.Revoked {
+			entry, isListed := entries[node.ID]
+			node.Spec.Retiring = !isListed
+			if isListed {
+				node.Spec.UDP, node.Spec.WebSocketURL, node.Spec.WebSocketKeepsTraces = entry.Addresses, entry.WebSocketURL, entry.WebSocketKeepsTraces
+			}
+		}
+	}
 }

@@ -10,12 +10,17 @@ import (
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
-// assignTURNSecret keeps the published secret until the operator changes its generation.
-func (a *Authority) assignTURNSecret(network *topologyfile.Network, generation uint8) {
+// assignTURNSecret keeps the published secret until the operator raises its generation. A phone would take a
+// reused generation for that of the credential which it holds.
+func (a *Authority) assignTURNSecret(network *topologyfile.Network, generation uint8) error {
 	network.TURNSecret = a.getPublishedNetwork().TURNSecret
+	if len(network.TURNServers) > 0 && generation < network.TURNSecret.Generation {
+		return fmt.Errorf("turn_secret_generation: is %d, expected at least the published %d", generation, network.TURNSecret.Generation)
+	}
 	if len(network.TURNServers) > 0 && (network.TURNSecret.Text == "" || network.TURNSecret.Generation != generation) {
 		network.TURNSecret = topology.TURNSecret{Generation: generation, Text: rand.Text()}
 	}
+	return nil
 }
 
 func listTURNServerChanges(previous, next *topologyfile.Network) (changes []string) {

@@ -53,4 +53,8 @@ func TestTURNSecret(t *testing.T) {
 	_, err := backup.Recover(spec, bundles, time.Now())
 	require.NoError(t, err)
 	require.Equal(t, topology.TURNSecret{Generation: 1, Text: replacement}, backup.GetNetwork().TURNSecret)
+
+	spec.TURNSecretGeneration = 0
+	_, err = backup.ListChanges(authority.Publication{Spec: spec, Now: time.Now()})
+	require.ErrorContains(t, err, "turn_secret_generation: is 0, expected at least the published 1")
 }

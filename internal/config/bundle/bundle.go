@@ -117,7 +117,7 @@ func (b *Bundle) hasSameCredentials(other *Bundle) bool {
 	return bytes.Equal(b.contents.View, other.contents.View) && bytes.Equal(b.contents.Certificate, other.contents.Certificate)
 }
 
-var errNoUpdate = errors.New("no such file; copy the bundle that `mist authority publish` wrote for this router there")
+var errNoUpdate = errors.New("no such file; copy the bundle that `mist authority publish` wrote for this router there; if that is lost, `mist authority sign` writes another")
 
 // loader reads the bundles of one router.
 type loader struct {

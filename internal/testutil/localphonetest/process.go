@@ -21,11 +21,19 @@ import (
 func RequireProgram(tb testing.TB, name, packageName string) string {
 	tb.Helper()
 	path, err := exec.LookPath(name)
-	if err != nil && os.Getenv("CI") == "" {
-		tb.Skipf("%s is not installed; Debian has it in the package %s", name, packageName)
+	if err != nil {
+		SkipUnlessCI(tb, "%s is not installed; Debian has it in the package %s", name, packageName)
 	}
-	require.NoError(tb, err, "install the package %s", packageName)
 	return path
+}
+
+// SkipUnlessCI ends a test that lacks a prerequisite. It fails if the environment variable CI is set.
+func SkipUnlessCI(tb testing.TB, format string, arguments ...any) {
+	tb.Helper()
+	if os.Getenv("CI") != "" {
+		tb.Fatalf(format, arguments...)
+	}
+	tb.Skipf(format, arguments...)
 }
 
 // Process is a child process that a test drives line by line.
