@@ -60,3 +60,25 @@ func TestSnapshotToTheOnlyFollowerEndsOnASlowLink(t *testing.T) {
 		}
 	}
 }
+
+// The leader's two transfers share its one uplink.
+func TestForcedRecoveryOfTwoEmptyDisksEndsOnASlowLink(t *testing.T) {
+	const bindingCount, bitRate = 120_000, 5_000_000
+	for _, token := range []*push.SealedToken{nil, {1}} {
+		g := newTestGroup(t, 1)
+		g.bitRate, g.delay = bitRate, 20*time.Millisecond
+		forced := g.members[0]
+		forced.disk = newMemoryStorage(buildLargeCheckpoint(bindingCount, token)...)
+		forced.restartByForce()
+		g.startAll()
+		transmissionTime := time.Duration(2*8*forced.store.table.getSize()/bitRate) * time.Second
+		for !g.isServing() {
+			require.Less(t, g.now, 2*transmissionTime, "the snapshots have not ended")
+			g.run(time.Second)
+		}
+		for _, m := range g.members {
+			require.Equal(t, bindingCount, m.store.table.bindingCount)
+		}
+		t.Logf("the recovery took %s of virtual time, and two tables alone take %s", g.now, transmissionTime)
+	}
+}
