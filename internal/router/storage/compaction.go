@@ -48,7 +48,7 @@ func writeCompactedSegment(source segment, firstIndex uint64) error {
 		}
 		data = data[prefixSize+int(size):]
 	}
-	return writeSegment(filepath.Join(filepath.Dir(source.path), fmt.Sprintf(segmentNameFormat, firstIndex)+compactedSuffix), data, source.path)
+	return writeSegment(filepath.Join(filepath.Dir(source.path), fmt.Sprintf(segmentNameFormat, firstIndex)+compactedSuffix), data, source.path, os.O_TRUNC)
 }
 
 // removeObsoleteSegments removes the segments that precede one with compactedSuffix, once that one is durable. Their

@@ -140,19 +140,20 @@ func repairSegments(directory string) error {
 		if position == len(segments)-1 {
 			// After a failed fsync Linux keeps the unwritten pages in its cache as clean ones, so the old file reads and
 			// syncs without an error until the next reboot. A segment has a successor only once its own sync has succeeded.
-			return writeSegment(segment.path, data[:intactSize], segment.path)
+			return writeSegment(segment.path, data[:intactSize], segment.path, os.O_EXCL)
 		}
 	}
 	return nil
 }
 
 // writeSegment creates or replaces the file at path with a synced one that holds data, and has the owner of sourcePath.
-func writeSegment(path string, data []byte, sourcePath string) error {
+// openFlag applies to its temporary file: os.O_TRUNC, or os.O_EXCL where root may write and must follow no link.
+func writeSegment(path string, data []byte, sourcePath string, openFlag int) error {
 	var status unix.Stat_t
 	if err := unix.Stat(sourcePath, &status); err != nil {
 		return &os.PathError{Op: "stat", Path: sourcePath, Err: err}
 	}
-	file, err := os.OpenFile(path+temporarySuffix, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	file, err := os.OpenFile(path+temporarySuffix, os.O_WRONLY|os.O_CREATE|openFlag, 0o600)
 	if err != nil {
 		return err
 	}
