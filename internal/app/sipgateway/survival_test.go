@@ -29,8 +29,29 @@ func (s *softphone) waitForProbes(count int) {
 	for branches := map[string]bool{}; len(branches) < count; {
 		if request, isRequest := s.receive().(*sip.Request); isRequest {
 			require.Equal(s.t, sip.OPTIONS, request.Method, "%s", request)
-			branches[request.Via().Value()] = true
+			branches[request.Via().Value()], s.seen[request.String()] = true, true
 			s.respond(request, 200, "")
+		}
+	}
+}
+
+// expectResponseWithinProbes fails if more than maxProbeCount OPTIONS requests precede the final response.
+func (s *softphone) expectResponseWithinProbes(code, maxProbeCount int) {
+	s.t.Helper()
+	for branches := map[string]bool{}; ; {
+		switch message := s.receive().(type) {
+		case *sip.Request:
+			if !s.seen[message.String()] {
+				branches[message.Via().Value()] = true
+			}
+			require.LessOrEqual(s.t, len(branches), maxProbeCount, "no response has preceded:\n%s", message)
+			s.respond(message, 200, "")
+		case *sip.Response:
+			if text := message.String(); !message.IsProvisional() && !s.seen[text] {
+				s.seen[text] = true
+				require.Equal(s.t, code, message.StatusCode)
+				return
+			}
 		}
 	}
 }
@@ -61,7 +82,7 @@ func checkRefreshDuringUpdate(t *testing.T, s *softphone, peer localphonetest.Me
 	d, hold := establishDialog(t, s, peer), formatDescription("softphone", 2, "sendonly")
 	d.startUnansweredUpdate(hold)
 	d.sendRequest(sip.INVITE, hold)
-	s.expectResponse(200)
+	s.expectResponseWithinProbes(200, 1)
 	d.sendRequest(sip.ACK, "")
 	d.sendRequest(sip.INVITE, "")
 	s.expectResponse(200)
@@ -109,7 +130,7 @@ func checkUpdateBehindUpdate(t *testing.T, s *softphone, peer localphonetest.Mem
 	s.waitForProbes(1)
 	d.sendRequest(sip.UPDATE, formatDescription("softphone", 3, "inactive"))
 	localphonetest.Receive(t, d.call.Offers()) // The first update has timed out after 30 s.
-	s.expectResponse(504)
+	s.expectResponseWithinProbes(504, 3)
 	require.NoError(t, d.call.AnswerUpdate(d.response.Body()), "the response did not wait for the second timeout")
 	d.answerUpdate(formatDescription("softphone", 4, "sendonly"), string(d.response.Body()))
 }
