@@ -9,11 +9,11 @@ import (
 
 var (
 	// addressPattern matches a value up to its header parameters.
-	addressPattern = regexp.MustCompile(`^(?:` + quotedStringPattern + `|<[^>]*>|[^;])*`)
+	addressPattern = regexp.MustCompile(`^(?:` + quotedStringPattern + `|` + bracketPattern + `|[^;])*`)
 	// parameterPattern matches one header parameter.
 	parameterPattern = regexp.MustCompile(`(?:` + quotedStringPattern + `|[^;])+`)
 	// firstContactPattern matches a Contact header up to the comma that ends its first value.
-	firstContactPattern = regexp.MustCompile(`^(?:` + quotedStringPattern + `|<[^>]*>|[^,])*`)
+	firstContactPattern = regexp.MustCompile(`^(?:` + quotedStringPattern + `|` + bracketPattern + `|[^,])*`)
 )
 
 // ParseContact parses one value of a Contact header, such that the result's Value has the same parameters.

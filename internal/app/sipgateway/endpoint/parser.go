@@ -8,11 +8,15 @@ import (
 	"github.com/emiago/sipgo/sip"
 )
 
-const quotedStringPattern = `"(?:[^"\\]|\\.)*"`
+// An unterminated quote or bracket matches the rest of the text, which keeps repeated matching linear.
+const (
+	quotedStringPattern = `"(?:[^"\\]|\\.)*"?`
+	bracketPattern      = `<[^>]*>?`
+)
 
 var (
 	// syntaxPattern matches text to keep, the name of a parameter, or a separator with its white space.
-	syntaxPattern = regexp.MustCompile(quotedStringPattern + `|<[^>]*>|\s*;\s*[\w-]*|\s*[/:=]\s*|\s+`)
+	syntaxPattern = regexp.MustCompile(quotedStringPattern + `|` + bracketPattern + `|\s*;\s*[\w-]*|\s*[/:=]\s*|\s+`)
 	// firstValuePattern matches a header up to the comma that ends its first value.
 	firstValuePattern = regexp.MustCompile(`^(?:` + quotedStringPattern + `|[^,"])*`)
 )
