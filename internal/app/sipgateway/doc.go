@@ -13,8 +13,8 @@
 // without a response. The call continues in each case.
 //
 //   - The softphone exits in a call: It stops responding to OPTIONS, and the call ends within 42 s.
-//   - The softphone restarts, and registers or dials: The old call ends within 5 s, or within 33 s if the softphone
-//     is on another host and has a new UDP port. An incoming call that still rings reaches it.
+//   - The softphone restarts, and registers or dials: The old call ends within 5 s, or within 33 s if its old socket
+//     is silent but not known to be closed, as on another host. An incoming call that still rings reaches it.
 //   - The softphone stalls for less than 32 s: The call continues, also if another softphone registers or dials.
 //   - The softphone's address or connection changes: The call follows its next REGISTER or request in the dialog.
 //   - The gateway restarts: It reads sip-state.json in the profile, or else sip-state-copy.json. It keeps the
