@@ -9,11 +9,15 @@ import (
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
-// ProbePortal sends a keepalive to portal at once, if the phone is attached to it. A driver calls it
-// when its connection to the portal has changed.
+// ProbePortal sends a keepalive to portal at once, if the phone is attached to it, or ends the wait for its response to a
+// handshake. A driver calls it when its connection to the portal has changed.
 func (p *Phone) ProbePortal(now clock.Time, portal topology.RouterID) {
-	for index, attached := range p.GetPortals() {
-		if attached == portal {
+	for index := range p.visit.attachments {
+		switch a := &p.visit.attachments[index]; {
+		case a.portal == nil || a.portal.ID != portal:
+		case a.initiator != nil && !a.isCookiePending:
+			a.timer = min(a.timer, now)
+		default:
 			p.visit.probeAttachment(now, index)
 		}
 	}

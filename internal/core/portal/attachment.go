@@ -44,15 +44,6 @@ func removeSourceHash(from access.Endpoint) access.Endpoint {
 	return from
 }
 
-// RemoveAttachments erases the attachments for whose endpoints shouldRemove returns true.
-func (p *Portal) RemoveAttachments(shouldRemove func(endpoint *access.Endpoint) bool) {
-	for entry := range p.attachments.visitBatch(0, 1) {
-		if shouldRemove(&entry.endpoint) {
-			p.removeAttachment(entry)
-		}
-	}
-}
-
 // VisitEndpoints yields the endpoint of each attachment, and whether the attachment is registered. A
 // driver learns from it which connections it must keep.
 func (p *Portal) VisitEndpoints(yield func(endpoint *access.Endpoint, isRegistered bool) bool) {

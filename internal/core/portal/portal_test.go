@@ -253,31 +253,52 @@ func TestRepairLeavesNoTraceInTheAttachment(t *testing.T) {
 		f.advance(timing.RepairTick)
 	}
 	require.Len(t, f.sent, 1+5, "the keepalive's reply, and five copies of the unacknowledged frame")
-	expected.session, expected.quota = entry.session, entry.quota // Their counters started at random values.
+	expected.session = entry.session // Its counters started at random values.
 	require.Equal(t, expected, *entry)
 	require.Zero(t, f.repairs.repairs[:1][0])
 	require.Zero(t, [...][len(f.output)]byte{f.received, f.plaintext, f.output})
+}
+
+func TestDiscardedFramesAreNotRepeated(t *testing.T) {
+	for _, shouldDiscard := range []bool{false, true} {
+		f := newFixture(t)
+		for _, phone := range []*testPhone{f.attach(), f.attach()} {
+			f.deliver(phone, 0)
+		}
+		f.DiscardFrames(func(*access.Endpoint) bool { return shouldDiscard })
+		f.sent = nil
+		f.advance(time.Second)
+		require.Equal(t, shouldDiscard, len(f.sent) == 0)
+		require.Equal(t, shouldDiscard, len(f.repairs.repairs) == 0)
+	}
 }
 
 func TestFloodingAttachmentIsRefusedAndThenIgnored(t *testing.T) {
 	f := newFixture(t)
 	flooder, neighbor := f.attach(), f.attach()
 	for class := node.ClassInCall; class < node.ClassCount; class++ {
-		limit, refusalCount := admission.SenderLimits[class], 0
-		for range limit + 3*maxNoiseTerm {
-			f.sendFrame(flooder, class)
-		}
-		require.InDelta(t, limit+maxNoiseTerm, len(f.network.TakeSent()), maxNoiseTerm, "the first window of a flood has noise")
-		f.advance(timing.QuotaWindow)
-		f.sent = nil
-		for range 3 * limit {
-			if packet := f.sendFrame(flooder, class); packet.Kind != 0 {
-				require.Equal(t, wire.ReasonOverload, f.openRefusal(flooder, packet).Reason)
-				refusalCount++
+		limit := admission.SenderLimits[class]
+		requireFlood := func(acceptedCount int) {
+			refusalCount := 0
+			f.sent = nil
+			for range acceptedCount + 2*limit {
+				if packet := f.sendFrame(flooder, class); packet.Kind != 0 {
+					require.Equal(t, wire.ReasonOverload, f.openRefusal(flooder, packet).Reason)
+					refusalCount++
+				}
+			}
+			require.Len(t, f.network.TakeSent(), acceptedCount)
+			if class == node.ClassInCall {
+				require.Zero(t, refusalCount)
+			} else {
+				require.Equal(t, limit, refusalCount)
 			}
 		}
-		require.Len(t, f.network.TakeSent(), limit)
-		require.Equal(t, class != node.ClassInCall, refusalCount == limit)
+		noisyLimit := int(f.attachments.findByID(flooder.session.ID).quota[class])
+		require.InDelta(t, limit+maxNoiseTerm, noisyLimit, maxNoiseTerm)
+		requireFlood(noisyLimit)
+		f.advance(timing.QuotaWindow)
+		requireFlood(limit)
 
 		f.sendFrame(neighbor, class)
 		f.network.TakeOne(t)

@@ -3,6 +3,7 @@ package portal
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"github.com/vanterra/mist/internal/core/admission"
 	"github.com/vanterra/mist/internal/core/node"
@@ -49,6 +50,9 @@ func (p *Portal) advanceQuotas(now clock.Time) clock.Time {
 	if p.quotaWindowEnd != 0 && now >= p.quotaWindowEnd {
 		p.quotaWindowEnd = 0
 		for entry := range p.attachments.visitBatch(0, 1) {
+			if slices.Min(entry.quota[:]) < 0 {
+				p.quotaWindowEnd = now.Add(timing.QuotaWindow) // The next refill restores the noise, also on an idle portal.
+			}
 			entry.quota.refill(p.Random.Uint64())
 		}
 	}

@@ -68,6 +68,24 @@ func TestWebSocketAttachmentHoldsNoHashOfTheAddress(t *testing.T) {
 	f.sendRetransmission(f.attach(), from, node.ClassInCall)
 	f.attach()
 	require.Equal(t, 3, f.GetAttachmentCount())
-	f.RemoveAttachments(func(endpoint *access.Endpoint) bool { return *endpoint == expected })
-	require.Equal(t, 1, f.GetAttachmentCount())
+	matchCount := 0
+	for endpoint := range f.VisitEndpoints {
+		if *endpoint == expected {
+			matchCount++
+		}
+	}
+	require.Equal(t, 2, matchCount)
+}
+
+func TestExceededQuotaRegainsItsNoiseOnAnIdlePortal(t *testing.T) {
+	f := newFixture(t)
+	phone := f.attach()
+	quota := &f.attachments.findByID(phone.session.ID).quota[node.ClassInvite]
+	for *quota >= 0 {
+		f.sendFrame(phone, node.ClassInvite)
+	}
+	f.advance(timing.QuotaWindow)
+	require.EqualValues(t, admission.SenderLimits[node.ClassInvite], *quota)
+	f.advance(timing.QuotaWindow)
+	require.Greater(t, int(*quota), admission.SenderLimits[node.ClassInvite])
 }

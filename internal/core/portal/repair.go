@@ -100,6 +100,17 @@ func (p *Portal) sendFrame(now clock.Time, entry *attachment, reply *access.Repl
 	p.transmitPackets(now, entry)
 }
 
+// DiscardFrames stops repeating the frames of the attachments for whose endpoints shouldDiscard returns true.
+func (p *Portal) DiscardFrames(shouldDiscard func(endpoint *access.Endpoint) bool) {
+	t := &p.repairs
+	for index := len(t.repairs) - 1; index >= 0; index-- {
+		if entry := p.attachments.findByID(t.repairs[index].id); shouldDiscard(&entry.endpoint) {
+			t.repairs[index].sender.Clear(&t.pool)
+			p.updateRepair(entry)
+		}
+	}
+}
+
 func (p *Portal) handleAcknowledgment(now clock.Time, entry *attachment, acknowledgment access.Acknowledgment) {
 	if r := p.repairs.find(entry); r != nil {
 		r.sender.HandleAcknowledgment(now, &p.repairs.pool, entry.policy, acknowledgment)

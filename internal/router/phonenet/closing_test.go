@@ -31,7 +31,11 @@ func (p *testPortal) getSocketPattern() (pattern string) {
 
 func TestKernelKeepsNoSocketOfAClosedConnection(t *testing.T) {
 	for name, closeConnection := range map[string]func(*testPortal, *websocket.Conn){
-		"key update timeout": func(p *testPortal, _ *websocket.Conn) { p.sweepFor(timing.KeyUpdateTimeout + timing.ErasureInterval) },
+		"end of a silent phone's lease": func(p *testPortal, _ *websocket.Conn) {
+			p.sweepFor(timing.ErasureInterval)
+			p.Call(p.t.Context(), func() { clear(p.attachments) })
+			p.sweepFor(timing.ErasureInterval)
+		},
 		"protocol error": func(p *testPortal, phone *websocket.Conn) {
 			require.NoError(p.t, phone.Write(p.t.Context(), websocket.MessageText, []byte("text")))
 		},
@@ -51,19 +55,4 @@ func TestKernelKeepsNoSocketOfAClosedConnection(t *testing.T) {
 			require.False(t, hasSocket())
 		})
 	}
-}
-
-func TestKeyUpdateTimeoutRemovesOnlyItsOwnAttachment(t *testing.T) {
-	p := startPortal(t, 8)
-	p.connectPhone("register")
-	p.sweepFor(timing.KeyUpdateTimeout)
-	other := p.connectPhone("register")
-	require.Equal(t, 1, p.sweepFor(timing.ErasureInterval))
-	p.Call(t.Context(), func() {
-		require.Len(t, p.attachments, 1)
-		for endpoint := range p.attachments {
-			require.NotNil(t, p.findConnection(&endpoint))
-		}
-	})
-	require.True(t, p.isEchoed(other, "keepalive"))
 }

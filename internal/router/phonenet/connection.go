@@ -2,6 +2,8 @@ package phonenet
 
 import (
 	"encoding/binary"
+	"errors"
+	"io"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -36,6 +38,8 @@ type connection struct {
 	isAttached, isRegistered bool
 	// The silence so far in each of the two states that time out. Each is zero outside its state.
 	unerasedSilence, unattachedSilence time.Duration
+	// acknowledgedByteCount is the socket's count at the last sweep that left the connection unerased, and otherwise zero.
+	acknowledgedByteCount uint64
 }
 
 // getEndpoint returns the core's name for the connection. The source bucket takes the position of an
@@ -99,13 +103,30 @@ func (c *connection) advanceTimers() bool {
 	c.unerasedSilence += timing.ErasureInterval
 	c.unattachedSilence += timing.ErasureInterval
 	if c.session.EraseHistory() && c.backlog.Len() == 0 {
-		c.unerasedSilence = 0
+		c.unerasedSilence, c.acknowledgedByteCount = 0, 0
+	} else {
+		c.acknowledgedByteCount = getAcknowledgedByteCount(c.descriptor)
 	}
 	if c.isAttached {
 		c.unattachedSilence = 0
 	}
-	return c.unattachedSilence <= timing.UnattachedWebSocketTimeout
+	return c.unattachedSilence <= timing.UnattachedWebSocketTimeout && (c.session.IsUpgraded() || c.unerasedSilence <= timing.KeyUpdateTimeout)
 }
 
-// isKeyUpdateOverdue reports whether the connection still shows its traffic, and must not survive the next sweep.
-func (c *connection) isKeyUpdateOverdue() bool { return c.unerasedSilence >= timing.KeyUpdateTimeout }
+// receiveBytes passes data to the session. Input restarts the timeout of a key update only if the phone is also receiving,
+// since the request may be queued behind a description on a thin link. A keepalive alone does not show that.
+func (c *connection) receiveBytes(data []byte) error {
+	err := c.session.Receive(data)
+	if err != nil && !errors.Is(err, io.EOF) {
+		c.owner.metrics.CountDrop("websocket_bad_request")
+	}
+	switch {
+	case errors.Is(err, wss.ErrInvalidRecord) && c.isAttached && c.owner.canRenewSockets && c.session.IsUpgraded():
+		// This follows invalidateConnection. TCP repeats the rejection, whereas a reset could be lost.
+		c.session.RejectStream()
+		return nil
+	case !c.session.IsAwaitingKeyUpdate() || getAcknowledgedByteCount(c.descriptor) != c.acknowledgedByteCount:
+		c.unerasedSilence = 0
+	}
+	return err
+}

@@ -106,14 +106,29 @@ func (s *rawSocket) setInputBlocked(isIPv4, isBlocked bool) {
 	s.recordResult(unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(s.descriptor), level, option, uintptr(unsafe.Pointer(&minTTL)), unsafe.Sizeof(minTTL), 0))
 }
 
-func (s *rawSocket) requireEmptyQueues() {
-	for _, request := range [...]uintptr{unix.SIOCOUTQ, unix.SIOCINQ} {
-		var size int32
-		s.recordResult(unix.RawSyscall(unix.SYS_IOCTL, uintptr(s.descriptor), request, uintptr(unsafe.Pointer(&size))))
-		if s.err == nil && size > 0 {
-			s.err = errSocketBusy
-		}
+// getQueueSize calls the ioctl unix.SIOCOUTQ or unix.SIOCINQ.
+func (s *rawSocket) getQueueSize(request uintptr) (size uint32) {
+	s.recordResult(unix.RawSyscall(unix.SYS_IOCTL, uintptr(s.descriptor), request, uintptr(unsafe.Pointer(&size))))
+	return size
+}
+
+// queuePolicy says what replaceSocket does with unread and unacknowledged bytes.
+type queuePolicy bool
+
+const (
+	requireEmptyQueues queuePolicy = false
+	discardQueues      queuePolicy = true
+)
+
+func (s *rawSocket) checkQueues(policy queuePolicy) {
+	if policy == requireEmptyQueues && s.getQueueSize(unix.SIOCOUTQ)+s.getQueueSize(unix.SIOCINQ) > 0 && s.err == nil {
+		s.err = errSocketBusy
 	}
+}
+
+// getAcknowledgedByteCount returns zero after an error.
+func getAcknowledgedByteCount(descriptor int) uint64 {
+	return getOption[unix.TCPInfo](&rawSocket{descriptor: descriptor}, unix.TCP_INFO).Bytes_acked
 }
 
 // socketState is all that a new socket takes from its predecessor, or from the TCP handshake.
@@ -183,10 +198,14 @@ func (state *socketState) connectSocket(socket *rawSocket, input []byte) {
 
 // renewSocket moves the connection of descriptor, which a responder has opened, to a new socket with the same descriptor.
 // That removes it from any epoll set. After an error the old socket stays: it is intact, or else its next read fails.
-func renewSocket(descriptor int) error {
+func renewSocket(descriptor int) error { return replaceSocket(descriptor, requireEmptyQueues) }
+
+// replaceSocket is renewSocket with a choice of policy. With discardQueues the new socket continues at the first
+// unacknowledged byte, which is the next that a phone without coverage expects.
+func replaceSocket(descriptor int, policy queuePolicy) error {
 	var state socketState
 	old := rawSocket{descriptor: descriptor}
-	old.requireEmptyQueues()
+	old.checkQueues(policy)
 	old.readAddress(unix.SYS_GETSOCKNAME, &state.local)
 	old.readAddress(unix.SYS_GETPEERNAME, &state.peer)
 	if old.err != nil {
@@ -197,16 +216,26 @@ func renewSocket(descriptor int) error {
 	setOption(&old, unix.TCP_QUICKACK, int32(1)) // This sends a delayed acknowledgment, which the successor would not.
 	setOption(&old, unix.TCP_REPAIR, int32(unix.TCP_REPAIR_ON))
 	state.readFrom(&old)
+	unacknowledgedSize := uint32(0)
+	if policy == discardQueues {
+		unacknowledgedSize = old.getQueueSize(unix.SIOCOUTQ)
+		state.sequences[sendQueue], state.sendWindow = state.sequences[sendQueue]-unacknowledgedSize, maxRestoredSendWindow
+	}
 	successor := state.prepareSocket()
 	defer unix.Close(successor.descriptor)
 	// Another CPU may have been delivering a segment when the input was blocked.
-	old.requireEmptyQueues()
+	old.checkQueues(policy)
 	if old.err != nil || successor.err != nil {
 		resumed := rawSocket{descriptor: descriptor}
 		resumed.resumeConnection(isIPv4)
 		return errors.Join(old.err, successor.err)
 	}
 
+	if unacknowledgedSize > 0 {
+		// Outside repair mode, the disconnection sends a reset. Only a phone that has received all bytes accepts
+		// it (RFC 5961, 3.2), and the new socket would ignore the segments of such a phone.
+		setOption(&old, unix.TCP_REPAIR, int32(unix.TCP_REPAIR_OFF_NO_WP))
+	}
 	// While neither socket is connected, the listener drops the phone's segments.
 	old.setAddress(unix.SYS_CONNECT, &unix.RawSockaddrInet6{Family: unix.AF_UNSPEC})
 	state.connectSocket(&successor, nil)

@@ -26,8 +26,8 @@ type Core interface {
 	HandlePacket(now clock.Time, from access.Endpoint, packet []byte)
 	// VisitEndpoints yields the endpoint of each attachment.
 	VisitEndpoints(yield func(endpoint *access.Endpoint, isRegistered bool) bool)
-	// RemoveAttachments erases the attachments for whose endpoints shouldRemove returns true.
-	RemoveAttachments(shouldRemove func(endpoint *access.Endpoint) bool)
+	// DiscardFrames stops repeating the frames of the attachments for whose endpoints shouldDiscard returns true.
+	DiscardFrames(shouldDiscard func(endpoint *access.Endpoint) bool)
 }
 
 // Sockets implements portal.Socket. Its state belongs to the event loop's goroutine.

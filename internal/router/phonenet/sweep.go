@@ -78,26 +78,7 @@ func (w *webSockets) runSweep(ctx context.Context) {
 	}
 }
 
-// failOverdueConnections makes the sweep close the connections whose key updates are overdue, and removes their attachments. A
-// call to a silent phone causes that timeout, so an attachment without a connection would show the callee's portal.
-func (w *webSockets) failOverdueConnections() {
-	hasOverdueConnection := false
-	for c := range w.visitConnections {
-		if c.isKeyUpdateOverdue() {
-			w.metrics.CountDrop("websocket_timed_out")
-			c.hasFailed, hasOverdueConnection = true, true
-		}
-	}
-	if hasOverdueConnection {
-		w.core.RemoveAttachments(func(endpoint *access.Endpoint) bool {
-			c := w.findConnection(endpoint)
-			return c != nil && c.isKeyUpdateOverdue()
-		})
-	}
-}
-
 func (w *webSockets) startSweep() {
-	w.failOverdueConnections()
 	s := &w.sweep
 	s.buffer = s.buffer[:0]
 	for c := range w.visitConnections {
@@ -105,6 +86,34 @@ func (w *webSockets) startSweep() {
 	}
 	slices.Sort(s.buffer)
 	s.pending, s.number, s.byteBudget = s.buffer, (s.number+1)%sweepsPerRenewal, maxUnregisteredBytes
+	// Otherwise the core's repetitions would start another key update after invalidateConnection.
+	w.core.DiscardFrames(func(endpoint *access.Endpoint) bool {
+		c := w.findConnection(endpoint)
+		return c != nil && w.isKeyUpdateOverdue(c)
+	})
+}
+
+// isRenewalTurn reports whether the present sweep is the one in sweepsPerRenewal that renews the socket of c.
+func (w *webSockets) isRenewalTurn(c *connection) bool {
+	return w.canRenewSockets && c.nonce%sweepsPerRenewal == w.sweep.number
+}
+
+// isKeyUpdateOverdue reports whether the present sweep must invalidate c. That is the last renewal within
+// timing.KeyUpdateTimeout, because the age of a socket from any other sweep would stand out.
+func (w *webSockets) isKeyUpdateOverdue(c *connection) bool {
+	return w.isRenewalTurn(c) && c.unerasedSilence > timing.KeyUpdateTimeout-timing.CollectionInterval && c.session.IsUpgraded()
+}
+
+// invalidateConnection erases the traffic of a silent phone, and leaves a connection that looks like an idle one. Its next
+// record in either direction makes the phone reconnect, so a caller still reaches the attachment. After a close, the portal
+// could not tell the phone without keeping its address.
+func (w *webSockets) invalidateConnection(c *connection) {
+	w.metrics.CountDrop("websocket_timed_out")
+	w.FlushOutput()
+	c.backlog.Erase()
+	c.session.Invalidate()
+	c.hasFailed = c.hasFailed || replaceSocket(c.descriptor, discardQueues) != nil || c.watchSocket(unix.EPOLL_CTL_ADD) != nil
+	c.isRenewalDue = false
 }
 
 // continueSweep serves the connections that are due at offset from the start of the sweep. It returns the offset of
@@ -126,7 +135,10 @@ func (w *webSockets) continueSweep(offset time.Duration) time.Duration {
 
 func (w *webSockets) sweepConnection(c *connection) {
 	// Every socket is renewed, since the age of one that is renewed only after traffic would date that traffic.
-	c.isRenewalDue = c.isRenewalDue || w.canRenewSockets && c.nonce%sweepsPerRenewal == w.sweep.number
+	c.isRenewalDue = c.isRenewalDue || w.isRenewalTurn(c)
+	if w.isKeyUpdateOverdue(c) {
+		w.invalidateConnection(c)
+	}
 	w.renewIfDue(c) // It precedes the key update, which makes the socket busy.
 	size := 0
 	if !c.isRegistered {

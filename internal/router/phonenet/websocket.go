@@ -3,8 +3,6 @@ package phonenet
 import (
 	"context"
 	"crypto/tls"
-	"errors"
-	"io"
 	"net/netip"
 	"sync"
 	"unsafe"
@@ -182,11 +180,8 @@ func (w *webSockets) serveConnection(c *connection, input *eventloop.Input) {
 		if count < len(w.input) && c.isRegistered {
 			input.Wait = max(input.Wait, wait)
 		}
-		c.unerasedSilence, err = 0, c.session.Receive(w.input[:count])
+		err = c.receiveBytes(w.input[:count])
 		clear(w.input[:count])
-		if err != nil && !errors.Is(err, io.EOF) {
-			w.metrics.CountDrop("websocket_bad_request")
-		}
 	}
 	if err != nil || c.hasFailed {
 		w.closeConnection(c)

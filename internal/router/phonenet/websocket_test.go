@@ -3,7 +3,6 @@ package phonenet
 import (
 	"context"
 	"crypto/tls"
-	"maps"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -35,9 +34,13 @@ type testPortal struct {
 	*webSockets
 	t       *testing.T
 	address string
+	// phoneSocket is that of the latest connectPhone.
+	phoneSocket *net.TCPConn
 
 	mutex       sync.Mutex
 	attachments map[access.Endpoint]bool
+	// discardCount counts the attachments that DiscardFrames has selected.
+	discardCount int
 }
 
 func (p *testPortal) AddSource(int, eventloop.Source) error { return nil }
@@ -63,8 +66,12 @@ func (p *testPortal) VisitEndpoints(yield func(*access.Endpoint, bool) bool) {
 	}
 }
 
-func (p *testPortal) RemoveAttachments(shouldRemove func(*access.Endpoint) bool) {
-	maps.DeleteFunc(p.attachments, func(endpoint access.Endpoint, _ bool) bool { return shouldRemove(&endpoint) })
+func (p *testPortal) DiscardFrames(shouldDiscard func(*access.Endpoint) bool) {
+	for endpoint := range p.attachments {
+		if shouldDiscard(&endpoint) {
+			p.discardCount++
+		}
+	}
 }
 
 func startPortal(t *testing.T, maxConnectionCount int) *testPortal {
@@ -104,7 +111,12 @@ func (p *testPortal) connectPhone(packet string) *websocket.Conn {
 	// The kernel starts each new socket with the round trip that it has cached for the peer's address, which other
 	// connections from a shared address would change between two renewals.
 	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: drawLoopbackAddress()}}
-	client := &http.Client{Transport: &http.Transport{DialContext: dialer.DialContext, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}}
+	dial := func(ctx context.Context, network, address string) (socket net.Conn, err error) {
+		socket, err = dialer.DialContext(ctx, network, address)
+		p.phoneSocket, _ = socket.(*net.TCPConn)
+		return socket, err
+	}
+	client := &http.Client{Transport: &http.Transport{DialContext: dial, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}}
 	phone, _, err := websocket.Dial(p.t.Context(), "wss://"+p.address, &websocket.DialOptions{HTTPClient: client}) //nolint:bodyclose // Dial closes it.
 	if err != nil {
 		return nil
@@ -199,10 +211,6 @@ func TestSilentConnectionsTimeOut(t *testing.T) {
 		}, time.Minute, time.Millisecond)
 	}
 	p := startPortal(t, 8)
-	p.connectPhone("register") // It stops reading, so its sequence number would keep its packet count.
-	require.Equal(t, 1, p.sweepFor(timing.KeyUpdateTimeout))
-	require.Zero(t, p.sweepFor(timing.ErasureInterval))
-
 	connectAndErase(p, "probe")
 	require.Equal(t, 1, p.sweepFor(timing.UnattachedWebSocketTimeout))
 	require.Zero(t, p.sweepFor(timing.ErasureInterval))

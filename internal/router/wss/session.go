@@ -12,6 +12,7 @@ import (
 
 	"github.com/gobwas/ws"
 
+	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/location/access"
 	"github.com/vanterra/mist/internal/router/erasure"
 )
@@ -31,7 +32,8 @@ const (
 	closeNotify      = "\x01\x00"
 )
 
-var errInvalidRecord = errors.New("TLS record is malformed, forged or unexpected")
+// ErrInvalidRecord is an error of Session.Receive.
+var ErrInvalidRecord = errors.New("TLS record is malformed, forged or unexpected")
 
 // Driver connects a Session to its socket and its consumer. Neither may retain an argument.
 type Driver interface {
@@ -67,12 +69,12 @@ type Session struct {
 func (s *Session) Start(driver Driver, scratch *Scratch) { s.driver, s.scratch = driver, scratch }
 
 // Receive processes the next bytes of the stream. It decrypts in place, so the caller must clear data.
-// After an error, which is io.EOF for an orderly close, only Close may follow.
+// After an error, which is io.EOF for an orderly close, only Close may follow, or RejectStream after ErrInvalidRecord.
 func (s *Session) Receive(data []byte) error {
 	for data = s.partialRecord.Join(data); len(data) >= recordHeaderSize; {
 		end := recordHeaderSize + int(binary.BigEndian.Uint16(data[3:]))
 		if data[0] != recordData || end > recordHeaderSize+maxCiphertextSize {
-			return errInvalidRecord
+			return ErrInvalidRecord
 		}
 		if len(data) < end {
 			break
@@ -95,7 +97,7 @@ func (s *Session) receiveRecord(header, ciphertext []byte) error {
 		typeIndex--
 	}
 	if err != nil || typeIndex < 0 || len(plaintext) > maxPlaintextSize+1 {
-		return errInvalidRecord
+		return ErrInvalidRecord
 	}
 	switch content := plaintext[:typeIndex]; plaintext[typeIndex] {
 	case recordData:
@@ -105,7 +107,7 @@ func (s *Session) receiveRecord(header, ciphertext []byte) error {
 	case recordAlert:
 		return io.EOF
 	}
-	return errInvalidRecord
+	return ErrInvalidRecord
 }
 
 // receiveKeyUpdate handles the only handshake message that a client may still send.
@@ -118,7 +120,7 @@ func (s *Session) receiveKeyUpdate(content []byte) error {
 	case string(message) == keyUpdateRequest:
 		s.sendKeyUpdate(keyUpdate)
 	case string(message) != keyUpdate:
-		return errInvalidRecord
+		return ErrInvalidRecord
 	}
 	s.partialKeyUpdate.Erase()
 	s.input.advanceSecret(s.suite)
@@ -158,6 +160,31 @@ func (s *Session) EraseHistory() bool {
 	return s.isUpgraded && !s.isAwaitingKeyUpdate && s.GetBufferedSize() == 0
 }
 
+// IsUpgraded reports whether the WebSocket handshake is complete.
+func (s *Session) IsUpgraded() bool { return s.isUpgraded }
+
+// IsAwaitingKeyUpdate reports whether the client has yet to answer the request of EraseHistory.
+func (s *Session) IsAwaitingKeyUpdate() bool { return s.isAwaitingKeyUpdate }
+
+// Invalidate gives an upgraded Session the state that follows a key update, but with random secrets. The next record in
+// either direction therefore fails to decrypt.
+func (s *Session) Invalidate() {
+	s.eraseBuffers()
+	s.isFragmented, s.hasHistory, s.isAwaitingKeyUpdate = false, false, false
+	for _, keys := range [...]*trafficKeys{&s.input, &s.output} {
+		*keys = trafficKeys{sequence: 1}
+		crypt.NewRandom().Fill(keys.secret[:s.suite.hash.Size()])
+	}
+}
+
+// RejectStream discards the input so far. The request of the next EraseHistory, which the client cannot decrypt, makes
+// that close the connection. An alert would distinguish the connection by its byte count.
+func (s *Session) RejectStream() {
+	wasAwaitingKeyUpdate := s.isAwaitingKeyUpdate
+	s.Invalidate()
+	s.hasHistory, s.isAwaitingKeyUpdate = true, wasAwaitingKeyUpdate
+}
+
 // GetBufferedSize returns the number of bytes of incomplete input.
 func (s *Session) GetBufferedSize() int {
 	return s.partialRecord.Len() + s.partialKeyUpdate.Len() + s.partialFrame.Len() + s.partialMessage.Len()
@@ -166,8 +193,12 @@ func (s *Session) GetBufferedSize() int {
 // Close writes the closure alert and erases the Session.
 func (s *Session) Close() {
 	s.sendRecord(recordAlert, nil, []byte(closeNotify))
+	s.eraseBuffers()
+	*s = Session{}
+}
+
+func (s *Session) eraseBuffers() {
 	for _, buffer := range []*erasure.Buffer{&s.partialRecord, &s.partialKeyUpdate, &s.partialFrame, &s.partialMessage} {
 		buffer.Erase()
 	}
-	*s = Session{}
 }

@@ -169,6 +169,21 @@ func TestErasedSessionIsTheSameAfterAnyTraffic(t *testing.T) {
 	}
 }
 
+func TestInvalidatedSessionLooksErasedAndDecryptsNothing(t *testing.T) {
+	client := upgradeClient(t)
+	server := client.server
+	client.sendBytes(encodeFrame(ws.OpBinary, false, []byte("incomplete")))
+	require.False(t, server.EraseHistory())
+	server.Invalidate()
+	require.Equal(t, &Session{
+		driver: server, scratch: new(Scratch), suite: server.suite, isUpgraded: true,
+		input: trafficKeys{secret: server.input.secret, sequence: 1}, output: trafficKeys{secret: server.output.secret, sequence: 1},
+	}, server.Session)
+	require.Equal(t, make([]byte, len(server.input.secret)-server.suite.hash.Size()), server.input.secret[server.suite.hash.Size():])
+	client.sendBytes(encodeFrame(ws.OpBinary, true, []byte("keepalive")))
+	require.ErrorIs(t, client.serverErr, ErrInvalidRecord)
+}
+
 func TestCloseStatusNamesTheCause(t *testing.T) {
 	full := make([]byte, access.MaxPacketSize)
 	for status, inputs := range map[ws.StatusCode][][]byte{
@@ -265,7 +280,7 @@ func TestRequestedKeyUpdateIsAnsweredAndAReplayIsRefused(t *testing.T) {
 	require.NotZero(t, server.output.secret)
 	require.Equal(t, client.output, server.input)
 	require.Equal(t, client.input, server.output)
-	require.ErrorIs(t, server.Receive(clientOutput.Bytes()), errInvalidRecord)
+	require.ErrorIs(t, server.Receive(clientOutput.Bytes()), ErrInvalidRecord)
 }
 
 func FuzzReceive(f *testing.F) {
