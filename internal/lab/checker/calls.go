@@ -14,6 +14,9 @@ import (
 // both portals is reachable again.
 const hangupTimeout = time.Minute
 
+// maxRingDelay is the longest lifetime of an invite that the caller sent just before its outcome, with the drift of clocks.
+const maxRingDelay = timing.MaxFrameLifetime + timing.FenceMargin
+
 func (c *Checker) checkRepeatedStep(call *replay.Call, event *history.Event) {
 	switch event.Kind {
 	case history.KindHangup: // A user may press the key twice.
@@ -32,7 +35,7 @@ func (c *Checker) checkRepeatedStep(call *replay.Call, event *history.Event) {
 }
 
 // checkCall checks the steps of a call against each other. A ring may follow any outcome but
-// connected, because an invite can be in flight when the caller gives up.
+// connected, by up to maxRingDelay, because an invite can be in flight when the caller gives up.
 func (c *Checker) checkCall(call *replay.Call) {
 	for step := range call.Times {
 		if call.Has(replay.Step(step)) && !c.mayPrecede(call, replay.Start, replay.Step(step)) {
@@ -56,6 +59,8 @@ func (c *Checker) checkCall(call *replay.Call) {
 		{RuleWrongCallee, call.Has(replay.Ring) && call.Phones[history.Callee].Identity != call.Callee},
 		{RuleWrongCallee, call.Has(replay.Missed) && call.MissedIdentity != call.Callee},
 		{RuleRungAndMissed, call.Has(replay.Ring) && call.Has(replay.Missed)},
+		{RuleLateRing, follows(replay.Ring, replay.Outcome) &&
+			call.Times[replay.Ring]-call.Times[replay.Outcome] > maxRingDelay+c.getSkew(call.Shards[replay.Ring], call.Shards[replay.Outcome])},
 		{RuleRingbackWithoutRing, lacksRing(replay.Ringback)},
 		{RuleConnectedWithoutRing, isConnected && lacksRing(replay.Outcome)},
 		{RuleCalleeConnectedAlone, lacksConnection(replay.CalleeConnected)},

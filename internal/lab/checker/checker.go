@@ -32,6 +32,7 @@ type Checker struct {
 	earlyRings map[history.Identity]history.Event
 	losses     map[history.Identity]loss
 	rollCall   rollCall
+	heldCalls  heldCalls
 	// isDraining reports that the run has started to end every call.
 	isDraining bool
 	// hasRejections reports that the history records reject events.
@@ -52,7 +53,10 @@ func New(symbols *history.Symbols) *Checker {
 		skews:      make(map[uint16]time.Duration),
 		losses:     make(map[history.Identity]loss),
 		earlyRings: make(map[history.Identity]history.Event),
-		rollCall:   rollCall{failures: make(map[history.Identity][]rollCallFailure), reached: make(map[history.Identity]bool)},
+		rollCall: rollCall{
+			failures: make(map[history.Identity][]rollCallFailure), reached: make(map[history.Identity]bool), refusals: make(map[history.Identity]*replay.Call),
+		},
+		heldCalls: heldCalls{awaitingWake: make(map[history.Identity][]deliveredPush)},
 	}
 }
 
@@ -68,7 +72,10 @@ func (c *Checker) Observe(event *history.Event) {
 	for len(c.deferred) > 0 && event.Time-c.deferred[0].call.Times[c.deferred[0].step] > 2*c.maxSkew {
 		c.checkDeferredStep()
 	}
+	c.advanceHeldCalls(event.Time)
 	switch event.Kind {
+	case history.KindFault:
+		c.heldCalls.observeFault(event, c.symbols.GetNote(event.Note).Name)
 	case history.KindShard:
 		c.AssumeClockSkew(event.Shard, c.symbols.GetNote(event.Note).ClockSkew)
 	case history.KindPhase:
@@ -77,6 +84,7 @@ func (c *Checker) Observe(event *history.Event) {
 		c.isDraining = c.isDraining || c.rollCall.hasStarted || name == history.PhaseDrain
 	case history.KindRegisterAck:
 		c.checkAcknowledgment(event)
+		c.heldCalls.observeAcknowledgment(event)
 	case history.KindBindingLost:
 		c.observeLoss(event)
 	case history.KindViolation:
@@ -85,6 +93,7 @@ func (c *Checker) Observe(event *history.Event) {
 		c.hasRejections = true
 	case history.KindPush:
 		c.rollCall.observePush(event, c.state.GetBinding(event.Identity).Version)
+		c.heldCalls.observePush(event)
 	case history.KindRing:
 		c.checkRing(event)
 		c.rollCall.observeRing(event)
@@ -133,6 +142,7 @@ func (c *Checker) Finish() Result {
 		c.finishRollCallAttempt(call)
 	}
 	c.checkCrossedAttempts()
+	c.finishHeldCalls()
 	c.result.RollCallIdentityCount = len(c.rollCall.reached)
 	slices.SortStableFunc(c.result.Violations, func(a, b Violation) int { return cmp.Compare(a.Time, b.Time) })
 	return c.result

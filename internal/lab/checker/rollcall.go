@@ -13,6 +13,8 @@ type rollCall struct {
 	hasStarted bool
 	// failures lists the oldest first.
 	failures map[history.Identity][]rollCallFailure
+	// refusals holds each identity's latest attempt with an outcome, if that was refused although it had to ring.
+	refusals map[history.Identity]*replay.Call
 	// reached holds the identities that have rung, or have shown a missed call after a kill.
 	reached map[history.Identity]bool
 }
@@ -40,29 +42,33 @@ func (r *rollCall) observePush(event *history.Event, version uint64) {
 }
 
 // observeRing withdraws a failure if the same binding rings later, which proves that it survived. A
-// ring after another registration proves nothing about it, unless the binding's own push caused that one.
+// ring after another registration proves nothing about it, unless the binding's own push caused that one. No
+// ring withdraws a wrong answer of busy.
 func (r *rollCall) observeRing(event *history.Event) {
 	if failures, exists := r.failures[event.Identity]; exists {
 		r.failures[event.Identity] = slices.DeleteFunc(failures, func(failure rollCallFailure) bool {
-			return failure.wasPushed || failure.acknowledgment.Version == event.Version
+			return failure.call.Outcome != history.Busy && (failure.wasPushed || failure.acknowledgment.Version == event.Version)
 		})
 	}
 }
 
 // checkRollCallAttempt records a failure if nothing explains why an attempt has ended without a ring.
 func (c *Checker) checkRollCallAttempt(call *replay.Call) {
+	delete(c.rollCall.refusals, call.Callee)
 	if !call.IsMarked || call.Has(replay.Ring) || c.isWaived(call.Callee, call.Times[replay.Start]) ||
 		c.isWaived(call.Phones[history.Caller].Identity, call.Times[replay.Start]) {
 		return
 	}
-	isRefused := call.Outcome == history.Busy && call.Reason != history.ReasonCalleeBusy
-	if isRefused || call.Reason == history.ReasonCancelled ||
-		!c.state.IsUndisturbed(call.Phones[history.Caller], call.Times[replay.Start]) {
+	if call.Reason == history.ReasonCancelled || !c.state.IsUndisturbed(call.Phones[history.Caller], call.Times[replay.Start]) {
 		return
 	}
 	since, calleeID := call.Times[replay.Start]-2*c.maxSkew, c.state.GetCurrentPhoneID(call.Callee)
 	callee := c.state.GetPhone(calleeID)
 	if !c.state.IsAvailable(calleeID, since) || callee.ActiveCalls > 0 || callee.LastCallEndTime > since {
+		return
+	}
+	if call.Outcome == history.Busy && call.Reason != history.ReasonCalleeBusy {
+		c.rollCall.refusals[call.Callee] = call
 		return
 	}
 	failure := rollCallFailure{call: call, acknowledgment: c.getLastAcknowledgment(call.Callee), wasKilled: callee.KilledUntil > since}
@@ -78,6 +84,8 @@ func (c *Checker) finishRollCallAttempt(call *replay.Call) {
 	if call.Has(replay.Ring) {
 		c.result.RollCallRingCount++
 		c.rollCall.reached[call.Callee] = true
+	} else if c.rollCall.refusals[call.Callee] == call && !c.rollCall.reached[call.Callee] {
+		c.addCallViolation(RuleRefusedRollCall, call)
 	}
 	failures := c.rollCall.failures[call.Callee]
 	switch index := slices.IndexFunc(failures, func(failure rollCallFailure) bool { return failure.call == call }); {

@@ -13,6 +13,8 @@ type Rule struct {
 var (
 	RuleUnreachable = defineRule("P1", "unreachable",
 		"an acknowledged, powered and free identity did not ring in the roll call")
+	RuleRefusedRollCall = defineRule("P1", "refused-roll-call",
+		"the last roll call attempt to an acknowledged, powered and free identity was refused")
 	RuleVersionRegression = defineRule("P1", "version-regression",
 		"a version was acknowledged after a higher one")
 
@@ -35,6 +37,10 @@ var (
 		"an attempt rang more than once")
 	RuleRungAndMissed = defineRule("P3", "rung-and-missed",
 		"an attempt rang and was also shown as missed")
+	RuleLateRing = defineRule("P3", "late-ring",
+		"an attempt rang more than "+maxRingDelay.String()+" after its outcome")
+	RuleLostCall = defineRule("P3", "lost-call",
+		"an attempt's push woke the phone, and the attempt neither rang nor was shown as missed")
 	RuleRepeatedEvent = defineRule("P3", "repeated-event",
 		"a call has a second call_start, ringback, callee_connected, missed, or call_end of one side")
 	RuleWrongCallee = defineRule("P3", "wrong-callee",

@@ -39,12 +39,13 @@ type Call struct {
 	// EndReasons holds, by phone.Side, the reason of the side's EventCallEnd.
 	EndReasons [2]phone.Reason
 
-	id                phone.CallID
-	options           CallOptions
-	missTime          time.Duration // The time of the last of Misses
-	hasRingback       bool
-	isCalleeConnected bool
-	hasEnded          [2]bool
+	id      phone.CallID
+	options CallOptions
+	// ringTime and missTime are the times of the last of Rings and Misses.
+	ringTime, missTime time.Duration
+	hasRingback        bool
+	isCalleeConnected  bool
+	hasEnded           [2]bool
 	// descriptions holds, by side, the descriptions that it has sent.
 	descriptions [2][][]byte
 	negotiations [2]negotiation
@@ -83,6 +84,9 @@ func (p *Phone) StartCall(callee *Identity, options CallOptions) (*Call, error) 
 
 // FindCall returns the attempt that has id, or nil.
 func (n *Network) FindCall(id phone.CallID) *Call { return n.callsByID[id] }
+
+// GetID returns the ID by which the phones know the attempt.
+func (c *Call) GetID() phone.CallID { return c.id }
 
 func (c *Call) String() string { return fmt.Sprint("call ", c.Number) }
 

@@ -25,6 +25,11 @@ func (n *Network) GetCounts() map[string]int {
 	return counts
 }
 
+// GetEventCount returns how often the running process has counted the event with label.
+func (r *Router) GetEventCount(label string) int {
+	return int(r.process.metrics.Events.Get(label).Get())
+}
+
 func (p *process) addCounts(counts map[string]int) {
 	for name, family := range map[string]*metrics.Family[string, metrics.Counter]{
 		"drops": &p.metrics.Drops, "refusals": &p.metrics.Refusals, "events": &p.metrics.Events,

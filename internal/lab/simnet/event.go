@@ -88,13 +88,13 @@ func (p *Phone) recordCallEvent(event *Event) {
 	c.negotiations[event.Side].applyEvent(&event.Event)
 	switch event.Kind {
 	case phone.EventRing:
-		entry.Kind, c.Rings = history.KindRing, append(c.Rings, p)
+		entry.Kind, c.Rings, c.ringTime = history.KindRing, append(c.Rings, p), event.Time
 		c.checkCaller(event)
 		c.checkDescription(event)
 	case phone.EventMissedCall:
 		c.checkCaller(event)
 		// The history names a wake from an old suspension's record as the incarnation that saved it.
-		hasForgottenMiss := len(c.Misses) > 0 && c.missTime <= p.memoryStart
+		hasForgottenMiss := len(c.Misses) > 0 && p.hasLostTime(c.missTime)
 		c.Misses, c.missTime = append(c.Misses, p), event.Time
 		if hasForgottenMiss || c.HasRung() && p.mayHaveForgotten(c) {
 			return

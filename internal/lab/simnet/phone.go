@@ -111,7 +111,7 @@ func (p *Phone) AddDevice() *Phone {
 // AddProcess returns a second, offline process on the same device. It needs no takeover to register.
 func (p *Phone) AddProcess() *Phone {
 	process := p.network.addPhone(p.Identity, p.device)
-	process.memoryStart = p.network.now
+	process.lostPeriods = []period{{0, p.network.now}}
 	return process
 }
 

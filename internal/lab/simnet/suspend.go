@@ -45,13 +45,20 @@ type Sleep struct {
 	latestRecord *SavedRecord
 	// shownCalls is the record of the latest phone.EventShownCalls.
 	shownCalls *SavedRecord
-	// memoryStart is the last time at which a process started from a restored backup, or with a storage of its own.
-	memoryStart time.Duration
+	// lostPeriods holds the times about which the storage knows nothing: those between a backup and its restoration, or
+	// before a second process got a storage of its own.
+	lostPeriods []period
+}
+
+type period struct{ start, end time.Duration }
+
+func (p *Phone) hasLostTime(eventTime time.Duration) bool {
+	return slices.ContainsFunc(p.lostPeriods, func(lost period) bool { return lost.start <= eventTime && eventTime <= lost.end })
 }
 
 // mayHaveForgotten reports whether the phone may lack the knowledge that c has rung.
 func (p *Phone) mayHaveForgotten(c *Call) bool {
-	return c.StartTime <= p.memoryStart || slices.ContainsFunc(c.Rings, func(other *Phone) bool { return other != p && other.device == p.device })
+	return p.hasLostTime(c.ringTime) || slices.ContainsFunc(c.Rings, func(other *Phone) bool { return other != p && other.device == p.device })
 }
 
 // getSubscription returns one with an endpoint of the greatest length.
@@ -139,7 +146,8 @@ func (p *Phone) Wake() {
 	p.powerOn()
 	if saved != p.latestRecord {
 		// A restored backup replaces the whole profile.
-		p.latestRecord, p.shownCalls, p.memoryStart = saved, saved.shownCalls, p.network.now
+		p.latestRecord, p.shownCalls = saved, saved.shownCalls
+		p.lostPeriods = append(p.lostPeriods, period{saved.time, p.network.now})
 	}
 	p.restoreShownCalls()
 	p.incarnation, p.hasLoggedIn, p.isAwaitingAck = cmp.Or(saved.incarnation, p.incarnation), true, true

@@ -22,8 +22,11 @@
 //   - router-failed, oversized-packet, panic: A router stops without a disk fault, a datagram exceeds 1,200 bytes, or
 //     a core panics or loops.
 //
-// One seed in 16 has faults that last for minutes. lost-hangup, which allows 60 s, does not apply to a call during
-// which a party was unreachable for 60 s.
+// One seed in 16 has faults that last for minutes. lost-hangup, which allows 60 s, counts from the end of an
+// outage in which a party was unreachable for 60 s.
+//
+// lost-call applies to every attempt that a surviving lighthouse has held for an identity with one device. If it has not
+// been shown when the faults end, the run wakes that device.
 //
 // # Failover
 //

@@ -46,8 +46,8 @@ type run struct {
 	counts  map[string]int
 	// isOver is set when the faults end. Scheduled actions and recoveries then do nothing.
 	isOver bool
-	// interruptedCalls holds the calls during which a party had no route for a minute.
-	interruptedCalls map[*simnet.Call]bool
+	// interruptionTimes holds the last time at which a party of each call had had no route for a minute.
+	interruptionTimes map[*simnet.Call]time.Duration
 	// silencedCalls holds the calls that no user hangs up, so that they outlast a silence.
 	silencedCalls []*simnet.Call
 	// staleReplicas holds the lighthouses that have not joined their group since they got their disk.
@@ -65,7 +65,7 @@ func (s *Scenario) Run(trace io.Writer) (result Result) {
 	network := simnet.New(simnet.Config{Seed: s.Seed, Shape: s.Shape, HandleEpoch: s.HandleEpoch, DistributesUpdates: s.DistributesUpdates,
 		HasArbitraryBootClocks: s.Seed%2 == 1, Trace: trace, MaxTrafficSize: maxTrafficSize})
 	r := &run{
-		Scenario: s, network: network, counts: map[string]int{}, interruptedCalls: map[*simnet.Call]bool{},
+		Scenario: s, network: network, counts: map[string]int{}, interruptionTimes: map[*simnet.Call]time.Duration{},
 		staleReplicas: map[*simnet.Router]bool{}, backups: map[*simnet.Router][]simnet.Disk{}, drained: map[*simnet.Router]bool{},
 	}
 	defer func() {
@@ -77,6 +77,7 @@ func (s *Scenario) Run(trace io.Writer) (result Result) {
 	network.Logf(nil, "scenario %+v", s.Parameters)
 	network.Conditions = s.Conditions
 	oracle.Attach(network)
+	held := attachHeldCalls(network)
 	for _, replica := range network.GetLevel(topology.Lighthouse) {
 		r.markStale(replica)
 	}
@@ -98,6 +99,7 @@ func (s *Scenario) Run(trace io.Writer) (result Result) {
 			router.Restart()
 		}
 	}
+	r.checkHeldCalls(held)
 	r.finishMoves()
 	r.waitForKeyExpiry()
 	network.Finish()
@@ -108,13 +110,14 @@ func (s *Scenario) Run(trace io.Writer) (result Result) {
 }
 
 // isOutsideAssumptions reports whether violation rests on an assumption that the scenario breaks: the checker expects
-// that no phone is unreachable for a minute. Every call must still end once the faults have.
+// that no phone is unreachable for a minute. Its limit then counts from the end of that outage.
 func (r *run) isOutsideAssumptions(violation simnet.Violation) bool {
 	if violation.Rule != checker.RuleLostHangup.Name {
 		return false
 	}
 	return slices.ContainsFunc(r.network.Calls, func(c *simnet.Call) bool {
-		return r.interruptedCalls[c] && strings.Contains(violation.Detail, fmt.Sprintf(`"call":%d,`, c.Number))
+		interruptionTime, wasInterrupted := r.interruptionTimes[c]
+		return wasInterrupted && violation.Time <= interruptionTime+timing.HangupTimeout && strings.Contains(violation.Detail, fmt.Sprintf(`"call":%d,`, c.Number))
 	})
 }
 
@@ -138,8 +141,9 @@ func (r *run) measureOutages(outages map[*simnet.Phone]time.Duration) {
 			continue
 		}
 		for _, c := range r.network.Calls {
-			isParty := c.Caller == p || slices.Contains(c.Rings, p)
-			r.interruptedCalls[c] = r.interruptedCalls[c] || isParty && !c.HasEnded()
+			if isParty := c.Caller == p || slices.Contains(c.Rings, p); isParty && !c.HasEnded() {
+				r.interruptionTimes[c] = r.network.GetTime() + time.Second // The outage may last until the next sample.
+			}
 		}
 	}
 	r.network.Schedule(time.Second, func() { r.measureOutages(outages) })

@@ -99,6 +99,11 @@ var partMutants = []mutant{
 	},
 	{"unfenced-hint", insert("lighthouse", "deliverToBinding", "binding.Presence = registry.PresenceAwake"), []string{oracle.RuleLiveInvite}},
 	{"held-release", insert("lighthouse", "wakeCallee", "return"), []string{simnet.RuleNoRecovery}},
+	{"stale-invite", insert("phone", "handleInviteFragment", "delivery.IsStale = false"), []string{checker.RuleLateRing.Name}},
+	{
+		"held-retention", insert("lighthouse", "releaseInvite", "defer l.heldInvites.remove(invite)"),
+		[]string{checker.RuleLostCall.Name},
+	},
 	{"killed-push", insert("lighthouse", "wakeCallee", "if binding.Presence == registry.PresenceAwake { return }"), []string{simnet.RuleNoRecovery}},
 	{"missed-call", insert("phone", "scheduleMissedCall", "return"), []string{simnet.RuleNoRecovery}},
 	{"missed-takeover", insert("phone", "mayPrecedeTakeover", "return false"), []string{checker.RuleRungAndMissed.Name}},
