@@ -1,8 +1,8 @@
-# Open: answer waits for evicted attempt
+# `Answer` waited for an attempt that its caller had evicted
 
 - **Found by** an independent tester of client records (a model).
-- **Trigger.** A callee answers in an outage, and the caller places many more calls.
-- **Symptom.** `Answer` keeps waiting.
-- **Cause, by reading.** The caller evicts the attempt.
-- **Fix.** None yet.
-- **Test.** None yet.
+- **Symptom.** A callee answered during its own outage. The caller timed out and placed 70 more calls. `Answer` still waited 75 s after the outage.
+- **Cause.** The caller kept the keys of 64 attempts that had timed out, and without them it could not respond. A callee that has answered has no deadline.
+- **Fix.** A phone evicts no outgoing call with an unconfirmed end for 15 minutes, whether it timed out, was cancelled or was hung up.
+- **Cost.** Only the lighthouses' quota of 24 invites a second bounds those entries, at 21,600. A gateway scans them at each step.
+- **Test.** `TestLaterAttemptsDoNotEvictATimedOutAttemptThatWasAnswered`.

@@ -1,13 +1,19 @@
 # An interrupted wake or a rolling restart lost the missed call
 
 - **Found by** an independent tester of the SDK (a model).
-- **Symptom.** `Close` or a network change during a wake, or a restart of each lighthouse before it, left neither a ring nor a missed call.
+- **Symptom.** `Close` or a network change during a wake, a `Suspend` before a late invite, or a restart of each lighthouse before the
+  wake left neither a ring nor a missed call.
 - **Cause.** A held invite was sent once and erased. A restarted member got no copy, and a release needed a spine link older than the invite.
-- **Fix.** Invites stay until they expire, are released twice for each version, and are copied to a member that reconnects. An older link's round
-  trip confirms the age for a newer link. `Close` queues the pending missed calls, and `mist phone` and the mobile bindings read that queue to its end.
-- **Cost.** One more frame for each wake, and an estimated 25 MiB for each member at the design load, within the unchanged bound of 32 MiB. A lighthouse
-  now shows for the whole 2 minutes that a sleeping identity was called. An invite holds no route.
-- **Failed attempt.** Any older link that was still open counted as that confirmation. The link to a dead neighbor stays open after a stop of the
-  clock, and 2 of 1,500 explorer seeds found an age that was too low.
-- **Limit.** A phone that suspends between a lost release and the second one sees the call only if it wakes again within the hold time.
-- **Test.** `TestInterruptedWakeShowsTheMissedCall`, `TestHeldInviteSurvivesARollingRestart`, `TestExitReportsQueuedMissedCalls`.
+- **Fix.**
+  - An invite stays until its callee's verdict or its expiry. The leader releases it at each new version, and every member does 4.5 s later.
+  - A member that reconnects gets a copy. Round trips to a majority of the neighbors confirm its age for a newer link.
+  - A suspension lists the invites that the phone has received. A lighthouse that holds another sends it again, and does not confirm.
+  - `Close` queues the pending missed calls, and `mist phone` and the mobile bindings read that queue to its end.
+- **Cost.** Three more frames for a wake that shows a missed call, or of a phone of 569f4cb. A suspension has 66 more bytes, and waits for as
+  long as a held invite is lost. A lighthouse shows for the whole 2 minutes that a sleeping identity has missed a call. An invite holds no route.
+- **Memory.** The bound of 32 MiB counted 640 bytes for each invite's structures. A test measured 1,120, so it now counts 1,280.
+- **Failed attempts.** Any older link that was still open confirmed the age, but the link to a dead neighbor stays open after a stop of the clock.
+  Then one older link's round trip did, but that neighbor may have stopped too. The explorer found both.
+- **Limits.** The lighthouses lose an invite if all that hold it restart at once, or cannot confirm their clocks. A move of slots does not carry it.
+- **Tests.** `TestInterruptedWakeShowsTheMissedCall`, `TestSuspensionWaitsForAHeldInviteThatWasLost`, `TestHeldInviteSurvivesARollingRestart`,
+  `TestFollowerReleasesAnInviteThatTheLeaderLacks`, `TestExitReportsQueuedMissedCalls`, `TestHeapOfShortInvitesStaysWithinTheBound`.

@@ -7,9 +7,9 @@ lighthouse's disk, against 1 of 28 roams. Three minutes later, memory marked 25 
 requests and of recent usage listed the latest registrations.
 
 **Fix.** A phone draws its spine group anew after every commit. Both tables are an `erasable.Map`, and an empty table of token uploads is
-discarded. Afterwards 8 of 94 phones and 4 of 26 roams kept one of 8 groups, and the shares of marked identities did not differ.
+discarded. So are the tables of held invites, which kept the identities of sleeping callees. Afterwards 8 of 94 phones and 4 of 26 roams kept one of 8 groups, and the shares of marked identities did not differ.
 
 **Cost.** Any registration, like a roam before, can draw a spine group that has just failed.
 
 **Tests.** `TestReplacementOfAPortalDrawsItsSpineGroupLikeARoam`, `TestNoGoMapHoldsRecentlyRegisteredIdentities`,
-`TestMapHoldsExactlyTheEntriesOfAGoMap`.
+`TestNoGoMapHoldsTheKeysOfExpiredInvites`, `TestMapHoldsExactlyTheEntriesOfAGoMap`.

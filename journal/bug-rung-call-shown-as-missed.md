@@ -3,5 +3,10 @@
 - **Found by** an independent tester of histories (a model).
 - **Symptom.** Ring, log out, restart: the call appeared in `MissedCalls`.
 - **Cause.** A phone with a push token kept its call IDs only in the record for its wake, which a logout discards.
-- **Fix.** Every phone saves them in the separate record. The explorer no longer omits `missed` events after a plain reboot.
-- **Test.** `TestCallThatRangBeforeALogoutIsNotMissedAfterARestart`.
+- **Fix.** Every phone saves them in the separate record. The explorer omits a `missed` event only if a restored backup or a second process lacks that ring.
+- **Restored backups.** Invites that stay for 2 minutes would reach a restored profile again. A phone with a push token therefore marks its ring or
+  refusal for its own lighthouses, which erase the invite. That costs 2 bytes, and one notice to each other member.
+- **Open.** If all of the ring's responses are lost as well, the restored phone shows the call as missed. Its storage and every router then have the
+  same state as after a kill just before the invite's arrival, when the call must be shown. No fix can serve both.
+- **Tests.** `TestCallThatRangBeforeALogoutIsNotMissedAfterARestart`, `TestRestoredBackupDoesNotShowACallThatRangAsMissed`, and
+  `TestRestoredBackupDoesNotShowAnUnconfirmedRingAsMissed`, which is expected to fail.

@@ -60,8 +60,8 @@ func (l *Lighthouse) sendCopyBatch(now clock.Time, member topology.RouterID, bac
 		return
 	}
 	for size := 0; size < copyBatchSize && len(backlog.attempts) > 0; backlog.attempts = backlog.attempts[1:] {
-		invite := l.heldInvites.byAttempt[backlog.attempts[0]]
-		isConfirmed := invite != nil && l.confirmAge(invite) >= backlog.linkStartTime
+		invite := l.heldInvites.byAttempt.Get(backlog.attempts[0])
+		isConfirmed := invite != nil && l.confirmAge(now, invite) >= backlog.linkStartTime
 		if invite != nil && !isConfirmed && now.Sub(backlog.linkStartTime) < timing.LinkCloseTimeout {
 			return // The older links need a round trip to confirm the clock.
 		}

@@ -5,6 +5,7 @@ import (
 	"container/list"
 	"slices"
 
+	"github.com/vanterra/mist/internal/core/erasable"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
@@ -15,13 +16,12 @@ import (
 const (
 	// maxHeldFragments is the number that a caller sends before any response. It covers a description of 6 KiB.
 	maxHeldFragments = 8
-	// maxHeldPerCallee keeps the callers of one phone from evicting the invites of others.
-	maxHeldPerCallee = 16
+	maxHeldPerCallee = signaling.MaxHeldInvites
 	// maxHeldSize bounds the memory of heldInvites. At the design load a member holds 200 new attempts a
-	// second, most of them whole for 6 s. Their first fragments then take about 25 MiB until they expire, and are evicted first.
+	// second, most of them for 2 s. The first fragment of one without a verdict stays until it expires, and is evicted first.
 	maxHeldSize = 32 << 20
-	// heldInviteOverhead approximates the memory of a heldInvite without its fragments.
-	heldInviteOverhead = 640
+	// heldInviteOverhead covers the memory of a heldInvite and its table slots, without its fragments.
+	heldInviteOverhead = 1280
 )
 
 // heldInvite is the part of an attempt that has arrived for a phone which a push is waking.
@@ -39,6 +39,11 @@ type heldInvite struct {
 	element    *list.Element
 }
 
+// hasPrefix reports whether the invite has its first fragment, and that is of a call with prefix.
+func (i *heldInvite) hasPrefix(prefix signaling.CallPrefix) bool {
+	return i.fragments[0] != nil && signaling.GetCallPrefix(i.fragments[0]) == prefix
+}
+
 type dueInvite struct {
 	attempt  push.AttemptID
 	dueCount uint32
@@ -46,24 +51,23 @@ type dueInvite struct {
 	repeatTime clock.Time
 }
 
-// heldInvites keeps invites until they expire, because no lighthouse learns whether a phone has shown one.
+// heldInvites keeps each invite until it expires, or until its callee sends a verdict. A missed call has none.
 // It holds no session description that it can read.
 type heldInvites struct {
-	byAttempt map[push.AttemptID]*heldInvite
+	byAttempt erasable.Map[push.AttemptID, *heldInvite]
 	// byCallee, order and releasedOrder list the oldest invite first. Each invite is in one of the last two.
-	byCallee             map[identity.ID][]*heldInvite
+	byCallee             erasable.Map[identity.ID, []*heldInvite]
 	order, releasedOrder list.List
 	size                 int
 	due                  []dueInvite
 	// sentCount is the length of the prefix of due that this member has released once.
 	sentCount int
 	// backlogs is indexed like Lighthouse.otherMembers.
-	backlogs []copyBacklog
+	backlogs   []copyBacklog
+	continuity clockContinuity
 }
 
-func newHeldInvites() *heldInvites {
-	return &heldInvites{byAttempt: map[push.AttemptID]*heldInvite{}, byCallee: map[identity.ID][]*heldInvite{}}
-}
+func newHeldInvites() *heldInvites { return new(heldInvites) }
 
 // addFragment copies body if that is a fragment of an invite, and reports whether it was missing.
 func (h *heldInvites) addFragment(now clock.Time, header *recentDelivery, body []byte) (isNew bool) {
@@ -72,9 +76,9 @@ func (h *heldInvites) addFragment(now clock.Time, header *recentDelivery, body [
 		return false
 	}
 	attempt := header.attempt
-	invite := h.byAttempt[attempt]
+	invite := h.byAttempt.Get(attempt)
 	if invite == nil {
-		if others := h.byCallee[header.recipient]; len(others) == maxHeldPerCallee {
+		if others := h.byCallee.Get(header.recipient); len(others) == maxHeldPerCallee {
 			h.remove(others[max(0, slices.IndexFunc(others, func(other *heldInvite) bool { return other.isReleased }))])
 		}
 		invite = &heldInvite{header: *header, expiryTime: now.Add(timing.InviteHoldTime)}
@@ -83,7 +87,8 @@ func (h *heldInvites) addFragment(now clock.Time, header *recentDelivery, body [
 		}
 		h.insertInOrder(invite)
 		h.size += heldInviteOverhead
-		h.byAttempt[attempt], h.byCallee[header.recipient] = invite, append(h.byCallee[header.recipient], invite)
+		h.byAttempt.Set(attempt, invite)
+		h.byCallee.Set(header.recipient, append(h.byCallee.Get(header.recipient), invite))
 	}
 	if index == 0 && header.deadline >= invite.header.deadline {
 		invite.header = *header
@@ -128,7 +133,7 @@ func (h *heldInvites) markReleased(invite *heldInvite) {
 }
 
 func (h *heldInvites) cancel(attempt push.AttemptID) {
-	if invite := h.byAttempt[attempt]; invite != nil {
+	if invite := h.byAttempt.Get(attempt); invite != nil {
 		invite.isCancelled = true
 		h.eraseFragments(invite.fragments[1:])
 	}
@@ -144,11 +149,12 @@ func (h *heldInvites) eraseFragments(fragments [][]byte) {
 
 func (h *heldInvites) remove(invite *heldInvite) {
 	callee := invite.header.recipient
-	h.byCallee[callee] = slices.DeleteFunc(h.byCallee[callee], func(other *heldInvite) bool { return other == invite })
-	if len(h.byCallee[callee]) == 0 {
-		delete(h.byCallee, callee)
+	if others := slices.DeleteFunc(h.byCallee.Get(callee), func(other *heldInvite) bool { return other == invite }); len(others) > 0 {
+		h.byCallee.Set(callee, others)
+	} else {
+		h.byCallee.Delete(callee)
 	}
-	delete(h.byAttempt, invite.header.attempt)
+	h.byAttempt.Delete(invite.header.attempt)
 	h.getList(invite).Remove(invite.element)
 	h.eraseFragments(invite.fragments[:])
 	h.size -= heldInviteOverhead
@@ -173,7 +179,7 @@ func (h *heldInvites) removeExpiredFrom(now clock.Time, order *list.List) clock.
 
 // noteRegistration must be called for each new version of a binding.
 func (h *heldInvites) noteRegistration(id *identity.ID) {
-	for _, invite := range h.byCallee[*id] {
+	for _, invite := range h.byCallee.Get(*id) {
 		h.markDue(invite)
 	}
 }
@@ -188,7 +194,7 @@ func (h *heldInvites) markDue(invite *heldInvite) {
 
 // findDue returns nil if the invite of due is gone, or has become due again.
 func (h *heldInvites) findDue(due dueInvite) *heldInvite {
-	if invite := h.byAttempt[due.attempt]; invite != nil && invite.dueCount == due.dueCount {
+	if invite := h.byAttempt.Get(due.attempt); invite != nil && invite.dueCount == due.dueCount {
 		return invite
 	}
 	return nil

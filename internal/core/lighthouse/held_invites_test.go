@@ -1,6 +1,8 @@
 package lighthouse
 
 import (
+	"reflect"
+	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -29,8 +31,8 @@ func TestHeldInvitesAreBoundedAndExpire(t *testing.T) {
 	for number := 1; number < 10_000; number++ {
 		holdLargestInvite(h, number, 1)
 	}
-	require.Len(t, h.byAttempt, maxHeldPerCallee+1)
-	require.Contains(t, h.byAttempt, other, "the callers of one phone must not evict another's invite")
+	require.Equal(t, maxHeldPerCallee+1, h.byAttempt.Len())
+	require.NotNil(t, h.byAttempt.Get(other), "the callers of one phone must not evict another's invite")
 
 	for number := 10_000; number < 20_000; number++ {
 		holdLargestInvite(h, number, number)
@@ -39,7 +41,31 @@ func TestHeldInvitesAreBoundedAndExpire(t *testing.T) {
 	require.LessOrEqual(t, h.size, maxHeldSize)
 
 	require.Equal(t, clock.Never, h.removeExpired(clock.Time(1).Add(timing.InviteHoldTime)))
-	require.Zero(t, h.size+len(h.byAttempt)+len(h.byCallee))
+	require.Zero(t, h.size+h.byAttempt.Len()+h.byCallee.Len())
+}
+
+// A Go map keeps a deleted key that has no pointer.
+func TestNoGoMapHoldsTheKeysOfExpiredInvites(t *testing.T) {
+	for _, field := range reflect.VisibleFields(reflect.TypeFor[heldInvites]()) {
+		require.NotEqual(t, reflect.Map, field.Type.Kind(), "heldInvites.%s must be an erasable.Map", field.Name)
+	}
+}
+
+func TestHeapOfShortInvitesStaysWithinTheBound(t *testing.T) {
+	readHeapSize := func() int {
+		var statistics runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&statistics)
+		return int(statistics.HeapAlloc)
+	}
+	initialSize, h := readHeapSize(), newHeldInvites()
+	for number := range 60_000 {
+		key := [2]byte{byte(number), byte(number >> 8)}
+		header := recentDelivery{attempt: push.AttemptID{key[0], key[1], 1}, recipient: identity.ID{key[0], key[1]}}
+		h.addFragment(1, &header, signaling.PadBody([]byte{1, 18: 1, 319: 0}))
+	}
+	require.LessOrEqual(t, readHeapSize()-initialSize, maxHeldSize)
+	require.Less(t, h.byAttempt.Len(), 60_000)
 }
 
 func TestCancelErasesAllButTheFirstFragment(t *testing.T) {

@@ -77,14 +77,14 @@ func (l *Lighthouse) handleInviteCopy(now clock.Time, frame *node.Frame) bool {
 	header := &message.header
 	header.sendTime, header.deadline, header.confirmationTime = now, frame.Deadline, l.Network.GetConfirmationTime()
 	h, isCancelled := l.heldInvites, header.delivery.IsCancelled
-	if own := h.byAttempt[header.attempt]; own != nil && header.delivery.IsStale && l.confirmAge(own) >= l.Network.GetPeer(frame.From.ID).StartTime {
+	if own := h.byAttempt.Get(header.attempt); own != nil && header.delivery.IsStale && l.confirmAge(now, own) >= l.Network.GetPeer(frame.From.ID).StartTime {
 		*header = own.header
 	}
 	isNew := h.addFragment(now, header, message.body)
 	if isCancelled {
 		h.cancel(header.attempt)
 	}
-	invite := h.byAttempt[header.attempt]
+	invite := h.byAttempt.Get(header.attempt)
 	if invite != nil && message.isReleased {
 		h.markReleased(invite)
 	}

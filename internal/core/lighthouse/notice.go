@@ -27,7 +27,12 @@ type notice struct {
 	version uint64         // noticeSuspended
 	tokenID push.TokenID   // noticeTokenGone
 	attempt push.AttemptID // noticePushed, noticeCancelled
+	// hasVerdict is set if the callee has ended the wait, and not the caller. An older member ignores it.
+	hasVerdict bool // noticeCancelled
 }
+
+// optionVerdict is the optional field, without a value, that encodes notice.hasVerdict.
+const optionVerdict = codec.OptionBit | 0x20
 
 func (n *notice) transcode(c *codec.Codec) {
 	codec.Uint8(c, &n.kind)
@@ -46,12 +51,17 @@ func (n *notice) transcode(c *codec.Codec) {
 }
 
 func (n *notice) parse(source []byte) bool {
+	n.hasVerdict = codec.HasOption(source, optionVerdict)
 	return codec.Parse(codec.SkipOptions(source), func(c *codec.Codec) { n.transcode(c) })
 }
 
 // broadcastNotice applies message at every member, this one included.
 func (l *Lighthouse) broadcastNotice(now clock.Time, message *notice) {
-	encoded := codec.Append(l.buffers.output[:0], func(c *codec.Codec) { message.transcode(c) })
+	encoded := l.buffers.output[:0]
+	if message.hasVerdict {
+		encoded = append(encoded, optionVerdict, 0)
+	}
+	encoded = codec.Append(encoded, func(c *codec.Codec) { message.transcode(c) })
 	l.replica.Broadcast(now, encoded)
 	l.applyNotice(now, message)
 }
@@ -72,6 +82,9 @@ func (l *Lighthouse) applyNotice(now clock.Time, message *notice) {
 	case noticePushed:
 		l.pushes.complete(now, message.attempt)
 	case noticeCancelled:
+		if invite := l.heldInvites.byAttempt.Get(message.attempt); invite != nil && message.hasVerdict {
+			l.heldInvites.remove(invite)
+		}
 		l.heldInvites.cancel(message.attempt)
 	case noticeTokenGone:
 		l.replica.MarkTokenGone(&message.phone, message.tokenID)

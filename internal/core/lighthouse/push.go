@@ -123,7 +123,7 @@ func (l *Lighthouse) advancePushes(now clock.Time) clock.Time {
 func (l *Lighthouse) requestPush(now clock.Time, p *pendingPush) bool {
 	binding, _ := l.replica.Lookup(&p.callee)
 	token := binding.PushToken.GetStatus()
-	if l.heldInvites.byAttempt[p.attempt] == nil || token.ID == 0 || token.IsGone {
+	if l.heldInvites.byAttempt.Get(p.attempt) == nil || token.ID == 0 || token.IsGone {
 		return false
 	}
 	if l.view.Push == nil || len(l.view.Push.Gateways) == 0 || l.pushes.send == nil {

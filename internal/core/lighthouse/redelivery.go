@@ -119,7 +119,7 @@ func (l *Lighthouse) redeliver(now clock.Time) clock.Time {
 		binding, _ := l.replica.Lookup(&entry.recipient)
 		// A device that suspends may renew its tenure. In any other new tenure the age rule refuses the invite.
 		isSameHolder := binding.Tenure == entry.delivery.Tenure || entry.device != 0 && entry.device == binding.Device
-		if !isSameHolder || binding.Version <= entry.delivery.Version || l.heldInvites.byAttempt[entry.attempt] != nil {
+		if !isSameHolder || binding.Version <= entry.delivery.Version || l.heldInvites.byAttempt.Get(entry.attempt) != nil {
 			continue
 		}
 		if entry.delivery.Kind == signaling.KindInvite {

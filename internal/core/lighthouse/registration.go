@@ -177,7 +177,7 @@ func (l *Lighthouse) submitRegistration(now clock.Time, origin *origin, member *
 	if registration.Takeover && origin.isStandby {
 		return true // A logout relies on a takeover's deadline, and no link has checked that since it was kept.
 	}
-	if l.heldInvites.byCallee[member.identity] != nil {
+	if l.heldInvites.byCallee.Get(member.identity) != nil {
 		l.shareRequest(now, origin)
 	}
 	if registration.Takeover {

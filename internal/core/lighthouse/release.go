@@ -1,16 +1,22 @@
 package lighthouse
 
 import (
+	"slices"
+
 	"github.com/vanterra/mist/internal/core/lighthouse/registry"
 	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/identity"
+	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // releaseInvites sends the held invites of the phones that have registered down their new bindings, at once and again
-// after timing.ReleaseRepeatDelay. Only the leader does, which learns of a commit first. A follower keeps them due in
+// after timing.ReleaseRepeatDelay. Only the leader does the first, since it learns of a commit first. A follower keeps them due in
 // case it leads next. It returns when it must run again.
 func (l *Lighthouse) releaseInvites(now clock.Time) clock.Time {
+	l.advanceClockContinuity(now)
 	h := l.heldInvites
 	next := min(h.removeExpired(now), l.advanceCopyBacklogs(now))
 	for index := len(h.due) - 1; index >= 0 && h.due[index].repeatTime == 0; index-- {
@@ -32,23 +38,22 @@ func (l *Lighthouse) releaseInvites(now clock.Time) clock.Time {
 		case !hasLease:
 			return next
 		default:
-			l.finishDueInvite(now, invite, mayRelease)
+			l.finishDueInvite(now, invite)
 		}
 		h.due[0], h.due, h.sentCount = dueInvite{}, h.due[1:], max(h.sentCount-1, 0)
 	}
 	return next
 }
 
-// finishDueInvite repeats the release, whose frame a failed router may have lost.
-func (l *Lighthouse) finishDueInvite(now clock.Time, invite *heldInvite, mayRelease bool) {
+// finishDueInvite repeats the release, whose frame a failed router may have lost. Every member does, because the leader
+// may lack the invite. A verdict has normally removed it by then.
+func (l *Lighthouse) finishDueInvite(now clock.Time, invite *heldInvite) {
 	invite.dueCount = 0
 	// An invite that the phone has not answered before its suspension waits whole for the next wake.
 	if binding, _ := l.replica.Lookup(&invite.header.recipient); binding.Presence != registry.PresenceSuspended || binding.Version > invite.header.delivery.Version {
 		l.heldInvites.markReleased(invite)
 	}
-	if mayRelease {
-		l.releaseInvite(now, invite)
-	}
+	l.releaseInvite(now, invite)
 }
 
 // postponeDeadline returns the header of an invite that is sent at now.
@@ -63,50 +68,73 @@ func (i *heldInvite) postponeDeadline(now clock.Time) recentDelivery {
 	return header
 }
 
-// confirmAge advances and returns the invite's confirmationTime, until which links have shown that the clock has not
-// stood still since its arrival. A stop would make its age too low, so only a link that started by then may carry it.
-func (l *Lighthouse) confirmAge(invite *heldInvite) clock.Time {
-	confirmed := &invite.header.confirmationTime
-	for index := range l.view.Neighbors {
-		if peer := l.Network.GetPeer(l.view.Neighbors[index].ID); peer.Connected && peer.StartTime <= *confirmed {
-			*confirmed = max(*confirmed, peer.ConfirmationTime)
+// resendLostInvites sends the invites that the phone's registration has released and that are not among received, and
+// reports whether there are any. Their attempts get no second push, so the phone must not suspend without them.
+func (l *Lighthouse) resendLostInvites(now clock.Time, id *identity.ID, binding *registry.Binding, received []signaling.CallPrefix) (hasLostInvite bool) {
+	for _, invite := range l.heldInvites.byCallee.Get(*id) {
+		if invite.fragments[0] == nil || invite.header.delivery.Version >= binding.Version || slices.ContainsFunc(received, invite.hasPrefix) {
+			continue
+		}
+		header, isReleasable := l.prepareRelease(now, invite)
+		isOlderLink := func(spine topology.RouterID) bool {
+			return l.Network.GetPeer(spine).StartTime <= header.confirmationTime
+		}
+		if _, hasLink := l.findSpine(binding.Route.SpineGroup, isOlderLink); !isReleasable || !hasLink {
+			continue
+		}
+		hasLostInvite = true
+		if l.replica.HasLease(now) {
+			l.sendHeldFragments(now, &header, invite.fragments[:1], wire.FlagRetransmission)
 		}
 	}
-	return *confirmed
+	return hasLostInvite
 }
 
-// releaseInvite is a new forward, so it needs the lease and delays the next fence.
-//
-// A recent transmission keeps its deadline, and rings like any frame that was delayed. An older one is stale: the
-// phone rings only after the caller has answered an age query.
-func (l *Lighthouse) releaseInvite(now clock.Time, invite *heldInvite) {
-	l.confirmAge(invite)
-	header := invite.postponeDeadline(now)
+// prepareRelease returns the stale header of an invite that is sent at now, and whether the binding permits that.
+func (l *Lighthouse) prepareRelease(now clock.Time, invite *heldInvite) (header recentDelivery, isReleasable bool) {
+	l.confirmAge(now, invite)
+	header = invite.postponeDeadline(now)
 	binding, _ := l.replica.Lookup(&header.recipient)
 	// A phone may have forgotten that an older attempt has rung, and would report it as missed.
-	if binding.Device != header.device || binding.Presence == registry.PresenceSuspended || l.isRevoked(&header.recipient) ||
-		header.delivery.Age > timing.InviteHoldTime {
+	return header, binding.Device == header.device && binding.Presence != registry.PresenceSuspended && binding.Route.SpineGroup != 0 &&
+		!l.isRevoked(&header.recipient) && header.delivery.Age <= timing.InviteHoldTime
+}
+
+// releaseInvite lets a recent transmission keep its deadline, so that it rings like any frame that was delayed. An older
+// one is stale: the phone rings only after the caller has answered an age query.
+func (l *Lighthouse) releaseInvite(now clock.Time, invite *heldInvite) {
+	header, isReleasable := l.prepareRelease(now, invite)
+	if !isReleasable {
 		return
 	}
-	binding, _ = l.replica.LookupForInvite(now, &header.recipient)
-	if binding.Route.SpineGroup == 0 {
-		return
-	}
-	if original := &invite.header; !original.delivery.IsStale && !invite.isCancelled && original.deadline.Sub(now) >= timing.MinReleaseLifetime {
-		header.deadline, header.delivery.IsStale = original.deadline, false
-	}
-	header.delivery.Version, header.delivery.Tenure = binding.Version, binding.Tenure
 	var flags wire.Flags
 	if invite.fragments[1] == nil && !invite.isReleased {
 		// Like the reply that it follows, it takes both portals. Copies of a longer invite would congest a thin link.
 		flags = wire.FlagRegistered
 	}
-	for _, fragment := range invite.fragments {
-		if fragment != nil {
-			l.sendLoggedDelivery(&binding.Route, &header, fragment, flags)
+	staleFragments, original := invite.fragments[:], &invite.header
+	if lifetime := original.deadline.Sub(now); !original.delivery.IsStale && !invite.isCancelled && lifetime >= timing.MinReleaseLifetime {
+		recent := header
+		recent.deadline, recent.delivery.IsStale = original.deadline, false
+		l.sendHeldFragments(now, &recent, invite.fragments[:], flags)
+		staleFragments = nil
+		if lifetime < timing.SafeReleaseLifetime {
+			staleFragments = invite.fragments[:1]
 		}
 	}
+	l.sendHeldFragments(now, &header, staleFragments, flags)
 	if !invite.isReleased {
 		l.Metrics.Events.Get("invite_released").Inc()
+	}
+}
+
+// sendHeldFragments is a new forward, so it needs the lease and delays the next fence.
+func (l *Lighthouse) sendHeldFragments(now clock.Time, header *recentDelivery, fragments [][]byte, flags wire.Flags) {
+	binding, _ := l.replica.LookupForInvite(now, &header.recipient)
+	header.delivery.Version, header.delivery.Tenure = binding.Version, binding.Tenure
+	for _, fragment := range fragments {
+		if fragment != nil && binding.Route.SpineGroup != 0 {
+			l.sendLoggedDelivery(&binding.Route, header, fragment, flags)
+		}
 	}
 }

@@ -57,13 +57,16 @@ func (l *Lighthouse) routeSubmission(now clock.Time, origin *origin, sender *con
 	case verdict == admission.Refuse:
 		l.refuseSubmission(now, origin, &submission, &binding, wire.ReasonOverload, "sender_quota")
 	case submission.Kind == signaling.KindSuspension:
-		l.handleSuspension(now, origin, &id, &binding, submission.Version)
+		l.handleSuspension(now, origin, &id, &binding, &submission)
 	case origin.class == node.ClassInvite && !l.hasRevocations:
 		l.refuseSubmission(now, origin, &submission, &binding, wire.ReasonOverload, "revocations_behind")
 	case origin.class == node.ClassInvite && !l.admitInvite(now, submission.CalleeGroup, submission.Tag):
 		l.refuseSubmission(now, origin, &submission, &binding, wire.ReasonOverload, "lighthouse_group_overload")
 	default:
 		l.forwardSubmission(now, origin, &submission, sender)
+		if submission.Kind == signaling.KindInCall && submission.IsVerdict {
+			l.eraseDecidedInvite(now, &id, signaling.GetCallPrefix(submission.Body))
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package lighthouse
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
 	"github.com/vanterra/mist/internal/core/lighthouse/registry"
 	"github.com/vanterra/mist/internal/protocol/clock"
@@ -41,22 +42,36 @@ func (l *Lighthouse) holdInvite(now clock.Time, binding *registry.Binding, heade
 		return
 	}
 	// The leader needs a recent deadline to release the invite without an age query.
-	previous := l.heldInvites.byAttempt[header.attempt]
+	previous := l.heldInvites.byAttempt.Get(header.attempt)
 	isLater := previous != nil && header.delivery.Age.Truncate(timing.AgeStep) > previous.header.delivery.Age
 	if l.heldInvites.addFragment(now, header, body) || isLater {
 		l.sendInviteCopies(&inviteCopy{header: *header, body: body})
 	}
-	if l.heldInvites.byAttempt[header.attempt] != nil && !l.pushes.start(now, header.attempt, &header.recipient, binding.Presence) {
+	if l.heldInvites.byAttempt.Get(header.attempt) != nil && !l.pushes.start(now, header.attempt, &header.recipient, binding.Presence) {
 		l.Metrics.CountDrop("pending_pushes_full")
+	}
+}
+
+// eraseDecidedInvite makes the group forget the invite to which callee has responded. A profile that is restored from a
+// backup would otherwise show it as missed.
+func (l *Lighthouse) eraseDecidedInvite(now clock.Time, callee *identity.ID, prefix signaling.CallPrefix) {
+	for _, invite := range slices.Clone(l.heldInvites.byCallee.Get(*callee)) { // The notice removes it from that slice.
+		if invite.hasPrefix(prefix) {
+			l.broadcastNotice(now, &notice{kind: noticeCancelled, attempt: invite.header.attempt, hasVerdict: true})
+		}
 	}
 }
 
 // handleSuspension tells the group that the phone of binding leaves the route of version, and tells the phone
 // which push token will wake it. It needs neither a commit nor a leader.
-func (l *Lighthouse) handleSuspension(now clock.Time, origin *origin, id *identity.ID, binding *registry.Binding, version uint64) {
+func (l *Lighthouse) handleSuspension(now clock.Time, origin *origin, id *identity.ID, binding *registry.Binding, submission *signaling.Submission) {
+	version := submission.Version
 	if binding.Version < version {
 		l.Metrics.CountDrop("replica_behind")
 		return
+	}
+	if binding.Version == version && submission.ReceivedInvites != nil && l.resendLostInvites(now, id, binding, submission.ReceivedInvites[:]) {
+		return // The phone repeats its suspension.
 	}
 	reply := signaling.Delivery{Kind: signaling.KindSuspension, Version: version, Token: binding.PushToken.GetStatus()}
 	l.broadcastNotice(now, &notice{kind: noticeSuspended, phone: *id, version: version})

@@ -208,8 +208,10 @@ func (t *callTable) respondToInvite(now clock.Time, partial *partialInvite) {
 		return
 	}
 	if g := &t.phone.registration; g.state == StateSuspending && (verdict == recordRinging || verdict == recordAgeQuery) {
-		// No record exists yet, so the phone may still ring. A suspension that has not been sent waits for a stale invite's caller.
-		if !partial.delivery.IsStale || g.pushState.transmissionCount > 0 {
+		// No record exists yet, so the phone may still ring.
+		if partial.delivery.IsStale {
+			g.postponeSuspension(now)
+		} else {
 			g.abandonSuspension(now)
 		}
 	}

@@ -27,7 +27,8 @@ type pushState struct {
 	upload *push.SealedToken
 	isGone bool
 	// renewsTenure is set from a Suspend that discards unconfirmed calls until its new tenure has committed.
-	renewsTenure bool
+	renewsTenure    bool
+	receivedInvites receivedInvites
 
 	// subscription and retransmitter belong to the latest Suspend.
 	subscription *push.Subscription

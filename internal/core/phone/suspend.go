@@ -72,7 +72,9 @@ func (g *registration) getSuspensionTimer() clock.Time {
 func (g *registration) advanceSuspension(now clock.Time) {
 	if now >= g.getSuspensionTimer() {
 		via := g.phone.visit.startTransmission(now, &g.pushState.retransmitter, g.binding.attachments, timing.InCallSchedule)
-		g.sendSubmission(now, via, &signaling.Submission{Kind: signaling.KindSuspension, Version: g.heldVersion})
+		received := &g.pushState.receivedInvites
+		received.selectTenure(g.tenure)
+		g.sendSubmission(now, via, &signaling.Submission{Kind: signaling.KindSuspension, Version: g.heldVersion, ReceivedInvites: &received.prefixes})
 	}
 }
 
@@ -96,6 +98,15 @@ func (g *registration) handleSuspensionReply(now clock.Time, reply *signaling.De
 		p.calls.flushMissedCalls(now)
 		p.emitEvent(Event{Kind: EventSuspended, Version: g.heldVersion, Data: p.encodeRecord(now, true)})
 		p.detach()
+	}
+}
+
+// postponeSuspension lets the caller of a stale invite reach the phone. If the suspension has been sent, that takes
+// another registration, after which it is sent again.
+func (g *registration) postponeSuspension(now clock.Time) {
+	if g.pushState.transmissionCount > 0 {
+		g.pushState.retransmitter = retransmitter{timer: now}
+		g.restartRequest(now)
 	}
 }
 

@@ -2,10 +2,12 @@ package phone
 
 import (
 	"bytes"
+	"math"
 	"slices"
 
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
+	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
 // maxSilentCalls bounds the calls with a silent peer that do not count toward Config.MaxCalls.
@@ -18,14 +20,15 @@ type retentionClass uint8
 const (
 	// retentionHarmless: the peer knows of the end, has a deadline of its own, or has never responded.
 	retentionHarmless retentionClass = iota
-	// retentionTimedOut: the attempt rang until its timeout, and the callee may have answered just then.
-	retentionTimedOut
-	// retentionUnconfirmed: the user ended the call, and the peer may still be answered or connected.
+	// retentionUnconfirmed: the peer may still be answered or connected.
 	retentionUnconfirmed
+	// retentionOutgoing is retentionUnconfirmed for a call that the user placed, until timing.UnconfirmedHangupLinger after
+	// its end. No peer can add one, and the lighthouses limit the rate of the user's invites, so none is evicted.
+	retentionOutgoing
 )
 
 // maxEndedCalls bounds the ended calls of each class, in addition to Config.MaxCalls.
-var maxEndedCalls = [...]int{retentionHarmless: 64, retentionTimedOut: 64, retentionUnconfirmed: 1024}
+var maxEndedCalls = [...]int{retentionHarmless: 64, retentionUnconfirmed: 1024, retentionOutgoing: math.MaxInt32}
 
 // callTable holds the calls of one incarnation.
 type callTable struct {
@@ -108,29 +111,27 @@ func (t *callTable) findActiveCall(id CallID, states ...callState) (*call, error
 }
 
 // getRetentionClass requires a call that has ended.
-func (c *call) getRetentionClass() retentionClass {
+func (c *call) getRetentionClass(now clock.Time) retentionClass {
 	switch {
-	case c.state == stateClosed || !c.session.isEstablished():
+	case c.state == stateClosed || !c.session.isEstablished() || !slices.Contains([]recordKind{recordHangup, recordCancel, recordTimeout}, c.finalKind):
 		return retentionHarmless
-	case c.finalKind == recordHangup || c.finalKind == recordCancel:
-		return retentionUnconfirmed
-	case c.finalKind == recordTimeout:
-		return retentionTimedOut
+	case c.side == SideCaller && now.Sub(c.endTime) <= timing.UnconfirmedHangupLinger:
+		return retentionOutgoing
 	default:
-		return retentionHarmless
+		return retentionUnconfirmed
 	}
 }
 
 // evictEndedCalls removes the oldest ended calls of each class that exceeds its limit.
-func (t *callTable) evictEndedCalls() {
+func (t *callTable) evictEndedCalls(now clock.Time) {
 	var counts [len(maxEndedCalls)]int
 	for index, c := range slices.Backward(t.entries) {
 		if c.isActive() {
 			continue
 		}
-		class := c.getRetentionClass()
+		class := c.getRetentionClass(now)
 		counts[class]++
-		if counts[class] >= maxEndedCalls[class]+int(t.phone.config.MaxCalls) {
+		if counts[class]-int(t.phone.config.MaxCalls) >= maxEndedCalls[class] {
 			t.entries = slices.Delete(t.entries, index, index+1)
 		}
 	}
@@ -138,7 +139,7 @@ func (t *callTable) evictEndedCalls() {
 
 func (t *callTable) insertCall(now clock.Time, c *call) {
 	t.removeExpiredCalls(now)
-	t.evictEndedCalls()
+	t.evictEndedCalls(now)
 	c.phone, c.lighthouseTag = t.phone, drawNonzero[uint32](t.phone.host.config.Random)
 	c.liveness = liveness{receiveTime: now, silenceTimer: clock.Never}
 	t.entries = append(t.entries, c)
@@ -196,6 +197,9 @@ func (t *callTable) handleBody(now clock.Time, via path, delivery *signaling.Del
 	}
 	switch b.form {
 	case formInvite, formWithheldInvite:
+		if g := &t.phone.registration; g.pushState != nil && b.fragment.index == 0 && delivery.Tenure == g.tenure {
+			g.pushState.receivedInvites.addInvite(delivery)
+		}
 		t.handleInviteFragment(now, via, delivery, &b)
 	case formCancel:
 		t.handleBlindCancel(now, via, b.id)

@@ -144,8 +144,11 @@ func (c *call) sendRecord(now clock.Time, via path, message *record) {
 	// The peer needs no new handle just after the invite or at the end, unless the one that it has may have failed.
 	isFirstAck := message.kind == recordAck && c.session.sendCounter == 0
 	omitsFrom := (isFirstAck || !c.isActive()) && c.session.noiseResponse == nil && !via.flags.Has(wire.FlagRetransmission)
+	isVerdict := false
 	switch message.kind {
-	case recordRinging, recordBusy, recordCrossed, recordRefuse, recordAgeQuery:
+	case recordRinging, recordBusy, recordCrossed, recordRefuse:
+		isVerdict = c.phone.registration.pushState != nil
+	case recordAgeQuery:
 	case recordFragmentAck:
 		via.flags |= wire.FlagBestEffort // The next one replaces it.
 	case recordHangup, recordHangupAck, recordProbe, recordProbeAck:
@@ -156,5 +159,7 @@ func (c *call) sendRecord(now clock.Time, via path, message *record) {
 		via.flags |= wire.FlagDeferrable
 	}
 	sealed := c.session.sealRecord(c.phone.host.outbound[1][:0], c.phone.host.outbound[0][:], c.id, message)
-	c.phone.registration.sendSubmission(now, via, &signaling.Submission{Kind: signaling.KindInCall, Tag: c.lighthouseTag, To: c.peerHandle, OmitsFrom: omitsFrom, Body: sealed})
+	c.phone.registration.sendSubmission(now, via, &signaling.Submission{
+		Kind: signaling.KindInCall, Tag: c.lighthouseTag, To: c.peerHandle, OmitsFrom: omitsFrom, IsVerdict: isVerdict, Body: sealed,
+	})
 }

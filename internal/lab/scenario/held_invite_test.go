@@ -9,8 +9,10 @@ import (
 
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/simnet"
+	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
 // startHeldAttempt returns an attempt whose invite waits for bob. He is suspended, and its push does not reach him.
@@ -81,6 +83,18 @@ func TestStaleInviteRingsIfItsCallerHasASlowLink(t *testing.T) {
 	}
 }
 
+func TestHeldInviteThatExpiresOnItsWayIsNotLost(t *testing.T) {
+	for delay := 6 * time.Second; delay < 14*time.Second; delay += 250 * time.Millisecond {
+		t.Run(delay.String(), func(t *testing.T) {
+			network, bob, call := startHeldAttempt(t, 64)
+			network.Delay(1200*time.Millisecond, simnet.AtHop(simnet.RelayToPortal), isInvite)
+			network.Run(delay)
+			bob.Wake()
+			require.True(t, network.RunUntil(call.HasRung, 3*time.Second))
+		})
+	}
+}
+
 func TestLateWakeOfAKilledPhoneShowsTheCallBeforeASecondKill(t *testing.T) {
 	network, alice, bob := startSubscribedPair(t)
 	bob.IgnoresPush = true
@@ -121,6 +135,94 @@ func TestInterruptedWakeShowsTheMissedCall(t *testing.T) {
 	}
 }
 
+// The attempt gets no second push, so the phone would otherwise sleep until the invite has expired.
+func TestSuspensionWaitsForAHeldInviteThatWasLost(t *testing.T) {
+	for name, test := range map[string]struct {
+		endAttempt    func(*simnet.Call)
+		expectedRings int
+	}{
+		"cancelled":       {func(call *simnet.Call) { require.NoError(t, call.Cancel()) }, 0},
+		"caller vanished": {func(call *simnet.Call) { call.Caller.PowerOff() }, 0},
+		"caller waits":    {func(*simnet.Call) {}, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			network, bob, call := startHeldAttempt(t, 64)
+			test.endAttempt(call)
+			network.Run(15 * time.Second)
+			releases := network.Drop(simnet.AtHop(simnet.LighthouseToSpine), isInvite)
+			bob.Wake()
+			network.WaitUntil(releases.HasMatched, bob.IsRegistered)
+			require.NoError(t, bob.StartSuspension())
+			network.Run(2 * timing.ReleaseRepeatDelay)
+			releases.Remove()
+			network.Run(15 * time.Second)
+			require.Len(t, call.Rings, test.expectedRings)
+			require.Len(t, call.Misses, 1-test.expectedRings)
+			require.Equal(t, test.expectedRings == 0, bob.IsSuspended())
+		})
+	}
+}
+
+func TestInvitesOfAnIgnoredCallerDoNotPreventASuspension(t *testing.T) {
+	network, alice, bob := startSubscribedPair(t)
+	bob.IgnoresPush, bob.ScreenCaller = true, func(phone.Caller) phone.Screening { return phone.ScreeningIgnore }
+	suspendPhone(t, network, bob)
+	placeCalls := func() {
+		for range 2 * signaling.MaxHeldInvites {
+			network.WaitUntil(startCall(t, alice, bob, simnet.CallOptions{Timeout: 200 * time.Millisecond}).HasOutcome)
+		}
+	}
+	placeCalls()
+	bob.Wake()
+	network.WaitUntil(bob.IsRegistered)
+	placeCalls()
+	require.NoError(t, bob.StartSuspension())
+	require.True(t, network.RunUntil(bob.IsSuspended, 3*time.Second))
+}
+
+// ringAndRestoreBackup rejects the call that wakes bob, and then restores his profile from before that call.
+func ringAndRestoreBackup(t *testing.T, losesResponses bool) *simnet.Call {
+	t.Helper()
+	network, alice, bob := startSubscribedPair(t)
+	suspendPhone(t, network, bob)
+	backup := bob.Record
+	if losesResponses {
+		dropResponses(network, bob)
+	}
+	call := alice.Call(bob)
+	network.WaitUntil(call.HasRung)
+	require.NoError(t, call.Reject())
+	network.Run(10 * time.Second)
+	bob.Record = backup
+	bob.Wake()
+	network.Run(30 * time.Second)
+	return call
+}
+
+func TestRestoredBackupDoesNotShowACallThatRangAsMissed(t *testing.T) {
+	require.Empty(t, ringAndRestoreBackup(t, false).Misses)
+}
+
+func TestRestoredBackupDoesNotShowAnUnconfirmedRingAsMissed(t *testing.T) {
+	knownissue.ExpectFailure(t, "shown as missed after its ring", func(t *testing.T) {
+		t.Helper()
+		require.Empty(t, ringAndRestoreBackup(t, true).Misses, "the call was shown as missed after its ring")
+	})
+}
+
+func TestFollowerReleasesAnInviteThatTheLeaderLacks(t *testing.T) {
+	network, alice, bob := startSubscribedPair(t)
+	bob.IgnoresPush = true
+	suspendPhone(t, network, bob)
+	leader := network.GetLeader(bob.Identity.Group)
+	network.Drop(isInvite, func(message *simnet.Message) bool { return message.To == &leader.Machine })
+	call := startCall(t, alice, bob, simnet.CallOptions{Timeout: 10 * time.Second})
+	network.WaitUntil(call.HasOutcome)
+	require.Equal(t, 1, bob.PushCount)
+	bob.Wake()
+	requireMissedOnce(t, network, call)
+}
+
 func TestHeldInviteSurvivesARollingRestart(t *testing.T) {
 	for _, level := range []topology.Level{topology.Lighthouse, topology.Spine} {
 		t.Run(level.String(), func(t *testing.T) {
@@ -148,6 +250,18 @@ func TestStoppedClockDoesNotLowerTheAgeOfACopiedInvite(t *testing.T) {
 	network.Run(20 * time.Second)
 	applyToAll(members[1:], (*simnet.Router).Restart)
 	members[0].Resume()
+	network.Run(5 * time.Second)
+	bob.Wake()
+	network.Run(15 * time.Second)
+	require.Empty(t, network.GetViolations())
+}
+
+func TestNeighborsThatStopTogetherDoNotConfirmTheAgeOfAHeldInvite(t *testing.T) {
+	network, bob, _ := startCancelledAttempt(t)
+	members := network.GetGroup(topology.Lighthouse, bob.Identity.Group)
+	applyToAll(members, (*simnet.Router).StopClock)
+	network.Run(20 * time.Second)
+	applyToAll(members, (*simnet.Router).Resume)
 	network.Run(5 * time.Second)
 	bob.Wake()
 	network.Run(15 * time.Second)

@@ -36,6 +36,25 @@ func TestHangupArrivesAsSoonAsALongRoamEnds(t *testing.T) {
 	require.True(t, network.RunUntil(call.HasEnded, time.Second))
 }
 
+func TestLaterAttemptsDoNotEvictATimedOutAttemptThatWasAnswered(t *testing.T) {
+	network, alice, bob := startPair(t)
+	carol := network.AddPhone("carol")
+	carol.MaxCalls = 2
+	network.Register(carol)
+	call := startCall(t, alice, bob, simnet.CallOptions{Timeout: time.Second})
+	network.WaitUntil(call.HasRingback)
+	outage := network.Isolate(bob)
+	require.NoError(t, call.Answer())
+	network.WaitUntil(call.HasOutcome)
+	for range 200 {
+		later := startCall(t, alice, carol, simnet.CallOptions{Timeout: 500 * time.Millisecond})
+		network.WaitUntil(later.HasRingback, later.HasEnded)
+	}
+	require.True(t, call.IsActive(phone.SideCallee))
+	outage.Heal()
+	require.True(t, network.RunUntil(call.HasEnded, 90*time.Second))
+}
+
 func TestLaterAttemptsDoNotEvictAnUnconfirmedEnd(t *testing.T) {
 	for _, target := range []stage{stageAnswered, stageConnected} {
 		for _, otherCallee := range []string{"is off", "rings"} {

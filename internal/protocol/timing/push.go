@@ -34,9 +34,10 @@ const (
 	// ReleaseRepeatDelay separates a wake from the second release of its invites. It exceeds ReadLease, so a member that
 	// then has a lease knows that the group has had a leader since the wake.
 	ReleaseRepeatDelay = CoreLifetime
-	// MinReleaseLifetime is the least remaining lifetime with which a held invite keeps its deadline. If it expires
-	// on a slower path, the second release replaces it.
-	MinReleaseLifetime = time.Second
+	// MinReleaseLifetime is the least remaining lifetime with which a held invite keeps its deadline. With less than
+	// SafeReleaseLifetime it may expire on its way, so a stale copy of its first fragment follows it.
+	MinReleaseLifetime  = time.Second
+	SafeReleaseLifetime = 2500 * time.Millisecond
 	// InviteCopyInterval separates the batches of held invites for a member that has reconnected.
 	InviteCopyInterval = 20 * time.Millisecond
 	// SavedCallTimeStep is the precision of a call's time in a phone's saved records.

@@ -69,8 +69,12 @@ type Submission struct {
 	To          handle.Peer      // KindInCall
 	// OmitsFrom is set if the recipient needs no fresh handle for the sender.
 	OmitsFrom bool // KindInCall
+	// IsVerdict marks a callee's ring or refusal, after which its lighthouses need not hold the invite.
+	IsVerdict bool // KindInCall
 	// Version is that of the binding whose route the phone leaves.
 	Version uint64 // KindSuspension
+	// ReceivedInvites lists the latest invites that have reached the phone, and then zeros. Older phones omit it.
+	ReceivedInvites *[MaxHeldInvites]CallPrefix // KindSuspension
 
 	// Body is the phone-phone layer, padded by PadBody.
 	Body []byte
@@ -96,14 +100,35 @@ func (s *Submission) transcode(c *codec.Codec) {
 	TranscodeBody(c, &s.Body)
 }
 
+// The optional fields that encode Submission.IsVerdict and Submission.ReceivedInvites.
+const (
+	optionVerdict = codec.OptionBit | 0x20 + iota
+	optionReceivedInvites
+)
+
 // Append appends the encoding to destination.
 func (s *Submission) Append(destination []byte) []byte {
+	if s.IsVerdict {
+		destination = codec.AppendOption(destination, optionVerdict, nil)
+	}
+	if s.ReceivedInvites != nil {
+		destination = append(destination, optionReceivedInvites, MaxHeldInvites*CallPrefixSize)
+		for _, prefix := range s.ReceivedInvites {
+			destination = append(destination, prefix[:]...)
+		}
+	}
 	return codec.Append(destination, func(c *codec.Codec) { s.transcode(c) })
 }
 
 // Parse overwrites s and reports whether source is well formed.
 func (s *Submission) Parse(source []byte) bool {
-	*s = Submission{}
+	*s = Submission{IsVerdict: codec.HasOption(source, optionVerdict)}
+	if value, _ := codec.FindOption(source, optionReceivedInvites); len(value) == MaxHeldInvites*CallPrefixSize {
+		s.ReceivedInvites = new([MaxHeldInvites]CallPrefix)
+		for index := range s.ReceivedInvites {
+			s.ReceivedInvites[index] = CallPrefix(value[index*CallPrefixSize:])
+		}
+	}
 	return codec.Parse(codec.SkipOptions(source), func(c *codec.Codec) { s.transcode(c) })
 }
 

@@ -15,3 +15,16 @@ func IsCancelBody(body []byte) bool { return body[0] == cancelForm }
 func GetFragmentIndex(body []byte) (index int, isFragment bool) {
 	return int(body[fragmentIndexOffset]), !IsCancelBody(body) && body[fragmentIndexOffset] < body[fragmentCountOffset]
 }
+
+// CallPrefixSize is the length of a CallPrefix.
+const CallPrefixSize = 4
+
+// CallPrefix is the start of a call's ID.
+type CallPrefix [CallPrefixSize]byte
+
+// GetCallPrefix returns the prefix in the body of a parsed KindInCall, or of a KindInvite that is no CANCEL.
+func GetCallPrefix(body []byte) CallPrefix { return CallPrefix(body[1:]) }
+
+// MaxHeldInvites is the most that a lighthouse holds for one callee, so that the callers of one phone cannot evict the
+// invites of others.
+const MaxHeldInvites = 16
