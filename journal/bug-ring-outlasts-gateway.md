@@ -9,6 +9,8 @@
   process. A stopping gateway leaves a call that has rung to the phone's `Close`. When a softphone registers or dials during an attempt, the gateway checks whether the offer's
   media port is still bound. If it cannot see that port, a registration from the same socket under another user name ends the attempt.
 - **Also.** If the softphone answered but the answer could not be sent, the caller heard the ring until the timeout. It now gets `unsupported_media`.
-- **Limit.** A softphone on another host that restarts with the same socket and contact, and accepts any OPTIONS, looks like one that still waits. Its attempt ends at the timeout of 60 s.
+- **Still open.** If the gateway cannot see the media port (another host, or no offer), a softphone that restarts with the same socket and contact and accepts any OPTIONS
+  sends the same messages as one that only changes its Call-ID. Its attempt ends at the timeout of 60 s. Ending it at once would cancel live attempts.
+  `TestAttemptEndsIfItsSoftphoneRestartsUnchanged` is expected to fail.
 - **Cost.** One more write of the state file per call, outside the call's goroutine. The file has a new optional field, which older versions ignore.
 - **Tests.** `TestInterruptedRingEndsOnBothSides`, `TestBaresipCrashes`.

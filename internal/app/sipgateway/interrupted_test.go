@@ -18,6 +18,7 @@ import (
 	"github.com/vanterra/mist/internal/lab/cluster"
 	"github.com/vanterra/mist/internal/lab/localphone"
 	"github.com/vanterra/mist/internal/testutil/clustertest"
+	"github.com/vanterra/mist/internal/testutil/knownissue"
 	"github.com/vanterra/mist/internal/testutil/localphonetest"
 )
 
@@ -140,6 +141,18 @@ func checkCallerRestartWithSameContact(t *testing.T, s *softphone, peer localpho
 	s.register()
 	s.expectResponse(487)
 	require.Equal(t, client.ReasonCancelled, waitForResult(t, call).Reason)
+}
+
+func TestAttemptEndsIfItsSoftphoneRestartsUnchanged(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, `no response has preceded`, func(t *testing.T) {
+		network := clustertest.Start(t, cluster.Options{})
+		s, peer := startUDPSoftphone(t, network), localphonetest.LogIn(t, network, "Peer", client.Options{})
+		s.invite(peer.GetAddress().String(), "offer") // It has no media port that the gateway can check.
+		s.expectResponse(180)
+		s.register()
+		s.expectResponseWithinProbes(487, 1)
+	})
 }
 
 func checkUnsendableAnswer(t *testing.T, s *softphone, peer localphonetest.Member) {
