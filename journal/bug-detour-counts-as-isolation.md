@@ -1,8 +1,9 @@
-# Open: detour counts as isolation
+# A relay with a detour reported that it reached no spine
 
 - **Found by** an independent tester of the routers (a model).
-- **Trigger.** Portals reach only a relay that reaches the spines only by a detour.
-- **Symptom.** Nobody can log in.
-- **Cause, by reading.** A relay's health ignores detours. One attempt to show this in the simulated network, with two relays, did not fail.
-- **Fix.** None yet.
-- **Test.** None yet.
+- **Symptom.** The portals reached only relay A, and only relay B reached the spines. Calls rang, but nobody could log in.
+- **Cause.** A's health report considered only its own links, so the portals regarded themselves as isolated and ignored probes. A spine's report of
+  lighthouse groups had the same mistake, which moved phones out of a working spine group.
+- **Fix.** Both count a group that a sibling reaches as reachable.
+- **Wrong guess.** A first simulated test passed without the fix, because a simulated phone is told its region and sends no probe.
+- **Tests.** `TestPhoneLogsInThroughARelayThatReachesSpinesOnlyByDetour`, `TestPhoneKeepsASpineGroupThatReachesLighthousesOnlyByDetour`.

@@ -1,8 +1,7 @@
-# Open: isolated portal is ready
+# A portal whose region reached no spine was ready
 
 - **Found by** an independent tester of the routers (a model).
-- **Trigger.** A region reaches no spine.
-- **Symptom.** Its portals' `/readyz` is 200.
-- **Cause, by reading.** A portal's readiness considers only its relays.
-- **Fix.** None yet.
-- **Test.** `TestPortalWithoutPathToSpinesIsNotReady`, which is expected to fail.
+- **Symptom.** `/readyz` was 200 while the portal ignored probes and told its phones to leave.
+- **Cause.** Its readiness considered only its links to the relays, and not their health reports.
+- **Fix.** One condition now decides readiness and the advice to phones. The cause is `no_spine`.
+- **Test.** `TestPortalIsReadyOnlyWhileItsRegionReachesASpine`.

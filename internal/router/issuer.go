@@ -24,6 +24,7 @@ type issuerSocket struct {
 	// connection is connected to address, or nil. The event loop owns both.
 	connection *net.UDPConn
 	address    netip.AddrPort
+	flow       flowMonitor
 	readers    sync.WaitGroup
 }
 
@@ -38,7 +39,7 @@ func (r *Router) attachIssuerSocket(core *lighthouse.Lighthouse, source netip.Ad
 
 // send implements lighthouse.IssuerSender. It writes to the descriptor, because Write would wait on a full buffer.
 func (s *issuerSocket) send(issuer netip.AddrPort, datagram []byte) (isSent bool) {
-	if (s.connection == nil || s.address != issuer) && s.openConnection(issuer) != nil {
+	if (s.flow.recordRequest(clock.Now()) || s.connection == nil || s.address != issuer) && s.openConnection(issuer) != nil {
 		return false
 	}
 	raw, err := s.connection.SyscallConn()
@@ -49,13 +50,13 @@ func (s *issuerSocket) send(issuer netip.AddrPort, datagram []byte) (isSent bool
 }
 
 func (s *issuerSocket) openConnection(issuer netip.AddrPort) error {
-	s.closeConnection()
 	var source *net.UDPAddr
 	if s.source.IsValid() && s.source.Unmap().Is4() == issuer.Addr().Unmap().Is4() {
 		source = net.UDPAddrFromAddrPort(netip.AddrPortFrom(s.source, 0))
 	}
 	connection, err := net.DialUDP("udp", source, net.UDPAddrFromAddrPort(issuer))
 	if err == nil {
+		s.closeConnection() // Only now, so that the new port differs.
 		s.connection, s.address = connection, issuer
 		s.readers.Go(func() { s.readReplies(connection) })
 	}
@@ -67,11 +68,16 @@ func (s *issuerSocket) readReplies(connection *net.UDPConn) {
 	buffer := make([]byte, enrollment.MaxDatagramSize)
 	for {
 		size, err := connection.Read(buffer)
-		if errors.Is(err, net.ErrClosed) || err == nil && !s.loop.Call(context.Background(), func() { s.core.HandleIssuerDatagram(clock.Now(), buffer[:size]) }) {
+		if errors.Is(err, net.ErrClosed) || err == nil && !s.loop.Call(context.Background(), func() { s.handleReply(buffer[:size]) }) {
 			return
 		}
 		clear(buffer)
 	}
+}
+
+func (s *issuerSocket) handleReply(datagram []byte) {
+	s.flow.recordReply()
+	s.core.HandleIssuerDatagram(clock.Now(), datagram)
 }
 
 func (s *issuerSocket) closeConnection() {

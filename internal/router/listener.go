@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -23,9 +24,14 @@ type pacedListener struct {
 	limiter *rate.Limiter
 }
 
+// Accept fails only once the listener is closed. An http.Server would end at ENOBUFS, ENOMEM or a connection's network error.
 func (l pacedListener) Accept() (net.Conn, error) {
-	time.Sleep(l.limiter.Reserve().Delay())
-	return l.Listener.Accept()
+	for {
+		time.Sleep(l.limiter.Reserve().Delay())
+		if connection, err := l.Listener.Accept(); err == nil || errors.Is(err, net.ErrClosed) {
+			return connection, err
+		}
+	}
 }
 
 // listen binds *listener if address is valid. key names the address in the configuration.

@@ -21,29 +21,32 @@ type pushSockets struct {
 	core *lighthouse.Lighthouse
 	// source is the bundle's source_address, or invalid.
 	source netip.Addr
-	// descriptors holds one for each address family that has been used.
-	descriptors map[int]int
+	// sources holds one socket for each address family that has been used.
+	sources map[int]*pushReplySource
 }
 
 func (r *Router) attachPushSockets(core *lighthouse.Lighthouse, source netip.Addr) {
-	sockets := &pushSockets{loop: r.loop, core: core, source: source, descriptors: map[int]int{}}
+	sockets := &pushSockets{loop: r.loop, core: core, source: source, sources: map[int]*pushReplySource{}}
 	core.SetPushSender(sockets.sendRequest)
-	r.closers = append(r.closers, func() {
-		for _, descriptor := range sockets.descriptors {
-			_ = unix.Close(descriptor)
-		}
-	})
+	r.closers = append(r.closers, sockets.closeSockets)
+}
+
+func (s *pushSockets) closeSockets() {
+	for _, source := range s.sources {
+		_ = unix.Close(source.descriptor)
+	}
 }
 
 // sendRequest implements lighthouse.PushSender.
 func (s *pushSockets) sendRequest(gateway netip.AddrPort, datagram []byte) bool {
 	family, destination := convertAddress(gateway)
-	if _, isOpen := s.descriptors[family]; !isOpen && s.openSocket(family) != nil {
+	if source := s.sources[family]; (source == nil || source.flow.recordRequest(clock.Now())) && s.openSocket(family) != nil {
 		return false
 	}
-	return unix.Sendto(s.descriptors[family], datagram, 0, destination) == nil
+	return unix.Sendto(s.sources[family].descriptor, datagram, 0, destination) == nil
 }
 
+// openSocket replaces any earlier socket of family.
 func (s *pushSockets) openSocket(family int) error {
 	descriptor, err := unix.Socket(family, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
@@ -52,14 +55,19 @@ func (s *pushSockets) openSocket(family int) error {
 	if sourceFamily, source := convertAddress(netip.AddrPortFrom(s.source, 0)); s.source.IsValid() && sourceFamily == family {
 		err = unix.Bind(descriptor, source)
 	}
+	opened := &pushReplySource{core: s.core, descriptor: descriptor}
 	if err == nil {
-		err = s.loop.AddSource(descriptor, &pushReplySource{core: s.core, descriptor: descriptor})
+		err = s.loop.AddSource(descriptor, opened)
 	}
 	if err != nil {
 		_ = unix.Close(descriptor)
 		return err
 	}
-	s.descriptors[family] = descriptor
+	if previous := s.sources[family]; previous != nil {
+		s.loop.RemoveSource(previous.descriptor)
+		_ = unix.Close(previous.descriptor)
+	}
+	s.sources[family] = opened
 	return nil
 }
 
@@ -67,6 +75,7 @@ func (s *pushSockets) openSocket(family int) error {
 type pushReplySource struct {
 	core       *lighthouse.Lighthouse
 	descriptor int
+	flow       flowMonitor
 	// buffer has room for the optional fields of later versions.
 	buffer [8 * push.ReplySize]byte
 }
@@ -77,6 +86,7 @@ func (s *pushReplySource) ReadInput() eventloop.Input {
 		if err != nil {
 			return eventloop.Input{}
 		}
+		s.flow.recordReply()
 		s.core.HandlePushReply(clock.Now(), s.buffer[:size])
 	}
 	return eventloop.Input{HasMore: true}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/vanterra/mist/internal/core/lighthouse"
+	"github.com/vanterra/mist/internal/core/portal"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/router/status"
@@ -35,7 +36,9 @@ func (r *Router) findCause(report *status.Report, view *topology.View) (cause, d
 			return "no_" + level.String(), fmt.Sprintf("0 of %d neighbors at level %s answer", totalCount, level)
 		}
 	}
-	switch {
+	switch core, isPortal := r.core.(*portal.Portal); {
+	case isPortal && core.IsIsolated():
+		return "no_spine", "no relay of the region reaches a spine"
 	case condition.LacksRevocations:
 		return "no_revocation_list", "the lighthouse has started without the revocation list that its topology needs; submit the newest revocations.update"
 	case condition.IsRejoining:

@@ -115,6 +115,23 @@ func Resolve(spec *Spec, previous *Network) (*Network, error) {
 	return network, nil
 }
 
+// findDistinctSpineID returns the lowest ID from first on that shares no element of a topology.GroupSet with a spine group of groups,
+// or first if there is none. Phones could not leave a failed group for one that a health report does not tell apart from it.
+func findDistinctSpineID(first topology.GroupID, groups []Group) topology.GroupID {
+	var used topology.GroupSet
+	for _, group := range groups {
+		if group.Level == topology.Spine {
+			used.Add(group.Key.ID)
+		}
+	}
+	for id := first; id >= first && used != math.MaxUint32; id++ {
+		if !used.Contains(id) {
+			return id
+		}
+	}
+	return first
+}
+
 func (n *Network) addNode(spec RouterSpec, previous *Network) error {
 	groupLevel := getGroupLevel(spec.Level)
 	group := n.FindGroup(groupLevel, spec.Group)
@@ -125,6 +142,9 @@ func (n *Network) addNode(spec RouterSpec, previous *Network) error {
 				return errors.New("group: every group ID has been used")
 			}
 			n.LastGroupID[groupLevel]++
+			if groupLevel == topology.Spine {
+				n.LastGroupID[groupLevel] = findDistinctSpineID(n.LastGroupID[groupLevel], slices.Concat(n.Groups, previous.Groups))
+			}
 			group = &Group{Level: groupLevel, Name: spec.Group, Key: topology.GroupKey{ID: n.LastGroupID[groupLevel]}}
 		}
 		n.Groups = append(n.Groups, *group)

@@ -67,6 +67,12 @@ func (m *Monitor) DebounceFault(now clock.Time, group topology.GroupID, isFaulty
 	return now.Sub(m.faultTimes[group]) >= timing.HealthDelay
 }
 
+// HasDetour reports whether a sibling of the router can pass frames on to the group at level.
+func HasDetour(network node.Network, level topology.Level, group topology.GroupID) bool {
+	route, found := network.SelectRoute(node.NewGroupDestination(level, group), node.SelectNearest)
+	return found && route.IsDetour
+}
+
 // SendReport sends faults, unless they are zero, to every neighbor of the level below.
 func SendReport(now clock.Time, network node.Network, view *topology.View, faults uint32) {
 	if faults == 0 {

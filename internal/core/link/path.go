@@ -1,5 +1,7 @@
 package link
 
+import "github.com/vanterra/mist/internal/protocol/timing"
+
 const (
 	// lossAveragingCount is about the number of packets over which a lossMeter averages.
 	lossAveragingCount = 32
@@ -39,6 +41,16 @@ func (l *lossMeter) startLossPeriod() {
 type sizeProber struct {
 	isSizeProbeDue     bool
 	lostSizeProbeCount int
+	// refreshCount counts the refreshes since the last periodic size probe.
+	refreshCount int
+}
+
+// countRefresh schedules a size probe in each timing.LinkSizeProbeInterval, and reports whether it has. An idle link would
+// otherwise find a narrower path only by losing a call's frame on it.
+func (s *sizeProber) countRefresh() (isDue bool) {
+	s.refreshCount = (s.refreshCount + 1) % int(timing.LinkSizeProbeInterval/timing.LinkRefreshInterval)
+	s.isSizeProbeDue = s.isSizeProbeDue || s.refreshCount == 0
+	return s.refreshCount == 0
 }
 
 func (s *sizeProber) isTooNarrow() bool { return s.lostSizeProbeCount == maxLostSizeProbes }

@@ -82,6 +82,15 @@ func TestNarrowPathIsReportedUntilItWidens(t *testing.T) {
 	}
 }
 
+func TestIdleLinkFindsThatItsPathHasBecomeNarrow(t *testing.T) {
+	n := newTestNetwork(t, 20*time.Millisecond)
+	spine := n.spines[0]
+	n.relay.outputs[spine.id].maxSize, spine.outputs[n.relay.id].maxSize = 1000, 1000
+	n.run(timing.LinkSizeProbeInterval + timing.LinkRefreshInterval)
+	require.True(t, n.relay.GetPeer(spine.id).IsTooNarrow)
+	require.True(t, spine.GetPeer(n.relay.id).IsTooNarrow)
+}
+
 func TestLossRateCountsOnlyLossesTowardTheNeighbor(t *testing.T) {
 	for name, test := range map[string]struct {
 		change   func(upward, downward *testPipe)

@@ -42,6 +42,9 @@ func (m *Mesh) refreshLink(p *peer) {
 	p.peerClock.Rebase(m.now)
 	p.peerClock.StartPeriod()
 	p.refreshEstimates(p.nextNumber)
+	if p.countRefresh() {
+		m.markChanged(p)
+	}
 	p.dropOldParts(&m.pool, m.now)
 }
 

@@ -32,6 +32,9 @@ func (p *Portal) checkHealth(now clock.Time) {
 	}
 }
 
+// IsIsolated reports whether no relay has reached a spine for timing.HealthDelay.
+func (p *Portal) IsIsolated() bool { return p.unreachableSpines == health.AllGroups }
+
 func (p *Portal) handleControl(now clock.Time, frame *node.Frame) {
 	var message wire.Control
 	switch isValid := message.Parse(frame.Payload); {

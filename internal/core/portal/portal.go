@@ -125,8 +125,6 @@ func (p *Portal) GetAttachmentCount() int { return p.attachments.getCount() }
 // Advance implements node.Core.
 func (p *Portal) Advance(now clock.Time) (clock.Time, error) {
 	ready, next := p.readiness.Check(now, p.Network, p.view)
-	p.Network.SetStatus(node.Status{Ready: ready, Boot: p.boot})
-
 	if now >= p.sweepTime {
 		p.sweepAttachments(now)
 		p.repairs.pool.Shrink()
@@ -136,9 +134,11 @@ func (p *Portal) Advance(now clock.Time) (clock.Time, error) {
 	if p.health.Check(now) {
 		p.checkHealth(now)
 	}
+	ready = ready && !p.IsIsolated()
+	p.Network.SetStatus(node.Status{Ready: ready, Boot: p.boot})
 	p.updateClockEpoch()
 	advice := access.Advice{
-		Isolated: !ready || p.unreachableSpines == health.AllGroups, Draining: p.draining, UnreachableSpines: p.unreachableSpines,
+		Isolated: !ready, Draining: p.draining, UnreachableSpines: p.unreachableSpines,
 		ClockEpoch: p.clockEpoch.number,
 	}
 	next = min(next, p.sweepTime, p.health.Timer, p.advanceQuotas(now), p.advanceRepairs(now), p.announceAdvice(now, advice))
@@ -159,7 +159,7 @@ func (p *Portal) HandlePacket(now clock.Time, from access.Endpoint, data []byte)
 		p.handleData(now, from, &packet)
 	case valid && packet.Kind == access.PacketInitiation:
 		p.handleInitiation(now, from, &packet)
-	case valid && packet.Kind == access.PacketProbe && p.unreachableSpines == health.AllGroups:
+	case valid && packet.Kind == access.PacketProbe && p.IsIsolated():
 		p.Metrics.CountDrop("probe_while_isolated") // A reply would attract the phone to this region.
 	case valid && packet.Kind == access.PacketProbe:
 		p.sendPacket(from, new(newProbeReply(packet.ID, from.Port)))

@@ -1,7 +1,9 @@
 package relay
 
 import (
+	"maps"
 	"math"
+	"slices"
 
 	"github.com/vanterra/mist/internal/core/health"
 	"github.com/vanterra/mist/internal/core/node"
@@ -11,7 +13,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
-// reportHealth tells the portals which spine groups are down, or reach fewer lighthouse groups than
+// reportHealth tells the portals which spine groups are down even by a detour, or reach fewer lighthouse groups than
 // another. A lighthouse group that none of them reaches therefore moves no phone.
 func (r *Relay) reportHealth(now clock.Time) {
 	const down = math.MaxUint32
@@ -31,8 +33,13 @@ func (r *Relay) reportHealth(now clock.Time) {
 	}
 	var unreachable topology.GroupSet
 	hasSpine := false
-	for group, count := range missingCounts {
-		if r.health.DebounceFault(now, group, count == down || count > bestCount) {
+	// The choice of a route draws random numbers, so a simulation needs a fixed order.
+	for _, group := range slices.Sorted(maps.Keys(missingCounts)) {
+		isFaulty := missingCounts[group] > bestCount
+		if missingCounts[group] == down {
+			isFaulty = !health.HasDetour(r.Network, topology.Spine, group)
+		}
+		if r.health.DebounceFault(now, group, isFaulty) {
 			unreachable.Add(group)
 		} else {
 			hasSpine = true

@@ -1,12 +1,15 @@
 package spine
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/vanterra/mist/internal/core/health"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
-// reportHealth tells the relays how many lighthouse groups the spine cannot reach, but not which.
+// reportHealth tells the relays how many lighthouse groups the spine cannot reach even by a detour, but not which.
 func (s *Spine) reportHealth(now clock.Time) {
 	isReachable := make(map[topology.GroupID]bool)
 	for index := range s.view.Neighbors {
@@ -15,8 +18,9 @@ func (s *Spine) reportHealth(now clock.Time) {
 		}
 	}
 	var missingCount uint32
-	for group := range isReachable {
-		if s.health.DebounceFault(now, group, !isReachable[group]) {
+	// The choice of a route draws random numbers, so a simulation needs a fixed order.
+	for _, group := range slices.Sorted(maps.Keys(isReachable)) {
+		if s.health.DebounceFault(now, group, !isReachable[group] && !health.HasDetour(s.Network, topology.Lighthouse, group)) {
 			missingCount++
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/protocol/wire"
 	"github.com/vanterra/mist/internal/testutil/codectest"
+	"github.com/vanterra/mist/internal/testutil/knownissue"
 	"github.com/vanterra/mist/internal/testutil/nodetest"
 )
 
@@ -200,6 +201,21 @@ func TestInvitesToAnOverloadedRegionAreShedWithoutAReply(t *testing.T) {
 	for _, sent := range f.network.TakeSent() {
 		require.Equal(t, relayRouter.ID, sent.To)
 	}
+}
+
+// The only known fix would contradict the test above: see journal/bug-full-uplink-gives-timeout.md.
+func TestCallerLearnsThatItsInviteWasShed(t *testing.T) {
+	knownissue.ExpectFailure(t, "invites that were neither forwarded nor refused", func(t *testing.T) {
+		const inviteCount = 2000
+		f := newFixture(t)
+		phone := f.register(&firstLighthouse)
+		f.setDelay(&relayRouter, time.Second)
+		for range inviteCount {
+			f.now = f.now.Add(time.Millisecond)
+			f.sendDown(phone, &firstLighthouse, node.ClassInvite, 0)
+		}
+		require.Zero(t, inviteCount-len(f.network.TakeSent()), "invites that were neither forwarded nor refused")
+	})
 }
 
 func TestDelayIsReportedOnlyIfEveryLighthouseGroupIsSlow(t *testing.T) {

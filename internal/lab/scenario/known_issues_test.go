@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
@@ -24,15 +23,6 @@ func TestSupersededPhoneWithStoppedClockDoesNotRing(t *testing.T) {
 		bob.Resume()
 		network.Run(time.Second)
 		require.False(t, slices.Contains(call.Rings, bob), "the superseded device rang")
-	})
-}
-
-func TestPortalWithoutPathToSpinesIsNotReady(t *testing.T) {
-	knownissue.ExpectFailure(t, "an isolated portal is ready", func(t *testing.T) {
-		network, _, _ := startPair(t)
-		network.Separate(simnet.ToNodes(network.GetLevel(topology.Relay)...), simnet.ToNodes(network.GetLevel(topology.Spine)...))
-		network.Run(30 * time.Second)
-		require.False(t, network.GetLevel(topology.Portal)[0].IsReady(), "an isolated portal is ready")
 	})
 }
 

@@ -31,8 +31,11 @@ type links struct {
 	metrics     *metrics.Set
 	credentials *pki.Credentials
 
-	// dialSocket serves the links that this router dials. listenSocket serves the others, if any.
+	// dialSocket serves the next link that this router dials. listenSocket serves the accepted links, if any.
 	dialSocket, listenSocket *linkSocket
+	// retiredSockets holds the earlier dial sockets, until no link uses them.
+	retiredSockets []*linkSocket
+	loop           *Loop
 
 	byID         map[topology.RouterID]*connection
 	byDescriptor map[int]*connection
@@ -54,26 +57,53 @@ type connection struct {
 type linkSocket struct {
 	*udp.Socket
 	links *links
+	// hasFailed reports that a link on the socket has carried no datagram. A NAT or firewall may keep a broken entry
+	// for its port, and every redial would refresh that entry.
+	hasFailed bool
 }
 
 func (l *links) initialize(config Config, loop *Loop) (err error) {
 	l.mesh, l.poller, l.logger, l.metrics, l.credentials = loop.Mesh, loop.poller, config.Logger, config.Metrics, config.Credentials
+	l.loop = loop
 	l.byID, l.byDescriptor, l.byIndex = make(map[topology.RouterID]*connection), make(map[int]*connection), make(map[uint16]*connection)
 	if config.ListenAddress.IsValid() {
-		l.listenSocket, err = l.openSocket(loop, config.ListenAddress)
+		l.listenSocket, err = l.openSocket(config.ListenAddress)
 		if err != nil {
 			return fmt.Errorf("listen.link: %w", err)
 		}
 	}
-	l.dialSocket, err = l.openSocket(loop, netip.AddrPortFrom(cmp.Or(config.SourceAddress, netip.IPv4Unspecified()), 0))
+	l.dialSocket, err = l.openDialSocket()
 	if err != nil {
 		return fmt.Errorf("source_address: %w", err)
 	}
 	return nil
 }
 
+func (l *links) openDialSocket() (*linkSocket, error) {
+	return l.openSocket(netip.AddrPortFrom(cmp.Or(l.loop.config.SourceAddress, netip.IPv4Unspecified()), 0))
+}
+
+// renewDialSocket gives later links another source port if the current one has failed. Working links keep theirs.
+func (l *links) renewDialSocket() {
+	if l.dialSocket.hasFailed {
+		if socket, err := l.openDialSocket(); err == nil {
+			l.dialSocket, l.retiredSockets = socket, append(l.retiredSockets, l.dialSocket)
+		}
+	}
+	l.retiredSockets = slices.DeleteFunc(l.retiredSockets, func(socket *linkSocket) bool {
+		for _, c := range l.byID {
+			if c.socket == socket {
+				return false
+			}
+		}
+		l.loop.RemoveSource(socket.Descriptor)
+		socket.Close()
+		return true
+	})
+}
+
 // openSocket binds a wildcard address for both IP versions, as net.Listen does, unless the host lacks IPv6.
-func (l *links) openSocket(loop *Loop, address netip.AddrPort) (_ *linkSocket, err error) {
+func (l *links) openSocket(address netip.AddrPort) (_ *linkSocket, err error) {
 	var opened *udp.Socket
 	if address.Addr().IsUnspecified() {
 		opened, err = udp.ListenSegmented(netip.AddrPortFrom(netip.IPv6Unspecified(), address.Port()))
@@ -84,8 +114,8 @@ func (l *links) openSocket(loop *Loop, address netip.AddrPort) (_ *linkSocket, e
 	if err != nil {
 		return nil, err
 	}
-	socket := &linkSocket{opened, l}
-	if err := loop.AddSource(socket.Descriptor, socket); err != nil {
+	socket := &linkSocket{Socket: opened, links: l}
+	if err := l.loop.AddSource(socket.Descriptor, socket); err != nil {
 		socket.Close()
 		return nil, err
 	}
@@ -93,7 +123,7 @@ func (l *links) openSocket(loop *Loop, address netip.AddrPort) (_ *linkSocket, e
 }
 
 func (l *links) closeSockets() {
-	for _, socket := range []*linkSocket{l.dialSocket, l.listenSocket} {
+	for _, socket := range append(l.retiredSockets, l.dialSocket, l.listenSocket) {
 		if socket != nil {
 			socket.Close()
 		}
@@ -111,6 +141,7 @@ func (l *links) adopt(established *linksetup.Link) {
 	}
 	c := &connection{Link: established, peer: peer, socket: l.listenSocket}
 	if c.Address.IsValid() {
+		l.renewDialSocket()
 		c.socket = l.dialSocket
 	}
 	l.byID[peer.ID], l.byDescriptor[c.Descriptor], l.byIndex[c.LocalIndex] = c, c, c
@@ -171,6 +202,9 @@ func (l *links) Close(id topology.RouterID, cause link.CloseCause) {
 	level := slog.LevelWarn
 	if cause == link.CauseTimeout || cause == link.CauseRemoved {
 		level = slog.LevelInfo
+	}
+	if cause == link.CauseNoDatagrams {
+		l.byID[id].socket.hasFailed = true
 	}
 	l.release(l.byID[id], level, string(cause))
 }

@@ -97,8 +97,17 @@ func New(config Config) (*Loop, error) {
 
 // AddSource makes the loop serve source whenever descriptor is readable.
 func (l *Loop) AddSource(descriptor int, source Source) error {
+	if err := l.poller.Add(descriptor); err != nil {
+		return err
+	}
 	l.sources[descriptor] = source
-	return l.poller.Add(descriptor)
+	return nil
+}
+
+// RemoveSource must precede the closing of a source's descriptor while the loop runs.
+func (l *Loop) RemoveSource(descriptor int) {
+	delete(l.sources, descriptor)
+	_ = l.poller.Remove(descriptor) // Fails only for a descriptor that was not added.
 }
 
 // Run drives core until ctx ends or the core fails, and then closes every link.

@@ -139,3 +139,49 @@ func TestOnlyTheListedKeyIsAccepted(t *testing.T) {
 	require.False(t, spine.getPeer(relay).Connected)
 	require.False(t, revoked.getPeer(spine).Connected)
 }
+
+// portFilter is the source of a link socket behind a NAT that has a broken entry for the remote port brokenPort.
+type portFilter struct {
+	*linkSocket
+	brokenPort uint16
+}
+
+func (f portFilter) ReadInput() Input {
+	received, _ := f.Receive()
+	for index := range received {
+		if received[index].Remote.Port() != f.brokenPort {
+			f.handleDatagram(&received[index])
+		}
+	}
+	return Input{}
+}
+
+func TestRedialLeavesASourcePortThatCarriesNoDatagrams(t *testing.T) {
+	t.Parallel()
+	authority := pki.GenerateKey()
+	relay, spine, otherSpine := newTestRouter(t, 1, topology.Relay), newTestRouter(t, 2, topology.Spine), newTestRouter(t, 3, topology.Spine)
+	spine.start(t, authority, relay.self)
+	otherSpine.start(t, authority, relay.self)
+	relay.start(t, authority, spine.self, otherSpine.self)
+	waitUntil(t, func() bool { return spine.getPeer(relay).Healthy && otherSpine.getPeer(relay).Healthy })
+	var brokenPort uint16
+	relay.Call(t.Context(), func() { brokenPort = relay.links.dialSocket.Address.Port() })
+	spine.Call(t.Context(), func() {
+		spine.sources[spine.links.listenSocket.Descriptor] = portFilter{spine.links.listenSocket, brokenPort}
+		spine.links.closeAll()
+	})
+
+	waitUntil(t, func() bool { return spine.getPeer(relay).Healthy && relay.getPeer(spine).Healthy })
+	waitUntil(t, func() (isSent bool) {
+		relay.Call(t.Context(), func() { isSent = relay.Mesh.Send(otherSpine.self.ID, node.ClassControl, clock.Never, []byte("frame")) })
+		return isSent
+	})
+	require.Equal(t, "frame", string(<-otherSpine.payloads))
+
+	// The redial of the old socket's last link closes that socket.
+	otherSpine.Call(t.Context(), func() { otherSpine.links.closeAll() })
+	waitUntil(t, func() (isClosed bool) {
+		relay.Call(t.Context(), func() { isClosed = len(relay.links.retiredSockets) == 0 && len(relay.sources) == 2 })
+		return isClosed
+	})
+}
