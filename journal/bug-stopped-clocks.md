@@ -15,6 +15,7 @@
   | Quarantine every link whose clocks differ from the previous one's. | Built. A rebooted group was ready, but unreachable for 10 s. |
   | Each invite carries the time that confirmed it. | Not built. Complete, but portals would read the phase of a lease, which identifies the callee's group. |
   | The quarantine alone. | Built. In 3 of 4,000 seeds a held invite left with too low an age after it. |
+  | Links count as new after a proven stop, but confirm as before. | Built. A copy of a held invite that was in flight between two stopped members then counted as recent. |
 
 - **Cost.** A router whose clock has stopped, even alone, is not ready for 10 s afterward. So is a link to a neighbor that moved to a machine with a longer uptime.
   A link to a rebooted neighbor waits up to 10 s if another neighbor has just failed. A seized relay can start clock epochs at its portals. No format changes.

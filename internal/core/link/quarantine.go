@@ -144,3 +144,13 @@ func (m *Mesh) advanceQuarantines() clock.Time {
 	}
 	return m.quarantineTimer
 }
+
+// getLinkConfirmationTime returns until when the link to p confirms the deadlines of its frames. A link that has outlasted a
+// stop leads to a neighbor that stopped too, and may still deliver frames from before it.
+func (m *Mesh) getLinkConfirmationTime(p *peer) clock.Time {
+	startTime := p.peerClock.GetStartTime()
+	if startTime < m.provenStopTime && m.now.Sub(m.provenStopTime) < timing.LinkQuarantineTime {
+		return min(startTime, p.peerClock.GetConfirmationTime())
+	}
+	return p.peerClock.GetConfirmationTime()
+}

@@ -91,3 +91,11 @@ func TestOnlyTwoNeighborsCanProveAStopForAllLinks(t *testing.T) {
 	n.reconnectWithJump(n.spines[1], time.Second)
 	require.Greater(t, getStartTime(), startTime)
 }
+
+func TestLinkThatOutlastedAStopConfirmsNothingDuringTheQuarantine(t *testing.T) {
+	n := newTestNetwork(t, 5*time.Millisecond, 5*time.Millisecond, 5*time.Millisecond)
+	n.reconnectWithJump(n.spines[0], time.Second)
+	n.reconnectWithJump(n.spines[1], time.Second)
+	isConfirmed := func() bool { return n.relay.getLinkConfirmationTime(n.relay.peers[2]) >= n.relay.provenStopTime }
+	require.InDelta(t, timing.LinkQuarantineTime, n.runUntil(isConfirmed), float64(timing.FenceMargin))
+}

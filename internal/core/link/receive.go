@@ -127,7 +127,7 @@ func (m *Mesh) deliverFrame(core node.Core, b *buffer, payload []byte) {
 		m.config.Metrics.CountDrop("link_neighbor_removed")
 	default:
 		m.counts.Received[b.class]++
-		m.confirmationTime = min(b.queueTime, p.peerClock.GetConfirmationTime())
+		m.confirmationTime = min(b.queueTime, m.getLinkConfirmationTime(p))
 		frame := node.Frame{From: p.router, Class: b.class, Deadline: b.deadline, Payload: payload}
 		if !m.handleSiblingFrame(p, &frame) {
 			core.HandleFrame(m.now, frame)
