@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"path/filepath"
 	"sync"
 
@@ -31,7 +32,14 @@ type directoryStorage string
 func (d directoryStorage) getPath(name string) string { return filepath.Join(string(d), name) }
 
 func (d directoryStorage) Read(name string) ([]byte, error) {
-	return textfile.ReadBinary(d.getPath(name))
+	contents, err := textfile.ReadBinary(d.getPath(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		// The target of a dangling link may be on a volume that is not mounted, so the record must not pass for missing.
+		if _, linkErr := d.resolvePath(name); linkErr != nil {
+			return nil, fmt.Errorf("%s: the target of the symbolic link is missing", d.getPath(name))
+		}
+	}
+	return contents, err
 }
 
 func (d directoryStorage) Write(name string, contents []byte) error {

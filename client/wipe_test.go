@@ -134,3 +134,26 @@ func TestEncryptAndWipeFollowSymbolicLinks(t *testing.T) {
 	require.Empty(t, readFiles(t, options.Directory))
 	require.Equal(t, map[string][]byte{bootstrapFileName: sharedBootstrap}, readFiles(t, targetDirectory))
 }
+
+func TestDanglingLinkIsNotAMissingRecord(t *testing.T) {
+	profile, volume := copyFixture(t), t.TempDir()
+	require.NoError(t, profile.GetStorage().Write(ContactsRecord, []byte("contacts")))
+	expected := readFiles(t, profile.GetDirectory())
+	for _, name := range []string{ContactsRecord, keyFileName} {
+		target := filepath.Join(volume, name)
+		require.NoError(t, os.Rename(profile.getPath(name), target+".unmounted"))
+		require.NoError(t, os.Symlink(target, profile.getPath(name)))
+		_, err := profile.GetStorage().Read(ContactsRecord)
+		require.ErrorContains(t, err, "symbolic link")
+	}
+	for range 2 {
+		_, err := CreateProfile(profile.GetDirectory())
+		require.ErrorContains(t, err, "symbolic link")
+	}
+	_, err := OpenProfile(profile.GetDirectory())
+	require.NotErrorIs(t, err, ErrNoIdentity)
+	for _, name := range []string{ContactsRecord, keyFileName} {
+		require.NoError(t, os.Rename(filepath.Join(volume, name+".unmounted"), filepath.Join(volume, name)))
+	}
+	require.Equal(t, expected, readFiles(t, profile.GetDirectory()))
+}
