@@ -45,11 +45,15 @@ type Event struct {
 	Message []byte
 }
 
-// WaitEvent returns the next event. After Close, which ends every call, it fails with ErrorClosed.
+// WaitEvent returns the next event. After Close, which ends every call, it returns the unread events and then fails
+// with ErrorClosed.
 func (p *Phone) WaitEvent(timeoutMillis int32) (event *Event, err error) {
 	err = runWithTimeout(timeoutMillis, func(ctx context.Context) error {
 		select {
 		case event = <-p.events:
+			if event == nil {
+				event = p.takeFinalEvent()
+			}
 			if event == nil {
 				return client.ErrClosed
 			}
@@ -61,38 +65,52 @@ func (p *Phone) WaitEvent(timeoutMillis int32) (event *Event, err error) {
 	return event, err
 }
 
-// queueEvent discards event only if the queue is full and the phone is closed.
+// takeFinalEvent returns nil if finalEvents is empty.
+func (p *Phone) takeFinalEvent() (event *Event) {
+	p.finalEventMutex.Lock()
+	defer p.finalEventMutex.Unlock()
+	if len(p.finalEvents) > 0 {
+		event, p.finalEvents = p.finalEvents[0], p.finalEvents[1:]
+	}
+	return event
+}
+
+// queueEvent waits for room in the queue until the phone is closed.
 func (p *Phone) queueEvent(event *Event) {
 	if event.Call != nil {
 		event.Peer = event.Call.GetPeer()
 	}
 	select {
-	case p.events <- event:
-		return
-	case <-p.closed:
-	}
-	select {
-	case p.events <- event:
+	case <-p.closed: // The event must not overtake those in finalEvents.
 	default:
+		select {
+		case p.events <- event:
+			return
+		case <-p.closed:
+		}
 	}
+	p.finalEventMutex.Lock()
+	defer p.finalEventMutex.Unlock()
+	p.finalEvents = append(p.finalEvents, event)
 }
 
 func (p *Phone) forwardEvents(statusChanged <-chan struct{}) {
-	incomingCalls := p.phone.Incoming()
-	for {
+	missedCalls, incomingCalls := p.phone.MissedCalls(), p.phone.Incoming()
+	for missedCalls != nil || incomingCalls != nil {
 		select {
 		case <-statusChanged:
 			var status client.Status
 			status, statusChanged = p.phone.GetStatus()
 			p.queueEvent(&Event{Kind: EventStatus, Status: convertStatus(status)})
-		case caller, isOpen := <-p.phone.MissedCalls():
+		case caller, isOpen := <-missedCalls:
 			if !isOpen {
-				return
+				missedCalls = nil
+				continue
 			}
 			p.queueEvent(&Event{Kind: EventMissed, Peer: convertPeer(caller)})
 		case incoming, isOpen := <-incomingCalls:
 			if !isOpen {
-				incomingCalls = nil // MissedCalls may still hold the callers that Close has added.
+				incomingCalls = nil
 				continue
 			}
 			call := newCall(incoming)

@@ -59,6 +59,9 @@ type Phone struct {
 	goroutines sync.WaitGroup
 	// dialMutex keeps Dial from starting a goroutine while Close waits for them.
 	dialMutex sync.Mutex
+	// finalEvents holds the events that were queued after Close. They follow those in events.
+	finalEvents     []*Event
+	finalEventMutex sync.Mutex
 }
 
 // StartPhone locks the profile and returns an offline phone, which sends nothing before Login or Resume.

@@ -210,7 +210,7 @@ func (s *session) answerCall(ctx context.Context, request *request) error {
 	}
 	description := s.chooseDescription(request)
 	call.description = description
-	return s.runInBackground(ctx, request, func() error { return call.Answer(ctx, []byte(description)) })
+	return s.runInBackground(request, func() error { return call.Answer(ctx, []byte(description)) })
 }
 
 func (s *session) rejectCall(_ context.Context, request *request) error {
@@ -250,7 +250,7 @@ func (s *session) updateCall(ctx context.Context, request *request) error {
 		call.description = *request.Description
 		s.emitUpdate(call, answer)
 	}
-	return s.runInBackground(ctx, request, func() (err error) {
+	return s.runInBackground(request, func() (err error) {
 		answer, err = call.Update(ctx, []byte(*request.Description))
 		return err
 	})

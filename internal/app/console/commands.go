@@ -194,7 +194,7 @@ func (s *session) logIn(ctx context.Context, request *request) error {
 }
 
 func (s *session) logOut(ctx context.Context, request *request) error {
-	return s.runWithPausedInput(ctx, request, func() error { return LogOut(ctx, s.Phone) })
+	return s.runWithPausedInput(request, func() error { return LogOut(ctx, s.Phone) })
 }
 
 // LogOut logs out, and gives up after timing.LogoutTimeout.
@@ -221,7 +221,7 @@ func (s *session) quit(context.Context, *request) error {
 func (s *session) showICEServers(ctx context.Context, request *request) error {
 	report := &event{Event: eventICEServers}
 	request.handleSuccess = func() { s.emit(report) }
-	return s.runInBackground(ctx, request, func() (err error) {
+	return s.runInBackground(request, func() (err error) {
 		ctx, cancel := context.WithTimeout(ctx, timing.TURNSetupTimeout)
 		defer cancel()
 		report.ICEServers, err = s.Phone.GetICEServers(ctx)

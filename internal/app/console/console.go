@@ -143,7 +143,7 @@ const maxPendingCount = 16
 var errPending = errors.New("the command is in progress")
 
 // runInBackground runs the part of a command that waits for the network.
-func (s *session) runInBackground(_ context.Context, request *request, operation func() error) error {
+func (s *session) runInBackground(request *request, operation func() error) error {
 	if s.pendingCount == maxPendingCount {
 		return errors.New("too many commands are waiting for the network")
 	}
@@ -173,11 +173,11 @@ func (s *session) startLogin(ctx context.Context, request *request, takeover boo
 	if takeover {
 		logIn = s.Phone.Login
 	}
-	return s.runWithPausedInput(ctx, request, func() error { return logIn(ctx) })
+	return s.runWithPausedInput(request, func() error { return logIn(ctx) })
 }
 
-func (s *session) runWithPausedInput(ctx context.Context, request *request, operation func() error) error {
-	err := s.runInBackground(ctx, request, operation)
+func (s *session) runWithPausedInput(request *request, operation func() error) error {
+	err := s.runInBackground(request, operation)
 	s.isInputPaused = errors.Is(err, errPending)
 	return err
 }

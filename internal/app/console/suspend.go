@@ -18,7 +18,7 @@ func (s *session) suspendPhone(ctx context.Context, request *request) error {
 	if request.Endpoint == "" || request.PublicKey == "" || request.AuthSecret == "" {
 		return errors.New("suspend needs the endpoint, p256dh and auth of a Web Push subscription")
 	}
-	return s.runWithPausedInput(ctx, request, func() error {
+	return s.runWithPausedInput(request, func() error {
 		ctx, cancel := context.WithTimeout(ctx, timing.LogoutTimeout)
 		defer cancel()
 		err := s.Phone.Suspend(ctx, client.PushSubscription{Endpoint: request.Endpoint, PublicKey: request.PublicKey, AuthSecret: request.AuthSecret})
