@@ -83,8 +83,9 @@ type Phone struct {
 	statusChanged           chan struct{}
 	media                   media
 	// suspendResult is set while a call of Suspend waits.
-	suspendResult chan error
-	renewal       renewal
+	suspendResult      chan error
+	maintenanceWaiters []maintenanceWaiter
+	renewal            renewal
 	connection
 	logins
 }
@@ -216,6 +217,7 @@ func (p *Phone) runStep(operation func(now clock.Time) error) error {
 	p.advanceCalls(now)
 	p.updateStatus()
 	p.checkSuspendInterrupted()
+	p.notifyMaintenanceWaiters()
 	if p.sockets != nil {
 		p.flushPackets()
 		p.timer.Reset(min(p.core.GetNextTimer(), now.Add(timing.SuspendCheckInterval)).Sub(now))

@@ -100,12 +100,18 @@ func (p *Phone) prepareSubscription(ctx context.Context, subscription PushSubscr
 // closed its sockets and saved its state in the profile, and the process may exit. After the next push
 // message and [Phone.Resume], the attempt that caused it rings.
 //
+// It first completes a download of the directory, and gives a renewal of the membership up to 20 s or half of
+// the time that ctx has left.
+//
 // Suspend fails with ErrCallInProgress during a call or if one comes in, and
 // with ErrSubscriptionGone if the push service has ended the subscription.
 // The phone then stays awake, as it does if ctx ends first.
 func (p *Phone) Suspend(ctx context.Context, subscription PushSubscription) error {
 	parsed, err := p.prepareSubscription(ctx, subscription)
 	if err != nil {
+		return err
+	}
+	if err := p.waitForMaintenance(ctx); err != nil {
 		return err
 	}
 	p.waitForEndedCalls(ctx)

@@ -1,8 +1,16 @@
-# Open: daily wake never renews
+# A phone that woke only briefly renewed neither its membership nor its push key
 
-- **Found by** an independent tester of the SDK (a model).
-- **Trigger.** A phone wakes only briefly, on a slow link.
-- **Symptom.** It renews neither its membership nor its push key.
-- **Cause, by reading.** `Suspend` discards the renewal and the directory download.
-- **Fix.** None yet.
-- **Test.** None yet.
+**Found by.** An independent tester of the SDK (a model).
+
+**Symptom.** On a slow link, the daily `Resume` and `Suspend` never renewed the membership. After a new push key they succeeded,
+but calls caused no push.
+
+**Cause.** `Suspend` discarded the renewal and the download of the directory.
+
+**Fix.** It waits for the download, and then for the renewal. The renewal gets at most 20 s or half of the context's remaining
+time, so that an issuer which is down does not keep the phone awake. A call ends the wait.
+
+**Cost.** `Suspend` takes longer after a new directory, and fails if its context ends during the download. While a renewal is
+due and the issuer is down, it takes up to 20 s more.
+
+**Tests.** `TestBriefWakeRenewsTheMembership` and `TestBriefWakeFetchesTheNewPushKey` in `test/operations`.

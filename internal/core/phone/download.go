@@ -29,6 +29,9 @@ type download struct {
 	timeoutCount    int
 }
 
+// IsDownloading reports whether the phone is fetching a newer directory.
+func (p *Phone) IsDownloading() bool { return p.visit.download != nil }
+
 // handleDirectoryVersion starts a download if a portal announces a newer directory. A failed or
 // rejected download is repeated at the next announcement.
 func (v *visit) handleDirectoryVersion(now clock.Time, index int, version uint64) {

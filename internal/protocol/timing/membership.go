@@ -19,6 +19,8 @@ const (
 
 	// EnrollmentTimeout bounds one attempt to obtain a certificate, with the download of the directory.
 	EnrollmentTimeout = 2 * time.Minute
+	// SuspendRenewalTimeout is the longest time for which a renewal delays a suspension.
+	SuspendRenewalTimeout = 20 * time.Second
 	// IssuerReplyTimeout is how long a lighthouse accepts the reply to a request, and so its replays.
 	IssuerReplyTimeout = CoreLifetime
 	// IssuerLockTimeout bounds the wait for another process's transaction on the issuer's database.
