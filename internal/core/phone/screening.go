@@ -51,10 +51,18 @@ func (t *callTable) decideInvite(now clock.Time, delivery *signaling.Delivery, i
 	default:
 		verdict = recordBusy
 	}
+	if !isKnown && verdict == recordBusy && t.isRingingUnconfirmed() {
+		return verdictSilent // A retransmission gets the verdict, once the application has decided about its calls.
+	}
 	if !isKnown && verdict != recordRinging {
 		t.memory.remember(now, id, verdict)
 	}
 	return verdict
+}
+
+// isRingingUnconfirmed reports whether the phone defers ringing, and has shown no caller that it is on.
+func (t *callTable) isRingingUnconfirmed() bool {
+	return t.phone.host.config.DeferRinging && !slices.ContainsFunc(t.entries, func(c *call) bool { return c.isActive() && !c.isSuppressed })
 }
 
 func (t *callTable) isInviting() bool {
