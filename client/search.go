@@ -60,6 +60,8 @@ func (p *Phone) runSearch(query transport.Query, finish func(clock.Time, transpo
 
 func (p *Phone) buildQuery() (transport.Query, error) {
 	query := transport.Query{Regions: p.store.directory.Regions, Preferred: p.route.Region, Delay: p.searchDelay}
+	// A WebSocket on a slow link does not open within the first search.
+	query.MayBeSlow = p.searchDelay > 0 || p.roundTrip > timing.SearchTimeout/(2*transport.WebSocketProbeRoundTrips)
 	if p.options.Region != "" {
 		// A bootstrap file lists only some regions. Any of them can supply the directory.
 		if region, err := p.findRegion(p.options.Region); err == nil {

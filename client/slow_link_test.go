@@ -1,6 +1,8 @@
 package client_test
 
 import (
+	"bytes"
+	"context"
 	"net"
 	"net/netip"
 	"sync"
@@ -11,6 +13,8 @@ import (
 
 	"github.com/vanterra/mist/client"
 	"github.com/vanterra/mist/internal/lab/bottleneck"
+	"github.com/vanterra/mist/internal/lab/cluster"
+	"github.com/vanterra/mist/internal/testutil/clustertest"
 	"github.com/vanterra/mist/internal/testutil/localphonetest"
 )
 
@@ -68,4 +72,52 @@ func TestSlowAccessLink(t *testing.T) {
 		runInBackground(t.Context(), phone.Login)
 		waitForStatus(t, phone, func(status client.Status) bool { return status.IsLinkTooSlow })
 	})
+}
+
+// copyWithDelay delays each byte, and does not limit the rate.
+func copyWithDelay(destination, source net.Conn, delay time.Duration) {
+	type segment struct {
+		data    []byte
+		dueTime time.Time
+	}
+	queue := make(chan segment, 4096)
+	defer close(queue)
+	go func() {
+		defer destination.Close()
+		for next := range queue {
+			<-time.After(time.Until(next.dueTime))
+			_, _ = destination.Write(next.data)
+		}
+	}()
+	for buffer := make([]byte, 16<<10); ; {
+		size, err := source.Read(buffer)
+		if err != nil {
+			return
+		}
+		queue <- segment{bytes.Clone(buffer[:size]), time.Now().Add(delay)}
+	}
+}
+
+func TestWebSocketOnSlowAccessLink(t *testing.T) {
+	t.Parallel()
+	const roundTrip = 3400 * time.Millisecond
+	network, link := clustertest.Start(t, cluster.Options{}), new(accessNetwork)
+	alice, bob := localphonetest.LogIn(t, network, "Alice", client.Options{}), localphonetest.LogIn(t, network, "Bob", client.Options{})
+	require.NoError(t, bob.Close())
+	link.setFilter(dropAll)
+	options := link.getOptions()
+	options.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		<-time.After(roundTrip)
+		remote, err := (&net.Dialer{Control: client.ConfigureTCPSocket}).DialContext(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		local, forwarded := net.Pipe()
+		go copyWithDelay(remote, forwarded, roundTrip/2)
+		go copyWithDelay(forwarded, remote, roundTrip/2)
+		return local, nil
+	}
+	bob.Phone = localphonetest.StartPhone(t, bob.Profile, options)
+	require.NoError(t, bob.Login(localphonetest.NewContext(t)))
+	completeCall(t, bob, alice, 10)
 }

@@ -66,7 +66,7 @@ func (p *Phone) reuseRoute() bool {
 	if time.Since(time.Unix(saved.SearchUnix, 0)).Abs() > timing.SavedRouteLifetime || saved.Network != p.getNetworkDigest() {
 		return false
 	}
-	p.route.Region = saved.Region
+	p.route.Region, p.roundTrip = saved.Region, saved.RoundTrip
 	if saved.Kind != transport.UDP4 && saved.Kind != transport.UDP6 {
 		p.startSearch(true) // The search opens the WebSocket.
 		return true

@@ -30,6 +30,15 @@ func (s *Sockets) requestPrefix() (prefix netip.Prefix, lookupDone <-chan struct
 	return s.nat64.prefix, s.nat64.lookupDone
 }
 
+// expirePrefix makes the next requestPrefix start a lookup, because the network may have a new prefix.
+func (s *Sockets) expirePrefix() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.nat64.prefix.IsValid() {
+		s.nat64.nextLookupTime = time.Time{}
+	}
+}
+
 // lookUpPrefix keeps the previous prefix if it finds none.
 func (s *Sockets) lookUpPrefix() {
 	ctx, cancel := context.WithTimeout(s.ctx, timing.SearchTimeout)
@@ -46,9 +55,11 @@ func (s *Sockets) lookUpPrefix() {
 
 // dialTCP connects to a portal or proxy, through NAT64 if address needs it. DNS64 covers host names.
 func (s *Sockets) dialTCP(ctx context.Context, network, address string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, timing.WebSocketDialTimeout)
+	defer cancel()
 	dial := s.config.DialContext
 	if dial == nil {
-		dial = (&net.Dialer{Control: FixWindow}).DialContext
+		dial = s.dialSystemSocket
 	}
 	connection, err := dial(ctx, network, address)
 	destination, _ := netip.ParseAddrPort(address)

@@ -96,3 +96,15 @@ func TestNetworkWithoutNAT64KeepsItsError(t *testing.T) {
 	_, err := openIPv6Only(t, resolver, nat64.EmbedAddress(nat64.WellKnownPrefix, examplePortal)).dialTCP(t.Context(), "tcp", examplePortal.String())
 	require.ErrorIs(t, err, syscall.ENETUNREACH)
 }
+
+func TestFailedSearchLooksUpTheNAT64PrefixAgain(t *testing.T) {
+	t.Parallel()
+	var queryCount atomic.Int32
+	sockets := openIPv6Only(t, dnstest.NewDNS64(nat64.WellKnownPrefix, &queryCount), nat64.EmbedAddress(nat64.WellKnownPrefix, examplePortal))
+	sockets.nat64 = nat64State{prefix: netip.MustParsePrefix("2001:db8::/32"), nextLookupTime: time.Now().Add(time.Hour)}
+	query := Query{Regions: []topology.Region{{ID: 1, Portals: []topology.PortalEntry{{Addresses: []netip.AddrPort{examplePortal}}}}}}
+	_, err := sockets.FindRoute(t.Context(), query)
+	require.ErrorIs(t, err, ErrNoReply)
+	_, err = sockets.FindRoute(t.Context(), query)
+	require.NoError(t, err)
+}

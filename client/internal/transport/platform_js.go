@@ -34,7 +34,7 @@ func closeWebSocket(connection *websocket.Conn) {
 // dialWebSocket uses the host's WebSocket, which applies the host's proxy and verifies the certificate. A
 // cancelled websocket.Dial leaves its connection open too, so an abandoned one completes and is then closed.
 func (*Sockets) dialWebSocket(ctx context.Context, portalURL string) (*websocket.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, timing.WebSocketDialTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timing.WebSocketOpenTimeout)
 	defer cancel()
 	opened, failed := make(chan *websocket.Conn), make(chan error, 1)
 	go func() {

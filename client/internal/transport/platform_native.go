@@ -57,7 +57,7 @@ func (s *Sockets) newHTTPTransport(portalURL string) (*http.Transport, error) {
 }
 
 func (s *Sockets) dialWebSocket(ctx context.Context, portalURL string) (*websocket.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, timing.WebSocketDialTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timing.WebSocketOpenTimeout)
 	defer cancel()
 	transport, err := s.newHTTPTransport(portalURL)
 	if err != nil {

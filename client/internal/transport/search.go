@@ -21,7 +21,7 @@ const portalsPerRound = 2
 // WebSocketProbeRoundTrips counts TCP, TLS, the upgrade and the probe itself.
 const WebSocketProbeRoundTrips = 4
 
-// ErrNoReply reports that no portal answered within timing.SearchTimeout.
+// ErrNoReply reports that no portal answered within the timeout of a search.
 var ErrNoReply = errors.New("no portal answered over UDP or WebSocket: the connection is down, or the network runs another protocol version")
 
 // Route is a region and a way to reach its portals.
@@ -46,6 +46,8 @@ type Query struct {
 	SkipUDP, SkipWebSocket bool
 	// Delay postpones the search.
 	Delay time.Duration
+	// MayBeSlow selects timing.SlowSearchTimeout in place of timing.SearchTimeout.
+	MayBeSlow bool
 }
 
 // search is one run of FindRoute.
@@ -63,7 +65,11 @@ func (s *Sockets) FindRoute(ctx context.Context, query Query) (route Reply, err 
 	if !sleep(ctx, query.Delay) {
 		return Reply{}, ctx.Err()
 	}
-	ctx, cancel := context.WithTimeoutCause(ctx, timing.SearchTimeout, ErrNoReply)
+	timeout := timing.SearchTimeout
+	if query.MayBeSlow {
+		timeout = timing.SlowSearchTimeout
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, ErrNoReply)
 	search := &search{sockets: s, query: query, found: make(chan Reply, 1)}
 	defer func() {
 		for _, region := range query.Regions {
@@ -77,16 +83,19 @@ func (s *Sockets) FindRoute(ctx context.Context, query Query) (route Reply, err 
 
 	var delay time.Duration
 	if s.udp != nil && !query.SkipUDP {
-		search.scheduleRounds(ctx, 0, timing.ProbeHeadStart, timing.UDPProbeInterval, search.probeUDP)
+		search.scheduleRounds(ctx, 0, timing.ProbeHeadStart, timing.UDPProbeInterval, timing.MaxUDPProbeInterval, search.probeUDP)
 		delay = timing.WebSocketDelay
 	}
 	if !query.SkipWebSocket {
-		search.scheduleRounds(ctx, delay, WebSocketProbeRoundTrips*timing.ProbeHeadStart, timing.WebSocketProbeInterval, search.probeWebSocket)
+		search.scheduleRounds(ctx, delay, WebSocketProbeRoundTrips*timing.ProbeHeadStart, timing.WebSocketProbeInterval, timing.SearchTimeout, search.probeWebSocket)
 	}
 	select {
 	case route = <-search.found:
 		return route, nil
 	case <-ctx.Done():
+		if errors.Is(context.Cause(ctx), ErrNoReply) {
+			s.expirePrefix()
+		}
 		if s.udpError != nil {
 			return Reply{}, fmt.Errorf("%w (%w)", context.Cause(ctx), s.udpError)
 		}
@@ -97,8 +106,8 @@ func (s *Sockets) FindRoute(ctx context.Context, query Query) (route Reply, err 
 // probeFunc probes portal, and reports a reply that arrives before ctx ends.
 type probeFunc func(ctx context.Context, region topology.GroupID, portal *topology.PortalEntry)
 
-// scheduleRounds probes each region after delay, again after interval, and then at doubling intervals.
-func (s *search) scheduleRounds(ctx context.Context, delay, headStart, interval time.Duration, probe probeFunc) {
+// scheduleRounds probes each region after delay, again after interval, and then at doubling intervals up to maxInterval.
+func (s *search) scheduleRounds(ctx context.Context, delay, headStart, interval, maxInterval time.Duration, probe probeFunc) {
 	hasPreferred := slices.ContainsFunc(s.query.Regions, func(region topology.Region) bool { return region.ID == s.query.Preferred })
 	for _, region := range s.query.Regions {
 		wait := delay
@@ -108,7 +117,7 @@ func (s *search) scheduleRounds(ctx context.Context, delay, headStart, interval 
 		s.goroutines.Go(func() {
 			order := crypt.NewRandom().Perm(len(region.Portals))
 			for round, next := 0, 0; sleep(ctx, wait); round++ {
-				wait = interval << round
+				wait = min(interval<<round, maxInterval)
 				for range min(portalsPerRound, len(order)) {
 					portal := &region.Portals[order[next%len(order)]]
 					next++

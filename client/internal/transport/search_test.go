@@ -185,3 +185,25 @@ func TestNothingIsSentFromANewSourceAddress(t *testing.T) {
 		require.Len(t, changes, 1)
 	})
 }
+
+func TestNewSourceAddressTowardAProxyIsNetworkChange(t *testing.T) {
+	proxy, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer proxy.Close()
+	sockets := Open(Config{ListenPacket: func() (net.PacketConn, error) { return nil, os.ErrPermission }, HandleNetworkChange: func() {}})
+	defer sockets.Close()
+	var source atomic.Pointer[netip.Addr]
+	source.Store(new(netip.MustParseAddr("192.0.2.1")))
+	sockets.watchSourceAddresses([]netip.AddrPort{getAddress(1, 1, UDP4)}, func(destination netip.AddrPort) netip.Addr {
+		if destination.String() != proxy.Addr().String() {
+			return netip.Addr{} // The network has no route to a portal.
+		}
+		return *source.Load()
+	})
+	connection, err := sockets.dialTCP(t.Context(), "tcp", proxy.Addr().String())
+	require.NoError(t, err)
+	defer connection.Close()
+	require.True(t, sockets.checkSourceAddresses())
+	source.Store(new(source.Load().Next()))
+	require.False(t, sockets.checkSourceAddresses())
+}

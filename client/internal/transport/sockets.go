@@ -63,6 +63,8 @@ type Sockets struct {
 	mappingSocket net.PacketConn
 	// checkSourceAddresses, if set, returns false once the system has a new source address.
 	checkSourceAddresses func() bool
+	// watchConnection, if set, adds the destination of the first TCP connection to that check.
+	watchConnection func(destination netip.AddrPort)
 	// proxyRoots verifies an https:// proxy. Nil means the system's roots.
 	proxyRoots           *x509.CertPool
 	maxWebSocketLifetime time.Duration

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"sync/atomic"
 
 	"github.com/vanterra/mist/internal/protocol/nat64"
 	"github.com/vanterra/mist/internal/protocol/timing"
@@ -24,19 +25,46 @@ func findSourceAddress(destination netip.AddrPort) netip.Addr {
 	return source.Addr()
 }
 
+// watchedPath is a destination and the source address that it had at first.
+type watchedPath struct {
+	destination netip.AddrPort
+	source      netip.Addr
+}
+
+// dialSystemSocket is the default of Config.DialContext.
+func (s *Sockets) dialSystemSocket(ctx context.Context, network, address string) (net.Conn, error) {
+	connection, err := (&net.Dialer{Control: FixWindow}).DialContext(ctx, network, address)
+	if err == nil && s.watchConnection != nil {
+		destination, _ := netip.ParseAddrPort(connection.RemoteAddr().String())
+		s.watchConnection(destination)
+	}
+	return connection, err
+}
+
 // watchSourceAddresses reports a network change when one of destinations gets a new source address.
 // Losing the route is not a change, because the same address may return.
 func (s *Sockets) watchSourceAddresses(destinations []netip.AddrPort, findSource func(netip.AddrPort) netip.Addr) {
-	sources := make([]netip.Addr, len(destinations))
-	for index, destination := range destinations {
-		sources[index] = findSource(destination)
+	var paths []watchedPath
+	for _, destination := range destinations {
+		paths = append(paths, watchedPath{destination, findSource(destination)})
+	}
+	// A network may route only to its proxy, whose address is known once the phone has connected to it.
+	var firstConnection atomic.Pointer[watchedPath]
+	s.watchConnection = func(destination netip.AddrPort) {
+		firstConnection.CompareAndSwap(nil, &watchedPath{destination, findSource(destination)})
 	}
 	unchanged, reportChange := context.WithCancel(s.ctx)
+	checkPath := func(path watchedPath) {
+		if source := findSource(path.destination); source.IsValid() && source != path.source {
+			reportChange()
+		}
+	}
 	s.checkSourceAddresses = func() bool {
-		for index, destination := range destinations {
-			if source := findSource(destination); source.IsValid() && source != sources[index] {
-				reportChange()
-			}
+		for _, path := range paths {
+			checkPath(path)
+		}
+		if path := firstConnection.Load(); path != nil {
+			checkPath(*path)
 		}
 		return unchanged.Err() == nil
 	}

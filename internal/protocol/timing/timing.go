@@ -339,6 +339,10 @@ const (
 	RoamPortalWait = 50 * time.Millisecond
 	// KeyRefreshWindow spreads the registrations that follow a new key generation.
 	KeyRefreshWindow = 30 * time.Second
+	// DisplacementNoticeInterval separates a lighthouse's notices to a displaced device, for DisplacementNoticePeriod.
+	// A longer outage includes a whole keepalive exchange, after which the phone registers again.
+	DisplacementNoticeInterval = 5 * time.Second
+	DisplacementNoticePeriod   = MaxKeepaliveInterval + 26*time.Second
 	// BindingRefreshInterval, plus at most one keepalive interval, separates a phone's refreshes of its binding.
 	BindingRefreshInterval = 385 * time.Second
 	// BindingRecoveryTime is the time in which those refreshes restore a group that has lost all its data,
@@ -510,13 +514,19 @@ const (
 	WebSocketDelay = 700 * time.Millisecond
 	// SearchTimeout ends a search that got no reply.
 	SearchTimeout = 8 * time.Second
+	// SlowSearchTimeout replaces it on a link that may be slow. It covers the opening of a WebSocket and a probe.
+	SlowSearchTimeout = WebSocketDelay + WebSocketOpenTimeout + 4*time.Second
+	// MaxUDPProbeInterval bounds the interval between the rounds of a search.
+	MaxUDPProbeInterval = 3200 * time.Millisecond
 	// SearchBackoff is added to the pause between searches for each that got no reply, up to MaxSearchBackoff.
 	SearchBackoff    = 2 * time.Second
 	MaxSearchBackoff = 30 * time.Second
 	// RouteTrialPeriod is how long a phone tries to attach over a route before it searches for another.
 	RouteTrialPeriod = 2500 * time.Millisecond
-	// WebSocketDialTimeout bounds the TCP, TLS and HTTP handshakes together.
+	// WebSocketDialTimeout bounds the TCP handshake.
 	WebSocketDialTimeout = 10 * time.Second
+	// WebSocketOpenTimeout bounds the handshakes of TCP, a proxy, TLS and HTTP together, on the slowest link.
+	WebSocketOpenTimeout = 18 * time.Second
 	// WebSocketRedialDelay, varied by half either way, follows a handshake that the portal closed.
 	WebSocketRedialDelay = 4 * time.Second
 	// WebSocketIdleTimeout closes a connection on which nothing arrives: it is unused, or its path is dead.
