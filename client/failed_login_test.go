@@ -2,7 +2,10 @@ package client_test
 
 import (
 	"context"
+	"net"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -42,4 +45,44 @@ func TestLoginCancelledDuringItsFenceContinues(t *testing.T) {
 	cancel()
 	_ = localphonetest.Receive(t, result) // It is nil if the fence has ended first.
 	require.NoError(t, tablet.WaitOnline(localphonetest.NewContext(t)))
+}
+
+func TestResumeThatJoinsADisplacedLoginSucceedsAfterTheOtherDeviceLoggedOut(t *testing.T) {
+	t.Parallel()
+	f, ctx := startWakeFixture(t), localphonetest.NewContext(t)
+	tablet := addDevice(t, f.callee)
+	require.NoError(t, tablet.Login(ctx))
+	var isDropping atomic.Bool
+	f.options.ListenPacket = func() (net.PacketConn, error) {
+		socket, err := net.ListenUDP("udp", nil)
+		return lossySocket{socket, &isDropping}, err
+	}
+	f.restartCallee(t)
+	f.dialCallee(t) // A recent call makes the next login wait for a fence.
+	localphonetest.Receive(t, tablet.Incoming())
+	runInBackground(ctx, f.callee.Login)
+	waitForStatus(t, tablet.Phone, func(status client.Status) bool { return status.State == client.StateOffline })
+	<-time.After(200 * time.Millisecond) // The phone receives the reply that reports its commit.
+	isDropping.Store(true)
+	require.NoError(t, tablet.Login(ctx))
+	require.NoError(t, tablet.Logout(ctx))
+	result := runInBackground(ctx, f.callee.Resume)
+	<-time.After(200 * time.Millisecond)
+	isDropping.Store(false)
+	require.NoError(t, localphonetest.Receive(t, result))
+}
+
+// lossySocket discards what it receives while isDropping is set.
+type lossySocket struct {
+	net.PacketConn
+	isDropping *atomic.Bool
+}
+
+func (s lossySocket) ReadFrom(buffer []byte) (int, net.Addr, error) {
+	for {
+		size, source, err := s.PacketConn.ReadFrom(buffer)
+		if err != nil || !s.isDropping.Load() {
+			return size, source, err
+		}
+	}
 }

@@ -57,24 +57,35 @@ func (p *Phone) getLoginOrigin() loginOrigin {
 }
 
 // Login makes the identity reachable at this device, and displaces any other device. It returns when
-// the network has acknowledged that. It fails with ErrSuperseded if another device logs in, restarts or
-// suspends at the same moment; calling it again is safe.
+// the network has acknowledged that. It fails with ErrSuperseded only if another device calls Login at the same
+// moment.
 //
 // If ctx ends first, the phone sends nothing more that could displace a device, and is as it was before. There are
 // two exceptions, in which it continues as for [Phone.Resume] and its status shows the result: it has a push
 // subscription, or the network may already have accepted its request.
 //
 // Call it on the user's explicit request. A program that restarts calls [Phone.Resume].
-func (p *Phone) Login(ctx context.Context) error { return p.logIn(ctx, true) }
+func (p *Phone) Login(ctx context.Context) error {
+	_, err := p.logIn(ctx, true)
+	return err
+}
 
 // Resume is like [Phone.Login], but fails with ErrSuperseded if another device holds the identity. It
 // also wakes a phone after [Phone.Suspend]. It then returns once the registration has committed, without waiting for
 // its acknowledgment, and a call may ring before that.
-func (p *Phone) Resume(ctx context.Context) error { return p.logIn(ctx, false) }
+func (p *Phone) Resume(ctx context.Context) error {
+	hasJoined, err := p.logIn(ctx, false)
+	if hasJoined && errors.Is(err, ErrSuperseded) {
+		// The earlier login has been displaced, but the other device may have logged out since.
+		_, err = p.logIn(ctx, false)
+	}
+	return err
+}
 
-func (p *Phone) logIn(ctx context.Context, takeover bool) error {
+// logIn also reports whether it has only waited for a login that was in progress.
+func (p *Phone) logIn(ctx context.Context, takeover bool) (hasJoined bool, err error) {
 	var previousCount int
-	err := p.runStep(func(now clock.Time) error {
+	err = p.runStep(func(now clock.Time) error {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
@@ -83,7 +94,8 @@ func (p *Phone) logIn(ctx context.Context, takeover bool) error {
 			p.takeoverCount++
 		}
 		previousCount = p.registrationCount
-		if !takeover && p.status.State == StateLoggingIn && !p.isLoginPending && p.core.IsCallable() {
+		hasJoined = !takeover && p.status.State == StateLoggingIn && !p.isLoginPending && p.core.IsCallable()
+		if hasJoined {
 			p.core.HandlePush(now) // The login has committed, and awaits its fence.
 		} else {
 			p.startLogin(takeover || p.status.State == StateLoggingIn && p.takeover)
@@ -91,10 +103,10 @@ func (p *Phone) logIn(ctx context.Context, takeover bool) error {
 		return nil
 	})
 	if err != nil {
-		return err
+		return false, err
 	}
 	err = p.WaitOnline(ctx)
-	return p.runStep(func(now clock.Time) error {
+	return hasJoined, p.runStep(func(now clock.Time) error {
 		p.waitingCount--
 		if takeover {
 			p.releaseTakeover(now)

@@ -4,13 +4,14 @@
 
 **Symptom.** The old device was displaced, and the new one went offline when its context ended.
 
-**Cause.** The SDK switched the core off although its takeover had committed.
+**Cause.** The SDK switched the core off although its takeover had committed. After the first fix, the next request could
+overtake the takeover: the phone reported `ErrSuperseded`, and the takeover committed afterward.
 
-**Fix.** Once a takeover has been transmitted, a cancelled login continues without the flag.
+**Fix.** Once a takeover has been transmitted, a cancelled login continues without the flag. It accepts `superseded` only for a
+request that started after the takeover's frame had expired.
 
-**Still open.** If that next request overtakes the takeover in the network, the phone reports `ErrSuperseded` and the
-takeover commits afterward. This was read, not reproduced. The phone could ask again once the takeover's frame has expired.
+**Cost.** A phone can come online after `Login` has returned an error. The method's documentation states when. Otherwise it
+shows `logging_in` for up to 10 s.
 
-**Cost.** A phone can come online after `Login` has returned an error. The method's documentation states when.
-
-**Test.** `TestLoginCancelledDuringItsFenceContinues` in `client`.
+**Tests.** `TestLoginCancelledDuringItsFenceContinues` in `client`, and
+`TestCancelledTakeoverThatCommitsLateLeavesOneDeviceOnline` in `scenario`.

@@ -1,8 +1,20 @@
-# Open: login loses to old device
+# A Login lost to a restart of the old device
 
-- **Found by** a review of the journal and the documents (a model).
-- **Trigger.** `Login` runs while the old device restarts or wakes.
-- **Symptom.** It gives `superseded`, and the old device keeps the identity.
-- **Cause, by reading.** The phone compares tenures, not devices.
-- **Fix.** None yet.
-- **Test.** None yet.
+**Found by.** A review of the journal and the documents (a model).
+
+**Symptom.** `Login` gave `ErrSuperseded` if the old device restarted or woke at the same moment, and that device kept the
+identity. `mist sim` repeated such logins silently. A `Resume` that joined a login in its fence gave `ErrSuperseded` although
+the other device had since logged out.
+
+**Cause.** A takeover retried only against the first tenure that it met, so that two devices could not livelock, and a restart
+starts a tenure. The `Resume` took the result of the earlier login.
+
+**Fix.** A takeover retries until it has committed once. That also excludes a livelock, because each login then gives up at its
+next conflict. Comparing devices was rejected: a third device's `Resume` after a logout would still have won. The `Resume` asks
+once more, and `mist sim` reports the loss as a violation.
+
+**Cost.** Of two overlapping calls of `Login`, the one that commits last wins, even if it started first.
+
+**Tests.** `TestLoginWinsAgainstRestartsOfTheOldDevice` in `scenario`,
+`TestResumeThatJoinsADisplacedLoginSucceedsAfterTheOtherDeviceLoggedOut` in `client`, and
+`TestOverlappingOperationsOnTwoDevices` in `test/sdk`.

@@ -60,13 +60,18 @@ func (f *outageFixture) runSteps(t *testing.T, steps string) {
 	}
 }
 
-func (f *outageFixture) startOtherDevice(t *testing.T) *client.Phone {
+func (f *outageFixture) importProfile(t *testing.T) *client.Profile {
 	t.Helper()
 	exported, err := f.profile.Export()
 	require.NoError(t, err)
 	profile, err := client.ImportProfile(t.TempDir(), exported)
 	require.NoError(t, err)
-	return localphonetest.StartPhone(t, profile, client.Options{})
+	return profile
+}
+
+func (f *outageFixture) startOtherDevice(t *testing.T) *client.Phone {
+	t.Helper()
+	return localphonetest.StartPhone(t, f.importProfile(t), client.Options{})
 }
 
 // endOutage returns the state at which the phone has no operation left.

@@ -55,6 +55,8 @@ type Lighthouse struct {
 	buffers      buffers
 	// standbyRequests is in order of arrival.
 	standbyRequests []standbyRequest
+	// displacements is in order of sendTime.
+	displacements []displacement
 }
 
 // buffers holds what a lighthouse copies from a frame. Advance erases it.
@@ -107,7 +109,7 @@ func (l *Lighthouse) Advance(now clock.Time) (clock.Time, error) {
 	l.replica.SetStaleKeys(l.hasStaleKeys())
 	replicaNext, err := l.replica.Advance(now)
 	replicaNext = min(replicaNext, l.redeliver(now), l.releaseInvites(now), l.advancePushes(now), l.tokenUploads.erase(now))
-	replicaNext = min(replicaNext, l.advanceStandbyRequests(now))
+	replicaNext = min(replicaNext, l.advanceStandbyRequests(now), l.repeatDisplacementNotices(now))
 	l.buffers = buffers{}
 	ready, next := l.readiness.Check(now, l.Network, l.view)
 	l.Network.SetStatus(node.Status{Ready: ready && l.hasRevocations && l.replica.HasLease(now), Leader: l.replica.IsLeader(), Keys: l.keyring.GetGenerations()})

@@ -167,6 +167,7 @@ func (l *Lighthouse) submitRegistration(now clock.Time, origin *origin, member *
 		Incarnation:       registration.Incarnation,
 		RequestID:         registration.RequestID,
 		Takeover:          registration.Takeover,
+		VersionOffset:     uint16(l.Random.IntN(registry.VersionOffsetLimit)),
 		Logout:            registration.Logout,
 		RenewsTenure:      registration.RenewsTenure,
 		Route:             origin.route,
@@ -202,7 +203,7 @@ func (l *Lighthouse) sendResult(now clock.Time, result *registry.Result) {
 		return
 	}
 	if result.Displaced.SpineGroup != 0 && !request.Logout {
-		l.sendSuperseded(&result.Displaced, binding, newCallFraming(now, wire.FlagRetransmission))
+		l.notifyDisplaced(now, result)
 	}
 
 	delivery := signaling.Delivery{Kind: signaling.KindRegistration, Reply: signaling.RegistrationReply{

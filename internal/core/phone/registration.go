@@ -73,8 +73,8 @@ type login struct {
 	noSpineCount uint8
 	// isSpineGroupCommitted reports that a lighthouse has stored registration.spineGroup, so that the next request draws anew.
 	isSpineGroupCommitted bool
-	// conflictingTenure is the tenure of the first other incarnation that the login met, or zero.
-	conflictingTenure uint64
+	// hasMetOtherIncarnation is set once a conflict has shown the login another incarnation's binding.
+	hasMetOtherIncarnation bool
 }
 
 // scheduleRequest makes a new request start no later than startTime, or when the one in progress
@@ -203,11 +203,19 @@ func (g *registration) handleConflict(now clock.Time, reply *signaling.Registrat
 		g.handleLogoutConflict(now, reply)
 		return
 	}
-	if reply.Status == signaling.StatusSuperseded || !isOwn && reply.Version != 0 && !g.login.mayReplaceBinding(reply) {
+	isOther := !isOwn && reply.Version != 0
+	switch {
+	case reply.Status == signaling.StatusSuperseded && !g.login.isCommitted && g.request.startTime < g.takeoverExpiry:
+		// The request may have overtaken a cancelled takeover, whose commit would leave both devices offline.
+		g.endTenure(ReasonSuperseded)
+		g.restartRequest(g.takeoverExpiry)
+		return
+	case reply.Status == signaling.StatusSuperseded || isOther && g.login.isCommitted:
+		// A login retries only until it has held the binding, so that two devices cannot livelock.
 		g.phone.goOffline(EventSuperseded, ReasonSuperseded)
 		return
-	}
-	if !isOwn {
+	case !isOwn:
+		g.login.hasMetOtherIncarnation = g.login.hasMetOtherIncarnation || isOther
 		g.endTenure(ReasonSuperseded)
 	}
 	g.restartRequest(now)
@@ -226,21 +234,6 @@ func (g *registration) handleLogoutConflict(now clock.Time, reply *signaling.Reg
 	default:
 		g.phone.goOffline(EventLoggedOut, ReasonLoggedOut)
 	}
-}
-
-// mayReplaceBinding reports whether the login may replace the other incarnation's binding in reply. A
-// takeover may replace only the first tenure that it meets, so that two devices cannot livelock. Any
-// other login gets a conflict only after a logout, or from an earlier run on its own device, whose last
-// request may commit late.
-func (l *login) mayReplaceBinding(reply *signaling.RegistrationReply) bool {
-	if l.isCommitted {
-		return false
-	}
-	isLoggedOut := reply.Incarnation == 0
-	if l.conflictingTenure == 0 {
-		l.conflictingTenure = reply.Tenure
-	}
-	return isLoggedOut || !l.takeover || l.conflictingTenure == reply.Tenure
 }
 
 // adoptBinding makes the committed request's route the binding. The previous route still receives
@@ -277,7 +270,7 @@ func (g *registration) adoptBinding(now clock.Time, reply *signaling.Registratio
 // without a heldVersion knows nothing about any predecessor.
 func (g *registration) mayFollowOtherDevice(version uint64) bool {
 	hasSkippedVersions := g.request.expectedVersion != 0 && (g.heldVersion == 0 || version > g.heldVersion+signaling.DeviceVersionGap)
-	return hasSkippedVersions || g.login.takeover && !g.login.isCommitted && g.login.conflictingTenure != 0
+	return hasSkippedVersions || g.login.takeover && !g.login.isCommitted && g.login.hasMetOtherIncarnation
 }
 
 // completeRequest accepts the acknowledgment and, with the request, erases the keys of the previous

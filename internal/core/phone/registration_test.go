@@ -23,7 +23,7 @@ func (f *fixture) roam() *openedRequest {
 	return f.takeRequest()
 }
 
-func TestTakeoverRetriesOnlyAgainstTheFirstConflictingTenure(t *testing.T) {
+func TestTakeoverRetriesOnlyUntilItHasCommitted(t *testing.T) {
 	f := newFixture(t)
 	require.NoError(t, f.phone.Login(f.now, 1, true))
 	first := f.takeRequest()
@@ -36,8 +36,37 @@ func TestTakeoverRetriesOnlyAgainstTheFirstConflictingTenure(t *testing.T) {
 	require.NotEqual(t, first.RequestID, second.RequestID)
 	require.NotEqual(t, first.spineKey, second.spineKey)
 	f.reply(second, signaling.RegistrationReply{Status: signaling.StatusConflict, Version: 5, Tenure: 3, Incarnation: 7})
-	f.reply(f.takeRequest(), signaling.RegistrationReply{Status: signaling.StatusConflict, Version: 7, Tenure: 7, Incarnation: 7})
+	f.reply(f.takeRequest(), signaling.RegistrationReply{Status: signaling.StatusConflict, Version: 7, Tenure: 7, Incarnation: 8})
+	require.Empty(t, f.takeEvents())
+
+	last := f.takeRequest()
+	require.True(t, last.Takeover && last.ExpectedVersion == 7)
+	f.reply(last, signaling.RegistrationReply{Status: signaling.StatusCommitted, Version: 8, Tenure: 8, Incarnation: last.Incarnation})
+	f.reply(last, signaling.RegistrationReply{Status: signaling.StatusConflict, Version: 9, Tenure: 9, Incarnation: 9})
 	require.Equal(t, []string{"superseded"}, f.takeEvents())
+}
+
+func TestAccessLinkDoesNotRepeatACancelledTakeover(t *testing.T) {
+	for name, logsOut := range map[string]bool{"login": false, "logout": true} {
+		t.Run(name, func(t *testing.T) {
+			f, _ := newRegisteredFixture(t)
+			f.outbox = nil
+			require.NoError(t, f.phone.Login(f.now, 1, true))
+			require.NotEmpty(t, f.outbox)
+			f.outbox = nil // The access link loses the first transmission.
+			if logsOut {
+				require.NoError(t, f.phone.Logout(f.now))
+			}
+			f.phone.CancelTakeover(f.now)
+			f.run(3 * time.Second)
+			frames := f.takeFrames(node.ClassRegister)
+			require.NotEmpty(t, frames)
+			for _, frame := range frames {
+				f.frames = []*sentFrame{frame}
+				require.False(t, f.takeRequest().Takeover)
+			}
+		})
+	}
 }
 
 func TestOnlyALoginSetsTakeover(t *testing.T) {

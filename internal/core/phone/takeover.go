@@ -1,11 +1,20 @@
 package phone
 
-import "github.com/vanterra/mist/internal/protocol/clock"
+import (
+	"github.com/vanterra/mist/internal/core/node"
+	"github.com/vanterra/mist/internal/protocol/clock"
+)
 
 // CancelTakeover makes the login in progress continue without takeover. It reports whether a takeover has been
 // transmitted, and so may have committed or may do so until its frame expires.
 func (p *Phone) CancelTakeover(now clock.Time) bool {
 	g := &p.registration
+	if !g.login.isCommitted && now < g.takeoverExpiry {
+		// The access link would repeat the frames for seconds, also those of a takeover that a logout has replaced.
+		for index := range p.visit.attachments {
+			p.visit.attachments[index].sender.Discard(&p.host.pool, node.ClassRegister)
+		}
+	}
 	if g.state != StateLoggingIn || !g.login.takeover {
 		return false
 	}

@@ -69,7 +69,7 @@ func TestPortalsCannotTellWhichGroupIsDownOrEmpty(t *testing.T) {
 		require.Empty(t, down.Messages)
 	}
 	for _, p := range network.Phones {
-		require.Equal(t, 1, countVersions(getBinding(network, p).Version), "a refresh must write no new version")
+		require.Equal(t, 1, countVersions(p, getBinding(network, p).Version), "a refresh must write no new version")
 	}
 	requireRing(t, network, caller, network.Phones[1])
 }

@@ -140,7 +140,7 @@ func TestPhonesSurviveAKeyRotationThatAllPortalsMiss(t *testing.T) {
 		network.Run(2 * time.Minute)
 	}
 	for _, p := range phones {
-		require.Equal(t, 2, countVersions(p.Version), "%s of lighthouse group %d", p, p.Identity.Group)
+		require.Equal(t, 2, countVersions(p, p.Version), "%s of lighthouse group %d", p, p.Identity.Group)
 	}
 	requireAllRing(t, network, caller, phones)
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/mist/internal/core/lighthouse/registry"
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/simnet"
@@ -146,5 +145,8 @@ func crashLeader(network *simnet.Network, p *simnet.Phone) {
 	network.WaitUntil(func() bool { return network.GetLeader(p.Identity.Group) != nil })
 }
 
-// countVersions returns the number of versions up to version, for an identity whose first login was a takeover.
-func countVersions(version uint64) int { return int(version%registry.DeviceVersionGap) + 1 }
+// countVersions returns the number of versions from the first of p up to version, which must be of the same tenure.
+func countVersions(p *simnet.Phone, version uint64) int {
+	first := p.Events[slices.IndexFunc(p.Events, func(event *simnet.Event) bool { return event.Kind == phone.EventRegistered })]
+	return int(version-first.Version) + 1
+}

@@ -57,7 +57,7 @@ func TestBriefLossOfCoverageReplacesNoPortal(t *testing.T) {
 		network.Run(4 * time.Second)
 	}
 	for _, p := range network.Phones {
-		require.Equal(t, 1, countVersions(p.Version), p.Name)
+		require.Equal(t, 1, countVersions(p, p.Version), p.Name)
 	}
 }
 
@@ -76,7 +76,7 @@ func TestPhonesOfAStoppedPortalRegisterSlowly(t *testing.T) {
 			stop(t, portal)
 			network.Run(timing.MaxReplacementDelay + time.Second)
 			for _, p := range affected {
-				require.Equal(t, 2, countVersions(p.Version), p.Name)
+				require.Equal(t, 2, countVersions(p, p.Version), p.Name)
 				require.Len(t, p.GetPortals(), 2)
 			}
 			peakCount := 0

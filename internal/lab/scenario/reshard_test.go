@@ -84,7 +84,7 @@ func TestPhonesWithAnOldDirectoryRegisterAtTheNewGroup(t *testing.T) {
 	bob.Roam(1)
 	network.Register(carol)
 	network.Run(time.Second)
-	require.Equal(t, 2, countVersions(bob.Version))
+	require.Equal(t, 2, countVersions(bob, bob.Version))
 	requireRing(t, network, alice, bob)
 	requireRing(t, network, bob, carol)
 }
@@ -97,7 +97,7 @@ func TestPhonesWithANewDirectoryWorkBeforeTheMove(t *testing.T) {
 	reloadLevels(network, topology.Levels[:]...)
 	network.Run(refreshTime)
 	require.True(t, isServedBy(network, source, bob)())
-	require.Equal(t, []int{2, 2}, []int{countVersions(alice.Version), countVersions(bob.Version)}, "each phone registers once, moved or not")
+	require.Equal(t, []int{2, 2}, []int{countVersions(alice, alice.Version), countVersions(bob, bob.Version)}, "each phone registers once, moved or not")
 	requireMessagesBothWays(t, network, call)
 	requireHangup(t, network, call, phone.SideCaller)
 	requireRing(t, network, alice, bob)

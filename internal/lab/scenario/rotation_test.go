@@ -31,7 +31,7 @@ func TestPhoneLearnsOfANewKeyBeforeItsGroupDoes(t *testing.T) {
 			network.ReplaceGroupKey(level, 1)
 			applyToAll(network.Routers, (*simnet.Router).Install)
 			applyStage(network.GetLevel(topology.Portal), topology.StageActive)
-			require.Equal(t, 2, countVersions(bob.Version))
+			require.Equal(t, 2, countVersions(bob, bob.Version))
 			applyStage(network.Routers, topology.StageActive)
 			applyStage(network.Routers, topology.StageComplete)
 
@@ -57,7 +57,7 @@ func TestAllPhonesRegisterAlikeAfterOneRegionsKeyRotation(t *testing.T) {
 	require.Len(t, requests.Messages, phoneCount)
 	var meanTimes [2]time.Duration
 	for _, request := range requests.Messages {
-		require.Equal(t, 2, countVersions(request.Origin.Version), "%s in region %d", request.Origin, request.Origin.Region)
+		require.Equal(t, 2, countVersions(request.Origin, request.Origin.Version), "%s in region %d", request.Origin, request.Origin.Region)
 		require.Len(t, request.Data, len(requests.Messages[0].Data))
 		meanTimes[request.Origin.Region-1] += request.Time / (phoneCount / 2)
 	}

@@ -12,6 +12,7 @@ import (
 
 func TestRebootSucceedsWithAnyVersionHint(t *testing.T) {
 	for name, test := range map[string]struct {
+		// hint counts versions from the first, which is 1.
 		hint                 uint64
 		expectedRequestCount int
 	}{"current": {1, 1}, "missing": {0, 2}, "lost by the group": {99, 1}} {
@@ -23,10 +24,14 @@ func TestRebootSucceedsWithAnyVersionHint(t *testing.T) {
 			network.Run(2 * timing.FrameLifetime)
 
 			requests := network.Copy(simnet.SentBy(alice), simnet.AtHop(simnet.PhoneToPortal), simnet.OfClass(node.ClassRegister))
-			alice.SavedVersion = test.hint
+			firstVersion := alice.Version
+			alice.SavedVersion = 0
+			if test.hint != 0 {
+				alice.SavedVersion = firstVersion - 1 + test.hint
+			}
 			alice.Reboot()
 			network.WaitUntil(alice.IsRegistered)
-			require.Equal(t, max(test.hint, 1)+1, alice.Version)
+			require.Equal(t, firstVersion+max(test.hint, 1), getBinding(network, alice).Tenure)
 			require.Len(t, requests.Messages, test.expectedRequestCount)
 		})
 	}

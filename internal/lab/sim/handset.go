@@ -23,8 +23,6 @@ type handset struct {
 	shownCallsTime clock.Time
 	// lingerEnd is when the current idle period ends, or zero outside one.
 	lingerEnd clock.Time
-	// renewalTime is the start of the latest wake or suspension. Either may begin a new tenure.
-	renewalTime clock.Time
 	// isAsleep is set while a powered device has no process.
 	isAsleep bool
 	// isWaking lasts from a wake to its acknowledgment.
@@ -69,7 +67,6 @@ func (w *worker) suspendPhone(device *device) {
 	}
 	err := phone.ErrCallInProgress
 	if device.phone.IsIdle() || w.now.Sub(device.lingerEnd) >= timing.SuspendCloseTimeout {
-		device.renewalTime = w.now
 		err = device.phone.Suspend(w.now, w.getSubscription(device))
 	}
 	if errors.Is(err, phone.ErrCallInProgress) {
@@ -117,7 +114,7 @@ func (w *worker) wakePhone(device *device) {
 	w.startProcess(device.phone.GetIndex())
 	w.setDepartureTime(device, 0)
 	w.setLoggingIn(device, true)
-	device.isWaking, device.requestTime, device.renewalTime = true, w.now, w.now
+	device.isWaking, device.requestTime = true, w.now
 	region := w.getRegion(&w.users[device.user])
 	w.restoreShownCalls(device)
 	if device.record != nil {

@@ -85,10 +85,6 @@ func (w *worker) handleDisplacement(device *device, kind phone.EventKind) {
 		if wasWaking { // The application exits, because this wake will get no acknowledgment.
 			w.powerOff(device)
 		}
-	case kind == phone.EventSuperseded && device.isTakingOver && w.devices[user.spare].renewalTime > device.requestTime.Add(-disruptionMargin):
-		// A takeover may lose to a new tenure of the other device, and the user then repeats it.
-		w.devices[user.spare].renewalTime = 0
-		w.logIn(device)
 	default:
 		w.addViolation("the active device of identity %d was told %q", user.identity, kind)
 	}

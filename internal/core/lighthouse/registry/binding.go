@@ -24,7 +24,8 @@ type Route struct {
 type Binding struct {
 	// Version rises with every registration and logout, and never resets.
 	Version uint64
-	// Tenure is the version at which Incarnation last changed, other than by a wake.
+	// Tenure rises when Incarnation changes, other than by a wake. It is above every version of the tenure before, and at
+	// most the first of its own.
 	Tenure uint64
 	Device uint64
 	// Incarnation is zero after a logout.
@@ -63,7 +64,10 @@ type Request struct {
 	Takeover bool
 	// VersionFloor is the least version that the request writes. It is a result of GetVersionFloor, or zero.
 	VersionFloor uint64
-	Logout       bool
+	// VersionOffset is random and below VersionOffsetLimit. It is added to a version that starts a tenure or equals
+	// VersionFloor, because a row would otherwise show how often its phone has registered, as after the loss of a portal.
+	VersionOffset uint16
+	Logout        bool
 	// RenewsTenure starts a new tenure although the incarnation stays.
 	RenewsTenure bool
 	// Route leads to the requesting phone. It is stored unless Logout is set.
@@ -111,6 +115,9 @@ func (r *Request) isRetransmission(binding *Binding) bool {
 // DeviceVersionGap is the number of versions that a change of device skips. After a loss of data, the
 // displaced device could otherwise overtake the holder by registering a few times.
 const DeviceVersionGap = signaling.DeviceVersionGap
+
+// VersionOffsetLimit is far below DeviceVersionGap, so that new tenures of one device do not pass for another device.
+const VersionOffsetLimit = 1024
 
 // maxHeldVersion keeps a false claim from making a version overflow.
 const maxHeldVersion = 1 << 62
@@ -167,9 +174,13 @@ func (r *Request) getNextNumbers(previous *Binding) (version, tenure uint64) {
 		version += DeviceVersionGap
 	}
 	version = max(version, r.VersionFloor)
+	offset := uint64(r.VersionOffset)
 	isSameHolder := r.Device == previous.Device && (r.Incarnation == previous.Incarnation || r.isWakeOf(previous))
 	if r.Logout || r.RenewsTenure || !isSameHolder {
-		return version, version
+		return version + offset, version
+	}
+	if version == r.VersionFloor {
+		version += offset
 	}
 	return version, previous.Tenure
 }

@@ -18,12 +18,18 @@ const maxSearchSteps = 5_000_000
 
 const (
 	deviceVersionGap = 1_000_000
+	// versionOffsetLimit bounds the random number that is added to a version which starts a tenure or equals a floor.
+	versionOffsetLimit = 1024
 	// minVersionFloor is less than the floor of any leader, which is its Unix boot time times deviceVersionGap.
 	minVersionFloor = 1_000_000_000 * deviceVersionGap
 )
 
-func isVersionFloor(version uint64) bool {
-	return version >= minVersionFloor && version%deviceVersionGap == 0
+// findVersionFloor returns the floor from which version may have resulted, or zero.
+func findVersionFloor(version uint64) uint64 {
+	if version < minVersionFloor || version%deviceVersionGap >= versionOffsetLimit {
+		return 0
+	}
+	return version - version%deviceVersionGap
 }
 
 // registrations is the history of one binding, in the terms of registerModel.
@@ -44,6 +50,8 @@ type registrations struct {
 // binding is the state of the specification, which shares no code with the registry.
 type binding struct {
 	version, tenure, device, incarnation, requestID uint64
+	// hasUnknownOffset is set while version lacks its random offset. The next operation that names the version decides it.
+	hasUnknownOffset bool
 	// isFinal is set by the last operation. Writes that had no effect are ordered after it.
 	isFinal bool
 }
@@ -72,11 +80,19 @@ var registerModel = porcupine.Model{
 		case write:
 			return current.apply(input)
 		case read:
+			current = current.resolveOffset(input.version)
 			return current.matches(input), current
 		default:
 			return true, binding{isFinal: true}
 		}
 	},
+}
+
+func (b binding) resolveOffset(version uint64) binding {
+	if b.hasUnknownOffset && version >= b.version && version < b.version+versionOffsetLimit {
+		b.version, b.hasUnknownOffset = version, false
+	}
+	return b
 }
 
 // apply refuses a write that would have no effect, instead of skipping it. The search would otherwise try
@@ -85,6 +101,7 @@ func (b binding) apply(w write) (bool, binding) {
 	if b.isFinal {
 		return true, b
 	}
+	b = b.resolveOffset(w.expectedVersion)
 	isHeldByOtherDevice := b.incarnation != 0 && b.device != w.device
 	if w.expectedVersion != b.version || isHeldByOtherDevice && !w.takeover {
 		return false, b
@@ -94,12 +111,13 @@ func (b binding) apply(w write) (bool, binding) {
 		next.version += deviceVersionGap
 	}
 	next.version = max(next.version, w.floor)
+	next.hasUnknownOffset = next.version == w.floor
 	if w.logout {
 		next.incarnation = 0
 	}
 	isWake := b.incarnation != 0 && b.device == w.device && b.version == w.heldVersion && b.tenure == w.heldTenure
 	if w.logout || next.incarnation != b.incarnation && !isWake || w.renewsTenure {
-		next.tenure = next.version
+		next.tenure, next.hasUnknownOffset = next.version, true
 	}
 	return true, next
 }
@@ -167,13 +185,18 @@ func (r *registrations) isLinearizable() bool {
 func (r *registrations) addFloorWrites() []porcupine.Operation {
 	var floors []read
 	for _, operation := range r.operations {
-		if observed, _ := operation.Input.(read); isVersionFloor(observed.version) {
+		if observed, _ := operation.Input.(read); findVersionFloor(observed.version) != 0 {
+			observed.version = findVersionFloor(observed.version)
 			floors = append(floors, observed)
 		}
 	}
 	for _, version := range r.noticeVersions {
-		if isVersionFloor(version) && !slices.ContainsFunc(floors, func(observed read) bool { return observed.version == version }) {
-			floors = append(floors, read{version: version}) // A notice names no incarnation.
+		isRead := slices.ContainsFunc(r.operations, func(operation porcupine.Operation) bool {
+			observed, _ := operation.Input.(read)
+			return observed.version == version
+		})
+		if floor := findVersionFloor(version); floor != 0 && !isRead {
+			floors = append(floors, read{version: floor}) // A notice names no incarnation.
 		}
 	}
 	operations, isAdded := slices.Clone(r.operations), map[write]bool{}

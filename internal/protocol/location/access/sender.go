@@ -178,6 +178,11 @@ func (s *Sender) Enqueue(pool *Pool, message []byte, deadline clock.Time) *Outgo
 // Clear discards all messages.
 func (s *Sender) Clear(pool *Pool) { s.removeIf(pool, func(*Outgoing) bool { return true }) }
 
+// Discard discards the messages of class.
+func (s *Sender) Discard(pool *Pool, class node.Class) {
+	s.removeIf(pool, func(o *Outgoing) bool { return o.Class == class })
+}
+
 // Tags yields the Tag of each message.
 func (s *Sender) Tags(yield func(uint32) bool) {
 	for o := s.head; o != nil && yield(o.Tag); {

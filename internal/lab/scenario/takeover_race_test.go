@@ -1,0 +1,100 @@
+package scenario
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/mist/internal/core/phone"
+	"github.com/vanterra/mist/internal/lab/simnet"
+	"github.com/vanterra/mist/internal/protocol/timing"
+)
+
+// holdNextRequest keeps the next registration of device, and its retransmissions, above the portal until the rule is removed.
+func holdNextRequest(network *simnet.Network, device *simnet.Phone) *simnet.Rule {
+	request := network.Hold(simnet.SentBy(device), simnet.AtHop(simnet.PortalToRelay), isRegistration)
+	network.WaitUntil(request.HasMatched)
+	return request
+}
+
+// holdTakeover starts a login of a new device, which learns the version from a conflict, and holds its second request.
+func holdTakeover(network *simnet.Network, device *simnet.Phone) *simnet.Rule {
+	device.Login()
+	network.WaitUntil(network.Copy(simnet.To(device), isInCall).HasMatched)
+	return holdNextRequest(network, device)
+}
+
+func TestLoginWinsAgainstRestartsOfTheOldDevice(t *testing.T) {
+	network, alice, bob := startPair(t)
+	tablet := bob.AddDevice()
+	request := holdTakeover(network, tablet)
+	for range 3 {
+		bob.Reboot()
+		network.Run(500 * time.Millisecond) // The restart commits, so the held request has an outdated version.
+		request.Release()
+		conflict := network.Copy(simnet.To(tablet), isInCall)
+		network.WaitUntil(conflict.HasMatched)
+		request = network.Hold(simnet.SentBy(tablet), simnet.AtHop(simnet.PortalToRelay), isRegistration)
+		network.Run(100 * time.Millisecond)
+		require.Zero(t, tablet.CountEvents(phone.EventSuperseded))
+		require.False(t, tablet.IsRegistered(), "the request met no conflict, so the test shows nothing")
+	}
+	request.Release()
+	network.WaitUntil(tablet.IsRegistered, bob.IsOffline)
+	network.Run(time.Second)
+	requireRing(t, network, alice, tablet)
+}
+
+func TestCancelledTakeoverThatCommitsLateLeavesOneDeviceOnline(t *testing.T) {
+	for _, commits := range []bool{true, false} {
+		t.Run(fmt.Sprint("the takeover commits: ", commits), func(t *testing.T) {
+			network, alice, bob := startPair(t)
+			tablet := bob.AddDevice()
+			takeover := holdTakeover(network, tablet)
+			takeover.Remove()
+			tablet.CancelTakeover()
+			network.WaitUntil(network.Copy(simnet.To(tablet), isInCall).HasMatched) // The next request is refused.
+			network.Run(100 * time.Millisecond)
+			holder, other := bob, tablet
+			if commits {
+				takeover.Release()
+				holder, other = tablet, bob
+			}
+			network.Run(2 * timing.MaxFrameLifetime)
+			require.True(t, holder.IsRegistered(), "the holder is registered")
+			require.Equal(t, 1, other.CountEvents(phone.EventSuperseded))
+			requireRing(t, network, alice, holder)
+		})
+	}
+}
+
+func TestDisplacedDeviceGoesOfflineSoonAfterAnOutage(t *testing.T) {
+	for _, outageSeconds := range []int{4, 12, 30, 55, 80, 200} {
+		t.Run(fmt.Sprintf("%d s", outageSeconds), func(t *testing.T) {
+			network, _, bob := startPair(t)
+			network.Conditions.NATTimeout = 5 * time.Minute // The phone sends its keepalives as rarely as it can.
+			bob.Roam(2)
+			network.Run(mappingSearchDuration + time.Minute)
+			outage := network.Drop(simnet.To(bob))
+			bob.AddDevice().Login()
+			network.Run(time.Duration(outageSeconds) * time.Second)
+			outage.Remove()
+			network.RunUntil(func() bool { return bob.IsOffline() || !bob.IsCallable() }, 6*time.Second)
+			require.True(t, bob.IsOffline() || !bob.IsCallable(), "the displaced device still reports that it is callable")
+			network.WaitUntil(hasEvent(bob, phone.EventSuperseded))
+		})
+	}
+}
+
+// A caller can cause the restart of a killed phone, so late frames would mark its previous attachments.
+func TestRestartCausesNoRepeatedNotice(t *testing.T) {
+	network, _, bob := startPair(t)
+	bob.Reboot()
+	network.WaitUntil(bob.IsRegistered)
+	network.Run(time.Second)
+	frames := network.Copy(simnet.AtHop(simnet.LighthouseToSpine), isInCall)
+	network.Run(time.Minute)
+	require.Empty(t, frames.Messages)
+}
