@@ -19,16 +19,25 @@ func (p *Portal) handleData(now clock.Time, from access.Endpoint, packet *access
 		p.sendPacket(from, new(p.newReset(packet.ID)))
 		return
 	}
+	var request access.Request
+	if hasMoved, hasRequest := p.openRequest(now, from, entry, packet, &request); hasRequest {
+		p.serveRequest(now, from, entry, &request, hasMoved)
+	}
+}
+
+// openRequest applies what packet says about its attachment: the address, acknowledgments and lease. It reports whether it
+// has parsed a new request that is not empty.
+func (p *Portal) openRequest(now clock.Time, from access.Endpoint, entry *attachment, packet *access.Packet, request *access.Request) (hasMoved, hasRequest bool) {
 	incoming, authentic := entry.session.Open(p.received[:], packet)
 	if !authentic {
 		p.Metrics.CountDrop("forged_packet")
-		return
+		return false, false
 	}
 	if entry.isUnproven {
 		entry.isUnproven = false
 		p.quota.RefundRequest(unprovenHandshakeKey)
 	}
-	hasMoved := incoming.IsNewest && removeSourceHash(from) != entry.endpoint
+	hasMoved = incoming.IsNewest && removeSourceHash(from) != entry.endpoint
 	if hasMoved {
 		entry.endpoint = removeSourceHash(from)
 	}
@@ -36,16 +45,22 @@ func (p *Portal) handleData(now clock.Time, from access.Endpoint, packet *access
 		p.scheduleGapExpiry(now, entry)
 	}
 	p.handleAcknowledgment(now, entry, incoming.Acknowledgment)
-	var request access.Request
 	switch {
 	case incoming.Message == nil:
 		p.scheduleAcknowledgment(now, entry)
-		return
+		return hasMoved, false
 	case !request.Parse(incoming.Message):
 		p.Metrics.CountDrop("malformed_request")
-		return
-	case request.Kind == access.MessageEmpty:
-		return
+		return hasMoved, false
+	case request.Lease.Seconds != 0:
+		p.renewLease(now, entry, request.Lease, incoming.IsNewest)
+	}
+	return hasMoved, request.Kind != access.MessageEmpty
+}
+
+// serveRequest acknowledges request, and handles it within the attachment's quota.
+func (p *Portal) serveRequest(now clock.Time, from access.Endpoint, entry *attachment, request *access.Request, hasMoved bool) {
+	switch {
 	case request.Kind != access.MessageFrame || request.Flags.Has(wire.FlagBestEffort):
 	case request.Flags.Has(wire.FlagRetransmission) && request.Class != node.ClassInvite && entry.repairNumber == 0:
 		// A phone retransmits for minutes, and the repair of each delayed acknowledgment would name its attachment.
@@ -53,21 +68,18 @@ func (p *Portal) handleData(now clock.Time, from access.Endpoint, packet *access
 	default:
 		p.scheduleAcknowledgment(now, entry)
 	}
-	if request.Lease.Seconds != 0 {
-		p.renewLease(now, entry, request.Lease, incoming.IsNewest)
-	}
 	// The quota would show for seconds which phones test their NAT, which they do soon after a wake. Like a probe,
 	// these requests cost no more than a reply of their own size.
 	if request.Kind == access.MessageKeepalive || request.Kind == access.MessageLease || request.Kind == access.MessageMappingTest {
-		p.handleRequest(now, from, entry, &request, hasMoved)
+		p.handleRequest(now, from, entry, request, hasMoved)
 		return
 	}
 
 	switch p.chargeQuota(now, entry, request.Class) {
 	case admission.Accept:
-		p.handleRequest(now, from, entry, &request, hasMoved)
+		p.handleRequest(now, from, entry, request, hasMoved)
 	case admission.Refuse:
-		p.refuse(now, entry, &request, admission.QuotaRefusal, "attachment_quota")
+		p.refuse(now, entry, request, admission.QuotaRefusal, "attachment_quota")
 	case admission.Drop:
 		p.Metrics.CountDrop("attachment_quota")
 	}

@@ -25,8 +25,8 @@ func (b *backlog) recordRead(now clock.Time, isLast bool) {
 	}
 }
 
-// isStale reports whether datagrams that have waited for wait must be dropped unopened. Those that arrived during a
-// pause of the process are kept, if the portal works them off within timing.SocketBacklogTimeout.
+// isStale reports whether datagrams that have waited for wait must go to Core.HandleLatePacket. Those that arrived during a
+// pause of the process are served, if the portal works them off within timing.SocketBacklogTimeout.
 func (b *backlog) isStale(now clock.Time, wait time.Duration) bool {
 	return b.startTime != 0 && now.Sub(b.startTime) >= timing.SocketBacklogTimeout && wait > timing.MaxSocketWait
 }

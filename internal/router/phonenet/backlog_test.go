@@ -1,12 +1,16 @@
 package phonenet
 
 import (
+	"net"
+	"net/netip"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/mist/internal/core/metrics"
 	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/location/access"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/router/udp"
 )
@@ -41,4 +45,43 @@ func TestBacklogOfAPauseIsNotDropped(t *testing.T) {
 	dropCount, lastWait := readSocket(5*time.Second, 10*time.Millisecond)
 	require.Zero(t, dropCount)
 	require.Zero(t, lastWait)
+}
+
+// countingCore counts the packets that a portal gets in time, and those that it gets late.
+type countingCore struct {
+	Core
+	timelyCount, lateCount int
+}
+
+func (c *countingCore) HandlePacket(clock.Time, access.Endpoint, []byte) { c.timelyCount++ }
+
+func (c *countingCore) HandleLatePacket(clock.Time, access.Endpoint, []byte, time.Duration) {
+	c.lateCount++
+}
+
+func TestStaleDatagramsReachThePortalAsLate(t *testing.T) {
+	socket, err := udp.Listen(netip.MustParseAddrPort("127.0.0.1:0"))
+	require.NoError(t, err)
+	defer socket.Close()
+	sender, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(socket.Address))
+	require.NoError(t, err)
+	defer sender.Close()
+	// The kernel starts to take timestamps some time after a socket asks for them.
+	require.Eventually(t, func() bool {
+		_, _ = sender.Write([]byte{0})
+		time.Sleep(20 * time.Millisecond)
+		_, wait := socket.Receive()
+		return wait >= 10*time.Millisecond
+	}, time.Minute, time.Millisecond)
+	for range udp.BatchSize {
+		_, err := sender.Write([]byte{0})
+		require.NoError(t, err)
+	}
+	time.Sleep(timing.MaxSocketWait * 5 / 4)
+
+	core := &countingCore{}
+	source := udpSocket{Socket: socket, owner: &Sockets{core: core, metrics: metrics.NewSet()}}
+	source.backlog.startTime = clock.Now().Add(-timing.SocketBacklogTimeout)
+	source.ReadInput()
+	require.Equal(t, &countingCore{lateCount: udp.BatchSize}, core)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"net/netip"
+	"time"
 
 	"github.com/vanterra/mist/internal/core/metrics"
 	"github.com/vanterra/mist/internal/protocol/clock"
@@ -24,6 +25,8 @@ type Loop interface {
 type Core interface {
 	// HandlePacket processes one packet, which is valid until it returns.
 	HandlePacket(now clock.Time, from access.Endpoint, packet []byte)
+	// HandleLatePacket replaces it for a datagram that has spent wait in the socket of a portal that cannot keep up.
+	HandleLatePacket(now clock.Time, from access.Endpoint, packet []byte, wait time.Duration)
 	// VisitEndpoints yields the endpoint of each attachment.
 	VisitEndpoints(yield func(endpoint *access.Endpoint, isRegistered bool) bool)
 	// DiscardFrames stops repeating the frames of the attachments for whose endpoints shouldDiscard returns true.
@@ -109,16 +112,17 @@ func (u *udpSocket) ReadInput() (input eventloop.Input) {
 		sliceEnd, input.Wait = min(sliceEnd, now.Add(timing.DeliverySlice)), max(input.Wait, wait)
 		isLast := len(datagrams) < udp.BatchSize
 		u.backlog.recordRead(now, isLast)
-		if u.backlog.isStale(now, wait) {
-			u.owner.metrics.CountDrops("udp_stale", uint64(len(datagrams)))
-			datagrams = nil
-		}
+		isStale := u.backlog.isStale(now, wait)
 		for index := range datagrams {
 			datagram := &datagrams[index]
 			from := access.NewEndpoint(datagram.Remote, access.TransportUDP)
 			from.Local = u.getLocalIndex(datagram.Local)
 			input.ByteCount += len(datagram.Payload)
-			u.owner.core.HandlePacket(now, from, datagram.Payload)
+			if isStale {
+				u.owner.core.HandleLatePacket(now, from, datagram.Payload, wait)
+			} else {
+				u.owner.core.HandlePacket(now, from, datagram.Payload)
+			}
 		}
 		if isLast {
 			return input

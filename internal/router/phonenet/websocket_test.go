@@ -53,6 +53,8 @@ func (p *testPortal) Call(_ context.Context, task func()) bool {
 	return true
 }
 
+func (*testPortal) HandleLatePacket(clock.Time, access.Endpoint, []byte, time.Duration) {}
+
 func (p *testPortal) HandlePacket(_ clock.Time, from access.Endpoint, packet []byte) {
 	if text := string(packet); text == "attach" || text == "register" {
 		p.attachments[from] = text == "register"

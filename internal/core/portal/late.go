@@ -1,0 +1,47 @@
+package portal
+
+import (
+	"time"
+
+	"github.com/vanterra/mist/internal/core/node"
+	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/location/access"
+	"github.com/vanterra/mist/internal/protocol/timing"
+)
+
+// A portal that cannot keep up gives up its work in steps, as the wait in its socket grows. Each step costs less for a
+// packet than the one before, so the wait settles at the first that the portal can afford.
+const (
+	// maxRefusalWait is the wait up to which it still refuses new work explicitly. Sending costs more than opening.
+	maxRefusalWait = 2 * timing.MaxSocketWait
+	// maxOpenWait is the wait up to which it opens packets. A frame must still have timing.CoreLifetime at a spine.
+	maxOpenWait = 3 * timing.MaxSocketWait
+)
+
+// HandleLatePacket replaces HandlePacket for a packet that has waited for longer than timing.MaxSocketWait, because the portal
+// lacks CPU time. It serves connected calls, keeps attachments, and admits nothing.
+func (p *Portal) HandleLatePacket(now clock.Time, from access.Endpoint, data []byte, wait time.Duration) {
+	var packet access.Packet
+	var entry *attachment
+	if wait <= maxOpenWait && packet.Parse(data) && packet.Kind == access.PacketData {
+		entry = p.attachments.findByID(packet.ID)
+	}
+	if entry == nil {
+		p.Metrics.CountDrop("udp_stale")
+		return
+	}
+	var request access.Request
+	hasMoved, hasRequest := p.openRequest(now, from, entry, &packet, &request)
+	switch {
+	case !hasRequest:
+	case request.Kind == access.MessageDetach, request.Kind == access.MessageFrame && request.Class == node.ClassInCall:
+		p.serveRequest(now, from, entry, &request, hasMoved)
+	case request.Kind == access.MessageFrame && wait <= maxRefusalWait:
+		if request.Class == node.ClassInvite {
+			p.throttle.Record(now, false)
+		}
+		p.refuse(now, entry, &request, p.relayGate.NewRefusal(now, frameRequests[request.Class]), "portal_overload")
+	default:
+		p.Metrics.CountDrop("udp_stale")
+	}
+}

@@ -1,0 +1,62 @@
+package portal
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/mist/internal/core/node"
+	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/location/access"
+	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/wire"
+)
+
+func (f *fixture) sendLateRequest(phone *testPhone, request *access.Request, wait time.Duration) access.Packet {
+	f.HandleLatePacket(f.now, phoneEndpoint, phone.session.Seal(nil, request.Append(nil)), wait)
+	return f.takePacket()
+}
+
+func (f *fixture) sendLateFrame(phone *testPhone, class node.Class, wait time.Duration) access.Packet {
+	return f.sendLateRequest(phone, &access.Request{Kind: access.MessageFrame, Class: class, Tag: 77, Deadline: clock.Never, Payload: make([]byte, 100)}, wait)
+}
+
+func TestStarvedPortalCarriesTheFramesOfConnectedCalls(t *testing.T) {
+	f := newFixture(t)
+	phone := f.attach()
+	for _, wait := range []time.Duration{timing.MaxSocketWait + 1, maxOpenWait} {
+		f.sendLateFrame(phone, node.ClassInCall, wait)
+		require.Equal(t, node.ClassInCall, f.network.TakeOne(t).Class)
+	}
+	f.sendLateFrame(phone, node.ClassInCall, maxOpenWait+1)
+	require.Empty(t, f.network.TakeSent())
+	require.Less(t, maxOpenWait, timing.FrameLifetime-timing.CoreLifetime)
+}
+
+func TestStarvedPortalRefusesNewWorkWhileItCanAffordThat(t *testing.T) {
+	f := newFixture(t)
+	phone := f.attach()
+	for _, class := range []node.Class{node.ClassInvite, node.ClassRegister} {
+		refusal := f.openRefusal(phone, f.sendLateFrame(phone, class, maxRefusalWait))
+		require.Equal(t, wire.ReasonOverload, refusal.Reason)
+		require.EqualValues(t, 77, refusal.Tag)
+		require.Equal(t, class == node.ClassRegister, refusal.RetryAfter > 0)
+		require.Zero(t, f.sendLateFrame(phone, class, maxRefusalWait+1))
+	}
+	f.HandleLatePacket(f.now, otherEndpoint, f.newInitiator().Packet.Append(nil), maxRefusalWait)
+	require.Empty(t, f.sent)
+	require.Empty(t, f.network.TakeSent())
+	require.Equal(t, 1, f.GetAttachmentCount())
+}
+
+func TestStarvedPortalKeepsTheAttachmentOfAPhoneThatSendsKeepalives(t *testing.T) {
+	f := newFixture(t)
+	phone := f.attach()
+	for range 2 * timing.MaxLeaseDuration / timing.KeepaliveInterval {
+		require.Zero(t, f.sendLateRequest(phone, &access.Request{Kind: access.MessageKeepalive, Lease: access.Lease{Seconds: 60}}, maxOpenWait))
+		f.advance(timing.KeepaliveInterval)
+		f.sent = nil
+	}
+	require.Equal(t, 1, f.GetAttachmentCount())
+}
