@@ -192,8 +192,8 @@ func (c *Call) RejectMedia() error { return c.runOperation((*phone.Phone).Reject
 func (c *Call) Cancel() error { return c.runOperation((*phone.Phone).Cancel) }
 
 // HangUp ends the call in any state, and is harmless if it has ended. The call ends at once; HangUp then
-// waits until the peer has acknowledged that, or the retransmissions have timed out. If ctx ends first,
-// they continue in the background.
+// waits until the peer has acknowledged that, or the retransmissions have ended, which takes 4 s if only the peer is silent.
+// If ctx ends first, they continue in the background.
 func (c *Call) HangUp(ctx context.Context) error {
 	_ = c.runOperation((*phone.Phone).Hangup) // It fails only for a call that has ended.
 	return waitForSignal(ctx, c.released)

@@ -63,7 +63,9 @@ func (l *Lighthouse) routeSubmission(now clock.Time, origin *origin, sender *con
 	case origin.class == node.ClassInvite && !l.admitInvite(now, submission.CalleeGroup, submission.Tag):
 		l.refuseSubmission(now, origin, &submission, &binding, wire.ReasonOverload, "lighthouse_group_overload")
 	default:
-		l.forwardSubmission(now, origin, &submission, sender)
+		if l.forwardSubmission(now, origin, &submission, sender) && submission.RequestsReceipt {
+			l.answerSubmission(now, origin, &submission, &binding, wire.ReasonForwarded)
+		}
 		if submission.Kind == signaling.KindInCall && submission.IsVerdict {
 			l.eraseDecidedInvite(now, &id, signaling.GetCallPrefix(submission.Body))
 		}
@@ -76,7 +78,8 @@ func (l *Lighthouse) admitInvite(now clock.Time, calleeGroup topology.GroupID, t
 	return gate == nil || calleeGroup == l.view.Self.Group || gate.Admit(now, admission.Request{Kind: admission.KindInvite, Tag: tag, Cost: 1})
 }
 
-func (l *Lighthouse) forwardSubmission(now clock.Time, origin *origin, submission *signaling.Submission, sender *contents) {
+// forwardSubmission reports whether it has found a route to the recipient's group.
+func (l *Lighthouse) forwardSubmission(now clock.Time, origin *origin, submission *signaling.Submission, sender *contents) bool {
 	forward := signaling.Forward{
 		Kind: submission.Kind, Flags: origin.flags, Age: submission.Age, Callee: submission.Callee, Tag: submission.Tag, Body: submission.Body,
 		OmitsFrom: submission.OmitsFrom,
@@ -89,29 +92,34 @@ func (l *Lighthouse) forwardSubmission(now clock.Time, origin *origin, submissio
 		peer, opened := l.openHandle(handle.KindPeer, submission.To[:])
 		if !opened {
 			l.referPeerHandle(int(sender.locator.Slot), &submission.To, &forward, origin.deadline)
-			return
+			return true // The peer chooses its handle, and must not be able to suppress a receipt.
 		}
 		group, forward.To = peer.group, peer.reply
 	}
-	l.sendForward(now, &forward, group, origin.deadline)
+	return l.sendForward(now, &forward, group, origin.deadline)
 }
 
-// sendForward passes forward to a group, which may be this one.
-func (l *Lighthouse) sendForward(now clock.Time, forward *signaling.Forward, group topology.GroupID, deadline clock.Time) {
+// sendForward passes forward to a group, which may be this one, and reports whether it has found a route.
+func (l *Lighthouse) sendForward(now clock.Time, forward *signaling.Forward, group topology.GroupID, deadline clock.Time) bool {
 	if group == l.view.Self.Group {
 		l.deliverForward(now, forward, forwardSource{group: group, deadline: deadline})
-		return
+		return true
 	}
 	route, found := l.Network.SelectRoute(node.NewGroupDestination(topology.Lighthouse, group), forward.Flags.GetPolicy(node.SelectNearest))
 	if !found {
 		l.Metrics.CountDrop("no_lighthouse")
-		return
+		return false
 	}
 	l.Network.Forward(route, forward.Kind.GetClass(), deadline, forward.Append(l.buffers.output[:0]))
+	return true
 }
 
 func (l *Lighthouse) refuseSubmission(now clock.Time, origin *origin, submission *signaling.Submission, binding *registry.Binding, reason wire.Reason, metricReason string) {
 	l.Metrics.CountRefusal(metricReason)
+	l.answerSubmission(now, origin, submission, binding, reason)
+}
+
+func (l *Lighthouse) answerSubmission(now clock.Time, origin *origin, submission *signaling.Submission, binding *registry.Binding, reason wire.Reason) {
 	delivery := signaling.Delivery{
 		Kind: signaling.KindRefusal, Version: binding.Version, Tenure: binding.Tenure, Refusal: wire.Refusal{Reason: reason, Tag: submission.Tag},
 	}

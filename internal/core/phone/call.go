@@ -45,6 +45,8 @@ type call struct {
 	isWithheld bool
 	// isSuppressed forbids every transmission, before ConfirmRinging and after Ignore.
 	isSuppressed bool
+	// isEndForwarded reports that the phone's lighthouse has forwarded finalKind since the last startClosing.
+	isEndForwarded bool
 	// lighthouseTag is the call's reference for refusals in the phone-lighthouse layer.
 	lighthouseTag uint32
 	reference     uint64
@@ -60,6 +62,8 @@ type call struct {
 	responseTime, endTime clock.Time
 	// tenureCheckTime is the time of the ringback, or of the last checkCalleeTenure.
 	tenureCheckTime clock.Time
+	// heartbeatTime is that of the latest sendHeartbeat. One heartbeat serves all calls.
+	heartbeatTime clock.Time
 
 	session session
 	// peer is the other party. At the caller only its ID is set.
@@ -101,7 +105,7 @@ func (c *call) getNextTimer() clock.Time {
 	if c.state > stateClosing {
 		return clock.Never
 	}
-	return min(c.timer, c.silenceTimer, c.deadline, c.getAckTimer(), c.getMessageTimer(), c.getTenureCheckTimer())
+	return min(c.timer, c.silenceTimer, c.deadline, c.getAckTimer(), c.getMessageTimer(), c.getTenureCheckTimer(), c.getHeartbeatTimer())
 }
 
 func (c *call) advance(now clock.Time) {
@@ -118,6 +122,9 @@ func (c *call) advance(now clock.Time) {
 	}
 	if now >= c.getTenureCheckTimer() {
 		c.checkCalleeTenure(now)
+	}
+	if now >= c.getHeartbeatTimer() {
+		c.phone.visit.sendHeartbeat(now)
 	}
 }
 

@@ -67,6 +67,8 @@ func (p *Phone) endRingingCall(now clock.Time, id CallID, finalKind recordKind, 
 // handleRepeatedInvite repeats the callee's response, unless the caller is known to have one.
 func (c *call) handleRepeatedInvite(now clock.Time, via path, age time.Duration) {
 	switch {
+	case c.session.noiseResponse != nil && c.state == stateAbandoned && c.isEndForwarded:
+		c.answerLatePeer(now)
 	case c.session.noiseResponse == nil || c.state > stateClosing || c.state == stateClosing && c.isPeerIgnored(now):
 	case !via.flags.Has(wire.FlagRetransmission) && now.Sub(c.responseTime) < timing.DuplicateWindow:
 		// A released invite arrives through both portals.

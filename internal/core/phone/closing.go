@@ -3,6 +3,7 @@ package phone
 import (
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // Hangup ends a call in any state: it cancels an attempt and rejects a ringing call.
@@ -71,7 +72,36 @@ func (c *call) enterEndedState(now clock.Time, state callState, deadline clock.T
 
 func (c *call) startClosing(now, deadline clock.Time) {
 	c.enterEndedState(now, stateClosing, deadline)
+	c.isEndForwarded = false
 	c.transmit(now)
+}
+
+// prepareReceipt reports whether a record that leaves by via must request a receipt. If the path is too long for a
+// retransmission within timing.ClosingPeriod, it gives the first transmission the redundancy of one.
+func (c *call) prepareReceipt(via *path) bool {
+	if c.state != stateClosing || c.isEndForwarded {
+		return false
+	}
+	if c.phone.visit.estimate.getPathTimeout() >= timing.ClosingPeriod {
+		via.flags |= wire.FlagRetransmission
+	}
+	return via.flags.Has(wire.FlagRetransmission)
+}
+
+// handleReceipt limits the repetitions to timing.ClosingPeriod. Only the peer's silence now withholds the confirmation, and
+// a caller must not be able to make this phone's portals see frames for minutes. The peer asks when it returns.
+func (c *call) handleReceipt() {
+	if c.state == stateClosing {
+		c.isEndForwarded, c.deadline = true, min(c.deadline, c.startTime.Add(timing.ClosingPeriod))
+	}
+}
+
+// answerLatePeer resumes the closing of an abandoned call, whose peer does not know of the end. An ignored peer learns only
+// what the repetitions until timing.HangupTimeout would have told it.
+func (c *call) answerLatePeer(now clock.Time) {
+	if c.isEndForwarded && now.Sub(c.endTime) < timing.HangupTimeout || !c.isPeerIgnored(now) {
+		c.resumeClosing(now)
+	}
 }
 
 func (c *call) resumeClosing(now clock.Time) { c.startClosing(now, now.Add(timing.SilenceTimeout)) }
@@ -81,6 +111,8 @@ func (c *call) abandon(now clock.Time) {
 	linger := timing.CallLinger
 	if c.side == SideCaller || c.finalKind == recordHangup {
 		linger = timing.UnconfirmedHangupLinger
+	} else if c.isEndForwarded {
+		linger += timing.MaxAttempt // The caller's attempt continues.
 	}
 	c.enterEndedState(now, stateAbandoned, now.Add(linger))
 }
@@ -113,9 +145,9 @@ func (c *call) handleEnded(now clock.Time, via path, r *record) {
 	default:
 		// The peer does not know of the end yet.
 		switch {
-		case c.state == stateClosed || c.isPeerIgnored(now):
 		case c.state == stateAbandoned:
-			c.resumeClosing(now)
+			c.answerLatePeer(now)
+		case c.state == stateClosed || c.isPeerIgnored(now):
 		default:
 			c.respond(now, via, record{kind: c.finalKind})
 		}

@@ -124,6 +124,7 @@ func (v *visit) handleDataPacket(now clock.Time, index int, packet *access.Packe
 	if !isNew {
 		return
 	}
+	v.probeCallsAfterOutage(now)
 	a.receiveTime = now
 	if incoming.IsNewest {
 		v.applyAdvice(now, index, reply.Advice)

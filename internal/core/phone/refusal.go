@@ -91,6 +91,8 @@ func (p *Phone) handleCallRefusal(now clock.Time, c *call, reason wire.Reason) {
 	switch reason {
 	case wire.ReasonOverload:
 		c.handleOverload(now)
+	case wire.ReasonForwarded:
+		c.handleReceipt()
 	case wire.ReasonGone:
 		c.reportEnd(OutcomeTimedOut, ReasonGone)
 		c.close(now)

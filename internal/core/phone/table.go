@@ -182,7 +182,7 @@ func (t *callTable) resumeCalls(now clock.Time) {
 	for _, c := range t.entries {
 		if c.state <= stateClosing && now < c.deadline {
 			c.restartTransmission(now)
-		} else if c.state == stateAbandoned && c.finalKind == recordHangup && !c.isPeerIgnored(now) {
+		} else if c.state == stateAbandoned && c.finalKind == recordHangup && !c.isEndForwarded && !c.isPeerIgnored(now) {
 			c.resumeClosing(now) // The phone itself may have been the reason that HANGUP did not arrive.
 		}
 	}

@@ -141,6 +141,7 @@ func getFragmentPath(via path, f fragment) path {
 }
 
 func (c *call) sendRecord(now clock.Time, via path, message *record) {
+	requestsReceipt := c.prepareReceipt(&via)
 	// The peer needs no new handle just after the invite or at the end, unless the one that it has may have failed.
 	isFirstAck := message.kind == recordAck && c.session.sendCounter == 0
 	omitsFrom := (isFirstAck || !c.isActive()) && c.session.noiseResponse == nil && !via.flags.Has(wire.FlagRetransmission)
@@ -160,6 +161,6 @@ func (c *call) sendRecord(now clock.Time, via path, message *record) {
 	}
 	sealed := c.session.sealRecord(c.phone.host.outbound[1][:0], c.phone.host.outbound[0][:], c.id, message)
 	c.phone.registration.sendSubmission(now, via, &signaling.Submission{
-		Kind: signaling.KindInCall, Tag: c.lighthouseTag, To: c.peerHandle, OmitsFrom: omitsFrom, IsVerdict: isVerdict, Body: sealed,
+		Kind: signaling.KindInCall, Tag: c.lighthouseTag, To: c.peerHandle, OmitsFrom: omitsFrom, RequestsReceipt: requestsReceipt, IsVerdict: isVerdict, Body: sealed,
 	})
 }

@@ -5,3 +5,13 @@ import "time"
 // WebSocketAckTimeout closes a phone's connection whose bytes are not acknowledged. A portal does not reset a connection
 // that it no longer has.
 const WebSocketAckTimeout = 10 * time.Second
+
+// The end of a call whose peer is silent.
+const (
+	// ClosingPeriod is how long a phone repeats a closing message that its lighthouse forwards. A portal erases the last
+	// repetition within ErasureInterval plus CollectionInterval, and so within 10 s of the call's end.
+	ClosingPeriod = 4 * time.Second
+	// HeartbeatInterval is the silence of both portals after which a phone in a call sends a heartbeat. It is below
+	// ClosingPeriod, so the phone notices each outage that can lose all repetitions.
+	HeartbeatInterval = 3 * time.Second
+)

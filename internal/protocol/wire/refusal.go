@@ -29,6 +29,8 @@ const (
 	// ReasonUnavailable means that the lighthouse group has no leader in reach. The phone ignores it: it is
 	// sent so that the portals see a reply, as they do for every other group.
 	ReasonUnavailable
+	// ReasonForwarded is no refusal, but the receipt that a phone has requested from its lighthouse.
+	ReasonForwarded
 )
 
 // RefusalSize is the length of an encoded Refusal.

@@ -71,6 +71,8 @@ type Submission struct {
 	OmitsFrom bool // KindInCall
 	// IsVerdict marks a callee's ring or refusal, after which its lighthouses need not hold the invite.
 	IsVerdict bool // KindInCall
+	// RequestsReceipt makes the lighthouse reply with wire.ReasonForwarded.
+	RequestsReceipt bool // KindInCall
 	// Version is that of the binding whose route the phone leaves.
 	Version uint64 // KindSuspension
 	// ReceivedInvites lists the latest invites that have reached the phone, and then zeros. Older phones omit it.
@@ -100,14 +102,18 @@ func (s *Submission) transcode(c *codec.Codec) {
 	TranscodeBody(c, &s.Body)
 }
 
-// The optional fields that encode Submission.IsVerdict and Submission.ReceivedInvites.
+// The optional fields that encode IsVerdict, ReceivedInvites and RequestsReceipt of a Submission.
 const (
 	optionVerdict = codec.OptionBit | 0x20 + iota
 	optionReceivedInvites
+	optionReceipt
 )
 
 // Append appends the encoding to destination.
 func (s *Submission) Append(destination []byte) []byte {
+	if s.RequestsReceipt {
+		destination = codec.AppendOption(destination, optionReceipt, nil)
+	}
 	if s.IsVerdict {
 		destination = codec.AppendOption(destination, optionVerdict, nil)
 	}
@@ -122,7 +128,7 @@ func (s *Submission) Append(destination []byte) []byte {
 
 // Parse overwrites s and reports whether source is well formed.
 func (s *Submission) Parse(source []byte) bool {
-	*s = Submission{IsVerdict: codec.HasOption(source, optionVerdict)}
+	*s = Submission{IsVerdict: codec.HasOption(source, optionVerdict), RequestsReceipt: codec.HasOption(source, optionReceipt)}
 	if value, _ := codec.FindOption(source, optionReceivedInvites); len(value) == MaxHeldInvites*CallPrefixSize {
 		s.ReceivedInvites = new([MaxHeldInvites]CallPrefix)
 		for index := range s.ReceivedInvites {

@@ -1,0 +1,55 @@
+package phone
+
+import (
+	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/location/access"
+	"github.com/vanterra/mist/internal/protocol/timing"
+)
+
+// A peer repeats the end of a call only for timing.ClosingPeriod. A phone in a call therefore monitors its access link, and
+// probes the peer after an outage. A heartbeat is a keepalive outside any exchange, so its loss replaces no portal.
+
+// getReceiveTime returns the arrival of the latest packet from either portal.
+func (v *visit) getReceiveTime() clock.Time {
+	return max(v.attachments[0].receiveTime, v.attachments[1].receiveTime)
+}
+
+// needsHeartbeats reports whether the call sends nothing by which it would learn that the peer has ended it.
+func (c *call) needsHeartbeats() bool { return c.isProbing() && !c.isSuppressed }
+
+func (c *call) getHeartbeatTimer() clock.Time {
+	if !c.needsHeartbeats() {
+		return clock.Never
+	}
+	return max(c.phone.visit.getReceiveTime(), c.heartbeatTime).Add(timing.HeartbeatInterval)
+}
+
+// sendHeartbeat uses the portal that has sent the latest packet, and then both in turn.
+func (v *visit) sendHeartbeat(now clock.Time) {
+	for _, c := range v.phone.calls.entries {
+		c.heartbeatTime = now
+	}
+	usable := v.phone.registration.binding.attachments
+	if usable == 0 {
+		return
+	}
+	index := int(now.Sub(v.getReceiveTime())/timing.HeartbeatInterval+1) % 2
+	if v.attachments[1].receiveTime > v.attachments[0].receiveTime {
+		index = 1 - index
+	}
+	// The echo precedes the latest exchange, so handleKeepaliveReply ignores the reply.
+	a := &v.attachments[v.selectAttachment(index, usable)]
+	v.sendRequest(a, &access.Request{Kind: access.MessageKeepalive, Echo: a.echo - 1})
+}
+
+// probeCallsAfterOutage must precede the update of attachment.receiveTime for a packet that arrives at now.
+func (v *visit) probeCallsAfterOutage(now clock.Time) {
+	if now.Sub(v.getReceiveTime()) < timing.HeartbeatInterval*3/2+v.estimate.roundTrip {
+		return
+	}
+	for _, c := range v.phone.calls.entries {
+		if c.needsHeartbeats() {
+			c.timer = min(c.timer, now)
+		}
+	}
+}

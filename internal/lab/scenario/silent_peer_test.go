@@ -1,0 +1,79 @@
+package scenario
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/mist/internal/core/phone"
+	"github.com/vanterra/mist/internal/lab/simnet"
+	"github.com/vanterra/mist/internal/protocol/timing"
+)
+
+// Each frame shows at a portal for seconds. A peer that goes silent must not make the phone send them for longer than the
+// call, and must still learn of the end soon after its outage.
+func TestEndOfACallIsNotRepeatedToASilentPeer(t *testing.T) {
+	for _, target := range []stage{stageInviting, stageRinging, stageConnected} {
+		for _, side := range sides {
+			for _, outageDuration := range []time.Duration{2 * time.Second, 4 * time.Second, 6 * time.Second, 15 * time.Second, 45 * time.Second} {
+				if target == stageInviting && side == phone.SideCaller {
+					continue // A CANCEL without a session has its own limit.
+				}
+				t.Run(fmt.Sprint(target, " ", sideNames[side], " ", outageDuration), func(t *testing.T) {
+					network, alice, bob := startPair(t)
+					call := advanceTo(t, network, alice, bob, target)
+					parties := [...]*simnet.Phone{phone.SideCaller: alice, phone.SideCallee: bob}
+					closer, peer := parties[side], parties[1-side]
+					outage := network.Isolate(peer)
+					require.NoError(t, call.Hangup(side))
+					network.Run(min(outageDuration, timing.ClosingPeriod+100*time.Millisecond))
+					sent := network.Copy(simnet.SentBy(closer), isInCall)
+					network.Run(max(outageDuration-timing.ClosingPeriod, 0))
+					require.False(t, sent.HasMatched())
+					outage.Heal()
+					// After a long outage the peer may be waiting to repeat a handshake, or its invite.
+					timeout := timing.HeartbeatInterval + time.Second
+					if outageDuration > 6*time.Second || target == stageInviting {
+						timeout = 25 * time.Second
+					}
+					require.True(t, network.RunUntil(call.HasEnded, timeout))
+					if target != stageConnected && side == phone.SideCallee {
+						requireOutcome(t, call, phone.OutcomeRejected, phone.ReasonDeclined)
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestHangupIsRepeatedUntilTheLighthouseHasForwardedIt(t *testing.T) {
+	network, alice, bob := startPair(t)
+	call := network.Connect(alice, bob)
+	loss := network.Drop(simnet.SentBy(bob), isPastPortal, isInCall)
+	require.NoError(t, call.Hangup(phone.SideCallee))
+	network.Run(20 * time.Second)
+	loss.Remove()
+	require.True(t, network.RunUntil(call.HasEnded, 6*time.Second))
+}
+
+func TestPeerThatIsBlockedAfterTheHangupStillLearnsOfIt(t *testing.T) {
+	network, alice, bob := startPair(t)
+	call := network.Connect(alice, bob)
+	outage := network.Isolate(alice)
+	require.NoError(t, call.Hangup(phone.SideCallee))
+	bob.ScreenCaller = func(phone.Caller) phone.Screening { return phone.ScreeningIgnore }
+	network.Run(6 * time.Second)
+	outage.Heal()
+	require.True(t, network.RunUntil(call.HasEnded, timing.HeartbeatInterval+time.Second))
+}
+
+func TestUndisturbedCallSendsNoFramesBetweenItsProbes(t *testing.T) {
+	network, alice, bob := startPair(t)
+	network.Connect(alice, bob)
+	network.Run(time.Second)
+	frames := network.Copy(isInCall)
+	network.Run(timing.CallProbeInterval * 3 / 4)
+	require.False(t, frames.HasMatched())
+}
