@@ -65,6 +65,8 @@ type Phone struct {
 	visit        visit
 	registration registration
 	calls        callTable
+	// logoutDeadline is zero unless a logout waits for the peers of its calls, and clock.Never until the phone can reach them.
+	logoutDeadline clock.Time
 }
 
 // Initialize makes p an offline phone with a fresh incarnation ID. It works in place, so that a
@@ -81,7 +83,12 @@ func (p *Phone) Initialize(host *Host, config Config) {
 func (p *Phone) GetIndex() uint32 { return p.config.Index }
 
 // GetState returns the state of the registration.
-func (p *Phone) GetState() State { return p.registration.state }
+func (p *Phone) GetState() State {
+	if p.isLogoutDeferred() {
+		return StateLoggingOut
+	}
+	return p.registration.state
+}
 
 // IsRegistering reports whether a request awaits its acknowledgment.
 func (p *Phone) IsRegistering() bool { return p.registration.request != nil }
@@ -94,6 +101,7 @@ func (p *Phone) Login(now clock.Time, region topology.GroupID, takeover bool) er
 	}
 	wasAttached := p.registration.state != StateOffline && p.visit.region == region
 	p.registration.state, p.registration.login = StateLoggingIn, login{startTime: now, takeover: takeover}
+	p.logoutDeadline = 0
 	p.registration.restartRequest(now)
 	if !wasAttached {
 		p.visit.start(now, region)
@@ -110,24 +118,7 @@ func (p *Phone) CancelLogin(now clock.Time) bool {
 		g.state, g.login.isCommitted = StateRegistered, true
 		g.restartRequest(now)
 	}
-	return g.state == StateRegistered
-}
-
-// Logout ends all calls and removes the binding, until EventLoggedOut.
-func (p *Phone) Logout(now clock.Time) error {
-	if p.registration.state == StateOffline {
-		return ErrNotRegistered
-	}
-	p.EndCalls(now, ReasonLoggedOut)
-	if p.registration.tenure == 0 {
-		// The known version may be another incarnation's, whose binding must stay.
-		p.registration.version = 0
-	}
-	// The request may commit even if a Login abandons it, so no call may ring before the next acknowledgment.
-	p.registration.state, p.registration.isTenureAcknowledged = StateLoggingOut, false
-	p.registration.restartRequest(now)
-	p.Advance(now)
-	return nil
+	return p.GetState() == StateRegistered
 }
 
 // ChangeNetwork reports that the phone's old address is dead. The phone attaches to fresh portals of
@@ -157,11 +148,15 @@ func (p *Phone) PowerOff() {
 	}
 	p.registration.endTenure(ReasonPowerOff)
 	p.visit.closeAttachments()
+	p.logoutDeadline = 0
 	p.registration.request, p.registration.resumption, p.registration.state = nil, resumption{}, StateOffline
 }
 
 // goOffline ends the registration for reason, and reports it with an event of kind.
 func (p *Phone) goOffline(kind EventKind, reason Reason) {
+	if kind == EventSuperseded && p.isLogoutDeferred() {
+		kind = EventLoggedOut // No route leads to this device any more.
+	}
 	p.emitEvent(Event{Kind: kind})
 	p.registration.endTenure(reason)
 	p.registration.pushState = nil
@@ -186,6 +181,7 @@ func (p *Phone) Advance(now clock.Time) {
 	}
 	p.visit.advance(now)
 	p.visit.advanceDownload(now)
+	p.advanceLogout(now)
 	p.registration.advance(now)
 	p.calls.advance(now)
 }
@@ -195,7 +191,7 @@ func (p *Phone) GetNextTimer() clock.Time {
 	if p.registration.state == StateOffline {
 		return clock.Never
 	}
-	return min(p.visit.getNextTimer(), p.registration.getNextTimer(), p.calls.getNextTimer())
+	return min(p.visit.getNextTimer(), p.registration.getNextTimer(), p.calls.getNextTimer(), p.getLogoutTimer())
 }
 
 func (p *Phone) emitEvent(event Event) {

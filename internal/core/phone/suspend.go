@@ -20,7 +20,7 @@ func (p *Phone) Suspend(now clock.Time, subscription push.Subscription) error {
 	g, calls := &p.registration, &p.calls
 	digest, err := p.getSubscriptionDigest(&subscription)
 	switch {
-	case g.state != StateRegistered:
+	case p.GetState() != StateRegistered:
 		return ErrNotRegistered
 	case err != nil:
 		return err
@@ -51,7 +51,7 @@ func (g *registration) renewsTenure() bool { return g.pushState != nil && g.push
 
 // acceptsInvites reports whether the state lets an invite of the phone's tenure ring or be reported as missed.
 func (g *registration) acceptsInvites() bool {
-	return g.state != StateOffline && g.state != StateLoggingOut && !g.renewsTenure()
+	return g.state != StateOffline && g.phone.GetState() != StateLoggingOut && !g.renewsTenure()
 }
 
 // isReadyToSuspend reports whether no request of the phone can change the binding any more, and no stale invite may ring.

@@ -111,7 +111,7 @@ func (p *Phone) mayCall() bool {
 	if g.isWaking() && g.binding.attachments != 0 {
 		return true // A registered phone logs in again, as it does for a push message.
 	}
-	return g.state == StateRegistered || g.state == StateLoggingIn && g.pushState != nil && g.tenure != 0 && g.login.isCommitted && !g.login.takeover && !g.renewsTenure()
+	return p.GetState() == StateRegistered || g.state == StateLoggingIn && g.pushState != nil && g.tenure != 0 && g.login.isCommitted && !g.login.takeover && !g.renewsTenure()
 }
 
 // HandlePush reacts to a push message that reaches a running phone. The lighthouses hold an invite that the

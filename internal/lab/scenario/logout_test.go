@@ -6,8 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/simnet"
+	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
 func TestLogoutDuringALoginLeavesNoRouteToTheDevice(t *testing.T) {
@@ -52,4 +54,40 @@ func TestNoCallRingsUnderATenureThatAnAbandonedLogoutEnds(t *testing.T) {
 	require.NotEqual(t, phone.ReasonSuperseded, call.EndReasons[phone.SideCallee], "no other device has logged in")
 	require.NoError(t, call.Hangup(phone.SideCaller))
 	requireRing(t, network, alice, bob)
+}
+
+func TestLogoutTellsThePeerOfItsCall(t *testing.T) {
+	for name, disturb := range map[string]func(*simnet.Network, *simnet.Phone){
+		"during a roam": func(_ *simnet.Network, bob *simnet.Phone) { bob.Roam(2) },
+		"during a roam without coverage": func(network *simnet.Network, bob *simnet.Phone) {
+			network.Schedule(10*time.Second, network.Isolate(bob).Heal)
+			bob.Roam(2)
+		},
+		"after a lost hang-up": func(network *simnet.Network, bob *simnet.Phone) {
+			network.Drop(simnet.SentBy(bob), simnet.AtHop(simnet.PortalToRelay), simnet.OfClass(node.ClassInCall)).Limit(1)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			network, alice, bob := startPair(t)
+			call := advanceTo(t, network, alice, bob, stageConnected)
+			disturb(network, bob)
+			require.NoError(t, bob.Logout())
+			require.Equal(t, phone.StateLoggingOut, bob.GetState())
+			network.WaitUntil(bob.IsOffline)
+			require.True(t, call.HasEnded())
+			require.Equal(t, phone.ReasonPeerHangup, call.EndReasons[phone.SideCaller])
+		})
+	}
+}
+
+func TestLogoutDoesNotRingWhileItWaitsForASilentPeer(t *testing.T) {
+	network, alice, bob := startPair(t)
+	carol := network.AddPhone("carol")
+	network.Register(carol)
+	advanceTo(t, network, alice, bob, stageConnected)
+	alice.PowerOff()
+	require.NoError(t, bob.Logout())
+	call := carol.Call(bob)
+	require.True(t, network.RunUntil(bob.IsOffline, timing.SuspendCloseTimeout+2*timing.CoreLifetime))
+	require.Empty(t, call.Rings)
 }
