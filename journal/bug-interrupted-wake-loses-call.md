@@ -7,6 +7,7 @@
 - **Fix.**
   - An invite stays until its callee's verdict or its expiry. The leader releases it at each new version, and every member does 4.5 s later.
   - A member that reconnects gets a copy. Round trips to a majority of the neighbors confirm its age for a newer link.
+  - After a move of slots, each old member passes its invites to a member of the new group.
   - A suspension lists the invites that the phone has received. A lighthouse that holds another sends it again, and does not confirm.
   - `Close` queues the pending missed calls, and `mist phone` and the mobile bindings read that queue to its end.
 - **Cost.** Three more frames for a wake that shows a missed call, or of a phone of 569f4cb. A suspension has 66 more bytes, and waits for as
@@ -14,6 +15,7 @@
 - **Memory.** The bound of 32 MiB counted 640 bytes for each invite's structures. A test measured 1,120, so it now counts 1,280.
 - **Failed attempts.** Any older link that was still open confirmed the age, but the link to a dead neighbor stays open after a stop of the clock.
   Then one older link's round trip did, but that neighbor may have stopped too. The explorer found both.
-- **Limits.** The lighthouses lose an invite if all that hold it restart at once, or cannot confirm their clocks. A move of slots does not carry it.
+- **Limits.** The lighthouses lose an invite if all that hold it restart at once, or cannot confirm their clocks.
 - **Tests.** `TestInterruptedWakeShowsTheMissedCall`, `TestSuspensionWaitsForAHeldInviteThatWasLost`, `TestHeldInviteSurvivesARollingRestart`,
-  `TestFollowerReleasesAnInviteThatTheLeaderLacks`, `TestExitReportsQueuedMissedCalls`, `TestHeapOfShortInvitesStaysWithinTheBound`.
+  `TestFollowerReleasesAnInviteThatTheLeaderLacks`, `TestHeldInviteFollowsItsSlot`,
+  `TestExitReportsQueuedMissedCalls`, `TestHeapOfShortInvitesStaysWithinTheBound`.

@@ -1,8 +1,6 @@
 package lighthouse
 
 import (
-	"container/list"
-
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/push"
@@ -46,10 +44,8 @@ func (l *Lighthouse) advanceCopyBacklogs(now clock.Time) clock.Time {
 }
 
 func (h *heldInvites) listAttempts() (attempts []push.AttemptID) {
-	for _, order := range [...]*list.List{&h.order, &h.releasedOrder} {
-		for element := order.Front(); element != nil; element = element.Next() {
-			attempts = append(attempts, element.Value.(*heldInvite).header.attempt)
-		}
+	for invite := range h.iterateInvites() {
+		attempts = append(attempts, invite.header.attempt)
 	}
 	return attempts
 }
@@ -69,12 +65,18 @@ func (l *Lighthouse) sendCopyBatch(now clock.Time, member topology.RouterID, bac
 		if !isConfirmed {
 			continue
 		}
-		message := inviteCopy{header: invite.postponeDeadline(now), isReleased: invite.isReleased}
-		for _, message.body = range invite.fragments {
-			if message.body != nil {
-				l.Network.Send(member, node.ClassInvite, message.header.deadline, message.append(l.buffers.output[:0]))
-				size += len(message.body)
-			}
+		size += l.sendStaleCopy(now, member, invite)
+	}
+}
+
+// sendStaleCopy returns the number of bytes of the fragments.
+func (l *Lighthouse) sendStaleCopy(now clock.Time, member topology.RouterID, invite *heldInvite) (size int) {
+	message := inviteCopy{header: invite.postponeDeadline(now), isReleased: invite.isReleased}
+	for _, message.body = range invite.fragments {
+		if message.body != nil {
+			l.Network.Send(member, node.ClassInvite, message.header.deadline, message.append(l.buffers.output[:0]))
+			size += len(message.body)
 		}
 	}
+	return size
 }

@@ -3,6 +3,7 @@ package lighthouse
 import (
 	"cmp"
 	"container/list"
+	"iter"
 	"slices"
 
 	"github.com/vanterra/mist/internal/core/erasable"
@@ -63,8 +64,9 @@ type heldInvites struct {
 	// sentCount is the length of the prefix of due that this member has released once.
 	sentCount int
 	// backlogs is indexed like Lighthouse.otherMembers.
-	backlogs   []copyBacklog
-	continuity clockContinuity
+	backlogs      []copyBacklog
+	continuity    clockContinuity
+	handoverTimer clock.Time
 }
 
 func newHeldInvites() *heldInvites { return new(heldInvites) }
@@ -108,6 +110,20 @@ func (h *heldInvites) getList(invite *heldInvite) *list.List {
 		return &h.releasedOrder
 	}
 	return &h.order
+}
+
+// iterateInvites yields those that have not been released first. The caller may remove the current one.
+func (h *heldInvites) iterateInvites() iter.Seq[*heldInvite] {
+	return func(yield func(*heldInvite) bool) {
+		for _, order := range [...]*list.List{&h.order, &h.releasedOrder} {
+			for element := order.Front(); element != nil; {
+				invite := element.Value.(*heldInvite)
+				if element = element.Next(); !yield(invite) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // insertInOrder adds invite to its list, which is sorted by expiryTime.

@@ -16,8 +16,8 @@ const (
 	optionReleased
 )
 
-// inviteCopy passes a held fragment to the other members, so that whichever leads at the wake has it. It travels
-// as an invite, whose deadline the link translates.
+// inviteCopy passes a held fragment to the other members, so that whichever leads at the wake has it, or to the
+// slot's next group. It travels as an invite, whose deadline the link translates.
 type inviteCopy struct {
 	// header has no times.
 	header     recentDelivery
@@ -71,10 +71,14 @@ func (l *Lighthouse) sendInviteCopies(message *inviteCopy) {
 // handleInviteCopy reports whether frame is a well-formed inviteCopy. One that the wake has overtaken is due at once.
 func (l *Lighthouse) handleInviteCopy(now clock.Time, frame *node.Frame) bool {
 	var message inviteCopy
-	if frame.Class != node.ClassInvite || frame.From.Group != l.view.Self.Group || !message.parse(frame.Payload) {
+	if frame.Class != node.ClassInvite || !message.parse(frame.Payload) {
 		return false
 	}
 	header := &message.header
+	if frame.From.Group != l.view.Self.Group && !l.slotHistory.HasOwner(header.recipient.GetSlot(), frame.From.Group) {
+		l.Metrics.CountDrop("foreign_referral")
+		return true
+	}
 	header.sendTime, header.deadline, header.confirmationTime = now, frame.Deadline, l.Network.GetConfirmationTime()
 	h, isCancelled := l.heldInvites, header.delivery.IsCancelled
 	if own := h.byAttempt.Get(header.attempt); own != nil && header.delivery.IsStale && l.confirmAge(now, own) >= l.Network.GetPeer(frame.From.ID).StartTime {

@@ -18,7 +18,7 @@ import (
 func (l *Lighthouse) releaseInvites(now clock.Time) clock.Time {
 	l.advanceClockContinuity(now)
 	h := l.heldInvites
-	next := min(h.removeExpired(now), l.advanceCopyBacklogs(now))
+	next := min(h.removeExpired(now), l.advanceCopyBacklogs(now), l.handOverInvites(now))
 	for index := len(h.due) - 1; index >= 0 && h.due[index].repeatTime == 0; index-- {
 		h.due[index].repeatTime = now.Add(timing.ReleaseRepeatDelay)
 	}

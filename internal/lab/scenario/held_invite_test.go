@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -71,10 +72,10 @@ func TestStaleInviteRingsIfItsCallerStillWaits(t *testing.T) {
 }
 
 func TestStaleInviteRingsIfItsCallerHasASlowLink(t *testing.T) {
-	for delay := 10 * time.Second; delay < 18*time.Second; delay += 2 * time.Second {
+	for delay := 10 * time.Second; delay < 26*time.Second; delay += 500 * time.Millisecond {
 		t.Run(delay.String(), func(t *testing.T) {
 			network, bob, call := startHeldAttempt(t, 64)
-			call.Caller.ExtraDelay = 1600 * time.Millisecond
+			call.Caller.ExtraDelay = 1700 * time.Millisecond
 			network.Run(delay)
 			bob.Wake()
 			network.WaitUntil(func() bool { return call.HasRung() || len(call.Misses) > 0 })
@@ -210,6 +211,14 @@ func TestRestoredBackupDoesNotShowAnUnconfirmedRingAsMissed(t *testing.T) {
 	})
 }
 
+func TestHeldInviteFollowsItsSlot(t *testing.T) {
+	network, bob, call := startCancelledAttempt(t)
+	startMove(network, bob)
+	network.WaitUntil(network.HasFinishedMoves)
+	bob.Wake()
+	requireMissedOnce(t, network, call)
+}
+
 func TestFollowerReleasesAnInviteThatTheLeaderLacks(t *testing.T) {
 	network, alice, bob := startSubscribedPair(t)
 	bob.IgnoresPush = true
@@ -261,8 +270,14 @@ func TestNeighborsThatStopTogetherDoNotConfirmTheAgeOfAHeldInvite(t *testing.T) 
 	members := network.GetGroup(topology.Lighthouse, bob.Identity.Group)
 	applyToAll(members, (*simnet.Router).StopClock)
 	network.Run(20 * time.Second)
+	for _, neighbor := range members[0].ListNeighbors() {
+		if !slices.Contains(members, neighbor) {
+			neighbor.CutPower() // Its next link cannot show the stop.
+			neighbor.Restart()
+		}
+	}
 	applyToAll(members, (*simnet.Router).Resume)
-	network.Run(5 * time.Second)
+	network.Run(15 * time.Second)
 	bob.Wake()
 	network.Run(15 * time.Second)
 	require.Empty(t, network.GetViolations())
