@@ -91,11 +91,20 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} ({{ $labels.level }} group {{ $labels.group_name }}) keeps rejecting a revoked, expired or unknown certificate."
+      # A replica with an empty disk reports moving slots too. They are a move only if the group's slots have changed,
+      # or may have changed while Prometheus was down. A move continues while no member answers.
+      - record: mist:moving_group
+        expr: |
+          max by (group) (mist:expected_router and on (instance) mist_registry_moving_slots > 0) and on (group) (
+              mist:expected_router and on (instance) changes(mist_slots[15m]) > 0
+              or last_over_time(mist:moving_group[15m])
+              or mist:expected_group{level="lighthouse"} unless mist:expected_group offset 1m)
+            or mist:moving_group and on (group) mist:expected_group{level="lighthouse"}
+              unless on (group) (mist:expected_router and on (instance) mist_registry_moving_slots)
       # A group removes bindings only when their slots move, so only the counts since its last move are compared.
       - record: mist:move_timestamp_seconds
         expr: |
-          time() * max by (group) (mist:expected_router and on (instance)
-            (changes(mist_slots[15m]) > 0 or max_over_time(mist_registry_moving_slots[15m]) > 0))
+          time() * max by (group) (mist:expected_router and on (instance) changes(mist_slots[15m]) > 0 or last_over_time(mist:moving_group[15m]))
       - alert: MistBindingsLost
         expr: |
           mist:expected_group{level="lighthouse"} and on (group)
@@ -138,9 +147,14 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "TURN server {{ $labels.address }} fails: {{ $labels.cause }}."
+      # The probe exports a round until the next one ends, and a failing round takes over a minute.
+      - record: mist:probe_success_timestamp_seconds
+        expr: max by (instance, kind, group_name) (mist_probe_group_state{state="ok"}) * on (instance) group_left mist_probe_last_round_timestamp_seconds
       # It has no "for", because the cause may change from round to round.
       - alert: MistCallsFail
-        expr: mist_probe_group_state{state="failed"} unless on (instance, kind, group_name) last_over_time(mist_probe_group_state{state="ok"}[3m])
+        expr: |
+          mist_probe_group_state{state="failed"}
+            unless on (instance, kind, group_name) last_over_time(mist:probe_success_timestamp_seconds[3m]) > time() - 180
         labels: {severity: critical}
         annotations:
           summary: "Test calls fail through {{ $labels.kind }} group {{ $labels.group_name }}: {{ $labels.cause }}."

@@ -134,6 +134,7 @@ tests:
     input_series:
       - {series: 'mist_probe_group_state{instance="p",kind="spine",group_name="north",state="ok"}', values: 1x4 stale 1x3 stale}
       - {series: 'mist_probe_group_state{instance="p",kind="spine",group_name="north",state="failed",cause="no_registration"}', values: _x5 1 stale _x3 1x9 stale}
+      - {series: 'mist_probe_last_round_timestamp_seconds{instance="p"}', values: 0+60x40}
       - {series: 'mist_probe_connected_calls{instance="p"}', values: 4x19 0x20}
       - {series: 'mist_probe_path_failure_rounds_total{instance="p"}', values: 0+1x20}
       - {series: 'mist_probe_group_state{instance="p",kind="lighthouse",group_name="3",state="unknown",cause="no_identity"}', values: 1x40}
@@ -201,6 +202,48 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, level: lighthouse, group: "1", group_name: x}
             exp_annotations: {summary: Lighthouse group x has lost bindings. Its phones restore them within 15 minutes.}
+  - name: a lighthouse group that once took part in a move loses all disks
+    interval: 1m
+    input_series:
+      - {series: 'up{job="mist",instance="a"}', values: 1x70}
+      - {series: 'mist_info{instance="a",level="lighthouse",group="1",group_name="x"}', values: 1x70}
+      - {series: 'mist_registry_complete{instance="a"}', values: 1x70}
+      - {series: 'mist_registry_bindings{instance="a"}', values: 1000x11 500x37 0x20}
+      - {series: 'mist_slots{instance="a"}', values: 4096x9 2048x60}
+      - {series: 'mist_registry_moving_slots{instance="a"}', values: 0x9 2048x1 0x37 2048x1 0x18}
+    alert_rule_test:
+      - {eval_time: 49m, alertname: MistBindingsLost}
+      - eval_time: 55m
+        alertname: MistBindingsLost
+        exp_alerts:
+          - exp_labels: {severity: critical, level: lighthouse, group: "1", group_name: x}
+            exp_annotations: {summary: Lighthouse group x has lost bindings. Its phones restore them within 15 minutes.}
+  - name: Prometheus starts during a move, which a long outage of the group then interrupts
+    interval: 1m
+    input_series:
+      - {series: 'up{job="mist",instance="a"}', values: 1x19 0x29 1x30}
+      - {series: 'mist_info{instance="a",level="lighthouse",group="1",group_name="x"}', values: 1x19 stale _x29 1x30}
+      - {series: 'mist_registry_complete{instance="a"}', values: 1x19 stale _x29 1x30}
+      - {series: 'mist_registry_bindings{instance="a"}', values: 1000x17 800x1 stale _x29 800x9 500x20}
+      - {series: 'mist_slots{instance="a"}', values: 2048x19 stale _x29 2048x30}
+      - {series: 'mist_registry_moving_slots{instance="a"}', values: 2048x19 stale _x29 1024x9 0x20}
+    alert_rule_test:
+      - {eval_time: 19m, alertname: MistBindingsLost}
+      - {eval_time: 62m, alertname: MistBindingsLost}
+      - {eval_time: 79m, alertname: MistBindingsLost}
+  - name: test calls fail after minute 4, and each failing round takes two minutes
+    interval: 1m
+    input_series:
+      - {series: 'mist_probe_group_state{instance="p",kind="spine",group_name="north",state="ok"}', values: 1x5 stale}
+      - {series: 'mist_probe_group_state{instance="p",kind="spine",group_name="north",state="failed",cause="no_registration"}', values: _x6 1x4}
+      - {series: 'mist_probe_last_round_timestamp_seconds{instance="p"}', values: 0+60x3 200 200 360 360 480 480}
+    alert_rule_test:
+      - {eval_time: 6m, alertname: MistCallsFail}
+      - eval_time: 7m
+        alertname: MistCallsFail
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: p, kind: spine, group_name: north, state: failed, cause: no_registration}
+            exp_annotations: {summary: "Test calls fail through spine group north: no_registration."}
   - name: services, endpoints and a clock fail
     interval: 1m
     input_series:
