@@ -44,14 +44,16 @@ type controlFrame [48 << 10]byte
 // runControl is the control goroutine.
 func (r *Router) runControl(ctx context.Context) {
 	erasure.ClearStack[controlFrame]()
+	clockChanges := r.connector.Clocks.GetChanges()
 	for {
 		// A stop may have kept a bundle that is already on disk from replacing the one that rotateKeys would save.
 		r.advanceDistribution(ctx)
 		if ctx.Err() != nil {
 			return
 		}
-		now := time.Now()
-		r.checkCertificate(now)
+		r.checkCertificate(time.Now())
+		r.wallClock.bounds.Store(r.connector.Clocks.GetBounds(r.configuration.Load().View.Neighbors))
+		now := r.wallClock.readTime()
 		r.rotateKeys(ctx, now)
 		erasure.ClearStack[controlFrame]()
 		// A timer runs on the monotonic clock, so only polling notices a step of the wall clock.
@@ -60,6 +62,7 @@ func (r *Router) runControl(ctx context.Context) {
 		case task := <-r.controlTasks:
 			task(ctx)
 		case <-r.mailbox.signal:
+		case <-clockChanges:
 		case <-ctx.Done():
 			return
 		}
@@ -90,14 +93,14 @@ func (r *Router) reload(ctx context.Context) (err error) {
 
 // applyConfiguration runs next, whose bundle has replaced the current one on disk, and logs event.
 func (r *Router) applyConfiguration(ctx context.Context, next *configuration, event string) error {
-	now, previous := time.Now(), r.configuration.Load()
+	now, previous := r.wallClock.readTime(), r.configuration.Load()
 	var keyring handle.Keyring
 	if err := next.LoadKeyring(&keyring, now); err != nil {
 		return err
 	}
 	next.addressErr = r.checkAddresses(next.Bundle)
 	if next.View.Version != previous.View.Version {
-		next.installTime = now
+		next.installTime = time.Now()
 	}
 	isInstalled := r.loop.Call(ctx, func() {
 		r.keyring.Replace(&keyring)
@@ -164,7 +167,9 @@ func (r *Router) rotateKeys(ctx context.Context, now time.Time) {
 		r.loop.Call(ctx, func() { r.keyring.Replace(&keyring) })
 		r.epoch = epoch
 	}
-	if err := current.EraseRetiredKeys(now); err != nil {
+	// Erasure is final, so neighbors cannot advance it beyond the system clock.
+	erasureTime := now.Add(-max(r.wallClock.getCorrection(r.wallClock.readSystemClock()), 0))
+	if err := current.EraseRetiredKeys(erasureTime); err != nil {
 		r.logger.Error("erasing retired handle keys failed", logging.KeyCause, err.Error())
 	}
 }

@@ -44,6 +44,8 @@ type Options struct {
 	// Version is that of the software.
 	Version   string
 	LogOutput io.Writer
+	// readSystemClock replaces time.Now in tests.
+	readSystemClock func() time.Time
 }
 
 // Router is one router of any level.
@@ -61,6 +63,7 @@ type Router struct {
 	loop        *eventloop.Loop
 	core        node.Core
 	keyring     handle.Keyring
+	wallClock   wallClock
 	environment node.Environment
 	// distributor wraps core.
 	distributor *distribution.Distributor
@@ -108,6 +111,10 @@ type configuration struct {
 // New binds the listeners and loads the stored state. Run releases them.
 func New(loaded *bundle.Bundle, options Options) (*Router, error) {
 	r := &Router{options: options, metrics: metrics.NewSet(), controlTasks: make(chan func(context.Context)), drainRequested: make(chan struct{})}
+	r.wallClock.readSystemClock = time.Now
+	if options.readSystemClock != nil {
+		r.wallClock.readSystemClock = options.readSystemClock
+	}
 	r.logLevel.Set(loaded.Config.LogLevel)
 	r.logger = logging.New(options.LogOutput, &r.logLevel).With(logging.KeyRouter, loaded.View.Self.Name)
 	if err := r.initialize(loaded); err != nil {
@@ -132,7 +139,7 @@ func (r *Router) initialize(loaded *bundle.Bundle) (err error) {
 	r.gauges.registry.MustRegister(&r.services)
 	listen := loaded.Config.Listen
 	if err := errors.Join(r.listen(&r.adminListener, "listen.admin", listen.Admin), r.listen(&r.linkListener, "listen.link", listen.Link),
-		loaded.LoadKeyring(&r.keyring, time.Now())); err != nil {
+		loaded.LoadKeyring(&r.keyring, r.wallClock.readTime())); err != nil {
 		return err
 	}
 	random := crypt.NewRandom()
@@ -144,7 +151,7 @@ func (r *Router) initialize(loaded *bundle.Bundle) (err error) {
 		return err
 	}
 	r.closers = append(r.closers, r.loop.Close)
-	r.environment = node.Environment{Network: r.loop.Mesh, Random: random, Metrics: r.metrics, Logger: r.logger, ReadWallClock: time.Now}
+	r.environment = node.Environment{Network: r.loop.Mesh, Random: random, Metrics: r.metrics, Logger: r.logger, ReadWallClock: r.wallClock.readTime}
 	return r.createCore(loaded, r.environment)
 }
 
@@ -169,6 +176,7 @@ func (r *Router) Run(ctx context.Context) error {
 	}
 	r.distributor = distribution.New(r.environment, current.View, r.core, &r.mailbox)
 	r.distributor.SetStage(current.Stage)
+	r.distributor.ExchangeClocks(r.wallClock.readSystemClock, r.connector.Clocks.RecordTime)
 
 	var goroutines sync.WaitGroup
 	goroutines.Go(func() { r.runControl(ctx) })

@@ -29,6 +29,7 @@ type Distributor struct {
 	documents     [topology.DocumentKindCount]*document.Document
 	downloads     [topology.DocumentKindCount]download
 	rollout       rollout
+	clocks        *clockExchange
 	neighbors     []*neighbor
 	neighborsByID map[topology.RouterID]*neighbor
 	// timer is a multiple of a fixed period, so that it does not record when a phone's frame passed.
@@ -118,6 +119,7 @@ func (d *Distributor) HandleFrame(now clock.Time, frame node.Frame) {
 	switch m.Type {
 	case typeAnnouncement, typeQuery:
 		n.reported, n.hasReported, n.isReplyOwed = m.State, true, n.isReplyOwed || m.Type == typeQuery
+		d.clocks.handleOption(frame.From.ID, frame.Payload)
 	case typeRequest, typeCancellation:
 		d.handleRequest(n, &m)
 	case typeManifest, typeChunk:
@@ -151,6 +153,7 @@ func (d *Distributor) serveNeighbors(now clock.Time) clock.Time {
 			isUploading = d.advanceUpload(now, n, kind) || isUploading
 		}
 	}
+	announcementTime := d.clocks.scheduleAnnouncements(now, d.neighbors)
 	for _, n := range d.neighbors {
 		isWaiting = d.announceState(now, n) || isWaiting
 	}
@@ -160,7 +163,7 @@ func (d *Distributor) serveNeighbors(now clock.Time) clock.Time {
 	case isWaiting:
 		return getNextMultiple(now, timing.DistributionPollInterval)
 	}
-	return clock.Never
+	return announcementTime
 }
 
 // announceState sends this router's state if it has changed or was asked for, and reports whether the
@@ -182,14 +185,16 @@ func (d *Distributor) announceState(now clock.Time, n *neighbor) (isWaiting bool
 	case own == n.announced && !n.isReplyOwed:
 		return isWaiting
 	}
-	d.sendMessage(n, &announcement)
+	d.sendPayload(n, append(d.clocks.encodeOption(), announcement.encode()...))
 	n.announced, n.isReplyOwed = own, false
 	return isWaiting
 }
 
-// sendMessage gives the frame the longest lifetime that a link permits.
-func (d *Distributor) sendMessage(to *neighbor, m *message) {
-	d.environment.Network.Send(to.router.ID, node.ClassControl, clock.Never, m.encode())
+func (d *Distributor) sendMessage(to *neighbor, m *message) { d.sendPayload(to, m.encode()) }
+
+// sendPayload gives the frame the longest lifetime that a link permits.
+func (d *Distributor) sendPayload(to *neighbor, payload []byte) {
+	d.environment.Network.Send(to.router.ID, node.ClassControl, clock.Never, payload)
 }
 
 func getNextMultiple(now clock.Time, period time.Duration) clock.Time {

@@ -12,6 +12,7 @@ import (
 	"github.com/vanterra/mist/internal/core/metrics"
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/document"
 	"github.com/vanterra/mist/internal/protocol/timing"
@@ -222,13 +223,15 @@ func (r *router) Send(id topology.RouterID, _ node.Class, _ clock.Time, payload 
 		r.network.tb.Fatalf("message %x does not parse", payload)
 	}
 	if to := r.network.routers[id-1]; r.network.filter(r, to, &m) {
-		r.sendMessage(to, &m)
+		r.sendPayload(to, slices.Concat(payload[:len(payload)-len(codec.SkipOptions(payload))], m.encode()))
 	}
 	return true
 }
 
-func (r *router) sendMessage(to *router, m *message) {
-	n, payload := r.network, m.encode()
+func (r *router) sendMessage(to *router, m *message) { r.sendPayload(to, m.encode()) }
+
+func (r *router) sendPayload(to *router, payload []byte) {
+	n := r.network
 	n.inFlight = append(n.inFlight, transmission{r, to, n.now.Add(oneWayDelay), payload})
 	n.sentBytes[[2]*router{r, to}] += len(payload)
 }

@@ -7,18 +7,41 @@ import (
 	"time"
 
 	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
-// NeighborClocks holds the wall clock that each neighbor stated in its last handshake. It serves only monitoring.
+// NeighborClocks holds the system clock that each neighbor stated last, in a handshake or an announcement.
 type NeighborClocks struct {
 	mutex   sync.Mutex
 	samples map[topology.RouterID]clockSample
+	changes chan struct{}
 }
 
 type clockSample struct {
 	neighborTime time.Time
 	localTime    clock.Time
+}
+
+// getOrigin returns the neighbor's wall time at the local clock.Time zero.
+func (s clockSample) getOrigin() time.Time { return s.neighborTime.Add(-time.Duration(s.localTime)) }
+
+// ClockBounds is the range of wall times at clock.Time zero that no majority of neighbors contradicts.
+type ClockBounds struct{ EarliestOrigin, LatestOrigin time.Time }
+
+// RecordTime records the time that a neighbor has just stated.
+func (n *NeighborClocks) RecordTime(id topology.RouterID, neighborTime time.Time) {
+	n.recordSample(id, clockSample{neighborTime, clock.Now()})
+}
+
+// GetChanges returns a channel that is signaled by a neighbor's first sample, and by a step of its clock.
+func (n *NeighborClocks) GetChanges() <-chan struct{} {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.changes == nil {
+		n.changes = make(chan struct{}, 1)
+	}
+	return n.changes
 }
 
 func (n *NeighborClocks) recordSample(id topology.RouterID, sample clockSample) {
@@ -27,7 +50,37 @@ func (n *NeighborClocks) recordSample(id topology.RouterID, sample clockSample) 
 	if n.samples == nil {
 		n.samples = map[topology.RouterID]clockSample{}
 	}
+	if sample.getOrigin().Sub(n.samples[id].getOrigin()).Abs() > timing.MaxClockSkew {
+		select {
+		case n.changes <- struct{}{}:
+		default:
+		}
+	}
 	n.samples[id] = sample
+}
+
+// GetBounds returns nil if too few neighbors have stated their time. A bound needs a majority of all neighbors and
+// one of those that are not portals, and at least two of each, so that neither one router nor the portals set the time.
+func (n *NeighborClocks) GetBounds(neighbors []topology.Router) *ClockBounds {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	var limits []time.Time
+	interior := slices.DeleteFunc(slices.Clone(neighbors), func(neighbor topology.Router) bool { return neighbor.Level == topology.Portal })
+	for _, voters := range [][]topology.Router{neighbors, interior} {
+		var origins []time.Time
+		for _, voter := range voters {
+			if sample, exists := n.samples[voter.ID]; exists {
+				origins = append(origins, sample.getOrigin())
+			}
+		}
+		quorum := max(len(voters)/2+1, 2)
+		if len(origins) < quorum {
+			return nil
+		}
+		slices.SortFunc(origins, time.Time.Compare)
+		limits = append(limits, origins[len(origins)-quorum], origins[quorum-1])
+	}
+	return &ClockBounds{slices.MinFunc(limits, time.Time.Compare), slices.MaxFunc(limits, time.Time.Compare)}
 }
 
 // GetOffset returns how far wallTime is ahead of the clocks of neighbors. It is the median by magnitude, so it is

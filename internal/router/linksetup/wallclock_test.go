@@ -19,3 +19,23 @@ func TestOnlyAMajorityOfNeighborsShowsAWrongClock(t *testing.T) {
 	clocks.recordSample(3, clockSample{startTime, 0})
 	require.Equal(t, 10*time.Hour, clocks.GetOffset(neighbors, clock.Time(time.Hour), startTime.Add(11*time.Hour)), "the local clock was set after the handshakes")
 }
+
+func TestClockBoundsNeedAMajorityWithAndWithoutPortals(t *testing.T) {
+	var clocks NeighborClocks
+	rightTime := time.Unix(2_000_000_000, 0)
+	wrongTime := rightTime.Add(72 * time.Hour)
+	neighbors := []topology.Router{{ID: 1, Level: topology.Spine}, {ID: 2, Level: topology.Spine}}
+	for id := topology.RouterID(3); id <= 5; id++ {
+		neighbors = append(neighbors, topology.Router{ID: id, Level: topology.Portal})
+		clocks.recordSample(id, clockSample{wrongTime, 0})
+	}
+	clocks.recordSample(1, clockSample{wrongTime, 0})
+	require.Nil(t, clocks.GetBounds(neighbors))
+	require.Nil(t, clocks.GetBounds(neighbors[:1]))
+	clocks.recordSample(2, clockSample{rightTime, 0})
+	require.Equal(t, &ClockBounds{rightTime, wrongTime}, clocks.GetBounds(neighbors), "the portals and one spine are wrong")
+	clocks.recordSample(1, clockSample{rightTime, 0})
+	require.Equal(t, &ClockBounds{rightTime, wrongTime}, clocks.GetBounds(neighbors), "the portals are wrong")
+	clocks.recordSample(3, clockSample{rightTime.Add(time.Hour), clock.Time(time.Hour)})
+	require.Equal(t, &ClockBounds{rightTime, rightTime}, clocks.GetBounds(neighbors))
+}
