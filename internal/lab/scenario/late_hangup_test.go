@@ -36,6 +36,20 @@ func TestHangupArrivesAsSoonAsALongRoamEnds(t *testing.T) {
 	require.True(t, network.RunUntil(call.HasEnded, time.Second))
 }
 
+func TestPeerLearnsOfAHangupBeforeASuspensionAfterItsOutage(t *testing.T) {
+	network, alice, bob := startSubscribedPair(t)
+	call := advanceTo(t, network, alice, bob, stageConnected)
+	network.Run(time.Second)
+	outage := network.Isolate(alice)
+	require.NoError(t, call.Hangup(phone.SideCallee))
+	network.Run(timing.SuspendCloseTimeout)
+	suspendPhone(t, network, bob)
+	network.Run(7 * time.Second)
+	require.False(t, call.HasEnded())
+	outage.Heal()
+	require.True(t, network.RunUntil(call.HasEnded, 10*time.Second))
+}
+
 func TestLaterAttemptsDoNotEvictATimedOutAttemptThatWasAnswered(t *testing.T) {
 	network, alice, bob := startPair(t)
 	carol := network.AddPhone("carol")
