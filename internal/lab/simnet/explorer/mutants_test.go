@@ -41,7 +41,7 @@ func insert(packageName, function, statement string) []overlaytest.Patch {
 // withoutQuarantine adds to patches the removal of the links' quarantine. The rules for a single stopped clock matter only on a
 // link that escapes it, such as a router's first, and the search seldom finds one.
 func withoutQuarantine(patches []overlaytest.Patch) []overlaytest.Patch {
-	return append(patches, insert("link", "isQuarantined", "return false")...)
+	return append(patches, insert("link", "checkContinuity", "return false")...)
 }
 
 var (
