@@ -69,7 +69,7 @@ func (i *issuerCommands) newServeCommand() *cobra.Command {
 		server := issuer.NewServer(service, logger)
 		servers, ctx := errgroup.WithContext(command.Context())
 		servers.Go(func() error {
-			return server.Serve(ctx, reachability.AnswerPings(socket, service.GetChannelKey(), time.Now))
+			return server.Serve(ctx, reachability.AnswerIssuerPings(socket, service.GetChannelKey(), time.Now, server.ExchangeCheckpoint))
 		})
 		if metricsAddress.IsValid() {
 			servers.Go(func() error { return serveMetrics(ctx, metricsAddress, server.Requests) })

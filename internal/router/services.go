@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -9,6 +10,10 @@ import (
 
 	"github.com/vanterra/mist/internal/app/reachability"
 	"github.com/vanterra/mist/internal/config/bundle"
+	"github.com/vanterra/mist/internal/core/lighthouse"
+	"github.com/vanterra/mist/internal/core/logging"
+	"github.com/vanterra/mist/internal/protocol/crypt"
+	"github.com/vanterra/mist/internal/protocol/identity/enrollment"
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
@@ -17,13 +22,27 @@ var serviceFailureDescription = prometheus.NewDesc("mist_service_failure",
 
 // serviceMonitor checks the issuer and the push gateways, which only lighthouses reach. It is a prometheus.Collector.
 type serviceMonitor struct {
-	failures atomic.Pointer[[]reachability.Failure]
+	failures       atomic.Pointer[[]reachability.Failure]
+	checkpoint     issuerCheckpoint
+	checkpointPath string
 }
 
-func listServices(loaded *bundle.Bundle) (endpoints []reachability.Endpoint) {
+// watchIssuer restores the issuer's checkpoint, and updates it from the replies that core passes on.
+func (m *serviceMonitor) watchIssuer(core *lighthouse.Lighthouse, loaded *bundle.Bundle) {
+	m.checkpointPath = filepath.Join(loaded.Config.BundleDirectory, issuerCheckpointFile)
+	m.checkpoint.loadFile(m.checkpointPath)
+	core.SetIssuerCheckpointHandler(func(channelKey crypt.LayerKey, received enrollment.Checkpoint) {
+		m.checkpoint.recordCheckpoint(channelKey, enrollment.Checkpoint{}, received)
+	})
+}
+
+func (m *serviceMonitor) listServices(loaded *bundle.Bundle) (endpoints []reachability.Endpoint) {
 	source := loaded.Config.SourceAddress
 	if issuer := loaded.View.Issuer; issuer != nil {
-		endpoints = append(endpoints, reachability.NewServiceEndpoint(reachability.KindIssuer, source, issuer.Address, issuer.ChannelKey))
+		held := m.checkpoint.getCheckpoint(issuer.ChannelKey)
+		endpoints = append(endpoints, reachability.NewIssuerEndpoint(source, issuer.Address, issuer.ChannelKey, held, func(received enrollment.Checkpoint) {
+			m.checkpoint.recordCheckpoint(issuer.ChannelKey, held, received)
+		}))
 	}
 	if push := loaded.View.Push; push != nil {
 		for _, gateway := range push.Gateways {
@@ -35,12 +54,14 @@ func listServices(loaded *bundle.Bundle) (endpoints []reachability.Endpoint) {
 
 // monitorServices runs until ctx ends. Its first check waits, because the services may start with the routers.
 func (r *Router) monitorServices(ctx context.Context) {
-	for {
+	for ctx.Err() == nil {
 		select {
 		case <-time.After(timing.ServiceCheckInterval):
-			r.services.failures.Store(new(reachability.ListFailures(ctx, listServices(r.configuration.Load().Bundle))))
+			r.services.failures.Store(new(reachability.ListFailures(ctx, r.services.listServices(r.configuration.Load().Bundle))))
 		case <-ctx.Done():
-			return
+		}
+		if err := r.services.checkpoint.saveFile(r.services.checkpointPath); err != nil {
+			r.logger.Error("saving the issuer's checkpoint failed", logging.KeyCause, err.Error())
 		}
 	}
 }

@@ -262,3 +262,33 @@ func TestRunningIssuerStopsWhenItsDatabaseIsRestored(t *testing.T) {
 	n.startIssuer()
 	phone.WaitForLine("refused the invitation code")
 }
+
+func TestIssuerStopsAfterItsDiskSnapshotIsRestored(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, twoRegions, topologyfile.DefaultHandleEpoch)
+	n.listIssuer(0)
+	issuer, databasePath := n.startIssuer(), filepath.Join(n.Path, "issuer.db")
+	code := n.inviteMember("Alice")
+	killIssuer := func() (markerPath string) {
+		issuer.Kill()
+		paths, err := filepath.Glob(databasePath + ".commit-*")
+		require.NoError(t, err)
+		return paths[0]
+	}
+	snapshotMarkerPath := killIssuer()
+	snapshot := readFile(t, databasePath)
+	issuer = n.startIssuer()
+	n.startInvitedPhone(t.TempDir(), code, "--json").WaitForLine(`"online"`)
+
+	// A block-level snapshot also restores the marker's name, inode and birth time.
+	require.NoError(t, os.Rename(killIssuer(), snapshotMarkerPath))
+	require.NoError(t, os.WriteFile(databasePath, snapshot, 0o600))
+	issuer = n.startIssuer()
+	phone := n.startInvitedPhone(t.TempDir(), code)
+	require.Equal(t, 1, issuer.Wait(timeout))
+	require.Contains(t, issuer.GetOutput(), "a lighthouse knows a transaction that the file lacks")
+
+	mustRunMist(t, n.getIssuerArguments("recover")...)
+	n.startIssuer()
+	phone.WaitForLine("refused the invitation code")
+}

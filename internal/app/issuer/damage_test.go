@@ -6,11 +6,12 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/vanterra/mist/internal/testutil/knownissue"
+	"github.com/vanterra/mist/internal/protocol/identity/enrollment"
 )
 
 func TestDamagedDatabaseGivesAnError(t *testing.T) {
@@ -62,23 +63,36 @@ func TestFailedCreationCanBeRepeated(t *testing.T) {
 	require.True(t, isNew)
 }
 
-func TestRestoredDiskSnapshotAcceptsNoSpentCode(t *testing.T) {
-	knownissue.ExpectFailure(t, "a second identity redeemed the code", func(t *testing.T) {
-		i := newIssuer(t)
-		code := inviteAlice(t, i, testTime)
-		snapshot, err := os.ReadFile(string(i.database))
+func TestDamagedSizeIsDetectedBeforeAnyWrite(t *testing.T) {
+	i := newIssuer(t)
+	_, err := i.CreateInvitations(slices.Repeat([]enrollment.Record{{DisplayName: "Alice"}}, 100), testTime, testTime.Add(time.Hour))
+	require.NoError(t, err)
+	intact, err := os.ReadFile(string(i.database))
+	require.NoError(t, err)
+	var rootOffset int
+	require.NoError(t, i.database.runTransaction(func(t *transaction) error {
+		rootOffset = int(t.invitations.Root()) * os.Getpagesize()
+		return nil
+	}))
+	leafOffset := int(pageOrder.Uint64(intact[rootOffset+pageHeaderSize+8:])) * os.Getpagesize()
+	intact, err = os.ReadFile(string(i.database))
+	require.NoError(t, err)
+	for name, offset := range map[string]int{
+		"overflow count": leafOffset + 14, "element count": leafOffset + 11, "key size": leafOffset + pageHeaderSize + 8,
+		"value size": leafOffset + pageHeaderSize + 14, "child page": rootOffset + pageHeaderSize + 15,
+	} {
+		damaged := slices.Clone(intact)
+		damaged[offset] ^= 1
+		require.NoError(t, os.WriteFile(string(i.database), damaged, 0o600))
+		_, err := i.database.Prepare()
+		require.ErrorIs(t, err, errDamagedDatabase, name)
+		actual, err := os.ReadFile(string(i.database))
 		require.NoError(t, err)
-		snapshotMarkers, err := i.database.listMarkers()
-		require.NoError(t, err)
-		require.True(t, redeemCode(t, i, code, alice, testTime).IsGranted)
-
-		// A block-level snapshot also restores the marker's name, inode and birth time.
-		markers, err := i.database.listMarkers()
-		require.NoError(t, err)
-		require.NoError(t, os.Rename(markers[0].path, snapshotMarkers[0].path))
-		require.NoError(t, os.WriteFile(string(i.database), snapshot, 0o600))
-		if _, err := i.database.Prepare(); err == nil {
-			require.False(t, redeemCode(t, i, code, bob, testTime).IsGranted, "a second identity redeemed the code")
-		}
-	})
+		require.Equal(t, damaged, actual, name)
+	}
+	for _, size := range []int{100, os.Getpagesize(), os.Getpagesize() + 900, 3 * os.Getpagesize()} {
+		require.NoError(t, os.WriteFile(string(i.database), intact[:size], 0o600))
+		_, err := i.database.Prepare()
+		require.ErrorIs(t, err, errDamagedDatabase, "size %d", size)
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -43,11 +44,18 @@ type transaction struct {
 	// members maps hashMember to a roster entry or noRosterEntry.
 	members  *bbolt.Bucket
 	metadata *bbolt.Bucket
+	// hasCheckpoint is set once the transaction has extended the history.
+	hasCheckpoint bool
 }
 
 // runTransaction returns nil once the changes of operation are durable.
 func (d Database) runTransaction(operation func(*transaction) error) error {
 	return d.lockFile(0, func(file *bbolt.DB) error { return d.commitTransaction(file, operation) })
+}
+
+// commitUnchecked is runTransaction without checkPages, whose time grows with the file. A server uses it after Prepare.
+func (d Database) commitUnchecked(operation func(*transaction) error) error {
+	return d.lockUnchecked(0, func(file *bbolt.DB) error { return d.commitTransaction(file, operation) })
 }
 
 func (d Database) commitTransaction(file *bbolt.DB, operation func(*transaction) error) error {
@@ -99,7 +107,8 @@ func (d Database) Recover(isNewest bool, now time.Time) (deletedCount int, err e
 				return errors.Join(err, t.metadata.Delete(markerKey))
 			}
 			deletedCount = t.invitations.Stats().KeyN
-			return errors.Join(t.metadata.Delete(markerKey), t.metadata.Put(recoveryDateKey, []byte(now.UTC().Format(time.DateOnly))), underlying.DeleteBucket(invitationsBucket))
+			return errors.Join(t.restartHistory(now), t.metadata.Delete(markerKey),
+				t.metadata.Put(recoveryDateKey, []byte(now.UTC().Format(time.DateOnly))), underlying.DeleteBucket(invitationsBucket))
 		}); err != nil {
 			return err
 		}
@@ -112,7 +121,7 @@ func (d Database) Recover(isNewest bool, now time.Time) (deletedCount int, err e
 }
 
 // useFile converts the panics and memory faults with which bbolt reacts to a damaged page into errDamagedDatabase.
-func (d Database) useFile(creationFlag int, use func(*bbolt.DB) error) (err error) {
+func (d Database) useFile(creationFlag int, options *bbolt.Options, use func(*bbolt.DB, *os.File) error) (err error) {
 	var underlying *os.File
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
@@ -122,27 +131,35 @@ func (d Database) useFile(creationFlag int, use func(*bbolt.DB) error) (err erro
 		}
 	}()
 	_, statErr := os.Stat(string(d))
-	file, err := bbolt.Open(string(d), 0o600, &bbolt.Options{
-		Timeout: timing.IssuerLockTimeout,
-		OpenFile: func(path string, flags int, mode os.FileMode) (_ *os.File, err error) {
-			underlying, err = os.OpenFile(path, flags&^os.O_CREATE|creationFlag, mode)
-			return underlying, err
-		},
-	})
+	options.Timeout = timing.IssuerLockTimeout
+	options.OpenFile = func(path string, flags int, mode os.FileMode) (_ *os.File, err error) {
+		underlying, err = os.OpenFile(path, flags&^os.O_CREATE|creationFlag, mode)
+		return underlying, err
+	}
+	file, err := bbolt.Open(string(d), 0o600, options)
 	switch {
 	case err == nil:
-		return errors.Join(use(file), file.Close())
+		return errors.Join(use(file, underlying), file.Close())
 	case errors.Is(err, bolterrors.ErrInvalid) || errors.Is(err, bolterrors.ErrChecksum):
 		return fmt.Errorf("%w (%w)", errDamagedDatabase, err)
 	case creationFlag != 0 && underlying != nil && errors.Is(statErr, os.ErrNotExist) && !errors.Is(err, bolterrors.ErrTimeout):
 		// This call created the file, and could not write its first pages.
 		return errors.Join(err, os.Remove(string(d)))
+	case strings.Contains(err.Error(), "file size too small"): // bbolt has no sentinel for this.
+		return fmt.Errorf("%w (%w)", errDamagedDatabase, err)
 	}
 	return err
 }
 
 func (d Database) lockFile(creationFlag int, use func(*bbolt.DB) error) error {
-	err := d.useFile(creationFlag, use)
+	if err := d.checkPages(); err != nil {
+		return fmt.Errorf("database %s: %w", d, err)
+	}
+	return d.lockUnchecked(creationFlag, use)
+}
+
+func (d Database) lockUnchecked(creationFlag int, use func(*bbolt.DB) error) error {
+	err := d.useFile(creationFlag, new(bbolt.Options), func(file *bbolt.DB, _ *os.File) error { return use(file) })
 	_, statErr := os.Stat(string(d))
 	isMissing := errors.Is(err, os.ErrNotExist) && statErr != nil && creationFlag == 0
 	switch {
@@ -167,7 +184,7 @@ func openBuckets(underlying *bbolt.Tx) (*transaction, error) {
 	if format := members.Sequence(); format > databaseFormat {
 		return nil, fmt.Errorf("format %d is newer than this program's, %d", format, databaseFormat)
 	}
-	return &transaction{underlying.ID(), invitations, members, metadata}, members.SetSequence(databaseFormat)
+	return &transaction{id: underlying.ID(), invitations: invitations, members: members, metadata: metadata}, members.SetSequence(databaseFormat)
 }
 
 // ReadRoster returns the encrypted roster entries, and the date of the last recovery that may have lost some, or "".
@@ -200,7 +217,7 @@ func (d Database) CancelInvitations(codes []enrollment.Code) error {
 				return err
 			}
 		}
-		return nil
+		return t.appendCheckpoint()
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -114,8 +115,11 @@ func (i *Issuer) redeemInvitation(t *transaction, request *enrollment.Request, n
 	// The zero identity marks an unused code, and is a point of low order for which anyone can sign.
 	isValid := isAuthentic && stored != nil && !hasExpired(expiry, now) && request.NewMember != identity.ID{}
 	if isValid && cmp.Or(stored.ID, request.NewMember) == request.NewMember {
+		if stored.ID != request.NewMember {
+			err = t.appendCheckpoint()
+		}
 		stored.ID = request.NewMember
-		record, err = stored, t.putInvitation(&secret, expiry, stored)
+		record, err = stored, errors.Join(err, t.putInvitation(&secret, expiry, stored))
 	}
 	return record, err
 }

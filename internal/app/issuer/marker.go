@@ -53,8 +53,11 @@ func (m marker) readFileID() ([]byte, error) {
 	return fmt.Append(nil, status.Ino, status.Btime.Sec, status.Btime.Nsec), nil
 }
 
-// verifyTransactionID returns the markers, unless one shows that the database that t has opened lacks transactions.
+// verifyTransactionID returns the markers, unless one or a lighthouse shows that the database that t has opened lacks transactions.
 func (d Database) verifyTransactionID(t *transaction) ([]marker, error) {
+	if t.metadata.Get(missingCheckpointKey) != nil {
+		return nil, errMissingCheckpoint
+	}
 	markers, err := d.listMarkers()
 	for _, m := range markers {
 		if lastTransactionID := t.id - 1; m.transactionID > lastTransactionID {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/identity/enrollment"
+	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
 // queueSize bounds the waiting requests, and so those of one transaction. Phones repeat a dropped one.
@@ -22,8 +23,10 @@ type Server struct {
 	// Requests counts datagrams by result.
 	Requests *prometheus.CounterVec
 
-	issuer *Issuer
-	logger *slog.Logger
+	issuer    *Issuer
+	logger    *slog.Logger
+	witnesses *witnesses
+	readClock func() time.Time
 }
 
 // exchange is one authentic request and its reply.
@@ -37,11 +40,20 @@ type exchange struct {
 // NewServer returns a server for issuer. It logs nothing about a request.
 func NewServer(issuer *Issuer, logger *slog.Logger) *Server {
 	options := prometheus.CounterOpts{Name: "mist_issuer_requests_total", Help: "Requests for a membership certificate."}
-	return &Server{prometheus.NewCounterVec(options, []string{"result"}), issuer, logger}
+	return &Server{prometheus.NewCounterVec(options, []string{"result"}), issuer, logger, &witnesses{issuer: issuer}, time.Now}
+}
+
+// ExchangeCheckpoint maps the checkpoint of a lighthouse's ping to that of the reply. The socket of Serve must call it
+// from its ReadFrom: a server that has started with codes redeems none without pings.
+func (s *Server) ExchangeCheckpoint(held enrollment.Checkpoint) enrollment.Checkpoint {
+	return s.witnesses.exchangeCheckpoint(s.readClock(), held)
 }
 
 // Serve runs until ctx ends or the database is outdated or damaged, and closes socket.
 func (s *Server) Serve(ctx context.Context, socket net.PacketConn) error {
+	if err := s.witnesses.refreshHistory(); err != nil {
+		return errors.Join(err, socket.Close())
+	}
 	queue := make(chan exchange, queueSize)
 	reader, ctx := errgroup.WithContext(ctx)
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
@@ -50,16 +62,27 @@ func (s *Server) Serve(ctx context.Context, socket net.PacketConn) error {
 		return s.readRequests(socket, queue)
 	})
 	s.logger.Info("issuer started")
-	for first := range queue {
-		batch := []exchange{first}
-		for range len(queue) {
-			batch = append(batch, <-queue)
+	ticker := time.NewTicker(timing.EndpointCheckRetryInterval)
+	defer ticker.Stop()
+	for {
+		var err error
+		select {
+		case first, isOpen := <-queue:
+			if !isOpen {
+				return reader.Wait()
+			}
+			batch := []exchange{first}
+			for range len(queue) {
+				batch = append(batch, <-queue)
+			}
+			err = s.answerBatch(socket, batch)
+		case <-ticker.C:
+			err = s.witnesses.refreshHistory()
 		}
-		if err := s.answerBatch(socket, batch); errors.Is(err, ErrOutdatedDatabase) || errors.Is(err, errDamagedDatabase) {
+		if errors.Is(err, ErrOutdatedDatabase) || errors.Is(err, errDamagedDatabase) {
 			return errors.Join(err, socket.Close(), reader.Wait())
 		}
 	}
-	return reader.Wait()
 }
 
 func (s *Server) readRequests(socket net.PacketConn, queue chan<- exchange) error {
@@ -77,6 +100,10 @@ func (s *Server) readRequests(socket net.PacketConn, queue chan<- exchange) erro
 			s.Requests.WithLabelValues("invalid").Inc()
 			continue
 		}
+		if !request.IsRenewal && !s.witnesses.mayRedeem(s.readClock()) {
+			s.Requests.WithLabelValues("starting").Inc()
+			continue
+		}
 		select {
 		case queue <- exchange{lighthouse: source, handle: datagram.Return, request: request}:
 		default:
@@ -87,7 +114,7 @@ func (s *Server) readRequests(socket net.PacketConn, queue chan<- exchange) erro
 
 // answerBatch replies only after the commit, so that no crash lets a second identity redeem a code.
 func (s *Server) answerBatch(socket net.PacketConn, batch []exchange) error {
-	if err := s.issuer.database.runTransaction(func(t *transaction) (err error) {
+	if err := s.witnesses.runTransaction(func(t *transaction) (err error) {
 		for index := range batch {
 			batch[index].reply, err = s.issuer.decideRequest(t, &batch[index].request, time.Now())
 			if err != nil {
@@ -100,9 +127,10 @@ func (s *Server) answerBatch(socket net.PacketConn, batch []exchange) error {
 		s.Requests.WithLabelValues("storage_error").Add(float64(len(batch)))
 		return err
 	}
+	checkpoint := s.witnesses.getCheckpoint(s.readClock())
 	for index := range batch {
 		e := &batch[index]
-		datagram := enrollment.Datagram{Return: e.handle, Message: e.reply.Append(nil)}
+		datagram := enrollment.Datagram{Return: e.handle, Message: e.reply.Append(checkpoint.AppendOption(nil))}
 		_, _ = socket.WriteTo(datagram.Seal(nil, s.issuer.keys.Channel, crypt.Downlink), e.lighthouse) // The phone retransmits.
 		s.Requests.WithLabelValues(e.getResult()).Inc()
 	}

@@ -9,17 +9,20 @@ import (
 
 	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/crypt"
+	"github.com/vanterra/mist/internal/protocol/identity/enrollment"
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
 // pingMarker starts a ping. The services' other datagrams start with a small version number.
 const pingMarker = 0x80
 
-// ping is the request of a lighthouse (crypt.Uplink) and the reply of a service (crypt.Downlink). Both have one size.
+// ping is the request of a lighthouse (crypt.Uplink) and the reply of a service (crypt.Downlink).
 type ping struct {
 	nonce uint64
 	// unixTime is the sender's clock.
 	unixTime int64
+	// checkpoint is optional, and zero unless the service is the issuer.
+	checkpoint enrollment.Checkpoint
 }
 
 func (p *ping) transcode(c *codec.Codec) {
@@ -28,7 +31,7 @@ func (p *ping) transcode(c *codec.Codec) {
 }
 
 func (p *ping) sealDatagram(key *crypt.LayerKey, direction crypt.Direction) []byte {
-	return key.Seal([]byte{pingMarker}, direction, codec.Append(nil, p.transcode))
+	return key.Seal([]byte{pingMarker}, direction, codec.Append(p.checkpoint.AppendOption(nil), p.transcode))
 }
 
 func (p *ping) openDatagram(datagram []byte, key *crypt.LayerKey, direction crypt.Direction) bool {
@@ -36,6 +39,7 @@ func (p *ping) openDatagram(datagram []byte, key *crypt.LayerKey, direction cryp
 		return false
 	}
 	plaintext, isAuthentic := key.Open(nil, direction, datagram[1:])
+	p.checkpoint = enrollment.FindCheckpoint(plaintext)
 	return isAuthentic && codec.Parse(codec.SkipOptions(plaintext), p.transcode)
 }
 
@@ -45,13 +49,23 @@ func derivePingKey(channelKey crypt.LayerKey) *crypt.LayerKey {
 
 // NewServiceEndpoint checks that the issuer or a push gateway runs, has channelKey, and agrees with this host's clock.
 func NewServiceEndpoint(kind string, source netip.Addr, address netip.AddrPort, channelKey crypt.LayerKey) Endpoint {
+	return newPingEndpoint(kind, source, address, channelKey, enrollment.Checkpoint{}, func(enrollment.Checkpoint) {})
+}
+
+// NewIssuerEndpoint is NewServiceEndpoint that presents held, and passes the reply's checkpoint to recordCheckpoint.
+func NewIssuerEndpoint(source netip.Addr, address netip.AddrPort, channelKey crypt.LayerKey, held enrollment.Checkpoint, recordCheckpoint func(enrollment.Checkpoint)) Endpoint {
+	return newPingEndpoint(KindIssuer, source, address, channelKey, held, recordCheckpoint)
+}
+
+func newPingEndpoint(kind string, source netip.Addr, address netip.AddrPort, channelKey crypt.LayerKey, held enrollment.Checkpoint, recordCheckpoint func(enrollment.Checkpoint)) Endpoint {
 	return Endpoint{kind, address.String(), func(ctx context.Context) (cause, detail string) {
-		request, reply, key := ping{nonce: crypt.NewRandom().Uint64()}, ping{}, derivePingKey(channelKey)
+		request, reply, key := ping{nonce: crypt.NewRandom().Uint64(), checkpoint: held}, ping{}, derivePingKey(channelKey)
 		if exchangeDatagrams(ctx, source, address, request.sealDatagram(key, crypt.Uplink), func(datagram []byte) bool {
 			return reply.openDatagram(datagram, key, crypt.Downlink) && reply.nonce == request.nonce
 		}) != nil {
 			return CauseNoAnswer, "it is down or unreachable, or lacks the file of the newest publication"
 		}
+		recordCheckpoint(reply.checkpoint)
 		if offset := time.Until(time.Unix(reply.unixTime, 0)); offset.Abs() > timing.MaxServiceClockSkew {
 			return CauseWrongClock, fmt.Sprintf("its clock differs from this router's by %s", offset.Round(time.Second))
 		}
@@ -62,13 +76,19 @@ func NewServiceEndpoint(kind string, source netip.Addr, address netip.AddrPort, 
 // pingResponder is a service's socket that answers pings by itself.
 type pingResponder struct {
 	net.PacketConn
-	key       *crypt.LayerKey
-	readClock func() time.Time
+	key                *crypt.LayerKey
+	readClock          func() time.Time
+	exchangeCheckpoint func(held enrollment.Checkpoint) enrollment.Checkpoint
 }
 
 // AnswerPings returns socket with a ReadFrom that answers the checks of lighthouses, and returns all other datagrams.
 func AnswerPings(socket net.PacketConn, channelKey crypt.LayerKey, readClock func() time.Time) net.PacketConn {
-	return &pingResponder{socket, derivePingKey(channelKey), readClock}
+	return AnswerIssuerPings(socket, channelKey, readClock, func(enrollment.Checkpoint) enrollment.Checkpoint { return enrollment.Checkpoint{} })
+}
+
+// AnswerIssuerPings is AnswerPings that maps the checkpoint of each ping to that of its reply.
+func AnswerIssuerPings(socket net.PacketConn, channelKey crypt.LayerKey, readClock func() time.Time, exchangeCheckpoint func(held enrollment.Checkpoint) enrollment.Checkpoint) net.PacketConn {
+	return &pingResponder{socket, derivePingKey(channelKey), readClock, exchangeCheckpoint}
 }
 
 func (r *pingResponder) ReadFrom(buffer []byte) (int, net.Addr, error) {
@@ -78,7 +98,7 @@ func (r *pingResponder) ReadFrom(buffer []byte) (int, net.Addr, error) {
 		if err != nil || !request.openDatagram(buffer[:size], r.key, crypt.Uplink) {
 			return size, source, err
 		}
-		reply := ping{request.nonce, r.readClock().Unix()}
+		reply := ping{request.nonce, r.readClock().Unix(), r.exchangeCheckpoint(request.checkpoint)}
 		_, _ = r.WriteTo(reply.sealDatagram(r.key, crypt.Downlink), source) // The lighthouse retransmits.
 	}
 }

@@ -45,8 +45,8 @@ func TestPingSkipsUnknownOptions(t *testing.T) {
 // FuzzOpenPing uses data both as a datagram and as its plaintext.
 func FuzzOpenPing(f *testing.F) {
 	key := derivePingKey(crypt.LayerKey{1})
-	f.Add((&ping{1, 2}).sealDatagram(key, crypt.Uplink))
-	f.Add(codec.Append(nil, (&ping{1, 2}).transcode))
+	f.Add((&ping{nonce: 1, unixTime: 2}).sealDatagram(key, crypt.Uplink))
+	f.Add(codec.Append(nil, (&ping{nonce: 1, unixTime: 2}).transcode))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var opened ping
 		if opened.openDatagram(data, key, crypt.Uplink) {

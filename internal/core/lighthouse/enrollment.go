@@ -29,6 +29,8 @@ type IssuerSender func(issuer netip.AddrPort, datagram []byte) bool
 type issuerChannel struct {
 	send      IssuerSender
 	returnKey crypt.LayerKey
+	// recordCheckpoint may be nil.
+	recordCheckpoint func(channelKey crypt.LayerKey, received enrollment.Checkpoint)
 }
 
 // returnRoute is the plaintext of an enrollment.ReturnHandle.
@@ -50,6 +52,12 @@ func (r *returnRoute) transcode(c *codec.Codec) {
 func (l *Lighthouse) SetIssuerSender(send IssuerSender) {
 	l.issuer.send = send
 	l.Random.Fill(l.issuer.returnKey[:])
+}
+
+// SetIssuerCheckpointHandler makes the lighthouse pass the checkpoint of each of the issuer's replies, which may be
+// zero, to recordCheckpoint before the phone gets the reply.
+func (l *Lighthouse) SetIssuerCheckpointHandler(recordCheckpoint func(channelKey crypt.LayerKey, received enrollment.Checkpoint)) {
+	l.issuer.recordCheckpoint = recordCheckpoint
 }
 
 // handleEnrollment admits envelope like a login, and passes it to the issuer if it comes from a member or
@@ -132,6 +140,9 @@ func (l *Lighthouse) HandleIssuerDatagram(now clock.Time, sealed []byte) {
 	if !isAuthentic || now > route.deadline {
 		l.Metrics.CountDrop("stale_issuer_reply")
 		return
+	}
+	if l.issuer.recordCheckpoint != nil {
+		l.issuer.recordCheckpoint(l.view.Issuer.ChannelKey, enrollment.FindCheckpoint(datagram.Message))
 	}
 	l.Metrics.Events.Get("issuer_reply").Inc()
 	l.sendEnrollmentReply(now, &route, &reply)

@@ -19,12 +19,14 @@ type Keys struct {
 	Signing  ed25519.PrivateKey
 	Exchange *crypt.PrivateKey
 	Channel  crypt.LayerKey
+
+	checkpointKey crypt.Key
 }
 
 // DeriveKeys returns the keys of seed. channelGeneration changes only Channel.
 func DeriveKeys(seed crypt.Key, channelGeneration uint32) *Keys {
 	signing, channel := seed.Derive("issuer signing key", nil), seed.DeriveGeneration("issuer channel key", channelGeneration)
-	return &Keys{ed25519.NewKeyFromSeed(signing[:]), crypt.NewPrivateKey(seed.Derive("issuer exchange key", nil)), channel}
+	return &Keys{ed25519.NewKeyFromSeed(signing[:]), crypt.NewPrivateKey(seed.Derive("issuer exchange key", nil)), channel, seed.Derive("issuer checkpoint key", nil)}
 }
 
 // ReturnHandle is the route to a phone, which only the lighthouse process that sealed it opens.

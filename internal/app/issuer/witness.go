@@ -1,0 +1,99 @@
+package issuer
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/vanterra/mist/internal/protocol/identity/enrollment"
+	"github.com/vanterra/mist/internal/protocol/timing"
+)
+
+// witnesses compares the database's history with the checkpoints that lighthouses hold. Only they can reveal a restored
+// snapshot of the whole disk. It needs no transaction to answer a ping.
+type witnesses struct {
+	issuer *Issuer
+
+	mutex   sync.Mutex
+	history history
+	// transactionID is that of the transaction which read history, or zero.
+	transactionID int
+	// hadInvitations is set if the database held codes at the start, which a snapshot may have made unspent again.
+	hadInvitations bool
+	firstPingTime  time.Time
+	// missingSequence is that of an authentic checkpoint which history lacks, or zero.
+	missingSequence uint64
+}
+
+// runTransaction is Database.runTransaction, and then makes the new history the one that lighthouses are told.
+// After a missing checkpoint it only records that, so that every command refuses the database.
+func (w *witnesses) runTransaction(operation func(*transaction) error) error {
+	w.mutex.Lock()
+	missingSequence, isFirst := w.missingSequence, w.transactionID == 0
+	w.mutex.Unlock()
+	if missingSequence != 0 {
+		return errors.Join(errMissingCheckpoint, w.issuer.database.commitUnchecked(func(t *transaction) error { return t.putNumbers(missingCheckpointKey, missingSequence) }))
+	}
+	var committed history
+	var transactionID int
+	var hasInvitations bool
+	if err := w.issuer.database.commitUnchecked(func(t *transaction) error {
+		err := operation(t)
+		if err == nil && len(t.readHistory().tokens) == 0 {
+			err = t.appendCheckpoint()
+		}
+		firstID, _ := t.invitations.Cursor().First()
+		committed, transactionID, hasInvitations = t.readHistory(), t.id, firstID != nil
+		return err
+	}); err != nil {
+		return err
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.history, w.transactionID, w.hadInvitations = committed, transactionID, w.hadInvitations || isFirst && hasInvitations
+	return nil
+}
+
+// refreshHistory runs a transaction at the start, after one of another process, and after a missing checkpoint.
+func (w *witnesses) refreshHistory() error {
+	markers, _ := w.issuer.database.listMarkers() // The transaction reports an unreadable directory.
+	w.mutex.Lock()
+	isCurrent := w.transactionID != 0 && w.missingSequence == 0 && slices.ContainsFunc(markers, func(m marker) bool { return m.transactionID == w.transactionID })
+	w.mutex.Unlock()
+	if isCurrent {
+		return nil
+	}
+	return w.runTransaction(func(*transaction) error { return nil })
+}
+
+// exchangeCheckpoint checks the checkpoint of a ping, and returns that of the reply.
+func (w *witnesses) exchangeCheckpoint(now time.Time, held enrollment.Checkpoint) enrollment.Checkpoint {
+	w.mutex.Lock()
+	if w.firstPingTime.IsZero() {
+		w.firstPingTime = now
+	}
+	if w.issuer.keys.VerifyCheckpoint(held) && !w.history.includes(held) {
+		w.missingSequence = max(w.missingSequence, held.GetSequence())
+	}
+	w.mutex.Unlock()
+	return w.getCheckpoint(now)
+}
+
+// getCheckpoint returns the latest one, or zero while it might replace one that reveals a restored snapshot.
+func (w *witnesses) getCheckpoint(now time.Time) enrollment.Checkpoint {
+	if !w.mayRedeem(now) {
+		return enrollment.Checkpoint{}
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.issuer.keys.NewCheckpoint(w.history.getNextSequence()-1, w.history.tokens[len(w.history.tokens)-1])
+}
+
+// mayRedeem is false until every running lighthouse has had its turn to ping.
+func (w *witnesses) mayRedeem(now time.Time) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	hasHeardAll := !w.firstPingTime.IsZero() && now.Sub(w.firstPingTime) >= timing.MaxServiceCheckPeriod
+	return w.missingSequence == 0 && (!w.hadInvitations || hasHeardAll)
+}

@@ -1,0 +1,186 @@
+package issuer
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/netip"
+	"os"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/bbolt"
+
+	"github.com/vanterra/mist/internal/app/reachability"
+	"github.com/vanterra/mist/internal/protocol/crypt"
+	"github.com/vanterra/mist/internal/protocol/identity"
+	"github.com/vanterra/mist/internal/protocol/identity/enrollment"
+	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/testutil/knownissue"
+)
+
+// takeSnapshot returns a function that restores the database and its marker's name, inode and birth time, as a
+// block-level snapshot does.
+func takeSnapshot(t *testing.T, d Database) (restore func()) {
+	snapshot, err := os.ReadFile(string(d))
+	require.NoError(t, err)
+	snapshotMarkers, err := d.listMarkers()
+	require.NoError(t, err)
+	return func() {
+		markers, err := d.listMarkers()
+		require.NoError(t, err)
+		require.NoError(t, os.Rename(markers[0].path, snapshotMarkers[0].path))
+		require.NoError(t, os.WriteFile(string(d), snapshot, 0o600))
+	}
+}
+
+// testServer is a Server on a loopback socket, whose clock only the test advances.
+type testServer struct {
+	t          *testing.T
+	issuer     *Issuer
+	connection net.Conn
+	elapsed    atomic.Int64
+	cancel     context.CancelFunc
+	result     chan error
+}
+
+func startServer(t *testing.T, i *Issuer) *testServer {
+	socket, err := net.ListenPacket("udp", "127.0.0.1:0")
+	require.NoError(t, err)
+	s, server := &testServer{t: t, issuer: i, result: make(chan error, 1)}, NewServer(i, slog.New(slog.DiscardHandler))
+	s.connection, err = net.Dial("udp", socket.LocalAddr().String())
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = s.connection.Close() })
+	server.readClock = func() time.Time { return testTime.Add(time.Duration(s.elapsed.Load())) }
+	ctx, cancel := context.WithCancel(t.Context())
+	s.cancel = cancel
+	responder := reachability.AnswerIssuerPings(socket, i.keys.Channel, time.Now, server.ExchangeCheckpoint)
+	go func() { s.result <- server.Serve(ctx, responder) }()
+	return s
+}
+
+func (s *testServer) stopServer() {
+	s.cancel()
+	require.NoError(s.t, <-s.result)
+}
+
+func (s *testServer) sendPing(held enrollment.Checkpoint) (received enrollment.Checkpoint) {
+	reachability.ListFailures(s.t.Context(), []reachability.Endpoint{reachability.NewIssuerEndpoint(netip.Addr{},
+		netip.MustParseAddrPort(s.connection.RemoteAddr().String()), s.issuer.keys.Channel, held, func(c enrollment.Checkpoint) { received = c })})
+	return received
+}
+
+func (s *testServer) sendRedemption(code enrollment.Code, id identity.ID) {
+	sealed, err := code.Secret.Seal(s.issuer.keys.Exchange.Public, id, s.issuer.random)
+	require.NoError(s.t, err)
+	datagram := enrollment.Datagram{Message: (&enrollment.Request{NewMember: id, Secret: sealed}).Append(nil)}
+	_, err = s.connection.Write(datagram.Seal(nil, s.issuer.keys.Channel, crypt.Uplink))
+	require.NoError(s.t, err)
+}
+
+func TestRestoredDiskSnapshotAcceptsNoSpentCode(t *testing.T) {
+	i := newIssuer(t)
+	code, otherCode := inviteAlice(t, i, time.Now()), inviteAlice(t, i, time.Now())
+	restoreSnapshot := takeSnapshot(t, i.database)
+	s := startServer(t, i)
+	s.sendPing(enrollment.Checkpoint{})
+	s.elapsed.Add(int64(timing.MaxServiceCheckPeriod))
+	s.sendRedemption(code, alice)
+	buffer, datagram, reply := make([]byte, enrollment.MaxDatagramSize), enrollment.Datagram{}, enrollment.Reply{}
+	require.NoError(t, s.connection.SetReadDeadline(time.Now().Add(time.Minute)))
+	size, err := s.connection.Read(buffer)
+	require.NoError(t, err)
+	require.True(t, datagram.Open(nil, buffer[:size], i.keys.Channel, crypt.Downlink) && reply.Parse(datagram.Message) && reply.IsGranted)
+	held := enrollment.FindCheckpoint(datagram.Message)
+	require.NotZero(t, held)
+	s.stopServer()
+
+	restoreSnapshot()
+	// The restored database reaches the sequence number of held by other transactions.
+	require.NoError(t, i.database.CancelInvitations([]enrollment.Code{otherCode}))
+	require.NoError(t, i.database.CancelInvitations([]enrollment.Code{inviteAlice(t, i, time.Now())}))
+	s = startServer(t, i)
+	require.Zero(t, s.sendPing(enrollment.Checkpoint{}), "the first lighthouse has missed the redemption")
+	s.sendRedemption(code, bob)
+	s.sendPing(held)
+	require.ErrorIs(t, <-s.result, errMissingCheckpoint)
+	require.NoError(t, i.database.useFile(0, new(bbolt.Options), func(file *bbolt.DB, _ *os.File) error {
+		return file.View(func(underlying *bbolt.Tx) error {
+			record, _ := (&transaction{invitations: underlying.Bucket(invitationsBucket)}).getInvitation(&code.Secret)
+			require.Zero(t, record.ID, "a second identity redeemed the code")
+			return nil
+		})
+	}))
+	_, err = i.database.Prepare()
+	require.ErrorIs(t, err, ErrOutdatedDatabase)
+	_, err = i.database.Recover(true, time.Now())
+	require.ErrorIs(t, err, ErrOutdatedDatabase)
+
+	_, err = i.database.Recover(false, time.Unix(0, 0))
+	require.NoError(t, err)
+	s = startServer(t, i)
+	require.Greater(t, s.sendPing(held).GetSequence(), held.GetSequence())
+	s.stopServer()
+	require.False(t, redeemCode(t, i, code, bob, time.Now()).IsGranted)
+}
+
+func loadWitnesses(t *testing.T, i *Issuer) *witnesses {
+	w := &witnesses{issuer: i}
+	require.NoError(t, w.refreshHistory())
+	return w
+}
+
+func TestLighthouseRevealsALostCancellationAndLostFiles(t *testing.T) {
+	i := newIssuer(t)
+	w := loadWitnesses(t, i)
+	initial := w.getCheckpoint(testTime)
+	code := inviteAlice(t, i, testTime)
+	restoreSnapshot := takeSnapshot(t, i.database)
+	require.NoError(t, i.database.CancelInvitations([]enrollment.Code{code}))
+	require.NoError(t, w.refreshHistory())
+	held := w.exchangeCheckpoint(testTime, initial)
+	restoreSnapshot()
+	for restored, checkpoint := range map[*Issuer]enrollment.Checkpoint{i: held, newIssuer(t): initial} {
+		w = loadWitnesses(t, restored)
+		require.Zero(t, w.exchangeCheckpoint(testTime, checkpoint))
+		require.ErrorIs(t, w.refreshHistory(), errMissingCheckpoint)
+	}
+}
+
+func TestOldAndForgedCheckpointsDoNotStopTheIssuer(t *testing.T) {
+	i := newIssuer(t)
+	w := loadWitnesses(t, i)
+	initial := w.getCheckpoint(testTime)
+	require.NoError(t, w.runTransaction(func(t *transaction) (err error) {
+		for range 2 * historySize {
+			t.hasCheckpoint = false
+			err = errors.Join(err, t.appendCheckpoint())
+		}
+		return err
+	}))
+	require.Len(t, w.history.tokens, historySize)
+	latest := w.getCheckpoint(testTime)
+	forged := latest
+	forged[0] ^= 1
+	for _, held := range []enrollment.Checkpoint{{}, initial, forged, latest} {
+		require.Equal(t, latest, w.exchangeCheckpoint(testTime, held))
+	}
+	require.NoError(t, w.refreshHistory())
+}
+
+func TestSnapshotRestoredAfterAnOfflineCancellationAcceptsNoCode(t *testing.T) {
+	knownissue.ExpectFailure(t, "the canceled code is valid", func(t *testing.T) {
+		i := newIssuer(t)
+		held := loadWitnesses(t, i).getCheckpoint(testTime)
+		code := inviteAlice(t, i, testTime)
+		restoreSnapshot := takeSnapshot(t, i.database)
+		require.NoError(t, i.database.CancelInvitations([]enrollment.Code{code}))
+		restoreSnapshot()
+		w := loadWitnesses(t, i)
+		w.exchangeCheckpoint(testTime, held)
+		require.False(t, w.mayRedeem(testTime.Add(time.Minute)) && redeemCode(t, i, code, bob, testTime).IsGranted, "the canceled code is valid")
+	})
+}
