@@ -6,4 +6,5 @@
   so no handle opened and no phone was told.
 - **Fix.** A publication gives a new generation to each group whose secret lacks an epoch in use, and says so. Routers keep their own copy until the phones have moved.
   The cost is that all phones register again, also after a publication from a clock that is behind.
-- **Test.** `TestHandlesOpenAfterPublicationsWithAClockAhead`.
+- **A new router's bundle** from such a publication stayed invalid, as a tester of that fix found. The next publication now writes it again.
+- **Tests.** `TestFirstBundleFromAClockAheadIsWrittenAgain` and `TestHandlesOpenAfterPublicationsWithAClockAhead`.

@@ -9,6 +9,7 @@ That affected one that started without the list, and every lighthouse when a new
 
 **Fix.** A running lighthouse keeps the revocations of earlier views until its list has them. One that starts without a sufficient list is not ready, and
 refuses registrations and invites. Connected calls continue. A list is sufficient if it has the view's oldest revocation, since only older ones are omitted.
+A view that omits only expired revocations says so, and needs no list.
 
 **Rejected.** Comparing versions for every request. All lighthouses would stop serving between the submission of a topology and that of its list.
 So of more than 1,000 revocations in one publication, the older ones still take effect only when their list is submitted.

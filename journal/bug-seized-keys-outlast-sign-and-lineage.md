@@ -10,6 +10,9 @@ The first version left no way to install each stage by hand, which the help of `
 needs `sign --staged` after a revocation. Signing two versions, one for the bundles and a finished one for the update, was rejected: the authority
 cannot tell which one the routers have.
 
+A tester of this fix installed the bundles, never submitted the update, and signed again. The second bundles lacked the keys in use, and nothing rang.
+A router that has not activated a version now keeps what it uses also across an installation by hand (`TestSecondSignKeepsTheKeysOfAnUnsubmittedRollout`).
+
 **Lineage.** A view lists its last 256 revisions. A restored authority that signed 256 refused versions without `recover` was accepted from then on.
 Group keys and revoked members had checks of their own; a revoked portal, an issuer key and a push key had none. Every view now has the digests of all revoked
 router keys, a lighthouse's also has the generations of those services, and a router refuses a view that lacks any. `recover` applies the same test, so it no

@@ -245,3 +245,14 @@ func TestNothingIsPublishedIfItsChangesCannotBePrinted(t *testing.T) {
 	require.Error(t, command.Run())
 	require.Contains(t, d.signTopology(), "needs the new "+servicefile.IssuerName)
 }
+
+func TestSignFinishesTheRotationOfARevocation(t *testing.T) {
+	d := newDeployment(t)
+	d.mustRunAuthority("revoke-router", "spine-north-2")
+	output := d.mustRunAuthority("sign", d.writeTopology(), "--output", d.path)
+	require.Contains(t, output, "submit topology.update too")
+	require.NotContains(t, output, "unfinished")
+	installed := d.loadBundle("spine-north-1")
+	require.Equal(t, topology.StageInstalled, installed.Stage)
+	require.Equal(t, installed.KeyGeneration+1, installed.View.KeyGeneration)
+}

@@ -75,6 +75,8 @@ type state struct {
 	PublishTime time.Time
 	// RecentDirectories holds the directories after Network.OldestDirectoryVersion, oldest first.
 	RecentDirectories []directoryPublication `json:",omitempty"`
+	// FirstBundleTimes holds the time of the publication that wrote each router's first bundle.
+	FirstBundleTimes map[string]time.Time `json:",omitempty"`
 	// Unwritten is set from the signature of a version until all its output files are written.
 	Unwritten *unwrittenPublication `json:",omitempty"`
 }

@@ -36,6 +36,8 @@ type memberState struct {
 	Revocations         revocation.List
 	// ExpiredRevocations holds the entries that have left Revocations. They return if the clock was ahead.
 	ExpiredRevocations revocation.List `json:",omitempty"`
+	// LatestDay is the latest day of any publication.
+	LatestDay revocation.Day `json:",omitempty"`
 	// UpdateDay is the day of the last publication of a topology or a list.
 	UpdateDay revocation.Day
 	// OmittedCount is the number of revocations that have left state.RevokedMembers.
@@ -153,7 +155,9 @@ func (a *Authority) trimViewRevocations() {
 // revocation is published, however long ago it was recorded.
 func (a *Authority) updateExpiries(now time.Time) {
 	members, expiry := &a.state.Members, revocation.Never
-	if !members.HasUnknownLifetimes {
+	members.LatestDay = max(members.LatestDay, members.UpdateDay, revocation.GetDay(now))
+	// A clock that is behind would end an entry before its member's certificate.
+	if !members.HasUnknownLifetimes && revocation.GetDay(now.AddDate(0, 0, 1)) >= members.LatestDay {
 		startTime := slices.MaxFunc([]time.Time{now, a.state.PublishTime}, time.Time.Compare)
 		expiry = revocation.GetDay(startTime.Add(members.LongestLifetime + timing.RevocationMargin))
 	}
@@ -203,6 +207,7 @@ func (a *Authority) assignRevocations(network *topologyfile.Network, now time.Ti
 	}
 	network.RevokedMembers = a.state.RevokedMembers
 	network.Revocations = topology.RevocationView{Key: members.getListKey(), ListVersion: members.ListVersion, OmittedCount: members.OmittedCount}
+	network.Revocations.OmitsOnlyExpired = members.OmittedCount > 0 && len(network.RevokedMembers) == members.Revocations.Len()
 	return signedList, err
 }
 

@@ -2,6 +2,7 @@ package authority
 
 import (
 	"slices"
+	"time"
 
 	"github.com/vanterra/mist/internal/config/bundle"
 	"github.com/vanterra/mist/internal/config/pki"
@@ -61,6 +62,11 @@ func (p *predecessor) canOpenUpdate(node *topologyfile.Node) bool {
 	return old != nil && old.PublicKey == node.PublicKey && (p.HasDeliveryKeys || node.Level == topology.Portal)
 }
 
+// needsFirstBundle also reports a router whose first bundle is not valid yet, because the clock was ahead.
+func (a *Authority) needsFirstBundle(previous *predecessor, node *topologyfile.Node, now time.Time) bool {
+	return !previous.canOpenUpdate(node) || a.state.FirstBundleTimes[node.Name].Sub(now) > timing.CertificateBackdating
+}
+
 // addOutgoingState puts a first bundle into the stage in which the running routers install the update, so that
 // its router may start at any time.
 func (p *predecessor) addOutgoingState(node *topologyfile.Node, contents *bundle.Contents) {
@@ -84,7 +90,7 @@ func (p *predecessor) addOutgoingState(node *topologyfile.Node, contents *bundle
 }
 
 // listDistributionSteps describes what Publication.IsDistributed adds to the publication of next.
-func (a *Authority) listDistributionSteps(next *topologyfile.Network) (steps []string) {
+func (a *Authority) listDistributionSteps(next *topologyfile.Network, now time.Time) (steps []string) {
 	for _, path := range a.ListGroups() {
 		if len(a.state.Secrets[path].Keys) > 1 {
 			steps = append(steps, "all remaining stages of the keys of "+path)
@@ -95,7 +101,7 @@ func (a *Authority) listDistributionSteps(next *topologyfile.Network) (steps []s
 		previous = *a.state.Unwritten.Predecessor
 	}
 	for index := range next.Nodes {
-		if node := &next.Nodes[index]; previous.Network.Version > 0 && !node.Revoked && !previous.canOpenUpdate(node) {
+		if node := &next.Nodes[index]; previous.Network.Version > 0 && !node.Revoked && a.needsFirstBundle(&previous, node, now) {
 			steps = append(steps, node.Name+" needs its bundle installed by hand")
 		}
 	}
@@ -122,6 +128,7 @@ func (a *Authority) signUpdate(previous *predecessor, signedDirectory []byte, pu
 	}
 	network := a.state.Network
 	builder, bundles := bundle.NewUpdateBuilder(network.Version), map[string]*bundle.Contents{}
+	firstBundleTimes := map[string]time.Time{}
 	for index := range network.Nodes {
 		node := &network.Nodes[index]
 		if node.Revoked {
@@ -134,7 +141,9 @@ func (a *Authority) signUpdate(previous *predecessor, signedDirectory []byte, pu
 		if err := builder.AddRouter(&node.Router, contents); err != nil {
 			return nil, nil, err
 		}
-		if publication.IsDistributed && previous.canOpenUpdate(node) {
+		if a.needsFirstBundle(previous, node, publication.Now) {
+			firstBundleTimes[node.Name] = publication.Now
+		} else if firstBundleTimes[node.Name] = a.state.FirstBundleTimes[node.Name]; publication.IsDistributed {
 			continue
 		}
 		if a.finishesRotations(publication) {
@@ -143,6 +152,7 @@ func (a *Authority) signUpdate(previous *predecessor, signedDirectory []byte, pu
 		}
 		bundles[node.Name] = contents
 	}
+	a.state.FirstBundleTimes = firstBundleTimes
 	update, err := builder.Sign(a.getSigner(), signedDirectory)
 	if err != nil {
 		return nil, nil, err

@@ -18,10 +18,7 @@ func TestSignAfterARevocationReplacesTheGroupKeys(t *testing.T) {
 	network := authoritytest.Generate(t)
 	spines := network.ListRouters(topology.Spine)
 	seized := loadBundle(t, spines[0])
-	authoritytest.Publish(t, network, revokeRouter(spines[0]), func(_ *authority.Authority, publication *authority.Publication) error {
-		publication.IsStaged = false
-		return nil
-	})
+	authoritytest.Publish(t, network, revokeRouter(spines[0]), finishExposedKeys)
 	installed := loadBundle(t, spines[1])
 	require.True(t, canOpen(t, installed, seized), "the handles in use must open until the routers have completed the stages")
 	completed, err := installed.ApplyStage(topology.StageComplete)
@@ -68,4 +65,25 @@ func TestRollbackIsRefusedBeyondTheLineage(t *testing.T) {
 		return err
 	})
 	require.Greater(t, loadBundle(t, relay).View.Version, uint64(topology.LineageLength))
+}
+
+func TestSecondSignKeepsTheKeysOfAnUnsubmittedRollout(t *testing.T) {
+	network := authoritytest.Generate(t)
+	spines := network.ListRouters(topology.Spine)
+	before := loadBundle(t, spines[1])
+	authoritytest.Publish(t, network, revokeRouter(spines[0]), finishExposedKeys)
+	loadBundle(t, spines[1])
+	authoritytest.Publish(t, network, finishExposedKeys)
+	installed := loadBundle(t, spines[1])
+	require.Equal(t, before.KeyGeneration, installed.KeyGeneration)
+	require.True(t, canOpen(t, installed, before))
+	completed, err := installed.ApplyStage(topology.StageComplete)
+	require.NoError(t, err)
+	require.False(t, canOpen(t, completed, before))
+}
+
+// finishExposedKeys selects the default of `mist authority sign`.
+func finishExposedKeys(_ *authority.Authority, publication *authority.Publication) error {
+	publication.IsStaged = false
+	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/mist/internal/config/authority"
+	"github.com/vanterra/mist/internal/config/bundle"
 	"github.com/vanterra/mist/internal/protocol/document"
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/topology"
@@ -41,5 +42,28 @@ func TestRevocationReturnsAfterPublicationsWithAClockAhead(t *testing.T) {
 	}
 	list, version := readRevocations(t, network)
 	require.True(t, list.Contains(revoked.Hash()))
+	require.False(t, readAuthority(t, network).GetNetwork().Revocations.OmitsOnlyExpired)
 	require.Equal(t, version, readAuthority(t, network).GetNetwork().Revocations.ListVersion)
+}
+
+func TestRevocationWithAClockBehindDoesNotExpireEarly(t *testing.T) {
+	network, revoked := authoritytest.Generate(t), identity.ID{1}
+	past := distributeAt(time.Now().Add(-1000 * day))
+	authoritytest.Publish(t, network, past)
+	authoritytest.Publish(t, network, past, func(signer *authority.Authority, _ *authority.Publication) error {
+		return signer.RevokeMembers(revoked)
+	})
+	for range 2 {
+		authoritytest.Publish(t, network, distributeAt(time.Now()))
+	}
+	require.Contains(t, readAuthority(t, network).GetNetwork().RevokedMembers, revoked.Hash())
+}
+
+func TestFirstBundleFromAClockAheadIsWrittenAgain(t *testing.T) {
+	network := authoritytest.Generate(t)
+	portal := network.ListRouters(topology.Portal)[0]
+	require.NoError(t, os.Remove(filepath.Join(portal.Directory, bundle.KeyFile)))
+	authoritytest.Publish(t, network, revokeRouter(portal), authoritytest.Enroll(portal), distributeAt(time.Now().Add(3*day)))
+	authoritytest.Publish(t, network, distributeAt(time.Now()))
+	require.NoError(t, loadBundle(t, portal).Credentials.CheckValidity(time.Now()))
 }

@@ -168,6 +168,9 @@ func (l *loader) readUpdate(installed *Bundle, installedErr error, now time.Time
 	if isMissing {
 		return nil, l.annotateError(UpdateFile, errNoUpdate)
 	}
+	if err == nil && installed != nil {
+		update.continueRollout(installed)
+	}
 	return update, err
 }
 

@@ -49,11 +49,7 @@ func (b *Bundle) openUpdate(update *document.Document, now time.Time) (*Bundle, 
 	}
 	var next *Bundle
 	if err == nil {
-		target := Selection{KeyGeneration: public.view.KeyGeneration}
-		if public.directory != nil {
-			target.DirectoryVersion = public.directory.Version
-		}
-		contents.CarryOver(b.contents, Selection{b.KeyGeneration, b.DirectoryVersion, b.Directory}, target)
+		contents.CarryOver(b.contents, Selection{b.KeyGeneration, b.DirectoryVersion, b.Directory}, public.getSelection())
 		next, err = b.loader.newBundle(contents)
 	}
 	if err == nil {
@@ -63,6 +59,34 @@ func (b *Bundle) openUpdate(update *document.Document, now time.Time) (*Bundle, 
 		contents.eraseSecrets()
 	}
 	return next, err
+}
+
+// continueRollout keeps what working still uses of an earlier version in b, which was installed by hand. The
+// authority takes that rollout for complete, although its update may never have been submitted.
+func (b *Bundle) continueRollout(working *Bundle) {
+	if working.Stage != topology.StageInstalled || b.View.Version <= working.View.Version {
+		return
+	}
+	earlier := Contents{Secrets: working.contents.ListSecrets()}
+	for _, secret := range b.contents.OutgoingSecrets {
+		if _, err := earlier.FindSecret(secret.Generation); err != nil {
+			earlier.Secrets = append(earlier.Secrets, secret)
+		}
+	}
+	defer earlier.eraseSecrets()
+	clear(b.contents.OutgoingSecrets)
+	b.contents.Previous = nil
+	b.contents.CarryOver(&earlier, *working.contents.Previous, b.record.getSelection())
+	b.setContents(b.contents)
+}
+
+// getSelection returns what a router uses from topology.StageActive on, without the directory's contents.
+func (r *record) getSelection() Selection {
+	selection := Selection{KeyGeneration: r.view.KeyGeneration}
+	if r.directory != nil {
+		selection.DirectoryVersion = r.directory.Version
+	}
+	return selection
 }
 
 // CarryOver adds to c, the contents of a new version that selects target, what it replaces of earlier and of inUse.

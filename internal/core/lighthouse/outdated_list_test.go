@@ -60,3 +60,10 @@ func TestRevocationOutlastsItsViewUntilTheListArrives(t *testing.T) {
 	require.Equal(t, wire.ReasonDenied, f.getRegistrationRefusal(revoked))
 	require.Zero(t, f.getRegistrationRefusal(f.newPhone(2)))
 }
+
+func TestExpiredRevocationsNeedNoList(t *testing.T) {
+	f := newFixture(t)
+	f.omitRevocations([32]byte{1})
+	f.view.Revocations.OmitsOnlyExpired = true
+	require.False(t, New(f.Environment, f.view, f.keyring, f.replica).GetCondition(f.now).LacksRevocations)
+}

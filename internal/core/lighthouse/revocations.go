@@ -16,7 +16,8 @@ func (l *Lighthouse) SetRevocations(list revocation.List, version uint64) {
 func (l *Lighthouse) updateRevokedMembers() {
 	newest := l.view.RevokedMembers
 	// The view omits only older revocations than its first, so a list with that one has them too.
-	isListSufficient := l.view.Revocations.OmittedCount == 0 || l.revocationVersion >= l.view.Revocations.ListVersion ||
+	isListSufficient := l.view.Revocations.OmittedCount == 0 || l.view.Revocations.OmitsOnlyExpired ||
+		l.revocationVersion >= l.view.Revocations.ListVersion ||
 		len(newest) > 0 && l.revocations.Contains(newest[0])
 	if isListSufficient || l.revokedMembers == nil {
 		l.revokedMembers = make(map[[32]byte]bool, len(newest))

@@ -6,10 +6,12 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 )
 
-var mediaLinePattern = regexp.MustCompile(`(?m)^m=`)
+// versionLinePattern tells a description from a fragment (RFC 8840), which may also have media lines.
+var versionLinePattern = regexp.MustCompile(`(?m)^\s*v=`)
 
 // SelectInMessage removes each trickled candidate of a component for which the peer already has another, and
 // reports whether anything remains to be sent. message is a result of FilterOutgoing.
@@ -19,11 +21,8 @@ func (f *Filter) SelectInMessage(message []byte) (selected []byte, isAdmitted bo
 
 // selectInValue selects in a JSON value or in text. envelope is what the enclosing objects state besides candidates.
 func (f *Filter) selectInValue(data []byte, envelope string) (selected []byte, isAdmitted bool) {
-	switch count := len(candidateFieldsPattern.FindAllIndex(data, 2)); {
-	case count == 0:
+	if !candidateFieldsPattern.Match(data) {
 		return data, true
-	case count == 1 && !bytes.Contains(data, []byte("a=ice-ufrag:")):
-		return data, f.admitCandidate(string(data) + envelope)
 	}
 	var text string
 	var elements []json.RawMessage
@@ -80,18 +79,20 @@ func selectInFields(fields map[string]json.RawMessage, envelope string, selectIn
 	return hasCandidate
 }
 
-// selectInLines leaves text with media sections alone, because FilterOutgoing has selected in it.
+// selectInLines leaves a description alone, because FilterOutgoing has selected in it.
 func (f *Filter) selectInLines(text []byte, envelope string) (selected []byte, isAdmitted bool) {
-	if mediaLinePattern.Match(text) {
+	if versionLinePattern.Match(text) {
 		return text, true
 	}
 	if usernameFragment := findUsernameFragment(string(text) + envelope); usernameFragment != "" {
 		f.usernameFragment = usernameFragment
 	}
-	mediaID := ""
+	mediaID, sectionCount := "", 0
 	for line := range strings.Lines(string(text)) {
-		if strings.HasPrefix(line, "a=mid:") {
-			mediaID = strings.TrimSpace(line)
+		if strings.HasPrefix(line, "m=") {
+			mediaID, sectionCount = strconv.Itoa(sectionCount), sectionCount+1
+		} else if value, isMediaID := strings.CutPrefix(line, "a=mid:"); isMediaID {
+			mediaID = strings.TrimSpace(value)
 		}
 		if candidateFieldsPattern.MatchString(line) {
 			if !f.admitCandidate(strings.TrimSpace(line) + "\n" + mediaID + envelope) {

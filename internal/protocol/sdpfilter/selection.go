@@ -3,6 +3,7 @@ package sdpfilter
 import (
 	"bytes"
 	"cmp"
+	"maps"
 	"regexp"
 	"slices"
 	"strconv"
@@ -70,6 +71,9 @@ func (f *Filter) recordAnnouncement(c candidate, usernameFragment string) {
 // selectCandidates removes all but one relay candidate of each component from a description. It prefers the one
 // that the peer already has, then the default one, and then that of the highest priority.
 func (f *Filter) selectCandidates(description []byte) []byte {
+	if !versionLinePattern.Match(description) { // SelectInMessage decides what a fragment announces.
+		f = &Filter{announced: maps.Clone(f.announced)}
+	}
 	sections := [][]string{nil}
 	for line := range strings.Lines(string(description)) {
 		if strings.HasPrefix(line, "m=") {
@@ -122,7 +126,7 @@ func (f *Filter) selectInStream(stream, usernameFragment string, lines []string)
 // admitCandidate reports false if the peer already has another candidate for the component of the one in text.
 func (f *Filter) admitCandidate(text string) bool {
 	fields := candidateFieldsPattern.FindStringSubmatch(text)
-	stream := cmp.Or(strings.TrimPrefix(strings.TrimSpace(strings.Replace(text, fields[0], "", 1)), "a="), "0")
+	stream := cmp.Or(strings.TrimSpace(strings.TrimPrefix(strings.Replace(text, fields[0], "", 1), "a=")), "0")
 	if match := mediaIndexPattern.FindStringSubmatch(text); match != nil {
 		stream = match[1]
 	}

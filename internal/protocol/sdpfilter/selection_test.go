@@ -104,3 +104,23 @@ func TestBatchKeepsTheCandidatesOfDifferentStreams(t *testing.T) {
 		require.Equal(t, filterText(t, f, batch), selectInText(t, f, batch), format)
 	}
 }
+
+func TestEndOfCandidatesDoesNotNameTheStreamOfItsNeighbor(t *testing.T) {
+	f := &Filter{RelayAddresses: filter.RelayAddresses}
+	formatBatch := func(endedIndex, index, port int) string {
+		return fmt.Sprintf(`[{"candidate":"","sdpMLineIndex":%d},{"candidate":%q,"sdpMLineIndex":%d}]`, endedIndex, formatCandidate(1, udpPriority, port), index)
+	}
+	require.Contains(t, selectInText(t, f, formatBatch(2, 0, 5000)), " 5000 ")
+	require.Contains(t, selectInText(t, f, formatBatch(0, 1, 6000)), " 6000 ")
+	require.JSONEq(t, `[{"candidate":"","sdpMLineIndex":3}]`, selectInText(t, f, formatBatch(3, 0, 5002)))
+}
+
+func TestFragmentsPassOneCandidateOfAComponent(t *testing.T) {
+	f := &Filter{RelayAddresses: filter.RelayAddresses}
+	formatFragment := func(mediaID, port int) string {
+		return fmt.Sprintf("a=ice-ufrag:abcd\r\nm=audio 9 RTP/AVP 0\r\na=mid:%d\r\na=%s\r\n", mediaID, formatCandidate(1, udpPriority, port))
+	}
+	require.Contains(t, selectInText(t, f, formatFragment(0, 5000)), " 5000 ")
+	require.Contains(t, selectInText(t, f, formatFragment(1, 6000)), " 6000 ")
+	require.Empty(t, selectInText(t, f, formatFragment(0, 5002)))
+}

@@ -15,6 +15,8 @@ type RevocationView struct {
 	ListVersion uint64 `cbor:"2,keyasint,omitempty"`
 	// OmittedCount is the number of revocations, expired ones included, that View.RevokedMembers lacks.
 	OmittedCount uint64 `cbor:"3,keyasint,omitempty"`
+	// OmitsOnlyExpired reports that OmittedCount is not zero, but View.RevokedMembers has every revocation in effect.
+	OmitsOnlyExpired bool `cbor:"4,keyasint,omitempty"`
 }
 
 // IssuerView is what a lighthouse knows about the online issuer of memberships.
