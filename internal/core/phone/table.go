@@ -2,8 +2,8 @@ package phone
 
 import (
 	"bytes"
-	"math"
 	"slices"
+	"time"
 
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
@@ -18,17 +18,21 @@ const maxSilentCalls = 64
 type retentionClass uint8
 
 const (
-	// retentionHarmless: the peer knows of the end, has a deadline of its own, or has never responded.
+	// retentionHarmless: the peer knows of the end, has a deadline of its own, or has long not responded.
 	retentionHarmless retentionClass = iota
 	// retentionUnconfirmed: the peer may still be answered or connected.
 	retentionUnconfirmed
 	// retentionOutgoing is retentionUnconfirmed for a call that the user placed, until timing.UnconfirmedHangupLinger after
-	// its end. No peer can add one, and the lighthouses limit the rate of the user's invites, so none is evicted.
+	// its end. Its callee may have answered even if no response has arrived.
 	retentionOutgoing
 )
 
+// maxAdmittedAttempts is the number of invites that a lighthouse admits from one phone in timing.UnconfirmedHangupLinger,
+// at 24 a second. A phone that keeps that quota evicts no call of retentionOutgoing.
+const maxAdmittedAttempts = 24 * int(timing.UnconfirmedHangupLinger/time.Second)
+
 // maxEndedCalls bounds the ended calls of each class, in addition to Config.MaxCalls.
-var maxEndedCalls = [...]int{retentionHarmless: 64, retentionUnconfirmed: 1024, retentionOutgoing: math.MaxInt32}
+var maxEndedCalls = [...]int{retentionHarmless: 64, retentionUnconfirmed: 1024, retentionOutgoing: maxAdmittedAttempts}
 
 // callTable holds the calls of one incarnation.
 type callTable struct {
@@ -113,10 +117,12 @@ func (t *callTable) findActiveCall(id CallID, states ...callState) (*call, error
 // getRetentionClass requires a call that has ended.
 func (c *call) getRetentionClass(now clock.Time) retentionClass {
 	switch {
-	case c.state == stateClosed || !c.session.isEstablished() || !slices.Contains([]recordKind{recordHangup, recordCancel, recordTimeout}, c.finalKind):
+	case c.state == stateClosed || !slices.Contains([]recordKind{recordHangup, recordCancel, recordTimeout}, c.finalKind):
 		return retentionHarmless
 	case c.side == SideCaller && now.Sub(c.endTime) <= timing.UnconfirmedHangupLinger:
 		return retentionOutgoing
+	case !c.session.isEstablished():
+		return retentionHarmless
 	default:
 		return retentionUnconfirmed
 	}
@@ -131,7 +137,7 @@ func (t *callTable) evictEndedCalls(now clock.Time) {
 		}
 		class := c.getRetentionClass(now)
 		counts[class]++
-		if counts[class]-int(t.phone.config.MaxCalls) >= maxEndedCalls[class] {
+		if counts[class] >= maxEndedCalls[class]+int(t.phone.config.MaxCalls) {
 			t.entries = slices.Delete(t.entries, index, index+1)
 		}
 	}

@@ -51,22 +51,34 @@ func TestPeerLearnsOfAHangupBeforeASuspensionAfterItsOutage(t *testing.T) {
 }
 
 func TestLaterAttemptsDoNotEvictATimedOutAttemptThatWasAnswered(t *testing.T) {
-	network, alice, bob := startPair(t)
-	carol := network.AddPhone("carol")
-	carol.MaxCalls = 2
-	network.Register(carol)
-	call := startCall(t, alice, bob, simnet.CallOptions{Timeout: time.Second})
-	network.WaitUntil(call.HasRingback)
-	outage := network.Isolate(bob)
-	require.NoError(t, call.Answer())
-	network.WaitUntil(call.HasOutcome)
-	for range 200 {
-		later := startCall(t, alice, carol, simnet.CallOptions{Timeout: 500 * time.Millisecond})
-		network.WaitUntil(later.HasRingback, later.HasEnded)
+	for name, hasOutageStarted := range map[string]func(*simnet.Call) bool{
+		"before the ringback": (*simnet.Call).HasRung, "after the ringback": (*simnet.Call).HasRingback,
+	} {
+		t.Run(name, func(t *testing.T) {
+			network, alice, bob := startPair(t)
+			carol := network.AddPhone("carol")
+			carol.MaxCalls = 2
+			network.Register(carol)
+			responses := network.Drop(simnet.SentBy(bob), simnet.AtHop(simnet.PortalToRelay), simnet.OfClass(node.ClassInCall), func(*simnet.Message) bool {
+				return len(network.Calls) > 0 && hasOutageStarted(network.Calls[0])
+			})
+			call := startCall(t, alice, bob, simnet.CallOptions{Timeout: time.Second})
+			network.WaitUntil(func() bool { return hasOutageStarted(call) })
+			require.NoError(t, call.Answer())
+			network.WaitUntil(call.HasOutcome)
+			for index := range 200 {
+				later := startCall(t, alice, carol, simnet.CallOptions{Timeout: 500 * time.Millisecond})
+				network.WaitUntil(later.HasRingback)
+				if index < 100 {
+					require.NoError(t, later.Reject())
+				}
+				network.WaitUntil(later.HasEnded)
+			}
+			require.True(t, call.IsActive(phone.SideCallee))
+			responses.Remove()
+			require.True(t, network.RunUntil(call.HasEnded, 90*time.Second))
+		})
 	}
-	require.True(t, call.IsActive(phone.SideCallee))
-	outage.Heal()
-	require.True(t, network.RunUntil(call.HasEnded, 90*time.Second))
 }
 
 func TestLaterAttemptsDoNotEvictAnUnconfirmedEnd(t *testing.T) {
