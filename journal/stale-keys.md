@@ -16,5 +16,5 @@ relay or spine group have no links to each other, and anyone can send it a handl
 Neighbors only tell the member. It stops being ready once most of them agree, so selection needed no new rule, and the
 readiness alert covers it. A lighthouse sees its peers directly, and hands over its leadership.
 
-A malicious member can advertise later generations and so draw its group's traffic. Putting the neighbors' generations
-in the signed view would prevent that, and would also notice a whole group that is behind.
+A malicious member could advertise later generations and so draw its group's traffic, until neighbors
+[also compared updates](bug-denial-of-service.md). A whole group that is behind is not noticed.

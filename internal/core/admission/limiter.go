@@ -34,6 +34,8 @@ const (
 	stormWait = 2 * time.Second
 	// decisionCount exceeds the number of invites whose fragments interleave.
 	decisionCount = 64
+	// maxDecisionRepeatCount exceeds the fragments of the largest invite.
+	maxDecisionRepeatCount = 24
 )
 
 // Kind is a type of new work.
@@ -91,8 +93,9 @@ type Limiter struct {
 }
 
 type decision struct {
-	tag        uint32
-	isAdmitted bool
+	tag         uint32
+	isAdmitted  bool
+	repeatCount uint8
 }
 
 // interval accumulates the samples of one timing.AdmissionInterval.
@@ -142,19 +145,20 @@ func (l *Limiter) NewRefusal(now clock.Time, request Request) wire.Refusal {
 }
 
 // decide repeats the decision on an earlier request with the same tag, so that an invite does not lose
-// some of its fragments after others were admitted.
+// some of its fragments after others were admitted. Senders choose tags, so an admission covers only one invite's worth.
 func (l *Limiter) decide(now clock.Time, request Request) bool {
 	index := request.Tag % decisionCount
 	for generation := range l.decisions {
-		if earlier := l.decisions[generation][index]; request.Tag != 0 && earlier.tag == request.Tag {
+		if earlier := &l.decisions[generation][index]; request.Tag != 0 && earlier.tag == request.Tag && earlier.repeatCount < maxDecisionRepeatCount {
 			if earlier.isAdmitted {
 				l.tokens -= request.Cost
+				earlier.repeatCount++
 			}
 			return earlier.isAdmitted
 		}
 	}
 	isAdmitted := l.takeTokens(now, request)
-	l.decisions[0][index] = decision{request.Tag, isAdmitted}
+	l.decisions[0][index] = decision{tag: request.Tag, isAdmitted: isAdmitted}
 	return isAdmitted
 }
 

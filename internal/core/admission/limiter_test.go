@@ -199,3 +199,21 @@ func TestThrottleIgnoresAFewRefusals(t *testing.T) {
 		require.Equal(t, expected, throttle.GetShare(clock.Time(1).Add(throttleInterval)))
 	}
 }
+
+func TestRepeatedTagDoesNotBypassTheLimit(t *testing.T) {
+	s := newServer()
+	s.run(3500*time.Millisecond, &flow{kind: KindInvite, rate: 2 * capacity})
+	request := Request{Kind: KindInvite, Tag: 1, Cost: 1}
+	for !s.limiter.Admit(s.now, s.delay, request) {
+		s.run(time.Millisecond, &flow{kind: KindInvite, rate: capacity})
+		request.Tag++
+	}
+	admittedCount := 0
+	for range 100_000 {
+		if s.limiter.Admit(s.now, s.delay, request) {
+			admittedCount++
+		}
+	}
+	require.GreaterOrEqual(t, admittedCount, maxDecisionRepeatCount)
+	require.LessOrEqual(t, float64(admittedCount), 2*capacity*timing.AdmissionInterval.Seconds()+maxDecisionRepeatCount)
+}

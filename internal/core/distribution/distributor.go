@@ -26,12 +26,14 @@ type Distributor struct {
 	view        *topology.View
 	driver      Driver
 
-	documents     [topology.DocumentKindCount]*document.Document
-	downloads     [topology.DocumentKindCount]download
-	rollout       rollout
-	clocks        *clockExchange
-	neighbors     []*neighbor
-	neighborsByID map[topology.RouterID]*neighbor
+	documents [topology.DocumentKindCount]*document.Document
+	downloads [topology.DocumentKindCount]download
+	rollout   rollout
+	clocks    *clockExchange
+	// isRetirementPending keeps its value from one version's rollout until the next has begun.
+	isRetirementPending bool
+	neighbors           []*neighbor
+	neighborsByID       map[topology.RouterID]*neighbor
 	// timer is a multiple of a fixed period, so that it does not record when a phone's frame passed.
 	timer clock.Time
 }
@@ -153,6 +155,7 @@ func (d *Distributor) serveNeighbors(now clock.Time) clock.Time {
 			isUploading = d.advanceUpload(now, n, kind) || isUploading
 		}
 	}
+	d.reportRolloutState()
 	announcementTime := d.clocks.scheduleAnnouncements(now, d.neighbors)
 	for _, n := range d.neighbors {
 		isWaiting = d.announceState(now, n) || isWaiting

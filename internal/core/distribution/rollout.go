@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/vanterra/mist/internal/core/logging"
+	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
@@ -120,6 +121,22 @@ func (d *Distributor) finishWaiting(now clock.Time) bool {
 		d.environment.Logger.Warn("the update goes on without a neighbor", logging.KeyNeighbor, n.router.Name)
 	}
 	return true
+}
+
+func (d *Distributor) reportRolloutState() {
+	if d.rollout.round > 0 {
+		d.isRetirementPending = d.rollout.round < retirementRound
+	}
+	if monitor, isMonitor := d.environment.Network.(node.KeyMonitor); isMonitor {
+		monitor.SetRolloutState(d.isRetirementPending, d.isCurrent)
+	}
+}
+
+// isCurrent reports whether a neighbor has this router's version or a later one, and has skipped none of its rounds.
+func (d *Distributor) isCurrent(id topology.RouterID) bool {
+	n := d.neighborsByID[id]
+	return n != nil && (n.reported.InstalledVersion > d.view.Version ||
+		n.reported.InstalledVersion == d.view.Version && n.reported.Round+1 >= d.rollout.round)
 }
 
 func (d *Distributor) getRoundOf(n *neighbor) round {

@@ -5,7 +5,6 @@ package lighthouse
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"github.com/vanterra/mist/internal/core/admission"
 	"github.com/vanterra/mist/internal/core/lighthouse/registry"
@@ -117,11 +116,10 @@ func (l *Lighthouse) Advance(now clock.Time) (clock.Time, error) {
 	return min(next, replicaNext, l.boxes.erase(now)), err
 }
 
-// hasStaleKeys reports whether another member of the group is past a stage of key rotation that this one missed.
+// hasStaleKeys takes the verdict of most neighbors, because one seized member could advertise any generations.
 func (l *Lighthouse) hasStaleKeys() bool {
-	return slices.ContainsFunc(l.otherMembers, func(id topology.RouterID) bool {
-		return l.keyring.GetGenerations().IsBehind(l.Network.GetPeer(id).Keys)
-	})
+	monitor, isMonitor := l.Network.(node.KeyMonitor)
+	return isMonitor && monitor.HasStaleKeys()
 }
 
 // HandleFrame implements node.Core.

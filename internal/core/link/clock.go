@@ -4,7 +4,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
@@ -134,7 +133,7 @@ func (m *Mesh) observeClock(p *peer, h *header) bool {
 	}
 	if p.peerClock.recordArrival(m.now, h) {
 		p.status.Boot = h.boot
-		compareKeys(&m.peerSet, m.groups[node.GetDestination(p.router)], p, h.keys)
+		m.compareKeys(p, h.keys)
 		if m.countKeyReport(m.peers, p, h.isReceiverBehind, m.config.Metrics) {
 			m.probeAllLinks()
 		}

@@ -4,28 +4,70 @@ import (
 	"slices"
 
 	"github.com/vanterra/mist/internal/core/metrics"
+	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/handle"
+	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
-// keyMonitor detects that this router has missed a key rotation. The neighbors of a group compare its members and
-// tell the one that is behind. It then is not ready, and so is avoided.
-type keyMonitor struct{ hasStaleKeys bool }
+// keyMonitor detects that this router has missed a key rotation, or has joined its group during one. The neighbors of
+// a group compare its members and tell the one that lacks a key. It then is not ready, and so is avoided.
+type keyMonitor struct {
+	hasStaleKeys bool
+	// isRetirementPending and currentMembers are the latest arguments of SetRolloutState.
+	isRetirementPending bool
+	currentMembers      map[topology.RouterID]bool
+	// joinedMembers holds the neighbors that have appeared without their group's outgoing key while isRetirementPending.
+	joinedMembers map[topology.RouterID]bool
+}
 
-// HasStaleKeys reports whether most neighbors say that this router has missed a key rotation.
+// HasStaleKeys implements node.KeyMonitor.
 func (k *keyMonitor) HasStaleKeys() bool { return k.hasStaleKeys }
 
-// compareKeys records the key generations of p, and probes each member of its group g whose isBehind changes.
-func compareKeys(peers *peerSet, g *group, p *peer, keys handle.Generations) {
-	if p.status.Keys == keys {
+// SetRolloutState implements node.KeyMonitor.
+func (m *Mesh) SetRolloutState(isRetirementPending bool, isCurrent func(topology.RouterID) bool) {
+	if m.currentMembers == nil {
+		m.currentMembers, m.joinedMembers = map[topology.RouterID]bool{}, map[topology.RouterID]bool{}
+	}
+	m.isRetirementPending = isRetirementPending
+	for _, p := range m.peers {
+		id := p.router.ID
+		if m.currentMembers[id] != isCurrent(id) || m.joinedMembers[id] && !isRetirementPending {
+			m.currentMembers[id], m.joinedMembers[id] = isCurrent(id), m.joinedMembers[id] && isRetirementPending
+			m.judgeMember(m.groups[node.GetDestination(p.router)], p)
+		}
+	}
+}
+
+// compareKeys records the key generations of p, and judges each member of its group again.
+func (m *Mesh) compareKeys(p *peer, keys handle.Generations) {
+	previous, g := p.status.Keys, m.groups[node.GetDestination(p.router)]
+	if previous == keys {
 		return
 	}
 	p.status.Keys = keys
+	if m.isRetirementPending {
+		// A member may retire a key somewhat before this router's own rollout gets there.
+		hasRetiredKey := previous != handle.Generations{} && previous.Active == keys.Oldest
+		m.joinedMembers[p.router.ID] = !hasRetiredKey && g.hasOutgoingKeyBeyond(keys)
+	}
 	for _, member := range g.members {
-		isBehind := slices.ContainsFunc(g.members, func(other *peer) bool { return member.status.Keys.IsBehind(other.status.Keys) })
-		if isBehind != member.isBehind {
-			member.isBehind = isBehind
-			peers.sendProbe(member)
-		}
+		m.judgeMember(g, member)
+	}
+}
+
+func (g *group) hasOutgoingKeyBeyond(keys handle.Generations) bool {
+	return slices.ContainsFunc(g.members, func(other *peer) bool { return keys.LacksOutgoingKey(other.status.Keys) })
+}
+
+// judgeMember probes member if its isBehind changes. One that has every update of this router has missed no rotation,
+// whatever generations a seized sibling advertises.
+func (m *Mesh) judgeMember(g *group, member *peer) {
+	id, keys := member.router.ID, member.status.Keys
+	isBehind := m.joinedMembers[id] && g.hasOutgoingKeyBeyond(keys) ||
+		!m.currentMembers[id] && slices.ContainsFunc(g.members, func(other *peer) bool { return keys.IsBehind(other.status.Keys) })
+	if isBehind != member.isBehind {
+		member.isBehind = isBehind
+		m.sendProbe(member)
 	}
 }
 

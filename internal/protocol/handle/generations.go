@@ -11,6 +11,12 @@ func (g Generations) IsBehind(other Generations) bool {
 	return isKnown && (g.Precedes(other.Active) || int8(other.Oldest-g.Active) > 0)
 }
 
+// LacksOutgoingKey reports whether other is in a rotation to the oldest generation of g, and still holds an earlier one.
+func (g Generations) LacksOutgoingKey(other Generations) bool {
+	isKnown := g != Generations{} && other != Generations{}
+	return isKnown && int8(g.Oldest-other.Oldest) > 0 && !other.Precedes(g.Oldest)
+}
+
 // Precedes reports whether generation is later than all of g.
 func (g Generations) Precedes(generation uint8) bool { return int8(generation-g.Newest) > 0 }
 
