@@ -6,7 +6,7 @@
 - **Fix.** Such a frame can leave the stopped routers only on a new link. A router keeps the clock bounds of each ended link. If the next link
   to that neighbor shows that the neighbor's clock has jumped ahead, it carries no signaling for 10 s, a lease and a lifetime or the longest lifetime. A link that cannot
   be compared follows the others ([links.md](../docs/links.md#stopped-clocks)). Two things outlast 10 s. For the phones' samples of a portal's clock, a quarantined
-  link starts a new clock epoch. For held invites, two neighbors that show the stop make all links count as new; one could be lying.
+  link starts a new clock epoch. For held invites, two neighbors that show about the same stop make all links count as new; one could be lying.
 - **Options.**
 
   | option | result |
@@ -16,6 +16,7 @@
   | Each invite carries the time that confirmed it. | Not built. Complete, but portals would read the phase of a lease, which identifies the callee's group. |
   | The quarantine alone. | Built. In 3 of 4,000 seeds a held invite left with too low an age after it. |
   | Links count as new after a proven stop, but confirm as before. | Built. A copy of a held invite that was in flight between two stopped members then counted as recent. |
+  | Any two jumps prove a stop, and older links then confirm only their start. | Built. When one router of each level returned on a machine with a longer uptime, calls failed for 10 s. |
 
 - **Cost.** A router whose clock has stopped, even alone, is not ready for 10 s afterward. So is a link to a neighbor that moved to a machine with a longer uptime.
   A link to a rebooted neighbor waits up to 10 s if another neighbor has just failed. A seized relay can start clock epochs at its portals. No format changes.

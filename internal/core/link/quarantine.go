@@ -2,6 +2,7 @@ package link
 
 import (
 	"slices"
+	"time"
 
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
@@ -32,8 +33,9 @@ type clockHistory struct {
 	previousEndTime clock.Time
 	// endTime is that of the latest link, and zero once the next one has started.
 	endTime clock.Time
-	// stopTime is when a link last showed continuityBroken, or zero.
+	// stopTime is when a link last showed continuityBroken, or zero. The neighbor's clock had jumped by stopDuration.
 	stopTime          clock.Time
+	stopDuration      time.Duration
 	quarantineEndTime clock.Time
 }
 
@@ -70,17 +72,11 @@ func (m *Mesh) checkContinuity(p *peer, h *header) (hasStopped bool) {
 	if p.previousEndTime != 0 {
 		p.continuity = p.compareRoundTrip(m.now, startTime, h)
 		hasStopped = p.continuity == continuityBroken
+		if hasStopped {
+			m.recordStop(p, h.time.Sub(p.previous.GetLatest(m.now)))
+		}
 		if p.continuity != continuityConfirmed || m.now.Sub(startTime) >= timing.LinkQuarantineTime {
 			p.previous, p.previousEndTime = clock.Bounds{}, 0
-		}
-	}
-	if hasStopped {
-		m.config.Metrics.GetEventCounter("link_quarantined").Inc()
-		p.stopTime = m.now
-		if slices.ContainsFunc(m.peers, func(other *peer) bool {
-			return other != p && other.stopTime != 0 && m.now.Sub(other.stopTime) < timing.LinkQuarantineTime
-		}) {
-			m.provenStopTime = m.now
 		}
 	}
 	if isNewLink || p.continuity != previousResult {
@@ -88,6 +84,19 @@ func (m *Mesh) checkContinuity(p *peer, h *header) (hasStopped bool) {
 		m.updateQuarantines(p)
 	}
 	return hasStopped
+}
+
+// recordStop notes that the clock of p has jumped ahead by duration. That proves a stop only if another neighbor's has jumped about
+// as far: one neighbor may be lying, and those that have moved to other machines jump by unrelated amounts.
+func (m *Mesh) recordStop(p *peer, duration time.Duration) {
+	m.config.Metrics.GetEventCounter("link_quarantined").Inc()
+	p.stopTime, p.stopDuration = m.now, duration
+	if slices.ContainsFunc(m.peers, func(other *peer) bool {
+		return other != p && other.stopTime != 0 && m.now.Sub(other.stopTime) < timing.LinkQuarantineTime &&
+			(other.stopDuration-duration).Abs() < timing.MaxLinkGap
+	}) {
+		m.provenStopTime = m.now
+	}
 }
 
 // updateQuarantines runs when a link starts or changes its continuity. A link of continuityUnknown depends on the others: a
@@ -148,9 +157,8 @@ func (m *Mesh) advanceQuarantines() clock.Time {
 // getLinkConfirmationTime returns until when the link to p confirms the deadlines of its frames. A link that has outlasted a
 // stop leads to a neighbor that stopped too, and may still deliver frames from before it.
 func (m *Mesh) getLinkConfirmationTime(p *peer) clock.Time {
-	startTime := p.peerClock.GetStartTime()
-	if startTime < m.provenStopTime && m.now.Sub(m.provenStopTime) < timing.LinkQuarantineTime {
-		return min(startTime, p.peerClock.GetConfirmationTime())
+	if p.peerClock.GetStartTime() < m.provenStopTime && m.now.Sub(m.provenStopTime) < timing.LinkQuarantineTime {
+		return min(m.provenStopTime-1, p.peerClock.GetConfirmationTime())
 	}
 	return p.peerClock.GetConfirmationTime()
 }

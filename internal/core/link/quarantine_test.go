@@ -99,3 +99,11 @@ func TestLinkThatOutlastedAStopConfirmsNothingDuringTheQuarantine(t *testing.T) 
 	isConfirmed := func() bool { return n.relay.getLinkConfirmationTime(n.relay.peers[2]) >= n.relay.provenStopTime }
 	require.InDelta(t, timing.LinkQuarantineTime, n.runUntil(isConfirmed), float64(timing.FenceMargin))
 }
+
+func TestNeighborsThatMoveToOtherMachinesProveNoStop(t *testing.T) {
+	n := newTestNetwork(t, 5*time.Millisecond, 5*time.Millisecond, 5*time.Millisecond)
+	startTime := n.relay.GetPeer(n.spines[2].id).StartTime
+	n.reconnectWithJump(n.spines[0], time.Hour)
+	n.reconnectWithJump(n.spines[1], 2*time.Hour)
+	require.Equal(t, startTime, n.relay.GetPeer(n.spines[2].id).StartTime)
+}
