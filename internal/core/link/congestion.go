@@ -16,6 +16,8 @@ const (
 	// windowHeadroom is the least ratio of the window to the bytes in use. It covers a route that doubles, or an
 	// outage of two round trips.
 	windowHeadroom = 4
+	// sparseRoundBytes is what a round must deliver to have enough samples of the round trip.
+	sparseRoundBytes = 12 * MaxPacketSize
 	// burstBytes may leave without pacing.
 	burstBytes = 16 * MaxPacketSize
 
@@ -40,6 +42,8 @@ type congestionController struct {
 	// limiter is the zero value unless the link is congested.
 	limiter rateLimiter
 	review  limitReview
+	// lossReviewTime is from when heavy loss may next end a limit.
+	lossReviewTime clock.Time
 }
 
 // congestionRound describes one round trip. It ends, after timing.LinkMinRound at least, when a packet that was sent
@@ -49,6 +53,7 @@ type congestionRound struct {
 	firstNumber                                            packetNumber
 	minSample                                              time.Duration
 	peakBytes, sentBytes, ackedBytes, lostBytes, lossCount int
+	sampleCount                                            int
 	// duration and queueDelay are set at the end of the round. queueDelay is what jitter does not explain.
 	duration, queueDelay time.Duration
 }
@@ -159,6 +164,7 @@ func (c *congestionController) recordDiscarded(byteCount int) { c.inFlightBytes 
 
 func (c *congestionController) recordRoundTrip(sample time.Duration) {
 	c.round.minSample = min(c.round.minSample, sample)
+	c.round.sampleCount++
 }
 
 // advanceRound must be called after an acknowledgment of new bytes. If that ends the round, the next one starts with
@@ -173,6 +179,10 @@ func (c *congestionController) advanceRound(now clock.Time, largestAcked, nextNu
 		round.minSample = roundTrip.latest
 	}
 	round.queueDelay = round.minSample - roundTrip.base - roundTrip.jitter*3/2
+	if round.ackedBytes < sparseRoundBytes {
+		// Jitter remains in the minimum of a few samples. Taken for a queue, it would keep a slow link slow.
+		round.queueDelay -= 3 * roundTrip.jitter / time.Duration(max(round.sampleCount, 1))
+	}
 	switch {
 	case c.overload.addRound(round, roundTrip, round.peakBytes >= c.window):
 		c.limiter, c.overload.duration = newRateLimiter(now, c.overload.deliveryRate, roundTrip.smoothed), 0
@@ -187,7 +197,7 @@ func (c *congestionController) advanceRound(now clock.Time, largestAcked, nextNu
 	switch {
 	case !c.isCongested():
 		c.review = limitReview{}
-	case c.review.addRound(round, roundTrip):
+	case c.isLimitIneffective(now, roundTrip):
 		c.limiter, c.overload.duration, c.pacingTime = rateLimiter{}, 0, min(c.pacingTime, now)
 	}
 	if !c.isOverloaded() && round.peakBytes*windowHeadroom > c.window {

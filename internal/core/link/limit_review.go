@@ -3,7 +3,15 @@ package link
 import (
 	"time"
 
+	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
+)
+
+const (
+	// lossReviewInterval is the least time between two limits that heavy loss ends. Half of it must have passed since a queue.
+	lossReviewInterval = 30 * time.Second
+	// minOverflowExcess is the ratio to the rate at the last overflow that shows that overflow to have been random loss.
+	minOverflowExcess = 1.2
 )
 
 // limitReview tests whether a rate limit has an effect. A longer route looks like a queue, and random loss like an
@@ -26,9 +34,30 @@ func (r *limitReview) recordLost(byteCount int) {
 	}
 }
 
-// addRound reports whether the link should start again without a limit. It then has set roundTrip.base to what
+// isLimitIneffective reports, at the end of a round, whether the link should start again without a limit.
+//
+// A path with heavy random loss may also be full, and every such start overloads it. The limiter therefore first learns to
+// tolerate that loss. It ends only if it then still does not find the path full.
+func (c *congestionController) isLimitIneffective(now clock.Time, roundTrip *roundTripEstimator) bool {
+	if c.round.queueDelay > 2*timing.LinkJitterAllowance {
+		c.lossReviewTime = max(c.lossReviewTime, now.Add(lossReviewInterval/2))
+	}
+	isRouteLonger, lossRate := c.review.addRound(&c.round, roundTrip)
+	if isRouteLonger || lossRate <= maxQueuedLossRate {
+		return isRouteLonger
+	}
+	isTolerated := c.limiter.usualLossRate > lossRate/2
+	c.limiter.usualLossRate = max(c.limiter.usualLossRate, lossRate)
+	if !isTolerated || now < c.lossReviewTime || c.limiter.rate < minOverflowExcess*c.limiter.overflowRate {
+		return false
+	}
+	c.lossReviewTime = now.Add(lossReviewInterval)
+	return true
+}
+
+// addRound returns the results of a review that round completes, or zeros. For a longer route it sets roundTrip.base to what
 // a new link would measure.
-func (r *limitReview) addRound(round *congestionRound, roundTrip *roundTripEstimator) (isIneffective bool) {
+func (r *limitReview) addRound(round *congestionRound, roundTrip *roundTripEstimator) (isRouteLonger bool, lossRate float64) {
 	r.minSample, r.maxSample = min(r.minSample, round.minSample), max(r.maxSample, round.minSample)
 	if r.duration == 0 || r.maxSample-r.minSample > timing.LinkJitterAllowance+4*roundTrip.jitter {
 		*r = limitReview{minSample: round.minSample, maxSample: round.minSample}
@@ -38,13 +67,13 @@ func (r *limitReview) addRound(round *congestionRound, roundTrip *roundTripEstim
 	}
 	r.duration, r.limitedDuration = r.duration+round.duration, r.limitedDuration+round.duration
 	if r.duration < timing.LinkLimitReviewPeriod {
-		return false
+		return false, 0
 	}
-	isRouteLonger := r.minSample > roundTrip.base+timing.LinkTargetQueueDelay+roundTrip.jitter
-	isLossRandom := float64(r.lostBytes) > maxQueuedLossRate*float64(r.lostBytes+r.ackedBytes)
+	isRouteLonger = r.minSample > roundTrip.base+timing.LinkTargetQueueDelay+roundTrip.jitter
+	lossRate = float64(r.lostBytes) / float64(max(r.lostBytes+r.ackedBytes, 1))
 	if isRouteLonger {
 		roundTrip.base = r.minSample
 	}
 	*r = limitReview{}
-	return isRouteLonger || isLossRandom
+	return isRouteLonger, lossRate
 }

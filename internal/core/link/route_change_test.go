@@ -42,6 +42,10 @@ func TestRateDoesNotDependOnEarlierConditions(t *testing.T) {
 		{initial, {delay: 112 * ms, jitter: 10 * ms, loss: 0.4, duration: 5 * time.Second}, {delay: 112 * ms, jitter: 10 * ms, loss: 0.02, duration: recoveryTime}},
 		{initial, {delay: 100 * ms, loss: 0.15, duration: recoveryTime}},
 	}
+	// In this one a slow link took jitter for a queue.
+	lastSequence := []pathConditions{
+		initial, {delay: 64 * ms, loss: 0.14, bytesPerSecond: 30_000, duration: 9 * time.Second}, {delay: 68 * ms, jitter: 10 * ms, duration: recoveryTime},
+	}
 	random := rand.New(rand.NewPCG(3, 4))
 	drawConditions := func(maxLoss float64, duration time.Duration) pathConditions {
 		return pathConditions{delay: time.Duration(40+random.IntN(120)) * ms, jitter: time.Duration(random.IntN(3)) * 5 * ms, loss: maxLoss * random.Float64(), duration: duration}
@@ -55,7 +59,7 @@ func TestRateDoesNotDependOnEarlierConditions(t *testing.T) {
 		}
 		sequences = append(sequences, append(sequence, drawConditions(0.2, recoveryTime)))
 	}
-	for index, sequence := range sequences {
+	for index, sequence := range append(sequences, lastSequence) {
 		for _, frameRate := range []float64{200, 800} {
 			t.Run(fmt.Sprintf("sequence %d at %v frames per second", index, frameRate), func(t *testing.T) {
 				t.Parallel()

@@ -219,6 +219,31 @@ func TestThinUplinkStaysFullWithAShortQueue(t *testing.T) {
 	}
 }
 
+// Heavy loss must not keep ending the limit of a path that is full.
+func TestFullLossyUplinkKeepsItsLimit(t *testing.T) {
+	const capacity, duration = 10 * megabit, 60 * time.Second
+	for name, test := range map[string]struct {
+		policerBytes     int
+		loss, minGoodput float64
+	}{
+		"queue with 12% loss":   {0, 0.12, 0.65},
+		"queue with 20% loss":   {0, 0.2, 0.5},
+		"policer with 12% loss": {16_000, 0.12, 0.55},
+		"policer with 20% loss": {16_000, 0.2, 0.45},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u := newTestUplink(t, 6, capacity)
+			u.upward.policerBytes = test.policerBytes
+			u.updatePipes(func(pipe *testPipe) { pipe.loss = test.loss })
+			u.offerLoad(15*time.Second, 2*capacity, false)
+			goodput := float64(u.offerLoad(duration, 2*capacity, false).payloadBytes) / capacity / duration.Seconds()
+			t.Logf("goodput %.2f", goodput)
+			require.Greater(t, goodput, test.minGoodput)
+		})
+	}
+}
+
 func TestSaturatedLinksAndTCPFlowsGetFairShares(t *testing.T) {
 	for name, test := range map[string]struct {
 		linkCount, flowCount, capacity int
