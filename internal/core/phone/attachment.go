@@ -42,7 +42,7 @@ type visit struct {
 }
 
 func (v *visit) getNextTimer() clock.Time {
-	next := min(v.keepaliveTimer, v.mappingTimer, v.mapping.timer)
+	next := min(v.keepaliveTimer, v.mappingTimer, v.mapping.timer, v.getWatchTimer())
 	for index := range v.attachments {
 		a := &v.attachments[index]
 		next = min(next, a.timer, a.retireTimer, a.getRepairTimer())
@@ -75,7 +75,7 @@ type attachment struct {
 	retireTimer clock.Time
 	// requestTime is the first transmission of the handshake, or of the keepalive with echo.
 	requestTime clock.Time
-	// initiationTime is the last transmission of the handshake.
+	// initiationTime is the last transmission of the handshake. While that is delayed, it is the last heartbeat of advanceWatch.
 	initiationTime clock.Time
 	// receiveTime is the arrival of the latest authentic packet, and isolationTime that of the first
 	// one in the current run with access.Advice.Isolated.
@@ -187,6 +187,7 @@ func (v *visit) trackAttachment(id access.AttachmentID, isOpen bool) {
 func (v *visit) advance(now clock.Time) {
 	v.advanceMappingSearch(now)
 	v.advanceKeepalives(now)
+	v.advanceWatch(now)
 	for index := range v.attachments {
 		a := &v.attachments[index]
 		v.advanceRepair(now, index)

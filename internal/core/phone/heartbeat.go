@@ -37,8 +37,11 @@ func (v *visit) sendHeartbeat(now clock.Time) {
 	if v.attachments[1].receiveTime > v.attachments[0].receiveTime {
 		index = 1 - index
 	}
+	v.sendHeartbeatTo(&v.attachments[v.selectAttachment(index, usable)])
+}
+
+func (v *visit) sendHeartbeatTo(a *attachment) {
 	// The echo precedes the latest exchange, so handleKeepaliveReply ignores the reply.
-	a := &v.attachments[v.selectAttachment(index, usable)]
 	v.sendRequest(a, &access.Request{Kind: access.MessageKeepalive, Echo: a.echo - 1})
 }
 

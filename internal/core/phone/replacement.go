@@ -43,11 +43,14 @@ func (v *visit) isDependable(index int) bool {
 		a.retireTimer == clock.Never && !a.isIsolated && !a.isPortalStalling
 }
 
+// isDelayed reports whether the attachment waits for its first handshake.
+func (a *attachment) isDelayed() bool {
+	return !a.isEstablished && a.unansweredCount == 0 && a.timer != clock.Never
+}
+
 // expediteReplacement ends the delay that replaceAttachment has given the attachment at index, unless the other is dependable.
 func (v *visit) expediteReplacement(now clock.Time, index int) {
-	a := &v.attachments[index]
-	isDelayed := !a.isEstablished && a.unansweredCount == 0 && a.timer != clock.Never
-	if isDelayed && !v.isDependable(1-index) {
+	if a := &v.attachments[index]; a.isDelayed() && !v.isDependable(1-index) {
 		a.timer = min(a.timer, now)
 	}
 }

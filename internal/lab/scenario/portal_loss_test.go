@@ -90,6 +90,19 @@ func TestPhonesOfAStoppedPortalRegisterSlowly(t *testing.T) {
 	}
 }
 
+// A phone watches its remaining portal with heartbeats. If each lost one ended its delay, the registrations would come early.
+func TestRandomLossSeldomEndsTheWaitForAReplacement(t *testing.T) {
+	network := startLargeRegion(t, 500)
+	portal := network.GetLevel(topology.Portal)[0]
+	affected := slices.DeleteFunc(slices.Clone(network.Phones), func(p *simnet.Phone) bool { return !slices.Contains(p.GetPortals(), portal) })
+	network.Conditions.Loss = 0.02
+	drain(t, portal)
+	network.Run(15 * time.Second)
+	earlyCount := len(slices.DeleteFunc(slices.Clone(affected), func(p *simnet.Phone) bool { return countVersions(p, p.Version) == 1 }))
+	t.Logf("%d of %d phones have registered", earlyCount, len(affected))
+	require.Less(t, earlyCount, len(affected)/2)
+}
+
 func TestSecondPortalsDrainEndsTheWaitForAReplacement(t *testing.T) {
 	network := startLargeRegion(t, 2)
 	caller, callee := network.Phones[0], network.Phones[1]

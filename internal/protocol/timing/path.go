@@ -2,8 +2,11 @@ package timing
 
 import "time"
 
-// Checks of the paths between servers.
+// Checks of paths that carry little traffic.
 const (
+	// PortalWatchInterval is the silence after which a phone that depends on one portal sends it a heartbeat. With a repair
+	// timeout, KeepaliveSchedule[0] and a registration, a call at that portal's crash still rings within 2 s.
+	PortalWatchInterval = 750 * time.Millisecond
 	// StaleFlowTimeout is how long a lighthouse's requests to the issuer or the push gateways may all stay unanswered
 	// before it changes their source port. It exceeds IssuerReplyTimeout and PushServiceTimeout.
 	StaleFlowTimeout = 10 * time.Second

@@ -1,0 +1,45 @@
+package phone
+
+import (
+	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/timing"
+)
+
+// While a phone delays the replacement of a lost portal, it watches the other one with heartbeats, because it would miss calls
+// from that portal's failure until its next keepalive. Only a lost heartbeat and a lost keepalive in a row end the delay, so
+// random loss seldom shortens it.
+
+// findWatchedAttachment returns the attachment on which the phone depends alone by its own choice. An overloaded portal is spared.
+func (v *visit) findWatchedAttachment() (index int, isFound bool) {
+	for index := range v.attachments {
+		if v.attachments[1-index].isDelayed() && v.isDependable(index) && v.attachments[index].unansweredCount == 0 && v.throttle == 0 {
+			return index, true
+		}
+	}
+	return 0, false
+}
+
+func (v *visit) getWatchTimer() clock.Time {
+	index, isWatching := v.findWatchedAttachment()
+	switch receiveTime, heartbeatTime := v.attachments[index].receiveTime, v.attachments[1-index].initiationTime; {
+	case !isWatching:
+		return clock.Never
+	case heartbeatTime > receiveTime:
+		return heartbeatTime.Add(v.estimate.getRepairTimeout())
+	default:
+		return receiveTime.Add(timing.PortalWatchInterval)
+	}
+}
+
+func (v *visit) advanceWatch(now clock.Time) {
+	if now < v.getWatchTimer() {
+		return
+	}
+	index, _ := v.findWatchedAttachment()
+	if a, delayed := &v.attachments[index], &v.attachments[1-index]; delayed.initiationTime > a.receiveTime {
+		v.startExchange(now, index)
+	} else {
+		delayed.initiationTime = now
+		v.sendHeartbeatTo(a)
+	}
+}
