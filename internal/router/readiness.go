@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/vanterra/mist/internal/core/lighthouse"
-	"github.com/vanterra/mist/internal/core/portal"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/router/status"
@@ -36,9 +35,12 @@ func (r *Router) findCause(report *status.Report, view *topology.View) (cause, d
 			return "no_" + level.String(), fmt.Sprintf("0 of %d neighbors at level %s answer", totalCount, level)
 		}
 	}
-	switch core, isPortal := r.core.(*portal.Portal); {
-	case isPortal && core.IsIsolated():
+	core, mayBeIsolated := r.core.(interface{ IsIsolated() bool })
+	switch isIsolated := mayBeIsolated && core.IsIsolated(); {
+	case isIsolated && report.Level == topology.Portal:
 		return "no_spine", "no relay of the region reaches a spine"
+	case isIsolated:
+		return "no_lighthouse", "no lighthouse that answers is ready"
 	case condition.LacksRevocations:
 		return "no_revocation_list", "the lighthouse has started without the revocation list that its topology needs; submit the newest revocations.update"
 	case condition.IsRejoining:

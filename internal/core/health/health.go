@@ -1,4 +1,4 @@
-// Package health tells the level below a router of lasting faults above it, so that phones can avoid
+// Package health tells a router's neighbors of lasting faults beyond it, so that they and the phones can avoid
 // them. A report is the same for every phone, and a router without faults sends none.
 package health
 
@@ -21,7 +21,7 @@ type report struct {
 	expiry clock.Time
 }
 
-// Monitor holds the reports of the level above, and the faults that this router has seen. The zero value
+// Monitor holds the reports of the neighbors, and the faults that this router has seen. The zero value
 // is ready for use.
 type Monitor struct {
 	// Timer is when Check next returns true.
@@ -67,20 +67,23 @@ func (m *Monitor) DebounceFault(now clock.Time, group topology.GroupID, isFaulty
 	return now.Sub(m.faultTimes[group]) >= timing.HealthDelay
 }
 
-// HasDetour reports whether a sibling of the router can pass frames on to the group at level.
-func HasDetour(network node.Network, level topology.Level, group topology.GroupID) bool {
-	route, found := network.SelectRoute(node.NewGroupDestination(level, group), node.SelectNearest)
+// HasDetour reports whether a sibling of the router has a much better path to destination.
+func HasDetour(network node.Network, destination node.Destination) bool {
+	route, found := network.SelectRoute(destination, node.SelectNearest)
 	return found && route.IsDetour
 }
 
-// SendReport sends faults, unless they are zero, to every neighbor of the level below.
-func SendReport(now clock.Time, network node.Network, view *topology.View, faults uint32) {
+// GetRouterBit returns the bit of a relay in a sibling's report to the spines. IDs that differ by a multiple of 32 share one.
+func GetRouterBit(id topology.RouterID) uint32 { return 1 << (id % 32) }
+
+// SendReport sends faults, unless they are zero, to every neighbor at level.
+func SendReport(now clock.Time, network node.Network, view *topology.View, level topology.Level, faults uint32) {
 	if faults == 0 {
 		return
 	}
 	payload := (&wire.Control{Kind: wire.ControlHealth, Faults: faults}).Append(nil)
 	for index := range view.Neighbors {
-		if neighbor := &view.Neighbors[index]; neighbor.Level < view.Self.Level && network.GetPeer(neighbor.ID).Connected {
+		if neighbor := &view.Neighbors[index]; neighbor.Level == level && network.GetPeer(neighbor.ID).Connected {
 			network.Send(neighbor.ID, node.ClassControl, now.Add(timing.HealthLifetime), payload)
 		}
 	}

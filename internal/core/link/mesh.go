@@ -219,8 +219,10 @@ func (m *Mesh) GetPeer(id topology.RouterID) node.Peer {
 		return node.Peer{}
 	}
 	isQuarantined := p.isQuarantined(m.now)
+	status := p.status
+	status.Ready = status.Ready && !p.isDegraded
 	return node.Peer{
-		Status: p.status, Connected: true, StartTime: max(p.peerClock.GetStartTime(), m.provenStopTime), Healthy: !p.suspected && !isQuarantined,
+		Status: status, Connected: true, StartTime: max(p.peerClock.GetStartTime(), m.provenStopTime), Healthy: !p.suspected && !isQuarantined,
 		Stalling: p.delays[delayStall] > timing.LinkSlownessTolerance, QueueDelay: p.delays[delayQueue],
 		SendDelay: p.getSendDelay(m.now), ReceiveDelay: p.delays[delaySend], PathDelay: p.roundTrip.getPathDelay(),
 		LossRate: p.getLossRate(), IsTooNarrow: p.isTooNarrow(), ConfirmationTime: p.peerClock.GetConfirmationTime(),

@@ -13,6 +13,8 @@ type peer struct {
 	// timer has expired.
 	isActive, hasChanged bool
 	timer                clock.Time
+	// isDegraded is set by Mesh.SetDegraded.
+	isDegraded bool
 	clockHistory
 	session
 }

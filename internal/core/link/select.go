@@ -43,7 +43,7 @@ func (c *criteria) getRank(p *peer) rank {
 		return rankSuspected
 	case c.policy == node.SelectLeader && p.status.Leader:
 		return rankLeader
-	case !p.status.Ready:
+	case !p.status.Ready || p.isDegraded:
 		return rankNotReady
 	case c.policy == node.SelectAlternate && p.isAckLate(c.now):
 		return rankAckLate

@@ -6,6 +6,7 @@ import (
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
 // negligibleDelay is the largest advertised delay that is not worth a packet of its own to correct.
@@ -38,6 +39,13 @@ func (m *Mesh) SetStatus(status node.Status) {
 	if status != m.status {
 		m.status = status
 		m.probeAllLinks()
+	}
+}
+
+// SetDegraded implements node.Network.
+func (m *Mesh) SetDegraded(id topology.RouterID, isDegraded bool) {
+	if p := m.peersByID[id]; p != nil && p.isDegraded != isDegraded {
+		p.isDegraded, m.hasPeerChanged = isDegraded, true
 	}
 }
 

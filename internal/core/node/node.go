@@ -124,6 +124,8 @@ type Network interface {
 	GetPeer(id topology.RouterID) Peer
 	// SetStatus advertises status. It is cheap if nothing changed.
 	SetStatus(status Status)
+	// SetDegraded makes a neighbor count as not Ready, whatever it advertises, while isDegraded is set.
+	SetDegraded(id topology.RouterID, isDegraded bool)
 	// GetQueueDelay returns how long input currently waits for this router, in kernel buffers, for a
 	// CPU and in the class queues. It excludes deliberate batching delay.
 	GetQueueDelay() time.Duration

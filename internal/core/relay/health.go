@@ -37,7 +37,7 @@ func (r *Relay) reportHealth(now clock.Time) {
 	for _, group := range slices.Sorted(maps.Keys(missingCounts)) {
 		isFaulty := missingCounts[group] > bestCount
 		if missingCounts[group] == down {
-			isFaulty = !health.HasDetour(r.Network, topology.Spine, group)
+			isFaulty = !health.HasDetour(r.Network, node.NewGroupDestination(topology.Spine, group))
 		}
 		if r.health.DebounceFault(now, group, isFaulty) {
 			unreachable.Add(group)
@@ -48,7 +48,30 @@ func (r *Relay) reportHealth(now clock.Time) {
 	if !hasSpine {
 		unreachable = health.AllGroups
 	}
-	health.SendReport(now, r.Network, r.view, uint32(unreachable))
+	health.SendReport(now, r.Network, r.view, topology.Portal, uint32(unreachable))
+	// A spine that misses more than another member of its group would drop frames that the other delivers.
+	for index := range r.view.Neighbors {
+		if spine := &r.view.Neighbors[index]; spine.Level == topology.Spine {
+			r.Network.SetDegraded(spine.ID, r.health.GetFaults(spine.ID) > missingCounts[spine.Group])
+		}
+	}
+}
+
+// reportSplit tells the spines which siblings do not answer, while the relay reaches some portal neither directly nor by a detour.
+// A spine does not know a frame's portals, and so cannot choose a relay that reaches them.
+func (r *Relay) reportSplit(now clock.Time) {
+	var silentSiblings uint32
+	for index := range r.view.Neighbors {
+		if sibling := &r.view.Neighbors[index]; sibling.Level == topology.Relay && !r.Network.GetPeer(sibling.ID).Healthy {
+			silentSiblings |= health.GetRouterBit(sibling.ID)
+		}
+	}
+	isSplit := silentSiblings != 0 && slices.ContainsFunc(r.view.Neighbors, func(portal topology.Router) bool {
+		return portal.Level == topology.Portal && !r.Network.GetPeer(portal.ID).Healthy && !health.HasDetour(r.Network, node.NewPortalDestination(portal.ID))
+	})
+	if r.splitMonitor.DebounceFault(now, r.view.Self.Group, isSplit) {
+		health.SendReport(now, r.Network, r.view, topology.Spine, silentSiblings)
+	}
 }
 
 // SetDirectory replaces the signed directory that the relay gives to portals with an older one.

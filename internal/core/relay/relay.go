@@ -22,6 +22,8 @@ type Relay struct {
 	readiness node.Readiness
 	buffers   buffers
 	health    health.Monitor
+	// splitMonitor only debounces the fault of reportSplit.
+	splitMonitor health.Monitor
 	// uplinkGates refuse what the uplink cannot carry. Portals refuse for the CPUs above.
 	uplinkGates admission.Gates
 	// regionBacklog is what the portals report, and is passed up. networkBacklog is what the spines report.
@@ -59,6 +61,7 @@ func (r *Relay) Advance(now clock.Time) (clock.Time, error) {
 	r.Network.SetStatus(node.Status{Ready: ready, Keys: r.keyring.GetGenerations()})
 	if r.health.Check(now) {
 		r.reportHealth(now)
+		r.reportSplit(now)
 	}
 	return min(next, r.health.Timer, r.uplinkGates.Advance(now), r.regionBacklog.Advance(now), r.networkBacklog.Advance(now)), nil
 }

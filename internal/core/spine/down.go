@@ -34,7 +34,9 @@ func (s *Spine) forwardDown(now clock.Time, frame *node.Frame, down *wire.Down) 
 	if down.Kind == wire.DownlinkCommitted {
 		s.sealHandle(handle.GetGeneration(down.Route), downlink.Uplink[:], handle.KindUplink, &contents{group: frame.From.Group, key: phone.key})
 	}
-	s.Network.Forward(route, frame.Class, roundDeadline(now, frame.Deadline), s.sealDownlink(now, &phone, down.Flags, &downlink))
+	deadline, payload := roundDeadline(now, frame.Deadline), s.sealDownlink(now, &phone, down.Flags, &downlink)
+	s.Network.Forward(route, frame.Class, deadline, payload)
+	s.copyAcrossSplit(phone.group, route.Neighbor, frame.Class, deadline, payload)
 }
 
 // sealDownlink returns the frame that carries downlink along the contents of a spine handle.

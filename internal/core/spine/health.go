@@ -5,24 +5,56 @@ import (
 	"slices"
 
 	"github.com/vanterra/mist/internal/core/health"
+	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
-// reportHealth tells the relays how many lighthouse groups the spine cannot reach even by a detour, but not which.
+// reportHealth tells the relays in how many lighthouse groups the spine reaches no ready member, even by a detour, but not in which.
+// A member that is cut off from its group answers, and serves nothing.
 func (s *Spine) reportHealth(now clock.Time) {
 	isReachable := make(map[topology.GroupID]bool)
 	for index := range s.view.Neighbors {
 		if neighbor := &s.view.Neighbors[index]; neighbor.Level == topology.Lighthouse {
-			isReachable[neighbor.Group] = isReachable[neighbor.Group] || s.Network.GetPeer(neighbor.ID).Healthy
+			peer := s.Network.GetPeer(neighbor.ID)
+			isReachable[neighbor.Group] = isReachable[neighbor.Group] || peer.Healthy && peer.Ready
 		}
 	}
 	var missingCount uint32
 	// The choice of a route draws random numbers, so a simulation needs a fixed order.
 	for _, group := range slices.Sorted(maps.Keys(isReachable)) {
-		if s.health.DebounceFault(now, group, !isReachable[group] && !health.HasDetour(s.Network, topology.Lighthouse, group)) {
+		if s.health.DebounceFault(now, group, !isReachable[group] && !health.HasDetour(s.Network, node.NewGroupDestination(topology.Lighthouse, group))) {
 			missingCount++
 		}
 	}
-	health.SendReport(now, s.Network, s.view, missingCount)
+	s.isIsolated = missingCount > 0 && int(missingCount) == len(isReachable)
+	health.SendReport(now, s.Network, s.view, topology.Relay, missingCount)
+}
+
+// IsIsolated reports whether the spine has reached no ready lighthouse for timing.HealthDelay.
+func (s *Spine) IsIsolated() bool { return s.isIsolated }
+
+func (s *Spine) handleControl(now clock.Time, frame *node.Frame) {
+	var message wire.Control
+	if message.Parse(frame.Payload) && message.Kind == wire.ControlHealth {
+		s.health.RecordFaults(now, frame.From.ID, message.Faults)
+	} else {
+		s.Metrics.CountDrop("malformed_frame")
+	}
+}
+
+// copyAcrossSplit also sends a downward frame to the relays of region from which the relay chosen reports that it is cut off.
+func (s *Spine) copyAcrossSplit(region topology.GroupID, chosen topology.RouterID, class node.Class, deadline clock.Time, payload []byte) {
+	silentSiblings := s.health.GetFaults(chosen)
+	if silentSiblings == 0 {
+		return
+	}
+	for index := range s.view.Neighbors {
+		relay := &s.view.Neighbors[index]
+		isSilentSibling := relay.Level == topology.Relay && relay.Group == region && relay.ID != chosen && silentSiblings&health.GetRouterBit(relay.ID) != 0
+		if isSilentSibling && s.Network.GetPeer(relay.ID).Healthy {
+			s.Network.Send(relay.ID, class, deadline, payload)
+		}
+	}
 }

@@ -19,10 +19,11 @@ import (
 // Spine implements node.Core.
 type Spine struct {
 	node.Environment
-	view      *topology.View
-	keyring   *handle.Keyring
-	readiness node.Readiness
-	health    health.Monitor
+	view       *topology.View
+	keyring    *handle.Keyring
+	readiness  node.Readiness
+	health     health.Monitor
+	isIsolated bool
 
 	limiter         *admission.Limiter
 	lighthouseGates admission.Gates
@@ -64,12 +65,12 @@ func (s *Spine) Advance(now clock.Time) (clock.Time, error) {
 	if now.Sub(s.lighthouseDelayTime) >= timing.QueueDelayWindow {
 		s.lighthouseDelay, s.lighthouseDelayTime = 0, 0 // The time dates the last frame.
 	}
-	ready, next := s.readiness.Check(now, s.Network, s.view)
-	s.Network.SetStatus(node.Status{Ready: ready, Keys: s.keyring.GetGenerations()})
-	next = min(next, s.limiter.Advance(now), s.lighthouseGates.Advance(now), s.regionGates.Advance(now), s.feedback.Advance(now), s.loginBacklog.Advance(now))
 	if s.health.Check(now) {
 		s.reportHealth(now)
 	}
+	ready, next := s.readiness.Check(now, s.Network, s.view)
+	s.Network.SetStatus(node.Status{Ready: ready && !s.isIsolated, Keys: s.keyring.GetGenerations()})
+	next = min(next, s.limiter.Advance(now), s.lighthouseGates.Advance(now), s.regionGates.Advance(now), s.feedback.Advance(now), s.loginBacklog.Advance(now))
 	return min(next, s.health.Timer), nil
 }
 
@@ -82,8 +83,9 @@ func (s *Spine) HandleFrame(now clock.Time, frame node.Frame) {
 	var down wire.Down
 	var envelope wire.SpineEnvelope
 	switch {
-	case frame.From.Level == topology.Relay && frame.Class != node.ClassControl &&
-		up.Parse(frame.Payload, topology.Relay) && envelope.Parse(up.Payload, frame.Class):
+	case frame.From.Level == topology.Relay && frame.Class == node.ClassControl:
+		s.handleControl(now, &frame)
+	case frame.From.Level == topology.Relay && up.Parse(frame.Payload, topology.Relay) && envelope.Parse(up.Payload, frame.Class):
 		s.forwardUp(now, &frame, &up, &envelope)
 	case frame.From.Level == topology.Lighthouse && down.Parse(frame.Payload, topology.Spine):
 		s.forwardDown(now, &frame, &down)

@@ -97,6 +97,9 @@ func (n *Network) GetPeer(id topology.RouterID) node.Peer { return n.Peers[id] }
 // SetStatus implements node.Network.
 func (n *Network) SetStatus(status node.Status) { n.Status = status }
 
+// SetDegraded implements node.Network. Selection ignores it.
+func (*Network) SetDegraded(topology.RouterID, bool) {}
+
 // GetQueueDelay implements node.Network.
 func (n *Network) GetQueueDelay() time.Duration { return n.QueueDelay }
 
