@@ -177,8 +177,8 @@ const (
 	LinkKeepaliveInterval = time.Minute
 	// LinkLookupTimeout bounds the lookup of a neighbor's host name. It covers two attempts at three servers.
 	LinkLookupTimeout = 30 * time.Second
-	// LinkConnectTimeout bounds the TCP handshake.
-	LinkConnectTimeout = time.Second
+	// LinkConnectTimeout bounds the TCP handshake. The kernel repeats a SYN after 1 s, so a dialer still sends one each second.
+	LinkConnectTimeout = 2 * time.Second
 	// LinkHandshakeTimeout bounds the Noise handshake.
 	LinkHandshakeTimeout = 5 * time.Second
 	// QueueDelayWindow is the period over which a router averages its queueing delay.

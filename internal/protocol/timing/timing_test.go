@@ -66,6 +66,8 @@ func TestOrderingConstraints(t *testing.T) {
 		{"only a closed portal gives the longest retry delay", MaxQueueWait, ClosedRetryAfter},
 		{"a cookie outlives the longest wait for overload, with its jitter", MaxOverloadRetryAfter * 3 / 2, CookieLifetime},
 		{"a batching neighbor acknowledges before its link is suspect", LinkAckDelay + LinkTick + 2*MaxBatchPeriod, LinkSuspectTimeout},
+		{"a link can start over two hops by satellite", LinkMaxEchoRoundTrip, LinkConnectTimeout},
+		{"a link's handshake takes two round trips", 2 * LinkConnectTimeout, LinkHandshakeTimeout},
 		{"a link is suspect long before it is closed", 4 * LinkSuspectTimeout, LinkCloseTimeout},
 		{"batching at 16 routers does not cause a retransmission", 16 * MaxBatchPeriod / 2, InviteSchedule[0]},
 		{"a limiter sees a fresh delay in every interval", QueueDelayWindow, AdmissionInterval},
