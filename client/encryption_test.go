@@ -76,17 +76,18 @@ func buildPlaintextRecords(t *testing.T) map[string][]byte {
 	return records
 }
 
-func requireRecords(t *testing.T, profile *Profile, expected map[string][]byte) {
+// requireRecords compares every data record with expected. Only those in absentNames must not exist.
+func requireRecords(t *testing.T, profile *Profile, expected map[string][]byte, absentNames ...string) {
 	t.Helper()
 	require.Equal(t, fixtureAddress, profile.GetAddress().String())
 	for _, name := range dataRecordNames {
-		expectedContents, exists := expected[name]
-		if !exists {
+		contents, err := profile.GetStorage().Read(name)
+		if slices.Contains(absentNames, name) {
+			require.ErrorIs(t, err, fs.ErrNotExist, name)
 			continue
 		}
-		contents, err := profile.GetStorage().Read(name)
 		require.NoError(t, err)
-		require.Equal(t, expectedContents, contents, name)
+		require.Equal(t, expected[name], contents, name)
 	}
 }
 
@@ -101,9 +102,7 @@ func requireOnlyCiphertext(t *testing.T, files map[string][]byte) {
 func TestOpensEncryptedVersion1(t *testing.T) {
 	profile, err := OpenProfileWith(ProfileOptions{Directory: "testdata/v1/encrypted", Secret: fixtureSecret})
 	require.NoError(t, err)
-	expected := buildPlaintextRecords(t)
-	delete(expected, SIPStateCopyRecord) // It is newer than the fixture.
-	requireRecords(t, profile, expected)
+	requireRecords(t, profile, buildPlaintextRecords(t), SIPStateCopyRecord) // That record is newer than the fixture.
 }
 
 func TestEncryptionSurvivesCrashAtEveryWrite(t *testing.T) {
