@@ -69,8 +69,24 @@ func connect(ctx context.Context, server client.ICEServer, dialer Dialer) (*Allo
 	return a, ctx, nil
 }
 
-// Allocate requests a relayed address.
-func Allocate(ctx context.Context, server client.ICEServer, dialer Dialer) (*Allocation, error) {
+// Allocate requests a relayed address. It connects directly if the allocation through a proxy fails at any stage, since
+// many proxies permit only port 443 or only TLS. That reveals no more than UDP, which never uses a proxy.
+func Allocate(ctx context.Context, server client.ICEServer, dialer Dialer) (a *Allocation, err error) {
+	proxyDialer, proxyErr := dialer.selectProxy(server.URL)
+	if proxyDialer.proxyURL != nil {
+		a, proxyErr = allocateWithRetries(ctx, server, proxyDialer)
+		if proxyErr == nil || ctx.Err() != nil {
+			return a, proxyErr
+		}
+	}
+	a, err = allocateWithRetries(ctx, server, dialer)
+	if err != nil {
+		return nil, errors.Join(proxyErr, err)
+	}
+	return a, nil
+}
+
+func allocateWithRetries(ctx context.Context, server client.ICEServer, dialer Dialer) (*Allocation, error) {
 	for addressCount := 1; ; addressCount++ {
 		a, err := allocateFromNewPort(ctx, server, dialer)
 		if !errors.Is(err, errAllocationMismatch) || addressCount == maxAddressCount {

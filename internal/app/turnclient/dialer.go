@@ -3,7 +3,6 @@ package turnclient
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"net"
 	"net/netip"
 	"net/url"
@@ -22,6 +21,8 @@ type Dialer struct {
 
 	// getProxy, unless nil, returns the proxy for TCP and TLS, or nil.
 	getProxy func(target *url.URL) (*url.URL, error)
+	// proxyURL, unless nil, is the proxy that selectProxy has set for one server.
+	proxyURL *url.URL
 	// resolver, unless nil, finds the NAT64 prefix.
 	resolver *net.Resolver
 	// dialSocket, unless nil, replaces net.Dialer.
@@ -48,26 +49,22 @@ func (d Dialer) dialServer(ctx context.Context, serverURL string) (net.Conn, err
 	return startTLS(ctx, connection, endpoint.GetAddress())
 }
 
-// dialStream connects directly if the proxy fails, since many permit only port 443. That reveals no more
-// than UDP, which never uses a proxy.
-func (d Dialer) dialStream(ctx context.Context, address string) (connection net.Conn, proxyErr error) {
-	var proxyURL *url.URL
-	if d.getProxy != nil {
-		proxyURL, proxyErr = d.getProxy(&url.URL{Scheme: "https", Host: address})
+func (d Dialer) dialStream(ctx context.Context, address string) (net.Conn, error) {
+	if d.proxyURL == nil {
+		return d.DialContext(ctx, "tcp", address)
 	}
-	if proxyURL != nil {
-		proxyCtx, cancel := context.WithTimeout(ctx, timing.TURNAllocationTimeout/2)
-		defer cancel()
-		connection, proxyErr = d.dialThroughProxy(proxyCtx, proxyURL, address)
-		if proxyErr == nil {
-			return connection, nil
-		}
+	ctx, cancel := context.WithTimeout(ctx, timing.TURNAllocationTimeout/2)
+	defer cancel()
+	return d.dialThroughProxy(ctx, d.proxyURL, address)
+}
+
+// selectProxy returns a copy of d whose proxyURL is set if the connection to serverURL has a proxy.
+func (d Dialer) selectProxy(serverURL string) (Dialer, error) {
+	endpoint, err := topology.ParseTURNURL(serverURL)
+	if err == nil && d.getProxy != nil && endpoint.Transport != "udp" {
+		d.proxyURL, err = d.getProxy(&url.URL{Scheme: "https", Host: endpoint.GetAddress()})
 	}
-	connection, err := d.DialContext(ctx, "tcp", address)
-	if err != nil {
-		return nil, errors.Join(proxyErr, err)
-	}
-	return connection, nil
+	return d, err
 }
 
 // DialContext connects without a proxy, through NAT64 if address needs it. DNS64 covers host names.

@@ -101,3 +101,29 @@ func TestAllocationThroughProxy(t *testing.T) {
 	routes[serverAddress] = addresses["tcp"]
 	require.NoError(t, allocate("http://a:wrong@proxy.invalid"), "the direct connection follows a refusal")
 }
+
+func TestDirectConnectionFollowsAFailedTunnel(t *testing.T) {
+	addresses := startLoopbackServer(t)
+	for name, serveTunnel := range map[string]func(net.Conn){
+		"closed": func(tunnel net.Conn) { _, _ = tunnel.Read(make([]byte, 1)) },
+		"silent": func(tunnel net.Conn) { _, _ = io.Copy(io.Discard, tunnel) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			var tunnelCount atomic.Int32
+			proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+				tunnel, _, _ := http.NewResponseController(writer).Hijack()
+				defer tunnel.Close()
+				tunnelCount.Add(1)
+				_, _ = io.WriteString(tunnel, "HTTP/1.1 200 OK\r\n\r\n")
+				serveTunnel(tunnel)
+			}))
+			defer proxy.Close()
+			for name, value := range map[string]string{"HTTPS_PROXY": "http://proxy.invalid", "NO_PROXY": "", "no_proxy": ""} {
+				t.Setenv(name, value)
+			}
+			routes := map[string]string{"proxy.invalid:80": proxy.Listener.Addr().String(), serverAddress: addresses["tcp"]}
+			require.NoError(t, checkAllocation(t, newRestrictedDialer(func(_, address string) string { return routes[address] }), "tcp"))
+			require.EqualValues(t, 1, tunnelCount.Load())
+		})
+	}
+}
