@@ -60,7 +60,7 @@ type call struct {
 	// responseTime is when the phone last responded to a retransmission, and endTime when the
 	// application saw the call end.
 	responseTime, endTime clock.Time
-	// tenureCheckTime is the time of the ringback, or of the last checkCalleeTenure.
+	// tenureCheckTime is the time of the first RINGING, or of the last checkPeerTenure.
 	tenureCheckTime clock.Time
 	// heartbeatTime is that of the latest sendHeartbeat. One heartbeat serves all calls.
 	heartbeatTime clock.Time
@@ -121,7 +121,7 @@ func (c *call) advance(now clock.Time) {
 		c.transmitMessages(now)
 	}
 	if now >= c.getTenureCheckTimer() {
-		c.checkCalleeTenure(now)
+		c.checkPeerTenure(now)
 	}
 	if now >= c.getHeartbeatTimer() {
 		c.phone.visit.sendHeartbeat(now)

@@ -12,7 +12,7 @@ import (
 func (p *Phone) ConfirmRinging(now clock.Time, id CallID) error {
 	c, err := p.calls.findActiveCall(id)
 	if err == nil && c.isSuppressed {
-		c.isSuppressed = false
+		c.isSuppressed, c.tenureCheckTime = false, now
 		c.scheduleProbe(now)
 		c.sendMessage(now, c.getPreferredPath(), record{kind: recordRinging})
 	}

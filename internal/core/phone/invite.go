@@ -267,7 +267,7 @@ func (t *callTable) startRinging(now clock.Time, invite *partialInvite, c *call)
 	c.isSuppressed = t.phone.host.config.DeferRinging
 	c.emitEvent(Event{Kind: EventRing, Version: invite.delivery.Version, Caller: c.peer, Data: invite.opened.description, Crossed: crossed != nil})
 	c.respond(now, invite.via, record{kind: recordRinging})
-	c.responseTime = now
+	c.responseTime, c.tenureCheckTime = now, now
 	if t.phone.registration.pushState != nil && invite.delivery.Age > timing.AgeStep {
 		// After a wake the caller's next transmission is seconds away. This copy takes other routers and both of its portals.
 		c.sendMessage(now, path{attachmentIndex: 1 - invite.via.attachmentIndex, flags: wire.FlagRetransmission}, record{kind: recordRinging})

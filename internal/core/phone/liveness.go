@@ -17,17 +17,22 @@ type liveness struct {
 	isPeerSilent bool
 }
 
-// getTenureCheckTimer returns when a caller in ringback next calls checkCalleeTenure.
+// getTenureCheckTimer returns when a call that rings next calls checkPeerTenure. The callee does so only
+// while the caller's own check is overdue.
 func (c *call) getTenureCheckTimer() clock.Time {
-	if c.state != stateRingback {
+	switch {
+	case c.state == stateRingback:
+		return c.tenureCheckTime.Add(timing.RingbackCheckInterval)
+	case c.state == stateRinging && !c.isSuppressed:
+		return max(c.tenureCheckTime, c.receiveTime).Add(timing.RingbackCheckInterval + timing.MaxRoundTrip)
+	default:
 		return clock.Never
 	}
-	return c.tenureCheckTime.Add(timing.RingbackCheckInterval)
 }
 
-// checkCalleeTenure sends a record that draws no response from a ringing callee, and wire.ReasonGone from the
+// checkPeerTenure sends a record that draws no response from the peer, and wire.ReasonGone from the
 // lighthouse of one that has restarted or was displaced. A PROBE would cost twice as many frames.
-func (c *call) checkCalleeTenure(now clock.Time) {
+func (c *call) checkPeerTenure(now clock.Time) {
 	c.tenureCheckTime = now
 	c.sendMessage(now, c.getPreferredPath(), record{kind: recordProbeAck})
 }

@@ -249,3 +249,32 @@ func TestRingbackEndsSoonAfterTheCalleeIsGone(t *testing.T) {
 		})
 	}
 }
+
+func TestRingEndsSoonAfterTheCallerIsGone(t *testing.T) {
+	for name, endTenure := range map[string]func(*simnet.Phone){
+		"restart":  (*simnet.Phone).Reboot,
+		"takeover": func(p *simnet.Phone) { p.AddDevice().Login() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			network, alice, bob := startPair(t)
+			call := advanceTo(t, network, alice, bob, stageRinging)
+			endTenure(alice)
+			require.True(t, network.RunUntil(func() bool { return !call.IsActive(phone.SideCallee) }, 14*time.Second))
+			require.Equal(t, phone.ReasonGone, call.EndReasons[phone.SideCallee])
+		})
+	}
+}
+
+func TestRingingCalleeChecksOnlyASilentCaller(t *testing.T) {
+	network, alice, bob := startPair(t)
+	call := advanceTo(t, network, alice, bob, stageRinging)
+	network.Run(time.Second)
+	checks := network.Copy(simnet.SentBy(bob), isPastPortal, isInCall)
+	network.Run(21 * time.Second)
+	require.False(t, checks.HasMatched())
+
+	network.Drop(simnet.SentBy(alice), isPastPortal, isInCall)
+	network.Run(15 * time.Second)
+	require.True(t, checks.HasMatched())
+	require.True(t, call.IsActive(phone.SideCallee), "silence does not end a ring")
+}
