@@ -7,8 +7,9 @@
   for any dialog.
 - **Fix.** The state file also holds each INVITE without a final response, and the next process sends its CANCEL or 487. The INVITE has `Expires: 120`, in case there is no next
   process. A stopping gateway leaves a call that has rung to the phone's `Close`. When a softphone registers or dials during an attempt, the gateway checks whether the offer's
-  media port is still bound. If it cannot see that port, a registration from the same socket under another user name ends the attempt.
+  media port is still bound. If it cannot see that port, a new contact for the same account and socket [ends the attempt](bug-second-account-ends-attempt.md).
 - **Also.** If the softphone answered but the answer could not be sent, the caller heard the ring until the timeout. It now gets `unsupported_media`.
+- **Later.** A tester found two more cases: [the callee of a restarted caller](bug-callee-rings-after-caller-restart.md), and [an answer while the gateway is down](bug-answer-while-gateway-is-down.md).
 - **Still open.** If the gateway cannot see the media port (another host, or no offer), a softphone that restarts with the same socket and contact and accepts any OPTIONS
   sends the same messages as one that only changes its Call-ID. Its attempt ends at the timeout of 60 s. Ending it at once would cancel live attempts.
   `TestAttemptEndsIfItsSoftphoneRestartsUnchanged` is expected to fail.

@@ -211,6 +211,19 @@ func TestBaresipCrashes(t *testing.T) {
 			bob.gateway.startProcess(t)
 			bob.WaitForLine(`session closed`)
 
+			t.Log("the softphone answers while its gateway is down")
+			alice.ring(bob)
+			require.Eventually(t, func() bool {
+				contents, _ := os.ReadFile(filepath.Join(bob.gateway.profile.GetDirectory(), "sip-state.json"))
+				return bytes.Contains(contents, []byte(`"early_dialog"`))
+			}, localphonetest.Timeout, 20*time.Millisecond)
+			bob.gateway.Kill()
+			bob.WriteLine("/accept")
+			bob.WaitForLine(`(?i)answering call`)
+			bob.gateway.startProcess(t)
+			bob.WaitForLine(`session closed: Connection reset`)
+			alice.WriteLine("/hangup")
+
 			t.Log("the softphone restarts in a call")
 			alice.connectCall(bob)
 			bob.Kill()

@@ -189,7 +189,13 @@ func (r *ringer) ringSoftphones(ctx context.Context) {
 func (r *ringer) storeBranches() {
 	var stored storedCall
 	for invite, b := range r.branches {
-		stored.Invites = append(stored.Invites, storedInvite{storedDialog: newStoredDialog(&b.dialog), Sequence: b.dialog.localSequence, Branch: invite.viaBranch})
+		storedBranch := storedInvite{storedDialog: newStoredDialog(&b.dialog), Sequence: b.dialog.localSequence, Branch: invite.viaBranch, IsOfferless: !invite.hasOffer}
+		if b.ringing != nil && getTag(b.ringing.To().Params) != "" {
+			earlyDialog := b.dialog
+			earlyDialog.applySuccess(b.ringing, true)
+			storedBranch.EarlyDialog = new(newStoredDialog(&earlyDialog))
+		}
+		stored.Invites = append(stored.Invites, storedBranch)
 	}
 	slices.SortFunc(stored.Invites, func(a, b storedInvite) int { return cmp.Compare(a.Branch, b.Branch) })
 	r.gateway.calls.setStoredCall(r.bridge, stored)

@@ -8,6 +8,8 @@ import (
 	"github.com/vanterra/mist/internal/app/sipgateway/endpoint"
 )
 
+const restartWarning = "the gateway has restarted"
+
 // storedCall suffices to end the SIP side of calls after a crash. It does not name a peer, so the messages
 // that end them have an anonymous URI in its place. Receivers match them by tags and branches.
 type storedCall struct {
@@ -31,6 +33,9 @@ type storedInvite struct {
 	// Branch is set for an INVITE of the gateway, and Vias for one of the softphone.
 	Branch string   `json:"branch,omitempty"`
 	Vias   []string `json:"vias,omitempty"`
+	// IsOfferless and EarlyDialog describe an INVITE of the gateway, which the softphone may accept after the crash.
+	IsOfferless bool          `json:"offerless,omitempty"`
+	EarlyDialog *storedDialog `json:"early_dialog,omitempty"`
 }
 
 func newStoredDialog(d *dialog) storedDialog {
@@ -68,29 +73,53 @@ func (g *Gateway) restoreDialog(stored *storedDialog, localSequence uint32) *dia
 
 // endInterruptedCalls sends BYE for a dialog, CANCEL for the gateway's INVITE, and 487 for the softphone's.
 func (g *Gateway) endInterruptedCalls() {
-	const cause = "the gateway has restarted"
 	for _, stored := range g.interruptedCalls.Dialogs {
-		d := g.restoreDialog(&stored, math.MaxInt32-1) // The BYE has the highest CSeq number, since the last one is unknown.
-		g.endpoint.SendRequest(d.newRequest(sip.BYE, nil, newWarningHeader(cause)), d.flow, ignoreResponse)
+		g.endStoredDialog(&stored)
 	}
 	for _, stored := range g.interruptedCalls.Invites {
-		d := g.restoreDialog(&stored.storedDialog, stored.Sequence)
 		if stored.Branch != "" {
-			request := d.newRequest(sip.CANCEL, nil, newWarningHeader(cause))
-			request.Via().Params.Add("branch", stored.Branch)
-			g.endpoint.SendRequest(request, d.flow, ignoreResponse)
+			g.cancelStoredInvite(&stored)
 			continue
 		}
+		d := g.restoreDialog(&stored.storedDialog, stored.Sequence)
 		response := sip.NewResponse(statusTerminated.code, statusTerminated.reason)
 		for _, via := range stored.Vias {
 			response.AppendHeader(sip.NewHeader("Via", via))
 		}
 		for _, header := range []sip.Header{
-			new(d.remote.AsFrom()), new(d.local.AsTo()), &d.callID, &sip.CSeqHeader{SeqNo: stored.Sequence, MethodName: sip.INVITE}, newWarningHeader(cause),
+			new(d.remote.AsFrom()), new(d.local.AsTo()), &d.callID, &sip.CSeqHeader{SeqNo: stored.Sequence, MethodName: sip.INVITE}, newWarningHeader(restartWarning),
 		} {
 			response.AppendHeader(header)
 		}
 		response.SetBody(nil)
 		g.endpoint.SendMessage(response, d.flow)
+	}
+}
+
+func (g *Gateway) endStoredDialog(stored *storedDialog) {
+	d := g.restoreDialog(stored, math.MaxInt32-1) // The BYE has the highest CSeq number, since the last one is unknown.
+	g.endpoint.SendRequest(d.newRequest(sip.BYE, nil, newWarningHeader(restartWarning)), d.flow, ignoreResponse)
+}
+
+// cancelStoredInvite also ends the call of a softphone that has answered meanwhile, on which CANCEL has no effect.
+// The early dialog gets a BYE at once (RFC 3261, 15), because a 2xx on a closed TCP connection may never arrive.
+func (g *Gateway) cancelStoredInvite(stored *storedInvite) {
+	d := g.restoreDialog(&stored.storedDialog, stored.Sequence-1)
+	invite, cancel := d.newRequest(sip.INVITE, nil), d.newRequest(sip.CANCEL, nil, newWarningHeader(restartWarning))
+	invite.Via().Params.Add("branch", stored.Branch)
+	cancel.Via().Params.Add("branch", stored.Branch)
+	i := &clientInvite{
+		endpoint: g.endpoint, isInitial: true, hasOffer: !stored.IsOfferless, dialog: *d,
+		abandoned: make(chan struct{}), acknowledgments: map[string]*sip.Request{},
+	}
+	i.transaction = g.endpoint.ResumeRequest(invite, d.flow, func(response *sip.Response) {
+		if response != nil {
+			i.handleResponse(response)
+		}
+	})
+	i.abandon(false)
+	g.endpoint.SendRequest(cancel, d.flow, ignoreResponse)
+	if stored.EarlyDialog != nil {
+		g.endStoredDialog(stored.EarlyDialog)
 	}
 }

@@ -26,12 +26,16 @@ func TestInterruptedRingEndsOnBothSides(t *testing.T) {
 	t.Parallel()
 	network := clustertest.Start(t, cluster.Options{})
 	runChecks(t, network, map[string]func(*testing.T, *softphone, localphonetest.Member){
-		"gateway stops":                      checkStopWhileRinging,
-		"gateway is killed in a ring":        checkKillWhileRinging,
-		"gateway is killed in an attempt":    checkKillWhileDialing,
-		"caller restarts with a new contact": checkCallerRestartWithNewContact,
-		"caller closes its media port":       checkCallerRestartWithSameContact,
-		"answer cannot be sent":              checkUnsendableAnswer,
+		"gateway stops":                                   checkStopWhileRinging,
+		"gateway is killed in a ring":                     checkKillWhileRinging,
+		"gateway is killed in an attempt":                 checkKillWhileDialing,
+		"caller restarts with a new contact":              checkCallerRestartWithNewContact,
+		"caller closes its media port":                    checkCallerRestartWithSameContact,
+		"answer while the gateway is down":                checkAnswerAfterKill,
+		"answer without a ring while the gateway is down": checkAnswerWithoutRingAfterKill,
+		"caller registers a second account":               checkSecondAccountKeepsAttempt,
+		"caller registers after it has dialed":            checkLateRegistrationKeepsAttempt,
+		"answer cannot be sent":                           checkUnsendableAnswer,
 	})
 }
 
@@ -104,6 +108,64 @@ func checkKillWhileRinging(t *testing.T, s *softphone, peer localphonetest.Membe
 	require.Empty(t, cancel.To().Params)
 }
 
+func checkAnswerAfterKill(t *testing.T, s *softphone, peer localphonetest.Member) {
+	s = s.addFixedSoftphone()
+	_, invite := startRinging(t, s, peer)
+	contents := s.waitForState(getToTag(invite))
+	require.NotContains(t, string(contents), peer.GetAddress().String())
+	s = s.restartWithState(contents) // The 200 is lost.
+	s.respond(s.expectRequest(sip.CANCEL), 481, "")
+	s.expectRequestInDialog(sip.BYE, invite)
+}
+
+func checkAnswerWithoutRingAfterKill(t *testing.T, s *softphone, peer localphonetest.Member) {
+	s = s.addFixedSoftphone()
+	s.register()
+	dial(t, peer, s, client.DialOptions{})
+	invite := s.expectRequest(sip.INVITE)
+	s = s.restartWithState(s.waitForState(invite.CallID().Value()))
+	s.respond(s.expectRequest(sip.CANCEL), 481, "")
+	s.respond(invite, 200, "answer")
+	require.Equal(t, invite.CSeq().SeqNo, s.expectRequestInDialog(sip.ACK, invite).CSeq().SeqNo)
+	s.expectRequestInDialog(sip.BYE, invite)
+}
+
+func getToTag(request *sip.Request) string {
+	tag, _ := request.To().Params.Get("tag")
+	return tag
+}
+
+// expectRequestInDialog requires that the softphone has responded to invite.
+func (s *softphone) expectRequestInDialog(method sip.RequestMethod, invite *sip.Request) *sip.Request {
+	s.t.Helper()
+	request := s.expectRequest(method)
+	require.Equal(s.t, invite.CallID(), request.CallID())
+	require.Equal(s.t, invite.From().Params, request.From().Params)
+	require.Equal(s.t, getToTag(invite), getToTag(request))
+	return request
+}
+
+func checkSecondAccountKeepsAttempt(t *testing.T, s *softphone, peer localphonetest.Member) {
+	s.register()
+	checkRegistrationKeepsAttempt(t, s, peer, "second-account")
+}
+
+func checkLateRegistrationKeepsAttempt(t *testing.T, s *softphone, peer localphonetest.Member) {
+	checkRegistrationKeepsAttempt(t, s, peer, "me")
+}
+
+// checkRegistrationKeepsAttempt registers a new contact for accountUser during an attempt without a visible media port.
+func checkRegistrationKeepsAttempt(t *testing.T, s *softphone, peer localphonetest.Member, accountUser string) {
+	s.invite(peer.GetAddress().String(), "offer")
+	s.expectResponse(180)
+	call := localphonetest.Receive(t, peer.Incoming())
+	s.sendWithPassword(s.newRequest(sip.REGISTER, accountUser, "", fmt.Sprintf("Contact: <sip:new-contact@%s>", s.socket.LocalAddr())), password)
+	s.expectResponse(200)
+	s.waitForProbes(1)
+	require.NoError(t, call.Reject())
+	s.expectResponse(603)
+}
+
 func checkKillWhileDialing(t *testing.T, s *softphone, peer localphonetest.Member) {
 	s = s.addFixedSoftphone()
 	invite := s.invite(peer.GetAddress().String(), "offer")
@@ -118,6 +180,7 @@ func checkKillWhileDialing(t *testing.T, s *softphone, peer localphonetest.Membe
 }
 
 func checkCallerRestartWithNewContact(t *testing.T, s *softphone, peer localphonetest.Member) {
+	s.register()
 	s.invite(peer.GetAddress().String(), "offer")
 	s.expectResponse(180)
 	call := localphonetest.Receive(t, peer.Incoming())

@@ -3,6 +3,7 @@ package sipgateway
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/vanterra/mist/client"
 	"github.com/vanterra/mist/internal/app/sipgateway/endpoint"
 	"github.com/vanterra/mist/internal/app/sipgateway/mediarelay"
+	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
@@ -62,6 +64,7 @@ func (b *bridge) placeCall(ctx context.Context, t serverTransaction, callee clie
 		return
 	}
 	defer b.close()
+	hasLostAttempt := b.watchAttempt(t.request)
 	translated, err := b.translator.translateForPeer(attemptCtx, offer)
 	if err == nil {
 		g.paceDial(attemptCtx)
@@ -76,7 +79,7 @@ func (b *bridge) placeCall(ctx context.Context, t serverTransaction, callee clie
 	}
 	g.config.Logger.Info("outgoing call")
 	defer b.hangUp(ctx)
-	if status := b.waitForCallee(t); status != statusOK {
+	if status := b.waitForCallee(t, hasLostAttempt); status != statusOK {
 		t.respond(status)
 		return
 	}
@@ -106,9 +109,8 @@ func (g *Gateway) paceDial(ctx context.Context) {
 }
 
 // waitForCallee sends 180 when the callee rings, and returns the status of the final response to invite.
-func (b *bridge) waitForCallee(invite serverTransaction) status {
+func (b *bridge) waitForCallee(invite serverTransaction, hasLostAttempt func(softphoneChange) bool) status {
 	b.liveness.recordActivity()
-	hasLostAttempt := b.watchAttempt(invite.request)
 	for ringing := b.call.Ringing(); b.endCause == nil; {
 		b.gateway.calls.setStoredCall(b, newStoredAttempt(&b.dialog, invite.request))
 		b.gateway.calls.setConfirmed(b, !b.liveness.isVerifying)
@@ -151,14 +153,19 @@ func (b *bridge) waitForCallee(invite serverTransaction) status {
 // shows that: a softphone may accept OPTIONS for any dialog, and refuse every other request for an early one.
 //
 // An offerer keeps its media port open (RFC 3264, 5.1), which the gateway can check on its own host. Otherwise
-// the evidence is a registration from the same socket with a new Call-ID and another contact.
+// the evidence is that the account which dialed from its registered contact registers another contact, from the same
+// socket and with a new Call-ID. The registration of another account is no evidence.
 func (b *bridge) watchAttempt(invite *sip.Request) func(softphoneChange) bool {
 	mediaAddress := mediarelay.GetRTPAddress(invite.Body())
 	if mediaAddress.IsValid() && errors.Is(endpoint.ProbeUDPPort(mediaAddress), syscall.EADDRINUSE) {
 		return func(softphoneChange) bool { return endpoint.ProbeUDPPort(mediaAddress) == nil }
 	}
+	account, contactUser := invite.From().Address, invite.Contact().Address.User
+	isContactRegistered := slices.ContainsFunc(b.gateway.registrar.listBindings(clock.Now()), func(registered binding) bool {
+		return registered.flow.HasSameSocket(b.dialog.flow) && registered.contact.Address.User == contactUser
+	})
 	return func(change softphoneChange) bool {
-		return change.binding != nil && change.binding.flow.HasSameSocket(b.dialog.flow) &&
-			change.binding.contact.Address.User != b.dialog.target.User
+		return isContactRegistered && change.binding != nil && change.binding.flow.HasSameSocket(b.dialog.flow) &&
+			isSameURI(change.account, account) && change.binding.contact.Address.User != contactUser
 	}
 }

@@ -53,6 +53,8 @@ type softphoneChange struct {
 	// binding, unless nil, is new, and its softphone was at previousFlows before.
 	binding       *binding
 	previousFlows []endpoint.Flow
+	// account is the address of record in the REGISTER of binding.
+	account sip.Uri
 }
 
 func (c softphoneChange) replacesFlow(flow endpoint.Flow) bool {
@@ -113,7 +115,7 @@ func (r *registrar) applyRequest(now clock.Time, request *sip.Request) (change s
 	}
 	r.setBindings(slices.Concat(added, kept))
 	if len(added) > 0 && !isRefresh {
-		change.binding = &added[0]
+		change.binding, change.account = &added[0], request.To().Address
 	}
 	return change, nil
 }

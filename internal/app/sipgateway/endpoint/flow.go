@@ -44,6 +44,8 @@ func (f Flow) HasSameSocket(other Flow) bool {
 type flowWriter struct {
 	endpoint *Endpoint
 	flow     atomic.Pointer[Flow]
+	// omittedMessage, unless nil, is never sent.
+	omittedMessage sip.Message
 }
 
 func (e *Endpoint) newFlowWriter(flow Flow) *flowWriter {
@@ -53,7 +55,9 @@ func (e *Endpoint) newFlowWriter(flow Flow) *flowWriter {
 }
 
 func (w *flowWriter) WriteMsg(message sip.Message) error {
-	w.endpoint.SendMessage(message, *w.flow.Load())
+	if message != w.omittedMessage {
+		w.endpoint.SendMessage(message, *w.flow.Load())
+	}
 	return nil
 }
 

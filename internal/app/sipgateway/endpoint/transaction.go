@@ -129,9 +129,20 @@ type ClientTransaction struct {
 // handleResponse with each response, including every further 2xx to an INVITE, or with nil if the
 // transaction ends without a final one. After Close it has no effect.
 func (e *Endpoint) SendRequest(request *sip.Request, flow Flow, handleResponse func(*sip.Response)) *ClientTransaction {
+	return e.startTransaction(request, e.newFlowWriter(flow), handleResponse)
+}
+
+// ResumeRequest is SendRequest for a request that a previous process has sent. It never sends request.
+func (e *Endpoint) ResumeRequest(request *sip.Request, flow Flow, handleResponse func(*sip.Response)) *ClientTransaction {
+	writer := e.newFlowWriter(flow)
+	writer.omittedMessage = request
+	return e.startTransaction(request, writer, handleResponse)
+}
+
+func (e *Endpoint) startTransaction(request *sip.Request, writer *flowWriter, handleResponse func(*sip.Response)) *ClientTransaction {
 	key, err := sip.ClientTxKeyMake(request)
-	request.SetTransport(flow.Transport)
-	t := &ClientTransaction{writer: e.newFlowWriter(flow), responses: make(chan *sip.Response, maxQueuedResponseCount), completed: make(chan struct{})}
+	request.SetTransport(writer.flow.Load().Transport)
+	t := &ClientTransaction{writer: writer, responses: make(chan *sip.Response, maxQueuedResponseCount), completed: make(chan struct{})}
 	t.machine = sip.NewClientTx(key, request, t.writer, sip.DefaultLogger())
 	t.machine.OnRetransmission(handleResponse)
 	// Init starts its timers after it has sent the request, so an earlier response would not stop them.
