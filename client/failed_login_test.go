@@ -72,7 +72,7 @@ func TestResumeThatJoinsADisplacedLoginSucceedsAfterTheOtherDeviceLoggedOut(t *t
 	require.NoError(t, localphonetest.Receive(t, result))
 }
 
-// lossySocket discards what it receives while isDropping is set.
+// lossySocket discards the frames that it receives while isDropping is set. Replies to keepalives are shorter.
 type lossySocket struct {
 	net.PacketConn
 	isDropping *atomic.Bool
@@ -81,7 +81,7 @@ type lossySocket struct {
 func (s lossySocket) ReadFrom(buffer []byte) (int, net.Addr, error) {
 	for {
 		size, source, err := s.PacketConn.ReadFrom(buffer)
-		if err != nil || !s.isDropping.Load() {
+		if err != nil || size < 150 || !s.isDropping.Load() {
 			return size, source, err
 		}
 	}
