@@ -1,8 +1,10 @@
 package client
 
 import (
+	"context"
 	"maps"
 	"os"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -75,4 +77,24 @@ func TestChangeOfSecretBetweenCheckAndWriteLosesNoRecord(t *testing.T) {
 	require.Equal(t, "contacts", string(contents))
 	_, err = stale.GetStorage().Read(ContactsRecord)
 	require.ErrorIs(t, err, ErrProfileChanged)
+}
+
+func TestEndingConcurrentWritesNeverZeroesARecord(t *testing.T) {
+	storage := directoryStorage(t.TempDir())
+	require.NoError(t, storage.Write(ContactsRecord, []byte("contacts")))
+	var eraser sync.WaitGroup
+	defer eraser.Wait()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	eraser.Go(func() {
+		for ctx.Err() == nil {
+			_ = endConcurrentWrites(storage)
+		}
+	})
+	for range 1000 {
+		_ = storage.Write(ContactsRecord, []byte("contacts")) // It fails if its temporary file is erased.
+		contents, err := storage.Read(ContactsRecord)
+		require.NoError(t, err)
+		require.Equal(t, "contacts", string(contents))
+	}
 }

@@ -154,11 +154,20 @@ func (d directoryStorage) eraseTemporaryFiles() (err error) {
 		}
 		err = cmp.Or(err, listErr)
 		for _, path := range paths {
-			overwriteFile(path)
-			err = errors.Join(err, textfile.Remove(path))
+			err = errors.Join(err, eraseTemporaryFile(path))
 		}
 	}
 	return err
+}
+
+// eraseTemporaryFile first gives the file another temporary name. Its writer could otherwise replace a record with the zeros.
+func eraseTemporaryFile(path string) error {
+	claimedPath := path + "0"
+	if os.Rename(path, claimedPath) != nil {
+		return textfile.Remove(path) // The file is gone, or a full disk has refused the longer name.
+	}
+	overwriteFile(claimedPath)
+	return textfile.Remove(claimedPath)
 }
 
 func listTemporaryFiles(targetPath string) (paths []string, err error) {
