@@ -29,10 +29,42 @@ func holdTakeover(network *simnet.Network, device *simnet.Phone) *simnet.Rule {
 func TestLoginWinsAgainstRestartsOfTheOldDevice(t *testing.T) {
 	network, alice, bob := startPair(t)
 	tablet := bob.AddDevice()
+	network.Delay(700*time.Millisecond, simnet.SentBy(tablet), simnet.AtHop(simnet.PortalToRelay), isRegistration)
+	tablet.Login()
+	for range 20 {
+		if !bob.IsOffline() {
+			bob.Reboot()
+		}
+		network.Run(300 * time.Millisecond)
+	}
+	require.True(t, bob.IsOffline(), "the old device is displaced while it still restarts")
+	network.WaitUntil(tablet.IsRegistered)
+	network.Run(time.Second)
+	requireRing(t, network, alice, tablet)
+}
+
+func TestDelayedTakeoverDoesNotUndoALaterLoginOfTheHolder(t *testing.T) {
+	network, alice, bob := startPair(t)
+	tablet := bob.AddDevice()
+	takeover := holdTakeover(network, tablet)
+	tablet.PowerOff()
+	bob.Login()
+	network.Run(300 * time.Millisecond)
+	arrived := network.Copy(simnet.SentBy(tablet), simnet.AtHop(simnet.SpineToLighthouse))
+	takeover.Release()
+	network.Run(2 * timing.MaxFrameLifetime)
+	require.True(t, arrived.HasMatched())
+	requireRing(t, network, alice, bob)
+}
+
+func TestLoginRetriesAfterLoginsOfTheOldDevice(t *testing.T) {
+	network, alice, bob := startPair(t)
+	tablet := bob.AddDevice()
 	request := holdTakeover(network, tablet)
 	for range 3 {
 		bob.Reboot()
-		network.Run(500 * time.Millisecond) // The restart commits, so the held request has an outdated version.
+		bob.Login()
+		network.Run(500 * time.Millisecond) // The login commits, so the held request has an outdated version.
 		request.Release()
 		conflict := network.Copy(simnet.To(tablet), isInCall)
 		network.WaitUntil(conflict.HasMatched)

@@ -116,7 +116,10 @@ func (r *Request) isRetransmission(binding *Binding) bool {
 // displaced device could otherwise overtake the holder by registering a few times.
 const DeviceVersionGap = signaling.DeviceVersionGap
 
-// VersionOffsetLimit is far below DeviceVersionGap, so that new tenures of one device do not pass for another device.
+// TakeoverVersionGap is the number of versions that a takeover skips if the device stays, so that no delayed request undoes it.
+const TakeoverVersionGap = DeviceVersionGap / 10
+
+// VersionOffsetLimit is far below both gaps, so that new tenures do not pass for a takeover.
 const VersionOffsetLimit = 1024
 
 // maxHeldVersion keeps a false claim from making a version overflow.
@@ -135,10 +138,17 @@ func (r *Request) findRefusal(binding *Binding) Outcome {
 		return Conflict
 	case binding.Incarnation != 0 && binding.Device != r.Device && !r.Takeover:
 		return Superseded
-	case binding.Version != r.ExpectedVersion:
+	case binding.Version != r.ExpectedVersion && !r.isTakeoverOf(binding):
 		return Conflict
 	}
 	return 0
+}
+
+// isTakeoverOf reports whether the request is a takeover that expects a version of the other device which holds binding, with
+// no takeover since. That device could otherwise keep the identity by registering more often than once in a round trip.
+func (r *Request) isTakeoverOf(binding *Binding) bool {
+	return r.Takeover && r.Device != binding.Device && r.ExpectedVersion != 0 &&
+		r.ExpectedVersion <= binding.Version && binding.Version-r.ExpectedVersion < TakeoverVersionGap
 }
 
 // buildBinding returns the binding with which the request replaces previous.
@@ -172,6 +182,8 @@ func (r *Request) getNextNumbers(previous *Binding) (version, tenure uint64) {
 	version = previous.Version + 1
 	if previous.Device != 0 && previous.Device != r.Device {
 		version += DeviceVersionGap
+	} else if previous.Version != 0 && r.Takeover {
+		version += TakeoverVersionGap
 	}
 	version = max(version, r.VersionFloor)
 	offset := uint64(r.VersionOffset)

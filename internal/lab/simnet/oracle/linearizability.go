@@ -17,7 +17,8 @@ import (
 const maxSearchSteps = 5_000_000
 
 const (
-	deviceVersionGap = 1_000_000
+	deviceVersionGap   = 1_000_000
+	takeoverVersionGap = 100_000
 	// versionOffsetLimit bounds the random number that is added to a version which starts a tenure or equals a floor.
 	versionOffsetLimit = 1024
 	// minVersionFloor is less than the floor of any leader, which is its Unix boot time times deviceVersionGap.
@@ -52,6 +53,8 @@ type binding struct {
 	version, tenure, device, incarnation, requestID uint64
 	// hasUnknownOffset is set while version lacks its random offset. The next operation that names the version decides it.
 	hasUnknownOffset bool
+	// hasUnknownTenure is set while version and tenure both lack the offset of the version before, until the next read.
+	hasUnknownTenure bool
 	// isFinal is set by the last operation. Writes that had no effect are ordered after it.
 	isFinal bool
 }
@@ -80,7 +83,7 @@ var registerModel = porcupine.Model{
 		case write:
 			return current.apply(input)
 		case read:
-			current = current.resolveOffset(input.version)
+			current = current.resolveTenure(input.tenure).resolveOffset(input.version)
 			return current.matches(input), current
 		default:
 			return true, binding{isFinal: true}
@@ -95,6 +98,13 @@ func (b binding) resolveOffset(version uint64) binding {
 	return b
 }
 
+func (b binding) resolveTenure(tenure uint64) binding {
+	if b.hasUnknownTenure && tenure >= b.tenure && tenure < b.tenure+versionOffsetLimit {
+		b.version, b.tenure, b.hasUnknownTenure = b.version+tenure-b.tenure, tenure, false
+	}
+	return b
+}
+
 // apply refuses a write that would have no effect, instead of skipping it. The search would otherwise try
 // every subset of the retransmitted and outdated requests.
 func (b binding) apply(w write) (bool, binding) {
@@ -103,13 +113,18 @@ func (b binding) apply(w write) (bool, binding) {
 	}
 	b = b.resolveOffset(w.expectedVersion)
 	isHeldByOtherDevice := b.incarnation != 0 && b.device != w.device
-	if w.expectedVersion != b.version || isHeldByOtherDevice && !w.takeover {
+	isTakeoverOfSameHolder := w.takeover && b.device != w.device && w.expectedVersion != 0 &&
+		w.expectedVersion <= b.version && b.version < w.expectedVersion+takeoverVersionGap
+	if w.expectedVersion != b.version && !isTakeoverOfSameHolder || isHeldByOtherDevice && !w.takeover {
 		return false, b
 	}
 	next := binding{version: b.version + 1, tenure: b.tenure, device: w.device, incarnation: w.incarnation, requestID: w.requestID}
 	if b.version != 0 && b.device != w.device {
 		next.version += deviceVersionGap
+	} else if b.version != 0 && w.takeover {
+		next.version += takeoverVersionGap
 	}
+	next.hasUnknownTenure = b.hasUnknownOffset && next.version >= w.floor
 	next.version = max(next.version, w.floor)
 	next.hasUnknownOffset = next.version == w.floor
 	if w.logout {
