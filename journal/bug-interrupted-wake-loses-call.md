@@ -5,17 +5,19 @@
   wake left neither a ring nor a missed call.
 - **Cause.** A held invite was sent once and erased. A restarted member got no copy, and a release needed a spine link older than the invite.
 - **Fix.**
-  - An invite stays until its callee's verdict or its expiry. The leader releases it at each new version, and every member does 4.5 s later.
+  - An invite stays until its callee's verdict, its dismissal as missed or ignored, or its expiry. The leader releases it at each new version, and every member does 4.5 s later.
   - A member that reconnects gets a copy. Round trips to a majority of the neighbors confirm its age for a newer link.
   - After a move of slots, each old member passes its invites to a member of the new group.
   - A suspension lists the invites that the phone has received. A lighthouse that holds another sends it again, and does not confirm.
   - `Close` queues the pending missed calls, and `mist phone` and the mobile bindings read that queue to its end.
-- **Cost.** Three more frames for a wake that shows a missed call, or of a phone of 569f4cb. A suspension has 66 more bytes, and waits for as
-  long as a held invite is lost. A lighthouse shows for the whole 2 minutes that a sleeping identity has missed a call. An invite holds no route.
+- **Cost.** One more frame for a missed call. A phone of 569f4cb dismisses nothing, and gets the invite four times after each registration for 2 minutes.
+  A lighthouse of 569f4cb counts a dismissal as `invalid_lighthouse_layer`. A suspension has 66 more bytes, and waits for as
+  long as a held invite is lost.
 - **Memory.** The bound of 32 MiB counted 640 bytes for each invite's structures. A test measured 1,120, so it now counts 1,280.
 - **Failed attempts.** Any older link that was still open confirmed the age, but the link to a dead neighbor stays open after a stop of the clock.
-  Then one older link's round trip did, but that neighbor may have stopped too. The explorer found both.
+  Then one older link's round trip did, but that neighbor may have stopped too. The explorer found both. Without the dismissal, a tester saw an
+  ended call's invite pass the callee's portals at each roam for 2 minutes.
 - **Limits.** The lighthouses lose an invite if all that hold it restart at once, or cannot confirm their clocks.
 - **Tests.** `TestInterruptedWakeShowsTheMissedCall`, `TestSuspensionWaitsForAHeldInviteThatWasLost`, `TestHeldInviteSurvivesARollingRestart`,
   `TestFollowerReleasesAnInviteThatTheLeaderLacks`, `TestHeldInviteFollowsItsSlot`,
-  `TestExitReportsQueuedMissedCalls`, `TestHeapOfShortInvitesStaysWithinTheBound`.
+  `TestShownInvitePassesNoPortalAgain`, `TestExitReportsQueuedMissedCalls`, `TestHeapOfShortInvitesStaysWithinTheBound`.

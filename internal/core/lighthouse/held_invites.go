@@ -19,7 +19,7 @@ const (
 	maxHeldFragments = 8
 	maxHeldPerCallee = signaling.MaxHeldInvites
 	// maxHeldSize bounds the memory of heldInvites. At the design load a member holds 200 new attempts a
-	// second, most of them for 2 s. The first fragment of one without a verdict stays until it expires, and is evicted first.
+	// second, most of them for 2 s. The first fragment of one that its callee has not shown stays until it expires, and is evicted first.
 	maxHeldSize = 32 << 20
 	// heldInviteOverhead covers the memory of a heldInvite and its table slots, without its fragments.
 	heldInviteOverhead = 1280
@@ -52,7 +52,7 @@ type dueInvite struct {
 	repeatTime clock.Time
 }
 
-// heldInvites keeps each invite until it expires, or until its callee sends a verdict. A missed call has none.
+// heldInvites keeps each invite until it expires, or until its callee sends a verdict or dismisses it.
 // It holds no session description that it can read.
 type heldInvites struct {
 	byAttempt erasable.Map[push.AttemptID, *heldInvite]

@@ -56,6 +56,8 @@ func (l *Lighthouse) routeSubmission(now clock.Time, origin *origin, sender *con
 		l.refuseSubmission(now, origin, &submission, &binding, wire.ReasonDenied, "denied")
 	case verdict == admission.Refuse:
 		l.refuseSubmission(now, origin, &submission, &binding, wire.ReasonOverload, "sender_quota")
+	case submission.Kind == signaling.KindDismissal:
+		l.eraseDecidedInvite(now, &id, submission.Call)
 	case submission.Kind == signaling.KindSuspension:
 		l.handleSuspension(now, origin, &id, &binding, &submission)
 	case origin.class == node.ClassInvite && !l.hasRevocations:

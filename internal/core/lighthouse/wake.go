@@ -28,11 +28,15 @@ func deriveAttemptID(box *signaling.Box, device uint64) push.AttemptID {
 // push. A phone that has not suspended counts as asleep once its caller retransmits, unless that attempt has
 // woken it. The caller gets no response.
 func (l *Lighthouse) wakeCallee(now clock.Time, binding *registry.Binding, header *recentDelivery, forward *signaling.Forward) {
-	isRepeated := forward.Flags.Has(wire.FlagRetransmission) && forward.Age >= timing.AwakePushAge
+	// Only the first fragment starts a push. It names the caller, and the others state a higher age.
+	index, _ := signaling.GetFragmentIndex(forward.Body)
+	isRepeated := index == 0 && forward.Flags.Has(wire.FlagRetransmission) && forward.Age >= timing.AwakePushAge
+	held := l.heldInvites.byAttempt.Get(header.attempt)
+	extendsHeldInvite := index > 0 && held != nil && held.header.delivery.Version == binding.Version
 	switch {
 	case signaling.IsCancelBody(forward.Body):
 		l.broadcastNotice(now, &notice{kind: noticeCancelled, attempt: header.attempt})
-	case binding.Presence != registry.PresenceAwake || isRepeated && !l.pushes.isKnown(header.attempt):
+	case binding.Presence != registry.PresenceAwake || isRepeated && !l.pushes.isKnown(header.attempt) || extendsHeldInvite:
 		l.holdInvite(now, binding, header, forward.Body)
 	}
 }
@@ -52,8 +56,8 @@ func (l *Lighthouse) holdInvite(now clock.Time, binding *registry.Binding, heade
 	}
 }
 
-// eraseDecidedInvite makes the group forget the invite to which callee has responded. A profile that is restored from a
-// backup would otherwise show it as missed.
+// eraseDecidedInvite makes the group forget an invite that callee has answered or dismissed. It would otherwise pass the
+// portals again at each registration, and a profile that is restored from a backup would show it as missed.
 func (l *Lighthouse) eraseDecidedInvite(now clock.Time, callee *identity.ID, prefix signaling.CallPrefix) {
 	for _, invite := range slices.Clone(l.heldInvites.byCallee.Get(*callee)) { // The notice removes it from that slice.
 		if invite.hasPrefix(prefix) {

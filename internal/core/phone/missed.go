@@ -109,6 +109,7 @@ func (t *callTable) reportMissedCalls(now, dueTime clock.Time) {
 			t.memory.remember(now, missed.id, verdictMissed)
 			t.phone.emitShownCalls(now)
 			t.phone.emitEvent(Event{Kind: EventMissedCall, Call: missed.id, Side: SideCallee, Caller: missed.caller})
+			t.dismissInvite(now, missed.id)
 		}
 	}
 }

@@ -207,6 +207,9 @@ func (t *callTable) handleBody(now clock.Time, via path, delivery *signaling.Del
 			g.pushState.receivedInvites.addInvite(delivery)
 		}
 		t.handleInviteFragment(now, via, delivery, &b)
+		if delivery.IsStale && b.fragment.index == 0 && t.mayBeMissed(now, delivery) && !t.isPending(b.id) {
+			t.dismissInvite(now, b.id)
+		}
 	case formCancel:
 		t.handleBlindCancel(now, via, b.id)
 	case formResponse, formRecord:

@@ -84,6 +84,22 @@ func TestStaleInviteRingsIfItsCallerHasASlowLink(t *testing.T) {
 	}
 }
 
+func TestShownInvitePassesNoPortalAgain(t *testing.T) {
+	for name, screening := range map[string]phone.Screening{"missed": phone.ScreeningRing, "ignored": phone.ScreeningIgnore} {
+		t.Run(name, func(t *testing.T) {
+			network, bob, _ := startCancelledAttempt(t)
+			bob.ScreenCaller = func(phone.Caller) phone.Screening { return screening }
+			bob.Wake()
+			network.Run(time.Second)
+			invites := network.Copy(simnet.AtHop(simnet.LighthouseToSpine), isInvite)
+			network.Run(10 * time.Second)
+			bob.Roam(2)
+			network.Run(10 * time.Second)
+			require.Empty(t, invites.Messages)
+		})
+	}
+}
+
 func TestHeldInviteThatExpiresOnItsWayIsNotLost(t *testing.T) {
 	for delay := 6 * time.Second; delay < 14*time.Second; delay += 250 * time.Millisecond {
 		t.Run(delay.String(), func(t *testing.T) {
@@ -109,6 +125,23 @@ func TestLateWakeOfAKilledPhoneShowsTheCallBeforeASecondKill(t *testing.T) {
 	network.Run(time.Second)
 	bob.PowerOff()
 	requireMissedOnce(t, network, call)
+}
+
+func TestKilledPhoneShowsACancelledLongInviteAsMissed(t *testing.T) {
+	for _, descriptionSize := range []int{1800, 4000, phone.MaxDescriptionSize} {
+		t.Run(fmt.Sprint(descriptionSize), func(t *testing.T) {
+			network, alice, bob := startSubscribedPair(t)
+			bob.IgnoresPush = true
+			bob.PowerOff()
+			call := startCall(t, alice, bob, simnet.CallOptions{DescriptionSize: descriptionSize})
+			network.Run(5 * time.Second)
+			require.NoError(t, call.Cancel())
+			network.Run(2 * time.Second)
+			require.Equal(t, 1, bob.PushCount)
+			bob.Wake()
+			requireMissedOnce(t, network, call)
+		})
+	}
 }
 
 func TestInterruptedWakeShowsTheMissedCall(t *testing.T) {

@@ -48,7 +48,8 @@ func (h *heldCalls) ObserveSend(message *simnet.Message) {
 		return
 	}
 	for _, c := range h.network.Calls {
-		if id := c.GetID(); bytes.Contains(message.Data, id[:]) {
+		// The fragment's index follows the ID. Only the first names the caller.
+		if id := c.GetID(); bytes.Contains(message.Data, append(id[:], 0)) {
 			for _, member := range h.network.GetGroup(topology.Lighthouse, message.From.Group) {
 				if &member.Machine == message.From {
 					h.holders[c] = append(h.holders[c], member.GetReplica())
@@ -83,10 +84,14 @@ func (h *heldCalls) isUnshown(c *simnet.Call) bool {
 		return false
 	}
 	return !hasLostBinding(c.Callee.Phones[0], c.StartTime-timing.ReadLease-timing.MaxFrameLifetime) && slices.ContainsFunc(h.network.GetGroup(topology.Lighthouse, c.Callee.Group), func(member *simnet.Router) bool {
-		// Two neighbors whose clocks jump ahead prove a stop, also if they have only rebooted.
-		return member.IsRunning() && !member.HasClockStopped() && member.GetEventCount("link_quarantined") < 2 &&
-			slices.Contains(h.holders[c], member.GetReplica())
+		return member.IsRunning() && slices.Contains(h.holders[c], member.GetReplica()) && canConfirmClock(member)
 	})
+}
+
+// canConfirmClock is false if the clocks of two neighbors have stopped or jumped ahead. The member must then assume that its own has stopped.
+func canConfirmClock(member *simnet.Router) bool {
+	stoppedNeighbors := slices.DeleteFunc(member.ListNeighbors(), func(neighbor *simnet.Router) bool { return !neighbor.HasClockStopped() })
+	return !member.HasClockStopped() && len(stoppedNeighbors) < 2 && member.GetEventCount("link_quarantined") < 2
 }
 
 // hasLostBinding reports whether p has logged out since startTime, or has skipped as many versions as another device would.

@@ -45,6 +45,8 @@ const (
 	KindRegistration
 	// KindSuspension tells a phone's own group that the phone leaves its route, and confirms that.
 	KindSuspension
+	// KindDismissal tells a phone's own group that the phone has no further use for a held invite.
+	KindDismissal
 )
 
 // GetClass returns the traffic class that carries the kind. Replies are served with in-call
@@ -77,6 +79,7 @@ type Submission struct {
 	Version uint64 // KindSuspension
 	// ReceivedInvites lists the latest invites that have reached the phone, and then zeros. Older phones omit it.
 	ReceivedInvites *[MaxHeldInvites]CallPrefix // KindSuspension
+	Call            CallPrefix                  // KindDismissal
 
 	// Body is the phone-phone layer, padded by PadBody.
 	Body []byte
@@ -95,6 +98,9 @@ func (s *Submission) transcode(c *codec.Codec) {
 		c.Bool(&s.OmitsFrom)
 	case KindSuspension:
 		codec.Uint64(c, &s.Version)
+		return
+	case KindDismissal:
+		c.Array(s.Call[:])
 		return
 	default:
 		c.Require(false)

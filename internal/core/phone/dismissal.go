@@ -1,0 +1,28 @@
+package phone
+
+import (
+	"slices"
+
+	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/identity/signaling"
+)
+
+// isPending reports whether the invite with id may still ring or be reported as missed. A stale one that is not in the table
+// has been shown before, or never will be.
+func (t *callTable) isPending(id CallID) bool {
+	for missed := t.missedCalls; missed != nil; missed = missed.next {
+		if missed.id == id {
+			return true
+		}
+	}
+	return slices.ContainsFunc(t.partialInvites, func(partial *partialInvite) bool { return partial.id == id })
+}
+
+// dismissInvite lets the lighthouses erase the invite with id, if they hold it. Its caller learns nothing. If the message is
+// lost, the next release causes another.
+func (t *callTable) dismissInvite(now clock.Time, id CallID) {
+	if g := &t.phone.registration; g.pushState != nil && g.binding.attachments != 0 && t.claimRejection(now) {
+		via := path{attachmentIndex: t.phone.visit.selectAttachment(int(t.phone.visit.preferredIndex), g.binding.attachments)}
+		g.sendSubmission(now, via, &signaling.Submission{Kind: signaling.KindDismissal, Call: signaling.CallPrefix(id[:])})
+	}
+}
