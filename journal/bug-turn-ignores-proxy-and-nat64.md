@@ -6,4 +6,4 @@
 - **Fix.** It uses `HTTPS_PROXY` for TCP and TLS, and the NAT64 prefix if there is no IPv4 route. Package `nat64` now serves it and the phone. If the proxy fails, it connects
   directly, as before. The operator's checks stay direct.
 - **Cost.** A proxy that does not respond delays an allocation by 2 s.
-- **Tests.** `TestAllocationThroughProxy` and `TestAllocationThroughNAT64`, with a simulated network. SOCKS and `https://` proxies have no test.
+- **Tests.** `TestAllocationThroughProxy`, `TestAllocationThroughSOCKS` and `TestAllocationThroughNAT64`, with a simulated network. An `https://` proxy has no test.

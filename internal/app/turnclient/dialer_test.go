@@ -91,9 +91,7 @@ func TestAllocationThroughProxy(t *testing.T) {
 	defer proxy.Close()
 	routes := map[string]string{"proxy.invalid:80": proxy.Listener.Addr().String()}
 	allocate := func(proxyURL string) error {
-		for name, value := range map[string]string{"HTTPS_PROXY": proxyURL, "NO_PROXY": "", "no_proxy": ""} {
-			t.Setenv(name, value)
-		}
+		setProxy(t, proxyURL)
 		return checkAllocation(t, newRestrictedDialer(func(_, address string) string { return routes[address] }), "tcp")
 	}
 	require.NoError(t, allocate("http://a:b@proxy.invalid"))
@@ -118,12 +116,52 @@ func TestDirectConnectionFollowsAFailedTunnel(t *testing.T) {
 				serveTunnel(tunnel)
 			}))
 			defer proxy.Close()
-			for name, value := range map[string]string{"HTTPS_PROXY": "http://proxy.invalid", "NO_PROXY": "", "no_proxy": ""} {
-				t.Setenv(name, value)
-			}
+			setProxy(t, "http://proxy.invalid")
 			routes := map[string]string{"proxy.invalid:80": proxy.Listener.Addr().String(), serverAddress: addresses["tcp"]}
 			require.NoError(t, checkAllocation(t, newRestrictedDialer(func(_, address string) string { return routes[address] }), "tcp"))
 			require.EqualValues(t, 1, tunnelCount.Load())
 		})
+	}
+}
+
+func TestAllocationThroughSOCKS(t *testing.T) {
+	addresses := startLoopbackServer(t)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	go func() {
+		downstream, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		defer downstream.Close()
+		// The method selection, the password (RFC 1929), and CONNECT to serverAddress (RFC 1928).
+		for _, exchange := range []struct{ request, response string }{
+			{"\x05\x02\x00\x02", "\x05\x02"},
+			{"\x01\x01a\x01b", "\x01\x00"},
+			{"\x05\x01\x00\x01\xc0\x00\x02\x21\x0d\x96", "\x05\x00\x00\x01\x00\x00\x00\x00\x00\x00"},
+		} {
+			request := make([]byte, len(exchange.request))
+			if _, err := io.ReadFull(downstream, request); err != nil || string(request) != exchange.request {
+				return
+			}
+			_, _ = io.WriteString(downstream, exchange.response)
+		}
+		upstream, err := net.Dial("tcp", addresses["tcp"])
+		if err != nil {
+			return
+		}
+		defer upstream.Close()
+		go func() { _, _ = io.Copy(downstream, upstream) }()
+		_, _ = io.Copy(upstream, downstream)
+	}()
+	setProxy(t, "socks5://a:b@proxy.invalid")
+	routes := map[string]string{"proxy.invalid:1080": listener.Addr().String()}
+	require.NoError(t, checkAllocation(t, newRestrictedDialer(func(_, address string) string { return routes[address] }), "tcp"))
+}
+
+func setProxy(t *testing.T, proxyURL string) {
+	for name, value := range map[string]string{"HTTPS_PROXY": proxyURL, "NO_PROXY": "", "no_proxy": ""} {
+		t.Setenv(name, value)
 	}
 }
