@@ -10,6 +10,6 @@ SIGPIPE ended it without a hang-up.
 **Fix.** After a signal a write waits for at most 1 s, and later ones are discarded. A failed write ends the session like
 `quit`. The log's queue was not used, because a script must get every event.
 
-**Cost.** A closed output gives exit code 1 in place of SIGPIPE.
+**Cost.** A closed output gives exit code 1 in place of SIGPIPE. Commands, and the end of the input, still wait for the output.
 
 **Tests.** `TestPhoneHangsUpWithBlockedOrClosedOutput` in `cmd/mist`.

@@ -203,7 +203,7 @@ func (l *Lighthouse) sendResult(now clock.Time, result *registry.Result) {
 		return
 	}
 	if result.Displaced.SpineGroup != 0 && !request.Logout {
-		l.notifyDisplaced(now, result)
+		l.sendSuperseded(&result.Displaced, binding, newCallFraming(now, wire.FlagRetransmission))
 	}
 
 	delivery := signaling.Delivery{Kind: signaling.KindRegistration, Reply: signaling.RegistrationReply{

@@ -120,6 +120,21 @@ func TestDisplacedDeviceGoesOfflineSoonAfterAnOutage(t *testing.T) {
 	}
 }
 
+func TestNoticeOfATakeoverSurvivesALeaderCrash(t *testing.T) {
+	for name, addPhone := range map[string]func(*simnet.Phone) *simnet.Phone{"device": (*simnet.Phone).AddDevice, "copied profile": (*simnet.Phone).AddProcess} {
+		t.Run(name, func(t *testing.T) {
+			network, _, bob := startPair(t)
+			notices := network.Drop(simnet.To(bob), isInCall)
+			addPhone(bob).Login()
+			network.WaitUntil(notices.HasMatched)
+			network.GetLeader(bob.Identity.Group).Crash()
+			network.Run(12 * time.Second)
+			notices.Remove()
+			require.True(t, network.RunUntil(bob.IsOffline, 6*time.Second))
+		})
+	}
+}
+
 // A caller can cause the restart of a killed phone, so late frames would mark its previous attachments.
 func TestRestartCausesNoRepeatedNotice(t *testing.T) {
 	network, _, bob := startPair(t)

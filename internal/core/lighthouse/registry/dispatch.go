@@ -282,6 +282,9 @@ func (r *Replica) applyEntry(now clock.Time, entry *raftpb.Entry) {
 		if change.isNewVersion {
 			r.handleRegistration(row.getID())
 		}
+		if change.displaced.SpineGroup != 0 && len(r.displacements) < MaxDisplacements {
+			r.displacements = append(r.displacements, Displacement{change.displaced, row.getVersion(), row.getTenure()})
+		}
 	}
 	if len(bounds) > 0 {
 		r.election.recordActivity(now)

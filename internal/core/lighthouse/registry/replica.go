@@ -31,6 +31,7 @@ type Replica struct {
 	metrics            replicaMetrics
 	handleResult       func(now clock.Time, result *Result)
 	handleRegistration func(*identity.ID)
+	displacements      []Displacement
 	handleNotice       func(now clock.Time, notice []byte) bool
 	failure            error
 }

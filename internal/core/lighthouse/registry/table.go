@@ -88,6 +88,8 @@ type change struct {
 	isNewVersion, isNewTenure bool
 	// isRestoredOverDevice is set if a restored row has replaced that of another device.
 	isRestoredOverDevice bool
+	// displaced is the route of the tenure that a takeover has ended, unless its phone was suspended.
+	displaced Route
 }
 
 // merge stores incoming unless the table holds the same or a later version.
@@ -109,6 +111,11 @@ func (t *table) merge(incoming *row, token *push.SealedToken) (rowIndex, change)
 	effect := change{
 		isNewVersion: true, isNewTenure: stored.getTenure() != incoming.getTenure(),
 		isRestoredOverDevice: incoming.hasFlag(flagRestored) && stored.isBinding() && stored.getDevice() != incoming.getDevice(),
+	}
+	if stored.isBinding() && incoming.isBinding() && effect.isNewTenure && incoming.getVersion()-stored.getVersion() > TakeoverVersionGap {
+		if previous := t.getBinding(index); previous.Presence != PresenceSuspended && previous.Incarnation != incoming.getBinding().Incarnation {
+			effect.displaced = previous.Route
+		}
 	}
 	if !stored.isBinding() && incoming.isBinding() {
 		t.bindingCount++
