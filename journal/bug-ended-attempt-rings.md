@@ -11,5 +11,7 @@
   keeps its limit of 1.4 s, and bounds that round trip separately. Members copy up to one transmission a second to each other. Phones of 569f4cb ignore the mark, and
   its lighthouses do not set it, so the bug lasts until both are upgraded.
 - **Failed attempt.** Requiring 1.5 s of lifetime made the invite stale after a push of 3 s. Judging the timeout by the
-  report's own age, which is up to 4 s too high, showed a live call as missed. So did a wait of 2 s for the report, if the caller's link was slow.
-- **Test.** `TestEndedAttemptDoesNotRingAtALaterWake`, `TestStaleInviteRingsIfItsCallerStillWaits`, `TestStaleInviteRingsIfItsCallerHasASlowLink`.
+  report's own age, which is up to 4 s too high, showed a live call as missed. So did a wait of 2 s for the report if the caller's link was slow, and a wait of 4 s
+  if the caller had an outage at the wake, which a tester found. The phone now asks for 4 s, and waits for 20 s.
+- **Test.** `TestEndedAttemptDoesNotRingAtALaterWake`, `TestStaleInviteRingsIfItsCallerStillWaits`, `TestStaleInviteRingsIfItsCallerHasASlowLink`,
+  `TestStaleInviteRingsAfterAnOutageOfItsCaller`.

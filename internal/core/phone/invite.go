@@ -26,8 +26,9 @@ type partialInvite struct {
 	// session is established by the first response. The caller accepts no other after an acknowledgment.
 	session  session
 	ageQuery ageQuery
-	// staleDeadline is when the caller counts as gone if delivery is still stale, and queryTimer when it is asked again.
-	staleDeadline, queryTimer clock.Time
+	// staleDeadline is when the caller counts as gone if delivery is still stale. Until queryDeadline, which is zero
+	// afterward, the phone asks it again at queryTimer. From then on only the caller's own retransmission can ring.
+	staleDeadline, queryDeadline, queryTimer clock.Time
 	// lowestAge is the least age that any fragment implies at arrivalTime. It includes stale ones, so the age rule must not use it.
 	lowestAge time.Duration
 }
@@ -41,19 +42,27 @@ func (p *partialInvite) getExpiryTime() clock.Time {
 	if remaining <= 0 || p.delivery.IsCancelled {
 		return p.arrivalTime
 	}
-	if p.isAwaitingCaller() {
+	if p.staleDeadline != 0 {
 		return min(p.arrivalTime.Add(clock.Stretch(remaining)), p.staleDeadline)
 	}
 	return p.arrivalTime.Add(clock.Stretch(remaining))
 }
 
-// isAwaitingCaller reports whether the phone has asked the caller of a stale invite, and nothing has arrived from it since.
-func (p *partialInvite) isAwaitingCaller() bool { return p.staleDeadline != 0 }
+// isAwaitingCaller reports whether the phone is asking the caller of a stale invite, and nothing has arrived from it since.
+func (p *partialInvite) isAwaitingCaller() bool { return p.queryDeadline != 0 }
+
+// claimQuery starts the wait for the caller of a stale invite, and reports whether the phone may still ask it.
+func (p *partialInvite) claimQuery(now clock.Time, pathTimeout time.Duration) bool {
+	if p.staleDeadline == 0 {
+		p.staleDeadline, p.queryDeadline = now.Add(timing.SilenceTimeout), now.Add(timing.MaxRoundTrip+2*pathTimeout)
+	}
+	return p.isAwaitingCaller()
+}
 
 // getResponseTimer returns when respondToInvite is due without a further fragment.
 func (p *partialInvite) getResponseTimer() clock.Time {
 	if p.isAwaitingCaller() {
-		return min(p.getAckTimer(), p.queryTimer)
+		return min(p.getAckTimer(), p.queryTimer, p.queryDeadline)
 	}
 	return p.getAckTimer()
 }
@@ -113,7 +122,7 @@ func (t *callTable) handleInviteFragment(now clock.Time, via path, delivery *sig
 	partial.delivery = *delivery
 	partial.delivery.Body = nil
 	if !delivery.IsStale {
-		partial.staleDeadline = 0
+		partial.staleDeadline, partial.queryDeadline = 0, 0
 	}
 	if partial.opened == nil && b.fragment.index == 0 {
 		p := t.phone
@@ -201,8 +210,8 @@ func (t *callTable) respondToInvite(now clock.Time, partial *partialInvite) {
 			t.discardInvite(now, partial.id) // It would otherwise prevent a suspension until the caller gives up.
 		}
 	}
-	if verdict == recordAgeQuery && partial.delivery.IsStale && !partial.isAwaitingCaller() {
-		partial.staleDeadline = now.Add(timing.MaxRoundTrip + 2*t.phone.visit.estimate.getPathTimeout())
+	if verdict == recordAgeQuery && partial.delivery.IsStale && !partial.claimQuery(now, t.phone.visit.estimate.getPathTimeout()) {
+		return
 	}
 	if verdict == verdictSilent || verdict != recordRinging && !t.claimRejection(now) {
 		return
@@ -281,6 +290,8 @@ func (t *callTable) advanceInvites(now clock.Time) {
 			t.discardInvite(now, partial.id) // A late copy would ring with another session.
 		case hasExpired:
 			t.partialInvites = slices.DeleteFunc(t.partialInvites, func(other *partialInvite) bool { return other == partial })
+		case partial.isAwaitingCaller() && now >= partial.queryDeadline:
+			partial.queryDeadline = 0
 		case now >= partial.getAckTimer():
 			t.respondToInvite(now, partial)
 		case now >= partial.getResponseTimer():

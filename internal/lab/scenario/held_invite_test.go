@@ -53,6 +53,7 @@ func TestEndedAttemptDoesNotRingAtALaterWake(t *testing.T) {
 			network.Run(20 * time.Second)
 			bob.IgnoresPush = false
 			requireRing(t, network, carol, bob)
+			network.Run(timing.SilenceTimeout)
 			requireMissedOnce(t, network, ended)
 		})
 	}
@@ -97,6 +98,21 @@ func TestShownInvitePassesNoPortalAgain(t *testing.T) {
 			network.Run(10 * time.Second)
 			require.Empty(t, invites.Messages)
 		})
+	}
+}
+
+func TestStaleInviteRingsAfterAnOutageOfItsCaller(t *testing.T) {
+	for _, descriptionSize := range []int{64, 3000} {
+		for outageTime := 4 * time.Second; outageTime <= 10*time.Second; outageTime += 2 * time.Second {
+			t.Run(fmt.Sprint(descriptionSize, " bytes for ", outageTime), func(t *testing.T) {
+				network, bob, call := startHeldAttempt(t, descriptionSize)
+				network.Run(10 * time.Second)
+				network.Schedule(5*time.Second+outageTime, network.Isolate(call.Caller).Heal)
+				network.Run(5 * time.Second)
+				bob.Wake()
+				require.True(t, network.RunUntil(call.HasRingback, timing.SilenceTimeout))
+			})
+		}
 	}
 }
 
