@@ -172,8 +172,7 @@ func (c *arrivalCheck) wakeTargets(ctx context.Context) error {
 	if err := s.runTimersUntil(ctx, "end their calls", s.all, func(p *testPhone) bool { return p.role == roleControl || p.isConnected && p.core.IsIdle() }); err != nil {
 		return err
 	}
-	end := clock.Now().Add(FrameRetention)
-	return s.runTimersUntil(ctx, "stay attached", s.all, func(*testPhone) bool { return clock.Now() >= end })
+	return s.runTimersFor(ctx, FrameRetention)
 }
 
 // callAndWake returns once callee has registered, through new sockets.

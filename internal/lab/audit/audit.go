@@ -26,7 +26,7 @@ type Options struct {
 	// SampleSize, if positive, limits the audit to that many random routers of each level.
 	SampleSize int
 	// PlaceCalls makes the audit enroll phones, call and wake them, and search for what that leaves. It takes
-	// about three times FrameRetention.
+	// about five times FrameRetention.
 	PlaceCalls bool
 }
 
@@ -88,6 +88,8 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	} else if err := a.checkCalls(ctx, options, authority, allTargets, targets[topology.Lighthouse]); err != nil {
 		return nil, err
 	} else if err := a.checkArrivals(ctx, options, authority, allTargets); err != nil {
+		return nil, err
+	} else if err := a.checkSilence(ctx, options, authority, allTargets, targets[topology.Lighthouse]); err != nil {
 		return nil, err
 	}
 	a.result.Omissions = append(a.result.Omissions, a.patterns.omissions...)

@@ -67,6 +67,7 @@ func TestCallsLeaveNoTraceOnAnIdleNetwork(t *testing.T) {
 	result.Print(&summary)
 	require.Contains(t, summary.String(), "push tokens of 32 suspended phones")
 	require.Contains(t, summary.String(), "96 calls to suspended phones")
+	require.Contains(t, summary.String(), "CHECKED 16 calls with a silent caller")
 	require.NotContains(t, summary.String(), "OMITTED push tokens")
 }
 

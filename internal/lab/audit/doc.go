@@ -42,5 +42,14 @@
 // Without a push gateway, those phones log in instead. The finding order of arrivals is any field, location, token,
 // descriptor or inode that tells them from 96 awake phones.
 //
+// # Silent parties and registrations
+//
+// Finally, 96 more phones register again, by a roam and without one, if the network has several spine groups. A byte beside
+// their identities that only roams change is a finding of portals in a lighthouse, since it shows who has replaced one.
+//
+// Sixteen of them then hang up on callers that have gone silent, and 16 are called in an outage. From 10 to 16 s later the
+// audit samples the portals' memory and TCP sockets. The finding state of callees is a further copy of a token, or a socket
+// with a frame's bytes, for most of those callees on one transport and for few controls.
+//
 // A search that does not find its secrets where they belong is also a finding.
 package audit

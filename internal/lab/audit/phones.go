@@ -3,6 +3,7 @@ package audit
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"maps"
 	mathrand "math/rand/v2"
@@ -79,6 +80,10 @@ type testPhone struct {
 	shouldHangUp bool
 	// isLosingPackets discards what the phone sends.
 	isLosingPackets bool
+	// isSilent stops the phone's timers, and discards what it receives.
+	isSilent bool
+	// hasRegistered is set by each phone.EventRegistered.
+	hasRegistered bool
 	// suspension is the record of the latest phone.EventSuspended.
 	suspension   []byte
 	subscription push.Subscription
@@ -259,6 +264,26 @@ func (s *testPhones) runTimersUntil(ctx context.Context, step string, phones []*
 	return err
 }
 
+// runTimersFor delivers packets and runs the timers of all phones for duration.
+func (s *testPhones) runTimersFor(ctx context.Context, duration time.Duration) error {
+	end := clock.Now().Add(duration)
+	return s.runTimersUntil(ctx, "stay attached", s.all, func(*testPhone) bool { return clock.Now() >= end })
+}
+
+// runTimersDuring serves all phones while task runs on another goroutine. A phone that reads a reply late would take its
+// link for a slow one, and send full-size keepalives.
+func (s *testPhones) runTimersDuring(ctx context.Context, task func() error) error {
+	result := make(chan error, 1)
+	go func() { result <- task() }()
+	err := s.deliverPackets(ctx, func() bool {
+		for _, p := range s.all {
+			p.runTimers()
+		}
+		return len(result) > 0
+	})
+	return errors.Join(err, <-result)
+}
+
 // describePhones counts the phones that have the same transport, role and status.
 func describePhones(phones []*testPhone) string {
 	counts := map[string]int{}
@@ -291,6 +316,9 @@ func (s *testPhones) deliverPackets(ctx context.Context, handleTick func() (isDo
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case packet := <-s.received:
+			if packet.phone.isSilent {
+				continue
+			}
 			s.lastPacketTime = max(s.lastPacketTime, clock.Now())
 			packet.phone.core.HandlePacket(clock.Now(), slices.Clone(packet.data))
 			packet.phone.recordBytes(packet.data)
@@ -309,7 +337,16 @@ func (p *testPhone) probePortals() {
 	}
 }
 
+// setSilent starts or ends an outage of the phone's network.
+func (p *testPhone) setSilent(isSilent bool) {
+	p.isSilent = isSilent
+	p.sockets.setInputBlocked(isSilent)
+}
+
 func (p *testPhone) runTimers() {
+	if p.isSilent {
+		return
+	}
 	now := clock.Now()
 	if now >= p.dialTime {
 		var err error
@@ -330,7 +367,10 @@ func (p *testPhone) handleEvents() {
 		switch {
 		case event.Kind == phone.EventSuspended:
 			p.suspension = event.Data
+		case event.Kind == phone.EventRegistered:
+			p.hasRegistered = true
 		case event.Kind == phone.EventRing:
+			p.call = event.Call
 			_ = p.core.Answer(clock.Now(), event.Call, generateRandomBytes(p.descriptionSize)) // After a failure, the step times out.
 		case event.Kind == phone.EventCalleeConnected, event.Kind == phone.EventOutcome && event.Outcome == phone.OutcomeConnected:
 			p.isConnected = true

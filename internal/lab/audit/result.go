@@ -12,7 +12,7 @@ import (
 
 const (
 	// maxPrintedLines bounds each list of the summary. Each category of findings is one list.
-	maxPrintedLines = 10
+	maxPrintedLines = 16
 	// A portal holds no address of a WebSocket phone. Among minUDPSampleSize phones, some use UDP.
 	minUDPSampleSize = 50
 )
@@ -226,7 +226,7 @@ func (r *Result) Print(output io.Writer) {
 	_ = writer.Flush() // As with fmt.Print, a failed write to a terminal has no remedy.
 	printList(output, "CHECKED", r.Checks)
 	printList(output, "OMITTED", r.Omissions)
-	fmt.Fprintln(output, "NEVER CHECKED the timing and sizes of live traffic, kernel memory, group IDs, and secrets that are hashed or encrypted outside a handle")
+	fmt.Fprintln(output, "NEVER CHECKED the timing and sizes of live traffic, kernel memory other than TCP sockets, group IDs, and secrets that are hashed or encrypted outside a handle")
 	for category := range categoryCount {
 		printList(output, "FINDING", slices.DeleteFunc(slices.Clone(r.Findings), func(f Finding) bool { return f.Category != category }))
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"math"
 	"net"
 	"net/http"
 	"net/netip"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/coder/websocket"
+	"golang.org/x/sys/unix"
 
 	"github.com/vanterra/mist/client"
 	"github.com/vanterra/mist/internal/protocol/location/access"
@@ -44,7 +46,14 @@ type sockets struct {
 	mutex       sync.Mutex
 	streamBytes [][]byte
 	ports       []uint16
-	lastError   error
+	// tcpConnections includes the closed ones.
+	tcpConnections []tcpConnection
+	lastError      error
+}
+
+type tcpConnection struct {
+	local, peer netip.AddrPort
+	socket      *net.TCPConn
 }
 
 type delayedPacket struct {
@@ -168,6 +177,33 @@ func (s *sockets) recordPort(connection net.Conn) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.ports = append(s.ports, netip.MustParseAddrPort(connection.LocalAddr().String()).Port())
+	if socket, isTCP := connection.(*net.TCPConn); isTCP {
+		local, peer := netip.MustParseAddrPort(socket.LocalAddr().String()), netip.MustParseAddrPort(socket.RemoteAddr().String())
+		s.tcpConnections = append(s.tcpConnections, tcpConnection{local, peer, socket})
+	}
+}
+
+func (s *sockets) listTCPConnections() []tcpConnection {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Clone(s.tcpConnections)
+}
+
+// setInputBlocked makes the kernel drop the segments of the open TCP connections without acknowledging them, or ends that.
+func (s *sockets) setInputBlocked(isBlocked bool) {
+	filter := unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: math.MaxUint32}
+	if isBlocked {
+		filter.K = 0
+	}
+	for _, connection := range s.listTCPConnections() {
+		if socket, err := connection.socket.SyscallConn(); err == nil {
+			_ = socket.Control(func(descriptor uintptr) { // It fails only for a closed connection.
+				if err := unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: 1, Filter: &filter}); err != nil {
+					s.recordError(err)
+				}
+			})
+		}
+	}
 }
 
 func (s *sockets) recordError(err error) {
