@@ -47,7 +47,8 @@ type Status struct {
 	// IsSubscriptionGone is set if the push service has ended the subscription. Subscribe again then.
 	IsSubscriptionGone bool
 	// IsTraceable is set while the phone uses a WebSocket whose traces its portal cannot erase: the operator has declared
-	// that, or the phone runs in a browser. Whoever calls the phone and seizes the portal within 5 minutes can then find its address.
+	// that, the phone has detected a proxy, or it runs in a browser.
+	// Whoever calls the phone and seizes the portal within 5 minutes can then find its address.
 	IsTraceable bool
 	// MembershipExpiry is set while the membership ends within 30 days, unless the phone is offline. Warn the user then.
 	MembershipExpiry time.Time

@@ -16,13 +16,14 @@ func ConfigureTCPSocket(network, address string, socket syscall.RawConn) error {
 
 // isTraceable returns the value of Status.IsTraceable.
 func (p *Phone) isTraceable() bool {
-	if p.route.Kind != transport.WebSocket {
+	if p.route.Kind != transport.WebSocket || p.sockets == nil {
 		return false
 	}
 	attached := p.core.GetPortals()
 	for _, region := range p.store.directory.Regions {
 		for index := range region.Portals {
-			if portal := &region.Portals[index]; slices.Contains(attached[:], portal.ID) && (portal.WebSocketKeepsTraces || !transport.CanFixWindow) {
+			portal := &region.Portals[index]
+			if slices.Contains(attached[:], portal.ID) && (portal.WebSocketKeepsTraces || !transport.CanFixWindow || p.sockets.HasIntermediary(portal)) {
 				return true
 			}
 		}

@@ -1,7 +1,7 @@
 # Open: a group's outage marks its phones at a portal
 
 **Found by** independent testers of privacy (models). While one lighthouse group is down, its phones that have roamed repeat their
-registrations every 8 s. One dump of a portal held such a frame in 3.7% of their samples over UDP, and 13% of their sockets showed it
+registrations every 8 s. One dump of a portal held such a frame in 3.1% of their samples over UDP, and 13% of their sockets showed it
 over WebSocket. No other phone was marked. The dump tells the group of an address, and no identity.
 
 **Tried.** [Removing the quota slots](bug-retransmissions-mark-phone.md) erased one trace of each retry, but not the frame that a link

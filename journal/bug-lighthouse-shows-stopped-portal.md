@@ -13,3 +13,6 @@ discarded. So are the tables of held invites, which kept the identities of sleep
 
 **Tests.** `TestReplacementOfAPortalDrawsItsSpineGroupLikeARoam`, `TestNoGoMapHoldsRecentlyRegisteredIdentities`,
 `TestNoGoMapHoldsTheKeysOfExpiredInvites`, `TestMapHoldsExactlyTheEntriesOfAGoMap`.
+
+Built into 569f4cb, `mist audit` finds the spine group as a byte that 45 of 96 roams changed, and no other registration
+(`TestLeaksOfSilentPartiesAndRegistrationsAreFound`). It does not find deleted map keys, which differ from the log's own entries only after minutes.

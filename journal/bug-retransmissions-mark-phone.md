@@ -35,3 +35,4 @@ address. One frame takes a quota below the limit once in 4,096 windows.
 
 **Tests.** `TestEndOfACallIsNotRepeatedToASilentPeer`, `TestHangupIsRepeatedUntilTheLighthouseHasForwardedIt`,
 `TestRetransmissionCreatesNoStateThatNamesItsSender`, `TestQuotaOfARetransmittingPhoneIsDistributedLikeAnIdleOne`.
+Built into 569f4cb, `mist audit` marks 8 of 8 such callees over WebSocket and 5 to 8 over UDP (`TestLeaksOfSilentPartiesAndRegistrationsAreFound`).

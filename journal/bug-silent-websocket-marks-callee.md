@@ -30,3 +30,4 @@ minutes. An attachment outlives a connection that the phone's side has closed, w
 **Tests.** `TestSilentCalleeKeepsAConnectionThatLooksIdle`, `TestNextInviteMakesAPhoneReconnectAfterItsOutage`,
 `TestKeepaliveMakesAPhoneReconnectAfterItsOutage`, `TestKeepaliveDoesNotPostponeTheErasureOfAnUndeliveredInvite`,
 `TestKernelKeepsNoSocketOfAClosedConnection`, `TestLostConnectionEndsTheWaitForAHandshake` and `TestWebSocketAttachmentHoldsNoHashOfTheAddress`.
+Built into 569f4cb, `mist audit` marks 8 of 8 such callees and no control phone (`TestLeaksOfSilentPartiesAndRegistrationsAreFound`).

@@ -35,9 +35,17 @@ func (s *Sockets) newHTTPTransport(portalURL string) (*http.Transport, error) {
 	if err != nil {
 		return nil, err
 	}
+	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := s.dialTCP(ctx, network, address)
+		if err == nil {
+			// A portal that erases its sockets performs the TCP handshake itself, and never negotiates timestamps.
+			s.hasIntermediary.Store(portalURL, proxy != nil || hasTCPTimestamps(connection))
+		}
+		return connection, err
+	}
 	transport := &http.Transport{
 		Proxy:       http.ProxyURL(proxy),
-		DialContext: s.dialTCP,
+		DialContext: dial,
 		// TLS only gets the packets through firewalls. The Noise handshake inside it authenticates the
 		// portal against the signed directory, as it does over UDP.
 		TLSClientConfig: &tls.Config{InsecureSkipVerify: true, MinVersion: tls.VersionTLS12}, //nolint:gosec // See above.
@@ -46,7 +54,7 @@ func (s *Sockets) newHTTPTransport(portalURL string) (*http.Transport, error) {
 		// net/http uses this for the first hop only. An https:// proxy receives the user's password, and
 		// nothing but its certificate authenticates it.
 		transport.DialTLSContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-			connection, err := s.dialTCP(ctx, network, address)
+			connection, err := dial(ctx, network, address)
 			if err != nil {
 				return nil, err
 			}

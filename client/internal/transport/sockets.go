@@ -65,6 +65,8 @@ type Sockets struct {
 	checkSourceAddresses func() bool
 	// watchConnection, if set, adds the destination of the first TCP connection to that check.
 	watchConnection func(destination netip.AddrPort)
+	// hasIntermediary maps the URL of each portal that has been dialed to the result of HasIntermediary.
+	hasIntermediary sync.Map
 	// proxyRoots verifies an https:// proxy. Nil means the system's roots.
 	proxyRoots           *x509.CertPool
 	maxWebSocketLifetime time.Duration

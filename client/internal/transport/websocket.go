@@ -51,6 +51,13 @@ func (s *Sockets) sendMessage(portal *topology.PortalEntry, packet []byte, isPro
 	}
 }
 
+// HasIntermediary reports whether the latest TCP connection toward portal is known to end elsewhere, such as at a proxy.
+// That socket keeps counts and times which the portal cannot erase.
+func (s *Sockets) HasIntermediary(portal *topology.PortalEntry) bool {
+	hasIntermediary, _ := s.hasIntermediary.Load(portal.WebSocketURL)
+	return hasIntermediary == true
+}
+
 func (s *Sockets) countUsedWebSockets() (count int) {
 	for _, socket := range s.webSockets {
 		if !socket.isProbeOnly {

@@ -391,7 +391,7 @@ const (
 	SilentProbeInterval = 10 * time.Second
 	// UpdateTimeout is how long a phone repeats a description offer.
 	UpdateTimeout = 30 * time.Second
-	// HangupTimeout is how long a phone repeats HANGUP.
+	// HangupTimeout is how long a phone repeats HANGUP without a receipt.
 	HangupTimeout = 60 * time.Second
 	// CallProbeInterval is the period of the probe in a ringing or connected call.
 	CallProbeInterval = 60 * time.Second
@@ -479,7 +479,7 @@ const (
 	ReplayGapLifetime = MaxFrameLifetime - CoreLifetime
 	// MaxWebSocketLifetime is the age by which a phone replaces a WebSocket, whose bytes the portal's kernel counts.
 	MaxWebSocketLifetime = 5 * time.Minute
-	// KeyUpdateTimeout closes a WebSocket that is silent while its state still shows traffic.
+	// KeyUpdateTimeout is the longest time for which the WebSocket of a silent phone keeps showing its traffic.
 	KeyUpdateTimeout = 8 * time.Second
 	// UnattachedWebSocketTimeout closes a silent WebSocket that no attachment uses. It lets a phone obey
 	// MaxRetryAfter.

@@ -61,6 +61,7 @@ func TestOrderingConstraints(t *testing.T) {
 		{"a link is suspect before the next retransmission", LinkSuspectTimeout, InviteSchedule[1]},
 		{"a caller that gave up responds to an ANSWER before it counts as silent", SilenceTimeout, CallLinger},
 		{"a held fragment acknowledgment precedes the sender's timeout", FragmentAckInterval, MinFragmentTimeout},
+		{"a heartbeat notices an outage that has lost every closing message", HeartbeatInterval, ClosingPeriod},
 		{"a peer's probe meets an unconfirmed hang-up", CallProbeInterval, UnconfirmedHangupLinger},
 		{"a second refresh makes up for a lost one", 2 * (BindingRefreshInterval + MaxKeepaliveInterval), BindingRecoveryTime},
 		{"only a closed portal gives the longest retry delay", MaxQueueWait, ClosedRetryAfter},

@@ -1,0 +1,49 @@
+package phonenet
+
+import (
+	"io"
+	"net"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/testutil/knownissue"
+)
+
+func TestSocketOfAProxyDoesNotShowACall(t *testing.T) {
+	knownissue.ExpectFailure(t, "the proxy's socket shows the call", func(t *testing.T) {
+		p := startPortal(t, 8)
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		defer listener.Close()
+		upstream, err := net.Dial("tcp", p.address)
+		require.NoError(t, err)
+		defer upstream.Close()
+		accepted := make(chan net.Conn, 1)
+		go func() {
+			if downstream, err := listener.Accept(); err == nil {
+				accepted <- downstream
+				go func() { _, _ = io.Copy(upstream, downstream) }()
+				_, _ = io.Copy(downstream, upstream)
+			}
+		}()
+		p.address = listener.Addr().String()
+		phone := p.connectPhone("register")
+		socket, err := (<-accepted).(*net.TCPConn).SyscallConn()
+		require.NoError(t, err)
+		getReceivedSize := func() (size uint64) {
+			require.NoError(t, socket.Control(func(descriptor uintptr) {
+				size = getOption[unix.TCPInfo](&rawSocket{descriptor: int(descriptor)}, unix.TCP_INFO).Bytes_received
+			}))
+			return size
+		}
+		const frameSize = 1000
+		idleSize := getReceivedSize()
+		require.True(t, p.isEchoed(phone, strings.Repeat("x", frameSize)))
+		p.sweepFor(timing.CollectionInterval)
+		require.Less(t, getReceivedSize(), idleSize+frameSize, "the proxy's socket shows the call")
+	})
+}
