@@ -136,10 +136,12 @@ func newPhone(store *store, certificate identity.Certificate, options Options, e
 		FetchDirectory:      enrollment == nil || enrollment.Code != nil,
 		Enrollment:          enrollment,
 	})
-	p.core.Initialize(p.host, phone.Config{
+	config := phone.Config{
 		PrivateKey: store.profile.privateKey, Certificate: certificate, MaxCalls: options.MaxCalls,
 		Device: store.state.Device, VersionHint: store.state.BindingVersion, IsOnlyRun: true,
-	})
+	}
+	config.SetSupersedingVersion(store.state.SupersedingVersion)
+	p.core.Initialize(p.host, config)
 	p.restoreShownCalls(clock.Now())
 	p.timer = time.AfterFunc(math.MaxInt64, func() {
 		_ = p.runStep(func(now clock.Time) error { p.core.Advance(now); return nil })
@@ -211,6 +213,7 @@ func (p *Phone) runStep(operation func(now clock.Time) error) error {
 	p.advanceUDPRetry(now)
 	p.advanceRenewal(now)
 	p.eraseShownCalls(now)
+	p.warnIfUnsaved(p.store.saveSupersedingVersion(p.core.GetSupersedingVersion()))
 	for event, exists := p.host.PollEvent(); exists; event, exists = p.host.PollEvent() {
 		p.handleEvent(now, &event)
 	}

@@ -24,6 +24,8 @@ type deviceState struct {
 	Device uint64 `json:"device,string"`
 	// BindingVersion is that of the last registration, which saves the next start a round trip.
 	BindingVersion uint64 `json:"binding_version,omitempty"`
+	// SupersedingVersion is set from ErrSuperseded to the next registration. Earlier releases ignore it.
+	SupersedingVersion uint64 `json:"superseding_version,omitempty"`
 	// Suspension is set for as long as a push can start the phone.
 	Suspension *savedRecord `json:"suspension,omitempty"`
 	// ShownCalls is set for about two minutes after a call or a takeover.
@@ -103,6 +105,15 @@ func (s *store) saveState() error {
 
 func (s *store) saveRegistration(version uint64) error {
 	s.state.BindingVersion = version
+	return s.saveState()
+}
+
+// saveSupersedingVersion writes the state only if version has changed.
+func (s *store) saveSupersedingVersion(version uint64) error {
+	if version == s.state.SupersedingVersion {
+		return nil
+	}
+	s.state.SupersedingVersion = version
 	return s.saveState()
 }
 

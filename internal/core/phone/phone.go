@@ -31,6 +31,8 @@ type Config struct {
 	VersionHint uint64
 	// IsOnlyRun guarantees that every other incarnation on the device has ended.
 	IsOnlyRun bool
+	// isSuperseded is set from EventSuperseded to the next commit.
+	isSuperseded bool
 	// MaxCalls bounds the calls and attempts in progress. Zero means one.
 	MaxCalls uint16
 	// Index is for the driver's own use.

@@ -25,7 +25,7 @@ type registration struct {
 
 	// version is the highest version seen, which the next request expects.
 	version uint64
-	// heldVersion is that of the device's newest committed request.
+	// heldVersion is that of the device's newest committed request, or the result of GetSupersedingVersion if that is not zero.
 	heldVersion uint64
 	// tenure is that of the newest committed request, or zero if the phone holds none.
 	tenure uint64
@@ -148,7 +148,7 @@ func (g *registration) handleRegistrationReply(now clock.Time, reply *signaling.
 	}
 	// A lower version is from a delayed reply or a deposed leader. One that persists means that an
 	// operator rebuilt the group from an old disk, and the phone would otherwise never register again.
-	if reply.Version < g.version && (r.isCommitted || r.transmissionCount < maxUnansweredCount) {
+	if reply.Version < g.version && !g.isDisplaced() && (r.isCommitted || r.transmissionCount < maxUnansweredCount) {
 		return
 	}
 	r.unansweredCount, g.phone.config.VersionHint = 0, 0
@@ -204,15 +204,16 @@ func (g *registration) handleConflict(now clock.Time, reply *signaling.Registrat
 		return
 	}
 	isOther := !isOwn && reply.Version != 0
+	isSuperseded := reply.Status == signaling.StatusSuperseded || g.isDisplaced() && reply.Version < g.heldVersion
 	switch {
-	case reply.Status == signaling.StatusSuperseded && !g.login.isCommitted && g.request.startTime < g.takeoverExpiry:
+	case isSuperseded && !g.login.isCommitted && g.request.startTime < g.takeoverExpiry:
 		// The request may have overtaken a cancelled takeover, whose commit would leave both devices offline.
 		g.endTenure(ReasonSuperseded)
 		g.restartRequest(g.takeoverExpiry)
 		return
-	case reply.Status == signaling.StatusSuperseded || isOther && g.login.isCommitted:
+	case isSuperseded || isOther && g.login.isCommitted:
 		// A login retries only until it has held the binding, so that two devices cannot livelock.
-		g.phone.goOffline(EventSuperseded, ReasonSuperseded)
+		g.reportSuperseded()
 		return
 	case !isOwn:
 		g.login.hasMetOtherIncarnation = g.login.hasMetOtherIncarnation || isOther
@@ -260,6 +261,7 @@ func (g *registration) adoptBinding(now clock.Time, reply *signaling.Registratio
 	r.isCommitted, r.previous, g.binding, g.login.isSpineGroupCommitted = true, g.binding, r.route, true
 	r.timer = now.Add(g.phone.host.drawInterval(timing.FenceSchedule, 1))
 	g.version, g.heldVersion, g.tenure, g.login.isCommitted = reply.Version, reply.Version, reply.Tenure, true
+	g.phone.config.isSuperseded = false
 	if wasUnreachable {
 		g.phone.calls.resumeCalls(now)
 	}
@@ -308,7 +310,7 @@ func (g *registration) handleSupersededNotice(isPending bool, notice *signaling.
 		// The tenure may be the phone's own next one. The reply to its request decides.
 	case isPending || g.login.isCommitted:
 		g.version = max(g.version, notice.Version)
-		g.phone.goOffline(EventSuperseded, ReasonSuperseded)
+		g.reportSuperseded()
 	default:
 		// The notice concerns the tenure before the current login, which continues.
 		g.endTenure(ReasonSuperseded)

@@ -58,6 +58,9 @@ func (g *registration) startRequest(now clock.Time, transmissionCount uint8) {
 	r := &request{id: drawNonzero[uint64](g.phone.host.config.Random), expectedVersion: g.version}
 	if g.state == StateLoggingIn {
 		r.expectedVersion = max(g.version, g.phone.config.VersionHint)
+		if g.isDisplaced() {
+			r.expectedVersion = max(g.version, g.heldVersion)
+		}
 	}
 	r.route.attachments, r.startTime, r.transmissionCount = g.phone.visit.getEstablished(), now, transmissionCount
 	if err := g.sealRequest(r); err != nil {
@@ -119,6 +122,9 @@ func (g *registration) sealRegistration(r *request, lighthouse topology.GroupKey
 		ExpectedVersion: r.expectedVersion, HeldVersion: g.heldVersion, HeldTenure: g.tenure,
 		Device: g.phone.config.Device, Incarnation: g.incarnation, RequestID: r.id,
 		Takeover: g.state == StateLoggingIn && g.login.takeover, Logout: g.state == StateLoggingOut, RenewsTenure: g.renewsTenure(),
+	}
+	if g.isDisplaced() {
+		message.HeldVersion, message.HeldTenure = 0, 0
 	}
 	var envelope signaling.Envelope
 	r.isResumed = g.resumption.group == lighthouse.ID && g.resumption.generation == lighthouse.Generation

@@ -36,7 +36,7 @@ func (p *Phone) Wake(now clock.Time, region topology.GroupID, record []byte, rec
 	}
 	g := &p.registration
 	g.incarnation = drawNonzero[uint64](p.host.config.Random)
-	if saved.tenure != 0 {
+	if saved.tenure != 0 && !p.config.isSuperseded {
 		g.version, g.heldVersion, p.config.VersionHint = saved.version, saved.version, 0
 		g.tenure, g.tenureStart, g.isTenureAcknowledged = saved.tenure, saved.tenureStart, true
 	}

@@ -68,6 +68,8 @@ type Phone struct {
 	uplinkQueue, downlinkQueue bottleneck.Queue
 	device                     uint64
 	incarnation                uint64
+	// supersedingVersion is the last result of GetSupersedingVersion. It survives a reboot.
+	supersedingVersion uint64
 	// directory is the newest one that the phone has fetched. It survives a reboot.
 	directory *topology.Directory
 	host      *phone.Host
@@ -157,10 +159,12 @@ func (p *Phone) powerOn() {
 
 func (p *Phone) newCore() *phone.Phone {
 	core := new(phone.Phone)
-	core.Initialize(p.host, phone.Config{
+	config := phone.Config{
 		PrivateKey: p.Identity.privateKey, Certificate: p.Identity.certificate, Device: p.device, MaxCalls: p.MaxCalls,
 		VersionHint: p.SavedVersion,
-	})
+	}
+	config.SetSupersedingVersion(p.supersedingVersion)
+	core.Initialize(p.host, config)
 	return core
 }
 
@@ -325,6 +329,9 @@ func (p *Phone) advance() {
 
 // serveCore takes the events of the core and sets its timer.
 func (p *Phone) serveCore() {
+	if p.IsPowered() {
+		p.supersedingVersion = p.core.GetSupersedingVersion()
+	}
 	p.drainEvents()
 	if p.IsPowered() {
 		p.wakeBy(p.core.GetNextTimer(), p.advance)

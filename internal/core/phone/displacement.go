@@ -1,0 +1,34 @@
+package phone
+
+// A device that knows of its displacement must not use a loss of the group's data to undo it. Without takeover it claims
+// no version, and replaces only a binding from its displacement on. See journal/bug-superseded-device-restores-itself.md.
+
+// GetSupersedingVersion returns, from EventSuperseded to the next commit, the least version that the device may replace
+// without takeover, and otherwise zero. A driver saves it for Config.SetSupersedingVersion before it reports an event.
+func (p *Phone) GetSupersedingVersion() uint64 {
+	if !p.config.isSuperseded {
+		return 0
+	}
+	return p.registration.heldVersion
+}
+
+// SetSupersedingVersion replaces VersionHint with the saved result of Phone.GetSupersedingVersion, unless version is zero.
+func (c *Config) SetSupersedingVersion(version uint64) {
+	if version != 0 {
+		c.VersionHint, c.isSuperseded = version, true
+	}
+}
+
+// reportSuperseded takes the phone offline. g.version must include the version of the reply or notice.
+func (g *registration) reportSuperseded() {
+	if !g.phone.config.isSuperseded {
+		g.heldVersion++ // After a loss of data, a notice may name the phone's own version.
+	}
+	g.heldVersion, g.phone.config.isSuperseded = max(g.heldVersion, g.version), true
+	g.phone.goOffline(EventSuperseded, ReasonSuperseded)
+}
+
+// isDisplaced reports whether the device has been superseded since its last commit, and is not taking over.
+func (g *registration) isDisplaced() bool {
+	return g.phone.config.isSuperseded && (g.state != StateLoggingIn || !g.login.takeover)
+}
