@@ -215,6 +215,13 @@ func TestSuspendRefusesASubscriptionThatIsGone(t *testing.T) {
 	status, _ := f.callee.GetStatus()
 	require.True(t, status.IsSubscriptionGone)
 
+	select {
+	case incoming := <-f.callee.Incoming(): // The wake has overtaken the CANCEL, and a ring would fail Suspend.
+		localphonetest.Receive(t, incoming.Done())
+	case <-f.callee.MissedCalls():
+	case <-ctx.Done():
+		require.Fail(t, "the cancelled attempt has neither rung nor been shown as missed")
+	}
 	require.NoError(t, f.callee.Suspend(ctx, subscription))
 	f.dialCallee(t)
 	localphonetest.Receive(t, messages)
