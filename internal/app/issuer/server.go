@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -114,9 +115,10 @@ func (s *Server) readRequests(socket net.PacketConn, queue chan<- exchange) erro
 
 // answerBatch replies only after the commit, so that no crash lets a second identity redeem a code.
 func (s *Server) answerBatch(socket net.PacketConn, batch []exchange) error {
+	issueTime := time.Now()
 	if err := s.witnesses.runTransaction(func(t *transaction) (err error) {
 		for index := range batch {
-			batch[index].reply, err = s.issuer.decideRequest(t, &batch[index].request, time.Now())
+			batch[index].reply, err = s.issuer.decideRequest(t, &batch[index].request, issueTime)
 			if err != nil {
 				return err
 			}
@@ -127,10 +129,10 @@ func (s *Server) answerBatch(socket net.PacketConn, batch []exchange) error {
 		s.Requests.WithLabelValues("storage_error").Add(float64(len(batch)))
 		return err
 	}
-	checkpoint := s.witnesses.getCheckpoint(s.readClock())
+	options := enrollment.AppendIssueTime(s.witnesses.getCheckpoint(s.readClock()).AppendOption(nil), issueTime)
 	for index := range batch {
 		e := &batch[index]
-		datagram := enrollment.Datagram{Return: e.handle, Message: e.reply.Append(checkpoint.AppendOption(nil))}
+		datagram := enrollment.Datagram{Return: e.handle, Message: e.reply.Append(slices.Clone(options))}
 		_, _ = socket.WriteTo(datagram.Seal(nil, s.issuer.keys.Channel, crypt.Downlink), e.lighthouse) // The phone retransmits.
 		s.Requests.WithLabelValues(e.getResult()).Inc()
 	}

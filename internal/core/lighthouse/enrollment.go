@@ -144,6 +144,10 @@ func (l *Lighthouse) HandleIssuerDatagram(now clock.Time, sealed []byte) {
 	if l.issuer.recordCheckpoint != nil {
 		l.issuer.recordCheckpoint(l.view.Issuer.ChannelKey, enrollment.FindCheckpoint(datagram.Message))
 	}
+	if issueTime, isFound := enrollment.FindIssueTime(datagram.Message); isFound && issueTime.Sub(l.ReadWallClock()).Abs() > timing.MaxIssuerClockSkew {
+		l.Metrics.CountDrop("issuer_clock")
+		return
+	}
 	l.Metrics.Events.Get("issuer_reply").Inc()
 	l.sendEnrollmentReply(now, &route, &reply)
 }

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -136,4 +137,17 @@ func TestRequestsToTheIssuerAreLimited(t *testing.T) {
 	f.request.IsRenewal = true
 	f.sendRequest()
 	require.Len(t, f.forwarded, kindRequestLimit+1)
+}
+
+func TestReplyFromAWrongClockReachesNoPhone(t *testing.T) {
+	f := newEnrollmentFixture(t, true)
+	f.sendRequest()
+	var datagram enrollment.Datagram
+	require.True(t, datagram.Open(nil, f.forwarded[0], channelKey, crypt.Uplink))
+	reply, checkpoint := enrollment.Reply{IsGranted: true, Certificate: f.request.Certificate}, enrollment.Checkpoint{1}
+	for offset, expectedCount := range map[time.Duration]int{timing.RevocationMargin: 0, -timing.RevocationMargin: 0, time.Hour: 1} {
+		datagram.Message = reply.Append(enrollment.AppendIssueTime(checkpoint.AppendOption(nil), f.ReadWallClock().Add(offset)))
+		f.HandleIssuerDatagram(f.now, datagram.Seal(nil, channelKey, crypt.Downlink))
+		require.Len(t, f.network.TakeSent(), expectedCount, "offset %s", offset)
+	}
 }

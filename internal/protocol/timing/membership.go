@@ -23,6 +23,8 @@ const (
 	SuspendRenewalTimeout = 20 * time.Second
 	// IssuerReplyTimeout is how long a lighthouse accepts the reply to a request, and so its replays.
 	IssuerReplyTimeout = CoreLifetime
+	// MaxIssuerClockSkew bounds the part of RevocationMargin that a wrong clock at the issuer can use up.
+	MaxIssuerClockSkew = 24 * time.Hour
 	// IssuerLockTimeout bounds the wait for another process's transaction on the issuer's database.
 	IssuerLockTimeout = time.Minute
 )
