@@ -8,6 +8,7 @@ for each call. Neither is a safe fix.
 
 **Two pushes.** A gateway falls silent after it has sent the message, and the lighthouse asks the next. It cannot tell this from a gateway that failed before
 sending, and Web Push has no idempotency key, so the choice is between a second push and a lost call.
-Extra pushes were also seen in 12 of 948 checks of one run with moves under faults. That run has not been traced.
+A gateway that sent only after the lighthouse's confirmation would only move the gap, because it can still fail after that confirmation, before or after sending.
+The extra pushes during moves had [another cause](bug-resealed-invite-pushes-twice.md), which is fixed.
 
 **Tests.** `TestServiceMayStoreAPushForADisconnectedHandset` and `TestFailoverAfterALostReplyCausesOnePush` in `internal/app/pushgateway`, expected to fail.

@@ -123,7 +123,7 @@ func (l *Lighthouse) deliverToBinding(now clock.Time, id *identity.ID, binding *
 	delivery.Body = nil
 	header := recentDelivery{recipient: *id, delivery: delivery, sendTime: now, confirmationTime: l.Network.GetConfirmationTime(), deadline: source.deadline}
 	if forward.Kind == signaling.KindInvite && binding.PushToken != nil {
-		header.attempt, header.device = deriveAttemptID(&forward.Callee, binding.Device), binding.Device
+		header.attempt, header.device = deriveAttemptID(forward.Tag, binding.Device), binding.Device
 		l.wakeCallee(now, binding, &header, forward)
 	}
 	if forward.Kind != signaling.KindInvite || binding.Presence != registry.PresenceSuspended {

@@ -14,12 +14,12 @@ import (
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
-// deriveAttemptID hashes the box, which all messages of an attempt share, with the callee's device ID, which
-// neither the caller nor a gateway knows.
-func deriveAttemptID(box *signaling.Box, device uint64) push.AttemptID {
-	var input [8 + len(box)]byte
+// deriveAttemptID hashes the caller's random tag, which all messages of an attempt share, with the callee's device ID, which
+// neither the caller nor a gateway knows. The box would not do: it changes with the callee's group and that group's key.
+func deriveAttemptID(tag uint32, device uint64) push.AttemptID {
+	var input [8 + 4]byte
 	binary.BigEndian.PutUint64(input[:], device)
-	copy(input[8:], box[:])
+	binary.BigEndian.PutUint32(input[8:], tag)
 	digest := sha256.Sum256(input[:])
 	return push.AttemptID(digest[:])
 }
