@@ -62,7 +62,8 @@ func (p *Phone) getLoginOrigin() loginOrigin {
 //
 // If ctx ends first, the phone sends nothing more that could displace a device, and is as it was before. There are
 // two exceptions, in which it continues as for [Phone.Resume] and its status shows the result: it has a push
-// subscription, or the network may already have accepted its request.
+// subscription, or the network may already have accepted its request. A request that a browser, a proxy or the network
+// still holds can be accepted for up to 10 s.
 //
 // Call it on the user's explicit request. A program that restarts calls [Phone.Resume].
 func (p *Phone) Login(ctx context.Context) error {
@@ -130,6 +131,9 @@ func (p *Phone) releaseTakeover(now clock.Time) {
 		return
 	}
 	p.takeover = false
+	if p.sockets != nil && p.core.IsTakeoverInFlight(now) {
+		p.sockets.AbortWebSockets()
+	}
 	if mayHaveCommitted := p.core.CancelTakeover(now); mayHaveCommitted && p.loginOrigin != originRegistered {
 		p.loginOrigin = originTakeoverSent
 	}

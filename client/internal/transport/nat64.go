@@ -54,14 +54,19 @@ func (s *Sockets) lookUpPrefix() {
 }
 
 // dialTCP connects to a portal or proxy, through NAT64 if address needs it. DNS64 covers host names.
-func (s *Sockets) dialTCP(ctx context.Context, network, address string) (net.Conn, error) {
+func (s *Sockets) dialTCP(ctx context.Context, network, address string) (connection net.Conn, err error) {
+	defer func() {
+		if err == nil {
+			s.trackConnection(connection)
+		}
+	}()
 	ctx, cancel := context.WithTimeout(ctx, timing.WebSocketDialTimeout)
 	defer cancel()
 	dial := s.config.DialContext
 	if dial == nil {
 		dial = s.dialSystemSocket
 	}
-	connection, err := dial(ctx, network, address)
+	connection, err = dial(ctx, network, address)
 	destination, _ := netip.ParseAddrPort(address)
 	if !nat64.IsNeeded(destination.Addr(), err) {
 		return connection, err

@@ -80,6 +80,8 @@ type Sockets struct {
 	// probes maps the ID of each outstanding probe to the function that receives its reply.
 	probes map[access.AttachmentID]func()
 	nat64  nat64State
+	// connections holds the TCP connections that may be open.
+	connections []abortableConnection
 }
 
 // Open creates the UDP socket. WebSockets open on demand.

@@ -5,11 +5,16 @@ import (
 	"github.com/vanterra/mist/internal/protocol/clock"
 )
 
+// IsTakeoverInFlight reports whether a transmitted takeover may still commit.
+func (p *Phone) IsTakeoverInFlight(now clock.Time) bool {
+	return !p.registration.login.isCommitted && now < p.registration.takeoverExpiry
+}
+
 // CancelTakeover makes the login in progress continue without takeover. It reports whether a takeover has been
 // transmitted, and so may have committed or may do so until its frame expires.
 func (p *Phone) CancelTakeover(now clock.Time) bool {
 	g := &p.registration
-	if !g.login.isCommitted && now < g.takeoverExpiry {
+	if p.IsTakeoverInFlight(now) {
 		// The access link would repeat the frames for seconds, also those of a takeover that a logout has replaced.
 		for index := range p.visit.attachments {
 			p.visit.attachments[index].sender.Discard(&p.host.pool, node.ClassRegister)
