@@ -55,7 +55,7 @@ func (s *store) checkCompleteness(c *firstCheckpoint) error {
 
 // verifyTable decides whether an unverified table is complete, once the reports permit joining. It is if a peer's
 // checkpoint ends at the same chunk, or its verified table is no larger.
-// Otherwise the replica is rebuilt from any peer that has a better copy.
+// Otherwise the replica is rebuilt from any peer that has a better copy. It stays unverified while another member is rebuilt.
 func (j *rejoin) verifyTable() {
 	hasEqualCopy, hasBetterCopy := false, false
 	for _, peer := range j.group.peers {
@@ -69,20 +69,44 @@ func (j *rejoin) verifyTable() {
 			hasEqualCopy = true
 		}
 	}
+	needsCopy := hasBetterCopy && !hasEqualCopy
+	if source := j.findOnlyOtherCopy(); needsCopy && source != nil {
+		// With two members rebuilding, the group would wait for a forced recovery.
+		switch third := j.group.getOtherPeer(source).status; {
+		case source.report.LogPosition.isBefore(j.store.getLastPosition()):
+			// No other disk has the end of this log, unless the third member has discarded its own. It then has rows.
+			needsCopy = third != nil && third.RowCount > 0 || source.status != nil && j.hasFewerRows(source.status)
+		case !j.isForced:
+			return // The source can rebuild the third member first.
+		}
+	}
 	j.store.isUnverified = false
-	if hasBetterCopy && !hasEqualCopy {
+	if needsCopy {
 		j.group.environment.Logger.Warn("the stored checkpoint may be incomplete; copying the table from the group")
 		j.store.discardLog()
 		j.startedEmpty, j.helloTime = true, distantPast
 	}
 }
 
+// findOnlyOtherCopy returns the peer that has data if the other peer is rebuilding, or nil.
+func (j *rejoin) findOnlyOtherCopy() *peer {
+	for _, peer := range j.group.peers {
+		if third := j.group.getOtherPeer(peer).report; peer.report != nil && !peer.report.IsRebuilding && third != nil && third.IsRebuilding {
+			return peer
+		}
+	}
+	return nil
+}
+
 // coversVerifiedTable reports whether peer has a verified table, a log that reaches this replica's, and no more rows.
 func (j *rejoin) coversVerifiedTable(peer *peer) bool {
+	isVerified := peer.status != nil && peer.status.UnterminatedSize == 0
+	return isVerified && !peer.report.LogPosition.isBefore(j.store.getLastPosition()) && !j.hasFewerRows(peer.status)
+}
+
+// hasFewerRows reports whether the table and the unapplied entries hold fewer rows than the member with status.
+func (j *rejoin) hasFewerRows(status *memberStatus) bool {
 	s := j.store
-	if peer.status == nil || peer.status.UnterminatedSize != 0 || peer.report.LogPosition.isBefore(s.getLastPosition()) {
-		return false
-	}
 	unapplied := map[identity.ID]bool{}
 	for _, entry := range s.getEntries(s.state.AppliedIndex, s.getLastPosition().Index) {
 		for row := range iterateRows(entry.GetData()) {
@@ -91,7 +115,7 @@ func (j *rejoin) coversVerifiedTable(peer *peer) bool {
 			}
 		}
 	}
-	return int(peer.status.RowCount) <= s.table.getRowCount()+len(unapplied)
+	return int(status.RowCount) > s.table.getRowCount()+len(unapplied)
 }
 
 // discardLog makes the store that of a rebuilding member. The rows are committed, so they stay.

@@ -164,3 +164,45 @@ func TestDamagedFileIsRefusedOrHoldsItsCheckpoint(t *testing.T) {
 		}
 	}
 }
+
+// Member 0 has an intact log that it cannot verify, member 1 runs an earlier release, and member 2 has lost its disk.
+func TestUnverifiedMemberDoesNotStopAGroupWithAnEmptyDisk(t *testing.T) {
+	for _, hasLongerLog := range []bool{false, true} {
+		t.Run(fmt.Sprint("longer log ", hasLongerLog), func(t *testing.T) {
+			g, logs := buildCheckpointedLogs(t, 2*chunkRowCount, false)
+			if hasLongerLog {
+				g.startAll()
+				g.verifyRecovery()
+				g.isolate(g.members[1])
+				g.register(g.buildRequest(1, 1, 1))
+				g.run(2 * timing.RowErasureDelay)
+				for _, m := range g.members {
+					m.crash()
+					logs[m.index] = listRecords(t, m.disk)
+				}
+				g.heal()
+			}
+			startWithEarlierReleaseAndEmptyDisk(g, logs[0], logs[1])
+			g.verifyRecovery()
+		})
+	}
+}
+
+func TestTruncatedLogIsCompletedBesideAnEmptyDisk(t *testing.T) {
+	g, logs := buildCheckpointedLogs(t, 2*chunkRowCount+76, false)
+	startWithEarlierReleaseAndEmptyDisk(g, convertToFormat3(logs[0])[:2], logs[1])
+	g.verifyRecovery()
+}
+
+func startWithEarlierReleaseAndEmptyDisk(g *testGroup, upgradedLog, earlierLog [][]byte) {
+	g.members[0].restore(newCompactedStorage(convertToFormat3(upgradedLog)))
+	g.members[1].restore(newCompactedStorage(convertToFormat3(earlierLog)))
+	g.members[1].omitsStatus = true
+	g.members[2].wipe()
+	g.isBlocked[1][2], g.isBlocked[2][1] = true, true // Member 0 is the first to have both reports.
+	g.startAll()
+	g.members[1].store.isUnverified = false
+	require.True(g.t, g.members[0].store.isUnverified)
+	g.run(time.Second)
+	g.heal()
+}

@@ -218,7 +218,7 @@ func (j *rejoin) joinRaft(now clock.Time) error {
 		j.verifyTable()
 		term, floor, ok = j.assessReports()
 	}
-	if !ok {
+	if !ok || j.store.isUnverified {
 		return nil
 	}
 	if isOrdered {
