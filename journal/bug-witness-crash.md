@@ -5,7 +5,7 @@
 - **Cause.** A demotion ends only with the witness's confirmation.
 - **Failed attempt.** B ends the demotion after it has missed A for a minute. The group then serves, and loses an acknowledged registration if A was only
   cut off: `TestEndingADemotionWithoutTheWitnessLosesARegistration`.
-- **Why no rule is safe.** Assume that B and C resume in finite time after A crashes, and that a witness admits a restarted member with any disk,
+- **Why no rule among the three members is safe.** Assume that B and C resume in finite time after A crashes, and that a witness admits a restarted member with any disk,
   as docs/replication.md promises.
   1. B and C cannot tell A's crash from a partition. A refused connection proves nothing, because a firewall sends the same. So they also resume
      while A is cut off, and acknowledge a registration.
@@ -15,4 +15,17 @@
 
   A witness whose role expires avoids step 3, but no longer admits a member that was down for longer, and so only exchanges one outage for
   another. It would also rest on a clock that may stop.
+- **Second failed attempt: routing without a quorum.** An independent tester (a model) noted that the argument concerns only acknowledgments. While B is A's
+  witness, nothing commits without B, so B could route invites without a lease until it next appends an entry. That was built, with A counting B's
+  fence from each commit, and was dropped:
+  - B forwards an invite and restarts, and a paused A resumes. A knows of no lease, and acknowledges a takeover 257 ms after that invite, which permits a second ring:
+    `TestWitnessRoutesNoInviteThatItsNextBootLeavesUnfenced`.
+  - Assuming a lease there delays acknowledgments by 10 s after each restart during a demotion, and needs a negotiation with earlier releases.
+  - Even so, a B that is only cut off rings superseded devices without bound after a forced recovery: `TestIsolatedWitnessRoutesNoInviteAfterAForcedRecovery`.
+    By reasoning, so does a replaced machine that still runs. The manual forbids both, but today a lease ends either within 3 s.
+
+  No login, roam or wake would have committed in any case.
+- **A fix with an arbiter may exist, and was not built.** Step 3 assumes that A consults nobody else. The same tester proposed the spines: B and C end a
+  demotion alone only after every spine has stored that, and A admits a restarted B alone only after any spine has confirmed that the demotion stands. It is a new
+  protocol between two levels. With a spine down it gives today's outage, and after a restart of the spines A may no longer admit B.
 - **Test.** `TestDemotedMemberReplacesACrashedWitness`, expected to fail.

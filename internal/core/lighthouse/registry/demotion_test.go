@@ -102,6 +102,33 @@ func TestEndingADemotionWithoutTheWitnessLosesARegistration(t *testing.T) {
 	require.EqualValues(t, 1, binding.Version, "version 2 is acknowledged, and the witness has admitted a member without it")
 }
 
+// This and the next test are the counterexamples of journal/bug-witness-crash.md to a witness that routes without a lease.
+func TestWitnessRoutesNoInviteThatItsNextBootLeavesUnfenced(t *testing.T) {
+	g, _, _, _ := demoteMember(t, 0)
+	leader, witness, _ := g.getRoles()
+	if witness.index == 0 {
+		witness = g.members[3-leader.index]
+	}
+	g.run(time.Second)
+	leader.isPaused = true
+	g.run(time.Minute)
+	witness.invite(1)
+	witness.crash()
+	witness.start()
+	leader.resume()
+	g.register(g.buildTakeover(1, 1, 2)) // The oracle checks the fence.
+}
+
+func TestIsolatedWitnessRoutesNoInviteAfterAForcedRecovery(t *testing.T) {
+	g, _, witness, forced := demoteMember(t, 0)
+	g.heal()
+	g.isolate(witness)
+	forced.restartByForce()
+	g.run(time.Minute)
+	g.register(g.buildTakeover(1, 1, 2))
+	require.Zero(t, witness.invite(1))
+}
+
 func TestForcedRecoveryEndsADemotion(t *testing.T) {
 	for index := range 2 {
 		g, absent, first, witness := demoteMember(t, 0)
