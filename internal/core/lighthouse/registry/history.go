@@ -58,6 +58,11 @@ func (j *rejoin) adoptHistory(sender *peer) {
 		best.History = 0
 	}
 	if best.History != j.store.history {
+		if !j.store.state.IsForced && j.store.state.RecoveryCount != 0 {
+			// The count came from a member of the previous history, and would exclude those of this one.
+			j.store.state.RecoveryCount, j.isForced = 0, false
+			j.store.saveState()
+		}
 		j.store.saveHistory(best.History)
 		j.helloTime = distantPast
 	}

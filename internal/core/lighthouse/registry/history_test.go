@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/mist/internal/testutil/knownissue"
 	"github.com/vanterra/mist/internal/testutil/registrytest"
 )
 
@@ -76,6 +77,40 @@ func TestTwoDisksFromBeforeALossOfDataDoNotOverruleTheThird(t *testing.T) {
 	g.members[2].restartByForce()
 	g.startAll()
 	g.verifyRecovery()
+}
+
+func TestEmptyMemberPassesNoRecoveryCountToAnotherHistory(t *testing.T) {
+	g, backups := startSecondHistory(t, true)
+	old, empty, current := g.members[0], g.members[1], g.members[2]
+	old.restore(backups[0])
+	empty.wipe()
+	current.crash()
+	old.start()
+	empty.start()
+	g.run(3 * time.Second)
+	current.start()
+	g.run(3 * time.Second)
+	require.NoError(t, current.advanceErr)
+	g.requireWaiting(g.members...)
+	old.wipe()
+	current.restartByForce()
+	g.startAll()
+	g.verifyRecovery()
+}
+
+func TestVersionFloorToleratesTwoWrongClocks(t *testing.T) {
+	knownissue.ExpectFailure(t, "a version from before the loss outranks the takeover", func(t *testing.T) {
+		g := startTestGroup(t)
+		earlierFloor := g.members[0].GetVersionFloor(new(makeID(1)))
+		g.run(time.Minute)
+		for _, m := range g.members {
+			m.wipe()
+		}
+		g.members[0].wallClockOffset, g.members[1].wallClockOffset = -time.Hour, -time.Hour
+		g.startAll()
+		leader, _, _ := g.getRoles()
+		require.Greater(t, leader.GetVersionFloor(new(makeID(1))), earlierFloor, "a version from before the loss outranks the takeover")
+	})
 }
 
 func TestVersionFloorToleratesOneWrongClock(t *testing.T) {
