@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/mist/internal/lab/simnet"
+	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
@@ -29,6 +30,23 @@ func TestLoginAfterALossOfDataAndAMoveStands(t *testing.T) {
 	displaced.Wake()
 	network.WaitUntil(displaced.IsOffline)
 	requireRing(t, network, alice, holder)
+}
+
+func TestVersionFloorOfAMovedSlotToleratesAWrongClockAtTheTargetLeader(t *testing.T) {
+	for _, offset := range []time.Duration{-4 * time.Minute, 4 * time.Minute} {
+		t.Run(offset.String(), func(t *testing.T) {
+			network, _, bob := startPair(t)
+			network.Run(time.Minute)
+			startFloor := network.GetLeader(bob.Identity.Group).GetReplica().GetVersionFloor(&bob.Identity.ID)
+			network.GetLeader(3 - bob.Identity.Group).WallClockOffset = offset
+			_, target := startMove(network, bob)
+			network.WaitUntil(network.HasFinishedMoves)
+			floor := network.GetLeader(target).GetReplica().GetVersionFloor(&bob.Identity.ID)
+			floorTime := time.Duration((floor-startFloor)/signaling.DeviceVersionGap) * time.Second
+			require.GreaterOrEqual(t, floorTime, time.Minute)
+			require.LessOrEqual(t, floorTime, network.GetTime())
+		})
+	}
 }
 
 func TestAttemptThatRangBeforeALossOfDataAndAMoveDoesNotRingAgain(t *testing.T) {

@@ -32,7 +32,7 @@ func (r *Replica) HandleMoveFrame(now clock.Time, frame node.Frame) {
 		r.group.environment.Metrics.CountDrop("registry_malformed")
 	case r.leadership != nil && r.leadership.isCurrent:
 		r.scheduler.hasWork = true
-		r.leadership.mover.handleMessage(now, frame.From, &message, rows)
+		r.leadership.mover.handleMessage(now, frame.From, &message, frame.Payload, rows)
 	}
 }
 

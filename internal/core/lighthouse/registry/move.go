@@ -5,6 +5,7 @@ import (
 
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
@@ -39,9 +40,12 @@ type moveMessage struct {
 	ReceiverID uint64
 	// IsReleased reports that the source has stopped serving the slots, and IsLast that no row follows the chunk.
 	IsReleased, IsLast bool
-	// SpineGroupCount is the number of spine groups that the source reaches.
-	SpineGroupCount uint16
+	// SpineCount is the number of spines that the source reaches. It counts only without spineGroupOptionType.
+	SpineCount uint16
 }
+
+// spineGroupOptionType is the optional field before a moveChunk that holds the number of spine groups that the source reaches.
+const spineGroupOptionType = codec.OptionBit | 2
 
 // moveEntry is a Raft entry that awaits its proposal: imported rows, and then a record for each of slots.
 type moveEntry struct {
@@ -58,6 +62,7 @@ type mover struct {
 	scheduler   *scheduler
 	ownership   *ownership
 	table       *table
+	group       *group
 	spineLinks  *spineLinks
 	// id is a random name for this term of leadership.
 	id uint64
@@ -77,10 +82,10 @@ type mover struct {
 	frame           []byte
 }
 
-func newMover(environment node.Environment, scheduler *scheduler, ownership *ownership, spineLinks *spineLinks) *mover {
+func newMover(group *group, scheduler *scheduler, ownership *ownership) *mover {
 	return &mover{
-		environment: environment, scheduler: scheduler, ownership: ownership, table: ownership.store.table, spineLinks: spineLinks,
-		id: drawNonzero(environment.Random), proposedVersions: map[int]uint64{}, clearTimes: map[uint64]clock.Time{}, reviewTime: distantPast,
+		environment: group.environment, scheduler: scheduler, ownership: ownership, table: ownership.store.table, group: group, spineLinks: &group.spineLinks,
+		id: drawNonzero(group.environment.Random), proposedVersions: map[int]uint64{}, clearTimes: map[uint64]clock.Time{}, reviewTime: distantPast,
 	}
 }
 
@@ -141,7 +146,7 @@ func (m *mover) isNextMove(move topology.Move, slots *slotSet) bool {
 	return true
 }
 
-func (m *mover) handleMessage(now clock.Time, from *topology.Router, message *moveMessage, rows []byte) {
+func (m *mover) handleMessage(now clock.Time, from *topology.Router, message *moveMessage, options, rows []byte) {
 	move, group := message.Move, m.ownership.view.Self.Group
 	isIncoming := move.Source == from.Group && move.Target == group
 	isOutgoing := move.Source == group && move.Target == from.Group
@@ -149,7 +154,7 @@ func (m *mover) handleMessage(now clock.Time, from *topology.Router, message *mo
 	case !isIncoming && !isOutgoing:
 		m.environment.Metrics.CountDrop("registry_other_move")
 	case message.Kind == moveChunk && isIncoming:
-		m.importChunk(now, message, rows)
+		m.importChunk(now, message, options, rows)
 	case message.Kind == moveReceipt && isOutgoing:
 		m.handleReceipt(now, message)
 	case message.Kind == moveQuery:
@@ -207,7 +212,11 @@ func (m *mover) selectRoute(move topology.Move) (node.Route, bool) {
 // sendMessage sends message, followed by the bindings of its slots among the rows at indexes. It returns the size.
 func (m *mover) sendMessage(now clock.Time, message *moveMessage, indexes []rowIndex) int {
 	message.Version = protocolVersion
-	m.frame = m.table.appendBindings(appendFixed(m.frame[:0], message), indexes, &message.Slots)
+	m.frame = m.frame[:0]
+	if message.Kind == moveChunk {
+		m.frame = codec.AppendOption(m.frame, spineGroupOptionType, appendFixed(nil, &m.spineLinks.groupCount))
+	}
+	m.frame = m.table.appendBindings(appendFixed(m.frame, message), indexes, &message.Slots)
 	if route, found := m.selectRoute(message.Move); found {
 		m.environment.Network.Forward(route, node.ClassControl, now.Add(timing.FrameLifetime), m.frame)
 	}
@@ -230,7 +239,7 @@ func (m *mover) proposeSlotState(slot int, move topology.Move, state slotState) 
 	entry := m.reserveRows(1)
 	record := slotRecord{version: version, owner: move.Target, versionFloor: m.table.getSlotRecord(slot).versionFloor}
 	if state == slotAcquired {
-		record.versionFloor = max(record.versionFloor, getVersionFloor(m.environment.ReadWallClock()))
+		record.versionFloor = max(record.versionFloor, m.group.getCurrentVersionFloor())
 	}
 	entry.slots, entry.records = append(entry.slots, slot), append(entry.records, record)
 }

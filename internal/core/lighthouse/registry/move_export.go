@@ -92,7 +92,7 @@ func (m *mover) advanceExport(now clock.Time, export *slotExport) {
 		indexes := export.indexes[int(header.ChunkIndex)*chunkRowCount:]
 		return m.sendMessage(now, &moveMessage{
 			Kind: moveChunk, Move: export.move, Slots: export.slots, Chunk: header, ReceiverID: export.receiverID,
-			IsReleased: isReleased, IsLast: export.isLastRound, SpineGroupCount: m.spineLinks.groupCount,
+			IsReleased: isReleased, IsLast: export.isLastRound, SpineCount: m.spineLinks.healthyCount,
 		}, indexes[:min(len(indexes), chunkRowCount)])
 	}))
 }

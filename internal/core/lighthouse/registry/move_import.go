@@ -2,6 +2,7 @@ package registry
 
 import (
 	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
@@ -10,7 +11,7 @@ import (
 const maxReceiptCount = 8 * transferWindow
 
 // importChunk queues the rows of a chunk, and after the last one the acquisition of its slots.
-func (m *mover) importChunk(now clock.Time, chunk *moveMessage, rows []byte) {
+func (m *mover) importChunk(now clock.Time, chunk *moveMessage, options, rows []byte) {
 	rowCount := 0
 	for incoming := range iterateRows(rows) {
 		if !incoming.isBinding() || !chunk.Slots.contains(incoming.getID().GetSlot()) {
@@ -19,7 +20,7 @@ func (m *mover) importChunk(now clock.Time, chunk *moveMessage, rows []byte) {
 		}
 		rowCount++
 	}
-	if !m.mayImport(chunk) {
+	if !m.mayImport(chunk, options) {
 		m.confirmMove(now, chunk)
 		return
 	}
@@ -40,15 +41,24 @@ func (m *mover) importChunk(now clock.Time, chunk *moveMessage, rows []byte) {
 	m.receipts = append(m.receipts, moveMessage{Kind: moveReceipt, Move: chunk.Move, Chunk: chunk.Chunk, ReceiverID: m.id})
 }
 
-func (m *mover) mayImport(chunk *moveMessage) bool {
+func (m *mover) mayImport(chunk *moveMessage, options []byte) bool {
 	for slot := range chunk.Slots.iterateSlots() {
 		if m.getLatestVersion(slot) > getSlotVersion(chunk.Move.Version, slotReleased) {
 			return false
 		}
 	}
-	// A spine has no link to a new group until it has the new topology. One member of its group suffices as a detour.
-	reachesSpines := chunk.IsReleased || m.spineLinks.groupCount >= chunk.SpineGroupCount
+	reachesSpines := chunk.IsReleased || m.reachesSpinesOfSource(chunk, options)
 	return reachesSpines && len(m.receipts) < maxReceiptCount && m.isNextMove(chunk.Move, &chunk.Slots)
+}
+
+// reachesSpinesOfSource is false while the spines lack the new topology, and so have no link to a new group. One member
+// of each spine group suffices as a detour. A source of an earlier release counts only spines.
+func (m *mover) reachesSpinesOfSource(chunk *moveMessage, options []byte) bool {
+	value, _ := codec.FindOption(options, spineGroupOptionType)
+	if groupCount, err := parseExact[uint16](value); err == nil {
+		return m.spineLinks.groupCount >= groupCount
+	}
+	return m.spineLinks.healthyCount >= chunk.SpineCount
 }
 
 func (m *mover) sendReceipts(now clock.Time) {

@@ -27,14 +27,25 @@ func (g *group) raiseVersionFloor() {
 // from before a loss of data. Two members have raised their floors since a loss by this group, and the slot was
 // acquired after a loss by an earlier owner. The median of the members' floors tolerates one wrong clock.
 func (r *Replica) GetVersionFloor(id *identity.ID) uint64 {
-	floors := append(make([]uint64, 0, memberCount), r.group.versionFloor)
-	for _, peer := range r.group.peers {
+	groupFloor := r.group.getMedian(func(status *memberStatus) uint64 { return status.VersionFloor })
+	return max(groupFloor, r.store.table.getSlotRecord(id.GetSlot()).versionFloor)
+}
+
+// getCurrentVersionFloor returns the floor of a slot that the group acquires now. It tolerates one wrong clock.
+func (g *group) getCurrentVersionFloor() uint64 {
+	return g.getMedian(func(status *memberStatus) uint64 { return getVersionFloor(time.Unix(int64(status.WallTime), 0)) })
+}
+
+// getMedian returns the median of getValue over the members that have a status. Of two values it is the higher.
+func (g *group) getMedian(getValue func(*memberStatus) uint64) uint64 {
+	values := append(make([]uint64, 0, memberCount), getValue(new(g.buildStatus())))
+	for _, peer := range g.peers {
 		if peer.status != nil {
-			floors = append(floors, peer.status.VersionFloor)
+			values = append(values, getValue(peer.status))
 		}
 	}
-	slices.Sort(floors)
-	return max(floors[len(floors)/2], r.store.table.getSlotRecord(id.GetSlot()).versionFloor)
+	slices.Sort(values)
+	return values[len(values)/2]
 }
 
 // restorationLog dates the restored tenures. Their phones apply the age rule from an acknowledgment that
