@@ -49,7 +49,8 @@ type Options struct {
 	// sets it must call ReportNetworkChange, because the phone cannot tell which route the socket uses.
 	ListenPacket func() (net.PacketConn, error)
 	// DialContext creates the TCP connections of the WebSocket fallback. Nil means a [net.Dialer] whose Control is
-	// [ConfigureTCPSocket], which any other must apply too.
+	// [ConfigureTCPSocket], which any other must apply too. A wrapper of a [net.TCPConn] must keep its SetLinger and
+	// SyscallConn, by which a failed Login withdraws its request.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 	// Resolver finds the NAT64 prefix, and is asked only if the network has no route to a portal's IPv4
 	// address. Nil means [net.DefaultResolver].
