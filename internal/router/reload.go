@@ -52,7 +52,7 @@ func (r *Router) runControl(ctx context.Context) {
 			return
 		}
 		r.checkCertificate(time.Now())
-		r.wallClock.bounds.Store(r.connector.Clocks.GetBounds(r.configuration.Load().View.Neighbors))
+		r.wallClock.bounds.Store(r.connector.Clocks.GetBounds(r.configuration.Load().View.Neighbors, clock.Now()))
 		now := r.wallClock.readTime()
 		r.rotateKeys(ctx, now)
 		erasure.ClearStack[controlFrame]()

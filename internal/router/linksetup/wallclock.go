@@ -15,8 +15,13 @@ import (
 type NeighborClocks struct {
 	mutex   sync.Mutex
 	samples map[topology.RouterID]clockSample
-	changes chan struct{}
+	// announcements holds only the samples that their senders renew. A router of an earlier release announces none.
+	announcements map[topology.RouterID]clockSample
+	changes       chan struct{}
 }
+
+// announcementLifetime outlasts two lost announcements.
+const announcementLifetime = 7 * timing.WallClockCheckInterval / 2
 
 type clockSample struct {
 	neighborTime time.Time
@@ -29,12 +34,12 @@ func (s clockSample) getOrigin() time.Time { return s.neighborTime.Add(-time.Dur
 // ClockBounds is the range of wall times at clock.Time zero that no majority of neighbors contradicts.
 type ClockBounds struct{ EarliestOrigin, LatestOrigin time.Time }
 
-// RecordTime records the time that a neighbor has just stated.
+// RecordTime records the time that a neighbor has just announced.
 func (n *NeighborClocks) RecordTime(id topology.RouterID, neighborTime time.Time) {
-	n.recordSample(id, clockSample{neighborTime, clock.Now()})
+	n.recordAnnouncement(id, clockSample{neighborTime, clock.Now()})
 }
 
-// GetChanges returns a channel that is signaled by a neighbor's first sample, and by a step of its clock.
+// GetChanges returns a channel that is signaled by a neighbor's first announcement after a silence, and by a step of its clock.
 func (n *NeighborClocks) GetChanges() <-chan struct{} {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -50,18 +55,29 @@ func (n *NeighborClocks) recordSample(id topology.RouterID, sample clockSample) 
 	if n.samples == nil {
 		n.samples = map[topology.RouterID]clockSample{}
 	}
-	if sample.getOrigin().Sub(n.samples[id].getOrigin()).Abs() > timing.MaxClockSkew {
+	n.samples[id] = sample
+}
+
+func (n *NeighborClocks) recordAnnouncement(id topology.RouterID, sample clockSample) {
+	n.recordSample(id, sample)
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.announcements == nil {
+		n.announcements = map[topology.RouterID]clockSample{}
+	}
+	previous := n.announcements[id]
+	if sample.localTime.Sub(previous.localTime) > announcementLifetime || sample.getOrigin().Sub(previous.getOrigin()).Abs() > timing.MaxClockSkew {
 		select {
 		case n.changes <- struct{}{}:
 		default:
 		}
 	}
-	n.samples[id] = sample
+	n.announcements[id] = sample
 }
 
-// GetBounds returns nil if too few neighbors have stated their time. A bound needs a majority of all neighbors and
+// GetBounds returns nil if too few neighbors have announced their time recently. A bound needs a majority of all neighbors and
 // one of those that are not portals, and at least two of each, so that neither one router nor the portals set the time.
-func (n *NeighborClocks) GetBounds(neighbors []topology.Router) *ClockBounds {
+func (n *NeighborClocks) GetBounds(neighbors []topology.Router, now clock.Time) *ClockBounds {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	var limits []time.Time
@@ -69,7 +85,7 @@ func (n *NeighborClocks) GetBounds(neighbors []topology.Router) *ClockBounds {
 	for _, voters := range [][]topology.Router{neighbors, interior} {
 		var origins []time.Time
 		for _, voter := range voters {
-			if sample, exists := n.samples[voter.ID]; exists {
+			if sample, exists := n.announcements[voter.ID]; exists && now.Sub(sample.localTime) <= announcementLifetime {
 				origins = append(origins, sample.getOrigin())
 			}
 		}

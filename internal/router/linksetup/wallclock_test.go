@@ -27,15 +27,34 @@ func TestClockBoundsNeedAMajorityWithAndWithoutPortals(t *testing.T) {
 	neighbors := []topology.Router{{ID: 1, Level: topology.Spine}, {ID: 2, Level: topology.Spine}}
 	for id := topology.RouterID(3); id <= 5; id++ {
 		neighbors = append(neighbors, topology.Router{ID: id, Level: topology.Portal})
-		clocks.recordSample(id, clockSample{wrongTime, 0})
+		clocks.recordAnnouncement(id, clockSample{wrongTime, 0})
 	}
-	clocks.recordSample(1, clockSample{wrongTime, 0})
-	require.Nil(t, clocks.GetBounds(neighbors))
-	require.Nil(t, clocks.GetBounds(neighbors[:1]))
-	clocks.recordSample(2, clockSample{rightTime, 0})
-	require.Equal(t, &ClockBounds{rightTime, wrongTime}, clocks.GetBounds(neighbors), "the portals and one spine are wrong")
-	clocks.recordSample(1, clockSample{rightTime, 0})
-	require.Equal(t, &ClockBounds{rightTime, wrongTime}, clocks.GetBounds(neighbors), "the portals are wrong")
-	clocks.recordSample(3, clockSample{rightTime.Add(time.Hour), clock.Time(time.Hour)})
-	require.Equal(t, &ClockBounds{rightTime, rightTime}, clocks.GetBounds(neighbors))
+	clocks.recordAnnouncement(1, clockSample{wrongTime, 0})
+	require.Nil(t, clocks.GetBounds(neighbors, 0))
+	require.Nil(t, clocks.GetBounds(neighbors[:1], 0))
+	clocks.recordAnnouncement(2, clockSample{rightTime, 0})
+	require.Equal(t, &ClockBounds{rightTime, wrongTime}, clocks.GetBounds(neighbors, 0), "the portals and one spine are wrong")
+	clocks.recordAnnouncement(1, clockSample{rightTime, 0})
+	require.Equal(t, &ClockBounds{rightTime, wrongTime}, clocks.GetBounds(neighbors, 0), "the portals are wrong")
+	clocks.recordAnnouncement(3, clockSample{rightTime.Add(time.Second), clock.Time(time.Second)})
+	require.Equal(t, &ClockBounds{rightTime, rightTime}, clocks.GetBounds(neighbors, 0))
+}
+
+func TestOnlyRecentAnnouncementsBoundTheClock(t *testing.T) {
+	var clocks NeighborClocks
+	sample := clockSample{time.Unix(2_000_000_000, 0), clock.Time(time.Hour)}
+	neighbors := []topology.Router{{ID: 1, Level: topology.Spine}, {ID: 2, Level: topology.Spine}}
+	for _, neighbor := range neighbors {
+		clocks.recordSample(neighbor.ID, sample)
+	}
+	require.Nil(t, clocks.GetBounds(neighbors, sample.localTime), "an earlier release states its time only in a handshake")
+	for _, neighbor := range neighbors {
+		clocks.recordAnnouncement(neighbor.ID, sample)
+	}
+	require.NotNil(t, clocks.GetBounds(neighbors, sample.localTime.Add(announcementLifetime)))
+	require.Nil(t, clocks.GetBounds(neighbors, sample.localTime.Add(time.Minute)), "the neighbors have stopped")
+
+	changes := clocks.GetChanges()
+	clocks.recordAnnouncement(1, clockSample{sample.neighborTime.Add(time.Minute), sample.localTime.Add(time.Minute)})
+	require.Len(t, changes, 1)
 }
