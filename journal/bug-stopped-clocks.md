@@ -20,7 +20,8 @@
 
 - **Cost.** A router whose clock has stopped, even alone, is not ready for 10 s afterward. So is a link to a neighbor that moved to a machine with a longer uptime.
   A link to a rebooted neighbor waits up to 10 s if another neighbor has just failed. A seized relay can start clock epochs at its portals. No format changes.
-- **What remains.** A stopped router that finds no stop on any link has no evidence: all its running neighbors have rebooted or were never connected. And
+- **What remains.** A stopped router that finds no stop on any link has no evidence: all its running neighbors have rebooted or were never connected
+  (`TestStopThatNoNeighborRemembersDoesNotExtendALease`, which is expected to fail). And
   a lighthouse that reaches fewer than two running neighbors, or a portal that reaches none, can understate an age after the 10 s.
 - **Tests.** `TestClocksThatStopTogetherDoNotExtendALease`, whose nine cases all fail without the quarantine, and `TestLinkIsQuarantinedOnlyIfTheLocalClockMayHaveStopped`.
   The explorer now stops up to five connected routers, and must expose the mutant `quarantine`. The quarantine hides the older rules for one

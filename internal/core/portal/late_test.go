@@ -11,6 +11,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/location/access"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/wire"
+	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
 func (f *fixture) sendLateRequest(phone *testPhone, request *access.Request, wait time.Duration) access.Packet {
@@ -29,9 +30,16 @@ func TestStarvedPortalCarriesTheFramesOfConnectedCalls(t *testing.T) {
 		f.sendLateFrame(phone, node.ClassInCall, wait)
 		require.Equal(t, node.ClassInCall, f.network.TakeOne(t).Class)
 	}
-	f.sendLateFrame(phone, node.ClassInCall, maxOpenWait+1)
-	require.Empty(t, f.network.TakeSent())
 	require.Less(t, maxOpenWait, timing.FrameLifetime-timing.CoreLifetime)
+}
+
+// Only the packet's ciphertext has its class, so a portal that lacks the time to open every packet cannot prefer a hang-up.
+func TestPortalThatCannotOpenAllPacketsCarriesAHangup(t *testing.T) {
+	knownissue.ExpectFailure(t, "the frame of a connected call was dropped", func(t *testing.T) {
+		f := newFixture(t)
+		f.sendLateFrame(f.attach(), node.ClassInCall, maxOpenWait+1)
+		require.NotEmpty(t, f.network.TakeSent(), "the frame of a connected call was dropped")
+	})
 }
 
 func TestStarvedPortalRefusesNewWorkWhileItCanAffordThat(t *testing.T) {

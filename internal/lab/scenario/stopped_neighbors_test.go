@@ -11,6 +11,7 @@ import (
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
 // stopClocks stops the clocks of routers at one instant, as a pause of their host does, and returns the function that resumes them.
@@ -64,6 +65,38 @@ func TestClocksThatStopTogetherDoNotExtendALease(t *testing.T) {
 			})
 		}
 	}
+}
+
+// Every running neighbor of the spines reboots during the stop, so no link can show it.
+func TestStopThatNoNeighborRemembersDoesNotExtendALease(t *testing.T) {
+	knownissue.ExpectFailure(t, "the superseded device rang", func(t *testing.T) {
+		for seed := range uint64(6) {
+			network := simnet.Start(t, simnet.Config{Seed: seed})
+			alice, bob := network.AddPhoneInGroup("alice", 1), network.AddPhoneInGroup("bob", 1)
+			network.Register(alice, bob)
+			paused := getLighthouses(network, bob)[seed%3]
+			host := []*simnet.Router{paused, network.GetGroup(topology.Spine, 1)[0], network.GetGroup(topology.Spine, 2)[0]}
+			resume := stopClocks(host...)
+			takeOverSilently(network, bob)
+			for _, router := range network.Routers {
+				if router.Level != topology.Portal && !slices.Contains(host, router) {
+					router.CutPower()
+					router.Restart()
+				}
+			}
+			network.Separate(simnet.ToNodes(paused), simnet.ToNodes(getLighthouses(network, bob)...))
+			network.Run(4 * time.Second)
+			resume()
+
+			for range 30 {
+				startCall(t, alice, bob, simnet.CallOptions{Timeout: 50 * time.Millisecond})
+				network.Run(timing.ReadLease / 45)
+			}
+			network.Run(time.Second)
+			hasRung := slices.ContainsFunc(network.Calls, func(call *simnet.Call) bool { return slices.Contains(call.Rings, bob) })
+			require.False(t, hasRung, "the superseded device rang")
+		}
+	})
 }
 
 func TestPhoneDropsAnInviteThatArrivedWhileItsClockStoodStill(t *testing.T) {
