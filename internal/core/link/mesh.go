@@ -222,7 +222,7 @@ func (m *Mesh) GetPeer(id topology.RouterID) node.Peer {
 	status := p.status
 	status.Ready = status.Ready && !p.isDegraded
 	return node.Peer{
-		Status: status, Connected: true, StartTime: max(p.peerClock.GetStartTime(), m.provenStopTime), Healthy: !p.suspected && !isQuarantined,
+		Status: status, Connected: true, StartTime: max(p.peerClock.GetStartTime(), m.provenStopTime), Healthy: !p.suspected && !isQuarantined && m.now >= p.notices.receivedEndTime,
 		Stalling: p.delays[delayStall] > timing.LinkSlownessTolerance, QueueDelay: p.delays[delayQueue],
 		SendDelay: p.getSendDelay(m.now), ReceiveDelay: p.delays[delaySend], PathDelay: p.roundTrip.getPathDelay(),
 		LossRate: p.getLossRate(), IsTooNarrow: p.isTooNarrow(), ConfirmationTime: p.peerClock.GetConfirmationTime(),

@@ -37,6 +37,7 @@ type session struct {
 	sentCosts, receivedCosts costTable
 	peerClock                peerClock
 	continuity               continuity
+	notices                  quarantineNotices
 	// status and delays are the neighbor's latest advertisement.
 	status node.Status
 	delays delays

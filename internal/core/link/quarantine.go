@@ -141,13 +141,16 @@ func findLatestSuspicion(suspects []*peer, startTime clock.Time) (latest clock.T
 	return latest
 }
 
-// advanceQuarantines reports the start and end of each quarantine as a change of its peer, and returns when it must run again.
+// advanceQuarantines reports the start and end of each quarantine to the core and the neighbor, and returns when it must run again.
 func (m *Mesh) advanceQuarantines() clock.Time {
 	if m.now >= m.quarantineTimer {
 		m.hasPeerChanged, m.quarantineTimer = true, clock.Never
 		for _, p := range m.peers {
-			if p.isQuarantined(m.now) {
-				m.quarantineTimer = min(m.quarantineTimer, p.quarantineEndTime)
+			m.sendQuarantineNotice(p)
+			for _, endTime := range [...]clock.Time{p.quarantineEndTime, p.notices.receivedEndTime} {
+				if endTime > m.now {
+					m.quarantineTimer = min(m.quarantineTimer, endTime)
+				}
 			}
 		}
 	}

@@ -21,6 +21,9 @@ func (n *testNetwork) disconnect(spine *testRouter) {
 func (n *testNetwork) reconnectWithJump(spine *testRouter, clockJump time.Duration) {
 	n.disconnect(spine)
 	spine.clockOffset += clockJump
+	if clockJump < 0 {
+		spine.peers[0].clockHistory = clockHistory{} // It has rebooted.
+	}
 	spine.nextRefresh = spine.nextRefresh.Add(clockJump)
 	require.True(n.t, n.relay.Connect(spine.id, &Session{}) && spine.Connect(n.relay.id, &Session{}))
 	n.run(100 * time.Millisecond)
@@ -70,12 +73,13 @@ func TestLinkIsQuarantinedOnlyIfTheLocalClockMayHaveStopped(t *testing.T) {
 			spine := n.spines[0]
 			test.applyFault(n, spine, n.spines[1])
 			require.Equal(t, !test.isQuarantined, n.relay.GetPeer(spine.id).Healthy)
+			require.Equal(t, !test.isQuarantined, spine.GetPeer(n.relay.id).Healthy, "the neighbor must learn of the quarantine")
 			require.True(t, n.relay.send(spine, node.ClassControl, "control"))
 			n.run(timing.LinkQuarantineTime - timing.FenceMargin)
 			require.Equal(t, !test.isQuarantined, n.relay.send(spine, node.ClassInvite, "invite"))
 
 			n.run(timing.FenceMargin)
-			require.True(t, n.relay.GetPeer(spine.id).Healthy)
+			require.True(t, n.relay.GetPeer(spine.id).Healthy && spine.GetPeer(n.relay.id).Healthy)
 			require.True(t, n.relay.send(spine, node.ClassInvite, "invite"))
 		})
 	}

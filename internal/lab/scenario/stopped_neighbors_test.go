@@ -99,6 +99,29 @@ func TestStopThatNoNeighborRemembersDoesNotExtendALease(t *testing.T) {
 	})
 }
 
+// The neighbors of a router that returns with a later clock quarantine it, so it must not be ready until they use it again.
+func TestRollingRestartOnOtherMachinesStopsNoCall(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			network := simnet.Start(t, simnet.Config{Seed: seed, HasArbitraryBootClocks: true})
+			alice, bob := network.AddPhone("alice"), network.AddPhone("bob")
+			network.Register(alice, bob)
+			network.Run(timing.LinkQuarantineTime)
+			for range 3 {
+				for _, member := range getLighthouses(network, bob) {
+					member.CutPower()
+					member.Restart()
+					network.Run(time.Second)
+					network.WaitUntil(network.IsReady)
+					isUsed := slices.ContainsFunc(network.GetLevel(topology.Spine), func(spine *simnet.Router) bool { return !spine.IsLinkQuarantined(member) })
+					require.True(t, isUsed, "%s is ready, but every spine has quarantined it", member)
+					requireRing(t, network, alice, bob)
+				}
+			}
+		})
+	}
+}
+
 func TestPhoneDropsAnInviteThatArrivedWhileItsClockStoodStill(t *testing.T) {
 	network, alice, bob := startPair(t)
 	network.Run(20 * time.Second)

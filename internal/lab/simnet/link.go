@@ -26,6 +26,11 @@ type linkEnd struct {
 // HasLinkTo reports whether the running router has a link to neighbor.
 func (r *Router) HasLinkTo(neighbor *Router) bool { return r.process.links[neighbor.ID] != nil }
 
+// IsLinkQuarantined reports whether the running router has quarantined its link to neighbor.
+func (r *Router) IsLinkQuarantined(neighbor *Router) bool {
+	return r.process.mesh.GetPeer(neighbor.ID).IsQuarantined
+}
+
 // getDeadlineReduction returns by how much stops of the clock shorten a frame that the process sends to a neighbor now. A
 // link translates deadlines as if neither clock had stood still since linkStart, so stops of both ends cancel out. A lease
 // from before such a stop still dates its frames from before it.
