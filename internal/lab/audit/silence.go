@@ -24,7 +24,7 @@ const (
 	// keyUpdatePeriod lets the portals erase the traffic of the logins.
 	keyUpdatePeriod = 2 * timing.ErasureInterval
 	dialPeriod      = time.Second
-	// A finding needs minMarkedCallees of 8, and at most maxMarkedControls of 16. A full-size keepalive can mark any phone.
+	// A finding needs minMarkedCallees of 8, and at most maxMarkedControls of 16. Repeated keepalives can mark any phone.
 	minMarkedCallees, maxMarkedControls = 6, 2
 )
 
@@ -176,7 +176,9 @@ func (c *silenceCheck) findMarkedSockets() (isMarked map[*testPhone]bool, err er
 	}
 	for _, record := range slices.Concat(records, ipv6Records) {
 		if p := owners[tcpConnection{local: record.peer, peer: record.local}]; p != nil {
-			c.hasSockets, isMarked[p] = true, isMarked[p] || max(record.sendQueueSize, record.receivedSize) >= minFrameSize
+			// Any phone on a slow link sends full-size keepalives, which exceed a closing message's repetitions.
+			hasRepetition := record.receivedSize >= minFrameSize && record.receivedSize < access.MaxPacketSize
+			c.hasSockets, isMarked[p] = true, isMarked[p] || hasRepetition || record.sendQueueSize >= minFrameSize
 		}
 	}
 	return isMarked, err
