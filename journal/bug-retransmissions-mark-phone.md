@@ -16,6 +16,9 @@ the phone then stops 4 s after the first transmission. A phone in a call sends a
 probes the peer when packets resume after a gap. The ended call answers that probe. The tester's searches then found 0 of 320 samples over
 each transport.
 
+My first version missed the gap if a handshake's response ended it, and 5 of 48 calls then lasted until the regular probe. Now 96 of 96 real
+calls ended within 5 s of an outage of 10 to 30 s (`TestHangupArrivesSoonAfterAnOutageAtAnyPhaseOfTheKeepalives`).
+
 | Option that was not built | Why not |
 | --- | --- |
 | The lighthouse repeats the message. | One frame from a caller would then mark a silent callee at its portal for a minute. |

@@ -147,6 +147,7 @@ func (v *visit) drawHandshakeDelay(now clock.Time, retryAfter time.Duration) tim
 }
 
 func (v *visit) establishAttachment(now clock.Time, index int, session *access.Session, welcome *access.Welcome) {
+	v.probeCallsAfterOutage(now)
 	a := &v.attachments[index]
 	requestTime, initiationTime := a.requestTime, a.initiationTime
 	*a = attachment{

@@ -77,3 +77,23 @@ func TestUndisturbedCallSendsNoFramesBetweenItsProbes(t *testing.T) {
 	network.Run(timing.CallProbeInterval * 3 / 4)
 	require.False(t, frames.HasMatched())
 }
+
+// An outage that meets a periodic keepalive makes the phone replace a portal, so its first packet afterward may be a handshake's.
+func TestHangupArrivesSoonAfterAnOutageAtAnyPhaseOfTheKeepalives(t *testing.T) {
+	for _, outageDuration := range []time.Duration{10 * time.Second, 30 * time.Second} {
+		for seed := range uint64(25) {
+			t.Run(fmt.Sprint(outageDuration, " ", seed), func(t *testing.T) {
+				network, alice, bob := startSeededPair(t, seed)
+				network.Run(time.Duration(seed) * time.Second)
+				call := network.Connect(alice, bob)
+				network.Run(time.Second)
+				outage := network.Isolate(alice)
+				require.NoError(t, call.Hangup(phone.SideCallee))
+				network.Run(outageDuration)
+				outage.Heal()
+				network.WaitUntil(network.Copy(simnet.To(alice)).HasMatched)
+				require.True(t, network.RunUntil(call.HasEnded, timing.HeartbeatInterval+2*time.Second))
+			})
+		}
+	}
+}
