@@ -143,6 +143,25 @@ func TestLateWakeOfAKilledPhoneShowsTheCallBeforeASecondKill(t *testing.T) {
 	requireMissedOnce(t, network, call)
 }
 
+func TestPhoneKilledWhileItQueriesTheCallerShowsTheCall(t *testing.T) {
+	knownissue.ExpectFailure(t, "has neither rung nor been shown as missed", func(t *testing.T) {
+		t.Helper()
+		network, bob, call := startHeldAttempt(t, 64)
+		outage := network.Isolate(call.Caller)
+		network.Run(10 * time.Second)
+		bob.IgnoresPush = false
+		bob.Wake()
+		network.WaitUntil(bob.IsRegistered)
+		network.Run(2 * time.Second)
+		bob.PowerOff()
+		outage.Heal()
+		network.Run(timing.InviteHoldTime)
+		bob.Wake()
+		network.Run(timing.SilenceTimeout)
+		require.Equal(t, 1, len(call.Rings)+len(call.Misses), "the call has neither rung nor been shown as missed")
+	})
+}
+
 func TestKilledPhoneShowsACancelledLongInviteAsMissed(t *testing.T) {
 	for _, descriptionSize := range []int{1800, 4000, phone.MaxDescriptionSize} {
 		t.Run(fmt.Sprint(descriptionSize), func(t *testing.T) {
