@@ -116,83 +116,139 @@ describes the code of its time, so its package paths and figures may be outdated
 
 ## Bugs
 
-- [Open: abandoned long invite](bug-abandoned-long-invite.md)
+Open, or open in part:
+
+- [Open: outsiders can fill a portal, and members can crowd out a callee's invites](bug-denial-of-service.md)
+- [Open: a device that never learned of its displacement rings after its group loses all disks](bug-displaced-device-restores-itself.md)
+- [Open: a call to a region with a full uplink times out without `busy`](bug-full-uplink-gives-timeout.md)
+- [Open: a group's outage marks its phones at a portal](bug-group-outage-marks-phones.md)
+- [A restored snapshot of the issuer's disk made spent codes valid](bug-issuer-disk-snapshot.md)
+- [A second kill lost the missed call](bug-killed-phone-loses-call.md)
+- [A call can cause no push, or two (open)](bug-missing-and-extra-pushes.md)
+- [Open: a stopped portal's phones stand out in a lighthouse's log](bug-portal-loss-shows-in-log.md)
+- [A ring outlasted the gateway or the calling softphone](bug-ring-outlasts-gateway.md)
+- [A call that had rung was shown as missed after a logout](bug-rung-call-shown-as-missed.md)
+- [A starved portal dropped hang-ups](bug-starved-routers-drop-hangups.md)
+- [A superseded device rang after two neighbors' clocks stopped together](bug-stopped-clocks.md)
+- [Open: a superseded phone rings after its own clock has stopped](bug-stopped-phone-clock.md)
+- [Open: a proxy, a browser or a pause keeps the traces of a call](bug-traceable-websockets.md)
+- [Open: two wrong clocks in a group can revert a login after a loss of all disks](bug-two-wrong-clocks-lower-version-floor.md)
+- [Open: two members form no quorum after their witness crashes](bug-witness-crash.md)
+
+Fixed:
+
+- [An abandoned long invite was not shown, and blocked `Suspend`](bug-abandoned-long-invite.md)
 - [A killed writer left a temporary file with old keys](bug-abandoned-temporary-files.md)
-- [Open: answer waits for evicted attempt](bug-answer-waits-for-evicted-attempt.md)
+- [One failed accept could end a router's admin server](bug-accept-error-ends-admin-server.md)
+- [The access link repeated a takeover after Login had failed](bug-access-link-repeats-takeover.md)
+- [`Answer` waited for an attempt that its caller had evicted](bug-answer-waits-for-evicted-attempt.md)
+- [A call that was answered while the gateway was down outlasted the restart](bug-answer-while-gateway-is-down.md)
+- [An authority with a wrong year dropped revocations](bug-authority-clock-drops-revocations.md)
+- [An authority with a clock ahead made registered phones unreachable](bug-authority-clock-erases-handle-keys.md)
 - [One 429 delayed the push of a later call](bug-backoff-drains-push-limit.md)
 - [`MistBindingsLost` was muted for 25 hours after a move](bug-binding-loss-alert-muted.md)
-- [Open: blocked caller rings](bug-blocked-caller-rings.md)
+- [A blocked caller rang while the contacts were unreadable](bug-blocked-caller-rings.md)
 - [A blocked log stopped a router](bug-blocked-log.md)
-- [Open: blocked stdout ignores signals](bug-blocked-stdout-ignores-signals.md)
-- [Open: cancel hides missed call](bug-cancel-hides-missed-call.md)
-- [Open: candidate batch](bug-candidate-batch.md)
-- [Open: daily wake never renews](bug-daily-wake-never-renews.md)
-- [Open: damaged checkpoint](bug-damaged-checkpoint.md)
+- [A phone with a blocked output ignored signals](bug-blocked-stdout-ignores-signals.md)
+- [A phone with DeferRinging answered busy before any confirmation](bug-busy-before-confirmed-ring.md)
+- [A callee rang for a minute after its caller had restarted](bug-callee-rings-after-caller-restart.md)
+- [A CANCEL before the held invite suppressed the missed call](bug-cancel-hides-missed-call.md)
+- [A batch of trickled candidates passed whole](bug-candidate-batch.md)
+- [The bindings' Close dropped unread events](bug-close-drops-events.md)
+- [A compaction removed segments before their replacement was durable](bug-compaction-before-directory-sync.md)
+- [A failed create erased a profile whose key was on another volume](bug-create-erases-linked-profile.md)
+- [A phone that woke only briefly renewed neither its membership nor its push key](bug-daily-wake-never-renews.md)
+- [A member served from an incomplete checkpoint](bug-damaged-checkpoint.md)
 - [A damaged `issuer.db` crashed `serve` and `recover`](bug-damaged-issuer-database.md)
-- [Open: denial of service](bug-denial-of-service.md)
-- [Open: detour counts as isolation](bug-detour-counts-as-isolation.md)
-- [Open: dial fails during wake](bug-dial-fails-during-wake.md)
-- [Open: disk from before data loss](bug-disk-from-before-data-loss.md)
-- [Open: displaced device restores itself](bug-displaced-device-restores-itself.md)
-- [Open: displaced device stays online](bug-displaced-device-stays-online.md)
-- [Open: ended attempt rings](bug-ended-attempt-rings.md)
+- [One damaged bit in `issuer.db` could exhaust memory or the disk](bug-damaged-issuer-page-sizes.md)
+- [A relay with a detour reported that it reached no spine](bug-detour-counts-as-isolation.md)
+- [`Dial` failed while an online phone handled a push](bug-dial-fails-during-wake.md)
+- [A disk from before a loss of data overruled the group](bug-disk-from-before-data-loss.md)
+- [A displaced device showed online for minutes](bug-displaced-device-stays-online.md)
+- [`MistBindingsLost` did not fire for a group that had once moved slots](bug-empty-disk-mutes-binding-alert.md)
+- [encrypt beside another command replaced the contacts with zeros](bug-encrypt-zeroes-concurrent-record.md)
+- [An ended attempt rang at a later wake](bug-ended-attempt-rings.md)
 - [A failed Login displaced another device later](bug-failed-login-takes-over-later.md)
 - [A failed Resume dropped a pending logout](bug-failed-resume-drops-logout.md)
 - [One byte turned the address filter off](bug-filter-fails-open.md)
 - [Frequent publications kept old directories valid for new phones](bug-frequent-publications-keep-old-directories.md)
-- [Open: full uplink gives timeout](bug-full-uplink-gives-timeout.md)
-- [Open: gateway drops connected call](bug-gateway-drops-connected-call.md)
-- [Open: gateway offer answer errors](bug-gateway-offer-answer-errors.md)
-- [Open: hangup lost at suspend](bug-hangup-lost-at-suspend.md)
+- [The SIP gateway dropped connected calls](bug-gateway-drops-connected-call.md)
+- [The SIP gateway repeated descriptions in the wrong role](bug-gateway-offer-answer-errors.md)
+- [A gateway without a softphone showed that it runs](bug-gateway-without-softphone-responds.md)
+- [`Suspend` and `Logout` lost a hang-up](bug-hangup-lost-at-suspend.md)
 - [SIGHUP ended programs without their shutdown](bug-hangup-signal.md)
-- [Open: interrupted wake loses call](bug-interrupted-wake-loses-call.md)
-- [Open: isolated portal is ready](bug-isolated-portal-is-ready.md)
-- [A restored snapshot of the issuer's disk makes spent codes valid (open)](bug-issuer-disk-snapshot.md)
-- [Open: json console commands](bug-json-console-commands.md)
-- [Open: killed phone loses call](bug-killed-phone-loses-call.md)
+- [An idle link tested its MTU only once](bug-idle-link-keeps-its-mtu.md)
+- [An interrupted wake or a rolling restart lost the missed call](bug-interrupted-wake-loses-call.md)
+- [A portal whose region reached no spine was ready](bug-isolated-portal-is-ready.md)
+- [A site that was cut off from the others kept attracting traffic](bug-isolated-site-attracts-traffic.md)
+- [An issuer with a wrong clock signed memberships that outlasted their revocations](bug-issuer-clock-outlasts-revocation.md)
+- [The JSON console ignored a field, and dropped replies at quit](bug-json-console-commands.md)
+- [`MistCallsFail` fired after 4.6 minutes instead of 3](bug-late-calls-fail-alert.md)
 - [A lighthouse showed the identities of a stopped portal](bug-lighthouse-shows-stopped-portal.md)
+- [No link started above a round trip of 1 s](bug-link-connect-timeout.md)
 - [A link stayed throttled on a longer, lossy route](bug-link-stays-throttled.md)
 - [A Login that timed out in its fence left both devices offline](bug-login-cancelled-in-fence.md)
-- [Open: login loses to old device](bug-login-loses-to-old-device.md)
-- [Open: login reverted after move](bug-login-reverted-after-move.md)
-- [A call can cause no push, or two (open)](bug-missing-and-extra-pushes.md)
-- [Open: move stalls on cut link](bug-move-stalls-on-cut-link.md)
-- [Open: moved suspended phone](bug-moved-suspended-phone.md)
-- [Open: nat shortens timeout](bug-nat-shortens-timeout.md)
+- [A Login lost to a restart of the old device](bug-login-loses-to-old-device.md)
+- [A login was reverted after a loss of data and a move](bug-login-reverted-after-move.md)
+- [A killed phone did not show an abandoned long invite](bug-long-invite-to-killed-phone.md)
+- [A move from a 569f4cb group to an upgraded group never started](bug-move-from-earlier-release-stalls.md)
+- [One cut link stalled a move of slots](bug-move-stalls-on-cut-link.md)
+- [A suspended phone got no push after a move](bug-moved-suspended-phone.md)
+- [A phone missed calls for 30 minutes after its NAT shortened its timeout](bug-nat-shortens-timeout.md)
 - [A new identity registered as the wiped one](bug-new-identity-adopts-wiped-state.md)
-- [A lighthouse with an outdated revocation list serves revoked members (open)](bug-outdated-revocation-list.md)
-- [Open: passphrase keeps record key](bug-passphrase-keeps-record-key.md)
-- [Open: portal loss shows in log](bug-portal-loss-shows-in-log.md)
-- [Open: profile keeps ring times](bug-profile-keeps-ring-times.md)
-- [Open: quoted contact parameters](bug-quoted-contact-parameters.md)
+- [A lighthouse with an outdated revocation list served revoked members](bug-outdated-revocation-list.md)
+- [A new passphrase kept the record key](bug-passphrase-keeps-record-key.md)
+- [The profile kept the exact times of calls](bug-profile-keeps-ring-times.md)
+- [A proxy that closed its tunnel failed the call](bug-proxy-closes-turn-tunnel.md)
+- [A phone behind a proxy missed a new source address](bug-proxy-hides-network-change.md)
+- [A repeated publication did not list the changes of a killed one](bug-publication-omits-changes.md)
+- [A router that returned on another machine was ready, but quarantined](bug-quarantined-router-is-ready.md)
+- [Quoted strings in Contact were refused or altered](bug-quoted-contact-parameters.md)
+- [Adding the issuer again revived its revoked key](bug-readded-issuer-revives-key.md)
+- [An old disk's forced recovery excluded the only current member](bug-recovery-count-crosses-histories.md)
 - [`authority recover` forgot the revocation of a removed router](bug-recovery-forgets-revoked-routers.md)
-- [Open: recovery hides server changes](bug-recovery-hides-server-changes.md)
-- [Open: recovery keeps stale floor](bug-recovery-keeps-stale-floor.md)
+- [A recovery hid changes of TURN servers and push](bug-recovery-hides-server-changes.md)
+- [A forced recovery waited for a failed member](bug-recovery-keeps-stale-floor.md)
+- [No list followed the revocations that routers had refused](bug-recovery-omits-revocation-list.md)
+- [`recover` undid `rotate activate`](bug-recovery-reactivates-authority-key.md)
 - [`authority recover` brought back seized issuer and push keys](bug-recovery-restores-service-keys.md)
+- [A group could not open the refreshes of a referred phone](bug-refresh-after-referral.md)
 - [A repeated `publish` omitted the files of the failed one](bug-repeated-publication-omits-files.md)
+- [A move of slots or a key rotation caused a second push](bug-resealed-invite-pushes-twice.md)
+- [A restart of the second member stalled a forced recovery](bug-restart-during-forced-recovery.md)
 - [Memberships of a retired authority key kept working](bug-retired-authority-key-resumes.md)
 - [Retransmissions marked a phone at its portal](bug-retransmissions-mark-phone.md)
-- [Open: ring outlasts gateway](bug-ring-outlasts-gateway.md)
 - [A ringback left before the application had the call](bug-ringback-before-queue.md)
-- [A router that joins during a key rotation lacks the outgoing key (open)](bug-router-joins-during-rotation.md)
-- [Open: rung call shown as missed](bug-rung-call-shown-as-missed.md)
-- [Open: sdp fragment skips filter](bug-sdp-fragment-skips-filter.md)
-- [Open: secret in json log](bug-secret-in-json-log.md)
-- [Seized keys outlast `sign`, and a rollback passes after 256 versions (open)](bug-seized-keys-outlast-sign-and-lineage.md)
-- [Calls ring late after a phone's two portals crash in turn](bug-sequential-portal-crashes.md)
+- [A router that joined during a key rotation could not open the handles in use](bug-router-joins-during-rotation.md)
+- [Incomplete or escaped SDP skipped the address filter](bug-sdp-fragment-skips-filter.md)
+- [A softphone's second account ended its outgoing ring](bug-second-account-ends-attempt.md)
+- [A Secret appeared in a JSON log](bug-secret-in-json-log.md)
+- [Seized keys outlasted `sign`, and a rollback passed after 256 versions](bug-seized-keys-outlast-sign-and-lineage.md)
+- [Calls rang late after a phone's two portals crashed in turn](bug-sequential-portal-crashes.md)
+- [SetRegion on a suspended phone kept the saved route](bug-set-region-keeps-route.md)
 - [A call to a silent WebSocket phone marked its socket](bug-silent-websocket-marks-callee.md)
-- [Open: slow clock lowers version floor](bug-slow-clock-lowers-version-floor.md)
-- [Open: slow clock prevents renewal](bug-slow-clock-prevents-renewal.md)
-- [Open: snapshot never ends](bug-snapshot-never-ends.md)
-- [Open: softphone rings twice](bug-softphone-rings-twice.md)
-- [Open: stale nat flow](bug-stale-nat-flow.md)
-- [Open: starved routers drop hangups](bug-starved-routers-drop-hangups.md)
-- [Open: stopped clocks](bug-stopped-clocks.md)
+- [A slow clock or a forced recovery left the version floor too low](bug-slow-clock-lowers-version-floor.md)
+- [A phone with a slow clock never renewed its membership](bug-slow-clock-prevents-renewal.md)
+- [A snapshot on a slow link never ended](bug-snapshot-never-ends.md)
+- [A softphone that registered during a ring rang twice](bug-softphone-rings-twice.md)
+- [Two spine groups could share a bit of the health report](bug-spine-groups-share-a-health-bit.md)
+- [Spines sent frames to the wrong part of a split region](bug-split-region-drops-frames.md)
+- [A broken NAT entry cut a router off until its restart](bug-stale-nat-flow.md)
+- [A phone kept an outdated NAT64 prefix](bug-stale-nat64-prefix.md)
+- [A router kept the corrected clock error of neighbors that ran an earlier release](bug-stale-neighbor-clock.md)
+- [A leader without CPU time refused logins beside idle members](bug-starved-leader-keeps-role.md)
+- [A device that had reported `superseded` restored itself after a loss of all disks](bug-superseded-device-restores-itself.md)
 - [Writes and wipes did not follow symbolic links](bug-symbolic-link-not-followed.md)
-- [Open: traceable websockets](bug-traceable-websockets.md)
-- [Open: truncated gateway state](bug-truncated-gateway-state.md)
-- [Open: turn allocation mismatch](bug-turn-allocation-mismatch.md)
-- [Open: udp read error](bug-udp-read-error.md)
+- [A truncated state file lost the gateway's registrations](bug-truncated-gateway-state.md)
+- [A 437 from coturn failed the call](bug-turn-allocation-mismatch.md)
+- [A reused TURN generation left phones an invalid credential](bug-turn-generation-reused.md)
+- [The gateway's TURN client ignored a proxy and NAT64](bug-turn-ignores-proxy-and-nat64.md)
+- [One read error ended a phone's UDP reader](bug-udp-read-error.md)
+- [An upgraded member discarded a complete log beside an empty disk](bug-upgrade-discards-complete-log.md)
+- [A binding's version showed which phones had lost a portal](bug-version-counts-registrations.md)
+- [Without UDP, a phone never logged in above a round trip of 1.8 s](bug-websocket-on-slow-link.md)
 - [A write beside a wipe brought the contacts back](bug-wipe-races-with-write.md)
 - [A wipe left the private key of a killed import](bug-wipe-refuses-interrupted-import.md)
-- [Open: witness crash](bug-witness-crash.md)
+- [A lighthouse with a wrong year logged phones out](bug-wrong-clock-denies-members.md)
+- [A lighthouse with a slow clock issued expired TURN credentials](bug-wrong-clock-expires-turn-credential.md)
+- [A spine's wrong clock left phones unreachable after its correction](bug-wrong-clock-strands-phones.md)
