@@ -1,20 +1,45 @@
 # Open: outsiders can fill a portal, and members can crowd out a callee's invites
 
-**Found by** a review of the journal and the documents (a model). Each way was then shown in a test. Two of the five are fixed.
+**Found by** a review of the journal and the documents (a model). Each way was then shown in a test. The tests of the open ways are expected to fail.
 
 | Way | State | Test |
 | --- | --- | --- |
 | A seized router advertises later key generations, so that its siblings count as behind and are not ready. | Fixed. A neighbor reports only a member that lacks one of its own updates or stages. A lighthouse no longer takes one peer's word. | `TestLaterKeyGenerationsOfOneMemberDisableNoSibling` |
 | Senders repeat a tag that a limiter has admitted, and pass it without bound. | Fixed. An admission covers 24 further frames, which is one invite's worth. | `TestRepeatedTagDoesNotBypassTheLimit` |
-| While a lighthouse group is down, outsiders get attachments that count as registered, and fill a portal. | Open | `TestOutsiderGetsNoRegisteredAttachmentWhileAGroupIsDown` |
+| One member, even a blocked one, evicts a sleeping callee's held invites. | Fixed for each caller's first two attempts in 130 s. | `TestOneCallerCannotEvictAHeldInvite`, `TestMissedCallSurvivesAFloodFromAnotherCaller` |
+| Two members evict them, or one evicts those of a frequent caller, such as a SIP gateway. | Open | `TestTwoCallersCannotEvictAHeldInvite` |
 | Two members exhaust a callee's quota. | Open | `TestFewCallersCannotExhaustACallee` |
-| One member, even a blocked one, evicts a sleeping callee's held invites. | Open | `TestOneCallerCannotEvictAHeldInvite` |
+| While a lighthouse group is down, outsiders get attachments that count as registered, and fill a portal. | Open | `TestOutsiderGetsNoRegisteredAttachmentWhileAGroupIsDown` |
 
-The tests of the open ways are expected to fail. No fix of them has been tried.
+## Held invites
 
-**The portal.** A spine's refusal carries the flag of a committed registration. Without it, a dump of the portal would show which phones belong to the failed group.
-The spine cannot tell a member from an outsider, because only the lighthouse may see a certificate. A fix needs an anonymous proof of membership that a spine can check.
+The callee's lighthouse cannot tell callers apart, by design, so it evicted the oldest of 16. We first argued that fairness needs a label for each caller,
+which would link calls. That was wrong: the caller's lighthouse can count, and pass on one bit. It marks all but a caller's first two attempts in a window of 130 s,
+and the callee's evicts marked invites first. One caller has at most 12 unmarked ones, from two windows at three members. Two callers have 24.
 
-**The callee.** A fair share needs a label that is the same for one caller's attempts. The callee's lighthouse has none, by design, and the caller's does not see the
-callee. A label for each caller would let the callee's lighthouse link calls, and a phone could vary a label for each pair unless it proved its derivation.
-A wider limit only raises the number of invites that it takes.
+**Cost.** The caller's lighthouse holds who has called in the window, with two tags and no callee or time. The callee's learns the bit, and no phone does.
+Lighthouses of 569f4cb neither set nor read it.
+
+Refusing the newest invite instead was rejected without a test: 16 invites would then block a callee for 2 minutes.
+
+## The callee's quota
+
+Three marks were tried on the real `CalleePacer`, with modeled flooders that use all three members of their group. None was kept.
+
+| Mark | Result |
+| --- | --- |
+| A sender's frames beyond 24 in 3 s get half the burst. | Three flooders cause no refusal, and four cause all. They stay below the mark. |
+| Each further frame of a sender gets less of the burst. | Two flooders cause no refusal, three a third, and four all. |
+| All but 48 frames of a sender in 130 s get half the burst. | With two flooders an infrequent caller is refused 2% of the time instead of 84%, and with 16, 22%. But with a single one a frequent caller is refused 23% of the time instead of 1%. |
+
+The last protects most callers, and lets one member deny a SIP gateway's calls. A reserve on top of the burst would avoid that, and break the limit of 240 invites for
+a callee. It was not built.
+
+## The portal
+
+A spine's refusal carries the flag of a committed registration. The spine cannot tell a member from an outsider, because only the lighthouse may see a certificate.
+
+**Tried.** Without the flag, `TestRegistrationsAndTheirRepliesLookAlike` fails: a portal sees which phones belong to the failed group.
+
+An uplink handle proves membership to a spine, but only to the group that sealed it. Each visit draws its spine group anew and a first login has no handle, so
+those phones would still be marked. A fix needs an anonymous proof of membership that every spine can check, such as blind-signed tokens.

@@ -124,6 +124,7 @@ func (l *Lighthouse) deliverToBinding(now clock.Time, id *identity.ID, binding *
 	header := recentDelivery{recipient: *id, delivery: delivery, sendTime: now, confirmationTime: l.Network.GetConfirmationTime(), deadline: source.deadline}
 	if forward.Kind == signaling.KindInvite && binding.PushToken != nil {
 		header.attempt, header.device = deriveAttemptID(forward.Tag, binding.Device), binding.Device
+		header.isLowPriority = forward.IsLowPriority
 		l.wakeCallee(now, binding, &header, forward)
 	}
 	if forward.Kind != signaling.KindInvite || binding.Presence != registry.PresenceSuspended {

@@ -45,6 +45,17 @@ func (i *heldInvite) hasPrefix(prefix signaling.CallPrefix) bool {
 	return i.fragments[0] != nil && signaling.GetCallPrefix(i.fragments[0]) == prefix
 }
 
+// getEvictionRank orders the invites of one callee. The oldest of the lowest rank is evicted first.
+func (i *heldInvite) getEvictionRank() (rank int) {
+	if !i.header.isLowPriority {
+		rank += 2
+	}
+	if !i.isReleased {
+		rank++
+	}
+	return rank
+}
+
 type dueInvite struct {
 	attempt  push.AttemptID
 	dueCount uint32
@@ -81,7 +92,7 @@ func (h *heldInvites) addFragment(now clock.Time, header *recentDelivery, body [
 	invite := h.byAttempt.Get(attempt)
 	if invite == nil {
 		if others := h.byCallee.Get(header.recipient); len(others) == maxHeldPerCallee {
-			h.remove(others[max(0, slices.IndexFunc(others, func(other *heldInvite) bool { return other.isReleased }))])
+			h.remove(slices.MinFunc(others, func(a, b *heldInvite) int { return a.getEvictionRank() - b.getEvictionRank() }))
 		}
 		invite = &heldInvite{header: *header, expiryTime: now.Add(timing.InviteHoldTime)}
 		if header.delivery.IsStale {

@@ -10,7 +10,7 @@ import (
 // inviteCopyMarker is the first byte of an inviteCopy. It differs from every signaling.Kind and referralKind.
 const inviteCopyMarker = 0x20
 
-// The optional fields of an inviteCopy besides signaling.OptionStale. They have no value.
+// The optional fields of an inviteCopy besides signaling.OptionStale and signaling.OptionLowPriority. They have no value.
 const (
 	optionCancelled = signaling.OptionStale + 1 + iota
 	optionReleased
@@ -41,7 +41,7 @@ func (i *inviteCopy) transcode(c *codec.Codec) {
 func (i *inviteCopy) parse(source []byte) bool {
 	delivery := &i.header.delivery
 	delivery.Kind, delivery.IsStale, delivery.IsCancelled = signaling.KindInvite, codec.HasOption(source, signaling.OptionStale), codec.HasOption(source, optionCancelled)
-	i.isReleased = codec.HasOption(source, optionReleased)
+	i.isReleased, i.header.isLowPriority = codec.HasOption(source, optionReleased), codec.HasOption(source, signaling.OptionLowPriority)
 	return codec.Parse(codec.SkipOptions(source), func(c *codec.Codec) { i.transcode(c) })
 }
 
@@ -54,6 +54,9 @@ func (i *inviteCopy) append(destination []byte) []byte {
 	}
 	if i.isReleased {
 		destination = append(destination, optionReleased, 0)
+	}
+	if i.header.isLowPriority {
+		destination = append(destination, signaling.OptionLowPriority, 0)
 	}
 	return codec.Append(destination, func(c *codec.Codec) { i.transcode(c) })
 }

@@ -46,6 +46,7 @@ type Lighthouse struct {
 	groupGates   admission.Gates
 	senderQuota  admission.Quota
 	calleePacer  admission.CalleePacer
+	callers      recentCallers
 	deliveries   deliveryLog
 	heldInvites  *heldInvites
 	pushes       pushClient
@@ -113,7 +114,7 @@ func (l *Lighthouse) Advance(now clock.Time) (clock.Time, error) {
 	ready, next := l.readiness.Check(now, l.Network, l.view)
 	l.Network.SetStatus(node.Status{Ready: ready && l.hasRevocations && l.replica.HasLease(now), Leader: l.replica.IsLeader(), Keys: l.keyring.GetGenerations()})
 	next = min(next, l.senderQuota.Advance(now), l.calleePacer.Advance(now), l.limiter.Advance(now), l.loginRetries.Advance(now), l.groupGates.Advance(now))
-	return min(next, replicaNext, l.boxes.erase(now)), err
+	return min(next, replicaNext, l.boxes.erase(now), l.callers.erase(now)), err
 }
 
 // hasStaleKeys takes the verdict of most neighbors, because one seized member could advertise any generations.

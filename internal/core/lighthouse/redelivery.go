@@ -19,9 +19,10 @@ const maxRecentDeliveries = 1 << 14
 // recentDelivery is a call message that went down a binding.
 type recentDelivery struct {
 	recipient identity.ID
-	// attempt and device are set for an invite to a phone that has a push token.
-	attempt push.AttemptID
-	device  uint64
+	// attempt, device and isLowPriority are set for an invite to a phone that has a push token.
+	attempt       push.AttemptID
+	device        uint64
+	isLowPriority bool
 	// delivery has no Body. That is the first bodySize bytes of body.
 	delivery           signaling.Delivery
 	sendTime, deadline clock.Time

@@ -86,6 +86,9 @@ func (l *Lighthouse) forwardSubmission(now clock.Time, origin *origin, submissio
 		Kind: submission.Kind, Flags: origin.flags, Age: submission.Age, Callee: submission.Callee, Tag: submission.Tag, Body: submission.Body,
 		OmitsFrom: submission.OmitsFrom,
 	}
+	if submission.Kind == signaling.KindInvite {
+		forward.IsLowPriority = l.callers.recordAttempt(now, getQuotaKey(sender.locator.Prefix[:]), submission.Tag)
+	}
 	sender.issueMinute = l.readMinute()
 	l.Random.Fill(sender.salt[:])
 	l.sealHandle(forward.From[:], handle.KindReply, sender)

@@ -154,6 +154,8 @@ type Forward struct {
 	To        handle.Reply  // KindInCall, KindRefusal
 	OmitsFrom bool          // KindInCall: the Delivery has no From
 	Refusal   wire.Refusal  // KindRefusal
+	// IsLowPriority is set if the caller has recently started other attempts. It never reaches the callee.
+	IsLowPriority bool // KindInvite
 
 	// Tag, From and Body are absent from KindRefusal.
 	Tag  uint32
@@ -184,14 +186,20 @@ func (f *Forward) transcode(c *codec.Codec) {
 	TranscodeBody(c, &f.Body)
 }
 
+// OptionLowPriority is the optional field, without a value, that encodes Forward.IsLowPriority.
+const OptionLowPriority = codec.OptionBit | 0x18
+
 // Append appends the encoding to destination.
 func (f *Forward) Append(destination []byte) []byte {
+	if f.IsLowPriority {
+		destination = codec.AppendOption(destination, OptionLowPriority, nil)
+	}
 	return codec.Append(destination, func(c *codec.Codec) { f.transcode(c) })
 }
 
 // Parse overwrites f and reports whether source is well formed.
 func (f *Forward) Parse(source []byte) bool {
-	*f = Forward{}
+	*f = Forward{IsLowPriority: codec.HasOption(source, OptionLowPriority)}
 	return codec.Parse(codec.SkipOptions(source), func(c *codec.Codec) { f.transcode(c) })
 }
 
