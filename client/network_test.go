@@ -35,6 +35,7 @@ type accessNetwork struct {
 	socketCount atomic.Int32
 	// oversizedCount counts the datagrams above the limit, in either direction.
 	oversizedCount atomic.Int32
+	dropsIncoming  atomic.Bool
 }
 
 func (n *accessNetwork) setFilter(filter filterFunc) { n.filter.Store(&filter) }
@@ -60,6 +61,9 @@ func (s filteredSocket) checkSize(size int) {
 
 func (s filteredSocket) ReadFrom(buffer []byte) (int, net.Addr, error) {
 	size, source, err := s.PacketConn.ReadFrom(buffer)
+	for err == nil && s.network.dropsIncoming.Load() {
+		size, source, err = s.PacketConn.ReadFrom(buffer)
+	}
 	s.checkSize(size)
 	return size, source, err
 }

@@ -83,6 +83,8 @@ type Phone struct {
 	status, publishedStatus Status
 	statusChanged           chan struct{}
 	media                   media
+	// shutdownCompleted is set while waitForShutdown waits.
+	shutdownCompleted chan struct{}
 	// suspendResult is set while a call of Suspend waits.
 	suspendResult      chan error
 	maintenanceWaiters []maintenanceWaiter
@@ -156,12 +158,16 @@ func (p *Phone) Incoming() <-chan *Call { return p.incoming }
 
 // Close hangs up all calls, waits briefly for the peers to acknowledge that, and releases the sockets and
 // the profile. It does not log out: callers get OutcomeTimedOut, as for a phone that is switched off.
+//
+// If a peer has not acknowledged the end of a call, Close makes the network report ReasonGone to it. It waits at most
+// 3 s in all. If it cannot reach the network in that time, the peer learns of the end only at the next login.
 func (p *Phone) Close() error { return p.closeWithCause(ErrClosed) }
 
 // closeWithCause is Close, and makes cause the final Status.Err.
 func (p *Phone) closeWithCause(cause error) (err error) {
 	p.closeOnce.Do(func() {
 		p.hangUpAll()
+		p.waitForShutdown()
 		_ = p.runStep(func(now clock.Time) error {
 			p.goOffline(cause)
 			if !errors.Is(cause, ErrProfileChanged) && p.refreshShownCalls(now) {
@@ -201,6 +207,27 @@ func (p *Phone) hangUpAll() {
 	}
 }
 
+// waitForShutdown starts the core's shutdown, and waits for its end for at most timing.ShutdownTimeout.
+func (p *Phone) waitForShutdown() {
+	completed := make(chan struct{})
+	_ = p.runStep(func(now clock.Time) error {
+		p.core.EndCalls(now, phone.ReasonPowerOff) // A call may have started during hangUpAll.
+		p.core.StartShutdown(now)
+		p.shutdownCompleted = completed
+		return nil
+	})
+	ctx, cancel := context.WithTimeout(context.Background(), timing.ShutdownTimeout)
+	defer cancel()
+	_ = waitForSignal(ctx, completed)
+}
+
+func (p *Phone) notifyShutdownWaiter() {
+	if p.shutdownCompleted != nil && !p.core.IsShuttingDown() {
+		close(p.shutdownCompleted)
+		p.shutdownCompleted = nil
+	}
+}
+
 // runStep runs operation with exclusive access to the core, and then handles the events that it caused.
 func (p *Phone) runStep(operation func(now clock.Time) error) error {
 	p.mutex.Lock()
@@ -221,6 +248,7 @@ func (p *Phone) runStep(operation func(now clock.Time) error) error {
 	p.advanceCalls(now)
 	p.updateStatus()
 	p.checkSuspendInterrupted()
+	p.notifyShutdownWaiter()
 	p.notifyMaintenanceWaiters()
 	if p.sockets != nil {
 		p.flushPackets()

@@ -168,7 +168,7 @@ func (p *Phone) finishSuspend(err error) {
 
 // checkSuspendInterrupted ends a call of Suspend after anything else has changed the state.
 func (p *Phone) checkSuspendInterrupted() {
-	if p.status.State == StateSuspending && p.core.GetState() != phone.StateSuspending {
+	if p.status.State == StateSuspending && p.core.GetState() != phone.StateSuspending && p.shutdownCompleted == nil {
 		p.finishSuspend(ErrCallInProgress) // The core has abandoned the suspension for an invite.
 		p.setState(StateReconnecting, nil)
 	}

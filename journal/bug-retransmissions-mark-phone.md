@@ -11,7 +11,7 @@ delayed acknowledgment, and a registration left its cost under a hash of the add
 retransmission at once, except an invite's. A limiter records sources only while it limits. A second tester (a model) then found each
 repetition in a link's retained frames (36 of 320 samples over UDP), and in the socket's byte count (68 of 320 over WebSocket).
 
-**Fix.** The phone no longer repeats to a silent peer. Its lighthouse confirms that it has forwarded a retransmitted closing message, and
+**Fix.** The phone no longer repeats to a silent peer. The peer's lighthouse ([at first its own](bug-hangup-lost-after-close.md)) confirms a retransmitted closing message, and
 the phone then stops 4 s after the first transmission. A phone in a call sends a heartbeat to a portal after 3 s without a packet, and
 probes the peer when packets resume after a gap. The ended call answers that probe. The tester's searches then found 0 of 320 samples over
 each transport.
@@ -25,8 +25,7 @@ calls ended within 5 s of an outage of 10 to 30 s (`TestHangupArrivesSoonAfterAn
 | The peer probes every 10 s. | Each probe crosses seven routers, and a heartbeat only reaches the portal. |
 | Erase each trace sooner. | A frame in transit, and a socket's count, would still mark a share of the samples. |
 
-**Cost.** A phone in a call exchanges two small packets with a portal every 3 s. If all copies are lost beyond the sender's lighthouse while
-the peer's portal answers, or if the peer runs 569f4cb, the peer learns of the end at its next regular probe, within 60 s.
+**Cost.** A phone in a call exchanges two small packets with a portal every 3 s. If all copies are [lost unnoticed](bug-end-of-call-arrives-late.md), or if the peer runs 569f4cb, the peer learns of the end at its next regular probe, within 60 s.
 
 A portal accepts up to 126 more frames of a class per window, unless the attachment exceeded its quota in the previous one. An exact limit
 in the first window is impossible without a mark: state that decides how many more frames pass also tells a dump how many have passed.

@@ -78,9 +78,17 @@ func GetRouterBit(id topology.RouterID) uint32 { return 1 << (id % 32) }
 
 // SendReport sends faults, unless they are zero, to every neighbor at level.
 func SendReport(now clock.Time, network node.Network, view *topology.View, level topology.Level, faults uint32) {
-	if faults == 0 {
-		return
+	if faults != 0 {
+		sendFaults(now, network, view, level, faults)
 	}
+}
+
+// SendBriefOutage tells a relay's portals of an outage that has not lasted timing.HealthDelay, by a report without faults.
+func SendBriefOutage(now clock.Time, network node.Network, view *topology.View) {
+	sendFaults(now, network, view, topology.Portal, 0)
+}
+
+func sendFaults(now clock.Time, network node.Network, view *topology.View, level topology.Level, faults uint32) {
 	payload := (&wire.Control{Kind: wire.ControlHealth, Faults: faults}).Append(nil)
 	for index := range view.Neighbors {
 		if neighbor := &view.Neighbors[index]; neighbor.Level == level && network.GetPeer(neighbor.ID).Connected {

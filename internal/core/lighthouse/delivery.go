@@ -28,6 +28,11 @@ func (l *Lighthouse) deliverForward(now clock.Time, forward *signaling.Forward, 
 		l.openInvite(now, forward, source)
 		return
 	}
+	if forward.Kind == signaling.KindInCall && forward.RequestsReceipt {
+		// The receipt depends on nothing that the recipient controls, and so reveals nothing about it.
+		forward.RequestsReceipt = false
+		defer l.answerForward(now, forward, source.group, wire.ReasonForwarded)
+	}
 	recipient, opened := l.openHandle(handle.KindReply, forward.To[:])
 	if !opened {
 		l.Metrics.CountDrop("invalid_reply_handle")
@@ -132,9 +137,13 @@ func (l *Lighthouse) deliverToBinding(now clock.Time, id *identity.ID, binding *
 	}
 }
 
-// refuseForward answers forward along its reply handle.
 func (l *Lighthouse) refuseForward(now clock.Time, forward *signaling.Forward, senderGroup topology.GroupID, reason wire.Reason, metricReason string) {
 	l.Metrics.CountRefusal(metricReason)
+	l.answerForward(now, forward, senderGroup, reason)
+}
+
+// answerForward answers forward along its reply handle.
+func (l *Lighthouse) answerForward(now clock.Time, forward *signaling.Forward, senderGroup topology.GroupID, reason wire.Reason) {
 	refusal := signaling.Forward{
 		Kind: signaling.KindRefusal, Flags: forward.Flags, To: forward.From, Refusal: wire.Refusal{Reason: reason, Tag: forward.Tag},
 	}

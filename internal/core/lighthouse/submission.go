@@ -65,7 +65,8 @@ func (l *Lighthouse) routeSubmission(now clock.Time, origin *origin, sender *con
 	case origin.class == node.ClassInvite && !l.admitInvite(now, submission.CalleeGroup, submission.Tag):
 		l.refuseSubmission(now, origin, &submission, &binding, wire.ReasonOverload, "lighthouse_group_overload")
 	default:
-		if l.forwardSubmission(now, origin, &submission, sender) && submission.RequestsReceipt {
+		// The peer chooses its handle, and must not be able to suppress a receipt by one that does not open.
+		if isOpened := l.forwardSubmission(now, origin, &submission, sender); !isOpened && submission.RequestsReceipt {
 			l.answerSubmission(now, origin, &submission, &binding, wire.ReasonForwarded)
 		}
 		if submission.Kind == signaling.KindInCall && submission.IsVerdict {
@@ -80,7 +81,7 @@ func (l *Lighthouse) admitInvite(now clock.Time, calleeGroup topology.GroupID, t
 	return gate == nil || calleeGroup == l.view.Self.Group || gate.Admit(now, admission.Request{Kind: admission.KindInvite, Tag: tag, Cost: 1})
 }
 
-// forwardSubmission reports whether it has found a route to the recipient's group.
+// forwardSubmission reports false if this group cannot open the peer handle of submission.
 func (l *Lighthouse) forwardSubmission(now clock.Time, origin *origin, submission *signaling.Submission, sender *contents) bool {
 	forward := signaling.Forward{
 		Kind: submission.Kind, Flags: origin.flags, Age: submission.Age, Callee: submission.Callee, Tag: submission.Tag, Body: submission.Body,
@@ -97,26 +98,26 @@ func (l *Lighthouse) forwardSubmission(now clock.Time, origin *origin, submissio
 		peer, opened := l.openHandle(handle.KindPeer, submission.To[:])
 		if !opened {
 			l.referPeerHandle(int(sender.locator.Slot), &submission.To, &forward, origin.deadline)
-			return true // The peer chooses its handle, and must not be able to suppress a receipt.
+			return false
 		}
-		group, forward.To = peer.group, peer.reply
+		group, forward.To, forward.RequestsReceipt = peer.group, peer.reply, submission.RequestsReceipt
 	}
-	return l.sendForward(now, &forward, group, origin.deadline)
+	l.sendForward(now, &forward, group, origin.deadline)
+	return true
 }
 
-// sendForward passes forward to a group, which may be this one, and reports whether it has found a route.
-func (l *Lighthouse) sendForward(now clock.Time, forward *signaling.Forward, group topology.GroupID, deadline clock.Time) bool {
+// sendForward passes forward to a group, which may be this one.
+func (l *Lighthouse) sendForward(now clock.Time, forward *signaling.Forward, group topology.GroupID, deadline clock.Time) {
 	if group == l.view.Self.Group {
 		l.deliverForward(now, forward, forwardSource{group: group, deadline: deadline})
-		return true
+		return
 	}
 	route, found := l.Network.SelectRoute(node.NewGroupDestination(topology.Lighthouse, group), forward.Flags.GetPolicy(node.SelectNearest))
 	if !found {
 		l.Metrics.CountDrop("no_lighthouse")
-		return false
+		return
 	}
 	l.Network.Forward(route, forward.Kind.GetClass(), deadline, forward.Append(l.buffers.output[:0]))
-	return true
 }
 
 func (l *Lighthouse) refuseSubmission(now clock.Time, origin *origin, submission *signaling.Submission, binding *registry.Binding, reason wire.Reason, metricReason string) {

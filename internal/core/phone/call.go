@@ -45,7 +45,7 @@ type call struct {
 	isWithheld bool
 	// isSuppressed forbids every transmission, before ConfirmRinging and after Ignore.
 	isSuppressed bool
-	// isEndForwarded reports that the phone's lighthouse has forwarded finalKind since the last startClosing.
+	// isEndForwarded reports that the peer's lighthouse has received finalKind since the last startClosing.
 	isEndForwarded bool
 	// lighthouseTag is the call's reference for refusals in the phone-lighthouse layer.
 	lighthouseTag uint32

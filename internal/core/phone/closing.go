@@ -90,10 +90,15 @@ func (c *call) prepareReceipt(via *path) bool {
 
 // handleReceipt limits the repetitions to timing.ClosingPeriod. Only the peer's silence now withholds the confirmation, and
 // a caller must not be able to make this phone's portals see frames for minutes. The peer asks when it returns.
-func (c *call) handleReceipt() {
-	if c.state == stateClosing {
-		c.isEndForwarded, c.deadline = true, min(c.deadline, c.startTime.Add(timing.ClosingPeriod))
+func (c *call) handleReceipt(now clock.Time) {
+	if c.state != stateClosing || c.isEndForwarded {
+		return
 	}
+	if now.Sub(c.startTime) >= timing.ClosingPeriod+c.phone.visit.estimate.getPathTimeout() {
+		// An outage has ended, and the links below the peer's lighthouse may recover later. The period starts again.
+		c.retransmitter = retransmitter{startTime: now, timer: now}
+	}
+	c.isEndForwarded, c.deadline = true, min(c.deadline, c.startTime.Add(timing.ClosingPeriod))
 }
 
 // answerLatePeer resumes the closing of an abandoned call, whose peer does not know of the end. An ignored peer learns only

@@ -42,6 +42,9 @@ func (v *visit) applyAdvice(now clock.Time, index int, advice access.Advice) {
 	if advice.Isolated && !a.isIsolated {
 		a.isolationTime = now
 	}
+	if group := g.binding.spineGroup; !advice.Isolated && (a.isIsolated || v.unreachableSpines.Contains(group) && !advice.UnreachableSpines.Contains(group)) {
+		v.phone.calls.expediteTransmissions(now)
+	}
 	a.isIsolated = advice.Isolated
 	v.startOutage(now)
 	switch confirmationTime := a.isolationTime.Add(timing.IsolationTimeout); {

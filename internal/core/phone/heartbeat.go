@@ -50,8 +50,22 @@ func (v *visit) probeCallsAfterOutage(now clock.Time) {
 	if now.Sub(v.getReceiveTime()) < timing.HeartbeatInterval*3/2+v.estimate.roundTrip {
 		return
 	}
-	for _, c := range v.phone.calls.entries {
-		if c.needsHeartbeats() {
+	v.phone.calls.expediteTransmissions(now)
+}
+
+// expediteTransmissions makes each call send the PROBE or closing message that an outage may have made necessary.
+func (t *callTable) expediteTransmissions(now clock.Time) {
+	for _, c := range t.entries {
+		if c.needsHeartbeats() || c.isAwaitingAccessLink() {
+			c.timer = min(c.timer, now)
+		}
+	}
+}
+
+// probeQuietCalls starts a probe in each call that has been quiet for long enough to have lost all repetitions of its end.
+func (t *callTable) probeQuietCalls(now clock.Time) {
+	for _, c := range t.entries {
+		if c.needsHeartbeats() && c.transmissionCount == 0 && now.Sub(c.receiveTime) >= timing.ClosingPeriod {
 			c.timer = min(c.timer, now)
 		}
 	}

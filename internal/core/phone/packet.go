@@ -134,6 +134,9 @@ func (v *visit) handleDataPacket(now clock.Time, index int, packet *access.Packe
 	}
 	switch reply.Kind {
 	case access.MessageKeepalive:
+		if reply.HasBriefOutage {
+			v.phone.calls.probeQuietCalls(now)
+		}
 		v.handleKeepaliveReply(now, index, &reply)
 	case access.MessageFrame:
 		v.phone.handleFrame(now, index, &reply)

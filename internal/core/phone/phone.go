@@ -150,7 +150,7 @@ func (p *Phone) PowerOff() {
 	}
 	p.registration.endTenure(ReasonPowerOff)
 	p.visit.closeAttachments()
-	p.logoutDeadline = 0
+	p.logoutDeadline, p.registration.login.isShuttingDown = 0, false
 	p.registration.request, p.registration.resumption, p.registration.state = nil, resumption{}, StateOffline
 }
 

@@ -92,7 +92,7 @@ func (p *Phone) handleCallRefusal(now clock.Time, c *call, reason wire.Reason) {
 	case wire.ReasonOverload:
 		c.handleOverload(now)
 	case wire.ReasonForwarded:
-		c.handleReceipt()
+		c.handleReceipt(now)
 	case wire.ReasonGone:
 		c.reportEnd(OutcomeTimedOut, ReasonGone)
 		c.close(now)

@@ -75,6 +75,8 @@ type login struct {
 	isSpineGroupCommitted bool
 	// hasMetOtherIncarnation is set once a conflict has shown the login another incarnation's binding.
 	hasMetOtherIncarnation bool
+	// isShuttingDown is set from a StartShutdown that renews the tenure until PowerOff.
+	isShuttingDown bool
 }
 
 // scheduleRequest makes a new request start no later than startTime, or when the one in progress
@@ -114,7 +116,7 @@ func (g *registration) refreshBinding(now clock.Time) {
 }
 
 func (g *registration) getNextTimer() clock.Time {
-	return min(g.getRequestTimer(), g.getSuspensionTimer())
+	return min(g.getRequestTimer(), g.getSuspensionTimer(), g.getRenewalTimer())
 }
 
 func (g *registration) getRequestTimer() clock.Time {
@@ -131,6 +133,7 @@ func (g *registration) getRequestTimer() clock.Time {
 }
 
 func (g *registration) advance(now clock.Time) {
+	g.advanceRenewal(now)
 	switch {
 	case now < g.getRequestTimer():
 	case g.request == nil:
@@ -175,6 +178,11 @@ func (g *registration) handleCommit(now clock.Time, reply *signaling.Registratio
 		r.route.uplink, r.route.sender, r.earlyInvites = uplink, reply.Sender, nil
 		g.adoptBinding(now, reply)
 		g.adoptTokenStatus(reply.Token)
+	}
+	if g.login.isShuttingDown {
+		g.phone.emitRecord(now)
+		g.phone.PowerOff()
+		return
 	}
 	if g.state == StateLoggingIn && g.isTenureAcknowledged && !g.login.takeover {
 		g.state = StateRegistered

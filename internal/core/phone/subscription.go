@@ -33,6 +33,8 @@ type pushState struct {
 	// subscription and retransmitter belong to the latest Suspend.
 	subscription *push.Subscription
 	retransmitter
+	// closingDeadline is zero unless the suspension waits for the peers of ended calls, and clock.Never until the phone can reach them.
+	closingDeadline clock.Time
 }
 
 // SetSubscription makes the lighthouses send a push message to subscription whenever a call finds the phone

@@ -37,17 +37,56 @@ func (p *Phone) Suspend(now clock.Time, subscription push.Subscription) error {
 	}
 	h := g.pushState
 	g.state, h.subscription, h.retransmitter = StateSuspending, &subscription, retransmitter{timer: now}
-	if slices.ContainsFunc(calls.entries, func(c *call) bool { return c.state != stateClosed }) {
-		// The phone loses the keys with which it would tell this peer of the end. A new tenure tells it instead.
-		calls.entries, h.renewsTenure = nil, true
-		g.restartRequest(now)
+	h.closingDeadline = now
+	if slices.ContainsFunc(calls.entries, (*call).isAwaitingAccessLink) {
+		h.closingDeadline = clock.Never
 	}
+	g.advanceRenewal(now)
 	p.Advance(now)
 	return nil
 }
 
+// isAwaitingAccessLink reports whether the closing message cannot have left the phone: it has no binding, or no portal has
+// responded since the first transmission.
+func (c *call) isAwaitingAccessLink() bool {
+	return c.state == stateClosing && !c.isEndForwarded &&
+		(c.phone.registration.binding.attachments == 0 || c.transmissionCount > 1 && c.phone.visit.getReceiveTime() <= c.startTime)
+}
+
+// getRenewalTimer returns when advanceRenewal is due. Zero is in the past.
+func (g *registration) getRenewalTimer() clock.Time {
+	switch {
+	case g.state != StateSuspending || g.pushState.closingDeadline == 0:
+		return clock.Never
+	case g.phone.IsIdle() || g.pushState.closingDeadline == clock.Never && !slices.ContainsFunc(g.phone.calls.entries, (*call).isAwaitingAccessLink):
+		return 0
+	default:
+		return g.pushState.closingDeadline
+	}
+}
+
+// advanceRenewal discards the ended calls of a suspending phone. After an outage of the access link, which has also delayed
+// the suspension, their peers first get timing.SuspendCloseTimeout to confirm.
+func (g *registration) advanceRenewal(now clock.Time) {
+	h, calls := g.pushState, &g.phone.calls
+	switch {
+	case now < g.getRenewalTimer():
+	case h.closingDeadline == clock.Never && !g.phone.IsIdle():
+		h.closingDeadline = now.Add(timing.SuspendCloseTimeout)
+	default:
+		h.closingDeadline = 0
+		if calls.hasUnconfirmedEnd() {
+			// The phone loses the keys with which it would tell this peer of the end. A new tenure tells it instead.
+			calls.entries, h.renewsTenure = nil, true
+			g.restartRequest(now)
+		}
+	}
+}
+
 // renewsTenure reports whether the next request starts a new tenure that keeps the phone's tenureStart.
-func (g *registration) renewsTenure() bool { return g.pushState != nil && g.pushState.renewsTenure }
+func (g *registration) renewsTenure() bool {
+	return g.login.isShuttingDown || g.pushState != nil && g.pushState.renewsTenure
+}
 
 // acceptsInvites reports whether the state lets an invite of the phone's tenure ring or be reported as missed.
 func (g *registration) acceptsInvites() bool {
@@ -61,7 +100,7 @@ func (g *registration) isReadyToSuspend() bool {
 }
 
 func (g *registration) getSuspensionTimer() clock.Time {
-	if !g.isReadyToSuspend() {
+	if !g.isReadyToSuspend() || g.pushState.closingDeadline != 0 {
 		return clock.Never
 	}
 	// The lighthouses release a held invite at a login's commit, and send no second push for its attempt.
@@ -81,7 +120,7 @@ func (g *registration) advanceSuspension(now clock.Time) {
 // handleSuspensionReply ends the incarnation if the lighthouses hold its token. The final record exists only
 // from then on, so it lists every call that rang. A pending fence carries over to the wake.
 func (g *registration) handleSuspensionReply(now clock.Time, reply *signaling.Delivery) {
-	if !g.isReadyToSuspend() || reply.Version != g.heldVersion {
+	if !g.isReadyToSuspend() || g.pushState.closingDeadline != 0 || reply.Version != g.heldVersion {
 		return
 	}
 	p, h := g.phone, g.pushState

@@ -40,6 +40,9 @@ func (p *Portal) handleControl(now clock.Time, frame *node.Frame) {
 	switch isValid := message.Parse(frame.Payload); {
 	case isValid && message.Kind == wire.ControlHealth:
 		p.health.RecordFaults(now, frame.From.ID, message.Faults)
+		if message.Faults == 0 {
+			p.briefOutageExpiry = now.Add(timing.BriefOutageLifetime)
+		}
 	case isValid && message.Kind == wire.ControlDirectory:
 		p.adoptDirectory(message.SignedDirectory)
 	default:

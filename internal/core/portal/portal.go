@@ -42,6 +42,8 @@ type Portal struct {
 	health    health.Monitor
 	// unreachableSpines is health.AllGroups during a lasting isolation.
 	unreachableSpines topology.GroupSet
+	// briefOutageExpiry ends access.Reply.HasBriefOutage.
+	briefOutageExpiry clock.Time
 
 	staticKey crypt.PrivateKey
 	// resetKey survives a restart, so that phones accept the resets of the next process.

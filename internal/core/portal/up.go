@@ -92,6 +92,7 @@ func (p *Portal) handleRequest(now clock.Time, from access.Endpoint, entry *atta
 		p.forwardUp(now, from, entry, request)
 	case access.MessageKeepalive:
 		reply.Echo, reply.PortalTime, reply.HasMoved = request.Echo, now, hasMoved
+		reply.HasBriefOutage = now < p.briefOutageExpiry
 		p.sendReply(now, entry, &reply)
 	case access.MessageDirectory:
 		chunk := p.directory[min(uint64(request.Offset), uint64(len(p.directory))):]

@@ -32,12 +32,13 @@ func (r *Relay) reportHealth(now clock.Time) {
 		}
 	}
 	var unreachable topology.GroupSet
-	hasSpine := false
+	hasSpine, hasOutage := false, false
 	// The choice of a route draws random numbers, so a simulation needs a fixed order.
 	for _, group := range slices.Sorted(maps.Keys(missingCounts)) {
 		isFaulty := missingCounts[group] > bestCount
 		if missingCounts[group] == down {
 			isFaulty = !health.HasDetour(r.Network, node.NewGroupDestination(topology.Spine, group))
+			hasOutage = hasOutage || isFaulty
 		}
 		if r.health.DebounceFault(now, group, isFaulty) {
 			unreachable.Add(group)
@@ -49,6 +50,9 @@ func (r *Relay) reportHealth(now clock.Time) {
 		unreachable = health.AllGroups
 	}
 	health.SendReport(now, r.Network, r.view, topology.Portal, uint32(unreachable))
+	if hasOutage && unreachable == 0 {
+		health.SendBriefOutage(now, r.Network, r.view)
+	}
 	// A spine that misses more than another member of its group would drop frames that the other delivers.
 	for index := range r.view.Neighbors {
 		if spine := &r.view.Neighbors[index]; spine.Level == topology.Spine {

@@ -8,10 +8,14 @@ const WebSocketAckTimeout = 10 * time.Second
 
 // The end of a call whose peer is silent.
 const (
-	// ClosingPeriod is how long a phone repeats a closing message that its lighthouse forwards. A portal erases the last
-	// repetition within ErasureInterval plus CollectionInterval, and so within 10 s of the call's end.
+	// ClosingPeriod is how long a phone repeats a closing message that reaches the peer's lighthouse. A portal erases
+	// the last repetition within ErasureInterval plus CollectionInterval, and so within 10 s of the call's end.
 	ClosingPeriod = 4 * time.Second
 	// HeartbeatInterval is the silence of both portals after which a phone in a call sends a heartbeat. It is below
 	// ClosingPeriod, so the phone notices each outage that can lose all repetitions.
 	HeartbeatInterval = 3 * time.Second
+	// BriefOutageLifetime is how long a portal tells of a relay's brief outage. It covers a heartbeat and its repetition.
+	BriefOutageLifetime = 2*HeartbeatInterval + HealthInterval
+	// ShutdownTimeout bounds a closing phone's wait for the new tenure that ends its unconfirmed calls. It follows CloseTimeout.
+	ShutdownTimeout = 2 * time.Second
 )

@@ -73,7 +73,7 @@ type Submission struct {
 	OmitsFrom bool // KindInCall
 	// IsVerdict marks a callee's ring or refusal, after which its lighthouses need not hold the invite.
 	IsVerdict bool // KindInCall
-	// RequestsReceipt makes the lighthouse reply with wire.ReasonForwarded.
+	// RequestsReceipt makes the recipient's lighthouse reply with wire.ReasonForwarded.
 	RequestsReceipt bool // KindInCall
 	// Version is that of the binding whose route the phone leaves.
 	Version uint64 // KindSuspension
@@ -156,6 +156,8 @@ type Forward struct {
 	Refusal   wire.Refusal  // KindRefusal
 	// IsLowPriority is set if the caller has recently started other attempts. It never reaches the callee.
 	IsLowPriority bool // KindInvite
+	// RequestsReceipt is that of the Submission.
+	RequestsReceipt bool // KindInCall
 
 	// Tag, From and Body are absent from KindRefusal.
 	Tag  uint32
@@ -194,12 +196,15 @@ func (f *Forward) Append(destination []byte) []byte {
 	if f.IsLowPriority {
 		destination = codec.AppendOption(destination, OptionLowPriority, nil)
 	}
+	if f.RequestsReceipt {
+		destination = codec.AppendOption(destination, optionReceipt, nil)
+	}
 	return codec.Append(destination, func(c *codec.Codec) { f.transcode(c) })
 }
 
 // Parse overwrites f and reports whether source is well formed.
 func (f *Forward) Parse(source []byte) bool {
-	*f = Forward{IsLowPriority: codec.HasOption(source, OptionLowPriority)}
+	*f = Forward{IsLowPriority: codec.HasOption(source, OptionLowPriority), RequestsReceipt: codec.HasOption(source, optionReceipt)}
 	return codec.Parse(codec.SkipOptions(source), func(c *codec.Codec) { f.transcode(c) })
 }
 

@@ -169,6 +169,8 @@ type Reply struct {
 	PortalTime clock.Time // MessageKeepalive
 	// HasMoved reports that the keepalive came from another endpoint than the previous packet.
 	HasMoved bool // MessageKeepalive
+	// HasBriefOutage reports that a relay has recently lacked a spine group, for too short a time to change the Advice.
+	HasBriefOutage bool // MessageKeepalive
 
 	DirectoryVersion uint64 // MessageKeepalive, MessageDirectory
 	DirectorySize    uint32 // MessageDirectory
@@ -212,13 +214,19 @@ func (r *Reply) transcode(c *codec.Codec) {
 	}
 }
 
+// optionBriefOutage is the optional field, without a value, that encodes Reply.HasBriefOutage.
+const optionBriefOutage = codec.OptionBit | 0x30
+
 // Append appends the encoding to destination.
 func (r *Reply) Append(destination []byte) []byte {
+	if r.HasBriefOutage {
+		destination = codec.AppendOption(destination, optionBriefOutage, nil)
+	}
 	return codec.Append(destination, func(c *codec.Codec) { r.transcode(c) })
 }
 
 // Parse overwrites r and reports whether source is well formed.
 func (r *Reply) Parse(source []byte) bool {
-	*r = Reply{}
+	*r = Reply{HasBriefOutage: codec.HasOption(source, optionBriefOutage)}
 	return codec.Parse(codec.SkipOptions(source), func(c *codec.Codec) { r.transcode(c) })
 }

@@ -1,0 +1,19 @@
+# Open: the end of a call can arrive late, without its reason, or only at the next login
+
+**Found by** the developer (a model) who fixed [the loss of a hang-up](bug-hangup-lost-after-close.md), in simulation.
+
+**A loss that no router reports.** If every copy of the end is lost for 4 s below the peer's lighthouse, while the peer's portal answers and
+its relays reach the spines, the peer learns of the end at its regular probe, within 60 s. A peer of 569f4cb does so after any outage of
+4 s. That release repeated the end until it was confirmed, which [marked the sender](bug-retransmissions-mark-phone.md). A sender cannot
+tell such a loss from a peer that is silent on purpose. More frequent probes would shorten the delay at the price of more frames in every
+call; that was not tried.
+
+**`Close` without a network.** A phone that reaches no lighthouse within the 3 s of `Close` can tell nobody, like one that is killed. The
+peer reports silence after its next probe, and the call ends at the phone's next login. 569f4cb behaves alike. Ending a call on silence
+would also end those whose media still flows. `HangUp` before `Close` waits up to 60 s for the network.
+
+**The reason is lost.** If the sender closes, logs out or suspends during the peer's outage, the peer gets `gone`, so a rejected caller sees
+`timed_out`. In 569f4cb, `HangUp` waited out the outage. Only a running phone has the call's keys.
+
+**Tests.** `TestHangupArrivesSoonAfterALossThatNoRouterReports`, `TestHangupArrivesAfterACloseWithoutANetwork` and
+`TestRejectionDuringTheCallersOutageKeepsItsReasonAfterClose`, expected to fail.
