@@ -7,6 +7,8 @@
 - **Fix.** During that delay the phone sends its remaining portal a heartbeat after each 750 ms of silence. A lost one starts a keepalive exchange, whose first timeout ends the delay.
 - **Failed attempt.** Without the delay all 20 seeds ring at once, but the portal's phones register in a burst.
 - **Cost.** Up to 100 small packets, and a radio that stays awake for up to 75 s, for each lost portal. A throttled phone sends none.
-- **What remains.** A phone that loses its second portal before it has noticed the first loss is unreachable until its next keepalive: no router keeps its address. Under overload a
+- **What remains.** A phone that loses its second portal before it has noticed the first loss is unreachable until its next keepalive: no router keeps its address.
+  This is open: with two portals that went silent 40 s apart, an independent tester (a model) saw 11 of 48 calls ring 13 to 18 s late.
+  `TestCallRingsPromptlyAfterSequentialSilentPortalCrashes` is expected to fail. Under overload a
   portal can refuse the replacement repeatedly, for up to 90 s each time, and the phone then does not watch.
 - **Tests.** `TestCallRingsPromptlyAfterSequentialPortalCrashes`. `TestRandomLossSeldomEndsTheWaitForAReplacement` checks that the watch keeps the delay.
