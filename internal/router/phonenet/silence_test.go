@@ -135,3 +135,18 @@ func TestPhoneThatSendsAndReceivesMayDelayItsKeyUpdate(t *testing.T) {
 	}
 	require.Zero(t, p.metrics.GetLossCount("websocket_timed_out"))
 }
+
+func TestInvalidationIsNotEarlyAndSparesOtherConnections(t *testing.T) {
+	const minimumTimeout = timing.KeyUpdateTimeout - timing.CollectionInterval
+	p, _ := callSilentPhone(t)
+	p.sweepFor(minimumTimeout)
+	require.Zero(t, p.metrics.GetLossCount("websocket_timed_out"))
+	other := p.connectPhone("register")
+	p.sweepUntilInvalidation()
+	require.InDelta(t, 1, p.metrics.GetLossCount("websocket_timed_out"), 0)
+	p.Call(t.Context(), func() {
+		require.Len(t, p.attachments, 2)
+		require.Equal(t, 1, p.discardCount)
+	})
+	require.True(t, p.isEchoed(other, "keepalive"))
+}
