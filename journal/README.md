@@ -120,6 +120,7 @@ Open, or open in part:
 
 - [Open: outsiders can fill a portal, and members can crowd out a callee's invites](bug-denial-of-service.md)
 - [Open: a device that never learned of its displacement rings after its group loses all disks](bug-displaced-device-restores-itself.md)
+- [Open: the end of a call can arrive late, without its reason, or only at the next login](bug-end-of-call-arrives-late.md)
 - [Open: a call to a region with a full uplink times out without `busy`](bug-full-uplink-gives-timeout.md)
 - [Open: a group's outage marks its phones at a portal](bug-group-outage-marks-phones.md)
 - [A restored snapshot of the issuer's disk made spent codes valid](bug-issuer-disk-snapshot.md)
@@ -128,6 +129,7 @@ Open, or open in part:
 - [Open: a stopped portal's phones stand out in a lighthouse's log](bug-portal-loss-shows-in-log.md)
 - [A ring outlasted the gateway or the calling softphone](bug-ring-outlasts-gateway.md)
 - [A call that had rung was shown as missed after a logout](bug-rung-call-shown-as-missed.md)
+- [Calls rang late after a phone's two portals crashed in turn](bug-sequential-portal-crashes.md)
 - [A starved portal dropped hang-ups](bug-starved-routers-drop-hangups.md)
 - [A superseded device rang after two neighbors' clocks stopped together](bug-stopped-clocks.md)
 - [Open: a superseded phone rings after its own clock has stopped](bug-stopped-phone-clock.md)
@@ -175,6 +177,7 @@ Fixed:
 - [The SIP gateway dropped connected calls](bug-gateway-drops-connected-call.md)
 - [The SIP gateway repeated descriptions in the wrong role](bug-gateway-offer-answer-errors.md)
 - [A gateway without a softphone showed that it runs](bug-gateway-without-softphone-responds.md)
+- [A hang-up was lost if its sender closed, and late after an outage](bug-hangup-lost-after-close.md)
 - [`Suspend` and `Logout` lost a hang-up](bug-hangup-lost-at-suspend.md)
 - [SIGHUP ended programs without their shutdown](bug-hangup-signal.md)
 - [An idle link tested its MTU only once](bug-idle-link-keeps-its-mtu.md)
@@ -224,7 +227,6 @@ Fixed:
 - [A softphone's second account ended its outgoing ring](bug-second-account-ends-attempt.md)
 - [A Secret appeared in a JSON log](bug-secret-in-json-log.md)
 - [Seized keys outlasted `sign`, and a rollback passed after 256 versions](bug-seized-keys-outlast-sign-and-lineage.md)
-- [Calls rang late after a phone's two portals crashed in turn](bug-sequential-portal-crashes.md)
 - [SetRegion on a suspended phone kept the saved route](bug-set-region-keeps-route.md)
 - [A call to a silent WebSocket phone marked its socket](bug-silent-websocket-marks-callee.md)
 - [A slow clock or a forced recovery left the version floor too low](bug-slow-clock-lowers-version-floor.md)

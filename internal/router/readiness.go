@@ -24,7 +24,7 @@ func (r *Router) findCause(report *status.Report, view *topology.View) (cause, d
 	case report.CertificateError != "":
 		return "invalid_certificate", report.CertificateError
 	case condition.HasStaleKeys || r.loop.Mesh.HasStaleKeys():
-		return "stale_keys", "the router has missed a key rotation of its group; submit the newest update to it"
+		return "stale_keys", "the router has missed a key rotation of its group; submit the newest update to it, or wait 2 minutes if it has joined during a rotation"
 	}
 	for _, level := range []topology.Level{report.Level, report.Level + 1, report.Level - 1} {
 		switch healthyCount, totalCount := r.countLinks(view, level); {

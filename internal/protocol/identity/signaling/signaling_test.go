@@ -135,7 +135,10 @@ func FuzzParse(f *testing.F) {
 			Append(destination []byte) []byte
 		}{new(Submission), new(Forward), new(Delivery), new(Refresh)} {
 			if message.Parse(data) {
-				require.Equal(t, codec.SkipOptions(data), message.Append(nil))
+				encoded := message.Append(nil) // It keeps the optional fields that are known.
+				require.Equal(t, codec.SkipOptions(data), codec.SkipOptions(encoded))
+				require.True(t, message.Parse(encoded))
+				require.Equal(t, encoded, message.Append(nil))
 			}
 		}
 		for _, kind := range []EnvelopeKind{EnvelopeFull, EnvelopeResume} {
