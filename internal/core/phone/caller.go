@@ -115,6 +115,13 @@ func (c *call) getInviteForm() form {
 func (c *call) sendInvite(now clock.Time, via path) {
 	header := body{form: c.getInviteForm(), id: c.id}
 	c.invite.wasSent = true
+	if c.session.isEstablished() && c.transmissionCount > 1 && now.Sub(c.receiveTime) >= timing.MaxRoundTrip {
+		// The callee may have stopped since its acknowledgment, and only the first fragment causes a push. A running
+		// callee acknowledges it too. An earlier one would add to the queue of a thin link.
+		header.fragment, header.ciphertext = c.outgoing.takeFragment(0)
+		c.sendByIdentity(now, getFragmentPath(via, header.fragment), &header)
+		return
+	}
 	for header.fragment, header.ciphertext = range c.outgoing.takeFragments(c.session.isEstablished(), c.phone.visit.estimate.getMaxWindow()) {
 		c.sendByIdentity(now, getFragmentPath(via, header.fragment), &header)
 	}
