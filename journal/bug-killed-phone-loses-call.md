@@ -4,7 +4,14 @@
 - **Symptom.** A killed phone that woke late, and was killed again within 2 s, showed nothing: 64 of 11,009 attempts.
 - **Cause.** The report waited 2 s in memory for a transmission that could not ring, and the lighthouses had erased the invite.
 - **Fix.** An invite that can never ring is reported at once, and `Close` and `Logout` report the pending ones. The lighthouses keep the invite for the next wake.
-- **Open.** A suspended phone that wakes late must ask the caller before it rings. If it is killed before the report arrives, and does not wake again
-  within the hold time, the call is lost. On wide-area links with twice the load that the CPUs could carry, that took 5 of about 68,000 pushes. Each phone
-  was killed 2 to 3 s after its acknowledgment. Not tried: a second push for an invite without a verdict, or saving the caller in the profile.
-- **Tests.** `TestLateWakeOfAKilledPhoneShowsTheCallBeforeASecondKill`, and `TestPhoneKilledWhileItQueriesTheCallerShowsTheCall`, which is expected to fail.
+- **Second symptom.** A suspended phone that wakes late must ask the caller before it rings. If it was killed before the report arrived, and did not wake again
+  within the hold time, the call was lost. On wide-area links with twice the load that the CPUs could carry, that took 5 of about 68,000 pushes.
+- **Second fix.** The phone marks its query, or its request for further fragments, with the optional field 0xA8. A lighthouse that still holds the invite
+  24.5 s later requests a second push, unless the phone has suspended. The woken phone starts a new tenure, so it shows the call as missed and cannot ring.
+- **Rejected.** Saving the caller in the profile would record a call there. A second push for every invite without a verdict would reach phones of 569f4cb,
+  which send none, after each call.
+- **Cost.** The mark has 2 bytes, and tells the lighthouses that the phone waits for a caller. A lost verdict or dismissal after a query causes a needless push.
+- **Open.** The call is still lost if the query starts in the last 24.5 s of the hold time, because the invite expires before the second push. It is also
+  lost if no mark reaches a lighthouse that holds the invite and stays up, or if the second wake comes after the hold time.
+- **Tests.** `TestLateWakeOfAKilledPhoneShowsTheCallBeforeASecondKill`, `TestPhoneKilledWhileItQueriesTheCallerShowsTheCall`,
+  `TestPhoneThatCompletesItsQueryGetsNoSecondPush`. `TestPhoneKilledDuringAQueryAtTheEndOfTheHoldTimeShowsTheCall` is expected to fail.

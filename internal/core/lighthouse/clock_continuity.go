@@ -16,9 +16,10 @@ type clockContinuity struct {
 	confirmationTimes []clock.Time
 }
 
-// advanceClockContinuity needs no timer: a link that starts or ends causes an Advance.
+// advanceClockContinuity needs no timer: a link that starts or ends causes an Advance. An empty period is updated at every Advance,
+// so that it starts before the copies that the new links carry.
 func (l *Lighthouse) advanceClockContinuity(now clock.Time) {
-	if now.Sub(l.heldInvites.continuity.updateTime) >= timing.LinkRedialInterval {
+	if c := &l.heldInvites.continuity; c.start == c.end || now.Sub(c.updateTime) >= timing.LinkRedialInterval {
 		l.updateClockContinuity(now)
 	}
 }
@@ -50,4 +51,10 @@ func (l *Lighthouse) confirmAge(now clock.Time, invite *heldInvite) clock.Time {
 		*confirmed = max(*confirmed, c.end)
 	}
 	return *confirmed
+}
+
+// isAgeConfirmable reports whether later round trips can advance the invite's confirmationTime.
+func (l *Lighthouse) isAgeConfirmable(now clock.Time, invite *heldInvite) bool {
+	confirmationTime := l.confirmAge(now, invite)
+	return l.heldInvites.continuity.start < confirmationTime
 }

@@ -14,12 +14,15 @@ const copyBatchSize = 4 << 10
 // copyBacklog lists the held invites that another member may lack, because its link is newer than they are.
 type copyBacklog struct {
 	linkStartTime, timer clock.Time
+	// wasReady is set once the member has advertised readiness on this link.
+	wasReady bool
 	// attempts starts with those that have not been released. The size of heldInvites bounds it.
 	attempts []push.AttemptID
 }
 
 // advanceCopyBacklogs copies the held invites to each member that has reconnected, so that they survive a rolling
-// restart. It returns when it must run again.
+// restart. It copies them again when the member becomes ready, because a member that lacks links to a majority of its
+// neighbors cannot confirm the age of a copy. It returns when it must run again.
 func (l *Lighthouse) advanceCopyBacklogs(now clock.Time) clock.Time {
 	h, next := l.heldInvites, clock.Never
 	if len(h.backlogs) != len(l.otherMembers) {
@@ -30,8 +33,8 @@ func (l *Lighthouse) advanceCopyBacklogs(now clock.Time) clock.Time {
 		switch {
 		case !peer.Connected:
 			*backlog = copyBacklog{}
-		case peer.StartTime != backlog.linkStartTime:
-			*backlog = copyBacklog{linkStartTime: peer.StartTime, timer: now, attempts: h.listAttempts()}
+		case peer.StartTime != backlog.linkStartTime || peer.Ready && !backlog.wasReady:
+			*backlog = copyBacklog{linkStartTime: peer.StartTime, timer: now, wasReady: peer.Ready, attempts: h.listAttempts()}
 		}
 		if len(backlog.attempts) > 0 && now >= backlog.timer {
 			l.sendCopyBatch(now, member, backlog)

@@ -34,6 +34,8 @@ type heldInvite struct {
 	isCancelled bool
 	// isReleased is set from the first complete release on, and selects the list of element.
 	isReleased bool
+	// hasVerdictDeadline is set by scheduleSecondPush.
+	hasVerdictDeadline bool
 	// dueCount numbers the callee's registrations since the last complete release. Only the latest dueInvite applies.
 	dueCount   uint32
 	expiryTime clock.Time

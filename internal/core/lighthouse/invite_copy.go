@@ -84,7 +84,11 @@ func (l *Lighthouse) handleInviteCopy(now clock.Time, frame *node.Frame) bool {
 	}
 	header.sendTime, header.deadline, header.confirmationTime = now, frame.Deadline, l.Network.GetConfirmationTime()
 	h, isCancelled := l.heldInvites, header.delivery.IsCancelled
-	if own := h.byAttempt.Get(header.attempt); own != nil && header.delivery.IsStale && l.confirmAge(now, own) >= l.Network.GetPeer(frame.From.ID).StartTime {
+	switch own := h.byAttempt.Get(header.attempt); {
+	case own == nil || !header.delivery.IsStale:
+	case own.header.delivery.IsStale && !l.isAgeConfirmable(now, own) && header.confirmationTime > own.header.confirmationTime:
+		own.header = *header
+	case l.confirmAge(now, own) >= l.Network.GetPeer(frame.From.ID).StartTime:
 		*header = own.header
 	}
 	isNew := h.addFragment(now, header, message.body)

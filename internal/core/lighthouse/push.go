@@ -24,8 +24,9 @@ func (l *Lighthouse) SetPushSender(send PushSender) { l.pushes.send = send }
 
 // pendingPush is a push that no gateway has completed.
 type pendingPush struct {
-	attempt push.AttemptID
-	callee  identity.ID
+	// attempt names the push to the gateway, and heldAttempt its invite. They differ for a second push.
+	attempt, heldAttempt push.AttemptID
+	callee               identity.ID
 	// tokenID is that of the latest request.
 	tokenID push.TokenID
 	// gatewayIndex is taken modulo the number of gateways. It starts alike at all members, so that one
@@ -58,17 +59,20 @@ type pushClient struct {
 	recent push.RecentAttempts
 	// rotationTime is zero while recent is empty.
 	rotationTime clock.Time
+	// verdictDeadlines is sorted by time.
+	verdictDeadlines []verdictDeadline
 }
 
-// start makes the next Advance request the push of attempt, unless this member knows of it. It returns false
+// start makes the next Advance request the push of attempt for the invite of heldAttempt, unless this member knows of it. It returns false
 // if maxPendingPushes are pending.
-func (c *pushClient) start(now clock.Time, attempt push.AttemptID, callee *identity.ID, presence registry.Presence) bool {
+func (c *pushClient) start(now clock.Time, attempt, heldAttempt push.AttemptID, callee *identity.ID, presence registry.Presence) bool {
 	if isKnown := c.isKnown(attempt); isKnown || len(c.pending) == maxPendingPushes {
 		return isKnown
 	}
 	c.setStatus(now, attempt, push.StatusPending)
 	c.pending, c.nextTime = append(c.pending, &pendingPush{
-		attempt: attempt, callee: *callee, gatewayIndex: int(binary.BigEndian.Uint16(attempt[:])), startTime: now, timer: now, presence: presence,
+		attempt: attempt, heldAttempt: heldAttempt, callee: *callee, gatewayIndex: int(binary.BigEndian.Uint16(attempt[:])),
+		startTime: now, timer: now, presence: presence,
 	}), now
 	return true
 }
@@ -97,7 +101,7 @@ func (c *pushClient) complete(now clock.Time, attempt push.AttemptID) {
 
 // advancePushes sends the requests that are due, and returns when it must run again.
 func (l *Lighthouse) advancePushes(now clock.Time) clock.Time {
-	c := &l.pushes
+	c, nextDeadline := &l.pushes, l.advanceVerdictDeadlines(now)
 	if c.rotationTime != 0 && now >= c.rotationTime {
 		c.rotationTime = 0
 		if c.recent.Rotate() {
@@ -115,7 +119,7 @@ func (l *Lighthouse) advancePushes(now clock.Time) clock.Time {
 			return false
 		})
 	}
-	return min(c.nextTime, cmp.Or(c.rotationTime, clock.Never))
+	return min(c.nextTime, nextDeadline, cmp.Or(c.rotationTime, clock.Never))
 }
 
 // requestPush passes the callee's token to a gateway, and nothing else about the invite. It returns false if the
@@ -123,7 +127,7 @@ func (l *Lighthouse) advancePushes(now clock.Time) clock.Time {
 func (l *Lighthouse) requestPush(now clock.Time, p *pendingPush) bool {
 	binding, _ := l.replica.Lookup(&p.callee)
 	token := binding.PushToken.GetStatus()
-	if l.heldInvites.byAttempt.Get(p.attempt) == nil || token.ID == 0 || token.IsGone {
+	if l.heldInvites.byAttempt.Get(p.heldAttempt) == nil || token.ID == 0 || token.IsGone {
 		return false
 	}
 	if l.view.Push == nil || len(l.view.Push.Gateways) == 0 || l.pushes.send == nil {

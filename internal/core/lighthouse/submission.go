@@ -72,6 +72,9 @@ func (l *Lighthouse) routeSubmission(now clock.Time, origin *origin, sender *con
 		if submission.Kind == signaling.KindInCall && submission.IsVerdict {
 			l.eraseDecidedInvite(now, &id, signaling.GetCallPrefix(submission.Body))
 		}
+		if submission.Kind == signaling.KindInCall && submission.DefersVerdict {
+			l.scheduleSecondPush(now, &id, signaling.GetCallPrefix(submission.Body))
+		}
 	}
 }
 

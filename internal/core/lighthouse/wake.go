@@ -51,7 +51,7 @@ func (l *Lighthouse) holdInvite(now clock.Time, binding *registry.Binding, heade
 	if l.heldInvites.addFragment(now, header, body) || isLater {
 		l.sendInviteCopies(&inviteCopy{header: *header, body: body})
 	}
-	if l.heldInvites.byAttempt.Get(header.attempt) != nil && !l.pushes.start(now, header.attempt, &header.recipient, binding.Presence) {
+	if l.heldInvites.byAttempt.Get(header.attempt) != nil && !l.pushes.start(now, header.attempt, header.attempt, &header.recipient, binding.Presence) {
 		l.Metrics.CountDrop("pending_pushes_full")
 	}
 }

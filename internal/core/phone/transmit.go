@@ -146,6 +146,7 @@ func (c *call) sendRecord(now clock.Time, via path, message *record) {
 	isFirstAck := message.kind == recordAck && c.session.sendCounter == 0
 	omitsFrom := (isFirstAck || !c.isActive()) && c.session.noiseResponse == nil && !via.flags.Has(wire.FlagRetransmission)
 	isVerdict := false
+	defersVerdict := c.phone.registration.pushState != nil && (message.kind == recordAgeQuery || message.kind == recordFragmentAck && message.ackedKind == kindInvite)
 	switch message.kind {
 	case recordRinging, recordBusy, recordCrossed, recordRefuse:
 		isVerdict = c.phone.registration.pushState != nil
@@ -161,6 +162,7 @@ func (c *call) sendRecord(now clock.Time, via path, message *record) {
 	}
 	sealed := c.session.sealRecord(c.phone.host.outbound[1][:0], c.phone.host.outbound[0][:], c.id, message)
 	c.phone.registration.sendSubmission(now, via, &signaling.Submission{
-		Kind: signaling.KindInCall, Tag: c.lighthouseTag, To: c.peerHandle, OmitsFrom: omitsFrom, RequestsReceipt: requestsReceipt, IsVerdict: isVerdict, Body: sealed,
+		Kind: signaling.KindInCall, Tag: c.lighthouseTag, To: c.peerHandle, OmitsFrom: omitsFrom, RequestsReceipt: requestsReceipt,
+		IsVerdict: isVerdict, DefersVerdict: defersVerdict, Body: sealed,
 	})
 }

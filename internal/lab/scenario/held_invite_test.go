@@ -143,23 +143,66 @@ func TestLateWakeOfAKilledPhoneShowsTheCallBeforeASecondKill(t *testing.T) {
 	requireMissedOnce(t, network, call)
 }
 
+// startCallerQuery wakes bob after wakeDelay, and returns 2 s into his query to a caller that is in an outage.
+func startCallerQuery(t *testing.T, descriptionSize int, wakeDelay time.Duration) (*simnet.Network, *simnet.Phone, *simnet.Call, *simnet.Partition) {
+	t.Helper()
+	network, bob, call := startHeldAttempt(t, descriptionSize)
+	outage := network.Isolate(call.Caller)
+	network.Run(wakeDelay)
+	bob.IgnoresPush = false
+	bob.Wake()
+	network.WaitUntil(bob.IsRegistered)
+	network.Run(2 * time.Second)
+	return network, bob, call, outage
+}
+
+func killPhoneDuringCallerQuery(t *testing.T, descriptionSize int, wakeDelay time.Duration) (*simnet.Phone, *simnet.Call) {
+	t.Helper()
+	network, bob, call, outage := startCallerQuery(t, descriptionSize, wakeDelay)
+	bob.PowerOff()
+	outage.Heal()
+	network.Run(timing.InviteHoldTime)
+	bob.Wake()
+	network.Run(timing.SilenceTimeout)
+	require.Equal(t, 1, len(call.Rings)+len(call.Misses), "the call has neither rung nor been shown as missed")
+	return bob, call
+}
+
 func TestPhoneKilledWhileItQueriesTheCallerShowsTheCall(t *testing.T) {
+	for _, descriptionSize := range []int{64, 3000, phone.MaxDescriptionSize} {
+		t.Run(fmt.Sprint(descriptionSize), func(t *testing.T) {
+			bob, call := killPhoneDuringCallerQuery(t, descriptionSize, 10*time.Second)
+			require.Empty(t, getRingNames(call))
+			require.Equal(t, 2, bob.PushCount)
+		})
+	}
+}
+
+func TestPhoneKilledDuringAQueryAtTheEndOfTheHoldTimeShowsTheCall(t *testing.T) {
 	knownissue.ExpectFailure(t, "has neither rung nor been shown as missed", func(t *testing.T) {
 		t.Helper()
-		network, bob, call := startHeldAttempt(t, 64)
-		outage := network.Isolate(call.Caller)
-		network.Run(10 * time.Second)
-		bob.IgnoresPush = false
-		bob.Wake()
-		network.WaitUntil(bob.IsRegistered)
-		network.Run(2 * time.Second)
-		bob.PowerOff()
-		outage.Heal()
-		network.Run(timing.InviteHoldTime)
-		bob.Wake()
-		network.Run(timing.SilenceTimeout)
-		require.Equal(t, 1, len(call.Rings)+len(call.Misses), "the call has neither rung nor been shown as missed")
+		killPhoneDuringCallerQuery(t, 64, timing.InviteHoldTime-timing.VerdictTimeout)
 	})
+}
+
+func TestPhoneThatCompletesItsQueryGetsNoSecondPush(t *testing.T) {
+	for name, finishQuery := range map[string]func(*testing.T, *simnet.Phone, *simnet.Partition){
+		"caller is gone": func(*testing.T, *simnet.Phone, *simnet.Partition) {},
+		"caller replies": func(_ *testing.T, _ *simnet.Phone, outage *simnet.Partition) { outage.Heal() },
+		"suspension": func(t *testing.T, bob *simnet.Phone, _ *simnet.Partition) {
+			t.Helper()
+			require.NoError(t, bob.StartSuspension())
+		},
+		"restart": func(_ *testing.T, bob *simnet.Phone, _ *simnet.Partition) { bob.Wake() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			network, bob, call, outage := startCallerQuery(t, 64, 10*time.Second)
+			finishQuery(t, bob, outage)
+			network.Run(2 * timing.VerdictTimeout)
+			require.Equal(t, 1, len(call.Rings)+len(call.Misses))
+			require.Equal(t, 1, bob.PushCount)
+		})
+	}
 }
 
 func TestKilledPhoneShowsACancelledLongInviteAsMissed(t *testing.T) {
@@ -390,4 +433,48 @@ func TestRegisteredPhoneCallsWhileItLogsInAgain(t *testing.T) {
 	network, alice, bob := startSubscribedPair(t)
 	bob.LoginWithoutTakeover()
 	requireRing(t, network, bob, alice)
+}
+
+// A restarted member can get its copy before it has a link to any spine.
+func TestHeldInviteSurvivesARollingRestartWithLateSpineLinks(t *testing.T) {
+	for _, linkDelay := range []time.Duration{0, 100 * time.Millisecond, 300 * time.Millisecond, time.Second} {
+		t.Run(linkDelay.String(), func(t *testing.T) {
+			network, bob, call := startCancelledAttempt(t)
+			var spines []simnet.Node
+			for _, spine := range network.GetLevel(topology.Spine) {
+				spines = append(spines, spine)
+			}
+			for _, member := range network.GetGroup(topology.Lighthouse, bob.Identity.Group) {
+				member.Crash()
+				network.Schedule(linkDelay, network.Block(spines, []simnet.Node{member}).Heal)
+				member.Restart()
+				network.WaitUntil(network.IsReady)
+			}
+			bob.Wake()
+			requireMissedOnce(t, network, call)
+		})
+	}
+}
+
+func TestHeldInviteSurvivesTheLossOfAllItsHolders(t *testing.T) {
+	for name, test := range map[string]struct{ stop, start func(*simnet.Router) }{
+		"restart":    {(*simnet.Router).Crash, (*simnet.Router).Restart},
+		"clock stop": {(*simnet.Router).StopClock, (*simnet.Router).Resume},
+	} {
+		t.Run(name, func(t *testing.T) {
+			knownissue.ExpectFailure(t, "has not been shown as missed", func(t *testing.T) {
+				t.Helper()
+				network, bob, call := startCancelledAttempt(t)
+				members := network.GetGroup(topology.Lighthouse, bob.Identity.Group)
+				applyToAll(members, test.stop)
+				network.Run(20 * time.Second)
+				applyToAll(members, test.start)
+				network.WaitUntil(network.IsReady)
+				bob.Wake()
+				network.WaitUntil(bob.IsRegistered)
+				network.Run(timing.SilenceTimeout)
+				require.Len(t, call.Misses, 1, "the call has not been shown as missed")
+			})
+		})
+	}
 }

@@ -34,6 +34,9 @@ const (
 	// ReleaseRepeatDelay separates a wake from the second release of its invites. It exceeds ReadLease, so a member that
 	// then has a lease knows that the group has had a leader since the wake.
 	ReleaseRepeatDelay = CoreLifetime
+	// VerdictTimeout separates a callee's first query to the caller of a held invite from the second push, which wakes a phone
+	// that was killed meanwhile. A running phone dismisses the invite within SilenceTimeout.
+	VerdictTimeout = SilenceTimeout + CoreLifetime
 	// MinReleaseLifetime is the least remaining lifetime with which a held invite keeps its deadline. With less than
 	// SafeReleaseLifetime it may expire on its way, so a stale copy of its first fragment follows it.
 	MinReleaseLifetime  = time.Second

@@ -73,6 +73,8 @@ type Submission struct {
 	OmitsFrom bool // KindInCall
 	// IsVerdict marks a callee's ring or refusal, after which its lighthouses need not hold the invite.
 	IsVerdict bool // KindInCall
+	// DefersVerdict marks a callee's request for an age report or for further fragments. A verdict or a dismissal will follow.
+	DefersVerdict bool // KindInCall
 	// RequestsReceipt makes the recipient's lighthouse reply with wire.ReasonForwarded.
 	RequestsReceipt bool // KindInCall
 	// Version is that of the binding whose route the phone leaves.
@@ -115,8 +117,14 @@ const (
 	optionReceipt
 )
 
+// optionDeferredVerdict is the optional field, without a value, that encodes Submission.DefersVerdict.
+const optionDeferredVerdict = codec.OptionBit | 0x28
+
 // Append appends the encoding to destination.
 func (s *Submission) Append(destination []byte) []byte {
+	if s.DefersVerdict {
+		destination = codec.AppendOption(destination, optionDeferredVerdict, nil)
+	}
 	if s.RequestsReceipt {
 		destination = codec.AppendOption(destination, optionReceipt, nil)
 	}
@@ -135,6 +143,7 @@ func (s *Submission) Append(destination []byte) []byte {
 // Parse overwrites s and reports whether source is well formed.
 func (s *Submission) Parse(source []byte) bool {
 	*s = Submission{IsVerdict: codec.HasOption(source, optionVerdict), RequestsReceipt: codec.HasOption(source, optionReceipt)}
+	s.DefersVerdict = codec.HasOption(source, optionDeferredVerdict)
 	if value, _ := codec.FindOption(source, optionReceivedInvites); len(value) == MaxHeldInvites*CallPrefixSize {
 		s.ReceivedInvites = new([MaxHeldInvites]CallPrefix)
 		for index := range s.ReceivedInvites {

@@ -1,0 +1,58 @@
+package lighthouse
+
+import (
+	"crypto/sha256"
+
+	"github.com/vanterra/mist/internal/core/lighthouse/registry"
+	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/identity"
+	"github.com/vanterra/mist/internal/protocol/identity/signaling"
+	"github.com/vanterra/mist/internal/protocol/push"
+	"github.com/vanterra/mist/internal/protocol/timing"
+)
+
+// verdictDeadline is the time by which a callee that is still running has rung, refused or dismissed the invite of attempt.
+type verdictDeadline struct {
+	attempt push.AttemptID
+	time    clock.Time
+}
+
+// scheduleSecondPush sets the verdictDeadline of the held invite with prefix, for whose caller callee is waiting. The phone
+// keeps that invite only in memory, so after a kill it needs another wake to show it.
+func (l *Lighthouse) scheduleSecondPush(now clock.Time, callee *identity.ID, prefix signaling.CallPrefix) {
+	for _, invite := range l.heldInvites.byCallee.Get(*callee) {
+		if invite.hasPrefix(prefix) && !invite.hasVerdictDeadline {
+			invite.hasVerdictDeadline = true
+			l.pushes.verdictDeadlines = append(l.pushes.verdictDeadlines, verdictDeadline{invite.header.attempt, now.Add(timing.VerdictTimeout)})
+		}
+	}
+}
+
+// advanceVerdictDeadlines starts the second pushes that are due, and returns when it must run again.
+func (l *Lighthouse) advanceVerdictDeadlines(now clock.Time) clock.Time {
+	c := &l.pushes
+	for ; len(c.verdictDeadlines) > 0; c.verdictDeadlines = c.verdictDeadlines[1:] {
+		deadline := &c.verdictDeadlines[0]
+		if now < deadline.time {
+			return deadline.time
+		}
+		if invite := l.heldInvites.byAttempt.Get(deadline.attempt); invite != nil {
+			l.startSecondPush(now, &invite.header)
+		}
+		*deadline = verdictDeadline{}
+	}
+	return clock.Never
+}
+
+// startSecondPush does nothing for a suspended phone, which has shown its pending invites before it exited.
+func (l *Lighthouse) startSecondPush(now clock.Time, header *recentDelivery) {
+	binding, _ := l.replica.Lookup(&header.recipient)
+	if binding.Device != header.device || binding.Presence == registry.PresenceSuspended {
+		return
+	}
+	// Every member derives the same ID, so a gateway merges their requests, but not with those of the first push.
+	digest := sha256.Sum256(header.attempt[:])
+	if !l.pushes.start(now, push.AttemptID(digest[:]), header.attempt, &header.recipient, binding.Presence) {
+		l.Metrics.CountDrop("pending_pushes_full")
+	}
+}
