@@ -1,6 +1,7 @@
 package lighthouse
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/vanterra/mist/internal/protocol/clock"
@@ -12,6 +13,8 @@ import (
 type clockContinuity struct {
 	start, end clock.Time
 	updateTime clock.Time
+	// stopDetectionTime is that of the latest node.ClockStop that the ages of the held invites include.
+	stopDetectionTime clock.Time
 	// confirmationTimes is a buffer.
 	confirmationTimes []clock.Time
 }
@@ -26,17 +29,47 @@ func (l *Lighthouse) advanceClockContinuity(now clock.Time) {
 
 func (l *Lighthouse) updateClockContinuity(now clock.Time) {
 	c := &l.heldInvites.continuity
-	c.updateTime, c.confirmationTimes = now, c.confirmationTimes[:0]
+	l.addStopsToAges()
+	c.updateTime = now
+	if end, isConfirmed := l.findConfirmationTime(c.end); isConfirmed {
+		c.end = max(c.end, end)
+	} else {
+		c.start, c.end = now, now
+	}
+}
+
+// findConfirmationTime returns until when a majority of the neighbors show that the clock has not stopped since startTime.
+func (l *Lighthouse) findConfirmationTime(startTime clock.Time) (endTime clock.Time, isConfirmed bool) {
+	c := &l.heldInvites.continuity
+	c.confirmationTimes = c.confirmationTimes[:0]
 	for index := range l.view.Neighbors {
-		if peer := l.Network.GetPeer(l.view.Neighbors[index].ID); peer.Connected && peer.StartTime <= c.end {
+		if peer := l.Network.GetPeer(l.view.Neighbors[index].ID); peer.Connected && cmp.Or(peer.ContinuityStartTime, peer.StartTime) <= startTime {
 			c.confirmationTimes = append(c.confirmationTimes, peer.ConfirmationTime)
 		}
 	}
 	slices.Sort(c.confirmationTimes)
 	if index := len(c.confirmationTimes) - (len(l.view.Neighbors)/2 + 1); index >= 0 {
-		c.end = max(c.end, c.confirmationTimes[index])
-	} else {
-		c.start, c.end = now, now
+		return c.confirmationTimes[index], true
+	}
+	return 0, false
+}
+
+// addStopsToAges adds each new stop that any neighbor has shown to the ages of the invites that were held by then. The
+// majority may have stopped too, and an age that is too high is safe.
+func (l *Lighthouse) addStopsToAges() {
+	h := l.heldInvites
+	previousTime := h.continuity.stopDetectionTime
+	for index := range l.view.Neighbors {
+		stop := l.Network.GetPeer(l.view.Neighbors[index].ID).LocalStop
+		if stop.DetectionTime <= previousTime {
+			continue
+		}
+		h.continuity.stopDetectionTime = max(h.continuity.stopDetectionTime, stop.DetectionTime)
+		for invite := range h.iterateInvites() {
+			if header := &invite.header; header.sendTime <= stop.DetectionTime && header.delivery.Age <= timing.InviteHoldTime {
+				header.delivery.Age += clock.Stretch(min(stop.MaxDuration, timing.InviteHoldTime))
+			}
+		}
 	}
 }
 
@@ -49,6 +82,8 @@ func (l *Lighthouse) confirmAge(now clock.Time, invite *heldInvite) clock.Time {
 	}
 	if c.start < *confirmed {
 		*confirmed = max(*confirmed, c.end)
+	} else if end, isConfirmed := l.findConfirmationTime(*confirmed); isConfirmed {
+		*confirmed = max(*confirmed, end) // New links have bridged an outage of the majority.
 	}
 	return *confirmed
 }

@@ -110,6 +110,7 @@ func (m *Mesh) observeClock(p *peer, h *header) bool {
 	hasEcho, isStarted := h.echo != 0, p.peerClock.GetStartTime() != clock.Never
 	switch {
 	case hasEcho && p.peerClock.RevealsStop(h.time, h.echo, m.now):
+		p.hasRevealedStop = true
 		return false
 	case hasEcho && m.checkContinuity(p, h) && isStarted:
 		return false // The link's queues hold frames that it must not carry.

@@ -215,8 +215,11 @@ func (m *Mesh) serveLink(p *peer) clock.Time {
 // GetPeer implements node.Network.
 func (m *Mesh) GetPeer(id topology.RouterID) node.Peer {
 	p := m.peersByID[id]
-	if p == nil || !p.connected {
+	if p == nil {
 		return node.Peer{}
+	}
+	if !p.connected {
+		return node.Peer{LocalStop: p.localStop}
 	}
 	isQuarantined := p.isQuarantined(m.now)
 	status := p.status
@@ -226,7 +229,7 @@ func (m *Mesh) GetPeer(id topology.RouterID) node.Peer {
 		Stalling: p.delays[delayStall] > timing.LinkSlownessTolerance, QueueDelay: p.delays[delayQueue],
 		SendDelay: p.getSendDelay(m.now), ReceiveDelay: p.delays[delaySend], PathDelay: p.roundTrip.getPathDelay(),
 		LossRate: p.getLossRate(), IsTooNarrow: p.isTooNarrow(), ConfirmationTime: p.peerClock.GetConfirmationTime(),
-		IsQuarantined: isQuarantined,
+		IsQuarantined: isQuarantined, ContinuityStartTime: m.getContinuityStartTime(p), LocalStop: p.localStop,
 	}
 }
 

@@ -1,9 +1,11 @@
 package link
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
@@ -37,6 +39,12 @@ type clockHistory struct {
 	stopTime          clock.Time
 	stopDuration      time.Duration
 	quarantineEndTime clock.Time
+	// continuityStartTime is the start of the earliest link that the current one continues, or zero. previousStartTime
+	// becomes that once the comparison with previous has ended in continuityConfirmed.
+	continuityStartTime, previousStartTime clock.Time
+	// hasRevealedStop reports that the link of previous has shown a stop itself, which excludes a reboot of the neighbor.
+	hasRevealedStop bool
+	localStop       node.ClockStop
 }
 
 func (h *clockHistory) isQuarantined(now clock.Time) bool { return now < h.quarantineEndTime }
@@ -50,6 +58,17 @@ func (h *clockHistory) recordLinkEnd(now clock.Time, bounds *clock.Bounds) {
 	if h.previousEndTime == 0 {
 		h.previous, h.previousEndTime = *bounds, now
 		h.previous.Rebase(now)
+		h.previousStartTime = cmp.Or(h.continuityStartTime, bounds.GetStartTime())
+	}
+	h.continuityStartTime = 0
+}
+
+// recordLocalStop must be called for a round trip that shows continuityBroken. A jump above timing.InviteHoldTime counts
+// only with hasRevealedStop, because it usually means that the neighbor has moved to another machine.
+func (h *clockHistory) recordLocalStop(now clock.Time, received *header) {
+	maxDuration := received.time.Sub(h.previous.GetEarliest(now)) + clock.Stretch(now.Sub(received.echo))
+	if h.hasRevealedStop || maxDuration <= timing.InviteHoldTime {
+		h.localStop = node.ClockStop{DetectionTime: now, MaxDuration: maxDuration}
 	}
 }
 
@@ -74,9 +93,13 @@ func (m *Mesh) checkContinuity(p *peer, h *header) (hasStopped bool) {
 		hasStopped = p.continuity == continuityBroken
 		if hasStopped {
 			m.recordStop(p, h.time.Sub(p.previous.GetLatest(m.now)))
+			p.recordLocalStop(m.now, h)
 		}
 		if p.continuity != continuityConfirmed || m.now.Sub(startTime) >= timing.LinkQuarantineTime {
-			p.previous, p.previousEndTime = clock.Bounds{}, 0
+			p.previous, p.previousEndTime, p.hasRevealedStop = clock.Bounds{}, 0, false
+			if p.continuity == continuityConfirmed {
+				p.continuityStartTime = p.previousStartTime
+			}
 		}
 	}
 	if isNewLink || p.continuity != previousResult {
@@ -155,6 +178,14 @@ func (m *Mesh) advanceQuarantines() clock.Time {
 		}
 	}
 	return m.quarantineTimer
+}
+
+// getContinuityStartTime returns node.Peer.ContinuityStartTime.
+func (m *Mesh) getContinuityStartTime(p *peer) clock.Time {
+	if p.continuityStartTime < m.provenStopTime {
+		return 0
+	}
+	return p.continuityStartTime
 }
 
 // getLinkConfirmationTime returns until when the link to p confirms the deadlines of its frames. A link that has outlasted a

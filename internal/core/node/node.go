@@ -64,6 +64,10 @@ type Peer struct {
 	StartTime clock.Time
 	// ConfirmationTime is the time until which the link has shown that the local clock has not stopped since StartTime.
 	ConfirmationTime clock.Time
+	// ContinuityStartTime is the StartTime of an earlier link, if the neighbor's clock has shown no stop since then, or zero.
+	ContinuityStartTime clock.Time
+	// LocalStop is the latest stop of the local clock that this neighbor has shown. It is also set while not Connected.
+	LocalStop ClockStop
 	// IsQuarantined reports that the link does not carry signaling yet, because the local clock may have stopped together
 	// with that of another neighbor.
 	IsQuarantined bool
@@ -82,6 +86,12 @@ type Peer struct {
 	LossRate float64
 	// IsTooNarrow reports that short packets reach the neighbor, but not those that need an MTU of 1,280 bytes.
 	IsTooNarrow bool
+}
+
+// ClockStop is a stop of the local clock that ended before DetectionTime, and lasted at most MaxDuration. The zero value is none.
+type ClockStop struct {
+	DetectionTime clock.Time
+	MaxDuration   time.Duration
 }
 
 // LossyRate is the Peer.LossRate above which a path counts as lossy. The estimate for a path that loses 5% of its
