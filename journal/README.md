@@ -123,8 +123,10 @@ Open, or open in part:
 - [Open: the end of a call can arrive late, without its reason, or only at the next login](bug-end-of-call-arrives-late.md)
 - [Open: a call to a region with a full uplink times out without `busy`](bug-full-uplink-gives-timeout.md)
 - [Open: a group's outage marks its phones at a portal](bug-group-outage-marks-phones.md)
+- [An interrupted wake or a rolling restart lost the missed call](bug-interrupted-wake-loses-call.md)
 - [A restored snapshot of the issuer's disk made spent codes valid](bug-issuer-disk-snapshot.md)
 - [A second kill lost the missed call](bug-killed-phone-loses-call.md)
+- [Open: a lighthouse that has lost most of its links may not release a held invite](bug-link-outage-loses-held-call.md)
 - [A call can cause no push, or two (open)](bug-missing-and-extra-pushes.md)
 - [Open: a stopped portal's phones stand out in a lighthouse's log](bug-portal-loss-shows-in-log.md)
 - [A ring outlasted the gateway or the calling softphone](bug-ring-outlasts-gateway.md)
@@ -181,7 +183,6 @@ Fixed:
 - [`Suspend` and `Logout` lost a hang-up](bug-hangup-lost-at-suspend.md)
 - [SIGHUP ended programs without their shutdown](bug-hangup-signal.md)
 - [An idle link tested its MTU only once](bug-idle-link-keeps-its-mtu.md)
-- [An interrupted wake or a rolling restart lost the missed call](bug-interrupted-wake-loses-call.md)
 - [A portal whose region reached no spine was ready](bug-isolated-portal-is-ready.md)
 - [A site that was cut off from the others kept attracting traffic](bug-isolated-site-attracts-traffic.md)
 - [An issuer with a wrong clock signed memberships that outlasted their revocations](bug-issuer-clock-outlasts-revocation.md)
@@ -239,6 +240,8 @@ Fixed:
 - [A phone kept an outdated NAT64 prefix](bug-stale-nat64-prefix.md)
 - [A router kept the corrected clock error of neighbors that ran an earlier release](bug-stale-neighbor-clock.md)
 - [A leader without CPU time refused logins beside idle members](bug-starved-leader-keeps-role.md)
+- [A phone that stopped during a long invite got no push](bug-stopped-during-long-invite.md)
+- [A held invite's age was too low after most neighbors' clocks had stopped](bug-stopped-majority-lowers-held-age.md)
 - [A device that had reported `superseded` restored itself after a loss of all disks](bug-superseded-device-restores-itself.md)
 - [Writes and wipes did not follow symbolic links](bug-symbolic-link-not-followed.md)
 - [A truncated state file lost the gateway's registrations](bug-truncated-gateway-state.md)
