@@ -66,7 +66,7 @@ func (l *Lighthouse) addStopsToAges() {
 		}
 		h.continuity.stopDetectionTime = max(h.continuity.stopDetectionTime, stop.DetectionTime)
 		for invite := range h.iterateInvites() {
-			if header := &invite.header; header.sendTime <= stop.DetectionTime && header.delivery.Age <= timing.InviteHoldTime {
+			if header := &invite.header; header.sendTime <= stop.DetectionTime && header.delivery.Age <= invite.maxAge {
 				header.delivery.Age += clock.Stretch(min(stop.MaxDuration, timing.InviteHoldTime))
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"container/list"
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/vanterra/mist/internal/core/erasable"
 	"github.com/vanterra/mist/internal/protocol/clock"
@@ -34,12 +35,14 @@ type heldInvite struct {
 	isCancelled bool
 	// isReleased is set from the first complete release on, and selects the list of element.
 	isReleased bool
-	// hasVerdictDeadline is set by scheduleSecondPush.
+	// hasVerdictDeadline is set by setVerdictDeadline.
 	hasVerdictDeadline bool
 	// dueCount numbers the callee's registrations since the last complete release. Only the latest dueInvite applies.
 	dueCount   uint32
 	expiryTime clock.Time
-	element    *list.Element
+	// maxAge is the highest age with which the invite is released. The phone may have forgotten that an older attempt has rung.
+	maxAge  time.Duration
+	element *list.Element
 }
 
 // hasPrefix reports whether the invite has its first fragment, and that is of a call with prefix.
@@ -96,7 +99,7 @@ func (h *heldInvites) addFragment(now clock.Time, header *recentDelivery, body [
 		if others := h.byCallee.Get(header.recipient); len(others) == maxHeldPerCallee {
 			h.remove(slices.MinFunc(others, func(a, b *heldInvite) int { return a.getEvictionRank() - b.getEvictionRank() }))
 		}
-		invite = &heldInvite{header: *header, expiryTime: now.Add(timing.InviteHoldTime)}
+		invite = &heldInvite{header: *header, expiryTime: now.Add(timing.InviteHoldTime), maxAge: timing.InviteHoldTime}
 		if header.delivery.IsStale {
 			invite.expiryTime = invite.expiryTime.Add(-header.delivery.Age)
 		}

@@ -29,10 +29,15 @@ type notice struct {
 	attempt push.AttemptID // noticePushed, noticeCancelled
 	// hasVerdict is set if the callee has ended the wait, and not the caller. An older member ignores it.
 	hasVerdict bool // noticeCancelled
+	// defersVerdict is set if the callee has woken, and waits for the caller. An older member ignores it.
+	defersVerdict bool // noticePushed
 }
 
-// optionVerdict is the optional field, without a value, that encodes notice.hasVerdict.
-const optionVerdict = codec.OptionBit | 0x20
+// The optional fields, without a value, that encode notice.hasVerdict and notice.defersVerdict.
+const (
+	optionVerdict         = codec.OptionBit | 0x20
+	optionDeferredVerdict = codec.OptionBit | 0x28
+)
 
 func (n *notice) transcode(c *codec.Codec) {
 	codec.Uint8(c, &n.kind)
@@ -51,7 +56,7 @@ func (n *notice) transcode(c *codec.Codec) {
 }
 
 func (n *notice) parse(source []byte) bool {
-	n.hasVerdict = codec.HasOption(source, optionVerdict)
+	n.hasVerdict, n.defersVerdict = codec.HasOption(source, optionVerdict), codec.HasOption(source, optionDeferredVerdict)
 	return codec.Parse(codec.SkipOptions(source), func(c *codec.Codec) { n.transcode(c) })
 }
 
@@ -60,6 +65,9 @@ func (l *Lighthouse) broadcastNotice(now clock.Time, message *notice) {
 	encoded := l.buffers.output[:0]
 	if message.hasVerdict {
 		encoded = append(encoded, optionVerdict, 0)
+	}
+	if message.defersVerdict {
+		encoded = append(encoded, optionDeferredVerdict, 0)
 	}
 	encoded = codec.Append(encoded, func(c *codec.Codec) { message.transcode(c) })
 	l.replica.Broadcast(now, encoded)
@@ -81,6 +89,9 @@ func (l *Lighthouse) applyNotice(now clock.Time, message *notice) {
 		l.applySuspension(now, &message.phone, message.version)
 	case noticePushed:
 		l.pushes.complete(now, message.attempt)
+		if message.defersVerdict {
+			l.setVerdictDeadline(now, message.attempt)
+		}
 	case noticeCancelled:
 		if invite := l.heldInvites.byAttempt.Get(message.attempt); invite != nil && message.hasVerdict {
 			l.heldInvites.remove(invite)

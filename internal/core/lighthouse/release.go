@@ -95,9 +95,8 @@ func (l *Lighthouse) prepareRelease(now clock.Time, invite *heldInvite) (header 
 	l.confirmAge(now, invite)
 	header = invite.postponeDeadline(now)
 	binding, _ := l.replica.Lookup(&header.recipient)
-	// A phone may have forgotten that an older attempt has rung, and would report it as missed.
 	return header, binding.Device == header.device && binding.Presence != registry.PresenceSuspended && binding.Route.SpineGroup != 0 &&
-		!l.isRevoked(&header.recipient) && header.delivery.Age <= timing.InviteHoldTime
+		!l.isRevoked(&header.recipient) && header.delivery.Age <= invite.maxAge
 }
 
 // releaseInvite lets a recent transmission keep its deadline, so that it rings like any frame that was delayed. An older

@@ -17,14 +17,31 @@ type verdictDeadline struct {
 	time    clock.Time
 }
 
-// scheduleSecondPush sets the verdictDeadline of the held invite with prefix, for whose caller callee is waiting. The phone
-// keeps that invite only in memory, so after a kill it needs another wake to show it.
+// scheduleSecondPush makes every member set the verdictDeadline of the held invite with prefix, for whose caller callee is
+// waiting. The phone keeps that invite only in memory, so after a kill it needs another wake to show it.
 func (l *Lighthouse) scheduleSecondPush(now clock.Time, callee *identity.ID, prefix signaling.CallPrefix) {
 	for _, invite := range l.heldInvites.byCallee.Get(*callee) {
 		if invite.hasPrefix(prefix) && !invite.hasVerdictDeadline {
-			invite.hasVerdictDeadline = true
-			l.pushes.verdictDeadlines = append(l.pushes.verdictDeadlines, verdictDeadline{invite.header.attempt, now.Add(timing.VerdictTimeout)})
+			l.broadcastNotice(now, &notice{kind: noticePushed, attempt: invite.header.attempt, defersVerdict: true})
 		}
+	}
+}
+
+// setVerdictDeadline also keeps the invite of attempt for at least timing.DeferredHoldTime. Only its first call has an effect.
+func (l *Lighthouse) setVerdictDeadline(now clock.Time, attempt push.AttemptID) {
+	h := l.heldInvites
+	invite := h.byAttempt.Get(attempt)
+	if invite == nil || invite.hasVerdictDeadline {
+		return
+	}
+	invite.hasVerdictDeadline = true
+	l.pushes.verdictDeadlines = append(l.pushes.verdictDeadlines, verdictDeadline{attempt, now.Add(timing.VerdictTimeout)})
+	age := min(invite.postponeDeadline(now).delivery.Age, timing.InviteHoldTime)
+	invite.maxAge = max(invite.maxAge, age+timing.DeferredHoldTime)
+	if expiryTime := now.Add(timing.DeferredHoldTime); expiryTime > invite.expiryTime {
+		h.getList(invite).Remove(invite.element)
+		invite.expiryTime = expiryTime
+		h.insertInOrder(invite)
 	}
 }
 

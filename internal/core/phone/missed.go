@@ -21,9 +21,13 @@ type missedCall struct {
 
 // mayBeMissed is isCurrent for a report as a missed call, which need not wait for the tenure's acknowledgment.
 func (t *callTable) mayBeMissed(now clock.Time, delivery *signaling.Delivery) bool {
-	g := &t.phone.registration
+	g, maxAge := &t.phone.registration, timing.MaxAttempt
+	if delivery.IsStale {
+		// A lighthouse releases an older invite only after this device's query, so memory holds any later verdict.
+		maxAge += timing.DeferredHoldTime
+	}
 	return delivery.Tenure == g.tenure && g.acceptsInvites() &&
-		delivery.Age <= timing.MaxAttempt && !t.memory.mayBeEvicted(now, delivery.Age)
+		delivery.Age <= maxAge && !t.memory.mayBeEvicted(now, delivery.Age)
 }
 
 // getMissedCallDelay returns how long a later transmission of an invite that cannot ring now may still do so.

@@ -179,10 +179,43 @@ func TestPhoneKilledWhileItQueriesTheCallerShowsTheCall(t *testing.T) {
 }
 
 func TestPhoneKilledDuringAQueryAtTheEndOfTheHoldTimeShowsTheCall(t *testing.T) {
-	knownissue.ExpectFailure(t, "has neither rung nor been shown as missed", func(t *testing.T) {
-		t.Helper()
-		killPhoneDuringCallerQuery(t, 64, timing.InviteHoldTime-timing.VerdictTimeout)
-	})
+	for _, remainingTime := range []time.Duration{timing.VerdictTimeout, 15 * time.Second, 6 * time.Second} {
+		for _, descriptionSize := range []int{64, 3000} {
+			t.Run(fmt.Sprint(descriptionSize, " bytes with ", remainingTime), func(t *testing.T) {
+				killPhoneDuringCallerQuery(t, descriptionSize, timing.InviteHoldTime-remainingTime)
+			})
+		}
+	}
+}
+
+func TestSecondPushSurvivesTheCrashOfAnyMember(t *testing.T) {
+	for memberIndex := range 3 {
+		t.Run(fmt.Sprint(memberIndex), func(t *testing.T) {
+			network, bob, call := startHeldAttempt(t, 64)
+			call.Caller.PowerOff()
+			network.Run(timing.InviteHoldTime - 10*time.Second)
+			bob.IgnoresPush = false
+			bob.Wake()
+			network.WaitUntil(bob.IsRegistered)
+			network.Run(200 * time.Millisecond) // Only one member has received a query.
+			bob.PowerOff()
+			getLighthouses(network, bob)[memberIndex].Crash()
+			network.Run(timing.VerdictTimeout)
+			requireMissedOnce(t, network, call)
+		})
+	}
+}
+
+func TestCallThatRangAfterALateQueryIsNotMissedAfterTheHoldTime(t *testing.T) {
+	network, bob, call, outage := startCallerQuery(t, 64, timing.InviteHoldTime-timing.VerdictTimeout)
+	outage.Heal()
+	network.WaitUntil(call.HasRung)
+	bob.PowerOff()
+	network.Schedule(timing.FrameLifetime, network.Drop(simnet.AtHop(simnet.SpineToLighthouse)).Remove) // The verdict is lost.
+	network.Run(timing.DeferredHoldTime)
+	require.Equal(t, 2, bob.PushCount)
+	require.Len(t, call.Rings, 1)
+	require.Empty(t, call.Misses)
 }
 
 func TestPhoneThatCompletesItsQueryGetsNoSecondPush(t *testing.T) {

@@ -37,6 +37,9 @@ const (
 	// VerdictTimeout separates a callee's first query to the caller of a held invite from the second push, which wakes a phone
 	// that was killed meanwhile. A running phone dismisses the invite within SilenceTimeout.
 	VerdictTimeout = SilenceTimeout + CoreLifetime
+	// DeferredHoldTime is the least time for which an invite stays after that query, also beyond InviteHoldTime. It leaves 20 s
+	// for the second wake. The query shows that the phone had not shown the call, so CallIDRetention covers this time.
+	DeferredHoldTime = VerdictTimeout + 20*time.Second
 	// MinReleaseLifetime is the least remaining lifetime with which a held invite keeps its deadline. With less than
 	// SafeReleaseLifetime it may expire on its way, so a stale copy of its first fragment follows it.
 	MinReleaseLifetime  = time.Second
