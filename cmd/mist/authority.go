@@ -190,9 +190,10 @@ func (a *authorityCommands) newIssueMemberCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		certificate, err := signer.IssueMembership(request.ID, request.DisplayName, time.Now().Add(lifetime))
+		expiry := time.Now().Add(lifetime)
+		certificate, err := signer.IssueMembership(request.ID, request.DisplayName, expiry)
 		if err == nil {
-			err = a.recordLifetime(signer, lifetime)
+			err = a.recordMembership(signer, lifetime, expiry)
 		}
 		if err != nil {
 			return err

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/vanterra/mist/internal/config/authority"
+	"github.com/vanterra/mist/internal/config/textfile"
 	"github.com/vanterra/mist/internal/protocol/identity"
 )
 
@@ -108,15 +109,25 @@ func (a *authorityCommands) newPublishRevocationsCommand() *cobra.Command {
 	return command
 }
 
-// recordLifetime changes the authority's directory only if lifetime is the longest so far.
-func (a *authorityCommands) recordLifetime(signer *authority.Authority, lifetime time.Duration) error {
-	if lifetime <= signer.GetLongestLifetime() {
-		return nil
+// recordMembership changes the authority's directory only if its state does not cover lifetime and expiry.
+// It waits for the lock, because commands that issue memberships may run concurrently.
+func (a *authorityCommands) recordMembership(signer *authority.Authority, lifetime time.Duration, expiry time.Time) error {
+	const lockTimeout, retryInterval = 10 * time.Second, 20 * time.Millisecond
+	for deadline := time.Now().Add(lockTimeout); !signer.CoversMembership(lifetime, expiry); {
+		err := authority.Update(a.directory, func(locked *authority.Authority) error {
+			locked.RecordMembership(lifetime, expiry)
+			return nil
+		})
+		if !errors.Is(err, textfile.ErrLocked) || time.Now().After(deadline) {
+			return err
+		}
+		time.Sleep(retryInterval)
+		signer, err = authority.Read(a.directory)
+		if err != nil {
+			return err
+		}
 	}
-	return authority.Update(a.directory, func(locked *authority.Authority) error {
-		locked.RecordLifetime(lifetime)
-		return nil
-	})
+	return nil
 }
 
 func getFirstColumn(line string) string {

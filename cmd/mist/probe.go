@@ -131,10 +131,10 @@ func (a *authorityCommands) createProbeCredentials(outputDirectory string, lifet
 	if err != nil {
 		return nil, fmt.Errorf("--output: %w", err)
 	}
-	if err := a.recordLifetime(signer, lifetime); err != nil {
+	expiry := time.Now().Add(lifetime)
+	if err := a.recordMembership(signer, lifetime, expiry); err != nil {
 		return nil, err
 	}
-	expiry := time.Now().Add(lifetime)
 	return probe.CreateCredentials(signer.GetNetwork(), bootstrap, func(id identity.ID) (identity.Certificate, error) {
 		return signer.IssueMembership(id, "mist probe", expiry)
 	})

@@ -10,9 +10,14 @@ import (
 	"github.com/vanterra/mist/internal/protocol/crypt"
 )
 
-// assignPushSecret keeps the published secret until the operator raises its generation.
+// assignPushSecret keeps the published secret until the operator raises its generation or removes the gateways.
 func (a *Authority) assignPushSecret(network *topologyfile.Network) error {
-	secret := a.getPublishedNetwork().PushSecret
+	previous := a.getPublishedNetwork()
+	secret := previous.PushSecret
+	// The state of an earlier release can hold the secret of gateways that are already removed.
+	if (network.Push == nil || previous.Push == nil) && secret.Seed != (crypt.Key{}) {
+		secret = topologyfile.PushSecret{Generation: getNextGeneration(secret.Generation)}
+	}
 	switch spec := network.Push; {
 	case spec == nil:
 	case spec.KeyGeneration < secret.Generation:

@@ -64,7 +64,7 @@ func (a *Authority) recoverPushSecret(view *topology.View) []string {
 	case history.PushSalt != [16]byte{}:
 		recovered = a.derivePushSecret(history.PushGeneration, history.PushSalt)
 		finding = fmt.Sprintf("the push keys were replaced: [push] needs key_generation = %d", recovered.Generation)
-	case view.Push == nil && secret.Seed == crypt.Key{},
+	case view.Push == nil && recovered == *secret,
 		view.Push != nil && view.Push.RequestKey == push.DeriveRequestKey(secret.Seed, view.ChannelGeneration):
 		return nil
 	}

@@ -30,7 +30,9 @@ type memberState struct {
 	Seed crypt.Key
 	// LongestLifetime is that of any certificate which the authority has signed, or has let an issuer sign.
 	LongestLifetime time.Duration
-	// HasUnknownLifetimes is set if certificates may exceed it: those of a state format without LongestLifetime,
+	// LatestExpiry is that of the certificates which RecordMembership has seen. It bounds those from a clock that was ahead.
+	LatestExpiry time.Time `json:",omitzero"`
+	// HasUnknownLifetimes is set if certificates may exceed both: those of a state format without LongestLifetime,
 	// or those that were signed after the backup from which the state was recovered.
 	HasUnknownLifetimes bool
 	Revocations         revocation.List
@@ -95,8 +97,8 @@ func (m *memberState) countUnsigned() (count int) {
 	return count
 }
 
-// IssueMembership signs a membership certificate. One that lasts longer than DefaultCertificateLifetime
-// needs [Authority.RecordLifetime] first.
+// IssueMembership signs a membership certificate. It must not leave the process until
+// [Authority.CoversMembership] is true for the saved state.
 func (a *Authority) IssueMembership(id identity.ID, displayName string, expiry time.Time) (identity.Certificate, error) {
 	if a.state.Members.Revocations.Contains(id.Hash()) {
 		return identity.Certificate{}, fmt.Errorf("identity %s is revoked; the member needs a new identity", id)
@@ -104,8 +106,22 @@ func (a *Authority) IssueMembership(id identity.ID, displayName string, expiry t
 	return identity.IssueCertificate(a.GetIssuingKey(), id, displayName, expiry)
 }
 
-// GetLongestLifetime returns the longest recorded lifetime of a membership certificate.
-func (a *Authority) GetLongestLifetime() time.Duration { return a.state.Members.LongestLifetime }
+// CoversMembership reports whether every later revocation outlasts a certificate with lifetime and expiry.
+// The certificate may use one day of timing.RevocationMargin, so that the state changes at most daily.
+func (a *Authority) CoversMembership(lifetime time.Duration, expiry time.Time) bool {
+	members := &a.state.Members
+	expiry = expiry.Add(-24 * time.Hour)
+	return lifetime <= members.LongestLifetime &&
+		(expiry.Before(members.LatestExpiry) || revocation.GetDay(expiry.Add(-members.LongestLifetime)) <= members.LatestDay)
+}
+
+// RecordMembership makes later revocations outlast a certificate with lifetime and expiry.
+func (a *Authority) RecordMembership(lifetime time.Duration, expiry time.Time) {
+	a.RecordLifetime(lifetime)
+	if expiry.After(a.state.Members.LatestExpiry) {
+		a.state.Members.LatestExpiry = expiry.UTC()
+	}
+}
 
 // RecordLifetime makes later revocations outlast a membership certificate with lifetime.
 func (a *Authority) RecordLifetime(lifetime time.Duration) {
@@ -159,7 +175,8 @@ func (a *Authority) updateExpiries(now time.Time) {
 	// A clock that is behind would end an entry before its member's certificate.
 	if !members.HasUnknownLifetimes && revocation.GetDay(now.AddDate(0, 0, 1)) >= members.LatestDay {
 		startTime := slices.MaxFunc([]time.Time{now, a.state.PublishTime}, time.Time.Compare)
-		expiry = revocation.GetDay(startTime.Add(members.LongestLifetime + timing.RevocationMargin))
+		expiry = max(revocation.GetDay(startTime.Add(members.LongestLifetime+timing.RevocationMargin)),
+			revocation.GetDay(members.LatestExpiry.Add(timing.RevocationMargin)))
 	}
 	today, kept := revocation.GetDay(now), make(revocation.List, 0, len(members.Revocations))
 	var entries, expired []revocation.Entry

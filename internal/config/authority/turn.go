@@ -10,10 +10,13 @@ import (
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
-// assignTURNSecret keeps the published secret until the operator raises its generation. A phone would take a
-// reused generation for that of the credential which it holds.
+// assignTURNSecret keeps the published secret until the operator raises its generation or removes all servers.
+// A phone would take a reused generation for that of the credential which it holds.
 func (a *Authority) assignTURNSecret(network *topologyfile.Network, generation uint8) error {
 	network.TURNSecret = a.getPublishedNetwork().TURNSecret
+	if len(network.TURNServers) == 0 && network.TURNSecret.Text != "" {
+		network.TURNSecret = topology.TURNSecret{Generation: getNextGeneration(network.TURNSecret.Generation)}
+	}
 	if len(network.TURNServers) > 0 && generation < network.TURNSecret.Generation {
 		return fmt.Errorf("turn_secret_generation: is %d, expected at least the published %d", generation, network.TURNSecret.Generation)
 	}
@@ -38,7 +41,7 @@ func listTURNServerChanges(previous, next *topologyfile.Network) (changes []stri
 
 func listTURNChanges(previous, next *topologyfile.Network) []string {
 	changes := listTURNServerChanges(previous, next)
-	if next.TURNSecret != previous.TURNSecret {
+	if len(next.TURNServers) > 0 && next.TURNSecret != previous.TURNSecret {
 		changes = append(changes, "every TURN server needs the new "+TURNSecretFile)
 	}
 	return changes
