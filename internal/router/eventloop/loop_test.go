@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"testing"
@@ -38,10 +39,25 @@ func (r *testRouter) HandleFrame(_ clock.Time, frame node.Frame) {
 func (r *testRouter) Advance(clock.Time) (clock.Time, error) { return clock.Never, nil }
 func (r *testRouter) SetView(clock.Time, *topology.View)     {}
 
+// listenOnLinkPort returns a TCP listener whose port is also free for UDP.
+// The port is below the ephemeral range, so that the kernel gives it to no other UDP socket before the router binds it.
+func listenOnLinkPort(t *testing.T) (listener net.Listener) {
+	t.Helper()
+	waitUntil(t, func() bool {
+		address := fmt.Sprint("127.0.0.1:", 10000+rand.IntN(10000))
+		socket, err := new(net.ListenConfig).ListenPacket(t.Context(), "udp", address)
+		if err == nil {
+			defer socket.Close()
+			listener, err = new(net.ListenConfig).Listen(t.Context(), "tcp", address)
+		}
+		return err == nil
+	})
+	return listener
+}
+
 func newTestRouter(t *testing.T, id topology.RouterID, level topology.Level) *testRouter {
 	t.Helper()
-	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-	require.NoError(t, err)
+	listener := listenOnLinkPort(t)
 	_, port, _ := net.SplitHostPort(listener.Addr().String())
 	r := &testRouter{key: pki.GenerateKey(), listener: listener, metrics: metrics.NewSet(), payloads: make(chan []byte, 100)}
 	r.self = topology.Router{
