@@ -11,5 +11,7 @@
 - **Cost.** An issuer that starts with codes redeems none until 8 s after the first ping. Phones repeat their requests.
 - **Still open.** No other machine knows of a cancellation until the issuer has run for one round of pings, so a snapshot restored before then undoes it.
   The same holds if no lighthouse that knows the checkpoint reaches the issuer in those 8 s: the issuer then stops at that lighthouse's first ping.
+- **A weak test.** The first version took its snapshot before any checkpoint, so it passed even if a redemption added none. Without the wait of 8 s it still passed
+  9 of 20 runs, because its ping overtook the second redemption. A review by mutation (a model) found both.
 - **Tests.** `TestRestoredDiskSnapshotAcceptsNoSpentCode` and `TestLighthouseRevealsALostCancellationAndLostFiles` in `internal/app/issuer`, and
   `TestIssuerStopsAfterItsDiskSnapshotIsRestored` in `test/operations`. `TestSnapshotRestoredAfterAnOfflineCancellationAcceptsNoCode` is expected to fail.

@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"syscall"
@@ -62,7 +63,7 @@ func TestPhoneHangsUpWhenItsTerminalCloses(t *testing.T) {
 
 func TestPhoneHangsUpWithBlockedOrClosedOutput(t *testing.T) {
 	network := clustertest.Start(t, cluster.Options{})
-	for name, expectedExitCode := range map[string]int{"blocked": 0, "closed": exitFailure} {
+	for name, expectedExitCode := range map[string]int{"blocked": 0, "closed": exitFailure, "read after the end of the input": 0} {
 		t.Run(name, func(t *testing.T) {
 			bob := localphonetest.LogIn(t, network, "Bob", client.Options{})
 			reader, output, err := os.Pipe()
@@ -89,9 +90,26 @@ func TestPhoneHangsUpWithBlockedOrClosedOutput(t *testing.T) {
 			} else {
 				// The phone reads a command only after it has written the previous reply, and these exceed both pipes.
 				require.NoError(t, input.SetWriteDeadline(time.Now().Add(2*time.Second)))
-				_, err = input.Write(bytes.Repeat([]byte(`{"command":"status"}`+"\n"), 50_000))
+				line := []byte(`{"command":"status"}` + "\n")
+				commandCount := 0
+				for { // A write of one line is atomic.
+					if _, err = input.Write(line); err != nil {
+						break
+					}
+					commandCount++
+				}
 				require.ErrorIs(t, err, os.ErrDeadlineExceeded)
-				require.NoError(t, command.Process.Signal(syscall.SIGTERM))
+				require.Less(t, commandCount, 50_000)
+				if name == "blocked" {
+					require.NoError(t, command.Process.Signal(syscall.SIGTERM))
+				} else {
+					require.NoError(t, input.Close())
+					require.NoError(t, output.Close())
+					require.NoError(t, reader.SetReadDeadline(time.Now().Add(localphonetest.Timeout)))
+					events, err := io.ReadAll(reader)
+					require.NoError(t, err)
+					require.Equal(t, commandCount, bytes.Count(events, []byte(`"event":"ok","command":"status"`)))
+				}
 			}
 			_ = localphonetest.Receive(t, exit)
 			require.Equal(t, expectedExitCode, command.ProcessState.ExitCode())

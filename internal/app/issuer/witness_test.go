@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/bbolt"
 
@@ -41,6 +42,7 @@ func takeSnapshot(t *testing.T, d Database) (restore func()) {
 type testServer struct {
 	t          *testing.T
 	issuer     *Issuer
+	requests   prometheus.Collector
 	connection net.Conn
 	elapsed    atomic.Int64
 	cancel     context.CancelFunc
@@ -56,7 +58,7 @@ func startServer(t *testing.T, i *Issuer) *testServer {
 	t.Cleanup(func() { _ = s.connection.Close() })
 	server.readClock = func() time.Time { return testTime.Add(time.Duration(s.elapsed.Load())) }
 	ctx, cancel := context.WithCancel(t.Context())
-	s.cancel = cancel
+	s.cancel, s.requests = cancel, server.Requests
 	responder := reachability.AnswerIssuerPings(socket, i.keys.Channel, time.Now, server.ExchangeCheckpoint)
 	go func() { s.result <- server.Serve(ctx, responder) }()
 	return s
@@ -81,9 +83,20 @@ func (s *testServer) sendRedemption(code enrollment.Code, id identity.ID) {
 	require.NoError(s.t, err)
 }
 
+// waitForFirstRequest returns when the server has dropped or answered a request.
+func (s *testServer) waitForFirstRequest() {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(s.requests)
+	require.Eventually(s.t, func() bool {
+		families, err := registry.Gather()
+		return err == nil && len(families) > 0
+	}, time.Minute, time.Millisecond)
+}
+
 func TestRestoredDiskSnapshotAcceptsNoSpentCode(t *testing.T) {
 	i := newIssuer(t)
 	code, otherCode := inviteAlice(t, i, time.Now()), inviteAlice(t, i, time.Now())
+	initial := loadWitnesses(t, i).history // The snapshot has the first checkpoint, so only the redemption's can reveal it.
 	restoreSnapshot := takeSnapshot(t, i.database)
 	s := startServer(t, i)
 	s.sendPing(enrollment.Checkpoint{})
@@ -95,7 +108,7 @@ func TestRestoredDiskSnapshotAcceptsNoSpentCode(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, datagram.Open(nil, buffer[:size], i.keys.Channel, crypt.Downlink) && reply.Parse(datagram.Message) && reply.IsGranted)
 	held := enrollment.FindCheckpoint(datagram.Message)
-	require.NotZero(t, held)
+	require.Equal(t, initial.getNextSequence(), held.GetSequence())
 	s.stopServer()
 
 	restoreSnapshot()
@@ -105,7 +118,9 @@ func TestRestoredDiskSnapshotAcceptsNoSpentCode(t *testing.T) {
 	s = startServer(t, i)
 	require.Zero(t, s.sendPing(enrollment.Checkpoint{}), "the first lighthouse has missed the redemption")
 	s.sendRedemption(code, bob)
+	s.waitForFirstRequest()
 	s.sendPing(held)
+	require.Eventually(t, func() bool { return len(s.result) > 0 }, time.Minute, time.Millisecond, "the issuer still runs")
 	require.ErrorIs(t, <-s.result, errMissingCheckpoint)
 	require.NoError(t, i.database.useFile(0, new(bbolt.Options), func(file *bbolt.DB, _ *os.File) error {
 		return file.View(func(underlying *bbolt.Tx) error {

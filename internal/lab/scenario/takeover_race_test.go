@@ -102,6 +102,30 @@ func TestCancelledTakeoverThatCommitsLateLeavesOneDeviceOnline(t *testing.T) {
 	}
 }
 
+func TestProxyCannotDelayACancelledTakeoverBeyondItsDeadline(t *testing.T) {
+	for delay, commits := range map[time.Duration]bool{time.Second: true, timing.MaxFrameLifetime: false} {
+		t.Run(delay.String(), func(t *testing.T) {
+			network, alice, bob := startPair(t)
+			tablet := bob.AddDevice()
+			tablet.Login()
+			network.WaitUntil(network.Copy(simnet.To(tablet), isInCall).HasMatched) // The conflict tells it the version.
+			proxy := network.Hold(simnet.SentBy(tablet), isUplink, isRegistration)
+			network.WaitUntil(proxy.HasMatched)
+			tablet.CancelTakeover()
+			network.Run(delay)
+			proxy.Release()
+			network.Run(3 * timing.MaxFrameLifetime)
+			holder, other := bob, tablet
+			if commits {
+				holder, other = tablet, bob
+			}
+			require.True(t, holder.IsRegistered(), "the holder is registered")
+			require.Equal(t, 1, other.CountEvents(phone.EventSuperseded))
+			requireRing(t, network, alice, holder)
+		})
+	}
+}
+
 func TestDisplacedDeviceGoesOfflineSoonAfterAnOutage(t *testing.T) {
 	for _, outageSeconds := range []int{4, 12, 30, 55, 80, 200} {
 		t.Run(fmt.Sprintf("%d s", outageSeconds), func(t *testing.T) {

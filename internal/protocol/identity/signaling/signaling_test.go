@@ -117,7 +117,21 @@ func TestLargestBodyFitsADatagram(t *testing.T) {
 	require.LessOrEqual(t, len((&access.Reply{Kind: access.MessageFrame, Payload: payload}).Append(nil))+access.DataOverhead, access.MaxPacketSize)
 }
 
-// FuzzParse checks that each message has exactly one encoding.
+// requireOptionsFrom requires that source has each optional field of encoded, with the same value if encoded has one.
+func requireOptionsFrom(t *testing.T, source, encoded []byte) {
+	for index := range byte(codec.OptionBit) {
+		optionType := codec.OptionBit | index
+		if value, isEncoded := codec.FindOption(encoded, optionType); isEncoded {
+			expected, isFound := codec.FindOption(source, optionType)
+			require.True(t, isFound, "source lacks the optional field %#x", optionType)
+			if len(value) > 0 {
+				require.Equal(t, expected, value)
+			}
+		}
+	}
+}
+
+// FuzzParse checks that each message has exactly one encoding after its optional fields, and gains none of those.
 func FuzzParse(f *testing.F) {
 	f.Add(sampleRegistration.Append(nil, EnvelopeFull))
 	f.Add(sampleSubmission.Append(nil))
@@ -126,6 +140,8 @@ func FuzzParse(f *testing.F) {
 	f.Add((&Delivery{Kind: KindInCall, From: handle.Peer{1}, Body: PadBody(nil)}).Append(nil))
 	f.Add((&Forward{Kind: KindInCall, Body: PadBody(nil)}).Append(nil))
 	f.Add((&Envelope{Kind: EnvelopeResume}).Append(nil))
+	f.Add((&Forward{Kind: KindInvite, Body: PadBody(nil), IsLowPriority: true}).Append(nil))
+	f.Add((&Submission{Kind: KindSuspension, ReceivedInvites: &[MaxHeldInvites]CallPrefix{{1}, {2}}}).Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if envelope := new(Envelope); envelope.Parse(data) {
 			require.Equal(t, data, envelope.Append(nil))
@@ -137,6 +153,7 @@ func FuzzParse(f *testing.F) {
 			if message.Parse(data) {
 				encoded := message.Append(nil) // It keeps the optional fields that are known.
 				require.Equal(t, codec.SkipOptions(data), codec.SkipOptions(encoded))
+				requireOptionsFrom(t, data, encoded)
 				require.True(t, message.Parse(encoded))
 				require.Equal(t, encoded, message.Append(nil))
 			}
