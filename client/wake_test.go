@@ -210,7 +210,13 @@ func TestSuspendRefusesASubscriptionThatIsGone(t *testing.T) {
 	require.Eventually(t, func() bool { return requestCount.Load() > 0 }, localphonetest.Timeout, time.Millisecond)
 	require.NoError(t, call.Cancel())
 	// The report of the service may still be on its way to the lighthouses.
-	require.Eventually(t, func() bool { return errors.Is(f.callee.Suspend(ctx, ended), client.ErrSubscriptionGone) }, localphonetest.Timeout, 100*time.Millisecond)
+	require.Eventually(t, func() bool {
+		err := f.callee.Suspend(ctx, ended)
+		if status, _ := f.callee.GetStatus(); err == nil && status.State != client.StateSuspended {
+			t.Errorf("Suspend returned nil in state %s", status.State)
+		}
+		return errors.Is(err, client.ErrSubscriptionGone)
+	}, localphonetest.Timeout, 100*time.Millisecond)
 	require.NoError(t, f.callee.WaitOnline(ctx))
 	status, _ := f.callee.GetStatus()
 	require.True(t, status.IsSubscriptionGone)

@@ -103,7 +103,8 @@ func TestCancelledTakeoverThatCommitsLateLeavesOneDeviceOnline(t *testing.T) {
 }
 
 func TestProxyCannotDelayACancelledTakeoverBeyondItsDeadline(t *testing.T) {
-	for delay, commits := range map[time.Duration]bool{time.Second: true, timing.MaxFrameLifetime: false} {
+	const maxUplinkDelay = timing.MaxFrameLifetime - timing.CoreLifetime
+	for delay, commits := range map[time.Duration]bool{time.Second: true, maxUplinkDelay: false, timing.MaxFrameLifetime: false} {
 		t.Run(delay.String(), func(t *testing.T) {
 			network, alice, bob := startPair(t)
 			tablet := bob.AddDevice()
@@ -111,6 +112,7 @@ func TestProxyCannotDelayACancelledTakeoverBeyondItsDeadline(t *testing.T) {
 			network.WaitUntil(network.Copy(simnet.To(tablet), isInCall).HasMatched) // The conflict tells it the version.
 			proxy := network.Hold(simnet.SentBy(tablet), isUplink, isRegistration)
 			network.WaitUntil(proxy.HasMatched)
+			proxy.Remove() // Later requests pass, so that the phone keeps the attachment.
 			tablet.CancelTakeover()
 			network.Run(delay)
 			proxy.Release()
