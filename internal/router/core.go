@@ -76,12 +76,13 @@ func (r *Router) createLighthouse(loaded *bundle.Bundle, environment node.Enviro
 	if err != nil {
 		return fmt.Errorf("data_directory %s: %w", loaded.Config.DataDirectory, err)
 	}
+	replica.SetMajorityClock(r.wallClock.readMajorityTime)
 	core := lighthouse.New(environment, loaded.View, &r.keyring, replica)
 	r.attachPushSockets(core, loaded.Config.SourceAddress)
 	r.loadRevocations(core, loaded.View)
 	r.attachIssuerSocket(core, loaded.Config.SourceAddress)
 	r.services.watchIssuer(core, loaded)
 	r.reportMove = func() *status.Move { return buildMoveReport(replica, r.configuration.Load().View) }
-	r.core, r.drainCore = core, replica.Drain
+	r.core, r.replica, r.drainCore = core, replica, replica.Drain
 	return nil
 }

@@ -52,7 +52,7 @@ func (r *Router) runControl(ctx context.Context) {
 			return
 		}
 		r.checkCertificate(time.Now())
-		r.wallClock.bounds.Store(r.connector.Clocks.GetBounds(r.configuration.Load().View.Neighbors, clock.Now()))
+		r.wallClock.compareNeighbors(&r.connector.Clocks, r.configuration.Load().View.Neighbors)
 		now := r.wallClock.readTime()
 		r.rotateKeys(ctx, now)
 		erasure.ClearStack[controlFrame]()

@@ -19,6 +19,7 @@ import (
 
 	"github.com/vanterra/mist/internal/config/bundle"
 	"github.com/vanterra/mist/internal/core/distribution"
+	"github.com/vanterra/mist/internal/core/lighthouse/registry"
 	"github.com/vanterra/mist/internal/core/logging"
 	"github.com/vanterra/mist/internal/core/metrics"
 	"github.com/vanterra/mist/internal/core/node"
@@ -74,6 +75,8 @@ type Router struct {
 	drainCore func()
 	// reportMove is nil unless the router is a lighthouse.
 	reportMove func() *status.Move
+	// replica is nil below the lighthouses.
+	replica *registry.Replica
 	// portal and sockets are nil above the lowest level.
 	portal  *portal.Portal
 	sockets *phonenet.Sockets

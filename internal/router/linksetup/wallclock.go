@@ -83,12 +83,7 @@ func (n *NeighborClocks) GetBounds(neighbors []topology.Router, now clock.Time) 
 	var limits []time.Time
 	interior := slices.DeleteFunc(slices.Clone(neighbors), func(neighbor topology.Router) bool { return neighbor.Level == topology.Portal })
 	for _, voters := range [][]topology.Router{neighbors, interior} {
-		var origins []time.Time
-		for _, voter := range voters {
-			if sample, exists := n.announcements[voter.ID]; exists && now.Sub(sample.localTime) <= announcementLifetime {
-				origins = append(origins, sample.getOrigin())
-			}
-		}
+		origins := n.listRecentOrigins(voters, now)
 		quorum := max(len(voters)/2+1, 2)
 		if len(origins) < quorum {
 			return nil
@@ -97,6 +92,30 @@ func (n *NeighborClocks) GetBounds(neighbors []topology.Router, now clock.Time) 
 		limits = append(limits, origins[len(origins)-quorum], origins[quorum-1])
 	}
 	return &ClockBounds{slices.MinFunc(limits, time.Time.Compare), slices.MaxFunc(limits, time.Time.Compare)}
+}
+
+// listRecentOrigins requires the mutex.
+func (n *NeighborClocks) listRecentOrigins(neighbors []topology.Router, now clock.Time) (origins []time.Time) {
+	for _, neighbor := range neighbors {
+		if sample, exists := n.announcements[neighbor.ID]; exists && now.Sub(sample.localTime) <= announcementLifetime {
+			origins = append(origins, sample.getOrigin())
+		}
+	}
+	return origins
+}
+
+// GetMedianOrigin returns the median wall time at clock.Time zero, by systemTime and the recent announcements of neighbors.
+// For an even count it is the time between the two middle ones that is closest to systemTime.
+func (n *NeighborClocks) GetMedianOrigin(neighbors []topology.Router, now clock.Time, systemTime time.Time) time.Time {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	systemOrigin := clockSample{systemTime.Round(0), now}.getOrigin()
+	origins := append(n.listRecentOrigins(neighbors, now), systemOrigin)
+	if len(origins)%2 == 0 {
+		origins = append(origins, systemOrigin)
+	}
+	slices.SortFunc(origins, time.Time.Compare)
+	return origins[len(origins)/2]
 }
 
 // GetOffset returns how far wallTime is ahead of the clocks of neighbors. It is the median by magnitude, so it is

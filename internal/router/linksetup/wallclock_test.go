@@ -58,3 +58,18 @@ func TestOnlyRecentAnnouncementsBoundTheClock(t *testing.T) {
 	clocks.recordAnnouncement(1, clockSample{sample.neighborTime.Add(time.Minute), sample.localTime.Add(time.Minute)})
 	require.Len(t, changes, 1)
 }
+
+func TestMedianOriginFollowsOnlyAMajorityOfTheAnnouncedClocks(t *testing.T) {
+	var clocks NeighborClocks
+	systemTime, neighbors := time.Unix(2_000_000_000, 0), []topology.Router{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}, {ID: 5}}
+	for _, offset := range []time.Duration{-time.Minute, time.Minute} {
+		clear(clocks.announcements)
+		otherTime := systemTime.Add(offset)
+		for index, step := range []struct{ announced, expected time.Time }{
+			{otherTime, systemTime}, {otherTime, otherTime}, {systemTime, systemTime}, {otherTime, otherTime},
+		} {
+			clocks.recordAnnouncement(neighbors[index].ID, clockSample{step.announced, 0})
+			require.Equal(t, step.expected, clocks.GetMedianOrigin(neighbors, 0, systemTime), "offset %s, step %d", offset, index)
+		}
+	}
+}

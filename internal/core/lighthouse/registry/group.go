@@ -31,6 +31,7 @@ type group struct {
 	// versionFloor and hasJoined are sent in the memberStatus.
 	versionFloor uint64
 	hasJoined    bool
+	floorClock   floorClock
 
 	spines     []topology.Router
 	spineLinks spineLinks
@@ -82,6 +83,7 @@ func (p *peer) clearOutbox() {
 
 func newGroup(environment node.Environment, store *store, view *topology.View) *group {
 	g := &group{environment: environment, store: store, routerID: view.Self.ID, boot: drawNonzero(environment.Random), spines: listSpines(view)}
+	g.floorClock.readTime = environment.ReadWallClock
 	g.raiseVersionFloor()
 	for index, router := range listPeerRouters(view) {
 		g.peers = append(g.peers, &peer{router: router, memberIndex: index + 1, challenge: drawNonzero(environment.Random)})

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/testutil/knownissue"
 	"github.com/vanterra/mist/internal/testutil/registrytest"
 )
@@ -98,7 +99,42 @@ func TestEmptyMemberPassesNoRecoveryCountToAnotherHistory(t *testing.T) {
 	g.verifyRecovery()
 }
 
+// startWithTwoWrongClocks starts a group in which two wall clocks are off by offset. Each member's majority clock is its own
+// until the group serves, and is then off by the returned value.
+func startWithTwoWrongClocks(g *testGroup, offset time.Duration) (majorityOffset *time.Duration) {
+	g.members[0].wallClockOffset, g.members[1].wallClockOffset = offset, offset
+	for _, m := range g.members {
+		m.start()
+		readWallClock := m.buildEnvironment().ReadWallClock
+		m.SetMajorityClock(func() time.Time {
+			if majorityOffset == nil {
+				return readWallClock()
+			}
+			return readWallClock().Add(*majorityOffset - m.wallClockOffset)
+		})
+	}
+	g.waitUntil(g.isServing)
+	return new(time.Duration)
+}
+
 func TestVersionFloorToleratesTwoWrongClocks(t *testing.T) {
+	for _, offsets := range [][2]time.Duration{{0, -time.Hour}, {time.Hour, 0}, {0, -2 * time.Minute}, {2 * time.Minute, 0}} {
+		g := newTestGroup(t, 1)
+		var floors [2]uint64
+		for index, offset := range offsets {
+			startWithTwoWrongClocks(g, offset)
+			g.run(time.Minute)
+			leader, _, _ := g.getRoles()
+			floors[index] = leader.GetVersionFloor(new(makeID(1)))
+			for _, m := range g.members {
+				m.wipe()
+			}
+		}
+		require.Greater(t, floors[1], floors[0], "offsets %v: a version from before the loss outranks the takeover", offsets)
+	}
+}
+
+func TestVersionFloorToleratesAWrongMajorityOfClocks(t *testing.T) {
 	knownissue.ExpectFailure(t, "a version from before the loss outranks the takeover", func(t *testing.T) {
 		g := startTestGroup(t)
 		earlierFloor := g.members[0].GetVersionFloor(new(makeID(1)))
@@ -106,11 +142,21 @@ func TestVersionFloorToleratesTwoWrongClocks(t *testing.T) {
 		for _, m := range g.members {
 			m.wipe()
 		}
-		g.members[0].wallClockOffset, g.members[1].wallClockOffset = -time.Hour, -time.Hour
-		g.startAll()
-		leader, _, _ := g.getRoles()
-		require.Greater(t, leader.GetVersionFloor(new(makeID(1))), earlierFloor, "a version from before the loss outranks the takeover")
+		*startWithTwoWrongClocks(g, -time.Hour) = -time.Hour
+		g.run(time.Minute)
+		require.Greater(t, g.members[0].GetVersionFloor(new(makeID(1))), earlierFloor, "a version from before the loss outranks the takeover")
 	})
+}
+
+func TestVersionFloorDoesNotDateLogins(t *testing.T) {
+	g := newTestGroup(t, 1)
+	majorityOffset := startWithTwoWrongClocks(g, time.Hour)
+	g.run(time.Minute)
+	expected := g.members[0].GetVersionFloor(new(makeID(1)))
+	for _, *majorityOffset = range []time.Duration{timing.VersionFloorTolerance / 2, -timing.VersionFloorTolerance / 2} {
+		g.run(time.Minute)
+		require.Equal(t, expected, g.members[0].GetVersionFloor(new(makeID(1))))
+	}
 }
 
 func TestVersionFloorToleratesOneWrongClock(t *testing.T) {

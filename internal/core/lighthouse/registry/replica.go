@@ -178,6 +178,7 @@ func (r *Replica) Submit(_ clock.Time, request *Request) bool {
 // Advance runs due timers and flushes batched work. It is cheap if there is neither. An error is
 // permanent: the replica has no lease afterward, and the router must stop.
 func (r *Replica) Advance(now clock.Time) (next clock.Time, err error) {
+	r.correctVersionFloor(now)
 	s := r.scheduler
 	s.hasWork = r.group.pollLinks() || s.hasWork || now >= s.nextTime
 	for r.pollStorage(now); r.failure == nil && s.hasWork; r.pollStorage(now) {

@@ -20,7 +20,7 @@ func getVersionFloor(wallTime time.Time) uint64 {
 
 // raiseVersionFloor must be called at the start, and at each forced recovery.
 func (g *group) raiseVersionFloor() {
-	g.versionFloor = max(g.versionFloor, getVersionFloor(g.environment.ReadWallClock()))
+	g.versionFloor = max(g.versionFloor, getVersionFloor(g.floorClock.readTime()))
 }
 
 // GetVersionFloor returns the least version of a takeover of id, which outranks every version that a device has kept

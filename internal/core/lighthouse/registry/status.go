@@ -14,7 +14,7 @@ type memberStatus struct {
 	History historyID
 	// VersionFloor is group.versionFloor.
 	VersionFloor uint64
-	// WallTime is the sender's wall clock, in Unix seconds.
+	// WallTime is the sender's floorClock, in Unix seconds.
 	WallTime uint32
 	// UnterminatedSize is store.unterminatedSize.
 	UnterminatedSize uint32
@@ -27,7 +27,7 @@ var statusSize = binary.Size(memberStatus{})
 
 func (g *group) buildStatus() memberStatus {
 	return memberStatus{
-		g.store.history, g.versionFloor, uint32(g.environment.ReadWallClock().Unix()), g.store.unterminatedSize, uint32(g.store.table.getRowCount()),
+		g.store.history, g.versionFloor, uint32(g.floorClock.readTime().Unix()), g.store.unterminatedSize, uint32(g.store.table.getRowCount()),
 		!g.store.isEmpty(), g.hasJoined, g.store.state.IsForced,
 	}
 }
