@@ -20,7 +20,7 @@
 - **A race in the first fix.** A fast rolling restart of real processes still lost the call in 1 of 5 runs. In the simulator, a restarted member got its copy
   before it had links to a majority of its neighbors. It could never confirm that copy's age, so no newer link could carry it. A member now gets a second copy when it becomes
   ready, and that replaces one which it cannot confirm. The same restart then passed 18 of 18 runs. It doubles the copies after a restart.
-- **Open.** The lighthouses lose an invite if all that hold it restart at once, or cannot confirm their clocks. No fix was tried.
+- **Open.** The lighthouses lose an invite if all that hold it restart at once. No fix was tried.
   `TestHeldInviteSurvivesTheLossOfAllItsHolders` is expected to fail.
 - **Tests.** `TestInterruptedWakeShowsTheMissedCall`, `TestSuspensionWaitsForAHeldInviteThatWasLost`, `TestHeldInviteSurvivesARollingRestart`,
   `TestHeldInviteSurvivesARollingRestartWithLateSpineLinks`,

@@ -3,7 +3,9 @@ package lighthouse
 import (
 	"cmp"
 	"slices"
+	"time"
 
+	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
@@ -15,6 +17,8 @@ type clockContinuity struct {
 	updateTime clock.Time
 	// stopDetectionTime is that of the latest node.ClockStop that the ages of the held invites include.
 	stopDetectionTime clock.Time
+	// latestStop merges the neighbors' reports of that stop. It has the first DetectionTime and the highest MaxDuration.
+	latestStop node.ClockStop
 	// confirmationTimes is a buffer.
 	confirmationTimes []clock.Time
 }
@@ -65,12 +69,24 @@ func (l *Lighthouse) addStopsToAges() {
 			continue
 		}
 		h.continuity.stopDetectionTime = max(h.continuity.stopDetectionTime, stop.DetectionTime)
+		duration := h.continuity.mergeStop(stop)
 		for invite := range h.iterateInvites() {
 			if header := &invite.header; header.sendTime <= stop.DetectionTime && header.delivery.Age <= invite.maxAge {
-				header.delivery.Age += clock.Stretch(min(stop.MaxDuration, timing.InviteHoldTime))
+				header.delivery.Age += clock.Stretch(min(duration, timing.InviteHoldTime))
 			}
 		}
 	}
+}
+
+// mergeStop returns the part of the duration of stop that no other neighbor has shown.
+func (c *clockContinuity) mergeStop(stop node.ClockStop) time.Duration {
+	if stop.EarliestTime >= c.latestStop.DetectionTime {
+		c.latestStop = stop
+		return stop.MaxDuration
+	}
+	excess := max(stop.MaxDuration-c.latestStop.MaxDuration, 0)
+	c.latestStop.MaxDuration += excess
+	return excess
 }
 
 // confirmAge advances and returns the invite's confirmationTime, until which the clock has not stood still since its

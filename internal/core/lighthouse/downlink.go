@@ -63,15 +63,15 @@ func (o *origin) getReplyFraming(now clock.Time) framing {
 	return reply
 }
 
-// sendDelivery seals delivery for the phone at the end of route.
-func (l *Lighthouse) sendDelivery(route *registry.Route, delivery *signaling.Delivery, framing framing) {
+// sendDelivery seals delivery for the phone at the end of route, and reports whether a link may carry it.
+func (l *Lighthouse) sendDelivery(route *registry.Route, delivery *signaling.Delivery, framing framing) bool {
 	kind := wire.DownlinkDelivery
 	if delivery.Reply.Sender != (handle.Sender{}) {
 		kind = wire.DownlinkCommitted
 	}
 	sealed := route.Key.Seal(l.buffers.sealed[:0], crypt.Downlink, delivery.Append(l.buffers.plaintext[:0]))
 	needsLease := delivery.Kind == signaling.KindInvite || delivery.Reply.Status == signaling.StatusAcknowledged
-	l.sendDown(route, delivery.Kind.GetClass(), kind, sealed, framing, needsLease)
+	return l.sendDown(route, delivery.Kind.GetClass(), kind, sealed, framing, needsLease)
 }
 
 // refuseEnvelope answers an envelope whose key the lighthouse may not have.
@@ -80,7 +80,7 @@ func (l *Lighthouse) refuseEnvelope(now clock.Time, origin *origin, refusal wire
 	l.sendDown(&origin.route, node.ClassInCall, wire.DownlinkLighthouseRefusal, refusal.Append(l.buffers.plaintext[:0]), origin.getReplyFraming(now), false)
 }
 
-func (l *Lighthouse) sendDown(route *registry.Route, class node.Class, kind wire.DownlinkKind, payload []byte, framing framing, needsLease bool) {
+func (l *Lighthouse) sendDown(route *registry.Route, class node.Class, kind wire.DownlinkKind, payload []byte, framing framing, needsLease bool) bool {
 	nextHop, found := l.Network.SelectRoute(node.NewGroupDestination(topology.Spine, route.SpineGroup), framing.flags.GetPolicy(node.SelectNearest))
 	isUsable := func(neighbor topology.RouterID) bool {
 		return (!needsLease || l.isCoveredByLease(neighbor)) &&
@@ -92,10 +92,11 @@ func (l *Lighthouse) sendDown(route *registry.Route, class node.Class, kind wire
 	}
 	if !found {
 		l.Metrics.CountDrop("no_spine")
-		return
+		return false
 	}
 	down := wire.Down{Flags: framing.flags, Kind: kind, PaddedSize: framing.paddedSize, Route: route.SpineHandle[:], Payload: payload}
 	l.Network.Forward(nextHop, class, framing.deadline, down.Append(l.buffers.output[:0], topology.Spine))
+	return true
 }
 
 // isCoveredByLease reports whether the link to neighbor started before the lease did. Only such a link

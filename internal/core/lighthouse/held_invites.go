@@ -40,6 +40,8 @@ type heldInvite struct {
 	// dueCount numbers the callee's registrations since the last complete release. Only the latest dueInvite applies.
 	dueCount   uint32
 	expiryTime clock.Time
+	// suspendedVersion is the latest version at which the callee was suspended when a fragment arrived, or zero.
+	suspendedVersion uint64
 	// maxAge is the highest age with which the invite is released. The phone may have forgotten that an older attempt has rung.
 	maxAge  time.Duration
 	element *list.Element

@@ -83,7 +83,7 @@ func (l *Lighthouse) handleInviteCopy(now clock.Time, frame *node.Frame) bool {
 		return true
 	}
 	header.sendTime, header.deadline, header.confirmationTime = now, frame.Deadline, l.Network.GetConfirmationTime()
-	h, isCancelled := l.heldInvites, header.delivery.IsCancelled
+	h, received := l.heldInvites, *header
 	switch own := h.byAttempt.Get(header.attempt); {
 	case own == nil || !header.delivery.IsStale:
 	case own.header.delivery.IsStale && !l.isAgeConfirmable(now, own) && header.confirmationTime > own.header.confirmationTime:
@@ -92,14 +92,16 @@ func (l *Lighthouse) handleInviteCopy(now clock.Time, frame *node.Frame) bool {
 		*header = own.header
 	}
 	isNew := h.addFragment(now, header, message.body)
-	if isCancelled {
+	if received.delivery.IsCancelled {
 		h.cancel(header.attempt)
 	}
 	invite := h.byAttempt.Get(header.attempt)
 	if invite != nil && message.isReleased {
 		h.markReleased(invite)
 	}
-	if binding, _ := l.replica.Lookup(&header.recipient); (isNew || header.delivery.IsStale) && binding.Version > header.delivery.Version {
+	binding, _ := l.replica.Lookup(&header.recipient)
+	h.recordSuspension(&received, &binding)
+	if (isNew || header.delivery.IsStale) && binding.Version > header.delivery.Version {
 		h.markDue(invite)
 	}
 	return true

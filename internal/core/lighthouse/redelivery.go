@@ -137,8 +137,8 @@ func (l *Lighthouse) redeliver(now clock.Time) clock.Time {
 }
 
 // sendLoggedDelivery sends a message that the lighthouse has kept since header.confirmationTime.
-func (l *Lighthouse) sendLoggedDelivery(route *registry.Route, header *recentDelivery, body []byte, flags wire.Flags) {
+func (l *Lighthouse) sendLoggedDelivery(route *registry.Route, header *recentDelivery, body []byte, flags wire.Flags) (isSent bool) {
 	delivery := header.delivery
 	delivery.Body = body
-	l.sendDelivery(route, &delivery, framing{flags: flags, deadline: header.deadline, confirmationTime: header.confirmationTime})
+	return l.sendDelivery(route, &delivery, framing{flags: flags, deadline: header.deadline, confirmationTime: header.confirmationTime})
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/timing"
-	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
@@ -46,14 +45,18 @@ func (l *Lighthouse) releaseInvites(now clock.Time) clock.Time {
 }
 
 // finishDueInvite repeats the release, whose frame a failed router may have lost. Every member does, because the leader
-// may lack the invite. A verdict has normally removed it by then.
+// may lack the invite. A verdict has normally removed it by then. It stays due while no link may carry it.
 func (l *Lighthouse) finishDueInvite(now clock.Time, invite *heldInvite) {
 	invite.dueCount = 0
 	// An invite that the phone has not answered before its suspension waits whole for the next wake.
 	if binding, _ := l.replica.Lookup(&invite.header.recipient); binding.Presence != registry.PresenceSuspended || binding.Version > invite.header.delivery.Version {
 		l.heldInvites.markReleased(invite)
 	}
-	l.releaseInvite(now, invite)
+	if needsRetry := l.releaseInvite(now, invite); needsRetry {
+		h := l.heldInvites
+		h.markDue(invite)
+		h.due[len(h.due)-1].repeatTime = now.Add(timing.ReleaseRepeatDelay)
+	}
 }
 
 // postponeDeadline returns the header of an invite that is sent at now.
@@ -76,10 +79,7 @@ func (l *Lighthouse) resendLostInvites(now clock.Time, id *identity.ID, binding 
 			continue
 		}
 		header, isReleasable := l.prepareRelease(now, invite)
-		isOlderLink := func(spine topology.RouterID) bool {
-			return l.Network.GetPeer(spine).StartTime <= header.confirmationTime
-		}
-		if _, hasLink := l.findSpine(binding.Route.SpineGroup, isOlderLink); !isReleasable || !hasLink {
+		if group := binding.Route.SpineGroup; !isReleasable || !l.hasSpineLink(group, header.confirmationTime) && !l.isConfirmationPending(now, group) {
 			continue
 		}
 		hasLostInvite = true
@@ -95,16 +95,18 @@ func (l *Lighthouse) prepareRelease(now clock.Time, invite *heldInvite) (header 
 	l.confirmAge(now, invite)
 	header = invite.postponeDeadline(now)
 	binding, _ := l.replica.Lookup(&header.recipient)
+	isExpired := header.delivery.Age > invite.maxAge
+	l.omitUnconfirmedAge(now, invite, &header, binding.Route.SpineGroup)
 	return header, binding.Device == header.device && binding.Presence != registry.PresenceSuspended && binding.Route.SpineGroup != 0 &&
-		!l.isRevoked(&header.recipient) && header.delivery.Age <= invite.maxAge
+		!l.isRevoked(&header.recipient) && !isExpired
 }
 
 // releaseInvite lets a recent transmission keep its deadline, so that it rings like any frame that was delayed. An older
 // one is stale: the phone rings only after the caller has answered an age query.
-func (l *Lighthouse) releaseInvite(now clock.Time, invite *heldInvite) {
+func (l *Lighthouse) releaseInvite(now clock.Time, invite *heldInvite) (needsRetry bool) {
 	header, isReleasable := l.prepareRelease(now, invite)
 	if !isReleasable {
-		return
+		return false
 	}
 	var flags wire.Flags
 	if invite.fragments[1] == nil && !invite.isReleased {
@@ -121,19 +123,21 @@ func (l *Lighthouse) releaseInvite(now clock.Time, invite *heldInvite) {
 			staleFragments = invite.fragments[:1]
 		}
 	}
-	l.sendHeldFragments(now, &header, staleFragments, flags)
+	needsRetry = l.sendHeldFragments(now, &header, staleFragments, flags)
 	if !invite.isReleased {
 		l.Metrics.Events.Get("invite_released").Inc()
 	}
+	return needsRetry
 }
 
 // sendHeldFragments is a new forward, so it needs the lease and delays the next fence.
-func (l *Lighthouse) sendHeldFragments(now clock.Time, header *recentDelivery, fragments [][]byte, flags wire.Flags) {
+func (l *Lighthouse) sendHeldFragments(now clock.Time, header *recentDelivery, fragments [][]byte, flags wire.Flags) (lacksLink bool) {
 	binding, _ := l.replica.LookupForInvite(now, &header.recipient)
 	header.delivery.Version, header.delivery.Tenure = binding.Version, binding.Tenure
 	for _, fragment := range fragments {
 		if fragment != nil && binding.Route.SpineGroup != 0 {
-			l.sendLoggedDelivery(&binding.Route, header, fragment, flags)
+			lacksLink = !l.sendLoggedDelivery(&binding.Route, header, fragment, flags)
 		}
 	}
+	return lacksLink
 }

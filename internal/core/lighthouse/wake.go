@@ -38,6 +38,7 @@ func (l *Lighthouse) wakeCallee(now clock.Time, binding *registry.Binding, heade
 		l.broadcastNotice(now, &notice{kind: noticeCancelled, attempt: header.attempt})
 	case binding.Presence != registry.PresenceAwake || isRepeated && !l.pushes.isKnown(header.attempt) || extendsHeldInvite:
 		l.holdInvite(now, binding, header, forward.Body)
+		l.heldInvites.recordSuspension(header, binding)
 	}
 }
 

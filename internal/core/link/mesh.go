@@ -162,7 +162,7 @@ func (m *Mesh) resetLink(p *peer) {
 	m.pool.releaseAll(&p.inFlight)
 	m.pool.releaseAll(&p.delivered)
 	p.releaseFragments(&m.pool)
-	p.recordLinkEnd(m.getTime(), &p.peerClock.Bounds)
+	p.recordLinkEnd(m.getTime(), &p.peerClock.Bounds, p.peerClock.GetConfirmationTime())
 	p.session, m.hasPeerChanged = session{}, true
 }
 

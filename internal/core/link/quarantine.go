@@ -42,6 +42,8 @@ type clockHistory struct {
 	// continuityStartTime is the start of the earliest link that the current one continues, or zero. previousStartTime
 	// becomes that once the comparison with previous has ended in continuityConfirmed.
 	continuityStartTime, previousStartTime clock.Time
+	// previousConfirmationTime is the time until which the link of previous has shown no stop.
+	previousConfirmationTime clock.Time
 	// hasRevealedStop reports that the link of previous has shown a stop itself, which excludes a reboot of the neighbor.
 	hasRevealedStop bool
 	localStop       node.ClockStop
@@ -49,8 +51,8 @@ type clockHistory struct {
 
 func (h *clockHistory) isQuarantined(now clock.Time) bool { return now < h.quarantineEndTime }
 
-// recordLinkEnd keeps the bounds of a link that ends at now.
-func (h *clockHistory) recordLinkEnd(now clock.Time, bounds *clock.Bounds) {
+// recordLinkEnd keeps the bounds of a link that ends at now, and has confirmed the local clock until confirmationTime.
+func (h *clockHistory) recordLinkEnd(now clock.Time, bounds *clock.Bounds, confirmationTime clock.Time) {
 	if bounds.GetStartTime() == clock.Never {
 		return
 	}
@@ -58,6 +60,7 @@ func (h *clockHistory) recordLinkEnd(now clock.Time, bounds *clock.Bounds) {
 	if h.previousEndTime == 0 {
 		h.previous, h.previousEndTime = *bounds, now
 		h.previous.Rebase(now)
+		h.previousConfirmationTime = max(bounds.GetStartTime(), confirmationTime)
 		h.previousStartTime = cmp.Or(h.continuityStartTime, bounds.GetStartTime())
 	}
 	h.continuityStartTime = 0
@@ -68,7 +71,7 @@ func (h *clockHistory) recordLinkEnd(now clock.Time, bounds *clock.Bounds) {
 func (h *clockHistory) recordLocalStop(now clock.Time, received *header) {
 	maxDuration := received.time.Sub(h.previous.GetEarliest(now)) + clock.Stretch(now.Sub(received.echo))
 	if h.hasRevealedStop || maxDuration <= timing.InviteHoldTime {
-		h.localStop = node.ClockStop{DetectionTime: now, MaxDuration: maxDuration}
+		h.localStop = node.ClockStop{EarliestTime: h.previousConfirmationTime, DetectionTime: now, MaxDuration: maxDuration}
 	}
 }
 

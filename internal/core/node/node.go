@@ -88,10 +88,10 @@ type Peer struct {
 	IsTooNarrow bool
 }
 
-// ClockStop is a stop of the local clock that ended before DetectionTime, and lasted at most MaxDuration. The zero value is none.
+// ClockStop is a stop of the local clock between EarliestTime and DetectionTime, which lasted at most MaxDuration. The zero value is none.
 type ClockStop struct {
-	DetectionTime clock.Time
-	MaxDuration   time.Duration
+	EarliestTime, DetectionTime clock.Time
+	MaxDuration                 time.Duration
 }
 
 // LossyRate is the Peer.LossRate above which a path counts as lossy. The estimate for a path that loses 5% of its

@@ -29,6 +29,8 @@ type pushState struct {
 	// renewsTenure is set from a Suspend that discards unconfirmed calls until its new tenure has committed.
 	renewsTenure    bool
 	receivedInvites receivedInvites
+	// suspension is set for timing.MaxAttempt after a wake from a suspension.
+	suspension *suspensionMemory
 
 	// subscription and retransmitter belong to the latest Suspend.
 	subscription *push.Subscription

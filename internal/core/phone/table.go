@@ -180,6 +180,7 @@ func (t *callTable) advance(now clock.Time) {
 	t.advanceInvites(now)
 	t.reportMissedCalls(now, now)
 	t.memory.removeExpired(now)
+	t.expireSuspensionMemory(now)
 }
 
 // resumeCalls repeats every call's message at once and resets its backoff, when the phone can send
@@ -205,6 +206,10 @@ func (t *callTable) handleBody(now clock.Time, via path, delivery *signaling.Del
 	case formInvite, formWithheldInvite:
 		if g := &t.phone.registration; g.pushState != nil && b.fragment.index == 0 && delivery.Tenure == g.tenure {
 			g.pushState.receivedInvites.addInvite(delivery)
+		}
+		if delivery.SuspendedVersion != 0 {
+			t.handleUndatedInvite(now, delivery, &b)
+			return
 		}
 		t.handleInviteFragment(now, via, delivery, &b)
 		if delivery.IsStale && b.fragment.index == 0 && t.mayBeMissed(now, delivery) && !t.isPending(b.id) {

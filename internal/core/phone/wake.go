@@ -39,6 +39,7 @@ func (p *Phone) Wake(now clock.Time, region topology.GroupID, record []byte, rec
 	if saved.tenure != 0 && !p.config.isSuperseded {
 		g.version, g.heldVersion, p.config.VersionHint = saved.version, saved.version, 0
 		g.tenure, g.tenureStart, g.isTenureAcknowledged = saved.tenure, saved.tenureStart, true
+		g.pushState.suspension = newSuspensionMemory(now, getSaveTime(now, recordAge), &saved)
 	}
 	// An older handle may have expired, and its refusal would cost a round trip.
 	if epoch := p.host.config.Directory.HandleEpoch; epoch == 0 || recordAge < epoch {
@@ -60,11 +61,15 @@ func (p *Phone) RestoreShownCalls(now clock.Time, record []byte, recordAge time.
 	return err
 }
 
+func getSaveTime(now clock.Time, recordAge time.Duration) clock.Time {
+	return now.Add(-min(max(recordAge, 0), maxSavedAge))
+}
+
 func (p *Phone) loadCalls(now clock.Time, record []byte, recordAge time.Duration) (saved savedState, err error) {
 	switch {
 	case p.registration.state != StateOffline:
 		return saved, ErrNotOffline
-	case !saved.parse(record, now.Add(-min(max(recordAge, 0), maxSavedAge))) || saved.device != p.config.Device:
+	case !saved.parse(record, getSaveTime(now, recordAge)) || saved.device != p.config.Device:
 		return saved, ErrInvalidSuspension
 	}
 	for index := range saved.memory.entries {

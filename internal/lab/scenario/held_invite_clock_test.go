@@ -51,26 +51,119 @@ func TestHeldInviteSurvivesTheLossOfAllLinks(t *testing.T) {
 }
 
 func TestWakeJustAfterTheLossOfAllLinksShowsTheHeldInvite(t *testing.T) {
-	knownissue.ExpectFailure(t, "the held call was not shown as missed", func(t *testing.T) {
-		t.Helper()
-		network, call := wakeAfterOutage(t, 0)
-		network.Run(timing.SilenceTimeout)
-		require.Len(t, call.Misses, 1, "the held call was not shown as missed")
-	})
+	for name, continueWake := range map[string]func(*testing.T, *simnet.Phone){
+		"stays awake": func(*testing.T, *simnet.Phone) {},
+		"is killed":   func(_ *testing.T, bob *simnet.Phone) { bob.Wake() },
+		"suspends": func(t *testing.T, bob *simnet.Phone) {
+			t.Helper()
+			require.NoError(t, bob.StartSuspension())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			network, call := wakeAfterOutage(t, 0)
+			bob := call.Callee.Phones[0]
+			network.WaitUntil(bob.IsRegistered)
+			continueWake(t, bob)
+			network.Run(timing.ReleaseRepeatDelay)
+			requireMissedOnce(t, network, call)
+			require.Equal(t, name == "suspends", bob.IsSuspended())
+		})
+	}
+}
+
+// rebootNeighbors reboots every neighbor of members outside their group, so that none can confirm their clocks.
+func rebootNeighbors(members []*simnet.Router) {
+	neighbors := slices.DeleteFunc(members[0].ListNeighbors(), func(neighbor *simnet.Router) bool { return slices.Contains(members, neighbor) })
+	applyToAll(neighbors, (*simnet.Router).CutPower)
+	applyToAll(neighbors, (*simnet.Router).Restart)
 }
 
 func TestHeldInviteSurvivesARebootOfMostNeighbors(t *testing.T) {
+	for _, wakeDelay := range []time.Duration{0, 3 * timing.LinkQuarantineTime} {
+		for _, suspends := range []bool{false, true} {
+			t.Run(fmt.Sprint(wakeDelay, " suspends ", suspends), func(t *testing.T) {
+				network, bob, call := startCancelledAttempt(t)
+				rebootNeighbors(getLighthouses(network, bob))
+				network.Run(wakeDelay)
+				bob.Wake()
+				network.WaitUntil(bob.IsRegistered)
+				if suspends {
+					require.NoError(t, bob.StartSuspension())
+				}
+				network.Run(timing.ReleaseRepeatDelay)
+				requireMissedOnce(t, network, call)
+				require.Equal(t, suspends, bob.IsSuspended())
+			})
+		}
+	}
+}
+
+func TestWaitingCallerRingsAfterARebootOfMostNeighbors(t *testing.T) {
+	for wakeDelay := time.Duration(0); wakeDelay <= 20*time.Second; wakeDelay += 5 * time.Second {
+		t.Run(wakeDelay.String(), func(t *testing.T) {
+			network, bob, call := startHeldAttempt(t, 64)
+			network.Run(15 * time.Second)
+			rebootNeighbors(getLighthouses(network, bob))
+			network.Run(wakeDelay)
+			bob.Wake()
+			require.True(t, network.RunUntil(call.HasRingback, timing.SilenceTimeout))
+		})
+	}
+}
+
+// The phone wakes after timing.CallIDRetention, and no router can know that the invite is that old.
+func TestInviteWithoutAnAgeDoesNotRepeatAMissedCall(t *testing.T) {
+	network, alice, bob := startSubscribedPair(t)
+	bob.PowerOff()
+	call := startCall(t, alice, bob, simnet.CallOptions{Timeout: timing.MaxAttempt})
+	network.WaitUntil(func() bool { return len(call.Misses) > 0 }, bob.IsRegistered)
+	bob.IgnoresPush = true
+	suspendPhone(t, network, bob)
+	network.Run(10 * time.Second) // The lighthouses hold the next transmission.
+	alice.PowerOff()
+	members := getLighthouses(network, bob)
+	resume := stopClocks(members...)
+	rebootNeighbors(members)
+	network.Run(3 * timing.CallIDRetention)
+	resume()
+	network.Run(3 * timing.LinkQuarantineTime)
+	releases := network.Copy(simnet.AtHop(simnet.LighthouseToSpine), isInvite)
+	bob.Wake()
+	requireMissedOnce(t, network, call)
+	require.NotEmpty(t, releases.Messages)
+}
+
+func TestInviteForAKilledPhoneSurvivesARebootOfMostNeighbors(t *testing.T) {
 	knownissue.ExpectFailure(t, "the held call was not shown as missed", func(t *testing.T) {
 		t.Helper()
-		network, bob, call := startCancelledAttempt(t)
-		members := getLighthouses(network, bob)
-		neighbors := slices.DeleteFunc(members[0].ListNeighbors(), func(neighbor *simnet.Router) bool { return slices.Contains(members, neighbor) })
-		applyToAll(neighbors, (*simnet.Router).CutPower)
-		applyToAll(neighbors, (*simnet.Router).Restart)
+		network, alice, bob := startSubscribedPair(t)
+		bob.IgnoresPush = true
+		bob.PowerOff()
+		call := startCall(t, alice, bob, simnet.CallOptions{Timeout: 10 * time.Second})
+		network.WaitUntil(call.HasOutcome)
+		rebootNeighbors(getLighthouses(network, bob))
 		network.Run(3 * timing.LinkQuarantineTime)
 		bob.Wake()
 		network.WaitUntil(bob.IsRegistered)
 		network.Run(timing.SilenceTimeout)
 		require.Len(t, call.Misses, 1, "the held call was not shown as missed")
 	})
+}
+
+func TestStopThatSeveralNeighborsShowCountsOnce(t *testing.T) {
+	for stopCount, expectedMissCount := range map[int]int{1: 1, 2: 0} {
+		t.Run(fmt.Sprint(stopCount), func(t *testing.T) {
+			network, bob, call := startCancelledAttempt(t)
+			for range stopCount {
+				resume := stopClocks(getLighthouses(network, bob)...)
+				network.Run(time.Minute)
+				resume()
+				network.Run(2 * time.Second)
+			}
+			network.Run(2 * timing.LinkQuarantineTime)
+			bob.Wake()
+			network.Run(15 * time.Second)
+			require.Len(t, call.Misses, expectedMissCount)
+		})
+	}
 }

@@ -489,25 +489,28 @@ func TestHeldInviteSurvivesARollingRestartWithLateSpineLinks(t *testing.T) {
 	}
 }
 
+// interruptAllHolders applies stop to the callee's lighthouses and start 20 s later, and requires the missed call.
+func interruptAllHolders(t *testing.T, stop, start func(*simnet.Router)) {
+	t.Helper()
+	network, bob, call := startCancelledAttempt(t)
+	members := network.GetGroup(topology.Lighthouse, bob.Identity.Group)
+	applyToAll(members, stop)
+	network.Run(20 * time.Second)
+	applyToAll(members, start)
+	network.WaitUntil(network.IsReady)
+	bob.Wake()
+	network.WaitUntil(bob.IsRegistered)
+	network.Run(timing.SilenceTimeout)
+	require.Len(t, call.Misses, 1, "the call has not been shown as missed")
+}
+
+func TestHeldInviteSurvivesAClockStopOfAllItsHolders(t *testing.T) {
+	interruptAllHolders(t, (*simnet.Router).StopClock, (*simnet.Router).Resume)
+}
+
 func TestHeldInviteSurvivesTheLossOfAllItsHolders(t *testing.T) {
-	for name, test := range map[string]struct{ stop, start func(*simnet.Router) }{
-		"restart":    {(*simnet.Router).Crash, (*simnet.Router).Restart},
-		"clock stop": {(*simnet.Router).StopClock, (*simnet.Router).Resume},
-	} {
-		t.Run(name, func(t *testing.T) {
-			knownissue.ExpectFailure(t, "has not been shown as missed", func(t *testing.T) {
-				t.Helper()
-				network, bob, call := startCancelledAttempt(t)
-				members := network.GetGroup(topology.Lighthouse, bob.Identity.Group)
-				applyToAll(members, test.stop)
-				network.Run(20 * time.Second)
-				applyToAll(members, test.start)
-				network.WaitUntil(network.IsReady)
-				bob.Wake()
-				network.WaitUntil(bob.IsRegistered)
-				network.Run(timing.SilenceTimeout)
-				require.Len(t, call.Misses, 1, "the call has not been shown as missed")
-			})
-		})
-	}
+	knownissue.ExpectFailure(t, "has not been shown as missed", func(t *testing.T) {
+		t.Helper()
+		interruptAllHolders(t, (*simnet.Router).Crash, (*simnet.Router).Restart)
+	})
 }

@@ -40,6 +40,9 @@ const (
 	// DeferredHoldTime is the least time for which an invite stays after that query, also beyond InviteHoldTime. It leaves 20 s
 	// for the second wake. The query shows that the phone had not shown the call, so CallIDRetention covers this time.
 	DeferredHoldTime = VerdictTimeout + 20*time.Second
+	// AgeConfirmationTimeout is how long a lighthouse waits for new links to confirm the age of a held invite. It also exceeds
+	// the intervals of InviteSchedule, so a caller that still waits has sent its own age by then.
+	AgeConfirmationTimeout = LinkQuarantineTime + 2*time.Second
 	// MinReleaseLifetime is the least remaining lifetime with which a held invite keeps its deadline. With less than
 	// SafeReleaseLifetime it may expire on its way, so a stale copy of its first fragment follows it.
 	MinReleaseLifetime  = time.Second

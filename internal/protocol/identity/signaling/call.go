@@ -1,6 +1,7 @@
 package signaling
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -230,6 +231,9 @@ type Delivery struct {
 	IsCancelled bool // KindInvite
 	// IsStale marks a held invite whose deadline a lighthouse has postponed. It does not show that its caller still waits.
 	IsStale bool // KindInvite
+	// SuspendedVersion is set, with IsCancelled and UnknownAge, if the lighthouse cannot confirm its clock. It is the version
+	// at which the phone was suspended while the invite was at most timing.InviteHoldTime old.
+	SuspendedVersion uint64 // KindInvite
 	// From is a fresh handle for the sender, or zero if omitted. A phone adopts it only from an authentic body.
 	From handle.Peer // KindInvite, KindInCall
 	Body []byte      // KindInvite, KindInCall
@@ -244,6 +248,12 @@ func (d *Delivery) HasFrom() bool { return d.From != handle.Peer{} }
 
 // OptionStale is the optional field, without a value, that encodes Delivery.IsStale.
 const OptionStale = codec.OptionBit | 0x10
+
+// optionSuspendedVersion is the optional field of 8 bytes that encodes Delivery.SuspendedVersion.
+const optionSuspendedVersion = codec.OptionBit | 0x13
+
+// UnknownAge is the highest Delivery.Age. A phone that does not know Delivery.SuspendedVersion ignores such an invite.
+const UnknownAge = (1<<31 - 1) * time.Millisecond
 
 // transcodeAge puts IsCancelled in the highest bit of the age's milliseconds.
 func (d *Delivery) transcodeAge(c *codec.Codec) {
@@ -292,11 +302,17 @@ func (d *Delivery) Append(destination []byte) []byte {
 	if d.IsStale {
 		destination = append(destination, OptionStale, 0)
 	}
+	if d.SuspendedVersion != 0 {
+		destination = binary.BigEndian.AppendUint64(append(destination, optionSuspendedVersion, 8), d.SuspendedVersion)
+	}
 	return codec.Append(destination, func(c *codec.Codec) { d.transcode(c) })
 }
 
 // Parse overwrites d and reports whether source is well formed.
 func (d *Delivery) Parse(source []byte) bool {
 	*d = Delivery{IsStale: codec.HasOption(source, OptionStale)}
+	if value, _ := codec.FindOption(source, optionSuspendedVersion); len(value) == 8 {
+		d.SuspendedVersion = binary.BigEndian.Uint64(value)
+	}
 	return codec.Parse(codec.SkipOptions(source), func(c *codec.Codec) { d.transcode(c) })
 }
