@@ -14,8 +14,11 @@ import (
 const (
 	// maxRefusalWait is the wait up to which it still refuses new work explicitly. Sending costs more than opening.
 	maxRefusalWait = 2 * timing.MaxSocketWait
-	// maxOpenWait is the wait up to which it opens packets. A frame must still have timing.CoreLifetime at a spine.
+	// maxOpenWait is the wait up to which it opens every packet.
 	maxOpenWait = 3 * timing.MaxSocketWait
+	// maxShortFrameWait is the wait up to which it opens those that have the size of a hang-up. Such a frame must still
+	// have timing.CoreLifetime at a spine, after a second on its path.
+	maxShortFrameWait = timing.MaxFrameLifetime - timing.CoreLifetime - time.Second
 )
 
 // HandleLatePacket replaces HandlePacket for a packet that has waited for longer than timing.MaxSocketWait, because the portal
@@ -23,7 +26,7 @@ const (
 func (p *Portal) HandleLatePacket(now clock.Time, from access.Endpoint, data []byte, wait time.Duration) {
 	var packet access.Packet
 	var entry *attachment
-	if wait <= maxOpenWait && packet.Parse(data) && packet.Kind == access.PacketData {
+	if wait <= maxShortFrameWait && packet.Parse(data) && packet.Kind == access.PacketData && (wait <= maxOpenWait || packet.HasShortFrameSize()) {
 		entry = p.attachments.findByID(packet.ID)
 	}
 	if entry == nil {

@@ -11,7 +11,6 @@ import (
 	"github.com/vanterra/mist/internal/protocol/location/access"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/wire"
-	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
 func (f *fixture) sendLateRequest(phone *testPhone, request *access.Request, wait time.Duration) access.Packet {
@@ -33,13 +32,23 @@ func TestStarvedPortalCarriesTheFramesOfConnectedCalls(t *testing.T) {
 	require.Less(t, maxOpenWait, timing.FrameLifetime-timing.CoreLifetime)
 }
 
-// Only the packet's ciphertext has its class, so a portal that lacks the time to open every packet cannot prefer a hang-up.
 func TestPortalThatCannotOpenAllPacketsCarriesAHangup(t *testing.T) {
-	knownissue.ExpectFailure(t, "the frame of a connected call was dropped", func(t *testing.T) {
-		f := newFixture(t)
-		f.sendLateFrame(f.attach(), node.ClassInCall, maxOpenWait+1)
+	f := newFixture(t)
+	for _, wait := range []time.Duration{maxOpenWait + 1, maxShortFrameWait} {
+		f.sendLateFrame(f.attach(), node.ClassInCall, wait)
 		require.NotEmpty(t, f.network.TakeSent(), "the frame of a connected call was dropped")
-	})
+	}
+}
+
+func TestPortalThatCannotOpenAllPacketsDropsOtherFrames(t *testing.T) {
+	f := newFixture(t)
+	phone := f.attach()
+	require.Zero(t, f.sendLateFrame(phone, node.ClassInCall, maxShortFrameWait+1))
+	require.Zero(t, f.sendLateFrame(phone, node.ClassInvite, maxOpenWait+1))
+	require.Zero(t, f.sendLateFrame(phone, node.ClassRegister, maxOpenWait+1))
+	longFrame := access.Request{Kind: access.MessageFrame, Class: node.ClassInCall, Deadline: clock.Never, Payload: make([]byte, 400)}
+	require.Zero(t, f.sendLateRequest(phone, &longFrame, maxOpenWait+1))
+	require.Empty(t, f.network.TakeSent())
 }
 
 func TestStarvedPortalRefusesNewWorkWhileItCanAffordThat(t *testing.T) {

@@ -11,6 +11,8 @@ const (
 	MaxPacketSize = 1200
 
 	headerSize = 1 + 1 + 8
+	// maxShortFrameCiphertextSize covers a rejection, which carries the callee's Noise message.
+	maxShortFrameCiphertextSize = 352
 )
 
 // AttachmentID names an attachment in both directions. The phone draws a random one for each
@@ -95,6 +97,12 @@ func (p *Packet) transcode(c *codec.Codec) {
 	default:
 		c.Require(false)
 	}
+}
+
+// HasShortFrameSize reports whether a PacketData is as long as a Request with a call's message that has no description, such
+// as a hang-up or a probe. A keepalive is shorter or of full size, and an invite with caller ID is longer.
+func (p *Packet) HasShortFrameSize() bool {
+	return len(p.Ciphertext) > minCiphertextSize+minPayloadSize && len(p.Ciphertext) <= maxShortFrameCiphertextSize
 }
 
 // Append appends the encoding to destination.
