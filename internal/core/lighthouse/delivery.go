@@ -3,6 +3,7 @@ package lighthouse
 import (
 	"github.com/vanterra/mist/internal/core/admission"
 	"github.com/vanterra/mist/internal/core/lighthouse/registry"
+	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/handle"
 	"github.com/vanterra/mist/internal/protocol/identity"
@@ -31,7 +32,7 @@ func (l *Lighthouse) deliverForward(now clock.Time, forward *signaling.Forward, 
 	if forward.Kind == signaling.KindInCall && forward.RequestsReceipt {
 		// The receipt depends on nothing that the recipient controls, and so reveals nothing about it.
 		forward.RequestsReceipt = false
-		defer l.answerForward(now, forward, source.group, wire.ReasonForwarded)
+		defer l.answerForward(now, forward, source.group, l.getReceiptReason())
 	}
 	recipient, opened := l.openHandle(handle.KindReply, forward.To[:])
 	if !opened {
@@ -39,6 +40,15 @@ func (l *Lighthouse) deliverForward(now clock.Time, forward *signaling.Forward, 
 		return
 	}
 	l.deliverByTenure(now, forward, &recipient, source)
+}
+
+// getReceiptReason withholds the receipt while the lighthouse can deliver to nobody. It must not test the recipient's own
+// spine group, which would show the sender that the recipient has a route.
+func (l *Lighthouse) getReceiptReason() wire.Reason {
+	if !node.HasHealthyNeighbor(l.Network, l.view, topology.Spine) || !l.replica.IsComplete() {
+		return wire.ReasonUnavailable
+	}
+	return wire.ReasonForwarded
 }
 
 func (l *Lighthouse) deliverByTenure(now clock.Time, forward *signaling.Forward, recipient *contents, source forwardSource) {

@@ -29,11 +29,12 @@ func (r *Readiness) Check(now clock.Time, network Network, view *topology.View) 
 		r.started = true
 	}
 	level := view.Self.Level
-	return (level == topology.Portal || hasHealthyNeighbor(network, view, level-1)) &&
-		(level == topology.Lighthouse || hasHealthyNeighbor(network, view, level+1)), clock.Never
+	return (level == topology.Portal || HasHealthyNeighbor(network, view, level-1)) &&
+		(level == topology.Lighthouse || HasHealthyNeighbor(network, view, level+1)), clock.Never
 }
 
-func hasHealthyNeighbor(network Network, view *topology.View, level topology.Level) bool {
+// HasHealthyNeighbor reports whether the link to any router at level is healthy.
+func HasHealthyNeighbor(network Network, view *topology.View, level topology.Level) bool {
 	for index := range view.Neighbors {
 		if neighbor := &view.Neighbors[index]; neighbor.Level == level && network.GetPeer(neighbor.ID).Healthy {
 			return true

@@ -57,6 +57,8 @@ type call struct {
 	// deadline ends the state, or in stateConnected the pending offer. In stateAbandoned and stateClosed
 	// it is not a timer: the entry is removed by the first Advance after it.
 	deadline clock.Time
+	// closingDeadline is the deadline of stateClosing without a receipt.
+	closingDeadline clock.Time
 	// responseTime is when the phone last responded to a retransmission, and endTime when the
 	// application saw the call end.
 	responseTime, endTime clock.Time

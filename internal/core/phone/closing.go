@@ -72,14 +72,14 @@ func (c *call) enterEndedState(now clock.Time, state callState, deadline clock.T
 
 func (c *call) startClosing(now, deadline clock.Time) {
 	c.enterEndedState(now, stateClosing, deadline)
-	c.isEndForwarded = false
+	c.isEndForwarded, c.closingDeadline = false, deadline
 	c.transmit(now)
 }
 
 // prepareReceipt reports whether a record that leaves by via must request a receipt. If the path is too long for a
 // retransmission within timing.ClosingPeriod, it gives the first transmission the redundancy of one.
 func (c *call) prepareReceipt(via *path) bool {
-	if c.state != stateClosing || c.isEndForwarded {
+	if c.state != stateClosing {
 		return false
 	}
 	if c.phone.visit.estimate.getPathTimeout() >= timing.ClosingPeriod {
@@ -99,6 +99,13 @@ func (c *call) handleReceipt(now clock.Time) {
 		c.retransmitter = retransmitter{startTime: now, timer: now}
 	}
 	c.isEndForwarded, c.deadline = true, min(c.deadline, c.startTime.Add(timing.ClosingPeriod))
+}
+
+// revokeReceipt undoes handleReceipt. A lighthouse with idle links learns of their failure only by losing the copy that it confirmed.
+func (c *call) revokeReceipt() {
+	if c.state == stateClosing && c.isEndForwarded {
+		c.isEndForwarded, c.deadline = false, c.closingDeadline
+	}
 }
 
 // answerLatePeer resumes the closing of an abandoned call, whose peer does not know of the end. An ignored peer learns only

@@ -93,6 +93,8 @@ func (p *Phone) handleCallRefusal(now clock.Time, c *call, reason wire.Reason) {
 		c.handleOverload(now)
 	case wire.ReasonForwarded:
 		c.handleReceipt(now)
+	case wire.ReasonUnavailable:
+		c.revokeReceipt()
 	case wire.ReasonGone:
 		c.reportEnd(OutcomeTimedOut, ReasonGone)
 		c.close(now)

@@ -28,6 +28,11 @@ func isolateLighthouseGroup(network *simnet.Network, peer *simnet.Phone) func() 
 	return network.Isolate(simnet.ToNodes(network.GetGroup(topology.Lighthouse, peer.Identity.Group)...)...).Heal
 }
 
+// cutGroupFromSpines leaves the peer's lighthouses their links to the other groups.
+func cutGroupFromSpines(network *simnet.Network, peer *simnet.Phone) func() {
+	return network.Separate(simnet.ToNodes(network.GetGroup(topology.Lighthouse, peer.Identity.Group)...), simnet.ToNodes(network.GetLevel(topology.Spine)...)).Heal
+}
+
 // endCallDuringFault ends a call of each kind at the start of fault, which lasts for duration, and then runs check.
 func endCallDuringFault(t *testing.T, fault faultFunc, duration time.Duration, check func(*testing.T, *simnet.Network, *simnet.Call, *simnet.Phone)) {
 	for _, target := range []stage{stageRinging, stageConnected} {
@@ -76,6 +81,33 @@ func TestEndArrivesSoonAfterAnOutageBeyondTheSendersLighthouse(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+func TestEndArrivesSoonAfterThePeersLighthousesRegainTheSpines(t *testing.T) {
+	for _, duration := range []time.Duration{5 * time.Second, 20 * time.Second} {
+		t.Run(duration.String(), func(t *testing.T) {
+			t.Parallel()
+			endCallDuringFault(t, cutGroupFromSpines, duration, func(t *testing.T, network *simnet.Network, call *simnet.Call, _ *simnet.Phone) {
+				require.True(t, network.RunUntil(call.HasEnded, duration+10*time.Second))
+			})
+		})
+	}
+}
+
+func TestOneLighthouseWithoutSpinesDoesNotProlongTheRepetitions(t *testing.T) {
+	for memberIndex := range 3 {
+		fault := func(network *simnet.Network, peer *simnet.Phone) func() {
+			member := network.GetGroup(topology.Lighthouse, peer.Identity.Group)[memberIndex]
+			network.Separate(simnet.ToNodes(member), simnet.ToNodes(network.GetLevel(topology.Spine)...))
+			return isolatePeer(network, peer)
+		}
+		endCallDuringFault(t, fault, 20*time.Second, func(t *testing.T, network *simnet.Network, _ *simnet.Call, closer *simnet.Phone) {
+			network.Run(timing.ClosingPeriod + 100*time.Millisecond)
+			repetitions := network.Copy(simnet.From(closer), isInCall)
+			network.Run(15 * time.Second)
+			require.False(t, repetitions.HasMatched())
+		})
 	}
 }
 

@@ -27,7 +27,8 @@ const (
 	// ReasonDenied means that the membership is invalid, expired or revoked. Only lighthouses send it.
 	ReasonDenied
 	// ReasonUnavailable means that the lighthouse group has no leader in reach. The phone ignores it: it is
-	// sent so that the portals see a reply, as they do for every other group.
+	// sent so that the portals see a reply, as they do for every other group. In place of ReasonForwarded, it means that
+	// the recipient's lighthouse can deliver to nobody.
 	ReasonUnavailable
 	// ReasonForwarded is no refusal, but the receipt that a phone has requested from its lighthouse.
 	ReasonForwarded
