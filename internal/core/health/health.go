@@ -73,23 +73,31 @@ func HasDetour(network node.Network, destination node.Destination) bool {
 	return found && route.IsDetour
 }
 
-// GetRouterBit returns the bit of a relay in a sibling's report to the spines. IDs that differ by a multiple of 32 share one.
+// GetRouterBit returns the bit of a relay or portal in a report. IDs that differ by a multiple of 32 share one.
 func GetRouterBit(id topology.RouterID) uint32 { return 1 << (id % 32) }
 
 // SendReport sends faults, unless they are zero, to every neighbor at level.
 func SendReport(now clock.Time, network node.Network, view *topology.View, level topology.Level, faults uint32) {
 	if faults != 0 {
-		sendFaults(now, network, view, level, faults)
+		sendHealth(now, network, view, level, wire.Control{Faults: faults})
 	}
 }
 
 // SendBriefOutage tells a relay's portals of an outage that has not lasted timing.HealthDelay, by a report without faults.
 func SendBriefOutage(now clock.Time, network node.Network, view *topology.View) {
-	sendFaults(now, network, view, topology.Portal, 0)
+	sendHealth(now, network, view, topology.Portal, wire.Control{})
 }
 
-func sendFaults(now clock.Time, network node.Network, view *topology.View, level topology.Level, faults uint32) {
-	payload := (&wire.Control{Kind: wire.ControlHealth, Faults: faults}).Append(nil)
+// SendLostPortals tells a relay's portals of lostPortals, unless that is empty. It repeats faults, because each report replaces the previous one.
+func SendLostPortals(now clock.Time, network node.Network, view *topology.View, faults, lostPortals uint32) {
+	if lostPortals != 0 {
+		sendHealth(now, network, view, topology.Portal, wire.Control{Faults: faults, LostPortals: lostPortals})
+	}
+}
+
+func sendHealth(now clock.Time, network node.Network, view *topology.View, level topology.Level, message wire.Control) {
+	message.Kind = wire.ControlHealth
+	payload := message.Append(nil)
 	for index := range view.Neighbors {
 		if neighbor := &view.Neighbors[index]; neighbor.Level == level && network.GetPeer(neighbor.ID).Connected {
 			network.Send(neighbor.ID, node.ClassControl, now.Add(timing.HealthLifetime), payload)

@@ -90,6 +90,8 @@ type attachment struct {
 	isPortalStalling bool
 	// isRefreshDue is set during a periodic keepalive exchange, and isFullSizeDue if it starts with a full packet.
 	isRefreshDue, isFullSizeDue bool
+	// isReportedLost is set during a keepalive exchange that probeLostPortal has started.
+	isReportedLost bool
 	// isCookiePending makes timer send the same initiation again.
 	isCookiePending bool
 }

@@ -142,6 +142,8 @@ func (v *visit) handleDataPacket(now clock.Time, index int, packet *access.Packe
 		v.phone.handleFrame(now, index, &reply)
 	case access.MessageDirectory:
 		v.handleDirectoryChunk(now, index, &reply)
+	case access.MessageEmpty:
+		v.probeLostPortal(now, 1-index, reply.LostPortals)
 	default:
 	}
 }

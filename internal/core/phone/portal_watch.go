@@ -1,6 +1,7 @@
 package phone
 
 import (
+	"github.com/vanterra/mist/internal/core/health"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
@@ -41,5 +42,13 @@ func (v *visit) advanceWatch(now clock.Time) {
 	} else {
 		delayed.initiationTime = now
 		v.sendHeartbeatTo(a)
+	}
+}
+
+// probeLostPortal tests the attachment at index if the other portal reports it in lostPortals. A false report costs one keepalive.
+func (v *visit) probeLostPortal(now clock.Time, index int, lostPortals uint32) {
+	if a := &v.attachments[index]; a.isEstablished && a.unansweredCount == 0 && lostPortals&health.GetRouterBit(a.portal.ID) != 0 {
+		a.isReportedLost = true
+		v.startExchange(now, index)
 	}
 }

@@ -15,9 +15,17 @@ import (
 // suspectCount is the attachment.unansweredCount from which a portal has let a keepalive time out.
 const suspectCount = 2
 
+// unreportedLossDelay is the time from a portal's last packet until an idle phone gives it up by its own keepalives: two
+// rounds, of which the portal answers one, and an exchange.
+const unreportedLossDelay = 2*timing.KeepaliveInterval + 7*time.Second
+
 // replaceAttachment closes an attachment and schedules a handshake with another portal.
 func (v *visit) replaceAttachment(now clock.Time, index int) {
 	hadRequest, receiveTime := v.phone.registration.request != nil, v.attachments[index].receiveTime
+	delayStartTime := now
+	if v.attachments[index].isReportedLost { // All phones get the report together, so it must not advance their registrations.
+		delayStartTime = max(now, receiveTime.Add(unreportedLossDelay))
+	}
 	v.rerouteFrames(now, index)
 	v.closeAttachment(index)
 	if hadRequest && v.phone.registration.request == nil {
@@ -27,8 +35,8 @@ func (v *visit) replaceAttachment(now clock.Time, index int) {
 	switch {
 	case v.isDependable(1 - index):
 		sparePortalCount := len(getPortals(v.phone.directory, v.region)) - len(v.attachments)
-		window := min(time.Duration(sparePortalCount)*timing.ReplacementDelayPerPortal, receiveTime.Add(timing.MaxReplacementDelay).Sub(now))
-		v.attachments[index].timer = now.Add(v.phone.host.drawBetween(0, max(window, timing.ReplacementJitter)))
+		window := min(time.Duration(sparePortalCount)*timing.ReplacementDelayPerPortal, receiveTime.Add(timing.MaxReplacementDelay).Sub(delayStartTime))
+		v.attachments[index].timer = delayStartTime.Add(v.phone.host.drawBetween(0, max(window, timing.ReplacementJitter)))
 	case v.isReachable() && v.attachments[1-index].unansweredCount < suspectCount:
 		v.attachments[index].timer = now.Add(v.phone.host.drawBetween(0, timing.ReplacementJitter))
 	default:

@@ -32,6 +32,24 @@ func (p *Portal) checkHealth(now clock.Time) {
 	}
 }
 
+// checkLostPortals announces each portal that all relays have lost, so that its phones need not wait for their next keepalive.
+// All phones get the notice, because a portal must not know their other portals. An overloaded portal sends none.
+func (p *Portal) checkLostPortals(now clock.Time) {
+	lostPortals, hasRelay := ^uint32(0), false
+	for index := range p.view.Neighbors {
+		if id := p.view.Neighbors[index].ID; p.Network.GetPeer(id).Connected {
+			lostPortals, hasRelay = lostPortals&p.portalReports.GetFaults(id), true
+		}
+	}
+	if !hasRelay {
+		return
+	}
+	if added := lostPortals &^ p.lostPortals; added != 0 && p.throttle.GetShare(now) == 0 {
+		p.announcer.lostPortals, p.announcer.remainingCount = p.announcer.lostPortals|added, noticeBatchCount
+	}
+	p.lostPortals = lostPortals
+}
+
 // IsIsolated reports whether no relay has reached a spine for timing.HealthDelay.
 func (p *Portal) IsIsolated() bool { return p.unreachableSpines == health.AllGroups }
 
@@ -40,7 +58,9 @@ func (p *Portal) handleControl(now clock.Time, frame *node.Frame) {
 	switch isValid := message.Parse(frame.Payload); {
 	case isValid && message.Kind == wire.ControlHealth:
 		p.health.RecordFaults(now, frame.From.ID, message.Faults)
-		if message.Faults == 0 {
+		if message.LostPortals != 0 {
+			p.portalReports.RecordFaults(now, frame.From.ID, message.LostPortals)
+		} else if message.Faults == 0 {
 			p.briefOutageExpiry = now.Add(timing.BriefOutageLifetime)
 		}
 	case isValid && message.Kind == wire.ControlDirectory:

@@ -42,6 +42,9 @@ type Portal struct {
 	health    health.Monitor
 	// unreachableSpines is health.AllGroups during a lasting isolation.
 	unreachableSpines topology.GroupSet
+	// portalReports holds each relay's wire.Control.LostPortals, and lostPortals is their intersection.
+	portalReports health.Monitor
+	lostPortals   uint32
 	// briefOutageExpiry ends access.Reply.HasBriefOutage.
 	briefOutageExpiry clock.Time
 
@@ -135,6 +138,9 @@ func (p *Portal) Advance(now clock.Time) (clock.Time, error) {
 	next = min(next, p.quota.Advance(now), p.relayGate.Advance(now), p.throttle.Advance(now), p.loginBacklog.Advance(now), p.yield.Advance(now))
 	if p.health.Check(now) {
 		p.checkHealth(now)
+	}
+	if p.portalReports.Check(now) {
+		p.checkLostPortals(now)
 	}
 	ready = ready && !p.IsIsolated()
 	p.Network.SetStatus(node.Status{Ready: ready, Boot: p.boot})

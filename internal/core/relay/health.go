@@ -50,6 +50,7 @@ func (r *Relay) reportHealth(now clock.Time) {
 		unreachable = health.AllGroups
 	}
 	health.SendReport(now, r.Network, r.view, topology.Portal, uint32(unreachable))
+	health.SendLostPortals(now, r.Network, r.view, uint32(unreachable), r.findLostPortals(now))
 	if hasOutage && unreachable == 0 {
 		health.SendBriefOutage(now, r.Network, r.view)
 	}
@@ -59,6 +60,22 @@ func (r *Relay) reportHealth(now clock.Time) {
 			r.Network.SetDegraded(spine.ID, r.health.GetFaults(spine.ID) > missingCounts[spine.Group])
 		}
 	}
+}
+
+// findLostPortals returns the health.GetRouterBit of each portal that has had no link for timing.HealthDelay.
+func (r *Relay) findLostPortals(now clock.Time) (lostPortals uint32) {
+	var disconnected uint32
+	for index := range r.view.Neighbors {
+		if portal := &r.view.Neighbors[index]; portal.Level == topology.Portal && !r.Network.GetPeer(portal.ID).Connected {
+			disconnected |= health.GetRouterBit(portal.ID)
+		}
+	}
+	for bitIndex := range topology.GroupID(32) {
+		if r.portalMonitor.DebounceFault(now, bitIndex, disconnected>>bitIndex&1 != 0) {
+			lostPortals |= 1 << bitIndex
+		}
+	}
+	return lostPortals
 }
 
 // reportSplit tells the spines which siblings do not answer, while the relay reaches some portal neither directly nor by a detour.

@@ -22,8 +22,8 @@ type Relay struct {
 	readiness node.Readiness
 	buffers   buffers
 	health    health.Monitor
-	// splitMonitor only debounces the fault of reportSplit.
-	splitMonitor health.Monitor
+	// splitMonitor and portalMonitor only debounce the faults of reportSplit and findLostPortals.
+	splitMonitor, portalMonitor health.Monitor
 	// uplinkGates refuse what the uplink cannot carry. Portals refuse for the CPUs above.
 	uplinkGates admission.Gates
 	// regionBacklog is what the portals report, and is passed up. networkBacklog is what the spines report.

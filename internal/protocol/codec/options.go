@@ -1,5 +1,7 @@
 package codec
 
+import "encoding/binary"
+
 // OptionBit is set in the type of every optional field, and in no message's own first byte.
 const OptionBit = 0x80
 
@@ -36,4 +38,20 @@ func FindOption(message []byte, optionType byte) (value []byte, isFound bool) {
 		message = message[end:]
 	}
 	return nil, false
+}
+
+// AppendUint32Option appends an optional field of four bytes, unless value is zero.
+func AppendUint32Option(destination []byte, optionType byte, value uint32) []byte {
+	if value == 0 {
+		return destination
+	}
+	return binary.BigEndian.AppendUint32(append(destination, optionType, 4), value)
+}
+
+// GetUint32Option returns the value of the optional field of optionType, or zero unless that has four bytes.
+func GetUint32Option(message []byte, optionType byte) uint32 {
+	if value, _ := FindOption(message, optionType); len(value) == 4 {
+		return binary.BigEndian.Uint32(value)
+	}
+	return 0
 }

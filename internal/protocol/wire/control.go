@@ -21,6 +21,8 @@ type Control struct {
 	Faults           uint32 // ControlHealth
 	DirectoryVersion uint64 // ControlDirectoryPoll
 	SignedDirectory  []byte // ControlDirectory
+	// LostPortals is a relay's set of portals without a link, as bits ID mod 32.
+	LostPortals uint32 // ControlHealth
 }
 
 func (m *Control) transcode(c *codec.Codec) {
@@ -37,13 +39,17 @@ func (m *Control) transcode(c *codec.Codec) {
 	}
 }
 
+// optionLostPortals is the optional field that encodes Control.LostPortals.
+const optionLostPortals = codec.OptionBit | 0x31
+
 // Append appends the encoding to destination.
 func (m *Control) Append(destination []byte) []byte {
+	destination = codec.AppendUint32Option(destination, optionLostPortals, m.LostPortals)
 	return codec.Append(destination, func(c *codec.Codec) { m.transcode(c) })
 }
 
 // Parse overwrites m and reports whether source is well formed.
 func (m *Control) Parse(source []byte) bool {
-	*m = Control{}
+	*m = Control{LostPortals: codec.GetUint32Option(source, optionLostPortals)}
 	return codec.Parse(codec.SkipOptions(source), func(c *codec.Codec) { m.transcode(c) })
 }

@@ -171,6 +171,8 @@ type Reply struct {
 	HasMoved bool // MessageKeepalive
 	// HasBriefOutage reports that a relay has recently lacked a spine group, for too short a time to change the Advice.
 	HasBriefOutage bool // MessageKeepalive
+	// LostPortals holds the portals that all relays of the region have just lost, as bits ID mod 32.
+	LostPortals uint32 // MessageEmpty
 
 	DirectoryVersion uint64 // MessageKeepalive, MessageDirectory
 	DirectorySize    uint32 // MessageDirectory
@@ -217,16 +219,20 @@ func (r *Reply) transcode(c *codec.Codec) {
 // optionBriefOutage is the optional field, without a value, that encodes Reply.HasBriefOutage.
 const optionBriefOutage = codec.OptionBit | 0x30
 
+// optionLostPortals encodes Reply.LostPortals.
+const optionLostPortals = codec.OptionBit | 0x31
+
 // Append appends the encoding to destination.
 func (r *Reply) Append(destination []byte) []byte {
 	if r.HasBriefOutage {
 		destination = codec.AppendOption(destination, optionBriefOutage, nil)
 	}
+	destination = codec.AppendUint32Option(destination, optionLostPortals, r.LostPortals)
 	return codec.Append(destination, func(c *codec.Codec) { r.transcode(c) })
 }
 
 // Parse overwrites r and reports whether source is well formed.
 func (r *Reply) Parse(source []byte) bool {
-	*r = Reply{HasBriefOutage: codec.HasOption(source, optionBriefOutage)}
+	*r = Reply{HasBriefOutage: codec.HasOption(source, optionBriefOutage), LostPortals: codec.GetUint32Option(source, optionLostPortals)}
 	return codec.Parse(codec.SkipOptions(source), func(c *codec.Codec) { r.transcode(c) })
 }
