@@ -8,12 +8,19 @@ its relays reach the spines, the peer learns of the end at its regular probe, wi
 tell such a loss from a peer that is silent on purpose. More frequent probes would shorten the delay at the price of more frames in every
 call; that was not tried.
 
+A survey paused, crashed and cut each level below the peer's lighthouse, for 3 to 20 s. Of 25 kinds of fault, five delayed the end. Three are
+[fixed](bug-receipt-without-a-spine.md). The others cut the peer's lighthouse group from one spine group for 4 to 8 s, which is too short to move its
+phones: 12 of 32 ends were late. When relays reported that as a brief outage, 7 were, and every call of the network would probe during such a fault, so that
+change was dropped. A receipt that depended on the recipient's spine group would tell an ignored caller that the phone has a route.
+
 **`Close` without a network.** A phone that reaches no lighthouse within the 3 s of `Close` can tell nobody, like one that is killed. The
 peer reports silence after its next probe, and the call ends at the phone's next login. 569f4cb behaves alike. Ending a call on silence
-would also end those whose media still flows. `HangUp` before `Close` waits up to 60 s for the network.
+also ends those whose media still flows: when tried, it broke P5 (`dropped-call`) and `TestSilenceDoesNotEndAConnectedCall`. The peer and every router receive
+the same packets, none, whether the phone has closed or only lost its signaling path, so no fix keeps P5. `HangUp` before `Close` waits up to 60 s for the network.
 
 **The reason is lost.** If the sender closes, logs out or suspends during the peer's outage, the peer gets `gone`, so a rejected caller sees
-`timed_out`. In 569f4cb, `HangUp` waited out the outage. Only a running phone has the call's keys.
+`timed_out`. In 569f4cb, `HangUp` waited out the outage. Only a running phone has the call's keys. A silent wait for the confirmation
+was tried. It passes the test, but only by postponing `Close` until the outage has ended, and blocks for minutes if the peer is dead. A phone that does close is no better off.
 
 **Tests.** `TestHangupArrivesSoonAfterALossThatNoRouterReports`, `TestHangupArrivesAfterACloseWithoutANetwork` and
 `TestRejectionDuringTheCallersOutageKeepsItsReasonAfterClose`, expected to fail.

@@ -12,6 +12,8 @@
 - **Later.** A tester found two more cases: [the callee of a restarted caller](bug-callee-rings-after-caller-restart.md), and [an answer while the gateway is down](bug-answer-while-gateway-is-down.md).
 - **Still open.** If the gateway cannot see the media port (another host, or no offer), a softphone that restarts with the same socket and contact and accepts any OPTIONS
   sends the same messages as one that only changes its Call-ID. Its attempt ends at the timeout of 60 s. Ending it at once would cancel live attempts.
+  That was tried, for a new registration of the account that dialed. It passes the test, but the test's softphone only dials and then registers, exactly as a live one does
+  when its user dials just after its start. No rule on these messages can end one attempt and keep the other, so the change was dropped.
   `TestAttemptEndsIfItsSoftphoneRestartsUnchanged` is expected to fail.
 - **Cost.** One more write of the state file per call, outside the call's goroutine. The file has a new optional field, which older versions ignore.
 - **Tests.** `TestInterruptedRingEndsOnBothSides`, `TestBaresipCrashes`.

@@ -28,6 +28,8 @@ type visit struct {
 	throttle uint8
 	// needsUpgrade is set by an authentic access.PacketUpgrade. It outlasts the visit.
 	needsUpgrade bool
+	// reportedLost holds the attachments in a keepalive exchange that probeLostPortal has started.
+	reportedLost attachmentSet
 	schedule     keepaliveSchedule
 	region       topology.GroupID
 	// unreachableSpines is the latest access.Advice.UnreachableSpines.
@@ -90,8 +92,6 @@ type attachment struct {
 	isPortalStalling bool
 	// isRefreshDue is set during a periodic keepalive exchange, and isFullSizeDue if it starts with a full packet.
 	isRefreshDue, isFullSizeDue bool
-	// isReportedLost is set during a keepalive exchange that probeLostPortal has started.
-	isReportedLost bool
 	// isCookiePending makes timer send the same initiation again.
 	isCookiePending bool
 }
@@ -163,6 +163,7 @@ func (v *visit) closeAttachment(index int) {
 		v.trackAttachment(a.session.ID, false)
 	}
 	a.sender.Clear(&v.phone.host.pool)
+	v.reportedLost &^= 1 << index
 	if index == 0 {
 		v.mapping.restartTest(clock.Never)
 	}

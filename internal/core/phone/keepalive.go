@@ -99,7 +99,7 @@ func (v *visit) handleKeepaliveReply(now clock.Time, index int, reply *access.Re
 		v.correctLease(now, index)
 	}
 	a.unansweredCount, a.timer, a.isRefreshDue, a.isFullSizeDue = 0, clock.Never, false, false
-	a.isReportedLost = false
+	v.reportedLost &^= 1 << index
 	v.handleDirectoryVersion(now, index, reply.DirectoryVersion)
 }
 

@@ -48,7 +48,7 @@ func (v *visit) advanceWatch(now clock.Time) {
 // probeLostPortal tests the attachment at index if the other portal reports it in lostPortals. A false report costs one keepalive.
 func (v *visit) probeLostPortal(now clock.Time, index int, lostPortals uint32) {
 	if a := &v.attachments[index]; a.isEstablished && a.unansweredCount == 0 && lostPortals&health.GetRouterBit(a.portal.ID) != 0 {
-		a.isReportedLost = true
+		v.reportedLost |= 1 << index
 		v.startExchange(now, index)
 	}
 }

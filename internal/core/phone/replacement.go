@@ -23,7 +23,7 @@ const unreportedLossDelay = 2*timing.KeepaliveInterval + 7*time.Second
 func (v *visit) replaceAttachment(now clock.Time, index int) {
 	hadRequest, receiveTime := v.phone.registration.request != nil, v.attachments[index].receiveTime
 	delayStartTime := now
-	if v.attachments[index].isReportedLost { // All phones get the report together, so it must not advance their registrations.
+	if v.reportedLost.contains(index) { // All phones get the report together, so it must not advance their registrations.
 		delayStartTime = max(now, receiveTime.Add(unreportedLossDelay))
 	}
 	v.rerouteFrames(now, index)
