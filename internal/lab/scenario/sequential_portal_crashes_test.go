@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/vanterra/mist/internal/config/topologyfile"
 	"github.com/vanterra/mist/internal/lab/simnet"
+	"github.com/vanterra/mist/internal/protocol/location/access"
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
@@ -65,4 +67,31 @@ func TestNoticeOfALostPortalCausesNoBurstOfRegistrations(t *testing.T) {
 	t.Logf("%d of %d registrations in 10 s", maxWindowCount, totalCount)
 	require.Greater(t, totalCount, 50)
 	require.Less(t, maxWindowCount, totalCount/3)
+}
+
+func TestLostPortalIsAnnouncedOnceAndOnlyIfAllRelaysAgree(t *testing.T) {
+	network, alice, bob := startPair(t)
+	network.Run(time.Minute)
+	usedPortals := slices.Concat(alice.GetPortals(), bob.GetPortals())
+	spare := slices.DeleteFunc(slices.Clone(network.GetGroup(topology.Portal, bob.Region)), func(portal *simnet.Router) bool { return slices.Contains(usedPortals, portal) })[0]
+	noticeSize := len(new(access.Session).Seal(nil, (&access.Reply{Kind: access.MessageEmpty, LostPortals: 1}).Append(nil)))
+	noticeCount := 0
+	network.Copy(simnet.To(bob), func(message *simnet.Message) bool {
+		if len(message.Data) == noticeSize {
+			noticeCount++
+		}
+		return false
+	})
+	network.Separate(simnet.ToNodes(spare), simnet.ToNodes(network.GetGroup(topology.Relay, bob.Region)[0]))
+	network.Run(time.Minute)
+	require.Zero(t, noticeCount)
+
+	network.Connect(alice, bob)
+	network.Run(time.Second)
+	probes := network.Copy(isInCall)
+	spare.Crash()
+	network.Run(45 * time.Second)
+	require.False(t, probes.HasMatched(), "the report counted as a brief outage")
+	network.Run(2 * time.Minute)
+	require.Equal(t, len(bob.GetPortals()), noticeCount)
 }
