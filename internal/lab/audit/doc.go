@@ -51,5 +51,9 @@
 // audit samples the portals' memory and TCP sockets. The finding state of callees is a further copy of a token, or a socket
 // with a frame's bytes, for most of those callees on one transport and for few controls.
 //
+// Last, it searches the lighthouses for the free slots of Go maps. Two identities or 16 row indexes among their keys are a
+// finding of portals, since they list the phones of a burst of registrations. Any integer below 2²⁴ counts as a row
+// index, if its value has 16 to 120 bytes.
+//
 // A search that does not find its secrets where they belong is also a finding.
 package audit

@@ -43,7 +43,7 @@ type silenceCheck struct {
 	hasSockets  bool
 }
 
-// checkSilence adds the findings of checkRegistrations and of a silenceCheck to the result, or an omission.
+// checkSilence adds the findings of checkRegistrations, a silenceCheck and checkDeletedKeys to the result, or an omission.
 func (a *auditor) checkSilence(ctx context.Context, options Options, issuer *authority.Authority, targets, lighthouses []*target) (err error) {
 	c := &silenceCheck{markCounts: map[*testPhone]int{}}
 	c.directory, _, err = options.Cluster.ReadDirectory()
@@ -67,8 +67,12 @@ func (a *auditor) checkSilence(ctx context.Context, options Options, issuer *aut
 	}
 	if err == nil {
 		c.report(&a.result)
+		err = a.checkDeletedKeys(ctx, c.phones, lighthouses)
 	} else {
 		a.result.Omissions = append(a.result.Omissions, fmt.Sprintf("calls with a silent party: %v", err))
+	}
+	if err != nil {
+		a.result.Omissions = append(a.result.Omissions, fmt.Sprintf("deleted keys of Go maps: %v", err))
 	}
 	return ctx.Err()
 }

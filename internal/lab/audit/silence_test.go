@@ -26,10 +26,13 @@ portals_per_region = 2
 func TestLeaksOfSilentPartiesAndRegistrationsAreFound(t *testing.T) {
 	clustertest.SkipIfShort(t)
 	t.Parallel()
+	const planted = "github.com/vanterra/mist/internal/lab/audit/testdata/planted"
 	executable := overlaytest.BuildBinary(t, []overlaytest.Patch{
 		{Package: "phone", Function: "handleReceipt", Statement: "return"},
 		{Package: "phone", Function: "sealRequest", Statement: "g.login.isSpineGroupCommitted = false"},
 		{Package: "phonenet", Function: "invalidateConnection", Statement: "return"},
+		{Package: "erasable", Function: "Set", Statement: "planted.GetMap[Key, Value]()[key] = value", Import: planted},
+		{Package: "erasable", Function: "deleteSlot", Statement: "delete(planted.GetMap[Key, Value](), m.slots[freeIndex].key)", Import: planted},
 	})
 	directory := t.TempDir()
 	workloadPath, topologyPath := filepath.Join(directory, "workload.toml"), filepath.Join(directory, "topology.toml")
@@ -41,6 +44,8 @@ func TestLeaksOfSilentPartiesAndRegistrationsAreFound(t *testing.T) {
 		`FINDING portal .* WebSocket callees that hung up on a silent caller`,
 		`FINDING portal .* WebSocket callees that were called in an outage`,
 		`FINDING lighthouse .* roams changed`,
+		`FINDING lighthouse .* an identity as the deleted key`,
+		`FINDING lighthouse .* row indexes as the deleted keys`,
 	} {
 		require.Regexp(t, expected, string(output))
 	}
