@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"cmp"
+	"context"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -114,7 +115,9 @@ func printRecord(output *bufio.Writer, key string, record *enrollment.Record) {
 }
 
 func (i *issuerCommands) newCancelCommand() *cobra.Command {
+	var listenAddress netip.AddrPort
 	command := &cobra.Command{Use: "cancel {CODE... | --file FILE}", Short: "Invalidate unused invitation codes"}
+	command.Flags().TextVar(&listenAddress, "listen", netip.AddrPort{}, "UDP `address` for the lighthouses while the service is stopped (default: the one in the topology)")
 	path := command.Flags().String("file", "", "`file` with lines that invite printed (- reads standard input)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		codes, err := parseBatch(command, arguments, *path, func(line string) (enrollment.Code, error) { return enrollment.ParseCode(getFirstColumn(line)) })
@@ -125,9 +128,40 @@ func (i *issuerCommands) newCancelCommand() *cobra.Command {
 			return markFailure(fmt.Errorf("no code was canceled: %w", err))
 		}
 		fmt.Fprintf(command.OutOrStdout(), "Canceled codes: %d\n", len(codes))
-		return nil
+		return markFailure(i.confirmCancellation(command, listenAddress))
 	}
 	return command
+}
+
+// confirmCancellation waits until a lighthouse holds its checkpoint. It answers their pings itself unless the service has
+// listenAddress. A timeout is no error, because the codes are invalid already, and earlier releases hold no checkpoint.
+func (i *issuerCommands) confirmCancellation(command *cobra.Command, listenAddress netip.AddrPort) error {
+	command.PrintErrf("Waiting up to %v for a lighthouse to confirm the cancellation\n", issuer.ConfirmationTimeout)
+	ctx, cancel := context.WithTimeout(command.Context(), issuer.ConfirmationTimeout)
+	defer cancel()
+	responder, ctx := errgroup.WithContext(ctx)
+	var socket *net.UDPConn
+	file, listenErr := parseInput(command, i.configPath, servicefile.ParseIssuer)
+	if listenErr == nil {
+		socket, listenErr = net.ListenUDP("udp", net.UDPAddrFromAddrPort(cmp.Or(listenAddress, file.Address)))
+	}
+	if listenErr == nil {
+		service := issuer.New(file, i.database)
+		server := issuer.NewServer(service, slog.New(slog.DiscardHandler))
+		responder.Go(func() error {
+			return server.ServePings(ctx, reachability.AnswerIssuerPings(socket, service.GetChannelKey(), time.Now, server.ExchangeCheckpoint))
+		})
+	}
+	err := i.database.AwaitConfirmation(ctx)
+	cancel()
+	if err := responder.Wait(); err != nil {
+		return err
+	}
+	if errors.Is(err, ctx.Err()) {
+		command.PrintErrf("warning: no lighthouse has confirmed it (%v); until the service reaches one, a restored disk snapshot would undo it\n", cmp.Or(listenErr, err))
+		return nil
+	}
+	return err
 }
 
 func (i *issuerCommands) newExportRosterCommand() *cobra.Command {

@@ -29,6 +29,7 @@ var (
 	noRosterEntry = []byte{0}
 
 	invitationsBucket = []byte("invitations")
+	metadataBucket    = []byte("metadata")
 	// The keys of transaction.metadata: the file ID of the marker, and the date of the last loss of transactions.
 	markerKey, recoveryDateKey = []byte("marker"), []byte("recovery date")
 )
@@ -177,7 +178,7 @@ func (d Database) lockUnchecked(creationFlag int, use func(*bbolt.DB) error) err
 func openBuckets(underlying *bbolt.Tx) (*transaction, error) {
 	invitations, invitationsErr := underlying.CreateBucketIfNotExists(invitationsBucket)
 	members, membersErr := underlying.CreateBucketIfNotExists([]byte("members"))
-	metadata, metadataErr := underlying.CreateBucketIfNotExists([]byte("metadata"))
+	metadata, metadataErr := underlying.CreateBucketIfNotExists(metadataBucket)
 	if err := errors.Join(invitationsErr, membersErr, metadataErr); err != nil {
 		return nil, err
 	}
@@ -217,7 +218,8 @@ func (d Database) CancelInvitations(codes []enrollment.Code) error {
 				return err
 			}
 		}
-		return t.appendCheckpoint()
+		earlier := t.readHistory()
+		return errors.Join(t.putNumbers(unconfirmedCancellationKey, earlier.getNextSequence()), t.appendCheckpoint())
 	})
 }
 

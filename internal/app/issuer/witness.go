@@ -24,13 +24,17 @@ type witnesses struct {
 	firstPingTime  time.Time
 	// missingSequence is that of an authentic checkpoint which history lacks, or zero.
 	missingSequence uint64
+	// confirmedSequence is that of the latest checkpoint of history that a lighthouse has presented.
+	confirmedSequence uint64
+	// unconfirmedSequence is the value of unconfirmedCancellationKey at transactionID.
+	unconfirmedSequence uint64
 }
 
 // runTransaction is Database.runTransaction, and then makes the new history the one that lighthouses are told.
 // After a missing checkpoint it only records that, so that every command refuses the database.
 func (w *witnesses) runTransaction(operation func(*transaction) error) error {
 	w.mutex.Lock()
-	missingSequence, isFirst := w.missingSequence, w.transactionID == 0
+	missingSequence, confirmedSequence, isFirst := w.missingSequence, w.confirmedSequence, w.transactionID == 0
 	w.mutex.Unlock()
 	if missingSequence != 0 {
 		return errors.Join(errMissingCheckpoint, w.issuer.database.commitUnchecked(func(t *transaction) error { return t.putNumbers(missingCheckpointKey, missingSequence) }))
@@ -38,11 +42,16 @@ func (w *witnesses) runTransaction(operation func(*transaction) error) error {
 	var committed history
 	var transactionID int
 	var hasInvitations bool
+	var unconfirmedSequence uint64
 	if err := w.issuer.database.commitUnchecked(func(t *transaction) error {
 		err := operation(t)
 		if err == nil && len(t.readHistory().tokens) == 0 {
 			err = t.appendCheckpoint()
 		}
+		if err == nil && getUnconfirmedSequence(t.metadata) <= confirmedSequence {
+			err = t.metadata.Delete(unconfirmedCancellationKey)
+		}
+		unconfirmedSequence = getUnconfirmedSequence(t.metadata)
 		firstID, _ := t.invitations.Cursor().First()
 		committed, transactionID, hasInvitations = t.readHistory(), t.id, firstID != nil
 		return err
@@ -52,16 +61,19 @@ func (w *witnesses) runTransaction(operation func(*transaction) error) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.history, w.transactionID, w.hadInvitations = committed, transactionID, w.hadInvitations || isFirst && hasInvitations
+	w.unconfirmedSequence = unconfirmedSequence
 	return nil
 }
 
-// refreshHistory runs a transaction at the start, after one of another process, and after a missing checkpoint.
+// refreshHistory runs a transaction at the start, after one of another process, after a missing checkpoint, and after
+// the confirmation of a cancellation.
 func (w *witnesses) refreshHistory() error {
 	markers, _ := w.issuer.database.listMarkers() // The transaction reports an unreadable directory.
 	w.mutex.Lock()
 	isCurrent := w.transactionID != 0 && w.missingSequence == 0 && slices.ContainsFunc(markers, func(m marker) bool { return m.transactionID == w.transactionID })
+	hasConfirmation := w.unconfirmedSequence != 0 && w.unconfirmedSequence <= w.confirmedSequence
 	w.mutex.Unlock()
-	if isCurrent {
+	if isCurrent && !hasConfirmation {
 		return nil
 	}
 	return w.runTransaction(func(*transaction) error { return nil })
@@ -73,7 +85,11 @@ func (w *witnesses) exchangeCheckpoint(now time.Time, held enrollment.Checkpoint
 	if w.firstPingTime.IsZero() {
 		w.firstPingTime = now
 	}
-	if w.issuer.keys.VerifyCheckpoint(held) && !w.history.includes(held) {
+	switch {
+	case !w.issuer.keys.VerifyCheckpoint(held):
+	case w.history.includes(held):
+		w.confirmedSequence = max(w.confirmedSequence, held.GetSequence())
+	default:
 		w.missingSequence = max(w.missingSequence, held.GetSequence())
 	}
 	w.mutex.Unlock()
