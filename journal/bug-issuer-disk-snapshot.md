@@ -9,7 +9,12 @@
   the file until `issuer recover`. A tag keeps a seized lighthouse from forging a checkpoint.
 - **Rejected.** Comparing transaction numbers. Every start and command raises that of a restored file, so it catches up.
 - **Cost.** An issuer that starts with codes redeems none until 8 s after the first ping. Phones repeat their requests.
-- **Still open.** No other machine knows of a cancellation until the issuer has run for one round of pings, so a snapshot restored before then undoes it.
+- **Second fix.** `cancel` returned before any other machine knew of it, and with the service stopped none ever learned. It now waits until a ping presents its
+  checkpoint. If the issuer's address is free, it answers the pings itself, and serves no request. `TestDiskSnapshotDoesNotUndoACancellation` in
+  `test/operations` failed before, with the service running and stopped. The command takes up to 32 s, during which a stopped service cannot start.
+- **Rejected.** Failing without a confirmation. Lighthouses of 569f4cb give none, and a refusal would leave the code valid also without a restore.
+- **Still open.** If no lighthouse confirms in 32 s, `cancel` warns, and a snapshot that is restored before the next round of pings undoes it. No fix is possible:
+  every machine is then in the state that it would have without the command, in which the code must work.
   The same holds if no lighthouse that knows the checkpoint reaches the issuer in those 8 s: the issuer then stops at that lighthouse's first ping.
 - **A weak test.** The first version took its snapshot before any checkpoint, so it passed even if a redemption added none. Without the wait of 8 s it still passed
   9 of 20 runs, because its ping overtook the second redemption. A review by mutation (a model) found both.

@@ -15,4 +15,8 @@ discarded. So are the tables of held invites, which kept the identities of sleep
 `TestNoGoMapHoldsTheKeysOfExpiredInvites`, `TestMapHoldsExactlyTheEntriesOfAGoMap`.
 
 Built into 569f4cb, `mist audit` finds the spine group as a byte that 45 of 96 roams changed, and no other registration
-(`TestLeaksOfSilentPartiesAndRegistrationsAreFound`). It does not find deleted map keys, which differ from the log's own entries only after minutes.
+(`TestLeaksOfSilentPartiesAndRegistrationsAreFound`).
+
+At first the audit missed the deleted keys, because a count of copies tells them from the log's entries only after minutes. It now recognizes the free slots of a
+Go map by their control bytes, which needs no wait. With `erasable.Map` replaced by a Go map and 500 phones, it found 46 identities in one lighthouse, and
+334 to 625 row indexes in each of three. The fixed code had no finding in 12 lighthouses. The search depends on Go's layout, so the same test plants such maps.
