@@ -126,8 +126,10 @@ type Sequence struct{ *rand.Rand }
 
 var sequenceIndex int
 
+// NewRandom returns a Sequence with its own generator.
 func (Sequence) NewRandom() Sequence { return Sequence{rand.New(rand.NewPCG(rand.Uint64(), 0))} }
 
+// IntN replaces the generator's method, and returns a value below count.
 func (Sequence) IntN(count int) int {
 	sequenceIndex++
 	return sequenceIndex % count
