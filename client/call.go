@@ -35,10 +35,11 @@ type Call struct {
 	reverted chan struct{}
 
 	// Phone.mutex guards the fields below.
-	result      Result
-	endReason   Reason
-	description []byte
-	filter      sdpfilter.Filter
+	result         Result
+	endReason      Reason
+	description    []byte
+	filter         sdpfilter.Filter
+	directoryCheck directoryCheck
 	// heldMessages are the candidates that wait for Answer.
 	heldMessages [][]byte
 	// isUnanswered is set for an incoming call until Answer.
@@ -189,7 +190,12 @@ func (c *Call) RejectBusy() error { return c.runOperation((*phone.Phone).RejectB
 func (c *Call) RejectMedia() error { return c.runOperation((*phone.Phone).RejectMedia) }
 
 // Cancel abandons an outgoing attempt. It returns ErrCallState if the call has connected meanwhile.
-func (c *Call) Cancel() error { return c.runOperation((*phone.Phone).Cancel) }
+func (c *Call) Cancel() error {
+	return c.phone.runStep(func(now clock.Time) error {
+		c.handleQueuedEvents(now)
+		return c.phone.core.Cancel(now, c.id)
+	})
+}
 
 // HangUp ends the call in any state, and is harmless if it has ended. The call ends at once; HangUp then
 // waits until the peer has acknowledged that, or the retransmissions have ended, which takes 4 s if only the peer is silent.

@@ -26,21 +26,27 @@ func (p *Phone) screenCaller(_ *phone.Phone, caller phone.Caller) phone.Screenin
 	}
 }
 
-func (p *Phone) handleRing(now clock.Time, event *phone.Event) {
-	call := p.addCall(event.Call, newPeer(event.Caller))
-	call.description, call.isUnanswered = call.filterIncoming(event.Data), true
-	close(call.ringing)
+func (c *Call) handleRing(now clock.Time, description []byte) {
+	c.description, c.isUnanswered = description, true
+	close(c.ringing)
 	select {
-	case p.incoming <- call:
-	default: // Several calls rang in one step, after screenCaller saw room for one.
-		_ = p.core.RejectBusy(now, event.Call) // It fails only for a call that has ended.
+	case c.phone.incoming <- c:
+	default: // Several calls rang after screenCaller saw room for one.
+		_ = c.phone.core.RejectBusy(now, c.id) // It fails only for a call that has ended.
 	}
 }
 
-func (c *Call) handleEvent(event *phone.Event) {
+func (c *Call) signalMessage() {
+	close(c.messageArrived)
+	c.messageArrived = make(chan struct{})
+}
+
+func (c *Call) handleEvent(now clock.Time, event *phone.Event) {
 	reason := Reason(event.Reason.String())
 	event.Data = c.filterIncoming(event.Data)
 	switch event.Kind {
+	case phone.EventRing:
+		c.handleRing(now, event.Data)
 	case phone.EventRingback:
 		close(c.ringing)
 	case phone.EventOutcome:
@@ -63,8 +69,7 @@ func (c *Call) handleEvent(event *phone.Event) {
 		close(c.silenceChanged)
 		c.isPeerSilent, c.silenceChanged = event.Kind == phone.EventPeerSilent, make(chan struct{})
 	case phone.EventMessage:
-		close(c.messageArrived)
-		c.messageArrived = make(chan struct{})
+		c.signalMessage()
 	case phone.EventUpdateOffered:
 		c.queueOffer(event.Data)
 	case phone.EventUpdateWithdrawn:
@@ -97,6 +102,7 @@ func (c *Call) setEndReason(reason Reason) {
 // their peers.
 func (p *Phone) advanceCalls(now clock.Time) {
 	for id, call := range p.calls {
+		call.advanceDirectoryCheck(now)
 		call.sendHeldMessages(now)
 		if call.endReason != "" && !p.core.IsClosing(id) {
 			delete(p.calls, id)

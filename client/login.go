@@ -14,6 +14,8 @@ import (
 type logins struct {
 	// waitingCount is the number of calls of Login and Resume in progress.
 	waitingCount int
+	// loginCount is the number of calls of Login and Resume so far.
+	loginCount int
 	// takeoverCount is the number of calls of Login in progress. The phone sends a takeover only while it is positive.
 	takeoverCount int
 	// loginOrigin is the state from which the login in progress started.
@@ -91,6 +93,7 @@ func (p *Phone) logIn(ctx context.Context, takeover bool) (hasJoined bool, err e
 			return err
 		}
 		p.waitingCount++
+		p.loginCount++
 		if takeover {
 			p.takeoverCount++
 		}

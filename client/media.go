@@ -110,6 +110,7 @@ func (m *media) chooseServer(now clock.Time, servers []topology.TURNServer) topo
 // the others for five minutes.
 func (p *Phone) ReportICEServerFailure(url string) {
 	_ = p.runStep(func(now clock.Time) error { // It fails only for a closed phone.
+		p.core.CheckDirectory(now) // The server or its secret may have been replaced.
 		for _, server := range p.store.directory.TURNServers {
 			if slices.Contains(server.URLs, url) {
 				p.media.failureTimes[server.URLs[0]] = now

@@ -288,10 +288,10 @@ func (p *Phone) handleEvent(now clock.Time, event *phone.Event) {
 	case phone.EventMissedCall:
 		p.handleMissedCall(event)
 	case phone.EventRing:
-		p.handleRing(now, event)
+		p.addCall(event.Call, newPeer(event.Caller)).receiveEvent(now, event)
 	default:
 		if call := p.calls[event.Call]; call != nil {
-			call.handleEvent(event)
+			call.receiveEvent(now, event)
 		}
 	}
 }

@@ -103,10 +103,13 @@ func (p *Phone) prepareSubscription(ctx context.Context, subscription PushSubscr
 // It first completes a download of the directory, and gives a renewal of the membership up to 20 s or half of
 // the time that ctx has left.
 //
-// Suspend fails with ErrCallInProgress during a call or if one comes in, and
+// Suspend fails with ErrCallInProgress during a call or if one comes in, with ErrSuspendAbandoned after a later call of Login or Resume, and
 // with ErrSubscriptionGone if the push service has ended the subscription.
 // The phone then stays awake, as it does if ctx ends first.
 func (p *Phone) Suspend(ctx context.Context, subscription PushSubscription) error {
+	p.mutex.Lock()
+	previousLoginCount := p.loginCount
+	p.mutex.Unlock()
 	parsed, err := p.prepareSubscription(ctx, subscription)
 	if err != nil {
 		return err
@@ -117,7 +120,7 @@ func (p *Phone) Suspend(ctx context.Context, subscription PushSubscription) erro
 	p.waitForEndedCalls(ctx)
 	result := make(chan error, 1)
 	err = p.runStep(func(now clock.Time) error {
-		if p.isLoginPending {
+		if p.isLoginPending || p.loginCount > previousLoginCount {
 			return ErrSuspendAbandoned
 		}
 		err := p.core.Suspend(now, *parsed)

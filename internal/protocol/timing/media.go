@@ -14,6 +14,10 @@ const (
 	// TURNAllocationTimeout bounds the attempt at one URL. It covers the four round trips of an allocation
 	// over TLS on a satellite link.
 	TURNAllocationTimeout = 4 * time.Second
+	// TURNAttemptDelay is how long the attempt at one URL runs before that at the server's next URL starts too.
+	TURNAttemptDelay = time.Second
+	// DirectoryCheckTimeout bounds the wait of a peer's candidate for a directory that may list its relay.
+	DirectoryCheckTimeout = 5 * time.Second
 	// TURNSetupTimeout bounds the attempts at all servers. It is below SIPTransactionTimeout.
 	TURNSetupTimeout = 20 * time.Second
 	// TURNMoveInterval separates the updates of one call that replace lost allocations, in case a server loses

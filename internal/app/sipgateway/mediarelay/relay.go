@@ -192,7 +192,7 @@ func listenOnPortPair(address netip.Addr) (sockets [componentCount]*net.UDPConn,
 	return sockets, errors.New("no pair of UDP ports is free for RTP and RTCP")
 }
 
-// allocateStream tries each URL of one server after another, until one works or all have failed.
+// allocateStream tries one server after another, until one works or all have failed.
 func (r *Relay) allocateStream(ctx context.Context, streamIndex int) (endpoints, error) {
 	s, err := r.openStream(streamIndex)
 	if err != nil {
@@ -210,45 +210,34 @@ func (r *Relay) allocateStream(ctx context.Context, streamIndex int) (endpoints,
 		if hasFailed[servers[0].URL] {
 			return endpoints{}, lastErr
 		}
-		for _, server := range servers {
-			relayed, err := r.allocateAtServer(ctx, s, server)
-			if err == nil || errors.Is(err, client.ErrCallEnded) {
-				return relayed, err
-			}
-			lastErr = fmt.Errorf("no TURN server gave an allocation: %s: %w", server.URL, err)
-			if ctx.Err() != nil {
-				return endpoints{}, lastErr
-			}
+		allocations, err := allocateAtServer(ctx, servers, turnclient.NewPhoneDialer(r.config.LocalAddress))
+		if err == nil {
+			return r.installAllocations(s, allocations)
+		}
+		lastErr = fmt.Errorf("no TURN server gave an allocation: %w", err)
+		if ctx.Err() != nil {
+			return endpoints{}, lastErr
 		}
 		hasFailed[servers[0].URL] = true
 		r.config.Phone.ReportICEServerFailure(servers[0].URL)
+		if _, err := r.openStream(streamIndex); err != nil {
+			return endpoints{}, err // The call has ended.
+		}
 	}
 }
 
-func (r *Relay) allocateAtServer(ctx context.Context, s *stream, server client.ICEServer) (relayed endpoints, err error) {
-	var allocations [componentCount]*turnclient.Allocation
-	allocators, ctx := errgroup.WithContext(ctx)
-	for index := range allocations {
-		allocators.Go(func() (err error) {
-			allocations[index], err = turnclient.Allocate(ctx, server, turnclient.NewPhoneDialer(r.config.LocalAddress))
-			return err
-		})
-	}
-	err = allocators.Wait()
+func (r *Relay) installAllocations(s *stream, allocations streamAllocations) (relayed endpoints, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.isClosed {
-		err = client.ErrCallEnded
+		allocations.closeAll()
+		return endpoints{}, client.ErrCallEnded
 	}
 	for index, a := range allocations {
-		if err == nil {
-			relayed[index] = a.GetAddress()
-			r.startForwarding(s[index], a)
-		} else if a != nil {
-			a.Close()
-		}
+		relayed[index] = a.GetAddress()
+		r.startForwarding(s[index], a)
 	}
-	return relayed, err
+	return relayed, nil
 }
 
 func (r *Relay) startForwarding(c *component, a *turnclient.Allocation) {

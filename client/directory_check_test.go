@@ -1,0 +1,94 @@
+package client_test
+
+import (
+	"fmt"
+	"net/netip"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/mist/client"
+	"github.com/vanterra/mist/internal/config/authority"
+	"github.com/vanterra/mist/internal/config/topologyfile"
+	"github.com/vanterra/mist/internal/lab/cluster"
+	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/testutil/authoritytest"
+	"github.com/vanterra/mist/internal/testutil/clustertest"
+	"github.com/vanterra/mist/internal/testutil/localphonetest"
+)
+
+func formatRelayCandidate(address string) []byte {
+	return fmt.Appendf(nil, "a=candidate:1 1 udp 9 %s 5000 typ relay", address)
+}
+
+// publishRelay makes address the only TURN server, and returns a candidate on it once the portals have the directory. Nothing dials it.
+func publishRelay(t *testing.T, network *cluster.Cluster, address string) (candidate []byte) {
+	t.Helper()
+	portals := network.ListRouters(topology.Portal)
+	previous, err := portals[0].FetchStatus(t.Context())
+	require.NoError(t, err)
+	authoritytest.Publish(t, network.Manifest, func(_ *authority.Authority, publication *authority.Publication) error {
+		publication.Spec.TURNServers = []topologyfile.TURNServerSpec{{URLs: []string{"turn:" + address}}}
+		return nil
+	})
+	for _, portal := range portals {
+		pid, err := portal.ReadPID()
+		require.NoError(t, err)
+		require.NoError(t, syscall.Kill(pid, syscall.SIGHUP))
+		require.Eventually(t, func() bool {
+			report, err := portal.FetchStatus(t.Context())
+			return err == nil && report.DirectoryVersion > previous.DirectoryVersion
+		}, localphonetest.Timeout, 10*time.Millisecond)
+	}
+	return formatRelayCandidate(address)
+}
+
+func TestCandidateOfANewTURNServerReachesAPhoneWithAnOlderDirectory(t *testing.T) {
+	t.Parallel()
+	network, ctx := clustertest.Start(t, cluster.Options{KeepTURNServers: true}), localphonetest.NewContext(t)
+	sender := localphonetest.LogIn(t, network, "Alice", client.Options{DirectMedia: true})
+	receiver := localphonetest.LogIn(t, network, "Bob", client.Options{})
+
+	candidate := publishRelay(t, network, "192.0.2.1")
+	outgoing, incoming := startRinging(t, sender, receiver, candidate, client.DialOptions{})
+	require.Equal(t, candidate, incoming.GetPeerDescription(), "invite")
+	require.NoError(t, outgoing.HangUp(ctx))
+
+	outgoing, incoming = startRinging(t, sender, receiver, nil, client.DialOptions{})
+	candidate = publishRelay(t, network, "192.0.2.2")
+	for _, message := range [][]byte{candidate, formatRelayCandidate("192.0.2.99"), []byte("last")} {
+		require.NoError(t, outgoing.SendMessage(message))
+	}
+	require.Equal(t, string(candidate), receiveMessage(t, incoming), "message")
+	require.Equal(t, "last", receiveMessage(t, incoming), "no directory lists the second relay")
+	require.NoError(t, outgoing.HangUp(ctx))
+
+	outgoing, incoming = startRinging(t, receiver, sender, nil, client.DialOptions{})
+	candidate = publishRelay(t, network, "192.0.2.3")
+	require.NoError(t, incoming.Answer(ctx, candidate))
+	localphonetest.Receive(t, outgoing.Decided())
+	require.Equal(t, candidate, outgoing.GetPeerDescription(), "answer")
+}
+
+func TestReportedFailureOfATURNServerAsksAPortalAtOnce(t *testing.T) {
+	t.Parallel()
+	link := new(accessNetwork)
+	options := link.getOptions()
+	options.DialContext = refuseTCP
+	alice := localphonetest.LogIn(t, clustertest.Start(t, cluster.Options{}), "Alice", options)
+	servers, err := alice.GetICEServers(localphonetest.NewContext(t))
+	require.NoError(t, err)
+	var packetCount atomic.Int32
+	link.setFilter(func([]byte, netip.AddrPort) (time.Duration, bool) {
+		packetCount.Add(1)
+		return 0, true
+	})
+	require.Eventually(t, func() bool { // A keepalive that is in progress asks already.
+		previousCount := packetCount.Load()
+		alice.ReportICEServerFailure(servers[0].URL)
+		return packetCount.Load() > previousCount
+	}, localphonetest.Timeout, 100*time.Millisecond)
+}
