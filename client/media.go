@@ -120,6 +120,14 @@ func (p *Phone) ReportICEServerFailure(url string) {
 	})
 }
 
+// GetRoundTrip returns the round trip to the phone's portals, or zero if it is unknown. A TURN allocation takes
+// up to five times as long.
+func (p *Phone) GetRoundTrip() time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.core.GetRoundTrip()
+}
+
 // extendFilter adds the directory's relays to filter. A call keeps those that were listed earlier in it.
 func (p *Phone) extendFilter(filter *sdpfilter.Filter) {
 	for _, server := range p.store.directory.TURNServers {

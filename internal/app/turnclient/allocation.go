@@ -96,7 +96,7 @@ func allocateWithRetries(ctx context.Context, server client.ICEServer, dialer Di
 }
 
 func allocateFromNewPort(ctx context.Context, server client.ICEServer, dialer Dialer) (*Allocation, error) {
-	ctx, cancel := context.WithTimeout(ctx, timing.TURNAllocationTimeout)
+	ctx, cancel := context.WithTimeout(ctx, dialer.getAllocationTimeout())
 	defer cancel()
 	a, ctx, err := connect(ctx, server, dialer)
 	if err != nil {

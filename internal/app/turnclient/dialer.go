@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"net/url"
+	"time"
 
 	"golang.org/x/net/http/httpproxy"
 
@@ -18,6 +19,8 @@ import (
 type Dialer struct {
 	// LocalAddress, if valid, is the source of every connection.
 	LocalAddress netip.Addr
+	// RoundTrip is that of the access link. It extends the timeouts.
+	RoundTrip time.Duration
 
 	// getProxy, unless nil, returns the proxy for TCP and TLS, or nil.
 	getProxy func(target *url.URL) (*url.URL, error)
@@ -32,6 +35,11 @@ type Dialer struct {
 // NewPhoneDialer returns a Dialer that uses HTTPS_PROXY and NAT64, as a phone does for its portals.
 func NewPhoneDialer(localAddress netip.Addr) Dialer {
 	return Dialer{LocalAddress: localAddress, getProxy: httpproxy.FromEnvironment().ProxyFunc(), resolver: net.DefaultResolver}
+}
+
+// getAllocationTimeout covers a round trip each for TCP, a proxy and TLS, and two for the allocation.
+func (d Dialer) getAllocationTimeout() time.Duration {
+	return timing.TURNAllocationTimeout + 5*d.RoundTrip
 }
 
 func (d Dialer) dialServer(ctx context.Context, serverURL string) (net.Conn, error) {
@@ -53,7 +61,7 @@ func (d Dialer) dialStream(ctx context.Context, address string) (net.Conn, error
 	if d.proxyURL == nil {
 		return d.DialContext(ctx, "tcp", address)
 	}
-	ctx, cancel := context.WithTimeout(ctx, timing.TURNAllocationTimeout/2)
+	ctx, cancel := context.WithTimeout(ctx, d.getAllocationTimeout()/2)
 	defer cancel()
 	return d.dialThroughProxy(ctx, d.proxyURL, address)
 }

@@ -44,6 +44,9 @@ type pathEstimate struct {
 	recent     recentSamples
 }
 
+// GetRoundTrip returns the smoothed round trip to the portals, or zero before the first sample.
+func (p *Phone) GetRoundTrip() time.Duration { return p.visit.estimate.roundTrip }
+
 func (e *pathEstimate) getMinRoundTrip() time.Duration {
 	return time.Duration(e.minMilliseconds) * time.Millisecond
 }

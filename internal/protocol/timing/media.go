@@ -11,8 +11,7 @@ const (
 	TURNCredentialMargin = 6 * time.Hour
 	// TURNCredentialRetryInterval separates the registrations that only fetch a credential.
 	TURNCredentialRetryInterval = 5 * time.Second
-	// TURNAllocationTimeout bounds the attempt at one URL. It covers the four round trips of an allocation
-	// over TLS on a satellite link.
+	// TURNAllocationTimeout bounds the attempt at one URL. The round trips of the access link are added to it.
 	TURNAllocationTimeout = 4 * time.Second
 	// TURNAttemptDelay is how long the attempt at one URL runs before that at the server's next URL starts too.
 	TURNAttemptDelay = time.Second

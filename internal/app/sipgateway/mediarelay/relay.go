@@ -201,6 +201,8 @@ func (r *Relay) allocateStream(ctx context.Context, streamIndex int) (endpoints,
 	if relayed := s.getRelayedEndpoints(); relayed != (endpoints{}) {
 		return relayed, nil
 	}
+	dialer := turnclient.NewPhoneDialer(r.config.LocalAddress)
+	dialer.RoundTrip = r.config.Phone.GetRoundTrip()
 	var lastErr error
 	for hasFailed := map[string]bool{}; ; {
 		servers, err := r.config.Phone.GetICEServers(ctx)
@@ -210,7 +212,7 @@ func (r *Relay) allocateStream(ctx context.Context, streamIndex int) (endpoints,
 		if hasFailed[servers[0].URL] {
 			return endpoints{}, lastErr
 		}
-		allocations, err := allocateAtServer(ctx, servers, turnclient.NewPhoneDialer(r.config.LocalAddress))
+		allocations, err := allocateAtServer(ctx, servers, dialer)
 		if err == nil {
 			return r.installAllocations(s, allocations)
 		}
