@@ -136,9 +136,9 @@ func (l *Lighthouse) deliverToBinding(now clock.Time, id *identity.ID, binding *
 		return
 	}
 	delivery.Body = nil
-	header := recentDelivery{recipient: *id, delivery: delivery, sendTime: now, confirmationTime: l.Network.GetConfirmationTime(), deadline: source.deadline}
+	header := recentDelivery{recipient: *id, device: binding.Device, delivery: delivery, sendTime: now, confirmationTime: l.Network.GetConfirmationTime(), deadline: source.deadline}
 	if forward.Kind == signaling.KindInvite && binding.PushToken != nil {
-		header.attempt, header.device = deriveAttemptID(forward.Tag, binding.Device), binding.Device
+		header.attempt = deriveAttemptID(forward.Tag, binding.Device)
 		header.isLowPriority = forward.IsLowPriority
 		l.wakeCallee(now, binding, &header, forward)
 	}

@@ -19,7 +19,7 @@ const maxRecentDeliveries = 1 << 14
 // recentDelivery is a call message that went down a binding.
 type recentDelivery struct {
 	recipient identity.ID
-	// attempt, device and isLowPriority are set for an invite to a phone that has a push token.
+	// attempt and isLowPriority are set for an invite to a phone that has a push token.
 	attempt       push.AttemptID
 	device        uint64
 	isLowPriority bool
@@ -118,8 +118,9 @@ func (l *Lighthouse) redeliver(now clock.Time) clock.Time {
 		}
 		entry := &d.entries[index]
 		binding, _ := l.replica.Lookup(&entry.recipient)
-		// A device that suspends may renew its tenure. In any other new tenure the age rule refuses the invite.
-		isSameHolder := binding.Tenure == entry.delivery.Tenure || entry.device != 0 && entry.device == binding.Device
+		// A device that suspends may renew its tenure, also with its first token. In any other new tenure the age rule refuses the invite.
+		isSameHolder := binding.Tenure == entry.delivery.Tenure ||
+			entry.delivery.Kind == signaling.KindInvite && binding.PushToken != nil && entry.device == binding.Device
 		if !isSameHolder || binding.Version <= entry.delivery.Version || l.heldInvites.byAttempt.Get(entry.attempt) != nil {
 			continue
 		}

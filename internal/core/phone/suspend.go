@@ -124,6 +124,15 @@ func (g *registration) handleSuspensionReply(now clock.Time, reply *signaling.De
 		return
 	}
 	p, h := g.phone, g.pushState
+	// An incomplete invite that would ring abandons the suspension only with its acknowledgment, which must not wait for its timer.
+	for _, partial := range slices.Clone(p.calls.partialInvites) {
+		if partial.isAckDue && now < partial.getExpiryTime() {
+			p.calls.respondToInvite(now, partial)
+		}
+	}
+	if !g.isReadyToSuspend() {
+		return
+	}
 	g.adoptTokenStatus(reply.Token)
 	switch {
 	case h.isGone:

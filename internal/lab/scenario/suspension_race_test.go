@@ -1,0 +1,43 @@
+package scenario
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/mist/internal/lab/simnet"
+)
+
+func TestLongInviteThatCrossesASuspensionRings(t *testing.T) {
+	for leadTime := time.Duration(0); leadTime <= 30*time.Millisecond; leadTime += 5 * time.Millisecond {
+		t.Run(leadTime.String(), func(t *testing.T) {
+			network, alice, bob := startSubscribedPair(t)
+			network.Run(10 * time.Second)
+			bob.PushDelay = 500 * time.Millisecond
+			call := startCall(t, alice, bob, simnet.CallOptions{DescriptionSize: 9000})
+			network.Run(leadTime)
+			_ = bob.StartSuspension() // It fails once the phone has acknowledged a fragment.
+			require.True(t, network.RunUntil(call.HasRingback, 10*time.Second))
+			require.Empty(t, call.Misses)
+		})
+	}
+}
+
+func TestShortAttemptDuringAFirstSuspensionThatRenewsTheTenureIsShown(t *testing.T) {
+	for callDelay := time.Duration(0); callDelay < 100*time.Millisecond; callDelay += 25 * time.Millisecond {
+		t.Run(fmt.Sprint(callDelay), func(t *testing.T) {
+			network, alice, bob := startPair(t)
+			unanswered := startCall(t, bob, network.AddPhone("carol"), simnet.CallOptions{Timeout: time.Second})
+			network.WaitUntil(unanswered.HasOutcome)
+			network.Run(10 * time.Second)
+			bob.ExtraDelay = 150 * time.Millisecond
+			require.NoError(t, bob.StartSuspension())
+			network.Run(callDelay)
+			call := startCall(t, alice, bob, simnet.CallOptions{Timeout: 250 * time.Millisecond})
+			network.Run(15 * time.Second)
+			require.Equal(t, 1, len(call.Rings)+len(call.Misses))
+		})
+	}
+}
