@@ -1,6 +1,7 @@
 // Package spine is the core of a spine, which connects the relays to the lighthouses and ends the
 // phone-spine layer, so that no ciphertext is seen both above and below it. It knows regions and
-// lighthouse groups, and never an identity, a phone address or a portal. It keeps no state per phone.
+// lighthouse groups, and never an identity, a phone address or a portal. It keeps no state per phone,
+// except for the opaque records of package tombstone.
 package spine
 
 import (
@@ -9,6 +10,7 @@ import (
 	"github.com/vanterra/mist/internal/core/admission"
 	"github.com/vanterra/mist/internal/core/health"
 	"github.com/vanterra/mist/internal/core/node"
+	"github.com/vanterra/mist/internal/core/tombstone"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/handle"
 	"github.com/vanterra/mist/internal/protocol/timing"
@@ -24,6 +26,7 @@ type Spine struct {
 	readiness  node.Readiness
 	health     health.Monitor
 	isIsolated bool
+	tombstones *tombstone.Store
 
 	limiter         *admission.Limiter
 	lighthouseGates admission.Gates
@@ -48,6 +51,7 @@ type buffers struct {
 // New returns a spine core. The driver may reload keyring between calls.
 func New(environment node.Environment, view *topology.View, keyring *handle.Keyring) *Spine {
 	spine := &Spine{Environment: environment, keyring: keyring, limiter: admission.NewLimiter(timing.InteriorAdmissionTarget)}
+	spine.tombstones = tombstone.NewStore(environment, view)
 	spine.SetView(0, view)
 	return spine
 }
@@ -55,6 +59,7 @@ func New(environment node.Environment, view *topology.View, keyring *handle.Keyr
 // SetView implements node.Core.
 func (s *Spine) SetView(_ clock.Time, view *topology.View) {
 	s.view = view
+	s.tombstones.SetView(view)
 	s.lighthouseGates = admission.NewGates(s.Network, view, topology.Lighthouse, timing.InteriorAdmissionTarget, admission.GetExchangeDelay)
 	s.regionGates = admission.NewGates(s.Network, view, topology.Relay, timing.UplinkAdmissionTarget, getRelayDelay)
 }
@@ -71,7 +76,7 @@ func (s *Spine) Advance(now clock.Time) (clock.Time, error) {
 	ready, next := s.readiness.Check(now, s.Network, s.view)
 	s.Network.SetStatus(node.Status{Ready: ready && !s.isIsolated, Keys: s.keyring.GetGenerations()})
 	next = min(next, s.limiter.Advance(now), s.lighthouseGates.Advance(now), s.regionGates.Advance(now), s.feedback.Advance(now), s.loginBacklog.Advance(now))
-	return min(next, s.health.Timer), nil
+	return min(next, s.health.Timer, s.tombstones.Advance(now)), nil
 }
 
 // HasLoginBacklog implements node.BacklogObserver.
@@ -89,6 +94,7 @@ func (s *Spine) HandleFrame(now clock.Time, frame node.Frame) {
 		s.forwardUp(now, &frame, &up, &envelope)
 	case frame.From.Level == topology.Lighthouse && down.Parse(frame.Payload, topology.Spine):
 		s.forwardDown(now, &frame, &down)
+	case s.tombstones.HandleFrame(&frame):
 	default:
 		s.Metrics.CountDrop("malformed_frame")
 	}

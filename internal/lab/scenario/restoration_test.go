@@ -35,7 +35,7 @@ func TestAttemptThatRangAtTheHolderDoesNotRingAtARestoredDevice(t *testing.T) {
 	responses := dropResponses(network, holder)
 	call := startCall(t, alice, holder, simnet.CallOptions{Timeout: time.Minute})
 	network.WaitUntil(call.HasRung)
-	wipeGroupOf(network, holder)
+	wipeGroupAndTombstones(network, holder)
 	displaced.Wake()
 	network.WaitUntil(displaced.IsRegistered, call.HasOutcome)
 	require.Equal(t, []string{holder.Name}, getRingNames(call))
@@ -46,7 +46,7 @@ func TestAttemptThatRangAtTheHolderDoesNotRingAtARestoredDevice(t *testing.T) {
 
 func TestAttemptThatRangAtARestoredDeviceDoesNotRingAtTheReturningHolder(t *testing.T) {
 	network, alice, displaced, holder := startDisplacedPair(t)
-	wipeGroupOf(network, holder)
+	wipeGroupAndTombstones(network, holder)
 	displaced.Wake()
 	network.WaitUntil(displaced.IsRegistered)
 	network.Run(timing.FrameLifetime)

@@ -35,7 +35,7 @@ func TestSupersededDeviceDoesNotRestoreItselfAfterDataLoss(t *testing.T) {
 			t.Run(fmt.Sprint("notified ", isNotified, ", restarts ", restarts), func(t *testing.T) {
 				network, alice, displaced, holder := startSupersededPair(t, isNotified)
 				holder.PowerOff()
-				wipeGroupOf(network, holder)
+				wipeGroupAndTombstones(network, holder)
 				for attempt := range 2 {
 					if restarts {
 						displaced.Reboot()

@@ -175,6 +175,9 @@ func (r *Replica) mergeChunk(now clock.Time, rows []byte) {
 
 func (r *Replica) mergeRow(now clock.Time, incoming *row, token *push.SealedToken) (rowIndex, change) {
 	index, change := r.store.table.merge(incoming, token)
+	if change.displacedDevice != 0 {
+		r.group.tombstones.RecordDisplacement((*[32]byte)(incoming.getID()), change.displacedDevice, incoming.getVersion())
+	}
 	if change.isRestoredOverDevice {
 		r.restorations.recordDisplacement(now, index)
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/vanterra/mist/internal/core/logging"
 	"github.com/vanterra/mist/internal/core/node"
+	"github.com/vanterra/mist/internal/core/tombstone"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/crypt"
@@ -35,6 +36,7 @@ type group struct {
 
 	spines     []topology.Router
 	spineLinks spineLinks
+	tombstones *tombstone.Store
 	frame      []byte
 }
 
@@ -83,7 +85,7 @@ func (p *peer) clearOutbox() {
 
 func newGroup(environment node.Environment, store *store, view *topology.View) *group {
 	g := &group{environment: environment, store: store, routerID: view.Self.ID, boot: drawNonzero(environment.Random), spines: listSpines(view)}
-	g.floorClock.readTime = environment.ReadWallClock
+	g.floorClock.readTime, g.tombstones = environment.ReadWallClock, tombstone.NewStore(environment, view)
 	g.raiseVersionFloor()
 	for index, router := range listPeerRouters(view) {
 		g.peers = append(g.peers, &peer{router: router, memberIndex: index + 1, challenge: drawNonzero(environment.Random)})
@@ -105,6 +107,7 @@ func listPeerRouters(view *topology.View) []topology.Router {
 // setView keeps the peers, because a replaced machine keeps its router ID.
 func (g *group) setView(view *topology.View) {
 	g.spines = listSpines(view)
+	g.tombstones.SetView(view)
 	routers := listPeerRouters(view)
 	if len(routers) != len(g.peers) || slices.ContainsFunc(routers, func(router topology.Router) bool { return g.findPeer(router.ID) == nil }) {
 		g.environment.Logger.Error("the topology changes the router IDs of this lighthouse group; the registry keeps the old ones")

@@ -161,7 +161,7 @@ func (r *registrar) evaluateRequest(now clock.Time, request *Request, batch *bat
 		return false
 	}
 	binding, index, _ := r.table.lookup(&request.Identity)
-	if request.findRefusal(&binding) != 0 {
+	if r.findRefusal(request, &binding) != 0 {
 		r.refusals = append(r.refusals, *request)
 		return true
 	}
@@ -169,6 +169,9 @@ func (r *registrar) evaluateRequest(now clock.Time, request *Request, batch *bat
 	if !request.isRetransmission(&binding) {
 		if binding.Incarnation != request.Incarnation && binding.Presence != PresenceSuspended {
 			displaced = binding.Route
+		}
+		if request.Takeover {
+			request.VersionFloor = max(request.VersionFloor, r.group.findDisplacement(&request.Identity, request.Device))
 		}
 		binding = request.buildBinding(&binding)
 	} else if usage, _ := r.usage.get(index); usage.acknowledgedVersion == binding.Version {
@@ -198,7 +201,7 @@ func (r *registrar) reportRefusal(now clock.Time, request *Request) {
 		return
 	}
 	binding, _, _ := r.table.lookup(&request.Identity)
-	if outcome := request.findRefusal(&binding); outcome != 0 {
+	if outcome := r.findRefusal(request, &binding); outcome != 0 {
 		r.reportResult(now, request, outcome, Route{})
 	} else {
 		r.queue = append(r.queue, *request)

@@ -129,6 +129,9 @@ func (r *Replica) LookupForInvite(now clock.Time, id *identity.ID) (Binding, boo
 		return Binding{}, false
 	}
 	binding, index, found := r.store.table.lookup(id)
+	if r.hasLostDisplacement(id, &binding) {
+		return Binding{}, false
+	}
 	if binding.Route.SpineGroup != 0 && binding.Presence != PresenceSuspended {
 		r.usage.recordInvite(now, index)
 	}
@@ -191,7 +194,7 @@ func (r *Replica) Advance(now clock.Time) (next clock.Time, err error) {
 	for _, peer := range r.group.peers {
 		r.group.flushOutbox(now, peer)
 	}
-	return s.nextTime, nil
+	return min(s.nextTime, r.group.tombstones.Advance(now)), nil
 }
 
 func (r *Replica) pollStorage(now clock.Time) {

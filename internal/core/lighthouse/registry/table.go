@@ -90,6 +90,8 @@ type change struct {
 	isRestoredOverDevice bool
 	// displaced is the route of the tenure that a takeover has ended, unless its phone was suspended.
 	displaced Route
+	// displacedDevice is the device of the previous version if it differs, and otherwise zero.
+	displacedDevice uint64
 }
 
 // merge stores incoming unless the table holds the same or a later version.
@@ -116,6 +118,9 @@ func (t *table) merge(incoming *row, token *push.SealedToken) (rowIndex, change)
 		if previous := t.getBinding(index); previous.Presence != PresenceSuspended && previous.Incarnation != incoming.getBinding().Incarnation {
 			effect.displaced = previous.Route
 		}
+	}
+	if !incoming.isSlotRow() && stored.getDevice() != incoming.getDevice() {
+		effect.displacedDevice = stored.getDevice()
 	}
 	if !stored.isBinding() && incoming.isBinding() {
 		t.bindingCount++
