@@ -8,6 +8,7 @@ import (
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
 // Neighbors whose clocks stop together keep the links between them, and go on confirming each other's expired leases and
@@ -33,7 +34,8 @@ type clockHistory struct {
 	// current link has lasted for timing.LinkQuarantineTime, because its first round trips may be too long to reveal a stop.
 	previous        clock.Bounds
 	previousEndTime clock.Time
-	// endTime is that of the latest link, and zero once the next one has started.
+	// endTime is that of the latest link, and zero once the next one has started. With Mesh.relaysDeliveries, that link must
+	// also show whether the local clock had stopped, which one to a rebooted neighbor cannot.
 	endTime clock.Time
 	// stopTime is when a link last showed continuityBroken, or zero. The neighbor's clock had jumped by stopDuration.
 	stopTime          clock.Time
@@ -106,10 +108,19 @@ func (m *Mesh) checkContinuity(p *peer, h *header) (hasStopped bool) {
 		}
 	}
 	if isNewLink || p.continuity != previousResult {
-		p.endTime = 0
+		if p.continuity != continuityUnknown || !m.relaysDeliveries(p) {
+			p.endTime = 0
+		}
 		m.updateQuarantines(p)
 	}
 	return hasStopped
+}
+
+// relaysDeliveries reports whether the link to p carries frames that a lighthouse has sent toward a phone. A lighthouse's
+// own links do not count, because a lease is void on a link that started after it.
+func (m *Mesh) relaysDeliveries(p *peer) bool {
+	level := m.self.Level
+	return level != topology.Lighthouse && p.router.Level <= level
 }
 
 // recordStop notes that the clock of p has jumped ahead by duration. That proves a stop only if another neighbor's has jumped about

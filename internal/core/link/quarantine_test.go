@@ -111,3 +111,19 @@ func TestNeighborsThatMoveToOtherMachinesProveNoStop(t *testing.T) {
 	n.reconnectWithJump(n.spines[1], 2*time.Hour)
 	require.Equal(t, startTime, n.relay.GetPeer(n.spines[2].id).StartTime)
 }
+
+func TestDownwardLinkToARebootedNeighborIsQuarantinedFromTheEndOfThePreviousOne(t *testing.T) {
+	for _, downtime := range []time.Duration{0, timing.LinkQuarantineTime / 2, timing.LinkQuarantineTime} {
+		n := newTestNetwork(t, 5*time.Millisecond)
+		n.run(timing.LinkQuarantineTime)
+		spine := n.spines[0]
+		n.disconnect(spine)
+		n.run(downtime)
+		n.relay.clockOffset -= time.Minute
+		n.relay.nextRefresh, n.relay.peers[0].clockHistory = n.relay.nextRefresh.Add(-time.Minute), clockHistory{}
+		require.True(t, n.relay.Connect(spine.id, &Session{}) && spine.Connect(n.relay.id, &Session{}))
+		n.run(100 * time.Millisecond)
+		delay := n.runUntil(func() bool { return spine.GetPeer(n.relay.id).Healthy })
+		require.InDelta(t, timing.LinkQuarantineTime-downtime, delay, float64(timing.FenceMargin))
+	}
+}

@@ -69,34 +69,48 @@ func TestClocksThatStopTogetherDoNotExtendALease(t *testing.T) {
 
 // Every running neighbor of the spines reboots during the stop, so no link can show it.
 func TestStopThatNoNeighborRemembersDoesNotExtendALease(t *testing.T) {
-	knownissue.ExpectFailure(t, "the superseded device rang", func(t *testing.T) {
-		for seed := range uint64(6) {
-			network := simnet.Start(t, simnet.Config{Seed: seed})
-			alice, bob := network.AddPhoneInGroup("alice", 1), network.AddPhoneInGroup("bob", 1)
-			network.Register(alice, bob)
-			paused := getLighthouses(network, bob)[seed%3]
-			host := []*simnet.Router{paused, network.GetGroup(topology.Spine, 1)[0], network.GetGroup(topology.Spine, 2)[0]}
-			resume := stopClocks(host...)
-			takeOverSilently(network, bob)
-			for _, router := range network.Routers {
-				if router.Level != topology.Portal && !slices.Contains(host, router) {
-					router.CutPower()
-					router.Restart()
-				}
-			}
-			network.Separate(simnet.ToNodes(paused), simnet.ToNodes(getLighthouses(network, bob)...))
-			network.Run(4 * time.Second)
-			resume()
+	t.Parallel()
+	requireNoRingAfterStopAndReboots(t, 0)
+}
 
-			for range 30 {
-				startCall(t, alice, bob, simnet.CallOptions{Timeout: 50 * time.Millisecond})
-				network.Run(timing.ReadLease / 45)
-			}
-			network.Run(time.Second)
-			hasRung := slices.ContainsFunc(network.Calls, func(call *simnet.Call) bool { return slices.Contains(call.Rings, bob) })
-			require.False(t, hasRung, "the superseded device rang")
+// No link of the spines ends with the stop, so they have no reason to suspect one.
+func TestStopOfIsolatedSpinesDoesNotExtendALease(t *testing.T) {
+	knownissue.ExpectFailure(t, "the superseded device rang", func(t *testing.T) { requireNoRingAfterStopAndReboots(t, 30*time.Second) })
+}
+
+// requireNoRingAfterStopAndReboots stops a lighthouse and two spines across a takeover and a reboot of all their neighbors. For
+// isolationTime before the stop, the spines reach only that lighthouse.
+func requireNoRingAfterStopAndReboots(t *testing.T, isolationTime time.Duration) {
+	for seed := range uint64(6) {
+		network := simnet.Start(t, simnet.Config{Seed: seed})
+		alice, bob := network.AddPhoneInGroup("alice", 1), network.AddPhoneInGroup("bob", 1)
+		network.Register(alice, bob)
+		paused := getLighthouses(network, bob)[seed%3]
+		host := []*simnet.Router{paused, network.GetGroup(topology.Spine, 1)[0], network.GetGroup(topology.Spine, 2)[0]}
+		others := slices.DeleteFunc(slices.Clone(network.Routers), func(router *simnet.Router) bool {
+			return router.Level == topology.Portal || slices.Contains(host, router)
+		})
+		partition := network.Separate(simnet.ToNodes(host[1:]...), simnet.ToNodes(others...))
+		network.Run(isolationTime)
+		resume := stopClocks(host...)
+		partition.Heal()
+		takeOverSilently(network, bob)
+		for _, router := range others {
+			router.CutPower()
+			router.Restart()
 		}
-	})
+		network.Separate(simnet.ToNodes(paused), simnet.ToNodes(getLighthouses(network, bob)...))
+		network.Run(4 * time.Second)
+		resume()
+
+		for range 30 {
+			startCall(t, alice, bob, simnet.CallOptions{Timeout: 50 * time.Millisecond})
+			network.Run(timing.ReadLease / 45)
+		}
+		network.Run(time.Second)
+		hasRung := slices.ContainsFunc(network.Calls, func(call *simnet.Call) bool { return slices.Contains(call.Rings, bob) })
+		require.False(t, hasRung, "the superseded device rang")
+	}
 }
 
 // The neighbors of a router that returns with a later clock quarantine it, so it must not be ready until they use it again.
