@@ -20,8 +20,12 @@
 
 - **Cost.** A router whose clock has stopped, even alone, is not ready for 10 s afterward. So is a link to a neighbor that moved to a machine with a longer uptime.
   A link to a rebooted neighbor waits up to 10 s if another neighbor has just failed. A seized relay can start clock epochs at its portals. No format changes.
-- **What remains.** A stopped router that finds no stop on any link has no evidence: all its running neighbors have rebooted or were never connected
-  (`TestStopThatNoNeighborRemembersDoesNotExtendALease`, which is expected to fail). And
+- **Rebooted neighbors.** The old device still rang if all running neighbors had rebooted during the stop. A new link cleared the suspicion from the end of the previous
+  one, although it could not be compared. On a link from a spine or relay to its own or a lower level, the suspicion now lasts its 10 s. A neighbor that reboots sooner
+  after that end waits for the rest. `TestStopThatNoNeighborRemembersDoesNotExtendALease` fails without that. The same rule on all links was built first, and
+  made a waiting caller's attempt a missed call (`TestWaitingCallerRingsAfterARebootOfMostNeighbors`).
+- **What remains.** A spine that had no link to a running router when it stopped, and whose neighbors have rebooted or were never connected, has no evidence
+  (`TestStopOfIsolatedSpinesDoesNotExtendALease`, which is expected to fail). Only the first option above would cover that. And
   a lighthouse that reaches fewer than two running neighbors, or a portal that reaches none, can understate an age after the 10 s.
 - **Tests.** `TestClocksThatStopTogetherDoNotExtendALease`, whose nine cases all fail without the quarantine, and `TestLinkIsQuarantinedOnlyIfTheLocalClockMayHaveStopped`.
   The explorer now stops up to five connected routers, and must expose the mutant `quarantine`. The quarantine hides the older rules for one
