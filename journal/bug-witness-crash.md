@@ -25,7 +25,15 @@
     By reasoning, so does a replaced machine that still runs. The manual forbids both, but today a lease ends either within 3 s.
 
   No login, roam or wake would have committed in any case.
-- **A fix with an arbiter may exist, and was not built.** Step 3 assumes that A consults nobody else. The same tester proposed the spines: B and C end a
-  demotion alone only after every spine has stored that, and A admits a restarted B alone only after any spine has confirmed that the demotion stands. It is a new
-  protocol between two levels. With a spine down it gives today's outage, and after a restart of the spines A may no longer admit B.
+- **Third failed attempt: the spines as an arbiter.** Step 3 assumes that A consults nobody else. The same tester proposed that B ends a demotion alone once
+  every spine has stored that, and that A asks a spine before it admits a restarted B. A prototype gave the registry an ideal arbiter, one register without delay
+  or loss. B and C then resumed after A's crash. But a spine has no data that outlasts a restart, and both answers of one that has forgotten fail:
+
+  | a restarted spine says | result after all spines have restarted, even one at a time |
+  | --- | --- |
+  | The demotion stands. | A admits B with an old disk, and an acknowledged registration is lost. |
+  | The demotion has ended. | With C lost, A never admits a B that was down meanwhile. That works today: `TestWitnessAdmitsAMemberAfterAllSpinesHaveRestarted`. |
+
+  A cannot renew the record, because it does not know whether B has ended the demotion. By reasoning, A would also need a spine at the moment of B's
+  return, and one spine that is down would leave today's outage. Disks at the spines, which were not tried, would confine the two failures to their loss or restoration.
 - **Test.** `TestDemotedMemberReplacesACrashedWitness`, expected to fail.
