@@ -1,4 +1,4 @@
-# Open: a device that never learned of its displacement rings after its group loses all disks
+# A device that never learned of its displacement rang after its group lost all disks
 
 - **Found by** a review of the journal and the documents (a model).
 - **Symptom.** It restores its binding, and rings until the holder registers. That has no bound if the holder sleeps or has logged out.
@@ -10,8 +10,19 @@
 - **Why the device and the group alone have no fix.** Compare two runs in which a device is unreachable for a while, and the group then loses all disks. In one, another device
   has logged in meanwhile and is now silent. The device and the empty group hold the same state in both. The device must ring again in the run without
   the takeover, so it rings in the other too.
-- **A fix outside the group may exist, and was not built.** This file once claimed that such a record must disclose identities and delay logins. An
-  independent tester (a model) showed otherwise. At a change of device, the leader would store a hash of the identity and the displaced device's random ID,
-  with the version, at another group or on the spines' disks. It would look that up only for a claim above its stored version. Logins need not wait for
-  the write. It needs a new protocol and new storage, and a privacy review, because the store learns the time of each takeover.
-- **Test.** `TestDisplacedDeviceStaysDisplacedAfterDataLoss`, expected to fail.
+- **A wrong guess.** This file once claimed that a record outside the group must disclose identities and delay logins. An independent tester (a model) showed otherwise.
+- **Fix.** At a change of device each member builds a *tombstone*: part of a hash of the identity and the old device's random ID, and the new version,
+  sealed under that hash. Members and spines keep these in memory, and send them to each other on each new link, so they outlast rolling restarts of both levels.
+  The leader answers `Superseded` if a device and its binding are both below its tombstone, unless it takes over. A row that was restored before its tombstone arrived gets no invite.
+  No login or restoration waits for a spine.
+- **Privacy.** A spine never sees a device ID, so it can neither match a tombstone to an identity nor forge one. Every spine gets every tombstone, and keeps no order or
+  time but the week. A lookup per restoration was not built, because it would show a spine the hash together with the registration's region.
+- **A mistake.** The rule for invites first applied to every tombstone. It then also hid stale leases, so that `TestStopThatNoNeighborRemembersDoesNotExtendALease` passed
+  without its own fix. It now applies only below the version floor.
+- **Cost.** Up to 0.5 MB per group at each spine and member, about 17 kbit/s for up to 256 s on a new link, and a hash per invite and registration. A spine learns how
+  many devices a group replaces each week. A router of an earlier release counts these frames as `malformed_frame`. A displaced device that only refreshes still shows `online`.
+- **What remains.** No tombstone exists if all spines restart while the group is down, for a takeover under an earlier release or in the last second before the loss, beyond a
+  group's latest 16,384, or after a move of the slot. The device can also ring until its tombstone has arrived.
+  `TestDisplacedDeviceStaysDisplacedIfAllSpinesRestartDuringTheDataLoss` is expected to fail.
+- **Tests.** `TestDisplacedDeviceStaysDisplacedAfterDataLoss` and `TestLateTombstoneSilencesARestoredDevice` fail without the fix.
+  `TestProfileThatWasClosedDuringATakeoverNeedsALoginAfterItsGroupLosesAllDisks` uses real routers. The tests of the other rules for restored devices now restart the spines too.

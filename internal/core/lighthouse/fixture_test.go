@@ -98,7 +98,7 @@ func (f *fixture) run(duration time.Duration) {
 				if receiver, isMember := f.members[sent.To]; isMember {
 					receiver.core.HandleFrame(f.now, node.Frame{From: &groupRouters[index], Class: sent.Class, Payload: sent.Payload})
 					next = f.now
-				} else {
+				} else if isTombstone := sent.To == spineRouter.ID && sent.Class == node.ClassControl; !isTombstone {
 					f.output = append(f.output, sent)
 				}
 			}
