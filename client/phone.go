@@ -173,6 +173,10 @@ func (p *Phone) closeWithCause(cause error) (err error) {
 			if !errors.Is(cause, ErrProfileChanged) && p.refreshShownCalls(now) {
 				p.warnIfUnsaved(p.store.saveState())
 			}
+			if !errors.Is(cause, ErrProfileChanged) {
+				// The next Login would attribute an unsaved commit, such as that of StartShutdown, to another device.
+				p.warnIfUnsaved(p.store.saveHeldVersion(p.core.GetHeldVersion()))
+			}
 			p.isClosed = true
 			if p.wipeTimer != nil {
 				p.wipeTimer.Stop()

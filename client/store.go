@@ -108,6 +108,14 @@ func (s *store) saveRegistration(version uint64) error {
 	return s.saveState()
 }
 
+// saveHeldVersion writes the state only if version is the device's own, and newer than BindingVersion.
+func (s *store) saveHeldVersion(version uint64) error {
+	if version <= s.state.BindingVersion || s.state.SupersedingVersion != 0 {
+		return nil
+	}
+	return s.saveRegistration(version)
+}
+
 // saveSupersedingVersion writes the state only if version has changed.
 func (s *store) saveSupersedingVersion(version uint64) error {
 	if version == s.state.SupersedingVersion {

@@ -20,7 +20,14 @@ and the callee's evicts marked invites first. One caller has at most 12 unmarked
 **Cost.** The caller's lighthouse holds who has called in the window, with two tags and no callee or time. The callee's learns the bit, and no phone does.
 Lighthouses of 569f4cb neither set nor read it.
 
-Refusing the newest invite instead was rejected without a test: 16 invites would then block a callee for 2 minutes.
+Two other rules were tried against one to five flooders. Neither was kept.
+
+| Rule | Result |
+| --- | --- |
+| Refuse the newest invite while 16 unmarked ones wait. | An earlier invite survives five flooders, so the test passes. But one that follows two flooders' 24 invites is not held. A `busy` for it would show that the callee is a member and sleeps. |
+| Leave only a caller's first attempt unmarked. | An invite survives two flooders, but not three. One flooder can then evict any caller's second attempt. |
+
+Every bound for a callee has a number of members that fills it, and a phone queues only 16 missed calls.
 
 ## The callee's quota
 

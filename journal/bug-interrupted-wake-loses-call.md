@@ -20,8 +20,13 @@
 - **A race in the first fix.** A fast rolling restart of real processes still lost the call in 1 of 5 runs. In the simulator, a restarted member got its copy
   before it had links to a majority of its neighbors. It could never confirm that copy's age, so no newer link could carry it. A member now gets a second copy when it becomes
   ready, and that replaces one which it cannot confirm. The same restart then passed 18 of 18 runs. It doubles the copies after a restart.
-- **Open.** The lighthouses lose an invite if all that hold it restart at once. No fix was tried.
-  `TestHeldInviteSurvivesTheLossOfAllItsHolders` is expected to fail.
+- **Open.** The lighthouses lose an invite if all that hold it restart at once. A caller that still waits restores it (`TestWaitingCallerRingsAfterTheLossOfAllHolders`),
+  but an ended attempt is lost. `TestHeldInviteSurvivesTheLossOfAllItsHolders` is expected to fail.
+  - **Tried.** After its timeout, a caller repeated the first fragment every 10 s, which can only be shown as missed. The call then survived the restart. But a caller
+    must not learn whether its callee sleeps, so it repeats every unanswered attempt: 9 frames instead of 0 passed the portals of an awake callee more than 10 s
+    after the call, which marks it there. The call was also still lost if the caller was switched off.
+  - **Not built.** Invites on disk would leave a record of who was called, in blocks that cannot be erased. Sealed copies at another group would avoid that,
+    but need a new exchange between groups for each push, and do not survive a restart of both.
 - **Tests.** `TestInterruptedWakeShowsTheMissedCall`, `TestSuspensionWaitsForAHeldInviteThatWasLost`, `TestHeldInviteSurvivesARollingRestart`,
   `TestHeldInviteSurvivesARollingRestartWithLateSpineLinks`,
   `TestFollowerReleasesAnInviteThatTheLeaderLacks`, `TestHeldInviteFollowsItsSlot`,

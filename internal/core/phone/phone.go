@@ -84,6 +84,9 @@ func (p *Phone) Initialize(host *Host, config Config) {
 // GetIndex returns Config.Index.
 func (p *Phone) GetIndex() uint32 { return p.config.Index }
 
+// GetHeldVersion returns the value for the next Config.VersionHint. It includes a commit that no event has reported.
+func (p *Phone) GetHeldVersion() uint64 { return p.registration.heldVersion }
+
 // GetState returns the state of the registration.
 func (p *Phone) GetState() State {
 	if p.isLogoutDeferred() {

@@ -514,3 +514,13 @@ func TestHeldInviteSurvivesTheLossOfAllItsHolders(t *testing.T) {
 		interruptAllHolders(t, (*simnet.Router).Crash, (*simnet.Router).Restart)
 	})
 }
+
+func TestWaitingCallerRingsAfterTheLossOfAllHolders(t *testing.T) {
+	network, bob, call := startHeldAttempt(t, 64)
+	applyToAll(getLighthouses(network, bob), (*simnet.Router).Crash)
+	network.Run(20 * time.Second)
+	applyToAll(getLighthouses(network, bob), (*simnet.Router).Restart)
+	network.Run(timing.SilenceTimeout)
+	bob.Wake()
+	require.True(t, network.RunUntil(call.HasRingback, time.Second))
+}
