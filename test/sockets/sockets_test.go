@@ -61,14 +61,18 @@ func (m member) readWindows(t *testing.T) (windows []int) {
 	return windows
 }
 
-func TestKernelForgetsCallsAndPhonesKeepRinging(t *testing.T) {
+func requireSocketRenewal(t *testing.T) {
 	localphonetest.RequireProgram(t, "ss", "iproute2")
 	err := phonenet.CheckSocketRenewal()
 	if err != nil && os.Getenv("CI") == "" {
 		t.Skip(err)
 	}
 	require.NoError(t, err)
-	network, members := clustertest.Start(t, cluster.Options{}), make([]member, 13)
+}
+
+// startMembers starts a network, and logs memberCount phones in over WebSocket.
+func startMembers(t *testing.T, memberCount int) (*cluster.Cluster, []member) {
+	network, members := clustertest.Start(t, cluster.Options{}), make([]member, memberCount)
 	for index := range members {
 		options, address := client.Options{}, localphone.DrawLoopbackAddress()
 		localphone.BindSockets(&options, func() netip.Addr { return address })
@@ -77,22 +81,33 @@ func TestKernelForgetsCallsAndPhonesKeepRinging(t *testing.T) {
 		members[index] = member{localphonetest.Member{Phone: localphonetest.StartPhone(t, profile, options), Profile: profile}, address}
 		require.NoError(t, members[index].Login(localphonetest.NewContext(t)))
 	}
-	caller, callees, offer := members[0], members[1:5], make([]byte, phone.MaxDescriptionSize)
+	return network, members
+}
+
+// placeRejectedCall sends callee an offer of the largest size.
+func (m member) placeRejectedCall(t *testing.T, callee member) {
+	offer := make([]byte, phone.MaxDescriptionSize)
 	_, _ = rand.Read(offer) // Zeros would be compressed.
-	_, _ = rand.Read(offer)
+	call, err := m.Dial(localphonetest.NewContext(t), callee.GetAddress(), offer, client.DialOptions{})
+	require.NoError(t, err)
+	select {
+	case incoming := <-callee.Incoming():
+		require.NoError(t, incoming.Reject())
+	case <-call.Done():
+		require.FailNow(t, "the callee did not ring")
+	}
+	<-call.Done()
+}
+
+func TestKernelForgetsCallsAndPhonesKeepRinging(t *testing.T) {
+	requireSocketRenewal(t)
+	_, members := startMembers(t, 13)
+	caller, callees := members[0], members[1:5]
 	// The second round of calls uses renewed sockets.
 	for range 2 {
 		largestCount := 0
 		for _, callee := range callees {
-			call, err := caller.Dial(localphonetest.NewContext(t), callee.GetAddress(), offer, client.DialOptions{})
-			require.NoError(t, err)
-			select {
-			case incoming := <-callee.Incoming():
-				require.NoError(t, incoming.Reject())
-			case <-call.Done():
-				require.FailNow(t, "the callee did not ring")
-			}
-			<-call.Done()
+			caller.placeRejectedCall(t, callee)
 			_, ackedBytes := callee.readSockets(t)
 			require.Subset(t, expectedWindows, callee.readWindows(t), "a call must not change the phone's window")
 			largestCount = max(largestCount, ackedBytes)
