@@ -34,7 +34,7 @@ func (a *Authority) ListChanges(publication Publication) ([]string, error) {
 		changes = append(changes, "this machine's clock is behind that of earlier publications, so check it: groups get new keys, and their phones register again")
 	}
 	if publication.IsDistributed {
-		changes = append(changes, a.listDistributionSteps(next, publication.Now)...)
+		changes = append(changes, a.listDistributionSteps(next, publication)...)
 	} else if trial.finishesRotations(publication) {
 		changes = append(changes, "all remaining stages of exposed group keys: submit topology.update too, or routers keep the old keys and directory")
 	}

@@ -1,6 +1,8 @@
 package authority
 
 import (
+	"fmt"
+	"os"
 	"slices"
 	"time"
 
@@ -67,6 +69,13 @@ func (a *Authority) needsFirstBundle(previous *predecessor, node *topologyfile.N
 	return !previous.canOpenUpdate(node) || a.state.FirstBundleTimes[node.Name].Sub(now) > timing.CertificateBackdating
 }
 
+// hasUndeliveredBundle reports whether an earlier bundle of node is still in the output directory. Its router may never have
+// run, and could not catch up from a bundle with a mistake in its neighbors' addresses.
+func (p *Publication) hasUndeliveredBundle(node *topologyfile.Node) bool {
+	_, err := os.Stat(p.getBundlePath(node))
+	return err == nil
+}
+
 // addOutgoingState puts a first bundle into the stage in which the running routers install the update, so that
 // its router may start at any time.
 func (p *predecessor) addOutgoingState(node *topologyfile.Node, contents *bundle.Contents) {
@@ -90,7 +99,7 @@ func (p *predecessor) addOutgoingState(node *topologyfile.Node, contents *bundle
 }
 
 // listDistributionSteps describes what Publication.IsDistributed adds to the publication of next.
-func (a *Authority) listDistributionSteps(next *topologyfile.Network, now time.Time) (steps []string) {
+func (a *Authority) listDistributionSteps(next *topologyfile.Network, publication Publication) (steps []string) {
 	for _, path := range a.ListGroups() {
 		if len(a.state.Secrets[path].Keys) > 1 {
 			steps = append(steps, "all remaining stages of the keys of "+path)
@@ -100,10 +109,18 @@ func (a *Authority) listDistributionSteps(next *topologyfile.Network, now time.T
 	if a.state.Unwritten != nil {
 		previous = *a.state.Unwritten.Predecessor
 	}
+	undeliveredCount := 0
 	for index := range next.Nodes {
-		if node := &next.Nodes[index]; previous.Network.Version > 0 && !node.Revoked && a.needsFirstBundle(&previous, node, now) {
+		switch node := &next.Nodes[index]; {
+		case previous.Network.Version == 0 || node.Revoked:
+		case a.needsFirstBundle(&previous, node, publication.Now):
 			steps = append(steps, node.Name+" needs its bundle installed by hand")
+		case publication.hasUndeliveredBundle(node):
+			undeliveredCount++
 		}
+	}
+	if undeliveredCount > 0 {
+		steps = append(steps, fmt.Sprintf("replace the earlier bundles that are still in the output directory: %d", undeliveredCount))
 	}
 	return steps
 }
@@ -143,7 +160,7 @@ func (a *Authority) signUpdate(previous *predecessor, signedDirectory []byte, pu
 		}
 		if a.needsFirstBundle(previous, node, publication.Now) {
 			firstBundleTimes[node.Name] = publication.Now
-		} else if firstBundleTimes[node.Name] = a.state.FirstBundleTimes[node.Name]; publication.IsDistributed {
+		} else if firstBundleTimes[node.Name] = a.state.FirstBundleTimes[node.Name]; publication.IsDistributed && !publication.hasUndeliveredBundle(node) {
 			continue
 		}
 		if a.finishesRotations(publication) {

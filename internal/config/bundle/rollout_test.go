@@ -114,6 +114,9 @@ func TestUpdateDoesNotUndoErasure(t *testing.T) {
 
 func TestRouterReadsOnlyItsOwnBundleInAnUpdate(t *testing.T) {
 	network := authoritytest.Generate(t)
+	for _, router := range network.Routers {
+		loadBundle(t, router) // A publication would replace a bundle that is not installed.
+	}
 	update := publishUpdate(t, network, loadBundle(t, network.Routers[0]))
 	for _, router := range network.Routers {
 		loaded := loadBundle(t, router)

@@ -8,8 +8,8 @@ import (
 // A history is the log that a group has written since it last started from three empty disks. Terms, indexes and
 // recovery counts are comparable only within one history. See journal/bug-disk-from-before-data-loss.md.
 
-var errOtherHistory = errors.New("this member's data is from another history of the group, which has lost all its disks since; " +
-	"empty its data directory and start it again")
+var errOtherHistory = errors.New("this member's data is from another history of the group: the group has lost all its disks since, " +
+	"or an earlier release has rebuilt this member; empty its data directory and start it again")
 
 // historyID names a history by the Unix time of its start and historyRandomBitCount random bits. It is zero for a
 // history that started in storage format 3 or earlier.
