@@ -84,6 +84,9 @@ func TestFirewallRulesLimitWhatMembersCanDoWithCoturn(t *testing.T) {
 	requests.Wait()
 	require.LessOrEqual(t, grantedCount.Load(), 101+int64(time.Since(startTime).Seconds()))
 
+	t.Log("a flow that the server reopens counts toward its client's limits")
+	checkReopenedFlows(t, allocateFrom)
+
 	t.Log("another source reaches relays, and no other port of the host")
 	sender, err := allocateFrom("127.0.0.4")
 	require.NoError(t, err)
@@ -108,4 +111,42 @@ func TestFirewallRulesLimitWhatMembersCanDoWithCoturn(t *testing.T) {
 	size, err := service.Read(buffer)
 	require.NoError(t, err)
 	require.Equal(t, "last", string(buffer[:size]))
+}
+
+// checkReopenedFlows lets the conntrack entries of one source expire, and then has a peer send to each of its allocations.
+func checkReopenedFlows(t *testing.T, allocateFrom func(source string) (*turnclient.Allocation, error)) {
+	for _, name := range []string{"udp_timeout", "udp_timeout_stream"} {
+		require.NoError(t, os.WriteFile("/proc/sys/net/netfilter/nf_conntrack_"+name, []byte("2"), 0o600))
+	}
+	peer, err := allocateFrom("127.0.0.7")
+	require.NoError(t, err)
+	allocations, startTime := make([]*turnclient.Allocation, 80), time.Now()
+	for index := range allocations {
+		allocations[index], err = allocateFrom("127.0.0.8")
+		require.NoError(t, err)
+		require.NoError(t, allocations[index].CreatePermission(peer.GetAddress()))
+	}
+	time.Sleep(2500 * time.Millisecond)
+	for _, a := range allocations {
+		_, err = peer.Relayed.WriteTo([]byte("media"), a.Relayed.LocalAddr())
+		require.NoError(t, err)
+	}
+	receivePacket := func(a *turnclient.Allocation, timeout time.Duration) bool {
+		_ = a.Relayed.SetReadDeadline(time.Now().Add(timeout)) // It fails only for a closed allocation, like the read.
+		_, _, err := a.Relayed.ReadFrom(make([]byte, 100))
+		return err == nil
+	}
+	require.True(t, receivePacket(allocations[0], localphonetest.Timeout), "a silent client within its limits must stay reachable")
+	var flowCount atomic.Int64
+	flowCount.Store(int64(len(allocations)) + 1)
+	var reads sync.WaitGroup
+	for _, a := range allocations[1:] {
+		reads.Go(func() {
+			if receivePacket(a, time.Second) {
+				flowCount.Add(1)
+			}
+		})
+	}
+	reads.Wait()
+	require.LessOrEqual(t, flowCount.Load(), 101+int64(time.Since(startTime).Seconds()))
 }
