@@ -140,12 +140,19 @@ func (p *Phone) extendFilter(filter *sdpfilter.Filter) {
 }
 
 // runFilteredStep is runStep for an operation that sends data to a peer. No data reaches the core otherwise.
+// After an error nothing was sent, so filter does not count the candidates of data as announced.
 func (p *Phone) runFilteredStep(filter *sdpfilter.Filter, data []byte, operation func(now clock.Time, filtered []byte) error) error {
-	return p.runStep(func(now clock.Time) error {
+	return p.runStep(func(now clock.Time) (stepErr error) {
 		if p.options.DirectMedia || len(data) > MaxDescriptionSize { // The core refuses the latter.
 			return operation(now, data)
 		}
 		p.extendFilter(filter)
+		previous := filter.Clone()
+		defer func() {
+			if stepErr != nil {
+				*filter = previous
+			}
+		}()
 		switch filtered, err := filter.FilterOutgoing(data); {
 		case err == nil:
 			return operation(now, filtered)

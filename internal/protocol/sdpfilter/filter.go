@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"net/netip"
 	"regexp"
 	"slices"
@@ -43,8 +44,15 @@ type Filter struct {
 	RelayAddresses []netip.Addr
 
 	announced map[component]announcement
+	// history outlasts an ICE restart, because the peer may reject the restart.
+	history map[generation]announcement
 	// usernameFragment is that of the last description, for the trickled candidates that state none.
 	usernameFragment string
+}
+
+// Clone returns a copy that shares no state with f.
+func (f *Filter) Clone() Filter {
+	return Filter{slices.Clone(f.RelayAddresses), maps.Clone(f.announced), maps.Clone(f.history), f.usernameFragment}
 }
 
 // HasCandidate reports whether data holds an ICE candidate or another part of a description.

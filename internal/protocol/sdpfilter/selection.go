@@ -3,7 +3,6 @@ package sdpfilter
 import (
 	"bytes"
 	"cmp"
-	"maps"
 	"regexp"
 	"slices"
 	"strconv"
@@ -15,7 +14,7 @@ import (
 // whether its network blocks UDP. The peer therefore gets one candidate for each component, with a fixed
 // priority. See journal/relayed-media.md.
 
-// maxAnnouncedCount bounds Filter.announced. A filter that reaches it forgets what it has passed.
+// maxAnnouncedCount bounds Filter.history. A filter that reaches it forgets what it has passed.
 const maxAnnouncedCount = 256
 
 var (
@@ -40,8 +39,14 @@ type candidate struct {
 	address, port string
 }
 
-// announcement is the candidate that the peer has for a component, until an ICE restart changes usernameFragment.
-type announcement struct{ usernameFragment, address, port string }
+// generation is a component until an ICE restart changes usernameFragment.
+type generation struct {
+	component
+	usernameFragment string
+}
+
+// announcement is the candidate that the peer has for a component.
+type announcement struct{ address, port string }
 
 func parseCandidate(stream string, match []string) candidate {
 	priority, _ := strconv.ParseUint(match[2], 10, 64) // An overflow gives the highest priority.
@@ -62,17 +67,18 @@ func getFixedPriority(componentID string) int {
 }
 
 func (f *Filter) recordAnnouncement(c candidate, usernameFragment string) {
-	if f.announced == nil || len(f.announced) == maxAnnouncedCount {
-		f.announced = map[component]announcement{}
+	if f.history == nil || len(f.history) == maxAnnouncedCount {
+		f.announced, f.history = map[component]announcement{}, map[generation]announcement{}
 	}
-	f.announced[c.component] = announcement{usernameFragment, c.address, c.port}
+	f.announced[c.component] = announcement{c.address, c.port}
+	f.history[generation{c.component, usernameFragment}] = f.announced[c.component]
 }
 
 // selectCandidates removes all but one relay candidate of each component from a description. It prefers the one
 // that the peer already has, then the default one, and then that of the highest priority.
 func (f *Filter) selectCandidates(description []byte) []byte {
 	if !versionLinePattern.Match(description) { // SelectInMessage decides what a fragment announces.
-		f = &Filter{announced: maps.Clone(f.announced)}
+		f = new(f.Clone())
 	}
 	sections := [][]string{nil}
 	for line := range strings.Lines(string(description)) {
@@ -131,7 +137,7 @@ func (f *Filter) admitCandidate(text string) bool {
 		stream = match[1]
 	}
 	c, usernameFragment := parseCandidate(stream, fields), cmp.Or(findUsernameFragment(text), f.usernameFragment)
-	if announced, exists := f.announced[c.component]; exists && usernameFragment == announced.usernameFragment {
+	if announced, exists := f.history[generation{c.component, usernameFragment}]; exists {
 		return announced.address == c.address && announced.port == c.port
 	}
 	f.recordAnnouncement(c, usernameFragment)
