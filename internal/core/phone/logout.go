@@ -8,15 +8,16 @@ import (
 )
 
 // Logout ends all calls and removes the binding, until EventLoggedOut. The peers can be told only by that binding, so the
-// phone first completes a roam, and gives them timing.SuspendCloseTimeout to confirm.
+// phone first completes a roam or outlasts an outage, and gives them timing.SuspendCloseTimeout to confirm.
 func (p *Phone) Logout(now clock.Time) error {
 	if p.registration.state == StateOffline {
 		return ErrNotRegistered
 	}
 	p.EndCalls(now, ReasonLoggedOut)
-	if p.registration.state != StateRegistered || !p.isAwaitingPeer() {
+	if !p.registration.expectsCalls() || !p.isAwaitingPeer() {
 		p.startLogoutRequest(now)
 	} else if !p.isLogoutDeferred() {
+		p.CancelTakeover(now)
 		p.logoutDeadline = clock.Never
 	}
 	p.Advance(now)
@@ -32,12 +33,17 @@ func (p *Phone) isAwaitingPeer() bool {
 	})
 }
 
+// lacksPortalResponse is isAwaitingAccessLink from the first transmission on, when an outage may have begun unnoticed.
+func (c *call) lacksPortalResponse() bool {
+	return c.isAwaitingAccessLink() || c.state == stateClosing && c.transmissionCount == 1
+}
+
 // getLogoutTimer returns when advanceLogout is due. Zero is in the past.
 func (p *Phone) getLogoutTimer() clock.Time {
 	switch {
 	case !p.isLogoutDeferred():
 		return clock.Never
-	case !p.isAwaitingPeer() || p.logoutDeadline == clock.Never && p.registration.binding.attachments != 0:
+	case !p.isAwaitingPeer() || p.logoutDeadline == clock.Never && !slices.ContainsFunc(p.calls.entries, (*call).lacksPortalResponse):
 		return 0
 	default:
 		return p.logoutDeadline

@@ -181,7 +181,6 @@ func (g *registration) handleCommit(now clock.Time, reply *signaling.Registratio
 	}
 	if g.login.isShuttingDown {
 		g.phone.emitRecord(now)
-		g.phone.PowerOff()
 		return
 	}
 	if g.state == StateLoggingIn && g.isTenureAcknowledged && !g.login.takeover {
@@ -252,7 +251,9 @@ func (g *registration) adoptBinding(now clock.Time, reply *signaling.Registratio
 	if reply.Tenure != g.tenure {
 		// A renewal has replaced the phone's own version, so no attempt has rung elsewhere since tenureStart.
 		keepsTenureStart := g.renewsTenure() && g.isTenureAcknowledged
+		closingCalls := g.phone.listCallsForShutdown()
 		g.endTenure(ReasonSuperseded)
+		g.phone.calls.entries = closingCalls
 		g.isTenureAcknowledged = keepsTenureStart
 		if g.mayFollowOtherDevice(reply.Version) {
 			// A member that lacks the commit may forward invites to that device until its lease ends.

@@ -12,7 +12,7 @@ func (t *callTable) hasUnconfirmedEnd() bool {
 }
 
 // StartShutdown follows EndCalls and precedes PowerOff. If a peer has not confirmed the end of its call, it starts a new
-// tenure, so that the lighthouses answer that peer with wire.ReasonGone. It does not repeat the closing message, whose
+// tenure, so that the lighthouses answer that peer with wire.ReasonGone. It does not resume an abandoned closing message, whose
 // arrival would tell a silent peer when this phone's portals hold a trace of it.
 func (p *Phone) StartShutdown(now clock.Time) {
 	g := &p.registration
@@ -26,5 +26,17 @@ func (p *Phone) StartShutdown(now clock.Time) {
 	p.Advance(now)
 }
 
-// IsShuttingDown reports whether the tenure of StartShutdown has yet to commit. The commit powers the phone off.
-func (p *Phone) IsShuttingDown() bool { return p.registration.login.isShuttingDown }
+// listCallsForShutdown returns the calls that continue under the tenure of StartShutdown: those that still repeat their closing
+// message. During a roam, no copy may have left the phone.
+func (p *Phone) listCallsForShutdown() []*call {
+	if !p.registration.login.isShuttingDown {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(p.calls.entries), func(c *call) bool { return c.state != stateClosing })
+}
+
+// IsShuttingDown reports whether the tenure of StartShutdown has yet to commit, or a closing message is still being repeated.
+func (p *Phone) IsShuttingDown() bool {
+	g := &p.registration
+	return g.login.isShuttingDown && (g.request == nil || !g.request.isCommitted || !p.IsIdle())
+}

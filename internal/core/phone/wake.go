@@ -113,6 +113,9 @@ func (t *callTable) restoreMemory(saved *callMemory) {
 // EventCommitted on, because only a ring needs the fence of its new tenure.
 func (p *Phone) mayCall() bool {
 	g := &p.registration
+	if p.isLogoutDeferred() {
+		return false
+	}
 	if g.isWaking() && g.binding.attachments != 0 {
 		return true // A registered phone logs in again, as it does for a push message.
 	}

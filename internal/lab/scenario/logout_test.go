@@ -63,6 +63,14 @@ func TestLogoutTellsThePeerOfItsCall(t *testing.T) {
 			network.Schedule(10*time.Second, network.Isolate(bob).Heal)
 			bob.Roam(2)
 		},
+		"during a roam and a resume": func(_ *simnet.Network, bob *simnet.Phone) { bob.Roam(2); bob.LoginWithoutTakeover() },
+		"during a roam and a login":  func(_ *simnet.Network, bob *simnet.Phone) { bob.Roam(2); bob.Login() },
+		"during an outage": func(network *simnet.Network, bob *simnet.Phone) {
+			network.Schedule(6*time.Second, network.Isolate(bob).Heal)
+		},
+		"during a long outage": func(network *simnet.Network, bob *simnet.Phone) {
+			network.Schedule(20*time.Second, network.Isolate(bob).Heal)
+		},
 		"after a lost hang-up": func(network *simnet.Network, bob *simnet.Phone) {
 			network.Drop(simnet.SentBy(bob), simnet.AtHop(simnet.PortalToRelay), simnet.OfClass(node.ClassInCall)).Limit(1)
 		},
@@ -90,4 +98,16 @@ func TestLogoutDoesNotRingWhileItWaitsForASilentPeer(t *testing.T) {
 	call := carol.Call(bob)
 	require.True(t, network.RunUntil(bob.IsOffline, timing.SuspendCloseTimeout+2*timing.CoreLifetime))
 	require.Empty(t, call.Rings)
+}
+
+func TestLogoutDuringAResumePlacesNoCallWhileItWaitsForThePeer(t *testing.T) {
+	network, alice, bob := startPair(t)
+	advanceTo(t, network, alice, bob, stageConnected)
+	bob.LoginWithoutTakeover()
+	require.NoError(t, bob.Logout())
+	_, err := bob.StartCall(alice.Identity, simnet.CallOptions{})
+	require.ErrorIs(t, err, phone.ErrNotRegistered)
+	network.WaitUntil(hasEvent(bob, phone.EventLoggedOut))
+	binding, _ := network.GetLeader(bob.Identity.Group).GetReplica().Lookup(&bob.Identity.ID)
+	require.Zero(t, binding.Route)
 }

@@ -127,6 +127,30 @@ func TestHangupDuringTheSendersOutagePrecedesItsSuspension(t *testing.T) {
 	}
 }
 
+func TestCloseDuringASlowRoamTellsThePeer(t *testing.T) {
+	for _, side := range sides {
+		t.Run(sideNames[side], func(t *testing.T) {
+			network, alice, bob := startPair(t)
+			call := network.Connect(alice, bob)
+			network.Conditions.AccessDelay = 300 * time.Millisecond
+			call.GetPhone(side).Roam(2)
+			require.NoError(t, call.Hangup(side))
+			call.GetPhone(side).Close()
+			require.True(t, network.RunUntil(call.HasEnded, time.Second))
+			require.Equal(t, phone.ReasonPeerHangup, call.EndReasons[1-side])
+		})
+	}
+}
+
+// The outage is too short for the peer's heartbeats to show it.
+func TestCloseRepeatsTheEndThroughAShortOutageOfThePeer(t *testing.T) {
+	endCallDuringFault(t, isolatePeer, 2200*time.Millisecond, func(t *testing.T, network *simnet.Network, call *simnet.Call, closer *simnet.Phone) {
+		closer.Close()
+		require.True(t, network.RunUntil(call.HasEnded, 3*time.Second))
+		require.NotContains(t, append(call.EndReasons[:], call.Reason), phone.ReasonGone)
+	})
+}
+
 func TestCloseSendsNothingToASilentPeerAndNoRegistrationAfterAConfirmedEnd(t *testing.T) {
 	network, alice, bob := startPair(t)
 	requireHangup(t, network, network.Connect(alice, bob), phone.SideCallee)
