@@ -84,16 +84,24 @@ func (p *Phone) prepareSubscription(ctx context.Context, subscription PushSubscr
 	if err != nil {
 		return nil, err
 	}
-	err = p.runStep(func(clock.Time) error {
+	err = p.wakeAndWaitOnline(ctx)
+	if errors.Is(err, ErrNotOnline) { // An overlapping Suspend may have completed.
+		err = p.wakeAndWaitOnline(ctx)
+	}
+	return parsed, err
+}
+
+func (p *Phone) wakeAndWaitOnline(ctx context.Context) error {
+	err := p.runStep(func(clock.Time) error {
 		if ctx.Err() == nil && p.isAsleep() && p.sockets == nil {
 			p.startLogin(false)
 		}
 		return ctx.Err()
 	})
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return parsed, p.WaitOnline(ctx)
+	return p.WaitOnline(ctx)
 }
 
 // Suspend is [Phone.SetPushSubscription], after which the phone sleeps. When it returns nil, the phone has

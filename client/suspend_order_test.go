@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"net/netip"
 	"sync"
 	"testing"
 	"time"
@@ -42,4 +43,19 @@ func TestLaterLoginAbandonsASuspendThatWaitsForAnEndedCall(t *testing.T) {
 			require.NoError(t, f.callee.WaitOnline(ctx))
 		})
 	}
+}
+
+func TestSubscriptionThatIsSetDuringASuspendGetsTheNextPush(t *testing.T) {
+	t.Parallel()
+	f, ctx := startWakeFixture(t), localphonetest.NewContext(t)
+	previous, _ := f.createSubscription(t)
+	current, messages := f.createSubscription(t)
+	f.link.setFilter(func([]byte, netip.AddrPort) (time.Duration, bool) { return 200 * time.Millisecond, true })
+	suspended := runInBackground(ctx, func(ctx context.Context) error { return f.callee.Suspend(ctx, previous) })
+	waitForState(t, f.callee, client.StateSuspending)
+	require.NoError(t, f.callee.SetPushSubscription(ctx, current))
+	require.NoError(t, localphonetest.Receive(t, suspended))
+	f.link.dropsIncoming.Store(true)
+	f.dialCallee(t)
+	localphonetest.Receive(t, messages)
 }

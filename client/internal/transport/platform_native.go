@@ -3,10 +3,12 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"net"
 	"net/http"
+	"net/netip"
 	"net/url"
 
 	"github.com/coder/websocket"
@@ -19,7 +21,23 @@ import (
 // useSystemSockets supplies the default of Config.ListenPacket.
 func (s *Sockets) useSystemSockets() {
 	s.config.ListenPacket = func() (net.PacketConn, error) { return net.ListenUDP("udp", nil) }
+	s.findProxySource = findProxySourceAddress
 	s.watchSourceAddresses(s.config.WatchedAddresses, findSourceAddress)
+}
+
+// findProxySourceAddress is findSourceAddress for HTTPS_PROXY. It may resolve the proxy's name.
+func findProxySourceAddress(ctx context.Context) (source netip.Addr) {
+	proxy, err := httpproxy.FromEnvironment().ProxyFunc()(&url.URL{Scheme: "https", Host: "portal.invalid"})
+	if err != nil || proxy == nil {
+		return source
+	}
+	ctx, cancel := context.WithTimeout(ctx, timing.SourceAddressInterval)
+	defer cancel()
+	addresses, _ := net.DefaultResolver.LookupNetIP(ctx, "ip", proxy.Hostname()) // Without a network it fails.
+	for _, address := range addresses {
+		source = cmp.Or(source, findSourceAddress(netip.AddrPortFrom(address.Unmap(), 443))) // The port selects no route.
+	}
+	return source
 }
 
 func closeWebSocket(connection *websocket.Conn) { _ = connection.CloseNow() }

@@ -67,6 +67,8 @@ type Sockets struct {
 	watchConnection func(destination netip.AddrPort)
 	// hasIntermediary maps the URL of each portal that has been dialed to the result of HasIntermediary.
 	hasIntermediary sync.Map
+	// findProxySource, if set, returns the source address toward the proxy, or the zero value.
+	findProxySource func(ctx context.Context) netip.Addr
 	// proxyRoots verifies an https:// proxy. Nil means the system's roots.
 	proxyRoots           *x509.CertPool
 	maxWebSocketLifetime time.Duration

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"slices"
 	"sync/atomic"
 
 	"github.com/vanterra/mist/internal/protocol/nat64"
@@ -70,12 +71,30 @@ func (s *Sockets) watchSourceAddresses(destinations []netip.AddrPort, findSource
 	}
 	s.goroutines.Go(func() {
 		for sleep(unchanged, timing.SourceAddressInterval) {
-			s.checkSourceAddresses()
+			if s.checkSourceAddresses() && s.hasMovedBehindProxy(paths, findSource) {
+				reportChange()
+			}
 		}
 		if s.ctx.Err() == nil {
 			s.config.HandleNetworkChange()
 		}
 	})
+}
+
+// hasMovedBehindProxy reports whether paths have lost all their routes, and another address has one to a remote proxy.
+func (s *Sockets) hasMovedBehindProxy(paths []watchedPath, findSource func(netip.AddrPort) netip.Addr) bool {
+	var previousSources []netip.Addr
+	for _, path := range paths {
+		if s.findProxySource == nil || findSource(path.destination).IsValid() {
+			return false
+		}
+		previousSources = append(previousSources, path.source)
+	}
+	if !slices.ContainsFunc(previousSources, netip.Addr.IsValid) {
+		return false
+	}
+	source := s.findProxySource(s.ctx)
+	return source.IsValid() && !source.IsLoopback() && !slices.Contains(previousSources, source)
 }
 
 // FindSourceAddresses returns the address that the system would send from to reach each of destinations.

@@ -57,6 +57,8 @@ type transfer struct {
 	// serials holds that of each fragment's latest transmission.
 	serials            [maxFragmentCount]uint8
 	nextSerial, window uint8
+	// lastAck is the latest acknowledgment, or zero.
+	lastAck fragmentAck
 	// isAwaitingAck is set from a transmission until the next acknowledgment.
 	isAwaitingAck bool
 	// isEager makes the first timeout or acknowledgment repeat every missing fragment. That saves a round trip,
@@ -129,6 +131,7 @@ func (t *transfer) acknowledge(ack fragmentAck) {
 	}
 	// The set replaces the earlier one, so a receiver that has discarded fragments gets them again.
 	t.acknowledged, t.inFlight, t.isAwaitingAck = ack.received, t.inFlight&^ack.received, false
+	t.lastAck = ack
 }
 
 // assembly collects the fragments of one message, over all of its transmissions.
@@ -216,6 +219,9 @@ func (c *call) handleFragmentAck(now clock.Time, via path, r *record) {
 		return
 	case r.ackedKind == kindInvite && c.state == stateInviting:
 		c.invite.isRefused, c.deadline = false, c.invite.deadline
+		if r.ack == c.outgoing.lastAck {
+			return // The callee of a stale invite repeats it. That must not postpone the timeout of the fragments in flight.
+		}
 	case r.ackedKind == recordAnswer && c.state == stateAnswered:
 	case r.ackedKind == recordOffer && u.isOfferPending && !u.isWithdrawing && r.sequence == u.sequence:
 	default:
