@@ -13,6 +13,9 @@
   checkpoint. If the issuer's address is free, it answers the pings itself, and serves no request. `TestDiskSnapshotDoesNotUndoACancellation` in
   `test/operations` failed before, with the service running and stopped. The command takes up to 32 s, during which a stopped service cannot start.
 - **Rejected.** Failing without a confirmation. Lighthouses of 569f4cb give none, and a refusal would leave the code valid also without a restore.
+- **Third fix.** A lighthouse saved its checkpoint only every 3 s. An independent tester of the operator's tools (a model) killed all three just after a
+  redemption, restored the snapshot, and redeemed the code again. The lighthouse now saves a reply's checkpoint before the phone gets that reply, which costs one
+  synced write outside the event loop. If that write fails, it logs the error and still passes the reply on.
 - **Still open.** If no lighthouse confirms in 32 s, `cancel` warns, and a snapshot that is restored before the next round of pings undoes it. No fix is possible:
   every machine is then in the state that it would have without the command, in which the code must work.
   The same holds if no lighthouse that knows the checkpoint reaches the issuer in those 8 s: the issuer then stops at that lighthouse's first ping.

@@ -27,7 +27,8 @@ type issuerCheckpoint struct {
 	mutex      sync.Mutex
 	keyID      issuerKeyID
 	checkpoint enrollment.Checkpoint
-	// savedContents belongs to the caller of saveFile.
+	// fileMutex serializes saveFile, and guards savedContents.
+	fileMutex     sync.Mutex
 	savedContents []byte
 }
 
@@ -39,6 +40,8 @@ func (c *issuerCheckpoint) loadFile(path string) {
 }
 
 func (c *issuerCheckpoint) saveFile(path string) error {
+	c.fileMutex.Lock()
+	defer c.fileMutex.Unlock()
 	c.mutex.Lock()
 	contents, isEmpty := slices.Concat(c.keyID[:], c.checkpoint[:]), c.checkpoint == enrollment.Checkpoint{}
 	c.mutex.Unlock()

@@ -10,7 +10,6 @@ import (
 
 	"github.com/vanterra/mist/internal/app/reachability"
 	"github.com/vanterra/mist/internal/config/bundle"
-	"github.com/vanterra/mist/internal/core/lighthouse"
 	"github.com/vanterra/mist/internal/core/logging"
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/identity/enrollment"
@@ -27,13 +26,20 @@ type serviceMonitor struct {
 	checkpointPath string
 }
 
-// watchIssuer restores the issuer's checkpoint, and updates it from the replies that core passes on.
-func (m *serviceMonitor) watchIssuer(core *lighthouse.Lighthouse, loaded *bundle.Bundle) {
+func (m *serviceMonitor) loadIssuerCheckpoint(loaded *bundle.Bundle) {
 	m.checkpointPath = filepath.Join(loaded.Config.BundleDirectory, issuerCheckpointFile)
 	m.checkpoint.loadFile(m.checkpointPath)
-	core.SetIssuerCheckpointHandler(func(channelKey crypt.LayerKey, received enrollment.Checkpoint) {
-		m.checkpoint.recordCheckpoint(channelKey, enrollment.Checkpoint{}, received)
-	})
+}
+
+// saveReplyCheckpoint makes the checkpoint of an issuer's reply durable. It must not run on the event loop.
+func (r *Router) saveReplyCheckpoint(sealed []byte) {
+	var datagram enrollment.Datagram
+	plaintext := make([]byte, len(sealed))
+	defer clear(plaintext)
+	if issuer := r.configuration.Load().View.Issuer; issuer != nil && datagram.Open(plaintext[:0], sealed, issuer.ChannelKey, crypt.Downlink) {
+		r.services.checkpoint.recordCheckpoint(issuer.ChannelKey, enrollment.Checkpoint{}, enrollment.FindCheckpoint(datagram.Message))
+		_ = r.services.checkpoint.saveFile(r.services.checkpointPath) // monitorServices repeats it, and logs the error.
+	}
 }
 
 func (m *serviceMonitor) listServices(loaded *bundle.Bundle) (endpoints []reachability.Endpoint) {

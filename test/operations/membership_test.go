@@ -279,10 +279,13 @@ func TestIssuerStopsAfterItsDiskSnapshotIsRestored(t *testing.T) {
 	snapshot := readFile(t, databasePath)
 	issuer = n.startIssuer()
 	n.startInvitedPhone(t.TempDir(), code, "--json").WaitForLine(`"online"`)
+	lighthouses := n.ListRouters(topology.Lighthouse)
+	n.Kill(lighthouses...)
 
 	// A block-level snapshot also restores the marker's name, inode and birth time.
 	require.NoError(t, os.Rename(killIssuer(), snapshotMarkerPath))
 	require.NoError(t, os.WriteFile(databasePath, snapshot, 0o600))
+	require.NoError(t, n.Restart(lighthouses...))
 	issuer = n.startIssuer()
 	phone := n.startInvitedPhone(t.TempDir(), code)
 	require.Equal(t, 1, issuer.Wait(timeout))

@@ -29,8 +29,6 @@ type IssuerSender func(issuer netip.AddrPort, datagram []byte) bool
 type issuerChannel struct {
 	send      IssuerSender
 	returnKey crypt.LayerKey
-	// recordCheckpoint may be nil.
-	recordCheckpoint func(channelKey crypt.LayerKey, received enrollment.Checkpoint)
 }
 
 // returnRoute is the plaintext of an enrollment.ReturnHandle.
@@ -52,12 +50,6 @@ func (r *returnRoute) transcode(c *codec.Codec) {
 func (l *Lighthouse) SetIssuerSender(send IssuerSender) {
 	l.issuer.send = send
 	l.Random.Fill(l.issuer.returnKey[:])
-}
-
-// SetIssuerCheckpointHandler makes the lighthouse pass the checkpoint of each of the issuer's replies, which may be
-// zero, to recordCheckpoint before the phone gets the reply.
-func (l *Lighthouse) SetIssuerCheckpointHandler(recordCheckpoint func(channelKey crypt.LayerKey, received enrollment.Checkpoint)) {
-	l.issuer.recordCheckpoint = recordCheckpoint
 }
 
 // handleEnrollment admits envelope like a login, and passes it to the issuer if it comes from a member or
@@ -140,9 +132,6 @@ func (l *Lighthouse) HandleIssuerDatagram(now clock.Time, sealed []byte) {
 	if !isAuthentic || now > route.deadline {
 		l.Metrics.CountDrop("stale_issuer_reply")
 		return
-	}
-	if l.issuer.recordCheckpoint != nil {
-		l.issuer.recordCheckpoint(l.view.Issuer.ChannelKey, enrollment.FindCheckpoint(datagram.Message))
 	}
 	if issueTime, isFound := enrollment.FindIssueTime(datagram.Message); isFound && issueTime.Sub(l.ReadWallClock()).Abs() > timing.MaxIssuerClockSkew {
 		l.Metrics.CountDrop("issuer_clock")
