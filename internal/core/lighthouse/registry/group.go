@@ -62,8 +62,6 @@ type peer struct {
 	report *report
 	// status is from the peer's latest frame within a session. It is nil if that frame had none.
 	status *memberStatus
-	// lacksHistoryID is set from a hello without a status until one with this replica's historyID, across the peer's boots.
-	lacksHistoryID bool
 
 	// outbox holds the messages of the next frame.
 	outbox []byte
@@ -194,7 +192,7 @@ func (g *group) sendFixed(now clock.Time, peer *peer, kind messageKind, body any
 // flushOutbox sends the queued messages as one frame. Every message is retried or has a timeout.
 func (g *group) flushOutbox(now clock.Time, peer *peer) {
 	if len(peer.outbox) > 0 && peer.link.isConnected {
-		g.frame = appendFixed(g.appendStatus(g.frame[:0], peer), &frameHeader{protocolVersion, g.boot, peer.boot, g.store.state.RecoveryCount})
+		g.frame = appendFixed(g.appendStatus(g.frame[:0]), &frameHeader{protocolVersion, g.boot, peer.boot, g.store.state.RecoveryCount})
 		g.frame = append(g.frame, peer.outbox...)
 		g.environment.Network.Send(peer.router.ID, node.ClassControl, now.Add(timing.FrameLifetime), g.frame)
 		clear(g.frame)

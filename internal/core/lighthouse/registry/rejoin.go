@@ -124,7 +124,6 @@ func (j *rejoin) requestReports(now clock.Time) {
 // handleReport keeps a peer's report if it describes the same history as this replica's log. A replica
 // that a forced recovery left out gets errExcluded, unless it has no data.
 func (j *rejoin) handleReport(sender *peer, recoveryCount uint32, report *report) (isAccepted bool, err error) {
-	j.restoreHistoryID(sender)
 	if err := j.compareHistories(sender); err != nil || j.group.hasOtherHistory(sender) {
 		return false, err
 	}

@@ -21,8 +21,6 @@ type memberStatus struct {
 	RowCount         uint32
 	// HasData is false for an empty store, HasJoined is set once Raft runs, and IsForced is durableState.IsForced.
 	HasData, HasJoined, IsForced bool
-	// ReceiverLacksHistoryID is peer.lacksHistoryID of the frame's receiver.
-	ReceiverLacksHistoryID bool
 }
 
 var statusSize = binary.Size(memberStatus{})
@@ -30,14 +28,12 @@ var statusSize = binary.Size(memberStatus{})
 func (g *group) buildStatus() memberStatus {
 	return memberStatus{
 		g.store.history, g.versionFloor, uint32(g.floorClock.readTime().Unix()), g.store.unterminatedSize, uint32(g.store.table.getRowCount()),
-		!g.store.isEmpty(), g.hasJoined, g.store.state.IsForced, false,
+		!g.store.isEmpty(), g.hasJoined, g.store.state.IsForced,
 	}
 }
 
-func (g *group) appendStatus(buffer []byte, receiver *peer) []byte {
-	status := g.buildStatus()
-	status.ReceiverLacksHistoryID = receiver.lacksHistoryID
-	return appendFixed(append(buffer, statusOptionType, byte(statusSize)), &status)
+func (g *group) appendStatus(buffer []byte) []byte {
+	return appendFixed(append(buffer, statusOptionType, byte(statusSize)), new(g.buildStatus()))
 }
 
 // parseStatus returns the status at the start of payload, or nil if it has none.
