@@ -149,4 +149,5 @@ func checkReopenedFlows(t *testing.T, allocateFrom func(source string) (*turncli
 	}
 	reads.Wait()
 	require.LessOrEqual(t, flowCount.Load(), 101+int64(time.Since(startTime).Seconds()))
+	require.NoError(t, peer.CreatePermission(peer.GetAddress()), "the dropped packets must not end the allocation of another source")
 }
