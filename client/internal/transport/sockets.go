@@ -129,7 +129,7 @@ func (s *Sockets) Close() {
 
 // Send transmits packet without blocking or retaining it. Any failure is equivalent to packet loss.
 func (s *Sockets) Send(kind Kind, portal *topology.PortalEntry, packet []byte) {
-	if s.checkSourceAddresses != nil && !s.checkSourceAddresses() {
+	if s.hasNewSourceAddress() {
 		return // The portal would see the attachment of the old address at the new one.
 	}
 	if address, isUDP := selectAddress(kind, portal); isUDP {
@@ -149,8 +149,14 @@ func (s *Sockets) SendMappingProbe(kind Kind, portal *topology.PortalEntry, pack
 	if !isUDP || s.mappingSocket == nil {
 		return false
 	}
-	s.sendDatagram(s.mappingSocket, address, packet)
+	if !s.hasNewSourceAddress() {
+		s.sendDatagram(s.mappingSocket, address, packet)
+	}
 	return true
+}
+
+func (s *Sockets) hasNewSourceAddress() bool {
+	return s.checkSourceAddresses != nil && !s.checkSourceAddresses()
 }
 
 // GetDatagramCount returns how many packets of attachments have arrived by UDP.
