@@ -16,6 +16,8 @@ type copyBacklog struct {
 	linkStartTime, timer clock.Time
 	// wasReady is set once the member has advertised readiness on this link.
 	wasReady bool
+	// retryTime is when new links may have confirmed an age that the older ones did not, or zero.
+	retryTime clock.Time
 	// attempts starts with those that have not been released. The size of heldInvites bounds it.
 	attempts []push.AttemptID
 }
@@ -35,12 +37,16 @@ func (l *Lighthouse) advanceCopyBacklogs(now clock.Time) clock.Time {
 			*backlog = copyBacklog{}
 		case peer.StartTime != backlog.linkStartTime || peer.Ready && !backlog.wasReady:
 			*backlog = copyBacklog{linkStartTime: peer.StartTime, timer: now, wasReady: peer.Ready, attempts: h.listAttempts()}
+		case backlog.retryTime != 0 && now >= backlog.retryTime:
+			backlog.retryTime, backlog.attempts = 0, h.listAttempts()
 		}
 		if len(backlog.attempts) > 0 && now >= backlog.timer {
 			l.sendCopyBatch(now, member, backlog)
 		}
 		if len(backlog.attempts) > 0 {
 			next = min(next, backlog.timer)
+		} else if backlog.retryTime != 0 {
+			next = min(next, backlog.retryTime)
 		}
 	}
 	return next
@@ -61,20 +67,29 @@ func (l *Lighthouse) sendCopyBatch(now clock.Time, member topology.RouterID, bac
 	for size := 0; size < copyBatchSize && len(backlog.attempts) > 0; backlog.attempts = backlog.attempts[1:] {
 		invite := l.heldInvites.byAttempt.Get(backlog.attempts[0])
 		isConfirmed := invite != nil && l.confirmAge(now, invite) >= backlog.linkStartTime
-		if invite != nil && !isConfirmed && now.Sub(backlog.linkStartTime) < timing.LinkCloseTimeout {
+		if invite != nil && !isConfirmed && now.Sub(backlog.linkStartTime) < timing.LinkCloseTimeout && (invite.suspendedVersion == 0 || l.isAgeConfirmable(now, invite)) {
 			return // The older links need a round trip to confirm the clock.
 		}
 		backlog.attempts[0] = push.AttemptID{}
-		if !isConfirmed {
+		if invite == nil {
 			continue
 		}
-		size += l.sendStaleCopy(now, member, invite)
+		if retryTime := backlog.linkStartTime.Add(timing.AgeConfirmationTimeout); !isConfirmed && now < retryTime {
+			backlog.retryTime = retryTime
+		}
+		if isConfirmed || invite.suspendedVersion != 0 {
+			size += l.sendStaleCopy(now, member, invite)
+		}
 	}
 }
 
-// sendStaleCopy returns the number of bytes of the fragments.
+// sendStaleCopy must follow confirmAge. It returns the number of bytes of the fragments.
 func (l *Lighthouse) sendStaleCopy(now clock.Time, member topology.RouterID, invite *heldInvite) (size int) {
-	message := inviteCopy{header: invite.postponeDeadline(now), isReleased: invite.isReleased}
+	message := inviteCopy{header: invite.postponeDeadline(now), isReleased: invite.isReleased, suspendedVersion: invite.suspendedVersion}
+	if invite.header.confirmationTime < l.Network.GetPeer(member).StartTime {
+		message.isUnconfirmed = true
+		message.header.delivery.Age += unconfirmedAgeOffset
+	}
 	for _, message.body = range invite.fragments {
 		if message.body != nil {
 			l.Network.Send(member, node.ClassInvite, message.header.deadline, message.append(l.buffers.output[:0]))

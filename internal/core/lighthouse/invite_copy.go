@@ -1,6 +1,10 @@
 package lighthouse
 
 import (
+	"encoding/binary"
+	"math"
+	"time"
+
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/codec"
@@ -10,10 +14,19 @@ import (
 // inviteCopyMarker is the first byte of an inviteCopy. It differs from every signaling.Kind and referralKind.
 const inviteCopyMarker = 0x20
 
-// The optional fields of an inviteCopy besides signaling.OptionStale and signaling.OptionLowPriority. They have no value.
+// The optional fields of an inviteCopy besides signaling.OptionStale and signaling.OptionLowPriority. Only optionSuspendedVersion has a value.
 const (
 	optionCancelled = signaling.OptionStale + 1 + iota
 	optionReleased
+	optionSuspendedVersion
+	optionUnconfirmed
+)
+
+const (
+	// unconfirmedAgeOffset is added to the encoded age of an unconfirmed copy, so that no phone accepts it from an older member.
+	unconfirmedAgeOffset = time.Hour
+	// neverConfirmed is the confirmationTime of such a copy. It precedes every link.
+	neverConfirmed = clock.Time(math.MinInt64)
 )
 
 // inviteCopy passes a held fragment to the other members, so that whichever leads at the wake has it, or to the
@@ -23,6 +36,10 @@ type inviteCopy struct {
 	header     recentDelivery
 	body       []byte
 	isReleased bool
+	// isUnconfirmed is set if the sender's clock may have stopped, so that the age is only a lower bound.
+	isUnconfirmed bool
+	// suspendedVersion is that of the sender's heldInvite.
+	suspendedVersion uint64
 }
 
 func (i *inviteCopy) transcode(c *codec.Codec) {
@@ -42,6 +59,10 @@ func (i *inviteCopy) parse(source []byte) bool {
 	delivery := &i.header.delivery
 	delivery.Kind, delivery.IsStale, delivery.IsCancelled = signaling.KindInvite, codec.HasOption(source, signaling.OptionStale), codec.HasOption(source, optionCancelled)
 	i.isReleased, i.header.isLowPriority = codec.HasOption(source, optionReleased), codec.HasOption(source, signaling.OptionLowPriority)
+	i.isUnconfirmed = codec.HasOption(source, optionUnconfirmed)
+	if value, _ := codec.FindOption(source, optionSuspendedVersion); len(value) == 8 {
+		i.suspendedVersion = binary.BigEndian.Uint64(value)
+	}
 	return codec.Parse(codec.SkipOptions(source), func(c *codec.Codec) { i.transcode(c) })
 }
 
@@ -54,6 +75,12 @@ func (i *inviteCopy) append(destination []byte) []byte {
 	}
 	if i.isReleased {
 		destination = append(destination, optionReleased, 0)
+	}
+	if i.suspendedVersion != 0 {
+		destination = binary.BigEndian.AppendUint64(append(destination, optionSuspendedVersion, 8), i.suspendedVersion)
+	}
+	if i.isUnconfirmed {
+		destination = append(destination, optionUnconfirmed, 0)
 	}
 	if i.header.isLowPriority {
 		destination = append(destination, signaling.OptionLowPriority, 0)
@@ -83,12 +110,15 @@ func (l *Lighthouse) handleInviteCopy(now clock.Time, frame *node.Frame) bool {
 		return true
 	}
 	header.sendTime, header.deadline, header.confirmationTime = now, frame.Deadline, l.Network.GetConfirmationTime()
+	if message.isUnconfirmed {
+		header.delivery.Age, header.confirmationTime = max(header.delivery.Age-unconfirmedAgeOffset, 0), neverConfirmed
+	}
 	h, received := l.heldInvites, *header
 	switch own := h.byAttempt.Get(header.attempt); {
 	case own == nil || !header.delivery.IsStale:
 	case own.header.delivery.IsStale && !l.isAgeConfirmable(now, own) && header.confirmationTime > own.header.confirmationTime:
 		own.header = *header
-	case l.confirmAge(now, own) >= l.Network.GetPeer(frame.From.ID).StartTime:
+	case message.isUnconfirmed || l.confirmAge(now, own) >= l.Network.GetPeer(frame.From.ID).StartTime:
 		*header = own.header
 	}
 	isNew := h.addFragment(now, header, message.body)
@@ -100,7 +130,18 @@ func (l *Lighthouse) handleInviteCopy(now clock.Time, frame *node.Frame) bool {
 		h.markReleased(invite)
 	}
 	binding, _ := l.replica.Lookup(&header.recipient)
-	h.recordSuspension(&received, &binding)
+	if !message.isUnconfirmed {
+		h.recordSuspension(&received, &binding)
+	}
+	if invite != nil {
+		invite.suspendedVersion = max(invite.suspendedVersion, message.suspendedVersion)
+	}
+	if isNew && frame.From.Group != l.view.Self.Group {
+		// The members of the slot's previous group may all have selected this one.
+		handedOver := message
+		handedOver.header = received
+		l.sendInviteCopies(&handedOver)
+	}
 	if (isNew || header.delivery.IsStale) && binding.Version > header.delivery.Version {
 		h.markDue(invite)
 	}
