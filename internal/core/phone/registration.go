@@ -251,11 +251,19 @@ func (g *registration) adoptBinding(now clock.Time, reply *signaling.Registratio
 	if reply.Tenure != g.tenure {
 		// A renewal has replaced the phone's own version, so no attempt has rung elsewhere since tenureStart.
 		keepsTenureStart := g.renewsTenure() && g.isTenureAcknowledged
+		partialInvites := g.phone.calls.partialInvites
 		closingCalls := g.phone.listCallsForShutdown()
 		g.endTenure(ReasonSuperseded)
 		g.phone.calls.entries = closingCalls
 		g.isTenureAcknowledged = keepsTenureStart
-		if g.mayFollowOtherDevice(reply.Version) {
+		if keepsTenureStart {
+			// These may still ring, and a caller accepts only the session of the first response.
+			g.phone.calls.partialInvites = partialInvites
+			for _, partial := range partialInvites {
+				partial.delivery.Tenure = reply.Tenure
+			}
+		}
+		if g.mayFollowOtherDevice(reply.Version, reply.Tenure) {
 			// A member that lacks the commit may forward invites to that device until its lease ends.
 			g.phone.calls.memory.takeoverHorizon = now.Add(timing.ReadLease + timing.FrameLifetime + timing.FenceMargin)
 		}
@@ -279,7 +287,10 @@ func (g *registration) adoptBinding(now clock.Time, reply *signaling.Registratio
 // mayFollowOtherDevice reports whether another device may have held the binding between heldVersion and the request's
 // version. The request need not be the one that displaced it, which may have committed without a reply. A phone
 // without a heldVersion knows nothing about any predecessor.
-func (g *registration) mayFollowOtherDevice(version uint64) bool {
+func (g *registration) mayFollowOtherDevice(version, tenure uint64) bool {
+	if tenure%signaling.DeviceVersionGap == 0 && !g.phone.config.isSuperseded {
+		version = g.request.expectedVersion // The request has risen to the group's floor, so only the version that it replaced shows a gap.
+	}
 	hasSkippedVersions := g.request.expectedVersion != 0 && (g.heldVersion == 0 || version > g.heldVersion+signaling.DeviceVersionGap)
 	return hasSkippedVersions || g.login.takeover && !g.login.isCommitted && g.login.hasMetOtherIncarnation
 }
