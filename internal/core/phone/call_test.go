@@ -196,6 +196,20 @@ func TestRingingAfterARefusalIsCancelled(t *testing.T) {
 	require.Len(t, f.takeFrames(node.ClassInCall), 1)
 }
 
+func TestAttemptRefusedAfterARoamKeepsItsKeysForALateCallee(t *testing.T) {
+	f, request := newRegisteredFixture(t)
+	id := f.callAlice()
+	ringing := f.newRinging(id)
+	f.takeFrame(node.ClassInvite) // This transmission is admitted.
+	f.phone.calls.resumeCalls(f.now)
+	f.advice = access.Advice{Throttle: 1}
+	f.refuse(f.takeFrame(node.ClassInvite), wire.ReasonOverload, 0)
+	f.run(2 * timing.CallLinger)
+	require.Equal(t, []string{"busy overload"}, f.takeEvents())
+	f.deliver(request, ringing)
+	require.True(t, f.phone.IsClosing(id), "the callee gets no response")
+}
+
 func TestThrottleRefusesItsShareWithoutSending(t *testing.T) {
 	f, request := newRegisteredFixture(t)
 	f.advice = access.Advice{Throttle: 230}

@@ -35,6 +35,8 @@ type outgoingInvite struct {
 	yieldTime clock.Time
 
 	wasSent, isFirstRefused, isLongLived bool
+	// wasRestarted is set if transmissionCount omits earlier transmissions, which may have rung.
+	wasRestarted bool
 	// isRefused is set if a router refused a transmission while another may still be delivered.
 	isRefused bool
 }
@@ -114,6 +116,7 @@ func (c *call) getInviteForm() form {
 
 func (c *call) sendInvite(now clock.Time, via path) {
 	header := body{form: c.getInviteForm(), id: c.id}
+	c.invite.wasRestarted = c.invite.wasRestarted || c.invite.wasSent && c.transmissionCount == 1
 	c.invite.wasSent = true
 	if c.session.isEstablished() && c.transmissionCount > 1 && now.Sub(c.receiveTime) >= timing.MaxRoundTrip {
 		// The callee may have stopped since its acknowledgment, and only the first fragment causes a push. A running
@@ -154,7 +157,7 @@ func (c *call) handleOverload(now clock.Time) {
 	case c.transmissionCount == 1 && c.phone.visit.getThrottle(now) == 0:
 		// Without throttling the overload is brief or local, and another path probably admits the invite.
 		c.invite.isFirstRefused, c.timer = true, min(c.timer, now.Add(timing.RefusalRetryDelay))
-	case c.transmissionCount == 1 || c.transmissionCount == 2 && c.invite.isFirstRefused:
+	case !c.invite.wasRestarted && (c.transmissionCount == 1 || c.transmissionCount == 2 && c.invite.isFirstRefused):
 		c.reportEnd(OutcomeBusy, ReasonOverload)
 		c.enterEndedState(now, stateAbandoned, now.Add(timing.CallLinger)) // Every transmission was refused.
 	case !c.invite.isRefused:
