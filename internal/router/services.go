@@ -42,17 +42,17 @@ func (r *Router) saveReplyCheckpoint(sealed []byte) {
 	}
 }
 
-func (m *serviceMonitor) listServices(loaded *bundle.Bundle) (endpoints []reachability.Endpoint) {
+func (r *Router) listServices(loaded *bundle.Bundle) (endpoints []reachability.Endpoint) {
 	source := loaded.Config.SourceAddress
 	if issuer := loaded.View.Issuer; issuer != nil {
-		held := m.checkpoint.getCheckpoint(issuer.ChannelKey)
-		endpoints = append(endpoints, reachability.NewIssuerEndpoint(source, issuer.Address, issuer.ChannelKey, held, func(received enrollment.Checkpoint) {
-			m.checkpoint.recordCheckpoint(issuer.ChannelKey, held, received)
+		held := r.services.checkpoint.getCheckpoint(issuer.ChannelKey)
+		endpoints = append(endpoints, reachability.NewIssuerEndpoint(source, issuer.Address, issuer.ChannelKey, r.wallClock.readTime, held, func(received enrollment.Checkpoint) {
+			r.services.checkpoint.recordCheckpoint(issuer.ChannelKey, held, received)
 		}))
 	}
 	if push := loaded.View.Push; push != nil {
 		for _, gateway := range push.Gateways {
-			endpoints = append(endpoints, reachability.NewServiceEndpoint(reachability.KindPushGateway, source, gateway, push.RequestKey))
+			endpoints = append(endpoints, reachability.NewServiceEndpoint(reachability.KindPushGateway, source, gateway, push.RequestKey, r.wallClock.readTime))
 		}
 	}
 	return endpoints
@@ -63,7 +63,7 @@ func (r *Router) monitorServices(ctx context.Context) {
 	for ctx.Err() == nil {
 		select {
 		case <-time.After(timing.ServiceCheckInterval):
-			r.services.failures.Store(new(reachability.ListFailures(ctx, r.services.listServices(r.configuration.Load().Bundle))))
+			r.services.failures.Store(new(reachability.ListFailures(ctx, r.listServices(r.configuration.Load().Bundle))))
 		case <-ctx.Done():
 		}
 		if err := r.services.checkpoint.saveFile(r.services.checkpointPath); err != nil {

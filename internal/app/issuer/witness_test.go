@@ -71,7 +71,7 @@ func (s *testServer) stopServer() {
 
 func (s *testServer) sendPing(held enrollment.Checkpoint) (received enrollment.Checkpoint) {
 	reachability.ListFailures(s.t.Context(), []reachability.Endpoint{reachability.NewIssuerEndpoint(netip.Addr{},
-		netip.MustParseAddrPort(s.connection.RemoteAddr().String()), s.issuer.keys.Channel, held, func(c enrollment.Checkpoint) { received = c })})
+		netip.MustParseAddrPort(s.connection.RemoteAddr().String()), s.issuer.keys.Channel, time.Now, held, func(c enrollment.Checkpoint) { received = c })})
 	return received
 }
 

@@ -47,17 +47,17 @@ func derivePingKey(channelKey crypt.LayerKey) *crypt.LayerKey {
 	return new(channelKey.Derive("service ping", nil))
 }
 
-// NewServiceEndpoint checks that the issuer or a push gateway runs, has channelKey, and agrees with this host's clock.
-func NewServiceEndpoint(kind string, source netip.Addr, address netip.AddrPort, channelKey crypt.LayerKey) Endpoint {
-	return newPingEndpoint(kind, source, address, channelKey, enrollment.Checkpoint{}, func(enrollment.Checkpoint) {})
+// NewServiceEndpoint checks that the issuer or a push gateway runs, has channelKey, and agrees with readClock.
+func NewServiceEndpoint(kind string, source netip.Addr, address netip.AddrPort, channelKey crypt.LayerKey, readClock func() time.Time) Endpoint {
+	return newPingEndpoint(kind, source, address, channelKey, readClock, enrollment.Checkpoint{}, func(enrollment.Checkpoint) {})
 }
 
 // NewIssuerEndpoint is NewServiceEndpoint that presents held, and passes the reply's checkpoint to recordCheckpoint.
-func NewIssuerEndpoint(source netip.Addr, address netip.AddrPort, channelKey crypt.LayerKey, held enrollment.Checkpoint, recordCheckpoint func(enrollment.Checkpoint)) Endpoint {
-	return newPingEndpoint(KindIssuer, source, address, channelKey, held, recordCheckpoint)
+func NewIssuerEndpoint(source netip.Addr, address netip.AddrPort, channelKey crypt.LayerKey, readClock func() time.Time, held enrollment.Checkpoint, recordCheckpoint func(enrollment.Checkpoint)) Endpoint {
+	return newPingEndpoint(KindIssuer, source, address, channelKey, readClock, held, recordCheckpoint)
 }
 
-func newPingEndpoint(kind string, source netip.Addr, address netip.AddrPort, channelKey crypt.LayerKey, held enrollment.Checkpoint, recordCheckpoint func(enrollment.Checkpoint)) Endpoint {
+func newPingEndpoint(kind string, source netip.Addr, address netip.AddrPort, channelKey crypt.LayerKey, readClock func() time.Time, held enrollment.Checkpoint, recordCheckpoint func(enrollment.Checkpoint)) Endpoint {
 	return Endpoint{kind, address.String(), func(ctx context.Context) (cause, detail string) {
 		request, reply, key := ping{nonce: crypt.NewRandom().Uint64(), checkpoint: held}, ping{}, derivePingKey(channelKey)
 		if exchangeDatagrams(ctx, source, address, request.sealDatagram(key, crypt.Uplink), func(datagram []byte) bool {
@@ -66,7 +66,7 @@ func newPingEndpoint(kind string, source netip.Addr, address netip.AddrPort, cha
 			return CauseNoAnswer, "it is down or unreachable, or lacks the file of the newest publication"
 		}
 		recordCheckpoint(reply.checkpoint)
-		if offset := time.Until(time.Unix(reply.unixTime, 0)); offset.Abs() > timing.MaxServiceClockSkew {
+		if offset := time.Unix(reply.unixTime, 0).Sub(readClock()); offset.Abs() > timing.MaxServiceClockSkew {
 			return CauseWrongClock, fmt.Sprintf("its clock differs from this router's by %s", offset.Round(time.Second))
 		}
 		return "", ""

@@ -25,7 +25,7 @@ func TestServiceCheckNamesAWrongKeyAndAWrongClock(t *testing.T) {
 				_, _, err = responder.ReadFrom(make([]byte, 100))
 			}
 		}()
-		return NewServiceEndpoint(KindIssuer, netip.Addr{}, netip.MustParseAddrPort(socket.LocalAddr().String()), crypt.LayerKey{1})
+		return NewServiceEndpoint(KindIssuer, netip.Addr{}, netip.MustParseAddrPort(socket.LocalAddr().String()), crypt.LayerKey{1}, time.Now)
 	}
 	failures := ListFailures(t.Context(), []Endpoint{startService(crypt.LayerKey{1}, 0), startService(crypt.LayerKey{2}, 0), startService(crypt.LayerKey{1}, -10*time.Hour)})
 	require.Len(t, failures, 2)
