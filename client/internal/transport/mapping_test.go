@@ -33,3 +33,20 @@ func TestNoMappingProbeIsSentFromANewSourceAddress(t *testing.T) {
 		}
 	})
 }
+
+func TestNoSearchProbeIsSentFromANewSourceAddress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		socket := &fakeSocket{closed: make(chan struct{})}
+		sockets := Open(Config{ListenPacket: func() (net.PacketConn, error) { return socket, nil }, HandleNetworkChange: func() {}})
+		defer sockets.Close()
+		source := netip.MustParseAddr("192.0.2.1")
+		sockets.watchSourceAddresses(make([]netip.AddrPort, 1), func(netip.AddrPort) netip.Addr { return source })
+		for portal, expectsPacket := range []bool{true, false} {
+			address := getAddress(1, portal, UDP4)
+			(&search{sockets: sockets}).probeUDP(t.Context(), 1, &topology.PortalEntry{Addresses: []netip.AddrPort{address}})
+			_, isSent := socket.probed.Load(address)
+			require.Equal(t, expectsPacket, isSent)
+			source = source.Next()
+		}
+	})
+}

@@ -149,6 +149,9 @@ func newProbe() access.Packet {
 }
 
 func (s *search) probeUDP(ctx context.Context, region topology.GroupID, portal *topology.PortalEntry) {
+	if s.sockets.hasNewSourceAddress() {
+		return // The source port would link the two addresses.
+	}
 	for _, address := range portal.Addresses {
 		probe, sendTime := newProbe(), time.Now()
 		s.sockets.trackProbe(ctx, probe.ID, func() { s.reportRoute(Route{region, getKind(address)}, sendTime) })
