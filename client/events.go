@@ -21,6 +21,8 @@ func (p *Phone) screenCaller(_ *phone.Phone, caller phone.Caller) phone.Screenin
 		return phone.ScreeningRing
 	case verdict == VerdictReject:
 		return phone.ScreeningRefuse
+	case verdict == VerdictDefer:
+		return phone.ScreeningDefer
 	default:
 		return phone.ScreeningIgnore
 	}

@@ -20,6 +20,8 @@ const (
 	VerdictReject
 	// VerdictIgnore sends no reply, so the caller cannot tell the phone from one that is switched off.
 	VerdictIgnore
+	// VerdictDefer sends no reply either, but ScreenCall is asked again, so the call may still ring or be reported as missed.
+	VerdictDefer
 )
 
 // Result is how a call's setup ended.

@@ -118,7 +118,7 @@ func TestUnreadableFileKeepsBlocksAndIsNotOverwritten(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, store.Edit(func(book *Book) error { return book.SetBlocked(address, true) }))
 		require.NoError(t, os.WriteFile(store.getPath(), []byte(contents), 0o600))
-		require.Equal(t, client.VerdictIgnore, store.ScreenCall(client.Peer{Address: address}))
+		require.Equal(t, client.VerdictDefer, store.ScreenCall(client.Peer{Address: address}))
 		require.ErrorContains(t, store.Edit(func(*Book) error { return nil }), expected)
 		kept, err := os.ReadFile(store.getPath())
 		require.NoError(t, err)

@@ -49,12 +49,12 @@ func (s *Store) GetBook() *Book {
 	return s.lastBook.Load()
 }
 
-// ScreenCall applies [Book.ScreenCall] to the current contents. While the file is unreadable it ignores every
+// ScreenCall applies [Book.ScreenCall] to the current contents. While the file is unreadable it defers every
 // caller, because another Store may have added a block since the last read.
 func (s *Store) ScreenCall(caller client.Peer) client.Verdict {
 	book, err := s.readBook()
 	if err != nil {
-		return client.VerdictIgnore
+		return client.VerdictDefer
 	}
 	s.lastBook.Store(book)
 	return book.ScreenCall(caller)

@@ -18,7 +18,7 @@ func TestBlockByAnotherStoreHoldsWhileTheBookIsUnreadable(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, editor.Edit(func(book *Book) error { return book.SetBlocked(address, true) }))
 	require.NoError(t, os.WriteFile(editor.getPath(), []byte("{"), 0o600))
-	require.Equal(t, client.VerdictIgnore, screener.ScreenCall(client.Peer{Address: address}))
+	require.Equal(t, client.VerdictDefer, screener.ScreenCall(client.Peer{Address: address}))
 	require.NoError(t, client.WipeProfile(client.ProfileOptions{Directory: profile.GetDirectory()}))
-	require.Equal(t, client.VerdictIgnore, screener.ScreenCall(client.Peer{Address: address}))
+	require.Equal(t, client.VerdictDefer, screener.ScreenCall(client.Peer{Address: address}))
 }

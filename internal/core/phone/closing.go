@@ -141,7 +141,7 @@ func (c *call) close(now clock.Time) {
 // blocked peer that the phone is on. A peer whom the user called is not screened within
 // timing.CallLinger, so that a phone that ignores strangers still ends its calls to them.
 func (c *call) isPeerIgnored(now clock.Time) bool {
-	return (c.side == SideCallee || now.Sub(c.endTime) > timing.CallLinger) && c.phone.screenCaller(c.peer) == ScreeningIgnore
+	return (c.side == SideCallee || now.Sub(c.endTime) > timing.CallLinger) && c.phone.screenCaller(c.peer).isSilent()
 }
 
 func (c *call) handleEnded(now clock.Time, via path, r *record) {

@@ -59,6 +59,8 @@ const (
 	ScreeningIgnore
 	// ScreeningBusy gives the caller OutcomeBusy.
 	ScreeningBusy
+	// ScreeningDefer sends nothing and decides nothing. The phone asks again.
+	ScreeningDefer
 )
 
 // buffer holds any one layer of a packet, and the nonce that access.Session keeps behind it.

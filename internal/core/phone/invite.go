@@ -234,6 +234,7 @@ func (t *callTable) respondToInvite(now clock.Time, partial *partialInvite) {
 	c := &call{
 		phone: t.phone, id: partial.id, side: SideCallee, finalKind: recordReject, session: partial.session,
 		peer: caller, isWithheld: caller.Withheld, peerHandle: partial.delivery.From,
+		isSuppressed: verdict == recordAgeQuery && t.phone.screenCaller(caller).isSilent(), // queryTimer repeats the screening.
 	}
 	switch {
 	case verdict == recordAgeQuery && partial.delivery.IsStale && !partial.isComplete():

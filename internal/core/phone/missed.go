@@ -17,6 +17,8 @@ type missedCall struct {
 	caller     Caller
 	reportTime clock.Time
 	next       *missedCall
+	// screeningDeadline is set while the screening is deferred.
+	screeningDeadline clock.Time
 }
 
 // mayBeMissed is isCurrent for a report as a missed call, which need not wait for the tenure's acknowledgment.
@@ -85,8 +87,12 @@ func (t *callTable) scheduleMissedCall(id CallID, caller *Caller, reportTime clo
 	switch {
 	case *link != nil:
 		(*link).reportTime = min((*link).reportTime, reportTime)
-	case t.memory.isUnreported(id) && count < maxMissedCalls && t.phone.screenCaller(*caller) == ScreeningRing:
-		*link = &missedCall{id: id, caller: *caller, reportTime: reportTime}
+	case t.memory.isUnreported(id) && count < maxMissedCalls:
+		if screening := t.phone.screenCaller(*caller); screening == ScreeningRing {
+			*link = &missedCall{id: id, caller: *caller, reportTime: reportTime}
+		} else if screening == ScreeningDefer {
+			*link = &missedCall{id: id, caller: *caller, reportTime: reportTime, screeningDeadline: reportTime.Add(timing.ScreeningTimeout)}
+		}
 	}
 }
 
@@ -107,8 +113,16 @@ func (t *callTable) reportMissedCalls(now, dueTime clock.Time) {
 			link = &missed.next
 			continue
 		}
+		screening := ScreeningRing
+		if missed.screeningDeadline != 0 {
+			screening = t.phone.screenCaller(missed.caller)
+		}
+		if screening == ScreeningDefer && dueTime < missed.screeningDeadline {
+			missed.reportTime = now.Add(timing.ScreeningRetryInterval)
+			continue
+		}
 		*link = missed.next
-		if t.memory.isUnreported(missed.id) {
+		if screening == ScreeningRing && t.memory.isUnreported(missed.id) {
 			t.removeInvite(missed.id)
 			t.memory.remember(now, missed.id, verdictMissed)
 			t.phone.emitShownCalls(now)

@@ -16,6 +16,8 @@ func (p *Phone) screenCaller(caller Caller) Screening {
 	return ScreeningRing
 }
 
+func (s Screening) isSilent() bool { return s == ScreeningIgnore || s == ScreeningDefer }
+
 // decideInvite returns the response to an authentic invite that has not rung, and remembers a refusal. For an
 // invite that cannot be decided yet it returns verdictSilent and remembers nothing, so that the next
 // retransmission is decided anew. Screening precedes every response, a repeated one too.
@@ -31,6 +33,8 @@ func (t *callTable) decideInvite(now clock.Time, delivery *signaling.Delivery, i
 	}
 	verdict, isKnown := t.memory.findVerdict(id)
 	switch screening := t.phone.screenCaller(*caller); {
+	case screening == ScreeningDefer:
+		return verdictSilent
 	case screening == ScreeningIgnore:
 		verdict = verdictSilent
 	case isKnown:

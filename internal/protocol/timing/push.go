@@ -10,6 +10,10 @@ const (
 	// FencedMissedCallDelay replaces it for an attempt that began during the phone's login. It covers the
 	// login's fence and the caller's next transmission, which may ring.
 	FencedMissedCallDelay = 25 * time.Second
+	// ScreeningRetryInterval separates the repetitions of a missed call's deferred screening.
+	ScreeningRetryInterval = time.Second
+	// ScreeningTimeout ends them.
+	ScreeningTimeout = time.Minute
 	// SuspendCloseTimeout is how long a driver lets ended calls be confirmed before it suspends the phone.
 	SuspendCloseTimeout = 3 * time.Second
 	// HeldInviteWait, plus one repair on the access link, is how long after a login's commit a phone defers its

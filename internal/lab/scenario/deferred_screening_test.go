@@ -1,0 +1,48 @@
+package scenario
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/mist/internal/core/phone"
+	"github.com/vanterra/mist/internal/lab/simnet"
+)
+
+func wakeWithDeferredScreening(network *simnet.Network, callee *simnet.Phone, duration time.Duration) {
+	endTime := network.GetTime() + duration
+	callee.ScreenCaller = func(phone.Caller) phone.Screening {
+		if network.GetTime() < endTime {
+			return phone.ScreeningDefer
+		}
+		return phone.ScreeningRing
+	}
+	callee.Wake()
+	network.Run(duration - time.Millisecond)
+}
+
+func TestAttemptRingsAfterDeferredScreening(t *testing.T) {
+	for _, descriptionSize := range []int{64, 3000, phone.MaxDescriptionSize} {
+		for delay := time.Duration(0); delay < 24*time.Second; delay += 3 * time.Second {
+			t.Run(fmt.Sprint(descriptionSize, " bytes after ", delay), func(t *testing.T) {
+				network, bob, call := startHeldAttempt(t, descriptionSize)
+				network.Run(delay)
+				wakeWithDeferredScreening(network, bob, time.Second)
+				require.False(t, call.HasRung())
+				startTime := network.GetTime()
+				require.True(t, network.RunUntil(call.HasRingback, 10*time.Second))
+				t.Log("ringback after", network.GetTime()-startTime)
+				require.Empty(t, call.Misses)
+			})
+		}
+	}
+}
+
+func TestCancelledAttemptIsMissedAfterDeferredScreening(t *testing.T) {
+	network, bob, call := startCancelledAttempt(t)
+	wakeWithDeferredScreening(network, bob, 5*time.Second)
+	require.Empty(t, call.Misses)
+	requireMissedOnce(t, network, call)
+}
