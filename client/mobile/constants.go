@@ -45,6 +45,7 @@ const (
 	VerdictRing   = int32(client.VerdictRing)
 	VerdictReject = int32(client.VerdictReject)
 	VerdictIgnore = int32(client.VerdictIgnore)
+	VerdictDefer  = int32(client.VerdictDefer)
 )
 
 // Size limits, in bytes.

@@ -100,6 +100,8 @@ func screenCall(contacts *Contacts, screener Screener, caller client.Peer) clien
 		return client.VerdictRing
 	case VerdictReject:
 		return client.VerdictReject
+	case VerdictDefer:
+		return client.VerdictDefer
 	default:
 		return client.VerdictIgnore
 	}
