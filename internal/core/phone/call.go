@@ -47,6 +47,8 @@ type call struct {
 	isSuppressed bool
 	// isEndForwarded reports that the peer's lighthouse has received finalKind since the last startClosing.
 	isEndForwarded bool
+	// hasSeenRotation is set once a directory has replaced keys during the call.
+	hasSeenRotation bool
 	// lighthouseTag is the call's reference for refusals in the phone-lighthouse layer.
 	lighthouseTag uint32
 	reference     uint64

@@ -165,4 +165,7 @@ func (c *call) sendRecord(now clock.Time, via path, message *record) {
 		Kind: signaling.KindInCall, Tag: c.lighthouseTag, To: c.peerHandle, OmitsFrom: omitsFrom, RequestsReceipt: requestsReceipt,
 		IsVerdict: isVerdict, DefersVerdict: defersVerdict, Body: sealed,
 	})
+	if c.needsHandleRepair(now, message.kind) {
+		c.sendRecordByIdentity(now, via, message)
+	}
 }

@@ -1,0 +1,51 @@
+package phone
+
+import (
+	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/codec"
+	"github.com/vanterra/mist/internal/protocol/identity/signaling"
+	"github.com/vanterra/mist/internal/protocol/timing"
+)
+
+// A rotation of the lighthouse keys retires both handles of a call whose parties exchange nothing meanwhile. A PROBE or
+// HANGUP then also travels by identity, as the data of repairFragment, and its delivery carries a new handle.
+
+// repairFragment is no part of an invite, so it causes no push and cannot ring.
+var repairFragment = fragment{index: 1, count: 1}
+
+func transcodeWrappedRecord(c *codec.Codec, sealed *[]byte) {
+	size := uint16(len(*sealed))
+	codec.Uint16(c, &size)
+	c.Slice(sealed, int(size))
+	transcodeTrailer(c)
+}
+
+// needsHandleRepair reports whether a record of kind must also go by identity. Only the caller can send one without a caller ID.
+func (c *call) needsHandleRepair(now clock.Time, kind recordKind) bool {
+	return c.hasSeenRotation && !c.peer.Withheld && (kind == recordHangup || kind == recordProbe && c.state == stateConnected) &&
+		now.Sub(c.receiveTime) > c.getProbeInterval()+timing.SilenceTimeout
+}
+
+func (c *call) sendRecordByIdentity(now clock.Time, via path, message *record) {
+	p := c.phone
+	groupKey := getLighthouseKey(p.directory, &c.peer.ID)
+	box, err := signaling.SealBox(groupKey, c.peer.ID, p.host.config.Random)
+	if err != nil {
+		return // The directory holds an invalid group key.
+	}
+	sealed := c.session.sealRecord(nil, p.host.outbound[0][:], c.id, message)
+	wrapper := body{form: formInvite, id: c.id, fragment: repairFragment}
+	wrapper.ciphertext = codec.Append(nil, func(coder *codec.Codec) { transcodeWrappedRecord(coder, &sealed) })
+	p.registration.sendSubmission(now, via, &signaling.Submission{
+		Kind: signaling.KindInvite, Tag: c.lighthouseTag, Age: p.visit.getInviteAge(now, now, via),
+		CalleeGroup: groupKey.ID, Callee: box, Body: signaling.PadBody(wrapper.append(nil)),
+	})
+}
+
+// receiveRecordByIdentity reports whether wrapper holds an authentic record of c.
+func (c *call) receiveRecordByIdentity(now clock.Time, via path, delivery *signaling.Delivery, wrapper *body) bool {
+	var sealed []byte
+	var b body
+	return wrapper.fragment == repairFragment && codec.Parse(wrapper.ciphertext, func(coder *codec.Codec) { transcodeWrappedRecord(coder, &sealed) }) &&
+		b.parse(sealed) && b.form == formRecord && c.receiveRecord(now, via, delivery, &b)
+}

@@ -1,0 +1,45 @@
+package scenario
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/mist/internal/core/phone"
+	"github.com/vanterra/mist/internal/lab/simnet"
+	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/topology"
+)
+
+func TestHangupArrivesAfterAnOutageDuringALighthouseKeyRotation(t *testing.T) {
+	sides := []phone.Side{phone.SideCaller, phone.SideCallee}
+	for absentIndex := range sides {
+		for endingIndex, endingSide := range sides {
+			for _, endsInOutage := range []bool{false, true} {
+				t.Run(fmt.Sprintf("absent %d, ending %d, in the outage %t", absentIndex, endingIndex, endsInOutage), func(t *testing.T) {
+					t.Parallel()
+					network, alice, bob := startWithOneGroupPerLevel(t)
+					parties, call := []*simnet.Phone{alice, bob}, network.Connect(alice, bob)
+					outage := network.Isolate(parties[absentIndex])
+					network.ReplaceGroupKey(topology.Lighthouse, 1)
+					network.Routers[0].Submit()
+					network.WaitUntil(network.HasCompletedUpdates)
+					if endsInOutage {
+						require.NoError(t, call.Hangup(endingSide))
+					}
+					network.Run(10 * time.Second)
+					outage.Heal()
+					network.Run(20 * time.Second)
+					require.True(t, parties[absentIndex].IsRegistered())
+					if !endsInOutage {
+						require.NoError(t, call.Hangup(endingSide))
+					}
+					network.Run(timing.CallProbeInterval)
+					require.Equal(t, phone.ReasonPeerHangup, call.EndReasons[sides[1-endingIndex]])
+				})
+			}
+		}
+	}
+}
