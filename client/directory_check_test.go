@@ -27,11 +27,20 @@ func formatRelayCandidate(address string) []byte {
 // publishRelay makes address the only TURN server, and returns a candidate on it once the portals have the directory. Nothing dials it.
 func publishRelay(t *testing.T, network *cluster.Cluster, address string) (candidate []byte) {
 	t.Helper()
+	publishDirectory(t, network, func(spec *topologyfile.Spec) {
+		spec.TURNServers = []topologyfile.TURNServerSpec{{URLs: []string{"turn:" + address}}}
+	})
+	return formatRelayCandidate(address)
+}
+
+// publishDirectory returns when every portal has the changed directory.
+func publishDirectory(t *testing.T, network *cluster.Cluster, changeSpec func(*topologyfile.Spec)) {
+	t.Helper()
 	portals := network.ListRouters(topology.Portal)
 	previous, err := portals[0].FetchStatus(t.Context())
 	require.NoError(t, err)
 	authoritytest.Publish(t, network.Manifest, func(_ *authority.Authority, publication *authority.Publication) error {
-		publication.Spec.TURNServers = []topologyfile.TURNServerSpec{{URLs: []string{"turn:" + address}}}
+		changeSpec(publication.Spec)
 		return nil
 	})
 	for _, portal := range portals {
@@ -43,7 +52,6 @@ func publishRelay(t *testing.T, network *cluster.Cluster, address string) (candi
 			return err == nil && report.DirectoryVersion > previous.DirectoryVersion
 		}, localphonetest.Timeout, 10*time.Millisecond)
 	}
-	return formatRelayCandidate(address)
 }
 
 func TestCandidateOfANewTURNServerReachesAPhoneWithAnOlderDirectory(t *testing.T) {

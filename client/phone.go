@@ -192,16 +192,22 @@ func (p *Phone) closeWithCause(cause error) (err error) {
 	return err
 }
 
+func (p *Phone) endCalls(now clock.Time) {
+	for id, call := range p.calls {
+		if call.result.Outcome == OutcomeConnected {
+			_ = p.core.Hangup(now, id) // It fails only for a call that is already ending.
+		}
+	}
+	p.core.EndCalls(now, phone.ReasonPowerOff) // The user has neither declined nor cancelled the other calls.
+}
+
 func (p *Phone) hangUpAll() {
 	var calls []*Call
 	_ = p.runStep(func(now clock.Time) error {
-		for id, call := range p.calls {
-			if call.result.Outcome == OutcomeConnected {
-				_ = p.core.Hangup(now, id) // It fails only for a call that is already ending.
-			}
+		for _, call := range p.calls {
 			calls = append(calls, call)
 		}
-		p.core.EndCalls(now, phone.ReasonPowerOff) // The user has neither declined nor cancelled the other calls.
+		p.endCalls(now)
 		return nil
 	})
 	ctx, cancel := context.WithTimeout(context.Background(), timing.CloseTimeout)
@@ -242,6 +248,7 @@ func (p *Phone) runStep(operation func(now clock.Time) error) error {
 	now := clock.Now()
 	p.checkSuspend(now)
 	err := operation(now)
+	p.endCallsInRetiredRegion(now)
 	p.advanceUDPRetry(now)
 	p.advanceRenewal(now)
 	p.eraseShownCalls(now)

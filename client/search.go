@@ -94,6 +94,15 @@ func (p *Phone) findRegion(name string) (*topology.Region, error) {
 	return nil, fmt.Errorf("%w: %q is not one of %s", ErrUnknownRegion, name, strings.Join(names, ", "))
 }
 
+// endCallsInRetiredRegion tells the peers while the phone still has its portals. Options.Region permits no others.
+func (p *Phone) endCallsInRetiredRegion(now clock.Time) {
+	if p.options.Region != "" && p.core.GetCallCount() > 0 && p.store.isComplete() {
+		if _, err := p.findRegion(p.options.Region); err != nil {
+			p.endCalls(now)
+		}
+	}
+}
+
 // getPermittedDirectory applies Options.SpineGroup to the directory.
 func (p *Phone) getPermittedDirectory() *topology.Directory {
 	if p.options.SpineGroup == 0 {
