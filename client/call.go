@@ -35,11 +35,11 @@ type Call struct {
 	reverted chan struct{}
 
 	// Phone.mutex guards the fields below.
-	result         Result
-	endReason      Reason
-	description    []byte
-	filter         sdpfilter.Filter
-	directoryCheck directoryCheck
+	result    Result
+	endReason Reason
+	// description must pass filterIncoming before the application gets it.
+	description []byte
+	filter      sdpfilter.Filter
 	// heldMessages are the candidates that wait for Answer.
 	heldMessages [][]byte
 	// isUnanswered is set for an incoming call until Answer.
@@ -106,7 +106,7 @@ func (c *Call) GetPeer() Peer { return c.peer }
 func (c *Call) GetPeerDescription() []byte {
 	c.phone.mutex.Lock()
 	defer c.phone.mutex.Unlock()
-	return c.description
+	return c.filterIncoming(c.description) // The directory may list more relays than when the description arrived.
 }
 
 // Ringing returns a channel that is closed once the callee's phone has rung.
@@ -190,12 +190,7 @@ func (c *Call) RejectBusy() error { return c.runOperation((*phone.Phone).RejectB
 func (c *Call) RejectMedia() error { return c.runOperation((*phone.Phone).RejectMedia) }
 
 // Cancel abandons an outgoing attempt. It returns ErrCallState if the call has connected meanwhile.
-func (c *Call) Cancel() error {
-	return c.phone.runStep(func(now clock.Time) error {
-		c.handleQueuedEvents(now)
-		return c.phone.core.Cancel(now, c.id)
-	})
-}
+func (c *Call) Cancel() error { return c.runOperation((*phone.Phone).Cancel) }
 
 // HangUp ends the call in any state, and is harmless if it has ended. The call ends at once; HangUp then
 // waits until the peer has acknowledged that, or the retransmissions have ended, which takes 4 s if only the peer is silent.

@@ -28,31 +28,26 @@ func (p *Phone) screenCaller(_ *phone.Phone, caller phone.Caller) phone.Screenin
 	}
 }
 
-func (c *Call) handleRing(now clock.Time, description []byte) {
-	c.description, c.isUnanswered = description, true
-	close(c.ringing)
+func (p *Phone) handleRing(now clock.Time, event *phone.Event) {
+	call := p.addCall(event.Call, newPeer(event.Caller))
+	call.description, call.isUnanswered = event.Data, true
+	close(call.ringing)
 	select {
-	case c.phone.incoming <- c:
-	default: // Several calls rang after screenCaller saw room for one.
-		_ = c.phone.core.RejectBusy(now, c.id) // It fails only for a call that has ended.
+	case p.incoming <- call:
+	default: // Several calls rang in one step, after screenCaller saw room for one.
+		_ = p.core.RejectBusy(now, event.Call) // It fails only for a call that has ended.
 	}
 }
 
-func (c *Call) signalMessage() {
-	close(c.messageArrived)
-	c.messageArrived = make(chan struct{})
-}
-
-func (c *Call) handleEvent(now clock.Time, event *phone.Event) {
+func (c *Call) handleEvent(event *phone.Event) {
 	reason := Reason(event.Reason.String())
-	event.Data = c.filterIncoming(event.Data)
+	unfiltered := event.Data
+	event.Data = c.filterIncoming(unfiltered)
 	switch event.Kind {
-	case phone.EventRing:
-		c.handleRing(now, event.Data)
 	case phone.EventRingback:
 		close(c.ringing)
 	case phone.EventOutcome:
-		c.description = event.Data
+		c.description = unfiltered
 		c.setResult(Result{Outcome(event.Outcome.String()), reason})
 		if event.Outcome != phone.OutcomeConnected {
 			c.setEndReason(reason)
@@ -71,7 +66,8 @@ func (c *Call) handleEvent(now clock.Time, event *phone.Event) {
 		close(c.silenceChanged)
 		c.isPeerSilent, c.silenceChanged = event.Kind == phone.EventPeerSilent, make(chan struct{})
 	case phone.EventMessage:
-		c.signalMessage()
+		close(c.messageArrived)
+		c.messageArrived = make(chan struct{})
 	case phone.EventUpdateOffered:
 		c.queueOffer(event.Data)
 	case phone.EventUpdateWithdrawn:
@@ -79,7 +75,7 @@ func (c *Call) handleEvent(now clock.Time, event *phone.Event) {
 	case phone.EventUpdateReverted:
 		c.revertUpdate()
 	case phone.EventUpdateAnswered:
-		c.description = event.Data
+		c.description = unfiltered
 		c.finishUpdate(*event)
 	case phone.EventUpdateFailed:
 		c.finishUpdate(*event)
@@ -104,7 +100,6 @@ func (c *Call) setEndReason(reason Reason) {
 // their peers.
 func (p *Phone) advanceCalls(now clock.Time) {
 	for id, call := range p.calls {
-		call.advanceDirectoryCheck(now)
 		call.sendHeldMessages(now)
 		if call.endReason != "" && !p.core.IsClosing(id) {
 			delete(p.calls, id)

@@ -58,18 +58,13 @@ func (c *Call) sendHeldMessages(now clock.Time) {
 }
 
 // takeMessage skips a message of which the filter has removed the only candidate.
-func (c *Call) takeMessage(now clock.Time) (message []byte, exists bool, err error) {
-	for check := &c.directoryCheck; !check.isPending; {
-		if message, exists, check.message = check.message, true, nil; message == nil || c.endReason != "" {
-			message, exists, err = c.phone.core.TakeMessage(c.id)
-		}
-		if c.checkDirectory(now, message) {
-			check.message = message
-		} else if filtered := c.filterIncoming(message); bytes.Equal(filtered, message) || sdpfilter.HasCandidate(filtered) {
+func (c *Call) takeMessage() (message []byte, exists bool, err error) {
+	for {
+		message, exists, err = c.phone.core.TakeMessage(c.id)
+		if filtered := c.filterIncoming(message); bytes.Equal(filtered, message) || sdpfilter.HasCandidate(filtered) {
 			return filtered, exists, err
 		}
 	}
-	return nil, false, nil
 }
 
 // ReceiveMessage waits for the peer's next message. Once the call has ended it returns ErrCallEnded.
@@ -77,9 +72,9 @@ func (c *Call) ReceiveMessage(ctx context.Context) (message []byte, err error) {
 	for {
 		var exists bool
 		var arrived <-chan struct{}
-		err = c.phone.runStep(func(now clock.Time) (err error) {
+		err = c.phone.runStep(func(clock.Time) (err error) {
 			arrived = c.messageArrived
-			message, exists, err = c.takeMessage(now)
+			message, exists, err = c.takeMessage()
 			return err
 		})
 		if exists || err != nil {

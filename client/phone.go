@@ -299,10 +299,10 @@ func (p *Phone) handleEvent(now clock.Time, event *phone.Event) {
 	case phone.EventMissedCall:
 		p.handleMissedCall(event)
 	case phone.EventRing:
-		p.addCall(event.Call, newPeer(event.Caller)).receiveEvent(now, event)
+		p.handleRing(now, event)
 	default:
 		if call := p.calls[event.Call]; call != nil {
-			call.receiveEvent(now, event)
+			call.handleEvent(event)
 		}
 	}
 }

@@ -25,6 +25,17 @@ func (c observedPacketConn) WriteTo(packet []byte, address net.Addr) (int, error
 
 func TestCallIsQueuedBeforeItsRingbackIsSent(t *testing.T) {
 	t.Parallel()
+	requireRingBeforeRingback(t, nil)
+}
+
+// The core checks an invite's deadline only in the step that sends the ringback, so a later ring could follow the fence.
+func TestUnlistedRelayDoesNotDelayTheRing(t *testing.T) {
+	t.Parallel()
+	requireRingBeforeRingback(t, formatRelayCandidate("192.0.2.1"))
+}
+
+func requireRingBeforeRingback(t *testing.T, offer []byte) {
+	t.Helper()
 	network := clustertest.Start(t, cluster.Options{})
 	var callee atomic.Pointer[client.Phone]
 	var isScreened, isSentEarly atomic.Bool
@@ -40,7 +51,9 @@ func TestCallIsQueuedBeforeItsRingbackIsSent(t *testing.T) {
 		},
 	})
 	callee.Store(bob.Phone)
-	call := dial(t, localphonetest.LogIn(t, network, "Alice", client.Options{}), bob, client.DialOptions{})
+	alice := localphonetest.LogIn(t, network, "Alice", client.Options{DirectMedia: offer != nil})
+	call, err := alice.Dial(t.Context(), bob.GetAddress(), offer, client.DialOptions{})
+	require.NoError(t, err)
 	localphonetest.Receive(t, call.Ringing())
 	require.True(t, isScreened.Load())
 	require.False(t, isSentEarly.Load(), "the callee responded before its application had the call")

@@ -15,7 +15,6 @@ import (
 func (c *Call) Update(ctx context.Context, description []byte) (answer []byte, err error) {
 	result := make(chan *phone.Event, 1)
 	err = c.phone.runFilteredStep(&c.filter, description, func(now clock.Time, description []byte) error {
-		c.handleQueuedEvents(now)
 		if err := c.phone.core.OfferUpdate(now, c.id, description); err != nil {
 			return err
 		}
@@ -76,7 +75,6 @@ func (c *Call) RejectUpdate() error {
 // respondToOffer keeps the response to a withdrawn offer from being applied to a newer, unread one.
 func (c *Call) respondToOffer(description []byte, respond func(now clock.Time, description []byte) error) error {
 	return c.phone.runFilteredStep(&c.filter, description, func(now clock.Time, description []byte) error {
-		c.handleQueuedEvents(now)
 		if c.hasWithdrawnOffer && len(c.offers) > 0 {
 			return ErrOfferWithdrawn
 		}

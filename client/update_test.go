@@ -17,7 +17,7 @@ func TestCrossedUpdateHasItsOwnError(t *testing.T) {
 func TestRevertedUpdateRestoresThePeersDescription(t *testing.T) {
 	call := (&Phone{options: Options{DirectMedia: true}, calls: map[phone.CallID]*Call{}}).addCall(phone.CallID{}, Peer{})
 	call.previousDescription, call.description = []byte("previous"), []byte("answered")
-	call.handleEvent(0, &phone.Event{Kind: phone.EventUpdateReverted})
+	call.handleEvent(&phone.Event{Kind: phone.EventUpdateReverted})
 	require.Len(t, call.Reverted(), 1)
 	require.Equal(t, "previous", string(call.GetPeerDescription()))
 }

@@ -35,11 +35,6 @@ func (p *Phone) IsDownloading() bool { return p.visit.download != nil }
 // CheckDirectory asks a portal for its directory version. A newer one starts a download.
 func (p *Phone) CheckDirectory(now clock.Time) { p.visit.probeDirectory(now) }
 
-// IsCheckingDirectory reports whether the reply to CheckDirectory or a download is outstanding.
-func (p *Phone) IsCheckingDirectory() bool {
-	return p.IsDownloading() || p.visit.attachments[p.visit.preferredIndex].unansweredCount > 0
-}
-
 // handleDirectoryVersion starts a download if a portal announces a newer directory. A failed or
 // rejected download is repeated at the next announcement.
 func (v *visit) handleDirectoryVersion(now clock.Time, index int, version uint64) {

@@ -97,11 +97,6 @@ func (f *Filter) FilterIncoming(data []byte) []byte {
 	return filtered
 }
 
-// HasUnlistedRelay reports whether data holds a relayed candidate whose address is not in RelayAddresses.
-func (f *Filter) HasUnlistedRelay(data []byte) bool {
-	return slices.ContainsFunc(candidateFieldsPattern.FindAllSubmatch(data, -1), func(match [][]byte) bool { return !f.isRelay(string(match[3])) })
-}
-
 // hasDirectCandidate also reports a candidate whose address or type it cannot find.
 func (f *Filter) hasDirectCandidate(text string) bool {
 	if slices.ContainsFunc(candidateStartPattern.FindAllStringSubmatch(text, -1), func(match []string) bool { return !f.isRelay(match[1]) }) {

@@ -15,8 +15,6 @@ const (
 	TURNAllocationTimeout = 4 * time.Second
 	// TURNAttemptDelay is how long the attempt at one URL runs before that at the server's next URL starts too.
 	TURNAttemptDelay = time.Second
-	// DirectoryCheckTimeout bounds the wait of a peer's candidate for a directory that may list its relay.
-	DirectoryCheckTimeout = 5 * time.Second
 	// TURNSetupTimeout bounds the attempts at all servers. It is below SIPTransactionTimeout.
 	TURNSetupTimeout = 20 * time.Second
 	// TURNMoveInterval separates the updates of one call that replace lost allocations, in case a server loses
