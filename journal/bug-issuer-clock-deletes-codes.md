@@ -1,8 +1,13 @@
-# Open: `issuer invite` with a clock that is ahead deletes valid codes
+# `issuer invite` with a clock that was ahead deleted valid codes
 
 - **Found by** an independent tester (a model), by reading. A developer reproduced it.
-- **Symptom.** Codes that had expired by the wrong clock are refused after its correction. Their members need new ones.
-- **Cause.** `invite` deletes expired invitations by its own clock, which nothing checks.
-- **No fix was tried.** Using the previous command's time would survive only one wrong command. An untried idea: lighthouses state their time in their
-  pings, and only the service deletes, by the earlier of the two clocks.
-- **Test.** `TestInvitationsWithAClockAheadKeepValidCodes`, expected to fail.
+- **Symptom.** Codes that had expired by the wrong clock were refused after its correction. Their members needed new ones.
+- **Cause.** `invite` deleted expired invitations by its own clock, which nothing checked.
+- **Fix.** Lighthouses state their time in their pings, in a field that was zero. Each transaction of the service stores the earlier of that time and its own,
+  rounded down to the day. `invite` deletes only what has expired both by that time and by its own clock.
+- **Rejected.** Using the previous command's time would survive only one wrong command.
+- **Cost.** An expired code is refused as before, but stays in the database until an `invite` that follows a transaction of the service on a later day. Nothing is
+  deleted while all lighthouses run an earlier release.
+- **What remains.** A code that the wrong clock created expires that much later, unless it is canceled. `TestCodeFromAClockAheadExpiresAfterItsLifetime` is expected to
+  fail, and no fix was tried. The stored time cannot bound the expiry, because an idle service leaves it behind.
+- **Tests.** `TestInvitationsWithAClockAheadKeepValidCodes` fails without the fix. `TestPingConfirmsTheExpiryOfACode` shows that expired codes are still deleted.

@@ -48,7 +48,7 @@ func (t *transaction) putInvitation(secret *enrollment.Secret, expiry []byte, re
 }
 
 // CreateInvitations stores one code for each of records, which must be valid, or none. It also deletes the
-// expired invitations.
+// invitations that have expired both at now and at the confirmed time.
 func (i *Issuer) CreateInvitations(records []enrollment.Record, now, expiry time.Time) ([]enrollment.Code, error) {
 	codes, indexByID := make([]enrollment.Code, len(records)), make(map[string]int, len(records))
 	for index := range codes {
@@ -57,7 +57,7 @@ func (i *Issuer) CreateInvitations(records []enrollment.Record, now, expiry time
 		indexByID[string(id[:])] = index
 	}
 	return codes, i.database.runTransaction(func(t *transaction) error {
-		if err := t.deleteExpiredInvitations(now); err != nil {
+		if err := t.deleteExpiredInvitations(t.limitToConfirmedTime(now)); err != nil {
 			return err
 		}
 		// bbolt splits pages only at the commit, so keys in random order would take quadratic time.

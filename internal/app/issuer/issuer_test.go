@@ -77,6 +77,7 @@ func TestCodeEndsByExpiryOrCancellation(t *testing.T) {
 	require.NoError(t, i.database.CancelInvitations([]enrollment.Code{canceled}))
 	require.False(t, redeemCode(t, i, canceled, alice, testTime).IsGranted)
 	require.False(t, redeemCode(t, i, expired, alice, testTime.Add(time.Hour)).IsGranted)
+	runServiceTransaction(t, i, testTime.Add(confirmedTimeStep), testTime.Add(confirmedTimeStep))
 	inviteAlice(t, i, testTime.Add(time.Hour))
 	require.ErrorContains(t, i.database.CancelInvitations([]enrollment.Code{expired}), "unknown")
 }

@@ -46,7 +46,8 @@ func NewServer(issuer *Issuer, logger *slog.Logger) *Server {
 
 // ExchangeCheckpoint maps the checkpoint of a lighthouse's ping to that of the reply. The socket of Serve must call it
 // from its ReadFrom: a server that has started with codes redeems none without pings.
-func (s *Server) ExchangeCheckpoint(held enrollment.Checkpoint) enrollment.Checkpoint {
+func (s *Server) ExchangeCheckpoint(held enrollment.Checkpoint, lighthouseTime time.Time) enrollment.Checkpoint {
+	s.witnesses.confirmTime(s.readClock(), lighthouseTime)
 	return s.witnesses.exchangeCheckpoint(s.readClock(), held)
 }
 

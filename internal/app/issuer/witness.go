@@ -28,6 +28,8 @@ type witnesses struct {
 	confirmedSequence uint64
 	// unconfirmedSequence is the value of unconfirmedCancellationKey at transactionID.
 	unconfirmedSequence uint64
+	// confirmedTime is the next value of confirmedTimeKey, or zero before a ping has stated a time.
+	confirmedTime uint64
 }
 
 // runTransaction is Database.runTransaction, and then makes the new history the one that lighthouses are told.
@@ -50,6 +52,9 @@ func (w *witnesses) runTransaction(operation func(*transaction) error) error {
 		}
 		if err == nil && getUnconfirmedSequence(t.metadata) <= confirmedSequence {
 			err = t.metadata.Delete(unconfirmedCancellationKey)
+		}
+		if err == nil {
+			err = w.storeConfirmedTime(t)
 		}
 		unconfirmedSequence = getUnconfirmedSequence(t.metadata)
 		firstID, _ := t.invitations.Cursor().First()

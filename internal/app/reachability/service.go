@@ -19,7 +19,7 @@ const pingMarker = 0x80
 // ping is the request of a lighthouse (crypt.Uplink) and the reply of a service (crypt.Downlink).
 type ping struct {
 	nonce uint64
-	// unixTime is the sender's clock.
+	// unixTime is the sender's clock. It is zero in the request of an earlier release.
 	unixTime int64
 	// checkpoint is optional, and zero unless the service is the issuer.
 	checkpoint enrollment.Checkpoint
@@ -59,7 +59,7 @@ func NewIssuerEndpoint(source netip.Addr, address netip.AddrPort, channelKey cry
 
 func newPingEndpoint(kind string, source netip.Addr, address netip.AddrPort, channelKey crypt.LayerKey, readClock func() time.Time, held enrollment.Checkpoint, recordCheckpoint func(enrollment.Checkpoint)) Endpoint {
 	return Endpoint{kind, address.String(), func(ctx context.Context) (cause, detail string) {
-		request, reply, key := ping{nonce: crypt.NewRandom().Uint64(), checkpoint: held}, ping{}, derivePingKey(channelKey)
+		request, reply, key := ping{nonce: crypt.NewRandom().Uint64(), unixTime: readClock().Unix(), checkpoint: held}, ping{}, derivePingKey(channelKey)
 		if exchangeDatagrams(ctx, source, address, request.sealDatagram(key, crypt.Uplink), func(datagram []byte) bool {
 			return reply.openDatagram(datagram, key, crypt.Downlink) && reply.nonce == request.nonce
 		}) != nil {
@@ -78,16 +78,16 @@ type pingResponder struct {
 	net.PacketConn
 	key                *crypt.LayerKey
 	readClock          func() time.Time
-	exchangeCheckpoint func(held enrollment.Checkpoint) enrollment.Checkpoint
+	exchangeCheckpoint func(held enrollment.Checkpoint, lighthouseTime time.Time) enrollment.Checkpoint
 }
 
 // AnswerPings returns socket with a ReadFrom that answers the checks of lighthouses, and returns all other datagrams.
 func AnswerPings(socket net.PacketConn, channelKey crypt.LayerKey, readClock func() time.Time) net.PacketConn {
-	return AnswerIssuerPings(socket, channelKey, readClock, func(enrollment.Checkpoint) enrollment.Checkpoint { return enrollment.Checkpoint{} })
+	return AnswerIssuerPings(socket, channelKey, readClock, func(enrollment.Checkpoint, time.Time) enrollment.Checkpoint { return enrollment.Checkpoint{} })
 }
 
-// AnswerIssuerPings is AnswerPings that maps the checkpoint of each ping to that of its reply.
-func AnswerIssuerPings(socket net.PacketConn, channelKey crypt.LayerKey, readClock func() time.Time, exchangeCheckpoint func(held enrollment.Checkpoint) enrollment.Checkpoint) net.PacketConn {
+// AnswerIssuerPings is AnswerPings that maps the checkpoint and time of each ping to the checkpoint of its reply.
+func AnswerIssuerPings(socket net.PacketConn, channelKey crypt.LayerKey, readClock func() time.Time, exchangeCheckpoint func(held enrollment.Checkpoint, lighthouseTime time.Time) enrollment.Checkpoint) net.PacketConn {
 	return &pingResponder{socket, derivePingKey(channelKey), readClock, exchangeCheckpoint}
 }
 
@@ -98,7 +98,7 @@ func (r *pingResponder) ReadFrom(buffer []byte) (int, net.Addr, error) {
 		if err != nil || !request.openDatagram(buffer[:size], r.key, crypt.Uplink) {
 			return size, source, err
 		}
-		reply := ping{request.nonce, r.readClock().Unix(), r.exchangeCheckpoint(request.checkpoint)}
+		reply := ping{request.nonce, r.readClock().Unix(), r.exchangeCheckpoint(request.checkpoint, time.Unix(request.unixTime, 0))}
 		_, _ = r.WriteTo(reply.sealDatagram(r.key, crypt.Downlink), source) // The lighthouse retransmits.
 	}
 }
