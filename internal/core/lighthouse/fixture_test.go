@@ -98,7 +98,7 @@ func (f *fixture) run(duration time.Duration) {
 				if receiver, isMember := f.members[sent.To]; isMember {
 					receiver.core.HandleFrame(f.now, node.Frame{From: &groupRouters[index], Class: sent.Class, Payload: sent.Payload})
 					next = f.now
-				} else if isTombstone := sent.To == spineRouter.ID && sent.Class == node.ClassControl; !isTombstone {
+				} else if isTombstone := sent.To == spineRouter.ID && sent.Class == node.ClassControl && sent.Payload[0] == tombstoneOptionType; !isTombstone {
 					f.output = append(f.output, sent)
 				}
 			}
@@ -186,3 +186,6 @@ func (f *fixture) submit(phone *testPhone, class node.Class, submission *signali
 func (f *fixture) submitInCall(phone *testPhone, to handle.Peer) {
 	f.submit(phone, node.ClassInCall, &signaling.Submission{Kind: signaling.KindInCall, Tag: 8, To: to, Body: signaling.PadBody(nil)})
 }
+
+// tombstoneOptionType starts a control frame of tombstones. See docs/protocol.md.
+const tombstoneOptionType = 0xB8

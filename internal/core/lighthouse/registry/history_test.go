@@ -123,15 +123,33 @@ func TestVersionFloorToleratesTwoWrongClocks(t *testing.T) {
 		var floors [2]uint64
 		for index, offset := range offsets {
 			startWithTwoWrongClocks(g, offset)
-			g.run(time.Minute)
+			g.run(time.Second)
 			leader, _, _ := g.getRoles()
 			floors[index] = leader.GetVersionFloor(new(makeID(1)))
+			g.run(time.Minute)
 			for _, m := range g.members {
 				m.wipe()
 			}
 		}
 		require.Greater(t, floors[1], floors[0], "offsets %v: a version from before the loss outranks the takeover", offsets)
 	}
+}
+
+func TestVersionFloorIsRightAsSoonAsAGroupWithTwoWrongClocksServes(t *testing.T) {
+	g := startTestGroup(t)
+	earlierFloor := g.members[0].GetVersionFloor(new(makeID(1)))
+	g.run(time.Minute)
+	for _, m := range g.members {
+		m.wipe()
+	}
+	g.members[0].wallClockOffset, g.members[1].wallClockOffset = -time.Hour, -time.Hour
+	for _, m := range g.members {
+		m.start()
+		m.SetMajorityClock(g.members[2].buildEnvironment().ReadWallClock)
+	}
+	g.waitUntil(g.isServing)
+	leader, _, _ := g.getRoles()
+	require.Greater(t, leader.GetVersionFloor(new(makeID(1))), earlierFloor, "a version from before the loss outranks the takeover")
 }
 
 func TestVersionFloorToleratesAWrongMajorityOfClocks(t *testing.T) {
