@@ -20,7 +20,7 @@
 - **A mistake.** The rule for invites first applied to every tombstone. It then also hid stale leases, so that `TestStopThatNoNeighborRemembersDoesNotExtendALease` passed
   without its own fix. It now applies only below the version floor.
 - **Cost.** Up to 0.5 MB per group at each spine and member, about 17 kbit/s for up to 256 s on a new link, and a hash per invite and registration. A spine learns how
-  many devices a group replaces each week. A router of an earlier release counts these frames as `malformed_frame`. A displaced device that only refreshes still shows `online`.
+  many devices a group replaces each week. A router of an earlier release counts these frames as `malformed_frame`. See also the [faults of the tombstones](bug-tombstones-misjudge-devices.md).
 - **What remains.** No tombstone exists if all spines restart while the group is down, for a takeover under an earlier release or in the last second before the loss, beyond a
   group's latest 16,384, or after a move of the slot. The device can also ring until its tombstone has arrived.
   `TestDisplacedDeviceStaysDisplacedIfAllSpinesRestartDuringTheDataLoss` is expected to fail.

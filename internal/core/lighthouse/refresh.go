@@ -26,11 +26,11 @@ func (l *Lighthouse) handleRefresh(now clock.Time, origin *origin, envelope *sig
 	}
 	origin.route.Key = refresh.Key
 	switch binding, _ := l.replica.Lookup(&member.identity); {
-	case binding.Version >= refresh.Version && binding.Incarnation == refresh.Incarnation:
+	case binding.Version >= refresh.Version && binding.Incarnation == refresh.Incarnation && !l.replica.HasLostDisplacement(&member.identity, &binding):
 	case l.senderQuota.Check(now, getQuotaKey(member.identity[:]), node.ClassRegister) != admission.Accept:
 		l.Metrics.CountDrop("sender_quota")
 	case binding.Version >= refresh.Version:
-		l.sendOutranked(now, &origin.route, refresh.Version)
+		l.sendOutranked(&origin.route, refresh.Version, newCallFraming(now, wire.FlagRetransmission))
 	case !l.replica.Submit(now, &registry.Request{
 		Identity: member.identity, HeldVersion: refresh.Version, HeldTenure: refresh.Tenure, IsRefresh: true,
 		Device: refresh.Device, Incarnation: refresh.Incarnation, Route: origin.route,
@@ -41,6 +41,6 @@ func (l *Lighthouse) handleRefresh(now clock.Time, origin *origin, envelope *sig
 
 // sendOutranked ends the tenure of the phone at the end of route, which began at version or before. After
 // a loss of data, the binding's own tenure may be lower than that phone's.
-func (l *Lighthouse) sendOutranked(now clock.Time, route *registry.Route, version uint64) {
-	l.sendSuperseded(route, &registry.Binding{Version: version, Tenure: version + 1}, newCallFraming(now, wire.FlagRetransmission))
+func (l *Lighthouse) sendOutranked(route *registry.Route, version uint64, framing framing) {
+	l.sendSuperseded(route, &registry.Binding{Version: version, Tenure: version + 1}, framing)
 }

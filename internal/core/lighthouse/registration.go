@@ -198,7 +198,10 @@ func (l *Lighthouse) sendResult(now clock.Time, result *registry.Result) {
 	request, binding := &result.Request, &result.Binding
 	if request.IsRefresh {
 		if result.Displaced.SpineGroup != 0 {
-			l.sendOutranked(now, &result.Displaced, binding.Version)
+			l.sendOutranked(&result.Displaced, binding.Version, newCallFraming(now, wire.FlagRetransmission))
+		}
+		if result.Outcome == registry.Superseded {
+			l.sendOutranked(&request.Route, request.HeldVersion, newCallFraming(now, wire.FlagRetransmission))
 		}
 		return
 	}

@@ -52,6 +52,9 @@ func (l *Lighthouse) routeSubmission(now clock.Time, origin *origin, sender *con
 	case binding.Tenure > sender.tenure:
 		l.Metrics.CountRefusal("superseded")
 		l.sendSuperseded(&origin.route, &binding, origin.getReplyFraming(now))
+	case origin.class == node.ClassInvite && binding.Tenure == sender.tenure && l.replica.HasLostDisplacement(&id, &binding):
+		l.Metrics.CountRefusal("superseded")
+		l.sendOutranked(&origin.route, binding.Version, origin.getReplyFraming(now))
 	case l.isRevoked(&id):
 		l.refuseSubmission(now, origin, &submission, &binding, wire.ReasonDenied, "denied")
 	case verdict == admission.Refuse:

@@ -83,6 +83,18 @@ func (s *Store) findLink(neighbor topology.RouterID) *link {
 
 // RecordDisplacement notes at a lighthouse that the committed version of the identity id has replaced device.
 func (s *Store) RecordDisplacement(id *[32]byte, device, version uint64) {
+	s.addRecord(id, device, version)
+}
+
+// RecordReturn notes at a lighthouse that the committed version of the identity id belongs to device. That cancels the
+// device's earlier displacements, and adds no record if it has none.
+func (s *Store) RecordReturn(id *[32]byte, device, version uint64) {
+	if displacement := s.FindDisplacement(id, device); displacement != 0 && displacement < version {
+		s.addRecord(id, device, version|returnFlag)
+	}
+}
+
+func (s *Store) addRecord(id *[32]byte, device, version uint64) {
 	added := buildRecord(deriveSecret(id, device), version, s.environment.ReadWallClock())
 	s.sets[s.self.Group] = s.sets[s.self.Group].insertRecord(added)
 	if len(s.unsent) < maxRecordCount {
@@ -90,7 +102,8 @@ func (s *Store) RecordDisplacement(id *[32]byte, device, version uint64) {
 	}
 }
 
-// FindDisplacement returns at a lighthouse the highest version of the identity id that is known to have replaced device, or zero.
+// FindDisplacement returns at a lighthouse the highest version of the identity id that is known to have replaced device. It
+// returns zero if there is none, or if device has returned since.
 func (s *Store) FindDisplacement(id *[32]byte, device uint64) uint64 {
 	if len(s.sets) == 0 {
 		return 0
@@ -114,7 +127,11 @@ func (s *Store) HandleFrame(frame *node.Frame) bool {
 			break
 		}
 		sender.receivedCount++
-		s.sets[sender.group] = s.sets[sender.group].insertRecord(record(unread[2:optionSize]))
+		received := record(unread[2:optionSize])
+		if s.self.Level == topology.Lighthouse && received.isFromFutureWeek(s.environment.ReadWallClock()) {
+			continue // It would evict authentic records until that week.
+		}
+		s.sets[sender.group] = s.sets[sender.group].insertRecord(received)
 	}
 	return true
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
 var (
@@ -105,4 +106,28 @@ func TestSpineLimitsTheRecordsOfEachNeighbor(t *testing.T) {
 	require.Len(t, store.sets[lighthouse.Group], maxReceivedCount)
 	store.SetView(&topology.View{Self: spine, Neighbors: []topology.Router{otherLighthouse}})
 	require.Empty(t, store.sets)
+}
+
+// keepsRecordAfterFlood reports whether a lighthouse keeps a new record after maxRecordCount forged ones that state forgedTime.
+func keepsRecordAfterFlood(forgedTime time.Time) bool {
+	environment := node.Environment{Metrics: metrics.NewSet(), ReadWallClock: func() time.Time { return testTime }}
+	store := NewStore(environment, &topology.View{Self: lighthouse, Neighbors: []topology.Router{spine}})
+	for device := range uint64(maxRecordCount) {
+		forged := buildRecord(deriveSecret(new([32]byte), device), 7, forgedTime)
+		copy(forged[indexSize:weekOffset], bytes.Repeat([]byte{0xFF}, recordSize))
+		store.links[0].receivedCount = 0
+		store.HandleFrame(&node.Frame{From: &spine, Payload: appendRecords(nil, []record{forged})})
+	}
+	store.RecordDisplacement(testID, 1, 7)
+	return store.FindDisplacement(testID, 1) != 0
+}
+
+func TestLighthouseDropsRecordsOfFutureWeeks(t *testing.T) {
+	require.True(t, keepsRecordAfterFlood(testTime.Add(2*secondsPerWeek*time.Second)))
+}
+
+func TestSpineCannotEvictRecordsOfTheCurrentWeek(t *testing.T) {
+	knownissue.ExpectFailure(t, "the authentic record was evicted", func(t *testing.T) {
+		require.True(t, keepsRecordAfterFlood(testTime), "the authentic record was evicted")
+	})
 }

@@ -19,6 +19,8 @@ const (
 	// maxRecordCount bounds the records of one lighthouse group.
 	maxRecordCount = 1 << 14
 	secondsPerWeek = 7 * 24 * 60 * 60
+	// returnFlag marks a sealed version at which the device has replaced another one. Versions stay below it.
+	returnFlag = 1 << 63
 )
 
 // deviceSecret finds and opens the records of one device. Deriving it needs the device's random ID, which no spine sees.
@@ -30,14 +32,19 @@ func deriveSecret(id *[32]byte, device uint64) deviceSecret {
 	return sha256.Sum256(binary.BigEndian.AppendUint64(input, device))
 }
 
-// record holds the start of a deviceSecret, the sealed version that displaced its device, and the week of that. All members of a
-// group build the same record.
+// record holds the start of a deviceSecret, the sealed version at which its device was displaced or returned, and the week of
+// that. All members of a group build the same record.
 type record [recordSize]byte
 
 func buildRecord(secret deviceSecret, version uint64, wallTime time.Time) record {
 	key := crypt.NewSIVKey((*crypt.Key)(&secret))
 	sealed := key.Seal(slices.Clone(secret[:indexSize]), 0, binary.BigEndian.AppendUint64(nil, version))
 	return record(binary.BigEndian.AppendUint16(sealed, uint16(wallTime.Unix()/secondsPerWeek)))
+}
+
+// isFromFutureWeek reports whether r states a week after the one that follows wallTime's.
+func (r *record) isFromFutureWeek(wallTime time.Time) bool {
+	return int64(binary.BigEndian.Uint16(r[weekOffset:])) > wallTime.Unix()/secondsPerWeek+1
 }
 
 // compareAges orders records by week. It is a total order, so all routers evict the same record.
@@ -80,13 +87,21 @@ func (s recordSet) insertRecord(added record) recordSet {
 	return s
 }
 
-// findVersion returns the highest version among the authentic records of secret, or zero.
+// findVersion returns the highest version among the authentic records of secret, or zero if that is a return.
 func (s recordSet) findVersion(secret deviceSecret) (version uint64) {
+	var returnVersion uint64
 	for _, candidate := range s.selectPrefix(secret[:indexSize]) {
 		key := crypt.NewSIVKey(new(crypt.Key(secret)))
 		if plaintext, isAuthentic := key.Open(make([]byte, 0, 8), 0, candidate[indexSize:weekOffset]); isAuthentic {
-			version = max(version, binary.BigEndian.Uint64(plaintext))
+			if value := binary.BigEndian.Uint64(plaintext); value&returnFlag != 0 {
+				returnVersion = max(returnVersion, value&^returnFlag)
+			} else {
+				version = max(version, value)
+			}
 		}
+	}
+	if returnVersion > version {
+		return 0
 	}
 	return version
 }

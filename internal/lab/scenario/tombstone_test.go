@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -42,7 +43,9 @@ func TestDisplacedDeviceStaysDisplacedAfterDataLoss(t *testing.T) {
 					network.WaitUntil(network.IsReady)
 				}
 			}
-			wipeGroupOf(network, holder)
+			for group := range topology.GroupID(len(network.GetLevel(topology.Lighthouse)) / 3) {
+				network.WipeGroup(group + 1)
+			}
 			network.Run(time.Minute)
 			displaced.Wake()
 			network.Run(20 * time.Minute)
@@ -67,19 +70,7 @@ func TestDeviceThatLoggedInAgainIsRestoredDespiteItsTombstone(t *testing.T) {
 }
 
 func TestLateTombstoneSilencesARestoredDevice(t *testing.T) {
-	network, alice, displaced, holder := startDisplacedPair(t)
-	suspendPhone(t, network, holder)
-	spines := network.GetLevel(topology.Spine)
-	spines[0].Pause()
-	for _, spine := range spines[1:] {
-		spine.Restart()
-	}
-	wipeGroupOf(network, holder)
-	displaced.Wake()
-	network.Run(timing.BindingRecoveryTime)
-	require.True(t, displaced.IsRegistered())
-	spines[0].Resume()
-	network.Run(30 * time.Second)
+	network, alice, displaced, holder := restoreBeforeTombstone(t)
 	requireNoRingAtDisplaced(t, network, alice, displaced)
 	holder.Wake()
 	network.WaitUntil(holder.IsRegistered, displaced.IsOffline)
@@ -94,4 +85,103 @@ func TestDisplacedDeviceStaysDisplacedIfAllSpinesRestartDuringTheDataLoss(t *tes
 		network.Run(timing.BindingRecoveryTime)
 		requireNoRingAtDisplaced(t, network, alice, displaced)
 	})
+}
+
+// A forced recovery from an old disk would bring oldBinding back. The simulator has none, so this asks the replicas.
+func TestOldBindingIsHiddenUnlessItsDeviceHasReturned(t *testing.T) {
+	for loginCount := 1; loginCount <= 4; loginCount++ {
+		t.Run(fmt.Sprint(loginCount), func(t *testing.T) {
+			network, _, bob := startPair(t)
+			suspendPhone(t, network, bob)
+			network.Run(time.Second)
+			members := getLighthouses(network, bob)
+			oldBinding, isFound := members[0].GetReplica().Lookup(&bob.Identity.ID)
+			require.True(t, isFound)
+			holder := bob
+			for range loginCount {
+				if holder == bob {
+					holder = bob.AddDevice()
+				} else {
+					holder = bob
+					bob.Wake()
+				}
+				network.Register(holder)
+				suspendPhone(t, network, holder)
+				network.Run(timing.MaxFrameLifetime)
+			}
+			wipeGroupOf(network, bob)
+			network.Run(15 * time.Second)
+			for _, member := range members {
+				require.Equal(t, holder != bob, member.GetReplica().HasLostDisplacement(&bob.Identity.ID, &oldBinding))
+			}
+			holder.Wake()
+			network.WaitUntil(holder.IsRegistered)
+		})
+	}
+}
+
+// restoreBeforeTombstone returns a displaced device that has restored its binding, after the late arrival of its tombstone.
+func restoreBeforeTombstone(t *testing.T) (network *simnet.Network, alice, displaced, holder *simnet.Phone) {
+	t.Helper()
+	network, alice, displaced, holder = startDisplacedPair(t)
+	suspendPhone(t, network, holder)
+	spines := network.GetLevel(topology.Spine)
+	spines[0].Pause()
+	for _, spine := range spines[1:] {
+		spine.Restart()
+	}
+	wipeGroupOf(network, holder)
+	displaced.Wake()
+	network.Run(timing.BindingRecoveryTime)
+	require.True(t, displaced.IsRegistered())
+	spines[0].Resume()
+	network.Run(30 * time.Second)
+	return network, alice, displaced, holder
+}
+
+func TestLateTombstoneSupersedesARestoredDeviceAtItsNextRefresh(t *testing.T) {
+	network, _, displaced, _ := restoreBeforeTombstone(t)
+	require.True(t, network.RunUntil(displaced.IsOffline, timing.BindingRecoveryTime))
+}
+
+func TestLateTombstoneSupersedesARestoredDeviceThatDials(t *testing.T) {
+	network, alice, displaced, _ := restoreBeforeTombstone(t)
+	call := displaced.Call(alice)
+	network.Run(time.Second)
+	require.False(t, call.HasRung())
+	require.True(t, displaced.IsOffline())
+}
+
+func TestLateTombstoneSupersedesAnIdleRestoredDevicePromptly(t *testing.T) {
+	knownissue.ExpectFailure(t, "the displaced device is online", func(t *testing.T) {
+		_, _, displaced, _ := restoreBeforeTombstone(t)
+		require.True(t, displaced.IsOffline(), "the displaced device is online")
+	})
+}
+
+func TestDisplacedDeviceResumesAfterALogoutAndADataLoss(t *testing.T) {
+	knownissue.ExpectFailure(t, "superseded although no device is logged in", func(t *testing.T) {
+		network, _, displaced, holder := startDisplacedPair(t)
+		require.NoError(t, holder.Logout())
+		network.Run(time.Minute)
+		wipeGroupOf(network, holder)
+		network.Run(time.Minute)
+		displaced.Wake()
+		require.True(t, network.RunUntil(displaced.IsRegistered, time.Minute), "superseded although no device is logged in")
+	})
+}
+
+func TestRefreshOfADisplacedDeviceIsAnsweredAfterDataLoss(t *testing.T) {
+	network, _, displaced := startPair(t)
+	holder := displaced.AddDevice()
+	notices := network.Drop(simnet.To(displaced), isInCall)
+	network.Register(holder)
+	suspendPhone(t, network, holder)
+	network.Run(timing.MaxFrameLifetime)
+	wipeGroupOf(network, holder)
+	notices.Remove()
+	require.True(t, displaced.IsRegistered())
+	require.True(t, network.RunUntil(displaced.IsOffline, timing.BindingRecoveryTime))
+	holder.Wake()
+	network.WaitUntil(holder.IsRegistered)
 }

@@ -129,7 +129,7 @@ func (r *Replica) LookupForInvite(now clock.Time, id *identity.ID) (Binding, boo
 		return Binding{}, false
 	}
 	binding, index, found := r.store.table.lookup(id)
-	if r.hasLostDisplacement(id, &binding) {
+	if r.HasLostDisplacement(id, &binding) {
 		return Binding{}, false
 	}
 	if binding.Route.SpineGroup != 0 && binding.Presence != PresenceSuspended {

@@ -16,9 +16,9 @@ func (g *group) findDisplacement(id *identity.ID, device uint64) uint64 {
 	return g.tombstones.FindDisplacement((*[32]byte)(id), device)
 }
 
-// hasLostDisplacement reports whether binding was replaced before a loss of data. It is then from an old disk, or was
+// HasLostDisplacement reports whether binding was replaced before a loss of data. It is then from an old disk, or was
 // restored before its tombstone arrived. The lease and the fence govern a displacement above the version floor.
-func (r *Replica) hasLostDisplacement(id *identity.ID, binding *Binding) bool {
+func (r *Replica) HasLostDisplacement(id *identity.ID, binding *Binding) bool {
 	version := r.group.findDisplacement(id, binding.Device)
 	return binding.Version < version && version < r.GetVersionFloor(id)
 }

@@ -1,0 +1,25 @@
+package registry
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestTombstonesOfRapidTakeoversDoNotRefuseALaterLogin(t *testing.T) {
+	g := startTestGroup(t)
+	leader, _, _ := g.getRoles()
+	id, wallTime := makeID(1), leader.buildEnvironment().ReadWallClock()
+	for index := range uint64(61) {
+		binding := Binding{Version: getVersionFloor(wallTime) + index*DeviceVersionGap, Device: 1 + index%2, Incarnation: 1 + index}
+		binding.Tenure = binding.Version
+		leader.mergeChunk(0, appendRow(nil, &id, &binding))
+	}
+	evaluateRoam := func(version uint64) Outcome {
+		request := Request{Identity: id, Device: 2, Incarnation: 1, HeldVersion: version, ExpectedVersion: version, RequestID: 1}
+		return leader.leadership.registrar.findRefusal(&request, &Binding{Version: version, Device: 2, Incarnation: 1})
+	}
+	require.Equal(t, Superseded, evaluateRoam(getVersionFloor(wallTime)))
+	require.Zero(t, evaluateRoam(getVersionFloor(wallTime.Add(time.Second))), "a login at a later version floor was refused")
+}
