@@ -9,3 +9,5 @@
   candidate that states no username fragment is still attributed to that offer.
 - **Cost.** Each operation copies two maps of usually one or two entries.
 - **Test.** `TestFailedOperationKeepsTheAnnouncedCandidates` in `client`. All three cases fail without the fix.
+- **What remains.** That attribution can pass a second candidate. `TestRejectedICERestartAdmitsNoSecondCandidate` is expected to fail. An untried idea is to
+  restore only the username fragment when an update fails.

@@ -10,3 +10,4 @@
   or if that lasts for over a minute.
 - **Tests.** `TestAttemptRingsAfterDeferredScreening` (16 of 24 cases fail with the old verdict) and `TestCancelledAttemptIsMissedAfterDeferredScreening` in
   `internal/lab/scenario`, and `TestBlockByAnotherStoreHoldsWhileTheBookIsUnreadable` in `internal/app/contacts`.
+- **What remains.** `TestCancelledAttemptIsMissedAfterASuspensionDuringDeferredScreening` is expected to fail. No fix was tried.

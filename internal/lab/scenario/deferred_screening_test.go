@@ -9,6 +9,7 @@ import (
 
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/simnet"
+	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
 func wakeWithDeferredScreening(network *simnet.Network, callee *simnet.Phone, duration time.Duration) {
@@ -45,4 +46,19 @@ func TestCancelledAttemptIsMissedAfterDeferredScreening(t *testing.T) {
 	wakeWithDeferredScreening(network, bob, 5*time.Second)
 	require.Empty(t, call.Misses)
 	requireMissedOnce(t, network, call)
+}
+
+func TestCancelledAttemptIsMissedAfterASuspensionDuringDeferredScreening(t *testing.T) {
+	knownissue.ExpectFailure(t, "the call was not shown as missed", func(t *testing.T) {
+		network, bob, call := startCancelledAttempt(t)
+		bob.ScreenCaller = func(phone.Caller) phone.Screening { return phone.ScreeningDefer }
+		bob.Wake()
+		network.Run(5 * time.Second)
+		suspendPhone(t, network, bob)
+		network.Run(5 * time.Minute)
+		bob.ScreenCaller = nil
+		bob.Wake()
+		network.Run(15 * time.Second)
+		require.Len(t, call.Misses, 1, "the call was not shown as missed")
+	})
 }
