@@ -161,7 +161,7 @@ func (r *registrar) evaluateRequest(now clock.Time, request *Request, batch *bat
 		return false
 	}
 	binding, index, _ := r.table.lookup(&request.Identity)
-	if r.findRefusal(request, &binding) != 0 {
+	if r.findRefusalOrDisplacement(request, &binding) != 0 {
 		r.refusals = append(r.refusals, *request)
 		return true
 	}
@@ -201,7 +201,7 @@ func (r *registrar) reportRefusal(now clock.Time, request *Request) {
 		return
 	}
 	binding, _, _ := r.table.lookup(&request.Identity)
-	if outcome := r.findRefusal(request, &binding); outcome != 0 {
+	if outcome := r.findRefusalOrDisplacement(request, &binding); outcome != 0 {
 		r.reportResult(now, request, outcome, Route{})
 	} else {
 		r.queue = append(r.queue, *request)

@@ -23,8 +23,8 @@ func (r *Replica) HasLostDisplacement(id *identity.ID, binding *Binding) bool {
 	return binding.Version < version && version < r.GetVersionFloor(id)
 }
 
-// findRefusal is Request.findRefusal, but also refuses a device whose displacement the table has lost.
-func (r *registrar) findRefusal(request *Request, binding *Binding) Outcome {
+// findRefusalOrDisplacement is Request.findRefusal, but also refuses a device whose displacement the table has lost.
+func (r *registrar) findRefusalOrDisplacement(request *Request, binding *Binding) Outcome {
 	if !request.Takeover && max(binding.Version, request.HeldVersion) < r.group.findDisplacement(&request.Identity, request.Device) {
 		return Superseded
 	}

@@ -21,7 +21,7 @@ func TestTombstonesOfRapidTakeoversDoNotRefuseALaterLogin(t *testing.T) {
 	}
 	evaluateRoam := func(device, version uint64) Outcome {
 		request := Request{Identity: id, Device: device, Incarnation: 1, HeldVersion: version, ExpectedVersion: version, RequestID: 1}
-		return leader.leadership.registrar.findRefusal(&request, &Binding{Version: version, Device: device, Incarnation: 1})
+		return leader.leadership.registrar.findRefusalOrDisplacement(&request, &Binding{Version: version, Device: device, Incarnation: 1})
 	}
 	require.Equal(t, Superseded, evaluateRoam(3, getVersionFloor(wallTime)))
 	require.Zero(t, evaluateRoam(2, getVersionFloor(wallTime.Add(time.Second))), "a login at a later version floor was refused")
