@@ -49,6 +49,8 @@ type call struct {
 	isEndForwarded bool
 	// hasSeenRotation is set once a directory has replaced keys during the call.
 	hasSeenRotation bool
+	// repairProbeCount counts the PROBEs that went by identity since then.
+	repairProbeCount uint8
 	// lighthouseTag is the call's reference for refusals in the phone-lighthouse layer.
 	lighthouseTag uint32
 	reference     uint64

@@ -66,7 +66,9 @@ func (p *Phone) adoptDirectory(now clock.Time) {
 	}
 	window := min(timing.KeyRefreshWindow, p.directory.HandleEpoch/4)
 	for _, c := range p.calls.entries {
-		c.hasSeenRotation = c.hasSeenRotation || affectsAll
+		if affectsAll {
+			c.hasSeenRotation, c.repairProbeCount = true, 0
+		}
 		if c.isProbing() {
 			// The peer's handle for this phone may be sealed under a key that is about to be retired.
 			c.timer = min(c.timer, now.Add(p.host.drawBetween(0, window)))

@@ -10,6 +10,10 @@ import (
 // A rotation of the lighthouse keys retires both handles of a call whose parties exchange nothing meanwhile. A PROBE or
 // HANGUP then also travels by identity, as the data of repairFragment, and its delivery carries a new handle.
 
+// maxRepairProbeCount limits the PROBEs by identity after a change of keys, because they also reach the peer's later tenures.
+// A peer that returns later sends its own.
+const maxRepairProbeCount = 6
+
 // repairFragment is no part of an invite, so it causes no push and cannot ring.
 var repairFragment = fragment{index: 1, count: 1}
 
@@ -22,11 +26,15 @@ func transcodeWrappedRecord(c *codec.Codec, sealed *[]byte) {
 
 // needsHandleRepair reports whether a record of kind must also go by identity. Only the caller can send one without a caller ID.
 func (c *call) needsHandleRepair(now clock.Time, kind recordKind) bool {
-	return c.hasSeenRotation && !c.peer.Withheld && (kind == recordHangup || kind == recordProbe && c.state == stateConnected) &&
+	isRepairProbe := kind == recordProbe && c.state == stateConnected && c.repairProbeCount < maxRepairProbeCount
+	return c.hasSeenRotation && !c.peer.Withheld && (kind == recordHangup || isRepairProbe) &&
 		now.Sub(c.receiveTime) > c.getProbeInterval()+timing.SilenceTimeout
 }
 
 func (c *call) sendRecordByIdentity(now clock.Time, via path, message *record) {
+	if message.kind == recordProbe {
+		c.repairProbeCount++
+	}
 	p := c.phone
 	groupKey := getLighthouseKey(p.directory, &c.peer.ID)
 	box, err := signaling.SealBox(groupKey, c.peer.ID, p.host.config.Random)

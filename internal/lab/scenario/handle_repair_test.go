@@ -11,6 +11,7 @@ import (
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
 func TestHangupArrivesAfterAnOutageDuringALighthouseKeyRotation(t *testing.T) {
@@ -42,4 +43,34 @@ func TestHangupArrivesAfterAnOutageDuringALighthouseKeyRotation(t *testing.T) {
 			}
 		}
 	}
+}
+
+// restartCalleeAcrossRotation connects a call, and restarts its callee after a rotation of the lighthouse keys.
+func restartCalleeAcrossRotation(network *simnet.Network, caller, callee *simnet.Phone) *simnet.Call {
+	call := network.Connect(caller, callee)
+	callee.PowerOff()
+	network.ReplaceGroupKey(topology.Lighthouse, 1)
+	network.Routers[0].Submit()
+	network.WaitUntil(network.HasCompletedUpdates)
+	callee.Reboot()
+	network.WaitUntil(callee.IsRegistered)
+	return call
+}
+
+func TestProbesDoNotFollowAPeerToItsNextLoginWithoutEnd(t *testing.T) {
+	t.Parallel()
+	network, alice, bob := startWithOneGroupPerLevel(t)
+	restartCalleeAcrossRotation(network, alice, bob)
+	network.Run(time.Minute)
+	delivered := network.Copy(simnet.To(bob), isInvite)
+	network.Run(5 * time.Minute)
+	require.Empty(t, delivered.Messages)
+}
+
+func TestCallEndsAfterItsPeerRestartsAcrossAKeyRotation(t *testing.T) {
+	knownissue.ExpectFailure(t, "the caller stays connected", func(t *testing.T) {
+		network, alice, bob := startWithOneGroupPerLevel(t)
+		call := restartCalleeAcrossRotation(network, alice, bob)
+		require.True(t, network.RunUntil(call.HasEnded, 2*timing.CallProbeInterval), "the caller stays connected")
+	})
 }
