@@ -11,4 +11,4 @@
 **Cost.** The call still ends. Moving it would contact a region that the user has excluded. Staying at the old portals was not tried: the directory no longer
 has the region's key for a registration, and the operator stops them after 2 minutes. The peer is not told if every HANGUP is lost before the phone leaves.
 
-**Test.** `TestPhoneHangsUpWhenItsChosenRegionRetires` in `client`.
+**Test.** `TestPhoneHangsUpWhenItsChosenRegionRetires` in `client`. `TestCallSurvivesTheRetirementOfAChosenRegion` is expected to fail.
