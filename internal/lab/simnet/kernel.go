@@ -109,10 +109,15 @@ func (k *kernel) getStoppedTime(start clock.Time) time.Duration {
 	return total
 }
 
+// removeDrift returns the true duration in which the oscillator counts duration.
+func (k *kernel) removeDrift(duration time.Duration) time.Duration {
+	return time.Duration(float64(duration) * 1e6 / float64(1e6+k.driftPPM))
+}
+
 // getTrueTime returns the first true time at which the oscillator has counted delay from now.
 func (k *kernel) getTrueTime(delay time.Duration) time.Duration {
 	count := max(k.readOscillator(k.network.now)+delay, 0)
-	trueTime := k.bootTime + time.Duration(float64(count)*1e6/float64(1e6+k.driftPPM)) - 2
+	trueTime := k.bootTime + k.removeDrift(count) - 2
 	for k.readOscillator(trueTime) < count {
 		trueTime++
 	}

@@ -38,7 +38,8 @@ func (p *process) getDeadlineReduction(to topology.RouterID, linkStart clock.Tim
 	k := p.router.kernel
 	reduction := k.getStoppedTime(linkStart)
 	if end := p.links[to]; end != nil {
-		reduction = max(0, reduction-end.peer.kernel.getStoppedTime(end.peer.openTime))
+		peer := end.peer.kernel
+		reduction = max(0, k.removeDrift(reduction)-peer.removeDrift(peer.getStoppedTime(end.peer.openTime)))
 	}
 	if p.replica != nil {
 		reduction = max(reduction, k.getStoppedTime(max(linkStart, p.replica.GetLeaseStart(), p.router.readClock().Add(-timing.ReadLease))))

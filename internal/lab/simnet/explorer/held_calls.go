@@ -33,10 +33,15 @@ type heldCalls struct {
 	holders map[*simnet.Call][]*registry.Replica
 	// mayBeRefused holds the attempts during which an invite reached their callee in another call.
 	mayBeRefused map[*simnet.Call]bool
+	// mayBeEarly lists, by callee, the attempts during which an invite has arrived before the reply to a login.
+	mayBeEarly map[*simnet.Phone][]*simnet.Call
 }
 
 func attachHeldCalls(network *simnet.Network) *heldCalls {
-	h := &heldCalls{network: network, holders: map[*simnet.Call][]*registry.Replica{}, mayBeRefused: map[*simnet.Call]bool{}}
+	h := &heldCalls{
+		network: network, holders: map[*simnet.Call][]*registry.Replica{}, mayBeRefused: map[*simnet.Call]bool{},
+		mayBeEarly: map[*simnet.Phone][]*simnet.Call{},
+	}
 	network.AddObserver(h)
 	return h
 }
@@ -65,14 +70,28 @@ func (h *heldCalls) ObserveDelivery(message *simnet.Message) {
 		return
 	}
 	for _, c := range h.network.Calls {
-		if callee := c.Callee.Phones[0]; &callee.Machine == message.To && !callee.IsIdle() {
+		switch callee := c.Callee.Phones[0]; {
+		case &callee.Machine != message.To:
+		case !callee.IsIdle():
 			h.mayBeRefused[c] = true
+		case callee.GetState() == phone.StateLoggingIn:
+			h.mayBeEarly[callee] = append(h.mayBeEarly[callee], c)
 		}
 	}
 }
 
-// ObserveEvent implements simnet.Observer.
-func (h *heldCalls) ObserveEvent(*simnet.Event) {}
+// ObserveEvent implements simnet.Observer. A phone handles its early invites together at the reply, before it emits
+// phone.EventRecord. If one of them rings, it refuses the others.
+func (h *heldCalls) ObserveEvent(event *simnet.Event) {
+	if event.Kind == phone.EventRing {
+		for _, c := range h.mayBeEarly[event.Phone] {
+			h.mayBeRefused[c] = true
+		}
+	}
+	if event.Kind == phone.EventRecord {
+		delete(h.mayBeEarly, event.Phone)
+	}
+}
 
 // Finish implements simnet.Observer.
 func (h *heldCalls) Finish() {}
