@@ -27,8 +27,9 @@ type notice struct {
 	version uint64         // noticeSuspended
 	tokenID push.TokenID   // noticeTokenGone
 	attempt push.AttemptID // noticePushed, noticeCancelled
-	// hasVerdict is set if the callee has ended the wait, and not the caller. An older member ignores it.
-	hasVerdict bool // noticeCancelled
+	// hasVerdict is set if the callee has ended the wait, and not the caller, or if the suspended phone sends verdicts.
+	// An older member ignores it.
+	hasVerdict bool // noticeCancelled, noticeSuspended
 	// defersVerdict is set if the callee has woken, and waits for the caller. An older member ignores it.
 	defersVerdict bool // noticePushed
 }
@@ -86,7 +87,7 @@ func (l *Lighthouse) handleNotice(now clock.Time, source []byte) bool {
 func (l *Lighthouse) applyNotice(now clock.Time, message *notice) {
 	switch message.kind {
 	case noticeSuspended:
-		l.applySuspension(now, &message.phone, message.version)
+		l.applySuspension(now, &message.phone, message.version, message.hasVerdict)
 	case noticePushed:
 		l.pushes.complete(now, message.attempt)
 		if message.defersVerdict {

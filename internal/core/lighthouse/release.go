@@ -50,6 +50,7 @@ func (l *Lighthouse) finishDueInvite(now clock.Time, invite *heldInvite) {
 	invite.dueCount = 0
 	// An invite that the phone has not answered before its suspension waits whole for the next wake.
 	if binding, _ := l.replica.Lookup(&invite.header.recipient); binding.Presence != registry.PresenceSuspended || binding.Version > invite.header.delivery.Version {
+		l.setReleaseDeadline(now, invite)
 		l.heldInvites.markReleased(invite)
 	}
 	if needsRetry := l.releaseInvite(now, invite); needsRetry {

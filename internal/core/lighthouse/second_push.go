@@ -15,6 +15,8 @@ import (
 type verdictDeadline struct {
 	attempt push.AttemptID
 	time    clock.Time
+	// isDeferred is set if the callee has said that it waits for the caller. That replaces the deadline of the release.
+	isDeferred bool
 }
 
 // scheduleSecondPush makes every member set the verdictDeadline of the held invite with prefix, for whose caller callee is
@@ -35,13 +37,21 @@ func (l *Lighthouse) setVerdictDeadline(now clock.Time, attempt push.AttemptID) 
 		return
 	}
 	invite.hasVerdictDeadline = true
-	l.pushes.verdictDeadlines = append(l.pushes.verdictDeadlines, verdictDeadline{attempt, now.Add(timing.VerdictTimeout)})
+	l.pushes.verdictDeadlines = append(l.pushes.verdictDeadlines, verdictDeadline{attempt, now.Add(timing.VerdictTimeout), true})
 	age := min(invite.postponeDeadline(now).delivery.Age, timing.InviteHoldTime)
 	invite.maxAge = max(invite.maxAge, age+timing.DeferredHoldTime)
 	if expiryTime := now.Add(timing.DeferredHoldTime); expiryTime > invite.expiryTime {
 		h.getList(invite).Remove(invite.element)
 		invite.expiryTime = expiryTime
 		h.insertInOrder(invite)
+	}
+}
+
+// setReleaseDeadline sets this member's verdictDeadline at the end of the first release of invite, because the callee may have
+// been killed before that arrived. The hold time stays, since the phone may not remember an older attempt.
+func (l *Lighthouse) setReleaseDeadline(now clock.Time, invite *heldInvite) {
+	if !invite.isReleased && l.replica.ExpectsVerdicts(&invite.header.recipient) {
+		l.pushes.verdictDeadlines = append(l.pushes.verdictDeadlines, verdictDeadline{attempt: invite.header.attempt, time: now.Add(timing.VerdictTimeout)})
 	}
 }
 
@@ -53,7 +63,7 @@ func (l *Lighthouse) advanceVerdictDeadlines(now clock.Time) clock.Time {
 		if now < deadline.time {
 			return deadline.time
 		}
-		if invite := l.heldInvites.byAttempt.Get(deadline.attempt); invite != nil {
+		if invite := l.heldInvites.byAttempt.Get(deadline.attempt); invite != nil && invite.hasVerdictDeadline == deadline.isDeferred {
 			l.startSecondPush(now, &invite.header)
 		}
 		*deadline = verdictDeadline{}

@@ -79,14 +79,14 @@ func (l *Lighthouse) handleSuspension(now clock.Time, origin *origin, id *identi
 		return // The phone repeats its suspension.
 	}
 	reply := signaling.Delivery{Kind: signaling.KindSuspension, Version: version, Token: binding.PushToken.GetStatus()}
-	l.broadcastNotice(now, &notice{kind: noticeSuspended, phone: *id, version: version})
+	l.broadcastNotice(now, &notice{kind: noticeSuspended, phone: *id, version: version, hasVerdict: submission.ReceivedInvites != nil})
 	l.sendDelivery(&origin.route, &reply, origin.getReplyFraming(now))
 }
 
 // applySuspension also holds the invites that went down the route while the suspension was on its way up. The
 // phone has ignored them.
-func (l *Lighthouse) applySuspension(now clock.Time, id *identity.ID, version uint64) {
-	l.replica.MarkSuspended(id, version)
+func (l *Lighthouse) applySuspension(now clock.Time, id *identity.ID, version uint64, sendsVerdicts bool) {
+	l.replica.MarkSuspended(id, version, sendsVerdicts)
 	binding, _ := l.replica.Lookup(id)
 	if binding.Presence != registry.PresenceSuspended {
 		return

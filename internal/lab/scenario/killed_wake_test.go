@@ -10,17 +10,37 @@ import (
 	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
+// killDuringWake wakes callee, kills it at the first message that matches filters, and runs for the hold time.
+func killDuringWake(network *simnet.Network, callee *simnet.Phone, filters ...simnet.Filter) {
+	rule := network.Drop(filters...)
+	callee.IgnoresPush = false
+	callee.Wake()
+	network.WaitUntil(rule.HasMatched)
+	callee.PowerOff()
+	rule.Remove()
+	network.Run(timing.InviteHoldTime)
+}
+
 func TestPhoneKilledBeforeTheHeldInviteArrivesShowsTheCall(t *testing.T) {
+	t.Run("cancelled", func(t *testing.T) {
+		network, bob, call := startCancelledAttempt(t)
+		killDuringWake(network, bob, simnet.To(bob), isInvite)
+		requireMissedOnce(t, network, call)
+		require.Equal(t, 2, bob.PushCount)
+	})
+	t.Run("waiting caller", func(t *testing.T) {
+		network, bob, call := startHeldAttempt(t, 64)
+		killDuringWake(network, bob, simnet.To(bob), isInvite)
+		requireMissedOnce(t, network, call)
+		require.Equal(t, 2, bob.PushCount)
+	})
+}
+
+func TestPhoneKilledBeforeItsWakeRegistersShowsTheCall(t *testing.T) {
 	knownissue.ExpectFailure(t, "the held call was not shown as missed", func(t *testing.T) {
 		t.Helper()
 		network, bob, call := startCancelledAttempt(t)
-		release := network.Drop(simnet.To(bob), isInvite)
-		bob.IgnoresPush = false
-		bob.Wake()
-		network.WaitUntil(release.HasMatched)
-		bob.PowerOff()
-		release.Remove()
-		network.Run(timing.InviteHoldTime)
+		killDuringWake(network, bob, simnet.SentBy(bob))
 		require.Len(t, call.Misses, 1, "the held call was not shown as missed")
 	})
 }
