@@ -138,7 +138,7 @@ func (l *Lighthouse) deliverToBinding(now clock.Time, id *identity.ID, binding *
 	delivery.Body = nil
 	header := recentDelivery{recipient: *id, device: binding.Device, delivery: delivery, sendTime: now, confirmationTime: l.Network.GetConfirmationTime(), deadline: source.deadline}
 	if forward.Kind == signaling.KindInvite && binding.PushToken != nil {
-		header.attempt = deriveAttemptID(forward.Tag, binding.Device)
+		header.attempt = l.selectAttemptID(forward, binding.Device)
 		header.isLowPriority = forward.IsLowPriority
 		l.wakeCallee(now, binding, &header, forward)
 	}

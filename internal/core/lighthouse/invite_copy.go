@@ -20,6 +20,8 @@ const (
 	optionReleased
 	optionSuspendedVersion
 	optionUnconfirmed
+	// optionTagAttemptID is in every copy from a member that knows deriveAttemptID.
+	optionTagAttemptID
 )
 
 const (
@@ -67,6 +69,7 @@ func (i *inviteCopy) parse(source []byte) bool {
 }
 
 func (i *inviteCopy) append(destination []byte) []byte {
+	destination = append(destination, optionTagAttemptID, 0)
 	if i.header.delivery.IsStale {
 		destination = append(destination, signaling.OptionStale, 0)
 	}
@@ -104,6 +107,7 @@ func (l *Lighthouse) handleInviteCopy(now clock.Time, frame *node.Frame) bool {
 	if frame.Class != node.ClassInvite || !message.parse(frame.Payload) {
 		return false
 	}
+	l.detectLegacyMember(frame)
 	header := &message.header
 	if frame.From.Group != l.view.Self.Group && !l.slotHistory.HasOwner(header.recipient.GetSlot(), frame.From.Group) {
 		l.Metrics.CountDrop("foreign_referral")

@@ -57,6 +57,8 @@ type Lighthouse struct {
 	standbyRequests []standbyRequest
 	// displacements is in order of sendTime.
 	displacements []displacement
+	// legacyLinks holds the Peer.StartTime of each link on which a member has sent a copy without optionTagAttemptID.
+	legacyLinks map[topology.RouterID]clock.Time
 }
 
 // buffers holds what a lighthouse copies from a frame. Advance erases it.
@@ -73,6 +75,7 @@ func New(environment node.Environment, view *topology.View, keyring *handle.Keyr
 		keyring:      keyring,
 		replica:      replica,
 		heldInvites:  newHeldInvites(),
+		legacyLinks:  map[topology.RouterID]clock.Time{},
 		tokenUploads: newTokenUploads(environment.Metrics),
 		limiter:      admission.NewLimiter(2 * timing.InteriorAdmissionTarget),
 	}

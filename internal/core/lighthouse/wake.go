@@ -1,8 +1,6 @@
 package lighthouse
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"slices"
 
 	"github.com/vanterra/mist/internal/core/lighthouse/registry"
@@ -13,16 +11,6 @@ import (
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
-
-// deriveAttemptID hashes the caller's random tag, which all messages of an attempt share, with the callee's device ID, which
-// neither the caller nor a gateway knows. The box would not do: it changes with the callee's group and that group's key.
-func deriveAttemptID(tag uint32, device uint64) push.AttemptID {
-	var input [8 + 4]byte
-	binary.BigEndian.PutUint64(input[:], device)
-	binary.BigEndian.PutUint32(input[8:], tag)
-	digest := sha256.Sum256(input[:])
-	return push.AttemptID(digest[:])
-}
 
 // wakeCallee holds an invite for a phone that has a push token and may be asleep, and requests the attempt's
 // push. A phone that has not suspended counts as asleep once its caller retransmits, unless that attempt has

@@ -15,6 +15,9 @@ func (t *callTable) isPending(id CallID) bool {
 			return true
 		}
 	}
+	if verdict, isKnown := t.memory.findVerdict(id); isKnown && verdict == verdictSilent {
+		return false // The fragments of an ignored invite stay in the table.
+	}
 	return slices.ContainsFunc(t.partialInvites, func(partial *partialInvite) bool { return partial.id == id })
 }
 
