@@ -6,7 +6,7 @@
   1. After the phone's own unanswered call, `Close` renewed the tenure. Without a push token it did not save that version, so the next login met a conflict.
   2. After a rolling restart of the lighthouses, the login's version rose to their new floor, which looked like the gap of a change of device.
 - **Fix.** `Close` saves the latest committed version. A login that rises to the floor looks for the gap in the version that it has replaced.
-- **Limits.** By reasoning, the call is still hidden if the phone was killed between a commit and its acknowledgment, and then uses `Login` instead of `Resume`.
-  It cannot tell that from a copy of its profile that has rung.
+- **Limits.** The call is still hidden if the phone was killed between a commit and its acknowledgment, and then uses `Login` instead of `Resume`.
+  It cannot tell that from a copy of its profile that has rung. `TestLoginShowsAMissedCallAfterAKillBeforeTheAcknowledgment` is expected to fail.
 - **Tests.** `TestLoginShowsAMissedCallAfterACloseThatRenewedTheTenure`, `TestLoginOfTheOnlyDeviceShowsAMissedCallAfterARollingRestart`,
   `TestTakeoverAfterARollingRestartHidesACallThatRangAtTheOtherDevice`.

@@ -1,0 +1,49 @@
+package scenario
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/mist/internal/core/node"
+	"github.com/vanterra/mist/internal/lab/simnet"
+	"github.com/vanterra/mist/internal/testutil/knownissue"
+)
+
+func TestLoginShowsAMissedCallAfterAKillBeforeTheAcknowledgment(t *testing.T) {
+	knownissue.ExpectFailure(t, "the call was not shown as missed", func(t *testing.T) {
+		t.Helper()
+		network, alice, bob := startPair(t)
+		bob.Reboot()
+		bob.Login()
+		network.Drop(simnet.To(bob), simnet.OfClass(node.ClassInCall))
+		network.Run(time.Second)
+		bob.PowerOff()
+		network.Heal()
+		call := startCall(t, alice, bob, simnet.CallOptions{Timeout: time.Minute})
+		network.Run(10 * time.Second)
+		bob.Reboot()
+		bob.Login()
+		network.Run(time.Minute)
+		require.Len(t, call.Misses, 1, "the call was not shown as missed")
+	})
+}
+
+func TestKilledPhoneShowsItsCallAfterAFastRollingRestart(t *testing.T) {
+	knownissue.ExpectFailure(t, "the call was not shown as missed", func(t *testing.T) {
+		t.Helper()
+		network, bob, call := startSingleGroupAttempt(t, true)
+		members := getLighthouses(network, bob)
+		members[0].Crash()
+		network.Run(10 * time.Second)
+		for _, member := range members[1:] {
+			member.Crash()
+			member.Restart()
+			network.Run(2 * time.Second)
+		}
+		bob.Wake()
+		network.Run(time.Minute)
+		require.Len(t, call.Misses, 1, "the call was not shown as missed")
+	})
+}
