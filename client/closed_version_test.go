@@ -14,7 +14,9 @@ import (
 func TestLoginShowsAMissedCallAfterACloseThatRenewedTheTenure(t *testing.T) {
 	t.Parallel()
 	f, ctx := startWakeFixture(t), localphonetest.NewContext(t)
-	unanswered, err := f.callee.Dial(ctx, f.caller.GetAddress(), nil, client.DialOptions{Timeout: 500 * time.Millisecond})
+	// This attempt may ring until after the restart, so it must not occupy the only call of f.caller.
+	carol := localphonetest.LogIn(t, f.network, "Carol", client.Options{})
+	unanswered, err := f.callee.Dial(ctx, carol.GetAddress(), nil, client.DialOptions{Timeout: 500 * time.Millisecond})
 	require.NoError(t, err)
 	localphonetest.Receive(t, unanswered.Done())
 	f.restartCallee(t)

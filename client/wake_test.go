@@ -24,6 +24,7 @@ import (
 
 // wakeFixture is a network with a push service, a caller, and a callee whose access link the test controls.
 type wakeFixture struct {
+	network        *cluster.Cluster
 	service        *pushtest.Service
 	caller, callee localphonetest.Member
 	link           *accessNetwork
@@ -34,7 +35,7 @@ func startWakeFixture(t *testing.T, otherServices ...string) *wakeFixture {
 	t.Helper()
 	f := &wakeFixture{service: pushtest.Start(t), link: new(accessNetwork)}
 	network := clustertest.Start(t, cluster.Options{PushServices: append(otherServices, f.service.URL)})
-	f.options = f.link.getOptions()
+	f.network, f.options = network, f.link.getOptions()
 	f.options.DialContext = refuseTCP
 	f.caller, f.callee = localphonetest.LogIn(t, network, "Alice", client.Options{}), localphonetest.LogIn(t, network, "Bob", f.options)
 	return f
