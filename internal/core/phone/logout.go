@@ -33,6 +33,12 @@ func (p *Phone) isAwaitingPeer() bool {
 	})
 }
 
+// shouldDeferLogout is isAwaitingPeer, except that a shutdown waits only for a binding by which the closing messages can leave.
+func (p *Phone) shouldDeferLogout() bool {
+	g := &p.registration
+	return p.isAwaitingPeer() && (!g.login.isShuttingDown || g.binding.attachments == 0)
+}
+
 // lacksPortalResponse is isAwaitingAccessLink from the first transmission on, when an outage may have begun unnoticed.
 func (c *call) lacksPortalResponse() bool {
 	return c.isAwaitingAccessLink() || c.state == stateClosing && c.transmissionCount == 1
@@ -43,7 +49,7 @@ func (p *Phone) getLogoutTimer() clock.Time {
 	switch {
 	case !p.isLogoutDeferred():
 		return clock.Never
-	case !p.isAwaitingPeer() || p.logoutDeadline == clock.Never && !slices.ContainsFunc(p.calls.entries, (*call).lacksPortalResponse):
+	case !p.shouldDeferLogout() || p.logoutDeadline == clock.Never && !slices.ContainsFunc(p.calls.entries, (*call).lacksPortalResponse):
 		return 0
 	default:
 		return p.logoutDeadline
@@ -53,7 +59,7 @@ func (p *Phone) getLogoutTimer() clock.Time {
 func (p *Phone) advanceLogout(now clock.Time) {
 	switch {
 	case now < p.getLogoutTimer():
-	case p.logoutDeadline == clock.Never && p.isAwaitingPeer():
+	case p.logoutDeadline == clock.Never && p.shouldDeferLogout():
 		p.logoutDeadline = now.Add(timing.SuspendCloseTimeout)
 	default:
 		p.startLogoutRequest(now)

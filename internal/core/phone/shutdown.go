@@ -13,10 +13,10 @@ func (t *callTable) hasUnconfirmedEnd() bool {
 
 // StartShutdown follows EndCalls and precedes PowerOff. If a peer has not confirmed the end of its call, it starts a new
 // tenure, so that the lighthouses answer that peer with wire.ReasonGone. It does not resume an abandoned closing message, whose
-// arrival would tell a silent peer when this phone's portals hold a trace of it.
+// arrival would tell a silent peer when this phone's portals hold a trace of it. A deferred logout stops waiting for the peers.
 func (p *Phone) StartShutdown(now clock.Time) {
 	g := &p.registration
-	if g.tenure == 0 || !p.calls.hasUnconfirmedEnd() && !g.renewsTenure() {
+	if g.tenure == 0 || !p.calls.hasUnconfirmedEnd() && !g.renewsTenure() && !p.isLogoutDeferred() {
 		return
 	}
 	g.login.isShuttingDown, g.login.takeover = true, false

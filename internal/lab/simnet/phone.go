@@ -43,6 +43,8 @@ type Phone struct {
 	Region topology.GroupID
 	// MaxCalls is phone.Config.MaxCalls. It takes effect at the first login of an incarnation.
 	MaxCalls uint16
+	// DeferRinging is phone.HostConfig.DeferRinging. It takes effect at the next incarnation.
+	DeferRinging bool
 	// ScreenCaller, if set, is phone.HostConfig.ScreenCaller.
 	ScreenCaller func(phone.Caller) phone.Screening
 	// HandleEvent, if set, is called after each event was recorded. It may act on the phone.
@@ -137,6 +139,7 @@ func (p *Phone) powerOn() {
 	p.host = phone.NewHost(phone.HostConfig{
 		Directory:      p.directory,
 		FetchDirectory: true,
+		DeferRinging:   p.DeferRinging,
 		Random:         n.newRandom(),
 		SendPacket: func(_ *phone.Phone, portal *topology.PortalEntry, class node.Class, packet []byte) {
 			p.sendUplink(p.address, portal, class, packet)
