@@ -148,6 +148,7 @@ func (t *callTable) handleInviteFragment(now clock.Time, via path, delivery *sig
 	default:
 		t.removeInvite(b.id)
 		t.memory.remember(now, b.id, verdictSilent)
+		t.dismissInvite(now, b.id)
 	}
 }
 
