@@ -119,24 +119,36 @@ describes the code of its time, so its package paths and figures may be outdated
 Open, or open in part:
 
 - [Open: outsiders can fill a portal, and members can crowd out a callee's invites](bug-denial-of-service.md)
-- [Open: a device that never learned of its displacement rings after its group loses all disks](bug-displaced-device-restores-itself.md)
+- [A device that never learned of its displacement rang after its group lost all disks](bug-displaced-device-restores-itself.md)
 - [Open: the end of a call can arrive late, without its reason, or only at the next login](bug-end-of-call-arrives-late.md)
+- [A failed `Answer` or `Update` changed which candidates the filter passes](bug-failed-description-changes-filter.md)
 - [Open: a call to a region with a full uplink times out without `busy`](bug-full-uplink-gives-timeout.md)
 - [Open: a group's outage marks its phones at a portal](bug-group-outage-marks-phones.md)
 - [An interrupted wake or a rolling restart lost the missed call](bug-interrupted-wake-loses-call.md)
+- [`issuer invite` with a clock that was ahead deleted valid codes](bug-issuer-clock-deletes-codes.md)
 - [A restored snapshot of the issuer's disk made spent codes valid](bug-issuer-disk-snapshot.md)
-- [A second kill lost the missed call](bug-killed-phone-loses-call.md)
+- [Open: a phone that is killed during its wake loses the call](bug-kill-during-wake-loses-call.md)
+- [Open: a late wake for a dead caller marks the callee at its portal](bug-late-dismissal-marks-callee.md)
 - [Open: a lighthouse that has lost most of its links may not release a held invite](bug-link-outage-loses-held-call.md)
+- [A login on the only device hid a missed call](bug-login-hides-missed-call.md)
 - [A call can cause no push, or two (open)](bug-missing-and-extra-pushes.md)
+- [Open: a group with members of two releases holds an invite twice](bug-mixed-group-holds-an-invite-twice.md)
+- [A phone with an older directory removes the candidates of a new TURN server](bug-new-relay-candidate-removed.md)
 - [Open: a stopped portal's phones stand out in a lighthouse's log](bug-portal-loss-shows-in-log.md)
+- [A retired region ended its phones' calls without telling the peers](bug-retired-region-drops-calls.md)
 - [A ring outlasted the gateway or the calling softphone](bug-ring-outlasts-gateway.md)
+- [A connected call lost its signaling after an outage during a key rotation](bug-rotation-strands-connected-call.md)
 - [A call that had rung was shown as missed after a logout](bug-rung-call-shown-as-missed.md)
+- [A lighthouse that had gone back to 569f4cb reported a loss of all disks](bug-second-upgrade-refuses-data.md)
 - [Calls rang late after a phone's two portals crashed in turn](bug-sequential-portal-crashes.md)
+- [With one group at each level, single restarts lost held invites](bug-small-network-loses-held-call.md)
 - [A starved portal dropped hang-ups](bug-starved-routers-drop-hangups.md)
 - [A superseded device rang after two neighbors' clocks stopped together](bug-stopped-clocks.md)
 - [Open: a superseded phone rings after its own clock has stopped](bug-stopped-phone-clock.md)
+- [Tombstones hid rightful holders, and left displaced devices online](bug-tombstones-misjudge-devices.md)
 - [Open: a proxy, a browser or a pause keeps the traces of a call](bug-traceable-websockets.md)
-- [Open: two wrong clocks in a group can revert a login after a loss of all disks](bug-two-wrong-clocks-lower-version-floor.md)
+- [Two wrong clocks in a group reverted a login after a loss of all disks](bug-two-wrong-clocks-lower-version-floor.md)
+- [Contacts that were unreadable for a second lost the call that woke the phone](bug-unreadable-contacts-lose-call.md)
 - [Open: two members form no quorum after their witness crashes](bug-witness-crash.md)
 
 Fixed:
@@ -149,6 +161,7 @@ Fixed:
 - [A call that was answered while the gateway was down outlasted the restart](bug-answer-while-gateway-is-down.md)
 - [An authority with a wrong year dropped revocations](bug-authority-clock-drops-revocations.md)
 - [An authority with a clock ahead made registered phones unreachable](bug-authority-clock-erases-handle-keys.md)
+- [A membership from an authority with a wrong clock outlasted its revocation](bug-authority-clock-outlasts-revocation.md)
 - [One 429 delayed the push of a later call](bug-backoff-drains-push-limit.md)
 - [`MistBindingsLost` was muted for 25 hours after a move](bug-binding-loss-alert-muted.md)
 - [A blocked caller rang while the contacts were unreadable](bug-blocked-caller-rings.md)
@@ -158,23 +171,29 @@ Fixed:
 - [A callee rang for a minute after its caller had restarted](bug-callee-rings-after-caller-restart.md)
 - [A CANCEL before the held invite suppressed the missed call](bug-cancel-hides-missed-call.md)
 - [A batch of trickled candidates passed whole](bug-candidate-batch.md)
+- [`Close` dropped a deferred `Logout`](bug-close-drops-deferred-logout.md)
 - [The bindings' Close dropped unread events](bug-close-drops-events.md)
+- [`Close` sent no hang-up during a roam](bug-close-during-roam.md)
 - [A compaction removed segments before their replacement was durable](bug-compaction-before-directory-sync.md)
 - [A failed create erased a profile whose key was on another volume](bug-create-erases-linked-profile.md)
 - [A phone that woke only briefly renewed neither its membership nor its push key](bug-daily-wake-never-renews.md)
 - [A member served from an incomplete checkpoint](bug-damaged-checkpoint.md)
 - [A damaged `issuer.db` crashed `serve` and `recover`](bug-damaged-issuer-database.md)
 - [One damaged bit in `issuer.db` could exhaust memory or the disk](bug-damaged-issuer-page-sizes.md)
+- [A deferred ring caused a second push](bug-deferred-ring-pushes-twice.md)
 - [A relay with a detour reported that it reached no spine](bug-detour-counts-as-isolation.md)
 - [`Dial` failed while an online phone handled a push](bug-dial-fails-during-wake.md)
+- [A wait for the directory made a superseded device ring](bug-directory-check-delays-ring.md)
 - [A disk from before a loss of data overruled the group](bug-disk-from-before-data-loss.md)
 - [A displaced device showed online for minutes](bug-displaced-device-stays-online.md)
 - [`MistBindingsLost` did not fire for a group that had once moved slots](bug-empty-disk-mutes-binding-alert.md)
 - [encrypt beside another command replaced the contacts with zeros](bug-encrypt-zeroes-concurrent-record.md)
 - [An ended attempt rang at a later wake](bug-ended-attempt-rings.md)
+- [The explorer reported a refused call as lost](bug-explorer-reports-a-refused-early-invite.md)
 - [A failed Login displaced another device later](bug-failed-login-takes-over-later.md)
 - [A failed Resume dropped a pending logout](bug-failed-resume-drops-logout.md)
 - [One byte turned the address filter off](bug-filter-fails-open.md)
+- [A short call during a first suspension was lost](bug-first-suspension-loses-call.md)
 - [Frequent publications kept old directories valid for new phones](bug-frequent-publications-keep-old-directories.md)
 - [The SIP gateway dropped connected calls](bug-gateway-drops-connected-call.md)
 - [The SIP gateway repeated descriptions in the wrong role](bug-gateway-offer-answer-errors.md)
@@ -187,19 +206,27 @@ Fixed:
 - [A site that was cut off from the others kept attracting traffic](bug-isolated-site-attracts-traffic.md)
 - [An issuer with a wrong clock signed memberships that outlasted their revocations](bug-issuer-clock-outlasts-revocation.md)
 - [The JSON console ignored a field, and dropped replies at quit](bug-json-console-commands.md)
+- [A second kill lost the missed call](bug-killed-phone-loses-call.md)
 - [`MistCallsFail` fired after 4.6 minutes instead of 3](bug-late-calls-fail-alert.md)
+- [A lighthouse's wrong clock raised alerts about healthy services](bug-lighthouse-clock-fails-service-checks.md)
 - [A lighthouse showed the identities of a stopped portal](bug-lighthouse-shows-stopped-portal.md)
 - [No link started above a round trip of 1 s](bug-link-connect-timeout.md)
 - [A link stayed throttled on a longer, lossy route](bug-link-stays-throttled.md)
 - [A Login that timed out in its fence left both devices offline](bug-login-cancelled-in-fence.md)
 - [A Login lost to a restart of the old device](bug-login-loses-to-old-device.md)
 - [A login was reverted after a loss of data and a move](bug-login-reverted-after-move.md)
+- [`Logout` sent no hang-up during a resume or an outage](bug-logout-during-resume-or-outage.md)
+- [A long invite that crossed a suspension never rang](bug-long-invite-crosses-suspension.md)
 - [A killed phone did not show an abandoned long invite](bug-long-invite-to-killed-phone.md)
+- [A NAT mapping probe linked two addresses of a phone](bug-mapping-probe-links-addresses.md)
+- [A phone on UDP did not notice a move to a network that routes only to its proxy](bug-move-behind-proxy-unnoticed.md)
 - [A move from a 569f4cb group to an upgraded group never started](bug-move-from-earlier-release-stalls.md)
 - [One cut link stalled a move of slots](bug-move-stalls-on-cut-link.md)
+- [After a move of slots, a short wake showed no missed call](bug-moved-invite-reaches-one-member.md)
 - [A suspended phone got no push after a move](bug-moved-suspended-phone.md)
 - [A phone missed calls for 30 minutes after its NAT shortened its timeout](bug-nat-shortens-timeout.md)
 - [A new identity registered as the wiped one](bug-new-identity-adopts-wiped-state.md)
+- [The documented replacement of the TURN secret failed calls](bug-new-turn-secret-fails-calls.md)
 - [A lighthouse with an outdated revocation list served revoked members](bug-outdated-revocation-list.md)
 - [A new passphrase kept the record key](bug-passphrase-keeps-record-key.md)
 - [The profile kept the exact times of calls](bug-profile-keeps-ring-times.md)
@@ -209,6 +236,8 @@ Fixed:
 - [A router that returned on another machine was ready, but quarantined](bug-quarantined-router-is-ready.md)
 - [Quoted strings in Contact were refused or altered](bug-quoted-contact-parameters.md)
 - [Adding the issuer again revived its revoked key](bug-readded-issuer-revives-key.md)
+- [Adding push gateways or TURN servers again revived their secret](bug-readded-service-revives-secret.md)
+- [A lighthouse confirmed a hang-up that it could not deliver](bug-receipt-without-a-spine.md)
 - [An old disk's forced recovery excluded the only current member](bug-recovery-count-crosses-histories.md)
 - [`authority recover` forgot the revocation of a removed router](bug-recovery-forgets-revoked-routers.md)
 - [A recovery hid changes of TURN servers and push](bug-recovery-hides-server-changes.md)
@@ -217,6 +246,10 @@ Fixed:
 - [`recover` undid `rotate activate`](bug-recovery-reactivates-authority-key.md)
 - [`authority recover` brought back seized issuer and push keys](bug-recovery-restores-service-keys.md)
 - [A group could not open the refreshes of a referred phone](bug-refresh-after-referral.md)
+- [A caller forgot an attempt that was refused after a roam](bug-refusal-after-roam-forgets-attempt.md)
+- [A woken phone rang, and its answer never connected](bug-renewal-replaces-invite-session.md)
+- [One source held more than 1,200 TURN allocations](bug-reopened-turn-flow-escapes-limits.md)
+- [A woken phone on a slow link never rang for a long invite](bug-repeated-ack-stalls-long-invite.md)
 - [A repeated `publish` omitted the files of the failed one](bug-repeated-publication-omits-files.md)
 - [A move of slots or a key rotation caused a second push](bug-resealed-invite-pushes-twice.md)
 - [A restart of the second member stalled a forced recovery](bug-restart-during-forced-recovery.md)
@@ -230,24 +263,31 @@ Fixed:
 - [Seized keys outlasted `sign`, and a rollback passed after 256 versions](bug-seized-keys-outlast-sign-and-lineage.md)
 - [SetRegion on a suspended phone kept the saved route](bug-set-region-keeps-route.md)
 - [A call to a silent WebSocket phone marked its socket](bug-silent-websocket-marks-callee.md)
+- [The simulation reported a live invite as expired](bug-simulation-mistakes-drift-for-a-clock-stop.md)
 - [A slow clock or a forced recovery left the version floor too low](bug-slow-clock-lowers-version-floor.md)
 - [A phone with a slow clock never renewed its membership](bug-slow-clock-prevents-renewal.md)
 - [A snapshot on a slow link never ended](bug-snapshot-never-ends.md)
 - [A softphone that registered during a ring rang twice](bug-softphone-rings-twice.md)
 - [Two spine groups could share a bit of the health report](bug-spine-groups-share-a-health-bit.md)
 - [Spines sent frames to the wrong part of a split region](bug-split-region-drops-frames.md)
+- [Publishing again did not correct a new router's first bundle](bug-stale-first-bundle.md)
 - [A broken NAT entry cut a router off until its restart](bug-stale-nat-flow.md)
 - [A phone kept an outdated NAT64 prefix](bug-stale-nat64-prefix.md)
 - [A router kept the corrected clock error of neighbors that ran an earlier release](bug-stale-neighbor-clock.md)
 - [A leader without CPU time refused logins beside idle members](bug-starved-leader-keeps-role.md)
 - [A phone that stopped during a long invite got no push](bug-stopped-during-long-invite.md)
 - [A held invite's age was too low after most neighbors' clocks had stopped](bug-stopped-majority-lowers-held-age.md)
+- [SetPushSubscription failed during a Suspend](bug-subscription-fails-during-suspend.md)
 - [A device that had reported `superseded` restored itself after a loss of all disks](bug-superseded-device-restores-itself.md)
+- [A waiting Suspend overrode a later Resume](bug-suspend-overrides-later-resume.md)
 - [Writes and wipes did not follow symbolic links](bug-symbolic-link-not-followed.md)
+- [The event loop's tests failed now and then with a port in use](bug-test-link-port-in-use.md)
 - [A truncated state file lost the gateway's registrations](bug-truncated-gateway-state.md)
 - [A 437 from coturn failed the call](bug-turn-allocation-mismatch.md)
+- [One silent TURN server failed calls although another worked](bug-turn-failover-exceeds-setup-timeout.md)
 - [A reused TURN generation left phones an invalid credential](bug-turn-generation-reused.md)
 - [The gateway's TURN client ignored a proxy and NAT64](bug-turn-ignores-proxy-and-nat64.md)
+- [The SIP gateway could not call on a slow link](bug-turn-timeout-on-slow-link.md)
 - [One read error ended a phone's UDP reader](bug-udp-read-error.md)
 - [An upgraded member discarded a complete log beside an empty disk](bug-upgrade-discards-complete-log.md)
 - [A binding's version showed which phones had lost a portal](bug-version-counts-registrations.md)
