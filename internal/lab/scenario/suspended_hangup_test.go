@@ -1,0 +1,42 @@
+package scenario
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/mist/internal/core/phone"
+	"github.com/vanterra/mist/internal/lab/simnet"
+	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/testutil/knownissue"
+)
+
+// hangUpDuringUplinkLoss hangs up at the callee while the portals' links lose its in-call frames for 20 s, and
+// the caller's for almost timing.HangupTimeout. The caller's update makes it notice the silence.
+func hangUpDuringUplinkLoss(t *testing.T) (*simnet.Network, *simnet.Phone, *simnet.Call) {
+	t.Helper()
+	network, alice, bob := startPair(t)
+	call := network.Connect(alice, bob)
+	network.Run(time.Second)
+	network.Schedule(timing.HangupTimeout-time.Second, network.Drop(simnet.SentBy(alice), simnet.AtHop(simnet.PortalToRelay), isInCall).Remove)
+	network.Schedule(20*time.Second, network.Drop(simnet.SentBy(bob), simnet.AtHop(simnet.PortalToRelay), isInCall).Remove)
+	require.NoError(t, call.OfferUpdate(phone.SideCaller))
+	require.NoError(t, call.Hangup(phone.SideCallee))
+	return network, bob, call
+}
+
+func TestHangupArrivesAfterAnUplinkLoss(t *testing.T) {
+	network, _, call := hangUpDuringUplinkLoss(t)
+	require.True(t, network.RunUntil(call.HasEnded, 30*time.Second))
+}
+
+func TestHangupArrivesAfterASuspensionDuringAnUplinkLoss(t *testing.T) {
+	knownissue.ExpectFailure(t, "the peer stays connected", func(t *testing.T) {
+		t.Helper()
+		network, bob, call := hangUpDuringUplinkLoss(t)
+		network.Run(timing.SuspendCloseTimeout)
+		require.NoError(t, bob.StartSuspension())
+		require.True(t, network.RunUntil(call.HasEnded, timing.HangupTimeout-timing.SuspendCloseTimeout), "the peer stays connected")
+	})
+}
