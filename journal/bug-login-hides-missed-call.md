@@ -8,6 +8,6 @@
 - **Fix.** `Close` saves the latest committed version. A login that rises to the floor looks for the gap in the version that it has replaced.
 - **Limits.** The call is still hidden if the phone was killed between a commit and its acknowledgment, and then uses `Login` instead of `Resume`.
   It cannot tell that from a copy of its profile that has rung. `TestLoginShowsAMissedCallAfterAKillBeforeTheAcknowledgment` is expected to fail.
-  The explorer reports this as `lost-call` with seeds 9002972 and 884146. In the latter, the unacknowledged commit is that of a new push subscription.
+  The explorer reports this as `lost-call` with seeds 9002972, 884146, 9009512 and 9011538. In the last three, the unacknowledged commit is that of a new push subscription.
 - **Tests.** `TestLoginShowsAMissedCallAfterACloseThatRenewedTheTenure`, `TestLoginOfTheOnlyDeviceShowsAMissedCallAfterARollingRestart`,
   `TestTakeoverAfterARollingRestartHidesACallThatRangAtTheOtherDevice`.
