@@ -17,6 +17,15 @@ const maxRepairProbeCount = 6
 // repairFragment is no part of an invite, so it causes no push and cannot ring.
 var repairFragment = fragment{index: 1, count: 1}
 
+// invertCallID converts between the ID of a call and that of its repairFragment. The fragment's age is not that of the attempt, so
+// under the call's ID it would lower the age of that attempt's pending invite at another device.
+func invertCallID(id CallID) CallID {
+	for index := range id {
+		id[index] = ^id[index]
+	}
+	return id
+}
+
 func transcodeWrappedRecord(c *codec.Codec, sealed *[]byte) {
 	size := uint16(len(*sealed))
 	codec.Uint16(c, &size)
@@ -42,7 +51,7 @@ func (c *call) sendRecordByIdentity(now clock.Time, via path, message *record) {
 		return // The directory holds an invalid group key.
 	}
 	sealed := c.session.sealRecord(nil, p.host.outbound[0][:], c.id, message)
-	wrapper := body{form: formInvite, id: c.id, fragment: repairFragment}
+	wrapper := body{form: formInvite, id: invertCallID(c.id), fragment: repairFragment}
 	wrapper.ciphertext = codec.Append(nil, func(coder *codec.Codec) { transcodeWrappedRecord(coder, &sealed) })
 	p.registration.sendSubmission(now, via, &signaling.Submission{
 		Kind: signaling.KindInvite, Tag: c.lighthouseTag, Age: p.visit.getInviteAge(now, now, via),

@@ -87,10 +87,10 @@ func (t *callTable) isCurrent(now clock.Time, delivery *signaling.Delivery) bool
 }
 
 func (t *callTable) handleInviteFragment(now clock.Time, via path, delivery *signaling.Delivery, b *body) {
+	if c := t.findCall(invertCallID(b.id)); c != nil && c.receiveRecordByIdentity(now, via, delivery, b) {
+		return
+	}
 	if c := t.findCall(b.id); c != nil {
-		if c.receiveRecordByIdentity(now, via, delivery, b) {
-			return
-		}
 		if !delivery.IsStale {
 			c.handleRepeatedInvite(now, via, delivery.Age)
 		} else if delivery.IsCancelled {

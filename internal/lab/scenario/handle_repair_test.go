@@ -9,6 +9,7 @@ import (
 
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/simnet"
+	"github.com/vanterra/mist/internal/lab/simnet/oracle"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/testutil/knownissue"
@@ -73,4 +74,24 @@ func TestCallEndsAfterItsPeerRestartsAcrossAKeyRotation(t *testing.T) {
 		call := restartCalleeAcrossRotation(network, alice, bob)
 		require.True(t, network.RunUntil(call.HasEnded, 2*timing.CallProbeInterval), "the caller stays connected")
 	})
+}
+
+func TestHandleRepairDoesNotUnderstateTheAgeOfTheAttempt(t *testing.T) {
+	t.Parallel()
+	shape := simnet.DefaultShape
+	shape.LighthouseGroups, shape.SpineGroups = 1, 1
+	network := simnet.Start(t, simnet.Config{Shape: shape, DistributesUpdates: true})
+	oracle.Attach(network)
+	alice, bob := network.AddPhone("alice"), network.AddPhone("bob")
+	network.Register(alice, bob)
+	network.Connect(alice, bob)
+	outage := network.Isolate(bob)
+	network.ReplaceGroupKey(topology.Lighthouse, 1)
+	network.Routers[0].Submit()
+	repairs := network.Copy(simnet.AtHop(simnet.LighthouseToSpine), isInvite)
+	network.WaitUntil(network.HasCompletedUpdates)
+	outage.Heal()
+	network.Run(30 * time.Second)
+	require.NotEmpty(t, repairs.Messages)
+	require.Empty(t, network.GetViolations())
 }

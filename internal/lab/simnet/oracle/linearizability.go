@@ -192,7 +192,24 @@ func (r *registrations) isLinearizable() bool {
 		isLegal, next := registerModel.Step(state, input, output)
 		return isLegal && stepCount <= maxSearchSteps, next
 	}
-	return porcupine.CheckOperations(model, append(r.addFloorWrites(), final))
+	return porcupine.CheckOperations(model, append(inferRequestIDs(r.addFloorWrites()), final))
+}
+
+// inferRequestIDs gives each read without a requestID that of another read of the same binding. Every write raises the version, so
+// both have seen the same write. The search would otherwise try every subset of those reads after each competing write.
+func inferRequestIDs(operations []porcupine.Operation) []porcupine.Operation {
+	completeReads := map[read]read{}
+	for _, operation := range operations {
+		if observed, _ := operation.Input.(read); observed.requestID != 0 {
+			completeReads[read{version: observed.version, tenure: observed.tenure, incarnation: observed.incarnation}] = observed
+		}
+	}
+	for index, operation := range operations {
+		if observed, isRead := operation.Input.(read); isRead && completeReads[observed].requestID != 0 {
+			operations[index].Input = completeReads[observed]
+		}
+	}
+	return operations
 }
 
 // addFloorWrites returns the operations with a copy of each takeover for each floor that it may have written: one

@@ -151,3 +151,23 @@ func TestDescriptionInAFrameIsReported(t *testing.T) {
 	require.Len(t, network.Finish(), 1)
 	require.Equal(t, RuleLeak, network.GetViolations()[0].Rule)
 }
+
+func TestManyConcurrentRequestsDoNotExhaustTheSearch(t *testing.T) {
+	const requestCount, committedID = 80, 50
+	var history registrations
+	for id := uint64(1); id <= requestCount; id++ {
+		history.addRequest(time.Duration(id), &signaling.Registration{Device: 1, Incarnation: 1, RequestID: id})
+	}
+	addReply := func(id uint64, status signaling.Status) {
+		history.addReply(time.Second, &signaling.Delivery{Kind: signaling.KindRegistration, Reply: signaling.RegistrationReply{
+			Status: status, RequestID: id, Version: 1, Tenure: 1, Incarnation: 1,
+		}})
+	}
+	addReply(committedID, signaling.StatusCommitted)
+	for id := uint64(committedID + 1); id <= requestCount; id++ {
+		addReply(id, signaling.StatusConflict)
+	}
+	require.True(t, history.isLinearizable())
+	addReply(1, signaling.StatusCommitted)
+	require.False(t, history.isLinearizable(), "two requests have committed version 1")
+}
