@@ -159,6 +159,7 @@ Fixed:
 - [The access link repeated a takeover after Login had failed](bug-access-link-repeats-takeover.md)
 - [`Answer` waited for an attempt that its caller had evicted](bug-answer-waits-for-evicted-attempt.md)
 - [A call that was answered while the gateway was down outlasted the restart](bug-answer-while-gateway-is-down.md)
+- [The audit once reported two deleted identities in a lighthouse](bug-audit-reports-deleted-identities.md)
 - [An authority with a wrong year dropped revocations](bug-authority-clock-drops-revocations.md)
 - [An authority with a clock ahead made registered phones unreachable](bug-authority-clock-erases-handle-keys.md)
 - [A membership from an authority with a wrong clock outlasted its revocation](bug-authority-clock-outlasts-revocation.md)

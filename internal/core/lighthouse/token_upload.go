@@ -3,6 +3,7 @@ package lighthouse
 import (
 	"cmp"
 
+	"github.com/vanterra/mist/internal/core/erasable"
 	"github.com/vanterra/mist/internal/core/metrics"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/identity"
@@ -18,7 +19,7 @@ const maxTokenUploads = 4096
 // for each member. A rotation discards the older of its two tables, whose phones repeat both parts.
 type tokenUploads struct {
 	metrics           *metrics.Set
-	current, previous map[identity.ID]*tokenUpload
+	current, previous erasable.Map[identity.ID, *tokenUpload]
 	// rotationTime is zero while both tables are empty.
 	rotationTime clock.Time
 }
@@ -30,20 +31,21 @@ type tokenUpload struct {
 }
 
 func newTokenUploads(set *metrics.Set) tokenUploads {
-	return tokenUploads{metrics: set, current: map[identity.ID]*tokenUpload{}}
+	return tokenUploads{metrics: set}
 }
 
 // addPart returns the token of registration once it is complete, or else nil.
 func (u *tokenUploads) addPart(now clock.Time, id *identity.ID, registration *signaling.Registration) *push.SealedToken {
-	upload := cmp.Or(u.current[*id], u.previous[*id])
+	upload := cmp.Or(u.current.Get(*id), u.previous.Get(*id))
 	if upload == nil || upload.requestID != registration.RequestID {
 		u.remove(id)
-		if len(u.current) == maxTokenUploads/2 {
-			u.metrics.CountDrops("token_uploads_full", uint64(len(u.previous)))
+		if u.current.Len() == maxTokenUploads/2 {
+			u.metrics.CountDrops("token_uploads_full", uint64(u.previous.Len()))
 			u.rotate()
 		}
 		upload = &tokenUpload{requestID: registration.RequestID}
-		u.current[*id], u.rotationTime = upload, cmp.Or(u.rotationTime, now.Add(timing.TokenUploadLifetime/2))
+		u.current.Set(*id, upload)
+		u.rotationTime = cmp.Or(u.rotationTime, now.Add(timing.TokenUploadLifetime/2))
 	}
 	copy(upload.token.GetPart(registration.TokenPartIndex), registration.TokenPart)
 	upload.hasPart[registration.TokenPartIndex] = true
@@ -55,21 +57,21 @@ func (u *tokenUploads) addPart(now clock.Time, id *identity.ID, registration *si
 }
 
 func (u *tokenUploads) remove(id *identity.ID) {
-	delete(u.current, *id)
-	delete(u.previous, *id)
+	u.current.Delete(*id)
+	u.previous.Delete(*id)
 }
 
-func (u *tokenUploads) rotate() { u.current, u.previous = map[identity.ID]*tokenUpload{}, u.current }
+func (u *tokenUploads) rotate() {
+	u.current, u.previous = erasable.Map[identity.ID, *tokenUpload]{}, u.current
+}
 
 // erase discards the expired uploads, and returns when it must run again.
 func (u *tokenUploads) erase(now clock.Time) clock.Time {
 	if u.rotationTime != 0 && now >= u.rotationTime {
 		u.rotate()
 		u.rotationTime = 0
-		if len(u.previous) > 0 {
+		if u.previous.Len() > 0 {
 			u.rotationTime = now.Add(timing.TokenUploadLifetime / 2)
-		} else {
-			u.previous = nil // An empty map still holds its deleted keys.
 		}
 	}
 	return cmp.Or(u.rotationTime, clock.Never)

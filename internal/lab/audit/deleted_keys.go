@@ -91,13 +91,25 @@ func parseFreeSlots(group []byte) (freeSlots uint8) {
 
 func isCleared(data []byte) bool { return len(bytes.TrimLeft(data, "\x00")) == 0 }
 
+// hasClearedValues reports whether each of freeSlots that lies within slots is zero after its identity key. That holds for
+// a group's real slotSize, and rejects a larger one that extends the group over adjacent objects.
+func hasClearedValues(slots []byte, slotSize int, freeSlots uint8) bool {
+	for ; freeSlots != 0; freeSlots &= freeSlots - 1 {
+		start := bits.TrailingZeros8(freeSlots) * slotSize
+		if end := start + slotSize; end <= len(slots) && !isCleared(slots[start+identityKeySize:end]) {
+			return false
+		}
+	}
+	return true
+}
+
 // addIdentityIfDeleted adds the identity at offset if some slot size puts it in a free slot, and none in a used one.
 func (k *deletedKeys) addIdentityIfDeleted(chunk chunk, offset int) {
 	isDeleted := false
 	for slotSize := identityKeySize + slotAlignment; slotSize <= maxSlotSize && offset+slotSize <= len(chunk.data); slotSize += slotAlignment {
 		for index, start := 0, offset-groupSlotCount; index < groupSlotCount && start >= 0; index, start = index+1, start-slotSize {
 			if freeSlots := parseFreeSlots(chunk.data[start:]); freeSlots&(1<<index) != 0 {
-				isDeleted = isDeleted || isCleared(chunk.data[offset+identityKeySize:offset+slotSize])
+				isDeleted = isDeleted || hasClearedValues(chunk.data[start+groupSlotCount:], slotSize, freeSlots)
 			} else if freeSlots != 0 {
 				return
 			}
