@@ -139,15 +139,19 @@ Open, or open in part:
 - [A ring outlasted the gateway or the calling softphone](bug-ring-outlasts-gateway.md)
 - [A connected call lost its signaling after an outage during a key rotation](bug-rotation-strands-connected-call.md)
 - [A call that had rung was shown as missed after a logout](bug-rung-call-shown-as-missed.md)
+- [One process showed a call as missed, and another of the same device then rang](bug-second-process-misses-ringing-call.md)
 - [A lighthouse that had gone back to 569f4cb reported a loss of all disks](bug-second-upgrade-refuses-data.md)
 - [Calls rang late after a phone's two portals crashed in turn](bug-sequential-portal-crashes.md)
 - [With one group at each level, single restarts lost held invites](bug-small-network-loses-held-call.md)
 - [A starved portal dropped hang-ups](bug-starved-routers-drop-hangups.md)
+- [A router whose clock stops with all its neighbors understates ages](bug-stop-with-all-neighbors-lowers-age.md)
 - [A superseded device rang after two neighbors' clocks stopped together](bug-stopped-clocks.md)
 - [Open: a superseded phone rings after its own clock has stopped](bug-stopped-phone-clock.md)
+- [Open: a suspension discards a hang-up that no lighthouse has received](bug-suspension-discards-hangup.md)
 - [Tombstones hid rightful holders, and left displaced devices online](bug-tombstones-misjudge-devices.md)
 - [Open: a proxy, a browser or a pause keeps the traces of a call](bug-traceable-websockets.md)
 - [Two wrong clocks in a group reverted a login after a loss of all disks](bug-two-wrong-clocks-lower-version-floor.md)
+- [Open: an invite with an unconfirmed age is also lost for a phone that was not killed](bug-unconfirmed-age-needs-suspension-record.md)
 - [Contacts that were unreadable for a second lost the call that woke the phone](bug-unreadable-contacts-lose-call.md)
 - [Open: two members form no quorum after their witness crashes](bug-witness-crash.md)
 
@@ -199,6 +203,7 @@ Fixed:
 - [The SIP gateway dropped connected calls](bug-gateway-drops-connected-call.md)
 - [The SIP gateway repeated descriptions in the wrong role](bug-gateway-offer-answer-errors.md)
 - [A gateway without a softphone showed that it runs](bug-gateway-without-softphone-responds.md)
+- [A record that repairs handles understated the age of its call's attempt](bug-handle-repair-understates-age.md)
 - [A hang-up was lost if its sender closed, and late after an outage](bug-hangup-lost-after-close.md)
 - [`Suspend` and `Logout` lost a hang-up](bug-hangup-lost-at-suspend.md)
 - [SIGHUP ended programs without their shutdown](bug-hangup-signal.md)
@@ -211,6 +216,7 @@ Fixed:
 - [`MistCallsFail` fired after 4.6 minutes instead of 3](bug-late-calls-fail-alert.md)
 - [A lighthouse's wrong clock raised alerts about healthy services](bug-lighthouse-clock-fails-service-checks.md)
 - [A lighthouse showed the identities of a stopped portal](bug-lighthouse-shows-stopped-portal.md)
+- [The oracle refused a linearizable history](bug-linearizability-search-exhausted.md)
 - [No link started above a round trip of 1 s](bug-link-connect-timeout.md)
 - [A link stayed throttled on a longer, lossy route](bug-link-stays-throttled.md)
 - [A Login that timed out in its fence left both devices offline](bug-login-cancelled-in-fence.md)
