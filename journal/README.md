@@ -124,6 +124,7 @@ Open, or open in part:
 - [A failed `Answer` or `Update` changed which candidates the filter passes](bug-failed-description-changes-filter.md)
 - [Open: a call to a region with a full uplink times out without `busy`](bug-full-uplink-gives-timeout.md)
 - [Open: a group's outage marks its phones at a portal](bug-group-outage-marks-phones.md)
+- [Open: a blocked caller causes a second push if the woken phone closes](bug-ignored-caller-pushes-twice.md)
 - [An interrupted wake or a rolling restart lost the missed call](bug-interrupted-wake-loses-call.md)
 - [`issuer invite` with a clock that was ahead deleted valid codes](bug-issuer-clock-deletes-codes.md)
 - [A restored snapshot of the issuer's disk made spent codes valid](bug-issuer-disk-snapshot.md)

@@ -26,3 +26,5 @@
   `TestDisplacedDeviceStaysDisplacedIfAllSpinesRestartDuringTheDataLoss` is expected to fail.
 - **Tests.** `TestDisplacedDeviceStaysDisplacedAfterDataLoss` and `TestLateTombstoneSilencesARestoredDevice` fail without the fix.
   `TestProfileThatWasClosedDuringATakeoverNeedsALoginAfterItsGroupLosesAllDisks` uses real routers. The tests of the other rules for restored devices now restart the spines too.
+- **Open after rapid takeovers,** as a tester of the tombstones (a model) found. The version of a displacement is limited by the clock, and that of a return is not,
+  so an earlier return cancels a later tombstone. Limiting both did not make the test pass. `TestDisplacedDeviceStaysDisplacedAfterRapidTakeoversAndADataLoss` is expected to fail.

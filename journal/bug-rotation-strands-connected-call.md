@@ -22,3 +22,6 @@ hangs up during the callee's outage. A reply by the new tenure would show any me
 
 **Tests.** `TestHangupArrivesAfterAnOutageDuringALighthouseKeyRotation` and `TestProbesDoNotFollowAPeerToItsNextLoginWithoutEnd`.
 `TestCallEndsAfterItsPeerRestartsAcrossAKeyRotation` is expected to fail.
+
+**The cost of the limit.** The same tester saw the six PROBEs run out. After an outage of 185 s, the callee of an anonymous call stays cut off, and so
+`TestAnonymousCallSurvivesALongOutageOfItsCalleeAcrossAKeyRotation` is expected to fail. Other calls stay silent if the peer is paused at the return, but their hang-ups arrive.

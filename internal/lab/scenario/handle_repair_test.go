@@ -95,3 +95,22 @@ func TestHandleRepairDoesNotUnderstateTheAgeOfTheAttempt(t *testing.T) {
 	require.NotEmpty(t, repairs.Messages)
 	require.Empty(t, network.GetViolations())
 }
+
+func TestAnonymousCallSurvivesALongOutageOfItsCalleeAcrossAKeyRotation(t *testing.T) {
+	knownissue.ExpectFailure(t, "the caller stays connected", func(t *testing.T) {
+		network, alice, bob := startWithOneGroupPerLevel(t)
+		call := startCall(t, alice, bob, simnet.CallOptions{WithholdCallerID: true})
+		network.WaitUntil(call.HasRung)
+		require.NoError(t, call.Answer())
+		network.WaitUntil(call.IsConnected)
+		outage := network.Isolate(bob)
+		network.ReplaceGroupKey(topology.Lighthouse, 1)
+		network.Routers[0].Submit()
+		network.WaitUntil(network.HasCompletedUpdates)
+		network.Run(2 * time.Minute)
+		outage.Heal()
+		network.Run(time.Minute)
+		require.NoError(t, call.Hangup(phone.SideCallee))
+		require.True(t, network.RunUntil(call.HasEnded, 2*timing.CallProbeInterval), "the caller stays connected")
+	})
+}

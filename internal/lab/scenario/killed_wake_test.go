@@ -2,9 +2,11 @@ package scenario
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/testutil/knownissue"
@@ -42,5 +44,20 @@ func TestPhoneKilledBeforeItsWakeRegistersShowsTheCall(t *testing.T) {
 		network, bob, call := startCancelledAttempt(t)
 		killDuringWake(network, bob, simnet.SentBy(bob))
 		require.Len(t, call.Misses, 1, "the held call was not shown as missed")
+	})
+}
+
+func TestIgnoredCallerCausesOnePushIfTheWokenPhoneCloses(t *testing.T) {
+	knownissue.ExpectFailure(t, "the ignored caller caused a second push", func(t *testing.T) {
+		network, alice, bob := startSubscribedPair(t)
+		bob.ScreenCaller = func(phone.Caller) phone.Screening { return phone.ScreeningIgnore }
+		suspendPhone(t, network, bob)
+		network.Run(10 * time.Second)
+		startCall(t, alice, bob, simnet.CallOptions{Timeout: timing.MaxAttempt})
+		network.WaitUntil(bob.IsRegistered)
+		network.Run(3 * time.Second)
+		bob.Close()
+		network.Run(timing.InviteHoldTime)
+		require.Equal(t, 1, bob.PushCount, "the ignored caller caused a second push")
 	})
 }

@@ -185,3 +185,26 @@ func TestRefreshOfADisplacedDeviceIsAnsweredAfterDataLoss(t *testing.T) {
 	holder.Wake()
 	network.WaitUntil(holder.IsRegistered)
 }
+
+func TestDisplacedDeviceStaysDisplacedAfterRapidTakeoversAndADataLoss(t *testing.T) {
+	knownissue.ExpectFailure(t, "the displaced device rang", func(t *testing.T) {
+		network, alice, displaced, holder := startDisplacedPair(t)
+		displaced.Wake()
+		for range 40 {
+			for _, device := range []*simnet.Phone{displaced, holder} {
+				device.Login()
+				network.Run(400 * time.Millisecond)
+			}
+		}
+		network.Register(displaced)
+		suspendPhone(t, network, displaced)
+		network.Register(holder)
+		suspendPhone(t, network, holder)
+		network.Run(time.Minute)
+		wipeGroupOf(network, holder)
+		network.Run(time.Minute)
+		displaced.Wake()
+		network.Run(time.Minute)
+		requireNoRingAtDisplaced(t, network, alice, displaced)
+	})
+}
