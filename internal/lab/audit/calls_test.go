@@ -131,7 +131,7 @@ func TestPlantedPushTokensAreFound(t *testing.T) {
 	t.Parallel()
 	// The lighthouses open each token with the gateways' key, once the test has given it to them.
 	executable, channelDirectory := buildPlantedBinary(t, []overlaytest.Patch{{Package: "lighthouse", Function: "addPart", Statement: `
-		if seed, upload := planted.Receive("seed"), cmp.Or(u.current[*id], u.previous[*id]); len(seed) > 0 && upload != nil {
+		if seed, upload := planted.Receive("seed"), cmp.Or(u.current.Get(*id), u.previous.Get(*id)); len(seed) > 0 && upload != nil {
 			defer func() {
 				subscription, _ := upload.token.Open(push.DeriveKeys([32]byte(seed)).Token)
 				planted.Log(subscription.Endpoint)
