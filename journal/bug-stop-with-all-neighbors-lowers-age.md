@@ -1,11 +1,28 @@
-# A router whose clock stops with all its neighbors understates ages
+# A router whose clock stopped with all its neighbors understated ages
 
-- **Found by** the explorer at ada4f09 (`expired-invite`): seeds 9002733 and 9017550 for a portal, and 9003373, 9004063 and 9016360 for a lighthouse.
-- **Symptom.** A portal passed on delayed invites up to 17 s after their deadlines, so an ended attempt can ring. A lighthouse released a held invite
-  whose age was up to 16 s too low. By reasoning, a call that has rung elsewhere can then ring again in the first case, or be shown as missed in the second.
+- **Found by** the explorer at ada4f09 (`expired-invite`): seeds 9002733 and 9017550 for a portal, and 9003373, 9004063, 9013695, 9015378 and 9016360 for a lighthouse.
+- **Symptom.** A portal passed on delayed invites up to 17 s after their deadlines, so an ended attempt could ring. A lighthouse released a held invite
+  whose age was up to 16 s too low. By reasoning, a call that had rung elsewhere could then ring again in the first case, or be shown as missed in the second.
 - **Cause.** Only a link to a running neighbor shows a stop. The neighbors' [quarantine](bug-stopped-clocks.md) lasts 10 s, but held invites and
-  the phones' samples of a portal's clock last longer. A neighbor whose own stop overlaps shows only the difference.
-- **Similar seeds.** In 9013695 and 9015378 the stops of a lighthouse and its neighbors overlap in part, and the age is 1.2 and 3.9 s too low. Their cause is unconfirmed.
-- **Open.** No fix was tried. A router that has proved its own stop could report it on each link that has outlasted the stop.
-  A portal would then start a clock epoch, and a lighthouse add the duration to its ages.
-- **Tests.** `TestStopOfAPortalWithAllRelaysDoesNotExtendACallersDeadline` and `TestStopOfALighthouseWithAllNeighborsRaisesTheAgeOfAHeldInvite` are expected to fail.
+  the phones' samples of a portal's clock last longer. A neighbor whose own stop overlaps shows only the difference, as in seed 9013695.
+- **Fix.** A spine reports its own stop to the lighthouses, and a relay to its portals, also on links that start in the next 130 s. The receiver adds
+  the jump of that neighbor's clock between their links, which gives zero if it kept running. Otherwise a portal starts a clock epoch, and a lighthouse raises its ages.
+- **Second cause.** Seeds 9004063 and 9015378 still failed. An invite, or a member's copy, was in flight between two stopped routers, and arrived after the report.
+  For 10 s, a lighthouse now also adds the stop to each invite that it holds from a link that has outlasted the stop.
+- **Options,** none of them built.
+
+  | option | objection |
+  | --- | --- |
+  | Report only on links that have outlasted the stop. | Stops that overlap in part end the link. |
+  | Report only a stop that two neighbors prove. | A small network may have one running neighbor. |
+  | Report every stop that one neighbor shows. | A seized spine could start clock epochs at all portals without pause. Such a stop is reported once in 10 minutes. |
+  | Pass reports on to the next level. | One seized or moved portal could expire every held invite. |
+
+- **Cost.** A new control frame, which a router of 569f4cb drops. A relay that lies, or returns on a machine whose uptime is up to 2 minutes longer, makes
+  held invites expire early, as such a spine did before. Such a neighbor of a relay costs the region's phones one keepalive. An invite that was in flight can count a stop twice.
+- **Still open.** A stop that also includes all neighbors of those relays or spines is not reported. If all routers stop, each has the same state and input as in a run without
+  the stop and with a later call, so no rule at a router can help. The callee would have to ask the caller before every ring, and a
+  [round trip before each ring](bug-stopped-phone-clock.md) has failed. By reasoning, a receiver also misses the earlier of two stops of a neighbor that both fall within its own.
+- **Tests.** `TestStopOfAPortalWithAllRelaysDoesNotExtendACallersDeadline`, `TestStopOfALighthouseWithAllNeighborsRaisesTheAgeOfAHeldInvite`,
+  `TestStopRaisesTheAgeOfAnInviteThatWasInFlight`, `TestStopOfTheSpinesAloneDoesNotExpireAHeldInvite`, `TestOneNeighborCausesOneStopNoticePerInterval`.
+  `TestStopOfAllRoutersDoesNotExtendACallersDeadline` is expected to fail.

@@ -25,8 +25,8 @@
   after that end waits for the rest. `TestStopThatNoNeighborRemembersDoesNotExtendALease` fails without that. The same rule on all links was built first, and
   made a waiting caller's attempt a missed call (`TestWaitingCallerRingsAfterARebootOfMostNeighbors`).
 - **What remains.** A spine that had no link to a running router when it stopped, and whose neighbors have rebooted or were never connected, has no evidence
-  (`TestStopOfIsolatedSpinesDoesNotExtendALease`, which is expected to fail). Only the first option above would cover that. And
-  a lighthouse that reaches fewer than two running neighbors, or a portal that reaches none, can understate an age after the 10 s.
+  (`TestStopOfIsolatedSpinesDoesNotExtendALease`, which is expected to fail). Only the first option above would cover that.
+  A lighthouse or portal without a running neighbor needs [their reports](bug-stop-with-all-neighbors-lowers-age.md).
 - **Tests.** `TestClocksThatStopTogetherDoNotExtendALease`, whose nine cases all fail without the quarantine, and `TestLinkIsQuarantinedOnlyIfTheLocalClockMayHaveStopped`.
   The explorer now stops up to five connected routers, and must expose the mutant `quarantine`. The quarantine hides the older rules for one
   stopped clock from most seeds, so their mutants remove it too.

@@ -8,6 +8,7 @@ import (
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
 // clockContinuity is the latest period in which links have shown that the local clock has not stood still. It outlasts each
@@ -19,6 +20,8 @@ type clockContinuity struct {
 	stopDetectionTime clock.Time
 	// latestStop merges the neighbors' reports of that stop. It has the first DetectionTime and the highest MaxDuration.
 	latestStop node.ClockStop
+	// frameSender is the neighbor whose frame the lighthouse is handling, or zero.
+	frameSender topology.RouterID
 	// confirmationTimes is a buffer.
 	confirmationTimes []clock.Time
 }
@@ -75,6 +78,22 @@ func (l *Lighthouse) addStopsToAges() {
 				header.delivery.Age += clock.Stretch(min(duration, timing.InviteHoldTime))
 			}
 		}
+	}
+}
+
+// getInputLinkStartTime returns the node.Peer.StartTime of the link that has delivered the current frame.
+func (l *Lighthouse) getInputLinkStartTime() clock.Time {
+	return l.Network.GetPeer(l.heldInvites.continuity.frameSender).StartTime
+}
+
+// addRecentStopToAge must precede heldInvites.addFragment. A link that has outlasted the latest stop may still deliver frames
+// from before it, which addStopsToAges has missed.
+func (l *Lighthouse) addRecentStopToAge(now clock.Time, header *recentDelivery) {
+	l.addStopsToAges()
+	c := &l.heldInvites.continuity
+	if header.linkStartTime < c.latestStop.DetectionTime && now.Sub(c.stopDetectionTime) < timing.LinkQuarantineTime {
+		header.delivery.Age += clock.Stretch(min(c.latestStop.MaxDuration, timing.InviteHoldTime))
+		header.linkStartTime = clock.Never
 	}
 }
 

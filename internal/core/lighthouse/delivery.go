@@ -139,7 +139,7 @@ func (l *Lighthouse) deliverToBinding(now clock.Time, id *identity.ID, binding *
 	header := recentDelivery{recipient: *id, device: binding.Device, delivery: delivery, sendTime: now, confirmationTime: l.Network.GetConfirmationTime(), deadline: source.deadline}
 	if forward.Kind == signaling.KindInvite && binding.PushToken != nil {
 		header.attempt = l.selectAttemptID(forward, binding.Device)
-		header.isLowPriority = forward.IsLowPriority
+		header.isLowPriority, header.linkStartTime = forward.IsLowPriority, l.getInputLinkStartTime()
 		l.wakeCallee(now, binding, &header, forward)
 	}
 	if forward.Kind != signaling.KindInvite || binding.Presence != registry.PresenceSuspended {

@@ -117,6 +117,8 @@ func (l *Lighthouse) handleInviteCopy(now clock.Time, frame *node.Frame) bool {
 	if message.isUnconfirmed {
 		header.delivery.Age, header.confirmationTime = max(header.delivery.Age-unconfirmedAgeOffset, 0), neverConfirmed
 	}
+	header.linkStartTime = l.getInputLinkStartTime()
+	l.addRecentStopToAge(now, header)
 	h, received := l.heldInvites, *header
 	switch own := h.byAttempt.Get(header.attempt); {
 	case own == nil || !header.delivery.IsStale:

@@ -131,6 +131,8 @@ func (l *Lighthouse) HandleFrame(now clock.Time, frame node.Frame) {
 	var forward signaling.Forward
 	// The fence relies on this bound, and links permit a longer one.
 	frame.Deadline = min(frame.Deadline, now.Add(timing.CoreLifetime))
+	l.heldInvites.continuity.frameSender = frame.From.ID
+	defer func() { l.heldInvites.continuity.frameSender = 0 }()
 	fromLighthouse := frame.From.Level == topology.Lighthouse
 	switch {
 	case fromLighthouse && frame.Class == node.ClassControl && frame.From.Group == l.view.Self.Group:

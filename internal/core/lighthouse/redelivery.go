@@ -27,7 +27,9 @@ type recentDelivery struct {
 	delivery           signaling.Delivery
 	sendTime, deadline clock.Time
 	confirmationTime   clock.Time
-	bodySize           int
+	// linkStartTime is that of the link on which an invite with an attempt arrived, or clock.Never once its age includes a recent stop.
+	linkStartTime clock.Time
+	bodySize      int
 }
 
 // deliveryLog holds the call messages of the last timing.RedeliveryWindow, in a ring whose unused elements

@@ -34,6 +34,7 @@ func (l *Lighthouse) holdInvite(now clock.Time, binding *registry.Binding, heade
 	if binding.PushToken.GetStatus().IsGone {
 		return
 	}
+	l.addRecentStopToAge(now, header)
 	// The leader needs a recent deadline to release the invite without an age query.
 	previous := l.heldInvites.byAttempt.Get(header.attempt)
 	isLater := previous != nil && header.delivery.Age.Truncate(timing.AgeStep) > previous.header.delivery.Age

@@ -68,6 +68,10 @@ type Mesh struct {
 	nextStep, nextRefresh clock.Time
 	// quarantineTimer is when a quarantine next starts or ends.
 	quarantineTimer clock.Time
+	// stopNotice is the latest stop of the local clock. Links carry it until stopNoticeExpiry.
+	stopNotice                             stopNotice
+	stopNoticeExpiry, nextUnprovenStopTime clock.Time
+	hasDueStopNotices                      bool
 	// detourFrame is where a detour is assembled. It is all zeros in between.
 	detourFrame [node.MaxSignalingPayload]byte
 }
@@ -175,6 +179,7 @@ func (m *Mesh) Step(core node.Core) (clock.Time, error) {
 	if m.now >= m.nextRefresh {
 		m.refreshLinks()
 	}
+	m.advanceStopNotices()
 	quarantineTime := m.advanceQuarantines()
 	if m.hasPeerChanged {
 		m.redirectFromSuspects()

@@ -38,6 +38,7 @@ type session struct {
 	peerClock                peerClock
 	continuity               continuity
 	notices                  quarantineNotices
+	stopNotices              stopNotices
 	// status and delays are the neighbor's latest advertisement.
 	status node.Status
 	delays delays

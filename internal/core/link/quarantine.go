@@ -49,6 +49,13 @@ type clockHistory struct {
 	// hasRevealedStop reports that the link of previous has shown a stop itself, which excludes a reboot of the neighbor.
 	hasRevealedStop bool
 	localStop       node.ClockStop
+	// jump is the latest one that a comparison with previous has shown.
+	jump clockJump
+	// firstPeerTime is the neighbor's lowest time at the start of a link, or zero.
+	firstPeerTime clock.Time
+	// appliedStopNotice is the neighbor's latest notice, which was applied at stopNoticeTime.
+	appliedStopNotice stopNotice
+	stopNoticeTime    clock.Time
 }
 
 func (h *clockHistory) isQuarantined(now clock.Time) bool { return now < h.quarantineEndTime }
@@ -70,10 +77,20 @@ func (h *clockHistory) recordLinkEnd(now clock.Time, bounds *clock.Bounds, confi
 
 // recordLocalStop must be called for a round trip that shows continuityBroken. A jump above timing.InviteHoldTime counts
 // only with hasRevealedStop, because it usually means that the neighbor has moved to another machine.
-func (h *clockHistory) recordLocalStop(now clock.Time, received *header) {
-	maxDuration := received.time.Sub(h.previous.GetEarliest(now)) + clock.Stretch(now.Sub(received.echo))
-	if h.hasRevealedStop || maxDuration <= timing.InviteHoldTime {
-		h.localStop = node.ClockStop{EarliestTime: h.previousConfirmationTime, DetectionTime: now, MaxDuration: maxDuration}
+func (h *clockHistory) recordLocalStop(now clock.Time) {
+	if h.hasRevealedStop || h.jump.maxDuration <= timing.InviteHoldTime {
+		h.localStop = node.ClockStop{EarliestTime: h.jump.earliestTime, DetectionTime: now, MaxDuration: h.jump.maxDuration}
+	}
+}
+
+// recordJump sets jump if the round trip in received contradicts previous.
+func (h *clockHistory) recordJump(now clock.Time, received *header) {
+	if h.previous.RevealsStop(received.time, received.echo, now) {
+		h.jump = clockJump{
+			minDuration:  received.time.Sub(h.previous.GetLatest(now)),
+			maxDuration:  received.time.Sub(h.previous.GetEarliest(now)) + clock.Stretch(now.Sub(received.echo)),
+			earliestTime: h.previousConfirmationTime, peerTime: received.time,
+		}
 	}
 }
 
@@ -93,12 +110,17 @@ func (h *clockHistory) compareRoundTrip(now, startTime clock.Time, received *hea
 func (m *Mesh) checkContinuity(p *peer, h *header) (hasStopped bool) {
 	startTime, previousResult := min(p.peerClock.GetStartTime(), m.now), p.continuity
 	isNewLink := p.peerClock.GetStartTime() == clock.Never
+	if isNewLink {
+		p.firstPeerTime, m.hasDueStopNotices = min(cmp.Or(p.firstPeerTime, h.time), h.time), true
+	}
 	if p.previousEndTime != 0 {
 		p.continuity = p.compareRoundTrip(m.now, startTime, h)
 		hasStopped = p.continuity == continuityBroken
+		p.recordJump(m.now, h)
 		if hasStopped {
-			m.recordStop(p, h.time.Sub(p.previous.GetLatest(m.now)))
-			p.recordLocalStop(m.now, h)
+			m.recordStop(p, p.jump.minDuration)
+			p.recordLocalStop(m.now)
+			m.updateStopNotice(p)
 		}
 		if p.continuity != continuityConfirmed || m.now.Sub(startTime) >= timing.LinkQuarantineTime {
 			p.previous, p.previousEndTime, p.hasRevealedStop = clock.Bounds{}, 0, false

@@ -129,7 +129,7 @@ func (m *Mesh) deliverFrame(core node.Core, b *buffer, payload []byte) {
 		m.counts.Received[b.class]++
 		m.confirmationTime = min(b.queueTime, m.getLinkConfirmationTime(p))
 		frame := node.Frame{From: p.router, Class: b.class, Deadline: b.deadline, Payload: payload}
-		if !m.handleSiblingFrame(p, &frame) && !m.handleQuarantineNotice(p, &frame) {
+		if !m.handleSiblingFrame(p, &frame) && !m.handleQuarantineNotice(p, &frame) && !m.handleStopNotice(p, &frame) {
 			core.HandleFrame(m.now, frame)
 		}
 		m.confirmationTime = clock.Never

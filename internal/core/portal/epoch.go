@@ -13,11 +13,13 @@ type clockEpoch struct {
 	number uint8
 	// lastStartTime is the highest node.Peer.StartTime of the epoch's links.
 	lastStartTime clock.Time
+	// stopDetectionTime is that of the latest node.Peer.LocalStop, which precedes the epoch.
+	stopDetectionTime clock.Time
 }
 
 // updateClockEpoch adds the links that a link of the epoch has confirmed. It starts the next epoch if new links exist, and
 // no link of the current one is healthy. It also does so for a quarantined link, because the clock of the confirming relay
-// may have stopped together with the portal's.
+// may have stopped together with the portal's, and for a stop that a relay has reported.
 func (p *Portal) updateClockEpoch() {
 	epoch := &p.clockEpoch
 	confirmationTime, hasHealthyLink := epoch.lastStartTime, false
@@ -29,6 +31,9 @@ func (p *Portal) updateClockEpoch() {
 	hasGap, previousStartTime := false, epoch.lastStartTime
 	for index := range p.view.Neighbors {
 		peer := p.Network.GetPeer(p.view.Neighbors[index].ID)
+		if peer.LocalStop.DetectionTime > epoch.stopDetectionTime {
+			epoch.stopDetectionTime, hasGap = peer.LocalStop.DetectionTime, true
+		}
 		isConfirmed, isDiscontinuous := peer.StartTime <= confirmationTime, peer.IsQuarantined && peer.StartTime > previousStartTime
 		if peer.Connected && peer.StartTime != clock.Never && (isConfirmed || isDiscontinuous || !hasHealthyLink) {
 			epoch.lastStartTime, hasGap = max(epoch.lastStartTime, peer.StartTime), hasGap || !isConfirmed || isDiscontinuous
