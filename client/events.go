@@ -73,11 +73,13 @@ func (c *Call) handleEvent(event *phone.Event) {
 	case phone.EventUpdateWithdrawn:
 		c.hasWithdrawnOffer = !c.discardUnreadOffer() || c.hasWithdrawnOffer
 	case phone.EventUpdateReverted:
+		c.filter.NoteFailedUpdate()
 		c.revertUpdate()
 	case phone.EventUpdateAnswered:
 		c.description = unfiltered
 		c.finishUpdate(*event)
 	case phone.EventUpdateFailed:
+		c.filter.NoteFailedUpdate()
 		c.finishUpdate(*event)
 	default:
 	}

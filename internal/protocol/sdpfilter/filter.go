@@ -48,12 +48,22 @@ type Filter struct {
 	history map[generation]announcement
 	// usernameFragment is that of the last description, for the trickled candidates that state none.
 	usernameFragment string
+	// describedFragments holds those of all descriptions. While isGenerationUnknown, such a candidate counts for each.
+	describedFragments  []string
+	isGenerationUnknown bool
 }
 
 // Clone returns a copy that shares no state with f.
 func (f *Filter) Clone() Filter {
-	return Filter{slices.Clone(f.RelayAddresses), maps.Clone(f.announced), maps.Clone(f.history), f.usernameFragment}
+	return Filter{
+		slices.Clone(f.RelayAddresses), maps.Clone(f.announced), maps.Clone(f.history),
+		f.usernameFragment, slices.Clone(f.describedFragments), f.isGenerationUnknown,
+	}
 }
+
+// NoteFailedUpdate reports that a description which the peer may have seen is not in effect. Until the next description, a
+// candidate without a username fragment passes only if the peer has none for its component.
+func (f *Filter) NoteFailedUpdate() { f.isGenerationUnknown = true }
 
 // HasCandidate reports whether data holds an ICE candidate or another part of a description.
 func HasCandidate(data []byte) (isFound bool) {

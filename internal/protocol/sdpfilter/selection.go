@@ -74,6 +74,13 @@ func (f *Filter) recordAnnouncement(c candidate, usernameFragment string) {
 	f.history[generation{c.component, usernameFragment}] = f.announced[c.component]
 }
 
+func (f *Filter) setUsernameFragment(usernameFragment string) {
+	f.usernameFragment, f.isGenerationUnknown = usernameFragment, false
+	if !slices.Contains(f.describedFragments, usernameFragment) {
+		f.describedFragments = append(f.describedFragments, usernameFragment)
+	}
+}
+
 // selectCandidates removes all but one relay candidate of each component from a description. It prefers the one
 // that the peer already has, then the default one, and then that of the highest priority.
 func (f *Filter) selectCandidates(description []byte) []byte {
@@ -92,7 +99,7 @@ func (f *Filter) selectCandidates(description []byte) []byte {
 	for index, lines := range sections[1:] {
 		usernameFragment := findUsernameFragment(strings.Join(lines, "") + sessionText)
 		if index == 0 {
-			f.usernameFragment = usernameFragment
+			f.setUsernameFragment(usernameFragment)
 		}
 		output.WriteString(strings.Join(f.selectInStream(strconv.Itoa(index), usernameFragment, lines), ""))
 	}
@@ -103,6 +110,8 @@ func (f *Filter) selectInStream(stream, usernameFragment string, lines []string)
 	defaultPort := mediaPortPattern.FindStringSubmatch(lines[0])
 	getRank := func(c candidate) int {
 		switch announced := f.announced[c.component]; {
+		case f.history[generation{c.component, usernameFragment}] == announcement{c.address, c.port}:
+			return 3
 		case announced.address == c.address && announced.port == c.port:
 			return 2
 		case defaultPort != nil && defaultPort[1] == c.port:
@@ -136,10 +145,20 @@ func (f *Filter) admitCandidate(text string) bool {
 	if match := mediaIndexPattern.FindStringSubmatch(text); match != nil {
 		stream = match[1]
 	}
-	c, usernameFragment := parseCandidate(stream, fields), cmp.Or(findUsernameFragment(text), f.usernameFragment)
-	if announced, exists := f.history[generation{c.component, usernameFragment}]; exists {
+	c, usernameFragments := parseCandidate(stream, fields), []string{f.usernameFragment}
+	if stated := findUsernameFragment(text); stated != "" {
+		usernameFragments[0] = stated
+	} else if f.isGenerationUnknown {
+		if _, exists := f.announced[c.component]; exists {
+			return false
+		}
+		usernameFragments = append(usernameFragments, f.describedFragments...)
+	}
+	if announced, exists := f.history[generation{c.component, usernameFragments[0]}]; exists {
 		return announced.address == c.address && announced.port == c.port
 	}
-	f.recordAnnouncement(c, usernameFragment)
+	for _, usernameFragment := range usernameFragments {
+		f.recordAnnouncement(c, usernameFragment)
+	}
 	return true
 }

@@ -124,3 +124,24 @@ func TestFragmentsPassOneCandidateOfAComponent(t *testing.T) {
 	require.Contains(t, selectInText(t, f, formatFragment(1, 6000)), " 6000 ")
 	require.Empty(t, selectInText(t, f, formatFragment(0, 5002)))
 }
+
+func TestDescriptionAfterAFailedRestartRepeatsTheCandidateOfItsGeneration(t *testing.T) {
+	f := &Filter{RelayAddresses: filter.RelayAddresses}
+	filterText(t, f, header+formatStream("first", 9, formatCandidate(1, tcpPriority, 5002)))
+	filterText(t, f, header+formatStream("second", 9, formatCandidate(1, tcpPriority, 6000)))
+	f.NoteFailedUpdate()
+	require.NotContains(t, filterText(t, f, header+formatStream("first", 9, formatCandidate(1, udpPriority, 5000), formatCandidate(1, tcpPriority, 5002))), " 5000 ")
+}
+
+func TestCandidateAfterAFailedRestartCountsForEveryGeneration(t *testing.T) {
+	f := &Filter{RelayAddresses: filter.RelayAddresses}
+	filterText(t, f, header+formatStream("first", 9))
+	filterText(t, f, header+formatStream("second", 9))
+	f.NoteFailedUpdate()
+	require.NotEmpty(t, selectInText(t, f, formatCandidate(1, udpPriority, 5000)))
+	require.Empty(t, selectInText(t, f, formatCandidate(1, tcpPriority, 5002)))
+	filterText(t, f, header+formatStream("first", 9))
+	require.Empty(t, selectInText(t, f, formatCandidate(1, tcpPriority, 5002)))
+	filterText(t, f, header+formatStream("third", 9))
+	require.NotEmpty(t, selectInText(t, f, formatCandidate(1, udpPriority, 7000)))
+}
