@@ -109,7 +109,7 @@ func (p *Phone) wakeAndWaitOnline(ctx context.Context) error {
 // message and [Phone.Resume], the attempt that caused it rings.
 //
 // It first completes a download of the directory, and gives a renewal of the membership up to 20 s or half of
-// the time that ctx has left.
+// the time that ctx has left. It also waits, for up to 60 s, until a hang-up has reached the peer's lighthouse.
 //
 // Suspend fails with ErrCallInProgress during a call or if one comes in, with ErrSuspendAbandoned after a later call of Login or Resume, and
 // with ErrSubscriptionGone if the push service has ended the subscription.

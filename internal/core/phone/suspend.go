@@ -38,7 +38,7 @@ func (p *Phone) Suspend(now clock.Time, subscription push.Subscription) error {
 	h := g.pushState
 	g.state, h.subscription, h.retransmitter = StateSuspending, &subscription, retransmitter{timer: now}
 	h.closingDeadline = now
-	if slices.ContainsFunc(calls.entries, (*call).isAwaitingAccessLink) {
+	if slices.ContainsFunc(calls.entries, (*call).delaysSuspension) {
 		h.closingDeadline = clock.Never
 	}
 	g.advanceRenewal(now)
@@ -53,19 +53,25 @@ func (c *call) isAwaitingAccessLink() bool {
 		(c.phone.registration.binding.attachments == 0 || c.transmissionCount > 1 && c.phone.visit.getReceiveTime() <= c.startTime)
 }
 
+// delaysSuspension reports whether the closing message may not have reached the peer's lighthouse. Each retransmission
+// of a HANGUP requests a receipt, which the peer cannot withhold.
+func (c *call) delaysSuspension() bool {
+	return c.isAwaitingAccessLink() || c.state == stateClosing && c.finalKind == recordHangup && !c.isEndForwarded
+}
+
 // getRenewalTimer returns when advanceRenewal is due. Zero is in the past.
 func (g *registration) getRenewalTimer() clock.Time {
 	switch {
 	case g.state != StateSuspending || g.pushState.closingDeadline == 0:
 		return clock.Never
-	case g.phone.IsIdle() || g.pushState.closingDeadline == clock.Never && !slices.ContainsFunc(g.phone.calls.entries, (*call).isAwaitingAccessLink):
+	case g.phone.IsIdle() || g.pushState.closingDeadline == clock.Never && !slices.ContainsFunc(g.phone.calls.entries, (*call).delaysSuspension):
 		return 0
 	default:
 		return g.pushState.closingDeadline
 	}
 }
 
-// advanceRenewal discards the ended calls of a suspending phone. After an outage of the access link, which has also delayed
+// advanceRenewal discards the ended calls of a suspending phone. After an outage that has delayed
 // the suspension, their peers first get timing.SuspendCloseTimeout to confirm.
 func (g *registration) advanceRenewal(now clock.Time) {
 	h, calls := g.pushState, &g.phone.calls

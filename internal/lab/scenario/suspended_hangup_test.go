@@ -9,7 +9,6 @@ import (
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/timing"
-	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
 // hangUpDuringUplinkLoss hangs up at the callee while the portals' links lose its in-call frames for 20 s, and
@@ -32,11 +31,32 @@ func TestHangupArrivesAfterAnUplinkLoss(t *testing.T) {
 }
 
 func TestHangupArrivesAfterASuspensionDuringAnUplinkLoss(t *testing.T) {
-	knownissue.ExpectFailure(t, "the peer stays connected", func(t *testing.T) {
-		t.Helper()
-		network, bob, call := hangUpDuringUplinkLoss(t)
-		network.Run(timing.SuspendCloseTimeout)
-		require.NoError(t, bob.StartSuspension())
-		require.True(t, network.RunUntil(call.HasEnded, timing.HangupTimeout-timing.SuspendCloseTimeout), "the peer stays connected")
-	})
+	network, bob, call := hangUpDuringUplinkLoss(t)
+	network.Run(timing.SuspendCloseTimeout)
+	require.NoError(t, bob.StartSuspension())
+	require.True(t, network.RunUntil(call.HasEnded, timing.HangupTimeout-timing.SuspendCloseTimeout), "the peer stays connected")
+}
+
+// The peer's offer reaches the phone after the first HANGUP, so a portal seems to have responded.
+func TestHangupArrivesAfterASuspensionDuringAnOutageThatBeginsWithTheUplink(t *testing.T) {
+	for _, duration := range []time.Duration{0, time.Second, 6 * time.Second, 20 * time.Second} {
+		t.Run(duration.String(), func(t *testing.T) {
+			network, alice, bob := startPair(t)
+			call := network.Connect(alice, bob)
+			network.Run(time.Second)
+			uplinkLoss := network.Drop(simnet.SentBy(bob))
+			require.NoError(t, call.Hangup(phone.SideCallee))
+			require.NoError(t, call.OfferUpdate(phone.SideCaller))
+			network.Run(time.Second)
+			outage := network.Isolate(bob)
+			uplinkLoss.Remove()
+			network.Run(timing.SuspendCloseTimeout - time.Second)
+			require.NoError(t, bob.StartSuspension())
+			network.Run(duration)
+			outage.Heal()
+			require.True(t, network.RunUntil(call.HasEnded, 10*time.Second))
+			require.Equal(t, phone.ReasonPeerHangup, call.EndReasons[phone.SideCaller])
+			require.True(t, network.RunUntil(bob.IsSuspended, 10*time.Second))
+		})
+	}
 }
