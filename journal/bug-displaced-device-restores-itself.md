@@ -14,17 +14,16 @@
 - **Fix.** At a change of device each member builds a *tombstone*: part of a hash of the identity and the old device's random ID, and the new version,
   sealed under that hash. Members and spines keep these in memory, and send them to each other on each new link, so they outlast rolling restarts of both levels.
   The leader answers `Superseded` if a device and its binding are both below its tombstone, unless it takes over. A row that was restored before its tombstone arrived gets no invite.
-  No login or restoration waits for a spine.
+  No login waits for a spine.
 - **Privacy.** A spine never sees a device ID, so it can neither match a tombstone to an identity nor forge one. Every spine gets every tombstone, and keeps no order or
   time but the week. A lookup per restoration was not built, because it would show a spine the hash together with the registration's region.
 - **A mistake.** The rule for invites first applied to every tombstone. It then also hid stale leases, so that `TestStopThatNoNeighborRemembersDoesNotExtendALease` passed
   without its own fix. It now applies only below the version floor.
-- **Cost.** Up to 0.5 MB per group at each spine and member, about 17 kbit/s for up to 256 s on a new link, and a hash per invite and registration. A spine learns how
+- **Cost.** Up to 0.8 MB per group at each spine and member, about 27 kbit/s for up to 256 s on a new link, and a hash per invite and registration. A spine learns how
   many devices a group replaces each week. A router of an earlier release counts these frames as `malformed_frame`. See also the [faults of the tombstones](bug-tombstones-misjudge-devices.md).
 - **What remains.** No tombstone exists if all spines restart while the group is down, for a takeover under an earlier release or in the last second before the loss, beyond a
-  group's latest 16,384, or after a move of the slot. The device can also ring until its tombstone has arrived.
+  group's latest 16,384, or after a move of the slot. The device also rings while no spine with its tombstone answers.
+  A member sends 64 new records a second, so a faster burst of takeovers extends that last second.
   `TestDisplacedDeviceStaysDisplacedIfAllSpinesRestartDuringTheDataLoss` is expected to fail.
 - **Tests.** `TestDisplacedDeviceStaysDisplacedAfterDataLoss` and `TestLateTombstoneSilencesARestoredDevice` fail without the fix.
   `TestProfileThatWasClosedDuringATakeoverNeedsALoginAfterItsGroupLosesAllDisks` uses real routers. The tests of the other rules for restored devices now restart the spines too.
-- **Open after rapid takeovers,** as a tester of the tombstones (a model) found. The version of a displacement is limited by the clock, and that of a return is not,
-  so an earlier return cancels a later tombstone. Limiting both did not make the test pass. `TestDisplacedDeviceStaysDisplacedAfterRapidTakeoversAndADataLoss` is expected to fail.

@@ -10,14 +10,7 @@
 | An awake device that had missed its notice stayed `online`. | A refused refresh got no reply. | It gets `Superseded`. | `TestRefreshOfADisplacedDeviceIsAnsweredAfterDataLoss` |
 | A seized spine could evict all tombstones for good (found by reading). | Eviction trusts a record's week. | A lighthouse drops records from after the next week. | `TestLighthouseDropsRecordsOfFutureWeeks` |
 
-- **Cost.** A return takes one more record, so a spine sees that some displaced device has returned. A device whose version is ahead of the clock, after more than one
-  takeover per second, has no effective tombstone.
+- **Cost.** A return takes one more record, so a spine sees that some displaced device has returned.
 - **Failed attempts.** Whole scenarios for the first two rows violate the simulator's oracle, which knows no version that falls. Both tests therefore ask the replica.
-- **What remains.** These tests are expected to fail, and no fix was tried.
-  - A group serves before its tombstones are back, which takes up to 256 s. A displaced device that resumes meanwhile rings until then, and shows `online` until its next refresh
-    (`TestLateTombstoneSupersedesAnIdleRestoredDevicePromptly`). Waiting for the spines would delay every restoration. With more than 16,384 records, the tester
-    saw one device ring after 284 s for an unknown reason.
-  - `Resume` gets `Superseded` although the device that displaced it has logged out, until a `Login` (`TestDisplacedDeviceResumesAfterALogoutAndADataLoss`).
-    The group no longer knows the earlier device's ID at the logout, and a spine could match a record without that ID to its identity.
-  - A seized spine can evict the tombstones until two weeks after its last forgery (`TestSpineCannotEvictRecordsOfTheCurrentWeek`). Only a key that outlasts the
-    group's disks could authenticate them.
+- **Later fixes.** [A group served before its tombstones were back](bug-restoration-precedes-tombstones.md), [rapid takeovers](bug-rapid-takeovers-void-tombstone.md),
+  [a logout](bug-tombstone-outlasts-logout.md), and [forged records](bug-spine-evicts-tombstones.md).

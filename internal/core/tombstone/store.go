@@ -33,6 +33,9 @@ type Store struct {
 	links       []link
 	unsent      []record
 	batchTime   clock.Time
+	// fetchDeadline is clock.Never until the first FetchRecords.
+	fetchDeadline clock.Time
+	receivedCount uint64
 }
 
 // link is the state of the exchange with one neighbor about the records of group.
@@ -42,11 +45,15 @@ type link struct {
 	startTime clock.Time
 	// sentBucketCount counts from startTime, and receivedCount from the latest batch.
 	sentBucketCount, receivedCount int
+	// unconfirmed holds at a lighthouse the records that only this spine has sent. They may be forged, so they evict no
+	// others and go to no other spine.
+	unconfirmed recordSet
+	fetchState
 }
 
 // NewStore returns the empty store of the spine or lighthouse view.Self.
 func NewStore(environment node.Environment, view *topology.View) *Store {
-	s := &Store{environment: environment}
+	s := &Store{environment: environment, fetchDeadline: clock.Never}
 	s.SetView(view)
 	return s
 }
@@ -81,44 +88,38 @@ func (s *Store) findLink(neighbor topology.RouterID) *link {
 	return nil
 }
 
-// RecordDisplacement notes at a lighthouse that the committed version of the identity id has replaced device.
-func (s *Store) RecordDisplacement(id *[32]byte, device, version uint64) {
-	s.addRecord(id, device, version)
-}
-
-// RecordReturn notes at a lighthouse that the committed version of the identity id belongs to device. That cancels the
-// device's earlier displacements, and adds no record if it has none.
-func (s *Store) RecordReturn(id *[32]byte, device, version uint64) {
-	if displacement := s.FindDisplacement(id, device); displacement != 0 && displacement < version {
-		s.addRecord(id, device, version|returnFlag)
-	}
-}
-
-func (s *Store) addRecord(id *[32]byte, device, version uint64) {
-	added := buildRecord(deriveSecret(id, device), version, s.environment.ReadWallClock())
+func (s *Store) addRecord(id *[32]byte, device uint64, content event) {
+	added := buildRecord(id, device, content, s.environment.ReadWallClock())
 	s.sets[s.self.Group] = s.sets[s.self.Group].insertRecord(added)
 	if len(s.unsent) < maxRecordCount {
 		s.unsent = append(s.unsent, added)
 	}
 }
 
-// FindDisplacement returns at a lighthouse the highest version of the identity id that is known to have replaced device. It
-// returns zero if there is none, or if device has returned since.
-func (s *Store) FindDisplacement(id *[32]byte, device uint64) uint64 {
-	if len(s.sets) == 0 {
-		return 0
+// iterateOwnSets yields the sets of a lighthouse.
+func (s *Store) iterateOwnSets(yield func(recordSet) bool) {
+	for index := range s.links {
+		if set := s.links[index].unconfirmed; len(set) > 0 && !yield(set) {
+			return
+		}
 	}
-	return s.sets[s.self.Group].findVersion(deriveSecret(id, device))
+	yield(s.sets[s.self.Group])
 }
 
-// HandleFrame returns false unless frame holds records. It ignores any other optional fields after them.
+// GetReceivedCount returns how many records the spines have sent that were new to this lighthouse.
+func (s *Store) GetReceivedCount() uint64 { return s.receivedCount }
+
+// HandleFrame returns false unless frame holds records or belongs to FetchRecords. It ignores any other optional fields after them.
 func (s *Store) HandleFrame(frame *node.Frame) bool {
-	if frame.Class != node.ClassControl || !startsWithRecord(frame.Payload) {
+	if frame.Class != node.ClassControl {
 		return false
 	}
 	sender := s.findLink(frame.From.ID)
 	if sender == nil {
 		return false
+	}
+	if !startsWithRecord(frame.Payload) {
+		return s.handleFetchFrame(sender, frame.Payload)
 	}
 	s.environment.Metrics.GetEventCounter("tombstones_received").Inc()
 	for unread := frame.Payload; startsWithRecord(unread); unread = unread[optionSize:] {
@@ -127,13 +128,35 @@ func (s *Store) HandleFrame(frame *node.Frame) bool {
 			break
 		}
 		sender.receivedCount++
-		received := record(unread[2:optionSize])
-		if s.self.Level == topology.Lighthouse && received.isFromFutureWeek(s.environment.ReadWallClock()) {
-			continue // It would evict authentic records until that week.
+		if received := record(unread[2:optionSize]); s.self.Level == topology.Spine {
+			s.sets[sender.group] = s.sets[sender.group].insertRecord(received)
+		} else if !received.isFromFutureWeek(s.environment.ReadWallClock()) { // It would evict authentic records until that week.
+			s.insertFromSpine(sender, received)
 		}
-		s.sets[sender.group] = s.sets[sender.group].insertRecord(received)
 	}
 	return true
+}
+
+// insertFromSpine adds received to the group's set once two spines have sent it.
+func (s *Store) insertFromSpine(sender *link, received record) {
+	confirmed := s.sets[sender.group]
+	s.sets[sender.group] = confirmed // The key marks a store that has records.
+	_, isConfirmed := confirmed.findPrefix(received[:])
+	if _, isRepeated := sender.unconfirmed.findPrefix(received[:]); isConfirmed || isRepeated {
+		return
+	}
+	for index := range s.links {
+		other := &s.links[index]
+		if other.unconfirmed, isConfirmed = other.unconfirmed.removeRecord(received); isConfirmed {
+			if len(other.unconfirmed) == 0 {
+				other.unconfirmed = nil
+			}
+			s.sets[sender.group] = confirmed.insertRecord(received)
+			return
+		}
+	}
+	sender.unconfirmed = sender.unconfirmed.insertRecord(received)
+	s.receivedCount++
 }
 
 func startsWithRecord(payload []byte) bool {
@@ -149,6 +172,7 @@ func (s *Store) Advance(now clock.Time) clock.Time {
 		s.batchTime = now.Add(batchInterval - time.Duration(now)%batchInterval)
 		count := min(len(s.unsent), batchSize)
 		for index := range s.links {
+			s.links[index].receivedCount = 0
 			s.sendBatch(&s.links[index], s.unsent[:count])
 		}
 		s.unsent = slices.Delete(s.unsent, 0, count)
@@ -157,11 +181,10 @@ func (s *Store) Advance(now clock.Time) clock.Time {
 }
 
 // sendBatch sends newRecords and the next buckets. Routers start at different buckets, so that their batches add up.
-func (s *Store) sendBatch(l *link, newRecords []record) {
-	l.receivedCount = 0
+func (s *Store) sendBatch(l *link, newRecords []record) (isSent bool) {
 	peer := s.environment.Network.GetPeer(l.neighbor)
 	if !peer.Connected || peer.StartTime == clock.Never {
-		return
+		return false
 	}
 	if peer.StartTime != l.startTime {
 		l.startTime, l.sentBucketCount = peer.StartTime, 0
@@ -169,11 +192,14 @@ func (s *Store) sendBatch(l *link, newRecords []record) {
 	var payload []byte
 	for ; l.sentBucketCount < bucketCount && len(payload) < batchSize*optionSize; l.sentBucketCount++ {
 		const stride = 157 // It is odd, and near bucketCount divided by the golden ratio.
-		payload = appendRecords(payload, s.sets[l.group].selectPrefix([]byte{byte(int(s.self.ID)*stride + l.sentBucketCount)}))
+		bucket := []byte{byte(int(s.self.ID)*stride + l.sentBucketCount)}
+		payload = appendRecords(appendRecords(payload, s.sets[l.group].selectPrefix(bucket)), l.unconfirmed.selectPrefix(bucket))
 	}
 	if payload = appendRecords(payload, newRecords); payload != nil && !s.environment.Network.Send(l.neighbor, node.ClassControl, clock.Never, payload) {
 		l.sentBucketCount = 0
+		return false
 	}
+	return true
 }
 
 func appendRecords(payload []byte, records []record) []byte {

@@ -2,6 +2,7 @@ package tombstone
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 	"testing"
 	"time"
@@ -13,7 +14,6 @@ import (
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/topology"
-	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
 var (
@@ -22,6 +22,7 @@ var (
 	spine           = topology.Router{ID: 1, Level: topology.Spine, Group: 3}
 	lighthouse      = topology.Router{ID: 2, Level: topology.Lighthouse, Group: 1}
 	otherLighthouse = topology.Router{ID: 3, Level: topology.Lighthouse, Group: 2}
+	otherSpine      = topology.Router{ID: 5, Level: topology.Spine, Group: 3}
 	relay           = topology.Router{ID: 4, Level: topology.Relay, Group: 1}
 )
 
@@ -47,9 +48,13 @@ func startSpineStore() (*Store, *recordingNetwork) {
 	return NewStore(node.Environment{Network: network, Metrics: metrics.NewSet()}, view), network
 }
 
+func buildTombstone(device, version uint64, wallTime time.Time) record {
+	return buildRecord(testID, device, event{kindDisplacement, Displacement{Version: version}}, wallTime)
+}
+
 func buildSet(count int) (set recordSet) {
 	for device := range uint64(count) {
-		set = append(set, buildRecord(deriveSecret(testID, device), 7, testTime))
+		set = append(set, buildTombstone(device, 7, testTime))
 	}
 	slices.SortFunc(set, func(a, b record) int { return bytes.Compare(a[:], b[:]) })
 	return set
@@ -57,23 +62,23 @@ func buildSet(count int) (set recordSet) {
 
 func TestAlteredRecordHasNoEffect(t *testing.T) {
 	secret := deriveSecret(testID, 1)
-	original := buildRecord(secret, 7, testTime)
-	require.EqualValues(t, 9, recordSet{original}.insertRecord(buildRecord(secret, 9, testTime)).findVersion(secret))
-	require.Zero(t, recordSet{original}.findVersion(deriveSecret(testID, 2)))
-	for offset := range weekOffset {
+	original := buildTombstone(1, 7, testTime)
+	require.EqualValues(t, 9, recordSet{original}.insertRecord(buildTombstone(1, 9, testTime)).findLatestEvent(secret).Version)
+	require.Zero(t, recordSet{original}.findLatestEvent(deriveSecret(testID, 2)))
+	for offset := range tagOffset {
 		altered := original
 		altered[offset] ^= 0x80
-		require.Zero(t, recordSet{altered}.findVersion(secret), "offset %d", offset)
+		require.Zero(t, recordSet{altered}.findLatestEvent(secret), "offset %d", offset)
 	}
 }
 
 func TestFullSetKeepsTheLatestWeeks(t *testing.T) {
 	const week = secondsPerWeek * time.Second
 	earlier, later := deriveSecret(testID, maxRecordCount), deriveSecret(testID, maxRecordCount+1)
-	set := buildSet(maxRecordCount).insertRecord(buildRecord(later, 7, testTime.Add(week))).insertRecord(buildRecord(earlier, 7, testTime.Add(-week)))
+	set := buildSet(maxRecordCount).insertRecord(buildTombstone(maxRecordCount+1, 7, testTime.Add(week))).insertRecord(buildTombstone(maxRecordCount, 7, testTime.Add(-week)))
 	require.Len(t, set, maxRecordCount)
-	require.NotZero(t, set.findVersion(later))
-	require.Zero(t, set.findVersion(earlier))
+	require.NotZero(t, set.findLatestEvent(later))
+	require.Zero(t, set.findLatestEvent(earlier))
 }
 
 func TestSpineSendsAllRecordsInSmallBatchesOnlyToTheirGroup(t *testing.T) {
@@ -108,26 +113,90 @@ func TestSpineLimitsTheRecordsOfEachNeighbor(t *testing.T) {
 	require.Empty(t, store.sets)
 }
 
-// keepsRecordAfterFlood reports whether a lighthouse keeps a new record after maxRecordCount forged ones that state forgedTime.
-func keepsRecordAfterFlood(forgedTime time.Time) bool {
-	environment := node.Environment{Metrics: metrics.NewSet(), ReadWallClock: func() time.Time { return testTime }}
-	store := NewStore(environment, &topology.View{Self: lighthouse, Neighbors: []topology.Router{spine}})
-	for device := range uint64(maxRecordCount) {
-		forged := buildRecord(deriveSecret(new([32]byte), device), 7, forgedTime)
-		copy(forged[indexSize:weekOffset], bytes.Repeat([]byte{0xFF}, recordSize))
-		store.links[0].receivedCount = 0
-		store.HandleFrame(&node.Frame{From: &spine, Payload: appendRecords(nil, []record{forged})})
+func startLighthouseStore() (*Store, *recordingNetwork) {
+	network := &recordingNetwork{payloads: map[topology.RouterID][][]byte{}}
+	environment := node.Environment{Network: network, Metrics: metrics.NewSet(), ReadWallClock: func() time.Time { return testTime }}
+	return NewStore(environment, &topology.View{Self: lighthouse, Neighbors: []topology.Router{spine, otherSpine}}), network
+}
+
+// deliverRecord bypasses maxReceivedCount.
+func deliverRecord(store *Store, delivered record, senders ...*topology.Router) {
+	for _, sender := range senders {
+		store.findLink(sender.ID).receivedCount = 0
+		store.HandleFrame(&node.Frame{From: sender, Payload: appendRecords(nil, []record{delivered})})
 	}
-	store.RecordDisplacement(testID, 1, 7)
-	return store.FindDisplacement(testID, 1) != 0
+}
+
+// floodStore delivers maxRecordCount forged records, which outrank every authentic one of forgedTime.
+func floodStore(store *Store, forgedTime time.Time, senders ...*topology.Router) {
+	forged := buildTombstone(0, 7, forgedTime)
+	copy(forged[indexSize:weekOffset], bytes.Repeat([]byte{0xFF}, recordSize))
+	for index := range uint16(maxRecordCount) {
+		binary.BigEndian.PutUint16(forged[:], 4*index)
+		deliverRecord(store, forged, senders...)
+	}
+}
+
+// keepsRecordAfterFlood reports whether a lighthouse keeps a new record after floodStore.
+func keepsRecordAfterFlood(forgedTime time.Time, senders ...*topology.Router) bool {
+	store, _ := startLighthouseStore()
+	floodStore(store, forgedTime, senders...)
+	store.RecordDisplacement(testID, 1, Displacement{Version: 7})
+	return store.FindDisplacement(testID, 1).Version != 0
 }
 
 func TestLighthouseDropsRecordsOfFutureWeeks(t *testing.T) {
-	require.True(t, keepsRecordAfterFlood(testTime.Add(2*secondsPerWeek*time.Second)))
+	require.True(t, keepsRecordAfterFlood(testTime.Add(2*secondsPerWeek*time.Second), &spine, &otherSpine))
 }
 
 func TestSpineCannotEvictRecordsOfTheCurrentWeek(t *testing.T) {
-	knownissue.ExpectFailure(t, "the authentic record was evicted", func(t *testing.T) {
-		require.True(t, keepsRecordAfterFlood(testTime), "the authentic record was evicted")
-	})
+	require.True(t, keepsRecordAfterFlood(testTime, &spine), "the authentic record was evicted")
+}
+
+func TestSpineCannotEvictTheRecordsOfAnotherSpine(t *testing.T) {
+	store, network := startLighthouseStore()
+	deliverRecord(store, buildTombstone(1, 7, testTime), &otherSpine)
+	deliverRecord(store, buildTombstone(2, 7, testTime), &spine, &otherSpine)
+	floodStore(store, testTime, &spine, &spine)
+	require.NotZero(t, store.FindDisplacement(testID, 1))
+	require.NotZero(t, store.FindDisplacement(testID, 2))
+	now := clock.Time(0)
+	for range bucketCount {
+		now = store.Advance(now)
+	}
+	require.Len(t, slices.Concat(network.payloads[otherSpine.ID]...), 2*optionSize)
+}
+
+func deliverPayloads(network *recordingNetwork, sender *topology.Router, receiver *Store) {
+	payloads := network.payloads[receiver.self.ID]
+	delete(network.payloads, receiver.self.ID)
+	for _, payload := range payloads {
+		receiver.HandleFrame(&node.Frame{From: sender, Payload: payload})
+	}
+}
+
+func TestFetchWaitsForAllRecordsOfASpineThatReplies(t *testing.T) {
+	const roundTripTime = 50 * time.Millisecond
+	spineStore, spineNetwork := startSpineStore()
+	spineStore.sets[lighthouse.Group] = buildSet(maxRecordCount)
+	store, network := startLighthouseStore()
+	now := clock.Time(0)
+	for ; !store.FetchRecords(now); now = now.Add(roundTripTime) {
+		require.Len(t, network.payloads[spine.ID], 1)
+		deliverPayloads(network, &lighthouse, spineStore)
+		deliverPayloads(spineNetwork, &spine, store)
+	}
+	require.EqualValues(t, maxRecordCount, store.GetReceivedCount())
+	require.LessOrEqual(t, time.Duration(now), bucketCount*roundTripTime)
+}
+
+func TestFetchEndsAlthoughASpineNeverCompletes(t *testing.T) {
+	for timeout, reply := range map[time.Duration][]byte{fetchReplyTimeout: nil, fetchTimeout: {optionIncomplete, 0}} {
+		store, _ := startLighthouseStore()
+		for now := clock.Time(0); now < clock.Time(timeout); now = now.Add(time.Second) {
+			require.False(t, store.FetchRecords(now))
+			store.HandleFrame(&node.Frame{From: &spine, Payload: reply})
+		}
+		require.True(t, store.FetchRecords(clock.Time(timeout)))
+	}
 }

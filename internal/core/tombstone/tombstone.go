@@ -9,18 +9,19 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/crypt"
 )
 
 const (
 	indexSize  = 8
-	weekOffset = indexSize + crypt.SIVOverhead + 8
+	tagSize    = 4
+	tagOffset  = indexSize + crypt.SIVOverhead + eventSize
+	weekOffset = tagOffset + tagSize
 	recordSize = weekOffset + 2
 	// maxRecordCount bounds the records of one lighthouse group.
 	maxRecordCount = 1 << 14
 	secondsPerWeek = 7 * 24 * 60 * 60
-	// returnFlag marks a sealed version at which the device has replaced another one. Versions stay below it.
-	returnFlag = 1 << 63
 )
 
 // deviceSecret finds and opens the records of one device. Deriving it needs the device's random ID, which no spine sees.
@@ -32,14 +33,32 @@ func deriveSecret(id *[32]byte, device uint64) deviceSecret {
 	return sha256.Sum256(binary.BigEndian.AppendUint64(input, device))
 }
 
-// record holds the start of a deviceSecret, the sealed version at which its device was displaced or returned, and the week of
-// that. All members of a group build the same record.
+// successorTag lets a lighthouse find out whether a device has displaced another. It has no byte of a deviceSecret.
+type successorTag [tagSize]byte
+
+func deriveSuccessorTag(id *[32]byte, device uint64) successorTag {
+	secret := deriveSecret(id, device)
+	return hashToTag(secret[:])
+}
+
+func hashToTag(input []byte) successorTag {
+	hash := sha256.Sum256(input)
+	return successorTag(hash[:])
+}
+
+// record holds the start of a deviceSecret, a sealed event of its device, a successorTag, and the week of the event. All
+// members of a group build the same record.
 type record [recordSize]byte
 
-func buildRecord(secret deviceSecret, version uint64, wallTime time.Time) record {
+func buildRecord(id *[32]byte, device uint64, content event, wallTime time.Time) record {
+	secret := deriveSecret(id, device)
 	key := crypt.NewSIVKey((*crypt.Key)(&secret))
-	sealed := key.Seal(slices.Clone(secret[:indexSize]), 0, binary.BigEndian.AppendUint64(nil, version))
-	return record(binary.BigEndian.AppendUint16(sealed, uint16(wallTime.Unix()/secondsPerWeek)))
+	sealed := key.Seal(slices.Clone(secret[:indexSize]), 0, codec.Append(nil, content.transcode))
+	tag := hashToTag(slices.Concat(secret[:], sealed)) // Padding, so that a spine cannot tell the kinds apart.
+	if content.kind == kindDisplacement {
+		tag = deriveSuccessorTag(id, content.Successor)
+	}
+	return record(binary.BigEndian.AppendUint16(append(sealed, tag[:]...), uint16(wallTime.Unix()/secondsPerWeek)))
 }
 
 // isFromFutureWeek reports whether r states a week after the one that follows wallTime's.
@@ -80,28 +99,38 @@ func (s recordSet) insertRecord(added record) recordSet {
 		return s
 	}
 	if s = slices.Insert(s, index, added); len(s) > maxRecordCount {
-		oldest := slices.MinFunc(s, compareAges)
-		index, _ = s.findPrefix(oldest[:])
-		s = slices.Delete(s, index, index+1)
+		s, _ = s.removeRecord(slices.MinFunc(s, compareAges))
 	}
 	return s
 }
 
-// findVersion returns the highest version among the authentic records of secret, or zero if that is a return.
-func (s recordSet) findVersion(secret deviceSecret) (version uint64) {
-	var returnVersion uint64
-	for _, candidate := range s.selectPrefix(secret[:indexSize]) {
-		key := crypt.NewSIVKey(new(crypt.Key(secret)))
-		if plaintext, isAuthentic := key.Open(make([]byte, 0, 8), 0, candidate[indexSize:weekOffset]); isAuthentic {
-			if value := binary.BigEndian.Uint64(plaintext); value&returnFlag != 0 {
-				returnVersion = max(returnVersion, value&^returnFlag)
-			} else {
-				version = max(version, value)
-			}
+// removeRecord returns s without removed.
+func (s recordSet) removeRecord(removed record) (remaining recordSet, isFound bool) {
+	index, isFound := s.findPrefix(removed[:])
+	if isFound {
+		s = slices.Delete(s, index, index+1)
+	}
+	return s, isFound
+}
+
+func (s recordSet) hasSuccessor(tag successorTag) bool {
+	for index := range s {
+		if successorTag(s[index][tagOffset:]) == tag {
+			return true
 		}
 	}
-	if returnVersion > version {
-		return 0
+	return false
+}
+
+// findLatestEvent returns the latest event among the authentic records of secret, or the zero event.
+func (s recordSet) findLatestEvent(secret deviceSecret) (latest event) {
+	for _, candidate := range s.selectPrefix(secret[:indexSize]) {
+		var found event
+		key := crypt.NewSIVKey(new(crypt.Key(secret)))
+		plaintext, isAuthentic := key.Open(make([]byte, 0, eventSize), 0, candidate[indexSize:tagOffset])
+		if isAuthentic && codec.Parse(plaintext, found.transcode) && found.isAfter(&latest) {
+			latest = found
+		}
 	}
-	return version
+	return latest
 }

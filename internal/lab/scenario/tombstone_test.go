@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
@@ -70,7 +71,7 @@ func TestDeviceThatLoggedInAgainIsRestoredDespiteItsTombstone(t *testing.T) {
 }
 
 func TestLateTombstoneSilencesARestoredDevice(t *testing.T) {
-	network, alice, displaced, holder := restoreBeforeTombstone(t)
+	network, alice, displaced, holder := restoreUntilTombstone(t)
 	requireNoRingAtDisplaced(t, network, alice, displaced)
 	holder.Wake()
 	network.WaitUntil(holder.IsRegistered, displaced.IsOffline)
@@ -123,6 +124,14 @@ func TestOldBindingIsHiddenUnlessItsDeviceHasReturned(t *testing.T) {
 // restoreBeforeTombstone returns a displaced device that has restored its binding, after the late arrival of its tombstone.
 func restoreBeforeTombstone(t *testing.T) (network *simnet.Network, alice, displaced, holder *simnet.Phone) {
 	t.Helper()
+	network, alice, displaced, holder = restoreUntilTombstone(t)
+	network.Run(2 * timing.DisplacementNoticeInterval)
+	return network, alice, displaced, holder
+}
+
+// restoreUntilTombstone is like restoreBeforeTombstone, but returns as soon as all members have the tombstone.
+func restoreUntilTombstone(t *testing.T) (network *simnet.Network, alice, displaced, holder *simnet.Phone) {
+	t.Helper()
 	network, alice, displaced, holder = startDisplacedPair(t)
 	suspendPhone(t, network, holder)
 	spines := network.GetLevel(topology.Spine)
@@ -135,17 +144,24 @@ func restoreBeforeTombstone(t *testing.T) (network *simnet.Network, alice, displ
 	network.Run(timing.BindingRecoveryTime)
 	require.True(t, displaced.IsRegistered())
 	spines[0].Resume()
-	network.Run(30 * time.Second)
+	for _, member := range getLighthouses(network, displaced) {
+		binding, _ := member.GetReplica().Lookup(&displaced.Identity.ID)
+		network.WaitUntil(func() bool { return member.GetReplica().HasLostDisplacement(&displaced.Identity.ID, &binding) })
+	}
 	return network, alice, displaced, holder
 }
 
 func TestLateTombstoneSupersedesARestoredDeviceAtItsNextRefresh(t *testing.T) {
-	network, _, displaced, _ := restoreBeforeTombstone(t)
+	network, _, displaced, _ := restoreUntilTombstone(t)
+	notices := network.Drop(simnet.To(displaced), isInCall)
+	network.Run(timing.DisplacementNoticePeriod + time.Second)
+	notices.Remove()
+	require.True(t, displaced.IsRegistered())
 	require.True(t, network.RunUntil(displaced.IsOffline, timing.BindingRecoveryTime))
 }
 
 func TestLateTombstoneSupersedesARestoredDeviceThatDials(t *testing.T) {
-	network, alice, displaced, _ := restoreBeforeTombstone(t)
+	network, alice, displaced, _ := restoreUntilTombstone(t)
 	call := displaced.Call(alice)
 	network.Run(time.Second)
 	require.False(t, call.HasRung())
@@ -153,22 +169,18 @@ func TestLateTombstoneSupersedesARestoredDeviceThatDials(t *testing.T) {
 }
 
 func TestLateTombstoneSupersedesAnIdleRestoredDevicePromptly(t *testing.T) {
-	knownissue.ExpectFailure(t, "the displaced device is online", func(t *testing.T) {
-		_, _, displaced, _ := restoreBeforeTombstone(t)
-		require.True(t, displaced.IsOffline(), "the displaced device is online")
-	})
+	_, _, displaced, _ := restoreBeforeTombstone(t)
+	require.True(t, displaced.IsOffline(), "the displaced device is online")
 }
 
 func TestDisplacedDeviceResumesAfterALogoutAndADataLoss(t *testing.T) {
-	knownissue.ExpectFailure(t, "superseded although no device is logged in", func(t *testing.T) {
-		network, _, displaced, holder := startDisplacedPair(t)
-		require.NoError(t, holder.Logout())
-		network.Run(time.Minute)
-		wipeGroupOf(network, holder)
-		network.Run(time.Minute)
-		displaced.Wake()
-		require.True(t, network.RunUntil(displaced.IsRegistered, time.Minute), "superseded although no device is logged in")
-	})
+	network, _, displaced, holder := startDisplacedPair(t)
+	require.NoError(t, holder.Logout())
+	network.Run(time.Minute)
+	wipeGroupOf(network, holder)
+	network.Run(time.Minute)
+	displaced.Wake()
+	require.True(t, network.RunUntil(displaced.IsRegistered, time.Minute), "superseded although no device is logged in")
 }
 
 func TestRefreshOfADisplacedDeviceIsAnsweredAfterDataLoss(t *testing.T) {
@@ -187,24 +199,66 @@ func TestRefreshOfADisplacedDeviceIsAnsweredAfterDataLoss(t *testing.T) {
 }
 
 func TestDisplacedDeviceStaysDisplacedAfterRapidTakeoversAndADataLoss(t *testing.T) {
-	knownissue.ExpectFailure(t, "the displaced device rang", func(t *testing.T) {
-		network, alice, displaced, holder := startDisplacedPair(t)
-		displaced.Wake()
-		for range 40 {
-			for _, device := range []*simnet.Phone{displaced, holder} {
-				device.Login()
-				network.Run(400 * time.Millisecond)
-			}
+	network, alice, displaced, holder := startDisplacedPair(t)
+	displaced.Wake()
+	for range 40 {
+		for _, device := range []*simnet.Phone{displaced, holder} {
+			device.Login()
+			network.Run(400 * time.Millisecond)
 		}
-		network.Register(displaced)
-		suspendPhone(t, network, displaced)
-		network.Register(holder)
-		suspendPhone(t, network, holder)
-		network.Run(time.Minute)
-		wipeGroupOf(network, holder)
-		network.Run(time.Minute)
-		displaced.Wake()
-		network.Run(time.Minute)
-		requireNoRingAtDisplaced(t, network, alice, displaced)
-	})
+	}
+	network.Register(displaced)
+	suspendPhone(t, network, displaced)
+	network.Register(holder)
+	suspendPhone(t, network, holder)
+	network.Run(time.Minute)
+	wipeGroupOf(network, holder)
+	network.Run(time.Minute)
+	displaced.Wake()
+	network.Run(time.Minute)
+	requireNoRingAtDisplaced(t, network, alice, displaced)
+}
+
+func TestDisplacedDeviceThatResumesDuringADataLossIsNotRestored(t *testing.T) {
+	network, _, displaced, holder := startDisplacedPair(t)
+	suspendPhone(t, network, holder)
+	tombstones := network.Hold(simnet.AtHop(simnet.SpineToLighthouse), simnet.OfClass(node.ClassControl))
+	wipeGroupOf(network, holder)
+	displaced.Wake()
+	require.False(t, network.RunUntil(displaced.IsRegistered, 2*time.Second), "the displaced device is online")
+	tombstones.Release()
+	require.False(t, network.RunUntil(displaced.IsRegistered, 30*time.Second), "the displaced device is online")
+	require.True(t, displaced.IsOffline())
+	holder.Wake()
+	require.True(t, network.RunUntil(holder.IsRegistered, time.Second))
+}
+
+func TestOnlyALogoutOfTheLastSuccessorAdmitsADisplacedDeviceAfterDataLoss(t *testing.T) {
+	for _, isThirdDevice := range []bool{false, true} {
+		for _, isLoggedOut := range []bool{false, true} {
+			t.Run(fmt.Sprintf("isThirdDevice=%t,isLoggedOut=%t", isThirdDevice, isLoggedOut), func(t *testing.T) {
+				network, alice, displaced, holder := startDisplacedPair(t)
+				require.NoError(t, holder.Logout())
+				network.Run(15 * time.Second)
+				if isThirdDevice {
+					holder = holder.AddDevice()
+				}
+				network.Register(holder)
+				if isLoggedOut {
+					require.NoError(t, holder.Logout())
+				}
+				network.Run(15 * time.Second)
+				wipeGroupOf(network, holder)
+				displaced.Wake()
+				if isLoggedOut {
+					holder = displaced
+				} else {
+					network.WaitUntil(displaced.IsOffline)
+					holder.Roam(1)
+				}
+				network.Run(15 * time.Second)
+				requireRing(t, network, alice, holder)
+			})
+		}
+	}
 }

@@ -175,12 +175,7 @@ func (r *Replica) mergeChunk(now clock.Time, rows []byte) {
 
 func (r *Replica) mergeRow(now clock.Time, incoming *row, token *push.SealedToken) (rowIndex, change) {
 	index, change := r.store.table.merge(incoming, token)
-	if change.displacedDevice != 0 {
-		// Rapid takeovers put versions ahead of the clock. Their tombstones must not outrank a login after a loss of data.
-		nextFloor := getVersionFloor(r.group.floorClock.readTime()) + DeviceVersionGap
-		r.group.tombstones.RecordDisplacement((*[32]byte)(incoming.getID()), change.displacedDevice, min(incoming.getVersion(), nextFloor))
-		r.group.tombstones.RecordReturn((*[32]byte)(incoming.getID()), incoming.getDevice(), incoming.getVersion())
-	}
+	r.group.recordTombstones(incoming, &change)
 	if change.isRestoredOverDevice {
 		r.restorations.recordDisplacement(now, index)
 	}

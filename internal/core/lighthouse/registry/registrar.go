@@ -21,6 +21,8 @@ const (
 	maxQueuedCount = 2 * pipelineCount
 	// maxPendingCount bounds the requests that await their commit or fence.
 	maxPendingCount = 1 << 16
+	// maxRestorationCount bounds the requests that wait for tombstones, so that others find room. Phones repeat the rest.
+	maxRestorationCount = pipelineCount / 2
 )
 
 // fullBatchCount is the number of requests that is worth a commit without waiting for more.
@@ -41,8 +43,10 @@ type registrar struct {
 	queue []Request
 	// requestCount is the number of requests that have entered the queue.
 	requestCount uint64
-	// blockedCount is the number of queued requests that wait for an earlier one of their identity.
+	// blockedCount is the number of queued requests that wait for an earlier one of their identity, or for tombstones.
 	blockedCount int
+	// restorationCount is the number of requests for which the latest evaluateQueue lacked tombstones.
+	restorationCount int
 	// refusals holds the refused requests that await the next read round.
 	refusals []Request
 	// proposalTime is when the queue is evaluated next.
@@ -121,6 +125,7 @@ func (r *registrar) evaluateQueue(now clock.Time, batch *batch) []byte {
 	rows := make([]byte, 0, min(len(r.queue), chunkRowCount)*rowSize)
 	var blocked []Request
 	unread := r.queue
+	r.restorationCount = 0
 	for r.queue = nil; len(unread) > 0 && len(rows) < chunkSize; unread = unread[1:] {
 		if !r.evaluateRequest(now, &unread[0], batch, &rows) {
 			blocked = append(blocked, unread[0])
@@ -141,7 +146,7 @@ func (r *registrar) addBatch(batch *batch) {
 }
 
 // evaluateRequest answers request or adds its row to batch. It returns false if the request must wait
-// for an uncommitted one for the same identity.
+// for an uncommitted one for the same identity, or for tombstones.
 //
 // The table is the state to which the row will be applied: all entries of earlier terms are applied,
 // and no entry of this term is outstanding for the identity.
@@ -160,7 +165,11 @@ func (r *registrar) evaluateRequest(now clock.Time, request *Request, batch *bat
 	if pending != nil && !pending.isCommitted {
 		return false
 	}
-	binding, index, _ := r.table.lookup(&request.Identity)
+	if r.awaitsTombstones(now, request) {
+		r.restorationCount++
+		return r.restorationCount > maxRestorationCount
+	}
+	binding, index := r.lookupBinding(request)
 	if r.findRefusalOrDisplacement(request, &binding) != 0 {
 		r.refusals = append(r.refusals, *request)
 		return true
@@ -171,7 +180,7 @@ func (r *registrar) evaluateRequest(now clock.Time, request *Request, batch *bat
 			displaced = binding.Route
 		}
 		if request.Takeover {
-			request.VersionFloor = max(request.VersionFloor, r.group.findDisplacement(&request.Identity, request.Device))
+			request.VersionFloor = max(request.VersionFloor, r.group.findDisplacement(&request.Identity, request.Device).Version)
 		}
 		binding = request.buildBinding(&binding)
 	} else if usage, _ := r.usage.get(index); usage.acknowledgedVersion == binding.Version {
@@ -200,7 +209,7 @@ func (r *registrar) reportRefusal(now clock.Time, request *Request) {
 	if !r.mover.mayEvaluate(&request.Identity) {
 		return
 	}
-	binding, _, _ := r.table.lookup(&request.Identity)
+	binding, _ := r.lookupBinding(request)
 	if outcome := r.findRefusalOrDisplacement(request, &binding); outcome != 0 {
 		r.reportResult(now, request, outcome, Route{})
 	} else {
@@ -210,7 +219,7 @@ func (r *registrar) reportRefusal(now clock.Time, request *Request) {
 
 // reportResult calls the result handler with the identity's current binding.
 func (r *registrar) reportResult(now clock.Time, request *Request, outcome Outcome, displaced Route) {
-	binding, index, _ := r.table.lookup(&request.Identity)
+	binding, index := r.lookupBinding(request)
 	if outcome == Acknowledged {
 		r.usage.recordAcknowledgment(now, index, binding.Version)
 	}

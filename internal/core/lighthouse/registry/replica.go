@@ -32,6 +32,7 @@ type Replica struct {
 	handleResult       func(now clock.Time, result *Result)
 	handleRegistration func(*identity.ID)
 	displacements      []Displacement
+	tombstoneScan      tombstoneScan
 	handleNotice       func(now clock.Time, notice []byte) bool
 	failure            error
 }
@@ -57,6 +58,7 @@ func New(environment node.Environment, view *topology.View, storage Storage) (*R
 		ownership:          newOwnership(store, view),
 		eraser:             slotEraser{chunkTime: distantPast},
 		group:              group,
+		tombstoneScan:      tombstoneScan{chunkTime: distantPast, reportedVersions: map[rowIndex]uint64{}},
 		metrics:            newReplicaMetrics(environment.Metrics),
 		handleResult:       func(clock.Time, *Result) {},
 		handleRegistration: func(*identity.ID) {},
@@ -194,7 +196,7 @@ func (r *Replica) Advance(now clock.Time) (next clock.Time, err error) {
 	for _, peer := range r.group.peers {
 		r.group.flushOutbox(now, peer)
 	}
-	return min(s.nextTime, r.group.tombstones.Advance(now)), nil
+	return min(s.nextTime, r.group.tombstones.Advance(now), r.scanForLostDisplacements(now)), nil
 }
 
 func (r *Replica) pollStorage(now clock.Time) {

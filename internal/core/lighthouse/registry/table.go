@@ -92,6 +92,8 @@ type change struct {
 	displaced Route
 	// displacedDevice is the device of the previous version if it differs, and otherwise zero.
 	displacedDevice uint64
+	// isLogin is set if the row's device was not logged in before, and isLogout if a logout has replaced a stored binding.
+	isLogin, isLogout bool
 }
 
 // merge stores incoming unless the table holds the same or a later version.
@@ -121,6 +123,11 @@ func (t *table) merge(incoming *row, token *push.SealedToken) (rowIndex, change)
 	}
 	if !incoming.isSlotRow() && stored.getDevice() != incoming.getDevice() {
 		effect.displacedDevice = stored.getDevice()
+	}
+	if incoming.isBinding() {
+		isLoggedIn := incoming.getBinding().Incarnation != 0
+		effect.isLogin = isLoggedIn && (stored.getDevice() != incoming.getDevice() || stored.getBinding().Incarnation == 0)
+		effect.isLogout = !isLoggedIn && stored.isBinding()
 	}
 	if !stored.isBinding() && incoming.isBinding() {
 		t.bindingCount++
