@@ -17,11 +17,17 @@ Both phones need this version. Without a caller ID only the caller can repair th
 **A regression.** The first fix had no limit. A tester of it (a model) saw the PROBEs pass the portals of the peer's next login every 10 s without end,
 although that device had no call. They now stop after a minute, as the invites of an unanswered attempt do.
 
-**What remains.** `gone` needs a handle that opens. So the call stays connected if the peer's tenure ends meanwhile, or if a caller without a caller ID
-hangs up during the callee's outage. A reply by the new tenure would show any member that the identity is online. No other fix was tried.
+**What that left.** `gone` needs a handle that opens, so a call stayed connected if the absent party restarted. The same tester saw the six PROBEs run out: the
+callee of an anonymous call stayed cut off after an outage of 185 s, and a returning phone spent its six in 8 s, while its peer was paused.
 
-**Tests.** `TestHangupArrivesAfterAnOutageDuringALighthouseKeyRotation` and `TestProbesDoNotFollowAPeerToItsNextLoginWithoutEnd`.
-`TestCallEndsAfterItsPeerRestartsAcrossAKeyRotation` is expected to fail.
+**Second fix.** The party that is present still probes while both keys are valid. Its repeated PROBEs now ask the lighthouses to seal its handle again. The reply does not
+depend on the recipient's state, and keeps the handle's minute of issue, so `gone` still ends after 15 minutes. The PROBEs by identity are 10 s apart.
 
-**The cost of the limit.** The same tester saw the six PROBEs run out. After an outage of 185 s, the callee of an anonymous call stays cut off, and so
-`TestAnonymousCallSurvivesALongOutageOfItsCalleeAcrossAKeyRotation` is expected to fail. Other calls stay silent if the peer is paused at the return, but their hang-ups arrive.
+**Its cost.** After a change of keys, each PROBE to a silent peer draws one reply for up to 15 minutes. There are two new optional fields, which both lighthouses must know.
+The holder of a seized key can have a forged reply handle renewed before that key is erased; the threat model lists what it permits.
+
+**What remains.** The absent party cannot renew. It stays connected if its peer's tenure ends meanwhile, or if an anonymous caller hangs up meanwhile. If both were absent,
+the call depends on the six PROBEs. A reply by the new tenure would show any member that the identity is online. A token that limits this reply to former peers
+would need an expiry that outlasts a restart, and the core has no wall clock. That was not built.
+
+**Tests.** `handle_repair_test.go` in `internal/lab/scenario`. `TestCallEndsAtAPartyThatWasAbsentDuringARotationAndItsPeersRestart` is expected to fail.

@@ -40,6 +40,7 @@ func (l *Lighthouse) deliverForward(now clock.Time, forward *signaling.Forward, 
 		return
 	}
 	l.deliverByTenure(now, forward, &recipient, source)
+	l.renewReplyHandle(now, forward, &recipient, source.group)
 }
 
 // getReceiptReason withholds the receipt while the lighthouse can deliver to nobody. It must not test the recipient's own
@@ -125,7 +126,8 @@ func (l *Lighthouse) deliverToBinding(now clock.Time, id *identity.ID, binding *
 	framing := framing{flags: forward.Flags, deadline: source.deadline}
 	if forward.Kind == signaling.KindRefusal {
 		framing.paddedSize = wire.CallReplySize
-	} else if !forward.OmitsFrom {
+	}
+	if forward.HasFrom() {
 		l.sealHandle(delivery.From[:], handle.KindPeer, &contents{group: source.group, reply: forward.From})
 	}
 	// For a suspended phone, "gone" would be wrong if it has woken and this replica lags.

@@ -91,7 +91,7 @@ func (l *Lighthouse) admitInvite(now clock.Time, calleeGroup topology.GroupID, t
 func (l *Lighthouse) forwardSubmission(now clock.Time, origin *origin, submission *signaling.Submission, sender *contents) bool {
 	forward := signaling.Forward{
 		Kind: submission.Kind, Flags: origin.flags, Age: submission.Age, Callee: submission.Callee, Tag: submission.Tag, Body: submission.Body,
-		OmitsFrom: submission.OmitsFrom,
+		OmitsFrom: submission.OmitsFrom, RequestsRenewal: submission.RequestsRenewal && submission.Kind == signaling.KindInCall,
 	}
 	if submission.Kind == signaling.KindInvite {
 		forward.IsLowPriority = l.callers.recordAttempt(now, getQuotaKey(sender.locator.Prefix[:]), submission.Tag)

@@ -70,6 +70,8 @@ type call struct {
 	tenureCheckTime clock.Time
 	// heartbeatTime is that of the latest sendHeartbeat. One heartbeat serves all calls.
 	heartbeatTime clock.Time
+	// nextRepairTime is the earliest time of the next PROBE by identity.
+	nextRepairTime clock.Time
 
 	session session
 	// peer is the other party. At the caller only its ID is set.

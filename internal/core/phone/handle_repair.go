@@ -7,8 +7,9 @@ import (
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
-// A rotation of the lighthouse keys retires both handles of a call whose parties exchange nothing meanwhile. A PROBE or
-// HANGUP then also travels by identity, as the data of repairFragment, and its delivery carries a new handle.
+// A rotation of the lighthouse keys retires both handles of a call whose parties exchange nothing meanwhile. A party that is
+// present has the lighthouses renew its handle. In case neither is, a PROBE or HANGUP later
+// also travels by identity, as the data of repairFragment, and its delivery carries a new handle.
 
 // maxRepairProbeCount limits the PROBEs by identity after a change of keys, because they also reach the peer's later tenures.
 // A peer that returns later sends its own.
@@ -33,9 +34,14 @@ func transcodeWrappedRecord(c *codec.Codec, sealed *[]byte) {
 	transcodeTrailer(c)
 }
 
+// needsHandleRenewal reports whether the peer does not respond to PROBEs after a change of keys, and so sends no new handle.
+func (c *call) needsHandleRenewal() bool {
+	return c.hasSeenRotation && c.isProbing() && c.transmissionCount > 1
+}
+
 // needsHandleRepair reports whether a record of kind must also go by identity. Only the caller can send one without a caller ID.
 func (c *call) needsHandleRepair(now clock.Time, kind recordKind) bool {
-	isRepairProbe := kind == recordProbe && c.state == stateConnected && c.repairProbeCount < maxRepairProbeCount
+	isRepairProbe := kind == recordProbe && c.state == stateConnected && c.repairProbeCount < maxRepairProbeCount && now >= c.nextRepairTime
 	return c.hasSeenRotation && !c.peer.Withheld && (kind == recordHangup || isRepairProbe) &&
 		now.Sub(c.receiveTime) > c.getProbeInterval()+timing.SilenceTimeout
 }
@@ -43,6 +49,7 @@ func (c *call) needsHandleRepair(now clock.Time, kind recordKind) bool {
 func (c *call) sendRecordByIdentity(now clock.Time, via path, message *record) {
 	if message.kind == recordProbe {
 		c.repairProbeCount++
+		c.nextRepairTime = now.Add(min(timing.SilentProbeInterval, c.getProbeInterval()))
 	}
 	p := c.phone
 	groupKey := getLighthouseKey(p.directory, &c.peer.ID)

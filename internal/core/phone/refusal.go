@@ -80,8 +80,12 @@ func (p *Phone) handleLighthouseRefusal(now clock.Time, isPending bool, delivery
 		p.goOffline(EventDenied, ReasonDenied)
 	default:
 		for _, c := range p.calls.entries {
-			if c.lighthouseTag == refusal.Tag {
+			switch {
+			case c.lighthouseTag != refusal.Tag:
+			case !delivery.HasFrom():
 				p.handleCallRefusal(now, c, refusal.Reason)
+			case c.needsHandleRenewal():
+				c.peerHandle = delivery.From
 			}
 		}
 	}

@@ -163,7 +163,7 @@ func (c *call) sendRecord(now clock.Time, via path, message *record) {
 	sealed := c.session.sealRecord(c.phone.host.outbound[1][:0], c.phone.host.outbound[0][:], c.id, message)
 	c.phone.registration.sendSubmission(now, via, &signaling.Submission{
 		Kind: signaling.KindInCall, Tag: c.lighthouseTag, To: c.peerHandle, OmitsFrom: omitsFrom, RequestsReceipt: requestsReceipt,
-		IsVerdict: isVerdict, DefersVerdict: defersVerdict, Body: sealed,
+		IsVerdict: isVerdict, DefersVerdict: defersVerdict, RequestsRenewal: c.needsHandleRenewal() && message.kind == recordProbe, Body: sealed,
 	})
 	if c.needsHandleRepair(now, message.kind) {
 		c.sendRecordByIdentity(now, via, message)

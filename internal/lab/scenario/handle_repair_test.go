@@ -69,11 +69,9 @@ func TestProbesDoNotFollowAPeerToItsNextLoginWithoutEnd(t *testing.T) {
 }
 
 func TestCallEndsAfterItsPeerRestartsAcrossAKeyRotation(t *testing.T) {
-	knownissue.ExpectFailure(t, "the caller stays connected", func(t *testing.T) {
-		network, alice, bob := startWithOneGroupPerLevel(t)
-		call := restartCalleeAcrossRotation(network, alice, bob)
-		require.True(t, network.RunUntil(call.HasEnded, 2*timing.CallProbeInterval), "the caller stays connected")
-	})
+	network, alice, bob := startWithOneGroupPerLevel(t)
+	call := restartCalleeAcrossRotation(network, alice, bob)
+	require.True(t, network.RunUntil(call.HasEnded, 2*timing.CallProbeInterval), "the caller stays connected")
 }
 
 func TestHandleRepairDoesNotUnderstateTheAgeOfTheAttempt(t *testing.T) {
@@ -97,20 +95,108 @@ func TestHandleRepairDoesNotUnderstateTheAgeOfTheAttempt(t *testing.T) {
 }
 
 func TestAnonymousCallSurvivesALongOutageOfItsCalleeAcrossAKeyRotation(t *testing.T) {
+	network, alice, bob := startWithOneGroupPerLevel(t)
+	call := startCall(t, alice, bob, simnet.CallOptions{WithholdCallerID: true})
+	network.WaitUntil(call.HasRung)
+	require.NoError(t, call.Answer())
+	network.WaitUntil(call.IsConnected)
+	outage := network.Isolate(bob)
+	network.ReplaceGroupKey(topology.Lighthouse, 1)
+	network.Routers[0].Submit()
+	network.WaitUntil(network.HasCompletedUpdates)
+	network.Run(2 * time.Minute)
+	outage.Heal()
+	network.Run(time.Minute)
+	require.NoError(t, call.Hangup(phone.SideCallee))
+	require.True(t, network.RunUntil(call.HasEnded, 2*timing.CallProbeInterval), "the caller stays connected")
+}
+
+// isolateDuringRotation returns the function that ends an outage of party, which has lasted through a rotation of the lighthouse keys.
+func isolateDuringRotation(network *simnet.Network, party *simnet.Phone) func() {
+	outage := network.Isolate(party)
+	network.ReplaceGroupKey(topology.Lighthouse, 1)
+	network.Routers[0].Submit()
+	network.WaitUntil(network.HasCompletedUpdates)
+	return outage.Heal
+}
+
+func TestCallRecoversIfOnePartyIsBrieflyAbsentAtTheOthersReturnFromARotation(t *testing.T) {
+	for _, isCallerPaused := range []bool{false, true} {
+		t.Run(fmt.Sprintf("caller paused during the rotation %t", isCallerPaused), func(t *testing.T) {
+			t.Parallel()
+			network, alice, bob := startWithOneGroupPerLevel(t)
+			network.Connect(alice, bob)
+			bob.Pause()
+			if isCallerPaused {
+				alice.Pause()
+			}
+			healCallee := isolateDuringRotation(network, bob)
+			alice.Resume()
+			network.Run(2 * time.Minute)
+			isResponsive := false
+			alice.HandleEvent = func(event *simnet.Event) { isResponsive = isResponsive || event.Kind == phone.EventPeerResponsive }
+			network.Schedule(25*time.Second, network.Isolate(alice).Heal)
+			healCallee()
+			bob.Resume()
+			require.True(t, network.RunUntil(func() bool { return isResponsive }, time.Minute))
+		})
+	}
+}
+
+func TestCallEndsAfterItsPeerRestartsAcrossARotationOfAnyGroups(t *testing.T) {
+	for _, groups := range [][]topology.GroupID{{1}, {2}, {1, 2}} {
+		t.Run(fmt.Sprint(groups), func(t *testing.T) {
+			t.Parallel()
+			network := simnet.Start(t, simnet.Config{Shape: simnet.DefaultShape, DistributesUpdates: true})
+			oracle.Attach(network)
+			var callees []*simnet.Phone
+			var calls []*simnet.Call
+			for index := range 6 {
+				caller, callee := network.AddPhone(fmt.Sprint("caller", index)), network.AddPhone(fmt.Sprint("callee", index))
+				network.Register(caller, callee)
+				callees, calls = append(callees, callee), append(calls, network.Connect(caller, callee))
+				callee.PowerOff()
+			}
+			for _, group := range groups {
+				network.ReplaceGroupKey(topology.Lighthouse, group)
+			}
+			network.Routers[0].Submit()
+			network.WaitUntil(network.HasCompletedUpdates)
+			for index, callee := range callees {
+				callee.Reboot()
+				require.True(t, network.RunUntil(calls[index].HasEnded, 2*timing.SilentProbeInterval))
+				require.Equal(t, phone.ReasonGone, calls[index].EndReasons[phone.SideCaller])
+			}
+			require.Empty(t, network.GetViolations())
+		})
+	}
+}
+
+// restartCalleeOfAnAbsentCaller is restartCalleeAcrossRotation with a caller that cannot renew its handle.
+func restartCalleeOfAnAbsentCaller(network *simnet.Network, caller, callee *simnet.Phone) *simnet.Call {
+	call := network.Connect(caller, callee)
+	callee.PowerOff()
+	isolateDuringRotation(network, caller)()
+	callee.Reboot()
+	network.WaitUntil(callee.IsRegistered)
+	return call
+}
+
+func TestProbesOfAReturningCallerDoNotFollowItsPeerWithoutEnd(t *testing.T) {
+	t.Parallel()
+	network, alice, bob := startWithOneGroupPerLevel(t)
+	restartCalleeOfAnAbsentCaller(network, alice, bob)
+	network.WaitUntil(network.Copy(simnet.To(bob), isInvite).HasMatched)
+	network.Run(time.Minute)
+	delivered := network.Copy(simnet.To(bob), isInvite)
+	network.Run(5 * time.Minute)
+	require.Empty(t, delivered.Messages)
+}
+
+func TestCallEndsAtAPartyThatWasAbsentDuringARotationAndItsPeersRestart(t *testing.T) {
 	knownissue.ExpectFailure(t, "the caller stays connected", func(t *testing.T) {
 		network, alice, bob := startWithOneGroupPerLevel(t)
-		call := startCall(t, alice, bob, simnet.CallOptions{WithholdCallerID: true})
-		network.WaitUntil(call.HasRung)
-		require.NoError(t, call.Answer())
-		network.WaitUntil(call.IsConnected)
-		outage := network.Isolate(bob)
-		network.ReplaceGroupKey(topology.Lighthouse, 1)
-		network.Routers[0].Submit()
-		network.WaitUntil(network.HasCompletedUpdates)
-		network.Run(2 * time.Minute)
-		outage.Heal()
-		network.Run(time.Minute)
-		require.NoError(t, call.Hangup(phone.SideCallee))
+		call := restartCalleeOfAnAbsentCaller(network, alice, bob)
 		require.True(t, network.RunUntil(call.HasEnded, 2*timing.CallProbeInterval), "the caller stays connected")
 	})
 }

@@ -78,6 +78,8 @@ type Submission struct {
 	DefersVerdict bool // KindInCall
 	// RequestsReceipt makes the recipient's lighthouse reply with wire.ReasonForwarded.
 	RequestsReceipt bool // KindInCall
+	// RequestsRenewal makes the recipient's lighthouse reply with a refusal whose From replaces To.
+	RequestsRenewal bool // KindInCall
 	// Version is that of the binding whose route the phone leaves.
 	Version uint64 // KindSuspension
 	// ReceivedInvites lists the latest invites that have reached the phone, and then zeros. Older phones omit it.
@@ -121,8 +123,17 @@ const (
 // optionDeferredVerdict is the optional field, without a value, that encodes Submission.DefersVerdict.
 const optionDeferredVerdict = codec.OptionBit | 0x28
 
+// The optional fields that encode RequestsRenewal, and the From of a refusal.
+const (
+	optionRenewal = codec.OptionBit | 0x2C + iota
+	optionRenewedHandle
+)
+
 // Append appends the encoding to destination.
 func (s *Submission) Append(destination []byte) []byte {
+	if s.RequestsRenewal {
+		destination = codec.AppendOption(destination, optionRenewal, nil)
+	}
 	if s.DefersVerdict {
 		destination = codec.AppendOption(destination, optionDeferredVerdict, nil)
 	}
@@ -144,6 +155,7 @@ func (s *Submission) Append(destination []byte) []byte {
 // Parse overwrites s and reports whether source is well formed.
 func (s *Submission) Parse(source []byte) bool {
 	*s = Submission{IsVerdict: codec.HasOption(source, optionVerdict), RequestsReceipt: codec.HasOption(source, optionReceipt)}
+	s.RequestsRenewal = codec.HasOption(source, optionRenewal)
 	s.DefersVerdict = codec.HasOption(source, optionDeferredVerdict)
 	if value, _ := codec.FindOption(source, optionReceivedInvites); len(value) == MaxHeldInvites*CallPrefixSize {
 		s.ReceivedInvites = new([MaxHeldInvites]CallPrefix)
@@ -166,13 +178,18 @@ type Forward struct {
 	Refusal   wire.Refusal  // KindRefusal
 	// IsLowPriority is set if the caller has recently started other attempts. It never reaches the callee.
 	IsLowPriority bool // KindInvite
-	// RequestsReceipt is that of the Submission.
-	RequestsReceipt bool // KindInCall
+	// RequestsReceipt and RequestsRenewal are those of the Submission.
+	RequestsReceipt, RequestsRenewal bool // KindInCall
 
-	// Tag, From and Body are absent from KindRefusal.
+	// KindRefusal has no Tag and Body, and a From only in reply to RequestsRenewal.
 	Tag  uint32
 	From handle.Reply
 	Body []byte
+}
+
+// HasFrom reports whether the Delivery must have a From.
+func (f *Forward) HasFrom() bool {
+	return !f.OmitsFrom && (f.Kind != KindRefusal || f.From != handle.Reply{})
 }
 
 func (f *Forward) transcode(c *codec.Codec) {
@@ -203,6 +220,12 @@ const OptionLowPriority = codec.OptionBit | 0x18
 
 // Append appends the encoding to destination.
 func (f *Forward) Append(destination []byte) []byte {
+	if f.RequestsRenewal {
+		destination = codec.AppendOption(destination, optionRenewal, nil)
+	}
+	if f.Kind == KindRefusal && f.HasFrom() {
+		destination = codec.AppendOption(destination, optionRenewedHandle, f.From[:])
+	}
 	if f.IsLowPriority {
 		destination = codec.AppendOption(destination, OptionLowPriority, nil)
 	}
@@ -215,6 +238,10 @@ func (f *Forward) Append(destination []byte) []byte {
 // Parse overwrites f and reports whether source is well formed.
 func (f *Forward) Parse(source []byte) bool {
 	*f = Forward{IsLowPriority: codec.HasOption(source, OptionLowPriority), RequestsReceipt: codec.HasOption(source, optionReceipt)}
+	f.RequestsRenewal = codec.HasOption(source, optionRenewal)
+	if value, _ := codec.FindOption(source, optionRenewedHandle); len(value) == handle.ReplySize {
+		f.From = handle.Reply(value)
+	}
 	return codec.Parse(codec.SkipOptions(source), func(c *codec.Codec) { f.transcode(c) })
 }
 
@@ -235,6 +262,7 @@ type Delivery struct {
 	// at which the phone was suspended while the invite was at most timing.InviteHoldTime old.
 	SuspendedVersion uint64 // KindInvite
 	// From is a fresh handle for the sender, or zero if omitted. A phone adopts it only from an authentic body.
+	// A refusal has one in reply to Submission.RequestsRenewal.
 	From handle.Peer // KindInvite, KindInCall
 	Body []byte      // KindInvite, KindInCall
 
@@ -299,6 +327,9 @@ func (d *Delivery) transcode(c *codec.Codec) {
 
 // Append appends the encoding to destination.
 func (d *Delivery) Append(destination []byte) []byte {
+	if d.Kind == KindRefusal && d.HasFrom() {
+		destination = codec.AppendOption(destination, optionRenewedHandle, d.From[:])
+	}
 	if d.IsStale {
 		destination = append(destination, OptionStale, 0)
 	}
@@ -314,5 +345,9 @@ func (d *Delivery) Parse(source []byte) bool {
 	if value, _ := codec.FindOption(source, optionSuspendedVersion); len(value) == 8 {
 		d.SuspendedVersion = binary.BigEndian.Uint64(value)
 	}
-	return codec.Parse(codec.SkipOptions(source), func(c *codec.Codec) { d.transcode(c) })
+	isWellFormed := codec.Parse(codec.SkipOptions(source), func(c *codec.Codec) { d.transcode(c) })
+	if value, _ := codec.FindOption(source, optionRenewedHandle); len(value) == handle.PeerSize && d.Kind == KindRefusal {
+		d.From = handle.Peer(value)
+	}
+	return isWellFormed
 }
