@@ -138,6 +138,7 @@ func newPhone(store *store, certificate identity.Certificate, options Options, e
 		DriverSelectsRegion: true,
 		FetchDirectory:      enrollment == nil || enrollment.Code != nil,
 		Enrollment:          enrollment,
+		RecentIncarnations:  &store.recentIncarnations,
 	})
 	config := phone.Config{
 		PrivateKey: store.profile.privateKey, Certificate: certificate, MaxCalls: options.MaxCalls,
@@ -261,6 +262,7 @@ func (p *Phone) runStep(operation func(now clock.Time) error) error {
 	p.checkSuspendInterrupted()
 	p.notifyShutdownWaiter()
 	p.notifyMaintenanceWaiters()
+	p.warnIfUnsaved(p.store.saveRecentIncarnations())
 	if p.sockets != nil {
 		p.flushPackets()
 		p.timer.Reset(min(p.core.GetNextTimer(), now.Add(timing.SuspendCheckInterval)).Sub(now))

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 
 	"github.com/vanterra/mist/internal/config/pki"
+	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
@@ -26,6 +27,8 @@ type deviceState struct {
 	BindingVersion uint64 `json:"binding_version,omitempty"`
 	// SupersedingVersion is set from ErrSuperseded to the next registration. Earlier releases ignore it.
 	SupersedingVersion uint64 `json:"superseding_version,omitempty"`
+	// RecentIncarnations lets a Login recognize the commit of a process that was killed before it saved BindingVersion.
+	RecentIncarnations phone.RecentIncarnations `json:"recent_incarnations,omitzero"`
 	// Suspension is set for as long as a push can start the phone.
 	Suspension *savedRecord `json:"suspension,omitempty"`
 	// ShownCalls is set for about two minutes after a call or a takeover.
@@ -37,6 +40,8 @@ type store struct {
 	profile *Profile
 	lock    io.Closer
 	state   deviceState
+	// recentIncarnations is the copy that the core updates.
+	recentIncarnations phone.RecentIncarnations
 	// directory is the newest verified directory, or the partial one of the bootstrap file.
 	directory *topology.Directory
 }
@@ -54,6 +59,7 @@ func openStore(profile *Profile) (*store, error) {
 	if err != nil {
 		return nil, errors.Join(err, s.close())
 	}
+	s.recentIncarnations = s.state.RecentIncarnations
 	return s, nil
 }
 
@@ -122,6 +128,15 @@ func (s *store) saveSupersedingVersion(version uint64) error {
 		return nil
 	}
 	s.state.SupersedingVersion = version
+	return s.saveState()
+}
+
+// saveRecentIncarnations writes the state only if recentIncarnations has changed.
+func (s *store) saveRecentIncarnations() error {
+	if s.recentIncarnations == s.state.RecentIncarnations {
+		return nil
+	}
+	s.state.RecentIncarnations = s.recentIncarnations
 	return s.saveState()
 }
 

@@ -55,7 +55,8 @@ func (p *Phone) MissedCalls() <-chan Peer { return p.missedCalls }
 // SetPushSubscription makes each call that finds the phone suspended or silent send one push message to
 // subscription, until a logout, a takeover or the next subscription. On a push message, call [Phone.Resume],
 // in this process or a new one. Call SetPushSubscription after each login, so that a call also starts an
-// application that was killed before its first [Phone.Suspend].
+// application that was killed before its first [Phone.Suspend]. The message is repeated if the phone is killed
+// during that wake, or has not woken after 100 s.
 //
 // It wakes a suspended phone first, and returns when the network holds the subscription. If ctx ends first,
 // a phone that was online keeps trying.

@@ -6,8 +6,13 @@
   1. After the phone's own unanswered call, `Close` renewed the tenure. Without a push token it did not save that version, so the next login met a conflict.
   2. After a rolling restart of the lighthouses, the login's version rose to their new floor, which looked like the gap of a change of device.
 - **Fix.** `Close` saves the latest committed version. A login that rises to the floor looks for the gap in the version that it has replaced.
-- **Limits.** The call is still hidden if the phone was killed between a commit and its acknowledgment, and then uses `Login` instead of `Resume`.
-  It cannot tell that from a copy of its profile that has rung. `TestLoginShowsAMissedCallAfterAKillBeforeTheAcknowledgment` is expected to fail.
-  The explorer reports this as `lost-call` with seeds 9002972, 884146, 9009512 and 9011538. In the last three, the unacknowledged commit is that of a new push subscription.
+- **Third trigger.** The phone was killed between a commit and its acknowledgment, and then used `Login`. The conflict looked like a copy of its profile that had rung.
+  The explorer reported `lost-call` with seeds 9002972, 884146, 9009512 and 9011538. In the last three, the commit was that of a new push subscription.
+- **Second fix.** A conflict names the binding's tenure and incarnation. It shows no other device if that tenure includes the saved version, or if the incarnation is one of
+  the last four that the profile has saved. A phone saves its incarnation before it requests a new tenure.
+- **Cost.** One more write of `state.json` before a login, but none before a wake from a suspension. A copy of the profile that was taken during the current tenure
+  counts as the same device at a `Login`, as it always has at a `Resume`.
+- **Limits.** The call stays hidden if the unsaved commit was the device's first, rose to the group's floor, or was followed by three starts that committed nothing.
 - **Tests.** `TestLoginShowsAMissedCallAfterACloseThatRenewedTheTenure`, `TestLoginOfTheOnlyDeviceShowsAMissedCallAfterARollingRestart`,
-  `TestTakeoverAfterARollingRestartHidesACallThatRangAtTheOtherDevice`.
+  `TestTakeoverAfterARollingRestartHidesACallThatRangAtTheOtherDevice`, `TestLoginShowsAMissedCallAfterAKillBeforeTheAcknowledgment`,
+  `TestLoginShowsAMissedCallAfterAKillDuringANewSubscription`, `TestLoginShowsAMissedCallAfterALoginThatSavedNoVersion`.

@@ -3,8 +3,8 @@
 **Found by** a review of the journal and the documents (a model).
 
 **No push.** ntfy drops the message for a handset that is disconnected at that moment, because the gateway sends `Cache: no`. Without the header,
-ntfy shows the times of 12 hours of calls to anyone with the endpoint (`push-services.md`). Repeating accepted pushes would break the promise of one push
-for each call. Neither is a safe fix.
+ntfy shows the times of 12 hours of calls to anyone with the endpoint (`push-services.md`). The [final push](bug-kill-during-wake-loses-call.md) reaches a handset
+that is connected 100 s later. Earlier repetitions would give every slow wake several pushes.
 
 **Two pushes.** A gateway falls silent after it has sent the message, and the lighthouse asks the next. It cannot tell this from a gateway that failed before
 sending, and Web Push has no idempotency key, so the choice is between a second push and a lost call.

@@ -4,10 +4,14 @@
 - **Symptom.** The attempt neither rang nor was reported as missed, although the storage recovered while its caller waited.
 - **Cause.** [An unreadable book](bug-blocked-caller-rings.md) gave `VerdictIgnore`. The core remembers that verdict for the attempt, and dismisses its held invite.
 - **Fix.** It gives the new `VerdictDefer`, which sends nothing and is not remembered. Each retransmission is screened anew, and so is each repetition of a
-  stale invite's age query. A missed call is screened every second, for a minute.
+  stale invite's age query. A missed call is screened every second.
 - **Rejected.** Forgetting every `VerdictIgnore` would let an attempt ring after the application has decided to ignore it.
-- **Cost.** The ring can wait for the caller's next transmission. An attempt is still not shown if the phone suspends or closes while the book is unreadable,
-  or if that lasts for over a minute.
+- **Cost.** The ring can wait for the caller's next transmission.
 - **Tests.** `TestAttemptRingsAfterDeferredScreening` (16 of 24 cases fail with the old verdict) and `TestCancelledAttemptIsMissedAfterDeferredScreening` in
   `internal/lab/scenario`, and `TestBlockByAnotherStoreHoldsWhileTheBookIsUnreadable` in `internal/app/contacts`.
-- **What remains.** `TestCancelledAttemptIsMissedAfterASuspensionDuringDeferredScreening` is expected to fail. No fix was tried.
+- **Second fix.** Three more cases lost the call.
+  - A running phone gave up after a minute. It now keeps up to 16 such calls in memory until the application decides (`TestRunningPhoneShowsAnAttemptAfterALongDeferredScreening`).
+  - An awake phone kept nothing of an attempt that ended meanwhile. It now schedules the missed call at the first deferral (`TestAwakePhoneShowsAnAttemptThatEndedDuringDeferredScreening`).
+  - Nothing woke a phone that had suspended or closed. It now gets the [final push](bug-kill-during-wake-loses-call.md) (`TestFinalPushShowsAnAttemptWhoseScreeningWasDeferred`).
+- **What remains.** The book is still unreadable at the final push, and the process exits. After the hold time only the profile could then name the caller, and it must record no call.
+  Reporting the call unscreened would show blocked callers. `TestCancelledAttemptIsMissedAfterASuspensionDuringDeferredScreening` wakes after 5 minutes, and is expected to fail.

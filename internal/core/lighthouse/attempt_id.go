@@ -28,13 +28,21 @@ func hashAttemptKey(key []byte, device uint64) push.AttemptID {
 
 // selectAttemptID hashes the box while the group has a member of release 569f4cb, as that member does. An invite that is
 // held under two IDs causes two pushes, and a CANCEL marks only one of them.
+// An attempt keeps the ID under which it is held when that member is upgraded.
 func (l *Lighthouse) selectAttemptID(forward *signaling.Forward, device uint64) push.AttemptID {
-	for member, startTime := range l.legacyLinks {
-		if peer := l.Network.GetPeer(member); peer.Connected && peer.StartTime == startTime {
-			return hashAttemptKey(forward.Callee[:], device)
-		}
+	if legacyID := hashAttemptKey(forward.Callee[:], device); l.hasLegacyMember() || l.heldInvites.byAttempt.Get(legacyID) != nil || l.pushes.isKnown(legacyID) {
+		return legacyID
 	}
 	return deriveAttemptID(forward.Tag, device)
+}
+
+func (l *Lighthouse) hasLegacyMember() bool {
+	for member, startTime := range l.legacyLinks {
+		if peer := l.Network.GetPeer(member); peer.Connected && peer.StartTime == startTime {
+			return true
+		}
+	}
+	return l.replica.HasLegacyMember()
 }
 
 // detectLegacyMember takes the frame of an inviteCopy. The member's upgrade replaces its link, and so ends the effect.

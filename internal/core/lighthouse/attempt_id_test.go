@@ -11,7 +11,6 @@ import (
 	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/push"
-	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
 // deriveLegacyAttemptID returns the ID that release 569f4cb gives to forward for device 1.
@@ -38,11 +37,26 @@ func TestAttemptIDMatchesALegacyMemberUntilItsUpgrade(t *testing.T) {
 	require.Equal(t, deriveAttemptID(forward.Tag, 1), f.selectAttemptID(forward, 1))
 }
 
-// No member of the fixture has shown its release yet, so any may be of 569f4cb.
+// No member has sent a copy yet. A frame of the registry in the format of 569f4cb, without options, shows the release.
 func TestFirstAttemptIDMatchesALegacyMember(t *testing.T) {
-	knownissue.ExpectFailure(t, "the attempt IDs differ", func(t *testing.T) {
-		t.Helper()
-		forward := &signaling.Forward{Tag: 7, Callee: signaling.Box{1, 2, 3}}
-		require.Equal(t, deriveLegacyAttemptID(forward), newFixture(t).selectAttemptID(forward, 1), "the attempt IDs differ")
-	})
+	f, forward := newFixture(t), &signaling.Forward{Tag: 7, Callee: signaling.Box{1, 2, 3}}
+	require.Equal(t, deriveAttemptID(forward.Tag, 1), f.selectAttemptID(forward, 1))
+
+	sender := &f.view.Neighbors[0]
+	legacy := f.members[sender.ID]
+	legacy.core.broadcastNotice(f.now, &notice{kind: noticeCancelled})
+	_, err := legacy.core.Advance(f.now)
+	require.NoError(t, err)
+	for _, sent := range legacy.network.TakeSent() {
+		if sent.To == f.view.Self.ID {
+			f.HandleFrame(f.now, node.Frame{From: sender, Class: sent.Class, Payload: codec.SkipOptions(sent.Payload)})
+		}
+	}
+	legacyID := deriveLegacyAttemptID(forward)
+	require.Equal(t, legacyID, f.selectAttemptID(forward, 1))
+
+	f.heldInvites.addFragment(f.now, &recentDelivery{attempt: legacyID}, signaling.PadBody([]byte{1, 18: 1}))
+	f.run(2 * time.Second) // The member's next frames are in the current format.
+	require.Equal(t, legacyID, f.selectAttemptID(forward, 1), "a held attempt has changed its ID at the upgrade")
+	require.Equal(t, deriveAttemptID(8, 1), f.selectAttemptID(&signaling.Forward{Tag: 8, Callee: signaling.Box{4}}, 1))
 }

@@ -37,6 +37,12 @@ type heldInvite struct {
 	isReleased bool
 	// hasVerdictDeadline is set by setVerdictDeadline.
 	hasVerdictDeadline bool
+	// pushedVersion is the callee's version when the first push completed, or zero.
+	pushedVersion uint64
+	// wakeTime is that of the latest request to register by a callee that sends verdicts, or zero.
+	wakeTime clock.Time
+	// unsentVersion is the version at which the callee was suspended when the first transmission arrived at this member, or zero.
+	unsentVersion uint64
 	// dueCount numbers the callee's registrations since the last complete release. Only the latest dueInvite applies.
 	dueCount   uint32
 	expiryTime clock.Time

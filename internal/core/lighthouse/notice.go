@@ -27,9 +27,9 @@ type notice struct {
 	version uint64         // noticeSuspended
 	tokenID push.TokenID   // noticeTokenGone
 	attempt push.AttemptID // noticePushed, noticeCancelled
-	// hasVerdict is set if the callee has ended the wait, and not the caller, or if the suspended phone sends verdicts.
+	// hasVerdict is set if the callee has ended the wait, and not the caller, or if the suspended or waking phone sends verdicts.
 	// An older member ignores it.
-	hasVerdict bool // noticeCancelled, noticeSuspended
+	hasVerdict bool // noticeCancelled, noticeSuspended, noticePushed
 	// defersVerdict is set if the callee has woken, and waits for the caller. An older member ignores it.
 	defersVerdict bool // noticePushed
 }
@@ -90,6 +90,7 @@ func (l *Lighthouse) applyNotice(now clock.Time, message *notice) {
 		l.applySuspension(now, &message.phone, message.version, message.hasVerdict)
 	case noticePushed:
 		l.pushes.complete(now, message.attempt)
+		l.scheduleFinalPush(now, message.attempt, message.hasVerdict)
 		if message.defersVerdict {
 			l.setVerdictDeadline(now, message.attempt)
 		}

@@ -24,7 +24,7 @@ func (l *Lighthouse) SetPushSender(send PushSender) { l.pushes.send = send }
 
 // pendingPush is a push that no gateway has completed.
 type pendingPush struct {
-	// attempt names the push to the gateway, and heldAttempt its invite. They differ for a second push.
+	// attempt names the push to the gateway, and heldAttempt its invite. They differ for a second or final push.
 	attempt, heldAttempt push.AttemptID
 	callee               identity.ID
 	// tokenID is that of the latest request.
@@ -59,8 +59,8 @@ type pushClient struct {
 	recent push.RecentAttempts
 	// rotationTime is zero while recent is empty.
 	rotationTime clock.Time
-	// verdictDeadlines is sorted by time.
-	verdictDeadlines []verdictDeadline
+	// verdictDeadlines and finalDeadlines are sorted by time.
+	verdictDeadlines, finalDeadlines []verdictDeadline
 }
 
 // start makes the next Advance request the push of attempt for the invite of heldAttempt, unless this member knows of it. It returns false
@@ -101,7 +101,7 @@ func (c *pushClient) complete(now clock.Time, attempt push.AttemptID) {
 
 // advancePushes sends the requests that are due, and returns when it must run again.
 func (l *Lighthouse) advancePushes(now clock.Time) clock.Time {
-	c, nextDeadline := &l.pushes, l.advanceVerdictDeadlines(now)
+	c, nextDeadline := &l.pushes, min(l.advanceVerdictDeadlines(now), l.advanceFinalDeadlines(now))
 	if c.rotationTime != 0 && now >= c.rotationTime {
 		c.rotationTime = 0
 		if c.recent.Rotate() {

@@ -180,6 +180,7 @@ func (l *Lighthouse) submitRegistration(now clock.Time, origin *origin, member *
 	}
 	if l.heldInvites.byCallee.Get(member.identity) != nil {
 		l.shareRequest(now, origin)
+		l.announceWake(now, &member.identity, registration)
 	}
 	if registration.Takeover {
 		request.VersionFloor = l.replica.GetVersionFloor(&member.identity)

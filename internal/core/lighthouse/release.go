@@ -20,6 +20,7 @@ func (l *Lighthouse) releaseInvites(now clock.Time) clock.Time {
 	next := min(h.removeExpired(now), l.advanceCopyBacklogs(now), l.handOverInvites(now))
 	for index := len(h.due) - 1; index >= 0 && h.due[index].repeatTime == 0; index-- {
 		h.due[index].repeatTime = now.Add(timing.ReleaseRepeatDelay)
+		l.extendHoldAfterLateWake(now, h.findDue(h.due[index]))
 	}
 	hasLease := l.replica.HasLease(now)
 	mayRelease := hasLease && l.replica.IsLeader()

@@ -50,35 +50,56 @@ func (l *Lighthouse) setVerdictDeadline(now clock.Time, attempt push.AttemptID) 
 // setReleaseDeadline sets this member's verdictDeadline at the end of the first release of invite, because the callee may have
 // been killed before that arrived. The hold time stays, since the phone may not remember an older attempt.
 func (l *Lighthouse) setReleaseDeadline(now clock.Time, invite *heldInvite) {
-	if !invite.isReleased && l.replica.ExpectsVerdicts(&invite.header.recipient) {
+	if !invite.isReleased && (invite.wakeTime != 0 || l.replica.ExpectsVerdicts(&invite.header.recipient)) {
 		l.pushes.verdictDeadlines = append(l.pushes.verdictDeadlines, verdictDeadline{attempt: invite.header.attempt, time: now.Add(timing.VerdictTimeout)})
 	}
 }
 
-// advanceVerdictDeadlines starts the second pushes that are due, and returns when it must run again.
+// extendHoldAfterLateWake treats a wake like a query if the invite would expire before the second push could start the phone
+// again. It needs an attempt that began during the suspension, which the phone cannot have shown and forgotten.
+func (l *Lighthouse) extendHoldAfterLateWake(now clock.Time, invite *heldInvite) {
+	if invite == nil || invite.unsentVersion == 0 || invite.wakeTime == 0 || invite.expiryTime.Sub(now) >= timing.DeferredHoldTime {
+		return
+	}
+	// Without a lease, the member may have applied that version long after its commit.
+	if binding, _ := l.replica.Lookup(&invite.header.recipient); binding.Version == invite.unsentVersion+1 && l.replica.HasLease(now) {
+		l.broadcastNotice(now, &notice{kind: noticePushed, attempt: invite.header.attempt, defersVerdict: true})
+	}
+}
+
+// advanceVerdictDeadlines starts the second pushes that are due, and returns when it must run again. A suspended phone gets
+// none, because it has shown its pending invites before it exited.
 func (l *Lighthouse) advanceVerdictDeadlines(now clock.Time) clock.Time {
-	c := &l.pushes
-	for ; len(c.verdictDeadlines) > 0; c.verdictDeadlines = c.verdictDeadlines[1:] {
-		deadline := &c.verdictDeadlines[0]
+	return l.popDueDeadlines(now, &l.pushes.verdictDeadlines, func(deadline *verdictDeadline, invite *heldInvite, binding *registry.Binding) {
+		if invite.hasVerdictDeadline == deadline.isDeferred && binding.Presence != registry.PresenceSuspended {
+			l.repeatPush(now, invite, binding, "")
+		}
+	})
+}
+
+// popDueDeadlines passes each due element of queue to handleDeadline, if its invite is still held for the binding's device. It
+// returns the time of the next element.
+func (l *Lighthouse) popDueDeadlines(now clock.Time, queue *[]verdictDeadline, handleDeadline func(*verdictDeadline, *heldInvite, *registry.Binding)) clock.Time {
+	for ; len(*queue) > 0; *queue = (*queue)[1:] {
+		deadline := &(*queue)[0]
 		if now < deadline.time {
 			return deadline.time
 		}
-		if invite := l.heldInvites.byAttempt.Get(deadline.attempt); invite != nil && invite.hasVerdictDeadline == deadline.isDeferred {
-			l.startSecondPush(now, &invite.header)
+		if invite := l.heldInvites.byAttempt.Get(deadline.attempt); invite != nil {
+			if binding, _ := l.replica.Lookup(&invite.header.recipient); binding.Device == invite.header.device {
+				handleDeadline(deadline, invite, &binding)
+			}
 		}
 		*deadline = verdictDeadline{}
 	}
 	return clock.Never
 }
 
-// startSecondPush does nothing for a suspended phone, which has shown its pending invites before it exited.
-func (l *Lighthouse) startSecondPush(now clock.Time, header *recentDelivery) {
-	binding, _ := l.replica.Lookup(&header.recipient)
-	if binding.Device != header.device || binding.Presence == registry.PresenceSuspended {
-		return
-	}
-	// Every member derives the same ID, so a gateway merges their requests, but not with those of the first push.
-	digest := sha256.Sum256(header.attempt[:])
+// repeatPush derives the push's ID from label. Every member derives the same, so a gateway merges their requests, but not with
+// those of an earlier push.
+func (l *Lighthouse) repeatPush(now clock.Time, invite *heldInvite, binding *registry.Binding, label string) {
+	header := &invite.header
+	digest := sha256.Sum256(append([]byte(label), header.attempt[:]...))
 	if !l.pushes.start(now, push.AttemptID(digest[:]), header.attempt, &header.recipient, binding.Presence) {
 		l.Metrics.CountDrop("pending_pushes_full")
 	}

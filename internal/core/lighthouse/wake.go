@@ -27,6 +27,10 @@ func (l *Lighthouse) wakeCallee(now clock.Time, binding *registry.Binding, heade
 	case binding.Presence != registry.PresenceAwake || isRepeated && !l.pushes.isKnown(header.attempt) || extendsHeldInvite:
 		l.holdInvite(now, binding, header, forward.Body)
 		l.heldInvites.recordSuspension(header, binding)
+		isFirstTransmission := held == nil && index == 0 && !forward.Flags.Has(wire.FlagRetransmission) && forward.Age <= timing.AgeStep
+		if invite := l.heldInvites.byAttempt.Get(header.attempt); invite != nil && isFirstTransmission {
+			invite.unsentVersion = invite.suspendedVersion
+		}
 	}
 }
 

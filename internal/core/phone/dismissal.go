@@ -5,13 +5,14 @@ import (
 
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
+	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
 // isPending reports whether the invite with id may still ring or be reported as missed. A stale one that is not in the table
 // has been shown before, or never will be.
 func (t *callTable) isPending(id CallID) bool {
 	for missed := t.missedCalls; missed != nil; missed = missed.next {
-		if missed.id == id {
+		if missed.id == id && t.memory.isUnreported(id) {
 			return true
 		}
 	}
@@ -27,5 +28,13 @@ func (t *callTable) dismissInvite(now clock.Time, id CallID) {
 	if g := &t.phone.registration; g.pushState != nil && g.binding.attachments != 0 && t.claimRejection(now) {
 		via := path{attachmentIndex: t.phone.visit.selectAttachment(int(t.phone.visit.preferredIndex), g.binding.attachments)}
 		g.sendSubmission(now, via, &signaling.Submission{Kind: signaling.KindDismissal, Call: signaling.CallPrefix(id[:])})
+	}
+}
+
+// dismissIgnoredInvite dismisses an invite that the latest commit may have released with its own deadline. The stale
+// repetition would come too late for a phone that closes, and a second push would follow.
+func (t *callTable) dismissIgnoredInvite(now clock.Time, delivery *signaling.Delivery, id CallID) {
+	if h := t.phone.registration.pushState; h != nil && !delivery.IsStale && now.Sub(h.commitTime) <= min(delivery.Age, timing.ReleaseRepeatDelay) {
+		t.dismissInvite(now, id)
 	}
 }

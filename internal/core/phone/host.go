@@ -44,6 +44,8 @@ type HostConfig struct {
 	FetchDirectory bool
 	// Enrollment is nil for phones that register.
 	Enrollment *Enrollment
+	// RecentIncarnations may be set if the host has one phone, which updates it. The driver saves a change before it sends a packet.
+	RecentIncarnations *RecentIncarnations
 }
 
 // Screening is the application's decision on a caller.

@@ -209,7 +209,7 @@ func (t *callTable) respondToInvite(now clock.Time, partial *partialInvite) {
 	verdict := recordAgeQuery
 	if !t.needsAgeQuery(now, partial) {
 		delivery := partial.ageQuery.applyReport(now, partial.delivery)
-		verdict = t.decideInvite(now, delivery, partial.id, &caller)
+		verdict = t.decideInvite(now, delivery, partial)
 		if partial.ageQuery.hasReport && !t.isNewerThanTenure(now, delivery.Age) {
 			t.discardInvite(now, partial.id) // It would otherwise prevent a suspension until the caller gives up.
 		}

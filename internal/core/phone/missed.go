@@ -17,8 +17,8 @@ type missedCall struct {
 	caller     Caller
 	reportTime clock.Time
 	next       *missedCall
-	// screeningDeadline is set while the screening is deferred.
-	screeningDeadline clock.Time
+	// isScreeningDeferred keeps the entry until the application decides, also while the phone is offline.
+	isScreeningDeferred bool
 }
 
 // mayBeMissed is isCurrent for a report as a missed call, which need not wait for the tenure's acknowledgment.
@@ -50,7 +50,9 @@ func (t *callTable) getMissedCallDelay(now clock.Time, delivery *signaling.Deliv
 // noteUnansweredInvite schedules the report of an invite that does not ring, if it was meant for this tenure.
 func (t *callTable) noteUnansweredInvite(now clock.Time, delivery *signaling.Delivery, id CallID, caller *Caller) {
 	if t.mayBeMissed(now, delivery) && !t.memory.mayPrecedeTakeover(now, delivery.Age) {
-		t.scheduleMissedCall(id, caller, now.Add(t.getMissedCallDelay(now, delivery)))
+		if isIgnored := t.scheduleMissedCall(id, caller, now.Add(t.getMissedCallDelay(now, delivery))); isIgnored {
+			t.dismissIgnoredInvite(now, delivery, id)
+		}
 	}
 }
 
@@ -79,7 +81,7 @@ func (t *callTable) flushMissedCalls(now clock.Time) {
 }
 
 // scheduleMissedCall sends nothing, because the attempt may be ringing at another device.
-func (t *callTable) scheduleMissedCall(id CallID, caller *Caller, reportTime clock.Time) {
+func (t *callTable) scheduleMissedCall(id CallID, caller *Caller, reportTime clock.Time) (isIgnored bool) {
 	link, count := &t.missedCalls, 0
 	for ; *link != nil && (*link).id != id; link = &(*link).next {
 		count++
@@ -88,12 +90,13 @@ func (t *callTable) scheduleMissedCall(id CallID, caller *Caller, reportTime clo
 	case *link != nil:
 		(*link).reportTime = min((*link).reportTime, reportTime)
 	case t.memory.isUnreported(id) && count < maxMissedCalls:
-		if screening := t.phone.screenCaller(*caller); screening == ScreeningRing {
-			*link = &missedCall{id: id, caller: *caller, reportTime: reportTime}
-		} else if screening == ScreeningDefer {
-			*link = &missedCall{id: id, caller: *caller, reportTime: reportTime, screeningDeadline: reportTime.Add(timing.ScreeningTimeout)}
+		screening := t.phone.screenCaller(*caller)
+		if screening != ScreeningRing && screening != ScreeningDefer {
+			return true
 		}
+		*link = &missedCall{id: id, caller: *caller, reportTime: reportTime, isScreeningDeferred: screening == ScreeningDefer}
 	}
+	return false
 }
 
 func (t *callTable) getMissedCallTimer() clock.Time {
@@ -114,11 +117,11 @@ func (t *callTable) reportMissedCalls(now, dueTime clock.Time) {
 			continue
 		}
 		screening := ScreeningRing
-		if missed.screeningDeadline != 0 {
+		if missed.isScreeningDeferred && t.memory.isUnreported(missed.id) {
 			screening = t.phone.screenCaller(missed.caller)
 		}
-		if screening == ScreeningDefer && dueTime < missed.screeningDeadline {
-			missed.reportTime = now.Add(timing.ScreeningRetryInterval)
+		if screening == ScreeningDefer {
+			missed.reportTime, link = now.Add(timing.ScreeningRetryInterval), &missed.next
 			continue
 		}
 		*link = missed.next

@@ -73,7 +73,7 @@ type login struct {
 	noSpineCount uint8
 	// isSpineGroupCommitted reports that a lighthouse has stored registration.spineGroup, so that the next request draws anew.
 	isSpineGroupCommitted bool
-	// hasMetOtherIncarnation is set once a conflict has shown the login another incarnation's binding.
+	// hasMetOtherIncarnation is set once a conflict has shown the login a binding that may be from another storage.
 	hasMetOtherIncarnation bool
 	// isShuttingDown is set from a StartShutdown that renews the tenure until PowerOff.
 	isShuttingDown bool
@@ -223,7 +223,7 @@ func (g *registration) handleConflict(now clock.Time, reply *signaling.Registrat
 		g.reportSuperseded()
 		return
 	case !isOwn:
-		g.login.hasMetOtherIncarnation = g.login.hasMetOtherIncarnation || isOther
+		g.login.hasMetOtherIncarnation = g.login.hasMetOtherIncarnation || isOther && !g.isPredecessorBinding(reply)
 		g.endTenure(ReasonSuperseded)
 	}
 	g.restartRequest(now)
@@ -269,7 +269,7 @@ func (g *registration) adoptBinding(now clock.Time, reply *signaling.Registratio
 		}
 	}
 	if h := g.pushState; h != nil {
-		h.renewsTenure, h.retransmitter = false, retransmitter{timer: now}
+		h.renewsTenure, h.retransmitter, h.commitTime = false, retransmitter{timer: now}, now
 	}
 	if !g.login.isCommitted {
 		g.login.startTime = now

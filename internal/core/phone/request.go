@@ -69,6 +69,9 @@ func (g *registration) startRequest(now clock.Time, transmissionCount uint8) {
 		g.restartRequest(now.Add(timing.MaxRetryAfter))
 		return
 	}
+	if g.tenure == 0 || g.renewsTenure() {
+		g.phone.host.config.RecentIncarnations.addIncarnation(g.incarnation)
+	}
 	g.request, g.requestTimer = r, clock.Never
 	g.transmitRequest(now)
 }
@@ -122,6 +125,7 @@ func (g *registration) sealRegistration(r *request, lighthouse topology.GroupKey
 		ExpectedVersion: r.expectedVersion, HeldVersion: g.heldVersion, HeldTenure: g.tenure,
 		Device: g.phone.config.Device, Incarnation: g.incarnation, RequestID: r.id,
 		Takeover: g.state == StateLoggingIn && g.login.takeover, Logout: g.state == StateLoggingOut, RenewsTenure: g.renewsTenure(),
+		SendsVerdicts: true, // Also without a push token, which the size must not show.
 	}
 	if g.isDisplaced() {
 		message.HeldVersion, message.HeldTenure = 0, 0

@@ -21,7 +21,8 @@ func (s Screening) isSilent() bool { return s == ScreeningIgnore || s == Screeni
 // decideInvite returns the response to an authentic invite that has not rung, and remembers a refusal. For an
 // invite that cannot be decided yet it returns verdictSilent and remembers nothing, so that the next
 // retransmission is decided anew. Screening precedes every response, a repeated one too.
-func (t *callTable) decideInvite(now clock.Time, delivery *signaling.Delivery, id CallID, caller *Caller) recordKind {
+func (t *callTable) decideInvite(now clock.Time, delivery *signaling.Delivery, partial *partialInvite) recordKind {
+	id, caller := partial.id, &partial.opened.caller
 	crossed, mayRing := t.findCrossedAttempt(caller), t.mayRing(now, delivery)
 	// Of two crossed attempts the one with the lower call ID has priority, which both phones compute alike.
 	hasPriority := crossed == nil || bytes.Compare(id[:], crossed.id[:]) < 0
@@ -34,9 +35,13 @@ func (t *callTable) decideInvite(now clock.Time, delivery *signaling.Delivery, i
 	verdict, isKnown := t.memory.findVerdict(id)
 	switch screening := t.phone.screenCaller(*caller); {
 	case screening == ScreeningDefer:
+		if mayRing {
+			t.scheduleMissedCall(id, caller, partial.getExpiryTime()) // This may be the last transmission.
+		}
 		return verdictSilent
 	case screening == ScreeningIgnore:
 		verdict = verdictSilent
+		t.dismissIgnoredInvite(now, delivery, id)
 	case isKnown:
 	case !mayRing:
 		// The caller would defer this phone's attempt in favor of one that cannot ring.

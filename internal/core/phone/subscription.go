@@ -29,6 +29,8 @@ type pushState struct {
 	// renewsTenure is set from a Suspend that discards unconfirmed calls until its new tenure has committed.
 	renewsTenure    bool
 	receivedInvites receivedInvites
+	// commitTime is when the phone learned of its latest commit, at which the lighthouses release its held invites.
+	commitTime clock.Time
 	// suspension is set for timing.MaxAttempt after a wake from a suspension.
 	suspension *suspensionMemory
 

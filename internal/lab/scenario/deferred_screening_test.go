@@ -9,6 +9,7 @@ import (
 
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/simnet"
+	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
@@ -61,4 +62,48 @@ func TestCancelledAttemptIsMissedAfterASuspensionDuringDeferredScreening(t *test
 		network.Run(15 * time.Second)
 		require.Len(t, call.Misses, 1, "the call was not shown as missed")
 	})
+}
+
+func TestFinalPushShowsAnAttemptWhoseScreeningWasDeferred(t *testing.T) {
+	for name, stopPhone := range map[string]func(*testing.T, *simnet.Network, *simnet.Phone){
+		"suspension": suspendPhone,
+		"close":      func(_ *testing.T, _ *simnet.Network, bob *simnet.Phone) { bob.Close() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			network, bob, call := startCancelledAttempt(t)
+			bob.ScreenCaller = func(phone.Caller) phone.Screening { return phone.ScreeningDefer }
+			bob.Wake()
+			network.Run(5 * time.Second)
+			stopPhone(t, network, bob)
+			network.Run(time.Minute)
+			bob.ScreenCaller, bob.IgnoresPush = nil, false
+			network.Run(time.Minute)
+			requireMissedOnce(t, network, call)
+		})
+	}
+}
+
+func TestRunningPhoneShowsAnAttemptAfterALongDeferredScreening(t *testing.T) {
+	network, bob, call := startCancelledAttempt(t)
+	wakeWithDeferredScreening(network, bob, 2*timing.InviteHoldTime)
+	require.Empty(t, call.Misses)
+	requireMissedOnce(t, network, call)
+}
+
+func TestAwakePhoneShowsAnAttemptThatEndedDuringDeferredScreening(t *testing.T) {
+	for _, isCancelled := range []bool{false, true} {
+		t.Run(fmt.Sprint("cancelled ", isCancelled), func(t *testing.T) {
+			network, alice, bob := startPair(t)
+			bob.ScreenCaller = func(phone.Caller) phone.Screening { return phone.ScreeningDefer }
+			call := startCall(t, alice, bob, simnet.CallOptions{Timeout: 30 * time.Second})
+			network.Run(5 * time.Second)
+			if isCancelled {
+				require.NoError(t, call.Cancel())
+			}
+			network.WaitUntil(call.HasOutcome)
+			network.Run(5 * time.Second)
+			bob.ScreenCaller = nil
+			requireMissedOnce(t, network, call)
+		})
+	}
 }

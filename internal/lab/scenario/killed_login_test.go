@@ -12,22 +12,19 @@ import (
 )
 
 func TestLoginShowsAMissedCallAfterAKillBeforeTheAcknowledgment(t *testing.T) {
-	knownissue.ExpectFailure(t, "the call was not shown as missed", func(t *testing.T) {
-		t.Helper()
-		network, alice, bob := startPair(t)
-		bob.Reboot()
-		bob.Login()
-		network.Drop(simnet.To(bob), simnet.OfClass(node.ClassInCall))
-		network.Run(time.Second)
-		bob.PowerOff()
-		network.Heal()
-		call := startCall(t, alice, bob, simnet.CallOptions{Timeout: time.Minute})
-		network.Run(10 * time.Second)
-		bob.Reboot()
-		bob.Login()
-		network.Run(time.Minute)
-		require.Len(t, call.Misses, 1, "the call was not shown as missed")
-	})
+	network, alice, bob := startPair(t)
+	bob.Reboot()
+	bob.Login()
+	network.Drop(simnet.To(bob), simnet.OfClass(node.ClassInCall))
+	network.Run(time.Second)
+	bob.PowerOff()
+	network.Heal()
+	call := startCall(t, alice, bob, simnet.CallOptions{Timeout: time.Minute})
+	network.Run(10 * time.Second)
+	bob.Reboot()
+	bob.Login()
+	network.Run(time.Minute)
+	require.Len(t, call.Misses, 1, "the call was not shown as missed")
 }
 
 func TestKilledPhoneShowsItsCallAfterAFastRollingRestart(t *testing.T) {
@@ -46,4 +43,19 @@ func TestKilledPhoneShowsItsCallAfterAFastRollingRestart(t *testing.T) {
 		network.Run(time.Minute)
 		require.Len(t, call.Misses, 1, "the call was not shown as missed")
 	})
+}
+
+func TestLoginShowsAMissedCallAfterAKillDuringANewSubscription(t *testing.T) {
+	network, alice, bob := startPair(t)
+	network.Drop(simnet.To(bob))
+	require.NoError(t, bob.SetSubscription())
+	network.Run(time.Second)
+	bob.PowerOff()
+	network.Heal()
+	bob.IgnoresPush = true
+	call := startCall(t, alice, bob, simnet.CallOptions{Timeout: 5 * time.Second})
+	network.WaitUntil(call.HasOutcome)
+	bob.Reboot()
+	bob.Login()
+	requireMissedOnce(t, network, call)
 }

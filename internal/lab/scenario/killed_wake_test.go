@@ -9,7 +9,6 @@ import (
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/timing"
-	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
 // killDuringWake wakes callee, kills it at the first message that matches filters, and runs for the hold time.
@@ -39,25 +38,64 @@ func TestPhoneKilledBeforeTheHeldInviteArrivesShowsTheCall(t *testing.T) {
 }
 
 func TestPhoneKilledBeforeItsWakeRegistersShowsTheCall(t *testing.T) {
-	knownissue.ExpectFailure(t, "the held call was not shown as missed", func(t *testing.T) {
-		t.Helper()
-		network, bob, call := startCancelledAttempt(t)
-		killDuringWake(network, bob, simnet.SentBy(bob))
-		require.Len(t, call.Misses, 1, "the held call was not shown as missed")
-	})
+	network, bob, call := startCancelledAttempt(t)
+	killDuringWake(network, bob, simnet.SentBy(bob))
+	require.Len(t, call.Misses, 1, "the held call was not shown as missed")
 }
 
 func TestIgnoredCallerCausesOnePushIfTheWokenPhoneCloses(t *testing.T) {
-	knownissue.ExpectFailure(t, "the ignored caller caused a second push", func(t *testing.T) {
-		network, alice, bob := startSubscribedPair(t)
-		bob.ScreenCaller = func(phone.Caller) phone.Screening { return phone.ScreeningIgnore }
-		suspendPhone(t, network, bob)
-		network.Run(10 * time.Second)
-		startCall(t, alice, bob, simnet.CallOptions{Timeout: timing.MaxAttempt})
-		network.WaitUntil(bob.IsRegistered)
-		network.Run(3 * time.Second)
-		bob.Close()
-		network.Run(timing.InviteHoldTime)
-		require.Equal(t, 1, bob.PushCount, "the ignored caller caused a second push")
-	})
+	network, alice, bob := startSubscribedPair(t)
+	bob.ScreenCaller = func(phone.Caller) phone.Screening { return phone.ScreeningIgnore }
+	suspendPhone(t, network, bob)
+	network.Run(10 * time.Second)
+	startCall(t, alice, bob, simnet.CallOptions{Timeout: timing.MaxAttempt})
+	network.WaitUntil(bob.IsRegistered)
+	network.Run(3 * time.Second)
+	bob.Close()
+	network.Run(timing.InviteHoldTime)
+	require.Equal(t, 1, bob.PushCount, "the ignored caller caused a second push")
+}
+
+func TestIgnoredCallerCausesOnePushIfTheRestartedPhoneCloses(t *testing.T) {
+	network, alice, bob := startSubscribedPair(t)
+	bob.ScreenCaller = func(phone.Caller) phone.Screening { return phone.ScreeningIgnore }
+	bob.PowerOff()
+	startCall(t, alice, bob, simnet.CallOptions{Timeout: timing.MaxAttempt})
+	network.WaitUntil(bob.IsPowered)
+	network.Run(3 * time.Second)
+	bob.Close()
+	network.Run(timing.InviteHoldTime)
+	require.Equal(t, 1, bob.PushCount)
+}
+
+func TestPhoneKilledDuringAWakeAtTheEndOfTheHoldTimeShowsTheCall(t *testing.T) {
+	for _, remainingTime := range []time.Duration{25 * time.Second, 15 * time.Second, 2 * time.Second} {
+		t.Run(remainingTime.String(), func(t *testing.T) {
+			network, bob, call := startCancelledAttempt(t)
+			network.Run(call.StartTime + timing.InviteHoldTime - remainingTime - network.GetTime())
+			killDuringWake(network, bob, simnet.To(bob), isInvite)
+			requireMissedOnce(t, network, call)
+		})
+	}
+}
+
+func TestPhoneKilledDuringAWakeShowsTheCallIfNoMemberSawItSuspend(t *testing.T) {
+	network, bob, call := startCancelledAttempt(t)
+	for _, member := range getLighthouses(network, bob) {
+		member.Crash()
+		member.Restart()
+		network.WaitUntil(network.IsReady)
+		network.Run(time.Second)
+	}
+	killDuringWake(network, bob, simnet.To(bob), isInvite)
+	requireMissedOnce(t, network, call)
+	require.Equal(t, 2, bob.PushCount)
+}
+
+func TestPhoneThatNeverWakesGetsTwoPushes(t *testing.T) {
+	network, bob, _ := startHeldAttempt(t, 64)
+	network.Run(timing.InviteHoldTime - timing.FinalPushLeadTime - 3*time.Second)
+	require.Equal(t, 1, bob.PushCount)
+	network.Run(timing.InviteHoldTime)
+	require.Equal(t, 2, bob.PushCount)
 }

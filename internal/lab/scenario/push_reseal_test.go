@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/mist/internal/lab/simnet"
+	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
@@ -27,12 +28,14 @@ func TestAttemptCausesOnePushAcrossANewDirectory(t *testing.T) {
 			network, alice, bob := startPair(t)
 			suspendPhone(t, network, bob)
 			bob.IgnoresPush = true
-			alice.Call(bob)
+			call := alice.Call(bob)
 			network.Run(time.Second)
 			require.Equal(t, 1, bob.PushCount)
 			changeDirectory(network, bob)
-			network.Run(2 * time.Minute)
+			network.Run(call.StartTime + timing.InviteHoldTime - timing.FinalPushLeadTime - 2*timing.AgeStep - network.GetTime())
 			require.Equal(t, 1, bob.PushCount)
+			network.Run(timing.InviteHoldTime)
+			require.Equal(t, 2, bob.PushCount, "only the final push may follow, because the phone has not woken")
 		})
 	}
 }

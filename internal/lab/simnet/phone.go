@@ -72,6 +72,8 @@ type Phone struct {
 	incarnation                uint64
 	// supersedingVersion is the last result of GetSupersedingVersion. It survives a reboot.
 	supersedingVersion uint64
+	// recentIncarnations survives a reboot.
+	recentIncarnations phone.RecentIncarnations
 	// directory is the newest one that the phone has fetched. It survives a reboot.
 	directory *topology.Directory
 	host      *phone.Host
@@ -156,6 +158,7 @@ func (p *Phone) powerOn() {
 			}
 			return p.ScreenCaller(caller)
 		},
+		RecentIncarnations: &p.recentIncarnations,
 	})
 	p.core, p.incarnation, p.Version, p.hasLoggedIn = p.newCore(), n.lastIncarnation, 0, false
 }

@@ -12,8 +12,6 @@ const (
 	FencedMissedCallDelay = 25 * time.Second
 	// ScreeningRetryInterval separates the repetitions of a missed call's deferred screening.
 	ScreeningRetryInterval = time.Second
-	// ScreeningTimeout ends them.
-	ScreeningTimeout = time.Minute
 	// SuspendCloseTimeout is how long a driver lets ended calls be confirmed before it suspends the phone.
 	SuspendCloseTimeout = 3 * time.Second
 	// HeldInviteWait, plus one repair on the access link, is how long after a login's commit a phone defers its
@@ -41,9 +39,11 @@ const (
 	// VerdictTimeout separates a callee's first query to the caller of a held invite from the second push, which wakes a phone
 	// that was killed meanwhile. A running phone dismisses the invite within SilenceTimeout.
 	VerdictTimeout = SilenceTimeout + CoreLifetime
+	// FinalPushLeadTime separates the final push for an invite that is still undecided from its expiry.
+	FinalPushLeadTime = 20 * time.Second
 	// DeferredHoldTime is the least time for which an invite stays after that query, also beyond InviteHoldTime. It leaves 20 s
 	// for the second wake. The query shows that the phone had not shown the call, so CallIDRetention covers this time.
-	DeferredHoldTime = VerdictTimeout + 20*time.Second
+	DeferredHoldTime = VerdictTimeout + FinalPushLeadTime
 	// AgeConfirmationTimeout is how long a lighthouse waits for new links to confirm the age of a held invite. It also exceeds
 	// the intervals of InviteSchedule, so a caller that still waits has sent its own age by then.
 	AgeConfirmationTimeout = LinkQuarantineTime + 2*time.Second

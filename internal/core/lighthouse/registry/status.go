@@ -45,3 +45,13 @@ func parseStatus(payload []byte) *memberStatus {
 	}
 	return &status
 }
+
+// HasLegacyMember reports whether the latest session with another member is with release 569f4cb, which sends no memberStatus.
+func (r *Replica) HasLegacyMember() bool {
+	for _, peer := range r.group.peers {
+		if peer.boot != 0 && peer.status == nil {
+			return true
+		}
+	}
+	return false
+}

@@ -33,6 +33,8 @@ type Registration struct {
 	Logout      bool
 	// RenewsTenure starts a new tenure although the incarnation stays.
 	RenewsTenure bool
+	// SendsVerdicts states that the phone decides or dismisses each held invite. One of release 569f4cb does not.
+	SendsVerdicts bool
 	// TokenPart is empty, or one part of a new push.SealedToken. A request is sent once with each part.
 	TokenPart      []byte
 	TokenPartIndex uint8
@@ -67,12 +69,15 @@ func (r *Registration) transcode(c *codec.Codec, kind EnvelopeKind) {
 
 // Append appends the encoding to destination.
 func (r *Registration) Append(destination []byte, kind EnvelopeKind) []byte {
+	if r.SendsVerdicts {
+		destination = codec.AppendOption(destination, optionVerdict, nil)
+	}
 	return codec.Append(destination, func(c *codec.Codec) { r.transcode(c, kind) })
 }
 
 // Parse overwrites r and reports whether source is well formed.
 func (r *Registration) Parse(source []byte, kind EnvelopeKind) bool {
-	*r = Registration{}
+	*r = Registration{SendsVerdicts: codec.HasOption(source, optionVerdict)}
 	return codec.Parse(codec.SkipOptions(source), func(c *codec.Codec) { r.transcode(c, kind) })
 }
 

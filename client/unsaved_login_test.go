@@ -1,0 +1,41 @@
+package client_test
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/mist/internal/testutil/localphonetest"
+)
+
+// The state keeps its earlier binding_version, as after a kill between a login's commit and its acknowledgment.
+func TestLoginShowsAMissedCallAfterALoginThatSavedNoVersion(t *testing.T) {
+	t.Parallel()
+	f, ctx := startWakeFixture(t), localphonetest.NewContext(t)
+	statePath := filepath.Join(f.callee.GetDirectory(), "state.json")
+	readState := func() (state map[string]json.RawMessage) {
+		contents, err := os.ReadFile(statePath)
+		require.NoError(t, err)
+		require.NoError(t, json.Unmarshal(contents, &state))
+		return state
+	}
+	earlierVersion := readState()["binding_version"]
+	f.restartCallee(t)
+	require.NoError(t, f.callee.Login(ctx))
+	require.NoError(t, f.callee.Close())
+	state := readState()
+	state["binding_version"] = earlierVersion
+	contents, err := json.Marshal(state)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(statePath, contents, 0o600))
+
+	f.restartCallee(t)
+	f.dialCallee(t)
+	time.Sleep(time.Second) // The attempt must precede the login.
+	require.NoError(t, f.callee.Login(ctx))
+	require.Equal(t, f.caller.GetAddress(), localphonetest.Receive(t, f.callee.MissedCalls()).Address)
+}
