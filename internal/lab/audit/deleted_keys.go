@@ -17,6 +17,8 @@ const (
 	// minFreeSlotCount distinguishes the control bytes of a group from other data.
 	minFreeSlotCount = 4
 	identityKeySize  = 32
+	// maxKeyZeroCount excludes pointers and counters. About one random key in 10¹⁰ has more zero bytes.
+	maxKeyZeroCount = 6
 	// An integer key below rowIndexLimit can be the index of an identity's row. minIndexSlotSize excludes the maps from a
 	// sequence number to a pointer or a time, and minGroupIndexCount keys determine the slot size of a group.
 	rowIndexLimit, minIndexSlotSize, minGroupIndexCount = 1 << 24, 24, 3
@@ -91,31 +93,39 @@ func parseFreeSlots(group []byte) (freeSlots uint8) {
 
 func isCleared(data []byte) bool { return len(bytes.TrimLeft(data, "\x00")) == 0 }
 
-// hasClearedValues reports whether each of freeSlots that lies within slots is zero after its identity key. That holds for
-// a group's real slotSize, and rejects a larger one that extends the group over adjacent objects.
-func hasClearedValues(slots []byte, slotSize int, freeSlots uint8) bool {
-	for ; freeSlots != 0; freeSlots &= freeSlots - 1 {
-		start := bits.TrailingZeros8(freeSlots) * slotSize
-		if end := start + slotSize; end <= len(slots) && !isCleared(slots[start+identityKeySize:end]) {
+// isIdentityGroup reports whether slots, as far as they reach, can be those of a map with identity keys. That holds for a
+// group's real slotSize, and rejects a larger one that extends the group over adjacent objects. An insertion takes the
+// first free slot, so only free slots without a key follow the first slot without one.
+func isIdentityGroup(slots []byte, slotSize int, freeSlots uint8) bool {
+	hasPreviousKey := true
+	for index := range min(groupSlotCount, len(slots)/slotSize) {
+		slot, isFree := slots[index*slotSize:][:slotSize], freeSlots&(1<<index) != 0
+		hasKey := hasPreviousKey && bytes.Count(slot[:identityKeySize], []byte{0}) <= maxKeyZeroCount
+		if hasKey {
+			slot = slot[identityKeySize:]
+		}
+		if isFree && !isCleared(slot) || !isFree && !hasKey {
 			return false
 		}
+		hasPreviousKey = hasKey
 	}
 	return true
 }
 
-// addIdentityIfDeleted adds the identity at offset if some slot size puts it in a free slot, and none in a used one.
-func (k *deletedKeys) addIdentityIfDeleted(chunk chunk, offset int) {
-	isDeleted := false
-	for slotSize := identityKeySize + slotAlignment; slotSize <= maxSlotSize && offset+slotSize <= len(chunk.data); slotSize += slotAlignment {
+// isDeletedKey reports whether the identity at offset is in a free slot, by the smallest slot size that gives a valid group.
+func isDeletedKey(data []byte, offset int) bool {
+	for slotSize := identityKeySize + slotAlignment; slotSize <= maxSlotSize && offset+slotSize <= len(data); slotSize += slotAlignment {
 		for index, start := 0, offset-groupSlotCount; index < groupSlotCount && start >= 0; index, start = index+1, start-slotSize {
-			if freeSlots := parseFreeSlots(chunk.data[start:]); freeSlots&(1<<index) != 0 {
-				isDeleted = isDeleted || hasClearedValues(chunk.data[start+groupSlotCount:], slotSize, freeSlots)
-			} else if freeSlots != 0 {
-				return
+			if freeSlots := parseFreeSlots(data[start:]); freeSlots != 0 && isIdentityGroup(data[start+groupSlotCount:], slotSize, freeSlots) {
+				return freeSlots&(1<<index) != 0
 			}
 		}
 	}
-	if isDeleted {
+	return false
+}
+
+func (k *deletedKeys) addIdentityIfDeleted(chunk chunk, offset int) {
+	if isDeletedKey(chunk.data, offset) {
 		k.identities.add(value{name: string(chunk.data[offset:][:identityKeySize])}, func() string {
 			return fmt.Sprintf("an identity as the deleted key of a Go map, at address %#x", chunk.offset+uint64(offset))
 		})

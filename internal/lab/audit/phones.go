@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/vanterra/mist/internal/config/authority"
@@ -82,6 +83,8 @@ type testPhone struct {
 	isLosingPackets bool
 	// isSilent stops the phone's timers, and discards what it receives.
 	isSilent bool
+	// hasSentFullSizePacket is set by each such packet. The goroutine that samples the sockets reads it.
+	hasSentFullSizePacket atomic.Bool
 	// hasRegistered is set by each phone.EventRegistered.
 	hasRegistered bool
 	// suspension is the record of the latest phone.EventSuspended.
@@ -152,6 +155,9 @@ func (s *testPhones) addPhone(ctx context.Context, issuer *authority.Authority, 
 			p.recordBytes(packet)
 			if p.isLosingPackets {
 				return
+			}
+			if len(packet) >= access.MaxPacketSize {
+				p.hasSentFullSizePacket.Store(true)
 			}
 			p.sockets.sendPacket(portal, packet, p.delay)
 			s.lastPacketTime = max(s.lastPacketTime, clock.Now().Add(p.delay))

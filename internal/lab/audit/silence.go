@@ -88,6 +88,9 @@ func (c *silenceCheck) callAndSample(ctx context.Context) (err error) {
 		callee.peer.dialTime = 0
 	}
 	err = s.runUntil(ctx, "connect", s.all, func(p *testPhone) bool { return p.isConnected || !slices.Contains(c.abandonedCallees, p) })
+	for _, p := range s.all {
+		p.hasSentFullSizePacket.Store(false) // From now on, only a keepalive of a callee or a control phone has that size.
+	}
 	if err := errors.Join(err, s.runTimersFor(ctx, keyUpdatePeriod)); err != nil {
 		return err
 	}
@@ -181,7 +184,8 @@ func (c *silenceCheck) findMarkedSockets() (isMarked map[*testPhone]bool, err er
 	for _, record := range slices.Concat(records, ipv6Records) {
 		if p := owners[tcpConnection{local: record.peer, peer: record.local}]; p != nil {
 			// Any phone on a slow link sends full-size keepalives, which exceed a closing message's repetitions.
-			hasRepetition := record.receivedSize >= minFrameSize && record.receivedSize < access.MaxPacketSize
+			hasFullSizeKeepalive := record.receivedSize >= access.MaxPacketSize && p.hasSentFullSizePacket.Load()
+			hasRepetition := record.receivedSize >= minFrameSize && !hasFullSizeKeepalive
 			c.hasSockets, isMarked[p] = true, isMarked[p] || hasRepetition || record.sendQueueSize >= minFrameSize
 		}
 	}

@@ -2,9 +2,12 @@ package explorer_test
 
 import (
 	"flag"
+	"fmt"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -23,7 +26,7 @@ var (
 )
 
 // mutantSeedLimit bounds the search for one mutant. A search normally ends within a hundredth of it.
-const mutantSeedLimit = "20000"
+const mutantSeedLimit = 20_000
 
 // A mutant is the production code without one safety rule. The search must find a violation of one of
 // rules; any other, such as a panic of Raft, does not count.
@@ -38,10 +41,12 @@ func insert(packageName, function, statement string) []overlaytest.Patch {
 	return []overlaytest.Patch{{Package: packageName, Function: function, Statement: statement}}
 }
 
+var quarantinePatch = overlaytest.Patch{Package: "link", Function: "checkContinuity", Statement: "return false"}
+
 // withoutQuarantine adds to patches the removal of the links' quarantine. The rules for a single stopped clock matter only on a
 // link that escapes it, such as a router's first, and the search seldom finds one.
 func withoutQuarantine(patches []overlaytest.Patch) []overlaytest.Patch {
-	return append(patches, insert("link", "checkContinuity", "return false")...)
+	return append(patches, quarantinePatch)
 }
 
 var (
@@ -147,10 +152,12 @@ func TestScenarioMutants(t *testing.T) {
 		"TestStoppedPortalClockDoesNotExtendACallersDeadline": withoutQuarantine(insert("portal", "updateClockEpoch", "p.clockEpoch.lastStartTime = clock.Never; return")),
 	} {
 		t.Run(scenario, func(t *testing.T) {
-			output, err := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlaytest.Write(t, patches), "../../scenario",
-				"-run", "^"+scenario+"$").CombinedOutput()
+			t.Parallel()
+			output, err := buildTest(t, patches, "../../scenario", scenario)()
 			require.Error(t, err, "the scenario does not expose the mutant")
-			require.Contains(t, string(output), oracle.RuleExpiredInvite)
+			require.Contains(t, output, oracle.RuleExpiredInvite)
+			output, err = buildTest(t, withoutQuarantine(nil), "../../scenario", scenario)()
+			require.NoError(t, err, "the scenario also fails without the quarantine alone:\n%s", output)
 		})
 	}
 }
@@ -166,16 +173,57 @@ func TestMutants(t *testing.T) {
 	for _, m := range mutants {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
-			search := []string{"-seeds", mutantSeedLimit, "-max-failures", "1"}
-			if *mutantRates {
-				search = []string{"-seeds", flag.Lookup("seeds").Value.String(), "-max-failures", mutantSeedLimit, "-v"}
-			}
-			arguments := []string{"test", "-vet=off", "-overlay", overlaytest.Write(t, m.patches), ".", "-run", "^TestSeeds$", "-rules", strings.Join(m.rules, ",")}
-			output, err := exec.CommandContext(t.Context(), "go", append(arguments, search...)...).CombinedOutput()
-			require.Error(t, err, "no seed exposes the mutant")
-			violation := regexp.MustCompile(`seed \d+ violates .*`).Find(output)
-			require.NotNil(t, violation, "the search did not run:\n%s", output)
-			t.Logf("%s\n%s", regexp.MustCompile(`\d+ of \d+ seeds failed`).Find(output), violation)
+			m.requireExposure(t)
 		})
 	}
+}
+
+// buildTest compiles the tests in directory with patches, and returns a function that runs testName with flags.
+func buildTest(t *testing.T, patches []overlaytest.Patch, directory, testName string) func(flags ...string) (string, error) {
+	binary := filepath.Join(t.TempDir(), "mutant.test")
+	output, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-o", binary, "-vet=off", "-ldflags=-s -w",
+		"-overlay", overlaytest.Write(t, patches), directory).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return func(flags ...string) (string, error) {
+		command := exec.CommandContext(t.Context(), binary, append(flags, "-test.timeout=10m", "-test.run=^"+testName+"$")...)
+		command.Dir = directory
+		output, err := command.CombinedOutput()
+		return string(output), err
+	}
+}
+
+var violationPattern = regexp.MustCompile(`seed (\d+) violates .*`)
+
+// requireExposure searches for a seed that violates one of m.rules. The removal of the quarantine violates them by itself,
+// so a seed counts for a further patch only if it passes without that patch.
+func (m mutant) requireExposure(t *testing.T) {
+	ruleFlag, runSeeds := "-rules="+strings.Join(m.rules, ","), buildTest(t, m.patches, ".", "TestSeeds")
+	var runControl func(flags ...string) (string, error)
+	if len(m.patches) > 1 && slices.Contains(m.patches, quarantinePatch) {
+		runControl = buildTest(t, withoutQuarantine(nil), ".", "TestSeeds")
+	}
+	lastSeed, failureLimit := uint64(mutantSeedLimit), 1
+	if *mutantRates {
+		lastSeed, failureLimit = *seedCount, mutantSeedLimit
+	}
+	for nextSeed := uint64(1); nextSeed <= lastSeed; {
+		output, err := runSeeds(ruleFlag, "-test.v", fmt.Sprint("-first-seed=", nextSeed), fmt.Sprint("-seeds=", lastSeed-nextSeed+1),
+			fmt.Sprint("-max-failures=", failureLimit))
+		require.Error(t, err, "no seed exposes the mutant")
+		violations := violationPattern.FindAllStringSubmatch(output, -1)
+		require.NotEmpty(t, violations, "the search did not run:\n%s", output)
+		for _, violation := range violations {
+			seed, err := strconv.ParseUint(violation[1], 10, 64)
+			require.NoError(t, err)
+			nextSeed = max(nextSeed, seed+1)
+			if runControl != nil {
+				if _, err := runControl(ruleFlag, "-first-seed="+violation[1], "-seeds=1"); err != nil {
+					continue
+				}
+			}
+			t.Logf("%s\n%s", regexp.MustCompile(`\d+ of \d+ seeds failed`).FindString(output), violation[0])
+			return
+		}
+	}
+	require.Fail(t, "no seed exposes the mutant")
 }
