@@ -10,6 +10,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/identity/revocation"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/wire"
+	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
 func hashMember(phone *testPhone) [32]byte {
@@ -59,6 +60,17 @@ func TestRevocationOutlastsItsViewUntilTheListArrives(t *testing.T) {
 	f.SetView(f.now, f.view)
 	require.Equal(t, wire.ReasonDenied, f.getRegistrationRefusal(revoked))
 	require.Zero(t, f.getRegistrationRefusal(f.newPhone(2)))
+}
+
+func TestRunningLighthouseWithoutTheRevocationListAdmitsNoRegistration(t *testing.T) {
+	knownissue.ExpectFailure(t, "the registration was accepted without the list", func(t *testing.T) {
+		f := newFixture(t)
+		phone := f.register(f.newPhone(1), full)
+		// The view omits a revocation that no earlier view had, which may be this member's.
+		f.omitRevocations([32]byte{1})
+		f.SetView(f.now, f.view)
+		require.NotZero(t, f.getRegistrationRefusal(phone), "the registration was accepted without the list")
+	})
 }
 
 func TestExpiredRevocationsNeedNoList(t *testing.T) {

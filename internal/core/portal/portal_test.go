@@ -295,7 +295,7 @@ func TestFloodingAttachmentIsRefusedAndThenIgnored(t *testing.T) {
 			}
 		}
 		noisyLimit := int(f.attachments.findByID(flooder.session.ID).quota[class])
-		require.InDelta(t, limit+maxNoiseTerm, noisyLimit, maxNoiseTerm)
+		require.InDelta(t, limit+63, noisyLimit, 63, "docs/overload.md states a noise of 0 to 126 frames")
 		requireFlood(noisyLimit)
 		f.advance(timing.QuotaWindow)
 		requireFlood(limit)

@@ -35,7 +35,7 @@ func TestBytesOnTheAir(t *testing.T) {
 	measure("idle hour", 54_000, func() { network.Run(time.Hour) })
 	network.Conditions.NATTimeout = 2 * time.Minute
 	alice.Roam(1)
-	measure("idle hour behind a 120 s NAT", 37_000, func() { network.Run(time.Hour) })
+	measure("idle hour behind a 120 s NAT", 36_300, func() { network.Run(time.Hour) })
 }
 
 func TestBrowserOfferWithVideoFitsOnePacket(t *testing.T) {

@@ -12,7 +12,8 @@ import (
 func TestCredentialDependsOnlyOnTheHour(t *testing.T) {
 	view, start := &topology.View{HandleEpoch: 24 * time.Hour}, time.Unix(1_800_000_000, 0)
 	issuer := NewIssuer(view)
-	require.Zero(t, issuer.IssueCredential(start).Expiry)
+	// Without a secret, a credential holds only the start of the hour.
+	require.Equal(t, Credential{MAC: [20]byte{0x6b, 0x49, 0xd2, 0x00}}, issuer.IssueCredential(start.Add(time.Hour-time.Second)))
 
 	view.TURNSecret = topology.TURNSecret{Generation: 3, Text: "secret"}
 	issuer = NewIssuer(view)

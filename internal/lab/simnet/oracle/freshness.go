@@ -91,7 +91,7 @@ func (o *Oracle) checkExpiry(message *simnet.Message) {
 		}
 		if isInviteOfStoppedLighthouse(hop) && hop.To.HasClockStopped() {
 			_, delivery := o.decryptor.openDelivery(hop)
-			o.checkAge(delivery, hop, o.network.GetTime())
+			o.checkAge(delivery, hop, max(message.Deadline, o.network.GetTime()))
 		}
 		deadline := hop.Deadline
 		if deadline == 0 {

@@ -171,3 +171,19 @@ func TestManyConcurrentRequestsDoNotExhaustTheSearch(t *testing.T) {
 	addReply(1, signaling.StatusCommitted)
 	require.False(t, history.isLinearizable(), "two requests have committed version 1")
 }
+
+func TestDelayedTakeoverMayFollowARoamButNoOtherTakeover(t *testing.T) {
+	holder := binding{version: 5, tenure: 5, device: 1, incarnation: 1}
+	delayed := write{expectedVersion: 5, device: 2, incarnation: 2, takeover: true}
+	for intervening, isExpectedLegal := range map[write]bool{
+		{expectedVersion: 5, device: 1, incarnation: 1}:                 true,
+		{expectedVersion: 5, device: 1, incarnation: 1, takeover: true}: false,
+		{expectedVersion: 5, device: 3, incarnation: 3, takeover: true}: false,
+		delayed: false,
+	} {
+		isLegal, next := holder.apply(intervening)
+		require.True(t, isLegal)
+		isLegal, _ = next.apply(delayed)
+		require.Equal(t, isExpectedLegal, isLegal, "after %+v", intervening)
+	}
+}
