@@ -16,9 +16,17 @@
 - **Third fix.** A lighthouse saved its checkpoint only every 3 s. An independent tester of the operator's tools (a model) killed all three just after a
   redemption, restored the snapshot, and redeemed the code again. The lighthouse now saves a reply's checkpoint before the phone gets that reply, which costs one
   synced write outside the event loop. If that write fails, it logs the error and still passes the reply on.
+- **Fourth fix.** A reviewer (a model) refuted the claim that nothing helps if the lighthouse with the checkpoint is down. For up to 8 s after a redemption only
+  one lighthouse had it, so the loss of that one together with the issuer sufficed. The issuer now withholds the certificate for 8 s, in which every running
+  lighthouse pings, and answers a later retransmission. `TestRestoredDiskSnapshotIsFoundWithoutTheLighthouseOfTheRedemption` failed before.
+  Each redemption takes at least 8 s longer and about six requests, so a portal that watches a phone can tell it from a login sooner. Renewals do not wait.
 - **Still open.** If no lighthouse confirms in 32 s, `cancel` warns, and a snapshot that is restored before the next round of pings undoes it. No fix is possible:
-  every machine is then in the state that it would have without the command, in which the code must work.
-  The same holds if no lighthouse that knows the checkpoint reaches the issuer in those 8 s: the issuer then stops at that lighthouse's first ping.
+  every machine is then in the state that it would have without the command, in which the code must work. The reviewer found no way around that. An exit
+  code of 1 would leave the code just as valid, and break scripts that cancel offline. A marker outside the disk, as in `/run`, does not outlast the reboot.
+- **Also open.** A spent code works if the issuer, in those first 8 s, hears only lighthouses that were cut off from it ever since the redemption. It stops at the
+  first ping of another. That could be fixed, by a majority of all lighthouses for each redemption and each start. It was not built: the issuer's file lists no
+  lighthouses, pings name no sender, and all lighthouses share one key, so a seized one could invent others and stop every redemption.
+  `TestRestoredDiskSnapshotThatNoReachableLighthouseRevealsAcceptsNoSpentCode` is expected to fail.
 - **A weak test.** The first version took its snapshot before any checkpoint, so it passed even if a redemption added none. Without the wait of 8 s it still passed
   9 of 20 runs, because its ping overtook the second redemption. A review by mutation (a model) found both.
 - **Tests.** `TestRestoredDiskSnapshotAcceptsNoSpentCode` and `TestLighthouseRevealsALostCancellationAndLostFiles` in `internal/app/issuer`, and

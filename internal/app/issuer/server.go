@@ -28,6 +28,7 @@ type Server struct {
 	logger    *slog.Logger
 	witnesses *witnesses
 	readClock func() time.Time
+	grants    pendingGrants
 }
 
 // exchange is one authentic request and its reply.
@@ -41,7 +42,7 @@ type exchange struct {
 // NewServer returns a server for issuer. It logs nothing about a request.
 func NewServer(issuer *Issuer, logger *slog.Logger) *Server {
 	options := prometheus.CounterOpts{Name: "mist_issuer_requests_total", Help: "Requests for a membership certificate."}
-	return &Server{prometheus.NewCounterVec(options, []string{"result"}), issuer, logger, &witnesses{issuer: issuer}, time.Now}
+	return &Server{prometheus.NewCounterVec(options, []string{"result"}), issuer, logger, &witnesses{issuer: issuer}, time.Now, pendingGrants{}}
 }
 
 // ExchangeCheckpoint maps the checkpoint of a lighthouse's ping to that of the reply. The socket of Serve must call it
@@ -79,6 +80,7 @@ func (s *Server) Serve(ctx context.Context, socket net.PacketConn) error {
 			}
 			err = s.answerBatch(socket, batch)
 		case <-ticker.C:
+			s.grants.removeExpired(s.readClock())
 			err = s.witnesses.refreshHistory()
 		}
 		if errors.Is(err, ErrOutdatedDatabase) || errors.Is(err, errDamagedDatabase) {
@@ -133,6 +135,10 @@ func (s *Server) answerBatch(socket net.PacketConn, batch []exchange) error {
 	options := enrollment.AppendIssueTime(s.witnesses.getCheckpoint(s.readClock()).AppendOption(nil), issueTime)
 	for index := range batch {
 		e := &batch[index]
+		if e.reply.IsGranted && !e.request.IsRenewal && !s.grants.recordGrant(s.readClock(), e.request.Ticket) {
+			s.Requests.WithLabelValues("pending").Inc()
+			continue
+		}
 		datagram := enrollment.Datagram{Return: e.handle, Message: e.reply.Append(slices.Clone(options))}
 		_, _ = socket.WriteTo(datagram.Seal(nil, s.issuer.keys.Channel, crypt.Downlink), e.lighthouse) // The phone retransmits.
 		s.Requests.WithLabelValues(e.getResult()).Inc()

@@ -75,22 +75,84 @@ func (s *testServer) sendPing(held enrollment.Checkpoint) (received enrollment.C
 	return received
 }
 
+// sendRedemption returns when the server has counted the request.
 func (s *testServer) sendRedemption(code enrollment.Code, id identity.ID) {
+	initialCount := s.countRequests()
 	sealed, err := code.Secret.Seal(s.issuer.keys.Exchange.Public, id, s.issuer.random)
 	require.NoError(s.t, err)
 	datagram := enrollment.Datagram{Message: (&enrollment.Request{NewMember: id, Secret: sealed}).Append(nil)}
 	_, err = s.connection.Write(datagram.Seal(nil, s.issuer.keys.Channel, crypt.Uplink))
 	require.NoError(s.t, err)
+	require.Eventually(s.t, func() bool { return s.countRequests() > initialCount }, time.Minute, time.Millisecond)
 }
 
-// waitForFirstRequest returns when the server has dropped or answered a request.
-func (s *testServer) waitForFirstRequest() {
+// countRequests returns the number of requests that the server has dropped, withheld or answered.
+func (s *testServer) countRequests() (count float64) {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(s.requests)
-	require.Eventually(s.t, func() bool {
-		families, err := registry.Gather()
-		return err == nil && len(families) > 0
-	}, time.Minute, time.Millisecond)
+	families, _ := registry.Gather() // After an error, the caller's wait times out.
+	for _, family := range families {
+		for _, metric := range family.GetMetric() {
+			count += metric.GetCounter().GetValue()
+		}
+	}
+	return count
+}
+
+// awaitGrant repeats a redemption in each second of the server's clock, and returns the checkpoint of the reply. It calls
+// afterSecond before each repetition.
+func (s *testServer) awaitGrant(code enrollment.Code, id identity.ID, afterSecond func(elapsed time.Duration)) enrollment.Checkpoint {
+	buffer, datagram, reply := make([]byte, enrollment.MaxDatagramSize), enrollment.Datagram{}, enrollment.Reply{}
+	for elapsed, readTimeout := time.Duration(0), 20*time.Millisecond; ; afterSecond(elapsed) {
+		s.sendRedemption(code, id)
+		if elapsed >= timing.MaxServiceCheckPeriod {
+			readTimeout = time.Minute
+		}
+		require.NoError(s.t, s.connection.SetReadDeadline(time.Now().Add(readTimeout)))
+		if size, err := s.connection.Read(buffer); err == nil {
+			require.True(s.t, datagram.Open(nil, buffer[:size], s.issuer.keys.Channel, crypt.Downlink) && reply.Parse(datagram.Message) && reply.IsGranted)
+			return enrollment.FindCheckpoint(datagram.Message)
+		}
+		require.Less(s.t, elapsed, timing.MaxServiceCheckPeriod, "the redemption has no reply")
+		s.elapsed.Add(int64(time.Second))
+		elapsed += time.Second
+	}
+}
+
+func TestRestoredDiskSnapshotIsFoundWithoutTheLighthouseOfTheRedemption(t *testing.T) {
+	i := newIssuer(t)
+	code := inviteAlice(t, i, time.Now())
+	loadWitnesses(t, i) // The snapshot has the first checkpoint.
+	restoreSnapshot := takeSnapshot(t, i.database)
+	s := startServer(t, i)
+	s.sendPing(enrollment.Checkpoint{})
+	s.elapsed.Add(int64(timing.MaxServiceCheckPeriod))
+	heldByOther := s.sendPing(enrollment.Checkpoint{})
+	s.awaitGrant(code, alice, func(elapsed time.Duration) {
+		if elapsed == timing.MaxServiceCheckPeriod {
+			heldByOther = s.sendPing(heldByOther)
+		}
+	})
+	s.stopServer()
+
+	restoreSnapshot()
+	w := loadWitnesses(t, i)
+	w.exchangeCheckpoint(testTime, heldByOther)
+	require.ErrorIs(t, w.refreshHistory(), errMissingCheckpoint)
+}
+
+func TestRestoredDiskSnapshotThatNoReachableLighthouseRevealsAcceptsNoSpentCode(t *testing.T) {
+	knownissue.ExpectFailure(t, "the spent code is valid", func(t *testing.T) {
+		i := newIssuer(t)
+		held := loadWitnesses(t, i).getCheckpoint(testTime)
+		code := inviteAlice(t, i, testTime)
+		restoreSnapshot := takeSnapshot(t, i.database)
+		require.True(t, redeemCode(t, i, code, alice, testTime).IsGranted)
+		restoreSnapshot()
+		w := loadWitnesses(t, i)
+		w.exchangeCheckpoint(testTime, held)
+		require.False(t, w.mayRedeem(testTime.Add(time.Minute)) && redeemCode(t, i, code, bob, testTime).IsGranted, "the spent code is valid")
+	})
 }
 
 func TestRestoredDiskSnapshotAcceptsNoSpentCode(t *testing.T) {
@@ -101,13 +163,7 @@ func TestRestoredDiskSnapshotAcceptsNoSpentCode(t *testing.T) {
 	s := startServer(t, i)
 	s.sendPing(enrollment.Checkpoint{})
 	s.elapsed.Add(int64(timing.MaxServiceCheckPeriod))
-	s.sendRedemption(code, alice)
-	buffer, datagram, reply := make([]byte, enrollment.MaxDatagramSize), enrollment.Datagram{}, enrollment.Reply{}
-	require.NoError(t, s.connection.SetReadDeadline(time.Now().Add(time.Minute)))
-	size, err := s.connection.Read(buffer)
-	require.NoError(t, err)
-	require.True(t, datagram.Open(nil, buffer[:size], i.keys.Channel, crypt.Downlink) && reply.Parse(datagram.Message) && reply.IsGranted)
-	held := enrollment.FindCheckpoint(datagram.Message)
+	held := s.awaitGrant(code, alice, func(time.Duration) {})
 	require.Equal(t, initial.getNextSequence(), held.GetSequence())
 	s.stopServer()
 
@@ -118,7 +174,6 @@ func TestRestoredDiskSnapshotAcceptsNoSpentCode(t *testing.T) {
 	s = startServer(t, i)
 	require.Zero(t, s.sendPing(enrollment.Checkpoint{}), "the first lighthouse has missed the redemption")
 	s.sendRedemption(code, bob)
-	s.waitForFirstRequest()
 	s.sendPing(held)
 	require.Eventually(t, func() bool { return len(s.result) > 0 }, time.Minute, time.Millisecond, "the issuer still runs")
 	require.ErrorIs(t, <-s.result, errMissingCheckpoint)
@@ -129,7 +184,7 @@ func TestRestoredDiskSnapshotAcceptsNoSpentCode(t *testing.T) {
 			return nil
 		})
 	}))
-	_, err = i.database.Prepare()
+	_, err := i.database.Prepare()
 	require.ErrorIs(t, err, ErrOutdatedDatabase)
 	_, err = i.database.Recover(true, time.Now())
 	require.ErrorIs(t, err, ErrOutdatedDatabase)
