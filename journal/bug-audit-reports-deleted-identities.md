@@ -2,13 +2,18 @@
 
 **Found by** CI. `TestPublicationUnderLoad` failed once, with two identities as deleted keys of a Go map in one of six lighthouses.
 
-**Cause.** The memory was not saved, and the failure was not reproduced. The code had two defects that can each cause this finding:
+**Cause.** The audit tried slot sizes that extend a small map's group over adjacent objects. An object that starts with an identity, 288 bytes after
+such a group, then passed for the eighth slot of 40 bytes. The memory of that run was not saved, but a reviewer (a model) recorded three such matches in two
+more runs. The reported address is also 3 × 288 bytes into its page, which fits no slot of a map with 40-byte slots and one group.
 
-- The tables of push token uploads were Go maps, which kept a deleted identity for up to 20 s.
-- The audit tried slot sizes that extend a small map's group over adjacent objects, and required only the identity's own slot to have a cleared value.
+**First fix, which was incomplete.** The audit required a cleared value in every free slot. Two of the three recorded matches met that condition.
+The tables of push token uploads became an `erasable.Map`, because they kept a deleted identity for up to 20 s. They were Go maps again in those two runs, and gave no match.
 
-**Fix.** Both tables are an `erasable.Map`. The audit requires a cleared value in every free slot of the group, as it does for row indexes.
-A real group meets that condition. An identity among enough zero bytes after an unrelated group can still match.
+**Fix.** An insertion takes the first free slot of a group, so the audit requires a random key in every earlier slot. The smallest slot size with a valid
+group decides. Before, a wrong size that put the identity in a used slot hid a real finding.
 
-**Tests.** `TestTokenUploadsUseNoGoMap`, `TestIdentityInAnObjectAfterAMapGroupIsNotADeletedKey`.
-`TestLeaksOfSilentPartiesAndRegistrationsAreFound` requires the audit to find a planted map.
+No other Go map of a router deletes identities. Two delete row indexes: those of bindings that dropped their push token, and of restorations over another device. Neither
+depends on a portal.
+
+**Tests.** `TestIdentityInAnObjectAfterAMapGroupIsNotADeletedKey` and `TestExactlyTheDeletedKeysOfAGoMapAreFound`, which both fail with the first fix alone, and
+`TestTokenUploadsUseNoGoMap`. `TestLeaksOfSilentPartiesAndRegistrationsAreFound` requires the audit to find a planted map.

@@ -14,6 +14,9 @@ A view that omits only expired revocations says so, and needs no list.
 **Rejected.** Comparing versions for every request. All lighthouses would stop serving between the submission of a topology and that of its list.
 So of more than 1,000 revocations in one publication, the older ones still take effect only when their list is submitted.
 
+**Open.** That remainder, which also affects a lighthouse that was cut off during 1,000 revocations, is what the first test of this bug showed. The fix had replaced that
+test by one that restarts the lighthouse. A reviewer (a model) restored it as `TestRunningLighthouseWithoutTheRevocationListAdmitsNoRegistration`, which is expected to fail.
+
 **Cost.** A new lighthouse serves only after it has downloaded the list. If the list was never submitted, one that restarts waits for it.
 
 **Tests.** `TestLighthouseThatStartsWithoutTheRevocationListAdmitsNobody` and `TestRevocationOutlastsItsViewUntilTheListArrives`.
