@@ -24,5 +24,7 @@ func (p *pendingGrants) recordGrant(now time.Time, ticket enrollment.Ticket) (ma
 }
 
 func (p *pendingGrants) removeExpired(now time.Time) {
-	p.grantTimes.DeleteFunc(func(_ enrollment.Ticket, grantTime time.Time) bool { return now.Sub(grantTime) > timing.EnrollmentTimeout })
+	p.grantTimes.DeleteFunc(func(_ enrollment.Ticket, grantTime time.Time) bool {
+		return now.Sub(grantTime) > timing.EnrollmentTimeout
+	})
 }
