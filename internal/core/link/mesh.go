@@ -25,11 +25,12 @@ type CloseCause string
 
 // The causes.
 const (
-	CauseTimeout      CloseCause = "timed out"
-	CauseNoDatagrams  CloseCause = "the handshake succeeded but no datagram was acknowledged; the link port must pass UDP datagrams in both directions"
-	CauseMalformed    CloseCause = "the neighbor sent a malformed packet"
-	CauseClockStopped CloseCause = "the clock of one end has stood still"
-	CauseRemoved      CloseCause = "the neighbor was removed or changed its group"
+	CauseTimeout        CloseCause = "timed out"
+	CauseNoDatagrams    CloseCause = "the handshake succeeded but no datagram was acknowledged; the link port must pass UDP datagrams in both directions"
+	CauseMalformed      CloseCause = "the neighbor sent a malformed packet"
+	CauseClockStopped   CloseCause = "the clock of one end has stood still"
+	CauseIsolationEnded CloseCause = "this spine had no link to a relay, and its clock may have stood still meanwhile"
+	CauseRemoved        CloseCause = "the neighbor was removed or changed its group"
 )
 
 // Config is everything outside a Mesh that it uses.
@@ -155,7 +156,7 @@ func (m *Mesh) closeLink(p *peer, cause CloseCause) {
 		m.config.Metrics.GetEventCounter("link_clock_stopped").Inc()
 	case CauseMalformed:
 		m.config.Metrics.CountDrop("link_malformed")
-	case CauseRemoved:
+	case CauseRemoved, CauseIsolationEnded:
 	}
 	m.resetLink(p)
 	m.config.Transport.Close(p.router.ID, cause)

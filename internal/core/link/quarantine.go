@@ -132,6 +132,8 @@ func (m *Mesh) checkContinuity(p *peer, h *header) (hasStopped bool) {
 	if isNewLink || p.continuity != previousResult {
 		if p.continuity != continuityUnknown || !m.relaysDeliveries(p) {
 			p.endTime = 0
+		} else if isNewLink && m.isSpineWithoutRelay() {
+			m.closeLinksFromIsolation(p)
 		}
 		m.updateQuarantines(p)
 	}
@@ -143,6 +145,24 @@ func (m *Mesh) checkContinuity(p *peer, h *header) (hasStopped bool) {
 func (m *Mesh) relaysDeliveries(p *peer) bool {
 	level := m.self.Level
 	return level != topology.Lighthouse && p.router.Level <= level
+}
+
+// isSpineWithoutRelay reports whether this router is a spine, and none of its links to relays has started.
+func (m *Mesh) isSpineWithoutRelay() bool {
+	return m.self.Level == topology.Spine && !slices.ContainsFunc(m.peers, func(p *peer) bool {
+		return p.router.Level == topology.Relay && p.peerClock.GetStartTime() != clock.Never
+	})
+}
+
+// closeLinksFromIsolation runs when the link to next ends a spine's isolation. A stop may have ended no link meanwhile, but a lease
+// is void on a link that started after it. The links that a starting spine has opened within timing.LinkCloseTimeout stay.
+func (m *Mesh) closeLinksFromIsolation(next *peer) {
+	for _, p := range m.peers {
+		if startTime := p.peerClock.GetStartTime(); startTime != clock.Never && p.router.Level == topology.Lighthouse &&
+			(next.endTime != 0 || m.now.Sub(startTime) > timing.LinkCloseTimeout) {
+			m.closeLink(p, CauseIsolationEnded)
+		}
+	}
 }
 
 // recordStop notes that the clock of p has jumped ahead by duration. That proves a stop only if another neighbor's has jumped about

@@ -70,17 +70,24 @@ func TestClocksThatStopTogetherDoNotExtendALease(t *testing.T) {
 // Every running neighbor of the spines reboots during the stop, so no link can show it.
 func TestStopThatNoNeighborRemembersDoesNotExtendALease(t *testing.T) {
 	t.Parallel()
-	requireNoRingAfterStopAndReboots(t, 0)
+	requireNoRingAfterStopAndReboots(t, 0, false)
 }
 
-// No link of the spines ends with the stop, so they have no reason to suspect one.
+// No link of the spines ends with the stop.
 func TestStopOfIsolatedSpinesDoesNotExtendALease(t *testing.T) {
-	knownissue.ExpectFailure(t, "the superseded device rang", func(t *testing.T) { requireNoRingAfterStopAndReboots(t, 30*time.Second) })
+	t.Parallel()
+	requireNoRingAfterStopAndReboots(t, 30*time.Second, false)
+	requireNoRingAfterStopAndReboots(t, 5*time.Second, true)
+}
+
+// By their clocks, the spines reach the relays as soon as in any start.
+func TestStopOfIsolatedSpinesJustAfterTheirStartDoesNotExtendALease(t *testing.T) {
+	knownissue.ExpectFailure(t, "the superseded device rang", func(t *testing.T) { requireNoRingAfterStopAndReboots(t, 2*time.Second, true) })
 }
 
 // requireNoRingAfterStopAndReboots stops a lighthouse and two spines across a takeover and a reboot of all their neighbors. For
-// isolationTime before the stop, the spines reach only that lighthouse.
-func requireNoRingAfterStopAndReboots(t *testing.T, isolationTime time.Duration) {
+// isolationTime before the stop, the spines reach only that lighthouse. With restartsSpines, they restart as that time begins.
+func requireNoRingAfterStopAndReboots(t *testing.T, isolationTime time.Duration, restartsSpines bool) {
 	for seed := range uint64(6) {
 		network := simnet.Start(t, simnet.Config{Seed: seed})
 		alice, bob := network.AddPhoneInGroup("alice", 1), network.AddPhoneInGroup("bob", 1)
@@ -91,6 +98,9 @@ func requireNoRingAfterStopAndReboots(t *testing.T, isolationTime time.Duration)
 			return router.Level == topology.Portal || slices.Contains(host, router)
 		})
 		partition := network.Separate(simnet.ToNodes(host[1:]...), simnet.ToNodes(others...))
+		if restartsSpines {
+			applyToAll(host[1:], (*simnet.Router).Restart)
+		}
 		network.Run(isolationTime)
 		resume := stopClocks(host...)
 		partition.Heal()
