@@ -52,6 +52,7 @@ func (l *Lighthouse) routeSubmission(now clock.Time, origin *origin, sender *con
 	case binding.Tenure > sender.tenure:
 		l.Metrics.CountRefusal("superseded")
 		l.sendSuperseded(&origin.route, &binding, origin.getReplyFraming(now))
+		l.forwardSupersededVerdict(now, &binding, &submission)
 	case origin.class == node.ClassInvite && binding.Tenure == sender.tenure && l.replica.HasLostDisplacement(&id, &binding):
 		l.Metrics.CountRefusal("superseded")
 		l.sendOutranked(&origin.route, binding.Version, origin.getReplyFraming(now))

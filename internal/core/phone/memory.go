@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
@@ -72,7 +73,8 @@ func mergeHorizons(first, second clock.Time) clock.Time {
 // isUnreported reports whether neither the user nor the caller has been told of the invite, and it is not ignored.
 func (m *callMemory) isUnreported(id CallID) bool {
 	verdict, isKnown := m.findVerdict(id)
-	return !isKnown || verdict == verdictDiscarded
+	_, hasRungElsewhere := m.findVerdict(padCallPrefix(signaling.CallPrefix(id[:])))
+	return (!isKnown || verdict == verdictDiscarded) && !hasRungElsewhere
 }
 
 // remember keeps the first verdict on id, unless that is verdictDiscarded.

@@ -102,6 +102,8 @@ func (p *Phone) handleDownlink(now clock.Time, via path, r *route, downlink *wir
 		p.registration.handleRegistrationReply(now, &delivery.Reply, downlink)
 	case signaling.KindRefusal:
 		p.handleLighthouseRefusal(now, isPending, &delivery)
+	case signaling.KindDismissal:
+		p.calls.handleForwardedVerdict(now, delivery.Call)
 	case signaling.KindSuspension:
 		p.registration.handleSuspensionReply(now, &delivery)
 	case signaling.KindInvite, signaling.KindInCall:

@@ -159,7 +159,10 @@ func (t *callTable) removeExpiredCalls(now clock.Time) {
 }
 
 func (t *callTable) getNextTimer() clock.Time {
-	next := t.getMissedCallTimer()
+	next := clock.Never
+	if !t.phone.registration.mayReplacedProcessRing() {
+		next = t.getMissedCallTimer()
+	}
 	for _, c := range t.entries {
 		next = min(next, c.getNextTimer())
 	}
@@ -178,7 +181,9 @@ func (t *callTable) advance(now clock.Time) {
 	}
 	t.removeExpiredCalls(now)
 	t.advanceInvites(now)
-	t.reportMissedCalls(now, now)
+	if !t.phone.registration.mayReplacedProcessRing() {
+		t.reportMissedCalls(now, now)
+	}
 	t.memory.removeExpired(now)
 	t.expireSuspensionMemory(now)
 }

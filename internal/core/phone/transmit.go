@@ -149,7 +149,7 @@ func (c *call) sendRecord(now clock.Time, via path, message *record) {
 	defersVerdict := c.phone.registration.pushState != nil && (message.kind == recordAgeQuery || message.kind == recordFragmentAck && message.ackedKind == kindInvite)
 	switch message.kind {
 	case recordRinging, recordBusy, recordCrossed, recordRefuse:
-		isVerdict = c.phone.registration.pushState != nil
+		isVerdict = true
 	case recordAgeQuery:
 	case recordFragmentAck:
 		via.flags |= wire.FlagBestEffort // The next one replaces it.

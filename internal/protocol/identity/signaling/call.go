@@ -46,7 +46,8 @@ const (
 	KindRegistration
 	// KindSuspension tells a phone's own group that the phone leaves its route, and confirms that.
 	KindSuspension
-	// KindDismissal tells a phone's own group that the phone has no further use for a held invite.
+	// KindDismissal tells a phone's own group that the phone has no further use for a held invite. As a Delivery, it
+	// reports that a process which the phone has replaced has rung for the invite, or refused it.
 	KindDismissal
 )
 
@@ -269,6 +270,7 @@ type Delivery struct {
 	Refusal wire.Refusal      // KindRefusal
 	Reply   RegistrationReply // KindRegistration
 	Token   push.TokenStatus  // KindSuspension
+	Call    CallPrefix        // KindDismissal
 }
 
 // HasFrom reports whether the delivery has a handle for the sender.
@@ -320,6 +322,8 @@ func (d *Delivery) transcode(c *codec.Codec) {
 	case KindSuspension:
 		codec.Uint64(c, &d.Version)
 		d.Token.Transcode(c)
+	case KindDismissal:
+		c.Array(d.Call[:])
 	default:
 		c.Require(false)
 	}
