@@ -24,8 +24,13 @@
   one, although it could not be compared. On a link from a spine or relay to its own or a lower level, the suspicion now lasts its 10 s. A neighbor that reboots sooner
   after that end waits for the rest. `TestStopThatNoNeighborRemembersDoesNotExtendALease` fails without that. The same rule on all links was built first, and
   made a waiting caller's attempt a missed call (`TestWaitingCallerRingsAfterARebootOfMostNeighbors`).
-- **What remains.** A spine that had no link to a running router when it stopped, and whose neighbors have rebooted or were never connected, has no evidence
-  (`TestStopOfIsolatedSpinesDoesNotExtendALease`, which is expected to fail). Only the first option above would cover that.
+- **Isolated spines.** A spine that had no link to a running router when it stopped, and whose neighbors have rebooted or were never connected, has no evidence.
+  When a link that cannot be compared ends such an isolation, the spine now closes its links to the lighthouses, because a lease is void on a newer link.
+  That costs one redial, and those links confirm a held invite's age only 10 s later. `TestStopOfIsolatedSpinesDoesNotExtendALease` fails without it.
+  A quarantine of every such link, isolated or not, was built first. It adds 10 s to each start of a spine or relay, and `TestDuplicatedInviteRingsOnce`, `TestScreening` and
+  `TestHangupReachesAPeerThatReturnsMinutesLater` failed.
+- **What remains.** A starting spine keeps links that are under 3 s old, because most starts would otherwise open some twice. A stop in that time is not covered
+  (`TestStopOfIsolatedSpinesJustAfterTheirStartDoesNotExtendALease`, which is expected to fail). By reasoning, neither is an isolation that includes a relay which stops too.
   A lighthouse or portal without a running neighbor needs [their reports](bug-stop-with-all-neighbors-lowers-age.md).
 - **Tests.** `TestClocksThatStopTogetherDoNotExtendALease`, whose nine cases all fail without the quarantine, and `TestLinkIsQuarantinedOnlyIfTheLocalClockMayHaveStopped`.
   The explorer now stops up to five connected routers, and must expose the mutant `quarantine`. The quarantine hides the older rules for one
