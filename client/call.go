@@ -42,6 +42,9 @@ type Call struct {
 	filter      sdpfilter.Filter
 	// heldMessages are the candidates that wait for Answer.
 	heldMessages [][]byte
+	// queuedEvents and uncheckedMessage wait for a directoryCheck.
+	queuedEvents     []queuedEvent
+	uncheckedMessage *queuedEvent
 	// isUnanswered is set for an incoming call until Answer.
 	isUnanswered bool
 	// silenceChanged is closed and replaced when isPeerSilent changes.
@@ -190,7 +193,14 @@ func (c *Call) RejectBusy() error { return c.runOperation((*phone.Phone).RejectB
 func (c *Call) RejectMedia() error { return c.runOperation((*phone.Phone).RejectMedia) }
 
 // Cancel abandons an outgoing attempt. It returns ErrCallState if the call has connected meanwhile.
-func (c *Call) Cancel() error { return c.runOperation((*phone.Phone).Cancel) }
+func (c *Call) Cancel() error {
+	return c.runOperation(func(core *phone.Phone, now clock.Time, id phone.CallID) error {
+		if c.result.Outcome == "" && len(c.queuedEvents) > 0 { // Only the core knows of the answer.
+			return core.Hangup(now, id)
+		}
+		return core.Cancel(now, id)
+	})
+}
 
 // HangUp ends the call in any state, and is harmless if it has ended. The call ends at once; HangUp then
 // waits until the peer has acknowledged that, or the retransmissions have ended, which takes 4 s if only the peer is silent.

@@ -38,6 +38,8 @@ type connection struct {
 	udpRetry udpRetry
 	// searchResult describes route for the next wake.
 	searchResult *savedRoute
+	// retiredRegion is nil unless the phone has been using Options.Region since before its retirement.
+	retiredRegion *retiredRegion
 }
 
 type pendingPacket struct {
@@ -174,7 +176,7 @@ func (p *Phone) closeSockets() {
 
 func (p *Phone) publishRoute(state State) {
 	status := Status{State: state, Transport: p.route.Kind.String()}
-	for _, region := range p.store.directory.Regions {
+	for _, region := range p.getPermittedDirectory().Regions {
 		if region.ID == p.route.Region {
 			status.Region = region.Name
 		}
@@ -206,12 +208,16 @@ func (p *Phone) handleUnreachable(now clock.Time) {
 
 func (p *Phone) handleDirectory(now clock.Time, signed []byte) {
 	wasComplete := p.store.isComplete()
+	chosenRegion, _ := p.findRegion(p.options.Region) // It is nil if the user has chosen none.
 	if err := p.store.acceptDirectory(signed); err != nil {
 		p.options.Logger.Warn("rejected a directory from a portal", "error", err)
 		return
 	}
 	if err := p.store.saveDirectory(signed); err != nil {
 		p.options.Logger.Warn("cannot cache the directory", "error", err)
+	}
+	if wasComplete {
+		p.retainRegion(now, chosenRegion)
 	}
 	p.host.SetDirectory(p.getPermittedDirectory())
 	p.renewal.stopRequest() // It starts again with the new keys.

@@ -101,7 +101,9 @@ func (c *Call) setEndReason(reason Reason) {
 // advanceCalls sends held messages, and forgets the calls that have ended once the core has stopped telling
 // their peers.
 func (p *Phone) advanceCalls(now clock.Time) {
+	p.advanceDirectoryCheck(now)
 	for id, call := range p.calls {
+		call.handleQueuedEvents(now, false)
 		call.sendHeldMessages(now)
 		if call.endReason != "" && !p.core.IsClosing(id) {
 			delete(p.calls, id)

@@ -41,7 +41,8 @@ type media struct {
 	// nextRefreshTime limits the registrations that only fetch a credential.
 	nextRefreshTime clock.Time
 	// failureTimes holds the recent failures of TURN servers, by their first URL.
-	failureTimes map[string]clock.Time
+	failureTimes   map[string]clock.Time
+	directoryCheck directoryCheck
 }
 
 func (m *media) setCredential(now clock.Time, credential turnrest.Credential) {
@@ -53,15 +54,23 @@ func (m *media) setCredential(now clock.Time, credential turnrest.Credential) {
 // or more and that other members hold too. Call it for each call, and set the ICE transport policy to
 // "relay". The server is random, because the nearest or fastest one would reveal the phone's location.
 //
-// It returns at once, unless the phone must first register to get a current credential.
+// It takes one round trip to a portal, which shows whether the operator has replaced the servers or their secret. Without a
+// reply in about 2 s, or if ctx ends first, it returns what the phone has. It registers if it lacks a current credential.
 func (p *Phone) GetICEServers(ctx context.Context) (servers []ICEServer, err error) {
+	startTime := clock.Now()
 	for {
-		var credentialChanged, statusChanged <-chan struct{}
+		var credentialChanged, statusChanged, checkDone <-chan struct{}
 		err = p.runStep(func(now clock.Time) (err error) {
 			credentialChanged, statusChanged = p.media.credentialChanged, p.statusChanged
 			servers, err = p.listICEServers(now)
+			if p.status.State == StateOnline && ctx.Err() == nil && p.awaitDirectoryCheck(now, startTime) {
+				checkDone = p.media.directoryCheck.done
+			}
 			return err
 		})
+		if checkDone != nil && waitForSignal(ctx, checkDone) == nil {
+			continue
+		}
 		if err != nil || servers != nil {
 			return servers, err
 		}

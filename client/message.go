@@ -57,24 +57,37 @@ func (c *Call) sendHeldMessages(now clock.Time) {
 	}
 }
 
-// takeMessage skips a message of which the filter has removed the only candidate.
-func (c *Call) takeMessage() (message []byte, exists bool, err error) {
-	for {
-		message, exists, err = c.phone.core.TakeMessage(c.id)
+// takeMessage skips a message of which the filter has removed the only candidate. It returns none during a directoryCheck that
+// the message or an earlier description needs.
+func (c *Call) takeMessage(now clock.Time) (message []byte, exists bool, err error) {
+	for len(c.queuedEvents) == 0 {
+		if c.uncheckedMessage == nil || c.endReason != "" {
+			if message, exists, err = c.phone.core.TakeMessage(c.id); !exists {
+				return nil, false, err
+			}
+			c.uncheckedMessage = &queuedEvent{phone.Event{Data: message}, now}
+		}
+		message = c.uncheckedMessage.Data
+		if c.phone.needsDirectory(now, c.uncheckedMessage.arrivalTime, message) {
+			break
+		}
+		c.uncheckedMessage = nil
 		if filtered := c.filterIncoming(message); bytes.Equal(filtered, message) || sdpfilter.HasCandidate(filtered) {
-			return filtered, exists, err
+			return filtered, true, nil
 		}
 	}
+	return nil, false, nil
 }
 
 // ReceiveMessage waits for the peer's next message. Once the call has ended it returns ErrCallEnded.
 func (c *Call) ReceiveMessage(ctx context.Context) (message []byte, err error) {
 	for {
 		var exists bool
-		var arrived <-chan struct{}
-		err = c.phone.runStep(func(clock.Time) (err error) {
+		var arrived, checkDone <-chan struct{}
+		err = c.phone.runStep(func(now clock.Time) (err error) {
 			arrived = c.messageArrived
-			message, exists, err = c.takeMessage()
+			message, exists, err = c.takeMessage(now)
+			checkDone = c.phone.media.directoryCheck.done
 			return err
 		})
 		if exists || err != nil {
@@ -82,6 +95,7 @@ func (c *Call) ReceiveMessage(ctx context.Context) (message []byte, err error) {
 		}
 		select {
 		case <-arrived:
+		case <-checkDone:
 		case <-c.done:
 		case <-ctx.Done():
 			return nil, ctx.Err()

@@ -1,6 +1,9 @@
 package client_test
 
 import (
+	"crypto/hmac"
+	"crypto/sha1"
+	"encoding/base64"
 	"fmt"
 	"net/netip"
 	"sync/atomic"
@@ -15,9 +18,9 @@ import (
 	"github.com/vanterra/mist/internal/config/topologyfile"
 	"github.com/vanterra/mist/internal/lab/cluster"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/router/status"
 	"github.com/vanterra/mist/internal/testutil/authoritytest"
 	"github.com/vanterra/mist/internal/testutil/clustertest"
-	"github.com/vanterra/mist/internal/testutil/knownissue"
 	"github.com/vanterra/mist/internal/testutil/localphonetest"
 )
 
@@ -72,11 +75,6 @@ func TestPeerDescriptionGainsTheCandidateOfANewTURNServerWithTheDirectory(t *tes
 
 func TestCandidateOfANewTURNServerReachesAPhoneWithAnOlderDirectory(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, `expected: "a=candidate`, requireCandidatesOfNewRelays)
-}
-
-func requireCandidatesOfNewRelays(t *testing.T) {
-	t.Helper()
 	network, ctx := clustertest.Start(t, cluster.Options{KeepTURNServers: true}), localphonetest.NewContext(t)
 	sender := localphonetest.LogIn(t, network, "Alice", client.Options{DirectMedia: true})
 	receiver := localphonetest.LogIn(t, network, "Bob", client.Options{})
@@ -100,6 +98,40 @@ func requireCandidatesOfNewRelays(t *testing.T) {
 	require.NoError(t, incoming.Answer(ctx, candidate))
 	localphonetest.Receive(t, outgoing.Decided())
 	require.Equal(t, string(candidate), string(outgoing.GetPeerDescription()), "answer")
+
+	candidate = publishRelay(t, network, "192.0.2.4")
+	result := make(chan []byte, 1)
+	sendOffer := func(call *client.Call, offer []byte) {
+		answer, _ := call.Update(ctx, offer)
+		result <- answer
+	}
+	go sendOffer(incoming, candidate)
+	require.Equal(t, string(candidate), string(localphonetest.Receive(t, outgoing.Offers())), "offer of an update")
+	require.NoError(t, outgoing.AnswerUpdate(nil))
+	localphonetest.Receive(t, result)
+
+	go sendOffer(outgoing, nil)
+	localphonetest.Receive(t, incoming.Offers())
+	candidate = publishRelay(t, network, "192.0.2.5")
+	require.NoError(t, incoming.AnswerUpdate(candidate))
+	require.Equal(t, string(candidate), string(localphonetest.Receive(t, result)), "answer of an update")
+}
+
+func TestFirstCallAfterANewTURNSecretGetsANewCredential(t *testing.T) {
+	t.Parallel()
+	network, ctx := clustertest.Start(t, cluster.Options{}), localphonetest.NewContext(t)
+	alice := localphonetest.LogIn(t, network, "Alice", client.Options{})
+	publishDirectory(t, network, func(spec *topologyfile.Spec) { spec.TURNSecretGeneration++ })
+	for _, router := range network.ListRouters(topology.Lighthouse) {
+		require.NoError(t, status.RequestReload(ctx, router.AdminAddress))
+	}
+	secret, err := network.ReadTURNSecret()
+	require.NoError(t, err)
+	servers, err := alice.GetICEServers(ctx)
+	require.NoError(t, err)
+	mac := hmac.New(sha1.New, []byte(secret))
+	mac.Write([]byte(servers[0].Username))
+	require.Equal(t, base64.StdEncoding.EncodeToString(mac.Sum(nil)), servers[0].Credential)
 }
 
 func TestReportedFailureOfATURNServerAsksAPortalAtOnce(t *testing.T) {

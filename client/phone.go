@@ -133,6 +133,7 @@ func newPhone(store *store, certificate identity.Certificate, options Options, e
 		SendPacket:          p.sendPacket,
 		SendMappingProbe:    p.sendMappingProbe,
 		ScreenCaller:        p.screenCaller,
+		NeedsDirectory:      p.needsDirectory,
 		ReloadCertificate:   p.reloadCertificate,
 		DeferRinging:        options.DeferRinging,
 		DriverSelectsRegion: true,
@@ -249,7 +250,7 @@ func (p *Phone) runStep(operation func(now clock.Time) error) error {
 	now := clock.Now()
 	p.checkSuspend(now)
 	err := operation(now)
-	p.endCallsInRetiredRegion(now)
+	p.advanceRetirement(now)
 	p.advanceUDPRetry(now)
 	p.advanceRenewal(now)
 	p.eraseShownCalls(now)
@@ -304,7 +305,7 @@ func (p *Phone) handleEvent(now clock.Time, event *phone.Event) {
 		p.handleRing(now, event)
 	default:
 		if call := p.calls[event.Call]; call != nil {
-			call.handleEvent(event)
+			call.queueEvent(now, event)
 		}
 	}
 }

@@ -64,7 +64,7 @@ func (p *Phone) buildQuery() (transport.Query, error) {
 	query.MayBeSlow = p.searchDelay > 0 || p.roundTrip > timing.SearchTimeout/(2*transport.WebSocketProbeRoundTrips)
 	if p.options.Region != "" {
 		// A bootstrap file lists only some regions. Any of them can supply the directory.
-		if region, err := p.findRegion(p.options.Region); err == nil {
+		if region, err := p.findUsableRegion(); err == nil {
 			query.Regions = []topology.Region{*region}
 		} else if p.store.isComplete() {
 			return query, err
@@ -94,22 +94,15 @@ func (p *Phone) findRegion(name string) (*topology.Region, error) {
 	return nil, fmt.Errorf("%w: %q is not one of %s", ErrUnknownRegion, name, strings.Join(names, ", "))
 }
 
-// endCallsInRetiredRegion tells the peers while the phone still has its portals. Options.Region permits no others.
-func (p *Phone) endCallsInRetiredRegion(now clock.Time) {
-	if p.options.Region != "" && p.core.GetCallCount() > 0 && p.store.isComplete() {
-		if _, err := p.findRegion(p.options.Region); err != nil {
-			p.endCalls(now)
-		}
-	}
-}
-
-// getPermittedDirectory applies Options.SpineGroup to the directory.
+// getPermittedDirectory applies Options.SpineGroup to the directory, and adds a retained region.
 func (p *Phone) getPermittedDirectory() *topology.Directory {
-	if p.options.SpineGroup == 0 {
-		return p.store.directory
-	}
 	directory := *p.store.directory
-	directory.Spines = slices.DeleteFunc(slices.Clone(directory.Spines), func(key topology.GroupKey) bool { return uint16(key.ID) != p.options.SpineGroup })
+	if p.isRegionRetained() {
+		directory.Regions = append(slices.Clone(directory.Regions), p.retiredRegion.Region)
+	}
+	if p.options.SpineGroup != 0 {
+		directory.Spines = slices.DeleteFunc(slices.Clone(directory.Spines), func(key topology.GroupKey) bool { return uint16(key.ID) != p.options.SpineGroup })
+	}
 	return &directory
 }
 

@@ -15,6 +15,9 @@ import (
 func (c *Call) Update(ctx context.Context, description []byte) (answer []byte, err error) {
 	result := make(chan *phone.Event, 1)
 	err = c.phone.runFilteredStep(&c.filter, description, func(now clock.Time, description []byte) error {
+		if len(c.queuedEvents) > 0 { // The answer to an earlier offer may be among them.
+			return phone.ErrUpdatePending
+		}
 		if err := c.phone.core.OfferUpdate(now, c.id, description); err != nil {
 			return err
 		}
@@ -75,7 +78,7 @@ func (c *Call) RejectUpdate() error {
 // respondToOffer keeps the response to a withdrawn offer from being applied to a newer, unread one.
 func (c *Call) respondToOffer(description []byte, respond func(now clock.Time, description []byte) error) error {
 	return c.phone.runFilteredStep(&c.filter, description, func(now clock.Time, description []byte) error {
-		if c.hasWithdrawnOffer && len(c.offers) > 0 {
+		if c.hasWithdrawnOffer && len(c.offers)+len(c.queuedEvents) > 0 {
 			return ErrOfferWithdrawn
 		}
 		err := respond(now, description)

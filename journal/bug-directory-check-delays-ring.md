@@ -11,6 +11,6 @@ The fence covers only the deadline of the invite's frame, which the core had che
 
 **Rejected.** Checking the deadline again after the wait would drop a call whose caller already has a ringback.
 
-**Cost.** The older bug is partly open again.
+**Cost.** The older bug was partly open again, until a later fix put the wait before the verdict.
 
 **Test.** `TestUnlistedRelayDoesNotDelayTheRing` in `client`.

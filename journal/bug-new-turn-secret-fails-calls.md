@@ -6,6 +6,10 @@
 
 **Cause.** The procedure removed the old secret once the routers had the new one. A phone learns of it only at its next keepalive, and no failure made it ask sooner.
 
-**Fix.** The procedure keeps both secrets for 2 more minutes. `ReportICEServerFailure` asks a portal for the directory at once, so an earlier removal fails a phone's first call only.
+**First attempt.** The procedure kept both secrets for 2 more minutes. `ReportICEServerFailure` asks a portal for the directory at once, so an earlier removal failed a phone's first call only.
 
-**Test.** `TestReportedFailureOfATURNServerAsksAPortalAtOnce` in `client`.
+**Fix.** A wait in the manual fixes nothing. `GetICEServers` now first asks the portals for their directory version, and fetches the directory and a credential if that is newer.
+
+**Cost.** It takes one round trip, and two small packets each way. If no portal replies in 2 s, it returns the credential that it has. Phones of 569f4cb still need the wait.
+
+**Tests.** `TestFirstCallAfterANewTURNSecretGetsANewCredential` and `TestReportedFailureOfATURNServerAsksAPortalAtOnce` in `client`.

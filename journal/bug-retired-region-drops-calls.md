@@ -6,10 +6,13 @@
 
 **Cause.** The phone noticed only at its next search, when it had left its portals.
 
-**Fix.** It hangs up, as `Close` does, as soon as its directory lacks the region.
+**First attempt.** It hung up as soon as its directory lacked the region. The call still ended, and the phone left without a confirmation. A tester of that change (a model)
+saw 5 of 32 peers stay connected at 15% loss, and 2 of 16 over WebSocket.
 
-**Cost.** The call still ends. Moving it would contact a region that the user has excluded. Staying at the old portals was not tried: the directory no longer
-has the region's key for a registration, and the operator stops them after 2 minutes. The peer is not told if every HANGUP is lost before the phone leaves.
-A tester of this fix (a model) saw that for 5 of 32 peers at 15% loss, and for 2 of 16 over WebSocket. Waiting for the confirmation has not been tried.
+**Fix.** The phone keeps the region's entry from its previous directory, and stays at those portals until its last call has ended. It registers again when all
+other phones do, so that a lighthouse cannot tell it from them. It then starts a new tenure if an end is unconfirmed, and goes offline. `SetRegion` moves the call.
 
-**Test.** `TestPhoneHangsUpWhenItsChosenRegionRetires` in `client`. `TestCallSurvivesTheRetirementOfAChosenRegion` is expected to fail.
+**Cost.** Once the operator stops those portals, the call continues without signaling, and no hang-up can pass until the user chooses another region. Only a portal that the
+user has excluded could carry it.
+
+**Tests.** `retired_region_test.go` in `client`. Its two tests of the hang-up replace the one that expected the call to end at the retirement.

@@ -35,6 +35,13 @@ func (p *Phone) IsDownloading() bool { return p.visit.download != nil }
 // CheckDirectory asks a portal for its directory version. A newer one starts a download.
 func (p *Phone) CheckDirectory(now clock.Time) { p.visit.probeDirectory(now) }
 
+// NoteRegionRetirement reports that the driver has added the phone's region to a directory that lacks it. The phone registers
+// again as all others do, so that a lighthouse cannot tell which phones are there.
+func (p *Phone) NoteRegionRetirement(now clock.Time) {
+	window := min(timing.KeyRefreshWindow, p.host.config.Directory.HandleEpoch/4)
+	p.registration.scheduleRequest(now.Add(p.host.drawBetween(0, window)))
+}
+
 // handleDirectoryVersion starts a download if a portal announces a newer directory. A failed or
 // rejected download is repeated at the next announcement.
 func (v *visit) handleDirectoryVersion(now clock.Time, index int, version uint64) {

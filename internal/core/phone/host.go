@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/vanterra/mist/internal/core/node"
+	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/location/access"
@@ -29,6 +30,9 @@ type HostConfig struct {
 	// ScreenCaller, if set, screens each authenticated invite before it rings or draws any response,
 	// and the peer of an ended call before a late message does.
 	ScreenCaller func(phone *Phone, caller Caller) Screening
+	// NeedsDirectory, if set, reports whether the description of an invite that was complete at firstTime must wait for a
+	// newer directory. It may call RequestDirectoryVersion. The phone asks again at the caller's next transmission.
+	NeedsDirectory func(now, firstTime clock.Time, description []byte) bool
 	// ReloadCertificate, if set, may replace the certificate each time before a lighthouse checks it.
 	ReloadCertificate func(certificate *identity.Certificate)
 	// DeferRinging makes a phone send nothing after EventRing until ConfirmRinging, Answer, Reject or
@@ -75,6 +79,8 @@ type Host struct {
 	events     []Event
 	eventIndex int
 	pool       access.Pool
+	// versionRequests holds the phones between RequestDirectoryVersion and a reply. A flag would enlarge every idle phone.
+	versionRequests map[*Phone]bool
 
 	// Adjacent layers alternate between two buffers. The inbound pair is separate, because a handler
 	// sends while it still reads the message that it handles.
@@ -84,7 +90,7 @@ type Host struct {
 // NewHost returns a Host without phones.
 func NewHost(config HostConfig) *Host {
 	// Each attachment bounds its own queue.
-	return &Host{config: config, pool: access.Pool{Limit: math.MaxInt}}
+	return &Host{config: config, pool: access.Pool{Limit: math.MaxInt}, versionRequests: map[*Phone]bool{}}
 }
 
 // SetDirectory replaces the directory. Each phone reacts at its next Advance, which a driver may call

@@ -31,6 +31,8 @@ type partialInvite struct {
 	staleDeadline, queryDeadline, queryTimer clock.Time
 	// lowestAge is the least age that any fragment implies at arrivalTime. It includes stale ones, so the age rule must not use it.
 	lowestAge time.Duration
+	// postponementTime is zero until postponeVerdict makes the invite wait.
+	postponementTime clock.Time
 }
 
 // getExpiryTime returns when the caller gives up.
@@ -163,6 +165,9 @@ func (t *callTable) findPartialInvite(b *body) *partialInvite {
 
 // insertPartialInvite makes room by removing the oldest replaceable invite, or else by discarding the oldest.
 func (t *callTable) insertPartialInvite(now clock.Time, partial *partialInvite) {
+	if slices.Contains(t.partialInvites, partial) {
+		return
+	}
 	if len(t.partialInvites) == maxPartialInvites+int(t.phone.config.MaxCalls) {
 		if index := slices.IndexFunc(t.partialInvites, t.isReplaceable); index >= 0 {
 			t.partialInvites = slices.Delete(t.partialInvites, index, index+1)
@@ -173,10 +178,10 @@ func (t *callTable) insertPartialInvite(now clock.Time, partial *partialInvite) 
 	t.partialInvites = append(t.partialInvites, partial)
 }
 
-// isReplaceable reports whether no call depends on the invite's session.
+// isReplaceable reports whether no call depends on the invite's session, or on its postponed verdict.
 func (t *callTable) isReplaceable(partial *partialInvite) bool {
 	_, isDecided := t.memory.findVerdict(partial.id)
-	return isDecided || !partial.session.isEstablished()
+	return isDecided || !partial.session.isEstablished() && (!partial.isPostponed() || t.phone.screenCaller(partial.opened.caller) != ScreeningRing)
 }
 
 func (t *callTable) removeInvite(id CallID) {
@@ -205,10 +210,12 @@ func (t *callTable) abandonInvite(now clock.Time, partial *partialInvite) {
 // be called for a complete invite that is not stale only when a fragment has just arrived, as the fence requires.
 func (t *callTable) respondToInvite(now clock.Time, partial *partialInvite) {
 	partial.isAckDue, partial.queryTimer = false, now.Add(t.phone.visit.estimate.getPathTimeout())
-	caller := partial.opened.caller
 	verdict := recordAgeQuery
 	if !t.needsAgeQuery(now, partial) {
 		delivery := partial.ageQuery.applyReport(now, partial.delivery)
+		if t.postponeVerdict(now, partial, delivery) {
+			return
+		}
 		verdict = t.decideInvite(now, delivery, partial)
 		if partial.ageQuery.hasReport && !t.isNewerThanTenure(now, delivery.Age) {
 			t.discardInvite(now, partial.id) // It would otherwise prevent a suspension until the caller gives up.
@@ -228,6 +235,11 @@ func (t *callTable) respondToInvite(now clock.Time, partial *partialInvite) {
 			g.abandonSuspension(now)
 		}
 	}
+	t.sendInviteResponse(now, partial, verdict)
+}
+
+func (t *callTable) sendInviteResponse(now clock.Time, partial *partialInvite, verdict recordKind) {
+	caller := partial.opened.caller
 	if !partial.session.isEstablished() {
 		var ok bool
 		partial.session, ok = partial.opened.respond()

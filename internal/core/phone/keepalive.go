@@ -79,6 +79,10 @@ func (v *visit) shouldKeepSilentPortal(index int) bool {
 }
 
 func (v *visit) handleKeepaliveReply(now clock.Time, index int, reply *access.Reply) {
+	if v.phone.IsAwaitingDirectoryVersion() {
+		delete(v.phone.host.versionRequests, v.phone)
+		v.handleDirectoryVersion(now, index, reply.DirectoryVersion)
+	}
 	a := &v.attachments[index]
 	sendTime := a.requestTime.Add(time.Duration(reply.Echo-a.echo) * time.Millisecond)
 	if sendTime > now {

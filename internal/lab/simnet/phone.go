@@ -47,6 +47,8 @@ type Phone struct {
 	DeferRinging bool
 	// ScreenCaller, if set, is phone.HostConfig.ScreenCaller.
 	ScreenCaller func(phone.Caller) phone.Screening
+	// NeedsDirectory, if set, is phone.HostConfig.NeedsDirectory.
+	NeedsDirectory func(now, firstTime clock.Time) bool
 	// HandleEvent, if set, is called after each event was recorded. It may act on the phone.
 	HandleEvent func(*Event)
 	// Events holds the events of all incarnations.
@@ -151,6 +153,9 @@ func (p *Phone) powerOn() {
 				p.sendUplink(p.getProbeAddress(), portal, node.ClassControl, packet)
 			}
 			return !p.UsesWebSocket
+		},
+		NeedsDirectory: func(now, firstTime clock.Time, _ []byte) bool {
+			return p.NeedsDirectory != nil && p.NeedsDirectory(now, firstTime)
 		},
 		ScreenCaller: func(_ *phone.Phone, caller phone.Caller) phone.Screening {
 			if p.ScreenCaller == nil {
@@ -342,4 +347,12 @@ func (p *Phone) serveCore() {
 	if p.IsPowered() {
 		p.wakeBy(p.core.GetNextTimer(), p.advance)
 	}
+}
+
+// ResumePostponedInvites reports the end of the wait of NeedsDirectory.
+func (p *Phone) ResumePostponedInvites() {
+	_ = p.runAction("resume the postponed invites", func(now clock.Time) error { // It fails only without power.
+		p.core.ResumePostponedInvites(now)
+		return nil
+	})
 }

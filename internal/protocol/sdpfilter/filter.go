@@ -107,6 +107,14 @@ func (f *Filter) FilterIncoming(data []byte) []byte {
 	return filtered
 }
 
+// HasUnlistedRelay reports whether data has a relay candidate at an IP address that RelayAddresses lacks.
+func (f *Filter) HasUnlistedRelay(data []byte) bool {
+	return slices.ContainsFunc(candidateStartPattern.FindAllSubmatch(data, -1), func(match [][]byte) bool {
+		_, err := netip.ParseAddr(string(match[1]))
+		return err == nil && !f.isRelay(string(match[1]))
+	})
+}
+
 // hasDirectCandidate also reports a candidate whose address or type it cannot find.
 func (f *Filter) hasDirectCandidate(text string) bool {
 	if slices.ContainsFunc(candidateStartPattern.FindAllStringSubmatch(text, -1), func(match []string) bool { return !f.isRelay(match[1]) }) {
