@@ -125,3 +125,19 @@ func TestRefreshRestoresABindingThatWasRegisteredByReferral(t *testing.T) {
 		})
 	}
 }
+
+func TestElectionsDoNotRestartTheFenceOfAMove(t *testing.T) {
+	network, _, bob := startPair(t)
+	_, target := startMove(network, bob)
+	network.WaitUntil(isServedBy(network, target, bob))
+	successor := bob.AddDevice()
+	successor.Login()
+	for range 4 {
+		network.Run(2 * time.Second)
+		leader := network.GetLeader(target)
+		leader.Pause()
+		network.Run(4 * time.Second)
+		leader.Resume()
+	}
+	require.True(t, successor.IsRegistered(), "the login has no acknowledgment after 24 s")
+}

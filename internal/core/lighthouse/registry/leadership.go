@@ -37,7 +37,7 @@ type leadership struct {
 }
 
 func newLeadership(now clock.Time, r *Replica) *leadership {
-	mover := newMover(r.group, r.scheduler, r.ownership)
+	mover := newMover(r.group, r.scheduler, r.ownership, &r.restorations)
 	registrar := newRegistrar(now, r.group, r.scheduler, r.usage, mover, r.handleResult)
 	return &leadership{
 		group: r.group, store: r.store, scheduler: r.scheduler, consensus: r.consensus, demotion: r.demotion, election: r.election, lease: r.lease,

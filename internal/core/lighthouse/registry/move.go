@@ -58,12 +58,13 @@ type moveEntry struct {
 
 // mover is a leader's part in moves. The next leader starts again from the committed records.
 type mover struct {
-	environment node.Environment
-	scheduler   *scheduler
-	ownership   *ownership
-	table       *table
-	group       *group
-	spineLinks  *spineLinks
+	environment  node.Environment
+	scheduler    *scheduler
+	ownership    *ownership
+	table        *table
+	group        *group
+	spineLinks   *spineLinks
+	restorations *restorationLog
 	// id is a random name for this term of leadership.
 	id uint64
 
@@ -71,9 +72,7 @@ type mover struct {
 	entries []moveEntry
 	// proposedVersions holds the latest version of each slot that this leader has put in entries.
 	proposedVersions map[int]uint64
-	// clearTimes holds, by the entry that acquired slots, when their previous owner is clear.
-	clearTimes map[uint64]clock.Time
-	exports    []*slotExport
+	exports          []*slotExport
 	// receipts wait until the queue of entries is short, which paces the source.
 	receipts   []moveMessage
 	reviewTime clock.Time
@@ -82,10 +81,10 @@ type mover struct {
 	frame           []byte
 }
 
-func newMover(group *group, scheduler *scheduler, ownership *ownership) *mover {
+func newMover(group *group, scheduler *scheduler, ownership *ownership, restorations *restorationLog) *mover {
 	return &mover{
 		environment: group.environment, scheduler: scheduler, ownership: ownership, table: ownership.store.table, group: group, spineLinks: &group.spineLinks,
-		id: drawNonzero(group.environment.Random), proposedVersions: map[int]uint64{}, clearTimes: map[uint64]clock.Time{}, reviewTime: distantPast,
+		id: drawNonzero(group.environment.Random), proposedVersions: map[int]uint64{}, restorations: restorations, reviewTime: distantPast,
 	}
 }
 

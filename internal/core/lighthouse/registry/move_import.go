@@ -73,38 +73,26 @@ func (m *mover) sendReceipts(now clock.Time) {
 
 // settleSlots ends the fence of the acquired slots whose previous owner is clear.
 func (m *mover) settleSlots(now clock.Time) {
-	hasFence := false
 	for slot := range topology.SlotCount {
-		record := m.table.getSlotRecord(slot)
-		if record.getState() != slotAcquired {
-			continue
-		}
-		hasFence = true
-		if clearTime := m.startFence(now, record); now >= clearTime {
+		if record := m.table.getSlotRecord(slot); record.getState() == slotAcquired && now >= m.getSourceClearTime(slot) {
 			m.proposeSlotState(slot, topology.Move{Version: record.getMove(), Target: record.owner}, slotSettled)
 		}
-	}
-	if !hasFence {
-		clear(m.clearTimes)
 	}
 }
 
 // getMoveClearTime returns the time from which nothing that another group sent to id is alive.
-func (m *mover) getMoveClearTime(now clock.Time, id *identity.ID) clock.Time {
+func (m *mover) getMoveClearTime(id *identity.ID) clock.Time {
 	if !m.ownership.hasMoves() {
 		return distantPast
 	}
-	return m.startFence(now, m.table.getSlotRecord(id.GetSlot()))
+	return m.getSourceClearTime(id.GetSlot())
 }
 
-// startFence returns when the previous owner of a slot is clear, counted from the first call for its entry.
-// That group committed its release before now, so each of its later leases includes the release.
-func (m *mover) startFence(now clock.Time, record slotRecord) clock.Time {
-	if record.getState() != slotAcquired {
+// getSourceClearTime returns when the previous owner of slot is clear. That group committed its release before this member
+// had the acquisition, so each of its later leases includes the release. No election moves that time.
+func (m *mover) getSourceClearTime(slot int) clock.Time {
+	if m.table.getSlotRecord(slot).getState() != slotAcquired {
 		return distantPast
 	}
-	if _, isStarted := m.clearTimes[record.entryIndex]; !isStarted {
-		m.clearTimes[record.entryIndex] = computeLeaseClearTime(now)
-	}
-	return m.clearTimes[record.entryIndex]
+	return computeLeaseClearTime(m.restorations.getAcquisitionTime(slot))
 }

@@ -109,7 +109,7 @@ func (r *registrar) commitBatch(now clock.Time, entryIndex uint64, ownBounds []c
 	for index, pending := range batch.requests {
 		pending.isCommitted, pending.noticeTime = true, now.Add(timing.CommitNoticeDelay)
 		pending.addBounds(now, 0, ownBounds[index])
-		pending.moveClearTime = r.mover.getMoveClearTime(now, &pending.request.Identity)
+		pending.moveClearTime = r.mover.getMoveClearTime(&pending.request.Identity)
 		pending.expectDelay(now, pending.moveClearTime)
 		for _, peer := range r.group.peers {
 			pending.clearTimes[peer.memberIndex] = min(pending.clearTimes[peer.memberIndex], r.silentClearTimes[peer.memberIndex])

@@ -60,10 +60,18 @@ type restorationLog struct {
 	acquisitions map[int]acquisition
 }
 
-// acquisition holds when no member of the source of a move can route to the slot.
+// acquisition holds when this member learned that the source of a move had released the slot.
 type acquisition struct {
-	move      uint64
-	clearTime clock.Time
+	move uint64
+	time clock.Time
+}
+
+// getAcquisitionTime returns a time at which this member had the current record of an acquired slot.
+func (r *restorationLog) getAcquisitionTime(slot int) clock.Time {
+	if acquisition, exists := r.acquisitions[slot]; exists {
+		return acquisition.time
+	}
+	return r.bootTime // The record is from the disk.
 }
 
 func (r *restorationLog) recordSlotChange(now clock.Time, slot int, record slotRecord) {
@@ -73,7 +81,7 @@ func (r *restorationLog) recordSlotChange(now clock.Time, slot int, record slotR
 	if r.acquisitions == nil {
 		r.acquisitions = map[int]acquisition{}
 	}
-	r.acquisitions[slot] = acquisition{record.getMove(), now.Add(clock.Stretch(timing.ReadLease))}
+	r.acquisitions[slot] = acquisition{record.getMove(), now}
 }
 
 func (r *restorationLog) recordDisplacement(now clock.Time, index rowIndex) {
@@ -101,7 +109,7 @@ func (r *restorationLog) getEarliestStart(index rowIndex, slot int) clock.Time {
 		start = clearTime
 	}
 	if acquisition, exists := r.acquisitions[slot]; exists {
-		start = max(start, acquisition.clearTime)
+		start = max(start, acquisition.time.Add(clock.Stretch(timing.ReadLease)))
 	}
 	return start
 }
