@@ -3,6 +3,7 @@ package operations
 import (
 	"flag"
 	"fmt"
+	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -167,4 +168,36 @@ func TestRecoveryNeverRestoresTheServiceKeysOfARevokedLighthouse(t *testing.T) {
 		require.NoError(t, err)
 		require.EqualValues(t, 1, signer.GetNetwork().ChannelGeneration)
 	}
+}
+
+func TestLighthouseWithoutAListRefusesOneThatTheOthersHaveRefused(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, twoRegions, topologyfile.DefaultHandleEpoch)
+	d := &deployment{t, n.Path, n.spec}
+	backup, revoked := d.readFile(stateFile), localphonetest.NewProfile(t, n.Cluster, "revoked")
+	n.runAuthority("revoke-member", revoked.GetAddress().String())
+	n.runAuthority("publish-revocations", "--output", n.Path)
+	n.distributeRevocations(1)
+
+	d.writeFile(stateFile, backup)
+	for range 2 {
+		n.runAuthority("publish-revocations", "--output", n.Path)
+	}
+	_, err := runMist(t, "router", "submit", "--admin", n.ListRouters(topology.Spine)[0].AdminAddress, filepath.Join(n.Path, "revocations.update"))
+	require.NoError(t, err)
+	lighthouses := n.ListRouters(topology.Lighthouse)
+	hasRefused := func(report *status.Report) bool {
+		return strings.Contains(report.UpdateError, "admits 1 revoked members again")
+	}
+	n.waitForReports(lighthouses, 4*timeout, hasRefused)
+	for _, lighthouse := range lighthouses {
+		n.Kill(lighthouse)
+		require.NoError(t, os.Remove(filepath.Join(lighthouse.Directory, "revocations.update")))
+		require.NoError(t, n.Restart(lighthouse))
+		n.waitForReports(lighthouses, timeout, hasRefused)
+	}
+	n.requireDenial(revoked)
+
+	n.runAuthority("publish-revocations", "--output", n.Path, "--merge", filepath.Join(lighthouses[0].Directory, "revocations.update"))
+	n.distributeRevocations(3)
 }

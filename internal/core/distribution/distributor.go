@@ -36,6 +36,8 @@ type Distributor struct {
 	neighborsByID       map[topology.RouterID]*neighbor
 	// timer is a multiple of a fixed period, so that it does not record when a phone's frame passed.
 	timer clock.Time
+	// reportDeadline ends a lighthouse's firstReportTimeout.
+	reportDeadline clock.Time
 }
 
 type neighbor struct {
@@ -57,7 +59,7 @@ type neighbor struct {
 
 // New returns a Distributor that holds no document. The driver calls SetStage before the first Advance.
 func New(environment node.Environment, view *topology.View, levelCore node.Core, driver Driver) *Distributor {
-	d := &Distributor{environment: environment, levelCore: levelCore, driver: driver}
+	d := &Distributor{environment: environment, levelCore: levelCore, driver: driver, reportDeadline: clock.Never}
 	d.installView(view)
 	return d
 }

@@ -1,0 +1,51 @@
+package distribution
+
+import (
+	"math"
+	"time"
+
+	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/topology"
+)
+
+const (
+	// firstReportTimeout bounds the wait for the other lighthouses' announcements after the first of any neighbor.
+	firstReportTimeout = 3 * time.Second
+	// earlierListTimeout bounds the wait for the offer of an earlier list, which a seized lighthouse may never make.
+	earlierListTimeout = 10 * time.Second
+)
+
+// getVersionLimit returns the highest version of kind that may be downloaded now. A lighthouse detects a list from an
+// outdated authority only by its previous list, so it first installs the earlier ones that other lighthouses hold.
+func (d *Distributor) getVersionLimit(now clock.Time, kind topology.DocumentKind) uint64 {
+	if kind != topology.KindRevocations || d.view.Self.Level != topology.Lighthouse {
+		return math.MaxUint64
+	}
+	current, limit, offeredVersion := &d.downloads[kind], uint64(math.MaxUint64), uint64(0)
+	for _, n := range d.neighbors {
+		if n.hasReported && d.reportDeadline == clock.Never {
+			d.reportDeadline = getNextMultiple(now.Add(firstReportTimeout), timing.DistributionPollInterval)
+		}
+		announced := n.reported.Documents[kind]
+		if announced.IsOffered {
+			offeredVersion = max(offeredVersion, announced.Version)
+		}
+		switch {
+		case n.router.Level != topology.Lighthouse:
+		case !n.hasReported && now < d.reportDeadline:
+			limit = current.completedVersion
+		case announced.Version > current.completedVersion:
+			limit = min(limit, announced.Version)
+		}
+	}
+	switch {
+	case offeredVersion <= limit:
+		current.deferralEnd = 0
+	case current.deferralEnd == 0:
+		current.deferralEnd = getNextMultiple(now.Add(earlierListTimeout), timing.DistributionPollInterval)
+	case now >= current.deferralEnd:
+		return math.MaxUint64
+	}
+	return limit
+}
