@@ -9,7 +9,7 @@ import (
 // recovery counts are comparable only within one history. See journal/bug-disk-from-before-data-loss.md.
 
 var errOtherHistory = errors.New("this member's data is from another history of the group: the group has lost all its disks since, " +
-	"or an earlier release has rebuilt this member; empty its data directory and start it again")
+	"or an earlier release had not finished rebuilding this member; empty its data directory and start it again")
 
 // historyID names a history by the Unix time of its start and historyRandomBitCount random bits. It is zero for a
 // history that started in storage format 3 or earlier.
@@ -22,6 +22,20 @@ func (g *group) buildHistoryID() historyID {
 	return historyID(max(g.environment.ReadWallClock().Unix(), 1))<<historyRandomBitCount | historyID(g.boot>>(64-historyRandomBitCount))
 }
 
+// termCountBitCount leaves room for two million elections, and keeps terms below 2^53 for metrics.
+const termCountBitCount = 21
+
+// getFirstTerm returns the term before the first election of history h. An earlier release stores no historyID, but does
+// store terms. See journal/bug-second-upgrade-refuses-data.md.
+func (h historyID) getFirstTerm() uint64 {
+	return uint64(h>>historyRandomBitCount) << termCountBitCount
+}
+
+// includesTerm reports whether term is from history h.
+func (h historyID) includesTerm(term uint64) bool {
+	return term>>termCountBitCount == uint64(h>>historyRandomBitCount)
+}
+
 // hasOtherHistory reports whether the latest frame of peer named another history than this replica's.
 func (g *group) hasOtherHistory(peer *peer) bool {
 	return peer.status != nil && peer.status.History != g.store.history
@@ -32,6 +46,10 @@ func (g *group) hasOtherHistory(peer *peer) bool {
 func (j *rejoin) compareHistories(sender *peer) error {
 	if j.store.isEmpty() && j.floor.Index == 0 {
 		j.adoptHistory(sender)
+	}
+	if j.store.history == 0 && j.group.hasOtherHistory(sender) && sender.status.History.includesTerm(j.store.getLastPosition().Term) {
+		j.store.saveHistory(sender.status.History)
+		j.helloTime = distantPast
 	}
 	for _, peer := range j.group.peers {
 		if !j.group.hasOtherHistory(peer) {

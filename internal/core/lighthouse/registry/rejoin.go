@@ -226,6 +226,9 @@ func (j *rejoin) joinRaft(now clock.Time) error {
 	}
 	j.floor, j.helloTime, j.group.hasJoined = floor, distantPast, true
 	j.usage.start(now, j.computeEarlierBootClearTime(now, term, floor))
+	if floor.Index == 0 {
+		term = max(term, j.store.history.getFirstTerm())
+	}
 	return j.consensus.start(term)
 }
 
