@@ -12,6 +12,9 @@ var confirmedTimeKey = []byte("confirmed time")
 func (w *witnesses) confirmTime(now, lighthouseTime time.Time) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	if now.Sub(lighthouseTime).Abs() <= clockTolerance {
+		w.expiryCheck.agreedTime = now
+	}
 	if unixTime := min(now.Unix(), lighthouseTime.Unix()); unixTime > 0 {
 		w.confirmedTime = uint64(time.Unix(unixTime, 0).Truncate(confirmedTimeStep).Unix())
 	}

@@ -67,7 +67,7 @@ func (i *Issuer) CreateInvitations(records []enrollment.Record, now, expiry time
 				return err
 			}
 		}
-		return nil
+		return t.putNumbers(uncheckedExpiriesKey, append(t.readUncheckedExpiries(), uint64(now.Unix()), uint64(expiry.Unix()))...)
 	})
 }
 

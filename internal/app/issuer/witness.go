@@ -30,6 +30,7 @@ type witnesses struct {
 	unconfirmedSequence uint64
 	// confirmedTime is the next value of confirmedTimeKey, or zero before a ping has stated a time.
 	confirmedTime uint64
+	expiryCheck   expiryCheck
 }
 
 // runTransaction is Database.runTransaction, and then makes the new history the one that lighthouses are told.
@@ -37,6 +38,7 @@ type witnesses struct {
 func (w *witnesses) runTransaction(operation func(*transaction) error) error {
 	w.mutex.Lock()
 	missingSequence, confirmedSequence, isFirst := w.missingSequence, w.confirmedSequence, w.transactionID == 0
+	check := w.expiryCheck
 	w.mutex.Unlock()
 	if missingSequence != 0 {
 		return errors.Join(errMissingCheckpoint, w.issuer.database.commitUnchecked(func(t *transaction) error { return t.putNumbers(missingCheckpointKey, missingSequence) }))
@@ -46,7 +48,10 @@ func (w *witnesses) runTransaction(operation func(*transaction) error) error {
 	var hasInvitations bool
 	var unconfirmedSequence uint64
 	if err := w.issuer.database.commitUnchecked(func(t *transaction) error {
-		err := operation(t)
+		err := t.correctExpiries(check)
+		if err == nil {
+			err = operation(t)
+		}
 		if err == nil && len(t.readHistory().tokens) == 0 {
 			err = t.appendCheckpoint()
 		}
@@ -57,6 +62,7 @@ func (w *witnesses) runTransaction(operation func(*transaction) error) error {
 			err = w.storeConfirmedTime(t)
 		}
 		unconfirmedSequence = getUnconfirmedSequence(t.metadata)
+		check = expiryCheck{times: t.readUncheckedExpiries()}
 		firstID, _ := t.invitations.Cursor().First()
 		committed, transactionID, hasInvitations = t.readHistory(), t.id, firstID != nil
 		return err
@@ -66,17 +72,17 @@ func (w *witnesses) runTransaction(operation func(*transaction) error) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.history, w.transactionID, w.hadInvitations = committed, transactionID, w.hadInvitations || isFirst && hasInvitations
-	w.unconfirmedSequence = unconfirmedSequence
+	w.unconfirmedSequence, w.expiryCheck = unconfirmedSequence, check
 	return nil
 }
 
 // refreshHistory runs a transaction at the start, after one of another process, after a missing checkpoint, and after
-// the confirmation of a cancellation.
+// the confirmation of a cancellation or of the time that new codes await.
 func (w *witnesses) refreshHistory() error {
 	markers, _ := w.issuer.database.listMarkers() // The transaction reports an unreadable directory.
 	w.mutex.Lock()
 	isCurrent := w.transactionID != 0 && w.missingSequence == 0 && slices.ContainsFunc(markers, func(m marker) bool { return m.transactionID == w.transactionID })
-	hasConfirmation := w.unconfirmedSequence != 0 && w.unconfirmedSequence <= w.confirmedSequence
+	hasConfirmation := w.unconfirmedSequence != 0 && w.unconfirmedSequence <= w.confirmedSequence || w.expiryCheck.isDue()
 	w.mutex.Unlock()
 	if isCurrent && !hasConfirmation {
 		return nil

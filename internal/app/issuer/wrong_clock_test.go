@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/mist/internal/protocol/identity/enrollment"
-	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
 // runServiceTransaction commits one transaction of a Server at serviceTime, after a ping that states lighthouseTime.
@@ -62,10 +61,26 @@ func TestPingConfirmsTheExpiryOfACode(t *testing.T) {
 }
 
 func TestCodeFromAClockAheadExpiresAfterItsLifetime(t *testing.T) {
-	knownissue.ExpectFailure(t, "the code outlived its lifetime", func(t *testing.T) {
-		i := newIssuer(t)
-		code := inviteAlice(t, i, testTime.AddDate(1, 0, 0))
-		runServiceTransaction(t, i, testTime, testTime)
-		require.False(t, redeemCode(t, i, code, alice, testTime.AddDate(0, 1, 0)).IsGranted, "the code outlived its lifetime")
-	})
+	i := newIssuer(t)
+	code := inviteAlice(t, i, testTime.AddDate(1, 0, 0))
+	runServiceTransaction(t, i, testTime, testTime)
+	require.False(t, redeemCode(t, i, code, alice, testTime.AddDate(0, 1, 0)).IsGranted, "the code outlived its lifetime")
+}
+
+func TestIdleServiceCorrectsOnlyTheExpiriesFromAClockAhead(t *testing.T) {
+	i, now := newIssuer(t), testTime.AddDate(0, -1, 0)
+	server := NewServer(i, slog.New(slog.DiscardHandler))
+	server.readClock = func() time.Time { return now }
+	require.NoError(t, server.witnesses.refreshHistory())
+	server.ExchangeCheckpoint(enrollment.Checkpoint{}, now) // This time is outdated when the codes are created.
+	codes := []enrollment.Code{inviteAlice(t, i, testTime), inviteAlice(t, i, testTime.AddDate(1, 0, 0))}
+	require.NoError(t, server.witnesses.refreshHistory())
+	for _, now = range []time.Time{testTime.AddDate(-1, 0, 0), testTime} {
+		server.ExchangeCheckpoint(enrollment.Checkpoint{}, testTime)
+		require.NoError(t, server.witnesses.refreshHistory())
+	}
+	for _, code := range codes {
+		require.False(t, redeemCode(t, i, code, alice, testTime.AddDate(0, 1, 0)).IsGranted)
+		require.True(t, redeemCode(t, i, code, alice, testTime).IsGranted)
+	}
 }
