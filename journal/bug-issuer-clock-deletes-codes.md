@@ -8,6 +8,5 @@
 - **Rejected.** Using the previous command's time would survive only one wrong command.
 - **Cost.** An expired code is refused as before, but stays in the database until an `invite` that follows a transaction of the service on a later day. Nothing is
   deleted while all lighthouses run an earlier release.
-- **What remains.** A code that the wrong clock created expires that much later, unless it is canceled. `TestCodeFromAClockAheadExpiresAfterItsLifetime` is expected to
-  fail, and no fix was tried. The stored time cannot bound the expiry, because an idle service leaves it behind.
+- **Related.** A code that the wrong clock created [expired late](bug-issuer-clock-extends-codes.md).
 - **Tests.** `TestInvitationsWithAClockAheadKeepValidCodes` fails without the fix. `TestPingConfirmsTheExpiryOfACode` shows that expired codes are still deleted.

@@ -22,7 +22,7 @@ func (g *group) buildHistoryID() historyID {
 	return historyID(max(g.environment.ReadWallClock().Unix(), 1))<<historyRandomBitCount | historyID(g.boot>>(64-historyRandomBitCount))
 }
 
-// termCountBitCount leaves room for two million elections, and keeps terms below 2^53 for metrics.
+// termCountBitCount leaves room for two million elections in the low bits of a term.
 const termCountBitCount = 21
 
 // getFirstTerm returns the term before the first election of history h. An earlier release stores no historyID, but does

@@ -36,7 +36,7 @@ func (r *Replica) updateGauges(now clock.Time) {
 	r.metrics.pending.Set(float64(pendingCount))
 	r.metrics.bindings.Set(float64(r.store.table.bindingCount))
 	r.metrics.movingSlots.Set(float64(r.ownership.progress.MovingSlotCount))
-	r.metrics.term.Set(float64(r.store.state.Term))
+	r.metrics.term.Set(float64(r.store.state.Term % (1 << termCountBitCount)))
 	setFlag(r.metrics.leader, r.IsLeader())
 	setFlag(r.metrics.lease, r.HasLease(now))
 	setFlag(r.metrics.witnessed, r.demotion.hasWitness())
