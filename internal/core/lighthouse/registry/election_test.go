@@ -98,7 +98,7 @@ func TestNewGroupHoldsOneElection(t *testing.T) {
 		g.startAll()
 		g.run(3 * time.Second)
 		leader, _, _ := g.getRoles()
-		require.Equal(t, 1, leader.election.term, "seed %d", seed)
+		require.Equal(t, leader.store.history.getFirstTerm()+1, leader.election.term, "seed %d", seed)
 	}
 }
 
