@@ -1,4 +1,4 @@
-# Open: a lighthouse that has lost most of its links may not release a held invite
+# A lighthouse that had lost most of its links did not release a held invite
 
 - **Found by** the explorer, seeds 501676, 503000 and 503326.
 - **Symptom.** The phone wakes, and a held call neither rings nor is shown as missed.
@@ -16,8 +16,8 @@
 - **Cost.** After an outage, `Suspend` can take 12 s longer, and an invite can pass the portals later than 10 s after the wake. After a stop that no neighbor shows,
   a call can be shown as missed more than 2 minutes late. A phone of 569f4cb ignores an invite of that age.
 - **Limits.** By reasoning, a call could be shown again if the phone forgot it while the reply to its suspension was lost, and the lighthouse's clock then stopped unnoticed.
-- **Still open.** A killed phone has no complete record, nor has one that suspended within 2 minutes of a takeover. It would have to save that it has
-  shown a call, for as long as its version lasts, and the profile must not hold that. Wall clocks are no evidence, because they stop with the machine.
+- **Fourth fix.** A killed phone has no complete record, nor has one that suspended within 2 minutes of a takeover. It would have to save that it has
+  shown a call, for as long as its version lasts, and the profile must not hold that. The lighthouse therefore first tries [its neighbors' wall clocks](bug-unconfirmed-age-needs-suspension-record.md).
 - **Tests.** `TestWakeJustAfterTheLossOfAllLinksShowsTheHeldInvite`, `TestHeldInviteSurvivesARebootOfMostNeighbors`, `TestHeldInviteSurvivesAClockStopOfAllItsHolders`,
-  `TestWaitingCallerRingsAfterARebootOfMostNeighbors`, `TestInviteWithoutAnAgeDoesNotRepeatAMissedCall`.
-  `TestInviteForAKilledPhoneSurvivesARebootOfMostNeighbors` is expected to fail.
+  `TestWaitingCallerRingsAfterARebootOfMostNeighbors`, `TestInviteWithoutAnAgeDoesNotRepeatAMissedCall`,
+  `TestInviteForAKilledPhoneSurvivesARebootOfMostNeighbors`.

@@ -6,6 +6,6 @@
 - **Fix.** It tries again after 12 s, when new links count. An invite for a suspended phone is also copied at once, marked as unconfirmed, and
   [is released without an age](bug-link-outage-loses-held-call.md). Every stale copy carries the suspended version, which a restarted member does not know.
 - **Cost.** A third round of copies after such a restart. The age of an unconfirmed copy is encoded an hour higher, so that no phone accepts it from a member of 569f4cb.
-- **Limits.** The invite for a killed phone is still lost if one member is down and the others restart within 12 s of each other.
-  `TestKilledPhoneShowsItsCallAfterAFastRollingRestart` is expected to fail. No fix was tried.
+- **Second fix.** The invite for a killed phone was still lost if the others restarted within 12 s of each other. It is now copied too, and
+  [dated by the neighbors' wall clocks](bug-unconfirmed-age-needs-suspension-record.md). Test: `TestKilledPhoneShowsItsCallAfterAFastRollingRestart`.
 - **Tests.** `TestHeldInviteSurvivesRestartsWhileAMemberOfTheOnlyGroupIsDown`, `TestHeldInviteSurvivesTwoCrashesAtEachLevelOfTheOnlyGroup`.

@@ -1,4 +1,4 @@
-# Open: an invite with an unconfirmed age is also lost for a phone that was not killed
+# An invite with an unconfirmed age was also lost for a phone that was not killed
 
 - **Found by** the explorer (`lost-call`), in 6 of 16,614 seeds.
 - **Symptom.** After restarts, partitions or clock stops around its lighthouses, a phone registers, and a held call neither rings nor is shown as missed.
@@ -8,6 +8,16 @@
   - Seeds 9004657 and 9013069: the suspended phone logged in without its record.
   - Seeds 9005537 and 9007693: the phone woke, and was killed before the invite's release.
   - Seed 9004615: the phone woke, and began another suspension with a new tenure before the release.
-- **No fix was tried.** Without that record, the phone cannot tell whether it has shown the call and forgotten it.
-- **Tests.** `TestUnreachablePhoneShowsAnInviteWithAnUnconfirmedAge` and `TestLoginAfterASuspensionShowsAnInviteWithAnUnconfirmedAge` are expected to fail.
-  Both pass without the reboot of the neighbors. Only the seeds show the last two cases.
+- **Fix.** Neighbors announce their wall clocks, which outlast a reboot. A holder stores the attempt's start by the clocks of a majority, and each stale copy carries it
+  (optional field 0x96). If the links have not confirmed the age in 12 s, and a majority has announced its time on the current links, the latest of those clocks gives the age.
+  The invite is stale, so it never rings by that age. An age below the holder's own, or above the hold time, leaves the decision to the suspension's record as before.
+- **A fault of the first version.** It also used the majority's time at the release. In seed 9310487 most neighbors had stopped with the holder, and the age was 4 s too low.
+- **Rejected.** The phone could tell what it has shown from hashes of old call IDs, or from the version at which it last forgot one, but both record a call in the profile.
+  The holder's own wall clock stops with its machine.
+- **Cost.** A stale copy has 6 more bytes, and a restarted member also gets unconfirmed copies for phones that had not suspended. The age is about 6 s too high, plus the lead
+  of the fastest clock, which shortens the hold time by as much.
+- **Limits.** With one neighbor's clock minutes ahead, the call is lost as before. A call can be shown again if the holder's clock stops unnoticed, and every connected
+  neighbor's wall clock falls behind by as much.
+- **Tests.** `TestUnreachablePhoneShowsAnInviteWithAnUnconfirmedAge`, `TestLoginAfterASuspensionShowsAnInviteWithAnUnconfirmedAge`,
+  `TestWallClocksDoNotReleaseAnInviteThatThePhoneHasForgotten`, `TestSuspendedPhoneShowsAnInviteThatWrongWallClocksCannotDate`, `TestWallClockAgeIncludesAStopThatOneNeighborShows`.
+  `TestInviteForAKilledPhoneSurvivesRebootsBesideAWrongWallClock` is expected to fail.

@@ -2,6 +2,7 @@ package router
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/vanterra/mist/internal/config/bundle"
 	"github.com/vanterra/mist/internal/core/lighthouse"
@@ -10,6 +11,7 @@ import (
 	"github.com/vanterra/mist/internal/core/portal"
 	"github.com/vanterra/mist/internal/core/relay"
 	"github.com/vanterra/mist/internal/core/spine"
+	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/router/phonenet"
 	"github.com/vanterra/mist/internal/router/status"
@@ -78,6 +80,9 @@ func (r *Router) createLighthouse(loaded *bundle.Bundle, environment node.Enviro
 	}
 	replica.SetMajorityClock(r.wallClock.readMajorityTime)
 	core := lighthouse.New(environment, loaded.View, &r.keyring, replica)
+	core.SetNeighborClockReader(func(id topology.RouterID) (time.Time, clock.Time) {
+		return r.connector.Clocks.GetAnnouncedOrigin(id) // Run creates the connector before the first Advance.
+	})
 	r.attachPushSockets(core, loaded.Config.SourceAddress)
 	r.loadRevocations(core, loaded.View)
 	r.attachIssuerSocket(core, loaded.Config.SourceAddress)

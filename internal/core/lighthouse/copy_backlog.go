@@ -67,7 +67,7 @@ func (l *Lighthouse) sendCopyBatch(now clock.Time, member topology.RouterID, bac
 	for size := 0; size < copyBatchSize && len(backlog.attempts) > 0; backlog.attempts = backlog.attempts[1:] {
 		invite := l.heldInvites.byAttempt.Get(backlog.attempts[0])
 		isConfirmed := invite != nil && l.confirmAge(now, invite) >= backlog.linkStartTime
-		if invite != nil && !isConfirmed && now.Sub(backlog.linkStartTime) < timing.LinkCloseTimeout && (invite.suspendedVersion == 0 || l.isAgeConfirmable(now, invite)) {
+		if invite != nil && !isConfirmed && now.Sub(backlog.linkStartTime) < timing.LinkCloseTimeout && (invite.needsConfirmedAge() || l.isAgeConfirmable(now, invite)) {
 			return // The older links need a round trip to confirm the clock.
 		}
 		backlog.attempts[0] = push.AttemptID{}
@@ -77,7 +77,7 @@ func (l *Lighthouse) sendCopyBatch(now clock.Time, member topology.RouterID, bac
 		if retryTime := backlog.linkStartTime.Add(timing.AgeConfirmationTimeout); !isConfirmed && now < retryTime {
 			backlog.retryTime = retryTime
 		}
-		if isConfirmed || invite.suspendedVersion != 0 {
+		if isConfirmed || !invite.needsConfirmedAge() {
 			size += l.sendStaleCopy(now, member, invite)
 		}
 	}
@@ -85,7 +85,7 @@ func (l *Lighthouse) sendCopyBatch(now clock.Time, member topology.RouterID, bac
 
 // sendStaleCopy must follow confirmAge. It returns the number of bytes of the fragments.
 func (l *Lighthouse) sendStaleCopy(now clock.Time, member topology.RouterID, invite *heldInvite) (size int) {
-	message := inviteCopy{header: invite.postponeDeadline(now), isReleased: invite.isReleased, suspendedVersion: invite.suspendedVersion}
+	message := inviteCopy{header: invite.postponeDeadline(now), isReleased: invite.isReleased, suspendedVersion: invite.suspendedVersion, startWallTime: invite.startWallTime}
 	if invite.header.confirmationTime < l.Network.GetPeer(member).StartTime {
 		message.isUnconfirmed = true
 		message.header.delivery.Age += unconfirmedAgeOffset

@@ -43,6 +43,8 @@ type heldInvite struct {
 	wakeTime clock.Time
 	// unsentVersion is the version at which the callee was suspended when the first transmission arrived at this member, or zero.
 	unsentVersion uint64
+	// startWallTime is a lower bound on the attempt's start by neighborClocks, in Unix seconds, or zero.
+	startWallTime uint32
 	// dueCount numbers the callee's registrations since the last complete release. Only the latest dueInvite applies.
 	dueCount   uint32
 	expiryTime clock.Time
@@ -57,6 +59,9 @@ type heldInvite struct {
 func (i *heldInvite) hasPrefix(prefix signaling.CallPrefix) bool {
 	return i.fragments[0] != nil && signaling.GetCallPrefix(i.fragments[0]) == prefix
 }
+
+// needsConfirmedAge reports whether replaceUnconfirmedAge lacks the data to release the invite.
+func (i *heldInvite) needsConfirmedAge() bool { return i.suspendedVersion == 0 && i.startWallTime == 0 }
 
 // getEvictionRank orders the invites of one callee. The oldest of the lowest rank is evicted first.
 func (i *heldInvite) getEvictionRank() (rank int) {
@@ -88,9 +93,10 @@ type heldInvites struct {
 	// sentCount is the length of the prefix of due that this member has released once.
 	sentCount int
 	// backlogs is indexed like Lighthouse.otherMembers.
-	backlogs      []copyBacklog
-	continuity    clockContinuity
-	handoverTimer clock.Time
+	backlogs       []copyBacklog
+	continuity     clockContinuity
+	neighborClocks neighborClocks
+	handoverTimer  clock.Time
 }
 
 func newHeldInvites() *heldInvites { return new(heldInvites) }
@@ -111,6 +117,7 @@ func (h *heldInvites) addFragment(now clock.Time, header *recentDelivery, body [
 		if header.delivery.IsStale {
 			invite.expiryTime = invite.expiryTime.Add(-header.delivery.Age)
 		}
+		invite.startWallTime = h.neighborClocks.getStartWallTime(header)
 		h.insertInOrder(invite)
 		h.size += heldInviteOverhead
 		h.byAttempt.Set(attempt, invite)

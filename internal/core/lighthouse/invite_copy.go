@@ -1,6 +1,7 @@
 package lighthouse
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"time"
@@ -14,7 +15,8 @@ import (
 // inviteCopyMarker is the first byte of an inviteCopy. It differs from every signaling.Kind and referralKind.
 const inviteCopyMarker = 0x20
 
-// The optional fields of an inviteCopy besides signaling.OptionStale and signaling.OptionLowPriority. Only optionSuspendedVersion has a value.
+// The optional fields of an inviteCopy besides signaling.OptionStale and signaling.OptionLowPriority. Only optionSuspendedVersion and
+// optionStartWallTime have a value.
 const (
 	optionCancelled = signaling.OptionStale + 1 + iota
 	optionReleased
@@ -22,6 +24,7 @@ const (
 	optionUnconfirmed
 	// optionTagAttemptID is in every copy from a member that knows deriveAttemptID.
 	optionTagAttemptID
+	optionStartWallTime
 )
 
 const (
@@ -40,8 +43,9 @@ type inviteCopy struct {
 	isReleased bool
 	// isUnconfirmed is set if the sender's clock may have stopped, so that the age is only a lower bound.
 	isUnconfirmed bool
-	// suspendedVersion is that of the sender's heldInvite.
+	// suspendedVersion and startWallTime are those of the sender's heldInvite.
 	suspendedVersion uint64
+	startWallTime    uint32
 }
 
 func (i *inviteCopy) transcode(c *codec.Codec) {
@@ -61,7 +65,7 @@ func (i *inviteCopy) parse(source []byte) bool {
 	delivery := &i.header.delivery
 	delivery.Kind, delivery.IsStale, delivery.IsCancelled = signaling.KindInvite, codec.HasOption(source, signaling.OptionStale), codec.HasOption(source, optionCancelled)
 	i.isReleased, i.header.isLowPriority = codec.HasOption(source, optionReleased), codec.HasOption(source, signaling.OptionLowPriority)
-	i.isUnconfirmed = codec.HasOption(source, optionUnconfirmed)
+	i.isUnconfirmed, i.startWallTime = codec.HasOption(source, optionUnconfirmed), codec.GetUint32Option(source, optionStartWallTime)
 	if value, _ := codec.FindOption(source, optionSuspendedVersion); len(value) == 8 {
 		i.suspendedVersion = binary.BigEndian.Uint64(value)
 	}
@@ -82,6 +86,7 @@ func (i *inviteCopy) append(destination []byte) []byte {
 	if i.suspendedVersion != 0 {
 		destination = binary.BigEndian.AppendUint64(append(destination, optionSuspendedVersion, 8), i.suspendedVersion)
 	}
+	destination = codec.AppendUint32Option(destination, optionStartWallTime, i.startWallTime)
 	if i.isUnconfirmed {
 		destination = append(destination, optionUnconfirmed, 0)
 	}
@@ -141,6 +146,7 @@ func (l *Lighthouse) handleInviteCopy(now clock.Time, frame *node.Frame) bool {
 	}
 	if invite != nil {
 		invite.suspendedVersion = max(invite.suspendedVersion, message.suspendedVersion)
+		invite.startWallTime = cmp.Or(invite.startWallTime, message.startWallTime)
 	}
 	if isNew && frame.From.Group != l.view.Self.Group {
 		// The members of the slot's previous group may all have selected this one.

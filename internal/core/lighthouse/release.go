@@ -16,6 +16,7 @@ import (
 // case it leads next. It returns when it must run again.
 func (l *Lighthouse) releaseInvites(now clock.Time) clock.Time {
 	l.advanceClockContinuity(now)
+	l.advanceNeighborClocks(now)
 	h := l.heldInvites
 	next := min(h.removeExpired(now), l.advanceCopyBacklogs(now), l.handOverInvites(now))
 	for index := len(h.due) - 1; index >= 0 && h.due[index].repeatTime == 0; index-- {
@@ -98,7 +99,7 @@ func (l *Lighthouse) prepareRelease(now clock.Time, invite *heldInvite) (header 
 	header = invite.postponeDeadline(now)
 	binding, _ := l.replica.Lookup(&header.recipient)
 	isExpired := header.delivery.Age > invite.maxAge
-	l.omitUnconfirmedAge(now, invite, &header, binding.Route.SpineGroup)
+	l.replaceUnconfirmedAge(now, invite, &header, binding.Route.SpineGroup)
 	return header, binding.Device == header.device && binding.Presence != registry.PresenceSuspended && binding.Route.SpineGroup != 0 &&
 		!l.isRevoked(&header.recipient) && !isExpired
 }

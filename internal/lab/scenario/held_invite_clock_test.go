@@ -134,20 +134,31 @@ func TestInviteWithoutAnAgeDoesNotRepeatAMissedCall(t *testing.T) {
 }
 
 func TestInviteForAKilledPhoneSurvivesARebootOfMostNeighbors(t *testing.T) {
+	rebootNeighborsOfAKilledPhone(t, 0)
+}
+
+func TestInviteForAKilledPhoneSurvivesRebootsBesideAWrongWallClock(t *testing.T) {
 	knownissue.ExpectFailure(t, "the held call was not shown as missed", func(t *testing.T) {
 		t.Helper()
-		network, alice, bob := startSubscribedPair(t)
-		bob.IgnoresPush = true
-		bob.PowerOff()
-		call := startCall(t, alice, bob, simnet.CallOptions{Timeout: 10 * time.Second})
-		network.WaitUntil(call.HasOutcome)
-		rebootNeighbors(getLighthouses(network, bob))
-		network.Run(3 * timing.LinkQuarantineTime)
-		bob.Wake()
-		network.WaitUntil(bob.IsRegistered)
-		network.Run(timing.SilenceTimeout)
-		require.Len(t, call.Misses, 1, "the held call was not shown as missed")
+		rebootNeighborsOfAKilledPhone(t, 3*time.Minute)
 	})
+}
+
+// rebootNeighborsOfAKilledPhone requires the missed call. One spine's wall clock is ahead by wallClockOffset after its reboot.
+func rebootNeighborsOfAKilledPhone(t *testing.T, wallClockOffset time.Duration) {
+	t.Helper()
+	network, alice, bob := startSubscribedPair(t)
+	bob.IgnoresPush = true
+	bob.PowerOff()
+	call := startCall(t, alice, bob, simnet.CallOptions{Timeout: 10 * time.Second})
+	network.WaitUntil(call.HasOutcome)
+	rebootNeighbors(getLighthouses(network, bob))
+	network.GetLevel(topology.Spine)[0].WallClockOffset = wallClockOffset
+	network.Run(3 * timing.LinkQuarantineTime)
+	bob.Wake()
+	network.WaitUntil(bob.IsRegistered)
+	network.Run(timing.SilenceTimeout)
+	require.Len(t, call.Misses, 1, "the held call was not shown as missed")
 }
 
 func TestStopThatSeveralNeighborsShowCountsOnce(t *testing.T) {

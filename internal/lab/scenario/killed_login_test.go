@@ -8,7 +8,6 @@ import (
 
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/lab/simnet"
-	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
 func TestLoginShowsAMissedCallAfterAKillBeforeTheAcknowledgment(t *testing.T) {
@@ -28,21 +27,18 @@ func TestLoginShowsAMissedCallAfterAKillBeforeTheAcknowledgment(t *testing.T) {
 }
 
 func TestKilledPhoneShowsItsCallAfterAFastRollingRestart(t *testing.T) {
-	knownissue.ExpectFailure(t, "the call was not shown as missed", func(t *testing.T) {
-		t.Helper()
-		network, bob, call := startSingleGroupAttempt(t, true)
-		members := getLighthouses(network, bob)
-		members[0].Crash()
-		network.Run(10 * time.Second)
-		for _, member := range members[1:] {
-			member.Crash()
-			member.Restart()
-			network.Run(2 * time.Second)
-		}
-		bob.Wake()
-		network.Run(time.Minute)
-		require.Len(t, call.Misses, 1, "the call was not shown as missed")
-	})
+	network, bob, call := startSingleGroupAttempt(t, true)
+	members := getLighthouses(network, bob)
+	members[0].Crash()
+	network.Run(10 * time.Second)
+	for _, member := range members[1:] {
+		member.Crash()
+		member.Restart()
+		network.Run(2 * time.Second)
+	}
+	bob.Wake()
+	network.Run(time.Minute)
+	require.Len(t, call.Misses, 1, "the call was not shown as missed")
 }
 
 func TestLoginShowsAMissedCallAfterAKillDuringANewSubscription(t *testing.T) {

@@ -47,6 +47,8 @@ const (
 	// AgeConfirmationTimeout is how long a lighthouse waits for new links to confirm the age of a held invite. It also exceeds
 	// the intervals of InviteSchedule, so a caller that still waits has sent its own age by then.
 	AgeConfirmationTimeout = LinkQuarantineTime + 2*time.Second
+	// AnnouncedClockLag bounds how far a neighbor's announced wall time is behind its clock: it is truncated to a second, and was in flight.
+	AnnouncedClockLag = time.Second + FrameLifetime
 	// MinReleaseLifetime is the least remaining lifetime with which a held invite keeps its deadline. With less than
 	// SafeReleaseLifetime it may expire on its way, so a stale copy of its first fragment follows it.
 	MinReleaseLifetime  = time.Second
