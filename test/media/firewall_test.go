@@ -1,6 +1,7 @@
 package media
 
 import (
+	"errors"
 	"net"
 	"net/netip"
 	"os"
@@ -70,6 +71,9 @@ func TestFirewallRulesLimitWhatMembersCanDoWithCoturn(t *testing.T) {
 		return a, err
 	}
 
+	t.Log("the kernel records no flow between a phone and a portal")
+	checkPortalFlowsAreUntracked(t, allocateFrom)
+
 	t.Log("one source gets few allocations")
 	var grantedCount atomic.Int64
 	var requests sync.WaitGroup
@@ -111,6 +115,39 @@ func TestFirewallRulesLimitWhatMembersCanDoWithCoturn(t *testing.T) {
 	size, err := service.Read(buffer)
 	require.NoError(t, err)
 	require.Equal(t, "last", string(buffer[:size]))
+}
+
+// checkPortalFlowsAreUntracked exchanges packets on a portal's ports, and counts the conntrack entries.
+func checkPortalFlowsAreUntracked(t *testing.T, allocateFrom func(source string) (*turnclient.Allocation, error)) {
+	readFlowCount := func() string {
+		text, err := os.ReadFile("/proc/sys/net/netfilter/nf_conntrack_count")
+		require.NoError(t, err)
+		return strings.TrimSpace(string(text))
+	}
+	portalIP, phoneIP := net.IPv4(127, 0, 0, 2), net.IPv4(127, 0, 0, 9)
+	portal, err := net.ListenUDP("udp", &net.UDPAddr{IP: portalIP, Port: 7400})
+	require.NoError(t, err)
+	defer portal.Close()
+	phone, err := net.ListenUDP("udp", &net.UDPAddr{IP: phoneIP})
+	require.NoError(t, err)
+	defer phone.Close()
+	initialCount := readFlowCount()
+	_, err = phone.WriteTo([]byte("keepalive"), portal.LocalAddr())
+	require.NoError(t, err)
+	_, err = portal.WriteTo([]byte("invite"), phone.LocalAddr())
+	require.NoError(t, err)
+	for _, port := range []int{7401, 443} {
+		address := &net.TCPAddr{IP: portalIP, Port: port}
+		listener, err := net.ListenTCP("tcp", address)
+		require.NoError(t, err)
+		connection, err := net.DialTCP("tcp", &net.TCPAddr{IP: phoneIP}, address)
+		require.NoError(t, err)
+		require.NoError(t, errors.Join(connection.Close(), listener.Close()))
+	}
+	require.Equal(t, initialCount, readFlowCount(), "a conntrack entry dates the phone's last packet")
+	_, err = allocateFrom("127.0.0.10")
+	require.NoError(t, err)
+	require.NotEqual(t, initialCount, readFlowCount(), "the limits need an entry for each TURN flow")
 }
 
 // checkReopenedFlows lets the conntrack entries of one source expire, and then has a peer send to each of its allocations.
