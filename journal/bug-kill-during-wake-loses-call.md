@@ -12,6 +12,7 @@
 - **Fix, before the commit.** A phone that is killed before it registers looks like one whose push is still on its way, so an early repetition would give every slow wake two.
   The *final push* therefore comes 20 s before the invite expires: if the phone has not registered since the first push, or has left the invite undecided for 29 s.
 - **Fix, if no running member has seen the suspension.** Every registration says that the phone sends verdicts (optional field 0xA0), and the leader tells the group.
+  At first that notice also ended the retries of a failed push (`TestInterruptedWakeDoesNotEndTheRetriesOfAFailedPush`).
 - **Fix, in the last 44.5 s of the hold time.** The wake counts as a query, so the invite stays for 44.5 s more. That needs an attempt whose first transmission arrived during
   the suspension, because the phone cannot have shown and forgotten it.
 - **Cost.** A phone that does not wake within 100 s gets two pushes for a call, and so does one whose dismissal is lost just before it suspends.

@@ -89,7 +89,9 @@ func (l *Lighthouse) applyNotice(now clock.Time, message *notice) {
 	case noticeSuspended:
 		l.applySuspension(now, &message.phone, message.version, message.hasVerdict)
 	case noticePushed:
-		l.pushes.complete(now, message.attempt)
+		if !message.hasVerdict || l.pushes.findPending(message.attempt) < 0 { // A phone that registers may still need the push.
+			l.pushes.complete(now, message.attempt)
+		}
 		l.scheduleFinalPush(now, message.attempt, message.hasVerdict)
 		if message.defersVerdict {
 			l.setVerdictDeadline(now, message.attempt)

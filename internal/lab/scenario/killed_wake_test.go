@@ -99,3 +99,20 @@ func TestPhoneThatNeverWakesGetsTwoPushes(t *testing.T) {
 	network.Run(timing.InviteHoldTime)
 	require.Equal(t, 2, bob.PushCount)
 }
+
+func TestInterruptedWakeDoesNotEndTheRetriesOfAFailedPush(t *testing.T) {
+	network, alice, bob := startSubscribedPair(t)
+	suspendPhone(t, network, bob)
+	for index := range network.PushGateways {
+		network.PushGateways[index].FailureCount = 3
+	}
+	call := alice.Call(bob)
+	network.Run(500 * time.Millisecond)
+	invites := network.Drop(simnet.To(bob), isInvite)
+	bob.Wake()
+	network.WaitUntil(invites.HasMatched)
+	bob.PowerOff()
+	invites.Remove()
+	require.Zero(t, bob.PushCount)
+	requireMissedOnce(t, network, call)
+}
