@@ -85,6 +85,8 @@ type Phone struct {
 	media                   media
 	// shutdownCompleted is set while waitForShutdown waits.
 	shutdownCompleted chan struct{}
+	// suspendGroup is set while any call of Suspend runs.
+	suspendGroup *suspendGroup
 	// suspendResult is set while a call of Suspend waits.
 	suspendResult      chan error
 	maintenanceWaiters []maintenanceWaiter
@@ -168,8 +170,12 @@ func (p *Phone) Close() error { return p.closeWithCause(ErrClosed) }
 // closeWithCause is Close, and makes cause the final Status.Err.
 func (p *Phone) closeWithCause(cause error) (err error) {
 	p.closeOnce.Do(func() {
-		p.hangUpAll()
-		p.waitForShutdown()
+		hangupTimeout, shutdownTimeout := timing.CloseTimeout, timing.ShutdownTimeout
+		if errors.Is(cause, ErrProfileChanged) {
+			hangupTimeout, shutdownTimeout = timing.WipeCloseTimeout, timing.WipeCloseTimeout
+		}
+		p.hangUpAll(hangupTimeout)
+		p.waitForShutdown(shutdownTimeout)
 		_ = p.runStep(func(now clock.Time) error {
 			p.goOffline(cause)
 			if !errors.Is(cause, ErrProfileChanged) && p.refreshShownCalls(now) {
@@ -203,7 +209,7 @@ func (p *Phone) endCalls(now clock.Time) {
 	p.core.EndCalls(now, phone.ReasonPowerOff) // The user has neither declined nor cancelled the other calls.
 }
 
-func (p *Phone) hangUpAll() {
+func (p *Phone) hangUpAll(timeout time.Duration) {
 	var calls []*Call
 	_ = p.runStep(func(now clock.Time) error {
 		for _, call := range p.calls {
@@ -212,15 +218,15 @@ func (p *Phone) hangUpAll() {
 		p.endCalls(now)
 		return nil
 	})
-	ctx, cancel := context.WithTimeout(context.Background(), timing.CloseTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	for _, call := range calls {
 		_ = waitForSignal(ctx, call.released)
 	}
 }
 
-// waitForShutdown starts the core's shutdown, and waits for its end for at most timing.ShutdownTimeout.
-func (p *Phone) waitForShutdown() {
+// waitForShutdown starts the core's shutdown, and waits for its end for at most timeout.
+func (p *Phone) waitForShutdown(timeout time.Duration) {
 	completed := make(chan struct{})
 	_ = p.runStep(func(now clock.Time) error {
 		p.core.EndCalls(now, phone.ReasonPowerOff) // A call may have started during hangUpAll.
@@ -228,7 +234,7 @@ func (p *Phone) waitForShutdown() {
 		p.shutdownCompleted = completed
 		return nil
 	})
-	ctx, cancel := context.WithTimeout(context.Background(), timing.ShutdownTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	_ = waitForSignal(ctx, completed)
 }

@@ -114,8 +114,45 @@ func (p *Phone) wakeAndWaitOnline(ctx context.Context) error {
 //
 // Suspend fails with ErrCallInProgress during a call or if one comes in, with ErrSuspendAbandoned after a later call of Login or Resume, and
 // with ErrSubscriptionGone if the push service has ended the subscription.
-// The phone then stays awake, as it does if ctx ends first.
+// The phone then stays awake, as it does if ctx ends first. Of overlapping calls of Suspend, none returns nil before all have finished.
 func (p *Phone) Suspend(ctx context.Context, subscription PushSubscription) error {
+	p.mutex.Lock()
+	if p.suspendGroup == nil {
+		p.suspendGroup = &suspendGroup{finished: make(chan struct{})}
+	}
+	group := p.suspendGroup
+	group.activeCount++
+	p.mutex.Unlock()
+
+	err := p.runSuspension(ctx, subscription)
+
+	p.mutex.Lock()
+	group.activeCount--
+	isLast := group.activeCount == 0
+	if isLast {
+		group.isSuspended = err == nil || p.status.State == StateSuspended
+		p.suspendGroup = nil
+		close(group.finished)
+	}
+	p.mutex.Unlock()
+	if err != nil || isLast {
+		return err
+	}
+	if err := waitForSignal(ctx, group.finished); err != nil || group.isSuspended {
+		return err
+	}
+	return ErrSuspendAbandoned
+}
+
+// suspendGroup is a set of overlapping calls of Suspend. Each wakes the phone that an earlier one has suspended.
+type suspendGroup struct {
+	activeCount int
+	// isSuspended is valid once finished is closed.
+	isSuspended bool
+	finished    chan struct{}
+}
+
+func (p *Phone) runSuspension(ctx context.Context, subscription PushSubscription) error {
 	p.mutex.Lock()
 	previousLoginCount := p.loginCount
 	p.mutex.Unlock()

@@ -1,0 +1,49 @@
+package client_test
+
+import (
+	"context"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/mist/client"
+	"github.com/vanterra/mist/internal/testutil/localphonetest"
+)
+
+// waitedContext calls reportWait whenever somebody starts to wait for its end.
+type waitedContext struct {
+	context.Context
+	reportWait func()
+}
+
+func (c waitedContext) Done() <-chan struct{} {
+	c.reportWait()
+	return c.Context.Done()
+}
+
+func TestPhoneSendsNothingAfterTheFirstOfTwoOverlappingSuspendsHasReturned(t *testing.T) {
+	t.Parallel()
+	f, ctx := startWakeFixture(t), localphonetest.NewContext(t)
+	subscription, _ := f.createSubscription(t)
+	suspend := func(ctx context.Context) error { return f.callee.Suspend(ctx, subscription) }
+	f.link.dropRegistrations()
+	first := runInBackground(ctx, suspend)
+	waitForState(t, f.callee, client.StateSuspending)
+	started := make(chan struct{})
+	second := runInBackground(waitedContext{ctx, sync.OnceFunc(func() { close(started) })}, suspend)
+	localphonetest.Receive(t, started)
+
+	var packetCount atomic.Int64
+	f.link.setFilter(func([]byte, netip.AddrPort) (time.Duration, bool) {
+		packetCount.Add(1)
+		return 100 * time.Millisecond, true
+	})
+	require.NoError(t, localphonetest.Receive(t, first))
+	packetCount.Store(0)
+	require.NoError(t, localphonetest.Receive(t, second))
+	require.Zero(t, packetCount.Load(), "the process may exit when any Suspend has returned nil")
+}
