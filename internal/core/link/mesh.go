@@ -47,6 +47,8 @@ type Session struct {
 	Secret crypt.Key
 	// RemoteIndex starts every datagram to the neighbor, which chose it.
 	RemoteIndex uint16
+	// PeerBootID identifies the boot of the neighbor's machine, and so its clock. It is zero if unknown.
+	PeerBootID uint32
 }
 
 // Mesh is all the links of one router. It is not safe for concurrent use.
@@ -132,7 +134,7 @@ func (m *Mesh) Connect(id topology.RouterID, established *Session) bool {
 	if !p.isDialer {
 		p.sendKey, p.receiveKey = p.receiveKey, p.sendKey
 	}
-	p.recovery = newRecovery()
+	p.recovery, p.bootID = newRecovery(), established.PeerBootID
 	p.retainsFrames = precedesUplink(m.self, p.router)
 	m.sendProbe(p)
 	return true
@@ -167,7 +169,7 @@ func (m *Mesh) resetLink(p *peer) {
 	m.pool.releaseAll(&p.inFlight)
 	m.pool.releaseAll(&p.delivered)
 	p.releaseFragments(&m.pool)
-	p.recordLinkEnd(m.getTime(), &p.peerClock.Bounds, p.peerClock.GetConfirmationTime())
+	p.recordLinkEnd(m.getTime(), &p.peerClock.Bounds, p.peerClock.GetConfirmationTime(), p.bootID)
 	p.session, m.hasPeerChanged = session{}, true
 }
 

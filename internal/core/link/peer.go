@@ -29,6 +29,8 @@ type session struct {
 	open, connected, confirmed bool
 	isDialer                   bool
 	remoteIndex                uint16
+	// bootID is Session.PeerBootID.
+	bootID uint32
 
 	sender
 	receiver

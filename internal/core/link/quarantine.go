@@ -21,7 +21,7 @@ type continuity uint8
 
 const (
 	// continuityUnknown means that no earlier link can show a stop: there was none, it ended more than timing.MaxLinkGap ago,
-	// or the neighbor's clock has fallen behind, as it does at a reboot.
+	// the neighbor has rebooted, or its clock has fallen behind.
 	continuityUnknown continuity = iota
 	continuityConfirmed
 	// continuityBroken means that the neighbor's clock has jumped ahead, so the local one has stopped.
@@ -34,6 +34,7 @@ type clockHistory struct {
 	// current link has lasted for timing.LinkQuarantineTime, because its first round trips may be too long to reveal a stop.
 	previous        clock.Bounds
 	previousEndTime clock.Time
+	previousBootID  uint32
 	// endTime is that of the latest link, and zero once the next one has started. With Mesh.relaysDeliveries, that link must
 	// also show whether the local clock had stopped, which one to a rebooted neighbor cannot.
 	endTime clock.Time
@@ -61,13 +62,13 @@ type clockHistory struct {
 func (h *clockHistory) isQuarantined(now clock.Time) bool { return now < h.quarantineEndTime }
 
 // recordLinkEnd keeps the bounds of a link that ends at now, and has confirmed the local clock until confirmationTime.
-func (h *clockHistory) recordLinkEnd(now clock.Time, bounds *clock.Bounds, confirmationTime clock.Time) {
+func (h *clockHistory) recordLinkEnd(now clock.Time, bounds *clock.Bounds, confirmationTime clock.Time, bootID uint32) {
 	if bounds.GetStartTime() == clock.Never {
 		return
 	}
 	h.endTime = now
 	if h.previousEndTime == 0 {
-		h.previous, h.previousEndTime = *bounds, now
+		h.previous, h.previousEndTime, h.previousBootID = *bounds, now, bootID
 		h.previous.Rebase(now)
 		h.previousConfirmationTime = max(bounds.GetStartTime(), confirmationTime)
 		h.previousStartTime = cmp.Or(h.continuityStartTime, bounds.GetStartTime())
@@ -76,7 +77,7 @@ func (h *clockHistory) recordLinkEnd(now clock.Time, bounds *clock.Bounds, confi
 }
 
 // recordLocalStop must be called for a round trip that shows continuityBroken. A jump above timing.InviteHoldTime counts
-// only with hasRevealedStop, because it usually means that the neighbor has moved to another machine.
+// only with hasRevealedStop, because it usually means that a neighbor without a boot ID has moved to another machine.
 func (h *clockHistory) recordLocalStop(now clock.Time) {
 	if h.hasRevealedStop || h.jump.maxDuration <= timing.InviteHoldTime {
 		h.localStop = node.ClockStop{EarliestTime: h.jump.earliestTime, DetectionTime: now, MaxDuration: h.jump.maxDuration}
@@ -95,9 +96,10 @@ func (h *clockHistory) recordJump(now clock.Time, received *header) {
 }
 
 // compareRoundTrip compares the round trip in received, on a link that has started at startTime, with the previous link.
-func (h *clockHistory) compareRoundTrip(now, startTime clock.Time, received *header) continuity {
+func (h *clockHistory) compareRoundTrip(now, startTime clock.Time, received *header, bootID uint32) continuity {
+	hasRebooted := bootID != h.previousBootID && bootID != 0 && h.previousBootID != 0
 	switch {
-	case received.time > h.previous.GetLatest(now).Add(clock.StopTolerance):
+	case !hasRebooted && received.time > h.previous.GetLatest(now).Add(clock.StopTolerance):
 		return continuityBroken
 	case startTime.Sub(h.previousEndTime) > timing.MaxLinkGap, h.previous.RevealsStop(received.time, received.echo, now):
 		return continuityUnknown
@@ -114,7 +116,7 @@ func (m *Mesh) checkContinuity(p *peer, h *header) (hasStopped bool) {
 		p.firstPeerTime, m.hasDueStopNotices = min(cmp.Or(p.firstPeerTime, h.time), h.time), true
 	}
 	if p.previousEndTime != 0 {
-		p.continuity = p.compareRoundTrip(m.now, startTime, h)
+		p.continuity = p.compareRoundTrip(m.now, startTime, h, p.bootID)
 		hasStopped = p.continuity == continuityBroken
 		p.recordJump(m.now, h)
 		if hasStopped {

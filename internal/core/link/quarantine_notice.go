@@ -9,7 +9,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
-// A router that returns on a machine with a longer uptime sees nothing unusual, but its neighbors quarantine their links to it.
+// A router without a boot ID that returns with a later clock sees nothing unusual, but its neighbors quarantine their links to it.
 // They tell it so, and it regards those links as unhealthy. It is then not ready, and a rolling restart waits for it.
 
 // quarantineMarker starts the control frame that holds a quarantineNotice. No core's frame starts with it.

@@ -19,13 +19,18 @@ func (n *testNetwork) disconnect(spine *testRouter) {
 
 // reconnectWithJump replaces the relay's link to spine, whose clock moves by clockJump in between.
 func (n *testNetwork) reconnectWithJump(spine *testRouter, clockJump time.Duration) {
+	n.reconnectWithBootID(spine, clockJump, 0)
+}
+
+func (n *testNetwork) reconnectWithBootID(spine *testRouter, clockJump time.Duration, bootID uint32) {
 	n.disconnect(spine)
 	spine.clockOffset += clockJump
+	spine.isTimeCurrent = false
 	if clockJump < 0 {
 		spine.peers[0].clockHistory = clockHistory{} // It has rebooted.
 	}
 	spine.nextRefresh = spine.nextRefresh.Add(clockJump)
-	require.True(n.t, n.relay.Connect(spine.id, &Session{}) && spine.Connect(n.relay.id, &Session{}))
+	require.True(n.t, n.relay.Connect(spine.id, &Session{PeerBootID: bootID}) && spine.Connect(n.relay.id, &Session{}))
 	n.run(100 * time.Millisecond)
 }
 
@@ -82,6 +87,18 @@ func TestLinkIsQuarantinedOnlyIfTheLocalClockMayHaveStopped(t *testing.T) {
 			require.True(t, n.relay.GetPeer(spine.id).Healthy && spine.GetPeer(n.relay.id).Healthy)
 			require.True(t, n.relay.send(spine, node.ClassInvite, "invite"))
 		})
+	}
+}
+
+func TestLaterClockShowsAStopUnlessTheBootIDHasChanged(t *testing.T) {
+	for bootIDs, isQuarantined := range map[[2]uint32]bool{{1, 2}: false, {1, 1}: true, {0, 1}: true, {1, 0}: true} {
+		n := newTestNetwork(t, 5*time.Millisecond)
+		spine := n.spines[0]
+		for index, bootID := range bootIDs {
+			n.run(2 * timing.LinkQuarantineTime)
+			n.reconnectWithBootID(spine, time.Duration(index)*time.Minute, bootID)
+		}
+		require.Equal(t, isQuarantined, n.relay.GetPeer(spine.id).IsQuarantined, "boot IDs %v", bootIDs)
 	}
 }
 

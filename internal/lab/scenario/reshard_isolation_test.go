@@ -12,21 +12,14 @@ import (
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/lab/simnet/oracle"
-	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
-	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
 // startFourGroups returns a network with four lighthouse groups, in which alice belongs to group 1 and bob to group 2.
 func startFourGroups(t *testing.T) (network *simnet.Network, alice, bob *simnet.Phone) {
 	t.Helper()
-	return startFourGroupsWith(t, simnet.Config{})
-}
-
-func startFourGroupsWith(t *testing.T, config simnet.Config) (network *simnet.Network, alice, bob *simnet.Phone) {
-	t.Helper()
 	t.Parallel()
-	config.Shape = simnet.DefaultShape
+	config := simnet.Config{Shape: simnet.DefaultShape}
 	config.Shape.LighthouseGroups = 4
 	network = simnet.Start(t, config)
 	oracle.Attach(network)
@@ -158,32 +151,12 @@ func TestWipedFormerOwnerNeverServesTheSlotAgain(t *testing.T) {
 }
 
 func TestTargetThatIsWipedBeforeTheLastChunkGetsTheRowsAgain(t *testing.T) {
-	network, alice, bob := wipeTargetBeforeTheLastChunk(t, simnet.Config{})
-	requireRing(t, network, alice, bob)
-}
-
-func TestGroupThatReturnsOnOtherMachinesRingsAfterTheQuarantine(t *testing.T) {
-	network, alice, bob := wipeTargetBeforeTheLastChunk(t, simnet.Config{HasArbitraryBootClocks: true})
-	network.Run(timing.LinkQuarantineTime)
-	requireRing(t, network, alice, bob)
-}
-
-func TestGroupThatReturnsOnOtherMachinesRingsAtOnce(t *testing.T) {
-	knownissue.ExpectFailure(t, "has no ringback", func(t *testing.T) {
-		network, alice, bob := wipeTargetBeforeTheLastChunk(t, simnet.Config{HasArbitraryBootClocks: true})
-		requireRing(t, network, alice, bob)
-	})
-}
-
-// wipeTargetBeforeTheLastChunk returns when the target of a move serves the binding of bob.
-func wipeTargetBeforeTheLastChunk(t *testing.T, config simnet.Config) (network *simnet.Network, alice, bob *simnet.Phone) {
-	t.Helper()
-	network, alice, bob = startFourGroupsWith(t, config)
+	network, alice, bob := startFourGroups(t)
 	moveToGroup(network, 3, bob)
 	network.WaitUntil(func() bool { return !isServedBy(network, 2, bob)() })
 	network.WipeGroup(3)
 	network.WaitUntil(isServedBy(network, 3, bob))
 	binding, _ := network.GetLeader(3).GetReplica().Lookup(&bob.Identity.ID)
 	require.Equal(t, bob.Version, binding.Version)
-	return network, alice, bob
+	requireRing(t, network, alice, bob)
 }

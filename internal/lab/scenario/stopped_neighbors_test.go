@@ -123,11 +123,31 @@ func requireNoRingAfterStopAndReboots(t *testing.T, isolationTime time.Duration,
 	}
 }
 
-// The neighbors of a router that returns with a later clock quarantine it, so it must not be ready until they use it again.
+func TestGroupThatReturnsOnOtherMachinesRingsAtOnce(t *testing.T) {
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			network := simnet.Start(t, simnet.Config{Seed: seed})
+			alice, bob := network.AddPhone("alice"), network.AddPhone("bob")
+			network.Register(alice, bob)
+			for _, member := range getLighthouses(network, bob) {
+				member.CutPower()
+			}
+			network.Run(timing.LinkQuarantineTime + 2*timing.LinkRefreshInterval + timing.LinkCloseTimeout)
+			for _, member := range getLighthouses(network, bob) {
+				member.Restart()
+			}
+			network.WaitUntil(func() bool { return network.GetLeader(bob.Identity.Group) != nil })
+			network.Run(time.Second)
+			requireRing(t, network, alice, bob)
+		})
+	}
+}
+
 func TestRollingRestartOnOtherMachinesStopsNoCall(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			network := simnet.Start(t, simnet.Config{Seed: seed, HasArbitraryBootClocks: true})
+			network := simnet.Start(t, simnet.Config{Seed: seed})
 			alice, bob := network.AddPhone("alice"), network.AddPhone("bob")
 			network.Register(alice, bob)
 			network.Run(timing.LinkQuarantineTime)

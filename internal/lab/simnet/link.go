@@ -82,6 +82,7 @@ func (e *linkEnd) open(session *link.Session) {
 	e.kernel, e.openTime = e.process.router.kernel, e.process.router.readClock()
 	e.process.closeLink(e.getPeerID())
 	e.process.links[e.getPeerID()] = e
+	session.PeerBootID = e.peer.process.router.bootID
 	e.process.mesh.Connect(e.getPeerID(), session)
 	e.process.wake()
 }

@@ -25,6 +25,7 @@ type Machine struct {
 	Group topology.GroupID
 
 	network *Network
+	bootID  uint32
 	kernel  *kernel
 	clock   *clock.Reader
 
@@ -131,14 +132,10 @@ func (m *Machine) fireTimer() {
 	}
 }
 
-// resetClock starts a clock that is unrelated to the previous one, as a reboot does. A router's starts below the previous one,
-// like the uptime of a machine, unless Config.HasArbitraryBootClocks is set.
+// resetClock starts a clock that is unrelated to the previous one, as a reboot does.
 func (m *Machine) resetClock() {
-	previous := m.kernel
 	m.kernel = newKernel(m.network)
-	if previous != nil && m.Level != PhoneLevel && !m.network.config.HasArbitraryBootClocks {
-		m.kernel.counters.raw = time.Millisecond + m.kernel.counters.raw%previous.ReadRawClock()/2
-	}
+	m.bootID++
 	m.clock = clock.NewReader(m.kernel)
 }
 

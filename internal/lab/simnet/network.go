@@ -52,9 +52,6 @@ type Config struct {
 	HandleEpoch time.Duration
 	// DistributesUpdates runs the routers' distributors, which Router.Submit needs.
 	DistributesUpdates bool
-	// HasArbitraryBootClocks lets a router reboot with any clock, as on another machine. Its neighbors cannot tell a later
-	// one from a stop of their own clocks.
-	HasArbitraryBootClocks bool
 	// Trace, if set, receives a line for every action, fault, phone event, log record and message.
 	Trace io.Writer
 	// MaxTrafficSize, if set, makes the network panic when the messages total that many bytes. It ends a run

@@ -101,7 +101,8 @@ func TestEachHandshakeGivesBothEndsANewSecret(t *testing.T) {
 	for range 2 {
 		dialed, accepted := f.connect(dialer, listener)
 		require.NoError(t, errors.Join(dialed.err, accepted.err))
-		require.Equal(t, link.Session{Secret: accepted.link.Session.Secret, RemoteIndex: 1}, dialed.link.Session)
+		require.Equal(t, link.Session{Secret: accepted.link.Session.Secret, RemoteIndex: 1, PeerBootID: getBootID()}, dialed.link.Session)
+		require.NotZero(t, accepted.link.Session.PeerBootID)
 		require.NotEqual(t, previous.Secret, dialed.link.Session.Secret)
 		previous = dialed.link.Session
 	}
@@ -197,7 +198,7 @@ func FuzzHandshakeMessage(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var parsed offer
 		if message, err := readMessage(bytes.NewReader(data)); err == nil && parsed.parse(message) {
-			require.Equal(t, codec.SkipOptions(message), parsed.encode())
+			require.Equal(t, codec.SkipOptions(message), codec.SkipOptions(parsed.encode()))
 		}
 	})
 }

@@ -166,7 +166,7 @@ func (h *handshake) writeReply(payload []byte) error {
 // createOffer leaves the key share zero, which the peer rejects, if the event loop has stopped.
 func (h *handshake) createOffer(peer *topology.Router) []byte {
 	h.link.LocalIndex = h.getLocalIndex(peer.ID)
-	created := offer{index: h.link.LocalIndex, unixTime: time.Now().Unix(), certificate: h.credentials.GetEncodedCertificate()}
+	created := offer{index: h.link.LocalIndex, unixTime: time.Now().Unix(), certificate: h.credentials.GetEncodedCertificate(), bootID: getBootID()}
 	h.config.RunOnLoop(func() {
 		_, _ = rand.Read(h.privateShare[:]) // Documented never to fail.
 		x25519.KeyGen(&created.keyShare, &h.privateShare)
@@ -200,7 +200,7 @@ func (h *handshake) handOverLink() error {
 		}
 		h.link.Descriptor, err = duplicateSocket(h.connection)
 		if err == nil {
-			h.link.Session = link.Session{Secret: sha256.Sum256(input[:]), RemoteIndex: h.peerOffer.index}
+			h.link.Session = link.Session{Secret: sha256.Sum256(input[:]), RemoteIndex: h.peerOffer.index, PeerBootID: h.peerOffer.bootID}
 			h.config.AdoptLink(h.link)
 		}
 	})

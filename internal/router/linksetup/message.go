@@ -60,7 +60,11 @@ type offer struct {
 	// unixTime is the sender's wall clock.
 	unixTime    int64
 	certificate []byte
+	// bootID is the sender's getBootID, in the optional field optionBootID.
+	bootID uint32
 }
+
+const optionBootID = codec.OptionBit
 
 func (o *offer) transcode(c *codec.Codec) {
 	codec.Uint64(c, &o.unixTime)
@@ -70,9 +74,10 @@ func (o *offer) transcode(c *codec.Codec) {
 }
 
 func (o *offer) encode() []byte {
-	return codec.Append(nil, o.transcode)
+	return codec.Append(codec.AppendUint32Option(nil, optionBootID, o.bootID), o.transcode)
 }
 
 func (o *offer) parse(source []byte) bool {
+	o.bootID = codec.GetUint32Option(source, optionBootID)
 	return codec.Parse(codec.SkipOptions(source), o.transcode)
 }

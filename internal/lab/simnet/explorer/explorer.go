@@ -63,7 +63,7 @@ type run struct {
 // Run executes the scenario. It writes a trace unless trace is nil.
 func (s *Scenario) Run(trace io.Writer) (result Result) {
 	network := simnet.New(simnet.Config{Seed: s.Seed, Shape: s.Shape, HandleEpoch: s.HandleEpoch, DistributesUpdates: s.DistributesUpdates,
-		HasArbitraryBootClocks: s.Seed%2 == 1, Trace: trace, MaxTrafficSize: maxTrafficSize})
+		Trace: trace, MaxTrafficSize: maxTrafficSize})
 	r := &run{
 		Scenario: s, network: network, counts: map[string]int{}, interruptionTimes: map[*simnet.Call]time.Duration{},
 		staleReplicas: map[*simnet.Router]bool{}, backups: map[*simnet.Router][]simnet.Disk{}, drained: map[*simnet.Router]bool{},
