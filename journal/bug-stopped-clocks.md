@@ -18,7 +18,7 @@
   | Links count as new after a proven stop, but confirm as before. | Built. A copy of a held invite that was in flight between two stopped members then counted as recent. |
   | Any two jumps prove a stop, and older links then confirm only their start. | Built. When one router of each level returned on a machine with a longer uptime, calls failed for 10 s. |
 
-- **Cost.** A router whose clock has stopped, even alone, is not ready for 10 s afterward. So is a link to a neighbor that moved to a machine with a longer uptime.
+- **Cost.** A router whose clock has stopped, even alone, is not ready for 10 s afterward. So was a link to a neighbor that moved to a machine with a longer uptime, until [boot IDs](bug-replaced-group-is-quarantined.md).
   A link to a rebooted neighbor waits up to 10 s if another neighbor has just failed. A seized relay can start clock epochs at its portals. No format changes.
 - **Rebooted neighbors.** The old device still rang if all running neighbors had rebooted during the stop. A new link cleared the suspicion from the end of the previous
   one, although it could not be compared. On a link from a spine or relay to its own or a lower level, the suspicion now lasts its 10 s. A neighbor that reboots sooner
