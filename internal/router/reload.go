@@ -54,7 +54,10 @@ func (r *Router) runControl(ctx context.Context) {
 		r.checkCertificate(time.Now())
 		r.wallClock.compareNeighbors(&r.connector.Clocks, r.configuration.Load().View.Neighbors)
 		now := r.wallClock.readTime()
+		origin := getOrigin(now)
 		r.rotateKeys(ctx, now)
+		r.clockGate.keyringOrigin.Store(&origin)
+		r.loop.Wake() // The core advertises its readiness again.
 		erasure.ClearStack[controlFrame]()
 		// A timer runs on the monotonic clock, so only polling notices a step of the wall clock.
 		select {

@@ -65,6 +65,7 @@ type Router struct {
 	core        node.Core
 	keyring     handle.Keyring
 	wallClock   wallClock
+	clockGate   clockGate
 	environment node.Environment
 	// distributor wraps core.
 	distributor *distribution.Distributor
@@ -140,9 +141,10 @@ func (r *Router) initialize(loaded *bundle.Bundle) (err error) {
 	r.loadDocuments(loaded.View)
 	r.gauges = newGauges(r.metrics, &loaded.View.Self, r.options.Version)
 	r.gauges.registry.MustRegister(&r.services)
-	listen := loaded.Config.Listen
+	listen, now := loaded.Config.Listen, r.wallClock.readTime()
+	r.clockGate.keyringOrigin.Store(new(getOrigin(now)))
 	if err := errors.Join(r.listen(&r.adminListener, "listen.admin", listen.Admin), r.listen(&r.linkListener, "listen.link", listen.Link),
-		loaded.LoadKeyring(&r.keyring, r.wallClock.readTime())); err != nil {
+		loaded.LoadKeyring(&r.keyring, now)); err != nil {
 		return err
 	}
 	random := crypt.NewRandom()
@@ -154,7 +156,7 @@ func (r *Router) initialize(loaded *bundle.Bundle) (err error) {
 		return err
 	}
 	r.closers = append(r.closers, r.loop.Close)
-	r.environment = node.Environment{Network: r.loop.Mesh, Random: random, Metrics: r.metrics, Logger: r.logger, ReadWallClock: r.wallClock.readTime}
+	r.environment = node.Environment{Network: &gatedNetwork{r.loop.Mesh, &r.clockGate}, Random: random, Metrics: r.metrics, Logger: r.logger, ReadWallClock: r.wallClock.readTime}
 	return r.createCore(loaded, r.environment)
 }
 
@@ -177,7 +179,8 @@ func (r *Router) Run(ctx context.Context) error {
 	if observer, isObserver := r.core.(node.BacklogObserver); isObserver {
 		r.loop.SetBacklogObserver(observer)
 	}
-	r.distributor = distribution.New(r.environment, current.View, r.core, &r.mailbox)
+	r.clockGate.Core, r.clockGate.router = r.core, r
+	r.distributor = distribution.New(r.environment, current.View, &r.clockGate, &r.mailbox)
 	r.distributor.SetStage(current.Stage)
 	r.distributor.ExchangeClocks(r.wallClock.readSystemClock, r.connector.Clocks.RecordTime)
 

@@ -12,10 +12,14 @@ import (
 
 	"github.com/vanterra/mist/internal/config/bundle"
 	"github.com/vanterra/mist/internal/core/lighthouse/registry"
+	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/lab/cluster"
+	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/router/linksetup"
+	"github.com/vanterra/mist/internal/router/status"
 )
 
 // restartWithClockOffset replaces the process of router with an instance whose system clock is off by offset nanoseconds.
@@ -73,5 +77,61 @@ func TestRouterWithAWrongClockUsesItsNeighborsTime(t *testing.T) {
 			require.NoError(t, instance.runOnControl(t.Context(), func(context.Context) error { return nil }))
 		}
 		require.True(t, sealsInCurrentEpoch(), "offset %s", step)
+	}
+}
+
+func TestRouterThatStartsWithAWrongClockAcceptsNoRegistrationUntilItIsCorrected(t *testing.T) {
+	c := startCluster(t, cluster.Options{})
+	stopped := slices.Concat(c.ListRouters(topology.Relay)[1:], c.ListRouters(topology.Spine)[1:], c.ListRouters(topology.Portal)[1:])
+	c.Kill(stopped...)
+	var offset atomic.Int64
+	offset.Store(int64(72 * time.Hour))
+	instance := c.restartWithClockOffset(c.relay, &offset)
+	// The core counts each empty frame that reaches it as malformed.
+	sendRegistration := func() (handledCount uint64) {
+		instance.loop.Call(t.Context(), func() {
+			instance.distributor.HandleFrame(clock.Now(), node.Frame{From: &instance.configuration.Load().View.Neighbors[0], Class: node.ClassRegister})
+		})
+		values, err := getMetricValues(instance.gauges.registry)
+		require.NoError(t, err)
+		return uint64(values[`mist_drops_total{reason="malformed_frame"}`])
+	}
+	report := c.waitForStatus(c.relay, func(report *status.Report) bool { return report.HealthyNeighborCount == 2 })
+	require.Zero(t, sendRegistration())
+	require.Equal(t, "wrong_clock", report.Cause)
+
+	require.NoError(t, c.Restart(stopped...))
+	c.waitForStatus(c.relay, hasAllLinks)
+	require.WithinDuration(t, time.Now(), instance.environment.ReadWallClock(), timing.MaxClockSkew)
+	require.EqualValues(t, 1, sendRegistration())
+}
+
+func TestClockCorrectionOutlastsItsMajority(t *testing.T) {
+	const clockError = 72 * time.Hour
+	neighbors := []topology.Router{
+		{ID: 0, Level: topology.Portal}, {ID: 1, Level: topology.Spine}, {ID: 2, Level: topology.Spine}, {ID: 3, Level: topology.Relay}, {ID: 4, Level: topology.Portal},
+	}
+	for name, test := range map[string]struct {
+		neighborOffsets              []time.Duration
+		systemOffset, expectedOffset time.Duration
+	}{
+		"all neighbors stop":              {nil, clockError, 0},
+		"the other host stops":            {[]time.Duration{clockError, 0, 0}, clockError, 0},
+		"the system clock is set":         {nil, time.Hour, time.Hour},
+		"a spine shows the system's time": {[]time.Duration{clockError, clockError}, clockError, clockError},
+	} {
+		systemOffset := clockError
+		w := wallClock{readSystemClock: func() time.Time { return time.Now().Add(systemOffset) }}
+		announceOffsets := func(offsets ...time.Duration) {
+			var clocks linksetup.NeighborClocks
+			for index, offset := range offsets {
+				clocks.RecordTime(neighbors[index].ID, time.Now().Add(offset))
+			}
+			w.compareNeighbors(&clocks, neighbors)
+		}
+		announceOffsets(clockError, 0, 0, 0, 0)
+		systemOffset = test.systemOffset
+		announceOffsets(test.neighborOffsets...)
+		require.WithinDuration(t, time.Now().Add(test.expectedOffset), w.readTime(), time.Minute, name)
 	}
 }

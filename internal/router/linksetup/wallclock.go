@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/vanterra/mist/internal/protocol/clock"
@@ -18,6 +19,7 @@ type NeighborClocks struct {
 	// announcements holds only the samples that their senders renew. A router of an earlier release announces none.
 	announcements map[topology.RouterID]clockSample
 	changes       chan struct{}
+	sampleCount   atomic.Uint64
 }
 
 // announcementLifetime outlasts two lost announcements.
@@ -65,7 +67,14 @@ func (n *NeighborClocks) recordSample(id topology.RouterID, sample clockSample) 
 		n.samples = map[topology.RouterID]clockSample{}
 	}
 	n.samples[id] = sample
+	n.sampleCount.Add(1)
 }
+
+// GetSampleCount returns the number of handshakes and announcements so far.
+func (n *NeighborClocks) GetSampleCount() uint64 { return n.sampleCount.Load() }
+
+// IsWithinSkew reports whether a and b differ by at most timing.MaxClockSkew.
+func IsWithinSkew(a, b time.Time) bool { return a.Sub(b).Abs() <= timing.MaxClockSkew }
 
 func (n *NeighborClocks) recordAnnouncement(id topology.RouterID, sample clockSample) {
 	n.recordSample(id, sample)
@@ -75,7 +84,7 @@ func (n *NeighborClocks) recordAnnouncement(id topology.RouterID, sample clockSa
 		n.announcements = map[topology.RouterID]clockSample{}
 	}
 	previous := n.announcements[id]
-	if sample.localTime.Sub(previous.localTime) > announcementLifetime || sample.getOrigin().Sub(previous.getOrigin()).Abs() > timing.MaxClockSkew {
+	if sample.localTime.Sub(previous.localTime) > announcementLifetime || !IsWithinSkew(sample.getOrigin(), previous.getOrigin()) {
 		select {
 		case n.changes <- struct{}{}:
 		default:
@@ -90,8 +99,7 @@ func (n *NeighborClocks) GetBounds(neighbors []topology.Router, now clock.Time) 
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	var limits []time.Time
-	interior := slices.DeleteFunc(slices.Clone(neighbors), func(neighbor topology.Router) bool { return neighbor.Level == topology.Portal })
-	for _, voters := range [][]topology.Router{neighbors, interior} {
+	for _, voters := range [][]topology.Router{neighbors, excludePortals(neighbors)} {
 		origins := n.listRecentOrigins(voters, now)
 		quorum := max(len(voters)/2+1, 2)
 		if len(origins) < quorum {
@@ -101,6 +109,43 @@ func (n *NeighborClocks) GetBounds(neighbors []topology.Router, now clock.Time) 
 		limits = append(limits, origins[len(origins)-quorum], origins[quorum-1])
 	}
 	return &ClockBounds{slices.MinFunc(limits, time.Time.Compare), slices.MaxFunc(limits, time.Time.Compare)}
+}
+
+// IsDisputed reports whether origin, a wall time at clock.Time zero, is contradicted by at least half of the neighbors that have
+// stated their time, and by most of those that are not portals. Half of the latter suffice until most of them have stated it.
+// Only a recent sample contradicts, because its sender's clock may have been corrected since.
+func (n *NeighborClocks) IsDisputed(neighbors []topology.Router, now clock.Time, origin time.Time) bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	var portals, interior struct{ totalCount, agreeingCount, contradictingCount int }
+	for _, neighbor := range neighbors {
+		votes := &interior
+		if neighbor.Level == topology.Portal {
+			votes = &portals
+		}
+		votes.totalCount++
+		switch sample, exists := n.samples[neighbor.ID]; {
+		case !exists:
+		case IsWithinSkew(sample.getOrigin(), origin):
+			votes.agreeingCount++
+		case now.Sub(sample.localTime) <= announcementLifetime:
+			votes.contradictingCount++
+		}
+	}
+	margin := interior.contradictingCount - interior.agreeingCount
+	isEarlyTie := margin == 0 && interior.contradictingCount > 0 && interior.contradictingCount+interior.agreeingCount <= interior.totalCount/2
+	return (margin > 0 || isEarlyTie) && margin+portals.contradictingCount >= portals.agreeingCount
+}
+
+// CountSupporters returns how many neighbors that are not portals have recently announced a time that agrees with origin.
+func (n *NeighborClocks) CountSupporters(neighbors []topology.Router, now clock.Time, origin time.Time) int {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return len(slices.DeleteFunc(n.listRecentOrigins(excludePortals(neighbors), now), func(announced time.Time) bool { return !IsWithinSkew(announced, origin) }))
+}
+
+func excludePortals(neighbors []topology.Router) []topology.Router {
+	return slices.DeleteFunc(slices.Clone(neighbors), func(neighbor topology.Router) bool { return neighbor.Level == topology.Portal })
 }
 
 // listRecentOrigins requires the mutex.

@@ -73,3 +73,30 @@ func TestMedianOriginFollowsOnlyAMajorityOfTheAnnouncedClocks(t *testing.T) {
 		}
 	}
 }
+
+func TestHandshakesDisputeAClockWithoutAQuorum(t *testing.T) {
+	origin, now := time.Unix(2_000_000_000, 0), clock.Time(time.Hour)
+	// Each letter is a neighbor that agrees (a) or contradicts (c), did so long ago (A, C), or has no sample (-).
+	for _, test := range []struct {
+		interior, portals string
+		expected          bool
+	}{
+		{"---", "cc", false}, {"c--", "a-", true}, {"ac----", "", true}, {"ac-", "--", false},
+		{"cca", "aa", false}, {"CCa", "", false}, {"AAc", "", false}, {"aaaccc", "", false},
+	} {
+		var clocks NeighborClocks
+		var neighbors []topology.Router
+		for index, letter := range test.interior + test.portals {
+			neighbor := topology.Router{ID: topology.RouterID(index), Level: topology.Spine}
+			if index >= len(test.interior) {
+				neighbor.Level = topology.Portal
+			}
+			neighbors = append(neighbors, neighbor)
+			samples := map[rune]clockSample{'a': {origin.Add(time.Hour), now}, 'c': {origin, now}, 'A': {origin, 0}, 'C': {origin.Add(time.Hour), 0}}
+			if sample, exists := samples[letter]; exists {
+				clocks.recordSample(neighbor.ID, sample)
+			}
+		}
+		require.Equal(t, test.expected, clocks.IsDisputed(neighbors, now, origin), "%+v", test)
+	}
+}

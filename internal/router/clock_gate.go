@@ -1,0 +1,64 @@
+package router
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/vanterra/mist/internal/core/link"
+	"github.com/vanterra/mist/internal/core/node"
+	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/router/linksetup"
+)
+
+// clockGate keeps registrations from the core while neighbors dispute the router's time but are too few to correct it, as
+// after a start. A handle of a wrong epoch or a wrong denial would outlast the correction. The event loop owns it.
+type clockGate struct {
+	node.Core
+	router *Router
+	// keyringOrigin is the wall time at clock.Time zero that selected the keyring's epoch. The control goroutine stores it.
+	keyringOrigin atomic.Pointer[time.Time]
+
+	// isDisputed is the cached result for the other three fields.
+	isDisputed           bool
+	checkedSampleCount   uint64
+	checkedKeyringOrigin *time.Time
+	checkedOrigin        time.Time
+}
+
+// HandleFrame implements node.Core.
+func (g *clockGate) HandleFrame(now clock.Time, frame node.Frame) {
+	if frame.Class == node.ClassRegister && g.isClosed() {
+		g.router.metrics.CountDrop("wrong_clock")
+		return
+	}
+	g.Core.HandleFrame(now, frame)
+}
+
+// isClosed does not wait for the control goroutine, so a handshake's time counts from the link's first frame.
+func (g *clockGate) isClosed() bool {
+	view := g.router.configuration.Load().View
+	if view.Self.Level == topology.Portal {
+		return false
+	}
+	clocks := &g.router.connector.Clocks
+	sampleCount, keyringOrigin, origin := clocks.GetSampleCount(), g.keyringOrigin.Load(), getOrigin(g.router.wallClock.readTime())
+	if sampleCount != g.checkedSampleCount || keyringOrigin != g.checkedKeyringOrigin || !linksetup.IsWithinSkew(origin, g.checkedOrigin) {
+		now := clock.Now()
+		g.checkedSampleCount, g.checkedKeyringOrigin, g.checkedOrigin = sampleCount, keyringOrigin, origin
+		g.isDisputed = clocks.IsDisputed(view.Neighbors, now, origin) || clocks.IsDisputed(view.Neighbors, now, *keyringOrigin)
+	}
+	return g.isDisputed
+}
+
+// gatedNetwork advertises that the router is not ready while gate is closed, so that neighbors prefer other members.
+type gatedNetwork struct {
+	*link.Mesh
+	gate *clockGate
+}
+
+// SetStatus implements node.Network.
+func (n *gatedNetwork) SetStatus(status node.Status) {
+	status.Ready = status.Ready && !n.gate.isClosed()
+	n.Mesh.SetStatus(status)
+}
