@@ -12,11 +12,13 @@ refuses registrations and invites. Connected calls continue. A list is sufficien
 A view that omits only expired revocations says so, and needs no list.
 
 **Rejected.** Comparing versions for every request. All lighthouses would stop serving between the submission of a topology and that of its list.
-So of more than 1,000 revocations in one publication, the older ones still take effect only when their list is submitted.
 
-**Open.** That remainder, which also affects a lighthouse that was cut off during 1,000 revocations, is what the first test of this bug showed. The fix had replaced that
-test by one that restarts the lighthouse. A reviewer (a model) restored it as `TestRunningLighthouseWithoutTheRevocationListAdmitsNoRegistration`, which is expected to fail.
+**Second fix.** A running lighthouse still served the members that none of its views had listed: after more than 1,000 revocations in one publication, or while it was
+cut off. The first fix had replaced the test of that case by one that restarts the lighthouse, and a reviewer (a model) restored it. A lighthouse now counts
+the revocations of the last view that it knew completely. If a view omits more than that, it waits for the list as after a start.
 
 **Cost.** A new lighthouse serves only after it has downloaded the list. If the list was never submitted, one that restarts waits for it.
+A topology with over 1,000 new revocations that is submitted before its list stops registrations and new calls until the list arrives. `publish` says so.
 
-**Tests.** `TestLighthouseThatStartsWithoutTheRevocationListAdmitsNobody` and `TestRevocationOutlastsItsViewUntilTheListArrives`.
+**Tests.** `TestLighthouseThatStartsWithoutTheRevocationListAdmitsNobody`, `TestRunningLighthouseWithoutTheRevocationListAdmitsNoRegistration` and
+`TestRevocationOutlastsItsViewUntilTheListArrives`.

@@ -8,5 +8,5 @@
   Routers announce their system clock every 15 s, in an optional field. Only [recent announcements](bug-stale-neighbor-clock.md) count.
 - **Unchanged.** Certificates and bundles are checked by the system clock, and keys are never erased ahead of it.
 - **Cost.** One control frame per link and direction every 15 s. A router with a right clock follows wrong majorities, which also delay its erasure of keys.
-- **Limit.** A router without those majorities uses its own clock, as before.
+- **Limit.** A router without those majorities used its own clock, which was [another bug](bug-wrong-clock-without-a-majority.md).
 - **Tests.** `TestRouterWithAWrongClockUsesItsNeighborsTime`, `TestClockBoundsNeedAMajorityWithAndWithoutPortals` and `TestIdleNeighborLearnsOfAClockStep`.

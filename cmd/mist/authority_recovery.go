@@ -3,6 +3,8 @@ package main
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -76,6 +78,8 @@ func recoverAuthority(command *cobra.Command, signer *authority.Authority, spec 
 	}
 	if len(listsByPath) == 0 {
 		message += missingListWarning
+	} else if err := signer.CheckRevocationVersion(slices.Collect(maps.Values(listsByPath)), bundles); err != nil {
+		return "", err
 	}
 	return message + unknownLifetimeWarning + "Repeat any change that no router had installed, then publish.", nil
 }

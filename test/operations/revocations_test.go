@@ -142,6 +142,17 @@ func TestRecoveryIncludesRevocationsThatOnlyTheListHas(t *testing.T) {
 	require.Contains(t, d.mustRunAuthority("show"), "revoked members: 1\n")
 }
 
+func TestRecoveryRefusesAnOutdatedRevocationList(t *testing.T) {
+	d := newDeployment(t)
+	backup := d.readFile(stateFile)
+	d.mustRunAuthority("publish-revocations", "--output", d.getPath("outdated"))
+	d.publishChanges(revokeMember)
+	d.writeFile(stateFile, backup)
+	arguments := d.getRecoveryArguments(groupMembers...)
+	d.requireRefusal("revocation list has version 1, expected at least 2", append(arguments, d.getPath("outdated/revocations.update"))...)
+	d.mustRunAuthority(append(arguments, d.getPath("outdated/revocations.update"), d.getPath("revocations.update"))...)
+}
+
 func TestRecoveryRestoresTheMemberSeed(t *testing.T) {
 	d := newDeployment(t)
 	backup, expected := d.readFile(stateFile), d.loadBundle("lighthouse-a-1").View.Revocations.Key

@@ -77,6 +77,7 @@ type state struct {
 	RecentDirectories []directoryPublication `json:",omitempty"`
 	// FirstBundleTimes holds the time of the publication that wrote each router's first bundle.
 	FirstBundleTimes map[string]time.Time `json:",omitempty"`
+	ClockHistory     clockHistory         `json:",omitzero"`
 	// Unwritten is set from the signature of a version until all its output files are written.
 	Unwritten *unwrittenPublication `json:",omitempty"`
 }

@@ -25,8 +25,7 @@ func (a *Authority) ListChanges(publication Publication) ([]string, error) {
 		return nil, err
 	}
 	previous, next := a.getPublishedNetwork(), trial.state.Network
-	changes := slices.Concat(listGroupChanges(previous, next), listRouterChanges(previous, next), listTURNChanges(previous, next), listPushChanges(previous, next),
-		a.listIssuerChanges(next, publication.Spec.Issuer), a.listUnsignedChanges())
+	changes := slices.Concat(listGroupChanges(previous, next), listRouterChanges(previous, next), a.listServiceChanges(next, publication), a.listUnsignedChanges())
 	if retiresAuthorityKey(previous, next) {
 		changes = append(changes, "retire an authority key: every membership that it signed ends, and all lighthouse groups get new keys")
 	}
@@ -40,6 +39,9 @@ func (a *Authority) ListChanges(publication Publication) ([]string, error) {
 	}
 	if trial.state.Members.ListVersion != a.state.Members.ListVersion {
 		changes = append(changes, "new revocation list: submit revocations.update too")
+		if previous.Version > 0 && !next.Revocations.OmitsOnlyExpired && next.Revocations.OmittedCount > previous.Revocations.OmittedCount+uint64(len(previous.RevokedMembers)) {
+			changes = append(changes, "the topology omits new revocations: submit the list first, or lighthouses admit no registration or call until they have it")
+		}
 	}
 	if previous.Version > 0 && next.DirectoryVersion != previous.DirectoryVersion {
 		changes = append(changes, "every phone fetches the directory again")

@@ -71,11 +71,12 @@ func (a *Authority) Publish(publication Publication) error {
 	if err != nil {
 		return err
 	}
+	history := a.state.ClockHistory
 	documents, err := a.signNextVersion(publication)
 	if err != nil {
 		return err
 	}
-	update, bundles, err := a.signUpdate(previous, documents[DirectoryFile], publication)
+	update, bundles, err := a.signUpdate(previous, &history, documents[DirectoryFile], publication)
 	if err != nil {
 		return err
 	}
@@ -156,6 +157,7 @@ func (a *Authority) signNextVersion(publication Publication) (map[string][]byte,
 	for index := range network.Nodes {
 		a.recordSecretHolder(&network.Nodes[index])
 	}
+	a.updateClockHistory(network, publication)
 	a.state.Network, a.state.PublishTime, a.state.Keys.Unpublished = network, publication.Now, false
 	documents := map[string][]byte{BootstrapFile: bootstrap, DirectoryFile: signedDirectory}
 	if signedList != nil {

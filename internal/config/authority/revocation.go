@@ -272,6 +272,26 @@ func (a *Authority) MergeRevocations(encoded []byte) error {
 	return nil
 }
 
+// CheckRevocationVersion returns an error if one of bundles names a newer list than all of encodedLists, which may then lack revocations.
+func (a *Authority) CheckRevocationVersion(encodedLists [][]byte, bundles []InstalledBundle) error {
+	var version, expectedVersion uint64
+	for _, encoded := range encodedLists {
+		verified, err := document.Parse(encoded, &topology.View{Authorities: a.listTrustedKeys()})
+		if err != nil {
+			return err
+		}
+		version = max(version, verified.Version)
+	}
+	for _, installed := range bundles {
+		expectedVersion = max(expectedVersion, installed.view.Revocations.ListVersion)
+	}
+	if version < expectedVersion {
+		return fmt.Errorf("revocation list has version %d, expected at least %d; pass the newest %s. If no lighthouse has that version, "+
+			"omit the file, and pass it to `mist authority publish-revocations --merge` afterward", version, expectedVersion, document.GetFileName(topology.KindRevocations))
+	}
+	return nil
+}
+
 // recoverRevokedMembers adopts the revocations of the reconstructed network.
 func (a *Authority) recoverRevokedMembers() (findings []string) {
 	members, network, isInView := &a.state.Members, a.state.Network, map[[32]byte]bool{}

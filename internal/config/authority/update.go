@@ -64,9 +64,9 @@ func (p *predecessor) canOpenUpdate(node *topologyfile.Node) bool {
 	return old != nil && old.PublicKey == node.PublicKey && (p.HasDeliveryKeys || node.Level == topology.Portal)
 }
 
-// needsFirstBundle also reports a router whose first bundle is not valid yet, because the clock was ahead.
-func (a *Authority) needsFirstBundle(previous *predecessor, node *topologyfile.Node, now time.Time) bool {
-	return !previous.canOpenUpdate(node) || a.state.FirstBundleTimes[node.Name].Sub(now) > timing.CertificateBackdating
+// needsFirstBundle also reports a router whose first bundle is not valid, because the clock was wrong.
+func (a *Authority) needsFirstBundle(previous *predecessor, history *clockHistory, node *topologyfile.Node, now time.Time) bool {
+	return !previous.canOpenUpdate(node) || history.hadWrongClock(a.state.FirstBundleTimes[node.Name], now)
 }
 
 // hasUndeliveredBundle reports whether an earlier bundle of node is still in the output directory. Its router may never have
@@ -113,7 +113,7 @@ func (a *Authority) listDistributionSteps(next *topologyfile.Network, publicatio
 	for index := range next.Nodes {
 		switch node := &next.Nodes[index]; {
 		case previous.Network.Version == 0 || node.Revoked:
-		case a.needsFirstBundle(&previous, node, publication.Now):
+		case a.needsFirstBundle(&previous, &a.state.ClockHistory, node, publication.Now):
 			steps = append(steps, node.Name+" needs its bundle installed by hand")
 		case publication.hasUndeliveredBundle(node):
 			undeliveredCount++
@@ -139,7 +139,7 @@ func (a *Authority) finishRotations() {
 
 // signUpdate returns the update file of the current version, and the bundles that the operator installs by hand,
 // by router name.
-func (a *Authority) signUpdate(previous *predecessor, signedDirectory []byte, publication Publication) ([]byte, map[string]*bundle.Contents, error) {
+func (a *Authority) signUpdate(previous *predecessor, history *clockHistory, signedDirectory []byte, publication Publication) ([]byte, map[string]*bundle.Contents, error) {
 	if !previous.HasDeliveryKeys {
 		crypt.NewRandom().Fill(a.state.DeliverySeed[:])
 	}
@@ -158,7 +158,7 @@ func (a *Authority) signUpdate(previous *predecessor, signedDirectory []byte, pu
 		if err := builder.AddRouter(&node.Router, contents); err != nil {
 			return nil, nil, err
 		}
-		if a.needsFirstBundle(previous, node, publication.Now) {
+		if a.needsFirstBundle(previous, history, node, publication.Now) {
 			firstBundleTimes[node.Name] = publication.Now
 		} else if firstBundleTimes[node.Name] = a.state.FirstBundleTimes[node.Name]; publication.IsDistributed && !publication.hasUndeliveredBundle(node) {
 			continue

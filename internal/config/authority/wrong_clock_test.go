@@ -1,8 +1,10 @@
 package authority_test
 
 import (
+	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +12,7 @@ import (
 
 	"github.com/vanterra/mist/internal/config/authority"
 	"github.com/vanterra/mist/internal/config/bundle"
+	"github.com/vanterra/mist/internal/config/topologyfile"
 	"github.com/vanterra/mist/internal/protocol/document"
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/topology"
@@ -66,4 +69,32 @@ func TestFirstBundleFromAClockAheadIsWrittenAgain(t *testing.T) {
 	authoritytest.Publish(t, network, revokeRouter(portal), authoritytest.Enroll(portal), distributeAt(time.Now().Add(3*day)))
 	authoritytest.Publish(t, network, distributeAt(time.Now()))
 	require.NoError(t, loadBundle(t, portal).Credentials.CheckValidity(time.Now()))
+}
+
+func TestFirstBundleFromAClockBehindIsWrittenAgain(t *testing.T) {
+	network := authoritytest.Generate(t)
+	portals, past := network.ListRouters(topology.Portal), time.Now().Add(-800*day)
+	require.NoError(t, os.Remove(filepath.Join(portals[0].Directory, bundle.KeyFile)))
+	authoritytest.Publish(t, network, revokeRouter(portals[0]), authoritytest.Enroll(portals[0]), distributeAt(past))
+	require.NoError(t, os.Remove(filepath.Join(portals[0].Directory, bundle.UpdateFile)))
+	authoritytest.Publish(t, network, distributeAt(past.Add(time.Minute)))
+	authoritytest.Publish(t, network, distributeAt(time.Now()))
+	require.NoError(t, loadBundle(t, portals[0]).Credentials.CheckValidity(time.Now()))
+	authoritytest.Publish(t, network, distributeAt(time.Now()))
+	require.NoFileExists(t, filepath.Join(portals[0].Directory, bundle.UpdateFile))
+}
+
+func TestServiceChangesFromAWrongClockAreListedAgain(t *testing.T) {
+	for _, offset := range []time.Duration{3 * day, 800 * day, -800 * day} {
+		network := authoritytest.Generate(t)
+		for index, now := range []time.Time{time.Now().Add(offset), time.Now(), time.Now()} {
+			authoritytest.Publish(t, network, distributeAt(now), func(signer *authority.Authority, publication *authority.Publication) error {
+				publication.Spec.Issuer = &topologyfile.IssuerSpec{Address: netip.MustParseAddrPort("192.0.2.1:7000")}
+				changes, err := signer.ListChanges(*publication)
+				require.NoError(t, err)
+				require.Equal(t, index < 2, slices.Contains(changes, "the issuer at 192.0.2.1:7000 needs the new issuer.json"), "offset %s, publication %d", offset, index)
+				return nil
+			})
+		}
+	}
 }

@@ -35,9 +35,11 @@ type Lighthouse struct {
 
 	revocations       revocation.List
 	revocationVersion uint64
-	// hasRevocations is set once the lighthouse has known every revocation of its view.
+	// hasRevocations is set while the lighthouse knows every revocation of its view.
 	hasRevocations bool
-	issuer         issuerChannel
+	// knownRevocationCount counts the revocations, omitted ones included, of the last view for which hasRevocations was set.
+	knownRevocationCount uint64
+	issuer               issuerChannel
 
 	// limiter has the highest target delay, so spines and other groups refuse on the lighthouse's behalf first.
 	limiter *admission.Limiter

@@ -10,7 +10,6 @@ import (
 	"github.com/vanterra/mist/internal/protocol/identity/revocation"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/wire"
-	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
 func hashMember(phone *testPhone) [32]byte {
@@ -63,14 +62,16 @@ func TestRevocationOutlastsItsViewUntilTheListArrives(t *testing.T) {
 }
 
 func TestRunningLighthouseWithoutTheRevocationListAdmitsNoRegistration(t *testing.T) {
-	knownissue.ExpectFailure(t, "the registration was accepted without the list", func(t *testing.T) {
-		f := newFixture(t)
-		phone := f.register(f.newPhone(1), full)
-		// The view omits a revocation that no earlier view had, which may be this member's.
-		f.omitRevocations([32]byte{1})
+	f := newFixture(t)
+	phone := f.register(f.newPhone(1), full)
+	// The view omits a revocation that no earlier view had, which may be this member's.
+	f.omitRevocations([32]byte{1})
+	for range 2 {
 		f.SetView(f.now, f.view)
-		require.NotZero(t, f.getRegistrationRefusal(phone), "the registration was accepted without the list")
-	})
+		require.Equal(t, wire.ReasonUnavailable, f.getRegistrationRefusal(phone), "the registration was accepted without the list")
+	}
+	f.SetRevocations(nil, 2)
+	require.Zero(t, f.getRegistrationRefusal(phone))
 }
 
 func TestExpiredRevocationsNeedNoList(t *testing.T) {

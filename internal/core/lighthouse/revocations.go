@@ -11,8 +11,8 @@ func (l *Lighthouse) SetRevocations(list revocation.List, version uint64) {
 	l.updateRevokedMembers()
 }
 
-// updateRevokedMembers keeps the revocations of earlier views until the list has them. A lighthouse that starts
-// without that list cannot tell who is revoked, and admits no registration and no invite.
+// updateRevokedMembers keeps the revocations of earlier views until the list has them. A lighthouse whose view omits
+// others than those cannot tell who is revoked, and admits no registration and no invite.
 func (l *Lighthouse) updateRevokedMembers() {
 	newest := l.view.RevokedMembers
 	// The view omits only older revocations than its first, so a list with that one has them too.
@@ -25,7 +25,10 @@ func (l *Lighthouse) updateRevokedMembers() {
 	for _, hash := range newest {
 		l.revokedMembers[hash] = true
 	}
-	l.hasRevocations = l.hasRevocations || isListSufficient
+	l.hasRevocations = isListSufficient || l.view.Revocations.OmittedCount <= l.knownRevocationCount
+	if l.hasRevocations {
+		l.knownRevocationCount = l.view.Revocations.OmittedCount + uint64(len(newest))
+	}
 }
 
 func (l *Lighthouse) isRevoked(id *identity.ID) bool {

@@ -1,0 +1,10 @@
+# The publication after a wrong clock omitted bundles and notices
+
+- **Found by** an independent tester of the operator's tools (a model).
+- **Symptom.** A router that was added with the authority's clock over a year behind got no valid bundle from the corrected publication. Only the refused
+  publication said that the issuer and the push gateways need new files, so an operator who followed the accepted one had no invitations or pushes.
+- **Cause.** Changes were listed against the last signed version. Only a first bundle from a clock that was ahead was written again.
+- **Fix.** The state dates the last 64 changes to services. A publication repeats those, and first bundles, whose certificates are not valid yet, or have expired
+  together with all later ones (`internal/config/authority/wrong_clock.go`).
+- **Cost.** An optional field in the authority's state. A publication after all certificates have expired writes the routers' bundles again.
+- **Tests.** `TestFirstBundleFromAClockBehindIsWrittenAgain` and `TestServiceChangesFromAWrongClockAreListedAgain`.
