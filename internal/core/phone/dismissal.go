@@ -38,3 +38,13 @@ func (t *callTable) dismissIgnoredInvite(now clock.Time, delivery *signaling.Del
 		t.dismissInvite(now, id)
 	}
 }
+
+// dismissRepeatedInvite dismisses a decided invite whose repetition gets no response. A suspension within
+// timing.RedeliveryWindow of its delivery has made the lighthouses hold it again.
+func (t *callTable) dismissRepeatedInvite(now clock.Time, delivery *signaling.Delivery, b *body) {
+	verdict, isKnown := t.memory.findVerdict(b.id)
+	isDecided := isKnown && (verdict == recordRinging || verdict == verdictSilent || verdict == verdictMissed)
+	if isDecided && b.fragment.index == 0 && t.findCall(b.id) == nil && t.mayBeMissed(now, delivery) {
+		t.dismissIgnoredInvite(now, delivery, b.id)
+	}
+}

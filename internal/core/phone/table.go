@@ -216,6 +216,7 @@ func (t *callTable) handleBody(now clock.Time, via path, delivery *signaling.Del
 			t.handleUndatedInvite(now, delivery, &b)
 			return
 		}
+		t.dismissRepeatedInvite(now, delivery, &b)
 		t.handleInviteFragment(now, via, delivery, &b)
 		if delivery.IsStale && b.fragment.index == 0 && t.mayBeMissed(now, delivery) && !t.isPending(b.id) {
 			t.dismissInvite(now, b.id)
