@@ -131,6 +131,12 @@ func (r *Router) buildReport() *status.Report {
 	if current.addressErr != nil {
 		report.Ready, report.AddressError = false, current.addressErr.Error()
 	}
+	// A router that only detours connect to a level attracts frames, but needs the operator's attention.
+	for _, level := range []topology.Level{self.Level - 1, self.Level + 1} {
+		if healthyCount, totalCount := r.countLinks(current.View, level); healthyCount == 0 && totalCount > 0 {
+			report.Ready = false
+		}
+	}
 	if !report.Ready {
 		report.Cause, report.CauseDetail = r.findCause(report, current.View)
 	}

@@ -14,7 +14,7 @@ type Readiness struct {
 	started  bool
 }
 
-// Check reports whether each adjacent level has a healthy router. A router that has just started
+// Check reports whether each adjacent level has a healthy router, or a detour to one. A router that has just started
 // also waits, for at most timing.StartupGrace, until all its links are up: it would drop the frames
 // that it attracted for the others. Check must run again at next.
 func (r *Readiness) Check(now clock.Time, network Network, view *topology.View) (ready bool, next clock.Time) {
@@ -29,8 +29,22 @@ func (r *Readiness) Check(now clock.Time, network Network, view *topology.View) 
 		r.started = true
 	}
 	level := view.Self.Level
-	return (level == topology.Portal || HasHealthyNeighbor(network, view, level-1)) &&
-		(level == topology.Lighthouse || HasHealthyNeighbor(network, view, level+1)), clock.Never
+	return (level == topology.Portal || reachesLevel(network, view, level-1)) &&
+		(level == topology.Lighthouse || reachesLevel(network, view, level+1)), clock.Never
+}
+
+// reachesLevel counts the detours of a relay or spine, because neighbors prefer any ready member, however slow its path is.
+func reachesLevel(network Network, view *topology.View, level topology.Level) bool {
+	if HasHealthyNeighbor(network, view, level) {
+		return true
+	}
+	return view.Self.Level != topology.Lighthouse && slices.ContainsFunc(view.Neighbors, func(neighbor topology.Router) bool {
+		if neighbor.Level != level {
+			return false
+		}
+		route, _ := network.SelectRoute(GetDestination(&neighbor), SelectNearest)
+		return route.IsDetour
+	})
 }
 
 // HasHealthyNeighbor reports whether the link to any router at level is healthy.
