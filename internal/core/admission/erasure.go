@@ -21,8 +21,15 @@ func resetIfIdle[State any](now, lastUse clock.Time, state *State, initial func(
 	return clock.Never
 }
 
-// Advance erases an idle Limiter, and returns when to call it again.
+// Advance erases an idle Limiter, and returns when to call it again. The usage of each source goes first, because only
+// requests decay it, and at a portal it marks the addresses of phones.
 func (l *Limiter) Advance(now clock.Time) clock.Time {
+	if l.IsLimiting() {
+		if expiry := l.interval.start.Add(usageMemory); now < expiry {
+			return expiry
+		}
+		clear(l.usage.sources[:])
+	}
 	return resetIfIdle(now, l.interval.start, l, func() Limiter { return Limiter{target: l.target} })
 }
 

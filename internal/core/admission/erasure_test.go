@@ -74,3 +74,28 @@ func TestRequestsShareNoCounterWithFrames(t *testing.T) {
 	}
 	require.Equal(t, 1, quota.CountRequest(requestTime, 1))
 }
+
+// A woken phone repeats its registration until the fence ends, so the source must disappear well within 10 s of the last one.
+func TestOverloadedLimiterErasesTheSourceOfARegistration(t *testing.T) {
+	const source, maxRetention = 7, 2500 * time.Millisecond
+	for _, period := range []time.Duration{time.Millisecond, 99 * time.Millisecond, 499 * time.Millisecond} {
+		for _, loadDuration := range []time.Duration{0, 1500 * time.Millisecond, maxRetention} {
+			limiter, start := NewLimiter(timing.AdmissionTarget), requestTime
+			for !limiter.IsLimiting() {
+				start = start.Add(time.Millisecond)
+				limiter.Admit(start, time.Second, invite)
+			}
+			require.True(t, limiter.Admit(start, time.Second, Request{Kind: KindRegistration, Cost: 0.3, Source: source}))
+			require.NotZero(t, limiter.usage.sources[source])
+			now := start
+			for now.Add(period).Sub(start) <= loadDuration {
+				now = now.Add(period)
+				limiter.Admit(now, time.Second, invite)
+			}
+			for now <= start.Add(maxRetention) {
+				now = limiter.Advance(now)
+			}
+			require.Zero(t, limiter.usage.sources[source], "one invite per %v for %v", period, loadDuration)
+		}
+	}
+}

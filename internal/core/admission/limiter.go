@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"math"
 	"time"
 
 	"github.com/vanterra/mist/internal/protocol/clock"
@@ -187,6 +188,8 @@ func (l *Limiter) adjustRate(now clock.Time) {
 	relativeExcess := float64(excess) / float64(target)
 	l.previousDelay = delay
 	l.usage.decay(getDecayFactor(elapsed))
+	// That factor omits a partial interval, which could double the retention of a source.
+	l.usage.decaySources(math.Pow(usageDecay, float64(elapsed%timing.AdmissionInterval)/float64(timing.AdmissionInterval)))
 
 	switch {
 	case !l.IsLimiting():

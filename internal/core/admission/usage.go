@@ -79,6 +79,10 @@ func (u *usage) decay(factor float64) {
 	for kind, value := range u.kinds {
 		u.kinds[kind] = decayValue(value, factor)
 	}
+	u.decaySources(factor)
+}
+
+func (u *usage) decaySources(factor float64) {
 	for source := range u.sources {
 		u.sources[source] = decayValue(u.sources[source], factor)
 	}
