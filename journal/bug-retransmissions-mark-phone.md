@@ -33,7 +33,7 @@ Lighthouses keep exact limits.
 
 **What remains.** A phone repeats for up to 2 minutes while it gets no receipt: with a lighthouse of 569f4cb, or while either party's group
 is down. [Retries of a registration](bug-group-outage-marks-phones.md) mark a phone in the same way. While a portal limits, it holds 8 bits of a hash of each recent sender's
-address. One frame takes a quota below the limit once in 4,096 windows.
+address, now [only for seconds](bug-overloaded-portal-keeps-address-hashes.md). One frame takes a quota below the limit once in 4,096 windows.
 
 **Tests.** `TestEndOfACallIsNotRepeatedToASilentPeer`, `TestHangupIsRepeatedUntilTheLighthouseHasForwardedIt`,
 `TestRetransmissionCreatesNoStateThatNamesItsSender`, `TestQuotaOfARetransmittingPhoneIsDistributedLikeAnIdleOne`.
