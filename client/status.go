@@ -44,7 +44,8 @@ type Status struct {
 	IsLinkTooSlow bool
 	// IsSubscriptionPending is set until the network holds the latest push subscription.
 	IsSubscriptionPending bool
-	// IsSubscriptionGone is set if the push service has ended the subscription. Subscribe again then.
+	// IsSubscriptionGone is set if the push service has ended the subscription, or the network has lost one that an
+	// earlier process set. Subscribe again then.
 	IsSubscriptionGone bool
 	// IsTraceable is set while the phone uses a WebSocket whose traces its portal cannot erase: the operator has declared
 	// that, the phone has detected a proxy, or it runs in a browser.

@@ -5,5 +5,5 @@
 - **Cause.** A suspension makes the lighthouses hold the invites of the last 1.5 s, also those whose verdict has passed. The wake released the invite with its own deadline.
   The phone ignored that repetition, and dismissed only the stale one, which comes 4.5 s later. The invite therefore counted as undecided.
 - **Fix.** The phone also dismisses a decided invite that its latest commit may have released with its own deadline.
-- **Cost.** One short frame. The push at the first suspension remains, and is that call's only one.
+- **Cost.** One short frame. The push at the first suspension is [another bug](bug-ended-call-causes-push.md).
 - **Test.** `TestCallThatRangJustBeforeASuspensionCausesNoLatePush`.

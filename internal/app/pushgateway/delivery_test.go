@@ -29,6 +29,7 @@ func TestRequestsDuringABackoffAreNotCharged(t *testing.T) {
 	for range 2 * burstSize {
 		f.sendRequest(token)
 		require.Equal(t, push.StatusFailed, f.reply.Status)
+		require.True(t, f.reply.IsThrottled)
 	}
 	clear(f.serviceSenders[0].backoffEnds)
 	require.Empty(t, f.sendRequest(token))
@@ -59,4 +60,20 @@ func TestFailoverAfterALostReplyCausesOnePush(t *testing.T) {
 		f.repeatRequest(token)
 		require.Len(t, f.subscription.Messages, 1)
 	})
+}
+
+func TestFailedPushesAreNotCharged(t *testing.T) {
+	var requestCount atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		if requestCount.Add(1) <= 2*burstSize {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		}
+	}))
+	defer server.Close()
+	f := newFixture(t, server.URL)
+	token := f.sealToken(server.URL)
+	for range 3 * burstSize {
+		require.Empty(t, f.sendRequest(token))
+	}
+	require.Equal(t, resultRateLimited, f.sendRequest(token))
 }

@@ -17,7 +17,13 @@ const (
 	burstSize = 10
 	// maxEntryCount bounds buckets and retryTimes.
 	maxEntryCount = 1 << 19
+	// statusThrottled stands for push.StatusFailed with push.Reply.IsThrottled.
+	statusThrottled = push.StatusFailed + 1
 )
+
+func isRetryable(status push.Status) bool {
+	return status == push.StatusFailed || status == statusThrottled
+}
 
 // limits merges the requests for one attempt, and limits the pushes to one endpoint however often it is sealed
 // anew. It holds no token or endpoint, and nothing that links an attempt to one.
@@ -41,7 +47,7 @@ func (l *limits) claimAttempt(now time.Time, attempt push.AttemptID) push.Status
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.removeExpired(now)
-	if status := l.attempts.GetStatus(attempt); status != 0 && (status != push.StatusFailed || now.Before(l.retryTimes[attempt])) {
+	if status := l.attempts.GetStatus(attempt); status != 0 && (!isRetryable(status) || now.Before(l.retryTimes[attempt])) {
 		return status
 	}
 	l.attempts.SetStatus(attempt, push.StatusPending)
@@ -52,7 +58,7 @@ func (l *limits) completeAttempt(now time.Time, attempt push.AttemptID, status p
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.attempts.SetStatus(attempt, status)
-	if status == push.StatusFailed && len(l.retryTimes) < maxEntryCount {
+	if isRetryable(status) && len(l.retryTimes) < maxEntryCount {
 		l.retryTimes[attempt] = now.Add(timing.PushFailoverTimeout)
 	}
 }
@@ -81,4 +87,13 @@ func (l *limits) admitPush(now time.Time, endpoint string) bool {
 		l.buckets[key] = rate.NewLimiter(rate.Every(timing.PushRefillInterval), burstSize)
 	}
 	return l.buckets[key].AllowN(now, 1)
+}
+
+// refundPush reverts the admitPush of a push that has failed.
+func (l *limits) refundPush(now time.Time, endpoint string) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if bucket := l.buckets[maphash.String(l.seed, endpoint)]; bucket != nil {
+		bucket.AllowN(now, -1) // Reservation.CancelAt has no effect after the time of the event.
+	}
 }

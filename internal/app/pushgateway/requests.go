@@ -62,6 +62,9 @@ func (g *Gateway) handleRequest(ctx context.Context, now time.Time, datagram []b
 	attempt, gatewayIndex := request.Attempt, request.GatewayIndex
 	reportStatus := func(status push.Status) {
 		reply := push.Reply{Status: status, GatewayIndex: gatewayIndex, Attempt: attempt}
+		if status == statusThrottled {
+			reply.Status, reply.IsThrottled = push.StatusFailed, true
+		}
 		sendReply(reply.Seal(nil, g.keys.Request))
 	}
 	if attempt == (push.AttemptID{}) {
@@ -110,7 +113,14 @@ func (g *Gateway) startPush(ctx context.Context, now time.Time, token *push.Seal
 		defer g.inFlight[serviceIndex].Release(1)
 		outcome := g.serviceSenders[serviceIndex].sendMessage(ctx, &subscription)
 		g.countResult(outcome)
-		completeAttempt(now.Add(time.Since(startTime)), outcome)
+		endTime := now.Add(time.Since(startTime))
+		if outcome == resultFailed && g.serviceSenders[serviceIndex].isBackingOff(endTime, subscription.Endpoint) {
+			outcome = resultThrottled // A 5xx response can have a Retry-After too.
+		}
+		if outcome == resultFailed || outcome == resultThrottled {
+			g.limits.refundPush(endTime, subscription.Endpoint)
+		}
+		completeAttempt(endTime, outcome)
 	})
 	return ""
 }
@@ -124,6 +134,8 @@ func getStatus(outcome result) push.Status {
 		return push.StatusGone
 	case resultRejected, resultInvalidToken, resultUnlistedService:
 		return push.StatusRefused
+	case resultThrottled:
+		return statusThrottled
 	default:
 		return push.StatusFailed
 	}

@@ -32,6 +32,9 @@ func (l *Lighthouse) advanceCopyBacklogs(now clock.Time) clock.Time {
 	}
 	for index, member := range l.otherMembers {
 		backlog, peer := &h.backlogs[index], l.Network.GetPeer(member)
+		if backlog.linkStartTime != 0 && (!peer.Connected || peer.StartTime != backlog.linkStartTime) {
+			l.adoptPendingPushes(now)
+		}
 		switch {
 		case !peer.Connected:
 			*backlog = copyBacklog{}
@@ -86,6 +89,7 @@ func (l *Lighthouse) sendCopyBatch(now clock.Time, member topology.RouterID, bac
 // sendStaleCopy must follow confirmAge. It returns the number of bytes of the fragments.
 func (l *Lighthouse) sendStaleCopy(now clock.Time, member topology.RouterID, invite *heldInvite) (size int) {
 	message := inviteCopy{header: invite.postponeDeadline(now), isReleased: invite.isReleased, suspendedVersion: invite.suspendedVersion, startWallTime: invite.startWallTime}
+	message.isPushPending = l.pushes.findPending(invite.header.attempt) >= 0
 	if invite.header.confirmationTime < l.Network.GetPeer(member).StartTime {
 		message.isUnconfirmed = true
 		message.header.delivery.Age += unconfirmedAgeOffset

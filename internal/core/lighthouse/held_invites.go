@@ -37,6 +37,8 @@ type heldInvite struct {
 	isReleased bool
 	// hasVerdictDeadline is set by setVerdictDeadline.
 	hasVerdictDeadline bool
+	// hasRemotePush is set once a copy has shown that another member has started the first push.
+	hasRemotePush bool
 	// pushedVersion is the callee's version when the first push completed, or zero.
 	pushedVersion uint64
 	// wakeTime is that of the latest request to register by a callee that sends verdicts, or zero.

@@ -25,6 +25,7 @@ const (
 	// optionTagAttemptID is in every copy from a member that knows deriveAttemptID.
 	optionTagAttemptID
 	optionStartWallTime
+	optionPushPending
 )
 
 const (
@@ -43,6 +44,8 @@ type inviteCopy struct {
 	isReleased bool
 	// isUnconfirmed is set if the sender's clock may have stopped, so that the age is only a lower bound.
 	isUnconfirmed bool
+	// isPushPending is set in a stale copy if the sender still requests the first push. Every other copy implies that.
+	isPushPending bool
 	// suspendedVersion and startWallTime are those of the sender's heldInvite.
 	suspendedVersion uint64
 	startWallTime    uint32
@@ -66,6 +69,7 @@ func (i *inviteCopy) parse(source []byte) bool {
 	delivery.Kind, delivery.IsStale, delivery.IsCancelled = signaling.KindInvite, codec.HasOption(source, signaling.OptionStale), codec.HasOption(source, optionCancelled)
 	i.isReleased, i.header.isLowPriority = codec.HasOption(source, optionReleased), codec.HasOption(source, signaling.OptionLowPriority)
 	i.isUnconfirmed, i.startWallTime = codec.HasOption(source, optionUnconfirmed), codec.GetUint32Option(source, optionStartWallTime)
+	i.isPushPending = codec.HasOption(source, optionPushPending)
 	if value, _ := codec.FindOption(source, optionSuspendedVersion); len(value) == 8 {
 		i.suspendedVersion = binary.BigEndian.Uint64(value)
 	}
@@ -87,6 +91,9 @@ func (i *inviteCopy) append(destination []byte) []byte {
 		destination = binary.BigEndian.AppendUint64(append(destination, optionSuspendedVersion, 8), i.suspendedVersion)
 	}
 	destination = codec.AppendUint32Option(destination, optionStartWallTime, i.startWallTime)
+	if i.isPushPending {
+		destination = append(destination, optionPushPending, 0)
+	}
 	if i.isUnconfirmed {
 		destination = append(destination, optionUnconfirmed, 0)
 	}
@@ -145,6 +152,7 @@ func (l *Lighthouse) handleInviteCopy(now clock.Time, frame *node.Frame) bool {
 		h.recordSuspension(&received, &binding)
 	}
 	if invite != nil {
+		invite.hasRemotePush = invite.hasRemotePush || message.isPushPending || !received.delivery.IsStale
 		invite.suspendedVersion = max(invite.suspendedVersion, message.suspendedVersion)
 		invite.startWallTime = cmp.Or(invite.startWallTime, message.startWallTime)
 	}

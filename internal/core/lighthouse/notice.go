@@ -1,9 +1,12 @@
 package lighthouse
 
 import (
+	"slices"
+
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/identity"
+	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/push"
 )
 
@@ -32,6 +35,8 @@ type notice struct {
 	hasVerdict bool // noticeCancelled, noticeSuspended, noticePushed
 	// defersVerdict is set if the callee has woken, and waits for the caller. An older member ignores it.
 	defersVerdict bool // noticePushed
+	// decidedCalls is signaling.Submission.DecidedCalls. An older member ignores it.
+	decidedCalls [signaling.DecidedCallsSize]byte // noticeSuspended
 }
 
 // The optional fields, without a value, that encode notice.hasVerdict and notice.defersVerdict.
@@ -39,6 +44,18 @@ const (
 	optionVerdict         = codec.OptionBit | 0x20
 	optionDeferredVerdict = codec.OptionBit | 0x28
 )
+
+// optionDecidedCalls is the optional field that holds notice.decidedCalls.
+const optionDecidedCalls = codec.OptionBit | 0x29
+
+func (n *notice) isDecided(prefix signaling.CallPrefix) bool {
+	for decided := range slices.Chunk(n.decidedCalls[:], signaling.CallPrefixSize) {
+		if slices.Equal(decided, prefix[:]) {
+			return true
+		}
+	}
+	return false
+}
 
 func (n *notice) transcode(c *codec.Codec) {
 	codec.Uint8(c, &n.kind)
@@ -58,6 +75,9 @@ func (n *notice) transcode(c *codec.Codec) {
 
 func (n *notice) parse(source []byte) bool {
 	n.hasVerdict, n.defersVerdict = codec.HasOption(source, optionVerdict), codec.HasOption(source, optionDeferredVerdict)
+	value, _ := codec.FindOption(source, optionDecidedCalls)
+	n.decidedCalls = [signaling.DecidedCallsSize]byte{}
+	copy(n.decidedCalls[:], value)
 	return codec.Parse(codec.SkipOptions(source), func(c *codec.Codec) { n.transcode(c) })
 }
 
@@ -69,6 +89,9 @@ func (l *Lighthouse) broadcastNotice(now clock.Time, message *notice) {
 	}
 	if message.defersVerdict {
 		encoded = append(encoded, optionDeferredVerdict, 0)
+	}
+	if message.decidedCalls != [signaling.DecidedCallsSize]byte{} {
+		encoded = codec.AppendOption(encoded, optionDecidedCalls, message.decidedCalls[:])
 	}
 	encoded = codec.Append(encoded, func(c *codec.Codec) { message.transcode(c) })
 	l.replica.Broadcast(now, encoded)
@@ -87,7 +110,7 @@ func (l *Lighthouse) handleNotice(now clock.Time, source []byte) bool {
 func (l *Lighthouse) applyNotice(now clock.Time, message *notice) {
 	switch message.kind {
 	case noticeSuspended:
-		l.applySuspension(now, &message.phone, message.version, message.hasVerdict)
+		l.applySuspension(now, message)
 	case noticePushed:
 		if !message.hasVerdict || l.pushes.findPending(message.attempt) < 0 { // A phone that registers may still need the push.
 			l.pushes.complete(now, message.attempt)

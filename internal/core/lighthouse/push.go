@@ -34,6 +34,8 @@ type pendingPush struct {
 	gatewayIndex     int
 	startTime, timer clock.Time
 	presence         registry.Presence
+	// hasFailed is set once a gateway has reported push.StatusFailed.
+	hasFailed bool
 }
 
 // gatewayState is a member's view of one gateway.
@@ -63,18 +65,54 @@ type pushClient struct {
 	verdictDeadlines, finalDeadlines []verdictDeadline
 }
 
-// start makes the next Advance request the push of attempt for the invite of heldAttempt, unless this member knows of it. It returns false
-// if maxPendingPushes are pending.
-func (c *pushClient) start(now clock.Time, attempt, heldAttempt push.AttemptID, callee *identity.ID, presence registry.Presence) bool {
-	if isKnown := c.isKnown(attempt); isKnown || len(c.pending) == maxPendingPushes {
-		return isKnown
+// startPush makes the next Advance request the push of attempt for the invite of header, unless this member knows of it. At
+// maxPendingPushes it replaces a failed push, so that the outage of one push service does not stop the others.
+func (l *Lighthouse) startPush(now clock.Time, attempt push.AttemptID, header *recentDelivery, binding *registry.Binding) {
+	c := &l.pushes
+	if c.isKnown(attempt) {
+		return
+	}
+	if len(c.pending) == maxPendingPushes {
+		l.Metrics.CountDrop("pending_pushes_full")
+		if c.evictFailedPush(now); len(c.pending) == maxPendingPushes {
+			return
+		}
+	}
+	// All attempts for a token start at one gateway, which knows its endpoint's Retry-After. Release 569f4cb selects by attempt.
+	gatewayIndex := int(binding.PushToken.GetStatus().ID >> 16)
+	if l.hasLegacyMember() {
+		gatewayIndex = int(binary.BigEndian.Uint16(attempt[:]))
 	}
 	c.setStatus(now, attempt, push.StatusPending)
 	c.pending, c.nextTime = append(c.pending, &pendingPush{
-		attempt: attempt, heldAttempt: heldAttempt, callee: *callee, gatewayIndex: int(binary.BigEndian.Uint16(attempt[:])),
-		startTime: now, timer: now, presence: presence,
+		attempt: attempt, heldAttempt: header.attempt, callee: header.recipient, gatewayIndex: gatewayIndex,
+		startTime: now, timer: now, presence: binding.Presence,
 	}), now
-	return true
+}
+
+// adoptPendingPushes starts the pushes that another member has not reported as complete. It must be called when the link to a
+// member ends. If that member still runs, the gateway merges the requests.
+func (l *Lighthouse) adoptPendingPushes(now clock.Time) {
+	for invite := range l.heldInvites.iterateInvites() {
+		if header := &invite.header; invite.hasRemotePush && invite.pushedVersion == 0 {
+			if binding, _ := l.replica.Lookup(&header.recipient); binding.Version <= header.delivery.Version {
+				l.startPush(now, header.attempt, header, &binding)
+			}
+		}
+	}
+}
+
+// evictFailedPush removes the oldest push that has failed, if there is one. A retransmission of its invite starts it again.
+func (c *pushClient) evictFailedPush(now clock.Time) {
+	if index := slices.IndexFunc(c.pending, func(p *pendingPush) bool { return p.hasFailed }); index >= 0 {
+		c.setStatus(now, c.pending[index].attempt, 0)
+		c.removePending(index)
+	}
+}
+
+func (c *pushClient) removePending(index int) {
+	*c.pending[index] = pendingPush{}
+	c.pending = slices.Delete(c.pending, index, index+1)
 }
 
 func (c *pushClient) isKnown(attempt push.AttemptID) bool { return c.recent.GetStatus(attempt) != 0 }
@@ -93,8 +131,7 @@ func (c *pushClient) findPending(attempt push.AttemptID) int {
 
 func (c *pushClient) complete(now clock.Time, attempt push.AttemptID) {
 	if index := c.findPending(attempt); index >= 0 {
-		*c.pending[index] = pendingPush{}
-		c.pending = slices.Delete(c.pending, index, index+1)
+		c.removePending(index)
 	}
 	c.setStatus(now, attempt, push.StatusAccepted)
 }
@@ -199,7 +236,10 @@ func (l *Lighthouse) HandlePushReply(now clock.Time, datagram []byte) {
 		}
 		l.broadcastNotice(now, &notice{kind: noticePushed, attempt: reply.Attempt})
 	case index >= 0 && p.gatewayIndex == int(reply.GatewayIndex):
-		c.pending[index].gatewayIndex++
+		if !reply.IsThrottled {
+			c.pending[index].gatewayIndex++
+		}
+		c.pending[index].hasFailed = true
 		c.pending[index].timer = now.Add(max(timing.PushRetryInterval, now.Sub(p.startTime)/2))
 	}
 }

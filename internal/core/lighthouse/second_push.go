@@ -100,7 +100,5 @@ func (l *Lighthouse) popDueDeadlines(now clock.Time, queue *[]verdictDeadline, h
 func (l *Lighthouse) repeatPush(now clock.Time, invite *heldInvite, binding *registry.Binding, label string) {
 	header := &invite.header
 	digest := sha256.Sum256(append([]byte(label), header.attempt[:]...))
-	if !l.pushes.start(now, push.AttemptID(digest[:]), header.attempt, &header.recipient, binding.Presence) {
-		l.Metrics.CountDrop("pending_pushes_full")
-	}
+	l.startPush(now, push.AttemptID(digest[:]), header, binding)
 }

@@ -63,7 +63,7 @@ func (l *Lighthouse) routeSubmission(now clock.Time, origin *origin, sender *con
 	case submission.Kind == signaling.KindDismissal:
 		l.eraseDecidedInvite(now, &id, submission.Call)
 	case submission.Kind == signaling.KindSuspension:
-		l.handleSuspension(now, origin, &id, &binding, &submission)
+		l.handleSuspension(now, origin, sender, &id, &binding, &submission)
 	case origin.class == node.ClassInvite && !l.hasRevocations:
 		l.refuseSubmission(now, origin, &submission, &binding, wire.ReasonOverload, "revocations_behind")
 	case origin.class == node.ClassInvite && !l.admitInvite(now, submission.CalleeGroup, submission.Tag):

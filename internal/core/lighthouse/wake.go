@@ -4,11 +4,13 @@ import (
 	"slices"
 
 	"github.com/vanterra/mist/internal/core/lighthouse/registry"
+	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/push"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
@@ -45,8 +47,8 @@ func (l *Lighthouse) holdInvite(now clock.Time, binding *registry.Binding, heade
 	if l.heldInvites.addFragment(now, header, body) || isLater {
 		l.sendInviteCopies(&inviteCopy{header: *header, body: body})
 	}
-	if l.heldInvites.byAttempt.Get(header.attempt) != nil && !l.pushes.start(now, header.attempt, header.attempt, &header.recipient, binding.Presence) {
-		l.Metrics.CountDrop("pending_pushes_full")
+	if l.heldInvites.byAttempt.Get(header.attempt) != nil {
+		l.startPush(now, header.attempt, header, binding)
 	}
 }
 
@@ -62,7 +64,7 @@ func (l *Lighthouse) eraseDecidedInvite(now clock.Time, callee *identity.ID, pre
 
 // handleSuspension tells the group that the phone of binding leaves the route of version, and tells the phone
 // which push token will wake it. It needs neither a commit nor a leader.
-func (l *Lighthouse) handleSuspension(now clock.Time, origin *origin, id *identity.ID, binding *registry.Binding, submission *signaling.Submission) {
+func (l *Lighthouse) handleSuspension(now clock.Time, origin *origin, sender *contents, id *identity.ID, binding *registry.Binding, submission *signaling.Submission) {
 	version := submission.Version
 	if binding.Version < version {
 		l.Metrics.CountDrop("replica_behind")
@@ -72,14 +74,34 @@ func (l *Lighthouse) handleSuspension(now clock.Time, origin *origin, id *identi
 		return // The phone repeats its suspension.
 	}
 	reply := signaling.Delivery{Kind: signaling.KindSuspension, Version: version, Token: binding.PushToken.GetStatus()}
-	l.broadcastNotice(now, &notice{kind: noticeSuspended, phone: *id, version: version, hasVerdict: submission.ReceivedInvites != nil})
-	l.sendDelivery(&origin.route, &reply, origin.getReplyFraming(now))
+	l.broadcastNotice(now, &notice{kind: noticeSuspended, phone: *id, version: version, hasVerdict: submission.ReceivedInvites != nil, decidedCalls: submission.DecidedCalls})
+	if !l.referSuspension(now, origin, sender, submission) {
+		l.sendDelivery(&origin.route, &reply, origin.getReplyFraming(now))
+	}
+}
+
+// referSuspension reports whether it leaves the confirmation to a second member, which repeats the notice. This member may be
+// cut off, and the others would then keep registry.PresenceAwake. Without a lease and a healthy peer it confirms alone, because
+// spines select it only if no member is ready.
+func (l *Lighthouse) referSuspension(now clock.Time, origin *origin, sender *contents, submission *signaling.Submission) bool {
+	if origin.referralCount > 0 {
+		return false
+	}
+	// The leader's replica cannot lag behind the phone's version.
+	member, isFound := l.Network.Select(topology.Lighthouse, l.view.Self.Group, origin.flags.GetPolicy(node.SelectLeader))
+	if !isFound || !l.Network.GetPeer(member).Healthy {
+		return l.replica.HasLease(now)
+	}
+	message := referral{kind: referSubmission, count: 1, flags: origin.flags, route: origin.route, phone: *sender, payload: submission.Append(l.buffers.plaintext[:0])}
+	l.Network.Send(member, origin.class, origin.deadline, message.append(l.buffers.output[:0]))
+	return true
 }
 
 // applySuspension also holds the invites that went down the route while the suspension was on its way up. The
-// phone has ignored them.
-func (l *Lighthouse) applySuspension(now clock.Time, id *identity.ID, version uint64, sendsVerdicts bool) {
-	l.replica.MarkSuspended(id, version, sendsVerdicts)
+// phone has ignored them, unless message lists them as decided.
+func (l *Lighthouse) applySuspension(now clock.Time, message *notice) {
+	id := &message.phone
+	l.replica.MarkSuspended(id, message.version, message.hasVerdict)
 	binding, _ := l.replica.Lookup(id)
 	if binding.Presence != registry.PresenceSuspended {
 		return
@@ -89,7 +111,7 @@ func (l *Lighthouse) applySuspension(now clock.Time, id *identity.ID, version ui
 		case header.attempt == push.AttemptID{} || now.Sub(header.sendTime) > timing.RedeliveryWindow:
 		case signaling.IsCancelBody(body):
 			l.heldInvites.cancel(header.attempt)
-		default:
+		case !message.isDecided(signaling.GetCallPrefix(body)):
 			l.holdInvite(now, &binding, header, body)
 		}
 	}

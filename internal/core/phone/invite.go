@@ -294,7 +294,7 @@ func (t *callTable) startRinging(now clock.Time, invite *partialInvite, c *call)
 	c.emitEvent(Event{Kind: EventRing, Version: invite.delivery.Version, Caller: c.peer, Data: invite.opened.description, Crossed: crossed != nil})
 	c.respond(now, invite.via, record{kind: recordRinging})
 	c.responseTime, c.tenureCheckTime = now, now
-	if c.isSuppressed && (c.session.sendCounter > 0 || invite.delivery.Age > timing.AgeStep) {
+	if c.isSuppressed {
 		t.dismissInvite(now, c.id) // The call sends no verdict, so a held invite would cause a second push.
 	}
 	if t.phone.registration.pushState != nil && invite.delivery.Age > timing.AgeStep {

@@ -30,3 +30,14 @@ func (r *receivedInvites) selectTenure(tenure uint64) {
 		*r = receivedInvites{tenure: tenure}
 	}
 }
+
+// listDecidedCalls returns the value of signaling.Submission.DecidedCalls.
+func (m *callMemory) listDecidedCalls() (prefixes [signaling.DecidedCallsSize]byte) {
+	size := 0
+	for _, entry := range slices.Backward(m.entries) {
+		if entry.verdict != verdictDiscarded {
+			size += copy(prefixes[size:], entry.id[:signaling.CallPrefixSize])
+		}
+	}
+	return prefixes
+}

@@ -177,7 +177,7 @@ func (g *registration) handleCommit(now clock.Time, reply *signaling.Registratio
 	if isFirstReply {
 		r.route.uplink, r.route.sender, r.earlyInvites = uplink, reply.Sender, nil
 		g.adoptBinding(now, reply)
-		g.adoptTokenStatus(reply.Token)
+		g.adoptTokenStatus(now, reply.Token)
 	}
 	if g.login.isShuttingDown {
 		g.phone.emitRecord(now)

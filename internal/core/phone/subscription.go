@@ -23,6 +23,8 @@ type pushState struct {
 	// digest is that of the subscription in the token with tokenID, or zero if the phone does not know it.
 	digest  subscriptionDigest
 	tokenID push.TokenID
+	// subscription is that of the latest SetSubscription in this process, or nil. A record holds only the digest.
+	subscription *push.Subscription
 	// upload is the token until a request with it has committed.
 	upload *push.SealedToken
 	isGone bool
@@ -34,8 +36,7 @@ type pushState struct {
 	// suspension is set for timing.MaxAttempt after a wake from a suspension.
 	suspension *suspensionMemory
 
-	// subscription and retransmitter belong to the latest Suspend.
-	subscription *push.Subscription
+	// retransmitter belongs to the latest Suspend.
 	retransmitter
 	// closingDeadline is zero unless the suspension waits for the peers of ended calls, and clock.Never until the phone can reach them.
 	closingDeadline clock.Time
@@ -51,16 +52,11 @@ func (p *Phone) SetSubscription(now clock.Time, subscription push.Subscription) 
 	g := &p.registration
 	// Without a binding the phone cannot know whether another device has replaced its token.
 	if h := g.pushState; h != nil && h.digest == digest && !h.isGone && (g.tenure != 0 || h.upload != nil) {
+		h.subscription = &subscription
 		return nil
 	}
-	token, err := push.SealToken(p.host.config.Directory.Push, subscription, p.host.config.Random)
-	if err != nil {
+	if err := p.sealSubscription(&subscription, digest); err != nil {
 		return err
-	}
-	h := g.ensurePushState()
-	h.digest, h.tokenID, h.upload, h.isGone = digest, token.GetStatus().ID, token, false
-	if g.state == StateSuspending {
-		h.subscription = &subscription
 	}
 	if g.request != nil || g.state == StateRegistered || g.state == StateSuspending {
 		g.restartRequest(now)
@@ -68,10 +64,36 @@ func (p *Phone) SetSubscription(now clock.Time, subscription push.Subscription) 
 	return nil
 }
 
+// sealSubscription sets the token that the next request carries.
+func (p *Phone) sealSubscription(subscription *push.Subscription, digest subscriptionDigest) error {
+	token, err := push.SealToken(p.host.config.Directory.Push, *subscription, p.host.config.Random)
+	if err != nil {
+		return err
+	}
+	h := p.registration.ensurePushState()
+	h.subscription, h.digest, h.tokenID, h.upload, h.isGone = subscription, digest, token.GetStatus().ID, token, false
+	return nil
+}
+
+// scheduleTokenUpload repeats the upload of the phone's subscription, and reports whether it has a valid one.
+func (g *registration) scheduleTokenUpload(now clock.Time) bool {
+	h := g.pushState
+	if h.subscription == nil || h.isGone {
+		return false
+	}
+	digest, err := g.phone.getSubscriptionDigest(h.subscription)
+	if err != nil || g.phone.sealSubscription(h.subscription, digest) != nil {
+		return false
+	}
+	g.scheduleRequest(now)
+	return true
+}
+
 // IsSubscriptionPending reports whether the lighthouses have yet to commit the latest SetSubscription.
 func (p *Phone) IsSubscriptionPending() bool { return p.registration.getTokenUpload() != nil }
 
-// IsSubscriptionGone reports whether the push service has ended the subscription that the lighthouses hold.
+// IsSubscriptionGone reports whether the push service has ended the subscription that the lighthouses hold, or
+// they have lost one that an earlier process set.
 func (p *Phone) IsSubscriptionGone() bool {
 	return p.registration.pushState != nil && p.registration.pushState.isGone
 }
@@ -101,8 +123,8 @@ func (g *registration) getTokenUpload() *push.SealedToken {
 }
 
 // adoptTokenStatus applies the lighthouses' report of the token that they hold. It can differ from the
-// phone's after a restored backup or a loss of data, and the next Suspend then uploads its subscription.
-func (g *registration) adoptTokenStatus(held push.TokenStatus) {
+// phone's after a restored backup or a loss of data. The phone uploads a missing token at once, and replaces another at the next Suspend.
+func (g *registration) adoptTokenStatus(now clock.Time, held push.TokenStatus) {
 	if g.pushState == nil && held.ID == 0 {
 		return
 	}
@@ -112,6 +134,10 @@ func (g *registration) adoptTokenStatus(held push.TokenStatus) {
 		h.upload = nil
 	case h.upload != nil:
 		return
+	case held.ID == 0 && g.scheduleTokenUpload(now):
+		return
+	case held.ID == 0 && g.state != StateSuspending:
+		h.digest, held.IsGone = subscriptionDigest{}, true // tokenID stays, so that a later process reports the loss too.
 	default:
 		h.digest, h.tokenID = subscriptionDigest{}, held.ID
 	}

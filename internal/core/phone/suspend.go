@@ -36,7 +36,7 @@ func (p *Phone) Suspend(now clock.Time, subscription push.Subscription) error {
 		return err
 	}
 	h := g.pushState
-	g.state, h.subscription, h.retransmitter = StateSuspending, &subscription, retransmitter{timer: now}
+	g.state, h.retransmitter = StateSuspending, retransmitter{timer: now}
 	h.closingDeadline = now
 	if slices.ContainsFunc(calls.entries, (*call).delaysSuspension) {
 		h.closingDeadline = clock.Never
@@ -119,7 +119,9 @@ func (g *registration) advanceSuspension(now clock.Time) {
 		via := g.phone.visit.startTransmission(now, &g.pushState.retransmitter, g.binding.attachments, timing.InCallSchedule)
 		received := &g.pushState.receivedInvites
 		received.selectTenure(g.tenure)
-		g.sendSubmission(now, via, &signaling.Submission{Kind: signaling.KindSuspension, Version: g.heldVersion, ReceivedInvites: &received.prefixes})
+		g.sendSubmission(now, via, &signaling.Submission{
+			Kind: signaling.KindSuspension, Version: g.heldVersion, ReceivedInvites: &received.prefixes, DecidedCalls: g.phone.calls.memory.listDecidedCalls(),
+		})
 	}
 }
 
@@ -139,8 +141,9 @@ func (g *registration) handleSuspensionReply(now clock.Time, reply *signaling.De
 	if !g.isReadyToSuspend() {
 		return
 	}
-	g.adoptTokenStatus(reply.Token)
+	g.adoptTokenStatus(now, reply.Token)
 	switch {
+	case h.upload != nil: // The suspension is sent again after that commit.
 	case h.isGone:
 		g.abandonSuspension(now)
 	case h.digest == subscriptionDigest{}:
@@ -148,7 +151,6 @@ func (g *registration) handleSuspensionReply(now clock.Time, reply *signaling.De
 			g.abandonSuspension(now) // The directory no longer lists the service.
 		}
 	default:
-		h.subscription = nil
 		p.calls.flushMissedCalls(now)
 		p.emitEvent(Event{Kind: EventSuspended, Version: g.heldVersion, Data: p.encodeRecord(now, true)})
 		p.detach()
@@ -166,7 +168,7 @@ func (g *registration) postponeSuspension(now clock.Time) {
 
 // abandonSuspension registers again, because the lighthouses may hold the invites for the present version.
 func (g *registration) abandonSuspension(now clock.Time) {
-	g.state, g.pushState.subscription = StateLoggingIn, nil
+	g.state = StateLoggingIn
 	g.login = login{startTime: now, isCommitted: true}
 	g.restartRequest(now)
 }

@@ -93,7 +93,11 @@ func (p *Phone) loadRecord(now clock.Time, record []byte, recordAge time.Duratio
 	g.heldVersion = max(g.heldVersion, saved.version)
 	p.config.VersionHint = g.heldVersion
 	if g.getTokenUpload() == nil {
+		previous := g.pushState
 		g.pushState = &pushState{digest: saved.digest, tokenID: saved.tokenID}
+		if previous != nil && previous.digest == saved.digest {
+			g.pushState.subscription = previous.subscription
+		}
 	}
 	return saved, nil
 }

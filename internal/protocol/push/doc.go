@@ -6,7 +6,7 @@
 // The token is sealed for the gateways and stored with the binding. The phone uploads it once, as two copies of one
 // registration that each hold half.
 //
-// A suspension is one message to any member of the phone's group, which tells the other two and replies with the ID of
+// A suspension is one message to any member of the phone's group, which tells the other two. A second one replies with the ID of
 // the token that it holds. Nothing is committed, and a call that arrives before the reply abandons the suspension. The
 // phone then saves its version, its tenure and that tenure's age, its recent call IDs and its resume handle. If a peer
 // has not confirmed the end of a call, the phone first starts a new tenure, so that the peer gets gone.
@@ -20,7 +20,7 @@
 // added to its age. A cancel erases all but the first fragment, which names the caller of the missed call. The caller
 // gets no response from a lighthouse.
 //
-// The push is requested every 150 ms until a gateway reports its result. All members start with the same gateway,
+// The push is requested every 150 ms until a gateway reports its result. All members start with the token's gateway,
 // which merges the requests of one attempt, and they leave a gateway that is silent for 450 ms. A push is sent twice
 // if a gateway fails between sending it and replying, or if both it and the lighthouse have restarted since. So it is if
 // the group's key changes during the attempt, because the caller then seals another box.

@@ -85,7 +85,9 @@ type Submission struct {
 	Version uint64 // KindSuspension
 	// ReceivedInvites lists the latest invites that have reached the phone, and then zeros. Older phones omit it.
 	ReceivedInvites *[MaxHeldInvites]CallPrefix // KindSuspension
-	Call            CallPrefix                  // KindDismissal
+	// DecidedCalls holds the CallPrefix of the latest invites that need no wake, as after a ring, and then zeros.
+	DecidedCalls [DecidedCallsSize]byte // KindSuspension
+	Call         CallPrefix             // KindDismissal
 
 	// Body is the phone-phone layer, padded by PadBody.
 	Body []byte
@@ -124,6 +126,12 @@ const (
 // optionDeferredVerdict is the optional field, without a value, that encodes Submission.DefersVerdict.
 const optionDeferredVerdict = codec.OptionBit | 0x28
 
+// optionDecidedCalls encodes Submission.DecidedCalls. It accompanies every ReceivedInvites, so the size shows no call.
+const optionDecidedCalls = codec.OptionBit | 0x29
+
+// DecidedCallsSize is the length of Submission.DecidedCalls.
+const DecidedCallsSize = 4 * CallPrefixSize
+
 // The optional fields that encode RequestsRenewal, and the From of a refusal.
 const (
 	optionRenewal = codec.OptionBit | 0x2C + iota
@@ -149,6 +157,7 @@ func (s *Submission) Append(destination []byte) []byte {
 		for _, prefix := range s.ReceivedInvites {
 			destination = append(destination, prefix[:]...)
 		}
+		destination = codec.AppendOption(destination, optionDecidedCalls, s.DecidedCalls[:])
 	}
 	return codec.Append(destination, func(c *codec.Codec) { s.transcode(c) })
 }
@@ -163,6 +172,8 @@ func (s *Submission) Parse(source []byte) bool {
 		for index := range s.ReceivedInvites {
 			s.ReceivedInvites[index] = CallPrefix(value[index*CallPrefixSize:])
 		}
+		value, _ = codec.FindOption(source, optionDecidedCalls)
+		copy(s.DecidedCalls[:], value)
 	}
 	return codec.Parse(codec.SkipOptions(source), func(c *codec.Codec) { s.transcode(c) })
 }

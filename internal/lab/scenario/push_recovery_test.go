@@ -1,0 +1,133 @@
+package scenario
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/mist/internal/core/phone"
+	"github.com/vanterra/mist/internal/lab/simnet"
+	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/testutil/knownissue"
+)
+
+func setPushFailureCount(network *simnet.Network, count int) {
+	for index := range network.PushGateways {
+		network.PushGateways[index].FailureCount = count
+	}
+}
+
+// runShortAttempt returns an attempt that has ended before any retransmission could cause a push.
+func runShortAttempt(t *testing.T, network *simnet.Network, caller, callee *simnet.Phone) *simnet.Call {
+	t.Helper()
+	call := startCall(t, caller, callee, simnet.CallOptions{Timeout: 100 * time.Millisecond})
+	network.WaitUntil(call.HasOutcome)
+	return call
+}
+
+func TestPendingPushSurvivesRestarts(t *testing.T) {
+	for _, indexes := range [][]int{{0}, {1}, {2}, {0, 1, 2}} {
+		t.Run(fmt.Sprint(indexes), func(t *testing.T) {
+			network, alice, bob := startSubscribedPair(t)
+			suspendPhone(t, network, bob)
+			setPushFailureCount(network, math.MaxInt)
+			call := runShortAttempt(t, network, alice, bob)
+			for _, index := range indexes {
+				member := getLighthouses(network, bob)[index]
+				member.Crash()
+				member.Restart()
+				network.Run(15 * time.Second)
+			}
+			setPushFailureCount(network, 0)
+			network.Run(30 * time.Second)
+			require.Equal(t, 1, bob.PushCount)
+			require.Len(t, call.Misses, 1)
+		})
+	}
+}
+
+func TestSuspensionThroughAnIsolatedMemberReachesTheOthers(t *testing.T) {
+	for index := range topology.LighthouseGroupSize {
+		t.Run(fmt.Sprint(index), func(t *testing.T) {
+			network, alice, bob := startSubscribedPair(t)
+			network.Run(10 * time.Second)
+			members := getLighthouses(network, bob)
+			network.Separate([]simnet.Node{members[index]}, []simnet.Node{members[(index+1)%3], members[(index+2)%3]})
+			suspendPhone(t, network, bob)
+			network.Run(10 * time.Second)
+			call := runShortAttempt(t, network, alice, bob)
+			network.Run(15 * time.Second)
+			require.Equal(t, 1, bob.PushCount)
+			require.Equal(t, 1, len(call.Rings)+len(call.Misses))
+		})
+	}
+}
+
+// startUncheckedPair attaches no oracle, because a loss of data is not linearizable.
+func startUncheckedPair(t *testing.T) (network *simnet.Network, alice, bob *simnet.Phone) {
+	t.Helper()
+	network = simnet.Start(t, simnet.Config{})
+	alice, bob = network.AddPhone("alice"), network.AddPhone("bob")
+	network.Register(alice, bob)
+	return network, alice, bob
+}
+
+func requirePushAfterAKill(t *testing.T, network *simnet.Network, caller, callee *simnet.Phone) {
+	t.Helper()
+	callee.PowerOff()
+	startCall(t, caller, callee, simnet.CallOptions{})
+	network.Run(15 * time.Second)
+	require.Equal(t, 1, callee.PushCount, "the killed phone did not get one push")
+}
+
+func TestRegistrationRestoresTheSubscriptionAfterADataLoss(t *testing.T) {
+	for _, hasWoken := range []bool{false, true} {
+		t.Run(fmt.Sprint("woken ", hasWoken), func(t *testing.T) {
+			t.Parallel()
+			network, alice, bob := startUncheckedPair(t)
+			if hasWoken {
+				suspendPhone(t, network, bob)
+				bob.Wake()
+				network.WaitUntil(bob.IsRegistered)
+			}
+			require.NoError(t, bob.SetSubscription())
+			network.Run(10 * time.Second)
+			wipeGroupOf(network, bob)
+			bob.Roam(1)
+			network.Run(30 * time.Second)
+			requirePushAfterAKill(t, network, alice, bob)
+		})
+	}
+}
+
+func TestRefreshRestoresTheSubscriptionAfterADataLoss(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "the killed phone did not get one push", func(t *testing.T) {
+		network, alice, bob := startUncheckedPair(t)
+		require.NoError(t, bob.SetSubscription())
+		network.Run(10 * time.Second)
+		wipeGroupOf(network, bob)
+		network.Run(timing.BindingRecoveryTime)
+		requirePushAfterAKill(t, network, alice, bob)
+	})
+}
+
+func TestProcessWithoutTheSubscriptionReportsItsLoss(t *testing.T) {
+	t.Parallel()
+	network, _, bob := startUncheckedPair(t)
+	suspendPhone(t, network, bob)
+	bob.Wake()
+	network.WaitUntil(bob.IsRegistered)
+	wipeGroupOf(network, bob)
+	for range 2 {
+		bob.Roam(1)
+		network.Run(30 * time.Second)
+		require.Equal(t, 1, bob.CountEvents(phone.EventSubscriptionGone))
+	}
+	suspendPhone(t, network, bob)
+	require.NotNil(t, getBinding(network, bob).PushToken)
+}
