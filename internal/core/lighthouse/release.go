@@ -21,6 +21,7 @@ func (l *Lighthouse) releaseInvites(now clock.Time) clock.Time {
 	next := min(h.removeExpired(now), l.advanceCopyBacklogs(now), l.handOverInvites(now))
 	for index := len(h.due) - 1; index >= 0 && h.due[index].repeatTime == 0; index-- {
 		h.due[index].repeatTime = now.Add(timing.ReleaseRepeatDelay)
+		l.eraseInviteAfterLegacyLogout(h.findDue(h.due[index]))
 		l.extendHoldAfterLateWake(now, h.findDue(h.due[index]))
 	}
 	hasLease := l.replica.HasLease(now)
@@ -44,6 +45,19 @@ func (l *Lighthouse) releaseInvites(now clock.Time) clock.Time {
 		h.due[0], h.due, h.sentCount = dueInvite{}, h.due[1:], max(h.sentCount-1, 0)
 	}
 	return next
+}
+
+// eraseInviteAfterLegacyLogout erases invite if its callee has logged out, sends no verdicts, and may have received it. A phone of
+// release 569f4cb forgets its rings at a logout, and would show the call as missed. It does nothing for nil.
+func (l *Lighthouse) eraseInviteAfterLegacyLogout(invite *heldInvite) {
+	if invite == nil || invite.wakeTime != 0 {
+		return
+	}
+	binding, _ := l.replica.Lookup(&invite.header.recipient)
+	followsSuspension := binding.Tenure == invite.suspendedVersion+1
+	if binding.Device == invite.header.device && binding.Incarnation == 0 && !followsSuspension {
+		l.heldInvites.remove(invite)
+	}
 }
 
 // finishDueInvite repeats the release, whose frame a failed router may have lost. Every member does, because the leader
