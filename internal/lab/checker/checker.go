@@ -56,7 +56,7 @@ func New(symbols *history.Symbols) *Checker {
 		rollCall: rollCall{
 			failures: make(map[history.Identity][]rollCallFailure), reached: make(map[history.Identity]bool), refusals: make(map[history.Identity]*replay.Call),
 		},
-		heldCalls: heldCalls{awaitingWake: make(map[history.Identity][]deliveredPush)},
+		heldCalls: heldCalls{awaitingWake: make(map[history.Identity][]deliveredPush), pushes: make(map[history.Identity][]pushTimes)},
 	}
 }
 

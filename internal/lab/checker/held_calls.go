@@ -12,7 +12,8 @@ import (
 // releasePeriod is the time from a wake's acknowledgment until the second release of a held invite has expired.
 const releasePeriod = timing.ReleaseRepeatDelay + timing.CoreLifetime
 
-// heldCalls is the state of RuleLostCall. A push proves that a lighthouse has held one of the attempts that it lists.
+// heldCalls is the state of RuleLostCall. A push proves that a lighthouse has held one of the attempts that it lists,
+// unless it is that of an attempt which had ended.
 type heldCalls struct {
 	// awaitingWake holds the pushes that no acknowledgment of their identity has followed.
 	awaitingWake map[history.Identity][]deliveredPush
@@ -20,6 +21,8 @@ type heldCalls struct {
 	awaitingRelease []deliveredPush
 	// unexcused holds those of whose attempts one must ring or be shown as missed by the end of the history.
 	unexcused []deliveredPush
+	// pushes holds every push in order, and has a key for each identity in awaitingWake.
+	pushes map[history.Identity][]pushTimes
 	// faultCount is the number of faults in progress, and faultEndTime when the last one ended, or zero.
 	faultCount   int
 	faultEndTime time.Duration
@@ -39,10 +42,13 @@ func (h *heldCalls) observeFault(event *history.Event, action string) {
 
 func (h *heldCalls) observePush(event *history.Event) {
 	h.awaitingWake[event.Identity] = append(h.awaitingWake[event.Identity], deliveredPush{push: *event})
+	h.pushes[event.Identity] = append(h.pushes[event.Identity], pushTimes{event.Time, replay.Never})
 }
 
 func (h *heldCalls) observeAcknowledgment(event *history.Event) {
-	for _, delivered := range h.awaitingWake[event.Identity] {
+	for index, delivered := range h.awaitingWake[event.Identity] {
+		pushes := h.pushes[event.Identity]
+		pushes[len(pushes)-1-index].acknowledgment = event.Time
 		h.awaitingRelease = append(h.awaitingRelease, deliveredPush{delivered.push, *event})
 	}
 	delete(h.awaitingWake, event.Identity)
@@ -93,8 +99,13 @@ func (c *Checker) isWakeExcused(delivered *deliveredPush) bool {
 }
 
 func (c *Checker) finishHeldCalls() {
+	if len(c.heldCalls.unexcused) == 0 {
+		return
+	}
+	missedCalls := c.groupMissedCallsByCallee()
 	for _, delivered := range c.heldCalls.unexcused {
-		if c.isPushUnanswered(&delivered) {
+		explainsPush := func(call *replay.Call) bool { return c.heldCalls.isPushOfEndedAttempt(delivered.push.Time, call) }
+		if c.isPushUnanswered(&delivered) && !slices.ContainsFunc(missedCalls[delivered.push.Identity], explainsPush) {
 			c.addCallViolation(RuleLostCall, c.listPushedCalls(&delivered)[0], delivered.push, delivered.acknowledgment)
 		}
 	}

@@ -1,0 +1,16 @@
+# The checker took the push of an ended attempt as proof of another
+
+**Found by** an independent tester of the core (a model): a login storm had five `lost-call` violations.
+
+**Cause.** A push names no attempt. The simulator lists those that still wait, and the checker concluded that a lighthouse had held one of them.
+In each of the five, another attempt to that callee had ended before the push, and was shown as missed after it. That one was therefore held.
+Four had ended as `busy` after one admitted transmission, and the history has no other push for them. In the fifth, the push came
+26 s after the wake for the other attempt, when its second push was due. Nothing shows that the listed attempts ever reached the callee's lighthouses.
+
+**Fix.** Such a push no longer counts as proof. It still does if the ended attempt was not shown after it, or if another push can be that attempt's.
+
+**Rejected.** Listing ended attempts in the history would let any `busy` attempt excuse a push, also one that no lighthouse saw.
+
+**Limit.** If a held attempt is lost together with one of the two pushes, the history cannot show it, as with any lost push.
+
+**Tests.** Two valid histories `*push-of-an-ended-attempt` and four invalid ones `lost-call.ended-attempt-*` in `internal/lab/checker/testdata`.
