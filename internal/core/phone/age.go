@@ -80,6 +80,11 @@ func (c *call) handleAgeQuery(now clock.Time, via path, query *record) {
 	report := ageReport{query.peerSequence, query.sequence, roundUpAge(now.Sub(c.invite.startTime))}
 	encoded, count := codec.Append(nil, func(coder *codec.Codec) { report.transcode(coder) }), uint8(len(c.outgoing.parts))
 	via.attachmentIndex = c.phone.visit.selectAttachment(via.attachmentIndex, usable)
+	via.tag = drawNonzero[uint32](c.phone.host.config.Random) // A refusal by a portal, relay or spine names it.
+	c.tags = [2]uint32{via.tag, c.tags[0]}
+	if c.invite.isRefused {
+		c.deadline = min(c.invite.deadline, now.Add(timing.SessionRefusalGrace))
+	}
 	c.sendByIdentity(now, via, &body{form: c.getInviteForm(), id: c.id, fragment: fragment{index: count, count: count}, ciphertext: encoded})
 }
 

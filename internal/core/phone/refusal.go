@@ -3,6 +3,7 @@ package phone
 import (
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
+	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
@@ -33,7 +34,7 @@ func (p *Phone) handleAccessRefusal(now clock.Time, index int, refusal *wire.Ref
 		if isRequest {
 			p.registration.handleRequestRefusal(now, refusal)
 		} else if refusedCall != nil {
-			refusedCall.handleOverload(now)
+			refusedCall.handleRefusedMessage(now)
 		}
 	case wire.ReasonNoRelay:
 		if other := &p.visit.attachments[1-index]; refused != nil && refused.timer != clock.Never &&
@@ -94,7 +95,7 @@ func (p *Phone) handleLighthouseRefusal(now clock.Time, isPending bool, delivery
 func (p *Phone) handleCallRefusal(now clock.Time, c *call, reason wire.Reason) {
 	switch reason {
 	case wire.ReasonOverload:
-		c.handleOverload(now)
+		c.handleRefusedMessage(now)
 	case wire.ReasonForwarded:
 		c.handleReceipt(now)
 	case wire.ReasonUnavailable:
@@ -106,4 +107,14 @@ func (p *Phone) handleCallRefusal(now clock.Time, c *call, reason wire.Reason) {
 		p.visit.probeDirectory(now)
 	default:
 	}
+}
+
+// handleRefusedMessage processes wire.ReasonOverload. After the refusal of an age report or of a fragment that the callee has
+// requested, the caller keeps transmitting, and the attempt ends with OutcomeBusy once the callee stops responding.
+func (c *call) handleRefusedMessage(now clock.Time) {
+	if c.state == stateInviting && c.session.isEstablished() {
+		c.invite.isRefused, c.deadline = true, min(c.deadline, now.Add(timing.SessionRefusalGrace))
+		return
+	}
+	c.handleOverload(now)
 }

@@ -21,7 +21,7 @@ func (c *call) transmit(now clock.Time) {
 		c.expectResponse(now)
 	}
 	switch {
-	case usable == 0 || c.isSuppressed || c.state == stateYielding || c.state == stateInviting && c.invite.isRefused:
+	case usable == 0 || c.isSuppressed || c.state == stateYielding || c.state == stateInviting && c.invite.isRefused && !c.session.isEstablished():
 		c.timer = clock.Never
 	case c.state == stateInviting:
 		via := visit.startInviteTransmission(now, &c.retransmitter, usable, c.invite.startTime)

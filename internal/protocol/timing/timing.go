@@ -373,6 +373,8 @@ const (
 	RefusalRetryDelay = 200 * time.Millisecond
 	// RefusalGrace is how long a caller waits for an earlier invite after a router refused a later one.
 	RefusalGrace = 600 * time.Millisecond
+	// SessionRefusalGrace is RefusalGrace after the callee's first response. It covers the callee's next query or acknowledgment.
+	SessionRefusalGrace = 2 * MaxRoundTrip
 	// DuplicateWindow is the time within which the two copies of a retransmission draw one response.
 	DuplicateWindow = 100 * time.Millisecond
 	// FragmentAckDelay is the pause in a message's fragments after which they are acknowledged. A burst on a
