@@ -16,6 +16,18 @@ import (
 	"github.com/vanterra/mist/internal/testutil/localphonetest"
 )
 
+func retireRegion(t *testing.T, network *cluster.Cluster, retiredRegion string) {
+	t.Helper()
+	portals := network.ListRouters(topology.Portal)
+	publishDirectory(t, network, func(spec *topologyfile.Spec) {
+		for index, router := range spec.Routers {
+			spec.Routers[index].Retiring = slices.ContainsFunc(portals, func(portal *cluster.Router) bool {
+				return portal.Name == router.Name && portal.GroupName == retiredRegion
+			})
+		}
+	})
+}
+
 // retireRegionDuringCall connects a call, and retires the region that its caller has chosen.
 func retireRegionDuringCall(t *testing.T, callerLink, calleeLink *accessNetwork) (caller *client.Phone, outgoing, incoming *client.Call) {
 	t.Helper()
@@ -28,13 +40,7 @@ func retireRegionDuringCall(t *testing.T, callerLink, calleeLink *accessNetwork)
 	alice, bob := localphonetest.LogIn(t, network, "Alice", callerOptions), localphonetest.LogIn(t, network, "Bob", calleeOptions)
 	outgoing, incoming = startRinging(t, alice, bob, nil, client.DialOptions{})
 	require.NoError(t, incoming.Answer(localphonetest.NewContext(t), nil))
-	publishDirectory(t, network, func(spec *topologyfile.Spec) {
-		for index, router := range spec.Routers {
-			spec.Routers[index].Retiring = slices.ContainsFunc(portals, func(portal *cluster.Router) bool {
-				return portal.Name == router.Name && portal.GroupName == retiredRegion
-			})
-		}
-	})
+	retireRegion(t, network, retiredRegion)
 	_, err := alice.GetICEServers(localphonetest.NewContext(t)) // It waits for the directory.
 	require.NoError(t, err)
 	require.ErrorIs(t, alice.SetRegion(retiredRegion), client.ErrUnknownRegion)

@@ -30,4 +30,12 @@ The holder of a seized key can have a forged reply handle renewed before that ke
 the call depends on the six PROBEs. A reply by the new tenure would show any member that the identity is online. A token that limits this reply to former peers
 would need an expiry that outlasts a restart, and the core has no wall clock. That was not built.
 
-**Tests.** `handle_repair_test.go` in `internal/lab/scenario`. `TestCallEndsAtAPartyThatWasAbsentDuringARotationAndItsPeersRestart` is expected to fail.
+**Two failed attempts.**
+
+| Attempt | Gain | What it broke |
+| --- | --- | --- |
+| End the call with `gone` if six PROBEs by identity bring neither a response nor a new handle | The call ends after the peer's restart. | It drops a live call if both parties missed the rotation and return at different times, against P5. Two tests fail, such as `TestCallSurvivesIfBothPartiesMissARotationAndReturnMinutesApart`. |
+| After a rotation, an anonymous caller repeats an unconfirmed HANGUP every minute while it keeps the call's keys | The callee gets the hang-up within a minute of its return. | A callee that stays silent draws 14 frames instead of none through the anonymous caller's portals, at times that it knows. Receipts exist to prevent that trace. |
+
+**Tests.** `handle_repair_test.go` in `internal/lab/scenario`. The three tests whose names contain `AbsentDuringARotation` are expected to fail: for a restart,
+a `Close` and an anonymous hang-up.

@@ -94,12 +94,18 @@ func TestHandleRepairDoesNotUnderstateTheAgeOfTheAttempt(t *testing.T) {
 	require.Empty(t, network.GetViolations())
 }
 
-func TestAnonymousCallSurvivesALongOutageOfItsCalleeAcrossAKeyRotation(t *testing.T) {
-	network, alice, bob := startWithOneGroupPerLevel(t)
-	call := startCall(t, alice, bob, simnet.CallOptions{WithholdCallerID: true})
+func connectAnonymously(t *testing.T, network *simnet.Network, caller, callee *simnet.Phone) *simnet.Call {
+	t.Helper()
+	call := startCall(t, caller, callee, simnet.CallOptions{WithholdCallerID: true})
 	network.WaitUntil(call.HasRung)
 	require.NoError(t, call.Answer())
 	network.WaitUntil(call.IsConnected)
+	return call
+}
+
+func TestAnonymousCallSurvivesALongOutageOfItsCalleeAcrossAKeyRotation(t *testing.T) {
+	network, alice, bob := startWithOneGroupPerLevel(t)
+	call := connectAnonymously(t, network, alice, bob)
 	outage := network.Isolate(bob)
 	network.ReplaceGroupKey(topology.Lighthouse, 1)
 	network.Routers[0].Submit()
@@ -199,4 +205,40 @@ func TestCallEndsAtAPartyThatWasAbsentDuringARotationAndItsPeersRestart(t *testi
 		call := restartCalleeOfAnAbsentCaller(network, alice, bob)
 		require.True(t, network.RunUntil(call.HasEnded, 2*timing.CallProbeInterval), "the caller stays connected")
 	})
+}
+
+func TestCallEndsAtAPartyThatWasAbsentDuringARotationAndItsPeersClose(t *testing.T) {
+	knownissue.ExpectFailure(t, "the caller stays connected", func(t *testing.T) {
+		network, alice, bob := startWithOneGroupPerLevel(t)
+		call := network.Connect(alice, bob)
+		endOutage := isolateDuringRotation(network, alice)
+		bob.Close()
+		network.Run(10 * time.Second)
+		endOutage()
+		require.True(t, network.RunUntil(call.HasEnded, 3*timing.CallProbeInterval), "the caller stays connected")
+	})
+}
+
+func TestAnonymousHangupReachesACalleeThatWasAbsentDuringARotation(t *testing.T) {
+	knownissue.ExpectFailure(t, "the callee stays connected", func(t *testing.T) {
+		network, alice, bob := startWithOneGroupPerLevel(t)
+		call := connectAnonymously(t, network, alice, bob)
+		endOutage := isolateDuringRotation(network, bob)
+		require.NoError(t, call.Hangup(phone.SideCaller))
+		network.Run(20 * time.Second)
+		endOutage()
+		require.True(t, network.RunUntil(call.HasEnded, 3*timing.CallProbeInterval), "the callee stays connected")
+	})
+}
+
+func TestCallSurvivesIfBothPartiesMissARotationAndReturnMinutesApart(t *testing.T) {
+	t.Parallel()
+	network, alice, bob := startWithOneGroupPerLevel(t)
+	call := network.Connect(alice, bob)
+	calleeOutage := network.Isolate(bob)
+	isolateDuringRotation(network, alice)()
+	network.Run(3 * time.Minute)
+	calleeOutage.Heal()
+	network.Run(time.Minute)
+	requireHangup(t, network, call, phone.SideCaller)
 }
