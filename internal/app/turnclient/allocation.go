@@ -168,11 +168,18 @@ func ConvertAddress(address net.Addr) netip.AddrPort {
 // CreatePermission repeats a refused request once, because the server may have replaced its nonce.
 func (a *Allocation) CreatePermission(peer netip.AddrPort) error {
 	startTime := time.Now()
-	err := a.client.CreatePermission(net.UDPAddrFromAddrPort(peer))
+	err := a.requestPermission(peer)
 	if err != nil && time.Since(startTime) < timing.TURNAllocationTimeout {
-		return a.client.CreatePermission(net.UDPAddrFromAddrPort(peer))
+		return a.requestPermission(peer)
 	}
 	return err
+}
+
+// requestPermission closes the connection after timing.TURNRequestTimeout. The timeout of turn.Client does not
+// cover a write, which blocks once media has filled the send buffer of a dead TCP connection.
+func (a *Allocation) requestPermission(peer netip.AddrPort) error {
+	defer time.AfterFunc(timing.TURNRequestTimeout, func() { _ = a.connection.Close() }).Stop()
+	return a.client.CreatePermission(net.UDPAddrFromAddrPort(peer))
 }
 
 // Done returns a channel that is closed when the connection to the server has failed or is closed.

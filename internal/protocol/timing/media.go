@@ -28,6 +28,8 @@ const (
 	TURNMoveInterval = 5 * time.Second
 	// TURNFailureMemory is how long a phone avoids a server that has failed.
 	TURNFailureMemory = 5 * time.Minute
+	// TURNRequestTimeout bounds a request whose write blocks. It exceeds the 7.8 s of the TURN library's retransmissions.
+	TURNRequestTimeout = 10 * time.Second
 	// TURNKeepaliveInterval keeps the permission and the NAT mapping of an idle stream (RFC 6263, 7).
 	TURNKeepaliveInterval = 15 * time.Second
 )
