@@ -245,6 +245,16 @@ func TestCalls(t *testing.T) {
 		})
 	}
 
+	for reason, reject := range map[client.Reason]func(*client.Call) error{client.ReasonCalleeBusy: (*client.Call).RejectBusy, client.ReasonDeclined: (*client.Call).Reject} {
+		runCase(string(reason)+" before the ringback", client.Options{DeferRinging: true}, func(t *testing.T, alice, bob localphonetest.Member) {
+			outgoing := dial(t, alice, bob, client.DialOptions{})
+			require.NoError(t, reject(localphonetest.Receive(t, bob.Incoming())))
+			localphonetest.Receive(t, outgoing.Decided())
+			require.Equal(t, reason, outgoing.GetResult().Reason)
+			require.False(t, isClosed(outgoing.Ringing()), "the caller got a ringback without ConfirmRinging")
+		})
+	}
+
 	runCase("Close does not decline a ringing call", client.Options{}, func(t *testing.T, alice, bob localphonetest.Member) {
 		outgoing, incoming := startRinging(t, alice, bob, nil, client.DialOptions{})
 		require.NoError(t, bob.Close())

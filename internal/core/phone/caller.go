@@ -192,8 +192,8 @@ func (c *call) handleInviting(now clock.Time, via path, r *record) {
 		}
 		c.reportEnd(OutcomeRejected, reason)
 		c.close(now)
-	case recordRejectMedia:
-		c.acceptEnd(now, via, OutcomeRejected, ReasonUnsupportedMedia)
+	case recordReject, recordRejectBusy, recordRejectMedia, recordGone:
+		c.handleRingback(now, via, r) // A callee with HostConfig.DeferRinging may not have rung.
 	case recordCrossed:
 		c.enterState(stateYielding, deadline)
 	default:
