@@ -192,6 +192,10 @@ func (c *Call) RejectBusy() error { return c.runOperation((*phone.Phone).RejectB
 // gets OutcomeRejected with ReasonUnsupportedMedia.
 func (c *Call) RejectMedia() error { return c.runOperation((*phone.Phone).RejectMedia) }
 
+// ReportGone ends a ringing incoming call that nobody has declined, but whose ringing device has failed. The
+// caller gets OutcomeTimedOut with ReasonGone. The local result is that of Ignore.
+func (c *Call) ReportGone() error { return c.runOperation((*phone.Phone).ReportGone) }
+
 // Cancel abandons an outgoing attempt. It returns ErrCallState if the call has connected meanwhile.
 func (c *Call) Cancel() error {
 	return c.runOperation(func(core *phone.Phone, now clock.Time, id phone.CallID) error {

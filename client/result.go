@@ -68,7 +68,7 @@ const (
 	// ReasonPeerHangup means that the peer hung up. With OutcomeRejected, it did so before its answer
 	// arrived.
 	ReasonPeerHangup Reason = "peer_hangup"
-	// ReasonGone means that the peer restarted, logged out or logged in on another device.
+	// ReasonGone means that the peer restarted, logged out or logged in on another device, or used Call.ReportGone.
 	ReasonGone Reason = "gone"
 	// ReasonSuperseded means that another device logged in with this phone's identity.
 	ReasonSuperseded Reason = "superseded"

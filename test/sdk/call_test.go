@@ -175,6 +175,7 @@ var callMethods = map[string]func(context.Context, *party) error{
 	"Reject":         func(_ context.Context, p *party) error { return p.Reject() },
 	"RejectBusy":     func(_ context.Context, p *party) error { return p.RejectBusy() },
 	"RejectMedia":    func(_ context.Context, p *party) error { return p.RejectMedia() },
+	"ReportGone":     func(_ context.Context, p *party) error { return p.ReportGone() },
 	"Ignore":         func(_ context.Context, p *party) error { return p.Ignore() },
 	"Cancel":         func(_ context.Context, p *party) error { return p.Cancel() },
 	"ConfirmRinging": func(_ context.Context, p *party) error { return p.ConfirmRinging() },

@@ -75,7 +75,7 @@ func (p *party) hasCause(reason client.Reason) bool {
 		isAbandoned := !p.isCaller && (caller.hasCalled(end, "Close", "Logout") || slices.Contains(callerResults[client.OutcomeBusy], caller.GetEndReason()))
 		return !p.isConnected() && (isAbandoned || caller.hasCalled(end, "Cancel", "HangUp") || caller.hasGivenUp(end, "Dial"))
 	case client.ReasonDeclined:
-		return !p.isConnected() && (callee.hasCalled(end, "Reject", "HangUp") || !p.isCaller && p.hasCalled(end, "Ignore"))
+		return !p.isConnected() && (callee.hasCalled(end, "Reject", "HangUp") || !p.isCaller && p.hasCalled(end, "Ignore", "ReportGone"))
 	case client.ReasonUnsupportedMedia:
 		return !p.isConnected() && callee.hasCalled(end, "RejectMedia")
 	case client.ReasonCalleeBusy:
@@ -89,6 +89,9 @@ func (p *party) hasCause(reason client.Reason) bool {
 	case client.ReasonPeerHangup:
 		return peer.hasCalled(end, "HangUp", "Close", "Logout") || peer.hasGivenUp(end, "Answer")
 	case client.ReasonGone:
+		if p.isCaller && !p.isConnected() && callee.hasCalled(end, "ReportGone") {
+			return true
+		}
 		// A phone that suspends before the end of a call is confirmed can tell its peer only by a new tenure.
 		return peer.hasCalled(end, "kill", "Close", "Logout") || peer.wasDisplaced(end) || peer.hasCalled(end, "Suspend") && peer.GetEndReason() != ""
 	case client.ReasonSuperseded:

@@ -262,6 +262,7 @@ var documentedErrors = map[string][]error{
 	"Reject":              {client.ErrCallEnded, client.ErrCallState},
 	"RejectBusy":          {client.ErrCallEnded, client.ErrCallState},
 	"RejectMedia":         {client.ErrCallEnded, client.ErrCallState},
+	"ReportGone":          {client.ErrCallEnded, client.ErrCallState},
 	"Ignore":              {client.ErrCallEnded, client.ErrCallState},
 	"Cancel":              {client.ErrCallEnded, client.ErrCallState},
 	"ConfirmRinging":      {client.ErrCallEnded},

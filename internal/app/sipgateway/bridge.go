@@ -173,6 +173,7 @@ func (b *bridge) sendBye(ctx context.Context) {
 }
 
 // hangUp waits for the peer's acknowledgment, because a quick redial could overtake the hang-up and get "busy".
+// A crossed attempt has not rung, so no acknowledgment comes, and the peer's call waits for its entry in the callTable.
 func (b *bridge) hangUp(ctx context.Context) {
 	b.gateway.calls.setConfirmed(b, false)
 	logger := b.gateway.config.Logger
@@ -184,7 +185,9 @@ func (b *bridge) hangUp(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timing.SIPResponseTimeout)
 	defer cancel()
-	_ = b.call.HangUp(ctx) // After the timeout the phone keeps retransmitting by itself.
+	if b.call.GetEndReason() != client.ReasonCrossed {
+		_ = b.call.HangUp(ctx) // After the timeout the phone keeps retransmitting by itself.
+	}
 	logger.Info("call ended", "outcome", b.call.GetResult().Outcome, "reason", b.call.GetEndReason())
 }
 

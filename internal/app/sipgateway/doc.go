@@ -7,12 +7,15 @@
 // # Responses and failures
 //
 // The softphone's 486 or 600 reaches the caller as "busy". 403, 433, 603 and baresip's 486 Rejected mean "declined",
-// and 415, 488 and 606 mean "unsupported media". After any other failure, such as a PBX's 480, the caller times out.
+// and 415, 488 and 606 mean "unsupported media". After any other failure, such as a PBX's 480, the caller times out,
+// or gets "gone" if it has heard a ring.
 //
 // A re-INVITE or UPDATE gets 488 if the peer rejects it, 491 if the peer's own has priority, and 504 after 30 s
 // without a response. The call continues in each case.
 //
-//   - The softphone exits in a call: It stops responding to OPTIONS, and the call ends within 42 s.
+//   - The softphone exits in a call or a ring: It stops responding to OPTIONS, and the call ends within 42 s.
+//   - The softphone restarts at the same address, and does not register: Within 10 s its closed media port, or its
+//     response to an empty INFO, causes a re-INVITE, whose failure ends the connected call.
 //   - The softphone restarts, and registers or dials: The old call ends within 5 s, or within 33 s if its old socket
 //     is silent but not known to be closed, as on another host. An incoming call that still rings reaches it.
 //   - The softphone stalls for less than 32 s: The call continues, also if another softphone registers or dials.

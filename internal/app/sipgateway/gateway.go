@@ -59,6 +59,13 @@ type Gateway struct {
 	interruptedCalls storedCall
 	saveMutex        sync.Mutex
 
+	// requestMutex guards pendingRegistrations. handleRequest holds it, so a request that follows the response to a
+	// REGISTER also follows the report of its change.
+	requestMutex         sync.Mutex
+	pendingRegistrations []*pendingRegistration
+	// bindingsChanged holds an element while a registration is not saved.
+	bindingsChanged chan struct{}
+
 	// dialMutex guards lastDialTime.
 	dialMutex    sync.Mutex
 	lastDialTime time.Time
@@ -112,7 +119,7 @@ func Listen(config Config) (*Gateway, error) {
 		return nil, err
 	}
 	g := &Gateway{
-		config: config, address: sipEndpoint.GetAddress(), endpoint: sipEndpoint,
+		config: config, address: sipEndpoint.GetAddress(), endpoint: sipEndpoint, bindingsChanged: make(chan struct{}, 1),
 		authenticator: authenticator{password: config.Password}, calls: newCallTable(int(config.MaxCalls)),
 	}
 	g.loadState()
@@ -143,6 +150,8 @@ func (g *Gateway) screenCall(caller client.Peer) client.Verdict {
 func (g *Gateway) Close() { g.endpoint.Close() }
 
 func (g *Gateway) handleRequest(ctx context.Context, t serverTransaction) {
+	g.requestMutex.Lock()
+	defer g.requestMutex.Unlock()
 	switch tag, method := getTag(t.request.To().Params), t.request.Method; {
 	case !strings.EqualFold(t.request.SipVersion, "SIP/2.0"):
 		t.respondStatelessly(statusUnsupportedVersion)

@@ -116,6 +116,10 @@ func (b *branch) recordResponse(response *sip.Response) {
 	}
 }
 
+func (b *branch) isSilentSince(since clock.Time) bool {
+	return clock.Time(b.responseTime.Load()) < since
+}
+
 // isRegisteredBy reports whether change.binding belongs to the softphone of b.
 func (b *branch) isRegisteredBy(change softphoneChange) bool {
 	return change.replacesFlow(b.dialog.flow) || b.softphone.hasSameSoftphone(*change.binding) || b.softphone.hasContact(change.binding.contact)
@@ -137,7 +141,7 @@ type ringer struct {
 	callID string
 	// rungBranches also holds those that have ended. Their softphones get no other INVITE.
 	rungBranches []*branch
-	// verificationTimeout ends the branches that are silent since verificationTime.
+	// verificationTimeout ends the verification that started at verificationTime.
 	verificationTimeout <-chan time.Time
 	verificationTime    clock.Time
 	isBusy, isDeclined  bool
@@ -164,7 +168,7 @@ func (r *ringer) ringSoftphones(ctx context.Context) {
 			r.handleChange(change)
 		case <-r.verificationTimeout:
 			r.verificationTimeout = nil
-			r.cancelSilentBranches(r.verificationTime)
+			r.cancelBranches(r.hasFailedVerification)
 		case <-probeTicker.C:
 			r.cancelSilentBranches(clock.Now().Add(-timing.SIPTransactionTimeout))
 			r.probeBranches()
@@ -182,7 +186,7 @@ func (r *ringer) ringSoftphones(ctx context.Context) {
 	case r.hasRefusedMedia:
 		_ = r.call.RejectMedia()
 	default:
-		r.endUnansweredCall(ctx, r.call.Ignore)
+		r.endUnansweredCall(ctx, r.call.ReportGone)
 	}
 }
 
@@ -222,7 +226,12 @@ func (r *ringer) cancelBranches(shouldCancel func(*branch) bool) {
 }
 
 func (r *ringer) cancelSilentBranches(since clock.Time) {
-	r.cancelBranches(func(b *branch) bool { return clock.Time(b.responseTime.Load()) < since })
+	r.cancelBranches(func(b *branch) bool { return b.isSilentSince(since) })
+}
+
+// hasFailedVerification is false for a softphone that rings and merely stalls, whatever other softphones do.
+func (r *ringer) hasFailedVerification(b *branch) bool {
+	return b.isSilentSince(r.verificationTime) && (b.ringing == nil || r.gateway.endpoint.IsFlowClosed(b.dialog.flow))
 }
 
 func (r *ringer) probeBranches() {

@@ -57,7 +57,8 @@ func getResultStatus(result client.Result) status {
 	switch {
 	case result.Outcome == client.OutcomeConnected:
 		return statusOK
-	case result.Reason == client.ReasonOverload:
+	case result.Reason == client.ReasonOverload, result.Reason == client.ReasonDenied, result.Reason == client.ReasonSuperseded,
+		result.Reason == client.ReasonLoggedOut, result.Reason == client.ReasonPowerOff:
 		return statusServiceUnavailable
 	case result.Reason == client.ReasonWithheldRefused:
 		return statusAnonymityDisallowed

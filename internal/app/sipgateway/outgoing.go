@@ -2,16 +2,13 @@ package sipgateway
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/emiago/sipgo/sip"
 
 	"github.com/vanterra/mist/client"
-	"github.com/vanterra/mist/internal/app/sipgateway/endpoint"
 	"github.com/vanterra/mist/internal/app/sipgateway/mediarelay"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
@@ -156,9 +153,10 @@ func (b *bridge) waitForCallee(invite serverTransaction, hasLostAttempt func(sof
 // the evidence is that the account which dialed from its registered contact registers another contact, from the same
 // socket and with a new Call-ID. The registration of another account is no evidence.
 func (b *bridge) watchAttempt(invite *sip.Request) func(softphoneChange) bool {
-	mediaAddress := mediarelay.GetRTPAddress(invite.Body())
-	if mediaAddress.IsValid() && errors.Is(endpoint.ProbeUDPPort(mediaAddress), syscall.EADDRINUSE) {
-		return func(softphoneChange) bool { return endpoint.ProbeUDPPort(mediaAddress) == nil }
+	var port mediaPort
+	port.setDescription(invite.Body())
+	if port.wasBound {
+		return func(softphoneChange) bool { return port.isReleased() }
 	}
 	account, contactUser := invite.From().Address, invite.Contact().Address.User
 	isContactRegistered := slices.ContainsFunc(b.gateway.registrar.listBindings(clock.Now()), func(registered binding) bool {

@@ -144,12 +144,8 @@ func (g *Gateway) handleRegister(t serverTransaction) {
 	bindings := g.registrar.listBindings(now)
 	if change.binding != nil {
 		g.config.Logger.Info("softphone registered", "softphone", t.request.Source())
-		defer g.calls.reportChange(change) // The response precedes any request to the new contact.
 	} else if len(bindings) < previousCount {
 		g.config.Logger.Info("softphone unregistered")
-	}
-	if t.request.Contact() != nil {
-		g.saveState()
 	}
 	var headers []sip.Header
 	for _, b := range bindings {
@@ -157,5 +153,9 @@ func (g *Gateway) handleRegister(t serverTransaction) {
 		contact.Params.Add("expires", strconv.Itoa(int(math.Ceil(b.expiry.Sub(now).Seconds()))))
 		headers = append(headers, contact)
 	}
-	t.respond(statusOK, headers...)
+	if t.request.Contact() == nil {
+		t.respond(statusOK, headers...)
+		return
+	}
+	g.queueRegistration(&pendingRegistration{t, headers, change})
 }

@@ -24,7 +24,7 @@ func (g *Gateway) Serve(ctx context.Context, phone *client.Phone, logIn func(con
 	g.endInterruptedCalls()
 	g.saveState() // It repairs a damaged record.
 	defer g.saveState()
-	g.goroutines.Go(func() { g.saveDialogChanges(ctx) })
+	g.goroutines.Go(func() { g.saveChanges(ctx) })
 	g.goroutines.Go(func() { g.logStatus(ctx) })
 	g.goroutines.Go(func() {
 		err := logIn(ctx)

@@ -34,6 +34,7 @@ type session struct {
 	// refreshCount is the number of the gateway's refreshes since the timer started.
 	refreshCount int
 	exchanges
+	restartDetector
 }
 
 // relayCall runs a connected call, and ends its dialog.
@@ -47,6 +48,7 @@ func (s *session) relayCall(ctx context.Context) {
 		if callDone != nil {
 			s.startNextExchange(ctx)
 		}
+		s.mediaPort.setDescription(s.atSoftphone.softphone)
 		s.translator.media.SetDescriptions(s.atSoftphone.softphone, s.atPeer.peer)
 		s.gateway.calls.setConfirmed(s.bridge, !s.liveness.isVerifying && !s.needsRefresh)
 		s.gateway.calls.setStoredCall(s.bridge, storedCall{Dialogs: []storedDialog{newStoredDialog(&s.dialog)}})
@@ -92,6 +94,8 @@ func (s *session) relayCall(ctx context.Context) {
 			s.sendProbe()
 		case response := <-s.probeResponses:
 			s.handleProbeResponse(response)
+		case <-s.infoRefused:
+			s.wasInfoRefused, s.needsRefresh = true, true
 		case <-s.liveness.closureCheckDue:
 			s.checkClosure()
 		case <-s.liveness.timeout:
@@ -267,8 +271,10 @@ func (s *session) handleSessionTimer() {
 func (s *session) handleProbeResponse(response *sip.Response) {
 	if isDialogGone(response) {
 		s.endCause = errSoftphoneGone
+		return
 	}
 	// Many softphones respond to OPTIONS without looking the dialog up. They cannot do so with a re-INVITE.
 	s.needsRefresh = s.needsRefresh || s.liveness.isVerifying
 	s.liveness.recordActivity()
+	s.detectRestart(response)
 }

@@ -37,6 +37,8 @@ type testGateway struct {
 	contacts      *contacts.Store
 	isDirectMedia bool
 	log           logBuffer
+	// writeMutex stalls the writes of the state file while a test holds it.
+	writeMutex sync.Mutex
 	// stop ends the gateway, and returns the result of Serve.
 	stop func() error
 }
@@ -70,7 +72,7 @@ func (g *testGateway) startGateway(password string) {
 	require.EventuallyWithT(g.t, func(t *assert.CollectT) {
 		var err error
 		gateway, err = sipgateway.Listen(sipgateway.Config{
-			Storage: g.profile.GetStorage(), DirectMedia: g.isDirectMedia,
+			Storage: blockingStorage{g.profile.GetStorage(), &g.writeMutex}, DirectMedia: g.isDirectMedia,
 			Listen: g.listenAddress, Password: password, MaxCalls: 1, Contacts: g.contacts, Logger: slog.New(slog.NewTextHandler(&g.log, nil)),
 		})
 		require.NoError(t, err)

@@ -60,6 +60,8 @@ func (u *storedURI) UnmarshalText(text []byte) error {
 func (g *Gateway) saveState() {
 	g.saveMutex.Lock()
 	defer g.saveMutex.Unlock()
+	savedCount := g.countPendingRegistrations()
+	defer g.confirmRegistrations(savedCount)
 	now, file := clock.Now(), stateFile{Version: stateFileVersion, PasswordHash: hashPassword(g.config.Password), storedCall: g.calls.listStoredCalls()}
 	for _, b := range g.registrar.listBindings(now) {
 		file.Bindings = append(file.Bindings, storedBinding{storedURI(*b.contact), b.flow, b.callID, b.sequence, time.Now().Add(b.expiry.Sub(now)).UTC()})
@@ -75,11 +77,13 @@ func (g *Gateway) saveState() {
 	}
 }
 
-// saveDialogChanges keeps the disk out of the calls' goroutines.
-func (g *Gateway) saveDialogChanges(ctx context.Context) {
+// saveChanges keeps the disk out of the goroutines of the calls and the sockets.
+func (g *Gateway) saveChanges(ctx context.Context) {
 	for {
 		select {
 		case <-g.calls.dialogsChanged:
+			g.saveState()
+		case <-g.bindingsChanged:
 			g.saveState()
 		case <-ctx.Done():
 			return

@@ -50,6 +50,11 @@ func (p *Phone) RejectMedia(now clock.Time, id CallID) error {
 	return p.endRingingCall(now, id, recordRejectMedia, ReasonUnsupportedMedia)
 }
 
+// ReportGone ends a ringing call that nobody can answer any more, so that the caller gets ReasonGone.
+func (p *Phone) ReportGone(now clock.Time, id CallID) error {
+	return p.endRingingCall(now, id, recordGone, ReasonDeclined)
+}
+
 // Ignore declines a ringing call and sends nothing more for it, so that the caller times out.
 func (p *Phone) Ignore(now clock.Time, id CallID) error {
 	return p.endRingingCall(now, id, verdictSilent, ReasonDeclined)
