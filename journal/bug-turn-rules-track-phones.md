@@ -7,5 +7,6 @@
 - **Fix.** Two chains at the raw priority exempt the ports 443, 7400 and 7401 in both directions, unless coturn listens there.
 - **Rejected.** Exempting everything but TURN would break a stateful firewall of the host, which accepts the replies to its outgoing connections by their entries.
 - **Cost.** A portal on another port needs an edit of `portal_ports`. The host's firewall must accept these ports without `ct state`.
+- **Upgrade.** A second tester found that a reload hides the FIN from existing entries, which then stay for five days. nftables cannot delete them, so the changelog has a step that does.
 - **Limit.** A phone's flow to the TURN server is still tracked. The threat model's media path covers it.
 - **Test.** `TestFirewallRulesLimitWhatMembersCanDoWithCoturn` in `test/media` counts the entries around packets on each port.
