@@ -59,7 +59,7 @@ func (l *Lighthouse) deliverByTenure(now clock.Time, forward *signaling.Forward,
 	switch id, binding, _ := l.replica.LookupPrefix(recipient.locator.Prefix); {
 	case !l.replica.IsComplete() || binding.Tenure < recipient.tenure:
 		l.Metrics.CountDrop("replica_behind")
-	case binding.Tenure == recipient.tenure:
+	case binding.Tenure == recipient.tenure && !l.isRevoked(&id): // A revoked member cannot send its hang-up.
 		l.deliverToBinding(now, &id, &binding, forward, source)
 	case forward.Kind == signaling.KindInCall && l.isRecent(recipient):
 		l.refuseForward(now, forward, source.group, wire.ReasonGone, "gone")

@@ -1,0 +1,9 @@
+# A revocation reached neither an idle phone nor the peer of its call
+
+- **Found by** an independent tester of the SIP gateway (a model), and a developer (a model) who repeated its test.
+- **Symptom.** A revoked gateway in a call exited after 50 s, and its peer was still connected 130 s later. An idle revoked gateway still ran after 520 s.
+- **Cause.** The lighthouse refuses a revoked member's hang-up, but its tenure continues, so the peer's probes never drew `gone`. It drops that member's refresh without a reply.
+- **Wrong guess.** That the tester's 300 s were only shorter than the refresh interval of 385 s.
+- **Fix.** A message of a call to a revoked member draws `gone`, as after a restart. `TestPeerOfARevokedMemberGetsGone` shows it.
+- **Still open.** An idle revoked phone, which can neither call nor be called, reports that it is online until it dials or registers. `handleRefresh` should reply with
+  `denied`. `TestRefreshOfARevokedMemberIsDenied` is expected to fail.
