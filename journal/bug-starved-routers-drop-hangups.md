@@ -12,6 +12,12 @@
   Up to a wait of 4 s the portal now opens the packets of the first size. It keeps no new state. In one more run, 0 of 248 hang-ups took over 60 s, which again is too few to show the effect.
 - **What remains, and is open.** A portal that can afford no reply sends no `busy`, so attempts time out. A phone that has lost both attachments needs a handshake first. A relay, spine or
   lighthouse that hardly runs reads its links in order, whatever the class, so a hang-up can still be [late](bug-end-of-call-arrives-late.md).
+- **Failed attempt.** Opening every packet up to a wait of 4 s, and refusing each invite, passes the open test. In the last 25 s of the portals' starvation, 94% of the attempts that ended as `busy` or
+  `timed_out` still timed out, against 98% in two runs without it. The portal lacks the time for those replies, and would take it from hang-ups, so the change was dropped.
+  That run had no late hang-up, against 4 and 5 of about 600, so it does not show that cost.
+- **Artifacts of the load test.** Outcomes were over 3 s late for 38 to 539 of about 158,000 attempts. The process that holds the flooding phones then lacks CPU time itself: as the routers recovered,
+  its dial loop of 60 ms paused for 4 to 6 s, and in the run examined its timeouts were late while those of the other processes were not. Three phones did not settle within 100 s, all of which lay in the 142 s of
+  starvation. They settled within 3 s of its end.
 - **Cost.** A late packet costs one decryption, and a late invite a reply. While short frames alone exceed a portal's capacity, it renews no lease.
 - **Tests.** `TestStaleDatagramsReachThePortalAsLate`, `TestCallEndsByPacketsThatAStarvedPortalOpens`, and in `internal/core/portal` `TestStarvedPortal...` and
   `TestPortalThatCannotOpenAllPacketsCarriesAHangup`. `TestPortalThatCannotOpenAllPacketsRefusesAnInvite` is expected to fail.

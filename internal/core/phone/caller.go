@@ -159,7 +159,7 @@ func (c *call) handleOverload(now clock.Time) {
 		c.invite.isFirstRefused, c.timer = true, min(c.timer, now.Add(timing.RefusalRetryDelay))
 	case !c.invite.wasRestarted && (c.transmissionCount == 1 || c.transmissionCount == 2 && c.invite.isFirstRefused):
 		c.reportEnd(OutcomeBusy, ReasonOverload)
-		c.enterEndedState(now, stateAbandoned, now.Add(timing.CallLinger)) // Every transmission was refused.
+		c.abandon(now) // Every transmission was refused, but a copy that a router has redirected may ring.
 	case !c.invite.isRefused:
 		// An earlier transmission may have been admitted. Giving up now would waste that work.
 		c.invite.isRefused, c.deadline = true, min(c.deadline, now.Add(timing.RefusalGrace))

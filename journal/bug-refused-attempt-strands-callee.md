@@ -1,0 +1,10 @@
+# The callee of a refused attempt waited without end
+
+- **Found by** a load test of real processes (a model), once in 2,348 answered calls of one run with starved routers.
+- **Symptom.** The callee answered, the caller got `busy` for overload, and the callee had no outcome 55 s after the last fault, when the run ended.
+- **Cause.** A caller whose transmissions were all refused kept the attempt's keys for only 30 s, because nobody could have rung. But a router sends the frames of a silent link
+  again on another route, so one transmission can both ring and be refused. The run's history shows no frames, so this cause is inferred from the code.
+- **Fix.** A refused attempt keeps its keys for 15 minutes, like one that has timed out. An attempt that the phone's own throttle refuses still keeps nothing.
+- **Cost.** Those keys count toward the existing limit of ended calls for longer.
+- **Limit.** A callee whose responses are all lost for over 15 minutes still gets no outcome.
+- **Test.** `TestAttemptWhoseOnlyTransmissionWasRefusedKeepsItsKeys`.
