@@ -27,6 +27,10 @@ func (l *Lighthouse) handleRefresh(now clock.Time, origin *origin, envelope *sig
 	origin.route.Key = refresh.Key
 	switch binding, _ := l.replica.Lookup(&member.identity); {
 	case binding.Version >= refresh.Version && binding.Incarnation == refresh.Incarnation && !l.replica.HasLostDisplacement(&member.identity, &binding):
+		// A spine with a wrong clock has sealed the binding's handle. The refusal makes the phone register again.
+		if binding.Route.SpineGroup == origin.route.SpineGroup && handle.IsEpochOutOfRange(binding.Route.SpineHandle[:], origin.route.SpineHandle[:]) {
+			l.refuseEnvelope(now, origin, wire.Refusal{Reason: wire.ReasonStaleKey}, "stale_spine_handle")
+		}
 	case l.senderQuota.Check(now, getQuotaKey(member.identity[:]), node.ClassRegister) != admission.Accept:
 		l.Metrics.CountDrop("sender_quota")
 	case binding.Version >= refresh.Version:

@@ -98,6 +98,12 @@ func (k *Keyring) SealForGeneration(generation uint8, handle []byte, kind Kind, 
 // GetGeneration returns the generation under which handle is sealed.
 func GetGeneration(handle []byte) uint8 { return handle[0] }
 
+// IsEpochOutOfRange reports whether the keyring that has just sealed current cannot open stored, of the same generation, for its epoch.
+func IsEpochOutOfRange(stored, current []byte) bool {
+	difference := int8(stored[1] - current[1])
+	return GetGeneration(stored) == GetGeneration(current) && (difference < -1 || difference > 1)
+}
+
 func (key *epochKey) seal(handle []byte, kind Kind, contents []byte) {
 	copy(handle, key.header[:])
 	key.key.Seal(handle[:headerSize], uint8(kind), contents)
