@@ -5,5 +5,5 @@
 - **Cause.** The lighthouse refuses a revoked member's hang-up, but its tenure continues, so the peer's probes never drew `gone`. It drops that member's refresh without a reply.
 - **Wrong guess.** That the tester's 300 s were only shorter than the refresh interval of 385 s.
 - **Fix.** A message of a call to a revoked member draws `gone`, as after a restart. `TestPeerOfARevokedMemberGetsGone` shows it.
-- **Still open.** An idle revoked phone, which can neither call nor be called, reports that it is online until it dials or registers. `handleRefresh` should reply with
-  `denied`. `TestRefreshOfARevokedMemberIsDenied` is expected to fail.
+  Its refresh gets `denied`, which `TestRefreshOfARevokedMemberIsDenied` shows.
+- **Cost.** One lookup in the revocation list for each message of a call.

@@ -14,7 +14,7 @@ import (
 // handleRefresh restores a binding that the group has lost. An intact one costs a lookup and no write.
 func (l *Lighthouse) handleRefresh(now clock.Time, origin *origin, envelope *signaling.Envelope) {
 	member, opened := l.openHandle(handle.KindResume, envelope.Resume[:])
-	if !opened || !l.mayResume(envelope, &member) || !l.isMember(&member) {
+	if !opened || !l.mayResume(envelope, &member) {
 		l.Metrics.CountDrop("stale_refresh")
 		return
 	}
@@ -25,14 +25,19 @@ func (l *Lighthouse) handleRefresh(now clock.Time, origin *origin, envelope *sig
 		return
 	}
 	origin.route.Key = refresh.Key
+	isRevoked := l.isRevoked(&member.identity)
 	switch binding, _ := l.replica.Lookup(&member.identity); {
-	case binding.Version >= refresh.Version && binding.Incarnation == refresh.Incarnation && !l.replica.HasLostDisplacement(&member.identity, &binding):
+	case !isRevoked && binding.Version >= refresh.Version && binding.Incarnation == refresh.Incarnation && !l.replica.HasLostDisplacement(&member.identity, &binding):
 		// A spine with a wrong clock has sealed the binding's handle. The refusal makes the phone register again.
 		if binding.Route.SpineGroup == origin.route.SpineGroup && handle.IsEpochOutOfRange(binding.Route.SpineHandle[:], origin.route.SpineHandle[:]) {
 			l.refuseEnvelope(now, origin, wire.Refusal{Reason: wire.ReasonStaleKey}, "stale_spine_handle")
 		}
 	case l.senderQuota.Check(now, getQuotaKey(member.identity[:]), node.ClassRegister) != admission.Accept:
 		l.Metrics.CountDrop("sender_quota")
+	case isRevoked:
+		l.Metrics.CountRefusal("denied")
+		delivery := signaling.Delivery{Kind: signaling.KindRefusal, Refusal: wire.Refusal{Reason: wire.ReasonDenied}}
+		l.sendDelivery(&origin.route, &delivery, origin.getReplyFraming(now))
 	case binding.Version >= refresh.Version:
 		l.sendOutranked(&origin.route, refresh.Version, newCallFraming(now, wire.FlagRetransmission))
 	case !l.replica.Submit(now, &registry.Request{

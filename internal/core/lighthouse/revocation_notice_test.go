@@ -8,7 +8,6 @@ import (
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/wire"
-	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
 func TestPeerOfARevokedMemberGetsGone(t *testing.T) {
@@ -22,15 +21,13 @@ func TestPeerOfARevokedMemberGetsGone(t *testing.T) {
 }
 
 func TestRefreshOfARevokedMemberIsDenied(t *testing.T) {
-	knownissue.ExpectFailure(t, `the refresh has no reply`, func(t *testing.T) {
-		f := newFixture(t)
-		phone := f.register(f.newPhone(1), full)
-		revokeMember(f, phone)
-		refresh, secret, sender := signaling.Refresh{Version: phone.reply.Version, Tenure: phone.reply.Tenure, Device: 1, Incarnation: 1, Key: phone.key}, signaling.DeriveResumeSecret(&phone.key), *phone
-		sender.key = signaling.DeriveRefreshKey(&secret)
-		f.sendEnvelope(&sender, node.ClassRegister, &signaling.Envelope{Kind: signaling.EnvelopeRefresh, Resume: phone.reply.Resume}, refresh.Append(nil))
-		sent := f.network.TakeSent()
-		require.NotEmpty(t, sent, "the refresh has no reply")
-		require.Equal(t, wire.ReasonDenied, f.openDelivery(phone, sent[0]).Refusal.Reason)
-	})
+	f := newFixture(t)
+	phone := f.register(f.newPhone(1), full)
+	revokeMember(f, phone)
+	refresh, secret, sender := signaling.Refresh{Version: phone.reply.Version, Tenure: phone.reply.Tenure, Device: 1, Incarnation: 1, Key: phone.key}, signaling.DeriveResumeSecret(&phone.key), *phone
+	sender.key = signaling.DeriveRefreshKey(&secret)
+	f.sendEnvelope(&sender, node.ClassRegister, &signaling.Envelope{Kind: signaling.EnvelopeRefresh, Resume: phone.reply.Resume}, refresh.Append(nil))
+	sent := f.network.TakeSent()
+	require.NotEmpty(t, sent, "the refresh has no reply")
+	require.Equal(t, wire.ReasonDenied, f.openDelivery(phone, sent[0]).Refusal.Reason)
 }

@@ -23,7 +23,7 @@
 //   - the spine group is unreachable or silent. The phone then chooses another, as it does for each visit.
 //
 // After each BindingRefreshInterval without a request, a phone states its binding in place of one keepalive. There is
-// no reply unless the phone is superseded. That restores a lost binding, and writes nothing otherwise.
+// no reply unless the phone is revoked or superseded. That restores a lost binding, and writes nothing otherwise.
 //
 // The phone reacts to each reply as follows:
 //
