@@ -6,5 +6,6 @@
   again on another route, so one transmission can both ring and be refused. The run's history shows no frames, so this cause is inferred from the code.
 - **Fix.** A refused attempt keeps its keys for 15 minutes, like one that has timed out. An attempt that the phone's own throttle refuses still keeps nothing.
 - **Cost.** Those keys count toward the existing limit of ended calls for longer.
-- **Limit.** A callee whose responses are all lost for over 15 minutes still gets no outcome.
+- **Open.** A callee whose responses are all lost for over 15 minutes still gets no outcome, because the caller has erased the keys. No fix was tried.
+  `TestAnsweredCallEndsAfterItsCallerHasForgottenTheAttempt` is expected to fail.
 - **Test.** `TestAttemptWhoseOnlyTransmissionWasRefusedKeepsItsKeys`.

@@ -1,0 +1,26 @@
+package scenario
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/mist/internal/core/node"
+	"github.com/vanterra/mist/internal/lab/simnet"
+	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/testutil/knownissue"
+)
+
+func TestAnsweredCallEndsAfterItsCallerHasForgottenTheAttempt(t *testing.T) {
+	knownissue.ExpectFailure(t, "the answered call has not ended", func(t *testing.T) {
+		network, alice, bob := startPair(t)
+		rule := network.Drop(simnet.AtHop(simnet.PortalToRelay), simnet.OfClass(node.ClassInCall))
+		call := startCall(t, alice, bob, simnet.CallOptions{Timeout: 4 * time.Second})
+		network.Run(time.Second)
+		require.NoError(t, call.Answer())
+		network.Run(timing.UnconfirmedHangupLinger + time.Minute)
+		rule.Remove()
+		require.True(t, network.RunUntil(bob.IsIdle, 3*time.Minute), "the answered call has not ended")
+	})
+}
