@@ -12,12 +12,15 @@
   (optional field 0x96). If the links have not confirmed the age in 12 s, and a majority has announced its time on the current links, the latest of those clocks gives the age.
   The invite is stale, so it never rings by that age. An age below the holder's own, or above the hold time, leaves the decision to the suspension's record as before.
 - **A fault of the first version.** It also used the majority's time at the release. In seed 9310487 most neighbors had stopped with the holder, and the age was 4 s too low.
+- **A fault of the second version.** It used only the neighbors that were connected at the release. In seed 7720124 (`expired-invite`) all of those had stopped, and the age
+  was 3.7 s too low, although a rebooted member had announced the right time earlier. The latest clock of any neighbor since the attempt's start now counts
+  (`TestWallClockAgeKeepsAStopThatANeighborHasShown`). So does a clock that was ahead and has been corrected.
 - **Rejected.** The phone could tell what it has shown from hashes of old call IDs, or from the version at which it last forgot one, but both record a call in the profile.
   The holder's own wall clock stops with its machine.
 - **Cost.** A stale copy has 6 more bytes, and a restarted member also gets unconfirmed copies for phones that had not suspended. The age is about 6 s too high, plus the lead
   of the fastest clock, which shortens the hold time by as much.
 - **Limits.** With one neighbor's clock minutes ahead, the call is lost as before. A call can be shown again if the holder's clock stops unnoticed, and every connected
-  neighbor's wall clock falls behind by as much.
+  neighbor's wall clock is behind by as much from then on.
 - **Tests.** `TestUnreachablePhoneShowsAnInviteWithAnUnconfirmedAge`, `TestLoginAfterASuspensionShowsAnInviteWithAnUnconfirmedAge`,
   `TestWallClocksDoNotReleaseAnInviteThatThePhoneHasForgotten`, `TestSuspendedPhoneShowsAnInviteThatWrongWallClocksCannotDate`, `TestWallClockAgeIncludesAStopThatOneNeighborShows`.
   `TestInviteForAKilledPhoneSurvivesRebootsBesideAWrongWallClock` is expected to fail.

@@ -25,11 +25,26 @@ type neighborClocks struct {
 	// earliestOrigin is no later than the origins of the last majority, or zero. A stop of the local clock since then makes it earlier still.
 	earliestOrigin time.Time
 	updateTime     clock.Time
+	// originMaxima lists the samples that no later one has reached, the oldest first.
+	originMaxima []originSample
 	// origins is a buffer.
 	origins []time.Time
 }
 
-// listClockOrigins returns the sorted origins that were announced on the current links, or nil if they are fewer than quorum.
+// originSample is the origin of a connected neighbor's clock at sampleTime.
+type originSample struct {
+	origin     time.Time
+	sampleTime clock.Time
+}
+
+// recordOrigin keeps origin in originMaxima until a later sample reaches it, or no invite from before now can be held.
+func (c *neighborClocks) recordOrigin(now clock.Time, origin time.Time) {
+	c.originMaxima = append(slices.DeleteFunc(c.originMaxima, func(sample originSample) bool {
+		return !sample.origin.After(origin) || now.Sub(sample.sampleTime) > timing.InviteHoldTime+timing.DeferredHoldTime
+	}), originSample{origin, now})
+}
+
+// listClockOrigins returns the sorted origins that were announced on the current links, and the size of a majority.
 func (l *Lighthouse) listClockOrigins() (origins []time.Time, quorum int) {
 	c := &l.heldInvites.neighborClocks
 	c.origins, quorum = c.origins[:0], len(l.view.Neighbors)/2+1
@@ -40,9 +55,6 @@ func (l *Lighthouse) listClockOrigins() (origins []time.Time, quorum int) {
 			c.origins = append(c.origins, origin)
 		}
 	}
-	if len(c.origins) < quorum {
-		return nil, quorum
-	}
 	slices.SortFunc(c.origins, time.Time.Compare)
 	return c.origins, quorum
 }
@@ -50,7 +62,11 @@ func (l *Lighthouse) listClockOrigins() (origins []time.Time, quorum int) {
 func (l *Lighthouse) advanceNeighborClocks(now clock.Time) {
 	if c := &l.heldInvites.neighborClocks; now.Sub(c.updateTime) >= timing.LinkRedialInterval {
 		c.updateTime = now
-		if origins, quorum := l.listClockOrigins(); origins != nil {
+		origins, quorum := l.listClockOrigins()
+		if len(origins) > 0 {
+			c.recordOrigin(now, origins[len(origins)-1])
+		}
+		if len(origins) >= quorum {
 			c.earliestOrigin = origins[len(origins)-quorum]
 		}
 	}
@@ -64,12 +80,18 @@ func (c *neighborClocks) getStartWallTime(header *recentDelivery) uint32 {
 	return uint32(c.earliestOrigin.Add(header.sendTime.Sub(0) - header.delivery.Age).Unix())
 }
 
-// findWallClockAge returns an upper bound on the age of invite. It takes the latest clock, because most neighbors may have stopped
-// with this router.
+// findWallClockAge returns an upper bound on the age of invite. It takes the latest origin since the attempt's start, because most
+// neighbors may have stopped with this router, and the others may have stopped or disconnected since.
 func (l *Lighthouse) findWallClockAge(now clock.Time, invite *heldInvite) (age time.Duration, isFound bool) {
-	origins, _ := l.listClockOrigins()
-	if origins == nil || invite.startWallTime == 0 {
+	origins, quorum := l.listClockOrigins()
+	if len(origins) < quorum || invite.startWallTime == 0 {
 		return 0, false
 	}
-	return origins[len(origins)-1].Add(now.Sub(0) + timing.AnnouncedClockLag).Sub(time.Unix(int64(invite.startWallTime), 0)), true
+	origin, startTime := origins[len(origins)-1], invite.header.sendTime.Add(-invite.header.delivery.Age)
+	for _, sample := range l.heldInvites.neighborClocks.originMaxima {
+		if sample.sampleTime >= startTime && sample.origin.After(origin) {
+			origin = sample.origin
+		}
+	}
+	return origin.Add(now.Sub(0) + timing.AnnouncedClockLag).Sub(time.Unix(int64(invite.startWallTime), 0)), true
 }

@@ -31,3 +31,36 @@ func TestWallClockAgeIncludesAStopThatOneNeighborShows(t *testing.T) {
 	_, isFound = f.findWallClockAge(f.now, &invite)
 	require.False(t, isFound, "announcements from earlier links count toward the majority")
 }
+
+func TestWallClockAgeKeepsAStopThatANeighborHasShown(t *testing.T) {
+	for name, isDisconnected := range map[string]bool{"its link closes": true, "its clock stops too": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			offsets, neighbor := map[topology.RouterID]time.Duration{}, f.view.Neighbors[0].ID
+			f.SetNeighborClockReader(func(id topology.RouterID) (time.Time, clock.Time) { return f.wallTime.Add(offsets[id]), f.now })
+			holdInvite := func() *heldInvite {
+				f.now = f.now.Add(time.Second)
+				f.advanceNeighborClocks(f.now)
+				header := recentDelivery{sendTime: f.now}
+				return &heldInvite{header: header, startWallTime: f.heldInvites.neighborClocks.getStartWallTime(&header)}
+			}
+			earlierInvite := holdInvite()
+			offsets[neighbor] = time.Minute
+			holdInvite()
+			if isDisconnected {
+				peer := f.network.Peers[neighbor]
+				peer.Connected = false
+				f.network.Peers[neighbor] = peer
+			} else {
+				offsets[neighbor] = 0
+			}
+			laterInvite := holdInvite()
+
+			for invite, expectedAge := range map[*heldInvite]time.Duration{earlierInvite: time.Minute + 2*time.Second, laterInvite: 0} {
+				age, isFound := f.findWallClockAge(f.now, invite)
+				require.True(t, isFound)
+				require.InDelta(t, expectedAge+timing.AnnouncedClockLag, age, float64(time.Second))
+			}
+		})
+	}
+}
