@@ -11,6 +11,7 @@
 - **Rejected.** Waiting for a majority at every start would stop a router with a right clock during an outage. Correcting by handshakes would bring back
   [an earlier bug](bug-stale-neighbor-clock.md).
 - **Cost.** A router with a right clock that has met mostly wrong ones since its start accepts no registration until more neighbors answer.
-- **Limit.** A router cannot tell that its clock is wrong if most neighbors that it has met share the error. A denial by such a lighthouse is still final.
+- **Limit.** A router cannot tell that its clock is wrong if most neighbors that it has met share the error. A denial by such a lighthouse is still final:
+  the phone cannot tell it from a revocation, and stays offline until its next login, also after the clocks are corrected.
 - **Tests.** `TestRouterThatStartsWithAWrongClockAcceptsNoRegistrationUntilItIsCorrected`, `TestClockCorrectionOutlastsItsMajority` and
-  `TestHandshakesDisputeAClockWithoutAQuorum`.
+  `TestHandshakesDisputeAClockWithoutAQuorum`. `TestPhoneRecoversFromADenialByWrongClocks` is expected to fail.
