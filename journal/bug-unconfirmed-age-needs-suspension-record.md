@@ -15,11 +15,13 @@
 - **A fault of the second version.** It used only the neighbors that were connected at the release. In seed 7720124 (`expired-invite`) all of those had stopped, and the age
   was 3.7 s too low, although a rebooted member had announced the right time earlier. The latest clock of any neighbor since the attempt's start now counts
   (`TestWallClockAgeKeepsAStopThatANeighborHasShown`). So does a clock that was ahead and has been corrected.
+  In seed 11007092 a member restarted while all its neighbors stood still, got a copy whose age lacked that stop, and dated it 11 s too low by their clocks.
+  The holder's own wall clock now counts too (`TestWallClockAgeIncludesAStopOfAllNeighbors`).
 - **Rejected.** The phone could tell what it has shown from hashes of old call IDs, or from the version at which it last forgot one, but both record a call in the profile.
-  The holder's own wall clock stops with its machine.
+  The holder's own wall clock alone is not enough, because it stops with its machine.
 - **Cost.** A stale copy has 6 more bytes, and a restarted member also gets unconfirmed copies for phones that had not suspended. The age is about 6 s too high, plus the lead
   of the fastest clock, which shortens the hold time by as much.
-- **Limits.** With one neighbor's clock minutes ahead, the call is lost as before. A call can be shown again if the holder's clock stops unnoticed, and every connected
+- **Limits.** With the holder's or one neighbor's clock minutes ahead, the call is lost as before. A call can be shown again if the holder's clock stops unnoticed, and every connected
   neighbor's wall clock is behind by as much from then on.
 - **Tests.** `TestUnreachablePhoneShowsAnInviteWithAnUnconfirmedAge`, `TestLoginAfterASuspensionShowsAnInviteWithAnUnconfirmedAge`,
   `TestWallClocksDoNotReleaseAnInviteThatThePhoneHasForgotten`, `TestSuspendedPhoneShowsAnInviteThatWrongWallClocksCannotDate`, `TestWallClockAgeIncludesAStopThatOneNeighborShows`.

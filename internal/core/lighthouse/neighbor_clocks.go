@@ -10,7 +10,7 @@ import (
 )
 
 // NeighborClockReader returns a neighbor's wall time at the local clock.Time zero, by the announcement that arrived at
-// sampleTime. origin is zero if there was none.
+// sampleTime. origin is zero if there was none. For this router's ID, it reads the clock that this router announces.
 type NeighborClockReader func(neighbor topology.RouterID) (origin time.Time, sampleTime clock.Time)
 
 // SetNeighborClockReader lets the lighthouse date a held invite whose age no links can confirm.
@@ -81,13 +81,17 @@ func (c *neighborClocks) getStartWallTime(header *recentDelivery) uint32 {
 }
 
 // findWallClockAge returns an upper bound on the age of invite. It takes the latest origin since the attempt's start, because most
-// neighbors may have stopped with this router, and the others may have stopped or disconnected since.
+// neighbors may have stopped with this router, and the others may have stopped or disconnected since. The local wall clock counts too,
+// because all neighbors may have stopped before one of them sent the invite's copy.
 func (l *Lighthouse) findWallClockAge(now clock.Time, invite *heldInvite) (age time.Duration, isFound bool) {
 	origins, quorum := l.listClockOrigins()
 	if len(origins) < quorum || invite.startWallTime == 0 {
 		return 0, false
 	}
 	origin, startTime := origins[len(origins)-1], invite.header.sendTime.Add(-invite.header.delivery.Age)
+	if localOrigin, _ := l.heldInvites.neighborClocks.readClock(l.view.Self.ID); localOrigin.After(origin) {
+		origin = localOrigin
+	}
 	for _, sample := range l.heldInvites.neighborClocks.originMaxima {
 		if sample.sampleTime >= startTime && sample.origin.After(origin) {
 			origin = sample.origin

@@ -64,3 +64,13 @@ func TestWallClockAgeKeepsAStopThatANeighborHasShown(t *testing.T) {
 		})
 	}
 }
+
+func TestWallClockAgeIncludesAStopOfAllNeighbors(t *testing.T) {
+	f := newFixture(t)
+	offsets := map[topology.RouterID]time.Duration{f.view.Self.ID: time.Minute}
+	f.SetNeighborClockReader(func(id topology.RouterID) (time.Time, clock.Time) { return f.wallTime.Add(offsets[id]), f.now })
+	copiedInvite := heldInvite{startWallTime: uint32(f.wallTime.Add(f.now.Sub(0)).Unix())}
+	age, isFound := f.findWallClockAge(f.now, &copiedInvite)
+	require.True(t, isFound)
+	require.InDelta(t, time.Minute+timing.AnnouncedClockLag, age, float64(time.Second))
+}
