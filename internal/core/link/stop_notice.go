@@ -59,6 +59,9 @@ func (m *Mesh) updateStopNotice(p *peer) {
 		}
 		notice.DetectionTime = latest.DetectionTime
 	}
+	if p.localStop.DetectionTime != m.now && (p.bootID == 0 || p.previousBootID == 0) {
+		return // recordLocalStop has taken the jump for a move. Neighbors that move together jump equally far.
+	}
 	if m.provenStopTime != m.now {
 		if p.localStop.DetectionTime != m.now || m.now < m.nextUnprovenStopTime {
 			return
