@@ -14,10 +14,15 @@ const clockTolerance = time.Hour
 // CreateInvitations, until the service has compared them with a time on which it agrees with a lighthouse.
 var uncheckedExpiriesKey = []byte("unchecked expiries")
 
+// correctedExpiriesKey holds those two times and the corrected expiry, while reviewCorrections may undo the correction.
+var correctedExpiriesKey = []byte("corrected expiries")
+
 // expiryCheck is the service's state of that comparison.
 type expiryCheck struct {
 	// times is the value of uncheckedExpiriesKey after the latest transaction.
 	times []uint64
+	// corrections is the value of correctedExpiriesKey after that transaction.
+	corrections []uint64
 	// agreedTime is from a ping after that transaction, so it follows the true time of each creation. It may be zero.
 	agreedTime time.Time
 }
@@ -36,12 +41,57 @@ func (t *transaction) correctExpiries(check expiryCheck) error {
 	}
 	for times := check.times; len(times) >= 2; times = times[2:] {
 		if offset := int64(times[0]) - check.agreedTime.Unix(); offset > int64(clockTolerance/time.Second) {
-			if err := t.replaceExpiry(times[1], times[1]-uint64(offset)); err != nil {
+			if err := t.applyCorrection(times[0], times[1], times[1]-uint64(offset)); err != nil {
 				return err
 			}
 		}
 	}
 	return t.putNumbers(uncheckedExpiriesKey, stored[len(check.times):]...)
+}
+
+func (t *transaction) applyCorrection(creationTime, expiry, correctedExpiry uint64) error {
+	corrections := decodeNumbers(t.metadata.Get(correctedExpiriesKey))
+	for slices.Contains(corrections, correctedExpiry) {
+		correctedExpiry++ // Only the expiry identifies the codes of a correction.
+	}
+	if err := t.replaceExpiry(expiry, correctedExpiry); err != nil {
+		return err
+	}
+	return t.putNumbers(correctedExpiriesKey, append(corrections, creationTime, expiry, correctedExpiry)...)
+}
+
+// reviewCorrections undoes a correction if the service's clock, now, has skipped to the creation time: the agreeing clocks were
+// behind. The codes are then checked again. A correction is final once that clock has expired the codes or approached their creation.
+func (t *transaction) reviewCorrections(now time.Time) error {
+	corrections := decodeNumbers(t.metadata.Get(correctedExpiriesKey))
+	if !isReviewDue(corrections, now) {
+		return nil
+	}
+	var remaining []uint64
+	for ; len(corrections) >= 3; corrections = corrections[3:] {
+		creationTime, expiry, correctedExpiry := corrections[0], corrections[1], corrections[2]
+		if !isReviewDue(corrections[:3], now) {
+			remaining = append(remaining, corrections[:3]...)
+		} else if now.Add(clockTolerance/2).Unix() >= int64(creationTime) {
+			if err := t.replaceExpiry(correctedExpiry, expiry); err != nil {
+				return err
+			}
+			if err := t.putNumbers(uncheckedExpiriesKey, append(t.readUncheckedExpiries(), creationTime, expiry)...); err != nil {
+				return err
+			}
+		}
+	}
+	return t.putNumbers(correctedExpiriesKey, remaining...)
+}
+
+// isReviewDue reports whether reviewCorrections would remove one of corrections at now.
+func isReviewDue(corrections []uint64, now time.Time) bool {
+	for ; len(corrections) >= 3; corrections = corrections[3:] {
+		if now.Add(clockTolerance).Unix() >= int64(corrections[0]) || now.Unix() >= int64(corrections[2]) {
+			return true
+		}
+	}
+	return false
 }
 
 func (t *transaction) replaceExpiry(oldExpiry, newExpiry uint64) error {

@@ -13,7 +13,8 @@ import (
 // witnesses compares the database's history with the checkpoints that lighthouses hold. Only they can reveal a restored
 // snapshot of the whole disk. It needs no transaction to answer a ping.
 type witnesses struct {
-	issuer *Issuer
+	issuer    *Issuer
+	readClock func() time.Time
 
 	mutex   sync.Mutex
 	history history
@@ -48,7 +49,7 @@ func (w *witnesses) runTransaction(operation func(*transaction) error) error {
 	var hasInvitations bool
 	var unconfirmedSequence uint64
 	if err := w.issuer.database.commitUnchecked(func(t *transaction) error {
-		err := t.correctExpiries(check)
+		err := errors.Join(t.correctExpiries(check), t.reviewCorrections(w.readClock()))
 		if err == nil {
 			err = operation(t)
 		}
@@ -62,7 +63,7 @@ func (w *witnesses) runTransaction(operation func(*transaction) error) error {
 			err = w.storeConfirmedTime(t)
 		}
 		unconfirmedSequence = getUnconfirmedSequence(t.metadata)
-		check = expiryCheck{times: t.readUncheckedExpiries()}
+		check = expiryCheck{times: t.readUncheckedExpiries(), corrections: decodeNumbers(t.metadata.Get(correctedExpiriesKey))}
 		firstID, _ := t.invitations.Cursor().First()
 		committed, transactionID, hasInvitations = t.readHistory(), t.id, firstID != nil
 		return err
@@ -82,7 +83,8 @@ func (w *witnesses) refreshHistory() error {
 	markers, _ := w.issuer.database.listMarkers() // The transaction reports an unreadable directory.
 	w.mutex.Lock()
 	isCurrent := w.transactionID != 0 && w.missingSequence == 0 && slices.ContainsFunc(markers, func(m marker) bool { return m.transactionID == w.transactionID })
-	hasConfirmation := w.unconfirmedSequence != 0 && w.unconfirmedSequence <= w.confirmedSequence || w.expiryCheck.isDue()
+	hasConfirmation := w.unconfirmedSequence != 0 && w.unconfirmedSequence <= w.confirmedSequence || w.expiryCheck.isDue() ||
+		isReviewDue(w.expiryCheck.corrections, w.readClock())
 	w.mutex.Unlock()
 	if isCurrent && !hasConfirmation {
 		return nil

@@ -198,7 +198,7 @@ func TestRestoredDiskSnapshotAcceptsNoSpentCode(t *testing.T) {
 }
 
 func loadWitnesses(t *testing.T, i *Issuer) *witnesses {
-	w := &witnesses{issuer: i}
+	w := &witnesses{issuer: i, readClock: time.Now}
 	require.NoError(t, w.refreshHistory())
 	return w
 }

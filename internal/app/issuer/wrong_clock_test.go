@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/mist/internal/protocol/identity/enrollment"
+	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
 // runServiceTransaction commits one transaction of a Server at serviceTime, after a ping that states lighthouseTime.
@@ -83,4 +84,41 @@ func TestIdleServiceCorrectsOnlyTheExpiriesFromAClockAhead(t *testing.T) {
 		require.False(t, redeemCode(t, i, code, alice, testTime.AddDate(0, 1, 0)).IsGranted)
 		require.True(t, redeemCode(t, i, code, alice, testTime).IsGranted)
 	}
+}
+
+func TestCodesAreValidAfterClocksThatWereBehindAreCorrected(t *testing.T) {
+	i, wrongTime := newIssuer(t), testTime.AddDate(0, 0, -3)
+	code, codeFromClockAhead := inviteAlice(t, i, testTime), inviteAlice(t, i, testTime.AddDate(1, 0, 0))
+	runServiceTransaction(t, i, wrongTime, wrongTime)
+	runServiceTransaction(t, i, testTime, wrongTime)
+	require.False(t, redeemCode(t, i, code, alice, testTime.AddDate(0, 1, 0)).IsGranted)
+	require.True(t, redeemCode(t, i, code, alice, testTime).IsGranted, "the valid code has expired")
+	require.False(t, redeemCode(t, i, codeFromClockAhead, alice, testTime).IsGranted)
+}
+
+func TestCorrectionIsFinalIfTheClockReachesTheCreationTimeWithoutAStep(t *testing.T) {
+	i, now, creationTime := newIssuer(t), testTime, testTime.Add(3*time.Hour)
+	codes, err := i.CreateInvitations([]enrollment.Record{{DisplayName: "Alice"}}, creationTime, creationTime.Add(24*time.Hour))
+	require.NoError(t, err)
+	server := NewServer(i, slog.New(slog.DiscardHandler))
+	server.readClock = func() time.Time { return now }
+	require.NoError(t, server.witnesses.refreshHistory())
+	for ; now.Before(creationTime.Add(time.Hour)); now = now.Add(10 * time.Minute) {
+		server.ExchangeCheckpoint(enrollment.Checkpoint{}, now)
+		require.NoError(t, server.witnesses.refreshHistory())
+	}
+	require.False(t, redeemCode(t, i, codes[0], alice, testTime.Add(25*time.Hour)).IsGranted)
+	require.True(t, redeemCode(t, i, codes[0], alice, testTime.Add(23*time.Hour)).IsGranted)
+}
+
+func TestCodeKeepsItsLifetimeIfClocksStayBehindForTheirWholeOffset(t *testing.T) {
+	knownissue.ExpectFailure(t, "the valid code has expired", func(t *testing.T) {
+		i := newIssuer(t)
+		codes, err := i.CreateInvitations([]enrollment.Record{{DisplayName: "Alice"}}, testTime, testTime.Add(24*time.Hour))
+		require.NoError(t, err)
+		for _, offset := range []time.Duration{-3 * time.Hour, -time.Hour, 2 * time.Hour} {
+			runServiceTransaction(t, i, testTime.Add(offset), testTime.Add(offset))
+		}
+		require.True(t, redeemCode(t, i, codes[0], alice, testTime.Add(23*time.Hour)).IsGranted, "the valid code has expired")
+	})
 }
