@@ -7,5 +7,5 @@
 - **Fix.** A lighthouse offers only a list that it has installed. Before it downloads a version, it downloads the earlier ones that other lighthouses announce.
 - **Rejected.** A lineage in the manifest, for spines to check. They would refuse the lists of an authority that was recovered from bundles alone.
 - **Cost.** A starting lighthouse waits up to 3 s for a lighthouse that is down. A seized lighthouse can delay each list by 10 s.
-- **Limit.** A lighthouse still installs such a list if it reaches no lighthouse of this release with the previous one in that time.
+- **Limit.** A lighthouse still installs such a list if it reaches no lighthouse of this release with the previous one in that time, which [starts with its lease](bug-first-lighthouse-accepts-refused-list.md).
 - **Test.** `TestLighthouseWithoutAListRefusesOneThatTheOthersHaveRefused` in `test/operations` fails without the fix.

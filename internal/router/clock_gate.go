@@ -35,6 +35,12 @@ func (g *clockGate) HandleFrame(now clock.Time, frame node.Frame) {
 	g.Core.HandleFrame(now, frame)
 }
 
+// HasLease implements node.LeaseHolder.
+func (g *clockGate) HasLease(now clock.Time) bool {
+	holder, isHolder := g.Core.(node.LeaseHolder)
+	return isHolder && holder.HasLease(now)
+}
+
 // isClosed does not wait for the control goroutine, so a handshake's time counts from the link's first frame.
 func (g *clockGate) isClosed() bool {
 	view := g.router.configuration.Load().View

@@ -207,6 +207,16 @@ func TestLighthouseWithoutAListRefusesOneThatTheOthersHaveRefused(t *testing.T) 
 		require.NoError(t, n.Restart(lighthouse))
 		n.waitForReports(lighthouses, timeout, hasRefused)
 	}
+	for _, lighthouse := range lighthouses {
+		n.Kill(lighthouse)
+	}
+	require.NoError(t, os.Remove(filepath.Join(lighthouses[0].Directory, "revocations.update")))
+	require.NoError(t, n.Restart(lighthouses[0]))
+	time.Sleep(6 * time.Second) // The others start after the distribution's firstReportTimeout.
+	for _, lighthouse := range lighthouses[1:] {
+		require.NoError(t, n.Restart(lighthouse))
+	}
+	n.waitForReports(lighthouses, 2*timeout, hasRefused)
 	n.requireDenial(revoked)
 
 	n.runAuthority("publish-revocations", "--output", n.Path, "--merge", filepath.Join(lighthouses[0].Directory, "revocations.update"))

@@ -2,8 +2,10 @@ package distribution
 
 import (
 	"math"
+	"slices"
 	"time"
 
+	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
@@ -40,6 +42,8 @@ func (d *Distributor) getVersionLimit(now clock.Time, kind topology.DocumentKind
 		}
 	}
 	switch {
+	case d.isAwaitingGroup(now):
+		d.reportDeadline, current.deferralEnd = clock.Never, 0
 	case offeredVersion <= limit:
 		current.deferralEnd = 0
 	case current.deferralEnd == 0:
@@ -48,4 +52,14 @@ func (d *Distributor) getVersionLimit(now clock.Time, kind topology.DocumentKind
 		return math.MaxUint64
 	}
 	return limit
+}
+
+// isAwaitingGroup reports whether this lighthouse has no lease, and neither it nor a connected one has a list. The timeouts do not
+// run meanwhile: it registers no phone until the other members start, and they may hold an earlier list.
+func (d *Distributor) isAwaitingGroup(now clock.Time) bool {
+	holder, isHolder := d.levelCore.(node.LeaseHolder)
+	return isHolder && d.downloads[topology.KindRevocations].completedVersion == 0 && !holder.HasLease(now) &&
+		!slices.ContainsFunc(d.neighbors, func(n *neighbor) bool {
+			return n.router.Level == topology.Lighthouse && n.reported.Documents[topology.KindRevocations].Version > 0
+		})
 }

@@ -9,3 +9,6 @@ type Condition struct{ HasStaleKeys, IsRejoining, LacksLease, LacksRevocations b
 func (l *Lighthouse) GetCondition(now clock.Time) Condition {
 	return Condition{HasStaleKeys: l.hasStaleKeys(), IsRejoining: !l.replica.IsComplete(), LacksLease: !l.replica.HasLease(now), LacksRevocations: !l.hasRevocations}
 }
+
+// HasLease implements node.LeaseHolder.
+func (l *Lighthouse) HasLease(now clock.Time) bool { return l.replica.HasLease(now) }

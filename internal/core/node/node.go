@@ -184,3 +184,8 @@ type DirectoryServer interface {
 type BacklogObserver interface {
 	HasLoginBacklog(now clock.Time) bool
 }
+
+// LeaseHolder is a Core that registers phones and delivers calls only under a lease of its group: a lighthouse.
+type LeaseHolder interface {
+	HasLease(now clock.Time) bool
+}

@@ -1,0 +1,11 @@
+# A lighthouse without a list that started before its group installed a refused one
+
+- **Found by** an independent tester of recent fixes (a model), with real routers.
+- **Symptom.** After a power loss, the member without `revocations.update` started 6 s before the others. It installed a spine's list from an outdated authority, and a revoked member logged in.
+- **Cause.** The timeouts of the [earlier fix](bug-empty-lighthouse-accepts-refused-list.md) ran from a spine's first announcement, even while the group was down.
+- **Fix.** They do not run while the lighthouse has no lease, and neither it nor a connected lighthouse has a list. It registers no phone in that state.
+- **Failed attempt.** The first version passed in virtual time only, because the router's `clockGate` hid the core's `HasLease`.
+- **Cost.** A group in which no member has a list downloads one up to 3 s after its lease, if any lighthouse is down.
+- **Still open.** Such a group installs the refused list if every holder of the previous one is down. A longer wait would keep all revocations from it during another group's outage.
+  `TestGroupWithoutAListWaitsForAGroupThatHoldsOne` is expected to fail.
+- **Tests.** `TestLighthouseWithoutAListWaitsForItsGroup` fails without the fix. `TestLighthouseWithoutAListRefusesOneThatTheOthersHaveRefused` has the case with real routers.
