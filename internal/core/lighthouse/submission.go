@@ -47,6 +47,9 @@ func (l *Lighthouse) routeSubmission(now clock.Time, origin *origin, sender *con
 	case !l.servesSlot(int(sender.locator.Slot)):
 		message := referral{kind: referSubmission, count: origin.referralCount, flags: origin.flags, route: origin.route, phone: *sender, payload: plaintext}
 		l.referToOwner(int(sender.locator.Slot), &message, origin.class, origin.deadline)
+	case !found && origin.class == node.ClassInvite && l.replica.HasLease(now):
+		// The group has lost the binding. This reason makes phones of every release refresh theirs.
+		l.refuseEnvelope(now, origin, wire.Refusal{Reason: wire.ReasonStaleKey}, "unknown_sender")
 	case !found:
 		l.Metrics.CountDrop("replica_behind")
 	case binding.Tenure > sender.tenure:
