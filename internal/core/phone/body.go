@@ -232,7 +232,12 @@ type record struct {
 	messages  [][]byte
 	// followsAnswer is set on the messages of a callee whose ANSWER is unconfirmed.
 	followsAnswer bool
+	// precedesRing is set on the rejection of a call whose deferred ring was never confirmed.
+	precedesRing bool
 }
+
+// optionPrecedesRing is the empty optional field for record.precedesRing.
+const optionPrecedesRing = codec.OptionBit | 0x20
 
 func (r *record) transcode(c *codec.Codec) {
 	codec.Uint8(c, &r.kind)
@@ -267,10 +272,13 @@ func (r *record) transcode(c *codec.Codec) {
 }
 
 func (r *record) append(destination []byte) []byte {
+	if r.precedesRing {
+		destination = codec.AppendOption(destination, optionPrecedesRing, nil)
+	}
 	return codec.Append(destination, func(c *codec.Codec) { r.transcode(c) })
 }
 
 func (r *record) parse(source []byte) bool {
-	*r = record{}
+	*r = record{precedesRing: codec.HasOption(source, optionPrecedesRing)}
 	return codec.Parse(codec.SkipOptions(source), func(c *codec.Codec) { r.transcode(c) })
 }

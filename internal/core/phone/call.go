@@ -41,6 +41,8 @@ type call struct {
 	state callState
 	// finalKind is the message by which this side ends the call in its current state.
 	finalKind recordKind
+	// isRejectedBeforeRing is record.precedesRing for finalKind.
+	isRejectedBeforeRing bool
 	// isWithheld is set at both sides of a call without caller ID.
 	isWithheld bool
 	// isSuppressed forbids every transmission, before ConfirmRinging and after Ignore.

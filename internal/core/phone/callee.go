@@ -63,6 +63,7 @@ func (p *Phone) Ignore(now clock.Time, id CallID) error {
 func (p *Phone) endRingingCall(now clock.Time, id CallID, finalKind recordKind, reason Reason) error {
 	c, err := p.calls.findActiveCall(id, stateRinging)
 	if err == nil {
+		c.isRejectedBeforeRing = c.isSuppressed
 		c.finalKind, c.isSuppressed = finalKind, finalKind == verdictSilent
 		c.terminate(now, reason)
 	}

@@ -2,6 +2,7 @@ package phone
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/vanterra/mist/internal/protocol/clock"
@@ -192,11 +193,15 @@ func (c *call) handleInviting(now clock.Time, via path, r *record) {
 		}
 		c.reportEnd(OutcomeRejected, reason)
 		c.close(now)
-	case recordReject, recordRejectBusy, recordRejectMedia, recordGone:
-		c.handleRingback(now, via, r) // A callee with HostConfig.DeferRinging may not have rung.
+	case recordRejectMedia:
+		c.acceptEnd(now, via, OutcomeRejected, ReasonUnsupportedMedia)
 	case recordCrossed:
 		c.enterState(stateYielding, deadline)
 	default:
+		if r.precedesRing && slices.Contains([]recordKind{recordReject, recordRejectBusy, recordGone}, r.kind) {
+			c.handleRingback(now, via, r)
+			return
+		}
 		// Every other record comes from a callee that has rung.
 		c.enterState(stateRingback, deadline)
 		c.scheduleProbe(now)

@@ -161,7 +161,7 @@ func (c *call) handleEnded(now clock.Time, via path, r *record) {
 			c.answerLatePeer(now)
 		case c.state == stateClosed || c.isPeerIgnored(now):
 		default:
-			c.respond(now, via, record{kind: c.finalKind})
+			c.respond(now, via, record{kind: c.finalKind, precedesRing: c.isRejectedBeforeRing})
 		}
 	}
 }

@@ -79,7 +79,7 @@ func (c *call) sendRequest(now clock.Time, via path) {
 		// Without a handle for the callee, CANCEL takes the route of the invite.
 		c.sendByIdentity(now, via, &body{form: formCancel, secret: c.invite.secret})
 	case c.state == stateClosing:
-		c.sendMessage(now, via, record{kind: c.finalKind})
+		c.sendMessage(now, via, record{kind: c.finalKind, precedesRing: c.isRejectedBeforeRing})
 	case c.state == stateAnswered:
 		c.sendMessage(now, via, record{kind: recordAnswer, transfer: c.outgoing})
 	case u.isWithdrawing:
