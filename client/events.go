@@ -73,7 +73,9 @@ func (c *Call) handleEvent(event *phone.Event) {
 	case phone.EventUpdateWithdrawn:
 		c.hasWithdrawnOffer = !c.discardUnreadOffer() || c.hasWithdrawnOffer
 	case phone.EventUpdateReverted:
-		c.filter.NoteFailedUpdate()
+		if c.updateResult == nil { // A pending offer is later than the reverted answer, and sets the ICE generation.
+			c.filter.NoteFailedUpdate()
+		}
 		c.revertUpdate()
 	case phone.EventUpdateAnswered:
 		c.description = unfiltered
