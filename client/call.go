@@ -200,6 +200,8 @@ func (c *Call) ReportGone() error { return c.runOperation((*phone.Phone).ReportG
 func (c *Call) Cancel() error {
 	return c.runOperation(func(core *phone.Phone, now clock.Time, id phone.CallID) error {
 		if c.result.Outcome == "" && len(c.queuedEvents) > 0 { // Only the core knows of the answer.
+			c.queuedEvents = nil
+			c.handleEvent(&phone.Event{Kind: phone.EventOutcome, Outcome: phone.OutcomeRejected, Reason: phone.ReasonCancelled})
 			return core.Hangup(now, id)
 		}
 		return core.Cancel(now, id)

@@ -63,6 +63,9 @@ type queuedEvent struct {
 
 // queueEvent handles event after the call's earlier ones. The end of the call waits for nothing.
 func (c *Call) queueEvent(now clock.Time, event *phone.Event) {
+	if c.endReason != "" { // Cancel has reported the end before the core.
+		return
+	}
 	c.queuedEvents = append(c.queuedEvents, queuedEvent{*event, now})
 	c.handleQueuedEvents(now, event.Kind == phone.EventCallEnd)
 }

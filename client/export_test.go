@@ -20,3 +20,10 @@ func (p *Phone) SimulateSuspend(duration time.Duration) {
 	defer p.mutex.Unlock()
 	p.stepTime = p.stepTime.Add(-duration)
 }
+
+// HasQueuedEvents reports whether an event of the call waits for a directory check.
+func (c *Call) HasQueuedEvents() bool {
+	c.phone.mutex.Lock()
+	defer c.phone.mutex.Unlock()
+	return len(c.queuedEvents) > 0
+}

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"crypto/hmac"
 	"crypto/sha1"
 	"encoding/base64"
@@ -117,14 +118,19 @@ func TestCandidateOfANewTURNServerReachesAPhoneWithAnOlderDirectory(t *testing.T
 	require.Equal(t, string(candidate), string(localphonetest.Receive(t, result)), "answer of an update")
 }
 
+func replaceTURNSecret(t *testing.T, network *cluster.Cluster) {
+	t.Helper()
+	publishDirectory(t, network, func(spec *topologyfile.Spec) { spec.TURNSecretGeneration++ })
+	for _, router := range network.ListRouters(topology.Lighthouse) {
+		require.NoError(t, status.RequestReload(t.Context(), router.AdminAddress))
+	}
+}
+
 func TestFirstCallAfterANewTURNSecretGetsANewCredential(t *testing.T) {
 	t.Parallel()
 	network, ctx := clustertest.Start(t, cluster.Options{}), localphonetest.NewContext(t)
 	alice := localphonetest.LogIn(t, network, "Alice", client.Options{})
-	publishDirectory(t, network, func(spec *topologyfile.Spec) { spec.TURNSecretGeneration++ })
-	for _, router := range network.ListRouters(topology.Lighthouse) {
-		require.NoError(t, status.RequestReload(ctx, router.AdminAddress))
-	}
+	replaceTURNSecret(t, network)
 	secret, err := network.ReadTURNSecret()
 	require.NoError(t, err)
 	servers, err := alice.GetICEServers(ctx)
@@ -152,4 +158,37 @@ func TestReportedFailureOfATURNServerAsksAPortalAtOnce(t *testing.T) {
 		alice.ReportICEServerFailure(servers[0].URL)
 		return packetCount.Load() > previousCount
 	}, localphonetest.Timeout, 100*time.Millisecond)
+}
+
+func TestRingingPhoneGetsANewTURNCredentialBeforeTheFenceEnds(t *testing.T) {
+	t.Parallel()
+	network, ctx := clustertest.Start(t, cluster.Options{}), localphonetest.NewContext(t)
+	alice, bob := localphonetest.LogIn(t, network, "Alice", client.Options{}), localphonetest.LogIn(t, network, "Bob", client.Options{})
+	previous, err := bob.GetICEServers(ctx)
+	require.NoError(t, err)
+	replaceTURNSecret(t, network)
+	startRinging(t, alice, bob, nil, client.DialOptions{})
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second) // The invite's fence lasts 7 s.
+	defer cancel()
+	servers, err := bob.GetICEServers(ctx)
+	require.NoError(t, err)
+	require.NotEqual(t, previous[0].Credential, servers[0].Credential)
+}
+
+func TestCancelDuringTheDirectoryCheckOfAnAnswerCancelsTheAttempt(t *testing.T) {
+	t.Parallel()
+	network, link := clustertest.Start(t, cluster.Options{}), new(accessNetwork)
+	options := link.getOptions()
+	options.DialContext = refuseTCP
+	alice, bob := localphonetest.LogIn(t, network, "Alice", options), localphonetest.LogIn(t, network, "Bob", client.Options{DirectMedia: true})
+	outgoing, incoming := startRinging(t, alice, bob, nil, client.DialOptions{})
+	link.setFilter(dropAll)
+	answerResult := runInBackground(t.Context(), func(ctx context.Context) error { return incoming.Answer(ctx, formatRelayCandidate("192.0.2.99")) })
+	require.Eventually(t, outgoing.HasQueuedEvents, localphonetest.Timeout, time.Millisecond)
+	require.NoError(t, outgoing.Cancel())
+	setPacketLoss(link, false)
+	requireResult(t, outgoing, client.OutcomeRejected, client.ReasonCancelled)
+	require.Equal(t, client.ReasonCancelled, outgoing.GetEndReason())
+	localphonetest.Receive(t, incoming.Done())
+	_ = localphonetest.Receive(t, answerResult) // The confirmation may have preceded the end.
 }

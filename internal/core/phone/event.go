@@ -34,8 +34,8 @@ const (
 	// EventResumed reports that a wake has committed in its tenure: Version, TURN. The phone rings and may
 	// call. EventRegistered follows the fence.
 	EventResumed
-	// EventCommitted reports that a wake has committed in a new tenure: Version, TURN. The phone may call, and
-	// rings from EventRegistered on.
+	// EventCommitted reports the commit of a wake in a new tenure, or of a roam or refresh with a TURN credential: Version, TURN.
+	// After such a wake the phone may call, and rings from EventRegistered on.
 	EventCommitted
 	// EventSubscriptionGone reports that the push service has ended the subscription. It abandons a suspension.
 	EventSubscriptionGone

@@ -183,13 +183,14 @@ func (g *registration) handleCommit(now clock.Time, reply *signaling.Registratio
 		g.phone.emitRecord(now)
 		return
 	}
-	if g.state == StateLoggingIn && g.isTenureAcknowledged && !g.login.takeover {
+	isResumed := g.state == StateLoggingIn && g.isTenureAcknowledged && !g.login.takeover
+	if isResumed {
 		g.state = StateRegistered
 		g.phone.emitEvent(Event{Kind: EventResumed, Version: g.version, TURN: reply.TURN})
 	}
 	if reply.Status == signaling.StatusAcknowledged {
 		g.completeRequest(now, reply.TURN)
-	} else if isFirstReply && g.state == StateLoggingIn && g.phone.mayCall() {
+	} else if isFirstReply && !isResumed && g.phone.mayCall() && (g.state == StateLoggingIn || reply.TURN.Expiry != 0) {
 		g.phone.emitEvent(Event{Kind: EventCommitted, Version: g.version, TURN: reply.TURN})
 	}
 	if isFirstReply {
