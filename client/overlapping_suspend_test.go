@@ -47,3 +47,32 @@ func TestPhoneSendsNothingAfterTheFirstOfTwoOverlappingSuspendsHasReturned(t *te
 	require.NoError(t, localphonetest.Receive(t, second))
 	require.Zero(t, packetCount.Load(), "the process may exit when any Suspend has returned nil")
 }
+
+func TestManyOverlappingSuspendsAllSucceed(t *testing.T) {
+	t.Parallel()
+	f, ctx := startWakeFixture(t), localphonetest.NewContext(t)
+	subscription, _ := f.createSubscription(t)
+	var results []<-chan error
+	for range 4 {
+		results = append(results, runInBackground(ctx, func(ctx context.Context) error { return f.callee.Suspend(ctx, subscription) }))
+	}
+	for _, result := range results {
+		require.NoError(t, localphonetest.Receive(t, result))
+	}
+	require.Equal(t, client.StateSuspended, getStatus(f.callee).State)
+}
+
+func TestSuspendSucceedsAfterAnOverlappingOneWakesThePhoneAndFails(t *testing.T) {
+	t.Parallel()
+	f, ctx := startWakeFixture(t), localphonetest.NewContext(t)
+	subscription, _ := f.createSubscription(t)
+	unlisted := subscription
+	unlisted.Endpoint = "https://unlisted.example/endpoint"
+	f.link.dropRegistrations()
+	first := runInBackground(ctx, func(ctx context.Context) error { return f.callee.Suspend(ctx, subscription) })
+	waitForState(t, f.callee, client.StateSuspending)
+	restoreLink := sync.OnceFunc(func() { setPacketLoss(f.link, false) })
+	require.ErrorIs(t, f.callee.Suspend(waitedContext{ctx, restoreLink}, unlisted), client.ErrUnlistedPushService)
+	require.NoError(t, localphonetest.Receive(t, first))
+	require.Equal(t, client.StateSuspended, getStatus(f.callee).State)
+}

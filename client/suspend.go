@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/protocol/clock"
@@ -110,23 +111,38 @@ func (p *Phone) wakeAndWaitOnline(ctx context.Context) error {
 // message and [Phone.Resume], the attempt that caused it rings.
 //
 // It first completes a download of the directory, and gives a renewal of the membership up to 20 s or half of
-// the time that ctx has left. It also waits, for up to 60 s, until a hang-up has reached the peer's lighthouse.
+// the time that ctx has left. It also waits until a hang-up has reached the peer's lighthouse, for up to 60 s or half of the rest.
 //
 // Suspend fails with ErrCallInProgress during a call or if one comes in, with ErrSuspendAbandoned after a later call of Login or Resume, and
 // with ErrSubscriptionGone if the push service has ended the subscription.
 // The phone then stays awake, as it does if ctx ends first. Of overlapping calls of Suspend, none returns nil before all have finished.
 func (p *Phone) Suspend(ctx context.Context, subscription PushSubscription) error {
 	p.mutex.Lock()
+	previousLoginCount := p.loginCount
+	p.mutex.Unlock()
+	return p.suspendInGroup(ctx, subscription, previousLoginCount)
+}
+
+func (p *Phone) suspendInGroup(ctx context.Context, subscription PushSubscription, previousLoginCount int) error {
+	p.mutex.Lock()
 	if p.suspendGroup == nil {
-		p.suspendGroup = &suspendGroup{finished: make(chan struct{})}
+		p.suspendGroup = &suspendGroup{finished: make(chan struct{}), semaphore: make(chan struct{}, 1)}
+		p.suspendGroup.semaphore <- struct{}{}
 	}
 	group := p.suspendGroup
 	group.activeCount++
 	p.mutex.Unlock()
 
-	err := p.runSuspension(ctx, subscription)
+	err := waitForSignal(ctx, group.semaphore)
+	holdsSemaphore := err == nil
+	if holdsSemaphore {
+		err = p.runSuspension(ctx, subscription, previousLoginCount)
+	}
 
 	p.mutex.Lock()
+	if holdsSemaphore {
+		group.semaphore <- struct{}{}
+	}
 	group.activeCount--
 	isLast := group.activeCount == 0
 	if isLast {
@@ -141,21 +157,20 @@ func (p *Phone) Suspend(ctx context.Context, subscription PushSubscription) erro
 	if err := waitForSignal(ctx, group.finished); err != nil || group.isSuspended {
 		return err
 	}
-	return ErrSuspendAbandoned
+	return p.suspendInGroup(ctx, subscription, previousLoginCount) // A later call has woken the phone, and failed.
 }
 
 // suspendGroup is a set of overlapping calls of Suspend. Each wakes the phone that an earlier one has suspended.
 type suspendGroup struct {
 	activeCount int
+	// semaphore holds a value unless one of the calls is in runSuspension.
+	semaphore chan struct{}
 	// isSuspended is valid once finished is closed.
 	isSuspended bool
 	finished    chan struct{}
 }
 
-func (p *Phone) runSuspension(ctx context.Context, subscription PushSubscription) error {
-	p.mutex.Lock()
-	previousLoginCount := p.loginCount
-	p.mutex.Unlock()
+func (p *Phone) runSuspension(ctx context.Context, subscription PushSubscription, previousLoginCount int) error {
 	parsed, err := p.prepareSubscription(ctx, subscription)
 	if err != nil {
 		return err
@@ -187,6 +202,16 @@ func (p *Phone) runSuspension(ctx context.Context, subscription PushSubscription
 			return nil
 		})
 	})()
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		defer time.AfterFunc(time.Until(deadline)/2, func() {
+			_ = p.runStep(func(now clock.Time) error {
+				if p.suspendResult == result {
+					p.core.StopAwaitingReceipts(now)
+				}
+				return nil
+			})
+		}).Stop()
+	}
 	return <-result
 }
 

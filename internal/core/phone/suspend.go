@@ -59,6 +59,16 @@ func (c *call) delaysSuspension() bool {
 	return c.isAwaitingAccessLink() || c.state == stateClosing && c.finalKind == recordHangup && !c.isEndForwarded
 }
 
+// StopAwaitingReceipts lets the suspension in progress continue although a HANGUP has no receipt. It has no effect
+// during an outage of the phone's access link.
+func (p *Phone) StopAwaitingReceipts(now clock.Time) {
+	g := &p.registration
+	if g.state == StateSuspending && g.pushState.closingDeadline == clock.Never && !slices.ContainsFunc(p.calls.entries, (*call).isAwaitingAccessLink) {
+		g.pushState.closingDeadline = now
+		p.Advance(now)
+	}
+}
+
 // getRenewalTimer returns when advanceRenewal is due. Zero is in the past.
 func (g *registration) getRenewalTimer() clock.Time {
 	switch {

@@ -9,6 +9,7 @@ import (
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
 // hangUpDuringUplinkLoss hangs up at the callee while the portals' links lose its in-call frames for 20 s, and
@@ -59,4 +60,30 @@ func TestHangupArrivesAfterASuspensionDuringAnOutageThatBeginsWithTheUplink(t *t
 			require.True(t, network.RunUntil(bob.IsSuspended, 10*time.Second))
 		})
 	}
+}
+
+// suspendWithoutReceipt suspends as the SDK does with a context of 30 s.
+func suspendWithoutReceipt(t *testing.T) (*simnet.Network, *simnet.Call) {
+	t.Helper()
+	network, bob, call := hangUpDuringUplinkLoss(t)
+	network.Run(timing.SuspendCloseTimeout)
+	require.NoError(t, bob.StartSuspension())
+	require.False(t, network.RunUntil(bob.IsSuspended, 13*time.Second))
+	require.NoError(t, bob.StopAwaitingReceipts())
+	network.Run(14 * time.Second)
+	require.True(t, bob.IsSuspended())
+	return network, call
+}
+
+func TestCallEndsAfterASuspensionThatStopsAwaitingTheReceipt(t *testing.T) {
+	network, call := suspendWithoutReceipt(t)
+	require.True(t, network.RunUntil(call.HasEnded, timing.HangupTimeout+timing.CallProbeInterval))
+	require.Equal(t, phone.ReasonGone, call.EndReasons[phone.SideCaller])
+}
+
+func TestHangupArrivesAfterASuspensionWithAShortDeadlineDuringAnUplinkLoss(t *testing.T) {
+	knownissue.ExpectFailure(t, "the peer stays connected", func(t *testing.T) {
+		network, call := suspendWithoutReceipt(t)
+		require.True(t, network.RunUntil(call.HasEnded, timing.HangupTimeout-30*time.Second), "the peer stays connected")
+	})
 }

@@ -82,6 +82,14 @@ func (p *Phone) StartSuspension() error {
 	return p.runAction("suspend", func(now clock.Time) error { return p.core.Suspend(now, p.getSubscription()) })
 }
 
+// StopAwaitingReceipts calls phone.Phone.StopAwaitingReceipts.
+func (p *Phone) StopAwaitingReceipts() error {
+	return p.runAction("stop awaiting receipts", func(now clock.Time) error {
+		p.core.StopAwaitingReceipts(now)
+		return nil
+	})
+}
+
 // IsSuspended reports whether the phone has the record of a suspension and no process.
 func (p *Phone) IsSuspended() bool {
 	return p.Record != nil && p.Record.incarnation != 0 && !p.IsPowered()

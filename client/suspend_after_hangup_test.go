@@ -1,0 +1,33 @@
+package client_test
+
+import (
+	"context"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/mist/client"
+	"github.com/vanterra/mist/internal/testutil/localphonetest"
+)
+
+func TestSuspendSucceedsWithinItsContextAfterAHangupWithoutAReceipt(t *testing.T) {
+	t.Parallel()
+	f := startWakeFixture(t)
+	subscription, _ := f.createSubscription(t)
+	outgoing, incoming := connectCall(t, f.caller, f.callee, 10)
+	const minHangupSize, maxHangupSize = 284, 294
+	f.link.setFilter(func(packet []byte, _ netip.AddrPort) (time.Duration, bool) {
+		return 0, len(packet) < minHangupSize || len(packet) > maxHangupSize
+	})
+	endedContext, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.ErrorIs(t, incoming.HangUp(endedContext), context.Canceled)
+	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+	defer cancel()
+	require.NoError(t, f.callee.Suspend(ctx, subscription))
+	require.NoError(t, outgoing.SendMessage([]byte("probe")))
+	localphonetest.Receive(t, outgoing.Done())
+	require.Equal(t, client.ReasonGone, outgoing.GetEndReason())
+}
