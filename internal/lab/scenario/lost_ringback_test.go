@@ -9,11 +9,13 @@ import (
 )
 
 func TestRejectionOfARingingCallReplacesItsLostRingback(t *testing.T) {
-	for _, reject := range []func(*simnet.Call) error{(*simnet.Call).Reject, (*simnet.Call).RejectBusy} {
-		network, alice, bob := startPair(t)
-		call := advanceTo(t, network, alice, bob, stageInviting)
-		require.NoError(t, reject(call))
-		network.WaitUntil(call.HasEnded)
-		require.True(t, call.HasRingback())
+	for name, reject := range map[string]func(*simnet.Call) error{"declined": (*simnet.Call).Reject, "busy": (*simnet.Call).RejectBusy} {
+		t.Run(name, func(t *testing.T) {
+			network, alice, bob := startPair(t)
+			call := advanceTo(t, network, alice, bob, stageInviting)
+			require.NoError(t, reject(call))
+			network.WaitUntil(call.HasEnded)
+			require.True(t, call.HasRingback())
+		})
 	}
 }
