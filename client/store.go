@@ -28,7 +28,7 @@ type deviceState struct {
 	// SupersedingVersion is set from ErrSuperseded to the next registration. Earlier releases ignore it.
 	SupersedingVersion uint64 `json:"superseding_version,omitempty"`
 	// RecentIncarnations lets a Login recognize the commit of a process that was killed before it saved BindingVersion.
-	RecentIncarnations phone.RecentIncarnations `json:"recent_incarnations,omitzero"`
+	RecentIncarnations phone.RecentIncarnations `json:"recent_requests,omitzero"`
 	// Suspension is set for as long as a push can start the phone.
 	Suspension *savedRecord `json:"suspension,omitempty"`
 	// ShownCalls is set for about two minutes after a call or a takeover.

@@ -39,3 +39,28 @@ func TestLoginShowsAMissedCallAfterALoginThatSavedNoVersion(t *testing.T) {
 	require.NoError(t, f.callee.Login(ctx))
 	require.Equal(t, f.caller.GetAddress(), localphonetest.Receive(t, f.callee.MissedCalls()).Address)
 }
+
+func TestLoginOfAStaleBackupDoesNotShowACallThatRangAsMissed(t *testing.T) {
+	t.Parallel()
+	f, ctx := startWakeFixture(t), localphonetest.NewContext(t)
+	f.options.DeferRinging = true
+	f.restartCallee(t)
+	require.NoError(t, f.callee.Login(ctx))
+	statePath := filepath.Join(f.callee.GetDirectory(), "state.json")
+	backup, err := os.ReadFile(statePath)
+	require.NoError(t, err)
+
+	subscription, messages := f.createSubscription(t)
+	require.NoError(t, f.callee.SetPushSubscription(ctx, subscription)) // This registration makes the backup stale.
+	f.dialCallee(t)
+	localphonetest.Receive(t, f.callee.Incoming())
+	localphonetest.Receive(t, messages) // The lighthouses hold the invite from now on.
+	require.NoError(t, f.callee.Close())
+	require.NoError(t, os.WriteFile(statePath, backup, 0o600))
+
+	f.restartCallee(t)
+	require.NoError(t, f.callee.Login(ctx))
+	require.Never(t, func() bool { return len(f.callee.MissedCalls()) > 0 }, time.Second, 10*time.Millisecond)
+	require.NoError(t, f.callee.Close()) // Close reports the pending missed calls.
+	require.Empty(t, f.callee.MissedCalls())
+}

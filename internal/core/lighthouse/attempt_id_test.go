@@ -7,10 +7,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/mist/internal/core/lighthouse/registry"
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/push"
+	"github.com/vanterra/mist/internal/testutil/knownissue"
+	"github.com/vanterra/mist/internal/testutil/registrytest"
 )
 
 // deriveLegacyAttemptID returns the ID that release 569f4cb gives to forward for device 1.
@@ -59,4 +62,16 @@ func TestFirstAttemptIDMatchesALegacyMember(t *testing.T) {
 	f.run(2 * time.Second) // The member's next frames are in the current format.
 	require.Equal(t, legacyID, f.selectAttemptID(forward, 1), "a held attempt has changed its ID at the upgrade")
 	require.Equal(t, deriveAttemptID(8, 1), f.selectAttemptID(&signaling.Forward{Tag: 8, Callee: signaling.Box{4}}, 1))
+}
+
+// A restarted member has received no frame of the others yet, so any may be of 569f4cb.
+func TestAttemptIDMatchesALegacyMemberBeforeItsFirstFrame(t *testing.T) {
+	knownissue.ExpectFailure(t, "the attempt IDs differ", func(t *testing.T) {
+		t.Helper()
+		f, forward := newFixture(t), &signaling.Forward{Tag: 7, Callee: signaling.Box{1, 2, 3}}
+		replica, err := registry.New(f.network.NewEnvironment(), f.network.View, new(registrytest.Storage))
+		require.NoError(t, err)
+		f.replica = replica
+		require.Equal(t, deriveLegacyAttemptID(forward), f.selectAttemptID(forward, 1), "the attempt IDs differ")
+	})
 }

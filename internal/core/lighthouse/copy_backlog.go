@@ -90,6 +90,10 @@ func (l *Lighthouse) sendCopyBatch(now clock.Time, member topology.RouterID, bac
 func (l *Lighthouse) sendStaleCopy(now clock.Time, member topology.RouterID, invite *heldInvite) (size int) {
 	message := inviteCopy{header: invite.postponeDeadline(now), isReleased: invite.isReleased, suspendedVersion: invite.suspendedVersion, startWallTime: invite.startWallTime}
 	message.isPushPending = l.pushes.findPending(invite.header.attempt) >= 0
+	if !l.pushes.hasVerdict(invite.header.attempt) && !invite.sharesFinalPush {
+		message.hasWoken = invite.wakeTime != 0
+		message.needsFinalPush = message.hasWoken || invite.pushedVersion == invite.header.delivery.Version
+	}
 	if invite.header.confirmationTime < l.Network.GetPeer(member).StartTime {
 		message.isUnconfirmed = true
 		message.header.delivery.Age += unconfirmedAgeOffset

@@ -3,6 +3,7 @@ package lighthouse
 import (
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/vanterra/mist/internal/core/lighthouse/registry"
 	"github.com/vanterra/mist/internal/protocol/clock"
@@ -22,9 +23,8 @@ func (l *Lighthouse) announceWake(now clock.Time, callee *identity.ID, registrat
 	}
 }
 
-// scheduleFinalPush applies a noticePushed. An invite that is held again after its verdict gets none before the next wake,
-// and so no final push.
-func (l *Lighthouse) scheduleFinalPush(now clock.Time, attempt push.AttemptID, isWake bool) {
+// scheduleFinalPush applies a noticePushed or an inviteCopy. It schedules no push that is due in less than minDelay.
+func (l *Lighthouse) scheduleFinalPush(now clock.Time, attempt push.AttemptID, isWake bool, minDelay time.Duration) {
 	invite, c := l.heldInvites.byAttempt.Get(attempt), &l.pushes
 	if invite == nil {
 		return
@@ -36,7 +36,7 @@ func (l *Lighthouse) scheduleFinalPush(now clock.Time, attempt push.AttemptID, i
 		return
 	}
 	invite.pushedVersion = invite.header.delivery.Version
-	if pushTime := invite.expiryTime.Add(-timing.FinalPushLeadTime); pushTime.Sub(now) >= timing.FinalPushLeadTime {
+	if pushTime := invite.expiryTime.Add(-timing.FinalPushLeadTime); pushTime.Sub(now) >= minDelay {
 		index := sort.Search(len(c.finalDeadlines), func(index int) bool { return c.finalDeadlines[index].time > pushTime })
 		c.finalDeadlines = slices.Insert(c.finalDeadlines, index, verdictDeadline{attempt: attempt, time: pushTime})
 	}
@@ -50,8 +50,19 @@ func (l *Lighthouse) advanceFinalDeadlines(now clock.Time) clock.Time {
 		if invite.wakeTime != 0 && !isDue {
 			isDue = now.Sub(invite.wakeTime) > timing.ReleaseRepeatDelay+timing.VerdictTimeout
 		}
-		if isDue {
+		if isDue && !invite.sharesFinalPush {
 			l.repeatPush(now, invite, binding, "final")
+			l.heldInvites.shareFinalPush(now, invite)
 		}
 	})
+}
+
+// shareFinalPush cancels the callee's final pushes within timing.PushRefillInterval after that of invite. One wake releases
+// all its invites, and more pushes would exhaust the rate limit of its endpoint.
+func (h *heldInvites) shareFinalPush(now clock.Time, invite *heldInvite) {
+	for _, other := range h.byCallee.Get(invite.header.recipient) {
+		if other != invite && other.expiryTime.Sub(now) < timing.FinalPushLeadTime+timing.PushRefillInterval {
+			other.sharesFinalPush = true
+		}
+	}
 }

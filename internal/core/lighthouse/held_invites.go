@@ -39,6 +39,8 @@ type heldInvite struct {
 	hasVerdictDeadline bool
 	// hasRemotePush is set once a copy has shown that another member has started the first push.
 	hasRemotePush bool
+	// sharesFinalPush is set once the final push of another invite for the callee has replaced that of this one.
+	sharesFinalPush bool
 	// pushedVersion is the callee's version when the first push completed, or zero.
 	pushedVersion uint64
 	// wakeTime is that of the latest request to register by a callee that sends verdicts, or zero.

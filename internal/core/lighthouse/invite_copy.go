@@ -26,6 +26,9 @@ const (
 	optionTagAttemptID
 	optionStartWallTime
 	optionPushPending
+	_ // signaling.OptionLowPriority
+	optionFinalPush
+	optionFinalPushAfterWake
 )
 
 const (
@@ -46,6 +49,9 @@ type inviteCopy struct {
 	isUnconfirmed bool
 	// isPushPending is set in a stale copy if the sender still requests the first push. Every other copy implies that.
 	isPushPending bool
+	// needsFinalPush is set in a stale copy if the first push is complete and the invite is undecided. hasWoken is set in
+	// addition if the sender's heldInvite has a wakeTime.
+	needsFinalPush, hasWoken bool
 	// suspendedVersion and startWallTime are those of the sender's heldInvite.
 	suspendedVersion uint64
 	startWallTime    uint32
@@ -70,6 +76,8 @@ func (i *inviteCopy) parse(source []byte) bool {
 	i.isReleased, i.header.isLowPriority = codec.HasOption(source, optionReleased), codec.HasOption(source, signaling.OptionLowPriority)
 	i.isUnconfirmed, i.startWallTime = codec.HasOption(source, optionUnconfirmed), codec.GetUint32Option(source, optionStartWallTime)
 	i.isPushPending = codec.HasOption(source, optionPushPending)
+	i.hasWoken = codec.HasOption(source, optionFinalPushAfterWake)
+	i.needsFinalPush = i.hasWoken || codec.HasOption(source, optionFinalPush)
 	if value, _ := codec.FindOption(source, optionSuspendedVersion); len(value) == 8 {
 		i.suspendedVersion = binary.BigEndian.Uint64(value)
 	}
@@ -91,8 +99,13 @@ func (i *inviteCopy) append(destination []byte) []byte {
 		destination = binary.BigEndian.AppendUint64(append(destination, optionSuspendedVersion, 8), i.suspendedVersion)
 	}
 	destination = codec.AppendUint32Option(destination, optionStartWallTime, i.startWallTime)
-	if i.isPushPending {
+	switch {
+	case i.isPushPending:
 		destination = append(destination, optionPushPending, 0)
+	case i.hasWoken:
+		destination = append(destination, optionFinalPushAfterWake, 0)
+	case i.needsFinalPush:
+		destination = append(destination, optionFinalPush, 0)
 	}
 	if i.isUnconfirmed {
 		destination = append(destination, optionUnconfirmed, 0)
@@ -155,6 +168,9 @@ func (l *Lighthouse) handleInviteCopy(now clock.Time, frame *node.Frame) bool {
 		invite.hasRemotePush = invite.hasRemotePush || message.isPushPending || !received.delivery.IsStale
 		invite.suspendedVersion = max(invite.suspendedVersion, message.suspendedVersion)
 		invite.startWallTime = cmp.Or(invite.startWallTime, message.startWallTime)
+		if message.needsFinalPush && invite.pushedVersion == 0 {
+			l.scheduleFinalPush(now, header.attempt, message.hasWoken, 0)
+		}
 	}
 	if isNew && frame.From.Group != l.view.Self.Group {
 		// The members of the slot's previous group may all have selected this one.

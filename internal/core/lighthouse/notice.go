@@ -8,6 +8,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/push"
+	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
 type noticeKind uint8
@@ -115,12 +116,13 @@ func (l *Lighthouse) applyNotice(now clock.Time, message *notice) {
 		if !message.hasVerdict || l.pushes.findPending(message.attempt) < 0 { // A phone that registers may still need the push.
 			l.pushes.complete(now, message.attempt)
 		}
-		l.scheduleFinalPush(now, message.attempt, message.hasVerdict)
+		l.scheduleFinalPush(now, message.attempt, message.hasVerdict, timing.FinalPushLeadTime)
 		if message.defersVerdict {
 			l.setVerdictDeadline(now, message.attempt)
 		}
 	case noticeCancelled:
 		if invite := l.heldInvites.byAttempt.Get(message.attempt); invite != nil && message.hasVerdict {
+			l.pushes.markDecided(now, message.attempt)
 			l.heldInvites.remove(invite)
 		}
 		l.heldInvites.cancel(message.attempt)

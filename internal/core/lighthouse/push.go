@@ -59,7 +59,9 @@ type pushClient struct {
 	nextTime clock.Time
 	// recent has push.StatusPending for the attempts in pending, and push.StatusAccepted for completed ones.
 	recent push.RecentAttempts
-	// rotationTime is zero while recent is empty.
+	// decided has the attempts whose callee has sent a verdict. A retransmission can make the group hold their invites again.
+	decided push.RecentAttempts
+	// rotationTime is zero while recent and decided are empty.
 	rotationTime clock.Time
 	// verdictDeadlines and finalDeadlines are sorted by time.
 	verdictDeadlines, finalDeadlines []verdictDeadline
@@ -122,6 +124,15 @@ func (c *pushClient) setStatus(now clock.Time, attempt push.AttemptID, status pu
 	c.rotationTime = cmp.Or(c.rotationTime, now.Add(timing.PushMemory))
 }
 
+func (c *pushClient) markDecided(now clock.Time, attempt push.AttemptID) {
+	c.decided.SetStatus(attempt, push.StatusAccepted)
+	c.rotationTime = cmp.Or(c.rotationTime, now.Add(timing.PushMemory))
+}
+
+func (c *pushClient) hasVerdict(attempt push.AttemptID) bool {
+	return c.decided.GetStatus(attempt) != 0
+}
+
 func (c *pushClient) findPending(attempt push.AttemptID) int {
 	if c.recent.GetStatus(attempt) != push.StatusPending {
 		return -1
@@ -141,7 +152,7 @@ func (l *Lighthouse) advancePushes(now clock.Time) clock.Time {
 	c, nextDeadline := &l.pushes, min(l.advanceVerdictDeadlines(now), l.advanceFinalDeadlines(now))
 	if c.rotationTime != 0 && now >= c.rotationTime {
 		c.rotationTime = 0
-		if c.recent.Rotate() {
+		if hasDecided := c.decided.Rotate(); c.recent.Rotate() || hasDecided {
 			c.rotationTime = now.Add(timing.PushMemory)
 		}
 	}

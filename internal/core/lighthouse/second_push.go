@@ -77,15 +77,15 @@ func (l *Lighthouse) advanceVerdictDeadlines(now clock.Time) clock.Time {
 	})
 }
 
-// popDueDeadlines passes each due element of queue to handleDeadline, if its invite is still held for the binding's device. It
-// returns the time of the next element.
+// popDueDeadlines passes each due element of queue to handleDeadline, if its invite is still held for the binding's device and
+// has had no verdict. It returns the time of the next element.
 func (l *Lighthouse) popDueDeadlines(now clock.Time, queue *[]verdictDeadline, handleDeadline func(*verdictDeadline, *heldInvite, *registry.Binding)) clock.Time {
 	for ; len(*queue) > 0; *queue = (*queue)[1:] {
 		deadline := &(*queue)[0]
 		if now < deadline.time {
 			return deadline.time
 		}
-		if invite := l.heldInvites.byAttempt.Get(deadline.attempt); invite != nil {
+		if invite := l.heldInvites.byAttempt.Get(deadline.attempt); invite != nil && !l.pushes.hasVerdict(deadline.attempt) {
 			if binding, _ := l.replica.Lookup(&invite.header.recipient); binding.Device == invite.header.device {
 				handleDeadline(deadline, invite, &binding)
 			}

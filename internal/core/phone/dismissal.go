@@ -44,7 +44,10 @@ func (t *callTable) dismissIgnoredInvite(now clock.Time, delivery *signaling.Del
 func (t *callTable) dismissRepeatedInvite(now clock.Time, delivery *signaling.Delivery, b *body) {
 	verdict, isKnown := t.memory.findVerdict(b.id)
 	isDecided := isKnown && (verdict == recordRinging || verdict == verdictSilent || verdict == verdictMissed)
-	if isDecided && b.fragment.index == 0 && t.findCall(b.id) == nil && t.mayBeMissed(now, delivery) {
+	if !isDecided || b.fragment.index != 0 || !t.mayBeMissed(now, delivery) {
+		return
+	}
+	if c := t.findCall(b.id); c == nil || c.isSuppressed || c.state > stateClosing {
 		t.dismissIgnoredInvite(now, delivery, b.id)
 	}
 }

@@ -131,6 +131,8 @@ func (t *callTable) reportMissedCalls(now, dueTime clock.Time) {
 			t.phone.emitShownCalls(now)
 			t.phone.emitEvent(Event{Kind: EventMissedCall, Call: missed.id, Side: SideCallee, Caller: missed.caller})
 			t.dismissInvite(now, missed.id)
+		} else if screening != ScreeningRing {
+			t.dismissInvite(now, missed.id)
 		}
 	}
 }

@@ -69,9 +69,7 @@ func (g *registration) startRequest(now clock.Time, transmissionCount uint8) {
 		g.restartRequest(now.Add(timing.MaxRetryAfter))
 		return
 	}
-	if g.tenure == 0 || g.renewsTenure() {
-		g.phone.host.config.RecentIncarnations.addIncarnation(g.incarnation)
-	}
+	g.phone.host.config.RecentIncarnations.addRequest(g.incarnation, r.expectedVersion)
 	g.request, g.requestTimer = r, clock.Never
 	g.transmitRequest(now)
 }

@@ -35,6 +35,8 @@ type PushGateway struct {
 	FailureCount int
 	// RequestCount counts the requests that were sent to the gateway, without probes.
 	RequestCount int
+	// ResponseTime is the network time before which the push service delivers messages, but does not respond.
+	ResponseTime time.Duration
 
 	isDown   bool
 	attempts map[push.AttemptID]push.Status
@@ -69,12 +71,19 @@ func (p *process) sendPushRequest(core *lighthouse.Lighthouse, address netip.Add
 			return
 		}
 		reply := push.Reply{Status: n.handlePushRequest(gateway, &request), GatewayIndex: request.GatewayIndex, Attempt: request.Attempt}
-		n.Schedule(pushGatewayDelay, func() {
-			if p.router.process == p && !p.router.IsPaused() && !consumeFault(&gateway.LostReplyCount) {
-				core.HandlePushReply(p.router.readClock(), reply.Seal(nil, pushKeys.Request))
-				p.wake()
-			}
-		})
+		sendReply := func(delay time.Duration, reply push.Reply) {
+			n.Schedule(delay+pushGatewayDelay, func() {
+				if p.router.process == p && !p.router.IsPaused() && !consumeFault(&gateway.LostReplyCount) {
+					core.HandlePushReply(p.router.readClock(), reply.Seal(nil, pushKeys.Request))
+					p.wake()
+				}
+			})
+		}
+		sendReply(max(gateway.ResponseTime-n.now, 0), reply)
+		if n.now < gateway.ResponseTime {
+			reply.Status = push.StatusPending
+			sendReply(0, reply)
+		}
 	})
 	return true
 }

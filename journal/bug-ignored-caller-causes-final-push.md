@@ -1,0 +1,12 @@
+# Open: an ignored caller causes a second push
+
+- **Found by** an independent tester of the [final push](bug-kill-during-wake-loses-call.md) (a model).
+- **Symptom.** One ignored attempt caused another push, about 30 or 100 s after the first.
+- **Causes and fixes.**
+  1. The push service responded after the dismissal, when a retransmission had made the group hold the invite again. Members now remember which attempts
+     have had a verdict, and repeat no push for them (`TestIgnoredCallerCausesOnePushAfterALateGatewayReply`).
+  2. A deferred screening that ended as `VerdictIgnore` sent no dismissal. It does now (`TestCallerThatIsIgnoredAfterADeferralCausesOnePush`).
+  3. With `DeferRinging`, a released invite got no dismissal while its call was in the table. It now gets one if that call is suppressed or closed (`TestIgnoredDeferredRingCausesOnePush`).
+- **Cost.** A member keeps a second set of attempt IDs, for as long as the first. The phone sends one more short frame.
+- **Still open.** A phone suspends during a deferred screening, and ignores the caller at the final push. The lighthouses cannot know that verdict in advance,
+  and without the push [a permitted caller's call is lost](bug-unreadable-contacts-lose-call.md). `TestCallerThatIsIgnoredAfterADeferralAndASuspensionCausesOnePush` is expected to fail.
