@@ -11,7 +11,7 @@
 - **Second fix.** A conflict names the binding's tenure and incarnation. It shows no other device if that tenure includes the saved version, or if the incarnation is one of
   the last four that the profile has saved. A phone saves its incarnation before it requests a new tenure.
 - **Cost.** One more write of `state.json` before a login, but none before a wake from a suspension. A copy of the profile that was taken during the current tenure
-  counts as the same device at a `Login`, as it always has at a `Resume`.
+  counts as the same device at a `Login`, as it always has at a `Resume`. [That was a bug](bug-stale-backup-shows-rung-call.md), and the rule is narrower now.
 - **Limits.** The call stays hidden if the unsaved commit was the device's first, rose to the group's floor, or was followed by three starts that committed nothing.
 - **Tests.** `TestLoginShowsAMissedCallAfterACloseThatRenewedTheTenure`, `TestLoginOfTheOnlyDeviceShowsAMissedCallAfterARollingRestart`,
   `TestTakeoverAfterARollingRestartHidesACallThatRangAtTheOtherDevice`, `TestLoginShowsAMissedCallAfterAKillBeforeTheAcknowledgment`,

@@ -1,4 +1,4 @@
-# A group with members of two releases held an invite twice
+# Open: a group with members of two releases holds an invite twice
 
 - **Found by** an independent tester of fixes (a model).
 - **Symptom.** During the upgrade from 569f4cb, nearly every call to a suspended phone caused two pushes, and 7 of 30 rang 15 s after the caller had cancelled.
@@ -8,6 +8,7 @@
 - **Cost.** A copy is 2 bytes longer.
 - **Second fix.** A member learned of the older release only from its first copy on each link, so the first attempts still got two IDs. It now also sees the release in the
   registry's session, whose frames have no status in 569f4cb. An attempt that is held under the box's ID keeps it when that member is upgraded. That costs a second hash for each invite.
-- **Limits.** An attempt can get two IDs if it begins at a restarted member that has not yet met the older one.
+- **Still open.** An attempt can get two IDs if it begins at a restarted member that has not yet met the older one.
+  `TestAttemptIDMatchesALegacyMemberBeforeItsFirstFrame` is expected to fail.
 - **Tests.** `TestAttemptIDMatchesALegacyMemberUntilItsUpgrade`, `TestFirstAttemptIDMatchesALegacyMember`. The latter first expected the box's ID in a group without any older
   member, which would bring back the second push at each move. It now has such a member.
