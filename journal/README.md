@@ -118,43 +118,41 @@ describes the code of its time, so its package paths and figures may be outdated
 
 Open, or open in part:
 
+- [A phone that is absent during the removal of its chosen region stays `unreachable`](bug-absent-phone-misses-region-removal.md)
+- [Clocks that were briefly behind expired valid codes](bug-clocks-behind-expire-codes.md)
+- [An awake phone lost its push subscription with its group's data (partly open)](bug-data-loss-drops-subscription.md)
 - [Open: outsiders can fill a portal, and members can crowd out a callee's invites](bug-denial-of-service.md)
 - [A device that never learned of its displacement rang after its group lost all disks](bug-displaced-device-restores-itself.md)
 - [Open: the end of a call can arrive late, without its reason, or only at the next login](bug-end-of-call-arrives-late.md)
-- [A failed `Answer` or `Update` changed which candidates the filter passes](bug-failed-description-changes-filter.md)
+- [A phone that does not wake within 100 s gets a second push (open)](bug-final-push-is-a-second-push.md)
+- [A lighthouse without a list that started before its group installed a refused one](bug-first-lighthouse-accepts-refused-list.md)
 - [Open: a call to a region with a full uplink times out without `busy`](bug-full-uplink-gives-timeout.md)
 - [Open: a group's outage marks its phones at a portal](bug-group-outage-marks-phones.md)
-- [Open: a blocked caller causes a second push if the woken phone closes](bug-ignored-caller-pushes-twice.md)
 - [An interrupted wake or a rolling restart lost the missed call](bug-interrupted-wake-loses-call.md)
-- [`issuer invite` with a clock that was ahead deleted valid codes](bug-issuer-clock-deletes-codes.md)
 - [A restored snapshot of the issuer's disk made spent codes valid](bug-issuer-disk-snapshot.md)
-- [Open: a phone that is killed during its wake loses the call](bug-kill-during-wake-loses-call.md)
 - [Open: a late wake for a dead caller marks the callee at its portal](bug-late-dismissal-marks-callee.md)
-- [Open: a lighthouse that has lost most of its links may not release a held invite](bug-link-outage-loses-held-call.md)
-- [A login on the only device hid a missed call](bug-login-hides-missed-call.md)
 - [A call can cause no push, or two (open)](bug-missing-and-extra-pushes.md)
-- [Open: a group with members of two releases holds an invite twice](bug-mixed-group-holds-an-invite-twice.md)
-- [A phone with an older directory removes the candidates of a new TURN server](bug-new-relay-candidate-removed.md)
+- [`Suspend` failed for a minute after a hang-up without a receipt](bug-missing-receipt-fails-suspend.md)
 - [Open: a stopped portal's phones stand out in a lighthouse's log](bug-portal-loss-shows-in-log.md)
-- [A retired region ended its phones' calls without telling the peers](bug-retired-region-drops-calls.md)
+- [A phone kept a binding whose handle had a wrong epoch](bug-refresh-keeps-unusable-handle.md)
+- [The callee of a refused attempt waited without end](bug-refused-attempt-strands-callee.md)
+- [A call outlasted the restart of a softphone that does not register](bug-restarted-softphone-keeps-call.md)
 - [A ring outlasted the gateway or the calling softphone](bug-ring-outlasts-gateway.md)
 - [A connected call lost its signaling after an outage during a key rotation](bug-rotation-strands-connected-call.md)
 - [A call that had rung was shown as missed after a logout](bug-rung-call-shown-as-missed.md)
 - [One process showed a call as missed, and another of the same device then rang](bug-second-process-misses-ringing-call.md)
-- [A lighthouse that had gone back to 569f4cb reported a loss of all disks](bug-second-upgrade-refuses-data.md)
 - [Calls rang late after a phone's two portals crashed in turn](bug-sequential-portal-crashes.md)
-- [With one group at each level, single restarts lost held invites](bug-small-network-loses-held-call.md)
 - [A starved portal dropped hang-ups](bug-starved-routers-drop-hangups.md)
-- [A router whose clock stops with all its neighbors understates ages](bug-stop-with-all-neighbors-lowers-age.md)
+- [A router whose clock stopped with all its neighbors understated ages](bug-stop-with-all-neighbors-lowers-age.md)
 - [A superseded device rang after two neighbors' clocks stopped together](bug-stopped-clocks.md)
 - [Open: a superseded phone rings after its own clock has stopped](bug-stopped-phone-clock.md)
-- [Open: a suspension discards a hang-up that no lighthouse has received](bug-suspension-discards-hangup.md)
-- [Tombstones hid rightful holders, and left displaced devices online](bug-tombstones-misjudge-devices.md)
 - [Open: a proxy, a browser or a pause keeps the traces of a call](bug-traceable-websockets.md)
+- [Open: two processes of one device both show a missed call](bug-two-processes-show-one-missed-call.md)
 - [Two wrong clocks in a group reverted a login after a loss of all disks](bug-two-wrong-clocks-lower-version-floor.md)
-- [Open: an invite with an unconfirmed age is also lost for a phone that was not killed](bug-unconfirmed-age-needs-suspension-record.md)
+- [An invite with an unconfirmed age was also lost for a phone that was not killed](bug-unconfirmed-age-needs-suspension-record.md)
 - [Contacts that were unreadable for a second lost the call that woke the phone](bug-unreadable-contacts-lose-call.md)
 - [Open: two members form no quorum after their witness crashes](bug-witness-crash.md)
+- [A router used its wrong clock until it had a majority, and after it lost one](bug-wrong-clock-without-a-majority.md)
 
 Fixed:
 
@@ -175,29 +173,45 @@ Fixed:
 - [A phone with a blocked output ignored signals](bug-blocked-stdout-ignores-signals.md)
 - [A phone with DeferRinging answered busy before any confirmation](bug-busy-before-confirmed-ring.md)
 - [A callee rang for a minute after its caller had restarted](bug-callee-rings-after-caller-restart.md)
+- [A caller was not told that the ringing softphone had left](bug-caller-not-told-of-softphone-exit.md)
 - [A CANCEL before the held invite suppressed the missed call](bug-cancel-hides-missed-call.md)
+- [A cancelled attempt had the result `connected`](bug-cancelled-attempt-reports-connected.md)
 - [A batch of trickled candidates passed whole](bug-candidate-batch.md)
+- [The checker took the push of an ended attempt as proof of another](bug-checker-misattributes-push.md)
 - [`Close` dropped a deferred `Logout`](bug-close-drops-deferred-logout.md)
 - [The bindings' Close dropped unread events](bug-close-drops-events.md)
 - [`Close` sent no hang-up during a roam](bug-close-during-roam.md)
 - [A compaction removed segments before their replacement was durable](bug-compaction-before-directory-sync.md)
+- [The publication after a wrong clock omitted bundles and notices](bug-corrected-publication-omits-output.md)
 - [A failed create erased a profile whose key was on another volume](bug-create-erases-linked-profile.md)
+- [A crossed call rang late at a SIP gateway](bug-crossed-gateway-call-rings-late.md)
 - [A phone that woke only briefly renewed neither its membership nor its push key](bug-daily-wake-never-renews.md)
 - [A member served from an incomplete checkpoint](bug-damaged-checkpoint.md)
 - [A damaged `issuer.db` crashed `serve` and `recover`](bug-damaged-issuer-database.md)
 - [One damaged bit in `issuer.db` could exhaust memory or the disk](bug-damaged-issuer-page-sizes.md)
-- [A deferred ring caused a second push](bug-deferred-ring-pushes-twice.md)
+- [After a group lost all disks, its online phones could not call](bug-data-loss-blocks-outgoing-calls.md)
+- [A call that had rung woke the phone 100 s later](bug-decided-call-causes-final-push.md)
+- [A deferred ring after a fast wake caused a second push](bug-deferred-ring-pushes-twice.md)
 - [A relay with a detour reported that it reached no spine](bug-detour-counts-as-isolation.md)
 - [`Dial` failed while an online phone handled a push](bug-dial-fails-during-wake.md)
 - [A wait for the directory made a superseded device ring](bug-directory-check-delays-ring.md)
 - [A disk from before a loss of data overruled the group](bug-disk-from-before-data-loss.md)
+- [A disk stall ended a call of the SIP gateway](bug-disk-stall-ends-gateway-call.md)
 - [A displaced device showed online for minutes](bug-displaced-device-stays-online.md)
+- [A call stayed on a TURN connection that was silently dropped](bug-dropped-turn-connection-blocks-keepalive.md)
+- [Each election restarted the fence of a move](bug-elections-restart-move-fence.md)
 - [`MistBindingsLost` did not fire for a group that had once moved slots](bug-empty-disk-mutes-binding-alert.md)
+- [A lighthouse with an empty disk installed a revocation list that the others had refused](bug-empty-lighthouse-accepts-refused-list.md)
 - [encrypt beside another command replaced the contacts with zeros](bug-encrypt-zeroes-concurrent-record.md)
 - [An ended attempt rang at a later wake](bug-ended-attempt-rings.md)
+- [A suspension just after a call caused a push for that call](bug-ended-call-causes-push.md)
 - [The explorer reported a refused call as lost](bug-explorer-reports-a-refused-early-invite.md)
+- [A failed `Answer` or `Update` changed which candidates the filter passes](bug-failed-description-changes-filter.md)
 - [A failed Login displaced another device later](bug-failed-login-takes-over-later.md)
+- [Retries after 5xx used up an endpoint's rate limit](bug-failed-pushes-use-up-budget.md)
 - [A failed Resume dropped a pending logout](bug-failed-resume-drops-logout.md)
+- [The outage of one push service stopped the pushes of all others](bug-failed-service-stops-all-pushes.md)
+- [A ringing phone waited 7 s for a new TURN credential](bug-fence-delays-turn-credential.md)
 - [One byte turned the address filter off](bug-filter-fails-open.md)
 - [A short call during a first suspension was lost](bug-first-suspension-loses-call.md)
 - [Frequent publications kept old directories valid for new phones](bug-frequent-publications-keep-old-directories.md)
@@ -209,33 +223,47 @@ Fixed:
 - [`Suspend` and `Logout` lost a hang-up](bug-hangup-lost-at-suspend.md)
 - [SIGHUP ended programs without their shutdown](bug-hangup-signal.md)
 - [An idle link tested its MTU only once](bug-idle-link-keeps-its-mtu.md)
+- [A blocked caller caused a second push if the woken phone closed](bug-ignored-caller-pushes-twice.md)
 - [A portal whose region reached no spine was ready](bug-isolated-portal-is-ready.md)
 - [A site that was cut off from the others kept attracting traffic](bug-isolated-site-attracts-traffic.md)
+- [`issuer invite` with a clock that was ahead deleted valid codes](bug-issuer-clock-deletes-codes.md)
+- [Codes from a clock that was ahead expired late](bug-issuer-clock-extends-codes.md)
 - [An issuer with a wrong clock signed memberships that outlasted their revocations](bug-issuer-clock-outlasts-revocation.md)
 - [The JSON console ignored a field, and dropped replies at quit](bug-json-console-commands.md)
+- [A phone that was killed during its wake lost the call](bug-kill-during-wake-loses-call.md)
 - [A second kill lost the missed call](bug-killed-phone-loses-call.md)
 - [`MistCallsFail` fired after 4.6 minutes instead of 3](bug-late-calls-fail-alert.md)
 - [A lighthouse's wrong clock raised alerts about healthy services](bug-lighthouse-clock-fails-service-checks.md)
 - [A lighthouse showed the identities of a stopped portal](bug-lighthouse-shows-stopped-portal.md)
 - [The oracle refused a linearizable history](bug-linearizability-search-exhausted.md)
 - [No link started above a round trip of 1 s](bug-link-connect-timeout.md)
+- [A lighthouse that had lost most of its links did not release a held invite](bug-link-outage-loses-held-call.md)
 - [A link stayed throttled on a longer, lossy route](bug-link-stays-throttled.md)
 - [A Login that timed out in its fence left both devices offline](bug-login-cancelled-in-fence.md)
+- [A login on the only device hid a missed call](bug-login-hides-missed-call.md)
 - [A Login lost to a restart of the old device](bug-login-loses-to-old-device.md)
 - [A login was reverted after a loss of data and a move](bug-login-reverted-after-move.md)
 - [`Logout` sent no hang-up during a resume or an outage](bug-logout-during-resume-or-outage.md)
 - [A long invite that crossed a suspension never rang](bug-long-invite-crosses-suspension.md)
 - [A killed phone did not show an abandoned long invite](bug-long-invite-to-killed-phone.md)
 - [A NAT mapping probe linked two addresses of a phone](bug-mapping-probe-links-addresses.md)
+- [A group with members of two releases held an invite twice](bug-mixed-group-holds-an-invite-twice.md)
 - [A phone on UDP did not notice a move to a network that routes only to its proxy](bug-move-behind-proxy-unnoticed.md)
 - [A move from a 569f4cb group to an upgraded group never started](bug-move-from-earlier-release-stalls.md)
 - [One cut link stalled a move of slots](bug-move-stalls-on-cut-link.md)
 - [After a move of slots, a short wake showed no missed call](bug-moved-invite-reaches-one-member.md)
+- [Routers that returned with a longer uptime expired the held invites of every region](bug-moved-routers-expire-held-invites.md)
 - [A suspended phone got no push after a move](bug-moved-suspended-phone.md)
+- [Four mutants passed whatever their own patch did](bug-mutants-exposed-by-another-patch.md)
 - [A phone missed calls for 30 minutes after its NAT shortened its timeout](bug-nat-shortens-timeout.md)
 - [A new identity registered as the wiped one](bug-new-identity-adopts-wiped-state.md)
+- [A phone with an older directory removed the candidates of a new TURN server](bug-new-relay-candidate-removed.md)
 - [The documented replacement of the TURN secret failed calls](bug-new-turn-secret-fails-calls.md)
+- [A phone of 569f4cb showed an answered call as missed after a logout](bug-old-phone-misses-answered-call-after-logout.md)
 - [A lighthouse with an outdated revocation list served revoked members](bug-outdated-revocation-list.md)
+- [Overlapping calls of `Suspend` returned errors with a wrong cause](bug-overlapping-suspends-report-wrong-errors.md)
+- [The first of two overlapping Suspends returned nil, and the phone woke again](bug-overlapping-suspends-wake-phone.md)
+- [An overloaded portal kept a hash of a woken phone's address](bug-overloaded-portal-keeps-address-hashes.md)
 - [A new passphrase kept the record key](bug-passphrase-keeps-record-key.md)
 - [The profile kept the exact times of calls](bug-profile-keeps-ring-times.md)
 - [A proxy that closed its tunnel failed the call](bug-proxy-closes-turn-tunnel.md)
@@ -243,9 +271,11 @@ Fixed:
 - [A repeated publication did not list the changes of a killed one](bug-publication-omits-changes.md)
 - [A router that returned on another machine was ready, but quarantined](bug-quarantined-router-is-ready.md)
 - [Quoted strings in Contact were refused or altered](bug-quoted-contact-parameters.md)
+- [A device that rapid takeovers had displaced rang after a loss of all disks](bug-rapid-takeovers-void-tombstone.md)
 - [Adding the issuer again revived its revoked key](bug-readded-issuer-revives-key.md)
 - [Adding push gateways or TURN servers again revived their secret](bug-readded-service-revives-secret.md)
 - [A lighthouse confirmed a hang-up that it could not deliver](bug-receipt-without-a-spine.md)
+- [`recover` accepted an outdated revocation list](bug-recovery-accepts-outdated-list.md)
 - [An old disk's forced recovery excluded the only current member](bug-recovery-count-crosses-histories.md)
 - [`authority recover` forgot the revocation of a removed router](bug-recovery-forgets-revoked-routers.md)
 - [A recovery hid changes of TURN servers and push](bug-recovery-hides-server-changes.md)
@@ -255,27 +285,41 @@ Fixed:
 - [`authority recover` brought back seized issuer and push keys](bug-recovery-restores-service-keys.md)
 - [A group could not open the refreshes of a referred phone](bug-refresh-after-referral.md)
 - [A caller forgot an attempt that was refused after a roam](bug-refusal-after-roam-forgets-attempt.md)
+- [A caller whose age report was refused got `timed_out`, not `busy`](bug-refused-age-report-gives-timeout.md)
 - [A woken phone rang, and its answer never connected](bug-renewal-replaces-invite-session.md)
 - [One source held more than 1,200 TURN allocations](bug-reopened-turn-flow-escapes-limits.md)
 - [A woken phone on a slow link never rang for a long invite](bug-repeated-ack-stalls-long-invite.md)
 - [A repeated `publish` omitted the files of the failed one](bug-repeated-publication-omits-files.md)
+- [A group that returned on other machines got no call for 10 s](bug-replaced-group-is-quarantined.md)
 - [A move of slots or a key rotation caused a second push](bug-resealed-invite-pushes-twice.md)
 - [A restart of the second member stalled a forced recovery](bug-restart-during-forced-recovery.md)
+- [A group restored displaced devices before its tombstones were back](bug-restoration-precedes-tombstones.md)
 - [Memberships of a retired authority key kept working](bug-retired-authority-key-resumes.md)
+- [A retired region ended its phones' calls without telling the peers](bug-retired-region-drops-calls.md)
 - [Retransmissions marked a phone at its portal](bug-retransmissions-mark-phone.md)
+- [A reverted update discarded the candidate of a later ICE restart](bug-reverted-update-discards-candidate.md)
+- [A revocation reached neither an idle phone nor the peer of its call](bug-revocation-is-not-reported.md)
+- [A revoked gateway reported its callee as unavailable](bug-revoked-gateway-blames-callee.md)
 - [A ringback left before the application had the call](bug-ringback-before-queue.md)
+- [A busy gateway caused a ringback](bug-ringback-before-rejection.md)
 - [A router that joined during a key rotation could not open the handles in use](bug-router-joins-during-rotation.md)
 - [Incomplete or escaped SDP skipped the address filter](bug-sdp-fragment-skips-filter.md)
 - [A softphone's second account ended its outgoing ring](bug-second-account-ends-attempt.md)
+- [A second gateway ignored an endpoint's Retry-After](bug-second-gateway-ignores-retry-after.md)
+- [A lighthouse that had gone back to 569f4cb reported a loss of all disks](bug-second-upgrade-refuses-data.md)
 - [A Secret appeared in a JSON log](bug-secret-in-json-log.md)
 - [Seized keys outlasted `sign`, and a rollback passed after 256 versions](bug-seized-keys-outlast-sign-and-lineage.md)
 - [SetRegion on a suspended phone kept the saved route](bug-set-region-keeps-route.md)
+- [A short call to a suspended phone got no push after a restart or a partition](bug-short-call-gets-no-push.md)
 - [A call to a silent WebSocket phone marked its socket](bug-silent-websocket-marks-callee.md)
 - [The simulation reported a live invite as expired](bug-simulation-mistakes-drift-for-a-clock-stop.md)
 - [A slow clock or a forced recovery left the version floor too low](bug-slow-clock-lowers-version-floor.md)
 - [A phone with a slow clock never renewed its membership](bug-slow-clock-prevents-renewal.md)
+- [Frames took a path of seconds instead of a detour](bug-slow-path-preferred-to-detour.md)
+- [With one group at each level, single restarts lost held invites](bug-small-network-loses-held-call.md)
 - [A snapshot on a slow link never ended](bug-snapshot-never-ends.md)
 - [A softphone that registered during a ring rang twice](bug-softphone-rings-twice.md)
+- [A seized spine could evict the authentic tombstones](bug-spine-evicts-tombstones.md)
 - [Two spine groups could share a bit of the health report](bug-spine-groups-share-a-health-bit.md)
 - [Spines sent frames to the wrong part of a split region](bug-split-region-drops-frames.md)
 - [Publishing again did not correct a new router's first bundle](bug-stale-first-bundle.md)
@@ -288,13 +332,17 @@ Fixed:
 - [SetPushSubscription failed during a Suspend](bug-subscription-fails-during-suspend.md)
 - [A device that had reported `superseded` restored itself after a loss of all disks](bug-superseded-device-restores-itself.md)
 - [A waiting Suspend overrode a later Resume](bug-suspend-overrides-later-resume.md)
+- [A suspension discarded a hang-up that no lighthouse had received](bug-suspension-discards-hangup.md)
 - [Writes and wipes did not follow symbolic links](bug-symbolic-link-not-followed.md)
 - [The event loop's tests failed now and then with a port in use](bug-test-link-port-in-use.md)
+- [A tombstone refused `Resume` although no device was logged in](bug-tombstone-outlasts-logout.md)
+- [Tombstones hid rightful holders, and left displaced devices online](bug-tombstones-misjudge-devices.md)
 - [A truncated state file lost the gateway's registrations](bug-truncated-gateway-state.md)
 - [A 437 from coturn failed the call](bug-turn-allocation-mismatch.md)
 - [One silent TURN server failed calls although another worked](bug-turn-failover-exceeds-setup-timeout.md)
 - [A reused TURN generation left phones an invalid credential](bug-turn-generation-reused.md)
 - [The gateway's TURN client ignored a proxy and NAT64](bug-turn-ignores-proxy-and-nat64.md)
+- [The TURN server's firewall rules dated each phone's last packet at a portal](bug-turn-rules-track-phones.md)
 - [The SIP gateway could not call on a slow link](bug-turn-timeout-on-slow-link.md)
 - [One read error ended a phone's UDP reader](bug-udp-read-error.md)
 - [An upgraded member discarded a complete log beside an empty disk](bug-upgrade-discards-complete-log.md)
@@ -302,6 +350,7 @@ Fixed:
 - [Without UDP, a phone never logged in above a round trip of 1.8 s](bug-websocket-on-slow-link.md)
 - [A write beside a wipe brought the contacts back](bug-wipe-races-with-write.md)
 - [A wipe left the private key of a killed import](bug-wipe-refuses-interrupted-import.md)
+- [A wiped phone in a call took up to 3.7 s to close](bug-wiped-phone-closes-late.md)
 - [A lighthouse with a wrong year logged phones out](bug-wrong-clock-denies-members.md)
 - [A lighthouse with a slow clock issued expired TURN credentials](bug-wrong-clock-expires-turn-credential.md)
 - [A spine's wrong clock left phones unreachable after its correction](bug-wrong-clock-strands-phones.md)
