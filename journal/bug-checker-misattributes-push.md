@@ -14,3 +14,7 @@ Four had ended as `busy` after one admitted transmission, and the history has no
 **Limit.** If a held attempt is lost together with one of the two pushes, the history cannot show it, as with any lost push.
 
 **Tests.** Two valid histories `*push-of-an-ended-attempt` and four invalid ones `lost-call.ended-attempt-*` in `internal/lab/checker/testdata`.
+
+**Second fix.** An independent tester (a model) wrote two histories in which the ended attempt excused a push that it cannot have caused. The push must now have been
+requested, by its `delay`, after that attempt's start. A repeated push must have been requested when the attempt's second or final push was due.
+The histories are `lost-call.push-requested-before-ended-attempt` and `lost-call.push-long-after-second-was-due`.

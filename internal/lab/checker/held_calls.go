@@ -104,7 +104,7 @@ func (c *Checker) finishHeldCalls() {
 	}
 	missedCalls := c.groupMissedCallsByCallee()
 	for _, delivered := range c.heldCalls.unexcused {
-		explainsPush := func(call *replay.Call) bool { return c.heldCalls.isPushOfEndedAttempt(delivered.push.Time, call) }
+		explainsPush := func(call *replay.Call) bool { return c.isPushOfEndedAttempt(&delivered.push, call) }
 		if c.isPushUnanswered(&delivered) && !slices.ContainsFunc(missedCalls[delivered.push.Identity], explainsPush) {
 			c.addCallViolation(RuleLostCall, c.listPushedCalls(&delivered)[0], delivered.push, delivered.acknowledgment)
 		}
