@@ -7,3 +7,4 @@
   was not built: a neighbor that restarts during a stop may be the only one that shows it.
 - **Cost.** Such a router is ready 10 s later. It can still report ready for the one round trip before the notice. A router of 569f4cb ignores the frame.
 - **Tests.** `TestRollingRestartOnOtherMachinesStopsNoCall`, `TestLinkIsQuarantinedOnlyIfTheLocalClockMayHaveStopped`.
+  Once every simulated router had a boot ID, the first passed without the notice. It now also runs with `OmitsBootIDs`.

@@ -82,7 +82,9 @@ func (e *linkEnd) open(session *link.Session) {
 	e.kernel, e.openTime = e.process.router.kernel, e.process.router.readClock()
 	e.process.closeLink(e.getPeerID())
 	e.process.links[e.getPeerID()] = e
-	session.PeerBootID = e.peer.process.router.bootID
+	if peer := e.peer.process.router; !peer.network.config.OmitsBootIDs {
+		session.PeerBootID = peer.bootID
+	}
 	e.process.mesh.Connect(e.getPeerID(), session)
 	e.process.wake()
 }

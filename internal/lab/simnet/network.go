@@ -52,6 +52,8 @@ type Config struct {
 	HandleEpoch time.Duration
 	// DistributesUpdates runs the routers' distributors, which Router.Submit needs.
 	DistributesUpdates bool
+	// OmitsBootIDs makes routers announce no boot ID, like those of release 569f4cb.
+	OmitsBootIDs bool
 	// Trace, if set, receives a line for every action, fault, phone event, log record and message.
 	Trace io.Writer
 	// MaxTrafficSize, if set, makes the network panic when the messages total that many bytes. It ends a run
