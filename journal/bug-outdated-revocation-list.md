@@ -22,3 +22,7 @@ A topology with over 1,000 new revocations that is submitted before its list sto
 
 **Tests.** `TestLighthouseThatStartsWithoutTheRevocationListAdmitsNobody`, `TestRunningLighthouseWithoutTheRevocationListAdmitsNoRegistration` and
 `TestRevocationOutlastsItsViewUntilTheListArrives`.
+
+**Third fix.** An independent tester (a model) published twice and followed the second output, which named no list: all logins and new calls stopped.
+The warning compared with the last signed topology, which may never have been submitted. Every publication that omits unexpired revocations now warns,
+and its last lines give the order. `TestEveryPublicationThatOmitsRevocationsNamesTheListFirst` shows it. The cost of the wrong order remains.

@@ -67,11 +67,17 @@ func (a *authorityCommands) addPublication(publication authority.Publication, co
 			if err := signer.Publish(publication); err != nil {
 				return "", err
 			}
+			summary := signer.FormatSummary()
+			if signer.NeedsRevocationList() {
+				summary += fmt.Sprintf("The topology omits revocations. Lighthouses without version %d of the list may admit no registration or call.\n"+
+					"Unless they have it, first run on a lighthouse's host: mist router submit %s\n",
+					signer.GetNetwork().Revocations.ListVersion, document.GetFileName(topology.KindRevocations))
+			}
 			if publication.IsDistributed && signer.GetNetwork().Version > 1 {
-				return fmt.Sprintf("%sWrote the update and %s to %s. On any router's host, run: mist router submit %s", signer.FormatSummary(),
+				return fmt.Sprintf("%sWrote the update and %s to %s. On any router's host, run: mist router submit %s", summary,
 					authority.BootstrapFile, *outputDirectory, document.GetFileName(topology.KindTopology)), nil
 			}
-			return fmt.Sprintf("%sWrote the bundles and %s to %s", signer.FormatSummary(), authority.BootstrapFile, *outputDirectory), nil
+			return fmt.Sprintf("%sWrote the bundles and %s to %s", summary, authority.BootstrapFile, *outputDirectory), nil
 		})
 	}
 	return command

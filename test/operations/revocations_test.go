@@ -222,3 +222,20 @@ func TestLighthouseWithoutAListRefusesOneThatTheOthersHaveRefused(t *testing.T) 
 	n.runAuthority("publish-revocations", "--output", n.Path, "--merge", filepath.Join(lighthouses[0].Directory, "revocations.update"))
 	n.distributeRevocations(3)
 }
+
+func TestEveryPublicationThatOmitsRevocationsNamesTheListFirst(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, twoRegions, topologyfile.DefaultHandleEpoch)
+	for batch, memberCount := range []int{600, 600, 0} {
+		var addresses strings.Builder
+		for index := range memberCount {
+			fmt.Fprintln(&addresses, identity.ID{byte(index), byte(index >> 8), byte(batch)})
+		}
+		if memberCount > 0 {
+			n.runAuthority("revoke-member", "--file", writeTemporaryFile(t, addresses.String()))
+		}
+		output := n.runAuthority("publish", n.GetTopologyPath(), "--output", n.Path)
+		require.Equal(t, batch > 0, strings.Contains(output, "without version 1 of the list"), output)
+		require.Equal(t, batch > 0, regexp.MustCompile(`(?s)mist router submit revocations.update.*mist router submit topology.update`).MatchString(output), output)
+	}
+}

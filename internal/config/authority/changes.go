@@ -52,6 +52,13 @@ func (a *Authority) ListChanges(publication Publication) ([]string, error) {
 	return changes, nil
 }
 
+// NeedsRevocationList reports whether the last published topology omits revocations that have not expired.
+// The authority cannot know which of its earlier topologies and lists were submitted.
+func (a *Authority) NeedsRevocationList() bool {
+	revocations := &a.getPublishedNetwork().Revocations
+	return revocations.OmittedCount > 0 && !revocations.OmitsOnlyExpired
+}
+
 // getPublishedNetwork returns the last published version, which is empty before the first.
 func (a *Authority) getPublishedNetwork() *topologyfile.Network {
 	if a.state.Network == nil {
