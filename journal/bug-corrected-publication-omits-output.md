@@ -8,3 +8,10 @@
   together with all later ones (`internal/config/authority/wrong_clock.go`).
 - **Cost.** An optional field in the authority's state. A publication after all certificates have expired writes the routers' bundles again.
 - **Tests.** `TestFirstBundleFromAClockBehindIsWrittenAgain` and `TestServiceChangesFromAWrongClockAreListedAgain`.
+- **Second fix.** An independent tester (a model) published once with a clock 800 days ahead, and the corrected publication asked for every bundle and service file.
+  The wrong one had seen all certificates as expired, and had given their output its own time. Output that is repeated for expiry now keeps its time, and
+  the corrected publication checks the expiry again (`TestCorrectionOfAClockFarAheadRepeatsOnlyRefusedOutput`).
+  A clock far behind had the same effect, so the state also keeps the times that such a publication replaces.
+- **Open.** The publication with the wrong clock still lists and writes every bundle. Its inputs equal those after a real expiry, when every router
+  needs one. The corrected publication deletes the bundles that only a clock ahead had created. Those of a clock behind stay until the operator deletes them.
+  `TestPublicationWithAClockFarAheadListsNoRunningRouter` is expected to fail.

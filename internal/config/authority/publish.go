@@ -97,7 +97,7 @@ func (a *Authority) Publish(publication Publication) error {
 	for index := range a.state.Network.Nodes {
 		if node := &a.state.Network.Nodes[index]; bundles[node.Name] != nil {
 			writers.Go(func() error { return writeBundle(publication.getBundlePath(node), bundles[node.Name]) })
-		} else if node.Revoked { // An undelivered earlier bundle must not reach it either.
+		} else if node.Revoked || history.hasSpuriousBundle(node, publication.Now) { // An undelivered earlier bundle must not reach it either.
 			writers.Go(func() error { return os.RemoveAll(publication.getBundlePath(node)) })
 		}
 	}

@@ -66,14 +66,14 @@ func (p *predecessor) canOpenUpdate(node *topologyfile.Node) bool {
 
 // needsFirstBundle also reports a router whose first bundle is not valid, because the clock was wrong.
 func (a *Authority) needsFirstBundle(previous *predecessor, history *clockHistory, node *topologyfile.Node, now time.Time) bool {
-	return !previous.canOpenUpdate(node) || history.hadWrongClock(a.state.FirstBundleTimes[node.Name], now)
+	return !previous.canOpenUpdate(node) || history.hadWrongClock(a.state.FirstBundleTimes[node.Name], history.ReplacedBundleTimes[node.Name], now)
 }
 
 // hasUndeliveredBundle reports whether an earlier bundle of node is still in the output directory. Its router may never have
 // run, and could not catch up from a bundle with a mistake in its neighbors' addresses.
-func (p *Publication) hasUndeliveredBundle(node *topologyfile.Node) bool {
+func (p *Publication) hasUndeliveredBundle(history *clockHistory, node *topologyfile.Node) bool {
 	_, err := os.Stat(p.getBundlePath(node))
-	return err == nil
+	return err == nil && !history.hasSpuriousBundle(node, p.Now)
 }
 
 // addOutgoingState puts a first bundle into the stage in which the running routers install the update, so that
@@ -115,7 +115,7 @@ func (a *Authority) listDistributionSteps(next *topologyfile.Network, publicatio
 		case previous.Network.Version == 0 || node.Revoked:
 		case a.needsFirstBundle(&previous, &a.state.ClockHistory, node, publication.Now):
 			steps = append(steps, node.Name+" needs its bundle installed by hand")
-		case publication.hasUndeliveredBundle(node):
+		case publication.hasUndeliveredBundle(&a.state.ClockHistory, node):
 			undeliveredCount++
 		}
 	}
@@ -143,9 +143,12 @@ func (a *Authority) signUpdate(previous *predecessor, history *clockHistory, sig
 	if !previous.HasDeliveryKeys {
 		crypt.NewRandom().Fill(a.state.DeliverySeed[:])
 	}
+	if !publication.IsDistributed {
+		a.state.ClockHistory.RepeatedBundles = nil
+	}
 	network := a.state.Network
 	builder, bundles := bundle.NewUpdateBuilder(network.Version), map[string]*bundle.Contents{}
-	firstBundleTimes := map[string]time.Time{}
+	firstBundleTimes, replacedTimes := map[string]time.Time{}, map[string]time.Time{}
 	for index := range network.Nodes {
 		node := &network.Nodes[index]
 		if node.Revoked {
@@ -158,10 +161,22 @@ func (a *Authority) signUpdate(previous *predecessor, history *clockHistory, sig
 		if err := builder.AddRouter(&node.Router, contents); err != nil {
 			return nil, nil, err
 		}
-		if a.needsFirstBundle(previous, history, node, publication.Now) {
+		// A bundle that is repeated for its expiry keeps its time, because publication.Now may be ahead.
+		firstBundleTimes[node.Name] = a.state.FirstBundleTimes[node.Name]
+		if !previous.canOpenUpdate(node) {
 			firstBundleTimes[node.Name] = publication.Now
-		} else if firstBundleTimes[node.Name] = a.state.FirstBundleTimes[node.Name]; publication.IsDistributed && !publication.hasUndeliveredBundle(node) {
-			continue
+		} else if isNotValidYet(firstBundleTimes[node.Name], publication.Now) {
+			replacedTimes[node.Name], firstBundleTimes[node.Name] = firstBundleTimes[node.Name], publication.Now
+		} else if replacedTime, isReplaced := history.ReplacedBundleTimes[node.Name]; isReplaced {
+			replacedTimes[node.Name] = replacedTime
+		}
+		if publication.IsDistributed && !publication.hasUndeliveredBundle(history, node) {
+			if !a.needsFirstBundle(previous, history, node, publication.Now) {
+				continue
+			}
+			if firstBundleTimes[node.Name].Before(publication.Now) {
+				a.state.ClockHistory.RepeatedBundles = append(a.state.ClockHistory.RepeatedBundles, node.Name)
+			}
 		}
 		if a.finishesRotations(publication) {
 			previous.addOutgoingState(node, contents)
@@ -169,7 +184,7 @@ func (a *Authority) signUpdate(previous *predecessor, history *clockHistory, sig
 		}
 		bundles[node.Name] = contents
 	}
-	a.state.FirstBundleTimes = firstBundleTimes
+	a.state.FirstBundleTimes, a.state.ClockHistory.ReplacedBundleTimes = firstBundleTimes, replacedTimes
 	update, err := builder.Sign(a.getSigner(), signedDirectory)
 	if err != nil {
 		return nil, nil, err

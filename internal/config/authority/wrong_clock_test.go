@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/testutil/authoritytest"
+	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
 func TestHandlesOpenAfterPublicationsWithAClockAhead(t *testing.T) {
@@ -97,4 +99,42 @@ func TestServiceChangesFromAWrongClockAreListedAgain(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestCorrectionOfAClockFarAheadRepeatsOnlyRefusedOutput(t *testing.T) {
+	for _, firstOffset := range []time.Duration{0, -800 * day} {
+		network := authoritytest.Generate(t)
+		portal := network.ListRouters(topology.Portal)[0]
+		addIssuer := func(_ *authority.Authority, publication *authority.Publication) error {
+			publication.Spec.Issuer = &topologyfile.IssuerSpec{Address: netip.MustParseAddrPort("192.0.2.1:7000")}
+			return nil
+		}
+		require.NoError(t, os.Remove(filepath.Join(portal.Directory, bundle.KeyFile)))
+		authoritytest.Publish(t, network, revokeRouter(portal), authoritytest.Enroll(portal), addIssuer, distributeAt(time.Now().Add(firstOffset)))
+		require.NoError(t, os.RemoveAll(filepath.Join(network.ListRouters(topology.Spine)[0].Directory, bundle.UpdateFile)))
+		for range 2 {
+			authoritytest.Publish(t, network, addIssuer, distributeAt(time.Now().Add(800*day)))
+		}
+		authoritytest.Publish(t, network, addIssuer, distributeAt(time.Now()), func(signer *authority.Authority, publication *authority.Publication) error {
+			changes, err := signer.ListChanges(*publication)
+			var expected []string
+			if firstOffset != 0 {
+				expected = []string{portal.Name + " needs its bundle installed by hand", "the issuer at 192.0.2.1:7000 needs the new issuer.json"}
+			}
+			require.ElementsMatch(t, expected, slices.DeleteFunc(changes, func(change string) bool { return !strings.Contains(change, " needs ") }))
+			return err
+		})
+		require.NoFileExists(t, filepath.Join(network.ListRouters(topology.Spine)[0].Directory, bundle.UpdateFile))
+	}
+}
+
+func TestPublicationWithAClockFarAheadListsNoRunningRouter(t *testing.T) {
+	knownissue.ExpectFailure(t, "needs its bundle installed by hand", func(t *testing.T) {
+		authoritytest.Publish(t, authoritytest.Generate(t), distributeAt(time.Now().Add(800*day)), func(signer *authority.Authority, publication *authority.Publication) error {
+			changes, err := signer.ListChanges(*publication)
+			require.NoError(t, err)
+			require.Empty(t, changes)
+			return nil
+		})
+	})
 }
