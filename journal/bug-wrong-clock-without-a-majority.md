@@ -8,6 +8,7 @@
 - **Fix.** A router drops registrations and is not ready while the neighbors that have stated their time dispute its own, or that of its keyring
   (`internal/router/clock_gate.go`). Handshakes count, so that holds from a link's first frame. A correction lasts until the system clock is set, a majority
   contradicts it, or more neighbors support the system clock.
+  The gate closes only for [a large error](bug-clock-gate-stops-registrations.md).
 - **Rejected.** Waiting for a majority at every start would stop a router with a right clock during an outage. Correcting by handshakes would bring back
   [an earlier bug](bug-stale-neighbor-clock.md).
 - **Cost.** A router with a right clock that has met mostly wrong ones since its start accepts no registration until more neighbors answer.

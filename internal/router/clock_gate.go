@@ -7,6 +7,7 @@ import (
 	"github.com/vanterra/mist/internal/core/link"
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/router/linksetup"
 )
@@ -50,11 +51,24 @@ func (g *clockGate) isClosed() bool {
 	clocks := &g.router.connector.Clocks
 	sampleCount, keyringOrigin, origin := clocks.GetSampleCount(), g.keyringOrigin.Load(), getOrigin(g.router.wallClock.readTime())
 	if sampleCount != g.checkedSampleCount || keyringOrigin != g.checkedKeyringOrigin || !linksetup.IsWithinSkew(origin, g.checkedOrigin) {
-		now := clock.Now()
+		now, tolerance := clock.Now(), getClockTolerance(view)
 		g.checkedSampleCount, g.checkedKeyringOrigin, g.checkedOrigin = sampleCount, keyringOrigin, origin
-		g.isDisputed = clocks.IsDisputed(view.Neighbors, now, origin) || clocks.IsDisputed(view.Neighbors, now, *keyringOrigin)
+		g.isDisputed = clocks.IsDisputed(view.Neighbors, now, origin, tolerance) || clocks.IsDisputed(view.Neighbors, now, *keyringOrigin, tolerance)
 	}
 	return g.isDisputed
+}
+
+// maxLighthouseClockTolerance limits how early or late a lighthouse with a disputed clock ends a membership.
+const maxLighthouseClockTolerance = 6 * timing.MaxClockSkew
+
+// getClockTolerance returns the largest clock error at which the gate stays open. A handle sealed with that error still opens
+// at the phone's next registration. The minimum is timing.MaxClockSkew, because no majority corrects a smaller error.
+func getClockTolerance(view *topology.View) time.Duration {
+	tolerance := max(view.HandleEpoch-timing.GetMaxRegistrationInterval(view.HandleEpoch), timing.MaxClockSkew)
+	if view.Self.Level == topology.Lighthouse {
+		return min(tolerance, maxLighthouseClockTolerance)
+	}
+	return tolerance
 }
 
 // gatedNetwork advertises that the router is not ready while gate is closed, so that neighbors prefer other members.

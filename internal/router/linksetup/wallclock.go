@@ -113,8 +113,8 @@ func (n *NeighborClocks) GetBounds(neighbors []topology.Router, now clock.Time) 
 
 // IsDisputed reports whether origin, a wall time at clock.Time zero, is contradicted by at least half of the neighbors that have
 // stated their time, and by most of those that are not portals. Half of the latter suffice until most of them have stated it.
-// Only a recent sample contradicts, because its sender's clock may have been corrected since.
-func (n *NeighborClocks) IsDisputed(neighbors []topology.Router, now clock.Time, origin time.Time) bool {
+// A sample within tolerance agrees. Only a recent one contradicts, because its sender's clock may have been corrected since.
+func (n *NeighborClocks) IsDisputed(neighbors []topology.Router, now clock.Time, origin time.Time, tolerance time.Duration) bool {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	var portals, interior struct{ totalCount, agreeingCount, contradictingCount int }
@@ -126,7 +126,7 @@ func (n *NeighborClocks) IsDisputed(neighbors []topology.Router, now clock.Time,
 		votes.totalCount++
 		switch sample, exists := n.samples[neighbor.ID]; {
 		case !exists:
-		case IsWithinSkew(sample.getOrigin(), origin):
+		case sample.getOrigin().Sub(origin).Abs() <= tolerance:
 			votes.agreeingCount++
 		case now.Sub(sample.localTime) <= announcementLifetime:
 			votes.contradictingCount++

@@ -97,6 +97,6 @@ func TestHandshakesDisputeAClockWithoutAQuorum(t *testing.T) {
 				clocks.recordSample(neighbor.ID, sample)
 			}
 		}
-		require.Equal(t, test.expected, clocks.IsDisputed(neighbors, now, origin), "%+v", test)
+		require.Equal(t, test.expected, clocks.IsDisputed(neighbors, now, origin, 5*time.Minute), "%+v", test)
 	}
 }

@@ -1,0 +1,95 @@
+package router
+
+import (
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/mist/internal/lab/cluster"
+	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/router/status"
+	"github.com/vanterra/mist/internal/testutil/knownissue"
+)
+
+// isGateClosedAfterRestart restarts the first router of level with clockError, beside too few neighbors for a correction, and
+// checks its gate. Of lighthouses it then restarts the second, whose clock is right, and checks that one's gate.
+func isGateClosedAfterRestart(t *testing.T, level topology.Level, clockError time.Duration) (isClosed bool) {
+	c := startCluster(t, cluster.Options{})
+	members := c.ListRouters(level)
+	c.Kill(members[len(members)-1], c.ListRouters(topology.Spine)[1], c.ListRouters(topology.Portal)[1])
+	var offset atomic.Int64
+	offset.Store(int64(clockError))
+	observed := members[0]
+	instance := c.restartWithClockOffset(observed, &offset)
+	if level == topology.Lighthouse {
+		firstID := instance.configuration.Load().View.Self.ID
+		observed = members[1]
+		instance = c.restartWithClockOffset(observed, new(atomic.Int64))
+		// A simulated clockError shows in announcements, but not in handshakes.
+		c.waitUntil(func() bool {
+			var sampleTime clock.Time
+			instance.loop.Call(t.Context(), func() { _, sampleTime = instance.connector.Clocks.GetAnnouncedOrigin(firstID) })
+			return sampleTime != 0
+		})
+	}
+	c.waitForStatus(observed, func(report *status.Report) bool { return report.HealthyNeighborCount == 2 })
+	instance.loop.Call(t.Context(), func() { isClosed = instance.clockGate.isClosed() })
+	return isClosed
+}
+
+func TestClockErrorOfMinutesStopsNoRegistration(t *testing.T) {
+	t.Parallel()
+	for _, level := range []topology.Level{topology.Relay, topology.Lighthouse} {
+		t.Run(level.String(), func(t *testing.T) {
+			require.False(t, isGateClosedAfterRestart(t, level, 6*time.Minute), "the router drops registrations")
+		})
+	}
+}
+
+func TestGroupAcceptsRegistrationsDespiteAnUncorrectedClockErrorOfDays(t *testing.T) {
+	t.Parallel()
+	for _, level := range []topology.Level{topology.Relay, topology.Lighthouse} {
+		t.Run(level.String(), func(t *testing.T) {
+			knownissue.ExpectFailure(t, "the router drops registrations", func(t *testing.T) {
+				require.False(t, isGateClosedAfterRestart(t, level, 72*time.Hour), "the router drops registrations")
+			})
+		})
+	}
+}
+
+func TestLeaderWithADisputedClockTransfersLeadership(t *testing.T) {
+	knownissue.ExpectFailure(t, "the disputed member still leads", func(t *testing.T) {
+		const clockError = int64(72 * time.Hour)
+		c := startCluster(t, cluster.Options{})
+		spines, members := c.ListRouters(topology.Spine), c.ListRouters(topology.Lighthouse)
+		c.Kill(spines[1])
+		var spineOffset atomic.Int64
+		spineOffset.Store(clockError)
+		c.restartWithClockOffset(spines[0], &spineOffset)
+		offsets := make([]atomic.Int64, len(members))
+		for index, member := range members {
+			c.restartWithClockOffset(member, &offsets[index])
+		}
+		isLeader := func(member *cluster.Router) bool {
+			return c.waitForStatus(member, func(report *status.Report) bool { return report.HealthyNeighborCount == 3 }).Leader
+		}
+		// An unrelated election can end one term, so three leaders are tested.
+		for range 3 {
+			var leaderIndex int
+			c.waitUntil(func() bool {
+				leaderIndex = slices.IndexFunc(members, isLeader)
+				return leaderIndex >= 0
+			})
+			offsets[leaderIndex].Store(clockError)
+			c.waitForStatus(members[leaderIndex], func(report *status.Report) bool { return report.Cause == "wrong_clock" })
+			deadline := time.Now().Add(2 * time.Second)
+			c.waitUntil(func() bool { return !isLeader(members[leaderIndex]) || time.Now().After(deadline) })
+			require.False(t, isLeader(members[leaderIndex]), "the disputed member still leads")
+			offsets[leaderIndex].Store(0)
+		}
+	})
+}
