@@ -29,7 +29,6 @@ func TestRequestsDuringABackoffAreNotCharged(t *testing.T) {
 	for range 2 * burstSize {
 		f.sendRequest(token)
 		require.Equal(t, push.StatusFailed, f.reply.Status)
-		require.True(t, f.reply.IsThrottled)
 	}
 	clear(f.serviceSenders[0].backoffEnds)
 	require.Empty(t, f.sendRequest(token))
@@ -76,4 +75,30 @@ func TestFailedPushesAreNotCharged(t *testing.T) {
 		require.Empty(t, f.sendRequest(token))
 	}
 	require.Equal(t, resultRateLimited, f.sendRequest(token))
+}
+
+// A 429 may apply to this gateway's host only, so the reply must be the one that selects the next gateway.
+func TestThrottledGatewayReportsAnUnqualifiedFailure(t *testing.T) {
+	origin, _ := startServer(t, http.StatusTooManyRequests, "")
+	f := newFixture(t, origin)
+	require.Empty(t, f.sendRequest(f.sealToken(origin)))
+	require.Equal(t, push.Reply{Status: push.StatusFailed, Attempt: f.attempt}, f.reply)
+}
+
+func TestThrottledEndpointGetsNoRequestThroughAnotherGateway(t *testing.T) {
+	knownissue.ExpectFailure(t, "the endpoint got a request before Retry-After", func(t *testing.T) {
+		var requestCount atomic.Int32
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			requestCount.Add(1)
+			writer.Header().Set("Retry-After", "3600")
+			writer.WriteHeader(http.StatusTooManyRequests)
+		}))
+		defer server.Close()
+		first, second := newFixture(t, server.URL), newFixture(t, server.URL)
+		token := first.sealToken(server.URL)
+		require.Empty(t, first.sendRequest(token))
+		require.Equal(t, push.StatusFailed, first.reply.Status)
+		second.sendRequest(token) // A lighthouse does this after push.StatusFailed.
+		require.EqualValues(t, 1, requestCount.Load(), "the endpoint got a request before Retry-After")
+	})
 }

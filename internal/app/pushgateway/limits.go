@@ -17,13 +17,7 @@ const (
 	burstSize = 10
 	// maxEntryCount bounds buckets and retryTimes.
 	maxEntryCount = 1 << 19
-	// statusThrottled stands for push.StatusFailed with push.Reply.IsThrottled.
-	statusThrottled = push.StatusFailed + 1
 )
-
-func isRetryable(status push.Status) bool {
-	return status == push.StatusFailed || status == statusThrottled
-}
 
 // limits merges the requests for one attempt, and limits the pushes to one endpoint however often it is sealed
 // anew. It holds no token or endpoint, and nothing that links an attempt to one.
@@ -47,7 +41,7 @@ func (l *limits) claimAttempt(now time.Time, attempt push.AttemptID) push.Status
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.removeExpired(now)
-	if status := l.attempts.GetStatus(attempt); status != 0 && (!isRetryable(status) || now.Before(l.retryTimes[attempt])) {
+	if status := l.attempts.GetStatus(attempt); status != 0 && (status != push.StatusFailed || now.Before(l.retryTimes[attempt])) {
 		return status
 	}
 	l.attempts.SetStatus(attempt, push.StatusPending)
@@ -58,7 +52,7 @@ func (l *limits) completeAttempt(now time.Time, attempt push.AttemptID, status p
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.attempts.SetStatus(attempt, status)
-	if isRetryable(status) && len(l.retryTimes) < maxEntryCount {
+	if status == push.StatusFailed && len(l.retryTimes) < maxEntryCount {
 		l.retryTimes[attempt] = now.Add(timing.PushFailoverTimeout)
 	}
 }

@@ -62,9 +62,6 @@ func (g *Gateway) handleRequest(ctx context.Context, now time.Time, datagram []b
 	attempt, gatewayIndex := request.Attempt, request.GatewayIndex
 	reportStatus := func(status push.Status) {
 		reply := push.Reply{Status: status, GatewayIndex: gatewayIndex, Attempt: attempt}
-		if status == statusThrottled {
-			reply.Status, reply.IsThrottled = push.StatusFailed, true
-		}
 		sendReply(reply.Seal(nil, g.keys.Request))
 	}
 	if attempt == (push.AttemptID{}) {
@@ -114,9 +111,6 @@ func (g *Gateway) startPush(ctx context.Context, now time.Time, token *push.Seal
 		outcome := g.serviceSenders[serviceIndex].sendMessage(ctx, &subscription)
 		g.countResult(outcome)
 		endTime := now.Add(time.Since(startTime))
-		if outcome == resultFailed && g.serviceSenders[serviceIndex].isBackingOff(endTime, subscription.Endpoint) {
-			outcome = resultThrottled // A 5xx response can have a Retry-After too.
-		}
 		if outcome == resultFailed || outcome == resultThrottled {
 			g.limits.refundPush(endTime, subscription.Endpoint)
 		}
@@ -134,8 +128,6 @@ func getStatus(outcome result) push.Status {
 		return push.StatusGone
 	case resultRejected, resultInvalidToken, resultUnlistedService:
 		return push.StatusRefused
-	case resultThrottled:
-		return statusThrottled
 	default:
 		return push.StatusFailed
 	}

@@ -68,16 +68,22 @@ func TestNewPushReplacesAFailedOneAtTheLimit(t *testing.T) {
 	require.False(t, f.pushes.isKnown(reply.Attempt), "a retransmission cannot restart the evicted push")
 }
 
-func TestThrottledEndpointGetsNoRequestThroughAnotherGateway(t *testing.T) {
+// A push service may refuse one gateway's host, so not all attempts for a token may start there.
+func TestAttemptsForOneTokenStartAtDifferentGateways(t *testing.T) {
+	requests, holdInvite := startPushClient(newFixture(t))
+	holdInvite(0)
+	holdInvite(1)
+	require.Len(t, *requests, 2)
+	require.NotEqual(t, (*requests)[0].GatewayIndex, (*requests)[1].GatewayIndex)
+}
+
+func TestFailedPushIsRepeatedThroughAnotherGateway(t *testing.T) {
 	f := newFixture(t)
 	requests, holdInvite := startPushClient(f)
 	holdInvite(0)
-	reply := push.Reply{Status: push.StatusFailed, IsThrottled: true, GatewayIndex: (*requests)[0].GatewayIndex, Attempt: (*requests)[0].Attempt}
+	reply := push.Reply{Status: push.StatusFailed, GatewayIndex: (*requests)[0].GatewayIndex, Attempt: (*requests)[0].Attempt}
 	f.HandlePushReply(f.now, reply.Seal(nil, f.view.Push.RequestKey))
-	f.run(timing.PushRetryInterval)
-	holdInvite(1)
-	require.Len(t, *requests, 3)
-	for _, request := range *requests {
-		require.Equal(t, reply.GatewayIndex, request.GatewayIndex)
-	}
+	f.run(timing.PushRetryInterval + time.Millisecond)
+	require.Len(t, *requests, 2)
+	require.NotEqual(t, reply.GatewayIndex, (*requests)[1].GatewayIndex)
 }

@@ -50,8 +50,9 @@ func (p *Phone) SetSubscription(now clock.Time, subscription push.Subscription) 
 		return err
 	}
 	g := &p.registration
-	// Without a binding the phone cannot know whether another device has replaced its token.
-	if h := g.pushState; h != nil && h.digest == digest && !h.isGone && (g.tenure != 0 || h.upload != nil) {
+	// Without a binding, or before a takeover commits, the phone cannot know whether another device has replaced its token.
+	hasBinding := g.tenure != 0 && (!g.login.takeover || g.login.isCommitted)
+	if h := g.pushState; h != nil && h.digest == digest && !h.isGone && (hasBinding || h.upload != nil) {
 		h.subscription = &subscription
 		return nil
 	}
@@ -129,14 +130,17 @@ func (g *registration) adoptTokenStatus(now clock.Time, held push.TokenStatus) {
 		return
 	}
 	h := g.ensurePushState()
+	// If this login has replaced another device, that device's takeover has removed the token, and no data is lost.
+	followsOtherDevice := g.state == StateLoggingIn && g.login.takeover && g.phone.calls.memory.takeoverHorizon > now
+	isLost := held.ID == 0 && !followsOtherDevice
 	switch {
 	case h.tokenID == held.ID:
 		h.upload = nil
 	case h.upload != nil:
 		return
-	case held.ID == 0 && g.scheduleTokenUpload(now):
+	case isLost && g.scheduleTokenUpload(now):
 		return
-	case held.ID == 0 && g.state != StateSuspending:
+	case isLost && g.state != StateSuspending:
 		h.digest, held.IsGone = subscriptionDigest{}, true // tokenID stays, so that a later process reports the loss too.
 	default:
 		h.digest, h.tokenID = subscriptionDigest{}, held.ID

@@ -131,3 +131,54 @@ func TestProcessWithoutTheSubscriptionReportsItsLoss(t *testing.T) {
 	suspendPhone(t, network, bob)
 	require.NotNil(t, getBinding(network, bob).PushToken)
 }
+
+func TestPausedMemberDoesNotRepeatAnAdoptedPush(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "the resumed member repeated the push", func(t *testing.T) {
+		for index := range 2 * topology.LighthouseGroupSize {
+			network, alice, bob := startUncheckedPair(t)
+			suspendPhone(t, network, bob)
+			setPushFailureCount(network, math.MaxInt)
+			runShortAttempt(t, network, alice, bob)
+			network.Run(time.Duration(index%2) * timing.PushRetryInterval) // Each failure selects the other gateway.
+			member := getLighthouses(network, bob)[index/2]
+			member.Pause()
+			setPushFailureCount(network, 0)
+			network.Run(12 * time.Second)
+			require.Equal(t, 1, bob.PushCount)
+			member.Resume()
+			network.Run(10 * time.Second)
+			require.Equal(t, 1, bob.PushCount, "the resumed member repeated the push")
+		}
+	})
+}
+
+func TestLoginDoesNotRestoreASubscriptionThatATakeoverEnded(t *testing.T) {
+	for _, subscriptionTime := range []string{"before the suspension", "before the takeover", "during the login"} {
+		t.Run(subscriptionTime, func(t *testing.T) {
+			network, _, bob := startSubscribedPair(t)
+			if subscriptionTime == "before the takeover" {
+				bob.Pause()
+				bob.RebindNAT() // The notice of the takeover is lost.
+			} else {
+				suspendPhone(t, network, bob)
+			}
+			network.Register(bob.AddDevice())
+			network.Run(10 * time.Second)
+			if bob.IsPaused() {
+				bob.Resume()
+			} else {
+				bob.Wake()
+			}
+			bob.Login()
+			expectsToken := subscriptionTime == "during the login"
+			if expectsToken {
+				require.NoError(t, bob.SetSubscription())
+			}
+			network.WaitUntil(bob.IsRegistered)
+			network.Run(10 * time.Second)
+			require.Zero(t, bob.CountEvents(phone.EventSubscriptionGone))
+			require.Equal(t, expectsToken, getBinding(network, bob).PushToken != nil)
+		})
+	}
+}
