@@ -80,11 +80,8 @@ func (l *Lighthouse) startPush(now clock.Time, attempt push.AttemptID, header *r
 			return
 		}
 	}
-	// All attempts for a token start at one gateway, which knows its endpoint's Retry-After. Release 569f4cb selects by attempt.
-	gatewayIndex := int(binding.PushToken.GetStatus().ID >> 16)
-	if l.hasLegacyMember() {
-		gatewayIndex = int(binary.BigEndian.Uint16(attempt[:]))
-	}
+	// The attempt selects the first gateway, so that a redial can avoid one whose host the push service refuses.
+	gatewayIndex := int(binary.BigEndian.Uint16(attempt[:]))
 	c.setStatus(now, attempt, push.StatusPending)
 	c.pending, c.nextTime = append(c.pending, &pendingPush{
 		attempt: attempt, heldAttempt: header.attempt, callee: header.recipient, gatewayIndex: gatewayIndex,
@@ -247,9 +244,7 @@ func (l *Lighthouse) HandlePushReply(now clock.Time, datagram []byte) {
 		}
 		l.broadcastNotice(now, &notice{kind: noticePushed, attempt: reply.Attempt})
 	case index >= 0 && p.gatewayIndex == int(reply.GatewayIndex):
-		if !reply.IsThrottled {
-			c.pending[index].gatewayIndex++
-		}
+		c.pending[index].gatewayIndex++
 		c.pending[index].hasFailed = true
 		c.pending[index].timer = now.Add(max(timing.PushRetryInterval, now.Sub(p.startTime)/2))
 	}

@@ -20,7 +20,7 @@
 // added to its age. A cancel erases all but the first fragment, which names the caller of the missed call. The caller
 // gets no response from a lighthouse.
 //
-// The push is requested every 150 ms until a gateway reports its result. All members start with the token's gateway,
+// The push is requested every 150 ms until a gateway reports its result. All members start with the same gateway,
 // which merges the requests of one attempt, and they leave a gateway that is silent for 450 ms. A push is sent twice
 // if a gateway fails between sending it and replying, or if both it and the lighthouse have restarted since. So it is if
 // the group's key changes during the attempt, because the caller then seals another box.

@@ -11,7 +11,7 @@ const (
 
 	// RequestSize is the length of a sealed Request.
 	RequestSize = 1 + crypt.LayerOverhead + requestPlaintextSize
-	// ReplySize is the length of a sealed Reply without optional fields.
+	// ReplySize is the length of a sealed Reply.
 	ReplySize = 1 + crypt.LayerOverhead + 1 + 1 + len(AttemptID{})
 )
 
@@ -74,12 +74,7 @@ type Reply struct {
 	// GatewayIndex and Attempt are those of the Request.
 	GatewayIndex uint8
 	Attempt      AttemptID
-	// IsThrottled qualifies StatusFailed: the push service has asked for a pause, of which no other gateway knows.
-	IsThrottled bool
 }
-
-// optionThrottled is the optional field, without a value, that encodes Reply.IsThrottled.
-const optionThrottled = codec.OptionBit | 1
 
 func (r *Reply) transcode(c *codec.Codec) {
 	codec.Uint8(c, &r.Status)
@@ -90,18 +85,13 @@ func (r *Reply) transcode(c *codec.Codec) {
 
 // Seal appends the datagram to destination.
 func (r *Reply) Seal(destination []byte, key crypt.LayerKey) []byte {
-	encoded := make([]byte, 0, ReplySize)
-	if r.IsThrottled {
-		encoded = codec.AppendOption(encoded, optionThrottled, nil)
-	}
-	encoded = codec.Append(encoded, func(c *codec.Codec) { r.transcode(c) })
+	encoded := codec.Append(make([]byte, 0, ReplySize), func(c *codec.Codec) { r.transcode(c) })
 	return key.Seal(append(destination, datagramVersion), crypt.Downlink, encoded)
 }
 
 // Open overwrites r and reports whether datagram is authentic and well formed.
 func (r *Reply) Open(datagram []byte, key crypt.LayerKey) bool {
 	plaintext, isAuthentic := openDatagram(datagram, key, crypt.Downlink)
-	r.IsThrottled = codec.HasOption(plaintext, optionThrottled)
 	return isAuthentic && codec.Parse(codec.SkipOptions(plaintext), func(c *codec.Codec) { r.transcode(c) })
 }
 
