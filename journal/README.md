@@ -119,7 +119,9 @@ describes the code of its time, so its package paths and figures may be outdated
 Open, or open in part:
 
 - [A phone that is absent during the removal of its chosen region stays `unreachable`](bug-absent-phone-misses-region-removal.md)
+- [A clock error of minutes stopped all registrations of a region or lighthouse group](bug-clock-gate-stops-registrations.md)
 - [Clocks that were briefly behind expired valid codes](bug-clocks-behind-expire-codes.md)
+- [The publication after a wrong clock omitted bundles and notices](bug-corrected-publication-omits-output.md)
 - [An awake phone lost its push subscription with its group's data (partly open)](bug-data-loss-drops-subscription.md)
 - [Open: outsiders can fill a portal, and members can crowd out a callee's invites](bug-denial-of-service.md)
 - [A device that never learned of its displacement rang after its group lost all disks](bug-displaced-device-restores-itself.md)
@@ -128,18 +130,23 @@ Open, or open in part:
 - [A lighthouse without a list that started before its group installed a refused one](bug-first-lighthouse-accepts-refused-list.md)
 - [Open: a call to a region with a full uplink times out without `busy`](bug-full-uplink-gives-timeout.md)
 - [Open: a group's outage marks its phones at a portal](bug-group-outage-marks-phones.md)
+- [Open: an ignored caller causes a second push](bug-ignored-caller-causes-final-push.md)
 - [An interrupted wake or a rolling restart lost the missed call](bug-interrupted-wake-loses-call.md)
 - [A restored snapshot of the issuer's disk made spent codes valid](bug-issuer-disk-snapshot.md)
 - [Open: a late wake for a dead caller marks the callee at its portal](bug-late-dismissal-marks-callee.md)
 - [A call can cause no push, or two (open)](bug-missing-and-extra-pushes.md)
 - [`Suspend` failed for a minute after a hang-up without a receipt](bug-missing-receipt-fails-suspend.md)
+- [Open: a group with members of two releases holds an invite twice](bug-mixed-group-holds-an-invite-twice.md)
+- [A paused lighthouse repeats a push that another has completed (open)](bug-paused-member-repeats-push.md)
 - [Open: a stopped portal's phones stand out in a lighthouse's log](bug-portal-loss-shows-in-log.md)
 - [A phone kept a binding whose handle had a wrong epoch](bug-refresh-keeps-unusable-handle.md)
 - [The callee of a refused attempt waited without end](bug-refused-attempt-strands-callee.md)
+- [Open: a rolling restart loses a call that needs a late wake](bug-restart-drops-final-push.md)
 - [A call outlasted the restart of a softphone that does not register](bug-restarted-softphone-keeps-call.md)
 - [A ring outlasted the gateway or the calling softphone](bug-ring-outlasts-gateway.md)
 - [A connected call lost its signaling after an outage during a key rotation](bug-rotation-strands-connected-call.md)
 - [A call that had rung was shown as missed after a logout](bug-rung-call-shown-as-missed.md)
+- [A second gateway ignores an endpoint's Retry-After (open)](bug-second-gateway-ignores-retry-after.md)
 - [One process showed a call as missed, and another of the same device then rang](bug-second-process-misses-ringing-call.md)
 - [Calls rang late after a phone's two portals crashed in turn](bug-sequential-portal-crashes.md)
 - [A starved portal dropped hang-ups](bug-starved-routers-drop-hangups.md)
@@ -182,7 +189,6 @@ Fixed:
 - [The bindings' Close dropped unread events](bug-close-drops-events.md)
 - [`Close` sent no hang-up during a roam](bug-close-during-roam.md)
 - [A compaction removed segments before their replacement was durable](bug-compaction-before-directory-sync.md)
-- [The publication after a wrong clock omitted bundles and notices](bug-corrected-publication-omits-output.md)
 - [A failed create erased a profile whose key was on another volume](bug-create-erases-linked-profile.md)
 - [A crossed call rang late at a SIP gateway](bug-crossed-gateway-call-rings-late.md)
 - [A phone that woke only briefly renewed neither its membership nor its push key](bug-daily-wake-never-renews.md)
@@ -213,6 +219,7 @@ Fixed:
 - [The outage of one push service stopped the pushes of all others](bug-failed-service-stops-all-pushes.md)
 - [A ringing phone waited 7 s for a new TURN credential](bug-fence-delays-turn-credential.md)
 - [One byte turned the address filter off](bug-filter-fails-open.md)
+- [Final pushes exhausted an endpoint's rate limit](bug-final-pushes-exhaust-rate-limit.md)
 - [A short call during a first suspension was lost](bug-first-suspension-loses-call.md)
 - [Frequent publications kept old directories valid for new phones](bug-frequent-publications-keep-old-directories.md)
 - [The SIP gateway dropped connected calls](bug-gateway-drops-connected-call.md)
@@ -242,12 +249,12 @@ Fixed:
 - [A Login that timed out in its fence left both devices offline](bug-login-cancelled-in-fence.md)
 - [A login on the only device hid a missed call](bug-login-hides-missed-call.md)
 - [A Login lost to a restart of the old device](bug-login-loses-to-old-device.md)
+- [A login restored a subscription that a takeover had ended](bug-login-restores-ended-subscription.md)
 - [A login was reverted after a loss of data and a move](bug-login-reverted-after-move.md)
 - [`Logout` sent no hang-up during a resume or an outage](bug-logout-during-resume-or-outage.md)
 - [A long invite that crossed a suspension never rang](bug-long-invite-crosses-suspension.md)
 - [A killed phone did not show an abandoned long invite](bug-long-invite-to-killed-phone.md)
 - [A NAT mapping probe linked two addresses of a phone](bug-mapping-probe-links-addresses.md)
-- [A group with members of two releases held an invite twice](bug-mixed-group-holds-an-invite-twice.md)
 - [A phone on UDP did not notice a move to a network that routes only to its proxy](bug-move-behind-proxy-unnoticed.md)
 - [A move from a 569f4cb group to an upgraded group never started](bug-move-from-earlier-release-stalls.md)
 - [One cut link stalled a move of slots](bug-move-stalls-on-cut-link.md)
@@ -305,7 +312,6 @@ Fixed:
 - [A router that joined during a key rotation could not open the handles in use](bug-router-joins-during-rotation.md)
 - [Incomplete or escaped SDP skipped the address filter](bug-sdp-fragment-skips-filter.md)
 - [A softphone's second account ended its outgoing ring](bug-second-account-ends-attempt.md)
-- [A second gateway ignored an endpoint's Retry-After](bug-second-gateway-ignores-retry-after.md)
 - [A lighthouse that had gone back to 569f4cb reported a loss of all disks](bug-second-upgrade-refuses-data.md)
 - [A Secret appeared in a JSON log](bug-secret-in-json-log.md)
 - [Seized keys outlasted `sign`, and a rollback passed after 256 versions](bug-seized-keys-outlast-sign-and-lineage.md)
@@ -322,6 +328,7 @@ Fixed:
 - [A seized spine could evict the authentic tombstones](bug-spine-evicts-tombstones.md)
 - [Two spine groups could share a bit of the health report](bug-spine-groups-share-a-health-bit.md)
 - [Spines sent frames to the wrong part of a split region](bug-split-region-drops-frames.md)
+- [The login of a stale backup showed a call that had rung as missed](bug-stale-backup-shows-rung-call.md)
 - [Publishing again did not correct a new router's first bundle](bug-stale-first-bundle.md)
 - [A broken NAT entry cut a router off until its restart](bug-stale-nat-flow.md)
 - [A phone kept an outdated NAT64 prefix](bug-stale-nat64-prefix.md)
@@ -335,6 +342,7 @@ Fixed:
 - [A suspension discarded a hang-up that no lighthouse had received](bug-suspension-discards-hangup.md)
 - [Writes and wipes did not follow symbolic links](bug-symbolic-link-not-followed.md)
 - [The event loop's tests failed now and then with a port in use](bug-test-link-port-in-use.md)
+- [One throttled gateway kept half of the sleeping phones from ringing](bug-throttled-gateway-loses-calls.md)
 - [A tombstone refused `Resume` although no device was logged in](bug-tombstone-outlasts-logout.md)
 - [Tombstones hid rightful holders, and left displaced devices online](bug-tombstones-misjudge-devices.md)
 - [A truncated state file lost the gateway's registrations](bug-truncated-gateway-state.md)
