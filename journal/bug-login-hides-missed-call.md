@@ -12,6 +12,9 @@
   the last four that the profile has saved. A phone saves its incarnation before it requests a new tenure.
 - **Cost.** One more write of `state.json` before a login, but none before a wake from a suspension. A copy of the profile that was taken during the current tenure
   counts as the same device at a `Login`, as it always has at a `Resume`. [That was a bug](bug-stale-backup-shows-rung-call.md), and the rule is narrower now.
+- **Fourth trigger.** A roam or logout interrupted an identity's first login after its commit and before the reply (explorer seeds 910201 and 12003837). The next
+  request replaced a version that the phone had never held, which counted as another device's.
+- **Third fix.** A process that has held no version infers no other device if every conflict has named its own incarnation (`TestInterruptedFirstLoginShowsAMissedCall`).
 - **Limits.** The call stays hidden if the unsaved commit was the device's first, rose to the group's floor, or was followed by three starts that committed nothing.
 - **Tests.** `TestLoginShowsAMissedCallAfterACloseThatRenewedTheTenure`, `TestLoginOfTheOnlyDeviceShowsAMissedCallAfterARollingRestart`,
   `TestTakeoverAfterARollingRestartHidesACallThatRangAtTheOtherDevice`, `TestLoginShowsAMissedCallAfterAKillBeforeTheAcknowledgment`,

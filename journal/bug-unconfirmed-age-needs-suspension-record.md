@@ -23,6 +23,9 @@
   of the fastest clock, which shortens the hold time by as much.
 - **Limits.** With the holder's or one neighbor's clock minutes ahead, the call is lost as before. A call can be shown again if the holder's clock stops unnoticed, and every connected
   neighbor's wall clock is behind by as much from then on.
+- **Open: no start time.** A holder that has not heard a majority of its neighbors since its own restart stores no start time. If most of them then reboot, an invite for
+  a phone that has not suspended is never released (seed 7741011). No fix was tried: a later majority would date the invite too late if the holder's clock has stopped in between.
+  `TestInviteThatIsHeldJustAfterARestartSurvivesRebootsOfMostNeighbors` is expected to fail.
 - **Tests.** `TestUnreachablePhoneShowsAnInviteWithAnUnconfirmedAge`, `TestLoginAfterASuspensionShowsAnInviteWithAnUnconfirmedAge`,
   `TestWallClocksDoNotReleaseAnInviteThatThePhoneHasForgotten`, `TestSuspendedPhoneShowsAnInviteThatWrongWallClocksCannotDate`, `TestWallClockAgeIncludesAStopThatOneNeighborShows`.
   `TestInviteForAKilledPhoneSurvivesRebootsBesideAWrongWallClock` is expected to fail.

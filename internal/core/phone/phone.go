@@ -24,6 +24,8 @@ var (
 type Config struct {
 	PrivateKey  identity.PrivateKey
 	Certificate identity.Certificate
+	// conflictOrigins accumulates over all logins and logouts of this process. It occupies padding, which registration lacks.
+	conflictOrigins bindingOrigins
 	// Device is random, never zero, and the same after a restart.
 	Device uint64
 	// VersionHint is the last version that the device had acknowledged before this incarnation. If it is

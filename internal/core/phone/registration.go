@@ -50,6 +50,14 @@ type registration struct {
 	isTenureAcknowledged bool
 }
 
+// bindingOrigins is a set of the writers of the versions that a phone has learned without holding them.
+type bindingOrigins uint8
+
+const (
+	originOwnIncarnation bindingOrigins = 1 << iota
+	originUnknown
+)
+
 // resumption lets the next request omit the public-key operations of the phone-lighthouse layer.
 type resumption struct {
 	handle handle.Resume
@@ -162,6 +170,9 @@ func (g *registration) handleRegistrationReply(now clock.Time, reply *signaling.
 		g.handleConflict(now, reply)
 	case g.state == StateLoggingOut:
 		g.version = reply.Version
+		if g.phone.config.conflictOrigins == 0 {
+			g.phone.config.conflictOrigins = originUnknown
+		}
 		if reply.Status == signaling.StatusAcknowledged {
 			g.phone.goOffline(EventLoggedOut, ReasonLoggedOut)
 		}
@@ -207,6 +218,11 @@ func (g *registration) handleConflict(now clock.Time, reply *signaling.Registrat
 	g.version = reply.Version
 	isOwn := reply.Incarnation == g.incarnation
 	g.login.isSpineGroupCommitted = isOwn // An earlier request has committed without a reply.
+	if isOwn {
+		g.phone.config.conflictOrigins |= originOwnIncarnation
+	} else if reply.Version != 0 {
+		g.phone.config.conflictOrigins |= originUnknown
+	}
 	if !isOwn && g.state == StateLoggingOut {
 		g.handleLogoutConflict(now, reply)
 		return
@@ -289,6 +305,9 @@ func (g *registration) adoptBinding(now clock.Time, reply *signaling.Registratio
 // version. The request need not be the one that displaced it, which may have committed without a reply. A phone
 // without a heldVersion knows nothing about any predecessor.
 func (g *registration) mayFollowOtherDevice(version, tenure uint64) bool {
+	if g.heldVersion == 0 && g.phone.config.conflictOrigins == originOwnIncarnation {
+		return false // The identity's first request was this phone's, and has committed without a reply.
+	}
 	if tenure%signaling.DeviceVersionGap == 0 && !g.phone.config.isSuperseded {
 		version = g.request.expectedVersion // The request has risen to the group's floor, so only the version that it replaced shows a gap.
 	}
@@ -331,6 +350,7 @@ func (g *registration) handleSupersededNotice(isPending bool, notice *signaling.
 		// The tenure may be the phone's own next one. The reply to its request decides.
 	case isPending || g.login.isCommitted:
 		g.version = max(g.version, notice.Version)
+		g.phone.config.conflictOrigins |= originUnknown
 		g.reportSuperseded()
 	default:
 		// The notice concerns the tenure before the current login, which continues.

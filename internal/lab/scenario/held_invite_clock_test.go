@@ -178,3 +178,33 @@ func TestStopThatSeveralNeighborsShowCountsOnce(t *testing.T) {
 		})
 	}
 }
+
+// The holders have not heard a majority of their neighbors since their own restart, so the invite gets no startWallTime.
+func TestInviteThatIsHeldJustAfterARestartSurvivesRebootsOfMostNeighbors(t *testing.T) {
+	knownissue.ExpectFailure(t, "the held call was not shown as missed", func(t *testing.T) {
+		t.Helper()
+		network, _, bob := startSubscribedPair(t)
+		carol := network.AddPhoneInGroup("carol", bob.Identity.Group)
+		network.Register(carol)
+		bob.IgnoresPush = true
+		bob.PowerOff()
+		members := getLighthouses(network, bob)
+		stoppedRouters := slices.DeleteFunc(members[0].ListNeighbors(), func(neighbor *simnet.Router) bool {
+			return slices.Contains(members, neighbor) || neighbor.Level == topology.Spine && neighbor == network.GetGroup(topology.Spine, neighbor.Group)[0]
+		})
+		applyToAll(stoppedRouters, (*simnet.Router).CutPower)
+		applyToAll(members, (*simnet.Router).CutPower)
+		applyToAll(members, (*simnet.Router).Restart)
+		network.Run(2 * timing.LinkQuarantineTime)
+		copies := network.Copy(simnet.AtHop(simnet.LighthouseToLighthouse), isInvite)
+		call := startCall(t, carol, bob, simnet.CallOptions{Timeout: 10 * time.Second})
+		network.WaitUntil(call.HasOutcome)
+		require.NotEmpty(t, copies.Messages)
+		rebootNeighbors(members)
+		network.Run(3 * timing.LinkQuarantineTime)
+		bob.Wake()
+		network.WaitUntil(bob.IsRegistered)
+		network.Run(timing.SilenceTimeout)
+		require.Len(t, call.Misses, 1, "the held call was not shown as missed")
+	})
+}
