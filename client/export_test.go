@@ -3,6 +3,7 @@ package client
 import (
 	"time"
 
+	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
@@ -26,4 +27,19 @@ func (c *Call) HasQueuedEvents() bool {
 	c.phone.mutex.Lock()
 	defer c.phone.mutex.Unlock()
 	return len(c.queuedEvents) > 0
+}
+
+// KeepsSocketsAfterSlowStep blocks a step for duration, as a write to a slow disk does, and reports whether the next step has the same sockets.
+func (p *Phone) KeepsSocketsAfterSlowStep(duration time.Duration) (isSame bool) {
+	var sockets any
+	_ = p.runStep(func(clock.Time) error {
+		sockets = p.sockets
+		time.Sleep(duration)
+		return nil
+	})
+	_ = p.runStep(func(clock.Time) error {
+		isSame = sockets == any(p.sockets)
+		return nil
+	})
+	return isSame
 }

@@ -253,7 +253,7 @@ func (p *Phone) runStep(operation func(now clock.Time) error) error {
 	if p.isClosed {
 		return ErrClosed
 	}
-	now := clock.Now()
+	now, startTime := clock.Now(), time.Now()
 	p.checkSuspend(now)
 	err := operation(now)
 	p.advanceRetirement(now)
@@ -270,6 +270,7 @@ func (p *Phone) runStep(operation func(now clock.Time) error) error {
 	p.notifyShutdownWaiter()
 	p.notifyMaintenanceWaiters()
 	p.warnIfUnsaved(p.store.saveRecentIncarnations())
+	p.stepTime = p.stepTime.Add(time.Since(startTime)) // A slow write is no suspend, during which Go's clock stops.
 	if p.sockets != nil {
 		p.flushPackets()
 		p.timer.Reset(min(p.core.GetNextTimer(), now.Add(timing.SuspendCheckInterval)).Sub(now))

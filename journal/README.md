@@ -321,6 +321,7 @@ Fixed:
 - [The simulation reported a live invite as expired](bug-simulation-mistakes-drift-for-a-clock-stop.md)
 - [A slow clock or a forced recovery left the version floor too low](bug-slow-clock-lowers-version-floor.md)
 - [A phone with a slow clock never renewed its membership](bug-slow-clock-prevents-renewal.md)
+- [On a slow disk, a roam never completed](bug-slow-disk-restarts-roam.md)
 - [Frames took a path of seconds instead of a detour](bug-slow-path-preferred-to-detour.md)
 - [With one group at each level, single restarts lost held invites](bug-small-network-loses-held-call.md)
 - [A snapshot on a slow link never ended](bug-snapshot-never-ends.md)
