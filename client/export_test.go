@@ -43,3 +43,6 @@ func (p *Phone) KeepsSocketsAfterSlowStep(duration time.Duration) (isSame bool) 
 	})
 	return isSame
 }
+
+// NewDirectoryStorage returns the Storage that ProfileOptions.Directory selects.
+func NewDirectoryStorage(directory string) Storage { return directoryStorage(directory) }

@@ -134,6 +134,7 @@ Open, or open in part:
 - [An interrupted wake or a rolling restart lost the missed call](bug-interrupted-wake-loses-call.md)
 - [A restored snapshot of the issuer's disk made spent codes valid](bug-issuer-disk-snapshot.md)
 - [Open: a late wake for a dead caller marks the callee at its portal](bug-late-dismissal-marks-callee.md)
+- [A login restored a subscription that a takeover had ended](bug-login-restores-ended-subscription.md)
 - [A call can cause no push, or two (open)](bug-missing-and-extra-pushes.md)
 - [`Suspend` failed for a minute after a hang-up without a receipt](bug-missing-receipt-fails-suspend.md)
 - [Open: a group with members of two releases holds an invite twice](bug-mixed-group-holds-an-invite-twice.md)
@@ -149,6 +150,7 @@ Open, or open in part:
 - [A second gateway ignores an endpoint's Retry-After (open)](bug-second-gateway-ignores-retry-after.md)
 - [One process showed a call as missed, and another of the same device then rang](bug-second-process-misses-ringing-call.md)
 - [Calls rang late after a phone's two portals crashed in turn](bug-sequential-portal-crashes.md)
+- [On a slow disk, a roam never completed](bug-slow-disk-restarts-roam.md)
 - [A starved portal dropped hang-ups](bug-starved-routers-drop-hangups.md)
 - [A router whose clock stopped with all its neighbors understated ages](bug-stop-with-all-neighbors-lowers-age.md)
 - [A superseded device rang after two neighbors' clocks stopped together](bug-stopped-clocks.md)
@@ -249,7 +251,6 @@ Fixed:
 - [A Login that timed out in its fence left both devices offline](bug-login-cancelled-in-fence.md)
 - [A login on the only device hid a missed call](bug-login-hides-missed-call.md)
 - [A Login lost to a restart of the old device](bug-login-loses-to-old-device.md)
-- [A login restored a subscription that a takeover had ended](bug-login-restores-ended-subscription.md)
 - [A login was reverted after a loss of data and a move](bug-login-reverted-after-move.md)
 - [`Logout` sent no hang-up during a resume or an outage](bug-logout-during-resume-or-outage.md)
 - [A long invite that crossed a suspension never rang](bug-long-invite-crosses-suspension.md)
@@ -321,7 +322,6 @@ Fixed:
 - [The simulation reported a live invite as expired](bug-simulation-mistakes-drift-for-a-clock-stop.md)
 - [A slow clock or a forced recovery left the version floor too low](bug-slow-clock-lowers-version-floor.md)
 - [A phone with a slow clock never renewed its membership](bug-slow-clock-prevents-renewal.md)
-- [On a slow disk, a roam never completed](bug-slow-disk-restarts-roam.md)
 - [Frames took a path of seconds instead of a detour](bug-slow-path-preferred-to-detour.md)
 - [With one group at each level, single restarts lost held invites](bug-small-network-loses-held-call.md)
 - [A snapshot on a slow link never ended](bug-snapshot-never-ends.md)

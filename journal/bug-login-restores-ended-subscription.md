@@ -6,3 +6,5 @@
 - **Fix.** A login that may have replaced another device forgets its subscription instead. A `SetSubscription` before that login commits always uploads a token.
 - **Cost.** If the phone cannot tell a restored binding of its own from another device's, its `Login` does not report a lost subscription.
 - **Test.** `TestLoginDoesNotRestoreASubscriptionThatATakeoverEnded`.
+- **Open.** A second tester (a model) found that `Resume` still restores it, or reports it as gone, if the other device has logged out. No fix has been tried.
+  `TestResumeDoesNotRestoreASubscriptionThatATakeoverEnded` is expected to fail.
