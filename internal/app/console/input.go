@@ -52,7 +52,7 @@ func OpenTerminal(input *os.File, output io.Writer, interrupt func()) (*Terminal
 	terminal := term.NewTerminal(struct {
 		io.Reader
 		io.Writer
-	}{input, output}, "mist> ")
+	}{newInterruptReader(input, interrupt), output}, "mist> ")
 	if width, height, err := term.GetSize(descriptor); err == nil && width > 0 {
 		_ = terminal.SetSize(width, height) // It fails only if the output does.
 	}
@@ -87,7 +87,7 @@ type line struct {
 }
 
 // readLines closes its channel at the end of the input. Nothing can interrupt a read of standard input,
-// so its goroutine is the only one that may outlive Run; it ends with that read.
+// so its goroutine may outlive Run; it ends with that read.
 func readLines(ctx context.Context, input LineReader) <-chan line {
 	lines := make(chan line)
 	go func() {

@@ -1,0 +1,54 @@
+package console
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// openPseudoTerminal returns the master, which takes the keys, and the Terminal of its slave.
+func openPseudoTerminal(t *testing.T, interrupt func()) (*os.File, *Terminal) {
+	t.Helper()
+	master, err := os.OpenFile("/dev/ptmx", os.O_RDWR|unix.O_NOCTTY, 0)
+	require.NoError(t, err)
+	require.NoError(t, unix.IoctlSetPointerInt(int(master.Fd()), unix.TIOCSPTLCK, 0))
+	index, err := unix.IoctlGetInt(int(master.Fd()), unix.TIOCGPTN)
+	require.NoError(t, err)
+	slave, err := os.OpenFile(fmt.Sprintf("/dev/pts/%d", index), os.O_RDWR|unix.O_NOCTTY, 0)
+	require.NoError(t, err)
+	t.Cleanup(func() { _, _ = master.Close(), slave.Close() })
+	terminal, err := OpenTerminal(slave, io.Discard, interrupt)
+	require.NoError(t, err)
+	return master, terminal
+}
+
+func TestControlCInterruptsWhileEarlierLinesWait(t *testing.T) {
+	ctx, interrupt := context.WithTimeout(t.Context(), 30*time.Second)
+	defer interrupt()
+	master, terminal := openPseudoTerminal(t, interrupt)
+	readLines(ctx, terminal.ReadLine) // Nothing receives its lines, as during a login.
+	_, err := master.WriteString(strings.Repeat("status\r", 200) + "\x03")
+	require.NoError(t, err)
+	<-ctx.Done()
+	require.ErrorIs(t, ctx.Err(), context.Canceled)
+}
+
+func TestControlDFollowsEarlierLines(t *testing.T) {
+	ctx, interrupt := context.WithTimeout(t.Context(), 30*time.Second)
+	defer interrupt()
+	master, terminal := openPseudoTerminal(t, interrupt)
+	_, err := master.WriteString("status\rcontacts\r\x04")
+	require.NoError(t, err)
+	var received []line
+	for next := range readLines(ctx, terminal.ReadLine) {
+		received = append(received, next)
+	}
+	require.Equal(t, []line{{text: "status"}, {text: "contacts"}}, received)
+}
