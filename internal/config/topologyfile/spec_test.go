@@ -79,7 +79,14 @@ func TestSharedHosts(t *testing.T) {
 		"loopback addresses":               {func(r []RouterSpec) { r[0].Address, r[relayIndex].Address = "127.0.0.2:1", "localhost:2" }, linkage},
 		"members by host name":             {func(r []RouterSpec) { r[0].Address, r[1].Address = "A.example.:1", "a.example:2" }, crash},
 		"portals of a region":              {func(r []RouterSpec) { r[portalIndex].Host, r[portalIndex+1].Host = "a", "a" }, crash},
-		"portal, relay and spine":          {func(r []RouterSpec) { r[portalIndex].Host, r[relayIndex].Host, r[spineIndex].Host = "a", "a", "a" }, ""},
+		"WebSocket URL":                    {func(r []RouterSpec) { r[0].Address, r[portalIndex].WebSocketURL = "a.example:1", "wss://A.example:2/" }, linkage},
+		"admin addresses":                  {func(r []RouterSpec) { r[0].AdminAddress, r[portalIndex].AdminAddress = "10.8.0.5:1", "10.8.0.5:2" }, linkage},
+		"members by admin address":         {func(r []RouterSpec) { r[0].AdminAddress, r[1].AdminAddress = "10.8.0.5:1", "10.8.0.5:2" }, crash},
+		"loopback admin addresses":         {func(r []RouterSpec) { r[0].AdminAddress, r[portalIndex].AdminAddress = "127.0.0.1:1", "localhost:2" }, ""},
+		"proxy of a region's portals": {func(r []RouterSpec) {
+			r[portalIndex].WebSocketURL, r[portalIndex+1].WebSocketURL = "wss://a/1", "wss://a/2"
+		}, ""},
+		"portal, relay and spine": {func(r []RouterSpec) { r[portalIndex].Host, r[relayIndex].Host, r[spineIndex].Host = "a", "a", "a" }, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			spec := newSpec(t, "minimal")

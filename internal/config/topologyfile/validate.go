@@ -188,7 +188,8 @@ func (s *Spec) validateHosts() error {
 					return fmt.Errorf("%s %q and %s %q share host %s, so one seizure could link identities to locations%s",
 						other.Level, other.Name, router.Level, router.Name, host, sharedHostHint)
 				}
-				if router.Level == other.Level && router.Group == other.Group {
+				isSharedMachine := slices.Contains(router.listMachineHosts(), host) && slices.Contains(other.listMachineHosts(), host)
+				if router.Level == other.Level && router.Group == other.Group && isSharedMachine {
 					return fmt.Errorf("%ss %q and %q of group %q share host %s, so one crash would stop both%s",
 						router.Level, other.Name, router.Name, router.Group, host, sharedHostHint)
 				}
@@ -199,10 +200,23 @@ func (s *Spec) validateHosts() error {
 	return nil
 }
 
-// listHosts returns every name of the router's machine that the spec shows, in canonical form.
+// listHosts is listMachineHosts and the host of WebSocketURL. That may be a proxy, which sees phones' addresses too.
 func (r *RouterSpec) listHosts() []string {
+	hosts := r.listMachineHosts()
+	if parsed, err := url.Parse(r.WebSocketURL); err == nil {
+		hosts = append(hosts, parsed.Hostname())
+	}
+	return canonicalizeHosts(hosts)
+}
+
+// listMachineHosts returns every name of the router's machine that the spec shows, in canonical form.
+func (r *RouterSpec) listMachineHosts() []string {
 	linkHost, _, _ := net.SplitHostPort(r.Address) // A portal has no address, and yields "".
 	hosts := []string{r.Host, linkHost}
+	adminHost, _, _ := net.SplitHostPort(r.AdminAddress)
+	if !slices.Contains(canonicalizeHosts([]string{adminHost}), "localhost") { // A loopback address is the end of a tunnel.
+		hosts = append(hosts, adminHost)
+	}
 	for _, address := range r.UDP {
 		hosts = append(hosts, address.Addr().String())
 	}
