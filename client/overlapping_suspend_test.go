@@ -76,3 +76,20 @@ func TestSuspendSucceedsAfterAnOverlappingOneWakesThePhoneAndFails(t *testing.T)
 	require.NoError(t, localphonetest.Receive(t, first))
 	require.Equal(t, client.StateSuspended, getStatus(f.callee).State)
 }
+
+func TestSetPushSubscriptionSucceedsAmongOverlappingSuspends(t *testing.T) {
+	t.Parallel()
+	f, ctx := startWakeFixture(t), localphonetest.NewContext(t)
+	subscription, _ := f.createSubscription(t)
+	require.NoError(t, f.callee.Suspend(ctx, subscription))
+	suspendCount := 0
+	suspendDuringWait := func() {
+		if suspendCount < 3 {
+			suspendCount++
+			require.NoError(t, f.callee.Suspend(ctx, subscription))
+		}
+	}
+	require.NoError(t, f.callee.SetPushSubscription(waitedContext{ctx, suspendDuringWait}, subscription))
+	require.Equal(t, 3, suspendCount)
+	require.Equal(t, client.StateOnline, getStatus(f.callee).State)
+}

@@ -87,6 +87,8 @@ type Phone struct {
 	shutdownCompleted chan struct{}
 	// suspendGroup is set while any call of Suspend runs.
 	suspendGroup *suspendGroup
+	// suspensionCount is the number of transitions to StateSuspended.
+	suspensionCount int
 	// suspendResult is set while a call of Suspend waits.
 	suspendResult      chan error
 	maintenanceWaiters []maintenanceWaiter
@@ -164,7 +166,8 @@ func (p *Phone) Incoming() <-chan *Call { return p.incoming }
 // the profile. It does not log out: callers get OutcomeTimedOut, as for a phone that is switched off.
 //
 // If a peer has not acknowledged the end of a call, Close makes the network report ReasonGone to it. It waits at most
-// 3 s in all. If it cannot reach the network in that time, the peer learns of the end only at the next login.
+// 3 s for the network, not counting writes to the profile. If it cannot reach the network in that time, the peer learns of
+// the end only at the next login.
 func (p *Phone) Close() error { return p.closeWithCause(ErrClosed) }
 
 // closeWithCause is Close, and makes cause the final Status.Err.
@@ -210,19 +213,15 @@ func (p *Phone) endCalls(now clock.Time) {
 }
 
 func (p *Phone) hangUpAll(timeout time.Duration) {
-	var calls []*Call
+	var signals []<-chan struct{}
 	_ = p.runStep(func(now clock.Time) error {
 		for _, call := range p.calls {
-			calls = append(calls, call)
+			signals = append(signals, call.released)
 		}
 		p.endCalls(now)
 		return nil
 	})
-	ctx, cancel := context.WithTimeout(context.Background(), timeout)
-	defer cancel()
-	for _, call := range calls {
-		_ = waitForSignal(ctx, call.released)
-	}
+	p.waitForNetwork(timeout, signals...)
 }
 
 // waitForShutdown starts the core's shutdown, and waits for its end for at most timeout.
@@ -234,9 +233,33 @@ func (p *Phone) waitForShutdown(timeout time.Duration) {
 		p.shutdownCompleted = completed
 		return nil
 	})
-	ctx, cancel := context.WithTimeout(context.Background(), timeout)
-	defer cancel()
-	_ = waitForSignal(ctx, completed)
+	p.waitForNetwork(timeout, completed)
+}
+
+// waitForNetwork waits until all signals are closed, or the phone has run for timeout. A write of the state
+// stops the phone, so its duration does not count, up to timing.MaxCloseWriteTime in all.
+func (p *Phone) waitForNetwork(timeout time.Duration, signals ...<-chan struct{}) {
+	previousWriteTime := p.getWriteTime()
+	deadline := time.Now().Add(timeout)
+	for len(signals) > 0 {
+		writeTime := min(p.getWriteTime()-previousWriteTime, timing.MaxCloseWriteTime)
+		remaining := time.Until(deadline.Add(writeTime))
+		if remaining <= 0 {
+			return
+		}
+		select {
+		case <-signals[0]:
+			signals = signals[1:]
+		case <-time.After(remaining):
+		}
+	}
+}
+
+// getWriteTime returns store.writeTime after any write in progress.
+func (p *Phone) getWriteTime() time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.store.writeTime
 }
 
 func (p *Phone) notifyShutdownWaiter() {

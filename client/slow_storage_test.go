@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"net/netip"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -8,10 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/mist/client"
-	"github.com/vanterra/mist/internal/lab/cluster"
 	"github.com/vanterra/mist/internal/protocol/timing"
-	"github.com/vanterra/mist/internal/testutil/clustertest"
-	"github.com/vanterra/mist/internal/testutil/knownissue"
 	"github.com/vanterra/mist/internal/testutil/localphonetest"
 )
 
@@ -30,22 +28,25 @@ func (s *slowStorage) Write(name string, contents []byte) error {
 
 func TestCloseAfterARoamHangsUpDespiteASlowDisk(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, "the peer got no hang-up", func(t *testing.T) {
-		network := clustertest.Start(t, cluster.Options{})
-		alice := localphonetest.LogIn(t, network, "Alice", client.Options{})
-		storage := &slowStorage{Storage: client.NewDirectoryStorage(localphonetest.NewProfile(t, network, "Bob").GetDirectory())}
-		profile, err := client.OpenProfileWith(client.ProfileOptions{Storage: storage})
-		require.NoError(t, err)
-		for range 5 { // The order of the hang-up and the write depends on the scheduler.
-			storage.isSlow.Store(false)
-			bob := localphonetest.Member{Profile: profile, Phone: localphonetest.StartPhone(t, profile, client.Options{})}
-			require.NoError(t, bob.Login(localphonetest.NewContext(t)))
-			outgoing, _ := connectCall(t, alice, bob, 10)
-			storage.isSlow.Store(true)
-			bob.ReportNetworkChange()
-			require.NoError(t, bob.Close())
-			hasHangup := func() bool { return outgoing.GetEndReason() == client.ReasonPeerHangup }
-			require.Eventually(t, hasHangup, 5*time.Second, 10*time.Millisecond, "the peer got no hang-up")
-		}
-	})
+	f := startWakeFixture(t)
+	storage := &slowStorage{Storage: client.NewDirectoryStorage(f.callee.GetDirectory())}
+	f.logInCalleeWith(t, storage)
+	outgoing, _ := connectCall(t, f.caller, f.callee, 10)
+	// The delay makes the hang-up precede the write for the roam's request.
+	f.link.setFilter(func([]byte, netip.AddrPort) (time.Duration, bool) { return 50 * time.Millisecond, true })
+	storage.isSlow.Store(true)
+	f.callee.ReportNetworkChange()
+	require.NoError(t, f.callee.Close())
+	hasHangup := func() bool { return outgoing.GetEndReason() == client.ReasonPeerHangup }
+	require.Eventually(t, hasHangup, 5*time.Second, 10*time.Millisecond, "the peer got no hang-up")
+}
+
+// logInCalleeWith restarts the callee on storage, which wraps its directory.
+func (f *wakeFixture) logInCalleeWith(t *testing.T, storage client.Storage) {
+	t.Helper()
+	require.NoError(t, f.callee.Close())
+	profile, err := client.OpenProfileWith(client.ProfileOptions{Storage: storage})
+	require.NoError(t, err)
+	f.callee = localphonetest.Member{Profile: profile, Phone: localphonetest.StartPhone(t, profile, f.options)}
+	require.NoError(t, f.callee.Login(localphonetest.NewContext(t)))
 }

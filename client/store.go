@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"time"
 
 	"github.com/vanterra/mist/internal/config/pki"
 	"github.com/vanterra/mist/internal/core/phone"
@@ -44,6 +45,8 @@ type store struct {
 	recentIncarnations phone.RecentIncarnations
 	// directory is the newest verified directory, or the partial one of the bootstrap file.
 	directory *topology.Directory
+	// writeTime is the total duration of the calls of saveState.
+	writeTime time.Duration
 }
 
 func openStore(profile *Profile) (*store, error) {
@@ -106,7 +109,10 @@ func (s *store) saveState() error {
 	if err != nil {
 		return err
 	}
-	return s.profile.storage.Write(stateFileName, append(contents, '\n'))
+	startTime := time.Now()
+	err = s.profile.storage.Write(stateFileName, append(contents, '\n'))
+	s.writeTime += time.Since(startTime)
+	return err
 }
 
 func (s *store) saveRegistration(version uint64) error {

@@ -66,7 +66,13 @@ func (p *Phone) SetPushSubscription(ctx context.Context, subscription PushSubscr
 	if err != nil {
 		return err
 	}
-	err = p.runStep(func(now clock.Time) error { return p.core.SetSubscription(now, *parsed) })
+	err = p.runStep(func(now clock.Time) error {
+		err := p.core.SetSubscription(now, *parsed)
+		if err == nil && p.status.State == StateSuspended { // An overlapping Suspend has completed.
+			p.startLogin(false)
+		}
+		return err
+	})
 	for err == nil {
 		status, changed := p.GetStatus()
 		if status.State == StateOffline || status.State == StateLoggingOut {
@@ -86,24 +92,29 @@ func (p *Phone) prepareSubscription(ctx context.Context, subscription PushSubscr
 	if err != nil {
 		return nil, err
 	}
-	err = p.wakeAndWaitOnline(ctx)
-	if errors.Is(err, ErrNotOnline) { // An overlapping Suspend may have completed.
-		err = p.wakeAndWaitOnline(ctx)
-	}
-	return parsed, err
+	return parsed, p.wakeAndWaitOnline(ctx)
 }
 
+// wakeAndWaitOnline wakes the phone again after each overlapping Suspend that completes during the wait.
 func (p *Phone) wakeAndWaitOnline(ctx context.Context) error {
-	err := p.runStep(func(clock.Time) error {
-		if ctx.Err() == nil && p.isAsleep() && p.sockets == nil {
-			p.startLogin(false)
+	for previousCount := -1; ; {
+		err := p.runStep(func(clock.Time) error {
+			if p.suspensionCount == previousCount {
+				return ErrNotOnline
+			}
+			previousCount = p.suspensionCount
+			if ctx.Err() == nil && p.isAsleep() && p.sockets == nil {
+				p.startLogin(false)
+			}
+			return ctx.Err()
+		})
+		if err != nil {
+			return err
 		}
-		return ctx.Err()
-	})
-	if err != nil {
-		return err
+		if err := p.WaitOnline(ctx); !errors.Is(err, ErrNotOnline) {
+			return err
+		}
 	}
-	return p.WaitOnline(ctx)
 }
 
 // Suspend is [Phone.SetPushSubscription], after which the phone sleeps. When it returns nil, the phone has
@@ -267,6 +278,7 @@ func (p *Phone) handleSuspended(now clock.Time, event *phone.Event) {
 		p.stopSearch()
 		p.closeSockets() // It sends the last packets, which must precede the return of Suspend.
 		p.finishSuspend(nil)
+		p.suspensionCount++
 		p.setStatus(Status{State: StateSuspended})
 	}
 }
