@@ -187,6 +187,7 @@ func (p *Phone) closeWithCause(cause error) (err error) {
 			if !errors.Is(cause, ErrProfileChanged) {
 				// The next Login would attribute an unsaved commit, such as that of StartShutdown, to another device.
 				p.warnIfUnsaved(p.store.saveHeldVersion(p.core.GetHeldVersion()))
+				p.store.retrySave(true)
 			}
 			p.isClosed = true
 			if p.wipeTimer != nil {
@@ -293,6 +294,7 @@ func (p *Phone) runStep(operation func(now clock.Time) error) error {
 	p.notifyShutdownWaiter()
 	p.notifyMaintenanceWaiters()
 	p.warnIfUnsaved(p.store.saveRecentIncarnations())
+	p.store.retrySave(false)
 	p.stepTime = p.stepTime.Add(time.Since(startTime)) // A slow write is no suspend, during which Go's clock stops.
 	if p.sockets != nil {
 		p.flushPackets()

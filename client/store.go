@@ -17,6 +17,8 @@ import (
 
 const stateVersion = 1
 
+const minSaveRetryInterval = time.Second
+
 // deviceState is the contents of stateFileName.
 type deviceState struct {
 	Version int `json:"version"`
@@ -47,6 +49,8 @@ type store struct {
 	directory *topology.Directory
 	// writeTime is the total duration of the calls of saveState.
 	writeTime time.Duration
+	// retryTime is when retrySave next writes the state, or zero if the latest saveState has succeeded.
+	retryTime time.Time
 }
 
 func openStore(profile *Profile) (*store, error) {
@@ -111,8 +115,20 @@ func (s *store) saveState() error {
 	}
 	startTime := time.Now()
 	err = s.profile.storage.Write(stateFileName, append(contents, '\n'))
-	s.writeTime += time.Since(startTime)
+	duration := time.Since(startTime)
+	s.writeTime, s.retryTime = s.writeTime+duration, time.Time{}
+	if err != nil {
+		// A write stops the phone, so retries on a disk that fails slowly get a small share of the time.
+		s.retryTime = time.Now().Add(max(minSaveRetryInterval, 20*duration))
+	}
 	return err
+}
+
+// retrySave repeats a failed saveState at retryTime, or at once if isFinal. The first failure has been reported.
+func (s *store) retrySave(isFinal bool) {
+	if !s.retryTime.IsZero() && (isFinal || time.Now().After(s.retryTime)) {
+		_ = s.saveState()
+	}
 }
 
 func (s *store) saveRegistration(version uint64) error {

@@ -1,14 +1,17 @@
 package client_test
 
 import (
+	"bytes"
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/mist/internal/testutil/knownissue"
 	"github.com/vanterra/mist/internal/testutil/localphonetest"
 )
 
@@ -42,6 +45,16 @@ func TestLoginShowsAMissedCallAfterALoginThatSavedNoVersion(t *testing.T) {
 
 func TestLoginOfAStaleBackupDoesNotShowACallThatRangAsMissed(t *testing.T) {
 	t.Parallel()
+	requireNoMissedCallAtABackup(t, false)
+}
+
+func TestLoginOfABackupFromDuringARequestDoesNotShowACallThatRangAsMissed(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "the call that rang was shown as missed", func(t *testing.T) { requireNoMissedCallAtABackup(t, true) })
+}
+
+func requireNoMissedCallAtABackup(t *testing.T, isCopiedDuringRequest bool) {
+	t.Helper()
 	f, ctx := startWakeFixture(t), localphonetest.NewContext(t)
 	f.options.DeferRinging = true
 	f.restartCallee(t)
@@ -51,6 +64,17 @@ func TestLoginOfAStaleBackupDoesNotShowACallThatRangAsMissed(t *testing.T) {
 	require.NoError(t, err)
 
 	subscription, messages := f.createSubscription(t)
+	if isCopiedDuringRequest {
+		f.link.dropRegistrations()
+		ctx = waitedContext{ctx, sync.OnceFunc(func() {
+			require.Eventually(t, func() bool {
+				previous := backup
+				backup, err = os.ReadFile(statePath)
+				return err == nil && !bytes.Equal(backup, previous)
+			}, 15*time.Second, 10*time.Millisecond)
+			f.link.filter.Store(nil)
+		})}
+	}
 	require.NoError(t, f.callee.SetPushSubscription(ctx, subscription)) // This registration makes the backup stale.
 	f.dialCallee(t)
 	localphonetest.Receive(t, f.callee.Incoming())
@@ -60,7 +84,7 @@ func TestLoginOfAStaleBackupDoesNotShowACallThatRangAsMissed(t *testing.T) {
 
 	f.restartCallee(t)
 	require.NoError(t, f.callee.Login(ctx))
-	require.Never(t, func() bool { return len(f.callee.MissedCalls()) > 0 }, time.Second, 10*time.Millisecond)
+	require.Never(t, func() bool { return len(f.callee.MissedCalls()) > 0 }, time.Second, 10*time.Millisecond, "the call that rang was shown as missed")
 	require.NoError(t, f.callee.Close()) // Close reports the pending missed calls.
-	require.Empty(t, f.callee.MissedCalls())
+	require.Empty(t, f.callee.MissedCalls(), "the call that rang was shown as missed")
 }

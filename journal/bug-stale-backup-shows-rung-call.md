@@ -7,5 +7,7 @@
   and the profile lacks the result of that request.
 - **Failed attempt.** Also requiring the expected version plus one, or a tenure's first version, failed `TestLoginShowsAMissedCallAfterAKillBeforeTheAcknowledgment`. A new tenure adds a random offset.
 - **Cost.** One write of `state.json` before each registration, now also before a roam or a wake.
-- **Limits.** A copy from during one of the original's requests equals a phone that was killed then, like [a copy with the current version](bug-second-process-misses-ringing-call.md).
+- **Open.** A copy from during one of the original's requests equals a phone that was killed then, like [a copy with the current version](bug-second-process-misses-ringing-call.md).
+  If the original rang without a response, the copy shows that call as missed, as the killed phone must ([the same ambiguity](bug-rung-call-shown-as-missed.md)).
+  `TestLoginOfABackupFromDuringARequestDoesNotShowACallThatRangAsMissed` is expected to fail.
 - **Test.** `TestLoginOfAStaleBackupDoesNotShowACallThatRangAsMissed`.
