@@ -23,10 +23,12 @@
 - **Still open.** If no lighthouse confirms in 32 s, `cancel` warns, and a snapshot that is restored before the next round of pings undoes it. No fix is possible:
   every machine is then in the state that it would have without the command, in which the code must work. The reviewer found no way around that. An exit
   code of 1 would leave the code just as valid, and break scripts that cancel offline. A marker outside the disk, as in `/run`, does not outlast the reboot.
-- **Also open.** A spent code works if the issuer, in those first 8 s, hears only lighthouses that were cut off from it ever since the redemption. It stops at the
-  first ping of another. That could be fixed, by a majority of all lighthouses for each redemption and each start. It was not built: the issuer's file lists no
-  lighthouses, pings name no sender, and all lighthouses share one key, so a seized one could invent others and stop every redemption.
-  `TestRestoredDiskSnapshotThatNoReachableLighthouseRevealsAcceptsNoSpentCode` is expected to fail.
+- **Fifth fix.** A spent code worked if the issuer, in its first 8 s, heard only lighthouses that had missed the redemption. A ping now states its sender and the
+  number of lighthouses. A certificate and `cancel` wait until half of them present the checkpoint, and a starting issuer waits for more than half. Each ping
+  is judged by its own count, so a seized lighthouse can waive the quorum, but cannot stop redemptions.
+  `TestRestoredDiskSnapshotThatNoReachableLighthouseRevealsAcceptsNoSpentCode` and `TestRedemptionIsAnsweredOnceHalfOfTheLighthousesHoldItsCheckpoint` fail without it.
+- **Its cost and limits.** No code is redeemed without those quorums, and a redemption can take 16 s while a push gateway is down. No quorum applies while a
+  lighthouse of 569f4cb pings. A lighthouse that has lost `issuer.checkpoint` still counts at a start, as a new one must.
 - **A weak test.** The first version took its snapshot before any checkpoint, so it passed even if a redemption added none. Without the wait of 8 s it still passed
   9 of 20 runs, because its ping overtook the second redemption. A review by mutation (a model) found both.
 - **Tests.** `TestRestoredDiskSnapshotAcceptsNoSpentCode` and `TestLighthouseRevealsALostCancellationAndLostFiles` in `internal/app/issuer`, and

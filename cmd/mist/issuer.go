@@ -133,10 +133,10 @@ func (i *issuerCommands) newCancelCommand() *cobra.Command {
 	return command
 }
 
-// confirmCancellation waits until a lighthouse holds its checkpoint. It answers their pings itself unless the service has
+// confirmCancellation waits until half of the lighthouses hold its checkpoint. It answers their pings itself unless the service has
 // listenAddress. A timeout is no error, because the codes are invalid already, and earlier releases hold no checkpoint.
 func (i *issuerCommands) confirmCancellation(command *cobra.Command, listenAddress netip.AddrPort) error {
-	command.PrintErrf("Waiting up to %v for a lighthouse to confirm the cancellation\n", issuer.ConfirmationTimeout)
+	command.PrintErrf("Waiting up to %v for the lighthouses to confirm the cancellation\n", issuer.ConfirmationTimeout)
 	ctx, cancel := context.WithTimeout(command.Context(), issuer.ConfirmationTimeout)
 	defer cancel()
 	responder, ctx := errgroup.WithContext(ctx)
@@ -158,7 +158,7 @@ func (i *issuerCommands) confirmCancellation(command *cobra.Command, listenAddre
 		return err
 	}
 	if errors.Is(err, ctx.Err()) {
-		command.PrintErrf("warning: no lighthouse has confirmed it (%v); until the service reaches one, a restored disk snapshot would undo it\n", cmp.Or(listenErr, err))
+		command.PrintErrf("warning: too few lighthouses have confirmed it (%v); until the service reaches a majority, a restored disk snapshot could undo it\n", cmp.Or(listenErr, err))
 		return nil
 	}
 	return err

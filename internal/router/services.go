@@ -14,6 +14,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/identity/enrollment"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
 var serviceFailureDescription = prometheus.NewDesc("mist_service_failure",
@@ -42,11 +43,22 @@ func (r *Router) saveReplyCheckpoint(sealed []byte) {
 	}
 }
 
+// getIssuerWitness describes the lighthouse of view. It counts no revoked lighthouse, since that cannot ping.
+func getIssuerWitness(view *topology.View) enrollment.Witness {
+	witness := enrollment.Witness{RouterID: uint32(view.Self.ID), LighthouseCount: 1}
+	for index := range view.Neighbors {
+		if neighbor := &view.Neighbors[index]; neighbor.Level == topology.Lighthouse && neighbor.PublicKey != [32]byte{} {
+			witness.LighthouseCount++
+		}
+	}
+	return witness
+}
+
 func (r *Router) listServices(loaded *bundle.Bundle) (endpoints []reachability.Endpoint) {
 	source := loaded.Config.SourceAddress
 	if issuer := loaded.View.Issuer; issuer != nil {
 		held := r.services.checkpoint.getCheckpoint(issuer.ChannelKey)
-		endpoints = append(endpoints, reachability.NewIssuerEndpoint(source, issuer.Address, issuer.ChannelKey, r.wallClock.readTime, held, func(received enrollment.Checkpoint) {
+		endpoints = append(endpoints, reachability.NewIssuerEndpoint(source, issuer.Address, issuer.ChannelKey, r.wallClock.readTime, held, getIssuerWitness(loaded.View), func(received enrollment.Checkpoint) {
 			r.services.checkpoint.recordCheckpoint(issuer.ChannelKey, held, received)
 		}))
 	}

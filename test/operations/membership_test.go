@@ -131,6 +131,21 @@ func TestInvitationLeadsToACallWithOneCommand(t *testing.T) {
 	caller.WaitForLine(`"reason":"denied"`)
 }
 
+// relayPing sends ping to issuer from a new socket, and any reply from proxy to lighthouse, which repeats an unanswered ping.
+func relayPing(t *testing.T, proxy *net.UDPConn, ping []byte, lighthouse, issuer netip.AddrPort) {
+	connection, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(issuer))
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = connection.Close() })
+	_, err = connection.Write(ping)
+	require.NoError(t, err)
+	go func() {
+		reply := make([]byte, enrollment.MaxDatagramSize)
+		if size, err := connection.Read(reply); err == nil {
+			_, _ = proxy.WriteToUDPAddrPort(reply[:size], lighthouse)
+		}
+	}()
+}
+
 func TestEnrollmentSurvivesALostReplyAndACrash(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, twoRegions, topologyfile.DefaultHandleEpoch)
@@ -157,6 +172,7 @@ func TestEnrollmentSurvivesALostReplyAndACrash(t *testing.T) {
 			break
 		}
 		if size != enrollment.MaxDatagramSize { // It is a lighthouse's ping.
+			relayPing(t, proxy, buffer[:size], source, hidden)
 			continue
 		}
 		_, err = proxy.WriteToUDPAddrPort(buffer[:size], hidden)

@@ -18,8 +18,8 @@ import (
 // and the one that presents it.
 const ConfirmationTimeout = 4 * timing.MaxServiceCheckPeriod
 
-// unconfirmedCancellationKey, in transaction.metadata, holds the sequence number of the latest cancellation until a
-// lighthouse has presented that checkpoint or a later one.
+// unconfirmedCancellationKey, in transaction.metadata, holds the sequence number of the latest cancellation until half
+// of the lighthouses have presented that checkpoint or a later one.
 var unconfirmedCancellationKey = []byte("unconfirmed cancellation")
 
 // getUnconfirmedSequence returns zero if every cancellation is confirmed.
@@ -27,7 +27,7 @@ func getUnconfirmedSequence(metadata *bbolt.Bucket) uint64 {
 	return append(decodeNumbers(metadata.Get(unconfirmedCancellationKey)), 0)[0]
 }
 
-// AwaitConfirmation returns nil once a lighthouse holds the checkpoint of every cancellation, so that no restored disk
+// AwaitConfirmation returns nil once half of the lighthouses hold the checkpoint of every cancellation, so that no restored disk
 // snapshot can undo one. It must follow CancelInvitations, and a Server must answer pings meanwhile.
 func (d Database) AwaitConfirmation(ctx context.Context) error {
 	for ticks := time.Tick(timing.EndpointCheckRetryInterval); ; {

@@ -49,9 +49,9 @@ func NewServer(issuer *Issuer, logger *slog.Logger) *Server {
 
 // ExchangeCheckpoint maps the checkpoint of a lighthouse's ping to that of the reply. The socket of Serve must call it
 // from its ReadFrom: a server that has started with codes redeems none without pings.
-func (s *Server) ExchangeCheckpoint(held enrollment.Checkpoint, lighthouseTime time.Time) enrollment.Checkpoint {
+func (s *Server) ExchangeCheckpoint(held enrollment.Checkpoint, witness enrollment.Witness, lighthouseTime time.Time) enrollment.Checkpoint {
 	s.witnesses.confirmTime(s.readClock(), lighthouseTime)
-	return s.witnesses.exchangeCheckpoint(s.readClock(), held)
+	return s.witnesses.exchangeCheckpoint(s.readClock(), held, witness)
 }
 
 // Serve runs until ctx ends or the database is outdated or damaged, and closes socket.
@@ -137,7 +137,7 @@ func (s *Server) answerBatch(socket net.PacketConn, batch []exchange) error {
 	options := enrollment.AppendIssueTime(s.witnesses.getCheckpoint(s.readClock()).AppendOption(nil), issueTime)
 	for index := range batch {
 		e := &batch[index]
-		if e.reply.IsGranted && !e.request.IsRenewal && !s.grants.recordGrant(s.readClock(), e.request.Ticket) {
+		if e.reply.IsGranted && !e.request.IsRenewal && !s.grants.recordGrant(s.readClock(), e.request.Ticket, s.witnesses) {
 			s.Requests.WithLabelValues("pending").Inc()
 			continue
 		}

@@ -25,8 +25,7 @@ type witnesses struct {
 	firstPingTime  time.Time
 	// missingSequence is that of an authentic checkpoint which history lacks, or zero.
 	missingSequence uint64
-	// confirmedSequence is that of the latest checkpoint of history that a lighthouse has presented.
-	confirmedSequence uint64
+	quorum          quorum
 	// unconfirmedSequence is the value of unconfirmedCancellationKey at transactionID.
 	unconfirmedSequence uint64
 	// confirmedTime is the next value of confirmedTimeKey, or zero before a ping has stated a time.
@@ -38,7 +37,7 @@ type witnesses struct {
 // After a missing checkpoint it only records that, so that every command refuses the database.
 func (w *witnesses) runTransaction(operation func(*transaction) error) error {
 	w.mutex.Lock()
-	missingSequence, confirmedSequence, isFirst := w.missingSequence, w.confirmedSequence, w.transactionID == 0
+	missingSequence, confirmedSequence, isFirst := w.missingSequence, w.quorum.confirmedSequence, w.transactionID == 0
 	check := w.expiryCheck
 	w.mutex.Unlock()
 	if missingSequence != 0 {
@@ -83,7 +82,7 @@ func (w *witnesses) refreshHistory() error {
 	markers, _ := w.issuer.database.listMarkers() // The transaction reports an unreadable directory.
 	w.mutex.Lock()
 	isCurrent := w.transactionID != 0 && w.missingSequence == 0 && slices.ContainsFunc(markers, func(m marker) bool { return m.transactionID == w.transactionID })
-	hasConfirmation := w.unconfirmedSequence != 0 && w.unconfirmedSequence <= w.confirmedSequence || w.expiryCheck.isDue() ||
+	hasConfirmation := w.unconfirmedSequence != 0 && w.unconfirmedSequence <= w.quorum.confirmedSequence || w.expiryCheck.isDue() ||
 		isReviewDue(w.expiryCheck.corrections, w.readClock())
 	w.mutex.Unlock()
 	if isCurrent && !hasConfirmation {
@@ -93,15 +92,16 @@ func (w *witnesses) refreshHistory() error {
 }
 
 // exchangeCheckpoint checks the checkpoint of a ping, and returns that of the reply.
-func (w *witnesses) exchangeCheckpoint(now time.Time, held enrollment.Checkpoint) enrollment.Checkpoint {
+func (w *witnesses) exchangeCheckpoint(now time.Time, held enrollment.Checkpoint, witness enrollment.Witness) enrollment.Checkpoint {
 	w.mutex.Lock()
 	if w.firstPingTime.IsZero() {
 		w.firstPingTime = now
 	}
 	switch {
 	case !w.issuer.keys.VerifyCheckpoint(held):
+		w.quorum.recordPing(now, witness, 0)
 	case w.history.includes(held):
-		w.confirmedSequence = max(w.confirmedSequence, held.GetSequence())
+		w.quorum.recordPing(now, witness, held.GetSequence())
 	default:
 		w.missingSequence = max(w.missingSequence, held.GetSequence())
 	}
@@ -119,10 +119,23 @@ func (w *witnesses) getCheckpoint(now time.Time) enrollment.Checkpoint {
 	return w.issuer.keys.NewCheckpoint(w.history.getNextSequence()-1, w.history.tokens[len(w.history.tokens)-1])
 }
 
-// mayRedeem is false until every running lighthouse has had its turn to ping.
+// mayRedeem is false until a majority of the lighthouses has pinged, and every running one has had its turn.
 func (w *witnesses) mayRedeem(now time.Time) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	hasHeardAll := !w.firstPingTime.IsZero() && now.Sub(w.firstPingTime) >= timing.MaxServiceCheckPeriod
+	hasHeardAll := w.quorum.hasHeardMajority && now.Sub(w.firstPingTime) >= timing.MaxServiceCheckPeriod
 	return w.missingSequence == 0 && (!w.hadInvitations || hasHeardAll)
+}
+
+// getLatestSequence returns the sequence number of the latest checkpoint.
+func (w *witnesses) getLatestSequence() uint64 {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.history.getNextSequence() - 1
+}
+
+func (w *witnesses) hasQuorum(sequence uint64) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.quorum.isReplicated(sequence)
 }

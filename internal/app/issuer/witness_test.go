@@ -71,7 +71,7 @@ func (s *testServer) stopServer() {
 
 func (s *testServer) sendPing(held enrollment.Checkpoint) (received enrollment.Checkpoint) {
 	reachability.ListFailures(s.t.Context(), []reachability.Endpoint{reachability.NewIssuerEndpoint(netip.Addr{},
-		netip.MustParseAddrPort(s.connection.RemoteAddr().String()), s.issuer.keys.Channel, time.Now, held, func(c enrollment.Checkpoint) { received = c })})
+		netip.MustParseAddrPort(s.connection.RemoteAddr().String()), s.issuer.keys.Channel, time.Now, held, enrollment.Witness{}, func(c enrollment.Checkpoint) { received = c })})
 	return received
 }
 
@@ -137,12 +137,12 @@ func TestRestoredDiskSnapshotIsFoundWithoutTheLighthouseOfTheRedemption(t *testi
 
 	restoreSnapshot()
 	w := loadWitnesses(t, i)
-	w.exchangeCheckpoint(testTime, heldByOther)
+	w.exchangeCheckpoint(testTime, heldByOther, enrollment.Witness{})
 	require.ErrorIs(t, w.refreshHistory(), errMissingCheckpoint)
 }
 
 func TestRestoredDiskSnapshotThatNoReachableLighthouseRevealsAcceptsNoSpentCode(t *testing.T) {
-	knownissue.ExpectFailure(t, "the spent code is valid", func(t *testing.T) {
+	for _, lighthouseCount := range []uint32{3, 6} {
 		i := newIssuer(t)
 		held := loadWitnesses(t, i).getCheckpoint(testTime)
 		code := inviteAlice(t, i, testTime)
@@ -150,9 +150,48 @@ func TestRestoredDiskSnapshotThatNoReachableLighthouseRevealsAcceptsNoSpentCode(
 		require.True(t, redeemCode(t, i, code, alice, testTime).IsGranted)
 		restoreSnapshot()
 		w := loadWitnesses(t, i)
-		w.exchangeCheckpoint(testTime, held)
+		for index := range lighthouseCount {
+			w.exchangeCheckpoint(testTime, held, enrollment.Witness{RouterID: index % (lighthouseCount / 2), LighthouseCount: lighthouseCount})
+		}
 		require.False(t, w.mayRedeem(testTime.Add(time.Minute)) && redeemCode(t, i, code, bob, testTime).IsGranted, "the spent code is valid")
-	})
+	}
+}
+
+func TestRedemptionIsAnsweredOnceHalfOfTheLighthousesHoldItsCheckpoint(t *testing.T) {
+	for _, lighthouseCount := range []uint32{3, 6} {
+		i := newIssuer(t)
+		code := inviteAlice(t, i, testTime)
+		w, now, grants := loadWitnesses(t, i), testTime, pendingGrants{}
+		held := make([]enrollment.Checkpoint, lighthouseCount)
+		sendPing := func(id uint32) {
+			held[id] = w.exchangeCheckpoint(now, held[id], enrollment.Witness{RouterID: id, LighthouseCount: lighthouseCount})
+			w.exchangeCheckpoint(now, enrollment.Checkpoint{}, enrollment.Witness{RouterID: 100 + id, LighthouseCount: 1000}) // A false count blocks nothing.
+		}
+		for id := range lighthouseCount/2 + 1 {
+			sendPing(id)
+		}
+		now = now.Add(timing.MaxServiceCheckPeriod)
+		require.True(t, w.mayRedeem(now))
+		require.True(t, redeemCode(t, i, code, alice, now).IsGranted)
+		require.NoError(t, w.refreshHistory())
+		require.False(t, grants.recordGrant(now, enrollment.Ticket{}, w))
+		now = now.Add(timing.MaxServiceCheckPeriod)
+		for id := range (lighthouseCount + 1) / 2 {
+			sendPing(id)
+			require.False(t, grants.recordGrant(now, enrollment.Ticket{}, w), "%d of %d lighthouses have presented the checkpoint", id, lighthouseCount)
+			sendPing(id)
+		}
+		require.True(t, grants.recordGrant(now, enrollment.Ticket{}, w))
+	}
+}
+
+func TestQuorumIsRequiredOnlyAfterTheLastLegacyPing(t *testing.T) {
+	q, upgraded := quorum{}, enrollment.Witness{RouterID: 1, LighthouseCount: 3}
+	q.recordPing(testTime, enrollment.Witness{}, 0)
+	q.recordPing(testTime.Add(timing.MaxServiceCheckPeriod), upgraded, 0)
+	require.True(t, q.hasHeardMajority && q.isReplicated(1))
+	q.recordPing(testTime.Add(2*timing.MaxServiceCheckPeriod), upgraded, 0)
+	require.False(t, q.isReplicated(1))
 }
 
 func TestRestoredDiskSnapshotAcceptsNoSpentCode(t *testing.T) {
@@ -211,11 +250,11 @@ func TestLighthouseRevealsALostCancellationAndLostFiles(t *testing.T) {
 	restoreSnapshot := takeSnapshot(t, i.database)
 	require.NoError(t, i.database.CancelInvitations([]enrollment.Code{code}))
 	require.NoError(t, w.refreshHistory())
-	held := w.exchangeCheckpoint(testTime, initial)
+	held := w.exchangeCheckpoint(testTime, initial, enrollment.Witness{})
 	restoreSnapshot()
 	for restored, checkpoint := range map[*Issuer]enrollment.Checkpoint{i: held, newIssuer(t): initial} {
 		w = loadWitnesses(t, restored)
-		require.Zero(t, w.exchangeCheckpoint(testTime, checkpoint))
+		require.Zero(t, w.exchangeCheckpoint(testTime, checkpoint, enrollment.Witness{}))
 		require.ErrorIs(t, w.refreshHistory(), errMissingCheckpoint)
 	}
 }
@@ -236,7 +275,7 @@ func TestOldAndForgedCheckpointsDoNotStopTheIssuer(t *testing.T) {
 	forged := latest
 	forged[0] ^= 1
 	for _, held := range []enrollment.Checkpoint{{}, initial, forged, latest} {
-		require.Equal(t, latest, w.exchangeCheckpoint(testTime, held))
+		require.Equal(t, latest, w.exchangeCheckpoint(testTime, held, enrollment.Witness{}))
 	}
 	require.NoError(t, w.refreshHistory())
 }
@@ -250,7 +289,7 @@ func TestSnapshotRestoredAfterAnOfflineCancellationAcceptsNoCode(t *testing.T) {
 		require.NoError(t, i.database.CancelInvitations([]enrollment.Code{code}))
 		restoreSnapshot()
 		w := loadWitnesses(t, i)
-		w.exchangeCheckpoint(testTime, held)
+		w.exchangeCheckpoint(testTime, held, enrollment.Witness{})
 		require.False(t, w.mayRedeem(testTime.Add(time.Minute)) && redeemCode(t, i, code, bob, testTime).IsGranted, "the canceled code is valid")
 	})
 }

@@ -16,7 +16,7 @@ func runServiceTransaction(t *testing.T, i *Issuer, serviceTime, lighthouseTime 
 	server := NewServer(i, slog.New(slog.DiscardHandler))
 	server.readClock = func() time.Time { return serviceTime }
 	require.NoError(t, server.witnesses.refreshHistory())
-	server.ExchangeCheckpoint(enrollment.Checkpoint{}, lighthouseTime)
+	server.ExchangeCheckpoint(enrollment.Checkpoint{}, enrollment.Witness{}, lighthouseTime)
 	require.NoError(t, server.answerBatch(nil, nil))
 }
 
@@ -73,11 +73,11 @@ func TestIdleServiceCorrectsOnlyTheExpiriesFromAClockAhead(t *testing.T) {
 	server := NewServer(i, slog.New(slog.DiscardHandler))
 	server.readClock = func() time.Time { return now }
 	require.NoError(t, server.witnesses.refreshHistory())
-	server.ExchangeCheckpoint(enrollment.Checkpoint{}, now) // This time is outdated when the codes are created.
+	server.ExchangeCheckpoint(enrollment.Checkpoint{}, enrollment.Witness{}, now) // This time is outdated when the codes are created.
 	codes := []enrollment.Code{inviteAlice(t, i, testTime), inviteAlice(t, i, testTime.AddDate(1, 0, 0))}
 	require.NoError(t, server.witnesses.refreshHistory())
 	for _, now = range []time.Time{testTime.AddDate(-1, 0, 0), testTime} {
-		server.ExchangeCheckpoint(enrollment.Checkpoint{}, testTime)
+		server.ExchangeCheckpoint(enrollment.Checkpoint{}, enrollment.Witness{}, testTime)
 		require.NoError(t, server.witnesses.refreshHistory())
 	}
 	for _, code := range codes {
@@ -104,7 +104,7 @@ func TestCorrectionIsFinalIfTheClockReachesTheCreationTimeWithoutAStep(t *testin
 	server.readClock = func() time.Time { return now }
 	require.NoError(t, server.witnesses.refreshHistory())
 	for ; now.Before(creationTime.Add(time.Hour)); now = now.Add(10 * time.Minute) {
-		server.ExchangeCheckpoint(enrollment.Checkpoint{}, now)
+		server.ExchangeCheckpoint(enrollment.Checkpoint{}, enrollment.Witness{}, now)
 		require.NoError(t, server.witnesses.refreshHistory())
 	}
 	require.False(t, redeemCode(t, i, codes[0], alice, testTime.Add(25*time.Hour)).IsGranted)

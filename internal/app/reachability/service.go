@@ -23,6 +23,8 @@ type ping struct {
 	unixTime int64
 	// checkpoint is optional, and zero unless the service is the issuer.
 	checkpoint enrollment.Checkpoint
+	// witness is optional, and zero except in a request to the issuer.
+	witness enrollment.Witness
 }
 
 func (p *ping) transcode(c *codec.Codec) {
@@ -31,7 +33,7 @@ func (p *ping) transcode(c *codec.Codec) {
 }
 
 func (p *ping) sealDatagram(key *crypt.LayerKey, direction crypt.Direction) []byte {
-	return key.Seal([]byte{pingMarker}, direction, codec.Append(p.checkpoint.AppendOption(nil), p.transcode))
+	return key.Seal([]byte{pingMarker}, direction, codec.Append(p.witness.AppendOption(p.checkpoint.AppendOption(nil)), p.transcode))
 }
 
 func (p *ping) openDatagram(datagram []byte, key *crypt.LayerKey, direction crypt.Direction) bool {
@@ -39,7 +41,7 @@ func (p *ping) openDatagram(datagram []byte, key *crypt.LayerKey, direction cryp
 		return false
 	}
 	plaintext, isAuthentic := key.Open(nil, direction, datagram[1:])
-	p.checkpoint = enrollment.FindCheckpoint(plaintext)
+	p.checkpoint, p.witness = enrollment.FindCheckpoint(plaintext), enrollment.FindWitness(plaintext)
 	return isAuthentic && codec.Parse(codec.SkipOptions(plaintext), p.transcode)
 }
 
@@ -49,17 +51,17 @@ func derivePingKey(channelKey crypt.LayerKey) *crypt.LayerKey {
 
 // NewServiceEndpoint checks that the issuer or a push gateway runs, has channelKey, and agrees with readClock.
 func NewServiceEndpoint(kind string, source netip.Addr, address netip.AddrPort, channelKey crypt.LayerKey, readClock func() time.Time) Endpoint {
-	return newPingEndpoint(kind, source, address, channelKey, readClock, enrollment.Checkpoint{}, func(enrollment.Checkpoint) {})
+	return newPingEndpoint(kind, source, address, channelKey, readClock, enrollment.Checkpoint{}, enrollment.Witness{}, func(enrollment.Checkpoint) {})
 }
 
-// NewIssuerEndpoint is NewServiceEndpoint that presents held, and passes the reply's checkpoint to recordCheckpoint.
-func NewIssuerEndpoint(source netip.Addr, address netip.AddrPort, channelKey crypt.LayerKey, readClock func() time.Time, held enrollment.Checkpoint, recordCheckpoint func(enrollment.Checkpoint)) Endpoint {
-	return newPingEndpoint(KindIssuer, source, address, channelKey, readClock, held, recordCheckpoint)
+// NewIssuerEndpoint is NewServiceEndpoint that presents held as witness, and passes the reply's checkpoint to recordCheckpoint.
+func NewIssuerEndpoint(source netip.Addr, address netip.AddrPort, channelKey crypt.LayerKey, readClock func() time.Time, held enrollment.Checkpoint, witness enrollment.Witness, recordCheckpoint func(enrollment.Checkpoint)) Endpoint {
+	return newPingEndpoint(KindIssuer, source, address, channelKey, readClock, held, witness, recordCheckpoint)
 }
 
-func newPingEndpoint(kind string, source netip.Addr, address netip.AddrPort, channelKey crypt.LayerKey, readClock func() time.Time, held enrollment.Checkpoint, recordCheckpoint func(enrollment.Checkpoint)) Endpoint {
+func newPingEndpoint(kind string, source netip.Addr, address netip.AddrPort, channelKey crypt.LayerKey, readClock func() time.Time, held enrollment.Checkpoint, witness enrollment.Witness, recordCheckpoint func(enrollment.Checkpoint)) Endpoint {
 	return Endpoint{kind, address.String(), func(ctx context.Context) (cause, detail string) {
-		request, reply, key := ping{nonce: crypt.NewRandom().Uint64(), unixTime: readClock().Unix(), checkpoint: held}, ping{}, derivePingKey(channelKey)
+		request, reply, key := ping{nonce: crypt.NewRandom().Uint64(), unixTime: readClock().Unix(), checkpoint: held, witness: witness}, ping{}, derivePingKey(channelKey)
 		if exchangeDatagrams(ctx, source, address, request.sealDatagram(key, crypt.Uplink), func(datagram []byte) bool {
 			return reply.openDatagram(datagram, key, crypt.Downlink) && reply.nonce == request.nonce
 		}) != nil {
@@ -78,16 +80,18 @@ type pingResponder struct {
 	net.PacketConn
 	key                *crypt.LayerKey
 	readClock          func() time.Time
-	exchangeCheckpoint func(held enrollment.Checkpoint, lighthouseTime time.Time) enrollment.Checkpoint
+	exchangeCheckpoint func(held enrollment.Checkpoint, witness enrollment.Witness, lighthouseTime time.Time) enrollment.Checkpoint
 }
 
 // AnswerPings returns socket with a ReadFrom that answers the checks of lighthouses, and returns all other datagrams.
 func AnswerPings(socket net.PacketConn, channelKey crypt.LayerKey, readClock func() time.Time) net.PacketConn {
-	return AnswerIssuerPings(socket, channelKey, readClock, func(enrollment.Checkpoint, time.Time) enrollment.Checkpoint { return enrollment.Checkpoint{} })
+	return AnswerIssuerPings(socket, channelKey, readClock, func(enrollment.Checkpoint, enrollment.Witness, time.Time) enrollment.Checkpoint {
+		return enrollment.Checkpoint{}
+	})
 }
 
 // AnswerIssuerPings is AnswerPings that maps the checkpoint and time of each ping to the checkpoint of its reply.
-func AnswerIssuerPings(socket net.PacketConn, channelKey crypt.LayerKey, readClock func() time.Time, exchangeCheckpoint func(held enrollment.Checkpoint, lighthouseTime time.Time) enrollment.Checkpoint) net.PacketConn {
+func AnswerIssuerPings(socket net.PacketConn, channelKey crypt.LayerKey, readClock func() time.Time, exchangeCheckpoint func(held enrollment.Checkpoint, witness enrollment.Witness, lighthouseTime time.Time) enrollment.Checkpoint) net.PacketConn {
 	return &pingResponder{socket, derivePingKey(channelKey), readClock, exchangeCheckpoint}
 }
 
@@ -98,7 +102,7 @@ func (r *pingResponder) ReadFrom(buffer []byte) (int, net.Addr, error) {
 		if err != nil || !request.openDatagram(buffer[:size], r.key, crypt.Uplink) {
 			return size, source, err
 		}
-		reply := ping{request.nonce, r.readClock().Unix(), r.exchangeCheckpoint(request.checkpoint, time.Unix(request.unixTime, 0))}
+		reply := ping{nonce: request.nonce, unixTime: r.readClock().Unix(), checkpoint: r.exchangeCheckpoint(request.checkpoint, request.witness, time.Unix(request.unixTime, 0))}
 		_, _ = r.WriteTo(reply.sealDatagram(r.key, crypt.Downlink), source) // The lighthouse retransmits.
 	}
 }
