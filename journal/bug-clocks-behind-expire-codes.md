@@ -7,6 +7,10 @@
   A correction is final once that clock is between 60 and 30 minutes before the creation time, or reaches the corrected expiry earlier.
 - **Cost.** The creation time of corrected codes stays in the database until then. If the service is stopped from before that point until the creation time,
   codes from a clock that was ahead regain their original expiry.
-- **Still open.** Clocks that stay behind until they approach the creation time shorten the codes by their offset. Up to then the service has the same input as after
-  a command's clock that was ahead. `TestCodeKeepsItsLifetimeIfClocksStayBehindForTheirWholeOffset` is expected to fail. Untried: detecting a later step with the monotonic clock.
+- **Second fix.** Clocks that stayed behind until they approached the creation time shortened the codes by their offset. A correction now also stores the boot ID
+  and the wall time of the boot, until the original expiry. If that time rises by the offset and a lighthouse agrees with the new clock, even a final correction is
+  reverted, also after a restart of the service. `TestCodeKeepsItsLifetimeIfClocksStayBehindForTheirWholeOffset` failed before.
+- **Still open.** If the issuer's host reboots between the correction and the step, it cannot tell the step from a time without power. Reverting then would
+  accept expired codes from a clock that was ahead. `TestCodeKeepsItsLifetimeIfARebootCorrectsClocksThatStayedBehind` is expected to fail.
+  Untried: the uptime of a lighthouse that has not rebooted.
 - **Tests.** `TestCodesAreValidAfterClocksThatWereBehindAreCorrected` fails without the fix. `TestCorrectionIsFinalIfTheClockReachesTheCreationTimeWithoutAStep` covers the opposite case.

@@ -13,7 +13,8 @@ func (w *witnesses) confirmTime(now, lighthouseTime time.Time) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if now.Sub(lighthouseTime).Abs() <= clockTolerance {
-		w.expiryCheck.agreedTime = now
+		bootID, uptime := w.readUptime()
+		w.expiryCheck.agreedTime, w.expiryCheck.agreedBoot = now, bootReading{bootID, now.Add(-uptime).Unix()}
 	}
 	if unixTime := min(now.Unix(), lighthouseTime.Unix()); unixTime > 0 {
 		w.confirmedTime = uint64(time.Unix(unixTime, 0).Truncate(confirmedTimeStep).Unix())

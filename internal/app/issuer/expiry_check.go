@@ -25,6 +25,10 @@ type expiryCheck struct {
 	corrections []uint64
 	// agreedTime is from a ping after that transaction, so it follows the true time of each creation. It may be zero.
 	agreedTime time.Time
+	// agreedBoot was read at agreedTime.
+	agreedBoot bootReading
+	// reversibleCorrections is the value of reversibleCorrectionsKey after that transaction.
+	reversibleCorrections []uint64
 }
 
 func (c *expiryCheck) isDue() bool { return len(c.times) > 0 && !c.agreedTime.IsZero() }
@@ -41,7 +45,7 @@ func (t *transaction) correctExpiries(check expiryCheck) error {
 	}
 	for times := check.times; len(times) >= 2; times = times[2:] {
 		if offset := int64(times[0]) - check.agreedTime.Unix(); offset > int64(clockTolerance/time.Second) {
-			if err := t.applyCorrection(times[0], times[1], times[1]-uint64(offset)); err != nil {
+			if err := t.applyCorrection(times[0], times[1], times[1]-uint64(offset), check.agreedBoot); err != nil {
 				return err
 			}
 		}
@@ -49,19 +53,24 @@ func (t *transaction) correctExpiries(check expiryCheck) error {
 	return t.putNumbers(uncheckedExpiriesKey, stored[len(check.times):]...)
 }
 
-func (t *transaction) applyCorrection(creationTime, expiry, correctedExpiry uint64) error {
+func (t *transaction) applyCorrection(creationTime, expiry, correctedExpiry uint64, boot bootReading) error {
 	corrections := decodeNumbers(t.metadata.Get(correctedExpiriesKey))
-	for slices.Contains(corrections, correctedExpiry) {
+	reversible := decodeNumbers(t.metadata.Get(reversibleCorrectionsKey))
+	for slices.Contains(corrections, correctedExpiry) || slices.Contains(reversible, correctedExpiry) {
 		correctedExpiry++ // Only the expiry identifies the codes of a correction.
 	}
 	if err := t.replaceExpiry(expiry, correctedExpiry); err != nil {
+		return err
+	}
+	if err := t.putNumbers(reversibleCorrectionsKey, append(reversible, creationTime, expiry, correctedExpiry, boot.id, uint64(boot.unixTime))...); err != nil {
 		return err
 	}
 	return t.putNumbers(correctedExpiriesKey, append(corrections, creationTime, expiry, correctedExpiry)...)
 }
 
 // reviewCorrections undoes a correction if the service's clock, now, has skipped to the creation time: the agreeing clocks were
-// behind. The codes are then checked again. A correction is final once that clock has expired the codes or approached their creation.
+// behind. The codes are then checked again. Once that clock has expired the codes or approached their creation, only
+// revertRefutedCorrections undoes one.
 func (t *transaction) reviewCorrections(now time.Time) error {
 	corrections := decodeNumbers(t.metadata.Get(correctedExpiriesKey))
 	if !isReviewDue(corrections, now) {
@@ -73,15 +82,20 @@ func (t *transaction) reviewCorrections(now time.Time) error {
 		if !isReviewDue(corrections[:3], now) {
 			remaining = append(remaining, corrections[:3]...)
 		} else if now.Add(clockTolerance/2).Unix() >= int64(creationTime) {
-			if err := t.replaceExpiry(correctedExpiry, expiry); err != nil {
-				return err
-			}
-			if err := t.putNumbers(uncheckedExpiriesKey, append(t.readUncheckedExpiries(), creationTime, expiry)...); err != nil {
+			if err := t.revertCorrection(creationTime, expiry, correctedExpiry); err != nil {
 				return err
 			}
 		}
 	}
 	return t.putNumbers(correctedExpiriesKey, remaining...)
+}
+
+// revertCorrection restores expiry, and has the codes checked again.
+func (t *transaction) revertCorrection(creationTime, expiry, correctedExpiry uint64) error {
+	if err := t.replaceExpiry(correctedExpiry, expiry); err != nil {
+		return err
+	}
+	return t.putNumbers(uncheckedExpiriesKey, append(t.readUncheckedExpiries(), creationTime, expiry)...)
 }
 
 // isReviewDue reports whether reviewCorrections would remove one of corrections at now.

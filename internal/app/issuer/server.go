@@ -42,7 +42,7 @@ type exchange struct {
 // NewServer returns a server for issuer. It logs nothing about a request.
 func NewServer(issuer *Issuer, logger *slog.Logger) *Server {
 	options := prometheus.CounterOpts{Name: "mist_issuer_requests_total", Help: "Requests for a membership certificate."}
-	s := &Server{prometheus.NewCounterVec(options, []string{"result"}), issuer, logger, &witnesses{issuer: issuer}, time.Now, pendingGrants{}}
+	s := &Server{prometheus.NewCounterVec(options, []string{"result"}), issuer, logger, &witnesses{issuer: issuer, readUptime: readSystemUptime}, time.Now, pendingGrants{}}
 	s.witnesses.readClock = func() time.Time { return s.readClock() }
 	return s
 }

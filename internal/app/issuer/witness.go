@@ -13,8 +13,9 @@ import (
 // witnesses compares the database's history with the checkpoints that lighthouses hold. Only they can reveal a restored
 // snapshot of the whole disk. It needs no transaction to answer a ping.
 type witnesses struct {
-	issuer    *Issuer
-	readClock func() time.Time
+	issuer     *Issuer
+	readClock  func() time.Time
+	readUptime func() (bootID uint64, uptime time.Duration)
 
 	mutex   sync.Mutex
 	history history
@@ -48,7 +49,7 @@ func (w *witnesses) runTransaction(operation func(*transaction) error) error {
 	var hasInvitations bool
 	var unconfirmedSequence uint64
 	if err := w.issuer.database.commitUnchecked(func(t *transaction) error {
-		err := errors.Join(t.correctExpiries(check), t.reviewCorrections(w.readClock()))
+		err := errors.Join(t.correctExpiries(check), t.reviewCorrections(w.readClock()), t.revertRefutedCorrections(w.readClock(), check.agreedBoot))
 		if err == nil {
 			err = operation(t)
 		}
@@ -63,6 +64,7 @@ func (w *witnesses) runTransaction(operation func(*transaction) error) error {
 		}
 		unconfirmedSequence = getUnconfirmedSequence(t.metadata)
 		check = expiryCheck{times: t.readUncheckedExpiries(), corrections: decodeNumbers(t.metadata.Get(correctedExpiriesKey))}
+		check.reversibleCorrections = decodeNumbers(t.metadata.Get(reversibleCorrectionsKey))
 		firstID, _ := t.invitations.Cursor().First()
 		committed, transactionID, hasInvitations = t.readHistory(), t.id, firstID != nil
 		return err
@@ -83,7 +85,7 @@ func (w *witnesses) refreshHistory() error {
 	w.mutex.Lock()
 	isCurrent := w.transactionID != 0 && w.missingSequence == 0 && slices.ContainsFunc(markers, func(m marker) bool { return m.transactionID == w.transactionID })
 	hasConfirmation := w.unconfirmedSequence != 0 && w.unconfirmedSequence <= w.quorum.confirmedSequence || w.expiryCheck.isDue() ||
-		isReviewDue(w.expiryCheck.corrections, w.readClock())
+		isReviewDue(w.expiryCheck.corrections, w.readClock()) || w.expiryCheck.hasRefutedCorrection()
 	w.mutex.Unlock()
 	if isCurrent && !hasConfirmation {
 		return nil

@@ -102,6 +102,7 @@ func TestCorrectionIsFinalIfTheClockReachesTheCreationTimeWithoutAStep(t *testin
 	require.NoError(t, err)
 	server := NewServer(i, slog.New(slog.DiscardHandler))
 	server.readClock = func() time.Time { return now }
+	server.witnesses.readUptime = func() (uint64, time.Duration) { return 1, now.Sub(testTime) }
 	require.NoError(t, server.witnesses.refreshHistory())
 	for ; now.Before(creationTime.Add(time.Hour)); now = now.Add(10 * time.Minute) {
 		server.ExchangeCheckpoint(enrollment.Checkpoint{}, enrollment.Witness{}, now)
@@ -112,13 +113,43 @@ func TestCorrectionIsFinalIfTheClockReachesTheCreationTimeWithoutAStep(t *testin
 }
 
 func TestCodeKeepsItsLifetimeIfClocksStayBehindForTheirWholeOffset(t *testing.T) {
+	i := newIssuer(t)
+	codes, err := i.CreateInvitations([]enrollment.Record{{DisplayName: "Alice"}}, testTime, testTime.Add(24*time.Hour))
+	require.NoError(t, err)
+	for _, offset := range []time.Duration{-3 * time.Hour, -time.Hour, 2 * time.Hour} {
+		runServiceTransaction(t, i, testTime.Add(offset), testTime.Add(offset))
+	}
+	require.False(t, redeemCode(t, i, codes[0], alice, testTime.Add(25*time.Hour)).IsGranted)
+	require.True(t, redeemCode(t, i, codes[0], alice, testTime.Add(23*time.Hour)).IsGranted, "the valid code has expired")
+}
+
+// isCorrectionReverted corrects a code by 3 hours at the start of boot 1, and runs the service 2 hours later. It then runs it with
+// bootID and uptime, at a wall time that is another 3 hours later.
+func isCorrectionReverted(t *testing.T, bootID uint64, uptime time.Duration) bool {
+	i := newIssuer(t)
+	codes, err := i.CreateInvitations([]enrollment.Record{{DisplayName: "Alice"}}, testTime, testTime.Add(24*time.Hour))
+	require.NoError(t, err)
+	for _, run := range []struct {
+		bootID         uint64
+		uptime, offset time.Duration
+	}{{1, 0, -3 * time.Hour}, {1, 2 * time.Hour, -time.Hour}, {bootID, uptime, 2 * time.Hour}} {
+		server := NewServer(i, slog.New(slog.DiscardHandler))
+		server.readClock = func() time.Time { return testTime.Add(run.offset) }
+		server.witnesses.readUptime = func() (uint64, time.Duration) { return run.bootID, run.uptime }
+		require.NoError(t, server.witnesses.refreshHistory())
+		server.ExchangeCheckpoint(enrollment.Checkpoint{}, enrollment.Witness{}, server.readClock())
+		require.NoError(t, server.witnesses.refreshHistory())
+	}
+	return redeemCode(t, i, codes[0], alice, testTime.Add(23*time.Hour)).IsGranted
+}
+
+func TestCorrectionIsRevertedByAClockStepButNotByAStoppedService(t *testing.T) {
+	require.True(t, isCorrectionReverted(t, 1, 2*time.Hour))
+	require.False(t, isCorrectionReverted(t, 1, 5*time.Hour))
+}
+
+func TestCodeKeepsItsLifetimeIfARebootCorrectsClocksThatStayedBehind(t *testing.T) {
 	knownissue.ExpectFailure(t, "the valid code has expired", func(t *testing.T) {
-		i := newIssuer(t)
-		codes, err := i.CreateInvitations([]enrollment.Record{{DisplayName: "Alice"}}, testTime, testTime.Add(24*time.Hour))
-		require.NoError(t, err)
-		for _, offset := range []time.Duration{-3 * time.Hour, -time.Hour, 2 * time.Hour} {
-			runServiceTransaction(t, i, testTime.Add(offset), testTime.Add(offset))
-		}
-		require.True(t, redeemCode(t, i, codes[0], alice, testTime.Add(23*time.Hour)).IsGranted, "the valid code has expired")
+		require.True(t, isCorrectionReverted(t, 2, time.Minute), "the valid code has expired")
 	})
 }
