@@ -30,8 +30,9 @@ The holder of a seized key can have a forged reply handle renewed before that ke
 the call depends on the six PROBEs. A reply by the new tenure would show any member that the identity is online. A token that limits this reply to former peers
 would need an expiry that outlasts a restart, and the core has no wall clock. That was not built.
 
-A later tester (a model) showed that an anonymous call is also stranded if its callee has been absent for 15 minutes when the keys rotate: the handle is too old for renewal,
-and the six PROBEs are spent during the absence. No fix was tried. `TestAnonymousCallSurvivesARotationAfterALongAbsenceOfItsCallee` is expected to fail.
+**Third fix.** A later tester (a model) showed that an anonymous call was also stranded if its callee had been absent for 15 minutes when the keys rotated: the handle was too old
+for renewal, and the six PROBEs were spent during the absence. An older handle is now renewed too. It keeps its epoch and its minute of issue, so it expires as it would have
+without the rotation, and draws no `gone`. The replies to PROBEs now last until then. `TestAnonymousCallSurvivesARotationAfterALongAbsenceOfItsCallee` failed before.
 
 **Two failed attempts.**
 

@@ -244,17 +244,15 @@ func TestCallSurvivesIfBothPartiesMissARotationAndReturnMinutesApart(t *testing.
 }
 
 func TestAnonymousCallSurvivesARotationAfterALongAbsenceOfItsCallee(t *testing.T) {
-	knownissue.ExpectFailure(t, "the caller stays connected", func(t *testing.T) {
-		network, alice, bob := startWithOneGroupPerLevel(t)
-		call := connectAnonymously(t, network, alice, bob)
-		outage := network.Isolate(bob)
-		network.Run(16 * time.Minute)
-		outage.Heal()
-		endOutage := isolateDuringRotation(network, bob)
-		network.Run(2 * time.Minute)
-		endOutage()
-		network.Run(time.Minute)
-		require.NoError(t, call.Hangup(phone.SideCallee))
-		require.True(t, network.RunUntil(call.HasEnded, 2*timing.CallProbeInterval), "the caller stays connected")
-	})
+	network, alice, bob := startWithOneGroupPerLevel(t)
+	call := connectAnonymously(t, network, alice, bob)
+	outage := network.Isolate(bob)
+	network.Run(16 * time.Minute)
+	outage.Heal()
+	endOutage := isolateDuringRotation(network, bob)
+	network.Run(2 * time.Minute)
+	endOutage()
+	network.Run(time.Minute)
+	require.NoError(t, call.Hangup(phone.SideCallee))
+	require.True(t, network.RunUntil(call.HasEnded, 2*timing.CallProbeInterval), "the caller stays connected")
 }

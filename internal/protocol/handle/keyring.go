@@ -95,6 +95,18 @@ func (k *Keyring) SealForGeneration(generation uint8, handle []byte, kind Kind, 
 	k.keys[max(index, 0)].seal(handle, kind, contents)
 }
 
+// SealAtEpochOf is Seal at the epoch of original, so that handle expires with it. It fails if that epoch has no key.
+func (k *Keyring) SealAtEpochOf(original, handle []byte, kind Kind, contents []byte) bool {
+	header := [headerSize]byte{k.keys[0].header[0], original[1]}
+	for index := range k.keys {
+		if key := &k.keys[index]; key.header == header {
+			key.seal(handle, kind, contents)
+			return true
+		}
+	}
+	return false
+}
+
 // GetGeneration returns the generation under which handle is sealed.
 func GetGeneration(handle []byte) uint8 { return handle[0] }
 

@@ -52,6 +52,15 @@ func TestHandleOpensInAdjacentEpochsOnly(t *testing.T) {
 	}
 }
 
+func TestHandleSealedAtTheEpochOfAnotherExpiresWithIt(t *testing.T) {
+	original := sealRoute(loadKeyring(t, 1, 105, firstSecret))
+	renewed := make([]byte, len(original))
+	require.True(t, loadKeyring(t, 2, 106, firstSecret, secondSecret).SealAtEpochOf(original, renewed, KindSpine, []byte("route")))
+	require.True(t, canOpen(loadKeyring(t, 2, 106, secondSecret), KindSpine, renewed))
+	require.False(t, canOpen(loadKeyring(t, 2, 107, secondSecret), KindSpine, renewed))
+	require.False(t, loadKeyring(t, 2, 107, secondSecret).SealAtEpochOf(original, renewed, KindSpine, []byte("route")))
+}
+
 func TestRatchetErasesEarlierEpochs(t *testing.T) {
 	sealed := sealRoute(loadKeyring(t, 1, 100, firstSecret))
 	ratcheted := firstSecret
