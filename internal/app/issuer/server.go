@@ -29,6 +29,7 @@ type Server struct {
 	witnesses *witnesses
 	readClock func() time.Time
 	grants    pendingGrants
+	storage   storageHealth
 }
 
 // exchange is one authentic request and its reply.
@@ -42,16 +43,16 @@ type exchange struct {
 // NewServer returns a server for issuer. It logs nothing about a request.
 func NewServer(issuer *Issuer, logger *slog.Logger) *Server {
 	options := prometheus.CounterOpts{Name: "mist_issuer_requests_total", Help: "Requests for a membership certificate."}
-	s := &Server{prometheus.NewCounterVec(options, []string{"result"}), issuer, logger, &witnesses{issuer: issuer, readUptime: readSystemUptime}, time.Now, pendingGrants{}}
+	s := &Server{prometheus.NewCounterVec(options, []string{"result"}), issuer, logger, &witnesses{issuer: issuer, readUptime: readSystemUptime}, time.Now, pendingGrants{}, storageHealth{}}
 	s.witnesses.readClock = func() time.Time { return s.readClock() }
 	return s
 }
 
 // ExchangeCheckpoint maps the checkpoint of a lighthouse's ping to that of the reply. The socket of Serve must call it
 // from its ReadFrom: a server that has started with codes redeems none without pings.
-func (s *Server) ExchangeCheckpoint(held enrollment.Checkpoint, witness enrollment.Witness, lighthouseTime time.Time) enrollment.Checkpoint {
+func (s *Server) ExchangeCheckpoint(held enrollment.Checkpoint, witness enrollment.Witness, lighthouseTime time.Time) (latest enrollment.Checkpoint, hasStorageError bool) {
 	s.witnesses.confirmTime(s.readClock(), lighthouseTime)
-	return s.witnesses.exchangeCheckpoint(s.readClock(), held, witness)
+	return s.witnesses.exchangeCheckpoint(s.readClock(), held, witness), s.storage.hasError(s.readClock())
 }
 
 // Serve runs until ctx ends or the database is outdated or damaged, and closes socket.
@@ -83,7 +84,7 @@ func (s *Server) Serve(ctx context.Context, socket net.PacketConn) error {
 			err = s.answerBatch(socket, batch)
 		case <-ticker.C:
 			s.grants.removeExpired(s.readClock())
-			err = s.witnesses.refreshHistory()
+			err = s.refreshStorage()
 		}
 		if errors.Is(err, ErrOutdatedDatabase) || errors.Is(err, errDamagedDatabase) {
 			return errors.Join(err, socket.Close(), reader.Wait())
@@ -130,10 +131,12 @@ func (s *Server) answerBatch(socket net.PacketConn, batch []exchange) error {
 		}
 		return nil
 	}); err != nil {
+		s.storage.recordBatch(s.readClock(), err)
 		s.logger.Error("requests were not answered", "error", err)
 		s.Requests.WithLabelValues("storage_error").Add(float64(len(batch)))
 		return err
 	}
+	s.storage.recordBatch(s.readClock(), nil)
 	options := enrollment.AppendIssueTime(s.witnesses.getCheckpoint(s.readClock()).AppendOption(nil), issueTime)
 	for index := range batch {
 		e := &batch[index]

@@ -33,8 +33,10 @@ const (
 const (
 	CauseNoAnswer   = "no_answer"
 	CauseWrongClock = "wrong_clock"
-	CauseRefused    = "refused"
-	CauseForbidden  = "forbidden_peer"
+	// CauseStorageError is that of an issuer which cannot use its database.
+	CauseStorageError = "storage_error"
+	CauseRefused      = "refused"
+	CauseForbidden    = "forbidden_peer"
 )
 
 // Endpoint is one thing to check.

@@ -16,6 +16,8 @@ import (
 // pingMarker starts a ping. The services' other datagrams start with a small version number.
 const pingMarker = 0x80
 
+const storageErrorOptionType = codec.OptionBit | 0x15
+
 // ping is the request of a lighthouse (crypt.Uplink) and the reply of a service (crypt.Downlink).
 type ping struct {
 	nonce uint64
@@ -25,6 +27,8 @@ type ping struct {
 	checkpoint enrollment.Checkpoint
 	// witness is optional, and zero except in a request to the issuer.
 	witness enrollment.Witness
+	// hasStorageError is optional, and false except in a reply of the issuer.
+	hasStorageError bool
 }
 
 func (p *ping) transcode(c *codec.Codec) {
@@ -33,7 +37,11 @@ func (p *ping) transcode(c *codec.Codec) {
 }
 
 func (p *ping) sealDatagram(key *crypt.LayerKey, direction crypt.Direction) []byte {
-	return key.Seal([]byte{pingMarker}, direction, codec.Append(p.witness.AppendOption(p.checkpoint.AppendOption(nil)), p.transcode))
+	options := p.witness.AppendOption(p.checkpoint.AppendOption(nil))
+	if p.hasStorageError {
+		options = codec.AppendOption(options, storageErrorOptionType, nil)
+	}
+	return key.Seal([]byte{pingMarker}, direction, codec.Append(options, p.transcode))
 }
 
 func (p *ping) openDatagram(datagram []byte, key *crypt.LayerKey, direction crypt.Direction) bool {
@@ -42,6 +50,7 @@ func (p *ping) openDatagram(datagram []byte, key *crypt.LayerKey, direction cryp
 	}
 	plaintext, isAuthentic := key.Open(nil, direction, datagram[1:])
 	p.checkpoint, p.witness = enrollment.FindCheckpoint(plaintext), enrollment.FindWitness(plaintext)
+	_, p.hasStorageError = codec.FindOption(plaintext, storageErrorOptionType)
 	return isAuthentic && codec.Parse(codec.SkipOptions(plaintext), p.transcode)
 }
 
@@ -68,6 +77,9 @@ func newPingEndpoint(kind string, source netip.Addr, address netip.AddrPort, cha
 			return CauseNoAnswer, "it is down or unreachable, or lacks the file of the newest publication"
 		}
 		recordCheckpoint(reply.checkpoint)
+		if reply.hasStorageError {
+			return CauseStorageError, "it cannot write its database; see its log"
+		}
 		if offset := time.Unix(reply.unixTime, 0).Sub(readClock()); offset.Abs() > timing.MaxServiceClockSkew {
 			return CauseWrongClock, fmt.Sprintf("its clock differs from this router's by %s", offset.Round(time.Second))
 		}
@@ -80,18 +92,18 @@ type pingResponder struct {
 	net.PacketConn
 	key                *crypt.LayerKey
 	readClock          func() time.Time
-	exchangeCheckpoint func(held enrollment.Checkpoint, witness enrollment.Witness, lighthouseTime time.Time) enrollment.Checkpoint
+	exchangeCheckpoint func(held enrollment.Checkpoint, witness enrollment.Witness, lighthouseTime time.Time) (latest enrollment.Checkpoint, hasStorageError bool)
 }
 
 // AnswerPings returns socket with a ReadFrom that answers the checks of lighthouses, and returns all other datagrams.
 func AnswerPings(socket net.PacketConn, channelKey crypt.LayerKey, readClock func() time.Time) net.PacketConn {
-	return AnswerIssuerPings(socket, channelKey, readClock, func(enrollment.Checkpoint, enrollment.Witness, time.Time) enrollment.Checkpoint {
-		return enrollment.Checkpoint{}
+	return AnswerIssuerPings(socket, channelKey, readClock, func(enrollment.Checkpoint, enrollment.Witness, time.Time) (enrollment.Checkpoint, bool) {
+		return enrollment.Checkpoint{}, false
 	})
 }
 
 // AnswerIssuerPings is AnswerPings that maps the checkpoint and time of each ping to the checkpoint of its reply.
-func AnswerIssuerPings(socket net.PacketConn, channelKey crypt.LayerKey, readClock func() time.Time, exchangeCheckpoint func(held enrollment.Checkpoint, witness enrollment.Witness, lighthouseTime time.Time) enrollment.Checkpoint) net.PacketConn {
+func AnswerIssuerPings(socket net.PacketConn, channelKey crypt.LayerKey, readClock func() time.Time, exchangeCheckpoint func(held enrollment.Checkpoint, witness enrollment.Witness, lighthouseTime time.Time) (latest enrollment.Checkpoint, hasStorageError bool)) net.PacketConn {
 	return &pingResponder{socket, derivePingKey(channelKey), readClock, exchangeCheckpoint}
 }
 
@@ -102,7 +114,8 @@ func (r *pingResponder) ReadFrom(buffer []byte) (int, net.Addr, error) {
 		if err != nil || !request.openDatagram(buffer[:size], r.key, crypt.Uplink) {
 			return size, source, err
 		}
-		reply := ping{nonce: request.nonce, unixTime: r.readClock().Unix(), checkpoint: r.exchangeCheckpoint(request.checkpoint, request.witness, time.Unix(request.unixTime, 0))}
+		reply := ping{nonce: request.nonce, unixTime: r.readClock().Unix()}
+		reply.checkpoint, reply.hasStorageError = r.exchangeCheckpoint(request.checkpoint, request.witness, time.Unix(request.unixTime, 0))
 		_, _ = r.WriteTo(reply.sealDatagram(r.key, crypt.Downlink), source) // The lighthouse retransmits.
 	}
 }
