@@ -6,6 +6,10 @@
 - **Fix.** They do not run while the lighthouse has no lease, and neither it nor a connected lighthouse has a list. It registers no phone in that state.
 - **Failed attempt.** The first version passed in virtual time only, because the router's `clockGate` hid the core's `HasLease`.
 - **Cost.** A group in which no member has a list downloads one up to 3 s after its lease, if any lighthouse is down.
-- **Still open.** Such a group installs the refused list if every holder of the previous one is down. A longer wait would keep all revocations from it during another group's outage.
-  `TestGroupWithoutAListWaitsForAGroupThatHoldsOne` is expected to fail.
+- **Second fix.** Such a group installed the refused list if every holder of the previous one was down. If its topology needs a list, it admits nobody meanwhile, so
+  waiting is safe. While another group is entirely disconnected, it now downloads no list after the one that its topology names.
+  `TestGroupThatNeedsAListWaitsForAGroupThatMayHoldOne` fails without that. The group stays unready until a member of the other returns, or the operator submits the list at one of its lighthouses.
+- **Still open** for a group whose topology needs no list. `TestGroupWithoutAListWaitsForAGroupThatHoldsOne` is expected to fail.
+- **Failed attempt.** The same wait for every group passes that test, and fails `TestGroupOutageDelaysNoListOfAServingGroupNorOneThatTheTopologyNames`. Such a group
+  serves while it waits, so it admits the members of both lists, also if the new one is right. Untried: fetching the earlier list when a holder returns, and enforcing both.
 - **Tests.** `TestLighthouseWithoutAListWaitsForItsGroup` fails without the fix. `TestLighthouseWithoutAListRefusesOneThatTheOthersHaveRefused` has the case with real routers.

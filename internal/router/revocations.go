@@ -56,3 +56,9 @@ func (r *Router) checkRevocationVersion() error {
 	}
 	return nil
 }
+
+// LacksRevocations implements node.RevocationEnforcer.
+func (g *clockGate) LacksRevocations() bool {
+	core, isLighthouse := g.Core.(*lighthouse.Lighthouse)
+	return isLighthouse && core.LacksRevocations()
+}

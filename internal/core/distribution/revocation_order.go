@@ -44,6 +44,8 @@ func (d *Distributor) getVersionLimit(now clock.Time, kind topology.DocumentKind
 	switch {
 	case d.isAwaitingGroup(now):
 		d.reportDeadline, current.deferralEnd = clock.Never, 0
+	case d.isAwaitingOtherGroup():
+		current.deferralEnd, limit = 0, min(limit, d.view.Revocations.ListVersion)
 	case offeredVersion <= limit:
 		current.deferralEnd = 0
 	case current.deferralEnd == 0:
@@ -58,8 +60,25 @@ func (d *Distributor) getVersionLimit(now clock.Time, kind topology.DocumentKind
 // run meanwhile: it registers no phone until the other members start, and they may hold an earlier list.
 func (d *Distributor) isAwaitingGroup(now clock.Time) bool {
 	holder, isHolder := d.levelCore.(node.LeaseHolder)
-	return isHolder && d.downloads[topology.KindRevocations].completedVersion == 0 && !holder.HasLease(now) &&
-		!slices.ContainsFunc(d.neighbors, func(n *neighbor) bool {
-			return n.router.Level == topology.Lighthouse && n.reported.Documents[topology.KindRevocations].Version > 0
-		})
+	return isHolder && !d.hasReachableList() && !holder.HasLease(now)
+}
+
+// isAwaitingOtherGroup reports whether this lighthouse admits nobody without a list, and only a group that is entirely
+// disconnected may hold one. It then downloads no list after the one that its topology names, since it could not check that.
+func (d *Distributor) isAwaitingOtherGroup() bool {
+	enforcer, isEnforcer := d.levelCore.(node.RevocationEnforcer)
+	if !isEnforcer || !enforcer.LacksRevocations() || d.hasReachableList() {
+		return false
+	}
+	return slices.ContainsFunc(d.neighbors, func(n *neighbor) bool {
+		return n.router.Level == topology.Lighthouse && n.router.Group != d.view.Self.Group && !n.hasReported &&
+			!slices.ContainsFunc(d.neighbors, func(other *neighbor) bool { return other.hasReported && other.router.IsSibling(n.router) })
+	})
+}
+
+// hasReachableList reports whether this lighthouse or a connected one has a list.
+func (d *Distributor) hasReachableList() bool {
+	return d.downloads[topology.KindRevocations].completedVersion > 0 || slices.ContainsFunc(d.neighbors, func(n *neighbor) bool {
+		return n.router.Level == topology.Lighthouse && n.reported.Documents[topology.KindRevocations].Version > 0
+	})
 }

@@ -38,3 +38,6 @@ func (l *Lighthouse) isRevoked(id *identity.ID) bool {
 	hash := id.Hash()
 	return l.revokedMembers[hash] || l.revocations.Contains(hash)
 }
+
+// LacksRevocations implements node.RevocationEnforcer.
+func (l *Lighthouse) LacksRevocations() bool { return !l.hasRevocations }

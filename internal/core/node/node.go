@@ -185,6 +185,11 @@ type BacklogObserver interface {
 	HasLoginBacklog(now clock.Time) bool
 }
 
+// RevocationEnforcer is a Core that admits nobody while it lacks a revocation list that its topology needs: a lighthouse.
+type RevocationEnforcer interface {
+	LacksRevocations() bool
+}
+
 // LeaseHolder is a Core that registers phones and delivers calls only under a lease of its group: a lighthouse.
 type LeaseHolder interface {
 	HasLease(now clock.Time) bool
