@@ -13,6 +13,7 @@ import (
 	"github.com/vanterra/mist/internal/lab/cluster"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/testutil/knownissue"
 	"github.com/vanterra/mist/internal/testutil/localphonetest"
 )
 
@@ -32,6 +33,11 @@ func retireRegion(t *testing.T, network *cluster.Cluster, retiredRegion string) 
 func retireRegionDuringCall(t *testing.T, callerLink, calleeLink *accessNetwork) (caller *client.Phone, outgoing, incoming *client.Call) {
 	t.Helper()
 	network, _ := startRegions(t, 2)
+	return retireFirstRegionDuringCall(t, network, callerLink, calleeLink)
+}
+
+func retireFirstRegionDuringCall(t *testing.T, network *cluster.Cluster, callerLink, calleeLink *accessNetwork) (caller *client.Phone, outgoing, incoming *client.Call) {
+	t.Helper()
 	portals := network.ListRouters(topology.Portal)
 	retiredRegion := portals[0].GroupName
 	callerOptions, calleeOptions := callerLink.getOptions(), calleeLink.getOptions()
@@ -112,4 +118,23 @@ func TestPeerThatMissedTheHangupFromARetiredRegionGetsGone(t *testing.T) {
 	setPacketLoss(link, false)
 	localphonetest.Receive(t, incoming.Done())
 	require.Equal(t, client.ReasonGone, incoming.GetEndReason())
+}
+
+func TestHangupArrivesAfterThePortalsOfARetiredRegionHaveStopped(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "the callee stays connected", func(t *testing.T) {
+		t.Helper()
+		network, _ := startRegions(t, 2)
+		portals := network.ListRouters(topology.Portal)
+		retiredRegion := portals[0].GroupName
+		_, outgoing, incoming := retireFirstRegionDuringCall(t, network, new(accessNetwork), new(accessNetwork))
+		network.Kill(slices.DeleteFunc(portals, func(portal *cluster.Router) bool { return portal.GroupName != retiredRegion })...)
+		timeout := time.After(time.Minute)
+		require.NoError(t, outgoing.HangUp(localphonetest.NewContext(t)))
+		select {
+		case <-incoming.Done():
+		case <-timeout:
+			t.Fatal("the callee stays connected")
+		}
+	})
 }

@@ -15,6 +15,10 @@ end. A running phone reports `unknown_region`. Neither can be called until the u
 | Report `unknown_region` after a timeout | It is wrong in an outage, and leaves the phone offline afterward. |
 | Put the list of regions into the push | It reaches only a phone that is subscribed and called, and the SDK never receives a push's body. |
 
+Another developer (a model) tried to refute this, and could not. A grace period in which the retired portals still serve the directory only moves the limit: a longer
+absence misses it. A removal date in the directory reaches only a phone that was present after the decision. DNS or a server outside the region would learn
+the address and the chosen region. An expiry of the stored directory also passes during a long absence without a removal.
+
 The manuals now describe this state. `SetRegion` or `roam` ends it.
 
 **Test.** `TestPhoneThatWasAbsentDuringTheRemovalOfItsRegionReportsIt` in `client` is expected to fail. It first requires that the phone probes no

@@ -15,3 +15,6 @@
 - **Open.** The publication with the wrong clock still lists and writes every bundle. Its inputs equal those after a real expiry, when every router
   needs one. The corrected publication deletes the bundles that only a clock ahead had created. Those of a clock behind stay until the operator deletes them.
   `TestPublicationWithAClockFarAheadListsNoRunningRouter` is expected to fail.
+- **Check of that argument** by another developer (a model), who could not refute it. Repeating output only after a recorded backward step of the clock changed
+  the result of that test and of no other. It was dropped: a real expiry has no such step, nor has a network whose first publication had a clock behind, and in both
+  every router needs its bundle. The uptime can show that the clock has stepped forward, but not whether it was wrong before the step or after it.

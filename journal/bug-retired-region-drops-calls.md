@@ -15,4 +15,8 @@ other phones do, so that a lighthouse cannot tell it from them. It then starts a
 **Cost.** Once the operator stops those portals, the call continues without signaling, and no hang-up can pass until the user chooses another region. Only a portal that the
 user has excluded could carry it.
 
+**Open.** A developer (a model) reproduced that with real routers: `TestHangupArrivesAfterThePortalsOfARetiredRegionHaveStopped` is expected to fail.
+The peer's call did end after `SetRegion` and `Resume`. No safe fix is known. Another region would learn the phone's address. The peer sees only silence, as in an outage,
+so a timeout there would drop live calls, as did the hang-up at the retirement.
+
 **Tests.** `retired_region_test.go` in `client`. Its two tests of the hang-up replace the one that expected the call to end at the retirement.
