@@ -1,4 +1,4 @@
-# Open: a group with members of two releases holds an invite twice
+# A group with members of two releases held an invite twice
 
 - **Found by** an independent tester of fixes (a model).
 - **Symptom.** During the upgrade from 569f4cb, nearly every call to a suspended phone caused two pushes, and 7 of 30 rang 15 s after the caller had cancelled.
@@ -8,7 +8,10 @@
 - **Cost.** A copy is 2 bytes longer.
 - **Second fix.** A member learned of the older release only from its first copy on each link, so the first attempts still got two IDs. It now also sees the release in the
   registry's session, whose frames have no status in 569f4cb. An attempt that is held under the box's ID keeps it when that member is upgraded. That costs a second hash for each invite.
-- **Still open.** An attempt can get two IDs if it begins at a restarted member that has not yet met the older one.
-  `TestAttemptIDMatchesALegacyMemberBeforeItsFirstFrame` is expected to fail.
-- **Tests.** `TestAttemptIDMatchesALegacyMemberUntilItsUpgrade`, `TestFirstAttemptIDMatchesALegacyMember`. The latter first expected the box's ID in a group without any older
+- **Third fix.** A restarted member that had not yet met the older one hashed the tag. A member of unknown release now counts as older. That alone brought back the second
+  push at a key rotation whenever one member was down and another had restarted. Each frame of the registry therefore says whether the third member is upgraded (optional field `0x83`).
+  An attempt that is held under the tag's ID now keeps it too. That costs 2 bytes in each such frame.
+- **Limits.** If two members restart together while the third is down, they hash the box until it returns. A move or a key rotation during an attempt then causes a second push, as in 569f4cb.
+- **Tests.** `TestAttemptIDMatchesALegacyMemberBeforeItsFirstFrame`, `TestAttemptCausesOnePushAcrossARotationAfterARestartWhileAMemberIsDown`,
+  `TestAttemptIDMatchesALegacyMemberUntilItsUpgrade`, `TestFirstAttemptIDMatchesALegacyMember`. The latter first expected the box's ID in a group without any older
   member, which would bring back the second push at each move. It now has such a member.

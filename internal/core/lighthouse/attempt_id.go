@@ -26,14 +26,19 @@ func hashAttemptKey(key []byte, device uint64) push.AttemptID {
 	return push.AttemptID(digest[:])
 }
 
-// selectAttemptID hashes the box while the group has a member of release 569f4cb, as that member does. An invite that is
+// selectAttemptID hashes the box while the group may have a member of release 569f4cb, as that member does. An invite that is
 // held under two IDs causes two pushes, and a CANCEL marks only one of them.
-// An attempt keeps the ID under which it is held when that member is upgraded.
+// An attempt keeps the ID under which it is held when that condition changes.
 func (l *Lighthouse) selectAttemptID(forward *signaling.Forward, device uint64) push.AttemptID {
-	if legacyID := hashAttemptKey(forward.Callee[:], device); l.hasLegacyMember() || l.heldInvites.byAttempt.Get(legacyID) != nil || l.pushes.isKnown(legacyID) {
+	legacyID, tagID := hashAttemptKey(forward.Callee[:], device), deriveAttemptID(forward.Tag, device)
+	if l.isAttemptKnown(legacyID) || l.hasLegacyMember() && !l.isAttemptKnown(tagID) {
 		return legacyID
 	}
-	return deriveAttemptID(forward.Tag, device)
+	return tagID
+}
+
+func (l *Lighthouse) isAttemptKnown(attempt push.AttemptID) bool {
+	return l.heldInvites.byAttempt.Get(attempt) != nil || l.pushes.isKnown(attempt)
 }
 
 func (l *Lighthouse) hasLegacyMember() bool {
@@ -42,7 +47,7 @@ func (l *Lighthouse) hasLegacyMember() bool {
 			return true
 		}
 	}
-	return l.replica.HasLegacyMember()
+	return l.replica.MayHaveLegacyMember()
 }
 
 // detectLegacyMember takes the frame of an inviteCopy. The member's upgrade replaces its link, and so ends the effect.

@@ -12,7 +12,6 @@ import (
 	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/push"
-	"github.com/vanterra/mist/internal/testutil/knownissue"
 	"github.com/vanterra/mist/internal/testutil/registrytest"
 )
 
@@ -66,12 +65,9 @@ func TestFirstAttemptIDMatchesALegacyMember(t *testing.T) {
 
 // A restarted member has received no frame of the others yet, so any may be of 569f4cb.
 func TestAttemptIDMatchesALegacyMemberBeforeItsFirstFrame(t *testing.T) {
-	knownissue.ExpectFailure(t, "the attempt IDs differ", func(t *testing.T) {
-		t.Helper()
-		f, forward := newFixture(t), &signaling.Forward{Tag: 7, Callee: signaling.Box{1, 2, 3}}
-		replica, err := registry.New(f.network.NewEnvironment(), f.network.View, new(registrytest.Storage))
-		require.NoError(t, err)
-		f.replica = replica
-		require.Equal(t, deriveLegacyAttemptID(forward), f.selectAttemptID(forward, 1), "the attempt IDs differ")
-	})
+	f, forward := newFixture(t), &signaling.Forward{Tag: 7, Callee: signaling.Box{1, 2, 3}}
+	replica, err := registry.New(f.network.NewEnvironment(), f.network.View, new(registrytest.Storage))
+	require.NoError(t, err)
+	f.replica = replica
+	require.Equal(t, deriveLegacyAttemptID(forward), f.selectAttemptID(forward, 1), "the attempt IDs differ")
 }

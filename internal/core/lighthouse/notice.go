@@ -38,6 +38,8 @@ type notice struct {
 	defersVerdict bool // noticePushed
 	// decidedCalls is signaling.Submission.DecidedCalls. An older member ignores it.
 	decidedCalls [signaling.DecidedCallsSize]byte // noticeSuspended
+	// query comes with a zero attempt, so the notice has no effect at an older member.
+	query pushQuery // noticeCancelled
 }
 
 // The optional fields, without a value, that encode notice.hasVerdict and notice.defersVerdict.
@@ -48,6 +50,9 @@ const (
 
 // optionDecidedCalls is the optional field that holds notice.decidedCalls.
 const optionDecidedCalls = codec.OptionBit | 0x29
+
+// optionPushQuery is the optional field that holds notice.query.
+const optionPushQuery = codec.OptionBit | 0x2F
 
 func (n *notice) isDecided(prefix signaling.CallPrefix) bool {
 	for decided := range slices.Chunk(n.decidedCalls[:], signaling.CallPrefixSize) {
@@ -79,6 +84,10 @@ func (n *notice) parse(source []byte) bool {
 	value, _ := codec.FindOption(source, optionDecidedCalls)
 	n.decidedCalls = [signaling.DecidedCallsSize]byte{}
 	copy(n.decidedCalls[:], value)
+	n.query = pushQuery{}
+	if query, _ := codec.FindOption(source, optionPushQuery); len(query) > 0 && !codec.Parse(query, func(c *codec.Codec) { n.query.transcode(c) }) {
+		return false
+	}
 	return codec.Parse(codec.SkipOptions(source), func(c *codec.Codec) { n.transcode(c) })
 }
 
@@ -94,6 +103,9 @@ func (l *Lighthouse) broadcastNotice(now clock.Time, message *notice) {
 	if message.decidedCalls != [signaling.DecidedCallsSize]byte{} {
 		encoded = codec.AppendOption(encoded, optionDecidedCalls, message.decidedCalls[:])
 	}
+	if message.query != (pushQuery{}) {
+		encoded = codec.Append(append(encoded, optionPushQuery, byte(2*len(push.AttemptID{}))), func(c *codec.Codec) { message.query.transcode(c) })
+	}
 	encoded = codec.Append(encoded, func(c *codec.Codec) { message.transcode(c) })
 	l.replica.Broadcast(now, encoded)
 	l.applyNotice(now, message)
@@ -103,6 +115,9 @@ func (l *Lighthouse) handleNotice(now clock.Time, source []byte) bool {
 	var message notice
 	if !message.parse(source) {
 		return false
+	}
+	if message.query != (pushQuery{}) {
+		l.handlePushQuery(now, &message.query)
 	}
 	l.applyNotice(now, &message)
 	return true

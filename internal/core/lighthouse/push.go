@@ -65,6 +65,8 @@ type pushClient struct {
 	rotationTime clock.Time
 	// verdictDeadlines and finalDeadlines are sorted by time.
 	verdictDeadlines, finalDeadlines []verdictDeadline
+	// advanceTime is that of the latest Advance. resumeTime is the end of the latest pause of this member, or zero.
+	advanceTime, resumeTime clock.Time
 }
 
 // startPush makes the next Advance request the push of attempt for the invite of header, unless this member knows of it. At
@@ -147,6 +149,7 @@ func (c *pushClient) complete(now clock.Time, attempt push.AttemptID) {
 // advancePushes sends the requests that are due, and returns when it must run again.
 func (l *Lighthouse) advancePushes(now clock.Time) clock.Time {
 	c, nextDeadline := &l.pushes, min(l.advanceVerdictDeadlines(now), l.advanceFinalDeadlines(now))
+	c.detectPause(now)
 	if c.rotationTime != 0 && now >= c.rotationTime {
 		c.rotationTime = 0
 		if hasDecided := c.decided.Rotate(); c.recent.Rotate() || hasDecided {
@@ -171,13 +174,16 @@ func (l *Lighthouse) advancePushes(now clock.Time) clock.Time {
 // push is no longer needed or possible.
 func (l *Lighthouse) requestPush(now clock.Time, p *pendingPush) bool {
 	binding, _ := l.replica.Lookup(&p.callee)
-	token := binding.PushToken.GetStatus()
-	if l.heldInvites.byAttempt.Get(p.heldAttempt) == nil || token.ID == 0 || token.IsGone {
+	token, invite := binding.PushToken.GetStatus(), l.heldInvites.byAttempt.Get(p.heldAttempt)
+	if invite == nil || token.ID == 0 || token.IsGone {
 		return false
 	}
 	if l.view.Push == nil || len(l.view.Push.Gateways) == 0 || l.pushes.send == nil {
 		l.Metrics.CountDrop("no_push_gateway")
 		return false
+	}
+	if l.queryPushAfterPause(now, p, invite) {
+		return true
 	}
 	p.gatewayIndex = l.selectGateway(now, p.gatewayIndex)
 	p.tokenID, p.timer = token.ID, now.Add(max(timing.PushPollInterval, now.Sub(p.startTime)/4))

@@ -134,23 +134,21 @@ func TestProcessWithoutTheSubscriptionReportsItsLoss(t *testing.T) {
 
 func TestPausedMemberDoesNotRepeatAnAdoptedPush(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, "the resumed member repeated the push", func(t *testing.T) {
-		for index := range 2 * topology.LighthouseGroupSize {
-			network, alice, bob := startUncheckedPair(t)
-			suspendPhone(t, network, bob)
-			setPushFailureCount(network, math.MaxInt)
-			runShortAttempt(t, network, alice, bob)
-			network.Run(time.Duration(index%2) * timing.PushRetryInterval) // Each failure selects the other gateway.
-			member := getLighthouses(network, bob)[index/2]
-			member.Pause()
-			setPushFailureCount(network, 0)
-			network.Run(12 * time.Second)
-			require.Equal(t, 1, bob.PushCount)
-			member.Resume()
-			network.Run(10 * time.Second)
-			require.Equal(t, 1, bob.PushCount, "the resumed member repeated the push")
-		}
-	})
+	for index := range 2 * topology.LighthouseGroupSize {
+		network, alice, bob := startUncheckedPair(t)
+		suspendPhone(t, network, bob)
+		setPushFailureCount(network, math.MaxInt)
+		runShortAttempt(t, network, alice, bob)
+		network.Run(time.Duration(index%2) * timing.PushRetryInterval) // Each failure selects the other gateway.
+		member := getLighthouses(network, bob)[index/2]
+		member.Pause()
+		setPushFailureCount(network, 0)
+		network.Run(12 * time.Second)
+		require.Equal(t, 1, bob.PushCount)
+		member.Resume()
+		network.Run(10 * time.Second)
+		require.Equal(t, 1, bob.PushCount, "the resumed member repeated the push")
+	}
 }
 
 func TestLoginDoesNotRestoreASubscriptionThatATakeoverEnded(t *testing.T) {
@@ -200,4 +198,27 @@ func TestResumeDoesNotRestoreASubscriptionThatATakeoverEnded(t *testing.T) {
 		network.Run(10 * time.Second)
 		require.True(t, getBinding(network, bob).PushToken == nil && bob.CountEvents(phone.EventSubscriptionGone) == 0, "the ended subscription has returned")
 	})
+}
+
+// Each restarted member has no session with the stopped one, and learns its release from the third. The box's ID would change with the key.
+func TestAttemptCausesOnePushAcrossARotationAfterARestartWhileAMemberIsDown(t *testing.T) {
+	network, alice, bob := startPair(t)
+	members := getLighthouses(network, bob)
+	members[0].Crash()
+	network.Run(10 * time.Second)
+	for _, member := range members[1:] {
+		member.Crash()
+		member.Restart()
+		network.Run(15 * time.Second)
+	}
+	suspendPhone(t, network, bob)
+	bob.IgnoresPush = true
+	alice.Call(bob)
+	network.Run(time.Second)
+	require.Equal(t, 1, bob.PushCount)
+	network.ReplaceGroupKey(topology.Lighthouse, bob.Identity.Group)
+	applyToAll(network.Routers, (*simnet.Router).Install)
+	applyToAll(network.Routers, func(router *simnet.Router) { router.ApplyStage(topology.StageActive) })
+	network.Run(30 * time.Second)
+	require.Equal(t, 1, bob.PushCount)
 }

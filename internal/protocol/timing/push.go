@@ -49,6 +49,11 @@ const (
 	AgeConfirmationTimeout = LinkQuarantineTime + 2*time.Second
 	// AnnouncedClockLag bounds how far a neighbor's announced wall time is behind its clock: it is truncated to a second, and was in flight.
 	AnnouncedClockLag = time.Second + FrameLifetime
+	// MaxWallClockAge is the highest age by wall clocks with which a lighthouse releases an invite. Such an age is an upper
+	// bound: it includes AnnouncedClockLag, and the start time is truncated to a second twice.
+	MaxWallClockAge = InviteHoldTime + AnnouncedClockLag + 2*time.Second
+	// CallMemoryRetention is how long a callee remembers an invite. It covers a release at MaxWallClockAge.
+	CallMemoryRetention = MaxWallClockAge + FrameLifetime + FenceMargin
 	// MinReleaseLifetime is the least remaining lifetime with which a held invite keeps its deadline. With less than
 	// SafeReleaseLifetime it may expire on its way, so a stale copy of its first fragment follows it.
 	MinReleaseLifetime  = time.Second
@@ -70,6 +75,9 @@ const (
 	PushProbeInterval = time.Second
 	// PushRetryInterval is the shortest pause after a push that has failed.
 	PushRetryInterval = 500 * time.Millisecond
+	// PushQueryTimeout is how long after a pause a lighthouse asks the other members about its pushes instead of requesting
+	// them. It covers the replacement of its links.
+	PushQueryTimeout = LinkCloseTimeout + 2*time.Second
 	// PushRequestLifetime bounds the difference between the wall clocks of a lighthouse and a gateway, and
 	// so the time in which a recorded request can be replayed.
 	PushRequestLifetime = 5 * time.Minute

@@ -41,6 +41,9 @@ func (r *Replica) handleMessages(now clock.Time, peer *peer, payload []byte) err
 	status := parseStatus(payload)
 	if err == nil && r.group.isInSession(peer, &header) {
 		peer.status = status
+		if codec.HasOption(payload, optionThirdMemberUpgraded) {
+			r.group.getOtherPeer(peer).isReportedUpgraded = true
+		}
 	}
 	for err == nil && len(messages) > 0 && r.failure == nil {
 		var kind messageKind

@@ -62,6 +62,8 @@ type peer struct {
 	report *report
 	// status is from the peer's latest frame within a session. It is nil if that frame had none.
 	status *memberStatus
+	// isReportedUpgraded is set once the other peer has sent optionThirdMemberUpgraded.
+	isReportedUpgraded bool
 
 	// outbox holds the messages of the next frame.
 	outbox []byte
@@ -192,7 +194,7 @@ func (g *group) sendFixed(now clock.Time, peer *peer, kind messageKind, body any
 // flushOutbox sends the queued messages as one frame. Every message is retried or has a timeout.
 func (g *group) flushOutbox(now clock.Time, peer *peer) {
 	if len(peer.outbox) > 0 && peer.link.isConnected {
-		g.frame = appendFixed(g.appendStatus(g.frame[:0]), &frameHeader{protocolVersion, g.boot, peer.boot, g.store.state.RecoveryCount})
+		g.frame = appendFixed(g.appendThirdMemberOption(g.appendStatus(g.frame[:0]), peer), &frameHeader{protocolVersion, g.boot, peer.boot, g.store.state.RecoveryCount})
 		g.frame = append(g.frame, peer.outbox...)
 		g.environment.Network.Send(peer.router.ID, node.ClassControl, now.Add(timing.FrameLifetime), g.frame)
 		clear(g.frame)

@@ -2,12 +2,17 @@ package registry
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/vanterra/mist/internal/protocol/codec"
 )
 
 // statusOptionType is the type of the optional field that holds a memberStatus. It is the first field of a frame.
 const statusOptionType = codec.OptionBit | 1
+
+// optionThirdMemberUpgraded is an optional field without a value. The member that is neither the frame's sender nor its
+// receiver runs a later release than 569f4cb.
+const optionThirdMemberUpgraded = codec.OptionBit | 3
 
 // memberStatus describes the sender of a frame between members.
 type memberStatus struct {
@@ -46,12 +51,24 @@ func parseStatus(payload []byte) *memberStatus {
 	return &status
 }
 
-// HasLegacyMember reports whether the latest session with another member is with release 569f4cb, which sends no memberStatus.
-func (r *Replica) HasLegacyMember() bool {
-	for _, peer := range r.group.peers {
-		if peer.boot != 0 && peer.status == nil {
-			return true
-		}
+// appendThirdMemberOption appends optionThirdMemberUpgraded to a frame for receiver, if it applies.
+func (g *group) appendThirdMemberOption(buffer []byte, receiver *peer) []byte {
+	if g.getOtherPeer(receiver).mayBeLegacy() {
+		return buffer
 	}
-	return false
+	return append(buffer, optionThirdMemberUpgraded, 0)
+}
+
+// mayBeLegacy reports whether the latest session with p is with release 569f4cb, which sends no memberStatus. Before the
+// first session it is true, unless the other member has reported the upgrade of p.
+func (p *peer) mayBeLegacy() bool {
+	if p.boot == 0 {
+		return !p.isReportedUpgraded
+	}
+	return p.status == nil
+}
+
+// MayHaveLegacyMember reports whether another member runs release 569f4cb, or its release is unknown.
+func (r *Replica) MayHaveLegacyMember() bool {
+	return slices.ContainsFunc(r.group.peers, (*peer).mayBeLegacy)
 }

@@ -1,0 +1,49 @@
+package lighthouse
+
+import (
+	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/codec"
+	"github.com/vanterra/mist/internal/protocol/push"
+	"github.com/vanterra/mist/internal/protocol/timing"
+)
+
+// pushQuery asks the other members whether the pendingPush with these IDs is still needed. They adopt the pushes of a member
+// whose links have closed during a pause, and that member misses their notices.
+type pushQuery struct {
+	attempt, heldAttempt push.AttemptID
+}
+
+func (q *pushQuery) transcode(c *codec.Codec) {
+	c.Array(q.attempt[:])
+	c.Array(q.heldAttempt[:])
+}
+
+// detectPause must be called in each Advance, which the renewal of the lease causes more often than timing.LinkCloseTimeout.
+func (c *pushClient) detectPause(now clock.Time) {
+	if c.advanceTime != 0 && now.Sub(c.advanceTime) >= timing.LinkCloseTimeout {
+		c.resumeTime = now
+	}
+	c.advanceTime = now
+}
+
+// queryPushAfterPause reports whether it has sent a pushQuery in place of the request of p. It does so for
+// timing.PushQueryTimeout after a pause, if the hold time of invite began before the end of that pause.
+func (l *Lighthouse) queryPushAfterPause(now clock.Time, p *pendingPush, invite *heldInvite) bool {
+	resumeTime := l.pushes.resumeTime
+	if resumeTime == 0 || now.Sub(resumeTime) >= timing.PushQueryTimeout || invite.expiryTime.Sub(resumeTime) >= timing.InviteHoldTime {
+		return false
+	}
+	p.timer = now.Add(timing.PushRetryInterval)
+	l.broadcastNotice(now, &notice{kind: noticeCancelled, query: pushQuery{p.attempt, p.heldAttempt}})
+	return true
+}
+
+// handlePushQuery repeats the notices that the sender of query has missed.
+func (l *Lighthouse) handlePushQuery(now clock.Time, query *pushQuery) {
+	if l.pushes.hasVerdict(query.heldAttempt) {
+		l.broadcastNotice(now, &notice{kind: noticeCancelled, attempt: query.heldAttempt, hasVerdict: true})
+	}
+	if l.pushes.recent.GetStatus(query.attempt) == push.StatusAccepted {
+		l.broadcastNotice(now, &notice{kind: noticePushed, attempt: query.attempt})
+	}
+}
