@@ -7,4 +7,4 @@
   whose screening is deferred, and that needs the push. Nor would the verdict, which may reach another member than the one that delivered the invite.
 - **Cost.** The optional field `0xA9` adds 18 bytes to every suspension. A fifth call within those 1.5 s still causes a push.
 - **A first version** marked entries of the received list. That list is full after 16 calls, and empty after a renewal of the tenure.
-- **Tests.** `TestSuspensionJustAfterARingCausesNoPush`, and for the converse `TestSuspensionJustAfterADeferredScreeningCausesAPush`.
+- **Tests.** `TestSuspensionJustAfterARingCausesNoPush`, and for the converse `TestSuspensionJustAfterADeferredScreeningShowsTheCall`.

@@ -8,5 +8,8 @@
   2. A deferred screening that ended as `VerdictIgnore` sent no dismissal. It does now (`TestCallerThatIsIgnoredAfterADeferralCausesOnePush`).
   3. With `DeferRinging`, a released invite got no dismissal while its call was in the table. It now gets one if that call is suppressed or closed (`TestIgnoredDeferredRingCausesOnePush`).
 - **Cost.** A member keeps a second set of attempt IDs, for as long as the first. The phone sends one more short frame.
-- **Still open.** A phone suspends during a deferred screening, and ignores the caller at the final push. The lighthouses cannot know that verdict in advance,
-  and without the push [a permitted caller's call is lost](bug-unreadable-contacts-lose-call.md). `TestCallerThatIsIgnoredAfterADeferralAndASuspensionCausesOnePush` is expected to fail.
+- **A wrong argument.** A phone suspended during a deferred screening, and ignored the caller at the final push. That seemed unavoidable, because the lighthouses cannot know the verdict
+  in advance. But the phone need not suspend: [`Suspend` now waits for the verdict](bug-unreadable-contacts-lose-call.md) (`TestCallerThatIsIgnoredAfterADeferralAndASuspensionCausesOnePush`).
+- **Failed attempt.** Omitting the final push for a suspended phone lost a permitted caller's call in `TestFinalPushShowsAnAttemptWhoseScreeningWasDeferred`.
+- **Still open.** A phone is closed or killed during a deferred screening. `Close` cannot wait, and nobody knows the verdict before the push that starts the process again.
+  `TestCallerThatIsIgnoredAfterADeferralAndACloseCausesOnePush` is expected to fail.

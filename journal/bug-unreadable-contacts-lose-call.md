@@ -13,5 +13,8 @@
   - A running phone gave up after a minute. It now keeps up to 16 such calls in memory until the application decides (`TestRunningPhoneShowsAnAttemptAfterALongDeferredScreening`).
   - An awake phone kept nothing of an attempt that ended meanwhile. It now schedules the missed call at the first deferral (`TestAwakePhoneShowsAnAttemptThatEndedDuringDeferredScreening`).
   - Nothing woke a phone that had suspended or closed. It now gets the [final push](bug-kill-during-wake-loses-call.md) (`TestFinalPushShowsAnAttemptWhoseScreeningWasDeferred`).
-- **What remains.** The book is still unreadable at the final push, and the process exits. After the hold time only the profile could then name the caller, and it must record no call.
-  Reporting the call unscreened would show blocked callers. `TestCancelledAttemptIsMissedAfterASuspensionDuringDeferredScreening` wakes after 5 minutes, and is expected to fail.
+- **Third fix.** `Suspend` returned nil, and so permitted the exit, while the deferred call existed only in memory. It now waits for the verdict, as it does for any call that has woken
+  the phone. The cost is that a called phone stays awake while its book is unreadable: `Suspend` fails when its context ends, and an exit then counts as a kill.
+  `TestCancelledAttemptIsMissedAfterASuspensionDuringDeferredScreening` required the suspension to complete first. It now restarts the process whenever that completes.
+- **What remains.** The phone is closed or killed, and its book is still unreadable at the final push. After the hold time only the profile could then name the caller, and it must record no call.
+  Reporting the call unscreened would show blocked callers. `TestCancelledAttemptIsMissedAfterACloseDuringDeferredScreening` wakes after 5 minutes, and is expected to fail.

@@ -109,10 +109,22 @@ func (g *registration) acceptsInvites() bool {
 	return g.state != StateOffline && g.phone.GetState() != StateLoggingOut && !g.renewsTenure()
 }
 
-// isReadyToSuspend reports whether no request of the phone can change the binding any more, and no stale invite may ring.
+// isReadyToSuspend reports whether no request of the phone can change the binding any more, no stale invite may ring, and no
+// screening is deferred.
 func (g *registration) isReadyToSuspend() bool {
 	return g.state == StateSuspending && g.isTenureAcknowledged && g.binding.attachments != 0 && (g.request == nil || g.request.isCommitted) &&
-		g.pushState.upload == nil && !g.pushState.renewsTenure && !slices.ContainsFunc(g.phone.calls.partialInvites, (*partialInvite).isAwaitingCaller)
+		g.pushState.upload == nil && !g.pushState.renewsTenure && !slices.ContainsFunc(g.phone.calls.partialInvites, (*partialInvite).isAwaitingCaller) &&
+		!g.phone.calls.hasDeferredScreening()
+}
+
+// hasDeferredScreening reports whether an attempt awaits the application's verdict. It exists only in memory, so an exit may lose it.
+func (t *callTable) hasDeferredScreening() bool {
+	for missed := t.missedCalls; missed != nil; missed = missed.next {
+		if missed.isScreeningDeferred && t.memory.isUnreported(missed.id) {
+			return true
+		}
+	}
+	return false
 }
 
 func (g *registration) getSuspensionTimer() clock.Time {

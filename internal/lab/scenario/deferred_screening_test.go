@@ -50,12 +50,26 @@ func TestCancelledAttemptIsMissedAfterDeferredScreening(t *testing.T) {
 }
 
 func TestCancelledAttemptIsMissedAfterASuspensionDuringDeferredScreening(t *testing.T) {
+	network, bob, call := startCancelledAttempt(t)
+	bob.ScreenCaller = func(phone.Caller) phone.Screening { return phone.ScreeningDefer }
+	bob.Wake()
+	network.Run(5 * time.Second)
+	require.NoError(t, bob.StartSuspension())
+	network.Run(5 * time.Minute)
+	bob.ScreenCaller = nil
+	network.WaitUntil(bob.IsSuspended)
+	bob.Wake()
+	network.Run(15 * time.Second)
+	require.Len(t, call.Misses, 1, "the call was not shown as missed")
+}
+
+func TestCancelledAttemptIsMissedAfterACloseDuringDeferredScreening(t *testing.T) {
 	knownissue.ExpectFailure(t, "the call was not shown as missed", func(t *testing.T) {
 		network, bob, call := startCancelledAttempt(t)
 		bob.ScreenCaller = func(phone.Caller) phone.Screening { return phone.ScreeningDefer }
 		bob.Wake()
 		network.Run(5 * time.Second)
-		suspendPhone(t, network, bob)
+		bob.Close()
 		network.Run(5 * time.Minute)
 		bob.ScreenCaller = nil
 		bob.Wake()
@@ -66,8 +80,8 @@ func TestCancelledAttemptIsMissedAfterASuspensionDuringDeferredScreening(t *test
 
 func TestFinalPushShowsAnAttemptWhoseScreeningWasDeferred(t *testing.T) {
 	for name, stopPhone := range map[string]func(*testing.T, *simnet.Network, *simnet.Phone){
-		"suspension": suspendPhone,
-		"close":      func(_ *testing.T, _ *simnet.Network, bob *simnet.Phone) { bob.Close() },
+		"kill":  func(_ *testing.T, _ *simnet.Network, bob *simnet.Phone) { bob.PowerOff() },
+		"close": func(_ *testing.T, _ *simnet.Network, bob *simnet.Phone) { bob.Close() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			network, bob, call := startCancelledAttempt(t)

@@ -37,15 +37,21 @@ func TestSuspensionJustAfterARingCausesNoPush(t *testing.T) {
 	require.Zero(t, bob.PushCount)
 }
 
-func TestSuspensionJustAfterADeferredScreeningCausesAPush(t *testing.T) {
+func TestSuspensionJustAfterADeferredScreeningShowsTheCall(t *testing.T) {
 	network, alice, bob := startSubscribedPair(t)
 	bob.ScreenCaller = func(phone.Caller) phone.Screening { return phone.ScreeningDefer }
 	suspendPhone(t, network, bob)
 	bob.Wake()
 	network.Run(10 * time.Second)
 	bob.IgnoresPush = true
-	runShortAttempt(t, network, alice, bob)
-	suspendPhone(t, network, bob)
-	network.Run(time.Second)
-	require.Equal(t, 1, bob.PushCount)
+	call := runShortAttempt(t, network, alice, bob)
+	require.NoError(t, bob.StartSuspension())
+	require.False(t, network.RunUntil(bob.IsSuspended, 2*time.Second))
+	bob.ScreenCaller = nil
+	startTime := network.GetTime()
+	network.WaitUntil(bob.IsSuspended)
+	t.Log("suspended after", network.GetTime()-startTime)
+	require.Len(t, call.Misses, 1)
+	network.Run(timing.InviteHoldTime)
+	require.Zero(t, bob.PushCount)
 }
