@@ -33,7 +33,7 @@ func (p *Phone) restoreShownCalls(now clock.Time) {
 // eraseShownCalls removes a record whose attempts have all ended, because it shows when the phone last rang. After a
 // takeover, an attempt can start ringing at the other device for one more timing.ReadLease.
 func (p *Phone) eraseShownCalls(now clock.Time) {
-	if saved := p.store.state.ShownCalls; saved != nil && saved.getAge(now, time.Now()) > timing.CallIDRetention+timing.ReadLease {
+	if saved := p.store.state.ShownCalls; saved != nil && saved.getAge(now, time.Now()) > timing.CallMemoryRetention+timing.ReadLease {
 		p.store.state.ShownCalls = nil
 		p.warnIfUnsaved(p.store.saveState())
 	}

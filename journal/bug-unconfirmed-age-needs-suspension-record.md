@@ -21,11 +21,15 @@
   The holder's own wall clock alone is not enough, because it stops with its machine.
 - **Cost.** A stale copy has 6 more bytes, and a restarted member also gets unconfirmed copies for phones that had not suspended. The age is about 6 s too high, plus the lead
   of the fastest clock, which shortens the hold time by as much.
-- **Limits.** With the holder's or one neighbor's clock minutes ahead, the call is lost as before. A call can be shown again if the holder's clock stops unnoticed, and every connected
-  neighbor's wall clock is behind by as much from then on.
-- **Open: no start time.** A holder that has not heard a majority of its neighbors since its own restart stores no start time. If most of them then reboot, an invite for
-  a phone that has not suspended is never released (seed 7741011). No fix was tried: a later majority would date the invite too late if the holder's clock has stopped in between.
-  `TestInviteThatIsHeldJustAfterARestartSurvivesRebootsOfMostNeighbors` is expected to fail.
+- **Limits.** A call can be shown again if the holder's clock stops unnoticed, and every connected
+  neighbor's wall clock, or those of a majority and of the phone, are behind by as much from then on.
+- **Fix, without a start time.** A holder that had not heard a majority of its neighbors since its own restart stored no start time. If most of them then rebooted, an invite for
+  a phone that had not suspended was never released (seed 7741011). It now takes the earliest of its own clock and those that it has heard. Its own clock also counts at the release,
+  so the age is too low only if all those clocks were ahead, and the holder's then stops unnoticed. Waiting for a later majority would date the invite too late after such a stop alone.
+- **Fix, with a clock that is minutes ahead.** To a lighthouse, one clock that is ahead looks like the only one that has not stopped, so it cannot decide. If a majority's clocks put the
+  invite within the hold time, it now sends the start time in place of an age (optional field 0x96). The phone shows a missed call if its own wall clock agrees, and never rings.
+  It dismisses the invite in either case, so that no lighthouse learns its clock's error. The call is still lost if the phone's clock is minutes wrong as well.
 - **Tests.** `TestUnreachablePhoneShowsAnInviteWithAnUnconfirmedAge`, `TestLoginAfterASuspensionShowsAnInviteWithAnUnconfirmedAge`,
   `TestWallClocksDoNotReleaseAnInviteThatThePhoneHasForgotten`, `TestSuspendedPhoneShowsAnInviteThatWrongWallClocksCannotDate`, `TestWallClockAgeIncludesAStopThatOneNeighborShows`.
-  `TestInviteForAKilledPhoneSurvivesRebootsBesideAWrongWallClock` is expected to fail.
+  `TestInviteForAKilledPhoneSurvivesRebootsBesideAWrongWallClock`, `TestPhoneClockRefusesAForgottenInviteThatAStoppedMajorityReleases`,
+  `TestInviteThatIsHeldJustAfterARestartSurvivesRebootsOfMostNeighbors`.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
@@ -23,8 +24,10 @@ func (l *Lighthouse) SetNeighborClockReader(readClock NeighborClockReader) {
 type neighborClocks struct {
 	readClock NeighborClockReader
 	// earliestOrigin is no later than the origins of the last majority, or zero. A stop of the local clock since then makes it earlier still.
-	earliestOrigin time.Time
-	updateTime     clock.Time
+	// Until hasHeardMajority is set, it is the earliest origin of this router and its connected neighbors.
+	earliestOrigin   time.Time
+	hasHeardMajority bool
+	updateTime       clock.Time
 	// originMaxima lists the samples that no later one has reached, the oldest first.
 	originMaxima []originSample
 	// origins is a buffer.
@@ -67,7 +70,10 @@ func (l *Lighthouse) advanceNeighborClocks(now clock.Time) {
 			c.recordOrigin(now, origins[len(origins)-1])
 		}
 		if len(origins) >= quorum {
-			c.earliestOrigin = origins[len(origins)-quorum]
+			c.earliestOrigin, c.hasHeardMajority = origins[len(origins)-quorum], true
+		} else if len(origins) > 0 && !c.hasHeardMajority {
+			localOrigin, _ := c.readClock(l.view.Self.ID)
+			c.earliestOrigin = slices.MinFunc([]time.Time{origins[0], localOrigin}, time.Time.Compare)
 		}
 	}
 }
@@ -98,4 +104,13 @@ func (l *Lighthouse) findWallClockAge(now clock.Time, invite *heldInvite) (age t
 		}
 	}
 	return origin.Add(now.Sub(0) + timing.AnnouncedClockLag).Sub(time.Unix(int64(invite.startWallTime), 0)), true
+}
+
+// isWithinHoldTimeByMajority reports whether the clocks of a majority of the neighbors give invite a plausible age. That majority
+// may have stopped with this router, so the callee's clock must agree.
+func (l *Lighthouse) isWithinHoldTimeByMajority(now clock.Time, invite *heldInvite) bool {
+	origins, quorum := l.listClockOrigins()
+	return invite.startWallTime != 0 && len(slices.DeleteFunc(origins, func(origin time.Time) bool {
+		return !signaling.IsWithinHoldTime(invite.startWallTime, origin.Add(now.Sub(0)))
+	})) >= quorum
 }

@@ -29,16 +29,19 @@ func (l *Lighthouse) isConfirmationPending(now clock.Time, group topology.GroupI
 
 // replaceUnconfirmedAge lets a link to group carry the stale header, if the neighbors have failed to confirm its age in
 // timing.AgeConfirmationTimeout. Their wall clocks then give the age, unless that is implausibly low or too high. Without one, the
-// phone decides by the record of its suspension whether to show a missed call.
+// phone decides by the record of its suspension, or else by its own wall clock, whether to show a missed call.
 func (l *Lighthouse) replaceUnconfirmedAge(now clock.Time, invite *heldInvite, header *recentDelivery, group topology.GroupID) {
 	linkStartTime := now.Add(-timing.AgeConfirmationTimeout)
 	if l.hasSpineLink(group, header.confirmationTime) || !l.hasSpineLink(group, linkStartTime) {
 		return
 	}
-	if age, isFound := l.findWallClockAge(now, invite); isFound && header.delivery.Age <= age && age <= invite.maxAge {
+	if age, isFound := l.findWallClockAge(now, invite); isFound && header.delivery.Age <= age && age <= max(invite.maxAge, timing.MaxWallClockAge) {
 		header.confirmationTime, header.delivery.Age = linkStartTime, age
 	} else if invite.suspendedVersion != 0 {
 		header.confirmationTime = now
 		header.delivery.Age, header.delivery.IsCancelled, header.delivery.SuspendedVersion = signaling.UnknownAge, true, invite.suspendedVersion
+	} else if l.isWithinHoldTimeByMajority(now, invite) {
+		header.confirmationTime = now
+		header.delivery.Age, header.delivery.IsCancelled, header.delivery.StartWallTime = signaling.UnknownAge, true, invite.startWallTime
 	}
 }

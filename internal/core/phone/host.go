@@ -2,6 +2,7 @@ package phone
 
 import (
 	"math"
+	"time"
 
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
@@ -35,6 +36,8 @@ type HostConfig struct {
 	NeedsDirectory func(now, firstTime clock.Time, description []byte) bool
 	// ReloadCertificate, if set, may replace the certificate each time before a lighthouse checks it.
 	ReloadCertificate func(certificate *identity.Certificate)
+	// ReadWallClock, if set, dates a held invite on whose age the clocks of the routers disagree.
+	ReadWallClock func() time.Time
 	// DeferRinging makes a phone send nothing after EventRing until ConfirmRinging, Answer, Reject or
 	// RejectBusy.
 	DeferRinging bool

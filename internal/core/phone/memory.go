@@ -107,7 +107,7 @@ func (m *callMemory) insertEntry(added rememberedCall) {
 }
 
 func (m *callMemory) removeExpired(now clock.Time) {
-	for len(m.entries) > 0 && now.Sub(m.entries[0].arrivalTime) > timing.CallIDRetention {
+	for len(m.entries) > 0 && now.Sub(m.entries[0].arrivalTime) > timing.CallMemoryRetention {
 		m.entries[0] = rememberedCall{}
 		m.entries = m.entries[1:]
 	}

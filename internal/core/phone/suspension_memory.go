@@ -35,18 +35,24 @@ func (t *callTable) expireSuspensionMemory(now clock.Time) {
 	}
 }
 
-// handleUndatedInvite processes a fragment with Delivery.SuspendedVersion. It never rings, and sends the caller nothing.
+// handleUndatedInvite processes a fragment with Delivery.SuspendedVersion or StartWallTime. It never rings, and sends the caller nothing.
 func (t *callTable) handleUndatedInvite(now clock.Time, delivery *signaling.Delivery, b *body) {
 	t.expireSuspensionMemory(now)
 	p, g := t.phone, &t.phone.registration
 	if g.pushState == nil || b.fragment.index != 0 || delivery.Tenure != g.tenure || !g.acceptsInvites() || t.isPending(b.id) {
 		return
 	}
-	suspension := g.pushState.suspension
-	if suspension == nil || suspension.version != delivery.SuspendedVersion || suspension.tenure != g.tenure {
+	var mayBeShown bool
+	switch suspension := g.pushState.suspension; {
+	case delivery.StartWallTime != 0:
+		// The dismissal follows in either case, so that the lighthouse learns nothing about the phone's clock.
+		mayBeShown = t.isMemoryCompleteSince(now, delivery.StartWallTime)
+	case suspension != nil && suspension.version == delivery.SuspendedVersion && suspension.tenure == g.tenure:
+		mayBeShown = suspension.memory.isUnreported(b.id)
+	default:
 		return
 	}
-	if suspension.memory.isUnreported(b.id) {
+	if mayBeShown {
 		if invite, ok := openInvite(b.id, b.form == formWithheldInvite, b.ciphertext, &p.config.PrivateKey, p.directory.ListMemberSigners(), p.host.config.Random); ok {
 			t.scheduleMissedCall(b.id, &invite.caller, now)
 		}
@@ -54,4 +60,11 @@ func (t *callTable) handleUndatedInvite(now clock.Time, delivery *signaling.Deli
 	if !t.isPending(b.id) {
 		t.dismissInvite(now, b.id)
 	}
+}
+
+// isMemoryCompleteSince reports whether, by the phone's wall clock, t.memory lists each attempt from startWallTime that has been shown.
+func (t *callTable) isMemoryCompleteSince(now clock.Time, startWallTime uint32) bool {
+	readWallClock := t.phone.host.config.ReadWallClock
+	return readWallClock != nil && signaling.IsWithinHoldTime(startWallTime, readWallClock()) &&
+		!t.memory.mayBeEvicted(now, timing.MaxWallClockAge) && !t.memory.mayPrecedeTakeover(now, timing.MaxWallClockAge)
 }

@@ -212,7 +212,7 @@ func (t *callTable) handleBody(now clock.Time, via path, delivery *signaling.Del
 		if g := &t.phone.registration; g.pushState != nil && b.fragment.index == 0 && delivery.Tenure == g.tenure {
 			g.pushState.receivedInvites.addInvite(delivery)
 		}
-		if delivery.SuspendedVersion != 0 {
+		if delivery.SuspendedVersion != 0 || delivery.StartWallTime != 0 {
 			t.handleUndatedInvite(now, delivery, &b)
 			return
 		}

@@ -27,13 +27,26 @@ func TestCallerThatIsIgnoredAfterADeferralCausesOnePush(t *testing.T) {
 }
 
 func TestCallerThatIsIgnoredAfterADeferralAndASuspensionCausesOnePush(t *testing.T) {
+	network, bob, _ := startCancelledAttempt(t)
+	setScreening(bob, phone.ScreeningDefer)
+	bob.Wake()
+	network.Run(5 * time.Second)
+	require.NoError(t, bob.StartSuspension())
+	network.Run(5 * time.Second)
+	setScreening(bob, phone.ScreeningIgnore)
+	network.WaitUntil(bob.IsSuspended)
+	network.Run(timing.InviteHoldTime)
+	require.Equal(t, 1, bob.PushCount, "the ignored caller caused a second push")
+}
+
+func TestCallerThatIsIgnoredAfterADeferralAndACloseCausesOnePush(t *testing.T) {
 	knownissue.ExpectFailure(t, "the ignored caller caused a second push", func(t *testing.T) {
 		t.Helper()
 		network, bob, _ := startCancelledAttempt(t)
 		setScreening(bob, phone.ScreeningDefer)
 		bob.Wake()
 		network.Run(5 * time.Second)
-		suspendPhone(t, network, bob)
+		bob.Close()
 		setScreening(bob, phone.ScreeningIgnore)
 		network.Run(timing.InviteHoldTime)
 		require.Equal(t, 1, bob.PushCount, "the ignored caller caused a second push")
@@ -101,20 +114,17 @@ func TestIgnoredDeferredRingCausesOnePush(t *testing.T) {
 }
 
 func TestKilledPhoneShowsItsCallAtTheEndOfTheHoldTimeAfterAFastRollingRestart(t *testing.T) {
-	knownissue.ExpectFailure(t, "the call was not shown as missed", func(t *testing.T) {
-		t.Helper()
-		network, bob, call := startSingleGroupAttempt(t, true)
-		members := getLighthouses(network, bob)
-		members[0].Crash()
-		network.Run(10 * time.Second)
-		for _, member := range members[1:] {
-			member.Crash()
-			member.Restart()
-			network.Run(2 * time.Second)
-		}
-		network.Run(call.StartTime + timing.InviteHoldTime - 3*time.Second - network.GetTime())
-		bob.Wake()
-		network.Run(time.Minute)
-		require.Len(t, call.Misses, 1, "the call was not shown as missed")
-	})
+	network, bob, call := startSingleGroupAttempt(t, true)
+	members := getLighthouses(network, bob)
+	members[0].Crash()
+	network.Run(10 * time.Second)
+	for _, member := range members[1:] {
+		member.Crash()
+		member.Restart()
+		network.Run(2 * time.Second)
+	}
+	network.Run(call.StartTime + timing.InviteHoldTime - 3*time.Second - network.GetTime())
+	bob.Wake()
+	network.Run(time.Minute)
+	require.Len(t, call.Misses, 1, "the call was not shown as missed")
 }

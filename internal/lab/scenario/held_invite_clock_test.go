@@ -11,7 +11,6 @@ import (
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
-	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
 func TestStopThatOneNeighborShowsRaisesTheAgeOfAHeldInvite(t *testing.T) {
@@ -138,10 +137,7 @@ func TestInviteForAKilledPhoneSurvivesARebootOfMostNeighbors(t *testing.T) {
 }
 
 func TestInviteForAKilledPhoneSurvivesRebootsBesideAWrongWallClock(t *testing.T) {
-	knownissue.ExpectFailure(t, "the held call was not shown as missed", func(t *testing.T) {
-		t.Helper()
-		rebootNeighborsOfAKilledPhone(t, 3*time.Minute)
-	})
+	rebootNeighborsOfAKilledPhone(t, 3*time.Minute)
 }
 
 // rebootNeighborsOfAKilledPhone requires the missed call. One spine's wall clock is ahead by wallClockOffset after its reboot.
@@ -179,32 +175,29 @@ func TestStopThatSeveralNeighborsShowCountsOnce(t *testing.T) {
 	}
 }
 
-// The holders have not heard a majority of their neighbors since their own restart, so the invite gets no startWallTime.
+// The holders have not heard a majority of their neighbors since their own restart, so a minority gives the startWallTime.
 func TestInviteThatIsHeldJustAfterARestartSurvivesRebootsOfMostNeighbors(t *testing.T) {
-	knownissue.ExpectFailure(t, "the held call was not shown as missed", func(t *testing.T) {
-		t.Helper()
-		network, _, bob := startSubscribedPair(t)
-		carol := network.AddPhoneInGroup("carol", bob.Identity.Group)
-		network.Register(carol)
-		bob.IgnoresPush = true
-		bob.PowerOff()
-		members := getLighthouses(network, bob)
-		stoppedRouters := slices.DeleteFunc(members[0].ListNeighbors(), func(neighbor *simnet.Router) bool {
-			return slices.Contains(members, neighbor) || neighbor.Level == topology.Spine && neighbor == network.GetGroup(topology.Spine, neighbor.Group)[0]
-		})
-		applyToAll(stoppedRouters, (*simnet.Router).CutPower)
-		applyToAll(members, (*simnet.Router).CutPower)
-		applyToAll(members, (*simnet.Router).Restart)
-		network.Run(2 * timing.LinkQuarantineTime)
-		copies := network.Copy(simnet.AtHop(simnet.LighthouseToLighthouse), isInvite)
-		call := startCall(t, carol, bob, simnet.CallOptions{Timeout: 10 * time.Second})
-		network.WaitUntil(call.HasOutcome)
-		require.NotEmpty(t, copies.Messages)
-		rebootNeighbors(members)
-		network.Run(3 * timing.LinkQuarantineTime)
-		bob.Wake()
-		network.WaitUntil(bob.IsRegistered)
-		network.Run(timing.SilenceTimeout)
-		require.Len(t, call.Misses, 1, "the held call was not shown as missed")
+	network, _, bob := startSubscribedPair(t)
+	carol := network.AddPhoneInGroup("carol", bob.Identity.Group)
+	network.Register(carol)
+	bob.IgnoresPush = true
+	bob.PowerOff()
+	members := getLighthouses(network, bob)
+	stoppedRouters := slices.DeleteFunc(members[0].ListNeighbors(), func(neighbor *simnet.Router) bool {
+		return slices.Contains(members, neighbor) || neighbor.Level == topology.Spine && neighbor == network.GetGroup(topology.Spine, neighbor.Group)[0]
 	})
+	applyToAll(stoppedRouters, (*simnet.Router).CutPower)
+	applyToAll(members, (*simnet.Router).CutPower)
+	applyToAll(members, (*simnet.Router).Restart)
+	network.Run(2 * timing.LinkQuarantineTime)
+	copies := network.Copy(simnet.AtHop(simnet.LighthouseToLighthouse), isInvite)
+	call := startCall(t, carol, bob, simnet.CallOptions{Timeout: 10 * time.Second})
+	network.WaitUntil(call.HasOutcome)
+	require.NotEmpty(t, copies.Messages)
+	rebootNeighbors(members)
+	network.Run(3 * timing.LinkQuarantineTime)
+	bob.Wake()
+	network.WaitUntil(bob.IsRegistered)
+	network.Run(timing.SilenceTimeout)
+	require.Len(t, call.Misses, 1, "the held call was not shown as missed")
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
 func TestLoginAfterASuspensionShowsAnInviteWithAnUnconfirmedAge(t *testing.T) {
@@ -49,14 +50,7 @@ func TestSuspendedPhoneShowsAnInviteThatWrongWallClocksCannotDate(t *testing.T) 
 
 // The lighthouses hold the invite of a call that has rung, and their clocks stop until the phone has forgotten it.
 func TestWallClocksDoNotReleaseAnInviteThatThePhoneHasForgotten(t *testing.T) {
-	network, alice, bob := startSubscribedPair(t)
-	bob.IgnoresPush = true
-	responses := network.Drop(simnet.SentBy(bob))
-	call := startCall(t, alice, bob, simnet.CallOptions{Timeout: 5 * time.Second})
-	network.WaitUntil(call.HasRung, call.HasOutcome)
-	require.Equal(t, 1, bob.PushCount)
-	responses.Remove()
-	bob.PowerOff()
+	network, bob, call := startRungAndHeldAttempt(t)
 	members := getLighthouses(network, bob)
 	resume := stopClocks(members...)
 	rebootNeighbors(members)
@@ -66,4 +60,36 @@ func TestWallClocksDoNotReleaseAnInviteThatThePhoneHasForgotten(t *testing.T) {
 	bob.Wake()
 	network.Run(timing.SilenceTimeout)
 	require.Empty(t, call.Misses)
+}
+
+// Only one spine, which is off meanwhile, has the right time after the stop. To the lighthouses its clock seems to be ahead.
+func TestPhoneClockRefusesAForgottenInviteThatAStoppedMajorityReleases(t *testing.T) {
+	network, bob, call := startRungAndHeldAttempt(t)
+	members, spine := getLighthouses(network, bob), network.GetLevel(topology.Spine)[0]
+	rebootNeighbors(members)
+	spine.CutPower()
+	resume := stopClocks(append(network.GetLevel(topology.Lighthouse), network.GetLevel(topology.Spine)[1:]...)...)
+	network.Run(3 * timing.CallMemoryRetention)
+	resume()
+	spine.Restart()
+	network.Run(3 * timing.LinkQuarantineTime)
+	releases := network.Copy(simnet.To(bob), isInvite)
+	bob.Wake()
+	network.Run(timing.SilenceTimeout)
+	require.NotEmpty(t, releases.Messages)
+	require.Empty(t, call.Misses)
+}
+
+// startRungAndHeldAttempt returns an attempt whose callee has lost all its responses, and is now off.
+func startRungAndHeldAttempt(t *testing.T) (*simnet.Network, *simnet.Phone, *simnet.Call) {
+	t.Helper()
+	network, alice, bob := startSubscribedPair(t)
+	bob.IgnoresPush = true
+	responses := network.Drop(simnet.SentBy(bob))
+	call := startCall(t, alice, bob, simnet.CallOptions{Timeout: 5 * time.Second})
+	network.WaitUntil(call.HasRung, call.HasOutcome)
+	require.Equal(t, 1, bob.PushCount)
+	responses.Remove()
+	bob.PowerOff()
+	return network, bob, call
 }

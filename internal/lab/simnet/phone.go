@@ -157,6 +157,7 @@ func (p *Phone) powerOn() {
 		NeedsDirectory: func(now, firstTime clock.Time, _ []byte) bool {
 			return p.NeedsDirectory != nil && p.NeedsDirectory(now, firstTime)
 		},
+		ReadWallClock: func() time.Time { return wallClockOrigin.Add(p.network.now) },
 		ScreenCaller: func(_ *phone.Phone, caller phone.Caller) phone.Screening {
 			if p.ScreenCaller == nil {
 				return phone.ScreeningRing

@@ -405,7 +405,7 @@ const (
 	UnconfirmedHangupLinger = BindingRecoveryTime
 	// GoneNoticePeriod is how long after a phone's last message its peer can learn that its tenure has ended.
 	GoneNoticePeriod = 15 * time.Minute
-	// CallIDRetention is how long a callee remembers an invite.
+	// CallIDRetention outlasts every invite of an attempt whose stated age is at most MaxAttempt.
 	CallIDRetention = MaxAttempt + FrameLifetime + FenceMargin
 )
 

@@ -46,6 +46,7 @@ func TestOrderingConstraints(t *testing.T) {
 		{"the fence outlasts what a lighthouse sends", clock.Stretch(CoreLifetime), FrameLifetime},
 		{"a group that lost a member acknowledges within 12 s", LeaderTimeout + clock.Stretch(ReadLease+FrameLifetime+FenceMargin), 12 * time.Second},
 		{"a callee remembers an attempt while an invite of it can arrive", clock.Stretch(MaxAttempt + FrameLifetime), CallIDRetention},
+		{"a callee remembers an attempt while wall clocks can release its invite", clock.Stretch(MaxWallClockAge + FrameLifetime), CallMemoryRetention},
 		{"every repetition of a keepalive precedes the NAT's timeout", KeepaliveInterval + sumIntervals(KeepaliveSchedule[:len(KeepaliveSchedule)-1]), natTimeout},
 		{"a phone gives a portal up before the portal gives it up", sumIntervals(KeepaliveSchedule), LeaseGracePeriod},
 		{"a lease survives the loss of a keepalive that draws no reply", KeepaliveInterval + sumIntervals(KeepaliveSchedule), LeaseGracePeriod},

@@ -9,6 +9,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/handle"
 	"github.com/vanterra/mist/internal/protocol/push"
+	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
@@ -273,6 +274,8 @@ type Delivery struct {
 	// SuspendedVersion is set, with IsCancelled and UnknownAge, if the lighthouse cannot confirm its clock. It is the version
 	// at which the phone was suspended while the invite was at most timing.InviteHoldTime old.
 	SuspendedVersion uint64 // KindInvite
+	// StartWallTime replaces SuspendedVersion for a phone that had not suspended. It is a lower bound on the attempt's start, in Unix seconds.
+	StartWallTime uint32 // KindInvite
 	// From is a fresh handle for the sender, or zero if omitted. A phone adopts it only from an authentic body.
 	// A refusal has one in reply to Submission.RequestsRenewal.
 	From handle.Peer // KindInvite, KindInCall
@@ -293,7 +296,16 @@ const OptionStale = codec.OptionBit | 0x10
 // optionSuspendedVersion is the optional field of 8 bytes that encodes Delivery.SuspendedVersion.
 const optionSuspendedVersion = codec.OptionBit | 0x13
 
-// UnknownAge is the highest Delivery.Age. A phone that does not know Delivery.SuspendedVersion ignores such an invite.
+// optionStartWallTime is the optional field of 4 bytes that encodes Delivery.StartWallTime.
+const optionStartWallTime = codec.OptionBit | 0x16
+
+// IsWithinHoldTime reports whether wallTime is between startWallTime, in Unix seconds, and timing.MaxWallClockAge later.
+func IsWithinHoldTime(startWallTime uint32, wallTime time.Time) bool {
+	age := wallTime.Sub(time.Unix(int64(startWallTime), 0))
+	return age >= 0 && age <= timing.MaxWallClockAge
+}
+
+// UnknownAge is the highest Delivery.Age. A phone that does not know Delivery.SuspendedVersion or StartWallTime ignores such an invite.
 const UnknownAge = (1<<31 - 1) * time.Millisecond
 
 // transcodeAge puts IsCancelled in the highest bit of the age's milliseconds.
@@ -351,12 +363,13 @@ func (d *Delivery) Append(destination []byte) []byte {
 	if d.SuspendedVersion != 0 {
 		destination = binary.BigEndian.AppendUint64(append(destination, optionSuspendedVersion, 8), d.SuspendedVersion)
 	}
+	destination = codec.AppendUint32Option(destination, optionStartWallTime, d.StartWallTime)
 	return codec.Append(destination, func(c *codec.Codec) { d.transcode(c) })
 }
 
 // Parse overwrites d and reports whether source is well formed.
 func (d *Delivery) Parse(source []byte) bool {
-	*d = Delivery{IsStale: codec.HasOption(source, OptionStale)}
+	*d = Delivery{IsStale: codec.HasOption(source, OptionStale), StartWallTime: codec.GetUint32Option(source, optionStartWallTime)}
 	if value, _ := codec.FindOption(source, optionSuspendedVersion); len(value) == 8 {
 		d.SuspendedVersion = binary.BigEndian.Uint64(value)
 	}
