@@ -139,6 +139,7 @@ func newPhone(store *store, certificate identity.Certificate, options Options, e
 		ScreenCaller:        p.screenCaller,
 		NeedsDirectory:      p.needsDirectory,
 		ReloadCertificate:   p.reloadCertificate,
+		ReadWallClock:       time.Now,
 		DeferRinging:        options.DeferRinging,
 		DriverSelectsRegion: true,
 		FetchDirectory:      enrollment == nil || enrollment.Code != nil,
