@@ -12,4 +12,5 @@
 - **Still open** for a group whose topology needs no list. `TestGroupWithoutAListWaitsForAGroupThatHoldsOne` is expected to fail.
 - **Failed attempt.** The same wait for every group passes that test, and fails `TestGroupOutageDelaysNoListOfAServingGroupNorOneThatTheTopologyNames`. Such a group
   serves while it waits, so it admits the members of both lists, also if the new one is right. Untried: fetching the earlier list when a holder returns, and enforcing both.
-- **Tests.** `TestLighthouseWithoutAListWaitsForItsGroup` fails without the fix. `TestLighthouseWithoutAListRefusesOneThatTheOthersHaveRefused` has the case with real routers.
+- **Tests.** `TestLighthouseWithoutAListWaitsForItsGroup` fails without the fix. `TestLighthouseWithoutAListRefusesOneThatTheOthersHaveRefused` and
+  `TestGroupThatNeedsAListInstallsNoOutdatedOneDuringTheOutageOfItsHolders` have the cases with real routers.

@@ -239,3 +239,41 @@ func TestEveryPublicationThatOmitsRevocationsNamesTheListFirst(t *testing.T) {
 		require.Equal(t, batch > 0, regexp.MustCompile(`(?s)mist router submit revocations.update.*mist router submit topology.update`).MatchString(output), output)
 	}
 }
+
+func TestGroupThatNeedsAListInstallsNoOutdatedOneDuringTheOutageOfItsHolders(t *testing.T) {
+	t.Parallel()
+	shape := twoRegions
+	shape.LighthouseGroups = 2
+	n := startNetwork(t, shape, topologyfile.DefaultHandleEpoch)
+	d := &deployment{t, n.Path, n.spec}
+	backup, lighthouses := d.readFile(stateFile), n.ListRouters(topology.Lighthouse)
+	var addresses strings.Builder
+	for index := range 1200 {
+		fmt.Fprintln(&addresses, identity.ID{byte(index), byte(index >> 8)})
+	}
+	n.runAuthority("revoke-member", "--file", writeTemporaryFile(t, addresses.String()))
+	n.publishUpdate()
+	n.distributeRevocations(1)
+	n.submitUpdate(n.Routers[0])
+	n.waitUntilHealthy()
+
+	d.writeFile(stateFile, backup)
+	for range 2 {
+		n.runAuthority("publish-revocations", "--output", n.Path)
+	}
+	n.Kill(lighthouses...)
+	_, err := runMist(t, "router", "submit", "--admin", n.ListRouters(topology.Spine)[0].AdminAddress, filepath.Join(n.Path, "revocations.update"))
+	require.NoError(t, err)
+	for _, lighthouse := range lighthouses[:3] {
+		require.NoError(t, os.Remove(filepath.Join(lighthouse.Directory, "revocations.update")))
+	}
+	require.NoError(t, n.Restart(lighthouses[:3]...))
+	lacksList := func(report *status.Report) bool { return report.Cause == "no_revocation_list" }
+	n.waitForReports(lighthouses[:3], timeout, lacksList)
+	time.Sleep(10 * time.Second) // The holders start after the election and the distribution's firstReportTimeout.
+	n.waitForReports(lighthouses[:3], timeout, lacksList)
+	require.NoError(t, n.Restart(lighthouses[3:]...))
+	n.waitForReports(lighthouses, 2*timeout, func(report *status.Report) bool {
+		return strings.Contains(report.UpdateError, "admits 1200 revoked members again")
+	})
+}
