@@ -264,7 +264,7 @@ func (g *registration) handleLogoutConflict(now clock.Time, reply *signaling.Reg
 // adoptBinding makes the committed request's route the binding. The previous route still receives
 // until the acknowledgment, because frames that were sent by it may be in flight.
 func (g *registration) adoptBinding(now clock.Time, reply *signaling.RegistrationReply) {
-	r := g.request
+	r, unforwardedEnds := g.request, g.listUnforwardedEnds()
 	if reply.Tenure != g.tenure {
 		// A renewal has replaced the phone's own version, so no attempt has rung elsewhere since tenureStart.
 		keepsTenureStart := g.renewsTenure() && g.isTenureAcknowledged
@@ -298,6 +298,9 @@ func (g *registration) adoptBinding(now clock.Time, reply *signaling.Registratio
 	g.phone.config.isSuperseded = false
 	if wasUnreachable {
 		g.phone.calls.resumeCalls(now)
+	}
+	for _, c := range unforwardedEnds {
+		c.transmit(now) // The commit shows that frames pass again. This is the last copy.
 	}
 }
 

@@ -93,10 +93,19 @@ func (g *registration) advanceRenewal(now clock.Time) {
 		h.closingDeadline = 0
 		if calls.hasUnconfirmedEnd() {
 			// The phone loses the keys with which it would tell this peer of the end. A new tenure tells it instead.
-			calls.entries, h.renewsTenure = nil, true
+			h.renewsTenure = true
+			calls.entries = g.listUnforwardedEnds()
 			g.restartRequest(now)
 		}
 	}
+}
+
+// listUnforwardedEnds returns the calls that repeat their closing message until the new tenure of a suspension commits.
+func (g *registration) listUnforwardedEnds() []*call {
+	if !g.renewsTenure() || g.login.isShuttingDown {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(g.phone.calls.entries), func(c *call) bool { return !c.delaysSuspension() })
 }
 
 // renewsTenure reports whether the next request starts a new tenure that keeps the phone's tenureStart.

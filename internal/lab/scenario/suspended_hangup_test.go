@@ -87,3 +87,17 @@ func TestHangupArrivesAfterASuspensionWithAShortDeadlineDuringAnUplinkLoss(t *te
 		require.True(t, network.RunUntil(call.HasEnded, timing.HangupTimeout-30*time.Second), "the peer stays connected")
 	})
 }
+
+// The loss also stops the new tenure, whose commit shows that it has ended.
+func TestHangupArrivesIfAnUplinkLossEndsAfterTheWaitForItsReceipt(t *testing.T) {
+	network, bob, call := hangUpDuringUplinkLoss(t)
+	network.Schedule(20*time.Second, network.Drop(simnet.SentBy(bob), simnet.AtHop(simnet.PortalToRelay)).Remove)
+	network.Run(timing.SuspendCloseTimeout)
+	require.NoError(t, bob.StartSuspension())
+	require.False(t, network.RunUntil(bob.IsSuspended, 13*time.Second))
+	require.NoError(t, bob.StopAwaitingReceipts())
+	network.Run(14 * time.Second)
+	require.True(t, bob.IsSuspended())
+	require.True(t, call.HasEnded(), "the peer stays connected")
+	require.Equal(t, phone.ReasonPeerHangup, call.EndReasons[phone.SideCaller])
+}
