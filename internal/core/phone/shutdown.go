@@ -6,9 +6,9 @@ import (
 	"github.com/vanterra/mist/internal/protocol/clock"
 )
 
-// hasUnconfirmedEnd reports whether the peer of a call may still consider it active.
+// hasUnconfirmedEnd reports whether the peer of a call may still consider it active, and could learn of a new tenure.
 func (t *callTable) hasUnconfirmedEnd() bool {
-	return slices.ContainsFunc(t.entries, func(c *call) bool { return c.state != stateClosed })
+	return slices.ContainsFunc(t.entries, func(c *call) bool { return c.state != stateClosed && !c.isLingerExpired() })
 }
 
 // StartShutdown follows EndCalls and precedes PowerOff. If a peer has not confirmed the end of its call, it starts a new

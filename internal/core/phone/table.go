@@ -25,6 +25,8 @@ const (
 	// retentionOutgoing is retentionUnconfirmed for a call that the user placed, until timing.UnconfirmedHangupLinger after
 	// its end. Its callee may have answered even if no response has arrived.
 	retentionOutgoing
+	// retentionExpired: see call.isLingerExpired.
+	retentionExpired
 )
 
 // maxAdmittedAttempts is the number of invites that a lighthouse admits from one phone in timing.UnconfirmedHangupLinger,
@@ -32,7 +34,7 @@ const (
 const maxAdmittedAttempts = 24 * int(timing.UnconfirmedHangupLinger/time.Second)
 
 // maxEndedCalls bounds the ended calls of each class, in addition to Config.MaxCalls.
-var maxEndedCalls = [...]int{retentionHarmless: 64, retentionUnconfirmed: 1024, retentionOutgoing: maxAdmittedAttempts}
+var maxEndedCalls = [...]int{retentionHarmless: 64, retentionUnconfirmed: 1024, retentionOutgoing: maxAdmittedAttempts, retentionExpired: 64}
 
 // callTable holds the calls of one incarnation.
 type callTable struct {
@@ -117,6 +119,8 @@ func (t *callTable) findActiveCall(id CallID, states ...callState) (*call, error
 // getRetentionClass requires a call that has ended.
 func (c *call) getRetentionClass(now clock.Time) retentionClass {
 	switch {
+	case c.isLingerExpired():
+		return retentionExpired
 	case c.state == stateClosed || !slices.Contains([]recordKind{recordHangup, recordCancel, recordTimeout}, c.finalKind):
 		return retentionHarmless
 	case c.side == SideCaller && now.Sub(c.endTime) <= timing.UnconfirmedHangupLinger:
@@ -151,7 +155,20 @@ func (t *callTable) insertCall(now clock.Time, c *call) {
 	t.entries = append(t.entries, c)
 }
 
+// isLingerExpired reports whether the call is an attempt whose end is still unconfirmed after timing.UnconfirmedHangupLinger.
+// A callee that has answered has no deadline, so the keys have none either.
+func (c *call) isLingerExpired() bool { return c.state == stateAbandoned && c.deadline == clock.Never }
+
 func (t *callTable) removeExpiredCalls(now clock.Time) {
+	needsEviction := false
+	for _, c := range t.entries {
+		if c.state == stateAbandoned && now >= c.deadline && c.side == SideCaller && c.finalKind != recordHangup {
+			c.deadline, needsEviction = clock.Never, true
+		}
+	}
+	if needsEviction {
+		t.evictEndedCalls(now)
+	}
 	t.entries = slices.DeleteFunc(t.entries, func(c *call) bool { return c.state > stateClosing && now >= c.deadline })
 	if len(t.entries) == 0 {
 		t.entries = nil

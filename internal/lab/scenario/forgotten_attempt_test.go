@@ -12,15 +12,29 @@ import (
 	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
+// answerDuringLongLoss returns at the end of a loss of all responses that has outlasted timing.UnconfirmedHangupLinger.
+func answerDuringLongLoss(t *testing.T) (network *simnet.Network, alice, bob *simnet.Phone) {
+	t.Helper()
+	network, alice, bob = startPair(t)
+	rule := network.Drop(simnet.AtHop(simnet.PortalToRelay), simnet.OfClass(node.ClassInCall))
+	call := startCall(t, alice, bob, simnet.CallOptions{Timeout: 4 * time.Second})
+	network.Run(time.Second)
+	require.NoError(t, call.Answer())
+	network.Run(timing.UnconfirmedHangupLinger + time.Minute)
+	rule.Remove()
+	return network, alice, bob
+}
+
+func TestAnsweredCallEndsAfterALongLossOfAllItsResponses(t *testing.T) {
+	network, _, bob := answerDuringLongLoss(t)
+	require.True(t, network.RunUntil(bob.IsIdle, 3*time.Minute), "the answered call has not ended")
+}
+
 func TestAnsweredCallEndsAfterItsCallerHasForgottenTheAttempt(t *testing.T) {
 	knownissue.ExpectFailure(t, "the answered call has not ended", func(t *testing.T) {
-		network, alice, bob := startPair(t)
-		rule := network.Drop(simnet.AtHop(simnet.PortalToRelay), simnet.OfClass(node.ClassInCall))
-		call := startCall(t, alice, bob, simnet.CallOptions{Timeout: 4 * time.Second})
-		network.Run(time.Second)
-		require.NoError(t, call.Answer())
-		network.Run(timing.UnconfirmedHangupLinger + time.Minute)
-		rule.Remove()
+		network, alice, bob := answerDuringLongLoss(t)
+		alice.Reboot()
+		network.Register(alice)
 		require.True(t, network.RunUntil(bob.IsIdle, 3*time.Minute), "the answered call has not ended")
 	})
 }
