@@ -6,5 +6,6 @@
 - **Fix.** A login that may have replaced another device forgets its subscription instead. A `SetSubscription` before that login commits always uploads a token.
 - **Cost.** If the phone cannot tell a restored binding of its own from another device's, its `Login` does not report a lost subscription.
 - **Test.** `TestLoginDoesNotRestoreASubscriptionThatATakeoverEnded`.
-- **Open.** A second tester (a model) found that `Resume` still restores it, or reports it as gone, if the other device has logged out. No fix has been tried.
-  `TestResumeDoesNotRestoreASubscriptionThatATakeoverEnded` is expected to fail.
+- **Second trigger.** A second tester (a model) found that `Resume` still restored it, or reported it as gone, if the other device had logged out.
+- **Second fix.** A login whose conflict names a logout above its own version also forgets its subscription (`TestResumeDoesNotRestoreASubscriptionThatATakeoverEnded`).
+  Applying the first rule to `Resume` was rejected, because every wake would then have its cost.

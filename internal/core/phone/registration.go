@@ -83,6 +83,8 @@ type login struct {
 	isSpineGroupCommitted bool
 	// hasMetOtherIncarnation is set once a conflict has shown the login a binding that may be from another storage.
 	hasMetOtherIncarnation bool
+	// hasMetLogout is set once a conflict has shown the login a logout that is newer than heldVersion.
+	hasMetLogout bool
 	// isShuttingDown is set from a StartShutdown that renews the tenure until PowerOff.
 	isShuttingDown bool
 }
@@ -241,6 +243,7 @@ func (g *registration) handleConflict(now clock.Time, reply *signaling.Registrat
 		return
 	case !isOwn:
 		g.login.hasMetOtherIncarnation = g.login.hasMetOtherIncarnation || isOther && !g.isPredecessorBinding(reply)
+		g.login.hasMetLogout = g.login.hasMetLogout || reply.Incarnation == 0 && reply.Version > g.heldVersion
 		g.endTenure(ReasonSuperseded)
 	}
 	g.restartRequest(now)

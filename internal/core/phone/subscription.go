@@ -130,8 +130,8 @@ func (g *registration) adoptTokenStatus(now clock.Time, held push.TokenStatus) {
 		return
 	}
 	h := g.ensurePushState()
-	// If this login has replaced another device, that device's takeover has removed the token, and no data is lost.
-	followsOtherDevice := g.state == StateLoggingIn && g.login.takeover && g.phone.calls.memory.takeoverHorizon > now
+	// If this login follows another device's takeover or logout, that has removed the token, and no data is lost.
+	followsOtherDevice := g.state == StateLoggingIn && (g.login.hasMetLogout || g.login.takeover && g.phone.calls.memory.takeoverHorizon > now)
 	isLost := held.ID == 0 && !followsOtherDevice
 	switch {
 	case h.tokenID == held.ID:

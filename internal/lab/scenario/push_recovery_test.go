@@ -182,22 +182,20 @@ func TestLoginDoesNotRestoreASubscriptionThatATakeoverEnded(t *testing.T) {
 }
 
 func TestResumeDoesNotRestoreASubscriptionThatATakeoverEnded(t *testing.T) {
-	knownissue.ExpectFailure(t, "the ended subscription has returned", func(t *testing.T) {
-		network, _, bob := startSubscribedPair(t)
-		suspendPhone(t, network, bob)
-		other := bob.AddDevice()
-		network.Register(other)
-		require.NoError(t, other.Logout())
-		network.WaitUntil(other.IsOffline)
-		bob.Wake()
-		network.Run(15 * time.Second)
-		if bob.IsOffline() {
-			bob.LoginWithoutTakeover()
-		}
-		network.WaitUntil(bob.IsRegistered)
-		network.Run(10 * time.Second)
-		require.True(t, getBinding(network, bob).PushToken == nil && bob.CountEvents(phone.EventSubscriptionGone) == 0, "the ended subscription has returned")
-	})
+	network, _, bob := startSubscribedPair(t)
+	suspendPhone(t, network, bob)
+	other := bob.AddDevice()
+	network.Register(other)
+	require.NoError(t, other.Logout())
+	network.WaitUntil(other.IsOffline)
+	bob.Wake()
+	network.Run(15 * time.Second)
+	if bob.IsOffline() {
+		bob.LoginWithoutTakeover()
+	}
+	network.WaitUntil(bob.IsRegistered)
+	network.Run(10 * time.Second)
+	require.True(t, getBinding(network, bob).PushToken == nil && bob.CountEvents(phone.EventSubscriptionGone) == 0, "the ended subscription has returned")
 }
 
 // Each restarted member has no session with the stopped one, and learns its release from the third. The box's ID would change with the key.
