@@ -4,6 +4,10 @@
 - **Symptom.** `suspend` in `mist phone` timed out for 60 s after a hang-up, if the peer's lighthouse group was down, or the lighthouses ran 569f4cb and the peer was silent.
 - **Cause.** [The wait for the receipt](bug-suspension-discards-hangup.md) ignored the deadline of the context.
 - **Fix.** It gets half of the time that the context has left, as a renewal does. The new tenure then tells the peer `gone`.
-- **What remains.** The phone cannot tell these faults from a loss above its portals. If that loss outlasts the wait, and the peer's frames are lost for almost a minute too,
-  the peer again stays connected for over 60 s. `TestHangupArrivesAfterASuspensionWithAShortDeadlineDuringAnUplinkLoss` is expected to fail.
+- **Second symptom.** The phone cannot tell these faults from a loss above its portals. If that loss outlasted the wait, and the peer's frames were lost for almost a minute too,
+  the peer again stayed connected for over 60 s. The phone had discarded the call when it requested the new tenure.
+- **Second fix.** It repeats the HANGUP until that tenure commits, and once more then, because the commit shows that frames pass again. `Suspend` takes no longer
+  (`TestHangupArrivesIfAnUplinkLossEndsAfterTheWaitForItsReceipt`).
+- **Open.** The peer still stays connected if the registration passes and every HANGUP is lost, including the last. The registration would have to carry the HANGUP, which was not built.
+  `TestHangupArrivesAfterASuspensionWithAShortDeadlineDuringAnUplinkLoss` is expected to fail.
 - **Tests.** `TestSuspendSucceedsWithinItsContextAfterAHangupWithoutAReceipt` in `client`, and `TestCallEndsAfterASuspensionThatStopsAwaitingTheReceipt`.

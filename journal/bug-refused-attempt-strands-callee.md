@@ -6,6 +6,10 @@
   again on another route, so one transmission can both ring and be refused. The run's history shows no frames, so this cause is inferred from the code.
 - **Fix.** A refused attempt keeps its keys for 15 minutes, like one that has timed out. An attempt that the phone's own throttle refuses still keeps nothing.
 - **Cost.** Those keys count toward the existing limit of ended calls for longer.
-- **Open.** A callee whose responses are all lost for over 15 minutes still gets no outcome, because the caller has erased the keys. No fix was tried.
+- **Second fix.** A callee whose responses were all lost for over 15 minutes still got no outcome. The caller now keeps the keys of its last 64 such attempts until its tenure ends.
+  They cost memory, but no frame and no new tenure. A callee could already keep them alive by sending.
+- **Open.** If the caller's tenure has ended by then, or it has evicted the keys, the callee gets no outcome. The lighthouses hide a restart from a peer after 15 minutes.
+- **Failed attempt.** A callee that hangs up 15 minutes after the attempt's timeout passes the test of that case. It cannot tell it from a connected caller whose frames are lost,
+  and ended the connected call of `TestConnectedCallSurvivesALongLossOfItsAcknowledgment`.
+- **Tests.** `TestAttemptWhoseOnlyTransmissionWasRefusedKeepsItsKeys` and `TestAnsweredCallEndsAfterALongLossOfAllItsResponses`.
   `TestAnsweredCallEndsAfterItsCallerHasForgottenTheAttempt` is expected to fail.
-- **Test.** `TestAttemptWhoseOnlyTransmissionWasRefusedKeepsItsKeys`.

@@ -38,3 +38,15 @@ func TestAnsweredCallEndsAfterItsCallerHasForgottenTheAttempt(t *testing.T) {
 		require.True(t, network.RunUntil(bob.IsIdle, 3*time.Minute), "the answered call has not ended")
 	})
 }
+
+func TestConnectedCallSurvivesALongLossOfItsAcknowledgment(t *testing.T) {
+	network, alice, bob := startPair(t)
+	call := startCall(t, alice, bob, simnet.CallOptions{Timeout: 4 * time.Second})
+	network.Run(time.Second)
+	rule := network.Drop(simnet.SentBy(alice), simnet.AtHop(simnet.PortalToRelay), simnet.OfClass(node.ClassInCall))
+	require.NoError(t, call.Answer())
+	network.Run(timing.UnconfirmedHangupLinger + time.Minute)
+	rule.Remove()
+	network.Run(3 * time.Minute)
+	require.False(t, alice.IsIdle() || bob.IsIdle(), "the connected call has ended")
+}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
@@ -21,4 +22,15 @@ func TestTwoProcessesOfADeviceShowAMissedCallOnce(t *testing.T) {
 		require.NotEmpty(t, call.Misses)
 		require.Len(t, call.Misses, 1, "both processes showed the call")
 	})
+}
+
+func TestOnlyProcessThatIsCutOffAndKilledShowsItsMissedCall(t *testing.T) {
+	network, bob, call, _ := startCallerQuery(t, 64, 10*time.Second)
+	network.Isolate(bob)
+	network.Run(timing.InviteHoldTime + time.Minute)
+	bob.PowerOff()
+	network.Heal()
+	bob.Wake()
+	network.Run(time.Minute)
+	require.Len(t, call.Misses, 1)
 }
