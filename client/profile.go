@@ -178,7 +178,7 @@ func (p *Profile) InstallBootstrap(contents []byte) error {
 }
 
 // InstallMembership verifies and stores the contents of a certificate file. It needs the bootstrap file,
-// and a running phone uses it, at the latest, when the previous one has expired.
+// and a running phone uses it for its next call, and registers with it, at the latest, when the previous one has expired.
 func (p *Profile) InstallMembership(contents []byte) error {
 	block, err := extractBlock(contents, membership.CertificateBlockType)
 	if err != nil {

@@ -72,7 +72,15 @@ func (p *Phone) Call(now clock.Time, attempt Attempt) (CallID, error) {
 		// The callee subtracts the age from the timeout, and the age includes the longer lifetime.
 		attempt.Timeout += timing.MaxFrameLifetime - timing.FrameLifetime
 	}
-	callSession, parts, ok := sealInvite(id, &attempt, &p.config, random)
+	// The callee may already distrust the signer of the registered certificate. The reload changes a copy, so that
+	// SetCertificate still registers the new one.
+	caller := p.config
+	if reload := p.host.config.ReloadCertificate; reload != nil && !attempt.WithholdCallerID {
+		certificate := caller.Certificate
+		reload(&certificate)
+		caller.Certificate = certificate
+	}
+	callSession, parts, ok := sealInvite(id, &attempt, &caller, random)
 	if !ok {
 		return CallID{}, ErrInvalidCallee
 	}

@@ -34,7 +34,7 @@ type HostConfig struct {
 	// NeedsDirectory, if set, reports whether the description of an invite that was complete at firstTime must wait for a
 	// newer directory. It may call RequestDirectoryVersion. The phone asks again at the caller's next transmission.
 	NeedsDirectory func(now, firstTime clock.Time, description []byte) bool
-	// ReloadCertificate, if set, may replace the certificate each time before a lighthouse checks it.
+	// ReloadCertificate, if set, may replace the certificate each time before a lighthouse or a callee checks it.
 	ReloadCertificate func(certificate *identity.Certificate)
 	// ReadWallClock, if set, dates a held invite on whose age the clocks of the routers disagree.
 	ReadWallClock func() time.Time
