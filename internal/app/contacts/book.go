@@ -42,7 +42,11 @@ type Book struct {
 
 func (b *Book) findIndex(name string) int {
 	name = normalizeName(name)
-	return slices.IndexFunc(b.Contacts, func(contact Contact) bool { return strings.EqualFold(contact.Name, name) })
+	if index := slices.IndexFunc(b.Contacts, func(contact Contact) bool { return strings.EqualFold(contact.Name, name) }); index >= 0 {
+		return index
+	}
+	// A file that was edited by hand may hold unnormalized names.
+	return slices.IndexFunc(b.Contacts, func(contact Contact) bool { return strings.EqualFold(normalizeName(contact.Name), name) })
 }
 
 func normalizeName(name string) string {

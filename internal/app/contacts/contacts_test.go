@@ -113,6 +113,10 @@ func TestUnreadableFileKeepsBlocksAndIsNotOverwritten(t *testing.T) {
 		`{"version": 1} {"version": 1}`: "text follows the JSON object",
 		`{"version": 2}`:                `"version" is 2`,
 		`{"version": 1, "blocekd": []}`: `unknown field "blocekd"`,
+
+		`{"version": 1, "blocked": [], "blocked": []}`:             `key "blocked" is repeated`,
+		`{"version": 1, "blocked": [], "\u0042locked": []}`:        `key "Blocked" is repeated`,
+		`{"version": 1, "contacts": [{"name": "a", "name": "b"}]}`: `key "name" is repeated`,
 	} {
 		store, err := Open(createProfile(t))
 		require.NoError(t, err)
@@ -123,6 +127,22 @@ func TestUnreadableFileKeepsBlocksAndIsNotOverwritten(t *testing.T) {
 		kept, err := os.ReadFile(store.getPath())
 		require.NoError(t, err)
 		require.Equal(t, contents, string(kept))
+	}
+}
+
+func TestContactWithAnUnnormalizedStoredNameIsFound(t *testing.T) {
+	first, second := parseAddresses(t)
+	for _, stored := range []string{"Jose\u0301", "Jos\u00e9 "} {
+		for _, query := range []string{stored, "jos\u00e9"} {
+			book := Book{Contacts: []Contact{{stored, first}}}
+			require.ErrorContains(t, book.Add(query, second), "has another address")
+			require.NoError(t, book.Remove(query))
+		}
+		// An earlier release could add the normalized name too, which must keep its address.
+		book := Book{Contacts: []Contact{{stored, first}, {"Jos\u00e9", second}}}
+		address, err := book.Resolve("Jos\u00e9")
+		require.NoError(t, err)
+		require.Equal(t, second, address)
 	}
 }
 

@@ -8,6 +8,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -130,8 +132,39 @@ func parseBook(contents []byte) (*Book, error) {
 	if offset := decoder.InputOffset(); len(bytes.TrimSpace(contents[offset:])) > 0 {
 		return nil, fmt.Errorf("text follows the JSON object, after byte %d", offset)
 	}
+	if err := checkUniqueKeys(json.NewDecoder(bytes.NewReader(contents))); err != nil {
+		return nil, err
+	}
 	if book.Version != formatVersion {
 		return nil, fmt.Errorf("key \"version\" is %d, expected %d", book.Version, formatVersion)
 	}
 	return book, nil
+}
+
+// checkUniqueKeys reads one value, and fails if an object in it repeats a key. Package json ignores the letter case
+// of keys, and would keep only the last value.
+func checkUniqueKeys(decoder *json.Decoder) error {
+	opening, err := decoder.Token()
+	if _, isContainer := opening.(json.Delim); !isContainer {
+		return err
+	}
+	var keys []string
+	for decoder.More() {
+		if opening == json.Delim('{') {
+			token, err := decoder.Token()
+			if err != nil {
+				return err
+			}
+			key, _ := token.(string)
+			if slices.ContainsFunc(keys, func(previous string) bool { return strings.EqualFold(previous, key) }) {
+				return fmt.Errorf("key %q is repeated, before byte %d", key, decoder.InputOffset())
+			}
+			keys = append(keys, key)
+		}
+		if err := checkUniqueKeys(decoder); err != nil {
+			return err
+		}
+	}
+	_, err = decoder.Token()
+	return err
 }
