@@ -1,6 +1,7 @@
 package mobile_test
 
 import (
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -34,4 +35,36 @@ func TestCloseKeepsEveryUnreadEvent(t *testing.T) {
 		}
 	}
 	require.Equal(t, callCount, endedCount)
+}
+
+func TestWaitEventReportsClosedAfterAWipe(t *testing.T) {
+	t.Parallel()
+	a := &application{t: t, options: &mobile.ProfileOptions{Directory: filepath.Join(t.TempDir(), "profile")}}
+	profile, err := mobile.CreateProfile(a.options)
+	require.NoError(t, err)
+	installMembership(t, clustertest.Start(t, cluster.Options{}), profile, "Alice")
+	a.startPhone(nil)
+	require.NoError(t, a.Login(timeoutMillis))
+	callee, err := mobile.CreateProfile(newApplication(t).options)
+	require.NoError(t, err)
+	_, err = a.Dial(callee.GetAddress(), "offer", false, 0)
+	require.NoError(t, err)
+
+	requireCode(t, mobile.ErrorProfileInUse, mobile.WipeProfile(a.options))
+	errorCode, endedCount := "", 0
+	for {
+		event, err := a.WaitEvent(timeoutMillis)
+		if err != nil {
+			requireCode(t, mobile.ErrorClosed, err)
+			break
+		}
+		switch event.Kind {
+		case mobile.EventStatus:
+			errorCode = event.Status.ErrorCode
+		case mobile.EventEnded:
+			endedCount++
+		}
+	}
+	require.Equal(t, mobile.ErrorProfileChanged, errorCode)
+	require.Equal(t, 1, endedCount)
 }

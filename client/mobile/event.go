@@ -46,7 +46,7 @@ type Event struct {
 }
 
 // WaitEvent returns the next event. After Close, which ends every call, it returns the unread events and then fails
-// with ErrorClosed.
+// with ErrorClosed. So it does after the phone has closed itself because its profile was wiped.
 func (p *Phone) WaitEvent(timeoutMillis int32) (event *Event, err error) {
 	err = runWithTimeout(timeoutMillis, func(ctx context.Context) error {
 		select {
@@ -118,6 +118,13 @@ func (p *Phone) forwardEvents(statusChanged <-chan struct{}) {
 			p.goroutines.Go(func() { p.forwardCallEvents(call) })
 		}
 	}
+	select {
+	case <-statusChanged:
+		p.queueEvent(&Event{Kind: EventStatus, Status: p.GetStatus()})
+	default:
+	}
+	// The client may have closed itself. Close waits for this goroutine, and cannot fail for a closed client.
+	go func() { _ = p.Close() }()
 }
 
 func (p *Phone) forwardOutgoingEvents(c *Call) {

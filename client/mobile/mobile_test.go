@@ -68,15 +68,19 @@ func enrollApplication(t *testing.T, network *cluster.Cluster, displayName strin
 	a := newApplication(t)
 	profile, err := mobile.CreateProfile(a.options)
 	require.NoError(t, err)
+	installMembership(t, network, profile, displayName)
+	a.startPhone(options)
+	require.NoError(t, a.Login(timeoutMillis))
+	return a
+}
+
+func installMembership(t *testing.T, network *cluster.Cluster, profile *mobile.Profile, displayName string) {
 	request, err := profile.RequestMembership(displayName)
 	require.NoError(t, err)
 	reply, err := localphone.IssueMembership(network.Manifest, []byte(request))
 	require.NoError(t, err)
 	require.NoError(t, profile.InstallBootstrap(string(reply)))
 	require.NoError(t, profile.InstallMembership(string(reply)))
-	a.startPhone(options)
-	require.NoError(t, a.Login(timeoutMillis))
-	return a
 }
 
 func (a *application) startPhone(options *mobile.PhoneOptions) {
