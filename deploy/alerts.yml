@@ -141,6 +141,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The portal at {{ $labels.address }} does not answer {{ $labels.instance }} over UDP."
+      - alert: MistPortalWebSocketFails
+        expr: mist_probe_endpoint_failure{kind="websocket"}
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The WebSocket at {{ $labels.address }} fails the check of {{ $labels.instance }}: {{ $labels.cause }}."
       - alert: MistTURNServerFails
         expr: mist_probe_endpoint_failure{kind="turn"}
         for: 3m

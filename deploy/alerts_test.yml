@@ -252,6 +252,7 @@ tests:
       - {series: 'mist_clock_offset_seconds{instance="a"}', values: -36000x10}
       - {series: 'mist_service_failure{instance="a",kind="issuer",address="192.0.2.9:7400",cause="no_answer"}', values: 1x10}
       - {series: 'mist_probe_endpoint_failure{instance="p",kind="portal",address="192.0.2.1:7400",cause="no_answer"}', values: 1x10}
+      - {series: 'mist_probe_endpoint_failure{instance="p",kind="websocket",address="wss://192.0.2.1/",cause="refused"}', values: 1x10}
       - {series: 'mist_probe_endpoint_failure{instance="p",kind="turn",address="turn:192.0.2.1",cause="refused"}', values: 1x10}
     alert_rule_test:
       - eval_time: 8m
@@ -269,6 +270,11 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: p, kind: portal, address: "192.0.2.1:7400", cause: no_answer}
             exp_annotations: {summary: "The portal at 192.0.2.1:7400 does not answer p over UDP."}
+      - eval_time: 8m
+        alertname: MistPortalWebSocketFails
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: p, kind: websocket, address: "wss://192.0.2.1/", cause: refused}
+            exp_annotations: {summary: "The WebSocket at wss://192.0.2.1/ fails the check of p: refused."}
       - eval_time: 8m
         alertname: MistTURNServerFails
         exp_alerts:

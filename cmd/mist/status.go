@@ -14,6 +14,7 @@ import (
 	"github.com/vanterra/mist/internal/app/turnclient"
 	"github.com/vanterra/mist/internal/config/topologyfile"
 	"github.com/vanterra/mist/internal/lab/cluster"
+	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/router/status"
 )
 
@@ -62,10 +63,9 @@ func listPublicEndpoints(spec *topologyfile.Spec, routers []*status.Router) (end
 		isReady[router.Name] = router.Report != nil && router.Report.Ready
 	}
 	for _, router := range spec.Routers {
-		for _, address := range router.UDP {
-			if isReady[router.Name] {
-				endpoints = append(endpoints, reachability.NewPortalEndpoint(address))
-			}
+		if isReady[router.Name] {
+			entry := topology.PortalEntry{Addresses: router.UDP, WebSocketURL: router.WebSocketURL, WebSocketKeepsTraces: router.WebSocketKeepsTraces}
+			endpoints = append(endpoints, reachability.ListPortalEndpoints(&entry)...)
 		}
 	}
 	for _, server := range spec.TURNServers {

@@ -72,3 +72,17 @@ func TestStatusAndProbeNameBlockedUDPAndFailedTURNServers(t *testing.T) {
 	}
 	require.NotContains(t, output, "turn:"+n.TURNAddress.String())
 }
+
+func TestStatusAndProbeNameAPortalThatRefusesWebSockets(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, twoRegions, topologyfile.DefaultHandleEpoch)
+	portal := n.findSpec(n.ListRouters(topology.Portal)[0].Name)
+	portal.WebSocketURL = fmt.Sprintf("wss://%s/", n.drawEndpoint())
+	n.distributeTopology()
+
+	expected := fmt.Sprintf("websocket %s: it opens no WebSocket", portal.WebSocketURL)
+	output, err := runMist(t, "probe", n.issueProbe())
+	require.ErrorContains(t, err, "exit status 1")
+	require.Contains(t, output, expected)
+	n.waitForProblems(expected, "Problems: 1.")
+}

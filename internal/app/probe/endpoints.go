@@ -9,14 +9,12 @@ import (
 	"github.com/vanterra/mist/internal/app/turnclient"
 )
 
-// listEndpoints returns the endpoints that a connected call does not test: phones fall back to WebSocket, and test
+// listEndpoints returns the endpoints that a connected call does not test: phones use only one transport, and test
 // calls have no media.
 func (p *Prober) listEndpoints() (endpoints []reachability.Endpoint) {
 	for _, region := range p.directory.Regions {
 		for _, portal := range region.Portals {
-			for _, address := range portal.Addresses {
-				endpoints = append(endpoints, reachability.NewPortalEndpoint(address))
-			}
+			endpoints = append(endpoints, reachability.ListPortalEndpoints(&portal)...)
 		}
 	}
 	var relays []netip.Addr

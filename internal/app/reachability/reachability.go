@@ -1,5 +1,5 @@
-// Package reachability checks the endpoints that no link between routers covers: the portals' UDP ports, the TURN
-// servers, the issuer and the push gateways.
+// Package reachability checks the endpoints that no link between routers covers: the portals' UDP ports and WebSockets,
+// the TURN servers, the issuer and the push gateways.
 package reachability
 
 import (
@@ -24,6 +24,7 @@ const maxConcurrentChecks = 256
 // The kinds of Endpoint.
 const (
 	KindPortal      = "portal"
+	KindWebSocket   = "websocket"
 	KindTURN        = "turn"
 	KindIssuer      = "issuer"
 	KindPushGateway = "push_gateway"
@@ -37,6 +38,8 @@ const (
 	CauseStorageError = "storage_error"
 	CauseRefused      = "refused"
 	CauseForbidden    = "forbidden_peer"
+	// CauseExpiredCertificate is that of a WebSocket that browsers refuse.
+	CauseExpiredCertificate = "expired_certificate"
 )
 
 // Endpoint is one thing to check.

@@ -3,7 +3,6 @@ package phonenet
 import (
 	"errors"
 	"net/netip"
-	"slices"
 
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
@@ -26,13 +25,8 @@ func (s *Sockets) SetPortalEntry(entry *topology.PortalEntry) {
 	case entry.WebSocketKeepsTraces:
 		w.acceptor.policy.Store(nil)
 	default:
-		isPublic := slices.ContainsFunc(entry.Addresses, func(address netip.AddrPort) bool { return isPublicAddress(address.Addr()) })
-		w.acceptor.policy.Store(&tracePolicy{w.canRenewSockets, isPublic})
+		w.acceptor.policy.Store(&tracePolicy{w.canRenewSockets, entry.HasPublicAddress()})
 	}
-}
-
-func isPublicAddress(address netip.Addr) bool {
-	return address.IsGlobalUnicast() && !address.IsPrivate()
 }
 
 // permitsPeer takes a private or loopback peer of a public portal for a reverse proxy, whose own sockets keep the
@@ -47,5 +41,5 @@ func (p *tracePolicy) permitsPeer(prefix []byte) bool {
 	if !isIPv4 {
 		peer = netip.AddrFrom16(padded)
 	}
-	return p.canRenewSockets && (!p.isPublic || isPublicAddress(peer))
+	return p.canRenewSockets && (!p.isPublic || topology.IsPublicAddress(peer))
 }
