@@ -8,9 +8,13 @@
 - **Fix.** The gate tolerates a quarter of the handle epoch, 6 hours by default. A handle sealed with that error opens for three quarters of an epoch, within
   which its phone registers again. A lighthouse tolerates at most 30 minutes, because it also decides when a membership ends.
 - **Cost.** A lighthouse that no majority corrects can end a membership up to 30 minutes early or late, instead of 5.
-- **Open.** A larger error still stops registrations until the clock is set. Portals stay ready beside gated relays, so their phones do not move. One wrong clock
-  gates a right lighthouse that has met only two neighbors. A gated leader keeps leading. No fix for these was attempted in code. Opening the gate after a timeout would bring back
-  unusable handles and wrong denials.
-- **Untried.** A portal that is not ready while all its relays are gated, a transfer of leadership, and counting a router's own clock in a tie that outlasts its start.
-- **Tests.** `TestClockErrorOfMinutesStopsNoRegistration`. `TestGroupAcceptsRegistrationsDespiteAnUncorrectedClockErrorOfDays` and
-  `TestLeaderWithADisputedClockTransfersLeadership` are expected to fail.
+- **Second fix.** A gated leader hands over to a ready member. It still campaigns, because calls need leases. A lighthouse's own clock decides a tie, so one wrong
+  clock no longer gates a right lighthouse that has met only two neighbors. During that tie it answers `unavailable` instead of denying an expired membership.
+- **Its cost.** During the tie, an expired member's phone retries instead of getting `denied`, and a lighthouse whose clock is behind can admit it.
+- **Failed attempt.** A gated relay reported that it reaches no spine, so that its portals were isolated. A roaming phone then rang again within a minute. But phones
+  detach from isolated portals: with all relays gated for 5 minutes, a call between two registered phones did not ring.
+- **Open.** A relay that all answering neighbors contradict stays gated, and its phones do not move. Opening its gate would bring back unusable handles.
+  Untried: a new refusal that moves only the phones that must register.
+- **Tests.** `TestClockErrorOfMinutesStopsNoRegistration`, `TestGroupAcceptsRegistrationsDespiteAnUncorrectedClockErrorOfDays`,
+  `TestLeaderWithADisputedClockTransfersLeadership` and `TestLighthouseWithATiedClockDeniesNoMembershipForItsExpiry`.
+  `TestOnlyRelayAcceptsRegistrationsDespiteAnUncorrectedClockErrorOfDays` is expected to fail.

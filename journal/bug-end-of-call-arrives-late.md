@@ -23,7 +23,7 @@ the same packets, none, whether the phone has closed or only lost its signaling 
 was tried. It passes the test, but only by postponing `Close` until the outage has ended, and blocks for minutes if the peer is dead. A phone that does close is no better off.
 
 **A false report.** Explorer seed 12002126 reports `lost-hangup`. A partition blocks all output of a lighthouse group for 65 s, until 60.2 s after the hang-up,
-which arrives 0.9 s later. The checker assumes that no outage lasts a minute, and the explorer's `measureOutages` does not recognize this one.
+which arrives 0.9 s later. The checker assumes that no outage lasts a minute, and the explorer's `measureOutages` [did not recognize this one](bug-explorer-misses-group-partition.md).
 
 **Tests.** `TestHangupArrivesSoonAfterALossThatNoRouterReports`, `TestHangupArrivesAfterACloseWithoutANetwork` and
 `TestRejectionDuringTheCallersOutageKeepsItsReasonAfterClose`, expected to fail.

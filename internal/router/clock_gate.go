@@ -20,8 +20,8 @@ type clockGate struct {
 	// keyringOrigin is the wall time at clock.Time zero that selected the keyring's epoch. The control goroutine stores it.
 	keyringOrigin atomic.Pointer[time.Time]
 
-	// isDisputed is the cached result for the other three fields.
-	isDisputed           bool
+	// dispute is the cached result for the other three fields.
+	dispute              node.ClockDispute
 	checkedSampleCount   uint64
 	checkedKeyringOrigin *time.Time
 	checkedOrigin        time.Time
@@ -42,20 +42,27 @@ func (g *clockGate) HasLease(now clock.Time) bool {
 	return isHolder && holder.HasLease(now)
 }
 
-// isClosed does not wait for the control goroutine, so a handshake's time counts from the link's first frame.
+// isClosed lets a lighthouse's own clock decide a tie. A phone replaces that level's handles at their first refusal, and the
+// lighthouse denies no membership for its expiry during a tie.
 func (g *clockGate) isClosed() bool {
+	dispute := g.getDispute()
+	return dispute == node.ClockContradicted || dispute == node.ClockTied && g.router.configuration.Load().View.Self.Level != topology.Lighthouse
+}
+
+// getDispute does not wait for the control goroutine, so a handshake's time counts from the link's first frame.
+func (g *clockGate) getDispute() node.ClockDispute {
 	view := g.router.configuration.Load().View
 	if view.Self.Level == topology.Portal {
-		return false
+		return node.ClockUndisputed
 	}
 	clocks := &g.router.connector.Clocks
 	sampleCount, keyringOrigin, origin := clocks.GetSampleCount(), g.keyringOrigin.Load(), getOrigin(g.router.wallClock.readTime())
 	if sampleCount != g.checkedSampleCount || keyringOrigin != g.checkedKeyringOrigin || !linksetup.IsWithinSkew(origin, g.checkedOrigin) {
 		now, tolerance := clock.Now(), getClockTolerance(view)
 		g.checkedSampleCount, g.checkedKeyringOrigin, g.checkedOrigin = sampleCount, keyringOrigin, origin
-		g.isDisputed = clocks.IsDisputed(view.Neighbors, now, origin, tolerance) || clocks.IsDisputed(view.Neighbors, now, *keyringOrigin, tolerance)
+		g.dispute = max(clocks.GetDispute(view.Neighbors, now, origin, tolerance), clocks.GetDispute(view.Neighbors, now, *keyringOrigin, tolerance))
 	}
-	return g.isDisputed
+	return g.dispute
 }
 
 // maxLighthouseClockTolerance limits how early or late a lighthouse with a disputed clock ends a membership.
@@ -76,6 +83,9 @@ type gatedNetwork struct {
 	*link.Mesh
 	gate *clockGate
 }
+
+// GetClockDispute implements node.ClockMonitor.
+func (n *gatedNetwork) GetClockDispute() node.ClockDispute { return n.gate.getDispute() }
 
 // SetStatus implements node.Network.
 func (n *gatedNetwork) SetStatus(status node.Status) {

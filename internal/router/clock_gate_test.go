@@ -51,45 +51,42 @@ func TestClockErrorOfMinutesStopsNoRegistration(t *testing.T) {
 }
 
 func TestGroupAcceptsRegistrationsDespiteAnUncorrectedClockErrorOfDays(t *testing.T) {
-	t.Parallel()
-	for _, level := range []topology.Level{topology.Relay, topology.Lighthouse} {
-		t.Run(level.String(), func(t *testing.T) {
-			knownissue.ExpectFailure(t, "the router drops registrations", func(t *testing.T) {
-				require.False(t, isGateClosedAfterRestart(t, level, 72*time.Hour), "the router drops registrations")
-			})
-		})
-	}
+	require.False(t, isGateClosedAfterRestart(t, topology.Lighthouse, 72*time.Hour), "the router drops registrations")
+}
+
+func TestOnlyRelayAcceptsRegistrationsDespiteAnUncorrectedClockErrorOfDays(t *testing.T) {
+	knownissue.ExpectFailure(t, "the router drops registrations", func(t *testing.T) {
+		require.False(t, isGateClosedAfterRestart(t, topology.Relay, 72*time.Hour), "the router drops registrations")
+	})
 }
 
 func TestLeaderWithADisputedClockTransfersLeadership(t *testing.T) {
-	knownissue.ExpectFailure(t, "the disputed member still leads", func(t *testing.T) {
-		const clockError = int64(72 * time.Hour)
-		c := startCluster(t, cluster.Options{})
-		spines, members := c.ListRouters(topology.Spine), c.ListRouters(topology.Lighthouse)
-		c.Kill(spines[1])
-		var spineOffset atomic.Int64
-		spineOffset.Store(clockError)
-		c.restartWithClockOffset(spines[0], &spineOffset)
-		offsets := make([]atomic.Int64, len(members))
-		for index, member := range members {
-			c.restartWithClockOffset(member, &offsets[index])
-		}
-		isLeader := func(member *cluster.Router) bool {
-			return c.waitForStatus(member, func(report *status.Report) bool { return report.HealthyNeighborCount == 3 }).Leader
-		}
-		// An unrelated election can end one term, so three leaders are tested.
-		for range 3 {
-			var leaderIndex int
-			c.waitUntil(func() bool {
-				leaderIndex = slices.IndexFunc(members, isLeader)
-				return leaderIndex >= 0
-			})
-			offsets[leaderIndex].Store(clockError)
-			c.waitForStatus(members[leaderIndex], func(report *status.Report) bool { return report.Cause == "wrong_clock" })
-			deadline := time.Now().Add(2 * time.Second)
-			c.waitUntil(func() bool { return !isLeader(members[leaderIndex]) || time.Now().After(deadline) })
-			require.False(t, isLeader(members[leaderIndex]), "the disputed member still leads")
-			offsets[leaderIndex].Store(0)
-		}
-	})
+	const clockError = int64(72 * time.Hour)
+	c := startCluster(t, cluster.Options{})
+	spines, members := c.ListRouters(topology.Spine), c.ListRouters(topology.Lighthouse)
+	c.Kill(spines[1])
+	var spineOffset atomic.Int64
+	spineOffset.Store(clockError)
+	c.restartWithClockOffset(spines[0], &spineOffset)
+	offsets := make([]atomic.Int64, len(members))
+	for index, member := range members {
+		c.restartWithClockOffset(member, &offsets[index])
+	}
+	isLeader := func(member *cluster.Router) bool {
+		return c.waitForStatus(member, func(report *status.Report) bool { return report.HealthyNeighborCount == 3 }).Leader
+	}
+	// An unrelated election can end one term, so three leaders are tested.
+	for range 3 {
+		var leaderIndex int
+		c.waitUntil(func() bool {
+			leaderIndex = slices.IndexFunc(members, isLeader)
+			return leaderIndex >= 0
+		})
+		offsets[leaderIndex].Store(clockError)
+		c.waitForStatus(members[leaderIndex], func(report *status.Report) bool { return report.Cause == "wrong_clock" })
+		deadline := time.Now().Add(2 * time.Second)
+		c.waitUntil(func() bool { return !isLeader(members[leaderIndex]) || time.Now().After(deadline) })
+		require.False(t, isLeader(members[leaderIndex]), "the disputed member still leads")
+		offsets[leaderIndex].Store(0)
+	}
 }

@@ -2,6 +2,8 @@ package simnet
 
 import (
 	"slices"
+
+	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
 // Partition blocks traffic until Heal. Packets of phones are lost. Of the datagrams between routers, some
@@ -79,6 +81,20 @@ func (n *Network) findPartition(sender, receiver Node) *Partition {
 		}
 	}
 	return nil
+}
+
+// IsLighthouseGroupPartitioned reports whether partitions block all output or all input of group, so that no detour exists either.
+func (n *Network) IsLighthouseGroupPartitioned(group topology.GroupID) bool {
+	members, hasOutput, hasInput := n.GetGroup(topology.Lighthouse, group), false, false
+	for _, other := range slices.Concat(n.GetLevel(topology.Spine), n.GetLevel(topology.Lighthouse)) {
+		if slices.Contains(members, other) {
+			continue
+		}
+		for _, member := range members {
+			hasOutput, hasInput = hasOutput || !n.isBlocked(member, other), hasInput || !n.isBlocked(other, member)
+		}
+	}
+	return len(members) > 0 && (!hasOutput || !hasInput)
 }
 
 func (n *Network) isBlocked(sender, receiver Node) bool {

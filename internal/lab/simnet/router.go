@@ -18,6 +18,8 @@ type Router struct {
 	ID topology.RouterID
 	// WallClockOffset is the error of the wall clock, which certificate expiry and handle epochs depend on.
 	WallClockOffset time.Duration
+	// ClockDispute is what the core is told about its wall clock. It drops no registration.
+	ClockDispute node.ClockDispute
 	// ExtraSyncDelay is added to each fsync until Network.Heal.
 	ExtraSyncDelay time.Duration
 
@@ -128,6 +130,9 @@ func (r *Router) drawSyncDelay() time.Duration {
 func (r *Router) readWallClock() time.Time {
 	return wallClockOrigin.Add(r.network.now + r.WallClockOffset)
 }
+
+// GetClockDispute implements node.ClockMonitor.
+func (i interceptedNetwork) GetClockDispute() node.ClockDispute { return i.process.router.ClockDispute }
 
 // Drain starts a graceful stop. The router keeps running until Crash or Restart.
 func (r *Router) Drain() {

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
@@ -111,10 +112,10 @@ func (n *NeighborClocks) GetBounds(neighbors []topology.Router, now clock.Time) 
 	return &ClockBounds{slices.MinFunc(limits, time.Time.Compare), slices.MaxFunc(limits, time.Time.Compare)}
 }
 
-// IsDisputed reports whether origin, a wall time at clock.Time zero, is contradicted by at least half of the neighbors that have
-// stated their time, and by most of those that are not portals. Half of the latter suffice until most of them have stated it.
+// GetDispute reports whether origin, a wall time at clock.Time zero, is contradicted by at least half of the neighbors that have
+// stated their time, and by most of those that are not portals. Half of the latter give node.ClockTied until most of them have stated it.
 // A sample within tolerance agrees. Only a recent one contradicts, because its sender's clock may have been corrected since.
-func (n *NeighborClocks) IsDisputed(neighbors []topology.Router, now clock.Time, origin time.Time, tolerance time.Duration) bool {
+func (n *NeighborClocks) GetDispute(neighbors []topology.Router, now clock.Time, origin time.Time, tolerance time.Duration) node.ClockDispute {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	var portals, interior struct{ totalCount, agreeingCount, contradictingCount int }
@@ -134,7 +135,14 @@ func (n *NeighborClocks) IsDisputed(neighbors []topology.Router, now clock.Time,
 	}
 	margin := interior.contradictingCount - interior.agreeingCount
 	isEarlyTie := margin == 0 && interior.contradictingCount > 0 && interior.contradictingCount+interior.agreeingCount <= interior.totalCount/2
-	return (margin > 0 || isEarlyTie) && margin+portals.contradictingCount >= portals.agreeingCount
+	switch {
+	case margin+portals.contradictingCount < portals.agreeingCount:
+	case margin > 0:
+		return node.ClockContradicted
+	case isEarlyTie:
+		return node.ClockTied
+	}
+	return node.ClockUndisputed
 }
 
 // CountSupporters returns how many neighbors that are not portals have recently announced a time that agrees with origin.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
@@ -97,6 +98,6 @@ func TestHandshakesDisputeAClockWithoutAQuorum(t *testing.T) {
 				clocks.recordSample(neighbor.ID, sample)
 			}
 		}
-		require.Equal(t, test.expected, clocks.IsDisputed(neighbors, now, origin, 5*time.Minute), "%+v", test)
+		require.Equal(t, test.expected, clocks.GetDispute(neighbors, now, origin, 5*time.Minute) != node.ClockUndisputed, "%+v", test)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/vanterra/mist/internal/core/metrics"
+	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
@@ -93,7 +94,12 @@ func (l *leadership) noteAppliedEntry(now clock.Time, entry *raftpb.Entry, ownBo
 }
 
 func (l *leadership) advance(now clock.Time) {
-	isHandingOver := l.handover.advance(now, l.election.getYieldTime(l.registrar.commitLatency))
+	yieldTime := l.election.getYieldTime(l.registrar.commitLatency)
+	// Such a member still campaigns, because calls need a leader's leases even if no member accepts registrations.
+	if node.GetClockDispute(l.group.environment.Network) == node.ClockContradicted {
+		yieldTime = distantPast
+	}
+	isHandingOver := l.handover.advance(now, yieldTime)
 	mayAnswer := l.isCurrent && l.lease.isHeld(now)
 	// With this replica, one peer makes a quorum.
 	l.isServing = mayAnswer && slices.ContainsFunc(l.group.peers, l.demotion.canJoinQuorum) && !isHandingOver

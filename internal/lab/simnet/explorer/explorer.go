@@ -130,6 +130,7 @@ func (r *run) measureOutages(outages map[*simnet.Phone]time.Duration) {
 	for _, p := range r.network.Phones {
 		outages[p] += time.Second
 		switch sinceInterception := r.network.GetTime() - p.InterceptionTime; {
+		case p.IsPowered() && r.network.IsLighthouseGroupPartitioned(p.Identity.Group):
 		case p.IsUnreachable() || p.InterceptionTime != 0 && sinceInterception <= maxInCallInterval:
 		case p.InterceptionTime > p.DeliveryTime && sinceInterception <= 2*timing.SilentProbeInterval:
 			// A phone probes a silent peer less often. The pause counts only if the next message is lost too.
