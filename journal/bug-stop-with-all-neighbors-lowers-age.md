@@ -23,6 +23,7 @@
 - **Still open.** A stop that also includes all neighbors of those relays or spines is not reported. If all routers stop, each has the same state and input as in a run without
   the stop and with a later call, so no rule at a router can help. The callee would have to ask the caller before every ring, and a
   [round trip before each ring](bug-stopped-phone-clock.md) has failed. By reasoning, a receiver also misses the earlier of two stops of a neighbor that both fall within its own.
+- **Failed attempt.** The caller sent keepalives 500 ms after each invite, so that it would notice the stop and end its attachment. The delayed invite still rang.
 - **Tests.** `TestStopOfAPortalWithAllRelaysDoesNotExtendACallersDeadline`, `TestStopOfALighthouseWithAllNeighborsRaisesTheAgeOfAHeldInvite`,
   `TestStopRaisesTheAgeOfAnInviteThatWasInFlight`, `TestStopOfTheSpinesAloneDoesNotExpireAHeldInvite`, `TestOneNeighborCausesOneStopNoticePerInterval`.
-  `TestStopOfAllRoutersDoesNotExtendACallersDeadline` is expected to fail.
+  `TestStopOfAllRoutersDoesNotExtendACallersDeadline` and `TestStopOfAllRoutersRaisesTheAgeOfAHeldInvite` are expected to fail.

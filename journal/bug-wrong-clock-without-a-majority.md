@@ -14,5 +14,7 @@
 - **Cost.** A router with a right clock that has met mostly wrong ones since its start accepts no registration until more neighbors answer.
 - **Limit.** A router cannot tell that its clock is wrong if most neighbors that it has met share the error. A denial by such a lighthouse is still final:
   the phone cannot tell it from a revocation, and stays offline until its next login, also after the clocks are corrected.
+- **Failed attempt.** A denial for expiry carried a retry delay, and a registered phone obeyed it. That phone recovered, but a member that had really expired never got
+  `denied` (`TestExpiredMembershipIsDenied`). Both tests give the phone the same input. Untried: letting the phone's wall clock decide, which delays the denial if it is slow.
 - **Tests.** `TestRouterThatStartsWithAWrongClockAcceptsNoRegistrationUntilItIsCorrected`, `TestClockCorrectionOutlastsItsMajority` and
   `TestHandshakesDisputeAClockWithoutAQuorum`. `TestPhoneRecoversFromADenialByWrongClocks` is expected to fail.

@@ -73,6 +73,18 @@ func TestStopOfAllRoutersDoesNotExtendACallersDeadline(t *testing.T) {
 	})
 }
 
+func TestStopOfAllRoutersRaisesTheAgeOfAHeldInvite(t *testing.T) {
+	knownissue.ExpectFailure(t, "the invite outlived its hold time", func(t *testing.T) {
+		network, bob, call := startCancelledAttempt(t)
+		const stopDuration = 3 * time.Minute
+		network.Schedule(stopDuration, stopClocks(network.Routers...))
+		network.Run(stopDuration + 2*timing.LinkQuarantineTime)
+		bob.Wake()
+		network.Run(15 * time.Second)
+		require.Zero(t, len(call.Misses)+len(call.Rings), "the invite outlived its hold time")
+	})
+}
+
 // requireNoRingOfDelayedInvite stops the clocks of routers, and then delays an invite on the access link beyond their quarantine.
 func requireNoRingOfDelayedInvite(t *testing.T, network *simnet.Network, caller, callee *simnet.Phone, routers []*simnet.Router) {
 	t.Helper()
