@@ -15,6 +15,9 @@
   detach from isolated portals: with all relays gated for 5 minutes, a call between two registered phones did not ring.
 - **Open.** A relay that all answering neighbors contradict stays gated, and its phones do not move. Opening its gate would bring back unusable handles.
   Untried: a new refusal that moves only the phones that must register.
+  If two wrong clocks face two right ones, every lighthouse is gated once it has heard all announcements, so the leader has no successor. The first test of the
+  handover had that setup, and passed only sometimes. The handover is now tested in virtual time. Untried: treating that split as a tie.
 - **Tests.** `TestClockErrorOfMinutesStopsNoRegistration`, `TestGroupAcceptsRegistrationsDespiteAnUncorrectedClockErrorOfDays`,
   `TestLeaderWithADisputedClockTransfersLeadership` and `TestLighthouseWithATiedClockDeniesNoMembershipForItsExpiry`.
-  `TestOnlyRelayAcceptsRegistrationsDespiteAnUncorrectedClockErrorOfDays` is expected to fail.
+  `TestOnlyRelayAcceptsRegistrationsDespiteAnUncorrectedClockErrorOfDays` and
+  `TestLighthouseWithARightClockAcceptsRegistrationsIfHalfOfAllClocksAreWrong` are expected to fail.

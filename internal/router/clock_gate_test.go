@@ -1,7 +1,6 @@
 package router
 
 import (
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -60,33 +59,29 @@ func TestOnlyRelayAcceptsRegistrationsDespiteAnUncorrectedClockErrorOfDays(t *te
 	})
 }
 
-func TestLeaderWithADisputedClockTransfersLeadership(t *testing.T) {
-	const clockError = int64(72 * time.Hour)
-	c := startCluster(t, cluster.Options{})
-	spines, members := c.ListRouters(topology.Spine), c.ListRouters(topology.Lighthouse)
-	c.Kill(spines[1])
-	var spineOffset atomic.Int64
-	spineOffset.Store(clockError)
-	c.restartWithClockOffset(spines[0], &spineOffset)
-	offsets := make([]atomic.Int64, len(members))
-	for index, member := range members {
-		c.restartWithClockOffset(member, &offsets[index])
-	}
-	isLeader := func(member *cluster.Router) bool {
-		return c.waitForStatus(member, func(report *status.Report) bool { return report.HealthyNeighborCount == 3 }).Leader
-	}
-	// An unrelated election can end one term, so three leaders are tested.
-	for range 3 {
-		var leaderIndex int
+func TestLighthouseWithARightClockAcceptsRegistrationsIfHalfOfAllClocksAreWrong(t *testing.T) {
+	knownissue.ExpectFailure(t, "the router drops registrations", func(t *testing.T) {
+		c := startCluster(t, cluster.Options{})
+		spines, members := c.ListRouters(topology.Spine), c.ListRouters(topology.Lighthouse)
+		c.Kill(spines[1])
+		var offset atomic.Int64
+		offset.Store(int64(72 * time.Hour))
+		c.restartWithClockOffset(spines[0], &offset)
+		c.restartWithClockOffset(members[0], &offset)
+		instance := c.restartWithClockOffset(members[1], new(atomic.Int64))
+		var isClosed bool
 		c.waitUntil(func() bool {
-			leaderIndex = slices.IndexFunc(members, isLeader)
-			return leaderIndex >= 0
+			announcementCount := 0
+			instance.loop.Call(t.Context(), func() {
+				for _, neighbor := range instance.configuration.Load().View.Neighbors {
+					if _, sampleTime := instance.connector.Clocks.GetAnnouncedOrigin(neighbor.ID); sampleTime != 0 {
+						announcementCount++
+					}
+				}
+				isClosed = instance.clockGate.isClosed()
+			})
+			return announcementCount == 3
 		})
-		offsets[leaderIndex].Store(clockError)
-		c.waitForStatus(members[leaderIndex], func(report *status.Report) bool { return report.Cause == "wrong_clock" })
-		deadline := time.Now().Add(2 * time.Second)
-		c.waitUntil(func() bool { return !isLeader(members[leaderIndex]) || time.Now().After(deadline) })
-		require.False(t, isLeader(members[leaderIndex]), "the disputed member still leads")
-		offsets[leaderIndex].Store(0)
-	}
+		require.False(t, isClosed, "the router drops registrations")
+	})
 }

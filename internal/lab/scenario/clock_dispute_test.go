@@ -12,6 +12,18 @@ import (
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
+func TestLeaderWithADisputedClockTransfersLeadership(t *testing.T) {
+	network, _, bob := startPair(t)
+	for range 3 {
+		leader := network.GetLeader(bob.Identity.Group)
+		leader.ClockDispute = node.ClockContradicted
+		network.Run(2 * time.Second)
+		successor := network.GetLeader(bob.Identity.Group)
+		require.True(t, successor != nil && successor != leader, "no other member leads")
+		leader.ClockDispute = node.ClockUndisputed
+	}
+}
+
 func TestLighthouseWithATiedClockDeniesNoMembershipForItsExpiry(t *testing.T) {
 	network, _, _ := startPair(t)
 	lighthouses := network.GetLevel(topology.Lighthouse)
