@@ -46,3 +46,12 @@ func (p *Phone) KeepsSocketsAfterSlowStep(duration time.Duration) (isSame bool) 
 
 // NewDirectoryStorage returns the Storage that ProfileOptions.Directory selects.
 func NewDirectoryStorage(directory string) Storage { return directoryStorage(directory) }
+
+// ExpireShownCallsAfter backdates the saved record of shown calls.
+func (p *Phone) ExpireShownCallsAfter(remaining time.Duration) {
+	_ = p.runStep(func(now clock.Time) error {
+		saved, offset := p.store.state.ShownCalls, remaining-shownCallsRetention
+		saved.Clock, saved.UnixNano = now.Add(offset), time.Now().Add(offset).UnixNano()
+		return nil
+	})
+}

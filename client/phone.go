@@ -112,6 +112,9 @@ func Start(profile *Profile, options Options) (*Phone, error) {
 	if profile.GetDirectory() != "" {
 		p.scheduleWipeCheck()
 	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.timer.Reset(p.getNextWriteDelay(clock.Now()))
 	return p, nil
 }
 
@@ -300,8 +303,22 @@ func (p *Phone) runStep(operation func(now clock.Time) error) error {
 	if p.sockets != nil {
 		p.flushPackets()
 		p.timer.Reset(min(p.core.GetNextTimer(), now.Add(timing.SuspendCheckInterval)).Sub(now))
+	} else {
+		p.timer.Reset(p.getNextWriteDelay(now))
 	}
 	return translateError(err)
+}
+
+// getNextWriteDelay returns the time until eraseShownCalls or store.retrySave is due, which an offline phone needs too.
+func (p *Phone) getNextWriteDelay(now clock.Time) time.Duration {
+	delay := time.Duration(math.MaxInt64)
+	if saved := p.store.state.ShownCalls; saved != nil {
+		delay = shownCallsRetention - max(saved.getAge(now, time.Now()), 0)
+	}
+	if !p.store.retryTime.IsZero() {
+		delay = min(delay, time.Until(p.store.retryTime))
+	}
+	return delay
 }
 
 func (p *Phone) handleEvent(now clock.Time, event *phone.Event) {

@@ -7,6 +7,9 @@ import (
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
+// shownCallsRetention includes the timing.ReadLease for which an attempt can still start ringing at a displaced device.
+const shownCallsRetention = timing.CallMemoryRetention + timing.ReadLease
+
 // saveShownCalls keeps the record of phone.EventShownCalls, so that the next process reports none of them as missed.
 func (p *Phone) saveShownCalls(now clock.Time, record []byte) {
 	p.store.state.ShownCalls = newSavedRecord(now, record)
@@ -30,10 +33,9 @@ func (p *Phone) restoreShownCalls(now clock.Time) {
 	}
 }
 
-// eraseShownCalls removes a record whose attempts have all ended, because it shows when the phone last rang. After a
-// takeover, an attempt can start ringing at the other device for one more timing.ReadLease.
+// eraseShownCalls removes a record whose attempts have all ended, because it shows when the phone last rang.
 func (p *Phone) eraseShownCalls(now clock.Time) {
-	if saved := p.store.state.ShownCalls; saved != nil && saved.getAge(now, time.Now()) > timing.CallMemoryRetention+timing.ReadLease {
+	if saved := p.store.state.ShownCalls; saved != nil && saved.getAge(now, time.Now()) > shownCallsRetention {
 		p.store.state.ShownCalls = nil
 		p.warnIfUnsaved(p.store.saveState())
 	}

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bytes"
 	"encoding/json"
 	"os"
 	"path/filepath"
@@ -32,4 +33,19 @@ func TestStoppedPhoneKeepsNoRecordThatWasSavedAtARing(t *testing.T) {
 		require.NoError(t, json.Unmarshal(contents, &state))
 		require.GreaterOrEqual(t, state.ShownCalls.UnixNano, stopTime.UnixNano())
 	}
+}
+
+func TestOfflinePhoneErasesItsShownCalls(t *testing.T) {
+	t.Parallel()
+	f, ctx := startWakeFixture(t), localphonetest.NewContext(t)
+	require.NoError(t, f.callee.Resume(ctx))
+	completeCall(t, f.caller, f.callee, 10)
+	require.NoError(t, f.callee.Logout(ctx))
+	isErased := func() bool {
+		contents, err := os.ReadFile(filepath.Join(f.callee.GetDirectory(), "state.json"))
+		return err == nil && !bytes.Contains(contents, []byte("shown_calls"))
+	}
+	require.False(t, isErased())
+	f.callee.ExpireShownCallsAfter(3 * time.Second) // The last timer of the online phone has fired by then.
+	require.Eventually(t, isErased, 30*time.Second, 100*time.Millisecond)
 }
