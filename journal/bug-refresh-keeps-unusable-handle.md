@@ -6,9 +6,9 @@
 - **Cause.** A refresh compared only the binding's version and incarnation.
 - **Fix.** The lighthouse also compares the epoch of the binding's spine handle with that of the refresh. If they are more than one apart, it refuses the refresh
   as `stale key`, and the phone registers again. The reply depends on the spine's clock, not on the lighthouse group.
-- **Second fix.** The relay's handle is encrypted inside the spine's, so the lighthouse cannot see its epoch. The spine marks a registration's reply if that epoch is
-  more than one from its own. The phone then registers again after 6 to 13 minutes. If the spine shares the error, the refresh reports its handle once its clock is set.
-- **Cost.** An optional field. While the clocks differ, those phones register that often, which a lighthouse can see. Phones and spines of 569f4cb are not covered.
+- **Open.** The relay's handle is encrypted inside the spine's, so the lighthouse cannot see its epoch.
+- **Failed attempt.** The spine marked a registration's reply if that epoch was more than one from its own, and the phone then registered again after 6 to 13 minutes (122ba86).
+  The phone rang again. But while the clocks differed, exactly the phones of that relay registered so often, which shows a lighthouse who is in one region. It was undone.
 - **Not built.** Comparing whole handles would also report every change of epoch, and the other order of the portal tokens. A spine that refused relay handles of
   a distant epoch would make groups depend on each other's clocks. The spine could tell the phone the relay's epoch and check it in each refresh, which changes two formats.
-- **Tests.** `TestRefreshReportsASpineHandleOfAWrongEpoch`, and `TestPhoneReplacesARelayHandleOfAWrongEpoch`, which replaces a test of the lighthouse alone.
+- **Tests.** `TestRefreshReportsASpineHandleOfAWrongEpoch`. `TestRefreshReportsARelayHandleOfAWrongEpoch` is expected to fail.

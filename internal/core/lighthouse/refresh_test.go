@@ -9,6 +9,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/handle"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/wire"
+	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
 // refreshEpoch is the last epoch before a handle's epoch byte wraps.
@@ -45,4 +46,10 @@ func TestRefreshReportsASpineHandleOfAWrongEpoch(t *testing.T) {
 	for offset, expected := range map[int]wire.Reason{-2: wire.ReasonStaleKey, -1: 0, 0: 0, 1: 0, 2: wire.ReasonStaleKey, 128: wire.ReasonStaleKey} {
 		require.Equal(t, expected, getRefreshRefusal(t, refreshEpoch, uint64(refreshEpoch+offset)), "offset %d", offset)
 	}
+}
+
+func TestRefreshReportsARelayHandleOfAWrongEpoch(t *testing.T) {
+	knownissue.ExpectFailure(t, "the phone keeps its binding", func(t *testing.T) {
+		require.Equal(t, wire.ReasonStaleKey, getRefreshRefusal(t, refreshEpoch+3, refreshEpoch), "the phone keeps its binding")
+	})
 }

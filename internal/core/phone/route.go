@@ -6,7 +6,6 @@ import (
 	"github.com/vanterra/mist/internal/protocol/handle"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/location/access"
-	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
@@ -101,10 +100,6 @@ func (p *Phone) handleDownlink(now clock.Time, via path, r *route, downlink *wir
 	switch delivery.Kind {
 	case signaling.KindRegistration:
 		p.registration.handleRegistrationReply(now, &delivery.Reply, downlink)
-		if downlink.HasDistantRelayEpoch && downlink.Kind == wire.DownlinkCommitted && p.registration.tenure != 0 {
-			// The relay handle stops opening once the relay's clock is set, which no refresh shows.
-			p.registration.scheduleRequest(now.Add(p.host.drawBetween(timing.BindingRefreshInterval, 2*timing.BindingRefreshInterval)))
-		}
 	case signaling.KindRefusal:
 		p.handleLighthouseRefusal(now, isPending, &delivery)
 	case signaling.KindDismissal:

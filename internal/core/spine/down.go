@@ -42,8 +42,6 @@ func (s *Spine) forwardDown(now clock.Time, frame *node.Frame, down *wire.Down) 
 // sealDownlink returns the frame that carries downlink along the contents of a spine handle.
 func (s *Spine) sealDownlink(now clock.Time, phone *contents, flags wire.Flags, downlink *wire.SpineDownlink) []byte {
 	flags = flags.With(wire.FlagLoginBacklog, s.loginBacklog.IsActive(now))
-	// Refusals get the field too, so that their length stays that of a reply.
-	downlink.HasDistantRelayEpoch = flags.Has(wire.FlagRegistered) && s.keyring.IsEpochDistant(phone.relayHandle)
 	header := wire.Down{Flags: flags &^ wire.FlagRefusal, Delay: s.getRegionDelay(now, phone.group), Route: phone.relayHandle}
 	return phone.key.Seal(header.Append(s.buffers.output[:0], topology.Relay), crypt.Downlink, downlink.Append(s.buffers.plaintext[:0]))
 }

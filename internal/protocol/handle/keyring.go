@@ -112,17 +112,8 @@ func GetGeneration(handle []byte) uint8 { return handle[0] }
 
 // IsEpochOutOfRange reports whether the keyring that has just sealed current cannot open stored, of the same generation, for its epoch.
 func IsEpochOutOfRange(stored, current []byte) bool {
-	return GetGeneration(stored) == GetGeneration(current) && areEpochsDistant(stored, current)
-}
-
-// IsEpochDistant reports whether the epoch of handle, which may be another group's, is more than one from the keyring's.
-func (k *Keyring) IsEpochDistant(handle []byte) bool {
-	return areEpochsDistant(handle, k.keys[0].header[:])
-}
-
-func areEpochsDistant(a, b []byte) bool {
-	difference := int8(a[1] - b[1])
-	return difference < -1 || difference > 1
+	difference := int8(stored[1] - current[1])
+	return GetGeneration(stored) == GetGeneration(current) && (difference < -1 || difference > 1)
 }
 
 func (key *epochKey) seal(handle []byte, kind Kind, contents []byte) {

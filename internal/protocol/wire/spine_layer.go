@@ -112,11 +112,7 @@ type SpineDownlink struct {
 	Payload []byte
 	// PaddedSize is the least length of the encoding.
 	PaddedSize int
-	// HasDistantRelayEpoch reports that the relay handle's epoch is more than one from the spine's. PaddedSize excludes its field.
-	HasDistantRelayEpoch bool
 }
-
-const optionDistantRelayEpoch = codec.OptionBit | 0x3A
 
 func (d *SpineDownlink) transcode(c *codec.Codec) {
 	codec.Uint8(c, &d.Kind)
@@ -129,9 +125,6 @@ func (d *SpineDownlink) transcode(c *codec.Codec) {
 
 // Append appends the encoding to destination.
 func (d *SpineDownlink) Append(destination []byte) []byte {
-	if d.HasDistantRelayEpoch {
-		destination = codec.AppendOption(destination, optionDistantRelayEpoch, nil)
-	}
 	encoded := append(codec.Append(destination, func(c *codec.Codec) { d.transcode(c) }), paddingMarker)
 	return append(encoded, make([]byte, max(0, len(destination)+d.PaddedSize-len(encoded)))...)
 }
@@ -140,6 +133,6 @@ func (d *SpineDownlink) Append(destination []byte) []byte {
 func (d *SpineDownlink) Parse(source []byte) bool {
 	unpadded, hasMarker := bytes.CutSuffix(bytes.TrimRight(source, "\x00"), []byte{paddingMarker})
 	message := codec.SkipOptions(unpadded)
-	*d = SpineDownlink{PaddedSize: len(source) - len(unpadded) + len(message), HasDistantRelayEpoch: codec.HasOption(unpadded, optionDistantRelayEpoch)}
+	*d = SpineDownlink{PaddedSize: len(source) - len(unpadded) + len(message)}
 	return hasMarker && codec.Parse(message, func(c *codec.Codec) { d.transcode(c) })
 }
