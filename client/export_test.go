@@ -55,3 +55,12 @@ func (p *Phone) ExpireShownCallsAfter(remaining time.Duration) {
 		return nil
 	})
 }
+
+// BlockSteps holds the phone's mutex, as a slow write does, until done is closed.
+func (p *Phone) BlockSteps(done <-chan struct{}) {
+	p.mutex.Lock()
+	go func() {
+		defer p.mutex.Unlock()
+		<-done
+	}()
+}

@@ -88,8 +88,13 @@ func (p *Phone) Resume(ctx context.Context) error {
 // logIn also reports whether it has only waited for a login that was in progress.
 func (p *Phone) logIn(ctx context.Context, takeover bool) (hasJoined bool, err error) {
 	var previousCount int
+	wasActive := ctx.Err() == nil
 	err = p.runStep(func(now clock.Time) error {
 		if err := ctx.Err(); err != nil {
+			if wasActive && p.isAsleep() && p.sockets == nil { // ctx ended during a slow write. A wake continues after that.
+				p.loginCount++
+				p.startLogin(false)
+			}
 			return err
 		}
 		p.waitingCount++

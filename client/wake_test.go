@@ -249,3 +249,15 @@ func TestRestartedPhoneWithoutASubscriptionDoesNotShowACallThatRangAsMissed(t *t
 	require.Empty(t, f.callee.MissedCalls())
 	require.Empty(t, f.callee.Incoming())
 }
+
+func TestWakeContinuesIfItsContextEndsDuringASlowWrite(t *testing.T) {
+	t.Parallel()
+	f, ctx := startWakeFixture(t), localphonetest.NewContext(t)
+	subscription, _ := f.createSubscription(t)
+	require.NoError(t, f.callee.Suspend(ctx, subscription))
+	resumeCtx, cancel := context.WithTimeout(ctx, 3*time.Second)
+	defer cancel()
+	f.callee.BlockSteps(resumeCtx.Done())
+	require.ErrorIs(t, f.callee.Resume(resumeCtx), context.DeadlineExceeded)
+	require.NoError(t, f.callee.WaitOnline(ctx))
+}
