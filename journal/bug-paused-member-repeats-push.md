@@ -10,4 +10,6 @@
 - **Rejected.** Merely dropping its overdue pushes would lose them if all members were paused.
 - **Cost.** A push that no other member has completed waits up to 5 s longer after such a pause.
 - **Limits.** A member that reaches no other in those 5 s, or only members of 569f4cb, still repeats the push.
-- **Test.** `TestPausedMemberDoesNotRepeatAnAdoptedPush`.
+- **Regression.** An independent tester of this fix (a model) paused all members from 99 to 116 s after a call. The invite expired during the 5 s of queries, so no final push
+  followed, and the call was lost. No push now waits in the last 20 s of the hold time, so a paused member may repeat a final push.
+- **Test.** `TestPausedMemberDoesNotRepeatAnAdoptedPush` and `TestFinalPushFollowsAPauseThatEndsJustBeforeTheHoldTime`.

@@ -27,10 +27,14 @@ func (c *pushClient) detectPause(now clock.Time) {
 }
 
 // queryPushAfterPause reports whether it has sent a pushQuery in place of the request of p. It does so for
-// timing.PushQueryTimeout after a pause, if the hold time of invite began before the end of that pause.
+// timing.PushQueryTimeout after a pause and once for each later push, if the hold time of invite began before the end of that pause.
+// It delays no push within timing.FinalPushLeadTime of the expiry, which the phone needs for its wake.
 func (l *Lighthouse) queryPushAfterPause(now clock.Time, p *pendingPush, invite *heldInvite) bool {
 	resumeTime := l.pushes.resumeTime
-	if resumeTime == 0 || now.Sub(resumeTime) >= timing.PushQueryTimeout || invite.expiryTime.Sub(resumeTime) >= timing.InviteHoldTime {
+	if resumeTime == 0 || invite.expiryTime.Sub(resumeTime) >= timing.InviteHoldTime || invite.expiryTime.Sub(now) <= timing.FinalPushLeadTime {
+		return false
+	}
+	if now.Sub(resumeTime) >= timing.PushQueryTimeout && now.Sub(p.startTime) >= timing.PushRetryInterval {
 		return false
 	}
 	p.timer = now.Add(timing.PushRetryInterval)
