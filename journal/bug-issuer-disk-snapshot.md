@@ -27,8 +27,14 @@
   number of lighthouses. A certificate and `cancel` wait until half of them present the checkpoint, and a starting issuer waits for more than half. Each ping
   is judged by its own count, so a seized lighthouse can waive the quorum, but cannot stop redemptions.
   `TestRestoredDiskSnapshotThatNoReachableLighthouseRevealsAcceptsNoSpentCode` and `TestRedemptionIsAnsweredOnceHalfOfTheLighthousesHoldItsCheckpoint` fail without it.
-- **Its cost and limits.** No code is redeemed without those quorums, and a redemption can take 16 s while a push gateway is down. No quorum applies while a
-  lighthouse of 569f4cb pings. A lighthouse that has lost `issuer.checkpoint` still counts at a start, as a new one must.
+- **Its cost and limits.** No code is redeemed without those quorums, and a redemption can take 16 s while a push gateway is down.
+- **Sixth fix.** A ping of 569f4cb waived both quorums, and a lighthouse that had lost `issuer.checkpoint` counted at a start. The database now records, for
+  each channel key, that more than half have presented a checkpoint. From then on a ping of 569f4cb never counts, and one without a checkpoint only when all
+  lighthouses have pinged. `TestLighthouseWithoutItsCheckpointCountsOnlyWhenAllHavePinged` and `TestLegacyPingDoesNotWaiveAnEstablishedQuorum` failed before.
+  An issuer that starts beside one replaced and one stopped lighthouse of three waits for the latter. A return to 569f4cb must include the issuer.
+- **Also open.** A snapshot from before that record looks like a new network, whose lighthouses have no checkpoints either. Waiting for all of them would let one
+  stopped lighthouse block a network's first members. `TestSnapshotFromBeforeTheFirstQuorumAcceptsNoSpentCode` is expected to fail. Nothing can reveal any
+  snapshot if every lighthouse that held a later checkpoint has lost it.
 - **A weak test.** The first version took its snapshot before any checkpoint, so it passed even if a redemption added none. Without the wait of 8 s it still passed
   9 of 20 runs, because its ping overtook the second redemption. A review by mutation (a model) found both.
 - **Tests.** `TestRestoredDiskSnapshotAcceptsNoSpentCode` and `TestLighthouseRevealsALostCancellationAndLostFiles` in `internal/app/issuer`, and

@@ -27,6 +27,8 @@ type witnesses struct {
 	// missingSequence is that of an authentic checkpoint which history lacks, or zero.
 	missingSequence uint64
 	quorum          quorum
+	// isQuorumStored is set if establishedQuorumKey is current at transactionID.
+	isQuorumStored bool
 	// unconfirmedSequence is the value of unconfirmedCancellationKey at transactionID.
 	unconfirmedSequence uint64
 	// confirmedTime is the next value of confirmedTimeKey, or zero before a ping has stated a time.
@@ -46,7 +48,7 @@ func (w *witnesses) runTransaction(operation func(*transaction) error) error {
 	}
 	var committed history
 	var transactionID int
-	var hasInvitations bool
+	var hasInvitations, isQuorumStored bool
 	var unconfirmedSequence uint64
 	if err := w.issuer.database.commitUnchecked(func(t *transaction) error {
 		err := errors.Join(t.correctExpiries(check), t.reviewCorrections(w.readClock()), t.revertRefutedCorrections(w.readClock(), check.agreedBoot))
@@ -62,6 +64,9 @@ func (w *witnesses) runTransaction(operation func(*transaction) error) error {
 		if err == nil {
 			err = w.storeConfirmedTime(t)
 		}
+		if err == nil {
+			isQuorumStored, err = w.syncEstablishedQuorum(t)
+		}
 		unconfirmedSequence = getUnconfirmedSequence(t.metadata)
 		check = expiryCheck{times: t.readUncheckedExpiries(), corrections: decodeNumbers(t.metadata.Get(correctedExpiriesKey))}
 		check.reversibleCorrections = decodeNumbers(t.metadata.Get(reversibleCorrectionsKey))
@@ -74,18 +79,18 @@ func (w *witnesses) runTransaction(operation func(*transaction) error) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.history, w.transactionID, w.hadInvitations = committed, transactionID, w.hadInvitations || isFirst && hasInvitations
-	w.unconfirmedSequence, w.expiryCheck = unconfirmedSequence, check
+	w.unconfirmedSequence, w.expiryCheck, w.isQuorumStored = unconfirmedSequence, check, isQuorumStored
 	return nil
 }
 
 // refreshHistory runs a transaction at the start, after one of another process, after a missing checkpoint, and after
-// the confirmation of a cancellation or of the time that new codes await.
+// the confirmation of a cancellation, of the first quorum or of the time that new codes await.
 func (w *witnesses) refreshHistory() error {
 	markers, _ := w.issuer.database.listMarkers() // The transaction reports an unreadable directory.
 	w.mutex.Lock()
 	isCurrent := w.transactionID != 0 && w.missingSequence == 0 && slices.ContainsFunc(markers, func(m marker) bool { return m.transactionID == w.transactionID })
 	hasConfirmation := w.unconfirmedSequence != 0 && w.unconfirmedSequence <= w.quorum.confirmedSequence || w.expiryCheck.isDue() ||
-		isReviewDue(w.expiryCheck.corrections, w.readClock()) || w.expiryCheck.hasRefutedCorrection()
+		isReviewDue(w.expiryCheck.corrections, w.readClock()) || w.expiryCheck.hasRefutedCorrection() || w.quorum.isEstablished && !w.isQuorumStored
 	w.mutex.Unlock()
 	if isCurrent && !hasConfirmation {
 		return nil
