@@ -58,7 +58,11 @@ func (s *store) extendCheckpoint(c *checkpoint) {
 		c.nextChunk++
 	}
 	if c.nextChunk == c.chunkCount {
-		s.appendRecord(appendFixed(startRecord(recordCheckpointEnd), s.history))
+		record := appendFixed(startRecord(recordCheckpointEnd), s.history)
+		if s.isGroupUpgraded {
+			record[0] |= upgradedGroupFlag
+		}
+		s.appendRecord(record)
 		c.hasEnded = true
 	}
 	c.lastIndex = s.lastIndex

@@ -44,6 +44,7 @@ func (r *Replica) handleMessages(now clock.Time, peer *peer, payload []byte) err
 		if codec.HasOption(payload, optionThirdMemberUpgraded) {
 			r.group.getOtherPeer(peer).isReportedUpgraded = true
 		}
+		r.store.isGroupUpgraded = !r.MayHaveLegacyMember()
 	}
 	for err == nil && len(messages) > 0 && r.failure == nil {
 		var kind messageKind

@@ -62,7 +62,7 @@ type peer struct {
 	report *report
 	// status is from the peer's latest frame within a session. It is nil if that frame had none.
 	status *memberStatus
-	// isReportedUpgraded is set once the other peer has sent optionThirdMemberUpgraded.
+	// isReportedUpgraded is set once the other peer has sent optionThirdMemberUpgraded, or at the start by store.isGroupUpgraded.
 	isReportedUpgraded bool
 
 	// outbox holds the messages of the next frame.
@@ -90,7 +90,7 @@ func newGroup(environment node.Environment, store *store, view *topology.View) *
 	g.floorClock.readTime, g.tombstones = environment.ReadWallClock, tombstone.NewStore(environment, view)
 	g.raiseVersionFloor()
 	for index, router := range listPeerRouters(view) {
-		g.peers = append(g.peers, &peer{router: router, memberIndex: index + 1, challenge: drawNonzero(environment.Random)})
+		g.peers = append(g.peers, &peer{router: router, memberIndex: index + 1, challenge: drawNonzero(environment.Random), isReportedUpgraded: store.isGroupUpgraded})
 	}
 	return g
 }

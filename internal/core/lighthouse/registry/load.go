@@ -48,6 +48,9 @@ func (s *store) replayRecord(record []byte, checkpoint *firstCheckpoint) error {
 		checkpoint.noteChunk(rows)
 		return err
 	case kind == recordHistory || kind == recordCheckpointEnd:
+		if kind == recordCheckpointEnd {
+			s.isGroupUpgraded = record[0]&upgradedGroupFlag != 0
+		}
 		s.history, err = parseExact[historyID](body)
 		return err
 	case kind != recordLog && kind != recordSnapshot && !kind.isCheckpoint():

@@ -9,7 +9,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
-// recordKind is the first byte of a storage record, apart from routeFormatFlag. No record holds a time.
+// recordKind is the first byte of a storage record, apart from its flags. No record holds a time.
 type recordKind uint8
 
 const (
@@ -38,6 +38,9 @@ func (k recordKind) isCheckpoint() bool { return k == recordCheckpoint || k == r
 // of storage format 1 lack it, and those have firstRouteFormat.
 const routeFormatFlag = 0x80
 
+// upgradedGroupFlag, in the first byte of a recordCheckpointEnd, holds store.isGroupUpgraded.
+const upgradedGroupFlag = 0x40
+
 var firstRouteFormat = routeFormat{WireVersion: 1, Size: 168}
 
 // startRecord returns what precedes the body of a record.
@@ -51,7 +54,7 @@ func splitRecord(record []byte) (kind recordKind, format routeFormat, body []byt
 		return kind, firstRouteFormat, body, err
 	}
 	format, body, err = parseFixed[routeFormat](body)
-	return kind &^ routeFormatFlag, format, body, err
+	return kind &^ (routeFormatFlag | upgradedGroupFlag), format, body, err
 }
 
 // durableState is what a replica stores besides entries and rows. It has no vote, because a replica

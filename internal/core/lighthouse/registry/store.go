@@ -34,6 +34,8 @@ type store struct {
 	// chunks, and is zero for any other. isUnverified is then set until rejoin.verifyTable has run.
 	unterminatedSize uint32
 	isUnverified     bool
+	// isGroupUpgraded is set if both other members last ran a later release than 569f4cb. Each checkpoint saves it.
+	isGroupUpgraded bool
 
 	log *raft.MemoryStorage
 	// appliedSize is the size of the applied entries in log.
