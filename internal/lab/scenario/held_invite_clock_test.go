@@ -11,6 +11,7 @@ import (
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
 func TestStopThatOneNeighborShowsRaisesTheAgeOfAHeldInvite(t *testing.T) {
@@ -133,23 +134,39 @@ func TestInviteWithoutAnAgeDoesNotRepeatAMissedCall(t *testing.T) {
 }
 
 func TestInviteForAKilledPhoneSurvivesARebootOfMostNeighbors(t *testing.T) {
-	rebootNeighborsOfAKilledPhone(t, 0)
+	rebootNeighborsOfAKilledPhone(t, 0, 0)
 }
 
 func TestInviteForAKilledPhoneSurvivesRebootsBesideAWrongWallClock(t *testing.T) {
-	rebootNeighborsOfAKilledPhone(t, 3*time.Minute)
+	rebootNeighborsOfAKilledPhone(t, 0, 3*time.Minute)
 }
 
-// rebootNeighborsOfAKilledPhone requires the missed call. One spine's wall clock is ahead by wallClockOffset after its reboot.
-func rebootNeighborsOfAKilledPhone(t *testing.T, wallClockOffset time.Duration) {
+func TestKilledPhoneWithAWrongWallClockShowsItsCallAfterReboots(t *testing.T) {
+	rebootNeighborsOfAKilledPhone(t, 3*time.Minute, 0)
+}
+
+func TestKilledPhoneWithAWrongWallClockShowsItsCallBesideAWrongRouterClock(t *testing.T) {
+	knownissue.ExpectFailure(t, "the held call was not shown as missed", func(t *testing.T) {
+		t.Helper()
+		rebootNeighborsOfAKilledPhone(t, 3*time.Minute, 3*time.Minute)
+	})
+}
+
+// rebootNeighborsOfAKilledPhone requires the missed call. The phone's wall clock is behind those of the routers by phoneLag.
+// One spine's is ahead of them by spineLead after its reboot.
+func rebootNeighborsOfAKilledPhone(t *testing.T, phoneLag, spineLead time.Duration) {
 	t.Helper()
 	network, alice, bob := startSubscribedPair(t)
+	if phoneLag != 0 {
+		applyToAll(network.Routers, func(router *simnet.Router) { router.WallClockOffset = phoneLag })
+		network.Run(3 * time.Minute) // Each router announces its new time.
+	}
 	bob.IgnoresPush = true
 	bob.PowerOff()
 	call := startCall(t, alice, bob, simnet.CallOptions{Timeout: 10 * time.Second})
 	network.WaitUntil(call.HasOutcome)
 	rebootNeighbors(getLighthouses(network, bob))
-	network.GetLevel(topology.Spine)[0].WallClockOffset = wallClockOffset
+	network.GetLevel(topology.Spine)[0].WallClockOffset += spineLead
 	network.Run(3 * timing.LinkQuarantineTime)
 	bob.Wake()
 	network.WaitUntil(bob.IsRegistered)
