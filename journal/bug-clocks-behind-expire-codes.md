@@ -12,5 +12,7 @@
   reverted, also after a restart of the service. `TestCodeKeepsItsLifetimeIfClocksStayBehindForTheirWholeOffset` failed before.
 - **Still open.** If the issuer's host reboots between the correction and the step, it cannot tell the step from a time without power. Reverting then would
   accept expired codes from a clock that was ahead. `TestCodeKeepsItsLifetimeIfARebootCorrectsClocksThatStayedBehind` is expected to fail.
-  Untried: the uptime of a lighthouse that has not rebooted.
+- **Failed attempt.** A prototype took the boot ID and the uptime from the lighthouse's ping. It reverted the correction after a step, and kept it after a time without power.
+  But it accepted an expired code if that lighthouse's machine had been frozen meanwhile, because its uptime then lacks that time. A seized lighthouse could claim the same.
+  It also did not help if both hosts had rebooted. A code that expires early can be replaced, and a membership from an expired one goes unnoticed.
 - **Tests.** `TestCodesAreValidAfterClocksThatWereBehindAreCorrected` fails without the fix. `TestCorrectionIsFinalIfTheClockReachesTheCreationTimeWithoutAStep` covers the opposite case.

@@ -13,3 +13,6 @@
 - **Failed attempt.** Omitting the final push for a suspended phone lost a permitted caller's call in `TestFinalPushShowsAnAttemptWhoseScreeningWasDeferred`.
 - **Still open.** A phone is closed or killed during a deferred screening. `Close` cannot wait, and nobody knows the verdict before the push that starts the process again.
   `TestCallerThatIsIgnoredAfterADeferralAndACloseCausesOnePush` is expected to fail.
+- **Second failed attempt.** The phone saved the deferred call in its profile, and dismissed the invite. That test passed, and both cases of
+  `TestFinalPushShowsAnAttemptWhoseScreeningWasDeferred` failed, because nothing started the phone to show a permitted caller. Until the final push the two tests
+  differ only in a verdict that no running process knows, so no design passes both.

@@ -11,7 +11,10 @@
 - **Third fix.** A restarted member that had not yet met the older one hashed the tag. A member of unknown release now counts as older. That alone brought back the second
   push at a key rotation whenever one member was down and another had restarted. Each frame of the registry therefore says whether the third member is upgraded (optional field `0x83`).
   An attempt that is held under the tag's ID now keeps it too. That costs 2 bytes in each such frame.
-- **Limits.** If two members restart together while the third is down, they hash the box until it returns. A move or a key rotation during an attempt then causes a second push, as in 569f4cb.
+- **A wrong guess.** Two members that restart together while the third is down seemed to hash the box until it returns. A test showed that they serve nothing until then.
+  Only a forced recovery lets them.
+- **Fourth fix.** One bit of each checkpoint's end record says that both other members are upgraded (`TestMembersKnowTheReleaseOfALostMemberAfterAForcedRecovery` failed before).
+  A member that returns to 569f4cb counts as older from its first frame. One that was lost before any such checkpoint counts as older until it is replaced.
 - **Tests.** `TestAttemptIDMatchesALegacyMemberBeforeItsFirstFrame`, `TestAttemptCausesOnePushAcrossARotationAfterARestartWhileAMemberIsDown`,
   `TestAttemptIDMatchesALegacyMemberUntilItsUpgrade`, `TestFirstAttemptIDMatchesALegacyMember`. The latter first expected the box's ID in a group without any older
   member, which would bring back the second push at each move. It now has such a member.

@@ -19,4 +19,7 @@ user has excluded could carry it.
 The peer's call did end after `SetRegion` and `Resume`. No safe fix is known. Another region would learn the phone's address. The peer sees only silence, as in an outage,
 so a timeout there would drop live calls, as did the hang-up at the retirement.
 
+**Check.** A second developer (a model) could not refute that. After the stop, no packet of the phone reaches a router, so the peer's state is the same whether or not the
+user has hung up. A hang-up at the last portal's drain, or a notice that the region is gone, would end calls whose media still flows. Only the application sees the media stop.
+
 **Tests.** `retired_region_test.go` in `client`. Its two tests of the hang-up replace the one that expected the call to end at the retirement.

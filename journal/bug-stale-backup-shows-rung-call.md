@@ -10,4 +10,7 @@
 - **Open.** A copy from during one of the original's requests equals a phone that was killed then, like [a copy with the current version](bug-second-process-misses-ringing-call.md).
   If the original rang without a response, the copy shows that call as missed, as the killed phone must ([the same ambiguity](bug-rung-call-shown-as-missed.md)).
   `TestLoginOfABackupFromDuringARequestDoesNotShowACallThatRangAsMissed` is expected to fail.
+- **Check.** A second developer (a model) could not refute that. The inode or birth time of `state.json` tells some copies from the original, but not in a disk snapshot or an
+  application's `Storage`. A second registration after each would only move the ambiguity to that request. A dismissal at a deferred ring is lost like any response, and the
+  caller's next transmission still reaches the copy.
 - **Test.** `TestLoginOfAStaleBackupDoesNotShowACallThatRangAsMissed`.

@@ -28,7 +28,10 @@
   so the age is too low only if all those clocks were ahead, and the holder's then stops unnoticed. Waiting for a later majority would date the invite too late after such a stop alone.
 - **Fix, with a clock that is minutes ahead.** To a lighthouse, one clock that is ahead looks like the only one that has not stopped, so it cannot decide. If a majority's clocks put the
   invite within the hold time, it now sends the start time in place of an age (optional field 0x96). The phone shows a missed call if its own wall clock agrees, and never rings.
-  It dismisses the invite in either case, so that no lighthouse learns its clock's error. The call is still lost if the phone's clock is minutes wrong as well.
+  It dismisses the invite in either case, so that no lighthouse learns its clock's error.
+- **Open.** The call is still lost if the phone's clock is minutes wrong as well. If both clocks are ahead, every machine sees what it sees after a stop of the majority,
+  when the call may have rung and been forgotten. A phone whose clock is behind cannot rule that stop out either.
+  `TestKilledPhoneWithAWrongWallClockShowsItsCallBesideAWrongRouterClock` is expected to fail. The phone's error alone loses nothing (`TestKilledPhoneWithAWrongWallClockShowsItsCallAfterReboots`).
 - **Tests.** `TestUnreachablePhoneShowsAnInviteWithAnUnconfirmedAge`, `TestLoginAfterASuspensionShowsAnInviteWithAnUnconfirmedAge`,
   `TestWallClocksDoNotReleaseAnInviteThatThePhoneHasForgotten`, `TestSuspendedPhoneShowsAnInviteThatWrongWallClocksCannotDate`, `TestWallClockAgeIncludesAStopThatOneNeighborShows`.
   `TestInviteForAKilledPhoneSurvivesRebootsBesideAWrongWallClock`, `TestPhoneClockRefusesAForgottenInviteThatAStoppedMajorityReleases`,

@@ -18,3 +18,6 @@
   `TestCancelledAttemptIsMissedAfterASuspensionDuringDeferredScreening` required the suspension to complete first. It now restarts the process whenever that completes.
 - **What remains.** The phone is closed or killed, and its book is still unreadable at the final push. After the hold time only the profile could then name the caller, and it must record no call.
   Reporting the call unscreened would show blocked callers. `TestCancelledAttemptIsMissedAfterACloseDuringDeferredScreening` wakes after 5 minutes, and is expected to fail.
+- **Failed attempt.** A prototype saved each deferred call in the record of shown calls, screened it again at the next start, and dismissed its invite. That test passed.
+  But `state.json` then held the caller's address and name until the next start, also for a blocked caller, and the profile must record no call. A seal would not help,
+  because its key must be in the profile too. The dismissal also [prevented the final push](bug-ignored-caller-causes-final-push.md).
