@@ -8,16 +8,16 @@
 - **Fix.** The gate tolerates a quarter of the handle epoch, 6 hours by default. A handle sealed with that error opens for three quarters of an epoch, within
   which its phone registers again. A lighthouse tolerates at most 30 minutes, because it also decides when a membership ends.
 - **Cost.** A lighthouse that no majority corrects can end a membership up to 30 minutes early or late, instead of 5.
-- **Second fix.** A gated leader hands over to a ready member. It still campaigns, because calls need leases. A lighthouse's own clock decides a tie, so one wrong
-  clock no longer gates a right lighthouse that has met only two neighbors. During that tie it answers `unavailable` instead of denying an expired membership.
-- **Its cost.** During the tie, an expired member's phone retries instead of getting `denied`, and a lighthouse whose clock is behind can admit it.
+- **Second fix.** A gated leader hands over to a ready member. It still campaigns, because calls need leases.
+- **Failed attempt at ties.** A lighthouse's own clock decided a tie, so that one wrong clock did not gate a right lighthouse that had met only two neighbors (07086b1).
+  An independent tester (a model) then had a member log in two hours after its expiry, through a tied lighthouse whose clock was behind. Calls that connected
+  during such a tie also lost their hang-ups once the clocks were set, in 6 of 6 cases. Both are worse than a login that waits, so it was undone.
 - **Failed attempt.** A gated relay reported that it reaches no spine, so that its portals were isolated. A roaming phone then rang again within a minute. But phones
   detach from isolated portals: with all relays gated for 5 minutes, a call between two registered phones did not ring.
 - **Open.** A relay that all answering neighbors contradict stays gated, and its phones do not move. Opening its gate would bring back unusable handles.
   Untried: a new refusal that moves only the phones that must register.
   If two wrong clocks face two right ones, every lighthouse is gated once it has heard all announcements, so the leader has no successor. The first test of the
-  handover had that setup, and passed only sometimes. The handover is now tested in virtual time. Untried: treating that split as a tie.
-- **Tests.** `TestClockErrorOfMinutesStopsNoRegistration`, `TestGroupAcceptsRegistrationsDespiteAnUncorrectedClockErrorOfDays`,
-  `TestLeaderWithADisputedClockTransfersLeadership` and `TestLighthouseWithATiedClockDeniesNoMembershipForItsExpiry`.
-  `TestOnlyRelayAcceptsRegistrationsDespiteAnUncorrectedClockErrorOfDays` and
+  handover had that setup, and passed only sometimes. The handover is now tested in virtual time. Opening the gate in that split has the effects of the failed attempt at ties.
+- **Tests.** `TestClockErrorOfMinutesStopsNoRegistration` and `TestLeaderWithADisputedClockTransfersLeadership`.
+  `TestGroupAcceptsRegistrationsDespiteAnUncorrectedClockErrorOfDays`, `TestOnlyRelayAcceptsRegistrationsDespiteAnUncorrectedClockErrorOfDays` and
   `TestLighthouseWithARightClockAcceptsRegistrationsIfHalfOfAllClocksAreWrong` are expected to fail.

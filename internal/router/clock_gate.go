@@ -42,12 +42,7 @@ func (g *clockGate) HasLease(now clock.Time) bool {
 	return isHolder && holder.HasLease(now)
 }
 
-// isClosed lets a lighthouse's own clock decide a tie. A phone replaces that level's handles at their first refusal, and the
-// lighthouse denies no membership for its expiry during a tie.
-func (g *clockGate) isClosed() bool {
-	dispute := g.getDispute()
-	return dispute == node.ClockContradicted || dispute == node.ClockTied && g.router.configuration.Load().View.Self.Level != topology.Lighthouse
-}
+func (g *clockGate) isClosed() bool { return g.getDispute() != node.ClockUndisputed }
 
 // getDispute does not wait for the control goroutine, so a handshake's time counts from the link's first frame.
 func (g *clockGate) getDispute() node.ClockDispute {

@@ -50,7 +50,9 @@ func TestClockErrorOfMinutesStopsNoRegistration(t *testing.T) {
 }
 
 func TestGroupAcceptsRegistrationsDespiteAnUncorrectedClockErrorOfDays(t *testing.T) {
-	require.False(t, isGateClosedAfterRestart(t, topology.Lighthouse, 72*time.Hour), "the router drops registrations")
+	knownissue.ExpectFailure(t, "the router drops registrations", func(t *testing.T) {
+		require.False(t, isGateClosedAfterRestart(t, topology.Lighthouse, 72*time.Hour), "the router drops registrations")
+	})
 }
 
 func TestOnlyRelayAcceptsRegistrationsDespiteAnUncorrectedClockErrorOfDays(t *testing.T) {

@@ -89,7 +89,11 @@ func (l *Lighthouse) processRegistration(now clock.Time, origin *origin, kind si
 		return
 	}
 	if !l.checkMembership(kind, member, &registration) {
-		l.denyRegistration(now, origin, member)
+		// A denial takes the phone offline, so it is sealed: a spine must not be able to forge it.
+		l.Metrics.CountRefusal("denied")
+		origin.isUnauthorized = true
+		delivery := signaling.Delivery{Kind: signaling.KindRefusal, Refusal: wire.Refusal{Reason: wire.ReasonDenied}}
+		l.sendDelivery(&origin.route, &delivery, origin.getReplyFraming(now))
 		return
 	}
 	switch l.senderQuota.Check(now, getQuotaKey(member.identity[:]), node.ClassRegister) {
@@ -113,21 +117,6 @@ func (l *Lighthouse) processRegistration(now clock.Time, origin *origin, kind si
 	case admission.Drop:
 		l.Metrics.CountDrop("sender_quota")
 	}
-}
-
-// denyRegistration answers a registration that has failed checkMembership.
-func (l *Lighthouse) denyRegistration(now clock.Time, origin *origin, member *contents) {
-	origin.isUnauthorized = true
-	// An invalid proof leaves certificateExpiry zero.
-	isOnlyExpired := member.certificateExpiry != 0 && !l.isRevoked(&member.identity)
-	if isOnlyExpired && node.GetClockDispute(l.Network) != node.ClockUndisputed {
-		l.refuseEnvelope(now, origin, wire.Refusal{Reason: wire.ReasonUnavailable}, "wrong_clock")
-		return
-	}
-	// A denial takes the phone offline, so it is sealed: a spine must not be able to forge it.
-	l.Metrics.CountRefusal("denied")
-	delivery := signaling.Delivery{Kind: signaling.KindRefusal, Refusal: wire.Refusal{Reason: wire.ReasonDenied}}
-	l.sendDelivery(&origin.route, &delivery, origin.getReplyFraming(now))
 }
 
 // openRegistrationKey returns the phone-lighthouse key, and for a resumption the member too.

@@ -4,11 +4,11 @@ package node
 type ClockDispute uint8
 
 const (
-	// ClockUndisputed means that the wall clock is usable.
+	// ClockUndisputed means that the wall clock is usable. Otherwise the router accepts no registration.
 	ClockUndisputed ClockDispute = iota
 	// ClockTied means that half of the neighbors that have stated their time contradict the clock, and at most half have stated it.
 	ClockTied
-	// ClockContradicted means that most of those neighbors contradict the clock. The router accepts no registration.
+	// ClockContradicted means that most of those neighbors contradict the clock.
 	ClockContradicted
 )
 
