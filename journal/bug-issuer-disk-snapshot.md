@@ -32,6 +32,13 @@
   each channel key, that more than half have presented a checkpoint. From then on a ping of 569f4cb never counts, and one without a checkpoint only when all
   lighthouses have pinged. `TestLighthouseWithoutItsCheckpointCountsOnlyWhenAllHavePinged` and `TestLegacyPingDoesNotWaiveAnEstablishedQuorum` failed before.
   An issuer that starts beside one replaced and one stopped lighthouse of three waits for the latter. A return to 569f4cb must include the issuer.
+- **Faults of the fifth fix.** An independent tester of fixes (a model) found three with real processes.
+  - With one of two groups down, a `cancel` beside a stopped service gave no lighthouse its checkpoint, so a snapshot undid it. The reply to a ping whose own
+    checkpoint the database includes now needs no majority (`TestOfflineCancellationIsConfirmedByHalfOfTheLighthouses`).
+  - An issuer that restarted then redeemed nothing, and did not say why. It must wait, since the other half alone may know of a redemption. It now logs that, and
+    its replies report it (`TestPingReportsAnIssuerThatAwaitsItsQuorum`).
+  - Two groups that were added while the issuer was down formed a majority without any checkpoint. The sixth fix covers that (`TestAddedLighthousesAreNoStartingQuorum`),
+    except for a snapshot as early as the next item describes, which that tester had taken.
 - **Also open.** A snapshot from before that record looks like a new network, whose lighthouses have no checkpoints either. Waiting for all of them would let one
   stopped lighthouse block a network's first members. `TestSnapshotFromBeforeTheFirstQuorumAcceptsNoSpentCode` is expected to fail. Nothing can reveal any
   snapshot if every lighthouse that held a later checkpoint has lost it.

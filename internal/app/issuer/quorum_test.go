@@ -1,12 +1,18 @@
 package issuer
 
 import (
+	"cmp"
+	"log/slog"
+	"net/netip"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/mist/internal/app/reachability"
 	"github.com/vanterra/mist/internal/protocol/identity/enrollment"
+	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
@@ -75,4 +81,67 @@ func TestSnapshotFromBeforeTheFirstQuorumAcceptsNoSpentCode(t *testing.T) {
 		presentCheckpoints(w, enrollment.Checkpoint{}, enrollment.Checkpoint{})
 		require.False(t, w.mayRedeem(testTime.Add(time.Minute)) && redeemCode(t, i, code, bob, testTime).IsGranted, "the spent code is valid")
 	})
+}
+
+func TestOfflineCancellationIsConfirmedByHalfOfTheLighthouses(t *testing.T) {
+	i, initial := establishQuorum(t)
+	code := inviteAlice(t, i, testTime)
+	restoreSnapshot := takeSnapshot(t, i.database)
+	require.NoError(t, i.database.CancelInvitations([]enrollment.Code{code}))
+	w, held := loadWitnesses(t, i), []enrollment.Checkpoint{initial, initial, initial}
+	for round := range 3 {
+		for index := range held {
+			held[index] = cmp.Or(w.exchangeCheckpoint(testTime.Add(time.Duration(round)*timing.MaxServiceCheckPeriod), held[index], enrollment.Witness{RouterID: uint32(index + 1), LighthouseCount: 6}), held[index])
+		}
+	}
+	require.NoError(t, w.refreshHistory())
+	require.Zero(t, w.unconfirmedSequence)
+	require.False(t, w.mayRedeem(testTime.Add(time.Minute)))
+
+	restoreSnapshot()
+	w = loadWitnesses(t, i)
+	presentCheckpoints(w, held[0])
+	require.ErrorIs(t, w.refreshHistory(), errMissingCheckpoint)
+}
+
+// The added lighthouses must get no checkpoint either, with which their next pings would count.
+func TestAddedLighthousesAreNoStartingQuorum(t *testing.T) {
+	i, _ := establishQuorum(t)
+	w, held := loadWitnesses(t, i), make([]enrollment.Checkpoint, 6)
+	for round := range 3 {
+		for index := range held {
+			held[index] = cmp.Or(w.exchangeCheckpoint(testTime.Add(time.Duration(round)*timing.MaxServiceCheckPeriod), held[index], enrollment.Witness{RouterID: uint32(index + 4), LighthouseCount: 9}), held[index])
+		}
+	}
+	require.False(t, w.mayRedeem(testTime.Add(time.Minute)))
+}
+
+func TestPingReportsAnIssuerThatAwaitsItsQuorum(t *testing.T) {
+	i, held := establishQuorum(t)
+	s := startServer(t, i)
+	defer s.stopServer()
+	listFailures := func(routerID uint32) []reachability.Failure {
+		return reachability.ListFailures(t.Context(), []reachability.Endpoint{reachability.NewIssuerEndpoint(netip.Addr{},
+			netip.MustParseAddrPort(s.connection.RemoteAddr().String()), i.keys.Channel, time.Now, held,
+			enrollment.Witness{RouterID: routerID, LighthouseCount: 3}, func(enrollment.Checkpoint) {})})
+	}
+	require.Empty(t, listFailures(1))
+	s.elapsed.Add(int64(timing.MaxServiceCheckPeriod))
+	failures := listFailures(1)
+	require.Len(t, failures, 1)
+	require.Equal(t, reachability.CauseNoQuorum, failures[0].Cause)
+	require.Empty(t, listFailures(2))
+}
+
+func TestIssuerLogsTheStartAndEndOfItsWaitForAQuorumOnce(t *testing.T) {
+	i, held := establishQuorum(t)
+	var output strings.Builder
+	server := NewServer(i, slog.New(slog.NewTextHandler(&output, nil)))
+	server.readClock = func() time.Time { return testTime.Add(time.Minute) }
+	require.NoError(t, server.witnesses.refreshHistory())
+	presentCheckpoints(server.witnesses, held)
+	require.True(t, server.logQuorumChange(server.logQuorumChange(false)))
+	presentCheckpoints(server.witnesses, held, held)
+	require.False(t, server.logQuorumChange(server.logQuorumChange(true)))
+	require.Regexp(t, `^.*WARN.*no code is redeemed.*\n.*INFO.*codes are redeemed.*\n$`, output.String())
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/vanterra/mist/internal/app/reachability"
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/identity/enrollment"
 	"github.com/vanterra/mist/internal/protocol/timing"
@@ -50,9 +51,21 @@ func NewServer(issuer *Issuer, logger *slog.Logger) *Server {
 
 // ExchangeCheckpoint maps the checkpoint of a lighthouse's ping to that of the reply. The socket of Serve must call it
 // from its ReadFrom: a server that has started with codes redeems none without pings.
-func (s *Server) ExchangeCheckpoint(held enrollment.Checkpoint, witness enrollment.Witness, lighthouseTime time.Time) (latest enrollment.Checkpoint, hasStorageError bool) {
+func (s *Server) ExchangeCheckpoint(held enrollment.Checkpoint, witness enrollment.Witness, lighthouseTime time.Time) (latest enrollment.Checkpoint, faults reachability.IssuerFaults) {
 	s.witnesses.confirmTime(s.readClock(), lighthouseTime)
-	return s.witnesses.exchangeCheckpoint(s.readClock(), held, witness), s.storage.hasError(s.readClock())
+	latest = s.witnesses.exchangeCheckpoint(s.readClock(), held, witness)
+	return latest, reachability.IssuerFaults{HasStorageError: s.storage.hasError(s.readClock()), IsAwaitingQuorum: s.witnesses.isAwaitingQuorum(s.readClock())}
+}
+
+// logQuorumChange returns witnesses.isAwaitingQuorum, and logs it if it differs from wasAwaiting.
+func (s *Server) logQuorumChange(wasAwaiting bool) (isAwaiting bool) {
+	isAwaiting = s.witnesses.isAwaitingQuorum(s.readClock())
+	if isAwaiting && !wasAwaiting {
+		s.logger.Warn("no code is redeemed until more lighthouses have pinged: more than half with a checkpoint, or all")
+	} else if wasAwaiting && s.witnesses.mayRedeem(s.readClock()) {
+		s.logger.Info("enough lighthouses have pinged; codes are redeemed")
+	}
+	return isAwaiting
 }
 
 // Serve runs until ctx ends or the database is outdated or damaged, and closes socket.
@@ -70,6 +83,7 @@ func (s *Server) Serve(ctx context.Context, socket net.PacketConn) error {
 	s.logger.Info("issuer started")
 	ticker := time.NewTicker(timing.EndpointCheckRetryInterval)
 	defer ticker.Stop()
+	isAwaitingQuorum := false
 	for {
 		var err error
 		select {
@@ -84,6 +98,7 @@ func (s *Server) Serve(ctx context.Context, socket net.PacketConn) error {
 			err = s.answerBatch(socket, batch)
 		case <-ticker.C:
 			s.grants.removeExpired(s.readClock())
+			isAwaitingQuorum = s.logQuorumChange(isAwaitingQuorum)
 			err = s.refreshStorage()
 		}
 		if errors.Is(err, ErrOutdatedDatabase) || errors.Is(err, errDamagedDatabase) {

@@ -101,28 +101,39 @@ func (w *witnesses) refreshHistory() error {
 // exchangeCheckpoint checks the checkpoint of a ping, and returns that of the reply.
 func (w *witnesses) exchangeCheckpoint(now time.Time, held enrollment.Checkpoint, witness enrollment.Witness) enrollment.Checkpoint {
 	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	if w.firstPingTime.IsZero() {
 		w.firstPingTime = now
 	}
 	switch {
 	case !w.issuer.keys.VerifyCheckpoint(held):
 		w.quorum.recordPing(now, witness, 0)
+		if w.quorum.isEstablished && w.lacksMajority() {
+			return enrollment.Checkpoint{} // With a checkpoint, its next ping would count.
+		}
 	case w.history.includes(held):
 		w.quorum.recordPing(now, witness, held.GetSequence())
 	default:
 		w.missingSequence = max(w.missingSequence, held.GetSequence())
 	}
-	w.mutex.Unlock()
-	return w.getCheckpoint(now)
+	return w.buildCheckpoint(now)
 }
 
 // getCheckpoint returns the latest one, or zero while it might replace one that reveals a restored snapshot.
 func (w *witnesses) getCheckpoint(now time.Time) enrollment.Checkpoint {
-	if !w.mayRedeem(now) {
-		return enrollment.Checkpoint{}
-	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	if w.lacksMajority() {
+		return enrollment.Checkpoint{}
+	}
+	return w.buildCheckpoint(now)
+}
+
+// buildCheckpoint is getCheckpoint for a lighthouse whose own has been checked, which needs no majority. It requires mutex.
+func (w *witnesses) buildCheckpoint(now time.Time) enrollment.Checkpoint {
+	if !w.isUndisputed(now) {
+		return enrollment.Checkpoint{}
+	}
 	return w.issuer.keys.NewCheckpoint(w.history.getNextSequence()-1, w.history.tokens[len(w.history.tokens)-1])
 }
 
@@ -130,8 +141,23 @@ func (w *witnesses) getCheckpoint(now time.Time) enrollment.Checkpoint {
 func (w *witnesses) mayRedeem(now time.Time) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	hasHeardAll := w.quorum.hasHeardMajority && now.Sub(w.firstPingTime) >= timing.MaxServiceCheckPeriod
-	return w.missingSequence == 0 && (!w.hadInvitations || hasHeardAll)
+	return w.isUndisputed(now) && !w.lacksMajority()
+}
+
+// isUndisputed reports whether no checkpoint is missing, and every running lighthouse has had its turn after a start with codes.
+// It requires mutex.
+func (w *witnesses) isUndisputed(now time.Time) bool {
+	return w.missingSequence == 0 && (!w.hadInvitations || !w.firstPingTime.IsZero() && now.Sub(w.firstPingTime) >= timing.MaxServiceCheckPeriod)
+}
+
+// lacksMajority requires mutex.
+func (w *witnesses) lacksMajority() bool { return w.hadInvitations && !w.quorum.hasHeardMajority }
+
+// isAwaitingQuorum reports whether only the absence of lighthouses prevents the first redemption.
+func (w *witnesses) isAwaitingQuorum(now time.Time) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.isUndisputed(now) && w.lacksMajority()
 }
 
 // getLatestSequence returns the sequence number of the latest checkpoint.

@@ -36,8 +36,10 @@ const (
 	CauseWrongClock = "wrong_clock"
 	// CauseStorageError is that of an issuer which cannot use its database.
 	CauseStorageError = "storage_error"
-	CauseRefused      = "refused"
-	CauseForbidden    = "forbidden_peer"
+	// CauseNoQuorum is that of an issuer which too few lighthouses have pinged since its start.
+	CauseNoQuorum  = "no_quorum"
+	CauseRefused   = "refused"
+	CauseForbidden = "forbidden_peer"
 	// CauseExpiredCertificate is that of a WebSocket that browsers refuse.
 	CauseExpiredCertificate = "expired_certificate"
 )

@@ -16,7 +16,17 @@ import (
 // pingMarker starts a ping. The services' other datagrams start with a small version number.
 const pingMarker = 0x80
 
-const storageErrorOptionType = codec.OptionBit | 0x15
+const (
+	storageErrorOptionType = codec.OptionBit | 0x15
+	noQuorumOptionType     = codec.OptionBit | 0x16
+)
+
+// IssuerFaults holds the reasons for which a running issuer does not answer requests.
+type IssuerFaults struct {
+	HasStorageError bool
+	// IsAwaitingQuorum is set while too few lighthouses have pinged since its start.
+	IsAwaitingQuorum bool
+}
 
 // ping is the request of a lighthouse (crypt.Uplink) and the reply of a service (crypt.Downlink).
 type ping struct {
@@ -27,8 +37,8 @@ type ping struct {
 	checkpoint enrollment.Checkpoint
 	// witness is optional, and zero except in a request to the issuer.
 	witness enrollment.Witness
-	// hasStorageError is optional, and false except in a reply of the issuer.
-	hasStorageError bool
+	// faults is optional, and zero except in a reply of the issuer.
+	faults IssuerFaults
 }
 
 func (p *ping) transcode(c *codec.Codec) {
@@ -38,8 +48,11 @@ func (p *ping) transcode(c *codec.Codec) {
 
 func (p *ping) sealDatagram(key *crypt.LayerKey, direction crypt.Direction) []byte {
 	options := p.witness.AppendOption(p.checkpoint.AppendOption(nil))
-	if p.hasStorageError {
+	if p.faults.HasStorageError {
 		options = codec.AppendOption(options, storageErrorOptionType, nil)
+	}
+	if p.faults.IsAwaitingQuorum {
+		options = codec.AppendOption(options, noQuorumOptionType, nil)
 	}
 	return key.Seal([]byte{pingMarker}, direction, codec.Append(options, p.transcode))
 }
@@ -50,7 +63,7 @@ func (p *ping) openDatagram(datagram []byte, key *crypt.LayerKey, direction cryp
 	}
 	plaintext, isAuthentic := key.Open(nil, direction, datagram[1:])
 	p.checkpoint, p.witness = enrollment.FindCheckpoint(plaintext), enrollment.FindWitness(plaintext)
-	_, p.hasStorageError = codec.FindOption(plaintext, storageErrorOptionType)
+	p.faults = IssuerFaults{codec.HasOption(plaintext, storageErrorOptionType), codec.HasOption(plaintext, noQuorumOptionType)}
 	return isAuthentic && codec.Parse(codec.SkipOptions(plaintext), p.transcode)
 }
 
@@ -77,11 +90,14 @@ func newPingEndpoint(kind string, source netip.Addr, address netip.AddrPort, cha
 			return CauseNoAnswer, "it is down or unreachable, or lacks the file of the newest publication"
 		}
 		recordCheckpoint(reply.checkpoint)
-		if reply.hasStorageError {
+		if reply.faults.HasStorageError {
 			return CauseStorageError, "it cannot write its database; see its log"
 		}
 		if offset := time.Unix(reply.unixTime, 0).Sub(readClock()); offset.Abs() > timing.MaxServiceClockSkew {
 			return CauseWrongClock, fmt.Sprintf("its clock differs from this router's by %s", offset.Round(time.Second))
+		}
+		if reply.faults.IsAwaitingQuorum {
+			return CauseNoQuorum, "it redeems no code, because too few lighthouses have reached it since its start"
 		}
 		return "", ""
 	}}
@@ -92,18 +108,18 @@ type pingResponder struct {
 	net.PacketConn
 	key                *crypt.LayerKey
 	readClock          func() time.Time
-	exchangeCheckpoint func(held enrollment.Checkpoint, witness enrollment.Witness, lighthouseTime time.Time) (latest enrollment.Checkpoint, hasStorageError bool)
+	exchangeCheckpoint func(held enrollment.Checkpoint, witness enrollment.Witness, lighthouseTime time.Time) (latest enrollment.Checkpoint, faults IssuerFaults)
 }
 
 // AnswerPings returns socket with a ReadFrom that answers the checks of lighthouses, and returns all other datagrams.
 func AnswerPings(socket net.PacketConn, channelKey crypt.LayerKey, readClock func() time.Time) net.PacketConn {
-	return AnswerIssuerPings(socket, channelKey, readClock, func(enrollment.Checkpoint, enrollment.Witness, time.Time) (enrollment.Checkpoint, bool) {
-		return enrollment.Checkpoint{}, false
+	return AnswerIssuerPings(socket, channelKey, readClock, func(enrollment.Checkpoint, enrollment.Witness, time.Time) (enrollment.Checkpoint, IssuerFaults) {
+		return enrollment.Checkpoint{}, IssuerFaults{}
 	})
 }
 
 // AnswerIssuerPings is AnswerPings that maps the checkpoint and time of each ping to the checkpoint of its reply.
-func AnswerIssuerPings(socket net.PacketConn, channelKey crypt.LayerKey, readClock func() time.Time, exchangeCheckpoint func(held enrollment.Checkpoint, witness enrollment.Witness, lighthouseTime time.Time) (latest enrollment.Checkpoint, hasStorageError bool)) net.PacketConn {
+func AnswerIssuerPings(socket net.PacketConn, channelKey crypt.LayerKey, readClock func() time.Time, exchangeCheckpoint func(held enrollment.Checkpoint, witness enrollment.Witness, lighthouseTime time.Time) (latest enrollment.Checkpoint, faults IssuerFaults)) net.PacketConn {
 	return &pingResponder{socket, derivePingKey(channelKey), readClock, exchangeCheckpoint}
 }
 
@@ -115,7 +131,7 @@ func (r *pingResponder) ReadFrom(buffer []byte) (int, net.Addr, error) {
 			return size, source, err
 		}
 		reply := ping{nonce: request.nonce, unixTime: r.readClock().Unix()}
-		reply.checkpoint, reply.hasStorageError = r.exchangeCheckpoint(request.checkpoint, request.witness, time.Unix(request.unixTime, 0))
+		reply.checkpoint, reply.faults = r.exchangeCheckpoint(request.checkpoint, request.witness, time.Unix(request.unixTime, 0))
 		_, _ = r.WriteTo(reply.sealDatagram(r.key, crypt.Downlink), source) // The lighthouse retransmits.
 	}
 }
