@@ -105,6 +105,12 @@ func Run(ctx context.Context, config Config, input LineReader) error {
 		case <-ctx.Done():
 		}
 	}
+	if ctx.Err() != nil {
+		// Dial cancels an attempt asynchronously when ctx ends, so Close could otherwise end it first, with power_off.
+		for _, call := range s.calls {
+			_ = call.Cancel() // It fails for every call but an outgoing attempt.
+		}
+	}
 	err := s.Phone.Close()
 	cancel()
 	for s.pendingCount > 0 {
