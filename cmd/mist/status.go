@@ -26,7 +26,7 @@ func newStatusCommand() *cobra.Command {
 		Short: "Summarize the health of a network",
 		Long: "Ask routers for their state, and list what needs attention. The output holds counts only, never who\n" +
 			"is online. With no argument it asks the router on this host. With a topology it also checks the portals' UDP\n" +
-			"ports and the TURN servers from this machine. The exit code is 1 on a problem.",
+			"ports and WebSockets, and the TURN servers, from this machine. The exit code is 1 on a problem.",
 		RunE: func(command *cobra.Command, addresses []string) error {
 			routers, spec, err := listStatusRouters(topologyPath, clusterDirectory, addresses)
 			if err != nil {
