@@ -6,8 +6,12 @@
 - **Fix.** After each response to OPTIONS the gateway looks for two more signs of a restart: a local media port that is no longer bound, and a 481 to an INFO without a body,
   which it sends if the softphone allows INFO. Either causes one re-INVITE, and only the failure of that ends the call. The tester's calls now end after 9 s.
 - **Rejected.** A re-INVITE before each `busy`: any caller could then disturb a call's media, and the peer would still stay connected until somebody called.
-- **Still open.** A softphone that does not register, accepts any OPTIONS, does not allow INFO, and has no media port that the gateway can see gives no sign in SIP.
-  A periodic re-INVITE would find it, but can disturb the media of every live call of such a softphone, and was not tried. Neither was the end of its RTP as a third sign.
-  `TestCallEndsIfASoftphoneWithoutInfoRestartsUnchanged` is expected to fail.
-- **Cost.** One more local request every 10 s of a call.
-- **Test.** `TestPeerLearnsThatTheSoftphoneHasLeft`.
+- **Second fix.** A softphone that does not register, does not allow INFO and has no visible media port gave neither sign. After three probes without a media packet
+  from it, it now gets an INFO all the same, and a re-INVITE with the unchanged description if it refuses that. A scripted softphone's call now ends 37 s after its restart.
+- **Failed attempt.** The periodic re-INVITE without the INFO ended a healthy call after 30 s: SIPp, with another host's address in its SDP, aborts at a re-INVITE.
+  With `-aa` it accepts INFO, so a 2xx to INFO prevents the re-INVITE.
+- **Limit.** The gateway therefore trusts a 2xx to INFO, and draws no conclusion from an INFO without a response. It misses the restart of such a softphone only if that
+  accepts or ignores an INFO for an unknown dialog, against RFC 2976, 2.2.
+- **Cost.** One more local request every 10 s of a call. An unregistered softphone on another host that refuses INFO gets a re-INVITE every 30 s while it sends
+  neither RTP nor RTCP, and throughout a call with `--direct-media`.
+- **Tests.** `TestPeerLearnsThatTheSoftphoneHasLeft`, `TestCallEndsIfASoftphoneWithoutInfoRestartsUnchanged`, `TestRestartDetectionKeepsHealthyCalls`.

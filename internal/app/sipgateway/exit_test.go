@@ -2,6 +2,7 @@ package sipgateway_test
 
 import (
 	"net"
+	"strings"
 	"testing"
 
 	"github.com/emiago/sipgo/sip"
@@ -11,7 +12,6 @@ import (
 	"github.com/vanterra/mist/internal/lab/cluster"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/testutil/clustertest"
-	"github.com/vanterra/mist/internal/testutil/knownissue"
 	"github.com/vanterra/mist/internal/testutil/localphonetest"
 )
 
@@ -108,12 +108,78 @@ func checkUnreliableInfo(t *testing.T, s *softphone, peer localphonetest.Member)
 
 func TestCallEndsIfASoftphoneWithoutInfoRestartsUnchanged(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, `the gateway sends only OPTIONS`, func(t *testing.T) {
-		network := clustertest.Start(t, cluster.Options{})
-		s, peer := startUDPSoftphone(t, network), localphonetest.LogIn(t, network, "Peer", client.Options{})
-		invite, response, call := connectOutgoing(t, s, peer, "offer", "answer") // It has no media port that the gateway can check.
-		s.send(s.continueDialog(invite, response, sip.ACK, ""))
-		s.refuseDialog(sip.INVITE, 4)
-		requirePeerHangup(t, call)
+	network := clustertest.Start(t, cluster.Options{})
+	s, peer := startUDPSoftphone(t, network), localphonetest.LogIn(t, network, "Peer", client.Options{})
+	invite, response, call := connectOutgoing(t, s, peer, "offer", "answer") // It has no media port that the gateway can check.
+	s.send(s.continueDialog(invite, response, sip.ACK, ""))
+	s.respondToInfo(405)
+	s.refuseDialog(sip.INVITE, 1)
+	requirePeerHangup(t, call)
+}
+
+// respondToInfo responds with code to an INFO, which must follow at most three OPTIONS requests.
+func (s *softphone) respondToInfo(code int) {
+	s.t.Helper()
+	request := s.acceptProbes(3)
+	require.NotNil(s.t, request, "the gateway sends only OPTIONS")
+	require.Equal(s.t, sip.INFO, request.Method)
+	s.respond(request, code, "")
+}
+
+func TestRestartDetectionKeepsHealthyCalls(t *testing.T) {
+	t.Parallel()
+	runChecks(t, clustertest.Start(t, cluster.Options{}), map[string]func(*testing.T, *softphone, localphonetest.Member){
+		"405 to INFO causes an unchanged re-INVITE": checkUnsupportedInfo,
+		"200 to INFO causes no re-INVITE":           checkUnlistedInfo,
+		"registered softphone gets only OPTIONS":    checkProbesWithRegistration,
+		"visible media port gets only OPTIONS":      checkProbesWithMediaPort,
+		"sender of media gets only OPTIONS":         checkProbesWithMediaPackets,
 	})
+}
+
+func checkUnsupportedInfo(t *testing.T, s *softphone, peer localphonetest.Member) {
+	d := establishDialog(t, s, peer)
+	s.respondToInfo(405)
+	d.answerReinvite(string(d.response.Body()), string(d.request.Body()))
+	require.Nil(t, s.acceptProbes(0))
+	require.Empty(t, d.call.GetEndReason())
+	require.Empty(t, d.call.Offers())
+}
+
+func checkUnlistedInfo(t *testing.T, s *softphone, peer localphonetest.Member) {
+	establishDialog(t, s, peer)
+	s.respondToInfo(200)
+	require.Nil(t, s.acceptProbes(0))
+}
+
+func checkProbesWithRegistration(t *testing.T, s *softphone, peer localphonetest.Member) {
+	call, invite := startRinging(t, s, peer)
+	s.respond(invite, 200, "answer")
+	s.expectRequest(sip.ACK)
+	require.Nil(t, s.acceptProbes(3))
+	require.Empty(t, call.GetEndReason())
+}
+
+func checkProbesWithMediaPort(t *testing.T, s *softphone, peer localphonetest.Member) {
+	startDialog(t, s, peer, describeSockets("sendrecv", openFixedMediaSocket(t))).sendRequest(sip.ACK, "")
+	require.Nil(t, s.acceptProbes(3))
+}
+
+func checkProbesWithMediaPackets(t *testing.T, s *softphone, peer localphonetest.Member) {
+	_ = s.stop()
+	s.isDirectMedia = false
+	s.startGateway(password)
+	socket := openMediaSocket(t)
+	// The gateway cannot check the port of a host name.
+	invite := s.invite(peer.GetAddress().String(), strings.ReplaceAll(describeSockets("sendrecv", socket), socket.address.Addr().String(), "softphone.invalid"))
+	s.expectResponse(180)
+	call := localphonetest.Receive(t, peer.Incoming())
+	require.NoError(t, call.Answer(localphonetest.NewContext(t), []byte(describeSockets("sendrecv", openMediaSocket(t)))))
+	response := s.expectResponse(200)
+	s.send(s.continueDialog(invite, response, sip.ACK, ""))
+	for range 4 {
+		_, err := socket.WriteToUDPAddrPort([]byte("\x80\x00"), getMediaAddress(t, response.Body(), 0))
+		require.NoError(t, err)
+		require.Nil(t, s.acceptProbes(0))
+	}
 }

@@ -94,8 +94,8 @@ func (s *session) relayCall(ctx context.Context) {
 			s.sendProbe()
 		case response := <-s.probeResponses:
 			s.handleProbeResponse(response)
-		case <-s.infoRefused:
-			s.wasInfoRefused, s.needsRefresh = true, true
+		case response := <-s.infoResponses:
+			s.handleInfoResponse(response)
 		case <-s.liveness.closureCheckDue:
 			s.checkClosure()
 		case <-s.liveness.timeout:

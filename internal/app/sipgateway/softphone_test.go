@@ -205,13 +205,13 @@ func (s *softphone) receive() sip.Message {
 	return message
 }
 
-// receiveNew skips retransmissions and 100 Trying, and responds to OPTIONS without looking the dialog up.
+// receiveNew skips retransmissions and 100 Trying, and responds to OPTIONS and INFO without looking the dialog up.
 func (s *softphone) receiveNew() sip.Message {
 	s.t.Helper()
 	for deadline := time.Now().Add(localphonetest.Timeout); ; {
 		require.True(s.t, time.Now().Before(deadline), "only probes and retransmissions have arrived")
 		message := s.receive()
-		if request, isRequest := message.(*sip.Request); isRequest && request.Method == sip.OPTIONS {
+		if request, isRequest := message.(*sip.Request); isRequest && (request.Method == sip.OPTIONS || request.Method == sip.INFO) {
 			s.respond(request, 200, "")
 		} else if text := message.String(); !s.seen[text] && !strings.HasPrefix(text, "SIP/2.0 100") {
 			s.seen[text] = true

@@ -27,7 +27,9 @@ func TestConnectedCallSurvives(t *testing.T) {
 func (s *softphone) waitForProbes(count int) {
 	s.t.Helper()
 	for branches := map[string]bool{}; len(branches) < count; {
-		if request, isRequest := s.receive().(*sip.Request); isRequest {
+		if request, isRequest := s.receive().(*sip.Request); isRequest && request.Method == sip.INFO {
+			s.respond(request, 200, "")
+		} else if isRequest {
 			require.Equal(s.t, sip.OPTIONS, request.Method, "%s", request)
 			branches[request.Via().Value()], s.seen[request.String()] = true, true
 			s.respond(request, 200, "")
@@ -41,7 +43,7 @@ func (s *softphone) expectResponseWithinProbes(code, maxProbeCount int) {
 	for branches := map[string]bool{}; ; {
 		switch message := s.receive().(type) {
 		case *sip.Request:
-			if !s.seen[message.String()] {
+			if !s.seen[message.String()] && message.Method != sip.INFO {
 				branches[message.Via().Value()] = true
 			}
 			require.LessOrEqual(s.t, len(branches), maxProbeCount, "no response has preceded:\n%s", message)

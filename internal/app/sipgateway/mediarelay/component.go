@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/vanterra/mist/internal/app/turnclient"
@@ -30,6 +31,8 @@ type component struct {
 	socket *net.UDPConn
 	// checkRequests wakes maintainAllocation.
 	checkRequests chan struct{}
+	// packetCount is the number of packets received from the softphone.
+	packetCount atomic.Uint64
 
 	mutex sync.Mutex
 	route route
@@ -93,7 +96,11 @@ func (c *component) forwardToPeer(canonicalName string) {
 			time.Sleep(timing.SIPSocketRetryInterval)
 			continue
 		}
-		if current := c.getRoute(); c.admitSource(source) && current.allocation != nil && isDestination(current.peer) && current.peer != current.refusedPeer {
+		if !c.admitSource(source) {
+			continue
+		}
+		c.packetCount.Add(1)
+		if current := c.getRoute(); current.allocation != nil && isDestination(current.peer) && current.peer != current.refusedPeer {
 			if packet := filterPacket(buffer[:size], canonicalName); packet != nil {
 				_, _ = current.allocation.Relayed.WriteTo(packet, net.UDPAddrFromAddrPort(current.peer)) // A failure is a loss.
 			}

@@ -124,6 +124,12 @@ func (r *Relay) CheckAllocations() {
 	r.visitComponents(func(_, _ int, c *component) { sendSignal(c.checkRequests) })
 }
 
+// CountSoftphonePackets returns the number of packets that the softphone has sent to all RTP and RTCP ports.
+func (r *Relay) CountSoftphonePackets() (packetCount uint64) {
+	r.visitComponents(func(_, _ int, c *component) { packetCount += c.packetCount.Load() })
+	return packetCount
+}
+
 // Losses returns a channel that receives a value when an allocation is lost. The peer then needs another
 // result of TranslateForPeer.
 func (r *Relay) Losses() <-chan struct{} { return r.losses }
