@@ -23,7 +23,8 @@ func (s *session) suspendPhone(ctx context.Context, request *request) error {
 		defer cancel()
 		err := s.Phone.Suspend(ctx, client.PushSubscription{Endpoint: request.Endpoint, PublicKey: request.PublicKey, AuthSecret: request.AuthSecret})
 		if errors.Is(err, context.DeadlineExceeded) {
-			return fmt.Errorf("the network has not confirmed the suspension after %s, so the phone stays awake", timing.LogoutTimeout)
+			return fmt.Errorf("the suspension has not completed after %s, so the phone stays awake: "+
+				"the network has not confirmed it, or a call cannot be screened because the contacts are unreadable", timing.LogoutTimeout)
 		}
 		return err
 	})

@@ -11,10 +11,8 @@ import (
 // isPending reports whether the invite with id may still ring or be reported as missed. A stale one that is not in the table
 // has been shown before, or never will be.
 func (t *callTable) isPending(id CallID) bool {
-	for missed := t.missedCalls; missed != nil; missed = missed.next {
-		if missed.id == id && t.memory.isUnreported(id) {
-			return true
-		}
+	if t.findMissedCall(id) != nil && t.memory.isUnreported(id) {
+		return true
 	}
 	if verdict, isKnown := t.memory.findVerdict(id); isKnown && verdict == verdictSilent {
 		return false // The fragments of an ignored invite stay in the table.

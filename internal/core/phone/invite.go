@@ -250,7 +250,13 @@ func (t *callTable) sendInviteResponse(now clock.Time, partial *partialInvite, v
 	c := &call{
 		phone: t.phone, id: partial.id, side: SideCallee, finalKind: recordReject, session: partial.session,
 		peer: caller, isWithheld: caller.Withheld, peerHandle: partial.delivery.From,
-		isSuppressed: verdict == recordAgeQuery && t.phone.screenCaller(caller).isSilent(), // queryTimer repeats the screening.
+	}
+	if verdict == recordAgeQuery {
+		screening := t.phone.screenCaller(caller) // queryTimer repeats the screening.
+		c.isSuppressed = screening.isSilent()
+		if screening == ScreeningDefer && !t.memory.mayPrecedeTakeover(partial.arrivalTime, partial.delivery.Age) {
+			t.noteDeferredInvite(partial)
+		}
 	}
 	switch {
 	case verdict == recordAgeQuery && partial.delivery.IsStale && !partial.isComplete():

@@ -19,6 +19,23 @@ type missedCall struct {
 	next       *missedCall
 	// isScreeningDeferred keeps the entry until the application decides, also while the phone is offline.
 	isScreeningDeferred bool
+	// suspensionReportTime, unless zero, bounds reportTime while a suspension waits for the deferred screening.
+	suspensionReportTime clock.Time
+}
+
+func (t *callTable) findMissedCall(id CallID) *missedCall {
+	missed := t.missedCalls
+	for missed != nil && missed.id != id {
+		missed = missed.next
+	}
+	return missed
+}
+
+func (t *callTable) getReportTime(missed *missedCall) clock.Time {
+	if missed.suspensionReportTime != 0 && t.phone.registration.state == StateSuspending {
+		return min(missed.reportTime, missed.suspensionReportTime)
+	}
+	return missed.reportTime
 }
 
 // mayBeMissed is isCurrent for a report as a missed call, which need not wait for the tenure's acknowledgment.
@@ -63,12 +80,21 @@ func (t *callTable) noteAbandonedInvite(now clock.Time, partial *partialInvite) 
 	}
 }
 
+// noteDeferredInvite schedules the report of an invite that got ScreeningDefer, because this transmission may be the last.
+// A suspension waits only until the next one is overdue: if that arrives, the call can still ring.
+func (t *callTable) noteDeferredInvite(partial *partialInvite) {
+	t.scheduleMissedCall(partial.id, &partial.opened.caller, partial.getExpiryTime())
+	if missed := t.findMissedCall(partial.id); missed != nil && (missed.suspensionReportTime == 0 || !partial.delivery.IsStale) {
+		missed.isScreeningDeferred, missed.reportTime = true, partial.getExpiryTime()
+		// The intervals of timing.InviteSchedule grow with the age.
+		missed.suspensionReportTime = partial.arrivalTime.Add(min(2*(partial.lowestAge+timing.AgeStep), timing.MaxInviteInterval))
+	}
+}
+
 // expediteMissedCall makes the report of id due, if one is scheduled.
 func (t *callTable) expediteMissedCall(now clock.Time, id CallID) {
-	for missed := t.missedCalls; missed != nil; missed = missed.next {
-		if missed.id == id {
-			missed.reportTime = min(missed.reportTime, now)
-		}
+	if missed := t.findMissedCall(id); missed != nil {
+		missed.reportTime = min(missed.reportTime, now)
 	}
 }
 
@@ -102,7 +128,7 @@ func (t *callTable) scheduleMissedCall(id CallID, caller *Caller, reportTime clo
 func (t *callTable) getMissedCallTimer() clock.Time {
 	next := clock.Never
 	for missed := t.missedCalls; missed != nil; missed = missed.next {
-		next = min(next, missed.reportTime)
+		next = min(next, t.getReportTime(missed))
 	}
 	return next
 }
@@ -112,7 +138,7 @@ func (t *callTable) getMissedCallTimer() clock.Time {
 func (t *callTable) reportMissedCalls(now, dueTime clock.Time) {
 	for link := &t.missedCalls; *link != nil; {
 		missed := *link
-		if missed.reportTime > dueTime {
+		if t.getReportTime(missed) > dueTime {
 			link = &missed.next
 			continue
 		}
@@ -121,7 +147,11 @@ func (t *callTable) reportMissedCalls(now, dueTime clock.Time) {
 			screening = t.phone.screenCaller(missed.caller)
 		}
 		if screening == ScreeningDefer {
-			missed.reportTime, link = now.Add(timing.ScreeningRetryInterval), &missed.next
+			retryTime := now.Add(timing.ScreeningRetryInterval)
+			if missed.reportTime <= dueTime {
+				missed.reportTime = retryTime
+			}
+			missed.suspensionReportTime, link = retryTime, &missed.next
 			continue
 		}
 		*link = missed.next

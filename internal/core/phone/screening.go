@@ -36,12 +36,16 @@ func (t *callTable) decideInvite(now clock.Time, delivery *signaling.Delivery, p
 	switch screening := t.phone.screenCaller(*caller); {
 	case screening == ScreeningDefer:
 		if mayRing {
-			t.scheduleMissedCall(id, caller, partial.getExpiryTime()) // This may be the last transmission.
+			t.noteDeferredInvite(partial)
 		}
 		return verdictSilent
 	case screening == ScreeningIgnore:
 		verdict = verdictSilent
-		t.dismissIgnoredInvite(now, delivery, id)
+		if missed := t.findMissedCall(id); missed != nil && missed.isScreeningDeferred {
+			t.dismissInvite(now, id) // Its releases may all have arrived during the deferral.
+		} else {
+			t.dismissIgnoredInvite(now, delivery, id)
+		}
 	case isKnown:
 	case !mayRing:
 		// The caller would defer this phone's attempt in favor of one that cannot ring.

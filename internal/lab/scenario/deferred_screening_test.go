@@ -13,6 +13,9 @@ import (
 	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
+// maxSuspensionDelayAfterDeferral covers the next screening and the suspension's round trip.
+const maxSuspensionDelayAfterDeferral = timing.ScreeningRetryInterval + 500*time.Millisecond
+
 func wakeWithDeferredScreening(network *simnet.Network, callee *simnet.Phone, duration time.Duration) {
 	endTime := network.GetTime() + duration
 	callee.ScreenCaller = func(phone.Caller) phone.Screening {
@@ -118,6 +121,54 @@ func TestAwakePhoneShowsAnAttemptThatEndedDuringDeferredScreening(t *testing.T) 
 			network.Run(5 * time.Second)
 			bob.ScreenCaller = nil
 			requireMissedOnce(t, network, call)
+		})
+	}
+}
+
+func TestSuspensionCompletesAfterTheDeferredScreeningOfADeadCaller(t *testing.T) {
+	for _, test := range []struct{ callerLifetime, deferralDuration time.Duration }{
+		{500 * time.Millisecond, 3 * time.Second}, {500 * time.Millisecond, 30 * time.Second}, {20 * time.Second, 11 * time.Second},
+	} {
+		for _, suspendsDuringDeferral := range []bool{false, true} {
+			t.Run(fmt.Sprint(test.callerLifetime, test.deferralDuration, suspendsDuringDeferral), func(t *testing.T) {
+				network, alice, bob := startSubscribedPair(t)
+				network.Run(10 * time.Second)
+				setScreening(bob, phone.ScreeningDefer)
+				bob.IgnoresPush = true // The age query after a wake would count as a call in progress.
+				call := startCall(t, alice, bob, simnet.CallOptions{Timeout: 100 * time.Second})
+				network.Run(test.callerLifetime)
+				alice.PowerOff()
+				if suspendsDuringDeferral {
+					require.NoError(t, bob.StartSuspension())
+				}
+				require.False(t, network.RunUntil(bob.IsSuspended, test.deferralDuration))
+				bob.ScreenCaller = nil
+				if !suspendsDuringDeferral {
+					require.NoError(t, bob.StartSuspension())
+				}
+				pushCount := bob.PushCount
+				require.True(t, network.RunUntil(bob.IsSuspended, maxSuspensionDelayAfterDeferral))
+				require.Len(t, call.Misses, 1)
+				network.Run(timing.InviteHoldTime)
+				require.Equal(t, pushCount, bob.PushCount)
+			})
+		}
+	}
+}
+
+func TestWaitingCallerRingsASuspendingPhoneAfterDeferredScreening(t *testing.T) {
+	for duration := 500 * time.Millisecond; duration < 20*time.Second; duration += 1500 * time.Millisecond {
+		t.Run(duration.String(), func(t *testing.T) {
+			network, alice, bob := startSubscribedPair(t)
+			network.Run(10 * time.Second)
+			setScreening(bob, phone.ScreeningDefer)
+			bob.IgnoresPush = true // A wake would abandon the suspension.
+			call := startCall(t, alice, bob, simnet.CallOptions{Timeout: time.Minute})
+			network.Run(duration)
+			require.NoError(t, bob.StartSuspension())
+			bob.ScreenCaller = nil
+			require.True(t, network.RunUntil(call.HasRingback, 11*time.Second))
+			require.Empty(t, call.Misses)
 		})
 	}
 }

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -127,4 +128,36 @@ func TestKilledPhoneShowsItsCallAtTheEndOfTheHoldTimeAfterAFastRollingRestart(t 
 	bob.Wake()
 	network.Run(time.Minute)
 	require.Len(t, call.Misses, 1, "the call was not shown as missed")
+}
+
+func TestWaitingCallerThatIsIgnoredAfterADeferralCausesOnePush(t *testing.T) {
+	for _, pushDelay := range []time.Duration{0, 8 * time.Second, 17 * time.Second} {
+		for _, action := range []string{"stay awake", "suspend during", "suspend after", "close"} {
+			t.Run(fmt.Sprint(pushDelay, " ", action), func(t *testing.T) {
+				network, alice, bob := startSubscribedPair(t)
+				bob.PushDelay = pushDelay
+				setScreening(bob, phone.ScreeningDefer)
+				suspendPhone(t, network, bob)
+				network.Run(10 * time.Second)
+				call := startCall(t, alice, bob, simnet.CallOptions{Timeout: time.Minute})
+				network.Run(pushDelay + time.Second)
+				if action == "suspend during" {
+					require.NoError(t, bob.StartSuspension())
+				}
+				require.False(t, network.RunUntil(bob.IsSuspended, 5*time.Second))
+				setScreening(bob, phone.ScreeningIgnore)
+				network.Run(6 * time.Second)
+				switch action {
+				case "suspend after":
+					suspendPhone(t, network, bob)
+				case "close":
+					bob.Close()
+				}
+				network.Run(timing.InviteHoldTime)
+				require.Equal(t, 1, bob.PushCount)
+				require.False(t, call.HasRung())
+				require.Empty(t, call.Misses)
+			})
+		}
+	}
 }

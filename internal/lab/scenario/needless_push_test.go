@@ -48,9 +48,7 @@ func TestSuspensionJustAfterADeferredScreeningShowsTheCall(t *testing.T) {
 	require.NoError(t, bob.StartSuspension())
 	require.False(t, network.RunUntil(bob.IsSuspended, 2*time.Second))
 	bob.ScreenCaller = nil
-	startTime := network.GetTime()
-	network.WaitUntil(bob.IsSuspended)
-	t.Log("suspended after", network.GetTime()-startTime)
+	require.True(t, network.RunUntil(bob.IsSuspended, maxSuspensionDelayAfterDeferral))
 	require.Len(t, call.Misses, 1)
 	network.Run(timing.InviteHoldTime)
 	require.Zero(t, bob.PushCount)

@@ -12,6 +12,8 @@ const (
 	FencedMissedCallDelay = 25 * time.Second
 	// ScreeningRetryInterval separates the repetitions of a missed call's deferred screening.
 	ScreeningRetryInterval = time.Second
+	// MaxInviteInterval is the longest interval of InviteSchedule, with its jitter and its rounding to AgeStep.
+	MaxInviteInterval = 11 * time.Second
 	// SuspendCloseTimeout is how long a driver lets ended calls be confirmed before it suspends the phone.
 	SuspendCloseTimeout = 3 * time.Second
 	// HeldInviteWait, plus one repair on the access link, is how long after a login's commit a phone defers its

@@ -55,6 +55,7 @@ func TestOrderingConstraints(t *testing.T) {
 		{"a portal forgets a departed phone within 3 minutes", MaxLeaseDuration + AttachmentSweepInterval + CollectionInterval + ErasureInterval, 3 * time.Minute},
 		{"an isolated portal is replaced at the next keepalive", IsolationTimeout, KeepaliveInterval - KeepaliveJitter},
 		{"a login waits for a second handshake", HandshakeSchedule[0] * 5 / 4, LoginPortalWait},
+		{"a suspension waits for a deferred invite's retransmission", InviteSchedule[len(InviteSchedule)-1] * 5 / 4, MaxInviteInterval},
 		{"the first retransmission of an invite is not urgent", InviteSchedule[0], UrgentAgeStart},
 		{"the second retransmission of an invite is urgent", UrgentAgeStart, sumIntervals(InviteSchedule[:2])},
 		{"the sixth transmission of an invite is urgent", sumIntervals(InviteSchedule[:5]), UrgentAgeEnd},
