@@ -339,7 +339,7 @@ func (g *registration) completeRequest(now clock.Time, credential turnrest.Crede
 	}
 	if !g.isTenureAcknowledged {
 		g.isTenureAcknowledged, g.tenureStart = true, now
-		g.phone.calls.memory.takeoverHorizon = min(g.phone.calls.memory.takeoverHorizon, now)
+		g.phone.lowerTakeoverHorizon(now)
 	}
 	g.phone.emitEvent(Event{Kind: EventRegistered, Version: g.version, TURN: credential})
 }
