@@ -70,7 +70,7 @@ func TestImportCreatesPrivateFilesAndNewDevice(t *testing.T) {
 
 	paths, err := filepath.Glob(filepath.Join(directory, "*"))
 	require.NoError(t, err)
-	require.Len(t, paths, 6)
+	require.Len(t, paths, 4)
 	for _, path := range append(paths, directory) {
 		info, err := os.Stat(path)
 		require.NoError(t, err)

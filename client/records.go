@@ -53,7 +53,6 @@ const DirectoryRecord = directoryFileName
 var dataRecordNames = []string{
 	ContactsRecord, membershipFileName, stateFileName, ApplicationRecord,
 	SIPPasswordRecord, SIPStateRecord, SIPStateCopyRecord, bootstrapFileName, directoryFileName,
-	savedCallsMarkerName, savedStateMarkerName,
 }
 
 // recordKeyBlockType includes the format version of an encrypted profile.

@@ -51,8 +51,6 @@ type store struct {
 	writeTime time.Duration
 	// retryTime is when retrySave next writes the state, or zero if the latest saveState has succeeded.
 	retryTime time.Time
-	// savedShownCalls is state.ShownCalls at the latest successful saveState.
-	savedShownCalls *savedRecord
 }
 
 func openStore(profile *Profile) (*store, error) {
@@ -68,7 +66,6 @@ func openStore(profile *Profile) (*store, error) {
 	if err != nil {
 		return nil, errors.Join(err, s.close())
 	}
-	s.loadMarkers()
 	s.recentIncarnations = s.state.RecentIncarnations
 	return s, nil
 }
@@ -118,15 +115,6 @@ func (s *store) saveState() error {
 	}
 	startTime := time.Now()
 	err = s.profile.storage.Write(stateFileName, append(contents, '\n'))
-	switch {
-	case err == nil:
-		s.savedShownCalls = s.state.ShownCalls
-		if !s.retryTime.IsZero() {
-			s.restoreMarkers()
-		}
-	case !errors.Is(err, ErrProfileChanged):
-		s.removeMarker()
-	}
 	duration := time.Since(startTime)
 	s.writeTime, s.retryTime = s.writeTime+duration, time.Time{}
 	if err != nil {

@@ -5,15 +5,10 @@
 - **Cause.** The profile lacks the roam's request, so the login takes it for [a stale backup](bug-stale-backup-shows-rung-call.md). A failed write was not repeated, not even by
   `Close`, so a moment without space left the profile stale until the next registration or ring.
 - **Fix.** The phone repeats a failed write of its state every second, or after 20 times its duration, and at `Close`.
-- **A wrong argument.** If no write succeeds before the process ends, the profile seemed to equal a backup from before the roam. A second developer (a model) refuted that
-  for a full disk, which still permits a removal.
-- **Failed attempt.** One marker record that the phone removes after a failed write. A call that rang on the full disk was then shown as missed
-  (`TestCallThatRangOnAFullDiskAfterARoamIsNotShownAsMissed`), and a backup without the marker would pass for the original.
-- **Second fix.** There are two markers. A failed write removes `shown-calls.saved` if it had a new record of calls, and otherwise `state.saved`. If only the latter is
-  missing, the next process takes every version of the last saved incarnation for its own.
-- **Cost.** Two more writes at a profile's first start, and when space returns. A copy that is made while the disk is full equals one from during a request.
-- **Open.** The call stays hidden if removals fail too, if the process has never written its state, or if it has failed to save its record of calls. The routers cannot tell
-  such a phone from one whose ring's responses were lost. `Resume` is not affected.
+- **Open.** The call stays hidden if no write succeeds before the process ends. The profile then equals a backup from before the roam, and the routers cannot tell a killed phone
+  from one whose ring's responses were lost. `Resume` is not affected.
 - **Rejected.** A phone that does not roam without the write would lose every call instead.
-- **Tests.** `TestLoginShowsAMissedCallAfterARoamOnADiskThatWasFull`, `TestLoginShowsAMissedCallAfterARoamOnADiskThatStaysFull` and `TestCloseRepeatsAFailedWrite` in `client`.
-  `TestLoginShowsAMissedCallAfterARoamOnAReadOnlyDisk` is expected to fail.
+- **Failed attempt.** The phone removed marker files after a failed write, which needs no space (1fa5a79). The call was shown. An independent tester (a model) then found that
+  the files' times kept the time of a call that had rung on a full disk, and that a copy from a full disk showed a rung call as missed. It was undone.
+- **Tests.** `TestLoginShowsAMissedCallAfterARoamOnADiskThatWasFull` and `TestCloseRepeatsAFailedWrite` in `client`.
+  `TestLoginShowsAMissedCallAfterARoamOnADiskThatStaysFull` is expected to fail.
