@@ -11,7 +11,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/vanterra/mist/internal/app/reachability"
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/identity/enrollment"
 	"github.com/vanterra/mist/internal/protocol/timing"
@@ -51,10 +50,10 @@ func NewServer(issuer *Issuer, logger *slog.Logger) *Server {
 
 // ExchangeCheckpoint maps the checkpoint of a lighthouse's ping to that of the reply. The socket of Serve must call it
 // from its ReadFrom: a server that has started with codes redeems none without pings.
-func (s *Server) ExchangeCheckpoint(held enrollment.Checkpoint, witness enrollment.Witness, lighthouseTime time.Time) (latest enrollment.Checkpoint, faults reachability.IssuerFaults) {
+func (s *Server) ExchangeCheckpoint(held enrollment.Checkpoint, witness enrollment.Witness, lighthouseTime time.Time) (latest enrollment.Checkpoint, faults enrollment.IssuerFaults) {
 	s.witnesses.confirmTime(s.readClock(), lighthouseTime)
 	latest = s.witnesses.exchangeCheckpoint(s.readClock(), held, witness)
-	return latest, reachability.IssuerFaults{HasStorageError: s.storage.hasError(s.readClock()), IsAwaitingQuorum: s.witnesses.isAwaitingQuorum(s.readClock())}
+	return latest, enrollment.IssuerFaults{HasStorageError: s.storage.hasError(s.readClock()), IsAwaitingQuorum: s.witnesses.isAwaitingQuorum(s.readClock())}
 }
 
 // logQuorumChange returns witnesses.isAwaitingQuorum, and logs it if it differs from wasAwaiting.

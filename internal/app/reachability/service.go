@@ -21,13 +21,6 @@ const (
 	noQuorumOptionType     = codec.OptionBit | 0x16
 )
 
-// IssuerFaults holds the reasons for which a running issuer does not answer requests.
-type IssuerFaults struct {
-	HasStorageError bool
-	// IsAwaitingQuorum is set while too few lighthouses have pinged since its start.
-	IsAwaitingQuorum bool
-}
-
 // ping is the request of a lighthouse (crypt.Uplink) and the reply of a service (crypt.Downlink).
 type ping struct {
 	nonce uint64
@@ -38,7 +31,7 @@ type ping struct {
 	// witness is optional, and zero except in a request to the issuer.
 	witness enrollment.Witness
 	// faults is optional, and zero except in a reply of the issuer.
-	faults IssuerFaults
+	faults enrollment.IssuerFaults
 }
 
 func (p *ping) transcode(c *codec.Codec) {
@@ -63,7 +56,7 @@ func (p *ping) openDatagram(datagram []byte, key *crypt.LayerKey, direction cryp
 	}
 	plaintext, isAuthentic := key.Open(nil, direction, datagram[1:])
 	p.checkpoint, p.witness = enrollment.FindCheckpoint(plaintext), enrollment.FindWitness(plaintext)
-	p.faults = IssuerFaults{codec.HasOption(plaintext, storageErrorOptionType), codec.HasOption(plaintext, noQuorumOptionType)}
+	p.faults = enrollment.IssuerFaults{HasStorageError: codec.HasOption(plaintext, storageErrorOptionType), IsAwaitingQuorum: codec.HasOption(plaintext, noQuorumOptionType)}
 	return isAuthentic && codec.Parse(codec.SkipOptions(plaintext), p.transcode)
 }
 
@@ -108,18 +101,18 @@ type pingResponder struct {
 	net.PacketConn
 	key                *crypt.LayerKey
 	readClock          func() time.Time
-	exchangeCheckpoint func(held enrollment.Checkpoint, witness enrollment.Witness, lighthouseTime time.Time) (latest enrollment.Checkpoint, faults IssuerFaults)
+	exchangeCheckpoint func(held enrollment.Checkpoint, witness enrollment.Witness, lighthouseTime time.Time) (latest enrollment.Checkpoint, faults enrollment.IssuerFaults)
 }
 
 // AnswerPings returns socket with a ReadFrom that answers the checks of lighthouses, and returns all other datagrams.
 func AnswerPings(socket net.PacketConn, channelKey crypt.LayerKey, readClock func() time.Time) net.PacketConn {
-	return AnswerIssuerPings(socket, channelKey, readClock, func(enrollment.Checkpoint, enrollment.Witness, time.Time) (enrollment.Checkpoint, IssuerFaults) {
-		return enrollment.Checkpoint{}, IssuerFaults{}
+	return AnswerIssuerPings(socket, channelKey, readClock, func(enrollment.Checkpoint, enrollment.Witness, time.Time) (enrollment.Checkpoint, enrollment.IssuerFaults) {
+		return enrollment.Checkpoint{}, enrollment.IssuerFaults{}
 	})
 }
 
 // AnswerIssuerPings is AnswerPings that maps the checkpoint and time of each ping to the checkpoint of its reply.
-func AnswerIssuerPings(socket net.PacketConn, channelKey crypt.LayerKey, readClock func() time.Time, exchangeCheckpoint func(held enrollment.Checkpoint, witness enrollment.Witness, lighthouseTime time.Time) (latest enrollment.Checkpoint, faults IssuerFaults)) net.PacketConn {
+func AnswerIssuerPings(socket net.PacketConn, channelKey crypt.LayerKey, readClock func() time.Time, exchangeCheckpoint func(held enrollment.Checkpoint, witness enrollment.Witness, lighthouseTime time.Time) (latest enrollment.Checkpoint, faults enrollment.IssuerFaults)) net.PacketConn {
 	return &pingResponder{socket, derivePingKey(channelKey), readClock, exchangeCheckpoint}
 }
 

@@ -30,3 +30,10 @@ func FindWitness(message []byte) Witness {
 	}
 	return Witness{}
 }
+
+// IssuerFaults holds the reasons for which a running issuer does not answer requests.
+type IssuerFaults struct {
+	HasStorageError bool
+	// IsAwaitingQuorum is set while too few lighthouses have pinged since its start.
+	IsAwaitingQuorum bool
+}
