@@ -47,11 +47,15 @@ func (p *Phone) KeepsSocketsAfterSlowStep(duration time.Duration) (isSame bool) 
 // NewDirectoryStorage returns the Storage that ProfileOptions.Directory selects.
 func NewDirectoryStorage(directory string) Storage { return directoryStorage(directory) }
 
-// ExpireShownCallsAfter backdates the saved record of shown calls.
+// ExpireShownCallsAfter backdates the saved records that hold shown calls.
 func (p *Phone) ExpireShownCallsAfter(remaining time.Duration) {
 	_ = p.runStep(func(now clock.Time) error {
-		saved, offset := p.store.state.ShownCalls, remaining-shownCallsRetention
-		saved.Clock, saved.UnixNano = now.Add(offset), time.Now().Add(offset).UnixNano()
+		offset := remaining - shownCallsRetention
+		for _, saved := range []*savedRecord{p.store.state.ShownCalls, p.store.state.Suspension} {
+			if saved != nil {
+				saved.Clock, saved.UnixNano = now.Add(offset), time.Now().Add(offset).UnixNano()
+			}
+		}
 		return nil
 	})
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/mist/internal/testutil/knownissue"
 	"github.com/vanterra/mist/internal/testutil/localphonetest"
 )
 
@@ -48,4 +49,24 @@ func TestOfflinePhoneErasesItsShownCalls(t *testing.T) {
 	require.False(t, isErased())
 	f.callee.ExpireShownCallsAfter(3 * time.Second) // The last timer of the online phone has fired by then.
 	require.Eventually(t, isErased, 30*time.Second, 100*time.Millisecond)
+}
+
+func TestRunningPhoneErasesTheCallsOfItsSuspension(t *testing.T) {
+	knownissue.ExpectFailure(t, "the record still holds the call", func(t *testing.T) {
+		f, ctx := startWakeFixture(t), localphonetest.NewContext(t)
+		subscription, _ := f.createSubscription(t)
+		completeCall(t, f.caller, f.callee, 10)
+		require.NoError(t, f.callee.Suspend(ctx, subscription))
+		getRecordSize := func() int {
+			contents, err := os.ReadFile(filepath.Join(f.callee.GetDirectory(), "state.json"))
+			require.NoError(t, err)
+			var state struct{ Suspension struct{ Record []byte } }
+			require.NoError(t, json.Unmarshal(contents, &state))
+			require.NotEmpty(t, state.Suspension.Record)
+			return len(state.Suspension.Record)
+		}
+		sizeWithCall := getRecordSize()
+		f.callee.ExpireShownCallsAfter(-3 * time.Minute)
+		require.Less(t, getRecordSize(), sizeWithCall, "the record still holds the call")
+	})
 }

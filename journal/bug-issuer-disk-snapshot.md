@@ -46,3 +46,5 @@
   9 of 20 runs, because its ping overtook the second redemption. A review by mutation (a model) found both.
 - **Tests.** `TestRestoredDiskSnapshotAcceptsNoSpentCode` and `TestLighthouseRevealsALostCancellationAndLostFiles` in `internal/app/issuer`, and
   `TestIssuerStopsAfterItsDiskSnapshotIsRestored` in `test/operations`. `TestSnapshotRestoredAfterAnOfflineCancellationAcceptsNoCode` is expected to fail.
+- **Costs that testers of the quorum (models) measured.** A restarted issuer redeems nothing while one of two groups is down, or while one lighthouse is down of a
+  second group that was added during its stop. `mist status` reports `no_quorum`. It also waits, without that report, if it is upgraded before the last lighthouse and another is down.
