@@ -58,6 +58,7 @@ describes the code of its time, so its package paths and figures may be outdated
 - [Media that reveals no address](relayed-media.md)
 - [The SIP gateway](sip-gateway.md)
 - [The SIP gateway under restarts, moves and overlapping requests](sip-gateway-failures.md)
+- [Three suspected bugs of the SIP gateway](sip-gateway-leads.md)
 
 ## Replication
 
@@ -119,6 +120,7 @@ describes the code of its time, so its package paths and figures may be outdated
 Open, or open in part:
 
 - [A phone that is absent during the removal of its chosen region stays `unreachable`](bug-absent-phone-misses-region-removal.md)
+- [An awake callee dropped the invites of a new signer](bug-callee-lacks-new-signer.md)
 - [A clock error of minutes stopped all registrations of a region or lighthouse group](bug-clock-gate-stops-registrations.md)
 - [Clocks that were briefly behind expired valid codes](bug-clocks-behind-expire-codes.md)
 - [The publication after a wrong clock omitted bundles and notices](bug-corrected-publication-omits-output.md)
@@ -128,33 +130,32 @@ Open, or open in part:
 - [Open: the end of a call can arrive late, without its reason, or only at the next login](bug-end-of-call-arrives-late.md)
 - [A phone that does not wake within 100 s gets a second push (open)](bug-final-push-is-a-second-push.md)
 - [A lighthouse without a list that started before its group installed a refused one](bug-first-lighthouse-accepts-refused-list.md)
+- [A roam on a full disk hid a later missed call](bug-full-disk-hides-missed-call.md)
 - [Open: a call to a region with a full uplink times out without `busy`](bug-full-uplink-gives-timeout.md)
 - [Open: a group's outage marks its phones at a portal](bug-group-outage-marks-phones.md)
 - [Open: an ignored caller causes a second push](bug-ignored-caller-causes-final-push.md)
 - [An interrupted wake or a rolling restart lost the missed call](bug-interrupted-wake-loses-call.md)
 - [A restored snapshot of the issuer's disk made spent codes valid](bug-issuer-disk-snapshot.md)
 - [Open: a late wake for a dead caller marks the callee at its portal](bug-late-dismissal-marks-callee.md)
-- [A login restored a subscription that a takeover had ended](bug-login-restores-ended-subscription.md)
 - [A call can cause no push, or two (open)](bug-missing-and-extra-pushes.md)
 - [`Suspend` failed for a minute after a hang-up without a receipt](bug-missing-receipt-fails-suspend.md)
-- [Open: a group with members of two releases holds an invite twice](bug-mixed-group-holds-an-invite-twice.md)
-- [A paused lighthouse repeats a push that another has completed (open)](bug-paused-member-repeats-push.md)
+- [A running phone that was offline kept the time of its last call](bug-offline-phone-keeps-call-time.md)
 - [Open: a stopped portal's phones stand out in a lighthouse's log](bug-portal-loss-shows-in-log.md)
 - [A phone kept a binding whose handle had a wrong epoch](bug-refresh-keeps-unusable-handle.md)
 - [The callee of a refused attempt waited without end](bug-refused-attempt-strands-callee.md)
-- [Open: a rolling restart loses a call that needs a late wake](bug-restart-drops-final-push.md)
-- [A call outlasted the restart of a softphone that does not register](bug-restarted-softphone-keeps-call.md)
+- [A retired region ended its phones' calls without telling the peers](bug-retired-region-drops-calls.md)
 - [A ring outlasted the gateway or the calling softphone](bug-ring-outlasts-gateway.md)
 - [A connected call lost its signaling after an outage during a key rotation](bug-rotation-strands-connected-call.md)
 - [A call that had rung was shown as missed after a logout](bug-rung-call-shown-as-missed.md)
 - [A second gateway ignores an endpoint's Retry-After (open)](bug-second-gateway-ignores-retry-after.md)
 - [One process showed a call as missed, and another of the same device then rang](bug-second-process-misses-ringing-call.md)
 - [Calls rang late after a phone's two portals crashed in turn](bug-sequential-portal-crashes.md)
-- [On a slow disk, a roam never completed](bug-slow-disk-restarts-roam.md)
+- [The login of a stale backup showed a call that had rung as missed](bug-stale-backup-shows-rung-call.md)
 - [A starved portal dropped hang-ups](bug-starved-routers-drop-hangups.md)
 - [A router whose clock stopped with all its neighbors understated ages](bug-stop-with-all-neighbors-lowers-age.md)
 - [A superseded device rang after two neighbors' clocks stopped together](bug-stopped-clocks.md)
 - [Open: a superseded phone rings after its own clock has stopped](bug-stopped-phone-clock.md)
+- [The takeover horizon hides a call that never rang](bug-takeover-horizon-hides-later-call.md)
 - [Open: a proxy, a browser or a pause keeps the traces of a call](bug-traceable-websockets.md)
 - [Open: two processes of one device both show a missed call](bug-two-processes-show-one-missed-call.md)
 - [Two wrong clocks in a group reverted a login after a loss of all disks](bug-two-wrong-clocks-lower-version-floor.md)
@@ -191,6 +192,7 @@ Fixed:
 - [The bindings' Close dropped unread events](bug-close-drops-events.md)
 - [`Close` sent no hang-up during a roam](bug-close-during-roam.md)
 - [A compaction removed segments before their replacement was durable](bug-compaction-before-directory-sync.md)
+- [Control-C did not end `mist phone` while a command waited](bug-control-c-behind-waiting-command.md)
 - [A failed create erased a profile whose key was on another volume](bug-create-erases-linked-profile.md)
 - [A crossed call rang late at a SIP gateway](bug-crossed-gateway-call-rings-late.md)
 - [A phone that woke only briefly renewed neither its membership nor its push key](bug-daily-wake-never-renews.md)
@@ -199,6 +201,7 @@ Fixed:
 - [One damaged bit in `issuer.db` could exhaust memory or the disk](bug-damaged-issuer-page-sizes.md)
 - [After a group lost all disks, its online phones could not call](bug-data-loss-blocks-outgoing-calls.md)
 - [A call that had rung woke the phone 100 s later](bug-decided-call-causes-final-push.md)
+- [A waiting caller that was deferred and then ignored caused a second push](bug-deferred-caller-pushes-twice.md)
 - [A deferred ring after a fast wake caused a second push](bug-deferred-ring-pushes-twice.md)
 - [A relay with a detour reported that it reached no spine](bug-detour-counts-as-isolation.md)
 - [`Dial` failed while an online phone handled a push](bug-dial-fails-during-wake.md)
@@ -213,6 +216,8 @@ Fixed:
 - [encrypt beside another command replaced the contacts with zeros](bug-encrypt-zeroes-concurrent-record.md)
 - [An ended attempt rang at a later wake](bug-ended-attempt-rings.md)
 - [A suspension just after a call caused a push for that call](bug-ended-call-causes-push.md)
+- [`Suspend` failed until the attempt's timeout after a short `VerdictDefer`](bug-ended-deferral-blocks-suspension.md)
+- [The explorer did not count a partitioned lighthouse group as an outage](bug-explorer-misses-group-partition.md)
 - [The explorer reported a refused call as lost](bug-explorer-reports-a-refused-early-invite.md)
 - [A failed `Answer` or `Update` changed which candidates the filter passes](bug-failed-description-changes-filter.md)
 - [A failed Login displaced another device later](bug-failed-login-takes-over-later.md)
@@ -233,12 +238,15 @@ Fixed:
 - [SIGHUP ended programs without their shutdown](bug-hangup-signal.md)
 - [An idle link tested its MTU only once](bug-idle-link-keeps-its-mtu.md)
 - [A blocked caller caused a second push if the woken phone closed](bug-ignored-caller-pushes-twice.md)
+- [Control-C during an outgoing ring reported `power_off`](bug-interrupted-ring-reports-power-off.md)
+- [An invite carried a certificate that had been replaced](bug-invite-carries-replaced-certificate.md)
 - [A portal whose region reached no spine was ready](bug-isolated-portal-is-ready.md)
 - [A site that was cut off from the others kept attracting traffic](bug-isolated-site-attracts-traffic.md)
 - [`issuer invite` with a clock that was ahead deleted valid codes](bug-issuer-clock-deletes-codes.md)
 - [Codes from a clock that was ahead expired late](bug-issuer-clock-extends-codes.md)
 - [An issuer with a wrong clock signed memberships that outlasted their revocations](bug-issuer-clock-outlasts-revocation.md)
 - [The JSON console ignored a field, and dropped replies at quit](bug-json-console-commands.md)
+- [A kill after a takeover lost a call](bug-kill-after-takeover-loses-call.md)
 - [A phone that was killed during its wake lost the call](bug-kill-during-wake-loses-call.md)
 - [A second kill lost the missed call](bug-killed-phone-loses-call.md)
 - [`MistCallsFail` fired after 4.6 minutes instead of 3](bug-late-calls-fail-alert.md)
@@ -251,11 +259,13 @@ Fixed:
 - [A Login that timed out in its fence left both devices offline](bug-login-cancelled-in-fence.md)
 - [A login on the only device hid a missed call](bug-login-hides-missed-call.md)
 - [A Login lost to a restart of the old device](bug-login-loses-to-old-device.md)
+- [A login restored a subscription that a takeover had ended](bug-login-restores-ended-subscription.md)
 - [A login was reverted after a loss of data and a move](bug-login-reverted-after-move.md)
 - [`Logout` sent no hang-up during a resume or an outage](bug-logout-during-resume-or-outage.md)
 - [A long invite that crossed a suspension never rang](bug-long-invite-crosses-suspension.md)
 - [A killed phone did not show an abandoned long invite](bug-long-invite-to-killed-phone.md)
 - [A NAT mapping probe linked two addresses of a phone](bug-mapping-probe-links-addresses.md)
+- [A group with members of two releases held an invite twice](bug-mixed-group-holds-an-invite-twice.md)
 - [A phone on UDP did not notice a move to a network that routes only to its proxy](bug-move-behind-proxy-unnoticed.md)
 - [A move from a 569f4cb group to an upgraded group never started](bug-move-from-earlier-release-stalls.md)
 - [One cut link stalled a move of slots](bug-move-stalls-on-cut-link.md)
@@ -273,6 +283,8 @@ Fixed:
 - [The first of two overlapping Suspends returned nil, and the phone woke again](bug-overlapping-suspends-wake-phone.md)
 - [An overloaded portal kept a hash of a woken phone's address](bug-overloaded-portal-keeps-address-hashes.md)
 - [A new passphrase kept the record key](bug-passphrase-keeps-record-key.md)
+- [A lighthouse that was paused during a wake sent a second push](bug-pause-during-wake-causes-second-push.md)
+- [A paused lighthouse repeated a push that another had completed](bug-paused-member-repeats-push.md)
 - [The profile kept the exact times of calls](bug-profile-keeps-ring-times.md)
 - [A proxy that closed its tunnel failed the call](bug-proxy-closes-turn-tunnel.md)
 - [A phone behind a proxy missed a new source address](bug-proxy-hides-network-change.md)
@@ -294,16 +306,19 @@ Fixed:
 - [A group could not open the refreshes of a referred phone](bug-refresh-after-referral.md)
 - [A caller forgot an attempt that was refused after a roam](bug-refusal-after-roam-forgets-attempt.md)
 - [A caller whose age report was refused got `timed_out`, not `busy`](bug-refused-age-report-gives-timeout.md)
+- [Monitoring missed a portal that refused every WebSocket](bug-refused-websockets-are-not-reported.md)
 - [A woken phone rang, and its answer never connected](bug-renewal-replaces-invite-session.md)
 - [One source held more than 1,200 TURN allocations](bug-reopened-turn-flow-escapes-limits.md)
 - [A woken phone on a slow link never rang for a long invite](bug-repeated-ack-stalls-long-invite.md)
+- [A repeated key in the contacts file unblocked callers](bug-repeated-key-unblocks-callers.md)
 - [A repeated `publish` omitted the files of the failed one](bug-repeated-publication-omits-files.md)
 - [A group that returned on other machines got no call for 10 s](bug-replaced-group-is-quarantined.md)
 - [A move of slots or a key rotation caused a second push](bug-resealed-invite-pushes-twice.md)
+- [A rolling restart lost a call that needed a late wake](bug-restart-drops-final-push.md)
 - [A restart of the second member stalled a forced recovery](bug-restart-during-forced-recovery.md)
+- [A call outlasted the restart of a softphone that does not register](bug-restarted-softphone-keeps-call.md)
 - [A group restored displaced devices before its tombstones were back](bug-restoration-precedes-tombstones.md)
 - [Memberships of a retired authority key kept working](bug-retired-authority-key-resumes.md)
-- [A retired region ended its phones' calls without telling the peers](bug-retired-region-drops-calls.md)
 - [Retransmissions marked a phone at its portal](bug-retransmissions-mark-phone.md)
 - [A reverted update discarded the candidate of a later ICE restart](bug-reverted-update-discards-candidate.md)
 - [A revocation reached neither an idle phone nor the peer of its call](bug-revocation-is-not-reported.md)
@@ -317,19 +332,21 @@ Fixed:
 - [A Secret appeared in a JSON log](bug-secret-in-json-log.md)
 - [Seized keys outlasted `sign`, and a rollback passed after 256 versions](bug-seized-keys-outlast-sign-and-lineage.md)
 - [SetRegion on a suspended phone kept the saved route](bug-set-region-keeps-route.md)
+- [The authority accepted a lighthouse on a portal's host](bug-shared-host-in-url-or-admin-address.md)
 - [A short call to a suspended phone got no push after a restart or a partition](bug-short-call-gets-no-push.md)
 - [A call to a silent WebSocket phone marked its socket](bug-silent-websocket-marks-callee.md)
 - [The simulation reported a live invite as expired](bug-simulation-mistakes-drift-for-a-clock-stop.md)
 - [A slow clock or a forced recovery left the version floor too low](bug-slow-clock-lowers-version-floor.md)
 - [A phone with a slow clock never renewed its membership](bug-slow-clock-prevents-renewal.md)
+- [On a slow disk, a roam never completed](bug-slow-disk-restarts-roam.md)
 - [Frames took a path of seconds instead of a detour](bug-slow-path-preferred-to-detour.md)
+- [A `Resume` that timed out behind a slow write did not wake the phone](bug-slow-write-cancels-wake.md)
 - [With one group at each level, single restarts lost held invites](bug-small-network-loses-held-call.md)
 - [A snapshot on a slow link never ended](bug-snapshot-never-ends.md)
 - [A softphone that registered during a ring rang twice](bug-softphone-rings-twice.md)
 - [A seized spine could evict the authentic tombstones](bug-spine-evicts-tombstones.md)
 - [Two spine groups could share a bit of the health report](bug-spine-groups-share-a-health-bit.md)
 - [Spines sent frames to the wrong part of a split region](bug-split-region-drops-frames.md)
-- [The login of a stale backup showed a call that had rung as missed](bug-stale-backup-shows-rung-call.md)
 - [Publishing again did not correct a new router's first bundle](bug-stale-first-bundle.md)
 - [A broken NAT entry cut a router off until its restart](bug-stale-nat-flow.md)
 - [A phone kept an outdated NAT64 prefix](bug-stale-nat64-prefix.md)
@@ -337,6 +354,7 @@ Fixed:
 - [A leader without CPU time refused logins beside idle members](bug-starved-leader-keeps-role.md)
 - [A phone that stopped during a long invite got no push](bug-stopped-during-long-invite.md)
 - [A held invite's age was too low after most neighbors' clocks had stopped](bug-stopped-majority-lowers-held-age.md)
+- [`SetPushSubscription` failed among overlapping Suspends](bug-subscription-fails-among-suspends.md)
 - [SetPushSubscription failed during a Suspend](bug-subscription-fails-during-suspend.md)
 - [A device that had reported `superseded` restored itself after a loss of all disks](bug-superseded-device-restores-itself.md)
 - [A waiting Suspend overrode a later Resume](bug-suspend-overrides-later-resume.md)
@@ -354,8 +372,11 @@ Fixed:
 - [The TURN server's firewall rules dated each phone's last packet at a portal](bug-turn-rules-track-phones.md)
 - [The SIP gateway could not call on a slow link](bug-turn-timeout-on-slow-link.md)
 - [One read error ended a phone's UDP reader](bug-udp-read-error.md)
+- [An issuer that could not write its database was not reported](bug-unwritable-issuer-is-not-reported.md)
 - [An upgraded member discarded a complete log beside an empty disk](bug-upgrade-discards-complete-log.md)
+- [A membership of a key that 569f4cb had retired survived the upgrade](bug-upgrade-keeps-retired-memberships.md)
 - [A binding's version showed which phones had lost a portal](bug-version-counts-registrations.md)
+- [The bindings' `WaitEvent` never reported `closed` after a wipe](bug-wait-event-blocks-after-wipe.md)
 - [Without UDP, a phone never logged in above a round trip of 1.8 s](bug-websocket-on-slow-link.md)
 - [A write beside a wipe brought the contacts back](bug-wipe-races-with-write.md)
 - [A wipe left the private key of a killed import](bug-wipe-refuses-interrupted-import.md)
