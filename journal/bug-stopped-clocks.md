@@ -32,8 +32,7 @@
 - **What remains.** A starting spine keeps links that are under 3 s old, because most starts would otherwise open some twice. A stop in that time is not covered
   (`TestStopOfIsolatedSpinesJustAfterTheirStartDoesNotExtendALease`, which is expected to fail). By reasoning, neither is an isolation that includes a relay which stops too.
   A lighthouse or portal without a running neighbor needs [their reports](bug-stop-with-all-neighbors-lowers-age.md).
-- **Seed 13006269** is open, and no fix has been tried. Two lighthouses and a spine stop for 9 s, while the other spine and a relay restart. An invite from before the stop
-  then passes both spines, 6.4 s after its deadline. `TestStopOfTwoLighthousesAndASpineBesideRebootsDoesNotExtendADeadline` replays it, and is expected to fail.
+- **Detours and redirected frames** bypassed these rules at a lighthouse, which is [a separate bug](bug-reroute-after-a-stop.md).
 - **Tests.** `TestClocksThatStopTogetherDoNotExtendALease`, whose nine cases all fail without the quarantine, and `TestLinkIsQuarantinedOnlyIfTheLocalClockMayHaveStopped`.
   The explorer now stops up to five connected routers, and must expose the mutant `quarantine`. The quarantine hides the older rules for one
   stopped clock from most seeds, so their mutants remove it too.

@@ -49,6 +49,9 @@ func (m *Mesh) handleSiblingFrame(p *peer, frame *node.Frame) bool {
 	case marker == costTableMarker && frame.Class == node.ClassControl:
 		p.receivedCosts, isValid = append(p.receivedCosts[:0], rest...), len(rest)%costEntrySize == 0
 	case marker == detourMarker:
+		if frame.Class != node.ClassControl {
+			m.confirmationTime = min(m.confirmationTime, m.getRerouteLimit(p))
+		}
 		isValid = m.completeDetour(frame, rest)
 	default:
 		return false

@@ -38,6 +38,8 @@ type clockHistory struct {
 	// endTime is that of the latest link, and zero once the next one has started. With Mesh.relaysDeliveries, that link must
 	// also show whether the local clock had stopped, which one to a rebooted neighbor cannot.
 	endTime clock.Time
+	// uncomparedEndTime is the latest endTime that a link of continuityUnknown has reset, or zero.
+	uncomparedEndTime clock.Time
 	// stopTime is when a link last showed continuityBroken, or zero. The neighbor's clock had jumped by stopDuration.
 	stopTime          clock.Time
 	stopDuration      time.Duration
@@ -133,6 +135,9 @@ func (m *Mesh) checkContinuity(p *peer, h *header) (hasStopped bool) {
 	}
 	if isNewLink || p.continuity != previousResult {
 		if p.continuity != continuityUnknown || !m.relaysDeliveries(p) {
+			if p.continuity == continuityUnknown {
+				p.uncomparedEndTime = max(p.uncomparedEndTime, p.endTime)
+			}
 			p.endTime = 0
 		} else if isNewLink && m.isSpineWithoutRelay() {
 			m.closeLinksFromIsolation(p)
@@ -147,6 +152,22 @@ func (m *Mesh) checkContinuity(p *peer, h *header) (hasStopped bool) {
 func (m *Mesh) relaysDeliveries(p *peer) bool {
 	level := m.self.Level
 	return level != topology.Lighthouse && p.router.Level <= level
+}
+
+// getRerouteLimit returns the latest start time of a link that may carry a detour or a redirected frame from the link to source.
+// Such a frame bypasses the lighthouse's checks of its lease and deadline, which relaysDeliveries relies on. The local clock may
+// have stopped before an uncomparedEndTime, and a link that has outlasted that time then leads to a neighbor that stopped too.
+func (m *Mesh) getRerouteLimit(source *peer) clock.Time {
+	limit := clock.Never
+	if m.self.Level != topology.Lighthouse {
+		return limit
+	}
+	for _, p := range m.peers {
+		if endTime := p.uncomparedEndTime; endTime != 0 && m.now.Sub(endTime) < timing.LinkQuarantineTime && source.peerClock.GetStartTime() <= endTime {
+			limit = min(limit, endTime)
+		}
+	}
+	return limit
 }
 
 // isSpineWithoutRelay reports whether this router is a spine, and none of its links to relays has started.

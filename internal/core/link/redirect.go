@@ -67,8 +67,10 @@ func (m *Mesh) redirectQueue(failed *peer, q *queue) {
 
 // findReplacementRoute returns a route to the destination of failed, and its next hop or nil.
 func (m *Mesh) findReplacementRoute(failed *peer, class node.Class) (node.Route, *peer) {
+	limit := m.getRerouteLimit(failed)
 	c := criteria{m.now, node.SelectAlternate, func(p *peer) bool {
-		return p == failed || !p.isConfirmedBy(failed) || p.outbound[class].length >= classLimits[class].outboundLength
+		return p == failed || !p.isConfirmedBy(failed) || p.peerClock.GetStartTime() > limit ||
+			p.outbound[class].length >= classLimits[class].outboundLength
 	}}
 	if class == node.ClassRegister && failed.router.Level == topology.Lighthouse {
 		c.policy = node.SelectLeader

@@ -1,0 +1,98 @@
+package scenario
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/mist/internal/lab/simnet"
+	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/topology"
+)
+
+// rebootOtherRouters reboots every router above the portals that is not in excluded.
+func rebootOtherRouters(network *simnet.Network, excluded []*simnet.Router) {
+	for _, router := range network.Routers {
+		if router.Level != topology.Portal && !slices.Contains(excluded, router) {
+			router.CutPower()
+			router.Restart()
+		}
+	}
+}
+
+// A partition delays an invite to a lighthouse that stops together with a sibling. The lighthouse's own links to the rebooted
+// spines are too new for that invite, so it takes a detour through the sibling, whose links show no stop.
+func TestStopOfTwoLighthousesBesideRebootsDoesNotExtendADeadline(t *testing.T) {
+	t.Parallel()
+	detourCount := 0
+	for seed := range uint64(16) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			network := simnet.Start(t, simnet.Config{Seed: seed})
+			alice, bob := network.AddPhoneInGroup("alice", 2), network.AddPhoneInGroup("bob", 1)
+			network.Register(alice, bob)
+			network.Run(timing.LinkQuarantineTime)
+			members := getLighthouses(network, bob)
+			forwarded := network.Copy(isInvite, func(message *simnet.Message) bool {
+				return message.From.Level == topology.Lighthouse && message.To.Level == topology.Lighthouse
+			})
+			call := startCall(t, alice, bob, simnet.CallOptions{Timeout: 100 * time.Millisecond})
+			network.WaitUntil(forwarded.HasMatched)
+			sender, receiver := forwarded.Messages[0].From, forwarded.Messages[0].To
+			index := slices.IndexFunc(members, func(member *simnet.Router) bool { return &member.Machine == receiver })
+			stopped := []*simnet.Router{members[index], members[(index+1)%len(members)]}
+			partition := network.Separate(simnet.ToNodes(sender), simnet.ToNodes(receiver))
+			otherCopies := network.Drop(isInvite)
+			resume := stopClocks(stopped...)
+			network.Run(timing.FrameLifetime)
+			rebootOtherRouters(network, stopped)
+			network.Run(15 * time.Second)
+			resume()
+			network.Run(1500 * time.Millisecond)
+
+			otherCopies.Remove()
+			delivered := network.Copy(isInvite, simnet.From(stopped[0]))
+			partition.Heal()
+			network.Run(timing.FrameLifetime)
+			require.Empty(t, getRingNames(call))
+			detourCount += len(delivered.Messages)
+		})
+	}
+	require.NotZero(t, detourCount, "no stopped lighthouse sent the invite, so the test shows nothing")
+}
+
+// The stopped lighthouse sends invites under its expired lease to the spines that stopped with it. When those crash, it
+// redirects their frames, and its only other links lead to rebooted spines.
+func TestRedirectionAfterAStopDoesNotExtendALease(t *testing.T) {
+	t.Parallel()
+	sentCount := 0
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			network := simnet.Start(t, simnet.Config{Seed: seed})
+			alice, bob := network.AddPhoneInGroup("alice", 1), network.AddPhoneInGroup("bob", 1)
+			network.Register(alice, bob)
+			paused := getLighthouses(network, bob)[seed%3]
+			stopped := []*simnet.Router{paused, network.GetGroup(topology.Spine, 1)[0], network.GetGroup(topology.Spine, 2)[0]}
+			network.Separate(simnet.ToNodes(paused), simnet.ToNodes(getLighthouses(network, bob)...))
+			resume := stopClocks(stopped...)
+			takeOverSilently(network, bob)
+			rebootOtherRouters(network, stopped)
+			network.Separate(simnet.ToNodes(stopped[1:]...), network.GetOtherNodes(simnet.ToNodes(stopped...)...)) // The spines keep their links to paused.
+			network.Run(15 * time.Second)
+			resume()
+
+			sent := network.Copy(isInvite, simnet.From(paused))
+			for range 22 {
+				startCall(t, alice, bob, simnet.CallOptions{Timeout: 50 * time.Millisecond})
+				network.Run(timing.ReadLease / 45)
+			}
+			applyToAll(stopped[1:], (*simnet.Router).Crash)
+			network.Run(timing.FrameLifetime)
+			require.False(t, slices.ContainsFunc(network.Calls, func(call *simnet.Call) bool { return slices.Contains(call.Rings, bob) }), "the superseded device rang")
+			sentCount += len(sent.Messages)
+		})
+	}
+	require.NotZero(t, sentCount, "no stopped lighthouse sent an invite, so the test shows nothing")
+}
