@@ -14,10 +14,15 @@
   during such a tie also lost their hang-ups once the clocks were set, in 6 of 6 cases. Both are worse than a login that waits, so it was undone.
 - **Failed attempt.** A gated relay reported that it reaches no spine, so that its portals were isolated. A roaming phone then rang again within a minute. But phones
   detach from isolated portals: with all relays gated for 5 minutes, a call between two registered phones did not ring.
+- **Failed attempt with a new refusal.** In a prototype, a gated relay refused registrations with a new reason, and a phone without a working binding reported itself
+  unreachable after 10 s of them. It ran on a real cluster of four regions, with the gates of one forced shut. An idle phone stayed online, and all 8 phones that roamed within that region
+  were online in another after 44 to 49 s. But the SDK treats that report as a fault of its route: each phone first spent about 18 s on a WebSocket, and one with
+  `Options.Region` kept alternating between UDP and WebSocket. A WebSocket [can be traceable](bug-traceable-websockets.md), so it was not kept. A version without that step needs a new event and search rule
+  in the SDK besides the new reason, and was not built. No refusal helps with gated lighthouses, because a phone cannot change its group.
 - **Open.** A relay that all answering neighbors contradict stays gated, and its phones do not move. Opening its gate would bring back unusable handles.
-  Untried: a new refusal that moves only the phones that must register.
   If two wrong clocks face two right ones, every lighthouse is gated once it has heard all announcements, so the leader has no successor. The first test of the
   handover had that setup, and passed only sometimes. The handover is now tested in virtual time. Opening the gate in that split has the effects of the failed attempt at ties.
 - **Tests.** `TestClockErrorOfMinutesStopsNoRegistration` and `TestLeaderWithADisputedClockTransfersLeadership`.
+  `TestCoreReadsTheClockDisputeOfItsRouter` fails if a real router does not pass the dispute to its core.
   `TestGroupAcceptsRegistrationsDespiteAnUncorrectedClockErrorOfDays`, `TestOnlyRelayAcceptsRegistrationsDespiteAnUncorrectedClockErrorOfDays` and
   `TestLighthouseWithARightClockAcceptsRegistrationsIfHalfOfAllClocksAreWrong` are expected to fail.

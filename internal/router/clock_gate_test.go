@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/lab/cluster"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/topology"
@@ -86,4 +87,25 @@ func TestLighthouseWithARightClockAcceptsRegistrationsIfHalfOfAllClocksAreWrong(
 		})
 		require.False(t, isClosed, "the router drops registrations")
 	})
+}
+
+// A leader transfers its leadership by this value, and node.GetClockDispute hides a Network that does not provide it.
+func TestCoreReadsTheClockDisputeOfItsRouter(t *testing.T) {
+	c := startCluster(t, cluster.Options{})
+	members := c.ListRouters(topology.Lighthouse)
+	c.Kill(members[2], c.ListRouters(topology.Spine)[1]) // Too few neighbors remain for a correction.
+	var offset atomic.Int64
+	instance := c.restartWithClockOffset(members[0], &offset)
+	waitForDispute := func(expected node.ClockDispute) {
+		c.waitUntil(func() (isExpected bool) {
+			instance.loop.Call(t.Context(), func() { isExpected = node.GetClockDispute(instance.environment.Network) == expected })
+			return isExpected
+		})
+	}
+	c.waitForStatus(members[0], func(report *status.Report) bool { return report.HealthyNeighborCount == 2 })
+	waitForDispute(node.ClockUndisputed)
+	offset.Store(int64(72 * time.Hour))
+	waitForDispute(node.ClockContradicted)
+	offset.Store(0)
+	waitForDispute(node.ClockUndisputed)
 }
