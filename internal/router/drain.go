@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/vanterra/mist/internal/core/lighthouse"
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
@@ -27,10 +28,11 @@ func (r *Router) awaitDrain(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, timing.DrainTimeout)
 	defer cancel()
 	var previousCounts [node.ClassCount]uint64
+	var hadCopyBacklog bool // The last copies need a quiet period to arrive.
 	r.loop.Call(ctx, func() {
 		r.loop.Mesh.Drain()
 		r.drainCore()
-		previousCounts = r.getPhoneFrameCounts()
+		previousCounts, hadCopyBacklog = r.getPhoneFrameCounts(), r.hasCopyBacklog()
 	})
 	for isIdle := false; ; {
 		select {
@@ -40,13 +42,19 @@ func (r *Router) awaitDrain(ctx context.Context) {
 			return
 		}
 		if r.loop.Call(ctx, func() {
-			counts := r.getPhoneFrameCounts()
-			isIdle = counts == previousCounts && !r.loop.Mesh.GetStatus().Leader && (r.portal == nil || r.portal.GetAttachmentCount() == 0)
-			previousCounts = counts
+			counts, hasCopyBacklog := r.getPhoneFrameCounts(), r.hasCopyBacklog()
+			isIdle = counts == previousCounts && !r.loop.Mesh.GetStatus().Leader && (r.portal == nil || r.portal.GetAttachmentCount() == 0) &&
+				!hasCopyBacklog && !hadCopyBacklog
+			previousCounts, hadCopyBacklog = counts, hasCopyBacklog
 		}) && isIdle {
 			return
 		}
 	}
+}
+
+func (r *Router) hasCopyBacklog() bool {
+	core, isLighthouse := r.core.(*lighthouse.Lighthouse)
+	return isLighthouse && core.HasCopyBacklog()
 }
 
 // getPhoneFrameCounts leaves out replication, which continues until the router exits.

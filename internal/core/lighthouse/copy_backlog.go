@@ -1,6 +1,8 @@
 package lighthouse
 
 import (
+	"slices"
+
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/push"
@@ -53,6 +55,12 @@ func (l *Lighthouse) advanceCopyBacklogs(now clock.Time) clock.Time {
 		}
 	}
 	return next
+}
+
+// HasCopyBacklog reports whether a connected member may lack a held invite that this one has yet to send it. That member is
+// ready meanwhile, so a drain must wait.
+func (l *Lighthouse) HasCopyBacklog() bool {
+	return slices.ContainsFunc(l.heldInvites.backlogs, func(backlog copyBacklog) bool { return len(backlog.attempts) > 0 || backlog.retryTime != 0 })
 }
 
 func (h *heldInvites) listAttempts() (attempts []push.AttemptID) {
