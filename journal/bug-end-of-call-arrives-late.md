@@ -18,6 +18,9 @@ peer reports silence after its next probe, and the call ends at the phone's next
 also ends those whose media still flows: when tried, it broke P5 (`dropped-call`) and `TestSilenceDoesNotEndAConnectedCall`. The peer and every router receive
 the same packets, none, whether the phone has closed or only lost its signaling path, so no fix keeps P5. `HangUp` before `Close` waits up to 60 s for the network.
 
+A tester (a model) saw a call still connected 66 s after a hang-up and `Close`, under unrecorded faults. A simulation of 16 faults around `Close`, of 1 to 15 s each,
+exceeded 60 s only if the closing phone was isolated or its own lighthouse group was down, for 5 s or more. The second case is the same bug: no lighthouse learns of the end.
+
 **The reason is lost.** If the sender closes, logs out or suspends during the peer's outage, the peer gets `gone`, so a rejected caller sees
 `timed_out`. In 569f4cb, `HangUp` waited out the outage. Only a running phone has the call's keys. A silent wait for the confirmation
 was tried. It passes the test, but only by postponing `Close` until the outage has ended, and blocks for minutes if the peer is dead. A phone that does close is no better off.
@@ -25,5 +28,5 @@ was tried. It passes the test, but only by postponing `Close` until the outage h
 **A false report.** Explorer seed 12002126 reports `lost-hangup`. A partition blocks all output of a lighthouse group for 65 s, until 60.2 s after the hang-up,
 which arrives 0.9 s later. The checker assumes that no outage lasts a minute, and the explorer's `measureOutages` [did not recognize this one](bug-explorer-misses-group-partition.md).
 
-**Tests.** `TestHangupArrivesSoonAfterALossThatNoRouterReports`, `TestHangupArrivesAfterACloseWithoutANetwork` and
+**Tests.** `TestHangupArrivesSoonAfterALossThatNoRouterReports`, `TestHangupArrivesAfterACloseWithoutANetwork`, `TestHangupArrivesAfterACloseDuringAnOutageOfTheLighthouses` and
 `TestRejectionDuringTheCallersOutageKeepsItsReasonAfterClose`, expected to fail.
