@@ -39,12 +39,25 @@
     its replies report it (`TestPingReportsAnIssuerThatAwaitsItsQuorum`).
   - Two groups that were added while the issuer was down formed a majority without any checkpoint. The sixth fix covers that (`TestAddedLighthousesAreNoStartingQuorum`),
     except for a snapshot as early as the next item describes, which that tester had taken.
-- **Also open.** A snapshot from before that record looks like a new network, whose lighthouses have no checkpoints either. Waiting for all of them would let one
-  stopped lighthouse block a network's first members. `TestSnapshotFromBeforeTheFirstQuorumAcceptsNoSpentCode` is expected to fail. Nothing can reveal any
-  snapshot if every lighthouse that held a later checkpoint has lost it.
+- **Seventh fix.** A snapshot from before that record looks like a new network, so a majority without checkpoints started the issuer, and a spent code worked.
+  A lighthouse without a checkpoint now always counts only when all have pinged, unless all stored codes are those of other channel keys.
+  `TestSnapshotFromBeforeTheFirstQuorumAcceptsNoSpentCode` failed before.
+- **Its cost.** An issuer that starts with codes before its first quorum, as after the upgrade from 569f4cb, waits for every lighthouse once, and so does the
+  confirmation of a `cancel` (`TestIssuerWithCodesButNoFirstQuorumRedeemsWhileALighthouseIsDown`, expected to fail). It sees the same pings as the restored
+  issuer of that test, so no rule can separate them. A new network's issuer starts without codes, and does not wait.
+- **Also open.** Before that record, a ping of 569f4cb still waives the wait, since the issuer could otherwise redeem nothing beside that release
+  (`TestSnapshotFromBeforeTheFirstQuorumAcceptsNoSpentCodeBesideALegacyLighthouse`, expected to fail). Nothing can reveal any snapshot if every lighthouse that held a later checkpoint has lost it.
 - **A weak test.** The first version took its snapshot before any checkpoint, so it passed even if a redemption added none. Without the wait of 8 s it still passed
   9 of 20 runs, because its ping overtook the second redemption. A review by mutation (a model) found both.
 - **Tests.** `TestRestoredDiskSnapshotAcceptsNoSpentCode` and `TestLighthouseRevealsALostCancellationAndLostFiles` in `internal/app/issuer`, and
   `TestIssuerStopsAfterItsDiskSnapshotIsRestored` in `test/operations`. `TestSnapshotRestoredAfterAnOfflineCancellationAcceptsNoCode` is expected to fail.
-- **Costs that testers of the quorum (models) measured.** A restarted issuer redeems nothing while one of two groups is down, or while one lighthouse is down of a
-  second group that was added during its stop. `mist status` reports `no_quorum`. It also waits, without that report, if it is upgraded before the last lighthouse and another is down.
+- **Regressions.** Testers of the quorum (models) found that a restarted issuer redeemed nothing while a lighthouse was down of a group that was added during its stop,
+  and that an issuer beside one stopped lighthouse and one of 569f4cb redeemed nothing without a report.
+- **Eighth fix.** The database records a *starting set*: a majority of the lighthouses that has presented checkpoints. Each confirmation needs one of its members,
+  or all lighthouses, so a start needs only that set. Before a larger set replaces it, a member must hold a new checkpoint, which reveals every snapshot with the old set.
+  The issuer also reports `no_quorum` when too few lighthouses run to confirm a redemption, and its log names the unmet requirement, the counts, and a lighthouse of an earlier release.
+  `TestRestartedIssuerDoesNotWaitForAddedLighthouses` and `TestIssuerReportsThatALegacyLighthouseConfirmsNoRedemption` failed before.
+  `TestStartingSetRevealsEveryAnsweredRedemptionOfAnAddedGroup` fails if a confirmation needs no member, or a replacement no checkpoint.
+- **Its cost.** If the whole old set stops within about 10 s after the first pings of added lighthouses, redemptions wait for one of its members, and that is reported.
+- **Open: one of two groups is down.** A restarted issuer redeems nothing (`TestRestartedIssuerRedeemsWhileOneOfTwoGroupsIsDown`, expected to fail). Either group alone confirms
+  redemptions, so the absent one may hold the only evidence of one, and the issuer would then see exactly the same. Confirming by more than half would instead stop a running issuer in each such outage.

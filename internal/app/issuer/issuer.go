@@ -57,7 +57,7 @@ func (i *Issuer) CreateInvitations(records []enrollment.Record, now, expiry time
 		indexByID[string(id[:])] = index
 	}
 	return codes, i.database.runTransaction(func(t *transaction) error {
-		if err := t.deleteExpiredInvitations(t.limitToConfirmedTime(now)); err != nil {
+		if err := errors.Join(t.deleteExpiredInvitations(t.limitToConfirmedTime(now)), t.recordInvitationChannel(i.getChannelID())); err != nil {
 			return err
 		}
 		// bbolt splits pages only at the commit, so keys in random order would take quadratic time.

@@ -70,22 +70,52 @@ func TestMajorityWithoutCheckpointsSufficesAfterANewChannelKey(t *testing.T) {
 	require.True(t, w.mayRedeem(testTime.Add(time.Minute)))
 }
 
+// restoreEarlySnapshot returns an issuer whose database lacks both the first quorum and the redemption of code.
+func restoreEarlySnapshot(t *testing.T) (i *Issuer, code enrollment.Code) {
+	i = newIssuer(t)
+	code = inviteAlice(t, i, testTime)
+	restoreSnapshot := takeSnapshot(t, i.database)
+	require.True(t, redeemCode(t, i, code, alice, testTime).IsGranted)
+	restoreSnapshot()
+	return i, code
+}
+
 func TestSnapshotFromBeforeTheFirstQuorumAcceptsNoSpentCode(t *testing.T) {
+	i, code := restoreEarlySnapshot(t)
+	w := loadWitnesses(t, i)
+	presentCheckpoints(w, enrollment.Checkpoint{}, enrollment.Checkpoint{})
+	require.False(t, w.mayRedeem(testTime.Add(time.Minute)) && redeemCode(t, i, code, bob, testTime).IsGranted, "the spent code is valid")
+	c := newPingClients(t, w, 3)
+	c.runRounds(0, 1)
+	require.False(t, w.mayRedeem(c.now), "the lighthouses got checkpoints with which they count")
+}
+
+func TestSnapshotFromBeforeTheFirstQuorumAcceptsNoSpentCodeBesideALegacyLighthouse(t *testing.T) {
 	knownissue.ExpectFailure(t, "the spent code is valid", func(t *testing.T) {
-		i := newIssuer(t)
-		code := inviteAlice(t, i, testTime)
-		restoreSnapshot := takeSnapshot(t, i.database)
-		require.True(t, redeemCode(t, i, code, alice, testTime).IsGranted)
-		restoreSnapshot()
+		i, code := restoreEarlySnapshot(t)
 		w := loadWitnesses(t, i)
-		presentCheckpoints(w, enrollment.Checkpoint{}, enrollment.Checkpoint{})
+		w.exchangeCheckpoint(testTime, enrollment.Checkpoint{}, enrollment.Witness{})
 		require.False(t, w.mayRedeem(testTime.Add(time.Minute)) && redeemCode(t, i, code, bob, testTime).IsGranted, "the spent code is valid")
 	})
 }
 
+func TestCodeOfANewChannelKeyNeedsAllLighthousesWithoutCheckpoints(t *testing.T) {
+	i, _ := establishQuorum(t)
+	i.keys.Channel[0] ^= 1
+	inviteAlice(t, i, testTime)
+	c := newPingClients(t, loadWitnesses(t, i), 3)
+	c.runRounds(0, 1)
+	require.False(t, c.witnesses.mayRedeem(c.now))
+	c.runRounds(0, 1, 2)
+	c.requireRedemption(0, 1)
+}
+
 func TestOfflineCancellationIsConfirmedByHalfOfTheLighthouses(t *testing.T) {
-	i, initial := establishQuorum(t)
-	code := inviteAlice(t, i, testTime)
+	i := newIssuer(t)
+	c := newPingClients(t, loadWitnesses(t, i), 6)
+	c.runRounds(0, 1, 2, 3, 4, 5)
+	inviteAlice(t, i, testTime) // An issuer without codes does not wait.
+	initial, code := c.held[0], inviteAlice(t, i, testTime)
 	restoreSnapshot := takeSnapshot(t, i.database)
 	require.NoError(t, i.database.CancelInvitations([]enrollment.Code{code}))
 	w, held := loadWitnesses(t, i), []enrollment.Checkpoint{initial, initial, initial}

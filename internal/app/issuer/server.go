@@ -60,8 +60,9 @@ func (s *Server) ExchangeCheckpoint(held enrollment.Checkpoint, witness enrollme
 func (s *Server) logQuorumChange(wasAwaiting bool) (isAwaiting bool) {
 	isAwaiting = s.witnesses.isAwaitingQuorum(s.readClock())
 	if isAwaiting && !wasAwaiting {
-		s.logger.Warn("no code is redeemed until more lighthouses have pinged: more than half with a checkpoint, or all")
-	} else if wasAwaiting && s.witnesses.mayRedeem(s.readClock()) {
+		requirement, attributes := s.witnesses.describeWait(s.readClock())
+		s.logger.Warn("no code is redeemed until "+requirement, attributes...)
+	} else if wasAwaiting && !isAwaiting && s.witnesses.mayRedeem(s.readClock()) {
 		s.logger.Info("enough lighthouses have pinged; codes are redeemed")
 	}
 	return isAwaiting

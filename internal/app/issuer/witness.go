@@ -48,7 +48,8 @@ func (w *witnesses) runTransaction(operation func(*transaction) error) error {
 	}
 	var committed history
 	var transactionID int
-	var hasInvitations, isQuorumStored bool
+	var hasInvitations, hasOnlyInvalidCodes, isQuorumStored bool
+	var set startingSet
 	var unconfirmedSequence uint64
 	if err := w.issuer.database.commitUnchecked(func(t *transaction) error {
 		err := errors.Join(t.correctExpiries(check), t.reviewCorrections(w.readClock()), t.revertRefutedCorrections(w.readClock(), check.agreedBoot))
@@ -67,7 +68,10 @@ func (w *witnesses) runTransaction(operation func(*transaction) error) error {
 		if err == nil {
 			isQuorumStored, err = w.syncEstablishedQuorum(t)
 		}
-		unconfirmedSequence = getUnconfirmedSequence(t.metadata)
+		if err == nil {
+			set, err = w.syncStartingSet(t)
+		}
+		unconfirmedSequence, hasOnlyInvalidCodes = getUnconfirmedSequence(t.metadata), t.hasOnlyOtherChannels(w.issuer.getChannelID())
 		check = expiryCheck{times: t.readUncheckedExpiries(), corrections: decodeNumbers(t.metadata.Get(correctedExpiriesKey))}
 		check.reversibleCorrections = decodeNumbers(t.metadata.Get(reversibleCorrectionsKey))
 		firstID, _ := t.invitations.Cursor().First()
@@ -80,17 +84,22 @@ func (w *witnesses) runTransaction(operation func(*transaction) error) error {
 	defer w.mutex.Unlock()
 	w.history, w.transactionID, w.hadInvitations = committed, transactionID, w.hadInvitations || isFirst && hasInvitations
 	w.unconfirmedSequence, w.expiryCheck, w.isQuorumStored = unconfirmedSequence, check, isQuorumStored
+	w.quorum.startingSet = set
+	if isFirst {
+		w.quorum.hasOnlyInvalidCodes = hasOnlyInvalidCodes
+	}
 	return nil
 }
 
 // refreshHistory runs a transaction at the start, after one of another process, after a missing checkpoint, and after
-// the confirmation of a cancellation, of the first quorum or of the time that new codes await.
+// the confirmation of a cancellation, of a quorum or of the time that new codes await.
 func (w *witnesses) refreshHistory() error {
 	markers, _ := w.issuer.database.listMarkers() // The transaction reports an unreadable directory.
 	w.mutex.Lock()
 	isCurrent := w.transactionID != 0 && w.missingSequence == 0 && slices.ContainsFunc(markers, func(m marker) bool { return m.transactionID == w.transactionID })
 	hasConfirmation := w.unconfirmedSequence != 0 && w.unconfirmedSequence <= w.quorum.confirmedSequence || w.expiryCheck.isDue() ||
-		isReviewDue(w.expiryCheck.corrections, w.readClock()) || w.expiryCheck.hasRefutedCorrection() || w.quorum.isEstablished && !w.isQuorumStored
+		isReviewDue(w.expiryCheck.corrections, w.readClock()) || w.expiryCheck.hasRefutedCorrection() || w.quorum.isEstablished && !w.isQuorumStored ||
+		w.quorum.isStartingSetOutdated()
 	w.mutex.Unlock()
 	if isCurrent && !hasConfirmation {
 		return nil
@@ -108,7 +117,7 @@ func (w *witnesses) exchangeCheckpoint(now time.Time, held enrollment.Checkpoint
 	switch {
 	case !w.issuer.keys.VerifyCheckpoint(held):
 		w.quorum.recordPing(now, witness, 0)
-		if w.quorum.isEstablished && w.lacksMajority() {
+		if w.lacksMajority() {
 			return enrollment.Checkpoint{} // With a checkpoint, its next ping would count.
 		}
 	case w.history.includes(held):
@@ -153,11 +162,29 @@ func (w *witnesses) isUndisputed(now time.Time) bool {
 // lacksMajority requires mutex.
 func (w *witnesses) lacksMajority() bool { return w.hadInvitations && !w.quorum.hasHeardMajority }
 
-// isAwaitingQuorum reports whether only the absence of lighthouses prevents the first redemption.
+// isAwaitingQuorum reports whether only the absence of lighthouses prevents redemptions.
 func (w *witnesses) isAwaitingQuorum(now time.Time) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return w.isUndisputed(now) && w.lacksMajority()
+	return w.isUndisputed(now) && (w.lacksMajority() || w.quorum.hasShortage(now))
+}
+
+// describeWait returns the requirement that isAwaitingQuorum finds unmet, and log attributes with the state of the lighthouses.
+func (w *witnesses) describeWait(now time.Time) (requirement string, attributes []any) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	q := &w.quorum
+	requirement = "half of the lighthouses ping, with one of the starting set"
+	if w.lacksMajority() {
+		requirement = "more lighthouses have pinged: more than half with a checkpoint, or all"
+	}
+	if !q.legacyPingTime.IsZero() {
+		requirement += "; a lighthouse of an earlier release does not count, so upgrade it"
+	}
+	return requirement, []any{
+		"lighthouse_count", q.lighthouseCount, "running_count", len(q.listRunning(now)),
+		"checkpoint_count", len(q.listHolderIDs()), "starting_set_router_ids", q.startingSet.routerIDs,
+	}
 }
 
 // getLatestSequence returns the sequence number of the latest checkpoint.

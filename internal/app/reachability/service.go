@@ -90,7 +90,7 @@ func newPingEndpoint(kind string, source netip.Addr, address netip.AddrPort, cha
 			return CauseWrongClock, fmt.Sprintf("its clock differs from this router's by %s", offset.Round(time.Second))
 		}
 		if reply.faults.IsAwaitingQuorum {
-			return CauseNoQuorum, "it redeems no code, because too few lighthouses have reached it since its start"
+			return CauseNoQuorum, "it redeems no code, because too few lighthouses that store its checkpoints reach it; its log has the cause"
 		}
 		return "", ""
 	}}

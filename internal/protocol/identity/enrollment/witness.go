@@ -34,6 +34,6 @@ func FindWitness(message []byte) Witness {
 // IssuerFaults holds the reasons for which a running issuer does not answer requests.
 type IssuerFaults struct {
 	HasStorageError bool
-	// IsAwaitingQuorum is set while too few lighthouses have pinged since its start.
+	// IsAwaitingQuorum is set while too few lighthouses ping, or have pinged since its start.
 	IsAwaitingQuorum bool
 }
