@@ -11,5 +11,11 @@
 - **Cost.** A push that no other member has completed waits up to 5 s longer after such a pause.
 - **Limits.** A member that reaches no other in those 5 s, or only members of 569f4cb, still repeats the push.
 - **Regression.** An independent tester of this fix (a model) paused all members from 99 to 116 s after a call. The invite expired during the 5 s of queries, so no final push
-  followed, and the call was lost. No push now waits in the last 20 s of the hold time, so a paused member may repeat a final push.
+  followed, and the call was lost. No push then waited in the last 20 s of the hold time, so a paused member repeated a final push that had failed at its first gateway.
+- **Second fix.** In those 20 s the member asks for 1.5 s, as long as over 10 s remain. In the simulator, two queries sufficed after the replacement of its links, and one did not.
+  A final push that no other member has completed comes up to 1.5 s later after a pause. `TestPausedMemberDoesNotRepeatAFinalPush` failed before.
+- **Failed attempt.** Queries for 3.4 s or more, up to the expiry, removed every repetition in that test, but lost the call of the regression again.
+- **Still open.** A member repeats the push if it resumes in the last 10 s, or reaches no other during its queries. It cannot know without a response whether the push is needed,
+  and a longer wait loses the call of a phone that wakes slowly. `TestMemberThatResumesJustBeforeTheHoldTimeDoesNotRepeatAFinalPush` and
+  `TestMemberThatResumesInIsolationDoesNotRepeatAFinalPush` are expected to fail.
 - **Test.** `TestPausedMemberDoesNotRepeatAnAdoptedPush` and `TestFinalPushFollowsAPauseThatEndsJustBeforeTheHoldTime`.

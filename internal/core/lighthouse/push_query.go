@@ -28,10 +28,13 @@ func (c *pushClient) detectPause(now clock.Time) {
 
 // queryPushAfterPause reports whether it has sent a pushQuery in place of the request of p. It does so for
 // timing.PushQueryTimeout after a pause and once for each later push, if the hold time of invite began before the end of that pause.
-// It delays no push within timing.FinalPushLeadTime of the expiry, which the phone needs for its wake.
+// Within timing.FinalPushLeadTime of the expiry, which the phone needs for its wake, the limit is timing.FinalPushQueryTimeout.
 func (l *Lighthouse) queryPushAfterPause(now clock.Time, p *pendingPush, invite *heldInvite) bool {
-	resumeTime := l.pushes.resumeTime
-	if resumeTime == 0 || invite.expiryTime.Sub(resumeTime) >= timing.InviteHoldTime || invite.expiryTime.Sub(now) <= timing.FinalPushLeadTime {
+	resumeTime, leadTime := l.pushes.resumeTime, invite.expiryTime.Sub(now)
+	if resumeTime == 0 || invite.expiryTime.Sub(resumeTime) >= timing.InviteHoldTime || leadTime <= timing.MinPushQueryLeadTime {
+		return false
+	}
+	if leadTime <= timing.FinalPushLeadTime && now.Sub(resumeTime) >= timing.FinalPushQueryTimeout {
 		return false
 	}
 	if now.Sub(resumeTime) >= timing.PushQueryTimeout && now.Sub(p.startTime) >= timing.PushRetryInterval {

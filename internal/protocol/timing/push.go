@@ -80,6 +80,10 @@ const (
 	// PushQueryTimeout is how long after a pause a lighthouse asks the other members about its pushes instead of requesting
 	// them. It covers the replacement of its links.
 	PushQueryTimeout = LinkCloseTimeout + 2*time.Second
+	// FinalPushQueryTimeout replaces PushQueryTimeout within FinalPushLeadTime of an invite's expiry. It covers three queries.
+	FinalPushQueryTimeout = 3 * PushRetryInterval
+	// MinPushQueryLeadTime is the time before an invite's expiry from which no query delays its push.
+	MinPushQueryLeadTime = FinalPushLeadTime / 2
 	// PushRequestLifetime bounds the difference between the wall clocks of a lighthouse and a gateway, and
 	// so the time in which a recorded request can be replayed.
 	PushRequestLifetime = 5 * time.Minute
