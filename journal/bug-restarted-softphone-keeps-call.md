@@ -10,8 +10,11 @@
   from it, it now gets an INFO all the same, and a re-INVITE with the unchanged description if it refuses that. A scripted softphone's call now ends 37 s after its restart.
 - **Failed attempt.** The periodic re-INVITE without the INFO ended a healthy call after 30 s: SIPp, with another host's address in its SDP, aborts at a re-INVITE.
   With `-aa` it accepts INFO, so a 2xx to INFO prevents the re-INVITE.
-- **Limit.** The gateway therefore trusts a 2xx to INFO, and draws no conclusion from an INFO without a response. It misses the restart of such a softphone only if that
-  accepts or ignores an INFO for an unknown dialog, against RFC 2976, 2.2.
+- **Third fix.** A restarted softphone that ignored INFO kept its call. An INFO that times out after 32 s now causes a re-INVITE, if the softphone has responded to OPTIONS since,
+  and has no media, visible port or registration. No further INFO is sent meanwhile. `TestCallEndsIfARestartedSoftphoneIgnoresInfo` failed before.
+- **Still open.** The gateway misses the restart of such a softphone if that accepts an INFO for an unknown dialog, against RFC 2976, 2.2
+  (`TestCallEndsIfARestartedSoftphoneAcceptsInfo`, expected to fail). A re-INVITE after a 2xx passed that test, but failed `TestRestartDetectionKeepsHealthyCalls`:
+  a healthy SIPp gives the same responses. Sparing only softphones without an Allow header would send correct ones a re-INVITE every 30 s; that was not tried.
 - **Cost.** One more local request every 10 s of a call. An unregistered softphone on another host that refuses INFO gets a re-INVITE every 30 s while it sends
   neither RTP nor RTCP, and throughout a call with `--direct-media`.
 - **Tests.** `TestPeerLearnsThatTheSoftphoneHasLeft`, `TestCallEndsIfASoftphoneWithoutInfoRestartsUnchanged`, `TestRestartDetectionKeepsHealthyCalls`.

@@ -17,6 +17,7 @@
 //   - The softphone restarts at the same address, and does not register: Within 10 s its closed media port, or its
 //     response to an empty INFO, causes a re-INVITE, whose failure ends the connected call. If it does not allow INFO
 //     and its port is not visible, it gets an INFO after every 30 s without relayed media, and a re-INVITE if it refuses that.
+//     Without relayed media and a visible port, an INFO that it ignores for 32 s causes a re-INVITE as well.
 //   - The softphone restarts, and registers or dials: The old call ends within 5 s, or within 33 s if its old socket
 //     is silent but not known to be closed, as on another host. An incoming call that still rings reaches it.
 //   - The softphone stalls for less than 32 s: The call continues, also if another softphone registers or dials.

@@ -12,6 +12,7 @@ import (
 	"github.com/vanterra/mist/internal/lab/cluster"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/testutil/clustertest"
+	"github.com/vanterra/mist/internal/testutil/knownissue"
 	"github.com/vanterra/mist/internal/testutil/localphonetest"
 )
 
@@ -115,6 +116,56 @@ func TestCallEndsIfASoftphoneWithoutInfoRestartsUnchanged(t *testing.T) {
 	s.respondToInfo(405)
 	s.refuseDialog(sip.INVITE, 1)
 	requirePeerHangup(t, call)
+}
+
+func TestCallEndsIfARestartedSoftphoneIgnoresInfo(t *testing.T) {
+	t.Parallel()
+	runChecks(t, clustertest.Start(t, cluster.Options{}), map[string]func(*testing.T, *softphone, localphonetest.Member){
+		"481 to the re-INVITE ends the call": func(t *testing.T, s *softphone, peer localphonetest.Member) {
+			d := establishDialog(t, s, peer)
+			s.ignoreInfo()
+			s.refuseDialog(sip.INVITE, 4, newAllowInfoHeader())
+			requirePeerHangup(t, d.call)
+		},
+		"200 to the re-INVITE keeps the call": func(t *testing.T, s *softphone, peer localphonetest.Member) {
+			d := establishDialog(t, s, peer)
+			s.ignoreInfo()
+			reinvite := s.acceptProbes(4, newAllowInfoHeader())
+			require.NotNil(t, reinvite, "the gateway sends only OPTIONS")
+			require.Equal(t, sip.INVITE, reinvite.Method)
+			require.Equal(t, d.response.Body(), reinvite.Body())
+			s.respond(reinvite, 200, string(d.request.Body()))
+			s.expectRequest(sip.ACK)
+			require.Nil(t, s.acceptProbes(0))
+			require.Empty(t, d.call.GetEndReason())
+		},
+		"visible media port gets no re-INVITE": func(t *testing.T, s *softphone, peer localphonetest.Member) {
+			startDialog(t, s, peer, describeSockets("sendrecv", openFixedMediaSocket(t))).sendRequest(sip.ACK, "")
+			s.ignoreInfo()
+			require.Nil(t, s.acceptProbes(3))
+		},
+	})
+}
+
+// ignoreInfo allows INFO in its responses to OPTIONS, and returns at the first INFO.
+func (s *softphone) ignoreInfo() {
+	s.t.Helper()
+	request := s.acceptProbes(3, newAllowInfoHeader())
+	require.NotNil(s.t, request, "the gateway sends only OPTIONS")
+	require.Equal(s.t, sip.INFO, request.Method)
+}
+
+func TestCallEndsIfARestartedSoftphoneAcceptsInfo(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "the gateway sends only OPTIONS", func(t *testing.T) {
+		network := clustertest.Start(t, cluster.Options{})
+		s, peer := startUDPSoftphone(t, network), localphonetest.LogIn(t, network, "Peer", client.Options{})
+		invite, response, call := connectOutgoing(t, s, peer, "offer", "answer") // It has no media port that the gateway can check.
+		s.send(s.continueDialog(invite, response, sip.ACK, ""))
+		s.respondToInfo(200)
+		s.refuseDialog(sip.INVITE, 1)
+		requirePeerHangup(t, call)
+	})
 }
 
 // respondToInfo responds with code to an INFO, which must follow at most three OPTIONS requests.

@@ -36,7 +36,7 @@ func (p *mediaPort) isReleased() bool { return p.wasBound && endpoint.ProbeUDPPo
 // Only a softphone that can give no evidence gets one after every maxInconclusiveProbeCount probes.
 type restartDetector struct {
 	mediaPort mediaPort
-	// infoResponses gets the response to the latest INFO.
+	// infoResponses gets the final response to the pending INFO, or nil at its timeout. It is nil while none is pending.
 	infoResponses  chan *sip.Response
 	wasInfoRefused bool
 	// requiresInfoSuccess is set if any failure response to the latest INFO causes a re-INVITE.
@@ -56,6 +56,7 @@ func (s *session) detectRestart(probeResponse *sip.Response) {
 	case s.needsRefresh || s.pendingInvite != nil:
 	case s.mediaPort.isReleased():
 		s.mediaPort.wasBound, s.needsRefresh = false, true
+	case s.infoResponses != nil:
 	case allowsInfo && !s.wasInfoRefused:
 		s.sendInfo(false)
 	case s.inconclusiveProbeCount >= maxInconclusiveProbeCount:
@@ -78,7 +79,7 @@ func (s *session) sendInfo(requiresSuccess bool) {
 	responses := make(chan *sip.Response, 1)
 	s.infoResponses, s.requiresInfoSuccess, s.inconclusiveProbeCount = responses, requiresSuccess, 0
 	s.gateway.endpoint.SendRequest(s.dialog.newRequest(sip.INFO, nil), s.dialog.flow, func(response *sip.Response) {
-		if response != nil && !response.IsProvisional() {
+		if response == nil || !response.IsProvisional() {
 			trySend(responses, response)
 		}
 	})
@@ -86,7 +87,10 @@ func (s *session) sendInfo(requiresSuccess bool) {
 
 // handleInfoResponse causes no re-INVITE after a 2xx: SIPp accepts INFO, but aborts its call at a re-INVITE.
 func (s *session) handleInfoResponse(response *sip.Response) {
+	s.infoResponses = nil
 	switch {
+	case response == nil: // It counts only if the softphone has responded to OPTIONS since, and shows no other sign of its dialog.
+		s.needsRefresh = s.needsRefresh || s.inconclusiveProbeCount > 0
 	case isDialogGone(response) || response.StatusCode == statusNotFound.code:
 		s.wasInfoRefused, s.needsRefresh = true, true
 	case s.requiresInfoSuccess && !response.IsSuccess():
