@@ -4,4 +4,4 @@
 - **Symptom.** After `rotate retire` with 569f4cb and the documented upgrade, a running phone of the retired key still registered and rang.
 - **Cause.** A resumed registration shows no certificate. The authority ends resumptions by replacing the lighthouses' keys in the publication that retires a signer, which 569f4cb had not done. The upgrade's steps did not make up for that.
 - **Fix.** The upgrade's publication replaces the group keys after an earlier retirement. It is a step in the changelog, because it is needed once.
-- **Test.** The tester's procedure with both binaries, which fails without that step. No code has changed, so CI has no new test.
+- **Test.** `TestUpgradeFrom569f4cbEndsTheMembershipsOfARetiredKey` in `test/upgrade`, which fails without that step.

@@ -49,6 +49,8 @@ type deployment struct {
 	binary    string
 	directory string
 	topology  string
+	// publishedVersion is that of the latest publishUpdate, or zero.
+	publishedVersion int
 	// adminAddresses holds each router's by name.
 	adminAddresses map[string]string
 	// servers holds the arguments of each router and service.

@@ -1,6 +1,8 @@
 package upgrade
 
 import (
+	"cmp"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -24,7 +26,7 @@ func (d *deployment) restartServer(index int, binary string, prepare func()) {
 	require.Zero(d.t, d.processes[index].Stop())
 	prepare()
 	d.processes[index] = localphonetest.StartProcess(d.t, binary, d.servers[index]...)
-	d.waitForStatus("Topology version: 2.")
+	d.waitForStatus(fmt.Sprintf("Topology version: %d.", cmp.Or(d.publishedVersion, 2)))
 }
 
 // Each composition of the group must keep Bob's takeover, and must rebuild a member of either release.

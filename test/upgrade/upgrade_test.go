@@ -133,6 +133,7 @@ func (d *deployment) listTURNServer() (start func()) {
 }
 
 func (d *deployment) publishUpdate(expectedVersion int) {
+	d.publishedVersion = expectedVersion
 	d.signTopology("publish")
 	d.runMist("router", "submit", "--admin", d.adminAddresses["spine-0"], "topology.update")
 	d.waitForStatus(fmt.Sprintf("Topology version: %d.", expectedVersion))
