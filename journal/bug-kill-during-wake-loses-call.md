@@ -21,5 +21,7 @@
 - **Rejected.** A longer hold for every invite would need call IDs in the profile for longer.
 - **Limits.** Each push can be followed by another kill, and the final one leaves 20 s. The hold is not extended for a phone that had not suspended, or if the member
   that received the first transmission has lost the invite. A member that has only a copy from after the first push requests no final push before a registration.
+- **Why kills at every push have no fix.** A phone that is killed before it sends anything equals one that never wakes, for which the pushes and the hold time must end.
+  `TestPhoneKilledAtEveryPushShowsTheCallAtItsNextStart` is expected to fail.
 - **Tests.** `TestPhoneKilledBeforeTheHeldInviteArrivesShowsTheCall`, `TestIgnoredLongInviteCausesOnePush`, `TestPhoneKilledBeforeItsWakeRegistersShowsTheCall`,
   `TestPhoneThatNeverWakesGetsTwoPushes`, `TestPhoneKilledDuringAWakeShowsTheCallIfNoMemberSawItSuspend`, `TestPhoneKilledDuringAWakeAtTheEndOfTheHoldTimeShowsTheCall`.

@@ -13,6 +13,9 @@ keepalives, so the radio wakes no more often. A failure selects the shortest int
 **Limit.** Calls can be late until a check fails, about 2 minutes after the change at most. A NAT announces nothing, so only the
 shortest interval for every phone would avoid that.
 
+**Attempt, not kept.** With the shortest interval, 8.4 s, for every phone, `TestCallRingsAtOnceAfterTheNATShortensItsTimeout` passes. An idle hour then takes 1,254 packets and
+86,846 bytes, and the radio of every awake phone wakes seven times a minute. Three tests of idle traffic failed, and no portal has been measured at that load. The test is expected to fail.
+
 **Cost.** An idle hour takes 48,886 bytes in place of 39,910, and 35,605 in place of 25,988 behind a 120 s NAT. A portal gets 40
 to 73% more packets from an idle phone.
 

@@ -8,4 +8,6 @@
 - **Cost.** A restarted phone remembers a call for up to 4 minutes, and `Close` writes the state once more after a recent call.
 - **Limit.** A stopped process cannot erase anything, and a restart within 2 minutes needs the IDs. Its file therefore shows how many
   attempts arrived in its last minutes. After a kill, the file's own time is that of the last one.
+- **Failed attempt.** Resetting the modification time after each write left the inode's change time, which no program can set, within 2 ms of the write.
+  Without the write at the ring, a killed phone shows a call as missed that has rung. `TestProfileOfAKilledPhoneDoesNotDateItsLastRing` is expected to fail.
 - **Tests.** `TestSavedCallTimesAreRoundedUpOnce`, `TestStoppedPhoneKeepsNoRecordThatWasSavedAtARing`.

@@ -35,6 +35,9 @@ Lighthouses keep exact limits.
 is down. [Retries of a registration](bug-group-outage-marks-phones.md) mark a phone in the same way. While a portal limits, it holds 8 bits of a hash of each recent sender's
 address, now [only for seconds](bug-overloaded-portal-keeps-address-hashes.md). One frame takes a quota below the limit once in 4,096 windows.
 
+**Failed attempt at the remainder.** With a limit of 4 s that needs no receipt, six tests lost or delayed a hang-up after an uplink's loss, among them
+`TestHangupArrivesAfterAnUplinkLoss`. A phone cannot tell that loss from a group's outage. `TestEndOfACallIsNotRepeatedWhileThePeersGroupIsDown` is expected to fail.
+
 **Tests.** `TestEndOfACallIsNotRepeatedToASilentPeer`, `TestHangupIsRepeatedUntilTheLighthouseHasForwardedIt`,
 `TestRetransmissionCreatesNoStateThatNamesItsSender`, `TestQuotaOfARetransmittingPhoneIsDistributedLikeAnIdleOne`.
 Built into 569f4cb, `mist audit` marks 8 of 8 such callees over WebSocket and 5 to 8 over UDP (`TestLeaksOfSilentPartiesAndRegistrationsAreFound`).

@@ -18,6 +18,10 @@ Group keys and revoked members had checks of their own; a revoked portal, an iss
 router keys, a lighthouse's also has the generations of those services, and a router refuses a view that lacks any. `recover` applies the same test, so it no
 longer skips such a bundle as old. Other changes, such as an address, can still be undone after 256 versions.
 
+**Failed attempt at that remainder.** A router refused every view whose lineage did not list its own revision. It then also refused the publication after
+`authority recover`, as it would every update after an absence of 256 versions. A lineage without a limit grows with each publication in every view.
+`TestRollbackOfAnyChangeIsRefusedBeyondTheLineage` is expected to fail.
+
 **Cost.** 9 bytes in every view for each revoked router. An authority cannot return to a binary that writes no such history.
 
 **Tests.** `TestSignAfterARevocationReplacesTheGroupKeys` and `TestRollbackIsRefusedBeyondTheLineage` in `internal/config/authority`.

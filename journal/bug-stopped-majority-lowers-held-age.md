@@ -10,5 +10,6 @@
   Reports whose possible periods overlap now count once, with the longest duration.
 - **Cost.** A neighbor that lies about its clock, or returns on a machine whose uptime is up to 2 minutes longer, makes held invites expire early.
 - **Limits.** By reasoning, a stop above 2 minutes is still omitted if only one neighbor shows it, and no packet of the previous link arrives afterward.
+  One simulated case, with a stop of 3 minutes and that neighbor cut off meanwhile, showed no expired invite.
   Two stops count as one if no neighbor shows both, and the link that shows the second was down since before the first was detected.
 - **Tests.** `TestStopThatOneNeighborShowsRaisesTheAgeOfAHeldInvite`, `TestStopThatSeveralNeighborsShowCountsOnce`.

@@ -8,4 +8,6 @@
   devices' logouts take no record.
 - **Cost.** A record has 51 bytes instead of 30.
 - **Limit.** A new device that logs in to an empty table displaces nobody. After a second loss, the logout therefore still admits the earlier device.
+  No spine then has a record of the new holder, which is the [open case](bug-displaced-device-restores-itself.md) of the tombstones.
+  `TestLogoutBeforeADataLossAdmitsNoDisplacedDeviceAfterASecondLoss` is expected to fail.
 - **Tests.** `TestDisplacedDeviceResumesAfterALogoutAndADataLoss` and `TestOnlyALogoutOfTheLastSuccessorAdmitsADisplacedDeviceAfterDataLoss` fail without the fix.

@@ -12,6 +12,7 @@ import (
 	"github.com/vanterra/mist/internal/config/bundle"
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/testutil/authoritytest"
+	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
 func TestSignAfterARevocationReplacesTheGroupKeys(t *testing.T) {
@@ -65,6 +66,26 @@ func TestRollbackIsRefusedBeyondTheLineage(t *testing.T) {
 		return err
 	})
 	require.Greater(t, loadBundle(t, relay).View.Version, uint64(topology.LineageLength))
+}
+
+func TestRollbackOfAnyChangeIsRefusedBeyondTheLineage(t *testing.T) {
+	knownissue.ExpectFailure(t, "the relay accepted the rollback", func(t *testing.T) {
+		network := authoritytest.Generate(t)
+		relay := network.ListRouters(topology.Relay)[0]
+		statePath := filepath.Join(network.GetAuthorityPath(), authority.StateFile)
+		backup, err := os.ReadFile(statePath)
+		require.NoError(t, err)
+		authoritytest.Publish(t, network)
+		loadBundle(t, relay)
+		require.NoError(t, os.WriteFile(statePath, backup, 0o600))
+		authoritytest.Publish(t, network, func(signer *authority.Authority, _ *authority.Publication) error {
+			signer.GetNetwork().Version += topology.LineageLength
+			return nil
+		})
+		loaded, err := bundle.Load(relay.GetConfigPath(), time.Now())
+		require.NoError(t, err)
+		require.Error(t, loaded.RefusedUpdate, "the relay accepted the rollback")
+	})
 }
 
 func TestSecondSignKeepsTheKeysOfAnUnsubmittedRollout(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/lab/simnet/oracle"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
 // mappingSearchDuration covers a phone's search for its NAT's timeout.
@@ -163,4 +164,18 @@ func TestPhoneNoticesThatTheNATTimeoutHasShrunk(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestCallRingsAtOnceAfterTheNATShortensItsTimeout(t *testing.T) {
+	knownissue.ExpectFailure(t, "has no ringback", func(t *testing.T) {
+		network, alice, bob := startPair(t)
+		network.Conditions.NATTimeout = 120 * time.Second
+		bob.Roam(2)
+		network.Run(4 * time.Minute)
+		network.Conditions.NATTimeout = 12 * time.Second
+		for range 6 {
+			network.Run(network.Conditions.NATTimeout + 3*time.Second)
+			requireRing(t, network, alice, bob)
+		}
+	})
 }

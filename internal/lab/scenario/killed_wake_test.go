@@ -9,6 +9,7 @@ import (
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
 // killDuringWake wakes callee, kills it at the first message that matches filters, and runs for the hold time.
@@ -115,4 +116,22 @@ func TestInterruptedWakeDoesNotEndTheRetriesOfAFailedPush(t *testing.T) {
 	invites.Remove()
 	require.Zero(t, bob.PushCount)
 	requireMissedOnce(t, network, call)
+}
+
+func TestPhoneKilledAtEveryPushShowsTheCallAtItsNextStart(t *testing.T) {
+	knownissue.ExpectFailure(t, "the call was not shown as missed", func(t *testing.T) {
+		network, bob, call := startCancelledAttempt(t)
+		loss := network.Drop(simnet.SentBy(bob))
+		for pushCount := 1; network.RunUntil(func() bool { return bob.PushCount >= pushCount }, timing.InviteHoldTime); pushCount++ {
+			bob.Wake()
+			network.Run(100 * time.Millisecond)
+			bob.PowerOff()
+			bob.Reboot()
+		}
+		require.True(t, loss.HasMatched())
+		loss.Remove()
+		bob.Wake()
+		network.Run(time.Minute)
+		require.Len(t, call.Misses, 1, "the call was not shown as missed")
+	})
 }

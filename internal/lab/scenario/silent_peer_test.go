@@ -10,6 +10,7 @@ import (
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
 // Each frame shows at a portal for seconds. A peer that goes silent must not make the phone send them for longer than the
@@ -96,4 +97,19 @@ func TestHangupArrivesSoonAfterAnOutageAtAnyPhaseOfTheKeepalives(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestEndOfACallIsNotRepeatedWhileThePeersGroupIsDown(t *testing.T) {
+	knownissue.ExpectFailure(t, "repetitions mark the phone", func(t *testing.T) {
+		network, alice, bob := startPair(t)
+		call := network.Connect(alice, bob)
+		group := getLighthouses(network, alice)
+		applyToAll(group, (*simnet.Router).Crash)
+		t.Cleanup(func() { applyToAll(group, (*simnet.Router).Restart) })
+		require.NoError(t, call.Hangup(phone.SideCallee))
+		network.Run(timing.ClosingPeriod + time.Second)
+		sent := network.Copy(simnet.SentBy(bob), isInCall)
+		network.Run(time.Minute)
+		require.False(t, sent.HasMatched(), "repetitions mark the phone")
+	})
 }
