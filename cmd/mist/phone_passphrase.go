@@ -44,7 +44,7 @@ func promptLine(command *cobra.Command, prompt string, isSecret bool) (string, e
 		if isSecret {
 			readLine = func() (string, error) { return terminal.ReadPassword(prompt) }
 		}
-		if line, err := readLine(); err == nil {
+		if line, err := readLine(); err == nil || errors.Is(err, term.ErrPasteIndicator) {
 			lines <- line
 		}
 	}()

@@ -83,11 +83,11 @@ func Run(ctx context.Context, config Config, input LineReader) error {
 		}
 		select {
 		case line, isOpen := <-readyLines:
-			if !isOpen || line.err != nil {
+			if !isOpen || line.err != nil && !errors.Is(line.err, errTerminalLineTooLong) {
 				s.isQuitting, exitErr = true, line.err
 			} else {
 				s.reportCalls()
-				s.runLine(ctx, line.text)
+				s.runLine(ctx, line.text, line.err)
 			}
 		case result := <-s.results:
 			s.finishCommand(result)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"unicode/utf8"
 
 	"golang.org/x/term"
 
@@ -15,6 +16,11 @@ import (
 
 // maxLineSize admits a description of the maximum size in which JSON escapes every byte.
 const maxLineSize = 8 * client.MaxDescriptionSize
+
+// terminalLineLength is the number of characters at which golang.org/x/term silently discards further keys.
+const terminalLineLength = 4096
+
+var errTerminalLineTooLong = fmt.Errorf("a line in a terminal has at most %d characters; use --description-file, or a pipe", terminalLineLength-1)
 
 // LineReader returns the next line without its terminator, or io.EOF.
 type LineReader func() (string, error)
@@ -53,17 +59,31 @@ func OpenTerminal(input *os.File, output io.Writer, interrupt func()) (*Terminal
 		io.Reader
 		io.Writer
 	}{newInterruptReader(input, interrupt), output}, "mist> ")
+	terminal.AutoCompleteCallback = insertTab
 	if width, height, err := term.GetSize(descriptor); err == nil && width > 0 {
 		_ = terminal.SetSize(width, height) // It fails only if the output does.
 	}
 	return &Terminal{terminal, descriptor, savedState, interrupt}, nil
 }
 
-// ReadLine is a LineReader.
+// insertTab keeps a tab, which term.Terminal would discard.
+func insertTab(line string, position int, key rune) (newLine string, newPosition int, isHandled bool) {
+	if key != '\t' || utf8.RuneCountInString(line) == terminalLineLength {
+		return "", 0, false
+	}
+	return line[:position] + "\t" + line[position:], position + 1, true
+}
+
+// ReadLine is a LineReader. It returns a line that may be truncated with errTerminalLineTooLong, which does not end the input.
 func (t *Terminal) ReadLine() (string, error) {
 	line, err := t.Terminal.ReadLine()
-	if errors.Is(err, io.EOF) {
+	switch {
+	case errors.Is(err, io.EOF):
 		t.interrupt()
+	case utf8.RuneCountInString(line) == terminalLineLength:
+		err = errTerminalLineTooLong
+	case errors.Is(err, term.ErrPasteIndicator):
+		err = nil
 	}
 	return line, err
 }

@@ -38,7 +38,8 @@ type request struct {
 	handleSuccess func()
 }
 
-func (s *session) runLine(ctx context.Context, line string) {
+// runLine refuses the command with lineErr, if that is not nil.
+func (s *session) runLine(ctx context.Context, line string, lineErr error) {
 	parse := parseText
 	if s.IsJSON {
 		parse = parseJSON
@@ -48,7 +49,9 @@ func (s *session) runLine(ctx context.Context, line string) {
 		return
 	}
 	request, err := parse(trimmed)
-	if len(line) > maxLineSize {
+	if lineErr != nil {
+		err = lineErr
+	} else if len(line) > maxLineSize {
 		err = fmt.Errorf("line is longer than the limit of %d bytes", maxLineSize)
 	}
 	if err == nil {

@@ -52,3 +52,16 @@ func TestControlDFollowsEarlierLines(t *testing.T) {
 	}
 	require.Equal(t, []line{{text: "status"}, {text: "contacts"}}, received)
 }
+
+func TestTerminalReturnsALineWholeOrReportsItsTruncation(t *testing.T) {
+	master, terminal := openPseudoTerminal(t, func() {})
+	longestLine := strings.Repeat("é", terminalLineLength-1)
+	go func() {
+		_, _ = master.WriteString(longestLine + "\r" + longestLine + "ab\tc\radd\tCarl\r\x1b[200~status\r\x1b[201~\x04")
+	}()
+	var received []line
+	for next := range readLines(t.Context(), terminal.ReadLine) {
+		received = append(received, next)
+	}
+	require.Equal(t, []line{{text: longestLine}, {longestLine + "a", errTerminalLineTooLong}, {text: "add\tCarl"}, {text: "status"}}, received)
+}
