@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"strings"
 	"time"
@@ -40,8 +41,10 @@ func parseBatch[T any](command *cobra.Command, arguments []string, path string, 
 }
 
 func scanLines(command *cobra.Command, path string, handleLine func(string) error) error {
-	input := command.InOrStdin()
-	if path != "-" {
+	var input io.Reader
+	if path == "-" {
+		input = openStandardInput(command)
+	} else {
 		file, err := os.Open(path)
 		if err != nil {
 			return err

@@ -17,6 +17,7 @@ func FuzzInviteeFile(f *testing.F) {
 	f.Fuzz(func(t *testing.T, contents string) {
 		command := new(cobra.Command)
 		command.SetIn(strings.NewReader(contents))
+		command.SetContext(t.Context())
 		records, err := parseBatch(command, nil, "-", parseInvitee)
 		if err != nil {
 			return

@@ -71,12 +71,17 @@ func newRootCommand() *cobra.Command {
 }
 
 func main() {
-	root, ctx, stop := newRootCommand(), context.Background(), func() {}
+	root, stop := newRootCommand(), func() {}
 	// A router executes itself again, which would discard a signal that it had already caught.
 	if command, _, _ := root.Find(os.Args[1:]); command.CommandPath() != "mist router" {
-		ctx, stop = notifyOnInterrupt()
+		// This runs after the flags are parsed, so a signal ends a flag's read of a pipe or terminal.
+		cobra.OnInitialize(func() {
+			var ctx context.Context
+			ctx, stop = notifyOnInterrupt()
+			command.SetContext(ctx)
+		})
 	}
-	err := root.ExecuteContext(ctx)
+	err := root.Execute()
 	stop()
 	if err != nil {
 		var output io.Writer = os.Stderr

@@ -84,7 +84,7 @@ func requestMembership(command *cobra.Command, flags *phoneFlags, words []string
 
 func readInputFile(command *cobra.Command, path string) ([]byte, error) {
 	if path == "-" {
-		return io.ReadAll(io.LimitReader(command.InOrStdin(), textfile.MaxSize))
+		return io.ReadAll(io.LimitReader(openStandardInput(command), textfile.MaxSize))
 	}
 	return textfile.Read(path)
 }

@@ -7,6 +7,8 @@ import (
 	"os/signal"
 	"syscall"
 
+	"github.com/spf13/cobra"
+
 	"github.com/vanterra/mist/internal/app/logqueue"
 )
 
@@ -31,4 +33,16 @@ func notifyOnInterrupt() (context.Context, context.CancelFunc) {
 		signals = append(signals, syscall.SIGHUP)
 	}
 	return signal.NotifyContext(context.Background(), signals...)
+}
+
+// openStandardInput returns the command's standard input, whose reads fail with errInterrupted after a signal.
+// Nothing can interrupt the underlying read, so its goroutine ends with the process.
+func openStandardInput(command *cobra.Command) io.Reader {
+	reader, writer := io.Pipe()
+	context.AfterFunc(command.Context(), func() { writer.CloseWithError(errInterrupted) })
+	go func() {
+		_, err := io.Copy(writer, command.InOrStdin())
+		writer.CloseWithError(err)
+	}()
+	return reader
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
@@ -114,6 +115,33 @@ func TestPhoneHangsUpWithBlockedOrClosedOutput(t *testing.T) {
 			_ = localphonetest.Receive(t, exit)
 			require.Equal(t, expectedExitCode, command.ProcessState.ExitCode())
 			localphonetest.Receive(t, call.Done())
+		})
+	}
+}
+
+func TestSignalEndsAReadOfStandardInput(t *testing.T) {
+	for _, arguments := range [][]string{
+		{"phone", "--profile", "profile", "import", "-"},
+		{"phone", "--profile", "profile", "--passphrase-file", "/dev/stdin", "address"},
+		{"authority", "revoke-member", "--file", "-"},
+	} {
+		t.Run(fmt.Sprint(arguments), func(t *testing.T) {
+			reader, input, err := os.Pipe()
+			require.NoError(t, err)
+			defer input.Close()
+			capacity, err := unix.FcntlInt(input.Fd(), unix.F_GETPIPE_SZ, 0)
+			require.NoError(t, err)
+			command := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), arguments...)
+			command.Dir, command.Stdin = t.TempDir(), reader
+			require.NoError(t, command.Start())
+			require.NoError(t, reader.Close())
+			_, err = input.Write(bytes.Repeat([]byte("\n"), capacity+1)) // It returns once the command reads.
+			require.NoError(t, err)
+			require.NoError(t, command.Process.Signal(syscall.SIGTERM))
+			exit := make(chan error, 1)
+			go func() { exit <- command.Wait() }()
+			require.Error(t, localphonetest.Receive(t, exit))
+			require.NoDirExists(t, filepath.Join(command.Dir, "profile"))
 		})
 	}
 }

@@ -51,8 +51,10 @@ func newRouterSubmitCommand() *cobra.Command {
 }
 
 func readUpdateFile(command *cobra.Command, path string) ([]byte, error) {
-	input := command.InOrStdin()
-	if path != "-" {
+	var input io.Reader
+	if path == "-" {
+		input = openStandardInput(command)
+	} else {
 		file, err := os.Open(path)
 		if err != nil {
 			return nil, err
