@@ -19,7 +19,10 @@ import (
 // contactsBlockType holds ContactsRecord in an encrypted export.
 const contactsBlockType = "MIST CONTACTS"
 
-// Export returns the private key, the membership certificate and the bootstrap file as one unencrypted text,
+// directoryBlockType holds DirectoryRecord in an export, because the portals of the bootstrap file may have moved.
+const directoryBlockType = "MIST CACHED DIRECTORY"
+
+// Export returns the private key, the membership certificate, the bootstrap file and the cached directory as one unencrypted text,
 // for [ImportProfile] on another device. Whoever reads it can act as this identity.
 func (p *Profile) Export() ([]byte, error) {
 	key, keyErr := pki.EncodeKey(p.privateKey[:])
@@ -28,7 +31,11 @@ func (p *Profile) Export() ([]byte, error) {
 	if err := errors.Join(keyErr, certificateErr, bootstrapErr); err != nil {
 		return nil, err
 	}
-	return slices.Concat(key, certificate, bootstrap), nil
+	exported := slices.Concat(key, certificate, bootstrap)
+	if directory, err := p.storage.Read(directoryFileName); err == nil { // A damaged cache must not prevent the export.
+		exported = append(exported, pem.EncodeToMemory(&pem.Block{Type: directoryBlockType, Bytes: directory})...)
+	}
+	return exported, nil
 }
 
 // ExportEncrypted returns the text of [Profile.Export] and the contacts as an armored age file, for
@@ -100,6 +107,9 @@ func parseExport(exported []byte) (ed25519.PrivateKey, map[string][]byte, error)
 		return nil, nil, err
 	}
 	files := map[string][]byte{membershipFileName: certificate, bootstrapFileName: bootstrap}
+	if directory, err := textfile.DecodePEM(exported, directoryBlockType); err == nil {
+		files[directoryFileName] = directory // readDirectory verifies it.
+	}
 	if contacts, err := textfile.DecodePEM(exported, contactsBlockType); err == nil {
 		files[ContactsRecord] = contacts
 	} else if !textfile.IsBlockMissing(err) {

@@ -211,6 +211,32 @@ func TestPhoneFindsReachableRegion(t *testing.T) {
 	require.ErrorIs(t, alice.SetRegion("atlantis"), client.ErrUnknownRegion)
 }
 
+func TestImportLogsInAtAPortalThatTheBootstrapFileLacks(t *testing.T) {
+	t.Parallel()
+	network, regionNames := startRegions(t, 5)
+	directory, _, err := network.ReadDirectory()
+	require.NoError(t, err)
+	oldDevice := localphonetest.LogIn(t, network, "Bob", client.Options{})
+	require.NoError(t, oldDevice.Close())
+	profile, err := client.OpenProfile(oldDevice.GetDirectory())
+	require.NoError(t, err)
+	exported, err := profile.Export()
+	require.NoError(t, err)
+	imported, err := client.ImportProfile(t.TempDir(), exported)
+	require.NoError(t, err)
+
+	link := new(accessNetwork)
+	link.setFilter(func(_ []byte, destination netip.AddrPort) (time.Duration, bool) {
+		return 0, regionNames[destination] == directory.Regions[4].Name
+	})
+	options := link.getOptions()
+	options.DialContext = refuseTCP
+	newDevice, err := client.Start(imported, options)
+	require.NoError(t, err)
+	defer newDevice.Close()
+	require.NoError(t, newDevice.Login(localphonetest.NewContext(t)))
+}
+
 func TestDirectoryUpdateIsFetchedAndCached(t *testing.T) {
 	t.Parallel()
 	network := clustertest.Start(t, cluster.Options{})
