@@ -75,6 +75,9 @@ type Mesh struct {
 	stopNotice                             stopNotice
 	stopNoticeExpiry, nextUnprovenStopTime clock.Time
 	hasDueStopNotices                      bool
+	// isStopNoticeForwarded reports that only the neighbors' notices have shown stopNotice. It does not return to their level.
+	isStopNoticeForwarded bool
+	nextForwardedStopTime clock.Time
 	// detourFrame is where a detour is assembled. It is all zeros in between.
 	detourFrame [node.MaxSignalingPayload]byte
 }

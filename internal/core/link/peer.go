@@ -41,6 +41,8 @@ type session struct {
 	continuity               continuity
 	notices                  quarantineNotices
 	stopNotices              stopNotices
+	// reportedStop is the latest stop of the local clock that a notice on this link has shown.
+	reportedStop stopNotice
 	// status and delays are the neighbor's latest advertisement.
 	status node.Status
 	delays delays

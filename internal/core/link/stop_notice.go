@@ -1,6 +1,7 @@
 package link
 
 import (
+	"slices"
 	"time"
 
 	"github.com/vanterra/mist/internal/core/node"
@@ -12,6 +13,7 @@ import (
 
 // A link shows only the difference between the stops of its two ends. Held invites and the phones' samples of a portal's clock
 // outlast a quarantine, so spines report their own stops to lighthouses, and relays to portals. The receiver adds that difference.
+// Spines and relays also report to each other, and forward such a stop to their lighthouses or portals.
 
 // stopNoticeMarker starts the control frame that holds a stopNotice. No core's frame starts with it.
 const stopNoticeMarker = 0x75
@@ -48,6 +50,32 @@ func reportsStops(sender, receiver *topology.Router) bool {
 		sender.Level == topology.Relay && receiver.Level == topology.Portal
 }
 
+// reportsStopsForForwarding reports whether sender sends stop notices to receiver for the level beyond it.
+func reportsStopsForForwarding(sender, receiver *topology.Router) bool {
+	return sender.Level == topology.Relay && receiver.Level == topology.Spine ||
+		sender.Level == topology.Spine && receiver.Level == topology.Relay
+}
+
+// forwardStopNotice includes the reportedStop of p in Mesh.stopNotice if that of another neighbor agrees, at most once per
+// timing.UnprovenStopInterval. Relays must be of different regions, because one portal can cause a notice at all relays of its own.
+func (m *Mesh) forwardStopNotice(p *peer) {
+	notice := p.reportedStop
+	isKnown := notice.EarliestTime < m.stopNotice.DetectionTime && notice.minDuration <= m.stopNotice.MaxDuration
+	if isKnown || m.now < m.nextForwardedStopTime || !slices.ContainsFunc(m.peers, func(other *peer) bool {
+		stop := &other.reportedStop
+		isIndependent := other != p && (p.router.Level == topology.Spine || other.router.Group != p.router.Group)
+		return isIndependent && stop.DetectionTime != 0 && m.now.Sub(stop.DetectionTime) < timing.LinkQuarantineTime &&
+			stop.minDuration <= notice.MaxDuration && notice.minDuration <= stop.MaxDuration
+	}) {
+		return
+	}
+	if notice.EarliestTime < m.stopNotice.DetectionTime {
+		notice.DetectionTime = m.stopNotice.DetectionTime
+	}
+	m.nextForwardedStopTime, m.isStopNoticeForwarded = m.now.Add(timing.UnprovenStopInterval), true
+	m.stopNotice, m.stopNoticeExpiry, m.hasDueStopNotices = notice, m.now.Add(timing.StopNoticeLifetime), true
+}
+
 // updateStopNotice includes the stop that p has just shown in Mesh.stopNotice. One neighbor alone may be lying, so it causes
 // at most one notice per timing.UnprovenStopInterval.
 func (m *Mesh) updateStopNotice(p *peer) {
@@ -68,6 +96,7 @@ func (m *Mesh) updateStopNotice(p *peer) {
 		}
 		m.nextUnprovenStopTime = m.now.Add(timing.UnprovenStopInterval)
 	}
+	m.isStopNoticeForwarded = false
 	m.stopNotice, m.stopNoticeExpiry, m.hasDueStopNotices = notice, m.now.Add(timing.StopNoticeLifetime), true
 }
 
@@ -82,10 +111,13 @@ func (m *Mesh) advanceStopNotices() {
 			continue
 		}
 		if p.stopNotices.pending != (stopNotice{}) {
-			p.applyStopNotice(m.now, p.stopNotices.pending)
+			if p.applyStopNotice(m.now, p.stopNotices.pending) && reportsStopsForForwarding(p.router, m.self) {
+				m.forwardStopNotice(p)
+			}
 			p.stopNotices.pending = stopNotice{}
 		}
-		if m.now >= m.stopNoticeExpiry || p.stopNotices.sent == m.stopNotice || !reportsStops(m.self, p.router) {
+		isReceiver := reportsStops(m.self, p.router) || !m.isStopNoticeForwarded && reportsStopsForForwarding(m.self, p.router)
+		if m.now >= m.stopNoticeExpiry || p.stopNotices.sent == m.stopNotice || !isReceiver {
 			continue
 		}
 		if m.Send(p.router.ID, node.ClassControl, clock.Never, codec.Append(nil, m.stopNotice.transcode)) {
@@ -99,7 +131,7 @@ func (m *Mesh) advanceStopNotices() {
 // handleStopNotice returns false unless frame, which p has sent, is a stopNotice.
 func (m *Mesh) handleStopNotice(p *peer, frame *node.Frame) bool {
 	var notice stopNotice
-	if frame.Class != node.ClassControl || !reportsStops(p.router, m.self) ||
+	if frame.Class != node.ClassControl || !reportsStops(p.router, m.self) && !reportsStopsForForwarding(p.router, m.self) ||
 		!codec.Parse(codec.SkipOptions(frame.Payload), func(c *codec.Codec) { notice.transcode(c) }) {
 		return false
 	}
@@ -107,15 +139,15 @@ func (m *Mesh) handleStopNotice(p *peer, frame *node.Frame) bool {
 	return true
 }
 
-// applyStopNotice sets localStop unless the neighbor's clock has fallen behind the local one by the whole stop in notice.
-func (p *peer) applyStopNotice(now clock.Time, notice stopNotice) {
+// applyStopNotice sets localStop and reportedStop unless the neighbor's clock has fallen behind the local one by the whole stop in notice.
+func (p *peer) applyStopNotice(now clock.Time, notice stopNotice) (hasStopped bool) {
 	previous, previousTime := p.appliedStopNotice, p.stopNoticeTime
 	if notice == previous {
-		return // Each new link repeats the notice.
+		return false // Each new link repeats the notice.
 	}
 	p.appliedStopNotice, p.stopNoticeTime = notice, now
 	if p.firstPeerTime >= notice.DetectionTime {
-		return // No earlier link relates the two clocks, as after a restart of this router.
+		return false // No earlier link relates the two clocks, as after a restart of this router.
 	}
 	jump := p.jump
 	if jump.peerTime <= notice.EarliestTime {
@@ -126,5 +158,8 @@ func (p *peer) applyStopNotice(now clock.Time, notice stopNotice) {
 	}
 	if notice.minDuration+jump.minDuration > clock.StopTolerance && notice.MaxDuration+jump.maxDuration > 0 {
 		p.localStop = node.ClockStop{EarliestTime: jump.earliestTime, DetectionTime: now, MaxDuration: notice.MaxDuration + jump.maxDuration}
+		p.reportedStop = stopNotice{p.localStop, notice.minDuration + jump.minDuration}
+		return true
 	}
+	return false
 }
