@@ -10,4 +10,7 @@
   (`TestHangupArrivesIfAnUplinkLossEndsAfterTheWaitForItsReceipt`).
 - **Open.** The peer still stays connected if the registration passes and every HANGUP is lost, including the last. The registration would have to carry the HANGUP, which was not built.
   `TestHangupArrivesAfterASuspensionWithAShortDeadlineDuringAnUplinkLoss` is expected to fail.
+- **Failed attempt.** Without a receipt the phone kept waiting, so that `Suspend` failed at its deadline. That passes the open test, but it is the first symptom again:
+  `TestSuspendSucceedsWithinItsContextAfterAHangupWithoutAReceipt` fails. It also costs a ring. In virtual time the peer's group was down, and the process exited after 30 s without
+  a suspension, as a mobile system enforces. The next call was only shown as missed, whereas it rings today.
 - **Tests.** `TestSuspendSucceedsWithinItsContextAfterAHangupWithoutAReceipt` in `client`, and `TestCallEndsAfterASuspensionThatStopsAwaitingTheReceipt`.

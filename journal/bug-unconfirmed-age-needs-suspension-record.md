@@ -30,8 +30,13 @@
   invite within the hold time, it now sends the start time in place of an age (optional field 0x96). The phone shows a missed call if its own wall clock agrees, and never rings.
   It dismisses the invite in either case, so that no lighthouse learns its clock's error.
 - **Open.** The call is still lost if the phone's clock is minutes wrong as well. If both clocks are ahead, every machine sees what it sees after a stop of the majority,
-  when the call may have rung and been forgotten. A phone whose clock is behind cannot rule that stop out either.
+  when the call may have rung and been forgotten. A phone whose clock is behind cannot rule that stop out if its error began after its last registration.
+  An earlier error can be measured, as a reviewer (a model) noted.
   `TestKilledPhoneWithAWrongWallClockShowsItsCallBesideAWrongRouterClock` is expected to fail. The phone's error alone loses nothing (`TestKilledPhoneWithAWrongWallClockShowsItsCallAfterReboots`).
+- **Failed attempt.** Each registration reply carried the lighthouse's wall time. The phone saved its offset from that, and the next process added it to its own clock. In virtual time,
+  that showed the call for constant errors of -3, 3 and 7 minutes. But the phone cannot tell a constant error from one that was corrected while it was off. After such a correction,
+  it lost the call in all three cases, and with the error of 7 minutes and a stop of the majority it showed a rung call as missed. Today's code passes these four runs.
+  The open test still failed, and the attempt also changes the protocol and the saved record.
 - **Tests.** `TestUnreachablePhoneShowsAnInviteWithAnUnconfirmedAge`, `TestLoginAfterASuspensionShowsAnInviteWithAnUnconfirmedAge`,
   `TestWallClocksDoNotReleaseAnInviteThatThePhoneHasForgotten`, `TestSuspendedPhoneShowsAnInviteThatWrongWallClocksCannotDate`, `TestWallClockAgeIncludesAStopThatOneNeighborShows`.
   `TestInviteForAKilledPhoneSurvivesRebootsBesideAWrongWallClock`, `TestPhoneClockRefusesAForgottenInviteThatAStoppedMajorityReleases`,
