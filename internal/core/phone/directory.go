@@ -64,6 +64,7 @@ func (p *Phone) adoptDirectory(now clock.Time) {
 	if isBootstrap(p.directory) {
 		return
 	}
+	p.calls.verifyRetainedInvites(now)
 	window := min(timing.KeyRefreshWindow, p.directory.HandleEpoch/4)
 	for _, c := range p.calls.entries {
 		if affectsAll {

@@ -84,6 +84,8 @@ type Host struct {
 	pool       access.Pool
 	// versionRequests holds the phones between RequestDirectoryVersion and a reply. A flag would enlarge every idle phone.
 	versionRequests map[*Phone]bool
+	// unverifiedInvites is here for the same reason. It holds no empty slice.
+	unverifiedInvites map[*Phone][]unverifiedInvite
 
 	// Adjacent layers alternate between two buffers. The inbound pair is separate, because a handler
 	// sends while it still reads the message that it handles.
@@ -93,7 +95,10 @@ type Host struct {
 // NewHost returns a Host without phones.
 func NewHost(config HostConfig) *Host {
 	// Each attachment bounds its own queue.
-	return &Host{config: config, pool: access.Pool{Limit: math.MaxInt}, versionRequests: map[*Phone]bool{}}
+	return &Host{
+		config: config, pool: access.Pool{Limit: math.MaxInt},
+		versionRequests: map[*Phone]bool{}, unverifiedInvites: map[*Phone][]unverifiedInvite{},
+	}
 }
 
 // SetDirectory replaces the directory. Each phone reacts at its next Advance, which a driver may call

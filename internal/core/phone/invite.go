@@ -133,6 +133,8 @@ func (t *callTable) handleInviteFragment(now clock.Time, via path, delivery *sig
 		p := t.phone
 		if invite, ok := openInvite(b.id, b.form == formWithheldInvite, b.ciphertext, &p.config.PrivateKey, p.directory.ListMemberSigners(), p.host.config.Random); ok {
 			partial.opened = &invite
+		} else if invite.hasUnlistedSigner && t.mayBeMissed(now, delivery) && !t.memory.mayPrecedeTakeover(now, delivery.Age) {
+			t.retainUnverifiedInvite(now, b.id, &invite, getUnverifiedReportTime(now, delivery, &invite))
 		}
 	}
 	switch {

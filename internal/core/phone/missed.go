@@ -19,6 +19,9 @@ type missedCall struct {
 	next       *missedCall
 	// isScreeningDeferred keeps the entry until the application decides, also while the phone is offline.
 	isScreeningDeferred bool
+	// skipsDismissal is set while only an unverifiedInvite has caused the entry. A frame so long after the call would mark the
+	// phone at its portal. The next release of a held invite causes the dismissal instead.
+	skipsDismissal bool
 	// suspensionReportTime, unless zero, bounds reportTime while a suspension waits for the deferred screening.
 	suspensionReportTime clock.Time
 }
@@ -114,7 +117,7 @@ func (t *callTable) scheduleMissedCall(id CallID, caller *Caller, reportTime clo
 	}
 	switch {
 	case *link != nil:
-		(*link).reportTime = min((*link).reportTime, reportTime)
+		(*link).reportTime, (*link).skipsDismissal = min((*link).reportTime, reportTime), false
 	case t.memory.isUnreported(id) && count < maxMissedCalls:
 		screening := t.phone.screenCaller(*caller)
 		if screening != ScreeningRing && screening != ScreeningDefer {
@@ -155,13 +158,14 @@ func (t *callTable) reportMissedCalls(now, dueTime clock.Time) {
 			continue
 		}
 		*link = missed.next
-		if screening == ScreeningRing && t.memory.isUnreported(missed.id) {
+		isShown := screening == ScreeningRing && t.memory.isUnreported(missed.id)
+		if isShown {
 			t.removeInvite(missed.id)
 			t.memory.remember(now, missed.id, verdictMissed)
 			t.phone.emitShownCalls(now)
 			t.phone.emitEvent(Event{Kind: EventMissedCall, Call: missed.id, Side: SideCallee, Caller: missed.caller})
-			t.dismissInvite(now, missed.id)
-		} else if screening != ScreeningRing {
+		}
+		if (isShown || screening != ScreeningRing) && !missed.skipsDismissal {
 			t.dismissInvite(now, missed.id)
 		}
 	}

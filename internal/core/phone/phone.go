@@ -77,6 +77,7 @@ type Phone struct {
 // simulator can keep millions of phones in one slice.
 func (p *Phone) Initialize(host *Host, config Config) {
 	config.MaxCalls = max(config.MaxCalls, 1)
+	delete(host.unverifiedInvites, p)
 	*p = Phone{
 		host: host, config: config, visit: visit{phone: p}, calls: callTable{phone: p},
 		registration: registration{phone: p, heldVersion: config.VersionHint, incarnation: drawNonzero[uint64](host.config.Random)},

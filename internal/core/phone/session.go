@@ -115,6 +115,8 @@ type openedInvite struct {
 	invitation
 	caller    Caller
 	handshake *noise.HandshakeState
+	// hasUnlistedSigner is set in a failed result of openInvite whose only defect is that no authority has signed its certificate.
+	hasUnlistedSigner bool
 }
 
 // openInvite decrypts the first Noise message. Unless the caller ID is withheld, it requires a
@@ -136,7 +138,11 @@ func openInvite(id CallID, isWithheld bool, message []byte, callee *identity.Pri
 	invite.certificate.RestoreID([32]byte(handshake.PeerStatic()))
 	invite.caller.ID, invite.caller.DisplayName = invite.certificate.GetID(), invite.certificate.GetDisplayName()
 	callerKey, ok := invite.caller.ID.GetNoisePublicKey()
-	return invite, ok && bytes.Equal(callerKey, handshake.PeerStatic()) && invite.certificate.Verify(authorities)
+	if !ok || !bytes.Equal(callerKey, handshake.PeerStatic()) {
+		return invite, false
+	}
+	invite.hasUnlistedSigner = !invite.certificate.Verify(authorities)
+	return invite, !invite.hasUnlistedSigner
 }
 
 // respond completes the handshake at the callee.

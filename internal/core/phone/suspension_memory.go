@@ -55,6 +55,8 @@ func (t *callTable) handleUndatedInvite(now clock.Time, delivery *signaling.Deli
 	if mayBeShown {
 		if invite, ok := openInvite(b.id, b.form == formWithheldInvite, b.ciphertext, &p.config.PrivateKey, p.directory.ListMemberSigners(), p.host.config.Random); ok {
 			t.scheduleMissedCall(b.id, &invite.caller, now)
+		} else if invite.hasUnlistedSigner {
+			t.retainUnverifiedInvite(now, b.id, &invite, now)
 		}
 	}
 	if !t.isPending(b.id) {

@@ -203,6 +203,7 @@ func (t *callTable) advance(now clock.Time) {
 	}
 	t.memory.removeExpired(now)
 	t.expireSuspensionMemory(now)
+	t.removeExpiredUnverifiedInvites(now)
 }
 
 // resumeCalls repeats every call's message at once and resets its backoff, when the phone can send
