@@ -6,6 +6,10 @@
   [Sealing with the installed certificate](bug-invite-carries-replaced-certificate.md) exposed that for running callers.
 - **Attempt, not kept.** The callee kept an invite whose only defect was an unlisted signer, and asked its portals for their directory version. The testers' scripts passed.
   But each such invite, also of a blocked or denied caller, caused heartbeats of the callee, up to one in 0.5 s. Nobody has checked by a dump that they do not mark it at its portals.
-- **Untried.** Keeping the invite without those heartbeats, until the next keepalive brings the directory.
-- **Open.** The procedure now waits a minute after `add`, with which all calls rang at once. The regression stays, because the earlier bug lost calls with the documented steps.
-- **Test.** `TestCancelledInviteOfANewSignerIsShownAsMissed` in `internal/core/phone` is expected to fail.
+- **Fix.** The callee keeps the caller and certificate of such an invite in memory, with no frame or timer. If a regular keepalive brings a directory that lists the signer,
+  the attempt is screened, and shown as missed at its cancellation or timeout. Only a later transmission can ring. The report sends no dismissal, which would mark the phone at its portal.
+  An invite without an age is treated alike.
+- **Cost.** Up to 16 entries for about two minutes, and their signature checks at each new directory. A member can fill them with forged certificates. That evicts nothing, but further such invites are dropped as before.
+- **Open.** The call still rings only after that keepalive, so the procedure waits a minute after `add`. It is lost if the phone closes or suspends first, and does not resume in the same process within two minutes.
+  Saving the entry would let a forged invite write a caller's identity to the profile. `TestInviteOfANewSignerIsShownIfThePhoneClosesBeforeItsKeepalive` is expected to fail.
+- **Tests.** `TestCancelledInviteOfANewSignerIsShownAsMissed`, `TestInviteOfANewSignerIsShownOnceWithoutARingOrAFrame` and `TestForgedInvitesEvictNothingAndAreErased` in `internal/core/phone`.
