@@ -60,6 +60,13 @@ func (p *Phone) ExpireShownCallsAfter(remaining time.Duration) {
 	})
 }
 
+// GetWakeRecordSize returns the size of the record from which this process would wake.
+func (p *Phone) GetWakeRecordSize() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.store.state.Suspension.getOriginalRecord())
+}
+
 // BlockSteps holds the phone's mutex, as a slow write does, until done is closed.
 func (p *Phone) BlockSteps(done <-chan struct{}) {
 	p.mutex.Lock()

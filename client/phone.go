@@ -312,8 +312,8 @@ func (p *Phone) runStep(operation func(now clock.Time) error) error {
 // getNextWriteDelay returns the time until eraseShownCalls or store.retrySave is due, which an offline phone needs too.
 func (p *Phone) getNextWriteDelay(now clock.Time) time.Duration {
 	delay := time.Duration(math.MaxInt64)
-	if saved := p.store.state.ShownCalls; saved != nil {
-		delay = shownCallsRetention - max(saved.getAge(now, time.Now()), 0)
+	for _, saved := range p.store.state.listRecordsWithCalls() {
+		delay = min(delay, shownCallsRetention-max(saved.getAge(now, time.Now()), 0))
 	}
 	if !p.store.retryTime.IsZero() {
 		delay = min(delay, time.Until(p.store.retryTime))

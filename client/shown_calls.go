@@ -1,8 +1,10 @@
 package client
 
 import (
+	"bytes"
 	"time"
 
+	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
@@ -33,10 +35,30 @@ func (p *Phone) restoreShownCalls(now clock.Time) {
 	}
 }
 
-// eraseShownCalls removes a record whose attempts have all ended, because it shows when the phone last rang.
+// listRecordsWithCalls returns the records that eraseShownCalls has yet to process.
+func (s *deviceState) listRecordsWithCalls() (records []*savedRecord) {
+	for _, saved := range []*savedRecord{s.ShownCalls, s.Suspension} {
+		if saved != nil && saved.originalRecord == nil {
+			records = append(records, saved)
+		}
+	}
+	return records
+}
+
+// eraseShownCalls removes the attempts of a record from the profile once all have ended, because they show when the phone last rang.
 func (p *Phone) eraseShownCalls(now clock.Time) {
-	if saved := p.store.state.ShownCalls; saved != nil && saved.getAge(now, time.Now()) > shownCallsRetention {
-		p.store.state.ShownCalls = nil
+	state, hasChanged := &p.store.state, false
+	for _, saved := range state.listRecordsWithCalls() {
+		switch {
+		case saved.getAge(now, time.Now()) <= shownCallsRetention:
+		case saved == state.ShownCalls:
+			state.ShownCalls, hasChanged = nil, true
+		default:
+			saved.originalRecord, saved.Record = append([]byte{}, saved.Record...), phone.EraseSavedCalls(saved.Record)
+			hasChanged = hasChanged || !bytes.Equal(saved.Record, saved.originalRecord)
+		}
+	}
+	if hasChanged {
 		p.warnIfUnsaved(p.store.saveState())
 	}
 }

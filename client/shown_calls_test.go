@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/mist/internal/testutil/knownissue"
 	"github.com/vanterra/mist/internal/testutil/localphonetest"
 )
 
@@ -51,22 +50,42 @@ func TestOfflinePhoneErasesItsShownCalls(t *testing.T) {
 	require.Eventually(t, isErased, 30*time.Second, 100*time.Millisecond)
 }
 
+func (f *wakeFixture) getSuspensionRecordSize(t *testing.T) int {
+	t.Helper()
+	contents, err := os.ReadFile(filepath.Join(f.callee.GetDirectory(), "state.json"))
+	require.NoError(t, err)
+	var state struct{ Suspension struct{ Record []byte } }
+	require.NoError(t, json.Unmarshal(contents, &state))
+	require.NotEmpty(t, state.Suspension.Record)
+	return len(state.Suspension.Record)
+}
+
 func TestRunningPhoneErasesTheCallsOfItsSuspension(t *testing.T) {
-	knownissue.ExpectFailure(t, "the record still holds the call", func(t *testing.T) {
-		f, ctx := startWakeFixture(t), localphonetest.NewContext(t)
-		subscription, _ := f.createSubscription(t)
-		completeCall(t, f.caller, f.callee, 10)
-		require.NoError(t, f.callee.Suspend(ctx, subscription))
-		getRecordSize := func() int {
-			contents, err := os.ReadFile(filepath.Join(f.callee.GetDirectory(), "state.json"))
-			require.NoError(t, err)
-			var state struct{ Suspension struct{ Record []byte } }
-			require.NoError(t, json.Unmarshal(contents, &state))
-			require.NotEmpty(t, state.Suspension.Record)
-			return len(state.Suspension.Record)
-		}
-		sizeWithCall := getRecordSize()
-		f.callee.ExpireShownCallsAfter(-3 * time.Minute)
-		require.Less(t, getRecordSize(), sizeWithCall, "the record still holds the call")
-	})
+	t.Parallel()
+	f, ctx := startWakeFixture(t), localphonetest.NewContext(t)
+	subscription, messages := f.createSubscription(t)
+	completeCall(t, f.caller, f.callee, 10)
+	require.NoError(t, f.callee.Suspend(ctx, subscription))
+	sizeWithCall := f.getSuspensionRecordSize(t)
+	f.callee.ExpireShownCallsAfter(-3 * time.Minute)
+	require.Less(t, f.getSuspensionRecordSize(t), sizeWithCall, "the record still holds the call")
+	require.Equal(t, sizeWithCall, f.callee.GetWakeRecordSize())
+
+	f.restartCallee(t)
+	f.dialCallee(t)
+	localphonetest.Receive(t, messages)
+	require.NoError(t, f.callee.Resume(ctx))
+	require.NoError(t, localphonetest.Receive(t, f.callee.Incoming()).Reject())
+	require.Empty(t, f.callee.MissedCalls())
+}
+
+// The write must not show whether a call has preceded the suspension.
+func TestTimerRewritesTheRecordOfASuspensionWithoutCalls(t *testing.T) {
+	t.Parallel()
+	f, ctx := startWakeFixture(t), localphonetest.NewContext(t)
+	subscription, _ := f.createSubscription(t)
+	require.NoError(t, f.callee.Suspend(ctx, subscription))
+	originalSize := f.getSuspensionRecordSize(t)
+	f.callee.ExpireShownCallsAfter(3 * time.Second) // The last timer of the online phone has fired by then.
+	require.Eventually(t, func() bool { return f.getSuspensionRecordSize(t) != originalSize }, 30*time.Second, 100*time.Millisecond)
 }

@@ -18,10 +18,19 @@ type savedRecord struct {
 	Clock    clock.Time  `json:"clock,string"`
 	UnixNano int64       `json:"unix_nano,string"`
 	Route    *savedRoute `json:"route,omitempty"`
+	// originalRecord is nil until eraseShownCalls has removed the calls from Record. This process still wakes from it.
+	originalRecord []byte
 }
 
 func newSavedRecord(now clock.Time, record []byte) *savedRecord {
 	return &savedRecord{Record: record, Clock: now, UnixNano: time.Now().UnixNano()}
+}
+
+func (s *savedRecord) getOriginalRecord() []byte {
+	if s.originalRecord != nil {
+		return s.originalRecord
+	}
+	return s.Record
 }
 
 // savedRoute is the result of a search, which a wake on the same network uses again.
@@ -117,7 +126,7 @@ func (p *Phone) isAsleep() bool {
 // logInCore wakes the core if the profile holds a record. If the record is damaged, the phone starts a new tenure instead.
 func (p *Phone) logInCore(now clock.Time, region topology.GroupID) error {
 	saved := p.store.state.Suspension
-	if saved == nil || p.core.Wake(now, region, saved.Record, saved.getAge(now, time.Now())) != nil || p.takeover {
+	if saved == nil || p.core.Wake(now, region, saved.getOriginalRecord(), saved.getAge(now, time.Now())) != nil || p.takeover {
 		if err := p.core.Login(now, region, p.takeover); err != nil {
 			return err
 		}

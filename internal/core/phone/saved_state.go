@@ -67,6 +67,21 @@ func (p *Phone) EncodeShownCalls(now clock.Time) []byte {
 	return saved.encode(now)
 }
 
+// EraseSavedCalls returns a record for Wake without its calls. The record must be older than timing.CallMemoryRetention. The
+// result is the same whether or not it had any, and gives no suspensionMemory. A malformed record is returned unchanged.
+func EraseSavedCalls(record []byte) []byte {
+	const saveTime = clock.Time(2 * maxSavedAge) // No time in the record is zero then.
+	var saved savedState
+	if !saved.parse(record, saveTime) {
+		return record
+	}
+	saved.memory.entries = nil
+	if saved.tenure != 0 {
+		saved.memory.horizon = saveTime.Add(-timing.MaxAttempt)
+	}
+	return saved.encode(saveTime)
+}
+
 // roundTimes returns a copy whose arrival times are rounded up to timing.SavedCallTimeStep. A restored time is not
 // rounded again, because its entry would then never expire.
 func (m *callMemory) roundTimes(now clock.Time) callMemory {

@@ -119,6 +119,11 @@ func (p *Phone) restoreShownCalls() {
 	}
 }
 
+// EraseSavedCalls changes the storage of a suspended phone as its process would, if that ran for timing.CallMemoryRetention.
+func (p *Phone) EraseSavedCalls() {
+	p.Record.data, p.Record.shownCalls, p.shownCalls = phone.EraseSavedCalls(p.Record.data), nil, nil
+}
+
 func (p *Phone) exitSuspended() {
 	p.record(history.Event{Kind: history.KindPowerOff})
 	p.core = nil
