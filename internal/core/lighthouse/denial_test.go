@@ -59,7 +59,7 @@ func isInviteHeldAfterFlood(flooderCount int) bool {
 			}
 		}
 	}
-	start := clock.Time(time.Hour)
+	start := clock.Time(30 * callerWindow)
 	for index := range members {
 		members[index].recordAttempt(start, 99, 1)
 	}

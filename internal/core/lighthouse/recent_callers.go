@@ -22,7 +22,7 @@ const (
 // would link them. It holds no callee and no time of a call, and is erased after each callerWindow.
 type recentCallers struct {
 	byKey erasable.Map[uint64, priorityAttempts]
-	// erasureTime is zero while byKey is empty.
+	// erasureTime is zero while byKey is empty, and otherwise a multiple of callerWindow, so that it dates no call.
 	erasureTime clock.Time
 }
 
@@ -34,7 +34,7 @@ type priorityAttempts struct {
 
 // recordAttempt reports whether tag is beyond the first maxPriorityAttempts of the caller with key.
 func (r *recentCallers) recordAttempt(now clock.Time, key uint64, tag uint32) (isLowPriority bool) {
-	r.erasureTime = cmp.Or(r.erasureTime, now.Add(callerWindow))
+	r.erasureTime = cmp.Or(r.erasureTime, clock.Time(now.Sub(0).Truncate(callerWindow)+callerWindow))
 	attempts := r.byKey.Get(key)
 	if slices.Contains(attempts.tags[:attempts.count], tag) {
 		return false
