@@ -2,7 +2,9 @@ package mobile
 
 import (
 	"encoding/json"
+	"errors"
 
+	"github.com/vanterra/mist/client"
 	"github.com/vanterra/mist/internal/app/contacts"
 )
 
@@ -20,9 +22,13 @@ func (p *Profile) OpenContacts() (*Contacts, error) {
 }
 
 // EncodeJSON returns an object with "contacts" (each has "name" and "address"), "blocked", "contacts_only",
-// "accept_withheld" and "refuse_withheld". Empty fields are omitted.
+// "accept_withheld" and "refuse_withheld". Empty fields are omitted. It fails with ErrorProfileChanged after a wipe.
 func (c *Contacts) EncodeJSON() (string, error) {
-	encoded, err := json.Marshal(c.store.GetBook())
+	book, err := c.store.RefreshBook()
+	if errors.Is(err, client.ErrProfileChanged) {
+		return "", addCode(err)
+	}
+	encoded, err := json.Marshal(book)
 	return string(encoded), addCode(err)
 }
 

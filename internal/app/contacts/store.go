@@ -43,22 +43,32 @@ func Open(profile *client.Profile) (*Store, error) {
 }
 
 // GetBook returns the current contents, which the caller must not modify. While the file is unreadable
-// it returns the previous ones.
+// it returns the previous ones, and after a wipe an empty book.
 func (s *Store) GetBook() *Book {
-	if book, err := s.readBook(); err == nil {
-		s.lastBook.Store(book)
+	book, _ := s.RefreshBook()
+	return book
+}
+
+// RefreshBook is GetBook, and also returns the error of the read.
+func (s *Store) RefreshBook() (*Book, error) {
+	book, err := s.readBook()
+	if errors.Is(err, client.ErrProfileChanged) {
+		book = &Book{Version: formatVersion}
 	}
-	return s.lastBook.Load()
+	if book == nil {
+		return s.lastBook.Load(), err
+	}
+	s.lastBook.Store(book)
+	return book, err
 }
 
 // ScreenCall applies [Book.ScreenCall] to the current contents. While the file is unreadable it defers every
 // caller, because another Store may have added a block since the last read.
 func (s *Store) ScreenCall(caller client.Peer) client.Verdict {
-	book, err := s.readBook()
+	book, err := s.RefreshBook()
 	if err != nil {
 		return client.VerdictDefer
 	}
-	s.lastBook.Store(book)
 	return book.ScreenCall(caller)
 }
 
