@@ -279,11 +279,12 @@ func (t *callTable) sendInviteResponse(now clock.Time, partial *partialInvite, v
 // claimRejection records a response to an invite that does not ring, and reports whether it is to be sent.
 // Under a flood these would use up the phone's quota of in-call frames, which its call needs.
 func (t *callTable) claimRejection(now clock.Time) bool {
-	drainTime := max(t.rejectionDrainTime, now).Add(timing.RejectionInterval)
+	h := t.getResponseHistory()
+	drainTime := max(h.rejectionDrainTime, now).Add(timing.RejectionInterval)
 	if drainTime.Sub(now) > timing.RejectionBurst {
 		return false
 	}
-	t.rejectionDrainTime = drainTime
+	h.rejectionDrainTime = drainTime
 	return true
 }
 

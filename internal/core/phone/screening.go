@@ -32,7 +32,7 @@ func (t *callTable) decideInvite(now clock.Time, delivery *signaling.Delivery, p
 		}
 		return verdictSilent
 	}
-	verdict, isKnown := t.memory.findVerdict(id)
+	verdict, isKnown := t.findVerdict(id)
 	switch screening := t.phone.screenCaller(*caller); {
 	case screening == ScreeningDefer:
 		if mayRing {
@@ -66,6 +66,9 @@ func (t *callTable) decideInvite(now clock.Time, delivery *signaling.Delivery, p
 	}
 	if !isKnown && verdict == recordBusy && t.isRingingUnconfirmed() {
 		return verdictSilent // A retransmission gets the verdict, once the application has decided about its calls.
+	}
+	if verdict == recordRinging && t.mustDelayRing(now, partial.via) {
+		return verdictSilent
 	}
 	if !isKnown && verdict != recordRinging {
 		t.memory.remember(now, id, verdict)

@@ -46,8 +46,7 @@ type callTable struct {
 	memory callMemory
 	// missedCalls is a list in order of arrival. A slice would enlarge every idle phone.
 	missedCalls *missedCall
-	// rejectionDrainTime is the state of claimRejection's leaky bucket.
-	rejectionDrainTime clock.Time
+	responses   *responseHistory
 }
 
 // GetCallCount returns the number of calls and attempts that the application has in progress.
@@ -202,6 +201,7 @@ func (t *callTable) advance(now clock.Time) {
 		t.reportMissedCalls(now, now)
 	}
 	t.memory.removeExpired(now)
+	t.expireResponseHistory(now)
 	t.expireSuspensionMemory(now)
 	t.removeExpiredUnverifiedInvites(now)
 }

@@ -160,6 +160,7 @@ func (c *call) sendRecord(now clock.Time, via path, message *record) {
 	default:
 		via.flags |= wire.FlagDeferrable
 	}
+	c.phone.calls.noteSentRecord(now, c.id, message.kind)
 	sealed := c.session.sealRecord(c.phone.host.outbound[1][:0], c.phone.host.outbound[0][:], c.id, message)
 	c.phone.registration.sendSubmission(now, via, &signaling.Submission{
 		Kind: signaling.KindInCall, Tag: c.lighthouseTag, To: c.peerHandle, OmitsFrom: omitsFrom, RequestsReceipt: requestsReceipt,

@@ -147,6 +147,9 @@ func (s *Sender) ConfirmPeer(sendTime clock.Time) {
 // IsIdle reports whether the Sender holds no message.
 func (s *Sender) IsIdle() bool { return s.head == nil }
 
+// IsFull reports whether the queue has no room for another message.
+func (s *Sender) IsFull() bool { return s.length == maxQueueLength }
+
 // GetNextTimer returns when Transmit is next due.
 func (s *Sender) GetNextTimer() clock.Time {
 	if s.head == nil {
@@ -161,7 +164,7 @@ func (s *Sender) GetNextTimer() clock.Time {
 
 // Enqueue copies message for the next Transmit. It returns nil if the Sender or the pool is full.
 func (s *Sender) Enqueue(pool *Pool, message []byte, deadline clock.Time) *Outgoing {
-	if s.length == maxQueueLength || pool.usedCount >= pool.Limit || len(message) > MaxPacketSize-DataOverhead {
+	if s.IsFull() || pool.usedCount >= pool.Limit || len(message) > MaxPacketSize-DataOverhead {
 		return nil
 	}
 	added, tail := pool.take(), &s.head
