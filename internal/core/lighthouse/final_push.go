@@ -17,7 +17,7 @@ import (
 // since the suspension would not know otherwise that the phone sends verdicts.
 func (l *Lighthouse) announceWake(now clock.Time, callee *identity.ID, registration *signaling.Registration) {
 	for _, invite := range l.heldInvites.byCallee.Get(*callee) {
-		if registration.SendsVerdicts && registration.Device == invite.header.device {
+		if registration.SendsVerdicts && registration.Device == invite.header.device && invite.hasFirstFragment() {
 			l.broadcastNotice(now, &notice{kind: noticePushed, attempt: invite.header.attempt, hasVerdict: true})
 		}
 	}

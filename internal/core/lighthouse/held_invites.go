@@ -31,6 +31,8 @@ type heldInvite struct {
 	// header describes the latest transmission of the first fragment, or of another if there was none.
 	header    recentDelivery
 	fragments [maxHeldFragments][]byte
+	// prefix is that of the call ID, which every fragment has.
+	prefix signaling.CallPrefix
 	// isCancelled is set once only the first fragment remains, which names the caller of the missed call.
 	isCancelled bool
 	// isReleased is set from the first complete release on, and selects the list of element.
@@ -59,10 +61,11 @@ type heldInvite struct {
 	element *list.Element
 }
 
-// hasPrefix reports whether the invite has its first fragment, and that is of a call with prefix.
-func (i *heldInvite) hasPrefix(prefix signaling.CallPrefix) bool {
-	return i.fragments[0] != nil && signaling.GetCallPrefix(i.fragments[0]) == prefix
-}
+func (i *heldInvite) hasPrefix(prefix signaling.CallPrefix) bool { return i.prefix == prefix }
+
+// hasFirstFragment is false for nil. Fragments arrive in any order. Without the first, which names the caller, a phone can
+// neither ring nor show the call, so the invite causes no push and no wake counts for it.
+func (i *heldInvite) hasFirstFragment() bool { return i != nil && i.fragments[0] != nil }
 
 // needsConfirmedAge reports whether replaceUnconfirmedAge lacks the data to release the invite.
 func (i *heldInvite) needsConfirmedAge() bool { return i.suspendedVersion == 0 && i.startWallTime == 0 }
@@ -117,7 +120,7 @@ func (h *heldInvites) addFragment(now clock.Time, header *recentDelivery, body [
 		if others := h.byCallee.Get(header.recipient); len(others) == maxHeldPerCallee {
 			h.remove(slices.MinFunc(others, func(a, b *heldInvite) int { return a.getEvictionRank() - b.getEvictionRank() }))
 		}
-		invite = &heldInvite{header: *header, expiryTime: now.Add(timing.InviteHoldTime), maxAge: timing.InviteHoldTime}
+		invite = &heldInvite{header: *header, prefix: signaling.GetCallPrefix(body), expiryTime: now.Add(timing.InviteHoldTime), maxAge: timing.InviteHoldTime}
 		if header.delivery.IsStale {
 			invite.expiryTime = invite.expiryTime.Add(-header.delivery.Age)
 		}
@@ -127,7 +130,13 @@ func (h *heldInvites) addFragment(now clock.Time, header *recentDelivery, body [
 		h.byAttempt.Set(attempt, invite)
 		h.byCallee.Set(header.recipient, append(h.byCallee.Get(header.recipient), invite))
 	}
-	if index == 0 && header.deadline >= invite.header.deadline {
+	switch {
+	case index > 0:
+	case !invite.hasFirstFragment():
+		// The header of another fragment may have a later deadline, and its release has shown the phone nothing.
+		invite.header, invite.prefix = *header, signaling.GetCallPrefix(body)
+		h.setReleased(invite, false)
+	case header.deadline >= invite.header.deadline:
 		invite.header = *header
 	}
 	isNew = invite.fragments[index] == nil && (index == 0 || !invite.isCancelled)
@@ -176,9 +185,13 @@ func (h *heldInvites) insertInOrder(invite *heldInvite) {
 // markReleased keeps only the first fragment, which names the caller. A caller that still waits sends the others again.
 func (h *heldInvites) markReleased(invite *heldInvite) {
 	h.eraseFragments(invite.fragments[1:])
-	if !invite.isReleased {
-		h.order.Remove(invite.element)
-		invite.isReleased = true
+	h.setReleased(invite, true)
+}
+
+func (h *heldInvites) setReleased(invite *heldInvite, isReleased bool) {
+	if invite.isReleased != isReleased {
+		h.getList(invite).Remove(invite.element)
+		invite.isReleased = isReleased
 		h.insertInOrder(invite)
 	}
 }

@@ -95,7 +95,7 @@ func (l *Lighthouse) startPush(now clock.Time, attempt push.AttemptID, header *r
 // member ends. If that member still runs, the gateway merges the requests.
 func (l *Lighthouse) adoptPendingPushes(now clock.Time) {
 	for invite := range l.heldInvites.iterateInvites() {
-		if header := &invite.header; invite.hasRemotePush && invite.pushedVersion == 0 {
+		if header := &invite.header; invite.hasRemotePush && invite.pushedVersion == 0 && invite.hasFirstFragment() {
 			if binding, _ := l.replica.Lookup(&header.recipient); binding.Version <= header.delivery.Version {
 				l.startPush(now, header.attempt, header, &binding)
 			}

@@ -123,7 +123,7 @@ func (l *Lighthouse) redeliver(now clock.Time) clock.Time {
 		// A device that suspends may renew its tenure, also with its first token. In any other new tenure the age rule refuses the invite.
 		isSameHolder := binding.Tenure == entry.delivery.Tenure ||
 			entry.delivery.Kind == signaling.KindInvite && binding.PushToken != nil && entry.device == binding.Device
-		if !isSameHolder || binding.Version <= entry.delivery.Version || l.heldInvites.byAttempt.Get(entry.attempt) != nil {
+		if !isSameHolder || binding.Version <= entry.delivery.Version || l.heldInvites.byAttempt.Get(entry.attempt).hasFirstFragment() {
 			continue
 		}
 		if entry.delivery.Kind == signaling.KindInvite {

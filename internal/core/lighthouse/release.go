@@ -92,7 +92,7 @@ func (i *heldInvite) postponeDeadline(now clock.Time) recentDelivery {
 // reports whether there are any. Their attempts get no second push, so the phone must not suspend without them.
 func (l *Lighthouse) resendLostInvites(now clock.Time, id *identity.ID, binding *registry.Binding, received []signaling.CallPrefix) (hasLostInvite bool) {
 	for _, invite := range l.heldInvites.byCallee.Get(*id) {
-		if invite.fragments[0] == nil || invite.header.delivery.Version >= binding.Version || slices.ContainsFunc(received, invite.hasPrefix) {
+		if !invite.hasFirstFragment() || invite.header.delivery.Version >= binding.Version || slices.ContainsFunc(received, invite.hasPrefix) {
 			continue
 		}
 		header, isReleasable := l.prepareRelease(now, invite)

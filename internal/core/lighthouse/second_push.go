@@ -85,7 +85,7 @@ func (l *Lighthouse) popDueDeadlines(now clock.Time, queue *[]verdictDeadline, h
 		if now < deadline.time {
 			return deadline.time
 		}
-		if invite := l.heldInvites.byAttempt.Get(deadline.attempt); invite != nil && !l.pushes.hasVerdict(deadline.attempt) {
+		if invite := l.heldInvites.byAttempt.Get(deadline.attempt); invite.hasFirstFragment() && !l.pushes.hasVerdict(deadline.attempt) {
 			if binding, _ := l.replica.Lookup(&invite.header.recipient); binding.Device == invite.header.device {
 				handleDeadline(deadline, invite, &binding)
 			}

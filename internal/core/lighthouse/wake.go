@@ -18,7 +18,7 @@ import (
 // push. A phone that has not suspended counts as asleep once its caller retransmits, unless that attempt has
 // woken it. The caller gets no response.
 func (l *Lighthouse) wakeCallee(now clock.Time, binding *registry.Binding, header *recentDelivery, forward *signaling.Forward) {
-	// Only the first fragment starts a push. It names the caller, and the others state a higher age.
+	// Only the first fragment shows that the caller retransmits, because the others state a higher age.
 	index, _ := signaling.GetFragmentIndex(forward.Body)
 	isRepeated := index == 0 && forward.Flags.Has(wire.FlagRetransmission) && forward.Age >= timing.AwakePushAge
 	held := l.heldInvites.byAttempt.Get(header.attempt)
@@ -27,9 +27,9 @@ func (l *Lighthouse) wakeCallee(now clock.Time, binding *registry.Binding, heade
 	case signaling.IsCancelBody(forward.Body):
 		l.broadcastNotice(now, &notice{kind: noticeCancelled, attempt: header.attempt})
 	case binding.Presence != registry.PresenceAwake || isRepeated && !l.pushes.isKnown(header.attempt) || extendsHeldInvite:
+		isFirstTransmission := !held.hasFirstFragment() && index == 0 && !forward.Flags.Has(wire.FlagRetransmission) && forward.Age <= timing.AgeStep
 		l.holdInvite(now, binding, header, forward.Body)
 		l.heldInvites.recordSuspension(header, binding)
-		isFirstTransmission := held == nil && index == 0 && !forward.Flags.Has(wire.FlagRetransmission) && forward.Age <= timing.AgeStep
 		if invite := l.heldInvites.byAttempt.Get(header.attempt); invite != nil && isFirstTransmission {
 			invite.unsentVersion = invite.suspendedVersion
 		}
@@ -47,7 +47,7 @@ func (l *Lighthouse) holdInvite(now clock.Time, binding *registry.Binding, heade
 	if l.heldInvites.addFragment(now, header, body) || isLater {
 		l.sendInviteCopies(&inviteCopy{header: *header, body: body})
 	}
-	if l.heldInvites.byAttempt.Get(header.attempt) != nil {
+	if l.heldInvites.byAttempt.Get(header.attempt).hasFirstFragment() {
 		l.startPush(now, header.attempt, header, binding)
 	}
 }
