@@ -62,3 +62,10 @@ func (g *clockGate) LacksRevocations() bool {
 	core, isLighthouse := g.Core.(*lighthouse.Lighthouse)
 	return isLighthouse && core.LacksRevocations()
 }
+
+// SetAwaitingRevocations implements node.RevocationAwaiter.
+func (g *clockGate) SetAwaitingRevocations(isAwaiting bool) {
+	if core, isLighthouse := g.Core.(*lighthouse.Lighthouse); isLighthouse {
+		core.SetAwaitingRevocations(isAwaiting)
+	}
+}

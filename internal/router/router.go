@@ -182,6 +182,9 @@ func (r *Router) Run(ctx context.Context) error {
 	r.clockGate.Core, r.clockGate.router = r.core, r
 	r.distributor = distribution.New(r.environment, current.View, &r.clockGate, &r.mailbox)
 	r.distributor.SetStage(current.Stage)
+	if r.revocations.version > 0 { // A lighthouse that starts at the same time relies on the first announcement.
+		r.distributor.SetDocument(r.documents[topology.KindRevocations].Document)
+	}
 	r.distributor.ExchangeClocks(r.wallClock.readSystemClock, r.connector.Clocks.RecordTime)
 
 	var goroutines sync.WaitGroup

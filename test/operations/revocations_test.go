@@ -90,6 +90,27 @@ func TestLongRevocationList(t *testing.T) {
 	n.logLighthouseMemory()
 }
 
+func TestReturningLighthouseIsNotReadyWithoutTheListThatItHasMissed(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, twoRegions, topologyfile.DefaultHandleEpoch)
+	var addresses strings.Builder
+	for index := range 500_000 { // The download takes 2 s.
+		fmt.Fprintln(&addresses, identity.ID{byte(index), byte(index >> 8), byte(index >> 16)})
+	}
+	n.runAuthority("revoke-member", "--file", writeTemporaryFile(t, addresses.String()))
+	n.runAuthority("publish-revocations", "--output", n.Path)
+	lighthouses := n.ListRouters(topology.Lighthouse)
+	absent, others := lighthouses[:1], lighthouses[1:]
+	n.Kill(absent...)
+	_, err := runMist(t, "router", "submit", "--admin", others[0].AdminAddress, filepath.Join(n.Path, "revocations.update"))
+	require.NoError(t, err)
+	n.waitForReports(others, 4*timeout, func(report *status.Report) bool { return report.Updates["revocations"] == 1 })
+
+	require.NoError(t, n.Restart(absent...))
+	n.waitForReports(absent, 4*timeout, func(report *status.Report) bool { return report.Ready })
+	require.FileExists(t, filepath.Join(absent[0].Directory, "revocations.update"), "the lighthouse is ready without the list")
+}
+
 func TestRestoredAuthorityCannotUndoListedRevocations(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, twoRegions, topologyfile.DefaultHandleEpoch)

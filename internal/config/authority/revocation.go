@@ -42,7 +42,7 @@ type memberState struct {
 	LatestDay revocation.Day `json:",omitempty"`
 	// UpdateDay is the day of the last publication of a topology or a list.
 	UpdateDay revocation.Day
-	// OmittedCount is the number of revocations that have left state.RevokedMembers.
+	// OmittedCount is the number of revocations that have left state.RevokedMembers, or were merged from a list.
 	OmittedCount uint64
 	// ListVersion and ListSigner are those of the last signed list, or zero.
 	ListVersion uint64
@@ -165,6 +165,8 @@ func (a *Authority) trimViewRevocations() {
 		return !members.Revocations.Contains(hash)
 	})
 	members.OmittedCount += uint64(len(hashes) - len(a.state.RevokedMembers))
+	// An earlier release did not count merged entries.
+	members.OmittedCount = max(members.OmittedCount, uint64(max(members.Revocations.Len()-len(a.state.RevokedMembers), 0)))
 }
 
 // updateExpiries drops the expired entries, and sets the expiry of new ones: a member can renew until the
@@ -265,7 +267,13 @@ func (a *Authority) MergeRevocations(encoded []byte) error {
 	if err != nil {
 		return err
 	}
+	previousCount := members.Revocations.Len()
 	members.Revocations = revocation.NewList(slices.AppendSeq(slices.Collect(list.All()), members.Revocations.All()))
+	if addedCount := members.Revocations.Len() - previousCount; addedCount > 0 {
+		// A view cannot repeat an entry, which holds only part of a hash, and may omit only older revocations than its first.
+		members.OmittedCount += uint64(addedCount + len(a.state.RevokedMembers))
+		a.state.RevokedMembers = nil
+	}
 	// The routers have refused any list that this state signed before the merge.
 	members.IsListUnwritten = members.IsListUnwritten || members.Revocations.Len() > list.Len() || members.ListVersion > verified.Version
 	members.ListVersion = max(members.ListVersion, verified.Version)

@@ -93,3 +93,26 @@ func TestViewsRepeatOnlyTheNewestRevocations(t *testing.T) {
 		require.EqualValues(t, 3, version, "only the new authority key needs a new list")
 	}
 }
+
+func TestTopologyAfterAMergeNeedsAListWithTheMergedRevocations(t *testing.T) {
+	network := authoritytest.Generate(t)
+	authoritytest.Publish(t, network, func(signer *authority.Authority, _ *authority.Publication) error {
+		return signer.RevokeMembers(identity.ID{1})
+	})
+	restored, current := readAuthority(t, network), readAuthority(t, network)
+	require.NoError(t, current.RevokeMembers(identity.ID{2}))
+	path, err := current.PublishRevocations(network.Path, time.Now())
+	require.NoError(t, err)
+	encoded, err := os.ReadFile(path)
+	require.NoError(t, err)
+	spec, err := topologyfile.LoadSpec(network.GetTopologyPath())
+	require.NoError(t, err)
+
+	for range 2 {
+		require.NoError(t, restored.MergeRevocations(encoded))
+		require.NoError(t, restored.Publish(authority.Publication{Spec: spec, OutputDirectory: network.Path, Now: time.Now(), CertificateLifetime: day}))
+		require.True(t, restored.NeedsRevocationList())
+		require.EqualValues(t, 2, restored.GetNetwork().Revocations.OmittedCount)
+		require.Empty(t, restored.GetNetwork().RevokedMembers, "a list from before the backup would suffice")
+	}
+}

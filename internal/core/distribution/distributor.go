@@ -38,6 +38,7 @@ type Distributor struct {
 	timer clock.Time
 	// reportDeadline ends a lighthouse's firstReportTimeout.
 	reportDeadline clock.Time
+	listWait       listWait
 }
 
 type neighbor struct {
@@ -46,6 +47,8 @@ type neighbor struct {
 	// reported is the neighbor's latest announcement on this link, if hasReported.
 	reported    state
 	hasReported bool
+	// reportLinkStartTime is the Peer.StartTime of that link.
+	reportLinkStartTime clock.Time
 	// announced is this router's latest, and queryTime the earliest time of its next query.
 	announced   state
 	isReplyOwed bool
@@ -61,6 +64,9 @@ type neighbor struct {
 func New(environment node.Environment, view *topology.View, levelCore node.Core, driver Driver) *Distributor {
 	d := &Distributor{environment: environment, levelCore: levelCore, driver: driver, reportDeadline: clock.Never}
 	d.installView(view)
+	if view.Self.Level == topology.Lighthouse {
+		d.listWait.core, _ = levelCore.(node.RevocationAwaiter)
+	}
 	return d
 }
 
@@ -112,6 +118,9 @@ func (d *Distributor) SetDocument(stored *document.Document) {
 func (d *Distributor) HandleFrame(now clock.Time, frame node.Frame) {
 	if !IsMessage(&frame) {
 		d.levelCore.HandleFrame(now, frame)
+		if d.listWait.phase == phaseIsolated {
+			d.advanceListWait(now) // The frame may have granted a lease.
+		}
 		return
 	}
 	var m message
@@ -123,6 +132,8 @@ func (d *Distributor) HandleFrame(now clock.Time, frame node.Frame) {
 	switch m.Type {
 	case typeAnnouncement, typeQuery:
 		n.reported, n.hasReported, n.isReplyOwed = m.State, true, n.isReplyOwed || m.Type == typeQuery
+		n.reportLinkStartTime = d.environment.Network.GetPeer(frame.From.ID).StartTime
+		d.advanceListWait(now)
 		d.clocks.handleOption(frame.From.ID, frame.Payload)
 	case typeRequest, typeCancellation:
 		d.handleRequest(n, &m)
@@ -134,10 +145,17 @@ func (d *Distributor) HandleFrame(now clock.Time, frame node.Frame) {
 
 // Advance implements node.Core.
 func (d *Distributor) Advance(now clock.Time) (clock.Time, error) {
+	d.advanceListWait(now)
 	if now >= d.timer {
 		d.timer = d.serveNeighbors(now)
 	}
 	next, err := d.levelCore.Advance(now)
+	if d.listWait.phase == phaseIsolated {
+		d.advanceListWait(now) // The core may have gained a lease.
+	}
+	if d.listWait.phase == phaseWaiting {
+		next = min(next, getNextMultiple(now, timing.DistributionTick))
+	}
 	return min(next, d.timer), err
 }
 

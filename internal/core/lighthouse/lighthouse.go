@@ -35,9 +35,9 @@ type Lighthouse struct {
 
 	revocations       revocation.List
 	revocationVersion uint64
-	// hasRevocations is set while the lighthouse knows every revocation of its view.
-	hasRevocations bool
-	// knownRevocationCount counts the revocations, omitted ones included, of the last view for which hasRevocations was set.
+	// hasViewRevocations is set while the lighthouse knows every revocation of its view, and hasRevocations if it also awaits no list.
+	hasViewRevocations, isAwaitingRevocations, hasRevocations bool
+	// knownRevocationCount counts the revocations, omitted ones included, of the last view for which hasViewRevocations was set.
 	knownRevocationCount uint64
 	issuer               issuerChannel
 

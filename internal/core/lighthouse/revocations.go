@@ -1,6 +1,7 @@
 package lighthouse
 
 import (
+	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/identity/revocation"
 )
@@ -25,11 +26,19 @@ func (l *Lighthouse) updateRevokedMembers() {
 	for _, hash := range newest {
 		l.revokedMembers[hash] = true
 	}
-	l.hasRevocations = isListSufficient || l.view.Revocations.OmittedCount <= l.knownRevocationCount
-	if l.hasRevocations {
+	l.hasViewRevocations = isListSufficient || l.view.Revocations.OmittedCount <= l.knownRevocationCount
+	if l.hasViewRevocations {
 		l.knownRevocationCount = l.view.Revocations.OmittedCount + uint64(len(newest))
 	}
+	l.SetAwaitingRevocations(l.isAwaitingRevocations)
 }
+
+// SetAwaitingRevocations implements node.RevocationAwaiter.
+func (l *Lighthouse) SetAwaitingRevocations(isAwaiting bool) {
+	l.isAwaitingRevocations, l.hasRevocations = isAwaiting, l.hasViewRevocations && !isAwaiting
+}
+
+var _ node.RevocationAwaiter = (*Lighthouse)(nil)
 
 func (l *Lighthouse) isRevoked(id *identity.ID) bool {
 	if len(l.revokedMembers) == 0 && len(l.revocations) == 0 {
@@ -40,4 +49,4 @@ func (l *Lighthouse) isRevoked(id *identity.ID) bool {
 }
 
 // LacksRevocations implements node.RevocationEnforcer.
-func (l *Lighthouse) LacksRevocations() bool { return !l.hasRevocations }
+func (l *Lighthouse) LacksRevocations() bool { return !l.hasViewRevocations }

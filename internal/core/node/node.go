@@ -190,6 +190,12 @@ type RevocationEnforcer interface {
 	LacksRevocations() bool
 }
 
+// RevocationAwaiter is a Core that can admit nobody while a neighbor may hold a revocation list that it has missed: a lighthouse.
+type RevocationAwaiter interface {
+	LeaseHolder
+	SetAwaitingRevocations(isAwaiting bool)
+}
+
 // LeaseHolder is a Core that registers phones and delivers calls only under a lease of its group: a lighthouse.
 type LeaseHolder interface {
 	HasLease(now clock.Time) bool
