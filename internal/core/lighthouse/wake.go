@@ -102,6 +102,12 @@ func (l *Lighthouse) referSuspension(now clock.Time, origin *origin, sender *con
 func (l *Lighthouse) applySuspension(now clock.Time, message *notice) {
 	id := &message.phone
 	l.replica.MarkSuspended(id, message.version, message.hasVerdict)
+	// The verdict itself may have been lost, or have reached a member of release 569f4cb.
+	for _, invite := range slices.Clone(l.heldInvites.byCallee.Get(*id)) {
+		if message.isDecided(invite.prefix) {
+			l.applyNotice(now, &notice{kind: noticeCancelled, attempt: invite.header.attempt, hasVerdict: true})
+		}
+	}
 	binding, _ := l.replica.Lookup(id)
 	if binding.Presence != registry.PresenceSuspended {
 		return
