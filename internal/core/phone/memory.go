@@ -1,6 +1,7 @@
 package phone
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -38,8 +39,25 @@ type rememberedCall struct {
 	arrivalTime clock.Time
 	// savedTime is the rounded arrivalTime in the record from which the entry was restored, or zero.
 	savedTime clock.Time
+	// horizonLimit bounds the horizon after this entry's eviction, unless it is zero. A restored arrivalTime, which is
+	// rounded, would put that horizon after attempts that began since the restart.
+	horizonLimit clock.Time
 	// verdict is the first response (recordRinging, recordBusy, recordCrossed or recordRefuse), or why there was none.
 	verdict recordKind
+}
+
+// getHorizon returns the callMemory.horizon of an attempt that arrived no later than arrivalTime.
+func getHorizon(arrivalTime clock.Time) clock.Time {
+	return arrivalTime.Add(timing.FrameLifetime + timing.FenceMargin)
+}
+
+// limitHorizons records that limit is a valid horizon for every attempt that has rung so far.
+func (m *callMemory) limitHorizons(limit clock.Time) {
+	for index := range m.entries {
+		if entry := &m.entries[index]; entry.verdict == recordRinging {
+			entry.horizonLimit = min(limit, cmp.Or(entry.horizonLimit, limit))
+		}
+	}
 }
 
 func (m *callMemory) findVerdict(id CallID) (verdict recordKind, isKnown bool) {
@@ -99,7 +117,8 @@ func (m *callMemory) insertEntry(added rememberedCall) {
 			index = slices.IndexFunc(m.entries, func(entry rememberedCall) bool { return entry.verdict == verdictMissed })
 		}
 		if index < 0 {
-			index, m.horizon = 0, m.entries[0].arrivalTime.Add(timing.FrameLifetime+timing.FenceMargin)
+			horizon := getHorizon(m.entries[0].arrivalTime)
+			index, m.horizon = 0, mergeHorizons(m.horizon, min(horizon, cmp.Or(m.entries[0].horizonLimit, horizon)))
 		}
 		m.entries = slices.Delete(m.entries, index, index+1)
 	}

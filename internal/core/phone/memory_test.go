@@ -56,3 +56,19 @@ func TestMemoryOutlastsTheLongestAttempt(t *testing.T) {
 	memory.removeExpired(now.Add(2 * timing.MaxAttempt))
 	require.Nil(t, memory.entries)
 }
+
+func TestHorizonLimitAppliesOnlyToAttemptsThatHadRung(t *testing.T) {
+	var memory callMemory
+	limit := clock.Time(time.Hour)
+	memory.remember(limit, newCallID(0), recordRinging)
+	memory.remember(limit, newCallID(1), verdictDiscarded)
+	memory.limitHorizons(limit)
+	now := limit.Add(time.Second)
+	for number := range maxRememberedCalls {
+		memory.remember(now, newCallID(1+number), recordRinging)
+	}
+	require.True(t, memory.mayBeEvicted(now, time.Second))
+	require.False(t, memory.mayBeEvicted(now, time.Second-1))
+	memory.remember(now, sampleID, recordRinging)
+	require.True(t, memory.mayBeEvicted(now, 0), "the attempt that rang after the limit could ring again")
+}

@@ -76,6 +76,7 @@ func (p *Phone) loadCalls(now clock.Time, record []byte, recordAge time.Duration
 		entry := &saved.memory.entries[index]
 		entry.arrivalTime, entry.savedTime = min(entry.arrivalTime, now), entry.arrivalTime
 	}
+	saved.memory.limitHorizons(getHorizon(getSaveTime(now, recordAge)))
 	p.calls.restoreMemory(&saved.memory)
 	if saved.tenure != 0 {
 		// The tenure's acknowledgment has lowered the bound that was saved at its commit.
