@@ -29,8 +29,11 @@
   That costs one redial, and those links confirm a held invite's age only 10 s later. `TestStopOfIsolatedSpinesDoesNotExtendALease` fails without it.
   A quarantine of every such link, isolated or not, was built first. It adds 10 s to each start of a spine or relay, and `TestDuplicatedInviteRingsOnce`, `TestScreening` and
   `TestHangupReachesAPeerThatReturnsMinutesLater` failed.
-- **What remains.** A starting spine keeps links that are under 3 s old, because most starts would otherwise open some twice. A stop in that time is not covered
-  (`TestStopOfIsolatedSpinesJustAfterTheirStartDoesNotExtendALease`, which is expected to fail). By reasoning, neither is an isolation that includes a relay which stops too.
+- **Starting spines** at first kept links that were under 3 s old, so a stop in that time was not covered (`TestStopOfIsolatedSpinesJustAfterTheirStartDoesNotExtendALease`).
+  A reviewer (a model) proposed to close those too. That costs most starts one redial; in 30 restarts of a real spine, its status never went from ready to not ready.
+  Alone, the change made a superseded device ring in 2 of 24 seeds of another scenario: the second link agreed with the first, and so escaped that one's quarantine.
+  A restart of the neighbor had the same effect before. A link now takes the suspicions that applied to the earliest link that it continues (`TestReopenedLinkKeepsItsQuarantine`).
+- **What remains.** By reasoning, an isolation that includes a relay which stops too is not covered.
   A lighthouse or portal without a running neighbor needs [their reports](bug-stop-with-all-neighbors-lowers-age.md).
 - **Detours and redirected frames** bypassed these rules at a lighthouse, which is [a separate bug](bug-reroute-after-a-stop.md).
 - **Tests.** `TestClocksThatStopTogetherDoNotExtendALease`, whose nine cases all fail without the quarantine, and `TestLinkIsQuarantinedOnlyIfTheLocalClockMayHaveStopped`.

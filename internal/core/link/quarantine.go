@@ -140,7 +140,7 @@ func (m *Mesh) checkContinuity(p *peer, h *header) (hasStopped bool) {
 			}
 			p.endTime = 0
 		} else if isNewLink && m.isSpineWithoutRelay() {
-			m.closeLinksFromIsolation(p)
+			m.closeLinksFromIsolation()
 		}
 		m.updateQuarantines(p)
 	}
@@ -177,12 +177,11 @@ func (m *Mesh) isSpineWithoutRelay() bool {
 	})
 }
 
-// closeLinksFromIsolation runs when the link to next ends a spine's isolation. A stop may have ended no link meanwhile, but a lease
-// is void on a link that started after it. The links that a starting spine has opened within timing.LinkCloseTimeout stay.
-func (m *Mesh) closeLinksFromIsolation(next *peer) {
+// closeLinksFromIsolation runs when a link ends a spine's isolation, also the one at its start. A stop may have ended no link
+// meanwhile, but a lease is void on a link that started after it.
+func (m *Mesh) closeLinksFromIsolation() {
 	for _, p := range m.peers {
-		if startTime := p.peerClock.GetStartTime(); startTime != clock.Never && p.router.Level == topology.Lighthouse &&
-			(next.endTime != 0 || m.now.Sub(startTime) > timing.LinkCloseTimeout) {
+		if p.peerClock.GetStartTime() != clock.Never && p.router.Level == topology.Lighthouse {
 			m.closeLink(p, CauseIsolationEnded)
 		}
 	}
@@ -218,8 +217,13 @@ func (m *Mesh) updateQuarantines(changed *peer) {
 		if startTime == clock.Never {
 			continue
 		}
-		if p.continuity == continuityUnknown {
+		switch p.continuity {
+		case continuityUnknown:
 			causeTime = max(causeTime, findLatestSuspicion(suspects, startTime))
+		case continuityConfirmed:
+			// The comparison shows nothing about the time before the earliest link that this one continues.
+			causeTime = max(causeTime, findLatestSuspicion(suspects, p.previousStartTime))
+		case continuityBroken:
 		}
 		wasQuarantined := p.isQuarantined(m.now)
 		p.quarantineEndTime = 0

@@ -83,16 +83,55 @@ func TestRedirectionAfterAStopDoesNotExtendALease(t *testing.T) {
 			network.Run(15 * time.Second)
 			resume()
 
-			sent := network.Copy(isInvite, simnet.From(paused))
-			for range 22 {
-				startCall(t, alice, bob, simnet.CallOptions{Timeout: 50 * time.Millisecond})
-				network.Run(timing.ReadLease / 45)
-			}
-			applyToAll(stopped[1:], (*simnet.Router).Crash)
-			network.Run(timing.FrameLifetime)
-			require.False(t, slices.ContainsFunc(network.Calls, func(call *simnet.Call) bool { return slices.Contains(call.Rings, bob) }), "the superseded device rang")
-			sentCount += len(sent.Messages)
+			sentCount += requireNoRingAfterRedirection(t, network, alice, bob, stopped, 22)
 		})
 	}
 	require.NotZero(t, sentCount, "no stopped lighthouse sent an invite, so the test shows nothing")
+}
+
+// The stopped lighthouse quarantines its first links to two rebooted spines, which then restart. The next links agree with those,
+// but that says nothing about the earlier stop. They would carry the redirected invites of the expired lease.
+func TestReopenedLinkKeepsItsQuarantine(t *testing.T) {
+	t.Parallel()
+	sentCount := 0
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			network := simnet.Start(t, simnet.Config{Seed: seed})
+			alice, bob := network.AddPhoneInGroup("alice", 1), network.AddPhoneInGroup("bob", 1)
+			network.Register(alice, bob)
+			paused := getLighthouses(network, bob)[seed%3]
+			stopped := []*simnet.Router{paused, network.GetGroup(topology.Spine, 1)[0], network.GetGroup(topology.Spine, 2)[0]}
+			rebooted := []*simnet.Router{network.GetGroup(topology.Spine, 1)[1], network.GetGroup(topology.Spine, 2)[1]}
+			partition := network.Separate(simnet.ToNodes(paused), simnet.ToNodes(rebooted...))
+			network.Run(2 * timing.LinkQuarantineTime)
+			resume := stopClocks(stopped...)
+			takeOverSilently(network, bob)
+			network.Separate(simnet.ToNodes(paused), simnet.ToNodes(network.GetLevel(topology.Lighthouse)...))
+			network.Separate(simnet.ToNodes(stopped[1:]...), network.GetOtherNodes(simnet.ToNodes(stopped...)...))
+			applyToAll(rebooted, (*simnet.Router).CutPower)
+			network.Run(2 * timing.LinkQuarantineTime)
+			partition.Heal()
+			applyToAll(rebooted, (*simnet.Router).Restart)
+			resume()
+			network.Run(400 * time.Millisecond)
+			applyToAll(rebooted, (*simnet.Router).Restart)
+
+			sentCount += requireNoRingAfterRedirection(t, network, alice, bob, stopped, 16)
+		})
+	}
+	require.NotZero(t, sentCount, "no stopped lighthouse sent an invite, so the test shows nothing")
+}
+
+// requireNoRingAfterRedirection places callCount calls to the superseded callee, and then crashes the spines in stopped[1:].
+// It returns the number of invites that the lighthouse stopped[0] has sent.
+func requireNoRingAfterRedirection(t *testing.T, network *simnet.Network, caller, callee *simnet.Phone, stopped []*simnet.Router, callCount int) int {
+	sent := network.Copy(isInvite, simnet.From(stopped[0]))
+	for range callCount {
+		startCall(t, caller, callee, simnet.CallOptions{Timeout: 50 * time.Millisecond})
+		network.Run(timing.ReadLease / 45)
+	}
+	applyToAll(stopped[1:], (*simnet.Router).Crash)
+	network.Run(timing.FrameLifetime)
+	require.False(t, slices.ContainsFunc(network.Calls, func(call *simnet.Call) bool { return slices.Contains(call.Rings, callee) }), "the superseded device rang")
+	return len(sent.Messages)
 }

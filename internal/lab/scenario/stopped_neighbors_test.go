@@ -11,7 +11,6 @@ import (
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
-	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
 // stopClocks stops the clocks of routers at one instant, as a pause of their host does, and returns the function that resumes them.
@@ -82,7 +81,8 @@ func TestStopOfIsolatedSpinesDoesNotExtendALease(t *testing.T) {
 
 // By their clocks, the spines reach the relays as soon as in any start.
 func TestStopOfIsolatedSpinesJustAfterTheirStartDoesNotExtendALease(t *testing.T) {
-	knownissue.ExpectFailure(t, "the superseded device rang", func(t *testing.T) { requireNoRingAfterStopAndReboots(t, 2*time.Second, true) })
+	t.Parallel()
+	requireNoRingAfterStopAndReboots(t, 2*time.Second, true)
 }
 
 // requireNoRingAfterStopAndReboots stops a lighthouse and two spines across a takeover and a reboot of all their neighbors. For
