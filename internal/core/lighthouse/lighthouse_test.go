@@ -43,8 +43,12 @@ func TestRegistrationIsRefused(t *testing.T) {
 			f.view.Slots = slices.Repeat([]topology.GroupID{2}, topology.SlotCount)
 			f.SetView(f.now, f.view)
 		}, wire.ReasonUnavailable},
-		"expired":              {full, expireMembership, wire.ReasonDenied},
-		"expired, resumed":     {resumed, expireMembership, wire.ReasonStaleKey},
+		"expired":          {full, expireMembership, wire.ReasonDenied},
+		"expired, resumed": {resumed, expireMembership, wire.ReasonStaleKey},
+		"expired and revoked": {full, func(f *fixture, phone *testPhone) {
+			expireMembership(f, phone)
+			revokeMember(f, phone)
+		}, wire.ReasonDenied},
 		"revoked":              {full, revokeMember, wire.ReasonDenied},
 		"revoked, resumed":     {resumed, revokeMember, wire.ReasonDenied},
 		"sender handle reused": {resumed, func(_ *fixture, phone *testPhone) { copy(phone.reply.Resume[:], phone.reply.Sender[:]) }, wire.ReasonStaleKey},
@@ -62,6 +66,7 @@ func TestRegistrationIsRefused(t *testing.T) {
 			delivery := f.openDelivery(phone, sent[0])
 			require.Equal(t, test.expected, delivery.Refusal.Reason)
 			require.Equal(t, test.expected == wire.ReasonDenied, delivery.Kind == signaling.KindRefusal, "only a denial is sealed")
+			require.Equal(t, name == "expired", delivery.Refusal.RetryAfter != 0, "only a denial for expiry permits a retry")
 			var down wire.Down
 			require.True(t, down.Parse(sent[0].Payload, topology.Spine))
 			require.EqualValues(t, wire.RegistrationReplySize, down.PaddedSize)

@@ -88,11 +88,14 @@ func (l *Lighthouse) processRegistration(now clock.Time, origin *origin, kind si
 		l.Metrics.CountDrop("invalid_lighthouse_layer")
 		return
 	}
-	if !l.checkMembership(kind, member, &registration) {
+	if isAuthentic := l.verifyProof(kind, member, &registration); !isAuthentic || !l.isMember(member) {
 		// A denial takes the phone offline, so it is sealed: a spine must not be able to forge it.
 		l.Metrics.CountRefusal("denied")
 		origin.isUnauthorized = true
 		delivery := signaling.Delivery{Kind: signaling.KindRefusal, Refusal: wire.Refusal{Reason: wire.ReasonDenied}}
+		if isAuthentic && !l.isRevoked(&member.identity) {
+			delivery.Refusal.RetryAfter = timing.ExpiryRetryInterval // The only cause is this router's wall clock, which may be wrong.
+		}
 		l.sendDelivery(&origin.route, &delivery, origin.getReplyFraming(now))
 		return
 	}
@@ -137,8 +140,8 @@ func (l *Lighthouse) mayResume(envelope *signaling.Envelope, member *contents) b
 	return l.keyring.HasCurrentGeneration(envelope.Resume[:]) && !l.hasExpired(member) && !l.replica.HasMoved(&member.identity)
 }
 
-// checkMembership verifies a full registration's proof and copies its identity and expiry to member.
-func (l *Lighthouse) checkMembership(kind signaling.EnvelopeKind, member *contents, registration *signaling.Registration) bool {
+// verifyProof verifies a full registration's proof and copies its identity and expiry to member.
+func (l *Lighthouse) verifyProof(kind signaling.EnvelopeKind, member *contents, registration *signaling.Registration) bool {
 	if kind == signaling.EnvelopeFull {
 		certificate := &registration.Certificate
 		if !certificate.Verify(l.view.ListMemberSigners()) || !registration.VerifySignature(&member.key) {
@@ -146,7 +149,7 @@ func (l *Lighthouse) checkMembership(kind signaling.EnvelopeKind, member *conten
 		}
 		member.identity, member.certificateExpiry = certificate.GetID(), certificate.GetExpiry().Unix()
 	}
-	return l.isMember(member)
+	return true
 }
 
 func (l *Lighthouse) isMember(member *contents) bool {

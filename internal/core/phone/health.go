@@ -13,6 +13,9 @@ import (
 // IsCallable reports whether, as far as the portals have told, the binding leads to the phone.
 func (p *Phone) IsCallable() bool {
 	v, binding := &p.visit, &p.registration.binding
+	if r := p.registration.request; r != nil && r.isDenied {
+		return false // The binding's handles may expire before the lighthouse accepts a request.
+	}
 	return binding.attachments&v.getWorking() != 0 && !v.shouldAvoidSpineGroup(binding.spineGroup)
 }
 

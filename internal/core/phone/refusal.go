@@ -78,7 +78,7 @@ func (p *Phone) handleLighthouseRefusal(now clock.Time, isPending bool, delivery
 	case wire.ReasonSuperseded:
 		p.registration.handleSupersededNotice(isPending, delivery)
 	case wire.ReasonDenied:
-		p.goOffline(EventDenied, ReasonDenied)
+		p.registration.handleDenial(now, refusal)
 	default:
 		for _, c := range p.calls.entries {
 			switch {

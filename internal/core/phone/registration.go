@@ -79,6 +79,9 @@ type login struct {
 	isCommitted bool
 	// noSpineCount is the number of consecutive refusals for wire.ReasonNoSpine.
 	noSpineCount uint8
+	// validDayCount is the number of whole days after startTime, up to 255, for which the certificate is valid by the time in the
+	// latest commit. A wider field would enlarge every idle phone.
+	validDayCount uint8
 	// isSpineGroupCommitted reports that a lighthouse has stored registration.spineGroup, so that the next request draws anew.
 	isSpineGroupCommitted bool
 	// hasMetOtherIncarnation is set once a conflict has shown the login a binding that may be from another storage.
@@ -191,6 +194,7 @@ func (g *registration) handleCommit(now clock.Time, reply *signaling.Registratio
 		r.route.uplink, r.route.sender, r.earlyInvites = uplink, reply.Sender, nil
 		g.adoptBinding(now, reply)
 		g.adoptTokenStatus(now, reply.Token)
+		g.recordLighthouseTime(now, &reply.TURN)
 	}
 	if g.login.isShuttingDown {
 		g.phone.emitRecord(now)

@@ -34,6 +34,8 @@ type request struct {
 	isResumed, isCommitted bool
 	// isRefused is set while the request waits out a refusal, and isPrompted once noteCommitted acted.
 	isRefused, isPrompted bool
+	// isDenied is set after a denial that is not final. The retry is a new request, which has the current certificate.
+	isDenied bool
 }
 
 // getOtherRoute returns the route besides the binding by which frames can arrive.
@@ -164,6 +166,8 @@ func (g *registration) retransmitRequest(now clock.Time) {
 	switch r := g.request; {
 	case r.unansweredCount >= maxUnansweredCount:
 		g.selectOtherSpineGroup()
+		g.startRequest(now, r.transmissionCount)
+	case r.isDenied:
 		g.startRequest(now, r.transmissionCount)
 	case r.isRefused && r.route.attachments != g.phone.visit.getEstablished():
 		// The second portal has answered meanwhile. One request for both halves the cost of a storm.

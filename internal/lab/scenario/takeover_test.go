@@ -197,6 +197,7 @@ func TestExpiredMembershipIsDenied(t *testing.T) {
 		lighthouse.WallClockOffset = simnet.MembershipLifetime
 		defer func() { lighthouse.WallClockOffset = 0 }()
 	}
+	bob.WallClockOffset = simnet.MembershipLifetime
 	bob.Roam(1)
 	network.WaitUntil(hasEvent(bob, phone.EventDenied))
 	require.True(t, bob.IsOffline())

@@ -60,6 +60,8 @@ type Phone struct {
 	// ExtraDelay and BitRate apply to each direction of the phone's access link. Zero is no limit.
 	ExtraDelay time.Duration
 	BitRate    float64
+	// WallClockOffset is added to the wall clock.
+	WallClockOffset time.Duration
 	// UsesWebSocket makes the phone reach portals over ordered streams. It must be set before the first login.
 	UsesWebSocket bool
 	// InterceptionTime is when a rule last took one of the phone's in-call messages, at any hop, or zero.
@@ -157,7 +159,7 @@ func (p *Phone) powerOn() {
 		NeedsDirectory: func(now, firstTime clock.Time, _ []byte) bool {
 			return p.NeedsDirectory != nil && p.NeedsDirectory(now, firstTime)
 		},
-		ReadWallClock: func() time.Time { return wallClockOrigin.Add(p.network.now) },
+		ReadWallClock: func() time.Time { return wallClockOrigin.Add(p.network.now + p.WallClockOffset) },
 		ScreenCaller: func(_ *phone.Phone, caller phone.Caller) phone.Screening {
 			if p.ScreenCaller == nil {
 				return phone.ScreeningRing
