@@ -200,7 +200,7 @@ func (l *links) Write(to topology.RouterID, datagram []byte) {
 // Close implements link.Transport.
 func (l *links) Close(id topology.RouterID, cause link.CloseCause) {
 	level := slog.LevelWarn
-	if cause == link.CauseTimeout || cause == link.CauseRemoved {
+	if cause == link.CauseTimeout || cause == link.CauseRemoved || cause == link.CauseIsolationEnded {
 		level = slog.LevelInfo
 	}
 	if cause == link.CauseNoDatagrams {
