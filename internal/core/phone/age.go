@@ -22,6 +22,8 @@ type ageQuery struct {
 	// earliestStart is a lower bound on the attempt's start, if hasReport is set.
 	earliestStart clock.Time
 	hasReport     bool
+	// isForMissedCall is set if the invite cannot ring, and the report decides only whether it is shown as missed.
+	isForMissedCall bool
 }
 
 func (q *ageQuery) isPending() bool { return q.nonce != 0 && !q.hasReport }
@@ -48,15 +50,38 @@ func (r *ageReport) parse(source []byte) bool {
 
 // needsAgeQuery reports whether the invite fails only the age rule, and by so little that a report can
 // satisfy it. Of two crossed attempts the phone's own rings instead. A stale invite needs a report even if it passes.
+// So does one for which mayBeMissedAfterReport holds.
 func (t *callTable) needsAgeQuery(now clock.Time, partial *partialInvite) bool {
 	age, caller := partial.delivery.Age, &partial.opened.caller
 	isStale := partial.delivery.IsStale
-	if !isStale && (partial.ageQuery.hasReport || t.isNewerThanTenure(now, age)) || !t.isNewerThanTenure(now, age-timing.FrameLifetime) {
+	mayRingAfterReport := (isStale || !partial.ageQuery.hasReport && !t.isNewerThanTenure(now, age)) &&
+		t.isNewerThanTenure(now, age-timing.FrameLifetime) && t.isCurrent(now, &partial.delivery)
+	if !mayRingAfterReport && !t.mayBeMissedAfterReport(now, partial) {
 		return false
 	}
 	_, isDecided := t.memory.findVerdict(partial.id)
-	return !isDecided && t.isCurrent(now, &partial.delivery) && (isStale || t.findCrossedAttempt(caller) == nil) &&
-		t.phone.screenCaller(*caller) != ScreeningIgnore
+	return !isDecided && (isStale || t.findCrossedAttempt(caller) == nil) && t.phone.screenCaller(*caller) != ScreeningIgnore
+}
+
+// mayBeMissedAfterReport reports whether only callMemory.takeoverHorizon prevents the invite from being shown as missed
+// at once, and by so little that a report can satisfy it. With HostConfig.DeferRinging, the caller must get no response.
+// The query must not abandon a suspension either.
+func (t *callTable) mayBeMissedAfterReport(now clock.Time, partial *partialInvite) bool {
+	delivery := &partial.delivery
+	return t.memory.mayPrecedeTakeover(now, delivery.Age) && !t.memory.mayPrecedeTakeover(now, delivery.Age-timing.FrameLifetime) &&
+		!delivery.IsStale && !partial.ageQuery.hasReport && t.mayBeMissed(now, delivery) && t.getMissedCallDelay(now, delivery) == 0 &&
+		t.memory.isUnreported(partial.id) && t.findMissedCall(partial.id) == nil &&
+		!t.phone.host.config.DeferRinging && t.phone.registration.state != StateSuspending
+}
+
+// resolveMissedCall discards an invite that has the report for mayBeMissedAfterReport, and shows it unless it may have rung elsewhere.
+func (t *callTable) resolveMissedCall(now clock.Time, partial *partialInvite) {
+	// Unlike the age from applyReport, this one can be negative, because the horizon can be in the future.
+	age := now.Sub(partial.ageQuery.earliestStart) - timing.FrameLifetime
+	if t.mayBeMissed(now, &partial.delivery) && !t.memory.mayPrecedeTakeover(now, age) {
+		t.scheduleMissedCall(partial.id, &partial.opened.caller, now)
+	}
+	t.discardInvite(now, partial.id)
 }
 
 // startAgeQuery returns the next AGE_QUERY, and keeps the invite in the table until the report arrives.
@@ -66,6 +91,10 @@ func (t *callTable) startAgeQuery(now clock.Time, partial *partialInvite) record
 		q.nonce, q.firstTime = drawNonzero[uint32](t.phone.host.config.Random), now
 		if len(partial.parts) == 1 {
 			t.insertPartialInvite(now, partial)
+		}
+		if t.mayBeMissedAfterReport(now, partial) {
+			q.isForMissedCall = true
+			t.dismissInvite(now, partial.id) // Without a report nothing is shown, so a second push would be useless.
 		}
 	}
 	return record{kind: recordAgeQuery, peerSequence: q.nonce, sequence: uint32(now.Sub(q.firstTime).Milliseconds())}

@@ -183,7 +183,7 @@ func (t *callTable) insertPartialInvite(now clock.Time, partial *partialInvite) 
 // isReplaceable reports whether no call depends on the invite's session, or on its postponed verdict.
 func (t *callTable) isReplaceable(partial *partialInvite) bool {
 	_, isDecided := t.memory.findVerdict(partial.id)
-	return isDecided || !partial.session.isEstablished() && (!partial.isPostponed() || t.phone.screenCaller(partial.opened.caller) != ScreeningRing)
+	return isDecided || partial.ageQuery.isForMissedCall || !partial.session.isEstablished() && (!partial.isPostponed() || t.phone.screenCaller(partial.opened.caller) != ScreeningRing)
 }
 
 func (t *callTable) removeInvite(id CallID) {
@@ -212,6 +212,10 @@ func (t *callTable) abandonInvite(now clock.Time, partial *partialInvite) {
 // be called for a complete invite that is not stale only when a fragment has just arrived, as the fence requires.
 func (t *callTable) respondToInvite(now clock.Time, partial *partialInvite) {
 	partial.isAckDue, partial.queryTimer = false, now.Add(t.phone.visit.estimate.getPathTimeout())
+	if partial.ageQuery.isForMissedCall && partial.ageQuery.hasReport {
+		t.resolveMissedCall(now, partial)
+		return
+	}
 	verdict := recordAgeQuery
 	if !t.needsAgeQuery(now, partial) {
 		delivery := partial.ageQuery.applyReport(now, partial.delivery)

@@ -72,26 +72,52 @@ func TestPhoneKilledDuringOrAfterItsTakeoverHidesACallThatRangElsewhere(t *testi
 }
 
 func TestPhoneKilledBeforeItsTakeoverIsAcknowledgedShowsAMissedCall(t *testing.T) {
+	for _, dialDelay := range []time.Duration{5 * time.Second, 8 * time.Second} {
+		t.Run(dialDelay.String(), func(t *testing.T) {
+			network, alice, newDevice := startUnacknowledgedTakeover(t)
+			requireMissedCallAfterKill(t, network, alice, newDevice, dialDelay)
+		})
+	}
+}
+
+func TestPhoneKilledBeforeItsTakeoverIsAcknowledgedShowsAnImmediateCall(t *testing.T) {
 	knownissue.ExpectFailure(t, lostCallAfterTakeover, func(t *testing.T) {
 		t.Helper()
-		network, alice, bob := startPair(t)
-		newDevice := startSubscribedTakeover(t, bob)
-		network.WaitUntil(hasEvent(newDevice, phone.EventRecord))
-		require.False(t, newDevice.IsRegistered())
-		requireMissedCallAfterKill(t, network, alice, newDevice, 8*time.Second)
+		network, alice, newDevice := startUnacknowledgedTakeover(t)
+		requireMissedCallAfterKill(t, network, alice, newDevice, time.Second)
 	})
+}
+
+func startUnacknowledgedTakeover(t *testing.T) (network *simnet.Network, caller, newDevice *simnet.Phone) {
+	t.Helper()
+	network, caller, oldDevice := startPair(t)
+	newDevice = startSubscribedTakeover(t, oldDevice)
+	network.WaitUntil(hasEvent(newDevice, phone.EventRecord))
+	require.False(t, newDevice.IsRegistered())
+	return network, caller, newDevice
+}
+
+func TestUnansweredAgeQueryAfterATakeoverCausesNoPushAndPermitsASuspension(t *testing.T) {
+	network, alice, newDevice := startUnacknowledgedTakeover(t)
+	newDevice.PowerOff()
+	network.Run(5 * time.Second)
+	startCall(t, alice, newDevice, simnet.CallOptions{Timeout: time.Minute})
+	network.WaitUntil(newDevice.IsPowered)
+	alice.PowerOff()
+	network.WaitUntil(newDevice.IsRegistered)
+	require.NoError(t, newDevice.StartSuspension())
+	network.Run(3 * time.Minute)
+	require.True(t, newDevice.IsSuspended())
+	require.Equal(t, 1, newDevice.PushCount)
 }
 
 // On a slow link each invite states an age that is timing.MaxFrameLifetime minus timing.FrameLifetime too high.
 func TestPhoneKilledAfterItsTakeoverShowsAMissedCallOfASlowCaller(t *testing.T) {
-	knownissue.ExpectFailure(t, lostCallAfterTakeover, func(t *testing.T) {
-		t.Helper()
-		network, _, bob := startPair(t)
-		caller := network.AddPhone("carol")
-		caller.ExtraDelay = timing.SlowRoundTrip * 3 / 4
-		network.Register(caller)
-		newDevice := startSubscribedTakeover(t, bob)
-		network.WaitUntil(newDevice.IsRegistered)
-		requireMissedCallAfterKill(t, network, caller, newDevice, time.Second)
-	})
+	network, _, bob := startPair(t)
+	caller := network.AddPhone("carol")
+	caller.ExtraDelay = timing.SlowRoundTrip * 3 / 4
+	network.Register(caller)
+	newDevice := startSubscribedTakeover(t, bob)
+	network.WaitUntil(newDevice.IsRegistered)
+	requireMissedCallAfterKill(t, network, caller, newDevice, time.Second)
 }
