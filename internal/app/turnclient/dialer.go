@@ -11,6 +11,7 @@ import (
 	"golang.org/x/net/http/httpproxy"
 
 	"github.com/vanterra/mist/internal/protocol/nat64"
+	"github.com/vanterra/mist/internal/protocol/proxyurl"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
@@ -37,9 +38,14 @@ func NewPhoneDialer(localAddress netip.Addr) Dialer {
 	return Dialer{LocalAddress: localAddress, getProxy: httpproxy.FromEnvironment().ProxyFunc(), resolver: net.DefaultResolver}
 }
 
-// getAllocationTimeout covers a round trip each for TCP, a proxy and TLS, and two for the allocation.
+// GetRequestTimeout returns the timeout of the first request that Allocate makes at serverURL, including its connection.
+func (d Dialer) GetRequestTimeout(serverURL string) time.Duration {
+	d, _ = d.selectProxy(serverURL) // Allocate reports the error.
+	return d.getAllocationTimeout()
+}
+
 func (d Dialer) getAllocationTimeout() time.Duration {
-	return timing.TURNAllocationTimeout + 5*d.RoundTrip
+	return timing.TURNAllocationTimeout + time.Duration(timing.TURNAllocationRoundTrips+proxyurl.CountExtraRoundTrips(d.proxyURL))*d.RoundTrip
 }
 
 func (d Dialer) dialServer(ctx context.Context, serverURL string) (net.Conn, error) {

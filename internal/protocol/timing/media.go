@@ -21,8 +21,14 @@ const (
 	TURNAllocationTimeout = 4 * time.Second
 	// TURNAttemptDelay is how long the attempt at one URL runs before that at the server's next URL starts too.
 	TURNAttemptDelay = time.Second
-	// TURNSetupTimeout bounds the attempts at all servers. It is below SIPTransactionTimeout.
-	TURNSetupTimeout = 20 * time.Second
+	// TURNAllocationRoundTrips counts TCP, an HTTP proxy, TLS and the two requests of an allocation.
+	TURNAllocationRoundTrips = 5
+	// TURNSetupTimeout and TURNSetupRoundTrips bound the attempts at all servers. The latter cover a silent server and
+	// a working one, each with its directory check.
+	TURNSetupTimeout    = 20 * time.Second
+	TURNSetupRoundTrips = 2 * (1 + TURNAllocationRoundTrips + ProxyHandshakeRoundTrips)
+	// ProxyHandshakeRoundTrips is added behind a SOCKS or https:// proxy, for its negotiation, password and request.
+	ProxyHandshakeRoundTrips = 3
 	// TURNMoveInterval separates the updates of one call that replace lost allocations, in case a server loses
 	// each new one at once.
 	TURNMoveInterval = 5 * time.Second

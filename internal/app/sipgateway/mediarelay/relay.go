@@ -6,7 +6,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/netip"
@@ -16,7 +15,6 @@ import (
 
 	"github.com/vanterra/mist/client"
 	"github.com/vanterra/mist/internal/app/turnclient"
-	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
 const (
@@ -74,8 +72,6 @@ func (r *Relay) TranslateForPeer(ctx context.Context, text []byte) ([]byte, erro
 	if !sdpPattern.Match(text) {
 		return text, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, timing.TURNSetupTimeout)
-	defer cancel()
 	parsed := parseDescription(text)
 	var relayed [maxStreamCount]endpoints
 	var allocators errgroup.Group
@@ -198,7 +194,7 @@ func listenOnPortPair(address netip.Addr) (sockets [componentCount]*net.UDPConn,
 	return sockets, errors.New("no pair of UDP ports is free for RTP and RTCP")
 }
 
-// allocateStream tries one server after another, until one works or all have failed.
+// allocateStream returns the relayed addresses of a stream, and first allocates them unless they are open.
 func (r *Relay) allocateStream(ctx context.Context, streamIndex int) (endpoints, error) {
 	s, err := r.openStream(streamIndex)
 	if err != nil {
@@ -209,29 +205,18 @@ func (r *Relay) allocateStream(ctx context.Context, streamIndex int) (endpoints,
 	}
 	dialer := turnclient.NewPhoneDialer(r.config.LocalAddress)
 	dialer.RoundTrip = r.config.Phone.GetRoundTrip()
-	var lastErr error
-	for hasFailed := map[string]bool{}; ; {
-		servers, err := r.config.Phone.GetICEServers(ctx)
-		if err != nil {
-			return endpoints{}, err
-		}
-		if hasFailed[servers[0].URL] {
-			return endpoints{}, lastErr
-		}
-		allocations, err := allocateAtServer(ctx, servers, dialer)
-		if err == nil {
-			return r.installAllocations(s, allocations)
-		}
-		lastErr = fmt.Errorf("no TURN server gave an allocation: %w", err)
-		if ctx.Err() != nil {
-			return endpoints{}, lastErr
-		}
-		hasFailed[servers[0].URL] = true
-		r.config.Phone.ReportICEServerFailure(servers[0].URL)
+	search := serverSearch{dialer: dialer, reportFailure: r.config.Phone.ReportICEServerFailure, allocate: allocateAtServer}
+	search.getServer = func(ctx context.Context) ([]client.ICEServer, error) {
 		if _, err := r.openStream(streamIndex); err != nil {
-			return endpoints{}, err // The call has ended.
+			return nil, err // The call has ended.
 		}
+		return r.config.Phone.GetICEServers(ctx)
 	}
+	allocations, err := search.allocateAtAnyServer(ctx)
+	if err != nil {
+		return endpoints{}, err
+	}
+	return r.installAllocations(s, allocations)
 }
 
 func (r *Relay) installAllocations(s *stream, allocations streamAllocations) (relayed endpoints, err error) {
