@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"syscall"
+	"time"
 
 	"github.com/coder/websocket"
 
@@ -24,6 +25,10 @@ func (s *Sockets) useSystemSockets() {
 		return nil, errors.New("JavaScript has no UDP, and needs portals with a certificate that it trusts")
 	}
 }
+
+// The host's proxy and its errors are hidden from JavaScript.
+func getProxyAllowance() time.Duration       { return 0 }
+func (*Sockets) describeProxyFailure() error { return nil }
 
 // closeWebSocket uses the only standard status that JavaScript accepts; CloseNow would leave the connection
 // open. The host ends the closing handshake, and with it the goroutine.

@@ -6,15 +6,18 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"net"
 	"net/http"
 	"net/netip"
 	"net/url"
+	"time"
 
 	"github.com/coder/websocket"
 	"golang.org/x/net/http/httpproxy"
 
 	"github.com/vanterra/mist/internal/protocol/location/access"
+	"github.com/vanterra/mist/internal/protocol/proxyurl"
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
@@ -25,10 +28,44 @@ func (s *Sockets) useSystemSockets() {
 	s.watchSourceAddresses(s.config.WatchedAddresses, findSourceAddress)
 }
 
+// findProxy returns HTTPS_PROXY, unless NO_PROXY excludes every host. It is nil if the variable is unset or does not parse.
+func findProxy() *url.URL {
+	proxy, _ := httpproxy.FromEnvironment().ProxyFunc()(&url.URL{Scheme: "https", Host: "portal.invalid"}) // Only the scheme http can fail.
+	return proxy
+}
+
+// getProxyAllowance returns the time that the handshake of HTTPS_PROXY adds to timing.WebSocketOpenTimeout.
+func getProxyAllowance() time.Duration {
+	return time.Duration(proxyurl.CountExtraRoundTrips(findProxy())) * timing.MaxRoundTrip
+}
+
+// describeProxyFailure explains why a search got no reply over WebSocket. It returns nil without HTTPS_PROXY.
+func (s *Sockets) describeProxyFailure() error {
+	if config := httpproxy.FromEnvironment(); config.HTTPSProxy != "" && config.NoProxy != "*" && findProxy() == nil {
+		return proxyurl.ErrIgnored
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.proxyError
+}
+
+// setProxyError records the result of a connection through proxy. An abandoned one replaces no earlier error.
+func (s *Sockets) setProxyError(proxy *url.URL, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch {
+	case proxy == nil:
+	case err == nil:
+		s.proxyError = nil
+	case s.proxyError == nil || !errors.Is(err, context.Canceled):
+		s.proxyError = proxyurl.RedactError(proxy, err)
+	}
+}
+
 // findProxySourceAddress is findSourceAddress for HTTPS_PROXY. It may resolve the proxy's name.
 func findProxySourceAddress(ctx context.Context) (source netip.Addr) {
-	proxy, err := httpproxy.FromEnvironment().ProxyFunc()(&url.URL{Scheme: "https", Host: "portal.invalid"})
-	if err != nil || proxy == nil {
+	proxy := findProxy()
+	if proxy == nil {
 		return source
 	}
 	ctx, cancel := context.WithTimeout(ctx, timing.SourceAddressInterval)
@@ -42,17 +79,25 @@ func findProxySourceAddress(ctx context.Context) (source netip.Addr) {
 
 func closeWebSocket(connection *websocket.Conn) { _ = connection.CloseNow() }
 
-// newHTTPTransport returns a transport for one connection to the portal at portalURL.
-func (s *Sockets) newHTTPTransport(portalURL string) (*http.Transport, error) {
+// selectProxy returns the proxy for the portal at portalURL, or nil.
+func selectProxy(portalURL string) (*url.URL, error) {
 	target, err := url.Parse(portalURL)
 	if err != nil {
 		return nil, err
 	}
 	target.Scheme = "https"
-	proxy, err := httpproxy.FromEnvironment().ProxyFunc()(target)
-	if err != nil {
-		return nil, err
+	return httpproxy.FromEnvironment().ProxyFunc()(target)
+}
+
+func checkTunnelResponse(_ context.Context, _ *url.URL, _ *http.Request, response *http.Response) error {
+	if response.StatusCode != http.StatusOK {
+		return proxyurl.StatusError(response.StatusCode)
 	}
+	return nil
+}
+
+// newHTTPTransport returns a transport for one connection to the portal at portalURL.
+func (s *Sockets) newHTTPTransport(portalURL string, proxy *url.URL) *http.Transport {
 	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
 		connection, err := s.dialTCP(ctx, network, address)
 		if err == nil {
@@ -62,8 +107,9 @@ func (s *Sockets) newHTTPTransport(portalURL string) (*http.Transport, error) {
 		return connection, err
 	}
 	transport := &http.Transport{
-		Proxy:       http.ProxyURL(proxy),
-		DialContext: dial,
+		Proxy:                  http.ProxyURL(proxy),
+		DialContext:            dial,
+		OnProxyConnectResponse: checkTunnelResponse,
 		// TLS only gets the packets through firewalls. The Noise handshake inside it authenticates the
 		// portal against the signed directory, as it does over UDP.
 		TLSClientConfig: &tls.Config{InsecureSkipVerify: true, MinVersion: tls.VersionTLS12}, //nolint:gosec // See above.
@@ -79,16 +125,18 @@ func (s *Sockets) newHTTPTransport(portalURL string) (*http.Transport, error) {
 			return tls.Client(connection, &tls.Config{ServerName: proxy.Hostname(), RootCAs: s.proxyRoots}), nil
 		}
 	}
-	return transport, nil
+	return transport
 }
 
 func (s *Sockets) dialWebSocket(ctx context.Context, portalURL string) (*websocket.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, timing.WebSocketOpenTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timing.WebSocketOpenTimeout+getProxyAllowance())
 	defer cancel()
-	transport, err := s.newHTTPTransport(portalURL)
+	proxy, err := selectProxy(portalURL)
 	if err != nil {
 		return nil, err
 	}
+	s.setProxyError(proxy, context.Canceled) // The search may end before the dial does.
+	transport := s.newHTTPTransport(portalURL, proxy)
 	defer transport.CloseIdleConnections()
 	client := &http.Client{
 		Transport: transport,
@@ -97,5 +145,6 @@ func (s *Sockets) dialWebSocket(ctx context.Context, portalURL string) (*websock
 	}
 	options := &websocket.DialOptions{HTTPClient: client, Subprotocols: []string{access.WebSocketProtocol}}
 	connection, _, err := websocket.Dial(ctx, portalURL, options) //nolint:bodyclose // Dial closes the body.
+	s.setProxyError(proxy, err)
 	return connection, err
 }

@@ -24,6 +24,13 @@ const WebSocketProbeRoundTrips = 4
 // ErrNoReply reports that no portal answered within the timeout of a search.
 var ErrNoReply = errors.New("no portal answered over UDP or WebSocket: the connection is down, or the network runs another protocol version")
 
+// noReplyError is ErrNoReply behind a proxy. It is comparable, so that a repeated failure is no change of a phone's status.
+// It does not wrap the proxy's error, whose cause may hold a part of the password.
+type noReplyError struct{ proxyFailure string }
+
+func (e noReplyError) Error() string { return fmt.Sprintf("%v (%s)", ErrNoReply, e.proxyFailure) }
+func (noReplyError) Unwrap() error   { return ErrNoReply }
+
 // Route is a region and a way to reach its portals.
 type Route struct {
 	Region topology.GroupID
@@ -67,7 +74,7 @@ func (s *Sockets) FindRoute(ctx context.Context, query Query) (route Reply, err 
 	}
 	timeout := timing.SearchTimeout
 	if query.MayBeSlow {
-		timeout = timing.SlowSearchTimeout
+		timeout = timing.SlowSearchTimeout + getProxyAllowance()
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, timeout, ErrNoReply)
 	search := &search{sockets: s, query: query, found: make(chan Reply, 1)}
@@ -93,13 +100,17 @@ func (s *Sockets) FindRoute(ctx context.Context, query Query) (route Reply, err 
 	case route = <-search.found:
 		return route, nil
 	case <-ctx.Done():
-		if errors.Is(context.Cause(ctx), ErrNoReply) {
+		err = context.Cause(ctx)
+		if errors.Is(err, ErrNoReply) {
 			s.expirePrefix()
+			if proxyErr := s.describeProxyFailure(); proxyErr != nil {
+				err = noReplyError{proxyErr.Error()}
+			}
 		}
 		if s.udpError != nil {
-			return Reply{}, fmt.Errorf("%w (%w)", context.Cause(ctx), s.udpError)
+			return Reply{}, fmt.Errorf("%w (%w)", err, s.udpError)
 		}
-		return Reply{}, context.Cause(ctx)
+		return Reply{}, err
 	}
 }
 

@@ -82,6 +82,8 @@ type Sockets struct {
 	// probes maps the ID of each outstanding probe to the function that receives its reply.
 	probes map[access.AttachmentID]func()
 	nat64  nat64State
+	// proxyError is set from the start of a connection through HTTPS_PROXY until one opens.
+	proxyError error
 	// connections holds the TCP connections that may be open.
 	connections []abortableConnection
 }

@@ -69,7 +69,11 @@ func (d Dialer) dialStream(ctx context.Context, address string) (net.Conn, error
 	}
 	ctx, cancel := context.WithTimeout(ctx, d.getAllocationTimeout()/2)
 	defer cancel()
-	return d.dialThroughProxy(ctx, d.proxyURL, address)
+	connection, err := d.dialThroughProxy(ctx, d.proxyURL, address)
+	if err != nil {
+		return nil, proxyurl.RedactError(d.proxyURL, err)
+	}
+	return connection, nil
 }
 
 // selectProxy returns a copy of d whose proxyURL is set if the connection to serverURL has a proxy.

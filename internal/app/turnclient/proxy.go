@@ -5,13 +5,14 @@ import (
 	"cmp"
 	"context"
 	"encoding/base64"
-	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/url"
 
 	"golang.org/x/net/proxy"
+
+	"github.com/vanterra/mist/internal/protocol/proxyurl"
 )
 
 const maxProxyResponseSize = 64 << 10
@@ -38,7 +39,7 @@ func (d Dialer) dialThroughProxy(ctx context.Context, proxyURL *url.URL, address
 	err = requestTunnel(connection, proxyURL.User, address)
 	if !stop() || err != nil {
 		_ = connection.Close()
-		return nil, fmt.Errorf("proxy %s: %w", proxyAddress, cmp.Or(ctx.Err(), err))
+		return nil, cmp.Or(ctx.Err(), err)
 	}
 	return connection, nil
 }
@@ -55,7 +56,7 @@ func requestTunnel(connection net.Conn, user *url.Userinfo, address string) erro
 	}
 	response, err := http.ReadResponse(bufio.NewReader(io.LimitReader(connection, maxProxyResponseSize)), request) //nolint:bodyclose // The body is the tunnel.
 	if err == nil && response.StatusCode != http.StatusOK {
-		return fmt.Errorf("CONNECT has status %d, expected 200", response.StatusCode)
+		return proxyurl.StatusError(response.StatusCode)
 	}
 	return err
 }
