@@ -9,6 +9,6 @@
 **Fix.** Every access turns panics and memory faults into an error that names the file and the remedy, and a running issuer stops with it.
 A creation that fails removes its file. `recover` leaves a damaged file to the operator, because it may hold the only roster.
 
-**Limit.** Damage is found only if it breaks the [structure of a page](bug-damaged-issuer-page-sizes.md).
+**Limit.** Later fixes added checks of the [structure of each page](bug-damaged-issuer-page-sizes.md) and of [the entries](bug-stale-issuer-page.md).
 
 **Tests.** `TestDamagedDatabaseGivesAnError` and `TestFailedCreationCanBeRepeated` in `internal/app/issuer`.

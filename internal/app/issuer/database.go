@@ -41,9 +41,9 @@ type Database string
 type transaction struct {
 	id int
 	// invitations maps enrollment.Secret.GetID to an expiry and a sealed enrollment.Record.
-	invitations *bbolt.Bucket
+	invitations checksumBucket
 	// members maps hashMember to a roster entry or noRosterEntry.
-	members  *bbolt.Bucket
+	members  checksumBucket
 	metadata *bbolt.Bucket
 	// hasCheckpoint is set once the transaction has extended the history.
 	hasCheckpoint bool
@@ -51,10 +51,17 @@ type transaction struct {
 
 // runTransaction returns nil once the changes of operation are durable.
 func (d Database) runTransaction(operation func(*transaction) error) error {
-	return d.lockFile(0, func(file *bbolt.DB) error { return d.commitTransaction(file, operation) })
+	return d.lockFile(0, func(file *bbolt.DB) error {
+		return d.commitTransaction(file, func(t *transaction) error {
+			if err := t.verifyChecksum(); err != nil {
+				return err
+			}
+			return operation(t)
+		})
+	})
 }
 
-// commitUnchecked is runTransaction without checkPages, whose time grows with the file. A server uses it after Prepare.
+// commitUnchecked is runTransaction without checkPages and verifyChecksum, whose time grows with the file. A server uses it after Prepare.
 func (d Database) commitUnchecked(operation func(*transaction) error) error {
 	return d.lockUnchecked(0, func(file *bbolt.DB) error { return d.commitTransaction(file, operation) })
 }
@@ -72,7 +79,10 @@ func (d Database) commitTransaction(file *bbolt.DB, operation func(*transaction)
 			return err
 		}
 		transactionID = t.id
-		return operation(t)
+		if err := operation(t); err != nil {
+			return err
+		}
+		return t.updateChecksum()
 	}); err != nil {
 		return err
 	}
@@ -86,12 +96,12 @@ func (d Database) Prepare() (isNew bool, err error) {
 		creationFlag = os.O_CREATE
 	}
 	return creationFlag != 0, d.lockFile(creationFlag, func(file *bbolt.DB) error {
-		return d.commitTransaction(file, func(*transaction) error { return nil })
+		return d.commitTransaction(file, (*transaction).verifyChecksum)
 	})
 }
 
 // Recover makes an outdated, copied or missing database usable. Unless isNewest is set, it deletes all
-// invitations, because any of them may have been redeemed or canceled since. It refuses isNewest if a marker disproves it.
+// invitations, because any of them may have been redeemed or canceled since. It refuses isNewest if a marker or the checksum disproves it.
 func (d Database) Recover(isNewest bool, now time.Time) (deletedCount int, err error) {
 	creationFlag := os.O_CREATE
 	if isNewest {
@@ -105,6 +115,9 @@ func (d Database) Recover(isNewest bool, now time.Time) (deletedCount int, err e
 			}
 			if isNewest {
 				_, err := d.verifyTransactionID(t)
+				if err == nil {
+					err = t.verifyChecksum()
+				}
 				return errors.Join(err, t.metadata.Delete(markerKey))
 			}
 			deletedCount = t.invitations.Stats().KeyN
@@ -116,7 +129,7 @@ func (d Database) Recover(isNewest bool, now time.Time) (deletedCount int, err e
 		if err := d.removeMarkers(); err != nil {
 			return err
 		}
-		return d.commitTransaction(file, func(*transaction) error { return nil })
+		return d.commitTransaction(file, (*transaction).verifyChecksum)
 	})
 	return deletedCount, err
 }
@@ -185,7 +198,7 @@ func openBuckets(underlying *bbolt.Tx) (*transaction, error) {
 	if format := members.Sequence(); format > databaseFormat {
 		return nil, fmt.Errorf("format %d is newer than this program's, %d", format, databaseFormat)
 	}
-	return &transaction{id: underlying.ID(), invitations: invitations, members: members, metadata: metadata}, members.SetSequence(databaseFormat)
+	return &transaction{id: underlying.ID(), invitations: checksumBucket{Bucket: invitations}, members: checksumBucket{Bucket: members}, metadata: metadata}, members.SetSequence(databaseFormat)
 }
 
 // ReadRoster returns the encrypted roster entries, and the date of the last recovery that may have lost some, or "".

@@ -218,7 +218,7 @@ func TestRestoredDiskSnapshotAcceptsNoSpentCode(t *testing.T) {
 	require.ErrorIs(t, <-s.result, errMissingCheckpoint)
 	require.NoError(t, i.database.useFile(0, new(bbolt.Options), func(file *bbolt.DB, _ *os.File) error {
 		return file.View(func(underlying *bbolt.Tx) error {
-			record, _ := (&transaction{invitations: underlying.Bucket(invitationsBucket)}).getInvitation(&code.Secret)
+			record, _ := (&transaction{invitations: checksumBucket{Bucket: underlying.Bucket(invitationsBucket)}}).getInvitation(&code.Secret)
 			require.Zero(t, record.ID, "a second identity redeemed the code")
 			return nil
 		})
