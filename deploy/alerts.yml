@@ -105,13 +105,21 @@ groups:
       - record: mist:move_timestamp_seconds
         expr: |
           time() * max by (group) (mist:expected_router and on (instance) changes(mist_slots[15m]) > 0 or last_over_time(mist:moving_group[15m]))
+      # Around a move, a group keeps at least the share of its bindings that it keeps of its slots. Half of that allows for chance.
+      - record: mist:min_bindings_after_move
+        expr: |
+          0.5 * max by (group) (max_over_time(mist_registry_bindings[1h]) * on (instance) group_left (group) mist:expected_router)
+            * (min by (group) (min_over_time(mist_slots[1d]) * on (instance) group_left (group) mist:expected_router)
+              / max by (group) (max_over_time(mist_slots[1d]) * on (instance) group_left (group) mist:expected_router) < 1) >= 50
       - alert: MistBindingsLost
         expr: |
-          mist:expected_group{level="lighthouse"} and on (group)
+          mist:expected_group{level="lighthouse"} and on (group) (
           max by (group) (mist_registry_bindings * on (instance) group_left (group) mist_info and on (instance) mist_registry_complete == 1)
             < 0.9 * max_over_time((
               max by (group) (mist_registry_bindings * on (instance) group_left (group) mist_info)
                 unless on (group) last_over_time(mist:move_timestamp_seconds[1d] @ end()) >= time())[1d:1m])
+          or max by (group) (mist_registry_bindings * on (instance) group_left (group) mist_info and on (instance) mist_registry_complete == 1)
+            < mist:min_bindings_after_move)
         labels: {severity: critical}
         annotations:
           summary: "Lighthouse group {{ $labels.group_name }} has lost bindings. Its phones restore them within 15 minutes."

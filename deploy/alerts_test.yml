@@ -218,6 +218,44 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, level: lighthouse, group: "1", group_name: x}
             exp_annotations: {summary: Lighthouse group x has lost bindings. Its phones restore them within 15 minutes.}
+  - name: a lighthouse group loses all disks during a move, and another does so 5 minutes after it
+    interval: 1m
+    input_series:
+      - {series: 'up{job="mist",instance="a"}', values: 1x40}
+      - {series: 'mist_info{instance="a",level="lighthouse",group="1",group_name="x"}', values: 1x40}
+      - {series: 'mist_registry_complete{instance="a"}', values: 1x40}
+      - {series: 'mist_registry_bindings{instance="a"}', values: 1000x9 800x2 0+50x10 500x16}
+      - {series: 'mist_slots{instance="a"}', values: 4096x9 2048x30}
+      - {series: 'mist_registry_moving_slots{instance="a"}', values: 0x9 2048x9 0x20}
+      - {series: 'up{job="mist",instance="b"}', values: 1x40}
+      - {series: 'mist_info{instance="b",level="lighthouse",group="2",group_name="z"}', values: 1x40}
+      - {series: 'mist_registry_complete{instance="b"}', values: 1x40}
+      - {series: 'mist_registry_bindings{instance="b"}', values: 1000x9 1500x14 0+100x15}
+      - {series: 'mist_slots{instance="b"}', values: 4096x9 6144x30}
+      - {series: 'mist_registry_moving_slots{instance="b"}', values: 0x9 2048x9 0x20}
+    alert_rule_test:
+      - {eval_time: 12m, alertname: MistBindingsLost}
+      - eval_time: 14m
+        alertname: MistBindingsLost
+        exp_alerts:
+          - exp_labels: {severity: critical, level: lighthouse, group: "1", group_name: x}
+            exp_annotations: {summary: Lighthouse group x has lost bindings. Its phones restore them within 15 minutes.}
+      - eval_time: 26m
+        alertname: MistBindingsLost
+        exp_alerts:
+          - exp_labels: {severity: critical, level: lighthouse, group: "2", group_name: z}
+            exp_annotations: {summary: Lighthouse group z has lost bindings. Its phones restore them within 15 minutes.}
+  - name: a lighthouse group gives away nine tenths of its slots
+    interval: 1m
+    input_series:
+      - {series: 'up{job="mist",instance="a"}', values: 1x30}
+      - {series: 'mist_info{instance="a",level="lighthouse",group="1",group_name="x"}', values: 1x30}
+      - {series: 'mist_registry_complete{instance="a"}', values: 1x30}
+      - {series: 'mist_registry_bindings{instance="a"}', values: 10000x11 900x18}
+      - {series: 'mist_slots{instance="a"}', values: 4096x9 410x20}
+    alert_rule_test:
+      - {eval_time: 13m, alertname: MistBindingsLost}
+      - {eval_time: 30m, alertname: MistBindingsLost}
   - name: Prometheus starts during a move, which a long outage of the group then interrupts
     interval: 1m
     input_series:
