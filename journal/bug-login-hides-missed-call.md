@@ -15,7 +15,12 @@
 - **Fourth trigger.** A roam or logout interrupted an identity's first login after its commit and before the reply (explorer seeds 910201 and 12003837). The next
   request replaced a version that the phone had never held, which counted as another device's.
 - **Third fix.** A process that has held no version infers no other device if every conflict has named its own incarnation (`TestInterruptedFirstLoginShowsAMissedCall`).
-- **Limits.** The call stays hidden if the unsaved commit was the device's first, rose to the group's floor, or was followed by three starts that committed nothing.
+- **Fifth trigger.** The phone was killed between the commit of an identity's first login and the reply. A review of this file (a model) named it.
+- **Fourth fix.** A conflict with a saved incarnation that has only requested an unbound identity counts as the phone's own (`TestLoginShowsAMissedCallAfterAKillDuringTheFirstLogin`).
+  If the storage failed to save that incarnation's later request for a takeover, a call that rang at the other device can be shown as missed.
+- **Failed attempt.** Counting every saved incarnation as the phone's own showed such a call (`TestLoginAfterAKillDuringATakeoverHidesACallThatRangElsewhere`).
+- **Open.** The call stays hidden if the unsaved commit was a takeover, rose to the group's floor, or was followed by three starts that committed nothing.
+  `TestLoginShowsAMissedCallAfterAKillDuringATakeover` is expected to fail.
 - **Tests.** `TestLoginShowsAMissedCallAfterACloseThatRenewedTheTenure`, `TestLoginOfTheOnlyDeviceShowsAMissedCallAfterARollingRestart`,
   `TestTakeoverAfterARollingRestartHidesACallThatRangAtTheOtherDevice`, `TestLoginShowsAMissedCallAfterAKillBeforeTheAcknowledgment`,
   `TestLoginShowsAMissedCallAfterAKillDuringANewSubscription`, `TestLoginShowsAMissedCallAfterALoginThatSavedNoVersion`.

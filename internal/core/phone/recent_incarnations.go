@@ -41,3 +41,8 @@ func (g *registration) isPredecessorBinding(conflict *signaling.RegistrationRepl
 	request := g.phone.host.config.RecentIncarnations.findRequest(conflict.Incarnation)
 	return !g.phone.config.isSuperseded && request != nil && g.heldVersion <= request.ExpectedVersion
 }
+
+// isPredecessorFirstBinding reports whether that earlier process has only requested an unbound identity, and so displaced no device.
+func (g *registration) isPredecessorFirstBinding(conflict *signaling.RegistrationReply) bool {
+	return g.isPredecessorBinding(conflict) && g.phone.host.config.RecentIncarnations.findRequest(conflict.Incarnation).ExpectedVersion == 0
+}

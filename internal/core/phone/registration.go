@@ -224,7 +224,7 @@ func (g *registration) handleConflict(now clock.Time, reply *signaling.Registrat
 	g.version = reply.Version
 	isOwn := reply.Incarnation == g.incarnation
 	g.login.isSpineGroupCommitted = isOwn // An earlier request has committed without a reply.
-	if isOwn {
+	if isOwn || g.isPredecessorFirstBinding(reply) {
 		g.phone.config.conflictOrigins |= originOwnIncarnation
 	} else if reply.Version != 0 {
 		g.phone.config.conflictOrigins |= originUnknown
