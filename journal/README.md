@@ -120,6 +120,7 @@ describes the code of its time, so its package paths and figures may be outdated
 Open, or open in part:
 
 - [A phone that is absent during the removal of its chosen region stays `unreachable`](bug-absent-phone-misses-region-removal.md)
+- [`MistBindingsLost` was muted for 25 hours after a move](bug-binding-loss-alert-muted.md)
 - [An awake callee dropped the invites of a new signer](bug-callee-lacks-new-signer.md)
 - [A clock error of minutes stopped all registrations of a region or lighthouse group](bug-clock-gate-stops-registrations.md)
 - [Clocks that were briefly behind expired valid codes](bug-clocks-behind-expire-codes.md)
@@ -136,26 +137,38 @@ Open, or open in part:
 - [Open: an ignored caller causes a second push](bug-ignored-caller-causes-final-push.md)
 - [An interrupted wake or a rolling restart lost the missed call](bug-interrupted-wake-loses-call.md)
 - [A restored snapshot of the issuer's disk made spent codes valid](bug-issuer-disk-snapshot.md)
+- [A phone that was killed during its wake lost the call](bug-kill-during-wake-loses-call.md)
 - [Open: a late wake for a dead caller marks the callee at its portal](bug-late-dismissal-marks-callee.md)
+- [A group with a member of 569f4cb sent a final push after a verdict](bug-legacy-member-causes-final-push.md)
+- [A login on the only device hid a missed call](bug-login-hides-missed-call.md)
 - [A call can cause no push, or two (open)](bug-missing-and-extra-pushes.md)
 - [`Suspend` failed for a minute after a hang-up without a receipt](bug-missing-receipt-fails-suspend.md)
+- [A phone missed calls for 30 minutes after its NAT shortened its timeout](bug-nat-shortens-timeout.md)
 - [A running phone that was offline kept the time of its last call](bug-offline-phone-keeps-call-time.md)
+- [A paused lighthouse repeated a push that another had completed](bug-paused-member-repeats-push.md)
 - [Open: a stopped portal's phones stand out in a lighthouse's log](bug-portal-loss-shows-in-log.md)
+- [The profile kept the exact times of calls](bug-profile-keeps-ring-times.md)
 - [A phone kept a binding whose handle had a wrong epoch](bug-refresh-keeps-unusable-handle.md)
 - [The callee of a refused attempt waited without end](bug-refused-attempt-strands-callee.md)
+- [A call outlasted the restart of a softphone that does not register](bug-restarted-softphone-keeps-call.md)
 - [A retired region ended its phones' calls without telling the peers](bug-retired-region-drops-calls.md)
+- [Retransmissions marked a phone at its portal](bug-retransmissions-mark-phone.md)
+- [A callee kept ringing after its caller had got busy](bug-ring-outlasts-busy.md)
 - [A ring outlasted the gateway or the calling softphone](bug-ring-outlasts-gateway.md)
+- [A rolling restart was faster than the copies of held invites](bug-rolling-restart-outruns-copies.md)
 - [A connected call lost its signaling after an outage during a key rotation](bug-rotation-strands-connected-call.md)
 - [A call that had rung was shown as missed after a logout](bug-rung-call-shown-as-missed.md)
 - [A second gateway ignores an endpoint's Retry-After (open)](bug-second-gateway-ignores-retry-after.md)
 - [One process showed a call as missed, and another of the same device then rang](bug-second-process-misses-ringing-call.md)
+- [Seized keys outlasted `sign`, and a rollback passed after 256 versions](bug-seized-keys-outlast-sign-and-lineage.md)
 - [Calls rang late after a phone's two portals crashed in turn](bug-sequential-portal-crashes.md)
 - [The login of a stale backup showed a call that had rung as missed](bug-stale-backup-shows-rung-call.md)
+- [Damage inside a valid page of `issuer.db` restored codes and lost members](bug-stale-issuer-page.md)
 - [A starved portal dropped hang-ups](bug-starved-routers-drop-hangups.md)
 - [A router whose clock stopped with all its neighbors understated ages](bug-stop-with-all-neighbors-lowers-age.md)
-- [A superseded device rang after two neighbors' clocks stopped together](bug-stopped-clocks.md)
 - [Open: a superseded phone rings after its own clock has stopped](bug-stopped-phone-clock.md)
 - [The takeover horizon hides a call that never rang](bug-takeover-horizon-hides-later-call.md)
+- [A tombstone refused `Resume` although no device was logged in](bug-tombstone-outlasts-logout.md)
 - [Open: a proxy, a browser or a pause keeps the traces of a call](bug-traceable-websockets.md)
 - [Open: two processes of one device both show a missed call](bug-two-processes-show-one-missed-call.md)
 - [Two wrong clocks in a group reverted a login after a loss of all disks](bug-two-wrong-clocks-lower-version-floor.md)
@@ -177,13 +190,13 @@ Fixed:
 - [An authority with a clock ahead made registered phones unreachable](bug-authority-clock-erases-handle-keys.md)
 - [A membership from an authority with a wrong clock outlasted its revocation](bug-authority-clock-outlasts-revocation.md)
 - [One 429 delayed the push of a later call](bug-backoff-drains-push-limit.md)
-- [`MistBindingsLost` was muted for 25 hours after a move](bug-binding-loss-alert-muted.md)
 - [A blocked caller rang while the contacts were unreadable](bug-blocked-caller-rings.md)
 - [A blocked log stopped a router](bug-blocked-log.md)
 - [A phone with a blocked output ignored signals](bug-blocked-stdout-ignores-signals.md)
 - [A phone with DeferRinging answered busy before any confirmation](bug-busy-before-confirmed-ring.md)
 - [A callee rang for a minute after its caller had restarted](bug-callee-rings-after-caller-restart.md)
 - [A caller was not told that the ringing softphone had left](bug-caller-not-told-of-softphone-exit.md)
+- [A lighthouse's window of recent callers dated its first call](bug-caller-window-dates-call.md)
 - [A CANCEL before the held invite suppressed the missed call](bug-cancel-hides-missed-call.md)
 - [A cancelled attempt had the result `connected`](bug-cancelled-attempt-reports-connected.md)
 - [A batch of trickled candidates passed whole](bug-candidate-batch.md)
@@ -192,6 +205,7 @@ Fixed:
 - [The bindings' Close dropped unread events](bug-close-drops-events.md)
 - [`Close` sent no hang-up during a roam](bug-close-during-roam.md)
 - [A compaction removed segments before their replacement was durable](bug-compaction-before-directory-sync.md)
+- [Open contacts were still readable after a wipe](bug-contacts-outlive-wipe.md)
 - [Control-C did not end `mist phone` while a command waited](bug-control-c-behind-waiting-command.md)
 - [A failed create erased a profile whose key was on another volume](bug-create-erases-linked-profile.md)
 - [A crossed call rang late at a SIP gateway](bug-crossed-gateway-call-rings-late.md)
@@ -219,6 +233,7 @@ Fixed:
 - [`Suspend` failed until the attempt's timeout after a short `VerdictDefer`](bug-ended-deferral-blocks-suspension.md)
 - [The explorer did not count a partitioned lighthouse group as an outage](bug-explorer-misses-group-partition.md)
 - [The explorer reported a refused call as lost](bug-explorer-reports-a-refused-early-invite.md)
+- [An export could not log in after the portals of its bootstrap file had moved](bug-export-keeps-outdated-portals.md)
 - [A failed `Answer` or `Update` changed which candidates the filter passes](bug-failed-description-changes-filter.md)
 - [A failed Login displaced another device later](bug-failed-login-takes-over-later.md)
 - [Retries after 5xx used up an endpoint's rate limit](bug-failed-pushes-use-up-budget.md)
@@ -247,17 +262,17 @@ Fixed:
 - [An issuer with a wrong clock signed memberships that outlasted their revocations](bug-issuer-clock-outlasts-revocation.md)
 - [The JSON console ignored a field, and dropped replies at quit](bug-json-console-commands.md)
 - [A kill after a takeover lost a call](bug-kill-after-takeover-loses-call.md)
-- [A phone that was killed during its wake lost the call](bug-kill-during-wake-loses-call.md)
 - [A second kill lost the missed call](bug-killed-phone-loses-call.md)
 - [`MistCallsFail` fired after 4.6 minutes instead of 3](bug-late-calls-fail-alert.md)
+- [A later fragment used up an attempt's only push](bug-later-fragment-uses-up-push.md)
 - [A lighthouse's wrong clock raised alerts about healthy services](bug-lighthouse-clock-fails-service-checks.md)
+- [A lighthouse served without a revocation that only a list had](bug-lighthouse-serves-without-missed-list.md)
 - [A lighthouse showed the identities of a stopped portal](bug-lighthouse-shows-stopped-portal.md)
 - [The oracle refused a linearizable history](bug-linearizability-search-exhausted.md)
 - [No link started above a round trip of 1 s](bug-link-connect-timeout.md)
 - [A lighthouse that had lost most of its links did not release a held invite](bug-link-outage-loses-held-call.md)
 - [A link stayed throttled on a longer, lossy route](bug-link-stays-throttled.md)
 - [A Login that timed out in its fence left both devices offline](bug-login-cancelled-in-fence.md)
-- [A login on the only device hid a missed call](bug-login-hides-missed-call.md)
 - [A Login lost to a restart of the old device](bug-login-loses-to-old-device.md)
 - [A login restored a subscription that a takeover had ended](bug-login-restores-ended-subscription.md)
 - [A login was reverted after a loss of data and a move](bug-login-reverted-after-move.md)
@@ -273,7 +288,6 @@ Fixed:
 - [Routers that returned with a longer uptime expired the held invites of every region](bug-moved-routers-expire-held-invites.md)
 - [A suspended phone got no push after a move](bug-moved-suspended-phone.md)
 - [Four mutants passed whatever their own patch did](bug-mutants-exposed-by-another-patch.md)
-- [A phone missed calls for 30 minutes after its NAT shortened its timeout](bug-nat-shortens-timeout.md)
 - [A new identity registered as the wiped one](bug-new-identity-adopts-wiped-state.md)
 - [A phone with an older directory removed the candidates of a new TURN server](bug-new-relay-candidate-removed.md)
 - [The documented replacement of the TURN secret failed calls](bug-new-turn-secret-fails-calls.md)
@@ -284,8 +298,6 @@ Fixed:
 - [An overloaded portal kept a hash of a woken phone's address](bug-overloaded-portal-keeps-address-hashes.md)
 - [A new passphrase kept the record key](bug-passphrase-keeps-record-key.md)
 - [A lighthouse that was paused during a wake sent a second push](bug-pause-during-wake-causes-second-push.md)
-- [A paused lighthouse repeated a push that another had completed](bug-paused-member-repeats-push.md)
-- [The profile kept the exact times of calls](bug-profile-keeps-ring-times.md)
 - [A proxy that closed its tunnel failed the call](bug-proxy-closes-turn-tunnel.md)
 - [A phone behind a proxy missed a new source address](bug-proxy-hides-network-change.md)
 - [A repeated publication did not list the changes of a killed one](bug-publication-omits-changes.md)
@@ -313,13 +325,13 @@ Fixed:
 - [A repeated key in the contacts file unblocked callers](bug-repeated-key-unblocks-callers.md)
 - [A repeated `publish` omitted the files of the failed one](bug-repeated-publication-omits-files.md)
 - [A group that returned on other machines got no call for 10 s](bug-replaced-group-is-quarantined.md)
+- [A lighthouse rerouted expired invites after its clock had stopped](bug-reroute-after-a-stop.md)
 - [A move of slots or a key rotation caused a second push](bug-resealed-invite-pushes-twice.md)
 - [A rolling restart lost a call that needed a late wake](bug-restart-drops-final-push.md)
 - [A restart of the second member stalled a forced recovery](bug-restart-during-forced-recovery.md)
-- [A call outlasted the restart of a softphone that does not register](bug-restarted-softphone-keeps-call.md)
+- [A busy callee ignored new calls for 4 s after a restart](bug-restart-with-full-memory-ignores-calls.md)
 - [A group restored displaced devices before its tombstones were back](bug-restoration-precedes-tombstones.md)
 - [Memberships of a retired authority key kept working](bug-retired-authority-key-resumes.md)
-- [Retransmissions marked a phone at its portal](bug-retransmissions-mark-phone.md)
 - [A reverted update discarded the candidate of a later ICE restart](bug-reverted-update-discards-candidate.md)
 - [A revocation reached neither an idle phone nor the peer of its call](bug-revocation-is-not-reported.md)
 - [A revoked gateway reported its callee as unavailable](bug-revoked-gateway-blames-callee.md)
@@ -330,10 +342,10 @@ Fixed:
 - [A softphone's second account ended its outgoing ring](bug-second-account-ends-attempt.md)
 - [A lighthouse that had gone back to 569f4cb reported a loss of all disks](bug-second-upgrade-refuses-data.md)
 - [A Secret appeared in a JSON log](bug-secret-in-json-log.md)
-- [Seized keys outlasted `sign`, and a rollback passed after 256 versions](bug-seized-keys-outlast-sign-and-lineage.md)
 - [SetRegion on a suspended phone kept the saved route](bug-set-region-keeps-route.md)
 - [The authority accepted a lighthouse on a portal's host](bug-shared-host-in-url-or-admin-address.md)
 - [A short call to a suspended phone got no push after a restart or a partition](bug-short-call-gets-no-push.md)
+- [Control-C did not end a command that read standard input](bug-signal-ignored-during-input.md)
 - [A call to a silent WebSocket phone marked its socket](bug-silent-websocket-marks-callee.md)
 - [The simulation reported a live invite as expired](bug-simulation-mistakes-drift-for-a-clock-stop.md)
 - [A slow clock or a forced recovery left the version floor too low](bug-slow-clock-lowers-version-floor.md)
@@ -343,6 +355,7 @@ Fixed:
 - [A `Resume` that timed out behind a slow write did not wake the phone](bug-slow-write-cancels-wake.md)
 - [With one group at each level, single restarts lost held invites](bug-small-network-loses-held-call.md)
 - [A snapshot on a slow link never ended](bug-snapshot-never-ends.md)
+- [Behind a SOCKS proxy, a phone never logged in above a round trip of 3 s](bug-socks-proxy-on-slow-link.md)
 - [A softphone that registered during a ring rang twice](bug-softphone-rings-twice.md)
 - [A seized spine could evict the authentic tombstones](bug-spine-evicts-tombstones.md)
 - [Two spine groups could share a bit of the health report](bug-spine-groups-share-a-health-bit.md)
@@ -352,6 +365,7 @@ Fixed:
 - [A phone kept an outdated NAT64 prefix](bug-stale-nat64-prefix.md)
 - [A router kept the corrected clock error of neighbors that ran an earlier release](bug-stale-neighbor-clock.md)
 - [A leader without CPU time refused logins beside idle members](bug-starved-leader-keeps-role.md)
+- [A superseded device rang after two neighbors' clocks stopped together](bug-stopped-clocks.md)
 - [A phone that stopped during a long invite got no push](bug-stopped-during-long-invite.md)
 - [A held invite's age was too low after most neighbors' clocks had stopped](bug-stopped-majority-lowers-held-age.md)
 - [`SetPushSubscription` failed among overlapping Suspends](bug-subscription-fails-among-suspends.md)
@@ -360,9 +374,9 @@ Fixed:
 - [A waiting Suspend overrode a later Resume](bug-suspend-overrides-later-resume.md)
 - [A suspension discarded a hang-up that no lighthouse had received](bug-suspension-discards-hangup.md)
 - [Writes and wipes did not follow symbolic links](bug-symbolic-link-not-followed.md)
+- [The console truncated a long line in a terminal](bug-terminal-truncates-line.md)
 - [The event loop's tests failed now and then with a port in use](bug-test-link-port-in-use.md)
 - [One throttled gateway kept half of the sleeping phones from ringing](bug-throttled-gateway-loses-calls.md)
-- [A tombstone refused `Resume` although no device was logged in](bug-tombstone-outlasts-logout.md)
 - [Tombstones hid rightful holders, and left displaced devices online](bug-tombstones-misjudge-devices.md)
 - [A truncated state file lost the gateway's registrations](bug-truncated-gateway-state.md)
 - [A 437 from coturn failed the call](bug-turn-allocation-mismatch.md)
@@ -370,6 +384,7 @@ Fixed:
 - [A reused TURN generation left phones an invalid credential](bug-turn-generation-reused.md)
 - [The gateway's TURN client ignored a proxy and NAT64](bug-turn-ignores-proxy-and-nat64.md)
 - [The TURN server's firewall rules dated each phone's last packet at a portal](bug-turn-rules-track-phones.md)
+- [On a slow link the SIP gateway failed calls although a TURN server worked](bug-turn-setup-ignores-round-trip.md)
 - [The SIP gateway could not call on a slow link](bug-turn-timeout-on-slow-link.md)
 - [One read error ended a phone's UDP reader](bug-udp-read-error.md)
 - [An issuer that could not write its database was not reported](bug-unwritable-issuer-is-not-reported.md)
