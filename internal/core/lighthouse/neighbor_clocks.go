@@ -83,7 +83,7 @@ func (c *neighborClocks) getStartWallTime(header *recentDelivery) uint32 {
 	if c.earliestOrigin.IsZero() || header.confirmationTime == neverConfirmed {
 		return 0
 	}
-	return uint32(c.earliestOrigin.Add(header.sendTime.Sub(0) - header.delivery.Age).Unix())
+	return uint32(c.earliestOrigin.Add(header.sendTime.Sub(0) - header.delivery.Age - header.getLifetimeExtension()).Unix())
 }
 
 // findWallClockAge returns an upper bound on the age of invite. It takes the latest origin since the attempt's start, because most

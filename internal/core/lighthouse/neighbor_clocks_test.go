@@ -16,7 +16,7 @@ func TestWallClockAgeIncludesAStopThatOneNeighborShows(t *testing.T) {
 	offsets, sampleTime := map[topology.RouterID]time.Duration{}, f.now
 	f.SetNeighborClockReader(func(id topology.RouterID) (time.Time, clock.Time) { return f.wallTime.Add(offsets[id]), sampleTime })
 	f.advanceNeighborClocks(f.now.Add(timing.LinkRedialInterval))
-	invite := heldInvite{startWallTime: f.heldInvites.neighborClocks.getStartWallTime(&recentDelivery{sendTime: f.now})}
+	invite := heldInvite{startWallTime: f.heldInvites.neighborClocks.getStartWallTime(&recentDelivery{sendTime: f.now, deadline: f.now.Add(timing.CoreLifetime)})}
 
 	offsets[f.view.Neighbors[0].ID] = time.Minute
 	age, isFound := f.findWallClockAge(f.now, &invite)
@@ -41,7 +41,7 @@ func TestWallClockAgeKeepsAStopThatANeighborHasShown(t *testing.T) {
 			holdInvite := func() *heldInvite {
 				f.now = f.now.Add(time.Second)
 				f.advanceNeighborClocks(f.now)
-				header := recentDelivery{sendTime: f.now}
+				header := recentDelivery{sendTime: f.now, deadline: f.now.Add(timing.CoreLifetime)}
 				return &heldInvite{header: header, startWallTime: f.heldInvites.neighborClocks.getStartWallTime(&header)}
 			}
 			earlierInvite := holdInvite()

@@ -2,6 +2,7 @@ package lighthouse
 
 import (
 	"slices"
+	"time"
 
 	"github.com/vanterra/mist/internal/core/lighthouse/registry"
 	"github.com/vanterra/mist/internal/protocol/clock"
@@ -78,14 +79,23 @@ func (l *Lighthouse) finishDueInvite(now clock.Time, invite *heldInvite) {
 
 // postponeDeadline returns the header of an invite that is sent at now.
 //
-// It postpones the deadline by the time of the wait, and adds at least as much to the age. That keeps
+// It postpones the deadline by the time of the wait and by getLifetimeExtension, and adds at least as much to the age. That keeps
 // what the age rule assumes: an invite expires within its age and timing.FrameLifetime of its attempt's start.
 func (i *heldInvite) postponeDeadline(now clock.Time) recentDelivery {
-	header, holdTime := i.header, now.Sub(i.header.sendTime)
-	header.sendTime, header.deadline = now, header.deadline.Add(holdTime)
-	header.delivery.Age += clock.Stretch(holdTime)
+	header, postponement := i.header, now.Sub(i.header.sendTime)+i.header.getLifetimeExtension()
+	header.sendTime, header.deadline = now, header.deadline.Add(postponement)
+	header.delivery.Age += clock.Stretch(postponement)
 	header.delivery.IsCancelled, header.delivery.IsStale = i.isCancelled, true
 	return header
+}
+
+// getLifetimeExtension returns the part of timing.CoreLifetime that the frame has spent before sendTime, if less than
+// timing.MinStaleLifetime remained, and otherwise zero. Every stale release could expire on its way with that remainder.
+func (d *recentDelivery) getLifetimeExtension() time.Duration {
+	if lifetime := d.deadline.Sub(d.sendTime); lifetime < timing.MinStaleLifetime {
+		return timing.CoreLifetime - lifetime
+	}
+	return 0
 }
 
 // resendLostInvites sends the invites that the phone's registration has released and that are not among received, and

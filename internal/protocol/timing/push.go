@@ -60,6 +60,8 @@ const (
 	// SafeReleaseLifetime it may expire on its way, so a stale copy of its first fragment follows it.
 	MinReleaseLifetime  = time.Second
 	SafeReleaseLifetime = 2500 * time.Millisecond
+	// MinStaleLifetime is the least lifetime that a stale release or copy inherits from the held frame. One with less gets CoreLifetime.
+	MinStaleLifetime = CoreLifetime - 2*CoreTransitStep
 	// InviteCopyInterval separates the batches of held invites for a member that has reconnected.
 	InviteCopyInterval = 20 * time.Millisecond
 	// SavedCallTimeStep is the precision of a call's time in a phone's saved records.
