@@ -1,8 +1,6 @@
 package lighthouse
 
 import (
-	"slices"
-	"sort"
 	"time"
 
 	"github.com/vanterra/mist/internal/core/lighthouse/registry"
@@ -37,8 +35,7 @@ func (l *Lighthouse) scheduleFinalPush(now clock.Time, attempt push.AttemptID, i
 	}
 	invite.pushedVersion = invite.header.delivery.Version
 	if pushTime := invite.expiryTime.Add(-timing.FinalPushLeadTime); pushTime.Sub(now) >= minDelay {
-		index := sort.Search(len(c.finalDeadlines), func(index int) bool { return c.finalDeadlines[index].time > pushTime })
-		c.finalDeadlines = slices.Insert(c.finalDeadlines, index, verdictDeadline{attempt: attempt, time: pushTime})
+		c.addDeadline(&c.finalDeadlines, verdictDeadline{attempt: attempt, time: pushTime})
 	}
 }
 

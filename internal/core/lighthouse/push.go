@@ -63,8 +63,8 @@ type pushClient struct {
 	decided push.RecentAttempts
 	// rotationTime is zero while recent and decided are empty.
 	rotationTime clock.Time
-	// verdictDeadlines and finalDeadlines are sorted by time.
-	verdictDeadlines, finalDeadlines []verdictDeadline
+	// verdictDeadlines, finalDeadlines and queryDeadlines are sorted by time.
+	verdictDeadlines, finalDeadlines, queryDeadlines []verdictDeadline
 	// advanceTime is that of the latest Advance. resumeTime is the end of the latest pause of this member, or zero.
 	advanceTime, resumeTime clock.Time
 }
@@ -148,7 +148,7 @@ func (c *pushClient) complete(now clock.Time, attempt push.AttemptID) {
 
 // advancePushes sends the requests that are due, and returns when it must run again.
 func (l *Lighthouse) advancePushes(now clock.Time) clock.Time {
-	c, nextDeadline := &l.pushes, min(l.advanceVerdictDeadlines(now), l.advanceFinalDeadlines(now))
+	c, nextDeadline := &l.pushes, min(l.advanceQueryDeadlines(now), l.advanceVerdictDeadlines(now), l.advanceFinalDeadlines(now))
 	c.detectPause(now)
 	if c.rotationTime != 0 && now >= c.rotationTime {
 		c.rotationTime = 0

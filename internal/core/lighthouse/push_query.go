@@ -1,6 +1,7 @@
 package lighthouse
 
 import (
+	"github.com/vanterra/mist/internal/core/lighthouse/registry"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/push"
@@ -8,7 +9,7 @@ import (
 )
 
 // pushQuery asks the other members whether the pendingPush with these IDs is still needed. They adopt the pushes of a member
-// whose links have closed during a pause, and that member misses their notices.
+// whose links have closed during a pause, and that member misses their notices. With a zero attempt it asks only for the verdict.
 type pushQuery struct {
 	attempt, heldAttempt push.AttemptID
 }
@@ -43,6 +44,15 @@ func (l *Lighthouse) queryPushAfterPause(now clock.Time, p *pendingPush, invite 
 	p.timer = now.Add(timing.PushRetryInterval)
 	l.broadcastNotice(now, &notice{kind: noticeCancelled, query: pushQuery{p.attempt, p.heldAttempt}})
 	return true
+}
+
+// advanceQueryDeadlines asks the other members for the verdicts of the invites whose second or final push is due in
+// timing.VerdictQueryLeadTime, because a member that is cut off misses that notice. No push waits for the response. It returns
+// when it must run again.
+func (l *Lighthouse) advanceQueryDeadlines(now clock.Time) clock.Time {
+	return l.popDueDeadlines(now, &l.pushes.queryDeadlines, func(deadline *verdictDeadline, _ *heldInvite, _ *registry.Binding) {
+		l.broadcastNotice(now, &notice{kind: noticeCancelled, query: pushQuery{heldAttempt: deadline.attempt}})
+	})
 }
 
 // handlePushQuery repeats the notices that the sender of query has missed.

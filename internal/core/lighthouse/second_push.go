@@ -2,6 +2,8 @@ package lighthouse
 
 import (
 	"crypto/sha256"
+	"slices"
+	"sort"
 
 	"github.com/vanterra/mist/internal/core/lighthouse/registry"
 	"github.com/vanterra/mist/internal/protocol/clock"
@@ -17,6 +19,16 @@ type verdictDeadline struct {
 	time    clock.Time
 	// isDeferred is set if the callee has said that it waits for the caller. That replaces the deadline of the release.
 	isDeferred bool
+}
+
+// addDeadline inserts deadline into queue, and schedules the query that precedes its push.
+func (c *pushClient) addDeadline(queue *[]verdictDeadline, deadline verdictDeadline) {
+	*queue = insertDeadline(*queue, deadline)
+	c.queryDeadlines = insertDeadline(c.queryDeadlines, verdictDeadline{attempt: deadline.attempt, time: deadline.time.Add(-timing.VerdictQueryLeadTime)})
+}
+
+func insertDeadline(queue []verdictDeadline, deadline verdictDeadline) []verdictDeadline {
+	return slices.Insert(queue, sort.Search(len(queue), func(index int) bool { return queue[index].time > deadline.time }), deadline)
 }
 
 // scheduleSecondPush makes every member set the verdictDeadline of the held invite with prefix, for whose caller callee is
@@ -37,7 +49,7 @@ func (l *Lighthouse) setVerdictDeadline(now clock.Time, attempt push.AttemptID) 
 		return
 	}
 	invite.hasVerdictDeadline = true
-	l.pushes.verdictDeadlines = append(l.pushes.verdictDeadlines, verdictDeadline{attempt, now.Add(timing.VerdictTimeout), true})
+	l.pushes.addDeadline(&l.pushes.verdictDeadlines, verdictDeadline{attempt, now.Add(timing.VerdictTimeout), true})
 	age := min(invite.postponeDeadline(now).delivery.Age, timing.InviteHoldTime)
 	invite.maxAge = max(invite.maxAge, age+timing.DeferredHoldTime)
 	if expiryTime := now.Add(timing.DeferredHoldTime); expiryTime > invite.expiryTime {
@@ -51,7 +63,7 @@ func (l *Lighthouse) setVerdictDeadline(now clock.Time, attempt push.AttemptID) 
 // been killed before that arrived. The hold time stays, since the phone may not remember an older attempt.
 func (l *Lighthouse) setReleaseDeadline(now clock.Time, invite *heldInvite) {
 	if !invite.isReleased && (invite.wakeTime != 0 || l.replica.ExpectsVerdicts(&invite.header.recipient)) {
-		l.pushes.verdictDeadlines = append(l.pushes.verdictDeadlines, verdictDeadline{attempt: invite.header.attempt, time: now.Add(timing.VerdictTimeout)})
+		l.pushes.addDeadline(&l.pushes.verdictDeadlines, verdictDeadline{attempt: invite.header.attempt, time: now.Add(timing.VerdictTimeout)})
 	}
 }
 

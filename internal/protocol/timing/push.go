@@ -84,6 +84,8 @@ const (
 	PushQueryTimeout = LinkCloseTimeout + 2*time.Second
 	// FinalPushQueryTimeout replaces PushQueryTimeout within FinalPushLeadTime of an invite's expiry. It covers three queries.
 	FinalPushQueryTimeout = 3 * PushRetryInterval
+	// VerdictQueryLeadTime is how long before a second or final push a lighthouse asks the other members for a verdict that it has missed.
+	VerdictQueryLeadTime = 2 * time.Second
 	// MinPushQueryLeadTime is the time before an invite's expiry from which no query delays its push.
 	MinPushQueryLeadTime = FinalPushLeadTime / 2
 	// PushRequestLifetime bounds the difference between the wall clocks of a lighthouse and a gateway, and
