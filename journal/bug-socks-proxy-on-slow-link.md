@@ -12,5 +12,8 @@ TURN errors, which named that host, use the same list.
 
 **Cost.** Behind such a proxy, each failing search but the first lasts 10.5 s longer. A browser hides its proxy, and keeps the earlier timeouts.
 
+**Still open.** At 3.2 s through microsocks, the connection now opens, but is unreliable. Of 13 logins, 9 took 66 to 135 s, and 4 had not finished after 120 s.
+Some calls then took 50 s or failed. The phone's WebSockets closed again and again, without a TCP timeout. The cause is not known, and no test shows it. At 2 s, all calls connected.
+
 **Tests.** `TestSearchSucceedsThroughASOCKSProxyOnTheSlowestLink` and `TestFailedSearchNamesTheProxyErrorWithoutThePassword` in `transport`,
 and `TestErrorOmitsAPasswordThatParsesAsTheHostOfTheProxy` in `turnclient`.
