@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"strings"
 	"time"
@@ -41,17 +40,11 @@ func parseBatch[T any](command *cobra.Command, arguments []string, path string, 
 }
 
 func scanLines(command *cobra.Command, path string, handleLine func(string) error) error {
-	var input io.Reader
-	if path == "-" {
-		input = openStandardInput(command)
-	} else {
-		file, err := os.Open(path)
-		if err != nil {
-			return err
-		}
-		defer file.Close()
-		input = file
+	input, err := openInput(command, path)
+	if err != nil {
+		return err
 	}
+	defer input.Close()
 	scanner := bufio.NewScanner(transform.NewReader(input, unicode.BOMOverride(transform.Nop)))
 	for lineNumber := 1; scanner.Scan(); lineNumber++ {
 		if line := scanner.Text(); strings.TrimSpace(line) != "" {
@@ -94,7 +87,7 @@ func (a *authorityCommands) newPublishRevocationsCommand() *cobra.Command {
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return a.updateAuthority(command, func(signer *authority.Authority) (string, error) {
 			if *mergePath != "" {
-				encoded, err := os.ReadFile(*mergePath)
+				encoded, err := runUntilInterrupt(command, func() ([]byte, error) { return os.ReadFile(*mergePath) })
 				if err == nil {
 					err = signer.MergeRevocations(encoded)
 				}

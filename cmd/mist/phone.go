@@ -19,7 +19,6 @@ import (
 	"github.com/vanterra/mist/client"
 	"github.com/vanterra/mist/internal/app/console"
 	"github.com/vanterra/mist/internal/app/contacts"
-	"github.com/vanterra/mist/internal/config/textfile"
 	"github.com/vanterra/mist/internal/lab/localphone"
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
@@ -115,7 +114,7 @@ func newPhoneCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			config.Description, err = readDescription(descriptionPath)
+			config.Description, err = readDescription(command, descriptionPath)
 			if err != nil {
 				return err
 			}
@@ -138,11 +137,11 @@ func newPhoneCommand() *cobra.Command {
 	return command
 }
 
-func readDescription(path string) (string, error) {
+func readDescription(command *cobra.Command, path string) (string, error) {
 	if path == "" {
 		return "", nil
 	}
-	contents, err := textfile.Read(path)
+	contents, err := readTextFile(command, path)
 	if len(contents) > client.MaxDescriptionSize {
 		return "", fmt.Errorf("%s: description has %d bytes, the limit is %d", path, len(contents), client.MaxDescriptionSize)
 	}

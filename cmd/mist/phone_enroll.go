@@ -10,7 +10,6 @@ import (
 
 	"github.com/vanterra/mist/client"
 	"github.com/vanterra/mist/internal/app/safetext"
-	"github.com/vanterra/mist/internal/config/textfile"
 	"github.com/vanterra/mist/internal/protocol/identity/enrollment"
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
@@ -43,7 +42,7 @@ func prepareProfile(command *cobra.Command, flags *phoneFlags, bootstrapPath str
 		}
 		return profile, err
 	}
-	bootstrap, err := textfile.Read(bootstrapPath)
+	bootstrap, err := readTextFile(command, bootstrapPath)
 	if err != nil {
 		return nil, fmt.Errorf("--bootstrap: %w", err)
 	}

@@ -84,9 +84,9 @@ func requestMembership(command *cobra.Command, flags *phoneFlags, words []string
 
 func readInputFile(command *cobra.Command, path string) ([]byte, error) {
 	if path == "-" {
-		return io.ReadAll(io.LimitReader(openStandardInput(command), textfile.MaxSize))
+		return runUntilInterrupt(command, func() ([]byte, error) { return io.ReadAll(io.LimitReader(command.InOrStdin(), textfile.MaxSize)) })
 	}
-	return textfile.Read(path)
+	return readTextFile(command, path)
 }
 
 // installFiles accepts the files in any order, and both in one. The bootstrap file goes first, because it

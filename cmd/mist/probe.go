@@ -40,7 +40,7 @@ func newProbeCommand() *cobra.Command {
 		if command.Flags().Changed("interval") && !metricsAddress.IsValid() {
 			return errors.New("--interval needs --metrics")
 		}
-		credentials, err := textfile.Read(arguments[0])
+		credentials, err := readTextFile(command, arguments[0])
 		if err != nil {
 			return err
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/vanterra/mist/internal/app/logqueue"
+	"github.com/vanterra/mist/internal/config/textfile"
 )
 
 // logQueues holds the queue of each output that has become a log. main closes them.
@@ -35,14 +36,44 @@ func notifyOnInterrupt() (context.Context, context.CancelFunc) {
 	return signal.NotifyContext(context.Background(), signals...)
 }
 
-// openStandardInput returns the command's standard input, whose reads fail with errInterrupted after a signal.
-// Nothing can interrupt the underlying read, so its goroutine ends with the process.
-func openStandardInput(command *cobra.Command) io.Reader {
-	reader, writer := io.Pipe()
-	context.AfterFunc(command.Context(), func() { writer.CloseWithError(errInterrupted) })
+// runUntilInterrupt returns the result of read, or errInterrupted after a signal. Nothing can interrupt the read of a
+// terminal or a pipe, so its goroutine then ends with the process.
+func runUntilInterrupt[T any](command *cobra.Command, read func() (T, error)) (T, error) {
+	var value, zero T
+	done := make(chan error, 1)
 	go func() {
-		_, err := io.Copy(writer, command.InOrStdin())
+		var err error
+		value, err = read()
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return value, err
+	case <-command.Context().Done():
+		return zero, errInterrupted
+	}
+}
+
+// readTextFile is textfile.Read for an argument, which may name a terminal or a pipe.
+func readTextFile(command *cobra.Command, path string) ([]byte, error) {
+	return runUntilInterrupt(command, func() ([]byte, error) { return textfile.Read(path) })
+}
+
+// openInput opens path, or standard input for "-". Its reads fail with errInterrupted after a signal.
+func openInput(command *cobra.Command, path string) (io.ReadCloser, error) {
+	input := io.NopCloser(command.InOrStdin())
+	if path != "-" {
+		file, err := runUntilInterrupt(command, func() (*os.File, error) { return os.Open(path) })
+		if err != nil {
+			return nil, err
+		}
+		input = file
+	}
+	reader, writer := io.Pipe()
+	go func() {
+		defer input.Close()
+		_, err := runUntilInterrupt(command, func() (int64, error) { return io.Copy(writer, input) })
 		writer.CloseWithError(err)
 	}()
-	return reader
+	return reader, nil
 }

@@ -123,7 +123,9 @@ func TestSignalEndsAReadOfStandardInput(t *testing.T) {
 	for _, arguments := range [][]string{
 		{"phone", "--profile", "profile", "import", "-"},
 		{"phone", "--profile", "profile", "--passphrase-file", "/dev/stdin", "address"},
+		{"phone", "--profile", "profile", "import", "/dev/stdin"},
 		{"authority", "revoke-member", "--file", "-"},
+		{"authority", "revoke-member", "--file", "/dev/stdin"},
 	} {
 		t.Run(fmt.Sprint(arguments), func(t *testing.T) {
 			reader, input, err := os.Pipe()

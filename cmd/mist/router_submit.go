@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -51,17 +50,11 @@ func newRouterSubmitCommand() *cobra.Command {
 }
 
 func readUpdateFile(command *cobra.Command, path string) ([]byte, error) {
-	var input io.Reader
-	if path == "-" {
-		input = openStandardInput(command)
-	} else {
-		file, err := os.Open(path)
-		if err != nil {
-			return nil, err
-		}
-		defer file.Close()
-		input = file
+	input, err := openInput(command, path)
+	if err != nil {
+		return nil, err
 	}
+	defer input.Close()
 	encoded, err := io.ReadAll(io.LimitReader(input, int64(document.MaxFileSize)+1))
 	if len(encoded) > document.MaxFileSize {
 		return nil, fmt.Errorf("%s: file is larger than the limit of %d bytes", path, document.MaxFileSize)

@@ -45,6 +45,8 @@ type Terminal struct {
 	descriptor int
 	savedState *term.State
 	interrupt  func()
+	// isTruncated is set once the current line has lost a key.
+	isTruncated bool
 }
 
 // OpenTerminal puts the terminal of input in raw mode, until Close. Control-C raises no signal in that
@@ -59,16 +61,19 @@ func OpenTerminal(input *os.File, output io.Writer, interrupt func()) (*Terminal
 		io.Reader
 		io.Writer
 	}{newInterruptReader(input, interrupt), output}, "mist> ")
-	terminal.AutoCompleteCallback = insertTab
 	if width, height, err := term.GetSize(descriptor); err == nil && width > 0 {
 		_ = terminal.SetSize(width, height) // It fails only if the output does.
 	}
-	return &Terminal{terminal, descriptor, savedState, interrupt}, nil
+	t := &Terminal{Terminal: terminal, descriptor: descriptor, savedState: savedState, interrupt: interrupt}
+	terminal.AutoCompleteCallback = t.handleKey
+	return t, nil
 }
 
-// insertTab keeps a tab, which term.Terminal would discard.
-func insertTab(line string, position int, key rune) (newLine string, newPosition int, isHandled bool) {
-	if key != '\t' || utf8.RuneCountInString(line) == terminalLineLength {
+// handleKey notes a key beyond terminalLineLength, and keeps a tab. term.Terminal would discard both.
+func (t *Terminal) handleKey(line string, position int, key rune) (newLine string, newPosition int, isHandled bool) {
+	isFull := utf8.RuneCountInString(line) == terminalLineLength
+	t.isTruncated = isFull || t.isTruncated && line != ""
+	if key != '\t' || isFull {
 		return "", 0, false
 	}
 	return line[:position] + "\t" + line[position:], position + 1, true
@@ -80,11 +85,12 @@ func (t *Terminal) ReadLine() (string, error) {
 	switch {
 	case errors.Is(err, io.EOF):
 		t.interrupt()
-	case utf8.RuneCountInString(line) == terminalLineLength:
+	case t.isTruncated || utf8.RuneCountInString(line) == terminalLineLength: // The history holds truncated lines too.
 		err = errTerminalLineTooLong
 	case errors.Is(err, term.ErrPasteIndicator):
 		err = nil
 	}
+	t.isTruncated = false
 	return line, err
 }
 

@@ -57,11 +57,11 @@ func TestTerminalReturnsALineWholeOrReportsItsTruncation(t *testing.T) {
 	master, terminal := openPseudoTerminal(t, func() {})
 	longestLine := strings.Repeat("é", terminalLineLength-1)
 	go func() {
-		_, _ = master.WriteString(longestLine + "\r" + longestLine + "ab\tc\radd\tCarl\r\x1b[200~status\r\x1b[201~\x04")
+		_, _ = master.WriteString(longestLine + "\r" + longestLine + "ab\tc\r" + longestLine + "ab\x7f\radd\tCarl\r\x1b[200~status\r\x1b[201~\x04")
 	}()
 	var received []line
 	for next := range readLines(t.Context(), terminal.ReadLine) {
 		received = append(received, next)
 	}
-	require.Equal(t, []line{{text: longestLine}, {longestLine + "a", errTerminalLineTooLong}, {text: "add\tCarl"}, {text: "status"}}, received)
+	require.Equal(t, []line{{text: longestLine}, {longestLine + "a", errTerminalLineTooLong}, {longestLine, errTerminalLineTooLong}, {text: "add\tCarl"}, {text: "status"}}, received)
 }
