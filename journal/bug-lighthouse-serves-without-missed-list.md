@@ -6,7 +6,7 @@
 - **Cause.** A lighthouse took the required list only from its topology, which `publish-revocations` does not change. A merge did not count its entries as omitted from the topology.
 - **Fix.** A lighthouse that has started, or has lost its lease and its links to both other members, first takes the announcements of the connected lighthouses. It admits no registration,
   call or enrollment while one names a newer list. The wait ends after 3 s for a silent neighbor, after 15 s without progress of a download, and after 3 minutes in all, so a false
-  announcement or a refused list only delays it. A merge that adds entries counts them, and moves the repeated ones to the list, because a list with the topology's first revocation must have all omitted ones.
+  announcement only delays it. A merge that adds entries counts them, and moves the repeated ones to the list, because a list with the topology's first revocation must have all omitted ones.
 - **Cost.** A returning lighthouse is unready for a round trip, or for the download. After a merge, lighthouses need the next list before the next topology, and `publish` says so.
 - **Limit.** A lighthouse that stays in its group keeps serving while it downloads a new list, also if the whole group was cut off. Otherwise each list would interrupt every group.
 - **Tests.** `TestReturningLighthouseIsNotReadyWithoutTheListThatItHasMissed` (real routers), `TestReturningLighthouseServesOnlyWithTheListThatItHasMissed` and

@@ -131,6 +131,8 @@ func (r *Router) processDocument(ctx context.Context, held *heldDocument) (err e
 		held.isStored = err == nil
 	}
 	if held.Kind == topology.KindRevocations && !held.isInstalled {
+		refusedVersion := held.Version
+		r.loop.Call(ctx, func() { r.distributor.RecordRefusedList(refusedVersion) })
 		return err // The previous list stays on offer, because a lighthouse without it would accept this one.
 	}
 	offered := held.Document

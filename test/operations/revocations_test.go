@@ -244,6 +244,35 @@ func TestLighthouseWithoutAListRefusesOneThatTheOthersHaveRefused(t *testing.T) 
 	n.distributeRevocations(3)
 }
 
+func TestRefusedListDoesNotDelayTheRejoinOfALighthouse(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, twoRegions, topologyfile.DefaultHandleEpoch)
+	d := &deployment{t, n.Path, n.spec}
+	backup := d.readFile(stateFile)
+	n.runAuthority("revoke-member", identity.ID{1}.String())
+	n.runAuthority("publish-revocations", "--output", n.Path)
+	n.distributeRevocations(1)
+	d.writeFile(stateFile, backup)
+	for range 2 {
+		n.runAuthority("publish-revocations", "--output", n.Path)
+	}
+	_, err := runMist(t, "router", "submit", "--admin", n.ListRouters(topology.Spine)[0].AdminAddress, filepath.Join(n.Path, "revocations.update"))
+	require.NoError(t, err)
+	lighthouses := n.ListRouters(topology.Lighthouse)
+	n.waitForReports(lighthouses, 4*timeout, func(report *status.Report) bool {
+		return strings.Contains(report.UpdateError, "admits 1 revoked members again")
+	})
+
+	remaining, others := lighthouses[:1], lighthouses[1:]
+	n.Kill(others...)
+	n.waitForReports(remaining, timeout, func(report *status.Report) bool { return !report.Ready })
+	time.Sleep(4 * time.Second) // The lease and the links expire after 3 s.
+	require.NoError(t, n.Restart(others...))
+	isReady := func(report *status.Report) bool { return report.Ready }
+	n.waitForReports(others, 4*timeout, isReady)
+	n.waitForReports(remaining, 7*time.Second, isReady) // A wait for the refused list would last 15 s.
+}
+
 func TestEveryPublicationThatOmitsRevocationsNamesTheListFirst(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, twoRegions, topologyfile.DefaultHandleEpoch)

@@ -12,7 +12,7 @@ import (
 
 // Driver does a Distributor's file I/O, on another goroutine. Its methods must not block or call the Distributor.
 type Driver interface {
-	// StoreDocument receives a document that is verified and newer than the last. SetDocument follows.
+	// StoreDocument receives a document that is verified and newer than the last. SetDocument or RecordRefusedList follows.
 	StoreDocument(downloaded *document.Document)
 	// RequestStage is called until SetStage has reported the stage of GetSafeStage.
 	RequestStage()

@@ -13,7 +13,7 @@ import (
 
 const (
 	// missedListTimeout bounds the wait for an announced list, from its start or from the latest progress of a download. An
-	// announcement is not authenticated by the authority, and the driver may refuse the list.
+	// announcement is not authenticated by the authority.
 	missedListTimeout = firstReportTimeout + earlierListTimeout + 2*time.Second
 	// maxListWaitTime bounds the whole wait. It covers the largest list at the lowest acceptable rate.
 	maxListWaitTime = 3 * time.Minute
@@ -37,6 +37,14 @@ type listWait struct {
 	// graceEnd ends the timing.StartupGrace, during which a disconnected lighthouse is awaited too.
 	graceEnd                clock.Time
 	startTime, progressTime clock.Time
+	// refusedVersion is that of the newest list that the driver has refused.
+	refusedVersion uint64
+}
+
+// RecordRefusedList tells the Distributor that the driver has not installed this version of the revocation list. No version up
+// to it is downloaded again, so a lighthouse does not wait for one.
+func (d *Distributor) RecordRefusedList(version uint64) {
+	d.listWait.refusedVersion = max(d.listWait.refusedVersion, version)
 }
 
 func (d *Distributor) advanceListWait(now clock.Time) {
@@ -92,13 +100,13 @@ func (d *Distributor) mayLackList(now clock.Time) bool {
 		return false
 	}
 	// The source of a list that the driver is still installing may have disconnected.
-	installedVersion := d.documents[kind].GetVersion()
-	return d.downloads[kind].completedVersion > installedVersion || slices.ContainsFunc(d.neighbors, func(n *neighbor) bool {
+	processedVersion := max(d.documents[kind].GetVersion(), w.refusedVersion)
+	return d.downloads[kind].completedVersion > processedVersion || slices.ContainsFunc(d.neighbors, func(n *neighbor) bool {
 		switch {
 		case n.router.Level != topology.Lighthouse:
 			return false
 		case n.hasReported:
-			return n.reported.Documents[kind].Version > installedVersion
+			return n.reported.Documents[kind].Version > processedVersion
 		case d.environment.Network.GetPeer(n.router.ID).Connected:
 			return now.Sub(w.startTime) < firstReportTimeout
 		default:

@@ -76,6 +76,34 @@ func TestReturningLighthouseServesOnlyWithTheListThatItHasMissed(t *testing.T) {
 	}
 }
 
+func TestReturningLighthouseDoesNotAwaitAListThatItHasRefused(t *testing.T) {
+	const kind = topology.KindRevocations
+	n, core := startAwaitingCore(t)
+	core.diskTime = clock.Never
+	downloadList := func(holder *router, version uint64) {
+		holder.distributor.SetDocument(n.signDocument(kind, version))
+		n.runUntilAll(time.Minute, func(r *router) bool {
+			return r.Level != topology.Lighthouse || r.distributor.downloads[kind].completedVersion == version
+		})
+	}
+	rejoinGroup := func() {
+		core.isCutOff = true
+		n.runFor(5 * time.Second)
+		core.isCutOff = false
+	}
+	// The other lighthouses accept each list, and announce it.
+	for version := uint64(1); version <= 2; version++ {
+		downloadList(n.listRouters(topology.Spine)[0], version)
+		rejoinGroup()
+		n.runFor(5 * time.Second)
+		require.False(t, core.isServing(), "the lighthouse served during the installation of list %d", version)
+		core.distributor.RecordRefusedList(version)
+		core.waitUntilServing(time.Second)
+		rejoinGroup()
+		core.waitUntilServing(time.Second)
+	}
+}
+
 func TestNeighborCannotKeepAReturningLighthouseOutOfService(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		filter  func(n *network, m *message) bool
