@@ -16,6 +16,7 @@
   request replaced a version that the phone had never held, which counted as another device's.
 - **Third fix.** A process that has held no version infers no other device if every conflict has named its own incarnation (`TestInterruptedFirstLoginShowsAMissedCall`).
 - **Fifth trigger.** The phone was killed between the commit of an identity's first login and the reply. A review of this file (a model) named it.
+  Explorer seed 20180833 showed it with a `Resume` (`TestResumeShowsAMissedCallAfterAKillDuringTheFirstLogin`).
 - **Fourth fix.** A conflict with a saved incarnation that has only requested an unbound identity counts as the phone's own (`TestLoginShowsAMissedCallAfterAKillDuringTheFirstLogin`).
   If the storage failed to save that incarnation's later request for a takeover, a call that rang at the other device can be shown as missed.
 - **Failed attempt.** Counting every saved incarnation as the phone's own showed such a call (`TestLoginAfterAKillDuringATakeoverHidesACallThatRangElsewhere`).

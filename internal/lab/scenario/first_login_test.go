@@ -88,3 +88,14 @@ func TestLoginAfterAKillDuringATakeoverHidesACallThatRangElsewhere(t *testing.T)
 	require.Equal(t, []string{bob.Name}, getRingNames(call))
 	require.Empty(t, call.Misses)
 }
+
+func TestResumeShowsAMissedCallAfterAKillDuringTheFirstLogin(t *testing.T) {
+	network, alice, _ := startPair(t)
+	carol := network.AddPhone("carol")
+	killDuringLogin(network, carol, 0)
+	call := startCall(t, alice, carol, simnet.CallOptions{Timeout: time.Minute})
+	network.Run(100 * time.Millisecond)
+	carol.Reboot()
+	network.Run(timing.FencedMissedCallDelay)
+	requireMissedOnce(t, network, call)
+}
