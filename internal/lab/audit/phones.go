@@ -73,6 +73,8 @@ type testPhone struct {
 	// observed holds the packets that the phone has sent and received, and their layers.
 	observed map[string]bool
 
+	// callTime is the start of the phone's latest attempt.
+	callTime        clock.Time
 	call            phone.CallID
 	dialTime        clock.Time
 	isConnected     bool
@@ -356,7 +358,7 @@ func (p *testPhone) runTimers() {
 	now := clock.Now()
 	if now >= p.dialTime {
 		var err error
-		p.dialTime = clock.Never
+		p.dialTime, p.callTime = clock.Never, now
 		p.call, err = p.core.Call(now, phone.Attempt{Callee: p.peer.id, Description: generateRandomBytes(p.descriptionSize)})
 		if err != nil {
 			p.dialTime = now.Add(redialDelay)

@@ -21,6 +21,8 @@ const (
 	maxPairDistance = 32
 	// A measured round trip may be below a caller's delay by clock errors, and above it by queueing.
 	maxRoundTripDeficit, maxRoundTripExcess = 5 * time.Millisecond, 60 * time.Millisecond
+	// maxQueuedRoundTrip excludes the deadlines that a spine has replaced, which are timing.CoreLifetime after their arrival.
+	maxQueuedRoundTrip = (timing.FrameLifetime - timing.CoreLifetime) / 2
 )
 
 // callWindow is the span from the first packet of the audit's calls to the last.
@@ -135,10 +137,21 @@ func (c *stateCopy) readRoundTrip(window callWindow) (time.Duration, bool) {
 		}
 		for deadlineOffset, deadline := range window.findTimes(c.context, FrameRetention) {
 			roundTrip, distance := timing.FrameLifetime-(deadline-arrival), deadlineOffset-arrivalOffset
-			if excess := roundTrip - c.phone.delay; max(distance, -distance) <= maxPairDistance && excess >= -maxRoundTripDeficit && excess <= maxRoundTripExcess {
+			if max(distance, -distance) <= maxPairDistance && c.phone.matchesRoundTrip(roundTrip, window.start.Add(deadline)) {
 				return roundTrip, true
 			}
 		}
 	}
 	return 0, false
+}
+
+// matchesRoundTrip reports whether a frame of the caller p with deadline can have used up roundTrip of its lifetime. Queueing
+// beyond maxRoundTripExcess delays the arrival but not the deadline, so it is permitted for the deadline of p's first invite.
+func (p *testPhone) matchesRoundTrip(roundTrip time.Duration, deadline clock.Time) bool {
+	if excess := roundTrip - p.delay; excess <= maxRoundTripExcess {
+		return excess >= -maxRoundTripDeficit
+	}
+	// The phone shortens a deadline by the delay of its portal's replies.
+	shortfall, maxReplyDelay := p.callTime.Add(timing.FrameLifetime).Sub(deadline), max(p.core.GetRoundTrip()-p.delay, 0)
+	return roundTrip <= maxQueuedRoundTrip && shortfall >= -maxRoundTripDeficit && shortfall <= maxRoundTripExcess+maxReplyDelay
 }
