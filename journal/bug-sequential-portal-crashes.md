@@ -21,6 +21,6 @@
   which gives 15 again.
 - **Cost of the notice.** One packet per attachment of the region for each lost portal, and a longer watch. A portal that throttles sends none, nor does one with a relay of 569f4cb.
 - **What remains, and is open.** A phone that loses its second portal within 30 s of the first can be unreachable until its next keepalive. Once both are gone, no router has its address, and
-  [more keepalives](portal-loss.md) only shorten the time. Under overload a portal can refuse the replacement repeatedly, for up to 90 s each time, and the phone then does not watch.
+  [more keepalives](portal-loss.md) only shorten the time. [Under overload](bug-refused-replacement-delays-calls.md) that time has no bound.
 - **Tests.** `TestCallRingsPromptlyAfterSequentialPortalCrashes`, `TestCallRingsPromptlyAfterSequentialSilentPortalCrashes`. `TestRandomLossSeldomEndsTheWaitForAReplacement` and
   `TestNoticeOfALostPortalCausesNoBurstOfRegistrations` check that the delay stays. `TestCallRingsPromptlyAfterAlmostSimultaneousPortalCrashes` is expected to fail.

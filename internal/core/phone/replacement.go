@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/location/access"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
@@ -56,6 +57,11 @@ func (a *attachment) isDelayed() bool {
 	return !a.isEstablished && a.unansweredCount == 0 && a.timer != clock.Never
 }
 
+// isRefused reports whether a portal has answered the attachment's handshake with a cookie.
+func (a *attachment) isRefused() bool {
+	return a.initiator != nil && a.initiator.Packet.Cookie != access.Cookie{}
+}
+
 // expediteReplacement ends the delay that replaceAttachment has given the attachment at index, unless the other is dependable.
 func (v *visit) expediteReplacement(now clock.Time, index int) {
 	if a := &v.attachments[index]; a.isDelayed() && !v.isDependable(1-index) {
@@ -71,6 +77,9 @@ func (v *visit) noteKeepalive(now clock.Time, index int) {
 		g.request.timer = now
 	}
 	own, other := &v.attachments[index], &v.attachments[1-index]
+	if int(own.unansweredCount) == len(timing.KeepaliveSchedule)+1 && other.isRefused() {
+		other.timer = min(other.timer, now) // drawHandshakeDelay has assumed that the portal at index answers.
+	}
 	// Of the two keepalives of a round, the later one causes the probe.
 	isRoundComplete := own.unansweredCount >= suspectCount && other.unansweredCount >= own.unansweredCount
 	if !isRoundComplete || v.getAnswering() != bothAttachments {
