@@ -7,8 +7,11 @@
   In earlier formats a partial chunk marks the end. A member without one compares its table with its peers', and is rebuilt unless one confirms it.
 - **Failed attempt.** A first version rebuilt it whenever a peer had a verified table. A kill during the conversion then left two members rebuilding.
 - **Cost.** Earlier releases cannot open format 4. At its first start after the upgrade, a member may copy the table needlessly.
-- **Limits.** In the earlier formats, damage stays undetected if it is in the group's only copy, if an earlier release has since written a
+- **Open.** In the earlier formats, damage stays undetected if it is in the group's only copy, if an earlier release has since written a
   checkpoint of the incomplete table, or if the log ends after the partial chunk of an unfinished snapshot. The comparison counts rows, so the
-  rows of slots that have just moved away can also hide it.
+  rows of slots that have just moved away can also hide it. `TestIncompleteTableThatAnEarlierReleaseHasCheckpointedIsCompleted` is expected to fail.
+  For the only copy no fix exists: a log that is cut after a full chunk equals the intact log of a smaller table.
+- **Second failed attempt.** Every compacted log of an earlier format counted as unverified, which completed that table. But the first member of each upgrade then discarded an
+  intact log, and the loss of one other disk at that time left the group without a quorum (`TestGroupSurvivesTheLossOfADiskJustAfterAnUpgrade`).
 - **Tests.** `TestTruncatedLogIsRefusedOrCompleted`, `TestLogWithMissingFilesIsRefusedOrCompleted`, `TestDamagedFileIsRefusedOrHoldsItsCheckpoint`,
   `TestRollingUpgradeOfLighthousesFrom569f4cb`.

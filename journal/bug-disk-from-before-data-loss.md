@@ -5,5 +5,9 @@
 - **Cause.** Terms, indexes and recovery counts start again with three empty disks, and nothing told the two histories apart.
 - **Fix.** Empty members agree on a history ID before Raft starts, and each frame carries it in an optional field. A majority alone would let two old
   disks win, so the ID starts with a time, and only an earlier history counts as an empty disk.
-- **Cost and limits.** 29 bytes in each frame between members. All histories that began before storage format 4 have ID zero, and cannot be told apart.
+- **Cost.** 29 bytes in each frame between members.
+- **Open.** All histories that began before storage format 4 have ID zero, and are not told apart. `TestDiskFromBeforeALossOfDataIsRefusedIfNeitherHistoryHasAnID` is expected to fail.
+- **Failed attempt.** A member with ID zero exited if it had applied more entries than either peer's log held. That refused the old disk. It also refused the only current
+  disk beside a lagging and a restored one, with advice to erase it (`TestCurrentDiskWithoutAHistoryIDOverrulesALaggingAndARestoredOne`).
+  A comparison of the members' rows could tell more histories apart. It needs a new exchange before Raft starts, and was not built.
 - **Tests.** `TestDiskFromBeforeALossOfDataIsRefused`, `TestTwoDisksFromBeforeALossOfDataDoNotOverruleTheThird`.

@@ -17,7 +17,13 @@
 
 - **Cost.** A group with right clocks now follows a wrong majority of its neighbors. No format changes; a router of 569f4cb announces no time, and has no vote.
 - **What remains.** Half of the clocks that two members compare are wrong in the same direction (`TestVersionFloorToleratesAWrongMajorityOfClocks`, which
-  is expected to fail). That includes two wrong members while they reach only one router outside their group. A mark on rows that a login wrote needs no clock, and was
-  [rejected](lost-data.md#the-login).
+  is expected to fail). That includes two wrong members while they reach only one router outside their group.
+- **Failed attempt,** proposed by a reviewer (a model). A row flag needs no clock. A takeover set it, it stayed while the device did, and a forced recovery voided it.
+  It made the leader refuse another device's higher claim, as intended, and the existing short tests of the registry and the scenarios passed.
+  But a group whose disks all return to a backup starts without a forced recovery. The flag then protected the displaced device, and the holder's refresh was
+  refused (`TestHolderRestoresItselfAfterAllDisksReturnToABackup`). That replaces a reverted login that needs wrong clocks with one that needs none.
+  Members of earlier releases also refuse rows with an unknown flag.
+- **Not built.** A mark in memory, for the takeovers that a running member has applied, has neither fault. It would end at that member's restart, and the
+  displaced device would still hold a higher version than the holder.
 - **Tests.** `TestVersionFloorToleratesTwoWrongClocks` and, with real links, `TestTwoLighthousesWithWrongClocksUseTheirNeighborsVersionFloor` fail without
   the fix. `TestVersionFloorDoesNotDateLogins` and `TestMedianOriginFollowsOnlyAMajorityOfTheAnnouncedClocks` cover its limits.

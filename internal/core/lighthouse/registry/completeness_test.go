@@ -15,6 +15,7 @@ import (
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/router/storage"
+	"github.com/vanterra/mist/internal/testutil/knownissue"
 	"github.com/vanterra/mist/internal/testutil/registrytest"
 )
 
@@ -205,4 +206,40 @@ func startWithEarlierReleaseAndEmptyDisk(g *testGroup, upgradedLog, earlierLog [
 	require.True(g.t, g.members[0].store.isUnverified)
 	g.run(time.Second)
 	g.heal()
+}
+
+// An earlier release has loaded member 0's truncated log, and has then written a checkpoint that ends with a partial chunk.
+func TestIncompleteTableThatAnEarlierReleaseHasCheckpointedIsCompleted(t *testing.T) {
+	knownissue.ExpectFailure(t, "member 0 has version 0, expected at least", func(t *testing.T) {
+		g, logs := buildCheckpointedLogs(t, 2*chunkRowCount+76, false)
+		for index := range logs {
+			logs[index] = convertToFormat3(logs[index])
+		}
+		logs[0] = slices.Delete(logs[0], 1, 2)
+		_, err := loadStore(newCompactedStorage(logs[0]))
+		require.NoError(t, err)
+		for _, m := range g.members {
+			m.restore(newCompactedStorage(logs[m.index]))
+		}
+		g.startAll()
+		g.verifyRecovery()
+	})
+}
+
+// Member 0 starts with an intact log beside two members of an earlier release. Its disk must still count as a current one.
+func TestGroupSurvivesTheLossOfADiskJustAfterAnUpgrade(t *testing.T) {
+	for delay := range 20 {
+		g, logs := buildCheckpointedLogs(t, 24, false)
+		for _, m := range g.members {
+			m.restore(newCompactedStorage(convertToFormat3(logs[m.index])))
+			m.omitsStatus = m.index != 0
+		}
+		g.startAll()
+		g.members[1].store.isUnverified, g.members[2].store.isUnverified = false, false
+		g.run(time.Duration(delay) * time.Millisecond)
+		g.members[0].crash()
+		g.members[1].wipe()
+		g.startAll()
+		g.verifyRecovery()
+	}
 }

@@ -261,3 +261,61 @@ func TestForcedRecoveryRaisesTheVersionFloor(t *testing.T) {
 		require.GreaterOrEqual(t, m.GetVersionFloor(new(makeID(1))), lossFloor)
 	}
 }
+
+// Both histories began in storage format 3, which stores no ID.
+func TestDiskFromBeforeALossOfDataIsRefusedIfNeitherHistoryHasAnID(t *testing.T) {
+	knownissue.ExpectFailure(t, "the disk from before the loss was accepted", func(t *testing.T) {
+		g, backups := startSecondHistory(t, false)
+		for _, m := range g.members {
+			m.crash()
+			m.restore(newMemoryStorage(convertToFormat3(listRecords(t, m.disk))...))
+		}
+		restored := g.members[0]
+		restored.restore(newMemoryStorage(convertToFormat3(listRecords(t, backups[0]))...))
+		g.startAll()
+		g.run(10 * time.Second)
+		require.ErrorIs(t, restored.advanceErr, errOtherHistory, "the disk from before the loss was accepted")
+	})
+}
+
+// No forced recovery shows that the row of the first takeover is outdated.
+func TestHolderRestoresItselfAfterAllDisksReturnToABackup(t *testing.T) {
+	g := startTestGroup(t)
+	g.register(g.buildTakeover(1, 0, 1))
+	g.verifyRecovery()
+	var backups []*registrytest.Storage
+	for _, m := range g.members {
+		backups = append(backups, m.disk.Clone(0))
+	}
+	g.register(g.buildTakeover(1, 1, 2))
+	held, _ := g.findLeader().Lookup(new(makeID(1)))
+	for _, m := range g.members {
+		m.crash()
+		m.restore(backups[m.index])
+	}
+	clear(g.oracle.identities)
+	g.startAll()
+	refresh := g.buildRequest(1, held.Version, 2)
+	refresh.IsRefresh, refresh.HeldVersion, refresh.HeldTenure = true, held.Version, held.Tenure
+	g.register(refresh)
+}
+
+// The member with the longest log has the only copy of the latest entries, although its peers agree with each other.
+func TestCurrentDiskWithoutAHistoryIDOverrulesALaggingAndARestoredOne(t *testing.T) {
+	g := startTestGroup(t)
+	g.register(g.buildRequest(0, 0, 1))
+	g.verifyRecovery()
+	_, restored, lagging := g.getRoles()
+	backup := restored.disk.Clone(0)
+	g.isolate(lagging)
+	g.register(g.buildRequest(0, 1, 1))
+	g.run(2 * timing.RowErasureDelay)
+	for _, m := range g.members {
+		m.crash()
+		m.restore(newMemoryStorage(convertToFormat3(listRecords(t, m.disk))...))
+	}
+	restored.restore(newMemoryStorage(convertToFormat3(listRecords(t, backup))...))
+	g.heal()
+	g.startAll()
+	g.verifyRecovery()
+}
