@@ -42,6 +42,9 @@ func (l *Lighthouse) advanceCopyBacklogs(now clock.Time) clock.Time {
 			*backlog = copyBacklog{}
 		case peer.StartTime != backlog.linkStartTime || peer.Ready && !backlog.wasReady:
 			*backlog = copyBacklog{linkStartTime: peer.StartTime, timer: now, wasReady: peer.Ready, attempts: h.listAttempts()}
+			if peer.Ready { // Until then its replica may discard notices.
+				l.scheduleDisplacementCopies(now)
+			}
 		case backlog.retryTime != 0 && now >= backlog.retryTime:
 			backlog.retryTime, backlog.attempts = 0, h.listAttempts()
 		}
@@ -57,10 +60,11 @@ func (l *Lighthouse) advanceCopyBacklogs(now clock.Time) clock.Time {
 	return next
 }
 
-// HasCopyBacklog reports whether a connected member may lack a held invite that this one has yet to send it. That member is
-// ready meanwhile, so a drain must wait.
+// HasCopyBacklog reports whether a connected member may lack a held invite or a displacement that this one has yet to send it.
+// That member is ready meanwhile, so a drain must wait.
 func (l *Lighthouse) HasCopyBacklog() bool {
-	return slices.ContainsFunc(l.heldInvites.backlogs, func(backlog copyBacklog) bool { return len(backlog.attempts) > 0 || backlog.retryTime != 0 })
+	return l.displacementCopyTime != 0 ||
+		slices.ContainsFunc(l.heldInvites.backlogs, func(backlog copyBacklog) bool { return len(backlog.attempts) > 0 || backlog.retryTime != 0 })
 }
 
 func (h *heldInvites) listAttempts() (attempts []push.AttemptID) {

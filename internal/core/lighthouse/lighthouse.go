@@ -4,6 +4,7 @@
 package lighthouse
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	"github.com/vanterra/mist/internal/core/admission"
@@ -59,6 +60,8 @@ type Lighthouse struct {
 	standbyRequests []standbyRequest
 	// displacements is in order of sendTime.
 	displacements []displacement
+	// displacementCopyTime is when copyDisplacements has its next batch, or zero.
+	displacementCopyTime clock.Time
 	// legacyLinks holds the Peer.StartTime of each link on which a member has sent a copy without optionTagAttemptID.
 	legacyLinks map[topology.RouterID]clock.Time
 }
@@ -112,9 +115,10 @@ func (l *Lighthouse) installView(view *topology.View) {
 // Advance implements node.Core.
 func (l *Lighthouse) Advance(now clock.Time) (clock.Time, error) {
 	l.replica.SetStaleKeys(l.hasStaleKeys())
+	l.copyDisplacements(now)
 	replicaNext, err := l.replica.Advance(now)
 	replicaNext = min(replicaNext, l.redeliver(now), l.releaseInvites(now), l.advancePushes(now), l.tokenUploads.erase(now))
-	replicaNext = min(replicaNext, l.advanceStandbyRequests(now), l.repeatDisplacementNotices(now))
+	replicaNext = min(replicaNext, l.advanceStandbyRequests(now), l.repeatDisplacementNotices(now), cmp.Or(l.displacementCopyTime, clock.Never))
 	l.buffers = buffers{}
 	ready, next := l.readiness.Check(now, l.Network, l.view)
 	l.Network.SetStatus(node.Status{Ready: ready && l.hasRevocations && l.replica.HasLease(now), Leader: l.replica.IsLeader(), Keys: l.keyring.GetGenerations()})

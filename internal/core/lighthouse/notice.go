@@ -40,6 +40,8 @@ type notice struct {
 	decidedCalls [signaling.DecidedCallsSize]byte // noticeSuspended
 	// query comes with a zero attempt, so the notice has no effect at an older member.
 	query pushQuery // noticeCancelled
+	// displacement comes with a zero attempt too.
+	displacement displacementCopy // noticeCancelled
 }
 
 // The optional fields, without a value, that encode notice.hasVerdict and notice.defersVerdict.
@@ -53,6 +55,9 @@ const optionDecidedCalls = codec.OptionBit | 0x29
 
 // optionPushQuery is the optional field that holds notice.query.
 const optionPushQuery = codec.OptionBit | 0x2F
+
+// optionDisplacement is the optional field that holds notice.displacement.
+const optionDisplacement = codec.OptionBit | 0x3D
 
 func (n *notice) isDecided(prefix signaling.CallPrefix) bool {
 	for decided := range slices.Chunk(n.decidedCalls[:], signaling.CallPrefixSize) {
@@ -88,6 +93,10 @@ func (n *notice) parse(source []byte) bool {
 	if query, _ := codec.FindOption(source, optionPushQuery); len(query) > 0 && !codec.Parse(query, func(c *codec.Codec) { n.query.transcode(c) }) {
 		return false
 	}
+	n.displacement = displacementCopy{}
+	if value, _ = codec.FindOption(source, optionDisplacement); len(value) > 0 && !codec.Parse(value, func(c *codec.Codec) { n.displacement.transcode(c) }) {
+		return false
+	}
 	return codec.Parse(codec.SkipOptions(source), func(c *codec.Codec) { n.transcode(c) })
 }
 
@@ -106,6 +115,10 @@ func (l *Lighthouse) broadcastNotice(now clock.Time, message *notice) {
 	if message.query != (pushQuery{}) {
 		encoded = codec.Append(append(encoded, optionPushQuery, byte(2*len(push.AttemptID{}))), func(c *codec.Codec) { message.query.transcode(c) })
 	}
+	if message.displacement.lifetime != 0 {
+		value := codec.Append(l.buffers.plaintext[:0], func(c *codec.Codec) { message.displacement.transcode(c) })
+		encoded = codec.AppendOption(encoded, optionDisplacement, value)
+	}
 	encoded = codec.Append(encoded, func(c *codec.Codec) { message.transcode(c) })
 	l.replica.Broadcast(now, encoded)
 	l.applyNotice(now, message)
@@ -118,6 +131,9 @@ func (l *Lighthouse) handleNotice(now clock.Time, source []byte) bool {
 	}
 	if message.query != (pushQuery{}) {
 		l.handlePushQuery(now, &message.query)
+	}
+	if message.displacement.lifetime != 0 {
+		l.addDisplacement(now, message.displacement.Displacement, message.displacement.lifetime)
 	}
 	l.applyNotice(now, &message)
 	return true

@@ -10,6 +10,7 @@ import (
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
 // holdNextRequest keeps the next registration of device, and its retransmissions, above the portal until the rule is removed.
@@ -159,6 +160,84 @@ func TestNoticeOfATakeoverSurvivesALeaderCrash(t *testing.T) {
 			require.True(t, network.RunUntil(bob.IsOffline, 6*time.Second))
 		})
 	}
+}
+
+// restartMembersInTurn restarts the lighthouses of p twice, because the first restart can replay the takeover from the log.
+func restartMembersInTurn(network *simnet.Network, p *simnet.Phone) {
+	for range 2 {
+		for _, member := range getLighthouses(network, p) {
+			member.Crash()
+			member.Restart()
+			network.WaitUntil(network.IsReady)
+			network.Run(time.Second)
+		}
+	}
+}
+
+// The number of takeovers exceeds one batch of copies.
+func TestNoticeOfATakeoverSurvivesARollingRestart(t *testing.T) {
+	shape := simnet.DefaultShape
+	shape.LighthouseGroups = 1
+	network := simnet.Start(t, simnet.Config{Shape: shape})
+	phones := addPhones(network, "holder", 25)
+	var losses []*simnet.Rule
+	for _, p := range phones {
+		losses = append(losses, network.Drop(simnet.To(p), isInCall))
+		p.AddDevice().Login()
+	}
+	for _, loss := range losses {
+		network.WaitUntil(loss.HasMatched)
+	}
+	restartMembersInTurn(network, phones[0])
+	for index, loss := range losses {
+		require.False(t, phones[index].IsOffline())
+		loss.Remove()
+	}
+	network.Run(timing.DisplacementNoticeInterval + time.Second)
+	for _, p := range phones {
+		require.True(t, p.IsOffline(), "%s is still online", p)
+	}
+}
+
+func TestNoticeOfATakeoverSurvivesTheRestartOfAllMembersAtOnce(t *testing.T) {
+	knownissue.ExpectFailure(t, "the displaced device is still online", func(t *testing.T) {
+		network, _, bob := startPair(t)
+		notices := network.Drop(simnet.To(bob), isInCall)
+		bob.AddDevice().Login()
+		network.WaitUntil(notices.HasMatched)
+		restartMembersInTurn(network, bob) // Their checkpoints remove the takeover from the log.
+		members := getLighthouses(network, bob)
+		applyToAll(members, (*simnet.Router).Crash)
+		applyToAll(members, (*simnet.Router).Restart)
+		network.WaitUntil(network.IsReady)
+		notices.Remove()
+		require.True(t, network.RunUntil(bob.IsOffline, timing.DisplacementNoticePeriod), "the displaced device is still online")
+	})
+}
+
+func TestCopiesOfADisplacementCauseNoAdditionalNotice(t *testing.T) {
+	network, _, bob := startPair(t)
+	notices := network.Drop(simnet.To(bob), isInCall)
+	bob.AddDevice().Login()
+	network.WaitUntil(notices.HasMatched)
+	endTime := network.GetTime() + timing.DisplacementNoticePeriod + time.Second
+	noticeSize := len(notices.Messages[0].Cause.Cause.Cause.Data) // The frame from the lighthouse.
+	restartMembersInTurn(network, bob)
+	isNotice := func(message *simnet.Message) bool { return len(message.Data) == noticeSize }
+	frames := network.Copy(simnet.AtHop(simnet.LighthouseToSpine), isInCall, isNotice)
+	network.Run(4 * timing.DisplacementNoticeInterval)
+	require.Len(t, frames.Messages, 4)
+
+	follower := getLighthouses(network, bob)[0]
+	if follower == network.GetLeader(bob.Identity.Group) {
+		follower = getLighthouses(network, bob)[1]
+	}
+	follower.Pause()
+	network.Run(endTime - network.GetTime())
+	frames = network.Copy(simnet.AtHop(simnet.LighthouseToSpine), isInCall, isNotice)
+	follower.Resume()
+	network.Run(20 * time.Second)
+	require.Empty(t, frames.Messages)
 }
 
 // A caller can cause the restart of a killed phone, so late frames would mark its previous attachments.
