@@ -36,8 +36,9 @@ func (l *Lighthouse) wakeCallee(now clock.Time, binding *registry.Binding, heade
 	}
 }
 
+// holdInvite omits a decided attempt, whose caller may keep retransmitting. See eraseDecidedInvite.
 func (l *Lighthouse) holdInvite(now clock.Time, binding *registry.Binding, header *recentDelivery, body []byte) {
-	if binding.PushToken.GetStatus().IsGone {
+	if binding.PushToken.GetStatus().IsGone || l.pushes.hasVerdict(header.attempt) {
 		return
 	}
 	l.addRecentStopToAge(now, header)

@@ -116,10 +116,14 @@ func TestInviteWithoutAnAgeDoesNotRepeatAMissedCall(t *testing.T) {
 	network, alice, bob := startSubscribedPair(t)
 	bob.PowerOff()
 	call := startCall(t, alice, bob, simnet.CallOptions{Timeout: timing.MaxAttempt})
+	network.Run(100 * time.Millisecond)
+	loss := network.Drop(simnet.SentBy(alice), isInvite) // The lighthouses would keep the verdict on an invite that they hold.
+	bob.Wake()
 	network.WaitUntil(func() bool { return len(call.Misses) > 0 }, bob.IsRegistered)
 	bob.IgnoresPush = true
 	suspendPhone(t, network, bob)
-	network.Run(10 * time.Second) // The lighthouses hold the next transmission.
+	loss.Remove()
+	network.Run(timing.MaxInviteInterval) // The lighthouses hold the next transmission.
 	alice.PowerOff()
 	members := getLighthouses(network, bob)
 	resume := stopClocks(members...)
