@@ -125,8 +125,10 @@ Open, or open in part:
 - [A clock error of minutes stopped all registrations of a region or lighthouse group](bug-clock-gate-stops-registrations.md)
 - [Clocks that were briefly behind expired valid codes](bug-clocks-behind-expire-codes.md)
 - [The publication after a wrong clock omitted bundles and notices](bug-corrected-publication-omits-output.md)
+- [A member served from an incomplete checkpoint](bug-damaged-checkpoint.md)
 - [An awake phone lost its push subscription with its group's data (partly open)](bug-data-loss-drops-subscription.md)
 - [Open: outsiders can fill a portal, and members can crowd out a callee's invites](bug-denial-of-service.md)
+- [A disk from before a loss of data overruled the group](bug-disk-from-before-data-loss.md)
 - [A device that never learned of its displacement rang after its group lost all disks](bug-displaced-device-restores-itself.md)
 - [Open: the end of a call can arrive late, without its reason, or only at the next login](bug-end-of-call-arrives-late.md)
 - [A phone that does not wake within 100 s gets a second push (open)](bug-final-push-is-a-second-push.md)
@@ -137,10 +139,13 @@ Open, or open in part:
 - [Open: an ignored caller causes a second push](bug-ignored-caller-causes-final-push.md)
 - [An interrupted wake or a rolling restart lost the missed call](bug-interrupted-wake-loses-call.md)
 - [A restored snapshot of the issuer's disk made spent codes valid](bug-issuer-disk-snapshot.md)
+- [Open: a kill just after the profile has recorded a call loses that call](bug-kill-after-saved-ring-loses-call.md)
+- [A kill during a login lost a short attempt](bug-kill-during-login-loses-short-attempt.md)
 - [A phone that was killed during its wake lost the call](bug-kill-during-wake-loses-call.md)
 - [Open: a late wake for a dead caller marks the callee at its portal](bug-late-dismissal-marks-callee.md)
 - [A group with a member of 569f4cb sent a final push after a verdict](bug-legacy-member-causes-final-push.md)
 - [A login on the only device hid a missed call](bug-login-hides-missed-call.md)
+- [A lighthouse that had missed a verdict sent another push](bug-missed-verdict-causes-push.md)
 - [A call can cause no push, or two (open)](bug-missing-and-extra-pushes.md)
 - [`Suspend` failed for a minute after a hang-up without a receipt](bug-missing-receipt-fails-suspend.md)
 - [A phone missed calls for 30 minutes after its NAT shortened its timeout](bug-nat-shortens-timeout.md)
@@ -150,11 +155,14 @@ Open, or open in part:
 - [The profile kept the exact times of calls](bug-profile-keeps-ring-times.md)
 - [A phone kept a binding whose handle had a wrong epoch](bug-refresh-keeps-unusable-handle.md)
 - [The callee of a refused attempt waited without end](bug-refused-attempt-strands-callee.md)
+- [A phone without a portal kept the delay of a refused replacement](bug-refused-replacement-delays-calls.md)
 - [A call outlasted the restart of a softphone that does not register](bug-restarted-softphone-keeps-call.md)
+- [A restored profile showed a missed call again](bug-restored-profile-repeats-missed-call.md)
 - [A retired region ended its phones' calls without telling the peers](bug-retired-region-drops-calls.md)
 - [Retransmissions marked a phone at its portal](bug-retransmissions-mark-phone.md)
 - [A callee kept ringing after its caller had got busy](bug-ring-outlasts-busy.md)
 - [A ring outlasted the gateway or the calling softphone](bug-ring-outlasts-gateway.md)
+- [A displaced device stayed online after a rolling restart](bug-rolling-restart-drops-takeover-notice.md)
 - [A rolling restart was faster than the copies of held invites](bug-rolling-restart-outruns-copies.md)
 - [A connected call lost its signaling after an outage during a key rotation](bug-rotation-strands-connected-call.md)
 - [A call that had rung was shown as missed after a logout](bug-rung-call-shown-as-missed.md)
@@ -185,6 +193,7 @@ Fixed:
 - [The access link repeated a takeover after Login had failed](bug-access-link-repeats-takeover.md)
 - [`Answer` waited for an attempt that its caller had evicted](bug-answer-waits-for-evicted-attempt.md)
 - [A call that was answered while the gateway was down outlasted the restart](bug-answer-while-gateway-is-down.md)
+- [The audit missed leaked round trips on a loaded machine](bug-audit-misses-queued-round-trips.md)
 - [The audit once reported two deleted identities in a lighthouse](bug-audit-reports-deleted-identities.md)
 - [An authority with a wrong year dropped revocations](bug-authority-clock-drops-revocations.md)
 - [An authority with a clock ahead made registered phones unreachable](bug-authority-clock-erases-handle-keys.md)
@@ -210,7 +219,6 @@ Fixed:
 - [A failed create erased a profile whose key was on another volume](bug-create-erases-linked-profile.md)
 - [A crossed call rang late at a SIP gateway](bug-crossed-gateway-call-rings-late.md)
 - [A phone that woke only briefly renewed neither its membership nor its push key](bug-daily-wake-never-renews.md)
-- [A member served from an incomplete checkpoint](bug-damaged-checkpoint.md)
 - [A damaged `issuer.db` crashed `serve` and `recover`](bug-damaged-issuer-database.md)
 - [One damaged bit in `issuer.db` could exhaust memory or the disk](bug-damaged-issuer-page-sizes.md)
 - [After a group lost all disks, its online phones could not call](bug-data-loss-blocks-outgoing-calls.md)
@@ -220,7 +228,6 @@ Fixed:
 - [A relay with a detour reported that it reached no spine](bug-detour-counts-as-isolation.md)
 - [`Dial` failed while an online phone handled a push](bug-dial-fails-during-wake.md)
 - [A wait for the directory made a superseded device ring](bug-directory-check-delays-ring.md)
-- [A disk from before a loss of data overruled the group](bug-disk-from-before-data-loss.md)
 - [A disk stall ended a call of the SIP gateway](bug-disk-stall-ends-gateway-call.md)
 - [A displaced device showed online for minutes](bug-displaced-device-stays-online.md)
 - [A call stayed on a TURN connection that was silently dropped](bug-dropped-turn-connection-blocks-keepalive.md)
@@ -247,10 +254,12 @@ Fixed:
 - [The SIP gateway dropped connected calls](bug-gateway-drops-connected-call.md)
 - [The SIP gateway repeated descriptions in the wrong role](bug-gateway-offer-answer-errors.md)
 - [A gateway without a softphone showed that it runs](bug-gateway-without-softphone-responds.md)
+- [A cluster test failed now and then at its start](bug-generated-sources-fail-test-build.md)
 - [A record that repairs handles understated the age of its call's attempt](bug-handle-repair-understates-age.md)
 - [A hang-up was lost if its sender closed, and late after an outage](bug-hangup-lost-after-close.md)
 - [`Suspend` and `Logout` lost a hang-up](bug-hangup-lost-at-suspend.md)
 - [SIGHUP ended programs without their shutdown](bug-hangup-signal.md)
+- [A held invite kept its leftover lifetime, so the call was lost and `Suspend` blocked](bug-held-invite-keeps-leftover-lifetime.md)
 - [An idle link tested its MTU only once](bug-idle-link-keeps-its-mtu.md)
 - [A blocked caller caused a second push if the woken phone closed](bug-ignored-caller-pushes-twice.md)
 - [Control-C during an outgoing ring reported `power_off`](bug-interrupted-ring-reports-power-off.md)
@@ -318,6 +327,7 @@ Fixed:
 - [A group could not open the refreshes of a referred phone](bug-refresh-after-referral.md)
 - [A caller forgot an attempt that was refused after a roam](bug-refusal-after-roam-forgets-attempt.md)
 - [A caller whose age report was refused got `timed_out`, not `busy`](bug-refused-age-report-gives-timeout.md)
+- [After a refused revocation list, each rejoin of a lighthouse took 15 s](bug-refused-list-delays-rejoin.md)
 - [Monitoring missed a portal that refused every WebSocket](bug-refused-websockets-are-not-reported.md)
 - [A woken phone rang, and its answer never connected](bug-renewal-replaces-invite-session.md)
 - [One source held more than 1,200 TURN allocations](bug-reopened-turn-flow-escapes-limits.md)

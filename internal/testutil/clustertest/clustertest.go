@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"os"
 	"os/exec"
@@ -57,7 +58,8 @@ func markSourcesAsInputs(root string) error {
 			return err
 		}
 		for _, path := range paths {
-			if _, err := os.Stat(path); err != nil {
+			// test/platforms generates sources under bin, and may have removed them since the glob.
+			if _, err := os.Stat(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return err
 			}
 		}
