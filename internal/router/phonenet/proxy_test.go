@@ -47,3 +47,21 @@ func TestSocketOfAProxyDoesNotShowACall(t *testing.T) {
 		require.Less(t, getReceivedSize(), idleSize+frameSize, "the proxy's socket shows the call")
 	})
 }
+
+// A proxy without TCP_NODELAY acknowledges the request for a key update at once, but forwards it only when the phone has
+// acknowledged the preceding packet. The response therefore takes up to two round trips.
+func TestConnectionSurvivesAKeyUpdateThatAProxyDelaysByARoundTrip(t *testing.T) {
+	skipOutsideCI(t, CheckSocketRenewal())
+	knownissue.ExpectFailure(t, "the portal invalidated the connection before the response was due", func(t *testing.T) {
+		const responseDelay = 2 * timing.MaxRoundTrip
+		for renewalOffset := range sweepsPerRenewal {
+			p := startPortal(t, 8)
+			phone := p.connectPhone("register") // Until its next Read, its socket buffers the request as the proxy would.
+			p.setRenewalOffset(renewalOffset)
+			p.sweepWithAcknowledgments(responseDelay)
+			require.Zero(t, p.metrics.GetLossCount("websocket_timed_out"),
+				"the portal invalidated the connection before the response was due: responseDelay=%s, renewalOffset=%d", responseDelay, renewalOffset)
+			require.True(t, p.isEchoed(phone, "keepalive"))
+		}
+	})
+}

@@ -63,6 +63,23 @@ func (p *testPortal) sweepUntilInvalidation() (elapsed time.Duration) {
 	return elapsed
 }
 
+// setRenewalOffset selects which of the next sweeps renew the socket of the only connection.
+func (p *testPortal) setRenewalOffset(offset uint32) {
+	p.Call(p.t.Context(), func() {
+		for c := range p.visitConnections {
+			p.sweep.number = (c.nonce + offset) % sweepsPerRenewal
+		}
+	})
+}
+
+// sweepWithAcknowledgments is sweepFor, but waits after each sweep until the only connection has no unacknowledged bytes.
+func (p *testPortal) sweepWithAcknowledgments(duration time.Duration) {
+	for range duration / timing.ErasureInterval {
+		p.sweepFor(timing.ErasureInterval)
+		require.Eventually(p.t, func() bool { _, size := p.readSocket(); return size == 0 }, time.Minute, time.Millisecond)
+	}
+}
+
 // callSilentPhone returns a phone that has not received its invite.
 func callSilentPhone(t *testing.T) (*testPortal, *websocket.Conn) {
 	skipOutsideCI(t, CheckSocketRenewal())
@@ -149,4 +166,21 @@ func TestInvalidationIsNotEarlyAndSparesOtherConnections(t *testing.T) {
 		require.Equal(t, 1, p.discardCount)
 	})
 	require.True(t, p.isEchoed(other, "keepalive"))
+}
+
+// The first invite is acknowledged but not read, as by a frozen phone. The second is sent after a renewal, and is lost.
+func TestInviteThatIsLostDuringAnOverdueKeyUpdateIsErased(t *testing.T) {
+	skipOutsideCI(t, CheckSocketRenewal())
+	for renewalOffset := range sweepsPerRenewal {
+		p := startPortal(t, 8)
+		p.connectPhone("register")
+		p.setRenewalOffset(renewalOffset)
+		p.sendInvite()
+		p.sweepWithAcknowledgments(timing.KeyUpdateTimeout - timing.ErasureInterval)
+		p.setDownlinkLost(true)
+		p.sendInvite()
+		p.sweepFor(timing.KeyUpdateTimeout + timing.ErasureInterval)
+		_, unacknowledgedSize := p.readSocket()
+		require.Zero(t, unacknowledgedSize, "the socket still holds the invite: renewalOffset=%d", renewalOffset)
+	}
 }
