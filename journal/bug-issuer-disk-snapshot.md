@@ -61,3 +61,5 @@
 - **Its cost.** If the whole old set stops within about 10 s after the first pings of added lighthouses, redemptions wait for one of its members, and that is reported.
 - **Open: one of two groups is down.** A restarted issuer redeems nothing (`TestRestartedIssuerRedeemsWhileOneOfTwoGroupsIsDown`, expected to fail). Either group alone confirms
   redemptions, so the absent one may hold the only evidence of one, and the issuer would then see exactly the same. Confirming by more than half would instead stop a running issuer in each such outage.
+  A reviewer (a model) found that this holds only if the issuer has not run during the outage, as in that test. Otherwise it could replace the starting set with the
+  running group, by the same checkpoint as for a larger set. Redemptions would then stop if the groups swapped roles without an overlap. That was not built.

@@ -20,7 +20,8 @@ longer skips such a bundle as old. Other changes, such as an address, can still 
 
 **Failed attempt at that remainder.** A router refused every view whose lineage did not list its own revision. It then also refused the publication after
 `authority recover`, as it would every update after an absence of 256 versions. A lineage without a limit grows with each publication in every view.
-`TestRollbackOfAnyChangeIsRefusedBeyondTheLineage` is expected to fail.
+`TestRollbackOfAnyChangeIsRefusedBeyondTheLineage` is expected to fail. A reviewer (a model) proposed that a router store the revisions that it has refused,
+and refuse their descendants. That covers versions that were submitted, unlike those of the test, and was not built.
 
 **Cost.** 9 bytes in every view for each revoked router. An authority cannot return to a binary that writes no such history.
 

@@ -9,5 +9,6 @@
 - **Cost.** A record has 51 bytes instead of 30.
 - **Limit.** A new device that logs in to an empty table displaces nobody. After a second loss, the logout therefore still admits the earlier device.
   No spine then has a record of the new holder, which is the [open case](bug-displaced-device-restores-itself.md) of the tombstones.
-  `TestLogoutBeforeADataLossAdmitsNoDisplacedDeviceAfterASecondLoss` is expected to fail.
+  `TestLogoutBeforeADataLossAdmitsNoDisplacedDeviceAfterASecondLoss` is expected to fail. No fix was attempted. A reviewer (a model) noted that the spines
+  still hold the tombstone here: if a logout counted only until the second loss, the earlier device would get `Superseded` instead of a ring.
 - **Tests.** `TestDisplacedDeviceResumesAfterALogoutAndADataLoss` and `TestOnlyALogoutOfTheLastSuccessorAdmitsADisplacedDeviceAfterDataLoss` fail without the fix.
