@@ -9,18 +9,20 @@ import (
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
 // awaitingCore is the core of a lighthouse, which serves while it has a lease and awaits no list.
 type awaitingCore struct {
 	*router
-	isAwaiting bool
+	isAwaiting     bool
+	leaseStartTime clock.Time
 }
 
 func (c *awaitingCore) SetAwaitingRevocations(isAwaiting bool) { c.isAwaiting = isAwaiting }
 
 func (c *awaitingCore) HasLease(now clock.Time) bool {
-	return c.isReachable() && c.router.HasLease(now)
+	return now >= c.leaseStartTime && c.isReachable() && c.router.HasLease(now)
 }
 
 func (c *awaitingCore) isServing() bool { return c.HasLease(c.network.now) && !c.isAwaiting }
@@ -74,6 +76,46 @@ func TestReturningLighthouseServesOnlyWithTheListThatItHasMissed(t *testing.T) {
 		}
 		core.waitUntilServing(5 * time.Second)
 	}
+}
+
+// reconnectPairFirst lets two members miss a list. They connect to each other 500 ms before they reach any other router.
+func reconnectPairFirst(t *testing.T, isPaused, isLinkKept bool) {
+	const kind = topology.KindRevocations
+	n, core := startAwaitingCore(t)
+	n.runFor(time.Minute)
+	lighthouses := n.listRouters(topology.Lighthouse)
+	sibling, distributor := lighthouses[1], core.distributor
+	core.isCutOff, sibling.isCutOff = true, true
+	if isPaused {
+		core.distributor = nil
+	}
+	n.submitList(lighthouses[4], 1)
+	n.runFor(5 * time.Second)
+	core.distributor, core.leaseStartTime = distributor, n.now.Add(100*time.Millisecond)
+	n.checkInvariants = func() {
+		require.False(t, core.isServing() && core.documents[kind] == nil, "the lighthouse served without the list")
+	}
+	if !isLinkKept {
+		n.runTick()
+	}
+	for _, r := range n.routers {
+		r.isCutOff = r != core.router && r != sibling
+	}
+	n.runFor(500 * time.Millisecond)
+	for _, r := range n.routers {
+		r.isCutOff = false
+	}
+	core.waitUntilServing(5 * time.Second)
+}
+
+func TestPausedPairServesOnlyWithTheListThatItHasMissed(t *testing.T) {
+	for _, isLinkKept := range []bool{true, false} {
+		reconnectPairFirst(t, true, isLinkKept)
+	}
+}
+
+func TestPartitionedPairServesOnlyWithTheListThatItHasMissed(t *testing.T) {
+	knownissue.ExpectFailure(t, "the lighthouse served without the list", func(t *testing.T) { reconnectPairFirst(t, false, false) })
 }
 
 func TestReturningLighthouseDoesNotAwaitAListThatItHasRefused(t *testing.T) {
