@@ -147,6 +147,24 @@ func TestCallEndsIfARestartedSoftphoneIgnoresInfo(t *testing.T) {
 	})
 }
 
+// The gateway sees the same messages as from a restarted softphone that discards the requests of an unknown dialog.
+func TestCallSurvivesASoftphoneThatIgnoresInfoAndReinvite(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "the gateway sent BYE", func(t *testing.T) {
+		network := clustertest.Start(t, cluster.Options{})
+		s, peer := startUDPSoftphone(t, network), localphonetest.LogIn(t, network, "Peer", client.Options{})
+		d := establishDialog(t, s, peer)
+		s.ignoreInfo()
+		for request := s.acceptProbes(4, newAllowInfoHeader()); request != nil; {
+			require.Equal(t, sip.INVITE, request.Method, "the gateway sent %s", request.Method)
+			if request = s.acceptProbes(4, newAllowInfoHeader()); request != nil && request.Method == sip.INFO {
+				break // The re-INVITE has timed out, and the probes continue.
+			}
+		}
+		require.Empty(t, d.call.GetEndReason())
+	})
+}
+
 // ignoreInfo allows INFO in its responses to OPTIONS, and returns at the first INFO.
 func (s *softphone) ignoreInfo() {
 	s.t.Helper()
