@@ -346,7 +346,7 @@ func (p *Phone) handleEvent(now clock.Time, event *phone.Event) {
 	case phone.EventRecord:
 		p.handleRecord(now, event)
 	case phone.EventShownCalls:
-		p.saveShownCalls(now, event.Data)
+		p.saveShownCalls(now, event)
 	case phone.EventSubscriptionGone:
 		p.handleSubscriptionGone()
 	case phone.EventMissedCall:

@@ -13,8 +13,9 @@ import (
 const shownCallsRetention = timing.CallMemoryRetention + timing.ReadLease
 
 // saveShownCalls keeps the record of phone.EventShownCalls, so that the next process reports none of them as missed.
-func (p *Phone) saveShownCalls(now clock.Time, record []byte) {
-	p.store.state.ShownCalls = newSavedRecord(now, record)
+func (p *Phone) saveShownCalls(now clock.Time, event *phone.Event) {
+	p.store.state.ShownCalls = newSavedRecord(now, event.Data)
+	p.store.state.BindingVersion = max(p.store.state.BindingVersion, event.Version)
 	p.warnIfUnsaved(p.store.saveState())
 }
 

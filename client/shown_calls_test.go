@@ -89,3 +89,22 @@ func TestTimerRewritesTheRecordOfASuspensionWithoutCalls(t *testing.T) {
 	f.callee.ExpireShownCallsAfter(3 * time.Second) // The last timer of the online phone has fired by then.
 	require.Eventually(t, func() bool { return f.getSuspensionRecordSize(t) != originalSize }, 30*time.Second, 100*time.Millisecond)
 }
+
+// Without that version, the process after a kill would hide every call that has started before its own login.
+func TestTakeoverSavesItsVersionWithItsFirstShownCallsRecord(t *testing.T) {
+	t.Parallel()
+	f, ctx := startWakeFixture(t), localphonetest.NewContext(t)
+	newDevice := addDevice(t, f.callee)
+	completeCall(t, f.caller, f.callee, 10) // Its fence delays the acknowledgment of the takeover.
+	result := runInBackground(ctx, newDevice.Login)
+	var state struct {
+		BindingVersion uint64          `json:"binding_version"`
+		ShownCalls     json.RawMessage `json:"shown_calls"`
+	}
+	require.Eventually(t, func() bool {
+		contents, err := os.ReadFile(filepath.Join(newDevice.GetDirectory(), "state.json"))
+		return err == nil && json.Unmarshal(contents, &state) == nil && state.ShownCalls != nil
+	}, 30*time.Second, 10*time.Millisecond)
+	require.NotZero(t, state.BindingVersion)
+	require.NoError(t, localphonetest.Receive(t, result))
+}

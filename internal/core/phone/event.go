@@ -30,6 +30,7 @@ const (
 	EventRecord
 	// EventShownCalls asks the driver to replace a second record, after a takeover and before a ring or a missed call:
 	// Data (for RestoreShownCalls). With it, no later process reports a call as missed that this one has shown.
+	// Version, if it exceeds the saved Config.VersionHint, replaces that in the same write.
 	EventShownCalls
 	// EventResumed reports that a wake has committed in its tenure: Version, TURN. The phone rings and may
 	// call. EventRegistered follows the fence.

@@ -56,7 +56,12 @@ func (p *Phone) emitRecord(now clock.Time) {
 
 // emitShownCalls must precede EventRing and EventMissedCall, so that no later incarnation reports that call as missed.
 func (p *Phone) emitShownCalls(now clock.Time) {
-	p.emitEvent(Event{Kind: EventShownCalls, Data: p.EncodeShownCalls(now)})
+	event := Event{Kind: EventShownCalls, Data: p.EncodeShownCalls(now)}
+	if p.calls.memory.takeoverHorizon > now && !p.config.isSuperseded {
+		// Without the takeover's version, the next incarnation would infer another takeover and set a later horizon.
+		event.Version = p.registration.heldVersion
+	}
+	p.emitEvent(event)
 }
 
 // EncodeShownCalls returns a current record for RestoreShownCalls. The time at which a driver has saved that of

@@ -121,3 +121,40 @@ func TestPhoneKilledAfterItsTakeoverShowsAMissedCallOfASlowCaller(t *testing.T) 
 	network.WaitUntil(newDevice.IsRegistered)
 	requireMissedCallAfterKill(t, network, caller, newDevice, time.Second)
 }
+
+// killAtTakeoverCommit returns a new device without a push subscription, which is killed before its takeover is acknowledged.
+func killAtTakeoverCommit(t *testing.T, network *simnet.Network, oldDevice *simnet.Phone) *simnet.Phone {
+	t.Helper()
+	newDevice := oldDevice.AddDevice()
+	newDevice.Login()
+	network.WaitUntil(hasEvent(newDevice, phone.EventShownCalls))
+	require.False(t, newDevice.IsRegistered())
+	newDevice.PowerOff()
+	return newDevice
+}
+
+func TestUnsubscribedPhoneKilledBeforeItsTakeoverIsAcknowledgedShowsAMissedCall(t *testing.T) {
+	network, alice, bob := startPair(t)
+	requireMissedCallAfterLogin(t, network, alice, killAtTakeoverCommit(t, network, bob))
+}
+
+func TestUnsubscribedPhoneKilledBeforeItsTakeoverIsAcknowledgedHidesACallThatRangElsewhere(t *testing.T) {
+	for _, restartDelay := range []time.Duration{0, 15 * time.Second} {
+		t.Run(restartDelay.String(), func(t *testing.T) {
+			network, alice, bob := startPair(t)
+			dropResponses(network, bob)
+			call := startCall(t, alice, bob, simnet.CallOptions{Timeout: time.Minute})
+			network.WaitUntil(call.HasRung)
+			newDevice := killAtTakeoverCommit(t, network, bob)
+			network.Run(restartDelay)
+			network.Delay(1500*time.Millisecond, simnet.From(alice), isInvite)
+			invites := network.Delay(3500*time.Millisecond, simnet.To(newDevice), isInvite)
+			newDevice.Reboot()
+			network.Run(2 * time.Minute)
+			require.True(t, invites.HasMatched())
+			require.True(t, newDevice.IsRegistered())
+			require.Equal(t, []string{bob.Name}, getRingNames(call))
+			require.Empty(t, call.Misses)
+		})
+	}
+}

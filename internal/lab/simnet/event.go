@@ -65,6 +65,7 @@ func (p *Phone) drainEvents() {
 			p.exitSuspended()
 		case event.Kind == phone.EventShownCalls:
 			p.saveShownCalls(event)
+			p.SavedVersion = max(p.SavedVersion, event.Version)
 		case event.Kind == phone.EventRecord:
 			p.saveRecord(event)
 		case event.Kind == phone.EventRegistered:
