@@ -6,5 +6,5 @@
   Its eviction then refused every attempt that could be as old.
 - **Fix.** The eviction uses two tighter bounds: the time at which the record was saved, and the first acknowledgment of a later tenure, as the age rule does.
 - **Cost.** 8 bytes of memory for each remembered call.
-- **Limit.** By the code, a phone with a full memory that wakes within 4 s of its suspension still refuses attempts for the rest of those 4 s.
+- **Remainder.** Attempts that started within 7 s of a suspension were still refused. [A second fix](bug-wake-with-full-memory-ignores-calls.md) covers them.
 - **Tests.** `TestCallsRingAfterARestartWithAFullMemory`, `TestCallsRingAfterAWakeWithAFullMemory`, `TestHorizonLimitAppliesOnlyToAttemptsThatHadRung`.

@@ -10,7 +10,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
-// maxRememberedCalls bounds a callMemory.
+// maxRememberedCalls bounds a saved callMemory, and one without restored entries.
 const maxRememberedCalls = 512
 
 // The verdicts on an invite that gets no response.
@@ -108,7 +108,18 @@ func (m *callMemory) insertEntry(added rememberedCall) {
 		}
 		return
 	}
-	if len(m.entries) == maxRememberedCalls {
+	capacity := maxRememberedCalls
+	if len(m.entries) > 0 && m.entries[0].savedTime != 0 {
+		// The eviction of a restored entry, whose time is rounded, would hide attempts that began after the record was saved.
+		capacity *= 2
+	}
+	m.evictEntries(capacity - 1)
+	m.entries = append(m.entries, added)
+}
+
+// evictEntries leaves at most maxCount entries.
+func (m *callMemory) evictEntries(maxCount int) {
+	for len(m.entries) > maxCount {
 		// Only an entry that rang is needed for safety, so a flood of others cannot move the horizon.
 		index := slices.IndexFunc(m.entries, func(entry rememberedCall) bool {
 			return entry.verdict != recordRinging && entry.verdict != verdictMissed
@@ -122,7 +133,6 @@ func (m *callMemory) insertEntry(added rememberedCall) {
 		}
 		m.entries = slices.Delete(m.entries, index, index+1)
 	}
-	m.entries = append(m.entries, added)
 }
 
 func (m *callMemory) removeExpired(now clock.Time) {

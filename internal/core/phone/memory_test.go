@@ -72,3 +72,31 @@ func TestHorizonLimitAppliesOnlyToAttemptsThatHadRung(t *testing.T) {
 	memory.remember(now, sampleID, recordRinging)
 	require.True(t, memory.mayBeEvicted(now, 0), "the attempt that rang after the limit could ring again")
 }
+
+func TestRestoredMemoryIsBoundedAndCoversEveryRingAlsoInItsRecord(t *testing.T) {
+	var memory callMemory
+	getRingTime := func(number int) clock.Time {
+		return clock.Time(time.Hour).Add(time.Duration(number) * 10 * time.Millisecond)
+	}
+	for number := range 4 * maxRememberedCalls {
+		now := getRingTime(number)
+		memory.remember(now, newCallID(number), recordRinging)
+		if number < maxRememberedCalls {
+			memory.entries[number].savedTime = now
+		}
+		require.LessOrEqual(t, len(memory.entries), 2*maxRememberedCalls)
+		require.Equal(t, number >= 2*maxRememberedCalls, memory.horizon != 0)
+		if number%100 != 0 {
+			continue
+		}
+		var saved savedState
+		require.True(t, saved.parse((&savedState{format: savedStateFormat, memory: memory.roundTimes(now)}).encode(now), now))
+		for earlier := range number + 1 {
+			for _, checked := range []*callMemory{&memory, &saved.memory} {
+				_, isKnown := checked.findVerdict(newCallID(earlier))
+				require.True(t, isKnown || checked.mayBeEvicted(now, now.Sub(getRingTime(earlier))-timing.FrameLifetime))
+			}
+		}
+	}
+	require.Len(t, memory.entries, maxRememberedCalls)
+}

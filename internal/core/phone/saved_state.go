@@ -87,11 +87,12 @@ func EraseSavedCalls(record []byte) []byte {
 	return saved.encode(saveTime)
 }
 
-// roundTimes returns a copy whose arrival times are rounded up to timing.SavedCallTimeStep. A restored time is not
-// rounded again, because its entry would then never expire.
+// roundTimes returns a copy of at most maxRememberedCalls entries, whose arrival times are rounded up to
+// timing.SavedCallTimeStep. A restored time is not rounded again, because its entry would then never expire.
 func (m *callMemory) roundTimes(now clock.Time) callMemory {
 	rounded := *m
 	rounded.entries = slices.Clone(m.entries)
+	rounded.evictEntries(maxRememberedCalls)
 	for index := range rounded.entries {
 		entry := &rounded.entries[index]
 		stepEnd := clock.Time(0).Add(entry.arrivalTime.Sub(0).Truncate(timing.SavedCallTimeStep) + timing.SavedCallTimeStep)

@@ -58,3 +58,17 @@ func TestCallsRingAfterAWakeWithAFullMemory(t *testing.T) {
 		requireRing(t, network, caller, bob)
 	}
 }
+
+func TestCallsRingAfterAnImmediateWakeWithAFullMemory(t *testing.T) {
+	network, _, bob := startPair(t)
+	callers := fillCallMemory(t, network, bob)
+	network.Run(6 * time.Second) // No fence delays the wake.
+	suspendPhone(t, network, bob)
+	bob.Wake()
+	network.WaitUntil(bob.IsRegistered)
+	for _, caller := range callers {
+		call := caller.Call(bob)
+		network.Run(400 * time.Millisecond)
+		require.True(t, call.HasRung())
+	}
+}
