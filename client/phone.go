@@ -28,7 +28,8 @@ type Options struct {
 	MaxCalls uint16
 	// ScreenCall decides what happens to each incoming call before it rings. Nil lets every call ring.
 	// It is asked again before the phone responds to a retransmission of a call that is not in progress,
-	// so that a block takes effect at once. It must return quickly, and must not use the Phone or its calls.
+	// and before it reports a missed call, so that a block takes effect at once.
+	// It must return quickly, and must not use the Phone or its calls.
 	ScreenCall func(caller Peer) Verdict
 	// DeferRinging keeps an incoming call from its caller until [Call.ConfirmRinging], Answer or a
 	// rejection, so that a ringback means that something rings. It is off because the ringback then waits for the

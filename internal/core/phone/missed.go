@@ -137,6 +137,17 @@ func (t *callTable) getMissedCallTimer() clock.Time {
 	return next
 }
 
+// rescreenMissedCall returns the screening at the time of the report. Only a block overrides an earlier ScreeningRing.
+func (t *callTable) rescreenMissedCall(missed *missedCall) Screening {
+	if t.memory.isUnreported(missed.id) {
+		screening := t.phone.screenCaller(missed.caller)
+		if missed.isScreeningDeferred || screening == ScreeningIgnore || screening == ScreeningRefuse {
+			return screening
+		}
+	}
+	return ScreeningRing
+}
+
 // reportMissedCalls reports those that are due by dueTime and have had no response since they were
 // noted. Each leaves a tombstone, so it neither rings nor is reported again.
 func (t *callTable) reportMissedCalls(now, dueTime clock.Time) {
@@ -146,10 +157,7 @@ func (t *callTable) reportMissedCalls(now, dueTime clock.Time) {
 			link = &missed.next
 			continue
 		}
-		screening := ScreeningRing
-		if missed.isScreeningDeferred && t.memory.isUnreported(missed.id) {
-			screening = t.phone.screenCaller(missed.caller)
-		}
+		screening := t.rescreenMissedCall(missed)
 		if screening == ScreeningDefer {
 			retryTime := now.Add(timing.ScreeningRetryInterval)
 			if missed.reportTime <= dueTime {

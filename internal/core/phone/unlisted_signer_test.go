@@ -2,6 +2,7 @@ package phone
 
 import (
 	"crypto/ed25519"
+	"slices"
 	"testing"
 	"time"
 
@@ -144,4 +145,22 @@ func TestInviteOfANewSignerIsShownIfThePhoneClosesBeforeItsKeepalive(t *testing.
 		f.run(time.Minute)
 		require.Contains(t, f.takeEvents(), EventMissedCall.String(), "the call was not shown")
 	})
+}
+
+func TestMissedCallIsScreenedAgainAtItsReport(t *testing.T) {
+	for laterScreening, isShown := range map[Screening]bool{
+		ScreeningIgnore: false, ScreeningRefuse: false, ScreeningRing: true, ScreeningBusy: true, ScreeningDefer: true,
+	} {
+		f, request, updateDirectory := newOutdatedFixture(t)
+		f.phone.registration.pushState = &pushState{}
+		invite, _, _ := f.newInvite()
+		f.deliver(request, invite)
+		updateDirectory()
+		f.run(10 * time.Second)
+		require.Empty(t, f.takeEvents())
+		f.host.config.ScreenCaller = func(*Phone, Caller) Screening { return laterScreening }
+		f.run(time.Minute)
+		require.Equal(t, isShown, slices.Contains(f.takeEvents(), EventMissedCall.String()), laterScreening)
+		require.Empty(t, f.frames)
+	}
 }
