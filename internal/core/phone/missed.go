@@ -58,12 +58,11 @@ func (t *callTable) getMissedCallDelay(now clock.Time, delivery *signaling.Deliv
 	case g.isTenureAcknowledged && !t.isNewerThanTenure(now, delivery.Age-timing.FrameLifetime):
 		return 0 // No transmission overstates its age by that much.
 	case g.isTenureAcknowledged:
-	case g.pushState != nil:
-		// The attempt precedes the acknowledgment, so its later transmissions fail the age rule too. A delay would only risk the
-		// report, because the lighthouses hold no short attempt for an awake phone.
-		return 0
 	case now.Sub(g.login.startTime) > delivery.Age:
 		return timing.FencedMissedCallDelay
+	case g.pushState != nil && now.Sub(g.login.startTime) <= delivery.Age-timing.AwakePushAge:
+		// The attempt has woken a killed phone, and the fence waits for its invites. A delay would only risk the report.
+		return 0
 	}
 	return timing.MissedCallDelay
 }
