@@ -105,12 +105,15 @@ groups:
       - record: mist:move_timestamp_seconds
         expr: |
           time() * max by (group) (mist:expected_router and on (instance) changes(mist_slots[15m]) > 0 or last_over_time(mist:moving_group[15m]))
+      # These keep each sample with the group of its time, because another group may reuse the address. Group IDs are per level.
+      - record: mist:group_bindings
+        expr: max by (group) (mist_registry_bindings * on (instance) group_left (group) mist:expected_router{level="lighthouse"})
+      - record: mist:group_slots
+        expr: min by (group) (mist_slots * on (instance) group_left (group) mist:expected_router{level="lighthouse"})
       # Around a move, a group keeps at least the share of its bindings that it keeps of its slots. Half of that allows for chance.
       - record: mist:min_bindings_after_move
         expr: |
-          0.5 * max by (group) (max_over_time(mist_registry_bindings[1h]) * on (instance) group_left (group) mist:expected_router)
-            * (min by (group) (min_over_time(mist_slots[1d]) * on (instance) group_left (group) mist:expected_router)
-              / max by (group) (max_over_time(mist_slots[1d]) * on (instance) group_left (group) mist:expected_router) < 1) >= 50
+          0.5 * max_over_time(mist:group_bindings[1h]) * (min_over_time(mist:group_slots[1d]) / max_over_time(mist:group_slots[1d]) < 1) >= 50
       - alert: MistBindingsLost
         expr: |
           mist:expected_group{level="lighthouse"} and on (group) (

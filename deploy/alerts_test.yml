@@ -232,6 +232,9 @@ tests:
       - {series: 'mist_registry_complete{instance="b"}', values: 1x40}
       - {series: 'mist_registry_bindings{instance="b"}', values: 1000x9 1500x14 0+100x15}
       - {series: 'mist_slots{instance="b"}', values: 4096x9 6144x30}
+      - {series: 'up{job="mist",instance="s"}', values: 1x40}
+      - {series: 'mist_info{instance="s",level="spine",group="1",group_name="s"}', values: 1x40}
+      - {series: 'mist_slots{instance="s"}', values: 0x40}
       - {series: 'mist_registry_moving_slots{instance="b"}', values: 0x9 2048x9 0x20}
     alert_rule_test:
       - {eval_time: 12m, alertname: MistBindingsLost}
@@ -245,6 +248,18 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, level: lighthouse, group: "2", group_name: z}
             exp_annotations: {summary: Lighthouse group z has lost bindings. Its phones restore them within 15 minutes.}
+  - name: a new lighthouse group reuses the address of another group's member
+    interval: 1m
+    input_series:
+      - {series: 'up{job="mist",instance="a"}', values: 1x30}
+      - {series: 'mist_info{instance="a",level="lighthouse",group="1",group_name="x"}', values: 1x9 stale}
+      - {series: 'mist_info{instance="a",level="lighthouse",group="2",group_name="z"}', values: _x10 1x20}
+      - {series: 'mist_registry_complete{instance="a"}', values: 1x30}
+      - {series: 'mist_registry_bindings{instance="a"}', values: 1000x9 0+100x5 500x14}
+      - {series: 'mist_slots{instance="a"}', values: 4096x9 2048x20}
+    alert_rule_test:
+      - {eval_time: 11m, alertname: MistBindingsLost}
+      - {eval_time: 30m, alertname: MistBindingsLost}
   - name: a lighthouse group gives away nine tenths of its slots
     interval: 1m
     input_series:

@@ -13,6 +13,9 @@
 **Second fix.** A loss during a move, or within 15 minutes of its end, still looked like the move itself. For a day after a group's slots have changed, the alert
 now also fires if the group has under half of the bindings that the change leaves it. That covers a loss of all disks, and lasts up to an hour.
 
+A tester of that fix (a model) found two faults with a real Prometheus. A spine group with the same ID has no slots, which muted the rule, and a new group at a
+reused address inherited the earlier counts, which fired it. The rule now records the counts by lighthouse group.
+
 **Still open.** In that period a smaller loss raises no alert. Neither does one in a group that should keep under 100 bindings, or whose earlier slot count Prometheus has
 not seen, such as a new group. Without that count, the rule cannot tell a loss from a move that gives away most slots.
 
