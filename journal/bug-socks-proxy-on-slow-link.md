@@ -8,7 +8,8 @@
 
 **Fix.** A SOCKS or `https://` proxy adds three of the longest round trips to both timeouts. `ErrUnreachable` ends with the last failure of the proxy.
 That text comes from a fixed list and has no part of the URL, because a password without percent-encoding parses as the host or port. The SIP gateway's
-TURN errors, which named that host, use the same list.
+TURN errors, which named that host, use the same list. The first version called a valid URL invalid if a list in `NO_PROXY` excluded every host
+(`TestProxyThatNoProxyExcludesIsNotReportedAsInvalid`).
 
 **Cost.** Behind such a proxy, each failing search but the first lasts 10.5 s longer. A browser hides its proxy, and keeps the earlier timeouts.
 

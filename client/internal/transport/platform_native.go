@@ -29,8 +29,10 @@ func (s *Sockets) useSystemSockets() {
 }
 
 // findProxy returns HTTPS_PROXY, unless NO_PROXY excludes every host. It is nil if the variable is unset or does not parse.
-func findProxy() *url.URL {
-	proxy, _ := httpproxy.FromEnvironment().ProxyFunc()(&url.URL{Scheme: "https", Host: "portal.invalid"}) // Only the scheme http can fail.
+func findProxy() *url.URL { return parseProxy(httpproxy.FromEnvironment()) }
+
+func parseProxy(config *httpproxy.Config) *url.URL {
+	proxy, _ := config.ProxyFunc()(&url.URL{Scheme: "https", Host: "portal.invalid"}) // Only the scheme http can fail.
 	return proxy
 }
 
@@ -41,7 +43,7 @@ func getProxyAllowance() time.Duration {
 
 // describeProxyFailure explains why a search got no reply over WebSocket. It returns nil without HTTPS_PROXY.
 func (s *Sockets) describeProxyFailure() error {
-	if config := httpproxy.FromEnvironment(); config.HTTPSProxy != "" && config.NoProxy != "*" && findProxy() == nil {
+	if config := httpproxy.FromEnvironment(); config.HTTPSProxy != "" && config.NoProxy != "*" && parseProxy(&httpproxy.Config{HTTPSProxy: config.HTTPSProxy}) == nil {
 		return proxyurl.ErrIgnored
 	}
 	s.mutex.Lock()

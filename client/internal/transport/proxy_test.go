@@ -133,3 +133,9 @@ func TestFailedSearchNamesTheProxyErrorWithoutThePassword(t *testing.T) {
 	t.Setenv("https_proxy", "")
 	require.NotContains(t, searchThroughProxy(t, "", false, refuseConnection).Error(), "HTTPS_PROXY")
 }
+
+func TestProxyThatNoProxyExcludesIsNotReportedAsInvalid(t *testing.T) {
+	t.Setenv("HTTPS_PROXY", "http://proxy.invalid")
+	t.Setenv("NO_PROXY", "localhost,*")
+	require.NoError(t, new(Sockets).describeProxyFailure())
+}
