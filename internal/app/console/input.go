@@ -65,7 +65,7 @@ func OpenTerminal(input *os.File, output io.Writer, interrupt func()) (*Terminal
 		_ = terminal.SetSize(width, height) // It fails only if the output does.
 	}
 	t := &Terminal{Terminal: terminal, descriptor: descriptor, savedState: savedState, interrupt: interrupt}
-	terminal.AutoCompleteCallback = t.handleKey
+	terminal.AutoCompleteCallback, terminal.History = t.handleKey, untruncatedHistory{terminal.History, t}
 	return t, nil
 }
 
@@ -79,13 +79,31 @@ func (t *Terminal) handleKey(line string, position int, key rune) (newLine strin
 	return line[:position] + "\t" + line[position:], position + 1, true
 }
 
+// mayBeTruncated reports whether the current line has lost a key, unless the user has since deleted most of it.
+func (t *Terminal) mayBeTruncated(line string) bool {
+	length := utf8.RuneCountInString(line)
+	return length == terminalLineLength || t.isTruncated && length > terminalLineLength/2
+}
+
+// untruncatedHistory omits the lines that ReadLine refuses.
+type untruncatedHistory struct {
+	term.History
+	terminal *Terminal
+}
+
+func (h untruncatedHistory) Add(line string) {
+	if !h.terminal.mayBeTruncated(line) {
+		h.History.Add(line)
+	}
+}
+
 // ReadLine is a LineReader. It returns a line that may be truncated with errTerminalLineTooLong, which does not end the input.
 func (t *Terminal) ReadLine() (string, error) {
 	line, err := t.Terminal.ReadLine()
 	switch {
 	case errors.Is(err, io.EOF):
 		t.interrupt()
-	case t.isTruncated || utf8.RuneCountInString(line) == terminalLineLength: // The history holds truncated lines too.
+	case t.mayBeTruncated(line):
 		err = errTerminalLineTooLong
 	case errors.Is(err, term.ErrPasteIndicator):
 		err = nil

@@ -65,3 +65,17 @@ func TestTerminalReturnsALineWholeOrReportsItsTruncation(t *testing.T) {
 	}
 	require.Equal(t, []line{{text: longestLine}, {longestLine + "a", errTerminalLineTooLong}, {longestLine, errTerminalLineTooLong}, {text: "add\tCarl"}, {text: "status"}}, received)
 }
+
+func TestTruncatedLineAffectsNoLaterLine(t *testing.T) {
+	const backspace, deleteWord, up = "\x7f", "\x17", "\x1b[A"
+	master, terminal := openPseudoTerminal(t, func() {})
+	longLine := "answer " + strings.Repeat("a", terminalLineLength)
+	go func() {
+		_, _ = master.WriteString(longLine + deleteWord + "short\r" + longLine + backspace + "\r" + up + "\r\x04")
+	}()
+	var received []line
+	for next := range readLines(t.Context(), terminal.ReadLine) {
+		received = append(received, next)
+	}
+	require.Equal(t, []line{{text: "answer short"}, {longLine[:terminalLineLength-1], errTerminalLineTooLong}, {text: "answer short"}}, received)
+}
