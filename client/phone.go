@@ -19,7 +19,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
-// incomingQueueSize bounds the unread missed calls, and the unread incoming calls beyond Options.MaxCalls.
+// incomingQueueSize bounds the unread incoming calls beyond Options.MaxCalls, and the unread missed calls if that is 1.
 const incomingQueueSize = 16
 
 // Options configures a Phone. The zero value is a good default.
@@ -126,7 +126,7 @@ func newPhone(store *store, certificate identity.Certificate, options Options, e
 	p := &Phone{
 		options:         options,
 		incoming:        make(chan *Call, incomingQueueSize+int(options.MaxCalls)),
-		missedCalls:     make(chan Peer, incomingQueueSize),
+		missedCalls:     make(chan Peer, incomingQueueSize+int(max(options.MaxCalls, 1))-1),
 		store:           store,
 		renewal:         renewal{isEnrolling: enrollment != nil},
 		calls:           make(map[phone.CallID]*Call),

@@ -49,8 +49,8 @@ func (p *Phone) GetVAPIDKey() (key string, err error) {
 
 // MissedCalls returns the channel of callers whose attempt could not ring: it ended while the phone slept, or it
 // began before this phone's login and may have rung elsewhere. Each attempt that ScreenCall lets ring appears
-// once. While 16 are unread, further ones are discarded. Close adds the attempts that it interrupts, and closes
-// the channel, so read it until it is closed.
+// once. While 16 are unread, plus one for each of Options.MaxCalls beyond the first, further ones are discarded.
+// Close adds the attempts that it interrupts, and closes the channel, so read it until it is closed.
 func (p *Phone) MissedCalls() <-chan Peer { return p.missedCalls }
 
 // SetPushSubscription makes each call that finds the phone suspended or silent send one push message to

@@ -13,7 +13,7 @@ import (
 // maxPartialInvites bounds the invites that a phone reassembles at once, in addition to Config.MaxCalls.
 const maxPartialInvites = 15
 
-// partialInvite is an invite that has not rung. The table keeps those that have several fragments or an ageQuery.
+// partialInvite is an invite that has not rung. The table keeps those that have several fragments or an ageQuery, or await a verdict.
 type partialInvite struct {
 	assembly
 	id CallID
@@ -33,6 +33,8 @@ type partialInvite struct {
 	lowestAge time.Duration
 	// postponementTime is zero until postponeVerdict makes the invite wait.
 	postponementTime clock.Time
+	// isRingDelayed is set from retainDelayedInvite until a verdict.
+	isRingDelayed bool
 }
 
 // getExpiryTime returns when the caller gives up.
@@ -183,7 +185,8 @@ func (t *callTable) insertPartialInvite(now clock.Time, partial *partialInvite) 
 // isReplaceable reports whether no call depends on the invite's session, or on its postponed verdict.
 func (t *callTable) isReplaceable(partial *partialInvite) bool {
 	_, isDecided := t.memory.findVerdict(partial.id)
-	return isDecided || partial.ageQuery.isForMissedCall || !partial.session.isEstablished() && (!partial.isPostponed() || t.phone.screenCaller(partial.opened.caller) != ScreeningRing)
+	awaitsVerdict := partial.isPostponed() || partial.isRingDelayed
+	return isDecided || partial.ageQuery.isForMissedCall || !partial.session.isEstablished() && (!awaitsVerdict || t.phone.screenCaller(partial.opened.caller) != ScreeningRing)
 }
 
 func (t *callTable) removeInvite(id CallID) {
@@ -321,6 +324,9 @@ func (t *callTable) advanceInvites(now clock.Time) {
 		switch hasExpired := now >= partial.getExpiryTime(); {
 		case hasExpired && !t.isReplaceable(partial):
 			t.discardInvite(now, partial.id) // A late copy would ring with another session.
+			if missed := t.findMissedCall(partial.id); missed != nil && partial.isRingDelayed {
+				missed.skipsDismissal = true // The caller may have ended the attempt long ago.
+			}
 		case hasExpired:
 			t.partialInvites = slices.DeleteFunc(t.partialInvites, func(other *partialInvite) bool { return other == partial })
 		case partial.isAwaitingCaller() && now >= partial.queryDeadline:

@@ -8,7 +8,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
-// maxMissedCalls bounds the missed calls that await their report.
+// maxMissedCalls bounds the missed calls that await their report, if Config.MaxCalls is 1. Each further call adds one.
 const maxMissedCalls = 16
 
 // missedCall is an authentic invite that has failed the age rule, or whose caller has given up.
@@ -118,7 +118,7 @@ func (t *callTable) scheduleMissedCall(id CallID, caller *Caller, reportTime clo
 	switch {
 	case *link != nil:
 		(*link).reportTime, (*link).skipsDismissal = min((*link).reportTime, reportTime), false
-	case t.memory.isUnreported(id) && count < maxMissedCalls:
+	case t.memory.isUnreported(id) && count < maxMissedCalls+int(t.phone.config.MaxCalls)-1:
 		screening := t.phone.screenCaller(*caller)
 		if screening != ScreeningRing && screening != ScreeningDefer {
 			return true

@@ -115,3 +115,18 @@ func (t *callTable) mustDelayRing(now clock.Time, via path) bool {
 	isQuotaExhausted := t.responses != nil && t.responses.inCallFrames.countFrames(now) >= admission.SenderLimits[node.ClassInCall]
 	return (isQuotaExhausted || sender.IsFull()) && slices.ContainsFunc(t.entries, func(c *call) bool { return c.state == stateRinging })
 }
+
+// retainDelayedInvite keeps an invite for which mustDelayRing holds, so that it is reported as missed unless a later transmission
+// gets a verdict. It keeps at most Config.MaxCalls, because any further one would have got recordBusy without the delay.
+func (t *callTable) retainDelayedInvite(now clock.Time, partial *partialInvite) {
+	delayedCount := 0
+	for _, other := range t.partialInvites {
+		if other.isRingDelayed {
+			delayedCount++
+		}
+	}
+	if delayedCount < int(t.phone.config.MaxCalls) {
+		partial.isRingDelayed = true
+		t.insertPartialInvite(now, partial)
+	}
+}

@@ -68,10 +68,12 @@ func (t *callTable) decideInvite(now clock.Time, delivery *signaling.Delivery, p
 		return verdictSilent // A retransmission gets the verdict, once the application has decided about its calls.
 	}
 	if verdict == recordRinging && t.mustDelayRing(now, partial.via) {
+		t.retainDelayedInvite(now, partial)
 		return verdictSilent
 	}
 	if !isKnown && verdict != recordRinging {
 		t.memory.remember(now, id, verdict)
+		partial.isRingDelayed = false
 	}
 	return verdict
 }

@@ -15,18 +15,22 @@ import (
 )
 
 // startBurst returns a callee with room for every call, and a function by which 30 callers place 30 calls each to it.
-func startBurst(t *testing.T, interval time.Duration) (network *simnet.Network, callee *simnet.Phone, placeCalls func() []*simnet.Call) {
+func startBurst(t *testing.T, interval time.Duration, defersRinging bool) (network *simnet.Network, callee *simnet.Phone, placeCalls func() []*simnet.Call) {
 	t.Helper()
 	const callerCount, callsPerCaller = 30, 30
 	network = simnet.Start(t, simnet.Config{})
 	callee = network.AddPhone("hotline")
-	callee.MaxCalls = callerCount * callsPerCaller
+	callee.MaxCalls, callee.DeferRinging = callerCount*callsPerCaller, defersRinging
 	callers := make([]*simnet.Phone, callerCount)
 	for index := range callers {
 		callers[index] = network.AddPhone(fmt.Sprint("caller ", index))
 		callers[index].MaxCalls = callsPerCaller
 	}
 	network.Register(slices.Concat(callers, []*simnet.Phone{callee})...)
+	if defersRinging {
+		callee.Reboot() // DeferRinging takes effect at the next incarnation.
+		network.Run(10 * time.Second)
+	}
 	network.Run(10 * time.Second)
 	return network, callee, func() (calls []*simnet.Call) {
 		for range callsPerCaller {
@@ -52,7 +56,7 @@ func TestBurstLeavesNoRingAfterBusy(t *testing.T) {
 	t.Parallel()
 	for _, interval := range []time.Duration{0, 30 * time.Millisecond} {
 		t.Run(interval.String(), func(t *testing.T) {
-			network, callee, placeCalls := startBurst(t, interval)
+			network, callee, placeCalls := startBurst(t, interval, false)
 			calls := placeCalls()
 			network.Run(2 * time.Second)
 			require.Greater(t, callee.CountEvents(phone.EventRing), 200)
@@ -65,7 +69,7 @@ func TestBurstLeavesNoRingAfterBusy(t *testing.T) {
 // loseResponsesDuringBurst returns the calls of a burst whose callee's first responses are lost.
 func loseResponsesDuringBurst(t *testing.T) (*simnet.Network, []*simnet.Call) {
 	t.Helper()
-	network, _, placeCalls := startBurst(t, 0)
+	network, _, placeCalls := startBurst(t, 0, false)
 	network.Drop(simnet.AtHop(simnet.PortalToRelay), isInCall).Limit(20)
 	calls := placeCalls()
 	network.Run(2 * time.Second)
@@ -86,5 +90,17 @@ func TestRingEndsSoonAfterBusyAndALostResponse(t *testing.T) {
 		network, calls := loseResponsesDuringBurst(t)
 		network.Run(6 * time.Second)
 		require.Zero(t, countRingsAfterBusy(calls), "the callee still rings")
+	})
+}
+
+func TestDeferredCallEndsSoonAfterBusy(t *testing.T) {
+	knownissue.ExpectFailure(t, "the callee still has the call", func(t *testing.T) {
+		t.Helper()
+		network, callee, placeCalls := startBurst(t, 0, true)
+		calls := placeCalls()
+		network.Run(2 * time.Second)
+		require.Positive(t, callee.CountEvents(phone.EventRing))
+		network.Run(timing.RingbackCheckInterval + timing.MaxRoundTrip)
+		require.Zero(t, countRingsAfterBusy(calls), "the callee still has the call")
 	})
 }
