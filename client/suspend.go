@@ -122,7 +122,7 @@ func (p *Phone) wakeAndWaitOnline(ctx context.Context) error {
 // message and [Phone.Resume], the attempt that caused it rings.
 //
 // It first completes a download of the directory, and gives a renewal of the membership up to 20 s or half of
-// the time that ctx has left. It also waits until a hang-up has reached the peer's lighthouse, for up to 60 s or half of the rest.
+// the time that ctx has left. It also waits until a hang-up or rejection has reached the peer's lighthouse, for up to 60 s or half of the rest.
 // It does not complete while ScreenCall returns VerdictDefer for an attempt.
 //
 // Suspend fails with ErrCallInProgress during a call or if one comes in, with ErrSuspendAbandoned after a later call of Login or Resume, and

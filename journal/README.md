@@ -137,19 +137,22 @@ Open, or open in part:
 - [Open: a call to a region with a full uplink times out without `busy`](bug-full-uplink-gives-timeout.md)
 - [Open: a group's outage marks its phones at a portal](bug-group-outage-marks-phones.md)
 - [Open: an ignored caller causes a second push](bug-ignored-caller-causes-final-push.md)
+- [The gateway ends the call of a softphone that ignores INFO and re-INVITE (open)](bug-ignored-reinvite-ends-call.md)
 - [An interrupted wake or a rolling restart lost the missed call](bug-interrupted-wake-loses-call.md)
 - [A restored snapshot of the issuer's disk made spent codes valid](bug-issuer-disk-snapshot.md)
 - [Open: a kill just after the profile has recorded a call loses that call](bug-kill-after-saved-ring-loses-call.md)
-- [A kill during a login lost a short attempt](bug-kill-during-login-loses-short-attempt.md)
+- [Open: a kill during or after a login loses a short attempt](bug-kill-during-login-loses-short-attempt.md)
 - [A phone that was killed during its wake lost the call](bug-kill-during-wake-loses-call.md)
 - [Open: a late wake for a dead caller marks the callee at its portal](bug-late-dismissal-marks-callee.md)
 - [A group with a member of 569f4cb sent a final push after a verdict](bug-legacy-member-causes-final-push.md)
 - [A login on the only device hid a missed call](bug-login-hides-missed-call.md)
 - [A lighthouse that had missed a verdict sent another push](bug-missed-verdict-causes-push.md)
+- [Open: a lighthouse that has missed a verdict makes a restored profile show a call that rang](bug-missed-verdict-shows-rung-call.md)
 - [A call can cause no push, or two (open)](bug-missing-and-extra-pushes.md)
 - [`Suspend` failed for a minute after a hang-up without a receipt](bug-missing-receipt-fails-suspend.md)
 - [A phone missed calls for 30 minutes after its NAT shortened its timeout](bug-nat-shortens-timeout.md)
 - [A running phone that was offline kept the time of its last call](bug-offline-phone-keeps-call-time.md)
+- [Lighthouses that were paused together served without the list that they had missed](bug-paused-lighthouses-serve-without-list.md)
 - [A paused lighthouse repeated a push that another had completed](bug-paused-member-repeats-push.md)
 - [Open: a stopped portal's phones stand out in a lighthouse's log](bug-portal-loss-shows-in-log.md)
 - [The profile kept the exact times of calls](bug-profile-keeps-ring-times.md)
@@ -163,6 +166,7 @@ Open, or open in part:
 - [A callee kept ringing after its caller had got busy](bug-ring-outlasts-busy.md)
 - [A ring outlasted the gateway or the calling softphone](bug-ring-outlasts-gateway.md)
 - [A displaced device stayed online after a rolling restart](bug-rolling-restart-drops-takeover-notice.md)
+- [Open: a rolling restart drops a verdict, so a push follows it](bug-rolling-restart-drops-verdict.md)
 - [A rolling restart was faster than the copies of held invites](bug-rolling-restart-outruns-copies.md)
 - [A connected call lost its signaling after an outage during a key rotation](bug-rotation-strands-connected-call.md)
 - [A call that had rung was shown as missed after a logout](bug-rung-call-shown-as-missed.md)
@@ -170,6 +174,7 @@ Open, or open in part:
 - [One process showed a call as missed, and another of the same device then rang](bug-second-process-misses-ringing-call.md)
 - [Seized keys outlasted `sign`, and a rollback passed after 256 versions](bug-seized-keys-outlast-sign-and-lineage.md)
 - [Calls rang late after a phone's two portals crashed in turn](bug-sequential-portal-crashes.md)
+- [Behind a SOCKS proxy, a phone never logged in above a round trip of 3 s](bug-socks-proxy-on-slow-link.md)
 - [The login of a stale backup showed a call that had rung as missed](bug-stale-backup-shows-rung-call.md)
 - [Damage inside a valid page of `issuer.db` restored codes and lost members](bug-stale-issuer-page.md)
 - [A starved portal dropped hang-ups](bug-starved-routers-drop-hangups.md)
@@ -225,6 +230,7 @@ Fixed:
 - [A call that had rung woke the phone 100 s later](bug-decided-call-causes-final-push.md)
 - [A waiting caller that was deferred and then ignored caused a second push](bug-deferred-caller-pushes-twice.md)
 - [A deferred ring after a fast wake caused a second push](bug-deferred-ring-pushes-twice.md)
+- [An invite that was delayed in a burst neither rang nor was shown as missed](bug-delayed-invite-is-never-shown.md)
 - [A relay with a detour reported that it reached no spine](bug-detour-counts-as-isolation.md)
 - [`Dial` failed while an online phone handled a push](bug-dial-fails-during-wake.md)
 - [A wait for the directory made a superseded device ring](bug-directory-check-delays-ring.md)
@@ -289,6 +295,7 @@ Fixed:
 - [A long invite that crossed a suspension never rang](bug-long-invite-crosses-suspension.md)
 - [A killed phone did not show an abandoned long invite](bug-long-invite-to-killed-phone.md)
 - [A NAT mapping probe linked two addresses of a phone](bug-mapping-probe-links-addresses.md)
+- [A missed call was shown after its caller was blocked](bug-missed-call-outlasts-block.md)
 - [A group with members of two releases held an invite twice](bug-mixed-group-holds-an-invite-twice.md)
 - [A phone on UDP did not notice a move to a network that routes only to its proxy](bug-move-behind-proxy-unnoticed.md)
 - [A move from a 569f4cb group to an upgraded group never started](bug-move-from-earlier-release-stalls.md)
@@ -365,7 +372,6 @@ Fixed:
 - [A `Resume` that timed out behind a slow write did not wake the phone](bug-slow-write-cancels-wake.md)
 - [With one group at each level, single restarts lost held invites](bug-small-network-loses-held-call.md)
 - [A snapshot on a slow link never ended](bug-snapshot-never-ends.md)
-- [Behind a SOCKS proxy, a phone never logged in above a round trip of 3 s](bug-socks-proxy-on-slow-link.md)
 - [A softphone that registered during a ring rang twice](bug-softphone-rings-twice.md)
 - [A seized spine could evict the authentic tombstones](bug-spine-evicts-tombstones.md)
 - [Two spine groups could share a bit of the health report](bug-spine-groups-share-a-health-bit.md)
@@ -383,6 +389,7 @@ Fixed:
 - [A device that had reported `superseded` restored itself after a loss of all disks](bug-superseded-device-restores-itself.md)
 - [A waiting Suspend overrode a later Resume](bug-suspend-overrides-later-resume.md)
 - [A suspension discarded a hang-up that no lighthouse had received](bug-suspension-discards-hangup.md)
+- [A suspension discarded a rejection that had not arrived](bug-suspension-discards-rejection.md)
 - [Writes and wipes did not follow symbolic links](bug-symbolic-link-not-followed.md)
 - [The console truncated a long line in a terminal](bug-terminal-truncates-line.md)
 - [The event loop's tests failed now and then with a port in use](bug-test-link-port-in-use.md)
@@ -397,11 +404,13 @@ Fixed:
 - [On a slow link the SIP gateway failed calls although a TURN server worked](bug-turn-setup-ignores-round-trip.md)
 - [The SIP gateway could not call on a slow link](bug-turn-timeout-on-slow-link.md)
 - [One read error ended a phone's UDP reader](bug-udp-read-error.md)
+- [A kill before a takeover's acknowledgment hid every call until the restart](bug-unsaved-takeover-hides-later-calls.md)
 - [An issuer that could not write its database was not reported](bug-unwritable-issuer-is-not-reported.md)
 - [An upgraded member discarded a complete log beside an empty disk](bug-upgrade-discards-complete-log.md)
 - [A membership of a key that 569f4cb had retired survived the upgrade](bug-upgrade-keeps-retired-memberships.md)
 - [A binding's version showed which phones had lost a portal](bug-version-counts-registrations.md)
 - [The bindings' `WaitEvent` never reported `closed` after a wipe](bug-wait-event-blocks-after-wipe.md)
+- [A busy callee ignored calls that started within 7 s of its suspension](bug-wake-with-full-memory-ignores-calls.md)
 - [Without UDP, a phone never logged in above a round trip of 1.8 s](bug-websocket-on-slow-link.md)
 - [A write beside a wipe brought the contacts back](bug-wipe-races-with-write.md)
 - [A wipe left the private key of a killed import](bug-wipe-refuses-interrupted-import.md)

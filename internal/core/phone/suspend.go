@@ -54,12 +54,13 @@ func (c *call) isAwaitingAccessLink() bool {
 }
 
 // delaysSuspension reports whether the closing message may not have reached the peer's lighthouse. Each retransmission
-// of a HANGUP requests a receipt, which the peer cannot withhold.
+// of a HANGUP or REJECT requests a receipt, which the peer cannot withhold.
 func (c *call) delaysSuspension() bool {
-	return c.isAwaitingAccessLink() || c.state == stateClosing && c.finalKind == recordHangup && !c.isEndForwarded
+	awaitsReceipt := slices.Contains([]recordKind{recordHangup, recordReject, recordRejectBusy, recordRejectMedia}, c.finalKind)
+	return c.isAwaitingAccessLink() || c.state == stateClosing && awaitsReceipt && !c.isEndForwarded
 }
 
-// StopAwaitingReceipts lets the suspension in progress continue although a HANGUP has no receipt. It has no effect
+// StopAwaitingReceipts lets the suspension in progress continue although a HANGUP or REJECT has no receipt. It has no effect
 // during an outage of the phone's access link.
 func (p *Phone) StopAwaitingReceipts(now clock.Time) {
 	g := &p.registration

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/mist/internal/core/phone"
-	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
 // requireReasonAfterLostRejection drops the callee's in-call frames above its portals for 1.3 s from its rejection on.
@@ -29,7 +28,5 @@ func TestLostRejectionKeepsItsReasonWithoutASuspension(t *testing.T) {
 }
 
 func TestLostRejectionKeepsItsReasonAfterASuspension(t *testing.T) {
-	knownissue.ExpectFailure(t, "timed_out/gone", func(t *testing.T) {
-		requireReasonAfterLostRejection(t, true)
-	})
+	requireReasonAfterLostRejection(t, true)
 }
