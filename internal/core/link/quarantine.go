@@ -155,11 +155,11 @@ func (m *Mesh) relaysDeliveries(p *peer) bool {
 }
 
 // getRerouteLimit returns the latest start time of a link that may carry a detour or a redirected frame from the link to source.
-// Such a frame bypasses the lighthouse's checks of its lease and deadline, which relaysDeliveries relies on. The local clock may
+// Such a frame bypasses the core's checks of its lease and deadline, which relaysDeliveries relies on. The local clock may
 // have stopped before an uncomparedEndTime, and a link that has outlasted that time then leads to a neighbor that stopped too.
 func (m *Mesh) getRerouteLimit(source *peer) clock.Time {
 	limit := clock.Never
-	if m.self.Level != topology.Lighthouse {
+	if m.self.Level != topology.Lighthouse && m.self.Level != topology.Spine {
 		return limit
 	}
 	for _, p := range m.peers {
@@ -168,6 +168,14 @@ func (m *Mesh) getRerouteLimit(source *peer) clock.Time {
 		}
 	}
 	return limit
+}
+
+// precedesRecentStop reports whether this router is a lighthouse, and the link to source started before another link showed a
+// stop in the last timing.LinkQuarantineTime. Its frames may have expired, and a sibling that stopped too may be unable to tell.
+func (m *Mesh) precedesRecentStop(source *peer) bool {
+	return m.self.Level == topology.Lighthouse && slices.ContainsFunc(m.peers, func(p *peer) bool {
+		return source.peerClock.GetStartTime() < p.stopTime && m.now.Sub(p.stopTime) < timing.LinkQuarantineTime
+	})
 }
 
 // isSpineWithoutRelay reports whether this router is a spine, and none of its links to relays has started.

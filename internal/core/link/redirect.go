@@ -67,6 +67,9 @@ func (m *Mesh) redirectQueue(failed *peer, q *queue) {
 
 // findReplacementRoute returns a route to the destination of failed, and its next hop or nil.
 func (m *Mesh) findReplacementRoute(failed *peer, class node.Class) (node.Route, *peer) {
+	if m.precedesRecentStop(failed) {
+		return node.Route{}, nil
+	}
 	limit := m.getRerouteLimit(failed)
 	c := criteria{m.now, node.SelectAlternate, func(p *peer) bool {
 		return p == failed || !p.isConfirmedBy(failed) || p.peerClock.GetStartTime() > limit ||
