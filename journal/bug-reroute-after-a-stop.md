@@ -11,6 +11,6 @@
 - **Cost.** For up to 10 s after a neighbor's link has ended and that neighbor has rebooted, a lighthouse has fewer links for detours and redirected frames.
   If it has none, the phone's retransmission must find a path. Direct routes and formats are unchanged.
 - **Limit.** By reasoning, a stop that ends no link of the lighthouse leaves no such evidence. Nor does the rule cover a delayed invite that the core forwards
-  from an isolated spine, which stopped with it, to a rebooted member of another group. Neither case has been reproduced.
+  from an isolated spine, which stopped with it, to a rebooted member of another group. The first case has [since been reproduced](bug-stop-without-a-running-neighbor.md).
 - **Tests.** `TestStopOfTwoLighthousesBesideRebootsDoesNotExtendADeadline` (the detour) and `TestRedirectionAfterAStopDoesNotExtendALease` are scripted, and each fails
   without its part of the fix. `TestStopOfTwoLighthousesAndASpineBesideRebootsDoesNotExtendADeadline` replays the seed.

@@ -11,7 +11,7 @@
   [limit on rerouted frames](bug-reroute-after-a-stop.md) now applies to spines too.
 - **Cost.** In those 10 s, a frame that a failed link has lost waits for the phone's retransmission. A seized neighbor of a lighthouse can keep that so by feigning stops.
   For up to 10 s after a lighthouse's reboot, a spine has fewer links for detours and redirected frames. No format changes.
-- **Still open.** Case 3, and case 2 if the invite is delayed between a relay and a spine, whose core then forwards it. Only the first of these has rung.
+- **Still open.** Case 3, and case 2 if the invite is delayed between a relay and a spine, whose core then forwards it. Only case 3 has rung.
   By reasoning, the core of the lighthouse in case 1 can also choose the detour itself.
 - **Failed attempt.** For 10 s after a stop, spines and lighthouses neither redirected the frames of older links nor completed their detours. Case 3 still rang in 8 of 8 seeds,
   because the spine's link retransmits the invite itself. One seized relay could also have disabled all detours between spines.
