@@ -179,6 +179,7 @@ Open, or open in part:
 - [Damage inside a valid page of `issuer.db` restored codes and lost members](bug-stale-issuer-page.md)
 - [A starved portal dropped hang-ups](bug-starved-routers-drop-hangups.md)
 - [A router whose clock stopped with all its neighbors understated ages](bug-stop-with-all-neighbors-lowers-age.md)
+- [An expired invite passed a router that had no evidence of its own stop](bug-stop-without-a-running-neighbor.md)
 - [Open: a superseded phone rings after its own clock has stopped](bug-stopped-phone-clock.md)
 - [The takeover horizon hides a call that never rang](bug-takeover-horizon-hides-later-call.md)
 - [A tombstone refused `Resume` although no device was logged in](bug-tombstone-outlasts-logout.md)

@@ -113,18 +113,18 @@ func (m *callMemory) insertEntry(added rememberedCall) {
 		// The eviction of a restored entry, whose time is rounded, would hide attempts that began after the record was saved.
 		capacity *= 2
 	}
-	m.evictEntries(capacity - 1)
+	m.evictEntries(capacity-1, false)
 	m.entries = append(m.entries, added)
 }
 
-// evictEntries leaves at most maxCount entries.
-func (m *callMemory) evictEntries(maxCount int) {
+// evictEntries leaves at most maxCount entries. If coversMissedCalls is set, it treats a missed call like one that rang.
+func (m *callMemory) evictEntries(maxCount int, coversMissedCalls bool) {
 	for len(m.entries) > maxCount {
 		// Only an entry that rang is needed for safety, so a flood of others cannot move the horizon.
 		index := slices.IndexFunc(m.entries, func(entry rememberedCall) bool {
 			return entry.verdict != recordRinging && entry.verdict != verdictMissed
 		})
-		if index < 0 {
+		if index < 0 && !coversMissedCalls {
 			index = slices.IndexFunc(m.entries, func(entry rememberedCall) bool { return entry.verdict == verdictMissed })
 		}
 		if index < 0 {

@@ -100,3 +100,22 @@ func TestRestoredMemoryIsBoundedAndCoversEveryRingAlsoInItsRecord(t *testing.T) 
 	}
 	require.Len(t, memory.entries, maxRememberedCalls)
 }
+
+func TestRecordOfAFullRestoredMemoryKeepsItsMissedCalls(t *testing.T) {
+	var memory callMemory
+	now := clock.Time(time.Hour)
+	for number := range maxRememberedCalls {
+		memory.remember(now, newCallID(number), recordRinging)
+		memory.entries[number].savedTime = now
+	}
+	missedIDs := []CallID{newCallID(maxRememberedCalls), newCallID(maxRememberedCalls + 1)}
+	for _, id := range missedIDs {
+		memory.remember(now, id, verdictMissed)
+	}
+	saved := memory.roundTimes(now)
+	require.Len(t, saved.entries, maxRememberedCalls)
+	for _, id := range missedIDs {
+		require.False(t, saved.isUnreported(id))
+	}
+	require.True(t, saved.mayBeEvicted(now, 0), "an omitted ring has no horizon")
+}

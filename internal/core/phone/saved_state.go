@@ -92,7 +92,7 @@ func EraseSavedCalls(record []byte) []byte {
 func (m *callMemory) roundTimes(now clock.Time) callMemory {
 	rounded := *m
 	rounded.entries = slices.Clone(m.entries)
-	rounded.evictEntries(maxRememberedCalls)
+	rounded.evictEntries(maxRememberedCalls, true) // Else the next process would show the newest missed call again.
 	for index := range rounded.entries {
 		entry := &rounded.entries[index]
 		stepEnd := clock.Time(0).Add(entry.arrivalTime.Sub(0).Truncate(timing.SavedCallTimeStep) + timing.SavedCallTimeStep)
