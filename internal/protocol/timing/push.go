@@ -7,7 +7,7 @@ const (
 	// MissedCallDelay separates an invite that fails the age rule from its report as a missed call. A
 	// retransmission whose age is not rounded up may still ring meanwhile.
 	MissedCallDelay = 2 * AgeStep
-	// FencedMissedCallDelay replaces it for an attempt that began during the login of a phone without push. It covers the
+	// FencedMissedCallDelay replaces it for an attempt that began during the phone's login. It covers the
 	// login's fence and the caller's next transmission, which may ring.
 	FencedMissedCallDelay = 25 * time.Second
 	// ScreeningRetryInterval separates the repetitions of a missed call's deferred screening.
