@@ -9,6 +9,6 @@
   announcement only delays it. A merge that adds entries counts them, and moves the repeated ones to the list, because a list with the topology's first revocation must have all omitted ones.
 - **Cost.** A returning lighthouse is unready for a round trip, or for the download. After a merge, lighthouses need the next list before the next topology, and `publish` says so.
 - **Limit.** A lighthouse that stays in its group keeps serving while it downloads a new list, also if the whole group was cut off. Otherwise each list would interrupt every group.
-  Members that were paused together needed [a second fix](bug-paused-lighthouses-serve-without-list.md).
+  Members that are paused together [do so too](bug-paused-lighthouses-serve-without-list.md).
 - **Tests.** `TestReturningLighthouseIsNotReadyWithoutTheListThatItHasMissed` (real routers), `TestReturningLighthouseServesOnlyWithTheListThatItHasMissed` and
   `TestTopologyAfterAMergeNeedsAListWithTheMergedRevocations` fail without the fix. `TestNeighborCannotKeepAReturningLighthouseOutOfService` checks the timeouts.

@@ -34,11 +34,9 @@ type listWait struct {
 	// core is nil at the other levels.
 	core  node.RevocationAwaiter
 	phase listWaitPhase
-	// graceEnd ends the timing.StartupGrace, during which a disconnected lighthouse is awaited too. It starts with phaseIsolated.
+	// graceEnd ends the timing.StartupGrace, during which a disconnected lighthouse is awaited too.
 	graceEnd                clock.Time
 	startTime, progressTime clock.Time
-	// pauseDeadline is the time from which the next advanceListWait shows a pause of the process. It is a multiple of a fixed period.
-	pauseDeadline clock.Time
 	// refusedVersion is that of the newest list that the driver has refused.
 	refusedVersion uint64
 }
@@ -55,23 +53,17 @@ func (d *Distributor) advanceListWait(now clock.Time) {
 		return
 	}
 	w.graceEnd = cmp.Or(w.graceEnd, now.Add(timing.StartupGrace))
-	// The link between two members that were paused together stays open, while all others have closed.
-	wasPaused := w.pauseDeadline != 0 && now >= w.pauseDeadline && !w.core.HasLease(now)
-	w.pauseDeadline = getNextMultiple(now.Add(timing.LinkCloseTimeout-timing.DistributionPollInterval), timing.DistributionPollInterval)
-	if wasPaused {
-		d.discardOutdatedReports(now, true)
-	}
 	isInGroup := w.core.HasLease(now) || slices.ContainsFunc(d.neighbors, func(n *neighbor) bool {
 		return n.router.IsSibling(&d.view.Self) && d.hasCurrentReport(n)
 	})
 	switch {
-	case wasPaused, !isInGroup && w.phase != phaseIsolated:
-		w.phase, w.graceEnd = phaseIsolated, now.Add(timing.StartupGrace)
-	case isInGroup && w.phase == phaseIsolated:
+	case !isInGroup:
+		w.phase = phaseIsolated
+	case w.phase == phaseIsolated:
 		w.phase, w.startTime, w.progressTime = phaseWaiting, now, now
 	}
 	if w.phase != phaseCurrent {
-		d.discardOutdatedReports(now, false)
+		d.discardOutdatedReports(now)
 	}
 	if current := &d.downloads[topology.KindRevocations]; current.source != nil && current.hasProgress {
 		w.progressTime = now
@@ -87,11 +79,10 @@ func (d *Distributor) hasCurrentReport(n *neighbor) bool {
 	return n.hasReported && peer.Connected && peer.StartTime == n.reportLinkStartTime
 }
 
-// discardOutdatedReports discards the lighthouses' announcements from earlier links, or all if wasPaused, and makes the next
-// tick query those that are connected.
-func (d *Distributor) discardOutdatedReports(now clock.Time, wasPaused bool) {
+// discardOutdatedReports discards the lighthouses' announcements from earlier links, and makes the next tick query those on new links.
+func (d *Distributor) discardOutdatedReports(now clock.Time) {
 	for _, n := range d.neighbors {
-		if n.router.Level != topology.Lighthouse || !wasPaused && d.hasCurrentReport(n) {
+		if n.router.Level != topology.Lighthouse || d.hasCurrentReport(n) {
 			continue
 		}
 		if n.hasReported || !n.isConnected && d.environment.Network.GetPeer(n.router.ID).Connected {

@@ -1,6 +1,7 @@
 package distribution
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -110,7 +111,9 @@ func reconnectPairFirst(t *testing.T, isPaused, isLinkKept bool) {
 
 func TestPausedPairServesOnlyWithTheListThatItHasMissed(t *testing.T) {
 	for _, isLinkKept := range []bool{true, false} {
-		reconnectPairFirst(t, true, isLinkKept)
+		t.Run(fmt.Sprint("isLinkKept=", isLinkKept), func(t *testing.T) {
+			knownissue.ExpectFailure(t, "the lighthouse served without the list", func(t *testing.T) { reconnectPairFirst(t, true, isLinkKept) })
+		})
 	}
 }
 
