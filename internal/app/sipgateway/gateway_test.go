@@ -77,6 +77,7 @@ func TestGateway(t *testing.T) {
 		"exit in a call":                       checkExitInCall,
 		"a second softphone keeps the call":    checkSecondSoftphone,
 		"TCP reconnection":                     checkReconnection,
+		"ACK after a reconnection":             checkAcknowledgmentAfterReconnection,
 		"connection to the contact port":       checkConnectionToContact,
 		"BYE during the gateway's re-INVITE":   checkByeDuringClientInvite,
 		"BYE during the softphone's re-INVITE": checkByeDuringServerInvite,

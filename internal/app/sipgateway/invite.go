@@ -150,6 +150,8 @@ func ignoreResponse(*sip.Response) {}
 // acceptedInvite is an INVITE of the softphone whose 2xx is retransmitted until the ACK (RFC 3261, 13.3.1.4).
 type acceptedInvite struct {
 	response *sip.Response
+	// flow is the dialog's when response was first sent.
+	flow endpoint.Flow
 	// isOffer is set if response makes the offer, so that the ACK has the answer.
 	isOffer             bool
 	interval            time.Duration

@@ -109,6 +109,27 @@ func checkReconnection(t *testing.T, s *softphone, peer localphonetest.Member) {
 	require.Equal(t, "moved", d.expectRequest(sip.BYE).Recipient.User)
 }
 
+func checkAcknowledgmentAfterReconnection(t *testing.T, s *softphone, peer localphonetest.Member) {
+	s = s.addSoftphone("tcp")
+	contact := fmt.Sprintf("Contact: <sip:me@%s;transport=tcp>", s.socket.LocalAddr())
+	s.register(contact)
+	d := startDialog(t, s, peer, formatDescription("softphone", 1, "sendrecv"))
+	reconnected := s.addSoftphone("tcp")
+	reconnected.seen = s.seen // The gateway retransmits its 200 on the new connection.
+	reconnected.register(contact)
+	for { // The probe shows that the dialog has moved.
+		if probe, isRequest := reconnected.receive().(*sip.Request); isRequest {
+			reconnected.respond(probe, 200, "")
+			break
+		}
+	}
+
+	d.sendRequest(sip.ACK, "")
+	d.closeConnection()
+	d.softphone = reconnected
+	d.answerReinvite(formatDescription("peer", 1, "sendrecv"), formatDescription("softphone", 1, "sendrecv"))
+}
+
 func checkConnectionToContact(t *testing.T, s *softphone, peer localphonetest.Member) {
 	s = s.addSoftphone("tcp")
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: s.socket.LocalAddr().(*net.TCPAddr).IP})

@@ -218,7 +218,7 @@ func (s *session) acceptRequest(t serverTransaction, description []byte) bool {
 	s.startTimer(timer)
 	if t.request.IsInvite() {
 		s.accepted = &acceptedInvite{
-			response: response, isOffer: len(t.request.Body()) == 0 && len(description) > 0,
+			response: response, flow: s.dialog.flow, isOffer: len(t.request.Body()) == 0 && len(description) > 0,
 			interval: sip.T1, retransmit: time.After(sip.T1), timeout: time.After(timing.SIPTransactionTimeout),
 		}
 	}
@@ -237,7 +237,10 @@ func (s *session) handleAcknowledgment(request *sip.Request) {
 		return
 	}
 	s.accepted = nil
-	s.setFlow(getAuthenticatedFlow(request))
+	// A REGISTER from a new socket can overtake an ACK from the old one, which must not move the dialog back.
+	if flow := getAuthenticatedFlow(request); !flow.HasSameSocket(accepted.flow) {
+		s.setFlow(flow)
+	}
 	if !accepted.isOffer {
 		return
 	}

@@ -1,0 +1,8 @@
+# A late ACK moved a dialog back to its closed connection
+
+- **Found by** a run of `.ci/run` on a loaded machine, in which `TestGateway/TCP_reconnection` failed once.
+- **Symptom.** A softphone sent its ACK, reconnected and registered. The gateway then sent nothing on the new connection.
+- **Cause.** Requests and registrations reach a call by separate queues. If the call took the registration first, the earlier ACK moved the dialog back to the old connection.
+  That order was inferred for the failed run, which 96 repetitions did not reproduce. A test that forces it has the same symptom.
+- **Fix.** An ACK moves the dialog only if it comes from another socket than the one that got the 2xx.
+- **Test.** `TestGateway/ACK_after_a_reconnection`.
