@@ -62,4 +62,8 @@
 - **Open: one of two groups is down.** A restarted issuer redeems nothing (`TestRestartedIssuerRedeemsWhileOneOfTwoGroupsIsDown`, expected to fail). Either group alone confirms
   redemptions, so the absent one may hold the only evidence of one, and the issuer would then see exactly the same. Confirming by more than half would instead stop a running issuer in each such outage.
   A reviewer (a model) found that this holds only if the issuer has not run during the outage, as in that test. Otherwise it could replace the starting set with the
-  running group, by the same checkpoint as for a larger set. Redemptions would then stop if the groups swapped roles without an overlap. That was not built.
+  running group, by the same checkpoint as for a larger set. Redemptions would then stop if the groups swapped roles without an overlap.
+- **Attempt, undone.** The issuer replaced the starting set in that way whenever exactly half of the lighthouses ran. After 30 s of an outage, a restarted issuer then
+  redeemed with the running group, which it does not without the change. In 24 simulated combinations of snapshot time and running groups, no restored issuer redeemed after an answered redemption.
+  But `TestEitherGroupConfirmsRedemptionsAfterAnAddition` failed: after a swap without an overlap, the running issuer redeemed nothing. The change thus trades one outage for another.
+  The package's other tests were unaffected, and `TestRestartedIssuerRedeemsWhileOneOfTwoGroupsIsDown` still failed. Real processes were not run.

@@ -15,5 +15,10 @@ like a restored file: `recover` invalidates the codes and keeps the roster. The 
 **Still open.** A running issuer does not verify the sum, which would read the whole file for each batch of requests. Nor does the sum cover
 the metadata or the keys of branch pages, whose damage can hide a code or a member from a lookup.
 
+**Attempt that worked, and is left out.** The issuer verified the sum once in each transaction that spends an unused code, so renewals and invalid codes caused no scan.
+A mismatch returned the error at which the server stops. `TestRunningIssuerRefusesASpentCodeOfAStalePage` then passed, as did the package's other tests in one run. A scan of 300,000 members with
+entries of 200 bytes took 49 to 64 ms from the page cache, under the write lock. The code was undone only because no time remained for an independent tester.
+Real processes were not run, and the metadata and branch pages stayed uncovered.
+
 **Tests.** `TestStalePageDoesNotRestoreACode`, `TestDamagedRosterIsReportedAndRecoveryKeepsTheRest` and `TestTransactionOfAnEarlierReleaseIsNoDamage`
 in `internal/app/issuer`. `TestRunningIssuerRefusesASpentCodeOfAStalePage` is expected to fail.

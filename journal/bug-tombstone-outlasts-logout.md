@@ -9,6 +9,11 @@
 - **Cost.** A record has 51 bytes instead of 30.
 - **Limit.** A new device that logs in to an empty table displaces nobody. After a second loss, the logout therefore still admits the earlier device.
   No spine then has a record of the new holder, which is the [open case](bug-displaced-device-restores-itself.md) of the tombstones.
-  `TestLogoutBeforeADataLossAdmitsNoDisplacedDeviceAfterASecondLoss` is expected to fail. No fix was attempted. A reviewer (a model) noted that the spines
+  `TestLogoutBeforeADataLossAdmitsNoDisplacedDeviceAfterASecondLoss` is expected to fail. A reviewer (a model) noted that the spines
   still hold the tombstone here: if a logout counted only until the second loss, the earlier device would get `Superseded` instead of a ring.
+- **Attempt, undone.** The first login of each history, which is the log since a start from empty disks, added one record with the start time of that history under a
+  fixed key. A logout no longer counted if such a record lay between it and the current history. That test then passed, as did the other scenarios of tombstones.
+  But `TestHotPathsDoNotAllocate` and `TestCallLeavesNoCopy` found new allocations, probably because every group then has a record, so no lookup is skipped.
+  `TestCopiesOfADisplacementCauseNoAdditionalNotice` and `TestStopThatOnlyPortalsShowRaisesTheAgeOfAHeldInvite` failed too, and the test of an unrelated known issue passed.
+  Those were not diagnosed for lack of time, so they do not refute the idea. A spine could open the new record, and a login to any identity would end the earlier logouts of all at the next loss.
 - **Tests.** `TestDisplacedDeviceResumesAfterALogoutAndADataLoss` and `TestOnlyALogoutOfTheLastSuccessorAdmitsADisplacedDeviceAfterDataLoss` fail without the fix.
