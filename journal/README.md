@@ -122,6 +122,7 @@ Open, or open in part:
 - [A phone that is absent during the removal of its chosen region stays `unreachable`](bug-absent-phone-misses-region-removal.md)
 - [`MistBindingsLost` was muted for 25 hours after a move](bug-binding-loss-alert-muted.md)
 - [An awake callee dropped the invites of a new signer](bug-callee-lacks-new-signer.md)
+- [Open: the callee's probe finds a lost hang-up after more than 60 s](bug-callee-probe-exceeds-hangup-timeout.md)
 - [A clock error of minutes stopped all registrations of a region or lighthouse group](bug-clock-gate-stops-registrations.md)
 - [Clocks that were briefly behind expired valid codes](bug-clocks-behind-expire-codes.md)
 - [The publication after a wrong clock omitted bundles and notices](bug-corrected-publication-omits-output.md)
@@ -152,7 +153,7 @@ Open, or open in part:
 - [`Suspend` failed for a minute after a hang-up without a receipt](bug-missing-receipt-fails-suspend.md)
 - [A phone missed calls for 30 minutes after its NAT shortened its timeout](bug-nat-shortens-timeout.md)
 - [A running phone that was offline kept the time of its last call](bug-offline-phone-keeps-call-time.md)
-- [Lighthouses that were paused together served without the list that they had missed](bug-paused-lighthouses-serve-without-list.md)
+- [Open: lighthouses that were paused together serve without the list that they have missed](bug-paused-lighthouses-serve-without-list.md)
 - [A paused lighthouse repeated a push that another had completed](bug-paused-member-repeats-push.md)
 - [Open: a stopped portal's phones stand out in a lighthouse's log](bug-portal-loss-shows-in-log.md)
 - [The profile kept the exact times of calls](bug-profile-keeps-ring-times.md)
@@ -279,6 +280,7 @@ Fixed:
 - [The JSON console ignored a field, and dropped replies at quit](bug-json-console-commands.md)
 - [A kill after a takeover lost a call](bug-kill-after-takeover-loses-call.md)
 - [A second kill lost the missed call](bug-killed-phone-loses-call.md)
+- [A late ACK moved a dialog back to its closed connection](bug-late-ack-moves-dialog-back.md)
 - [`MistCallsFail` fired after 4.6 minutes instead of 3](bug-late-calls-fail-alert.md)
 - [A later fragment used up an attempt's only push](bug-later-fragment-uses-up-push.md)
 - [A lighthouse's wrong clock raised alerts about healthy services](bug-lighthouse-clock-fails-service-checks.md)
