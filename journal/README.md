@@ -311,6 +311,7 @@ Fixed:
 - [A phone with an older directory removed the candidates of a new TURN server](bug-new-relay-candidate-removed.md)
 - [The documented replacement of the TURN secret failed calls](bug-new-turn-secret-fails-calls.md)
 - [A phone of 569f4cb showed an answered call as missed after a logout](bug-old-phone-misses-answered-call-after-logout.md)
+- [Two fuzz targets failed on correct behavior](bug-outdated-fuzz-targets.md)
 - [A lighthouse with an outdated revocation list served revoked members](bug-outdated-revocation-list.md)
 - [Overlapping calls of `Suspend` returned errors with a wrong cause](bug-overlapping-suspends-report-wrong-errors.md)
 - [The first of two overlapping Suspends returned nil, and the phone woke again](bug-overlapping-suspends-wake-phone.md)

@@ -63,6 +63,7 @@ func FuzzHandleRequest(f *testing.F) {
 		transaction := new(recordedTransaction)
 		gateway.handleRequest(t.Context(), serverTransaction{transaction, request})
 		gateway.goroutines.Wait()
+		gateway.confirmRegistrations(gateway.countPendingRegistrations()) // The response to a REGISTER follows its save.
 		if request.IsAck() {
 			require.Empty(t, transaction.responses)
 			return

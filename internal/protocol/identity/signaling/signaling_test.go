@@ -131,6 +131,17 @@ func requireOptionsFrom(t *testing.T, source, encoded []byte) {
 	}
 }
 
+// addDefaultOptions pads the DecidedCalls of source with zeros to their fixed size, which every encoding of ReceivedInvites has.
+func addDefaultOptions(source []byte, message any) []byte {
+	submission, isSubmission := message.(*Submission)
+	if value, _ := codec.FindOption(source, optionDecidedCalls); isSubmission && submission.ReceivedInvites != nil && len(value) != len(submission.DecidedCalls) {
+		padded := make([]byte, len(submission.DecidedCalls))
+		copy(padded, value)
+		return append(codec.AppendOption(nil, optionDecidedCalls, padded), source...)
+	}
+	return source
+}
+
 // FuzzParse checks that each message has exactly one encoding after its optional fields, and gains none of those.
 func FuzzParse(f *testing.F) {
 	f.Add(sampleRegistration.Append(nil, EnvelopeFull))
@@ -153,7 +164,7 @@ func FuzzParse(f *testing.F) {
 			if message.Parse(data) {
 				encoded := message.Append(nil) // It keeps the optional fields that are known.
 				require.Equal(t, codec.SkipOptions(data), codec.SkipOptions(encoded))
-				requireOptionsFrom(t, data, encoded)
+				requireOptionsFrom(t, addDefaultOptions(data, message), encoded)
 				require.True(t, message.Parse(encoded))
 				require.Equal(t, encoded, message.Append(nil))
 			}
