@@ -24,9 +24,10 @@ exceeded 60 s only if the closing phone was isolated or its own lighthouse group
 **The reason is lost.** If the sender closes, logs out or suspends during the peer's outage, the peer gets `gone`, so a rejected caller sees
 `timed_out`. In 569f4cb, `HangUp` waited out the outage. Only a running phone has the call's keys. A silent wait for the confirmation
 was tried. It passes the test, but only by postponing `Close` until the outage has ended, and blocks for minutes if the peer is dead. A phone that does close is no better off.
+The check of clients' records met this once in 24,609 attempts: a callee rejected and suspended while its caller's downlink was delayed for 11 s.
 
 **A false report.** Explorer seed 12002126 reports `lost-hangup`. A partition blocks all output of a lighthouse group for 65 s, until 60.2 s after the hang-up,
 which arrives 0.9 s later. The checker assumes that no outage lasts a minute, and the explorer's `measureOutages` [did not recognize this one](bug-explorer-misses-group-partition.md).
 
-**Tests.** `TestHangupArrivesSoonAfterALossThatNoRouterReports`, `TestHangupArrivesAfterACloseWithoutANetwork`, `TestHangupArrivesAfterACloseDuringAnOutageOfTheLighthouses` and
-`TestRejectionDuringTheCallersOutageKeepsItsReasonAfterClose`, expected to fail.
+**Tests.** `TestHangupArrivesSoonAfterALossThatNoRouterReports`, `TestHangupArrivesAfterACloseWithoutANetwork`, `TestHangupArrivesAfterACloseDuringAnOutageOfTheLighthouses`,
+`TestRejectionDuringTheCallersOutageKeepsItsReasonAfterClose` and `TestRejectionDuringTheCallersOutageKeepsItsReasonAfterASuspension`, expected to fail.
