@@ -140,6 +140,7 @@ Open, or open in part:
 - [Open: an ignored caller causes a second push](bug-ignored-caller-causes-final-push.md)
 - [The gateway ends the call of a softphone that ignores INFO and re-INVITE (open)](bug-ignored-reinvite-ends-call.md)
 - [An interrupted wake or a rolling restart lost the missed call](bug-interrupted-wake-loses-call.md)
+- [Open: an invite waits for its schedule after its caller's outage](bug-invite-waits-after-caller-outage.md)
 - [A restored snapshot of the issuer's disk made spent codes valid](bug-issuer-disk-snapshot.md)
 - [Open: a kill just after the profile has recorded a call loses that call](bug-kill-after-saved-ring-loses-call.md)
 - [Open: a kill during or after a login loses a short attempt](bug-kill-during-login-loses-short-attempt.md)
