@@ -7,6 +7,7 @@
 - **Fix.** While its oldest entry is a restored one, the memory holds up to 1,024 calls, so a new ring evicts nothing. A record still holds 512, and a horizon for the others.
 - **A regression of the first version,** found by a tester of the fix (a model). The record omitted missed calls first, so each start showed the newest again.
   It now omits the oldest calls (`TestRecordOfAFullRestoredMemoryKeepsItsMissedCalls`).
+  A further tester (a model) found that an omitted missed call then hid new attempts for 7 s. It now has the bounds of a ring (`TestMissedCallThatARecordOmitsHidesNoLaterAttempt`).
 - **Cost.** Up to twice the memory, for about two minutes after a start or wake.
 - **Limit.** By the code, the bound still applies after 512 further rings, or if a second record that had to omit calls is restored. It then hides only attempts that started within 7 s of the first record.
 - **Tests.** `TestCallsRingAfterAnImmediateWakeWithAFullMemory`, `TestRestoredMemoryIsBoundedAndCoversEveryRingAlsoInItsRecord`.

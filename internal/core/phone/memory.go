@@ -51,10 +51,10 @@ func getHorizon(arrivalTime clock.Time) clock.Time {
 	return arrivalTime.Add(timing.FrameLifetime + timing.FenceMargin)
 }
 
-// limitHorizons records that limit is a valid horizon for every attempt that has rung so far.
+// limitHorizons records that limit is a valid horizon for every attempt that has rung or been shown as missed so far.
 func (m *callMemory) limitHorizons(limit clock.Time) {
 	for index := range m.entries {
-		if entry := &m.entries[index]; entry.verdict == recordRinging {
+		if entry := &m.entries[index]; entry.verdict == recordRinging || entry.verdict == verdictMissed {
 			entry.horizonLimit = min(limit, cmp.Or(entry.horizonLimit, limit))
 		}
 	}

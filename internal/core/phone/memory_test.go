@@ -119,3 +119,17 @@ func TestRecordOfAFullRestoredMemoryKeepsItsMissedCalls(t *testing.T) {
 	}
 	require.True(t, saved.mayBeEvicted(now, 0), "an omitted ring has no horizon")
 }
+
+func TestMissedCallThatARecordOmitsHidesNoLaterAttempt(t *testing.T) {
+	var memory callMemory
+	now := clock.Time(time.Hour)
+	memory.remember(now, newCallID(0), verdictMissed)
+	memory.entries[0].savedTime = now
+	memory.limitHorizons(now)
+	for number := range maxRememberedCalls {
+		memory.remember(now, newCallID(1+number), recordRinging)
+	}
+	saved := memory.roundTimes(now)
+	require.True(t, saved.mayBeEvicted(now, 0))
+	require.False(t, saved.mayBeEvicted(now.Add(time.Second), 0))
+}
