@@ -145,6 +145,7 @@ Open, or open in part:
 - [Open: a kill just after the profile has recorded a call loses that call](bug-kill-after-saved-ring-loses-call.md)
 - [Open: a kill during or after a login loses a short attempt](bug-kill-during-login-loses-short-attempt.md)
 - [A phone that was killed during its wake lost the call](bug-kill-during-wake-loses-call.md)
+- [A late ACK moved a dialog back to its closed connection](bug-late-ack-moves-dialog-back.md)
 - [Open: a late wake for a dead caller marks the callee at its portal](bug-late-dismissal-marks-callee.md)
 - [A group with a member of 569f4cb sent a final push after a verdict](bug-legacy-member-causes-final-push.md)
 - [A login on the only device hid a missed call](bug-login-hides-missed-call.md)
@@ -281,7 +282,6 @@ Fixed:
 - [The JSON console ignored a field, and dropped replies at quit](bug-json-console-commands.md)
 - [A kill after a takeover lost a call](bug-kill-after-takeover-loses-call.md)
 - [A second kill lost the missed call](bug-killed-phone-loses-call.md)
-- [A late ACK moved a dialog back to its closed connection](bug-late-ack-moves-dialog-back.md)
 - [`MistCallsFail` fired after 4.6 minutes instead of 3](bug-late-calls-fail-alert.md)
 - [A later fragment used up an attempt's only push](bug-later-fragment-uses-up-push.md)
 - [A lighthouse's wrong clock raised alerts about healthy services](bug-lighthouse-clock-fails-service-checks.md)

@@ -5,4 +5,6 @@
 - **Cause.** Requests and registrations reach a call by separate queues. If the call took the registration first, the earlier ACK moved the dialog back to the old connection.
   That order was inferred for the failed run, which 96 repetitions did not reproduce. A test that forces it has the same symptom.
 - **Fix.** An ACK moves the dialog only if it comes from another socket than the one that got the 2xx.
-- **Test.** `TestGateway/ACK_after_a_reconnection`.
+- **Open.** A tester of the fix (a model) forced two more orders with the same effect: an UPDATE from the old socket after the REGISTER, and an ACK from the middle socket of two reconnections.
+  No fix was attempted.
+- **Tests.** `TestGateway/ACK_after_a_reconnection`. `TestLateRequestFromAReplacedConnectionDoesNotMoveTheDialog` is expected to fail.

@@ -131,7 +131,7 @@ func requireOptionsFrom(t *testing.T, source, encoded []byte) {
 	}
 }
 
-// addDefaultOptions pads the DecidedCalls of source with zeros to their fixed size, which every encoding of ReceivedInvites has.
+// addDefaultOptions pads or truncates the DecidedCalls of source to their fixed size, which every encoding of ReceivedInvites has.
 func addDefaultOptions(source []byte, message any) []byte {
 	submission, isSubmission := message.(*Submission)
 	if value, _ := codec.FindOption(source, optionDecidedCalls); isSubmission && submission.ReceivedInvites != nil && len(value) != len(submission.DecidedCalls) {
