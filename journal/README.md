@@ -119,307 +119,307 @@ describes the code of its time, so its package paths and figures may be outdated
 
 Open, or open in part:
 
-- [A phone that is absent during the removal of its chosen region stays `unreachable`](bug-absent-phone-misses-region-removal.md)
-- [`MistBindingsLost` was muted for 25 hours after a move](bug-binding-loss-alert-muted.md)
-- [An awake callee dropped the invites of a new signer](bug-callee-lacks-new-signer.md)
-- [Open: the callee's probe finds a lost hang-up after more than 60 s](bug-callee-probe-exceeds-hangup-timeout.md)
-- [A clock error of minutes stopped all registrations of a region or lighthouse group](bug-clock-gate-stops-registrations.md)
-- [Clocks that were briefly behind expired valid codes](bug-clocks-behind-expire-codes.md)
-- [The publication after a wrong clock omitted bundles and notices](bug-corrected-publication-omits-output.md)
-- [A member served from an incomplete checkpoint](bug-damaged-checkpoint.md)
-- [An awake phone lost its push subscription with its group's data (partly open)](bug-data-loss-drops-subscription.md)
-- [Open: outsiders can fill a portal, and members can crowd out a callee's invites](bug-denial-of-service.md)
-- [A disk from before a loss of data overruled the group](bug-disk-from-before-data-loss.md)
-- [A device that never learned of its displacement rang after its group lost all disks](bug-displaced-device-restores-itself.md)
-- [Open: the end of a call can arrive late, without its reason, or only at the next login](bug-end-of-call-arrives-late.md)
-- [A phone that does not wake within 100 s gets a second push (open)](bug-final-push-is-a-second-push.md)
-- [A lighthouse without a list that started before its group installed a refused one](bug-first-lighthouse-accepts-refused-list.md)
-- [A roam on a full disk hid a later missed call](bug-full-disk-hides-missed-call.md)
-- [Open: a call to a region with a full uplink times out without `busy`](bug-full-uplink-gives-timeout.md)
-- [Open: a group's outage marks its phones at a portal](bug-group-outage-marks-phones.md)
-- [Open: an ignored caller causes a second push](bug-ignored-caller-causes-final-push.md)
-- [The gateway ends the call of a softphone that ignores INFO and re-INVITE (open)](bug-ignored-reinvite-ends-call.md)
-- [An interrupted wake or a rolling restart lost the missed call](bug-interrupted-wake-loses-call.md)
-- [Open: an invite waits for its schedule after its caller's outage](bug-invite-waits-after-caller-outage.md)
-- [A restored snapshot of the issuer's disk made spent codes valid](bug-issuer-disk-snapshot.md)
-- [Open: a kill just after the profile has recorded a call loses that call](bug-kill-after-saved-ring-loses-call.md)
-- [Open: a kill during or after a login loses a short attempt](bug-kill-during-login-loses-short-attempt.md)
-- [A phone that was killed during its wake lost the call](bug-kill-during-wake-loses-call.md)
-- [A late ACK moved a dialog back to its closed connection](bug-late-ack-moves-dialog-back.md)
-- [Open: a late wake for a dead caller marks the callee at its portal](bug-late-dismissal-marks-callee.md)
-- [A group with a member of 569f4cb sent a final push after a verdict](bug-legacy-member-causes-final-push.md)
-- [A login on the only device hid a missed call](bug-login-hides-missed-call.md)
-- [A lighthouse that had missed a verdict sent another push](bug-missed-verdict-causes-push.md)
-- [Open: a lighthouse that has missed a verdict makes a restored profile show a call that rang](bug-missed-verdict-shows-rung-call.md)
-- [A call can cause no push, or two (open)](bug-missing-and-extra-pushes.md)
-- [`Suspend` failed for a minute after a hang-up without a receipt](bug-missing-receipt-fails-suspend.md)
-- [A phone missed calls for 30 minutes after its NAT shortened its timeout](bug-nat-shortens-timeout.md)
-- [A running phone that was offline kept the time of its last call](bug-offline-phone-keeps-call-time.md)
-- [Open: lighthouses that were paused together serve without the list that they have missed](bug-paused-lighthouses-serve-without-list.md)
-- [A paused lighthouse repeated a push that another had completed](bug-paused-member-repeats-push.md)
-- [Open: a stopped portal's phones stand out in a lighthouse's log](bug-portal-loss-shows-in-log.md)
-- [The profile kept the exact times of calls](bug-profile-keeps-ring-times.md)
-- [A phone kept a binding whose handle had a wrong epoch](bug-refresh-keeps-unusable-handle.md)
-- [The callee of a refused attempt waited without end](bug-refused-attempt-strands-callee.md)
-- [A phone without a portal kept the delay of a refused replacement](bug-refused-replacement-delays-calls.md)
-- [A call outlasted the restart of a softphone that does not register](bug-restarted-softphone-keeps-call.md)
-- [A restored profile showed a missed call again](bug-restored-profile-repeats-missed-call.md)
-- [A retired region ended its phones' calls without telling the peers](bug-retired-region-drops-calls.md)
-- [Retransmissions marked a phone at its portal](bug-retransmissions-mark-phone.md)
-- [A callee kept ringing after its caller had got busy](bug-ring-outlasts-busy.md)
-- [A ring outlasted the gateway or the calling softphone](bug-ring-outlasts-gateway.md)
-- [A displaced device stayed online after a rolling restart](bug-rolling-restart-drops-takeover-notice.md)
-- [Open: a rolling restart drops a verdict, so a push follows it](bug-rolling-restart-drops-verdict.md)
-- [A rolling restart was faster than the copies of held invites](bug-rolling-restart-outruns-copies.md)
-- [A connected call lost its signaling after an outage during a key rotation](bug-rotation-strands-connected-call.md)
-- [A call that had rung was shown as missed after a logout](bug-rung-call-shown-as-missed.md)
-- [A second gateway ignores an endpoint's Retry-After (open)](bug-second-gateway-ignores-retry-after.md)
-- [One process showed a call as missed, and another of the same device then rang](bug-second-process-misses-ringing-call.md)
-- [Seized keys outlasted `sign`, and a rollback passed after 256 versions](bug-seized-keys-outlast-sign-and-lineage.md)
-- [Calls rang late after a phone's two portals crashed in turn](bug-sequential-portal-crashes.md)
-- [Behind a SOCKS proxy, a phone never logged in above a round trip of 3 s](bug-socks-proxy-on-slow-link.md)
-- [The login of a stale backup showed a call that had rung as missed](bug-stale-backup-shows-rung-call.md)
-- [Damage inside a valid page of `issuer.db` restored codes and lost members](bug-stale-issuer-page.md)
-- [A starved portal dropped hang-ups](bug-starved-routers-drop-hangups.md)
-- [A router whose clock stopped with all its neighbors understated ages](bug-stop-with-all-neighbors-lowers-age.md)
-- [An expired invite passed a router that had no evidence of its own stop](bug-stop-without-a-running-neighbor.md)
-- [Open: a superseded phone rings after its own clock has stopped](bug-stopped-phone-clock.md)
-- [The takeover horizon hides a call that never rang](bug-takeover-horizon-hides-later-call.md)
-- [A tombstone refused `Resume` although no device was logged in](bug-tombstone-outlasts-logout.md)
-- [Open: a proxy, a browser or a pause keeps the traces of a call](bug-traceable-websockets.md)
-- [Open: two processes of one device both show a missed call](bug-two-processes-show-one-missed-call.md)
-- [Two wrong clocks in a group reverted a login after a loss of all disks](bug-two-wrong-clocks-lower-version-floor.md)
-- [An invite with an unconfirmed age was also lost for a phone that was not killed](bug-unconfirmed-age-needs-suspension-record.md)
-- [Contacts that were unreadable for a second lost the call that woke the phone](bug-unreadable-contacts-lose-call.md)
-- [Open: two members form no quorum after their witness crashes](bug-witness-crash.md)
-- [A router used its wrong clock until it had a majority, and after it lost one](bug-wrong-clock-without-a-majority.md)
+- [A phone that is absent during the removal of its chosen region stays `unreachable`](bugs/absent-phone-misses-region-removal.md)
+- [`MistBindingsLost` was muted for 25 hours after a move](bugs/binding-loss-alert-muted.md)
+- [An awake callee dropped the invites of a new signer](bugs/callee-lacks-new-signer.md)
+- [Open: the callee's probe finds a lost hang-up after more than 60 s](bugs/callee-probe-exceeds-hangup-timeout.md)
+- [A clock error of minutes stopped all registrations of a region or lighthouse group](bugs/clock-gate-stops-registrations.md)
+- [Clocks that were briefly behind expired valid codes](bugs/clocks-behind-expire-codes.md)
+- [The publication after a wrong clock omitted bundles and notices](bugs/corrected-publication-omits-output.md)
+- [A member served from an incomplete checkpoint](bugs/damaged-checkpoint.md)
+- [An awake phone lost its push subscription with its group's data (partly open)](bugs/data-loss-drops-subscription.md)
+- [Open: outsiders can fill a portal, and members can crowd out a callee's invites](bugs/denial-of-service.md)
+- [A disk from before a loss of data overruled the group](bugs/disk-from-before-data-loss.md)
+- [A device that never learned of its displacement rang after its group lost all disks](bugs/displaced-device-restores-itself.md)
+- [Open: the end of a call can arrive late, without its reason, or only at the next login](bugs/end-of-call-arrives-late.md)
+- [A phone that does not wake within 100 s gets a second push (open)](bugs/final-push-is-a-second-push.md)
+- [A lighthouse without a list that started before its group installed a refused one](bugs/first-lighthouse-accepts-refused-list.md)
+- [A roam on a full disk hid a later missed call](bugs/full-disk-hides-missed-call.md)
+- [Open: a call to a region with a full uplink times out without `busy`](bugs/full-uplink-gives-timeout.md)
+- [Open: a group's outage marks its phones at a portal](bugs/group-outage-marks-phones.md)
+- [Open: an ignored caller causes a second push](bugs/ignored-caller-causes-final-push.md)
+- [The gateway ends the call of a softphone that ignores INFO and re-INVITE (open)](bugs/ignored-reinvite-ends-call.md)
+- [An interrupted wake or a rolling restart lost the missed call](bugs/interrupted-wake-loses-call.md)
+- [Open: an invite waits for its schedule after its caller's outage](bugs/invite-waits-after-caller-outage.md)
+- [A restored snapshot of the issuer's disk made spent codes valid](bugs/issuer-disk-snapshot.md)
+- [Open: a kill just after the profile has recorded a call loses that call](bugs/kill-after-saved-ring-loses-call.md)
+- [Open: a kill during or after a login loses a short attempt](bugs/kill-during-login-loses-short-attempt.md)
+- [A phone that was killed during its wake lost the call](bugs/kill-during-wake-loses-call.md)
+- [A late ACK moved a dialog back to its closed connection](bugs/late-ack-moves-dialog-back.md)
+- [Open: a late wake for a dead caller marks the callee at its portal](bugs/late-dismissal-marks-callee.md)
+- [A group with a member of 569f4cb sent a final push after a verdict](bugs/legacy-member-causes-final-push.md)
+- [A login on the only device hid a missed call](bugs/login-hides-missed-call.md)
+- [A lighthouse that had missed a verdict sent another push](bugs/missed-verdict-causes-push.md)
+- [Open: a lighthouse that has missed a verdict makes a restored profile show a call that rang](bugs/missed-verdict-shows-rung-call.md)
+- [A call can cause no push, or two (open)](bugs/missing-and-extra-pushes.md)
+- [`Suspend` failed for a minute after a hang-up without a receipt](bugs/missing-receipt-fails-suspend.md)
+- [A phone missed calls for 30 minutes after its NAT shortened its timeout](bugs/nat-shortens-timeout.md)
+- [A running phone that was offline kept the time of its last call](bugs/offline-phone-keeps-call-time.md)
+- [Open: lighthouses that were paused together serve without the list that they have missed](bugs/paused-lighthouses-serve-without-list.md)
+- [A paused lighthouse repeated a push that another had completed](bugs/paused-member-repeats-push.md)
+- [Open: a stopped portal's phones stand out in a lighthouse's log](bugs/portal-loss-shows-in-log.md)
+- [The profile kept the exact times of calls](bugs/profile-keeps-ring-times.md)
+- [A phone kept a binding whose handle had a wrong epoch](bugs/refresh-keeps-unusable-handle.md)
+- [The callee of a refused attempt waited without end](bugs/refused-attempt-strands-callee.md)
+- [A phone without a portal kept the delay of a refused replacement](bugs/refused-replacement-delays-calls.md)
+- [A call outlasted the restart of a softphone that does not register](bugs/restarted-softphone-keeps-call.md)
+- [A restored profile showed a missed call again](bugs/restored-profile-repeats-missed-call.md)
+- [A retired region ended its phones' calls without telling the peers](bugs/retired-region-drops-calls.md)
+- [Retransmissions marked a phone at its portal](bugs/retransmissions-mark-phone.md)
+- [A callee kept ringing after its caller had got busy](bugs/ring-outlasts-busy.md)
+- [A ring outlasted the gateway or the calling softphone](bugs/ring-outlasts-gateway.md)
+- [A displaced device stayed online after a rolling restart](bugs/rolling-restart-drops-takeover-notice.md)
+- [Open: a rolling restart drops a verdict, so a push follows it](bugs/rolling-restart-drops-verdict.md)
+- [A rolling restart was faster than the copies of held invites](bugs/rolling-restart-outruns-copies.md)
+- [A connected call lost its signaling after an outage during a key rotation](bugs/rotation-strands-connected-call.md)
+- [A call that had rung was shown as missed after a logout](bugs/rung-call-shown-as-missed.md)
+- [A second gateway ignores an endpoint's Retry-After (open)](bugs/second-gateway-ignores-retry-after.md)
+- [One process showed a call as missed, and another of the same device then rang](bugs/second-process-misses-ringing-call.md)
+- [Seized keys outlasted `sign`, and a rollback passed after 256 versions](bugs/seized-keys-outlast-sign-and-lineage.md)
+- [Calls rang late after a phone's two portals crashed in turn](bugs/sequential-portal-crashes.md)
+- [Behind a SOCKS proxy, a phone never logged in above a round trip of 3 s](bugs/socks-proxy-on-slow-link.md)
+- [The login of a stale backup showed a call that had rung as missed](bugs/stale-backup-shows-rung-call.md)
+- [Damage inside a valid page of `issuer.db` restored codes and lost members](bugs/stale-issuer-page.md)
+- [A starved portal dropped hang-ups](bugs/starved-routers-drop-hangups.md)
+- [A router whose clock stopped with all its neighbors understated ages](bugs/stop-with-all-neighbors-lowers-age.md)
+- [An expired invite passed a router that had no evidence of its own stop](bugs/stop-without-a-running-neighbor.md)
+- [Open: a superseded phone rings after its own clock has stopped](bugs/stopped-phone-clock.md)
+- [The takeover horizon hides a call that never rang](bugs/takeover-horizon-hides-later-call.md)
+- [A tombstone refused `Resume` although no device was logged in](bugs/tombstone-outlasts-logout.md)
+- [Open: a proxy, a browser or a pause keeps the traces of a call](bugs/traceable-websockets.md)
+- [Open: two processes of one device both show a missed call](bugs/two-processes-show-one-missed-call.md)
+- [Two wrong clocks in a group reverted a login after a loss of all disks](bugs/two-wrong-clocks-lower-version-floor.md)
+- [An invite with an unconfirmed age was also lost for a phone that was not killed](bugs/unconfirmed-age-needs-suspension-record.md)
+- [Contacts that were unreadable for a second lost the call that woke the phone](bugs/unreadable-contacts-lose-call.md)
+- [Open: two members form no quorum after their witness crashes](bugs/witness-crash.md)
+- [A router used its wrong clock until it had a majority, and after it lost one](bugs/wrong-clock-without-a-majority.md)
 
 Fixed:
 
-- [An abandoned long invite was not shown, and blocked `Suspend`](bug-abandoned-long-invite.md)
-- [A killed writer left a temporary file with old keys](bug-abandoned-temporary-files.md)
-- [One failed accept could end a router's admin server](bug-accept-error-ends-admin-server.md)
-- [The access link repeated a takeover after Login had failed](bug-access-link-repeats-takeover.md)
-- [`Answer` waited for an attempt that its caller had evicted](bug-answer-waits-for-evicted-attempt.md)
-- [A call that was answered while the gateway was down outlasted the restart](bug-answer-while-gateway-is-down.md)
-- [The audit missed leaked round trips on a loaded machine](bug-audit-misses-queued-round-trips.md)
-- [The audit once reported two deleted identities in a lighthouse](bug-audit-reports-deleted-identities.md)
-- [An authority with a wrong year dropped revocations](bug-authority-clock-drops-revocations.md)
-- [An authority with a clock ahead made registered phones unreachable](bug-authority-clock-erases-handle-keys.md)
-- [A membership from an authority with a wrong clock outlasted its revocation](bug-authority-clock-outlasts-revocation.md)
-- [One 429 delayed the push of a later call](bug-backoff-drains-push-limit.md)
-- [A blocked caller rang while the contacts were unreadable](bug-blocked-caller-rings.md)
-- [A blocked log stopped a router](bug-blocked-log.md)
-- [A phone with a blocked output ignored signals](bug-blocked-stdout-ignores-signals.md)
-- [A phone with DeferRinging answered busy before any confirmation](bug-busy-before-confirmed-ring.md)
-- [A callee rang for a minute after its caller had restarted](bug-callee-rings-after-caller-restart.md)
-- [A caller was not told that the ringing softphone had left](bug-caller-not-told-of-softphone-exit.md)
-- [A lighthouse's window of recent callers dated its first call](bug-caller-window-dates-call.md)
-- [A CANCEL before the held invite suppressed the missed call](bug-cancel-hides-missed-call.md)
-- [A cancelled attempt had the result `connected`](bug-cancelled-attempt-reports-connected.md)
-- [A batch of trickled candidates passed whole](bug-candidate-batch.md)
-- [The checker took the push of an ended attempt as proof of another](bug-checker-misattributes-push.md)
-- [`Close` dropped a deferred `Logout`](bug-close-drops-deferred-logout.md)
-- [The bindings' Close dropped unread events](bug-close-drops-events.md)
-- [`Close` sent no hang-up during a roam](bug-close-during-roam.md)
-- [A compaction removed segments before their replacement was durable](bug-compaction-before-directory-sync.md)
-- [Open contacts were still readable after a wipe](bug-contacts-outlive-wipe.md)
-- [Control-C did not end `mist phone` while a command waited](bug-control-c-behind-waiting-command.md)
-- [A failed create erased a profile whose key was on another volume](bug-create-erases-linked-profile.md)
-- [A crossed call rang late at a SIP gateway](bug-crossed-gateway-call-rings-late.md)
-- [A phone that woke only briefly renewed neither its membership nor its push key](bug-daily-wake-never-renews.md)
-- [A damaged `issuer.db` crashed `serve` and `recover`](bug-damaged-issuer-database.md)
-- [One damaged bit in `issuer.db` could exhaust memory or the disk](bug-damaged-issuer-page-sizes.md)
-- [After a group lost all disks, its online phones could not call](bug-data-loss-blocks-outgoing-calls.md)
-- [A call that had rung woke the phone 100 s later](bug-decided-call-causes-final-push.md)
-- [A waiting caller that was deferred and then ignored caused a second push](bug-deferred-caller-pushes-twice.md)
-- [A deferred ring after a fast wake caused a second push](bug-deferred-ring-pushes-twice.md)
-- [An invite that was delayed in a burst neither rang nor was shown as missed](bug-delayed-invite-is-never-shown.md)
-- [A relay with a detour reported that it reached no spine](bug-detour-counts-as-isolation.md)
-- [`Dial` failed while an online phone handled a push](bug-dial-fails-during-wake.md)
-- [A wait for the directory made a superseded device ring](bug-directory-check-delays-ring.md)
-- [A disk stall ended a call of the SIP gateway](bug-disk-stall-ends-gateway-call.md)
-- [A displaced device showed online for minutes](bug-displaced-device-stays-online.md)
-- [A call stayed on a TURN connection that was silently dropped](bug-dropped-turn-connection-blocks-keepalive.md)
-- [Each election restarted the fence of a move](bug-elections-restart-move-fence.md)
-- [`MistBindingsLost` did not fire for a group that had once moved slots](bug-empty-disk-mutes-binding-alert.md)
-- [A lighthouse with an empty disk installed a revocation list that the others had refused](bug-empty-lighthouse-accepts-refused-list.md)
-- [encrypt beside another command replaced the contacts with zeros](bug-encrypt-zeroes-concurrent-record.md)
-- [An ended attempt rang at a later wake](bug-ended-attempt-rings.md)
-- [A suspension just after a call caused a push for that call](bug-ended-call-causes-push.md)
-- [`Suspend` failed until the attempt's timeout after a short `VerdictDefer`](bug-ended-deferral-blocks-suspension.md)
-- [The explorer did not count a partitioned lighthouse group as an outage](bug-explorer-misses-group-partition.md)
-- [The explorer reported a refused call as lost](bug-explorer-reports-a-refused-early-invite.md)
-- [An export could not log in after the portals of its bootstrap file had moved](bug-export-keeps-outdated-portals.md)
-- [A failed `Answer` or `Update` changed which candidates the filter passes](bug-failed-description-changes-filter.md)
-- [A failed Login displaced another device later](bug-failed-login-takes-over-later.md)
-- [Retries after 5xx used up an endpoint's rate limit](bug-failed-pushes-use-up-budget.md)
-- [A failed Resume dropped a pending logout](bug-failed-resume-drops-logout.md)
-- [The outage of one push service stopped the pushes of all others](bug-failed-service-stops-all-pushes.md)
-- [A ringing phone waited 7 s for a new TURN credential](bug-fence-delays-turn-credential.md)
-- [One byte turned the address filter off](bug-filter-fails-open.md)
-- [Final pushes exhausted an endpoint's rate limit](bug-final-pushes-exhaust-rate-limit.md)
-- [A short call during a first suspension was lost](bug-first-suspension-loses-call.md)
-- [Frequent publications kept old directories valid for new phones](bug-frequent-publications-keep-old-directories.md)
-- [The SIP gateway dropped connected calls](bug-gateway-drops-connected-call.md)
-- [The SIP gateway repeated descriptions in the wrong role](bug-gateway-offer-answer-errors.md)
-- [A gateway without a softphone showed that it runs](bug-gateway-without-softphone-responds.md)
-- [A cluster test failed now and then at its start](bug-generated-sources-fail-test-build.md)
-- [A record that repairs handles understated the age of its call's attempt](bug-handle-repair-understates-age.md)
-- [A hang-up was lost if its sender closed, and late after an outage](bug-hangup-lost-after-close.md)
-- [`Suspend` and `Logout` lost a hang-up](bug-hangup-lost-at-suspend.md)
-- [SIGHUP ended programs without their shutdown](bug-hangup-signal.md)
-- [A held invite kept its leftover lifetime, so the call was lost and `Suspend` blocked](bug-held-invite-keeps-leftover-lifetime.md)
-- [An idle link tested its MTU only once](bug-idle-link-keeps-its-mtu.md)
-- [A blocked caller caused a second push if the woken phone closed](bug-ignored-caller-pushes-twice.md)
-- [Control-C during an outgoing ring reported `power_off`](bug-interrupted-ring-reports-power-off.md)
-- [An invite carried a certificate that had been replaced](bug-invite-carries-replaced-certificate.md)
-- [A portal whose region reached no spine was ready](bug-isolated-portal-is-ready.md)
-- [A site that was cut off from the others kept attracting traffic](bug-isolated-site-attracts-traffic.md)
-- [`issuer invite` with a clock that was ahead deleted valid codes](bug-issuer-clock-deletes-codes.md)
-- [Codes from a clock that was ahead expired late](bug-issuer-clock-extends-codes.md)
-- [An issuer with a wrong clock signed memberships that outlasted their revocations](bug-issuer-clock-outlasts-revocation.md)
-- [The JSON console ignored a field, and dropped replies at quit](bug-json-console-commands.md)
-- [A kill after a takeover lost a call](bug-kill-after-takeover-loses-call.md)
-- [A second kill lost the missed call](bug-killed-phone-loses-call.md)
-- [`MistCallsFail` fired after 4.6 minutes instead of 3](bug-late-calls-fail-alert.md)
-- [A later fragment used up an attempt's only push](bug-later-fragment-uses-up-push.md)
-- [A lighthouse's wrong clock raised alerts about healthy services](bug-lighthouse-clock-fails-service-checks.md)
-- [A lighthouse served without a revocation that only a list had](bug-lighthouse-serves-without-missed-list.md)
-- [A lighthouse showed the identities of a stopped portal](bug-lighthouse-shows-stopped-portal.md)
-- [The oracle refused a linearizable history](bug-linearizability-search-exhausted.md)
-- [No link started above a round trip of 1 s](bug-link-connect-timeout.md)
-- [A lighthouse that had lost most of its links did not release a held invite](bug-link-outage-loses-held-call.md)
-- [A link stayed throttled on a longer, lossy route](bug-link-stays-throttled.md)
-- [A Login that timed out in its fence left both devices offline](bug-login-cancelled-in-fence.md)
-- [A Login lost to a restart of the old device](bug-login-loses-to-old-device.md)
-- [A login restored a subscription that a takeover had ended](bug-login-restores-ended-subscription.md)
-- [A login was reverted after a loss of data and a move](bug-login-reverted-after-move.md)
-- [`Logout` sent no hang-up during a resume or an outage](bug-logout-during-resume-or-outage.md)
-- [A long invite that crossed a suspension never rang](bug-long-invite-crosses-suspension.md)
-- [A killed phone did not show an abandoned long invite](bug-long-invite-to-killed-phone.md)
-- [A NAT mapping probe linked two addresses of a phone](bug-mapping-probe-links-addresses.md)
-- [A missed call was shown after its caller was blocked](bug-missed-call-outlasts-block.md)
-- [A group with members of two releases held an invite twice](bug-mixed-group-holds-an-invite-twice.md)
-- [A phone on UDP did not notice a move to a network that routes only to its proxy](bug-move-behind-proxy-unnoticed.md)
-- [A move from a 569f4cb group to an upgraded group never started](bug-move-from-earlier-release-stalls.md)
-- [One cut link stalled a move of slots](bug-move-stalls-on-cut-link.md)
-- [After a move of slots, a short wake showed no missed call](bug-moved-invite-reaches-one-member.md)
-- [Routers that returned with a longer uptime expired the held invites of every region](bug-moved-routers-expire-held-invites.md)
-- [A suspended phone got no push after a move](bug-moved-suspended-phone.md)
-- [Four mutants passed whatever their own patch did](bug-mutants-exposed-by-another-patch.md)
-- [A new identity registered as the wiped one](bug-new-identity-adopts-wiped-state.md)
-- [A phone with an older directory removed the candidates of a new TURN server](bug-new-relay-candidate-removed.md)
-- [The documented replacement of the TURN secret failed calls](bug-new-turn-secret-fails-calls.md)
-- [A phone of 569f4cb showed an answered call as missed after a logout](bug-old-phone-misses-answered-call-after-logout.md)
-- [Two fuzz targets failed on correct behavior](bug-outdated-fuzz-targets.md)
-- [A lighthouse with an outdated revocation list served revoked members](bug-outdated-revocation-list.md)
-- [Overlapping calls of `Suspend` returned errors with a wrong cause](bug-overlapping-suspends-report-wrong-errors.md)
-- [The first of two overlapping Suspends returned nil, and the phone woke again](bug-overlapping-suspends-wake-phone.md)
-- [An overloaded portal kept a hash of a woken phone's address](bug-overloaded-portal-keeps-address-hashes.md)
-- [A new passphrase kept the record key](bug-passphrase-keeps-record-key.md)
-- [A lighthouse that was paused during a wake sent a second push](bug-pause-during-wake-causes-second-push.md)
-- [A proxy that closed its tunnel failed the call](bug-proxy-closes-turn-tunnel.md)
-- [A phone behind a proxy missed a new source address](bug-proxy-hides-network-change.md)
-- [A repeated publication did not list the changes of a killed one](bug-publication-omits-changes.md)
-- [A router that returned on another machine was ready, but quarantined](bug-quarantined-router-is-ready.md)
-- [Quoted strings in Contact were refused or altered](bug-quoted-contact-parameters.md)
-- [A device that rapid takeovers had displaced rang after a loss of all disks](bug-rapid-takeovers-void-tombstone.md)
-- [Adding the issuer again revived its revoked key](bug-readded-issuer-revives-key.md)
-- [Adding push gateways or TURN servers again revived their secret](bug-readded-service-revives-secret.md)
-- [A lighthouse confirmed a hang-up that it could not deliver](bug-receipt-without-a-spine.md)
-- [`recover` accepted an outdated revocation list](bug-recovery-accepts-outdated-list.md)
-- [An old disk's forced recovery excluded the only current member](bug-recovery-count-crosses-histories.md)
-- [`authority recover` forgot the revocation of a removed router](bug-recovery-forgets-revoked-routers.md)
-- [A recovery hid changes of TURN servers and push](bug-recovery-hides-server-changes.md)
-- [A forced recovery waited for a failed member](bug-recovery-keeps-stale-floor.md)
-- [No list followed the revocations that routers had refused](bug-recovery-omits-revocation-list.md)
-- [`recover` undid `rotate activate`](bug-recovery-reactivates-authority-key.md)
-- [`authority recover` brought back seized issuer and push keys](bug-recovery-restores-service-keys.md)
-- [A group could not open the refreshes of a referred phone](bug-refresh-after-referral.md)
-- [A caller forgot an attempt that was refused after a roam](bug-refusal-after-roam-forgets-attempt.md)
-- [A caller whose age report was refused got `timed_out`, not `busy`](bug-refused-age-report-gives-timeout.md)
-- [After a refused revocation list, each rejoin of a lighthouse took 15 s](bug-refused-list-delays-rejoin.md)
-- [Monitoring missed a portal that refused every WebSocket](bug-refused-websockets-are-not-reported.md)
-- [A woken phone rang, and its answer never connected](bug-renewal-replaces-invite-session.md)
-- [One source held more than 1,200 TURN allocations](bug-reopened-turn-flow-escapes-limits.md)
-- [A woken phone on a slow link never rang for a long invite](bug-repeated-ack-stalls-long-invite.md)
-- [A repeated key in the contacts file unblocked callers](bug-repeated-key-unblocks-callers.md)
-- [A repeated `publish` omitted the files of the failed one](bug-repeated-publication-omits-files.md)
-- [A group that returned on other machines got no call for 10 s](bug-replaced-group-is-quarantined.md)
-- [A lighthouse rerouted expired invites after its clock had stopped](bug-reroute-after-a-stop.md)
-- [A move of slots or a key rotation caused a second push](bug-resealed-invite-pushes-twice.md)
-- [A rolling restart lost a call that needed a late wake](bug-restart-drops-final-push.md)
-- [A restart of the second member stalled a forced recovery](bug-restart-during-forced-recovery.md)
-- [A busy callee ignored new calls for 4 s after a restart](bug-restart-with-full-memory-ignores-calls.md)
-- [A group restored displaced devices before its tombstones were back](bug-restoration-precedes-tombstones.md)
-- [Memberships of a retired authority key kept working](bug-retired-authority-key-resumes.md)
-- [A reverted update discarded the candidate of a later ICE restart](bug-reverted-update-discards-candidate.md)
-- [A revocation reached neither an idle phone nor the peer of its call](bug-revocation-is-not-reported.md)
-- [A revoked gateway reported its callee as unavailable](bug-revoked-gateway-blames-callee.md)
-- [A ringback left before the application had the call](bug-ringback-before-queue.md)
-- [A busy gateway caused a ringback](bug-ringback-before-rejection.md)
-- [A router that joined during a key rotation could not open the handles in use](bug-router-joins-during-rotation.md)
-- [Incomplete or escaped SDP skipped the address filter](bug-sdp-fragment-skips-filter.md)
-- [A softphone's second account ended its outgoing ring](bug-second-account-ends-attempt.md)
-- [A lighthouse that had gone back to 569f4cb reported a loss of all disks](bug-second-upgrade-refuses-data.md)
-- [A Secret appeared in a JSON log](bug-secret-in-json-log.md)
-- [SetRegion on a suspended phone kept the saved route](bug-set-region-keeps-route.md)
-- [The authority accepted a lighthouse on a portal's host](bug-shared-host-in-url-or-admin-address.md)
-- [A short call to a suspended phone got no push after a restart or a partition](bug-short-call-gets-no-push.md)
-- [Control-C did not end a command that read standard input](bug-signal-ignored-during-input.md)
-- [A call to a silent WebSocket phone marked its socket](bug-silent-websocket-marks-callee.md)
-- [The simulation reported a live invite as expired](bug-simulation-mistakes-drift-for-a-clock-stop.md)
-- [A slow clock or a forced recovery left the version floor too low](bug-slow-clock-lowers-version-floor.md)
-- [A phone with a slow clock never renewed its membership](bug-slow-clock-prevents-renewal.md)
-- [On a slow disk, a roam never completed](bug-slow-disk-restarts-roam.md)
-- [Frames took a path of seconds instead of a detour](bug-slow-path-preferred-to-detour.md)
-- [A `Resume` that timed out behind a slow write did not wake the phone](bug-slow-write-cancels-wake.md)
-- [With one group at each level, single restarts lost held invites](bug-small-network-loses-held-call.md)
-- [A snapshot on a slow link never ended](bug-snapshot-never-ends.md)
-- [A softphone that registered during a ring rang twice](bug-softphone-rings-twice.md)
-- [A seized spine could evict the authentic tombstones](bug-spine-evicts-tombstones.md)
-- [Two spine groups could share a bit of the health report](bug-spine-groups-share-a-health-bit.md)
-- [Spines sent frames to the wrong part of a split region](bug-split-region-drops-frames.md)
-- [Publishing again did not correct a new router's first bundle](bug-stale-first-bundle.md)
-- [A broken NAT entry cut a router off until its restart](bug-stale-nat-flow.md)
-- [A phone kept an outdated NAT64 prefix](bug-stale-nat64-prefix.md)
-- [A router kept the corrected clock error of neighbors that ran an earlier release](bug-stale-neighbor-clock.md)
-- [A leader without CPU time refused logins beside idle members](bug-starved-leader-keeps-role.md)
-- [A superseded device rang after two neighbors' clocks stopped together](bug-stopped-clocks.md)
-- [A phone that stopped during a long invite got no push](bug-stopped-during-long-invite.md)
-- [A held invite's age was too low after most neighbors' clocks had stopped](bug-stopped-majority-lowers-held-age.md)
-- [`SetPushSubscription` failed among overlapping Suspends](bug-subscription-fails-among-suspends.md)
-- [SetPushSubscription failed during a Suspend](bug-subscription-fails-during-suspend.md)
-- [A device that had reported `superseded` restored itself after a loss of all disks](bug-superseded-device-restores-itself.md)
-- [A waiting Suspend overrode a later Resume](bug-suspend-overrides-later-resume.md)
-- [A suspension discarded a hang-up that no lighthouse had received](bug-suspension-discards-hangup.md)
-- [A suspension discarded a rejection that had not arrived](bug-suspension-discards-rejection.md)
-- [Writes and wipes did not follow symbolic links](bug-symbolic-link-not-followed.md)
-- [The console truncated a long line in a terminal](bug-terminal-truncates-line.md)
-- [The event loop's tests failed now and then with a port in use](bug-test-link-port-in-use.md)
-- [One throttled gateway kept half of the sleeping phones from ringing](bug-throttled-gateway-loses-calls.md)
-- [Tombstones hid rightful holders, and left displaced devices online](bug-tombstones-misjudge-devices.md)
-- [A truncated state file lost the gateway's registrations](bug-truncated-gateway-state.md)
-- [A 437 from coturn failed the call](bug-turn-allocation-mismatch.md)
-- [One silent TURN server failed calls although another worked](bug-turn-failover-exceeds-setup-timeout.md)
-- [A reused TURN generation left phones an invalid credential](bug-turn-generation-reused.md)
-- [The gateway's TURN client ignored a proxy and NAT64](bug-turn-ignores-proxy-and-nat64.md)
-- [The TURN server's firewall rules dated each phone's last packet at a portal](bug-turn-rules-track-phones.md)
-- [On a slow link the SIP gateway failed calls although a TURN server worked](bug-turn-setup-ignores-round-trip.md)
-- [The SIP gateway could not call on a slow link](bug-turn-timeout-on-slow-link.md)
-- [One read error ended a phone's UDP reader](bug-udp-read-error.md)
-- [A kill before a takeover's acknowledgment hid every call until the restart](bug-unsaved-takeover-hides-later-calls.md)
-- [An issuer that could not write its database was not reported](bug-unwritable-issuer-is-not-reported.md)
-- [An upgraded member discarded a complete log beside an empty disk](bug-upgrade-discards-complete-log.md)
-- [A membership of a key that 569f4cb had retired survived the upgrade](bug-upgrade-keeps-retired-memberships.md)
-- [A binding's version showed which phones had lost a portal](bug-version-counts-registrations.md)
-- [The bindings' `WaitEvent` never reported `closed` after a wipe](bug-wait-event-blocks-after-wipe.md)
-- [A busy callee ignored calls that started within 7 s of its suspension](bug-wake-with-full-memory-ignores-calls.md)
-- [Without UDP, a phone never logged in above a round trip of 1.8 s](bug-websocket-on-slow-link.md)
-- [A write beside a wipe brought the contacts back](bug-wipe-races-with-write.md)
-- [A wipe left the private key of a killed import](bug-wipe-refuses-interrupted-import.md)
-- [A wiped phone in a call took up to 3.7 s to close](bug-wiped-phone-closes-late.md)
-- [A lighthouse with a wrong year logged phones out](bug-wrong-clock-denies-members.md)
-- [A lighthouse with a slow clock issued expired TURN credentials](bug-wrong-clock-expires-turn-credential.md)
-- [A spine's wrong clock left phones unreachable after its correction](bug-wrong-clock-strands-phones.md)
+- [An abandoned long invite was not shown, and blocked `Suspend`](bugs/abandoned-long-invite.md)
+- [A killed writer left a temporary file with old keys](bugs/abandoned-temporary-files.md)
+- [One failed accept could end a router's admin server](bugs/accept-error-ends-admin-server.md)
+- [The access link repeated a takeover after Login had failed](bugs/access-link-repeats-takeover.md)
+- [`Answer` waited for an attempt that its caller had evicted](bugs/answer-waits-for-evicted-attempt.md)
+- [A call that was answered while the gateway was down outlasted the restart](bugs/answer-while-gateway-is-down.md)
+- [The audit missed leaked round trips on a loaded machine](bugs/audit-misses-queued-round-trips.md)
+- [The audit once reported two deleted identities in a lighthouse](bugs/audit-reports-deleted-identities.md)
+- [An authority with a wrong year dropped revocations](bugs/authority-clock-drops-revocations.md)
+- [An authority with a clock ahead made registered phones unreachable](bugs/authority-clock-erases-handle-keys.md)
+- [A membership from an authority with a wrong clock outlasted its revocation](bugs/authority-clock-outlasts-revocation.md)
+- [One 429 delayed the push of a later call](bugs/backoff-drains-push-limit.md)
+- [A blocked caller rang while the contacts were unreadable](bugs/blocked-caller-rings.md)
+- [A blocked log stopped a router](bugs/blocked-log.md)
+- [A phone with a blocked output ignored signals](bugs/blocked-stdout-ignores-signals.md)
+- [A phone with DeferRinging answered busy before any confirmation](bugs/busy-before-confirmed-ring.md)
+- [A callee rang for a minute after its caller had restarted](bugs/callee-rings-after-caller-restart.md)
+- [A caller was not told that the ringing softphone had left](bugs/caller-not-told-of-softphone-exit.md)
+- [A lighthouse's window of recent callers dated its first call](bugs/caller-window-dates-call.md)
+- [A CANCEL before the held invite suppressed the missed call](bugs/cancel-hides-missed-call.md)
+- [A cancelled attempt had the result `connected`](bugs/cancelled-attempt-reports-connected.md)
+- [A batch of trickled candidates passed whole](bugs/candidate-batch.md)
+- [The checker took the push of an ended attempt as proof of another](bugs/checker-misattributes-push.md)
+- [`Close` dropped a deferred `Logout`](bugs/close-drops-deferred-logout.md)
+- [The bindings' Close dropped unread events](bugs/close-drops-events.md)
+- [`Close` sent no hang-up during a roam](bugs/close-during-roam.md)
+- [A compaction removed segments before their replacement was durable](bugs/compaction-before-directory-sync.md)
+- [Open contacts were still readable after a wipe](bugs/contacts-outlive-wipe.md)
+- [Control-C did not end `mist phone` while a command waited](bugs/control-c-behind-waiting-command.md)
+- [A failed create erased a profile whose key was on another volume](bugs/create-erases-linked-profile.md)
+- [A crossed call rang late at a SIP gateway](bugs/crossed-gateway-call-rings-late.md)
+- [A phone that woke only briefly renewed neither its membership nor its push key](bugs/daily-wake-never-renews.md)
+- [A damaged `issuer.db` crashed `serve` and `recover`](bugs/damaged-issuer-database.md)
+- [One damaged bit in `issuer.db` could exhaust memory or the disk](bugs/damaged-issuer-page-sizes.md)
+- [After a group lost all disks, its online phones could not call](bugs/data-loss-blocks-outgoing-calls.md)
+- [A call that had rung woke the phone 100 s later](bugs/decided-call-causes-final-push.md)
+- [A waiting caller that was deferred and then ignored caused a second push](bugs/deferred-caller-pushes-twice.md)
+- [A deferred ring after a fast wake caused a second push](bugs/deferred-ring-pushes-twice.md)
+- [An invite that was delayed in a burst neither rang nor was shown as missed](bugs/delayed-invite-is-never-shown.md)
+- [A relay with a detour reported that it reached no spine](bugs/detour-counts-as-isolation.md)
+- [`Dial` failed while an online phone handled a push](bugs/dial-fails-during-wake.md)
+- [A wait for the directory made a superseded device ring](bugs/directory-check-delays-ring.md)
+- [A disk stall ended a call of the SIP gateway](bugs/disk-stall-ends-gateway-call.md)
+- [A displaced device showed online for minutes](bugs/displaced-device-stays-online.md)
+- [A call stayed on a TURN connection that was silently dropped](bugs/dropped-turn-connection-blocks-keepalive.md)
+- [Each election restarted the fence of a move](bugs/elections-restart-move-fence.md)
+- [`MistBindingsLost` did not fire for a group that had once moved slots](bugs/empty-disk-mutes-binding-alert.md)
+- [A lighthouse with an empty disk installed a revocation list that the others had refused](bugs/empty-lighthouse-accepts-refused-list.md)
+- [encrypt beside another command replaced the contacts with zeros](bugs/encrypt-zeroes-concurrent-record.md)
+- [An ended attempt rang at a later wake](bugs/ended-attempt-rings.md)
+- [A suspension just after a call caused a push for that call](bugs/ended-call-causes-push.md)
+- [`Suspend` failed until the attempt's timeout after a short `VerdictDefer`](bugs/ended-deferral-blocks-suspension.md)
+- [The explorer did not count a partitioned lighthouse group as an outage](bugs/explorer-misses-group-partition.md)
+- [The explorer reported a refused call as lost](bugs/explorer-reports-a-refused-early-invite.md)
+- [An export could not log in after the portals of its bootstrap file had moved](bugs/export-keeps-outdated-portals.md)
+- [A failed `Answer` or `Update` changed which candidates the filter passes](bugs/failed-description-changes-filter.md)
+- [A failed Login displaced another device later](bugs/failed-login-takes-over-later.md)
+- [Retries after 5xx used up an endpoint's rate limit](bugs/failed-pushes-use-up-budget.md)
+- [A failed Resume dropped a pending logout](bugs/failed-resume-drops-logout.md)
+- [The outage of one push service stopped the pushes of all others](bugs/failed-service-stops-all-pushes.md)
+- [A ringing phone waited 7 s for a new TURN credential](bugs/fence-delays-turn-credential.md)
+- [One byte turned the address filter off](bugs/filter-fails-open.md)
+- [Final pushes exhausted an endpoint's rate limit](bugs/final-pushes-exhaust-rate-limit.md)
+- [A short call during a first suspension was lost](bugs/first-suspension-loses-call.md)
+- [Frequent publications kept old directories valid for new phones](bugs/frequent-publications-keep-old-directories.md)
+- [The SIP gateway dropped connected calls](bugs/gateway-drops-connected-call.md)
+- [The SIP gateway repeated descriptions in the wrong role](bugs/gateway-offer-answer-errors.md)
+- [A gateway without a softphone showed that it runs](bugs/gateway-without-softphone-responds.md)
+- [A cluster test failed now and then at its start](bugs/generated-sources-fail-test-build.md)
+- [A record that repairs handles understated the age of its call's attempt](bugs/handle-repair-understates-age.md)
+- [A hang-up was lost if its sender closed, and late after an outage](bugs/hangup-lost-after-close.md)
+- [`Suspend` and `Logout` lost a hang-up](bugs/hangup-lost-at-suspend.md)
+- [SIGHUP ended programs without their shutdown](bugs/hangup-signal.md)
+- [A held invite kept its leftover lifetime, so the call was lost and `Suspend` blocked](bugs/held-invite-keeps-leftover-lifetime.md)
+- [An idle link tested its MTU only once](bugs/idle-link-keeps-its-mtu.md)
+- [A blocked caller caused a second push if the woken phone closed](bugs/ignored-caller-pushes-twice.md)
+- [Control-C during an outgoing ring reported `power_off`](bugs/interrupted-ring-reports-power-off.md)
+- [An invite carried a certificate that had been replaced](bugs/invite-carries-replaced-certificate.md)
+- [A portal whose region reached no spine was ready](bugs/isolated-portal-is-ready.md)
+- [A site that was cut off from the others kept attracting traffic](bugs/isolated-site-attracts-traffic.md)
+- [`issuer invite` with a clock that was ahead deleted valid codes](bugs/issuer-clock-deletes-codes.md)
+- [Codes from a clock that was ahead expired late](bugs/issuer-clock-extends-codes.md)
+- [An issuer with a wrong clock signed memberships that outlasted their revocations](bugs/issuer-clock-outlasts-revocation.md)
+- [The JSON console ignored a field, and dropped replies at quit](bugs/json-console-commands.md)
+- [A kill after a takeover lost a call](bugs/kill-after-takeover-loses-call.md)
+- [A second kill lost the missed call](bugs/killed-phone-loses-call.md)
+- [`MistCallsFail` fired after 4.6 minutes instead of 3](bugs/late-calls-fail-alert.md)
+- [A later fragment used up an attempt's only push](bugs/later-fragment-uses-up-push.md)
+- [A lighthouse's wrong clock raised alerts about healthy services](bugs/lighthouse-clock-fails-service-checks.md)
+- [A lighthouse served without a revocation that only a list had](bugs/lighthouse-serves-without-missed-list.md)
+- [A lighthouse showed the identities of a stopped portal](bugs/lighthouse-shows-stopped-portal.md)
+- [The oracle refused a linearizable history](bugs/linearizability-search-exhausted.md)
+- [No link started above a round trip of 1 s](bugs/link-connect-timeout.md)
+- [A lighthouse that had lost most of its links did not release a held invite](bugs/link-outage-loses-held-call.md)
+- [A link stayed throttled on a longer, lossy route](bugs/link-stays-throttled.md)
+- [A Login that timed out in its fence left both devices offline](bugs/login-cancelled-in-fence.md)
+- [A Login lost to a restart of the old device](bugs/login-loses-to-old-device.md)
+- [A login restored a subscription that a takeover had ended](bugs/login-restores-ended-subscription.md)
+- [A login was reverted after a loss of data and a move](bugs/login-reverted-after-move.md)
+- [`Logout` sent no hang-up during a resume or an outage](bugs/logout-during-resume-or-outage.md)
+- [A long invite that crossed a suspension never rang](bugs/long-invite-crosses-suspension.md)
+- [A killed phone did not show an abandoned long invite](bugs/long-invite-to-killed-phone.md)
+- [A NAT mapping probe linked two addresses of a phone](bugs/mapping-probe-links-addresses.md)
+- [A missed call was shown after its caller was blocked](bugs/missed-call-outlasts-block.md)
+- [A group with members of two releases held an invite twice](bugs/mixed-group-holds-an-invite-twice.md)
+- [A phone on UDP did not notice a move to a network that routes only to its proxy](bugs/move-behind-proxy-unnoticed.md)
+- [A move from a 569f4cb group to an upgraded group never started](bugs/move-from-earlier-release-stalls.md)
+- [One cut link stalled a move of slots](bugs/move-stalls-on-cut-link.md)
+- [After a move of slots, a short wake showed no missed call](bugs/moved-invite-reaches-one-member.md)
+- [Routers that returned with a longer uptime expired the held invites of every region](bugs/moved-routers-expire-held-invites.md)
+- [A suspended phone got no push after a move](bugs/moved-suspended-phone.md)
+- [Four mutants passed whatever their own patch did](bugs/mutants-exposed-by-another-patch.md)
+- [A new identity registered as the wiped one](bugs/new-identity-adopts-wiped-state.md)
+- [A phone with an older directory removed the candidates of a new TURN server](bugs/new-relay-candidate-removed.md)
+- [The documented replacement of the TURN secret failed calls](bugs/new-turn-secret-fails-calls.md)
+- [A phone of 569f4cb showed an answered call as missed after a logout](bugs/old-phone-misses-answered-call-after-logout.md)
+- [Two fuzz targets failed on correct behavior](bugs/outdated-fuzz-targets.md)
+- [A lighthouse with an outdated revocation list served revoked members](bugs/outdated-revocation-list.md)
+- [Overlapping calls of `Suspend` returned errors with a wrong cause](bugs/overlapping-suspends-report-wrong-errors.md)
+- [The first of two overlapping Suspends returned nil, and the phone woke again](bugs/overlapping-suspends-wake-phone.md)
+- [An overloaded portal kept a hash of a woken phone's address](bugs/overloaded-portal-keeps-address-hashes.md)
+- [A new passphrase kept the record key](bugs/passphrase-keeps-record-key.md)
+- [A lighthouse that was paused during a wake sent a second push](bugs/pause-during-wake-causes-second-push.md)
+- [A proxy that closed its tunnel failed the call](bugs/proxy-closes-turn-tunnel.md)
+- [A phone behind a proxy missed a new source address](bugs/proxy-hides-network-change.md)
+- [A repeated publication did not list the changes of a killed one](bugs/publication-omits-changes.md)
+- [A router that returned on another machine was ready, but quarantined](bugs/quarantined-router-is-ready.md)
+- [Quoted strings in Contact were refused or altered](bugs/quoted-contact-parameters.md)
+- [A device that rapid takeovers had displaced rang after a loss of all disks](bugs/rapid-takeovers-void-tombstone.md)
+- [Adding the issuer again revived its revoked key](bugs/readded-issuer-revives-key.md)
+- [Adding push gateways or TURN servers again revived their secret](bugs/readded-service-revives-secret.md)
+- [A lighthouse confirmed a hang-up that it could not deliver](bugs/receipt-without-a-spine.md)
+- [`recover` accepted an outdated revocation list](bugs/recovery-accepts-outdated-list.md)
+- [An old disk's forced recovery excluded the only current member](bugs/recovery-count-crosses-histories.md)
+- [`authority recover` forgot the revocation of a removed router](bugs/recovery-forgets-revoked-routers.md)
+- [A recovery hid changes of TURN servers and push](bugs/recovery-hides-server-changes.md)
+- [A forced recovery waited for a failed member](bugs/recovery-keeps-stale-floor.md)
+- [No list followed the revocations that routers had refused](bugs/recovery-omits-revocation-list.md)
+- [`recover` undid `rotate activate`](bugs/recovery-reactivates-authority-key.md)
+- [`authority recover` brought back seized issuer and push keys](bugs/recovery-restores-service-keys.md)
+- [A group could not open the refreshes of a referred phone](bugs/refresh-after-referral.md)
+- [A caller forgot an attempt that was refused after a roam](bugs/refusal-after-roam-forgets-attempt.md)
+- [A caller whose age report was refused got `timed_out`, not `busy`](bugs/refused-age-report-gives-timeout.md)
+- [After a refused revocation list, each rejoin of a lighthouse took 15 s](bugs/refused-list-delays-rejoin.md)
+- [Monitoring missed a portal that refused every WebSocket](bugs/refused-websockets-are-not-reported.md)
+- [A woken phone rang, and its answer never connected](bugs/renewal-replaces-invite-session.md)
+- [One source held more than 1,200 TURN allocations](bugs/reopened-turn-flow-escapes-limits.md)
+- [A woken phone on a slow link never rang for a long invite](bugs/repeated-ack-stalls-long-invite.md)
+- [A repeated key in the contacts file unblocked callers](bugs/repeated-key-unblocks-callers.md)
+- [A repeated `publish` omitted the files of the failed one](bugs/repeated-publication-omits-files.md)
+- [A group that returned on other machines got no call for 10 s](bugs/replaced-group-is-quarantined.md)
+- [A lighthouse rerouted expired invites after its clock had stopped](bugs/reroute-after-a-stop.md)
+- [A move of slots or a key rotation caused a second push](bugs/resealed-invite-pushes-twice.md)
+- [A rolling restart lost a call that needed a late wake](bugs/restart-drops-final-push.md)
+- [A restart of the second member stalled a forced recovery](bugs/restart-during-forced-recovery.md)
+- [A busy callee ignored new calls for 4 s after a restart](bugs/restart-with-full-memory-ignores-calls.md)
+- [A group restored displaced devices before its tombstones were back](bugs/restoration-precedes-tombstones.md)
+- [Memberships of a retired authority key kept working](bugs/retired-authority-key-resumes.md)
+- [A reverted update discarded the candidate of a later ICE restart](bugs/reverted-update-discards-candidate.md)
+- [A revocation reached neither an idle phone nor the peer of its call](bugs/revocation-is-not-reported.md)
+- [A revoked gateway reported its callee as unavailable](bugs/revoked-gateway-blames-callee.md)
+- [A ringback left before the application had the call](bugs/ringback-before-queue.md)
+- [A busy gateway caused a ringback](bugs/ringback-before-rejection.md)
+- [A router that joined during a key rotation could not open the handles in use](bugs/router-joins-during-rotation.md)
+- [Incomplete or escaped SDP skipped the address filter](bugs/sdp-fragment-skips-filter.md)
+- [A softphone's second account ended its outgoing ring](bugs/second-account-ends-attempt.md)
+- [A lighthouse that had gone back to 569f4cb reported a loss of all disks](bugs/second-upgrade-refuses-data.md)
+- [A Secret appeared in a JSON log](bugs/secret-in-json-log.md)
+- [SetRegion on a suspended phone kept the saved route](bugs/set-region-keeps-route.md)
+- [The authority accepted a lighthouse on a portal's host](bugs/shared-host-in-url-or-admin-address.md)
+- [A short call to a suspended phone got no push after a restart or a partition](bugs/short-call-gets-no-push.md)
+- [Control-C did not end a command that read standard input](bugs/signal-ignored-during-input.md)
+- [A call to a silent WebSocket phone marked its socket](bugs/silent-websocket-marks-callee.md)
+- [The simulation reported a live invite as expired](bugs/simulation-mistakes-drift-for-a-clock-stop.md)
+- [A slow clock or a forced recovery left the version floor too low](bugs/slow-clock-lowers-version-floor.md)
+- [A phone with a slow clock never renewed its membership](bugs/slow-clock-prevents-renewal.md)
+- [On a slow disk, a roam never completed](bugs/slow-disk-restarts-roam.md)
+- [Frames took a path of seconds instead of a detour](bugs/slow-path-preferred-to-detour.md)
+- [A `Resume` that timed out behind a slow write did not wake the phone](bugs/slow-write-cancels-wake.md)
+- [With one group at each level, single restarts lost held invites](bugs/small-network-loses-held-call.md)
+- [A snapshot on a slow link never ended](bugs/snapshot-never-ends.md)
+- [A softphone that registered during a ring rang twice](bugs/softphone-rings-twice.md)
+- [A seized spine could evict the authentic tombstones](bugs/spine-evicts-tombstones.md)
+- [Two spine groups could share a bit of the health report](bugs/spine-groups-share-a-health-bit.md)
+- [Spines sent frames to the wrong part of a split region](bugs/split-region-drops-frames.md)
+- [Publishing again did not correct a new router's first bundle](bugs/stale-first-bundle.md)
+- [A broken NAT entry cut a router off until its restart](bugs/stale-nat-flow.md)
+- [A phone kept an outdated NAT64 prefix](bugs/stale-nat64-prefix.md)
+- [A router kept the corrected clock error of neighbors that ran an earlier release](bugs/stale-neighbor-clock.md)
+- [A leader without CPU time refused logins beside idle members](bugs/starved-leader-keeps-role.md)
+- [A superseded device rang after two neighbors' clocks stopped together](bugs/stopped-clocks.md)
+- [A phone that stopped during a long invite got no push](bugs/stopped-during-long-invite.md)
+- [A held invite's age was too low after most neighbors' clocks had stopped](bugs/stopped-majority-lowers-held-age.md)
+- [`SetPushSubscription` failed among overlapping Suspends](bugs/subscription-fails-among-suspends.md)
+- [SetPushSubscription failed during a Suspend](bugs/subscription-fails-during-suspend.md)
+- [A device that had reported `superseded` restored itself after a loss of all disks](bugs/superseded-device-restores-itself.md)
+- [A waiting Suspend overrode a later Resume](bugs/suspend-overrides-later-resume.md)
+- [A suspension discarded a hang-up that no lighthouse had received](bugs/suspension-discards-hangup.md)
+- [A suspension discarded a rejection that had not arrived](bugs/suspension-discards-rejection.md)
+- [Writes and wipes did not follow symbolic links](bugs/symbolic-link-not-followed.md)
+- [The console truncated a long line in a terminal](bugs/terminal-truncates-line.md)
+- [The event loop's tests failed now and then with a port in use](bugs/test-link-port-in-use.md)
+- [One throttled gateway kept half of the sleeping phones from ringing](bugs/throttled-gateway-loses-calls.md)
+- [Tombstones hid rightful holders, and left displaced devices online](bugs/tombstones-misjudge-devices.md)
+- [A truncated state file lost the gateway's registrations](bugs/truncated-gateway-state.md)
+- [A 437 from coturn failed the call](bugs/turn-allocation-mismatch.md)
+- [One silent TURN server failed calls although another worked](bugs/turn-failover-exceeds-setup-timeout.md)
+- [A reused TURN generation left phones an invalid credential](bugs/turn-generation-reused.md)
+- [The gateway's TURN client ignored a proxy and NAT64](bugs/turn-ignores-proxy-and-nat64.md)
+- [The TURN server's firewall rules dated each phone's last packet at a portal](bugs/turn-rules-track-phones.md)
+- [On a slow link the SIP gateway failed calls although a TURN server worked](bugs/turn-setup-ignores-round-trip.md)
+- [The SIP gateway could not call on a slow link](bugs/turn-timeout-on-slow-link.md)
+- [One read error ended a phone's UDP reader](bugs/udp-read-error.md)
+- [A kill before a takeover's acknowledgment hid every call until the restart](bugs/unsaved-takeover-hides-later-calls.md)
+- [An issuer that could not write its database was not reported](bugs/unwritable-issuer-is-not-reported.md)
+- [An upgraded member discarded a complete log beside an empty disk](bugs/upgrade-discards-complete-log.md)
+- [A membership of a key that 569f4cb had retired survived the upgrade](bugs/upgrade-keeps-retired-memberships.md)
+- [A binding's version showed which phones had lost a portal](bugs/version-counts-registrations.md)
+- [The bindings' `WaitEvent` never reported `closed` after a wipe](bugs/wait-event-blocks-after-wipe.md)
+- [A busy callee ignored calls that started within 7 s of its suspension](bugs/wake-with-full-memory-ignores-calls.md)
+- [Without UDP, a phone never logged in above a round trip of 1.8 s](bugs/websocket-on-slow-link.md)
+- [A write beside a wipe brought the contacts back](bugs/wipe-races-with-write.md)
+- [A wipe left the private key of a killed import](bugs/wipe-refuses-interrupted-import.md)
+- [A wiped phone in a call took up to 3.7 s to close](bugs/wiped-phone-closes-late.md)
+- [A lighthouse with a wrong year logged phones out](bugs/wrong-clock-denies-members.md)
+- [A lighthouse with a slow clock issued expired TURN credentials](bugs/wrong-clock-expires-turn-credential.md)
+- [A spine's wrong clock left phones unreachable after its correction](bugs/wrong-clock-strands-phones.md)

@@ -81,9 +81,9 @@ repeating its packets until the partition healed, and the last of them was recen
 
 - A stop shorter than a link's usual round trip, plus 20 ms, is invisible, and comes out of the fence's margin of 0.5 s.
 - Two neighbors that stop for equally long keep their link, and with it the lease. I had missed this; a seed found it (2470 at
-  5dd6042), in which a lighthouse and a spine both stopped for exactly 22.5 s. [bug-stopped-clocks.md](bug-stopped-clocks.md) has the fix.
+  5dd6042), in which a lighthouse and a spine both stopped for exactly 22.5 s. [bugs/stopped-clocks.md](bugs/stopped-clocks.md) has the fix.
 - A callee can be paused between its check of a deadline and its ring, so no protocol prevents a late ring there. A paused
-  caller understates `age`. See [bug-stopped-phone-clock.md](bug-stopped-phone-clock.md).
+  caller understates `age`. See [bugs/stopped-phone-clock.md](bugs/stopped-phone-clock.md).
 
 The explorer stops the clocks of up to five connected routers at once. Scripted tests stop those of phones.
 

@@ -34,4 +34,4 @@ A takeover's version is at least a million times that Unix time, which stays bel
 clock is behind the earlier leader's start, or if the identity changed device more often than once a second in between. The first version
 of an identity is no longer 1, so its row has a flag that says that it needs no fence.
 
-What remains: a displaced device without a [tombstone](bug-displaced-device-restores-itself.md) rings for new attempts until the holder returns, and the first login after a loss has no fence.
+What remains: a displaced device without a [tombstone](bugs/displaced-device-restores-itself.md) rings for new attempts until the holder returns, and the first login after a loss has no fence.

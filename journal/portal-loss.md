@@ -25,7 +25,7 @@ probability of 0.2%. Over a whole minute little changes (351 before, 310 to 338 
 A phone draws its delay from a window of 3 s for each spare portal of its region, which ends at most 75 s after the lost portal's last
 packet. The 75 s were already the time for which P1 let a phone depend on one portal. The chance that the next portal to fail is the
 phone's other one falls with the size of the region, so a small region gets a short window. Any sign of trouble at the other
-portal ends the delay, and the phone [watches that portal](bug-sequential-portal-crashes.md) meanwhile.
+portal ends the delay, and the phone [watches that portal](bugs/sequential-portal-crashes.md) meanwhile.
 
 | option that was not built | why not |
 | --- | --- |

@@ -33,7 +33,7 @@ Following the guide on loopback failed at its first step, which did not mention 
 A Prometheus server scraped that network and a probe while a spine group retired and was removed: no alert fired in the
 80 s that followed. After two of three lighthouses were killed, `MistGroupDown` fired within 80 s with `no_quorum`.
 
-Moving slots lowers a group's binding count, so `MistBindingsLost` at first ignored a group for 25 hours after its slots changed (`bug-binding-loss-alert-muted.md`).
+Moving slots lowers a group's binding count, so `MistBindingsLost` at first ignored a group for 25 hours after its slots changed (`bugs/binding-loss-alert-muted.md`).
 A real loss in that time raises no such alert.
 
 ## What a connected call does not prove

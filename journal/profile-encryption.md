@@ -17,7 +17,7 @@ after a crash. The first idea was to adopt any plaintext record at each open. Th
 `bootstrap.pem` or a contact. Adoption therefore needs a marker that is itself encrypted, or an explicit `encrypt`.
 `TestEncryptionSurvivesCrashAtEveryWrite` stops after each write.
 
-A change of passphrase [replaces the record key](bug-passphrase-keeps-record-key.md) in the same way.
+A change of passphrase [replaces the record key](bugs/passphrase-keeps-record-key.md) in the same way.
 
 ## Which files
 

@@ -34,7 +34,7 @@ So the gateway decides "busy" itself, and counts only calls that a softphone is 
 
 In a call, OPTIONS after 10 s of silence and RFC 3261's 32 s timeout end the call of a dead softphone (42.4 s in the
 test). Shorter would end calls in a Wi-Fi gap. A new registration, or an INVITE while the line is full, is evidence of a
-restart and cuts the timeout to 4 s (4.8 s to the next call), [if the old socket is closed](bug-gateway-drops-connected-call.md). A softphone may respond to OPTIONS without looking the dialog
+restart and cuts the timeout to 4 s (4.8 s to the next call), [if the old socket is closed](bugs/gateway-drops-connected-call.md). A softphone may respond to OPTIONS without looking the dialog
 up, so a re-INVITE with the unchanged description follows in that case. It is not periodic, since it can disturb media.
 
 ## Two sides that disagree
@@ -52,5 +52,5 @@ it is an empty description, and the callee's gateway delays its ACK until the ca
 ## The state file
 
 It holds the bindings, and for each connected call what a BYE needs: tags and Call-ID, without the peer's address. The
-last CSeq is not stored, since that would take a write per probe; the BYE uses 2^31 - 1. An unreadable file [has a copy](bug-truncated-gateway-state.md). Two are a warning,
+last CSeq is not stored, since that would take a write per probe; the BYE uses 2^31 - 1. An unreadable file [has a copy](bugs/truncated-gateway-state.md). Two are a warning,
 because softphones register again and refusing to start would make the user unreachable.

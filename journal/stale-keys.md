@@ -17,4 +17,4 @@ Neighbors only tell the member. It stops being ready once most of them agree, so
 readiness alert covers it. A lighthouse sees its peers directly, and hands over its leadership.
 
 A malicious member could advertise later generations and so draw its group's traffic, until neighbors
-[also compared updates](bug-denial-of-service.md). A whole group that is behind is not noticed.
+[also compared updates](bugs/denial-of-service.md). A whole group that is behind is not noticed.

@@ -1,7 +1,7 @@
 # Are a full uplink's drops a regression?
 
 On `field.toml` at 20 Mbit/s, the storm had about 12,700 queue drops against 4,400 at 569f4cb. The slowest login took 30 to 40 s against 28 to 31 s, in three runs each.
-The suspect was [the review that ends a rate limit](bug-link-stays-throttled.md), which could take a full queue for a longer route. Both versions ran in virtual time on one uplink of 20 Mbit/s.
+The suspect was [the review that ends a rate limit](bugs/link-stays-throttled.md), which could take a full queue for a longer route. Both versions ran in virtual time on one uplink of 20 Mbit/s.
 
 | Case | 569f4cb | With the review |
 | --- | --- | --- |

@@ -1,14 +1,0 @@
-# A call can cause no push, or two (open)
-
-**Found by** a review of the journal and the documents (a model).
-
-**No push.** ntfy drops the message for a handset that is disconnected at that moment, because the gateway sends `Cache: no`. Without the header,
-ntfy shows the times of 12 hours of calls to anyone with the endpoint (`push-services.md`). The [final push](bug-kill-during-wake-loses-call.md) reaches a handset
-that is connected 100 s later. Earlier repetitions would give every slow wake several pushes.
-
-**Two pushes.** A gateway falls silent after it has sent the message, and the lighthouse asks the next. It cannot tell this from a gateway that failed before
-sending, and Web Push has no idempotency key, so the choice is between a second push and a lost call.
-A gateway that sent only after the lighthouse's confirmation would only move the gap, because it can still fail after that confirmation, before or after sending.
-The extra pushes during moves had [another cause](bug-resealed-invite-pushes-twice.md), which is fixed.
-
-**Tests.** `TestServiceMayStoreAPushForADisconnectedHandset` and `TestFailoverAfterALostReplyCausesOnePush` in `internal/app/pushgateway`, expected to fail.
