@@ -32,6 +32,8 @@ const (
 	ReasonUnavailable
 	// ReasonForwarded is no refusal, but the receipt that a phone has requested from its lighthouse.
 	ReasonForwarded
+	// ReasonResend answers the refresh of an attempt that the callee's leader lacks. The caller sends the whole invite.
+	ReasonResend
 )
 
 // RefusalSize is the length of an encoded Refusal.

@@ -79,7 +79,7 @@ func (u *SpineUplink) Parse(source []byte, class node.Class) bool {
 // so a portal or relay must not be able to tell it from the reply that it replaces.
 const (
 	// RegistrationReplySize is the length of the reply to a committed registration.
-	RegistrationReplySize = handle.UplinkSize + crypt.LayerOverhead + 39 + handle.SenderSize + handle.ResumeSize + turnrest.CredentialSize + downlinkOverhead
+	RegistrationReplySize = handle.UplinkSize + crypt.LayerOverhead + 40 + handle.SenderSize + handle.ResumeSize + turnrest.CredentialSize + downlinkOverhead
 	// CallReplySize is the length of a callee's RINGING or BUSY.
 	CallReplySize = crypt.LayerOverhead + 2 + handle.PeerSize + ringingBodySize + downlinkOverhead
 

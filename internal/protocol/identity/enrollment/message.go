@@ -10,7 +10,7 @@ import (
 
 const (
 	// requestSize makes a signed Request as long as a signaling.Registration.
-	requestSize    = 49 + identity.CertificateSize
+	requestSize    = 57 + identity.CertificateSize
 	invitationSize = len(identity.ID{}) + len(Ticket{}.ID) + tagSize + len(SealedSecret{})
 )
 

@@ -33,8 +33,9 @@ type Registration struct {
 	Logout      bool
 	// RenewsTenure starts a new tenure although the incarnation stays.
 	RenewsTenure bool
-	// SendsVerdicts states that the phone decides or dismisses each held invite. One of release 569f4cb does not.
-	SendsVerdicts bool
+	// ClaimNonce, if not zero, claims the live pending attempts in the same commit, provided that the device holds the binding
+	// and Takeover is not set.
+	ClaimNonce ClaimNonce
 	// TokenPart is empty, or one part of a new push.SealedToken. A request is sent once with each part.
 	TokenPart      []byte
 	TokenPartIndex uint8
@@ -53,6 +54,7 @@ func (r *Registration) transcode(c *codec.Codec, kind EnvelopeKind) {
 	codec.Uint64(c, &r.Device)
 	codec.Uint64(c, &r.Incarnation)
 	codec.Uint64(c, &r.RequestID)
+	codec.Uint64(c, &r.ClaimNonce)
 	c.Require(r.HeldTenure <= r.HeldVersion && r.Device != 0 && r.Incarnation != 0 && r.RequestID != 0)
 	if kind == EnvelopeFull {
 		c.Array(r.Certificate[:])
@@ -69,15 +71,12 @@ func (r *Registration) transcode(c *codec.Codec, kind EnvelopeKind) {
 
 // Append appends the encoding to destination.
 func (r *Registration) Append(destination []byte, kind EnvelopeKind) []byte {
-	if r.SendsVerdicts {
-		destination = codec.AppendOption(destination, optionVerdict, nil)
-	}
 	return codec.Append(destination, func(c *codec.Codec) { r.transcode(c, kind) })
 }
 
 // Parse overwrites r and reports whether source is well formed.
 func (r *Registration) Parse(source []byte, kind EnvelopeKind) bool {
-	*r = Registration{SendsVerdicts: codec.HasOption(source, optionVerdict)}
+	*r = Registration{}
 	return codec.Parse(codec.SkipOptions(source), func(c *codec.Codec) { r.transcode(c, kind) })
 }
 
@@ -135,6 +134,8 @@ type RegistrationReply struct {
 	TURN turnrest.Credential
 	// Token is valid if Sender is.
 	Token push.TokenStatus
+	// HasRecords is valid if Sender is. It is set if a fetch would return a record or a Delivery.DroppedCount.
+	HasRecords bool
 }
 
 func (r *RegistrationReply) transcode(c *codec.Codec) {
@@ -148,4 +149,5 @@ func (r *RegistrationReply) transcode(c *codec.Codec) {
 	c.Array(r.Resume[:])
 	r.TURN.Transcode(c)
 	r.Token.Transcode(c)
+	c.Bool(&r.HasRecords)
 }

@@ -1,6 +1,7 @@
 package signaling
 
 import (
+	"reflect"
 	"testing"
 	"time"
 
@@ -19,18 +20,74 @@ import (
 )
 
 var (
-	sampleRegistration = Registration{ExpectedVersion: 1, Device: 2, Incarnation: 3, RequestID: 4, Takeover: true}
+	sampleRegistration = Registration{ExpectedVersion: 1, Device: 2, Incarnation: 3, RequestID: 4, ClaimNonce: 7, Takeover: true}
 	sampleSubmission   = Submission{
 		Kind: KindInvite, Tag: 5, Age: 400 * time.Millisecond, CalleeGroup: 6, Callee: Box(codectest.Repeat(0xbb, len(Box{}))), Body: PadBody([]byte("mist")),
 	}
 	sampleDelivery = Delivery{Kind: KindRefusal, Version: 9, Tenure: 8, Refusal: wire.Refusal{Reason: wire.ReasonGone, Tag: 5}}
 )
 
+type message interface {
+	Parse(source []byte) bool
+	Append(destination []byte) []byte
+}
+
+var sampleCallID = CallID(codectest.Repeat(0xcc, len(CallID{})))
+
+var sampleMessages = map[string]message{
+	"invite":                  &sampleSubmission,
+	"refresh":                 &Submission{Kind: KindInviteRefresh, Tag: 5, Age: time.Second, IsLifetimeExtended: true, CalleeGroup: 6, Callee: Box{1}, CallID: sampleCallID},
+	"final message":           &Submission{Kind: KindInCall, To: handle.Peer{1}, RequestsReceipt: true, AcknowledgesRecord: true, IsFinal: true, Body: PadBody(nil)},
+	"claim":                   &Submission{Kind: KindClaim, CallID: sampleCallID, Nonce: 7, Body: PadBody(nil)},
+	"claim without a body":    &Submission{Kind: KindClaim, Tag: 5, CallID: sampleCallID, Nonce: 7, To: handle.Peer(codectest.Repeat(0xdd, handle.PeerSize)), Body: []byte{}},
+	"inbox request":           &Submission{Kind: KindInboxRequest, Tag: 5, Nonce: 7, Fetches: true, Cursor: 2, AcknowledgedDropCount: 3, Acknowledged: []CallID{sampleCallID}},
+	"release":                 &Submission{Kind: KindInboxRequest, Released: make([]CallID, MaxListedCalls)},
+	"suspension":              &Submission{Kind: KindSuspension, Version: 9, Acknowledged: []CallID{{1}, {2}}},
+	"forwarded invite":        &Forward{Kind: KindInvite, IsLowPriority: true, Body: PadBody(nil)},
+	"forwarded refresh":       &Forward{Kind: KindInviteRefresh, IsLifetimeExtended: true, CallID: sampleCallID},
+	"forwarded final message": &Forward{Kind: KindInCall, RequestsRenewal: true, IsFinal: true, Body: PadBody(nil)},
+	"forwarded renewal":       &Forward{Kind: KindRefusal, From: handle.Reply{1}},
+	"refusal":                 &sampleDelivery,
+	"claimed invite":          &Delivery{Kind: KindInvite, State: RecordClaimed, Nonce: 7, From: handle.Peer{1}, Body: PadBody(nil)},
+	"in-call message":         &Delivery{Kind: KindInCall, From: handle.Peer{1}, Body: PadBody(nil)},
+	"grant":                   &Delivery{Kind: KindGrant, Version: 9, Tenure: 8, CallID: sampleCallID, State: RecordClaimed, Nonce: 7},
+	"inbox response": &Delivery{
+		Kind: KindInboxResponse, Version: 9, Tenure: 8, Tag: 5, HasMore: true, DroppedCount: 3,
+		CallID: sampleCallID, State: RecordMissed, Cursor: 4, UnixMinute: 30_000_000, Body: PadBody([]byte("mist")),
+	},
+	"empty inbox response": &Delivery{Kind: KindInboxResponse, Tag: 5},
+	"confirmed suspension": &Delivery{Kind: KindSuspension, Version: 9, HasRecords: true},
+	"registration reply":   &Delivery{Kind: KindRegistration, Reply: RegistrationReply{Status: StatusCommitted, HasRecords: true}},
+}
+
+func TestMessagesRoundTrip(t *testing.T) {
+	for name, expected := range sampleMessages {
+		actual := reflect.New(reflect.TypeOf(expected).Elem()).Interface().(message)
+		require.True(t, actual.Parse(expected.Append(nil)), name)
+		require.Equal(t, expected, actual, name)
+	}
+}
+
+func TestSuspensionSizeShowsNoCall(t *testing.T) {
+	full := Submission{Kind: KindSuspension, Acknowledged: make([]CallID, MaxSuspensionCalls)}
+	require.Len(t, full.Append(nil), len((&Submission{Kind: KindSuspension}).Append(nil)))
+}
+
+func TestOverlongCallListIsRejected(t *testing.T) {
+	encoded := (&Submission{Kind: KindInboxRequest}).Append(nil)
+	encoded[len(encoded)-1] = MaxListedCalls + 1
+	require.False(t, new(Submission).Parse(append(encoded, make([]byte, (MaxListedCalls+1)*len(CallID{}))...)))
+}
+
 func TestVectors(t *testing.T) {
 	for name, encoded := range map[string][]byte{
-		"Registration": sampleRegistration.Append(nil, EnvelopeResume),
-		"Submission":   sampleSubmission.Append(nil),
-		"Delivery":     sampleDelivery.Append(nil),
+		"Registration":   sampleRegistration.Append(nil, EnvelopeResume),
+		"Submission":     sampleSubmission.Append(nil),
+		"Delivery":       sampleDelivery.Append(nil),
+		"Claim":          sampleMessages["claim without a body"].Append(nil),
+		"Grant":          sampleMessages["grant"].Append(nil),
+		"Inbox request":  sampleMessages["inbox request"].Append(nil),
+		"Inbox response": sampleMessages["inbox response"].Append(nil),
 	} {
 		t.Run(name, func(t *testing.T) { codectest.RequireVector(t, name, encoded) })
 	}
@@ -88,14 +145,14 @@ func TestUplinkFrameSizes(t *testing.T) {
 		return len((&wire.Down{Route: route, Payload: addLayer(downlink.Append(nil))}).Append(nil, topology.Relay)) - len(delivery.Body)
 	}
 	for name, size := range map[string]struct{ expected, actual int }{
-		"invite, up":                     {238, measureSubmission(KindInvite)},
-		"invite, down":                   {160, measureDown(wire.DownlinkDelivery, Delivery{Kind: KindInvite, Body: body})},
+		"invite, up":                     {239, measureSubmission(KindInvite)},
+		"invite, down":                   {169, measureDown(wire.DownlinkDelivery, Delivery{Kind: KindInvite, Body: body})},
 		"in-call, up":                    {234, measureSubmission(KindInCall)},
 		"in-call, down":                  {141, measureDown(wire.DownlinkDelivery, Delivery{Kind: KindInCall, From: handle.Peer{1}, Body: body})},
 		"in-call without a handle, down": {77, measureDown(wire.DownlinkDelivery, Delivery{Kind: KindInCall, Body: body})},
-		"full registration":              {460, measureRegistration(EnvelopeFull)},
-		"resumed registration":           {460, measureRegistration(EnvelopeResume)},
-		"reply to a registration":        {297, measureDown(wire.DownlinkCommitted, Delivery{Kind: KindRegistration})},
+		"full registration":              {468, measureRegistration(EnvelopeFull)},
+		"resumed registration":           {468, measureRegistration(EnvelopeResume)},
+		"reply to a registration":        {298, measureDown(wire.DownlinkCommitted, Delivery{Kind: KindRegistration})},
 	} {
 		require.Equal(t, size.expected, size.actual, name)
 	}
@@ -112,61 +169,28 @@ func TestLargestBodyFitsADatagram(t *testing.T) {
 		delivery := addLayer((&Delivery{Kind: kind, Body: body}).Append(nil))
 		require.LessOrEqual(t, len(addLayer((&wire.SpineDownlink{Payload: delivery}).Append(nil))), wire.MaxPayloadSize)
 	}
+	record := Delivery{Kind: KindInboxResponse, State: RecordMissed, Body: make([]byte, MaxBodySize)}
+	require.LessOrEqual(t, len(addLayer((&wire.SpineDownlink{Payload: addLayer(record.Append(nil))}).Append(nil))), wire.MaxPayloadSize)
 	payload := make([]byte, wire.MaxPayloadSize)
 	require.LessOrEqual(t, len((&access.Request{Kind: access.MessageFrame, Class: node.ClassInvite, Payload: payload}).Append(nil))+access.DataOverhead, access.MaxPacketSize)
 	require.LessOrEqual(t, len((&access.Reply{Kind: access.MessageFrame, Payload: payload}).Append(nil))+access.DataOverhead, access.MaxPacketSize)
 }
 
-// requireOptionsFrom requires that source has each optional field of encoded, with the same value if encoded has one.
-func requireOptionsFrom(t *testing.T, source, encoded []byte) {
-	for index := range byte(codec.OptionBit) {
-		optionType := codec.OptionBit | index
-		if value, isEncoded := codec.FindOption(encoded, optionType); isEncoded {
-			expected, isFound := codec.FindOption(source, optionType)
-			require.True(t, isFound, "source lacks the optional field %#x", optionType)
-			if len(value) > 0 {
-				require.Equal(t, expected, value)
-			}
-		}
-	}
-}
-
-// addDefaultOptions pads or truncates the DecidedCalls of source to their fixed size, which every encoding of ReceivedInvites has.
-func addDefaultOptions(source []byte, message any) []byte {
-	submission, isSubmission := message.(*Submission)
-	if value, _ := codec.FindOption(source, optionDecidedCalls); isSubmission && submission.ReceivedInvites != nil && len(value) != len(submission.DecidedCalls) {
-		padded := make([]byte, len(submission.DecidedCalls))
-		copy(padded, value)
-		return append(codec.AppendOption(nil, optionDecidedCalls, padded), source...)
-	}
-	return source
-}
-
-// FuzzParse checks that each message has exactly one encoding after its optional fields, and gains none of those.
+// FuzzParse checks that each message has exactly one encoding after its optional fields.
 func FuzzParse(f *testing.F) {
 	f.Add(sampleRegistration.Append(nil, EnvelopeFull))
-	f.Add(sampleSubmission.Append(nil))
 	f.Add((&Refresh{Version: 2, Tenure: 1, Device: 3, Incarnation: 4}).Append(nil))
-	f.Add(sampleDelivery.Append(nil))
-	f.Add((&Delivery{Kind: KindInCall, From: handle.Peer{1}, Body: PadBody(nil)}).Append(nil))
-	f.Add((&Forward{Kind: KindInCall, Body: PadBody(nil)}).Append(nil))
 	f.Add((&Envelope{Kind: EnvelopeResume}).Append(nil))
-	f.Add((&Forward{Kind: KindInvite, Body: PadBody(nil), IsLowPriority: true}).Append(nil))
-	f.Add((&Submission{Kind: KindSuspension, ReceivedInvites: &[MaxHeldInvites]CallPrefix{{1}, {2}}}).Append(nil))
+	for _, sample := range sampleMessages {
+		f.Add(sample.Append(nil))
+	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if envelope := new(Envelope); envelope.Parse(data) {
 			require.Equal(t, data, envelope.Append(nil))
 		}
-		for _, message := range []interface {
-			Parse(source []byte) bool
-			Append(destination []byte) []byte
-		}{new(Submission), new(Forward), new(Delivery), new(Refresh)} {
-			if message.Parse(data) {
-				encoded := message.Append(nil) // It keeps the optional fields that are known.
-				require.Equal(t, codec.SkipOptions(data), codec.SkipOptions(encoded))
-				requireOptionsFrom(t, addDefaultOptions(data, message), encoded)
-				require.True(t, message.Parse(encoded))
-				require.Equal(t, encoded, message.Append(nil))
+		for _, parsed := range []message{new(Submission), new(Forward), new(Delivery), new(Refresh)} {
+			if parsed.Parse(data) {
+				require.Equal(t, codec.SkipOptions(data), parsed.Append(nil))
 			}
 		}
 		for _, kind := range []EnvelopeKind{EnvelopeFull, EnvelopeResume} {

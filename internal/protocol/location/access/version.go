@@ -9,7 +9,7 @@ import (
 
 const (
 	// Version is the first byte of every packet. It versions every layer that a phone speaks.
-	Version = 3
+	Version = 4
 	// FirstStableVersion is the first whose phones understand a PacketUpgrade. Every later version keeps the
 	// header, the probe and its reply, PacketReset, PacketUpgrade, and the ephemeral key at the start of an initiation.
 	FirstStableVersion = 3

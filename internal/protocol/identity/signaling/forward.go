@@ -1,0 +1,84 @@
+package signaling
+
+import (
+	"time"
+
+	"github.com/vanterra/mist/internal/protocol/codec"
+	"github.com/vanterra/mist/internal/protocol/handle"
+	"github.com/vanterra/mist/internal/protocol/wire"
+)
+
+// Forward is a frame from the sender's lighthouse group to the recipient's. Fields without a comment are those of the Submission.
+type Forward struct {
+	Kind  Kind
+	Flags wire.Flags
+
+	Age                time.Duration // KindInvite, KindInviteRefresh
+	IsLifetimeExtended bool          // KindInvite, KindInviteRefresh
+	// IsLowPriority is set if the caller has recently started other attempts. It never reaches the callee.
+	IsLowPriority bool   // KindInvite, KindInviteRefresh
+	Callee        Box    // KindInvite, KindInviteRefresh
+	CallID        CallID // KindInviteRefresh
+
+	To                                                   handle.Reply // KindInCall, KindRefusal
+	OmitsFrom, RequestsReceipt, RequestsRenewal, IsFinal bool         // KindInCall
+	Refusal                                              wire.Refusal // KindRefusal
+
+	// KindRefusal has no Tag and Body, and a From only in reply to RequestsRenewal.
+	Tag  uint32
+	From handle.Reply
+	Body []byte
+}
+
+// HasFrom reports whether the Delivery must have a From.
+func (f *Forward) HasFrom() bool {
+	return !f.OmitsFrom && (f.Kind != KindRefusal || f.From != handle.Reply{})
+}
+
+// GetCallID returns the attempt of a parsed KindInvite or KindInviteRefresh.
+func (f *Forward) GetCallID() CallID {
+	if f.Kind == KindInvite {
+		return GetCallID(f.Body)
+	}
+	return f.CallID
+}
+
+func (f *Forward) transcode(c *codec.Codec) {
+	codec.Uint8(c, &f.Kind)
+	codec.Uint8(c, &f.Flags)
+	c.Require(f.Flags&^wire.PhoneFlags == 0)
+	switch f.Kind {
+	case KindInvite, KindInviteRefresh:
+		c.Milliseconds(&f.Age)
+		c.Bits(&f.IsLifetimeExtended, &f.IsLowPriority)
+		c.Array(f.Callee[:])
+	case KindInCall:
+		c.Array(f.To[:])
+		c.Bits(&f.OmitsFrom, &f.RequestsReceipt, &f.RequestsRenewal, &f.IsFinal)
+	case KindRefusal:
+		c.Array(f.To[:])
+		f.Refusal.Transcode(c)
+		transcodeOptionalHandle(c, f.From[:])
+		return
+	default:
+		c.Require(false)
+	}
+	codec.Uint32(c, &f.Tag)
+	c.Array(f.From[:])
+	if f.Kind == KindInviteRefresh {
+		c.Array(f.CallID[:])
+	} else {
+		TranscodeBody(c, &f.Body)
+	}
+}
+
+// Append appends the encoding to destination.
+func (f *Forward) Append(destination []byte) []byte {
+	return codec.Append(destination, func(c *codec.Codec) { f.transcode(c) })
+}
+
+// Parse overwrites f and reports whether source is well formed.
+func (f *Forward) Parse(source []byte) bool {
+	*f = Forward{}
+	return codec.Parse(codec.SkipOptions(source), func(c *codec.Codec) { f.transcode(c) })
+}

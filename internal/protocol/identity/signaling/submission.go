@@ -1,0 +1,114 @@
+package signaling
+
+import (
+	"time"
+
+	"github.com/vanterra/mist/internal/protocol/codec"
+	"github.com/vanterra/mist/internal/protocol/handle"
+	"github.com/vanterra/mist/internal/protocol/topology"
+)
+
+// Submission is a message from a registered phone to its own lighthouse group.
+type Submission struct {
+	Kind Kind
+	// Tag is the phone's reference for a refusal or response. It must be unrelated to the tag in the access layer.
+	Tag uint32
+
+	// Age is an upper bound on the time since the attempt's first transmission.
+	Age time.Duration // KindInvite, KindInviteRefresh
+	// IsLifetimeExtended is set if the frame's lifetime exceeds timing.FrameLifetime.
+	IsLifetimeExtended bool             // KindInvite, KindInviteRefresh
+	CalleeGroup        topology.GroupID // KindInvite, KindInviteRefresh
+	Callee             Box              // KindInvite, KindInviteRefresh
+	CallID             CallID           // KindInviteRefresh, KindClaim
+	Nonce              ClaimNonce       // KindClaim, KindInboxRequest
+
+	To handle.Peer // KindInCall, KindClaim
+	// OmitsFrom is set if the recipient needs no fresh handle for the sender.
+	OmitsFrom bool // KindInCall
+	// RequestsReceipt makes the recipient's lighthouse reply with wire.ReasonForwarded.
+	RequestsReceipt bool // KindInCall
+	// RequestsRenewal makes the recipient's lighthouse reply with a refusal whose From replaces To.
+	RequestsRenewal bool // KindInCall
+	// AcknowledgesRecord acknowledges the sender's claimed record that has the CallPrefix of Body. It gets no confirmation.
+	AcknowledgesRecord bool // KindInCall
+	// IsFinal makes the recipient's group store Body as an end record. The commit draws wire.ReasonForwarded.
+	IsFinal bool // KindInCall
+
+	// Version is that of the binding whose route the phone leaves.
+	Version uint64 // KindSuspension
+	// Acknowledged lists the records that the phone has no further use for. The size of a KindSuspension does not depend on it.
+	Acknowledged []CallID // KindInboxRequest, KindSuspension
+	// Released lists the attempts for which the process with Nonce has not rung and will not ring.
+	Released []CallID // KindInboxRequest
+	// Fetches requests the first record after Cursor, which is zero or the Cursor of a KindInboxResponse.
+	Fetches bool   // KindInboxRequest
+	Cursor  uint32 // KindInboxRequest
+	// AcknowledgedDropCount is zero, or a Delivery.DroppedCount that the application has received.
+	AcknowledgedDropCount uint32 // KindInboxRequest
+
+	// Body is the phone-phone layer, padded by PadBody. That of a KindClaim may be empty.
+	Body []byte // KindInvite, KindInCall, KindClaim
+}
+
+func (s *Submission) transcode(c *codec.Codec) {
+	codec.Uint8(c, &s.Kind)
+	codec.Uint32(c, &s.Tag)
+	switch s.Kind {
+	case KindInvite:
+		s.transcodeAttempt(c)
+		TranscodeBody(c, &s.Body)
+	case KindInviteRefresh:
+		s.transcodeAttempt(c)
+		c.Array(s.CallID[:])
+	case KindInCall:
+		c.Array(s.To[:])
+		c.Bits(&s.OmitsFrom, &s.RequestsReceipt, &s.RequestsRenewal, &s.AcknowledgesRecord, &s.IsFinal)
+		TranscodeBody(c, &s.Body)
+	case KindClaim:
+		c.Array(s.CallID[:])
+		codec.Uint64(c, &s.Nonce)
+		c.Require(s.Nonce != 0)
+		c.Array(s.To[:])
+		transcodeOptionalBody(c, &s.Body)
+	case KindInboxRequest:
+		codec.Uint64(c, &s.Nonce)
+		c.Bool(&s.Fetches)
+		codec.Uint32(c, &s.Cursor)
+		codec.Uint32(c, &s.AcknowledgedDropCount)
+		transcodeCallIDs(c, &s.Acknowledged, MaxListedCalls)
+		transcodeCallIDs(c, &s.Released, MaxListedCalls)
+	case KindSuspension:
+		codec.Uint64(c, &s.Version)
+		transcodeCallIDs(c, &s.Acknowledged, MaxSuspensionCalls)
+		c.Padding(max(0, MaxSuspensionCalls-len(s.Acknowledged)) * len(CallID{}))
+	default:
+		c.Require(false)
+	}
+}
+
+func (s *Submission) transcodeAttempt(c *codec.Codec) {
+	c.Milliseconds(&s.Age)
+	c.Bool(&s.IsLifetimeExtended)
+	codec.Uint16(c, &s.CalleeGroup)
+	c.Array(s.Callee[:])
+}
+
+// GetCallID returns the attempt of a parsed KindInvite or KindInviteRefresh.
+func (s *Submission) GetCallID() CallID {
+	if s.Kind == KindInvite {
+		return GetCallID(s.Body)
+	}
+	return s.CallID
+}
+
+// Append appends the encoding to destination.
+func (s *Submission) Append(destination []byte) []byte {
+	return codec.Append(destination, func(c *codec.Codec) { s.transcode(c) })
+}
+
+// Parse overwrites s and reports whether source is well formed.
+func (s *Submission) Parse(source []byte) bool {
+	*s = Submission{}
+	return codec.Parse(codec.SkipOptions(source), func(c *codec.Codec) { s.transcode(c) })
+}
