@@ -20,10 +20,9 @@ const maxRingDelay = timing.MaxFrameLifetime + timing.FenceMargin
 func (c *Checker) checkRepeatedStep(call *replay.Call, event *history.Event) {
 	switch event.Kind {
 	case history.KindHangup: // A user may press the key twice.
-	case history.KindMissed: // Another incarnation may show it too.
-		since := call.Times[replay.Missed]
-		if c.state.IsAvailable(c.state.GetCurrentPhoneID(event.Identity), since) || c.state.HasSingleIncarnation(event.Identity, since) {
-			c.addCallViolation(RuleRepeatedEvent, call, *event)
+	case history.KindMissed: // observeReport has checked it.
+		if event.State == history.ReportMissed {
+			call.ReportState = history.ReportMissed
 		}
 	case history.KindOutcome:
 		c.addCallViolation(RuleSecondOutcome, call, *event)
@@ -58,10 +57,9 @@ func (c *Checker) checkCall(call *replay.Call) {
 		{RuleMissingOutcome, !call.Has(replay.Outcome)},
 		{RuleWrongCallee, call.Has(replay.Ring) && call.Phones[history.Callee].Identity != call.Callee},
 		{RuleWrongCallee, call.Has(replay.Missed) && call.MissedIdentity != call.Callee},
-		{RuleRungAndMissed, call.Has(replay.Ring) && call.Has(replay.Missed)},
+		{RuleRungAndMissed, call.Has(replay.Ring) && call.Has(replay.Missed) && call.ReportState == history.ReportMissed},
 		{RuleLateRing, follows(replay.Ring, replay.Outcome) &&
 			call.Times[replay.Ring]-call.Times[replay.Outcome] > maxRingDelay+c.getSkew(call.Shards[replay.Ring], call.Shards[replay.Outcome])},
-		{RuleRingbackWithoutRing, lacksRing(replay.Ringback)},
 		{RuleConnectedWithoutRing, isConnected && lacksRing(replay.Outcome)},
 		{RuleCalleeConnectedAlone, lacksConnection(replay.CalleeConnected)},
 		{RuleConnectedAfterEnd, follows(replay.CalleeConnected, replay.CalleeEnd)},
@@ -77,6 +75,24 @@ func (c *Checker) checkCall(call *replay.Call) {
 	}
 	c.checkOpenSide(call, history.Caller)
 	c.checkOpenSide(call, history.Callee)
+}
+
+// checkEarlyRingback checks the oldest of earlyRingbacks, once its ring is due. The lighthouse sends the ringback and the
+// permission to ring together, so only a fault or an early end separates them. The claim's record must then be reported.
+func (c *Checker) checkEarlyRingback() {
+	call := c.earlyRingbacks[0]
+	c.earlyRingbacks = c.earlyRingbacks[1:]
+	if call.Has(replay.Ring) || !call.Has(replay.Start) {
+		return
+	}
+	since, ringbackTime := call.Times[replay.Start]-2*c.maxSkew, call.Times[replay.Ringback]
+	isEndedByCaller := slices.Contains([]history.Reason{history.ReasonCancelled, history.ReasonTimeout, history.ReasonPowerOff, history.ReasonSuperseded}, call.Reason)
+	if isEndedByCaller && call.Times[replay.Outcome]-ringbackTime <= timing.MaxRoundTrip ||
+		c.faults.wasActiveSince(since) || !c.state.IsUndisturbed(c.state.GetCurrentPhoneID(call.Callee), since) {
+		c.requireReport(call.Callee, call.GetEvent(replay.Ringback), ringbackTime+maxRingDelay)
+	} else {
+		c.addCallViolation(RuleRingbackWithoutRing, call)
+	}
 }
 
 // checkOpenSide checks a side that is still in the call at the end of the history. That is legal for

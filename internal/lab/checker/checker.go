@@ -32,7 +32,10 @@ type Checker struct {
 	earlyRings map[history.Identity]history.Event
 	losses     map[history.Identity]loss
 	rollCall   rollCall
-	heldCalls  heldCalls
+	faults     faults
+	reports    reports
+	// earlyRingbacks holds, in time order, the attempts whose ringback no ring had preceded.
+	earlyRingbacks []*replay.Call
 	// isDraining reports that the run has started to end every call.
 	isDraining bool
 	// hasRejections reports that the history records reject events.
@@ -56,7 +59,7 @@ func New(symbols *history.Symbols) *Checker {
 		rollCall: rollCall{
 			failures: make(map[history.Identity][]rollCallFailure), reached: make(map[history.Identity]bool), refusals: make(map[history.Identity]*replay.Call),
 		},
-		heldCalls: heldCalls{awaitingWake: make(map[history.Identity][]deliveredPush), pushes: make(map[history.Identity][]pushTimes)},
+		reports: reports{inboxes: make(map[history.Identity]*inbox), latest: make(map[uint64]reportTimes)},
 	}
 }
 
@@ -72,10 +75,13 @@ func (c *Checker) Observe(event *history.Event) {
 	for len(c.deferred) > 0 && event.Time-c.deferred[0].call.Times[c.deferred[0].step] > 2*c.maxSkew {
 		c.checkDeferredStep()
 	}
-	c.advanceHeldCalls(event.Time)
+	for len(c.earlyRingbacks) > 0 && event.Time-c.earlyRingbacks[0].Times[replay.Ringback] > maxRingDelay+2*c.maxSkew {
+		c.checkEarlyRingback()
+	}
+	c.observeReports(event)
 	switch event.Kind {
 	case history.KindFault:
-		c.heldCalls.observeFault(event, c.symbols.GetNote(event.Note).Name)
+		c.faults.observeFault(event, c.symbols.GetNote(event.Note).Name)
 	case history.KindShard:
 		c.AssumeClockSkew(event.Shard, c.symbols.GetNote(event.Note).ClockSkew)
 	case history.KindPhase:
@@ -84,7 +90,6 @@ func (c *Checker) Observe(event *history.Event) {
 		c.isDraining = c.isDraining || c.rollCall.hasStarted || name == history.PhaseDrain
 	case history.KindRegisterAck:
 		c.checkAcknowledgment(event)
-		c.heldCalls.observeAcknowledgment(event)
 	case history.KindBindingLost:
 		c.observeLoss(event)
 	case history.KindViolation:
@@ -93,7 +98,6 @@ func (c *Checker) Observe(event *history.Event) {
 		c.hasRejections = true
 	case history.KindPush:
 		c.rollCall.observePush(event, c.state.GetBinding(event.Identity).Version)
-		c.heldCalls.observePush(event)
 	case history.KindRing:
 		c.checkRing(event)
 		c.rollCall.observeRing(event)
@@ -109,6 +113,9 @@ func (c *Checker) Observe(event *history.Event) {
 func (c *Checker) observeStep(call *replay.Call, step replay.Step) {
 	if step == replay.Start {
 		call.IsMarked = c.rollCall.hasStarted
+	}
+	if step == replay.Ringback && !call.Has(replay.Ring) {
+		c.earlyRingbacks = append(c.earlyRingbacks, call)
 	}
 	if step == replay.CallerEnd || step == replay.CalleeEnd || step == replay.Outcome {
 		c.deferred = append(c.deferred, callStep{call, step})
@@ -136,13 +143,16 @@ func (c *Checker) Finish() Result {
 	for len(c.deferred) > 0 {
 		c.checkDeferredStep()
 	}
+	for len(c.earlyRingbacks) > 0 {
+		c.checkEarlyRingback()
+	}
 	for call := range c.state.IterateCalls() {
 		c.result.CallCount++
 		c.checkCall(call)
 		c.finishRollCallAttempt(call)
 	}
 	c.checkCrossedAttempts()
-	c.finishHeldCalls()
+	c.finishReports()
 	c.result.RollCallIdentityCount = len(c.rollCall.reached)
 	slices.SortStableFunc(c.result.Violations, func(a, b Violation) int { return cmp.Compare(a.Time, b.Time) })
 	return c.result

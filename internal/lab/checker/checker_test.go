@@ -61,7 +61,7 @@ func TestLegalRacesPass(t *testing.T) {
 func TestShardsAreOrderedOnlyBeyondClockSkew(t *testing.T) {
 	require.Empty(t, checkFiles(t, listFiles(t, "shards/callee-early/*")...).Violations)
 	require.Empty(t, checkFiles(t, listFiles(t, "shards/callee-late/*")...).Violations)
-	require.ElementsMatch(t, []string{"ringback-without-ring", "dropped-call"},
+	require.ElementsMatch(t, []string{"connected-without-ring", "dropped-call"},
 		listViolatedRules(checkFiles(t, listFiles(t, "shards/beyond-skew/*")...)))
 }
 
@@ -69,7 +69,7 @@ func TestClockSkewDoesNotApplyWithinShard(t *testing.T) {
 	symbols := new(history.Symbols)
 	promises := checker.New(symbols)
 	promises.AssumeClockSkew(0, time.Second)
-	require.NoError(t, history.ReadFiles(listFiles(t, "invalid/ringback-without-ring.ring-is-later.*"), symbols, promises))
+	require.NoError(t, history.ReadFiles(listFiles(t, "invalid/connected-without-ring.ring-is-later.*"), symbols, promises))
 	require.Equal(t, 1, promises.Finish().Count)
 }
 

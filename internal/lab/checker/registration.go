@@ -40,17 +40,20 @@ func (c *Checker) checkAcknowledgment(event *history.Event) {
 }
 
 // checkRing allows a version above the acknowledged one: a phone takes calls while a roam awaits its
-// acknowledgment. It also allows the old device to ring until a takeover is acknowledged.
+// acknowledgment, and so does the next process of the acknowledged device. It also allows the old device to ring until a
+// takeover is acknowledged.
 func (c *Checker) checkRing(event *history.Event) {
 	binding := c.state.GetBinding(event.Identity)
 	phone := c.state.GetPhone(replay.PhoneID{Identity: event.Identity, Incarnation: event.Incarnation})
+	isNextProcess := binding.IsRegistered() && phone.Device != 0 && event.Version > binding.Version &&
+		phone.Device == c.state.GetPhone(c.state.GetCurrentPhoneID(event.Identity)).Device
 	switch {
-	case !phone.WasAcknowledged:
+	case !phone.WasAcknowledged && !isNextProcess:
 		c.addViolation(RuleUnacknowledgedRing, *event)
 	case event.Version > binding.Version && event.Version <= c.losses[event.Identity].version:
 		binding.Version, binding.Incarnation = event.Version, event.Incarnation // A refresh has restored it.
 	case c.isWaived(event.Identity, event.Time):
-	case event.Incarnation != binding.Incarnation:
+	case event.Incarnation != binding.Incarnation && !isNextProcess:
 		c.addViolation(RuleSupersededRing, c.getLastAcknowledgment(event.Identity), *event)
 	case event.Version < binding.Version:
 		c.addViolation(RuleStaleRing, c.getLastAcknowledgment(event.Identity), *event)

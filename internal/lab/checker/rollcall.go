@@ -15,7 +15,7 @@ type rollCall struct {
 	failures map[history.Identity][]rollCallFailure
 	// refusals holds each identity's latest attempt with an outcome, if that was refused although it had to ring.
 	refusals map[history.Identity]*replay.Call
-	// reached holds the identities that have rung, or have shown a missed call after a kill.
+	// reached holds the identities that have rung.
 	reached map[history.Identity]bool
 }
 
@@ -25,13 +25,7 @@ type rollCallFailure struct {
 	acknowledgment history.Event
 	// wasPushed is set once a later push has shown that the binding survived.
 	wasPushed bool
-	// wasKilled is set if the callee's process had been killed.
-	wasKilled bool
 }
-
-// isViolation exempts a killed phone's missed call, because that phone may be unable to prove that a ring is the
-// first. The missed call may follow the outcome.
-func (f rollCallFailure) isViolation() bool { return !f.wasKilled || !f.call.Has(replay.Missed) }
 
 // observePush takes the version that was last acknowledged.
 func (r *rollCall) observePush(event *history.Event, version uint64) {
@@ -71,7 +65,7 @@ func (c *Checker) checkRollCallAttempt(call *replay.Call) {
 		c.rollCall.refusals[call.Callee] = call
 		return
 	}
-	failure := rollCallFailure{call: call, acknowledgment: c.getLastAcknowledgment(call.Callee), wasKilled: callee.KilledUntil > since}
+	failure := rollCallFailure{call: call, acknowledgment: c.getLastAcknowledgment(call.Callee)}
 	c.rollCall.failures[call.Callee] = append(c.rollCall.failures[call.Callee], failure)
 }
 
@@ -87,12 +81,7 @@ func (c *Checker) finishRollCallAttempt(call *replay.Call) {
 	} else if c.rollCall.refusals[call.Callee] == call && !c.rollCall.reached[call.Callee] {
 		c.addCallViolation(RuleRefusedRollCall, call)
 	}
-	failures := c.rollCall.failures[call.Callee]
-	switch index := slices.IndexFunc(failures, func(failure rollCallFailure) bool { return failure.call == call }); {
-	case index < 0:
-	case !failures[index].isViolation():
-		c.rollCall.reached[call.Callee] = true
-	case !slices.ContainsFunc(failures[:index], rollCallFailure.isViolation):
-		c.addCallViolation(RuleUnreachable, call, failures[index].acknowledgment)
+	if failures := c.rollCall.failures[call.Callee]; len(failures) > 0 && failures[0].call == call {
+		c.addCallViolation(RuleUnreachable, call, failures[0].acknowledgment)
 	}
 }

@@ -25,7 +25,7 @@ var (
 	RuleSupersededRing = defineRule("P2", "superseded-ring",
 		"an incarnation rang after another one was acknowledged")
 	RuleUnacknowledgedRing = defineRule("P2", "unacknowledged-ring",
-		"an incarnation rang before its first acknowledgment")
+		"an incarnation rang before its first acknowledgment, and is not the next process of the acknowledged device")
 	RulePoweredOffRing = defineRule("P2", "powered-off-ring",
 		"an incarnation rang without power, or without a process")
 
@@ -36,19 +36,19 @@ var (
 	RuleSecondRing = defineRule("P3", "second-ring",
 		"an attempt rang more than once")
 	RuleRungAndMissed = defineRule("P3", "rung-and-missed",
-		"an attempt rang and was also shown as missed")
+		"an attempt rang and was reported as missed, or was reported by the process in which it rang")
 	RuleLateRing = defineRule("P3", "late-ring",
 		"an attempt rang more than "+maxRingDelay.String()+" after its outcome")
 	RuleLostCall = defineRule("P3", "lost-call",
-		"an attempt's push woke the phone, and the attempt neither rang nor was shown as missed")
+		"an attempt had a push or a ringback, and neither rang nor was reported after the callee's next fetch")
 	RuleRepeatedEvent = defineRule("P3", "repeated-event",
-		"a call has a second call_start, ringback, callee_connected, missed, or call_end of one side")
+		"a call has a second call_start, ringback, callee_connected or call_end of one side, or a report in the same process or after its committed acknowledgment")
 	RuleWrongCallee = defineRule("P3", "wrong-callee",
-		"an identity other than the callee rang, or showed a missed call")
+		"an identity other than the callee rang, or got the report")
 	RuleUnknownCall = defineRule("P3", "unknown-call",
 		"an event of a call has no call_start before it")
 	RuleRingbackWithoutRing = defineRule("P3", "ringback-without-ring",
-		"the caller had a ringback with no ring before it")
+		"the caller had a ringback without a ring within "+maxRingDelay.String()+", and no fault or early end explains that")
 	RuleConnectedWithoutRing = defineRule("P3", "connected-without-ring",
 		"the caller connected with no ring before it")
 	RuleCalleeConnectedAlone = defineRule("P3", "callee-connected-alone",

@@ -90,6 +90,12 @@ func (s *Symbols) decodeValue(field field, raw []byte, event *Event, note *Note)
 		event.Call, err = s.decodeID(raw)
 	case fieldIncarnation:
 		event.Incarnation, err = s.decodeID(raw)
+	case fieldDevice:
+		event.Device, err = s.decodeID(raw)
+	case fieldState:
+		event.State, err = decodeEnum[ReportState](raw, reportStateNames)
+	case fieldDropCount:
+		event.Count, err = decodeUnsigned[uint32](raw)
 	case fieldIdentity, fieldCaller:
 		event.Identity, err = s.decodeIdentity(raw)
 	case fieldCallee:

@@ -12,7 +12,7 @@ const (
 	KindPhase           Kind = iota + 1 // Note
 	KindFault                           // Note
 	KindShard                           // Note
-	KindLogin                           // Identity, Incarnation
+	KindLogin                           // Identity, Incarnation, Device
 	KindRegisterAck                     // Identity, Incarnation, Version, Delay
 	KindPowerOff                        // Identity, Incarnation
 	KindLogout                          // Identity, Incarnation
@@ -30,13 +30,15 @@ const (
 	KindKilled                          // Identity, Incarnation
 	KindWake                            // Identity, Incarnation
 	KindPush                            // Identity, Calls, Delay
-	KindMissed                          // Call, Identity
+	KindMissed                          // Call, Identity, State
+	KindReportAck                       // Call, Identity
+	KindReportsDropped                  // Identity, Count
 )
 
 var kindNames = []string{
 	"", "phase", "fault", "shard", "login", "register_ack", "power_off", "logout",
 	"call_start", "ring", "ringback", "outcome", "callee_connected", "hangup", "call_end", "reject", "binding_lost", "violation",
-	"suspend", "killed", "wake", "push", "missed",
+	"suspend", "killed", "wake", "push", "missed", "report_ack", "reports_dropped",
 }
 
 func (k Kind) String() string { return kindNames[k] }
@@ -71,6 +73,21 @@ const (
 var outcomeNames = []string{"", "connected", "rejected", "busy", "timed_out"}
 
 func (o Outcome) String() string { return outcomeNames[o] }
+
+// ReportState is what a call report says about its attempt.
+type ReportState uint8
+
+// The states of a report.
+const (
+	// ReportMissed says that the attempt has not rung, and never will.
+	ReportMissed ReportState = iota
+	// ReportUnconfirmed says that it may have rung.
+	ReportUnconfirmed
+)
+
+var reportStateNames = []string{"missed", "unconfirmed"}
+
+func (s ReportState) String() string { return reportStateNames[s] }
 
 // Reason qualifies an outcome or the end of a call. The set is open: [Symbols.InternReason] maps any
 // text to a Reason.
@@ -123,6 +140,8 @@ type Event struct {
 	// Incarnation is unique among the incarnations of Identity.
 	Incarnation uint64
 	Version     uint64
+	// Device is shared by the incarnations that use one profile, or zero if it is not stated.
+	Device uint64
 	// Delay is the time from the start of a roam to its acknowledgment, or zero. The delay of a login
 	// follows from its event. In a push, it is the delay that the push service drew.
 	Delay time.Duration
@@ -133,8 +152,10 @@ type Event struct {
 	Note     NoteID
 	// Descriptions is a digest of the two session descriptions in effect, or zero if it is not stated.
 	Descriptions uint32
-	Reason       Reason
-	Cohort       Cohort
+	// Count is the number of reports that a full inbox has dropped.
+	Count  uint32
+	Reason Reason
+	Cohort Cohort
 	// Regions is indexed by Side.
 	Regions [2]Region
 	// Shard is the index of the file that the event was read from. Producers leave it zero.
@@ -142,6 +163,7 @@ type Event struct {
 	Kind    Kind
 	Side    Side
 	Outcome Outcome
+	State   ReportState
 }
 
 // Note holds the variable-length fields of a phase, fault, shard or violation event.

@@ -27,13 +27,16 @@ const (
 	fieldCalleeRegion
 	fieldCalls
 	fieldPushDelay
+	fieldDevice
+	fieldState
+	fieldDropCount
 	fieldCount
 )
 
 var fieldNames = [fieldCount]string{
 	"t", "event", "call", "identity", "incarnation", "version", "caller", "callee", "side", "outcome",
 	"reason", "cohort", "roam_delay", "name", "action", "routers", "clock_skew", "shard_count", "descriptions",
-	"caller_region", "callee_region", "calls", "delay",
+	"caller_region", "callee_region", "calls", "delay", "device", "state", "count",
 }
 
 // kindFields lists the fields of each kind of event that follow fieldTime and fieldEvent.
@@ -41,7 +44,7 @@ var kindFields = [...][]field{
 	KindPhase:           {fieldName},
 	KindFault:           {fieldAction, fieldRouters},
 	KindShard:           {fieldName, fieldClockSkew, fieldShardCount},
-	KindLogin:           {fieldIdentity, fieldIncarnation},
+	KindLogin:           {fieldIdentity, fieldIncarnation, fieldDevice},
 	KindRegisterAck:     {fieldIdentity, fieldIncarnation, fieldVersion, fieldDelay},
 	KindPowerOff:        {fieldIdentity, fieldIncarnation},
 	KindLogout:          {fieldIdentity, fieldIncarnation},
@@ -59,12 +62,15 @@ var kindFields = [...][]field{
 	KindKilled:          {fieldIdentity, fieldIncarnation},
 	KindWake:            {fieldIdentity, fieldIncarnation},
 	KindPush:            {fieldIdentity, fieldCalls, fieldPushDelay},
-	KindMissed:          {fieldCall, fieldIdentity},
+	KindMissed:          {fieldCall, fieldIdentity, fieldState},
+	KindReportAck:       {fieldCall, fieldIdentity},
+	KindReportsDropped:  {fieldIdentity, fieldDropCount},
 }
 
 // isOptional reports whether an event may omit the field.
 func (f field) isOptional() bool {
-	return f == fieldReason || f == fieldCohort || f == fieldDelay || f == fieldRouters || f == fieldShardCount || f == fieldDescriptions || f.isRegion()
+	return f == fieldReason || f == fieldCohort || f == fieldDelay || f == fieldRouters || f == fieldShardCount || f == fieldDescriptions ||
+		f == fieldDevice || f == fieldState || f.isRegion()
 }
 
 func (f field) isRegion() bool { return f == fieldCallerRegion || f == fieldCalleeRegion }

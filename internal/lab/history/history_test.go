@@ -29,6 +29,11 @@ const everyKind = `{"t":0,"event":"shard","name":"1/1","clock_skew":250000,"shar
 {"t":11,"event":"call_end","call":"c","side":"caller","reason":"remote hang-up"}
 {"t":11,"event":"call_end","call":"c","side":"callee","reason":"hangup","descriptions":4294967295}
 {"t":11,"event":"reject","call":"d"}
+{"t":11,"event":"login","identity":7,"incarnation":"second","device":"tablet","address":"mist1a"}
+{"t":11,"event":"missed","call":"d","identity":7,"state":"missed"}
+{"t":11,"event":"missed","call":"e","identity":7,"state":"unconfirmed"}
+{"t":11,"event":"report_ack","call":"e","identity":7}
+{"t":11,"event":"reports_dropped","identity":7,"count":3}
 {"t":12,"event":"logout","identity":"bob","incarnation":3}
 {"t":13,"event":"power_off","identity":7,"incarnation":"first"}
 `

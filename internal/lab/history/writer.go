@@ -43,7 +43,7 @@ func (s *Symbols) appendFields(line []byte, event *Event) []byte {
 	line = appendString(append(line, `,"event":`...), event.Kind.String())
 	for _, field := range kindFields[event.Kind] {
 		if (field == fieldDelay && event.Delay == 0) || (field == fieldCohort && event.Cohort == 0) || (field == fieldDescriptions && event.Descriptions == 0) ||
-			(field.isRegion() && event.Regions[field-fieldCallerRegion] == 0) {
+			(field == fieldDevice && event.Device == 0) || (field.isRegion() && event.Regions[field-fieldCallerRegion] == 0) {
 			continue
 		}
 		line = append(append(append(line, `,"`...), fieldNames[field]...), `":`...)
@@ -69,6 +69,12 @@ func (s *Symbols) appendValue(line []byte, field field, event *Event) []byte {
 		return s.appendIdentity(line, event.Callee)
 	case fieldIncarnation:
 		return s.appendID(line, event.Incarnation)
+	case fieldDevice:
+		return s.appendID(line, event.Device)
+	case fieldState:
+		return appendString(line, event.State.String())
+	case fieldDropCount:
+		return strconv.AppendUint(line, uint64(event.Count), 10)
 	case fieldCall:
 		return s.appendID(line, event.Call)
 	case fieldVersion:

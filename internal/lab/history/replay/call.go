@@ -65,7 +65,7 @@ type Call struct {
 	PushDelay time.Duration
 	// Callee is the identity that the caller dialed.
 	Callee history.Identity
-	// MissedIdentity is the identity that showed a missed call.
+	// MissedIdentity is the identity that got the report.
 	MissedIdentity history.Identity
 	Shards         [stepCount]uint16
 	EndReasons     [2]history.Reason
@@ -74,6 +74,8 @@ type Call struct {
 	Cohort         history.Cohort
 	Regions        [2]history.Region
 	Outcome        history.Outcome
+	// ReportState is that of the first report, which is the step Missed.
+	ReportState history.ReportState
 	// IsMarked is free for the owner of the State to use.
 	IsMarked bool
 }
@@ -99,7 +101,7 @@ func (c *Call) GetEvent(step Step) history.Event {
 		event.Identity, event.Incarnation = c.Phones[step-Start].Identity, c.Phones[step-Start].Incarnation
 		event.Callee, event.Version = c.Callee, c.RingVersion
 	case Missed:
-		event.Identity = c.MissedIdentity
+		event.Identity, event.State = c.MissedIdentity, c.ReportState
 	case Outcome:
 		event.Outcome, event.Reason = c.Outcome, c.Reason
 	case CallerHangup, CalleeHangup:
@@ -145,7 +147,7 @@ func (s *State) applyCall(event *history.Event) (call *Call, isRepeated bool) {
 	case Ring:
 		call.Phones[history.Callee], call.RingVersion = PhoneID{event.Identity, event.Incarnation}, event.Version
 	case Missed:
-		call.MissedIdentity = event.Identity
+		call.MissedIdentity, call.ReportState = event.Identity, event.State
 	case Outcome:
 		call.Outcome, call.Reason = event.Outcome, event.Reason
 	case CallerEnd, CalleeEnd:

@@ -15,6 +15,8 @@ type PhoneID struct {
 
 // Phone is the state of one incarnation.
 type Phone struct {
+	// Device is that of the latest login.
+	Device uint64
 	// LoginTime is the start of the login that awaits its acknowledgment, or Never.
 	LoginTime time.Duration
 	// PowerOffTime is Never while the phone has power.
@@ -146,7 +148,7 @@ func (s *State) applyRegistration(event *history.Event) {
 	switch event.Kind {
 	case history.KindLogin:
 		binding.pendingLogins++
-		phone.ExitTime = Never
+		phone.ExitTime, phone.Device = Never, event.Device
 		phone.LoginTime, phone.requestTime = min(phone.LoginTime, event.Time), event.Time
 		phone.PowerOffTime, phone.isLoggedOut = Never, false
 	case history.KindRegisterAck:

@@ -1,0 +1,198 @@
+package checker
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/vanterra/mist/internal/lab/history"
+	"github.com/vanterra/mist/internal/lab/history/replay"
+	"github.com/vanterra/mist/internal/protocol/timing"
+)
+
+const (
+	// fetchTimeout is the time after an acknowledgment in which a running phone must have fetched its records.
+	fetchTimeout = 30 * time.Second
+	// leaderChangeTime covers an election, and the time for which the new leader treats every attempt as live.
+	leaderChangeTime = 15 * time.Second
+	// maxPushLag bounds the time from a lighthouse's request for a push until the push service has accepted it.
+	maxPushLag = 5 * time.Second
+)
+
+// reports is the state of the rules on call reports.
+type reports struct {
+	// inboxes has the identities that have had a report, or to which one is due.
+	inboxes map[history.Identity]*inbox
+	// latest has the calls that have been reported.
+	latest map[uint64]reportTimes
+	// fetches holds, in time order, the acknowledgments of those identities in the last fetchTimeout.
+	fetches []history.Event
+	due     []dueReport
+}
+
+// inbox holds the latest times of an identity's events, each math.MinInt64 before the first.
+type inbox struct {
+	// fetchTime is the start of the latest fetch that must have returned all earlier records.
+	fetchTime                       time.Duration
+	exitTime, suspendTime, dropTime time.Duration
+}
+
+// reportTimes holds the times of a call's latest report, and of its first report_ack or replay.Never.
+type reportTimes struct{ report, acknowledgment time.Duration }
+
+// dueReport is a push or a ringback. It proves that the lighthouses have a record, which any fetch from time onward returns.
+type dueReport struct {
+	callee   history.Identity
+	evidence history.Event
+	time     time.Duration
+}
+
+func (r *reports) getInbox(identity history.Identity) *inbox {
+	if r.inboxes[identity] == nil {
+		r.inboxes[identity] = &inbox{math.MinInt64, math.MinInt64, math.MinInt64, math.MinInt64}
+	}
+	return r.inboxes[identity]
+}
+
+func (c *Checker) requireReport(callee history.Identity, evidence history.Event, fetchTime time.Duration) {
+	c.reports.getInbox(callee)
+	c.reports.due = append(c.reports.due, dueReport{callee, evidence, fetchTime})
+}
+
+// observeReports must see event before the state does.
+func (c *Checker) observeReports(event *history.Event) {
+	r := &c.reports
+	for ; len(r.fetches) > 0 && event.Time-r.fetches[0].Time > fetchTimeout; r.fetches = r.fetches[1:] {
+		c.completeFetch(&r.fetches[0])
+	}
+	switch event.Kind {
+	case history.KindPush:
+		c.requireReport(event.Identity, *event, event.Time)
+	case history.KindMissed:
+		c.observeReport(event)
+	case history.KindReportAck:
+		if times, exists := r.latest[event.Call]; exists {
+			r.latest[event.Call] = reportTimes{times.report, min(times.acknowledgment, event.Time)}
+		}
+	case history.KindReportsDropped:
+		r.getInbox(event.Identity).dropTime = event.Time
+	case history.KindRegisterAck:
+		if r.inboxes[event.Identity] != nil {
+			r.fetches = append(r.fetches, *event)
+		}
+	case history.KindSuspend, history.KindKilled, history.KindPowerOff:
+		if box := r.inboxes[event.Identity]; box != nil {
+			c.observeExit(box, event)
+		}
+	default:
+	}
+}
+
+// observeExit relies on the order of a suspension: it completes a fetch, and commits the application's acknowledgments.
+func (c *Checker) observeExit(box *inbox, event *history.Event) {
+	box.exitTime = event.Time
+	if event.Kind != history.KindSuspend {
+		return
+	}
+	box.suspendTime = event.Time
+	if !c.faults.hasEventBetween(event.Time-leaderChangeTime, event.Time) {
+		box.fetchTime = event.Time
+	}
+}
+
+// completeFetch counts the fetch that follows acknowledgment, unless something may have interrupted it.
+func (c *Checker) completeFetch(acknowledgment *history.Event) {
+	box, start := c.reports.inboxes[acknowledgment.Identity], acknowledgment.Time
+	if box.exitTime < start && c.state.IsAvailable(replay.PhoneID{Identity: acknowledgment.Identity, Incarnation: acknowledgment.Incarnation}, start) &&
+		!c.faults.hasEventBetween(start-leaderChangeTime, start+fetchTimeout) {
+		box.fetchTime = max(box.fetchTime, start)
+	}
+}
+
+// observeReport allows a report again in each new process, until a suspension has committed its acknowledgment.
+func (c *Checker) observeReport(event *history.Event) {
+	box, call := c.reports.getInbox(event.Identity), c.state.FindCall(event.Call)
+	previous, isRepeated := c.reports.latest[event.Call]
+	if !isRepeated {
+		previous.acknowledgment = replay.Never
+	}
+	c.reports.latest[event.Call] = reportTimes{event.Time, previous.acknowledgment}
+	hasOnePhone := func(since time.Duration) bool {
+		return c.state.IsAvailable(c.state.GetCurrentPhoneID(event.Identity), since) || c.state.HasSingleIncarnation(event.Identity, since)
+	}
+	switch {
+	case call == nil || c.isWaived(event.Identity, event.Time):
+	case isRepeated && box.exitTime < previous.report && hasOnePhone(previous.report),
+		previous.acknowledgment < box.suspendTime && hasOnePhone(previous.acknowledgment):
+		c.addCallViolation(RuleRepeatedEvent, call, *event)
+	case event.State == history.ReportUnconfirmed && call.Has(replay.Ring) && c.state.IsUndisturbed(call.Phones[history.Callee], call.Times[replay.Ring]):
+		c.addCallViolation(RuleRungAndMissed, call, *event)
+	}
+}
+
+// listAttempts returns the attempts of which one has the record of due. It is empty if the history lacks the start of any.
+func (c *Checker) listAttempts(due *dueReport) (calls []*replay.Call) {
+	ids := []uint64{due.evidence.Call}
+	if due.evidence.Kind == history.KindPush {
+		ids = c.symbols.GetCalls(due.evidence.Calls)
+	}
+	for _, id := range ids {
+		call := c.state.FindCall(id)
+		if call == nil || !call.Has(replay.Start) {
+			return nil
+		}
+		calls = append(calls, call)
+	}
+	return calls
+}
+
+// isSettled reports whether call has rung, has been reported, or needs no report.
+func (c *Checker) isSettled(call *replay.Call, due *dueReport) bool {
+	start := call.Times[replay.Start] - 2*c.maxSkew
+	if call.Has(replay.Ring) || call.Has(replay.Missed) || call.Reason == history.ReasonDeclined || call.Reason == history.ReasonCrossed ||
+		c.reports.inboxes[due.callee].dropTime >= start || c.isWaived(due.callee, start) {
+		return true
+	}
+	// A push does not wait for the commit. If the leader fails in between, only a caller that still waits creates the record.
+	return due.evidence.Kind == history.KindPush &&
+		c.faults.hasEventBetween(max(start-timing.ReadLease, min(call.Times[replay.Outcome], c.lastTime)-leaderChangeTime), due.time+timing.ReadLease)
+}
+
+// isPushOf reports whether push may belong to call. A push names no attempt, and the history lists only those that still wait.
+func (c *Checker) isPushOf(push *history.Event, call *replay.Call) bool {
+	requestTime := push.Time - push.Delay
+	return call.Times[replay.Start]-c.getSkew(call.Shards[replay.Start], push.Shard) <= requestTime &&
+		min(call.Times[replay.Ring], call.Times[replay.Missed]) >= requestTime-maxPushLag
+}
+
+// finishReports checks RuleLostCall.
+func (c *Checker) finishReports() {
+	unsettled := slices.DeleteFunc(c.reports.due, func(due dueReport) bool {
+		calls := c.listAttempts(&due)
+		return c.reports.inboxes[due.callee].fetchTime < due.time || len(calls) == 0 ||
+			slices.ContainsFunc(calls, func(call *replay.Call) bool { return c.isSettled(call, &due) })
+	})
+	if len(unsettled) == 0 {
+		return
+	}
+	shownCalls := make(map[history.Identity][]*replay.Call)
+	for call := range c.state.IterateCalls() {
+		if call.Has(replay.Start) && (call.Has(replay.Ring) || call.Has(replay.Missed)) {
+			shownCalls[call.Callee] = append(shownCalls[call.Callee], call)
+		}
+	}
+	isLost := make(map[*replay.Call]bool)
+	for _, due := range unsettled {
+		call, evidence := c.listAttempts(&due)[0], []history.Event{}
+		if due.evidence.Kind == history.KindPush {
+			if slices.ContainsFunc(shownCalls[due.callee], func(other *replay.Call) bool { return c.isPushOf(&due.evidence, other) }) {
+				continue
+			}
+			evidence = append(evidence, due.evidence)
+		}
+		if !isLost[call] {
+			isLost[call] = true
+			c.addCallViolation(RuleLostCall, call, evidence...)
+		}
+	}
+}
