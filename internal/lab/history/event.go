@@ -30,6 +30,7 @@ const (
 	KindKilled                          // Identity, Incarnation
 	KindWake                            // Identity, Incarnation
 	KindPush                            // Identity, Calls, Delay
+	KindPushLost                        // Identity, Calls, Delay
 	KindMissed                          // Call, Identity, State
 	KindReportAck                       // Call, Identity
 	KindReportsDropped                  // Identity, Count
@@ -38,7 +39,7 @@ const (
 var kindNames = []string{
 	"", "phase", "fault", "shard", "login", "register_ack", "power_off", "logout",
 	"call_start", "ring", "ringback", "outcome", "callee_connected", "hangup", "call_end", "reject", "binding_lost", "violation",
-	"suspend", "killed", "wake", "push", "missed", "report_ack", "reports_dropped",
+	"suspend", "killed", "wake", "push", "push_lost", "missed", "report_ack", "reports_dropped",
 }
 
 func (k Kind) String() string { return kindNames[k] }

@@ -62,6 +62,7 @@ var kindFields = [...][]field{
 	KindKilled:          {fieldIdentity, fieldIncarnation},
 	KindWake:            {fieldIdentity, fieldIncarnation},
 	KindPush:            {fieldIdentity, fieldCalls, fieldPushDelay},
+	KindPushLost:        {fieldIdentity, fieldCalls, fieldPushDelay},
 	KindMissed:          {fieldCall, fieldIdentity, fieldState},
 	KindReportAck:       {fieldCall, fieldIdentity},
 	KindReportsDropped:  {fieldIdentity, fieldDropCount},
