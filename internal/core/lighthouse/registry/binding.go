@@ -1,7 +1,6 @@
 package registry
 
 import (
-	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/handle"
 	"github.com/vanterra/mist/internal/protocol/identity"
@@ -41,10 +40,8 @@ type Binding struct {
 	keepsToken bool
 	// isFirst is set if the group has had no earlier version, which would need a fence.
 	isFirst bool
-	// isRestored is set while the phone's age rule counts from before a loss of the group's data.
+	// isRestored is set if the binding shows a loss of the group's data, until a registration that no attempt from before can reach.
 	isRestored bool
-	// earliestStart is set by LookupForInvite if isRestored is.
-	earliestStart clock.Time
 }
 
 // Request is an authenticated registration or logout: a compare-and-swap on the binding's version.
@@ -74,10 +71,11 @@ type Request struct {
 	Route Route
 	// PushToken, if set, replaces the device's token.
 	PushToken *push.SealedToken
-	// CertificateExpiry, the frame's Flags and a referral's Resume are returned in each Result and are not replicated.
+	// CertificateExpiry, the frame's Flags, a referral's Resume and ClaimNonce are returned in each Result and are not replicated.
 	CertificateExpiry int64
 	Flags             wire.Flags
 	Resume            handle.Resume
+	ClaimNonce        signaling.ClaimNonce
 }
 
 // Outcome is the state of a Request.
@@ -155,12 +153,11 @@ func (r *Request) isTakeoverOf(binding *Binding) bool {
 func (r *Request) buildBinding(previous *Binding) Binding {
 	binding := Binding{Device: r.Device, Incarnation: r.getStoredIncarnation(), RequestID: r.RequestID}
 	binding.Version, binding.Tenure = r.getNextNumbers(previous)
+	binding.isRestored = previous.isRestored || r.isAheadOf(previous)
 	if r.Logout {
 		return binding
 	}
-	keepsAgeRule := r.HeldTenure != 0 && (binding.Tenure == r.HeldTenure || r.RenewsTenure)
 	binding.isFirst = previous.Version == 0 && !r.isAheadOf(previous)
-	binding.isRestored = keepsAgeRule && (previous.isRestored || r.isAheadOf(previous))
 	binding.Route, binding.PushToken = r.Route, r.PushToken
 	if r.PushToken == nil && previous.PushToken != nil && previous.Device == r.Device {
 		binding.PushToken, binding.keepsToken = previous.PushToken, true

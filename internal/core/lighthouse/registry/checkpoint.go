@@ -3,22 +3,29 @@ package registry
 import (
 	"time"
 
+	"github.com/vanterra/mist/internal/core/lighthouse/inbox"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
-// A checkpoint starts when the storage exceeds checkpointFactor times the table's size, plus
+// A checkpoint starts when the storage exceeds checkpointFactor times the size of the table and the inboxes, plus
 // minCheckpointSize.
 const (
 	checkpointFactor  = 3
 	minCheckpointSize = 16 << 10
 )
 
-// checkpoint is the progress of copying the live table into Storage, between other records.
+// checkpointCopySize is the size of the inboxes that a checkpoint writes for each sync.
+const checkpointCopySize = 256 << 10
+
+// checkpoint is the progress of copying the live table and inboxes into Storage, between other records.
 type checkpoint struct {
 	firstIndex, lastIndex uint64
 	nextChunk, chunkCount int
-	hasEnded              bool
+	// unreadKeys is the range of the inboxes that follow the chunks of the table.
+	unreadKeys inbox.Range
+	hasEnded   bool
 }
 
 // getErasureDelay returns how long a replaced row may stay in the storage and the log, where it shows an
@@ -46,7 +53,7 @@ func (s *store) advanceCheckpoint(now clock.Time) {
 	case now >= s.erasureTime:
 		s.erasureTime, s.erasureIndex = clock.Never, s.state.AppliedIndex
 		s.startCheckpoint()
-	case s.storedSize > minCheckpointSize+checkpointFactor*s.table.getSize():
+	case s.storedSize > minCheckpointSize+checkpointFactor*s.getSize():
 		s.startCheckpoint()
 	}
 }
@@ -56,13 +63,13 @@ func (s *store) extendCheckpoint(c *checkpoint) {
 	if c.nextChunk < c.chunkCount {
 		s.appendRecord(s.table.appendChunk(startRecord(recordRows), c.nextChunk))
 		c.nextChunk++
-	}
-	if c.nextChunk == c.chunkCount {
-		record := appendFixed(startRecord(recordCheckpointEnd), s.history)
-		if s.isGroupUpgraded {
-			record[0] |= upgradedGroupFlag
-		}
+	} else if !c.unreadKeys.IsEmpty() {
+		record, end := s.inboxes.AppendCopy(startRecord(recordInboxes), s.getAppliedPosition(), c.unreadKeys, checkpointCopySize)
 		s.appendRecord(record)
+		c.unreadKeys.First = end
+	}
+	if c.nextChunk == c.chunkCount && c.unreadKeys.IsEmpty() {
+		s.appendRecord(appendFixed(startRecord(recordCheckpointEnd), s.history))
 		c.hasEnded = true
 	}
 	c.lastIndex = s.lastIndex
@@ -74,4 +81,7 @@ func (s *store) startCheckpoint() {
 	// The tail does not count, or one that exceeds a small table would start the next checkpoint at once.
 	s.storedSize = 0
 	s.checkpoint = &checkpoint{firstIndex: s.lastIndex, lastIndex: s.lastIndex, chunkCount: s.table.getChunkCount()}
+	if !s.inboxes.IsInitial() {
+		s.checkpoint.unreadKeys = inbox.GetSlotRange(0, topology.SlotCount)
+	}
 }

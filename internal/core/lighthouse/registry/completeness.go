@@ -63,7 +63,7 @@ func (j *rejoin) verifyTable() {
 		case peer.report == nil || peer.report.IsRebuilding:
 		case j.coversVerifiedTable(peer):
 			hasEqualCopy = true
-		case peer.status == nil || peer.status.UnterminatedSize == 0 || peer.status.UnterminatedSize > j.store.unterminatedSize:
+		case peer.status.UnterminatedSize == 0 || peer.status.UnterminatedSize > j.store.unterminatedSize:
 			hasBetterCopy = true
 		case peer.status.UnterminatedSize == j.store.unterminatedSize:
 			hasEqualCopy = true
@@ -75,7 +75,7 @@ func (j *rejoin) verifyTable() {
 		switch third := j.group.getOtherPeer(source).status; {
 		case source.report.LogPosition.isBefore(j.store.getLastPosition()):
 			// No other disk has the end of this log, unless the third member has discarded its own. It then has rows.
-			needsCopy = third != nil && third.RowCount > 0 || source.status != nil && j.hasFewerRows(source.status)
+			needsCopy = third.RowCount > 0 || j.hasFewerRows(source.status)
 		case !j.isForced:
 			return // The source can rebuild the third member first.
 		}
@@ -100,7 +100,7 @@ func (j *rejoin) findOnlyOtherCopy() *peer {
 
 // coversVerifiedTable reports whether peer has a verified table, a log that reaches this replica's, and no more rows.
 func (j *rejoin) coversVerifiedTable(peer *peer) bool {
-	isVerified := peer.status != nil && peer.status.UnterminatedSize == 0
+	isVerified := peer.status.UnterminatedSize == 0
 	return isVerified && !peer.report.LogPosition.isBefore(j.store.getLastPosition()) && !j.hasFewerRows(peer.status)
 }
 
@@ -109,7 +109,7 @@ func (j *rejoin) hasFewerRows(status *memberStatus) bool {
 	s := j.store
 	unapplied := map[identity.ID]bool{}
 	for _, entry := range s.getEntries(s.state.AppliedIndex, s.getLastPosition().Index) {
-		for row := range iterateRows(entry.GetData()) {
+		for row := range iterateRows(getEntryRows(entry)) {
 			if _, _, found := s.table.find(row.getID()[:]); !found {
 				unapplied[*row.getID()] = true
 			}

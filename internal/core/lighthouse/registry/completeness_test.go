@@ -26,18 +26,51 @@ func newCompactedStorage(records [][]byte) *registrytest.Storage {
 	return disk
 }
 
-// convertToFormat3 returns the records that storage format 3 has in place of records.
-func convertToFormat3(records [][]byte) (converted [][]byte) {
+// convertToFormat4 returns the records that storage format 4 has in place of records, which must have no inbox.
+func convertToFormat4(records [][]byte) (converted [][]byte) {
 	for _, record := range records {
-		switch kind, _, body, _ := splitRecord(record); kind {
-		case recordCheckpointEnd, recordHistory:
-		case recordCheckpointStart:
-			converted = append(converted, append(startRecord(recordCheckpoint), body...))
-		default:
-			converted = append(converted, record)
+		kind, format, body, _ := splitRecord(record)
+		legacy := appendFixed([]byte{byte(kind) | routeFormatFlag}, &currentRouteFormat)
+		switch {
+		case kind == recordInboxes:
+			continue
+		case kind == recordLog || kind == recordSnapshot || kind.isCheckpoint():
+			header, entries, _ := parseLogRecord(body, format)
+			for _, entry := range entries {
+				entry.Data = getEntryRows(entry)
+			}
+			body = slices.Delete(encodeLogRecord(kind, &header, entries)[len(legacy):], recoveryTimeOffset, recoveryTimeOffset+4)
 		}
+		converted = append(converted, append(legacy, body...))
 	}
 	return converted
+}
+
+// convertToFormat3 is like convertToFormat4.
+func convertToFormat3(records [][]byte) (converted [][]byte) {
+	for _, record := range convertToFormat4(records) {
+		switch kind, _, _, _ := splitRecord(record); kind {
+		case recordCheckpointEnd, recordHistory:
+			continue
+		case recordCheckpointStart:
+			record[0] = byte(recordCheckpoint) | routeFormatFlag
+		default:
+		}
+		converted = append(converted, record)
+	}
+	return converted
+}
+
+// convertLogs rewrites logs in an earlier storage format, or leaves them in the current one.
+func convertLogs(logs *[memberCount][][]byte, format int) {
+	for index := range logs {
+		switch format {
+		case 3:
+			logs[index] = convertToFormat3(logs[index])
+		case 4:
+			logs[index] = convertToFormat4(logs[index])
+		}
+	}
 }
 
 // buildCheckpointedLogs returns a stopped group and its members' records, which start with a checkpoint of rowCount
@@ -68,14 +101,10 @@ func buildCheckpointedLogs(t *testing.T, rowCount int, hasSnapshot bool) (g *tes
 func TestTruncatedLogIsRefusedOrCompleted(t *testing.T) {
 	for _, rowCount := range []int{24, 2 * chunkRowCount, 2*chunkRowCount + 76} {
 		for _, hasSnapshot := range []bool{false, true} {
-			for _, format := range []int{3, 4} {
+			for _, format := range []int{3, 4, 5} {
 				t.Run(fmt.Sprint(rowCount, " rows, snapshot ", hasSnapshot, ", format ", format), func(t *testing.T) {
 					g, logs := buildCheckpointedLogs(t, rowCount, hasSnapshot)
-					for index := range logs {
-						if format == 3 {
-							logs[index] = convertToFormat3(logs[index])
-						}
-					}
+					convertLogs(&logs, format)
 					_, err := loadStore(newCompactedStorage(logs[0]))
 					require.NoError(t, err, "the intact log is refused")
 					for keptCount := 1; keptCount <= len(logs[0]); keptCount++ {
@@ -113,7 +142,7 @@ func verifyDamagedLog(g *testGroup, logs [memberCount][][]byte) {
 // A segment can start at any record, so missing first files remove any number of records. This log ends within a second
 // checkpoint, whose start becomes the first record if the files before it are missing.
 func TestLogWithMissingFilesIsRefusedOrCompleted(t *testing.T) {
-	for _, format := range []int{3, 4} {
+	for _, format := range []int{3, 4, 5} {
 		g, logs := buildCheckpointedLogs(t, 2*chunkRowCount+76, true)
 		disk := newCompactedStorage(logs[0])
 		s, err := loadStore(disk)
@@ -121,11 +150,7 @@ func TestLogWithMissingFilesIsRefusedOrCompleted(t *testing.T) {
 		s.startCheckpoint()
 		s.extendCheckpoint(s.checkpoint)
 		logs[0] = listRecords(t, disk)
-		for index := range logs {
-			if format == 3 {
-				logs[index] = convertToFormat3(logs[index])
-			}
-		}
+		convertLogs(&logs, format)
 		for removedCount := 1; removedCount < len(logs[0]); removedCount++ {
 			damaged := logs
 			damaged[0] = logs[0][removedCount:]
@@ -166,7 +191,7 @@ func TestDamagedFileIsRefusedOrHoldsItsCheckpoint(t *testing.T) {
 	}
 }
 
-// Member 0 has an intact log that it cannot verify, member 1 runs an earlier release, and member 2 has lost its disk.
+// Member 0 has an intact log that it cannot verify, member 1 has verified its own, and member 2 has lost its disk.
 func TestUnverifiedMemberDoesNotStopAGroupWithAnEmptyDisk(t *testing.T) {
 	for _, hasLongerLog := range []bool{false, true} {
 		t.Run(fmt.Sprint("longer log ", hasLongerLog), func(t *testing.T) {
@@ -183,7 +208,7 @@ func TestUnverifiedMemberDoesNotStopAGroupWithAnEmptyDisk(t *testing.T) {
 				}
 				g.heal()
 			}
-			startWithEarlierReleaseAndEmptyDisk(g, logs[0], logs[1])
+			startWithVerifiedMemberAndEmptyDisk(g, logs[0], logs[1])
 			g.verifyRecovery()
 		})
 	}
@@ -191,18 +216,17 @@ func TestUnverifiedMemberDoesNotStopAGroupWithAnEmptyDisk(t *testing.T) {
 
 func TestTruncatedLogIsCompletedBesideAnEmptyDisk(t *testing.T) {
 	g, logs := buildCheckpointedLogs(t, 2*chunkRowCount+76, false)
-	startWithEarlierReleaseAndEmptyDisk(g, convertToFormat3(logs[0])[:2], logs[1])
+	startWithVerifiedMemberAndEmptyDisk(g, convertToFormat3(logs[0])[:2], logs[1])
 	g.verifyRecovery()
 }
 
-func startWithEarlierReleaseAndEmptyDisk(g *testGroup, upgradedLog, earlierLog [][]byte) {
-	g.members[0].restore(newCompactedStorage(convertToFormat3(upgradedLog)))
-	g.members[1].restore(newCompactedStorage(convertToFormat3(earlierLog)))
-	g.members[1].omitsStatus = true
+func startWithVerifiedMemberAndEmptyDisk(g *testGroup, unverifiedLog, verifiedLog [][]byte) {
+	g.members[0].restore(newCompactedStorage(convertToFormat3(unverifiedLog)))
+	g.members[1].restore(newCompactedStorage(convertToFormat3(verifiedLog)))
 	g.members[2].wipe()
 	g.isBlocked[1][2], g.isBlocked[2][1] = true, true // Member 0 is the first to have both reports.
 	g.startAll()
-	g.members[1].store.isUnverified = false
+	g.members[1].store.isUnverified, g.members[1].store.unterminatedSize = false, 0
 	require.True(g.t, g.members[0].store.isUnverified)
 	g.run(time.Second)
 	g.heal()
@@ -226,16 +250,14 @@ func TestIncompleteTableThatAnEarlierReleaseHasCheckpointedIsCompleted(t *testin
 	})
 }
 
-// Member 0 starts with an intact log beside two members of an earlier release. Its disk must still count as a current one.
+// Member 0 starts with an intact log of storage format 3. Its disk must still count as a current one.
 func TestGroupSurvivesTheLossOfADiskJustAfterAnUpgrade(t *testing.T) {
 	for delay := range 20 {
 		g, logs := buildCheckpointedLogs(t, 24, false)
 		for _, m := range g.members {
 			m.restore(newCompactedStorage(convertToFormat3(logs[m.index])))
-			m.omitsStatus = m.index != 0
 		}
 		g.startAll()
-		g.members[1].store.isUnverified, g.members[2].store.isUnverified = false, false
 		g.run(time.Duration(delay) * time.Millisecond)
 		g.members[0].crash()
 		g.members[1].wipe()

@@ -3,6 +3,7 @@ package registry
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/vanterra/mist/internal/core/lighthouse/inbox"
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/codec"
@@ -26,25 +27,20 @@ func (r *Replica) HandleFrame(now clock.Time, frame node.Frame) {
 
 // HandleMoveFrame processes a ClassControl frame from another lighthouse group.
 func (r *Replica) HandleMoveFrame(now clock.Time, frame node.Frame) {
-	message, rows, err := parseFixed[moveMessage](codec.SkipOptions(frame.Payload))
+	message, body, err := parseFixed[moveMessage](codec.SkipOptions(frame.Payload))
 	switch {
-	case err != nil || message.Version != protocolVersion || !areRowsValid(rows):
+	case err != nil || message.Version != protocolVersion:
 		r.group.environment.Metrics.CountDrop("registry_malformed")
 	case r.leadership != nil && r.leadership.isCurrent:
 		r.scheduler.hasWork = true
-		r.leadership.mover.handleMessage(now, frame.From, &message, frame.Payload, rows)
+		r.leadership.mover.handleMessage(now, frame.From, &message, body)
 	}
 }
 
 func (r *Replica) handleMessages(now clock.Time, peer *peer, payload []byte) error {
 	header, messages, err := r.group.parseFrame(peer, payload)
-	status := parseStatus(payload)
 	if err == nil && r.group.isInSession(peer, &header) {
-		peer.status = status
-		if codec.HasOption(payload, optionThirdMemberUpgraded) {
-			r.group.getOtherPeer(peer).isReportedUpgraded = true
-		}
-		r.store.isGroupUpgraded = !r.MayHaveLegacyMember()
+		peer.status = &header.Status
 	}
 	for err == nil && len(messages) > 0 && r.failure == nil {
 		var kind messageKind
@@ -53,7 +49,7 @@ func (r *Replica) handleMessages(now clock.Time, peer *peer, payload []byte) err
 		switch {
 		case err != nil:
 		case kind == kindHello:
-			err = r.handleHello(now, peer, &header, status, body)
+			err = r.handleHello(now, peer, &header, body)
 		case !r.group.isInSession(peer, &header) || r.group.hasOtherHistory(peer) || header.RecoveryCount != r.store.state.RecoveryCount:
 			peer.requestHello(true)
 		case r.consensus.isStarted() && !r.demotion.isDemoted(peer):
@@ -71,6 +67,8 @@ func (r *Replica) handleMessage(now clock.Time, peer *peer, kind messageKind, bo
 		return r.lease.handleGrant(now, body)
 	case kindChunk:
 		return r.handleChunk(now, peer, body)
+	case kindInboxChunk:
+		return r.handleInboxChunk(now, peer, body)
 	case kindNotice:
 		if !r.handleNotice(now, body) {
 			return errMalformed
@@ -103,7 +101,7 @@ func (r *Replica) sendHellos(now clock.Time) {
 	}
 }
 
-func (r *Replica) handleHello(now clock.Time, peer *peer, header *frameHeader, status *memberStatus, body []byte) error {
+func (r *Replica) handleHello(now clock.Time, peer *peer, header *frameHeader, body []byte) error {
 	message, err := parseExact[hello](body)
 	if err != nil {
 		return err
@@ -116,7 +114,7 @@ func (r *Replica) handleHello(now clock.Time, peer *peer, header *frameHeader, s
 		peer.requestHello(true)
 		return nil
 	}
-	peer.status = status
+	peer.status = &header.Status
 	if message.NeedsReply {
 		peer.requestHello(false)
 		if r.leadership != nil {
@@ -124,7 +122,7 @@ func (r *Replica) handleHello(now clock.Time, peer *peer, header *frameHeader, s
 		}
 	}
 	r.processRaftOutput(now) // The log must have the entries that preceded the hello.
-	isAccepted, err := r.rejoin.handleReport(peer, header.RecoveryCount, &message.Report)
+	isAccepted, err := r.rejoin.handleReport(now, peer, header.RecoveryCount, &message.Report)
 	if err != nil {
 		r.fail(err)
 	}
@@ -159,14 +157,38 @@ func (r *Replica) handleChunk(now clock.Time, peer *peer, body []byte) error {
 	if err != nil || !areRowsValid(rows) {
 		return errMalformed
 	}
-	// A leader's rows change only by its own entries. A disk this far behind has the chunk queued already.
-	if r.leadership != nil || r.store.getUnsyncedCount() >= 2*transferWindow {
-		return nil
+	if r.acceptsChunks() {
+		r.mergeChunk(now, rows)
+		r.store.saveChunk(recordRows, rows)
+		r.sendReceipt(now, peer, header)
 	}
-	r.mergeChunk(now, rows)
-	r.store.saveRows(rows)
-	r.store.runWhenDurable(now, func(now clock.Time) { r.group.sendFixed(now, peer, kindChunkReceipt, &header) })
 	return nil
+}
+
+// handleInboxChunk merges an inbox.Copy of a snapshot. One from a later term than the stored one waits for its retransmission, so that
+// every entry after a forced recovery follows the copy's position.
+func (r *Replica) handleInboxChunk(now clock.Time, peer *peer, body []byte) error {
+	header, encoded, err := parseFixed[chunkHeader](body)
+	incoming, isValid := inbox.ParseCopy(encoded)
+	if err != nil || !isValid {
+		return errMalformed
+	}
+	if r.acceptsChunks() && incoming.Position.Term <= r.store.state.Term {
+		r.store.inboxes.MergeCopy(r.store.getAppliedPosition(), &incoming)
+		r.store.saveChunk(recordInboxes, encoded)
+		r.sendReceipt(now, peer, header)
+	}
+	return nil
+}
+
+// acceptsChunks is false for a leader, whose state changes only by its own entries, and for a disk that is so far behind that it
+// has the chunk queued already.
+func (r *Replica) acceptsChunks() bool {
+	return r.leadership == nil && r.store.getUnsyncedCount() < 2*transferWindow
+}
+
+func (r *Replica) sendReceipt(now clock.Time, peer *peer, header chunkHeader) {
+	r.store.runWhenDurable(now, func(now clock.Time) { r.group.sendFixed(now, peer, kindChunkReceipt, &header) })
 }
 
 func (r *Replica) mergeChunk(now clock.Time, rows []byte) {
@@ -180,12 +202,9 @@ func (r *Replica) mergeChunk(now clock.Time, rows []byte) {
 func (r *Replica) mergeRow(now clock.Time, incoming *row, token *push.SealedToken) (rowIndex, change) {
 	index, change := r.store.table.merge(incoming, token)
 	r.group.recordTombstones(incoming, &change)
-	if change.isRestoredOverDevice {
-		r.restorations.recordDisplacement(now, index)
-	}
 	if change.isNewVersion && incoming.isSlotRow() {
 		slot := incoming.getRecordedSlot()
-		r.restorations.recordSlotChange(now, slot, r.store.table.getSlotRecord(slot))
+		r.losses.recordSlotChange(now, slot, r.store.table.getSlotRecord(slot))
 	}
 	return index, change
 }
@@ -272,12 +291,13 @@ func (r *Replica) handleRoleChange(now clock.Time) {
 	}
 }
 
-// applyEntry merges the rows of a committed entry, and tells the leader how long each must wait for
+// applyEntry applies a committed entry, and tells the leader how long each of its rows must wait for
 // this replica.
 func (r *Replica) applyEntry(now clock.Time, entry *raftpb.Entry) {
 	r.store.markApplied(entry)
-	bounds := make([]clearBounds, 0, len(entry.GetData())/rowSize)
-	for row, token := range iterateRows(entry.GetData()) {
+	rows := getEntryRows(entry)
+	bounds := make([]clearBounds, 0, len(rows)/rowSize)
+	for row, token := range iterateRows(rows) {
 		index, change := r.mergeRow(now, row, token)
 		bounds = append(bounds, r.usage.recordRow(now, index, change, row.hasFlag(flagFirst)))
 		// A move imports rows before it acquires their slot, and their phones may have suspended at the source.
@@ -291,7 +311,7 @@ func (r *Replica) applyEntry(now clock.Time, entry *raftpb.Entry) {
 			r.displacements = append(r.displacements, Displacement{change.displaced, row.getVersion(), row.getTenure()})
 		}
 	}
-	if len(bounds) > 0 {
+	if len(entry.GetData()) > 0 {
 		r.election.recordActivity(now)
 	}
 	switch {

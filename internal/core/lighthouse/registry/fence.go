@@ -89,7 +89,7 @@ func (u *usageLog) get(index rowIndex) (usage, bool) {
 
 func (u *usageLog) recordInvite(now clock.Time, index rowIndex) {
 	entry, _ := u.get(index)
-	entry.inviteClearTime = now.Add(fenceWindow)
+	entry.inviteClearTime = max(entry.inviteClearTime, now.Add(fenceWindow))
 	u.current.Set(index, entry)
 }
 

@@ -60,10 +60,8 @@ type peer struct {
 	isHelloDue, needsReply bool
 	// report is the peer's latest report since it accepted this boot, or nil.
 	report *report
-	// status is from the peer's latest frame within a session. It is nil if that frame had none.
+	// status is from the peer's latest frame within a session. It is nil before the first.
 	status *memberStatus
-	// isReportedUpgraded is set once the other peer has sent optionThirdMemberUpgraded, or at the start by store.isGroupUpgraded.
-	isReportedUpgraded bool
 
 	// outbox holds the messages of the next frame.
 	outbox []byte
@@ -90,7 +88,7 @@ func newGroup(environment node.Environment, store *store, view *topology.View) *
 	g.floorClock.readTime, g.tombstones = environment.ReadWallClock, tombstone.NewStore(environment, view)
 	g.raiseVersionFloor()
 	for index, router := range listPeerRouters(view) {
-		g.peers = append(g.peers, &peer{router: router, memberIndex: index + 1, challenge: drawNonzero(environment.Random), isReportedUpgraded: store.isGroupUpgraded})
+		g.peers = append(g.peers, &peer{router: router, memberIndex: index + 1, challenge: drawNonzero(environment.Random)})
 	}
 	return g
 }
@@ -155,19 +153,20 @@ func (g *group) pollLinks() (hasChanged bool) {
 
 // parseFrame returns the header and the messages of a frame from peer.
 func (g *group) parseFrame(peer *peer, payload []byte) (frameHeader, []byte, error) {
-	header, messages, err := parseFixed[frameHeader](codec.SkipOptions(payload))
+	payload = codec.SkipOptions(payload)
+	version, _, err := parseFixed[uint8](payload)
 	if err != nil {
-		return header, nil, err
+		return frameHeader{}, nil, err
 	}
-	if header.Version != protocolVersion && header.Version != peer.version {
+	if version != protocolVersion && version != peer.version {
 		g.environment.Logger.Error("refusing a member that uses another replication protocol; run the same mist release on the whole group",
-			logging.KeyNeighbor, peer.router.Name, "version", int(header.Version), "expected_version", protocolVersion)
+			logging.KeyNeighbor, peer.router.Name, "version", int(version), "expected_version", protocolVersion)
 	}
-	peer.version = header.Version
-	if header.Version != protocolVersion {
-		return header, nil, errMalformed
+	peer.version = version
+	if version != protocolVersion {
+		return frameHeader{}, nil, errMalformed
 	}
-	return header, messages, nil
+	return parseFixed[frameHeader](payload)
 }
 
 // isInSession reports whether a frame was sent between the boots that both ends accept.
@@ -194,7 +193,7 @@ func (g *group) sendFixed(now clock.Time, peer *peer, kind messageKind, body any
 // flushOutbox sends the queued messages as one frame. Every message is retried or has a timeout.
 func (g *group) flushOutbox(now clock.Time, peer *peer) {
 	if len(peer.outbox) > 0 && peer.link.isConnected {
-		g.frame = appendFixed(g.appendThirdMemberOption(g.appendStatus(g.frame[:0]), peer), &frameHeader{protocolVersion, g.boot, peer.boot, g.store.state.RecoveryCount})
+		g.frame = appendFixed(g.frame[:0], &frameHeader{protocolVersion, g.boot, peer.boot, g.store.state.RecoveryCount, g.buildStatus()})
 		g.frame = append(g.frame, peer.outbox...)
 		g.environment.Network.Send(peer.router.ID, node.ClassControl, now.Add(timing.FrameLifetime), g.frame)
 		clear(g.frame)

@@ -15,7 +15,6 @@ import (
 	"github.com/vanterra/mist/internal/core/metrics"
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
-	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/timing"
@@ -78,8 +77,6 @@ type testMember struct {
 	silentSince [memberCount]time.Duration
 	queueDelay  time.Duration
 	isStalling  bool
-	// omitsStatus makes the member's frames those of release 569f4cb.
-	omitsStatus bool
 	advanceErr  error
 }
 
@@ -324,9 +321,6 @@ func (m *testMember) GetQueueDelay() time.Duration { return m.queueDelay }
 func (m *testMember) Send(to topology.RouterID, _ node.Class, _ clock.Time, payload []byte) bool {
 	g := m.group
 	receiver, expiry, payload := g.members[to-1], g.now+timing.FrameLifetime, bytes.Clone(payload)
-	if m.omitsStatus {
-		payload = codec.SkipOptions(payload)
-	}
 	if len(payload) > node.MaxPayload {
 		require.FailNow(g.t, "a frame exceeds node.MaxPayload")
 	}

@@ -22,11 +22,13 @@ func (g *group) buildHistoryID() historyID {
 	return historyID(max(g.environment.ReadWallClock().Unix(), 1))<<historyRandomBitCount | historyID(g.boot>>(64-historyRandomBitCount))
 }
 
+func (h historyID) getUnixTime() uint32 { return uint32(h >> historyRandomBitCount) }
+
 // termCountBitCount leaves room for two million elections in the low bits of a term.
 const termCountBitCount = 21
 
-// getFirstTerm returns the term before the first election of history h. An earlier release stores no historyID, but does
-// store terms. See journal/bug-second-upgrade-refuses-data.md.
+// getFirstTerm returns the term before the first election of history h. Storage formats 1 to 3 have no historyID, but do
+// have terms. See journal/bug-second-upgrade-refuses-data.md.
 func (h historyID) getFirstTerm() uint64 {
 	return uint64(h>>historyRandomBitCount) << termCountBitCount
 }
@@ -45,7 +47,7 @@ func (g *group) hasOtherHistory(peer *peer) bool {
 // replica's history.
 func (j *rejoin) compareHistories(sender *peer) error {
 	if j.store.isEmpty() && j.floor.Index == 0 {
-		j.adoptHistory(sender)
+		j.adoptHistory()
 	}
 	if j.store.history == 0 && j.group.hasOtherHistory(sender) && sender.status.History.includesTerm(j.store.getLastPosition().Term) {
 		j.store.saveHistory(sender.status.History)
@@ -64,21 +66,18 @@ func (j *rejoin) compareHistories(sender *peer) error {
 }
 
 // adoptHistory gives an empty replica the history of the member with the highest rank. A new group thus agrees on
-// the highest ID. A sender without a status runs a release that stores no ID.
-func (j *rejoin) adoptHistory(sender *peer) {
+// the highest ID.
+func (j *rejoin) adoptHistory() {
 	best := j.group.buildStatus()
 	for _, peer := range j.group.peers {
 		if peer.status != nil && slices.Compare(peer.status.getRank(), best.getRank()) > 0 {
 			best = *peer.status
 		}
 	}
-	if other := j.group.getOtherPeer(sender); !best.HasData && (sender.status == nil || other.status == nil && other.report != nil) {
-		best.History = 0
-	}
 	if best.History != j.store.history {
 		if !j.store.state.IsForced && j.store.state.RecoveryCount != 0 {
 			// The count came from a member of the previous history, and would exclude those of this one.
-			j.store.state.RecoveryCount, j.isForced = 0, false
+			j.store.state.RecoveryCount, j.store.state.RecoveryTime, j.isForced = 0, 0, false
 			j.store.saveState()
 		}
 		j.store.saveHistory(best.History)

@@ -24,6 +24,7 @@ type leadership struct {
 	proposals *metrics.Counter
 
 	registrar *registrar
+	recorder  *recorder
 	grantor   *grantor
 	handover  *handover
 	snapshots *snapshotSender
@@ -38,12 +39,13 @@ type leadership struct {
 }
 
 func newLeadership(now clock.Time, r *Replica) *leadership {
-	mover := newMover(r.group, r.scheduler, r.ownership, &r.restorations)
-	registrar := newRegistrar(now, r.group, r.scheduler, r.usage, mover, r.handleResult)
+	mover := newMover(r.group, r.scheduler, r.ownership, r.losses)
+	registrar := newRegistrar(now, r, mover)
 	return &leadership{
 		group: r.group, store: r.store, scheduler: r.scheduler, consensus: r.consensus, demotion: r.demotion, election: r.election, lease: r.lease,
 		proposals:     r.metrics.proposals,
 		registrar:     registrar,
+		recorder:      newRecorder(now, r, registrar),
 		grantor:       &grantor{group: r.group, consensus: r.consensus, lease: r.lease, registrar: registrar, term: r.election.term, renewalTime: distantPast},
 		handover:      newHandover(r.consensus, r.scheduler, r.demotion),
 		snapshots:     &snapshotSender{group: r.group, store: r.store, scheduler: r.scheduler, consensus: r.consensus},
@@ -87,8 +89,10 @@ func (l *leadership) handleLeaseRequest(now clock.Time, peer *peer, body []byte)
 // noteAppliedEntry must be called after each applied entry of this term.
 func (l *leadership) noteAppliedEntry(now clock.Time, entry *raftpb.Entry, ownBounds []clearBounds) {
 	l.isCurrent = true
-	l.registrar.commitBatch(now, entry.GetIndex(), ownBounds)
-	if hasSlotChanged := l.mover.noteAppliedRows(entry.GetData()); hasSlotChanged {
+	if batch := l.registrar.commitBatch(now, entry.GetIndex(), ownBounds); batch != nil {
+		l.recorder.commitBatch(batch)
+	}
+	if hasSlotChanged := l.mover.noteAppliedRows(getEntryRows(entry)); hasSlotChanged {
 		l.registrar.dropMovedRequests(now)
 	}
 }
@@ -105,6 +109,8 @@ func (l *leadership) advance(now clock.Time) {
 	l.isServing = mayAnswer && slices.ContainsFunc(l.group.peers, l.demotion.canJoinQuorum) && !isHandingOver
 	if mayAnswer {
 		l.registrar.reportDueRequests(now)
+		l.recorder.reportCommittedChanges(now)
+		l.recorder.prepareSweep(now)
 		l.mover.advance(now)
 	}
 	if mayAnswer && !isHandingOver && !l.registrar.isPipelineFull() && !l.store.isDiskBehind() {
@@ -115,7 +121,7 @@ func (l *leadership) advance(now clock.Time) {
 	}
 	l.snapshots.advance(now)
 	l.retransmit(now)
-	l.scheduler.requestAdvance(now, l.registrar.getProposalTime(), l.grantor.renewalTime)
+	l.scheduler.requestAdvance(now, l.getProposalTime(), l.grantor.renewalTime)
 }
 
 // isWaiting reports whether the leader awaits an answer from its followers.
@@ -135,22 +141,31 @@ func (l *leadership) retransmit(now clock.Time) {
 	l.scheduler.requestAdvance(now, l.heartbeatTime)
 }
 
+// getProposalTime paces proposals, because a commit costs about the same for one request or change as for many.
+func (l *leadership) getProposalTime() clock.Time {
+	if len(l.registrar.queue) == 0 && !l.recorder.hasWork() {
+		return clock.Never
+	}
+	return l.registrar.proposalTime
+}
+
 // proposeNextEntry proposes at most one entry, because the next one needs the index of this one in the log.
 func (l *leadership) proposeNextEntry(now clock.Time) {
-	isBatchDue := l.registrar.isProposalDue(now)
+	isBatchDue := l.registrar.isBatchFull() || l.recorder.isFull() || now >= l.getProposalTime()
 	isMove := l.mover.hasEntry() && (l.isMoveTurn || !isBatchDue)
 	if !isMove && !isBatchDue {
 		return
 	}
-	var rows []byte
+	var data []byte
 	batch := &batch{entryIndex: l.store.getLastPosition().Index + 1, proposalTime: now}
 	if isMove {
-		rows = l.mover.takeEntry(batch.entryIndex)
+		data = l.mover.takeEntry(batch.entryIndex)
 	} else {
-		rows = l.registrar.evaluateQueue(now, batch)
+		rows := l.registrar.evaluateQueue(now, batch, l.recorder.hasRoomToJoin)
+		data = l.recorder.appendSections(now, appendSection(nil, sectionRows, rows), batch)
 	}
 	l.isMoveTurn, l.scheduler.hasWork = !isMove, true
-	if len(rows) == 0 {
+	if len(data) == 0 {
 		return
 	}
 	if !l.isWaiting() {
@@ -158,7 +173,7 @@ func (l *leadership) proposeNextEntry(now clock.Time) {
 	}
 	l.registrar.addBatch(batch)
 	l.proposals.Inc()
-	if err := l.consensus.raft.Propose(rows); err != nil {
+	if err := l.consensus.raft.Propose(data); err != nil {
 		panic(err) // The caller has checked that this replica leads and is not handing over.
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/vanterra/mist/internal/core/lighthouse/inbox"
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 )
@@ -47,10 +48,14 @@ func (s *store) replayRecord(record []byte, checkpoint *firstCheckpoint) error {
 		s.replayRows(rows)
 		checkpoint.noteChunk(rows)
 		return err
-	case kind == recordHistory || kind == recordCheckpointEnd:
-		if kind == recordCheckpointEnd {
-			s.isGroupUpgraded = record[0]&upgradedGroupFlag != 0
+	case kind == recordInboxes:
+		stored, isValid := inbox.ParseCopy(body)
+		if !isValid {
+			return errMalformed
 		}
+		s.inboxes.MergeCopy(s.getAppliedPosition(), &stored)
+		return nil
+	case kind == recordHistory || kind == recordCheckpointEnd:
 		s.history, err = parseExact[historyID](body)
 		return err
 	case kind != recordLog && kind != recordSnapshot && !kind.isCheckpoint():
@@ -59,7 +64,7 @@ func (s *store) replayRecord(record []byte, checkpoint *firstCheckpoint) error {
 	return s.replayLogRecord(kind, format, body, isFirst)
 }
 
-func (s *store) replayLogRecord(kind recordKind, format routeFormat, body []byte, isFirst bool) error {
+func (s *store) replayLogRecord(kind recordKind, format recordFormat, body []byte, isFirst bool) error {
 	header, entries, err := parseLogRecord(body, format)
 	if kind == recordCheckpointStart && header.Base.Index == 0 {
 		s.clearLog() // discardLog may have written the record.
@@ -79,7 +84,7 @@ func (s *store) replayLogRecord(kind recordKind, format routeFormat, body []byte
 		return fmt.Errorf("applied index %d is outside the log", applied)
 	}
 	for _, entry := range s.getEntries(s.state.AppliedIndex, header.State.AppliedIndex) {
-		s.replayRows(entry.GetData())
+		s.replayRows(getEntryRows(entry))
 		s.markApplied(entry)
 	}
 	s.state = header.State

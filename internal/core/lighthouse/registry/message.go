@@ -9,11 +9,12 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/vanterra/mist/internal/core/lighthouse/inbox"
 	"github.com/vanterra/mist/internal/protocol/clock"
 )
 
 // protocolVersion starts every frame between members.
-const protocolVersion = 2
+const protocolVersion = 3
 
 var errMalformed = errors.New("malformed encoding")
 
@@ -25,6 +26,7 @@ type frameHeader struct {
 	SenderBoot, ReceiverBoot uint64
 	// RecoveryCount counts the group's forced recoveries.
 	RecoveryCount uint32
+	Status        memberStatus
 }
 
 type messageKind uint8
@@ -39,6 +41,7 @@ const (
 	kindChunk
 	kindChunkReceipt
 	kindNotice
+	kindInboxChunk
 )
 
 // hello establishes the session between two boots, and reports the sender's state.
@@ -70,7 +73,7 @@ type logPosition struct{ Term, Index uint64 }
 
 // isBefore reports whether a log that ends at p is less up to date than one that ends at other.
 func (p logPosition) isBefore(other logPosition) bool {
-	return p.Term < other.Term || p.Term == other.Term && p.Index < other.Index
+	return inbox.Position(p).IsBefore(inbox.Position(other))
 }
 
 // leaseRequest asks for a read index. RequestTime is in the requester's clock.
@@ -85,7 +88,7 @@ type leaseGrant struct {
 	ReadIndex   uint64
 }
 
-// chunkHeader precedes the rows of a kindChunk message, and is the whole of a kindChunkReceipt.
+// chunkHeader precedes the rows of a kindChunk message and the inbox.Copy of a kindInboxChunk, and is the whole of a kindChunkReceipt.
 type chunkHeader struct {
 	TransferID uint64
 	ChunkIndex uint32
@@ -170,10 +173,10 @@ func parseRaftMessage(data []byte) (*raftpb.Message, error) {
 	return message, nil
 }
 
-// areEntriesValid reports whether entries hold rows and have consecutive indexes from firstIndex.
+// areEntriesValid reports whether entries are valid and have consecutive indexes from firstIndex.
 func areEntriesValid(entries []*raftpb.Entry, firstIndex uint64) bool {
 	for _, entry := range entries {
-		if entry.GetType() != raftpb.EntryNormal || entry.GetIndex() != firstIndex || !areRowsValid(entry.GetData()) {
+		if entry.GetType() != raftpb.EntryNormal || entry.GetIndex() != firstIndex || !isEntryValid(entry.GetData()) {
 			return false
 		}
 		firstIndex++

@@ -7,7 +7,7 @@ import (
 
 type replicaMetrics struct {
 	bindings, leader, lease, complete, term, pending, witnessed *metrics.Gauge
-	movingSlots                                                 *metrics.Gauge
+	movingSlots, inboxRecords, inboxBytes                       *metrics.Gauge
 	elections, proposals, transfers                             *metrics.Counter
 }
 
@@ -24,7 +24,9 @@ func newReplicaMetrics(set *metrics.Set) replicaMetrics {
 		proposals: set.GetEventCounter("registry_proposal"),
 		transfers: set.GetEventCounter("registry_snapshot_transfer"),
 
-		movingSlots: set.NewGauge("registry_moving_slots", "Slots whose move this group has not finished."),
+		inboxRecords: set.NewGauge("registry_inbox_records", "Call records that await their acknowledgment."),
+		inboxBytes:   set.NewGauge("registry_inbox_bytes", "The size of the inboxes."),
+		movingSlots:  set.NewGauge("registry_moving_slots", "Slots whose move this group has not finished."),
 	}
 }
 
@@ -36,6 +38,8 @@ func (r *Replica) updateGauges(now clock.Time) {
 	r.metrics.pending.Set(float64(pendingCount))
 	r.metrics.bindings.Set(float64(r.store.table.bindingCount))
 	r.metrics.movingSlots.Set(float64(r.ownership.progress.MovingSlotCount))
+	r.metrics.inboxRecords.Set(float64(r.GetInboxTotals().RecordCount))
+	r.metrics.inboxBytes.Set(float64(r.GetInboxTotals().Size))
 	r.metrics.term.Set(float64(r.store.state.Term % (1 << termCountBitCount)))
 	setFlag(r.metrics.leader, r.IsLeader())
 	setFlag(r.metrics.lease, r.HasLease(now))

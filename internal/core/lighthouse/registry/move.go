@@ -2,17 +2,17 @@ package registry
 
 import (
 	"slices"
+	"time"
 
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
-	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
 // This is the move rule: the target of a move acquires a slot only after the source has committed its release,
-// and has then sent all its rows of the slot. A slot's moves run in the order of the view's history, and a
+// and has then sent all its rows and inboxes of the slot. A slot's moves run in the order of the view's history, and a
 // group accepts messages about a slot only from the other party of a move.
 
 // moveKind is the kind of a message between the leaders of two groups.
@@ -27,9 +27,11 @@ const (
 	moveQuery
 	// moveConfirmation names those.
 	moveConfirmation
+	// moveInboxChunk carries inboxes of released slots, and is otherwise like a moveChunk.
+	moveInboxChunk
 )
 
-// moveMessage is a frame between two groups. Rows follow it in a moveChunk.
+// moveMessage is a frame between two groups. Rows follow it in a moveChunk, and inboxes in a moveInboxChunk.
 type moveMessage struct {
 	Version uint8
 	Kind    moveKind
@@ -40,31 +42,30 @@ type moveMessage struct {
 	ReceiverID uint64
 	// IsReleased reports that the source has stopped serving the slots, and IsLast that no row follows the chunk.
 	IsReleased, IsLast bool
-	// SpineCount is the number of spines that the source reaches. It counts only without spineGroupOptionType.
-	SpineCount uint16
+	// SpineGroupCount is the number of spine groups that the source reaches.
+	SpineGroupCount uint16
+	// LossAge is the least time since the source's latest loss of claims for the slots, and at most timing.InboxIDRetention.
+	LossAge time.Duration
 }
 
-// spineGroupOptionType is the optional field before a moveChunk that holds the number of spine groups that the source reaches.
-const spineGroupOptionType = codec.OptionBit | 2
-
-// moveEntry is a Raft entry that awaits its proposal: imported rows, and then a record for each of slots.
+// moveEntry is a Raft entry that awaits its proposal: imported rows and inboxes, and then a record for each of slots.
 type moveEntry struct {
-	rows    []byte
-	slots   []int
-	records []slotRecord
+	rows, inboxes []byte
+	slots         []int
+	records       []slotRecord
 	// rowCount includes the records.
 	rowCount int
 }
 
 // mover is a leader's part in moves. The next leader starts again from the committed records.
 type mover struct {
-	environment  node.Environment
-	scheduler    *scheduler
-	ownership    *ownership
-	table        *table
-	group        *group
-	spineLinks   *spineLinks
-	restorations *restorationLog
+	environment node.Environment
+	scheduler   *scheduler
+	ownership   *ownership
+	table       *table
+	group       *group
+	spineLinks  *spineLinks
+	losses      *lossHorizon
 	// id is a random name for this term of leadership.
 	id uint64
 
@@ -81,10 +82,10 @@ type mover struct {
 	frame           []byte
 }
 
-func newMover(group *group, scheduler *scheduler, ownership *ownership, restorations *restorationLog) *mover {
+func newMover(group *group, scheduler *scheduler, ownership *ownership, losses *lossHorizon) *mover {
 	return &mover{
 		environment: group.environment, scheduler: scheduler, ownership: ownership, table: ownership.store.table, group: group, spineLinks: &group.spineLinks,
-		id: drawNonzero(group.environment.Random), proposedVersions: map[int]uint64{}, restorations: restorations, reviewTime: distantPast,
+		id: drawNonzero(group.environment.Random), proposedVersions: map[int]uint64{}, losses: losses, reviewTime: distantPast,
 	}
 }
 
@@ -112,7 +113,7 @@ func (m *mover) reviewMoves(now clock.Time) {
 			continue
 		}
 		if !move.HasSource() {
-			m.acquireWithoutRows(slot, move)
+			m.acquireWithoutRows(now, slot, move)
 			continue
 		}
 		if m.ownership.isOwned(slot) && m.table.getRowCount() == 0 {
@@ -145,21 +146,21 @@ func (m *mover) isNextMove(move topology.Move, slots *slotSet) bool {
 	return true
 }
 
-func (m *mover) handleMessage(now clock.Time, from *topology.Router, message *moveMessage, options, rows []byte) {
+func (m *mover) handleMessage(now clock.Time, from *topology.Router, message *moveMessage, body []byte) {
 	move, group := message.Move, m.ownership.view.Self.Group
 	isIncoming := move.Source == from.Group && move.Target == group
 	isOutgoing := move.Source == group && move.Target == from.Group
 	switch {
 	case !isIncoming && !isOutgoing:
 		m.environment.Metrics.CountDrop("registry_other_move")
-	case message.Kind == moveChunk && isIncoming:
-		m.importChunk(now, message, options, rows)
+	case (message.Kind == moveChunk || message.Kind == moveInboxChunk) && isIncoming:
+		m.importChunk(now, message, body)
 	case message.Kind == moveReceipt && isOutgoing:
 		m.handleReceipt(now, message)
 	case message.Kind == moveQuery:
 		m.confirmMove(now, message)
 	case message.Kind == moveConfirmation:
-		m.handleConfirmation(message)
+		m.handleConfirmation(now, message)
 	default:
 		m.environment.Metrics.CountDrop("registry_malformed")
 	}
@@ -179,28 +180,36 @@ func (m *mover) confirmMove(now clock.Time, query *moveMessage) {
 
 // handleConfirmation makes a source erase the slots. A source finishes after its target, so a target that
 // gets a confirmation has lost its data.
-func (m *mover) handleConfirmation(confirmation *moveMessage) {
+func (m *mover) handleConfirmation(now clock.Time, confirmation *moveMessage) {
 	for slot := range confirmation.Slots.iterateSlots() {
 		switch move, _ := m.ownership.findNextMove(slot); {
 		case move != confirmation.Move:
 		case move.Source == m.ownership.view.Self.Group:
 			m.proposeSlotState(slot, move, slotErased)
 		default:
-			m.acquireWithoutRows(slot, move)
+			m.acquireWithoutRows(now, slot, move)
 		}
 	}
 }
 
 // acquireWithoutRows finishes an incoming move whose source has nothing to send. If the slot has moved on,
 // its next owner may serve it already, so this group goes straight to that release.
-func (m *mover) acquireWithoutRows(slot int, incoming topology.Move) {
+func (m *mover) acquireWithoutRows(now clock.Time, slot int, incoming topology.Move) {
 	for move := range m.ownership.history.IterateMoves(slot) {
 		if move.Version > incoming.Version && move.HasSource() {
 			m.proposeSlotState(slot, move, slotReleased)
 			return
 		}
 	}
-	m.proposeSlotState(slot, incoming, slotAcquired)
+	m.acquireSlot(now, slot, incoming, 0)
+}
+
+// acquireSlot queues the acquisition of a slot whose claims were last lost at least lossAge ago.
+func (m *mover) acquireSlot(now clock.Time, slot int, move topology.Move, lossAge time.Duration) {
+	if record := m.proposeSlotState(slot, move, slotAcquired); record != nil {
+		record.versionFloor = max(record.versionFloor, m.group.getCurrentVersionFloor())
+		record.lossTime = m.losses.getUnixTime(now, now.Add(-lossAge))
+	}
 }
 
 // selectRoute returns the route to the leader of the other party of move. It may be a detour through a follower.
@@ -208,14 +217,13 @@ func (m *mover) selectRoute(move topology.Move) (node.Route, bool) {
 	return m.environment.Network.SelectRoute(node.NewGroupDestination(topology.Lighthouse, m.ownership.getOtherParty(move)), node.SelectLeader)
 }
 
-// sendMessage sends message, followed by the bindings of its slots among the rows at indexes. It returns the size.
-func (m *mover) sendMessage(now clock.Time, message *moveMessage, indexes []rowIndex) int {
+// sendMessage sends message, followed by what appendBody appends unless that is nil. It returns the size.
+func (m *mover) sendMessage(now clock.Time, message *moveMessage, appendBody func([]byte) []byte) int {
 	message.Version = protocolVersion
-	m.frame = m.frame[:0]
-	if message.Kind == moveChunk {
-		m.frame = codec.AppendOption(m.frame, spineGroupOptionType, appendFixed(nil, &m.spineLinks.groupCount))
+	m.frame = appendFixed(m.frame[:0], message)
+	if appendBody != nil {
+		m.frame = appendBody(m.frame)
 	}
-	m.frame = m.table.appendBindings(appendFixed(m.frame, message), indexes, &message.Slots)
 	if route, found := m.selectRoute(message.Move); found {
 		m.environment.Network.Forward(route, node.ClassControl, now.Add(timing.FrameLifetime), m.frame)
 	}
@@ -228,19 +236,18 @@ func (m *mover) getLatestVersion(slot int) uint64 {
 	return max(m.proposedVersions[slot], m.table.getSlotRecord(slot).version)
 }
 
-// proposeSlotState queues a record, unless the same or a later one is queued or committed.
-func (m *mover) proposeSlotState(slot int, move topology.Move, state slotState) {
+// proposeSlotState queues a record and returns it, or nil if the same or a later one is queued or committed.
+func (m *mover) proposeSlotState(slot int, move topology.Move, state slotState) *slotRecord {
 	version := getSlotVersion(move.Version, state)
 	if version <= m.getLatestVersion(slot) {
-		return
+		return nil
 	}
 	m.proposedVersions[slot] = version
+	record := m.table.getSlotRecord(slot)
+	record.version, record.owner = version, move.Target
 	entry := m.reserveRows(1)
-	record := slotRecord{version: version, owner: move.Target, versionFloor: m.table.getSlotRecord(slot).versionFloor}
-	if state == slotAcquired {
-		record.versionFloor = max(record.versionFloor, m.group.getCurrentVersionFloor())
-	}
 	entry.slots, entry.records = append(entry.slots, slot), append(entry.records, record)
+	return &entry.records[len(entry.records)-1]
 }
 
 // reserveRows returns the last entry, which is a new one if the previous one has no room for rowCount rows.
@@ -255,7 +262,7 @@ func (m *mover) reserveRows(rowCount int) *moveEntry {
 
 func (m *mover) hasEntry() bool { return len(m.entries) > 0 }
 
-// takeEntry returns the rows of the oldest queued entry, which the caller proposes at entryIndex.
+// takeEntry returns the data of the oldest queued entry, which the caller proposes at entryIndex.
 func (m *mover) takeEntry(entryIndex uint64) []byte {
 	entry := m.entries[0]
 	m.entries = slices.Delete(m.entries, 0, 1)
@@ -263,7 +270,7 @@ func (m *mover) takeEntry(entryIndex uint64) []byte {
 		record.recoveryCount, record.entryIndex = m.ownership.store.state.RecoveryCount, entryIndex
 		entry.rows = appendSlotRow(entry.rows, entry.slots[index], record)
 	}
-	return entry.rows
+	return appendSection(appendSection(nil, sectionRows, entry.rows), sectionInboxImport, entry.inboxes)
 }
 
 // noteAppliedRows must be called after each applied entry, and reports whether a slot record has changed.
@@ -276,7 +283,7 @@ func (m *mover) noteAppliedRows(rows []byte) (hasSlotChanged bool) {
 	return true
 }
 
-// mayEvaluate reports whether the leader may answer a request of id. No row may follow the release of its slot in the log.
+// mayEvaluate reports whether the leader may answer a request of id. No row or inbox change may follow the release of its slot in the log.
 func (m *mover) mayEvaluate(id *identity.ID) bool {
 	if !m.ownership.hasMoves() {
 		return true

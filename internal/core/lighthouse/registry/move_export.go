@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"slices"
 
+	"github.com/vanterra/mist/internal/core/lighthouse/inbox"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
@@ -14,8 +15,12 @@ import (
 // rows that a new leader copies again before they are served.
 const exportSlotCount = 64
 
+// exportInboxSize bounds the inboxes of those slots, unless there is only one. They are sent while no group serves them.
+const exportInboxSize = 2 << 20
+
 // slotExport sends the rows of some slots to the leader of a move's target, in rounds. The first round
-// copies them while the source serves. The source then releases the slots, and sends what has changed.
+// copies them while the source serves. The source then releases the slots, sends their inboxes, and then the rows that
+// have changed. No change follows the release, so the target may import the inboxes in any order, and repeatedly.
 type slotExport struct {
 	move  topology.Move
 	slots slotSet
@@ -29,6 +34,9 @@ type slotExport struct {
 	// changed holds the rows of the slots that have changed since the round started.
 	changed     map[rowIndex]struct{}
 	isLastRound bool
+	// inboxes holds the chunks of a round that has no rows, and is otherwise nil.
+	inboxes        *inboxRanges
+	hasSentInboxes bool
 }
 
 // startExport selects some of candidates, unless move has an export. Released slots go first, because nobody serves them.
@@ -41,7 +49,12 @@ func (m *mover) startExport(move topology.Move, candidates *slotSet) {
 		slots = released
 	}
 	export := &slotExport{move: move, changed: map[rowIndex]struct{}{}}
-	for _, slot := range slots[:min(len(slots), exportSlotCount)] {
+	inboxSize := 0
+	for index, slot := range slots[:min(len(slots), exportSlotCount)] {
+		inboxSize += m.ownership.store.inboxes.GetSlotSize(slot)
+		if inboxSize > exportInboxSize && index > 0 {
+			break
+		}
 		export.slots.add(slot)
 	}
 	indexes := make([]rowIndex, m.table.getRowCount())
@@ -56,7 +69,20 @@ func (m *mover) startExport(move topology.Move, candidates *slotSet) {
 func (m *mover) startRound(export *slotExport, indexes []rowIndex) {
 	chunkCount := max((len(indexes)+chunkRowCount-1)/chunkRowCount, 1)
 	export.round, export.indexes = newTransfer(m.environment.Random, chunkCount, timing.MoveRetryInterval), indexes
+	export.inboxes = nil
 	clear(export.changed)
+}
+
+// startInboxRound reports whether the slots of export have any inbox.
+func (m *mover) startInboxRound(export *slotExport) bool {
+	export.round, export.inboxes = newTransfer(m.environment.Random, 0, timing.MoveRetryInterval), &inboxRanges{}
+	export.hasSentInboxes = true
+	for slot := range export.slots.iterateSlots() {
+		if m.ownership.store.inboxes.GetSlotSize(slot) > 0 {
+			export.inboxes.addRange(&export.round, inbox.GetSlotRange(slot, slot+1))
+		}
+	}
+	return !export.round.isComplete()
 }
 
 // advanceExports retransmits at once by a new route. If that leads to another leader, its receipt restarts the export.
@@ -85,16 +111,36 @@ func (m *mover) advanceExport(now clock.Time, export *slotExport) {
 			}
 			return
 		}
-		m.startRound(export, slices.Sorted(maps.Keys(export.changed)))
-		export.isLastRound = len(export.indexes) <= chunkRowCount
+		if export.hasSentInboxes || !m.startInboxRound(export) {
+			m.startRound(export, slices.Sorted(maps.Keys(export.changed)))
+			export.isLastRound = len(export.indexes) <= chunkRowCount
+		}
 	}
-	m.scheduler.requestAdvance(now, export.round.sendDueChunks(now, func(header chunkHeader) int {
+	m.scheduler.requestAdvance(now, export.round.sendDueChunks(now, func(header chunkHeader) int { return m.sendChunk(now, export, header) }))
+}
+
+// sendChunk returns the size of the chunk.
+func (m *mover) sendChunk(now clock.Time, export *slotExport, header chunkHeader) int {
+	message := &moveMessage{
+		Kind: moveChunk, Move: export.move, Slots: export.slots, Chunk: header, ReceiverID: export.receiverID,
+		IsReleased: m.hasReleased(export), IsLast: export.isLastRound, SpineGroupCount: m.spineLinks.groupCount, LossAge: timing.InboxIDRetention,
+	}
+	for slot := range export.slots.iterateSlots() {
+		message.LossAge = min(message.LossAge, now.Sub(m.losses.getLatestLoss(now, slot)))
+	}
+	if export.inboxes == nil {
 		indexes := export.indexes[int(header.ChunkIndex)*chunkRowCount:]
-		return m.sendMessage(now, &moveMessage{
-			Kind: moveChunk, Move: export.move, Slots: export.slots, Chunk: header, ReceiverID: export.receiverID,
-			IsReleased: isReleased, IsLast: export.isLastRound, SpineCount: m.spineLinks.healthyCount,
-		}, indexes[:min(len(indexes), chunkRowCount)])
-	}))
+		return m.sendMessage(now, message, func(buffer []byte) []byte {
+			return m.table.appendBindings(buffer, indexes[:min(len(indexes), chunkRowCount)], &export.slots)
+		})
+	}
+	message.Kind = moveInboxChunk
+	lostMinute := m.losses.getLostMinute(now, m.losses.getRecoveryTime(now))
+	return m.sendMessage(now, message, func(buffer []byte) []byte {
+		return export.inboxes.appendChunk(&export.round, int(header.ChunkIndex), func(keys inbox.Range) ([]byte, inbox.Key) {
+			return m.ownership.store.inboxes.AppendExport(buffer, keys, chunkSize, lostMinute)
+		})
+	})
 }
 
 // hasReleased reports whether the release of every slot of export is committed.

@@ -1,8 +1,10 @@
 package registry
 
 import (
+	"bytes"
+
+	"github.com/vanterra/mist/internal/core/lighthouse/inbox"
 	"github.com/vanterra/mist/internal/protocol/clock"
-	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
@@ -10,17 +12,31 @@ import (
 // maxReceiptCount bounds the chunks that a leader has queued and not answered. It drops further ones.
 const maxReceiptCount = 8 * transferWindow
 
-// importChunk queues the rows of a chunk, and after the last one the acquisition of its slots.
-func (m *mover) importChunk(now clock.Time, chunk *moveMessage, options, rows []byte) {
-	rowCount := 0
-	for incoming := range iterateRows(rows) {
+// countChunkRows returns the number of rows in the body of a chunk, and whether it holds only bindings or inboxes of the chunk's slots.
+func countChunkRows(chunk *moveMessage, body []byte) (rowCount int, isValid bool) {
+	if chunk.Kind == moveInboxChunk {
+		return 0, inbox.AreInboxesValid(body, func(key inbox.Key) bool { return chunk.Slots.contains(int(key.Slot)) })
+	}
+	if !areRowsValid(body) {
+		return 0, false
+	}
+	for incoming := range iterateRows(body) {
 		if !incoming.isBinding() || !chunk.Slots.contains(incoming.getID().GetSlot()) {
-			m.environment.Metrics.CountDrop("registry_malformed")
-			return
+			return 0, false
 		}
 		rowCount++
 	}
-	if !m.mayImport(chunk, options) {
+	return rowCount, true
+}
+
+// importChunk queues the rows or inboxes of a chunk, and after the last one the acquisition of its slots.
+func (m *mover) importChunk(now clock.Time, chunk *moveMessage, body []byte) {
+	rowCount, isValid := countChunkRows(chunk, body)
+	if !isValid {
+		m.environment.Metrics.CountDrop("registry_malformed")
+		return
+	}
+	if !m.mayImport(chunk) {
 		m.confirmMove(now, chunk)
 		return
 	}
@@ -30,35 +46,28 @@ func (m *mover) importChunk(now clock.Time, chunk *moveMessage, options, rows []
 	}
 	if rowCount > 0 {
 		entry := m.reserveRows(rowCount)
-		entry.rows = append(entry.rows, rows...)
+		entry.rows = append(entry.rows, body...)
+	} else if len(body) > 0 {
+		m.entries = append(m.entries, moveEntry{inboxes: bytes.Clone(body)})
 	}
 	if chunk.IsLast && chunk.ReceiverID == m.id {
 		for slot := range chunk.Slots.iterateSlots() {
-			m.proposeSlotState(slot, chunk.Move, slotAcquired)
+			m.acquireSlot(now, slot, chunk.Move, chunk.LossAge)
 		}
 		return
 	}
 	m.receipts = append(m.receipts, moveMessage{Kind: moveReceipt, Move: chunk.Move, Chunk: chunk.Chunk, ReceiverID: m.id})
 }
 
-func (m *mover) mayImport(chunk *moveMessage, options []byte) bool {
+func (m *mover) mayImport(chunk *moveMessage) bool {
 	for slot := range chunk.Slots.iterateSlots() {
 		if m.getLatestVersion(slot) > getSlotVersion(chunk.Move.Version, slotReleased) {
 			return false
 		}
 	}
-	reachesSpines := chunk.IsReleased || m.reachesSpinesOfSource(chunk, options)
+	// Spines that lack the new topology have no link to a new group. One member of each spine group suffices as a detour.
+	reachesSpines := chunk.IsReleased || m.spineLinks.groupCount >= chunk.SpineGroupCount
 	return reachesSpines && len(m.receipts) < maxReceiptCount && m.isNextMove(chunk.Move, &chunk.Slots)
-}
-
-// reachesSpinesOfSource is false while the spines lack the new topology, and so have no link to a new group. One member
-// of each spine group suffices as a detour. A source of an earlier release counts only spines.
-func (m *mover) reachesSpinesOfSource(chunk *moveMessage, options []byte) bool {
-	value, _ := codec.FindOption(options, spineGroupOptionType)
-	if groupCount, err := parseExact[uint16](value); err == nil {
-		return m.spineLinks.groupCount >= groupCount
-	}
-	return m.spineLinks.healthyCount >= chunk.SpineCount
 }
 
 func (m *mover) sendReceipts(now clock.Time) {
@@ -94,5 +103,5 @@ func (m *mover) getSourceClearTime(slot int) clock.Time {
 	if m.table.getSlotRecord(slot).getState() != slotAcquired {
 		return distantPast
 	}
-	return computeLeaseClearTime(m.restorations.getAcquisitionTime(slot))
+	return computeLeaseClearTime(m.losses.getAcquisitionTime(slot))
 }

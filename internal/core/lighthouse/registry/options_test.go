@@ -19,7 +19,7 @@ func TestUnknownOptionsAreSkippedBeforeAFrameAndEachMessage(t *testing.T) {
 		notices = append(notices, string(notice))
 		return true
 	})
-	payload := appendFixed(codectest.PrependOptions(nil), &frameHeader{protocolVersion, sender.Replica.group.boot, receiver.Replica.group.boot, 0})
+	payload := appendFixed(codectest.PrependOptions(nil), &frameHeader{protocolVersion, sender.Replica.group.boot, receiver.Replica.group.boot, 0, sender.Replica.group.buildStatus()})
 	for _, notice := range []string{"first", "second"} {
 		message := appendMessage(nil, kindNotice, func(buffer []byte) []byte { return append(buffer, notice...) })
 		payload = slices.Concat(payload, codectest.PrependOptions(message))

@@ -8,25 +8,28 @@ import (
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
-// batch is the requests of one Raft entry.
+// batch is the requests and inbox changes of one Raft entry.
 type batch struct {
 	entryIndex   uint64
 	proposalTime clock.Time
 	// requests is in the order of the entry's rows. A finished request is nil.
 	requests     []*pendingRequest
 	pendingCount int
+	changes      []changeKey
 }
 
 // pendingRequest is a proposed request that has not been acknowledged. Once committed, its version is
 // the identity's current one, because proposing a later version removes it.
 type pendingRequest struct {
 	// request is the latest transmission, whose Route the reply takes.
-	request     Request
-	version     uint64
-	displaced   Route
-	isCommitted bool
-	// isFirst is that of the binding.
-	isFirst bool
+	request         Request
+	version, tenure uint64
+	displaced       Route
+	isCommitted     bool
+	// isFirst and isRestored are those of the binding.
+	isFirst, isRestored bool
+	// isWake is set if a new incarnation continues the tenure. It may ring at the commit, so Committed is reported at once.
+	isWake bool
 	// clearTimes holds, by memberIndex, the time from which nothing that the member sent to an earlier
 	// version or tenure is alive.
 	clearTimes [memberCount]clock.Time
@@ -63,9 +66,10 @@ func (p *pendingRequest) addBounds(now clock.Time, memberIndex int, bounds clear
 	p.expectDelay(now, bounds.own)
 }
 
-func (r *registrar) addPending(batch *batch, request *Request, binding *Binding, displaced Route) {
+func (r *registrar) addPending(batch *batch, request *Request, binding *Binding, displaced Route) *pendingRequest {
 	pending := &pendingRequest{
-		request: *request, version: binding.Version, isFirst: binding.isFirst, displaced: displaced, groupClearTime: clock.Never, batch: batch, batchIndex: len(batch.requests),
+		request: *request, version: binding.Version, tenure: binding.Tenure, isFirst: binding.isFirst, isRestored: binding.isRestored,
+		displaced: displaced, groupClearTime: clock.Never, batch: batch, batchIndex: len(batch.requests),
 	}
 	for memberIndex := range pending.clearTimes {
 		pending.clearTimes[memberIndex] = clock.Never
@@ -73,6 +77,7 @@ func (r *registrar) addPending(batch *batch, request *Request, binding *Binding,
 	batch.requests = append(batch.requests, pending)
 	batch.pendingCount++
 	r.pending.Set(request.Identity, pending)
+	return pending
 }
 
 // removePending erases a committed request, whose times would date the registration beside its identity.
@@ -96,18 +101,21 @@ func (r *registrar) reschedule(pending *pendingRequest) {
 	}
 }
 
-// commitBatch starts the fences of an entry of this term that the leader has applied.
+// commitBatch starts the fences of an entry of this term that the leader has applied, and returns its batch or nil.
 //
 // A lease that is requested from now on includes the entry. The leases recorded so far therefore bound
 // what any member can still send to an earlier version.
-func (r *registrar) commitBatch(now clock.Time, entryIndex uint64, ownBounds []clearBounds) {
+func (r *registrar) commitBatch(now clock.Time, entryIndex uint64, ownBounds []clearBounds) *batch {
 	if len(r.uncommitted) == 0 || r.uncommitted[0].entryIndex != entryIndex {
-		return
+		return nil
 	}
 	batch := r.uncommitted[0]
 	r.uncommitted, r.commitLatency = r.uncommitted[1:], now.Sub(batch.proposalTime)
 	for index, pending := range batch.requests {
 		pending.isCommitted, pending.noticeTime = true, now.Add(timing.CommitNoticeDelay)
+		if pending.isWake {
+			pending.noticeTime = now
+		}
 		pending.addBounds(now, 0, ownBounds[index])
 		pending.moveClearTime = r.mover.getMoveClearTime(&pending.request.Identity)
 		pending.expectDelay(now, pending.moveClearTime)
@@ -120,6 +128,7 @@ func (r *registrar) commitBatch(now clock.Time, entryIndex uint64, ownBounds []c
 		heap.Push(&r.timers, pending)
 		r.reschedule(pending)
 	}
+	return batch
 }
 
 // reportDueRequests reports the fences that have passed and those that take long. It requires a lease.

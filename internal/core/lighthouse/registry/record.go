@@ -1,7 +1,9 @@
 package registry
 
 import (
+	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/crypto/cryptobyte"
@@ -9,7 +11,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
-// recordKind is the first byte of a storage record, apart from its flags. No record holds a time.
+// recordKind is the first byte of a storage record, apart from its flags. No record dates a registration.
 type recordKind uint8
 
 const (
@@ -29,32 +31,57 @@ const (
 	recordCheckpointEnd
 	// recordHistory is a historyID.
 	recordHistory
+	// recordInboxes is an inbox.Copy.
+	recordInboxes
 )
 
 // isCheckpoint reports whether a record of this kind may be the first of a storage.
 func (k recordKind) isCheckpoint() bool { return k == recordCheckpoint || k == recordCheckpointStart }
 
-// routeFormatFlag is set in a record's first byte if the routeFormat of its rows follows. Only records
-// of storage format 1 lack it, and those have firstRouteFormat.
-const routeFormatFlag = 0x80
-
-// upgradedGroupFlag, in the first byte of a recordCheckpointEnd, holds store.isGroupUpgraded.
-const upgradedGroupFlag = 0x40
+// The flags in the first byte of a record.
+const (
+	// routeFormatFlag is set if the routeFormat of the record's rows follows. Only records of storage format 1 lack it, and
+	// those have firstRouteFormat.
+	routeFormatFlag = 0x80
+	// unusedFlag may be set in storage format 4.
+	unusedFlag = 0x40
+	// sectionsFlag is set from storage format 5 on. Without it an entry is only rows, and a logHeader lacks the RecoveryTime.
+	sectionsFlag = 0x20
+)
 
 var firstRouteFormat = routeFormat{WireVersion: 1, Size: 168}
 
-// startRecord returns what precedes the body of a record.
-func startRecord(kind recordKind) []byte {
-	return appendFixed([]byte{byte(kind) | routeFormatFlag}, &currentRouteFormat)
+// recordFormat describes the encoding of a record's body.
+type recordFormat struct {
+	routeFormat
+	hasSections bool
 }
 
-func splitRecord(record []byte) (kind recordKind, format routeFormat, body []byte, err error) {
+// startRecord returns what precedes the body of a record.
+func startRecord(kind recordKind) []byte {
+	return appendFixed([]byte{byte(kind) | routeFormatFlag | sectionsFlag}, &currentRouteFormat)
+}
+
+func splitRecord(record []byte) (kind recordKind, format recordFormat, body []byte, err error) {
 	kind, body, err = parseFixed[recordKind](record)
 	if err != nil || kind&routeFormatFlag == 0 {
-		return kind, firstRouteFormat, body, err
+		return kind, recordFormat{routeFormat: firstRouteFormat}, body, err
 	}
-	format, body, err = parseFixed[routeFormat](body)
-	return kind &^ (routeFormatFlag | upgradedGroupFlag), format, body, err
+	format.hasSections = kind&sectionsFlag != 0
+	format.routeFormat, body, err = parseFixed[routeFormat](body)
+	return kind &^ (routeFormatFlag | unusedFlag | sectionsFlag), format, body, err
+}
+
+// convertEntry returns a copy of the data of a stored entry in the current format.
+func (f recordFormat) convertEntry(stored []byte) ([]byte, error) {
+	if !f.hasSections {
+		rows, err := f.convertRows(stored)
+		return appendSection(nil, sectionRows, rows), err
+	}
+	if f.routeFormat != currentRouteFormat || !isEntryValid(stored) {
+		return nil, errMalformed
+	}
+	return bytes.Clone(stored), nil
 }
 
 // durableState is what a replica stores besides entries and rows. It has no vote, because a replica
@@ -68,7 +95,12 @@ type durableState struct {
 	IsRebuilding bool
 	// IsForced is set by ForceRecovery, until the replica has rejoined.
 	IsForced bool
+	// RecoveryTime is the Unix time of the latest forced recovery, or zero. It must be the last field.
+	RecoveryTime uint32
 }
+
+// recoveryTimeOffset is the size of the durableState of storage formats 1 to 4.
+const recoveryTimeOffset = 24
 
 type logHeader struct {
 	State durableState
@@ -76,7 +108,7 @@ type logHeader struct {
 	Base logPosition
 }
 
-// encodeLogRecord encodes each entry as its term, a 24-bit length and its rows.
+// encodeLogRecord encodes each entry as its term, a 24-bit length and its data.
 func encodeLogRecord(kind recordKind, header *logHeader, entries []*raftpb.Entry) []byte {
 	record := appendFixed(startRecord(kind), header)
 	for _, entry := range entries {
@@ -87,8 +119,11 @@ func encodeLogRecord(kind recordKind, header *logHeader, entries []*raftpb.Entry
 	return record
 }
 
-// parseLogRecord decodes a body whose rows have format. The entries do not alias body.
-func parseLogRecord(body []byte, format routeFormat) (logHeader, []*raftpb.Entry, error) {
+// parseLogRecord decodes a body of format. The entries do not alias body.
+func parseLogRecord(body []byte, format recordFormat) (logHeader, []*raftpb.Entry, error) {
+	if !format.hasSections && len(body) >= recoveryTimeOffset {
+		body = slices.Concat(body[:recoveryTimeOffset], make([]byte, 4), body[recoveryTimeOffset:])
+	}
 	header, rest, err := parseFixed[logHeader](body)
 	var entries []*raftpb.Entry
 	for input, index := cryptobyte.String(rest), header.Base.Index+1; !input.Empty(); index++ {
@@ -97,11 +132,11 @@ func parseLogRecord(body []byte, format routeFormat) (logHeader, []*raftpb.Entry
 		if !input.ReadUint64(&term) || !input.ReadUint24LengthPrefixed(&stored) {
 			return header, nil, errMalformed
 		}
-		rows, err := format.convertRows(stored)
+		data, err := format.convertEntry(stored)
 		if err != nil {
 			return header, nil, err
 		}
-		entries = append(entries, &raftpb.Entry{Term: &term, Index: new(index), Data: rows})
+		entries = append(entries, &raftpb.Entry{Term: &term, Index: new(index), Data: data})
 	}
 	return header, entries, err
 }

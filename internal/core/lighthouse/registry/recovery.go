@@ -22,7 +22,7 @@ func ForceRecovery(storage Storage) (bindingCount int, err error) {
 	store.saveState()
 	// The stored applied index lags, so the newest bindings are only in the log. The table is discarded.
 	for _, entry := range store.getEntries(store.state.AppliedIndex, store.getLastPosition().Index) {
-		store.replayRows(entry.GetData())
+		store.replayRows(getEntryRows(entry))
 	}
 	return store.table.bindingCount, nil
 }

@@ -31,12 +31,13 @@ const fullBatchCount = 128
 // registrar takes each request of a leader through its evaluation, its commit and its fence. pending.go
 // has the last two.
 type registrar struct {
-	group        *group
-	table        *table
-	scheduler    *scheduler
-	usage        *usageLog
-	mover        *mover
-	handleResult func(now clock.Time, result *Result)
+	group          *group
+	table          *table
+	scheduler      *scheduler
+	usage          *usageLog
+	mover          *mover
+	handleResult   func(now clock.Time, result *Result)
+	handleProposal func(now clock.Time, request *Request, previous *Binding)
 	// result is the argument of handleResult, which would otherwise be allocated for each call.
 	result Result
 
@@ -47,6 +48,8 @@ type registrar struct {
 	blockedCount int
 	// restorationCount is the number of requests for which the latest evaluateQueue lacked tombstones.
 	restorationCount int
+	// isEvaluating is set while evaluateQueue runs, so that the inbox changes of handleProposal find room.
+	isEvaluating bool
 	// refusals holds the refused requests that await the next read round.
 	refusals []Request
 	// proposalTime is when the queue is evaluated next.
@@ -64,9 +67,10 @@ type registrar struct {
 	silentClearTimes [memberCount]clock.Time
 }
 
-func newRegistrar(now clock.Time, group *group, scheduler *scheduler, usage *usageLog, mover *mover, handleResult func(clock.Time, *Result)) *registrar {
+func newRegistrar(now clock.Time, replica *Replica, mover *mover) *registrar {
 	r := &registrar{
-		group: group, table: group.store.table, scheduler: scheduler, usage: usage, mover: mover, handleResult: handleResult,
+		group: replica.group, table: replica.store.table, scheduler: replica.scheduler, usage: replica.usage, mover: mover,
+		handleResult: replica.handleResult, handleProposal: replica.handleProposal,
 		proposalTime: distantPast, lastProposalTime: distantPast, batches: map[uint64]*batch{},
 	}
 	// Every lease of an earlier term was requested before this election ended.
@@ -85,6 +89,11 @@ func (r *registrar) hasRoom(isUrgent bool) bool {
 	return count+len(r.refusals) < maxQueuedCount && count+r.pending.Len() < maxPendingCount
 }
 
+// isNearlyFull reports whether urgent requests have taken half of their reserve.
+func (r *registrar) isNearlyFull() bool {
+	return len(r.queue)+len(r.refusals) >= maxQueuedCount-pipelineCount/2
+}
+
 func (r *registrar) getServiceInterval(now clock.Time) time.Duration {
 	latency := r.commitLatency
 	if len(r.uncommitted) > 0 {
@@ -100,40 +109,36 @@ func (r *registrar) enqueue(request *Request) bool {
 		return false
 	}
 	if binding.Incarnation != request.Incarnation {
-		r.proposalTime = min(r.proposalTime, r.lastProposalTime.Add(timing.LoginProposalInterval))
+		r.expediteProposal()
 	}
 	r.queue, r.requestCount = append(r.queue, *request), r.requestCount+1
 	return true
 }
 
+// expediteProposal shortens the wait for the next proposal to timing.LoginProposalInterval.
+func (r *registrar) expediteProposal() {
+	r.proposalTime = min(r.proposalTime, r.lastProposalTime.Add(timing.LoginProposalInterval))
+}
+
 func (r *registrar) isPipelineFull() bool { return len(r.uncommitted) >= maxUncommittedBatchCount }
 
-// getProposalTime paces proposals, because a commit costs about the same for one request as for many.
-func (r *registrar) getProposalTime() clock.Time {
-	if len(r.queue) == 0 {
-		return clock.Never
-	}
-	return r.proposalTime
-}
+func (r *registrar) isBatchFull() bool { return len(r.queue)-r.blockedCount >= fullBatchCount }
 
-func (r *registrar) isProposalDue(now clock.Time) bool {
-	return len(r.queue)-r.blockedCount >= fullBatchCount || now >= r.getProposalTime()
-}
-
-// evaluateQueue evaluates queued requests, and returns the rows of those that it has added to batch.
-func (r *registrar) evaluateQueue(now clock.Time, batch *batch) []byte {
+// evaluateQueue evaluates queued requests, and returns the rows of those that it has added to batch. It stops
+// early once hasChangeRoom is false.
+func (r *registrar) evaluateQueue(now clock.Time, batch *batch, hasChangeRoom func() bool) []byte {
 	rows := make([]byte, 0, min(len(r.queue), chunkRowCount)*rowSize)
 	var blocked []Request
 	unread := r.queue
-	r.restorationCount = 0
-	for r.queue = nil; len(unread) > 0 && len(rows) < chunkSize; unread = unread[1:] {
+	r.restorationCount, r.isEvaluating = 0, true
+	for r.queue = nil; len(unread) > 0 && len(rows) < chunkSize && hasChangeRoom(); unread = unread[1:] {
 		if !r.evaluateRequest(now, &unread[0], batch, &rows) {
 			blocked = append(blocked, unread[0])
 		}
 	}
 	r.queue, r.blockedCount = slices.Concat(blocked, unread, r.queue), len(blocked)
 	r.proposalTime = min(max(r.proposalTime, now.Add(-timing.ProposalBurst)), now).Add(timing.ProposalInterval)
-	r.lastProposalTime = now
+	r.lastProposalTime, r.isEvaluating = now, false
 	return rows
 }
 
@@ -175,6 +180,7 @@ func (r *registrar) evaluateRequest(now clock.Time, request *Request, batch *bat
 		return true
 	}
 	var displaced Route
+	previous := binding
 	if !request.isRetransmission(&binding) {
 		if binding.Incarnation != request.Incarnation && binding.Presence != PresenceSuspended {
 			displaced = binding.Route
@@ -182,6 +188,7 @@ func (r *registrar) evaluateRequest(now clock.Time, request *Request, batch *bat
 		if request.Takeover {
 			request.VersionFloor = max(request.VersionFloor, r.group.findDisplacement(&request.Identity, request.Device).Version)
 		}
+		binding.isRestored = binding.isRestored && r.mover.losses.isRestorationRecent(now, request.Identity.GetSlot())
 		binding = request.buildBinding(&binding)
 	} else if usage, _ := r.usage.get(index); usage.acknowledgedVersion == binding.Version {
 		r.reportResult(now, request, Acknowledged, Route{})
@@ -191,9 +198,22 @@ func (r *registrar) evaluateRequest(now clock.Time, request *Request, batch *bat
 	if pending != nil {
 		r.replacePending(now, pending)
 	}
-	r.addPending(batch, request, &binding, displaced)
+	pending = r.addPending(batch, request, &binding, displaced)
+	pending.isWake = previous.Incarnation != binding.Incarnation && previous.Tenure == binding.Tenure
 	*rows = appendRow(*rows, &request.Identity, &binding)
+	if binding.Version != previous.Version {
+		r.handleProposal(now, request, &previous)
+	}
 	return true
+}
+
+// getProposedBinding returns the Version, Tenure and isRestored of id at the end of the log. Version is zero if id has no binding.
+func (r *registrar) getProposedBinding(id *identity.ID) Binding {
+	if pending := r.pending.Get(*id); pending != nil {
+		return Binding{Version: pending.version, Tenure: pending.tenure, isRestored: pending.isRestored}
+	}
+	binding, _, _ := r.table.lookup(id)
+	return binding
 }
 
 func (r *registrar) hasRefusals() bool { return len(r.refusals) > 0 }

@@ -25,6 +25,7 @@ type rejoin struct {
 	consensus *consensus
 	demotion  *demotion
 	usage     *usageLog
+	losses    *lossHorizon
 
 	// floor is at least as up to date as every entry that an earlier boot helped to commit.
 	floor      logPosition
@@ -43,9 +44,9 @@ type rejoin struct {
 	startTime, helloTime, warningTime clock.Time
 }
 
-func newRejoin(consensus *consensus, scheduler *scheduler, demotion *demotion, usage *usageLog) *rejoin {
+func newRejoin(consensus *consensus, scheduler *scheduler, demotion *demotion, usage *usageLog, losses *lossHorizon) *rejoin {
 	return &rejoin{
-		group: consensus.group, store: consensus.store, scheduler: scheduler, consensus: consensus, demotion: demotion, usage: usage,
+		group: consensus.group, store: consensus.store, scheduler: scheduler, consensus: consensus, demotion: demotion, usage: usage, losses: losses,
 		startedEmpty: consensus.store.state.IsRebuilding, startTime: clock.Never, helloTime: distantPast,
 	}
 }
@@ -123,13 +124,13 @@ func (j *rejoin) requestReports(now clock.Time) {
 
 // handleReport keeps a peer's report if it describes the same history as this replica's log. A replica
 // that a forced recovery left out gets errExcluded, unless it has no data.
-func (j *rejoin) handleReport(sender *peer, recoveryCount uint32, report *report) (isAccepted bool, err error) {
+func (j *rejoin) handleReport(now clock.Time, sender *peer, recoveryCount uint32, report *report) (isAccepted bool, err error) {
 	if err := j.compareHistories(sender); err != nil || j.group.hasOtherHistory(sender) {
 		return false, err
 	}
 	state := &j.store.state
 	if j.wasIncluded[sender.memberIndex] && !j.isIncluded[sender.memberIndex] && recoveryCount <= state.RecoveryCount {
-		j.includeNewBoot(sender, recoveryCount, report)
+		j.includeNewBoot(now, sender, recoveryCount, report)
 	}
 	isAwaitingRecovery := state.IsForced && !j.consensus.isStarted()
 	switch {
@@ -137,7 +138,7 @@ func (j *rejoin) handleReport(sender *peer, recoveryCount uint32, report *report
 		return false, nil
 	case recoveryCount <= state.RecoveryCount:
 	case report.IsReceiverIncluded || isAwaitingRecovery || j.store.isEmpty():
-		j.setRecoveryCount(recoveryCount)
+		j.enterRecovery(now, recoveryCount, sender.status.RecoveryTime, report.IsReceiverIncluded)
 		j.group.getOtherPeer(sender).report = nil // It may describe a log that the recovery has excluded.
 		j.store.saveState()
 	case report.IsForced:
@@ -150,13 +151,13 @@ func (j *rejoin) handleReport(sender *peer, recoveryCount uint32, report *report
 }
 
 // includeNewBoot lets a member of this replica's forced recovery rejoin after a restart.
-func (j *rejoin) includeNewBoot(peer *peer, recoveryCount uint32, report *report) {
+func (j *rejoin) includeNewBoot(now clock.Time, peer *peer, recoveryCount uint32, report *report) {
 	switch {
 	case j.store.state.IsForced:
 		// The order stands, and a restart of this replica would repeat the recovery too.
 		j.dropAbsentReports()
 		peer.report = report
-		j.startForcedRecovery()
+		j.startForcedRecovery(now)
 	case recoveryCount == j.store.state.RecoveryCount && j.group.getOtherPeer(peer).boot == 0:
 		// The third member needs this replica's report to join, so this replica has been in every quorum, like a witness.
 		j.isIncluded[peer.memberIndex] = true
@@ -172,9 +173,11 @@ func (j *rejoin) dropAbsentReports() {
 	}
 }
 
-// setRecoveryCount enters a forced recovery, which may have lost registrations.
-func (j *rejoin) setRecoveryCount(recoveryCount uint32) {
-	j.store.state.RecoveryCount, j.wasIncluded = recoveryCount, [memberCount]bool{}
+// enterRecovery adopts a forced recovery at unixTime, which may have lost registrations and claims.
+func (j *rejoin) enterRecovery(now clock.Time, recoveryCount, unixTime uint32, isRecoverer bool) {
+	j.store.state.RecoveryCount, j.store.state.RecoveryTime = recoveryCount, unixTime
+	j.losses.recoveryTime, j.losses.isRecoverer = now, isRecoverer
+	j.wasIncluded = [memberCount]bool{}
 	j.demotion.cancelAll()
 	j.group.raiseVersionFloor()
 }
@@ -222,9 +225,10 @@ func (j *rejoin) joinRaft(now clock.Time) error {
 		return nil
 	}
 	if isOrdered {
-		j.startForcedRecovery()
+		j.startForcedRecovery(now)
 	}
 	j.floor, j.helloTime, j.group.hasJoined = floor, distantPast, true
+	j.losses.joinTime, j.losses.isFounder = now, floor.Index == 0
 	j.usage.start(now, j.computeEarlierBootClearTime(now, term, floor))
 	if floor.Index == 0 {
 		term = max(term, j.store.history.getFirstTerm())
@@ -259,8 +263,8 @@ func (j *rejoin) computeEarlierBootClearTime(now clock.Time, term uint64, floor 
 }
 
 // startForcedRecovery excludes the members whose logs a forced recovery could not take into account.
-func (j *rejoin) startForcedRecovery() {
-	j.setRecoveryCount(j.store.state.RecoveryCount + 1)
+func (j *rejoin) startForcedRecovery(now clock.Time) {
+	j.enterRecovery(now, j.store.state.RecoveryCount+1, j.losses.getUnixTime(now, now), true)
 	for _, peer := range j.group.peers {
 		j.isIncluded[peer.memberIndex] = peer.report != nil
 	}

@@ -115,7 +115,7 @@ func TestWipedMemberCastsNoSecondVote(t *testing.T) {
 func TestDelayedHelloDoesNotRestoreAnEarlierBoot(t *testing.T) {
 	g, leader, restarted, _ := startRegisteredGroup(t)
 	peer := leader.getPeer(restarted)
-	delayed := appendMessage(appendFixed(nil, &frameHeader{protocolVersion, restarted.Replica.group.boot, leader.Replica.group.boot, 0}), kindHello,
+	delayed := appendMessage(appendFixed(nil, &frameHeader{protocolVersion, restarted.Replica.group.boot, leader.Replica.group.boot, 0, memberStatus{}}), kindHello,
 		func(buffer []byte) []byte { return appendFixed(buffer, &hello{Echo: peer.challenge}) })
 	restarted.crash()
 	restarted.start()
@@ -298,7 +298,7 @@ func TestLogAndStorageStayBounded(t *testing.T) {
 
 func TestForcedRecoveryCountsNoSlotRowAsABinding(t *testing.T) {
 	g, leader, _, _ := startRegisteredGroup(t)
-	leader.store.saveRows(appendSlotRow(nil, 1, slotRecord{version: 1}))
+	leader.store.saveChunk(recordRows, appendSlotRow(nil, 1, slotRecord{version: 1}))
 	g.run(time.Second)
 	leader.crash()
 	bindingCount, err := ForceRecovery(leader.disk)

@@ -4,33 +4,39 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/vanterra/mist/internal/core/lighthouse/inbox"
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/identity"
+	"github.com/vanterra/mist/internal/protocol/identity/signaling"
+	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
 // Replica is one member of a lighthouse group. It implements node.Core. It has no protocol state of its
 // own: it passes events to the state machines below, each of which uses only those that precede it.
 type Replica struct {
-	scheduler    *scheduler
-	store        *store
-	usage        *usageLog
-	restorations restorationLog
-	ownership    *ownership
-	eraser       slotEraser
-	group        *group
-	consensus    *consensus
-	demotion     *demotion
-	rejoin       *rejoin
-	election     *election
-	lease        *lease
+	scheduler *scheduler
+	store     *store
+	usage     *usageLog
+	losses    *lossHorizon
+	ownership *ownership
+	eraser    slotEraser
+	group     *group
+	consensus *consensus
+	demotion  *demotion
+	rejoin    *rejoin
+	election  *election
+	lease     *lease
 	// leadership is nil unless Raft is in the leader state.
 	leadership *leadership
 
 	metrics            replicaMetrics
 	handleResult       func(now clock.Time, result *Result)
 	handleRegistration func(*identity.ID)
+	handleProposal     func(now clock.Time, request *Request, previous *Binding)
+	handleInboxChange  func(now clock.Time, id *identity.ID, callID signaling.CallID)
+	inboxLimits        inbox.Limits
 	displacements      []Displacement
 	tombstoneScan      tombstoneScan
 	handleNotice       func(now clock.Time, notice []byte) bool
@@ -54,7 +60,7 @@ func New(environment node.Environment, view *topology.View, storage Storage) (*R
 		scheduler:          &scheduler{hasWork: true},
 		store:              store,
 		usage:              newUsageLog(),
-		restorations:       restorationLog{bootTime: clock.Never},
+		losses:             newLossHorizon(group),
 		ownership:          newOwnership(store, view),
 		eraser:             slotEraser{chunkTime: distantPast},
 		group:              group,
@@ -62,11 +68,14 @@ func New(environment node.Environment, view *topology.View, storage Storage) (*R
 		metrics:            newReplicaMetrics(environment.Metrics),
 		handleResult:       func(clock.Time, *Result) {},
 		handleRegistration: func(*identity.ID) {},
+		handleProposal:     func(clock.Time, *Request, *Binding) {},
+		handleInboxChange:  func(clock.Time, *identity.ID, signaling.CallID) {},
+		inboxLimits:        inbox.DefaultLimits,
 		handleNotice:       func(clock.Time, []byte) bool { return true },
 	}
 	r.consensus = &consensus{group: r.group, store: store}
 	r.demotion = newDemotion(r.group, store, r.scheduler)
-	r.rejoin = newRejoin(r.consensus, r.scheduler, r.demotion, r.usage)
+	r.rejoin = newRejoin(r.consensus, r.scheduler, r.demotion, r.usage, r.losses)
 	r.election = newElection(r.consensus, r.scheduler, r.rejoin)
 	r.lease = newLease(r.election)
 	return r, nil
@@ -127,20 +136,32 @@ func (r *Replica) Lookup(id *identity.ID) (Binding, bool) {
 // that an invite is forwarded to it. The invite's deadline must be at most now + timing.FrameLifetime. With
 // PresenceSuspended nothing is recorded, and no invite may be forwarded.
 func (r *Replica) LookupForInvite(now clock.Time, id *identity.ID) (Binding, bool) {
-	if !r.HasLease(now) || r.HasMoved(id) {
-		return Binding{}, false
-	}
-	binding, index, found := r.store.table.lookup(id)
-	if r.HasLostDisplacement(id, &binding) {
-		return Binding{}, false
-	}
+	binding, index, found := r.lookupUnderLease(now, id)
 	if binding.Route.SpineGroup != 0 && binding.Presence != PresenceSuspended {
 		r.usage.recordInvite(now, index)
 	}
-	if binding.isRestored {
-		binding.earliestStart = r.restorations.getEarliestStart(index, id.GetSlot())
+	return binding, found
+}
+
+// LookupForResponse is LookupForInvite for a grant or a record that the phone has requested, also after a suspension. The deadline
+// must be at most now + timing.CoreLifetime. The recorded time is rounded down, because it would show the phone's round trip.
+func (r *Replica) LookupForResponse(now clock.Time, id *identity.ID) (Binding, bool) {
+	binding, index, found := r.lookupUnderLease(now, id)
+	if binding.Route.SpineGroup != 0 {
+		r.usage.recordInvite(now-now%clock.Time(timing.FrameLifetime-timing.CoreLifetime), index)
 	}
 	return binding, found
+}
+
+func (r *Replica) lookupUnderLease(now clock.Time, id *identity.ID) (Binding, rowIndex, bool) {
+	if !r.HasLease(now) || r.HasMoved(id) {
+		return Binding{}, 0, false
+	}
+	binding, index, found := r.store.table.lookup(id)
+	if r.HasLostDisplacement(id, &binding) {
+		return Binding{}, 0, false
+	}
+	return binding, index, found
 }
 
 // FindOwner reports whether this group serves slot. If not, owner is the group that probably does, which
@@ -213,7 +234,6 @@ func (r *Replica) pollStorage(now clock.Time) {
 // runSteps gives every state machine one turn. A step sets hasWork if another must run again.
 func (r *Replica) runSteps(now clock.Time) {
 	r.usage.expire(now)
-	r.restorations.advance(now)
 	r.processRaftOutput(now)
 	if r.leadership != nil {
 		r.store.compactLog(r.consensus.getOldestNeededIndex())

@@ -1,17 +1,14 @@
 package registry
 
 import (
-	"maps"
 	"slices"
 	"time"
 
-	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/identity"
-	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
-// A group that has lost data restores each binding from the device that claims the highest version. Two rules
-// keep that from undoing a login or causing a second ring. See journal/lost-data.md.
+// A group that has lost data restores each binding from the device that claims the highest version. The version floor
+// keeps that from undoing a login, and the lossHorizon from causing a second ring. See journal/lost-data.md.
 
 // getVersionFloor returns a version that outranks every version from before wallTime.
 func getVersionFloor(wallTime time.Time) uint64 {
@@ -46,76 +43,4 @@ func (g *group) getMedian(getValue func(*memberStatus) uint64) uint64 {
 	}
 	slices.Sort(values)
 	return values[len(values)/2]
-}
-
-// restorationLog dates the restored tenures. Their phones apply the age rule from an acknowledgment that
-// precedes the loss, so the replica must refuse the attempts that may have rung at another device.
-type restorationLog struct {
-	// bootTime follows the loss that any restored row has repaired.
-	bootTime clock.Time
-	// clearTimes holds, for a restored row that has replaced another device, when no member can route to that one.
-	clearTimes map[rowIndex]clock.Time
-	sweepTime  clock.Time
-	// acquisitions is keyed by slot. The loss may have been that of the slot's previous owner, after bootTime.
-	acquisitions map[int]acquisition
-}
-
-// acquisition holds when this member learned that the source of a move had released the slot.
-type acquisition struct {
-	move uint64
-	time clock.Time
-}
-
-// getAcquisitionTime returns a time at which this member had the current record of an acquired slot.
-func (r *restorationLog) getAcquisitionTime(slot int) clock.Time {
-	if acquisition, exists := r.acquisitions[slot]; exists {
-		return acquisition.time
-	}
-	return r.bootTime // The record is from the disk.
-}
-
-func (r *restorationLog) recordSlotChange(now clock.Time, slot int, record slotRecord) {
-	if record.getState() < slotAcquired || r.acquisitions[slot].move == record.getMove() {
-		return
-	}
-	if r.acquisitions == nil {
-		r.acquisitions = map[int]acquisition{}
-	}
-	r.acquisitions[slot] = acquisition{record.getMove(), now}
-}
-
-func (r *restorationLog) recordDisplacement(now clock.Time, index rowIndex) {
-	if r.clearTimes == nil {
-		r.clearTimes = map[rowIndex]clock.Time{}
-	}
-	r.clearTimes[index] = now.Add(clock.Stretch(timing.ReadLease))
-}
-
-func (r *restorationLog) advance(now clock.Time) {
-	if r.bootTime == clock.Never {
-		r.bootTime = now
-	}
-	if len(r.clearTimes) > 0 && now >= r.sweepTime {
-		r.sweepTime = now.Add(timing.CallIDRetention)
-		maps.DeleteFunc(r.clearTimes, func(_ rowIndex, clearTime clock.Time) bool { return now.Sub(clearTime) > 2*timing.CallIDRetention })
-	}
-}
-
-// getEarliestStart returns the time before which an attempt may have rung at another device than that of
-// the restored row at index.
-func (r *restorationLog) getEarliestStart(index rowIndex, slot int) clock.Time {
-	start := r.bootTime
-	if clearTime, exists := r.clearTimes[index]; exists {
-		start = clearTime
-	}
-	if acquisition, exists := r.acquisitions[slot]; exists {
-		start = max(start, acquisition.time.Add(clock.Stretch(timing.ReadLease)))
-	}
-	return start
-}
-
-// PermitsAttempt reports whether an invite with age and deadline may be forwarded to a binding from
-// LookupForInvite. Its attempt started no earlier than deadline minus age and timing.FrameLifetime.
-func (b *Binding) PermitsAttempt(age time.Duration, deadline clock.Time) bool {
-	return !b.isRestored || deadline.Add(-clock.Stretch(age+timing.FrameLifetime)) >= b.earliestStart
 }

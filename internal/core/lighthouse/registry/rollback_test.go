@@ -11,12 +11,10 @@ func TestMemberThatReturnsFromAnEarlierReleaseKeepsItsData(t *testing.T) {
 	g, _ := startSecondHistory(t, false)
 	m := g.members[0]
 	m.wipe()
-	m.omitsStatus = true
 	m.start()
 	g.verifyRecovery()
 
 	m.restore(newMemoryStorage(convertToFormat3(listRecords(t, m.disk.Clone(0)))...))
-	m.omitsStatus = false
 	m.start()
 	require.Zero(t, m.store.history)
 	g.run(time.Second)
@@ -28,12 +26,10 @@ func TestMemberThatReturnsFromAnEarlierReleaseWithAnOldBackupIsRefused(t *testin
 	g, backups := startSecondHistory(t, false)
 	m := g.members[0]
 	m.wipe()
-	m.omitsStatus = true
 	m.start()
 	g.verifyRecovery()
 
 	m.restore(newMemoryStorage(convertToFormat3(listRecords(t, backups[0]))...))
-	m.omitsStatus = false
 	m.start()
 	g.run(time.Second)
 	require.ErrorIs(t, m.advanceErr, errOtherHistory)

@@ -43,6 +43,8 @@ type slotRecord struct {
 	entryIndex    uint64
 	// versionFloor is the least version of a takeover in the slot.
 	versionFloor uint64
+	// lossTime is the Unix time of the latest loss of claims by an earlier owner, or zero.
+	lossTime uint32
 }
 
 func getSlotVersion(move uint64, state slotState) uint64 {
@@ -57,9 +59,20 @@ func appendSlotRow(buffer []byte, slot int, record slotRecord) []byte {
 	var id identity.ID
 	binary.BigEndian.PutUint16(id[:], uint16(slot))
 	copy(id[2:], slotRowSuffix)
-	return appendRow(buffer, &id, &Binding{
+	fields := Binding{
 		Version: record.version, Tenure: record.versionFloor, Device: uint64(record.owner), Incarnation: uint64(record.recoveryCount), RequestID: record.entryIndex,
-	})
+	}
+	binary.BigEndian.PutUint32(fields.Route.Key[:], record.lossTime)
+	return appendRow(buffer, &id, &fields)
+}
+
+// getSlotRecord decodes a slot row.
+func (r *row) getSlotRecord() slotRecord {
+	fields := r.getBinding()
+	return slotRecord{
+		version: fields.Version, versionFloor: fields.Tenure, owner: topology.GroupID(fields.Device), recoveryCount: uint32(fields.Incarnation),
+		entryIndex: fields.RequestID, lossTime: binary.BigEndian.Uint32(fields.Route.Key[:]),
+	}
 }
 
 func (r *row) isSlotRow() bool { return string(r[2:versionOffset]) == slotRowSuffix }
@@ -75,10 +88,7 @@ func (t *table) indexSlotRow(stored *row) {
 	if t.slots == nil {
 		t.slots = new([topology.SlotCount]slotRecord)
 	}
-	fields := stored.getBinding()
-	t.slots[stored.getRecordedSlot()] = slotRecord{
-		fields.Version, topology.GroupID(fields.Device), uint32(fields.Incarnation), fields.RequestID, fields.Tenure,
-	}
+	t.slots[stored.getRecordedSlot()] = stored.getSlotRecord()
 	t.slotChangeCount++
 }
 

@@ -4,14 +4,16 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/vanterra/mist/internal/core/lighthouse/inbox"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/push"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
-// snapshotSender copies the leader's live table to the followers whose next entry has been compacted.
+// snapshotSender copies the leader's live table and inboxes to the followers whose next entry has been compacted.
 //
-// Each row is at least as new as at the snapshot's index and is committed, so the follower merges
+// Each row and inbox is at least as new as at the snapshot's index and is committed, so the follower merges
 // chunks in any order, and an interrupted transfer does no harm. Raft sees only the snapshot's
 // position, once every chunk is durable.
 type snapshotSender struct {
@@ -28,13 +30,18 @@ type snapshotTransfer struct {
 	snapshot *raftpb.Message
 	// boundaries holds the first row of each chunk, and then the end of the last.
 	boundaries []rowIndex
+	// inboxes follow the rows.
+	inboxes inboxRanges
 }
 
 func (s *snapshotSender) startTransfer(snapshot *raftpb.Message) {
 	boundaries := s.store.table.listChunkBoundaries()
-	s.transfers[s.group.getRaftPeer(snapshot.GetTo()).memberIndex] = &snapshotTransfer{
-		newTransfer(s.group.environment.Random, len(boundaries)-1, timing.TransferRetryInterval), snapshot, boundaries,
+	rowChunkCount := len(boundaries) - 1
+	t := &snapshotTransfer{
+		newTransfer(s.group.environment.Random, rowChunkCount, timing.TransferRetryInterval), snapshot, boundaries, inboxRanges{firstChunk: rowChunkCount},
 	}
+	t.inboxes.addRange(&t.transfer, inbox.GetSlotRange(0, topology.SlotCount))
+	s.transfers[s.group.getRaftPeer(snapshot.GetTo()).memberIndex] = t
 }
 
 // listChunkBoundaries divides the table into chunks of at most chunkSize bytes, push tokens included, which bounds
@@ -66,13 +73,24 @@ func (s *snapshotSender) advance(now clock.Time) {
 			s.consensus.raft.ReportSnapshot(peer.getRaftID(), raft.SnapshotFinish)
 			s.transfers[peer.memberIndex] = nil
 		case peer.link.isHealthy:
-			s.scheduler.requestAdvance(now, t.sendDueChunks(now, func(header chunkHeader) int {
-				return s.group.send(now, peer, kindChunk, func(buffer []byte) []byte {
-					return s.store.table.appendRowRange(appendFixed(buffer, &header), t.boundaries[header.ChunkIndex], t.boundaries[header.ChunkIndex+1])
-				})
-			}))
+			s.scheduler.requestAdvance(now, t.sendDueChunks(now, func(header chunkHeader) int { return s.sendChunk(now, peer, t, header) }))
 		}
 	}
+}
+
+// sendChunk returns the size of the chunk.
+func (s *snapshotSender) sendChunk(now clock.Time, peer *peer, t *snapshotTransfer, header chunkHeader) int {
+	index := int(header.ChunkIndex)
+	if index < t.inboxes.firstChunk {
+		return s.group.send(now, peer, kindChunk, func(buffer []byte) []byte {
+			return s.store.table.appendRowRange(appendFixed(buffer, &header), t.boundaries[index], t.boundaries[index+1])
+		})
+	}
+	return s.group.send(now, peer, kindInboxChunk, func(buffer []byte) []byte {
+		return t.inboxes.appendChunk(&t.transfer, index, func(keys inbox.Range) ([]byte, inbox.Key) {
+			return s.store.inboxes.AppendCopy(appendFixed(buffer, &header), s.store.getAppliedPosition(), keys, chunkSize)
+		})
+	})
 }
 
 func (s *snapshotSender) handleReceipt(now clock.Time, peer *peer, body []byte) error {

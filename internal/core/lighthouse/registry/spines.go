@@ -11,8 +11,7 @@ import (
 // spineLinks sums up a replica's links to the spines.
 type spineLinks struct {
 	// groupCount is the number of spine groups that have a healthy member.
-	groupCount   uint16
-	healthyCount uint16
+	groupCount uint16
 	// startTime is the latest node.Peer.StartTime.
 	startTime clock.Time
 }
@@ -30,9 +29,6 @@ func readSpineLinks(network node.Network, spines []topology.Router) spineLinks {
 		link := network.GetPeer(spines[index].ID)
 		if link.Connected && link.StartTime != clock.Never {
 			links.startTime = max(links.startTime, link.StartTime)
-		}
-		if link.Healthy {
-			links.healthyCount++
 		}
 		if group := spines[index].Group; link.Healthy && group != countedGroup {
 			countedGroup = group

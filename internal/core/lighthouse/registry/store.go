@@ -8,34 +8,35 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/vanterra/mist/internal/core/lighthouse/inbox"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
 const (
-	// The log in memory keeps applied entries of this share of the table's size, plus minLogSize, so that
+	// The log in memory keeps applied entries of this share of the store's size, plus minLogSize, so that
 	// a follower that was briefly away needs no snapshot.
 	logRetentionDivisor = 32
 	minLogSize          = 4 << 10
-	// maxLogSize bounds the applied entries that are kept for a follower that is catching up.
+	// maxLogSize, plus the size of the inboxes, bounds the applied entries that are kept for a follower that is catching up.
+	// A snapshot therefore ends in time whenever it is faster than the log.
 	maxLogSize = 32 << 20
 	// entryOverhead approximates the memory of an entry without its rows.
 	entryOverhead = 128
 )
 
-// store is a replica's table, Raft log and durable state, and their image in Storage. Memory is
+// store is a replica's table, inboxes, Raft log and durable state, and their image in Storage. Memory is
 // always ahead of Storage or equal to it.
 type store struct {
 	storage Storage
 	state   durableState
 	history historyID
 	table   *table
+	inboxes inbox.Store
 	// unterminatedSize counts the records of a loaded checkpoint of storage format 1 to 3 that may lack its last
 	// chunks, and is zero for any other. isUnverified is then set until rejoin.verifyTable has run.
 	unterminatedSize uint32
 	isUnverified     bool
-	// isGroupUpgraded is set if both other members last ran a later release than 569f4cb. Each checkpoint saves it.
-	isGroupUpgraded bool
 
 	log *raft.MemoryStorage
 	// appliedSize is the size of the applied entries in log.
@@ -85,6 +86,13 @@ func (s *store) getPosition(index uint64) logPosition {
 	return logPosition{term, index}
 }
 
+func (s *store) getAppliedPosition() inbox.Position {
+	return inbox.Position(s.getPosition(s.state.AppliedIndex))
+}
+
+// getSize returns the size of the table and the inboxes.
+func (s *store) getSize() int { return s.table.getSize() + s.inboxes.GetTotals().Size }
+
 // getEntries returns the entries after index first, up to and including last. The log must have them.
 func (s *store) getEntries(first, last uint64) []*raftpb.Entry {
 	if first >= last {
@@ -118,10 +126,10 @@ func (s *store) saveState() {
 	s.appendRequiredRecord(encodeLogRecord(recordLog, &logHeader{s.state, s.getLastPosition()}, nil))
 }
 
-// saveRows stores rows that have been merged into the table.
-func (s *store) saveRows(rows []byte) {
+// saveChunk stores a chunk of a snapshot that has been merged.
+func (s *store) saveChunk(kind recordKind, chunk []byte) {
 	s.hasChanged = true
-	s.appendRequiredRecord(append(startRecord(recordRows), rows...))
+	s.appendRequiredRecord(append(startRecord(kind), chunk...))
 }
 
 func (s *store) appendRequiredRecord(record []byte) {
@@ -136,13 +144,18 @@ func (s *store) appendRecord(record []byte) {
 	s.storage.Sync()
 }
 
-// resetLog replaces the log by an empty one after base, whose rows the table must hold.
+// resetLog replaces the log by an empty one after base, whose effects the table and the inboxes must hold.
 func (s *store) resetLog(base logPosition) {
 	_ = s.log.ApplySnapshot(buildSnapshot(base)) // It refuses only an older snapshot, which callers exclude.
 	s.state.AppliedIndex, s.appliedSize = base.Index, 0
+	s.inboxes.MarkApplied(inbox.Position(base))
 }
 
+// markApplied applies entry to the inboxes, and accounts for it. The caller merges its rows.
 func (s *store) markApplied(entry *raftpb.Entry) {
+	if entry.GetIndex() > s.state.AppliedIndex {
+		s.applyToInboxes(entry)
+	}
 	s.state.AppliedIndex = max(s.state.AppliedIndex, entry.GetIndex())
 	s.appliedSize += getEntrySize(entry)
 	s.hasChanged = true
@@ -151,15 +164,16 @@ func (s *store) markApplied(entry *raftpb.Entry) {
 func getEntrySize(entry *raftpb.Entry) int { return entryOverhead + len(entry.GetData()) }
 
 // compactLog clears and frees old applied entries, and all up to erasureIndex, but none after
-// neededIndex unless the log exceeds maxLogSize. Raft must have no output, which could refer to them.
+// neededIndex unless the log exceeds its bound. Raft must have no output, which could refer to them.
 func (s *store) compactLog(neededIndex uint64) {
-	retainedSize := min(minLogSize+s.table.getSize()/logRetentionDivisor, maxLogSize/2)
+	retainedSize := min(minLogSize+s.getSize()/logRetentionDivisor, maxLogSize/2)
 	firstIndex, _ := s.log.FirstIndex() // MemoryStorage never fails here.
 	index := firstIndex - 1
 	if s.appliedSize < retainedSize*5/4 && index >= s.erasureIndex {
 		return
 	}
-	for (s.appliedSize > retainedSize || index < s.erasureIndex) && index < s.state.AppliedIndex && (index < neededIndex || s.appliedSize > maxLogSize) {
+	maxSize := maxLogSize + s.inboxes.GetTotals().Size
+	for (s.appliedSize > retainedSize || index < s.erasureIndex) && index < s.state.AppliedIndex && (index < neededIndex || s.appliedSize > maxSize) {
 		entry := s.getEntries(index, index+1)[0]
 		s.appliedSize -= getEntrySize(entry)
 		clear(entry.GetData())

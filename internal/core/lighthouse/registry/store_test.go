@@ -124,7 +124,7 @@ func TestPeerOfAnotherProtocolVersionIsRefused(t *testing.T) {
 		m.HandleFrame(m.readClock(), node.Frame{From: &g.routers[1], Payload: frame})
 	}
 	require.Zero(t, m.Replica.group.peers[0].boot)
-	require.Equal(t, 1, bytes.Count(m.log.Bytes(), []byte("member-1 version=1 expected_version=2")), m.log.String())
+	require.Equal(t, 1, bytes.Count(m.log.Bytes(), []byte("member-1 version=1 expected_version=3")), m.log.String())
 }
 
 func TestLoadRefusesMissingRecords(t *testing.T) {

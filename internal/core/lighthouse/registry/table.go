@@ -86,8 +86,6 @@ func (t *table) getBinding(index rowIndex) Binding {
 // change describes the effect of table.merge.
 type change struct {
 	isNewVersion, isNewTenure bool
-	// isRestoredOverDevice is set if a restored row has replaced that of another device.
-	isRestoredOverDevice bool
 	// displaced is the route of the tenure that a takeover has ended, unless its phone was suspended.
 	displaced Route
 	// displacedDevice is the device of the previous version if it differs, and otherwise zero.
@@ -112,10 +110,7 @@ func (t *table) merge(incoming *row, token *push.SealedToken) (rowIndex, change)
 		}
 		return index, change{}
 	}
-	effect := change{
-		isNewVersion: true, isNewTenure: stored.getTenure() != incoming.getTenure(),
-		isRestoredOverDevice: incoming.hasFlag(flagRestored) && stored.isBinding() && stored.getDevice() != incoming.getDevice(),
-	}
+	effect := change{isNewVersion: true, isNewTenure: stored.getTenure() != incoming.getTenure()}
 	if stored.isBinding() && incoming.isBinding() && effect.isNewTenure && incoming.getVersion()-stored.getVersion() > TakeoverVersionGap {
 		if previous := t.getBinding(index); previous.Presence != PresenceSuspended && previous.Incarnation != incoming.getBinding().Incarnation {
 			effect.displaced = previous.Route

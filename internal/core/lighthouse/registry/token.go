@@ -27,8 +27,6 @@ type tokenEntry struct {
 	suspendedVersion uint64
 	// awakePeriod is the table.leasePeriod in which the replica applied the binding, or zero.
 	awakePeriod uint64
-	// sendsVerdicts is set if the suspension at suspendedVersion has shown that the phone decides or dismisses each held invite.
-	sendsVerdicts bool
 }
 
 func (t *table) getPresence(entry *tokenEntry, binding *Binding) Presence {
@@ -88,16 +86,10 @@ func (r *Replica) findTokenEntry(id *identity.ID) *tokenEntry {
 }
 
 // MarkSuspended records that the phone of id has suspended at version, which the replica may have yet to apply.
-func (r *Replica) MarkSuspended(id *identity.ID, version uint64, sendsVerdicts bool) {
-	if entry := r.findTokenEntry(id); entry != nil && version >= entry.suspendedVersion {
-		entry.suspendedVersion, entry.sendsVerdicts = version, sendsVerdicts
+func (r *Replica) MarkSuspended(id *identity.ID, version uint64) {
+	if entry := r.findTokenEntry(id); entry != nil {
+		entry.suspendedVersion = max(entry.suspendedVersion, version)
 	}
-}
-
-// ExpectsVerdicts returns the sendsVerdicts of the latest suspension of id, or false if the replica knows of none.
-func (r *Replica) ExpectsVerdicts(id *identity.ID) bool {
-	entry := r.findTokenEntry(id)
-	return entry != nil && entry.sendsVerdicts
 }
 
 // MarkTokenGone erases the push token of id but for its ID, if that is tokenID. The next checkpoint stores this.

@@ -3,6 +3,7 @@ package registry
 import (
 	"time"
 
+	"github.com/vanterra/mist/internal/core/lighthouse/inbox"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/timing"
@@ -100,4 +101,27 @@ func (t *transfer) adjustWindow(latency time.Duration) {
 	} else {
 		t.window = max(t.window/2, 1)
 	}
+}
+
+// inboxRanges divides the inboxes of a transfer into chunks while they are sent, because their sizes may change until then.
+type inboxRanges struct {
+	// firstChunk is the index of the chunk of ranges[0].
+	firstChunk int
+	ranges     []inbox.Range
+}
+
+// addRange adds a chunk for keys to t.
+func (r *inboxRanges) addRange(t *transfer, keys inbox.Range) {
+	r.ranges, t.isReceived = append(r.ranges, keys), append(t.isReceived, false)
+}
+
+// appendChunk returns the result of appendRange for the chunk at chunkIndex. The keys from that function's end on become a new chunk.
+func (r *inboxRanges) appendChunk(t *transfer, chunkIndex int, appendRange func(inbox.Range) (result []byte, end inbox.Key)) []byte {
+	keys := &r.ranges[chunkIndex-r.firstChunk]
+	result, end := appendRange(*keys)
+	if remainder := (inbox.Range{First: end, End: keys.End}); !remainder.IsEmpty() {
+		keys.End = end
+		r.addRange(t, remainder)
+	}
+	return result
 }

@@ -1,0 +1,211 @@
+package inbox
+
+import (
+	"bytes"
+	"math"
+	"slices"
+
+	"github.com/vanterra/mist/internal/protocol/codec"
+	"github.com/vanterra/mist/internal/protocol/identity"
+	"github.com/vanterra/mist/internal/protocol/identity/signaling"
+)
+
+const (
+	// MaxRecordCount bounds the records of one kind in an inbox.
+	MaxRecordCount = 16
+	// maxRetainedCount bounds the retained IDs of an inbox. It exceeds the attempts that admission passes to one callee
+	// while an ID is retained. An inbox that has reached it accepts no new call ID.
+	maxRetainedCount = 1 << 14
+	// maxBodilessCount replaces it for a change without a body, by which a phone can name any call ID.
+	maxBodilessCount = 1024
+
+	// The overheads approximate the memory of each part.
+	inboxOverhead, recordOverhead, retainedIDSize = 104, 64, 32
+)
+
+// inbox is the state of one identity. A call ID is in records or in retainedIDs, never in both.
+type inbox struct {
+	identity identity.ID
+	// records is sorted by Sequence, and retainedIDs by call ID.
+	records      []Record
+	retainedIDs  []retainedID
+	lastSequence uint32
+	// droppedCount counts the evicted records of KindCall since the latest AcknowledgeDrops.
+	droppedCount uint32
+}
+
+// retainedID is a record without a body. It keeps its state, so that an eviction neither prevents a claim nor permits a second one.
+type retainedID struct {
+	callID signaling.CallID
+	nonce  signaling.ClaimNonce
+	state  signaling.RecordState
+	// sweepCount counts the sweeps since the latest change of state.
+	sweepCount uint8
+	isEvicted  bool
+}
+
+func (b *inbox) isEmpty() bool {
+	return len(b.records) == 0 && len(b.retainedIDs) == 0 && b.droppedCount == 0
+}
+
+func (b *inbox) getSize() int {
+	size := inboxOverhead + len(b.retainedIDs)*retainedIDSize
+	for index := range b.records {
+		size += recordOverhead + len(b.records[index].Body)
+	}
+	return size
+}
+
+// findRecord returns the index of the record with callID, or -1.
+func (b *inbox) findRecord(callID signaling.CallID) int {
+	for index := range b.records {
+		if b.records[index].CallID == callID {
+			return index
+		}
+	}
+	return -1
+}
+
+func (b *inbox) findRetainedID(callID signaling.CallID) (index int, found bool) {
+	return slices.BinarySearchFunc(b.retainedIDs, callID, func(retained retainedID, callID signaling.CallID) int {
+		return bytes.Compare(retained.callID[:], callID[:])
+	})
+}
+
+func (b *inbox) lookup(callID signaling.CallID) (Record, bool) {
+	if index := b.findRecord(callID); index >= 0 {
+		return b.records[index], true
+	}
+	if index, found := b.findRetainedID(callID); found {
+		return Record{CallID: callID, State: b.retainedIDs[index].state, Nonce: b.retainedIDs[index].nonce}, true
+	}
+	return Record{}, false
+}
+
+// getNextState returns the state and nonce that change gives to a record.
+func (c *Change) getNextState(state signaling.RecordState, nonce signaling.ClaimNonce) (signaling.RecordState, signaling.ClaimNonce) {
+	isOpen := state <= signaling.RecordPending
+	isOwnClaim := nonce != 0 && nonce == c.Record.Nonce
+	switch {
+	case c.Operation == Append && isOpen:
+		return signaling.RecordPending, 0
+	case c.Operation == Claim && isOpen:
+		return signaling.RecordClaimed, c.Record.Nonce
+	case c.Operation == Miss && (isOpen || isOwnClaim):
+		return signaling.RecordMissed, 0
+	case c.Operation == Acknowledge:
+		return signaling.RecordAcknowledged, 0
+	default:
+		return state, nonce
+	}
+}
+
+func (b *inbox) applyChange(change *LoggedChange) {
+	switch recordIndex := b.findRecord(change.Record.CallID); {
+	case change.Operation == Void:
+	case change.Operation == AcknowledgeDrops:
+		if change.DropCount == b.droppedCount {
+			b.droppedCount = 0
+		}
+	case recordIndex >= 0:
+		record := &b.records[recordIndex]
+		record.State, record.Nonce = change.getNextState(record.State, record.Nonce)
+		if record.State == signaling.RecordAcknowledged {
+			b.removeRecord(recordIndex)
+		}
+	default:
+		b.applyWithoutRecord(change)
+	}
+}
+
+// applyWithoutRecord applies a change whose call ID is retained or new.
+func (b *inbox) applyWithoutRecord(change *LoggedChange) {
+	hasBody := len(change.Record.Body) > 0
+	index, found := b.findRetainedID(change.Record.CallID)
+	if !found {
+		if count := len(b.retainedIDs); count >= maxRetainedCount || !hasBody && count >= maxBodilessCount {
+			return
+		}
+		b.retainedIDs = slices.Insert(b.retainedIDs, index, retainedID{callID: change.Record.CallID})
+	}
+	retained := &b.retainedIDs[index]
+	state, nonce := change.getNextState(retained.state, retained.nonce)
+	if state != retained.state {
+		retained.state, retained.nonce, retained.sweepCount = state, nonce, 0
+	}
+	if hasBody && !retained.isEvicted && state != signaling.RecordAcknowledged {
+		b.retainedIDs = slices.Delete(b.retainedIDs, index, index+1)
+		b.lastSequence++
+		record := change.Record
+		record.Sequence, record.State, record.Nonce, record.Body = b.lastSequence, state, nonce, bytes.Clone(record.Body)
+		b.records = append(b.records, record)
+		b.enforceLimit(record.Kind, int(change.RecordLimit))
+	}
+}
+
+// enforceLimit evicts one record if more than recordLimit have kind: the oldest of low priority, or else the oldest.
+func (b *inbox) enforceLimit(kind Kind, recordLimit int) {
+	count, victimIndex := 0, -1
+	for index := range b.records {
+		if record := &b.records[index]; record.Kind == kind {
+			count++
+			if victimIndex < 0 || record.IsLowPriority && !b.records[victimIndex].IsLowPriority {
+				victimIndex = index
+			}
+		}
+	}
+	if count > recordLimit {
+		b.removeRecord(victimIndex)
+	}
+}
+
+// removeRecord replaces a record by its call ID. That is an eviction unless the record is acknowledged.
+func (b *inbox) removeRecord(recordIndex int) {
+	record := &b.records[recordIndex]
+	isEvicted := record.State != signaling.RecordAcknowledged
+	if isEvicted && record.Kind == KindCall && b.droppedCount < math.MaxUint32 {
+		b.droppedCount++
+	}
+	index, _ := b.findRetainedID(record.CallID)
+	b.retainedIDs = slices.Insert(b.retainedIDs, index, retainedID{callID: record.CallID, nonce: record.Nonce, state: record.State, isEvicted: isEvicted})
+	clear(record.Body)
+	b.records = slices.Delete(b.records, recordIndex, recordIndex+1)
+}
+
+// transcode leaves the bodies of a parsed inbox in the source.
+func (b *inbox) transcode(c *codec.Codec) {
+	c.Array(b.identity[:])
+	codec.Uint32(c, &b.lastSequence)
+	codec.Uint32(c, &b.droppedCount)
+	const maxCount = int(kindCount) * MaxRecordCount
+	transcodeList(c, &b.records, maxCount, func(index int) {
+		record := &b.records[index]
+		codec.Uint32(c, &record.Sequence)
+		codec.Uint8(c, &record.State)
+		record.transcode(c)
+		c.Require(record.State >= signaling.RecordPending && record.State < signaling.RecordAcknowledged && len(record.Body) > 0)
+	})
+	transcodeList(c, &b.retainedIDs, maxRetainedCount+maxCount, func(index int) {
+		retained := &b.retainedIDs[index]
+		c.Array(retained.callID[:])
+		codec.Uint64(c, &retained.nonce)
+		codec.Uint8(c, &retained.state)
+		codec.Uint8(c, &retained.sweepCount)
+		c.Bool(&retained.isEvicted)
+		c.Require(retained.state >= signaling.RecordPending && retained.state <= signaling.RecordAcknowledged)
+		c.Require(index == 0 || bytes.Compare(b.retainedIDs[index-1].callID[:], retained.callID[:]) < 0)
+	})
+}
+
+// transcodeList transcodes a count of at most maxCount, and that many elements.
+func transcodeList[T any](c *codec.Codec, list *[]T, maxCount int, transcodeElement func(index int)) {
+	count := uint16(len(*list))
+	codec.Uint16(c, &count)
+	c.Require(int(count) <= maxCount)
+	if len(*list) != int(count) {
+		*list = make([]T, min(int(count), maxCount))
+	}
+	for index := range *list {
+		transcodeElement(index)
+	}
+}

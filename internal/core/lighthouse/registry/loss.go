@@ -1,0 +1,123 @@
+package registry
+
+import (
+	"time"
+
+	"github.com/vanterra/mist/internal/core/lighthouse/inbox"
+	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/identity/signaling"
+	"github.com/vanterra/mist/internal/protocol/timing"
+)
+
+// lossHorizon dates the events that may have lost a claim: the start of the group's history, a forced recovery, either of those at
+// a slot's previous owner, and the loss that a restored binding shows. An attempt that began before one is never claimed.
+//
+// A member that took part in an event knows its time. Any other converts the stored Unix time, which it bounds by when it joined.
+type lossHorizon struct {
+	store *store
+	group *group
+
+	// joinTime is when this boot joined its group, after which no other history can have committed a claim.
+	joinTime clock.Time
+	// isFounder is set if this boot has started the history.
+	isFounder bool
+	// recoveryTime is when this boot has learned of the latest forced recovery, and isRecoverer is set if it took part.
+	recoveryTime clock.Time
+	isRecoverer  bool
+	// acquisitions is keyed by slot.
+	acquisitions map[int]acquisition
+}
+
+// acquisition holds when this member learned that the source of a move had released the slot.
+type acquisition struct {
+	move uint64
+	time clock.Time
+}
+
+func newLossHorizon(group *group) *lossHorizon {
+	return &lossHorizon{store: group.store, group: group, joinTime: clock.Never, recoveryTime: distantPast, acquisitions: map[int]acquisition{}}
+}
+
+func (h *lossHorizon) recordSlotChange(now clock.Time, slot int, record slotRecord) {
+	if record.getState() >= slotAcquired && h.acquisitions[slot].move != record.getMove() {
+		h.acquisitions[slot] = acquisition{record.getMove(), now}
+	}
+}
+
+// getAcquisitionTime returns a time at which this member had the current record of an acquired slot, and joinTime for any other.
+func (h *lossHorizon) getAcquisitionTime(slot int) clock.Time {
+	if acquisition, exists := h.acquisitions[slot]; exists {
+		return acquisition.time
+	}
+	return h.joinTime
+}
+
+func (h *lossHorizon) readWallClock() time.Time { return h.group.floorClock.readTime() }
+
+// getUnixTime returns the Unix second that contains eventTime.
+func (h *lossHorizon) getUnixTime(now, eventTime clock.Time) uint32 {
+	if eventTime == distantPast {
+		return 0
+	}
+	return uint32(max(h.readWallClock().Add(eventTime.Sub(now)).Unix(), 1))
+}
+
+// convertUnixTime returns the end of the second unixTime, but no later time than latest. Zero means no event.
+func (h *lossHorizon) convertUnixTime(now clock.Time, unixTime uint32, latest clock.Time) clock.Time {
+	if unixTime == 0 {
+		return distantPast
+	}
+	return min(now.Add(time.Unix(int64(unixTime)+1, 0).Sub(h.readWallClock())), latest)
+}
+
+// getHistoryStart returns a time after the start of the group's history, and after any loss by an earlier owner of slot.
+func (h *lossHorizon) getHistoryStart(now clock.Time, slot int) clock.Time {
+	start := h.joinTime
+	if !h.isFounder {
+		start = h.convertUnixTime(now, h.store.history.getUnixTime(), h.joinTime)
+	}
+	return max(start, h.convertUnixTime(now, h.store.table.getSlotRecord(slot).lossTime, h.getAcquisitionTime(slot)))
+}
+
+// getRecoveryTime returns a time after the latest forced recovery, or distantPast.
+func (h *lossHorizon) getRecoveryTime(now clock.Time) clock.Time {
+	if h.isRecoverer {
+		return h.recoveryTime
+	}
+	return h.convertUnixTime(now, h.store.state.RecoveryTime, max(h.recoveryTime, h.joinTime))
+}
+
+// getLatestLoss returns a time after every loss of slot that the group knows of, or distantPast.
+func (h *lossHorizon) getLatestLoss(now clock.Time, slot int) clock.Time {
+	return max(h.getHistoryStart(now, slot), h.getRecoveryTime(now))
+}
+
+// getLostMinute returns the last inbox.Record.UnixMinute of a pending record whose claim a loss before lossTime may have erased.
+func (h *lossHorizon) getLostMinute(now, lossTime clock.Time) uint32 {
+	return inbox.GetUnixMinute(time.Unix(int64(h.getUnixTime(now, lossTime)), 0))
+}
+
+// isRestorationRecent reports whether an attempt from before the loss that a restored binding of slot shows can still arrive. The
+// members have restarted since that loss, or the slot has moved.
+func (h *lossHorizon) isRestorationRecent(now clock.Time, slot int) bool {
+	return now.Sub(h.getAcquisitionTime(slot)) < clock.Stretch(timing.InboxIDRetention)
+}
+
+// mayPrecedeLoss reports whether the attempt of change may have been claimed in a lost history. record is absent or pending.
+//
+// After a known loss an attempt is dated by the earliest time at which its frame can have left the caller. A new history may as
+// well be a new group, whose first calls that bound would refuse. The frame's arrival at its portal dates the attempt then.
+func (h *lossHorizon) mayPrecedeLoss(now clock.Time, change *inbox.LoggedChange, record *inbox.Record, isRestored bool) bool {
+	slot := change.Identity.GetSlot()
+	knownLoss := h.getRecoveryTime(now)
+	if isRestored {
+		knownLoss = max(knownLoss, h.getAcquisitionTime(slot))
+	}
+	if change.Deadline == 0 {
+		return record.State == signaling.RecordPending && knownLoss != distantPast && record.UnixMinute <= h.getLostMinute(now, knownLoss)
+	}
+	if change.Deadline.Add(-clock.Stretch(change.Age+timing.FrameLifetime)) < knownLoss {
+		return true
+	}
+	return record.State == signaling.RecordNone && change.Deadline.Add(-change.Age-timing.CoreLifetime) < h.getHistoryStart(now, slot)
+}
