@@ -28,6 +28,8 @@ type visit struct {
 	throttle uint8
 	// needsUpgrade is set by an authentic access.PacketUpgrade. It outlasts the visit.
 	needsUpgrade bool
+	// isAwaitingDirectoryVersion is set from RequestDirectoryVersion to the next reply to a keepalive.
+	isAwaitingDirectoryVersion bool
 	// reportedLost holds the attachments in a keepalive exchange that probeLostPortal has started.
 	reportedLost attachmentSet
 	schedule     keepaliveSchedule

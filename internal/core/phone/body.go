@@ -1,7 +1,6 @@
 package phone
 
 import (
-	"crypto/sha256"
 	"slices"
 	"time"
 
@@ -18,16 +17,13 @@ const MaxDescriptionSize = 16 << 10
 const maxCompressedSize = MaxDescriptionSize + compression.Overhead
 
 // CallID names a call at both of its phones. Of the routers, only their two lighthouse groups see it.
-type CallID [16]byte
+type CallID = signaling.CallID
 
 // cancelSecret is the preimage of a CallID. Revealing it authenticates a CANCEL before the phones
 // share a key.
 type cancelSecret [32]byte
 
-func (s *cancelSecret) deriveCallID() CallID {
-	digest := sha256.Sum256(append([]byte("mist/2 call id"), s[:]...))
-	return CallID(digest[:])
-}
+func (s *cancelSecret) deriveCallID() CallID { return signaling.DeriveCallID((*[32]byte)(s)) }
 
 // form is the first byte of a body.
 type form uint8
@@ -180,10 +176,10 @@ const (
 	recordProbe
 	recordProbeAck
 
-	// recordBusy, recordCrossed and recordRefuse respond to an invite that did not ring. They are not
+	// recordBusy and recordRefuse respond to an invite that did not ring. They are not
 	// confirmed: the caller repeats the invite until one arrives.
 	recordBusy
-	recordCrossed
+	_
 	recordRefuse
 
 	// The next six end a call, and recordHangupAck confirms them. A caller sends recordHangup only
@@ -209,11 +205,12 @@ const (
 	recordMessageAck
 	// recordRejectMedia is recordReject for a description that the callee cannot use.
 	recordRejectMedia
-	// recordAgeQuery asks the caller for an ageReport.
-	recordAgeQuery
 	// A phone ignores the kinds from recordKindCount on, so a later version can add some.
 	recordKindCount
 )
+
+// recordNone is the call.finalKind of an ignored call, which ends without a message.
+const recordNone recordKind = 0
 
 // record is the plaintext of a body under the call's keys.
 type record struct {
@@ -232,7 +229,7 @@ type record struct {
 	messages  [][]byte
 	// followsAnswer is set on the messages of a callee whose ANSWER is unconfirmed.
 	followsAnswer bool
-	// precedesRing is set on the rejection of a call whose deferred ring was never confirmed.
+	// precedesRing is set on the rejection of a call that has not rung, or whose deferred ring was never confirmed.
 	precedesRing bool
 }
 
@@ -242,9 +239,6 @@ const optionPrecedesRing = codec.OptionBit | 0x20
 func (r *record) transcode(c *codec.Codec) {
 	codec.Uint8(c, &r.kind)
 	switch r.kind {
-	case recordAgeQuery:
-		codec.Uint32(c, &r.peerSequence)
-		codec.Uint32(c, &r.sequence)
 	case recordOffer:
 		codec.Uint32(c, &r.peerSequence)
 		fallthrough

@@ -13,10 +13,10 @@ type callState uint8
 const (
 	// stateInviting: the caller repeats INVITE.
 	stateInviting callState = iota
-	// stateYielding: the caller got CROSSED, and waits for the callee's own invite.
-	stateYielding
 	// stateRingback: the caller waits for the callee's user.
 	stateRingback
+	// stateClaiming: the callee repeats its claim. The application does not know of the call yet.
+	stateClaiming
 	// stateRinging: the callee waits for its user.
 	stateRinging
 	// stateAnswered: the callee repeats ANSWER. It has no deadline, because the caller may be connected.
@@ -47,6 +47,8 @@ type call struct {
 	isWithheld bool
 	// isSuppressed forbids every transmission, before ConfirmRinging and after Ignore.
 	isSuppressed bool
+	// hasCrossedDial is set if the user called the peer in stateClaiming.
+	hasCrossedDial bool
 	// isEndForwarded reports that the peer's lighthouse has received finalKind since the last startClosing.
 	isEndForwarded bool
 	// hasSeenRotation is set once a directory has replaced keys during the call.
@@ -82,6 +84,8 @@ type call struct {
 	peerHandle handle.Peer
 	// invite is set at the caller until the callee has decided on it.
 	invite *outgoingInvite
+	// attempt is set at the callee.
+	attempt *incomingAttempt
 	// outgoing is the INVITE, ANSWER or OFFER that the phone is sending.
 	outgoing *transfer
 	incoming *incomingDescription
@@ -115,11 +119,12 @@ func (c *call) getNextTimer() clock.Time {
 	if c.state > stateClosing {
 		return clock.Never
 	}
-	return min(c.timer, c.silenceTimer, c.deadline, c.getAckTimer(), c.getMessageTimer(), c.getTenureCheckTimer(), c.getHeartbeatTimer())
+	return min(c.timer, c.silenceTimer, c.deadline, c.getReceiptTimer(), c.getAckTimer(), c.getMessageTimer(), c.getTenureCheckTimer(), c.getHeartbeatTimer())
 }
 
 func (c *call) advance(now clock.Time) {
 	c.checkDeadline(now)
+	c.checkReceipts(now)
 	c.checkSilence(now)
 	if now >= c.getAckTimer() {
 		c.sendFragmentAck(now)
@@ -143,10 +148,12 @@ func (c *call) checkDeadline(now clock.Time) {
 		return
 	}
 	switch c.state {
-	case stateInviting, stateYielding, stateRingback:
+	case stateInviting, stateRingback:
 		c.expireAttempt(now)
+	case stateClaiming:
+		c.abandonClaim(now)
 	case stateRinging:
-		c.reportEnd(0, ReasonTimeout)
+		c.reportEnd(now, 0, ReasonTimeout)
 		c.close(now)
 	case stateConnected:
 		c.expireOffer(now)
@@ -172,8 +179,6 @@ func (c *call) receiveRecord(now clock.Time, via path, delivery *signaling.Deliv
 		c.notePeerAlive(now)
 	}
 	switch {
-	case r.kind == recordAgeQuery:
-		c.handleAgeQuery(now, via, &r)
 	case r.kind != recordFragmentAck:
 		c.handleRecord(now, via, &r)
 	case isNewest:
@@ -189,10 +194,9 @@ func (c *call) handleRecord(now clock.Time, via path, r *record) {
 	switch c.state {
 	case stateInviting:
 		c.handleInviting(now, via, r)
-	case stateYielding: // The callee has no call, so it only repeats CROSSED.
 	case stateRingback:
 		c.handleRingback(now, via, r)
-	case stateRinging:
+	case stateClaiming, stateRinging:
 		c.handleRinging(now, via, r)
 	case stateAnswered:
 		c.handleAnswered(now, via, r)

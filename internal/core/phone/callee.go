@@ -1,9 +1,8 @@
 package phone
 
 import (
-	"time"
-
 	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
@@ -19,8 +18,8 @@ func (p *Phone) ConfirmRinging(now clock.Time, id CallID) error {
 	return err
 }
 
-// Answer accepts a ringing call. EventCalleeConnected or EventCallEnd follows, unless the caller stays
-// silent.
+// Answer accepts a ringing call, and implies AcknowledgeCall. EventCalleeConnected or EventCallEnd follows, unless the
+// caller stays silent.
 func (p *Phone) Answer(now clock.Time, id CallID, description []byte) error {
 	if err := checkDescription(description); err != nil {
 		return err
@@ -29,6 +28,7 @@ func (p *Phone) Answer(now clock.Time, id CallID, description []byte) error {
 	if err != nil {
 		return err
 	}
+	p.AcknowledgeCall(now, id)
 	c.enterState(stateAnswered, clock.Never)
 	c.finalKind, c.isSuppressed, c.outgoing = recordHangup, false, newRecordTransfer(description)
 	c.transmit(now)
@@ -57,28 +57,34 @@ func (p *Phone) ReportGone(now clock.Time, id CallID) error {
 
 // Ignore declines a ringing call and sends nothing more for it, so that the caller times out.
 func (p *Phone) Ignore(now clock.Time, id CallID) error {
-	return p.endRingingCall(now, id, verdictSilent, ReasonDeclined)
+	return p.endRingingCall(now, id, recordNone, ReasonDeclined)
 }
 
 func (p *Phone) endRingingCall(now clock.Time, id CallID, finalKind recordKind, reason Reason) error {
 	c, err := p.calls.findActiveCall(id, stateRinging)
 	if err == nil {
 		c.isRejectedBeforeRing = c.isSuppressed
-		c.finalKind, c.isSuppressed = finalKind, finalKind == verdictSilent
+		c.finalKind, c.isSuppressed = finalKind, finalKind == recordNone
 		c.terminate(now, reason)
 	}
 	return err
 }
 
 // handleRepeatedInvite repeats the callee's response, unless the caller is known to have one.
-func (c *call) handleRepeatedInvite(now clock.Time, via path, age time.Duration) {
+func (c *call) handleRepeatedInvite(now clock.Time, via path, delivery *signaling.Delivery, b *body) {
+	if c.state == stateClaiming && b.fragment.count == uint8(len(c.attempt.Invite.parts)) {
+		c.attempt.Invite.addFragment(now, via, delivery, b)
+		c.deadline = c.attempt.Invite.getClaimDeadline()
+	}
 	switch {
+	case c.handleGrant(now, delivery):
+		c.sendMessage(now, via, record{kind: recordRinging})
 	case c.session.noiseResponse != nil && c.state == stateAbandoned && c.isEndForwarded:
 		c.answerLatePeer(now)
 	case c.session.noiseResponse == nil || c.state > stateClosing || c.state == stateClosing && c.isPeerIgnored(now):
 	case !via.flags.Has(wire.FlagRetransmission) && now.Sub(c.responseTime) < timing.DuplicateWindow:
-		// A released invite arrives through both portals.
-	case !c.phone.visit.isUrgent(now, age) && !c.claimResponse(now, via):
+		// After a wake an invite arrives through both portals.
+	case !c.phone.visit.isUrgent(now, delivery.Age) && !c.claimResponse(now, via):
 	case c.state == stateRinging:
 		c.sendMessage(now, via, record{kind: recordRinging})
 	default:

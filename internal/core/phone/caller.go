@@ -35,6 +35,11 @@ type outgoingInvite struct {
 	// yieldTime is when the attempt loses its priority over the callee's own. It is clock.Never until they cross.
 	yieldTime clock.Time
 
+	// receiptTime is that of the latest receipt from the callee's leader, or the last time at which the phone could not have got one.
+	receiptTime clock.Time
+	// hasReceipt is set while the callee's leader is known to hold the first fragment.
+	hasReceipt bool
+
 	wasSent, isFirstRefused, isLongLived bool
 	// wasRestarted is set if transmissionCount omits earlier transmissions, which may have rung.
 	wasRestarted bool
@@ -51,14 +56,19 @@ func (p *Phone) Call(now clock.Time, attempt Attempt) (CallID, error) {
 	if !p.mayCall() {
 		return CallID{}, ErrNotRegistered
 	}
-	if p.calls.isFull() {
+	claim := p.calls.findCallWith(&Caller{ID: attempt.Callee, Withheld: attempt.WithholdCallerID}, stateClaiming)
+	if claim == nil && p.calls.isFull() {
 		return CallID{}, ErrTooManyCalls
 	}
 	random := p.host.config.Random
 	var secret cancelSecret
 	random.Fill(secret[:])
 	id := secret.deriveCallID()
-	if reason := p.calls.getLocalRefusal(now, &attempt); reason != ReasonNone {
+	reason := p.calls.getLocalRefusal(now, &attempt)
+	if claim != nil {
+		claim.hasCrossedDial, reason = true, ReasonCrossed // The callee's own call is about to ring.
+	}
+	if reason != ReasonNone {
 		p.emitEvent(Event{Kind: EventOutcome, Call: id, Reference: attempt.Reference, Outcome: OutcomeBusy, Reason: reason})
 		return id, nil
 	}
@@ -68,10 +78,6 @@ func (p *Phone) Call(now clock.Time, attempt Attempt) (CallID, error) {
 	}
 	invite := &outgoingInvite{secret: secret, startTime: now, deadline: now.Add(attempt.Timeout), yieldTime: clock.Never}
 	invite.isLongLived = p.visit.estimate.isSlowerThan(timing.SlowRoundTrip)
-	if invite.isLongLived {
-		// The callee subtracts the age from the timeout, and the age includes the longer lifetime.
-		attempt.Timeout += timing.MaxFrameLifetime - timing.FrameLifetime
-	}
 	// The callee may already distrust the signer of the registered certificate. The reload changes a copy, so that
 	// SetCertificate still registers the new one.
 	caller := p.config
@@ -109,7 +115,7 @@ func (t *callTable) getLocalRefusal(now clock.Time, attempt *Attempt) Reason {
 
 // Cancel abandons an attempt that has no outcome yet.
 func (p *Phone) Cancel(now clock.Time, id CallID) error {
-	c, err := p.calls.findActiveCall(id, stateInviting, stateYielding, stateRingback)
+	c, err := p.calls.findActiveCall(id, stateInviting, stateRingback)
 	if err == nil {
 		c.terminate(now, ReasonCancelled)
 	}
@@ -127,6 +133,10 @@ func (c *call) sendInvite(now clock.Time, via path) {
 	header := body{form: c.getInviteForm(), id: c.id}
 	c.invite.wasRestarted = c.invite.wasRestarted || c.invite.wasSent && c.transmissionCount == 1
 	c.invite.wasSent = true
+	if c.mayRefresh() {
+		c.sendByIdentity(now, via, nil)
+		return
+	}
 	if c.session.isEstablished() && c.transmissionCount > 1 && now.Sub(c.receiveTime) >= timing.MaxRoundTrip {
 		// The callee may have stopped since its acknowledgment, and only the first fragment causes a push. A running
 		// callee acknowledges it too. An earlier one would add to the queue of a thin link.
@@ -139,10 +149,13 @@ func (c *call) sendInvite(now clock.Time, via path) {
 	}
 }
 
-// sendByIdentity stamps the age and the deadline from the same clock reading, as the age rule requires.
+// mayRefresh reports whether a refresh can replace the invite, because the callee's leader holds all of it.
+func (c *call) mayRefresh() bool { return c.invite.hasReceipt && len(c.outgoing.parts) == 1 }
+
+// sendByIdentity sends b, or a refresh if b is nil. It stamps the age and the deadline from the same clock reading.
 func (c *call) sendByIdentity(now clock.Time, via path, b *body) {
 	invite := c.invite
-	via.isLongLived = invite.isLongLived || b.fragment.index > 0
+	via.isLongLived = invite.isLongLived || b != nil && b.fragment.index > 0
 	if groupKey := getLighthouseKey(c.phone.directory, &c.peer.ID); groupKey != invite.groupKey {
 		box, err := signaling.SealBox(groupKey, c.peer.ID, c.phone.host.config.Random)
 		if err != nil {
@@ -150,10 +163,60 @@ func (c *call) sendByIdentity(now clock.Time, via path, b *body) {
 		}
 		invite.box, invite.groupKey = box, groupKey
 	}
-	c.phone.registration.sendSubmission(now, via, &signaling.Submission{
-		Kind: signaling.KindInvite, Tag: c.lighthouseTag, Age: c.phone.visit.getInviteAge(now, invite.startTime, via),
-		CalleeGroup: invite.groupKey.ID, Callee: invite.box, Body: signaling.PadBody(b.append(c.phone.host.outbound[1][:0])),
-	})
+	submission := signaling.Submission{
+		Kind: signaling.KindInviteRefresh, Tag: c.lighthouseTag, CallID: c.id, CalleeGroup: invite.groupKey.ID, Callee: invite.box,
+		Age: getInviteAge(now, invite.startTime, via), IsLifetimeExtended: via.isLongLived,
+	}
+	if b != nil {
+		submission.Kind, submission.Body = signaling.KindInvite, signaling.PadBody(b.append(c.phone.host.outbound[1][:0]))
+	}
+	c.phone.registration.sendSubmission(now, via, &submission)
+}
+
+// handleInviteReceipt processes a reply of the callee's leader, which holds the invite if isHeld is set and otherwise asks for it.
+func (c *call) handleInviteReceipt(now clock.Time, isHeld bool) {
+	if c.state != stateInviting {
+		return
+	}
+	mustResend := c.invite.hasReceipt && !isHeld
+	c.invite.receiptTime, c.invite.hasReceipt = now, isHeld
+	if c.invite.isRefused {
+		c.invite.isRefused, c.deadline = false, c.invite.deadline
+		c.timer = min(c.timer, now.Add(timing.MaxRefreshInterval))
+	}
+	if mustResend {
+		c.transmit(now)
+	}
+}
+
+func (c *call) getReceiptTimer() clock.Time {
+	if c.state != stateInviting {
+		return clock.Never
+	}
+	return max(c.invite.receiptTime, c.receiveTime).Add(timing.ReceiptTimeout)
+}
+
+// checkReceipts ends an attempt for which the portals have accepted transmissions, and no lighthouse has, for timing.ReceiptTimeout.
+func (c *call) checkReceipts(now clock.Time) {
+	if c.state != stateInviting {
+		return
+	}
+	v := &c.phone.visit
+	if c.phone.registration.binding.attachments&v.getWorking() == 0 || now.Sub(v.getReceiveTime()) > timing.CallerSilenceTimeout {
+		c.invite.receiptTime = now
+	}
+	if now >= c.getReceiptTimer() {
+		c.reportEnd(now, OutcomeBusy, ReasonUnavailable)
+		c.announceEnd(now)
+	}
+}
+
+// discardInvite follows the callee's decision. With a new tag, no late receipt for the invite counts for a closing message.
+func (c *call) discardInvite() {
+	if c.invite != nil {
+		c.invite, c.lighthouseTag = nil, drawNonzero[uint32](c.phone.host.config.Random)
+		c.session.finishHandshake()
+	}
 }
 
 // handleOverload processes a router's refusal of a message of c. It has no effect after the callee's
@@ -167,7 +230,7 @@ func (c *call) handleOverload(now clock.Time) {
 		// Without throttling the overload is brief or local, and another path probably admits the invite.
 		c.invite.isFirstRefused, c.timer = true, min(c.timer, now.Add(timing.RefusalRetryDelay))
 	case !c.invite.wasRestarted && (c.transmissionCount == 1 || c.transmissionCount == 2 && c.invite.isFirstRefused):
-		c.reportEnd(OutcomeBusy, ReasonOverload)
+		c.reportEnd(now, OutcomeBusy, ReasonOverload)
 		c.abandon(now) // Every transmission was refused, but a copy that a router has redirected may ring.
 	case !c.invite.isRefused:
 		// An earlier transmission may have been admitted. Giving up now would waste that work.
@@ -179,9 +242,9 @@ func (c *call) handleOverload(now clock.Time) {
 // has answered meanwhile.
 func (c *call) expireAttempt(now clock.Time) {
 	if c.invite != nil && c.invite.isRefused {
-		c.reportEnd(OutcomeBusy, ReasonOverload)
+		c.reportEnd(now, OutcomeBusy, ReasonOverload)
 	} else {
-		c.reportEnd(OutcomeTimedOut, ReasonTimeout)
+		c.reportEnd(now, OutcomeTimedOut, ReasonTimeout)
 		c.finalKind = recordTimeout
 	}
 	c.abandon(now)
@@ -189,28 +252,26 @@ func (c *call) expireAttempt(now clock.Time) {
 
 func (c *call) handleInviting(now clock.Time, via path, r *record) {
 	deadline := c.invite.deadline
-	c.invite = nil
+	c.discardInvite()
 	switch r.kind {
 	case recordBusy:
-		c.reportEnd(OutcomeBusy, ReasonCalleeBusy)
+		c.reportEnd(now, OutcomeBusy, ReasonCalleeBusy)
 		c.close(now)
 	case recordRefuse:
 		reason := ReasonDeclined
 		if c.isWithheld {
 			reason = ReasonWithheldRefused
 		}
-		c.reportEnd(OutcomeRejected, reason)
+		c.reportEnd(now, OutcomeRejected, reason)
 		c.close(now)
 	case recordRejectMedia:
 		c.acceptEnd(now, via, OutcomeRejected, ReasonUnsupportedMedia)
-	case recordCrossed:
-		c.enterState(stateYielding, deadline)
 	default:
 		if r.precedesRing && slices.Contains([]recordKind{recordReject, recordRejectBusy, recordGone}, r.kind) {
 			c.handleRingback(now, via, r)
 			return
 		}
-		// Every other record comes from a callee that has rung.
+		// Every other record comes from a callee whose claim is committed.
 		c.enterState(stateRingback, deadline)
 		c.scheduleProbe(now)
 		c.tenureCheckTime = now

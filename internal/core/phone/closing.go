@@ -11,7 +11,7 @@ func (p *Phone) Hangup(now clock.Time, id CallID) error {
 	c, err := p.calls.findActiveCall(id)
 	switch {
 	case err != nil:
-	case c.state < stateRinging:
+	case c.state < stateClaiming:
 		c.terminate(now, ReasonCancelled)
 	case c.state == stateRinging:
 		c.terminate(now, ReasonDeclined)
@@ -21,25 +21,31 @@ func (p *Phone) Hangup(now clock.Time, id CallID) error {
 	return err
 }
 
-// reportEnd emits the last event of an active call: outcome for an attempt, and EventCallEnd
+// reportEnd emits the last event of an active call: outcome for an attempt, none for a claim, and EventCallEnd
 // otherwise. The call must leave its active state next, which makes that event unique.
-func (c *call) reportEnd(outcome Outcome, reason Reason) {
-	if c.state < stateRinging {
+func (c *call) reportEnd(now clock.Time, outcome Outcome, reason Reason) {
+	switch {
+	case c.state < stateClaiming:
 		c.emitEvent(Event{Kind: EventOutcome, Outcome: outcome, Reason: reason})
-	} else if c.isActive() {
+	case c.state == stateClaiming:
+		c.phone.calls.incoming.Release(now, c.attempt)
+	case c.isActive():
 		c.emitEvent(Event{Kind: EventCallEnd, Reason: reason, IsUpdateUnconfirmed: c.update.isUnconfirmed()})
+	}
+	if c.attempt != nil {
+		c.attempt.EndCall()
 	}
 }
 
 // terminate ends an active call on this phone's initiative.
 func (c *call) terminate(now clock.Time, reason Reason) {
-	c.reportEnd(OutcomeRejected, reason)
+	c.reportEnd(now, OutcomeRejected, reason)
 	c.announceEnd(now)
 }
 
 // yield ends an attempt because the phone rings for the callee's own.
 func (c *call) yield(now clock.Time) {
-	c.reportEnd(OutcomeBusy, ReasonCrossed)
+	c.reportEnd(now, OutcomeBusy, ReasonCrossed)
 	c.announceEnd(now)
 }
 
@@ -47,7 +53,7 @@ func (c *call) yield(now clock.Time) {
 // timeout, at which a peer that has not answered ends the call by itself.
 func (c *call) announceEnd(now clock.Time) {
 	switch {
-	case c.isSuppressed || c.state == stateYielding || c.invite != nil && !c.invite.wasSent:
+	case c.isSuppressed || c.invite != nil && !c.invite.wasSent:
 		c.close(now)
 	case c.finalKind == recordHangup:
 		c.startClosing(now, now.Add(timing.HangupTimeout))
@@ -58,7 +64,7 @@ func (c *call) announceEnd(now clock.Time) {
 
 // acceptEnd ends the call on the peer's initiative, and confirms that.
 func (c *call) acceptEnd(now clock.Time, via path, outcome Outcome, reason Reason) {
-	c.reportEnd(outcome, reason)
+	c.reportEnd(now, outcome, reason)
 	c.close(now)
 	c.respond(now, via, record{kind: recordHangupAck})
 }
@@ -133,7 +139,7 @@ func (c *call) abandon(now clock.Time) {
 func (c *call) close(now clock.Time) {
 	if c.state != stateClosed {
 		c.enterEndedState(now, stateClosed, now.Add(timing.CallLinger))
-		c.invite, c.session.handshake = nil, nil
+		c.discardInvite()
 	}
 }
 
@@ -145,9 +151,9 @@ func (c *call) isPeerIgnored(now clock.Time) bool {
 }
 
 func (c *call) handleEnded(now clock.Time, via path, r *record) {
-	c.invite = nil
+	c.discardInvite()
 	switch r.kind {
-	case recordHangupAck, recordBusy, recordCrossed, recordRefuse:
+	case recordHangupAck, recordBusy, recordRefuse:
 		c.close(now)
 	case recordReject, recordRejectBusy, recordRejectMedia, recordGone, recordCancel, recordTimeout, recordHangup:
 		c.close(now)

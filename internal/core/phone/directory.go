@@ -64,7 +64,11 @@ func (p *Phone) adoptDirectory(now clock.Time) {
 	if isBootstrap(p.directory) {
 		return
 	}
-	p.calls.verifyRetainedInvites(now)
+	p.ResumePostponedInvites(now) // The directory may list a new signer.
+	if p.calls.hasUnverifiedRecord {
+		p.calls.hasUnverifiedRecord = false
+		p.calls.incoming.StartFetch()
+	}
 	window := min(timing.KeyRefreshWindow, p.directory.HandleEpoch/4)
 	for _, c := range p.calls.entries {
 		if affectsAll {

@@ -168,7 +168,8 @@ func (e *pathEstimate) isSlowerThan(roundTrip time.Duration) bool {
 	return max(e.roundTrip, e.fullSizeRoundTrip) > roundTrip
 }
 
-// getFrameLifetime returns the lifetime of a new frame. Only an invite pays for a long one, by its age.
+// getFrameLifetime returns the lifetime of a new frame. An invite has a long one only where it must, because that shortens
+// the time in which a grant can follow.
 func getFrameLifetime(class node.Class, via path) time.Duration {
 	if class == node.ClassInvite && !via.isLongLived {
 		return timing.FrameLifetime

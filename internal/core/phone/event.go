@@ -1,7 +1,9 @@
 package phone
 
 import (
-	"github.com/vanterra/mist/internal/protocol/identity"
+	"time"
+
+	"github.com/vanterra/mist/internal/core/phone/incoming"
 	"github.com/vanterra/mist/internal/protocol/turnrest"
 )
 
@@ -28,23 +30,23 @@ const (
 	EventSuspended
 	// EventRecord asks the driver to replace the saved record of a phone that has a push token: Version, Data.
 	EventRecord
-	// EventShownCalls asks the driver to replace a second record, after a takeover and before a ring or a missed call:
-	// Data (for RestoreShownCalls). With it, no later process reports a call as missed that this one has shown.
-	// Version, if it exceeds the saved Config.VersionHint, replaces that in the same write.
-	EventShownCalls
 	// EventResumed reports that a wake has committed in its tenure: Version, TURN. The phone rings and may
 	// call. EventRegistered follows the fence.
 	EventResumed
 	// EventCommitted reports the commit of a wake in a new tenure, or of a roam or refresh with a TURN credential: Version, TURN.
-	// After such a wake the phone may call, and rings from EventRegistered on.
+	// After such a wake the phone may call. It also rings, unless the device has never been acknowledged since its last takeover.
 	EventCommitted
 	// EventSubscriptionGone reports that the push service has ended the subscription. It abandons a suspension.
 	EventSubscriptionGone
-	// EventMissedCall reports, once, an invite that failed the age rule or whose caller had given up: Call,
-	// Caller. It never rings.
-	EventMissedCall
+	// EventDroppedReports reports that the identity's inbox was full: Count, which includes the counts of earlier events
+	// until AcknowledgeDroppedReports.
+	EventDroppedReports
+	// EventCallReport reports an attempt that has not rung in this process, and never will: Call, Caller, Time, IsUnconfirmed.
+	// Each later process repeats it until AcknowledgeCall.
+	EventCallReport
 
-	// EventRing starts an incoming call: Version, Caller, Data (the caller's description), Crossed.
+	// EventRing starts an incoming call: Version, Caller, Data (the caller's description), Crossed. Without
+	// AcknowledgeCall, a later process reports it as unconfirmed.
 	EventRing
 	// EventRingback reports that the callee of an attempt rings. It precedes the EventOutcome of
 	// every attempt that the callee answered or declined.
@@ -87,7 +89,7 @@ const (
 
 var eventKindNames = [...]string{
 	"", "registered", "superseded", "denied", "logged_out", "unreachable", "directory_fetched", "suspended",
-	"record", "shown_calls", "resumed", "committed", "subscription_gone", "missed_call",
+	"record", "resumed", "committed", "subscription_gone", "dropped_reports", "call_report",
 	"ring", "ringback", "outcome", "callee_connected", "call_end", "peer_silent", "peer_responsive",
 	"update_offered", "update_answered", "update_failed", "update_withdrawn", "update_reverted", "message", "certified",
 }
@@ -112,6 +114,12 @@ type Event struct {
 	// IsUpdateUnconfirmed is set if the call ended before the phone knew whether the peer has applied its
 	// latest offer. Unless it is set at one of the phones, both end with the same descriptions.
 	IsUpdateUnconfirmed bool
+	// IsUnconfirmed is set if an earlier process or another device may have rung. Otherwise the call is known to be missed.
+	IsUnconfirmed bool
+	// Time is the minute at which the callee's lighthouse received the attempt.
+	Time time.Time
+	// Count is a number of attempts.
+	Count uint32
 
 	// Version is that of the acknowledged binding, the binding that routed the invite, or the directory.
 	Version uint64
@@ -122,13 +130,7 @@ type Event struct {
 }
 
 // Caller is the authenticated origin of an incoming call.
-type Caller struct {
-	// Withheld means that the caller is a member who did not reveal ID and DisplayName.
-	Withheld bool
-	ID       identity.ID
-	// DisplayName is certified by the authority. It may hold control characters.
-	DisplayName string
-}
+type Caller = incoming.Caller
 
 // Side is the phone's role in a call.
 type Side uint8
@@ -191,11 +193,13 @@ const (
 	ReasonPowerOff
 	// ReasonUnsupportedMedia means that the callee called RejectMedia.
 	ReasonUnsupportedMedia
+	// ReasonUnavailable means that the lighthouse group of one of the parties did not respond.
+	ReasonUnavailable
 )
 
 var reasonNames = [...]string{
 	"", "cancelled", "declined", "withheld_refused", "callee_busy", "overload", "crossed", "timeout",
-	"hangup", "peer_hangup", "gone", "superseded", "denied", "logged_out", "power_off", "unsupported_media",
+	"hangup", "peer_hangup", "gone", "superseded", "denied", "logged_out", "power_off", "unsupported_media", "unavailable",
 }
 
 func (r Reason) String() string { return reasonNames[r] }

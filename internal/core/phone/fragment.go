@@ -220,7 +220,7 @@ func (c *call) handleFragmentAck(now clock.Time, via path, r *record) {
 	case r.ackedKind == kindInvite && c.state == stateInviting:
 		c.invite.isRefused, c.deadline = false, c.invite.deadline
 		if r.ack == c.outgoing.lastAck {
-			return // The callee of a stale invite repeats it. That must not postpone the timeout of the fragments in flight.
+			return // The leader has repeated a fragment. That must not postpone the timeout of the fragments in flight.
 		}
 	case r.ackedKind == recordAnswer && c.state == stateAnswered:
 	case r.ackedKind == recordOffer && u.isOfferPending && !u.isWithdrawing && r.sequence == u.sequence:

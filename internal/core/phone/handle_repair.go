@@ -61,7 +61,7 @@ func (c *call) sendRecordByIdentity(now clock.Time, via path, message *record) {
 	wrapper := body{form: formInvite, id: invertCallID(c.id), fragment: repairFragment}
 	wrapper.ciphertext = codec.Append(nil, func(coder *codec.Codec) { transcodeWrappedRecord(coder, &sealed) })
 	p.registration.sendSubmission(now, via, &signaling.Submission{
-		Kind: signaling.KindInvite, Tag: c.lighthouseTag, Age: p.visit.getInviteAge(now, now, via),
+		Kind: signaling.KindInvite, Tag: c.lighthouseTag, IsLifetimeExtended: via.isLongLived,
 		CalleeGroup: groupKey.ID, Callee: box, Body: signaling.PadBody(wrapper.append(nil)),
 	})
 }

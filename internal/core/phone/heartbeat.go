@@ -53,10 +53,10 @@ func (v *visit) probeCallsAfterOutage(now clock.Time) {
 	v.phone.calls.expediteTransmissions(now)
 }
 
-// expediteTransmissions makes each call send the PROBE or closing message that an outage may have made necessary.
+// expediteTransmissions makes each call send the invite, claim, PROBE or closing message that an outage may have made necessary.
 func (t *callTable) expediteTransmissions(now clock.Time) {
 	for _, c := range t.entries {
-		if c.needsHeartbeats() || c.isAwaitingAccessLink() {
+		if c.state == stateInviting && !c.invite.isRefused || c.state == stateClaiming || c.needsHeartbeats() || c.isAwaitingAccessLink() {
 			c.timer = min(c.timer, now)
 		}
 	}

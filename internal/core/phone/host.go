@@ -28,15 +28,18 @@ type HostConfig struct {
 	// TrackAttachment, if set, reports that packets with id now belong to phone, or no longer do. It
 	// precedes the first packet sent with id.
 	TrackAttachment func(phone *Phone, id access.AttachmentID, isOpen bool)
-	// ScreenCaller, if set, screens each authenticated invite before it rings or draws any response,
-	// and the peer of an ended call before a late message does.
+	// ScreenCaller, if set, screens each authenticated invite before it draws any response, again before it rings or is
+	// reported, and the peer of an ended call before a late message does.
 	ScreenCaller func(phone *Phone, caller Caller) Screening
 	// NeedsDirectory, if set, reports whether the description of an invite that was complete at firstTime must wait for a
 	// newer directory. It may call RequestDirectoryVersion. The phone asks again at the caller's next transmission.
 	NeedsDirectory func(now, firstTime clock.Time, description []byte) bool
+	// PreviewCall, if set, is called at each delivery of an invite that would ring, and the phone never claims one. Another
+	// process can then ring for it, unless the result is ScreeningRefuse.
+	PreviewCall func(caller Caller) Screening
 	// ReloadCertificate, if set, may replace the certificate each time before a lighthouse or a callee checks it.
 	ReloadCertificate func(certificate *identity.Certificate)
-	// ReadWallClock, if set, dates a held invite on whose age the clocks of the routers disagree.
+	// ReadWallClock, if set, lets a phone doubt a denial for expiry, and report a call whose signer has been retired.
 	ReadWallClock func() time.Time
 	// DeferRinging makes a phone send nothing after EventRing until ConfirmRinging, Answer, Reject or
 	// RejectBusy.
@@ -51,8 +54,6 @@ type HostConfig struct {
 	FetchDirectory bool
 	// Enrollment is nil for phones that register.
 	Enrollment *Enrollment
-	// RecentIncarnations may be set if the host has one phone, which updates it. The driver saves a change before it sends a packet.
-	RecentIncarnations *RecentIncarnations
 }
 
 // Screening is the application's decision on a caller.
@@ -82,10 +83,6 @@ type Host struct {
 	events     []Event
 	eventIndex int
 	pool       access.Pool
-	// versionRequests holds the phones between RequestDirectoryVersion and a reply. A flag would enlarge every idle phone.
-	versionRequests map[*Phone]bool
-	// unverifiedInvites is here for the same reason. It holds no empty slice.
-	unverifiedInvites map[*Phone][]unverifiedInvite
 
 	// Adjacent layers alternate between two buffers. The inbound pair is separate, because a handler
 	// sends while it still reads the message that it handles.
@@ -95,10 +92,7 @@ type Host struct {
 // NewHost returns a Host without phones.
 func NewHost(config HostConfig) *Host {
 	// Each attachment bounds its own queue.
-	return &Host{
-		config: config, pool: access.Pool{Limit: math.MaxInt},
-		versionRequests: map[*Phone]bool{}, unverifiedInvites: map[*Phone][]unverifiedInvite{},
-	}
+	return &Host{config: config, pool: access.Pool{Limit: math.MaxInt}}
 }
 
 // SetDirectory replaces the directory. Each phone reacts at its next Advance, which a driver may call

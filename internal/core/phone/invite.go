@@ -4,90 +4,60 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vanterra/mist/internal/core/phone/incoming"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/timing"
-	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
-// maxPartialInvites bounds the invites that a phone reassembles at once, in addition to Config.MaxCalls.
-const maxPartialInvites = 15
+// maxUndecidedInvites bounds the invites that a phone reassembles or screens at once, in addition to Config.MaxCalls.
+const maxUndecidedInvites = 15
 
-// partialInvite is an invite that has not rung. The table keeps those that have several fragments or an ageQuery, or await a verdict.
-type partialInvite struct {
+type incomingAttempt = incoming.Attempt[incomingInvite]
+
+// incomingInvite is an invite that may still ring.
+type incomingInvite struct {
 	assembly
-	id CallID
-	// delivery is that of the latest fragment, without its body.
+	isWithheld bool
+	// delivery is that of the latest fragment, without its body. Its Age is the lowest that any fragment implies at arrivalTime.
 	delivery signaling.Delivery
 	// opened is set once the first fragment has authenticated the caller.
 	opened *openedInvite
-	// isRestOpened is set once opened holds the whole description.
-	isRestOpened bool
-	// session is established by the first response. The caller accepts no other after an acknowledgment.
-	session  session
-	ageQuery ageQuery
-	// staleDeadline is when the caller counts as gone if delivery is still stale. Until queryDeadline, which is zero
-	// afterward, the phone asks it again at queryTimer. From then on only the caller's own retransmission can ring.
-	staleDeadline, queryDeadline, queryTimer clock.Time
-	// lowestAge is the least age that any fragment implies at arrivalTime. It includes stale ones, so the age rule must not use it.
-	lowestAge time.Duration
-	// postponementTime is zero until postponeVerdict makes the invite wait.
-	postponementTime clock.Time
-	// isRingDelayed is set from retainDelayedInvite until a verdict.
-	isRingDelayed bool
+	// session is established by the first response.
+	session session
+	// completionTime is zero until opened holds the whole description.
+	completionTime clock.Time
+}
+
+func (i *incomingInvite) addFragment(now clock.Time, via path, delivery *signaling.Delivery, b *body) {
+	age := delivery.Age
+	if i.parts != nil {
+		age = min(age, i.getAge(now))
+	}
+	if i.opened == nil && b.fragment.index == 0 {
+		i.isWithheld = b.form == formWithheldInvite
+	}
+	i.add(now, via, b.fragment, b.ciphertext)
+	i.delivery = *delivery
+	i.delivery.Age, i.delivery.Body = age, nil
+}
+
+func (i *incomingInvite) getAge(now clock.Time) time.Duration {
+	return i.delivery.Age + now.Sub(i.arrivalTime)
 }
 
 // getExpiryTime returns when the caller gives up.
-func (p *partialInvite) getExpiryTime() clock.Time {
-	if p.opened == nil {
-		return p.arrivalTime.Add(timing.CallLinger)
+func (i *incomingInvite) getExpiryTime() clock.Time {
+	if i.opened == nil {
+		return i.arrivalTime.Add(timing.CallLinger)
 	}
-	remaining := min(p.opened.timeout, timing.MaxAttempt) - p.lowestAge
-	if remaining <= 0 || p.delivery.IsCancelled {
-		return p.arrivalTime
-	}
-	if p.staleDeadline != 0 {
-		return min(p.arrivalTime.Add(clock.Stretch(remaining)), p.staleDeadline)
-	}
-	return p.arrivalTime.Add(clock.Stretch(remaining))
+	return i.arrivalTime.Add(clock.Stretch(max(min(i.opened.timeout, timing.MaxAttempt)-i.delivery.Age, 0)))
 }
 
-// isAwaitingCaller reports whether the phone is asking the caller of a stale invite, and nothing has arrived from it since.
-func (p *partialInvite) isAwaitingCaller() bool { return p.queryDeadline != 0 }
-
-// claimQuery starts the wait for the caller of a stale invite, and reports whether the phone may still ask it.
-func (p *partialInvite) claimQuery(now clock.Time, pathTimeout time.Duration) bool {
-	if p.staleDeadline == 0 {
-		p.staleDeadline, p.queryDeadline = now.Add(timing.SilenceTimeout), now.Add(timing.MaxRoundTrip+2*pathTimeout)
-	}
-	return p.isAwaitingCaller()
-}
-
-// getResponseTimer returns when respondToInvite is due without a further fragment.
-func (p *partialInvite) getResponseTimer() clock.Time {
-	if p.isAwaitingCaller() {
-		return min(p.getAckTimer(), p.queryTimer, p.queryDeadline)
-	}
-	return p.getAckTimer()
-}
-
-// isNewerThanTenure is the age rule. An attempt that could have rung under an earlier tenure began at
-// least timing.FrameLifetime before this tenure's first acknowledgment, because of the fence, and so
-// fails it however long its invite was in flight.
-func (t *callTable) isNewerThanTenure(now clock.Time, age time.Duration) bool {
-	return now.Sub(t.phone.registration.tenureStart) > age
-}
-
-// mayRing reports whether the caller still waits and the invite cannot have rung anywhere, if memory does not hold its call ID.
-func (t *callTable) mayRing(now clock.Time, delivery *signaling.Delivery) bool {
-	return !delivery.IsStale && t.isCurrent(now, delivery) && t.isNewerThanTenure(now, delivery.Age)
-}
-
-// isCurrent is mayRing without the age rule.
-func (t *callTable) isCurrent(now clock.Time, delivery *signaling.Delivery) bool {
-	g := &t.phone.registration
-	return g.isTenureAcknowledged && delivery.Tenure == g.tenure && g.acceptsInvites() &&
-		delivery.Age <= timing.MaxAttempt && !t.memory.mayBeEvicted(now, delivery.Age)
+// getSilenceTime returns the time from which the caller has probably left. A frame that the invite caused later would
+// let that caller mark the phone at its portal.
+func (i *incomingInvite) getSilenceTime() clock.Time {
+	return i.arrivalTime.Add(timing.CallerSilenceTimeout)
 }
 
 func (t *callTable) handleInviteFragment(now clock.Time, via path, delivery *signaling.Delivery, b *body) {
@@ -95,256 +65,148 @@ func (t *callTable) handleInviteFragment(now clock.Time, via path, delivery *sig
 		return
 	}
 	if c := t.findCall(b.id); c != nil {
-		if !delivery.IsStale {
-			c.handleRepeatedInvite(now, via, delivery.Age)
-		} else if delivery.IsCancelled {
-			t.handleBlindCancel(now, via, b.id)
-		}
+		c.handleRepeatedInvite(now, via, delivery, b)
 		return
 	}
-	partial := t.findPartialInvite(b)
-	if partial != nil && !partial.delivery.IsStale {
-		// Each fragment states an upper bound. One that is rounded up must not fail the age rule afterward.
-		delivery.Age = min(delivery.Age, partial.delivery.Age+now.Sub(partial.arrivalTime))
+	if !t.phone.registration.acceptsInvites(delivery.Tenure) {
+		return
 	}
-	verdict, isKnown := t.memory.findVerdict(b.id)
+	switch attempt := t.incoming.Find(b.id); {
+	case attempt != nil && !attempt.IsUndecided():
+		t.repeatRefusal(now, via, delivery, attempt, b)
+	case delivery.State == signaling.RecordAcknowledged:
+		t.incoming.RemoveUndecided(attempt)
+	case attempt == nil && b.fragment.index == b.fragment.count:
+	case attempt != nil && len(attempt.Invite.parts) != int(b.fragment.count):
+	default:
+		if attempt == nil {
+			attempt = t.insertInvite(now, b.id)
+		}
+		attempt.Invite.addFragment(now, via, delivery, b)
+		t.processInvite(now, attempt, t.incoming.IsOwnClaim(delivery))
+	}
+}
+
+// insertInvite makes room by forgetting the oldest invite that the phone has not responded to, or else the oldest. Its next
+// transmission or its record brings it back.
+func (t *callTable) insertInvite(now clock.Time, id CallID) *incomingAttempt {
+	if undecided := t.incoming.ListUndecided(); len(undecided) >= maxUndecidedInvites+int(t.phone.config.MaxCalls) {
+		index := slices.IndexFunc(undecided, func(attempt *incomingAttempt) bool { return !attempt.Invite.session.isEstablished() })
+		t.incoming.RemoveUndecided(undecided[max(index, 0)])
+	}
+	attempt := t.incoming.FindOrInsert(now, id)
+	attempt.Invite = new(incomingInvite)
+	return attempt
+}
+
+// openInvite decrypts the first fragment of an invite to the phone.
+func (p *Phone) openInvite(id CallID, isWithheld bool, message []byte) (invite openedInvite, ok bool) {
+	return openInvite(id, isWithheld, message, &p.config.PrivateKey, p.directory.ListMemberSigners(), p.host.config.Random)
+}
+
+// processInvite opens what has arrived of an undecided invite, and decides on it if that is complete. isGranted means that a
+// delivery with the phone's own claim has arrived at now.
+func (t *callTable) processInvite(now clock.Time, attempt *incomingAttempt, isGranted bool) {
+	invite := attempt.Invite
+	if invite.opened == nil && invite.parts[0] != nil {
+		switch opened, ok := t.phone.openInvite(attempt.ID, invite.isWithheld, invite.parts[0]); {
+		case ok:
+			invite.opened = &opened
+			attempt.IsCrossed = t.isCalling(&opened.caller)
+		case !opened.hasUnlistedSigner:
+			t.incoming.Acknowledge(now, attempt)
+			return
+		}
+	}
 	switch {
-	case b.fragment.index == 0 && !t.mayBeMissed(now, delivery) && !t.isInviting():
-		return
-	case verdict == verdictDiscarded:
-		delivery.IsCancelled = true
-	case isKnown && (delivery.IsStale || verdict == recordRinging || verdict == verdictSilent || verdict == verdictMissed):
-		return
-	}
-	if partial == nil {
-		partial = &partialInvite{id: b.id, lowestAge: delivery.Age}
-		if b.fragment.count > 1 {
-			t.insertPartialInvite(now, partial)
+	case invite.opened == nil:
+		invite.isAckDue = false
+	case now >= invite.getExpiryTime():
+		t.releaseInvite(now, attempt)
+	case !invite.isComplete(): // The timer of its acknowledgment decides on it.
+	case invite.completionTime != 0 || invite.opened.openRest(invite.parts[1:]):
+		if invite.completionTime == 0 {
+			invite.completionTime = now
 		}
+		attempt.Advance(now, incoming.StateScreening)
+		t.decideInvite(now, attempt, isGranted)
+	default:
+		t.incoming.Acknowledge(now, attempt)
+	}
+}
+
+// ResumePostponedInvites follows the end of the wait of HostConfig.NeedsDirectory. The phone otherwise asks again at the
+// caller's next transmission.
+func (p *Phone) ResumePostponedInvites(now clock.Time) {
+	for _, attempt := range p.calls.incoming.ListUndecided() {
+		if invite := attempt.Invite; now < invite.getSilenceTime() && p.registration.acceptsInvites(invite.delivery.Tenure) {
+			p.calls.processInvite(now, attempt, false)
+		}
+	}
+}
+
+// releaseInvite decides that an undecided invite will not ring.
+func (t *callTable) releaseInvite(now clock.Time, attempt *incomingAttempt) {
+	if opened := attempt.Invite.opened; opened != nil && t.phone.screenCaller(opened.caller).isBlocked() {
+		t.incoming.Acknowledge(now, attempt)
 	} else {
-		partial.lowestAge = min(delivery.Age, partial.lowestAge+now.Sub(partial.arrivalTime))
+		t.incoming.Release(now, attempt)
 	}
-	partial.ageQuery.acceptReport(now, b)
-	partial.add(now, via, b.fragment, b.ciphertext)
-	partial.delivery = *delivery
-	partial.delivery.Body = nil
-	if !delivery.IsStale {
-		partial.staleDeadline, partial.queryDeadline = 0, 0
+}
+
+// leaveInvite forgets an undecided invite. It releases one that no other process could claim.
+func (t *callTable) leaveInvite(now clock.Time, attempt *incomingAttempt) {
+	if t.incoming.IsOwnClaim(&attempt.Invite.delivery) {
+		t.releaseInvite(now, attempt)
+	} else {
+		t.incoming.RemoveUndecided(attempt)
 	}
-	if partial.opened == nil && b.fragment.index == 0 {
-		p := t.phone
-		if invite, ok := openInvite(b.id, b.form == formWithheldInvite, b.ciphertext, &p.config.PrivateKey, p.directory.ListMemberSigners(), p.host.config.Random); ok {
-			partial.opened = &invite
-		} else if invite.hasUnlistedSigner && t.mayBeMissed(now, delivery) && !t.memory.mayPrecedeTakeover(now, delivery.Age) {
-			t.retainUnverifiedInvite(now, b.id, &invite, getUnverifiedReportTime(now, delivery, &invite))
-		}
-	}
+}
+
+// getInviteDeadline returns when the phone stops waiting for an undecided invite to ring.
+func (t *callTable) getInviteDeadline(invite *incomingInvite) clock.Time {
 	switch {
-	case partial.opened == nil:
-		partial.isAckDue = false
-	case now >= partial.getExpiryTime() && (delivery.IsCancelled || delivery.IsStale):
-		t.abandonInvite(now, partial)
-	case now >= partial.getExpiryTime():
-		partial.isAckDue = false
-		t.noteUnansweredInvite(now, delivery, b.id, &partial.opened.caller)
-	case !partial.isComplete():
-	case partial.isRestOpened || partial.opened.openRest(partial.parts[1:]):
-		partial.isRestOpened = true
-		t.respondToInvite(now, partial)
+	case t.phone.registration.state != StateSuspending:
+		return invite.getExpiryTime()
+	case invite.opened == nil && !t.phone.IsDownloading():
+		return invite.arrivalTime
 	default:
-		t.removeInvite(b.id)
-		t.memory.remember(now, b.id, verdictSilent)
-		t.dismissInvite(now, b.id)
-	}
-}
-
-func (t *callTable) findPartialInvite(b *body) *partialInvite {
-	for _, partial := range t.partialInvites {
-		if partial.id == b.id && len(partial.parts) == int(b.fragment.count) {
-			return partial
-		}
-	}
-	return nil
-}
-
-// insertPartialInvite makes room by removing the oldest replaceable invite, or else by discarding the oldest.
-func (t *callTable) insertPartialInvite(now clock.Time, partial *partialInvite) {
-	if slices.Contains(t.partialInvites, partial) {
-		return
-	}
-	if len(t.partialInvites) == maxPartialInvites+int(t.phone.config.MaxCalls) {
-		if index := slices.IndexFunc(t.partialInvites, t.isReplaceable); index >= 0 {
-			t.partialInvites = slices.Delete(t.partialInvites, index, index+1)
-		} else {
-			t.discardInvite(now, t.partialInvites[0].id)
-		}
-	}
-	t.partialInvites = append(t.partialInvites, partial)
-}
-
-// isReplaceable reports whether no call depends on the invite's session, or on its postponed verdict.
-func (t *callTable) isReplaceable(partial *partialInvite) bool {
-	_, isDecided := t.memory.findVerdict(partial.id)
-	awaitsVerdict := partial.isPostponed() || partial.isRingDelayed
-	return isDecided || partial.ageQuery.isForMissedCall || !partial.session.isEstablished() && (!awaitsVerdict || t.phone.screenCaller(partial.opened.caller) != ScreeningRing)
-}
-
-func (t *callTable) removeInvite(id CallID) {
-	t.partialInvites = slices.DeleteFunc(t.partialInvites, func(partial *partialInvite) bool { return partial.id == id })
-}
-
-// discardInvite leaves a tombstone, so that the invite never rings. It is therefore missed at once, if its caller is known.
-func (t *callTable) discardInvite(now clock.Time, id CallID) {
-	for _, partial := range t.partialInvites {
-		if partial.id == id {
-			t.noteAbandonedInvite(now, partial)
-		}
-	}
-	t.removeInvite(id)
-	t.memory.remember(now, id, verdictDiscarded)
-	t.expediteMissedCall(now, id)
-}
-
-// abandonInvite is discardInvite for an invite that need not be in the table.
-func (t *callTable) abandonInvite(now clock.Time, partial *partialInvite) {
-	t.noteAbandonedInvite(now, partial)
-	t.discardInvite(now, partial.id)
-}
-
-// respondToInvite sends the verdict, or acknowledges the fragments of an invite that would ring. It must
-// be called for a complete invite that is not stale only when a fragment has just arrived, as the fence requires.
-func (t *callTable) respondToInvite(now clock.Time, partial *partialInvite) {
-	partial.isAckDue, partial.queryTimer = false, now.Add(t.phone.visit.estimate.getPathTimeout())
-	if partial.ageQuery.isForMissedCall && partial.ageQuery.hasReport {
-		t.resolveMissedCall(now, partial)
-		return
-	}
-	verdict := recordAgeQuery
-	if !t.needsAgeQuery(now, partial) {
-		delivery := partial.ageQuery.applyReport(now, partial.delivery)
-		if t.postponeVerdict(now, partial, delivery) {
-			return
-		}
-		verdict = t.decideInvite(now, delivery, partial)
-		if partial.ageQuery.hasReport && !t.isNewerThanTenure(now, delivery.Age) {
-			t.discardInvite(now, partial.id) // It would otherwise prevent a suspension until the caller gives up.
-		}
-	}
-	if verdict == recordAgeQuery && partial.delivery.IsStale && !partial.claimQuery(now, t.phone.visit.estimate.getPathTimeout()) {
-		return
-	}
-	if verdict == verdictSilent || verdict != recordRinging && !t.claimRejection(now) {
-		return
-	}
-	if g := &t.phone.registration; g.state == StateSuspending && (verdict == recordRinging || verdict == recordAgeQuery) {
-		// No record exists yet, so the phone may still ring.
-		if partial.delivery.IsStale {
-			g.postponeSuspension(now)
-		} else {
-			g.abandonSuspension(now)
-		}
-	}
-	t.sendInviteResponse(now, partial, verdict)
-}
-
-func (t *callTable) sendInviteResponse(now clock.Time, partial *partialInvite, verdict recordKind) {
-	caller := partial.opened.caller
-	if !partial.session.isEstablished() {
-		var ok bool
-		partial.session, ok = partial.opened.respond()
-		if !ok {
-			return
-		}
-	}
-	c := &call{
-		phone: t.phone, id: partial.id, side: SideCallee, finalKind: recordReject, session: partial.session,
-		peer: caller, isWithheld: caller.Withheld, peerHandle: partial.delivery.From,
-	}
-	if verdict == recordAgeQuery {
-		screening := t.phone.screenCaller(caller) // queryTimer repeats the screening.
-		c.isSuppressed = screening.isSilent()
-		if screening == ScreeningDefer && !t.memory.mayPrecedeTakeover(partial.arrivalTime, partial.delivery.Age) {
-			t.noteDeferredInvite(partial)
-		}
-	}
-	switch {
-	case verdict == recordAgeQuery && partial.delivery.IsStale && !partial.isComplete():
-		// The missing fragments show as well as a report that the caller waits.
-		c.sendMessage(now, partial.via, record{kind: recordFragmentAck, ackedKind: kindInvite, ack: partial.takeAck(now)})
-	case verdict == recordAgeQuery:
-		c.sendMessage(now, partial.via, t.startAgeQuery(now, partial))
-	case verdict != recordRinging:
-		c.sendMessage(now, partial.via, record{kind: verdict})
-	case partial.isComplete():
-		t.startRinging(now, partial, c)
-	default:
-		c.sendMessage(now, partial.via, record{kind: recordFragmentAck, ackedKind: kindInvite, ack: partial.takeAck(now)})
-	}
-	partial.session = c.session // The next response must continue its counter.
-}
-
-// claimRejection records a response to an invite that does not ring, and reports whether it is to be sent.
-// Under a flood these would use up the phone's quota of in-call frames, which its call needs.
-func (t *callTable) claimRejection(now clock.Time) bool {
-	h := t.getResponseHistory()
-	drainTime := max(h.rejectionDrainTime, now).Add(timing.RejectionInterval)
-	if drainTime.Sub(now) > timing.RejectionBurst {
-		return false
-	}
-	h.rejectionDrainTime = drainTime
-	return true
-}
-
-func (t *callTable) startRinging(now clock.Time, invite *partialInvite, c *call) {
-	t.memory.remember(now, c.id, recordRinging)
-	t.phone.emitShownCalls(now)
-	t.removeInvite(c.id)
-	crossed := t.findCrossedAttempt(&c.peer)
-	if crossed != nil {
-		crossed.yield(now)
-	}
-	t.insertCall(now, c)
-	c.enterState(stateRinging, invite.getExpiryTime())
-	c.scheduleProbe(now)
-	c.isSuppressed = t.phone.host.config.DeferRinging
-	c.emitEvent(Event{Kind: EventRing, Version: invite.delivery.Version, Caller: c.peer, Data: invite.opened.description, Crossed: crossed != nil})
-	c.respond(now, invite.via, record{kind: recordRinging})
-	c.responseTime, c.tenureCheckTime = now, now
-	if c.isSuppressed {
-		t.dismissInvite(now, c.id) // The call sends no verdict, so a held invite would cause a second push.
-	}
-	if t.phone.registration.pushState != nil && invite.delivery.Age > timing.AgeStep {
-		// After a wake the caller's next transmission is seconds away. This copy takes other routers and both of its portals.
-		c.sendMessage(now, path{attachmentIndex: 1 - invite.via.attachmentIndex, flags: wire.FlagRetransmission}, record{kind: recordRinging})
+		return min(invite.getExpiryTime(), invite.getSilenceTime())
 	}
 }
 
 func (t *callTable) advanceInvites(now clock.Time) {
-	for _, partial := range slices.Clone(t.partialInvites) { // Each case may remove the invite.
-		switch hasExpired := now >= partial.getExpiryTime(); {
-		case hasExpired && !t.isReplaceable(partial):
-			t.discardInvite(now, partial.id) // A late copy would ring with another session.
-			if missed := t.findMissedCall(partial.id); missed != nil && partial.isRingDelayed {
-				missed.skipsDismissal = true // The caller may have ended the attempt long ago.
+	for _, attempt := range t.incoming.ListUndecided() {
+		invite, isSuspending := attempt.Invite, t.phone.registration.state == StateSuspending
+		switch {
+		case now < t.getInviteDeadline(invite):
+			if now >= invite.getAckTimer() {
+				t.decideInvite(now, attempt, false)
 			}
-		case hasExpired:
-			t.partialInvites = slices.DeleteFunc(t.partialInvites, func(other *partialInvite) bool { return other == partial })
-		case partial.isAwaitingCaller() && now >= partial.queryDeadline:
-			partial.queryDeadline = 0
-		case now >= partial.getAckTimer():
-			t.respondToInvite(now, partial)
-		case now >= partial.getResponseTimer():
-			partial.via = path{attachmentIndex: 1 - partial.via.attachmentIndex, flags: wire.FlagRetransmission}
-			t.respondToInvite(now, partial)
+		case invite.opened != nil && (isSuspending || now < invite.getSilenceTime()):
+			t.releaseInvite(now, attempt)
+		case isSuspending:
+			t.leaveInvite(now, attempt)
+		default:
+			t.incoming.RemoveUndecided(attempt) // The next fetch reports it.
 		}
 	}
 }
 
-// handleBlindCancel ends the call, or leaves a tombstone if the CANCEL has overtaken the invite.
-func (t *callTable) handleBlindCancel(now clock.Time, via path, id CallID) {
-	if c := t.findCall(id); c == nil {
-		t.discardInvite(now, id)
-	} else if c.side == SideCallee {
-		c.handleRecord(now, via, &record{kind: recordCancel})
+// handleBlindCancel ends the call or the attempt. If the CANCEL has overtaken the invite, its entry keeps that from ringing.
+func (t *callTable) handleBlindCancel(now clock.Time, via path, delivery *signaling.Delivery, id CallID) {
+	if c := t.findCall(id); c != nil {
+		if c.side == SideCallee {
+			c.handleRecord(now, via, &record{kind: recordCancel})
+		}
+		return
+	}
+	switch attempt := t.incoming.FindOrInsert(now, id); {
+	case attempt.Invite != nil && attempt.Invite.opened != nil:
+		t.releaseInvite(now, attempt)
+	case t.incoming.IsOwnClaim(delivery):
+		t.incoming.Release(now, attempt)
+	case attempt.IsUndecided():
+		attempt.Advance(now, incoming.StateReleased) // The CANCEL itself makes the record missed.
 	}
 }

@@ -79,8 +79,8 @@ func (v *visit) shouldKeepSilentPortal(index int) bool {
 }
 
 func (v *visit) handleKeepaliveReply(now clock.Time, index int, reply *access.Reply) {
-	if v.phone.IsAwaitingDirectoryVersion() {
-		delete(v.phone.host.versionRequests, v.phone)
+	if v.isAwaitingDirectoryVersion {
+		v.isAwaitingDirectoryVersion = false
 		v.handleDirectoryVersion(now, index, reply.DirectoryVersion)
 	}
 	a := &v.attachments[index]

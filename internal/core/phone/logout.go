@@ -26,9 +26,10 @@ func (p *Phone) Logout(now clock.Time) error {
 
 func (p *Phone) isLogoutDeferred() bool { return p.logoutDeadline != 0 }
 
-// isAwaitingPeer reports whether a HANGUP or CANCEL is unconfirmed. The caller of a ringing call checks the tenure by itself.
+// isAwaitingPeer reports whether a HANGUP, a CANCEL or a change of the inbox is unconfirmed. The caller of a ringing call checks
+// the tenure by itself.
 func (p *Phone) isAwaitingPeer() bool {
-	return slices.ContainsFunc(p.calls.entries, func(c *call) bool {
+	return p.calls.incoming.HasUnconfirmedChanges() || slices.ContainsFunc(p.calls.entries, func(c *call) bool {
 		return c.state == stateClosing && (c.finalKind == recordHangup || c.finalKind == recordCancel)
 	})
 }
@@ -73,5 +74,6 @@ func (p *Phone) startLogoutRequest(now clock.Time) {
 	}
 	// The request may commit even if a Login abandons it, so no call may ring before the next acknowledgment.
 	p.registration.state, p.registration.isTenureAcknowledged, p.logoutDeadline = StateLoggingOut, false, 0
+	p.registration.acknowledgedVersion = 0
 	p.registration.restartRequest(now)
 }

@@ -75,7 +75,7 @@ func (p *Phone) TakeMessage(id CallID) (message []byte, exists bool, err error) 
 }
 
 func (c *call) mayExchangeMessages() bool {
-	return c.state >= stateRingback && c.isActive() && !c.isSuppressed
+	return c.state >= stateRingback && c.state != stateClaiming && c.isActive() && !c.isSuppressed
 }
 
 func (c *call) getMessageTimer() clock.Time {

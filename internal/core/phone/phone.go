@@ -3,6 +3,9 @@ package phone
 import (
 	"errors"
 
+	"github.com/vanterra/mist/internal/core/phone/incoming"
+	"github.com/vanterra/mist/internal/protocol/identity/signaling"
+
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/topology"
@@ -24,8 +27,6 @@ var (
 type Config struct {
 	PrivateKey  identity.PrivateKey
 	Certificate identity.Certificate
-	// conflictOrigins accumulates over all logins and logouts of this process. It occupies padding, which registration lacks.
-	conflictOrigins bindingOrigins
 	// Device is random, never zero, and the same after a restart.
 	Device uint64
 	// VersionHint is the last version that the device had acknowledged before this incarnation. If it is
@@ -77,11 +78,11 @@ type Phone struct {
 // simulator can keep millions of phones in one slice.
 func (p *Phone) Initialize(host *Host, config Config) {
 	config.MaxCalls = max(config.MaxCalls, 1)
-	delete(host.unverifiedInvites, p)
 	*p = Phone{
 		host: host, config: config, visit: visit{phone: p}, calls: callTable{phone: p},
 		registration: registration{phone: p, heldVersion: config.VersionHint, incarnation: drawNonzero[uint64](host.config.Random)},
 	}
+	p.calls.incoming = incoming.NewTable[incomingInvite](signaling.ClaimNonce(drawNonzero[uint64](host.config.Random)))
 }
 
 // GetIndex returns Config.Index.
@@ -108,7 +109,7 @@ func (p *Phone) Login(now clock.Time, region topology.GroupID, takeover bool) er
 		return ErrUnknownRegion
 	}
 	wasAttached := p.registration.state != StateOffline && p.visit.region == region
-	p.registration.state, p.registration.login = StateLoggingIn, login{startTime: now, takeover: takeover}
+	p.registration.state, p.registration.login = StateLoggingIn, login{startTime: now, takeover: takeover, followsOtherDevice: takeover && p.config.isSuperseded}
 	p.logoutDeadline = 0
 	p.registration.restartRequest(now)
 	if !wasAttached {
@@ -155,6 +156,10 @@ func (p *Phone) PowerOff() {
 		p.registration.incarnation = drawNonzero[uint64](p.host.config.Random)
 	}
 	p.registration.endTenure(ReasonPowerOff)
+	p.registration.acknowledgedVersion = 0
+	for _, attempt := range p.calls.incoming.ListUndecided() {
+		p.calls.incoming.RemoveUndecided(attempt)
+	}
 	p.visit.closeAttachments()
 	p.logoutDeadline, p.registration.login.isShuttingDown = 0, false
 	p.registration.request, p.registration.resumption, p.registration.state = nil, resumption{}, StateOffline

@@ -97,11 +97,17 @@ func (p *Phone) handleCallRefusal(now clock.Time, c *call, reason wire.Reason) {
 	case wire.ReasonOverload:
 		c.handleRefusedMessage(now)
 	case wire.ReasonForwarded:
-		c.handleReceipt(now)
+		if c.invite != nil {
+			c.handleInviteReceipt(now, true)
+		} else {
+			c.handleReceipt(now)
+		}
+	case wire.ReasonResend:
+		c.handleInviteReceipt(now, false)
 	case wire.ReasonUnavailable:
 		c.revokeReceipt()
 	case wire.ReasonGone:
-		c.reportEnd(OutcomeTimedOut, ReasonGone)
+		c.reportEnd(now, OutcomeTimedOut, ReasonGone)
 		c.close(now)
 	case wire.ReasonStaleKey:
 		p.visit.probeDirectory(now)
@@ -109,12 +115,15 @@ func (p *Phone) handleCallRefusal(now clock.Time, c *call, reason wire.Reason) {
 	}
 }
 
-// handleRefusedMessage processes wire.ReasonOverload. After the refusal of an age report or of a fragment that the callee has
-// requested, the caller keeps transmitting, and the attempt ends with OutcomeBusy once the callee stops responding.
+// handleRefusedMessage processes wire.ReasonOverload. A caller whose invite has been admitted keeps transmitting, and the
+// attempt ends with OutcomeBusy once the receipts and responses stop.
 func (c *call) handleRefusedMessage(now clock.Time) {
-	if c.state == stateInviting && c.session.isEstablished() {
+	if c.state == stateInviting && c.isInviteAdmitted() {
 		c.invite.isRefused, c.deadline = true, min(c.deadline, now.Add(timing.SessionRefusalGrace))
 		return
 	}
 	c.handleOverload(now)
 }
+
+// isInviteAdmitted reports whether a transmission of the invite is known to have reached the callee's leader.
+func (c *call) isInviteAdmitted() bool { return c.invite.hasReceipt || c.session.isEstablished() }

@@ -13,6 +13,9 @@ import (
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
+// takeoverVersionGap is the least number of versions that a takeover skips.
+const takeoverVersionGap = signaling.DeviceVersionGap / 10
+
 // registration is what a phone knows about its binding.
 type registration struct {
 	phone       *Phone
@@ -29,8 +32,8 @@ type registration struct {
 	heldVersion uint64
 	// tenure is that of the newest committed request, or zero if the phone holds none.
 	tenure uint64
-	// tenureStart is the arrival of the tenure's first acknowledgment, if isTenureAcknowledged.
-	tenureStart clock.Time
+	// acknowledgedVersion is the device's newest version that has been acknowledged, or zero if the phone knows none.
+	acknowledgedVersion uint64
 
 	// takeoverExpiry is when the latest transmission of a takeover can no longer arrive.
 	takeoverExpiry clock.Time
@@ -49,14 +52,6 @@ type registration struct {
 	state                State
 	isTenureAcknowledged bool
 }
-
-// bindingOrigins is a set of the writers of the versions that a phone has learned without holding them.
-type bindingOrigins uint8
-
-const (
-	originOwnIncarnation bindingOrigins = 1 << iota
-	originUnknown
-)
 
 // resumption lets the next request omit the public-key operations of the phone-lighthouse layer.
 type resumption struct {
@@ -84,10 +79,8 @@ type login struct {
 	validDayCount uint8
 	// isSpineGroupCommitted reports that a lighthouse has stored registration.spineGroup, so that the next request draws anew.
 	isSpineGroupCommitted bool
-	// hasMetOtherIncarnation is set once a conflict has shown the login a binding that may be from another storage.
-	hasMetOtherIncarnation bool
-	// hasMetLogout is set once a conflict has shown the login a logout that is newer than heldVersion.
-	hasMetLogout bool
+	// followsOtherDevice is set if another device's takeover or a logout may have removed the phone's push token.
+	followsOtherDevice bool
 	// isShuttingDown is set from a StartShutdown that renews the tenure until PowerOff.
 	isShuttingDown bool
 }
@@ -108,7 +101,24 @@ func (p *Phone) RefreshRegistration(now clock.Time) {
 
 // expectsCalls reports whether an invite rings as soon as the phone has a route, as in a roam or a wake.
 func (g *registration) expectsCalls() bool {
-	return g.state == StateRegistered || g.state == StateLoggingIn && g.isTenureAcknowledged && !g.renewsTenure()
+	isEntitled := g.isTenureAcknowledged || g.continuesAcknowledgedBinding() && !g.login.takeover
+	return g.state == StateRegistered || g.state == StateLoggingIn && isEntitled && !g.renewsTenure()
+}
+
+// continuesAcknowledgedBinding reports whether no device has taken the identity since this one's last acknowledgment, as far as
+// the phone knows. No other device can then be the acknowledged one, so the phone need not wait for the fence.
+func (g *registration) continuesAcknowledgedBinding() bool {
+	return g.acknowledgedVersion != 0 && max(g.version, g.heldVersion)-g.acknowledgedVersion < takeoverVersionGap
+}
+
+// acceptsInvites reports whether the phone processes an invite that was routed under tenure.
+func (g *registration) acceptsInvites(tenure uint64) bool {
+	return tenure == g.tenure && g.state != StateOffline && g.phone.GetState() != StateLoggingOut && !g.renewsTenure()
+}
+
+// mayRing reports whether the phone may respond to that invite, claim it and ring.
+func (g *registration) mayRing(tenure uint64) bool {
+	return g.acceptsInvites(tenure) && (g.isTenureAcknowledged || g.continuesAcknowledgedBinding())
 }
 
 // isWaking reports whether an invite may be waiting for the commit of the phone's login.
@@ -175,9 +185,6 @@ func (g *registration) handleRegistrationReply(now clock.Time, reply *signaling.
 		g.handleConflict(now, reply)
 	case g.state == StateLoggingOut:
 		g.version = reply.Version
-		if g.phone.config.conflictOrigins == 0 {
-			g.phone.config.conflictOrigins = originUnknown
-		}
 		if reply.Status == signaling.StatusAcknowledged {
 			g.phone.goOffline(EventLoggedOut, ReasonLoggedOut)
 		}
@@ -189,15 +196,18 @@ func (g *registration) handleRegistrationReply(now clock.Time, reply *signaling.
 // handleCommit processes a reply with StatusCommitted or StatusAcknowledged.
 func (g *registration) handleCommit(now clock.Time, reply *signaling.RegistrationReply, uplink handle.Uplink) {
 	r := g.request
-	isFirstReply, earlyInvites := !r.isCommitted, r.earlyInvites
+	isFirstReply, earlyInvites, wasEntitled := !r.isCommitted, r.earlyInvites, g.continuesAcknowledgedBinding()
 	if isFirstReply {
 		r.route.uplink, r.route.sender, r.earlyInvites = uplink, reply.Sender, nil
 		g.adoptBinding(now, reply)
 		g.adoptTokenStatus(now, reply.Token)
 		g.recordLighthouseTime(now, &reply.TURN)
 	}
+	if reply.HasRecords && (isFirstReply || !wasEntitled) {
+		g.phone.calls.incoming.StartFetch()
+	}
 	if g.login.isShuttingDown {
-		g.phone.emitRecord(now)
+		g.phone.emitRecord()
 		return
 	}
 	isResumed := g.state == StateLoggingIn && g.isTenureAcknowledged && !g.login.takeover
@@ -212,10 +222,9 @@ func (g *registration) handleCommit(now clock.Time, reply *signaling.Registratio
 	}
 	if isFirstReply {
 		g.phone.handleEarlyInvites(now, earlyInvites, g.binding.attachments)
-		if g.phone.calls.memory.takeoverHorizon > now {
-			g.phone.emitShownCalls(now) // The next incarnation must not report what has rung at the other device.
-		}
-		g.phone.emitRecord(now)
+	}
+	if isFirstReply || !wasEntitled && g.request == nil {
+		g.phone.emitRecord()
 	}
 }
 
@@ -224,11 +233,6 @@ func (g *registration) handleConflict(now clock.Time, reply *signaling.Registrat
 	g.version = reply.Version
 	isOwn := reply.Incarnation == g.incarnation
 	g.login.isSpineGroupCommitted = isOwn // An earlier request has committed without a reply.
-	if isOwn || g.isPredecessorFirstBinding(reply) {
-		g.phone.config.conflictOrigins |= originOwnIncarnation
-	} else if reply.Version != 0 {
-		g.phone.config.conflictOrigins |= originUnknown
-	}
 	if !isOwn && g.state == StateLoggingOut {
 		g.handleLogoutConflict(now, reply)
 		return
@@ -246,8 +250,8 @@ func (g *registration) handleConflict(now clock.Time, reply *signaling.Registrat
 		g.reportSuperseded()
 		return
 	case !isOwn:
-		g.login.hasMetOtherIncarnation = g.login.hasMetOtherIncarnation || isOther && !g.isPredecessorBinding(reply)
-		g.login.hasMetLogout = g.login.hasMetLogout || reply.Incarnation == 0 && reply.Version > g.heldVersion
+		isLogout := reply.Incarnation == 0 && reply.Version > g.heldVersion
+		g.login.followsOtherDevice = g.login.followsOtherDevice || isLogout || isOther && g.login.takeover
 		g.endTenure(ReasonSuperseded)
 	}
 	g.restartRequest(now)
@@ -273,27 +277,13 @@ func (g *registration) handleLogoutConflict(now clock.Time, reply *signaling.Reg
 func (g *registration) adoptBinding(now clock.Time, reply *signaling.RegistrationReply) {
 	r, unforwardedEnds := g.request, g.listUnforwardedEnds()
 	if reply.Tenure != g.tenure {
-		// A renewal has replaced the phone's own version, so no attempt has rung elsewhere since tenureStart.
-		keepsTenureStart := g.renewsTenure() && g.isTenureAcknowledged
-		partialInvites := g.phone.calls.partialInvites
-		closingCalls := g.phone.listCallsForShutdown()
+		// A renewal has replaced the phone's own version, so no other process has held the binding.
+		staysAcknowledged, closingCalls := g.renewsTenure() && g.isTenureAcknowledged, g.phone.listCallsForShutdown()
 		g.endTenure(ReasonSuperseded)
-		g.phone.calls.entries = closingCalls
-		g.isTenureAcknowledged = keepsTenureStart
-		if keepsTenureStart {
-			// These may still ring, and a caller accepts only the session of the first response.
-			g.phone.calls.partialInvites = partialInvites
-			for _, partial := range partialInvites {
-				partial.delivery.Tenure = reply.Tenure
-			}
-		}
-		if g.mayFollowOtherDevice(reply.Version, reply.Tenure) {
-			// A member that lacks the commit may forward invites to that device until its lease ends.
-			g.phone.calls.memory.takeoverHorizon = now.Add(timing.ReadLease + timing.FrameLifetime + timing.FenceMargin)
-		}
+		g.phone.calls.entries, g.isTenureAcknowledged = closingCalls, staysAcknowledged
 	}
 	if h := g.pushState; h != nil {
-		h.renewsTenure, h.retransmitter, h.commitTime = false, retransmitter{timer: now}, now
+		h.renewsTenure, h.retransmitter = false, retransmitter{timer: now}
 	}
 	if !g.login.isCommitted {
 		g.login.startTime = now
@@ -309,20 +299,6 @@ func (g *registration) adoptBinding(now clock.Time, reply *signaling.Registratio
 	for _, c := range unforwardedEnds {
 		c.transmit(now) // The commit shows that frames pass again. This is the last copy.
 	}
-}
-
-// mayFollowOtherDevice reports whether another device may have held the binding between heldVersion and the request's
-// version. The request need not be the one that displaced it, which may have committed without a reply. A phone
-// without a heldVersion knows nothing about any predecessor.
-func (g *registration) mayFollowOtherDevice(version, tenure uint64) bool {
-	if g.heldVersion == 0 && g.phone.config.conflictOrigins == originOwnIncarnation {
-		return false // The identity's first request was this phone's, and has committed without a reply.
-	}
-	if tenure%signaling.DeviceVersionGap == 0 && !g.phone.config.isSuperseded {
-		version = g.request.expectedVersion // The request has risen to the group's floor, so only the version that it replaced shows a gap.
-	}
-	hasSkippedVersions := g.request.expectedVersion != 0 && (g.heldVersion == 0 || version > g.heldVersion+signaling.DeviceVersionGap)
-	return hasSkippedVersions || g.login.takeover && !g.login.isCommitted && g.login.hasMetOtherIncarnation
 }
 
 // completeRequest accepts the acknowledgment and, with the request, erases the keys of the previous
@@ -341,11 +317,12 @@ func (g *registration) completeRequest(now clock.Time, credential turnrest.Crede
 	if g.state != StateSuspending {
 		g.state = StateRegistered
 	}
-	if !g.isTenureAcknowledged {
-		g.isTenureAcknowledged, g.tenureStart = true, now
-		g.phone.lowerTakeoverHorizon(now)
-	}
+	wasFenced := !g.mayRing(g.tenure)
+	g.isTenureAcknowledged, g.acknowledgedVersion = true, g.version
 	g.phone.emitEvent(Event{Kind: EventRegistered, Version: g.version, TURN: credential})
+	if wasFenced {
+		g.phone.ResumePostponedInvites(now)
+	}
 }
 
 // handleSupersededNotice processes a lighthouse's report of the binding that replaced the phone's.
@@ -360,7 +337,6 @@ func (g *registration) handleSupersededNotice(isPending bool, notice *signaling.
 		// The tenure may be the phone's own next one. The reply to its request decides.
 	case isPending || g.login.isCommitted:
 		g.version = max(g.version, notice.Version)
-		g.phone.config.conflictOrigins |= originUnknown
 		g.reportSuperseded()
 	default:
 		// The notice concerns the tenure before the current login, which continues.
@@ -371,9 +347,9 @@ func (g *registration) handleSupersededNotice(isPending bool, notice *signaling.
 // endTenure erases the binding and ends all calls, whose peers can no longer reach the phone.
 func (g *registration) endTenure(reason Reason) {
 	for _, c := range g.phone.calls.entries {
-		c.reportEnd(OutcomeTimedOut, reason)
+		c.reportEnd(c.receiveTime, OutcomeTimedOut, reason) // The time only dates the release of a claim.
 	}
-	g.phone.calls.entries, g.phone.calls.partialInvites = nil, nil
+	g.phone.calls.entries, g.phone.calls.inboxRequest = nil, nil
 	g.binding, g.tenure, g.isTenureAcknowledged = route{}, 0, false
 	if g.pushState != nil {
 		g.pushState.renewsTenure = false

@@ -71,7 +71,6 @@ func (g *registration) startRequest(now clock.Time, transmissionCount uint8) {
 		g.restartRequest(now.Add(timing.MaxRetryAfter))
 		return
 	}
-	g.phone.host.config.RecentIncarnations.addRequest(g.incarnation, r.expectedVersion)
 	g.request, g.requestTimer = r, clock.Never
 	g.transmitRequest(now)
 }
@@ -125,7 +124,9 @@ func (g *registration) sealRegistration(r *request, lighthouse topology.GroupKey
 		ExpectedVersion: r.expectedVersion, HeldVersion: g.heldVersion, HeldTenure: g.tenure,
 		Device: g.phone.config.Device, Incarnation: g.incarnation, RequestID: r.id,
 		Takeover: g.state == StateLoggingIn && g.login.takeover, Logout: g.state == StateLoggingOut, RenewsTenure: g.renewsTenure(),
-		SendsVerdicts: true, // Also without a push token, which the size must not show.
+	}
+	if g.isWaking() && !g.login.takeover && g.phone.host.config.PreviewCall == nil {
+		message.ClaimNonce = g.phone.calls.incoming.GetNonce()
 	}
 	if g.isDisplaced() {
 		message.HeldVersion, message.HeldTenure = 0, 0

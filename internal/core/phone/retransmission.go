@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/wire"
@@ -45,7 +44,7 @@ func (r *retransmitter) hasTag(tag uint32) bool {
 
 // startInviteTransmission is startTransmission for a message that states the age of its attempt. It keeps
 // the schedule's times independent of the round trip, so that a transmission on schedule can state its
-// exact age. A callee who has just logged in would refuse one that is rounded up.
+// exact age. One that is rounded up would end the ring before the timeout.
 func (v *visit) startInviteTransmission(now clock.Time, r *retransmitter, usable attachmentSet, attemptStart clock.Time) path {
 	scheduledTime := max(r.scheduledTime, attemptStart)
 	next := v.startTransmission(now, r, usable, timing.InviteSchedule)
@@ -58,14 +57,12 @@ func (v *visit) startInviteTransmission(now clock.Time, r *retransmitter, usable
 	return next
 }
 
-// getInviteAge returns the age that an invite states. The age rule is safe with any that covers the time
-// from attemptStart to the origin of the frame's deadline, and its lifetime beyond timing.FrameLifetime.
-func (v *visit) getInviteAge(now, attemptStart clock.Time, via path) time.Duration {
-	age := roundUpAge(now.Sub(attemptStart))
+// getInviteAge returns an upper bound on the time from attemptStart to the origin of the frame's deadline.
+func getInviteAge(now, attemptStart clock.Time, via path) time.Duration {
 	if via.scheduledTime != 0 {
-		age = via.scheduledTime.Sub(attemptStart)
+		return via.scheduledTime.Sub(attemptStart)
 	}
-	return age + getFrameLifetime(node.ClassInvite, via) - timing.FrameLifetime
+	return roundUpAge(now.Sub(attemptStart))
 }
 
 func roundUpAge(age time.Duration) time.Duration {

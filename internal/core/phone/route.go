@@ -102,8 +102,12 @@ func (p *Phone) handleDownlink(now clock.Time, via path, r *route, downlink *wir
 		p.registration.handleRegistrationReply(now, &delivery.Reply, downlink)
 	case signaling.KindRefusal:
 		p.handleLighthouseRefusal(now, isPending, &delivery)
-	case signaling.KindDismissal:
-		p.calls.handleForwardedVerdict(now, delivery.Call)
+	case signaling.KindGrant:
+		if c := p.calls.findCall(delivery.CallID); c != nil {
+			c.handleGrant(now, &delivery)
+		}
+	case signaling.KindInboxResponse:
+		p.calls.handleInboxResponse(now, via, &delivery)
 	case signaling.KindSuspension:
 		p.registration.handleSuspensionReply(now, &delivery)
 	case signaling.KindInvite, signaling.KindInCall:
@@ -115,6 +119,7 @@ func (p *Phone) handleDownlink(now clock.Time, via path, r *route, downlink *wir
 			p.registration.request.noteCommitted(now)
 		}
 		p.calls.handleBody(now, via, &delivery)
+	default:
 	}
 }
 

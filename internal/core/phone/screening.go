@@ -18,73 +18,126 @@ func (p *Phone) screenCaller(caller Caller) Screening {
 
 func (s Screening) isSilent() bool { return s == ScreeningIgnore || s == ScreeningDefer }
 
-// decideInvite returns the response to an authentic invite that has not rung, and remembers a refusal. For an
-// invite that cannot be decided yet it returns verdictSilent and remembers nothing, so that the next
-// retransmission is decided anew. Screening precedes every response, a repeated one too.
-func (t *callTable) decideInvite(now clock.Time, delivery *signaling.Delivery, partial *partialInvite) recordKind {
-	id, caller := partial.id, &partial.opened.caller
-	crossed, mayRing := t.findCrossedAttempt(caller), t.mayRing(now, delivery)
-	// Of two crossed attempts the one with the lower call ID has priority, which both phones compute alike.
-	hasPriority := crossed == nil || bytes.Compare(id[:], crossed.id[:]) < 0
-	if !mayRing && (crossed == nil || !hasPriority) {
-		if crossed == nil {
-			t.noteUnansweredInvite(now, delivery, id, caller)
-		}
-		return verdictSilent
+// isBlocked reports whether the caller's attempts are neither rung nor reported.
+func (s Screening) isBlocked() bool { return s == ScreeningIgnore || s == ScreeningRefuse }
+
+// decideInvite responds to an invite whose caller is authenticated. An invite that it leaves undecided is screened anew at its
+// next delivery. isGranted is as for processInvite.
+func (t *callTable) decideInvite(now clock.Time, attempt *incomingAttempt, isGranted bool) {
+	p, invite := t.phone, attempt.Invite
+	invite.isAckDue = false
+	if !p.registration.mayRing(invite.delivery.Tenure) {
+		return
 	}
-	verdict, isKnown := t.findVerdict(id)
-	switch screening := t.phone.screenCaller(*caller); {
+	caller := &invite.opened.caller
+	crossed := t.findCrossedAttempt(caller)
+	switch screening := p.screenCaller(*caller); {
 	case screening == ScreeningDefer:
-		if mayRing {
-			t.noteDeferredInvite(partial)
-		}
-		return verdictSilent
 	case screening == ScreeningIgnore:
-		verdict = verdictSilent
-		if missed := t.findMissedCall(id); missed != nil && missed.isScreeningDeferred {
-			t.dismissInvite(now, id) // Its releases may all have arrived during the deferral.
-		} else {
-			t.dismissIgnoredInvite(now, delivery, id)
-		}
-	case isKnown:
-	case !mayRing:
-		// The caller would defer this phone's attempt in favor of one that cannot ring.
-		verdict = recordCrossed
-		crossed.restartTransmission(now)
+		t.incoming.Acknowledge(now, attempt)
 	case screening == ScreeningRefuse:
-		verdict = recordRefuse
+		t.refuseInvite(now, attempt, recordRefuse)
+	case invite.delivery.State > signaling.RecordPending && !t.incoming.IsOwnClaim(&invite.delivery):
+		// The process that has claimed or released the record has lost its tenure, so nothing else tells the caller.
+		t.refuseInvite(now, attempt, recordGone)
 	case screening == ScreeningBusy:
-		verdict = recordBusy
-	case !hasPriority && crossed.claimPriority(now):
-		return verdictSilent
-	case crossed != nil || !t.isFull():
-		verdict = recordRinging
-	case t.probeCallsWith(now, caller, now.Add(-delivery.Age)):
-		return verdictSilent
+		t.refuseInvite(now, attempt, recordBusy)
+	case crossed != nil && bytes.Compare(crossed.id[:], attempt.ID[:]) < 0 && crossed.claimPriority(now):
+		// Of two crossed attempts the one with the lower call ID has priority, which both phones compute alike.
+	case crossed == nil && t.isFull():
+		if !t.probeCallsWith(now, caller, now.Add(-invite.getAge(now))) {
+			t.refuseInvite(now, attempt, recordBusy)
+		}
+	case p.host.config.PreviewCall != nil:
+		if p.host.config.PreviewCall(*caller) == ScreeningRefuse {
+			t.refuseInvite(now, attempt, recordRefuse)
+		}
 	default:
-		verdict = recordBusy
+		t.acceptInvite(now, attempt, isGranted)
 	}
-	if !isKnown && verdict == recordBusy && t.isRingingUnconfirmed() {
-		return verdictSilent // A retransmission gets the verdict, once the application has decided about its calls.
+}
+
+// acceptInvite asks for the missing fragments of an invite that would ring, or claims it.
+func (t *callTable) acceptInvite(now clock.Time, attempt *incomingAttempt, isGranted bool) {
+	p, invite := t.phone, attempt.Invite
+	if p.registration.state == StateSuspending {
+		p.registration.abandonSuspension(now)
 	}
-	if verdict == recordRinging && t.mustDelayRing(now, partial.via) {
-		t.retainDelayedInvite(now, partial)
-		return verdictSilent
+	switch needsDirectory := p.host.config.NeedsDirectory; {
+	case !invite.isComplete():
+		t.respondToInvite(now, attempt.ID, invite, record{kind: recordFragmentAck, ackedKind: kindInvite, ack: invite.takeAck(now)})
+	case needsDirectory == nil || !needsDirectory(now, invite.completionTime, invite.opened.description):
+		t.startClaim(now, attempt, isGranted)
 	}
-	if !isKnown && verdict != recordRinging {
-		t.memory.remember(now, id, verdict)
-		partial.isRingDelayed = false
+}
+
+// refuseInvite decides that the attempt will not ring, and tells its caller by a record of kind.
+func (t *callTable) refuseInvite(now clock.Time, attempt *incomingAttempt, kind recordKind) {
+	invite := attempt.Invite
+	switch {
+	case kind == recordRefuse:
+		t.incoming.Acknowledge(now, attempt)
+	case !t.isRingingUnconfirmed():
+		t.incoming.Release(now, attempt)
+	case kind == recordBusy:
+		return // A later delivery gets the response, once the application has decided about its calls.
+	default:
+		t.incoming.Release(now, attempt)
+		return
 	}
-	return verdict
+	attempt.Refusal = uint8(kind)
+	if t.claimRejection(now) {
+		t.respondToInvite(now, attempt.ID, invite, record{kind: kind, precedesRing: kind == recordGone})
+	}
+}
+
+// repeatRefusal responds to a decided invite as before. Screening precedes every response, a repeated one too.
+func (t *callTable) repeatRefusal(now clock.Time, via path, delivery *signaling.Delivery, attempt *incomingAttempt, b *body) {
+	kind := recordKind(attempt.Refusal)
+	if kind == 0 || b.fragment.index != 0 {
+		return
+	}
+	opened, ok := t.phone.openInvite(b.id, b.form == formWithheldInvite, b.ciphertext)
+	if ok && !t.phone.screenCaller(opened.caller).isSilent() && t.claimRejection(now) {
+		invite := incomingInvite{assembly: assembly{via: via}, delivery: *delivery, opened: &opened}
+		t.respondToInvite(now, b.id, &invite, record{kind: kind, precedesRing: kind == recordGone})
+	}
+}
+
+// newIncomingCall returns the callee's side of the call of invite, or nil if its handshake fails.
+func (t *callTable) newIncomingCall(id CallID, invite *incomingInvite) *call {
+	if !invite.session.isEstablished() {
+		var ok bool
+		if invite.session, ok = invite.opened.respond(); !ok {
+			return nil
+		}
+	}
+	caller := invite.opened.caller
+	return &call{phone: t.phone, id: id, side: SideCallee, session: invite.session, peer: caller, isWithheld: caller.Withheld, peerHandle: invite.delivery.From}
+}
+
+// respondToInvite sends response once, and keeps no call.
+func (t *callTable) respondToInvite(now clock.Time, id CallID, invite *incomingInvite, response record) {
+	if c := t.newIncomingCall(id, invite); c != nil {
+		c.sendMessage(now, invite.via, response)
+		invite.session = c.session // The next response must continue its counter.
+	}
+}
+
+// claimRejection records a response to an invite that does not ring, and reports whether it is to be sent.
+// Under a flood these would use up the phone's quota of in-call frames, which its call needs.
+func (t *callTable) claimRejection(now clock.Time) bool {
+	drainTime := max(t.rejectionDrainTime, now).Add(timing.RejectionInterval)
+	if drainTime.Sub(now) > timing.RejectionBurst {
+		return false
+	}
+	t.rejectionDrainTime = drainTime
+	return true
 }
 
 // isRingingUnconfirmed reports whether the phone defers ringing, and has shown no caller that it is on.
 func (t *callTable) isRingingUnconfirmed() bool {
 	return t.phone.host.config.DeferRinging && !slices.ContainsFunc(t.entries, func(c *call) bool { return c.isActive() && !c.isSuppressed })
-}
-
-func (t *callTable) isInviting() bool {
-	return slices.ContainsFunc(t.entries, func(c *call) bool { return c.state == stateInviting })
 }
 
 // isWith reports whether both parties know that the call is between this phone and caller. Reacting to
@@ -93,22 +146,29 @@ func (c *call) isWith(caller *Caller) bool {
 	return !c.isWithheld && !caller.Withheld && c.peer.ID == caller.ID
 }
 
-// findCrossedAttempt returns the phone's attempt to caller that has not rung yet, or nil.
-func (t *callTable) findCrossedAttempt(caller *Caller) *call {
+// findCallWith returns a call with peer that is in state, or nil.
+func (t *callTable) findCallWith(peer *Caller, state callState) *call {
 	for _, c := range t.entries {
-		if c.state < stateRingback && c.isWith(caller) {
+		if c.state == state && c.isWith(peer) {
 			return c
 		}
 	}
 	return nil
 }
 
+// findCrossedAttempt returns the phone's attempt to caller that has not rung yet, or nil.
+func (t *callTable) findCrossedAttempt(caller *Caller) *call {
+	return t.findCallWith(caller, stateInviting)
+}
+
+// isCalling reports whether the phone has an attempt to peer without an outcome.
+func (t *callTable) isCalling(peer *Caller) bool {
+	return t.findCrossedAttempt(peer) != nil || t.findCallWith(peer, stateRingback) != nil
+}
+
 // claimPriority notes that the attempt has crossed one with a higher call ID, and reports whether that one
 // must still wait. The priority expires, because this attempt may be lost or ignored.
 func (c *call) claimPriority(now clock.Time) bool {
-	if c.state == stateYielding {
-		return false
-	}
 	if c.invite.yieldTime == clock.Never {
 		c.invite.yieldTime = now.Add(timing.CrossingTimeout)
 		c.restartTransmission(now)

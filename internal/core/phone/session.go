@@ -21,9 +21,8 @@ const (
 
 // session is the end-to-end encryption of one call.
 type session struct {
-	// handshake is set at the caller until the first response, and noiseResponse at the callee until
-	// the first record.
-	handshake     *noise.HandshakeState
+	// initiator is set at the caller until the callee has decided, and noiseResponse at the callee until the first record.
+	initiator     *initiator
 	noiseResponse []byte
 
 	send, receive noise.Cipher
@@ -34,6 +33,32 @@ type session struct {
 }
 
 func (s *session) isEstablished() bool { return s.send != nil }
+
+// initiator lets a caller accept the response of a later process of the callee, after an earlier one has only acknowledged fragments.
+type initiator struct {
+	// handshake is nil once it has accepted response. restart then returns its state after the first message again.
+	handshake *noise.HandshakeState
+	response  []byte
+	restart   func() (handshake *noise.HandshakeState, message []byte, err error)
+}
+
+// acceptResponse replaces the session's keys if response is new and authentic. sendCounter continues, so no nonce repeats.
+func (s *session) acceptResponse(response []byte) {
+	i := s.initiator
+	if i == nil || bytes.Equal(response, i.response) {
+		return
+	}
+	if i.handshake == nil {
+		i.handshake, _, _ = i.restart() // It has succeeded before with the same input.
+	}
+	if _, toCallee, fromCallee, err := i.handshake.ReadMessage(nil, response); err == nil {
+		i.handshake, i.response = nil, slices.Clone(response)
+		s.send, s.receive, s.receiveCounter = toCallee.Cipher(), fromCallee.Cipher(), 0
+	}
+}
+
+// finishHandshake discards the ephemeral key, after which the session accepts no other response.
+func (s *session) finishHandshake() { s.initiator = nil }
 
 // newHandshake binds the handshake to the call ID and to the callee's identity.
 func newHandshake(id CallID, callee *identity.ID, isWithheld bool, config noise.Config) (*noise.HandshakeState, error) {
@@ -53,13 +78,9 @@ func sealInvite(id CallID, attempt *Attempt, caller *Config, random *crypt.Rando
 	if !ok {
 		return session{}, nil, false
 	}
-	config, overhead := noise.Config{Initiator: true, PeerStatic: calleeKey, Random: random}, withheldInviteOverhead
+	config, overhead := noise.Config{Initiator: true, PeerStatic: calleeKey}, withheldInviteOverhead
 	if !attempt.WithholdCallerID {
 		config.StaticKeypair, overhead = caller.PrivateKey.GetNoiseKey(), inviteOverhead
-	}
-	handshake, err := newHandshake(id, &attempt.Callee, attempt.WithholdCallerID, config)
-	if err != nil {
-		return session{}, nil, false
 	}
 	description := compression.Compress(attempt.Description)
 	contents := invitation{timeout: attempt.Timeout, certificate: caller.Certificate, description: description}
@@ -76,8 +97,19 @@ func sealInvite(id CallID, attempt *Attempt, caller *Config, random *crypt.Rando
 		parts = slices.AppendSeq(parts, slices.Chunk(sealRest(contents.restKey, description[size:]), inviteCapacity))
 	}
 	payload = append(payload, make([]byte, getPadding(inviteHeaderSize+overhead+len(payload)))...)
-	parts[0], _, _, err = handshake.WriteMessage(make([]byte, 0, overhead+len(payload)), payload)
-	return session{handshake: handshake}, parts, err == nil
+	var ephemeralKey crypt.Key
+	random.Fill(ephemeralKey[:])
+	callee, isWithheld := attempt.Callee, attempt.WithholdCallerID
+	start := func() (handshake *noise.HandshakeState, message []byte, err error) {
+		config.Random = bytes.NewReader(ephemeralKey[:])
+		if handshake, err = newHandshake(id, &callee, isWithheld, config); err == nil {
+			message, _, _, err = handshake.WriteMessage(make([]byte, 0, overhead+len(payload)), payload)
+		}
+		return handshake, message, err
+	}
+	handshake, message, err := start()
+	parts[0] = message
+	return session{initiator: &initiator{handshake: handshake, restart: start}}, parts, err == nil
 }
 
 // sealRest encrypts the part of a description that follows the first fragment, padded to fill the last.
@@ -171,12 +203,8 @@ func (s *session) sealRecord(destination, scratch []byte, id CallID, r *record) 
 // openRecord authenticates a body, and completes the handshake at the caller if necessary. The record
 // aliases scratch. isNewest reports that no later record has been opened.
 func (s *session) openRecord(scratch []byte, b *body, r *record) (isNewest, ok bool) {
-	if s.handshake != nil && b.form == formResponse {
-		_, toCallee, fromCallee, err := s.handshake.ReadMessage(nil, b.noiseResponse)
-		if err != nil {
-			return false, false
-		}
-		s.handshake, s.send, s.receive = nil, toCallee.Cipher(), fromCallee.Cipher()
+	if b.form == formResponse {
+		s.acceptResponse(b.noiseResponse)
 	}
 	if !s.isEstablished() {
 		return false, false

@@ -29,12 +29,9 @@ type pushState struct {
 	upload *push.SealedToken
 	isGone bool
 	// renewsTenure is set from a Suspend that discards unconfirmed calls until its new tenure has committed.
-	renewsTenure    bool
-	receivedInvites receivedInvites
-	// commitTime is when the phone learned of its latest commit, at which the lighthouses release its held invites.
-	commitTime clock.Time
-	// suspension is set for timing.MaxAttempt after a wake from a suspension.
-	suspension *suspensionMemory
+	renewsTenure bool
+	// hasFetched is set once the latest Suspend has started a fetch.
+	hasFetched bool
 
 	// retransmitter belongs to the latest Suspend.
 	retransmitter
@@ -131,8 +128,7 @@ func (g *registration) adoptTokenStatus(now clock.Time, held push.TokenStatus) {
 	}
 	h := g.ensurePushState()
 	// If this login follows another device's takeover or logout, that has removed the token, and no data is lost.
-	followsOtherDevice := g.state == StateLoggingIn && (g.login.hasMetLogout || g.login.takeover && g.phone.calls.memory.takeoverHorizon > now)
-	isLost := held.ID == 0 && !followsOtherDevice
+	isLost := held.ID == 0 && (g.state != StateLoggingIn || !g.login.followsOtherDevice)
 	switch {
 	case h.tokenID == held.ID:
 		h.upload = nil

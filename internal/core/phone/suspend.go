@@ -26,9 +26,9 @@ func (p *Phone) Suspend(now clock.Time, subscription push.Subscription) error {
 		return err
 	case p.IsSubscriptionGone() && g.pushState.digest == digest:
 		return ErrSubscriptionGone
-	case p.GetCallCount() > 0 || slices.ContainsFunc(calls.partialInvites, func(partial *partialInvite) bool {
-		isCallerResponsive := !partial.delivery.IsStale && now.Sub(partial.arrivalTime) < timing.SilenceTimeout
-		return isCallerResponsive && now < partial.getExpiryTime() && !calls.isReplaceable(partial)
+	case p.GetCallCount() > 0 || slices.ContainsFunc(calls.incoming.ListUndecided(), func(attempt *incomingAttempt) bool {
+		invite := attempt.Invite
+		return invite.session.isEstablished() && now < min(invite.getSilenceTime(), invite.getExpiryTime())
 	}):
 		return ErrCallInProgress
 	}
@@ -37,7 +37,8 @@ func (p *Phone) Suspend(now clock.Time, subscription push.Subscription) error {
 	}
 	h := g.pushState
 	g.state, h.retransmitter = StateSuspending, retransmitter{timer: now}
-	h.closingDeadline = now
+	h.closingDeadline, h.hasFetched = now, false
+	calls.incoming.FlushAcknowledgments(signaling.MaxSuspensionCalls)
 	if slices.ContainsFunc(calls.entries, (*call).delaysSuspension) {
 		h.closingDeadline = clock.Never
 	}
@@ -109,39 +110,24 @@ func (g *registration) listUnforwardedEnds() []*call {
 	return slices.DeleteFunc(slices.Clone(g.phone.calls.entries), func(c *call) bool { return !c.delaysSuspension() })
 }
 
-// renewsTenure reports whether the next request starts a new tenure that keeps the phone's tenureStart.
+// renewsTenure reports whether the next request starts a new tenure that needs no acknowledgment of its own.
 func (g *registration) renewsTenure() bool {
 	return g.login.isShuttingDown || g.pushState != nil && g.pushState.renewsTenure
 }
 
-// acceptsInvites reports whether the state lets an invite of the phone's tenure ring or be reported as missed.
-func (g *registration) acceptsInvites() bool {
-	return g.state != StateOffline && g.phone.GetState() != StateLoggingOut && !g.renewsTenure()
-}
-
-// isReadyToSuspend reports whether no request of the phone can change the binding any more, no stale invite may ring, and no
-// screening is deferred.
+// isReadyToSuspend reports whether no request of the phone can change the binding any more, every invite is decided, and no
+// report is on its way.
 func (g *registration) isReadyToSuspend() bool {
+	table := &g.phone.calls.incoming
 	return g.state == StateSuspending && g.isTenureAcknowledged && g.binding.attachments != 0 && (g.request == nil || g.request.isCommitted) &&
-		g.pushState.upload == nil && !g.pushState.renewsTenure && !slices.ContainsFunc(g.phone.calls.partialInvites, (*partialInvite).isAwaitingCaller) &&
-		!g.phone.calls.hasDeferredScreening()
-}
-
-// hasDeferredScreening reports whether an attempt awaits the application's verdict. It exists only in memory, so an exit may lose it.
-func (t *callTable) hasDeferredScreening() bool {
-	for missed := t.missedCalls; missed != nil; missed = missed.next {
-		if missed.isScreeningDeferred && t.memory.isUnreported(missed.id) {
-			return true
-		}
-	}
-	return false
+		g.pushState.upload == nil && !g.pushState.renewsTenure && len(table.ListUndecided()) == 0 && !table.DelaysSuspension()
 }
 
 func (g *registration) getSuspensionTimer() clock.Time {
 	if !g.isReadyToSuspend() || g.pushState.closingDeadline != 0 {
 		return clock.Never
 	}
-	// The lighthouses release a held invite at a login's commit, and send no second push for its attempt.
+	// A wake claims the waiting attempts, for which the lighthouses then send no further push.
 	return max(g.pushState.timer, g.login.startTime.Add(timing.HeldInviteWait+g.phone.visit.estimate.getRepairTimeout()))
 }
 
@@ -149,30 +135,18 @@ func (g *registration) getSuspensionTimer() clock.Time {
 func (g *registration) advanceSuspension(now clock.Time) {
 	if now >= g.getSuspensionTimer() {
 		via := g.phone.visit.startTransmission(now, &g.pushState.retransmitter, g.binding.attachments, timing.InCallSchedule)
-		received := &g.pushState.receivedInvites
-		received.selectTenure(g.tenure)
 		g.sendSubmission(now, via, &signaling.Submission{
-			Kind: signaling.KindSuspension, Version: g.heldVersion, ReceivedInvites: &received.prefixes, DecidedCalls: g.phone.calls.memory.listDecidedCalls(),
+			Kind: signaling.KindSuspension, Version: g.heldVersion, Acknowledged: g.phone.calls.incoming.ListAcknowledgments(signaling.MaxSuspensionCalls),
 		})
 	}
 }
 
-// handleSuspensionReply ends the incarnation if the lighthouses hold its token. The final record exists only
-// from then on, so it lists every call that rang. A pending fence carries over to the wake.
+// handleSuspensionReply ends the incarnation if the lighthouses hold its token. A pending fence carries over to the wake.
 func (g *registration) handleSuspensionReply(now clock.Time, reply *signaling.Delivery) {
 	if !g.isReadyToSuspend() || g.pushState.closingDeadline != 0 || reply.Version != g.heldVersion {
 		return
 	}
 	p, h := g.phone, g.pushState
-	// An incomplete invite that would ring abandons the suspension only with its acknowledgment, which must not wait for its timer.
-	for _, partial := range slices.Clone(p.calls.partialInvites) {
-		if partial.isAckDue && now < partial.getExpiryTime() {
-			p.calls.respondToInvite(now, partial)
-		}
-	}
-	if !g.isReadyToSuspend() {
-		return
-	}
 	g.adoptTokenStatus(now, reply.Token)
 	switch {
 	case h.upload != nil: // The suspension is sent again after that commit.
@@ -182,23 +156,18 @@ func (g *registration) handleSuspensionReply(now clock.Time, reply *signaling.De
 		if p.SetSubscription(now, *h.subscription) != nil {
 			g.abandonSuspension(now) // The directory no longer lists the service.
 		}
+	case reply.HasRecords && !h.hasFetched:
+		// The suspension is sent again after the fetch. Records that remain then wait for the application.
+		h.hasFetched, h.retransmitter = true, retransmitter{timer: now}
+		p.calls.incoming.StartFetch()
 	default:
-		p.calls.flushMissedCalls(now)
-		p.emitEvent(Event{Kind: EventSuspended, Version: g.heldVersion, Data: p.encodeRecord(now, true)})
+		p.calls.incoming.ConfirmAcknowledgments(now, p.calls.incoming.ListAcknowledgments(signaling.MaxSuspensionCalls))
+		p.emitEvent(Event{Kind: EventSuspended, Version: g.heldVersion, Data: p.encodeRecord(true)})
 		p.detach()
 	}
 }
 
-// postponeSuspension lets the caller of a stale invite reach the phone. If the suspension has been sent, that takes
-// another registration, after which it is sent again.
-func (g *registration) postponeSuspension(now clock.Time) {
-	if g.pushState.transmissionCount > 0 {
-		g.pushState.retransmitter = retransmitter{timer: now}
-		g.restartRequest(now)
-	}
-}
-
-// abandonSuspension registers again, because the lighthouses may hold the invites for the present version.
+// abandonSuspension registers again, because the lighthouses may treat the present version as suspended.
 func (g *registration) abandonSuspension(now clock.Time) {
 	g.state = StateLoggingIn
 	g.login = login{startTime: now, isCommitted: true}

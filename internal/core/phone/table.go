@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vanterra/mist/internal/core/phone/incoming"
+
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/timing"
@@ -40,16 +42,17 @@ var maxEndedCalls = [...]int{retentionHarmless: 64, retentionUnconfirmed: 1024, 
 type callTable struct {
 	phone   *Phone
 	entries []*call
-	// partialInvites holds the invites of several fragments that have not rung.
-	partialInvites []*partialInvite
-	// memory lives as long as the Phone, through every logout and login. Only Wake replaces it.
-	memory callMemory
-	// missedCalls is a list in order of arrival. A slice would enlarge every idle phone.
-	missedCalls *missedCall
-	responses   *responseHistory
+	// incoming lives as long as the Phone, through every logout, login and wake.
+	incoming             incoming.Table[incomingInvite]
+	inboxRequest         *inboxRequest
+	nextInboxRequestTime clock.Time
+	// rejectionDrainTime is the state of claimRejection's leaky bucket.
+	rejectionDrainTime clock.Time
+	// hasUnverifiedRecord is set if a record waits for a directory that lists its caller's signer.
+	hasUnverifiedRecord bool
 }
 
-// GetCallCount returns the number of calls and attempts that the application has in progress.
+// GetCallCount returns the number of calls and attempts in progress. It includes an incoming one that is about to ring.
 func (p *Phone) GetCallCount() int { return p.calls.countCalls((*call).isActive) }
 
 // IsIdle reports whether the phone has no call in progress, and no end of a call that it is still
@@ -65,10 +68,14 @@ func (p *Phone) IsClosing(id CallID) bool {
 }
 
 // EndCalls ends every call with reason and tells the peers, because the phone is about to go offline.
-// The caller of a ringing call gets ReasonGone, since nobody declined it. Invites that have not rung are reported as missed.
+// The caller of a ringing call gets ReasonGone, since nobody declined it. The phone also completes its changes of the inbox,
+// until IsInboxSynchronized.
 func (p *Phone) EndCalls(now clock.Time, reason Reason) {
-	p.calls.flushMissedCalls(now)
-	for _, c := range p.calls.entries {
+	t := &p.calls
+	for _, attempt := range t.incoming.ListUndecided() {
+		t.leaveInvite(now, attempt)
+	}
+	for _, c := range t.entries {
 		if c.state == stateRinging {
 			c.finalKind = recordGone
 		}
@@ -76,6 +83,8 @@ func (p *Phone) EndCalls(now clock.Time, reason Reason) {
 			c.terminate(now, reason)
 		}
 	}
+	t.incoming.FlushAcknowledgments(0)
+	t.advanceInbox(now)
 }
 
 func (t *callTable) countCalls(condition func(*call) bool) (count int) {
@@ -87,11 +96,14 @@ func (t *callTable) countCalls(condition func(*call) bool) (count int) {
 	return count
 }
 
-// isFull reports whether the phone is busy.
-func (t *callTable) isFull() bool {
+// countOccupyingCalls returns the number of calls that count toward Config.MaxCalls.
+func (t *callTable) countOccupyingCalls() int {
 	silentCount := t.countCalls(func(c *call) bool { return c.isActive() && c.isPeerSilent })
-	return t.countCalls((*call).isActive)-min(silentCount, maxSilentCalls) >= int(t.phone.config.MaxCalls)
+	return t.countCalls((*call).isActive) - min(silentCount, maxSilentCalls)
 }
+
+// isFull reports whether the phone is busy.
+func (t *callTable) isFull() bool { return t.countOccupyingCalls() >= int(t.phone.config.MaxCalls) }
 
 func (t *callTable) findCall(id CallID) *call {
 	for _, c := range t.entries {
@@ -106,7 +118,7 @@ func (t *callTable) findCall(id CallID) *call {
 // must be in one of them.
 func (t *callTable) findActiveCall(id CallID, states ...callState) (*call, error) {
 	switch c := t.findCall(id); {
-	case c == nil || !c.isActive():
+	case c == nil || !c.isActive() || c.state == stateClaiming:
 		return nil, ErrUnknownCall
 	case len(states) > 0 && !slices.Contains(states, c.state):
 		return nil, ErrCallState
@@ -175,17 +187,15 @@ func (t *callTable) removeExpiredCalls(now clock.Time) {
 }
 
 func (t *callTable) getNextTimer() clock.Time {
-	next := clock.Never
-	if !t.phone.registration.mayReplacedProcessRing() {
-		next = t.getMissedCallTimer()
-	}
+	next := t.getInboxTimer()
 	for _, c := range t.entries {
 		next = min(next, c.getNextTimer())
 	}
-	for _, partial := range t.partialInvites {
-		next = min(next, partial.getResponseTimer())
-		if partial.opened != nil {
-			next = min(next, partial.getExpiryTime())
+	for attempt := range t.incoming.Iterate() {
+		if attempt.IsUndecided() {
+			next = min(next, attempt.Invite.getAckTimer(), t.getInviteDeadline(attempt.Invite))
+		} else if attempt.Report != nil {
+			next = min(next, attempt.Report.RetryTime)
 		}
 	}
 	return next
@@ -197,19 +207,21 @@ func (t *callTable) advance(now clock.Time) {
 	}
 	t.removeExpiredCalls(now)
 	t.advanceInvites(now)
-	if !t.phone.registration.mayReplacedProcessRing() {
-		t.reportMissedCalls(now, now)
-	}
-	t.memory.removeExpired(now)
-	t.expireResponseHistory(now)
-	t.expireSuspensionMemory(now)
-	t.removeExpiredUnverifiedInvites(now)
+	t.advanceReports(now)
+	t.incoming.RemoveExpired(now)
+	t.advanceInbox(now)
 }
 
 // resumeCalls repeats every call's message at once and resets its backoff, when the phone can send
 // again after a roam.
 func (t *callTable) resumeCalls(now clock.Time) {
+	if t.inboxRequest != nil {
+		t.inboxRequest.retransmitter = retransmitter{timer: now}
+	}
 	for _, c := range t.entries {
+		if c.invite != nil {
+			c.invite.receiptTime = now
+		}
 		if c.state <= stateClosing && now < c.deadline {
 			c.restartTransmission(now)
 		} else if c.state == stateAbandoned && c.finalKind == recordHangup && !c.isEndForwarded && !c.isPeerIgnored(now) {
@@ -227,25 +239,19 @@ func (t *callTable) handleBody(now clock.Time, via path, delivery *signaling.Del
 	}
 	switch b.form {
 	case formInvite, formWithheldInvite:
-		if g := &t.phone.registration; g.pushState != nil && b.fragment.index == 0 && delivery.Tenure == g.tenure {
-			g.pushState.receivedInvites.addInvite(delivery)
-		}
-		if delivery.SuspendedVersion != 0 || delivery.StartWallTime != 0 {
-			t.handleUndatedInvite(now, delivery, &b)
-			return
-		}
-		t.dismissRepeatedInvite(now, delivery, &b)
 		t.handleInviteFragment(now, via, delivery, &b)
-		if delivery.IsStale && b.fragment.index == 0 && t.mayBeMissed(now, delivery) && !t.isPending(b.id) {
-			t.dismissInvite(now, b.id)
-		}
 	case formCancel:
-		t.handleBlindCancel(now, via, b.id)
+		t.handleBlindCancel(now, via, delivery, b.id)
 	case formResponse, formRecord:
-		for _, c := range t.entries {
-			if bytes.HasPrefix(c.id[:], b.id[:idPrefixSize]) && c.receiveRecord(now, via, delivery, &b) {
-				return
-			}
+		t.dispatchRecord(now, via, delivery, &b)
+	}
+}
+
+// dispatchRecord passes the record in b to the call whose keys open it.
+func (t *callTable) dispatchRecord(now clock.Time, via path, delivery *signaling.Delivery, b *body) {
+	for _, c := range t.entries {
+		if bytes.HasPrefix(c.id[:], b.id[:idPrefixSize]) && c.receiveRecord(now, via, delivery, b) {
+			return
 		}
 	}
 }

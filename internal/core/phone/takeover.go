@@ -29,14 +29,3 @@ func (p *Phone) CancelTakeover(now clock.Time) bool {
 	}
 	return g.login.isCommitted || g.takeoverExpiry > g.login.startTime
 }
-
-// lowerTakeoverHorizon replaces the bound from the commit with now, the time of the tenure's first acknowledgment. It must precede
-// EventRegistered and replace both records, because the incarnation after a kill restores the later of their two bounds.
-func (p *Phone) lowerTakeoverHorizon(now clock.Time) {
-	p.calls.memory.limitHorizons(now) // An attempt that rang under an earlier tenure fails the age rule.
-	if memory := &p.calls.memory; memory.takeoverHorizon > now {
-		memory.takeoverHorizon = now
-		p.emitShownCalls(now)
-		p.emitRecord(now)
-	}
-}

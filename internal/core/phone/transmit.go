@@ -21,7 +21,9 @@ func (c *call) transmit(now clock.Time) {
 		c.expectResponse(now)
 	}
 	switch {
-	case usable == 0 || c.isSuppressed || c.state == stateYielding || c.state == stateInviting && c.invite.isRefused && !c.session.isEstablished():
+	case usable != 0 && c.state == stateClaiming:
+		c.sendClaim(now, visit.startTransmission(now, &c.retransmitter, usable, timing.RoamSchedule))
+	case usable == 0 || c.isSuppressed || c.state == stateInviting && c.invite.isRefused && !c.isInviteAdmitted():
 		c.timer = clock.Never
 	case c.state == stateInviting:
 		via := visit.startInviteTransmission(now, &c.retransmitter, usable, c.invite.startTime)
@@ -32,6 +34,10 @@ func (c *call) transmit(now clock.Time) {
 		// A long path crosses uplinks, where a duplicate would cost a fifth of the bytes of a call to a sleeping phone.
 		if visit.isUrgent(now, now.Sub(c.invite.startTime)) && len(c.outgoing.parts) == 1 && !visit.estimate.isLongPath() {
 			c.sendInvite(now, visit.getDuplicatePath(via, usable))
+		}
+		if latest := now.Add(timing.MaxRefreshInterval); c.mayRefresh() && c.timer > latest {
+			c.timer = c.invite.startTime.Add(latest.Sub(c.invite.startTime).Truncate(timing.AgeStep))
+			c.scheduledTime = c.timer
 		}
 	case c.invite != nil && c.transmissionCount == maxBlindCancelCount:
 		c.abandon(now)
@@ -78,6 +84,8 @@ func (c *call) sendRequest(now clock.Time, via path) {
 	case c.invite != nil:
 		// Without a handle for the callee, CANCEL takes the route of the invite.
 		c.sendByIdentity(now, via, &body{form: formCancel, secret: c.invite.secret})
+	case c.state == stateClaiming:
+		c.sendClaim(now, via)
 	case c.state == stateClosing:
 		c.sendMessage(now, via, record{kind: c.finalKind, precedesRing: c.isRejectedBeforeRing})
 	case c.state == stateAnswered:
@@ -145,12 +153,10 @@ func (c *call) sendRecord(now clock.Time, via path, message *record) {
 	// The peer needs no new handle just after the invite or at the end, unless the one that it has may have failed.
 	isFirstAck := message.kind == recordAck && c.session.sendCounter == 0
 	omitsFrom := (isFirstAck || !c.isActive()) && c.session.noiseResponse == nil && !via.flags.Has(wire.FlagRetransmission)
-	isVerdict := false
-	defersVerdict := c.phone.registration.pushState != nil && (message.kind == recordAgeQuery || message.kind == recordFragmentAck && message.ackedKind == kindInvite)
+	// The messages up to the connection or the rejection carry the acknowledgment, so that one loss does not matter.
+	mayCarry := c.attempt != nil && (c.state == stateAnswered || c.finalKind != recordHangup)
 	switch message.kind {
-	case recordRinging, recordBusy, recordCrossed, recordRefuse:
-		isVerdict = true
-	case recordAgeQuery:
+	case recordRinging, recordBusy, recordRefuse:
 	case recordFragmentAck:
 		via.flags |= wire.FlagBestEffort // The next one replaces it.
 	case recordHangup, recordHangupAck, recordProbe, recordProbeAck:
@@ -160,11 +166,10 @@ func (c *call) sendRecord(now clock.Time, via path, message *record) {
 	default:
 		via.flags |= wire.FlagDeferrable
 	}
-	c.phone.calls.noteSentRecord(now, c.id, message.kind)
 	sealed := c.session.sealRecord(c.phone.host.outbound[1][:0], c.phone.host.outbound[0][:], c.id, message)
 	c.phone.registration.sendSubmission(now, via, &signaling.Submission{
 		Kind: signaling.KindInCall, Tag: c.lighthouseTag, To: c.peerHandle, OmitsFrom: omitsFrom, RequestsReceipt: requestsReceipt,
-		IsVerdict: isVerdict, DefersVerdict: defersVerdict, RequestsRenewal: c.needsHandleRenewal() && message.kind == recordProbe, Body: sealed,
+		AcknowledgesRecord: mayCarry && c.attempt.CarryAcknowledgment(), RequestsRenewal: c.needsHandleRenewal() && message.kind == recordProbe, Body: sealed,
 	})
 	if c.needsHandleRepair(now, message.kind) {
 		c.sendRecordByIdentity(now, via, message)

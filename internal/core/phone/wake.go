@@ -20,26 +20,28 @@ var (
 // maxEarlyInvites bounds the fragments that wait for the reply to a login's request.
 const maxEarlyInvites = 64
 
-// Wake is Login without takeover, from the latest record of EventRecord or EventSuspended. recordAge must not
-// exceed the time since that event.
+// Wake is Login without takeover, from the latest record of EventRecord or EventSuspended. recordAge is the approximate time
+// since that event. The registration claims the attempts that are waiting, so they ring at its commit.
 //
-// Only the record of EventSuspended continues its tenure, so that an attempt which began before the wake
-// rings. The lighthouses pass a tenure only to the one incarnation that replaces the record's version. A
-// record that was used before, such as one from a backup, therefore meets a conflict and starts a new tenure.
+// Only the record of EventSuspended continues its tenure. The lighthouses pass a tenure only to the one incarnation that
+// replaces the record's version. A record that was used before, such as one from a backup, therefore meets a conflict and
+// starts a new tenure.
 func (p *Phone) Wake(now clock.Time, region topology.GroupID, record []byte, recordAge time.Duration) error {
 	if len(getPortals(p.host.config.Directory, region)) == 0 {
 		return ErrUnknownRegion
 	}
-	saved, err := p.loadRecord(now, record, recordAge)
+	saved, err := p.loadRecord(record)
 	if err != nil {
 		return err
 	}
 	g := &p.registration
 	g.incarnation = drawNonzero[uint64](p.host.config.Random)
+	if !p.config.isSuperseded {
+		g.acknowledgedVersion = saved.acknowledgedVersion
+	}
 	if saved.tenure != 0 && !p.config.isSuperseded {
 		g.version, g.heldVersion, p.config.VersionHint = saved.version, saved.version, 0
-		g.tenure, g.tenureStart, g.isTenureAcknowledged = saved.tenure, saved.tenureStart, true
-		g.pushState.suspension = newSuspensionMemory(now, getSaveTime(now, recordAge), &saved)
+		g.tenure, g.isTenureAcknowledged = saved.tenure, true
 	}
 	// An older handle may have expired, and its refusal would cost a round trip.
 	if epoch := p.host.config.Directory.HandleEpoch; epoch == 0 || recordAge < epoch {
@@ -48,47 +50,19 @@ func (p *Phone) Wake(now clock.Time, region topology.GroupID, record []byte, rec
 	return p.Login(now, region, false)
 }
 
-// RestoreRecord gives an offline phone the version, subscription and recent calls of a record for Wake, but
-// neither its tenure nor its keys. A Login may follow.
-func (p *Phone) RestoreRecord(now clock.Time, record []byte, recordAge time.Duration) error {
-	_, err := p.loadRecord(now, record, recordAge)
+// RestoreRecord gives an offline phone the version and subscription of a record for Wake, but neither its tenure nor
+// its keys. A Login may follow.
+func (p *Phone) RestoreRecord(record []byte) error {
+	_, err := p.loadRecord(record)
 	return err
 }
 
-// RestoreShownCalls gives an offline phone the calls in the record of EventShownCalls. recordAge is as for Wake.
-func (p *Phone) RestoreShownCalls(now clock.Time, record []byte, recordAge time.Duration) error {
-	_, err := p.loadCalls(now, record, recordAge)
-	return err
-}
-
-func getSaveTime(now clock.Time, recordAge time.Duration) clock.Time {
-	return now.Add(-min(max(recordAge, 0), maxSavedAge))
-}
-
-func (p *Phone) loadCalls(now clock.Time, record []byte, recordAge time.Duration) (saved savedState, err error) {
+func (p *Phone) loadRecord(record []byte) (saved savedState, err error) {
 	switch {
 	case p.registration.state != StateOffline:
 		return saved, ErrNotOffline
-	case !saved.parse(record, getSaveTime(now, recordAge)) || saved.device != p.config.Device:
+	case !saved.parse(record) || saved.device != p.config.Device:
 		return saved, ErrInvalidSuspension
-	}
-	for index := range saved.memory.entries {
-		entry := &saved.memory.entries[index]
-		entry.arrivalTime, entry.savedTime = min(entry.arrivalTime, now), entry.arrivalTime
-	}
-	saved.memory.limitHorizons(getHorizon(getSaveTime(now, recordAge)))
-	p.calls.restoreMemory(&saved.memory)
-	if saved.tenure != 0 {
-		// The tenure's acknowledgment has lowered the bound that was saved at its commit.
-		p.calls.memory.takeoverHorizon = saved.memory.takeoverHorizon
-	}
-	return saved, nil
-}
-
-func (p *Phone) loadRecord(now clock.Time, record []byte, recordAge time.Duration) (savedState, error) {
-	saved, err := p.loadCalls(now, record, recordAge)
-	if err != nil {
-		return saved, err
 	}
 	g := &p.registration
 	g.heldVersion = max(g.heldVersion, saved.version)
@@ -103,19 +77,8 @@ func (p *Phone) loadRecord(now clock.Time, record []byte, recordAge time.Duratio
 	return saved, nil
 }
 
-// restoreMemory adds the calls that the phone remembers itself, if it is the one that saved the record.
-func (t *callTable) restoreMemory(saved *callMemory) {
-	own := t.memory
-	t.memory = *saved
-	t.memory.horizon = mergeHorizons(saved.horizon, own.horizon)
-	t.memory.takeoverHorizon = mergeHorizons(saved.takeoverHorizon, own.takeoverHorizon)
-	for _, entry := range own.entries {
-		t.memory.insertEntry(entry)
-	}
-}
-
 // mayCall reports whether the state of the registration permits Call. A phone that starts after it was killed may call from
-// EventCommitted on, because only a ring needs the fence of its new tenure.
+// EventCommitted on.
 func (p *Phone) mayCall() bool {
 	g := &p.registration
 	if p.isLogoutDeferred() {
@@ -127,8 +90,8 @@ func (p *Phone) mayCall() bool {
 	return p.GetState() == StateRegistered || g.state == StateLoggingIn && g.pushState != nil && g.tenure != 0 && g.login.isCommitted && !g.login.takeover && !g.renewsTenure()
 }
 
-// HandlePush reacts to a push message that reaches a running phone. The lighthouses hold an invite that the
-// phone may have missed, and release it at its next registration.
+// HandlePush reacts to a push message that reaches a running phone. The leader holds an invite that the
+// phone may have missed, and delivers it again at its next registration.
 func (p *Phone) HandlePush(now clock.Time) {
 	switch g := &p.registration; {
 	case g.state == StateSuspending:
@@ -157,8 +120,8 @@ type earlyInvite struct {
 	deadline clock.Time
 }
 
-// deferInvite keeps a fragment until the reply, without whose handles the phone could not respond. The leader releases
-// a held invite when it applies the commit, which can be before it has replied.
+// deferInvite keeps a fragment until the reply, without whose handles the phone could not respond. The leader delivers
+// a waiting invite when it applies the commit, which can be before it has replied.
 func (r *request) deferInvite(now clock.Time, invite earlyInvite) {
 	if len(r.earlyInvites) < maxEarlyInvites {
 		invite.delivery.Body = slices.Clone(invite.delivery.Body)

@@ -299,7 +299,7 @@ var (
 	// InviteSchedule makes six transmissions in the first 1.65 s.
 	InviteSchedule = Schedule{
 		350 * time.Millisecond, 350 * time.Millisecond, 300 * time.Millisecond, 300 * time.Millisecond, 350 * time.Millisecond,
-		1500 * time.Millisecond, 4 * time.Second, 8 * time.Second,
+		1500 * time.Millisecond, MaxRefreshInterval,
 	}
 	// InCallSchedule is for ANSWER, REJECT, CANCEL, HANGUP and description offers.
 	InCallSchedule = Schedule{700 * time.Millisecond, 700 * time.Millisecond, time.Second, time.Second, 2 * time.Second, 2 * time.Second, 4 * time.Second}
@@ -373,7 +373,7 @@ const (
 	RefusalRetryDelay = 200 * time.Millisecond
 	// RefusalGrace is how long a caller waits for an earlier invite after a router refused a later one.
 	RefusalGrace = 600 * time.Millisecond
-	// SessionRefusalGrace is RefusalGrace after the callee's first response. It covers the callee's next query or acknowledgment.
+	// SessionRefusalGrace is RefusalGrace after the first receipt or response. It covers two refreshes.
 	SessionRefusalGrace = 2 * MaxRoundTrip
 	// DuplicateWindow is the time within which the two copies of a retransmission draw one response.
 	DuplicateWindow = 100 * time.Millisecond

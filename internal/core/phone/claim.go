@@ -1,0 +1,102 @@
+package phone
+
+import (
+	"github.com/vanterra/mist/internal/core/phone/incoming"
+	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/identity/signaling"
+	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/wire"
+)
+
+// A phone rings only at the arrival of a delivery that shows a committed claim with its own nonce: a grant, or an invite that
+// its wake has claimed. The fence covers that delivery, and the record admits no second nonce.
+
+// startClaim reserves a call for a complete and screened invite. It rings at once if isGranted is set.
+func (t *callTable) startClaim(now clock.Time, attempt *incomingAttempt, isGranted bool) {
+	invite := attempt.Invite
+	c := t.newIncomingCall(attempt.ID, invite)
+	if c == nil {
+		t.incoming.Acknowledge(now, attempt)
+		return
+	}
+	attempt.Advance(now, incoming.StateClaiming)
+	c.attempt, c.finalKind, c.isRejectedBeforeRing, c.isSuppressed = attempt, recordGone, true, t.phone.host.config.DeferRinging
+	t.insertCall(now, c)
+	c.enterState(stateClaiming, invite.getClaimDeadline())
+	if !isGranted {
+		c.transmit(now)
+		return
+	}
+	c.startRinging(now, invite.delivery.Version)
+	c.sendMessage(now, invite.via, record{kind: recordRinging})
+	if invite.delivery.Age > timing.AgeStep {
+		// After a wake the caller's next transmission is seconds away. This copy takes other routers and both of its portals.
+		c.sendMessage(now, path{attachmentIndex: 1 - invite.via.attachmentIndex, flags: wire.FlagRetransmission}, record{kind: recordRinging})
+	}
+}
+
+func (i *incomingInvite) getClaimDeadline() clock.Time {
+	return min(i.getExpiryTime(), i.arrivalTime.Add(timing.ClaimTimeout))
+}
+
+// sendClaim sends the claim with RINGING, which the leader forwards after the commit.
+func (c *call) sendClaim(now clock.Time, via path) {
+	p := c.phone
+	usable := p.registration.binding.attachments
+	if usable == 0 {
+		return
+	}
+	claim := signaling.Submission{Kind: signaling.KindClaim, Tag: c.lighthouseTag, CallID: c.id, Nonce: p.calls.incoming.GetNonce(), To: c.peerHandle}
+	if !c.isSuppressed {
+		claim.Body = c.session.sealRecord(p.host.outbound[1][:0], p.host.outbound[0][:], c.id, &record{kind: recordRinging})
+	}
+	via.attachmentIndex = p.visit.selectAttachment(via.attachmentIndex, usable)
+	p.registration.sendSubmission(now, via, &claim)
+}
+
+// handleGrant processes a delivery with the committed state of the call's record, and reports whether that has caused the ring.
+func (c *call) handleGrant(now clock.Time, delivery *signaling.Delivery) (hasRung bool) {
+	c.checkDeadline(now) // The driver may not have run the timer yet.
+	if c.state != stateClaiming || delivery.State <= signaling.RecordPending || !c.phone.registration.mayRing(delivery.Tenure) {
+		return false
+	}
+	t := &c.phone.calls
+	switch screening := c.phone.screenCaller(c.peer); {
+	case screening.isBlocked():
+		c.finalKind, c.isSuppressed = recordReject, screening == ScreeningIgnore
+	case !t.incoming.IsOwnClaim(delivery):
+	case screening == ScreeningBusy || t.countOccupyingCalls() > int(c.phone.config.MaxCalls) && t.findCrossedAttempt(&c.peer) == nil:
+		c.finalKind = recordRejectBusy
+	default:
+		c.startRinging(now, delivery.Version)
+		return true
+	}
+	c.abandonClaim(now)
+	return false
+}
+
+// abandonClaim releases the record, and ends the attempt for the caller, which may have RINGING.
+func (c *call) abandonClaim(now clock.Time) {
+	c.deadline = c.attempt.Invite.getExpiryTime()
+	c.reportEnd(now, 0, ReasonNone)
+	if now < c.deadline {
+		c.announceEnd(now)
+	} else {
+		c.close(now)
+	}
+}
+
+// startRinging emits EventRing for a call whose claim was delivered by the binding with version.
+func (c *call) startRinging(now clock.Time, version uint64) {
+	invite := c.attempt.Invite
+	c.attempt.Advance(now, incoming.StateRung)
+	crossed := c.phone.calls.findCrossedAttempt(&c.peer)
+	if crossed != nil {
+		crossed.yield(now)
+	}
+	c.enterState(stateRinging, invite.getExpiryTime())
+	c.finalKind, c.isRejectedBeforeRing = recordReject, false
+	c.scheduleProbe(now)
+	c.responseTime, c.tenureCheckTime = now, now
+	c.emitEvent(Event{Kind: EventRing, Version: version, Caller: c.peer, Data: invite.opened.description, Crossed: crossed != nil || c.hasCrossedDial})
+}

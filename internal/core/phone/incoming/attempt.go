@@ -1,0 +1,118 @@
+// Package incoming is what one process of a phone knows about the attempts to it: a table of them by call ID, and the
+// state of its exchange with the identity's inbox at the lighthouses. It holds no keys, and sends nothing.
+//
+// The table keeps one invariant, on which both "at most one ring" and the report "missed" rest: if the process has rung
+// for an attempt under the table's nonce, the table holds that attempt until its acknowledgment is committed and no
+// earlier delivery can arrive.
+package incoming
+
+import (
+	"time"
+
+	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/identity"
+	"github.com/vanterra/mist/internal/protocol/identity/signaling"
+)
+
+// State is the progress of an attempt at its callee.
+type State uint8
+
+const (
+	// StateReassembling means that the caller is not authenticated, or that fragments of the invite are missing.
+	StateReassembling State = iota
+	// StateScreening means that the invite is complete, and that the phone has yet to decide on it.
+	StateScreening
+	// StateClaiming means that the phone has reserved a call, and waits for the grant.
+	StateClaiming
+	// StateRung means that the phone has rung, and that the application has yet to acknowledge that.
+	StateRung
+	// StateReleasing means that the attempt will not ring, and that the lighthouses have yet to confirm that.
+	StateReleasing
+	// StateReleased means that the attempt will not ring in this process, which waits for its record.
+	StateReleased
+	// StateReportDeferred means that the application has deferred the screening of the report.
+	StateReportDeferred
+	// StateReported means that the application has yet to acknowledge the report.
+	StateReported
+	// StateAcknowledging means that the lighthouses have yet to confirm the acknowledgment.
+	StateAcknowledging
+	// StateAcknowledged means that the record is erased. The entry only absorbs deliveries that were in flight.
+	StateAcknowledged
+)
+
+// Caller is the authenticated origin of an incoming call.
+type Caller struct {
+	// Withheld means that the caller is a member who did not reveal ID and DisplayName.
+	Withheld bool
+	ID       identity.ID
+	// DisplayName is certified by the authority. It may hold control characters.
+	DisplayName string
+}
+
+// Report describes an attempt that the application may not have seen.
+type Report struct {
+	Caller Caller
+	Time   time.Time
+	// IsUnconfirmed is set if another process may have rung.
+	IsUnconfirmed bool
+	// IsUncertified is set if the directory lists no signer of the caller's certificate. Caller then has no DisplayName.
+	IsUncertified bool
+	// RetryTime is when the screening is repeated in StateReportDeferred.
+	RetryTime clock.Time
+}
+
+// Attempt is an entry of a Table. Invite is the phone's type for an invite that may still ring.
+type Attempt[Invite any] struct {
+	ID signaling.CallID
+	// Invite is set up to StateClaiming, and Report in StateReportDeferred.
+	Invite *Invite
+	Report *Report
+	// changeTime is when the attempt entered its state.
+	changeTime clock.Time
+	// Refusal is the response that the phone repeats to each transmission of the invite, or zero.
+	Refusal uint8
+	// IsCrossed is set if the phone was calling the caller when the invite arrived. The attempt then needs no report.
+	IsCrossed bool
+
+	state State
+	// isShown is set once the application has had the ring or the report, and hasRung if it was the ring.
+	isShown, hasRung bool
+	// isInCall is set while a message of the call can carry the acknowledgment, and isCarried once one has.
+	isInCall, isCarried bool
+}
+
+// GetState returns the attempt's state.
+func (a *Attempt[Invite]) GetState() State { return a.state }
+
+// IsUndecided reports whether the phone may still claim the attempt.
+func (a *Attempt[Invite]) IsUndecided() bool { return a.state < StateClaiming }
+
+// Advance moves the attempt to state, unless it has passed that. An attempt that has rung can only be acknowledged.
+func (a *Attempt[Invite]) Advance(now clock.Time, state State) {
+	if state <= a.state || a.hasRung && state < StateAcknowledging {
+		return
+	}
+	a.state, a.changeTime, a.Report = state, now, nil
+	if state > StateClaiming {
+		a.Invite = nil
+	}
+	if state == StateRung {
+		a.hasRung, a.isInCall = true, true
+	}
+	a.isShown = a.isShown || state == StateRung || state == StateReported
+}
+
+// EndCall records that the call of a rung attempt has ended.
+func (a *Attempt[Invite]) EndCall() { a.isInCall = false }
+
+// CarryAcknowledgment reports whether a message of the call must acknowledge the record, and assumes that it will.
+func (a *Attempt[Invite]) CarryAcknowledgment() bool {
+	mustCarry := a.hasRung && a.state == StateAcknowledging
+	a.isCarried = a.isCarried || mustCarry
+	return mustCarry
+}
+
+// needsRequest reports whether only an inbox request tells the lighthouses of the attempt's state.
+func (a *Attempt[Invite]) needsRequest() bool {
+	return a.state == StateReleasing || a.state == StateAcknowledging && !a.isInCall && !a.isCarried
+}

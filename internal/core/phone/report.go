@@ -1,0 +1,103 @@
+package phone
+
+import (
+	"time"
+
+	"github.com/vanterra/mist/internal/core/phone/incoming"
+	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/identity/signaling"
+	"github.com/vanterra/mist/internal/protocol/timing"
+)
+
+// AcknowledgeCall reports that the application has taken the EventRing or EventCallReport with id, so that no later process
+// reports the call. It is valid in every state, and has no effect for any other id.
+func (p *Phone) AcknowledgeCall(now clock.Time, id CallID) {
+	table := &p.calls.incoming
+	if attempt := table.Find(id); attempt != nil && (attempt.GetState() == incoming.StateRung || attempt.GetState() == incoming.StateReported) {
+		table.Acknowledge(now, attempt)
+		// One request confirms a full list of the acknowledgments that in-call messages have carried.
+		table.FlushAcknowledgments(signaling.MaxListedCalls - 1)
+		p.calls.advanceInbox(now)
+	}
+}
+
+// AcknowledgeDroppedReports reports that the application has taken the EventDroppedReports with count.
+func (p *Phone) AcknowledgeDroppedReports(now clock.Time, count uint32) {
+	p.calls.incoming.AcknowledgeDrops(count)
+	p.calls.advanceInbox(now)
+}
+
+// handleRecord reports, releases or acknowledges the record in an inbox response.
+func (t *callTable) handleRecord(now clock.Time, via path, response *signaling.Delivery) {
+	var b body
+	isWellFormed := b.parse(response.Body)
+	if response.IsEndRecord {
+		if isWellFormed {
+			t.dispatchRecord(now, via, response, &b)
+		}
+		t.incoming.Acknowledge(now, t.incoming.FindOrInsert(now, response.CallID))
+		return
+	}
+	if c := t.findCall(response.CallID); c != nil && c.state == stateClaiming && !t.incoming.IsOwnClaim(response) {
+		c.abandonClaim(now)
+	}
+	attempt := t.incoming.ReceiveRecord(now, response)
+	if attempt == nil {
+		return
+	}
+	var opened openedInvite
+	isAuthentic := isWellFormed && b.form <= formWithheldInvite
+	if isAuthentic {
+		opened, isAuthentic = t.phone.openInvite(attempt.ID, b.form == formWithheldInvite, b.ciphertext)
+	}
+	report := incoming.Report{
+		Caller: opened.caller, Time: time.Unix(60*int64(response.UnixMinute), 0), IsUnconfirmed: response.State == signaling.RecordClaimed,
+	}
+	switch {
+	case isAuthentic:
+		t.screenReport(now, attempt, report)
+	case !opened.hasUnlistedSigner:
+		t.incoming.Acknowledge(now, attempt)
+	case t.phone.isDirectoryCurrentFor(report.Time):
+		// The signer has been retired since the call. The handshake still proves the caller's key.
+		report.Caller.DisplayName, report.IsUncertified = "", true
+		t.screenReport(now, attempt, report)
+	default:
+		t.hasUnverifiedRecord = true
+	}
+}
+
+// isDirectoryCurrentFor reports whether no later directory can add the signer of a call that was placed at callTime.
+func (p *Phone) isDirectoryCurrentFor(callTime time.Time) bool {
+	readWallClock := p.host.config.ReadWallClock
+	return !p.IsDownloading() && readWallClock != nil && readWallClock().Sub(callTime).Abs() >= timing.SignerPropagationTime
+}
+
+// screenReport emits report, unless the application blocks its caller or defers that decision.
+func (t *callTable) screenReport(now clock.Time, attempt *incomingAttempt, report incoming.Report) {
+	screening := t.phone.screenCaller(report.Caller)
+	if report.IsUncertified && !screening.isBlocked() && screening != ScreeningDefer {
+		screening = t.phone.screenCaller(Caller{Withheld: true}) // Any member can make a key without a certificate.
+	}
+	switch {
+	case screening.isBlocked():
+		t.incoming.Acknowledge(now, attempt)
+	case screening == ScreeningDefer:
+		attempt.Advance(now, incoming.StateReportDeferred)
+		report.RetryTime = now.Add(timing.ScreeningRetryInterval)
+		attempt.Report = &report
+	default:
+		attempt.Advance(now, incoming.StateReported)
+		t.phone.emitEvent(Event{
+			Kind: EventCallReport, Call: attempt.ID, Side: SideCallee, Caller: report.Caller, Time: report.Time, IsUnconfirmed: report.IsUnconfirmed,
+		})
+	}
+}
+
+func (t *callTable) advanceReports(now clock.Time) {
+	for attempt := range t.incoming.Iterate() {
+		if attempt.Report != nil && now >= attempt.Report.RetryTime {
+			t.screenReport(now, attempt, *attempt.Report)
+		}
+	}
+}

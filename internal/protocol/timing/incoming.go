@@ -1,0 +1,23 @@
+package timing
+
+import "time"
+
+// Attempts and their records, at a phone.
+const (
+	// MaxRefreshInterval bounds the time between two refreshes of a waiting caller.
+	MaxRefreshInterval = 3 * time.Second
+	// ReceiptTimeout is how long a caller with a working access link waits for a receipt or a response, before it concludes
+	// that a lighthouse group is down. It exceeds an election and the transmission that follows it.
+	ReceiptTimeout = 11 * time.Second
+	// CallerSilenceTimeout is the time after an invite's last delivery from which a callee assumes that its caller has left.
+	CallerSilenceTimeout = 5 * time.Second
+	// ClaimTimeout is how long after an invite's last delivery a callee repeats its claim. No grant can arrive later.
+	ClaimTimeout = MaxFrameLifetime
+	// StaleGrantLifetime is how long after the commit of an acknowledgment a delivery can still show the record as claimed.
+	StaleGrantLifetime = ReadLease + FrameLifetime + FenceMargin
+	// InboxRequestInterval separates a phone's inbox requests, so that a flood of attempts leaves it the quota for its call.
+	InboxRequestInterval = 50 * time.Millisecond
+	// SignerPropagationTime is the age of a record from which an attached phone's directory lists every signer that its
+	// caller could have used. It includes the error of two wall clocks.
+	SignerPropagationTime = 5 * time.Minute
+)
