@@ -18,10 +18,15 @@ func TestInviteRingsOnlyUnderEveryCondition(t *testing.T) {
 		modify   func(*signaling.Delivery)
 		expected []string
 	}{
-		"newer than the tenure": {func(d *signaling.Delivery) { d.Age = 999 * time.Millisecond }, []string{"ring"}},
-		"as old as the tenure":  {func(d *signaling.Delivery) { d.Age = time.Second }, nil},
-		"another tenure":        {func(d *signaling.Delivery) { d.Tenure = 2 }, nil},
-		"addressed by handle":   {func(d *signaling.Delivery) { d.Kind = signaling.KindInCall }, nil},
+		"own claim":           {func(*signaling.Delivery) {}, []string{"ring"}},
+		"no record":           {func(d *signaling.Delivery) { d.State = signaling.RecordNone }, nil},
+		"pending":             {func(d *signaling.Delivery) { d.State = signaling.RecordPending }, nil},
+		"missed":              {func(d *signaling.Delivery) { d.State = signaling.RecordMissed }, nil},
+		"acknowledged":        {func(d *signaling.Delivery) { d.State = signaling.RecordAcknowledged }, nil},
+		"another nonce":       {func(d *signaling.Delivery) { d.Nonce++ }, nil},
+		"after the timeout":   {func(d *signaling.Delivery) { d.Age = newAttempt(false).Timeout }, nil},
+		"another tenure":      {func(d *signaling.Delivery) { d.Tenure = 2 }, nil},
+		"addressed by handle": {func(d *signaling.Delivery) { d.Kind = signaling.KindInCall }, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, request := newRegisteredFixture(t)
@@ -48,7 +53,7 @@ func TestCallIDOutlivesTheCallTable(t *testing.T) {
 	f, request := newRegisteredFixture(t)
 	invite, _, _ := f.newInvite()
 	f.deliver(request, invite)
-	f.run(timing.MaxAttempt)
+	f.run(10 * timing.MaxAttempt)
 	require.Nil(t, f.phone.calls.entries)
 	f.deliver(request, invite)
 	require.Equal(t, []string{"ring", "call_end timeout"}, f.takeEvents())
@@ -71,15 +76,15 @@ func TestTablesStayBoundedUnderAFlood(t *testing.T) {
 		invite, id, _ := f.newInvite()
 		f.deliver(request, invite)
 		require.NoError(t, f.phone.Reject(f.now, id))
-		partial := body{form: formInvite, id: newCallID(number), fragment: fragment{count: 2}}
+		partial := body{form: formInvite, id: CallID{byte(number)}, fragment: fragment{index: 1, count: 2}}
 		invite.Body = signaling.PadBody(partial.append(nil))
 		f.deliver(request, invite)
 	}
 	require.Len(t, f.phone.calls.entries, 1+maxEndedCalls[retentionHarmless])
-	require.Len(t, f.phone.calls.partialInvites, 1+maxPartialInvites)
+	require.Len(t, f.phone.calls.incoming.ListUndecided(), 1+maxUndecidedInvites)
 	f.run(2 * timing.MaxAttempt)
 	require.Empty(t, f.phone.calls.entries)
-	require.Empty(t, f.phone.calls.partialInvites)
+	require.Empty(t, f.phone.calls.incoming.ListUndecided())
 }
 
 func TestInviteRetransmissionsAlternateAndBackOff(t *testing.T) {
@@ -94,8 +99,8 @@ func TestInviteRetransmissionsAlternateAndBackOff(t *testing.T) {
 		require.InDelta(t, timing.FrameLifetime, frame.Deadline.Sub(frame.time), float64(10*time.Millisecond))
 		require.LessOrEqual(t, frame.Deadline.Sub(frame.time), timing.FrameLifetime)
 	}
-	f.run(28 * time.Second)
-	require.LessOrEqual(t, len(f.takeFrames(node.ClassInvite)), 6)
+	f.run(timing.ReceiptTimeout - 2*time.Second)
+	require.LessOrEqual(t, len(f.takeFrames(node.ClassInvite)), 5)
 }
 
 func TestRefusedInviteIsRepeatedOnce(t *testing.T) {
@@ -272,19 +277,4 @@ func TestDenialEndsAnAttempt(t *testing.T) {
 	f.callAlice()
 	f.deliver(request, signaling.Delivery{Kind: signaling.KindRefusal, Refusal: wire.Refusal{Reason: wire.ReasonDenied}})
 	require.Contains(t, f.takeEvents(), "timed_out denied")
-}
-
-func TestInviteThatCompletesWithAnOverstatedAgeRingsWithItsWholeDescription(t *testing.T) {
-	f, request := newRegisteredFixture(t)
-	attempt := newAttempt(false)
-	attempt.Description = make([]byte, 1500)
-	f.random.Fill(attempt.Description)
-	_, parts, _ := sealInvite(CallID{1}, attempt, &alice, f.random)
-	require.Len(t, parts, 2)
-	f.run(2 * attempt.Timeout)
-	for index, age := range []time.Duration{attempt.Timeout + time.Second, attempt.Timeout + time.Second, 0} {
-		invite := body{form: formInvite, id: CallID{1}, fragment: fragment{index: uint8(index % 2), count: 2}, ciphertext: parts[index%2]}
-		f.deliver(request, signaling.Delivery{Kind: signaling.KindInvite, Version: 1, Tenure: 1, Age: age, Body: invite.append(nil)})
-	}
-	require.Equal(t, attempt.Description, f.events[len(f.events)-1].Data)
 }

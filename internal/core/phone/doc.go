@@ -29,8 +29,7 @@
 //
 //   - committed: The phone sends by the new handles, and at once repeats the message of each call if it could not send
 //     before. It still receives by the previous keys.
-//   - acknowledged: It erases the previous keys. The first acknowledgment of a tenure starts the clock of the age
-//     rule.
+//   - acknowledged: It erases the previous keys. A device that has taken the identity may claim attempts from then on.
 //   - conflict with its own incarnation: It retries with the current version.
 //   - conflict with another incarnation: An uncommitted login or logout retries, and anything else is superseded. A
 //     takeover retries only against the first tenure that it met.
@@ -41,6 +40,11 @@
 // A reply below the highest known version is ignored, and so is a superseded notice whose tenure is not above the
 // phone's own. If a request gets only lower versions for ten transmissions, the group has lost data, and the phone
 // accepts them.
+//
+// # Incoming attempts
+//
+// Package incoming holds one entry for each attempt. An invite passes through invite.go (reassembly), screening.go (the
+// decision) and claim.go (the claim and the ring). A record passes through inbox.go (requests) and report.go.
 //
 // # The end of a call
 //
@@ -59,8 +63,7 @@
 // Package timing has the schedules: InviteSchedule, InCallSchedule, RoamSchedule, RegistrationSchedule and
 // FenceSchedule. Their intervals are doubled while a portal advises throttling. Between the ages of 0.65 and 2 s, a
 // caller on a short path sends each one-fragment invite twice. On a long one, a portal that answers neither the first
-// transmission nor a keepalive is left at the first timeout. With an access round trip over 1 s, invites get 3 s more lifetime, age
-// and timeout.
+// transmission nor a keepalive is left at the first timeout. With an access round trip over 1 s, invites get 3 s more lifetime.
 //
 // # Fragments
 //

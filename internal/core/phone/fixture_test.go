@@ -260,14 +260,75 @@ func (f *fixture) acknowledge(request *openedRequest, version uint64) {
 	f.reply(request, signaling.RegistrationReply{Status: signaling.StatusAcknowledged, Version: version, Tenure: 1, Incarnation: request.Incarnation})
 }
 
-// newInvite returns the delivery of a new invite from Alice to tenure 1, and Alice's session.
+// newUnclaimedInvite returns the delivery of a new invite from Alice to tenure 1, and Alice's session.
+func (f *fixture) newUnclaimedInvite() (signaling.Delivery, CallID, *session) {
+	fragments, id, caller := f.newFragments(&alice, newAttempt(false))
+	return fragments[0], id, caller
+}
+
+// newInvite is newUnclaimedInvite for an invite that the phone's registration has claimed, and that therefore rings at once.
 func (f *fixture) newInvite() (signaling.Delivery, CallID, *session) {
-	var id CallID
+	invite, id, caller := f.newUnclaimedInvite()
+	invite.State, invite.Nonce = signaling.RecordClaimed, f.phone.calls.incoming.GetNonce()
+	return invite, id, caller
+}
+
+// newFragments returns the unclaimed deliveries of a new invite from caller.
+func (f *fixture) newFragments(caller *Config, attempt *Attempt) (fragments []signaling.Delivery, id CallID, callerSession *session) {
 	f.random.Fill(id[:])
-	caller, parts, ok := sealInvite(id, newAttempt(false), &alice, f.random)
+	started, parts, ok := sealInvite(id, attempt, caller, f.random)
 	require.True(f, ok)
-	invite := body{form: formInvite, id: id, fragment: fragment{count: 1}, ciphertext: parts[0]}
-	return signaling.Delivery{Kind: signaling.KindInvite, Version: 1, Tenure: 1, Body: invite.append(nil)}, id, &caller
+	for index, part := range parts {
+		invite := body{form: formInvite, id: id, fragment: fragment{index: uint8(index), count: uint8(len(parts))}, ciphertext: part}
+		fragments = append(fragments, signaling.Delivery{Kind: signaling.KindInvite, Version: 1, Tenure: 1, Body: invite.append(nil)})
+	}
+	return fragments, id, &started
+}
+
+// takeSubmissions removes the frames of kind's class, and returns the submissions of kind in them. They use the route of request.
+func (f *fixture) takeSubmissions(request *openedRequest, kind signaling.Kind) (taken []signaling.Submission) {
+	f.run(0)
+	f.frames = slices.DeleteFunc(f.frames, func(frame *sentFrame) bool {
+		if frame.Class != kind.GetClass() {
+			return false
+		}
+		var spineEnvelope wire.SpineEnvelope
+		var uplink wire.SpineUplink
+		var envelope signaling.Envelope
+		var submission signaling.Submission
+		require.True(f, spineEnvelope.Parse(frame.Payload, frame.Class))
+		plaintext, ok := request.spineKey.Open(nil, crypt.Uplink, spineEnvelope.Sealed)
+		require.True(f, ok && uplink.Parse(plaintext, frame.Class) && envelope.Parse(uplink.Payload))
+		plaintext, ok = request.lighthouseKey.Open(nil, crypt.Uplink, envelope.Sealed)
+		require.True(f, ok && submission.Parse(plaintext))
+		if submission.Kind == kind {
+			taken = append(taken, submission)
+		}
+		return submission.Kind == kind
+	})
+	return taken
+}
+
+// takeSubmission returns the latest result of takeSubmissions.
+func (f *fixture) takeSubmission(request *openedRequest, kind signaling.Kind) signaling.Submission {
+	f.Helper()
+	submissions := f.takeSubmissions(request, kind)
+	require.NotEmpty(f, submissions, "the phone sent no submission of kind %d", kind)
+	return submissions[len(submissions)-1]
+}
+
+// takeRecordKinds returns the kinds of the records that the phone has sent to peer by handle.
+func (f *fixture) takeRecordKinds(request *openedRequest, peer *session) (kinds []recordKind) {
+	for _, submission := range f.takeSubmissions(request, signaling.KindInCall) {
+		if opened, _, ok := openBody(peer, submission.Body); ok {
+			kinds = append(kinds, opened.kind)
+		}
+	}
+	return kinds
+}
+
+func (f *fixture) setScreening(screening Screening) {
+	f.host.config.ScreenCaller = func(*Phone, Caller) Screening { return screening }
 }
 
 func (f *fixture) callAlice() CallID {
@@ -280,9 +341,6 @@ func (f *fixture) callAlice() CallID {
 // takeEvents removes the events so far, and returns the names of those that concern the user.
 func (f *fixture) takeEvents() (names []string) {
 	for _, event := range f.events {
-		if event.Kind == EventShownCalls {
-			continue
-		}
 		name := event.Kind.String()
 		if event.Kind == EventOutcome {
 			name = event.Outcome.String()

@@ -58,6 +58,7 @@ func FuzzHandlePacket(f *testing.F) {
 	f.Add(uint8(layerSpine), (&wire.SpineDownlink{Kind: wire.DownlinkLighthouseRefusal, Payload: refusal.Append(nil)}).Append(nil))
 	f.Add(uint8(layerLighthouse), (&signaling.Delivery{Kind: signaling.KindRefusal, Refusal: refusal}).Append(nil))
 	f.Add(uint8(layerLighthouse), (&signaling.Delivery{Kind: signaling.KindInvite, Tenure: 1, Body: signaling.PadBody([]byte{byte(formInvite), 18: 2})}).Append(nil))
+	f.Add(uint8(layerLighthouse), (&signaling.Delivery{Kind: signaling.KindInboxResponse, Tenure: 1, State: signaling.RecordMissed}).Append(nil))
 	f.Fuzz(func(t *testing.T, layer uint8, data []byte) {
 		x, binding := newRegisteredFixture(t)
 		x.callAlice()
@@ -157,13 +158,54 @@ func (f *fixture) startCallWithPeer(request *openedRequest, isCaller bool) (Call
 	return id, peer
 }
 
-// FuzzAgeReport requires that no report places an attempt's start after the report's own arrival.
-func FuzzAgeReport(f *testing.F) {
-	f.Add([]byte{0, 0, 0, 1, 0xff, 0xff, 0xff, 0xff, 0, 0, 3, 0xe8})
-	f.Fuzz(func(t *testing.T, data []byte) {
-		query := ageQuery{nonce: 1}
-		now := query.firstTime.Add(time.Minute)
-		query.acceptReport(now, &body{fragment: fragment{index: 1, count: 1}, ciphertext: data})
-		require.LessOrEqual(t, query.earliestStart, now)
+// FuzzInboxDeliveries plays a leader that sends invites, grants and records of four attempts in any order and with any state, while
+// the application acts at random. Each pair of input bytes is one step. No attempt may ring twice or without the phone's own claim,
+// or both ring and be reported.
+func FuzzInboxDeliveries(f *testing.F) {
+	f.Add([]byte{0, 0, 1, 0x48, 3, 0, 2, 0x0c, 0, 0x49, 2, 0x0d, 4, 0, 5, 1, 6, 0, 0, 0x48, 7, 2})
+	f.Fuzz(func(t *testing.T, steps []byte) {
+		x, request := newRegisteredFixture(t)
+		var invites [4]signaling.Delivery
+		var ids [len(invites)]CallID
+		for index := range invites {
+			invites[index], ids[index], _ = x.newUnclaimedInvite()
+		}
+		isGranted := map[CallID]bool{}
+		// The steps last less than timing.CallIDRetention, after which the lighthouses' own state prevents a repetition.
+		for step := range slices.Chunk(steps[:min(len(steps)&^1, 120)], 2) {
+			delivery, id := invites[step[1]&3], ids[step[1]&3]
+			delivery.CallID, delivery.State = id, signaling.RecordState(step[1]>>2&7%5)
+			if step[1]&0x40 != 0 {
+				delivery.Nonce = x.phone.calls.incoming.GetNonce()
+			}
+			switch action := step[0] % 8; action {
+			case 0, 1, 2:
+				delivery.Kind = []signaling.Kind{signaling.KindInvite, signaling.KindGrant, signaling.KindInboxResponse}[action]
+				if pending := x.phone.calls.inboxRequest; pending != nil && step[1]&0x80 != 0 {
+					delivery.Tag = pending.submission.Tag
+				}
+				isGranted[id] = isGranted[id] || action < 2 && x.phone.calls.incoming.IsOwnClaim(&delivery)
+				x.deliver(request, delivery)
+			case 3:
+				x.phone.AcknowledgeCall(x.now, id)
+			case 4:
+				_ = x.phone.Hangup(x.now, id) // It fails unless the call has rung.
+			case 5:
+				x.setScreening(Screening(step[1] % 5))
+			case 6:
+				x.run(2 * time.Second)
+			default:
+				x.phone.calls.handleBlindCancel(x.now, path{}, &delivery, id)
+			}
+		}
+		x.run(0)
+		isShown := map[CallID]bool{}
+		for _, event := range x.events {
+			if event.Kind == EventRing || event.Kind == EventCallReport {
+				require.False(t, isShown[event.Call], "%s follows a ring or a report", event.Kind)
+				require.True(t, event.Kind != EventRing || isGranted[event.Call], "a ring has no claim")
+				isShown[event.Call] = true
+			}
+		}
 	})
 }

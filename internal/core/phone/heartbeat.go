@@ -53,10 +53,12 @@ func (v *visit) probeCallsAfterOutage(now clock.Time) {
 	v.phone.calls.expediteTransmissions(now)
 }
 
-// expediteTransmissions makes each call send the invite, claim, PROBE or closing message that an outage may have made necessary.
+// expediteTransmissions makes each call send the invite, PROBE or closing message that an outage may have made necessary.
 func (t *callTable) expediteTransmissions(now clock.Time) {
 	for _, c := range t.entries {
-		if c.state == stateInviting && !c.invite.isRefused || c.state == stateClaiming || c.needsHeartbeats() || c.isAwaitingAccessLink() {
+		// The first packet to an idle phone also looks like the end of an outage, so a new attempt keeps its schedule.
+		isWaitingAttempt := c.state == stateInviting && now.Sub(c.invite.startTime) >= timing.HeartbeatInterval
+		if isWaitingAttempt || c.needsHeartbeats() || c.isAwaitingAccessLink() {
 			c.timer = min(c.timer, now)
 		}
 	}

@@ -51,7 +51,10 @@ func (i *incomingInvite) getExpiryTime() clock.Time {
 	if i.opened == nil {
 		return i.arrivalTime.Add(timing.CallLinger)
 	}
-	return i.arrivalTime.Add(clock.Stretch(max(min(i.opened.timeout, timing.MaxAttempt)-i.delivery.Age, 0)))
+	if remaining := min(i.opened.timeout, timing.MaxAttempt) - i.delivery.Age; remaining > 0 {
+		return i.arrivalTime.Add(clock.Stretch(remaining))
+	}
+	return i.arrivalTime
 }
 
 // getSilenceTime returns the time from which the caller has probably left. A frame that the invite caused later would

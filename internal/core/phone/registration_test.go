@@ -312,12 +312,12 @@ func TestAcknowledgmentErasesThePreviousKeys(t *testing.T) {
 	f.reply(second, signaling.RegistrationReply{Status: signaling.StatusCommitted, Version: 2, Tenure: 1, Incarnation: second.Incarnation})
 	invite, _, _ := f.newInvite()
 	f.deliver(first, invite)
-	require.Len(t, f.takeFrames(node.ClassInCall), 1)
+	require.Len(t, f.takeSubmissions(second, signaling.KindInCall), 1)
 
 	f.acknowledge(second, 2)
 	invite, _, _ = f.newInvite()
 	f.deliver(first, invite)
-	require.Empty(t, f.takeFrames(node.ClassInCall))
+	require.Empty(t, f.takeSubmissions(second, signaling.KindInCall))
 }
 
 func TestRetiredGroupKeyMakesThePhoneFetchTheDirectory(t *testing.T) {

@@ -53,7 +53,9 @@ func (s *savedState) transcode(c *codec.Codec) {
 		codec.Uint64(c, &s.acknowledgedVersion)
 	} else {
 		skipSavedCalls(c)
-		s.acknowledgedVersion = s.tenure // Only an acknowledged tenure could be suspended.
+		if s.tenure != 0 {
+			s.acknowledgedVersion = s.version // Only an acknowledged tenure could be suspended.
+		}
 	}
 	if s.format == 1 {
 		return

@@ -1,0 +1,225 @@
+package phone
+
+import (
+	"crypto/ed25519"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/mist/internal/protocol/identity/signaling"
+	"github.com/vanterra/mist/internal/protocol/timing"
+)
+
+var sampleCallTime = time.Unix(1_800_000_000, 0)
+
+// newRecord returns the notice of a record of invite that is in state.
+func newRecord(invite signaling.Delivery, state signaling.RecordState) signaling.Delivery {
+	invite.Kind, invite.CallID, invite.State = signaling.KindInboxResponse, signaling.GetCallID(invite.Body), state
+	invite.UnixMinute = uint32(sampleCallTime.Unix() / 60)
+	return invite
+}
+
+// answerInboxRequest answers the phone's next inbox request with response, and returns that request.
+func (f *fixture) answerInboxRequest(request *openedRequest, response signaling.Delivery) signaling.Submission {
+	f.Helper()
+	f.run(timing.InboxRequestInterval)
+	submission := f.takeSubmission(request, signaling.KindInboxRequest)
+	response.Kind, response.Version, response.Tenure, response.Tag = signaling.KindInboxResponse, 1, 1, submission.Tag
+	f.deliver(request, response)
+	return submission
+}
+
+func TestLoginFetchesEachRecordAndAcknowledgesOnlyWhatTheApplicationHas(t *testing.T) {
+	f := newFixture(t)
+	f.login()
+	request := f.takeRequest()
+	f.reply(request, signaling.RegistrationReply{Status: signaling.StatusAcknowledged, Version: 1, Tenure: 1, HasRecords: true})
+	f.events = nil
+	missed, missedID, _ := f.newUnclaimedInvite()
+	claimed, claimedID, _ := f.newUnclaimedInvite()
+	first := newRecord(missed, signaling.RecordMissed)
+	first.HasMore, first.Cursor = true, 7
+	require.True(t, f.answerInboxRequest(request, first).Fetches)
+	second := f.answerInboxRequest(request, newRecord(claimed, signaling.RecordClaimed))
+	require.EqualValues(t, 7, second.Cursor)
+	require.Empty(t, second.Acknowledged)
+	f.deliver(request, newRecord(missed, signaling.RecordMissed))
+
+	report := Event{Phone: &f.phone, Kind: EventCallReport, Side: SideCallee, Time: sampleCallTime, Caller: Caller{ID: alice.PrivateKey.GetID(), DisplayName: "Alice"}}
+	expected := []Event{report, report}
+	expected[0].Call, expected[1].Call, expected[1].IsUnconfirmed = missedID, claimedID, true
+	require.Equal(t, expected, f.events)
+
+	f.phone.AcknowledgeCall(f.now, claimedID)
+	require.False(t, f.phone.IsInboxSynchronized())
+	require.Equal(t, []CallID{claimedID}, f.answerInboxRequest(request, signaling.Delivery{}).Acknowledged)
+	require.True(t, f.phone.IsInboxSynchronized())
+}
+
+func TestOwnClaimThatHasNotRungIsReportedOnlyAfterItsRelease(t *testing.T) {
+	f, request := newRegisteredFixture(t)
+	invite, id, _ := f.newInvite()
+	f.deliver(request, newRecord(invite, signaling.RecordClaimed))
+	f.deliver(request, invite)
+	require.Empty(t, f.takeEvents())
+	require.Equal(t, []CallID{id}, f.answerInboxRequest(request, newRecord(invite, signaling.RecordMissed)).Released)
+	require.False(t, f.events[0].IsUnconfirmed)
+	require.Equal(t, []string{"call_report"}, f.takeEvents())
+}
+
+func TestRingIsAcknowledgedByTheNextMessageOrByARequest(t *testing.T) {
+	f, request := newRegisteredFixture(t)
+	invite, answeredID, _ := f.newInvite()
+	f.deliver(request, invite)
+	require.False(t, f.takeSubmission(request, signaling.KindInCall).AcknowledgesRecord, "the application has not taken the ring")
+	require.NoError(t, f.phone.Answer(f.now, answeredID, nil))
+	require.True(t, f.takeSubmission(request, signaling.KindInCall).AcknowledgesRecord)
+	require.NoError(t, f.phone.Hangup(f.now, answeredID))
+	f.run(time.Hour / 4)
+	require.Empty(t, f.takeSubmissions(request, signaling.KindInboxRequest))
+
+	// The acknowledgment was lost.
+	f.events = nil
+	f.deliver(request, newRecord(invite, signaling.RecordClaimed))
+	require.Equal(t, []CallID{answeredID}, f.answerInboxRequest(request, signaling.Delivery{}).Acknowledged)
+	require.Empty(t, f.takeEvents())
+
+	invite, ignoredID, _ := f.newInvite()
+	f.deliver(request, invite)
+	f.phone.AcknowledgeCall(f.now, ignoredID)
+	require.NoError(t, f.phone.Ignore(f.now, ignoredID))
+	require.Equal(t, []CallID{ignoredID}, f.answerInboxRequest(request, signaling.Delivery{}).Acknowledged)
+}
+
+func TestReportIsScreened(t *testing.T) {
+	for screening, isReported := range map[Screening]bool{ScreeningIgnore: false, ScreeningRefuse: false, ScreeningRing: true, ScreeningBusy: true} {
+		f, request := newRegisteredFixture(t)
+		f.setScreening(ScreeningDefer)
+		invite, _, _ := f.newUnclaimedInvite()
+		f.deliver(request, newRecord(invite, signaling.RecordMissed))
+		f.run(time.Minute)
+		require.Empty(t, f.takeEvents())
+		require.Empty(t, f.frames)
+
+		f.setScreening(screening)
+		f.run(timing.ScreeningRetryInterval)
+		require.Equal(t, isReported, len(f.takeEvents()) == 1, screening)
+		require.Equal(t, isReported, len(f.takeSubmissions(request, signaling.KindInboxRequest)) == 0, screening)
+	}
+}
+
+func TestUndecryptableAttemptIsAcknowledgedSilently(t *testing.T) {
+	attempt := newAttempt(false)
+	attempt.Description = make([]byte, inviteCapacity)
+	for _, corruptIndex := range []int{0, 1} {
+		f, request := newRegisteredFixture(t)
+		f.random.Fill(attempt.Description)
+		fragments, id, _ := f.newFragments(&alice, attempt)
+		fragments[corruptIndex].Body[inviteHeaderSize]++
+		for _, fragment := range fragments {
+			f.deliver(request, fragment)
+		}
+		require.Equal(t, []CallID{id}, f.answerInboxRequest(request, signaling.Delivery{}).Acknowledged)
+		require.Empty(t, f.takeEvents())
+		require.Empty(t, f.frames)
+	}
+}
+
+func TestDroppedCountIsReportedUntilItsAcknowledgment(t *testing.T) {
+	f, request := newRegisteredFixture(t)
+	notice := signaling.Delivery{Kind: signaling.KindInboxResponse, Version: 1, Tenure: 1, DroppedCount: 3}
+	f.deliver(request, notice)
+	f.answerInboxRequest(request, notice)
+	f.deliver(request, notice)
+	require.Equal(t, []Event{{Phone: &f.phone, Kind: EventDroppedReports, Count: 3}}, f.events)
+	f.phone.AcknowledgeDroppedReports(f.now, 3)
+	require.EqualValues(t, 3, f.answerInboxRequest(request, signaling.Delivery{}).AcknowledgedDropCount)
+	require.True(t, f.phone.IsInboxSynchronized())
+}
+
+func TestInboxRequestsStopWhileTheGroupIsDown(t *testing.T) {
+	f, request := newRegisteredFixture(t)
+	f.setScreening(ScreeningIgnore)
+	invite, id, _ := f.newUnclaimedInvite()
+	f.deliver(request, invite)
+	f.run(time.Minute)
+	require.Len(t, f.takeSubmissions(request, signaling.KindInboxRequest), maxInboxTransmissions)
+	f.deliver(request, newRecord(invite, signaling.RecordMissed))
+	require.Equal(t, []CallID{id}, f.answerInboxRequest(request, signaling.Delivery{}).Acknowledged)
+}
+
+func TestUndecidedInviteOfASilentCallerCausesNoLaterFrame(t *testing.T) {
+	f, request := newRegisteredFixture(t)
+	f.setScreening(ScreeningDefer)
+	invite, _, _ := f.newInvite()
+	f.deliver(request, invite)
+	f.run(timing.MaxAttempt)
+	require.Empty(t, f.frames)
+	require.Empty(t, f.phone.calls.incoming.ListUndecided())
+}
+
+// newOutdatedFixture returns a phone whose directory does not list Alice's signer until updateDirectory.
+func newOutdatedFixture(t *testing.T) (f *fixture, request *openedRequest, updateDirectory func()) {
+	t.Helper()
+	f, request = newRegisteredFixture(t)
+	current := f.host.config.Directory
+	outdated := *current
+	otherSigner, _, err := ed25519.GenerateKey(f.random)
+	require.NoError(t, err)
+	outdated.Authorities = []ed25519.PublicKey{otherSigner}
+	f.host.SetDirectory(&outdated)
+	f.host.config.ReadWallClock = func() time.Time { return sampleCallTime.Add(time.Minute) }
+	f.phone.Advance(f.now)
+	return f, request, func() {
+		f.host.SetDirectory(current)
+		f.phone.Advance(f.now)
+		f.run(0)
+	}
+}
+
+func TestInviteOfANewSignerIsClaimedOnceTheDirectoryListsIt(t *testing.T) {
+	f, request, updateDirectory := newOutdatedFixture(t)
+	invite, id, _ := f.newUnclaimedInvite()
+	f.deliver(request, invite)
+	f.run(timing.MaxRefreshInterval)
+	require.Empty(t, f.frames)
+	updateDirectory()
+	require.Equal(t, id, f.takeSubmission(request, signaling.KindClaim).CallID)
+}
+
+func TestRecordOfANewSignerStaysUntilTheDirectoryListsIt(t *testing.T) {
+	f, request, updateDirectory := newOutdatedFixture(t)
+	invite, _, _ := f.newUnclaimedInvite()
+	f.deliver(request, newRecord(invite, signaling.RecordMissed))
+	f.run(timing.MaxKeepaliveInterval)
+	f.phone.EndCalls(f.now, ReasonPowerOff)
+	f.run(0)
+	require.Empty(t, f.takeEvents())
+	require.Empty(t, f.frames, "the record was acknowledged")
+
+	updateDirectory()
+	f.answerInboxRequest(request, newRecord(invite, signaling.RecordMissed))
+	require.Equal(t, "Alice", f.events[0].Caller.DisplayName)
+}
+
+func TestOldRecordOfARetiredSignerIsReportedWithoutAName(t *testing.T) {
+	for _, refusesWithheld := range []bool{false, true} {
+		f, request, _ := newOutdatedFixture(t)
+		f.host.config.ReadWallClock = func() time.Time { return sampleCallTime.Add(6 * dayDuration) }
+		f.host.config.ScreenCaller = func(_ *Phone, caller Caller) Screening {
+			if caller.Withheld && refusesWithheld {
+				return ScreeningRefuse
+			}
+			return ScreeningRing
+		}
+		invite, id, _ := f.newUnclaimedInvite()
+		f.deliver(request, newRecord(invite, signaling.RecordMissed))
+		if refusesWithheld {
+			require.Equal(t, []CallID{id}, f.answerInboxRequest(request, signaling.Delivery{}).Acknowledged)
+			require.Empty(t, f.events)
+		} else {
+			require.Equal(t, Caller{ID: alice.PrivateKey.GetID()}, f.events[0].Caller)
+		}
+	}
+}
