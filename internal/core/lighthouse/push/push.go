@@ -1,0 +1,261 @@
+// Package push has a leader's pushes accepted by a gateway. It merges the pushes for one identity, keeps them within the
+// gateways' limit for a subscription, and tells a gateway nothing but the sealed token.
+package push
+
+import (
+	"container/list"
+	"encoding/binary"
+	"time"
+
+	"github.com/vanterra/mist/internal/core/erasable"
+	"github.com/vanterra/mist/internal/core/lighthouse/timer"
+	"github.com/vanterra/mist/internal/core/node"
+	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/identity"
+	protocol "github.com/vanterra/mist/internal/protocol/push"
+	"github.com/vanterra/mist/internal/protocol/timing"
+)
+
+const (
+	// maxTargetCount bounds a Client at about 50 MiB.
+	maxTargetCount = 1 << 17
+	// urgentReserve is the part of protocol.BurstSize that only urgent pushes use.
+	urgentReserve = 6
+	// backlogBatchSize per timing.PushBacklogInterval is about what one CPU of a gateway sends.
+	backlogBatchSize = 12
+)
+
+// Cause is why a phone is pushed. It names the event that counts the accepted pushes.
+type Cause string
+
+// The causes.
+const (
+	CauseSuspended       Cause = "push_suspended"
+	CauseUnresponsive    Cause = "push_unresponsive"
+	CausePresenceUnknown Cause = "push_presence_unknown"
+	CauseRepeated        Cause = "push_repeated"
+)
+
+type state uint8
+
+const (
+	// stateIdle lasts until the target's budget is full again.
+	stateIdle state = iota
+	// stateThrottled waits for the budget.
+	stateThrottled
+	// stateRequested repeats its request until a gateway reports a result.
+	stateRequested
+)
+
+// target is an identity that is being pushed, or has been recently.
+type target struct {
+	timer.Timer
+	id    identity.ID
+	state state
+	// refillTime is when the budget is full. It and mergeEndTime are multiples of timing.RetainedTimeStep.
+	refillTime, mergeEndTime clock.Time
+	// request is zero in stateIdle.
+	request request
+}
+
+type request struct {
+	cause      Cause
+	isUrgent   bool
+	expiryTime clock.Time
+
+	// The remaining fields belong to stateRequested.
+	id           protocol.AttemptID
+	tokenID      protocol.TokenID
+	gatewayIndex int
+	startTime    clock.Time
+	// element is in Client.backlog, or nil.
+	element *list.Element
+}
+
+// Client has at most one push in progress for each identity.
+type Client struct {
+	environment node.Environment
+	getToken    func(*identity.ID) *protocol.SealedToken
+	Gateways    Gateways
+	targets     erasable.Map[identity.ID, *target]
+	byRequest   erasable.Map[protocol.AttemptID, *target]
+	timers      timer.Queue[*target]
+	// backlog lists the requests that found every gateway down, the oldest first. They cost nothing until one answers a probe.
+	backlog     list.List
+	backlogTime clock.Time
+}
+
+// NewClient returns a client that reads each identity's current token, or nil, from getToken.
+func NewClient(environment node.Environment, getToken func(*identity.ID) *protocol.SealedToken) *Client {
+	return &Client{environment: environment, getToken: getToken, Gateways: Gateways{environment: environment}}
+}
+
+// Request makes a later Advance push id, unless another push serves the purpose. A push that is not urgent waits while the
+// identity has only urgentReserve left, so a flood of calls cannot use up the pushes that other callers need.
+func (c *Client) Request(now clock.Time, id *identity.ID, cause Cause, isUrgent bool) {
+	t := c.targets.Get(*id)
+	if t == nil {
+		t = c.insert(id)
+	}
+	if t.state == stateIdle {
+		if now < t.mergeEndTime {
+			return
+		}
+		t.state, t.request.cause = stateThrottled, cause
+	}
+	t.request.isUrgent = t.request.isUrgent || isUrgent
+	t.request.expiryTime = timer.RoundUp(now.Add(timing.PushLifetime))
+	if t.state == stateThrottled {
+		c.timers.Set(t, max(now, t.getBudgetTime()))
+	}
+}
+
+// getBudgetTime returns when the budget permits the request.
+func (t *target) getBudgetTime() clock.Time {
+	usableCount := protocol.BurstSize
+	if !t.request.isUrgent {
+		usableCount -= urgentReserve
+	}
+	return t.refillTime.Add(-time.Duration(usableCount-1) * timing.PushRefillInterval)
+}
+
+// Cancel ends the push of a phone that has shown that it runs. The next Request is not merged with an earlier one.
+func (c *Client) Cancel(id *identity.ID) {
+	if t := c.targets.Get(*id); t != nil {
+		c.finish(t)
+		t.mergeEndTime = 0
+	}
+}
+
+// insert evicts a target that is idle or backs off, if it must, so that the outage of one push service does not stop the others.
+func (c *Client) insert(id *identity.ID) *target {
+	if c.targets.Len() == maxTargetCount {
+		c.environment.Metrics.CountDrop("pending_pushes_full")
+		c.remove(c.timers.GetLateElement())
+	}
+	t := &target{id: *id}
+	c.targets.Set(*id, t)
+	return t
+}
+
+func (c *Client) finish(t *target) {
+	c.leaveBacklog(t)
+	c.byRequest.Delete(t.request.id)
+	t.state, t.request = stateIdle, request{}
+	c.timers.Set(t, max(t.refillTime, t.mergeEndTime))
+}
+
+func (c *Client) remove(t *target) {
+	c.finish(t)
+	c.timers.Stop(t)
+	c.targets.Delete(t.id)
+	*t = target{}
+}
+
+func (c *Client) leaveBacklog(t *target) {
+	if t.request.element != nil {
+		c.backlog.Remove(t.request.element)
+		t.request.element = nil
+	}
+}
+
+// Advance sends the requests that are due, and returns when it must run again.
+func (c *Client) Advance(now clock.Time) clock.Time {
+	for t := range c.timers.IterateDue(now) {
+		switch {
+		case t.state == stateIdle:
+			c.remove(t)
+		case now >= t.request.expiryTime:
+			c.environment.Metrics.CountDrop("push_expired")
+			c.finish(t)
+		case t.state == stateThrottled:
+			c.start(now, t)
+		default:
+			c.sendRequest(now, t)
+		}
+	}
+	return min(c.advanceBacklog(now), c.timers.GetNextTime())
+}
+
+func (c *Client) start(now clock.Time, t *target) {
+	t.state, t.refillTime = stateRequested, max(t.refillTime, timer.RoundUp(now)).Add(timing.PushRefillInterval)
+	c.environment.Random.Fill(t.request.id[:])
+	// The first gateway is random, so that a repeated push can avoid one whose host the push service refuses.
+	t.request.gatewayIndex, t.request.startTime = int(binary.BigEndian.Uint16(t.request.id[:])), now
+	c.byRequest.Set(t.request.id, t)
+	c.sendRequest(now, t)
+}
+
+// sendRequest repeats a request to the same gateway, which merges the copies, unless that one is silent or has failed.
+func (c *Client) sendRequest(now clock.Time, t *target) {
+	c.leaveBacklog(t)
+	token := c.getToken(&t.id)
+	status := token.GetStatus()
+	if status.ID == 0 || status.IsGone {
+		c.finish(t)
+		return
+	}
+	if !c.Gateways.isConfigured() {
+		c.environment.Metrics.CountDrop("no_push_gateway")
+		c.finish(t)
+		return
+	}
+	index, isUp := c.Gateways.selectGateway(now, t.request.gatewayIndex)
+	if !isUp {
+		t.request.element = c.backlog.PushBack(t)
+		c.timers.Set(t, t.request.expiryTime)
+		return
+	}
+	t.request.gatewayIndex, t.request.tokenID = index, status.ID
+	c.timers.Set(t, now.Add(max(timing.PushPollInterval, now.Sub(t.request.startTime)/4)))
+	c.Gateways.sendRequest(now, &protocol.Request{GatewayIndex: uint8(index), Attempt: t.request.id, Token: *token})
+}
+
+// advanceBacklog starts with the latest requests, whose callers may still wait.
+func (c *Client) advanceBacklog(now clock.Time) clock.Time {
+	if c.backlog.Len() == 0 {
+		return clock.Never
+	}
+	if now < c.backlogTime {
+		return c.backlogTime
+	}
+	if c.Gateways.isConfigured() {
+		if _, isUp := c.Gateways.selectGateway(now, 0); !isUp {
+			return c.Gateways.getProbeTime()
+		}
+	}
+	for range min(c.backlog.Len(), backlogBatchSize) {
+		t := c.backlog.Back().Value.(*target)
+		t.request.startTime = now
+		c.sendRequest(now, t)
+	}
+	c.backlogTime = now.Add(timing.PushBacklogInterval)
+	return c.backlogTime
+}
+
+// HandleReply processes a gateway's datagram. If goneTokenID is not zero, the push service no longer knows that token of id.
+func (c *Client) HandleReply(now clock.Time, datagram []byte) (id identity.ID, goneTokenID protocol.TokenID) {
+	reply, isValid := c.Gateways.openReply(datagram)
+	t := c.byRequest.Get(reply.Attempt)
+	if !isValid || t == nil {
+		return id, 0
+	}
+	switch reply.Status {
+	case protocol.StatusPending:
+	case protocol.StatusFailed:
+		if t.request.element == nil && t.request.gatewayIndex == int(reply.GatewayIndex) {
+			t.request.gatewayIndex++
+			c.timers.Set(t, now.Add(max(timing.PushRetryInterval, now.Sub(t.request.startTime)/2)))
+		}
+	case protocol.StatusAccepted:
+		c.environment.Metrics.Events.Get(string(t.request.cause)).Inc()
+		t.mergeEndTime = timer.RoundUp(now.Add(timing.PushMergeTime))
+		c.finish(t)
+	case protocol.StatusGone:
+		id, goneTokenID = t.id, t.request.tokenID
+		c.finish(t)
+	case protocol.StatusRefused:
+		c.finish(t)
+	}
+	return id, goneTokenID
+}

@@ -1,0 +1,35 @@
+package timing
+
+import "time"
+
+// Attempts and call records at the callee's leader.
+const (
+	// RetainedTimeStep is the precision of the times that a lighthouse keeps about an attempt. Exact ones would show
+	// the round trips of both phones.
+	RetainedTimeStep = time.Second
+	// MinGrantLifetime is the least lifetime with which a grant can reach a phone. A spine rounds it down to CoreTransitStep.
+	MinGrantLifetime = 2 * CoreTransitStep
+	// AttemptRetention is how long after a transmission has passed its spine the leader keeps the attempt. It outlasts every
+	// earlier transmission, so none can revive an attempt after its CANCEL.
+	AttemptRetention = MaxFrameLifetime + FenceMargin + RetainedTimeStep
+	// AttemptRecoveryTime is how long a new leader waits for the callers of pending records to transmit again.
+	AttemptRecoveryTime = 10 * time.Second
+	// CallerWindow is the period in which a caller's lighthouse counts its attempts. It exceeds MaxAttempt.
+	CallerWindow = 130 * time.Second
+)
+
+// A leader's pushes.
+const (
+	// AwakePushDelay is how long a phone that has not suspended may leave an invite unanswered before it gets a record
+	// and a push. A phone that works has responded by then, unless its link is very long.
+	AwakePushDelay = 1500 * time.Millisecond
+	// PushMergeTime is how long a push also serves later attempts, unless the phone shows meanwhile that it runs.
+	PushMergeTime = 3 * time.Second
+	// PushLifetime is how long a leader tries to have a push accepted.
+	PushLifetime = MaxAttempt
+	// PushBacklogInterval separates the batches of pushes that have waited for a gateway.
+	PushBacklogInterval = 10 * time.Millisecond
+)
+
+// PushSchedule separates the pushes for an attempt whose caller waits. It does not repeat.
+var PushSchedule = Schedule{5 * time.Second, 6 * time.Second, 8 * time.Second, 15 * time.Second, 25 * time.Second, 30 * time.Second}
