@@ -15,6 +15,8 @@ const (
 	// calleeReserve is the further burst for attempts that have begun, so that a flood does not separate the
 	// fragments of an invite. It holds two of the largest.
 	calleeReserve = 48
+	// priorityReserve is the further burst for callers who call seldom. The others cannot use it, however many they are.
+	priorityReserve = CalleeLimit / 2
 
 	calleeInterval = timing.QuotaWindow / CalleeLimit
 )
@@ -35,11 +37,14 @@ type calleeBucket struct {
 	drainTime clock.Time
 }
 
-// Admit decides on one invite frame for the callee with the uniformly distributed key. hasBegun is set if
-// a frame of the same attempt was admitted.
-func (p *CalleePacer) Admit(now clock.Time, key uint64, hasBegun bool) bool {
+// Admit decides on one invite frame for the callee with the uniformly distributed key. isFurtherFragment is set if
+// another fragment of the same invite was admitted.
+func (p *CalleePacer) Admit(now clock.Time, key uint64, isLowPriority, isFurtherFragment bool) bool {
 	bucket, capacity := p.claimBucket(key), timing.QuotaWindow
-	if hasBegun {
+	if !isLowPriority {
+		capacity += priorityReserve * calleeInterval
+	}
+	if isFurtherFragment {
 		capacity += calleeReserve * calleeInterval
 	}
 	drainTime := max(bucket.drainTime, now).Add(calleeInterval)

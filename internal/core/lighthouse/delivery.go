@@ -2,6 +2,10 @@ package lighthouse
 
 import (
 	"github.com/vanterra/mist/internal/core/admission"
+	"github.com/vanterra/mist/internal/core/lighthouse/attempt"
+	"github.com/vanterra/mist/internal/core/lighthouse/calls"
+	"github.com/vanterra/mist/internal/core/lighthouse/downlink"
+	"github.com/vanterra/mist/internal/core/lighthouse/redelivery"
 	"github.com/vanterra/mist/internal/core/lighthouse/registry"
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
@@ -18,29 +22,32 @@ type forwardSource struct {
 	// group is the sender's, which has sealed the forward's From.
 	group    topology.GroupID
 	deadline clock.Time
-	// referralCount is zero unless another group has opened the recipient's box or reply handle, or another
-	// member had no lease.
+	// referralCount is zero unless another group has opened the recipient's box or reply handle.
 	referralCount uint8
+	// isFromMember is set if another member of this group has passed the forward on.
+	isFromMember bool
 }
 
 // deliverForward is the recipient's half of routing: it sends forward down the recipient's binding.
 func (l *Lighthouse) deliverForward(now clock.Time, forward *signaling.Forward, source forwardSource) {
-	if forward.Kind == signaling.KindInvite {
+	if l.passToLeader(signaling.KindReferForward, &contents{}, forward, source) {
+		return
+	}
+	if forward.Kind.IsAddressedByIdentity() {
 		l.openInvite(now, forward, source)
 		return
 	}
-	if forward.Kind == signaling.KindInCall && forward.RequestsReceipt {
-		// The receipt depends on nothing that the recipient controls, and so reveals nothing about it.
-		forward.RequestsReceipt = false
-		defer l.answerForward(now, forward, source.group, l.getReceiptReason())
-	}
 	recipient, opened := l.openHandle(handle.KindReply, forward.To[:])
-	if !opened {
+	if opened {
+		l.deliverByTenure(now, forward, &recipient, source)
+		l.renewReplyHandle(now, forward, &recipient, source.group)
+	} else {
 		l.Metrics.CountDrop("invalid_reply_handle")
-		return
 	}
-	l.deliverByTenure(now, forward, &recipient, source)
-	l.renewReplyHandle(now, forward, &recipient, source.group)
+	// The receipt depends on nothing that the recipient controls, and so reveals nothing about it.
+	if forward.RequestsReceipt && !forward.IsFinal || forward.IsFinal && !opened {
+		l.answerForward(now, forward, source.group, l.getReceiptReason())
+	}
 }
 
 // getReceiptReason withholds the receipt while the lighthouse can deliver to nobody. It must not test the recipient's own
@@ -56,7 +63,8 @@ func (l *Lighthouse) deliverByTenure(now clock.Time, forward *signaling.Forward,
 	if l.referIfMoved(recipient, forward, source) {
 		return
 	}
-	switch id, binding, _ := l.replica.LookupPrefix(recipient.locator.Prefix); {
+	id, binding, found := l.replica.LookupPrefix(recipient.locator.Prefix)
+	switch {
 	case !l.replica.IsComplete() || binding.Tenure < recipient.tenure:
 		l.Metrics.CountDrop("replica_behind")
 	case binding.Tenure == recipient.tenure && !l.isRevoked(&id): // A revoked member cannot send its hang-up.
@@ -66,86 +74,92 @@ func (l *Lighthouse) deliverByTenure(now clock.Time, forward *signaling.Forward,
 	default:
 		l.Metrics.CountDrop("gone")
 	}
+	if forward.IsFinal && found && l.replica.IsLeader() {
+		l.calls.HandleFinalMessage(now, &id, forward.Body, newReceipt(forward, source.group))
+	}
 }
 
-// openInvite opens the box of forward, and applies the limit per callee.
-func (l *Lighthouse) openInvite(now clock.Time, forward *signaling.Forward, source forwardSource) {
-	if !l.replica.HasLease(now) {
-		l.referToLeaseholder(forward, source)
-		return
+func (l *Lighthouse) deliverToBinding(now clock.Time, id *identity.ID, binding *registry.Binding, forward *signaling.Forward, source forwardSource) {
+	delivery := signaling.Delivery{Kind: forward.Kind, Version: binding.Version, Tenure: binding.Tenure, Body: forward.Body, Refusal: forward.Refusal}
+	framing := downlink.Framing{Flags: forward.Flags, Deadline: source.deadline}
+	if forward.HasFrom() {
+		delivery.From = l.sealPeerHandle(forward, source.group)
 	}
-	box := l.boxes.find(&forward.Callee)
-	if box == nil {
+	if forward.Kind == signaling.KindRefusal {
+		framing.PaddedSize = wire.CallReplySize
+	} else {
+		l.deliveries.Add(now, id, redelivery.Message{
+			Version: binding.Version, Tenure: binding.Tenure, From: delivery.From, Body: forward.Body,
+			Deadline: source.deadline, ConfirmationTime: l.Network.GetConfirmationTime(),
+		})
+	}
+	// For a suspended phone, "gone" would be wrong if it has woken and this replica lags.
+	if binding.Presence != registry.PresenceSuspended {
+		l.downlink.SendDelivery(&binding.Route, &delivery, framing)
+	}
+}
+
+func (l *Lighthouse) sealPeerHandle(forward *signaling.Forward, senderGroup topology.GroupID) (sealed handle.Peer) {
+	l.sealHandle(sealed[:], handle.KindPeer, &contents{group: senderGroup, reply: forward.From})
+	return sealed
+}
+
+// recordRegistration must be called for each new version of a binding.
+func (l *Lighthouse) recordRegistration(id *identity.ID) {
+	if l.deliveries.HasMessages(id) || l.calls.HasAttempts(id) {
+		l.registeredIDs = append(l.registeredIDs, *id)
+	}
+}
+
+// redeliver sends the live attempts and the recent in-call messages of the phones that have registered down their new bindings.
+func (l *Lighthouse) redeliver(now clock.Time) {
+	for index := range l.registeredIDs {
+		id := &l.registeredIDs[index]
+		l.calls.HandleRegistration(now, id)
+		binding, _ := l.replica.Lookup(id)
+		if binding.Route.SpineGroup == 0 || binding.Presence == registry.PresenceSuspended {
+			continue
+		}
+		l.deliveries.Redeliver(id, binding.Version, binding.Tenure, func(message *redelivery.Message) {
+			delivery := signaling.Delivery{Kind: signaling.KindInCall, From: message.From, Body: message.Body}
+			l.downlink.SendDelivery(&binding.Route, &delivery, downlink.Framing{Deadline: message.Deadline, ConfirmationTime: message.ConfirmationTime})
+		})
+	}
+	clear(l.registeredIDs)
+	l.registeredIDs = l.registeredIDs[:0]
+}
+
+// openInvite opens the box of forward, unless an earlier transmission has had it.
+func (l *Lighthouse) openInvite(now clock.Time, forward *signaling.Forward, source forwardSource) {
+	callee, isOpened := l.calls.FindCallee(&forward.Callee)
+	if !isOpened {
 		if !l.limiter.Admit(now, l.Network.GetQueueDelay(), admission.Request{Kind: admission.KindInvite, Cost: 1}) {
 			l.refuseForward(now, forward, source.group, wire.ReasonOverload, "lighthouse_overload")
 			return
 		}
-		callee, opened := forward.Callee.Open(l.keyring)
-		if !opened {
+		if callee, isOpened = forward.Callee.Open(l.keyring); !isOpened {
 			l.Metrics.CountDrop("invalid_box")
 			return
 		}
-		box = l.boxes.insert(now, &forward.Callee, callee)
 	}
-	current := transmission{forward.Kind, forward.Flags, forward.Age}
-	if !l.calleePacer.Admit(now, getQuotaKey(box.callee.Prefix[:]), box.admitted == current) {
-		l.refuseForward(now, forward, source.group, wire.ReasonOverload, "callee_quota")
-		return
-	}
-	box.admitted = current
-	l.deliverInvite(now, forward, &box.callee, source)
+	l.deliverInvite(now, forward, &callee, source)
 }
 
-// deliverInvite treats an unknown callee exactly like one that is switched off, so that nobody can
-// test whether an address belongs to a member.
 func (l *Lighthouse) deliverInvite(now clock.Time, forward *signaling.Forward, callee *signaling.Locator, source forwardSource) {
-	if l.referIfMoved(&contents{locator: *callee}, forward, source) {
-		return
-	}
-	id, _, found := l.replica.LookupPrefix(callee.Prefix)
-	binding, _ := l.replica.LookupForInvite(now, &id)
-	if !found || binding.Route.SpineGroup == 0 && binding.PushToken == nil || l.isRevoked(&id) {
-		l.Metrics.CountDrop("callee_not_registered")
-		return
-	}
-	if !l.hasRevocations {
+	switch {
+	case l.referIfMoved(&contents{locator: *callee}, forward, source):
+	case !l.replica.HasLease(now):
+		l.Metrics.CountDrop("no_lease")
+	case !l.hasRevocations:
 		l.Metrics.CountDrop("revocations_behind")
-		return
-	}
-	if !binding.PermitsAttempt(forward.Age, source.deadline) {
-		l.Metrics.CountDrop("older_than_restoration")
-		return
-	}
-	l.deliverToBinding(now, &id, &binding, forward, source)
-}
-
-func (l *Lighthouse) deliverToBinding(now clock.Time, id *identity.ID, binding *registry.Binding, forward *signaling.Forward, source forwardSource) {
-	delivery := signaling.Delivery{
-		Kind: forward.Kind, Version: binding.Version, Tenure: binding.Tenure, Age: forward.Age, Body: forward.Body, Refusal: forward.Refusal,
-	}
-	framing := framing{flags: forward.Flags, deadline: source.deadline}
-	if forward.Kind == signaling.KindRefusal {
-		framing.paddedSize = wire.CallReplySize
-	}
-	if forward.HasFrom() {
-		l.sealHandle(delivery.From[:], handle.KindPeer, &contents{group: source.group, reply: forward.From})
-	}
-	// For a suspended phone, "gone" would be wrong if it has woken and this replica lags.
-	if binding.Presence != registry.PresenceSuspended {
-		l.sendDelivery(&binding.Route, &delivery, framing)
-	}
-	if forward.Kind == signaling.KindRefusal {
-		return
-	}
-	delivery.Body = nil
-	header := recentDelivery{recipient: *id, device: binding.Device, delivery: delivery, sendTime: now, confirmationTime: l.Network.GetConfirmationTime(), deadline: source.deadline}
-	if forward.Kind == signaling.KindInvite && binding.PushToken != nil {
-		header.attempt = l.selectAttemptID(forward, binding.Device)
-		header.isLowPriority, header.linkStartTime = forward.IsLowPriority, l.getInputLinkStartTime()
-		l.wakeCallee(now, binding, &header, forward)
-	}
-	if forward.Kind != signaling.KindInvite || binding.Presence != registry.PresenceSuspended {
-		l.deliveries.add(&header, forward.Body)
+	default:
+		transmission := attempt.Transmission{
+			Callee: *callee, Forward: forward, From: l.sealPeerHandle(forward, source.group),
+			Deadline: source.deadline, ConfirmationTime: l.Network.GetConfirmationTime(), IsBoxOpened: source.referralCount == 0,
+		}
+		if reason := l.calls.HandleTransmission(now, &transmission); reason != 0 {
+			l.answerForward(now, forward, source.group, reason)
+		}
 	}
 }
 
@@ -154,10 +168,16 @@ func (l *Lighthouse) refuseForward(now clock.Time, forward *signaling.Forward, s
 	l.answerForward(now, forward, senderGroup, reason)
 }
 
+func newReceipt(forward *signaling.Forward, senderGroup topology.GroupID) calls.Receipt {
+	return calls.Receipt{Group: senderGroup, To: forward.From, Tag: forward.Tag, Flags: forward.Flags}
+}
+
 // answerForward answers forward along its reply handle.
 func (l *Lighthouse) answerForward(now clock.Time, forward *signaling.Forward, senderGroup topology.GroupID, reason wire.Reason) {
-	refusal := signaling.Forward{
-		Kind: signaling.KindRefusal, Flags: forward.Flags, To: forward.From, Refusal: wire.Refusal{Reason: reason, Tag: forward.Tag},
-	}
-	l.sendForward(now, &refusal, senderGroup, now.Add(timing.CoreLifetime))
+	l.sendReceipt(now, newReceipt(forward, senderGroup), reason)
+}
+
+func (l *Lighthouse) sendReceipt(now clock.Time, receipt calls.Receipt, reason wire.Reason) {
+	refusal := signaling.Forward{Kind: signaling.KindRefusal, Flags: receipt.Flags, To: receipt.To, Refusal: wire.Refusal{Reason: reason, Tag: receipt.Tag}}
+	l.sendForward(now, &refusal, receipt.Group, now.Add(timing.CoreLifetime))
 }

@@ -1,29 +1,33 @@
 package lighthouse
 
 import (
-	"slices"
+	"cmp"
 	"time"
 
+	"github.com/vanterra/mist/internal/core/erasable"
+	"github.com/vanterra/mist/internal/core/lighthouse/downlink"
 	"github.com/vanterra/mist/internal/core/lighthouse/registry"
+	"github.com/vanterra/mist/internal/core/lighthouse/timer"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/codec"
+	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
-// displacementCopyBatchSize is the number of copies per timing.InviteCopyInterval. They have about copyBatchSize bytes.
+// displacementCopyBatchSize is the number of copies per timing.DisplacementCopyInterval, which is about 1.6 Mbit/s.
 const displacementCopyBatchSize = 20
 
 // displacement is a notice of a takeover, which the leader repeats because a phone does not acknowledge it. A follower
 // keeps it in case it leads next. The notice of a restart is not repeated: a caller can cause one, and its late frames
 // would mark the callee at its portals.
 type displacement struct {
+	timer.Timer
 	registry.Displacement
-	sendTime       clock.Time
 	remainingCount int
 	// endTime ends the copying, so that a member that was paused does not pass on an expired route.
-	endTime   clock.Time
-	needsCopy bool
+	endTime clock.Time
 }
 
 // displacementCopy passes a displacement to a member that has restarted, because no disk may keep its route.
@@ -43,68 +47,73 @@ func (d *displacementCopy) transcode(c *codec.Codec) {
 	c.Require(d.lifetime > 0 && d.lifetime <= timing.DisplacementNoticePeriod)
 }
 
-// addDisplacement queues the repetitions of added that fall within lifetime, unless they are queued already.
-func (l *Lighthouse) addDisplacement(now clock.Time, added registry.Displacement, lifetime time.Duration) {
-	if len(l.displacements) >= registry.MaxDisplacements ||
-		slices.ContainsFunc(l.displacements, func(queued displacement) bool { return queued.Displacement == added }) {
+// displacementQueue holds at most registry.MaxDisplacements notices.
+type displacementQueue struct {
+	isQueued erasable.Map[registry.Displacement, bool]
+	timers   timer.Queue[*displacement]
+	// readyLinks holds the Peer.StartTime of the latest link on which each other member was ready.
+	readyLinks map[topology.RouterID]clock.Time
+	// uncopied lists the notices that a member may lack. copyTime is that of their next batch, or zero.
+	uncopied []*displacement
+	copyTime clock.Time
+}
+
+// add queues the repetitions of added that fall within lifetime, unless they are queued already.
+func (q *displacementQueue) add(now clock.Time, added registry.Displacement, lifetime time.Duration) {
+	if q.isQueued.Len() >= registry.MaxDisplacements || q.isQueued.Get(added) {
 		return
 	}
 	laterCount := int((lifetime - 1) / timing.DisplacementNoticeInterval)
-	sendTime := now.Add(lifetime - time.Duration(laterCount)*timing.DisplacementNoticeInterval)
-	index := len(l.displacements)
-	for index > 0 && l.displacements[index-1].sendTime > sendTime {
-		index--
-	}
-	l.displacements = slices.Insert(l.displacements, index, displacement{Displacement: added, sendTime: sendTime, remainingCount: laterCount + 1, endTime: now.Add(lifetime)})
+	q.isQueued.Set(added, true)
+	q.timers.Set(&displacement{Displacement: added, remainingCount: laterCount + 1, endTime: now.Add(lifetime)},
+		now.Add(lifetime-time.Duration(laterCount)*timing.DisplacementNoticeInterval))
 }
 
-// scheduleDisplacementCopies makes copyDisplacements pass every queued notice to the other members.
-func (l *Lighthouse) scheduleDisplacementCopies(now clock.Time) {
-	for index := range l.displacements {
-		l.displacements[index].needsCopy, l.displacementCopyTime = true, now
-	}
-}
+// HasCopyBacklog reports whether a member may lack a displacement that this one has yet to send it. That member is ready
+// meanwhile, so a drain must wait.
+func (l *Lighthouse) HasCopyBacklog() bool { return l.displacements.copyTime != 0 }
 
-// copyDisplacements must precede registry.Replica.Advance, which sends its batch.
+// copyDisplacements passes every notice to the other members when one of them becomes ready. It must precede
+// registry.Replica.Advance, which sends its batch.
 func (l *Lighthouse) copyDisplacements(now clock.Time) {
-	if l.displacementCopyTime == 0 || now < l.displacementCopyTime {
+	q := &l.displacements
+	for _, member := range l.otherMembers {
+		if peer := l.Network.GetPeer(member); peer.Connected && peer.Ready && peer.StartTime != q.readyLinks[member] {
+			q.readyLinks[member], q.uncopied = peer.StartTime, q.timers.ListElements()
+		}
+	}
+	if now < q.copyTime {
 		return
 	}
-	copyCount := 0
-	for index := range l.displacements {
-		queued := &l.displacements[index]
-		if !queued.needsCopy || now >= queued.endTime {
-			continue
+	batchSize := min(len(q.uncopied), displacementCopyBatchSize)
+	for _, queued := range q.uncopied[:batchSize] {
+		if now < queued.endTime {
+			l.broadcastNotice(now, &notice{kind: signaling.KindDisplacementNotice, displacement: displacementCopy{queued.Displacement, queued.endTime.Sub(now)}})
 		}
-		if copyCount == displacementCopyBatchSize {
-			l.displacementCopyTime = now.Add(timing.InviteCopyInterval)
-			return
-		}
-		queued.needsCopy = false
-		copyCount++
-		l.broadcastNotice(now, &notice{kind: noticeCancelled, displacement: displacementCopy{queued.Displacement, queued.endTime.Sub(now)}})
 	}
-	l.displacementCopyTime = 0
+	q.uncopied, q.copyTime = q.uncopied[batchSize:], 0
+	if len(q.uncopied) > 0 {
+		q.copyTime = now.Add(timing.DisplacementCopyInterval)
+	}
 }
 
-// repeatDisplacementNotices returns when it must run again.
+// repeatDisplacementNotices returns when it or copyDisplacements must run again.
 func (l *Lighthouse) repeatDisplacementNotices(now clock.Time) clock.Time {
+	q := &l.displacements
 	for _, added := range l.replica.TakeDisplacements() {
-		l.addDisplacement(now, added, timing.DisplacementNoticePeriod)
+		q.add(now, added, timing.DisplacementNoticePeriod)
 	}
-	for len(l.displacements) > 0 {
-		notice := l.displacements[0]
-		if now < notice.sendTime {
-			return notice.sendTime
-		}
+	for queued := range q.timers.IterateDue(now) {
 		if l.replica.IsLeader() {
-			l.sendSuperseded(&notice.Route, &registry.Binding{Version: notice.Version, Tenure: notice.Tenure}, newCallFraming(now, wire.FlagRetransmission))
+			l.downlink.SendSuperseded(&queued.Route, queued.Version, queued.Tenure, downlink.NewCallFraming(now, wire.FlagRetransmission))
 		}
-		l.displacements[0], l.displacements = displacement{}, l.displacements[1:]
-		notice.sendTime, notice.remainingCount = now.Add(timing.DisplacementNoticeInterval), notice.remainingCount-1
-		if notice.remainingCount > 0 {
-			l.displacements = append(l.displacements, notice)
+		queued.remainingCount--
+		if queued.remainingCount > 0 {
+			q.timers.Set(queued, now.Add(timing.DisplacementNoticeInterval))
+		} else {
+			q.isQueued.Delete(queued.Displacement)
+			*queued = displacement{}
 		}
 	}
-	return clock.Never
+	return min(q.timers.GetNextTime(), cmp.Or(q.copyTime, clock.Never))
 }

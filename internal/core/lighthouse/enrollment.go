@@ -4,6 +4,7 @@ import (
 	"net/netip"
 
 	"github.com/vanterra/mist/internal/core/admission"
+	"github.com/vanterra/mist/internal/core/lighthouse/downlink"
 	"github.com/vanterra/mist/internal/core/lighthouse/registry"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/codec"
@@ -142,11 +143,10 @@ func (l *Lighthouse) HandleIssuerDatagram(now clock.Time, sealed []byte) {
 }
 
 func (l *Lighthouse) sendEnrollmentReply(now clock.Time, route *returnRoute, reply *enrollment.Reply) {
-	framing := newRegistrationFraming(now, route.flags)
+	framing := downlink.NewRegistrationFraming(now, route.flags)
 	if !reply.IsGranted {
 		l.Metrics.CountRefusal("enrollment_denied")
-		framing.flags &^= wire.FlagRegistered
+		framing.Flags &^= wire.FlagRegistered
 	}
-	sealed := route.Key.Seal(l.buffers.sealed[:0], crypt.Downlink, reply.Append(l.buffers.plaintext[:0]))
-	l.sendDown(&route.Route, signaling.KindRegistration.GetClass(), wire.DownlinkDelivery, sealed, framing, false)
+	l.downlink.SendPlaintext(&route.Route, reply.Append(l.buffers.plaintext[:0]), framing)
 }

@@ -1,13 +1,16 @@
 // Package lighthouse is the core of a lighthouse, which authenticates registrations and routes call
 // messages by its group's bindings. It knows identities and opaque spine handles, and never a phone
-// address, a portal, a region or a session description. It keeps a call's messages only for a roam or a wake.
+// address, a portal, a region or a session description. Package calls has what only a leader does.
 package lighthouse
 
 import (
-	"cmp"
 	"encoding/binary"
 
 	"github.com/vanterra/mist/internal/core/admission"
+	"github.com/vanterra/mist/internal/core/lighthouse/calls"
+	"github.com/vanterra/mist/internal/core/lighthouse/downlink"
+	"github.com/vanterra/mist/internal/core/lighthouse/push"
+	"github.com/vanterra/mist/internal/core/lighthouse/redelivery"
 	"github.com/vanterra/mist/internal/core/lighthouse/registry"
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
@@ -48,49 +51,50 @@ type Lighthouse struct {
 	loginRetries admission.RetryQueue
 	groupGates   admission.Gates
 	senderQuota  admission.Quota
-	calleePacer  admission.CalleePacer
-	callers      recentCallers
-	deliveries   deliveryLog
-	heldInvites  *heldInvites
-	pushes       pushClient
-	tokenUploads tokenUploads
-	boxes        boxCache
-	buffers      buffers
+	// finalQuota counts each sender's messages with IsFinal.
+	finalQuota admission.Quota
+	callers    recentCallers
+
+	downlink   *downlink.Sender
+	calls      *calls.Leader
+	pushes     *push.Client
+	deliveries redelivery.Log
+	// registeredIDs lists the phones that have registered since the last Advance, and may have missed a message.
+	registeredIDs []identity.ID
+	tokenUploads  tokenUploads
+	displacements displacementQueue
 	// standbyRequests is in order of arrival.
 	standbyRequests []standbyRequest
-	// displacements is in order of sendTime.
-	displacements []displacement
-	// displacementCopyTime is when copyDisplacements has its next batch, or zero.
-	displacementCopyTime clock.Time
-	// legacyLinks holds the Peer.StartTime of each link on which a member has sent a copy without optionTagAttemptID.
-	legacyLinks map[topology.RouterID]clock.Time
+	buffers         buffers
 }
 
 // buffers holds what a lighthouse copies from a frame. Advance erases it.
 type buffers struct {
-	handleContents            [handle.PeerSize]byte
-	opened, plaintext, sealed [wire.MaxPayloadSize]byte
-	output                    [wire.MaxFrameSize]byte
+	handleContents    [handle.PeerSize]byte
+	opened, plaintext [wire.MaxPayloadSize]byte
+	output            [wire.MaxFrameSize]byte
 }
 
 // New returns a lighthouse core that drives replica. The driver may reload keyring between calls.
 func New(environment node.Environment, view *topology.View, keyring *handle.Keyring, replica *registry.Replica) *Lighthouse {
 	lighthouse := &Lighthouse{
-		Environment:  environment,
-		keyring:      keyring,
-		replica:      replica,
-		heldInvites:  newHeldInvites(),
-		legacyLinks:  map[topology.RouterID]clock.Time{},
-		tokenUploads: newTokenUploads(environment.Metrics),
-		limiter:      admission.NewLimiter(2 * timing.InteriorAdmissionTarget),
+		Environment:   environment,
+		keyring:       keyring,
+		replica:       replica,
+		downlink:      downlink.NewSender(environment, replica),
+		displacements: displacementQueue{readyLinks: map[topology.RouterID]clock.Time{}},
+		tokenUploads:  newTokenUploads(environment.Metrics),
+		limiter:       admission.NewLimiter(2 * timing.InteriorAdmissionTarget),
 	}
+	lighthouse.pushes = push.NewClient(environment, lighthouse.getPushToken)
+	lighthouse.calls = calls.NewLeader(calls.Config{
+		Environment: environment, Replica: replica, Downlink: lighthouse.downlink, Pushes: lighthouse.pushes,
+		IsRevoked: lighthouse.isRevoked, ForwardClaim: lighthouse.forwardClaim, SendReceipt: lighthouse.sendReceipt,
+	})
 	lighthouse.installView(view)
 	replica.SetResultHandler(lighthouse.sendResult)
 	replica.SetNoticeHandler(lighthouse.handleNotice)
-	replica.SetRegistrationHandler(func(id *identity.ID) {
-		lighthouse.deliveries.noteRegistration(id)
-		lighthouse.heldInvites.noteRegistration(id)
-	})
+	replica.SetRegistrationHandler(lighthouse.recordRegistration)
 	return lighthouse
 }
 
@@ -109,6 +113,8 @@ func (l *Lighthouse) installView(view *topology.View) {
 	}
 	l.otherGroups, l.slotHistory = view.ListOtherLighthouseGroups(), view.GetSlotHistory()
 	l.groupGates = admission.NewGates(l.Network, view, topology.Lighthouse, timing.InteriorAdmissionTarget, admission.GetExchangeDelay)
+	l.downlink.SetView(view)
+	l.pushes.Gateways.SetView(view)
 	l.updateRevokedMembers()
 }
 
@@ -116,14 +122,16 @@ func (l *Lighthouse) installView(view *topology.View) {
 func (l *Lighthouse) Advance(now clock.Time) (clock.Time, error) {
 	l.replica.SetStaleKeys(l.hasStaleKeys())
 	l.copyDisplacements(now)
-	replicaNext, err := l.replica.Advance(now)
-	replicaNext = min(replicaNext, l.redeliver(now), l.releaseInvites(now), l.advancePushes(now), l.tokenUploads.erase(now))
-	replicaNext = min(replicaNext, l.advanceStandbyRequests(now), l.repeatDisplacementNotices(now), cmp.Or(l.displacementCopyTime, clock.Never))
+	l.calls.RunTimers(now)
+	next, err := l.replica.Advance(now)
+	l.redeliver(now)
+	next = min(next, l.calls.Advance(now), l.pushes.Advance(now), l.advanceStandbyRequests(now), l.repeatDisplacementNotices(now))
 	l.buffers = buffers{}
-	ready, next := l.readiness.Check(now, l.Network, l.view)
+	l.downlink.Erase()
+	ready, readinessTime := l.readiness.Check(now, l.Network, l.view)
 	l.Network.SetStatus(node.Status{Ready: ready && l.hasRevocations && l.replica.HasLease(now), Leader: l.replica.IsLeader(), Keys: l.keyring.GetGenerations()})
-	next = min(next, l.senderQuota.Advance(now), l.calleePacer.Advance(now), l.limiter.Advance(now), l.loginRetries.Advance(now), l.groupGates.Advance(now))
-	return min(next, replicaNext, l.boxes.erase(now), l.callers.erase(now)), err
+	next = min(next, l.senderQuota.Advance(now), l.finalQuota.Advance(now), l.limiter.Advance(now), l.loginRetries.Advance(now), l.groupGates.Advance(now))
+	return min(next, readinessTime, l.deliveries.Advance(now), l.tokenUploads.erase(now), l.callers.erase(now)), err
 }
 
 // hasStaleKeys takes the verdict of most neighbors, because one seized member could advertise any generations.
@@ -137,8 +145,6 @@ func (l *Lighthouse) HandleFrame(now clock.Time, frame node.Frame) {
 	var forward signaling.Forward
 	// The fence relies on this bound, and links permit a longer one.
 	frame.Deadline = min(frame.Deadline, now.Add(timing.CoreLifetime))
-	l.heldInvites.continuity.frameSender = frame.From.ID
-	defer func() { l.heldInvites.continuity.frameSender = 0 }()
 	fromLighthouse := frame.From.Level == topology.Lighthouse
 	switch {
 	case fromLighthouse && frame.Class == node.ClassControl && frame.From.Group == l.view.Self.Group:
@@ -147,7 +153,7 @@ func (l *Lighthouse) HandleFrame(now clock.Time, frame node.Frame) {
 		l.replica.HandleMoveFrame(now, frame)
 	case fromLighthouse && forward.Parse(frame.Payload) && forward.Kind.GetClass() == frame.Class:
 		l.deliverForward(now, &forward, forwardSource{group: frame.From.Group, deadline: frame.Deadline})
-	case fromLighthouse && (l.handleInviteCopy(now, &frame) || l.handleStandbyRequest(now, &frame) || l.handleReferral(now, &frame)):
+	case fromLighthouse && (l.handleStandbyRequest(now, &frame) || l.handleReferral(now, &frame)):
 	case !fromLighthouse && l.replica.HandleTombstoneFrame(&frame):
 	case !fromLighthouse:
 		l.handleEnvelope(now, origin{class: frame.Class, deadline: frame.Deadline, payload: frame.Payload}, frame.From.Group)

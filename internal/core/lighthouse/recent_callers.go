@@ -3,7 +3,6 @@ package lighthouse
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/vanterra/mist/internal/core/erasable"
 	"github.com/vanterra/mist/internal/protocol/clock"
@@ -11,18 +10,18 @@ import (
 )
 
 const (
-	// callerWindow exceeds the time for which an invite is in transit and held, so the invites that a
-	// lighthouse holds at one time come from at most two windows of each member.
-	callerWindow = timing.InviteHoldTime + 10*time.Second
-	// maxPriorityAttempts in each of two windows at each of three members stay below maxHeldPerCallee.
+	// maxPriorityAttempts in each of two windows at each of three members stay below inbox.MaxRecordCount.
 	maxPriorityAttempts = 2
+	// maxPriorityFrames covers that many attempts of timing.MaxAttempt. Their retransmissions could otherwise carry a flood.
+	maxPriorityFrames = 128
+	frameCountStep    = 16
 )
 
-// recentCallers lets a caller's lighthouse mark the attempts that the callee's evicts first, without a label that
-// would link them. It holds no callee and no time of a call, and is erased after each callerWindow.
+// recentCallers lets a caller's lighthouse mark the attempts that the callee's serves last, without a label that
+// would link them. It holds no callee and no time of a call, and is erased after each timing.CallerWindow.
 type recentCallers struct {
 	byKey erasable.Map[uint64, priorityAttempts]
-	// erasureTime is zero while byKey is empty, and otherwise a multiple of callerWindow, so that it dates no call.
+	// erasureTime is zero while byKey is empty, and otherwise a multiple of timing.CallerWindow, so that it dates no call.
 	erasureTime clock.Time
 }
 
@@ -30,20 +29,25 @@ type recentCallers struct {
 type priorityAttempts struct {
 	tags  [maxPriorityAttempts]uint32
 	count uint8
+	// frameCount rises by frameCountStep, for one in that many frames at random. An exact count would show the caller's round trip.
+	frameCount uint8
 }
 
-// recordAttempt reports whether tag is beyond the first maxPriorityAttempts of the caller with key.
-func (r *recentCallers) recordAttempt(now clock.Time, key uint64, tag uint32) (isLowPriority bool) {
-	r.erasureTime = cmp.Or(r.erasureTime, clock.Time(now.Sub(0).Truncate(callerWindow)+callerWindow))
+// recordFrame reports whether the frame with tag is beyond the share of priority of the caller with key.
+func (r *recentCallers) recordFrame(now clock.Time, key uint64, tag uint32, isCounted bool) (isLowPriority bool) {
+	r.erasureTime = cmp.Or(r.erasureTime, clock.Time(now.Sub(0).Truncate(timing.CallerWindow)+timing.CallerWindow))
 	attempts := r.byKey.Get(key)
-	if slices.Contains(attempts.tags[:attempts.count], tag) {
-		return false
-	}
-	if attempts.count == maxPriorityAttempts {
+	isKnown := slices.Contains(attempts.tags[:attempts.count], tag)
+	if attempts.frameCount >= maxPriorityFrames || !isKnown && attempts.count == maxPriorityAttempts {
 		return true
 	}
-	attempts.tags[attempts.count] = tag
-	attempts.count++
+	if !isKnown {
+		attempts.tags[attempts.count] = tag
+		attempts.count++
+	}
+	if isCounted {
+		attempts.frameCount += frameCountStep
+	}
 	r.byKey.Set(key, attempts)
 	return false
 }

@@ -2,6 +2,7 @@ package lighthouse
 
 import (
 	"github.com/vanterra/mist/internal/core/admission"
+	"github.com/vanterra/mist/internal/core/lighthouse/downlink"
 	"github.com/vanterra/mist/internal/core/lighthouse/registry"
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
@@ -11,7 +12,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
-// handleRefresh restores a binding that the group has lost. An intact one costs a lookup and no write.
+// handleRefresh restores a binding that the group has lost. An intact one costs a lookup, and brings the phone its waiting records.
 func (l *Lighthouse) handleRefresh(now clock.Time, origin *origin, envelope *signaling.Envelope) {
 	member, opened := l.openHandle(handle.KindResume, envelope.Resume[:])
 	if !opened || !l.mayResume(envelope, &member) {
@@ -31,15 +32,17 @@ func (l *Lighthouse) handleRefresh(now clock.Time, origin *origin, envelope *sig
 		// A spine with a wrong clock has sealed the binding's handle. The refusal makes the phone register again.
 		if binding.Route.SpineGroup == origin.route.SpineGroup && handle.IsEpochOutOfRange(binding.Route.SpineHandle[:], origin.route.SpineHandle[:]) {
 			l.refuseEnvelope(now, origin, wire.Refusal{Reason: wire.ReasonStaleKey}, "stale_spine_handle")
+		} else if l.replica.IsLeader() {
+			l.calls.HandleRefresh(now, &member.identity)
 		}
 	case l.senderQuota.Check(now, getQuotaKey(member.identity[:]), node.ClassRegister) != admission.Accept:
 		l.Metrics.CountDrop("sender_quota")
 	case isRevoked:
 		l.Metrics.CountRefusal("denied")
 		delivery := signaling.Delivery{Kind: signaling.KindRefusal, Refusal: wire.Refusal{Reason: wire.ReasonDenied}}
-		l.sendDelivery(&origin.route, &delivery, origin.getReplyFraming(now))
+		l.downlink.SendDelivery(&origin.route, &delivery, origin.getReplyFraming(now))
 	case binding.Version >= refresh.Version:
-		l.sendOutranked(&origin.route, refresh.Version, newCallFraming(now, wire.FlagRetransmission))
+		l.sendOutranked(&origin.route, refresh.Version, downlink.NewCallFraming(now, wire.FlagRetransmission))
 	case !l.replica.Submit(now, &registry.Request{
 		Identity: member.identity, HeldVersion: refresh.Version, HeldTenure: refresh.Tenure, IsRefresh: true,
 		Device: refresh.Device, Incarnation: refresh.Incarnation, Route: origin.route,
@@ -50,6 +53,6 @@ func (l *Lighthouse) handleRefresh(now clock.Time, origin *origin, envelope *sig
 
 // sendOutranked ends the tenure of the phone at the end of route, which began at version or before. After
 // a loss of data, the binding's own tenure may be lower than that phone's.
-func (l *Lighthouse) sendOutranked(route *registry.Route, version uint64, framing framing) {
-	l.sendSuperseded(route, &registry.Binding{Version: version, Tenure: version + 1}, framing)
+func (l *Lighthouse) sendOutranked(route *registry.Route, version uint64, framing downlink.Framing) {
+	l.downlink.SendSuperseded(route, version, version+1, framing)
 }

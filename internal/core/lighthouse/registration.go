@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/vanterra/mist/internal/core/admission"
+	"github.com/vanterra/mist/internal/core/lighthouse/downlink"
 	"github.com/vanterra/mist/internal/core/lighthouse/registry"
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
@@ -96,7 +97,7 @@ func (l *Lighthouse) processRegistration(now clock.Time, origin *origin, kind si
 		if isAuthentic && !l.isRevoked(&member.identity) {
 			delivery.Refusal.RetryAfter = timing.ExpiryRetryInterval // The only cause is this router's wall clock, which may be wrong.
 		}
-		l.sendDelivery(&origin.route, &delivery, origin.getReplyFraming(now))
+		l.downlink.SendDelivery(&origin.route, &delivery, origin.getReplyFraming(now))
 		return
 	}
 	switch l.senderQuota.Check(now, getQuotaKey(member.identity[:]), node.ClassRegister) {
@@ -169,6 +170,7 @@ func (l *Lighthouse) submitRegistration(now clock.Time, origin *origin, member *
 		Device:            registration.Device,
 		Incarnation:       registration.Incarnation,
 		RequestID:         registration.RequestID,
+		ClaimNonce:        registration.ClaimNonce,
 		Takeover:          registration.Takeover,
 		VersionOffset:     uint16(l.Random.IntN(registry.VersionOffsetLimit)),
 		Logout:            registration.Logout,
@@ -178,12 +180,11 @@ func (l *Lighthouse) submitRegistration(now clock.Time, origin *origin, member *
 		Flags:             origin.flags,
 		Resume:            origin.resume,
 	}
-	if registration.Takeover && origin.isStandby {
+	if registration.Takeover && origin.isFromMember {
 		return true // A logout relies on a takeover's deadline, and no link has checked that since it was kept.
 	}
-	if l.heldInvites.byCallee.Get(member.identity) != nil {
+	if l.calls.HasAttempts(&member.identity) {
 		l.shareRequest(now, origin)
-		l.announceWake(now, &member.identity, registration)
 	}
 	if registration.Takeover {
 		request.VersionFloor = l.replica.GetVersionFloor(&member.identity)
@@ -202,15 +203,15 @@ func (l *Lighthouse) sendResult(now clock.Time, result *registry.Result) {
 	request, binding := &result.Request, &result.Binding
 	if request.IsRefresh {
 		if result.Displaced.SpineGroup != 0 {
-			l.sendOutranked(&result.Displaced, binding.Version, newCallFraming(now, wire.FlagRetransmission))
+			l.sendOutranked(&result.Displaced, binding.Version, downlink.NewCallFraming(now, wire.FlagRetransmission))
 		}
 		if result.Outcome == registry.Superseded {
-			l.sendOutranked(&request.Route, request.HeldVersion, newCallFraming(now, wire.FlagRetransmission))
+			l.sendOutranked(&request.Route, request.HeldVersion, downlink.NewCallFraming(now, wire.FlagRetransmission))
 		}
 		return
 	}
 	if result.Displaced.SpineGroup != 0 && !request.Logout {
-		l.sendSuperseded(&result.Displaced, binding, newCallFraming(now, wire.FlagRetransmission))
+		l.downlink.SendSuperseded(&result.Displaced, binding.Version, binding.Tenure, downlink.NewCallFraming(now, wire.FlagRetransmission))
 	}
 
 	delivery := signaling.Delivery{Kind: signaling.KindRegistration, Reply: signaling.RegistrationReply{
@@ -223,20 +224,13 @@ func (l *Lighthouse) sendResult(now clock.Time, result *registry.Result) {
 	if (result.Outcome == registry.Committed || result.Outcome == registry.Acknowledged) && !request.Logout {
 		l.sealHandle(delivery.Reply.Sender[:], handle.KindSender, &contents{locator: signaling.NewLocator(&request.Identity), tenure: binding.Tenure, key: request.Route.Key})
 		delivery.Reply.TURN, delivery.Reply.Token = l.turnIssuer.IssueCredential(l.ReadWallClock()), binding.PushToken.GetStatus()
+		delivery.Reply.HasRecords = l.calls.HasRecords(now, &request.Identity, request.ClaimNonce)
 	}
-	l.sendDelivery(&request.Route, &delivery, newRegistrationFraming(now, request.Flags))
+	l.downlink.SendDelivery(&request.Route, &delivery, downlink.NewRegistrationFraming(now, request.Flags))
 }
 
 // sealResumeHandle returns the handle by which a phone resumes or refreshes the registration that has key.
 func (l *Lighthouse) sealResumeHandle(id *identity.ID, certificateExpiry int64, key *crypt.LayerKey) (sealed handle.Resume) {
 	l.sealHandle(sealed[:], handle.KindResume, &contents{identity: *id, certificateExpiry: certificateExpiry, key: signaling.DeriveResumeSecret(key)})
 	return sealed
-}
-
-// sendSuperseded tells the phone at the end of route that binding has ended its tenure.
-func (l *Lighthouse) sendSuperseded(route *registry.Route, binding *registry.Binding, framing framing) {
-	delivery := signaling.Delivery{
-		Kind: signaling.KindRefusal, Version: binding.Version, Tenure: binding.Tenure, Refusal: wire.Refusal{Reason: wire.ReasonSuperseded},
-	}
-	l.sendDelivery(route, &delivery, framing)
 }

@@ -6,17 +6,13 @@ import (
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/codec"
+	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
-const (
-	// standbyMarker is the first byte of a standbyRequest. It differs from inviteCopyMarker, and from every
-	// signaling.Kind and referralKind.
-	standbyMarker = 0x21
-	// maxStandbyRequests exceeds the wakes and roams of one group in twice timing.StandbyRequestLifetime at the design load.
-	maxStandbyRequests = 4096
-)
+// maxStandbyRequests exceeds the wakes and roams of one group in twice timing.StandbyRequestLifetime at the design load.
+const maxStandbyRequests = 4096
 
 // standbyRequest is a registration that the followers keep, so that the winner of an election processes it without
 // waiting for the phone's retransmission. To the registry it is a duplicate that the network may always produce.
@@ -29,9 +25,9 @@ type standbyRequest struct {
 }
 
 func (s *standbyRequest) transcode(c *codec.Codec) {
-	marker := uint8(standbyMarker)
-	codec.Uint8(c, &marker)
-	c.Require(marker == standbyMarker)
+	kind := signaling.KindStandbyRequest
+	codec.Uint8(c, &kind)
+	c.Require(kind == signaling.KindStandbyRequest)
 	codec.Uint16(c, &s.spineGroup)
 	c.Rest(&s.payload)
 }
@@ -42,7 +38,7 @@ func (s *standbyRequest) parse(source []byte) bool {
 
 // shareRequest passes the registration of origin to the other members, and keeps it unless this member leads.
 func (l *Lighthouse) shareRequest(now clock.Time, origin *origin) {
-	if origin.isStandby || origin.payload == nil {
+	if origin.isFromMember || origin.payload == nil {
 		return
 	}
 	request := standbyRequest{origin.route.SpineGroup, origin.payload, origin.deadline}
@@ -85,7 +81,7 @@ func (l *Lighthouse) advanceStandbyRequests(now clock.Time) clock.Time {
 				// Erasing in batches saves a follower one wake-up for each request.
 				return request.deadline.Add(timing.StandbyRequestLifetime)
 			}
-			l.handleEnvelope(now, origin{class: node.ClassRegister, deadline: request.deadline, payload: request.payload, isStandby: true}, request.spineGroup)
+			l.handleEnvelope(now, origin{class: node.ClassRegister, deadline: request.deadline, payload: request.payload, isFromMember: true}, request.spineGroup)
 			next = now
 		}
 		clear(request.payload)

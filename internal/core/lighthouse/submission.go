@@ -2,15 +2,22 @@ package lighthouse
 
 import (
 	"github.com/vanterra/mist/internal/core/admission"
+	"github.com/vanterra/mist/internal/core/lighthouse/calls"
 	"github.com/vanterra/mist/internal/core/lighthouse/registry"
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/handle"
+	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
+	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
+
+// maxFinalMessages is the number of a sender's messages per timing.QuotaWindow that may become end records. The others are
+// ordinary in-call messages that get no receipt, so their sender repeats them.
+const maxFinalMessages = 24
 
 // handleSubmission is the sender's half of routing: it authenticates envelope and forwards its body
 // to the recipient's group, with a reply handle in place of the sender's identity.
@@ -45,17 +52,15 @@ func (l *Lighthouse) routeSubmission(now clock.Time, origin *origin, sender *con
 	id, binding, found := l.replica.LookupPrefix(sender.locator.Prefix)
 	switch {
 	case !l.servesSlot(int(sender.locator.Slot)):
-		message := referral{kind: referSubmission, count: origin.referralCount, flags: origin.flags, route: origin.route, phone: *sender, payload: plaintext}
-		l.referToOwner(int(sender.locator.Slot), &message, origin.class, origin.deadline)
+		l.referToOwner(int(sender.locator.Slot), newSubmissionReferral(origin, sender, plaintext), origin.class, origin.deadline)
 	case !found && origin.class == node.ClassInvite && l.replica.HasLease(now):
-		// The group has lost the binding. This reason makes phones of every release refresh theirs.
+		// The group has lost the binding. This reason makes the phone refresh its own.
 		l.refuseEnvelope(now, origin, wire.Refusal{Reason: wire.ReasonStaleKey}, "unknown_sender")
 	case !found:
 		l.Metrics.CountDrop("replica_behind")
 	case binding.Tenure > sender.tenure:
 		l.Metrics.CountRefusal("superseded")
-		l.sendSuperseded(&origin.route, &binding, origin.getReplyFraming(now))
-		l.forwardSupersededVerdict(now, &binding, &submission)
+		l.downlink.SendSuperseded(&origin.route, binding.Version, binding.Tenure, origin.getReplyFraming(now))
 	case origin.class == node.ClassInvite && binding.Tenure == sender.tenure && l.replica.HasLostDisplacement(&id, &binding):
 		l.Metrics.CountRefusal("superseded")
 		l.sendOutranked(&origin.route, binding.Version, origin.getReplyFraming(now))
@@ -63,26 +68,30 @@ func (l *Lighthouse) routeSubmission(now clock.Time, origin *origin, sender *con
 		l.refuseSubmission(now, origin, &submission, &binding, wire.ReasonDenied, "denied")
 	case verdict == admission.Refuse:
 		l.refuseSubmission(now, origin, &submission, &binding, wire.ReasonOverload, "sender_quota")
-	case submission.Kind == signaling.KindDismissal:
-		l.eraseDecidedInvite(now, &id, submission.Call)
-	case submission.Kind == signaling.KindSuspension:
-		l.handleSuspension(now, origin, sender, &id, &binding, &submission)
-	case origin.class == node.ClassInvite && !l.hasRevocations:
-		l.refuseSubmission(now, origin, &submission, &binding, wire.ReasonOverload, "revocations_behind")
-	case origin.class == node.ClassInvite && !l.admitInvite(now, submission.CalleeGroup, submission.Tag):
-		l.refuseSubmission(now, origin, &submission, &binding, wire.ReasonOverload, "lighthouse_group_overload")
+	case submission.Kind.IsAddressedByIdentity():
+		l.forwardInvite(now, origin, sender, &binding, &submission)
+	case submission.Kind == signaling.KindInCall:
+		l.handleInCall(now, origin, sender, &id, &binding, &submission)
 	default:
-		// The peer chooses its handle, and must not be able to suppress a receipt by one that does not open.
-		if isOpened := l.forwardSubmission(now, origin, &submission, sender); !isOpened && submission.RequestsReceipt {
-			l.answerSubmission(now, origin, &submission, &binding, wire.ReasonForwarded)
-		}
-		if submission.Kind == signaling.KindInCall && submission.IsVerdict {
-			l.eraseDecidedInvite(now, &id, signaling.GetCallPrefix(submission.Body))
-		}
-		if submission.Kind == signaling.KindInCall && submission.DefersVerdict {
-			l.scheduleSecondPush(now, &id, signaling.GetCallPrefix(submission.Body))
-		}
+		l.handleRequest(now, origin, sender, &id, &binding, &submission)
 	}
+}
+
+func (l *Lighthouse) forwardInvite(now clock.Time, origin *origin, sender *contents, binding *registry.Binding, submission *signaling.Submission) {
+	if !l.hasRevocations {
+		l.refuseSubmission(now, origin, submission, binding, wire.ReasonOverload, "revocations_behind")
+		return
+	}
+	if !l.admitInvite(now, submission.CalleeGroup, submission.Tag) {
+		l.refuseSubmission(now, origin, submission, binding, wire.ReasonOverload, "lighthouse_group_overload")
+		return
+	}
+	forward := signaling.Forward{
+		Kind: submission.Kind, Flags: origin.flags, Age: submission.Age, IsLifetimeExtended: submission.IsLifetimeExtended,
+		Callee: submission.Callee, CallID: submission.CallID, Tag: submission.Tag, From: l.sealReplyHandle(sender), Body: submission.Body,
+	}
+	forward.IsLowPriority = l.callers.recordFrame(now, getQuotaKey(sender.locator.Prefix[:]), submission.Tag, l.Random.IntN(frameCountStep) == 0)
+	l.sendForward(now, &forward, submission.CalleeGroup, origin.deadline)
 }
 
 // admitInvite decides by the delay of the callee's group, unless that is this one.
@@ -91,29 +100,72 @@ func (l *Lighthouse) admitInvite(now clock.Time, calleeGroup topology.GroupID, t
 	return gate == nil || calleeGroup == l.view.Self.Group || gate.Admit(now, admission.Request{Kind: admission.KindInvite, Tag: tag, Cost: 1})
 }
 
-// forwardSubmission reports false if this group cannot open the peer handle of submission.
-func (l *Lighthouse) forwardSubmission(now clock.Time, origin *origin, submission *signaling.Submission, sender *contents) bool {
+func (l *Lighthouse) handleInCall(now clock.Time, origin *origin, sender *contents, id *identity.ID, binding *registry.Binding, submission *signaling.Submission) {
+	if submission.IsFinal && l.finalQuota.CountRequest(now, getQuotaKey(id[:])) > maxFinalMessages {
+		submission.IsFinal, submission.RequestsReceipt = false, false
+	}
+	// The peer chooses its handle, and must not be able to suppress a receipt by one that does not open.
+	if isOpened := l.forwardInCall(now, sender, submission, origin.flags, origin.deadline); !isOpened && (submission.RequestsReceipt || submission.IsFinal) {
+		l.answerSubmission(now, origin, submission, binding, wire.ReasonForwarded)
+	}
+	prefix := signaling.GetCallPrefix(submission.Body)
+	l.calls.RepeatEndRecord(now, id, binding, prefix, &origin.route, origin.flags)
+	if !submission.AcknowledgesRecord {
+		return
+	}
+	if callID, found := l.calls.FindClaimedCall(id, prefix); found {
+		l.handleRequest(now, origin, sender, id, binding, &signaling.Submission{Kind: signaling.KindInboxRequest, Acknowledged: []signaling.CallID{callID}})
+	}
+}
+
+// forwardInCall reports false if this group cannot open the peer handle of submission.
+func (l *Lighthouse) forwardInCall(now clock.Time, sender *contents, submission *signaling.Submission, flags wire.Flags, deadline clock.Time) bool {
 	forward := signaling.Forward{
-		Kind: submission.Kind, Flags: origin.flags, Age: submission.Age, Callee: submission.Callee, Tag: submission.Tag, Body: submission.Body,
-		OmitsFrom: submission.OmitsFrom, RequestsRenewal: submission.RequestsRenewal && submission.Kind == signaling.KindInCall,
+		Kind: signaling.KindInCall, Flags: flags, Tag: submission.Tag, From: l.sealReplyHandle(sender), Body: submission.Body,
+		OmitsFrom: submission.OmitsFrom, RequestsRenewal: submission.RequestsRenewal, IsFinal: submission.IsFinal,
 	}
-	if submission.Kind == signaling.KindInvite {
-		forward.IsLowPriority = l.callers.recordAttempt(now, getQuotaKey(sender.locator.Prefix[:]), submission.Tag)
+	peer, opened := l.openHandle(handle.KindPeer, submission.To[:])
+	if !opened {
+		l.referPeerHandle(int(sender.locator.Slot), &submission.To, &forward, deadline)
+		return false
 	}
-	sender.issueMinute = l.readMinute()
-	l.Random.Fill(sender.salt[:])
-	l.sealHandle(forward.From[:], handle.KindReply, sender)
-	group := submission.CalleeGroup
-	if submission.Kind == signaling.KindInCall {
-		peer, opened := l.openHandle(handle.KindPeer, submission.To[:])
-		if !opened {
-			l.referPeerHandle(int(sender.locator.Slot), &submission.To, &forward, origin.deadline)
-			return false
-		}
-		group, forward.To, forward.RequestsReceipt = peer.group, peer.reply, submission.RequestsReceipt
-	}
-	l.sendForward(now, &forward, group, origin.deadline)
+	forward.To, forward.RequestsReceipt = peer.reply, submission.RequestsReceipt
+	l.sendForward(now, &forward, peer.group, deadline)
 	return true
+}
+
+// forwardClaim sends the body of a granted claim like an in-call message.
+func (l *Lighthouse) forwardClaim(now clock.Time, claim *calls.Request) {
+	sender := contents{locator: signaling.NewLocator(&claim.Identity), tenure: claim.Tenure}
+	l.forwardInCall(now, &sender, &claim.Submission, claim.Flags, now.Add(timing.CoreLifetime))
+}
+
+func (l *Lighthouse) sealReplyHandle(sender *contents) (sealed handle.Reply) {
+	reply := contents{locator: sender.locator, tenure: sender.tenure, issueMinute: l.readMinute()}
+	l.Random.Fill(reply.salt[:])
+	l.sealHandle(sealed[:], handle.KindReply, &reply)
+	return sealed
+}
+
+// handleRequest passes a claim, an inbox request or a suspension to the leader.
+func (l *Lighthouse) handleRequest(now clock.Time, origin *origin, sender *contents, id *identity.ID, binding *registry.Binding, submission *signaling.Submission) {
+	if !l.replica.IsLeader() {
+		l.referToLeader(newSubmissionReferral(origin, sender, submission.Append(l.buffers.plaintext[:0])), origin.class, origin.deadline, origin.isFromMember)
+		return
+	}
+	request := calls.Request{Submission: *submission, Identity: *id, Tenure: sender.tenure, Route: origin.route, Flags: origin.flags}
+	switch {
+	case !l.replica.HasLease(now):
+		l.Metrics.CountDrop("no_lease")
+	case binding.Tenure < sender.tenure || binding.Version < submission.Version:
+		l.Metrics.CountDrop("replica_behind")
+	case submission.Kind == signaling.KindClaim:
+		l.calls.HandleClaim(now, &request)
+	case submission.Kind == signaling.KindInboxRequest:
+		l.calls.HandleInboxRequest(now, &request)
+	case l.calls.HandleSuspension(now, &request, binding):
+		l.broadcastNotice(now, &notice{kind: signaling.KindSuspensionNotice, phone: *id, version: submission.Version})
+	}
 }
 
 // sendForward passes forward to a group, which may be this one.
@@ -122,12 +174,24 @@ func (l *Lighthouse) sendForward(now clock.Time, forward *signaling.Forward, gro
 		l.deliverForward(now, forward, forwardSource{group: group, deadline: deadline})
 		return
 	}
-	route, found := l.Network.SelectRoute(node.NewGroupDestination(topology.Lighthouse, group), forward.Flags.GetPolicy(node.SelectNearest))
+	route, found := l.Network.SelectRoute(node.NewGroupDestination(topology.Lighthouse, group), getPolicy(forward))
 	if !found {
 		l.Metrics.CountDrop("no_lighthouse")
 		return
 	}
 	l.Network.Forward(route, forward.Kind.GetClass(), deadline, forward.Append(l.buffers.output[:0]))
+}
+
+// needsLeader reports whether only the leader of the recipient's group can handle forward.
+func needsLeader(forward *signaling.Forward) bool {
+	return forward.Kind.IsAddressedByIdentity() || forward.IsFinal
+}
+
+func getPolicy(forward *signaling.Forward) node.Policy {
+	if needsLeader(forward) {
+		return forward.Flags.GetPolicy(node.SelectLeader)
+	}
+	return forward.Flags.GetPolicy(node.SelectNearest)
 }
 
 func (l *Lighthouse) refuseSubmission(now clock.Time, origin *origin, submission *signaling.Submission, binding *registry.Binding, reason wire.Reason, metricReason string) {
@@ -139,5 +203,5 @@ func (l *Lighthouse) answerSubmission(now clock.Time, origin *origin, submission
 	delivery := signaling.Delivery{
 		Kind: signaling.KindRefusal, Version: binding.Version, Tenure: binding.Tenure, Refusal: wire.Refusal{Reason: reason, Tag: submission.Tag},
 	}
-	l.sendDelivery(&origin.route, &delivery, origin.getReplyFraming(now))
+	l.downlink.SendDelivery(&origin.route, &delivery, origin.getReplyFraming(now))
 }

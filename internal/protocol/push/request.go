@@ -15,11 +15,13 @@ const (
 	ReplySize = 1 + crypt.LayerOverhead + 1 + 1 + len(AttemptID{})
 )
 
-// AttemptID names a call attempt to a gateway. The members of the callee's lighthouse group derive the same
-// one, which neither the caller nor the gateway can compute.
+// BurstSize is the number of pushes that a gateway lets a subscription get ahead of timing.PushRefillInterval.
+const BurstSize = 10
+
+// AttemptID names one push to a gateway, which merges the requests that have it. It is random.
 type AttemptID [16]byte
 
-// Request is the datagram by which a lighthouse asks a gateway for the one push of an attempt. It is
+// Request is the datagram by which a lighthouse asks a gateway for one push. It is
 // repeated until a Reply has a status other than StatusPending.
 type Request struct {
 	// GatewayIndex is the lighthouse's reference for the gateway, below 128.

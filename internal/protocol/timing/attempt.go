@@ -14,6 +14,8 @@ const (
 	AttemptRetention = MaxFrameLifetime + FenceMargin + RetainedTimeStep
 	// AttemptRecoveryTime is how long a new leader waits for the callers of pending records to transmit again.
 	AttemptRecoveryTime = 10 * time.Second
+	// DisplacementCopyInterval separates the batches of notices of takeovers for a member that has reconnected.
+	DisplacementCopyInterval = 20 * time.Millisecond
 	// CallerWindow is the period in which a caller's lighthouse counts its attempts. It exceeds MaxAttempt.
 	CallerWindow = 130 * time.Second
 )

@@ -92,19 +92,24 @@ func (a *Attempt[State]) IsLive(now clock.Time) bool {
 func (a *Attempt[State]) IsScheduled() bool { return a.ownerTime != clock.Never }
 
 // GetAge returns an upper bound on the time since StartTime, on any clock.
-func (a *Attempt[State]) GetAge(now clock.Time) time.Duration { return clock.Stretch(now.Sub(a.StartTime)) }
+func (a *Attempt[State]) GetAge(now clock.Time) time.Duration {
+	return clock.Stretch(now.Sub(a.StartTime))
+}
 
 // recordTimes merges the times of transmission, which has passed its spine no earlier than CoreLifetime before its deadline.
 func (a *Attempt[State]) recordTimes(now clock.Time, transmission *Transmission) {
 	spineTime := transmission.Deadline.Add(-timing.CoreLifetime)
-	a.StartTime = max(a.StartTime, timer.RoundDown(spineTime.Add(-clock.Stretch(transmission.Forward.Age))))
 	a.erasureTime = max(a.erasureTime, timer.RoundDown(spineTime.Add(timing.AttemptRetention)))
 
 	// The caller has sent the frame at most FrameLifetime, or else MaxFrameLifetime, before its deadline.
-	expiryTime := transmission.Deadline
-	if !transmission.Forward.IsLifetimeExtended {
-		expiryTime = expiryTime.Add(clock.Shrink(timing.MaxFrameLifetime - timing.FrameLifetime))
+	const extension = timing.MaxFrameLifetime - timing.FrameLifetime
+	age, expiryTime := transmission.Forward.Age, transmission.Deadline
+	if transmission.Forward.IsLifetimeExtended {
+		age += extension
+	} else {
+		expiryTime = expiryTime.Add(clock.Shrink(extension))
 	}
+	a.StartTime = max(a.StartTime, timer.RoundDown(spineTime.Add(-clock.Stretch(age))))
 	if expiryTime = timer.RoundDown(expiryTime); expiryTime >= a.ExpiryTime {
 		a.ExpiryTime, a.ConfirmationTime = expiryTime, min(transmission.ConfirmationTime, timer.RoundDown(now))
 		a.From = transmission.From

@@ -126,7 +126,9 @@ func (t *Table[State]) IterateRecent(callee [handle.PrefixSize]byte) iter.Seq[*A
 }
 
 // HasCallee reports whether the table has an attempt for callee.
-func (t *Table[State]) HasCallee(callee [handle.PrefixSize]byte) bool { return t.byCallee.Get(callee) != nil }
+func (t *Table[State]) HasCallee(callee [handle.PrefixSize]byte) bool {
+	return t.byCallee.Get(callee) != nil
+}
 
 // Schedule makes Advance pass attempt to its handler at dueTime, which may be clock.Never.
 func (t *Table[State]) Schedule(attempt *Attempt[State], dueTime clock.Time) {
@@ -134,8 +136,11 @@ func (t *Table[State]) Schedule(attempt *Attempt[State], dueTime clock.Time) {
 	t.timers.Set(attempt, min(dueTime, attempt.erasureTime))
 }
 
-// Advance erases the expired attempts, calls handleTimer for the scheduled ones, and returns when it must run again.
-func (t *Table[State]) Advance(now clock.Time, handleTimer func(clock.Time, *Attempt[State])) clock.Time {
+// GetNextTime returns when Advance must run.
+func (t *Table[State]) GetNextTime() clock.Time { return t.timers.GetNextTime() }
+
+// Advance erases the expired attempts, and calls handleTimer for the scheduled ones.
+func (t *Table[State]) Advance(now clock.Time, handleTimer func(clock.Time, *Attempt[State])) {
 	for attempt := range t.timers.IterateDue(now) {
 		if now >= attempt.erasureTime {
 			t.remove(attempt)
@@ -144,7 +149,6 @@ func (t *Table[State]) Advance(now clock.Time, handleTimer func(clock.Time, *Att
 		t.Schedule(attempt, clock.Never)
 		handleTimer(now, attempt)
 	}
-	return t.timers.GetNextTime()
 }
 
 // Clear erases all attempts.

@@ -57,14 +57,14 @@ func (s *Sender) SetView(view *topology.View) { s.view = view }
 // Erase clears the copies of the frames that were sent.
 func (s *Sender) Erase() { s.buffers = buffers{} }
 
-// SendDelivery seals delivery for the phone at the end of route.
-func (s *Sender) SendDelivery(route *registry.Route, delivery *signaling.Delivery, framing Framing) {
+// SendDelivery seals delivery for the phone at the end of route, and reports whether a link may carry it.
+func (s *Sender) SendDelivery(route *registry.Route, delivery *signaling.Delivery, framing Framing) bool {
 	kind := wire.DownlinkDelivery
 	if delivery.Reply.Sender != (handle.Sender{}) {
 		kind = wire.DownlinkCommitted
 	}
 	sealed := route.Key.Seal(s.buffers.sealed[:0], crypt.Downlink, delivery.Append(s.buffers.plaintext[:0]))
-	s.sendDown(route, delivery.Kind.GetClass(), kind, sealed, framing, needsLease(delivery))
+	return s.sendDown(route, delivery.Kind.GetClass(), kind, sealed, framing, needsLease(delivery))
 }
 
 // needsLease reports whether the fence covers delivery.
@@ -95,7 +95,7 @@ func (s *Sender) SendPlaintext(route *registry.Route, plaintext []byte, framing 
 	s.sendDown(route, node.ClassInCall, wire.DownlinkDelivery, route.Key.Seal(s.buffers.sealed[:0], crypt.Downlink, plaintext), framing, false)
 }
 
-func (s *Sender) sendDown(route *registry.Route, class node.Class, kind wire.DownlinkKind, payload []byte, framing Framing, needsLease bool) {
+func (s *Sender) sendDown(route *registry.Route, class node.Class, kind wire.DownlinkKind, payload []byte, framing Framing, needsLease bool) bool {
 	// Only a link that started before the lease shows that the lease has expired while this machine's clock stood still.
 	latestStartTime := clock.Never
 	if needsLease {
@@ -112,10 +112,11 @@ func (s *Sender) sendDown(route *registry.Route, class node.Class, kind wire.Dow
 	}
 	if !found {
 		s.environment.Metrics.CountDrop("no_spine")
-		return
+		return false
 	}
 	down := wire.Down{Flags: framing.Flags, Kind: kind, PaddedSize: framing.PaddedSize, Route: route.SpineHandle[:], Payload: payload}
 	network.Forward(nextHop, class, framing.Deadline, down.Append(s.buffers.output[:0], topology.Spine))
+	return true
 }
 
 func (s *Sender) findSpine(group topology.GroupID, latestStartTime clock.Time) (topology.RouterID, bool) {

@@ -4,6 +4,7 @@ package timer
 import (
 	"container/heap"
 	"iter"
+	"slices"
 
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
@@ -16,7 +17,9 @@ func RoundDown(exactTime clock.Time) clock.Time {
 }
 
 // RoundUp returns the earliest multiple of timing.RetainedTimeStep that is after exactTime.
-func RoundUp(exactTime clock.Time) clock.Time { return RoundDown(exactTime).Add(timing.RetainedTimeStep) }
+func RoundUp(exactTime clock.Time) clock.Time {
+	return RoundDown(exactTime).Add(timing.RetainedTimeStep)
+}
 
 // Timer is embedded in the elements of a Queue. Its zero value is stopped.
 type Timer struct {
@@ -69,6 +72,9 @@ func (q *Queue[E]) IterateDue(now clock.Time) iter.Seq[E] {
 		}
 	}
 }
+
+// ListElements returns a copy of the queue, in no order.
+func (q *Queue[E]) ListElements() []E { return slices.Clone(q.elements) }
 
 // GetLateElement returns a leaf of the heap, which must not be empty. It is typically among the last to become due.
 func (q *Queue[E]) GetLateElement() E { return q.elements[len(q.elements)-1] }

@@ -69,6 +69,7 @@ func (f *Forward) transcode(c *codec.Codec) {
 		c.Array(f.CallID[:])
 	} else {
 		TranscodeBody(c, &f.Body)
+		c.Require(!f.IsFinal || len(f.Body) <= MaxFinalBodySize)
 	}
 }
 

@@ -26,6 +26,15 @@ func (s *RecordState) transcode(c *codec.Codec) {
 	c.Require(*s <= RecordAcknowledged)
 }
 
+// MaxFinalBodySize is the longest body of a message with IsFinal.
+const MaxFinalBodySize = 84
+
+// GetEndRecordID returns the ID of the end record of the call with prefix. It differs from that of the call's own record.
+func GetEndRecordID(prefix CallPrefix) (id CallID) {
+	copy(id[:], prefix[:])
+	return id
+}
+
 const (
 	// MaxListedCalls bounds Submission.Acknowledged and Submission.Released in a KindInboxRequest.
 	MaxListedCalls = 16

@@ -117,6 +117,9 @@ const (
 // DeviceVersionGap is the number of versions that a change of device skips.
 const DeviceVersionGap = 1_000_000
 
+// TakeoverVersionGap is the number of versions that a takeover skips if the device stays, so that no delayed request undoes it.
+const TakeoverVersionGap = DeviceVersionGap / 10
+
 // RegistrationReply answers a Registration.
 type RegistrationReply struct {
 	Status    Status

@@ -65,6 +65,7 @@ func (s *Submission) transcode(c *codec.Codec) {
 		c.Array(s.To[:])
 		c.Bits(&s.OmitsFrom, &s.RequestsReceipt, &s.RequestsRenewal, &s.AcknowledgesRecord, &s.IsFinal)
 		TranscodeBody(c, &s.Body)
+		c.Require(!s.IsFinal || len(s.Body) <= MaxFinalBodySize)
 	case KindClaim:
 		c.Array(s.CallID[:])
 		codec.Uint64(c, &s.Nonce)

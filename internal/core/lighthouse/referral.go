@@ -12,87 +12,72 @@ import (
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
-// referralKind is the first byte of a referral. It differs from every signaling.Kind.
-type referralKind uint8
-
-const (
-	// referRegistration holds a full registration, whose proof the owner verifies.
-	referRegistration referralKind = iota + 0x10
-	// referSubmission holds a submission and the contents of its sender handle.
-	referSubmission
-	// referDelivery holds a forward and the contents of its box or reply handle.
-	referDelivery
-	// referPeerHandle holds a forward and the peer handle that names its recipient.
-	referPeerHandle
-	// referForward holds a forward from the group that has opened that peer handle, or from a member without a lease.
-	referForward
-)
-
 // maxReferralCount ends the loop between two groups while neither serves a slot.
 const maxReferralCount = 3
 
-// resumeOptionType is the type of the optional field that holds referral.resume.
-const resumeOptionType = codec.OptionBit | 1
-
 // referral carries a message between the group whose keys open it and the group that has the binding.
-// The two differ after a move of slots, until the phones have new handles and the new directory.
+// The two differ after a move of slots, until the phones have new handles and the new directory. It also carries a message from a
+// follower to its leader.
 type referral struct {
-	kind referralKind
-	// count is the number of referrals that the message has taken.
+	kind signaling.Kind
+	// count is the number of times that the message has passed between groups.
 	count uint8
 	flags wire.Flags
-	route registry.Route // referRegistration, referSubmission
-	// resume is sealed by the group to which the phone sends its refreshes. It is zero if the field is absent.
-	resume handle.Resume // referRegistration
+	route registry.Route // KindReferRegistration, KindReferSubmission
+	// resume is sealed by the group to which the phone sends its refreshes.
+	resume handle.Resume // KindReferRegistration
 	// phone has the locator, tenure and issueMinute of the sender or recipient.
-	phone contents    // referSubmission, referDelivery
-	peer  handle.Peer // referPeerHandle
+	phone contents    // KindReferSubmission, KindReferDelivery
+	peer  handle.Peer // KindReferPeerHandle
 	// senderGroup has sealed the From of a forward.
 	senderGroup topology.GroupID
 	payload     []byte
 }
 
-func (r *referral) hasPhone() bool { return r.kind == referSubmission || r.kind == referDelivery }
+func (r *referral) hasPhone() bool {
+	return r.kind == signaling.KindReferSubmission || r.kind == signaling.KindReferDelivery
+}
 
 func (r *referral) transcode(c *codec.Codec) {
 	codec.Uint8(c, &r.kind)
 	codec.Uint8(c, &r.count)
 	codec.Uint8(c, &r.flags)
-	c.Require(r.kind >= referRegistration && r.kind <= referForward && r.count > 0 && r.flags&^wire.PhoneFlags == 0)
-	if r.kind <= referSubmission {
+	c.Require(r.kind >= signaling.KindReferRegistration && r.kind <= signaling.KindReferForward && r.flags&^wire.PhoneFlags == 0)
+	if r.kind <= signaling.KindReferSubmission {
 		codec.Uint16(c, &r.route.SpineGroup)
 		c.Array(r.route.SpineHandle[:])
 		c.Array(r.route.Key[:])
 	} else {
 		codec.Uint16(c, &r.senderGroup)
 	}
+	if r.kind == signaling.KindReferRegistration {
+		c.Array(r.resume[:])
+	}
 	if r.hasPhone() {
 		r.phone.locator.Transcode(c)
 		codec.Uint64(c, &r.phone.tenure)
 		codec.Uint16(c, &r.phone.issueMinute)
 	}
-	if r.kind == referPeerHandle {
+	if r.kind == signaling.KindReferPeerHandle {
 		c.Array(r.peer[:])
 	}
 	c.Rest(&r.payload)
 }
 
 func (r *referral) append(destination []byte) []byte {
-	if r.resume != (handle.Resume{}) {
-		destination = codec.AppendOption(destination, resumeOptionType, r.resume[:])
-	}
 	return codec.Append(destination, func(c *codec.Codec) { r.transcode(c) })
 }
 
 func (r *referral) parse(source []byte) bool {
-	if value, _ := codec.FindOption(source, resumeOptionType); len(value) == handle.ResumeSize {
-		r.resume = handle.Resume(value)
-	}
 	return codec.Parse(codec.SkipOptions(source), func(c *codec.Codec) { r.transcode(c) })
 }
 
+func newSubmissionReferral(origin *origin, sender *contents, plaintext []byte) *referral {
+	return &referral{kind: signaling.KindReferSubmission, count: origin.referralCount, flags: origin.flags, route: origin.route, phone: *sender, payload: plaintext}
+}
+
 // newForwardReferral returns a referral whose payload is valid until the next delivery.
-func (l *Lighthouse) newForwardReferral(kind referralKind, forward *signaling.Forward, source forwardSource) referral {
+func (l *Lighthouse) newForwardReferral(kind signaling.Kind, forward *signaling.Forward, source forwardSource) referral {
 	return referral{kind: kind, count: source.referralCount, flags: forward.Flags, senderGroup: source.group, payload: forward.Append(l.buffers.plaintext[:0])}
 }
 
@@ -107,10 +92,10 @@ func (l *Lighthouse) referToOwner(slot int, message *referral, class node.Class,
 	l.sendReferral(owner, message, class, deadline)
 }
 
-// referPeerHandle sends a peer handle that this group cannot open to the other owners of the sender's slot.
+// KindReferPeerHandle sends a peer handle that this group cannot open to the other owners of the sender's slot.
 // One of them has sealed it, and the handle does not say which.
 func (l *Lighthouse) referPeerHandle(senderSlot int, sealed *handle.Peer, forward *signaling.Forward, deadline clock.Time) {
-	message := l.newForwardReferral(referPeerHandle, forward, forwardSource{group: l.view.Self.Group})
+	message := l.newForwardReferral(signaling.KindReferPeerHandle, forward, forwardSource{group: l.view.Self.Group})
 	message.peer = *sealed
 	for _, group := range l.otherGroups {
 		if l.slotHistory.HasOwner(senderSlot, group) {
@@ -125,8 +110,11 @@ func (l *Lighthouse) referPeerHandle(senderSlot int, sealed *handle.Peer, forwar
 
 func (l *Lighthouse) sendReferral(group topology.GroupID, message *referral, class node.Class, deadline clock.Time) {
 	policy := message.flags.GetPolicy(node.SelectNearest)
-	if class == node.ClassRegister {
+	switch class {
+	case node.ClassRegister:
 		policy = node.SelectLeader
+	case node.ClassInvite:
+		policy = message.flags.GetPolicy(node.SelectLeader)
 	}
 	route, found := l.Network.SelectRoute(node.NewGroupDestination(topology.Lighthouse, group), policy)
 	if !found {
@@ -136,16 +124,25 @@ func (l *Lighthouse) sendReferral(group topology.GroupID, message *referral, cla
 	l.Network.Forward(route, class, deadline, message.append(l.buffers.output[:0]))
 }
 
-// referToLeaseholder passes an invite, once, to a member that may route it. The sender may reach no other member.
-func (l *Lighthouse) referToLeaseholder(forward *signaling.Forward, source forwardSource) {
-	member, found := l.Network.Select(topology.Lighthouse, l.view.Self.Group, node.SelectNearest)
-	if !found || !l.Network.GetPeer(member).Ready || source.referralCount > 0 {
-		l.Metrics.CountDrop("no_lease")
+// referToLeader passes message on, unless another member has done so. Its sender may reach no other member than this one.
+func (l *Lighthouse) referToLeader(message *referral, class node.Class, deadline clock.Time, isFromMember bool) {
+	member, found := l.Network.Select(topology.Lighthouse, l.view.Self.Group, node.SelectLeader)
+	if !found || !l.Network.GetPeer(member).Leader || isFromMember {
+		l.Metrics.CountDrop("no_leader")
 		return
 	}
-	message := l.newForwardReferral(referForward, forward, source)
-	message.count = 1
-	l.Network.Send(member, node.ClassInvite, source.deadline, message.append(l.buffers.output[:0]))
+	l.Network.Send(member, class, deadline, message.append(l.buffers.output[:0]))
+}
+
+// passToLeader reports whether forward needs the leader and this member is a follower, and then refers it.
+func (l *Lighthouse) passToLeader(kind signaling.Kind, recipient *contents, forward *signaling.Forward, source forwardSource) bool {
+	if !needsLeader(forward) || l.replica.IsLeader() {
+		return false
+	}
+	message := l.newForwardReferral(kind, forward, source)
+	message.phone = *recipient
+	l.referToLeader(&message, forward.Kind.GetClass(), source.deadline, source.isFromMember)
+	return true
 }
 
 // referIfMoved reports whether another group serves the recipient of forward, and then passes it on.
@@ -154,7 +151,7 @@ func (l *Lighthouse) referIfMoved(recipient *contents, forward *signaling.Forwar
 	if l.servesSlot(slot) {
 		return false
 	}
-	message := l.newForwardReferral(referDelivery, forward, source)
+	message := l.newForwardReferral(signaling.KindReferDelivery, forward, source)
 	message.phone = *recipient
 	l.referToOwner(slot, &message, forward.Kind.GetClass(), source.deadline)
 	return true
@@ -164,7 +161,7 @@ func (l *Lighthouse) referIfMoved(recipient *contents, forward *signaling.Forwar
 // so any other group could use one to act as that phone.
 func (l *Lighthouse) mayRefer(group topology.GroupID, phone *signaling.Locator) bool {
 	id, _, found := l.replica.LookupPrefix(phone.Prefix)
-	return l.slotHistory.HasOwner(int(phone.Slot), group) && (!found || id.GetSlot() == int(phone.Slot))
+	return (group == l.view.Self.Group || l.slotHistory.HasOwner(int(phone.Slot), group)) && (!found || id.GetSlot() == int(phone.Slot))
 }
 
 // handleReferral reports whether frame is a well-formed referral.
@@ -175,33 +172,39 @@ func (l *Lighthouse) handleReferral(now clock.Time, frame *node.Frame) bool {
 		return false
 	}
 	origin := origin{route: message.route, class: frame.Class, flags: message.flags, deadline: frame.Deadline, referralCount: message.count, resume: message.resume}
-	source := forwardSource{group: message.senderGroup, deadline: frame.Deadline}
+	source := forwardSource{group: message.senderGroup, deadline: frame.Deadline, isFromMember: frame.From.Group == l.view.Self.Group}
+	origin.isFromMember = source.isFromMember
 	switch {
-	case (message.kind == referRegistration) != (frame.Class == node.ClassRegister):
+	case (message.kind == signaling.KindReferRegistration) != (frame.Class == node.ClassRegister):
 		return false
 	case message.hasPhone() && !l.mayRefer(frame.From.Group, &message.phone.locator):
 		l.Metrics.CountDrop("foreign_referral")
-	case message.kind == referRegistration:
+	case message.kind == signaling.KindReferRegistration:
 		l.handleReferredRegistration(now, &origin, frame.From.Group, message.payload)
-	case message.kind == referSubmission:
+	case message.kind == signaling.KindReferSubmission:
 		l.routeSubmission(now, &origin, &message.phone, message.payload)
 	case !forward.Parse(message.payload) || forward.Kind.GetClass() != frame.Class:
 		return false
-	case message.kind == referForward:
-		if frame.From.Group == l.view.Self.Group {
-			source.referralCount = message.count
-		}
+	case message.kind == signaling.KindReferForward:
 		l.deliverForward(now, &forward, source)
-	case message.kind == referPeerHandle:
+	case message.kind == signaling.KindReferPeerHandle:
 		l.resolvePeerHandle(now, &message.peer, &forward, source)
-	case forward.Kind == signaling.KindInvite:
-		source.referralCount = message.count
-		l.deliverInvite(now, &forward, &message.phone.locator, source)
 	default:
 		source.referralCount = message.count
-		l.deliverByTenure(now, &forward, &message.phone, source)
+		l.deliverReferred(now, &forward, &message.phone, source)
 	}
 	return true
+}
+
+// deliverReferred is deliverForward for a recipient whose box or reply handle another group has opened.
+func (l *Lighthouse) deliverReferred(now clock.Time, forward *signaling.Forward, recipient *contents, source forwardSource) {
+	switch {
+	case l.passToLeader(signaling.KindReferDelivery, recipient, forward, source):
+	case forward.Kind.IsAddressedByIdentity():
+		l.deliverInvite(now, forward, &recipient.locator, source)
+	default:
+		l.deliverByTenure(now, forward, recipient, source)
+	}
 }
 
 // resolvePeerHandle passes forward to its recipient's group, if this group has sealed the peer handle.
@@ -215,7 +218,7 @@ func (l *Lighthouse) resolvePeerHandle(now clock.Time, sealed *handle.Peer, forw
 		l.deliverForward(now, forward, source)
 		return
 	}
-	message := l.newForwardReferral(referForward, forward, source)
+	message := l.newForwardReferral(signaling.KindReferForward, forward, source)
 	message.count++
 	l.sendReferral(peer.group, &message, forward.Kind.GetClass(), source.deadline)
 }
@@ -238,7 +241,7 @@ func (l *Lighthouse) handleReferredRegistration(now clock.Time, origin *origin, 
 }
 
 func (l *Lighthouse) referRegistration(origin *origin, id *identity.ID, plaintext []byte) {
-	message := referral{kind: referRegistration, count: origin.referralCount, flags: origin.flags, route: origin.route, resume: origin.resume, payload: plaintext}
+	message := referral{kind: signaling.KindReferRegistration, count: origin.referralCount, flags: origin.flags, route: origin.route, resume: origin.resume, payload: plaintext}
 	l.referToOwner(id.GetSlot(), &message, node.ClassRegister, origin.deadline)
 }
 

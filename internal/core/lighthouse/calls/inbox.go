@@ -1,0 +1,202 @@
+package calls
+
+import (
+	"iter"
+	"time"
+
+	"github.com/vanterra/mist/internal/core/lighthouse/downlink"
+	"github.com/vanterra/mist/internal/core/lighthouse/inbox"
+	"github.com/vanterra/mist/internal/core/lighthouse/registry"
+	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/identity"
+	"github.com/vanterra/mist/internal/protocol/identity/signaling"
+	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/wire"
+)
+
+// visibility is what a fetch does with a record.
+type visibility uint8
+
+const (
+	// visibilityHidden belongs to a live attempt that may still ring at the requester.
+	visibilityHidden visibility = iota
+	// visibilityUnknown belongs to a pending record whose caller may not have found this leader yet.
+	visibilityUnknown
+	// visibilityAbandoned belongs to a pending record whose caller is silent. The fetch makes it missed.
+	visibilityAbandoned
+	visibilityReported
+)
+
+// getVisibility decides for the process with nonce, which may be zero.
+func (l *Leader) getVisibility(now clock.Time, id *identity.ID, record *inbox.Record, nonce signaling.ClaimNonce) visibility {
+	if record.Kind == inbox.KindEnd || record.State == signaling.RecordMissed {
+		return visibilityReported
+	}
+	tracked := l.findAttempt(id, record.CallID)
+	switch {
+	case tracked.IsLive(now) && (isUndecided(record) || nonce != 0 && record.Nonce == nonce):
+		return visibilityHidden
+	case !isUndecided(record):
+		return visibilityReported
+	case now < l.recoveryEndTime && l.mayBeInProgress(record):
+		return visibilityUnknown
+	default:
+		return visibilityAbandoned
+	}
+}
+
+// mayBeInProgress saves the wait for an old record. A wrong wall clock can only turn a ring into a report.
+func (l *Leader) mayBeInProgress(record *inbox.Record) bool {
+	return l.ReadWallClock().Sub(time.Unix(int64(record.UnixMinute)*60, 0)) < timing.MaxAttempt+2*time.Minute
+}
+
+// HasRecords reports whether the process with nonce has anything to fetch.
+func (l *Leader) HasRecords(now clock.Time, id *identity.ID, nonce signaling.ClaimNonce) bool {
+	for record := range l.Replica.IterateRecords(id) {
+		if l.getVisibility(now, id, &record, nonce) != visibilityHidden {
+			return true
+		}
+	}
+	return l.Replica.GetDroppedCount(id) > 0
+}
+
+// HandleInboxRequest answers request once its changes are committed, unless its Tag is zero.
+func (l *Leader) HandleInboxRequest(now clock.Time, request *Request) {
+	l.proposeRequest(now, request)
+	if request.Tag != 0 {
+		l.answerOrWait(now, request)
+	}
+}
+
+func (l *Leader) proposeRequest(now clock.Time, request *Request) {
+	for _, callIDs := range [...][]signaling.CallID{request.Acknowledged, request.Released} {
+		for _, callID := range callIDs {
+			l.recordResponse(l.findAttempt(&request.Identity, callID))
+		}
+	}
+	for record, change := range l.iterateChanges(now, request) {
+		l.proposeChange(now, &request.Identity, &record, change)
+	}
+}
+
+func (l *Leader) hasUncommittedChange(now clock.Time, request *Request) bool {
+	for range l.iterateChanges(now, request) {
+		return true
+	}
+	return false
+}
+
+// iterateChanges yields the changes of request that the committed state lacks, each with its record.
+func (l *Leader) iterateChanges(now clock.Time, request *Request) iter.Seq2[inbox.Record, inbox.Change] {
+	id := &request.Identity
+	return func(yield func(inbox.Record, inbox.Change) bool) {
+		for _, callID := range request.Acknowledged {
+			record := l.lookupRecord(id, callID)
+			if l.isKnown(id, &record) && record.State != signaling.RecordAcknowledged && !yield(record, inbox.Change{Operation: inbox.Acknowledge}) {
+				return
+			}
+		}
+		for _, callID := range request.Released {
+			record := l.lookupRecord(id, callID)
+			mayRelease := record.Kind == inbox.KindCall && (isUndecided(&record) || request.Nonce != 0 && record.Nonce == request.Nonce)
+			if l.isKnown(id, &record) && mayRelease && !yield(record, inbox.Change{Operation: inbox.Miss, Record: inbox.Record{Nonce: request.Nonce}}) {
+				return
+			}
+		}
+		if count := request.AcknowledgedDropCount; count != 0 && count == l.Replica.GetDroppedCount(id) {
+			if !yield(inbox.Record{}, inbox.Change{Operation: inbox.AcknowledgeDrops, DropCount: count}) {
+				return
+			}
+		}
+		for record := range l.Replica.IterateRecords(id) {
+			if request.Fetches && l.getVisibility(now, id, &record, request.Nonce) == visibilityAbandoned && !yield(record, inbox.Change{Operation: inbox.Miss}) {
+				return
+			}
+		}
+	}
+}
+
+// isKnown reports whether record exists, or an invite can create it. A phone cannot fill its inbox with IDs of its choice.
+func (l *Leader) isKnown(id *identity.ID, record *inbox.Record) bool {
+	tracked := l.findAttempt(id, record.CallID)
+	return record.State != signaling.RecordNone || tracked != nil && tracked.GetFirstFragment() != nil
+}
+
+// findNextReport returns the first record after cursor that the process with nonce must get. isFinal is false if a later
+// call may return one although this one does not.
+func (l *Leader) findNextReport(now clock.Time, id *identity.ID, nonce signaling.ClaimNonce, cursor uint32) (next inbox.Record, isFinal bool) {
+	for record := range l.Replica.IterateRecords(id) {
+		switch visibility := l.getVisibility(now, id, &record, nonce); {
+		case record.Sequence <= cursor || visibility == visibilityHidden:
+		case visibility == visibilityReported:
+			return record, true
+		default:
+			// The cursor must not pass this record.
+			return inbox.Record{}, false
+		}
+	}
+	return inbox.Record{}, true
+}
+
+// answerInboxRequest leaves a fetch unanswered while a new leader cannot tell what it must return. The phone retransmits.
+func (l *Leader) answerInboxRequest(now clock.Time, request *Request, binding *registry.Binding) {
+	var record inbox.Record
+	if request.Fetches {
+		var isFinal bool
+		if record, isFinal = l.findNextReport(now, &request.Identity, request.Nonce, request.Cursor); !isFinal {
+			return
+		}
+	}
+	response := l.newResponse(now, &request.Identity, &record, request.Nonce, request.Cursor)
+	response.Tag = request.Tag
+	if framing := downlink.NewCallFraming(now, request.Flags); response.HasRecord() {
+		l.sendFenced(now, &request.Identity, &response, framing)
+	} else {
+		response.Version, response.Tenure = binding.Version, binding.Tenure
+		l.Downlink.SendDelivery(&request.Route, &response, framing)
+	}
+}
+
+// newResponse returns a response with record, which may be zero, for a phone that has fetched up to cursor.
+func (l *Leader) newResponse(now clock.Time, id *identity.ID, record *inbox.Record, nonce signaling.ClaimNonce, cursor uint32) signaling.Delivery {
+	next, isFinal := l.findNextReport(now, id, nonce, max(cursor, record.Sequence))
+	return signaling.Delivery{
+		Kind: signaling.KindInboxResponse, HasMore: next.State != signaling.RecordNone || !isFinal, DroppedCount: l.Replica.GetDroppedCount(id),
+		CallID: record.CallID, State: record.State, Nonce: record.Nonce, Cursor: record.Sequence, UnixMinute: record.UnixMinute,
+		IsEndRecord: record.Kind == inbox.KindEnd, Body: record.Body,
+	}
+}
+
+// reportEndedAttempt sends a record that no process can claim any more, unless a fetch is about to return it.
+func (l *Leader) reportEndedAttempt(now clock.Time, id *identity.ID, record *inbox.Record) {
+	hasEnded := record.Kind == inbox.KindEnd || !isUndecided(record) && record.Nonce == 0
+	fetch := l.requests.byKey.Get(requestKey{identity: *id, kind: signaling.KindInboxRequest})
+	if hasEnded && len(record.Body) > 0 && (fetch == nil || !fetch.Fetches || fetch.Cursor >= record.Sequence) {
+		l.sendUnsolicited(now, id, record, 0)
+	}
+}
+
+func (l *Leader) sendUnsolicited(now clock.Time, id *identity.ID, record *inbox.Record, flags wire.Flags) {
+	if _, binding, found := l.lookupCallee(getPrefix(id)); found && mayBeListening(&binding) {
+		response := l.newResponse(now, id, record, 0, 0)
+		l.sendFenced(now, id, &response, downlink.NewCallFraming(now, flags))
+	}
+}
+
+// HandleRefresh brings a phone that stays awake the records that wait for it.
+func (l *Leader) HandleRefresh(now clock.Time, id *identity.ID) {
+	l.proposeRequest(now, &Request{Identity: *id, Submission: signaling.Submission{Fetches: true}})
+	if record, _ := l.findNextReport(now, id, 0, 0); record.State != signaling.RecordNone || l.Replica.GetDroppedCount(id) > 0 {
+		l.sendUnsolicited(now, id, &record, wire.FlagDeferrable)
+	}
+}
+
+// FindClaimedCall returns the ID of the claimed record of id that has prefix. Any member may call it.
+func (l *Leader) FindClaimedCall(id *identity.ID, prefix signaling.CallPrefix) (signaling.CallID, bool) {
+	for record := range l.Replica.IterateRecords(id) {
+		if record.State == signaling.RecordClaimed && record.CallID.GetPrefix() == prefix {
+			return record.CallID, true
+		}
+	}
+	return signaling.CallID{}, false
+}

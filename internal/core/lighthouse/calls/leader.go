@@ -1,0 +1,141 @@
+// Package calls is what the leader of a lighthouse group does for the calls to its identities. It delivers invites, keeps their
+// records, grants the claims that permit a ring, and requests pushes.
+//
+// Every decision reads the committed record, and every change is conditional and idempotent. The volatile state therefore only
+// saves time: phones retransmit until they have a result, and a new leader starts empty. docs/protocol.md has the rules.
+package calls
+
+import (
+	"github.com/vanterra/mist/internal/core/admission"
+	"github.com/vanterra/mist/internal/core/lighthouse/attempt"
+	"github.com/vanterra/mist/internal/core/lighthouse/downlink"
+	"github.com/vanterra/mist/internal/core/lighthouse/inbox"
+	"github.com/vanterra/mist/internal/core/lighthouse/push"
+	"github.com/vanterra/mist/internal/core/lighthouse/registry"
+	"github.com/vanterra/mist/internal/core/node"
+	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/handle"
+	"github.com/vanterra/mist/internal/protocol/identity"
+	"github.com/vanterra/mist/internal/protocol/identity/signaling"
+	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/wire"
+)
+
+// Config is everything that a Leader uses.
+type Config struct {
+	node.Environment
+	Replica  *registry.Replica
+	Downlink *downlink.Sender
+	Pushes   *push.Client
+	// IsRevoked reports whether id has lost its membership.
+	IsRevoked func(id *identity.ID) bool
+	// ForwardClaim passes the body of a granted claim to the caller.
+	ForwardClaim func(now clock.Time, claim *Request)
+	// SendReceipt answers the sender of a final message.
+	SendReceipt func(now clock.Time, receipt Receipt, reason wire.Reason)
+}
+
+// Leader is empty unless its replica leads.
+type Leader struct {
+	Config
+	attempts attempt.Table[attemptState]
+	requests requestTable
+	pacer    admission.CalleePacer
+	// recoveryEndTime is when the callers of all pending records have had the time to transmit to this leader. It is
+	// clock.Never at a follower.
+	recoveryEndTime clock.Time
+	moveProgress    registry.MoveProgress
+}
+
+type trackedAttempt = attempt.Attempt[attemptState]
+
+// attemptState is what the leader has done for an attempt. It holds no time of a callee's response.
+type attemptState struct {
+	// isScreened is set once owesPush has had its first value.
+	isScreened bool
+	// owesPush is set from the first sight of an undecided attempt until its first push, or the callee's response.
+	owesPush   bool
+	isAppended bool
+	pushCount  int
+	// wakeIncarnation is that of the registration that has claimed the attempt, or zero.
+	wakeIncarnation uint64
+}
+
+// NewLeader returns a leader that receives the inbox and proposal events of config.Replica.
+func NewLeader(config Config) *Leader {
+	leader := &Leader{Config: config, recoveryEndTime: clock.Never}
+	config.Replica.SetInboxHandler(leader.handleCommit)
+	config.Replica.SetProposalHandler(leader.claimForWake)
+	return leader
+}
+
+// RunTimers must precede registry.Replica.Advance, which sends the changes that it proposes.
+func (l *Leader) RunTimers(now clock.Time) { l.attempts.Advance(now, l.wakeCallee) }
+
+// Advance must follow registry.Replica.Advance. It returns when it must run again.
+func (l *Leader) Advance(now clock.Time) clock.Time {
+	switch progress := l.Replica.GetMoveProgress(); {
+	case !l.Replica.IsLeader():
+		l.attempts.Clear()
+		l.requests.removeExpired(clock.Never)
+		l.recoveryEndTime = clock.Never
+	case l.recoveryEndTime == clock.Never || progress != l.moveProgress:
+		l.recoveryEndTime, l.moveProgress = now.Add(timing.AttemptRecoveryTime), progress
+	}
+	return min(l.attempts.GetNextTime(), l.requests.removeExpired(now), l.pacer.Advance(now))
+}
+
+// FindCallee returns the contents of box, if a recent transmission has had it.
+func (l *Leader) FindCallee(box *signaling.Box) (signaling.Locator, bool) {
+	return l.attempts.FindCallee(box)
+}
+
+// HasAttempts reports whether id has recently been called.
+func (l *Leader) HasAttempts(id *identity.ID) bool { return l.attempts.HasCallee(getPrefix(id)) }
+
+func getPrefix(id *identity.ID) [handle.PrefixSize]byte { return [handle.PrefixSize]byte(id[:]) }
+
+// findAttempt returns nil if the caller has not transmitted recently.
+func (l *Leader) findAttempt(id *identity.ID, callID signaling.CallID) *trackedAttempt {
+	return l.attempts.Get(attempt.Key{Callee: getPrefix(id), CallID: callID})
+}
+
+// lookupRecord returns a record in signaling.RecordNone if none is committed.
+func (l *Leader) lookupRecord(id *identity.ID, callID signaling.CallID) inbox.Record {
+	record, _ := l.Replica.LookupRecord(id, callID)
+	record.CallID = callID
+	return record
+}
+
+// isUndecided reports whether record may still be claimed.
+func isUndecided(record *inbox.Record) bool { return record.State <= signaling.RecordPending }
+
+// proposeChange applies change to record. If that is absent, the attempt's first fragment becomes its body.
+func (l *Leader) proposeChange(now clock.Time, id *identity.ID, record *inbox.Record, change inbox.Change) bool {
+	change.Record.CallID = record.CallID
+	if tracked := l.findAttempt(id, record.CallID); tracked != nil {
+		change.Age, change.Deadline = tracked.GetAge(now), now.Add(timing.CoreLifetime)
+		change.Record.IsLowPriority = tracked.IsLowPriority
+		if record.State == signaling.RecordNone {
+			change.Record.Body = tracked.GetFirstFragment()
+		}
+	}
+	return l.Replica.ProposeInboxChange(now, id, &change)
+}
+
+// handleCommit follows each proposed change, also a void one.
+func (l *Leader) handleCommit(now clock.Time, id *identity.ID, callID signaling.CallID) {
+	record := l.lookupRecord(id, callID)
+	if tracked := l.findAttempt(id, callID); tracked != nil && !isUndecided(&record) && !tracked.State.owesPush {
+		l.attempts.Schedule(tracked, clock.Never)
+	}
+	l.reportEndedAttempt(now, id, &record)
+	for _, key := range [...]requestKey{
+		{*id, signaling.KindClaim, callID}, {*id, signaling.KindInCall, callID},
+		{identity: *id, kind: signaling.KindInboxRequest}, {identity: *id, kind: signaling.KindSuspension},
+	} {
+		if waiting := l.requests.byKey.Get(key); waiting != nil && l.answerRequest(now, &waiting.Request) {
+			l.requests.remove(waiting)
+		}
+	}
+}

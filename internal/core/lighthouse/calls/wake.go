@@ -1,0 +1,137 @@
+package calls
+
+import (
+	"slices"
+
+	"github.com/vanterra/mist/internal/core/lighthouse/inbox"
+	"github.com/vanterra/mist/internal/core/lighthouse/push"
+	"github.com/vanterra/mist/internal/core/lighthouse/registry"
+	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/identity"
+	"github.com/vanterra/mist/internal/protocol/identity/signaling"
+	"github.com/vanterra/mist/internal/protocol/timing"
+)
+
+// urgentPushCount is the number of an attempt's pushes that may use the reserve of its callee, unless it has low priority.
+const urgentPushCount = 3
+
+var pushCauses = [...]push.Cause{
+	registry.PresenceAwake: push.CauseUnresponsive, registry.PresenceSuspended: push.CauseSuspended, registry.PresenceUnknown: push.CausePresenceUnknown,
+}
+
+// updateAttempt follows each transmission. It ends a cancelled attempt, and schedules wakeCallee for an undecided one.
+func (l *Leader) updateAttempt(now clock.Time, id *identity.ID, binding *registry.Binding, record *inbox.Record, tracked *trackedAttempt) {
+	// A CANCEL alone creates nothing. It may belong to an attempt that has rung, and whose record is gone.
+	if !isUndecided(record) || record.State == signaling.RecordNone && tracked.GetFirstFragment() == nil {
+		return
+	}
+	if !tracked.State.isScreened {
+		tracked.State.isScreened, tracked.State.owesPush = true, true
+	}
+	if tracked.IsCancelled {
+		l.proposeChange(now, id, record, inbox.Change{Operation: inbox.Miss})
+	}
+	if tracked.IsScheduled() {
+		return
+	}
+	if binding.Route.SpineGroup != 0 && binding.Presence == registry.PresenceAwake {
+		l.attempts.Schedule(tracked, now.Add(timing.AwakePushDelay))
+	} else {
+		l.attempts.Schedule(tracked, now)
+	}
+}
+
+// wakeCallee records and pushes an attempt to which its callee has not responded. It sends the phone no frame.
+func (l *Leader) wakeCallee(now clock.Time, tracked *trackedAttempt) {
+	id, binding, found := l.lookupCallee(tracked.Callee)
+	if !found {
+		return
+	}
+	state, record := &tracked.State, l.lookupRecord(&id, tracked.CallID)
+	if record.State == signaling.RecordNone && !tracked.IsCancelled && !state.isAppended {
+		state.isAppended = l.proposeChange(now, &id, &record, inbox.Change{Operation: inbox.Append})
+	}
+	isWaiting := tracked.IsLive(now) && isUndecided(&record)
+	if !state.owesPush && !isWaiting || state.pushCount > len(timing.PushSchedule) {
+		return
+	}
+	if token := binding.PushToken.GetStatus(); token.ID != 0 && !token.IsGone {
+		cause := pushCauses[binding.Presence]
+		if state.pushCount > 0 {
+			cause = push.CauseRepeated
+		}
+		l.Pushes.Request(now, &id, cause, !tracked.IsLowPriority && state.pushCount < urgentPushCount)
+	}
+	if isWaiting && state.pushCount < len(timing.PushSchedule) {
+		l.attempts.Schedule(tracked, now.Add(timing.PushSchedule[state.pushCount]))
+	}
+	state.owesPush = false
+	state.pushCount++
+}
+
+// recordResponse stops the pushes for an attempt that has reached its callee. It does nothing for nil. If the response's
+// change is void, the caller's next transmission resumes them.
+func (l *Leader) recordResponse(tracked *trackedAttempt) {
+	if tracked != nil {
+		tracked.State.isScreened, tracked.State.owesPush = true, false
+		l.attempts.Schedule(tracked, clock.Never)
+	}
+}
+
+// claimForWake adds the claims of an accepted registration to its commit, which saves a woken phone a round trip.
+func (l *Leader) claimForWake(now clock.Time, request *registry.Request, previous *registry.Binding) {
+	id := &request.Identity
+	if !request.IsRefresh {
+		l.Pushes.Cancel(id)
+	}
+	holdsBinding := previous.Device == request.Device && previous.Incarnation != 0
+	if request.ClaimNonce == 0 || request.Takeover || request.Logout || !holdsBinding {
+		return
+	}
+	for tracked := range l.attempts.IterateRecent(getPrefix(id)) {
+		record := l.lookupRecord(id, tracked.CallID)
+		claim := inbox.Change{Operation: inbox.Claim, Record: inbox.Record{Nonce: request.ClaimNonce}, Tenure: previous.Tenure}
+		if tracked.IsLive(now) && isUndecided(&record) && l.proposeChange(now, id, &record, claim) {
+			l.recordResponse(tracked)
+			tracked.State.wakeIncarnation = request.Incarnation
+		}
+	}
+}
+
+// HandleSuspension reports whether the phone counts as suspended from now on. The confirmation follows the commit of its
+// acknowledgments.
+func (l *Leader) HandleSuspension(now clock.Time, request *Request, binding *registry.Binding) bool {
+	id := &request.Identity
+	isNew := binding.Version == request.Version && binding.Presence != registry.PresenceSuspended
+	l.proposeRequest(now, request)
+	if isNew && l.redeliverWakeClaims(now, request, binding) {
+		return false
+	}
+	l.Replica.MarkSuspended(id, request.Version)
+	if isNew {
+		// The phone has ignored the invites that went down its route while the suspension was on its way up.
+		l.Pushes.Cancel(id)
+		for tracked := range l.attempts.IterateRecent(getPrefix(id)) {
+			if tracked.IsLive(now) && !slices.Contains(request.Acknowledged, tracked.CallID) {
+				l.attempts.Schedule(tracked, now)
+			}
+		}
+	}
+	l.answerOrWait(now, request)
+	return true
+}
+
+// redeliverWakeClaims reports whether the phone's wake has claimed a live attempt that it does not acknowledge. Its delivery
+// may have been lost, and a claimed attempt gets no further push, so the phone must not suspend yet.
+func (l *Leader) redeliverWakeClaims(now clock.Time, request *Request, binding *registry.Binding) (hasClaim bool) {
+	for tracked := range l.attempts.IterateRecent(getPrefix(&request.Identity)) {
+		if !tracked.IsLive(now) || tracked.State.wakeIncarnation != binding.Incarnation || slices.Contains(request.Acknowledged, tracked.CallID) {
+			continue
+		}
+		if record := l.lookupRecord(&request.Identity, tracked.CallID); record.State == signaling.RecordClaimed {
+			l.deliverStoredInvite(now, &request.Identity, &record, tracked)
+			hasClaim = true
+		}
+	}
+	return hasClaim
+}

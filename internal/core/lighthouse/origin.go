@@ -1,0 +1,47 @@
+package lighthouse
+
+import (
+	"github.com/vanterra/mist/internal/core/lighthouse/downlink"
+	"github.com/vanterra/mist/internal/core/lighthouse/registry"
+	"github.com/vanterra/mist/internal/core/node"
+	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/handle"
+	"github.com/vanterra/mist/internal/protocol/wire"
+)
+
+// origin describes the frame in which a phone's envelope arrived.
+type origin struct {
+	// route leads back to the phone. Its Key is set once the envelope is opened.
+	route    registry.Route
+	class    node.Class
+	flags    wire.Flags
+	deadline clock.Time
+	// payload is that of the spine's frame, or nil after a referral.
+	payload []byte
+	// isFromMember is set if another member of this group has passed the envelope or its contents on.
+	isFromMember bool
+	// isUnauthorized is set if a registration's credentials are not a member's.
+	isUnauthorized bool
+	// referralCount is zero unless another group has opened the envelope.
+	referralCount uint8
+	// resume is that of a referred registration, or zero.
+	resume handle.Resume
+}
+
+// getReplyFraming returns the framing with which a refusal looks like any other reply.
+func (o *origin) getReplyFraming(now clock.Time) downlink.Framing {
+	if o.class != node.ClassRegister {
+		return downlink.NewCallFraming(now, o.flags)
+	}
+	reply := downlink.NewRegistrationFraming(now, o.flags)
+	if o.isUnauthorized {
+		reply.Flags &^= wire.FlagRegistered
+	}
+	return reply
+}
+
+// refuseEnvelope answers an envelope whose key the lighthouse may not have.
+func (l *Lighthouse) refuseEnvelope(now clock.Time, origin *origin, refusal wire.Refusal, metricReason string) {
+	l.Metrics.CountRefusal(metricReason)
+	l.downlink.SendEnvelopeRefusal(&origin.route, refusal, origin.getReplyFraming(now))
+}
