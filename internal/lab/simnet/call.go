@@ -31,21 +31,25 @@ type Call struct {
 	StartTime time.Duration
 	// Rings lists the phone of every ring. The methods of the callee act on the last one.
 	Rings []*Phone
-	// Misses lists the phone of every report as a missed call.
-	Misses []*Phone
+	// Reports lists every phone.EventCallReport, of either state, and Misses the phone of each.
+	Reports []*Event
+	Misses  []*Phone
+	// MayBeScreenedOut is set once the callee's application has ignored or refused the caller after the start. Such an attempt
+	// needs no report.
+	MayBeScreenedOut bool
 	// Outcome is zero until the caller has one.
 	Outcome phone.Outcome
 	Reason  phone.Reason
+	// OutcomeTime is zero until then.
+	OutcomeTime time.Duration
 	// EndReasons holds, by phone.Side, the reason of the side's EventCallEnd.
 	EndReasons [2]phone.Reason
 
-	id      phone.CallID
-	options CallOptions
-	// ringTime and missTime are the times of the last of Rings and Misses.
-	ringTime, missTime time.Duration
-	hasRingback        bool
-	isCalleeConnected  bool
-	hasEnded           [2]bool
+	id                phone.CallID
+	options           CallOptions
+	hasRingback       bool
+	isCalleeConnected bool
+	hasEnded          [2]bool
 	// descriptions holds, by side, the descriptions that it has sent.
 	descriptions [2][][]byte
 	negotiations [2]negotiation
@@ -93,7 +97,10 @@ func (c *Call) String() string { return fmt.Sprint("call ", c.Number) }
 // HasRung reports whether a phone of the callee has rung.
 func (c *Call) HasRung() bool { return len(c.Rings) > 0 }
 
-// HasRingback reports whether the caller knows that the callee rang.
+// IsReported reports whether a phone of the callee has had a report.
+func (c *Call) IsReported() bool { return len(c.Reports) > 0 }
+
+// HasRingback reports whether the caller knows that the callee has the permission to ring.
 func (c *Call) HasRingback() bool { return c.hasRingback }
 
 // HasOutcome reports whether the attempt has ended at the caller.

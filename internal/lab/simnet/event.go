@@ -26,6 +26,9 @@ func (e *Event) String() string {
 	if e.Call != nil {
 		parts = append(parts, e.Call.String(), e.Outcome.String(), e.Reason.String())
 	}
+	if e.IsUnconfirmed {
+		parts = append(parts, "unconfirmed")
+	}
 	if e.Version != 0 {
 		parts = append(parts, fmt.Sprint("version ", e.Version))
 	}
@@ -38,9 +41,10 @@ func (p *Phone) record(event history.Event) {
 	p.network.history = append(p.network.history, event)
 }
 
-func (n *Network) recordPhase(name string) {
-	n.Logf(nil, "phase %s", name)
-	n.history = append(n.history, history.Event{Time: n.now, Kind: history.KindPhase, Note: n.symbols.AddNote(history.Note{Name: name})})
+// recordNote adds a phase or a fault to the history.
+func (n *Network) recordNote(kind history.Kind, name string) {
+	n.Logf(nil, "%s %s", kind, name)
+	n.history = append(n.history, history.Event{Time: n.now, Kind: kind, Note: n.symbols.AddNote(history.Note{Name: name})})
 }
 
 // drainEvents records all pending events before it lets the application react to any.
@@ -56,16 +60,17 @@ func (p *Phone) drainEvents() {
 		switch {
 		case event.Call != nil:
 			p.recordCallEvent(event)
-		case event.Kind >= phone.EventMissedCall:
+		case event.Kind == phone.EventDroppedReports:
+			p.Identity.DroppedReportCount += int(event.Count)
+			p.record(history.Event{Kind: history.KindReportsDropped, Count: event.Count})
+			p.addUnacknowledged(event)
+		case event.Kind >= phone.EventCallReport:
 			n.AddViolation(RuleCorruptCall, "%s reports %s of a call that nobody started", p, event.Kind)
 		case event.Kind == phone.EventDirectoryFetched:
 			p.installDirectory(event.Data)
 		case event.Kind == phone.EventSuspended:
 			p.saveRecord(event)
 			p.exitSuspended()
-		case event.Kind == phone.EventShownCalls:
-			p.saveShownCalls(event)
-			p.SavedVersion = max(p.SavedVersion, event.Version)
 		case event.Kind == phone.EventRecord:
 			p.saveRecord(event)
 		case event.Kind == phone.EventRegistered:
@@ -89,22 +94,22 @@ func (p *Phone) recordCallEvent(event *Event) {
 	c.negotiations[event.Side].applyEvent(&event.Event)
 	switch event.Kind {
 	case phone.EventRing:
-		entry.Kind, c.Rings, c.ringTime = history.KindRing, append(c.Rings, p), event.Time
+		entry.Kind, c.Rings = history.KindRing, append(c.Rings, p)
+		defer p.addUnacknowledged(event)
 		c.checkCaller(event)
 		c.checkDescription(event)
-	case phone.EventMissedCall:
+	case phone.EventCallReport:
 		c.checkCaller(event)
-		// The history names a wake from an old suspension's record as the incarnation that saved it.
-		hasForgottenMiss := len(c.Misses) > 0 && p.hasLostTime(c.missTime)
-		c.Misses, c.missTime = append(c.Misses, p), event.Time
-		if hasForgottenMiss || c.HasRung() && p.mayHaveForgotten(c) {
-			return
-		}
+		c.Reports, c.Misses = append(c.Reports, event), append(c.Misses, p)
 		entry = history.Event{Kind: history.KindMissed, Call: c.Number}
+		if event.IsUnconfirmed {
+			entry.State = history.ReportUnconfirmed
+		}
+		defer p.addUnacknowledged(event)
 	case phone.EventRingback:
 		entry.Kind, c.hasRingback = history.KindRingback, true
 	case phone.EventOutcome:
-		entry.Kind, c.Outcome, c.Reason = history.KindOutcome, event.Outcome, event.Reason
+		entry.Kind, c.Outcome, c.Reason, c.OutcomeTime = history.KindOutcome, event.Outcome, event.Reason, event.Time
 		if event.Outcome == phone.OutcomeConnected {
 			c.checkDescription(event)
 		}

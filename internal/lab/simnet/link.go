@@ -82,9 +82,7 @@ func (e *linkEnd) open(session *link.Session) {
 	e.kernel, e.openTime = e.process.router.kernel, e.process.router.readClock()
 	e.process.closeLink(e.getPeerID())
 	e.process.links[e.getPeerID()] = e
-	if peer := e.peer.process.router; !peer.network.config.OmitsBootIDs {
-		session.PeerBootID = peer.bootID
-	}
+	session.PeerBootID = e.peer.process.router.bootID
 	e.process.mesh.Connect(e.getPeerID(), session)
 	e.process.wake()
 }

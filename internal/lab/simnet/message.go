@@ -23,6 +23,8 @@ type Message struct {
 	// Origin is the phone whose packet began the chain of causes. It is nil for replication, and for the
 	// replies to a registration, which follow a commit.
 	Origin *Phone
+	// GrantedCall is the attempt for which the message permits a ring, at every hop from the lighthouse down. Package oracle sets it.
+	GrantedCall *Call
 	// Time is the true time at which the core sent the message.
 	Time time.Duration
 	// Deadline is the true time at which a frame expires. It is zero for a packet.
@@ -65,6 +67,9 @@ func (n *Network) send(m *Message) {
 	}
 	if n.cause != nil && m.Origin == nil {
 		m.Cause, m.Origin, m.id = n.cause, n.cause.Origin, n.cause.id
+		if IsSignaling(m) {
+			m.GrantedCall = n.cause.GrantedCall
+		}
 	} else {
 		m.id = n.messageCount
 	}
@@ -147,6 +152,17 @@ func OfClass(classes ...node.Class) Filter {
 
 // IsSignaling is the Filter of registrations, call messages and their replies.
 func IsSignaling(m *Message) bool { return m.Class != node.ClassControl }
+
+// IsGrant is the Filter of the grants and invites that permit a ring. It needs the oracle.
+func IsGrant(m *Message) bool { return m.GrantedCall != nil }
+
+// IsResponseTo selects the in-call messages for a caller at their last hop, without the receipts and refusals that it has caused.
+// A caller that gets none of them keeps inviting.
+func IsResponseTo(caller *Phone) Filter {
+	return func(m *Message) bool {
+		return m.To == &caller.Machine && m.Class == node.ClassInCall && m.Origin != caller
+	}
+}
 
 // SentBy selects a phone's signaling at every hop, and the refusals that it causes.
 func SentBy(origin *Phone) Filter {

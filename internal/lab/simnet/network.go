@@ -52,8 +52,6 @@ type Config struct {
 	HandleEpoch time.Duration
 	// DistributesUpdates runs the routers' distributors, which Router.Submit needs.
 	DistributesUpdates bool
-	// OmitsBootIDs makes routers announce no boot ID, like those of release 569f4cb.
-	OmitsBootIDs bool
 	// Trace, if set, receives a line for every action, fault, phone event, log record and message.
 	Trace io.Writer
 	// MaxTrafficSize, if set, makes the network panic when the messages total that many bytes. It ends a run
@@ -136,6 +134,8 @@ func New(config Config) *Network {
 		stoppedCounts:   map[string]int{},
 		callsByID:       map[phone.CallID]*Call{},
 	}
+	// A script may fail anything at any time, so its whole duration is one fault.
+	n.recordNote(history.KindFault, "script")
 	n.deployment = newDeployment(&config, n.newRandom())
 	for index := range n.deployment.Nodes {
 		n.Routers = append(n.Routers, newRouter(n, &n.deployment.Nodes[index]))

@@ -27,6 +27,11 @@ type Identity struct {
 	// Phones holds the devices and processes that have the key.
 	Phones []*Phone
 
+	// DroppedReportCount is the sum of the counts of its phones' phone.EventDroppedReports.
+	DroppedReportCount int
+	// LossTime is when WipeGroup last erased its binding and records, or zero.
+	LossTime time.Duration
+
 	// earlierGroups lists the groups from which the slot has been moved.
 	earlierGroups []topology.GroupID
 	index         history.Identity
@@ -51,6 +56,8 @@ type Phone struct {
 	NeedsDirectory func(now, firstTime clock.Time) bool
 	// HandleEvent, if set, is called after each event was recorded. It may act on the phone.
 	HandleEvent func(*Event)
+	// DefersAcknowledgments leaves the acknowledgment of rings and reports to AcknowledgeCalls. Otherwise it follows each at once.
+	DefersAcknowledgments bool
 	// Events holds the events of all incarnations.
 	Events []*Event
 	// Version is the last one that this incarnation had acknowledged.
@@ -76,14 +83,14 @@ type Phone struct {
 	incarnation                uint64
 	// supersedingVersion is the last result of GetSupersedingVersion. It survives a reboot.
 	supersedingVersion uint64
-	// recentIncarnations survives a reboot.
-	recentIncarnations phone.RecentIncarnations
 	// directory is the newest one that the phone has fetched. It survives a reboot.
 	directory *topology.Directory
 	host      *phone.Host
 	// core is nil while the phone has no power.
 	core        *phone.Phone
 	hasLoggedIn bool
+	// unacknowledged holds the rings and reports of this process that its application has not acknowledged.
+	unacknowledged []*Event
 	// isAwaitingAck is set from a login or roam until its acknowledgment.
 	isAwaitingAck bool
 	address       netip.AddrPort
@@ -120,9 +127,7 @@ func (p *Phone) AddDevice() *Phone {
 
 // AddProcess returns a second, offline process on the same device. It needs no takeover to register.
 func (p *Phone) AddProcess() *Phone {
-	process := p.network.addPhone(p.Identity, p.device)
-	process.lostPeriods = []period{{0, p.network.now}}
-	return process
+	return p.network.addPhone(p.Identity, p.device)
 }
 
 func (n *Network) addPhone(member *Identity, device uint64) *Phone {
@@ -161,14 +166,11 @@ func (p *Phone) powerOn() {
 		},
 		ReadWallClock: func() time.Time { return wallClockOrigin.Add(p.network.now + p.WallClockOffset) },
 		ScreenCaller: func(_ *phone.Phone, caller phone.Caller) phone.Screening {
-			if p.ScreenCaller == nil {
-				return phone.ScreeningRing
-			}
-			return p.ScreenCaller(caller)
+			return p.screenCaller(caller)
 		},
-		RecentIncarnations: &p.recentIncarnations,
 	})
 	p.core, p.incarnation, p.Version, p.hasLoggedIn = p.newCore(), n.lastIncarnation, 0, false
+	p.unacknowledged = nil
 }
 
 func (p *Phone) newCore() *phone.Phone {
@@ -244,9 +246,8 @@ func (p *Phone) LoginWithoutTakeover() { p.login(false) }
 func (p *Phone) login(takeover bool) {
 	if p.IsPowered() && !p.hasLoggedIn {
 		p.core, p.hasLoggedIn = p.newCore(), true
-		p.restoreShownCalls()
 	}
-	p.record(history.Event{Kind: history.KindLogin})
+	p.record(history.Event{Kind: history.KindLogin, Device: p.device})
 	p.isAwaitingAck = true
 	p.mustAct(fmt.Sprintf("login in region %d, takeover %t", p.Region, takeover), func(now clock.Time) error {
 		return p.core.Login(now, p.Region, takeover)

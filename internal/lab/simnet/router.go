@@ -196,6 +196,7 @@ func (n *Network) WipeGroup(group topology.GroupID) {
 	}
 	for _, member := range n.Identities {
 		if member.Group == group {
+			member.LossTime = n.now
 			n.history = append(n.history, history.Event{Time: n.now, Kind: history.KindBindingLost, Identity: member.index})
 		}
 	}

@@ -3,7 +3,6 @@ package simnet
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -21,8 +20,6 @@ type SavedRecord struct {
 	// incarnation is the history's name for the phone, which a wake continues. It is zero unless the record
 	// completed a suspension.
 	incarnation uint64
-	// shownCalls is the record of phone.EventShownCalls that the storage held beside this one.
-	shownCalls *SavedRecord
 }
 
 // Sleep is the part of a Phone that outlives its process.
@@ -36,29 +33,12 @@ type Sleep struct {
 	DuplicatePushDelay time.Duration
 	// IgnoresPush discards the messages that arrive.
 	IgnoresPush bool
+	// PushLossCount is the number of next messages that the push service accepts and does not deliver.
+	PushLossCount int
 	// PushCount is the number of messages that the push service has accepted for the phone.
 	PushCount int
 	// SubscriptionIndex names the only subscription of the phone that the push service knows.
 	SubscriptionIndex int
-
-	// latestRecord is the last one of the current or latest process. Unlike Record, no test changes it.
-	latestRecord *SavedRecord
-	// shownCalls is the record of the latest phone.EventShownCalls.
-	shownCalls *SavedRecord
-	// lostPeriods holds the times about which the storage knows nothing: those between a backup and its restoration, or
-	// before a second process got a storage of its own.
-	lostPeriods []period
-}
-
-type period struct{ start, end time.Duration }
-
-func (p *Phone) hasLostTime(eventTime time.Duration) bool {
-	return slices.ContainsFunc(p.lostPeriods, func(lost period) bool { return lost.start <= eventTime && eventTime <= lost.end })
-}
-
-// mayHaveForgotten reports whether the phone may lack the knowledge that c has rung.
-func (p *Phone) mayHaveForgotten(c *Call) bool {
-	return p.hasLostTime(c.ringTime) || slices.ContainsFunc(c.Rings, func(other *Phone) bool { return other != p && other.device == p.device })
 }
 
 // getSubscription returns one with an endpoint of the greatest length.
@@ -96,32 +76,10 @@ func (p *Phone) IsSuspended() bool {
 }
 
 func (p *Phone) saveRecord(event *Event) {
-	p.Record = &SavedRecord{data: event.Data, version: event.Version, time: event.Time, shownCalls: p.shownCalls}
-	p.latestRecord = p.Record
+	p.Record = &SavedRecord{data: event.Data, version: event.Version, time: event.Time}
 	if event.Kind == phone.EventSuspended {
 		p.Record.incarnation, p.SavedVersion = p.incarnation, event.Version
 	}
-}
-
-// saveShownCalls also replaces Record, which stands for the whole profile. An earlier one is then a backup without the call.
-func (p *Phone) saveShownCalls(event *Event) {
-	p.shownCalls = &SavedRecord{data: event.Data, time: event.Time}
-	if p.Record != nil && p.Record == p.latestRecord {
-		updated := *p.Record
-		updated.shownCalls = p.shownCalls
-		p.Record, p.latestRecord = &updated, &updated
-	}
-}
-
-func (p *Phone) restoreShownCalls() {
-	if saved := p.shownCalls; saved != nil {
-		p.mustAct("restore the shown calls", func(now clock.Time) error { return p.core.RestoreShownCalls(now, saved.data, p.network.now-saved.time) })
-	}
-}
-
-// EraseSavedCalls changes the storage of a suspended phone as its process would, if that ran for timing.CallMemoryRetention.
-func (p *Phone) EraseSavedCalls() {
-	p.Record.data, p.Record.shownCalls, p.shownCalls = phone.EraseSavedCalls(p.Record.data), nil, nil
 }
 
 func (p *Phone) exitSuspended() {
@@ -132,6 +90,10 @@ func (p *Phone) exitSuspended() {
 
 func (p *Phone) acceptPush() {
 	p.PushCount++
+	if consumeFault(&p.PushLossCount) {
+		p.network.Logf(p, "push lost")
+		return
+	}
 	p.network.Schedule(p.PushDelay, p.deliverPush)
 	if p.DuplicatePushDelay != 0 {
 		p.network.Schedule(p.PushDelay+p.DuplicatePushDelay, p.deliverPush)
@@ -157,14 +119,8 @@ func (p *Phone) Wake() {
 	}
 	p.PowerOff()
 	p.powerOn()
-	if saved != p.latestRecord {
-		// A restored backup replaces the whole profile.
-		p.latestRecord, p.shownCalls = saved, saved.shownCalls
-		p.lostPeriods = append(p.lostPeriods, period{saved.time, p.network.now})
-	}
-	p.restoreShownCalls()
 	p.incarnation, p.hasLoggedIn, p.isAwaitingAck = cmp.Or(saved.incarnation, p.incarnation), true, true
-	p.record(history.Event{Kind: history.KindLogin})
+	p.record(history.Event{Kind: history.KindLogin, Device: p.device})
 	p.mustAct(fmt.Sprintf("wake from version %d in region %d", saved.version, p.Region), func(now clock.Time) error {
 		return p.core.Wake(now, p.Region, saved.data, p.network.now-saved.time)
 	})

@@ -84,14 +84,18 @@ func (n *Network) Heal() {
 	}
 }
 
-// Finish heals the network, ends all calls, invites every registered identity, and returns the
+// Finish heals the network, ends all calls, invites every registered identity, empties its inbox, and returns the
 // violations of the whole run. The applications of the phones no longer react.
 func (n *Network) Finish() []Violation {
 	for _, p := range n.Phones {
-		p.HandleEvent, p.ScreenCaller, p.IgnoresPush, p.PushDelay = nil, nil, true, 0
+		p.HandleEvent, p.ScreenCaller, p.IgnoresPush, p.PushDelay, p.PushLossCount, p.DefersAcknowledgments = nil, nil, true, 0, 0, false
 	}
 	n.Heal()
-	n.recordPhase(history.PhaseDrain)
+	for _, p := range n.Phones {
+		p.AcknowledgeCalls()
+	}
+	n.recordNote(history.KindFault, history.ActionRecover)
+	n.recordNote(history.KindPhase, history.PhaseDrain)
 	if n.awaitRecovery() {
 		n.runRollCall()
 	}
@@ -137,7 +141,7 @@ func (n *Network) runRollCall() {
 	if !n.awaitProgress(caller.IsRegistered, "a new identity cannot register") {
 		return
 	}
-	n.recordPhase(history.PhaseRollCall)
+	n.recordNote(history.KindPhase, history.PhaseRollCall)
 	for _, callee := range n.Identities {
 		suspended := n.findSuspendedHolder(callee)
 		if suspended != nil {
@@ -148,15 +152,15 @@ func (n *Network) runRollCall() {
 			if holder := cmp.Or(suspended, n.findHolder(callee)); holder != nil && !slices.Contains(c.Rings, holder) {
 				n.AddViolation(RuleNoRecovery, "%s holds the binding, but %s did not ring it", holder, c)
 			}
-			if !n.endCalls() || !n.callKilledPhone(caller, callee) {
+			if !n.endCalls() || !n.callKilledPhone(caller, callee) || !n.emptyInbox(callee) {
 				return
 			}
 		}
 	}
 }
 
-// callKilledPhone ends the process of callee's holder, if a push can start it again. The next attempt must ring or be
-// shown as missed, and the one after it must ring. It reports whether the roll call can continue.
+// callKilledPhone ends the process of callee's holder, if a push can start it again. The next attempt must ring.
+// It reports whether the roll call can continue.
 func (n *Network) callKilledPhone(caller *Phone, callee *Identity) bool {
 	holder := n.findHolder(callee)
 	if holder == nil || holder.Record == nil || !n.hasPushToken(holder) {
@@ -164,22 +168,27 @@ func (n *Network) callKilledPhone(caller *Phone, callee *Identity) bool {
 	}
 	holder.PowerOff()
 	holder.IgnoresPush = false
-	first := must(caller.StartCall(callee, CallOptions{}))
-	isShown := func() bool { return slices.Contains(first.Rings, holder) || slices.Contains(first.Misses, holder) }
-	if !n.awaitProgress(isShown, fmt.Sprintf("%s was killed, and %s has neither rung nor been shown as missed", holder, first)) ||
-		!n.endCalls() || !n.awaitProgress(holder.IsRegistered, holder.Name+" has not registered after a kill") {
-		return false
+	if c := n.runAttempt(caller, callee); !slices.Contains(c.Rings, holder) {
+		n.AddViolation(RuleNoRecovery, "%s was killed, and %s did not ring it", holder, c)
 	}
-	if second := n.runAttempt(caller, callee); !slices.Contains(second.Rings, holder) {
-		n.AddViolation(RuleNoRecovery, "%s has registered after a kill, but %s did not ring it", holder, second)
-	}
-	return n.endCalls()
+	return n.endCalls() && n.awaitProgress(holder.IsRegistered, holder.Name+" has not registered after a kill")
 }
 
-// runAttempt runs an attempt until its ringback or outcome.
+// emptyInbox makes the holder of member's binding register, which must fetch and acknowledge every record. It reports whether the
+// roll call can continue.
+func (n *Network) emptyInbox(member *Identity) bool {
+	holder, isEmpty := n.findHolder(member), func() bool { return n.CountRecords(member) == 0 }
+	if holder == nil || n.RunUntil(isEmpty, time.Second) {
+		return true
+	}
+	holder.Roam(holder.Region)
+	return n.awaitProgress(isEmpty, member.Name+" still has call records") && n.awaitProgress(holder.IsRegistered, holder.Name+" has not finished a roam")
+}
+
+// runAttempt runs an attempt until its ring and ringback, or its outcome.
 func (n *Network) runAttempt(caller *Phone, callee *Identity) *Call {
 	c := must(caller.StartCall(callee, CallOptions{}))
-	n.RunUntil(func() bool { return c.HasRingback() || c.HasOutcome() }, RecoveryTimeout)
+	n.RunUntil(func() bool { return c.HasRung() && c.HasRingback() || c.HasOutcome() }, RecoveryTimeout)
 	return c
 }
 

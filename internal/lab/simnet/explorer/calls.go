@@ -10,7 +10,7 @@ import (
 )
 
 // crossCallsAfterLogin makes a phone call back as soon as it has rebooted, while the attempt to it, which
-// the age rule now stops, is still repeated.
+// cannot ring before the acknowledgment, is still repeated.
 func (a actor) crossCallsAfterLogin() {
 	first, second := a.drawPhone(a.network.Phones, canCall), a.drawPhone(a.network.Phones, canCall)
 	if first == second {

@@ -77,7 +77,6 @@ func (s *Scenario) Run(trace io.Writer) (result Result) {
 	network.Logf(nil, "scenario %+v", s.Parameters)
 	network.Conditions = s.Conditions
 	oracle.Attach(network)
-	held := attachHeldCalls(network)
 	for _, replica := range network.GetLevel(topology.Lighthouse) {
 		r.markStale(replica)
 	}
@@ -99,8 +98,8 @@ func (s *Scenario) Run(trace io.Writer) (result Result) {
 			router.Restart()
 		}
 	}
-	r.checkHeldCalls(held)
 	r.finishMoves()
+	r.endAbsences()
 	r.waitForKeyExpiry()
 	network.Finish()
 	for name, count := range network.GetCounts() {

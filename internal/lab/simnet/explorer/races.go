@@ -23,7 +23,7 @@ var downwardHops = simnet.CallPath[slices.Index(simnet.CallPath, simnet.Lighthou
 // replaceBinding replaces the binding of member. Mostly the old phone does not learn of it, and so would ring.
 func (a actor) replaceBinding(member *simnet.Identity) {
 	if old := a.drawOnlinePhone(member); old != nil && a.drawBool(0.8) {
-		a.schedule(raceDuration, a.network.Drop(simnet.To(old), simnet.OfClass(node.ClassInCall)).Remove)
+		a.schedule(raceDuration, a.network.Drop(simnet.To(old), simnet.OfClass(node.ClassInCall), func(message *simnet.Message) bool { return !simnet.IsGrant(message) }).Remove)
 	}
 	drawElement(a.random, []func(*simnet.Identity){
 		a.takeOverIdentity, a.takeOverIdentity, a.takeOverIdentity, a.replaceProcess, a.rebootIdentity, a.roamIdentity,
@@ -52,27 +52,10 @@ func (a actor) raceDeadline() {
 }
 
 // raceRetransmissionWithMove hides a ring from its caller, which retransmits the invite to the next tenure.
-func (a actor) raceRetransmissionWithMove() { a.replaceBindingAtRing(a.drawIdentity()) }
-
-// raceAgeQuery also delays the retransmissions, so that their age fails the age rule only narrowly. The next
-// tenure must then refuse the attempt by the caller's report.
-func (a actor) raceAgeQuery() {
+func (a actor) raceRetransmissionWithMove() {
 	member := a.drawIdentity()
-	a.awaitEvent(member, phone.EventRing, func() {
-		delay := a.drawUniform(time.Second, timing.FrameLifetime/2)
-		a.schedule(raceDuration, a.network.Delay(delay, simnet.OfClass(node.ClassInvite), func(message *simnet.Message) bool {
-			return slices.ContainsFunc(member.Phones, func(p *simnet.Phone) bool { return message.To == &p.Machine })
-		}).Remove)
-	})
-	a.replaceBindingAtRing(member)
-}
-
-func (a actor) replaceBindingAtRing(member *simnet.Identity) {
-	if old := a.drawOnlinePhone(member); old != nil {
-		a.schedule(raceDuration, a.network.Drop(simnet.SentBy(old), simnet.OfClass(node.ClassInCall)).Remove)
-		a.awaitEvent(member, phone.EventRing, func() { a.replaceBinding(member) })
-		a.callIdentity(member)
-	}
+	a.callWithoutResponses(member)
+	a.awaitEvent(member, phone.EventRing, func() { a.replaceBinding(member) })
 }
 
 // raceStaleReplica cuts a replica off from its group but not from the spines, and keeps calling across

@@ -8,14 +8,17 @@ import (
 )
 
 // moveSlots moves only the slot of one identity, because empty slots would add traffic and no race.
-func (a actor) moveSlots() {
+func (a actor) moveSlots() { a.moveIdentity(drawElement(a.random, a.network.Identities)) }
+
+func (a actor) moveIdentity(member *simnet.Identity) {
+	a.counts["moves"]++
 	target := drawElement(a.random, a.network.GetLevel(topology.Lighthouse)).Group
-	a.network.MoveIdentities(target, drawElement(a.random, a.network.Identities))
+	a.network.MoveIdentities(target, member)
 	a.reloadRouters(a.drawLogUniform(time.Millisecond, 3*time.Second))
 }
 
 func (r *run) finishMoves() {
-	if r.counts["step move_slots"] == 0 {
+	if r.counts["moves"] == 0 {
 		return
 	}
 	r.network.Heal()

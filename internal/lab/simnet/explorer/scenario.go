@@ -77,6 +77,12 @@ var actions = []*action{
 	{"kill", 6, actor.kill},
 	{"take_over_suspension", 4, actor.takeOverSuspension},
 	{"disturb_push_gateway", 3, actor.disturbPushGateway},
+	{"interrupt_claim", 8, actor.interruptClaim},
+	{"fail_leader_at_claim", 4, actor.failLeaderAtClaim},
+	{"defer_acknowledgments", 4, actor.deferAcknowledgments},
+	{"screen_callers", 2, actor.screenCallers},
+	{"fill_inbox", 1, actor.fillInbox},
+	absence,
 
 	{"steer_messages", 12, actor.steerMessages},
 	{"partition", 6, actor.partition},
@@ -101,6 +107,7 @@ var actions = []*action{
 
 var (
 	silence   = &action{"silence", 6, actor.silenceCall}
+	absence   = &action{"absence", 0.5, actor.startAbsence}
 	moveSlots = &action{"move_slots", 2, actor.moveSlots}
 )
 
@@ -109,7 +116,9 @@ var (
 var races = []*action{
 	{"race_invite", 2, actor.raceInviteWithMove},
 	{"race_retransmission", 2, actor.raceRetransmissionWithMove},
-	{"race_age_query", 1, actor.raceAgeQuery},
+	{"race_grant", 2, actor.raceGrantWithMove},
+	{"race_retained_id", 1, actor.raceRetainedID},
+	{"race_unacknowledged_takeover", 1, actor.raceUnacknowledgedTakeover},
 	{"race_stale_replica", 1, actor.raceStaleReplica},
 	{"race_forgotten_commit", 1, actor.raceForgottenCommit},
 	{"race_demotion", 0.5, actor.raceDemotion},

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/timing"
@@ -31,9 +30,10 @@ func (a actor) startSuspension(react func(*simnet.Phone)) *simnet.Phone {
 	return p
 }
 
-// drawPushConditions makes some pushes arrive after the attempt has ended, and some twice.
+// drawPushConditions makes some pushes arrive after the attempt has ended, some twice, and some not at all.
 func (a actor) drawPushConditions(p *simnet.Phone) {
 	p.PushDelay = a.drawLogUniform(10*time.Millisecond, drawElement(a.random, []time.Duration{3 * time.Second, 3 * time.Second, 40 * time.Second}))
+	p.PushLossCount = drawElement(a.random, []int{0, 0, 0, 1, 2, 100})
 	p.DuplicatePushDelay = drawElement(a.random, []time.Duration{0, a.drawLogUniform(10*time.Millisecond, 20*time.Second)})
 }
 
@@ -88,25 +88,22 @@ func (a actor) interruptSuspension() {
 }
 
 // awaitUnconfirmedRing calls p and, once it rings, calls react. The caller hears nothing and keeps inviting.
-// react may end that loss sooner.
-func (a actor) awaitUnconfirmedRing(p *simnet.Phone, react func(c *simnet.Call, loss *simnet.Rule)) {
-	loss := a.network.Drop(simnet.SentBy(p), simnet.AtHop(simnet.PortalToRelay), simnet.OfClass(node.ClassInCall))
-	a.schedule(2*timing.FrameLifetime, loss.Remove)
-	a.callPhone(p)
+func (a actor) awaitUnconfirmedRing(p *simnet.Phone, react func(*simnet.Call)) {
+	a.callWithoutResponses(p.Identity)
 	a.awaitCallEvent(phone.EventRing, func(c *simnet.Call) {
 		a.schedule(a.drawLogUniform(time.Millisecond, 2*time.Second), func() {
 			if canAct(p) && c.GetPhone(phone.SideCallee) == p {
-				react(c, loss)
+				react(c)
 			}
 		})
 	})
 }
 
-// restoreSuspension wakes a phone a second time from one record, which does not list the call that rang in between.
+// restoreSuspension wakes a phone a second time from one record, after a call has rung in between.
 func (a actor) restoreSuspension() {
 	a.startSuspension(func(p *simnet.Phone) {
 		backup := p.Record
-		a.awaitUnconfirmedRing(p, func(*simnet.Call, *simnet.Rule) {
+		a.awaitUnconfirmedRing(p, func(*simnet.Call) {
 			p.Record = backup
 			p.Wake()
 		})
@@ -116,9 +113,8 @@ func (a actor) restoreSuspension() {
 // suspendAfterRing ignores a call and suspends. The attempt's push wakes the phone, or else its user does.
 func (a actor) suspendAfterRing() {
 	if p := a.drawPhone(a.network.Phones, canCallAndIsIdle); p != nil {
-		a.awaitUnconfirmedRing(p, func(c *simnet.Call, loss *simnet.Rule) {
+		a.awaitUnconfirmedRing(p, func(c *simnet.Call) {
 			if c.IsActive(phone.SideCallee) && c.Ignore() == nil && p.StartSuspension() == nil {
-				loss.Remove()
 				a.awaitEvent(p.Identity, phone.EventSuspended, func() { a.wakeLater(p, 2*time.Second) })
 			}
 		})
@@ -135,8 +131,8 @@ func (a actor) wakeLater(p *simnet.Phone, maxDelay time.Duration) {
 	})
 }
 
-// kill ends the process of an awake phone that has a push token: before a call, or after a ring that its saved
-// record may lack.
+// kill ends the process of an awake phone that has a push token: before a call, or after a ring that its caller
+// does not know of.
 func (a actor) kill() {
 	p := a.drawPhone(a.network.Phones, canCallAndIsIdle)
 	if p == nil || p.SetSubscription() != nil {
@@ -150,7 +146,7 @@ func (a actor) kill() {
 			a.callPhone(p)
 			return
 		}
-		a.awaitUnconfirmedRing(p, func(*simnet.Call, *simnet.Rule) {
+		a.awaitUnconfirmedRing(p, func(*simnet.Call) {
 			p.PowerOff()
 			if stage == 1 {
 				p.Record = backup
@@ -160,7 +156,7 @@ func (a actor) kill() {
 	})
 }
 
-// takeOverSuspension logs another device in while the lighthouses hold an invite, or release it.
+// takeOverSuspension logs another device in while a call wakes the phone.
 func (a actor) takeOverSuspension() {
 	a.startSuspension(func(p *simnet.Phone) {
 		a.callPhone(p)

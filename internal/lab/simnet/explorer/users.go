@@ -108,9 +108,13 @@ func (a actor) startRandomCall() { a.callIdentity(a.drawIdentity()) }
 
 // callIdentity calls callee from another identity that is able to, if there is one.
 func (a actor) callIdentity(callee *simnet.Identity) {
-	if caller := a.drawPhone(a.network.Phones, func(p *simnet.Phone) bool { return canCall(p) && p.Identity != callee }); caller != nil {
+	if caller := a.drawCaller(callee); caller != nil {
 		a.startCall(caller, callee)
 	}
+}
+
+func (a actor) drawCaller(callee *simnet.Identity) *simnet.Phone {
+	return a.drawPhone(a.network.Phones, func(p *simnet.Phone) bool { return canCall(p) && p.Identity != callee })
 }
 
 func (a actor) startCall(caller *simnet.Phone, callee *simnet.Identity) {

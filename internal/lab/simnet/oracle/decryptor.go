@@ -25,8 +25,8 @@ type decryptor struct {
 }
 
 type session struct {
-	member *simnet.Identity
-	key    crypt.LayerKey
+	owner *simnet.Phone
+	key   crypt.LayerKey
 }
 
 func newDecryptor(network *simnet.Network) decryptor {
@@ -56,15 +56,34 @@ func (d *decryptor) openRegistration(message *simnet.Message) *signaling.Registr
 	var registration signaling.Registration
 	plaintext, isAuthentic := key.Open(nil, crypt.Uplink, envelope.Sealed)
 	requireDecoded(isAuthentic && registration.Parse(plaintext, envelope.Kind), message)
-	if current := (session{message.Origin.Identity, key}); !slices.Contains(d.sessions, current) {
+	if current := (session{message.Origin, key}); !slices.Contains(d.sessions, current) {
 		d.sessions = append(d.sessions, current)
 	}
 	return &registration
 }
 
+// openSubmission returns the submission in a frame of class invite from a spine.
+func (d *decryptor) openSubmission(message *simnet.Message) *signaling.Submission {
+	var up wire.Up
+	var envelope signaling.Envelope
+	var submission signaling.Submission
+	requireDecoded(up.Parse(message.Data, topology.Spine) && envelope.Parse(up.Payload), message)
+	for _, s := range slices.Backward(d.sessions) {
+		if s.owner != message.Origin {
+			continue
+		}
+		if plaintext, isAuthentic := s.key.Open(nil, crypt.Uplink, envelope.Sealed); isAuthentic {
+			requireDecoded(submission.Parse(plaintext), message)
+			return &submission
+		}
+	}
+	requireDecoded(false, message)
+	return nil
+}
+
 // openDelivery returns the delivery in a frame to a spine and its recipient, or nil if the frame is an
 // unsealed refusal.
-func (d *decryptor) openDelivery(message *simnet.Message) (*simnet.Identity, *signaling.Delivery) {
+func (d *decryptor) openDelivery(message *simnet.Message) (*simnet.Phone, *signaling.Delivery) {
 	var down wire.Down
 	requireDecoded(down.Parse(message.Data, topology.Spine), message)
 	for _, s := range slices.Backward(d.sessions) {
@@ -74,7 +93,7 @@ func (d *decryptor) openDelivery(message *simnet.Message) (*simnet.Identity, *si
 			if delivery.Kind == signaling.KindRegistration {
 				d.resumeSecrets[delivery.Reply.Resume] = signaling.DeriveResumeSecret(&s.key)
 			}
-			return s.member, &delivery
+			return s.owner, &delivery
 		}
 	}
 	requireDecoded(down.Kind == wire.DownlinkLighthouseRefusal, message)

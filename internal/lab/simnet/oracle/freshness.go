@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/vanterra/mist/internal/core/node"
-	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
@@ -42,7 +41,7 @@ func (o *Oracle) checkDelivery(member *simnet.Identity, delivery *signaling.Deli
 	f, reply := &o.getRecord(member).freshness, &delivery.Reply
 	f.firstVersion = cmp.Or(f.firstVersion, reply.Version)
 	switch {
-	case delivery.Kind == signaling.KindInvite:
+	case delivery.Kind == signaling.KindInvite || isPermissionToRing(delivery) || isReport(delivery):
 		f.invites.frames = append(f.invites.frames, numberedFrame{delivery.Version, message})
 	case delivery.Kind == signaling.KindRegistration && reply.Status == signaling.StatusAcknowledged:
 		f.acknowledgments.frames = append(f.acknowledgments.frames, numberedFrame{reply.Tenure, message})
@@ -78,34 +77,30 @@ func (o *Oracle) checkFence(rule string, member *simnet.Identity, record *fenceR
 	})
 }
 
-// checkExpiry checks an invite that a core accepts now against every hop that it has taken.
+// checkExpiry checks an invite or a grant that a core accepts now against the hops that it has taken since its caller or its
+// callee's lighthouse sent it. checkLiveness joins those two parts.
 func (o *Oracle) checkExpiry(message *simnet.Message) {
 	// A router whose clock has stood still may accept an expired invite, but must not pass it on.
-	if message.Class != node.ClassInvite || message.To.HasClockStopped() {
+	if message.Class != node.ClassInvite && message.GrantedCall == nil || message.To.HasClockStopped() {
 		return
+	}
+	if message.GrantedCall != nil {
+		o.checkLiveness(o.getCallRecord(message.GrantedCall), message, o.network.GetTime())
 	}
 	var tolerance time.Duration
 	for hop := message; hop != nil; hop = hop.Cause {
 		if hop.From.HasClockStopped() || hop.Via != nil && hop.Via.HasClockStopped() {
 			tolerance = o.getStopTolerance()
 		}
-		if isInviteOfStoppedLighthouse(hop) && hop.To.HasClockStopped() {
-			_, delivery := o.decryptor.openDelivery(hop)
-			o.checkAge(delivery, hop, max(message.Deadline, o.network.GetTime()))
-		}
-		deadline := hop.Deadline
-		if deadline == 0 {
-			deadline = hop.Time + clock.Stretch(timing.MaxFrameLifetime) // checkAge accounts for the excess.
-		}
+		deadline := cmp.Or(hop.Deadline, hop.Time+clock.Stretch(timing.MaxFrameLifetime))
 		if lateness := o.network.GetTime() - deadline; lateness >= tolerance {
 			o.network.AddViolation(RuleExpiredInvite, "%s is accepted %s after its deadline at %s", message, lateness, hop.From)
 			return
 		}
+		if hop.GetHop() == simnet.LighthouseToSpine {
+			return
+		}
 	}
-}
-
-func isInviteOfStoppedLighthouse(message *simnet.Message) bool {
-	return message.GetHop() == simnet.LighthouseToSpine && message.Class == node.ClassInvite && message.From.HasClockStopped()
 }
 
 // getStopTolerance bounds the extension of a deadline by the stops that no link could notice.
@@ -116,18 +111,4 @@ func (o *Oracle) getStopTolerance() (total time.Duration) {
 		}
 	}
 	return min(total, timing.FenceMargin/2)
-}
-
-// checkAge checks what the age rule assumes: an invite expires within its stated age and
-// timing.FrameLifetime of its attempt's start. It also covers a redelivery, which has no earlier hops.
-func (o *Oracle) checkAge(delivery *signaling.Delivery, message *simnet.Message, deadline time.Duration) {
-	if delivery.Kind != signaling.KindInvite {
-		return
-	}
-	// The call ID follows the form. A CANCEL has none, and never rings.
-	if call := o.network.FindCall(phone.CallID(delivery.Body[1:])); call != nil {
-		if excess := deadline - call.StartTime - clock.Stretch(delivery.Age+timing.FrameLifetime); excess > o.getStopTolerance() {
-			o.network.AddViolation(RuleExpiredInvite, "%s lives %s longer than its age of %s permits", message, excess, delivery.Age)
-		}
-	}
 }

@@ -14,14 +14,22 @@ import (
 
 // The rules.
 const (
-	// RuleLiveInvite forbids an unexpired invite for a version below an acknowledged one.
+	// RuleLiveInvite forbids an unexpired invite, grant or fetched record for a version below an acknowledged one.
 	RuleLiveInvite = "live-invite"
 	// RuleLiveAcknowledgment forbids an unexpired acknowledgment for a tenure below an acknowledged one.
 	RuleLiveAcknowledgment = "live-acknowledgment"
 	// RuleStaleLease forbids a lease at a replica that lacks an acknowledged version.
 	RuleStaleLease = "stale-lease"
-	// RuleExpiredInvite forbids that a core handles an invite after the deadline of any earlier hop.
+	// RuleExpiredInvite forbids that a core handles an invite or a grant after the deadline of an earlier hop, and that a
+	// permission to ring outlasts the caller's latest transmission by more than timing.MaxFrameLifetime.
 	RuleExpiredInvite = "expired-invite"
+	// RuleUncommittedClaim forbids a permission to ring, or a ringback, that no committed claim precedes.
+	RuleUncommittedClaim = "uncommitted-claim"
+	// RuleUngrantedRing forbids a ring at a phone for which no permission to ring is alive.
+	RuleUngrantedRing = "ungranted-ring"
+	// RuleRecordRegression forbids that a record is claimed by a second nonce or after it was missed, or is reported after its
+	// acknowledgment has committed.
+	RuleRecordRegression = "record-regression"
 	// RuleNotLinearizable requires that each binding behaves as one compare-and-swap register.
 	RuleNotLinearizable = "not-linearizable"
 	// RuleLeak forbids that a level sees bytes that it must never hold.
@@ -34,6 +42,7 @@ type Oracle struct {
 	decryptor decryptor
 	records   map[*simnet.Identity]*record
 	detector  leakDetector
+	calls     callRecords
 	// identityCount is the number of the network's identities that detector has.
 	identityCount int
 }
@@ -49,7 +58,10 @@ type record struct {
 func Attach(network *simnet.Network) { network.AddObserver(newOracle(network)) }
 
 func newOracle(network *simnet.Network) *Oracle {
-	return &Oracle{network: network, decryptor: newDecryptor(network), records: map[*simnet.Identity]*record{}}
+	return &Oracle{
+		network: network, decryptor: newDecryptor(network), records: map[*simnet.Identity]*record{},
+		calls: callRecords{records: map[*simnet.Call]*callRecord{}},
+	}
 }
 
 func (o *Oracle) getRecord(member *simnet.Identity) *record {
@@ -62,15 +74,14 @@ func (o *Oracle) getRecord(member *simnet.Identity) *record {
 // ObserveSend implements simnet.Observer.
 func (o *Oracle) ObserveSend(message *simnet.Message) {
 	o.recordMessageBytes(message)
+	o.pollRecords()
 	if message.GetHop() != simnet.LighthouseToSpine || !simnet.IsSignaling(message) {
 		return
 	}
-	if member, delivery := o.decryptor.openDelivery(message); delivery != nil {
-		o.checkDelivery(member, delivery, message)
-		if !message.From.HasClockStopped() {
-			o.checkAge(delivery, message, message.Deadline)
-		}
-		o.getRecord(member).addReply(message.Time, delivery)
+	if recipient, delivery := o.decryptor.openDelivery(message); delivery != nil {
+		o.checkDelivery(recipient.Identity, delivery, message)
+		o.checkRecordDelivery(recipient, delivery, message)
+		o.getRecord(recipient.Identity).addReply(message.Time, delivery)
 	}
 }
 
@@ -80,12 +91,7 @@ func (o *Oracle) ObserveDelivery(message *simnet.Message) {
 		if registration := o.decryptor.openRegistration(message); registration != nil {
 			o.getRecord(message.Origin.Identity).addRequest(o.network.GetTime(), registration)
 		}
-	}
-	// After a stop of its clock, a lighthouse may rely on its link to drop an invite. If the spine's clock has stopped too,
-	// checkExpiry checks the age at the later hops.
-	if isInviteOfStoppedLighthouse(message) && !message.To.HasClockStopped() {
-		_, delivery := o.decryptor.openDelivery(message)
-		o.checkAge(delivery, message, message.Deadline)
+		o.observeTransmission(message)
 	}
 	// A packet's deadline is inside its encryption, so its receiver must handle it to find out.
 	if message.Deadline != 0 {
@@ -98,8 +104,12 @@ func (o *Oracle) ObserveEvent(event *simnet.Event) {
 	if event.Call != nil {
 		o.detector.addBytes(slices.Clone(event.Data), seenInDescription, event)
 	}
-	if event.Kind == phone.EventRing && event.Cause != nil {
-		o.checkExpiry(event.Cause)
+	switch {
+	case event.Call == nil:
+	case event.Kind == phone.EventRing:
+		o.checkRing(event)
+	case event.Kind == phone.EventRingback:
+		o.checkRingback(event.Call)
 	}
 }
 
@@ -110,5 +120,6 @@ func (o *Oracle) Finish() {
 	}
 	for _, member := range o.network.Identities {
 		o.checkLinearizability(member)
+		o.checkLostCalls(member)
 	}
 }
