@@ -36,7 +36,7 @@ func TestAttemptThatStartsAfterTheCalleesLoginRings(t *testing.T) {
 					t.Logf("ringback after %s", network.GetTime()-call.StartTime)
 					require.NoError(t, call.Answer())
 					network.WaitUntil(call.IsConnected)
-					require.Zero(t, bob.CountEvents(phone.EventMissedCall))
+					require.Zero(t, bob.CountEvents(phone.EventCallReport))
 				})
 			}
 		}
@@ -72,7 +72,7 @@ func TestAttemptThatEndsDuringAnAgeQueryIsMissed(t *testing.T) {
 			endAttempt(call)
 			network.Run(2 * simnet.DefaultCallTimeout)
 			require.Empty(t, call.Rings)
-			require.Equal(t, 1, bob.CountEvents(phone.EventMissedCall))
+			require.Equal(t, 1, bob.CountEvents(phone.EventCallReport))
 		})
 	}
 }
@@ -93,5 +93,5 @@ func TestAgeReportDoesNotRingAnAttemptThatRangElsewhere(t *testing.T) {
 	network.WaitUntil(newDevice.IsRegistered, call.HasOutcome)
 	require.True(t, delayed.HasMatched() && queries.HasMatched())
 	require.Equal(t, []string{bob.Name}, getRingNames(call))
-	require.Zero(t, newDevice.CountEvents(phone.EventMissedCall))
+	require.Zero(t, newDevice.CountEvents(phone.EventCallReport))
 }

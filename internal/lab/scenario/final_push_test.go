@@ -13,10 +13,6 @@ import (
 	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
-func setScreening(callee *simnet.Phone, screening phone.Screening) {
-	callee.ScreenCaller = func(phone.Caller) phone.Screening { return screening }
-}
-
 func TestCallerThatIsIgnoredAfterADeferralCausesOnePush(t *testing.T) {
 	network, bob, _ := startCancelledAttempt(t)
 	setScreening(bob, phone.ScreeningDefer)
@@ -66,7 +62,7 @@ func TestAttemptsWithinTheRefillIntervalShareOneFinalPush(t *testing.T) {
 	require.Equal(t, callCount+1, bob.PushCount)
 	bob.Wake()
 	network.Run(time.Minute)
-	require.Equal(t, callCount, bob.CountEvents(phone.EventMissedCall))
+	require.Equal(t, callCount, bob.CountEvents(phone.EventCallReport))
 }
 
 func TestFinalPushSurvivesARollingRestart(t *testing.T) {

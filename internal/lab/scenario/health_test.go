@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/mist/internal/core/lighthouse/registry"
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
@@ -30,23 +29,12 @@ func startPopulation(t *testing.T, config simnet.Config) (network *simnet.Networ
 	return network, caller, phones
 }
 
-func getBinding(network *simnet.Network, p *simnet.Phone) registry.Binding {
-	binding, _ := network.GetLeader(p.Identity.Group).GetReplica().Lookup(&p.Identity.ID)
-	return binding
-}
-
 func requireAllRing(t *testing.T, network *simnet.Network, caller *simnet.Phone, phones []*simnet.Phone) {
 	t.Helper()
 	for _, p := range phones {
 		require.True(t, p.IsCallable(), p.Name)
 		requireRing(t, network, caller, p)
 		network.Run(250 * time.Millisecond) // This rate is within the caller's quota.
-	}
-}
-
-func applyToAll(routers []*simnet.Router, action func(*simnet.Router)) {
-	for _, router := range routers {
-		action(router)
 	}
 }
 

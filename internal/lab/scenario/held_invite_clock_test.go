@@ -71,13 +71,6 @@ func TestWakeJustAfterTheLossOfAllLinksShowsTheHeldInvite(t *testing.T) {
 	}
 }
 
-// rebootNeighbors reboots every neighbor of members outside their group, so that none can confirm their clocks.
-func rebootNeighbors(members []*simnet.Router) {
-	neighbors := slices.DeleteFunc(members[0].ListNeighbors(), func(neighbor *simnet.Router) bool { return slices.Contains(members, neighbor) })
-	applyToAll(neighbors, (*simnet.Router).CutPower)
-	applyToAll(neighbors, (*simnet.Router).Restart)
-}
-
 func TestHeldInviteSurvivesARebootOfMostNeighbors(t *testing.T) {
 	for _, wakeDelay := range []time.Duration{0, 3 * timing.LinkQuarantineTime} {
 		for _, suspends := range []bool{false, true} {

@@ -8,35 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/mist/internal/lab/simnet"
-	"github.com/vanterra/mist/internal/lab/simnet/oracle"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
-
-// startSingleGroupAttempt returns an ended attempt whose invite waits at lighthouses that have only four neighbors each.
-func startSingleGroupAttempt(t *testing.T, isKilled bool) (*simnet.Network, *simnet.Phone, *simnet.Call) {
-	t.Helper()
-	t.Parallel()
-	shape := simnet.DefaultShape
-	shape.LighthouseGroups, shape.SpineGroups = 1, 1
-	network := simnet.Start(t, simnet.Config{Shape: shape})
-	oracle.Attach(network)
-	alice, bob := network.AddPhone("alice"), network.AddPhone("bob")
-	network.Register(alice, bob)
-	bob.IgnoresPush = true
-	if isKilled {
-		require.NoError(t, bob.SetSubscription())
-		network.Run(time.Second)
-		bob.PowerOff()
-	} else {
-		suspendPhone(t, network, bob)
-	}
-	network.Run(10 * time.Second)
-	call := startCall(t, alice, bob, simnet.CallOptions{Timeout: 5 * time.Second})
-	network.WaitUntil(call.HasOutcome)
-	require.Equal(t, 1, bob.PushCount)
-	return network, bob, call
-}
 
 func TestHeldInviteSurvivesRestartsWhileAMemberOfTheOnlyGroupIsDown(t *testing.T) {
 	for name, test := range map[string]struct {

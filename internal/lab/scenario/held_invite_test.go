@@ -16,33 +16,6 @@ import (
 	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
-// startHeldAttempt returns an attempt whose invite waits for bob. He is suspended, and its push does not reach him.
-func startHeldAttempt(t *testing.T, descriptionSize int) (network *simnet.Network, bob *simnet.Phone, call *simnet.Call) {
-	t.Helper()
-	network, alice, bob := startSubscribedPair(t)
-	bob.IgnoresPush = true
-	suspendPhone(t, network, bob)
-	network.Run(10 * time.Second)
-	call = startCall(t, alice, bob, simnet.CallOptions{Timeout: timing.MaxAttempt, DescriptionSize: descriptionSize})
-	network.Run(2 * time.Second)
-	return network, bob, call
-}
-
-func startCancelledAttempt(t *testing.T) (network *simnet.Network, bob *simnet.Phone, call *simnet.Call) {
-	t.Helper()
-	network, bob, call = startHeldAttempt(t, 64)
-	require.NoError(t, call.Cancel())
-	network.Run(10 * time.Second)
-	return network, bob, call
-}
-
-func requireMissedOnce(t *testing.T, network *simnet.Network, call *simnet.Call) {
-	t.Helper()
-	network.Run(15 * time.Second)
-	require.Empty(t, getRingNames(call))
-	require.Len(t, call.Misses, 1)
-}
-
 func TestEndedAttemptDoesNotRingAtALaterWake(t *testing.T) {
 	for _, descriptionSize := range []int{64, 3000} {
 		t.Run(fmt.Sprint(descriptionSize), func(t *testing.T) {
@@ -141,19 +114,6 @@ func TestLateWakeOfAKilledPhoneShowsTheCallBeforeASecondKill(t *testing.T) {
 	network.Run(time.Second)
 	bob.PowerOff()
 	requireMissedOnce(t, network, call)
-}
-
-// startCallerQuery wakes bob after wakeDelay, and returns 2 s into his query to a caller that is in an outage.
-func startCallerQuery(t *testing.T, descriptionSize int, wakeDelay time.Duration) (*simnet.Network, *simnet.Phone, *simnet.Call, *simnet.Partition) {
-	t.Helper()
-	network, bob, call := startHeldAttempt(t, descriptionSize)
-	outage := network.Isolate(call.Caller)
-	network.Run(wakeDelay)
-	bob.IgnoresPush = false
-	bob.Wake()
-	network.WaitUntil(bob.IsRegistered)
-	network.Run(2 * time.Second)
-	return network, bob, call, outage
 }
 
 func killPhoneDuringCallerQuery(t *testing.T, descriptionSize int, wakeDelay time.Duration) (*simnet.Phone, *simnet.Call) {
@@ -459,7 +419,7 @@ func TestCallThatRangBeforeALogoutIsNotMissedAfterARestart(t *testing.T) {
 	network.WaitUntil(bob.IsOffline)
 	bob.Reboot()
 	network.WaitUntil(bob.IsRegistered, call.HasOutcome)
-	require.Zero(t, bob.CountEvents(phone.EventMissedCall))
+	require.Zero(t, bob.CountEvents(phone.EventCallReport))
 }
 
 func TestRegisteredPhoneCallsWhileItLogsInAgain(t *testing.T) {

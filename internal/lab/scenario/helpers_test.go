@@ -26,8 +26,8 @@ var (
 	sides     = []phone.Side{phone.SideCaller, phone.SideCallee}
 )
 
-// startPair returns a network with two registered phones of different lighthouse groups. Their tenures
-// are a second old, so that the age rule admits the test's attempts.
+// startPair returns a network with two registered phones of different lighthouse groups. Their logins
+// are a second old.
 func startPair(t *testing.T) (network *simnet.Network, alice, bob *simnet.Phone) {
 	t.Helper()
 	return startSeededPair(t, 0)
@@ -65,10 +65,10 @@ func advanceTo(t *testing.T, network *simnet.Network, caller, callee *simnet.Pho
 	t.Helper()
 	call := startCall(t, caller, callee, simnet.CallOptions{Timeout: 2 * time.Minute})
 	if target == stageInviting {
-		network.WaitUntil(network.Drop(simnet.From(callee), isInCall).Limit(1).HasMatched)
+		network.WaitUntil(dropResponses(network, callee).Limit(1).HasMatched, call.HasRung)
 		return call
 	}
-	network.WaitUntil(call.HasRingback)
+	network.WaitUntil(call.HasRingback, call.HasRung)
 	if target == stageAnswered {
 		network.Drop(simnet.From(callee), isInCall).Limit(1)
 	}
@@ -79,6 +79,15 @@ func advanceTo(t *testing.T, network *simnet.Network, caller, callee *simnet.Pho
 		network.WaitUntil(call.IsConnected)
 	}
 	return call
+}
+
+// dropResponses loses what p sends to the phones of other lighthouse groups. Its claims still commit, so it can ring. The body of a
+// claim follows that commit, and therefore has no Origin.
+func dropResponses(network *simnet.Network, p *simnet.Phone) *simnet.Rule {
+	return network.Drop(simnet.AtHop(simnet.LighthouseToLighthouse), isInCall, func(message *simnet.Message) bool {
+		return message.From.Group == p.Identity.Group && message.To.Group != p.Identity.Group &&
+			(message.Origin == p || message.Origin == nil && !p.IsOffline())
+	})
 }
 
 func startCall(t *testing.T, caller, callee *simnet.Phone, options simnet.CallOptions) *simnet.Call {
@@ -92,7 +101,7 @@ func startCall(t *testing.T, caller, callee *simnet.Phone, options simnet.CallOp
 func requireRing(t *testing.T, network *simnet.Network, caller, callee *simnet.Phone) {
 	t.Helper()
 	call := caller.Call(callee)
-	require.True(t, network.RunUntil(call.HasRingback, ringTarget), "%s has no ringback", call)
+	require.True(t, network.RunUntil(func() bool { return call.HasRingback() && call.HasRung() }, ringTarget), "%s has no ring or no ringback", call)
 	require.Equal(t, []string{callee.Name}, getRingNames(call))
 	require.NoError(t, call.Cancel())
 	network.WaitUntil(call.HasEnded, caller.IsIdle)

@@ -23,7 +23,7 @@ func startPostponedCall(t *testing.T, network *simnet.Network, caller, callee *s
 		return now.Sub(firstTime) < directoryDownloadTime-100*time.Millisecond
 	}
 	callee.HandleEvent = func(event *simnet.Event) {
-		if event.Kind == phone.EventMissedCall {
+		if event.Kind == phone.EventCallReport {
 			*missedCount++
 		}
 	}

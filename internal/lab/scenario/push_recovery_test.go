@@ -21,14 +21,6 @@ func setPushFailureCount(network *simnet.Network, count int) {
 	}
 }
 
-// runShortAttempt returns an attempt that has ended before any retransmission could cause a push.
-func runShortAttempt(t *testing.T, network *simnet.Network, caller, callee *simnet.Phone) *simnet.Call {
-	t.Helper()
-	call := startCall(t, caller, callee, simnet.CallOptions{Timeout: 100 * time.Millisecond})
-	network.WaitUntil(call.HasOutcome)
-	return call
-}
-
 func TestPendingPushSurvivesRestarts(t *testing.T) {
 	for _, indexes := range [][]int{{0}, {1}, {2}, {0, 1, 2}} {
 		t.Run(fmt.Sprint(indexes), func(t *testing.T) {
@@ -65,15 +57,6 @@ func TestSuspensionThroughAnIsolatedMemberReachesTheOthers(t *testing.T) {
 			require.Equal(t, 1, len(call.Rings)+len(call.Misses))
 		})
 	}
-}
-
-// startUncheckedPair attaches no oracle, because a loss of data is not linearizable.
-func startUncheckedPair(t *testing.T) (network *simnet.Network, alice, bob *simnet.Phone) {
-	t.Helper()
-	network = simnet.Start(t, simnet.Config{})
-	alice, bob = network.AddPhone("alice"), network.AddPhone("bob")
-	network.Register(alice, bob)
-	return network, alice, bob
 }
 
 func requirePushAfterAKill(t *testing.T, network *simnet.Network, caller, callee *simnet.Phone) {

@@ -12,11 +12,6 @@ import (
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
-// getLighthouses returns the members of p's lighthouse group.
-func getLighthouses(network *simnet.Network, p *simnet.Phone) []*simnet.Router {
-	return network.GetGroup(topology.Lighthouse, p.Identity.Group)
-}
-
 func TestGroupWithALostMemberSurvivesARestart(t *testing.T) {
 	for name, stop := range map[string]func(*simnet.Router, simnet.Disk){
 		"current disk": func(router *simnet.Router, _ simnet.Disk) { router.Crash() },

@@ -21,22 +21,6 @@ func isMoveMessage(m *simnet.Message) bool {
 	return m.GetHop() == simnet.LighthouseToLighthouse && m.Class == node.ClassControl && m.From.Group != m.To.Group
 }
 
-func reloadLevels(network *simnet.Network, levels ...topology.Level) {
-	for _, level := range levels {
-		for _, router := range network.GetLevel(level) {
-			router.Reload()
-		}
-	}
-}
-
-// startMove moves p's slot to the other of two groups. Only the lighthouses learn of it.
-func startMove(network *simnet.Network, p *simnet.Phone) (source, target topology.GroupID) {
-	source, target = p.Identity.Group, 3-p.Identity.Group
-	network.MoveIdentities(target, p.Identity)
-	reloadLevels(network, topology.Lighthouse)
-	return source, target
-}
-
 // isServedBy returns the condition that the leader of group serves p's slot.
 func isServedBy(network *simnet.Network, group topology.GroupID, p *simnet.Phone) func() bool {
 	return func() bool {
@@ -138,7 +122,7 @@ func TestSuspendedPhoneIsWokenAfterAMove(t *testing.T) {
 	network.WaitUntil(network.HasFinishedMoves)
 	network.Run(refreshTime)
 	require.Len(t, network.Connect(alice, bob).Rings, 1)
-	require.Zero(t, bob.CountEvents(phone.EventMissedCall))
+	require.Zero(t, bob.CountEvents(phone.EventCallReport))
 }
 
 func TestFenceCoversTheInvitesOfTheOldGroup(t *testing.T) {

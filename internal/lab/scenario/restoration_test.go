@@ -25,11 +25,6 @@ func startDisplacedPair(t *testing.T) (network *simnet.Network, alice, displaced
 	return network, alice, displaced, holder
 }
 
-func wipeGroupOf(network *simnet.Network, p *simnet.Phone) {
-	network.WipeGroup(p.Identity.Group)
-	network.WaitUntil(network.IsReady)
-}
-
 func TestAttemptThatRangAtTheHolderDoesNotRingAtARestoredDevice(t *testing.T) {
 	network, alice, displaced, holder := startDisplacedPair(t)
 	responses := dropResponses(network, holder)

@@ -13,18 +13,6 @@ import (
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
-// stopClocks stops the clocks of routers at one instant, as a pause of their host does, and returns the function that resumes them.
-func stopClocks(routers ...*simnet.Router) (resume func()) {
-	for _, router := range routers {
-		router.StopClock()
-	}
-	return func() {
-		for _, router := range routers {
-			router.Resume()
-		}
-	}
-}
-
 // The lighthouse keeps its lease and its links to the spines. Their links to the relays start after the stop.
 func TestClocksThatStopTogetherDoNotExtendALease(t *testing.T) {
 	faults := []struct {

@@ -7,22 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
-
-func suspendPhone(t *testing.T, network *simnet.Network, p *simnet.Phone) {
-	t.Helper()
-	require.NoError(t, p.StartSuspension())
-	network.WaitUntil(p.IsSuspended)
-}
-
-func dropResponses(network *simnet.Network, p *simnet.Phone) *simnet.Rule {
-	return network.Drop(simnet.SentBy(p), simnet.AtHop(simnet.PortalToRelay), simnet.OfClass(node.ClassInCall))
-}
 
 func TestSuspendedPhoneSendsNothingUntilAnInviteWakesIt(t *testing.T) {
 	for _, pushDelay := range []time.Duration{0, time.Second, 5 * time.Second} {
@@ -38,7 +27,7 @@ func TestSuspendedPhoneSendsNothingUntilAnInviteWakesIt(t *testing.T) {
 
 			bob.Region = 2
 			require.Len(t, network.Connect(alice, bob).Rings, 1)
-			require.Zero(t, bob.CountEvents(phone.EventMissedCall))
+			require.Zero(t, bob.CountEvents(phone.EventCallReport))
 		})
 	}
 }
@@ -93,7 +82,7 @@ func TestAttemptThatRangBeforeTheSuspensionDoesNotRingAgain(t *testing.T) {
 	suspendPhone(t, network, bob)
 	network.WaitUntil(bob.IsRegistered, call.HasOutcome)
 	require.Len(t, call.Rings, 1)
-	require.Zero(t, bob.CountEvents(phone.EventMissedCall))
+	require.Zero(t, bob.CountEvents(phone.EventCallReport))
 }
 
 func TestRestoredSuspensionStartsANewTenure(t *testing.T) {
@@ -170,7 +159,7 @@ func TestInviteThatFailsOnlyTheAgeRuleIsMissedOnce(t *testing.T) {
 			network.Run(timing.MissedCallDelay)
 			require.Empty(t, call.Rings)
 			require.Empty(t, frames.Messages)
-			require.Equal(t, expectedCount, bob.CountEvents(phone.EventMissedCall))
+			require.Equal(t, expectedCount, bob.CountEvents(phone.EventCallReport))
 		})
 	}
 }

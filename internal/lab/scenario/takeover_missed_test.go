@@ -47,7 +47,7 @@ func TestAttemptThatRangAtADisplacedDeviceIsNotMissed(t *testing.T) {
 			network.Run(timing.FencedMissedCallDelay)
 			require.True(t, invites.HasMatched())
 			require.Len(t, call.Rings, 1)
-			require.Zero(t, newDevice.CountEvents(phone.EventMissedCall))
+			require.Zero(t, newDevice.CountEvents(phone.EventCallReport))
 		})
 	}
 }
@@ -74,7 +74,7 @@ func TestAttemptsThatPrecedeATakeoverDoNotPreventASuspension(t *testing.T) {
 			require.False(t, calls[0].HasOutcome())
 
 			network.Run(time.Minute + timing.FencedMissedCallDelay)
-			require.Zero(t, newDevice.CountEvents(phone.EventRing)+newDevice.CountEvents(phone.EventMissedCall))
+			require.Zero(t, newDevice.CountEvents(phone.EventRing)+newDevice.CountEvents(phone.EventCallReport))
 		})
 	}
 }
@@ -90,7 +90,7 @@ func TestAttemptAfterATakeoverCanBeMissed(t *testing.T) {
 	call := alice.Call(newDevice)
 	network.Run(time.Second)
 	require.NoError(t, call.Cancel())
-	network.WaitUntil(hasEvent(newDevice, phone.EventMissedCall))
+	network.WaitUntil(hasEvent(newDevice, phone.EventCallReport))
 }
 
 // The new device learns that another has held the binding from the versions, whichever of its logins has replaced it.

@@ -84,19 +84,3 @@ func TestStopOfAllRoutersRaisesTheAgeOfAHeldInvite(t *testing.T) {
 		require.Zero(t, len(call.Misses)+len(call.Rings), "the invite outlived its hold time")
 	})
 }
-
-// requireNoRingOfDelayedInvite stops the clocks of routers, and then delays an invite on the access link beyond their quarantine.
-func requireNoRingOfDelayedInvite(t *testing.T, network *simnet.Network, caller, callee *simnet.Phone, routers []*simnet.Router) {
-	t.Helper()
-	network.Run(4 * timing.FirstKeepaliveDelay)
-	resume := stopClocks(routers...)
-	network.Run(20 * time.Second)
-	held := network.Hold(isInvite, simnet.AtHop(simnet.PhoneToPortal))
-	call := startCall(t, caller, callee, simnet.CallOptions{Timeout: time.Second})
-	resume()
-	network.Run(timing.LinkQuarantineTime + 5*time.Second)
-	require.True(t, held.HasMatched())
-	held.Release()
-	network.Run(time.Second)
-	require.False(t, call.HasRung(), "the expired invite rang")
-}

@@ -87,7 +87,7 @@ func showMissedCallAndRestoreBackup(t *testing.T, restoreDelay time.Duration) *s
 	network.WaitUntil(func() bool { return len(call.Misses) > 0 }, bob.IsRegistered)
 	suspendPhone(t, network, bob)
 	network.Run(restoreDelay)
-	require.Equal(t, 1, bob.CountEvents(phone.EventMissedCall))
+	require.Equal(t, 1, bob.CountEvents(phone.EventCallReport))
 	bob.Record = backup
 	bob.Wake()
 	network.Run(time.Minute)
@@ -95,12 +95,12 @@ func showMissedCallAndRestoreBackup(t *testing.T, restoreDelay time.Duration) *s
 }
 
 func TestRestoredBackupDoesNotRepeatTheMissedCallOfAnEndedAttempt(t *testing.T) {
-	require.Equal(t, 1, showMissedCallAndRestoreBackup(t, time.Minute).CountEvents(phone.EventMissedCall), "the missed call was shown again")
+	require.Equal(t, 1, showMissedCallAndRestoreBackup(t, time.Minute).CountEvents(phone.EventCallReport), "the missed call was shown again")
 }
 
 func TestRestoredBackupDoesNotRepeatTheMissedCallOfAWaitingCaller(t *testing.T) {
 	knownissue.ExpectFailure(t, "the missed call was shown again", func(t *testing.T) {
-		require.Equal(t, 1, showMissedCallAndRestoreBackup(t, time.Second).CountEvents(phone.EventMissedCall), "the missed call was shown again")
+		require.Equal(t, 1, showMissedCallAndRestoreBackup(t, time.Second).CountEvents(phone.EventCallReport), "the missed call was shown again")
 	})
 }
 

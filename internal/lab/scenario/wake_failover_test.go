@@ -37,15 +37,6 @@ func requireRingbackAfterPush(t *testing.T, network *simnet.Network, call *simne
 	require.Less(t, network.GetTime()-call.StartTime-callee.PushDelay, failoverTarget)
 }
 
-func findRouter(network *simnet.Network, machine *simnet.Machine) *simnet.Router {
-	for _, router := range network.Routers {
-		if &router.Machine == machine {
-			return router
-		}
-	}
-	return nil
-}
-
 func TestNextLeaderCommitsAWakeWithoutARetransmission(t *testing.T) {
 	for name, hop := range map[string]simnet.Hop{"before the request arrives": simnet.RelayToSpine, "before the commit": simnet.LighthouseToLighthouse} {
 		t.Run(name, func(t *testing.T) {

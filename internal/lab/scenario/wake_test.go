@@ -16,33 +16,6 @@ import (
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
-// startSubscribedPair is startPair with a push token for bob, who is awake.
-func startSubscribedPair(t *testing.T) (network *simnet.Network, alice, bob *simnet.Phone) {
-	t.Helper()
-	network, alice, bob = startPair(t)
-	require.NoError(t, bob.SetSubscription())
-	network.WaitUntil(func() bool { return !bob.IsSubscriptionPending() })
-	network.Run(time.Second)
-	return network, alice, bob
-}
-
-// addWideAreaDelays gives the links the round trips of journal/held-invites.md, without loss.
-func addWideAreaDelays(network *simnet.Network) {
-	addRoundTrip := func(first, second []*simnet.Router, milliseconds int) {
-		conditions := simnet.PathConditions{Delay: time.Duration(milliseconds)*time.Millisecond/2 - network.Conditions.LinkDelay}
-		network.Degrade(first, second, conditions)
-		network.Degrade(second, first, conditions)
-	}
-	network.Conditions.AccessDelay = 70 * time.Millisecond
-	addRoundTrip(network.GetLevel(topology.Portal), network.GetLevel(topology.Relay), 20)
-	for site, milliseconds := range []int{160, 176, 240} {
-		addRoundTrip(network.GetLevel(topology.Relay), network.GetSite(site), milliseconds)
-	}
-	for site, milliseconds := range []int{20, 96, 90} {
-		addRoundTrip(network.GetSite(site), network.GetSite((site+1)%3), milliseconds)
-	}
-}
-
 func TestMedianRingbackFollowsThePushWithinItsLimit(t *testing.T) {
 	const limit, maxRoundTrip, callCount = 1400 * time.Millisecond, time.Second, 8
 	for _, descriptionSize := range []int{64, 3000, 6144} {
