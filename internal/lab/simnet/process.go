@@ -75,7 +75,6 @@ func (r *Router) startProcess() {
 		}
 		core := lighthouse.New(environment, r.view, &p.keyring, p.replica)
 		core.SetPushSender(func(gateway netip.AddrPort, datagram []byte) bool { return p.sendPushRequest(core, gateway, datagram) })
-		core.SetNeighborClockReader(r.readNeighborClock)
 		p.core = core
 	}
 	p.directoryServer, _ = p.core.(node.DirectoryServer)
@@ -265,11 +264,4 @@ func (i interceptedCore) HandleFrame(now clock.Time, frame node.Frame) {
 		message.To, message.Via = receiver, sender
 	}
 	i.process.network.deliver(message, func() { i.Core.HandleFrame(now, frame) })
-}
-
-// readNeighborClock implements lighthouse.NeighborClockReader with a current announcement. The announced clock has stopped
-// with its machine, and is corrected only by a reboot.
-func (r *Router) readNeighborClock(id topology.RouterID) (origin time.Time, sampleTime clock.Time) {
-	neighbor, now := r.network.GetRouter(id), r.readClock()
-	return neighbor.readWallClock().Add(-neighbor.kernel.readCounters().stopped).Truncate(time.Second).Add(-now.Sub(0)), now
 }
