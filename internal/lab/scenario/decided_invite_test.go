@@ -17,7 +17,7 @@ import (
 func TestCallThatRangJustBeforeASuspensionCausesNoLatePush(t *testing.T) {
 	network, alice, bob := startSubscribedPair(t)
 	callers := []*simnet.Phone{alice}
-	for index := range signaling.DecidedCallsSize / signaling.CallPrefixSize {
+	for index := range signaling.MaxSuspensionCalls {
 		callers = append(callers, network.AddPhone(fmt.Sprint("caller", index)))
 	}
 	network.Register(callers[1:]...)

@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/mist/internal/core/lighthouse/inbox"
 	"github.com/vanterra/mist/internal/lab/simnet"
-	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 )
 
 func TestMissedCallSurvivesAFloodFromAnotherCaller(t *testing.T) {
@@ -25,7 +25,7 @@ func TestMissedCallSurvivesAFloodFromAnotherCaller(t *testing.T) {
 				return call
 			}
 			flood := func() {
-				for range 2 * signaling.MaxHeldInvites {
+				for range 2 * inbox.MaxRecordCount {
 					placeCall(flooder)
 				}
 			}

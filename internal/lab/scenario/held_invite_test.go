@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/mist/internal/core/lighthouse/inbox"
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/simnet"
-	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/testutil/knownissue"
@@ -273,7 +273,7 @@ func TestInvitesOfAnIgnoredCallerDoNotPreventASuspension(t *testing.T) {
 	bob.IgnoresPush, bob.ScreenCaller = true, func(phone.Caller) phone.Screening { return phone.ScreeningIgnore }
 	suspendPhone(t, network, bob)
 	placeCalls := func() {
-		for range 2 * signaling.MaxHeldInvites {
+		for range 2 * inbox.MaxRecordCount {
 			network.WaitUntil(startCall(t, alice, bob, simnet.CallOptions{Timeout: 200 * time.Millisecond}).HasOutcome)
 		}
 	}

@@ -127,7 +127,8 @@ func killAtTakeoverCommit(t *testing.T, network *simnet.Network, oldDevice *simn
 	t.Helper()
 	newDevice := oldDevice.AddDevice()
 	newDevice.Login()
-	network.WaitUntil(hasEvent(newDevice, phone.EventShownCalls))
+	network.WaitUntil(func() bool { return getBinding(network, newDevice).Version > oldDevice.Version })
+	network.Run(500 * time.Millisecond)
 	require.False(t, newDevice.IsRegistered())
 	newDevice.PowerOff()
 	return newDevice
