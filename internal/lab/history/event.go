@@ -30,13 +30,14 @@ const (
 	KindKilled                          // Identity, Incarnation
 	KindWake                            // Identity, Incarnation
 	KindPush                            // Identity, Calls, Delay
+	KindPushLost                        // Identity, Calls, Delay
 	KindMissed                          // Call, Identity
 )
 
 var kindNames = []string{
 	"", "phase", "fault", "shard", "login", "register_ack", "power_off", "logout",
 	"call_start", "ring", "ringback", "outcome", "callee_connected", "hangup", "call_end", "reject", "binding_lost", "violation",
-	"suspend", "killed", "wake", "push", "missed",
+	"suspend", "killed", "wake", "push", "push_lost", "missed",
 }
 
 func (k Kind) String() string { return kindNames[k] }

@@ -59,6 +59,7 @@ var kindFields = [...][]field{
 	KindKilled:          {fieldIdentity, fieldIncarnation},
 	KindWake:            {fieldIdentity, fieldIncarnation},
 	KindPush:            {fieldIdentity, fieldCalls, fieldPushDelay},
+	KindPushLost:        {fieldIdentity, fieldCalls, fieldPushDelay},
 	KindMissed:          {fieldCall, fieldIdentity},
 }
 

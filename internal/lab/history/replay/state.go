@@ -28,7 +28,7 @@ type State struct {
 // whether the call already had that step; a repeated step changes nothing.
 func (s *State) Apply(event *history.Event) (call *Call, isRepeated bool) {
 	switch event.Kind {
-	case history.KindPhase, history.KindFault, history.KindShard, history.KindBindingLost, history.KindViolation, history.KindPush:
+	case history.KindPhase, history.KindFault, history.KindShard, history.KindBindingLost, history.KindViolation, history.KindPush, history.KindPushLost:
 		return nil, false
 	case history.KindSuspend, history.KindKilled, history.KindWake:
 		s.GetPhone(PhoneID{event.Identity, event.Incarnation}).applyProcessEvent(event)
