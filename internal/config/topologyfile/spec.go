@@ -3,6 +3,7 @@
 package topologyfile
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -72,13 +73,19 @@ type Shape struct {
 	Regions          int `toml:"regions"`
 	RelaysPerRegion  int `toml:"relays_per_region"`
 	PortalsPerRegion int `toml:"portals_per_region"`
+	// LargestRegionPortals replaces PortalsPerRegion in the first region, unless it is zero.
+	LargestRegionPortals int `toml:"largest_region_portals,omitempty"`
+	// RegionalSpineGroups and RegionalLighthouseGroups count the first region's own groups. Routers cannot serve
+	// regional homes, so LoadSpec refuses a count other than zero.
+	RegionalSpineGroups      int `toml:"regional_spine_groups,omitempty"`
+	RegionalLighthouseGroups int `toml:"regional_lighthouse_groups,omitempty"`
 }
 
 var presets = map[string]Shape{
-	"minimal": {1, 1, 2, 1, 2, 2},
-	"small":   {2, 2, 2, 4, 2, 3},
-	"medium":  {4, 2, 3, 10, 3, 7},
-	"full":    {25, 8, 3, 40, 3, 25},
+	"minimal": {LighthouseGroups: 1, SpineGroups: 1, SpinesPerGroup: 2, Regions: 1, RelaysPerRegion: 2, PortalsPerRegion: 2},
+	"small":   {LighthouseGroups: 2, SpineGroups: 2, SpinesPerGroup: 2, Regions: 4, RelaysPerRegion: 2, PortalsPerRegion: 3},
+	"medium":  {LighthouseGroups: 4, SpineGroups: 2, SpinesPerGroup: 3, Regions: 10, RelaysPerRegion: 3, PortalsPerRegion: 7},
+	"full":    {LighthouseGroups: 25, SpineGroups: 8, SpinesPerGroup: 3, Regions: 40, RelaysPerRegion: 3, PortalsPerRegion: 25},
 }
 
 // LoadSpec returns the preset minimal, small, medium or full, or else reads a topology file.
@@ -123,10 +130,17 @@ func (s *Spec) generateRouters() error {
 	for index := range shape.Regions {
 		region := generateName(fmt.Sprint("region-", index+1))
 		addMembers(topology.Relay, region, index, shape.RelaysPerRegion)
-		addMembers(topology.Portal, region, index, shape.PortalsPerRegion)
+		addMembers(topology.Portal, region, index, shape.getPortalCount(index))
 	}
 	s.Generate = nil
 	return nil
+}
+
+func (s Shape) getPortalCount(regionIndex int) int {
+	if regionIndex == 0 {
+		return cmp.Or(s.LargestRegionPortals, s.PortalsPerRegion)
+	}
+	return s.PortalsPerRegion
 }
 
 func (s Shape) validate() error {
@@ -140,12 +154,22 @@ func (s Shape) validate() error {
 		{"regions", s.Regions, 1},
 		{"relays_per_region", s.RelaysPerRegion, minGroupSize},
 		{"portals_per_region", s.PortalsPerRegion, minGroupSize},
+		{"largest_region_portals", s.getPortalCount(0), minGroupSize},
+		{"regional_spine_groups", s.RegionalSpineGroups, 0},
+		{"regional_lighthouse_groups", s.RegionalLighthouseGroups, 0},
 	} {
 		if field.value < field.minimum || field.value > MaxRouters {
 			return fmt.Errorf("generate.%s: is %d, expected %d to %d", field.key, field.value, field.minimum, MaxRouters)
 		}
 	}
-	routerCount := s.LighthouseGroups*topology.LighthouseGroupSize + s.SpineGroups*s.SpinesPerGroup + s.Regions*(s.RelaysPerRegion+s.PortalsPerRegion)
+	switch {
+	case (s.RegionalSpineGroups == 0) != (s.RegionalLighthouseGroups == 0):
+		return fmt.Errorf("generate: regional_spine_groups is %d and regional_lighthouse_groups is %d, expected both or neither to be 0", s.RegionalSpineGroups, s.RegionalLighthouseGroups)
+	case s.RegionalSpineGroups > 0:
+		return errors.New("generate: this version has no regional groups, so regional_spine_groups and regional_lighthouse_groups must be 0")
+	}
+	routerCount := s.LighthouseGroups*topology.LighthouseGroupSize + s.SpineGroups*s.SpinesPerGroup +
+		s.Regions*s.RelaysPerRegion + (s.Regions-1)*s.PortalsPerRegion + s.getPortalCount(0)
 	if routerCount > MaxRouters {
 		return fmt.Errorf("generate: describes %d routers, the limit is %d", routerCount, MaxRouters)
 	}

@@ -23,10 +23,10 @@ const timeout = time.Minute
 var (
 	portal     = &Router{ID: 1, Level: topology.Portal}
 	relay      = &Router{ID: 2, Level: topology.Relay}
-	spine      = &Router{ID: 3, Level: topology.Spine, site: 1}
+	spine      = &Router{ID: 3, Level: topology.Spine, Site: 1}
 	leader     = &Router{ID: 4, Level: topology.Lighthouse}
-	follower   = &Router{ID: 5, Level: topology.Lighthouse, site: 1}
-	farReplica = &Router{ID: 6, Level: topology.Lighthouse, site: 2}
+	follower   = &Router{ID: 5, Level: topology.Lighthouse, Site: 1}
+	farReplica = &Router{ID: 6, Level: topology.Lighthouse, Site: 2}
 )
 
 func TestEachKindOfLinkHasItsDelayAndLoss(t *testing.T) {
@@ -195,9 +195,9 @@ func TestProxyDelaysAndHoldsBytes(t *testing.T) {
 
 func TestPartitionCutsOneDirectionToOneSite(t *testing.T) {
 	proxy, otherSpine := new(Proxy), &Router{ID: 8, Level: topology.Spine}
-	proxy.Partition([]topology.RouterID{relay.ID}, workload.Cut{Site: spine.site + 1, Direction: workload.DirectionOutbound})
+	proxy.Partition([]topology.RouterID{relay.ID}, workload.Cut{Site: spine.Site + 1, Direction: workload.DirectionOutbound})
 	require.NotNil(t, proxy.findBlockingPartition(relay, spine))
-	for _, ends := range [][2]*Router{{spine, relay}, {relay, otherSpine}, {relay, {Level: topology.Portal, site: spine.site}}} {
+	for _, ends := range [][2]*Router{{spine, relay}, {relay, otherSpine}, {relay, {Level: topology.Portal, Site: spine.Site}}} {
 		require.Nil(t, proxy.findBlockingPartition(ends[0], ends[1]))
 	}
 }
@@ -248,4 +248,17 @@ func TestDegradedUplinks(t *testing.T) {
 	lostCount, maxDelay = measureUplink(workload.Degradation{Downloads: 4}, 50*time.Millisecond)
 	require.Greater(t, maxDelay, 240*time.Millisecond, "downloads fill the buffer")
 	require.Less(t, lostCount, 50, "downloads back off")
+}
+
+func TestIsolatedRegionKeepsItsInternalLinks(t *testing.T) {
+	proxy := new(Proxy)
+	heal := proxy.IsolateRegion(relay.Group)
+	for ends, isBlocked := range map[[2]*Router]bool{
+		{relay, spine}: true, {spine, relay}: true, {portal, relay}: false, {spine, leader}: false, {{Level: topology.Relay, Group: 9}, spine}: false,
+	} {
+		require.Equal(t, isBlocked, proxy.findBlockingPartition(ends[0], ends[1]) != nil, "%v to %v", ends[0], ends[1])
+	}
+	require.False(t, proxy.IsPartitioned(relay.ID), "another fault can still select the relay")
+	heal()
+	require.Nil(t, proxy.findBlockingPartition(relay, spine))
 }

@@ -39,11 +39,11 @@ func (m *model) getPath(lower, upper *Router) (delay time.Duration, loss float64
 	case upper.Level == topology.Relay:
 		return m.RegionalDelay, m.RegionalLoss
 	case lower.Level == topology.Relay:
-		return m.Delay + m.UplinkDelays[upper.site], m.UplinkLoss
-	case lower.site == upper.site:
+		return m.Delay + m.UplinkDelays[upper.Site], m.UplinkLoss
+	case lower.Site == upper.Site:
 		return m.Delay, 0
 	default:
-		return m.Delay + m.CoreDelays[lower.site+upper.site-1], m.CoreLoss
+		return m.Delay + m.CoreDelays[lower.Site+upper.Site-1], m.CoreLoss
 	}
 }
 
@@ -54,9 +54,9 @@ func (m *model) scheduleDatagram(now clock.Time, source, destination *Router, pa
 	size := bottleneck.HeaderSize + payloadSize
 	switch {
 	case source.Level == topology.Relay && destination.Level == topology.Spine:
-		return m.scheduleUplink(now, uplinkID{source.Group, true}, destination.site, delay, size, random)
+		return m.scheduleUplink(now, uplinkID{source.Group, true}, destination.Site, delay, size, random)
 	case source.Level == topology.Spine && destination.Level == topology.Relay:
-		return m.scheduleUplink(now, uplinkID{destination.Group, false}, source.site, delay, size, random)
+		return m.scheduleUplink(now, uplinkID{destination.Group, false}, source.Site, delay, size, random)
 	default:
 		return delay, random.Float64() >= loss
 	}

@@ -9,28 +9,37 @@ import (
 )
 
 type partition struct {
-	workload.Cut
-	routers map[topology.RouterID]bool
+	// blocksPath reports whether the partition loses what source sends to destination.
+	blocksPath func(source, destination *Router) bool
+	routers    map[topology.RouterID]bool
 	// healed is closed when the partition ends.
 	healed chan struct{}
 }
 
-// blocksPath reports whether the partition loses what source sends to destination.
-func (p *partition) blocksPath(source, destination *Router) bool {
-	isCutFrom := func(router, neighbor *Router) bool {
-		return p.routers[router.ID] && (len(p.From) == 0 || slices.Contains(p.From, neighbor.Level)) &&
-			(p.Site == 0 || neighbor.Level >= topology.Spine && neighbor.site+1 == p.Site)
-	}
-	return p.Direction != workload.DirectionInbound && isCutFrom(source, destination) ||
-		p.Direction != workload.DirectionOutbound && isCutFrom(destination, source)
-}
-
 // Partition silently cuts the links of routers that cut selects, until heal is called. Partitions may overlap.
 func (p *Proxy) Partition(routers []topology.RouterID, cut workload.Cut) (heal func()) {
-	added := &partition{cut, map[topology.RouterID]bool{}, make(chan struct{})}
+	isSelected := map[topology.RouterID]bool{}
 	for _, id := range routers {
-		added.routers[id] = true
+		isSelected[id] = true
 	}
+	isCutFrom := func(router, neighbor *Router) bool {
+		return isSelected[router.ID] && (len(cut.From) == 0 || slices.Contains(cut.From, neighbor.Level)) &&
+			(cut.Site == 0 || neighbor.Level >= topology.Spine && neighbor.Site+1 == cut.Site)
+	}
+	return p.addPartition(&partition{routers: isSelected, blocksPath: func(source, destination *Router) bool {
+		return cut.Direction != workload.DirectionInbound && isCutFrom(source, destination) ||
+			cut.Direction != workload.DirectionOutbound && isCutFrom(destination, source)
+	}})
+}
+
+// IsolateRegion silently cuts every link that leaves region, until heal is called.
+func (p *Proxy) IsolateRegion(region topology.GroupID) (heal func()) {
+	isInside := func(router *Router) bool { return router.Level <= topology.Relay && router.Group == region }
+	return p.addPartition(&partition{blocksPath: func(source, destination *Router) bool { return isInside(source) != isInside(destination) }})
+}
+
+func (p *Proxy) addPartition(added *partition) (heal func()) {
+	added.healed = make(chan struct{})
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.partitions = append(p.partitions, added)

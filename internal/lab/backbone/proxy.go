@@ -36,9 +36,8 @@ type Router struct {
 	Address netip.AddrPort
 	// ListenAddress is where the router listens instead. If it is zero, neighbors reach the router directly.
 	ListenAddress netip.AddrPort
-
-	// site is below workload.SiteCount. The members of a group take the sites in turn.
-	site int
+	// Site is the core site of a spine or lighthouse, below workload.SiteCount.
+	Site int
 }
 
 // Counts is a Proxy's cumulative record of its own accuracy.
@@ -77,11 +76,7 @@ func Start(ctx context.Context, routers []Router, conditions workload.Backbone) 
 	p := &Proxy{model: newModel(conditions), routersByAddress: map[netip.Addr]*Router{}}
 	ctx, p.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	var targets []*Router
-	memberCounts := map[Router]int{}
 	for _, router := range routers {
-		group := Router{Level: router.Level, Group: router.Group}
-		router.site = memberCounts[group] % workload.SiteCount
-		memberCounts[group]++
 		p.routersByAddress[router.Address.Addr()] = &router
 		if router.ListenAddress.IsValid() {
 			targets = append(targets, &router)

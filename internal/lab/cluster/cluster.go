@@ -262,13 +262,19 @@ func (c *Cluster) launchRouters(ctx context.Context) (err error) {
 
 func (c *Cluster) listLinkEnds() (ends []backbone.Router) {
 	for _, router := range c.Routers {
-		end := backbone.Router{ID: router.ID, Level: router.Level, Group: router.Group, Address: router.Address}
+		end := backbone.Router{ID: router.ID, Level: router.Level, Group: router.Group, Address: router.Address, Site: c.getSite(router)}
 		if c.options.needsProxy(router.Level) {
 			end.ListenAddress = addPortOffset(router.Address, proxiedPortOffset)
 		}
 		ends = append(ends, end)
 	}
 	return ends
+}
+
+// getSite returns the index of a router's core site. The members of a group take the sites in turn.
+func (c *Cluster) getSite(router *Router) int {
+	members := slices.DeleteFunc(c.ListRouters(router.Level), func(other *Router) bool { return other.Group != router.Group })
+	return slices.Index(members, router) % workload.SiteCount
 }
 
 // GetEmulatorCounts returns zeros if no link is emulated.

@@ -100,6 +100,15 @@ func (c *Cluster) Partition(cut workload.Cut, routers ...*Router) (healLinks fun
 	return func() error { heal(); return nil }, nil
 }
 
+// IsolateRegion silently cuts every link that leaves region, and returns the function that heals them. It
+// requires Options.Partitionable.
+func (c *Cluster) IsolateRegion(region topology.GroupID) (healLinks func(), err error) {
+	if !c.options.Partitionable {
+		return nil, errors.New("cluster was started without the proxies that a cut needs")
+	}
+	return c.proxy.IsolateRegion(region), nil
+}
+
 // Degrade changes the uplinks of region, or of all regions if that is zero, and returns the function that
 // restores them. It requires Options.Backbone or Options.Partitionable.
 func (c *Cluster) Degrade(region topology.GroupID, conditions workload.Degradation) (restoreLinks func() error, err error) {

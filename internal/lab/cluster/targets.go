@@ -37,8 +37,10 @@ type Selection struct {
 	Target Target
 	// Scope extends the choice to the routers' groups or levels.
 	Scope workload.Scope
-	// Groups, unless empty, holds the only groups to choose from.
-	Groups []topology.GroupID
+	// Site is the core site of workload.ScopeSite, counted from 1.
+	Site int
+	// Region, unless it is zero, is the only region to choose from. Count is then the number of its routers at each level.
+	Region topology.GroupID
 }
 
 // SelectRouters skips routers that are stopped, paused or partitioned.
@@ -46,35 +48,63 @@ func (c *Cluster) SelectRouters(ctx context.Context, selection Selection, random
 	if !slices.Contains([]Target{TargetBusiest, TargetFollower, TargetRandom}, selection.Target) {
 		return nil, fmt.Errorf("target %q is not busiest, follower or random", selection.Target)
 	}
-	levels := topology.Levels[:]
-	if selection.Level != LevelEach {
-		parsed, err := topology.ParseLevel(selection.Level)
-		if err != nil {
-			return nil, err
-		}
-		levels = []topology.Level{parsed}
+	levels, err := selection.ListLevels()
+	if err != nil {
+		return nil, err
 	}
 	var selected []*Router
 	for _, level := range levels {
-		groups := map[topology.GroupID]bool{}
-		for _, router := range c.rankRouters(ctx, level, selection.Target, random) {
-			if selection.includesRouter(router, groups) {
-				groups[router.Group], selected = true, append(selected, router)
-			}
+		candidates := slices.DeleteFunc(c.rankRouters(ctx, level, selection.Target, random), func(router *Router) bool {
+			return selection.Region != 0 && router.Group != selection.Region || selection.Scope == workload.ScopeSite && c.getSite(router)+1 != selection.Site
+		})
+		routers, err := selection.chooseRouters(level, candidates)
+		if err != nil {
+			return nil, err
 		}
-		if len(groups) < selection.Count {
-			return nil, fmt.Errorf("count is %d, but only %d groups have a working %s", selection.Count, len(groups), level)
-		}
+		selected = append(selected, routers...)
 	}
 	return selected, nil
+}
+
+// ListLevels returns the levels at which the selection takes routers.
+func (s *Selection) ListLevels() ([]topology.Level, error) {
+	switch {
+	case s.Level != LevelEach:
+		level, err := topology.ParseLevel(s.Level)
+		return []topology.Level{level}, err
+	case s.Scope == workload.ScopeSite:
+		return []topology.Level{topology.Spine, topology.Lighthouse}, nil
+	case s.Region != 0:
+		return []topology.Level{topology.Portal, topology.Relay}, nil
+	default:
+		return topology.Levels[:], nil
+	}
+}
+
+// chooseRouters applies Count and Scope to the candidates of one level, which are ordered best target first.
+func (s *Selection) chooseRouters(level topology.Level, candidates []*Router) (chosen []*Router, _ error) {
+	if s.Region != 0 && s.Scope == workload.ScopeMember {
+		if len(candidates) < s.Count {
+			return nil, fmt.Errorf("count is %d, but the region has only %d working routers of level %s", s.Count, len(candidates), level)
+		}
+		return candidates[:s.Count], nil
+	}
+	groups := map[topology.GroupID]bool{}
+	for _, router := range candidates {
+		if s.includesRouter(router, groups) {
+			groups[router.Group], chosen = true, append(chosen, router)
+		}
+	}
+	if len(groups) < s.Count {
+		return nil, fmt.Errorf("count is %d, but only %d groups have a working %s", s.Count, len(groups), level)
+	}
+	return chosen, nil
 }
 
 // includesRouter reports whether to select router, given the groups of the better targets that are selected.
 func (s *Selection) includesRouter(router *Router, selectedGroups map[topology.GroupID]bool) bool {
 	switch {
-	case len(s.Groups) > 0 && !slices.Contains(s.Groups, router.Group):
-		return false
-	case s.Scope == workload.ScopeLevel:
+	case s.Scope == workload.ScopeLevel || s.Scope == workload.ScopeSite:
 		return true
 	case selectedGroups[router.Group]:
 		return s.Scope == workload.ScopeGroup

@@ -25,18 +25,21 @@ const (
 // tally accumulates the attempts of a phase, a window or a second.
 type tally struct {
 	attempts, eligible, missed int
-	outcomes                   Outcomes
-	postDialDelays             []time.Duration
+	// lateMissed counts the eligible attempts that had not rung by lateRingDeadline.
+	lateMissed     int
+	outcomes       Outcomes
+	postDialDelays []time.Duration
 }
 
 func isMissed(call *replay.Call) bool {
-	return call.IsMarked && call.Times[replay.Ringback] > getRingLimit(call)
+	return call.IsMarked && !hasRungBy(call, getRingLimit(call, RingDeadline))
 }
 
 func (t *tally) addCall(call *replay.Call) {
 	t.attempts++
 	t.eligible += int(countIf(call.IsMarked))
 	t.missed += int(countIf(isMissed(call)))
+	t.lateMissed += int(countIf(call.IsMarked && !hasRungBy(call, call.Times[replay.Start]+lateRingDeadline)))
 	if call.Has(replay.Ringback) {
 		t.postDialDelays = append(t.postDialDelays, call.Times[replay.Ringback]-call.Times[replay.Start])
 	}
@@ -52,11 +55,14 @@ func (t *tally) addCall(call *replay.Call) {
 	}
 }
 
-func (t *tally) getRingSuccess() float64 {
-	if t.eligible == 0 {
+func (t *tally) getRingSuccess() float64 { return computeSuccess(t.eligible, t.missed) }
+
+// computeSuccess returns 1 if attemptCount is zero.
+func computeSuccess(attemptCount, missCount int) float64 {
+	if attemptCount == 0 {
 		return 1
 	}
-	return float64(t.eligible-t.missed) / float64(t.eligible)
+	return float64(attemptCount-missCount) / float64(attemptCount)
 }
 
 // computePercentiles sorts delays and returns their exact nearest-rank percentiles, in milliseconds.
@@ -161,10 +167,17 @@ func (b *Builder) summarizeCalls(index int, calls []*replay.Call) Phase {
 	record, duration := &b.phases[index], b.getDuration(index)
 	var total tally
 	var missed []*replay.Call
+	var ringDelays, busyDelays []time.Duration
 	reasons := make(map[string]int)
 	for _, call := range calls {
 		total.addCall(call)
 		reasons[b.formatResult(call)]++
+		if call.Has(replay.Ring) {
+			ringDelays = append(ringDelays, call.Times[replay.Ring]-call.Times[replay.Start])
+		}
+		if call.Outcome == history.Busy && call.Reason != history.ReasonCalleeBusy {
+			busyDelays = append(busyDelays, call.Times[replay.Outcome]-call.Times[replay.Start])
+		}
 		if isMissed(call) {
 			missed = append(missed, call)
 		}
@@ -173,7 +186,8 @@ func (b *Builder) summarizeCalls(index int, calls []*replay.Call) Phase {
 		Name: record.name, StartSeconds: (record.start - b.getOrigin()).Seconds(), DurationSeconds: duration.Seconds(),
 		Attempts: total.attempts, Outcomes: total.outcomes, Reasons: reasons, RingFigures: b.computeRingFigures(index, calls),
 		PostDialMilliseconds: computePercentiles(total.postDialDelays),
-		Misses:               b.sampleMisses(missed),
+		RingMilliseconds:     computePercentiles(ringDelays), RefusalMilliseconds: computePercentiles(busyDelays),
+		Misses: b.sampleMisses(missed),
 	}
 	if duration > 0 {
 		phase.ConnectedPerSecond = float64(total.outcomes.Connected) / duration.Seconds()

@@ -33,12 +33,12 @@ type pendingLogin struct {
 }
 
 type phaseRecord struct {
-	name                      string
-	start                     time.Duration
-	registrationCount         int
-	registrationDelays        []time.Duration
-	slowestLogin              time.Duration
-	pushCount, awakePushCount int
+	name                                     string
+	start                                    time.Duration
+	registrationCount                        int
+	registrationDelays                       []time.Duration
+	slowestLogin                             time.Duration
+	pushCount, awakePushCount, lostPushCount int
 }
 
 // NewBuilder returns a Builder for events that refer to symbols.
@@ -67,7 +67,7 @@ func (b *Builder) Observe(event *history.Event) {
 		b.faults = append(b.faults, *event)
 	case history.KindRegisterAck:
 		b.countRegistration(event)
-	case history.KindPush:
+	case history.KindPush, history.KindPushLost:
 		b.observePush(event)
 	default:
 	}

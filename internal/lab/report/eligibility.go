@@ -8,12 +8,23 @@ import (
 	"github.com/vanterra/mist/internal/lab/history/replay"
 )
 
-// RingDeadline is the longest post-dial delay that counts as a success. A sleeping callee also gets the
-// delay of the attempt's first push.
-const RingDeadline = 2 * time.Second
+const (
+	// RingDeadline is the longest time from the tap to both the ring and the ringback that counts as a success.
+	// A sleeping callee also gets the delay of the attempt's first push.
+	RingDeadline = 2 * time.Second
+	// killedRingDeadline replaces RingDeadline for a callee that was killed.
+	killedRingDeadline = 4 * time.Second
+	// lateRingDeadline is the limit of RingFigures.LateRingSuccess. No push extends it.
+	lateRingDeadline = 20 * time.Second
+)
 
-func getRingLimit(call *replay.Call) time.Duration {
-	return call.Times[replay.Start] + RingDeadline + call.PushDelay
+func getRingLimit(call *replay.Call, deadline time.Duration) time.Duration {
+	return call.Times[replay.Start] + deadline + call.PushDelay
+}
+
+// hasRungBy reports whether both the ring and the ringback came by limit.
+func hasRungBy(call *replay.Call, limit time.Duration) bool {
+	return max(call.Times[replay.Ring], call.Times[replay.Ringback]) <= limit
 }
 
 // eligibility is the part of a Builder that decides which attempts count toward ring success.
@@ -30,11 +41,22 @@ type candidate struct {
 	callee replay.PhoneID
 	// otherCallCount is the number of other calls that the callee had entered at the start.
 	otherCallCount uint32
-	pushCount      uint32
+	// pushCount includes the pushes that were lost. firstPushTime is when the service accepted the first.
+	pushCount     uint32
+	firstPushTime time.Duration
 	// wasAsleep is set if the callee was asleep at the start, or fell asleep before the ring and the first push.
 	wasAsleep bool
-	// wasKilled is set if the callee was killed, and that alone makes the attempt ineligible.
+	// wasKilled is set if the callee was killed at the start, or between the start and the ring.
 	wasKilled bool
+	// isOtherwiseEligible is set if wasKilled alone makes the attempt ineligible.
+	isOtherwiseEligible bool
+}
+
+func (c *candidate) getLimit() time.Duration {
+	if c.wasKilled {
+		return getRingLimit(c.call, killedRingDeadline)
+	}
+	return getRingLimit(c.call, RingDeadline)
 }
 
 type decision struct {
@@ -60,34 +82,43 @@ func (b *Builder) addCandidate(call *replay.Call) {
 	callee := b.state.GetPhone(calleeID)
 	// With clock skew, the ring may be recorded before the start.
 	if callee.ActiveCalls == countIf(call.IsActive(history.Callee)) {
-		added := &candidate{call: call, callee: calleeID, otherCallCount: callee.TotalCalls - countIf(call.Has(replay.Ring)), wasAsleep: callee.IsAsleep()}
+		added := &candidate{
+			call: call, callee: calleeID, otherCallCount: callee.TotalCalls - countIf(call.Has(replay.Ring)),
+			wasAsleep: callee.IsAsleep(), wasKilled: callee.KilledUntil > call.Times[replay.Start],
+		}
 		b.candidates[call] = added
-		heap.Push(&b.decisions, decision{getRingLimit(call), added})
+		heap.Push(&b.decisions, decision{added.getLimit(), added})
 	}
 }
 
 // observePush extends the limit of each attempt whose first push this is. If even that limit has passed, the
-// decision at RingDeadline stands.
+// earlier decision stands.
 func (b *Builder) observePush(event *history.Event) {
 	phase, phone := &b.phases[len(b.phases)-1], b.state.GetPhone(b.state.GetCurrentPhoneID(event.Identity))
-	phase.pushCount++
-	phase.awakePushCount += int(countIf(phone.ExitTime == replay.Never && phone.PowerOffTime == replay.Never))
+	if event.Kind == history.KindPushLost {
+		phase.lostPushCount++
+	} else {
+		phase.pushCount++
+		phase.awakePushCount += int(countIf(phone.ExitTime == replay.Never && phone.PowerOffTime == replay.Never))
+	}
 	for _, id := range b.symbols.GetCalls(event.Calls) {
 		pushed := b.candidates[b.state.FindCall(id)]
 		if pushed == nil || pushed.call.Callee != event.Identity {
 			continue
 		}
 		pushed.pushCount++
-		if pushed.pushCount > 1 {
+		times, acceptTime := &pushed.call.Times, event.Time-event.Delay
+		// A later push can overtake the first.
+		if pushed.pushCount > 1 && (acceptTime >= pushed.firstPushTime || acceptTime < times[replay.Start]) {
 			continue
 		}
-		times := &pushed.call.Times
+		pushed.firstPushTime = acceptTime
 		pushed.wasAsleep = pushed.wasAsleep || times[replay.Start] <= phone.LastExitTime && phone.LastExitTime < times[replay.Ring]
 		if !pushed.wasAsleep {
 			continue
 		}
 		pushed.call.PushDelay = event.Delay
-		if limit := getRingLimit(pushed.call); limit >= event.Time {
+		if limit := pushed.getLimit(); limit >= event.Time {
 			heap.Push(&b.decisions, decision{limit, pushed})
 		}
 	}
@@ -96,12 +127,16 @@ func (b *Builder) observePush(event *history.Event) {
 // decideEligibility decides on the candidates whose limit is before now.
 func (b *Builder) decideEligibility(now time.Duration) {
 	for len(b.decisions) > 0 && b.decisions[0].time < now {
-		decided := b.decisions[0].candidate
+		decisionTime, decided := b.decisions[0].time, b.decisions[0].candidate
 		heap.Pop(&b.decisions)
-		call := decided.call
+		call, killTime := decided.call, b.state.GetPhone(decided.callee).LastKillTime
+		decided.wasKilled = decided.wasKilled || call.Times[replay.Start] <= killTime && killTime < call.Times[replay.Ring]
+		if limit := decided.getLimit(); limit > decisionTime {
+			heap.Push(&b.decisions, decision{limit, decided})
+			continue
+		}
 		areBothReady := b.wasCalleeReady(decided) && !b.hasCallerLeft(call)
-		decided.wasKilled = areBothReady && b.state.GetPhone(decided.callee).KilledUntil > call.Times[replay.Start]
-		call.IsMarked = areBothReady && !decided.wasKilled
+		call.IsMarked, decided.isOtherwiseEligible = areBothReady && !decided.wasKilled, areBothReady && decided.wasKilled
 		if call.Has(replay.Ring) && !decided.wasAsleep && decided.pushCount == 0 && !decided.wasKilled {
 			delete(b.candidates, call)
 		}

@@ -13,60 +13,97 @@ type Handsets struct {
 	// Pushes counts the messages that were delivered in the phase. AwakePushes of them found a running process.
 	Pushes      int `json:"pushes"`
 	AwakePushes int `json:"awake_pushes"`
+	// LostPushes counts the messages that the push service accepted and never delivered.
+	LostPushes int `json:"lost_pushes"`
 	// RepeatedPushes counts the pushes that an attempt got after its first.
 	RepeatedPushes int `json:"repeated_pushes"`
-	// PostDialMilliseconds is the post-dial delay of the eligible attempts that woke their callee, less the
-	// push service's delay.
+	// PostDialMilliseconds and RingMilliseconds are the delays to the ringback and to the ring of the eligible
+	// attempts that woke their callee, less the push service's delay.
 	PostDialMilliseconds Percentiles    `json:"post_dial_less_push_ms"`
+	RingMilliseconds     Percentiles    `json:"ring_less_push_ms"`
 	Killed               KilledAttempts `json:"killed"`
 }
 
-// KilledAttempts counts the attempts that would be eligible if their callee had not been killed.
+// KilledAttempts describes the attempts that would be eligible if their callee had not been killed.
 type KilledAttempts struct {
-	Rung   int `json:"rung"`
-	Missed int `json:"missed"`
-	Lost   int `json:"lost"`
+	Attempts int `json:"attempts"`
+	// RingSuccess is the share of Attempts with a ring and a ringback within 4 s plus the push's delay, or 1 if
+	// there are none. LateRingSuccess has a limit of 20 s.
+	RingSuccess     float64 `json:"ring_success"`
+	LateRingSuccess float64 `json:"ring_success_20s"`
+	Rung            int     `json:"rung"`
+	Missed          int     `json:"missed"`
+	Lost            int     `json:"lost"`
+	// Misses samples the attempts that RingSuccess does not count.
+	Misses []Miss `json:"misses,omitempty"`
 }
 
 func (b *Builder) summarizeHandsets(record *phaseRecord, calls []*replay.Call) *Handsets {
-	handsets := &Handsets{Pushes: record.pushCount, AwakePushes: record.awakePushCount}
-	var delays []time.Duration
+	handsets := &Handsets{Pushes: record.pushCount, AwakePushes: record.awakePushCount, LostPushes: record.lostPushCount}
+	var ringbackDelays, ringDelays []time.Duration
+	var killedCalls []*replay.Call
 	for _, call := range calls {
 		attempt := b.candidates[call]
 		if attempt == nil {
 			continue
 		}
 		handsets.RepeatedPushes += int(max(attempt.pushCount, 1) - 1)
-		if call.IsMarked && attempt.wasAsleep && attempt.pushCount > 0 && call.Has(replay.Ringback) {
-			delays = append(delays, call.Times[replay.Ringback]-call.Times[replay.Start]-call.PushDelay)
+		if call.IsMarked && attempt.wasAsleep && attempt.pushCount > 0 && call.Has(replay.Ringback) && call.Has(replay.Ring) {
+			origin := call.Times[replay.Start] + call.PushDelay
+			ringbackDelays, ringDelays = append(ringbackDelays, call.Times[replay.Ringback]-origin), append(ringDelays, call.Times[replay.Ring]-origin)
 		}
-		switch {
-		case !attempt.wasKilled:
-		case call.Has(replay.Ring):
-			handsets.Killed.Rung++
-		case call.Has(replay.Missed):
-			handsets.Killed.Missed++
-		case call.Reason == history.ReasonCalleeBusy || call.Reason == history.ReasonPowerOff:
-			// The callee has answered that it is in another call, or the caller has left.
-		default:
-			handsets.Killed.Lost++
+		if attempt.isOtherwiseEligible {
+			killedCalls = append(killedCalls, call)
 		}
 	}
-	handsets.PostDialMilliseconds = computePercentiles(delays)
-	if *handsets == (Handsets{}) {
+	if handsets.Pushes+handsets.LostPushes+handsets.RepeatedPushes+len(ringDelays)+len(killedCalls) == 0 {
 		return nil
 	}
+	handsets.PostDialMilliseconds, handsets.RingMilliseconds = computePercentiles(ringbackDelays), computePercentiles(ringDelays)
+	handsets.Killed = b.summarizeKilled(killedCalls)
 	return handsets
 }
 
-func (r *Report) buildHandsetTable() table {
-	handsets := table{Title: "Sleeping phones"}
-	handsets.addRow("phase\tpushes\tto awake phones\trepeated\tpost-dial less push p50 (ms)\tp99\tmax\tkilled: rung\tmissed\tlost")
-	for _, phase := range r.listPhases() {
-		if figures := phase.Handsets; figures != nil {
-			handsets.addRow("%s\t%d\t%d\t%d\t%s\t%d\t%d\t%d", safetext.Escape(phase.Name), figures.Pushes, figures.AwakePushes, figures.RepeatedPushes,
-				formatPercentiles(figures.PostDialMilliseconds), figures.Killed.Rung, figures.Killed.Missed, figures.Killed.Lost)
+func (b *Builder) summarizeKilled(calls []*replay.Call) KilledAttempts {
+	killed := KilledAttempts{Attempts: len(calls)}
+	var misses []*replay.Call
+	lateMissCount := 0
+	for _, call := range calls {
+		if !hasRungBy(call, getRingLimit(call, killedRingDeadline)) {
+			misses = append(misses, call)
+		}
+		lateMissCount += int(countIf(!hasRungBy(call, call.Times[replay.Start]+lateRingDeadline)))
+		switch {
+		case call.Has(replay.Ring):
+			killed.Rung++
+		case call.Has(replay.Missed):
+			killed.Missed++
+		case call.Reason == history.ReasonCalleeBusy || call.Reason == history.ReasonPowerOff:
+			// The callee has answered that it is in another call, or the caller has left.
+		default:
+			killed.Lost++
 		}
 	}
-	return handsets
+	killed.RingSuccess, killed.LateRingSuccess = computeSuccess(len(calls), len(misses)), computeSuccess(len(calls), lateMissCount)
+	killed.Misses = b.sampleMisses(misses)
+	return killed
+}
+
+func (r *Report) buildHandsetTables() (handsets, killed table) {
+	handsets, killed = table{Title: "Sleeping phones (delays in ms, less the push's)"}, table{Title: "Attempts to killed phones"}
+	handsets.addRow("phase\tpushes\tto awake phones\trepeated\tlost\tpost-dial p50\tp99\tmax\tring p50\tp99\tmax")
+	killed.addRow("phase\tattempts\tring success\twithin 20 s\trung\tmissed\tlost")
+	for _, phase := range r.listPhases() {
+		name, figures := safetext.Escape(phase.Name), phase.Handsets
+		if figures == nil {
+			continue
+		}
+		handsets.addRow("%s\t%d\t%d\t%d\t%d\t%s\t%s", name, figures.Pushes, figures.AwakePushes, figures.RepeatedPushes, figures.LostPushes,
+			formatPercentiles(figures.PostDialMilliseconds), formatPercentiles(figures.RingMilliseconds))
+		if attempts := figures.Killed; attempts.Attempts > 0 {
+			killed.addRow("%s\t%d\t%s\t%s\t%d\t%d\t%d", name, attempts.Attempts, formatShare(attempts.RingSuccess), formatShare(attempts.LateRingSuccess),
+				attempts.Rung, attempts.Missed, attempts.Lost)
+		}
+	}
+	return handsets, killed
 }

@@ -20,9 +20,11 @@ type Regions struct {
 // RingFigures describes the ring success of a set of attempts.
 type RingFigures struct {
 	Eligible int `json:"eligible"`
-	// RingSuccess is the share of eligible attempts with a ringback within their limit, or 1 if there are none.
+	// RingSuccess is the share of eligible attempts with a ring and a ringback within their limit, or 1 if there are none.
 	RingSuccess            float64 `json:"ring_success"`
 	WorstWindowRingSuccess float64 `json:"worst_window_ring_success"`
+	// LateRingSuccess is RingSuccess with a limit of 20 s.
+	LateRingSuccess float64 `json:"ring_success_20s"`
 }
 
 // summarizeRegions returns nil unless the attempts, which started in the phase at index, name several regions.
@@ -64,7 +66,7 @@ func (b *Builder) computeRingFigures(index int, calls []*replay.Call) RingFigure
 		windows[window].addCall(call)
 		total.addCall(call)
 	}
-	figures := RingFigures{Eligible: total.eligible, RingSuccess: total.getRingSuccess(), WorstWindowRingSuccess: 1}
+	figures := RingFigures{Eligible: total.eligible, RingSuccess: total.getRingSuccess(), WorstWindowRingSuccess: 1, LateRingSuccess: computeSuccess(total.eligible, total.lateMissed)}
 	for _, window := range windows {
 		figures.WorstWindowRingSuccess = min(figures.WorstWindowRingSuccess, window.getRingSuccess())
 	}

@@ -46,8 +46,12 @@ type Phase struct {
 	SlowestLoginMilliseconds float64     `json:"slowest_login_ms"`
 	ConnectedPerSecond       float64     `json:"connected_per_second"`
 	PostDialMilliseconds     Percentiles `json:"post_dial_ms"`
-	Registrations            int         `json:"registrations"`
-	RegisterMilliseconds     Percentiles `json:"register_ms"`
+	// RingMilliseconds is the time from the tap to the ring, as PostDialMilliseconds is to the ringback.
+	RingMilliseconds Percentiles `json:"ring_ms"`
+	// RefusalMilliseconds is the time from the tap to each outcome of busy that the callee did not cause.
+	RefusalMilliseconds  Percentiles `json:"refusal_ms"`
+	Registrations        int         `json:"registrations"`
+	RegisterMilliseconds Percentiles `json:"register_ms"`
 	// RouterCPUSeconds and RouterRSSBytes are sums over the routers of each level (measured).
 	RouterCPUSeconds Levels[float64] `json:"router_cpu_seconds"`
 	RouterRSSBytes   Levels[int64]   `json:"router_rss_bytes"`
@@ -64,7 +68,7 @@ type Phase struct {
 	// Cohorts describes the attempts of each cohort like a phase of their own.
 	Cohorts map[string]Phase `json:"cohorts,omitempty"`
 	Regions *Regions         `json:"regions,omitempty"`
-	// Misses samples the eligible attempts that had no ringback in time.
+	// Misses samples the eligible attempts that had no ring or no ringback in time.
 	Misses []Miss `json:"misses,omitempty"`
 }
 
@@ -120,7 +124,7 @@ type Second struct {
 	PostDialMilliseconds Percentiles `json:"post_dial_ms"`
 }
 
-// Miss is an eligible attempt that had no ringback in time.
+// Miss is an eligible attempt that had no ring or no ringback in time.
 type Miss struct {
 	Call      string  `json:"call"`
 	Caller    string  `json:"caller"`

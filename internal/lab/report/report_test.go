@@ -207,14 +207,14 @@ func TestRegionsHaveTheirOwnWorstWindows(t *testing.T) {
 	}
 	s.addNote(20000, history.KindPhase, history.PhaseDrain)
 	summary := s.buildReport()
-	largest := report.RingFigures{Eligible: 3, RingSuccess: 2.0 / 3}
+	largest := report.RingFigures{Eligible: 3, RingSuccess: 2.0 / 3, LateRingSuccess: 2.0 / 3}
 	require.Equal(t, &report.Regions{
-		Largest: largest, Others: report.RingFigures{Eligible: 1, RingSuccess: 1, WorstWindowRingSuccess: 1},
-		Each: map[history.Region]report.RingFigures{1: largest, 2: {Eligible: 2, RingSuccess: 1, WorstWindowRingSuccess: 1}, 3: {Eligible: 2, RingSuccess: 0.5}},
+		Largest: largest, Others: report.RingFigures{Eligible: 1, RingSuccess: 1, WorstWindowRingSuccess: 1, LateRingSuccess: 1},
+		Each: map[history.Region]report.RingFigures{1: largest, 2: {Eligible: 2, RingSuccess: 1, WorstWindowRingSuccess: 1, LateRingSuccess: 1}, 3: {Eligible: 2, RingSuccess: 0.5, LateRingSuccess: 0.5}},
 	}, summary.Phases[0].Regions)
 	var text strings.Builder
 	summary.Print(&text)
-	require.Regexp(t, `largest +3 +66.666% +0.000%\n.* only others +1 +100.000% +100.000%`, text.String())
+	require.Regexp(t, `largest +3 +66.666% +0.000% +66.666%\n.* only others +1 +100.000% +100.000%`, text.String())
 	require.Nil(t, buildSampleReport("peak").Phases[0].Regions)
 }
 
@@ -249,29 +249,37 @@ func TestSleepingCallee(t *testing.T) {
 		missed    = history.Event{Kind: history.KindMissed, Call: 1, Identity: callee}
 		otherRing = history.Event{Kind: history.KindRing, Call: 2, Identity: callee}
 	)
+	type killedCounts struct{ attempts, inTime, rung, missed, lost int }
 	// The attempt starts at zero. Its first push is delivered at pushTime, after a delay of 3 s.
 	for name, test := range map[string]struct {
 		events                    events
 		pushTime, eligible, rings int
-		killed                    report.KilledAttempts
+		killed                    killedCounts
 	}{
-		"ringback at the limit":     {events{-1: suspend, 5000: ringback}, 3200, 1, 1, report.KilledAttempts{}},
-		"ringback after the limit":  {events{-1: suspend, 5001: ringback}, 3200, 1, 0, report.KilledAttempts{}},
-		"push after the limit":      {events{-1: suspend, 5500: otherRing, 9500: ringback}, 9000, 1, 0, report.KilledAttempts{}},
-		"callee wakes by itself":    {events{-1: suspend, 1800: wake, 2400: ack, 2500: ring, 2600: ringback}, 3200, 1, 1, report.KilledAttempts{}},
-		"callee suspends and wakes": {events{100: suspend, 1800: wake, 2400: ack, 2500: ring, 2600: ringback}, 3200, 1, 1, report.KilledAttempts{}},
-		"no push":                   {events{-1: suspend, 2001: ringback}, noPush, 1, 0, report.KilledAttempts{}},
-		"callee stays awake":        {events{4000: ringback}, 3200, 1, 0, report.KilledAttempts{}},
-		"callee suspends meanwhile": {events{100: suspend, 4000: ringback}, 3200, 1, 1, report.KilledAttempts{}},
-		"wake is pending":           {events{-500: suspend, -1: wake, 2500: ack, 2600: ringback}, noPush, 1, 0, report.KilledAttempts{}},
-		"other call inside":         {events{-1: suspend, 4999: otherRing}, 3200, 0, 0, report.KilledAttempts{}},
-		"other call after":          {events{-1: suspend, 5001: otherRing}, 3200, 1, 0, report.KilledAttempts{}},
-		"killed and rung":           {events{-1: killed, 3300: wake, 3400: ack, 3500: ring}, 3200, 0, 0, report.KilledAttempts{Rung: 1}},
-		"killed and missed":         {events{-1: killed, 3300: wake, 3400: ack, 9000: missed}, 3200, 0, 0, report.KilledAttempts{Missed: 1}},
-		"killed and busy":           {events{-1: killed, 9000: {Kind: history.KindOutcome, Call: 1, Outcome: history.Busy, Reason: history.ReasonCalleeBusy}}, 3200, 0, 0, report.KilledAttempts{}},
-		"killed and lost":           {events{-1: killed}, noPush, 0, 0, report.KilledAttempts{Lost: 1}},
-		"killed and still waking":   {events{-500: killed, -400: wake, 1: ack}, noPush, 0, 0, report.KilledAttempts{Lost: 1}},
-		"killed and awake again":    {events{-500: killed, -400: wake, -1: ack}, noPush, 1, 0, report.KilledAttempts{}},
+		"ringback at the limit":     {events{-1: suspend, 4999: ring, 5000: ringback}, 3200, 1, 1, killedCounts{}},
+		"ringback after the limit":  {events{-1: suspend, 5000: ring, 5001: ringback}, 3200, 1, 0, killedCounts{}},
+		"push after the limit":      {events{-1: suspend, 5500: otherRing, 9499: ring, 9500: ringback}, 9000, 1, 0, killedCounts{}},
+		"callee wakes by itself":    {events{-1: suspend, 1800: wake, 2400: ack, 2500: ring, 2600: ringback}, 3200, 1, 1, killedCounts{}},
+		"callee suspends and wakes": {events{100: suspend, 1800: wake, 2400: ack, 2500: ring, 2600: ringback}, 3200, 1, 1, killedCounts{}},
+		"no push":                   {events{-1: suspend, 2000: ring, 2001: ringback}, noPush, 1, 0, killedCounts{}},
+		"callee stays awake":        {events{3999: ring, 4000: ringback}, 3200, 1, 0, killedCounts{}},
+		"callee suspends meanwhile": {events{100: suspend, 3999: ring, 4000: ringback}, 3200, 1, 1, killedCounts{}},
+		"wake is pending":           {events{-500: suspend, -1: wake, 2500: ack, 2599: ring, 2600: ringback}, noPush, 1, 0, killedCounts{}},
+		"other call inside":         {events{-1: suspend, 4999: otherRing}, 3200, 0, 0, killedCounts{}},
+		"other call after":          {events{-1: suspend, 5001: otherRing}, 3200, 1, 0, killedCounts{}},
+		"killed and rung":           {events{-1: killed, 3300: wake, 3400: ack, 3500: ring}, 3200, 0, 0, killedCounts{attempts: 1, rung: 1}},
+		"ring after the limit":      {events{-1: suspend, 4000: ringback, 5001: ring}, 3200, 1, 0, killedCounts{}},
+		"ringback without a ring":   {events{-1: suspend, 4000: ringback}, 3200, 1, 0, killedCounts{}},
+		"killed after the ring":     {events{-1: suspend, 3500: ring, 3600: ringback, 4900: killed}, 3200, 1, 1, killedCounts{}},
+		"killed, at the limit":      {events{-1: killed, 6999: ringback, 7000: ring}, 3200, 0, 0, killedCounts{attempts: 1, inTime: 1, rung: 1}},
+		"killed, after the limit":   {events{-1: killed, 6999: ringback, 7001: ring}, 3200, 0, 0, killedCounts{attempts: 1, rung: 1}},
+		"killed after the start":    {events{100: killed, 3900: ring, 4000: ringback}, noPush, 0, 0, killedCounts{attempts: 1, inTime: 1, rung: 1}},
+		"killed, other call inside": {events{-1: killed, 6999: otherRing}, 3200, 0, 0, killedCounts{}},
+		"killed and missed":         {events{-1: killed, 3300: wake, 3400: ack, 9000: missed}, 3200, 0, 0, killedCounts{attempts: 1, missed: 1}},
+		"killed and busy":           {events{-1: killed, 9000: {Kind: history.KindOutcome, Call: 1, Outcome: history.Busy, Reason: history.ReasonCalleeBusy}}, 3200, 0, 0, killedCounts{attempts: 1}},
+		"killed and lost":           {events{-1: killed}, noPush, 0, 0, killedCounts{attempts: 1, lost: 1}},
+		"killed and still waking":   {events{-500: killed, -400: wake, 1: ack}, noPush, 0, 0, killedCounts{attempts: 1, lost: 1}},
+		"killed and awake again":    {events{-500: killed, -400: wake, -1: ack}, noPush, 1, 0, killedCounts{}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScript()
@@ -287,8 +295,41 @@ func TestSleepingCallee(t *testing.T) {
 			phase := s.buildReport().Phases[0]
 			require.Equal(t, test.eligible, phase.Eligible)
 			require.Len(t, phase.Misses, test.eligible-test.rings)
-			require.Equal(t, test.killed, cmp.Or(phase.Handsets, new(report.Handsets)).Killed)
+			figures := cmp.Or(phase.Handsets, new(report.Handsets)).Killed
+			require.Equal(t, test.killed, killedCounts{figures.Attempts, int(figures.RingSuccess * float64(figures.Attempts)), figures.Rung, figures.Missed, figures.Lost})
 		})
+	}
+}
+
+func TestLimitUsesTheDelayOfTheFirstAcceptedPush(t *testing.T) {
+	type push struct {
+		kind              history.Kind
+		acceptTime, delay int
+	}
+	for name, test := range map[string]struct {
+		pushes               []push
+		ringTime             int
+		success, lateSuccess float64
+	}{
+		"first is lost":           {[]push{{history.KindPushLost, 500, 300}, {history.KindPush, 4500, 9000}}, 10000, 0, 1},
+		"slow first is lost":      {[]push{{history.KindPushLost, 500, 5000}, {history.KindPush, 4500, 300}}, 6000, 1, 1},
+		"second overtakes first":  {[]push{{history.KindPush, 500, 8000}, {history.KindPush, 4500, 300}}, 6000, 1, 1},
+		"ring comes after 20 s":   {[]push{{history.KindPushLost, 500, 300}, {history.KindPush, 19000, 300}}, 20001, 0, 0},
+		"first takes beyond 20 s": {[]push{{history.KindPush, 500, 19000}}, 20001, 1, 0},
+	} {
+		s := newScript()
+		s.addNote(-1000, history.KindPhase, "peak")
+		s.add(-1, history.Event{Kind: history.KindSuspend, Identity: callee})
+		s.add(0, history.Event{Kind: history.KindCallStart, Call: 1, Identity: caller, Callee: callee})
+		for _, push := range test.pushes {
+			s.add(push.acceptTime+push.delay, history.Event{Kind: push.kind, Identity: callee, Calls: s.symbols.AddCalls([]uint64{1}), Delay: time.Duration(push.delay) * time.Millisecond})
+		}
+		s.add(test.ringTime-100, history.Event{Kind: history.KindRingback, Call: 1})
+		s.add(test.ringTime, history.Event{Kind: history.KindRing, Call: 1, Identity: callee})
+		phase := s.buildReport().Phases[0]
+		require.Equal(t, report.RingFigures{Eligible: 1, RingSuccess: test.success, WorstWindowRingSuccess: test.success, LateRingSuccess: test.lateSuccess}, phase.RingFigures, name)
+		require.InDelta(t, test.ringTime, phase.RingMilliseconds.P50, 0, name)
+		require.InDelta(t, test.ringTime-test.pushes[0].delay, phase.Handsets.RingMilliseconds.P50, 0, name)
 	}
 }
 
@@ -300,5 +341,5 @@ func TestWakeCountsAsLoginAndLaterPushesFindThePhoneAwake(t *testing.T) {
 	}
 	phase := s.buildReport().Phases[0]
 	require.InDelta(t, 2000, phase.SlowestLoginMilliseconds, 0)
-	require.Equal(t, &report.Handsets{Pushes: 2, AwakePushes: 1}, phase.Handsets)
+	require.Equal(t, &report.Handsets{Pushes: 2, AwakePushes: 1, Killed: report.KilledAttempts{RingSuccess: 1, LateRingSuccess: 1}}, phase.Handsets)
 }

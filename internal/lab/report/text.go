@@ -54,9 +54,9 @@ func (t *table) addRow(format string, arguments ...any) {
 func (r *Report) buildTables() []table {
 	calls, cohorts := table{Title: "Calls"}, table{Title: "Cohorts"}
 	delays, routers := table{Title: "Delays (ms)"}, table{Title: "Routers (CPU seconds / MiB resident)"}
-	cohorts.addRow("phase\tcohort\tattempts\teligible\tring success\tworst window\tpost-dial p50 (ms)\tp99\tmax")
-	calls.addRow("phase\tseconds\tattempts\tskipped\tconnected\trejected\tbusy\ttimed out\tconnected/s\teligible\tring success\tworst window\tslowest login (s)")
-	delays.addRow("phase\tpost-dial p50\tp99\tmax\tregistrations\tregister p50\tp99\tmax")
+	cohorts.addRow("phase\tcohort\tattempts\teligible\tring success\tworst window\twithin 20 s\tpost-dial p50 (ms)\tp99\tmax")
+	calls.addRow("phase\tseconds\tattempts\tskipped\tconnected\trejected\tbusy\ttimed out\tconnected/s\teligible\tring success\tworst window\twithin 20 s\tslowest login (s)")
+	delays.addRow("phase\tpost-dial p50\tp99\tmax\tring p50\tp99\tmax\tregistrations\tregister p50\tp99\tmax")
 	routers.addRow("phase\tportal\trelay\tspine\tlighthouse\tCPU µs per call")
 	for _, phase := range r.listPhases() {
 		name, outcomes := safetext.Escape(phase.Name), phase.Outcomes
@@ -70,7 +70,7 @@ func (r *Report) buildTables() []table {
 			cohorts.addRow("%s\t%s\t%d\t%s\t%s", name, safetext.Escape(cohortName), cohort.Attempts,
 				formatRingSuccess(cohort.RingFigures), formatPercentiles(cohort.PostDialMilliseconds))
 		}
-		delays.addRow("%s\t%s\t%d\t%s", name, formatPercentiles(phase.PostDialMilliseconds),
+		delays.addRow("%s\t%s\t%s\t%d\t%s", name, formatPercentiles(phase.PostDialMilliseconds), formatPercentiles(phase.RingMilliseconds),
 			phase.Registrations, formatPercentiles(phase.RegisterMilliseconds))
 		if cpu, rss := phase.RouterCPUSeconds, phase.RouterRSSBytes; rss.Sum() > 0 {
 			routers.addRow("%s\t%.2f / %d\t%.2f / %d\t%.2f / %d\t%.2f / %d\t%.0f", name, cpu.Portal, rss.Portal>>20,
@@ -79,7 +79,8 @@ func (r *Report) buildTables() []table {
 		}
 	}
 	var tables []table
-	for _, table := range []table{calls, r.buildHandsetTable(), r.buildRegionTable(), cohorts, delays, r.buildLinkTable(), routers} {
+	handsets, killed := r.buildHandsetTables()
+	for _, table := range []table{calls, handsets, killed, r.buildRegionTable(), cohorts, delays, r.buildLinkTable(), routers} {
 		if len(table.Rows) > 1 {
 			tables = append(tables, table)
 		}
@@ -89,7 +90,7 @@ func (r *Report) buildTables() []table {
 
 func (r *Report) buildRegionTable() table {
 	regions := table{Title: "Regions (attempts with a party there)"}
-	regions.addRow("phase\tregion\teligible\tring success\tworst window")
+	regions.addRow("phase\tregion\teligible\tring success\tworst window\twithin 20 s")
 	for _, phase := range r.Phases {
 		if phase.Regions == nil {
 			continue
@@ -142,9 +143,9 @@ func (r *Report) Print(output io.Writer) {
 
 func formatRingSuccess(figures RingFigures) string {
 	if figures.Eligible == 0 {
-		return "0\t-\t-"
+		return "0\t-\t-\t-"
 	}
-	return fmt.Sprintf("%d\t%s\t%s", figures.Eligible, formatShare(figures.RingSuccess), formatShare(figures.WorstWindowRingSuccess))
+	return fmt.Sprintf("%d\t%s\t%s\t%s", figures.Eligible, formatShare(figures.RingSuccess), formatShare(figures.WorstWindowRingSuccess), formatShare(figures.LateRingSuccess))
 }
 
 // formatSlowestLogin rounds up, so that a figure just above a limit never prints as the limit.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/vanterra/mist/internal/lab/history"
+	"github.com/vanterra/mist/internal/lab/sim/population"
 	"github.com/vanterra/mist/internal/lab/workload"
 	"github.com/vanterra/mist/internal/protocol/clock"
 )
@@ -93,7 +94,7 @@ func (w *world) getDialLead() time.Duration {
 
 func (w *worker) serveCallArrival(scheduled clock.Time, phase int) {
 	// The attempt is dated at scheduled, so its caller must have been idle then.
-	if callerIndex, found := w.drawCaller(func(index uint32) bool { return w.wasIdleSince(index, scheduled) }); found {
+	if callerIndex, found := w.drawCaller(phase, func(index uint32) bool { return w.wasIdleSince(index, scheduled) }); found {
 		w.prepareCaller(callerIndex, scheduled, timer{kind: timerDial, target: uint32(phase)})
 	} else {
 		w.counters.skipped[phase]++
@@ -104,7 +105,7 @@ func (w *worker) serveCallArrival(scheduled clock.Time, phase int) {
 func (w *worker) dialArrival(scheduled clock.Time, callerIndex uint32, phase int) {
 	found := w.releaseCaller(callerIndex)
 	if !found {
-		callerIndex, found = w.drawCaller(func(index uint32) bool {
+		callerIndex, found = w.drawCaller(phase, func(index uint32) bool {
 			return w.wasIdleSince(index, scheduled) && !w.devices[w.users[index].active].isAsleep
 		})
 	}
@@ -117,12 +118,20 @@ func (w *worker) dialArrival(scheduled clock.Time, callerIndex uint32, phase int
 	w.startCall(scheduled, callerIndex, callee, false)
 }
 
-// drawCaller returns a user for which isSuitable holds. Under a strong skew the heavy callers are all
+// drawCaller returns a user for which isSuitable holds. The phase's share of hot callers is in the largest country.
+func (w *worker) drawCaller(phase int, isSuitable func(userIndex uint32) bool) (uint32, bool) {
+	if share := w.load.Phases[phase].HotCallers; share > 0 && w.random.Float64() < share {
+		return w.drawUser(w.hotCallers, func(index uint32) bool { return w.users[index].country == 0 && isSuitable(index) })
+	}
+	return w.drawUser(w.callers, isSuitable)
+}
+
+// drawUser returns a user for which isSuitable holds. Under a strong skew the heavy callers are all
 // busy, and the draw becomes uniform.
-func (w *worker) drawCaller(isSuitable func(userIndex uint32) bool) (uint32, bool) {
+func (w *worker) drawUser(weights population.Distribution, isSuitable func(userIndex uint32) bool) (uint32, bool) {
 	const maxDraws = 16
 	for range maxDraws {
-		if index := uint32(w.callers.Draw(w.random)); isSuitable(index) {
+		if index := uint32(weights.Draw(w.random)); isSuitable(index) {
 			return index, true
 		}
 	}

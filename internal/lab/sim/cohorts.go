@@ -28,13 +28,13 @@ func newCohorts(load *workload.Workload, symbols *history.Symbols) cohorts {
 	}
 	for _, phase := range load.Phases {
 		enableCohort(&c.hotIdentity, "hot_identity", phase.HotIdentity > 0)
-		enableCohort(&c.largestCountry, "largest_country", phase.HotCountry > 0)
+		enableCohort(&c.largestCountry, "largest_country", phase.HotCountry+phase.HotCallers > 0)
 	}
 	for _, event := range load.Events {
 		enableCohort(&c.slowGroup, "slow_group", event.Action == workload.ActionSlow)
-		enableCohort(&c.largestCountry, "largest_country", event.Action == workload.ActionPowerCut)
+		enableCohort(&c.largestCountry, "largest_country", event.Action == workload.ActionPowerCut || event.Action == workload.ActionCut && event.Country == 1)
 	}
-	enableCohort(&c.largestCountry, "largest_country", len(load.Floods) > 0 || load.Population.CountryZipf > 0)
+	enableCohort(&c.largestCountry, "largest_country", len(load.Floods) > 0 || load.Population.CountryZipf+load.Population.LargestCountryShare > 0)
 	enableCohort(&c.sharedAddress, "shared_address", load.Population.SharedAddress > 0)
 	return c
 }

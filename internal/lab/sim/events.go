@@ -24,11 +24,17 @@ func HasAction(load *workload.Workload, action cluster.Action) bool {
 
 // ChangesLinks reports whether a workload's events need cluster.Options.Partitionable.
 func ChangesLinks(load *workload.Workload) bool {
-	return HasAction(load, workload.ActionPartition) || HasAction(load, workload.ActionDegrade)
+	return HasAction(load, workload.ActionPartition) || HasAction(load, workload.ActionDegrade) || HasAction(load, workload.ActionCut)
 }
 
-// checkEvents refuses, before the run starts, what the network at hand cannot do.
-func checkEvents(options *Options) error {
+// checkWorkload refuses, before the run starts, what the network at hand cannot do.
+func checkWorkload(options *Options, directory *topology.Directory) error {
+	if options.Workload.Population.RegionalHome > 0 {
+		return fmt.Errorf("key %q: must be 0, because this version has no regional groups", "population.regional_home")
+	}
+	if share := options.Workload.Population.LargestCountryShare; share > 0 && share < 1 && len(directory.Regions) == 1 {
+		return fmt.Errorf("key %q: is %v, but the topology has only one region", "population.largest_country_share", share)
+	}
 	if options.Cluster == nil && options.Workload.Backbone.IsEmulated() {
 		return fmt.Errorf("key %q: needs a cluster that the simulator starts", "backbone")
 	}
@@ -37,7 +43,7 @@ func checkEvents(options *Options) error {
 		return fmt.Errorf("key %q: needs a cluster with `--push-service %s`, or with a host of the level %s", "handset.sleep", cluster.SimulatedPushService, workload.LevelPushGateway)
 	}
 	for index := range options.Workload.Events {
-		if key, err := checkEvent(options, &options.Workload.Events[index], gatewayCount); err != nil {
+		if key, err := checkEvent(options, directory, &options.Workload.Events[index], gatewayCount); err != nil {
 			return fmt.Errorf("key %q: %w", fmt.Sprintf("event[%d].%s", index+1, key), err)
 		}
 	}
@@ -45,7 +51,7 @@ func checkEvents(options *Options) error {
 }
 
 // checkEvent returns the key that an error concerns.
-func checkEvent(options *Options, event *workload.Event, gatewayCount int) (key string, _ error) {
+func checkEvent(options *Options, directory *topology.Directory, event *workload.Event, gatewayCount int) (key string, _ error) {
 	switch load := options.Workload; {
 	case event.Level == workload.LevelPushGateway && event.Count > gatewayCount:
 		return "count", fmt.Errorf("is %d, but the cluster has %d push gateways", event.Count, gatewayCount)
@@ -58,19 +64,38 @@ func checkEvent(options *Options, event *workload.Event, gatewayCount int) (key 
 	case cluster.Action(event.Action) == cluster.ActionWipe && event.Scope != workload.ScopeMember && HasAction(load, workload.ActionReshard):
 		return "scope", fmt.Errorf("a wipe must have the scope %q in a workload with %s", workload.ScopeMember, workload.ActionReshard)
 	}
-	for _, level := range topology.Levels {
-		groups := map[topology.GroupID]bool{}
-		for _, router := range options.Manifest.ListRouters(level) {
-			groups[router.Group] = true
+	if event.Country > len(directory.Regions) {
+		return "country", fmt.Errorf("is %d, but the topology has %d regions", event.Country, len(directory.Regions))
+	}
+	if event.Level == "" {
+		return "", nil
+	}
+	return "count", checkCount(options.Manifest, newSelection(event, directory))
+}
+
+func checkCount(manifest *cluster.Manifest, selection cluster.Selection) error {
+	levels, err := selection.ListLevels()
+	for _, level := range levels {
+		memberCounts := map[topology.GroupID]int{}
+		for _, router := range manifest.ListRouters(level) {
+			memberCounts[router.Group]++
 		}
-		if event.Country > len(groups) && level == topology.Relay {
-			return "country", fmt.Errorf("is %d, but the topology has %d regions", event.Country, len(groups))
+		if selection.Region == 0 && selection.Count > len(memberCounts) {
+			return fmt.Errorf("is %d, but the topology has %d groups of level %s", selection.Count, len(memberCounts), level)
 		}
-		if event.Count > len(groups) && (event.Level == cluster.LevelEach || event.Level == level.String()) {
-			return "count", fmt.Errorf("is %d, but the topology has %d groups of level %s", event.Count, len(groups), level)
+		if selection.Region != 0 && selection.Count > memberCounts[selection.Region] {
+			return fmt.Errorf("is %d, but that country has %d routers of level %s", selection.Count, memberCounts[selection.Region], level)
 		}
 	}
-	return "", nil
+	return err
+}
+
+func newSelection(event *workload.Event, directory *topology.Directory) cluster.Selection {
+	selection := cluster.Selection{Level: event.Level, Count: event.Count, Target: cluster.Target(event.Target), Scope: event.Scope, Site: event.Site}
+	if event.Country > 0 {
+		selection.Region = directory.Regions[event.Country-1].ID
+	}
+	return selection
 }
 
 func (c *controller) getLongestPowerCut() (longest time.Duration) {
@@ -161,15 +186,13 @@ func (f *fault) inject(ctx context.Context) (err error) {
 	if event.Level == workload.LevelPushGateway {
 		return f.killPushGateways(ctx)
 	}
-	selection := cluster.Selection{Level: event.Level, Count: event.Count, Target: cluster.Target(event.Target), Scope: event.Scope}
-	var region topology.GroupID
-	if event.Country > 0 {
-		region = f.initialDirectory.Regions[event.Country-1].ID
-		selection.Groups = []topology.GroupID{region}
+	selection := newSelection(event, f.initialDirectory)
+	if event.Action == workload.ActionCut {
+		return f.cutCountry(selection.Region)
 	}
 	if event.Action == workload.ActionDegrade {
 		f.recordFault(event.Action)
-		f.recoverRouters, err = routers.Degrade(region, event.Degradation)
+		f.recoverRouters, err = routers.Degrade(selection.Region, event.Degradation)
 		return err
 	}
 	f.routers, err = routers.SelectRouters(ctx, selection, f.random)
@@ -182,7 +205,7 @@ func (f *fault) inject(ctx context.Context) (err error) {
 	}
 	f.traffic.readRouters(ctx, f.routers) // The fault may reset their counters or make them unreadable.
 	f.recordFault(event.Action)
-	if cluster.Action(event.Action) == cluster.ActionWipe && event.Scope != workload.ScopeMember {
+	if cluster.Action(event.Action) == cluster.ActionWipe && (event.Scope == workload.ScopeGroup || event.Scope == workload.ScopeLevel) {
 		f.recordLostBindings()
 	}
 	switch event.Action {

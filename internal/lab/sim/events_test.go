@@ -110,3 +110,44 @@ recover_after = "1s"`))
 	require.Equal(t, 300, result.Check.RollCallIdentityCount)
 	require.Len(t, result.Report.Faults, 4)
 }
+
+func TestEventsSelectASiteOrSeveralRoutersOfACountry(t *testing.T) {
+	t.Parallel()
+	routers := clustertest.Start(t, cluster.Options{Topology: "small"})
+	faults := runWithoutViolation(t, newOptions(t, routers, `
+phase = [{duration = "1s", calls_per_second = 20}]
+event = [
+  {at = "0s", action = "kill", level = "each", scope = "site", site = 2, recover_after = "100ms"},
+  {at = "400ms", action = "pause", level = "portal", country = 1, count = 2, recover_after = "50ms"},
+  {at = "600ms", action = "pause", level = "each", country = 3, recover_after = "50ms"},
+]`+shortCalls)).Report.Faults
+	for index, patterns := range [][]string{
+		{"^spine-.-2-", "^spine-.-2-", "^lighthouse-.-2-", "^lighthouse-.-2-"}, {"^portal-1-", "^portal-1-"}, {"^portal-3-", "^relay-3-"},
+	} {
+		names := faults[2*index].Routers
+		require.Len(t, names, len(patterns))
+		for position, pattern := range patterns {
+			require.Regexp(t, pattern, names[position])
+		}
+	}
+}
+
+func TestNoCallReachesOrLeavesACutCountry(t *testing.T) {
+	t.Parallel()
+	routers := clustertest.Start(t, cluster.Options{Topology: "small", Partitionable: true})
+	phases := runWithoutViolation(t, newOptions(t, routers, `
+population = {largest_country_share = 0.4, same_country = 1}
+phase = [
+  {duration = "1s", calls_per_second = 30, roam_per_minute = 0, hot_callers = 1},
+  {duration = "1s", calls_per_second = 0, roam_per_minute = 0},
+  {duration = "6s", calls_per_second = 15, roam_per_minute = 0},
+  {duration = "3s", calls_per_second = 0, roam_per_minute = 0},
+]
+event = [{at = "1500ms", action = "cut", country = 1, recover_after = "9s"}]`+shortCalls)).Report.Phases
+	require.Nil(t, phases[0].Regions, "every caller is in the largest country")
+	require.Positive(t, phases[0].RingSuccess)
+	during := phases[2].Regions
+	require.Positive(t, during.Largest.Eligible)
+	require.Zero(t, during.Largest.RingSuccess, "a phone reached the core, or another region's portal")
+	require.Positive(t, during.Others.RingSuccess)
+}

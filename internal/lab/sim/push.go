@@ -132,16 +132,25 @@ func (w *worker) attributePush(userIndex uint32) (calls []uint64) {
 	return calls
 }
 
-// deliverPush also lists the attempts that await their ring without a push of their own.
+// deliverPush loses the share handset.push_loss. A push that arrives also lists the attempts that await their ring without a push of their own.
 func (w *worker) deliverPush(device *device, number uint32) {
 	delivered := w.delayedPushes[number]
 	delete(w.delayedPushes, number)
+	user := &w.users[device.user]
+	recordPush := func(kind history.Kind) {
+		w.recordEvent(history.Event{Kind: kind, Identity: user.identity, Calls: w.recorder.symbols.AddCalls(delivered.calls), Delay: delivered.delay})
+	}
+	// The push service is outside every country.
+	if w.random.Float64() < w.load.Handset.PushLoss || w.borders.isCut(user.country) {
+		recordPush(history.KindPushLost)
+		return
+	}
 	for _, attempt := range w.notices[device.user] {
 		if !attempt.HasEnded && !attempt.hasPush {
 			delivered.calls = append(delivered.calls, attempt.Call)
 		}
 	}
-	w.recordEvent(history.Event{Kind: history.KindPush, Identity: w.users[device.user].identity, Calls: w.recorder.symbols.AddCalls(delivered.calls), Delay: delivered.delay})
+	recordPush(history.KindPush)
 	if device.isPowered {
 		w.handlePush(device)
 	}

@@ -144,7 +144,7 @@ func newController(ctx context.Context, options Options, symbols *history.Symbol
 	}
 	authority, err := options.Manifest.ReadAuthority()
 	if err == nil {
-		err = errors.Join(checkPortalAddresses(directory), checkEvents(&options))
+		err = errors.Join(checkPortalAddresses(directory), checkWorkload(&options, directory))
 	}
 	if err != nil {
 		return nil, InputError{err}

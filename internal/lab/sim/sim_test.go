@@ -311,6 +311,17 @@ event = [{at = "0s", action = "kill", level = "each", count = 2}]`)
 	require.ErrorAs(t, err, new(InputError))
 	require.ErrorContains(t, err, `key "event[1].count": is 2, but the topology has 1 groups of level portal`)
 
+	for keys, expected := range map[string]string{
+		"population = {regional_home = 0.5}":                                               `key "population.regional_home": must be 0, because this version has no regional groups`,
+		"population = {largest_country_share = 0.5}":                                       "the topology has only one region",
+		`event = [{at = "0s", action = "cut", country = 2}]`:                               `key "event[1].country": is 2, but the topology has 1 regions`,
+		`event = [{at = "0s", action = "kill", level = "portal", country = 1, count = 3}]`: "is 3, but that country has 2 routers of level portal",
+	} {
+		_, err = Run(t.Context(), newOptions(t, options.Cluster, `phase = [{duration = "1s"}]`+"\n"+keys+shortCalls))
+		require.ErrorAs(t, err, new(InputError))
+		require.ErrorContains(t, err, expected)
+	}
+
 	options.Cluster = nil
 	_, err = Run(t.Context(), options)
 	require.ErrorContains(t, err, `key "event[1].action": kill needs a cluster that the simulator starts`)

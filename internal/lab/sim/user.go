@@ -72,6 +72,9 @@ func (w *worker) addUsers(identities []history.Identity) {
 	w.callers = population.NewDistribution(len(identities), func(index int) float64 {
 		return w.population.GetCallerWeight(identities[index])
 	})
+	w.hotCallers = population.NewDistribution(len(identities), func(index int) float64 {
+		return w.population.GetCallerWeight(identities[index]) * float64(boolToInt(w.users[index].country == 0))
+	})
 }
 
 // bootDevice starts a new incarnation.

@@ -12,6 +12,7 @@ import (
 	"github.com/vanterra/mist/internal/lab/sim/accessnet"
 	"github.com/vanterra/mist/internal/lab/sim/population"
 	"github.com/vanterra/mist/internal/lab/sim/wheel"
+	"github.com/vanterra/mist/internal/lab/workload"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/location/access"
@@ -57,7 +58,8 @@ type worker struct {
 	devices   []*device
 	idle      idleSet
 	calls     map[callKey]call
-	callers   population.Distribution
+	// callers draws any user, and hotCallers one who started in the largest country.
+	callers, hotCallers population.Distribution
 	// notices holds the recent attempts to each user, oldest first.
 	notices map[uint32][]incomingAttempt
 	// delayedPushes is keyed by the value that pushCount had for each.
@@ -94,6 +96,9 @@ func newWorker(world *world, index int, identities []history.Identity) (*worker,
 	}
 	w.sleeper = newSleeper(socket, &w.inbox, world.load.Network)
 	w.network = accessnet.New(socket, world.load.Network, w.random, w.deliverPacket)
+	if HasAction(world.load, workload.ActionCut) {
+		w.network.IsPathCut = w.isPathCut
+	}
 	if world.load.Network.WebSocket > 0 {
 		w.network.EnableStreams(accessnet.StreamConfig{UsesWebSocket: w.usesWebSocket, RunTask: w.inbox.addTask, HandleDisconnect: w.handleDisconnect})
 	}

@@ -55,6 +55,7 @@ type world struct {
 	recorder *recorder
 	reasons  [phone.ReasonPowerOff + 1]history.Reason
 	cohorts  cohorts
+	borders  borders
 
 	// phaseEnds is set between the initial registration and the first phase.
 	phaseEnds []clock.Time
@@ -75,7 +76,7 @@ func newWorld(load *workload.Workload, directory *topology.Directory, authority 
 	w := &world{
 		load: load, population: population.New(load, len(directory.Regions)),
 		secrets:   population.NewSecrets(root.Derive("simulation", []byte(nonce))),
-		authority: authority, initialDirectory: directory, cohorts: newCohorts(load, symbols),
+		authority: authority, initialDirectory: directory, cohorts: newCohorts(load, symbols), borders: newBorders(directory),
 		shardCount: 1, origin: clock.Now(),
 		identityKeys: make([]identity.ID, load.Phones), disruptionTimes: make([]atomic.Int64, load.Phones), lostBindings: make([]atomic.Bool, load.Phones),
 		roamedRegions: make([]atomic.Uint32, load.Phones),

@@ -63,13 +63,15 @@ func readWorkload(t *table) *Workload {
 func readPopulation(t *table) Population {
 	registerOnce, _ := getValue[bool](t, "register_once", "true or false")
 	return Population{
-		CountryZipf:   t.getNumber("country_zipf", 0, maxZipf),
-		CallerZipf:    t.getNumber("caller_zipf", 0, maxZipf),
-		CalleeZipf:    t.getNumber("callee_zipf", 0, maxZipf),
-		SameCountry:   t.getShare("same_country", 0.5),
-		Offline:       t.getShare("offline", 0),
-		SharedAddress: t.getShare("shared_address", 0),
-		RegisterOnce:  registerOnce,
+		CountryZipf:         t.getNumber("country_zipf", 0, maxZipf),
+		LargestCountryShare: t.getShare("largest_country_share", 0),
+		RegionalHome:        t.getShare("regional_home", 0),
+		CallerZipf:          t.getNumber("caller_zipf", 0, maxZipf),
+		CalleeZipf:          t.getNumber("callee_zipf", 0, maxZipf),
+		SameCountry:         t.getShare("same_country", 0.5),
+		Offline:             t.getShare("offline", 0),
+		SharedAddress:       t.getShare("shared_address", 0),
+		RegisterOnce:        registerOnce,
 	}
 }
 
@@ -104,7 +106,8 @@ func readHandset(t *table) Handset {
 		Linger:     t.getDuration("linger", 5*time.Second, 0, maxDuration),
 		PushDelay:  t.getDuration("push_delay", 200*time.Millisecond, 0, timing.MaxAttempt),
 		PushJitter: t.getDuration("push_jitter", 800*time.Millisecond, 0, timing.MaxAttempt),
-		DialDelay:  t.getDuration("dial_delay", 2*time.Second, 0, maxLinkDelay),
+		PushLoss:   t.getShare("push_loss", 0),
+		DialDelay:  t.getDuration("dial_delay", 0, 0, maxLinkDelay),
 		Kill:       t.getShare("kill", 0),
 	}
 }
@@ -160,6 +163,7 @@ func readPhase(t *table) Phase {
 		DeviceSwapPerMinute: t.getNumber("device_swap_per_minute", 0, maxPerMinute),
 		HotCountry:          t.getShare("hot_country", 0),
 		HotIdentity:         t.getShare("hot_identity", 0),
+		HotCallers:          t.getShare("hot_callers", 0),
 	}
 }
 
@@ -167,7 +171,7 @@ func readEvent(t *table, backbone *Backbone) Event {
 	t.requireKeys("at", "action")
 	event := Event{
 		At:           t.getDuration("at", 0, 0, maxDuration),
-		Action:       t.getChoice("action", "", ActionPowerCut, "kill", "pause", ActionPartition, "wipe", "restore", ActionSlow, ActionSlowDisk, ActionDegrade, ActionReshard),
+		Action:       t.getChoice("action", "", ActionPowerCut, "kill", "pause", ActionPartition, "wipe", "restore", ActionSlow, ActionSlowDisk, ActionDegrade, ActionCut, ActionReshard),
 		RecoverAfter: Never,
 	}
 	// An event without a valid action accepts the keys of every action, so that it has only one error.
@@ -187,7 +191,7 @@ func readEvent(t *table, backbone *Backbone) Event {
 		if event.Action == ActionSlow {
 			defaultScope = ScopeGroup
 		}
-		event.Scope = Scope(t.getChoice("scope", string(defaultScope), string(ScopeMember), string(ScopeGroup), string(ScopeLevel)))
+		event.Scope = Scope(t.getChoice("scope", string(defaultScope), string(ScopeMember), string(ScopeGroup), string(ScopeLevel), string(ScopeSite)))
 	}
 	if event.isFault() {
 		event.Country = t.getCount("country", 0, 1, maxGroups)
@@ -209,10 +213,17 @@ func readEvent(t *table, backbone *Backbone) Event {
 	if event.Action == ActionDegrade || event.Action == "" {
 		event.Degradation = readDegradation(t, backbone)
 	}
+	if event.Scope == ScopeSite {
+		// The key selects the routers, so a partition cuts their links to all sites.
+		t.requireKeys("site")
+		event.Site, event.Cut.Site = t.getCount("site", 0, 1, SiteCount), 0
+	}
 	switch event.Action {
 	case "", ActionDegrade:
 	case ActionPowerCut:
 		t.requireKeys("phones")
+	case ActionCut:
+		t.requireKeys("country")
 	case ActionReshard:
 		t.requireKeys("groups")
 	default:
@@ -267,6 +278,9 @@ func checkConsistency(t *table, workload *Workload) {
 	}
 	if workload.Population.RegisterOnce && workload.Handset.Sleep > 0 {
 		t.addError("handset.sleep", "must be 0 with population.register_once")
+	}
+	if workload.Handset.PushLoss == 1 {
+		t.addError("handset.push_loss", "must be less than 1, or no phone can be woken")
 	}
 	checkLoss := func(key string, loss float64) {
 		if loss == 1 {
@@ -332,11 +346,14 @@ var neighborLevels = map[string][]topology.Level{
 }
 
 func checkSelection(t *table, key string, event *Event) {
-	if event.Country > 0 && event.Level != "portal" && event.Level != "relay" {
-		t.addError(key+".country", "needs the level portal or relay, got %q", event.Level)
+	if event.Country > 0 && !slices.Contains([]string{"portal", "relay", "each"}, event.Level) {
+		t.addError(key+".country", "needs the level portal or relay, or each, got %q", event.Level)
 	}
-	if event.Count > 1 && (event.Country > 0 || event.Scope == ScopeLevel) {
-		t.addError(key+".count", "must be 1 with country or with the scope %q, got %d", ScopeLevel, event.Count)
+	if event.Scope == ScopeSite && (event.Country > 0 || !slices.Contains([]string{"spine", "lighthouse", "each"}, event.Level)) {
+		t.addError(key+".scope", "%q needs the level spine, lighthouse or each, and no country", ScopeSite)
+	}
+	if event.Count > 1 && (event.Scope == ScopeLevel || event.Scope == ScopeSite || event.Scope == ScopeGroup && event.Country > 0) {
+		t.addError(key+".count", "must be 1, because the scope %q determines the routers, got %d", event.Scope, event.Count)
 	}
 	if event.Cut.Site > 0 && event.Level == "portal" {
 		t.addError(key+".site", "a portal has no link to a site")

@@ -46,7 +46,9 @@ func (t *table) rejectUnknownKeys() {
 
 // getValue returns the value of key, or false if it is absent or not of type T.
 func getValue[T any](t *table, key, expected string) (T, bool) {
-	t.knownKeys = append(t.knownKeys, key)
+	if !slices.Contains(t.knownKeys, key) {
+		t.knownKeys = append(t.knownKeys, key)
+	}
 	untyped, isPresent := t.values[key]
 	value, hasType := untyped.(T)
 	if isPresent && !hasType {

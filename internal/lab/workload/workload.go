@@ -26,10 +26,14 @@ type Workload struct {
 // Population describes where the phones are and who calls whom.
 type Population struct {
 	CountryZipf float64
-	CallerZipf  float64
-	CalleeZipf  float64
-	SameCountry float64
-	Offline     float64
+	// LargestCountryShare, unless it is zero, is the first country's share of the phones. CountryZipf divides the rest.
+	LargestCountryShare float64
+	// RegionalHome is the share of the phones in a country with regional groups whose home is there.
+	RegionalHome float64
+	CallerZipf   float64
+	CalleeZipf   float64
+	SameCountry  float64
+	Offline      float64
 	// SharedAddress is the share of phones behind one carrier NAT address.
 	SharedAddress float64
 	// RegisterOnce forbids every registration after a phone's first.
@@ -70,6 +74,8 @@ type Handset struct {
 	Linger time.Duration
 	// PushDelay is the push service's least delay, and PushJitter the exponential mean of its extra delay.
 	PushDelay, PushJitter time.Duration
+	// PushLoss is the share of pushes that the service accepts and never delivers.
+	PushLoss float64
 	// DialDelay is how long before its attempt is due a sleeping caller starts its process.
 	DialDelay time.Duration
 	// Kill is the share of idle periods that end with the process killed.
@@ -128,6 +134,7 @@ type Phase struct {
 	DeviceSwapPerMinute float64
 	HotCountry          float64
 	HotIdentity         float64
+	HotCallers          float64
 }
 
 // The values of Event.Action that have keys of their own.
@@ -138,6 +145,7 @@ const (
 	ActionDegrade   = "degrade"
 	ActionReshard   = "reshard"
 	ActionSlowDisk  = "slow_disk"
+	ActionCut       = "cut"
 )
 
 // LevelPushGateway is the Event.Level that selects push gateways in place of routers.
@@ -160,6 +168,8 @@ type Event struct {
 	Count  int
 	Target string
 	Scope  Scope
+	// Site is the core site of ScopeSite, counted from 1.
+	Site int
 	// Country is the only region to choose from, counted from 1 for the largest, or zero for any.
 	Country int
 	// RecoverAfter is Never if the routers do not recover.
@@ -178,7 +188,9 @@ type Event struct {
 // isFault reports whether the event can recover and repeat.
 func (e *Event) isFault() bool { return e.Action != ActionPowerCut && e.Action != ActionReshard }
 
-func (e *Event) isRouterFault() bool { return e.isFault() && e.Action != ActionDegrade }
+func (e *Event) isRouterFault() bool {
+	return e.isFault() && e.Action != ActionDegrade && e.Action != ActionCut
+}
 
 // ListStartTimes returns the offset of each occurrence of event from the start of the first phase.
 func (w *Workload) ListStartTimes(event *Event) []time.Duration {
@@ -208,6 +220,8 @@ const (
 	ScopeMember Scope = "member"
 	ScopeGroup  Scope = "group"
 	ScopeLevel  Scope = "level"
+	// ScopeSite takes every spine or lighthouse at one core site.
+	ScopeSite Scope = "site"
 )
 
 // Cut selects the links that ActionPartition cuts. The zero value selects all, in both directions.

@@ -39,6 +39,7 @@ type flow struct {
 // mapping admits the packets of one flow until it expires.
 type mapping struct {
 	flow   flow
+	portal topology.RouterID
 	expiry clock.Time
 }
 
@@ -67,6 +68,8 @@ type delayedPacket struct {
 type Network struct {
 	// PacketCount and ByteCount cover what has entered the links in either direction, with IP and UDP headers.
 	PacketCount, ByteCount int64
+	// IsPathCut, unless it is nil, selects the pairs of a phone and a portal between which every packet is lost.
+	IsPathCut func(phone uint32, portal topology.RouterID) bool
 
 	socket   *udp.Socket
 	settings workload.Network
@@ -136,6 +139,9 @@ func FindAddress(portal *topology.PortalEntry) (netip.AddrPort, bool) {
 
 // Send transmits a packet from a phone to a portal.
 func (n *Network) Send(now clock.Time, phone uint32, entry *topology.PortalEntry, packet []byte) {
+	if n.isPathCut(phone, entry.ID) {
+		return
+	}
 	if n.UsesWebSocket(phone) {
 		n.sendOnStream(now, phone, entry, packet)
 		return
@@ -148,7 +154,7 @@ func (n *Network) Send(now clock.Time, phone uint32, entry *topology.PortalEntry
 	var parsed access.Packet
 	sent := flow{portal, parsed.Parse(packet) && parsed.Kind == access.PacketProbe}
 	link.mappings = slices.DeleteFunc(link.mappings, func(m mapping) bool { return m.flow == sent || m.expiry <= now })
-	link.mappings = append(link.mappings, mapping{sent, now.Add(n.settings.NATTimeout)})
+	link.mappings = append(link.mappings, mapping{sent, entry.ID, now.Add(n.settings.NATTimeout)})
 	queueDelay, copyCount := n.enterLink(now, &link.uplink, packet)
 	for range copyCount {
 		if delayed := n.delayPacket(now, queueDelay, packet); delayed != nil {
@@ -157,6 +163,10 @@ func (n *Network) Send(now clock.Time, phone uint32, entry *topology.PortalEntry
 			n.transmit(link.address, portal, packet)
 		}
 	}
+}
+
+func (n *Network) isPathCut(phone uint32, portal topology.RouterID) bool {
+	return n.IsPathCut != nil && n.IsPathCut(phone, portal)
 }
 
 func (n *Network) transmit(source [4]byte, portal endpoint, packet []byte) {
@@ -174,7 +184,10 @@ func (n *Network) Receive(arrival clock.Time, datagram *udp.Datagram) {
 		return
 	}
 	phone, isKnown := n.owners[packet.ID]
-	if !isKnown || !n.links[phone].admitDatagram(arrival, datagram, packet.Kind == access.PacketProbeReply) {
+	if !isKnown {
+		return
+	}
+	if admitting := n.links[phone].findMapping(arrival, datagram, packet.Kind == access.PacketProbeReply); admitting == nil || n.isPathCut(phone, admitting.portal) {
 		return
 	}
 	queueDelay, copyCount := n.enterLink(arrival, &n.links[phone].downlink, datagram.Payload)
@@ -187,13 +200,16 @@ func (n *Network) Receive(arrival clock.Time, datagram *udp.Datagram) {
 	}
 }
 
-// admitDatagram applies the NAT. Inbound packets do not refresh a mapping.
-func (l *link) admitDatagram(now clock.Time, datagram *udp.Datagram, isProbe bool) bool {
+// findMapping returns nil if the NAT drops datagram. Inbound packets do not refresh a mapping.
+func (l *link) findMapping(now clock.Time, datagram *udp.Datagram, isProbe bool) *mapping {
 	if l.address != [4]byte{} && netip.AddrFrom4(l.address) != datagram.Local {
-		return false
+		return nil
 	}
 	received := flow{newEndpoint(datagram.Remote), isProbe}
-	return slices.ContainsFunc(l.mappings, func(m mapping) bool { return m.flow == received && now < m.expiry })
+	if index := slices.IndexFunc(l.mappings, func(m mapping) bool { return m.flow == received && now < m.expiry }); index >= 0 {
+		return &l.mappings[index]
+	}
+	return nil
 }
 
 // enterLink returns how long the link's rate delays a packet, and how many copies of it arrive.

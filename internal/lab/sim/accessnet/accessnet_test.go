@@ -134,3 +134,14 @@ func TestRateSpacesPacketsAndDropsBeyondTheBuffer(t *testing.T) {
 	f.ReleasePackets(f.now.Add(990*time.Millisecond), packetCount)
 	require.Less(t, f.GetNextRelease(f.now.Add(time.Minute)), f.now.Add(time.Second), "the phone sends at the same rate")
 }
+
+func TestCutPathLosesBothDirections(t *testing.T) {
+	f := newFixture(t, workload.Network{})
+	f.IsPathCut = func(uint32, topology.RouterID) bool { return true }
+	packetCount := f.PacketCount
+	f.sendProbe()
+	require.Equal(t, packetCount, f.PacketCount)
+	require.False(t, f.receiveProbe(f.portal.Address, oldAddress))
+	f.IsPathCut = nil
+	require.True(t, f.receiveProbe(f.portal.Address, oldAddress))
+}

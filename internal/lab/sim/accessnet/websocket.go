@@ -164,7 +164,7 @@ func (n *Network) serveStream(ctx context.Context, s *stream, source net.IP, por
 }
 
 func (n *Network) receiveOnStream(arrivalTime clock.Time, s *stream, packet []byte) {
-	if !n.isOpen(s) {
+	if !n.isOpen(s) || n.isPathCut(s.phone, s.portal) {
 		return
 	}
 	generation := n.links[s.phone].generation

@@ -40,7 +40,7 @@ func New(load *workload.Workload, countryCount int) *Population {
 		settings:       load.Population,
 		sleepShare:     load.Handset.Sleep,
 		webSocketShare: load.Network.WebSocket,
-		starts:         divideCountries(load.Phones, countryCount, load.Population.CountryZipf),
+		starts:         divideCountries(load.Phones, countryCount, &load.Population),
 		order:          drawPermutation(random, load.Phones),
 		poweredCount:   load.Phones - int(math.Round(load.Population.Offline*float64(load.Phones))),
 		offline:        make([]bool, load.Phones),
@@ -65,8 +65,17 @@ func computeZipfWeight(rank int, exponent float64) float64 {
 	return math.Pow(float64(rank+1), -exponent)
 }
 
-func divideCountries(identityCount, countryCount int, exponent float64) []int {
-	sizes := NewDistribution(countryCount, func(rank int) float64 { return computeZipfWeight(rank, exponent) })
+func divideCountries(identityCount, countryCount int, settings *workload.Population) []int {
+	getWeight := func(rank int) float64 { return computeZipfWeight(rank, settings.CountryZipf) }
+	sizes := NewDistribution(countryCount, getWeight)
+	if share, othersWeight := settings.LargestCountryShare, sizes.GetTotal()-sizes[0]; share > 0 {
+		sizes = NewDistribution(countryCount, func(rank int) float64 {
+			if rank == 0 {
+				return share
+			}
+			return (1 - share) * getWeight(rank) / othersWeight
+		})
+	}
 	starts := make([]int, 1, countryCount+1)
 	for _, cumulative := range sizes {
 		starts = append(starts, int(math.Ceil(float64(identityCount)*(cumulative/sizes.GetTotal()))))

@@ -34,6 +34,11 @@ func TestCountriesFollowZipf(t *testing.T) {
 	require.Equal(t, 2250, slices.IndexFunc(p.GetOrder(), p.IsOffline))
 }
 
+func TestOtherCountriesShareWhatTheLargestLeaves(t *testing.T) {
+	p := New(&workload.Workload{Phones: 1000, Population: workload.Population{CountryZipf: 1, LargestCountryShare: 0.75}}, 3)
+	require.InDeltaMapValues(t, map[int]int{0: 750, 1: 150, 2: 100}, countByCountry(p, p.GetOrder()), 1)
+}
+
 func TestCalleeShares(t *testing.T) {
 	p := New(&workload.Workload{Phones: 4000, Population: workload.Population{SameCountry: 0.3}}, 4)
 	random, phase := NewRandom(1, StreamWorker, 0), &workload.Phase{HotIdentity: 0.1, HotCountry: 0.2}
