@@ -13,31 +13,10 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/vanterra/mist/internal/config/authority"
+	"github.com/vanterra/mist/internal/config/listfile"
 	"github.com/vanterra/mist/internal/config/textfile"
 	"github.com/vanterra/mist/internal/protocol/identity"
 )
-
-// parseBatch parses each argument, and each non-blank line of the file at path, if that is not empty.
-func parseBatch[T any](command *cobra.Command, arguments []string, path string, parse func(string) (T, error)) (items []T, err error) {
-	for _, argument := range arguments {
-		item, err := parse(argument)
-		if err != nil {
-			return nil, err
-		}
-		items = append(items, item)
-	}
-	if path != "" {
-		err = scanLines(command, path, func(line string) error {
-			item, err := parse(line)
-			items = append(items, item)
-			return err
-		})
-	}
-	if err == nil && len(items) == 0 {
-		err = errors.New("expected at least one argument, or a --file with at least one line")
-	}
-	return items, err
-}
 
 func scanLines(command *cobra.Command, path string, handleLine func(string) error) error {
 	input, err := openInput(command, path)
@@ -61,9 +40,9 @@ func scanLines(command *cobra.Command, path string, handleLine func(string) erro
 
 func (a *authorityCommands) newRevokeMemberCommand() *cobra.Command {
 	command := &cobra.Command{Use: "revoke-member {ADDRESS... | --file FILE}", Short: "Make the network refuse identities"}
-	path := command.Flags().String("file", "", "`file` with one address on each line (- reads standard input)")
+	path := command.Flags().String("file", "", "text or CSV `file` with one address in each row (- reads standard input)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		ids, err := parseBatch(command, arguments, *path, func(line string) (identity.ID, error) { return identity.ParseAddress(getFirstColumn(line)) })
+		ids, err := parseBatch(command, arguments, *path, identity.ParseAddress, listfile.ReadAddresses)
 		if err != nil {
 			return err
 		}
@@ -124,9 +103,4 @@ func (a *authorityCommands) recordMembership(signer *authority.Authority, lifeti
 		}
 	}
 	return nil
-}
-
-func getFirstColumn(line string) string {
-	column, _, _ := strings.Cut(strings.TrimSpace(line), "\t")
-	return column
 }

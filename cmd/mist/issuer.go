@@ -18,8 +18,8 @@ import (
 
 	"github.com/vanterra/mist/internal/app/issuer"
 	"github.com/vanterra/mist/internal/app/reachability"
-	"github.com/vanterra/mist/internal/app/safetext"
 	"github.com/vanterra/mist/internal/config/authority"
+	"github.com/vanterra/mist/internal/config/listfile"
 	"github.com/vanterra/mist/internal/config/servicefile"
 	"github.com/vanterra/mist/internal/protocol/identity/enrollment"
 	"github.com/vanterra/mist/internal/protocol/timing"
@@ -80,20 +80,19 @@ func (i *issuerCommands) newServeCommand() *cobra.Command {
 	return command
 }
 
-func parseInvitee(line string) (enrollment.Record, error) {
-	name, note, _ := strings.Cut(line, "\t")
-	record := enrollment.Record{DisplayName: strings.TrimSpace(name), Note: strings.TrimSpace(note)}
-	return record, record.Validate()
+func parseInvitee(argument string) (enrollment.Record, error) {
+	name, note, _ := strings.Cut(argument, "\t")
+	return listfile.NewInvitee(name, note)
 }
 
 func (i *issuerCommands) newInviteCommand() *cobra.Command {
 	command := &cobra.Command{Use: "invite {DISPLAY_NAME | --file FILE}", Short: "Print a single-use invitation code for each name", Args: cobra.MaximumNArgs(1)}
-	path := command.Flags().String("file", "", "`file` with one name on each line, and optionally a tab and a note for the roster (- reads standard input)")
+	path := command.Flags().String("file", "", "text or CSV `file` with a name in each row, and optionally a note for the roster (- reads standard input)")
 	getLifetime := addDaysFlag(command, timing.DefaultInvitationLifetime, timing.MaxInvitationLifetime, "validity period of the codes")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		lifetime, lifetimeErr := getLifetime()
 		file, fileErr := parseInput(command, i.configPath, servicefile.ParseIssuer)
-		records, recordsErr := parseBatch(command, arguments, *path, parseInvitee)
+		records, recordsErr := parseBatch(command, arguments, *path, parseInvitee, listfile.ReadInvitees)
 		if err := cmp.Or(lifetimeErr, fileErr, recordsErr); err != nil {
 			return err
 		}
@@ -103,24 +102,20 @@ func (i *issuerCommands) newInviteCommand() *cobra.Command {
 		}
 		output := bufio.NewWriter(command.OutOrStdout())
 		for index := range codes {
-			printRecord(output, codes[index].Format(), &records[index])
+			printRow(output, codes[index].Format(), records[index].DisplayName, records[index].Note)
 		}
 		return markFailure(output.Flush())
 	}
 	return command
 }
 
-func printRecord(output *bufio.Writer, key string, record *enrollment.Record) {
-	fmt.Fprintf(output, "%s\t%s\t%s\n", key, safetext.Escape(record.DisplayName), safetext.Escape(record.Note))
-}
-
 func (i *issuerCommands) newCancelCommand() *cobra.Command {
 	var listenAddress netip.AddrPort
 	command := &cobra.Command{Use: "cancel {CODE... | --file FILE}", Short: "Invalidate unused invitation codes"}
 	command.Flags().TextVar(&listenAddress, "listen", netip.AddrPort{}, "UDP `address` for the lighthouses while the service is stopped (default: the one in the topology)")
-	path := command.Flags().String("file", "", "`file` with lines that invite printed (- reads standard input)")
+	path := command.Flags().String("file", "", "text or CSV `file` with one code in each row, such as the output of invite (- reads standard input)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		codes, err := parseBatch(command, arguments, *path, func(line string) (enrollment.Code, error) { return enrollment.ParseCode(getFirstColumn(line)) })
+		codes, err := parseBatch(command, arguments, *path, enrollment.ParseCode, listfile.ReadCodes)
 		if err != nil {
 			return err
 		}
@@ -219,7 +214,7 @@ func (a *authorityCommands) newReadRosterCommand() *cobra.Command {
 				if err != nil || !record.OpenRosterEntry(key, entry) {
 					return errors.New("not an intact entry of this network's roster")
 				}
-				printRecord(output, record.ID.String(), &record)
+				printRow(output, record.ID.String(), record.DisplayName, record.Note)
 				return nil
 			})
 			return cmp.Or(err, markFailure(output.Flush()))

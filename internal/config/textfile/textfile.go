@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"strings"
+	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -65,6 +66,14 @@ func Normalize(contents []byte) []byte {
 	// The decoders replace invalid input, so they cannot fail.
 	converted, _, _ := transform.Bytes(unicode.BOMOverride(transform.Nop), contents)
 	return converted
+}
+
+// CheckUTF8 names the first line of contents that is not UTF-8, or has the replacement character of an earlier conversion.
+func CheckUTF8(contents []byte) error {
+	if index := bytes.IndexRune(contents, utf8.RuneError); index >= 0 {
+		return fmt.Errorf("line %d is not UTF-8 text; save the file with the encoding UTF-8", 1+bytes.Count(contents[:index], []byte("\n")))
+	}
+	return nil
 }
 
 // IsTemporaryName reports whether name is that of a temporary file of WritePrivate for the file targetName.

@@ -1,0 +1,152 @@
+package listfile
+
+import (
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+
+	"golang.org/x/text/unicode/norm"
+
+	"github.com/vanterra/mist/internal/config/textfile"
+	"github.com/vanterra/mist/internal/protocol/identity/enrollment"
+)
+
+const headerAdvice = `put a header row with the columns "name" and "note" above the first invitee`
+
+var (
+	nameHeadingPattern = regexp.MustCompile(`(?i)^((display|full|member)[ _-]?)?names?:?$|^(member|invitee|nom|nombre|nome|naam|имя|фио|ім'я|姓名|名前|الاسم|نام)$`)
+	noteHeadingPattern = regexp.MustCompile(`(?i)^((private[ _-]?)?note|comment|remark|nota|notiz|bemerkung|remarque|заметка|примечание|备注)s?:?$`)
+	// otherHeadingPattern matches headings that do not identify the column of the display name.
+	otherHeadingPattern = regexp.MustCompile(`(?i)^((first|last|given|family|sur|user|nick|vor|nach)[ _-]?name|e-?mail)$`)
+	// joinedCellsPattern matches a separator inside a name. People type a space after a comma, and spreadsheets do not.
+	joinedCellsPattern = regexp.MustCompile(`[;|]|,\S`)
+	// typedCommaPattern matches a row such as `Testov, Amara`.
+	typedCommaPattern = regexp.MustCompile(`^[^",]*,\s+\S`)
+	// nonNamePattern matches a comment, a spreadsheet's error value or formula, and a row of sums.
+	nonNamePattern = regexp.MustCompile(`(?i)^[#=]|^(grand |sub)?total\b[\s:\d]*$`)
+)
+
+// NewInvitee returns the validated record of an invitation, with its text in normalization form C and its note on one line.
+func NewInvitee(name, note string) (enrollment.Record, error) {
+	record := enrollment.Record{DisplayName: norm.NFC.String(trimCell(name)), Note: norm.NFC.String(strings.Join(strings.Fields(note), " "))}
+	return record, record.Validate()
+}
+
+// ReadInvitees reads a list of display names and notes. A header row names their columns. Without one, the name is
+// in the first column and the note in the second.
+func ReadInvitees(input io.Reader) (list List[enrollment.Record], err error) {
+	t, err := readTable(input)
+	if err != nil {
+		return list, err
+	}
+	if err := textfile.CheckUTF8([]byte(t.text)); err != nil {
+		return list, err
+	}
+	rows, columns := slices.Collect(t.iterateRows()), inviteeColumns{nameIndex: 0, noteIndex: 1, count: 2}
+	if headerIndex := slices.IndexFunc(rows, isHeader); headerIndex >= 0 {
+		columns, list.Notices, err = parseHeader(rows[:headerIndex], &rows[headerIndex])
+		rows = rows[headerIndex+1:]
+	} else {
+		err = checkRowsWithoutHeader(rows, t.separator)
+	}
+	if err != nil {
+		return List[enrollment.Record]{}, err
+	}
+	for _, r := range rows {
+		record, err := columns.parseRow(&r)
+		if err != nil {
+			return List[enrollment.Record]{}, err
+		}
+		list.Items = append(list.Items, record)
+	}
+	return list, nil
+}
+
+// isHeader does not take a note such as "member" for a heading.
+func isHeader(r row) bool {
+	index := slices.IndexFunc(r.cells, nameHeadingPattern.MatchString)
+	return index == 0 || index > 0 && !strings.EqualFold(r.cells[index], "member") && !strings.EqualFold(r.cells[index], "invitee")
+}
+
+// inviteeColumns is the layout of a list. noteIndex is negative if it has no notes.
+type inviteeColumns struct{ nameIndex, noteIndex, count int }
+
+func parseHeader(titles []row, header *row) (columns inviteeColumns, notices []string, err error) {
+	for index, title := range titles {
+		// A title may contain the separator. A row counts as an invitee if it is as full as the header, and no blank row is between them.
+		isInvitee := title.countValues() > 1 && title.countValues() == header.countValues() && title.lineNumber+len(titles)-index == header.lineNumber
+		if isInvitee || index == maxTitleRowCount {
+			return columns, nil, title.newError("this row may be an invitee, but is above the header in line %d; move the header up, or delete this row", header.lineNumber)
+		}
+		notices = append(notices, title.describeAsTitle())
+	}
+	columns = inviteeColumns{
+		nameIndex: slices.IndexFunc(header.cells, nameHeadingPattern.MatchString),
+		noteIndex: slices.IndexFunc(header.cells, noteHeadingPattern.MatchString), count: len(header.cells),
+	}
+	if columns.noteIndex < 0 && columns.count == 2 {
+		columns.noteIndex = 1 - columns.nameIndex
+	}
+	for index, heading := range header.cells {
+		switch {
+		case index != columns.nameIndex && nameHeadingPattern.MatchString(heading):
+			return columns, nil, header.newError("both %q and %q may be the column of the display name; rename one", header.cells[columns.nameIndex], heading)
+		case index != columns.nameIndex && index != columns.noteIndex && heading != "":
+			notices = append(notices, fmt.Sprintf(`column %.80q is neither "name" nor "note", and was skipped`, heading))
+		}
+	}
+	return columns, notices, nil
+}
+
+// checkRowsWithoutHeader refuses rows in which the first column may be something else than a whole name.
+func checkRowsWithoutHeader(rows []row, separator rune) error {
+	noteCount := 0
+	for _, r := range rows {
+		isQuoted, isTabSeparated := strings.HasPrefix(strings.TrimSpace(r.source), `"`), separator == '\t' && len(r.cells) > 1
+		if !isQuoted && !isTabSeparated && (strings.Contains(r.cells[0], ",") || separator == ',' && typedCommaPattern.MatchString(r.source)) {
+			return r.newError("the comma in %.80q may be part of a name, or start a note; put the name in double quotes, or %s", r.source, headerAdvice)
+		}
+		if r.getCell(1) != "" {
+			noteCount++
+		}
+	}
+	if len(rows) < 2 {
+		return nil
+	}
+	first := &rows[0]
+	if slices.ContainsFunc(first.cells, noteHeadingPattern.MatchString) || slices.ContainsFunc(first.cells, otherHeadingPattern.MatchString) {
+		return first.newError(`%.80q seems to be a header, but has no column "name"; give that heading to the column of the display name`, first.source)
+	}
+	// A typed list omits the tab of an empty note, and a spreadsheet does not.
+	isTyped := separator == '\t' && len(first.cells) == 1
+	isOnlyRowWithoutNote := noteCount > 1 && noteCount == len(rows)-1
+	if first.getCell(1) == "" && (rows[1].lineNumber > first.lineNumber+1 || isOnlyRowWithoutNote || noteCount > 0 && !isTyped) {
+		return first.newError("%.80q may be a title or a name; %s", first.cells[0], headerAdvice)
+	}
+	return nil
+}
+
+func (c inviteeColumns) parseRow(r *row) (record enrollment.Record, err error) {
+	name := r.getCell(c.nameIndex)
+	switch {
+	case r.hasInvalidQuotes:
+		return record, r.newError(`a quoted cell in %.80q does not end with its quote; put the whole cell in double quotes, and write each quote inside it as ""`, r.source)
+	case len(r.cells) > c.count && strings.Join(r.cells[c.count:], "") != "":
+		return record, r.newError("this row has %d columns, expected at most %d; put a cell that contains the separator in double quotes, or name every column in a header row", len(r.cells), c.count)
+	case len(r.cells) > c.count && c.nameIndex > 0:
+		return record, r.newError("this row has %d columns and the header has %d, so its name may be in another column", len(r.cells), c.count)
+	case isHeader(*r):
+		return record, r.newError("this row is a second header; delete it")
+	case joinedCellsPattern.MatchString(name):
+		return record, r.newError("the name %.80q has a separator, so it may include a note; use one separator in the whole file, or pass this name as an argument", name)
+	case nonNamePattern.MatchString(name):
+		return record, r.newError("%.80q seems to be a comment, a formula or a sum; delete this row, or pass this name as an argument", name)
+	}
+	record, err = NewInvitee(name, r.getCell(c.noteIndex))
+	if err != nil {
+		return record, r.newError("%w", err)
+	}
+	return record, nil
+}

@@ -1,0 +1,167 @@
+package listfile
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding/unicode"
+
+	"github.com/vanterra/mist/internal/protocol/identity"
+	"github.com/vanterra/mist/internal/protocol/identity/enrollment"
+)
+
+func encodeUTF16(t *testing.T, text string) string {
+	encoded, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(text)
+	require.NoError(t, err)
+	return encoded
+}
+
+func TestInviteesAreReadAsSpreadsheetsSaveThem(t *testing.T) {
+	expected := []enrollment.Record{{DisplayName: "Amara Testov", Note: "depot 7"}, {DisplayName: "Inés Ejemplo", Note: "nurse"}}
+	for name, contents := range map[string]string{
+		"tab":                  "Amara Testov\tdepot 7\nInés Ejemplo\tnurse",
+		"comma":                "\ufeffAmara Testov,depot 7\r\nInés Ejemplo,nurse\r\n",
+		"semicolon":            "Amara Testov;depot 7\r\nInés Ejemplo;nurse\r\n;\r\n",
+		"pipe":                 "Amara Testov | depot 7\nInés Ejemplo | nurse\n",
+		"CR":                   "Amara Testov,depot 7\rInés Ejemplo,nurse\r",
+		"UTF-16":               encodeUTF16(t, "Name\tNote\r\nAmara Testov\tdepot 7\r\nInés Ejemplo\tnurse\r\n"),
+		"decomposed":           "Amara Testov\u00a0\tdepot 7\nIne\u0301s Ejemplo\tnurse\n",
+		"quotes":               "\"Amara Testov\",\"depot\r\n7\"\r\n\"Inés Ejemplo\",\"nurse\"\r\n",
+		"empty columns":        "Amara Testov,depot 7,,\nInés Ejemplo,nurse,,\n",
+		"directive":            "sep=;\nName;Note\nAmara Testov;depot 7\nInés Ejemplo;nurse\n",
+		"typed with header":    "name, note\nAmara Testov, depot 7\nInés Ejemplo, \"nurse\"\n",
+		"title":                "Volunteers, March;\n;\nFull Name;Comments\nAmara Testov;depot 7\nInés Ejemplo;nurse\n",
+		"note before the name": "Notes,Name\ndepot 7,Amara Testov\nnurse,Inés Ejemplo\n",
+		"other columns":        ",No.,Name,Phone,Note\n,1,Amara Testov,555,depot 7\n,2,Inés Ejemplo,556,nurse\n",
+		"Russian header":       "Заметка;Имя\ndepot 7;Amara Testov\nnurse;Inés Ejemplo\n",
+	} {
+		list, err := ReadInvitees(strings.NewReader(contents))
+		require.NoError(t, err, name)
+		require.Equal(t, expected, list.Items, name)
+	}
+}
+
+func TestNamesKeepTheirPunctuation(t *testing.T) {
+	for contents, expected := range map[string][]enrollment.Record{
+		"Testov, Amara\tdriver, nights\nBob\n":          {{DisplayName: "Testov, Amara", Note: "driver, nights"}, {DisplayName: "Bob"}},
+		"Bob\nInes \"Ini\" Ejemplo\tnurse\n":            {{DisplayName: "Bob"}, {DisplayName: `Ines "Ini" Ejemplo`, Note: "nurse"}},
+		"\"Testov, Amara\"\n\"Ines \"\"Ini\"\" E.\"\n":  {{DisplayName: "Testov, Amara"}, {DisplayName: `Ines "Ini" E.`}},
+		"name;note\nTestov, Amara;\nBob;\"a; b, c\"\n":  {{DisplayName: "Testov, Amara"}, {DisplayName: "Bob", Note: "a; b, c"}},
+		"Amara,driver; nights\nBob,member\nCarol,x|y\n": {{DisplayName: "Amara", Note: "driver; nights"}, {DisplayName: "Bob", Note: "member"}, {DisplayName: "Carol", Note: "x|y"}},
+	} {
+		list, err := ReadInvitees(strings.NewReader(contents))
+		require.NoError(t, err, contents)
+		require.Equal(t, List[enrollment.Record]{Items: expected}, list, contents)
+	}
+}
+
+func TestSkippedTextIsReported(t *testing.T) {
+	list, err := ReadInvitees(strings.NewReader("\nVolunteers\nname,phone,note\nAmara,555,driver\n"))
+	require.NoError(t, err)
+	require.Equal(t, []string{`line 2 is a title or a header, and was skipped: "Volunteers"`, `column "phone" is neither "name" nor "note", and was skipped`}, list.Notices)
+}
+
+func TestAmbiguousInviteesAreRefusedWithTheCause(t *testing.T) {
+	for contents, expected := range map[string]string{
+		"Amara, informant\n":                          "line 1: the comma",
+		"Amara, informant; depot 7\n":                 "line 1: the comma",
+		"Bob\tdriver\nAmara, informant\n":             "line 2: the comma",
+		"Bob\tdriver\nAmara;informant\n":              "line 2: the name",
+		"Amara,informant\tat depot 7\n":               "line 1: the name",
+		"\"Amara,informant\"\n":                       "line 1: the name",
+		"name\nAmara, informant\n":                    "line 2: this row has 2 columns",
+		"1,Amara,informant\n":                         "line 1: this row has 3 columns",
+		"note,name\ndriver, informant,\n":             "line 2: this row has 3 columns",
+		"Volunteers,\nAmara,driver\nBob,\n":           `line 1: "Volunteers" may be a title`,
+		"Volunteers\n\nAmara\nBob\n":                  `line 1: "Volunteers" may be a title`,
+		"Volunteers\nAmara\tdriver\nBob\tnurse\n":     `line 1: "Volunteers" may be a title`,
+		"First name,Last name\nAmara,Testov\n":        `has no column "name"`,
+		"Note,Volunteer\ninformant,Amara\n":           `has no column "name"`,
+		"Name,Display name\nAmara Testov,Owl\n":       "line 1: both",
+		"Amara,driver\nName,Note\nZoe,nurse\n":        "line 1: this row may be an invitee",
+		"name\nAmara\n\ufeffname\nBob\n":              "line 3: this row is a second header",
+		"Amara,\"a\nb\"\n\nBob,\"driver\nCarol,x\n":   "line 4: a quoted cell",
+		"A \"B\" C,\"driver\ninformant\"\nBob,x\n":    "line 1: a quoted cell",
+		"\"Amara\ninformant\",driver\n":               "control character",
+		"name,note\n,informant\n":                     "line 2: display name has 0 bytes",
+		"name,note\n#N/A,driver\n":                    "line 2: \"#N/A\" seems",
+		"Amara\nIn\xe9s\n":                            "line 2 is not UTF-8",
+		"PK\x03\x04\x14\x00":                          "workbook",
+		strings.Repeat("Amara\n", 20) + "Name\nZoe\n": "line 9: this row may be an invitee",
+	} {
+		list, err := ReadInvitees(strings.NewReader(contents))
+		require.ErrorContains(t, err, expected, contents)
+		require.Empty(t, list.Items)
+	}
+}
+
+var firstID, secondID = identity.ID{1}, identity.ID{2}
+
+// expandAddresses replaces $1 and $2 with the addresses of firstID and secondID.
+var expandAddresses = strings.NewReplacer("$1", firstID.String(), "$2", secondID.String()).Replace
+
+func TestAddressesAreReadFromAnyColumn(t *testing.T) {
+	for _, contents := range []string{
+		"$1\n$2", " $1\t\"Ini\" E\tnote\r\n\r\n$2\t\"unclosed\n", "$1,In\xe9s\r$2,Bob\r", "Lost phones, March\n\nName;Address\nAmara;$1\nBob;$2\n;\n",
+		"\"Testov, Amara\",\"$1\",\"two\nlines\"\n\"Bob\",\"$2\",\"\"\n", "$1\t$1\n$2\n",
+	} {
+		list, err := ReadAddresses(strings.NewReader(expandAddresses(contents)))
+		require.NoError(t, err, contents)
+		require.Equal(t, []identity.ID{firstID, secondID}, list.Items, contents)
+	}
+}
+
+func TestNoAddressIsSkipped(t *testing.T) {
+	for contents, expected := range map[string]string{
+		"$1\t$2\n":                          "line 1: column 2 also",
+		"$1,Amara,\"see\n$2\"\n":            "line 1: column 3 also",
+		"$1\t\"a\n$2\tb\"\n":                "line 1: column 2 also",
+		"$1,\n,$2\n":                        "line 2: column 2 also",
+		"$1 $2\n":                           "line 1: address has",
+		"Revoke $1\n$2\n":                   "line 1: address must start",
+		firstID.String()[1:] + "\n$2\n":     "line 1: address must start",
+		"mist1abc\n$2\n":                    "line 1: address has 8 characters",
+		"Amara,$1\nBob,\n":                  "line 2: no address",
+		strings.Repeat("Amara\n", 9) + "$1": "line 9: no address",
+	} {
+		list, err := ReadAddresses(strings.NewReader(expandAddresses(contents)))
+		require.ErrorContains(t, err, expected, contents)
+		require.Empty(t, list.Items)
+	}
+}
+
+func TestCodesAreReadFromTheOutputOfInvite(t *testing.T) {
+	first, second := enrollment.Code{Secret: enrollment.Secret{1}}, enrollment.Code{Secret: enrollment.Secret{2}}
+	list, err := ReadCodes(strings.NewReader("Code,Name,Link\n" + first.Format() + ",Amara,https://example.org/#" + first.Format() + "\n" + second.Format() + ",Bob,\n"))
+	require.NoError(t, err)
+	require.Equal(t, []enrollment.Code{first, second}, list.Items)
+	_, err = ReadCodes(strings.NewReader(first.Format() + "\t" + second.Format()[1:]))
+	require.ErrorContains(t, err, "line 1: column 2 also")
+}
+
+// FuzzReadInvitees checks that the issuer can store each invitee of an accepted file unchanged.
+func FuzzReadInvitees(f *testing.F) {
+	f.Add("Alice\tclinic 1\r\n\r\n Bob \n")
+	f.Add("\xff\xfeA\x00\t\x00b\x00\n\x00")
+	f.Add("sep=;\nTitle\nnote;name\n\"a\nb\";A \"B\"\n")
+	f.Fuzz(func(t *testing.T, contents string) {
+		list, _ := ReadInvitees(strings.NewReader(contents))
+		for _, expected := range list.Items {
+			var stored enrollment.Record
+			require.True(t, stored.Parse(expected.Encode()))
+			require.Equal(t, expected, stored)
+		}
+	})
+}
+
+// FuzzReadAddresses checks that an accepted file yields each of its addresses, whatever text surrounds them.
+func FuzzReadAddresses(f *testing.F) {
+	f.Add("address\n", "\tAmara\n", ",\"Bob\"")
+	f.Add("\"", "\";\"a\nb\"\r", "")
+	f.Fuzz(func(t *testing.T, prefix, infix, suffix string) {
+		if list, err := ReadAddresses(strings.NewReader("\n" + prefix + firstID.String() + infix + secondID.String() + suffix)); err == nil {
+			require.Subset(t, list.Items, []identity.ID{firstID, secondID})
+		}
+	})
+}
