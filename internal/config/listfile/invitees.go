@@ -24,8 +24,8 @@ var (
 	joinedCellsPattern = regexp.MustCompile(`[;|]|,\S`)
 	// typedCommaPattern matches a row such as `Testov, Amara`.
 	typedCommaPattern = regexp.MustCompile(`^[^",]*,\s+\S`)
-	// nonNamePattern matches a comment, a spreadsheet's error value or formula, and a row of sums.
-	nonNamePattern = regexp.MustCompile(`(?i)^[#=]|^(grand |sub)?total\b[\s:\d]*$`)
+	// nonNamePattern matches a comment, a code fence, a spreadsheet's error value or formula, and a row of sums.
+	nonNamePattern = regexp.MustCompile(`(?i)^[#=\x60]|^(grand |sub)?total\b[\s:\d]*$`)
 )
 
 // NewInvitee returns the validated record of an invitation, with its text in normalization form C and its note on one line.
@@ -50,6 +50,9 @@ func ReadInvitees(input io.Reader) (list List[enrollment.Record], err error) {
 		rows = rows[headerIndex+1:]
 	} else {
 		err = checkRowsWithoutHeader(rows, t.separator)
+		if t.separator != '\t' && slices.ContainsFunc(rows, func(r row) bool { return r.getCell(1) != "" }) {
+			list.Notices = []string{"the list has no header, so column 1 is the display name and column 2 the private note"}
+		}
 	}
 	if err != nil {
 		return List[enrollment.Record]{}, err

@@ -52,7 +52,7 @@ func TestNamesKeepTheirPunctuation(t *testing.T) {
 	} {
 		list, err := ReadInvitees(strings.NewReader(contents))
 		require.NoError(t, err, contents)
-		require.Equal(t, List[enrollment.Record]{Items: expected}, list, contents)
+		require.Equal(t, expected, list.Items, contents)
 	}
 }
 
