@@ -101,6 +101,9 @@ func (p *Phone) Dial(ctx context.Context, callee Address, description []byte, op
 	return call, err
 }
 
+// GetID returns the ID that the peer has too, and that a [CallReport] of this attempt would have.
+func (c *Call) GetID() CallID { return CallID(c.id) }
+
 // GetPeer returns the other party. For an outgoing call only its Address is set.
 func (c *Call) GetPeer() Peer { return c.peer }
 

@@ -120,6 +120,14 @@ func (p *Phone) goOffline(cause error) {
 	p.setState(StateOffline, cause)
 }
 
+func (p *Phone) handleSuperseded() {
+	if p.store.state.HasLostDevice {
+		p.handleTenureEnd(ErrDeviceIDLost)
+	} else {
+		p.handleTenureEnd(ErrSuperseded)
+	}
+}
+
 // handleTenureEnd lets a pending login continue: the core has not started it, so the event concerns an
 // earlier one.
 func (p *Phone) handleTenureEnd(cause error) {

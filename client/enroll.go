@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 
-	"github.com/vanterra/mist/internal/config/membership"
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/identity/enrollment"
@@ -19,40 +18,55 @@ var (
 	ErrNoIssuer            = phone.ErrNoIssuer
 )
 
-// errCertified ends the login of a phone that has requested a certificate, and has stored it.
+// errCertified ends the login of a phone that has requested a certificate, and has received it.
 var errCertified = errors.New("the phone has a new certificate")
 
 // Enroll redeems an invitation code through the network, and installs the membership certificate. The
 // profile needs a bootstrap file, and no running phone. The first identity that redeems a code may repeat
 // that, so it is safe to call Enroll again after any error. The issuer confirms a redemption only after 8 s.
-func Enroll(ctx context.Context, profile *Profile, invitationCode string, options Options) error {
+func Enroll(ctx context.Context, profile *Profile, invitationCode string, options Options) (err error) {
 	code, err := enrollment.ParseCode(invitationCode)
 	if err != nil {
 		return err
 	}
-	store, err := openStore(profile)
+	owner, err := acquireProfile(profile)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, owner.Close()) }()
+	cached, err := profile.readDirectory()
 	if err != nil {
 		return err
 	}
 	// A cached directory may predate the issuer or its key. Without a slot map, the phone downloads it again.
-	cached := store.directory
-	store.directory = &topology.Directory{Version: cached.Version, Authorities: cached.Authorities, Regions: cached.Regions}
-	err = newPhone(store, identity.Certificate{}, options, &phone.Enrollment{Code: &code}).requestCertificate(ctx)
-	if errors.Is(err, ErrDenied) {
-		return ErrInvitationRefused
+	directory := &topology.Directory{Version: cached.Version, Authorities: cached.Authorities, Regions: cached.Regions}
+	result, err := requestCertificate(ctx, profile, directory, identity.Certificate{}, options, &code)
+	if result.signedDirectory != nil {
+		_ = owner.writeDirectory(result.signedDirectory) // The first login downloads a missing one again.
 	}
-	return err
+	switch {
+	case errors.Is(err, ErrDenied):
+		return ErrInvitationRefused
+	case err != nil:
+		return err
+	default:
+		return owner.writeCertificate(&result.certificate)
+	}
 }
 
-// requestCertificate runs and closes a phone that has a phone.Enrollment.
-func (p *Phone) requestCertificate(ctx context.Context) error {
-	err := p.Resume(ctx)
+// requestCertificate redeems code, or renews certificate if code is nil. It runs a phone that cannot write to profile.
+func requestCertificate(
+	ctx context.Context, profile profileReader, directory *topology.Directory, certificate identity.Certificate, options Options, code *enrollment.Code,
+) (*enrollmentResult, error) {
+	result := new(enrollmentResult)
+	requester := newPhone(&store{profile: profile, writer: result, directory: directory}, certificate, options, &phone.Enrollment{Code: code})
+	err := requester.Resume(ctx)
 	if errors.Is(err, errCertified) {
 		err = nil
 	}
-	return errors.Join(err, p.Close())
+	return result, errors.Join(err, requester.Close())
 }
 
 func (p *Phone) handleCertified(certificate identity.Certificate) {
-	p.goOffline(cmp.Or(p.store.profile.storage.Write(membershipFileName, membership.EncodeCertificate(&certificate)), errCertified))
+	p.goOffline(cmp.Or(p.store.writer.writeCertificate(&certificate), errCertified))
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/vanterra/mist/client/internal/transport"
 	"github.com/vanterra/mist/internal/core/phone"
@@ -35,9 +36,17 @@ var (
 	ErrSuperseded      = errors.New("another device has logged in with this identity")
 	ErrDenied          = errors.New("the network refused the membership certificate: it is expired, revoked or of another network")
 	ErrUnreachable     = transport.ErrNoReply
+	// ErrRegionIsolated is the ErrUnreachable of a phone whose portals answer, but reach no spine.
+	ErrRegionIsolated  = transport.ErrIsolated
 	ErrUpgradeRequired = errors.New("the network no longer speaks this program's protocol version: upgrade the program")
 	ErrUnknownRegion   = errors.New("the network has no such region")
 )
+
+const loginHint = "log in once to move the identity to this device (--login, or Phone.Login in the SDK)"
+
+// ErrDeviceIDLost is the [ErrSuperseded] of a profile whose device ID an earlier release has erased. The network cannot tell
+// whether this device or another one has the registration, so only [Phone.Login] replaces it.
+var ErrDeviceIDLost = fmt.Errorf("%w, or so it seems, because an earlier release erased this profile's device ID; %s", ErrSuperseded, loginHint)
 
 // Errors about a [Call].
 var (

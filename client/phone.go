@@ -19,7 +19,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
-// incomingQueueSize bounds the unread incoming calls beyond Options.MaxCalls, and the unread missed calls if that is 1.
+// incomingQueueSize bounds the unread incoming calls beyond Options.MaxCalls.
 const incomingQueueSize = 16
 
 // Options configures a Phone. The zero value is a good default.
@@ -63,11 +63,10 @@ type Options struct {
 
 // Phone is a running client: one identity on one device.
 type Phone struct {
-	options     Options
-	incoming    chan *Call
-	missedCalls chan Peer
-	goroutines  sync.WaitGroup
-	closeOnce   sync.Once
+	options    Options
+	incoming   chan *Call
+	goroutines sync.WaitGroup
+	closeOnce  sync.Once
 
 	// mutex serializes the core, and guards the fields below and those of every Call.
 	mutex    sync.Mutex
@@ -84,6 +83,7 @@ type Phone struct {
 	status, publishedStatus Status
 	statusChanged           chan struct{}
 	media                   media
+	reports                 reportQueue
 	// shutdownCompleted is set while waitForShutdown waits.
 	shutdownCompleted chan struct{}
 	// suspendGroup is set while any call of Suspend runs.
@@ -126,7 +126,7 @@ func newPhone(store *store, certificate identity.Certificate, options Options, e
 	p := &Phone{
 		options:         options,
 		incoming:        make(chan *Call, incomingQueueSize+int(options.MaxCalls)),
-		missedCalls:     make(chan Peer, incomingQueueSize+int(max(options.MaxCalls, 1))-1),
+		reports:         newReportQueue(reportQueueSize + int(options.MaxCalls)),
 		store:           store,
 		renewal:         renewal{isEnrolling: enrollment != nil},
 		calls:           make(map[phone.CallID]*Call),
@@ -151,7 +151,7 @@ func newPhone(store *store, certificate identity.Certificate, options Options, e
 		RecentIncarnations:  &store.recentIncarnations,
 	})
 	config := phone.Config{
-		PrivateKey: store.profile.privateKey, Certificate: certificate, MaxCalls: options.MaxCalls,
+		PrivateKey: store.profile.getPrivateKey(), Certificate: certificate, MaxCalls: options.MaxCalls,
 		Device: store.state.Device, VersionHint: store.state.BindingVersion, IsOnlyRun: true,
 	}
 	config.SetSupersedingVersion(store.state.SupersedingVersion)
@@ -203,7 +203,7 @@ func (p *Phone) closeWithCause(cause error) (err error) {
 		p.timer.Stop()
 		p.goroutines.Wait()
 		close(p.incoming)
-		close(p.missedCalls)
+		p.reports.closeChannels()
 		err = p.store.close()
 	})
 	return err
@@ -284,6 +284,7 @@ func (p *Phone) runStep(operation func(now clock.Time) error) error {
 	}
 	now, startTime := clock.Now(), time.Now()
 	p.checkSuspend(now)
+	p.acknowledgeReadCalls(now)
 	err := operation(now)
 	p.advanceRetirement(now)
 	p.advanceUDPRetry(now)
@@ -294,6 +295,7 @@ func (p *Phone) runStep(operation func(now clock.Time) error) error {
 		p.handleEvent(now, &event)
 	}
 	p.advanceCalls(now)
+	p.reports.fillChannels()
 	p.updateStatus()
 	p.checkSuspendInterrupted()
 	p.notifyShutdownWaiter()
@@ -328,7 +330,7 @@ func (p *Phone) handleEvent(now clock.Time, event *phone.Event) {
 		p.media.setCredential(now, event.TURN)
 		p.handleRegistered(event.Version)
 	case phone.EventSuperseded:
-		p.handleTenureEnd(ErrSuperseded)
+		p.handleSuperseded()
 	case phone.EventDenied:
 		p.goOffline(ErrDenied)
 	case phone.EventCertified:

@@ -130,6 +130,8 @@ func OpenProfileWith(options ProfileOptions) (*Profile, error) {
 // GetAddress returns the address at which others call this identity.
 func (p *Profile) GetAddress() Address { return Address{p.privateKey.GetID()} }
 
+func (p *Profile) getPrivateKey() identity.PrivateKey { return p.privateKey }
+
 // GetDirectory returns the profile's directory, or the empty string if it is in an application's Storage.
 // An application may keep its own files there, which are neither encrypted nor wiped.
 func (p *Profile) GetDirectory() string {

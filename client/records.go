@@ -107,6 +107,11 @@ func (r *recordStore) Write(name string, contents []byte) error {
 	if err := checkRecordName(name); err != nil {
 		return err
 	}
+	return r.replaceRecord(name, contents)
+}
+
+// replaceRecord is Write, and also accepts stateFileName.
+func (r *recordStore) replaceRecord(name string, contents []byte) error {
 	if len(contents) > maxRecordSize || hasAgeHeader(contents) {
 		return fmt.Errorf("record %s is an age file, or exceeds the limit of %d bytes", name, maxRecordSize)
 	}
@@ -124,8 +129,9 @@ func (r *recordStore) Remove(name string) error {
 
 func (r *recordStore) Lock() (io.Closer, error) { return r.backend.Lock() }
 
+// checkRecordName refuses stateFileName, which belongs to the profileOwner.
 func checkRecordName(name string) error {
-	if !slices.Contains(dataRecordNames, name) {
+	if name == stateFileName || !slices.Contains(dataRecordNames, name) {
 		return fmt.Errorf("record name is %q, expected ApplicationRecord", name)
 	}
 	return nil

@@ -3,11 +3,9 @@ package client
 import (
 	"context"
 	"errors"
-	"io"
 	"math/rand/v2"
 	"time"
 
-	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/timing"
@@ -99,22 +97,20 @@ func isRenewalDue(certificate *identity.Certificate, directory *topology.Directo
 
 // startRenewal uses a second phone with attachments of its own, so that an issuer which is down delays no roam.
 func (p *Phone) startRenewal(certificate identity.Certificate) {
-	options, profile := p.options, p.store.profile
+	options, profile, directory := p.options, p.store.profile, p.store.directory
 	options.Region = p.status.Region
-	requester := newPhone(&store{profile: profile, lock: io.NopCloser(nil), directory: p.store.directory}, certificate, options, new(phone.Enrollment))
 	ctx, cancel := context.WithTimeout(context.Background(), timing.EnrollmentTimeout)
 	p.renewal.cancel = cancel
 	p.goroutines.Go(func() {
 		defer cancel()
-		err := requester.requestCertificate(ctx)
-		if err == nil {
-			certificate, err = profile.readCertificate()
-		}
+		result, err := requestCertificate(ctx, profile, directory, certificate, options, nil)
 		_ = p.runStep(func(now clock.Time) error {
 			p.renewal.cancel = nil
+			if err == nil {
+				err = p.installRenewal(now, &certificate, &result.certificate)
+			}
 			switch {
 			case err == nil:
-				p.adoptCertificate(now, &certificate)
 			case errors.Is(err, context.Canceled):
 				p.renewal.checkTime = 0
 			default:
@@ -123,4 +119,17 @@ func (p *Phone) startRenewal(certificate identity.Certificate) {
 			return nil
 		})
 	})
+}
+
+// installRenewal replaces previous with renewed, unless the user has installed another certificate meanwhile.
+func (p *Phone) installRenewal(now clock.Time, previous, renewed *identity.Certificate) error {
+	if installed, err := p.store.profile.readCertificate(); err == nil && installed != *previous {
+		p.renewal.checkTime = 0
+		return nil
+	}
+	if err := p.store.writer.writeCertificate(renewed); err != nil {
+		return err
+	}
+	p.adoptCertificate(now, renewed)
+	return nil
 }

@@ -33,8 +33,8 @@ const (
 type Status struct {
 	State State
 	// Err is ErrSuperseded, ErrDenied, ErrUnknownRegion, ErrProfileChanged or ErrClosed if that ended the
-	// login. While the phone keeps trying, it is ErrUnreachable if no portal answers, and ErrUpgradeRequired
-	// if portals refuse this version. Otherwise it is nil.
+	// login. While the phone keeps trying, it is ErrUnreachable if no portal serves it, and ErrUpgradeRequired
+	// if portals refuse this version. Otherwise it is nil. ErrRegionIsolated and ErrDeviceIDLost name a more exact cause.
 	Err error
 	// Region is the name of the region whose portals the phone uses. It is empty until one answers.
 	Region string
@@ -53,6 +53,9 @@ type Status struct {
 	IsTraceable bool
 	// MembershipExpiry is set while the membership ends within 30 days, unless the phone is offline. Warn the user then.
 	MembershipExpiry time.Time
+	// DroppedCallCount is the number of attempts whose CallReport the network had no room for. Tell the user, and then
+	// call [Phone.AcknowledgeDroppedCalls].
+	DroppedCallCount int
 }
 
 // GetStatus returns the current status, and a channel that is closed when it next changes.
@@ -88,6 +91,7 @@ func (p *Phone) WaitOnline(ctx context.Context) error {
 // deriveStatus returns p.status with the fields that follow from the core's state.
 func (p *Phone) deriveStatus() Status {
 	status := p.status
+	status.DroppedCallCount = p.reports.droppedCount
 	status.IsTraceable = status.Transport != "" && p.isTraceable()
 	if status.State == StateOffline {
 		return status
@@ -105,7 +109,7 @@ func (p *Phone) setStatus(status Status) {
 	p.status = status
 	previous, current := p.publishedStatus, p.deriveStatus()
 	p.publishedStatus = current
-	isSameError := errors.Is(previous.Err, current.Err)
+	isSameError := errors.Is(previous.Err, current.Err) && errors.Is(current.Err, previous.Err)
 	previous.Err, current.Err = nil, nil
 	if previous != current || !isSameError {
 		close(p.statusChanged)

@@ -5,13 +5,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 	"time"
 
 	"github.com/vanterra/mist/internal/config/pki"
 	"github.com/vanterra/mist/internal/core/phone"
-	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
@@ -26,6 +23,10 @@ type deviceState struct {
 	Address string `json:"address,omitempty"`
 	// Device is not part of an export, so that the network can tell two devices of one identity apart.
 	Device uint64 `json:"device,string"`
+	// HasLostDevice is set from the replacement of an erased state to the next registration.
+	HasLostDevice bool `json:"lost_device,omitempty"`
+	// IsSubscriptionRefused is set from an ErrSubscriptionGone to the next suspension.
+	IsSubscriptionRefused bool `json:"subscription_refused,omitempty"`
 	// BindingVersion is that of the last registration, which saves the next start a round trip.
 	BindingVersion uint64 `json:"binding_version,omitempty"`
 	// SupersedingVersion is set from ErrSuperseded to the next registration. Earlier releases ignore it.
@@ -38,10 +39,10 @@ type deviceState struct {
 	ShownCalls *savedRecord `json:"shown_calls,omitempty"`
 }
 
-// store is the part of a profile that a running Phone changes. It holds the profile's lock.
+// store is a Phone's copy of its profile.
 type store struct {
-	profile *Profile
-	lock    io.Closer
+	profile profileReader
+	writer  profileWriter
 	state   deviceState
 	// recentIncarnations is the copy that the core updates.
 	recentIncarnations phone.RecentIncarnations
@@ -53,15 +54,16 @@ type store struct {
 	retryTime time.Time
 }
 
+// openStore makes the store the owner of profile, until its close.
 func openStore(profile *Profile) (*store, error) {
-	lock, err := profile.storage.Lock()
+	owner, err := acquireProfile(profile)
 	if err != nil {
 		return nil, err
 	}
-	s := &store{profile: profile, lock: lock}
+	s := &store{profile: profile, writer: owner}
 	s.directory, err = profile.readDirectory()
 	if err == nil {
-		err = s.loadState()
+		s.state, err = owner.loadState()
 	}
 	if err != nil {
 		return nil, errors.Join(err, s.close())
@@ -70,51 +72,27 @@ func openStore(profile *Profile) (*store, error) {
 	return s, nil
 }
 
-func (s *store) close() error { return s.lock.Close() }
+func (s *store) close() error { return s.writer.Close() }
 
-// loadState replaces the state of another identity, whose resumption secret would register that identity.
-func (s *store) loadState() error {
-	contents, err := s.profile.readFile(stateFileName, fs.ErrNotExist)
-	if errors.Is(err, fs.ErrNotExist) {
-		return s.resetState()
-	}
-	if err != nil {
-		return err
-	}
-	s.state, err = parseState(contents)
-	if err != nil {
-		return addLocation(s.profile.storage, stateFileName, err)
-	}
-	if s.state.Address != "" && s.state.Address != s.profile.GetAddress().String() {
-		return s.resetState()
-	}
-	return nil
-}
-
-func (s *store) resetState() error {
-	s.state = deviceState{Version: stateVersion, Device: crypt.NewRandom().Uint64() | 1}
-	return s.saveState()
-}
+// errStateErased describes the file that release 42c8ca2a left if it was closed during a renewal.
+var errStateErased = errors.New("file has an address, but no format version and no device ID")
 
 func parseState(contents []byte) (state deviceState, err error) {
 	switch err := json.Unmarshal(contents, &state); {
 	case state.Version > stateVersion:
 		return state, fmt.Errorf("format version %d is newer than this program's, %d", state.Version, stateVersion)
+	case err == nil && state.Version == 0 && state.Device == 0 && state.Address != "":
+		return state, errStateErased
 	case err != nil || state.Version != stateVersion || state.Device == 0:
-		return state, errors.New("file is corrupt; delete it and log in again")
+		return state, errors.New("file is corrupt; delete it, and then " + loginHint)
 	default:
 		return state, nil
 	}
 }
 
 func (s *store) saveState() error {
-	s.state.Address = s.profile.GetAddress().String()
-	contents, err := json.Marshal(s.state)
-	if err != nil {
-		return err
-	}
 	startTime := time.Now()
-	err = s.profile.storage.Write(stateFileName, append(contents, '\n'))
+	err := s.writer.writeState(s.state)
 	duration := time.Since(startTime)
 	s.writeTime, s.retryTime = s.writeTime+duration, time.Time{}
 	if err != nil {
@@ -132,7 +110,7 @@ func (s *store) retrySave(isFinal bool) {
 }
 
 func (s *store) saveRegistration(version uint64) error {
-	s.state.BindingVersion = version
+	s.state.BindingVersion, s.state.HasLostDevice = version, false
 	return s.saveState()
 }
 
@@ -174,9 +152,7 @@ func (s *store) acceptDirectory(signed []byte) error {
 	return err
 }
 
-func (s *store) saveDirectory(signed []byte) error {
-	return s.profile.storage.Write(directoryFileName, signed)
-}
+func (s *store) saveDirectory(signed []byte) error { return s.writer.writeDirectory(signed) }
 
 // verifySuccessor decodes a directory that current's authorities signed, unless it is older.
 func verifySuccessor(current *topology.Directory, signed []byte) (*topology.Directory, error) {

@@ -47,12 +47,6 @@ func (p *Phone) GetVAPIDKey() (key string, err error) {
 	return key, err
 }
 
-// MissedCalls returns the channel of callers whose attempt could not ring: it ended while the phone slept, or it
-// began before this phone's login and may have rung elsewhere. Each attempt that ScreenCall lets ring appears
-// once. While 16 are unread, plus one for each of Options.MaxCalls beyond the first, further ones are discarded.
-// Close adds the attempts that it interrupts, and closes the channel, so read it until it is closed.
-func (p *Phone) MissedCalls() <-chan Peer { return p.missedCalls }
-
 // SetPushSubscription makes each call that finds the phone suspended or silent send one push message to
 // subscription, until a logout, a takeover or the next subscription. On a push message, call [Phone.Resume],
 // in this process or a new one. Call SetPushSubscription after each login, so that a call also starts an
@@ -126,7 +120,8 @@ func (p *Phone) wakeAndWaitOnline(ctx context.Context) error {
 // It does not complete while ScreenCall returns VerdictDefer for an attempt.
 //
 // Suspend fails with ErrCallInProgress during a call or if one comes in, with ErrSuspendAbandoned after a later call of Login or Resume, and
-// with ErrSubscriptionGone if the push service has ended the subscription.
+// with ErrSubscriptionGone if the push service has ended the subscription. Subscribe again then. The next call accepts the
+// result even if it is the same endpoint, which some services issue again.
 // The phone then stays awake, as it does if ctx ends first. Of overlapping calls of Suspend, none returns nil before all have finished.
 func (p *Phone) Suspend(ctx context.Context, subscription PushSubscription) error {
 	p.mutex.Lock()
@@ -149,6 +144,9 @@ func (p *Phone) suspendInGroup(ctx context.Context, subscription PushSubscriptio
 	holdsSemaphore := err == nil
 	if holdsSemaphore {
 		err = p.runSuspension(ctx, subscription, previousLoginCount)
+		if errors.Is(err, ErrSubscriptionGone) {
+			p.recordSubscriptionRefusal()
+		}
 	}
 
 	p.mutex.Lock()
@@ -170,6 +168,15 @@ func (p *Phone) suspendInGroup(ctx context.Context, subscription PushSubscriptio
 		return err
 	}
 	return p.suspendInGroup(ctx, subscription, previousLoginCount) // A later call has woken the phone, and failed.
+}
+
+// recordSubscriptionRefusal makes the next call of Suspend, in this or a later process, upload its subscription again.
+func (p *Phone) recordSubscriptionRefusal() {
+	_ = p.runStep(func(clock.Time) error {
+		p.store.state.IsSubscriptionRefused = true
+		p.warnIfUnsaved(p.store.saveState())
+		return nil
+	})
 }
 
 // suspendGroup is a set of overlapping calls of Suspend. Each wakes the phone that an earlier one has suspended.
@@ -195,6 +202,9 @@ func (p *Phone) runSuspension(ctx context.Context, subscription PushSubscription
 	err = p.runStep(func(now clock.Time) error {
 		if p.isLoginPending || p.loginCount > previousLoginCount {
 			return ErrSuspendAbandoned
+		}
+		if p.store.state.IsSubscriptionRefused && p.core.IsSubscriptionGone() {
+			_ = p.core.SetSubscription(now, *parsed) // Suspend returns the same error.
 		}
 		err := p.core.Suspend(now, *parsed)
 		if err == nil {
@@ -270,6 +280,7 @@ func (p *Phone) abandonSuspension(cause error) {
 
 func (p *Phone) handleSuspended(now clock.Time, event *phone.Event) {
 	p.refreshShownCalls(now)
+	p.store.state.IsSubscriptionRefused = false
 	err := p.saveRecord(now, event)
 	switch {
 	case p.isLoginPending: // That login wakes the phone.
@@ -293,8 +304,6 @@ func (p *Phone) handleSubscriptionGone() {
 }
 
 func (p *Phone) handleMissedCall(event *phone.Event) {
-	select {
-	case p.missedCalls <- newPeer(event.Caller):
-	default:
-	}
+	p.reports.addReport(CallReport{ID: CallID(event.Call), Caller: newPeer(event.Caller), Time: time.Now().Truncate(time.Minute), State: ReportMissed})
+	p.reports.fillChannels()
 }

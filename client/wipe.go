@@ -53,17 +53,17 @@ func (p *Phone) scheduleWipeCheck() {
 		return
 	}
 	p.wipeTimer = time.AfterFunc(timing.WipeCheckInterval, func() {
-		if p.store.profile.storage.isWiped() {
+		if p.store.profile.isWiped() {
 			_ = p.closeWithCause(ErrProfileChanged) // It fails only to release the lock of a directory that is gone.
 		}
 		p.scheduleWipeCheck()
 	})
 }
 
-func (r *recordStore) isWiped() bool {
-	r.mutex.RLock()
-	defer r.mutex.RUnlock()
-	return errors.Is(r.checkKeyFile(), ErrProfileChanged)
+func (p *Profile) isWiped() bool {
+	p.storage.mutex.RLock()
+	defer p.storage.mutex.RUnlock()
+	return errors.Is(p.storage.checkKeyFile(), ErrProfileChanged)
 }
 
 // removeRecords removes the records of an application's Storage.

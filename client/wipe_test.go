@@ -30,7 +30,7 @@ func TestStateOfAnotherIdentityIsReplaced(t *testing.T) {
 	profile, err := CreateProfile(t.TempDir())
 	require.NoError(t, err)
 	for _, name := range []string{stateFileName, bootstrapFileName} {
-		require.NoError(t, profile.GetStorage().Write(name, readTestFile(t, previous.getPath(name))))
+		require.NoError(t, os.WriteFile(profile.getPath(name), readTestFile(t, previous.getPath(name)), 0o600))
 	}
 	state := openTestStore(t, profile).state
 	require.NotEqual(t, previousStore.state.Device, state.Device)

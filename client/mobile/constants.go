@@ -40,6 +40,12 @@ const (
 	ReasonPowerOff         = string(client.ReasonPowerOff)
 )
 
+// The values of CallReport.State.
+const (
+	ReportMissed      = string(client.ReportMissed)
+	ReportUnconfirmed = string(client.ReportUnconfirmed)
+)
+
 // The results of Screener.ScreenCall. Any other value ignores the call.
 const (
 	VerdictRing   = int32(client.VerdictRing)

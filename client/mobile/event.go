@@ -16,7 +16,7 @@ const (
 	EventStatus = "status"
 	// EventIncoming is the first event of an incoming call.
 	EventIncoming = "incoming"
-	// EventMissed has the Peer of an attempt that could not ring: it ended while the phone slept, or began before the login.
+	// EventMissed has the Peer and the Report of an attempt that did not ring.
 	EventMissed = "missed"
 	// EventRinging reports that the callee of an outgoing call rings.
 	EventRinging   = "ringing"
@@ -40,6 +40,7 @@ type Event struct {
 	// Call is set for all kinds but EventStatus and EventMissed, and Peer for all but EventStatus.
 	Call    *Call
 	Peer    *Peer
+	Report  *CallReport
 	Status  *Status
 	Offer   string
 	Message []byte
@@ -57,6 +58,7 @@ func (p *Phone) WaitEvent(timeoutMillis int32) (event *Event, err error) {
 			if event == nil {
 				return client.ErrClosed
 			}
+			p.acknowledgeEvent(event)
 			return nil
 		case <-ctx.Done():
 			return ctx.Err()
@@ -95,19 +97,19 @@ func (p *Phone) queueEvent(event *Event) {
 }
 
 func (p *Phone) forwardEvents(statusChanged <-chan struct{}) {
-	missedCalls, incomingCalls := p.phone.MissedCalls(), p.phone.Incoming()
-	for missedCalls != nil || incomingCalls != nil {
+	reports, incomingCalls := p.phone.CallReports(), p.phone.Incoming()
+	for reports != nil || incomingCalls != nil {
 		select {
 		case <-statusChanged:
 			var status client.Status
 			status, statusChanged = p.phone.GetStatus()
 			p.queueEvent(&Event{Kind: EventStatus, Status: convertStatus(status)})
-		case caller, isOpen := <-missedCalls:
+		case report, isOpen := <-reports:
 			if !isOpen {
-				missedCalls = nil
+				reports = nil
 				continue
 			}
-			p.queueEvent(&Event{Kind: EventMissed, Peer: convertPeer(caller)})
+			p.queueEvent(&Event{Kind: EventMissed, Peer: convertPeer(report.Caller), Report: convertReport(report)})
 		case incoming, isOpen := <-incomingCalls:
 			if !isOpen {
 				incomingCalls = nil

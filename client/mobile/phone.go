@@ -41,6 +41,9 @@ type PhoneOptions struct {
 	DeferRinging bool
 	// DirectMedia lets media bypass the TURN servers, which shows the phone's address to the other party.
 	DirectMedia bool
+	// DeferReportAcknowledgment leaves the acknowledgment of each EventMissed to Phone.AcknowledgeCallReport. Otherwise
+	// WaitEvent acknowledges the report that it returns. Set it if the application stores reports, so that a kill loses none.
+	DeferReportAcknowledgment bool
 	// Region restricts the phone to one region's portals.
 	Region   string
 	Screener Screener
@@ -52,11 +55,12 @@ func NewPhoneOptions() *PhoneOptions { return new(PhoneOptions) }
 
 // Phone is a running client. One thread must call WaitEvent in a loop.
 type Phone struct {
-	phone      *client.Phone
-	events     chan *Event
-	closed     chan struct{}
-	closeOnce  sync.Once
-	goroutines sync.WaitGroup
+	phone         *client.Phone
+	defersReports bool
+	events        chan *Event
+	closed        chan struct{}
+	closeOnce     sync.Once
+	goroutines    sync.WaitGroup
 	// dialMutex keeps Dial from starting a goroutine while Close waits for them.
 	dialMutex sync.Mutex
 	// finalEvents holds the events that were queued after Close. They follow those in events.
@@ -85,7 +89,7 @@ func (p *Profile) StartPhone(options *PhoneOptions) (*Phone, error) {
 	if err != nil {
 		return nil, addCode(err)
 	}
-	phone := &Phone{phone: started, events: make(chan *Event, eventQueueSize), closed: make(chan struct{})}
+	phone := &Phone{phone: started, defersReports: settings.DeferReportAcknowledgment, events: make(chan *Event, eventQueueSize), closed: make(chan struct{})}
 	_, statusChanged := started.GetStatus()
 	phone.goroutines.Go(func() { phone.forwardEvents(statusChanged) })
 	return phone, nil
@@ -166,6 +170,8 @@ type Status struct {
 	IsSubscriptionGone bool
 	// MembershipExpiry is in Unix seconds, and zero unless the membership ends soon.
 	MembershipExpiry int64
+	// DroppedCallCount is the number of missed calls that have no report. Show it, and call Phone.AcknowledgeDroppedCalls.
+	DroppedCallCount int32
 }
 
 // GetStatus returns the current status.
@@ -178,6 +184,7 @@ func convertStatus(status client.Status) *Status {
 	converted := &Status{
 		State: string(status.State), Region: status.Region, Transport: status.Transport,
 		IsLinkTooSlow: status.IsLinkTooSlow, IsTraceable: status.IsTraceable, IsSubscriptionGone: status.IsSubscriptionGone,
+		DroppedCallCount: int32(min(status.DroppedCallCount, math.MaxInt32)),
 	}
 	if !status.MembershipExpiry.IsZero() {
 		converted.MembershipExpiry = status.MembershipExpiry.Unix()

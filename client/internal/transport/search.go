@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/vanterra/mist/internal/protocol/crypt"
@@ -23,6 +24,17 @@ const WebSocketProbeRoundTrips = 4
 
 // ErrNoReply reports that no portal answered within the timeout of a search.
 var ErrNoReply = errors.New("no portal answered over UDP or WebSocket: the connection is down, or the network runs another protocol version")
+
+// ErrIsolated reports that portals answered a search, but only with refusals. It matches ErrNoReply.
+var ErrIsolated error = isolatedError{}
+
+type isolatedError struct{}
+
+func (isolatedError) Error() string {
+	return "portals answer, but their region is cut off from the rest of the network"
+}
+
+func (isolatedError) Unwrap() error { return ErrNoReply }
 
 // noReplyError is ErrNoReply behind a proxy. It is comparable, so that a repeated failure is no change of a phone's status.
 // It does not wrap the proxy's error, whose cause may hold a part of the password.
@@ -63,6 +75,7 @@ type search struct {
 	query   Query
 	// found receives the route of the first reply.
 	found      chan Reply
+	hasRefusal atomic.Bool
 	goroutines sync.WaitGroup
 }
 
@@ -102,6 +115,9 @@ func (s *Sockets) FindRoute(ctx context.Context, query Query) (route Reply, err 
 	case <-ctx.Done():
 		err = context.Cause(ctx)
 		if errors.Is(err, ErrNoReply) {
+			if search.hasRefusal.Load() {
+				return Reply{}, ErrIsolated
+			}
 			s.expirePrefix()
 			if proxyErr := s.describeProxyFailure(); proxyErr != nil {
 				err = noReplyError{proxyErr.Error()}
@@ -148,7 +164,11 @@ func sleep(ctx context.Context, duration time.Duration) bool {
 	return ctx.Err() == nil
 }
 
-func (s *search) reportRoute(route Route, sendTime time.Time) {
+func (s *search) handleReply(route Route, sendTime time.Time, isRefusal bool) {
+	if isRefusal {
+		s.hasRefusal.Store(true)
+		return
+	}
 	select {
 	case s.found <- Reply{route, time.Since(sendTime)}:
 	default:
@@ -165,7 +185,7 @@ func (s *search) probeUDP(ctx context.Context, region topology.GroupID, portal *
 	}
 	for _, address := range portal.Addresses {
 		probe, sendTime := newProbe(), time.Now()
-		s.sockets.trackProbe(ctx, probe.ID, func() { s.reportRoute(Route{region, getKind(address)}, sendTime) })
+		s.sockets.trackProbe(ctx, probe.ID, func(isRefusal bool) { s.handleReply(Route{region, getKind(address)}, sendTime, isRefusal) })
 		s.sockets.sendDatagram(s.sockets.udp, address, probe.Append(nil))
 	}
 }
@@ -173,13 +193,13 @@ func (s *search) probeUDP(ctx context.Context, region topology.GroupID, portal *
 func (s *search) probeWebSocket(ctx context.Context, region topology.GroupID, portal *topology.PortalEntry) {
 	if portal.WebSocketURL != "" {
 		probe, sendTime := newProbe(), time.Now()
-		s.sockets.trackProbe(ctx, probe.ID, func() { s.reportRoute(Route{region, WebSocket}, sendTime) })
+		s.sockets.trackProbe(ctx, probe.ID, func(isRefusal bool) { s.handleReply(Route{region, WebSocket}, sendTime, isRefusal) })
 		s.sockets.sendMessage(portal, probe.Append(nil), true)
 	}
 }
 
 // trackProbe calls handleReply for each reply with id, until ctx ends.
-func (s *Sockets) trackProbe(ctx context.Context, id access.AttachmentID, handleReply func()) {
+func (s *Sockets) trackProbe(ctx context.Context, id access.AttachmentID, handleReply func(isRefusal bool)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.probes[id] = handleReply
@@ -190,10 +210,10 @@ func (s *Sockets) trackProbe(ctx context.Context, id access.AttachmentID, handle
 	})
 }
 
-func (s *Sockets) completeProbe(id access.AttachmentID, _ []byte) {
+func (s *Sockets) completeProbe(packet *access.Packet, _ []byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if handleReply := s.probes[id]; handleReply != nil {
-		handleReply()
+	if handleReply := s.probes[packet.ID]; handleReply != nil {
+		handleReply(packet.Kind == access.PacketProbeRefusal)
 	}
 }

@@ -80,7 +80,7 @@ type Sockets struct {
 	mutex      sync.Mutex
 	webSockets map[topology.RouterID]*webSocket
 	// probes maps the ID of each outstanding probe to the function that receives its reply.
-	probes map[access.AttachmentID]func()
+	probes map[access.AttachmentID]func(isRefusal bool)
 	nat64  nat64State
 	// proxyError is set from the start of a connection through HTTPS_PROXY until one opens.
 	proxyError error
@@ -94,7 +94,7 @@ func Open(config Config) *Sockets {
 		config:               config,
 		maxWebSocketLifetime: timing.MaxWebSocketLifetime,
 		webSockets:           make(map[topology.RouterID]*webSocket),
-		probes:               make(map[access.AttachmentID]func()),
+		probes:               make(map[access.AttachmentID]func(isRefusal bool)),
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	if config.ListenPacket == nil {
@@ -104,8 +104,8 @@ func Open(config Config) *Sockets {
 	return s
 }
 
-// probeReplyHandler receives a PacketProbeReply and its ID.
-type probeReplyHandler func(id access.AttachmentID, packet []byte)
+// probeReplyHandler receives a PacketProbeReply or PacketProbeRefusal, and its encoding.
+type probeReplyHandler func(packet *access.Packet, data []byte)
 
 func (s *Sockets) listen(handleProbeReply probeReplyHandler) (net.PacketConn, error) {
 	socket, err := s.config.ListenPacket()
@@ -146,7 +146,7 @@ func (s *Sockets) Send(kind Kind, portal *topology.PortalEntry, packet []byte) {
 func (s *Sockets) SendMappingProbe(kind Kind, portal *topology.PortalEntry, packet []byte) bool {
 	address, isUDP := selectAddress(kind, portal)
 	if isUDP && s.mappingSocket == nil {
-		s.mappingSocket, _ = s.listen(func(_ access.AttachmentID, reply []byte) { s.config.HandlePacket(reply) })
+		s.mappingSocket, _ = s.listen(func(_ *access.Packet, reply []byte) { s.config.HandlePacket(reply) })
 	}
 	if !isUDP || s.mappingSocket == nil {
 		return false
@@ -218,8 +218,8 @@ func (s *Sockets) dispatchPacket(data []byte, handleProbeReply probeReplyHandler
 	var packet access.Packet
 	switch {
 	case !packet.Parse(data):
-	case packet.Kind == access.PacketProbeReply:
-		handleProbeReply(packet.ID, data)
+	case packet.Kind == access.PacketProbeReply || packet.Kind == access.PacketProbeRefusal:
+		handleProbeReply(&packet, data)
 	default:
 		s.config.HandlePacket(data)
 		return true

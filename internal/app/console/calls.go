@@ -133,7 +133,7 @@ func (s *session) reportProgress(call *trackedCall) (hasEnded bool) {
 
 func (s *session) newCallEvent(name eventName, call *trackedCall) *event {
 	report := s.newPeerEvent(name, call.GetPeer())
-	report.Call, report.Direction = call.number, "outgoing"
+	report.Call, report.CallID, report.Direction = call.number, call.GetID(), "outgoing"
 	if call.isIncoming {
 		report.Direction = "incoming"
 	}

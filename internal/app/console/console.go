@@ -95,9 +95,9 @@ func Run(ctx context.Context, config Config, input LineReader) error {
 			if isOpen {
 				s.trackIncomingCall(ctx, call)
 			}
-		case caller, isOpen := <-s.Phone.MissedCalls():
+		case report, isOpen := <-s.Phone.CallReports():
 			if isOpen {
-				s.reportMissedCall(caller)
+				s.reportMissedCall(report)
 			}
 		case notice := <-s.callNotices:
 			s.handleCallNotice(notice)
@@ -111,14 +111,17 @@ func Run(ctx context.Context, config Config, input LineReader) error {
 			_ = call.Cancel() // It fails for every call but an outgoing attempt.
 		}
 	}
+	for len(s.Phone.CallReports()) > 0 { // Close sends their acknowledgments.
+		s.reportMissedCall(<-s.Phone.CallReports())
+	}
 	err := s.Phone.Close()
 	cancel()
 	for s.pendingCount > 0 {
 		s.finishCommand(<-s.results)
 	}
 	s.reportCalls()
-	for caller := range s.Phone.MissedCalls() {
-		s.reportMissedCall(caller)
+	for report := range s.Phone.CallReports() {
+		s.reportMissedCall(report)
 	}
 	return errors.Join(exitErr, err)
 }
@@ -130,13 +133,17 @@ func (s *session) reportStatus() <-chan struct{} {
 	if previous := newStatusEvent(s.status); report.State != previous.State || report.Reason != previous.Reason ||
 		report.IsLinkTooSlow != previous.IsLinkTooSlow || report.IsTraceable != previous.IsTraceable ||
 		report.IsSubscriptionGone != previous.IsSubscriptionGone ||
-		report.State == client.StateOnline && (report.Region != previous.Region || report.Transport != previous.Transport) {
+		errors.Is(status.Err, client.ErrRegionIsolated) != errors.Is(s.status.Err, client.ErrRegionIsolated) ||
+		status.State == client.StateOnline && (report.Region != previous.Region || report.Transport != previous.Transport) {
 		s.emit(report)
 	}
 	if expiry := status.MembershipExpiry; !expiry.IsZero() && !expiry.Equal(s.status.MembershipExpiry) {
 		s.emit(&event{Event: eventExpiring, Expiry: expiry.UTC()})
 	} else if expiry.IsZero() && !s.status.MembershipExpiry.IsZero() && status.State != client.StateOffline {
 		s.emit(&event{Event: eventRenewed})
+	}
+	if count := status.DroppedCallCount; count > 0 && s.emitReliably(&event{Event: eventDropped, Count: count}) {
+		_ = s.Phone.AcknowledgeDroppedCalls(count) // After Close, the next session reports them again.
 	}
 	s.status = status
 	return changed

@@ -28,6 +28,7 @@ const (
 	eventRinging    eventName = "ringing"
 	eventIncoming   eventName = "incoming"
 	eventMissed     eventName = "missed"
+	eventDropped    eventName = "missed_dropped"
 	eventConnected  eventName = "connected"
 	eventUpdated    eventName = "updated"
 	eventSilent     eventName = "peer_silent"
@@ -49,15 +50,19 @@ type event struct {
 	Command string          `json:"command,omitempty"`
 	ID      json.RawMessage `json:"id,omitempty"`
 
-	State              client.State `json:"state,omitempty"`
-	Region             string       `json:"region,omitempty"`
-	Transport          string       `json:"transport,omitempty"`
-	IsSubscriptionGone bool         `json:"subscription_gone,omitempty"`
-	IsLinkTooSlow      bool         `json:"link_too_slow,omitempty"`
-	IsTraceable        bool         `json:"traceable,omitempty"`
-	Expiry             time.Time    `json:"expiry,omitzero"`
+	// State is a client.State, or the client.ReportState of eventMissed.
+	State              string    `json:"state,omitempty"`
+	Region             string    `json:"region,omitempty"`
+	Transport          string    `json:"transport,omitempty"`
+	IsSubscriptionGone bool      `json:"subscription_gone,omitempty"`
+	IsLinkTooSlow      bool      `json:"link_too_slow,omitempty"`
+	IsTraceable        bool      `json:"traceable,omitempty"`
+	Expiry             time.Time `json:"expiry,omitzero"`
 
 	Call        int            `json:"call,omitempty"`
+	CallID      client.CallID  `json:"call_id,omitzero"`
+	Time        time.Time      `json:"time,omitzero"`
+	Count       int            `json:"count,omitempty"`
 	Direction   string         `json:"direction,omitempty"`
 	Address     client.Address `json:"address,omitzero"`
 	Contact     string         `json:"contact,omitempty"`
@@ -89,7 +94,7 @@ func (e *event) setDescription(description []byte) {
 }
 
 func newStatusEvent(status client.Status) *event {
-	report := &event{Event: eventStatus, State: status.State, Region: status.Region, Transport: status.Transport, IsLinkTooSlow: status.IsLinkTooSlow, IsTraceable: status.IsTraceable}
+	report := &event{Event: eventStatus, State: string(status.State), Region: status.Region, Transport: status.Transport, IsLinkTooSlow: status.IsLinkTooSlow, IsTraceable: status.IsTraceable}
 	report.IsSubscriptionGone = status.IsSubscriptionGone
 	if status.Err == nil {
 		return report
@@ -119,17 +124,26 @@ func (s *session) emitReply(request *request, err error) {
 }
 
 // emit leaves write errors to InterruptibleOutput.
-func (s *session) emit(report *event) {
+func (s *session) emit(report *event) { s.emitReliably(report) }
+
+// emitReliably reports whether the output has taken the event.
+func (s *session) emitReliably(report *event) bool {
+	line := s.encodeEvent(report)
+	if line == "" {
+		return true
+	}
+	_, err := fmt.Fprintln(s.Output, line)
+	return err == nil
+}
+
+func (s *session) encodeEvent(report *event) string {
 	if !s.IsJSON {
-		if text := formatEvent(report); text != "" {
-			fmt.Fprintln(s.Output, text)
-		}
-		return
+		return formatEvent(report)
 	}
 	if report.Event == eventStarted {
 		report.Version = protocolVersion
 	}
 	encoded, _ := json.Marshal(report) // Every field has a JSON encoding.
 	// JSON leaves C1 and bidirectional controls as they are, and a script's output may reach a terminal.
-	fmt.Fprintln(s.Output, safetext.Escape(string(encoded)))
+	return safetext.Escape(string(encoded))
 }

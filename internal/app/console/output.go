@@ -3,6 +3,7 @@ package console
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"sync"
@@ -24,17 +25,20 @@ type InterruptibleOutput struct {
 }
 
 // NewInterruptibleOutput returns a writer that waits for output until ctx ends, and from then on for at most
-// timing.LogFlushTimeout. It calls interrupt if a write fails. After a timeout or failure it discards all writes.
+// timing.LogFlushTimeout. It calls interrupt if a write fails. After a timeout or failure all writes fail.
 func NewInterruptibleOutput(ctx context.Context, output io.Writer, interrupt func()) *InterruptibleOutput {
 	return &InterruptibleOutput{output: output, interrupted: ctx.Done(), interrupt: interrupt}
 }
 
-// Write never fails. GetError reports a failure.
+// errOutputAbandoned is the result of a write that may not have reached the output.
+var errOutputAbandoned = errors.New("the output has failed or timed out")
+
+// Write fails with errOutputAbandoned. GetError reports the cause.
 func (o *InterruptibleOutput) Write(data []byte) (int, error) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if o.isAbandoned {
-		return len(data), nil
+		return 0, errOutputAbandoned
 	}
 	result, copied := make(chan error, 1), bytes.Clone(data)
 	go func() { // Nothing can interrupt a write to standard output.
@@ -54,6 +58,9 @@ func (o *InterruptibleOutput) Write(data []byte) (int, error) {
 		case <-time.After(timing.LogFlushTimeout):
 			o.isAbandoned = true
 		}
+	}
+	if o.isAbandoned {
+		return 0, errOutputAbandoned
 	}
 	return len(data), nil
 }

@@ -16,11 +16,15 @@ const (
 	resetColors  = "\x1b[0m"
 )
 
-// renderQRCode draws the dark modules of a QR code with block characters, two rows to a line. hasColor
-// makes them black on white in any color scheme.
+// renderQRCode uses upper case, which selects the alphanumeric mode and so gives a smaller code.
 func renderQRCode(address client.Address, hasColor bool) (string, error) {
-	// Upper case selects the alphanumeric mode, which gives a smaller code.
-	code, err := qr.Encode(strings.ToUpper(address.String()), qr.M)
+	return RenderQRCode(strings.ToUpper(address.String()), hasColor)
+}
+
+// RenderQRCode draws the dark modules of the QR code of contents with block characters, two rows to a line. hasColor
+// makes them black on white in any color scheme.
+func RenderQRCode(contents string, hasColor bool) (string, error) {
+	code, err := qr.Encode(contents, qr.M)
 	if err != nil {
 		return "", err
 	}

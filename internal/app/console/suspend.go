@@ -42,9 +42,14 @@ func (s *session) showVAPIDKey(context.Context, *request) error {
 	return err
 }
 
-func (s *session) reportMissedCall(caller client.Peer) {
+// reportMissedCall acknowledges the report only if the output has taken it.
+func (s *session) reportMissedCall(report client.CallReport) {
 	if len(s.calls) == 0 { // During a call, "block" means its peer.
-		s.lastCaller = caller
+		s.lastCaller = report.Caller
 	}
-	s.emit(s.newPeerEvent(eventMissed, caller))
+	missed := s.newPeerEvent(eventMissed, report.Caller)
+	missed.CallID, missed.Time, missed.State = report.ID, report.Time.UTC(), string(report.State)
+	if s.emitReliably(missed) {
+		_ = s.Phone.AcknowledgeCallReport(report.ID) // After Close, the next session reports it again.
+	}
 }

@@ -52,7 +52,9 @@ func formatEvent(e *event) string {
 	case eventIncoming:
 		return fmt.Sprintf("\aIncoming call from %s%s\nType \"answer\", \"reject\" or \"block\".", formatPeer(e), formatDescription(e))
 	case eventMissed:
-		return "Missed call from " + formatPeer(e)
+		return formatMissedCall(e)
+	case eventDropped:
+		return fmt.Sprintf("Missed calls that the network had no room to keep: %d.", e.Count)
 	case eventVAPIDKey:
 		return e.Key
 	case eventConnected:
@@ -88,22 +90,34 @@ func formatEvent(e *event) string {
 	}
 }
 
+func formatMissedCall(e *event) string {
+	text := fmt.Sprintf("Missed call from %s\n  at %s", formatPeer(e), e.Time.Local().Format("2006-01-02 15:04"))
+	if e.State == string(client.ReportUnconfirmed) {
+		text += "; it may have rung before a restart, or on another device"
+	}
+	return text
+}
+
 func formatStatus(e *event) string {
 	switch {
+	case e.Message == client.ErrDeviceIDLost.Error():
+		return "Offline: an earlier release erased this profile's device ID, so the network takes it for another device. Type \"login\" once."
 	case e.Reason == "superseded":
 		return "Offline: another device holds your identity. Type \"login\" to move it to this one."
+	case e.Message == client.ErrRegionIsolated.Error():
+		return "Portals answer, but their region is cut off from the rest of the network. Still trying."
 	case e.Reason == "unreachable":
 		return "No portal answers, over UDP or WebSocket: the connection is down, or the network runs another protocol version. Still trying."
 	case e.Message != "":
 		return "Offline: " + safetext.Escape(e.Message)
-	case e.State == client.StateOnline:
+	case e.State == string(client.StateOnline):
 		return fmt.Sprintf("Online through %s (%s).", safetext.Escape(e.Region), e.Transport)
 	default:
 		return map[client.State]string{
 			client.StateOffline: "Offline.", client.StateLoggingIn: "Logging in.",
 			client.StateReconnecting: "Reconnecting.", client.StateLoggingOut: "Logging out.",
 			client.StateSuspending: "Suspending.", client.StateSuspended: "Suspended. On a push message, type \"resume\" or start the phone again.",
-		}[e.State]
+		}[client.State(e.State)]
 	}
 }
 

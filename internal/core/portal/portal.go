@@ -169,6 +169,7 @@ func (p *Portal) HandlePacket(now clock.Time, from access.Endpoint, data []byte)
 		p.handleInitiation(now, from, &packet)
 	case valid && packet.Kind == access.PacketProbe && p.IsIsolated():
 		p.Metrics.CountDrop("probe_while_isolated") // A reply would attract the phone to this region.
+		p.sendPacket(from, &access.Packet{Kind: access.PacketProbeRefusal, ID: packet.ID})
 	case valid && packet.Kind == access.PacketProbe:
 		p.sendPacket(from, new(newProbeReply(packet.ID, from.Port)))
 	default:

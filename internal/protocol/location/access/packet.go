@@ -40,6 +40,8 @@ const (
 	PacketProbeReply
 	// PacketUpgrade answers the initiation of a version that the portal no longer speaks.
 	PacketUpgrade
+	// PacketProbeRefusal answers a PacketProbe at a portal whose region reaches no spine.
+	PacketProbeRefusal
 )
 
 type (
@@ -92,6 +94,7 @@ func (p *Packet) transcode(c *codec.Codec) {
 		c.Array(p.UpgradeTag[:])
 	case PacketProbe:
 		c.Padding(2)
+	case PacketProbeRefusal:
 	case PacketProbeReply:
 		codec.Uint16(c, &p.Port)
 	default:

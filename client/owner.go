@@ -1,0 +1,115 @@
+package client
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+
+	"github.com/vanterra/mist/internal/config/membership"
+	"github.com/vanterra/mist/internal/protocol/crypt"
+	"github.com/vanterra/mist/internal/protocol/identity"
+)
+
+// profileReader is a Phone's view of its Profile. It has no method that writes.
+type profileReader interface {
+	getPrivateKey() identity.PrivateKey
+	readCertificate() (identity.Certificate, error)
+	isWiped() bool
+}
+
+// profileWriter receives all that a Phone saves.
+type profileWriter interface {
+	writeState(state deviceState) error
+	writeDirectory(signed []byte) error
+	writeCertificate(certificate *identity.Certificate) error
+	io.Closer
+}
+
+// profileOwner is the only writer of stateFileName. It holds the profile's lock, so a profile has at most one.
+// See journal/profile-owner.md.
+type profileOwner struct {
+	io.Closer
+	profile *Profile
+	// device is that of the state that loadState has returned.
+	device uint64
+}
+
+// acquireProfile fails with ErrProfileInUse if the profile has an owner.
+func acquireProfile(profile *Profile) (*profileOwner, error) {
+	lock, err := profile.storage.Lock()
+	if err != nil {
+		return nil, err
+	}
+	return &profileOwner{Closer: lock, profile: profile}, nil
+}
+
+// loadState creates a state if the profile has none, or that of another identity, whose resumption secret would register that identity.
+func (o *profileOwner) loadState() (deviceState, error) {
+	contents, err := o.profile.readFile(stateFileName, fs.ErrNotExist)
+	if errors.Is(err, fs.ErrNotExist) {
+		return o.createState(false)
+	} else if err != nil {
+		return deviceState{}, err
+	}
+	switch state, err := parseState(contents); {
+	case errors.Is(err, errStateErased):
+		return o.createState(state.Address == o.profile.GetAddress().String())
+	case err != nil:
+		return state, addLocation(o.profile.storage, stateFileName, err)
+	case state.Address != "" && state.Address != o.profile.GetAddress().String():
+		return o.createState(false)
+	default:
+		o.device = state.Device
+		return state, nil
+	}
+}
+
+func (o *profileOwner) createState(hasLostDevice bool) (deviceState, error) {
+	o.device = crypt.NewRandom().Uint64() | 1
+	state := deviceState{Version: stateVersion, Device: o.device, HasLostDevice: hasLostDevice}
+	return state, o.writeState(state)
+}
+
+// writeState refuses a state that does not derive from the result of loadState.
+func (o *profileOwner) writeState(state deviceState) error {
+	if state.Version != stateVersion || state.Device == 0 || state.Device != o.device {
+		return fmt.Errorf("refused to replace %s: the new state has another format version or device ID", stateFileName)
+	}
+	state.Address = o.profile.GetAddress().String()
+	contents, err := json.Marshal(state)
+	if err != nil {
+		return err
+	}
+	return o.profile.storage.replaceRecord(stateFileName, append(contents, '\n'))
+}
+
+func (o *profileOwner) writeDirectory(signed []byte) error {
+	return o.profile.storage.Write(directoryFileName, signed)
+}
+
+func (o *profileOwner) writeCertificate(certificate *identity.Certificate) error {
+	return o.profile.storage.Write(membershipFileName, membership.EncodeCertificate(certificate))
+}
+
+// enrollmentResult is the profileWriter of a phone that only requests a certificate. The profile's owner saves what it holds.
+type enrollmentResult struct {
+	// signedDirectory is nil unless the phone has downloaded one.
+	signedDirectory []byte
+	certificate     identity.Certificate
+}
+
+func (*enrollmentResult) writeState(deviceState) error { return nil }
+
+func (r *enrollmentResult) writeDirectory(signed []byte) error {
+	r.signedDirectory = signed
+	return nil
+}
+
+func (r *enrollmentResult) writeCertificate(certificate *identity.Certificate) error {
+	r.certificate = *certificate
+	return nil
+}
+
+func (*enrollmentResult) Close() error { return nil }
