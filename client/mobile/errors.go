@@ -57,6 +57,12 @@ const (
 	ErrorOther               = "other"
 )
 
+// These errors have the code of the error of which they are a case. Only the message tells them apart.
+const (
+	ErrorDeviceIDLost   = ErrorSuperseded
+	ErrorRegionIsolated = ErrorUnreachable
+)
+
 var errInvalidAddress = errors.New("invalid address")
 
 // errorCodes has the more specific of two errors that can occur together first.

@@ -162,7 +162,9 @@ func (p *Phone) SetRegion(name string) error { return addCode(p.phone.SetRegion(
 type Status struct {
 	State string
 	// ErrorCode is empty, or tells why the phone is not online.
-	ErrorCode         string
+	ErrorCode string
+	// ErrorMessage is English text that may name a more exact cause.
+	ErrorMessage      string
 	Region, Transport string
 	IsLinkTooSlow     bool
 	IsTraceable       bool
@@ -190,7 +192,7 @@ func convertStatus(status client.Status) *Status {
 		converted.MembershipExpiry = status.MembershipExpiry.Unix()
 	}
 	if status.Err != nil {
-		converted.ErrorCode = GetErrorCode(addCode(status.Err).Error())
+		converted.ErrorCode, converted.ErrorMessage = GetErrorCode(addCode(status.Err).Error()), status.Err.Error()
 	}
 	return converted
 }
