@@ -17,6 +17,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/identity"
+	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/testutil/registrytest"
@@ -37,6 +38,14 @@ type testGroup struct {
 	members []*testMember
 	oracle  oracle
 	results []Result
+	// changeCount counts the calls of the inbox handler. The two functions may be nil.
+	changeCount    int
+	handleChange   func(m *testMember, id *identity.ID, callID signaling.CallID)
+	handleProposal func(m *testMember, request *Request, previous *Binding)
+
+	// partner is the other group of the network, or nil. slotMaps holds the maps after the first, in which group 1 has every slot.
+	partner  *testGroup
+	slotMaps []topology.SlotMapVersion
 
 	// Frames are reordered if jitter is not zero. isBlocked is indexed by sender and receiver.
 	delay, jitter, syncDelay time.Duration
@@ -218,7 +227,14 @@ func (m *testMember) readClock() clock.Time {
 
 func (m *testMember) buildView() *topology.View {
 	slots := slices.Repeat([]topology.GroupID{1}, topology.SlotCount)
-	return &topology.View{Self: m.group.routers[m.index], Slots: slots, Neighbors: slices.Delete(slices.Clone(m.group.routers), m.index, m.index+1)}
+	view := &topology.View{Self: m.group.routers[m.index], Slots: slots, Neighbors: slices.Delete(slices.Clone(m.group.routers), m.index, m.index+1)}
+	if m.group.partner != nil {
+		view.Neighbors = append(view.Neighbors, m.group.partner.routers...)
+	}
+	if maps, last := m.group.slotMaps, len(m.group.slotMaps)-1; last >= 0 {
+		view.InitialSlots, view.IntermediateSlots, view.Move, view.Slots = slots, maps[:last], maps[last].Version, maps[last].Slots
+	}
+	return view
 }
 
 func (m *testMember) buildEnvironment() node.Environment {
@@ -237,6 +253,17 @@ func (m *testMember) startOn(storage Storage) {
 	replica.SetResultHandler(func(_ clock.Time, result *Result) {
 		g.oracle.checkResult(result)
 		g.results = append(g.results, *result)
+	})
+	replica.SetInboxHandler(func(_ clock.Time, id *identity.ID, callID signaling.CallID) {
+		g.changeCount++
+		if g.handleChange != nil {
+			g.handleChange(m, id, callID)
+		}
+	})
+	replica.SetProposalHandler(func(_ clock.Time, request *Request, previous *Binding) {
+		if g.handleProposal != nil {
+			g.handleProposal(m, request, previous)
+		}
 	})
 	m.Replica, m.startTime, m.wakeTime, m.advanceErr = replica, g.now, g.now, nil
 	m.clockOffset = clock.Time(g.random.Int64N(1 << 50))

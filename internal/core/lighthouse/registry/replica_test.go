@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/mist/internal/core/lighthouse/inbox"
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
@@ -182,6 +183,8 @@ func FuzzHandleMessage(f *testing.F) {
 	f.Add(byte(kindLeaseGrant), appendFixed(nil, &leaseGrant{}))
 	f.Add(byte(kindFenceReport), []byte{0, 0, 0, 0, 0, 0, 0, 2, 0, 0})
 	f.Add(byte(kindChunk), make([]byte, 12+rowSize))
+	emptyCopy, _ := new(inbox.Store).AppendCopy(make([]byte, 12), inbox.Position{}, inbox.GetSlotRange(0, 1), chunkSize)
+	f.Add(byte(kindInboxChunk), emptyCopy)
 	f.Add(byte(kindChunkReceipt), appendFixed(nil, &chunkHeader{}))
 	f.Fuzz(func(t *testing.T, kind byte, body []byte) {
 		if messageKind(kind) == kindRaft {

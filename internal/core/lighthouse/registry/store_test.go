@@ -7,10 +7,13 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/mist/internal/core/lighthouse/inbox"
 	"github.com/vanterra/mist/internal/core/node"
+	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/router/storage"
 	"github.com/vanterra/mist/internal/testutil/registrytest"
 )
@@ -41,11 +44,15 @@ func buildFixtureRecords(t testing.TB) [][]byte {
 	for number := range fixtureIdentityCount {
 		g.commit(buildFixtureRequest(number, 0))
 	}
+	g.commitChange(1, buildChange(inbox.Claim, 1, 7))
+	g.commitChange(1, buildChange(inbox.Acknowledge, 2, 0))
 	_, rebuilt, _ := g.getRoles()
 	rebuilt.wipe()
 	rebuilt.start()
 	g.waitUntil(rebuilt.IsComplete)
 	g.register(buildFixtureRequest(0, 1))
+	g.commitChange(1, buildChange(inbox.Miss, 3, 0))
+	g.run(promptDelay)
 	return listRecords(t, rebuilt.disk)
 }
 
@@ -77,6 +84,14 @@ func TestDataDirectoryFixturesOpen(t *testing.T) {
 		require.NoError(t, disk.Close())
 		g := newTestGroup(t, 1)
 		g.members[0].disk, g.members[1].disk = newMemoryStorage(records...), newMemoryStorage(records...)
+		// The members are killed at each step of the conversion to the current format.
+		for delay := range 40 {
+			g.startAll()
+			g.run(time.Duration(delay) * time.Millisecond)
+			for _, m := range g.members {
+				m.cutPower(delay % 2)
+			}
+		}
 		g.startAll()
 		g.waitUntil(g.isServing)
 		for number := range fixtureIdentityCount {
@@ -88,6 +103,15 @@ func TestDataDirectoryFixturesOpen(t *testing.T) {
 			expected := Binding{Version: request.ExpectedVersion + 1, Tenure: 1, Device: 7, Incarnation: 8, RequestID: request.RequestID, Route: request.Route}
 			expected.isFirst = version >= 4 && request.ExpectedVersion == 0 // The earlier fixtures predate this flag.
 			require.Equal(t, expected, binding)
+		}
+
+		if version >= 5 {
+			g.requireEqualInboxes()
+			require.Equal(t, inbox.Record{
+				CallID: makeCallID(1), Sequence: 1, State: signaling.RecordClaimed, Nonce: 7, UnixMinute: 30_000_000, Body: buildBody(makeCallID(1)),
+			}, g.members[2].getRecord(1, 1))
+			require.Equal(t, signaling.RecordAcknowledged, g.members[2].getRecord(1, 2).State)
+			require.Equal(t, signaling.RecordMissed, g.members[2].getRecord(1, 3).State)
 		}
 
 		// The log now gets records of the current format, and must open again.
