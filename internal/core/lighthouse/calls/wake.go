@@ -79,7 +79,7 @@ func (l *Leader) recordResponse(tracked *trackedAttempt) {
 }
 
 // claimForWake adds the claims of an accepted registration to its commit, which saves a woken phone a round trip.
-func (l *Leader) claimForWake(now clock.Time, request *registry.Request, previous *registry.Binding) {
+func (l *Leader) claimForWake(now clock.Time, request *registry.Request, previous, next *registry.Binding) {
 	id := &request.Identity
 	if !request.IsRefresh {
 		l.Pushes.Cancel(id)
@@ -90,7 +90,7 @@ func (l *Leader) claimForWake(now clock.Time, request *registry.Request, previou
 	}
 	for tracked := range l.attempts.IterateRecent(getPrefix(id)) {
 		record := l.lookupRecord(id, tracked.CallID)
-		claim := inbox.Change{Operation: inbox.Claim, Record: inbox.Record{Nonce: request.ClaimNonce}, Tenure: previous.Tenure}
+		claim := inbox.Change{Operation: inbox.Claim, Record: inbox.Record{Nonce: request.ClaimNonce}, Tenure: next.Tenure}
 		if tracked.IsLive(now) && isUndecided(&record) && l.proposeChange(now, id, &record, claim) {
 			l.recordResponse(tracked)
 			tracked.State.wakeIncarnation = request.Incarnation

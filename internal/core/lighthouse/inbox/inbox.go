@@ -13,10 +13,12 @@ import (
 const (
 	// MaxRecordCount bounds the records of one kind in an inbox.
 	MaxRecordCount = 16
-	// maxRetainedCount bounds the retained IDs of an inbox. It exceeds the attempts that admission passes to one callee
-	// while an ID is retained. An inbox that has reached it accepts no new call ID.
-	maxRetainedCount = 1 << 14
-	// maxBodilessCount replaces it for a change without a body, by which a phone can name any call ID.
+	// maxRetainedCount bounds the retained IDs of an inbox, which then accepts no new call ID.
+	maxRetainedCount = 24 << 10
+	// maxLowPriorityCount replaces it for a change of low priority. It exceeds the attempts that admission passes to one callee
+	// while an ID is retained, unless elections delay the sweeps.
+	maxLowPriorityCount = 16 << 10
+	// maxBodilessCount replaces it for a change without a body, which can name any call ID.
 	maxBodilessCount = 1024
 
 	// The overheads approximate the memory of each part.
@@ -118,12 +120,24 @@ func (b *inbox) applyChange(change *LoggedChange) {
 	}
 }
 
+// getRetainedLimit returns the number of retained IDs from which c cannot add a call ID.
+func (c *Change) getRetainedLimit() int {
+	switch {
+	case len(c.Record.Body) == 0:
+		return maxBodilessCount
+	case c.Record.IsLowPriority:
+		return maxLowPriorityCount
+	default:
+		return maxRetainedCount
+	}
+}
+
 // applyWithoutRecord applies a change whose call ID is retained or new.
 func (b *inbox) applyWithoutRecord(change *LoggedChange) {
 	hasBody := len(change.Record.Body) > 0
 	index, found := b.findRetainedID(change.Record.CallID)
 	if !found {
-		if count := len(b.retainedIDs); count >= maxRetainedCount || !hasBody && count >= maxBodilessCount {
+		if len(b.retainedIDs) >= change.getRetainedLimit() {
 			return
 		}
 		b.retainedIDs = slices.Insert(b.retainedIDs, index, retainedID{callID: change.Record.CallID})

@@ -142,14 +142,16 @@ func TestFloodEvictsRecordsOfLowPriorityAndIsCounted(t *testing.T) {
 	require.EqualValues(t, 1, s.GetDroppedCount(&s.id), "a retransmitted acknowledgment must not erase a later drop")
 }
 
-func TestAcknowledgmentsOfUnknownIDsPreventNoClaim(t *testing.T) {
-	s := newTestStore()
-	for number := range 2 * maxBodilessCount {
-		s.applyChange(Change{Operation: Acknowledge, Record: Record{CallID: makeCallID(number)}})
+func TestNoFloodOfCallIDsPreventsAClaim(t *testing.T) {
+	for _, body := range [][]byte{nil, {1}} {
+		s := newTestStore()
+		for number := range maxRetainedCount {
+			s.applyChange(Change{Operation: Acknowledge, Record: Record{CallID: makeCallID(number), IsLowPriority: true, Body: body}})
+		}
+		require.LessOrEqual(t, s.GetTotals().RetainedCount, maxLowPriorityCount)
+		s.applyChange(buildChange(Claim, -1, 7))
+		require.Equal(t, signaling.RecordClaimed, s.getRecord(-1).State)
 	}
-	require.Equal(t, maxBodilessCount, s.GetTotals().RetainedCount)
-	s.applyChange(buildChange(Claim, -1, 7))
-	require.Equal(t, signaling.RecordClaimed, s.getRecord(-1).State)
 }
 
 func TestLargestInboxCanBeCopied(t *testing.T) {
@@ -162,7 +164,7 @@ func TestLargestInboxCanBeCopied(t *testing.T) {
 	s.sweepAll(Sweep{ExpiryMinute: 101})
 	encoded, end := s.AppendCopy(nil, s.position, allKeys, 1)
 	require.Equal(t, allKeys.End, end)
-	require.Less(t, len(encoded), 512<<10)
+	require.Less(t, len(encoded), 768<<10)
 	_, isValid := ParseCopy(encoded)
 	require.True(t, isValid)
 }

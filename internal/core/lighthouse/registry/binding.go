@@ -115,7 +115,7 @@ func (r *Request) isRetransmission(binding *Binding) bool {
 const DeviceVersionGap = signaling.DeviceVersionGap
 
 // TakeoverVersionGap is the number of versions that a takeover skips if the device stays, so that no delayed request undoes it.
-const TakeoverVersionGap = DeviceVersionGap / 10
+const TakeoverVersionGap = signaling.TakeoverVersionGap
 
 // VersionOffsetLimit is far below both gaps, so that new tenures do not pass for a takeover.
 const VersionOffsetLimit = 1024

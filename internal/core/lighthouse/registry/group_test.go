@@ -260,7 +260,7 @@ func (m *testMember) startOn(storage Storage) {
 			g.handleChange(m, id, callID)
 		}
 	})
-	replica.SetProposalHandler(func(_ clock.Time, request *Request, previous *Binding) {
+	replica.SetProposalHandler(func(_ clock.Time, request *Request, previous, _ *Binding) {
 		if g.handleProposal != nil {
 			g.handleProposal(m, request, previous)
 		}

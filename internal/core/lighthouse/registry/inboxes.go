@@ -19,10 +19,10 @@ func (r *Replica) SetInboxHandler(handler func(now clock.Time, id *identity.ID, 
 	r.handleInboxChange = handler
 }
 
-// SetProposalHandler sets the function that a leader calls when it accepts a request that replaces previous, which is zero for a
-// new identity. The changes that the handler proposes join the commit of the request. SetProposalHandler must precede the first
+// SetProposalHandler sets the function that a leader calls when it accepts a request that replaces previous by next. For a new
+// identity, previous is zero. The changes that the handler proposes join the commit of the request. SetProposalHandler must precede the first
 // Advance.
-func (r *Replica) SetProposalHandler(handler func(now clock.Time, request *Request, previous *Binding)) {
+func (r *Replica) SetProposalHandler(handler func(now clock.Time, request *Request, previous, next *Binding)) {
 	r.handleProposal = handler
 }
 

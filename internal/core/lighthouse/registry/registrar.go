@@ -37,7 +37,7 @@ type registrar struct {
 	usage          *usageLog
 	mover          *mover
 	handleResult   func(now clock.Time, result *Result)
-	handleProposal func(now clock.Time, request *Request, previous *Binding)
+	handleProposal func(now clock.Time, request *Request, previous, next *Binding)
 	// result is the argument of handleResult, which would otherwise be allocated for each call.
 	result Result
 
@@ -202,7 +202,7 @@ func (r *registrar) evaluateRequest(now clock.Time, request *Request, batch *bat
 	pending.isWake = previous.Incarnation != binding.Incarnation && previous.Tenure == binding.Tenure
 	*rows = appendRow(*rows, &request.Identity, &binding)
 	if binding.Version != previous.Version {
-		r.handleProposal(now, request, &previous)
+		r.handleProposal(now, request, &previous, &binding)
 	}
 	return true
 }

@@ -34,7 +34,7 @@ type Replica struct {
 	metrics            replicaMetrics
 	handleResult       func(now clock.Time, result *Result)
 	handleRegistration func(*identity.ID)
-	handleProposal     func(now clock.Time, request *Request, previous *Binding)
+	handleProposal     func(now clock.Time, request *Request, previous, next *Binding)
 	handleInboxChange  func(now clock.Time, id *identity.ID, callID signaling.CallID)
 	inboxLimits        inbox.Limits
 	displacements      []Displacement
@@ -68,7 +68,7 @@ func New(environment node.Environment, view *topology.View, storage Storage) (*R
 		metrics:            newReplicaMetrics(environment.Metrics),
 		handleResult:       func(clock.Time, *Result) {},
 		handleRegistration: func(*identity.ID) {},
-		handleProposal:     func(clock.Time, *Request, *Binding) {},
+		handleProposal:     func(clock.Time, *Request, *Binding, *Binding) {},
 		handleInboxChange:  func(clock.Time, *identity.ID, signaling.CallID) {},
 		inboxLimits:        inbox.DefaultLimits,
 		handleNotice:       func(clock.Time, []byte) bool { return true },
