@@ -2,7 +2,6 @@ package inbox
 
 import (
 	"bytes"
-	"iter"
 	"slices"
 
 	"github.com/vanterra/mist/internal/protocol/identity"
@@ -73,13 +72,13 @@ func (s *Store) LookupRecord(id *identity.ID, callID signaling.CallID) (Record, 
 	return Record{}, false
 }
 
-// IterateRecords yields the records of id by Sequence, without the retained IDs.
-func (s *Store) IterateRecords(id *identity.ID) iter.Seq[Record] {
-	var records []Record
+// ListRecords returns the records of id by Sequence, without the retained IDs. The result is read-only, and valid until the store
+// changes.
+func (s *Store) ListRecords(id *identity.ID) []Record {
 	if b := s.findInbox(id); b != nil {
-		records = b.records
+		return b.records
 	}
-	return slices.Values(records)
+	return nil
 }
 
 // GetDroppedCount returns the number of calls whose records were evicted or have expired since the latest AcknowledgeDrops of id.

@@ -61,7 +61,7 @@ func (s *testStore) getRecord(callNumber int) Record {
 }
 
 func (s *testStore) listCallNumbers() (numbers []int) {
-	for record := range s.IterateRecords(&s.id) {
+	for _, record := range s.ListRecords(&s.id) {
 		numbers = append(numbers, int(binary.BigEndian.Uint64(record.CallID[:])))
 	}
 	return numbers
