@@ -64,6 +64,7 @@ func TestCallsConnectOverASlowAccessLink(t *testing.T) {
 					network.Run(10 * time.Second)
 					call := startCall(t, parties[0], parties[1], simnet.CallOptions{DescriptionSize: test.descriptionSize})
 					require.True(t, network.RunUntil(call.HasRingback, 6*time.Second))
+					require.True(t, network.RunUntil(call.HasRung, test.roundTrip/2+time.Second), "the grant takes one way over the link")
 					require.NoError(t, call.Answer())
 					require.True(t, network.RunUntil(call.IsConnected, 6*time.Second))
 					requireHangup(t, network, call, side)
@@ -97,8 +98,11 @@ func TestSwitchedOffCalleeCostsFewFrames(t *testing.T) {
 	network.Register(alice)
 	invites := network.Copy(simnet.AtHop(simnet.RelayToSpine), isInvite)
 	network.WaitUntil(startCall(t, alice, bob, simnet.CallOptions{Timeout: 30 * time.Second}).HasEnded)
-	// The second transmission has two copies, and jitter can fit a seventh into the timeout.
-	require.InDelta(t, 7, len(invites.Messages), 1)
+	// The caller refreshes the attempt, so that a late wake can ring. Only the first transmission has the whole invite.
+	require.InDelta(t, 3+30*time.Second/timing.MaxRefreshInterval, len(invites.Messages), 2)
+	for _, refresh := range invites.Messages[1:] {
+		require.Less(t, len(refresh.Data), len(invites.Messages[0].Data)/2)
+	}
 }
 
 func TestPhoneStaysReachableWhileItLearnsTheNATTimeout(t *testing.T) {

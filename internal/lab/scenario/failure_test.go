@@ -130,11 +130,7 @@ func TestKilledPhoneRingsAgainAndItsPeerLearnsGone(t *testing.T) {
 				killed.Reboot()
 				network.WaitUntil(call.HasEnded, killed.IsRegistered, peer.IsIdle)
 
-				expected := phone.ReasonGone
-				if target == stageInviting && side == phone.SideCallee {
-					expected = phone.ReasonTimeout // The caller never got a handle for the callee.
-				}
-				require.Equal(t, expected, peer.Events[len(peer.Events)-1].Reason)
+				require.Equal(t, phone.ReasonGone, peer.Events[len(peer.Events)-1].Reason)
 				require.Len(t, call.Rings, 1)
 				requireRing(t, network, peer, killed)
 			})

@@ -101,7 +101,7 @@ func startCall(t *testing.T, caller, callee *simnet.Phone, options simnet.CallOp
 func requireRing(t *testing.T, network *simnet.Network, caller, callee *simnet.Phone) {
 	t.Helper()
 	call := caller.Call(callee)
-	require.True(t, network.RunUntil(func() bool { return call.HasRingback() && call.HasRung() }, ringTarget), "%s has no ring or no ringback", call)
+	require.True(t, network.RunUntil(func() bool { return call.HasRingback() && call.HasRung() }, ringTarget), "%s has no ringback, or has not rung", call)
 	require.Equal(t, []string{callee.Name}, getRingNames(call))
 	require.NoError(t, call.Cancel())
 	network.WaitUntil(call.HasEnded, caller.IsIdle)

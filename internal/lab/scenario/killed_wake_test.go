@@ -9,129 +9,154 @@ import (
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/timing"
-	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
-// killDuringWake wakes callee, kills it at the first message that matches filters, and runs for the hold time.
+// killDuringWake wakes callee, and kills it at the first message that matches filters.
 func killDuringWake(network *simnet.Network, callee *simnet.Phone, filters ...simnet.Filter) {
 	rule := network.Drop(filters...)
-	callee.IgnoresPush = false
 	callee.Wake()
 	network.WaitUntil(rule.HasMatched)
 	callee.PowerOff()
 	rule.Remove()
-	network.Run(timing.InviteHoldTime)
 }
 
-func TestPhoneKilledBeforeTheHeldInviteArrivesShowsTheCall(t *testing.T) {
-	t.Run("cancelled", func(t *testing.T) {
-		network, bob, call := startCancelledAttempt(t)
-		killDuringWake(network, bob, simnet.To(bob), isInvite)
-		requireMissedOnce(t, network, call)
-		require.Equal(t, 2, bob.PushCount)
-	})
-	t.Run("waiting caller", func(t *testing.T) {
-		network, bob, call := startHeldAttempt(t, 64)
-		killDuringWake(network, bob, simnet.To(bob), isInvite)
-		requireMissedOnce(t, network, call)
-		require.Equal(t, 2, bob.PushCount)
-	})
+func TestPhoneKilledDuringAWakeReportsTheCallAtItsNextStart(t *testing.T) {
+	for name, getFilter := range map[string]func(*simnet.Phone) simnet.Filter{
+		"before the request": simnet.SentBy,
+		"before the reply":   func(p *simnet.Phone) simnet.Filter { return simnet.IsResponseTo(p) },
+		"before the record": func(p *simnet.Phone) simnet.Filter {
+			return func(message *simnet.Message) bool {
+				return message.Origin == p && isInCall(message) && simnet.To(p)(message)
+			}
+		},
+	} {
+		for _, absence := range []time.Duration{time.Second, 2 * timing.MaxAttempt} {
+			t.Run(name+"/"+absence.String(), func(t *testing.T) {
+				network, bob, call := startCancelledAttempt(t)
+				killDuringWake(network, bob, getFilter(bob))
+				network.Run(absence)
+				bob.Wake()
+				requireMissedOnce(t, network, call)
+			})
+		}
+	}
 }
 
-func TestPhoneKilledBeforeItsWakeRegistersShowsTheCall(t *testing.T) {
-	network, bob, call := startCancelledAttempt(t)
+func TestNextPushRingsAPhoneThatWasKilledBeforeItsWakeRegistered(t *testing.T) {
+	network, bob, call := startHeldAttempt(t, 64)
 	killDuringWake(network, bob, simnet.SentBy(bob))
-	require.Len(t, call.Misses, 1, "the held call was not shown as missed")
+	bob.IgnoresPush = false
+	require.True(t, network.RunUntil(call.HasRung, 10*time.Second))
+}
+
+// The wake has claimed the attempt, so the next process cannot know that it has not rung. The caller still waits, and only a push
+// tells the callee of the call.
+func TestPhoneKilledBeforeTheInviteOfItsWakeArrivesReportsTheCall(t *testing.T) {
+	network, bob, call := startHeldAttempt(t, 64)
+	killDuringWake(network, bob, simnet.IsGrant)
+	network.Run(time.Minute)
+	bob.Wake()
+	requireMissedOnce(t, network, call)
+	require.Equal(t, []string{"unconfirmed"}, getReportStates(call))
 }
 
 func TestIgnoredCallerCausesOnePushIfTheWokenPhoneCloses(t *testing.T) {
-	network, alice, bob := startSubscribedPair(t)
-	bob.ScreenCaller = func(phone.Caller) phone.Screening { return phone.ScreeningIgnore }
-	suspendPhone(t, network, bob)
+	for name, isKilled := range map[string]bool{"suspended": false, "killed": true} {
+		t.Run(name, func(t *testing.T) {
+			network, alice, bob := startSubscribedPair(t)
+			setScreening(bob, phone.ScreeningIgnore)
+			if isKilled {
+				bob.PowerOff()
+			} else {
+				suspendPhone(t, network, bob)
+			}
+			startCall(t, alice, bob, simnet.CallOptions{Timeout: timing.MaxAttempt})
+			network.WaitUntil(bob.IsPowered)
+			network.Run(3 * time.Second)
+			bob.Close()
+			network.Run(timing.MaxAttempt)
+			require.Equal(t, 1, bob.PushCount)
+		})
+	}
+}
+
+func TestPhoneKilledAtEveryPushShowsTheCallAtItsNextStart(t *testing.T) {
+	network, bob, call := startHeldAttempt(t, 64)
+	loss := network.Drop(simnet.SentBy(bob))
+	for pushCount := 1; network.RunUntil(func() bool { return bob.PushCount >= pushCount }, timing.MaxAttempt); pushCount++ {
+		bob.Wake()
+		network.Run(100 * time.Millisecond)
+		bob.PowerOff()
+	}
+	require.True(t, loss.HasMatched())
+	loss.Remove()
+	bob.Wake()
+	requireMissedOnce(t, network, call)
+}
+
+func TestKilledPhoneShowsItsCallAfterAFastRollingRestart(t *testing.T) {
+	network, bob, call := startSingleGroupAttempt(t, true)
+	members := getLighthouses(network, bob)
+	members[0].Crash()
 	network.Run(10 * time.Second)
-	startCall(t, alice, bob, simnet.CallOptions{Timeout: timing.MaxAttempt})
-	network.WaitUntil(bob.IsRegistered)
-	network.Run(3 * time.Second)
-	bob.Close()
-	network.Run(timing.InviteHoldTime)
-	require.Equal(t, 1, bob.PushCount, "the ignored caller caused a second push")
+	for _, member := range members[1:] {
+		member.Restart()
+		network.Run(2 * time.Second)
+	}
+	bob.Wake()
+	network.Run(time.Minute)
+	require.Equal(t, []string{"missed"}, getReportStates(call))
 }
 
-func TestIgnoredCallerCausesOnePushIfTheRestartedPhoneCloses(t *testing.T) {
-	network, alice, bob := startSubscribedPair(t)
-	bob.ScreenCaller = func(phone.Caller) phone.Screening { return phone.ScreeningIgnore }
-	bob.PowerOff()
-	startCall(t, alice, bob, simnet.CallOptions{Timeout: timing.MaxAttempt})
-	network.WaitUntil(bob.IsPowered)
-	network.Run(3 * time.Second)
-	bob.Close()
-	network.Run(timing.InviteHoldTime)
-	require.Equal(t, 1, bob.PushCount)
+// An earlier call's fence delays the acknowledgment of the wake.
+func TestCallDuringTheLoginOfAKilledPhoneRings(t *testing.T) {
+	for name, restoresBackup := range map[string]bool{"latest profile": false, "backup": true} {
+		t.Run(name, func(t *testing.T) {
+			network, alice, bob := startSubscribedPair(t)
+			backup := bob.Record
+			bob.Wake()
+			network.Run(time.Minute)
+			requireRing(t, network, alice, bob)
+			if bob.PowerOff(); restoresBackup {
+				bob.Record = backup
+			}
+			bob.Wake()
+			network.Run(2 * time.Second)
+			requireRing(t, network, alice, bob)
+			require.False(t, bob.IsRegistered())
+		})
+	}
 }
 
-func TestPhoneKilledDuringAWakeAtTheEndOfTheHoldTimeShowsTheCall(t *testing.T) {
-	for _, remainingTime := range []time.Duration{25 * time.Second, 15 * time.Second, 2 * time.Second} {
-		t.Run(remainingTime.String(), func(t *testing.T) {
-			network, bob, call := startCancelledAttempt(t)
-			network.Run(call.StartTime + timing.InviteHoldTime - remainingTime - network.GetTime())
-			killDuringWake(network, bob, simnet.To(bob), isInvite)
+func TestRestoredBackupDoesNotRepeatAnAcknowledgedReport(t *testing.T) {
+	for _, restoreDelay := range []time.Duration{time.Second, 2 * timing.MaxAttempt} {
+		t.Run(restoreDelay.String(), func(t *testing.T) {
+			network, alice, bob := startSubscribedPair(t)
+			backup := bob.Record
+			setScreening(bob, phone.ScreeningBusy)
+			network.Drop(simnet.IsResponseTo(alice)) // The caller keeps inviting.
+			call := startLongCall(t, alice, bob)
+			network.WaitUntil(call.IsReported)
+			bob.ScreenCaller = nil
+			suspendPhone(t, network, bob)
+			network.Run(restoreDelay)
+			bob.Record = backup
+			bob.Wake()
 			requireMissedOnce(t, network, call)
 		})
 	}
 }
 
-func TestPhoneKilledDuringAWakeShowsTheCallIfNoMemberSawItSuspend(t *testing.T) {
-	network, bob, call := startCancelledAttempt(t)
-	for _, member := range getLighthouses(network, bob) {
-		member.Crash()
-		member.Restart()
-		network.WaitUntil(network.IsReady)
-		network.Run(time.Second)
-	}
-	killDuringWake(network, bob, simnet.To(bob), isInvite)
-	requireMissedOnce(t, network, call)
-	require.Equal(t, 2, bob.PushCount)
-}
-
-func TestPhoneThatNeverWakesGetsTwoPushes(t *testing.T) {
-	network, bob, _ := startHeldAttempt(t, 64)
-	network.Run(timing.InviteHoldTime - timing.FinalPushLeadTime - 3*time.Second)
-	require.Equal(t, 1, bob.PushCount)
-	network.Run(timing.InviteHoldTime)
-	require.Equal(t, 2, bob.PushCount)
-}
-
-func TestInterruptedWakeDoesNotEndTheRetriesOfAFailedPush(t *testing.T) {
+// The verdict passes the callee's lighthouses, but only a retransmission makes the callee repeat it.
+func TestCallerOfAWokenPhoneGetsALostRefusalAgain(t *testing.T) {
 	network, alice, bob := startSubscribedPair(t)
+	setScreening(bob, phone.ScreeningBusy)
 	suspendPhone(t, network, bob)
-	for index := range network.PushGateways {
-		network.PushGateways[index].FailureCount = 3
-	}
-	call := alice.Call(bob)
-	network.Run(500 * time.Millisecond)
-	invites := network.Drop(simnet.To(bob), isInvite)
-	bob.Wake()
-	network.WaitUntil(invites.HasMatched)
-	bob.PowerOff()
-	invites.Remove()
-	require.Zero(t, bob.PushCount)
-	requireMissedOnce(t, network, call)
-}
-
-func TestPhoneKilledAtEveryPushShowsTheCallAtItsNextStart(t *testing.T) {
-	knownissue.ExpectFailure(t, "the call was not shown as missed", func(t *testing.T) {
-		network, bob, call := startCancelledAttempt(t)
-		loss := network.Drop(simnet.SentBy(bob))
-		for pushCount := 1; network.RunUntil(func() bool { return bob.PushCount >= pushCount }, timing.InviteHoldTime); pushCount++ {
-			bob.Wake()
-			network.Run(100 * time.Millisecond)
-			bob.PowerOff()
-			bob.Reboot()
-		}
-		require.True(t, loss.HasMatched())
-		loss.Remove()
-		bob.Wake()
-		network.Run(time.Minute)
-		require.Len(t, call.Misses, 1, "the call was not shown as missed")
-	})
+	loss := dropResponses(network, bob)
+	call := startLongCall(t, alice, bob)
+	network.WaitUntil(loss.HasMatched)
+	network.Run(2 * time.Second)
+	require.False(t, call.HasOutcome())
+	loss.Remove()
+	require.True(t, network.RunUntil(call.HasOutcome, 2*timing.MaxRefreshInterval), "the caller got no refusal")
 }

@@ -1,53 +1,60 @@
 package scenario
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/simnet"
-	"github.com/vanterra/mist/internal/protocol/timing"
-	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
-func TestCallThatASecondProcessShowsAsMissedDoesNotRingInTheFirst(t *testing.T) {
-	for maxDelay, expectedRingCount := range map[time.Duration]int{2500 * time.Millisecond: 1, time.Minute: 0} {
-		t.Run(maxDelay.String(), func(t *testing.T) {
-			call := replaceProcessDuringInvite(t, maxDelay, false)
-			require.Len(t, call.Rings, expectedRingCount)
-			require.Len(t, call.Misses, 1-expectedRingCount)
-		})
+// The invites of the first process arrive once the second has rung or reported the call, or maxDelay after its start.
+func TestTwoProcessesOfADeviceRingOnce(t *testing.T) {
+	for _, maxDelay := range []time.Duration{0, 2500 * time.Millisecond, time.Minute} {
+		for _, hasCurrentVersion := range []bool{false, true} {
+			t.Run(fmt.Sprint(maxDelay, ", current version ", hasCurrentVersion), func(t *testing.T) {
+				network, alice, bob := startPair(t)
+				bob.PowerOff()
+				oldProcess := bob.AddProcess()
+				oldProcess.LoginWithoutTakeover()
+				network.Run(time.Minute)
+				if hasCurrentVersion {
+					bob.SavedVersion = oldProcess.SavedVersion
+				}
+				held := network.Hold(simnet.To(oldProcess), isInvite)
+				network.Drop(simnet.To(oldProcess), isInCall, func(message *simnet.Message) bool { return !simnet.IsGrant(message) })
+				call := alice.Call(bob)
+				network.Run(1200 * time.Millisecond)
+				bob.Reboot()
+				network.RunUntil(func() bool { return call.HasRung() || call.IsReported() }, maxDelay)
+				held.Release()
+				network.Run(time.Minute)
+				require.Len(t, call.Rings, 1)
+				require.NotContains(t, getReportStates(call), "missed")
+			})
+		}
 	}
 }
 
-// The second process meets no conflict, so it cannot tell that the first one was not killed.
-func TestCallThatACurrentProfileCopyShowsAsMissedDoesNotRingInTheOriginal(t *testing.T) {
-	knownissue.ExpectFailure(t, "the missed call rang", func(t *testing.T) {
-		call := replaceProcessDuringInvite(t, time.Minute, true)
-		require.False(t, call.HasRung(), "the missed call rang")
-	})
+func TestProcessThatIsCutOffDoesNotReportTheCallOfItsSuccessor(t *testing.T) {
+	network, bob, call, _ := startCallerQuery(t, phone.MaxDescriptionSize, 0)
+	network.Isolate(bob)
+	second := bob.AddProcess()
+	second.SavedVersion = bob.SavedVersion
+	second.LoginWithoutTakeover()
+	network.Run(3 * time.Minute)
+	require.Equal(t, []*simnet.Phone{second}, call.Misses)
 }
 
-// replaceProcessDuringInvite logs in a second process of the callee's device. The invites for the first one arrive once the
-// second has shown the call as missed, or maxDelay after its start.
-func replaceProcessDuringInvite(t *testing.T, maxDelay time.Duration, hasCurrentVersion bool) *simnet.Call {
-	t.Helper()
-	network, alice, bob := startSeededPair(t, 0)
+func TestOnlyProcessThatIsCutOffAndKilledReportsItsCall(t *testing.T) {
+	network, bob, call, _ := startCallerQuery(t, phone.MaxDescriptionSize, 0)
+	network.Isolate(bob)
+	network.Run(3 * time.Minute)
 	bob.PowerOff()
-	oldProcess := bob.AddProcess()
-	oldProcess.LoginWithoutTakeover()
-	network.Run(time.Minute)
-	if hasCurrentVersion {
-		bob.SavedVersion = oldProcess.SavedVersion
-	}
-	held := network.Hold(simnet.To(oldProcess), isInvite)
-	network.Drop(simnet.To(oldProcess), isInCall)
-	call := startCall(t, alice, bob, simnet.CallOptions{})
-	network.Run(1200 * time.Millisecond)
-	bob.Reboot()
-	network.RunUntil(func() bool { return len(call.Misses) > 0 }, maxDelay)
-	held.Release()
-	network.Run(2 * timing.FencedMissedCallDelay)
-	return call
+	network.Heal()
+	bob.Wake()
+	requireMissedOnce(t, network, call)
 }

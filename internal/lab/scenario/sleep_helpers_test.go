@@ -49,7 +49,7 @@ func startCancelledAttempt(t *testing.T) (network *simnet.Network, bob *simnet.P
 	return network, bob, call
 }
 
-// startCallerQuery wakes bob after wakeDelay, and returns 2 s into his query to a caller that is in an outage.
+// startCallerQuery wakes bob after wakeDelay, and returns 2 s after his registration. The caller is in an outage.
 func startCallerQuery(t *testing.T, descriptionSize int, wakeDelay time.Duration) (*simnet.Network, *simnet.Phone, *simnet.Call, *simnet.Partition) {
 	t.Helper()
 	network, bob, call := startHeldAttempt(t, descriptionSize)

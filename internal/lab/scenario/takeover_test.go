@@ -17,7 +17,7 @@ import (
 // response is lost. The caller's lighthouse forwards nothing more until the returned rule is removed.
 func ringWithoutReply(t *testing.T, network *simnet.Network, caller, callee *simnet.Phone) (*simnet.Call, *simnet.Rule) {
 	t.Helper()
-	network.Drop(simnet.To(caller), isInCall)
+	network.Drop(simnet.IsResponseTo(caller))
 	call := startCall(t, caller, callee, simnet.CallOptions{Timeout: time.Minute})
 	network.WaitUntil(call.HasRung)
 	return call, network.Drop(simnet.From(caller), isInvite)
@@ -75,7 +75,7 @@ func TestRetransmissionDoesNotRingAResumedProcess(t *testing.T) {
 
 	bob.Resume()
 	network.WaitUntil(call.HasOutcome)
-	require.False(t, call.HasRung())
+	require.Equal(t, []string{restarted.Name}, getRingNames(call))
 	bob.Roam(1)
 	network.WaitUntil(hasEvent(bob, phone.EventSuperseded))
 	requireRing(t, network, alice, restarted)
