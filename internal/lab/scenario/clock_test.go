@@ -31,14 +31,14 @@ func TestSlewedClockDoesNotExtendAnInvite(t *testing.T) {
 // requireNoRingAfterTakeover delays an invite on the callee's access link across a takeover.
 func requireNoRingAfterTakeover(t *testing.T, network *simnet.Network, caller, callee *simnet.Phone) {
 	t.Helper()
-	held := network.Hold(simnet.To(callee), isInvite)
-	call := startCall(t, caller, callee, simnet.CallOptions{Timeout: 300 * time.Millisecond})
+	held, claimCount := network.Hold(simnet.To(callee), isInvite), callee.ClaimCount
+	startCall(t, caller, callee, simnet.CallOptions{Timeout: 300 * time.Millisecond})
 	network.WaitUntil(held.HasMatched)
 	takeOverSilently(network, callee)
 
 	held.Release()
 	network.Run(timing.FrameLifetime)
-	require.Empty(t, getRingNames(call))
+	require.Equal(t, claimCount, callee.ClaimCount, "the stale invite was accepted")
 }
 
 func TestStoppedClockDoesNotExtendALease(t *testing.T) {
@@ -65,9 +65,9 @@ func TestStoppedClockDoesNotExtendALease(t *testing.T) {
 			paused.Resume()
 
 			for range 30 {
-				call := startCall(t, alice, bob, simnet.CallOptions{Timeout: 50 * time.Millisecond})
+				startCall(t, alice, bob, simnet.CallOptions{Timeout: 50 * time.Millisecond})
 				network.Run(timing.ReadLease / 45)
-				require.Empty(t, getRingNames(call))
+				require.Zero(t, bob.ClaimCount, "the stale invite was accepted")
 			}
 			require.True(t, received.HasMatched(), "no invite reached %s, so the test shows nothing", paused)
 		})
@@ -81,7 +81,7 @@ func TestStoppedClockDoesNotExtendAnInvite(t *testing.T) {
 				t.Run(fmt.Sprint(hop, " ", pause, " ", inputDelay), func(t *testing.T) {
 					network, alice, bob := startPair(t)
 					sent := network.Copy(isInvite, simnet.AtHop(hop))
-					call := startCall(t, alice, bob, simnet.CallOptions{Timeout: 100 * time.Millisecond})
+					startCall(t, alice, bob, simnet.CallOptions{Timeout: 100 * time.Millisecond})
 					network.WaitUntil(sent.HasMatched)
 					sender, paused := sent.Messages[0].From, sent.Messages[0].To
 					network.Drop(isInvite, func(message *simnet.Message) bool {
@@ -96,7 +96,7 @@ func TestStoppedClockDoesNotExtendAnInvite(t *testing.T) {
 					network.Run(inputDelay)
 					partition.Heal()
 					network.Run(timing.FrameLifetime)
-					require.Empty(t, getRingNames(call))
+					require.Zero(t, bob.ClaimCount, "the stale invite was accepted")
 				})
 			}
 		}
@@ -173,13 +173,13 @@ func TestStoppedPortalClockDoesNotExtendACallersDeadline(t *testing.T) {
 				portal.Resume()
 			}
 			held := network.Hold(isInvite, simnet.AtHop(simnet.PhoneToPortal))
-			call := startCall(t, alice, bob, simnet.CallOptions{Timeout: 100 * time.Millisecond})
+			startCall(t, alice, bob, simnet.CallOptions{Timeout: 100 * time.Millisecond})
 			network.Run(stopDuration)
 			require.True(t, held.HasMatched())
 
 			held.Release()
 			network.Run(timing.LinkQuarantineTime)
-			require.Empty(t, getRingNames(call))
+			require.Zero(t, bob.ClaimCount, "the stale invite was accepted")
 			requireRing(t, network, alice, bob)
 		})
 	}

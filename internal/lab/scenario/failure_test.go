@@ -31,7 +31,9 @@ func TestKeepalivesHoldTheNATOpenAndStopAtThePortal(t *testing.T) {
 	for _, phone := range network.Phones {
 		require.True(t, slices.Contains(origins, phone), "a phone sent no refresh")
 	}
-	require.InDelta(t, 20+6, len(keepalives.Messages), 2) // Every third round has the two packets of a check of the NAT.
+	roundCount := len(slices.CompactFunc(slices.Clone(keepalives.Messages), func(first, second *simnet.Message) bool { return first.Time == second.Time }))
+	require.Contains(t, []int{10, 11}, roundCount)                  // Jitter only shortens an interval.
+	require.InDelta(t, roundCount*8/3, len(keepalives.Messages), 1) // Every third round has the two packets of a check of the NAT.
 	requireRing(t, network, alice, bob)
 }
 

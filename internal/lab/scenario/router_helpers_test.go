@@ -111,11 +111,12 @@ func requireNoRingOfDelayedInvite(t *testing.T, network *simnet.Network, caller,
 	resume := stopClocks(routers...)
 	network.Run(20 * time.Second)
 	held := network.Hold(isInvite, simnet.AtHop(simnet.PhoneToPortal))
-	call := startCall(t, caller, callee, simnet.CallOptions{Timeout: time.Second})
+	claimCount := callee.ClaimCount
+	startCall(t, caller, callee, simnet.CallOptions{Timeout: time.Second})
 	resume()
 	network.Run(timing.LinkQuarantineTime + 5*time.Second)
 	require.True(t, held.HasMatched())
 	held.Release()
 	network.Run(time.Second)
-	require.False(t, call.HasRung(), "the expired invite rang")
+	require.Equal(t, claimCount, callee.ClaimCount, "the expired invite rang or was claimed")
 }

@@ -38,7 +38,7 @@ func TestStopOfTwoLighthousesBesideRebootsDoesNotExtendADeadline(t *testing.T) {
 			forwarded := network.Copy(isInvite, func(message *simnet.Message) bool {
 				return message.From.Level == topology.Lighthouse && message.To.Level == topology.Lighthouse
 			})
-			call := startCall(t, alice, bob, simnet.CallOptions{Timeout: 100 * time.Millisecond})
+			startCall(t, alice, bob, simnet.CallOptions{Timeout: 100 * time.Millisecond})
 			network.WaitUntil(forwarded.HasMatched)
 			sender, receiver := forwarded.Messages[0].From, forwarded.Messages[0].To
 			index := slices.IndexFunc(members, func(member *simnet.Router) bool { return &member.Machine == receiver })
@@ -56,7 +56,7 @@ func TestStopOfTwoLighthousesBesideRebootsDoesNotExtendADeadline(t *testing.T) {
 			delivered := network.Copy(isInvite, simnet.From(stopped[0]))
 			partition.Heal()
 			network.Run(timing.FrameLifetime)
-			require.Empty(t, getRingNames(call))
+			require.Zero(t, bob.ClaimCount, "the expired invite was accepted")
 			detourCount += len(delivered.Messages)
 		})
 	}
@@ -132,6 +132,6 @@ func requireNoRingAfterRedirection(t *testing.T, network *simnet.Network, caller
 	}
 	applyToAll(stopped[1:], (*simnet.Router).Crash)
 	network.Run(timing.FrameLifetime)
-	require.False(t, slices.ContainsFunc(network.Calls, func(call *simnet.Call) bool { return slices.Contains(call.Rings, callee) }), "the superseded device rang")
+	require.Zero(t, callee.ClaimCount, "the superseded device accepted an invite")
 	return len(sent.Messages)
 }

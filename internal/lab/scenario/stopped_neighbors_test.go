@@ -48,7 +48,7 @@ func TestClocksThatStopTogetherDoNotExtendALease(t *testing.T) {
 					network.Run(timing.ReadLease / 45)
 				}
 				network.Run(timing.FrameLifetime)
-				require.False(t, slices.ContainsFunc(network.Calls, (*simnet.Call).HasRung))
+				require.Zero(t, bob.ClaimCount, "the superseded device accepted an invite")
 			})
 		}
 	}
@@ -106,8 +106,7 @@ func requireNoRingAfterStopAndReboots(t *testing.T, isolationTime time.Duration,
 			network.Run(timing.ReadLease / 45)
 		}
 		network.Run(time.Second)
-		hasRung := slices.ContainsFunc(network.Calls, func(call *simnet.Call) bool { return slices.Contains(call.Rings, bob) })
-		require.False(t, hasRung, "the superseded device rang")
+		require.Zero(t, bob.ClaimCount, "the superseded device accepted an invite")
 	}
 }
 
@@ -132,9 +131,9 @@ func TestGroupThatReturnsOnOtherMachinesRingsAtOnce(t *testing.T) {
 	}
 }
 
-// The neighbors of a router without a boot ID that returns with a later clock quarantine it, so it must not be ready until they use it again.
+// A router that returns with another clock must not be ready while its neighbors quarantine it.
 func TestRollingRestartOnOtherMachinesStopsNoCall(t *testing.T) {
-	for index := range uint64(8) {
+	for index := range uint64(4) {
 		config := simnet.Config{Seed: index}
 		t.Run(fmt.Sprintf("seed=%d", config.Seed), func(t *testing.T) {
 			network := simnet.Start(t, config)

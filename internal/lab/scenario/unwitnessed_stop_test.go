@@ -50,7 +50,7 @@ func requireNoDeliveryAfterStop(t *testing.T, script func(network *simnet.Networ
 		call := script(network, alice, bob)
 		delivered := network.Copy(isInvite, simnet.AtHop(simnet.SpineToRelay))
 		network.Run(timing.FrameLifetime)
-		require.False(t, call.HasRung(), "the expired invite rang with seed %d", seed)
+		require.Zero(t, bob.ClaimCount, "the expired invite rang or was claimed in %s with seed %d", call, seed)
 		require.False(t, delivered.HasMatched(), "a spine forwarded the expired invite with seed %d", seed)
 	}
 }

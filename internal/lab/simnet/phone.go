@@ -75,6 +75,8 @@ type Phone struct {
 	InterceptionTime time.Duration
 	// DeliveryTime is when one of them last reached another phone, or zero.
 	DeliveryTime time.Duration
+	// ClaimCount is the number of invites that the phone has accepted on arrival, whether or not a grant has followed.
+	ClaimCount int
 	// PacketCount and ByteCount total the IP packets that were offered to that link.
 	PacketCount, ByteCount int
 
@@ -324,7 +326,9 @@ func (p *Phone) handlePacket(message *Message) {
 		message.Origin.DeliveryTime = p.network.now
 	}
 	p.network.deliver(message, func() {
+		callCount := p.core.GetCallCount()
 		p.core.HandlePacket(p.readClock(), slices.Clone(message.Data))
+		p.ClaimCount += max(p.core.GetCallCount()-callCount, 0)
 		p.serveCore()
 	})
 }
