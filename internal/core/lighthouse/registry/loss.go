@@ -106,7 +106,7 @@ func (h *lossHorizon) isRestorationRecent(now clock.Time, slot int) bool {
 // mayPrecedeLoss reports whether the attempt of change may have been claimed in a lost history. record is absent or pending.
 //
 // After a known loss an attempt is dated by the earliest time at which its frame can have left the caller. A new history may as
-// well be a new group, whose first calls that bound would refuse. The frame's arrival at its portal dates the attempt then.
+// well be a new group, whose first calls that bound would refuse. The latest time at which the attempt can have reached a spine dates it then.
 func (h *lossHorizon) mayPrecedeLoss(now clock.Time, change *inbox.LoggedChange, record *inbox.Record, isRestored bool) bool {
 	slot := change.Identity.GetSlot()
 	knownLoss := h.getRecoveryTime(now)
@@ -119,5 +119,6 @@ func (h *lossHorizon) mayPrecedeLoss(now clock.Time, change *inbox.LoggedChange,
 	if change.Deadline.Add(-clock.Stretch(change.Age+timing.FrameLifetime)) < knownLoss {
 		return true
 	}
-	return record.State == signaling.RecordNone && change.Deadline.Add(-change.Age-timing.CoreLifetime) < h.getHistoryStart(now, slot)
+	latestStart := change.Deadline.Add(timing.RetainedTimeStep - timing.CoreLifetime - change.Age)
+	return record.State == signaling.RecordNone && latestStart < h.getHistoryStart(now, slot)
 }

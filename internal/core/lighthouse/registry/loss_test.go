@@ -67,6 +67,9 @@ func TestAttemptFromBeforeALossOfAllDisksIsNotClaimedAgain(t *testing.T) {
 				for _, m := range g.members {
 					m.wipe()
 				}
+				if isNewDevice {
+					g.run(timing.RetainedTimeStep) // Nothing but the time shows this loss.
+				}
 				clear(g.oracle.identities)
 				g.startAll()
 				if isNewDevice {

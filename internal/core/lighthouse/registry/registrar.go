@@ -243,6 +243,10 @@ func (r *registrar) reportResult(now clock.Time, request *Request, outcome Outco
 	if outcome == Acknowledged {
 		r.usage.recordAcknowledgment(now, index, binding.Version)
 	}
+	if outcome == Superseded {
+		// Only a tombstone refuses a request that is ahead of the table. The phone would take a lower version for a delayed reply.
+		binding.Version = max(binding.Version, request.HeldVersion)
+	}
 	r.result = Result{*request, outcome, binding, displaced}
 	r.handleResult(now, &r.result)
 	r.result = Result{}
