@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/sdpfilter"
+	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
 // MaxDescriptionSize bounds a session description: 16,384 bytes.
@@ -74,6 +76,9 @@ func (p *Phone) addCall(id phone.CallID, peer Peer) *Call {
 // Dial starts a call attempt that offers description, and returns at once. If ctx ends before the attempt
 // has an outcome, it is cancelled; a connected call does not depend on ctx.
 //
+// On a suspended or waking phone, it first completes the wake, and can fail like [Phone.Resume]. DialOptions.Timeout bounds
+// that too. The phone then stays awake until the next [Phone.Suspend].
+//
 // Like every method that sends to the peer, it returns ErrRevealsAddress for SDP with an address that is
 // not a TURN server's. See [Phone.GetICEServers].
 func (p *Phone) Dial(ctx context.Context, callee Address, description []byte, options DialOptions) (*Call, error) {
@@ -82,7 +87,7 @@ func (p *Phone) Dial(ctx context.Context, callee Address, description []byte, op
 	}
 	var call *Call
 	var filter sdpfilter.Filter
-	err := p.runFilteredStep(&filter, description, func(now clock.Time, description []byte) error {
+	err := p.runAwake(ctx, cmp.Or(max(options.Timeout, 0), timing.MaxAttempt), p.addFilter(&filter, description, func(now clock.Time, description []byte) error {
 		id, err := p.core.Call(now, phone.Attempt{
 			Callee: callee.id, Description: description, Timeout: options.Timeout, WithholdCallerID: options.WithholdCallerID,
 		})
@@ -97,7 +102,7 @@ func (p *Phone) Dial(ctx context.Context, callee Address, description []byte, op
 			}
 		})
 		return nil
-	})
+	}))
 	return call, err
 }
 
@@ -153,6 +158,12 @@ func (c *Call) GetPeerSilence() (isSilent bool, changed <-chan struct{}) {
 	c.phone.mutex.Lock()
 	defer c.phone.mutex.Unlock()
 	return c.isPeerSilent, c.silenceChanged
+}
+
+// Acknowledge tells the network that the application has an incoming call, so that no later login reports it. It is needed only
+// with Options.DeferAcknowledgment, and every method that answers, confirms or ends the call includes it.
+func (c *Call) Acknowledge() error {
+	return c.runOperation(func(*phone.Phone, clock.Time, phone.CallID) error { return nil })
 }
 
 // ConfirmRinging tells the caller that an incoming call rings. It has no effect unless
@@ -223,5 +234,8 @@ func (c *Call) HangUp(ctx context.Context) error {
 }
 
 func (c *Call) runOperation(operation func(*phone.Phone, clock.Time, phone.CallID) error) error {
-	return c.phone.runStep(func(now clock.Time) error { return operation(&c.phone.core, now, c.id) })
+	return c.phone.runStep(func(now clock.Time) error {
+		c.phone.core.AcknowledgeCall(now, c.id)
+		return operation(&c.phone.core, now, c.id)
+	})
 }

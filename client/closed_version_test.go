@@ -10,8 +10,8 @@ import (
 	"github.com/vanterra/mist/internal/testutil/localphonetest"
 )
 
-// Close renews the tenure after an attempt that has timed out. The next Login must not take that version for another device's.
-func TestLoginShowsAMissedCallAfterACloseThatRenewedTheTenure(t *testing.T) {
+// Close renews the tenure after an attempt that has timed out.
+func TestLoginRingsForAWaitingCallAfterACloseThatRenewedTheTenure(t *testing.T) {
 	t.Parallel()
 	f, ctx := startWakeFixture(t), localphonetest.NewContext(t)
 	// This attempt may ring until after the restart, so it must not occupy the only call of f.caller.
@@ -23,5 +23,5 @@ func TestLoginShowsAMissedCallAfterACloseThatRenewedTheTenure(t *testing.T) {
 	f.dialCallee(t)
 	time.Sleep(time.Second) // The attempt must precede the login.
 	require.NoError(t, f.callee.Login(ctx))
-	require.Equal(t, f.caller.GetAddress(), localphonetest.Receive(t, f.callee.MissedCalls()).Address)
+	require.Equal(t, f.caller.GetAddress(), localphonetest.Receive(t, f.callee.Incoming()).GetPeer().Address)
 }

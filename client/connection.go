@@ -198,7 +198,7 @@ func (p *Phone) handleRegistered(version uint64) {
 	}
 	p.failedRouteCount, p.searchDelay = 0, 0
 	if p.store.state.Suspension == nil { // Otherwise the next record holds the version.
-		p.warnIfUnsaved(p.store.saveRegistration(version))
+		p.store.saveRegistration(version)
 	}
 	p.registrationCount++
 	p.publishRoute(StateOnline)
@@ -221,9 +221,7 @@ func (p *Phone) handleDirectory(now clock.Time, signed []byte) {
 		p.options.Logger.Warn("rejected a directory from a portal", "error", err)
 		return
 	}
-	if err := p.store.saveDirectory(signed); err != nil {
-		p.options.Logger.Warn("cannot cache the directory", "error", err)
-	}
+	p.store.saveDirectory(signed)
 	if wasComplete {
 		p.retainRegion(now, chosenRegion)
 	}

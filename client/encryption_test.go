@@ -142,7 +142,7 @@ func TestEncryptionLeavesNoPlaintextFile(t *testing.T) {
 	require.NoError(t, phone.Close())
 
 	require.NoError(t, profile.Encrypt(fixtureSecret))
-	require.NoError(t, openTestStore(t, profile).saveRegistration(7))
+	require.NoError(t, openTestStore(t, profile).writeRegistration(7))
 	require.ErrorIs(t, stale.GetStorage().Write(ContactsRecord, []byte("{}")), ErrProfileChanged)
 	require.ErrorContains(t, profile.GetStorage().Write("notes", nil), "expected ApplicationRecord")
 	requireOnlyCiphertext(t, readFiles(t, profile.GetDirectory()))
@@ -220,7 +220,7 @@ func TestWipeRemovesOnlyRecordsWhileAPhoneRuns(t *testing.T) {
 
 	options := ProfileOptions{Directory: profile.GetDirectory()}
 	require.ErrorIs(t, WipeProfile(options), ErrProfileInUse)
-	require.ErrorIs(t, phone.store.saveRegistration(7), ErrProfileChanged)
+	require.ErrorIs(t, phone.store.writeRegistration(7), ErrProfileChanged)
 	require.NoError(t, phone.Close())
 	require.Equal(t, []string{".identity.key.swp", "notes.txt"}, slices.Sorted(maps.Keys(readFiles(t, options.Directory))))
 	require.Empty(t, bytes.Trim(readTestFile(t, link), "\x00"))

@@ -59,7 +59,8 @@ func requestCertificate(
 	ctx context.Context, profile profileReader, directory *topology.Directory, certificate identity.Certificate, options Options, code *enrollment.Code,
 ) (*enrollmentResult, error) {
 	result := new(enrollmentResult)
-	requester := newPhone(&store{profile: profile, writer: result, directory: directory}, certificate, options, &phone.Enrollment{Code: code})
+	volatile := &store{profile: profile, writer: result, saver: newSaver(options.getLogger()), directory: directory}
+	requester := newPhone(volatile, certificate, options, &phone.Enrollment{Code: code})
 	err := requester.Resume(ctx)
 	if errors.Is(err, errCertified) {
 		err = nil

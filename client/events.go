@@ -14,27 +14,37 @@ func (p *Phone) screenCaller(_ *phone.Phone, caller phone.Caller) phone.Screenin
 	if p.options.ScreenCall != nil {
 		verdict = p.options.ScreenCall(newPeer(caller))
 	}
-	switch {
-	case verdict == VerdictRing && len(p.incoming) == cap(p.incoming):
+	if verdict == VerdictRing && len(p.incoming.channel) == cap(p.incoming.channel) {
 		return phone.ScreeningBusy
-	case verdict == VerdictRing:
+	}
+	return verdict.getScreening()
+}
+
+func (v Verdict) getScreening() phone.Screening {
+	switch v {
+	case VerdictRing:
 		return phone.ScreeningRing
-	case verdict == VerdictReject:
+	case VerdictReject:
 		return phone.ScreeningRefuse
-	case verdict == VerdictDefer:
+	case VerdictDefer:
 		return phone.ScreeningDefer
 	default:
 		return phone.ScreeningIgnore
 	}
 }
 
+func adaptPreview(previewCall func(caller Peer) Verdict) func(phone.Caller) phone.Screening {
+	if previewCall == nil {
+		return nil
+	}
+	return func(caller phone.Caller) phone.Screening { return previewCall(newPeer(caller)).getScreening() }
+}
+
 func (p *Phone) handleRing(now clock.Time, event *phone.Event) {
 	call := p.addCall(event.Call, newPeer(event.Caller))
 	call.description, call.isUnanswered = event.Data, true
 	close(call.ringing)
-	select {
-	case p.incoming <- call:
-	default: // Several calls rang in one step, after screenCaller saw room for one.
+	if !p.incoming.trySend(call.GetID(), call) { // Several calls rang in one step, after screenCaller saw room for one.
 		_ = p.core.RejectBusy(now, event.Call) // It fails only for a call that has ended.
 	}
 }

@@ -47,24 +47,13 @@ func (p *Phone) KeepsSocketsAfterSlowStep(duration time.Duration) (isSame bool) 
 // NewDirectoryStorage returns the Storage that ProfileOptions.Directory selects.
 func NewDirectoryStorage(directory string) Storage { return directoryStorage(directory) }
 
-// ExpireShownCallsAfter backdates the saved records that hold shown calls.
-func (p *Phone) ExpireShownCallsAfter(remaining time.Duration) {
-	_ = p.runStep(func(now clock.Time) error {
-		offset := remaining - shownCallsRetention
-		for _, saved := range []*savedRecord{p.store.state.ShownCalls, p.store.state.Suspension} {
-			if saved != nil {
-				saved.Clock, saved.UnixNano = now.Add(offset), time.Now().Add(offset).UnixNano()
-			}
-		}
+// Kill stops the phone without another packet or write, as the end of its process does. Close must follow.
+func (p *Phone) Kill() {
+	p.store.saver.close()
+	_ = p.runStep(func(clock.Time) error {
+		p.goOffline(nil)
 		return nil
 	})
-}
-
-// GetWakeRecordSize returns the size of the record from which this process would wake.
-func (p *Phone) GetWakeRecordSize() int {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return len(p.store.state.Suspension.getOriginalRecord())
 }
 
 // BlockSteps holds the phone's mutex, as a slow write does, until done is closed.

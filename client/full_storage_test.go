@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/mist/client"
-	"github.com/vanterra/mist/internal/testutil/knownissue"
 	"github.com/vanterra/mist/internal/testutil/localphonetest"
 )
 
@@ -40,24 +39,23 @@ func roamOnFullStorage(t *testing.T) (*wakeFixture, *fillableStorage) {
 	return f, storage
 }
 
-func (f *wakeFixture) requireMissedCallAfterRestart(t *testing.T) {
+func (f *wakeFixture) requireRingAfterRestart(t *testing.T) {
 	t.Helper()
 	f.restartCallee(t)
 	f.dialCallee(t)
 	time.Sleep(time.Second) // The attempt must precede the login.
 	require.NoError(t, f.callee.Login(localphonetest.NewContext(t)))
-	hasMissedCall := func() bool { return len(f.callee.MissedCalls()) > 0 }
-	require.Eventually(t, hasMissedCall, 15*time.Second, 10*time.Millisecond, "the call was not shown as missed")
+	require.Eventually(t, func() bool { return len(f.callee.Incoming()) > 0 }, 15*time.Second, 10*time.Millisecond, "the call did not ring")
 }
 
-func TestLoginShowsAMissedCallAfterARoamOnADiskThatWasFull(t *testing.T) {
+func TestLoginRingsForAWaitingCallAfterARoamOnADiskThatWasFull(t *testing.T) {
 	t.Parallel()
 	f, storage := roamOnFullStorage(t)
 	storage.isFull.Store(false)
 	hasWritten := func() bool { return storage.writeCount.Load() > 0 }
 	require.Eventually(t, hasWritten, 15*time.Second, 10*time.Millisecond, "the failed write was not repeated")
 	storage.isFull.Store(true) // Close then saves nothing, like a kill.
-	f.requireMissedCallAfterRestart(t)
+	f.requireRingAfterRestart(t)
 }
 
 func TestCloseRepeatsAFailedWrite(t *testing.T) {
@@ -68,10 +66,8 @@ func TestCloseRepeatsAFailedWrite(t *testing.T) {
 	require.Positive(t, storage.writeCount.Load())
 }
 
-func TestLoginShowsAMissedCallAfterARoamOnADiskThatStaysFull(t *testing.T) {
+func TestLoginRingsForAWaitingCallAfterARoamOnADiskThatStaysFull(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, "the call was not shown as missed", func(t *testing.T) {
-		f, _ := roamOnFullStorage(t)
-		f.requireMissedCallAfterRestart(t)
-	})
+	f, _ := roamOnFullStorage(t)
+	f.requireRingAfterRestart(t)
 }

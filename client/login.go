@@ -87,6 +87,7 @@ func (p *Phone) Resume(ctx context.Context) error {
 
 // logIn also reports whether it has only waited for a login that was in progress.
 func (p *Phone) logIn(ctx context.Context, takeover bool) (hasJoined bool, err error) {
+	defer func() { _ = p.store.flushState() }() // The saver logs and repeats a failed write.
 	var previousCount int
 	wasActive := ctx.Err() == nil
 	err = p.runStep(func(now clock.Time) error {
@@ -182,6 +183,7 @@ func (p *Phone) startLogout(now clock.Time) error {
 // device and sends it no push. It also works while the phone is suspended. If ctx ends first, the phone
 // keeps trying until it is closed or logs in.
 func (p *Phone) Logout(ctx context.Context) error {
+	defer func() { _ = p.store.flushState() }()
 	var previousCount int
 	err := p.runStep(func(now clock.Time) error {
 		previousCount = p.logoutCount

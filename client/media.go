@@ -56,7 +56,17 @@ func (m *media) setCredential(now clock.Time, credential turnrest.Credential) {
 //
 // It takes one round trip to a portal, which shows whether the operator has replaced the servers or their secret. Without a
 // reply in about 2 s, or if ctx ends first, it returns what the phone has. It registers if it lacks a current credential.
+// Like [Phone.Dial], it wakes a suspended phone.
 func (p *Phone) GetICEServers(ctx context.Context) (servers []ICEServer, err error) {
+	err = p.runStep(func(clock.Time) error {
+		if ctx.Err() == nil {
+			p.wakeForCall()
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
 	startTime := clock.Now()
 	for {
 		var credentialChanged, statusChanged, checkDone <-chan struct{}
@@ -148,10 +158,14 @@ func (p *Phone) extendFilter(filter *sdpfilter.Filter) {
 	}
 }
 
-// runFilteredStep is runStep for an operation that sends data to a peer. No data reaches the core otherwise.
-// After an error nothing was sent, so filter does not count the candidates of data as announced.
 func (p *Phone) runFilteredStep(filter *sdpfilter.Filter, data []byte, operation func(now clock.Time, filtered []byte) error) error {
-	return p.runStep(func(now clock.Time) (stepErr error) {
+	return p.runStep(p.addFilter(filter, data, operation))
+}
+
+// addFilter wraps an operation that sends data to a peer. No data reaches the core otherwise.
+// After an error nothing was sent, so filter does not count the candidates of data as announced.
+func (p *Phone) addFilter(filter *sdpfilter.Filter, data []byte, operation func(now clock.Time, filtered []byte) error) func(clock.Time) error {
+	return func(now clock.Time) (stepErr error) {
 		if p.options.DirectMedia || len(data) > MaxDescriptionSize { // The core refuses the latter.
 			return operation(now, data)
 		}
@@ -170,7 +184,7 @@ func (p *Phone) runFilteredStep(filter *sdpfilter.Filter, data []byte, operation
 		default:
 			return fmt.Errorf("%w: %w; use only the network's TURN servers, or %s", ErrRevealsAddress, err, directMediaHint)
 		}
-	})
+	}
 }
 
 func (c *Call) filterIncoming(data []byte) []byte {

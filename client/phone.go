@@ -2,8 +2,8 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
-	"errors"
 	"log/slog"
 	"math"
 	"net"
@@ -35,6 +35,13 @@ type Options struct {
 	// rejection, so that a ringback means that something rings. It is off because the ringback then waits for the
 	// application. Set it in a gateway, which must first find out whether anything can ring. See journal/phone-call-state.md.
 	DeferRinging bool
+	// DeferAcknowledgment leaves the acknowledgment of each incoming call to [Call.Acknowledge], in place of the read
+	// from Incoming. Set it in a binding that queues calls before its application gets them.
+	DeferAcknowledgment bool
+	// PreviewCall, if set, is called in place of a ring, about every 3 s while the caller waits. The call then still rings at the
+	// next phone that starts on the profile, unless the result is VerdictReject. Set it in a process that can only show a
+	// notification, such as a service worker. It must return quickly, and must not use the Phone.
+	PreviewCall func(caller Peer) Verdict
 	// DirectMedia passes descriptions and candidates unfiltered, so that media can bypass the TURN servers.
 	// That saves their detour and works in a network without one, but it shows the phone's address to the
 	// other party, even one who never answers. Set it only if the user accepts that. See journal/relayed-media.md.
@@ -61,10 +68,11 @@ type Options struct {
 	Logger *slog.Logger
 }
 
+func (o *Options) getLogger() *slog.Logger { return cmp.Or(o.Logger, slog.New(slog.DiscardHandler)) }
+
 // Phone is a running client: one identity on one device.
 type Phone struct {
 	options    Options
-	incoming   chan *Call
 	goroutines sync.WaitGroup
 	closeOnce  sync.Once
 
@@ -83,17 +91,18 @@ type Phone struct {
 	status, publishedStatus Status
 	statusChanged           chan struct{}
 	media                   media
+	incoming                trackedChannel[*Call]
 	reports                 reportQueue
-	// shutdownCompleted is set while waitForShutdown waits.
-	shutdownCompleted chan struct{}
+	// isShuttingDown is set once Close has started the core's shutdown.
+	isShuttingDown bool
 	// suspendGroup is set while any call of Suspend runs.
 	suspendGroup *suspendGroup
 	// suspensionCount is the number of transitions to StateSuspended.
 	suspensionCount int
 	// suspendResult is set while a call of Suspend waits.
-	suspendResult      chan error
-	maintenanceWaiters []maintenanceWaiter
-	renewal            renewal
+	suspendResult chan error
+	waiters       []*waiter
+	renewal       renewal
 	connection
 	logins
 }
@@ -105,7 +114,7 @@ func Start(profile *Profile, options Options) (*Phone, error) {
 	if err != nil {
 		return nil, err
 	}
-	store, err := openStore(profile)
+	store, err := openStore(profile, options.getLogger())
 	if err != nil {
 		return nil, err
 	}
@@ -113,19 +122,14 @@ func Start(profile *Profile, options Options) (*Phone, error) {
 	if profile.GetDirectory() != "" {
 		p.scheduleWipeCheck()
 	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.timer.Reset(p.getNextWriteDelay(clock.Now()))
 	return p, nil
 }
 
 func newPhone(store *store, certificate identity.Certificate, options Options, enrollment *phone.Enrollment) *Phone {
-	if options.Logger == nil {
-		options.Logger = slog.New(slog.DiscardHandler)
-	}
+	options.Logger = options.getLogger()
 	p := &Phone{
 		options:         options,
-		incoming:        make(chan *Call, incomingQueueSize+int(options.MaxCalls)),
+		incoming:        trackedChannel[*Call]{channel: make(chan *Call, incomingQueueSize+int(options.MaxCalls))},
 		reports:         newReportQueue(reportQueueSize + int(options.MaxCalls)),
 		store:           store,
 		renewal:         renewal{isEnrolling: enrollment != nil},
@@ -148,7 +152,7 @@ func newPhone(store *store, certificate identity.Certificate, options Options, e
 		DriverSelectsRegion: true,
 		FetchDirectory:      enrollment == nil || enrollment.Code != nil,
 		Enrollment:          enrollment,
-		RecentIncarnations:  &store.recentIncarnations,
+		PreviewCall:         adaptPreview(options.PreviewCall),
 	})
 	config := phone.Config{
 		PrivateKey: store.profile.getPrivateKey(), Certificate: certificate, MaxCalls: options.MaxCalls,
@@ -156,7 +160,6 @@ func newPhone(store *store, certificate identity.Certificate, options Options, e
 	}
 	config.SetSupersedingVersion(store.state.SupersedingVersion)
 	p.core.Initialize(p.host, config)
-	p.restoreShownCalls(clock.Now())
 	p.timer = time.AfterFunc(math.MaxInt64, func() {
 		_ = p.runStep(func(now clock.Time) error { p.core.Advance(now); return nil })
 	})
@@ -165,115 +168,9 @@ func newPhone(store *store, certificate identity.Certificate, options Options, e
 
 // Incoming returns the channel of incoming calls, each of which is ringing or has already ended. While
 // Options.MaxCalls plus 16 are unread, further callers get OutcomeBusy. Close closes the channel.
-func (p *Phone) Incoming() <-chan *Call { return p.incoming }
-
-// Close hangs up all calls, waits briefly for the peers to acknowledge that, and releases the sockets and
-// the profile. It does not log out: callers get OutcomeTimedOut, as for a phone that is switched off.
 //
-// If a peer has not acknowledged the end of a call, Close makes the network report ReasonGone to it. It waits at most
-// 3 s for the network, not counting writes to the profile. If it cannot reach the network in that time, the peer learns of
-// the end only at the next login.
-func (p *Phone) Close() error { return p.closeWithCause(ErrClosed) }
-
-// closeWithCause is Close, and makes cause the final Status.Err.
-func (p *Phone) closeWithCause(cause error) (err error) {
-	p.closeOnce.Do(func() {
-		hangupTimeout, shutdownTimeout := timing.CloseTimeout, timing.ShutdownTimeout
-		if errors.Is(cause, ErrProfileChanged) {
-			hangupTimeout, shutdownTimeout = timing.WipeCloseTimeout, timing.WipeCloseTimeout
-		}
-		p.hangUpAll(hangupTimeout)
-		p.waitForShutdown(shutdownTimeout)
-		_ = p.runStep(func(now clock.Time) error {
-			p.goOffline(cause)
-			if !errors.Is(cause, ErrProfileChanged) && p.refreshShownCalls(now) {
-				p.warnIfUnsaved(p.store.saveState())
-			}
-			if !errors.Is(cause, ErrProfileChanged) {
-				// The next Login would attribute an unsaved commit, such as that of StartShutdown, to another device.
-				p.warnIfUnsaved(p.store.saveHeldVersion(p.core.GetHeldVersion()))
-				p.store.retrySave(true)
-			}
-			p.isClosed = true
-			if p.wipeTimer != nil {
-				p.wipeTimer.Stop()
-			}
-			return nil
-		})
-		p.timer.Stop()
-		p.goroutines.Wait()
-		close(p.incoming)
-		p.reports.closeChannels()
-		err = p.store.close()
-	})
-	return err
-}
-
-func (p *Phone) endCalls(now clock.Time) {
-	for id, call := range p.calls {
-		if call.result.Outcome == OutcomeConnected {
-			_ = p.core.Hangup(now, id) // It fails only for a call that is already ending.
-		}
-	}
-	p.core.EndCalls(now, phone.ReasonPowerOff) // The user has neither declined nor cancelled the other calls.
-}
-
-func (p *Phone) hangUpAll(timeout time.Duration) {
-	var signals []<-chan struct{}
-	_ = p.runStep(func(now clock.Time) error {
-		for _, call := range p.calls {
-			signals = append(signals, call.released)
-		}
-		p.endCalls(now)
-		return nil
-	})
-	p.waitForNetwork(timeout, signals...)
-}
-
-// waitForShutdown starts the core's shutdown, and waits for its end for at most timeout.
-func (p *Phone) waitForShutdown(timeout time.Duration) {
-	completed := make(chan struct{})
-	_ = p.runStep(func(now clock.Time) error {
-		p.core.EndCalls(now, phone.ReasonPowerOff) // A call may have started during hangUpAll.
-		p.core.StartShutdown(now)
-		p.shutdownCompleted = completed
-		return nil
-	})
-	p.waitForNetwork(timeout, completed)
-}
-
-// waitForNetwork waits until all signals are closed, or the phone has run for timeout. A write of the state
-// stops the phone, so its duration does not count, up to timing.MaxCloseWriteTime in all.
-func (p *Phone) waitForNetwork(timeout time.Duration, signals ...<-chan struct{}) {
-	previousWriteTime := p.getWriteTime()
-	deadline := time.Now().Add(timeout)
-	for len(signals) > 0 {
-		writeTime := min(p.getWriteTime()-previousWriteTime, timing.MaxCloseWriteTime)
-		remaining := time.Until(deadline.Add(writeTime))
-		if remaining <= 0 {
-			return
-		}
-		select {
-		case <-signals[0]:
-			signals = signals[1:]
-		case <-time.After(remaining):
-		}
-	}
-}
-
-// getWriteTime returns store.writeTime after any write in progress.
-func (p *Phone) getWriteTime() time.Duration {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.store.writeTime
-}
-
-func (p *Phone) notifyShutdownWaiter() {
-	if p.shutdownCompleted != nil && !p.core.IsShuttingDown() {
-		close(p.shutdownCompleted)
-		p.shutdownCompleted = nil
-	}
-}
+// Reading a call acknowledges it. If the process ends before that, the next login gets a [CallReport] of the call.
+func (p *Phone) Incoming() <-chan *Call { return p.incoming.channel }
 
 // runStep runs operation with exclusive access to the core, and then handles the events that it caused.
 func (p *Phone) runStep(operation func(now clock.Time) error) error {
@@ -289,8 +186,7 @@ func (p *Phone) runStep(operation func(now clock.Time) error) error {
 	p.advanceRetirement(now)
 	p.advanceUDPRetry(now)
 	p.advanceRenewal(now)
-	p.eraseShownCalls(now)
-	p.warnIfUnsaved(p.store.saveSupersedingVersion(p.core.GetSupersedingVersion()))
+	p.store.saveSupersedingVersion(p.core.GetSupersedingVersion())
 	for event, exists := p.host.PollEvent(); exists; event, exists = p.host.PollEvent() {
 		p.handleEvent(now, &event)
 	}
@@ -298,30 +194,21 @@ func (p *Phone) runStep(operation func(now clock.Time) error) error {
 	p.reports.fillChannels()
 	p.updateStatus()
 	p.checkSuspendInterrupted()
-	p.notifyShutdownWaiter()
-	p.notifyMaintenanceWaiters()
-	p.warnIfUnsaved(p.store.saveRecentIncarnations())
-	p.store.retrySave(false)
-	p.stepTime = p.stepTime.Add(time.Since(startTime)) // A slow write is no suspend, during which Go's clock stops.
+	p.notifyWaiters(now)
+	p.stepTime = p.stepTime.Add(time.Since(startTime)) // A slow storage is no suspend, during which Go's clock stops.
 	if p.sockets != nil {
 		p.flushPackets()
-		p.timer.Reset(min(p.core.GetNextTimer(), now.Add(timing.SuspendCheckInterval)).Sub(now))
-	} else {
-		p.timer.Reset(p.getNextWriteDelay(now))
+		p.timer.Reset(p.getNextStepTime(now).Sub(now))
 	}
 	return translateError(err)
 }
 
-// getNextWriteDelay returns the time until eraseShownCalls or store.retrySave is due, which an offline phone needs too.
-func (p *Phone) getNextWriteDelay(now clock.Time) time.Duration {
-	delay := time.Duration(math.MaxInt64)
-	for _, saved := range p.store.state.listRecordsWithCalls() {
-		delay = min(delay, shownCallsRetention-max(saved.getAge(now, time.Now()), 0))
+func (p *Phone) getNextStepTime(now clock.Time) clock.Time {
+	interval := timing.SuspendCheckInterval
+	if len(p.waiters) > 0 && p.reports.hasReportSince(now.Add(-timing.ReportAcknowledgmentWait)) {
+		interval = timing.ChannelPollInterval
 	}
-	if !p.store.retryTime.IsZero() {
-		delay = min(delay, time.Until(p.store.retryTime))
-	}
-	return delay
+	return min(p.core.GetNextTimer(), now.Add(interval))
 }
 
 func (p *Phone) handleEvent(now clock.Time, event *phone.Event) {
@@ -343,17 +230,17 @@ func (p *Phone) handleEvent(now clock.Time, event *phone.Event) {
 	case phone.EventDirectoryFetched:
 		p.handleDirectory(now, event.Data)
 	case phone.EventSuspended:
-		p.handleSuspended(now, event)
+		p.handleSuspended(event)
 	case phone.EventCommitted:
 		p.media.setCredential(now, event.TURN)
 	case phone.EventRecord:
-		p.handleRecord(now, event)
-	case phone.EventShownCalls:
-		p.saveShownCalls(now, event)
+		p.saveRecord(event)
 	case phone.EventSubscriptionGone:
 		p.handleSubscriptionGone()
-	case phone.EventMissedCall:
-		p.handleMissedCall(event)
+	case phone.EventCallReport:
+		p.handleReport(now, event)
+	case phone.EventDroppedReports:
+		p.handleDroppedReports(now, event.Count)
 	case phone.EventRing:
 		p.handleRing(now, event)
 	default:
@@ -379,13 +266,4 @@ func (p *Phone) flushPackets() {
 		p.sockets.Send(packet.kind, &packet.portal, packet.data)
 	}
 	p.pendingPackets = nil
-}
-
-func waitForSignal(ctx context.Context, signal <-chan struct{}) error {
-	select {
-	case <-signal:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

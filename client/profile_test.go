@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"encoding/pem"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
@@ -40,10 +41,16 @@ func readTestFile(tb testing.TB, path string) []byte {
 
 func openTestStore(t *testing.T, profile *Profile) *store {
 	t.Helper()
-	opened, err := openStore(profile)
+	opened, err := openStore(profile, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	require.NoError(t, opened.close())
 	return opened
+}
+
+// writeRegistration is saveRegistration without the saver.
+func (s *store) writeRegistration(version uint64) error {
+	s.state.BindingVersion = version
+	return s.writer.writeState(s.state)
 }
 
 func TestOpensVersion1(t *testing.T) {
@@ -111,8 +118,8 @@ func TestProfileFilesAreReplacedAtomically(t *testing.T) {
 	profile := copyFixture(t)
 	opened := openTestStore(t, profile)
 	for name, replace := range map[string]func(contents []byte) error{
-		bootstrapFileName: profile.InstallBootstrap, membershipFileName: profile.InstallMembership, directoryFileName: opened.saveDirectory,
-		stateFileName: func([]byte) error { return opened.saveRegistration(99) },
+		bootstrapFileName: profile.InstallBootstrap, membershipFileName: profile.InstallMembership, directoryFileName: opened.writer.writeDirectory,
+		stateFileName: func([]byte) error { return opened.writeRegistration(99) },
 	} {
 		path, linkPath := profile.getPath(name), profile.getPath(name+".link")
 		contents := readTestFile(t, path)
@@ -170,14 +177,14 @@ func TestDirectoryNeverRollsBack(t *testing.T) {
 	require.ErrorContains(t, opened.acceptDirectory(sign(first, 4)), "older than version 5")
 	require.ErrorIs(t, opened.acceptDirectory(sign(topology.NewSigner(pki.GenerateKey()), 9)), topology.ErrUntrusted)
 	require.NoError(t, opened.acceptDirectory(sign(second, 7)))
-	require.NoError(t, opened.saveDirectory(sign(second, 7)))
+	require.NoError(t, opened.writer.writeDirectory(sign(second, 7)))
 
 	opened = openTestStore(t, profile)
 	require.ErrorContains(t, opened.acceptDirectory(sign(second, 6)), "older than version 7")
 	require.ErrorIs(t, opened.acceptDirectory(sign(first, 8)), topology.ErrUntrusted, "the first key is retired")
 	require.EqualValues(t, 7, opened.directory.Version)
 
-	require.NoError(t, opened.saveDirectory([]byte("torn")))
+	require.NoError(t, opened.writer.writeDirectory([]byte("torn")))
 	require.False(t, openTestStore(t, profile).isComplete())
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/protocol/clock"
 )
 
@@ -70,8 +71,8 @@ func (p *Phone) CallReports() <-chan CallReport { return p.reports.channel }
 // read. Use only one of the two channels. Close closes the channel. What is read after that appears again at the next login.
 func (p *Phone) MissedCalls() <-chan Peer { return p.reports.callers.channel }
 
-// AcknowledgeCallReport makes the network erase the report with id. It does not wait: Suspend and Close do. An unknown
-// or repeated id is harmless.
+// AcknowledgeCallReport makes the network erase the report with id. It does not wait for the network, but Suspend and Close
+// do. A suspended phone sends the acknowledgment at its next wake. An unknown or repeated id is harmless.
 func (p *Phone) AcknowledgeCallReport(id CallID) error {
 	return p.runStep(func(now clock.Time) error {
 		p.acknowledgeReport(now, id)
@@ -79,20 +80,52 @@ func (p *Phone) AcknowledgeCallReport(id CallID) error {
 	})
 }
 
-// AcknowledgeDroppedCalls subtracts count, a value of Status.DroppedCallCount that the application has shown, from that field.
+// AcknowledgeDroppedCalls resets Status.DroppedCallCount if it still equals count, the value that the application has shown.
 func (p *Phone) AcknowledgeDroppedCalls(count int) error {
-	return p.runStep(func(clock.Time) error {
-		p.reports.droppedCount -= min(max(count, 0), p.reports.droppedCount)
+	return p.runStep(func(now clock.Time) error {
+		if uint32(count) == p.reports.droppedCount {
+			p.core.AcknowledgeDroppedReports(now, p.reports.droppedCount)
+			p.reports.droppedCount = 0
+		}
 		return nil
 	})
 }
 
-func (p *Phone) acknowledgeReport(_ clock.Time, id CallID) { p.reports.removeReport(id) }
+func (p *Phone) handleReport(now clock.Time, event *phone.Event) {
+	report := CallReport{ID: CallID(event.Call), Caller: newPeer(event.Caller), Time: event.Time, State: ReportMissed}
+	if event.IsUnconfirmed {
+		report.State = ReportUnconfirmed
+	}
+	p.reports.addReport(now, report)
+	p.reports.fillChannels() // A later event of this step may end a call of Suspend.
+}
+
+func (p *Phone) handleDroppedReports(now clock.Time, count uint32) {
+	p.reports.droppedCount = count
+	if p.reports.hasReadCallers {
+		p.core.AcknowledgeDroppedReports(now, count)
+	}
+}
+
+func (p *Phone) acknowledgeReport(now clock.Time, id CallID) {
+	if p.reports.removeReport(id) {
+		p.core.AcknowledgeCall(now, phone.CallID(id))
+	}
+}
 
 // acknowledgeReadCalls acknowledges what the application has read since the previous step.
 func (p *Phone) acknowledgeReadCalls(now clock.Time) {
+	for _, id := range p.incoming.takeReadIDs() {
+		if !p.options.DeferAcknowledgment {
+			p.core.AcknowledgeCall(now, phone.CallID(id))
+		}
+	}
 	for _, id := range p.reports.callers.takeReadIDs() {
 		p.acknowledgeReport(now, id)
+		if !p.reports.hasReadCallers {
+			p.reports.hasReadCallers = true
+			p.core.AcknowledgeDroppedReports(now, p.reports.droppedCount)
+		}
 	}
 }
 
@@ -127,11 +160,15 @@ type reportQueue struct {
 	callers trackedChannel[Peer]
 	// pending holds the unacknowledged reports, oldest first.
 	pending      []pendingReport
-	droppedCount int
+	droppedCount uint32
+	// hasReadCallers marks an application that uses MissedCalls, and so acknowledges nothing itself. An unacknowledged
+	// droppedCount would cost it a fetch at each registration.
+	hasReadCallers bool
 }
 
 type pendingReport struct {
 	CallReport
+	arrivalTime                clock.Time
 	isReportSent, isCallerSent bool
 }
 
@@ -143,10 +180,15 @@ func (q *reportQueue) findReport(id CallID) int {
 	return slices.IndexFunc(q.pending, func(report pendingReport) bool { return report.ID == id })
 }
 
-func (q *reportQueue) addReport(report CallReport) {
+func (q *reportQueue) addReport(now clock.Time, report CallReport) {
 	if q.findReport(report.ID) < 0 && len(q.pending) < maxPendingReports {
-		q.pending = append(q.pending, pendingReport{CallReport: report})
+		q.pending = append(q.pending, pendingReport{CallReport: report, arrivalTime: now})
 	}
+}
+
+// hasReportSince reports whether an unacknowledged report has arrived after startTime.
+func (q *reportQueue) hasReportSince(startTime clock.Time) bool {
+	return len(q.pending) > 0 && q.pending[len(q.pending)-1].arrivalTime > startTime
 }
 
 // removeReport reports whether the report with id was pending.

@@ -10,7 +10,7 @@ func TestReportQueueDeliversABurstInOrderOnBothChannels(t *testing.T) {
 	const reportCount = 200
 	queue := newReportQueue(16)
 	for index := range 2 * reportCount { // Each report arrives twice.
-		queue.addReport(CallReport{ID: CallID{byte(index / 2)}, Caller: Peer{DisplayName: string(rune(index / 2))}})
+		queue.addReport(0, CallReport{ID: CallID{byte(index / 2)}, Caller: Peer{DisplayName: string(rune(index / 2))}})
 	}
 	for index := range reportCount {
 		queue.fillChannels()

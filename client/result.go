@@ -59,6 +59,8 @@ const (
 	ReasonCalleeBusy Reason = "callee_busy"
 	// ReasonOverload means that the network refused the attempt. Wait before the next one.
 	ReasonOverload Reason = "overload"
+	// ReasonUnavailable means that the part of the network which serves the caller or the callee does not respond.
+	ReasonUnavailable Reason = "unavailable"
 	// ReasonCrossed means that both parties called each other at once. The peer's call rings instead.
 	ReasonCrossed Reason = "crossed"
 	// ReasonTimeout means that the peer did not respond in time.

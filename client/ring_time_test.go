@@ -7,19 +7,16 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
 // A kill leaves the profile as it is during the call.
 func TestProfileOfAKilledPhoneDoesNotDateItsLastRing(t *testing.T) {
-	knownissue.ExpectFailure(t, "the modification time dates the ring", func(t *testing.T) {
-		f := startWakeFixture(t)
-		time.Sleep(100 * time.Millisecond) // File times lag by a tick of the kernel.
-		dialTime := time.Now()
-		completeCall(t, f.caller, f.callee, 10)
-		info, err := os.Stat(filepath.Join(f.callee.GetDirectory(), "state.json"))
-		require.NoError(t, err)
-		require.False(t, info.ModTime().After(dialTime.Add(-50*time.Millisecond)) && info.ModTime().Before(time.Now()), "the modification time dates the ring")
-	})
+	t.Parallel()
+	f := startWakeFixture(t)
+	time.Sleep(100 * time.Millisecond) // File times lag by a tick of the kernel.
+	dialTime := time.Now()
+	completeCall(t, f.caller, f.callee, 10)
+	info, err := os.Stat(filepath.Join(f.callee.GetDirectory(), "state.json"))
+	require.NoError(t, err)
+	require.False(t, info.ModTime().After(dialTime.Add(-50*time.Millisecond)), "the modification time dates the ring")
 }

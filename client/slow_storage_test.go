@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"net/netip"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -49,4 +50,32 @@ func (f *wakeFixture) logInCalleeWith(t *testing.T, storage client.Storage) {
 	require.NoError(t, err)
 	f.callee = localphonetest.Member{Profile: profile, Phone: localphonetest.StartPhone(t, profile, f.options)}
 	require.NoError(t, f.callee.Login(localphonetest.NewContext(t)))
+}
+
+// blockedStorage completes no write while mutex is held.
+type blockedStorage struct {
+	client.Storage
+	mutex sync.Mutex
+}
+
+func (s *blockedStorage) Write(name string, contents []byte) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.Storage.Write(name, contents)
+}
+
+func TestWokenPhoneRingsAndAnswersWhileItsStorageIsBlocked(t *testing.T) {
+	t.Parallel()
+	f, ctx := startWakeFixture(t), localphonetest.NewContext(t)
+	storage := &blockedStorage{Storage: client.NewDirectoryStorage(f.callee.GetDirectory())}
+	f.logInCalleeWith(t, storage)
+	subscription, _ := f.createSubscription(t)
+	require.NoError(t, f.callee.Suspend(ctx, subscription))
+	storage.mutex.Lock()
+	unblock := sync.OnceFunc(storage.mutex.Unlock)
+	defer unblock()
+	resumed := runInBackground(ctx, f.callee.Resume)
+	completeCall(t, f.caller, f.callee, 10)
+	unblock()
+	require.NoError(t, localphonetest.Receive(t, resumed))
 }

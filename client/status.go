@@ -80,18 +80,23 @@ func (p *Phone) WaitOnline(ctx context.Context) error {
 		select {
 		case <-changed:
 		case <-ctx.Done():
-			if status.Err != nil {
-				return fmt.Errorf("%w: %w", ctx.Err(), status.Err)
-			}
-			return ctx.Err()
+			return addStatusError(ctx.Err(), status)
 		}
 	}
+}
+
+// addStatusError adds to the error of a context why the phone is not online, if that is known.
+func addStatusError(err error, status Status) error {
+	if status.Err != nil {
+		return fmt.Errorf("%w: %w", err, status.Err)
+	}
+	return err
 }
 
 // deriveStatus returns p.status with the fields that follow from the core's state.
 func (p *Phone) deriveStatus() Status {
 	status := p.status
-	status.DroppedCallCount = p.reports.droppedCount
+	status.DroppedCallCount = int(p.reports.droppedCount)
 	status.IsTraceable = status.Transport != "" && p.isTraceable()
 	if status.State == StateOffline {
 		return status

@@ -1,11 +1,12 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"time"
+	"log/slog"
 
 	"github.com/vanterra/mist/internal/config/pki"
 	"github.com/vanterra/mist/internal/core/phone"
@@ -13,8 +14,6 @@ import (
 )
 
 const stateVersion = 1
-
-const minSaveRetryInterval = time.Second
 
 // deviceState is the contents of stateFileName.
 type deviceState struct {
@@ -31,12 +30,24 @@ type deviceState struct {
 	BindingVersion uint64 `json:"binding_version,omitempty"`
 	// SupersedingVersion is set from ErrSuperseded to the next registration. Earlier releases ignore it.
 	SupersedingVersion uint64 `json:"superseding_version,omitempty"`
-	// RecentIncarnations lets a Login recognize the commit of a process that was killed before it saved BindingVersion.
-	RecentIncarnations phone.RecentIncarnations `json:"recent_requests,omitzero"`
-	// Suspension is set for as long as a push can start the phone.
+	// Suspension is set for as long as a push can start the phone. It is replaced, never modified.
 	Suspension *savedRecord `json:"suspension,omitempty"`
-	// ShownCalls is set for about two minutes after a call or a takeover.
-	ShownCalls *savedRecord `json:"shown_calls,omitempty"`
+	// ShownCalls and RecentRequests are what earlier releases saved about their last calls and registrations.
+	ShownCalls     json.RawMessage `json:"shown_calls,omitempty"`
+	RecentRequests json.RawMessage `json:"recent_requests,omitempty"`
+}
+
+// eraseCallRecords removes what earlier releases saved about calls, and reports whether the state has changed.
+func (s *deviceState) eraseCallRecords() (hasChanged bool) {
+	hasChanged = s.ShownCalls != nil || s.RecentRequests != nil
+	s.ShownCalls, s.RecentRequests = nil, nil
+	if s.Suspension != nil {
+		upgraded := *s.Suspension
+		upgraded.Record = phone.UpgradeRecord(upgraded.Record)
+		hasChanged = hasChanged || !bytes.Equal(upgraded.Record, s.Suspension.Record)
+		s.Suspension = &upgraded
+	}
+	return hasChanged
 }
 
 // store is a Phone's copy of its profile.
@@ -44,23 +55,18 @@ type store struct {
 	profile profileReader
 	writer  profileWriter
 	state   deviceState
-	// recentIncarnations is the copy that the core updates.
-	recentIncarnations phone.RecentIncarnations
+	saver   *saver
 	// directory is the newest verified directory, or the partial one of the bootstrap file.
 	directory *topology.Directory
-	// writeTime is the total duration of the calls of saveState.
-	writeTime time.Duration
-	// retryTime is when retrySave next writes the state, or zero if the latest saveState has succeeded.
-	retryTime time.Time
 }
 
 // openStore makes the store the owner of profile, until its close.
-func openStore(profile *Profile) (*store, error) {
+func openStore(profile *Profile, logger *slog.Logger) (*store, error) {
 	owner, err := acquireProfile(profile)
 	if err != nil {
 		return nil, err
 	}
-	s := &store{profile: profile, writer: owner}
+	s := &store{profile: profile, writer: owner, saver: newSaver(logger)}
 	s.directory, err = profile.readDirectory()
 	if err == nil {
 		s.state, err = owner.loadState()
@@ -68,11 +74,16 @@ func openStore(profile *Profile) (*store, error) {
 	if err != nil {
 		return nil, errors.Join(err, s.close())
 	}
-	s.recentIncarnations = s.state.RecentIncarnations
+	if s.state.eraseCallRecords() {
+		s.saveState()
+	}
 	return s, nil
 }
 
-func (s *store) close() error { return s.writer.Close() }
+func (s *store) close() error {
+	s.saver.close()
+	return s.writer.Close()
+}
 
 // errStateErased describes the file that release 42c8ca2a left if it was closed during a renewal.
 var errStateErased = errors.New("file has an address, but no format version and no device ID")
@@ -90,54 +101,33 @@ func parseState(contents []byte) (state deviceState, err error) {
 	}
 }
 
-func (s *store) saveState() error {
-	startTime := time.Now()
-	err := s.writer.writeState(s.state)
-	duration := time.Since(startTime)
-	s.writeTime, s.retryTime = s.writeTime+duration, time.Time{}
-	if err != nil {
-		// A write stops the phone, so retries on a disk that fails slowly get a small share of the time.
-		s.retryTime = time.Now().Add(max(minSaveRetryInterval, 20*duration))
-	}
-	return err
+// saveState schedules a write of the present state.
+func (s *store) saveState() {
+	state := s.state
+	s.saver.scheduleWrite(stateFileName, func() error { return s.writer.writeState(state) })
 }
 
-// retrySave repeats a failed saveState at retryTime, or at once if isFinal. The first failure has been reported.
-func (s *store) retrySave(isFinal bool) {
-	if !s.retryTime.IsZero() && (isFinal || time.Now().After(s.retryTime)) {
-		_ = s.saveState()
-	}
-}
+// flushState waits for the scheduled writes, and returns the error of the state's. It does not need Phone.mutex.
+func (s *store) flushState() error { return s.saver.flush()[stateFileName] }
 
-func (s *store) saveRegistration(version uint64) error {
+func (s *store) saveRegistration(version uint64) {
 	s.state.BindingVersion, s.state.HasLostDevice = version, false
-	return s.saveState()
+	s.saveState()
 }
 
-// saveHeldVersion writes the state only if version is the device's own, and newer than BindingVersion.
-func (s *store) saveHeldVersion(version uint64) error {
-	if version <= s.state.BindingVersion || s.state.SupersedingVersion != 0 {
-		return nil
+// saveHeldVersion saves the state only if version is the device's own, and newer than BindingVersion.
+func (s *store) saveHeldVersion(version uint64) {
+	if version > s.state.BindingVersion && s.state.SupersedingVersion == 0 {
+		s.saveRegistration(version)
 	}
-	return s.saveRegistration(version)
 }
 
-// saveSupersedingVersion writes the state only if version has changed.
-func (s *store) saveSupersedingVersion(version uint64) error {
-	if version == s.state.SupersedingVersion {
-		return nil
+// saveSupersedingVersion saves the state only if version has changed.
+func (s *store) saveSupersedingVersion(version uint64) {
+	if version != s.state.SupersedingVersion {
+		s.state.SupersedingVersion = version
+		s.saveState()
 	}
-	s.state.SupersedingVersion = version
-	return s.saveState()
-}
-
-// saveRecentIncarnations writes the state only if recentIncarnations has changed.
-func (s *store) saveRecentIncarnations() error {
-	if s.recentIncarnations == s.state.RecentIncarnations {
-		return nil
-	}
-	s.state.RecentIncarnations = s.recentIncarnations
-	return s.saveState()
 }
 
 // isComplete reports whether the directory is more than that of the bootstrap file.
@@ -152,7 +142,9 @@ func (s *store) acceptDirectory(signed []byte) error {
 	return err
 }
 
-func (s *store) saveDirectory(signed []byte) error { return s.writer.writeDirectory(signed) }
+func (s *store) saveDirectory(signed []byte) {
+	s.saver.scheduleWrite(directoryFileName, func() error { return s.writer.writeDirectory(signed) })
+}
 
 // verifySuccessor decodes a directory that current's authorities signed, unless it is older.
 func verifySuccessor(current *topology.Directory, signed []byte) (*topology.Directory, error) {

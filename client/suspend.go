@@ -47,11 +47,10 @@ func (p *Phone) GetVAPIDKey() (key string, err error) {
 	return key, err
 }
 
-// SetPushSubscription makes each call that finds the phone suspended or silent send one push message to
+// SetPushSubscription makes each call that finds the phone suspended or silent send push messages to
 // subscription, until a logout, a takeover or the next subscription. On a push message, call [Phone.Resume],
 // in this process or a new one. Call SetPushSubscription after each login, so that a call also starts an
-// application that was killed before its first [Phone.Suspend]. The message is repeated if the phone is killed
-// during that wake, or has not woken after 100 s.
+// application that was killed before its first [Phone.Suspend]. The message is repeated while the caller waits.
 //
 // It wakes a suspended phone first, and returns when the network holds the subscription. If ctx ends first,
 // a phone that was online keeps trying.
@@ -73,6 +72,7 @@ func (p *Phone) SetPushSubscription(ctx context.Context, subscription PushSubscr
 			return cmp.Or(status.Err, ErrNotOnline)
 		}
 		if !status.IsSubscriptionPending {
+			_ = p.store.flushState()
 			return nil
 		}
 		err = waitForSignal(ctx, changed)
@@ -117,9 +117,10 @@ func (p *Phone) wakeAndWaitOnline(ctx context.Context) error {
 //
 // It first completes a download of the directory, and gives a renewal of the membership up to 20 s or half of
 // the time that ctx has left. It also waits until a hang-up or rejection has reached the peer's lighthouse, for up to 60 s or half of the rest.
-// It does not complete while ScreenCall returns VerdictDefer for an attempt.
+// It fetches the waiting reports, and sends the acknowledgments that the application has made by its end.
+// It does not complete while ScreenCall returns VerdictDefer for a caller who waits.
 //
-// Suspend fails with ErrCallInProgress during a call or if one comes in, with ErrSuspendAbandoned after a later call of Login or Resume, and
+// Suspend fails with ErrCallInProgress during a call or if one comes in, with ErrSuspendAbandoned after a later call of Login, Resume or Dial, and
 // with ErrSubscriptionGone if the push service has ended the subscription. Subscribe again then. The next call accepts the
 // result even if it is the same endpoint, which some services issue again.
 // The phone then stays awake, as it does if ctx ends first. Of overlapping calls of Suspend, none returns nil before all have finished.
@@ -174,9 +175,10 @@ func (p *Phone) suspendInGroup(ctx context.Context, subscription PushSubscriptio
 func (p *Phone) recordSubscriptionRefusal() {
 	_ = p.runStep(func(clock.Time) error {
 		p.store.state.IsSubscriptionRefused = true
-		p.warnIfUnsaved(p.store.saveState())
+		p.store.saveState()
 		return nil
 	})
+	_ = p.store.flushState()
 }
 
 // suspendGroup is a set of overlapping calls of Suspend. Each wakes the phone that an earlier one has suspended.
@@ -264,7 +266,7 @@ func (p *Phone) finishSuspend(err error) {
 
 // checkSuspendInterrupted ends a call of Suspend after anything else has changed the state.
 func (p *Phone) checkSuspendInterrupted() {
-	if p.status.State == StateSuspending && p.core.GetState() != phone.StateSuspending && p.shutdownCompleted == nil {
+	if p.status.State == StateSuspending && p.core.GetState() != phone.StateSuspending && !p.isShuttingDown {
 		p.finishSuspend(ErrCallInProgress) // The core has abandoned the suspension for an invite.
 		p.setState(StateReconnecting, nil)
 	}
@@ -278,11 +280,11 @@ func (p *Phone) abandonSuspension(cause error) {
 	p.startLogin(false)
 }
 
-func (p *Phone) handleSuspended(now clock.Time, event *phone.Event) {
-	p.refreshShownCalls(now)
+// handleSuspended waits for its write, which delays nothing, because the core is offline.
+func (p *Phone) handleSuspended(event *phone.Event) {
 	p.store.state.IsSubscriptionRefused = false
-	err := p.saveRecord(now, event)
-	switch {
+	p.saveRecord(event)
+	switch err := p.store.flushState(); {
 	case p.isLoginPending: // That login wakes the phone.
 	case err != nil:
 		p.abandonSuspension(fmt.Errorf("save the suspension: %w", err))
@@ -301,9 +303,4 @@ func (p *Phone) handleSubscriptionGone() {
 		p.finishSuspend(ErrSubscriptionGone)
 		p.setState(StateReconnecting, nil)
 	}
-}
-
-func (p *Phone) handleMissedCall(event *phone.Event) {
-	p.reports.addReport(CallReport{ID: CallID(event.Call), Caller: newPeer(event.Caller), Time: time.Now().Truncate(time.Minute), State: ReportMissed})
-	p.reports.fillChannels()
 }

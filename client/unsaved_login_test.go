@@ -1,7 +1,6 @@
 package client_test
 
 import (
-	"bytes"
 	"encoding/json"
 	"os"
 	"path/filepath"
@@ -11,12 +10,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/mist/internal/testutil/knownissue"
 	"github.com/vanterra/mist/internal/testutil/localphonetest"
 )
 
 // The state keeps its earlier binding_version, as after a kill between a login's commit and its acknowledgment.
-func TestLoginShowsAMissedCallAfterALoginThatSavedNoVersion(t *testing.T) {
+func TestLoginRingsForAWaitingCallAfterALoginThatSavedNoVersion(t *testing.T) {
 	t.Parallel()
 	f, ctx := startWakeFixture(t), localphonetest.NewContext(t)
 	statePath := filepath.Join(f.callee.GetDirectory(), "state.json")
@@ -40,7 +38,7 @@ func TestLoginShowsAMissedCallAfterALoginThatSavedNoVersion(t *testing.T) {
 	f.dialCallee(t)
 	time.Sleep(time.Second) // The attempt must precede the login.
 	require.NoError(t, f.callee.Login(ctx))
-	require.Equal(t, f.caller.GetAddress(), localphonetest.Receive(t, f.callee.MissedCalls()).Address)
+	require.Equal(t, f.caller.GetAddress(), localphonetest.Receive(t, f.callee.Incoming()).GetPeer().Address)
 }
 
 func TestLoginOfAStaleBackupDoesNotShowACallThatRangAsMissed(t *testing.T) {
@@ -50,7 +48,7 @@ func TestLoginOfAStaleBackupDoesNotShowACallThatRangAsMissed(t *testing.T) {
 
 func TestLoginOfABackupFromDuringARequestDoesNotShowACallThatRangAsMissed(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, "the call that rang was shown as missed", func(t *testing.T) { requireNoMissedCallAtABackup(t, true) })
+	requireNoMissedCallAtABackup(t, true)
 }
 
 func requireNoMissedCallAtABackup(t *testing.T, isCopiedDuringRequest bool) {
@@ -63,28 +61,26 @@ func requireNoMissedCallAtABackup(t *testing.T, isCopiedDuringRequest bool) {
 	backup, err := os.ReadFile(statePath)
 	require.NoError(t, err)
 
-	subscription, messages := f.createSubscription(t)
+	subscription, _ := f.createSubscription(t)
 	if isCopiedDuringRequest {
-		f.link.dropRegistrations()
+		dropped := f.link.dropRegistrations()
 		ctx = waitedContext{ctx, sync.OnceFunc(func() {
-			require.Eventually(t, func() bool {
-				previous := backup
-				backup, err = os.ReadFile(statePath)
-				return err == nil && !bytes.Equal(backup, previous)
-			}, 15*time.Second, 10*time.Millisecond)
+			localphonetest.Receive(t, dropped)
+			backup, err = os.ReadFile(statePath)
+			require.NoError(t, err)
 			f.link.filter.Store(nil)
 		})}
 	}
 	require.NoError(t, f.callee.SetPushSubscription(ctx, subscription)) // This registration makes the backup stale.
 	f.dialCallee(t)
 	localphonetest.Receive(t, f.callee.Incoming())
-	localphonetest.Receive(t, messages) // The lighthouses hold the invite from now on.
 	require.NoError(t, f.callee.Close())
 	require.NoError(t, os.WriteFile(statePath, backup, 0o600))
 
 	f.restartCallee(t)
 	require.NoError(t, f.callee.Login(ctx))
 	require.Never(t, func() bool { return len(f.callee.MissedCalls()) > 0 }, time.Second, 10*time.Millisecond, "the call that rang was shown as missed")
-	require.NoError(t, f.callee.Close()) // Close reports the pending missed calls.
+	require.NoError(t, f.callee.Close()) // Close completes the fetch of the reports.
+	require.Empty(t, f.callee.Incoming(), "the call rang twice")
 	require.Empty(t, f.callee.MissedCalls(), "the call that rang was shown as missed")
 }

@@ -1,7 +1,10 @@
 package client
 
 import (
+	"cmp"
+	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"time"
 
@@ -15,22 +18,8 @@ import (
 // savedRecord holds a record of the core, and the time at which it was saved.
 type savedRecord struct {
 	Record   []byte      `json:"record"`
-	Clock    clock.Time  `json:"clock,string"`
 	UnixNano int64       `json:"unix_nano,string"`
 	Route    *savedRoute `json:"route,omitempty"`
-	// originalRecord is nil until eraseShownCalls has removed the calls from Record. This process still wakes from it.
-	originalRecord []byte
-}
-
-func newSavedRecord(now clock.Time, record []byte) *savedRecord {
-	return &savedRecord{Record: record, Clock: now, UnixNano: time.Now().UnixNano()}
-}
-
-func (s *savedRecord) getOriginalRecord() []byte {
-	if s.originalRecord != nil {
-		return s.originalRecord
-	}
-	return s.Record
 }
 
 // savedRoute is the result of a search, which a wake on the same network uses again.
@@ -41,17 +30,6 @@ type savedRoute struct {
 	// Network is the result of getNetworkDigest, and SearchUnix the time of the search.
 	Network    uint32 `json:"network"`
 	SearchUnix int64  `json:"search_unix"`
-}
-
-// getAge returns a lower bound on the time since the record was saved. The clock either has the origin that it
-// had then, or has since restarted from zero. The wall clock only lowers the bound, for a profile that was
-// moved to another machine.
-func (s *savedRecord) getAge(now clock.Time, wallTime time.Time) time.Duration {
-	age := now.Sub(s.Clock)
-	if age < 0 {
-		age = now.Sub(0)
-	}
-	return min(age, wallTime.Sub(time.Unix(0, s.UnixNano)))
 }
 
 // getNetworkDigest changes with the phone's source addresses. It is too short to show an IPv4 address.
@@ -89,32 +67,20 @@ func (p *Phone) reuseRoute() bool {
 // forgetRoute makes the next wake search for a region.
 func (p *Phone) forgetRoute() {
 	if saved := p.store.state.Suspension; saved != nil && saved.Route != nil {
-		saved.Route = nil
-		p.warnIfUnsaved(p.store.saveState())
+		p.store.state.Suspension = &savedRecord{Record: saved.Record, UnixNano: saved.UnixNano}
+		p.store.saveState()
 	}
 }
 
-func (p *Phone) saveRecord(now clock.Time, event *phone.Event) error {
-	p.store.state.BindingVersion = event.Version
-	p.store.state.Suspension = newSavedRecord(now, event.Data)
-	p.store.state.Suspension.Route = p.searchResult
-	return p.store.saveState()
-}
-
-func (p *Phone) handleRecord(now clock.Time, event *phone.Event) {
-	p.warnIfUnsaved(p.saveRecord(now, event))
+func (p *Phone) saveRecord(event *phone.Event) {
+	p.store.state.Suspension = &savedRecord{Record: event.Data, UnixNano: time.Now().UnixNano(), Route: p.searchResult}
+	p.store.saveRegistration(event.Version)
 }
 
 func (p *Phone) discardSuspension() {
 	if p.store.state.Suspension != nil {
 		p.store.state.Suspension = nil
-		p.warnIfUnsaved(p.store.saveState())
-	}
-}
-
-func (p *Phone) warnIfUnsaved(err error) {
-	if err != nil {
-		p.options.Logger.Warn("cannot save the phone's state", "error", err)
+		p.store.saveState()
 	}
 }
 
@@ -126,7 +92,7 @@ func (p *Phone) isAsleep() bool {
 // logInCore wakes the core if the profile holds a record. If the record is damaged, the phone starts a new tenure instead.
 func (p *Phone) logInCore(now clock.Time, region topology.GroupID) error {
 	saved := p.store.state.Suspension
-	if saved == nil || p.core.Wake(now, region, saved.getOriginalRecord(), saved.getAge(now, time.Now())) != nil || p.takeover {
+	if saved == nil || p.core.Wake(now, region, saved.Record, time.Since(time.Unix(0, saved.UnixNano))) != nil || p.takeover {
 		if err := p.core.Login(now, region, p.takeover); err != nil {
 			return err
 		}
@@ -135,4 +101,43 @@ func (p *Phone) logInCore(now clock.Time, region topology.GroupID) error {
 		return p.core.Logout(now)
 	}
 	return nil
+}
+
+// wakeForCall starts a wake if the phone is suspended or suspending. It reports whether a wake is in progress.
+func (p *Phone) wakeForCall() bool {
+	if p.status.State == StateSuspending || p.isAsleep() && p.sockets == nil {
+		p.loginCount++ // It abandons a call of Suspend that has not reached the core.
+		p.startLogin(false)
+	}
+	return p.status.State == StateLoggingIn && p.loginOrigin == originSuspended
+}
+
+// runAwake is runStep that wakes a suspended phone if operation fails with ErrNotOnline, and repeats it until the wake has ended.
+func (p *Phone) runAwake(ctx context.Context, wakeTimeout time.Duration, operation func(now clock.Time) error) error {
+	ctx, cancel := context.WithTimeout(ctx, wakeTimeout)
+	defer cancel()
+	for hasWaited := false; ; hasWaited = true {
+		var statusChanged, committed <-chan struct{}
+		err := p.runStep(func(now clock.Time) error {
+			if hasWaited && p.status.State == StateOffline {
+				return cmp.Or(p.status.Err, ErrNotOnline)
+			}
+			if hasWaited && ctx.Err() != nil {
+				return addStatusError(ctx.Err(), p.publishedStatus)
+			}
+			err := translateError(operation(now))
+			if errors.Is(err, ErrNotOnline) && p.wakeForCall() {
+				statusChanged, committed = p.statusChanged, p.media.credentialChanged
+			}
+			return err
+		})
+		if statusChanged == nil {
+			return err
+		}
+		select {
+		case <-statusChanged:
+		case <-committed:
+		case <-ctx.Done():
+		}
+	}
 }

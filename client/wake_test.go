@@ -179,7 +179,7 @@ func TestWakeSearchesForARegionOnlyAfterANetworkChange(t *testing.T) {
 	}
 }
 
-func TestPhoneThatWasClosedWhileAwakeIsPushedAndShowsAMissedCall(t *testing.T) {
+func TestPhoneThatWasClosedWhileAwakeIsPushedAndRings(t *testing.T) {
 	t.Parallel()
 	f, ctx := startWakeFixture(t), localphonetest.NewContext(t)
 	subscription, messages := f.createSubscription(t)
@@ -189,8 +189,8 @@ func TestPhoneThatWasClosedWhileAwakeIsPushedAndShowsAMissedCall(t *testing.T) {
 	call := f.dialCallee(t)
 	localphonetest.Receive(t, messages)
 	require.NoError(t, f.callee.Resume(ctx))
-	require.Equal(t, f.caller.GetAddress(), localphonetest.Receive(t, f.callee.MissedCalls()).Address)
-	require.NoError(t, call.Cancel())
+	require.Equal(t, f.caller.GetAddress(), localphonetest.Receive(t, f.callee.Incoming()).GetPeer().Address)
+	require.NoError(t, call.HangUp(ctx))
 	completeCall(t, f.caller, f.callee, 10)
 }
 

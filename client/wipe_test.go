@@ -26,7 +26,7 @@ func TestNewIdentityAdoptsNothingAfterInterruptedWipe(t *testing.T) {
 func TestStateOfAnotherIdentityIsReplaced(t *testing.T) {
 	previous := copyFixture(t)
 	previousStore := openTestStore(t, previous)
-	require.NoError(t, previousStore.saveRegistration(7))
+	require.NoError(t, previousStore.writeRegistration(7))
 	profile, err := CreateProfile(t.TempDir())
 	require.NoError(t, err)
 	for _, name := range []string{stateFileName, bootstrapFileName} {

@@ -46,7 +46,7 @@ func newCall(call *client.Call) *Call {
 	return &Call{call: call, number: lastCallNumber.Add(1), offerResolved: make(chan struct{}, 1)}
 }
 
-// Dial starts an attempt that offers a session description, and returns at once. Its outcome is
+// Dial starts an attempt that offers a session description, and returns at once, or after the wake of a suspended phone. Its outcome is
 // OutcomeTimedOut after timeoutMillis, of which zero means the maximum of two minutes.
 func (p *Phone) Dial(address, offer string, withholdCallerID bool, timeoutMillis int32) (*Call, error) {
 	callee, err := parseAddress(address)

@@ -29,6 +29,7 @@ const (
 	ReasonUnsupportedMedia = string(client.ReasonUnsupportedMedia)
 	ReasonCalleeBusy       = string(client.ReasonCalleeBusy)
 	ReasonOverload         = string(client.ReasonOverload)
+	ReasonUnavailable      = string(client.ReasonUnavailable)
 	ReasonCrossed          = string(client.ReasonCrossed)
 	ReasonTimeout          = string(client.ReasonTimeout)
 	ReasonHangup           = string(client.ReasonHangup)

@@ -20,6 +20,12 @@ type Screener interface {
 	ScreenCall(caller *Peer) int32
 }
 
+// Previewer has the meaning of client.Options.PreviewCall.
+type Previewer interface {
+	// PreviewCall returns VerdictReject to decline the call, and otherwise VerdictDefer. It has the limits of Screener.ScreenCall.
+	PreviewCall(caller *Peer) int32
+}
+
 // Logger receives the warnings that no method can return.
 type Logger interface {
 	// LogWarning must not use the Phone or its calls.
@@ -41,13 +47,16 @@ type PhoneOptions struct {
 	DeferRinging bool
 	// DirectMedia lets media bypass the TURN servers, which shows the phone's address to the other party.
 	DirectMedia bool
-	// DeferReportAcknowledgment leaves the acknowledgment of each EventMissed to Phone.AcknowledgeCallReport. Otherwise
-	// WaitEvent acknowledges the report that it returns. Set it if the application stores reports, so that a kill loses none.
+	// DeferReportAcknowledgment leaves EventMissed to Phone.AcknowledgeCallReport, and Status.DroppedCallCount to
+	// Phone.AcknowledgeDroppedCalls. Otherwise WaitEvent acknowledges what it returns.
+	// Set it if the application stores reports, so that a kill loses none.
 	DeferReportAcknowledgment bool
 	// Region restricts the phone to one region's portals.
 	Region   string
 	Screener Screener
-	Logger   Logger
+	// Previewer, if set, sees each incoming call in place of a ring, so that it still rings at the next phone of the profile.
+	Previewer Previewer
+	Logger    Logger
 }
 
 // NewPhoneOptions returns empty options.
@@ -80,7 +89,13 @@ func (p *Profile) StartPhone(options *PhoneOptions) (*Phone, error) {
 	}
 	converted := client.Options{
 		MaxCalls: uint16(settings.MaxCalls), DeferRinging: settings.DeferRinging, DirectMedia: settings.DirectMedia, Region: settings.Region,
-		ScreenCall: func(caller client.Peer) client.Verdict { return screenCall(contacts, settings.Screener, caller) },
+		DeferAcknowledgment: true,
+		ScreenCall:          func(caller client.Peer) client.Verdict { return screenCall(contacts, settings.Screener, caller) },
+	}
+	if previewer := settings.Previewer; previewer != nil {
+		converted.PreviewCall = func(caller client.Peer) client.Verdict {
+			return convertVerdict(previewer.PreviewCall(convertPeer(caller)))
+		}
 	}
 	if settings.Logger != nil {
 		converted.Logger = slog.New(slog.NewTextHandler(logWriter{settings.Logger}, nil))
@@ -99,7 +114,11 @@ func screenCall(contacts *Contacts, screener Screener, caller client.Peer) clien
 	if verdict := contacts.store.ScreenCall(caller); verdict != client.VerdictRing || screener == nil {
 		return verdict
 	}
-	switch screener.ScreenCall(convertPeer(caller)) {
+	return convertVerdict(screener.ScreenCall(convertPeer(caller)))
+}
+
+func convertVerdict(verdict int32) client.Verdict {
+	switch verdict {
 	case VerdictRing:
 		return client.VerdictRing
 	case VerdictReject:
@@ -172,7 +191,7 @@ type Status struct {
 	IsSubscriptionGone bool
 	// MembershipExpiry is in Unix seconds, and zero unless the membership ends soon.
 	MembershipExpiry int64
-	// DroppedCallCount is the number of missed calls that have no report. Show it, and call Phone.AcknowledgeDroppedCalls.
+	// DroppedCallCount is the number of missed calls that have no report. It returns to zero at its acknowledgment.
 	DroppedCallCount int32
 }
 

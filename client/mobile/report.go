@@ -28,14 +28,21 @@ func (p *Phone) AcknowledgeCallReport(id string) error {
 	return addCode(err)
 }
 
-// AcknowledgeDroppedCalls subtracts count, which the application has shown, from Status.DroppedCallCount.
+// AcknowledgeDroppedCalls resets Status.DroppedCallCount if it still equals count. It is needed only with
+// PhoneOptions.DeferReportAcknowledgment.
 func (p *Phone) AcknowledgeDroppedCalls(count int32) error {
 	return addCode(p.phone.AcknowledgeDroppedCalls(int(count)))
 }
 
 // acknowledgeEvent runs when WaitEvent returns event. After Close it has no effect, and the next phone gets the report again.
 func (p *Phone) acknowledgeEvent(event *Event) {
-	if event.Kind == EventMissed && !p.defersReports {
+	switch {
+	case event.Kind == EventIncoming:
+		_ = event.Call.call.Acknowledge()
+	case p.defersReports:
+	case event.Kind == EventMissed:
 		_ = p.AcknowledgeCallReport(event.Report.ID)
+	case event.Kind == EventStatus && event.Status.DroppedCallCount > 0:
+		_ = p.AcknowledgeDroppedCalls(event.Status.DroppedCallCount)
 	}
 }

@@ -108,7 +108,6 @@ func (w *world) addIncomingCall(p *process, call *client.Call) {
 	a := w.attempts[index]
 	callee := &party{Call: call, process: p, attempt: a, label: getLabel(p, a)}
 	w.logf("%s rings", callee.label)
-	p.ringCount++
 	if slices.Contains(a.displaced, p.device) {
 		w.t.Errorf("P2: %s rang after its displacement", callee.label)
 	}

@@ -40,8 +40,6 @@ type device struct {
 	logoutCount, pendingLogoutCount int
 	// hasPushToken means that a call must start the application.
 	hasPushToken bool
-	// mayMissOneCall is set if a process has ended without suspending.
-	mayMissOneCall bool
 }
 
 func (d *device) hasOutage() bool { return time.Now().UnixNano() < d.outageEnd.Load() }
@@ -57,8 +55,7 @@ type process struct {
 	operations operationLog
 	// isLoggedIn means that the phone must be reachable.
 	isLoggedIn bool
-	// missedCount counts the missed calls, and ringCount the incoming ones.
-	missedCount, ringCount int
+	reports    []client.CallReport
 }
 
 func (p *process) getOptions() client.Options {

@@ -37,9 +37,9 @@ func (p *party) getSentCount() int {
 // checkReachability requires that a call rings the member's device if its methods' results have promised that (P1).
 func (w *world) checkReachability(memberIndex int) {
 	d := w.holders[memberIndex]
-	var mustRing, mayMissOneCall bool
+	var mustRing bool
 	w.requireUntil(d.name+" must reach a stable state", func() bool {
-		mustRing, mayMissOneCall = d.hasPushToken || d.process != nil && (d.process.isLoggedIn || getState(d.process) == client.StateOnline), d.mayMissOneCall
+		mustRing = d.hasPushToken || d.process != nil && (d.process.isLoggedIn || getState(d.process) == client.StateOnline)
 		return d.process == nil || slices.Contains([]client.State{client.StateOnline, client.StateOffline, client.StateSuspended}, getState(d.process))
 	})
 	if !mustRing {
@@ -48,14 +48,10 @@ func (w *world) checkReachability(memberIndex int) {
 	tester := w.addDevice("tester", nil)
 	w.logIn(tester)
 	for {
-		result := w.placeTestCall(tester.process, d)
-		switch {
-		case result == "rang":
+		switch result := w.placeTestCall(tester.process, d); result {
+		case "rang":
 			return
-		case result == "missed" && mayMissOneCall:
-			mayMissOneCall = false
-			w.requireUntil(d.name+" must be online after a missed call", func() bool { return getState(d.process) == client.StateOnline })
-		case result == "busy":
+		case "busy":
 			<-time.After(time.Second) // docs/sdk.md asks for a wait before the next attempt.
 		default:
 			require.FailNow(w.t, "P1", "the test call to %s %s", d.name, result)
@@ -65,31 +61,14 @@ func (w *world) checkReachability(memberIndex int) {
 
 // placeTestCall returns "busy" only if the network or a late call of an earlier attempt explains that.
 func (w *world) placeTestCall(caller *process, d *device) (result string) {
-	countMissedCalls := func() (count int) {
-		for _, p := range w.processes {
-			if p.device == d {
-				count += p.missedCount
-			}
-		}
-		return count
-	}
-	var missedCount int
-	w.withLock(func() { missedCount = countMissedCalls() })
 	a := &attempt{callee: d.address, timeout: localphonetest.Timeout / 2, isLeftRinging: true}
 	w.dial(w.ctx, caller, a, 0)
 	require.NotNil(w.t, a.caller)
 	defer w.hangUpAll(w.actionsCtx)
-	// A missed call may be that of an earlier attempt, so this one gets some more time to ring.
-	var missedTime time.Time
 	w.requireUntil("an attempt must have a result", func() bool {
-		if missedTime.IsZero() && countMissedCalls() > missedCount {
-			missedTime = time.Now()
-		}
 		switch reason := a.caller.GetEndReason(); {
 		case len(a.rings) > 0:
 			result = "rang"
-		case !missedTime.IsZero() && (reason != "" || d.mayMissOneCall && time.Since(missedTime) > time.Second):
-			result = "missed"
 		case reason == client.ReasonOverload || reason == client.ReasonCalleeBusy && w.hasHadCallSince(d, a.startTime):
 			result = "busy"
 		case reason != "":

@@ -69,7 +69,6 @@ func (w *world) runPhoneMethod(ctx context.Context, p *process, method string) e
 		}
 		p.isLoggedIn = p.isLoggedIn || method == "Login" || method == "Resume"
 		d.hasPushToken = d.hasPushToken || method == "Suspend" || method == "SetPushSubscription"
-		d.mayMissOneCall = d.mayMissOneCall && (method != "Suspend" || d.process != p)
 	})
 	return err
 }

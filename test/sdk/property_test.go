@@ -141,7 +141,7 @@ func (w *world) runRandomAction(memberIndex int) {
 // startMethod calls a method of the member's phone or newest call, and does not wait for its result.
 func (w *world) startMethod(memberIndex int, method string) {
 	d, ctx := w.holders[memberIndex], w.drawContext(w.random)
-	next := &attempt{callee: w.holders[1-memberIndex].address, timeout: drawElement(w.random, time.Second, 4*time.Second, 20*time.Second)}
+	next := &attempt{callee: w.holders[1-memberIndex].address, timeout: drawElement(w.random, minAttemptTimeout, 4*time.Second, 20*time.Second)}
 	size := w.random.IntN(drawElement(w.random, 100, 4000))
 	w.withLock(func() {
 		switch {

@@ -39,9 +39,27 @@ func (w *world) checkResults() {
 		}
 	}
 	for _, p := range w.processes {
-		attemptCount := len(slices.DeleteFunc(slices.Clone(w.attempts), func(a *attempt) bool { return a.callee != p.device.address }))
-		if p.ringCount+p.missedCount > attemptCount {
-			w.t.Errorf("%s had %d rings and %d missed calls for %d attempts", p.device.name, p.ringCount, p.missedCount, attemptCount)
+		w.checkReports(p)
+	}
+}
+
+// checkReports requires that each report of p names a real attempt, which has no other event in p and, if it is missed, has not rung.
+func (w *world) checkReports(p *process) {
+	for index, report := range p.reports {
+		attemptIndex := slices.IndexFunc(w.attempts, func(a *attempt) bool { return a.caller != nil && a.caller.GetID() == report.ID })
+		if attemptIndex < 0 || w.attempts[attemptIndex].callee != p.device.address {
+			w.t.Errorf("%s reported the call %s, which nobody placed to it", p.device.name, report.ID)
+			continue
+		}
+		a := w.attempts[attemptIndex]
+		if !report.Caller.IsWithheld && report.Caller.Address != a.caller.process.device.address {
+			w.t.Errorf("the report of %s names another caller", getLabel(p, a))
+		}
+		if slices.ContainsFunc(p.reports[:index], func(earlier client.CallReport) bool { return earlier.ID == report.ID }) {
+			w.t.Errorf("%s was reported twice in one process", getLabel(p, a))
+		}
+		if len(a.rings) > 0 && (report.State == client.ReportMissed || a.rings[0].process == p) {
+			w.t.Errorf("%s rang, and was reported as %s", getLabel(p, a), report.State)
 		}
 	}
 }

@@ -199,11 +199,12 @@ func (w *world) getProcess(d *device) *process {
 		}
 	})
 	w.applications.Go(func() {
-		for range p.MissedCalls() {
+		for report := range p.CallReports() {
 			w.withLock(func() {
-				p.missedCount++
-				w.logf("%s shows a missed call", d.name)
+				p.reports = append(p.reports, report)
+				w.logf("%s reports the call %s as %s", d.name, report.ID, report.State)
 			})
+			_ = p.AcknowledgeCallReport(report.ID) // It fails only for a closed phone.
 		}
 	})
 	return p
@@ -218,7 +219,7 @@ func (w *world) endProcess(d *device, method string) {
 	w.logf("%s: %s", d.name, method)
 	p.operations = append(p.operations, &operation{method: method, startTime: time.Now()})
 	p.isKilled.Store(method == "kill")
-	d.process, d.mayMissOneCall = nil, d.mayMissOneCall || getState(p) != client.StateSuspended
+	d.process = nil
 	if method == "kill" {
 		w.applications.Go(func() { _ = p.Close() })
 	} else if err := p.Close(); err != nil {
@@ -274,10 +275,13 @@ var documentedErrors = map[string][]error{
 	},
 }
 
+// minAttemptTimeout is the least DialOptions.Timeout, which also bounds the wake in Dial.
+const minAttemptTimeout = time.Second
+
 func isExpectedError(ctx context.Context, p *process, o *operation, err error) bool {
 	switch {
 	case errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded):
-		return ctx.Err() != nil
+		return ctx.Err() != nil || o.method == "Dial" && o.endTime.Sub(o.startTime) >= minAttemptTimeout
 	case errors.Is(err, client.ErrClosed):
 		return p.operations.hasOverlap(o.startTime, o.endTime, "Close")
 	case errors.Is(err, client.ErrSuperseded):

@@ -2,9 +2,12 @@
 package wake
 
 import (
+	"bytes"
+	"context"
 	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"path"
@@ -17,6 +20,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/mist/client"
+	"github.com/vanterra/mist/internal/app/console"
+	"github.com/vanterra/mist/internal/app/contacts"
 	"github.com/vanterra/mist/internal/app/pushgateway"
 	"github.com/vanterra/mist/internal/lab/cluster"
 	"github.com/vanterra/mist/internal/testutil/clustertest"
@@ -151,7 +156,7 @@ func TestInviteRingsOnceInANewProcess(t *testing.T) {
 	}
 }
 
-func TestCallIsMissedAfterTheSavedStateWasRestored(t *testing.T) {
+func TestCallRingsAfterTheSavedStateWasRestored(t *testing.T) {
 	f := startFixture(t)
 	caller, c := localphonetest.LogIn(t, f.Cluster, "Waking Caller", client.Options{}), f.startCallee(t)
 	c.suspendAndExit(t)
@@ -162,11 +167,49 @@ func TestCallIsMissedAfterTheSavedStateWasRestored(t *testing.T) {
 
 	c.arguments[2] = backupDirectory
 	call := c.dialAndStart(t, caller)
-	require.Contains(t, c.WaitForLine(`"event":"missed"`)[0], caller.GetAddress().String())
-	require.NotContains(t, c.GetOutput(), `"event":"incoming"`)
+	require.Contains(t, c.WaitForLine(`"event":"incoming"`)[0], call.GetID().String())
 	require.NoError(t, call.Cancel())
+	c.WaitForLine(`"event":"ended"`)
 	_, err := caller.Dial(t.Context(), c.profile.GetAddress(), nil, client.DialOptions{})
 	require.NoError(t, err)
 	c.WaitForLine(`"event":"incoming"`)
-	require.Equal(t, 1, strings.Count(c.GetOutput(), `"event":"missed"`))
+	require.Equal(t, 2, strings.Count(c.GetOutput(), `"event":"incoming"`))
+	require.NotContains(t, c.GetOutput(), `"event":"missed"`)
+}
+
+func TestMissedEventIsRepeatedOnlyIfItWasNotWritten(t *testing.T) {
+	f := startFixture(t)
+	caller, c := localphonetest.LogIn(t, f.Cluster, "Waking Caller", client.Options{}), f.startCallee(t)
+	c.suspendAndExit(t)
+	call, err := caller.Dial(t.Context(), c.profile.GetAddress(), nil, client.DialOptions{})
+	require.NoError(t, err)
+	localphonetest.Receive(t, c.subscription.Messages)
+	require.NoError(t, call.HangUp(localphonetest.NewContext(t)))
+
+	// The output of this session fails at the report.
+	store, err := contacts.Open(c.profile)
+	require.NoError(t, err)
+	ctx, cancel := context.WithCancel(localphonetest.NewContext(t))
+	defer cancel()
+	config := console.Config{Profile: c.profile, Contacts: store, Phone: localphonetest.StartPhone(t, c.profile, client.Options{}), IsJSON: true}
+	config.Output = console.NewInterruptibleOutput(ctx, failingOutput{}, cancel)
+	input, inputWriter := io.Pipe()
+	defer inputWriter.Close()
+	require.NoError(t, console.Run(ctx, config, console.NewLineReader(input)))
+
+	c.startProcess(t)
+	c.WaitForLine(`"event":"missed","state":"missed","call_id":"` + call.GetID().String() + `","time":"20[^"]+:00Z".*` + caller.GetAddress().String())
+	c.suspendAndExit(t)
+	c.startProcess(t)
+	c.suspendAndExit(t)
+	require.NotContains(t, c.GetOutput(), `"event":"missed"`)
+}
+
+type failingOutput struct{}
+
+func (failingOutput) Write(line []byte) (int, error) {
+	if bytes.Contains(line, []byte(`"event":"missed"`)) {
+		return 0, io.ErrClosedPipe
+	}
+	return len(line), nil
 }

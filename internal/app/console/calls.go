@@ -177,13 +177,23 @@ func (s *session) placeCall(ctx context.Context, request *request) error {
 		return errors.New("a call is in progress; hang up first")
 	}
 	description := s.chooseDescription(request)
-	call, err := s.Phone.Dial(ctx, callee, []byte(description), options)
-	if err != nil {
+	var call *client.Call
+	dialCallee := func() (err error) {
+		call, err = s.Phone.Dial(ctx, callee, []byte(description), options)
 		return err
 	}
-	tracked := s.trackCall(ctx, call)
-	tracked.description = description
-	s.emit(s.newCallEvent(eventCalling, tracked))
+	request.handleSuccess = func() {
+		tracked := s.trackCall(ctx, call)
+		tracked.description = description
+		s.emit(s.newCallEvent(eventCalling, tracked))
+	}
+	if status, _ := s.Phone.GetStatus(); status.State != client.StateOnline && status.State != client.StateReconnecting {
+		return s.runWithPausedInput(request, dialCallee) // Dial may wait for a wake.
+	}
+	if err := dialCallee(); err != nil {
+		return err
+	}
+	request.handleSuccess()
 	return nil
 }
 

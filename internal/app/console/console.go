@@ -111,19 +111,23 @@ func Run(ctx context.Context, config Config, input LineReader) error {
 			_ = call.Cancel() // It fails for every call but an outgoing attempt.
 		}
 	}
-	for len(s.Phone.CallReports()) > 0 { // Close sends their acknowledgments.
-		s.reportMissedCall(<-s.Phone.CallReports())
-	}
-	err := s.Phone.Close()
+	err := s.closePhone()
 	cancel()
 	for s.pendingCount > 0 {
 		s.finishCommand(<-s.results)
 	}
 	s.reportCalls()
+	return errors.Join(exitErr, err)
+}
+
+// closePhone emits the reports that arrive until the phone is closed, which sends their acknowledgments.
+func (s *session) closePhone() error {
+	result := make(chan error, 1)
+	s.goroutines.Go(func() { result <- s.Phone.Close() })
 	for report := range s.Phone.CallReports() {
 		s.reportMissedCall(report)
 	}
-	return errors.Join(exitErr, err)
+	return <-result
 }
 
 // reportStatus emits the phone's status if it is new, and returns the signal of the next change.
@@ -172,7 +176,7 @@ func (s *session) finishCommand(result result) {
 	}
 	s.reportStatus()
 	s.reportCalls()
-	if result.request == nil || slices.Contains([]string{"login", "logout", "suspend", "resume"}, result.request.Command) {
+	if result.request == nil || slices.Contains([]string{"login", "logout", "suspend", "resume", "call"}, result.request.Command) {
 		s.isInputPaused = false
 	}
 	if result.request != nil {

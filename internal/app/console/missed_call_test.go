@@ -17,7 +17,6 @@ import (
 	"github.com/vanterra/mist/internal/testutil/pushtest"
 )
 
-// The profile lists a missed call as shown once the SDK has queued it, so no later run reports it.
 func TestExitReportsQueuedMissedCalls(t *testing.T) {
 	t.Parallel()
 	service, ctx := pushtest.Start(t), localphonetest.NewContext(t)

@@ -162,6 +162,7 @@ var endReasonTexts = map[client.Reason]string{
 	client.ReasonWithheldRefused:  "the callee accepts no calls without caller ID",
 	client.ReasonCalleeBusy:       "busy",
 	client.ReasonOverload:         "the network is overloaded; try again later",
+	client.ReasonUnavailable:      "a part of the network is down; try again later",
 	client.ReasonCrossed:          "you called each other at the same time",
 	client.ReasonTimeout:          "no answer",
 	client.ReasonHangup:           "you hung up",

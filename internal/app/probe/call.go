@@ -51,7 +51,18 @@ func (p *Prober) startPhone(profile *client.Profile, via path) (*client.Phone, e
 	if err := profile.GetStorage().Write(client.DirectoryRecord, p.signedDirectory); err != nil {
 		return nil, err
 	}
-	return client.Start(profile, client.Options{Region: via[kindRegion].name, SpineGroup: uint16(via[kindSpine].id), ScreenCall: p.screenCall})
+	phone, err := client.Start(profile, client.Options{Region: via[kindRegion].name, SpineGroup: uint16(via[kindSpine].id), ScreenCall: p.screenCall})
+	if err == nil {
+		go discardReports(phone)
+	}
+	return phone, err
+}
+
+// discardReports acknowledges the reports of failed test calls until phone is closed. Each login would otherwise fetch them.
+func discardReports(phone *client.Phone) {
+	for report := range phone.CallReports() {
+		_ = phone.AcknowledgeCallReport(report.ID) // It fails only for a closed phone.
+	}
 }
 
 // screenCall keeps other members from occupying a test phone.

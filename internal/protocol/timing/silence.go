@@ -18,8 +18,6 @@ const (
 	BriefOutageLifetime = 2*HeartbeatInterval + HealthInterval
 	// ShutdownTimeout bounds a closing phone's wait for the new tenure that ends its unconfirmed calls. It follows CloseTimeout.
 	ShutdownTimeout = 2 * time.Second
-	// MaxCloseWriteTime bounds the extension of CloseTimeout or ShutdownTimeout by writes, which callers can cause without end.
-	MaxCloseWriteTime = 30 * time.Second
 	// WipeCloseTimeout replaces both CloseTimeout and ShutdownTimeout after a wipe. With WipeCheckInterval, they stay below 2 s.
 	WipeCloseTimeout = 400 * time.Millisecond
 )
