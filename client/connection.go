@@ -59,10 +59,12 @@ func (p *Phone) ReportNetworkChange() {
 		p.changeNetwork()
 		return nil
 	})
+	_ = p.store.flushState() // A suspended process may exit next.
 }
 
 // SetRegion replaces Options.Region, and then acts like [Phone.ReportNetworkChange].
 func (p *Phone) SetRegion(name string) error {
+	defer func() { _ = p.store.flushState() }()
 	return p.runStep(func(clock.Time) error {
 		if name != "" && p.store.isComplete() {
 			if _, err := p.findRegion(name); err != nil {

@@ -26,8 +26,9 @@ func TestDialWakesASuspendedPhone(t *testing.T) {
 	completeCall(t, f.callee, f.caller, 10)
 
 	require.NoError(t, f.callee.Suspend(ctx, subscription))
-	_, err := f.callee.GetICEServers(ctx)
-	require.ErrorIs(t, err, client.ErrNoTURNServer, "only a phone that is online can tell")
+	servers, err := f.callee.GetICEServers(ctx)
+	require.NoError(t, err)
+	require.NotEmpty(t, servers)
 
 	f.link.setFilter(func([]byte, netip.AddrPort) (time.Duration, bool) { return 200 * time.Millisecond, true })
 	suspended := runInBackground(ctx, func(ctx context.Context) error { return f.callee.Suspend(ctx, subscription) })

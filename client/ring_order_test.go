@@ -1,60 +1,41 @@
 package client_test
 
 import (
-	"net"
-	"sync/atomic"
+	"net/netip"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/mist/client"
 	"github.com/vanterra/mist/internal/lab/cluster"
+	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/testutil/clustertest"
 	"github.com/vanterra/mist/internal/testutil/localphonetest"
 )
 
-type observedPacketConn struct {
-	net.PacketConn
-	observeWrite func()
-}
-
-func (c observedPacketConn) WriteTo(packet []byte, address net.Addr) (int, error) {
-	c.observeWrite()
-	return c.PacketConn.WriteTo(packet, address)
-}
-
-func TestCallIsQueuedBeforeItsRingbackIsSent(t *testing.T) {
+func TestRingFollowsItsRingbackAtOnce(t *testing.T) {
 	t.Parallel()
-	requireRingBeforeRingback(t, nil)
+	requireRingAfterRingback(t, nil)
 }
 
-// The core checks an invite's deadline only in the step that sends the ringback, so a later ring could follow the fence.
+// The check of the directory must precede the claim, because the caller hears a ringback from then on.
 func TestUnlistedRelayDoesNotDelayTheRing(t *testing.T) {
 	t.Parallel()
-	requireRingBeforeRingback(t, formatRelayCandidate("192.0.2.1"))
+	requireRingAfterRingback(t, formatRelayCandidate("192.0.2.1"))
 }
 
-func requireRingBeforeRingback(t *testing.T, offer []byte) {
+// requireRingAfterRingback silences the callee from the ringback on, so its ring can depend on no further exchange.
+func requireRingAfterRingback(t *testing.T, offer []byte) {
 	t.Helper()
-	network := clustertest.Start(t, cluster.Options{})
-	var callee atomic.Pointer[client.Phone]
-	var isScreened, isSentEarly atomic.Bool
-	bob := localphonetest.LogIn(t, network, "Bob", client.Options{
-		ScreenCall: func(client.Peer) client.Verdict { isScreened.Store(true); return client.VerdictRing },
-		ListenPacket: func() (net.PacketConn, error) {
-			socket, err := net.ListenPacket("udp", "127.0.0.1:0")
-			return observedPacketConn{socket, func() {
-				if isScreened.Load() && len(callee.Load().Incoming()) == 0 {
-					isSentEarly.Store(true)
-				}
-			}}, err
-		},
-	})
-	callee.Store(bob.Phone)
-	alice := localphonetest.LogIn(t, network, "Alice", client.Options{DirectMedia: offer != nil})
+	network, link := clustertest.Start(t, cluster.Options{}), new(accessNetwork)
+	options := link.getOptions()
+	options.DialContext = refuseTCP
+	alice, bob := localphonetest.LogIn(t, network, "Alice", client.Options{DirectMedia: offer != nil}), localphonetest.LogIn(t, network, "Bob", options)
+	link.setFilter(func([]byte, netip.AddrPort) (time.Duration, bool) { return 100 * time.Millisecond, true })
 	call, err := alice.Dial(t.Context(), bob.GetAddress(), offer, client.DialOptions{})
 	require.NoError(t, err)
 	localphonetest.Receive(t, call.Ringing())
-	require.True(t, isScreened.Load())
-	require.False(t, isSentEarly.Load(), "the callee responded before its application had the call")
+	link.setFilter(dropAll)
+	require.Eventually(t, func() bool { return len(bob.Incoming()) > 0 }, timing.DirectoryVersionTimeout, time.Millisecond)
 }

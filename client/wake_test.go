@@ -113,7 +113,6 @@ func TestPhoneReturnsAfterACallInterruptedSuspendAndResumeTimedOut(t *testing.T)
 	result := runInBackground(ctx, func(ctx context.Context) error { return f.callee.Suspend(ctx, subscription) })
 	waitForState(t, f.callee, client.StateSuspending)
 	f.dialCallee(t)
-	require.NoError(t, localphonetest.Receive(t, f.callee.Incoming()).Reject())
 	require.ErrorIs(t, localphonetest.Receive(t, result), client.ErrCallInProgress)
 
 	resumeCtx, cancel := context.WithCancel(ctx)
@@ -123,6 +122,7 @@ func TestPhoneReturnsAfterACallInterruptedSuspendAndResumeTimedOut(t *testing.T)
 	require.ErrorIs(t, localphonetest.Receive(t, result), context.Canceled)
 	f.link.filter.Store(nil)
 	require.NoError(t, f.callee.WaitOnline(ctx))
+	require.NoError(t, localphonetest.Receive(t, f.callee.Incoming()).Reject())
 }
 
 func TestSuspendAndLogoutWhileSuspended(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -206,7 +207,7 @@ func TestPushStartsAnApplicationThatNeverSuspended(t *testing.T) {
 	localphonetest.Receive(t, subscription.Messages)
 	bob.startPhone(nil)
 	require.NoError(t, bob.Resume(timeoutMillis))
-	require.Equal(t, alice.GetAddress(), bob.expectEvent(mobile.EventMissed).Peer.Address)
+	require.Equal(t, alice.GetAddress(), bob.expectEvent(mobile.EventIncoming).Peer.Address)
 	require.False(t, bob.GetStatus().IsSubscriptionGone)
 }
 
@@ -235,19 +236,44 @@ func TestPushWakesThePhoneAndANewDeviceTakesOver(t *testing.T) {
 	_, err = mobile.ImportProfile(newDevice.options, exported, bob.options.Secret)
 	require.NoError(t, err)
 	call = dialSuspendedPhone()
+	call.HangUp()
 	newDevice.startPhone(nil)
 	require.NoError(t, newDevice.Login(timeoutMillis))
-	call.HangUp()
+	require.Equal(t, call.GetID(), newDevice.expectEvent(mobile.EventMissed).Report.ID)
 	call = alice.dialPeer(bob)
 	require.Equal(t, alice.GetAddress(), newDevice.expectEvent(mobile.EventIncoming).Peer.Address)
 	call.HangUp()
 	newDevice.expectEvent(mobile.EventEnded)
 
-	// The earlier attempt may have rung at the displaced device. A suspension would report it if it were pending as missed.
+	// WaitEvent has acknowledged both calls.
 	require.NoError(t, newDevice.Suspend(subscription.Endpoint, subscription.PublicKey, subscription.AuthSecret, timeoutMillis))
+	require.NoError(t, newDevice.Close())
+	newDevice.startPhone(nil)
 	require.NoError(t, newDevice.Resume(timeoutMillis))
 	alice.dialPeer(bob)
 	newDevice.expectEvent(mobile.EventIncoming) // It fails on any earlier EventMissed.
+}
+
+func TestCallThatWaitEventHasNotReturnedIsReportedUntilItsAcknowledgment(t *testing.T) {
+	t.Parallel()
+	alice, bob, _ := startWithPushService(t)
+	call := alice.dialPeer(bob)
+	alice.expectEvent(mobile.EventRinging)
+	time.Sleep(2 * time.Second) // The bindings have read the call from the SDK by then.
+	for range 2 {
+		require.NoError(t, bob.Close())
+		bob.startPhone(&mobile.PhoneOptions{DeferReportAcknowledgment: true})
+		require.NoError(t, bob.Resume(timeoutMillis))
+		report := bob.expectEvent(mobile.EventMissed).Report
+		require.Equal(t, []string{call.GetID(), mobile.ReportUnconfirmed}, []string{report.ID, report.State})
+		require.InDelta(t, time.Now().Unix(), report.Time, 120)
+	}
+	require.NoError(t, bob.AcknowledgeCallReport(call.GetID()))
+	require.NoError(t, bob.Close())
+	bob.startPhone(nil)
+	require.NoError(t, bob.Resume(timeoutMillis))
+	alice.dialPeer(bob)
+	bob.expectEvent(mobile.EventIncoming) // It fails on any earlier EventMissed.
 }
 
 func TestStorageIsEncryptedLockedAndWiped(t *testing.T) {

@@ -30,7 +30,7 @@ func runCommand(t *testing.T, arguments ...string) string {
 
 func skipIfShort(t *testing.T) {
 	if testing.Short() {
-		t.Skip("compiles the SDK for another platform")
+		t.Skip("compiles the SDK for another platform, or downloads gobind")
 	}
 }
 
@@ -92,6 +92,7 @@ func listFiles(t *testing.T, directory, suffix string) (paths []string) {
 }
 
 func TestGobindSkipsNothing(t *testing.T) {
+	skipIfShort(t)
 	directory := generateBindings(t, "go,java,objc")
 	for _, suffix := range []string{".java", ".h", ".m", ".c", "main.go"} {
 		for _, path := range listFiles(t, directory, suffix) {
