@@ -89,9 +89,9 @@ func (l *Lighthouse) deliverToBinding(now clock.Time, id *identity.ID, binding *
 		framing.PaddedSize = wire.CallReplySize
 	} else {
 		l.deliveries.Add(now, id, redelivery.Message{
-			Version: binding.Version, Tenure: binding.Tenure, From: delivery.From, Body: forward.Body,
+			Version: binding.Version, Tenure: binding.Tenure, From: delivery.From,
 			Deadline: source.deadline, ConfirmationTime: l.Network.GetConfirmationTime(),
-		})
+		}, forward.Body)
 	}
 	// For a suspended phone, "gone" would be wrong if it has woken and this replica lags.
 	if binding.Presence != registry.PresenceSuspended {
@@ -120,8 +120,8 @@ func (l *Lighthouse) redeliver(now clock.Time) {
 		if binding.Route.SpineGroup == 0 || binding.Presence == registry.PresenceSuspended {
 			continue
 		}
-		l.deliveries.Redeliver(id, binding.Version, binding.Tenure, func(message *redelivery.Message) {
-			delivery := signaling.Delivery{Kind: signaling.KindInCall, From: message.From, Body: message.Body}
+		l.deliveries.Redeliver(id, binding.Version, binding.Tenure, func(message *redelivery.Message, body []byte) {
+			delivery := signaling.Delivery{Kind: signaling.KindInCall, From: message.From, Body: body}
 			l.downlink.SendDelivery(&binding.Route, &delivery, downlink.Framing{Deadline: message.Deadline, ConfirmationTime: message.ConfirmationTime})
 		})
 	}

@@ -2,6 +2,7 @@ package lighthouse
 
 import (
 	"crypto/ed25519"
+	"encoding/binary"
 	"slices"
 	"testing"
 	"time"
@@ -38,6 +39,18 @@ type member struct {
 	network *nodetest.Network
 }
 
+// leaderNetwork adds the selection of a leader.
+type leaderNetwork struct{ *nodetest.Network }
+
+func (n leaderNetwork) Select(level topology.Level, group topology.GroupID, policy node.Policy) (topology.RouterID, bool) {
+	for id, peer := range n.Peers {
+		if policy == node.SelectLeader && peer.Leader {
+			return id, true
+		}
+	}
+	return n.Network.Select(level, group, policy)
+}
+
 // fixture is the leading lighthouse of a group that holds every slot.
 type fixture struct {
 	*Lighthouse
@@ -51,6 +64,8 @@ type fixture struct {
 	wallTime  time.Time
 	// lastFrame is the frame of the latest sendEnvelope.
 	lastFrame node.Frame
+	// events holds input that run passes to the members.
+	events []func()
 }
 
 // testPhone is one incarnation with the state of its latest registration.
@@ -70,19 +85,33 @@ func newFixture(t testing.TB) *fixture {
 		network.View.Slots = slices.Repeat([]topology.GroupID{1}, topology.SlotCount)
 		network.View.Authorities = []ed25519.PublicKey{authorityKey.Public().(ed25519.PublicKey)}
 		environment := network.NewEnvironment()
+		environment.Network = leaderNetwork{network}
 		environment.ReadWallClock = func() time.Time { return f.wallTime }
 		replica, err := registry.New(environment, network.View, new(registrytest.Storage))
 		require.NoError(t, err)
 		f.members[self.ID] = member{New(environment, network.View, keyring, replica), network}
 	}
 	f.run(time.Second)
-	for _, member := range f.members {
-		if member.network.Status.Leader {
-			f.Lighthouse, f.network = member.core, member.network
+	f.selectMember(true)
+	return f
+}
+
+// selectMember makes the fixture stand for the leader, or for a follower.
+func (f *fixture) selectMember(isLeader bool) {
+	index := slices.IndexFunc(groupRouters, func(router topology.Router) bool { return f.members[router.ID].network.Status.Leader == isLeader })
+	require.GreaterOrEqual(f.t, index, 0, "no member has isLeader %v", isLeader)
+	selected := f.members[groupRouters[index].ID]
+	f.Lighthouse, f.network = selected.core, selected.network
+}
+
+// advertiseLeader tells the other members whether the member with id leads.
+func (f *fixture) advertiseLeader(id topology.RouterID) {
+	for _, other := range f.members {
+		if peer, isNeighbor := other.network.Peers[id]; isNeighbor {
+			peer.Leader = f.members[id].network.Status.Leader
+			other.network.Peers[id] = peer
 		}
 	}
-	require.NotNil(t, f.Lighthouse, "the group has no leader")
-	return f
 }
 
 // run advances the group, with instant delivery between its members.
@@ -94,15 +123,21 @@ func (f *fixture) run(duration time.Duration) {
 			senderNext, err := sender.core.Advance(f.now)
 			require.NoError(f.t, err)
 			next = min(next, senderNext)
+			f.advertiseLeader(groupRouters[index].ID)
 			for _, sent := range sender.network.TakeSent() {
 				if receiver, isMember := f.members[sent.To]; isMember {
-					receiver.core.HandleFrame(f.now, node.Frame{From: &groupRouters[index], Class: sent.Class, Payload: sent.Payload})
+					receiver.core.HandleFrame(f.now, node.Frame{From: &groupRouters[index], Class: sent.Class, Deadline: sent.Deadline, Payload: sent.Payload})
 					next = f.now
 				} else if isTombstone := sent.To == spineRouter.ID && sent.Class == node.ClassControl && sent.Payload[0] == tombstoneOptionType; !isTombstone {
 					f.output = append(f.output, sent)
 				}
 			}
 		}
+		for _, event := range f.events {
+			event()
+			next = f.now
+		}
+		f.events = nil
 		f.now = max(next, f.now+1)
 	}
 }
@@ -125,6 +160,13 @@ func (f *fixture) sendEnvelope(phone *testPhone, class node.Class, envelope *sig
 
 // sendRegistration returns the frames that the lighthouse sends until any fence has passed.
 func (f *fixture) sendRegistration(phone *testPhone, kind signaling.EnvelopeKind) []nodetest.Sent {
+	f.startRegistration(phone, kind)
+	f.output = nil
+	f.run(2 * timing.FrameLifetime)
+	return f.output
+}
+
+func (f *fixture) startRegistration(phone *testPhone, kind signaling.EnvelopeKind) {
 	envelope := signaling.Envelope{Kind: kind, Resume: phone.reply.Resume, Salt: signaling.Salt{1}}
 	if kind == signaling.EnvelopeFull {
 		var err error
@@ -137,9 +179,6 @@ func (f *fixture) sendRegistration(phone *testPhone, kind signaling.EnvelopeKind
 	}
 	phone.registration.RequestID++
 	f.sendEnvelope(phone, node.ClassRegister, &envelope, phone.registration.Append(nil, kind))
-	f.output = nil
-	f.run(2 * timing.FrameLifetime)
-	return f.output
 }
 
 func (f *fixture) register(phone *testPhone, kind signaling.EnvelopeKind) *testPhone {
@@ -169,14 +208,44 @@ func (f *fixture) openDelivery(phone *testPhone, sent nodetest.Sent) signaling.D
 	return delivery
 }
 
-func (f *fixture) takeDelivery(phone *testPhone) signaling.Delivery {
-	return f.openDelivery(phone, f.network.TakeOne(f.t))
+// openDeliveries returns the deliveries to phone among sent.
+func (f *fixture) openDeliveries(phone *testPhone, sent []nodetest.Sent) (deliveries []signaling.Delivery) {
+	for _, frame := range sent {
+		if down := new(wire.Down); frame.To == spineRouter.ID && down.Parse(frame.Payload, topology.Spine) && handle.Spine(down.Route) == phone.spineHandle {
+			deliveries = append(deliveries, f.openDelivery(phone, frame))
+		}
+	}
+	return deliveries
 }
 
+// takeDelivery returns the only frame for phone, and discards the others.
+func (f *fixture) takeDelivery(phone *testPhone) signaling.Delivery {
+	f.t.Helper()
+	deliveries := f.openDeliveries(phone, f.network.TakeSent())
+	require.Len(f.t, deliveries, 1)
+	return deliveries[0]
+}
+
+// newInvite returns the only fragment of a new attempt, whose cancel secret follows from its Tag.
 func (f *fixture) newInvite(callee *testPhone) *signaling.Submission {
 	box, err := signaling.SealBox(topology.GroupKey{PublicKey: f.publicKey}, callee.privateKey.GetID(), f.Random)
 	require.NoError(f.t, err)
-	return &signaling.Submission{Kind: signaling.KindInvite, Tag: 7, Age: time.Second, CalleeGroup: 1, Callee: box, Body: signaling.PadBody([]byte("invite"))}
+	invite := &signaling.Submission{Kind: signaling.KindInvite, Tag: f.Random.Uint32(), Age: time.Second, CalleeGroup: 1, Callee: box}
+	callID := newCancel(invite).GetCallID()
+	invite.Body = signaling.PadBody(slices.Concat([]byte{1}, callID[:], []byte{0, 1}))
+	return invite
+}
+
+func newCancel(invite *signaling.Submission) *signaling.Submission {
+	cancel := *invite
+	cancel.Body = signaling.PadBody(binary.BigEndian.AppendUint32([]byte{3}, invite.Tag))
+	return &cancel
+}
+
+func newInviteRefresh(invite *signaling.Submission) *signaling.Submission {
+	refresh := *invite
+	refresh.Kind, refresh.CallID, refresh.Body = signaling.KindInviteRefresh, invite.GetCallID(), nil
+	return &refresh
 }
 
 func (f *fixture) submit(phone *testPhone, class node.Class, submission *signaling.Submission) {

@@ -106,13 +106,19 @@ func TestCallLeavesNoCopy(t *testing.T) {
 	peer := f.takeDelivery(callee).From
 	f.network.RequireNoAllocation(t, func() { f.HandleFrame(f.now, f.lastFrame) })
 	f.submitInCall(callee, peer)
+	for range 8 { // The log of recent messages reuses these entries.
+		f.HandleFrame(f.now, f.lastFrame)
+	}
+	f.run(2 * timing.RedeliveryWindow)
+	f.submitInCall(callee, peer)
 	f.network.RequireNoAllocation(t, func() { f.HandleFrame(f.now, f.lastFrame) })
 
 	f.run(1)
 	require.Zero(t, f.buffers)
-	require.NotZero(t, f.boxes.entries)
-	f.run(timing.BoxRetention)
-	require.Zero(t, f.boxes)
+	id := callee.privateKey.GetID()
+	require.True(t, f.calls.HasAttempts(&id))
+	f.run(timing.AttemptRetention)
+	require.False(t, f.calls.HasAttempts(&id))
 }
 
 func TestPeerHandleFollowsARoamAndEndsWithTheTenure(t *testing.T) {
@@ -166,7 +172,11 @@ func TestNoFrameOutlivesCoreLifetime(t *testing.T) {
 	require.InDelta(t, timing.CoreLifetime, f.sendRegistration(f.newPhone(3), full)[0].Deadline.Sub(start), float64(timing.CommitNoticeDelay))
 	caller, callee := f.register(f.newPhone(1), full), f.register(f.newPhone(2), full)
 	f.submit(caller, node.ClassInvite, f.newInvite(callee))
-	require.Equal(t, f.now.Add(timing.CoreLifetime), f.network.TakeOne(t).Deadline)
+	sent := f.network.TakeSent()
+	require.Len(t, sent, 2, "the invite and its receipt")
+	for _, frame := range sent {
+		require.Equal(t, f.now.Add(timing.CoreLifetime), frame.Deadline)
+	}
 }
 
 func TestInviteNeedsALease(t *testing.T) {
@@ -174,22 +184,28 @@ func TestInviteNeedsALease(t *testing.T) {
 	caller, callee := f.register(f.newPhone(1), full), f.register(f.newPhone(2), full)
 	f.now = f.now.Add(timing.ReadLease)
 	f.submit(caller, node.ClassInvite, f.newInvite(callee))
-	referred := f.network.TakeOne(t)
-	require.Contains(t, f.otherMembers, referred.To, "only a member that reports a lease may get the invite")
-	require.Equal(t, f.now.Add(timing.CoreLifetime), referred.Deadline)
-
-	other := f.members[referred.To]
-	other.network.TakeSent()
-	other.core.HandleFrame(f.now, node.Frame{From: &f.view.Self, Class: referred.Class, Deadline: referred.Deadline, Payload: referred.Payload})
-	require.Empty(t, other.network.TakeSent(), "an invite is passed on once")
-	require.Equal(t, 1, other.network.GetCount(t, "no_lease"))
-
-	for _, id := range f.otherMembers {
-		f.network.Peers[id] = node.Peer{Connected: true, Healthy: true}
-	}
-	f.submit(caller, node.ClassInvite, f.newInvite(callee))
 	require.Empty(t, f.network.TakeSent())
 	require.Equal(t, 1, f.network.GetCount(t, "no_lease"))
+}
+
+func TestFollowerPassesAnInviteToTheLeaderOnce(t *testing.T) {
+	f := newFixture(t)
+	caller, callee := f.register(f.newPhone(1), full), f.register(f.newPhone(2), full)
+	leaderID := f.view.Self.ID
+	f.selectMember(false)
+	f.submit(caller, node.ClassInvite, f.newInvite(callee))
+	referred := f.network.TakeOne(t)
+	require.Equal(t, leaderID, referred.To)
+	require.Equal(t, f.now.Add(timing.CoreLifetime), referred.Deadline)
+	frame := node.Frame{From: &f.view.Self, Class: referred.Class, Deadline: referred.Deadline, Payload: referred.Payload}
+
+	f.HandleFrame(f.now, frame)
+	require.Empty(t, f.network.TakeSent(), "a second follower passes it on")
+	require.Equal(t, 1, f.network.GetCount(t, "no_leader"))
+
+	f.selectMember(true)
+	f.HandleFrame(f.now, frame)
+	require.Equal(t, signaling.KindInvite, f.takeDelivery(callee).Kind)
 }
 
 func TestFloodingCallerCannotExhaustACallee(t *testing.T) {
@@ -199,7 +215,7 @@ func TestFloodingCallerCannotExhaustACallee(t *testing.T) {
 	for range 2 * admission.CalleeLimit {
 		f.submit(flooder, node.ClassInvite, invite)
 	}
-	require.Len(t, f.network.TakeSent(), 2*admission.SenderLimits[node.ClassInvite], "as many refusals as invites, then silence")
+	require.Len(t, f.network.TakeSent(), 3*admission.SenderLimits[node.ClassInvite], "as many receipts and refusals as invites, then silence")
 	f.submit(caller, node.ClassInvite, f.newInvite(callee))
 	require.Equal(t, signaling.KindInvite, f.takeDelivery(callee).Kind)
 }
@@ -214,12 +230,22 @@ func TestHotCalleeIsCappedWhetherOrNotItExists(t *testing.T) {
 		for index := range callers {
 			callers[index] = f.register(f.newPhone(byte(index+1)), full)
 		}
-		for index := range admission.CalleeLimit {
+		for index := range 2 * admission.CalleeLimit {
 			f.submit(callers[index%len(callers)], node.ClassInvite, f.newInvite(callee))
 		}
-		require.Equal(t, exists, len(f.network.TakeSent()) > 0)
-		f.submit(callers[0], node.ClassInvite, f.newInvite(callee))
-		require.Equal(t, wire.Refusal{Reason: wire.ReasonOverload, Tag: 7}, f.takeDelivery(callers[0]).Refusal)
+		sent, receiptCount := f.network.TakeSent(), 0
+		for _, caller := range callers {
+			for _, reply := range f.openDeliveries(caller, sent) {
+				if reply.Refusal.Reason == wire.ReasonForwarded {
+					receiptCount++
+				}
+			}
+		}
+		require.Equal(t, admission.CalleeLimit, receiptCount)
+		require.Equal(t, exists, len(f.openDeliveries(callee, sent)) == admission.CalleeLimit)
+		invite := f.newInvite(callee)
+		f.submit(callers[0], node.ClassInvite, invite)
+		require.Equal(t, wire.Refusal{Reason: wire.ReasonOverload, Tag: invite.Tag}, f.takeDelivery(callers[0]).Refusal)
 	}
 }
 
@@ -227,6 +253,10 @@ func TestHotCalleeIsCappedWhetherOrNotItExists(t *testing.T) {
 func FuzzHandleFrame(f *testing.F) {
 	f.Add((&signaling.Forward{Kind: signaling.KindInvite, Body: signaling.PadBody(nil)}).Append(nil), uint8(node.ClassInvite))
 	f.Add((&signaling.Submission{Kind: signaling.KindInCall, Body: signaling.PadBody(nil)}).Append(nil), uint8(node.ClassInCall))
+	f.Add((&signaling.Submission{Kind: signaling.KindClaim, Nonce: 1}).Append(nil), uint8(node.ClassInCall))
+	f.Add((&signaling.Submission{Kind: signaling.KindInboxRequest, Tag: 1, Fetches: true, Released: []signaling.CallID{{1}}}).Append(nil), uint8(node.ClassInCall))
+	f.Add((&signaling.Forward{Kind: signaling.KindInviteRefresh}).Append(nil), uint8(node.ClassInvite))
+	f.Add((&signaling.Forward{Kind: signaling.KindInCall, IsFinal: true, Body: signaling.PadBody(nil)}).Append(nil), uint8(node.ClassInCall))
 	f.Add((&wire.Up{Route: make([]byte, handle.SpineSize), Payload: (&signaling.Envelope{Kind: full}).Append(nil)}).Append(nil, topology.Spine), uint8(node.ClassRegister))
 	f.Fuzz(func(t *testing.T, data []byte, classByte uint8) {
 		lighthouse, class := newFixture(t), node.Class(classByte)%node.ClassCount

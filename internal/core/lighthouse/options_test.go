@@ -2,6 +2,9 @@ package lighthouse
 
 import (
 	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
@@ -9,11 +12,19 @@ import (
 )
 
 func TestUnknownOptionsAreSkipped(t *testing.T) {
-	referred := referral{kind: referForward, count: 1, payload: []byte{0xff}}
+	referred := referral{kind: signaling.KindReferForward, count: 1, payload: []byte{0xff}}
 	codectest.RequireSkipsOptions(t, referred, codec.Append(nil, referred.transcode), (*referral).parse)
-	suspension := notice{kind: noticeSuspended, version: 2}
+	suspension := notice{kind: signaling.KindSuspensionNotice, version: 2}
 	codectest.RequireSkipsOptions(t, suspension, codec.Append(nil, suspension.transcode), (*notice).parse)
-	invite := inviteCopy{body: signaling.PadBody(nil)}
-	invite.header.delivery.Kind = signaling.KindInvite
-	codectest.RequireSkipsOptions(t, invite, codec.Append(nil, invite.transcode), (*inviteCopy).parse)
+}
+
+func FuzzNotice(f *testing.F) {
+	f.Add((&notice{kind: signaling.KindSuspensionNotice, version: 2}).append(nil))
+	f.Add((&notice{kind: signaling.KindTokenGoneNotice, tokenID: 3}).append(nil))
+	f.Add((&notice{kind: signaling.KindDisplacementNotice, displacement: displacementCopy{lifetime: time.Second}}).append(nil))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		if message := new(notice); message.parse(encoded) {
+			require.Equal(t, codec.SkipOptions(encoded), message.append(nil))
+		}
+	})
 }

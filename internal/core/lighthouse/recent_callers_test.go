@@ -7,14 +7,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
 func TestRecentCallersDoNotDateTheirFirstCall(t *testing.T) {
-	windowStart := clock.Time(30 * callerWindow)
-	for _, offset := range []time.Duration{0, time.Second, callerWindow - 1} {
+	windowStart := clock.Time(30 * timing.CallerWindow)
+	for _, offset := range []time.Duration{0, time.Second, timing.CallerWindow - 1} {
 		var callers recentCallers
 		now := windowStart.Add(offset)
-		callers.recordAttempt(now, 1, 1)
-		require.Equal(t, windowStart.Add(callerWindow), callers.erase(now), "offset %v", offset)
+		callers.recordFrame(now, 1, 1, true)
+		require.Equal(t, windowStart.Add(timing.CallerWindow), callers.erase(now), "offset %v", offset)
 	}
 }

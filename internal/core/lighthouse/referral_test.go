@@ -22,7 +22,7 @@ func encodeReferral(message *referral) []byte {
 
 func TestLargestReferredRegistrationFitsTheErasedBuffer(t *testing.T) {
 	registration := signaling.Registration{TokenPart: make([]byte, push.TokenPartSize)}
-	message := referral{kind: referRegistration, count: 1, resume: handle.Resume{1}, payload: registration.Append(nil, signaling.EnvelopeFull)}
+	message := referral{kind: signaling.KindReferRegistration, count: 1, resume: handle.Resume{1}, payload: registration.Append(nil, signaling.EnvelopeFull)}
 	encoded := message.append(nil)
 	require.LessOrEqual(t, len(encoded), len(buffers{}.output))
 	var parsed referral
@@ -31,7 +31,7 @@ func TestLargestReferredRegistrationFitsTheErasedBuffer(t *testing.T) {
 }
 
 func FuzzReferral(f *testing.F) {
-	for kind := referRegistration; kind <= referForward; kind++ {
+	for kind := signaling.KindReferRegistration; kind <= signaling.KindReferForward; kind++ {
 		f.Add(encodeReferral(&referral{kind: kind, count: 1, payload: []byte{1}}))
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
@@ -71,9 +71,9 @@ func TestReferralIsAcceptedOnlyFromAnOwnerOfTheSlot(t *testing.T) {
 	countDeliveries := func(formerSlot, claimedSlot uint16) int {
 		f.slotHistory = (&topology.View{Move: 2, Slots: f.view.Slots, InitialSlots: slices.Replace(slices.Clone(f.view.Slots), int(formerSlot), int(formerSlot)+1, 2)}).GetSlotHistory()
 		forward := signaling.Forward{Kind: signaling.KindInvite, Body: signaling.PadBody(nil)}
-		message := referral{kind: referDelivery, count: 1, phone: contents{locator: signaling.Locator{Prefix: locator.Prefix, Slot: claimedSlot}}, payload: forward.Append(nil)}
+		message := referral{kind: signaling.KindReferDelivery, count: 1, phone: contents{locator: signaling.Locator{Prefix: locator.Prefix, Slot: claimedSlot}}, payload: forward.Append(nil)}
 		f.HandleFrame(f.now, node.Frame{From: &otherLighthouse, Class: node.ClassInvite, Deadline: f.now.Add(time.Second), Payload: encodeReferral(&message)})
-		return len(f.network.TakeSent())
+		return len(f.openDeliveries(callee, f.network.TakeSent()))
 	}
 	require.Zero(t, countDeliveries(otherSlot, locator.Slot))
 	require.Zero(t, countDeliveries(otherSlot, otherSlot))

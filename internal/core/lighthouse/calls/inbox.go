@@ -167,11 +167,14 @@ func (l *Leader) newResponse(now clock.Time, id *identity.ID, record *inbox.Reco
 	}
 }
 
-// reportEndedAttempt sends a record that no process can claim any more, unless a fetch is about to return it.
-func (l *Leader) reportEndedAttempt(now clock.Time, id *identity.ID, record *inbox.Record) {
-	hasEnded := record.Kind == inbox.KindEnd || !isUndecided(record) && record.Nonce == 0
-	fetch := l.requests.byKey.Get(requestKey{identity: *id, kind: signaling.KindInboxRequest})
-	if hasEnded && len(record.Body) > 0 && (fetch == nil || !fetch.Fetches || fetch.Cursor >= record.Sequence) {
+// reportEndedAttempt sends an end record, or once the record of a recent attempt that no process can claim any more.
+func (l *Leader) reportEndedAttempt(now clock.Time, id *identity.ID, record *inbox.Record, tracked *trackedAttempt) {
+	hasEnded := len(record.Body) > 0 && !isUndecided(record) && record.Nonce == 0
+	switch {
+	case record.Kind == inbox.KindEnd:
+		l.sendUnsolicited(now, id, record, 0)
+	case hasEnded && tracked != nil && !tracked.State.isReported:
+		tracked.State.isReported = true
 		l.sendUnsolicited(now, id, record, 0)
 	}
 }
@@ -184,11 +187,17 @@ func (l *Leader) sendUnsolicited(now clock.Time, id *identity.ID, record *inbox.
 }
 
 // HandleRefresh brings a phone that stays awake the records that wait for it.
-func (l *Leader) HandleRefresh(now clock.Time, id *identity.ID) {
-	l.proposeRequest(now, &Request{Identity: *id, Submission: signaling.Submission{Fetches: true}})
-	if record, _ := l.findNextReport(now, id, 0, 0); record.State != signaling.RecordNone || l.Replica.GetDroppedCount(id) > 0 {
-		l.sendUnsolicited(now, id, &record, wire.FlagDeferrable)
+func (l *Leader) HandleRefresh(now clock.Time, id *identity.ID, tenure uint64) {
+	if l.HasRecords(now, id, 0) {
+		request := Request{Submission: signaling.Submission{Kind: signaling.KindInboxResponse, Fetches: true}, Identity: *id, Tenure: tenure}
+		l.proposeRequest(now, &request)
+		l.answerOrWait(now, &request)
 	}
+}
+
+func (l *Leader) answerRefresh(now clock.Time, id *identity.ID) {
+	record, _ := l.findNextReport(now, id, 0, 0)
+	l.sendUnsolicited(now, id, &record, wire.FlagDeferrable)
 }
 
 // FindClaimedCall returns the ID of the claimed record of id that has prefix. Any member may call it.

@@ -54,9 +54,9 @@ type attemptState struct {
 	// isScreened is set once owesPush has had its first value.
 	isScreened bool
 	// owesPush is set from the first sight of an undecided attempt until its first push, or the callee's response.
-	owesPush   bool
-	isAppended bool
-	pushCount  int
+	owesPush               bool
+	isAppended, isReported bool
+	pushCount              int
 	// wakeIncarnation is that of the registration that has claimed the attempt, or zero.
 	wakeIncarnation uint64
 }
@@ -125,14 +125,14 @@ func (l *Leader) proposeChange(now clock.Time, id *identity.ID, record *inbox.Re
 
 // handleCommit follows each proposed change, also a void one.
 func (l *Leader) handleCommit(now clock.Time, id *identity.ID, callID signaling.CallID) {
-	record := l.lookupRecord(id, callID)
-	if tracked := l.findAttempt(id, callID); tracked != nil && !isUndecided(&record) && !tracked.State.owesPush {
+	record, tracked := l.lookupRecord(id, callID), l.findAttempt(id, callID)
+	if tracked != nil && !isUndecided(&record) && !tracked.State.owesPush {
 		l.attempts.Schedule(tracked, clock.Never)
 	}
-	l.reportEndedAttempt(now, id, &record)
+	l.reportEndedAttempt(now, id, &record, tracked)
 	for _, key := range [...]requestKey{
 		{*id, signaling.KindClaim, callID}, {*id, signaling.KindInCall, callID},
-		{identity: *id, kind: signaling.KindInboxRequest}, {identity: *id, kind: signaling.KindSuspension},
+		{identity: *id, kind: signaling.KindInboxRequest}, {identity: *id, kind: signaling.KindInboxResponse}, {identity: *id, kind: signaling.KindSuspension},
 	} {
 		if waiting := l.requests.byKey.Get(key); waiting != nil && l.answerRequest(now, &waiting.Request) {
 			l.requests.remove(waiting)

@@ -18,7 +18,8 @@ import (
 // its answer with a retransmission.
 const maxWaitingRequests = 1 << 15
 
-// Request is a claim, inbox request or suspension from the phone that holds Tenure of Identity.
+// Request is a claim, inbox request or suspension from the phone that holds Tenure of Identity. The fetch that the leader makes
+// for a refresh has signaling.KindInboxResponse.
 type Request struct {
 	signaling.Submission
 	Identity identity.ID
@@ -102,6 +103,8 @@ func (l *Leader) answerRequest(now clock.Time, request *Request) bool {
 			Kind: signaling.KindSuspension, Version: request.Version, Token: binding.PushToken.GetStatus(), HasRecords: l.HasRecords(now, &request.Identity, 0),
 		}
 		l.Downlink.SendDelivery(&request.Route, &reply, downlink.NewCallFraming(now, request.Flags))
+	case request.Kind == signaling.KindInboxResponse:
+		l.answerRefresh(now, &request.Identity)
 	default:
 		l.answerInboxRequest(now, request, &binding)
 	}

@@ -3,13 +3,12 @@
 package redelivery
 
 import (
-	"slices"
-
 	"github.com/vanterra/mist/internal/core/erasable"
 	"github.com/vanterra/mist/internal/core/lighthouse/timer"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/handle"
 	"github.com/vanterra/mist/internal/protocol/identity"
+	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
@@ -25,85 +24,95 @@ type Message struct {
 	// Version and Tenure are those of that binding.
 	Version, Tenure uint64
 	From            handle.Peer
-	Body            []byte
 	// Deadline and ConfirmationTime are those of the frame. Add rounds them down.
 	Deadline, ConfirmationTime clock.Time
 }
 
-// mailbox holds the messages for one recipient, the oldest first.
-type mailbox struct {
-	timer.Timer
-	recipient identity.ID
-	messages  []storedMessage
-}
-
-type storedMessage struct {
+// entry is zero but for next while it is free.
+type entry struct {
 	Message
+	recipient   identity.ID
 	erasureTime clock.Time
+	body        [signaling.MaxBodySize]byte
+	bodySize    int
+	// next follows in the log or the free list, and nextOfRecipient in the recipient's chain.
+	next, nextOfRecipient *entry
 }
 
-// Log holds each message for at least timing.RedeliveryWindow. Its zero value is empty.
+// chain lists entries, the oldest first.
+type chain struct {
+	first, last *entry
+	length      int
+}
+
+// Log holds each message for at least timing.RedeliveryWindow. It reuses its entries, so it leaves no copy in garbage-collected
+// memory. Its zero value is empty.
 type Log struct {
-	mailboxes    erasable.Map[identity.ID, *mailbox]
-	timers       timer.Queue[*mailbox]
-	messageCount int
+	entries     chain
+	byRecipient erasable.Map[identity.ID, chain]
+	free        *entry
 }
 
-// Add copies message, unless the log is full.
-func (l *Log) Add(now clock.Time, recipient *identity.ID, message Message) {
-	if l.messageCount == maxMessageCount {
+// Add copies message and body, unless the log or the recipient's share of it is full.
+func (l *Log) Add(now clock.Time, recipient *identity.ID, message Message, body []byte) {
+	own := l.byRecipient.Get(*recipient)
+	if l.entries.length == maxMessageCount || own.length == maxMessagesPerRecipient {
 		return
 	}
-	erasureTime := timer.RoundUp(now.Add(timing.RedeliveryWindow))
-	box := l.mailboxes.Get(*recipient)
-	if box == nil {
-		box = &mailbox{recipient: *recipient}
-		l.mailboxes.Set(*recipient, box)
-		l.timers.Set(box, erasureTime)
-	} else if len(box.messages) == maxMessagesPerRecipient {
-		l.eraseOldest(box)
+	added := l.free
+	if added == nil {
+		added = new(entry)
 	}
-	message.Body = slices.Clone(message.Body)
+	l.free, added.next = added.next, nil
 	message.Deadline, message.ConfirmationTime = timer.RoundDown(message.Deadline), min(message.ConfirmationTime, timer.RoundDown(now))
-	box.messages = append(box.messages, storedMessage{message, erasureTime})
-	l.messageCount++
+	added.Message, added.recipient, added.erasureTime = message, *recipient, timer.RoundUp(now.Add(timing.RedeliveryWindow))
+	added.bodySize = copy(added.body[:], body)
+	if l.entries.length == 0 {
+		l.entries.first = added
+	} else {
+		l.entries.last.next = added
+	}
+	if own.length == 0 {
+		own.first = added
+	} else {
+		own.last.nextOfRecipient = added
+	}
+	l.entries.last, own.last = added, added
+	l.entries.length++
+	own.length++
+	l.byRecipient.Set(*recipient, own)
 }
 
 // HasMessages reports whether the log holds a message for recipient.
-func (l *Log) HasMessages(recipient *identity.ID) bool { return l.mailboxes.Get(*recipient) != nil }
+func (l *Log) HasMessages(recipient *identity.ID) bool {
+	return l.byRecipient.Get(*recipient).length > 0
+}
 
 // Redeliver calls send for each message of tenure that went down an earlier version, and records the new version.
-func (l *Log) Redeliver(recipient *identity.ID, version, tenure uint64, send func(*Message)) {
-	box := l.mailboxes.Get(*recipient)
-	if box == nil {
-		return
-	}
-	for index := range box.messages {
-		if message := &box.messages[index].Message; message.Tenure == tenure && message.Version < version {
-			message.Version = version
-			send(message)
+func (l *Log) Redeliver(recipient *identity.ID, version, tenure uint64, send func(message *Message, body []byte)) {
+	for logged := l.byRecipient.Get(*recipient).first; logged != nil; logged = logged.nextOfRecipient {
+		if logged.Tenure == tenure && logged.Version < version {
+			logged.Version = version
+			send(&logged.Message, logged.body[:logged.bodySize])
 		}
 	}
 }
 
 // Advance erases the expired messages, and returns when it must run again.
 func (l *Log) Advance(now clock.Time) clock.Time {
-	for box := range l.timers.IterateDue(now) {
-		for len(box.messages) > 0 && now >= box.messages[0].erasureTime {
-			l.eraseOldest(box)
+	for ; l.entries.length > 0; l.entries.length-- {
+		oldest := l.entries.first
+		if now < oldest.erasureTime {
+			return oldest.erasureTime
 		}
-		if len(box.messages) > 0 {
-			l.timers.Set(box, box.messages[0].erasureTime)
+		if own := l.byRecipient.Get(oldest.recipient); own.length > 1 {
+			l.byRecipient.Set(oldest.recipient, chain{oldest.nextOfRecipient, own.last, own.length - 1})
 		} else {
-			l.mailboxes.Delete(box.recipient)
-			*box = mailbox{}
+			l.byRecipient.Delete(oldest.recipient)
 		}
+		l.entries.first = oldest.next
+		*oldest = entry{next: l.free}
+		l.free = oldest
 	}
-	return l.timers.GetNextTime()
-}
-
-func (l *Log) eraseOldest(box *mailbox) {
-	clear(box.messages[0].Body)
-	box.messages = slices.Delete(box.messages, 0, 1)
-	l.messageCount--
+	return clock.Never
 }

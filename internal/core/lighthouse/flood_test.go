@@ -1,0 +1,156 @@
+package lighthouse
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/mist/internal/core/admission"
+	"github.com/vanterra/mist/internal/core/lighthouse/inbox"
+	"github.com/vanterra/mist/internal/core/node"
+	"github.com/vanterra/mist/internal/protocol/identity/signaling"
+	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/testutil/knownissue"
+)
+
+// The fixture has one member, so each three flooders stand for one that uses all members of its group.
+func TestFewCallersCannotExhaustACallee(t *testing.T) {
+	for name, reusesAttempt := range map[string]bool{"new attempts": false, "retransmissions of one attempt": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newCallFixture(t)
+			flooders, invites := make([]*testPhone, 12), make([]*signaling.Submission, 12)
+			for index := range flooders {
+				flooders[index], invites[index] = f.register(f.newPhone(byte(3+index)), full), f.newInvite(f.callee)
+			}
+			f.runUntilNextCallerWindow()
+			roundCount := 1
+			if reusesAttempt {
+				roundCount = 8 // The flooders first use up their frames of priority.
+			}
+			for range roundCount {
+				f.run(timing.QuotaWindow)
+				for index, flooder := range flooders {
+					for range admission.SenderLimits[node.ClassInvite] {
+						if !reusesAttempt {
+							invites[index] = f.newInvite(f.callee)
+						}
+						f.submit(flooder, node.ClassInvite, invites[index])
+					}
+				}
+			}
+			f.network.TakeSent()
+			f.requireRing(f.newInvite(f.callee))
+		})
+	}
+}
+
+func (f *fixture) runUntilNextCallerWindow() {
+	f.run(timing.CallerWindow - f.now.Sub(0)%timing.CallerWindow)
+}
+
+// floodFromAllMembers sends callee each flooder's whole quota through each member, and runs for timing.QuotaWindow.
+func (f *callFixture) floodFromAllMembers(flooders ...*testPhone) {
+	invite := f.newInvite(f.callee)
+	for range admission.SenderLimits[node.ClassInvite] {
+		for _, router := range groupRouters {
+			f.Lighthouse = f.members[router.ID].core
+			for _, flooder := range flooders {
+				invite.Tag = f.Random.Uint32()
+				f.Random.Fill(invite.Body[1:17])
+				f.submit(flooder, node.ClassInvite, invite)
+			}
+		}
+		f.run(timing.QuotaWindow / time.Duration(admission.SenderLimits[node.ClassInvite]))
+	}
+	f.selectMember(true)
+	f.output = nil
+}
+
+// isRecordKeptAfterFlood stores one call amid those of flooderCount callers. They use every member of their group, at the end
+// of one timing.CallerWindow and the start of the next.
+func isRecordKeptAfterFlood(t *testing.T, flooderCount int) bool {
+	f := newCallFixture(t)
+	f.suspendCallee()
+	var flooders []*testPhone
+	for index := range flooderCount {
+		flooders = append(flooders, f.register(f.newPhone(byte(3+index)), full))
+	}
+	f.runUntilNextCallerWindow()
+	f.run(timing.CallerWindow - timing.QuotaWindow - time.Second)
+	invite := f.newInvite(f.callee)
+	f.exchange(f.caller, invite)
+	f.floodFromAllMembers(flooders...)
+	f.floodFromAllMembers(flooders...)
+	return len(f.lookupRecord(invite).Body) > 0
+}
+
+func TestOneCallerCannotEvictARecord(t *testing.T) {
+	require.True(t, isRecordKeptAfterFlood(t, 1), "the first caller's record is evicted")
+}
+
+func TestTwoCallersCannotEvictARecord(t *testing.T) {
+	knownissue.ExpectFailure(t, "the first caller's record is evicted", func(t *testing.T) {
+		require.True(t, isRecordKeptAfterFlood(t, 2), "the first caller's record is evicted")
+	})
+}
+
+// The flood outlasts the retention of call IDs, so the callee's inbox reaches its largest size.
+func TestCallToASleepingPhoneRingsDuringAnEndlessFlood(t *testing.T) {
+	f := newCallFixture(t)
+	flooder := f.register(f.newPhone(3), full)
+	f.suspendCallee()
+	floodDuration := 2 * timing.CallerWindow
+	if testing.Short() {
+		floodDuration = 30 * time.Second
+	}
+	start := f.now
+	for f.now.Sub(start) < floodDuration {
+		f.floodFromAllMembers(flooder)
+	}
+	require.LessOrEqual(t, len(f.pushTimes), 10+int(floodDuration/timing.PushRefillInterval), "the gateway's limit")
+	require.Len(t, slices.Collect(f.replica.IterateRecords(&f.calleeID)), inbox.MaxRecordCount)
+	t.Logf("pushes: %d; inboxes: %+v", len(f.pushTimes), f.replica.GetInboxTotals())
+
+	f.run(timing.PushMergeTime + time.Second)
+	invite, dialTime := f.newInvite(f.callee), f.now
+	f.exchange(f.caller, invite)
+	require.InDelta(t, 0, f.pushTimes[len(f.pushTimes)-1].Sub(dialTime), float64(time.Millisecond), "the push is delayed")
+	f.floodFromAllMembers(flooder)
+	deliveries := f.wakeCallee(testNonce)
+	require.Less(t, len(deliveries), 40, "one registration draws too many frames")
+	index := slices.IndexFunc(deliveries, func(delivery signaling.Delivery) bool { return slices.Equal(delivery.Body, invite.Body) })
+	require.GreaterOrEqual(t, index, 0, "the invite is not delivered")
+	require.Equal(t, testNonce, deliveries[index].Nonce)
+}
+
+func TestFloodDoesNotDelayARegistration(t *testing.T) {
+	f := newCallFixture(t)
+	flooder := f.register(f.newPhone(3), full)
+	f.suspendCallee()
+	f.floodFromAllMembers(flooder)
+	f.caller.registration.Takeover = false
+	f.startRegistration(f.caller, resumed)
+	for range topology.LighthouseGroupSize {
+		f.submit(flooder, node.ClassInvite, f.newInvite(f.callee))
+	}
+	f.run(timing.ProposalInterval + time.Millisecond)
+	require.Equal(t, signaling.KindRegistration, f.openDeliveries(f.caller, f.output)[0].Kind)
+}
+
+func TestRetransmissionsKeepTheirPriorityAndCallersAreErased(t *testing.T) {
+	f := newFixture(t)
+	caller, callee := f.register(f.newPhone(1), full), f.register(f.newPhone(2), full)
+	for _, tag := range []uint32{0, 1, 2, 0, 2, 1} {
+		invite := f.newInvite(callee)
+		invite.CalleeGroup, invite.Tag = otherLighthouse.Group, tag
+		f.submit(caller, node.ClassInvite, invite)
+		var forward signaling.Forward
+		require.True(t, forward.Parse(f.network.TakeOne(t).Payload))
+		require.Equal(t, tag == 2, forward.IsLowPriority, "tag %d", tag)
+	}
+	f.run(timing.CallerWindow + time.Second)
+	require.Zero(t, f.callers)
+}
