@@ -132,13 +132,42 @@ func TestClaimThatATakeoverPrecedesIsVoid(t *testing.T) {
 	require.Equal(t, signaling.RecordNone, f.lookupRecord(invite).State)
 }
 
-func TestNewLeaderGrantsOnlyAfterAnotherTransmission(t *testing.T) {
+func TestNewLeaderGrantsByTheCopyOfATransmission(t *testing.T) {
 	f := newCallFixture(t)
 	invite := f.newInvite(f.callee)
+	claim := newClaim(invite, testNonce, f.deliverInvite(invite))
+	f.changeLeader()
+	f.exchange(f.callee, claim)
+	f.requireGrant(signaling.RecordClaimed, testNonce)
+	f.run(timing.MaxFrameLifetime - 3*time.Second)
+	f.exchange(f.callee, claim)
+	require.Empty(t, f.toCallee)
+}
+
+func TestInviteThatArrivesDuringAnElectionIsDeliveredByItsWinner(t *testing.T) {
+	f := newCallFixture(t)
+	f.replica.Drain()
+	f.selectMember(false)
+	for id, peer := range f.network.Peers {
+		peer.Leader = false
+		f.network.Peers[id] = peer
+	}
+	f.submit(f.caller, node.ClassInvite, f.newInvite(f.callee))
+	f.collect(time.Second)
+	require.Contains(t, listKinds(f.toCallee), signaling.KindInvite)
+	require.Empty(t, f.toCaller, "a member that does not lead sends a receipt")
+}
+
+func TestNewLeaderWithoutACopyGrantsOnlyAfterAnotherTransmission(t *testing.T) {
+	f := newCallFixture(t)
+	invite := f.newInvite(f.callee)
+	f.dropsInviteCopies = true
 	claim := f.requireRing(invite)
 	f.changeLeader()
 	f.exchange(f.callee, claim)
 	require.Empty(t, f.toCallee)
+	f.exchange(f.callee, &signaling.Submission{Kind: signaling.KindInboxRequest, Tag: 1, Nonce: testNonce, Fetches: true})
+	require.Empty(t, f.toCallee, "a report would make the phone release its claim")
 	f.exchange(f.caller, newInviteRefresh(invite))
 	require.Equal(t, wire.ReasonResend, f.toCaller[0].Refusal.Reason)
 	f.deliverInvite(invite)

@@ -104,7 +104,7 @@ func (l *Lighthouse) sealPeerHandle(forward *signaling.Forward, senderGroup topo
 	return sealed
 }
 
-// recordRegistration must be called for each new version of a binding.
+// recordRegistration must be called for each new version of a binding. A further call repeats no message.
 func (l *Lighthouse) recordRegistration(id *identity.ID) {
 	if l.deliveries.HasMessages(id) || l.calls.HasAttempts(id) {
 		l.registeredIDs = append(l.registeredIDs, *id)
@@ -145,21 +145,29 @@ func (l *Lighthouse) openInvite(now clock.Time, forward *signaling.Forward, sour
 	l.deliverInvite(now, forward, &callee, source)
 }
 
+// deliverInvite keeps the transmission for the next leader unless this member can serve it. The caller then gets no receipt.
 func (l *Lighthouse) deliverInvite(now clock.Time, forward *signaling.Forward, callee *signaling.Locator, source forwardSource) {
-	switch {
-	case l.referIfMoved(&contents{locator: *callee}, forward, source):
-	case !l.replica.HasLease(now):
-		l.Metrics.CountDrop("no_lease")
-	case !l.hasRevocations:
+	if l.referIfMoved(&contents{locator: *callee}, forward, source) {
+		return
+	}
+	if !l.hasRevocations {
 		l.Metrics.CountDrop("revocations_behind")
-	default:
-		transmission := attempt.Transmission{
-			Callee: *callee, Forward: forward, From: l.sealPeerHandle(forward, source.group),
-			Deadline: source.deadline, ConfirmationTime: l.Network.GetConfirmationTime(), IsBoxOpened: source.referralCount == 0,
-		}
-		if reason := l.calls.HandleTransmission(now, &transmission); reason != 0 {
-			l.answerForward(now, forward, source.group, reason)
-		}
+		return
+	}
+	transmission := l.newTransmission(forward, callee, source)
+	reply, isNews := l.calls.HandleTransmission(now, &transmission)
+	if isNews {
+		l.sendCopies(forward, callee, source)
+	}
+	if reply != 0 {
+		l.answerForward(now, forward, source.group, reply)
+	}
+}
+
+func (l *Lighthouse) newTransmission(forward *signaling.Forward, callee *signaling.Locator, source forwardSource) attempt.Transmission {
+	return attempt.Transmission{
+		Callee: *callee, Forward: forward, From: l.sealPeerHandle(forward, source.group),
+		Deadline: source.deadline, ConfirmationTime: l.Network.GetConfirmationTime(), IsBoxOpened: source.referralCount == 0,
 	}
 }
 

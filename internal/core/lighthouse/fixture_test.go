@@ -39,18 +39,6 @@ type member struct {
 	network *nodetest.Network
 }
 
-// leaderNetwork adds the selection of a leader.
-type leaderNetwork struct{ *nodetest.Network }
-
-func (n leaderNetwork) Select(level topology.Level, group topology.GroupID, policy node.Policy) (topology.RouterID, bool) {
-	for id, peer := range n.Peers {
-		if policy == node.SelectLeader && peer.Leader {
-			return id, true
-		}
-	}
-	return n.Network.Select(level, group, policy)
-}
-
 // fixture is the leading lighthouse of a group that holds every slot.
 type fixture struct {
 	*Lighthouse
@@ -64,6 +52,8 @@ type fixture struct {
 	wallTime  time.Time
 	// lastFrame is the frame of the latest sendEnvelope.
 	lastFrame node.Frame
+	// dropsInviteCopies makes run lose the invites between members.
+	dropsInviteCopies bool
 	// events holds input that run passes to the members.
 	events []func()
 }
@@ -85,7 +75,6 @@ func newFixture(t testing.TB) *fixture {
 		network.View.Slots = slices.Repeat([]topology.GroupID{1}, topology.SlotCount)
 		network.View.Authorities = []ed25519.PublicKey{authorityKey.Public().(ed25519.PublicKey)}
 		environment := network.NewEnvironment()
-		environment.Network = leaderNetwork{network}
 		environment.ReadWallClock = func() time.Time { return f.wallTime }
 		replica, err := registry.New(environment, network.View, new(registrytest.Storage))
 		require.NoError(t, err)
@@ -126,6 +115,9 @@ func (f *fixture) run(duration time.Duration) {
 			f.advertiseLeader(groupRouters[index].ID)
 			for _, sent := range sender.network.TakeSent() {
 				if receiver, isMember := f.members[sent.To]; isMember {
+					if f.dropsInviteCopies && sent.Class == node.ClassInvite {
+						continue
+					}
 					receiver.core.HandleFrame(f.now, node.Frame{From: &groupRouters[index], Class: sent.Class, Deadline: sent.Deadline, Payload: sent.Payload})
 					next = f.now
 				} else if isTombstone := sent.To == spineRouter.ID && sent.Class == node.ClassControl && sent.Payload[0] == tombstoneOptionType; !isTombstone {
@@ -206,6 +198,11 @@ func (f *fixture) openDelivery(phone *testPhone, sent nodetest.Sent) signaling.D
 		require.Contains(f.t, []uint16{wire.RegistrationReplySize, wire.CallReplySize}, down.PaddedSize)
 	}
 	return delivery
+}
+
+// takeSent returns the frames that have left the group.
+func (f *fixture) takeSent() []nodetest.Sent {
+	return slices.DeleteFunc(f.network.TakeSent(), func(sent nodetest.Sent) bool { return slices.Contains(f.otherMembers, sent.To) })
 }
 
 // openDeliveries returns the deliveries to phone among sent.

@@ -76,6 +76,7 @@ func TestNewLeaderWaitsForTheCallerOfAPendingRecord(t *testing.T) {
 	for _, isWaiting := range []bool{true, false} {
 		f := newCallFixture(t)
 		f.suspendCallee()
+		f.dropsInviteCopies = true
 		invite := f.newInvite(f.callee)
 		f.exchange(f.caller, invite)
 		f.changeLeader()

@@ -173,7 +173,7 @@ func TestNoFrameOutlivesCoreLifetime(t *testing.T) {
 	caller, callee := f.register(f.newPhone(1), full), f.register(f.newPhone(2), full)
 	f.submit(caller, node.ClassInvite, f.newInvite(callee))
 	sent := f.network.TakeSent()
-	require.Len(t, sent, 2, "the invite and its receipt")
+	require.Len(t, sent, 4, "the invite, its copies and its receipt")
 	for _, frame := range sent {
 		require.Equal(t, f.now.Add(timing.CoreLifetime), frame.Deadline)
 	}
@@ -184,8 +184,8 @@ func TestInviteNeedsALease(t *testing.T) {
 	caller, callee := f.register(f.newPhone(1), full), f.register(f.newPhone(2), full)
 	f.now = f.now.Add(timing.ReadLease)
 	f.submit(caller, node.ClassInvite, f.newInvite(callee))
-	require.Empty(t, f.network.TakeSent())
-	require.Equal(t, 1, f.network.GetCount(t, "no_lease"))
+	require.Empty(t, f.takeSent())
+	require.Equal(t, 1, f.network.GetCount(t, "no_leader"))
 }
 
 func TestFollowerPassesAnInviteToTheLeaderOnce(t *testing.T) {
@@ -200,7 +200,7 @@ func TestFollowerPassesAnInviteToTheLeaderOnce(t *testing.T) {
 	frame := node.Frame{From: &f.view.Self, Class: referred.Class, Deadline: referred.Deadline, Payload: referred.Payload}
 
 	f.HandleFrame(f.now, frame)
-	require.Empty(t, f.network.TakeSent(), "a second follower passes it on")
+	require.Empty(t, f.takeSent())
 	require.Equal(t, 1, f.network.GetCount(t, "no_leader"))
 
 	f.selectMember(true)
@@ -215,7 +215,7 @@ func TestFloodingCallerCannotExhaustACallee(t *testing.T) {
 	for range 2 * admission.CalleeLimit {
 		f.submit(flooder, node.ClassInvite, invite)
 	}
-	require.Len(t, f.network.TakeSent(), 3*admission.SenderLimits[node.ClassInvite], "as many receipts and refusals as invites, then silence")
+	require.Len(t, f.takeSent(), 3*admission.SenderLimits[node.ClassInvite], "as many receipts and refusals as invites, then silence")
 	f.submit(caller, node.ClassInvite, f.newInvite(callee))
 	require.Equal(t, signaling.KindInvite, f.takeDelivery(callee).Kind)
 }

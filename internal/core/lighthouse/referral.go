@@ -27,7 +27,7 @@ type referral struct {
 	// resume is sealed by the group to which the phone sends its refreshes.
 	resume handle.Resume // KindReferRegistration
 	// phone has the locator, tenure and issueMinute of the sender or recipient.
-	phone contents    // KindReferSubmission, KindReferDelivery
+	phone contents    // KindReferSubmission, KindReferDelivery, KindReferCopy
 	peer  handle.Peer // KindReferPeerHandle
 	// senderGroup has sealed the From of a forward.
 	senderGroup topology.GroupID
@@ -35,14 +35,14 @@ type referral struct {
 }
 
 func (r *referral) hasPhone() bool {
-	return r.kind == signaling.KindReferSubmission || r.kind == signaling.KindReferDelivery
+	return r.kind == signaling.KindReferSubmission || r.kind == signaling.KindReferDelivery || r.kind == signaling.KindReferCopy
 }
 
 func (r *referral) transcode(c *codec.Codec) {
 	codec.Uint8(c, &r.kind)
 	codec.Uint8(c, &r.count)
 	codec.Uint8(c, &r.flags)
-	c.Require(r.kind >= signaling.KindReferRegistration && r.kind <= signaling.KindReferForward && r.flags&^wire.PhoneFlags == 0)
+	c.Require(r.kind >= signaling.KindReferRegistration && r.kind <= signaling.KindReferCopy && r.flags&^wire.PhoneFlags == 0)
 	if r.kind <= signaling.KindReferSubmission {
 		codec.Uint16(c, &r.route.SpineGroup)
 		c.Array(r.route.SpineHandle[:])
@@ -124,25 +124,42 @@ func (l *Lighthouse) sendReferral(group topology.GroupID, message *referral, cla
 	l.Network.Forward(route, class, deadline, message.append(l.buffers.output[:0]))
 }
 
-// referToLeader passes message on, unless another member has done so. Its sender may reach no other member than this one.
-func (l *Lighthouse) referToLeader(message *referral, class node.Class, deadline clock.Time, isFromMember bool) {
-	member, found := l.Network.Select(topology.Lighthouse, l.view.Self.Group, node.SelectLeader)
-	if !found || !l.Network.GetPeer(member).Leader || isFromMember {
-		l.Metrics.CountDrop("no_leader")
-		return
+// findLeader returns the other member that leads, if it answers.
+func (l *Lighthouse) findLeader() (topology.RouterID, bool) {
+	for _, member := range l.otherMembers {
+		if peer := l.Network.GetPeer(member); peer.Leader && peer.Healthy {
+			return member, true
+		}
 	}
-	l.Network.Send(member, class, deadline, message.append(l.buffers.output[:0]))
+	return 0, false
 }
 
-// passToLeader reports whether forward needs the leader and this member is a follower, and then refers it.
+// passToLeader reports whether it has referred forward, which only the leader can handle. Its sender may reach no other member
+// than this one. No forward passes between members twice.
 func (l *Lighthouse) passToLeader(kind signaling.Kind, recipient *contents, forward *signaling.Forward, source forwardSource) bool {
-	if !needsLeader(forward) || l.replica.IsLeader() {
+	if !needsLeader(forward) || l.replica.IsLeader() || source.isFromMember {
 		return false
 	}
-	message := l.newForwardReferral(kind, forward, source)
-	message.phone = *recipient
-	l.referToLeader(&message, forward.Kind.GetClass(), source.deadline, source.isFromMember)
-	return true
+	leader, found := l.findLeader()
+	if found {
+		message := l.newForwardReferral(kind, forward, source)
+		message.phone = *recipient
+		l.Network.Send(leader, forward.Kind.GetClass(), source.deadline, message.append(l.buffers.output[:0]))
+	}
+	return found
+}
+
+// sendCopies passes a transmission to the other members with its own deadline. A new leader could otherwise grant nothing
+// before the caller's next one, which is too late for the calls in progress.
+func (l *Lighthouse) sendCopies(forward *signaling.Forward, callee *signaling.Locator, source forwardSource) {
+	message := l.newForwardReferral(signaling.KindReferCopy, forward, source)
+	message.phone.locator = *callee
+	encoded := message.append(l.buffers.output[:0])
+	for _, member := range l.otherMembers {
+		if l.Network.GetPeer(member).Healthy {
+			l.Network.Send(member, node.ClassInvite, source.deadline, encoded)
+		}
+	}
 }
 
 // referIfMoved reports whether another group serves the recipient of forward, and then passes it on.
@@ -189,6 +206,13 @@ func (l *Lighthouse) handleReferral(now clock.Time, frame *node.Frame) bool {
 		l.deliverForward(now, &forward, source)
 	case message.kind == signaling.KindReferPeerHandle:
 		l.resolvePeerHandle(now, &message.peer, &forward, source)
+	case message.kind == signaling.KindReferCopy:
+		if !source.isFromMember || !forward.Kind.IsAddressedByIdentity() {
+			return false
+		}
+		source.referralCount = message.count
+		transmission := l.newTransmission(&forward, &message.phone.locator, source)
+		l.calls.HandleCopy(now, &transmission)
 	default:
 		source.referralCount = message.count
 		l.deliverReferred(now, &forward, &message.phone, source)

@@ -227,6 +227,7 @@ func (l *Lighthouse) sendResult(now clock.Time, result *registry.Result) {
 		delivery.Reply.HasRecords = l.calls.HasRecords(now, &request.Identity, request.ClaimNonce)
 	}
 	l.downlink.SendDelivery(&request.Route, &delivery, downlink.NewRegistrationFraming(now, request.Flags))
+	l.recordRegistration(&request.Identity) // The previous leader may have committed it.
 }
 
 // sealResumeHandle returns the handle by which a phone resumes or refreshes the registration that has key.

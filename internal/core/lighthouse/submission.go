@@ -150,7 +150,12 @@ func (l *Lighthouse) sealReplyHandle(sender *contents) (sealed handle.Reply) {
 // handleRequest passes a claim, an inbox request or a suspension to the leader.
 func (l *Lighthouse) handleRequest(now clock.Time, origin *origin, sender *contents, id *identity.ID, binding *registry.Binding, submission *signaling.Submission) {
 	if !l.replica.IsLeader() {
-		l.referToLeader(newSubmissionReferral(origin, sender, submission.Append(l.buffers.plaintext[:0])), origin.class, origin.deadline, origin.isFromMember)
+		if leader, found := l.findLeader(); found && !origin.isFromMember {
+			message := newSubmissionReferral(origin, sender, submission.Append(l.buffers.plaintext[:0]))
+			l.Network.Send(leader, origin.class, origin.deadline, message.append(l.buffers.output[:0]))
+		} else {
+			l.Metrics.CountDrop("no_leader")
+		}
 		return
 	}
 	request := calls.Request{Submission: *submission, Identity: *id, Tenure: sender.tenure, Route: origin.route, Flags: origin.flags}

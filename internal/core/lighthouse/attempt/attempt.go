@@ -1,4 +1,4 @@
-// Package attempt is the leader's volatile table of the attempts whose callers have recently transmitted. It knows no
+// Package attempt is each member's volatile table of the attempts whose callers have recently transmitted. It knows no
 // binding and no record: an unknown callee has entries like any other, and only a caller's transmissions keep one.
 package attempt
 
@@ -35,7 +35,7 @@ type Transmission struct {
 	IsBoxOpened bool
 }
 
-// Attempt is what the leader knows of one attempt. Its times are multiples of timing.RetainedTimeStep.
+// Attempt is what a member knows of one attempt. Its times are multiples of timing.RetainedTimeStep.
 type Attempt[State any] struct {
 	timer.Timer
 	Key

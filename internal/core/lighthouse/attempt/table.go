@@ -63,10 +63,11 @@ func (t *Table[State]) HasRoom(isLowPriority bool) bool {
 	return t.size < maxLowPrioritySize || !isLowPriority && t.size < maxSize
 }
 
-// Add records transmission in the attempt with key, which it creates if that is absent.
-func (t *Table[State]) Add(now clock.Time, key Key, transmission *Transmission) *Attempt[State] {
+// Add records transmission in the attempt with key, which it creates if that is absent. isNews is false if the attempt has
+// neither gained a fragment or a CANCEL, nor a later ExpiryTime.
+func (t *Table[State]) Add(now clock.Time, key Key, transmission *Transmission) (attempt *Attempt[State], isNews bool) {
 	forward := transmission.Forward
-	attempt := t.byKey.Get(key)
+	attempt = t.byKey.Get(key)
 	if attempt == nil {
 		attempt = t.insert(key, transmission)
 	}
@@ -82,13 +83,15 @@ func (t *Table[State]) Add(now clock.Time, key Key, transmission *Transmission) 
 		index, _ := signaling.GetFragmentPosition(forward.Body)
 		attempt.fragments[index] = slices.Clone(forward.Body)
 		t.size += len(forward.Body)
+		isNews = true
 	case forward.Kind == signaling.KindInvite && signaling.IsCancelBody(forward.Body):
-		attempt.IsCancelled = true
+		isNews, attempt.IsCancelled = !attempt.IsCancelled, true
 		t.eraseFragments(attempt.fragments[1:])
 	}
+	previousExpiryTime := attempt.ExpiryTime
 	attempt.recordTimes(now, transmission)
 	t.Schedule(attempt, attempt.ownerTime)
-	return attempt
+	return attempt, isNews || attempt.ExpiryTime > previousExpiryTime
 }
 
 func (t *Table[State]) insert(key Key, transmission *Transmission) *Attempt[State] {
@@ -151,12 +154,8 @@ func (t *Table[State]) Advance(now clock.Time, handleTimer func(clock.Time, *Att
 	}
 }
 
-// Clear erases all attempts.
-func (t *Table[State]) Clear() {
-	for attempt := range t.timers.IterateDue(clock.Never) {
-		t.remove(attempt)
-	}
-}
+// ListAttempts returns all attempts, in no order.
+func (t *Table[State]) ListAttempts() []*Attempt[State] { return t.timers.ListElements() }
 
 func (t *Table[State]) remove(attempt *Attempt[State]) {
 	lists := t.byCallee.Get(attempt.Callee)

@@ -21,7 +21,8 @@ func addFragment(table *Table[struct{}], now clock.Time, number int, isLowPriori
 	binary.BigEndian.PutUint32(key.CallID[:], uint32(number))
 	body := [signaling.MaxBodySize]byte{0: 1, 18: 1, 19: serial}
 	forward := signaling.Forward{Kind: signaling.KindInvite, Age: now.Sub(startTime) - 100*time.Millisecond, IsLowPriority: isLowPriority, Callee: signaling.Box{1}, Body: body[:]}
-	return table.Add(now, key, &Transmission{Forward: &forward, Deadline: now.Add(timing.CoreLifetime), ConfirmationTime: now, IsBoxOpened: true})
+	attempt, _ := table.Add(now, key, &Transmission{Forward: &forward, Deadline: now.Add(timing.CoreLifetime), ConfirmationTime: now, IsBoxOpened: true})
+	return attempt
 }
 
 // A caller retransmits until its receipt arrives.
@@ -58,6 +59,6 @@ func TestLowPriorityAttemptsLeaveRoomAndHideNoOther(t *testing.T) {
 	recent := slices.Collect(table.IterateRecent(expected.Callee))
 	require.Len(t, recent, 1+maxListedAttempts)
 	require.Same(t, expected, recent[0])
-	table.Clear()
+	table.Advance(startTime.Add(timing.AttemptRetention), nil)
 	require.Zero(t, table.size)
 }

@@ -1,7 +1,6 @@
 package calls
 
 import (
-	"iter"
 	"time"
 
 	"github.com/vanterra/mist/internal/core/lighthouse/downlink"
@@ -20,7 +19,7 @@ type visibility uint8
 const (
 	// visibilityHidden belongs to a live attempt that may still ring at the requester.
 	visibilityHidden visibility = iota
-	// visibilityUnknown belongs to a pending record whose caller may not have found this leader yet.
+	// visibilityUnknown belongs to a record whose caller has only just fallen silent, or may not have found this leader yet.
 	visibilityUnknown
 	// visibilityAbandoned belongs to a pending record whose caller is silent. The fetch makes it missed.
 	visibilityAbandoned
@@ -33,12 +32,15 @@ func (l *Leader) getVisibility(now clock.Time, id *identity.ID, record *inbox.Re
 		return visibilityReported
 	}
 	tracked := l.findAttempt(id, record.CallID)
+	mayRing := mayRingAt(record, nonce)
 	switch {
-	case tracked.IsLive(now) && (isUndecided(record) || nonce != 0 && record.Nonce == nonce):
+	case mayRing && tracked.IsLive(now):
 		return visibilityHidden
+	case mayRing && tracked == nil && now < l.recoveryEndTime && l.mayBeInProgress(record):
+		return visibilityUnknown
 	case !isUndecided(record):
 		return visibilityReported
-	case now < l.recoveryEndTime && l.mayBeInProgress(record):
+	case tracked != nil && !tracked.IsCancelled:
 		return visibilityUnknown
 	default:
 		return visibilityAbandoned
@@ -74,46 +76,43 @@ func (l *Leader) proposeRequest(now clock.Time, request *Request) {
 			l.recordResponse(l.findAttempt(&request.Identity, callID))
 		}
 	}
-	for record, change := range l.iterateChanges(now, request) {
+	l.visitChanges(now, request, func(record inbox.Record, change inbox.Change) {
 		l.proposeChange(now, &request.Identity, &record, change)
-	}
+	})
 }
 
-func (l *Leader) hasUncommittedChange(now clock.Time, request *Request) bool {
-	for range l.iterateChanges(now, request) {
-		return true
-	}
-	return false
+func (l *Leader) hasUncommittedChange(now clock.Time, request *Request) (hasChange bool) {
+	l.visitChanges(now, request, func(inbox.Record, inbox.Change) { hasChange = true })
+	return hasChange
 }
 
-// iterateChanges yields the changes of request that the committed state lacks, each with its record.
-func (l *Leader) iterateChanges(now clock.Time, request *Request) iter.Seq2[inbox.Record, inbox.Change] {
+// visitChanges calls visit for each change of request that the committed state lacks.
+func (l *Leader) visitChanges(now clock.Time, request *Request, visit func(inbox.Record, inbox.Change)) {
 	id := &request.Identity
-	return func(yield func(inbox.Record, inbox.Change) bool) {
-		for _, callID := range request.Acknowledged {
-			record := l.lookupRecord(id, callID)
-			if l.isKnown(id, &record) && record.State != signaling.RecordAcknowledged && !yield(record, inbox.Change{Operation: inbox.Acknowledge}) {
-				return
-			}
-		}
-		for _, callID := range request.Released {
-			record := l.lookupRecord(id, callID)
-			mayRelease := record.Kind == inbox.KindCall && (isUndecided(&record) || request.Nonce != 0 && record.Nonce == request.Nonce)
-			if l.isKnown(id, &record) && mayRelease && !yield(record, inbox.Change{Operation: inbox.Miss, Record: inbox.Record{Nonce: request.Nonce}}) {
-				return
-			}
-		}
-		if count := request.AcknowledgedDropCount; count != 0 && count == l.Replica.GetDroppedCount(id) {
-			if !yield(inbox.Record{}, inbox.Change{Operation: inbox.AcknowledgeDrops, DropCount: count}) {
-				return
-			}
-		}
-		for record := range l.Replica.IterateRecords(id) {
-			if request.Fetches && l.getVisibility(now, id, &record, request.Nonce) == visibilityAbandoned && !yield(record, inbox.Change{Operation: inbox.Miss}) {
-				return
-			}
+	for _, callID := range request.Acknowledged {
+		if record := l.lookupRecord(id, callID); l.isKnown(id, &record) && record.State != signaling.RecordAcknowledged {
+			visit(record, inbox.Change{Operation: inbox.Acknowledge})
 		}
 	}
+	for _, callID := range request.Released {
+		record := l.lookupRecord(id, callID)
+		if record.Kind == inbox.KindCall && l.isKnown(id, &record) && mayRingAt(&record, request.Nonce) {
+			visit(record, inbox.Change{Operation: inbox.Miss, Record: inbox.Record{Nonce: request.Nonce}})
+		}
+	}
+	if count := request.AcknowledgedDropCount; count != 0 && count == l.Replica.GetDroppedCount(id) {
+		visit(inbox.Record{}, inbox.Change{Operation: inbox.AcknowledgeDrops, DropCount: count})
+	}
+	for record := range l.Replica.IterateRecords(id) {
+		if request.Fetches && l.getVisibility(now, id, &record, request.Nonce) == visibilityAbandoned {
+			visit(record, inbox.Change{Operation: inbox.Miss})
+		}
+	}
+}
+
+// mayRingAt reports whether the process with nonce, which may be zero, has claimed record or still can.
+func mayRingAt(record *inbox.Record, nonce signaling.ClaimNonce) bool {
+	return isUndecided(record) || nonce != 0 && record.Nonce == nonce
 }
 
 // isKnown reports whether record exists, or an invite can create it. A phone cannot fill its inbox with IDs of its choice.
@@ -138,7 +137,7 @@ func (l *Leader) findNextReport(now clock.Time, id *identity.ID, nonce signaling
 	return inbox.Record{}, true
 }
 
-// answerInboxRequest leaves a fetch unanswered while a new leader cannot tell what it must return. The phone retransmits.
+// answerInboxRequest leaves a fetch unanswered while the leader cannot tell what it must return. The phone retransmits.
 func (l *Leader) answerInboxRequest(now clock.Time, request *Request, binding *registry.Binding) {
 	var record inbox.Record
 	if request.Fetches {
@@ -180,7 +179,7 @@ func (l *Leader) reportEndedAttempt(now clock.Time, id *identity.ID, record *inb
 }
 
 func (l *Leader) sendUnsolicited(now clock.Time, id *identity.ID, record *inbox.Record, flags wire.Flags) {
-	if _, binding, found := l.lookupCallee(getPrefix(id)); found && mayBeListening(&binding) {
+	if _, binding, found := l.lookupCallee(now, getPrefix(id)); found && mayBeListening(&binding) {
 		response := l.newResponse(now, id, record, 0, 0)
 		l.sendFenced(now, id, &response, downlink.NewCallFraming(now, flags))
 	}

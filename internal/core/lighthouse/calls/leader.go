@@ -2,7 +2,7 @@
 // records, grants the claims that permit a ring, and requests pushes.
 //
 // Every decision reads the committed record, and every change is conditional and idempotent. The volatile state therefore only
-// saves time: phones retransmit until they have a result, and a new leader starts empty. docs/protocol.md has the rules.
+// saves time: phones retransmit until they have a result, and a new leader needs nothing but their messages. docs/protocol.md has the rules.
 package calls
 
 import (
@@ -28,21 +28,21 @@ type Config struct {
 	Downlink *downlink.Sender
 	Pushes   *push.Client
 	// IsRevoked reports whether id has lost its membership.
-	IsRevoked func(id *identity.ID) bool
+	IsRevoked func(id identity.ID) bool
 	// ForwardClaim passes the body of a granted claim to the caller.
 	ForwardClaim func(now clock.Time, claim *Request)
 	// SendReceipt answers the sender of a final message.
 	SendReceipt func(now clock.Time, receipt Receipt, reason wire.Reason)
 }
 
-// Leader is empty unless its replica leads.
+// Leader exists at every member. At a follower it only keeps copies of the recent transmissions.
 type Leader struct {
 	Config
 	attempts attempt.Table[attemptState]
 	requests requestTable
 	pacer    admission.CalleePacer
 	// recoveryEndTime is when the callers of all pending records have had the time to transmit to this leader. It is
-	// clock.Never at a follower.
+	// clock.Never while this member does not serve.
 	recoveryEndTime clock.Time
 	moveProgress    registry.MoveProgress
 }
@@ -57,6 +57,8 @@ type attemptState struct {
 	owesPush               bool
 	isAppended, isReported bool
 	pushCount              int
+	// deliveredVersion is that of the latest binding that this member has sent the invite.
+	deliveredVersion uint64
 	// wakeIncarnation is that of the registration that has claimed the attempt, or zero.
 	wakeIncarnation uint64
 }
@@ -75,14 +77,20 @@ func (l *Leader) RunTimers(now clock.Time) { l.attempts.Advance(now, l.wakeCalle
 // Advance must follow registry.Replica.Advance. It returns when it must run again.
 func (l *Leader) Advance(now clock.Time) clock.Time {
 	switch progress := l.Replica.GetMoveProgress(); {
-	case !l.Replica.IsLeader():
-		l.attempts.Clear()
-		l.requests.removeExpired(clock.Never)
+	case !l.isServing(now):
 		l.recoveryEndTime = clock.Never
 	case l.recoveryEndTime == clock.Never || progress != l.moveProgress:
 		l.recoveryEndTime, l.moveProgress = now.Add(timing.AttemptRecoveryTime), progress
+		for _, tracked := range l.attempts.ListAttempts() {
+			l.adoptAttempt(now, tracked)
+		}
+		return now // The replica must propose the changes.
 	}
 	return min(l.attempts.GetNextTime(), l.requests.removeExpired(now), l.pacer.Advance(now))
+}
+
+func (l *Leader) isServing(now clock.Time) bool {
+	return l.Replica.IsLeader() && l.Replica.HasLease(now)
 }
 
 // FindCallee returns the contents of box, if a recent transmission has had it.

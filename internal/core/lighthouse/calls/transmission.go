@@ -15,33 +15,65 @@ import (
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
-// HandleTransmission requires the lease. It returns the reply to the caller, or zero. That reply depends on neither the callee's
-// existence nor its state, so nobody can test whether an address belongs to a member, or whether its phone sleeps.
-func (l *Leader) HandleTransmission(now clock.Time, transmission *attempt.Transmission) wire.Reason {
+// HandleTransmission returns the reply to the caller, or zero, and whether the other members need a copy. The reply depends on
+// neither the callee's existence nor its state, so nobody can test whether an address belongs to a member, or whether its phone sleeps.
+func (l *Leader) HandleTransmission(now clock.Time, transmission *attempt.Transmission) (reply wire.Reason, isNews bool) {
 	forward := transmission.Forward
 	key := attempt.Key{Callee: transmission.Callee.Prefix, CallID: forward.GetCallID()}
 	tracked := l.attempts.Get(key)
 	if metricReason := l.findOverload(now, key, tracked, forward); metricReason != "" {
 		l.Metrics.CountRefusal(metricReason)
-		return wire.ReasonOverload
+		return wire.ReasonOverload, false
 	}
 	if forward.Kind == signaling.KindInviteRefresh && (tracked == nil || !tracked.IsComplete()) {
-		return wire.ReasonResend
+		return l.getReceipt(now, wire.ReasonResend), false
 	}
-	tracked = l.attempts.Add(now, key, transmission)
-	if id, binding, found := l.lookupCallee(key.Callee); found {
+	tracked, isNews = l.attempts.Add(now, key, transmission)
+	if id, binding, found := l.lookupCallee(now, key.Callee); found {
 		record := l.lookupRecord(&id, key.CallID)
 		l.deliverTransmission(now, &id, &binding, &record, tracked, transmission)
 		l.updateAttempt(now, &id, &binding, &record, tracked)
-	} else {
+	} else if l.isServing(now) {
 		l.Metrics.CountDrop("callee_not_registered")
+	} else {
+		l.Metrics.CountDrop("no_leader")
 	}
 	if forward.Kind == signaling.KindInvite && !signaling.IsCancelBody(forward.Body) {
 		if index, _ := signaling.GetFragmentPosition(forward.Body); index > 0 {
-			return 0
+			return 0, isNews
 		}
 	}
-	return wire.ReasonForwarded
+	return l.getReceipt(now, wire.ReasonForwarded), isNews
+}
+
+// getReceipt withholds reason while the group has no leader, so that the caller learns of its outage.
+func (l *Leader) getReceipt(now clock.Time, reason wire.Reason) wire.Reason {
+	if !l.isServing(now) {
+		return 0
+	}
+	return reason
+}
+
+// HandleCopy keeps a transmission that another member has admitted. This one may lead by now.
+func (l *Leader) HandleCopy(now clock.Time, transmission *attempt.Transmission) {
+	key := attempt.Key{Callee: transmission.Callee.Prefix, CallID: transmission.Forward.GetCallID()}
+	if l.attempts.Get(key) != nil || l.attempts.HasRoom(transmission.Forward.IsLowPriority) {
+		tracked, _ := l.attempts.Add(now, key, transmission)
+		l.adoptAttempt(now, tracked)
+	}
+}
+
+// adoptAttempt continues an undecided attempt that this member has kept as a follower.
+func (l *Leader) adoptAttempt(now clock.Time, tracked *trackedAttempt) {
+	id, binding, found := l.lookupCallee(now, tracked.Callee)
+	if !found {
+		return
+	}
+	record := l.lookupRecord(&id, tracked.CallID)
+	if tracked.IsLive(now) && isUndecided(&record) {
+		l.deliverOnce(now, &id, &binding, &record, tracked)
+	}
+	l.updateAttempt(now, &id, &binding, &record, tracked)
 }
 
 // findOverload returns the metric's reason for refusing forward, or nothing. tracked is nil for a new attempt.
@@ -50,7 +82,7 @@ func (l *Leader) findOverload(now clock.Time, key attempt.Key, tracked *trackedA
 	switch {
 	case tracked == nil && !l.attempts.HasRoom(forward.IsLowPriority):
 		return "attempts_full"
-	case tracked == nil && !l.Replica.HasInboxCapacity():
+	case tracked == nil && l.Replica.IsLeader() && !l.Replica.HasInboxCapacity():
 		return "inbox_backlog"
 	case !l.pacer.Admit(now, binary.LittleEndian.Uint64(key.Callee[:]), forward.IsLowPriority, isFurtherFragment):
 		return "callee_quota"
@@ -59,9 +91,13 @@ func (l *Leader) findOverload(now clock.Time, key attempt.Key, tracked *trackedA
 	}
 }
 
-func (l *Leader) lookupCallee(prefix [handle.PrefixSize]byte) (id identity.ID, binding registry.Binding, found bool) {
+// lookupCallee finds nobody unless this member serves.
+func (l *Leader) lookupCallee(now clock.Time, prefix [handle.PrefixSize]byte) (id identity.ID, binding registry.Binding, found bool) {
+	if !l.isServing(now) {
+		return id, binding, false
+	}
 	id, binding, found = l.Replica.LookupPrefix(prefix)
-	return id, binding, found && !l.IsRevoked(&id) && !l.Replica.HasMoved(&id)
+	return id, binding, found && !l.IsRevoked(id) && !l.Replica.HasMoved(&id)
 }
 
 // mayBeListening reports whether a frame that nobody has requested may reach the phone of binding.
@@ -79,6 +115,7 @@ func (l *Leader) deliverTransmission(now clock.Time, id *identity.ID, binding *r
 	if !mayBeListening(binding) || tracked.IsCancelled && !signaling.IsCancelBody(body) {
 		return
 	}
+	tracked.State.deliveredVersion = binding.Version
 	delivery := signaling.Delivery{Kind: signaling.KindInvite, Age: forward.Age, State: record.State, Nonce: record.Nonce, From: transmission.From, Body: body}
 	l.sendFenced(now, id, &delivery, downlink.Framing{Flags: forward.Flags, Deadline: transmission.Deadline})
 }
@@ -100,13 +137,22 @@ func getStoredFraming(now clock.Time, tracked *trackedAttempt, flags wire.Flags)
 
 // HandleRegistration must follow the commit of each new version of the binding of id. It delivers the live attempts again.
 func (l *Leader) HandleRegistration(now clock.Time, id *identity.ID) {
-	if _, binding, found := l.lookupCallee(getPrefix(id)); !found || !mayBeListening(&binding) {
+	_, binding, found := l.lookupCallee(now, getPrefix(id))
+	if !found {
 		return
 	}
 	for tracked := range l.attempts.IterateRecent(getPrefix(id)) {
 		if record := l.lookupRecord(id, tracked.CallID); tracked.IsLive(now) && record.State <= signaling.RecordClaimed {
-			l.deliverStoredInvite(now, id, &record, tracked)
+			l.deliverOnce(now, id, &binding, &record, tracked)
 		}
+	}
+}
+
+// deliverOnce sends the stored invite unless this member has sent it down the current version of binding.
+func (l *Leader) deliverOnce(now clock.Time, id *identity.ID, binding *registry.Binding, record *inbox.Record, tracked *trackedAttempt) {
+	if mayBeListening(binding) && tracked.State.deliveredVersion < binding.Version {
+		tracked.State.deliveredVersion = binding.Version
+		l.deliverStoredInvite(now, id, record, tracked)
 	}
 }
 

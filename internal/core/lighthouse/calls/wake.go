@@ -43,7 +43,7 @@ func (l *Leader) updateAttempt(now clock.Time, id *identity.ID, binding *registr
 
 // wakeCallee records and pushes an attempt to which its callee has not responded. It sends the phone no frame.
 func (l *Leader) wakeCallee(now clock.Time, tracked *trackedAttempt) {
-	id, binding, found := l.lookupCallee(tracked.Callee)
+	id, binding, found := l.lookupCallee(now, tracked.Callee)
 	if !found {
 		return
 	}

@@ -41,6 +41,8 @@ const (
 	KindReferPeerHandle Kind = 0x13
 	// KindReferForward holds a Forward from the group that has opened that peer handle, or from a follower to its leader.
 	KindReferForward Kind = 0x14
+	// KindReferCopy holds a Forward and the contents of its box, for a member that may lead next.
+	KindReferCopy Kind = 0x15
 )
 
 // The kinds between the members of one group. The numbers 0x30 to 0x3f are reserved for transit between homes, and
