@@ -80,13 +80,6 @@ func (r *Router) createLighthouse(loaded *bundle.Bundle, environment node.Enviro
 	}
 	replica.SetMajorityClock(r.wallClock.readMajorityTime)
 	core := lighthouse.New(environment, loaded.View, &r.keyring, replica)
-	selfID := loaded.View.Self.ID
-	core.SetNeighborClockReader(func(id topology.RouterID) (time.Time, clock.Time) {
-		if id == selfID {
-			return getOrigin(r.wallClock.readSystemClock()), clock.Now()
-		}
-		return r.connector.Clocks.GetAnnouncedOrigin(id) // Run creates the connector before the first Advance.
-	})
 	r.attachPushSockets(core, loaded.Config.SourceAddress)
 	r.loadRevocations(core, loaded.View)
 	r.attachIssuerSocket(core, loaded.Config.SourceAddress)

@@ -14,7 +14,7 @@ import (
 
 const (
 	// burstSize is the number of pushes that a subscription may get ahead of timing.PushRefillInterval.
-	burstSize = 10
+	burstSize = push.BurstSize
 	// maxEntryCount bounds buckets and retryTimes.
 	maxEntryCount = 1 << 19
 )

@@ -111,7 +111,7 @@ func TestCallToASleepingPhoneRingsDuringAnEndlessFlood(t *testing.T) {
 		f.floodFromAllMembers(flooder)
 	}
 	require.LessOrEqual(t, len(f.pushTimes), 10+int(floodDuration/timing.PushRefillInterval), "the gateway's limit")
-	require.Len(t, slices.Collect(f.replica.IterateRecords(&f.calleeID)), inbox.MaxRecordCount)
+	require.Len(t, f.replica.ListRecords(&f.calleeID), inbox.MaxRecordCount)
 	t.Logf("pushes: %d; inboxes: %+v", len(f.pushTimes), f.replica.GetInboxTotals())
 
 	f.run(timing.PushMergeTime + time.Second)

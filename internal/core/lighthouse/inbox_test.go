@@ -131,7 +131,7 @@ func TestEndRecordIsStoredOnceAndRepeatedUntilAcknowledged(t *testing.T) {
 		require.Len(t, f.toCaller, 1)
 		require.Equal(t, wire.Refusal{Reason: wire.ReasonForwarded, Tag: hangup.Tag}, f.toCaller[0].Refusal)
 	}
-	require.Len(t, slices.Collect(f.replica.IterateRecords(&f.calleeID)), 1)
+	require.Len(t, f.replica.ListRecords(&f.calleeID), 1)
 	f.run(time.Hour)
 	require.Empty(t, f.pushTimes)
 

@@ -135,7 +135,7 @@ func (l *Lighthouse) forwardInCall(now clock.Time, sender *contents, submission 
 }
 
 // forwardClaim sends the body of a granted claim like an in-call message.
-func (l *Lighthouse) forwardClaim(now clock.Time, claim *calls.Request) {
+func (l *Lighthouse) forwardClaim(now clock.Time, claim calls.Request) {
 	sender := contents{locator: signaling.NewLocator(&claim.Identity), tenure: claim.Tenure}
 	l.forwardInCall(now, &sender, &claim.Submission, claim.Flags, now.Add(timing.CoreLifetime))
 }

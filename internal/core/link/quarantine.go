@@ -78,10 +78,10 @@ func (h *clockHistory) recordLinkEnd(now clock.Time, bounds *clock.Bounds, confi
 	h.continuityStartTime = 0
 }
 
-// recordLocalStop must be called for a round trip that shows continuityBroken. A jump above timing.InviteHoldTime counts
+// recordLocalStop must be called for a round trip that shows continuityBroken. A jump above timing.MaxAttempt counts
 // only with hasRevealedStop, because it usually means that a neighbor without a boot ID has moved to another machine.
 func (h *clockHistory) recordLocalStop(now clock.Time) {
-	if h.hasRevealedStop || h.jump.maxDuration <= timing.InviteHoldTime {
+	if h.hasRevealedStop || h.jump.maxDuration <= timing.MaxAttempt {
 		h.localStop = node.ClockStop{EarliestTime: h.jump.earliestTime, DetectionTime: now, MaxDuration: h.jump.maxDuration}
 	}
 }
@@ -269,14 +269,6 @@ func (m *Mesh) advanceQuarantines() clock.Time {
 		}
 	}
 	return m.quarantineTimer
-}
-
-// getContinuityStartTime returns node.Peer.ContinuityStartTime.
-func (m *Mesh) getContinuityStartTime(p *peer) clock.Time {
-	if p.continuityStartTime < m.provenStopTime {
-		return 0
-	}
-	return p.continuityStartTime
 }
 
 // getLinkConfirmationTime returns until when the link to p confirms the deadlines of its frames. A link that has outlasted a

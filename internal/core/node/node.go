@@ -64,8 +64,6 @@ type Peer struct {
 	StartTime clock.Time
 	// ConfirmationTime is the time until which the link has shown that the local clock has not stopped since StartTime.
 	ConfirmationTime clock.Time
-	// ContinuityStartTime is the StartTime of an earlier link, if the neighbor's clock has shown no stop since then, or zero.
-	ContinuityStartTime clock.Time
 	// LocalStop is the latest stop of the local clock that this neighbor has shown. It is also set while not Connected.
 	LocalStop ClockStop
 	// IsQuarantined reports that the link does not carry signaling yet, because the local clock may have stopped together

@@ -46,9 +46,6 @@ const (
 	// DeferredHoldTime is the least time for which an invite stays after that query, also beyond InviteHoldTime. It leaves 20 s
 	// for the second wake. The query shows that the phone had not shown the call, so CallIDRetention covers this time.
 	DeferredHoldTime = VerdictTimeout + FinalPushLeadTime
-	// AgeConfirmationTimeout is how long a lighthouse waits for new links to confirm the age of a held invite. It also exceeds
-	// the intervals of InviteSchedule, so a caller that still waits has sent its own age by then.
-	AgeConfirmationTimeout = LinkQuarantineTime + 2*time.Second
 	// AnnouncedClockLag bounds how far a neighbor's announced wall time is behind its clock: it is truncated to a second, and was in flight.
 	AnnouncedClockLag = time.Second + FrameLifetime
 	// MaxWallClockAge is the highest age by wall clocks with which a lighthouse releases an invite. Such an age is an upper
@@ -56,14 +53,6 @@ const (
 	MaxWallClockAge = InviteHoldTime + AnnouncedClockLag + 2*time.Second
 	// CallMemoryRetention is how long a callee remembers an invite. It covers a release at MaxWallClockAge.
 	CallMemoryRetention = MaxWallClockAge + FrameLifetime + FenceMargin
-	// MinReleaseLifetime is the least remaining lifetime with which a held invite keeps its deadline. With less than
-	// SafeReleaseLifetime it may expire on its way, so a stale copy of its first fragment follows it.
-	MinReleaseLifetime  = time.Second
-	SafeReleaseLifetime = 2500 * time.Millisecond
-	// MinStaleLifetime is the least lifetime that a stale release or copy inherits from the held frame. One with less gets CoreLifetime.
-	MinStaleLifetime = CoreLifetime - 2*CoreTransitStep
-	// InviteCopyInterval separates the batches of held invites for a member that has reconnected.
-	InviteCopyInterval = 20 * time.Millisecond
 	// SavedCallTimeStep is the precision of a call's time in a phone's saved records.
 	SavedCallTimeStep = MaxAttempt
 	// StandbyRequestLifetime is how long a follower keeps a registration, to process it after an election.
@@ -75,19 +64,8 @@ const (
 	// PushFailoverTimeout is the silence after which a lighthouse leaves a gateway. Three requests are then
 	// unanswered, and the next gateway can still make the call ring in time.
 	PushFailoverTimeout = 3 * PushPollInterval
-	// PushProbeInterval separates the probes of a silent gateway.
-	PushProbeInterval = time.Second
 	// PushRetryInterval is the shortest pause after a push that has failed.
 	PushRetryInterval = 500 * time.Millisecond
-	// PushQueryTimeout is how long after a pause a lighthouse asks the other members about its pushes instead of requesting
-	// them. It covers the replacement of its links.
-	PushQueryTimeout = LinkCloseTimeout + 2*time.Second
-	// FinalPushQueryTimeout replaces PushQueryTimeout within FinalPushLeadTime of an invite's expiry. It covers three queries.
-	FinalPushQueryTimeout = 3 * PushRetryInterval
-	// VerdictQueryLeadTime is how long before a second or final push a lighthouse asks the other members for a verdict that it has missed.
-	VerdictQueryLeadTime = 2 * time.Second
-	// MinPushQueryLeadTime is the time before an invite's expiry from which no query delays its push.
-	MinPushQueryLeadTime = FinalPushLeadTime / 2
 	// PushRequestLifetime bounds the difference between the wall clocks of a lighthouse and a gateway, and
 	// so the time in which a recorded request can be replayed.
 	PushRequestLifetime = 5 * time.Minute

@@ -54,7 +54,7 @@ func (l *Leader) mayBeInProgress(record *inbox.Record) bool {
 
 // HasRecords reports whether the process with nonce has anything to fetch.
 func (l *Leader) HasRecords(now clock.Time, id *identity.ID, nonce signaling.ClaimNonce) bool {
-	for record := range l.Replica.IterateRecords(id) {
+	for _, record := range l.Replica.ListRecords(id) {
 		if l.getVisibility(now, id, &record, nonce) != visibilityHidden {
 			return true
 		}
@@ -103,7 +103,7 @@ func (l *Leader) visitChanges(now clock.Time, request *Request, visit func(inbox
 	if count := request.AcknowledgedDropCount; count != 0 && count == l.Replica.GetDroppedCount(id) {
 		visit(inbox.Record{}, inbox.Change{Operation: inbox.AcknowledgeDrops, DropCount: count})
 	}
-	for record := range l.Replica.IterateRecords(id) {
+	for _, record := range l.Replica.ListRecords(id) {
 		if request.Fetches && l.getVisibility(now, id, &record, request.Nonce) == visibilityAbandoned {
 			visit(record, inbox.Change{Operation: inbox.Miss})
 		}
@@ -124,7 +124,7 @@ func (l *Leader) isKnown(id *identity.ID, record *inbox.Record) bool {
 // findNextReport returns the first record after cursor that the process with nonce must get. isFinal is false if a later
 // call may return one although this one does not.
 func (l *Leader) findNextReport(now clock.Time, id *identity.ID, nonce signaling.ClaimNonce, cursor uint32) (next inbox.Record, isFinal bool) {
-	for record := range l.Replica.IterateRecords(id) {
+	for _, record := range l.Replica.ListRecords(id) {
 		switch visibility := l.getVisibility(now, id, &record, nonce); {
 		case record.Sequence <= cursor || visibility == visibilityHidden:
 		case visibility == visibilityReported:
@@ -201,7 +201,7 @@ func (l *Leader) answerRefresh(now clock.Time, id *identity.ID) {
 
 // FindClaimedCall returns the ID of the claimed record of id that has prefix. Any member may call it.
 func (l *Leader) FindClaimedCall(id *identity.ID, prefix signaling.CallPrefix) (signaling.CallID, bool) {
-	for record := range l.Replica.IterateRecords(id) {
+	for _, record := range l.Replica.ListRecords(id) {
 		if record.State == signaling.RecordClaimed && record.CallID.GetPrefix() == prefix {
 			return record.CallID, true
 		}

@@ -30,7 +30,7 @@ type Config struct {
 	// IsRevoked reports whether id has lost its membership.
 	IsRevoked func(id identity.ID) bool
 	// ForwardClaim passes the body of a granted claim to the caller.
-	ForwardClaim func(now clock.Time, claim *Request)
+	ForwardClaim func(now clock.Time, claim Request)
 	// SendReceipt answers the sender of a final message.
 	SendReceipt func(now clock.Time, receipt Receipt, reason wire.Reason)
 }
