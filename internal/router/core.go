@@ -2,7 +2,6 @@ package router
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/vanterra/mist/internal/config/bundle"
 	"github.com/vanterra/mist/internal/core/lighthouse"
@@ -11,7 +10,6 @@ import (
 	"github.com/vanterra/mist/internal/core/portal"
 	"github.com/vanterra/mist/internal/core/relay"
 	"github.com/vanterra/mist/internal/core/spine"
-	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/router/phonenet"
 	"github.com/vanterra/mist/internal/router/status"
