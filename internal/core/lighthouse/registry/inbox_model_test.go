@@ -252,7 +252,7 @@ func TestMoveKeepsAnAttemptUnlessItsSourceMayHaveLostTheClaim(t *testing.T) {
 		source.handleChange, target.handleChange = nil, nil
 		model.run(time.Minute)
 		startTime := source.now
-		model.run(2 * time.Second)
+		model.run(ageRounding + time.Second)
 		if losesDisks {
 			for _, m := range source.members {
 				m.wipe()

@@ -9,6 +9,9 @@ import (
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
+// ageRounding is the most that the caller and the lighthouse add to the age of an attempt, by rounding it.
+const ageRounding = timing.AgeStep + timing.RetainedTimeStep
+
 // lossHorizon dates the events that may have lost a claim: the start of the group's history, a forced recovery, either of those at
 // a slot's previous owner, and the loss that a restored binding shows. An attempt that began before one is never claimed.
 //
@@ -119,6 +122,6 @@ func (h *lossHorizon) mayPrecedeLoss(now clock.Time, change *inbox.LoggedChange,
 	if change.Deadline.Add(-clock.Stretch(change.Age+timing.FrameLifetime)) < knownLoss {
 		return true
 	}
-	latestStart := change.Deadline.Add(timing.RetainedTimeStep - timing.CoreLifetime - change.Age)
+	latestStart := change.Deadline.Add(ageRounding - timing.CoreLifetime - change.Age)
 	return record.State == signaling.RecordNone && latestStart < h.getHistoryStart(now, slot)
 }

@@ -42,7 +42,7 @@ func (g *testGroup) buildRestoration(identityNumber int) Request {
 func TestNewGroupGrantsItsFirstAttempt(t *testing.T) {
 	g := startTestGroup(t)
 	g.populate(0, 1)
-	require.True(t, g.claimAttempt(0, 1, g.now))
+	require.True(t, g.claimAttempt(0, 1, g.now-ageRounding))
 }
 
 func TestAttemptOutlastsARestartOfAYoungGroup(t *testing.T) {
@@ -68,7 +68,7 @@ func TestAttemptFromBeforeALossOfAllDisksIsNotClaimedAgain(t *testing.T) {
 					m.wipe()
 				}
 				if isNewDevice {
-					g.run(timing.RetainedTimeStep) // Nothing but the time shows this loss.
+					g.run(ageRounding) // Nothing but the time shows this loss.
 				}
 				clear(g.oracle.identities)
 				g.startAll()
