@@ -1,0 +1,233 @@
+import type { Call } from "./call.ts";
+import { Emitter } from "./emitter.ts";
+import { type ErrorCode, MistError } from "./errors.ts";
+import type { Phone } from "./phone.ts";
+import { createConnection, createRelayedAnswer, createRelayedOffer } from "./relay.ts";
+import type { DialOptions, Peer, Reason } from "./types.ts";
+
+export type AudioCallState = "calling" | "ringback" | "incoming" | "connecting" | "connected" | "reconnecting" | "ended";
+
+export type AudioCallEndReason = Reason | ErrorCode | "microphone_denied" | "microphone_unavailable" | "media_failed";
+
+/** The time that a new or interrupted media path gets before the next ICE restart. */
+const restartDelayMillis = { connecting: 10_000, disconnected: 2000, restarted: 5000 };
+/** A call ends after this long without a media path. */
+const mediaTimeoutMillis = 90_000;
+
+/** A call that carries audio through the network's TURN servers, and restores it after a change of network. */
+export class AudioCall extends Emitter<{ change: [] }> {
+  readonly peer: Peer;
+  readonly isIncoming: boolean;
+  state: AudioCallState;
+  endReason: AudioCallEndReason | undefined;
+  isMuted = false;
+  /** When the audio first flowed. */
+  connectTime: number | undefined;
+  /** Undefined until an outgoing call has its offer. */
+  call: Call | undefined;
+  /** Assign it to the `srcObject` of an audio element. */
+  readonly remoteStream = new MediaStream();
+
+  readonly #phone: Phone;
+  readonly #connection = createConnection();
+  #microphone: MediaStreamTrack | undefined;
+  /** Orders the exchanges of descriptions, and the candidates that a peer trickles after one. */
+  #lastNegotiation: Promise<unknown> = Promise.resolve();
+  #isRestarting = false;
+  #restartTimer: number | undefined;
+  #mediaTimer: number | undefined;
+
+  private constructor(phone: Phone, peer: Peer, isIncoming: boolean) {
+    super();
+    this.#phone = phone;
+    this.peer = peer;
+    this.isIncoming = isIncoming;
+    this.state = isIncoming ? "incoming" : "calling";
+    this.#connection.ontrack = ({ track }) => {
+      if (track.kind === "audio") this.remoteStream.addTrack(track);
+    };
+    this.#connection.onconnectionstatechange = () => this.#handleConnectionState();
+  }
+
+  /** Asks for the microphone, and calls `address`. A failure ends the call. */
+  static dial(phone: Phone, address: string, options: DialOptions = {}): AudioCall {
+    const audioCall = new AudioCall(phone, { address, displayName: "", isWithheld: false }, false);
+    audioCall.#negotiateOrEnd(() => audioCall.#sendOffer(options));
+    return audioCall;
+  }
+
+  /** Takes an incoming call. If a browser cannot use its media, it rejects it, and the result has already ended. */
+  static async receive(phone: Phone, call: Call): Promise<AudioCall> {
+    const audioCall = new AudioCall(phone, call.peer, true);
+    audioCall.#attachCall(call);
+    try {
+      await audioCall.#connection.setRemoteDescription({ type: "offer", sdp: call.peerDescription });
+      if (audioCall.remoteStream.getTracks().length === 0) throw new Error("the offer sends no audio");
+    } catch {
+      audioCall.#end("unsupported_media", () => call.rejectMedia());
+    }
+    return audioCall;
+  }
+
+  /** Asks for the microphone, and answers. No TURN server learns of the call before this. */
+  answer(): void {
+    if (this.state !== "incoming") return;
+    this.#setState("connecting");
+    this.#negotiateOrEnd(async () => {
+      await this.#openMicrophone();
+      await this.call?.answer(await createRelayedAnswer(this.#phone, this.#connection), mediaTimeoutMillis);
+    });
+  }
+
+  /** Declines, cancels or hangs up. */
+  hangUp(): void {
+    if (this.state === "incoming") this.#end("declined", () => this.call?.reject());
+    else this.#end("hangup");
+  }
+
+  setMuted(isMuted: boolean): void {
+    this.isMuted = isMuted;
+    if (this.#microphone) this.#microphone.enabled = !isMuted;
+    this.emit("change");
+  }
+
+  /** Finds a new media path at once. Call it after `Phone.reportNetworkChange`. */
+  reportNetworkChange(): void {
+    if (this.call?.outcome === "connected") this.#scheduleRestart(0);
+  }
+
+  async #openMicrophone(): Promise<void> {
+    try {
+      [this.#microphone] = (await navigator.mediaDevices.getUserMedia({ audio: true })).getAudioTracks();
+    } catch (error) {
+      this.#end((error as DOMException).name === "NotAllowedError" ? "microphone_denied" : "microphone_unavailable");
+    }
+    if (!this.#microphone || this.state === "ended") {
+      this.#microphone?.stop();
+      throw new MistError("call_ended", "the call has ended");
+    }
+    this.#microphone.enabled = !this.isMuted;
+    this.#connection.addTrack(this.#microphone);
+  }
+
+  async #sendOffer(options: DialOptions): Promise<void> {
+    await this.#openMicrophone();
+    const offer = await createRelayedOffer(this.#phone, this.#connection);
+    if (this.endReason) return;
+    this.#attachCall(await this.#phone.dial(this.peer.address, offer, options));
+    if (this.endReason) await this.call?.hangUp();
+  }
+
+  #attachCall(call: Call): void {
+    this.call = call;
+    call.on("ringing", () => this.#setState("ringback"));
+    call.on("connected", () => this.#handleConnected(call));
+    call.on("offer", (offer) => this.#handleOffer(call, offer));
+    call.on("ended", () => this.#end(call.endReason || "other", () => {}));
+    call.on("message", (message) => {
+      // Other applications trickle their candidates. Any other message is ignored.
+      this.#negotiate(() => this.#connection.addIceCandidate(JSON.parse(new TextDecoder().decode(message)))).catch(() => {});
+    });
+  }
+
+  #handleConnected(call: Call): void {
+    if (this.connectTime !== undefined) return; // The media can overtake the caller's confirmation.
+    this.#setState("connecting");
+    this.#awaitMedia(restartDelayMillis.connecting);
+    if (this.isIncoming) return;
+    const answer = call.peerDescription;
+    this.#negotiate(() => this.#connection.setRemoteDescription({ type: "answer", sdp: answer })).catch(() => this.#end("unsupported_media"));
+  }
+
+  #handleConnectionState(): void {
+    const state = this.#connection.connectionState;
+    if (state === "connected") {
+      this.#clearTimers();
+      this.connectTime ??= Date.now();
+      this.#setState("connected");
+    } else if (state === "disconnected" || state === "failed") {
+      if (this.connectTime !== undefined) this.#setState("reconnecting");
+      this.#awaitMedia(restartDelayMillis.disconnected);
+    }
+  }
+
+  #awaitMedia(delayMillis: number): void {
+    if (this.state === "ended") return;
+    this.#mediaTimer ??= setTimeout(() => this.#end("media_failed"), mediaTimeoutMillis);
+    this.#scheduleRestart(delayMillis);
+  }
+
+  #scheduleRestart(delayMillis: number): void {
+    clearTimeout(this.#restartTimer);
+    if (this.state !== "ended") this.#restartTimer = setTimeout(() => this.#restartICE(), delayMillis);
+  }
+
+  async #restartICE(): Promise<void> {
+    if (this.#isRestarting) return;
+    this.#isRestarting = true;
+    try {
+      await this.#negotiate(async () => {
+        const answer = await this.call?.update(await createRelayedOffer(this.#phone, this.#connection));
+        await this.#connection.setRemoteDescription({ type: "answer", sdp: answer });
+      });
+    } catch {
+      // The offer has crossed the peer's, or the network is still down. The next description replaces it.
+    }
+    this.#isRestarting = false;
+    this.#repeatRestartUnlessConnected();
+  }
+
+  #repeatRestartUnlessConnected(): void {
+    if (this.#connection.connectionState !== "connected") this.#scheduleRestart(restartDelayMillis.restarted);
+  }
+
+  /** As in the SDK, the caller's offer wins if both parties make one. */
+  async #handleOffer(call: Call, offer: string): Promise<void> {
+    try {
+      if (this.#isRestarting && !this.isIncoming) throw new MistError("update_crossed", "this side is making an offer");
+      clearTimeout(this.#restartTimer);
+      await this.#negotiate(async () => {
+        await this.#connection.setRemoteDescription({ type: "offer", sdp: offer });
+        await call.answerUpdate(await createRelayedAnswer(this.#phone, this.#connection));
+      });
+    } catch {
+      await call.rejectUpdate().catch(() => {}); // The offer or the call has ended.
+    }
+    this.#repeatRestartUnlessConnected();
+  }
+
+  #negotiate(exchange: () => Promise<void>): Promise<void> {
+    const result = this.#lastNegotiation.then(exchange);
+    this.#lastNegotiation = result.catch(() => {});
+    return result;
+  }
+
+  #negotiateOrEnd(exchange: () => Promise<void>): void {
+    this.#negotiate(exchange).catch((error) => {
+      if (!(error instanceof MistError)) this.#end("media_failed");
+      else if (error.code !== "call_ended") this.#end(error.code); // Otherwise the event `ended` has the reason.
+    });
+  }
+
+  #clearTimers(): void {
+    clearTimeout(this.#restartTimer);
+    clearTimeout(this.#mediaTimer);
+    this.#mediaTimer = undefined;
+  }
+
+  #setState(state: AudioCallState): void {
+    if (this.state === "ended") return;
+    this.state = state;
+    this.emit("change");
+  }
+
+  #end(reason: AudioCallEndReason, endSignaling = (): Promise<void> | void => this.call?.hangUp()): void {
+    if (this.state === "ended") return;
+    endSignaling()?.catch(() => {}); // The signaling has ended too.
+    this.endReason = reason;
+    this.#clearTimers();
+    this.#microphone?.stop();
+    this.#connection.close();
+    this.#setState("ended");
+  }
+}

@@ -1,0 +1,116 @@
+import { decodeBase64, encodeBase64 } from "./base64.ts";
+import type { CallEvent, CallSnapshot, Channel } from "./channel.ts";
+import { Emitter } from "./emitter.ts";
+import type { Outcome, Peer, Reason } from "./types.ts";
+
+type CallEvents = {
+  /** The callee of an outgoing call rings. */
+  ringing: [];
+  connected: [];
+  message: [message: Uint8Array];
+  /** The next offer waits for `answerUpdate` or `rejectUpdate`. */
+  offer: [description: string];
+  /** The last `answerUpdate` came too late, so the earlier descriptions apply. */
+  reverted: [];
+  peer_silent: [];
+  peer_responsive: [];
+  /** The last event of every call. */
+  ended: [];
+};
+
+/** The signaling of one call. Its methods are those of the Go type `client.Call`. */
+export class Call extends Emitter<CallEvents> {
+  readonly #channel: Channel;
+  #snapshot: CallSnapshot;
+
+  /** @internal */
+  constructor(channel: Channel, snapshot: CallSnapshot) {
+    super();
+    this.#channel = channel;
+    this.#snapshot = snapshot;
+  }
+
+  /** The same at the peer, and in a `CallReport`. */
+  get id(): string {
+    return this.#snapshot.id;
+  }
+
+  get peer(): Peer {
+    return this.#snapshot.peer;
+  }
+
+  get peerDescription(): string {
+    return this.#snapshot.peerDescription;
+  }
+
+  get outcome(): Outcome | "" {
+    return this.#snapshot.outcome;
+  }
+
+  get endReason(): Reason | "" {
+    return this.#snapshot.endReason;
+  }
+
+  /** Resolves when the caller confirms. After the timeout it hangs up. */
+  answer(description: string, timeoutMillis = 0): Promise<void> {
+    return this.#request("answer", { text: description, timeoutMillis });
+  }
+
+  reject(): Promise<void> {
+    return this.#request("reject");
+  }
+
+  rejectBusy(): Promise<void> {
+    return this.#request("rejectBusy");
+  }
+
+  /** Gives the caller the reason `unsupported_media`. */
+  rejectMedia(): Promise<void> {
+    return this.#request("rejectMedia");
+  }
+
+  /** Ends a ringing call without telling the caller. */
+  ignore(): Promise<void> {
+    return this.#request("ignore");
+  }
+
+  /** Ends the call in any state. */
+  hangUp(): Promise<void> {
+    return this.#request("hangUp");
+  }
+
+  /** Offers a new description in a connected call, and returns the peer's answer. */
+  update(description: string): Promise<string> {
+    return this.#request("update", { text: description });
+  }
+
+  answerUpdate(description: string): Promise<void> {
+    return this.#request("answerUpdate", { text: description });
+  }
+
+  rejectUpdate(): Promise<void> {
+    return this.#request("rejectUpdate");
+  }
+
+  /** Queues up to 800 bytes for the peer. */
+  sendMessage(message: Uint8Array): Promise<void> {
+    return this.#request("sendMessage", { message: encodeBase64(message) });
+  }
+
+  /** @internal */
+  handleEvent(event: CallEvent): void {
+    this.#snapshot = event.call;
+    if (event.kind === "message") this.emit("message", decodeBase64(event.message ?? ""));
+    else if (event.kind === "offer") this.emit("offer", event.offer);
+    else this.emit(event.kind);
+  }
+
+  /** @internal */
+  handleRuntimeEnd(): void {
+    this.handleEvent({ kind: "ended", call: { ...this.#snapshot, endReason: "power_off" } });
+  }
+
+  #request<Result = void>(method: string, parameters: object = {}): Promise<Result> {
+    return this.#channel.request(method, { ...parameters, number: this.#snapshot.number });
+  }
+}

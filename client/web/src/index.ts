@@ -1,0 +1,10 @@
+export { AudioCall, type AudioCallEndReason, type AudioCallState } from "./audio-call.ts";
+export { Call } from "./call.ts";
+export { Client } from "./client.ts";
+export { type ErrorCode, hasErrorCode, MistError } from "./errors.ts";
+export { Ownership, type OwnershipOptions } from "./ownership.ts";
+export { Phone, type PhoneOptions } from "./phone.ts";
+export { Profile } from "./profile.ts";
+export { type Runtime, startInThisThread, startInWorker } from "./runtime.ts";
+export { EncryptedStorage } from "./storage.ts";
+export type * from "./types.ts";

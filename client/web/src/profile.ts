@@ -1,0 +1,87 @@
+import type { Channel } from "./channel.ts";
+import { Phone, type PhoneOptions } from "./phone.ts";
+import type { Contact, Contacts, Membership } from "./types.ts";
+
+interface EncodedContacts {
+  book: { contacts?: Contact[]; blocked?: string[]; contacts_only?: boolean };
+  ignoresWithheld: boolean;
+}
+
+/** One identity on this device, and its contacts. Each change of the contacts applies at once, and returns them all. */
+export class Profile {
+  readonly address: string;
+  readonly #channel: Channel;
+
+  /** @internal */
+  constructor(channel: Channel, address: string) {
+    this.#channel = channel;
+    this.address = address;
+  }
+
+  /** The bootstrap file decides whom the phone trusts, so it must come from a trusted source. */
+  installBootstrap(contents: string): Promise<void> {
+    return this.#channel.request("installBootstrap", { text: contents });
+  }
+
+  /** Redeems an invitation code, which takes at least 8 s. It needs no running phone, and is safe to repeat. */
+  enroll(invitationCode: string, timeoutMillis = 0): Promise<void> {
+    return this.#channel.request("enroll", { text: invitationCode, timeoutMillis });
+  }
+
+  /** Returns a request for the authority of a network that has no issuer. */
+  requestMembership(displayName: string): Promise<string> {
+    return this.#channel.request("requestMembership", { name: displayName });
+  }
+
+  installMembership(contents: string): Promise<void> {
+    return this.#channel.request("installMembership", { text: contents });
+  }
+
+  /** Fails with `no_membership` before an enrollment. */
+  readMembership(): Promise<Membership> {
+    return this.#channel.request("readMembership");
+  }
+
+  /** Returns the identity and the contacts as an armored age file. It needs 256 MiB of memory. */
+  exportEncrypted(passphrase: string): Promise<string> {
+    return this.#channel.request("exportEncrypted", { passphrase });
+  }
+
+  /** Returns an offline phone, which sends nothing before `login` or `resume`. */
+  async startPhone(options: PhoneOptions = {}): Promise<Phone> {
+    await this.#channel.request("startPhone", { name: options.region, isEnabled: options.previewsCalls });
+    return new Phone(this.#channel);
+  }
+
+  readContacts(): Promise<Contacts> {
+    return this.#requestContacts("readContacts", {});
+  }
+
+  /** Never changes the address of an existing contact. */
+  addContact(name: string, address: string): Promise<Contacts> {
+    return this.#requestContacts("addContact", { name, address });
+  }
+
+  removeContact(name: string): Promise<Contacts> {
+    return this.#requestContacts("removeContact", { name });
+  }
+
+  /** To a blocked address the phone looks switched off. */
+  setBlocked(address: string, isEnabled: boolean): Promise<Contacts> {
+    return this.#requestContacts("setBlocked", { address, isEnabled });
+  }
+
+  setContactsOnly(isEnabled: boolean): Promise<Contacts> {
+    return this.#requestContacts("setContactsOnly", { isEnabled });
+  }
+
+  /** Until this is called, calls without a caller ID are ignored while any address is blocked. */
+  setWithheldAccepted(isEnabled: boolean): Promise<Contacts> {
+    return this.#requestContacts("setWithheldAccepted", { isEnabled });
+  }
+
+  async #requestContacts(method: string, parameters: object): Promise<Contacts> {
+    const { book, ignoresWithheld } = await this.#channel.request<EncodedContacts>(method, parameters);
+    return { contacts: book.contacts ?? [], blocked: book.blocked ?? [], isContactsOnly: book.contacts_only ?? false, ignoresWithheld };
+  }
+}

@@ -1,0 +1,202 @@
+import { MistError } from "./errors.ts";
+import type { Ownership } from "./ownership.ts";
+
+type Bytes = Uint8Array<ArrayBuffer>;
+
+const formatVersion = 1;
+const storeName = "entries";
+/** The entry `header` holds a Header, `owner` the token of the only writer, and each record a Ciphertext. */
+const headerKey = "header";
+const ownerKey = "owner";
+const recordPrefix = "record/";
+/** OWASP's figure for PBKDF2 with SHA-256. The SDK's scrypt needs 256 MiB, and 15 s on a cheap handset. */
+const iterationCount = 600_000;
+const keyAlgorithm = { name: "AES-GCM", length: 256 };
+
+interface Ciphertext {
+  iv: Bytes;
+  data: ArrayBuffer;
+}
+
+interface Derivation {
+  salt: Bytes;
+  iterations: number;
+}
+
+/** `check` is an empty plaintext, by which a wrong key is recognized. */
+type Header = { check: Ciphertext } & ({ key: CryptoKey } | { derivation: Derivation });
+
+/**
+ * Named records in IndexedDB, each encrypted with AES-GCM. The key is either stored beside them, where scripts can use
+ * but not read it, or derived from a passphrase.
+ */
+export class EncryptedStorage {
+  readonly #database: IDBDatabase;
+  readonly #token: string;
+  readonly #records: Map<string, Bytes>;
+  #key: CryptoKey;
+  #hasPassphrase: boolean;
+  #lastWrite: Promise<unknown> = Promise.resolve();
+
+  private constructor(database: IDBDatabase, token: string, records: Map<string, Bytes>, key: CryptoKey, hasPassphrase: boolean) {
+    this.#database = database;
+    this.#token = token;
+    this.#records = records;
+    this.#key = key;
+    this.#hasPassphrase = hasPassphrase;
+  }
+
+  /**
+   * Opens or creates the storage, and makes the writes of every earlier instance fail. If it has a passphrase, `secret`
+   * is that or an earlier instance's `key`; without one this fails with `locked`, and with another with `wrong_secret`.
+   */
+  static async open(ownership: Ownership, secret?: string | CryptoKey): Promise<EncryptedStorage> {
+    const database = await openDatabase(ownership.name);
+    try {
+      const token = crypto.randomUUID();
+      const entries = await claimEntries(database, token);
+      const header = entries.get(headerKey) as Header | undefined;
+      const key = header ? await findKey(header, secret) : await generateKey();
+      const records = new Map<string, Bytes>();
+      for (const [entryKey, ciphertext] of entries) {
+        if (!entryKey.startsWith(recordPrefix)) continue;
+        records.set(entryKey.slice(recordPrefix.length), await decryptEntry(key, entryKey, ciphertext as Ciphertext));
+      }
+      const storage = new EncryptedStorage(database, token, records, key, header !== undefined && "derivation" in header);
+      if (!header) await storage.setPassphrase(undefined);
+      return storage;
+    } catch (error) {
+      database.close();
+      throw error;
+    }
+  }
+
+  /** Deletes the storage of that name. It needs neither the ownership nor the passphrase. */
+  static async wipe(name: string): Promise<void> {
+    await waitForRequest(indexedDB.deleteDatabase(name));
+  }
+
+  get records(): ReadonlyMap<string, Bytes> {
+    return this.#records;
+  }
+
+  get hasPassphrase(): boolean {
+    return this.#hasPassphrase;
+  }
+
+  /** Opens the storage again without the passphrase. */
+  get key(): CryptoKey {
+    return this.#key;
+  }
+
+  /** Resolves once the change is on disk. Undefined `contents` remove the record. The SDK does not use names that start with `app`. */
+  writeRecord(name: string, contents: Bytes | undefined): Promise<void> {
+    return this.#enqueueWrite(async () => {
+      const entryKey = recordPrefix + name;
+      await this.#commitEntries([[entryKey, contents && (await encryptEntry(this.#key, entryKey, contents))]]);
+      if (contents) this.#records.set(name, contents);
+      else this.#records.delete(name);
+    });
+  }
+
+  /** Encrypts every record again, in one transaction, under a key from `passphrase` or else a new stored one. */
+  async setPassphrase(passphrase: string | undefined): Promise<void> {
+    const derivation = { salt: crypto.getRandomValues(new Uint8Array(16)), iterations: iterationCount };
+    const key = passphrase ? await deriveKey(passphrase, derivation) : await generateKey();
+    const header: Header = { check: await encryptEntry(key, headerKey, new Uint8Array()), ...(passphrase ? { derivation } : { key }) };
+    await this.#enqueueWrite(async () => {
+      const entries: [string, unknown][] = [[headerKey, header]];
+      for (const [name, contents] of this.#records) entries.push([recordPrefix + name, await encryptEntry(key, recordPrefix + name, contents)]);
+      await this.#commitEntries(entries);
+      this.#key = key;
+      this.#hasPassphrase = Boolean(passphrase);
+    });
+  }
+
+  /** Resolves after the writes in progress. */
+  async close(): Promise<void> {
+    await this.#lastWrite;
+    this.#database.close();
+  }
+
+  #enqueueWrite(write: () => Promise<void>): Promise<void> {
+    const result = this.#lastWrite.then(write);
+    this.#lastWrite = result.catch(() => {});
+    return result;
+  }
+
+  /** The token is checked in the same transaction, so an owner that was frozen cannot overwrite its successor's records. */
+  async #commitEntries(entries: [string, unknown][]): Promise<void> {
+    const store = this.#database.transaction(storeName, "readwrite", { durability: "strict" }).objectStore(storeName);
+    if ((await waitForRequest(store.get(ownerKey))) !== this.#token) throw new MistError("not_owner", "another context owns the storage");
+    for (const [key, value] of entries) {
+      if (value === undefined) store.delete(key);
+      else store.put(value, key);
+    }
+    await waitForCommit(store.transaction);
+  }
+}
+
+function waitForRequest<Result>(request: IDBRequest<Result>): Promise<Result> {
+  return new Promise((resolve, reject) => {
+    request.onsuccess = () => resolve(request.result);
+    request.onerror = () => reject(request.error);
+  });
+}
+
+function waitForCommit(transaction: IDBTransaction): Promise<unknown> {
+  return new Promise((resolve, reject) => {
+    transaction.oncomplete = resolve;
+    transaction.onabort = () => reject(transaction.error);
+  });
+}
+
+async function openDatabase(name: string): Promise<IDBDatabase> {
+  const request = indexedDB.open(name, formatVersion);
+  request.onupgradeneeded = () => request.result.createObjectStore(storeName);
+  const database = await waitForRequest(request);
+  database.onversionchange = () => database.close(); // A wipe waits for every connection.
+  return database;
+}
+
+/** Makes `token` the owner's, and returns all entries as of that moment. */
+async function claimEntries(database: IDBDatabase, token: string): Promise<Map<string, unknown>> {
+  const store = database.transaction(storeName, "readwrite").objectStore(storeName);
+  store.put(token, ownerKey);
+  const [keys, values] = [store.getAllKeys(), store.getAll()];
+  await waitForCommit(store.transaction);
+  return new Map(keys.result.map((key, index) => [String(key), values.result[index]]));
+}
+
+function generateKey(): Promise<CryptoKey> {
+  return crypto.subtle.generateKey(keyAlgorithm, false, ["encrypt", "decrypt"]);
+}
+
+async function deriveKey(passphrase: string, derivation: Derivation): Promise<CryptoKey> {
+  const encoded = new TextEncoder().encode(passphrase.normalize("NFC")); // Keyboards differ in how they encode an accented letter.
+  const material = await crypto.subtle.importKey("raw", encoded, "PBKDF2", false, ["deriveKey"]);
+  return crypto.subtle.deriveKey({ name: "PBKDF2", hash: "SHA-256", ...derivation }, material, keyAlgorithm, false, ["encrypt", "decrypt"]);
+}
+
+async function findKey(header: Header, secret: string | CryptoKey | undefined): Promise<CryptoKey> {
+  if ("key" in header) return header.key;
+  if (secret === undefined) throw new MistError("locked", "the storage needs its passphrase");
+  const key = typeof secret === "string" ? await deriveKey(secret, header.derivation) : secret;
+  await decryptEntry(key, headerKey, header.check).catch(() => {
+    throw new MistError("wrong_secret", "wrong passphrase or key");
+  });
+  return key;
+}
+
+/** The entry's key is authenticated, so that entries cannot be swapped. */
+async function encryptEntry(key: CryptoKey, entryKey: string, plaintext: Bytes): Promise<Ciphertext> {
+  const iv = crypto.getRandomValues(new Uint8Array(12));
+  return {
+    iv,
+    data: await crypto.subtle.encrypt({ name: keyAlgorithm.name, iv, additionalData: new TextEncoder().encode(entryKey) }, key, plaintext),
+  };
+}
+
+async function decryptEntry(key: CryptoKey, entryKey: string, { iv, data }: Ciphertext): Promise<Bytes> {
+  return new Uint8Array(await crypto.subtle.decrypt({ name: keyAlgorithm.name, iv, additionalData: new TextEncoder().encode(entryKey) }, key, data));
+}

@@ -1,0 +1,79 @@
+import type { ErrorCode } from "./errors.ts";
+
+// These types have the meaning of those in the Go package `client`. Times are in milliseconds since 1970.
+
+export interface Peer {
+  /** Authenticated end to end. Empty if `isWithheld` is set. */
+  readonly address: string;
+  /** Certified, but several members may have the same one. Empty for an outgoing call. */
+  readonly displayName: string;
+  readonly isWithheld: boolean;
+}
+
+export type State = "offline" | "logging_in" | "online" | "reconnecting" | "logging_out" | "suspending" | "suspended";
+
+export interface Status {
+  readonly state: State;
+  /** Why the phone is not online. */
+  readonly errorCode: ErrorCode | "";
+  readonly region: string;
+  readonly isLinkTooSlow: boolean;
+  /** Whoever calls the phone and seizes its portal within 5 minutes can find its address. */
+  readonly isTraceable: boolean;
+  readonly isSubscriptionGone: boolean;
+  /** Zero unless the membership ends within 30 days. */
+  readonly membershipExpiry: number;
+  /** The number of missed calls that have no report. */
+  readonly droppedCallCount: number;
+}
+
+export type Outcome = "connected" | "rejected" | "busy" | "timed_out";
+
+export type Reason =
+  | "cancelled"
+  | "declined"
+  | "withheld_refused"
+  | "unsupported_media"
+  | "callee_busy"
+  | "overload"
+  | "crossed"
+  | "timeout"
+  | "hangup"
+  | "peer_hangup"
+  | "gone"
+  | "superseded"
+  | "denied"
+  | "logged_out"
+  | "power_off";
+
+/** An attempt that did not ring, or of which that is unknown. It comes again until it is acknowledged. */
+export interface CallReport {
+  readonly id: string;
+  readonly caller: Peer;
+  /** A whole minute. */
+  readonly time: number;
+  readonly state: "missed" | "unconfirmed";
+}
+
+export interface Membership {
+  readonly displayName: string;
+  readonly expiry: number;
+}
+
+export interface Contact {
+  readonly name: string;
+  readonly address: string;
+}
+
+export interface Contacts {
+  readonly contacts: readonly Contact[];
+  readonly blocked: readonly string[];
+  readonly isContactsOnly: boolean;
+  readonly ignoresWithheld: boolean;
+}
+
+export interface DialOptions {
+  readonly withholdCallerID?: boolean;
+  /** The default is the maximum, two minutes. */
+  readonly timeoutMillis?: number;
+}
