@@ -59,6 +59,8 @@ type Options struct {
 	// PushServices, unless empty, gives a new cluster a push gateway that contacts these origins, or
 	// SimulatedPushService.
 	PushServices []string
+	// HasIssuer gives a new cluster on one machine an issuer, which redeems invitation codes.
+	HasIssuer bool
 	// OnExit, if set, is told when a router exits without being told to. It may be called concurrently.
 	OnExit func(err error)
 }
@@ -131,6 +133,9 @@ func Launch(ctx context.Context, options Options) (*Cluster, error) {
 	if err := cluster.launchRouters(ctx); err != nil {
 		return nil, errors.Join(err, cluster.Close())
 	}
+	if err := cluster.startIssuer(); err != nil {
+		return nil, errors.Join(err, cluster.Close())
+	}
 	if err := cluster.startPushGateways(ctx); err != nil {
 		return nil, errors.Join(err, cluster.Close())
 	}
@@ -184,7 +189,7 @@ func (c *Cluster) prepareDirectory(ctx context.Context) (err error) {
 		c.assignTURNAddress(spec)
 	}
 	c.assignLocalPushGateways(spec, options.PushServices)
-	spec.Issuer = nil // Its address is outside the cluster.
+	c.assignLocalIssuer(spec, options.HasIssuer)
 	return c.createFiles(func() error { return c.generateNetwork(spec, assignLocalAddresses(spec, block, options)) })
 }
 

@@ -27,7 +27,7 @@ const workerCount = 32
 // generatedEntries is everything that a cluster creates in its directory.
 var generatedEntries = []string{
 	authority.RoutersDirectory, authority.BootstrapFile, authority.DirectoryFile, authority.TURNSecretFile,
-	servicefile.PushGatewayName, pushservice.CredentialsFile,
+	servicefile.PushGatewayName, pushservice.CredentialsFile, servicefile.IssuerName, issuerDirectory,
 	pushGatewayPrefix + ".log", pushGatewayPrefix + ".pid", pushGatewayPrefix + "-2.log", pushGatewayPrefix + "-2.pid",
 	AuthorityDirectory, TopologyFile, savedDisksDirectory, ManifestFile,
 }
