@@ -89,6 +89,7 @@ func (i *issuerCommands) newInviteCommand() *cobra.Command {
 	command := &cobra.Command{Use: "invite {DISPLAY_NAME | --file FILE}", Short: "Print a single-use invitation code for each name", Args: cobra.MaximumNArgs(1)}
 	path := command.Flags().String("file", "", "text or CSV `file` with a name in each row, and optionally a note for the roster (- reads standard input)")
 	getLifetime := addDaysFlag(command, timing.DefaultInvitationLifetime, timing.MaxInvitationLifetime, "validity period of the codes")
+	links := addInvitationLinkFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		lifetime, lifetimeErr := getLifetime()
 		file, fileErr := parseInput(command, i.configPath, servicefile.ParseIssuer)
@@ -96,15 +97,14 @@ func (i *issuerCommands) newInviteCommand() *cobra.Command {
 		if err := cmp.Or(lifetimeErr, fileErr, recordsErr); err != nil {
 			return err
 		}
+		if err := links.prepare(); err != nil {
+			return err
+		}
 		codes, err := issuer.New(file, i.database).CreateInvitations(records, time.Now(), time.Now().Add(lifetime))
 		if err != nil {
 			return markFailure(err)
 		}
-		output := bufio.NewWriter(command.OutOrStdout())
-		for index := range codes {
-			printRow(output, codes[index].Format(), records[index].DisplayName, records[index].Note)
-		}
-		return markFailure(output.Flush())
+		return markFailure(links.printInvitations(command, codes, records))
 	}
 	return command
 }

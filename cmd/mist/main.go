@@ -63,6 +63,7 @@ func newRootCommand() *cobra.Command {
 		newSimCommand(),
 		newDemoCommand(),
 		newPhoneCommand(),
+		newWebCommand(),
 		newSIPGatewayCommand(),
 		newPushGatewayCommand(),
 		newIssuerCommand(),

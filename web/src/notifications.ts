@@ -1,0 +1,71 @@
+import type { Peer } from "@vanterra/mist";
+import type { Session } from "./session.ts";
+import { direction, language, translate } from "./strings.ts";
+
+/** A notification replaces the one with the same tag. */
+export type NotificationTag = "call" | "missed" | "idle";
+
+/** What the user chose in the notification of a call. The service worker passes it to the pages. */
+export interface CallChoice {
+  action: "answer" | "decline";
+  /** Empty for a withheld caller. */
+  address: string;
+}
+
+/** TypeScript's declarations omit the options that only some browsers have. */
+type Options = NotificationOptions & { tag: NotificationTag; renotify?: boolean; vibrate?: number[]; actions?: { action: string; title: string }[] };
+
+export const ringVibration = [800, 400, 800];
+
+/** Shows and closes the application's notifications, in a page or in the service worker. */
+export class Notifications {
+  readonly #registration: ServiceWorkerRegistration;
+
+  constructor(registration: ServiceWorkerRegistration) {
+    this.#registration = registration;
+  }
+
+  async showIncomingCall(session: Session, caller: Peer): Promise<void> {
+    const actions = (["answer", "decline"] as const).map((action) => ({ action, title: translate(action) }));
+    await this.#showCall(translate("call_incoming"), { body: describeCaller(session, caller), actions, data: caller.address });
+  }
+
+  /** For a push whose cause is not known: the storage is locked, or the network is slow. */
+  showPossibleCall(): Promise<void> {
+    return this.#showCall(translate("appName"), { body: translate("notificationUnknown") });
+  }
+
+  showMissedCall(session: Session, caller: Peer): Promise<void> {
+    return this.#show(translate("notificationMissed"), { tag: "missed", body: describeCaller(session, caller), renotify: true });
+  }
+
+  showIdle(): Promise<void> {
+    return this.#show(translate("appName"), { tag: "idle", body: translate("notificationIdle"), silent: true });
+  }
+
+  async isAnyShown(): Promise<boolean> {
+    return (await this.#registration.getNotifications()).length > 0;
+  }
+
+  /** Without a tag it closes all. */
+  async close(tag?: NotificationTag): Promise<void> {
+    for (const notification of await this.#registration.getNotifications({ tag })) notification.close();
+  }
+
+  async #showCall(title: string, options: Partial<Options>): Promise<void> {
+    await this.#show(title, { tag: "call", renotify: true, requireInteraction: true, vibrate: ringVibration, ...options });
+    await this.close("idle");
+  }
+
+  async #show(title: string, options: Options): Promise<void> {
+    if (globalThis.Notification?.permission !== "granted") return;
+    await this.#registration.showNotification(title, { icon: "icon-192.png", lang: language, dir: direction, ...options });
+  }
+}
+
+/** The operating system keeps notifications, so those of a phone with a password name nobody. */
+function describeCaller(session: Session, caller: Peer): string {
+  if (session.storage.hasPassphrase) return "";
+  const { name, note } = session.describePeer(caller);
+  return note ? `${note}\n${name}` : name;
+}

@@ -1,0 +1,258 @@
+import { EncryptedStorage, hasErrorCode, MistError, Ownership, type Peer } from "@vanterra/mist";
+import { Notifications } from "../notifications.ts";
+import { type Member, Session, storageName } from "../session.ts";
+import { updateSubscription } from "../subscription.ts";
+import { Line } from "./line.ts";
+import { registerServiceWorker, startRuntime } from "./scripts.ts";
+
+const enrollTimeoutMillis = 90_000;
+const logoutTimeoutMillis = 3000;
+/** A handset freezes or kills a hidden page, so its phone sleeps then. On a computer it stays awake, and rings sooner. */
+const isHandset = matchMedia("(pointer: coarse)").matches;
+
+/** Why the page has no phone, or `open` if it has the storage. */
+export type Phase = "loading" | "open" | "locked" | "elsewhere" | "failed";
+
+export type PushState = "unknown" | "askable" | "denied" | "unavailable" | "enabled";
+
+/** The page's state. It runs the phone while it owns the storage, and passes that on to other tabs and to the service worker. */
+export class App {
+  phase: Phase = "loading";
+  session: Session | undefined;
+  pushState: PushState = "unknown";
+  /** The storage was empty, so the page can offer to join while the module still loads. */
+  isNewDevice = false;
+  notifications: Notifications | undefined;
+  readonly line = new Line(this);
+  readonly handleChange: () => void;
+  #ownership: Ownership | undefined;
+  #registration: Promise<ServiceWorkerRegistration | undefined> | undefined;
+  /** Opens a storage that has a password, until the page closes or the user locks it. */
+  #key: CryptoKey | undefined;
+  #isEnrolling = false;
+  #isSubscribing = false;
+  #isAwaitingRelease = false;
+  /** Orders everything that opens or closes the session. */
+  #lastTransition: Promise<unknown> = Promise.resolve();
+
+  constructor(handleChange: () => void) {
+    this.handleChange = handleChange;
+  }
+
+  /** Opens or closes the session, as the page's visibility requires. A visible page asks another owner to yield. */
+  updateOwnership(): Promise<void> {
+    return this.#enqueue(async () => {
+      if (this.#shouldSleep()) {
+        await this.session?.suspend();
+        if (this.#shouldSleep()) return this.#closeSession("loading");
+        void this.session?.connect();
+      }
+      if (!this.#ownership && this.phase !== "locked") await this.#openSession();
+    });
+  }
+
+  unlock(password: string): Promise<void> {
+    return this.#enqueue(() => this.#openSession(password));
+  }
+
+  lock(): Promise<void> {
+    return this.#enqueue(async () => {
+      this.#key = undefined;
+      await this.session?.suspend();
+      await this.#closeSession("locked");
+    });
+  }
+
+  async setPassword(password: string | undefined): Promise<void> {
+    await this.session?.storage.setPassphrase(password);
+    this.#key = this.session?.storage.key;
+  }
+
+  /** Redeems an invitation. A member whose membership has ended keeps its identity. */
+  join(invitationCode: string): Promise<void> {
+    return this.#changeProfile(async (session) => {
+      const bootstrap = await fetch(BOOTSTRAP_PATH);
+      const profile = await session.client.openProfile().catch((error) => {
+        if (hasErrorCode(error, "no_identity")) return session.client.createProfile();
+        throw error;
+      });
+      await profile.installBootstrap(await bootstrap.text());
+      await profile.enroll(invitationCode, enrollTimeoutMillis);
+    });
+  }
+
+  importBackup(backup: string, password: string): Promise<void> {
+    return this.#changeProfile(async (session) => {
+      await session.client.wipeProfile(); // It has no membership, so it is at most the remainder of a failed join.
+      await session.client.importProfile(backup, password);
+      await session.changeData({ needsLogin: true });
+    });
+  }
+
+  /** Takes the calls back from another device. */
+  async logIn(): Promise<void> {
+    await this.session?.changeData({ needsLogin: true });
+    void this.#connect();
+  }
+
+  /** Erases the keys first, because everything else needs the network or may fail. */
+  async wipe(): Promise<void> {
+    await EncryptedStorage.wipe(storageName);
+    const registration = await navigator.serviceWorker?.getRegistration();
+    await Promise.allSettled([
+      this.session?.member?.phone.logout(logoutTimeoutMillis),
+      registration && new Notifications(registration).close(),
+      registration?.unregister(), // It also ends the push subscription.
+      caches.keys().then((names) => Promise.all(names.map((name) => caches.delete(name)))),
+    ]);
+    location.replace("./");
+  }
+
+  async askForNotifications(): Promise<void> {
+    await Notification.requestPermission();
+    await this.#updatePush();
+  }
+
+  /** Moves to new portals of the same region, and finds a new media path. */
+  async reportNetworkChange(): Promise<void> {
+    await this.session?.member?.phone.setRegion(this.session.data.region);
+    this.line.call?.reportNetworkChange();
+  }
+
+  handleMissedCall(caller: Peer): void {
+    if (document.hidden && this.session) void this.notifications?.showMissedCall(this.session, caller);
+  }
+
+  handleCallStart(ended: Promise<void>): void {
+    void this.#ownership?.pin(ended).finally(() => this.updateOwnership());
+  }
+
+  #shouldSleep(): boolean {
+    return isHandset && document.hidden && this.pushState === "enabled" && !this.line.isBusy;
+  }
+
+  #enqueue(transition: () => Promise<void>): Promise<void> {
+    const result = this.#lastTransition.then(transition).finally(this.handleChange);
+    this.#lastTransition = result.catch(() => {});
+    return result;
+  }
+
+  async #openSession(password?: string, asksOwner = !document.hidden): Promise<void> {
+    this.#ownership = await Ownership.acquire(storageName, {
+      reason: asksOwner ? "page" : undefined,
+      handleRequest: (reason) => this.#handleRequest(reason),
+      handleLoss: () => this.session?.client.close(),
+    });
+    if (!this.#ownership) return this.#closeSession("elsewhere");
+    try {
+      const storage = await EncryptedStorage.open(this.#ownership, password ?? this.#key);
+      this.#key = storage.key;
+      this.phase = "loading";
+      this.isNewDevice = storage.records.size === 0;
+      this.handleChange();
+      const session = await Session.open(storage, startRuntime(), this);
+      session.client.on("close", (cause) => this.#handleRuntimeEnd(session, cause));
+      this.session = session;
+      this.#registration ??= registerServiceWorker().then(
+        (registration) => {
+          this.notifications = new Notifications(registration);
+          return registration;
+        },
+        () => undefined, // The browser has no service workers, as in some private windows.
+      );
+      await this.#startPhone(session);
+      this.phase = "open";
+    } catch (error) {
+      const isLocked = hasErrorCode(error, "locked", "wrong_secret");
+      await this.#closeSession(isLocked ? "locked" : "failed");
+      if (!isLocked) console.warn(error);
+      else if (password !== undefined) throw error;
+    }
+  }
+
+  async #startPhone(session: Session): Promise<void> {
+    const member = await session.startPhone(false);
+    if (!member) return;
+    member.phone.on("incoming", (call) => this.line.receive(session, member.phone, call));
+    member.phone.on("status", (status) => status.isSubscriptionGone && this.#updatePush());
+    void this.#connect();
+  }
+
+  async #connect(): Promise<void> {
+    await this.session?.connect();
+    if (!document.hidden && !this.line.isBusy) await this.notifications?.close();
+    await this.#updatePush();
+  }
+
+  async #closeSession(phase: Phase): Promise<void> {
+    const session = this.session;
+    this.session = undefined;
+    this.phase = phase;
+    this.line.dismiss();
+    await session?.close();
+    this.#ownership?.release();
+    this.#ownership = undefined;
+    if (phase === "elsewhere") void this.#reopenAfterRelease();
+  }
+
+  /** A hidden tab must ring again once the owner has closed. */
+  async #reopenAfterRelease(): Promise<void> {
+    if (this.#isAwaitingRelease) return;
+    this.#isAwaitingRelease = true;
+    await Ownership.waitForRelease(storageName);
+    this.#isAwaitingRelease = false;
+    await this.#enqueue(async () => {
+      if (this.phase === "elsewhere" && !this.#shouldSleep()) await this.#openSession(undefined, false);
+    });
+  }
+
+  #handleRequest(reason: string): boolean {
+    if (reason === "push") void this.session?.connect();
+    if (reason === "push" || this.line.isBusy || this.#isEnrolling) return false;
+    void this.#enqueue(() => this.#closeSession("elsewhere"));
+    return true;
+  }
+
+  /** The runtime has crashed, or another context has taken the storage. */
+  #handleRuntimeEnd(session: Session, cause: MistError): void {
+    void this.#enqueue(async () => {
+      if (this.session === session) await this.#closeSession(cause.code === "closed" ? "elsewhere" : "failed");
+    });
+  }
+
+  #changeProfile(change: (session: Session) => Promise<void>): Promise<void> {
+    return this.#enqueue(async () => {
+      if (!this.#ownership) await this.#openSession();
+      const session = this.session;
+      if (!session) throw new MistError("runtime_failed", "the page has no session");
+      this.#isEnrolling = true;
+      try {
+        await session.closePhone();
+        await change(session);
+        void navigator.storage?.persist?.(); // Otherwise the browser may evict the identity.
+      } finally {
+        this.#isEnrolling = false;
+        await this.#startPhone(session);
+      }
+    });
+  }
+
+  async #updatePush(): Promise<void> {
+    const session = this.session;
+    if (!session?.member || session.member.phone.status.state === "offline" || this.#isSubscribing) return;
+    this.#isSubscribing = true;
+    const pushState = await this.#subscribe(session, session.member).catch((): PushState => "unavailable");
+    this.#isSubscribing = false;
+    if (this.session === session) this.pushState = pushState;
+    this.handleChange();
+  }
+
+  async #subscribe(session: Session, { phone }: Member): Promise<PushState> {
+    const manager = (await this.#registration)?.pushManager;
+    if (!manager) return "unavailable";
+    await phone.getVAPIDKey(); // It fails if the network has no push gateway.
+    if (Notification.permission !== "granted") return Notification.permission === "denied" ? "denied" : "askable";
+    await updateSubscription(session, phone, manager);
+    return "enabled";
+  }
+}

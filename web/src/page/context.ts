@@ -1,0 +1,13 @@
+import type { Member, Session } from "../session.ts";
+import type { View } from "./view.ts";
+
+/** What the screens of a device that has joined work with. */
+export interface Context {
+  readonly view: View;
+  readonly session: Session;
+  readonly member: Member;
+}
+
+export function dial({ view, session, member }: Context, address: string, isWithheld = false): void {
+  view.app.line.dial(session, member.phone, address, isWithheld);
+}

@@ -1,0 +1,115 @@
+import type { Peer, Status } from "@vanterra/mist";
+import { language, type StringKey, translate } from "../strings.ts";
+import { isMissed } from "../user-data.ts";
+import { type Context, dial } from "./context.ts";
+import { type Child, createButton, createControl, createElement, createIcon, createName, createText, createTitle } from "./dom.ts";
+import { createSettings } from "./settings-screens.ts";
+import { createJoinForm } from "./start-screens.ts";
+import type { Screen, Tab } from "./view.ts";
+
+const timeFormat = new Intl.DateTimeFormat(language, { month: "short", day: "numeric", hour: "numeric", minute: "2-digit" });
+const collator = new Intl.Collator(language);
+
+export function buildHomeScreen(context: Context): Screen {
+  const { tab } = context.view;
+  const statusKey = getStatusKey(context.member.phone.status);
+  const status = createElement("p", { class: "status", "data-status": statusKey }, translate(statusKey));
+  const content = { contacts: createContacts, history: createHistory, settings: createSettings }[tab](context);
+  return {
+    name: tab,
+    children: [createElement("header", {}, createTitle(translate(tab)), status), ...createWarnings(context), ...content, createTabs(context)],
+  };
+}
+
+function getStatusKey({ state, errorCode, isLinkTooSlow }: Status): StringKey {
+  if (errorCode === "upgrade_required") return "statusUpgrade";
+  if (errorCode === "unreachable") return "statusUnreachable";
+  if (errorCode === "superseded" || errorCode === "denied") return "statusOffline";
+  if (state !== "online") return "statusConnecting";
+  return isLinkTooSlow ? "statusSlow" : "statusOnline";
+}
+
+function createWarnings({ view, member }: Context): Child[] {
+  const { app } = view;
+  const { errorCode, membershipExpiry, isTraceable } = member.phone.status;
+  const createWarning = (...children: Child[]) => createElement("aside", {}, ...children);
+  if (errorCode === "superseded")
+    return [
+      createWarning(
+        createText("supersededText"),
+        createButton("useHere", () => app.logIn(), "primary"),
+      ),
+    ];
+  if (errorCode === "denied") return [createWarning(createText("deniedText"), createJoinForm(view))];
+  if (view.tab !== "contacts") return [];
+  const date = new Date(membershipExpiry).toLocaleDateString(language, { dateStyle: "long" });
+  return [
+    view.invitation && createWarning(createText("alreadyJoined")),
+    membershipExpiry > 0 && createWarning(createText("expiryText", { date })),
+    app.pushState === "askable" &&
+      createWarning(
+        createText("notificationsAsk"),
+        createButton("notificationsAllow", () => app.askForNotifications(), "primary"),
+      ),
+    app.pushState === "denied" && createWarning(createText("notificationsDenied")),
+    app.pushState === "unavailable" && createWarning(createText("notificationsUnavailable")),
+    isTraceable && createButton("traceableShort", () => view.openDialog({ name: "traceable" }), "plain"),
+  ];
+}
+
+function createTabs({ view, session }: Context): HTMLElement {
+  const { unseenCount } = session.data;
+  const createTab = (tab: Tab) => {
+    const openTab = () => {
+      if (unseenCount > 0 && (tab === "history" || view.tab === "history")) void session.changeData({ unseenCount: 0 });
+      view.openTab(tab);
+    };
+    const label = translate("historyUnseen", { count: unseenCount });
+    const badge =
+      tab === "history" &&
+      unseenCount > 0 &&
+      createElement("span", { class: "badge", role: "img", "aria-label": label }, unseenCount.toLocaleString(language));
+    return createControl({ id: tab, "aria-current": tab === view.tab && "page" }, openTab, createIcon(tab), translate(tab), badge);
+  };
+  return createElement("nav", {}, createTab("contacts"), createTab("history"), createTab("settings"));
+}
+
+/** A person, whose name opens the details, beside a button that calls. */
+export function createPersonRow(context: Context, peer: Peer, detail = "", isHighlighted = false): HTMLLIElement {
+  const { name, note } = context.session.describePeer(peer);
+  const isBlocked = context.session.contacts.blocked.includes(peer.address);
+  const details = [detail, isBlocked ? translate("blocked") : note].filter(Boolean).map((text) => createElement("small", {}, text));
+  const openPerson = () => context.view.openDialog({ name: "person", peer });
+  return createElement(
+    "li",
+    { class: isHighlighted && "missed", "data-address": peer.address },
+    createControl({ class: "person", disabled: peer.isWithheld }, openPerson, createName(name), ...details),
+    !peer.isWithheld &&
+      createControl({ class: "primary dial", "aria-label": translate("callName", { name }) }, () => dial(context, peer.address), createIcon("call")),
+  );
+}
+
+function createContacts(context: Context): Child[] {
+  const { view, session } = context;
+  const contacts = [...session.contacts.contacts].sort((a, b) => collator.compare(a.name, b.name));
+  const rows = contacts.map(({ name, address }) => createPersonRow(context, { address, displayName: name, isWithheld: false }));
+  return [
+    rows.length > 0 ? createElement("ul", {}, ...rows) : createText("contactsEmpty"),
+    createButton("addContact", () => view.openDialog({ name: "add" })),
+    createButton("share", () => view.openDialog({ name: "share" })),
+  ];
+}
+
+function createHistory(context: Context): Child[] {
+  const { view, session } = context;
+  const { history, droppedCount } = session.data;
+  const rows = history.map((entry) =>
+    createPersonRow(context, entry.peer, `${translate(`history_${entry.kind}`)} · ${timeFormat.format(entry.time)}`, isMissed(entry)),
+  );
+  const clearHistory = () => view.runAction(() => session.changeData({ history: [], unseenCount: 0, droppedCount: 0 }));
+  return [
+    droppedCount > 0 && createElement("aside", {}, createText("historyDropped", { count: droppedCount })),
+    rows.length > 0 ? createElement("ul", {}, ...rows) : createText("historyEmpty"),
+    rows.length + droppedCount > 0 && createButton("historyClear", clearHistory, "plain"),
+  ];
+}

@@ -1,0 +1,87 @@
+import { parseLink } from "../links.ts";
+import { direction, language } from "../strings.ts";
+import { App } from "./app.ts";
+import { buildCallScreen } from "./call-screen.ts";
+import { buildHomeScreen } from "./home-screens.ts";
+import { buildAddScreen, buildPersonScreen, buildShareScreen, openPerson } from "./person-screens.ts";
+import { buildExportScreen, buildLockScreen, buildTraceableScreen, buildWipeScreen } from "./settings-screens.ts";
+import { buildImportScreen, buildJoinScreen, buildPhaseScreen, buildUnsupportedScreen } from "./start-screens.ts";
+import { type Screen, View } from "./view.ts";
+
+const isSupported = ["WebAssembly", "RTCPeerConnection", "BroadcastChannel", "indexedDB"].every((name) => name in window) && "locks" in navigator;
+
+const app = new App(() => {
+  consumeLink();
+  view.render();
+});
+const view = new View(app, buildScreen);
+
+function buildScreen(view: View): Screen {
+  const { dialog } = view;
+  const { session, line } = app;
+  const member = app.phase === "open" ? session?.member : undefined;
+  if (!isSupported) return buildUnsupportedScreen();
+  if (dialog?.name === "wipe" && !line.call) return buildWipeScreen(view);
+  if (!session || !member) {
+    if (app.phase !== "open" && !(app.phase === "loading" && app.isNewDevice)) return buildPhaseScreen(view);
+    return dialog?.name === "import" ? buildImportScreen(view) : buildJoinScreen(view);
+  }
+  const context = { view, session, member };
+  if (line.call) return buildCallScreen(context, line.call);
+  switch (dialog?.name) {
+    case "person":
+      return buildPersonScreen(context, dialog.peer);
+    case "add":
+      return buildAddScreen(context);
+    case "share":
+      return buildShareScreen(context);
+    case "lock":
+      return buildLockScreen(context);
+    case "export":
+      return buildExportScreen(context);
+    case "traceable":
+      return buildTraceableScreen(view);
+    default:
+      return buildHomeScreen(context);
+  }
+}
+
+/** The link stays in the address bar until this device has joined, so that a reload or another browser can still use it. */
+function consumeLink(): void {
+  const { invitation, address, name } = parseLink(location.hash);
+  const { session } = app;
+  if (invitation) view.invitation = invitation;
+  const status = session?.member?.phone.status;
+  if (!session || !location.hash || (status?.state !== "online" && !status?.errorCode)) return;
+  history.replaceState(null, "", "./");
+  if (address) void openPerson(view, session, address, name);
+}
+
+function reportNetworkChange(): void {
+  app.reportNetworkChange().catch(() => {}); // The phone has closed.
+}
+
+/** The event also reports each new estimate of the bandwidth. */
+function watchConnectionType(): void {
+  const { connection } = navigator as { connection?: EventTarget & { type?: string } };
+  let type = connection?.type;
+  connection?.addEventListener("change", () => {
+    if (connection.type !== type && type !== "none" && connection.type !== "none") reportNetworkChange();
+    type = connection.type;
+  });
+}
+
+document.documentElement.lang = language;
+document.documentElement.dir = direction;
+app.handleChange();
+if (isSupported) {
+  addEventListener("hashchange", app.handleChange);
+  addEventListener("online", reportNetworkChange);
+  addEventListener("pagehide", () => app.line.call?.state !== "incoming" && app.line.call?.hangUp());
+  addEventListener("beforeunload", (event) => app.line.isBusy && event.preventDefault());
+  document.addEventListener("visibilitychange", () => app.updateOwnership());
+  watchConnectionType();
+  if (navigator.serviceWorker) navigator.serviceWorker.onmessage = (event) => app.line.setChoice(event.data);
+  setInterval(() => app.line.isBusy && view.render(), 1000); // For the call's duration.
+  void app.updateOwnership();
+}

@@ -1,0 +1,83 @@
+import { MistError } from "@vanterra/mist";
+import { parseLink } from "../links.ts";
+import { type StringKey, translate } from "../strings.ts";
+import { type Child, createButton, createElement, createField, createForm, createText, createTitle } from "./dom.ts";
+import type { Screen, View } from "./view.ts";
+
+/** The SDK's limit for a file. */
+const maxBackupSize = 16 << 20;
+
+function buildStartScreen(name: string, titleKey: StringKey, ...children: Child[]): Screen {
+  const logo = createElement("img", { class: "logo", src: "icon-192.png", alt: "" });
+  return { name, children: [logo, createTitle(translate(titleKey)), ...children] };
+}
+
+export function buildUnsupportedScreen(): Screen {
+  return buildStartScreen("unsupported", "unsupportedTitle", createText("unsupportedText"));
+}
+
+export function buildPhaseScreen(view: View): Screen {
+  const { app } = view;
+  const openSession = () => view.runAction(() => app.updateOwnership());
+  const wipeButton = createButton("wipe", () => view.openDialog({ name: "wipe" }), "plain");
+  switch (app.phase) {
+    case "locked": {
+      const unlock = (fields: FormData) => view.runAction(() => app.unlock(String(fields.get("password"))));
+      return buildStartScreen("locked", "unlockTitle", createForm("unlock", unlock, createField("password", { type: "password" })), wipeButton);
+    }
+    case "elsewhere":
+      return buildStartScreen("elsewhere", "elsewhereTitle", createText("elsewhereText"), createButton("useHere", openSession, "primary"));
+    case "failed":
+      return buildStartScreen("failed", "failedTitle", createText("failedText"), createButton("retry", openSession, "primary"), wipeButton);
+    default:
+      return buildStartScreen("loading", "loading");
+  }
+}
+
+/** It asks for an invitation only if the page's link has none. */
+export function createJoinForm(view: View): HTMLFormElement {
+  const join = (fields: FormData) => {
+    const text = String(fields.get("invitation") ?? view.invitation);
+    return view.runAction(async () => {
+      try {
+        await view.app.join(parseLink(text).invitation ?? text);
+      } catch (error) {
+        if (!(error instanceof MistError) || !["malformed_invitation", "invitation_refused"].includes(error.code)) throw error;
+        discardInvitation(view);
+        throw error;
+      }
+      discardInvitation(view);
+    }, "joining");
+  };
+  return createForm("join", join, !view.invitation && createField("invitation", { autocapitalize: "none" }));
+}
+
+function discardInvitation(view: View): void {
+  if (parseLink(location.hash).invitation) history.replaceState(null, "", "./");
+  view.invitation = undefined;
+}
+
+export function buildJoinScreen(view: View): Screen {
+  // Only iOS has this property. A page on its Home Screen does not share Safari's storage.
+  const needsInstallation = (navigator as { standalone?: boolean }).standalone === false;
+  return buildStartScreen(
+    "join",
+    "joinTitle",
+    createText(view.invitation ? "joinInvited" : "joinUninvited"),
+    needsInstallation && createElement("aside", {}, createText("joinInstallFirst")),
+    createJoinForm(view),
+    createButton("importOpen", () => view.openDialog({ name: "import" }), "plain"),
+  );
+}
+
+export function buildImportScreen(view: View): Screen {
+  const importBackup = (fields: FormData) =>
+    view.runAction(async () => {
+      const file = fields.get("importFile") as File;
+      if (file.size > maxBackupSize) throw new MistError("wrong_file", `the file has ${file.size} bytes`);
+      await view.app.importBackup(await file.text(), String(fields.get("backupPassword")));
+      view.closeDialog();
+    });
+  const fields = [createField("importFile", { type: "file" }), createField("backupPassword", { type: "password", required: false })];
+  return view.buildDialog("import", translate("importTitle"), createText("importText"), createForm("import", importBackup, ...fields));
+}

@@ -1,0 +1,169 @@
+import {
+  type CallReport,
+  Client,
+  type Contacts,
+  type EncryptedStorage,
+  hasErrorCode,
+  type Peer,
+  type Phone,
+  type Profile,
+  type Runtime,
+  type Status,
+} from "@vanterra/mist";
+import { translate } from "./strings.ts";
+import { type HistoryEntry, putHistoryEntry, readUserData, type UserData, writeUserData } from "./user-data.ts";
+
+export const storageName = "mist";
+
+/** A phone that stays without a connection to its stored region for this long searches all regions. */
+const regionTimeoutMillis = 15_000;
+const suspendTimeoutMillis = 10_000;
+
+/** A profile that has a membership, and its phone. */
+export interface Member {
+  readonly profile: Profile;
+  readonly displayName: string;
+  readonly phone: Phone;
+}
+
+export interface SessionListener {
+  handleChange(): void;
+  handleMissedCall(caller: Peer): void;
+}
+
+/** The open storage and the SDK on it, for as long as a page or the service worker owns them. */
+export class Session {
+  readonly storage: EncryptedStorage;
+  readonly client: Client;
+  data: UserData;
+  member: Member | undefined;
+  contacts: Contacts = { contacts: [], blocked: [], isContactsOnly: false, ignoresWithheld: false };
+  readonly #listener: SessionListener;
+  #regionTimer: number | undefined;
+  #isStoringDroppedCount = false;
+
+  private constructor(storage: EncryptedStorage, client: Client, listener: SessionListener) {
+    this.storage = storage;
+    this.client = client;
+    this.data = readUserData(storage);
+    this.#listener = listener;
+  }
+
+  static async open(storage: EncryptedStorage, runtime: Runtime, listener: SessionListener): Promise<Session> {
+    return new Session(storage, await Client.open(runtime, storage), listener);
+  }
+
+  /** Returns undefined if this device has not joined. Add listeners to the phone, and then call `connect`. */
+  async startPhone(previewsCalls: boolean): Promise<Member | undefined> {
+    try {
+      const profile = await this.client.openProfile();
+      const { displayName } = await profile.readMembership();
+      this.contacts = await profile.readContacts();
+      const phone = await profile.startPhone({ region: this.data.region, previewsCalls });
+      phone.on("status", (status) => this.#handleStatus(phone, status));
+      phone.on("report", (report) => this.#storeReport(phone, report));
+      this.member = { profile, displayName, phone };
+    } catch (error) {
+      if (!hasErrorCode(error, "no_identity", "no_membership")) throw error;
+    }
+    return this.member;
+  }
+
+  /** Resolves when the phone is online, or has stopped trying. Its status tells which. */
+  async connect(): Promise<void> {
+    const phone = this.member?.phone;
+    try {
+      if (this.data.needsLogin) {
+        await phone?.login();
+        await this.changeData({ needsLogin: false });
+      } else {
+        await phone?.resume();
+      }
+    } catch (error) {
+      if (hasErrorCode(error, "unknown_region")) await this.findRegion();
+    }
+  }
+
+  /** Searches all regions for the nearest. */
+  async findRegion(): Promise<void> {
+    await this.changeData({ region: "" });
+    await this.member?.phone.setRegion("");
+    if (this.member?.phone.status.state === "offline") await this.connect();
+  }
+
+  /** Resolves in any case. A phone that has not suspended still gets a push, 1.5 s later. */
+  async suspend(): Promise<void> {
+    if (this.data.subscription) await this.member?.phone.suspend(this.data.subscription, suspendTimeoutMillis).catch(() => {});
+  }
+
+  async closePhone(): Promise<void> {
+    await this.member?.phone.close().catch(() => {}); // The runtime has stopped.
+    this.member = undefined;
+    clearTimeout(this.#regionTimer);
+  }
+
+  async close(): Promise<void> {
+    await this.closePhone();
+    this.client.close();
+    await this.storage.close();
+  }
+
+  changeData(change: Partial<UserData>): Promise<void> {
+    this.data = { ...this.data, ...change };
+    this.#listener.handleChange();
+    return writeUserData(this.storage, this.data);
+  }
+
+  putHistoryEntry(entry: HistoryEntry): Promise<void> {
+    return this.changeData(putHistoryEntry(this.data, entry));
+  }
+
+  async changeContacts(change: Promise<Contacts>): Promise<void> {
+    this.contacts = await change;
+    this.#listener.handleChange();
+  }
+
+  findContactName(address: string): string | undefined {
+    return this.contacts.contacts.find((contact) => contact.address === address)?.name;
+  }
+
+  /** `note` marks a name that the user has not chosen, because several members can have the same one. */
+  describePeer(peer: Peer): { name: string; note: string } {
+    const name = peer.isWithheld ? translate("withheldCaller") : this.findContactName(peer.address);
+    return name ? { name, note: "" } : { name: peer.displayName || translate("unnamed"), note: translate("notAContact") };
+  }
+
+  async #storeReport(phone: Phone, { id, caller, time, state }: CallReport): Promise<void> {
+    if (this.data.history.some((entry) => entry.id === id)) {
+      await this.changeData({}); // The earlier write may have failed.
+    } else {
+      this.#listener.handleMissedCall(caller);
+      await this.putHistoryEntry({ id, peer: caller, time, kind: state });
+    }
+    await phone.acknowledgeCallReport(id).catch(() => {}); // After the phone has closed, the next one gets the report again.
+  }
+
+  async #storeDroppedCount(phone: Phone, count: number): Promise<void> {
+    this.#isStoringDroppedCount = true;
+    try {
+      await this.changeData({ droppedCount: this.data.droppedCount + count, unseenCount: this.data.unseenCount + count });
+      await phone.acknowledgeDroppedCalls(count);
+    } finally {
+      this.#isStoringDroppedCount = false;
+    }
+  }
+
+  #handleStatus(phone: Phone, status: Status): void {
+    if (status.state === "logging_in" || status.state === "reconnecting") {
+      // A region can accept connections and still be cut off.
+      if (this.data.region) this.#regionTimer ??= setTimeout(() => this.findRegion(), regionTimeoutMillis);
+    } else {
+      clearTimeout(this.#regionTimer);
+      this.#regionTimer = undefined;
+    }
+    if (status.errorCode === "unknown_region" && this.data.region) void this.findRegion();
+    if (status.state === "online" && status.region !== this.data.region) void this.changeData({ region: status.region });
+    if (status.droppedCallCount > 0 && !this.#isStoringDroppedCount) void this.#storeDroppedCount(phone, status.droppedCallCount);
+    this.#listener.handleChange();
+  }
+}

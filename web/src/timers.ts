@@ -1,0 +1,3 @@
+export function sleep(delayMillis: number): Promise<void> {
+  return new Promise((resolve) => setTimeout(resolve, delayMillis));
+}

@@ -1,0 +1,50 @@
+import type { EncryptedStorage, Peer } from "@vanterra/mist";
+
+const recordName = "app.json";
+const maxHistoryLength = 500;
+
+export interface HistoryEntry {
+  id: string;
+  peer: Peer;
+  time: number;
+  kind: "missed" | "unconfirmed" | "answered" | "declined" | "outgoing" | "unanswered";
+}
+
+/** What the application stores beside the SDK's profile. */
+export interface UserData {
+  /** The newest entry is first. */
+  history: HistoryEntry[];
+  /** The missed calls since the user last opened the history. */
+  unseenCount: number;
+  /** The missed calls that have no entry. */
+  droppedCount: number;
+  /** The region of the last connection, or empty. */
+  region: string;
+  /** Set from an import until its login has displaced the other device. */
+  needsLogin: boolean;
+  subscription?: PushSubscriptionJSON;
+}
+
+export function readUserData(storage: EncryptedStorage): UserData {
+  const stored = storage.records.get(recordName);
+  return { history: [], unseenCount: 0, droppedCount: 0, region: "", needsLogin: false, ...(stored && JSON.parse(new TextDecoder().decode(stored))) };
+}
+
+export function writeUserData(storage: EncryptedStorage, data: UserData): Promise<void> {
+  return storage.writeRecord(recordName, new TextEncoder().encode(JSON.stringify(data)));
+}
+
+export function isMissed(entry: HistoryEntry): boolean {
+  return entry.kind === "missed" || entry.kind === "unconfirmed";
+}
+
+/** Returns the change that adds `entry`, or replaces the one with its ID. */
+export function putHistoryEntry(data: UserData, entry: HistoryEntry): Partial<UserData> {
+  const replacesMissed = data.history.some((other) => other.id === entry.id && isMissed(other));
+  const history = [entry, ...data.history.filter(({ id }) => id !== entry.id)].sort((a, b) => b.time - a.time);
+  return {
+    history: history.slice(0, maxHistoryLength),
+    unseenCount: Math.max(0, data.unseenCount + Number(isMissed(entry)) - Number(replacesMissed)),
+    droppedCount: data.droppedCount + history.slice(maxHistoryLength).filter(isMissed).length,
+  };
+}
