@@ -54,7 +54,7 @@ func (a *fragmentedAttempt) requireRingAndOnePush(t *testing.T) {
 	t.Helper()
 	require.True(t, a.network.RunUntil(a.call.HasRung, 20*time.Second), "the attempt did not ring")
 	require.NoError(t, a.call.Cancel())
-	a.network.Run(timing.InviteHoldTime)
+	a.network.Run(timing.MaxAttempt)
 	require.Equal(t, 1, a.callee.PushCount)
 	require.Empty(t, a.call.Misses)
 }
@@ -97,7 +97,7 @@ func TestAnyOrderOfFragmentsCausesOnePushAndRings(t *testing.T) {
 }
 
 func TestVerdictErasesAHeldInviteWithoutItsFirstFragment(t *testing.T) {
-	for _, wakeDuration := range []time.Duration{500 * time.Millisecond, 2 * timing.ReleaseRepeatDelay} {
+	for _, wakeDuration := range []time.Duration{500 * time.Millisecond, 2 * timing.CoreLifetime} {
 		t.Run(wakeDuration.String(), func(t *testing.T) {
 			a := startFragmentedAttempt(t)
 			a.callee.IgnoresPush = true
@@ -111,7 +111,7 @@ func TestVerdictErasesAHeldInviteWithoutItsFirstFragment(t *testing.T) {
 			require.NoError(t, a.call.Cancel())
 			a.network.Run(5 * time.Second)
 			pushCount := a.callee.PushCount
-			a.network.Run(timing.InviteHoldTime)
+			a.network.Run(timing.MaxAttempt)
 			require.Equal(t, pushCount, a.callee.PushCount, "a push followed the verdict")
 		})
 	}
@@ -122,6 +122,6 @@ func TestInviteWithoutItsFirstFragmentCausesNoPush(t *testing.T) {
 	a.admitFragment(1)
 	a.network.Run(time.Second)
 	a.callee.Wake()
-	a.network.Run(timing.InviteHoldTime)
+	a.network.Run(timing.MaxAttempt)
 	require.Zero(t, a.callee.PushCount)
 }
