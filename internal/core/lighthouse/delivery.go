@@ -177,7 +177,7 @@ func (l *Lighthouse) refuseForward(now clock.Time, forward *signaling.Forward, s
 }
 
 func newReceipt(forward *signaling.Forward, senderGroup topology.GroupID) calls.Receipt {
-	return calls.Receipt{Group: senderGroup, To: forward.From, Tag: forward.Tag, Flags: forward.Flags}
+	return calls.Receipt{Group: senderGroup, To: forward.From, Tag: forward.Tag, Flags: forward.Flags.GetReplyFlags(forward.Kind.GetClass())}
 }
 
 // answerForward answers forward along its reply handle.

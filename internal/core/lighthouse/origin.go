@@ -31,7 +31,7 @@ type origin struct {
 // getReplyFraming returns the framing with which a refusal looks like any other reply.
 func (o *origin) getReplyFraming(now clock.Time) downlink.Framing {
 	if o.class != node.ClassRegister {
-		return downlink.NewCallFraming(now, o.flags)
+		return downlink.NewCallFraming(now, o.flags.GetReplyFlags(o.class))
 	}
 	reply := downlink.NewRegistrationFraming(now, o.flags)
 	if o.isUnauthorized {

@@ -101,7 +101,7 @@ func (s *Spine) refuse(now clock.Time, frame *node.Frame, up *wire.Up, refusal w
 func (s *Spine) refuseForGroup(now clock.Time, frame *node.Frame, up *wire.Up, route *contents, refusal wire.Refusal, metricReason string) {
 	s.Metrics.CountRefusal(metricReason)
 	refusal.Tag = up.Tag
-	flags, downlink := up.Flags, wire.SpineDownlink{Kind: wire.DownlinkSpineRefusal, Payload: refusal.Append(s.buffers.refusal[:0]), PaddedSize: wire.CallReplySize}
+	flags, downlink := up.Flags.GetReplyFlags(frame.Class), wire.SpineDownlink{Kind: wire.DownlinkSpineRefusal, Payload: refusal.Append(s.buffers.refusal[:0]), PaddedSize: wire.CallReplySize}
 	if frame.Class == node.ClassRegister {
 		flags, downlink.PaddedSize = wire.FlagRegistered|up.Flags&wire.FlagRetransmission, wire.RegistrationReplySize
 	}

@@ -49,19 +49,19 @@ func (a *fragmentedAttempt) admitFragment(index int) {
 	rule.Messages[len(rule.Messages)-1].Send()
 }
 
-// requireRingAndOnePush also runs past the final push.
-func (a *fragmentedAttempt) requireRingAndOnePush(t *testing.T) {
+func (a *fragmentedAttempt) requireRingAndNoFurtherPush(t *testing.T) {
 	t.Helper()
 	require.True(t, a.network.RunUntil(a.call.HasRung, 20*time.Second), "the attempt did not ring")
+	pushCount := a.callee.PushCount
 	require.NoError(t, a.call.Cancel())
 	a.network.Run(timing.MaxAttempt)
-	require.Equal(t, 1, a.callee.PushCount)
+	require.Equal(t, pushCount, a.callee.PushCount)
 	require.Empty(t, a.call.Misses)
 }
 
 // The seed selects the delays, and what follows each fragment that precedes the first: nothing, the crash of a member, or
 // a wake without a push and another suspension.
-func TestAnyOrderOfFragmentsCausesOnePushAndRings(t *testing.T) {
+func TestAnyOrderOfFragmentsCausesAPushAndRings(t *testing.T) {
 	const wakeEvent, crashEvent = 0, 1
 	for _, order := range [][]int{{0, 1, 2}, {0, 2, 1}, {1, 0, 2}, {1, 2, 0}, {2, 0, 1}, {2, 1, 0}} {
 		for seed := range uint64(8) {
@@ -90,13 +90,13 @@ func TestAnyOrderOfFragmentsCausesOnePushAndRings(t *testing.T) {
 						suspendPhone(t, network, a.callee)
 					}
 				}
-				a.requireRingAndOnePush(t)
+				a.requireRingAndNoFurtherPush(t)
 			})
 		}
 	}
 }
 
-func TestVerdictErasesAHeldInviteWithoutItsFirstFragment(t *testing.T) {
+func TestRingAfterALateFirstFragmentEndsThePushes(t *testing.T) {
 	for _, wakeDuration := range []time.Duration{500 * time.Millisecond, 2 * timing.CoreLifetime} {
 		t.Run(wakeDuration.String(), func(t *testing.T) {
 			a := startFragmentedAttempt(t)
@@ -112,7 +112,7 @@ func TestVerdictErasesAHeldInviteWithoutItsFirstFragment(t *testing.T) {
 			a.network.Run(5 * time.Second)
 			pushCount := a.callee.PushCount
 			a.network.Run(timing.MaxAttempt)
-			require.Equal(t, pushCount, a.callee.PushCount, "a push followed the verdict")
+			require.Equal(t, pushCount, a.callee.PushCount, "a push followed the ring")
 		})
 	}
 }

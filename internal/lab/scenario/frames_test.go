@@ -74,12 +74,12 @@ func TestRegistrationsAndTheirRepliesLookAlike(t *testing.T) {
 	}
 }
 
-func TestRefusalOfAnInviteLooksLikeRinging(t *testing.T) {
+func TestRefusalOfAnInviteLooksLikeItsReceipt(t *testing.T) {
 	network, alice, bob := startPair(t)
 	invites := network.Copy(simnet.AtHop(simnet.SpineToLighthouse), isInvite).Limit(1)
-	ringing := appearance{node.ClassInCall, 0, wire.CallReplySize}
-	require.Contains(t, listAppearances(t, network, func() { network.WaitUntil(alice.Call(bob).HasRingback) }), ringing,
-		"wire.CallReplySize must follow the body size of RINGING")
+	receipt := appearance{node.ClassInCall, wire.FlagBestEffort, wire.CallReplySize}
+	require.Contains(t, listAppearances(t, network, func() { network.WaitUntil(alice.Call(bob).HasRingback) }), receipt,
+		"wire.CallReplySize must follow the size of a receipt")
 
 	responses := network.Drop(simnet.SentBy(bob), simnet.AtHop(simnet.PortalToRelay))
 	appearances := listAppearances(t, network, func() {
@@ -89,7 +89,7 @@ func TestRefusalOfAnInviteLooksLikeRinging(t *testing.T) {
 		network.Run(time.Second)
 	})
 	responses.Remove()
-	require.Equal(t, []appearance{ringing}, slices.Compact(slices.DeleteFunc(appearances, func(a appearance) bool { return a.class == node.ClassInvite })))
+	require.Equal(t, []appearance{receipt}, slices.Compact(slices.DeleteFunc(appearances, func(a appearance) bool { return a.class == node.ClassInvite })))
 }
 
 // TestBytesOnTheUplink logs the figures in journal/lean-frames.md.

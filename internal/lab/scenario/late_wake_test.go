@@ -227,10 +227,10 @@ func TestKilledPhoneShowsACancelledLongInviteAsMissed(t *testing.T) {
 	}
 }
 
-// carriesInvite matches a lighthouse's frame with an invite, or with a record that holds one.
+// carriesInvite matches a lighthouse's frame with an invite, or with a record that holds one. A RINGING is shorter.
 func carriesInvite(message *simnet.Message) bool {
 	var down wire.Down
-	return isInvite(message) || isInCall(message) && down.Parse(message.Data, topology.Spine) && down.Kind == wire.DownlinkDelivery && len(down.Payload) > wire.CallReplySize
+	return isInvite(message) || isInCall(message) && down.Parse(message.Data, topology.Spine) && down.Kind == wire.DownlinkDelivery && len(down.Payload) > 200
 }
 
 func TestInterruptedWakeShowsTheMissedCall(t *testing.T) {
@@ -496,7 +496,7 @@ func TestAttemptRingsOnceAcrossANewDirectory(t *testing.T) {
 			changeDirectory(network, bob)
 			network.Run(30 * time.Second)
 			bob.Wake()
-			require.True(t, network.RunUntil(call.HasRingback, ringTarget))
+			require.True(t, network.RunUntil(call.HasRingback, 10*time.Second))
 			pushCount := bob.PushCount
 			network.Run(timing.MaxAttempt)
 			require.Equal(t, pushCount, bob.PushCount)

@@ -102,7 +102,7 @@ func TestIgnoredCallerCausesOnePushAfterALateGatewayReply(t *testing.T) {
 	require.Equal(t, 1, bob.PushCount)
 }
 
-func TestIgnoredDeferredRingCausesOnePush(t *testing.T) {
+func TestIgnoredDeferredRingCausesNoPush(t *testing.T) {
 	network, alice, bob := startSubscribedPair(t)
 	bob.DeferRinging = true
 	bob.Wake()
@@ -113,7 +113,7 @@ func TestIgnoredDeferredRingCausesOnePush(t *testing.T) {
 	network.Run(3 * time.Second)
 	suspendPhone(t, network, bob)
 	network.Run(timing.MaxAttempt)
-	require.Equal(t, 1, bob.PushCount)
+	require.Zero(t, bob.PushCount)
 }
 
 func TestWaitingCallerThatIsIgnoredAfterADeferralCausesNoFurtherPush(t *testing.T) {
@@ -233,9 +233,9 @@ func TestPhoneThatDoesNotWakeGetsABoundedNumberOfPushes(t *testing.T) {
 	require.Equal(t, len(timing.PushSchedule)+1, bob.PushCount)
 }
 
-// requireOnePushDespiteACutOffMember separates the member with memberIndex from its group while the callee shows a missed call and
+// requireNoPushFromACutOffMember separates the member with memberIndex from its group while the callee shows a missed call and
 // suspends, and for outage afterward. With knowsOfWake, the separation starts after the callee's registration.
-func requireOnePushDespiteACutOffMember(t *testing.T, memberIndex int, knowsOfWake bool, outage time.Duration) {
+func requireNoPushFromACutOffMember(t *testing.T, memberIndex int, knowsOfWake bool, outage time.Duration) {
 	t.Helper()
 	network := simnet.Start(t, simnet.Config{})
 	alice, bob := network.AddPhone("alice"), network.AddPhone("bob")
@@ -259,11 +259,13 @@ func requireOnePushDespiteACutOffMember(t *testing.T, memberIndex int, knowsOfWa
 	}
 	network.WaitUntil(func() bool { return len(call.Misses) == 1 })
 	suspendPhone(t, network, bob)
+	pushCount := bob.PushCount
 	network.Run(outage)
 	partition.Heal()
 	network.Run(timing.MaxAttempt)
 	require.Len(t, call.Misses, 1)
-	require.Equal(t, 1, bob.PushCount, "a push followed the acknowledgment")
+	require.LessOrEqual(t, pushCount, 2, "each leader pushes once")
+	require.Equal(t, pushCount, bob.PushCount, "a push followed the acknowledgment")
 }
 
 func TestMemberThatIsCutOffDuringAWakeCausesNoFurtherPush(t *testing.T) {
@@ -271,7 +273,7 @@ func TestMemberThatIsCutOffDuringAWakeCausesNoFurtherPush(t *testing.T) {
 		for index := range 2 * topology.LighthouseGroupSize {
 			t.Run(fmt.Sprint(outage, " ", index), func(t *testing.T) {
 				t.Parallel()
-				requireOnePushDespiteACutOffMember(t, index/2, index%2 == 1, outage)
+				requireNoPushFromACutOffMember(t, index/2, index%2 == 1, outage)
 			})
 		}
 	}
@@ -279,7 +281,7 @@ func TestMemberThatIsCutOffDuringAWakeCausesNoFurtherPush(t *testing.T) {
 
 func TestMemberThatIsCutOffForMinutesCausesNoFurtherPush(t *testing.T) {
 	t.Parallel()
-	requireOnePushDespiteACutOffMember(t, 0, false, timing.MaxAttempt)
+	requireNoPushFromACutOffMember(t, 0, false, timing.MaxAttempt)
 }
 
 func TestDeferredRingAfterAFastWakeCausesOnePush(t *testing.T) {

@@ -411,7 +411,18 @@ func TestStopOfAPortalWithAllRelaysDoesNotExtendACallersDeadline(t *testing.T) {
 func TestStopOfAllRoutersDoesNotExtendACallersDeadline(t *testing.T) {
 	knownissue.ExpectFailure(t, "the expired invite rang", func(t *testing.T) {
 		network, alice, bob := startSeededPair(t, 0)
-		requireNoRingOfDelayedInvite(t, network, alice, bob, network.Routers)
+		network.Run(4 * timing.FirstKeepaliveDelay)
+		resume := stopClocks(network.Routers...)
+		network.Run(20 * time.Second)
+		held := network.Hold(isInvite, isUplink)
+		call := alice.Call(bob)
+		network.WaitUntil(held.HasMatched)
+		alice.PowerOff() // A CANCEL would prevent the claim.
+		resume()
+		network.Run(timing.LinkQuarantineTime + 5*time.Second)
+		held.Release()
+		network.Run(time.Second)
+		require.False(t, call.HasRung(), "the expired invite rang")
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
@@ -93,13 +94,28 @@ func TestRecordSurvivesARestartOfItsGroup(t *testing.T) {
 }
 
 func TestWaitingCallerRingsAfterARestartOfTheCalleesGroup(t *testing.T) {
+	for _, outage := range []time.Duration{0, 3 * time.Second, 6 * time.Second} {
+		t.Run(outage.String(), func(t *testing.T) {
+			network, bob, call := startHeldAttempt(t, 64)
+			applyToAll(getLighthouses(network, bob), (*simnet.Router).Crash)
+			network.Run(outage)
+			bob.IgnoresPush = false
+			applyToAll(getLighthouses(network, bob), (*simnet.Router).Restart)
+			network.WaitUntil(func() bool { return network.GetLeader(bob.Identity.Group) != nil })
+			require.True(t, network.RunUntil(call.HasRingback, 3*time.Second+ringTarget), "the next refresh must cause a push")
+		})
+	}
+}
+
+func TestCallerOfAGroupThatStaysDownGetsBusyAndIsReported(t *testing.T) {
 	network, bob, call := startHeldAttempt(t, 64)
 	applyToAll(getLighthouses(network, bob), (*simnet.Router).Crash)
 	network.Run(20 * time.Second)
+	requireOutcome(t, call, phone.OutcomeBusy, phone.ReasonUnavailable)
 	applyToAll(getLighthouses(network, bob), (*simnet.Router).Restart)
 	network.Run(timing.SilenceTimeout)
 	bob.Wake()
-	require.True(t, network.RunUntil(call.HasRingback, time.Second))
+	requireMissedOnce(t, network, call)
 }
 
 func TestManyRecordsSurviveARollingRestartWithoutADrain(t *testing.T) {

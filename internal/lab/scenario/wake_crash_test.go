@@ -23,8 +23,8 @@ const (
 	crashCallSpan, crashTime = 4 * time.Second, 3 * time.Second
 )
 
-// startSleepingPairs returns callers, and suspended callees of lighthouse group 1, on lossy wide-area links.
-func startSleepingPairs(t *testing.T, seed uint64) (network *simnet.Network, callers, callees []*simnet.Phone) {
+// startCrashPairs returns callers, and callees of lighthouse group 1, on lossy wide-area links.
+func startCrashPairs(t *testing.T, seed uint64, isAsleep bool) (network *simnet.Network, callers, callees []*simnet.Phone) {
 	t.Helper()
 	shape := simnet.DefaultShape
 	shape.SpinesPerGroup, shape.SpineGroups, shape.Regions, shape.RelaysPerRegion = 3, 1, 1, 3
@@ -41,7 +41,9 @@ func startSleepingPairs(t *testing.T, seed uint64) (network *simnet.Network, cal
 	}
 	network.Run(10 * time.Second)
 	for _, callee := range callees {
-		require.NoError(t, callee.StartSuspension())
+		if isAsleep {
+			require.NoError(t, callee.StartSuspension())
+		}
 		network.Run(10 * time.Millisecond)
 	}
 	network.Run(10 * time.Second)
@@ -49,12 +51,14 @@ func startSleepingPairs(t *testing.T, seed uint64) (network *simnet.Network, cal
 }
 
 // countLateRingbacks returns the number of attempts that miss ringTarget plus the delay of their push.
-func countLateRingbacks(t *testing.T, seed uint64, listVictims func(*simnet.Network) []*simnet.Router) int {
+func countLateRingbacks(t *testing.T, seed uint64, isAsleep bool, listVictims func(*simnet.Network) []*simnet.Router) int {
 	t.Helper()
-	network, callers, callees := startSleepingPairs(t, seed)
+	network, callers, callees := startCrashPairs(t, seed, isAsleep)
 	random, lateCount := rand.New(rand.NewPCG(seed, 1)), crashPairCount
 	for index, callee := range callees {
-		callee.PushDelay = 200*time.Millisecond + time.Duration(random.ExpFloat64()*float64(800*time.Millisecond))
+		if isAsleep {
+			callee.PushDelay = 200*time.Millisecond + time.Duration(random.ExpFloat64()*float64(800*time.Millisecond))
+		}
 		network.Schedule(crashCallSpan*time.Duration(index)/crashPairCount, func() {
 			call := startCall(t, callers[index], callee, simnet.CallOptions{DescriptionSize: []int{450, 450, 450, 450, 1200}[index%5]})
 			callers[index].HandleEvent = func(event *simnet.Event) {
@@ -73,7 +77,13 @@ func countLateRingbacks(t *testing.T, seed uint64, listVictims func(*simnet.Netw
 
 // Every call here depends on the crashed lighthouse's group, and a third of them on the crashed router of
 // another level. Without timing.WakeSchedule, a leader's crash makes 9% of them late.
-func TestWakesRingInTimeAcrossACrash(t *testing.T) {
+func TestWakesRingInTimeAcrossACrash(t *testing.T) { requireRingsInTimeAcrossACrash(t, true) }
+
+// An awake phone's ring waits for a commit, and so for an election.
+func TestAwakePhonesRingInTimeAcrossACrash(t *testing.T) { requireRingsInTimeAcrossACrash(t, false) }
+
+func requireRingsInTimeAcrossACrash(t *testing.T, isAsleep bool) {
+	t.Helper()
 	const maxLateShare = 0.03
 	for name, listVictims := range map[string]func(*simnet.Network) []*simnet.Router{
 		"leader": func(n *simnet.Network) []*simnet.Router { return []*simnet.Router{n.GetLeader(1)} },
@@ -86,7 +96,7 @@ func TestWakesRingInTimeAcrossACrash(t *testing.T) {
 			t.Parallel()
 			lateCount, callCount := 0, int(*crashSeedCount)*crashPairCount
 			for seed := range *crashSeedCount {
-				lateCount += countLateRingbacks(t, seed, listVictims)
+				lateCount += countLateRingbacks(t, seed, isAsleep, listVictims)
 			}
 			t.Logf("%d of %d ringbacks are late", lateCount, callCount)
 			require.LessOrEqual(t, float64(lateCount), maxLateShare*float64(callCount))

@@ -61,6 +61,15 @@ func (f Flags) With(flags Flags, isSet bool) Flags {
 	return f &^ flags
 }
 
+// GetReplyFlags returns the flags of a receipt, or of a refusal in its place, for a frame of class with f. A caller transmits
+// until it has one, so access links need not repeat it.
+func (f Flags) GetReplyFlags(class node.Class) Flags {
+	if class == node.ClassInvite {
+		return f | FlagBestEffort
+	}
+	return f
+}
+
 // GetPolicy returns the policy for a frame whose first transmission uses initial.
 func (f Flags) GetPolicy(initial node.Policy) node.Policy {
 	if f.Has(FlagRetransmission) {

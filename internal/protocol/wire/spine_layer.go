@@ -80,10 +80,9 @@ func (u *SpineUplink) Parse(source []byte, class node.Class) bool {
 const (
 	// RegistrationReplySize is the length of the reply to a committed registration.
 	RegistrationReplySize = handle.UplinkSize + crypt.LayerOverhead + 40 + handle.SenderSize + handle.ResumeSize + turnrest.CredentialSize + downlinkOverhead
-	// CallReplySize is the length of a callee's RINGING or BUSY.
-	CallReplySize = crypt.LayerOverhead + 2 + handle.PeerSize + ringingBodySize + downlinkOverhead
+	// CallReplySize is the length of the receipt for an invite.
+	CallReplySize = crypt.LayerOverhead + 18 + RefusalSize + downlinkOverhead
 
-	ringingBodySize  = 84
 	downlinkOverhead = 2 // The kind and paddingMarker.
 )
 

@@ -51,8 +51,8 @@ type trackedAttempt = attempt.Attempt[attemptState]
 
 // attemptState is what the leader has done for an attempt. It holds no time of a callee's response.
 type attemptState struct {
-	// isScreened is set once owesPush has had its first value.
-	isScreened bool
+	// isHandled is set once this member has decided on owesPush.
+	isHandled bool
 	// owesPush is set from the first sight of an undecided attempt until its first push, or the callee's response.
 	owesPush               bool
 	isAppended, isReported bool
@@ -78,6 +78,9 @@ func (l *Leader) RunTimers(now clock.Time) { l.attempts.Advance(now, l.wakeCalle
 func (l *Leader) Advance(now clock.Time) clock.Time {
 	switch progress := l.Replica.GetMoveProgress(); {
 	case !l.isServing(now):
+		if l.recoveryEndTime != clock.Never {
+			l.Pushes.CancelAll() // The next leader pushes.
+		}
 		l.recoveryEndTime = clock.Never
 	case l.recoveryEndTime == clock.Never || progress != l.moveProgress:
 		l.recoveryEndTime, l.moveProgress = now.Add(timing.AttemptRecoveryTime), progress

@@ -63,7 +63,7 @@ func (l *Leader) HandleCopy(now clock.Time, transmission *attempt.Transmission) 
 	}
 }
 
-// adoptAttempt continues an undecided attempt that this member has kept as a follower.
+// adoptAttempt continues an attempt that this member has kept as a follower.
 func (l *Leader) adoptAttempt(now clock.Time, tracked *trackedAttempt) {
 	id, binding, found := l.lookupCallee(now, tracked.Callee)
 	if !found {
@@ -72,6 +72,11 @@ func (l *Leader) adoptAttempt(now clock.Time, tracked *trackedAttempt) {
 	record := l.lookupRecord(&id, tracked.CallID)
 	if tracked.IsLive(now) && isUndecided(&record) {
 		l.deliverOnce(now, &id, &binding, &record, tracked)
+	}
+	// The previous leader may have committed the CANCEL, and failed before its push.
+	if tracked.IsCancelled && record.State == signaling.RecordMissed && !tracked.State.isHandled {
+		tracked.State.isHandled, tracked.State.owesPush = true, true
+		l.attempts.Schedule(tracked, now)
 	}
 	l.updateAttempt(now, &id, &binding, &record, tracked)
 }

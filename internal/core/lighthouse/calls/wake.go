@@ -25,8 +25,8 @@ func (l *Leader) updateAttempt(now clock.Time, id *identity.ID, binding *registr
 	if !isUndecided(record) || record.State == signaling.RecordNone && tracked.GetFirstFragment() == nil {
 		return
 	}
-	if !tracked.State.isScreened {
-		tracked.State.isScreened, tracked.State.owesPush = true, true
+	if !tracked.State.isHandled {
+		tracked.State.isHandled, tracked.State.owesPush = true, true
 	}
 	if tracked.IsCancelled {
 		l.proposeChange(now, id, record, inbox.Change{Operation: inbox.Miss})
@@ -73,7 +73,7 @@ func (l *Leader) wakeCallee(now clock.Time, tracked *trackedAttempt) {
 // change is void, the caller's next transmission resumes them.
 func (l *Leader) recordResponse(tracked *trackedAttempt) {
 	if tracked != nil {
-		tracked.State.isScreened, tracked.State.owesPush = true, false
+		tracked.State.isHandled, tracked.State.owesPush = true, false
 		l.attempts.Schedule(tracked, clock.Never)
 	}
 }

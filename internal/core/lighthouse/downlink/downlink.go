@@ -28,7 +28,7 @@ func NewRegistrationFraming(now clock.Time, flags wire.Flags) Framing {
 	return Framing{Flags: wire.FlagRegistered | flags&wire.FlagRetransmission, PaddedSize: wire.RegistrationReplySize, Deadline: now.Add(timing.CoreLifetime)}
 }
 
-// NewCallFraming returns the framing of a callee's response to a message that had flags.
+// NewCallFraming returns the framing of a receipt for a message that had flags.
 func NewCallFraming(now clock.Time, flags wire.Flags) Framing {
 	return Framing{Flags: flags, PaddedSize: wire.CallReplySize, Deadline: now.Add(timing.CoreLifetime)}
 }

@@ -127,6 +127,13 @@ func (c *Client) Cancel(id *identity.ID) {
 	}
 }
 
+// CancelAll ends every push.
+func (c *Client) CancelAll() {
+	for _, t := range c.timers.ListElements() {
+		c.finish(t)
+	}
+}
+
 // insert evicts a target that is idle or backs off, if it must, so that the outage of one push service does not stop the others.
 func (c *Client) insert(id *identity.ID) *target {
 	if c.targets.Len() == maxTargetCount {
