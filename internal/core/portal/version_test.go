@@ -18,7 +18,7 @@ func TestOutdatedPhoneIsLoggedOnce(t *testing.T) {
 	require.Equal(t, access.PacketProbeReply, f.exchange(access.Endpoint{}, probe).Kind)
 	require.Empty(t, output.String())
 
-	probe[0] = access.Version - 1
+	probe[0] = access.FirstStableVersion - 1
 	for range 3 {
 		require.Zero(t, f.exchange(access.Endpoint{}, probe).Kind)
 	}

@@ -101,13 +101,13 @@ func (f *fixture) parseRefusal(sent nodetest.Sent) wire.Refusal {
 	return refusal
 }
 
-// openRefusal also checks that a relay cannot tell the frame from a callee's response.
+// openRefusal also checks that a relay cannot tell the frame from a receipt.
 func (f *fixture) openRefusal(phone *testPhone, sent nodetest.Sent) wire.Refusal {
 	var down wire.Down
 	var downlink wire.SpineDownlink
 	var refusal wire.Refusal
 	require.True(f.t, down.Parse(sent.Payload, topology.Relay))
-	require.Zero(f.t, down.Flags)
+	require.Equal(f.t, wire.FlagBestEffort, down.Flags)
 	require.Equal(f.t, f.now.Add(timing.CoreLifetime-timing.CoreTransitStep), sent.Deadline)
 	plaintext, authentic := phone.key.Open(nil, crypt.Downlink, down.Payload)
 	require.Len(f.t, plaintext, wire.CallReplySize)

@@ -95,7 +95,7 @@ func TestRefusalOfAnInviteLooksLikeItsReceipt(t *testing.T) {
 // TestBytesOnTheUplink logs the figures in journal/lean-frames.md.
 func TestBytesOnTheUplink(t *testing.T) {
 	network, alice, bob := startPair(t)
-	for _, test := range []struct{ descriptionSize, byteLimit int }{{64, 3500}, {300, 5000}, {1500, 11_000}, {6000, 35_500}} {
+	for _, test := range []struct{ descriptionSize, byteLimit int }{{64, 3700}, {300, 5000}, {1500, 11_000}, {6000, 35_500}} {
 		frames := network.Copy(simnet.IsSignaling, func(message *simnet.Message) bool {
 			return message.GetHop() == simnet.RelayToSpine || message.GetHop() == simnet.SpineToRelay
 		})

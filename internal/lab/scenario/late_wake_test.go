@@ -494,9 +494,9 @@ func TestAttemptRingsOnceAcrossANewDirectory(t *testing.T) {
 			network.Run(time.Second)
 			require.Equal(t, 1, bob.PushCount)
 			changeDirectory(network, bob)
-			network.Run(30 * time.Second)
+			network.Run(20 * time.Second)
 			bob.Wake()
-			require.True(t, network.RunUntil(call.HasRingback, 10*time.Second))
+			require.True(t, network.RunUntil(call.HasRingback, ringTarget))
 			pushCount := bob.PushCount
 			network.Run(timing.MaxAttempt)
 			require.Equal(t, pushCount, bob.PushCount)

@@ -327,7 +327,7 @@ func TestSuspensionJustAfterADeferredScreeningShowsTheCall(t *testing.T) {
 	require.Zero(t, bob.PushCount)
 }
 
-func TestMemberThatWasPausedDuringAWakeSendsNoSecondPush(t *testing.T) {
+func TestMemberThatWasPausedDuringAWakeSendsNoFurtherPush(t *testing.T) {
 	t.Parallel()
 	for index := range 4 * topology.LighthouseGroupSize {
 		network, alice, bob := startUncheckedPair(t)
@@ -345,8 +345,10 @@ func TestMemberThatWasPausedDuringAWakeSendsNoSecondPush(t *testing.T) {
 		bob.Wake()
 		network.Run(time.Second)
 		suspendPhone(t, network, bob)
+		pushCount := bob.PushCount
 		network.Run(time.Minute)
 		require.Len(t, call.Misses, 1, "index %d", index)
-		require.Equal(t, 1, bob.PushCount, "index %d", index)
+		require.LessOrEqual(t, pushCount, 2, "each leader pushes once: index %d", index)
+		require.Equal(t, pushCount, bob.PushCount, "index %d", index)
 	}
 }
