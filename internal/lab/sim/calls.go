@@ -65,14 +65,6 @@ func (w *worker) handleCallEvent(device *device, event *phone.Event) {
 		return
 	}
 	call, isKnown := w.calls[key]
-	if event.Kind == phone.EventMissedCall {
-		if notice := w.findNotice(device.user, event.Call); notice != nil {
-			w.recordEvent(history.Event{Kind: history.KindMissed, Call: notice.Call, Identity: w.users[device.user].identity})
-		} else if isKnown {
-			w.addViolation("identity %d reported a call in progress as missed", w.users[device.user].identity)
-		}
-		return
-	}
 	if !isKnown {
 		w.addViolation("identity %d had the event %q for a call that is not in progress", w.users[device.user].identity, event.Kind)
 		return
@@ -117,6 +109,7 @@ func (w *worker) handleRing(device *device, key callKey, event *phone.Event) {
 	w.calls[key] = call{token: token, side: history.Callee, startTime: w.now}
 	w.endNotice(device.user, key.id)
 	w.recordDeviceEvent(device, history.Event{Kind: history.KindRing, Call: token.Call, Version: event.Version})
+	device.phone.AcknowledgeCall(w.now, key.id)
 	switch plan := w.getPlan(token); plan.Response {
 	case population.Answer:
 		w.scheduleAction(timerAnswer, key, plan.RingTime)

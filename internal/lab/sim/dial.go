@@ -95,7 +95,10 @@ func (w *worker) placeWaitingAttempt(device *device) {
 		w.endWait(device)
 		if w.checkOperation("call", err) {
 			w.calls[callKey{id, device.phone.GetIndex()}] = attempt.call
-			w.announceAttempt(attemptNotice{ID: id, Call: attempt.call.token.Call, Callee: attempt.call.token.Callee})
+			token := &attempt.call.token
+			notice := attemptNotice{ID: id, Call: token.Call, Caller: token.Caller, Callee: token.Callee}
+			w.attempts.add(notice)
+			w.announceAttempt(notice)
 		}
 		return
 	}

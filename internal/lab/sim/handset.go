@@ -18,9 +18,6 @@ type handset struct {
 	// record is the saved state from which a wake continues. It was saved at recordTime.
 	record     []byte
 	recordTime clock.Time
-	// shownCalls is the record of phone.EventShownCalls, which was saved at shownCallsTime.
-	shownCalls     []byte
-	shownCallsTime clock.Time
 	// lingerEnd is when the current idle period ends, or zero outside one.
 	lingerEnd clock.Time
 	// isAsleep is set while a powered device has no process.
@@ -77,17 +74,7 @@ func (w *worker) suspendPhone(device *device) {
 }
 
 func (w *worker) saveRecord(device *device, event *phone.Event) {
-	if event.Kind == phone.EventShownCalls {
-		device.shownCalls, device.shownCallsTime = event.Data, w.now
-	} else {
-		device.record, device.recordTime, device.savedVersion = event.Data, w.now, event.Version
-	}
-}
-
-func (w *worker) restoreShownCalls(device *device) {
-	if device.shownCalls != nil {
-		w.checkOperation("restoration", device.phone.RestoreShownCalls(w.now, device.shownCalls, w.now.Sub(device.shownCallsTime)))
-	}
+	device.record, device.recordTime, device.savedVersion = event.Data, w.now, event.Version
 }
 
 func (w *worker) handleSuspended(device *device, event *phone.Event) {
@@ -116,7 +103,6 @@ func (w *worker) wakePhone(device *device) {
 	w.setLoggingIn(device, true)
 	device.isWaking, device.requestTime = true, w.now
 	region := w.getRegion(&w.users[device.user])
-	w.restoreShownCalls(device)
 	if device.record != nil {
 		w.checkOperation("wake", device.phone.Wake(w.now, region, device.record, w.now.Sub(device.recordTime)))
 	} else {

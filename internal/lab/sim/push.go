@@ -21,13 +21,13 @@ import (
 // noticeLifetime covers an attempt, and a push that is delivered after its end.
 const noticeLifetime = 2 * timing.MaxAttempt
 
-// attemptNotice tells a callee's worker that an attempt has been placed or has ended. Neither a push nor a missed
-// call carries the history's name for an attempt. The simulated phones never see a notice.
+// attemptNotice tells a callee's worker that an attempt has been placed or has ended. Neither a push nor a call
+// report carries the history's name for an attempt. The simulated phones never see a notice.
 type attemptNotice struct {
-	ID       phone.CallID
-	Call     uint64
-	Callee   history.Identity
-	HasEnded bool
+	ID             phone.CallID
+	Call           uint64
+	Caller, Callee history.Identity
+	HasEnded       bool
 }
 
 // incomingAttempt is what a callee's worker knows about an attempt.
@@ -85,10 +85,14 @@ func (w *world) dispatchMessage(message pushservice.Message) error {
 	if message.Subscription == "" {
 		var notice attemptNotice
 		_, err := binary.Decode(message.Body, binary.BigEndian, &notice)
-		if err == nil {
-			w.dispatchNotice(notice)
+		if err != nil {
+			return err
 		}
-		return err
+		if !notice.HasEnded {
+			w.attempts.add(notice)
+		}
+		w.dispatchNotice(notice)
+		return nil
 	}
 	number, err := strconv.ParseUint(message.Subscription, 10, 40)
 	if err != nil || int(number%maxWorkers) >= len(w.workers) {

@@ -61,8 +61,12 @@ func (w *worker) handleEvent(device *device, event *phone.Event) {
 		w.handleDisplacement(device, event.Kind)
 	case phone.EventSuspended:
 		w.handleSuspended(device, event)
-	case phone.EventRecord, phone.EventShownCalls:
+	case phone.EventRecord:
 		w.saveRecord(device, event)
+	case phone.EventCallReport:
+		w.handleReport(device, event)
+	case phone.EventDroppedReports:
+		w.handleDroppedReports(device, event.Count)
 	case phone.EventResumed, phone.EventCommitted:
 	case phone.EventSubscriptionGone:
 		w.addViolation("the subscription of identity %d was reported as gone", user.identity)

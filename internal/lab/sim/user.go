@@ -84,10 +84,9 @@ func (w *worker) bootDevice(deviceIndex uint32) {
 	w.startProcess(deviceIndex)
 	user.incarnationCount++
 	device.incarnation, device.isPowered = user.incarnationCount, true
-	device.handset = handset{record: device.record, recordTime: device.recordTime, shownCalls: device.shownCalls, shownCallsTime: device.shownCallsTime}
-	w.restoreShownCalls(device)
+	device.handset = handset{record: device.record, recordTime: device.recordTime}
 	if device.record != nil {
-		w.checkOperation("restoration", device.phone.RestoreRecord(w.now, device.record, w.now.Sub(device.recordTime)))
+		w.checkOperation("restoration", device.phone.RestoreRecord(device.record))
 	}
 	w.assignAddress(device)
 }

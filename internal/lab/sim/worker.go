@@ -103,7 +103,7 @@ func newWorker(world *world, index int, identities []history.Identity) (*worker,
 		w.network.EnableStreams(accessnet.StreamConfig{UsesWebSocket: w.usesWebSocket, RunTask: w.inbox.addTask, HandleDisconnect: w.handleDisconnect})
 	}
 	w.host = phone.NewHost(phone.HostConfig{
-		Directory: w.directory, Random: crypt.NewRandom(), FetchDirectory: true,
+		Directory: w.directory, Random: crypt.NewRandom(), FetchDirectory: true, ReadWallClock: time.Now,
 		SendPacket: func(sender *phone.Phone, portal *topology.PortalEntry, class node.Class, packet []byte) {
 			// workload.Population.RegisterOnce applies from the end of the initial registration.
 			if class != node.ClassRegister || !w.load.Population.RegisterOnce || w.isInSetup() {

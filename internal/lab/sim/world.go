@@ -53,9 +53,10 @@ type world struct {
 	// origin is the local time of the history's zero.
 	origin   clock.Time
 	recorder *recorder
-	reasons  [phone.ReasonPowerOff + 1]history.Reason
+	reasons  [phone.ReasonUnavailable + 1]history.Reason
 	cohorts  cohorts
 	borders  borders
+	attempts attemptIndex
 
 	// phaseEnds is set between the initial registration and the first phase.
 	phaseEnds []clock.Time
