@@ -179,7 +179,8 @@ const (
 	// recordBusy and recordRefuse respond to an invite that did not ring. They are not
 	// confirmed: the caller repeats the invite until one arrives.
 	recordBusy
-	_
+	// recordRingingRefresh is RINGING from a callee whose grant may not arrive in time. The caller sends one more refresh.
+	recordRingingRefresh
 	recordRefuse
 
 	// The next six end a call, and recordHangupAck confirms them. A caller sends recordHangup only

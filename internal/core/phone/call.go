@@ -6,6 +6,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/handle"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
+	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
 type callState uint8
@@ -47,8 +48,6 @@ type call struct {
 	isWithheld bool
 	// isSuppressed forbids every transmission, before ConfirmRinging and after Ignore.
 	isSuppressed bool
-	// hasCrossedDial is set if the user called the peer in stateClaiming.
-	hasCrossedDial bool
 	// isEndForwarded reports that the peer's lighthouse has received finalKind since the last startClosing.
 	isEndForwarded bool
 	// hasSeenRotation is set once a directory has replaced keys during the call.
@@ -84,6 +83,8 @@ type call struct {
 	peerHandle handle.Peer
 	// invite is set at the caller until the callee has decided on it.
 	invite *outgoingInvite
+	// claimedInvite replaces it in stateRingback.
+	claimedInvite *outgoingInvite
 	// attempt is set at the callee.
 	attempt *incomingAttempt
 	// outgoing is the INVITE, ANSWER or OFFER that the phone is sending.
@@ -103,7 +104,7 @@ func (c *call) isConnectedAtPeer() bool {
 
 // enterState stops the retransmissions of the previous state.
 func (c *call) enterState(state callState, deadline clock.Time) {
-	c.state, c.deadline, c.outgoing = state, deadline, nil
+	c.state, c.deadline, c.outgoing, c.claimedInvite = state, deadline, nil, nil
 	c.retransmitter, c.responseTime = retransmitter{timer: clock.Never}, 0
 	if !c.isActive() {
 		c.incoming, c.update, c.silenceTimer = nil, update{}, clock.Never
@@ -129,7 +130,9 @@ func (c *call) advance(now clock.Time) {
 	if now >= c.getAckTimer() {
 		c.sendFragmentAck(now)
 	}
-	if now >= c.timer {
+	if now >= c.timer && c.isQueuedOnThinLink(now) {
+		c.timer = now.Add(timing.MinFragmentTimeout)
+	} else if now >= c.timer {
 		c.transmit(now)
 	}
 	if now >= c.getMessageTimer() {

@@ -10,6 +10,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // Attempt describes an outgoing call.
@@ -56,19 +57,14 @@ func (p *Phone) Call(now clock.Time, attempt Attempt) (CallID, error) {
 	if !p.mayCall() {
 		return CallID{}, ErrNotRegistered
 	}
-	claim := p.calls.findCallWith(&Caller{ID: attempt.Callee, Withheld: attempt.WithholdCallerID}, stateClaiming)
-	if claim == nil && p.calls.isFull() {
+	if p.calls.isFull() && !p.calls.isClaimingFrom(attempt.Callee, attempt.WithholdCallerID) {
 		return CallID{}, ErrTooManyCalls
 	}
 	random := p.host.config.Random
 	var secret cancelSecret
 	random.Fill(secret[:])
 	id := secret.deriveCallID()
-	reason := p.calls.getLocalRefusal(now, &attempt)
-	if claim != nil {
-		claim.hasCrossedDial, reason = true, ReasonCrossed // The callee's own call is about to ring.
-	}
-	if reason != ReasonNone {
+	if reason := p.calls.getLocalRefusal(now, &attempt); reason != ReasonNone {
 		p.emitEvent(Event{Kind: EventOutcome, Call: id, Reference: attempt.Reference, Outcome: OutcomeBusy, Reason: reason})
 		return id, nil
 	}
@@ -134,6 +130,10 @@ func (c *call) sendInvite(now clock.Time, via path) {
 	c.invite.wasRestarted = c.invite.wasRestarted || c.invite.wasSent && c.transmissionCount == 1
 	c.invite.wasSent = true
 	if c.mayRefresh() {
+		if now.Sub(c.invite.startTime) < timing.UrgentAgeEnd {
+			// The next one follows at once. On a thin link of the callee, the portals' copies would delay the grant until it expires.
+			via.flags |= wire.FlagBestEffort
+		}
 		c.sendByIdentity(now, via, nil)
 		return
 	}
@@ -163,14 +163,19 @@ func (c *call) sendByIdentity(now clock.Time, via path, b *body) {
 		}
 		invite.box, invite.groupKey = box, groupKey
 	}
-	submission := signaling.Submission{
-		Kind: signaling.KindInviteRefresh, Tag: c.lighthouseTag, CallID: c.id, CalleeGroup: invite.groupKey.ID, Callee: invite.box,
-		Age: getInviteAge(now, invite.startTime, via), IsLifetimeExtended: via.isLongLived,
-	}
+	submission := invite.newRefresh(now, via, c.id)
+	submission.Tag = c.lighthouseTag
 	if b != nil {
 		submission.Kind, submission.Body = signaling.KindInvite, signaling.PadBody(b.append(c.phone.host.outbound[1][:0]))
 	}
-	c.phone.registration.sendSubmission(now, via, &submission)
+	c.phone.registration.sendSubmission(now, via, submission)
+}
+
+func (i *outgoingInvite) newRefresh(now clock.Time, via path, id CallID) *signaling.Submission {
+	return &signaling.Submission{
+		Kind: signaling.KindInviteRefresh, CallID: id, CalleeGroup: i.groupKey.ID, Callee: i.box,
+		Age: getInviteAge(now, i.startTime, via), IsLifetimeExtended: via.isLongLived,
+	}
 }
 
 // handleInviteReceipt processes a reply of the callee's leader, which holds the invite if isHeld is set and otherwise asks for it.
@@ -182,6 +187,8 @@ func (c *call) handleInviteReceipt(now clock.Time, isHeld bool) {
 	c.invite.receiptTime, c.invite.hasReceipt = now, isHeld
 	if c.invite.isRefused {
 		c.invite.isRefused, c.deadline = false, c.invite.deadline
+	}
+	if !c.session.isEstablished() {
 		c.timer = min(c.timer, now.Add(timing.MaxRefreshInterval))
 	}
 	if mustResend {
@@ -193,7 +200,9 @@ func (c *call) getReceiptTimer() clock.Time {
 	if c.state != stateInviting {
 		return clock.Never
 	}
-	return max(c.invite.receiptTime, c.receiveTime).Add(timing.ReceiptTimeout)
+	// The longest path timeout leaves room for only two transmissions in timing.ReceiptTimeout.
+	timeout := max(timing.ReceiptTimeout, 3*c.phone.visit.estimate.getPathTimeout()+timing.MaxRoundTrip)
+	return max(c.invite.receiptTime, c.receiveTime).Add(timeout)
 }
 
 // checkReceipts ends an attempt for which the portals have accepted transmissions, and no lighthouse has, for timing.ReceiptTimeout.
@@ -251,7 +260,7 @@ func (c *call) expireAttempt(now clock.Time) {
 }
 
 func (c *call) handleInviting(now clock.Time, via path, r *record) {
-	deadline := c.invite.deadline
+	invite := c.invite
 	c.discardInvite()
 	switch r.kind {
 	case recordBusy:
@@ -272,7 +281,9 @@ func (c *call) handleInviting(now clock.Time, via path, r *record) {
 			return
 		}
 		// Every other record comes from a callee whose claim is committed.
-		c.enterState(stateRingback, deadline)
+		c.enterState(stateRingback, invite.deadline)
+		c.claimedInvite = invite
+		c.phone.calls.markCrossedInvites(c)
 		c.scheduleProbe(now)
 		c.tenureCheckTime = now
 		c.emitEvent(Event{Kind: EventRingback})
@@ -288,6 +299,8 @@ func (c *call) handleRingback(now clock.Time, via path, r *record) {
 			c.releaseHeldMessages()
 			c.respond(now, via, record{kind: recordAck})
 		}
+	case recordRingingRefresh:
+		c.refreshForGrant(now, via)
 	case recordProbe:
 		c.respond(now, via, record{kind: recordProbeAck})
 	case recordReject:

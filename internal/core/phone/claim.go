@@ -3,6 +3,7 @@ package phone
 import (
 	"github.com/vanterra/mist/internal/core/phone/incoming"
 	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/wire"
@@ -48,7 +49,12 @@ func (c *call) sendClaim(now clock.Time, via path) {
 	}
 	claim := signaling.Submission{Kind: signaling.KindClaim, Tag: c.lighthouseTag, CallID: c.id, Nonce: p.calls.incoming.GetNonce(), To: c.peerHandle}
 	if !c.isSuppressed {
-		claim.Body = c.session.sealRecord(p.host.outbound[1][:0], p.host.outbound[0][:], c.id, &record{kind: recordRinging})
+		// RINGING ends the caller's transmissions, and a grant expires at most 9.5 s after the last of them.
+		ringing := record{kind: recordRinging}
+		if now.Sub(c.startTime) >= timing.SlowRoundTrip || p.visit.estimate.roundTrip > timing.SlowRoundTrip {
+			ringing.kind = recordRingingRefresh
+		}
+		claim.Body = c.session.sealRecord(p.host.outbound[1][:0], p.host.outbound[0][:], c.id, &ringing)
 	}
 	via.attachmentIndex = p.visit.selectAttachment(via.attachmentIndex, usable)
 	p.registration.sendSubmission(now, via, &claim)
@@ -98,5 +104,22 @@ func (c *call) startRinging(now clock.Time, version uint64) {
 	c.finalKind, c.isRejectedBeforeRing = recordReject, false
 	c.scheduleProbe(now)
 	c.responseTime, c.tenureCheckTime = now, now
-	c.emitEvent(Event{Kind: EventRing, Version: version, Caller: c.peer, Data: invite.opened.description, Crossed: crossed != nil || c.hasCrossedDial})
+	c.emitEvent(Event{Kind: EventRing, Version: version, Caller: c.peer, Data: invite.opened.description, Crossed: crossed != nil})
+}
+
+// isClaimingFrom reports whether an attempt to callee crosses a call that is about to ring. The attempt then sends nothing
+// until that claim has failed, because the peer already has RINGING or soon will.
+func (t *callTable) isClaimingFrom(callee identity.ID, isWithheld bool) bool {
+	return t.findCallWith(&Caller{ID: callee, Withheld: isWithheld}, stateClaiming) != nil
+}
+
+// refreshForGrant answers recordRingingRefresh. The leader delivers the invite with the committed claim, which replaces the grant.
+func (c *call) refreshForGrant(now clock.Time, via path) {
+	usable := c.phone.registration.binding.attachments
+	if usable == 0 || !c.claimResponse(now, via) {
+		return
+	}
+	via.attachmentIndex, via.isLongLived = c.phone.visit.selectAttachment(via.attachmentIndex, usable), c.claimedInvite.isLongLived
+	// Without a tag, its receipt cannot count for a closing message.
+	c.phone.registration.sendSubmission(now, via, c.claimedInvite.newRefresh(now, via, c.id))
 }

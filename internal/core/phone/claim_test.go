@@ -142,9 +142,19 @@ func TestClaimReservesTheCall(t *testing.T) {
 	require.Equal(t, []recordKind{recordBusy}, a.takeRecordKinds(a.request, caller))
 
 	a.callAlice()
+	a.run(time.Second)
+	require.Empty(t, a.takeSubmissions(a.request, signaling.KindInvite))
 	a.deliver(a.request, a.newGrant())
 	require.True(t, a.events[1].Crossed)
 	require.Equal(t, []string{"busy crossed", "ring"}, a.takeEvents())
+}
+
+func TestAttemptThatHasCrossedAFailedClaimStarts(t *testing.T) {
+	a := startClaim(t)
+	a.callAlice()
+	a.run(timing.ClaimTimeout + time.Second)
+	require.NotEmpty(t, a.takeSubmissions(a.request, signaling.KindInvite))
+	require.Empty(t, a.takeEvents())
 }
 
 func TestRefusedInviteGetsTheSameResponseOnceThePhoneIsFree(t *testing.T) {
@@ -225,8 +235,8 @@ func TestKilledPhoneRingsAtTheCommitUnlessATakeoverFollowsItsLastAcknowledgment(
 		"acknowledged":                  {5, 5, 5, true},
 		"later processes of the device": {5, 900, 3000, true},
 		"never acknowledged":            {0, 5, 5, false},
-		"saved takeover":                {5, 5 + takeoverVersionGap, 5 + takeoverVersionGap, false},
-		"unsaved takeover":              {5, 5, 5 + takeoverVersionGap, false},
+		"saved takeover":                {5, 5 + signaling.TakeoverVersionGap, 5 + signaling.TakeoverVersionGap, false},
+		"unsaved takeover":              {5, 5, 5 + signaling.TakeoverVersionGap, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)

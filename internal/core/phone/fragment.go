@@ -230,3 +230,12 @@ func (c *call) handleFragmentAck(now clock.Time, via path, r *record) {
 	c.outgoing.acknowledge(r.ack)
 	c.restartTransmission(now)
 }
+
+// isQueuedOnThinLink reports whether fragments of the call may still wait for the phone's own link, which works. A timeout would
+// then lengthen that queue until the frames in it expire.
+func (c *call) isQueuedOnThinLink(now clock.Time) bool {
+	v := &c.phone.visit
+	isSending := !v.attachments[0].sender.IsIdle() || !v.attachments[1].sender.IsIdle()
+	return c.outgoing != nil && c.outgoing.isLong() && c.transmissionCount > 0 && isSending && v.estimate.isThin() &&
+		now.Sub(max(v.getReceiveTime(), c.startTime)) < timing.MaxRoundTrip
+}

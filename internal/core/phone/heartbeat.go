@@ -57,7 +57,7 @@ func (v *visit) probeCallsAfterOutage(now clock.Time) {
 func (t *callTable) expediteTransmissions(now clock.Time) {
 	for _, c := range t.entries {
 		// The first packet to an idle phone also looks like the end of an outage, so a new attempt keeps its schedule.
-		isWaitingAttempt := c.state == stateInviting && now.Sub(c.invite.startTime) >= timing.HeartbeatInterval
+		isWaitingAttempt := c.state == stateInviting && !c.session.isEstablished() && now.Sub(c.invite.startTime) >= timing.HeartbeatInterval
 		if isWaitingAttempt || c.needsHeartbeats() || c.isAwaitingAccessLink() {
 			c.timer = min(c.timer, now)
 		}

@@ -19,6 +19,8 @@ type incomingAttempt = incoming.Attempt[incomingInvite]
 type incomingInvite struct {
 	assembly
 	isWithheld bool
+	// isAccepted is set once the invite only waits for its other fragments, or for the driver's directory.
+	isAccepted bool
 	// delivery is that of the latest fragment, without its body. Its Age is the lowest that any fragment implies at arrivalTime.
 	delivery signaling.Delivery
 	// opened is set once the first fragment has authenticated the caller.
@@ -90,11 +92,11 @@ func (t *callTable) handleInviteFragment(now clock.Time, via path, delivery *sig
 	}
 }
 
-// insertInvite makes room by forgetting the oldest invite that the phone has not responded to, or else the oldest. Its next
+// insertInvite makes room by forgetting the oldest invite that the phone has not accepted, or else the oldest. Its next
 // transmission or its record brings it back.
 func (t *callTable) insertInvite(now clock.Time, id CallID) *incomingAttempt {
 	if undecided := t.incoming.ListUndecided(); len(undecided) >= maxUndecidedInvites+int(t.phone.config.MaxCalls) {
-		index := slices.IndexFunc(undecided, func(attempt *incomingAttempt) bool { return !attempt.Invite.session.isEstablished() })
+		index := slices.IndexFunc(undecided, func(attempt *incomingAttempt) bool { return !attempt.Invite.isAccepted })
 		t.incoming.RemoveUndecided(undecided[max(index, 0)])
 	}
 	attempt := t.incoming.FindOrInsert(now, id)
@@ -115,7 +117,7 @@ func (t *callTable) processInvite(now clock.Time, attempt *incomingAttempt, isGr
 		switch opened, ok := t.phone.openInvite(attempt.ID, invite.isWithheld, invite.parts[0]); {
 		case ok:
 			invite.opened = &opened
-			attempt.IsCrossed = t.isCalling(&opened.caller)
+			attempt.IsCrossed = t.findCallWith(&opened.caller, stateRingback) != nil
 		case !opened.hasUnlistedSigner:
 			t.incoming.Acknowledge(now, attempt)
 			return

@@ -97,6 +97,17 @@ func TestLateReceiptForTheInviteDoesNotConfirmTheEndOfTheCall(t *testing.T) {
 	require.True(t, a.phone.IsClosing(a.id))
 }
 
+func TestCallerInRingbackRefreshesOnlyOnRequest(t *testing.T) {
+	a := startAdmittedAttempt(t)
+	callee := a.respondAsAlice(a.id)
+	for kind, refreshCount := range map[recordKind]int{recordRinging: 0, recordRingingRefresh: 1} {
+		a.deliver(a.request, signaling.Delivery{Kind: signaling.KindInCall, Body: callee.sealRecord(nil, nil, a.id, &record{kind: kind})})
+		a.run(timing.MaxRefreshInterval)
+		require.Len(t, a.takeSubmissions(a.request, signaling.KindInviteRefresh), refreshCount)
+	}
+	require.Equal(t, []string{"ringback"}, a.takeEvents())
+}
+
 func TestCallerAcceptsALaterProcessOfItsCalleeOnlyUntilOneRings(t *testing.T) {
 	a := startAdmittedAttempt(t)
 	processes := [...]*session{a.respondAsAlice(a.id), a.respondAsAlice(a.id), a.respondAsAlice(a.id)}

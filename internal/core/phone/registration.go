@@ -13,9 +13,6 @@ import (
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
-// takeoverVersionGap is the least number of versions that a takeover skips.
-const takeoverVersionGap = signaling.DeviceVersionGap / 10
-
 // registration is what a phone knows about its binding.
 type registration struct {
 	phone       *Phone
@@ -108,7 +105,7 @@ func (g *registration) expectsCalls() bool {
 // continuesAcknowledgedBinding reports whether no device has taken the identity since this one's last acknowledgment, as far as
 // the phone knows. No other device can then be the acknowledged one, so the phone need not wait for the fence.
 func (g *registration) continuesAcknowledgedBinding() bool {
-	return g.acknowledgedVersion != 0 && max(g.version, g.heldVersion)-g.acknowledgedVersion < takeoverVersionGap
+	return g.acknowledgedVersion != 0 && max(g.version, g.heldVersion)-g.acknowledgedVersion < signaling.TakeoverVersionGap
 }
 
 // acceptsInvites reports whether the phone processes an invite that was routed under tenure.

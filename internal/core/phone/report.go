@@ -88,6 +88,9 @@ func (t *callTable) screenReport(now clock.Time, attempt *incomingAttempt, repor
 		attempt.Report = &report
 	default:
 		attempt.Advance(now, incoming.StateReported)
+		if attempt.Refusal == 0 && !t.isRingingUnconfirmed() {
+			attempt.Refusal = uint8(recordGone) // The caller may still wait.
+		}
 		t.phone.emitEvent(Event{
 			Kind: EventCallReport, Call: attempt.ID, Side: SideCallee, Caller: report.Caller, Time: report.Time, IsUnconfirmed: report.IsUnconfirmed,
 		})

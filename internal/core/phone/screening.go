@@ -60,6 +60,7 @@ func (t *callTable) decideInvite(now clock.Time, attempt *incomingAttempt, isGra
 // acceptInvite asks for the missing fragments of an invite that would ring, or claims it.
 func (t *callTable) acceptInvite(now clock.Time, attempt *incomingAttempt, isGranted bool) {
 	p, invite := t.phone, attempt.Invite
+	invite.isAccepted = true
 	if p.registration.state == StateSuspending {
 		p.registration.abandonSuspension(now)
 	}
@@ -98,7 +99,7 @@ func (t *callTable) repeatRefusal(now clock.Time, via path, delivery *signaling.
 		return
 	}
 	opened, ok := t.phone.openInvite(b.id, b.form == formWithheldInvite, b.ciphertext)
-	if ok && !t.phone.screenCaller(opened.caller).isSilent() && t.claimRejection(now) {
+	if ok && delivery.Age < opened.timeout && !t.phone.screenCaller(opened.caller).isSilent() && t.claimRejection(now) {
 		invite := incomingInvite{assembly: assembly{via: via}, delivery: *delivery, opened: &opened}
 		t.respondToInvite(now, b.id, &invite, record{kind: kind, precedesRing: kind == recordGone})
 	}
@@ -161,9 +162,13 @@ func (t *callTable) findCrossedAttempt(caller *Caller) *call {
 	return t.findCallWith(caller, stateInviting)
 }
 
-// isCalling reports whether the phone has an attempt to peer without an outcome.
-func (t *callTable) isCalling(peer *Caller) bool {
-	return t.findCrossedAttempt(peer) != nil || t.findCallWith(peer, stateRingback) != nil
+// markCrossedInvites follows the ringback of c. Its callee abandons its own attempts to this phone, which need no report.
+func (t *callTable) markCrossedInvites(c *call) {
+	for _, attempt := range t.incoming.ListUndecided() {
+		if opened := attempt.Invite.opened; opened != nil && c.isWith(&opened.caller) {
+			attempt.IsCrossed = true
+		}
+	}
 }
 
 // claimPriority notes that the attempt has crossed one with a higher call ID, and reports whether that one

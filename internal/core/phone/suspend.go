@@ -28,7 +28,7 @@ func (p *Phone) Suspend(now clock.Time, subscription push.Subscription) error {
 		return ErrSubscriptionGone
 	case p.GetCallCount() > 0 || slices.ContainsFunc(calls.incoming.ListUndecided(), func(attempt *incomingAttempt) bool {
 		invite := attempt.Invite
-		return invite.session.isEstablished() && now < min(invite.getSilenceTime(), invite.getExpiryTime())
+		return invite.isAccepted && invite.isComplete() && now < min(invite.getSilenceTime(), invite.getExpiryTime())
 	}):
 		return ErrCallInProgress
 	}

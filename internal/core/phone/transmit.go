@@ -25,6 +25,8 @@ func (c *call) transmit(now clock.Time) {
 		c.sendClaim(now, visit.startTransmission(now, &c.retransmitter, usable, timing.RoamSchedule))
 	case usable == 0 || c.isSuppressed || c.state == stateInviting && c.invite.isRefused && !c.isInviteAdmitted():
 		c.timer = clock.Never
+	case c.state == stateInviting && !c.invite.wasSent && c.phone.calls.isClaimingFrom(c.peer.ID, c.isWithheld):
+		c.timer, c.invite.receiptTime = now.Add(timing.InviteSchedule[0]), now
 	case c.state == stateInviting:
 		via := visit.startInviteTransmission(now, &c.retransmitter, usable, c.invite.startTime)
 		c.sendInvite(now, via)
@@ -35,7 +37,8 @@ func (c *call) transmit(now clock.Time) {
 		if visit.isUrgent(now, now.Sub(c.invite.startTime)) && len(c.outgoing.parts) == 1 && !visit.estimate.isLongPath() {
 			c.sendInvite(now, visit.getDuplicatePath(via, usable))
 		}
-		if latest := now.Add(timing.MaxRefreshInterval); c.mayRefresh() && c.timer > latest {
+		// The leader counts the attempt as live only for a few seconds after each transmission, also on the slowest link.
+		if latest := now.Add(timing.MaxRefreshInterval); c.invite.hasReceipt && !c.session.isEstablished() && c.timer > latest {
 			c.timer = c.invite.startTime.Add(latest.Sub(c.invite.startTime).Truncate(timing.AgeStep))
 			c.scheduledTime = c.timer
 		}

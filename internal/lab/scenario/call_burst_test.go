@@ -76,21 +76,11 @@ func loseResponsesDuringBurst(t *testing.T) (*simnet.Network, []*simnet.Call) {
 	return network, calls
 }
 
-func TestRingEndsAtItsTenureCheckAfterBusyAndALostResponse(t *testing.T) {
+func TestRingEndsSoonAfterBusyAndALostResponse(t *testing.T) {
 	t.Parallel()
 	network, calls := loseResponsesDuringBurst(t)
-	require.Positive(t, countRingsAfterBusy(calls))
-	network.Run(timing.RingbackCheckInterval + timing.MaxRoundTrip)
-	require.Zero(t, countRingsAfterBusy(calls))
-}
-
-func TestRingEndsSoonAfterBusyAndALostResponse(t *testing.T) {
-	knownissue.ExpectFailure(t, "the callee still rings", func(t *testing.T) {
-		t.Helper()
-		network, calls := loseResponsesDuringBurst(t)
-		network.Run(6 * time.Second)
-		require.Zero(t, countRingsAfterBusy(calls), "the callee still rings")
-	})
+	network.Run(6 * time.Second)
+	require.Zero(t, countRingsAfterBusy(calls), "the callee still rings")
 }
 
 func TestDeferredCallEndsSoonAfterBusy(t *testing.T) {

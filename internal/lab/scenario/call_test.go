@@ -23,7 +23,7 @@ func TestLossFreeCallCostsSixMessages(t *testing.T) {
 	requireHangup(t, network, call, phone.SideCaller)
 	network.Run(time.Minute)
 	require.Len(t, sent.Messages, 6)
-	require.Len(t, delivered.Messages, 6)
+	require.Len(t, delivered.Messages, 8, "those six, the invite's receipt and the grant")
 }
 
 func TestUnansweredCallEndsAtBothPhonesWithoutAMessage(t *testing.T) {
@@ -32,7 +32,7 @@ func TestUnansweredCallEndsAtBothPhonesWithoutAMessage(t *testing.T) {
 	call := alice.Call(bob)
 	require.True(t, network.RunUntil(call.HasEnded, simnet.DefaultCallTimeout+time.Second))
 	requireOutcome(t, call, phone.OutcomeTimedOut, phone.ReasonTimeout)
-	require.Len(t, sent.Messages, 4, "INVITE, RINGING, and the caller's checks after 10 and 20 s")
+	require.Len(t, sent.Messages, 5, "INVITE, the claim, the caller's checks after 10 and 20 s, and the acknowledgment of the record")
 }
 
 func TestCallCompletesAfterTheLossOfAnyMessage(t *testing.T) {
@@ -178,6 +178,7 @@ func TestCrossedCallsConnectOnce(t *testing.T) {
 				requireOutcome(t, loser, phone.OutcomeBusy, phone.ReasonCrossed)
 				require.NoError(t, winner.Answer())
 				network.WaitUntil(winner.IsConnected)
+				require.Empty(t, loser.Reports)
 			})
 		}
 	}
@@ -220,7 +221,7 @@ func TestDuplicatedInviteRingsOnce(t *testing.T) {
 func TestRetransmissionLongAfterTheCalleeGaveUpDoesNotRing(t *testing.T) {
 	network, alice, bob := startPair(t)
 	call := startCall(t, alice, bob, simnet.CallOptions{Timeout: timing.MaxAttempt})
-	network.Drop(simnet.To(alice), isInCall)
+	network.Drop(simnet.IsResponseTo(alice))
 	network.WaitUntil(call.HasRung)
 	require.NoError(t, call.Answer())
 	require.NoError(t, call.Hangup(phone.SideCallee))
@@ -233,7 +234,7 @@ func TestBusyVerdictIsFinal(t *testing.T) {
 	carol := network.AddPhone("carol")
 	network.Register(carol)
 	established := network.Connect(carol, bob)
-	busy := network.Drop(simnet.To(alice), isInCall).Limit(1)
+	busy := network.Drop(simnet.IsResponseTo(alice)).Limit(1)
 	call := alice.Call(bob)
 	network.WaitUntil(busy.HasMatched)
 	requireHangup(t, network, established, phone.SideCallee)
@@ -266,7 +267,7 @@ func TestScreening(t *testing.T) {
 				screened = append(screened, caller)
 				return test.screening
 			}
-			responses := network.Copy(simnet.From(bob), simnet.IsSignaling)
+			responses := network.Copy(simnet.IsResponseTo(alice))
 			call := startCall(t, alice, bob, simnet.CallOptions{WithholdCallerID: test.isWithheld})
 			network.WaitUntil(call.HasOutcome)
 

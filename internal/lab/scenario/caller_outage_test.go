@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -12,33 +13,39 @@ import (
 )
 
 // dialDuringOutage starts an attempt with timeout to a suspended phone, 6 s into an outage of the caller's access link.
-// It returns 17 s later, just after the transmission at about 15 s was lost, when the caller is callable again.
-func dialDuringOutage(t *testing.T, timeout time.Duration) (*simnet.Network, *simnet.Call) {
+// It returns at the end of that outage, 16.64 s later.
+func dialDuringOutage(t *testing.T, seed uint64, timeout time.Duration) (*simnet.Network, *simnet.Call) {
 	t.Helper()
-	network, alice, bob := startSeededPair(t, 1)
+	network, alice, bob := startSeededPair(t, seed)
 	suspendPhone(t, network, bob)
 	network.Run(7 * time.Second)
-	network.Schedule(22640*time.Millisecond, network.Isolate(alice).Heal)
+	outage := network.Isolate(alice)
 	network.Run(6 * time.Second)
 	call := startCall(t, alice, bob, simnet.CallOptions{Timeout: timeout})
-	network.Run(16 * time.Second)
+	network.Run(16640 * time.Millisecond)
 	require.False(t, alice.IsCallable(), "the caller has not noticed its outage")
-	network.Run(time.Second)
-	require.True(t, alice.IsCallable(), "the caller has not recovered from its outage")
+	outage.Heal()
 	return network, call
 }
 
 func TestAttemptIsShownIfItsCallerRecoversFourSecondsBeforeTheTimeout(t *testing.T) {
-	knownissue.ExpectFailure(t, "neither rang nor was shown as missed", func(t *testing.T) {
-		network, call := dialDuringOutage(t, 21*time.Second)
-		network.Run(2 * time.Minute)
-		require.Equal(t, 1, len(getRingNames(call))+len(call.Misses), "the attempt neither rang nor was shown as missed")
-	})
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			network, call := dialDuringOutage(t, seed, 21*time.Second)
+			network.Run(2 * time.Minute)
+			require.Equal(t, 1, len(getRingNames(call))+len(call.Misses), "the attempt neither rang nor was shown as missed")
+		})
+	}
 }
 
-func TestAttemptRingsAtTheNextTransmissionAfterItsCallerRecovers(t *testing.T) {
-	network, call := dialDuringOutage(t, 30*time.Second)
-	require.True(t, network.RunUntil(call.HasRingback, 11*time.Second))
+func TestAttemptRingsAsSoonAsItsCallerRecovers(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			network, call := dialDuringOutage(t, seed, 30*time.Second)
+			require.True(t, network.RunUntil(call.Caller.IsCallable, 11*time.Second))
+			require.True(t, network.RunUntil(call.HasRingback, time.Second))
+		})
+	}
 }
 
 func TestRejectionDuringTheCallersOutageKeepsItsReasonAfterASuspension(t *testing.T) {

@@ -10,7 +10,6 @@ import (
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/timing"
-	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
 // maxSuspensionDelayAfterDeferral covers the next screening and the suspension's round trip.
@@ -66,35 +65,17 @@ func TestCancelledAttemptIsMissedAfterASuspensionDuringDeferredScreening(t *test
 	require.Len(t, call.Misses, 1, "the call was not shown as missed")
 }
 
-func TestCancelledAttemptIsMissedAfterACloseDuringDeferredScreening(t *testing.T) {
-	knownissue.ExpectFailure(t, "the call was not shown as missed", func(t *testing.T) {
-		network, bob, call := startCancelledAttempt(t)
-		bob.ScreenCaller = func(phone.Caller) phone.Screening { return phone.ScreeningDefer }
-		bob.Wake()
-		network.Run(5 * time.Second)
-		bob.Close()
-		network.Run(5 * time.Minute)
-		bob.ScreenCaller = nil
-		bob.Wake()
-		network.Run(15 * time.Second)
-		require.Len(t, call.Misses, 1, "the call was not shown as missed")
-	})
-}
-
-func TestFinalPushShowsAnAttemptWhoseScreeningWasDeferred(t *testing.T) {
-	for name, stopPhone := range map[string]func(*testing.T, *simnet.Network, *simnet.Phone){
-		"kill":  func(_ *testing.T, _ *simnet.Network, bob *simnet.Phone) { bob.PowerOff() },
-		"close": func(_ *testing.T, _ *simnet.Network, bob *simnet.Phone) { bob.Close() },
-	} {
+func TestCancelledAttemptIsMissedAfterAnExitDuringDeferredScreening(t *testing.T) {
+	for name, stopPhone := range map[string]func(*simnet.Phone){"kill": (*simnet.Phone).PowerOff, "close": (*simnet.Phone).Close} {
 		t.Run(name, func(t *testing.T) {
 			network, bob, call := startCancelledAttempt(t)
-			bob.ScreenCaller = func(phone.Caller) phone.Screening { return phone.ScreeningDefer }
+			setScreening(bob, phone.ScreeningDefer)
 			bob.Wake()
 			network.Run(5 * time.Second)
-			stopPhone(t, network, bob)
-			network.Run(time.Minute)
-			bob.ScreenCaller, bob.IgnoresPush = nil, false
-			network.Run(time.Minute)
+			stopPhone(bob)
+			network.Run(5 * time.Minute)
+			bob.ScreenCaller = nil
+			bob.Wake()
 			requireMissedOnce(t, network, call)
 		})
 	}
@@ -102,7 +83,7 @@ func TestFinalPushShowsAnAttemptWhoseScreeningWasDeferred(t *testing.T) {
 
 func TestRunningPhoneShowsAnAttemptAfterALongDeferredScreening(t *testing.T) {
 	network, bob, call := startCancelledAttempt(t)
-	wakeWithDeferredScreening(network, bob, 2*timing.InviteHoldTime)
+	wakeWithDeferredScreening(network, bob, 2*timing.MaxAttempt)
 	require.Empty(t, call.Misses)
 	requireMissedOnce(t, network, call)
 }
@@ -127,14 +108,14 @@ func TestAwakePhoneShowsAnAttemptThatEndedDuringDeferredScreening(t *testing.T) 
 
 func TestSuspensionCompletesAfterTheDeferredScreeningOfADeadCaller(t *testing.T) {
 	for _, test := range []struct{ callerLifetime, deferralDuration time.Duration }{
-		{500 * time.Millisecond, 3 * time.Second}, {500 * time.Millisecond, 30 * time.Second}, {20 * time.Second, 11 * time.Second},
+		{500 * time.Millisecond, timing.CallerSilenceTimeout}, {500 * time.Millisecond, 30 * time.Second}, {20 * time.Second, 11 * time.Second},
 	} {
 		for _, suspendsDuringDeferral := range []bool{false, true} {
 			t.Run(fmt.Sprint(test.callerLifetime, test.deferralDuration, suspendsDuringDeferral), func(t *testing.T) {
 				network, alice, bob := startSubscribedPair(t)
 				network.Run(10 * time.Second)
 				setScreening(bob, phone.ScreeningDefer)
-				bob.IgnoresPush = true // The age query after a wake would count as a call in progress.
+				bob.IgnoresPush = true // A wake would abandon the suspension.
 				call := startCall(t, alice, bob, simnet.CallOptions{Timeout: 100 * time.Second})
 				network.Run(test.callerLifetime)
 				alice.PowerOff()
@@ -149,7 +130,7 @@ func TestSuspensionCompletesAfterTheDeferredScreeningOfADeadCaller(t *testing.T)
 				pushCount := bob.PushCount
 				require.True(t, network.RunUntil(bob.IsSuspended, maxSuspensionDelayAfterDeferral))
 				require.Len(t, call.Misses, 1)
-				network.Run(timing.InviteHoldTime)
+				network.Run(timing.MaxAttempt)
 				require.Equal(t, pushCount, bob.PushCount)
 			})
 		}

@@ -20,7 +20,7 @@ func TestDescriptionsArriveDespiteLoss(t *testing.T) {
 				network, alice, bob := startPair(t)
 				network.Conditions.Loss, network.Conditions.AccessJitter = 0.05, 20*time.Millisecond
 				call := startCall(t, alice, bob, simnet.CallOptions{DescriptionSize: size, WithholdCallerID: isWithheld})
-				require.True(t, network.RunUntil(call.HasRingback, ringTarget))
+				require.True(t, network.RunUntil(isRinging(call), ringTarget))
 				require.NoError(t, call.Answer())
 				network.WaitUntil(call.IsConnected)
 

@@ -16,7 +16,7 @@ import (
 func answerDuringLongLoss(t *testing.T) (network *simnet.Network, alice, bob *simnet.Phone) {
 	t.Helper()
 	network, alice, bob = startPair(t)
-	rule := network.Drop(simnet.AtHop(simnet.PortalToRelay), simnet.OfClass(node.ClassInCall))
+	rule := network.Drop(simnet.IsResponseTo(alice))
 	call := startCall(t, alice, bob, simnet.CallOptions{Timeout: 4 * time.Second})
 	network.Run(time.Second)
 	require.NoError(t, call.Answer())

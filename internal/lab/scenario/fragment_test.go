@@ -26,7 +26,7 @@ func TestLargeDescriptionsConnectOverAThinLink(t *testing.T) {
 				// Three times the time that the description's own bytes take, and three round trips.
 				timeout, startTime := time.Duration(3*8*test.size)*time.Second/time.Duration(test.bitRate)+2400*time.Millisecond, network.GetTime()
 				call := startCall(t, alice, bob, simnet.CallOptions{DescriptionSize: test.size, Timeout: 2 * time.Minute})
-				require.True(t, network.RunUntil(call.HasRingback, timeout))
+				require.True(t, network.RunUntil(isRinging(call), timeout))
 				ringbackDelay := network.GetTime() - startTime
 				require.NoError(t, call.Answer())
 				require.True(t, network.RunUntil(call.IsConnected, timeout))
@@ -40,7 +40,7 @@ func TestTypicalOfferRingsInOneRoundTrip(t *testing.T) {
 	network, alice, bob := startPair(t)
 	network.Delay(500*time.Millisecond, isPastPortal, simnet.IsSignaling)
 	call := startCall(t, alice, bob, simnet.CallOptions{DescriptionSize: 6 << 10})
-	require.True(t, network.RunUntil(call.HasRingback, 1500*time.Millisecond))
+	require.True(t, network.RunUntil(isRinging(call), 1500*time.Millisecond))
 }
 
 func TestSmallFragmentedOfferRingsInTimeAfterAnyLoss(t *testing.T) {
@@ -56,7 +56,7 @@ func TestSmallFragmentedOfferRingsInTimeAfterAnyLoss(t *testing.T) {
 					return index >= 0 && lostSet>>index&1 == 1
 				})
 				call := startCall(t, alice, bob, simnet.CallOptions{DescriptionSize: size})
-				require.True(t, network.RunUntil(call.HasRingback, ringTarget))
+				require.True(t, network.RunUntil(isRinging(call), ringTarget))
 			})
 		}
 	}
@@ -74,7 +74,7 @@ func TestOnlyTheLostFragmentIsRepeated(t *testing.T) {
 				sent = append(sent, fragments)
 			}
 			call := startCall(t, alice, bob, simnet.CallOptions{DescriptionSize: size})
-			require.True(t, network.RunUntil(call.HasRingback, ringTarget))
+			require.True(t, network.RunUntil(isRinging(call), ringTarget))
 			require.NoError(t, call.Answer())
 			network.WaitUntil(call.IsConnected)
 			for _, fragments := range sent {
@@ -106,7 +106,7 @@ func TestLargeDescriptionsConnectBetweenTwoThinLinks(t *testing.T) {
 			for range 5 {
 				network.Run(5 * time.Second)
 				call := startCall(t, alice, bob, simnet.CallOptions{DescriptionSize: 5800})
-				require.True(t, network.RunUntil(call.HasRingback, 7*time.Second))
+				require.True(t, network.RunUntil(isRinging(call), 7*time.Second))
 				ringbackDelay := network.GetTime() - call.StartTime
 				require.NoError(t, call.Answer())
 				require.True(t, network.RunUntil(call.IsConnected, 7*time.Second))

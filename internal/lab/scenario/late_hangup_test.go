@@ -63,12 +63,12 @@ func TestLaterAttemptsDoNotEvictATimedOutAttemptThatWasAnswered(t *testing.T) {
 				return len(network.Calls) > 0 && hasOutageStarted(network.Calls[0])
 			})
 			call := startCall(t, alice, bob, simnet.CallOptions{Timeout: time.Second})
-			network.WaitUntil(func() bool { return hasOutageStarted(call) })
+			network.WaitUntil(call.HasRung, func() bool { return hasOutageStarted(call) })
 			require.NoError(t, call.Answer())
 			network.WaitUntil(call.HasOutcome)
 			for index := range 200 {
 				later := startCall(t, alice, carol, simnet.CallOptions{Timeout: 500 * time.Millisecond})
-				network.WaitUntil(later.HasRingback)
+				network.WaitUntil(isRinging(later))
 				if index < 100 {
 					require.NoError(t, later.Reject())
 				}

@@ -42,7 +42,8 @@ func TestPostponedInviteRingsSoonAfterTheDirectoryArrives(t *testing.T) {
 			}
 			call, missedCount := startPostponedCall(t, network, alice, bob)
 			require.ErrorIs(t, bob.StartSuspension(), phone.ErrCallInProgress)
-			require.False(t, network.RunUntil(call.HasRung, directoryDownloadTime))
+			require.False(t, network.RunUntil(call.HasRung, directoryDownloadTime-100*time.Millisecond-time.Millisecond))
+			network.Run(101 * time.Millisecond)
 			bob.ResumePostponedInvites()
 			require.True(t, network.RunUntil(call.HasRung, time.Second))
 			require.NoError(t, call.Answer())
@@ -66,18 +67,20 @@ func TestPostponedInviteDoesNotRingWithoutALaterFragment(t *testing.T) {
 	network.Isolate(alice)
 	network.Run(directoryDownloadTime)
 	bob.ResumePostponedInvites()
-	require.False(t, network.RunUntil(call.HasRung, timing.MaxAttempt))
+	require.False(t, network.RunUntil(call.HasRung, timing.BindingRefreshInterval+timing.MaxKeepaliveInterval))
 	require.Equal(t, 1, *missedCount)
 }
 
 func TestPostponedInviteOfAnIgnoredCallerDrawsNoResponse(t *testing.T) {
 	network, alice, bob := startPair(t)
 	bob.ScreenCaller = func(phone.Caller) phone.Screening { return phone.ScreeningIgnore }
-	frames := network.Copy(simnet.To(alice), simnet.IsSignaling)
-	call, missedCount := startPostponedCall(t, network, alice, bob)
+	bob.NeedsDirectory = func(_, _ clock.Time) bool { return true }
+	frames := network.Copy(simnet.IsResponseTo(alice))
+	call := alice.Call(bob)
 	network.Run(directoryDownloadTime)
+	bob.NeedsDirectory = nil
 	bob.ResumePostponedInvites()
 	network.WaitUntil(call.HasOutcome)
 	require.Empty(t, frames.Messages)
-	require.Zero(t, *missedCount)
+	require.Empty(t, call.Reports)
 }

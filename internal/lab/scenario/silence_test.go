@@ -85,7 +85,7 @@ func TestIgnoredCallerGetsNoResponse(t *testing.T) {
 			run(t, network, alice, bob, func() {
 				bob.ScreenCaller = func(phone.Caller) phone.Screening { return phone.ScreeningIgnore }
 				requests = network.Copy(simnet.SentBy(alice), simnet.AtHop(simnet.RelayToPortal))
-				responses = network.Copy(simnet.SentBy(bob), isPastPortal, isInCall)
+				responses = network.Copy(simnet.IsResponseTo(alice))
 			})
 			network.Run(simnet.DefaultCallTimeout + time.Second)
 			require.True(t, requests.HasMatched())

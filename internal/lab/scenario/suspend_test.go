@@ -80,6 +80,8 @@ func TestAttemptThatRangBeforeTheSuspensionDoesNotRingAgain(t *testing.T) {
 	require.NoError(t, call.Ignore())
 	responses.Remove()
 	suspendPhone(t, network, bob)
+	network.Run(timing.MaxRefreshInterval)
+	bob.Wake()
 	network.WaitUntil(bob.IsRegistered, call.HasOutcome)
 	require.Len(t, call.Rings, 1)
 	require.Zero(t, bob.CountEvents(phone.EventCallReport))
@@ -139,27 +141,27 @@ func TestIgnoredCallerOfASuspendedPhoneReceivesNothing(t *testing.T) {
 	network, alice, bob := startPair(t)
 	bob.ScreenCaller = func(phone.Caller) phone.Screening { return phone.ScreeningIgnore }
 	suspendPhone(t, network, bob)
-	frames := network.Copy(simnet.To(alice), simnet.IsSignaling)
+	frames := network.Copy(simnet.IsResponseTo(alice))
 	call := alice.Call(bob)
 	network.WaitUntil(bob.IsRegistered, call.HasOutcome)
 	require.Equal(t, phone.ReasonTimeout, call.Reason)
 	require.Empty(t, frames.Messages)
 }
 
-func TestInviteThatFailsOnlyTheAgeRuleIsMissedOnce(t *testing.T) {
+func TestPhoneThatHasLostItsRecordRingsAfterItsLogin(t *testing.T) {
 	for screening, expectedCount := range []int{phone.ScreeningRing: 1, phone.ScreeningRefuse: 0, phone.ScreeningIgnore: 0} {
 		t.Run([]string{"ring", "refuse", "ignore"}[screening], func(t *testing.T) {
 			network, alice, bob := startPair(t)
-			bob.ScreenCaller = func(phone.Caller) phone.Screening { return phone.Screening(screening) }
+			setScreening(bob, phone.Screening(screening))
 			suspendPhone(t, network, bob)
 			bob.Record = nil
-			frames := network.Copy(simnet.To(alice), simnet.IsSignaling)
+			frames := network.Copy(simnet.IsResponseTo(alice))
 			call := alice.Call(bob)
 			network.WaitUntil(call.HasOutcome)
-			network.Run(timing.MissedCallDelay)
-			require.Empty(t, call.Rings)
-			require.Empty(t, frames.Messages)
-			require.Equal(t, expectedCount, bob.CountEvents(phone.EventCallReport))
+			network.Run(time.Minute)
+			require.Len(t, call.Rings, expectedCount)
+			require.Equal(t, phone.Screening(screening) == phone.ScreeningIgnore, len(frames.Messages) == 0)
+			require.Empty(t, call.Reports)
 		})
 	}
 }

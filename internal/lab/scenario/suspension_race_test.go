@@ -42,21 +42,20 @@ func TestShortAttemptDuringAFirstSuspensionThatRenewsTheTenureIsShown(t *testing
 	}
 }
 
-// The caller accepts only the session of the phone's first response, so the ring must continue it in the renewed tenure.
 func TestInviteThatRingsAfterARenewalOfTheTenureGetsARingback(t *testing.T) {
 	for _, descriptionSize := range []int{64, 16000} {
-		t.Run(fmt.Sprint(descriptionSize), func(t *testing.T) {
-			network, bob, call := startHeldAttempt(t, descriptionSize)
-			network.Run(20 * time.Second)
-			retransmissions := network.Drop(simnet.AtHop(simnet.SpineToLighthouse), isInvite)
-			network.Run(10 * time.Second) // The held invite becomes stale.
-			retransmissions.Remove()
-			call.Caller.ExtraDelay = 300 * time.Millisecond
-			bob.Wake()
-			network.WaitUntil(bob.IsRegistered)
-			network.WaitUntil(startCall(t, bob, network.AddPhone("carol"), simnet.CallOptions{Timeout: 200 * time.Millisecond}).HasOutcome)
-			require.NoError(t, bob.StartSuspension())
-			require.True(t, network.RunUntil(call.HasRingback, 15*time.Second))
-		})
+		for leadTime := 300 * time.Millisecond; leadTime <= 420*time.Millisecond; leadTime += 20 * time.Millisecond {
+			t.Run(fmt.Sprint(descriptionSize, " bytes, ", leadTime), func(t *testing.T) {
+				network, alice, bob := startSubscribedPair(t)
+				network.WaitUntil(startCall(t, bob, network.AddPhone("carol"), simnet.CallOptions{Timeout: 200 * time.Millisecond}).HasOutcome)
+				alice.ExtraDelay = 300 * time.Millisecond
+				call := startCall(t, alice, bob, simnet.CallOptions{DescriptionSize: descriptionSize})
+				network.Run(leadTime)
+				_ = bob.StartSuspension() // It fails once the phone has claimed the attempt.
+				require.True(t, network.RunUntil(isRinging(call), 5*time.Second))
+				require.NoError(t, call.Answer())
+				network.WaitUntil(call.IsConnected)
+			})
+		}
 	}
 }

@@ -161,7 +161,7 @@ func TestCloseSendsNothingToASilentPeerAndNoRegistrationAfterAConfirmedEnd(t *te
 	network.Isolate(carol)
 	require.NoError(t, call.Hangup(phone.SideCallee))
 	network.Run(15 * time.Second)
-	registrations, repetitions := network.Copy(simnet.From(alice), isRegistration), network.Copy(simnet.From(bob), isInCall)
+	registrations, repetitions := network.Copy(simnet.From(alice), isRegistration), network.Copy(simnet.SentBy(bob), simnet.To(carol))
 	alice.Close()
 	bob.Close()
 	require.False(t, registrations.HasMatched())

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/lab/simnet/oracle"
@@ -17,7 +16,7 @@ import (
 )
 
 func TestMedianRingbackFollowsThePushWithinItsLimit(t *testing.T) {
-	const limit, maxRoundTrip, callCount = 1400 * time.Millisecond, time.Second, 8
+	const limit, callCount = 1400 * time.Millisecond, 8
 	for _, descriptionSize := range []int{64, 3000, 6144} {
 		for _, pushDelay := range []time.Duration{300 * time.Millisecond, time.Second, 3 * time.Second, 7 * time.Second, 25 * time.Second} {
 			t.Run(fmt.Sprint(descriptionSize, " bytes after ", pushDelay), func(t *testing.T) {
@@ -32,30 +31,22 @@ func TestMedianRingbackFollowsThePushWithinItsLimit(t *testing.T) {
 				network.Register(alice, bob)
 				bob.PushDelay = pushDelay
 				var delays []time.Duration
-				var maxQueryTime time.Duration
 				for range callCount {
 					suspendPhone(t, network, bob)
 					network.Run(3 * time.Second)
 					call := startCall(t, alice, bob, simnet.CallOptions{DescriptionSize: descriptionSize})
-					responses := network.Copy(simnet.SentBy(bob), isUplink, simnet.OfClass(node.ClassInCall))
-					network.WaitUntil(call.HasRung)
-					// A late push can find the invite stale, which adds one round trip between the phones.
-					var queryTime time.Duration
-					if pushDelay > timing.CoreLifetime {
-						queryTime = network.GetTime() - responses.Messages[0].Time
-						require.Less(t, queryTime, maxRoundTrip)
-					}
-					responses.Remove()
-					network.WaitUntil(call.HasRingback)
-					delays = append(delays, network.GetTime()-call.StartTime-pushDelay-queryTime)
-					maxQueryTime = max(maxQueryTime, queryTime)
+					network.WaitUntil(isRinging(call))
+					delays = append(delays, network.GetTime()-call.StartTime-pushDelay)
 					require.NoError(t, call.Cancel())
 					network.WaitUntil(call.HasEnded, alice.IsIdle)
+					network.Run(pushDelay + timing.MaxAttempt) // The repeated pushes arrive, and the callee's budget of pushes recovers.
 				}
 				slices.Sort(delays)
-				t.Logf("dial to ringback, less the push's delay and a query of up to %s: median %s, maximum %s", maxQueryTime, delays[callCount/2], slices.Max(delays))
+				t.Logf("dial to ringback, less the push's delay: median %s, maximum %s", delays[callCount/2], slices.Max(delays))
 				require.Less(t, delays[callCount/2], limit)
-				require.Equal(t, callCount, bob.PushCount)
+				if pushDelay <= time.Second { // A later wake may follow the second push.
+					require.Equal(t, callCount, bob.PushCount)
+				}
 			})
 		}
 	}
@@ -92,7 +83,7 @@ func TestEveryMemberPushesAtOnceAfterARestart(t *testing.T) {
 		network.WaitUntil(network.IsReady)
 	}
 	network.Run(time.Second)
-	require.True(t, network.RunUntil(alice.Call(bob).HasRingback, timing.AwakePushAge/2))
+	require.True(t, network.RunUntil(alice.Call(bob).HasRingback, timing.AwakePushDelay/2))
 }
 
 func TestAwakePhoneThatRespondsGetsNoPush(t *testing.T) {
@@ -101,20 +92,19 @@ func TestAwakePhoneThatRespondsGetsNoPush(t *testing.T) {
 	require.Zero(t, bob.PushCount)
 }
 
-func TestKilledPhoneShowsOneMissedCallAndThenRings(t *testing.T) {
-	for _, pushDelay := range []time.Duration{0, 5 * time.Second, simnet.DefaultCallTimeout + 10*time.Second} {
+func TestKilledPhoneRingsOrShowsOneMissedCall(t *testing.T) {
+	for pushDelay, rings := range map[time.Duration]bool{0: true, 5 * time.Second: true, simnet.DefaultCallTimeout + 10*time.Second: false} {
 		t.Run(pushDelay.String(), func(t *testing.T) {
 			network, alice, bob := startSubscribedPair(t)
 			suspendPhone(t, network, bob)
 			requireRing(t, network, alice, bob)
 			bob.PowerOff()
-			bob.PushDelay, bob.PushCount = pushDelay, 0
+			bob.PushDelay = pushDelay
 			call := alice.Call(bob)
-			network.WaitUntil(bob.IsRegistered, call.HasOutcome)
-			network.Run(timing.MissedCallDelay + time.Second)
-			require.Empty(t, call.Rings)
-			require.Len(t, call.Misses, 1)
-			require.Equal(t, 1, bob.PushCount)
+			network.WaitUntil(bob.IsRegistered, call.HasEnded)
+			network.Run(3 * time.Second)
+			require.Equal(t, rings, call.HasRung())
+			require.Equal(t, 1, len(call.Rings)+len(call.Misses))
 			requireRing(t, network, alice, bob)
 		})
 	}
@@ -150,7 +140,7 @@ func TestRenewedTenureDoesNotSupersedeItsOwnPhone(t *testing.T) {
 func TestPushMakesAPhoneThatLostItsRouteRing(t *testing.T) {
 	network, alice, bob := startSubscribedPair(t)
 	bob.RebindNAT()
-	require.True(t, network.RunUntil(alice.Call(bob).HasRingback, timing.AwakePushAge+time.Second))
+	require.True(t, network.RunUntil(alice.Call(bob).HasRingback, timing.AwakePushDelay+time.Second))
 }
 
 func TestInviteThatCrossesTheSuspensionRings(t *testing.T) {
@@ -164,7 +154,7 @@ func TestInviteThatCrossesTheSuspensionRings(t *testing.T) {
 				var call *simnet.Call
 				network.Schedule(time.Second, func() { call = alice.Call(bob); network.Drop(isUplink, isInvite) })
 				network.Schedule(time.Second+delay, func() { require.NoError(t, bob.StartSuspension()) })
-				network.Run(time.Second + timing.AwakePushAge/2)
+				network.Run(time.Second + timing.AwakePushDelay/2)
 				require.True(t, call.HasRingback())
 				require.LessOrEqual(t, bob.PushCount, 1)
 			})
@@ -246,7 +236,7 @@ func TestGatewayIsUsedAgainAfterItsRestart(t *testing.T) {
 		for range 16 {
 			suspendPhone(t, network, bob)
 			requireRing(t, network, alice, bob)
-			network.Run(time.Second)
+			network.Run(timing.PushRefillInterval)
 		}
 		return gateway.RequestCount
 	}
@@ -264,12 +254,11 @@ func TestAttemptThatEndsBeforeTheWakeIsMissedOnce(t *testing.T) {
 				timeout := map[string]time.Duration{"cancelled": timing.MaxAttempt, "timed out": 10 * time.Second}[name]
 				bob.PushDelay = 15 * time.Second
 				suspendPhone(t, network, bob)
-				network.Run(timing.MaxAttempt) // The age rule must not be what prevents the ring.
 				call := startCall(t, alice, bob, simnet.CallOptions{Timeout: timeout, DescriptionSize: descriptionSize})
 				network.Run(4 * time.Second)
 				require.NoError(t, endAttempt(call))
 				network.WaitUntil(bob.IsRegistered)
-				network.Run(timing.MissedCallDelay + time.Second)
+				network.Run(time.Second)
 				require.Empty(t, call.Rings)
 				require.Len(t, call.Misses, 1)
 			})
@@ -290,7 +279,7 @@ func TestHeldInviteSurvivesTheCrashOfAnyMember(t *testing.T) {
 			releases := network.Copy(simnet.AtHop(simnet.LighthouseToSpine), isInvite)
 			require.True(t, network.RunUntil(call.HasRingback, bob.PushDelay+time.Second))
 			network.Run(time.Second)
-			require.Len(t, releases.Messages, 4+1, "one member must release each fragment once, and a stale copy of the first")
+			require.Len(t, releases.Messages, 4, "one member must deliver each fragment once")
 		})
 	}
 }
@@ -317,18 +306,17 @@ func TestLateAndDuplicatePushesDisturbNoCall(t *testing.T) {
 	require.Len(t, call.Rings, 1)
 }
 
-func TestHeldInviteIsNotReleasedToAnotherDevice(t *testing.T) {
+func TestWaitingAttemptRingsANewDeviceOnlyAfterItsAcknowledgment(t *testing.T) {
 	network, alice, bob := startSubscribedPair(t)
 	bob.IgnoresPush = true
-	suspendPhone(t, network, bob)
-	alice.Call(bob)
-	network.Run(100 * time.Millisecond)
-	network.Drop(isUplink, isInvite)
+	bob.PowerOff()
+	call := alice.Call(bob)
+	network.Run(2 * time.Second)
 	other := bob.AddDevice()
-	invites := network.Copy(simnet.To(other), isInvite)
-	network.Register(other)
-	network.Run(time.Second)
-	require.Empty(t, invites.Messages)
+	other.Login()
+	network.WaitUntil(call.HasRung)
+	require.True(t, other.IsRegistered())
+	require.Equal(t, []*simnet.Phone{other}, call.Rings)
 }
 
 func TestLogoutRemovesThePushToken(t *testing.T) {

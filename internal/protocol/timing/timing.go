@@ -441,8 +441,6 @@ const (
 	// RedeliveryWindow covers the time from the death of a phone's address to the commit of its roam, on a
 	// satellite link. A later delivery could not ring in time.
 	RedeliveryWindow = 1500 * time.Millisecond
-	// BoxRetention is the longest that a lighthouse remembers the callee in an invite's box.
-	BoxRetention = 5 * time.Second
 	// ThrottleDuration is how long a phone follows a portal's advice to throttle itself.
 	ThrottleDuration = 4 * time.Second
 	// MinRetryAfter and MaxOverloadRetryAfter bound the mean delay of a phone whose registration or handshake

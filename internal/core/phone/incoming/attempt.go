@@ -71,7 +71,7 @@ type Attempt[Invite any] struct {
 	changeTime clock.Time
 	// Refusal is the response that the phone repeats to each transmission of the invite, or zero.
 	Refusal uint8
-	// IsCrossed is set if the phone was calling the caller when the invite arrived. The attempt then needs no report.
+	// IsCrossed is set if the phone's own attempt to the caller has had its ringback meanwhile. This one then needs no report.
 	IsCrossed bool
 
 	state State

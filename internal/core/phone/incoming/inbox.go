@@ -57,12 +57,12 @@ func (t *Table[Invite]) IsSynchronized() bool {
 	return !t.inbox.isFetching && !t.inbox.needsFetch && !t.HasUnconfirmedChanges()
 }
 
-// DelaysSuspension is the negation of IsSynchronized, except that it omits the attempts that the application never sees.
-// An ignored caller could otherwise keep the phone awake.
+// DelaysSuspension reports whether a request is needed or a report is deferred. It omits the attempts that the application
+// never sees, because an ignored caller could otherwise keep the phone awake.
 func (t *Table[Invite]) DelaysSuspension() bool {
 	return t.inbox.isFetching || t.inbox.needsFetch || t.inbox.acknowledgedDropCount != 0 ||
 		slices.ContainsFunc(t.attempts, func(attempt *Attempt[Invite]) bool {
-			return attempt.needsRequest() && (attempt.isShown || attempt.state == StateReleasing)
+			return attempt.state == StateReleasing || attempt.state == StateReportDeferred || attempt.isShown && attempt.needsRequest()
 		})
 }
 

@@ -152,6 +152,7 @@ func (t *Table[Invite]) ReceiveRecord(now clock.Time, response *signaling.Delive
 		attempt.state, attempt.isInCall, attempt.isCarried = StateAcknowledging, false, false
 		t.ResumeRequests()
 	case attempt.state == StateClaiming || attempt.state == StateRung || attempt.state == StateReported:
+	case t.IsOwnClaim(response) && attempt.Invite != nil: // It may still ring.
 	case t.IsOwnClaim(response) && attempt.state < StateReleased:
 		t.Release(now, attempt) // By the invariant it has not rung.
 	case attempt.IsCrossed:

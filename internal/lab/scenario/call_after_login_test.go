@@ -43,55 +43,16 @@ func TestAttemptThatStartsAfterTheCalleesLoginRings(t *testing.T) {
 	}
 }
 
-func TestAgeQueryOutlastsLostMessages(t *testing.T) {
-	for name, isLost := range map[string]simnet.Filter{"query": isInCall, "report": isInvite} {
-		t.Run(name, func(t *testing.T) {
-			network, alice, bob := startSlowCaller(t, 2*time.Second)
-			bob.Reboot()
-			network.WaitUntil(bob.IsRegistered)
-			call := alice.Call(bob)
-			network.WaitUntil(network.Copy(simnet.To(bob), isInvite).HasMatched)
-			lost := network.Drop(isPastPortal, isLost).Limit(2)
-			require.True(t, network.RunUntil(call.HasRingback, simnet.DefaultCallTimeout))
-			require.Len(t, lost.Messages, 2)
-		})
-	}
-}
-
-func TestAttemptThatEndsDuringAnAgeQueryIsMissed(t *testing.T) {
-	for name, endAttempt := range map[string]func(*simnet.Call){
-		"cancelled":        func(call *simnet.Call) { _ = call.Cancel() },
-		"caller is killed": func(call *simnet.Call) { call.Caller.PowerOff() },
-	} {
-		t.Run(name, func(t *testing.T) {
-			network, alice, bob := startSlowCaller(t, 2*time.Second)
-			bob.Reboot()
-			network.WaitUntil(bob.IsRegistered)
-			call := alice.Call(bob)
-			network.WaitUntil(network.Copy(simnet.SentBy(bob), isPastPortal, isInCall).HasMatched)
-			endAttempt(call)
-			network.Run(2 * simnet.DefaultCallTimeout)
-			require.Empty(t, call.Rings)
-			require.Equal(t, 1, bob.CountEvents(phone.EventCallReport))
-		})
-	}
-}
-
-// The delayed retransmission states an age for which the new device sends a query.
-func TestAgeReportDoesNotRingAnAttemptThatRangElsewhere(t *testing.T) {
+func TestDelayedInviteDoesNotRingAnAttemptThatRangElsewhere(t *testing.T) {
 	network, alice, bob := startPair(t)
-	network.Drop(simnet.SentBy(bob), isPastPortal, isInCall)
+	network.Drop(simnet.IsResponseTo(alice))
 	call := alice.Call(bob)
 	network.WaitUntil(call.HasRung)
-	laterInvites := network.Drop(simnet.SentBy(alice), isPastPortal, isInvite)
 	newDevice := bob.AddDevice()
-	newDevice.Login()
-	network.Run(5 * time.Second)
-	laterInvites.Remove()
 	delayed := network.Delay(1500*time.Millisecond, simnet.To(newDevice), isInvite)
-	queries := network.Copy(simnet.SentBy(newDevice), isPastPortal, isInCall)
+	newDevice.Login()
 	network.WaitUntil(newDevice.IsRegistered, call.HasOutcome)
-	require.True(t, delayed.HasMatched() && queries.HasMatched())
+	require.True(t, delayed.HasMatched())
 	require.Equal(t, []string{bob.Name}, getRingNames(call))
-	require.Zero(t, newDevice.CountEvents(phone.EventCallReport))
+	require.NotContains(t, getReportStates(call), "missed")
 }
