@@ -2,6 +2,8 @@ package upgrade
 
 import (
 	"fmt"
+	"io"
+	"net/http"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -49,8 +51,6 @@ type deployment struct {
 	binary    string
 	directory string
 	topology  string
-	// publishedVersion is that of the latest publishUpdate, or zero.
-	publishedVersion int
 	// adminAddresses holds each router's by name.
 	adminAddresses map[string]string
 	// servers holds the arguments of each router and service.
@@ -122,13 +122,48 @@ func (d *deployment) stopServers() {
 	d.processes = nil
 }
 
-// waitForStatus returns once `mist status` finds no problem, and prints expected.
-func (d *deployment) waitForStatus(expected string) {
+// upgradeServers stops all servers and starts them with binary, which every later command uses too.
+func (d *deployment) upgradeServers(binary string, expectedVersion int) {
+	d.binary = binary
+	for name := range d.adminAddresses {
+		d.runMist("router", "check", "--config", d.getPath("routers", name, "router.toml"))
+	}
+	d.stopServers()
+	startTime := time.Now()
+	d.startServers()
+	d.waitForVersion(expectedVersion)
+	d.t.Logf("the network is ready %v after the start of the new binary", time.Since(startTime).Round(time.Millisecond))
+}
+
+func getRouterName(arguments []string) string { return filepath.Base(filepath.Dir(arguments[2])) }
+
+func (d *deployment) fetchMetrics(router string) (string, error) {
+	response, err := http.Get("http://" + d.adminAddresses[router] + "/metrics")
+	if err != nil {
+		return "", err
+	}
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	return string(text), err
+}
+
+// waitForMetric returns once the metrics of router contain expected.
+func (d *deployment) waitForMetric(router, expected string) {
+	d.t.Helper()
+	require.EventuallyWithT(d.t, func(t *assert.CollectT) {
+		text, err := d.fetchMetrics(router)
+		require.NoError(t, err)
+		require.Contains(t, text, expected)
+	}, localphonetest.Timeout, 100*time.Millisecond)
+}
+
+// waitForVersion returns once `mist status` finds no problem, and prints the topology version expected.
+func (d *deployment) waitForVersion(expected int) {
 	d.t.Helper()
 	require.EventuallyWithT(d.t, func(t *assert.CollectT) {
 		output, err := exec.CommandContext(d.t.Context(), d.binary, "status", "--topology", d.getPath("topology.toml")).CombinedOutput()
 		require.NoError(t, err, "%s", output)
-		require.Contains(t, string(output), expected)
+		require.Contains(t, string(output), fmt.Sprintf("Topology version: %d.", expected))
 	}, localphonetest.Timeout, 100*time.Millisecond)
 }
 

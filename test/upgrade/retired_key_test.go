@@ -7,7 +7,7 @@ import (
 	"github.com/vanterra/mist/internal/testutil/localphonetest"
 )
 
-// 569f4cb kept the lighthouses' keys at `rotate retire`, so Bob's running phone resumes its registration without a certificate.
+// 569f4cb kept the lighthouses' keys at `rotate retire`, so Bob's suspended phone resumes its registration without a certificate.
 func TestUpgradeFrom569f4cbEndsTheMembershipsOfARetiredKey(t *testing.T) {
 	t.Parallel()
 	oldBinary, _ := buildRelease(t, "569f4cb")
@@ -25,13 +25,18 @@ func TestUpgradeFrom569f4cbEndsTheMembershipsOfARetiredKey(t *testing.T) {
 	alice := d.logIn("alice")
 	completeCall(alice, "bob", func() *localphonetest.Process { return bob })
 	alice.Stop()
-	for index := range d.servers {
-		d.restartServer(index, newBinary, func() {})
-	}
-	d.binary = newBinary
+	suspendWithoutPush(bob)
+	d.upgradeServers(newBinary, 5)
+	suspendWithoutPush(d.logIn("bob"))
 
 	d.runMist("authority", "rotate-keys", "add", "--all")
 	d.publishUpdate(6)
-	bob.WaitForLine(`"reason":"denied"`)
+	d.startPhone("bob").WaitForLine(`"reason":"denied"`)
 	d.logIn("alice")
+}
+
+func suspendWithoutPush(phone *localphonetest.Process) {
+	phone.WriteLine(`{"command":"suspend"}`)
+	phone.WaitForLine(`"state":"suspended"`)
+	phone.Stop()
 }

@@ -45,7 +45,7 @@ func (d *deployment) createMembers(startServices ...func()) members {
 	d.runMist("authority", "revoke-member", d.admitMember("revoked"))
 	d.signTopology("sign")
 	d.startServers()
-	d.waitForStatus("Topology version: 2.")
+	d.waitForVersion(2)
 	d.logIn("bob-displaced").Stop()
 	d.runPhone("bob-displaced", "export", "identity.pem")
 	d.runPhone("bob", "import", "identity.pem")
@@ -133,10 +133,9 @@ func (d *deployment) listTURNServer() (start func()) {
 }
 
 func (d *deployment) publishUpdate(expectedVersion int) {
-	d.publishedVersion = expectedVersion
 	d.signTopology("publish")
 	d.runMist("router", "submit", "--admin", d.adminAddresses["spine-0"], "topology.update")
-	d.waitForStatus(fmt.Sprintf("Topology version: %d.", expectedVersion))
+	d.waitForVersion(expectedVersion)
 }
 
 func TestUpgradeFromB191f84(t *testing.T) {
@@ -149,12 +148,7 @@ func TestUpgradeFromB191f84(t *testing.T) {
 	startTURNServer := d.listTURNServer()
 	d.signTopology("sign")
 	startTURNServer()
-	for name := range d.adminAddresses {
-		d.runMist("router", "check", "--config", d.getPath("routers", name, "router.toml"))
-	}
-	d.stopServers()
-	d.startServers()
-	d.waitForStatus("Topology version: 3.")
+	d.upgradeServers(d.binary, 3)
 
 	d.requireMembersKept(m)
 	d.publishUpdate(4)
@@ -204,13 +198,7 @@ func TestUpgradeFromB33afc4(t *testing.T) {
 	d := newDeployment(t, binary)
 	m, code, subscription := d.createServices()
 
-	d.binary = clustertest.BuildBinary(t)
-	for name := range d.adminAddresses {
-		d.runMist("router", "check", "--config", d.getPath("routers", name, "router.toml"))
-	}
-	d.stopServers()
-	d.startServers()
-	d.waitForStatus("Topology version: 2.")
+	d.upgradeServers(clustertest.BuildBinary(t), 2)
 	d.publishUpdate(3)
 
 	// The first wake uses the token and the record of the release, and the second their successors.
