@@ -1,11 +1,12 @@
-// Package registry replicates the bindings of one lighthouse group.
+// Package registry replicates the bindings and the inboxes of one lighthouse group.
 //
 // A [Replica] is a single-threaded core around etcd/raft. The leader evaluates each compare-and-swap
 // and replicates its result, a row, so applying an entry means keeping the row with the higher
-// version. That makes replay idempotent and lets snapshots be copied from the live table in chunks.
+// version. That makes replay idempotent and lets snapshots be copied from the live table in chunks. An entry
+// also holds changes of the inboxes, whose copies package inbox keeps exact.
 //
 // The Replica only passes events to state machines that own their fields: rejoin, demotion, election and lease
-// in every member, and in a leader a registrar, a grantor, a handover, a snapshotSender and a mover.
+// in every member, and in a leader a registrar, a recorder, a grantor, a handover, a snapshotSender and a mover.
 //
 // Three rules carry the promises, and docs/replication.md states each:
 //
@@ -20,8 +21,8 @@
 // # Replies and batches
 //
 // Superseded and Conflict wait for a Raft read index. A successful request gets Acknowledged, after Committed if its
-// fence exceeds 150 ms. Under load a leader collects roams for 100 ms, and logins and wakes for 25 ms. While a
-// follower loses the chunks of a snapshot, the leader backs off to one chunk in 8 s.
+// fence exceeds 150 ms or it is a wake. Under load a leader collects roams and records for 100 ms, and logins, wakes and claims for
+// 25 ms. While a follower loses the chunks of a snapshot, the leader backs off to one chunk in 8 s.
 //
 // # Bounds of the fence
 //
@@ -36,7 +37,7 @@
 //
 // A leader hands over when it drains, or when it has reached fewer spine groups than another member for 1.5 s. It also
 // does when a write has waited for its disk for 2 s plus seven times the latest commit's latency, so a group whose disks
-// are all slow keeps its leader. It does when it has lacked CPU time for 3 s, unless its registrations explain that.
+// are all slow keeps its leader. It does when it has lacked CPU time for 3 s, unless its own work explains that.
 //
 // # Moves
 //

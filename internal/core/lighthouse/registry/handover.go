@@ -33,7 +33,7 @@ func newHandover(consensus *consensus, scheduler *scheduler, demotion *demotion)
 }
 
 // compareFollower notes how many spine groups a follower reaches, and whether it has the CPU time that the leader lacks.
-// The phones of a group that the leader does not reach cannot register. requestCount is registrar.requestCount.
+// The phones of a group that the leader does not reach cannot register. requestCount measures the leader's work so far.
 func (h *handover) compareFollower(now clock.Time, follower *peer, groupCount uint16, requestCount uint64) {
 	preferenceTime := &h.preferenceTimes[follower.memberIndex]
 	*preferenceTime = min(*preferenceTime, now.Add(timing.SpineLossTimeout))

@@ -245,6 +245,19 @@ func TestInboxesMatchTheModelThroughMovesAndRandomFaults(t *testing.T) {
 	}
 }
 
+// A chunk may already hold the inbox, and the erasure may precede the change.
+func TestNoChangeFollowsTheReleaseOfItsSlot(t *testing.T) {
+	model := startInboxModel(t, 1, 2)
+	source, number := model.groups[0], model.identityNumbers[0]
+	source.handleChange = nil
+	model.publishMove(1)
+	for source.findLeader().leadership.mover.mayEvaluate(new(makeID(number))) {
+		require.Less(t, source.now, waitTimeout)
+		model.run(partnerDelay)
+	}
+	require.Zero(t, source.commitChange(number, buildChange(inbox.Claim, 1, 7)))
+}
+
 func TestMoveKeepsAnAttemptUnlessItsSourceMayHaveLostTheClaim(t *testing.T) {
 	for _, losesDisks := range []bool{false, true} {
 		model := startInboxModel(t, 1, 2)

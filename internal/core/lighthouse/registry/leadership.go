@@ -80,7 +80,7 @@ func (l *leadership) handleLeaseRequest(now clock.Time, peer *peer, body []byte)
 	request, err := parseExact[leaseRequest](body)
 	if err == nil {
 		l.registrar.recordLease(now, peer.memberIndex)
-		l.handover.compareFollower(now, peer, request.SpineGroupCount, l.registrar.requestCount)
+		l.handover.compareFollower(now, peer, request.SpineGroupCount, l.registrar.requestCount+l.recorder.changeCount/changesPerRequest)
 		l.grantor.addLeaseRequest(peer, &request)
 	}
 	return err

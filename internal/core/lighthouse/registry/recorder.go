@@ -34,6 +34,8 @@ type recorder struct {
 
 	queue      []inbox.LoggedChange
 	queuedSize int
+	// changeCount is the number of changes that have entered the queue.
+	changeCount uint64
 	// committed holds the changes that await handleChange.
 	committed []changeKey
 
@@ -81,6 +83,7 @@ func (r *recorder) enqueue(id *identity.ID, change *inbox.Change) bool {
 		queued.Record.Body = nil // The call ID outlasts this change, even if the record is evicted.
 	}
 	r.queue = append(r.queue, queued)
+	r.changeCount++
 	r.queuedSize += inbox.LoggedChangeOverhead + len(queued.Record.Body)
 	if change.Operation == inbox.Claim || change.Operation == inbox.Miss {
 		r.registrar.expediteProposal() // A phone waits for it.

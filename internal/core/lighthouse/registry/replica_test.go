@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/vanterra/mist/internal/core/lighthouse/inbox"
 	"github.com/vanterra/mist/internal/core/node"
@@ -234,4 +235,19 @@ func TestManyRequestsForOneIdentityAreAllAnswered(t *testing.T) {
 	}
 	g.waitUntil(func() bool { return len(g.results) == 2*fullBatchCount })
 	require.Equal(t, 1, g.oracle.acknowledgmentCount)
+}
+
+func FuzzApplyEntry(f *testing.F) {
+	change := inbox.LoggedChange{Change: buildChange(inbox.Claim, 1, 7), RecordLimit: 1}
+	data := appendSection(nil, sectionRows, appendSlotRow(nil, 1, slotRecord{version: getSlotVersion(1, slotErased)}))
+	data = appendSection(data, sectionInboxChanges, change.Append(nil))
+	f.Add(appendSection(data, sectionInboxSweep, appendFixed(nil, &inbox.Sweep{})))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if isEntryValid(data) {
+			s, entry := &store{table: newTable()}, &raftpb.Entry{Index: new(uint64(1)), Data: data}
+			s.replayRows(getEntryRows(entry))
+			s.markApplied(entry)
+			require.GreaterOrEqual(t, s.inboxes.GetTotals().Size, 0)
+		}
+	})
 }

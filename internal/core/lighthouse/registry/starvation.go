@@ -10,11 +10,14 @@ import (
 // themselves be the cause of the leader's delay. A successor would then be as slow. It is about a tenth of one CPU.
 const maxStarvedRequestCount = 600
 
+// changesPerRequest is the number of inbox changes that count as one request. The leader also handles their invites and claims.
+const changesPerRequest = 4
+
 // starvation is a period in which the leader's host has given it too little CPU time, and one follower has had enough.
 type starvation struct {
 	// startTime is clock.Never outside such a period.
 	startTime clock.Time
-	// startRequestCount is registrar.requestCount at startTime.
+	// startRequestCount is the requestCount at startTime.
 	startRequestCount uint64
 }
 

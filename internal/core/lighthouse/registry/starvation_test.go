@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/mist/internal/core/lighthouse/inbox"
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
@@ -42,6 +43,13 @@ func TestLeaderStaysIfNoSuccessorWouldBeFaster(t *testing.T) {
 			starveMembers(leader)
 			for number := range 10_000 {
 				leader.submit(g.buildRequest(2+number, 0, 1))
+				g.run(time.Millisecond)
+			}
+		},
+		"its calls cause the delay": func(g *testGroup, leader *testMember) {
+			starveMembers(leader)
+			for number := range 10_000 {
+				leader.propose(1, buildChange(inbox.Acknowledge, number%100, 0))
 				g.run(time.Millisecond)
 			}
 		},
