@@ -21,7 +21,7 @@ func (n *Network) CountRecords(member *Identity) (count int) {
 	if leader == nil {
 		return -1
 	}
-	for range leader.GetReplica().IterateRecords(&member.ID) {
+	for range leader.GetReplica().ListRecords(&member.ID) {
 		count++
 	}
 	return count

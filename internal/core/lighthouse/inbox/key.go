@@ -55,7 +55,7 @@ type positionStep struct {
 
 // findNextStep returns the index of the first step after key.
 func (m *positionMap) findNextStep(key *Key) int {
-	index, found := slices.BinarySearchFunc(m.steps, key, func(step positionStep, key *Key) int { return step.first.compare(key) })
+	index, found := slices.BinarySearchFunc(m.steps, *key, func(step positionStep, key Key) int { return step.first.compare(&key) })
 	if found {
 		index++
 	}

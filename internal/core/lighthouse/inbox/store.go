@@ -46,7 +46,7 @@ func (s *Store) getSlot(slot int) []*inbox {
 }
 
 func (s *Store) findIndex(key *Key) (index int, found bool) {
-	return slices.BinarySearchFunc(s.getSlot(int(key.Slot)), &key.Identity, func(b *inbox, id *identity.ID) int {
+	return slices.BinarySearchFunc(s.getSlot(int(key.Slot)), key.Identity, func(b *inbox, id identity.ID) int {
 		return bytes.Compare(b.identity[:], id[:])
 	})
 }

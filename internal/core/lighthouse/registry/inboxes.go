@@ -1,9 +1,6 @@
 package registry
 
 import (
-	"iter"
-	"slices"
-
 	"github.com/vanterra/mist/internal/core/lighthouse/inbox"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/identity"
@@ -51,11 +48,6 @@ func (r *Replica) LookupRecord(id *identity.ID, callID signaling.CallID) (inbox.
 
 // ListRecords returns the committed records of id that have a body, by Sequence. The result is read-only, and valid as long as a body.
 func (r *Replica) ListRecords(id *identity.ID) []inbox.Record { return r.store.inboxes.ListRecords(id) }
-
-// IterateRecords yields the committed records of id that have a body, by Sequence.
-func (r *Replica) IterateRecords(id *identity.ID) iter.Seq[inbox.Record] {
-	return slices.Values(r.ListRecords(id))
-}
 
 // GetDroppedCount returns the number of calls to id whose records were evicted or have expired, since it last acknowledged that count.
 func (r *Replica) GetDroppedCount(id *identity.ID) uint32 { return r.store.inboxes.GetDroppedCount(id) }

@@ -140,10 +140,14 @@ func TestIdleGroupSendsFewFrames(t *testing.T) {
 func TestHotPathsDoNotAllocate(t *testing.T) {
 	g := startTestGroup(t)
 	g.register(g.buildRequest(1, 0, 1))
-	m, id := g.members[1], makeID(1)
+	g.commitChange(1, buildChange(inbox.Append, 1, 0))
+	m := g.members[1]
 	g.run(promptDelay)
 	require.Zero(t, testing.AllocsPerRun(100, func() {
+		id := makeID(1) // It would be a copy of an identity on the heap.
+		_, hasRecord := m.LookupRecord(&id, makeCallID(1))
 		_, isFound := m.Lookup(&id)
+		isFound = isFound && hasRecord && len(m.ListRecords(&id)) == 1 && m.GetDroppedCount(&id) == 0
 		_, isRouted := m.LookupForInvite(m.readClock(), &id)
 		if _, err := m.Advance(m.readClock()); err != nil || !isFound || !isRouted {
 			t.Fail()

@@ -190,7 +190,7 @@ func (o *Oracle) checkLostCalls(member *simnet.Identity) {
 		return
 	}
 	isStored := map[signaling.CallID]bool{}
-	for stored := range leader.GetReplica().IterateRecords(&member.ID) {
+	for _, stored := range leader.GetReplica().ListRecords(&member.ID) {
 		isStored[stored.CallID] = true
 	}
 	lost := slices.DeleteFunc(slices.Clone(o.network.Calls), func(call *simnet.Call) bool {
