@@ -57,7 +57,7 @@ func TestInviteInFlightToACrashingRouterTakesAnother(t *testing.T) {
 	}
 }
 
-// The lighthouse sends the invite over a link from before the stop, which then fails.
+// By its own clock the former leader still has its lease, and a link to a spine from before the stop.
 func TestRedirectionDoesNotExtendALeaseAcrossAStoppedClock(t *testing.T) {
 	// With a second neighbor that shows the stop, the lighthouse would send no invite.
 	shape := simnet.DefaultShape
@@ -73,14 +73,15 @@ func TestRedirectionDoesNotExtendALeaseAcrossAStoppedClock(t *testing.T) {
 	takeOverSilently(network, bob)
 	applyToAll(followers, (*simnet.Router).CutPower)
 	network.Run(timing.LinkRefreshInterval + timing.LinkCloseTimeout + timing.LinkQuarantineTime)
-	sent := network.Copy(isInvite, simnet.From(paused), simnet.AtHop(simnet.LighthouseToSpine))
+	received := network.Copy(isInvite, simnet.To(paused))
 	paused.Resume()
 
 	for range 20 {
 		startCall(t, alice, bob, simnet.CallOptions{Timeout: 90 * time.Millisecond})
 		network.Run(100 * time.Millisecond)
 	}
-	require.True(t, sent.HasMatched(), "%s sent no invite, so the test shows nothing", paused)
+	require.True(t, received.HasMatched(), "%s got no invite, so the test shows nothing", paused)
+	require.Zero(t, bob.ClaimCount)
 	require.False(t, slices.ContainsFunc(network.Calls, (*simnet.Call).HasRung))
 }
 

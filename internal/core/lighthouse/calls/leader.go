@@ -45,6 +45,7 @@ type Leader struct {
 	// clock.Never while this member does not serve.
 	recoveryEndTime clock.Time
 	moveProgress    registry.MoveProgress
+	hadLease        bool
 }
 
 type trackedAttempt = attempt.Attempt[attemptState]
@@ -76,11 +77,13 @@ func (l *Leader) RunTimers(now clock.Time) { l.attempts.Advance(now, l.wakeCalle
 
 // Advance must follow registry.Replica.Advance. It returns when it must run again.
 func (l *Leader) Advance(now clock.Time) clock.Time {
+	hasLease := l.Replica.HasLease(now)
+	if l.hadLease && !hasLease {
+		l.Pushes.CancelAll() // Another member may have completed them meanwhile.
+	}
+	l.hadLease = hasLease
 	switch progress := l.Replica.GetMoveProgress(); {
 	case !l.isServing(now):
-		if l.recoveryEndTime != clock.Never {
-			l.Pushes.CancelAll() // The next leader pushes.
-		}
 		l.recoveryEndTime = clock.Never
 	case l.recoveryEndTime == clock.Never || progress != l.moveProgress:
 		l.recoveryEndTime, l.moveProgress = now.Add(timing.AttemptRecoveryTime), progress

@@ -76,6 +76,8 @@ func (l *Leader) adoptAttempt(now clock.Time, tracked *trackedAttempt) {
 	// The previous leader may have committed the CANCEL, and failed before its push.
 	if tracked.IsCancelled && record.State == signaling.RecordMissed && !tracked.State.isHandled {
 		tracked.State.isHandled, tracked.State.owesPush = true, true
+	}
+	if tracked.State.owesPush && !tracked.IsScheduled() {
 		l.attempts.Schedule(tracked, now)
 	}
 	l.updateAttempt(now, &id, &binding, &record, tracked)
