@@ -23,8 +23,8 @@ const (
 // A leader's pushes.
 const (
 	// AwakePushDelay is how long a phone that has not suspended may leave an invite unanswered before it gets a record
-	// and a push. A phone that works has responded by then, unless its link is very long.
-	AwakePushDelay = 1500 * time.Millisecond
+	// and a push. A phone that works has responded by then, unless its link is very long: 99% of claims take 0.75 s on wide-area links.
+	AwakePushDelay = time.Second
 	// PushMergeTime is how long a push also serves later attempts, unless the phone shows meanwhile that it runs.
 	PushMergeTime = 3 * time.Second
 	// PushLifetime is how long a leader tries to have a push accepted.
