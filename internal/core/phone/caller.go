@@ -137,8 +137,8 @@ func (c *call) sendInvite(now clock.Time, via path) {
 		c.sendByIdentity(now, via, nil)
 		return
 	}
-	if c.session.isEstablished() && c.transmissionCount > 1 && now.Sub(c.receiveTime) >= timing.MaxRoundTrip {
-		// The callee may have stopped since its acknowledgment, and only the first fragment causes a push. A running
+	if c.session.isEstablished() && c.transmissionCount > 1 && now.Sub(c.receiveTime) >= timing.FirstFragmentTimeout {
+		// The callee may have stopped since its acknowledgment, and only the first fragment draws a receipt. A running
 		// callee acknowledges it too. An earlier one would add to the queue of a thin link.
 		header.fragment, header.ciphertext = c.outgoing.takeFragment(0)
 		c.sendByIdentity(now, getFragmentPath(via, header.fragment), &header)

@@ -6,8 +6,9 @@ import (
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
-// maxInboxTransmissions outlasts the loss of a leader. After that many, the phone waits for the next change or notice of a record.
-const maxInboxTransmissions = 8
+// maxInboxTransmissions outlasts an election, and the 11 s for which a leader may withhold its response to a fetch. After that
+// many, the phone waits for the next change or notice of a record.
+const maxInboxTransmissions = 10
 
 // inboxRequest is the one request to the phone's inbox that is in progress.
 type inboxRequest struct {

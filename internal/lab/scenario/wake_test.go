@@ -258,7 +258,7 @@ func TestAttemptThatEndsBeforeTheWakeIsMissedOnce(t *testing.T) {
 				network.Run(4 * time.Second)
 				require.NoError(t, endAttempt(call))
 				network.WaitUntil(bob.IsRegistered)
-				network.Run(time.Second)
+				network.Run(10 * time.Second) // The leader first waits for a caller that may be in an outage.
 				require.Empty(t, call.Rings)
 				require.Len(t, call.Misses, 1)
 			})

@@ -9,6 +9,9 @@ const (
 	// ReceiptTimeout is how long a caller with a working access link waits for a receipt or a response, before it concludes
 	// that a lighthouse group is down. It exceeds an election and the transmission that follows it.
 	ReceiptTimeout = 11 * time.Second
+	// FirstFragmentTimeout is the callee's silence after which a caller repeats the first fragment of a long invite. It exceeds the
+	// time that a window of fragments takes at 10 kbit/s.
+	FirstFragmentTimeout = 6 * time.Second
 	// CallerSilenceTimeout is the time after an invite's last delivery from which a callee assumes that its caller has left.
 	CallerSilenceTimeout = 5 * time.Second
 	// ClaimTimeout is how long after an invite's last delivery a callee repeats its claim. No grant can arrive later.
