@@ -184,7 +184,7 @@ func (c *Checker) addViolation(rule *Rule, events ...history.Event) {
 		return
 	}
 	slices.SortStableFunc(events, func(a, b history.Event) int { return cmp.Compare(a.Time, b.Time) })
-	violation := Violation{Rule: rule, Time: events[len(events)-1].Time}
+	violation := Violation{Rule: rule, Call: events[0].Call, Time: events[len(events)-1].Time}
 	for _, event := range events {
 		violation.Events = append(violation.Events, c.symbols.FormatEvent(&event))
 	}

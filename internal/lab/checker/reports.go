@@ -165,6 +165,12 @@ func (c *Checker) isPushOf(push *history.Event, call *replay.Call) bool {
 		min(call.Times[replay.Ring], call.Times[replay.Missed]) >= requestTime-maxPushLag
 }
 
+// haveCrossed reports whether reverse, an attempt of the callee of call, was to its caller while an invite of call could arrive.
+func (c *Checker) haveCrossed(call, reverse *replay.Call) bool {
+	return reverse != call && reverse.Callee == call.Phones[history.Caller].Identity && c.mayPrecedeAcross(call, replay.Start, reverse, replay.Outcome) &&
+		reverse.Times[replay.Start]-maxRingDelay <= call.Times[replay.Outcome]
+}
+
 // finishReports checks RuleLostCall.
 func (c *Checker) finishReports() {
 	unsettled := slices.DeleteFunc(c.reports.due, func(due dueReport) bool {
@@ -175,8 +181,11 @@ func (c *Checker) finishReports() {
 	if len(unsettled) == 0 {
 		return
 	}
-	shownCalls := make(map[history.Identity][]*replay.Call)
+	shownCalls, ringbacks := make(map[history.Identity][]*replay.Call), make(map[history.Identity][]*replay.Call)
 	for call := range c.state.IterateCalls() {
+		if caller := call.Phones[history.Caller].Identity; call.Has(replay.Ringback) {
+			ringbacks[caller] = append(ringbacks[caller], call)
+		}
 		if call.Has(replay.Start) && (call.Has(replay.Ring) || call.Has(replay.Missed)) {
 			shownCalls[call.Callee] = append(shownCalls[call.Callee], call)
 		}
@@ -190,7 +199,7 @@ func (c *Checker) finishReports() {
 			}
 			evidence = append(evidence, due.evidence)
 		}
-		if !isLost[call] {
+		if !isLost[call] && !slices.ContainsFunc(ringbacks[due.callee], func(reverse *replay.Call) bool { return c.haveCrossed(call, reverse) }) {
 			isLost[call] = true
 			c.addCallViolation(RuleLostCall, call, evidence...)
 		}

@@ -12,6 +12,8 @@ type Violation struct {
 	Rule *Rule
 	// Time is the time of the last of Events.
 	Time time.Duration
+	// Call is the attempt of the first of Events, or zero.
+	Call uint64
 	// Events is the evidence, as lines of the history.
 	Events []string
 }

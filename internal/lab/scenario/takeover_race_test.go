@@ -220,7 +220,7 @@ func TestCopiesOfADisplacementCauseNoAdditionalNotice(t *testing.T) {
 	notices := network.Drop(simnet.To(bob), isInCall)
 	bob.AddDevice().Login()
 	network.WaitUntil(notices.HasMatched)
-	endTime := network.GetTime() + timing.DisplacementNoticePeriod + time.Second
+	endTime := network.GetTime() + timing.DisplacementNoticePeriod + timing.DisplacementNoticeInterval/2 // A copy that waits for a link delays the schedule.
 	noticeSize := len(notices.Messages[0].Cause.Cause.Cause.Data) // The frame from the lighthouse.
 	restartMembersInTurn(network, bob)
 	isNotice := func(message *simnet.Message) bool { return len(message.Data) == noticeSize }

@@ -107,6 +107,9 @@ func (n *Network) Finish() []Violation {
 		promises.Observe(&n.history[index])
 	}
 	for _, violation := range promises.Finish().Violations {
+		if violation.Rule == checker.RuleLostCall && n.Calls[violation.Call-1].MayBeScreenedOut {
+			continue // A history does not show screening.
+		}
 		n.violations = append(n.violations, Violation{violation.Rule.Name, violation.Time, violation.String()})
 	}
 	return n.violations

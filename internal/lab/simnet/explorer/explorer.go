@@ -46,7 +46,7 @@ type run struct {
 	counts  map[string]int
 	// isOver is set when the faults end. Scheduled actions and recoveries then do nothing.
 	isOver bool
-	// interruptionTimes holds the last time at which a party of each call had had no route for a minute.
+	// interruptionTimes holds the last time at which each call had had no path for a minute.
 	interruptionTimes map[*simnet.Call]time.Duration
 	// silencedCalls holds the calls that no user hangs up, so that they outlast a silence.
 	silencedCalls []*simnet.Call
@@ -82,7 +82,7 @@ func (s *Scenario) Run(trace io.Writer) (result Result) {
 	}
 	r.skewWallClocks()
 	r.addUsers()
-	r.measureOutages(map[*simnet.Phone]time.Duration{})
+	r.measureOutages(map[*simnet.Call]time.Duration{})
 	for _, step := range s.Steps {
 		network.Schedule(step.Time, func() {
 			network.Logf(nil, "STEP %s", step.Action.name)
@@ -120,33 +120,37 @@ func (r *run) isOutsideAssumptions(violation simnet.Violation) bool {
 	})
 }
 
-// measureOutages samples, until the faults end, for how long each phone has had no route, or has lost each
+// measureOutages samples, until the faults end, for how long one party or the other of each call has had no route, or has lost each
 // retransmission of its in-call messages to a rule. Short faults can follow each other without a gap.
-func (r *run) measureOutages(outages map[*simnet.Phone]time.Duration) {
+func (r *run) measureOutages(outages map[*simnet.Call]time.Duration) {
 	if r.isOver {
 		return
 	}
-	for _, p := range r.network.Phones {
-		outages[p] += time.Second
-		switch sinceInterception := r.network.GetTime() - p.InterceptionTime; {
-		case p.IsPowered() && r.network.IsLighthouseGroupPartitioned(p.Identity.Group):
-		case p.IsUnreachable() || p.InterceptionTime != 0 && sinceInterception <= maxInCallInterval:
-		case p.InterceptionTime > p.DeliveryTime && sinceInterception <= 2*timing.SilentProbeInterval:
-			// A phone probes a silent peer less often. The pause counts only if the next message is lost too.
-			outages[p] = min(outages[p], timing.HangupTimeout-time.Second)
-		default:
-			outages[p] = 0
+	for _, c := range r.network.Calls {
+		limit := r.getOutageLimit(c.Caller)
+		for _, callee := range c.Rings {
+			limit = max(limit, r.getOutageLimit(callee))
 		}
-		if outages[p] < timing.HangupTimeout {
-			continue
-		}
-		for _, c := range r.network.Calls {
-			if isParty := c.Caller == p || slices.Contains(c.Rings, p); isParty && !c.HasEnded() {
-				r.interruptionTimes[c] = r.network.GetTime() + time.Second // The outage may last until the next sample.
-			}
+		outages[c] = min(outages[c]+time.Second, limit)
+		if outages[c] >= timing.HangupTimeout && !c.HasEnded() {
+			r.interruptionTimes[c] = r.network.GetTime() + time.Second // The outage may last until the next sample.
 		}
 	}
 	r.network.Schedule(time.Second, func() { r.measureOutages(outages) })
+}
+
+// getOutageLimit returns the longest outage that the present state of p can be part of, which is zero if p works.
+func (r *run) getOutageLimit(p *simnet.Phone) time.Duration {
+	switch sinceInterception := r.network.GetTime() - p.InterceptionTime; {
+	case p.IsPowered() && r.network.IsLighthouseGroupPartitioned(p.Identity.Group),
+		p.IsUnreachable() || p.InterceptionTime != 0 && sinceInterception <= maxInCallInterval:
+		return timing.HangupTimeout
+	case p.InterceptionTime > p.DeliveryTime && sinceInterception <= 2*timing.SilentProbeInterval:
+		// A phone probes a silent peer less often. The pause counts only if the next message is lost too.
+		return timing.HangupTimeout - time.Second
+	default:
+		return 0
+	}
 }
 
 // Reduce returns a scenario with a subset of the steps that still violates rule, and from which no

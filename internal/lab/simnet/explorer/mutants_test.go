@@ -62,14 +62,6 @@ var ruleMutants = []mutant{
 	{"lease", insert("registry", "isHeld", "return l.rejoin.isComplete"), staleRingRules},
 	{"fence", insert("registry", "getFenceTime", "return distantPast"), staleRingRules},
 	{"deadline", append(insert("link", "hasExpired", "return false"), insert("phone", "isExpired", "return false")...), staleRingRules},
-	{"age", insert("phone", "isNewerThanTenure", "return true"), []string{checker.RuleSecondRing.Name}},
-	{"saved-call-ids", insert("phone", "restoreMemory", "return"), []string{checker.RuleSecondRing.Name}},
-	{
-		"restored-suspension", append(insert("registry", "isWakeOf", "return r.HeldTenure == binding.Tenure"),
-			insert("phone", "handleConflict", "if reply.Tenure == g.tenure { reply.Incarnation = g.incarnation }")...),
-		[]string{checker.RuleSecondRing.Name},
-	},
-	{"killed-record", insert("phone", "encodeRecord", "isFinal = p.registration.isTenureAcknowledged"), []string{checker.RuleSecondRing.Name}},
 	{"slewed-clock", insert("clock", "ReadTime", "return Time(r.kernel.ReadBootClock())"), lateInviteRules},
 	{
 		"silence", insert("phone", "checkSilence", "if now >= c.silenceTimer { c.terminate(now, ReasonTimeout) }"),
@@ -84,7 +76,7 @@ var ruleMutants = []mutant{
 		[]string{checker.RuleCrossedWithoutRing.Name},
 	},
 	{"withdrawal", insert("phone", "startWithdrawal", "return"), []string{checker.RuleDescriptionMismatch.Name}},
-	{"stopped-lease", withoutQuarantine(insert("lighthouse", "isCoveredByLease", "return true")), staleRingRules},
+	{"stopped-lease", withoutQuarantine(insert("downlink", "sendDown", "needsLease = false")), staleRingRules},
 	{"quarantine", withoutQuarantine(nil), lateInviteRules},
 	{"commit-bound", insert("registry", "recordCommit", "needsFence = false"), staleRingRules},
 	{"detour", insert("link", "findSibling", "return nil"), []string{explorer.RuleLastingOutage}},
@@ -92,27 +84,72 @@ var ruleMutants = []mutant{
 	{"rejoin", insert("registry", "assessReports", "return 0, logPosition{}, true"), lostRegistrationRules},
 }
 
+// omitFence returns the patch by which a leader sends a delivery of kind without a record for the fence.
+func omitFence(kind string) []overlaytest.Patch {
+	return insert("calls", "sendFenced", "if binding, _ := l.Replica.Lookup(id); delivery.Kind == signaling."+kind+` && l.Replica.HasLease(now) && binding.Route.SpineGroup != 0 {
+		delivery.Version, delivery.Tenure = binding.Version, binding.Tenure
+		return l.Downlink.SendDelivery(&binding.Route, delivery, framing)
+	}`)
+}
+
+var (
+	secondRingRules = []string{checker.RuleSecondRing.Name}
+	lostCallRules   = []string{checker.RuleLostCall.Name}
+	earlyRingRules  = []string{checker.RuleUnacknowledgedRing.Name, checker.RuleSupersededRing.Name}
+
+	ringWithoutGrant  = insert("phone", "startClaim", "isGranted = true")
+	withoutRetainedID = insert("inbox", "removeRecord", `if b.records[recordIndex].State == signaling.RecordAcknowledged {
+		b.records = slices.Delete(b.records, recordIndex, recordIndex+1)
+		return
+	}`)
+)
+
+// recordMutants each remove one rule of call records. Together they expose every rule of the checker and the oracle about those.
+var recordMutants = []mutant{
+	{"ring-without-grant", ringWithoutGrant, secondRingRules},
+	{"ring-without-grant-margin", ringWithoutGrant, []string{oracle.RuleUngrantedRing}},
+	{"nonce", insert("incoming", "IsOwnClaim", "return delivery.State == signaling.RecordClaimed"), secondRingRules},
+	{
+		"grant-before-commit", insert("calls", "HandleClaim", `if record := l.lookupRecord(&claim.Identity, claim.CallID); isUndecided(&record) {
+			grant := signaling.Delivery{Kind: signaling.KindGrant, CallID: claim.CallID, State: signaling.RecordClaimed, Nonce: claim.Nonce}
+			l.sendFenced(now, &claim.Identity, &grant, downlink.NewCallFraming(now, 0))
+		}`), []string{oracle.RuleUncommittedClaim},
+	},
+	{"ringback-before-commit", insert("calls", "HandleClaim", "if len(claim.Body) > 0 { l.ForwardClaim(now, claim) }"), []string{oracle.RuleUncommittedClaim}},
+	{"ringback-without-grant", insert("calls", "sendFenced", "if delivery.Kind == signaling.KindGrant { return true }"), []string{checker.RuleRingbackWithoutRing.Name}},
+	{"grant-fence", omitFence("KindGrant"), []string{oracle.RuleLiveInvite}},
+	{"report-fence", omitFence("KindInboxResponse"), []string{oracle.RuleLiveInvite}},
+	{"grant-lifetime", insert("calls", "getStoredFraming", "return downlink.NewCallFraming(now, flags)"), []string{oracle.RuleExpiredInvite}},
+	{
+		"second-claim", append(insert("inbox", "getNextState", "if c.Operation == Claim && state == signaling.RecordClaimed { state = signaling.RecordPending }"),
+			insert("calls", "claimForWake", `for record := range l.Replica.IterateRecords(&request.Identity) {
+				l.proposeChange(now, &request.Identity, &record, inbox.Change{Operation: inbox.Claim, Record: inbox.Record{Nonce: 1}, Tenure: next.Tenure})
+			}`)...),
+		[]string{oracle.RuleRecordRegression},
+	},
+	{"retained-id", withoutRetainedID, secondRingRules},
+	{"report-after-acknowledgment", withoutRetainedID, []string{checker.RuleRungAndMissed.Name}},
+	{"moved-records", insert("registry", "startInboxRound", "export.hasSentInboxes = true; return false"), slices.Concat(lostCallRules, secondRingRules)},
+	{"copied-records", insert("inbox", "MergeCopy", "incoming.inboxes = nil"), slices.Concat(lostCallRules, secondRingRules)},
+	{"dropped-count", insert("inbox", "GetDroppedCount", "return 0"), lostCallRules},
+	{"unconfirmed-report", insert("phone", "screenReport", "if report.IsUnconfirmed { t.incoming.Acknowledge(now, attempt); return }"), lostCallRules},
+	{"report-state", insert("phone", "screenReport", "report.IsUnconfirmed = false"), []string{checker.RuleRungAndMissed.Name}},
+	{
+		"repeated-report", insert("incoming", "ReceiveRecord", "if a := t.Find(response.CallID); a != nil && a.state == StateReported { return a }"),
+		[]string{checker.RuleRepeatedEvent.Name},
+	},
+	{"new-device", insert("phone", "continuesAcknowledgedBinding", "return true"), earlyRingRules},
+	{"displaced-device", insert("phone", "continuesAcknowledgedBinding", "return g.acknowledgedVersion != 0"), earlyRingRules},
+	{
+		"killed-push", insert("calls", "wakeCallee", "if _, binding, _ := l.lookupCallee(tracked.Callee); binding.Presence == registry.PresenceAwake { return }"),
+		[]string{simnet.RuleNoRecovery},
+	},
+}
+
 // partMutants measure how fine a defect the search finds. They break a margin that the oracle checks.
 var partMutants = []mutant{
 	{"link-deadline", insert("link", "hasExpired", "return false"), []string{oracle.RuleExpiredInvite}},
 	{"phone-deadline", insert("phone", "isExpired", "return false"), []string{oracle.RuleExpiredInvite}},
-	{"invite-age", insert("phone", "getInviteAge", "via.isLongLived = false"), []string{oracle.RuleExpiredInvite}},
-	{"age-report", insert("phone", "applyReport", "if q.hasReport { delivery.Age = 0 }"), []string{checker.RuleSecondRing.Name}},
-	{
-		"held-age", insert("lighthouse", "releaseInvite", "h := &invite.header; h.deadline, h.sendTime = h.deadline.Add(now.Sub(h.sendTime)), now"),
-		[]string{oracle.RuleExpiredInvite},
-	},
-	{"unfenced-hint", insert("lighthouse", "deliverToBinding", "binding.Presence = registry.PresenceAwake"), []string{oracle.RuleLiveInvite}},
-	{"held-release", insert("lighthouse", "wakeCallee", "return"), []string{simnet.RuleNoRecovery}},
-	{"stale-invite", insert("phone", "handleInviteFragment", "delivery.IsStale = false"), []string{checker.RuleLateRing.Name}},
-	{
-		"held-retention", insert("lighthouse", "releaseInvite", "defer l.heldInvites.remove(invite)"),
-		[]string{checker.RuleLostCall.Name},
-	},
-	{"killed-push", insert("lighthouse", "wakeCallee", "if binding.Presence == registry.PresenceAwake { return }"), []string{simnet.RuleNoRecovery}},
-	{"missed-call", insert("phone", "scheduleMissedCall", "return"), []string{simnet.RuleNoRecovery}},
-	{"missed-takeover", insert("phone", "mayPrecedeTakeover", "return false"), []string{checker.RuleRungAndMissed.Name}},
-	{"missed-record", insert("phone", "restoreMemory", "return"), []string{checker.RuleRungAndMissed.Name}},
 	{"clock-drift", insert("clock", "computeDrift", "return 0"), []string{oracle.RuleExpiredInvite}},
 	{"suspended-clock", insert("clock", "readSuspendedTime", "return 0"), lateInviteRules},
 	{"stopped-deadline", withoutQuarantine(insert("link", "startedAfterConfirmation", "return false")), lateInviteRules},
@@ -162,13 +199,21 @@ func TestScenarioMutants(t *testing.T) {
 	}
 }
 
+// TestLostHistoryMutant covers the loss of all disks, which no seed includes.
+func TestLostHistoryMutant(t *testing.T) {
+	t.Parallel()
+	output, err := buildTest(t, insert("registry", "mayPrecedeLoss", "return false"), "../../scenario", "TestAttemptThatRangBeforeALossOfAllDisksIsNeitherRungNorMissed")()
+	require.Error(t, err, "the scenario does not expose the mutant")
+	require.Contains(t, output, "should have 1 item(s), but has 2")
+}
+
 func TestMutants(t *testing.T) {
 	if testing.Short() {
 		t.Skip("compiles the simulation once for each mutant")
 	}
-	mutants := ruleMutants
+	mutants := slices.Concat(ruleMutants, recordMutants)
 	if *allMutants {
-		mutants = slices.Concat(ruleMutants, partMutants)
+		mutants = append(mutants, partMutants...)
 	}
 	for _, m := range mutants {
 		t.Run(m.name, func(t *testing.T) {

@@ -203,10 +203,10 @@ func (o *Oracle) checkLostCalls(member *simnet.Identity) {
 	}
 }
 
-// mayHaveCrossed reports whether the callee was itself calling the caller while an invite of call was alive.
+// mayHaveCrossed reports whether the callee had a ringback for its own call to the caller, and an invite of call was alive during that attempt.
 func (o *Oracle) mayHaveCrossed(call *simnet.Call) bool {
 	return slices.ContainsFunc(o.network.Calls, func(other *simnet.Call) bool {
-		return other != call && other.Caller.Identity == call.Callee && other.Callee == call.Caller.Identity &&
+		return other != call && other.HasRingback() && other.Caller.Identity == call.Callee && other.Callee == call.Caller.Identity &&
 			other.StartTime <= call.OutcomeTime+timing.MaxFrameLifetime && call.StartTime <= other.OutcomeTime
 	})
 }
