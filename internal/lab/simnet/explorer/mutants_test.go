@@ -122,7 +122,7 @@ var recordMutants = []mutant{
 	{"grant-lifetime", insert("calls", "getStoredFraming", "return downlink.NewCallFraming(now, flags)"), []string{oracle.RuleExpiredInvite}},
 	{
 		"second-claim", append(insert("inbox", "getNextState", "if c.Operation == Claim && state == signaling.RecordClaimed { state = signaling.RecordPending }"),
-			insert("calls", "claimForWake", `for record := range l.Replica.IterateRecords(&request.Identity) {
+			insert("calls", "claimForWake", `for _, record := range l.Replica.ListRecords(&request.Identity) {
 				l.proposeChange(now, &request.Identity, &record, inbox.Change{Operation: inbox.Claim, Record: inbox.Record{Nonce: 1}, Tenure: next.Tenure})
 			}`)...),
 		[]string{oracle.RuleRecordRegression},
@@ -150,6 +150,7 @@ var recordMutants = []mutant{
 var partMutants = []mutant{
 	{"link-deadline", insert("link", "hasExpired", "return false"), []string{oracle.RuleExpiredInvite}},
 	{"phone-deadline", insert("phone", "isExpired", "return false"), []string{oracle.RuleExpiredInvite}},
+	{"extended-lifetime", insert("attempt", "recordTimes", "transmission.Forward.IsLifetimeExtended = false"), []string{oracle.RuleExpiredInvite}},
 	{"clock-drift", insert("clock", "computeDrift", "return 0"), []string{oracle.RuleExpiredInvite}},
 	{"suspended-clock", insert("clock", "readSuspendedTime", "return 0"), lateInviteRules},
 	{"stopped-deadline", withoutQuarantine(insert("link", "startedAfterConfirmation", "return false")), lateInviteRules},
