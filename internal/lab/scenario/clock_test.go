@@ -83,6 +83,7 @@ func TestStoppedClockDoesNotExtendAnInvite(t *testing.T) {
 					sent := network.Copy(isInvite, simnet.AtHop(hop))
 					startCall(t, alice, bob, simnet.CallOptions{Timeout: 100 * time.Millisecond})
 					network.WaitUntil(sent.HasMatched)
+					alice.PowerOff() // A CANCEL would make the delayed invite harmless.
 					sender, paused := sent.Messages[0].From, sent.Messages[0].To
 					network.Drop(isInvite, func(message *simnet.Message) bool {
 						return message.From.Level == paused.Level && message.From != paused

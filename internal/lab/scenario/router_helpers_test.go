@@ -112,10 +112,11 @@ func requireNoRingOfDelayedInvite(t *testing.T, network *simnet.Network, caller,
 	network.Run(20 * time.Second)
 	held := network.Hold(isInvite, simnet.AtHop(simnet.PhoneToPortal))
 	claimCount := callee.ClaimCount
-	startCall(t, caller, callee, simnet.CallOptions{Timeout: time.Second})
+	caller.Call(callee)
+	network.WaitUntil(held.HasMatched)
+	caller.PowerOff() // A CANCEL would make the delayed invite harmless.
 	resume()
 	network.Run(timing.LinkQuarantineTime + 5*time.Second)
-	require.True(t, held.HasMatched())
 	held.Release()
 	network.Run(time.Second)
 	require.Equal(t, claimCount, callee.ClaimCount, "the expired invite rang or was claimed")

@@ -40,6 +40,7 @@ func TestStopOfTwoLighthousesBesideRebootsDoesNotExtendADeadline(t *testing.T) {
 			})
 			startCall(t, alice, bob, simnet.CallOptions{Timeout: 100 * time.Millisecond})
 			network.WaitUntil(forwarded.HasMatched)
+			alice.PowerOff() // A CANCEL would make the delayed invite harmless.
 			sender, receiver := forwarded.Messages[0].From, forwarded.Messages[0].To
 			index := slices.IndexFunc(members, func(member *simnet.Router) bool { return &member.Machine == receiver })
 			stopped := []*simnet.Router{members[index], members[(index+1)%len(members)]}
@@ -73,7 +74,7 @@ func TestRedirectionAfterAStopDoesNotExtendALease(t *testing.T) {
 			network := simnet.Start(t, simnet.Config{Seed: seed})
 			alice, bob := network.AddPhoneInGroup("alice", 1), network.AddPhoneInGroup("bob", 1)
 			network.Register(alice, bob)
-			paused := getLighthouses(network, bob)[seed%3]
+			paused := network.GetLeader(bob.Identity.Group)
 			stopped := []*simnet.Router{paused, network.GetGroup(topology.Spine, 1)[0], network.GetGroup(topology.Spine, 2)[0]}
 			network.Separate(simnet.ToNodes(paused), simnet.ToNodes(getLighthouses(network, bob)...))
 			resume := stopClocks(stopped...)
@@ -99,21 +100,23 @@ func TestReopenedLinkKeepsItsQuarantine(t *testing.T) {
 			network := simnet.Start(t, simnet.Config{Seed: seed})
 			alice, bob := network.AddPhoneInGroup("alice", 1), network.AddPhoneInGroup("bob", 1)
 			network.Register(alice, bob)
-			paused := getLighthouses(network, bob)[seed%3]
+			paused := network.GetLeader(bob.Identity.Group)
 			stopped := []*simnet.Router{paused, network.GetGroup(topology.Spine, 1)[0], network.GetGroup(topology.Spine, 2)[0]}
 			rebooted := []*simnet.Router{network.GetGroup(topology.Spine, 1)[1], network.GetGroup(topology.Spine, 2)[1]}
 			partition := network.Separate(simnet.ToNodes(paused), simnet.ToNodes(rebooted...))
 			network.Run(2 * timing.LinkQuarantineTime)
+			network.Separate(simnet.ToNodes(paused), simnet.ToNodes(network.GetLevel(topology.Lighthouse)...))
 			resume := stopClocks(stopped...)
 			takeOverSilently(network, bob)
-			network.Separate(simnet.ToNodes(paused), simnet.ToNodes(network.GetLevel(topology.Lighthouse)...))
 			network.Separate(simnet.ToNodes(stopped[1:]...), network.GetOtherNodes(simnet.ToNodes(stopped...)...))
+			// The spines must not find the new leader.
+			network.Separate(simnet.ToNodes(rebooted...), simnet.ToNodes(slices.DeleteFunc(getLighthouses(network, bob), func(member *simnet.Router) bool { return member == paused })...))
 			applyToAll(rebooted, (*simnet.Router).CutPower)
 			network.Run(2 * timing.LinkQuarantineTime)
 			partition.Heal()
 			applyToAll(rebooted, (*simnet.Router).Restart)
 			resume()
-			network.Run(400 * time.Millisecond)
+			network.Run(60 * time.Millisecond) // An isolated leader serves for about 0.35 s.
 			applyToAll(rebooted, (*simnet.Router).Restart)
 
 			sentCount += requireNoRingAfterRedirection(t, network, alice, bob, stopped, 16)

@@ -29,7 +29,7 @@ func TestClocksThatStopTogetherDoNotExtendALease(t *testing.T) {
 				network := simnet.Start(t, simnet.Config{Seed: seed})
 				alice, bob := network.AddPhoneInGroup("alice", 1), network.AddPhoneInGroup("bob", 1)
 				network.Register(alice, bob)
-				paused := getLighthouses(network, bob)[seed]
+				paused := network.GetLeader(bob.Identity.Group)
 				host := []*simnet.Router{paused, network.GetGroup(topology.Spine, 1)[0], network.GetGroup(topology.Spine, 2)[0]}
 				resume := stopClocks(host...)
 				takeOverSilently(network, bob)
@@ -80,7 +80,7 @@ func requireNoRingAfterStopAndReboots(t *testing.T, isolationTime time.Duration,
 		network := simnet.Start(t, simnet.Config{Seed: seed})
 		alice, bob := network.AddPhoneInGroup("alice", 1), network.AddPhoneInGroup("bob", 1)
 		network.Register(alice, bob)
-		paused := getLighthouses(network, bob)[seed%3]
+		paused := network.GetLeader(bob.Identity.Group)
 		host := []*simnet.Router{paused, network.GetGroup(topology.Spine, 1)[0], network.GetGroup(topology.Spine, 2)[0]}
 		others := slices.DeleteFunc(slices.Clone(network.Routers), func(router *simnet.Router) bool {
 			return router.Level == topology.Portal || slices.Contains(host, router)

@@ -221,7 +221,7 @@ func TestCopiesOfADisplacementCauseNoAdditionalNotice(t *testing.T) {
 	bob.AddDevice().Login()
 	network.WaitUntil(notices.HasMatched)
 	endTime := network.GetTime() + timing.DisplacementNoticePeriod + timing.DisplacementNoticeInterval/2 // A copy that waits for a link delays the schedule.
-	noticeSize := len(notices.Messages[0].Cause.Cause.Cause.Data) // The frame from the lighthouse.
+	noticeSize := len(notices.Messages[0].Cause.Cause.Cause.Data)                                        // The frame from the lighthouse.
 	restartMembersInTurn(network, bob)
 	isNotice := func(message *simnet.Message) bool { return len(message.Data) == noticeSize }
 	frames := network.Copy(simnet.AtHop(simnet.LighthouseToSpine), isInCall, isNotice)

@@ -36,11 +36,12 @@ func delayInviteAtHop(t *testing.T, network *simnet.Network, caller, callee *sim
 	invite.call = startCall(t, caller, callee, simnet.CallOptions{Timeout: 100 * time.Millisecond})
 	network.WaitUntil(watch.HasMatched)
 	watch.Remove()
+	caller.PowerOff() // A CANCEL would make the delayed invite harmless.
 	return invite
 }
 
 // requireNoDeliveryAfterStop runs script with eight seeds. The script returns after a stop that has outlasted the deadline of
-// its call's invite, so that call must not ring, and no spine may forward an invite to a relay.
+// its call's invite, so that call must not ring, and no spine may forward an invite.
 func requireNoDeliveryAfterStop(t *testing.T, script func(network *simnet.Network, caller, callee *simnet.Phone) *simnet.Call) {
 	for seed := range uint64(8) {
 		network := simnet.Start(t, simnet.Config{Seed: seed})
@@ -48,7 +49,7 @@ func requireNoDeliveryAfterStop(t *testing.T, script func(network *simnet.Networ
 		network.Register(alice, bob)
 		network.Run(timing.LinkQuarantineTime)
 		call := script(network, alice, bob)
-		delivered := network.Copy(isInvite, simnet.AtHop(simnet.SpineToRelay))
+		delivered := network.Copy(isInvite, func(message *simnet.Message) bool { return message.From.Level == topology.Spine })
 		network.Run(timing.FrameLifetime)
 		require.Zero(t, bob.ClaimCount, "the expired invite rang or was claimed in %s with seed %d", call, seed)
 		require.False(t, delivered.HasMatched(), "a spine forwarded the expired invite with seed %d", seed)

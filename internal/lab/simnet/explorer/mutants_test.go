@@ -115,7 +115,7 @@ var recordMutants = []mutant{
 			l.sendFenced(now, &claim.Identity, &grant, downlink.NewCallFraming(now, 0))
 		}`), []string{oracle.RuleUncommittedClaim},
 	},
-	{"ringback-before-commit", insert("calls", "HandleClaim", "if len(claim.Body) > 0 { l.ForwardClaim(now, claim) }"), []string{oracle.RuleUncommittedClaim}},
+	{"ringback-before-commit", insert("calls", "HandleClaim", "if len(claim.Body) > 0 { l.ForwardClaim(now, *claim) }"), []string{oracle.RuleUncommittedClaim}},
 	{"ringback-without-grant", insert("calls", "sendFenced", "if delivery.Kind == signaling.KindGrant { return true }"), []string{checker.RuleRingbackWithoutRing.Name}},
 	{"grant-fence", omitFence("KindGrant"), []string{oracle.RuleLiveInvite}},
 	{"report-fence", omitFence("KindInboxResponse"), []string{oracle.RuleLiveInvite}},
@@ -141,7 +141,7 @@ var recordMutants = []mutant{
 	{"new-device", insert("phone", "continuesAcknowledgedBinding", "return true"), earlyRingRules},
 	{"displaced-device", insert("phone", "continuesAcknowledgedBinding", "return g.acknowledgedVersion != 0"), earlyRingRules},
 	{
-		"killed-push", insert("calls", "wakeCallee", "if _, binding, _ := l.lookupCallee(tracked.Callee); binding.Presence == registry.PresenceAwake { return }"),
+		"killed-push", insert("calls", "wakeCallee", "if _, binding, _ := l.lookupCallee(now, tracked.Callee); binding.Presence == registry.PresenceAwake { return }"),
 		[]string{simnet.RuleNoRecovery},
 	},
 }
