@@ -283,7 +283,7 @@ func (c *call) handleInviting(now clock.Time, via path, r *record) {
 		// Every other record comes from a callee whose claim is committed.
 		c.enterState(stateRingback, invite.deadline)
 		c.claimedInvite = invite
-		c.phone.calls.markCrossedInvites(c)
+		c.phone.calls.markCrossedInvites(now, c)
 		c.scheduleProbe(now)
 		c.tenureCheckTime = now
 		c.emitEvent(Event{Kind: EventRingback})

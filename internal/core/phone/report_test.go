@@ -2,6 +2,7 @@ package phone
 
 import (
 	"crypto/ed25519"
+	"slices"
 	"testing"
 	"time"
 
@@ -90,6 +91,27 @@ func TestRingIsAcknowledgedByTheNextMessageOrByARequest(t *testing.T) {
 	f.phone.AcknowledgeCall(f.now, ignoredID)
 	require.NoError(t, f.phone.Ignore(f.now, ignoredID))
 	require.Equal(t, []CallID{ignoredID}, f.answerInboxRequest(request, signaling.Delivery{}).Acknowledged)
+}
+
+func TestOnlyAnAttemptThatHasCrossedARingbackNeedsNoReport(t *testing.T) {
+	for name, test := range map[string]struct {
+		dialDelay               time.Duration
+		hasRingback, isReported bool
+	}{
+		"crossed": {0, true, false}, "the own attempt fails": {0, false, true}, "a later call back": {timing.CallerSilenceTimeout, true, true},
+	} {
+		f, request := newRegisteredFixture(t)
+		f.setScreening(ScreeningDefer)
+		invite, _, _ := f.newUnclaimedInvite()
+		f.deliver(request, invite)
+		f.run(test.dialDelay)
+		if id := f.callAlice(); test.hasRingback {
+			f.deliver(request, f.newRinging(id))
+		}
+		f.setScreening(ScreeningRing)
+		f.deliver(request, newRecord(invite, signaling.RecordMissed))
+		require.Equal(t, test.isReported, slices.Contains(f.takeEvents(), "call_report"), name)
+	}
 }
 
 func TestReportIsScreened(t *testing.T) {

@@ -163,9 +163,9 @@ func (t *callTable) findCrossedAttempt(caller *Caller) *call {
 }
 
 // markCrossedInvites follows the ringback of c. Its callee abandons its own attempts to this phone, which need no report.
-func (t *callTable) markCrossedInvites(c *call) {
+func (t *callTable) markCrossedInvites(now clock.Time, c *call) {
 	for _, attempt := range t.incoming.ListUndecided() {
-		if opened := attempt.Invite.opened; opened != nil && c.isWith(&opened.caller) {
+		if invite := attempt.Invite; invite.opened != nil && now < invite.getSilenceTime() && c.isWith(&invite.opened.caller) {
 			attempt.IsCrossed = true
 		}
 	}
