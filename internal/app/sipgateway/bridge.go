@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/emiago/sipgo/sip"
@@ -43,6 +44,8 @@ type bridge struct {
 	pendingRequest *serverTransaction
 	// pendingInvite is the gateway's INVITE that awaits a final response, or the answer for its ACK.
 	pendingInvite *clientInvite
+	// replacedFlows are those from which a REGISTER has moved the dialog since the last request on its current flow.
+	replacedFlows []endpoint.Flow
 	// endCause is set once the SIP side has ended the call.
 	endCause error
 	// hasRung is set once the caller of an incoming call has been told that it rings.
@@ -83,8 +86,12 @@ func (b *bridge) admitRequest(t serverTransaction) bool {
 	}
 	b.dialog.minRemoteSequence = request.CSeq().SeqNo + 1
 	b.liveness.recordActivity()
-	b.setFlow(getAuthenticatedFlow(request))
-	t.SetFlow(b.dialog.flow)
+	flow := getAuthenticatedFlow(request)
+	if flow.HasSameSocket(b.dialog.flow) {
+		b.replacedFlows = nil // Each late request from those has a lower CSeq than this one.
+	}
+	b.followRequest(flow)
+	t.SetFlow(flow)
 	switch request.Method {
 	case sip.INVITE, sip.UPDATE:
 		if contact := request.Contact(); contact != nil {
@@ -99,6 +106,14 @@ func (b *bridge) admitRequest(t serverTransaction) bool {
 		t.respondWithCapabilities()
 	}
 	return false
+}
+
+// followRequest moves the dialog to the flow of its latest request. CSeq orders the requests of a dialog, but not a request and
+// a REGISTER, so a request from a flow that a REGISTER has replaced counts as the older message while the new flow is open.
+func (b *bridge) followRequest(flow endpoint.Flow) {
+	if !slices.ContainsFunc(b.replacedFlows, flow.HasSameSocket) || b.gateway.endpoint.IsFlowClosed(b.dialog.flow) {
+		b.setFlow(flow)
+	}
 }
 
 // setFlow moves the dialog and its pending transactions to the softphone's new address or connection.
@@ -118,6 +133,7 @@ func (b *bridge) setFlow(flow endpoint.Flow) {
 
 func (b *bridge) handleChange(change softphoneChange) {
 	if change.replacesFlow(b.dialog.flow) {
+		b.replacedFlows = append(b.replacedFlows[max(0, len(b.replacedFlows)-maxQueuedEventCount):], b.dialog.flow)
 		b.setFlow(change.binding.flow)
 	}
 	b.liveness.requestVerification()

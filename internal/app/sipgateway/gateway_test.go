@@ -60,6 +60,7 @@ func TestGateway(t *testing.T) {
 		"screening and registration":           checkScreening,
 		"stopping ends both sides' calls":      checkStop,
 		"digest of another URI":                checkDigestURI,
+		"hidden caller ID":                     checkHiddenCallerID,
 		"several contacts":                     checkSeveralContacts,
 		"REGISTER order and wildcard":          checkRegisterOrder,
 		"all softphones ring":                  checkForking,

@@ -176,7 +176,13 @@ func (r *ringer) ringSoftphones(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
-	r.cancelBranches(func(*branch) bool { return true })
+	var reason []sip.Header
+	if r.session != nil {
+		reason = append(reason, sip.NewHeader("Reason", `SIP;cause=200;text="Call completed elsewhere"`)) // RFC 3326: the call is not a missed one.
+	} else if r.isDeclined {
+		reason = append(reason, sip.NewHeader("Reason", `SIP;cause=603;text="Call declined elsewhere"`))
+	}
+	r.cancelBranches(func(*branch) bool { return true }, reason...)
 	switch {
 	case r.session != nil:
 	case r.isDeclined:
@@ -206,6 +212,11 @@ func (r *ringer) storeBranches() {
 }
 
 func (r *ringer) addBranch(softphone binding, callID string) {
+	if !r.gateway.endpoint.HasCapacity() {
+		r.gateway.config.Logger.Warn("cannot ring a softphone, because too many SIP transactions are in progress")
+		r.isBusy = true
+		return
+	}
 	b := &branch{softphone: softphone, dialog: dialog{
 		localAddress: r.gateway.address, flow: softphone.flow, target: softphone.contact.Address,
 		callID: sip.CallIDHeader(callID), local: r.gateway.describeCaller(r.call.GetPeer()), remote: sip.ToHeader{Address: softphone.contact.Address},
@@ -216,10 +227,10 @@ func (r *ringer) addBranch(softphone binding, callID string) {
 	r.branches[r.sendInvite(&b.dialog, r.offer, sip.NewHeader("Expires", fmt.Sprint(timing.MaxAttempt.Seconds())))] = b
 }
 
-func (r *ringer) cancelBranches(shouldCancel func(*branch) bool) {
+func (r *ringer) cancelBranches(shouldCancel func(*branch) bool, headers ...sip.Header) {
 	for invite, b := range r.branches {
 		if shouldCancel(b) {
-			invite.abandon(true)
+			invite.abandon(true, headers...)
 			delete(r.branches, invite)
 		}
 	}
@@ -370,7 +381,7 @@ func (r *ringer) startSession(invite *clientInvite, b *branch, response *sip.Res
 // name, so that of a caller who is not a contact is marked.
 func (g *Gateway) describeCaller(caller client.Peer) sip.FromHeader {
 	if caller.IsWithheld {
-		return sip.FromHeader{DisplayName: "Anonymous", Address: sip.Uri{Scheme: "sip", User: anonymousUser, Host: "anonymous.invalid"}}
+		return sip.FromHeader{DisplayName: "Anonymous", Address: sip.Uri{Scheme: "sip", User: anonymousUser, Host: anonymousHost}}
 	}
 	name := g.config.Contacts.GetBook().FindName(caller.Address)
 	if name == "" {

@@ -28,6 +28,7 @@ type clientInvite struct {
 	dialog dialog
 	// cancelRequest is nil once it is sent or a final response has arrived.
 	cancelRequest               *sip.Request
+	cancelHeaders               []sip.Header
 	hasProvisional, isCancelled bool
 	// success is the first 2xx, until it is acknowledged.
 	success *sip.Response
@@ -119,17 +120,20 @@ func (i *clientInvite) refuseSuccess(response *sip.Response) {
 // sendCancelIfDue waits for a provisional response (RFC 3261, 9.1).
 func (i *clientInvite) sendCancelIfDue() {
 	if i.isCancelled && i.hasProvisional && i.cancelRequest != nil {
+		for _, header := range i.cancelHeaders {
+			i.cancelRequest.AppendHeader(header)
+		}
 		i.endpoint.SendRequest(i.cancelRequest, i.dialog.flow, ignoreResponse)
 		i.cancelRequest = nil
 	}
 }
 
-// abandon detaches the INVITE from its call. It must be called at most once.
-func (i *clientInvite) abandon(shouldCancel bool) {
+// abandon detaches the INVITE from its call. It must be called at most once. The CANCEL gets cancelHeaders.
+func (i *clientInvite) abandon(shouldCancel bool, cancelHeaders ...sip.Header) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	close(i.abandoned)
-	i.isCancelled = shouldCancel
+	i.isCancelled, i.cancelHeaders = shouldCancel, cancelHeaders
 	i.sendCancelIfDue()
 	if i.success != nil {
 		i.refuseSuccess(i.success)

@@ -233,16 +233,6 @@ func setDescription(message sip.Message, description []byte) {
 	message.SetBody(description)
 }
 
-// requestsPrivacy reports whether the softphone asks to withhold the caller ID (RFC 3323).
-func requestsPrivacy(request *sip.Request) bool {
-	if header := request.GetHeader("Privacy"); header != nil && !strings.EqualFold(header.Value(), "none") {
-		return true
-	}
-	return strings.EqualFold(request.From().Address.User, anonymousUser)
-}
-
-const anonymousUser = "anonymous"
-
 // escapeText makes text safe between the quotes of a header, which sipgo does not do.
 func escapeText(text string) string {
 	quoted := safetext.Quote(safetext.Escape(text))

@@ -26,7 +26,7 @@ func (g *Gateway) handleInvite(ctx context.Context, t serverTransaction) {
 	case !t.checkSessionRequest():
 		return
 	}
-	callee, err := g.config.Contacts.GetBook().Resolve(unescapeText(t.request.Recipient.User))
+	callee, isWithheld, err := g.resolveCallee(t.request)
 	if err != nil {
 		g.config.Logger.Warn("cannot call", "error", err)
 		t.respond(statusNotFound, newWarningHeader(err.Error()))
@@ -37,13 +37,13 @@ func (g *Gateway) handleInvite(ctx context.Context, t serverTransaction) {
 	// sipgo copies the tag from the request into every response, also the 487 that it sends by itself.
 	t.request.To().Params.Add("tag", b.tag)
 	b.dialog, b.pendingRequest = newServerDialog(t.request, g.address), &t
-	if !g.startGoroutine(func() { b.placeCall(ctx, t, callee) }) {
+	if !g.startGoroutine(func() { b.placeCall(ctx, t, callee, isWithheld) }) {
 		t.respond(statusServiceUnavailable)
 	}
 }
 
 // placeCall carries the softphone's INVITE into the overlay, and returns when the call has ended.
-func (b *bridge) placeCall(ctx context.Context, t serverTransaction, callee client.Address) {
+func (b *bridge) placeCall(ctx context.Context, t serverTransaction, callee client.Address, isWithheld bool) {
 	g, offer := b.gateway, t.request.Body()
 	attemptCtx, cancelAttempt := context.WithCancel(ctx)
 	defer cancelAttempt()
@@ -65,9 +65,7 @@ func (b *bridge) placeCall(ctx context.Context, t serverTransaction, callee clie
 	translated, err := b.translator.translateForPeer(attemptCtx, offer)
 	if err == nil {
 		g.paceDial(attemptCtx)
-		b.call, err = g.phone.Dial(attemptCtx, callee, translated, client.DialOptions{
-			Timeout: timing.DialTimeout, WithholdCallerID: g.config.WithholdCallerID || requestsPrivacy(t.request),
-		})
+		b.call, err = g.phone.Dial(attemptCtx, callee, translated, client.DialOptions{Timeout: timing.DialTimeout, WithholdCallerID: isWithheld})
 	}
 	if err != nil {
 		g.config.Logger.Warn("cannot call", "error", err)

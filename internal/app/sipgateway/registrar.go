@@ -8,20 +8,23 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/emiago/sipgo/sip"
 
 	"github.com/vanterra/mist/internal/app/sipgateway/endpoint"
 	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
-// maxBindingCount bounds the bindings. A new one evicts the one that was refreshed longest ago.
+// maxBindingCount bounds the bindings. A new one evicts only one that cannot ring a softphone.
 const maxBindingCount = 16
 
 var (
-	errInvalidWildcard = errors.New("the contact * must be the only one, and needs Expires: 0")
-	errTooManyContacts = fmt.Errorf("REGISTER has more than %d contacts", maxBindingCount)
-	errOutOfOrder      = errors.New("CSeq is not higher than that of an earlier request with this Call-ID")
+	errInvalidWildcard   = errors.New("the contact * must be the only one, and needs Expires: 0")
+	errTooManyContacts   = fmt.Errorf("REGISTER has more than %d contacts", maxBindingCount)
+	errTooManySoftphones = fmt.Errorf("%d softphones are registered, which is the limit", maxBindingCount)
+	errOutOfOrder        = errors.New("CSeq is not higher than that of an earlier request with this Call-ID")
 )
 
 // binding is a registered contact (RFC 3261, 10).
@@ -32,6 +35,8 @@ type binding struct {
 	callID   string
 	sequence uint32
 	expiry   clock.Time
+	// isSilent is set once a probe has timed out.
+	isSilent bool
 }
 
 // hasContact compares the URI, and the instance (RFC 5626, 6), which survives a change of address.
@@ -81,7 +86,7 @@ func (r *registrar) setBindings(bindings []binding) {
 }
 
 // applyRequest makes all changes of a REGISTER, or none (RFC 3261, 10.3). Calls must not be concurrent.
-func (r *registrar) applyRequest(now clock.Time, request *sip.Request) (change softphoneChange, err error) {
+func (r *registrar) applyRequest(now clock.Time, request *sip.Request, isFlowClosed func(endpoint.Flow) bool) (change softphoneChange, err error) {
 	contacts, flow := listContacts(request), getAuthenticatedFlow(request)
 	callID, sequence := request.CallID().Value(), request.CSeq().SeqNo
 	if len(contacts) > maxBindingCount {
@@ -97,7 +102,7 @@ func (r *registrar) applyRequest(now clock.Time, request *sip.Request) (change s
 			stored := &sip.ContactHeader{Address: contact.Address, Params: slices.DeleteFunc(contact.Params.Clone(), func(parameter sip.HeaderKV) bool {
 				return strings.EqualFold(strings.TrimSpace(parameter.K), "expires")
 			})}
-			added = append(added, binding{stored, flow, callID, sequence, now.Add(lifetime)})
+			added = append(added, binding{stored, flow, callID, sequence, now.Add(lifetime), false})
 		}
 	}
 	isRefresh := false
@@ -113,11 +118,41 @@ func (r *registrar) applyRequest(now clock.Time, request *sip.Request) (change s
 		}
 		isRefresh = isRefresh || old.callID == callID && old.flow.HasSameSocket(flow)
 	}
-	r.setBindings(slices.Concat(added, kept))
+	bindings := evictBindings(slices.Concat(added, kept), len(added), isFlowClosed)
+	if len(bindings) > maxBindingCount {
+		return change, errTooManySoftphones
+	}
+	r.setBindings(bindings)
 	if len(added) > 0 && !isRefresh {
 		change.binding, change.account = &added[0], request.To().Address
 	}
 	return change, nil
+}
+
+// evictBindings removes bindings beyond maxBindingCount whose softphone is gone or has a newer one, oldest first. It keeps
+// the first addedCount. A softphone whose TCP connection has closed may still accept one.
+func evictBindings(bindings []binding, addedCount int, isFlowClosed func(endpoint.Flow) bool) []binding {
+	for index := len(bindings) - 1; index >= addedCount && len(bindings) > maxBindingCount; index-- {
+		if b := bindings[index]; b.isSilent || slices.ContainsFunc(bindings[:index], b.hasSameSoftphone) || b.flow.Transport == endpoint.UDP && isFlowClosed(b.flow) {
+			bindings = slices.Delete(bindings, index, index+1)
+		}
+	}
+	return bindings
+}
+
+// probeBindings finds the bindings that a later REGISTER may evict.
+func (g *Gateway) probeBindings() {
+	for _, probed := range g.listSoftphones() {
+		g.sendSoftphoneProbe(probed, func(response *sip.Response) {
+			g.requestMutex.Lock()
+			defer g.requestMutex.Unlock()
+			bindings := g.registrar.listBindings(clock.Now())
+			if index := slices.IndexFunc(bindings, func(b binding) bool { return b.contact == probed.contact }); index >= 0 {
+				bindings[index].isSilent = response == nil
+				g.registrar.setBindings(bindings)
+			}
+		})
+	}
 }
 
 // listSoftphones returns the bindings to ring: the newest of each softphone, so that none rings twice.
@@ -136,7 +171,13 @@ func (g *Gateway) listSoftphones() (softphones []binding) {
 func (g *Gateway) handleRegister(t serverTransaction) {
 	now := clock.Now()
 	previousCount := len(g.registrar.listBindings(now))
-	change, err := g.registrar.applyRequest(now, t.request)
+	change, err := g.registrar.applyRequest(now, t.request, g.endpoint.IsFlowClosed)
+	if errors.Is(err, errTooManySoftphones) {
+		g.config.Logger.Warn("cannot register a softphone", "error", err)
+		g.probeBindings()
+		t.respond(statusServiceUnavailable, newWarningHeader(err.Error()), sip.NewHeader("Retry-After", fmt.Sprint((timing.SIPTransactionTimeout+time.Second).Seconds())))
+		return
+	}
 	if err != nil {
 		t.respondError(err)
 		return

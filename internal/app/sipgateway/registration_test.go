@@ -104,7 +104,7 @@ func checkForking(t *testing.T, s *softphone, peer localphonetest.Member) {
 	require.Equal(t, client.OutcomeConnected, waitForResult(t, call).Outcome)
 	invite := slow.expectRequest(sip.INVITE)
 	slow.respond(invite, 180, "")
-	slow.expectRequest(sip.CANCEL)
+	require.Contains(t, slow.expectRequest(sip.CANCEL).String(), "\r\nReason: SIP;cause=200;")
 	slow.respond(invite, 200, "late answer")
 	slow.expectRequest(sip.ACK)
 	slow.expectRequest(sip.BYE)

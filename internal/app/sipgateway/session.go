@@ -237,9 +237,9 @@ func (s *session) handleAcknowledgment(request *sip.Request) {
 		return
 	}
 	s.accepted = nil
-	// A REGISTER from a new socket can overtake an ACK from the old one, which must not move the dialog back.
+	// The CSeq of an ACK is that of its INVITE, so a later request from a new socket can overtake it.
 	if flow := getAuthenticatedFlow(request); !flow.HasSameSocket(accepted.flow) {
-		s.setFlow(flow)
+		s.followRequest(flow)
 	}
 	if !accepted.isOffer {
 		return

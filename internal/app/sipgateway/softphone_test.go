@@ -36,6 +36,7 @@ type testGateway struct {
 	listenAddress netip.AddrPort
 	contacts      *contacts.Store
 	isDirectMedia bool
+	maxCalls      uint16
 	log           logBuffer
 	// writeMutex stalls the writes of the state file while a test holds it.
 	writeMutex sync.Mutex
@@ -73,7 +74,7 @@ func (g *testGateway) startGateway(password string) {
 		var err error
 		gateway, err = sipgateway.Listen(sipgateway.Config{
 			Storage: blockingStorage{g.profile.GetStorage(), &g.writeMutex}, DirectMedia: g.isDirectMedia,
-			Listen: g.listenAddress, Password: password, MaxCalls: 1, Contacts: g.contacts, Logger: slog.New(slog.NewTextHandler(&g.log, nil)),
+			Listen: g.listenAddress, Password: password, MaxCalls: max(g.maxCalls, 1), Contacts: g.contacts, Logger: slog.New(slog.NewTextHandler(&g.log, nil)),
 		})
 		require.NoError(t, err)
 	}, localphonetest.Timeout, pollInterval)

@@ -126,7 +126,7 @@ func parseState(contents []byte, password string) (file stateFile, err error) {
 func (f *stateFile) listBindings(now clock.Time) (bindings []binding) {
 	for _, stored := range f.Bindings {
 		if lifetime := min(time.Until(stored.Expiry), timing.SIPRegistrationLifetime); lifetime > 0 && stored.Flow.Address.IsValid() {
-			bindings = append(bindings, binding{new(sip.ContactHeader(stored.Contact)), stored.Flow, stored.CallID, stored.Sequence, now.Add(lifetime)})
+			bindings = append(bindings, binding{new(sip.ContactHeader(stored.Contact)), stored.Flow, stored.CallID, stored.Sequence, now.Add(lifetime), false})
 		}
 	}
 	return bindings

@@ -19,7 +19,11 @@ import (
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
-const maxBindAttemptCount = 16
+const (
+	maxBindAttemptCount = 16
+	// udpBufferSize holds the responses of all softphones to a burst of calls. The kernel may grant less.
+	udpBufferSize = 4 << 20
+)
 
 // Handler receives each new request, one at a time, and must not wait for another message. transaction is
 // nil for an ACK. Every other needs a final response, which may follow later.
@@ -74,6 +78,7 @@ func (e *Endpoint) bindSockets(address netip.AddrPort) (err error) {
 	if err != nil {
 		return errors.Join(err, e.tcp.Close())
 	}
+	_ = e.udp.SetReadBuffer(udpBufferSize) // A smaller buffer only causes retransmissions.
 	return nil
 }
 

@@ -9,10 +9,14 @@ import (
 )
 
 const (
-	// maxTransactionCount bounds each direction. A call leaves two transactions for 32 s, so the highest
-	// call rate, 20 a second, needs 1,280.
-	maxTransactionCount    = 4096
-	maxQueuedResponseCount = 16
+	// maxServerTransactionCount exceeds the 1,280 of the highest call rate, 20 a second: a call leaves two transactions for 32 s.
+	maxServerTransactionCount = 4096
+	// maxAdmittedTransactionCount is the number of client transactions from which HasCapacity is false. It admits 500 calls
+	// in 32 s that each ring 16 softphones.
+	maxAdmittedTransactionCount = 1 << 14
+	// maxClientTransactionCount leaves room for a CANCEL and a BYE after each admitted INVITE.
+	maxClientTransactionCount = 3 * maxAdmittedTransactionCount
+	maxQueuedResponseCount    = 16
 )
 
 // ServerTransaction responds to one request.
@@ -99,7 +103,7 @@ func init() { sip.Timer_1xx = sip.Timer_B }
 func (e *Endpoint) addServerTransaction(key string, request *sip.Request) *serverTransaction {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if e.isClosed || len(e.serverTransactions) == maxTransactionCount {
+	if e.isClosed || len(e.serverTransactions) == maxServerTransactionCount {
 		return nil
 	}
 	writer := e.newFlowWriter(GetFlow(request))
@@ -123,6 +127,13 @@ type ClientTransaction struct {
 	completed chan struct{}
 	// hasFinalResponse is set before machine acknowledges the response.
 	hasFinalResponse atomic.Bool
+}
+
+// HasCapacity reports whether a new dialog may start. The requests of existing dialogs have further capacity.
+func (e *Endpoint) HasCapacity() bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return len(e.clientTransactions) < maxAdmittedTransactionCount
 }
 
 // SendRequest starts a transaction for request, which needs a Via branch and a CSeq. Other goroutines call
@@ -149,7 +160,7 @@ func (e *Endpoint) startTransaction(request *sip.Request, writer *flowWriter, ha
 	initialized := make(chan struct{})
 	defer close(initialized)
 	e.mutex.Lock()
-	isAdmitted := err == nil && !e.isClosed && len(e.clientTransactions) < maxTransactionCount
+	isAdmitted := err == nil && !e.isClosed && len(e.clientTransactions) < maxClientTransactionCount
 	if isAdmitted {
 		e.clientTransactions[key] = t
 		e.goroutines.Go(func() {
