@@ -13,6 +13,8 @@ asks for at most one an hour. ntfy kept the times of 12 hours of calls for anyon
 | The library | RFC 8291 and the token from the standard library, checked against the RFC's example | webpush-go signs inside its only send function, so a token cannot be reused. |
 | A dead connection | A ping after 3 s of silence, with 2 s to answer. HTTP/1.1 closes its idle connections after a timeout. | Only reacting to a timeout would cost the first call after each drop its ring. |
 | The scope of `Retry-After` | One endpoint, as in RFC 8030, section 8.4 | A pause for the whole service would let the callers of one phone stop all pushes. |
+| `Retry-After` on a server error | At most 5 s | Obeying it in full made one 503 with `Retry-After: 120` cost a call and its redial, although the next request would have succeeded. |
+| `TTL` | 2 minutes, the longest attempt | A longer one would announce missed calls sooner, but iOS presents a late VoIP push as a ring. The next wake fetches those calls. |
 | 401 and 403 | The attempt fails, and the token stays. | Treating them as gone would erase every called phone's token when a gateway's clock is wrong. |
 | ntfy's cache | `Cache: no` on every request | Leaving it to the operator fails on a public server. |
 

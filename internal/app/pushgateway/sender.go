@@ -107,6 +107,7 @@ func (s *sender) buildRequest(ctx context.Context, subscription *push.Subscripti
 	authorization, err := s.signer.getAuthorization(time.Now(), request.URL)
 	request.Header = http.Header{
 		"Authorization": {authorization}, "Content-Encoding": {"aes128gcm"}, "Content-Type": {"application/octet-stream"},
+		// A later push could only announce a missed call, and an iOS application must present every VoIP push as a ring.
 		"Ttl": {strconv.Itoa(int(timing.MaxAttempt.Seconds()))}, "Urgency": {"high"},
 		// A message replaces an undelivered one with the same topic, so a phone that returns wakes once.
 		"Topic": {"wake"},
@@ -133,19 +134,23 @@ func classifyStatus(status int) result {
 	}
 }
 
-// getBackoff returns how long response asks for no further request to its endpoint.
+// getBackoff returns how long the endpoint of response gets no further request. Only a refusal for rate is about that endpoint.
+// Services attach minutes of Retry-After to any failure of one of their servers, which would outlast the call and its redial.
 func getBackoff(now time.Time, response *http.Response) time.Duration {
+	backoff, limit := time.Duration(0), timing.DefaultPushBackoff
+	if classifyStatus(response.StatusCode) == resultThrottled {
+		backoff, limit = timing.DefaultPushBackoff, timing.MaxPushBackoff
+	}
 	value := response.Header.Get("Retry-After")
 	if seconds, err := strconv.ParseUint(value, 10, 31); err == nil || errors.Is(err, strconv.ErrRange) {
-		return min(time.Duration(seconds)*time.Second, timing.MaxPushBackoff)
+		backoff = time.Duration(seconds) * time.Second
+	} else if retryTime, err := http.ParseTime(value); err == nil {
+		if serviceTime, err := http.ParseTime(response.Header.Get("Date")); err == nil {
+			now = serviceTime // The two clocks may differ.
+		}
+		backoff = retryTime.Sub(now)
 	}
-	if date, err := http.ParseTime(value); err == nil {
-		return min(date.Sub(now), timing.MaxPushBackoff)
-	}
-	if classifyStatus(response.StatusCode) == resultThrottled {
-		return timing.DefaultPushBackoff
-	}
-	return 0
+	return min(backoff, limit)
 }
 
 func (s *sender) isBackingOff(now time.Time, endpoint string) bool {

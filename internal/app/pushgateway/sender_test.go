@@ -110,7 +110,8 @@ func TestEachStatusHasItsResultAndBackoff(t *testing.T) {
 		{201, "", resultAccepted, 0}, {200, "", resultAccepted, 0}, {202, "", resultAccepted, 0},
 		{404, "", resultGone, 0}, {410, "", resultGone, 0},
 		{307, "", resultRejected, 0}, {400, "", resultRejected, 0}, {401, "", resultRejected, 0}, {403, "", resultRejected, 0}, {413, "", resultRejected, 0},
-		{408, "", resultFailed, 0}, {500, "", resultFailed, 0}, {507, "", resultFailed, 0}, {503, "7", resultFailed, 7 * time.Second},
+		{408, "", resultFailed, 0}, {500, "", resultFailed, 0}, {507, "", resultFailed, 0}, {503, "2", resultFailed, 2 * time.Second},
+		{503, "120", resultFailed, timing.DefaultPushBackoff},
 		{429, "30", resultThrottled, 30 * time.Second}, {429, "Sat, 01 Jan 2000 00:02:00 GMT", resultThrottled, 2 * time.Minute},
 		{429, "", resultThrottled, timing.DefaultPushBackoff}, {429, "soon", resultThrottled, timing.DefaultPushBackoff},
 		{429, "99999999999999999999", resultThrottled, timing.MaxPushBackoff}, {406, "", resultThrottled, timing.DefaultPushBackoff},
@@ -204,11 +205,18 @@ func TestTokenBelongsToOneOriginAndFollowsTheWallClock(t *testing.T) {
 	require.NotEqual(t, first, getToken(now.Add(-24*time.Hour), "a.example.org"))
 }
 
+func TestRetryDateIsRelativeToTheClockOfTheService(t *testing.T) {
+	response := &http.Response{StatusCode: http.StatusTooManyRequests, Header: http.Header{
+		"Date": {"Sat, 01 Jan 2000 00:04:00 GMT"}, "Retry-After": {"Sat, 01 Jan 2000 00:04:10 GMT"},
+	}}
+	require.Equal(t, 10*time.Second, getBackoff(time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC), response))
+}
+
 func FuzzGetBackoff(f *testing.F) {
 	f.Add("120")
 	f.Add("Sat, 01 Jan 2000 00:02:00 GMT")
 	f.Fuzz(func(t *testing.T, value string) {
-		require.LessOrEqual(t, getBackoff(time.Now(), &http.Response{Header: http.Header{"Retry-After": {value}}}), timing.MaxPushBackoff)
+		require.LessOrEqual(t, getBackoff(time.Now(), &http.Response{StatusCode: http.StatusTooManyRequests, Header: http.Header{"Retry-After": {value}}}), timing.MaxPushBackoff)
 	})
 }
 

@@ -11,6 +11,7 @@ const (
 	// PushDialInterval paces the new connections to one service. A lost handshake is overtaken by a later one.
 	PushDialInterval = 50 * time.Millisecond
 	// DefaultPushBackoff follows a refusal for rate without Retry-After. It is the interval of ntfy's default limit.
+	// It also bounds the Retry-After of a server error.
 	DefaultPushBackoff = 5 * time.Second
 	// MaxPushBackoff bounds Retry-After, and with it how long a gateway's memory shows that an endpoint was used.
 	MaxPushBackoff = time.Hour
