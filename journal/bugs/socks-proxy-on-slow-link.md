@@ -13,7 +13,7 @@ TURN errors, which named that host, use the same list. The first version called 
 
 **Cost.** Behind such a proxy, each failing search but the first lasts 10.5 s longer. A browser hides its proxy, and keeps the earlier timeouts.
 
-**Still open.** At 3.2 s through microsocks, the connection now opens, but is unreliable. Of 13 logins, 9 took 66 to 135 s, and 4 had not finished after 120 s.
+**Second symptom.** At 3.2 s through microsocks, the connection now opened, but was unreliable. Of 13 logins, 9 took 66 to 135 s, and 4 had not finished after 120 s.
 Some calls then took 50 s or failed. At 2 s, all calls connected.
 
 microsocks does not set `TCP_NODELAY`, so it holds the portal's request for a TLS key update until the phone has acknowledged the preceding packet.
@@ -28,8 +28,11 @@ discards its keys. The phone reads `bad record MAC`, and needs about 20 s to rec
 
 **Failed attempt.** A connection whose bytes were all acknowledged kept its keys for the full 8 s, and lost them without a new socket. That leaks: an invite that is
 sent during the extension and is not acknowledged stays in the socket, beside the callee's address. A longer timeout would break the promise that a call
-leaves no trace after 10 s. Dropping all output during the extension might be safe, and has not been tried.
+leaves no trace after 10 s.
+
+**Second fix.** The same extension, but the portal drops the connection's packets during it, so the renewed socket stays empty. The response has 8 s, which covers two of the
+longest round trips. The dropped packets are repeated like any lost ones. The table was not measured again.
 
 **Tests.** `TestSearchSucceedsThroughASOCKSProxyOnTheSlowestLink` and `TestFailedSearchNamesTheProxyErrorWithoutThePassword` in `transport`,
-and `TestErrorOmitsAPasswordThatParsesAsTheHostOfTheProxy` in `turnclient`.
-In `phonenet`, `TestConnectionSurvivesAKeyUpdateThatAProxyDelaysByARoundTrip` is expected to fail, and `TestInviteThatIsLostDuringAnOverdueKeyUpdateIsErased` fails with the attempt.
+and `TestErrorOmitsAPasswordThatParsesAsTheHostOfTheProxy` in `turnclient`. In `phonenet`, `TestConnectionSurvivesAKeyUpdateThatAProxyDelaysByARoundTrip`,
+`TestInviteThatIsLostDuringAnOverdueKeyUpdateIsErased` and `TestFrozenPhoneLooksIdleAfterTheKeyUpdateTimeout`.

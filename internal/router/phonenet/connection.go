@@ -33,6 +33,8 @@ type connection struct {
 	hasFailed bool
 	// isRenewalDue reports that the periodic renewal has yet to find the socket idle.
 	isRenewalDue bool
+	// isOutputSuspended drops packets from the renewal that has found a key update overdue, until the response or the timeout.
+	isOutputSuspended bool
 
 	// isAttached and isRegistered describe the attachments that used the connection at the last markAttachedConnections.
 	isAttached, isRegistered bool
@@ -59,6 +61,7 @@ func getDescriptor(endpoint *access.Endpoint) int {
 
 func (c *connection) HandleMessage(packet []byte) {
 	c.unattachedSilence = 0
+	c.isOutputSuspended = c.isOutputSuspended && c.session.IsAwaitingKeyUpdate()
 	c.owner.core.HandlePacket(clock.Now(), c.getEndpoint(), packet)
 }
 
@@ -126,7 +129,7 @@ func (c *connection) receiveBytes(data []byte) error {
 		c.session.RejectStream()
 		return nil
 	case !c.session.IsAwaitingKeyUpdate() || getAcknowledgedByteCount(c.descriptor) != c.acknowledgedByteCount:
-		c.unerasedSilence = 0
+		c.unerasedSilence, c.isOutputSuspended = 0, false
 	}
 	return err
 }

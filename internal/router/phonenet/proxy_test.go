@@ -5,6 +5,7 @@ import (
 	"net"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -52,16 +53,50 @@ func TestSocketOfAProxyDoesNotShowACall(t *testing.T) {
 // acknowledged the preceding packet. The response therefore takes up to two round trips.
 func TestConnectionSurvivesAKeyUpdateThatAProxyDelaysByARoundTrip(t *testing.T) {
 	skipOutsideCI(t, CheckSocketRenewal())
-	knownissue.ExpectFailure(t, "the portal invalidated the connection before the response was due", func(t *testing.T) {
-		const responseDelay = 2 * timing.MaxRoundTrip
-		for renewalOffset := range sweepsPerRenewal {
-			p := startPortal(t, 8)
-			phone := p.connectPhone("register") // Until its next Read, its socket buffers the request as the proxy would.
-			p.setRenewalOffset(renewalOffset)
-			p.sweepWithAcknowledgments(responseDelay)
-			require.Zero(t, p.metrics.GetLossCount("websocket_timed_out"),
-				"the portal invalidated the connection before the response was due: responseDelay=%s, renewalOffset=%d", responseDelay, renewalOffset)
-			require.True(t, p.isEchoed(phone, "keepalive"))
+	const responseDelay = 2 * timing.MaxRoundTrip
+	for renewalOffset := range sweepsPerRenewal {
+		p := startPortal(t, 8)
+		phone := p.connectPhone("register") // Until its next Read, its socket buffers the request as the proxy would.
+		p.setRenewalOffset(renewalOffset)
+		p.sweepWithAcknowledgments(responseDelay)
+		require.Zero(t, p.metrics.GetLossCount("websocket_timed_out"),
+			"the portal invalidated the connection before the response was due: responseDelay=%s, renewalOffset=%d", responseDelay, renewalOffset)
+		echoes := make(chan error, 1)
+		go func() { _, _, err := phone.Read(t.Context()); echoes <- err }()
+		require.Eventually(t, func() bool { return !p.isAwaitingKeyUpdate() }, time.Minute, time.Millisecond)
+		p.sendKeepalive(phone)
+		require.NoError(t, <-echoes)
+	}
+}
+
+func (p *testPortal) isAwaitingKeyUpdate() (isAwaiting bool) {
+	p.Call(p.t.Context(), func() {
+		for c := range p.visitConnections {
+			isAwaiting = c.session.IsAwaitingKeyUpdate()
 		}
 	})
+	return isAwaiting
+}
+
+// The phone's kernel acknowledges every byte, and its process never responds.
+func TestFrozenPhoneLooksIdleAfterTheKeyUpdateTimeout(t *testing.T) {
+	skipOutsideCI(t, CheckSocketRenewal())
+	for renewalOffset := range sweepsPerRenewal {
+		p := startPortal(t, 8)
+		p.connectPhone("register")
+		p.setRenewalOffset(renewalOffset)
+		for range timing.KeyUpdateTimeout / timing.ErasureInterval {
+			p.sweepWithAcknowledgments(timing.ErasureInterval)
+			p.sendInvite()
+		}
+		p.sweepFor(timing.ErasureInterval)
+		record, unacknowledgedSize := p.readSocket()
+		require.Zero(t, record.Bytes_sent+uint64(unacknowledgedSize), "renewalOffset=%d", renewalOffset)
+		p.Call(t.Context(), func() {
+			for c := range p.visitConnections {
+				require.True(t, c.session.EraseHistory())
+				require.False(t, c.isOutputSuspended)
+			}
+		})
+	}
 }

@@ -98,10 +98,24 @@ func (w *webSockets) isRenewalTurn(c *connection) bool {
 	return w.canRenewSockets && c.nonce%sweepsPerRenewal == w.sweep.number
 }
 
-// isKeyUpdateOverdue reports whether the present sweep must invalidate c. That is the last renewal within
-// timing.KeyUpdateTimeout, because the age of a socket from any other sweep would stand out.
+// isKeyUpdateOverdue reports whether the present sweep must erase the socket of c, or the session whose output it has suspended. The
+// first is due at the last renewal within timing.KeyUpdateTimeout, because the age of a socket from any other sweep would stand out.
 func (w *webSockets) isKeyUpdateOverdue(c *connection) bool {
+	if c.isOutputSuspended {
+		return c.unerasedSilence >= timing.KeyUpdateTimeout
+	}
 	return w.isRenewalTurn(c) && c.unerasedSilence > timing.KeyUpdateTimeout-timing.CollectionInterval && c.session.IsUpgraded()
+}
+
+// handleOverdueKeyUpdate leaves a session the rest of timing.KeyUpdateTimeout if an ordinary renewal can erase its socket. The phone or
+// its proxy has then acknowledged the request. A packet sent meanwhile could stay in the new socket, so the output is suspended.
+func (w *webSockets) handleOverdueKeyUpdate(c *connection) {
+	w.FlushOutput()
+	if c.unerasedSilence < timing.KeyUpdateTimeout && c.session.IsAwaitingKeyUpdate() && c.backlog.Len() == 0 && w.renewConnection(c) {
+		c.isOutputSuspended, c.isRenewalDue = true, false
+		return
+	}
+	w.invalidateConnection(c)
 }
 
 // invalidateConnection erases the traffic of a silent phone, and leaves a connection that looks like an idle one. Its next
@@ -109,11 +123,12 @@ func (w *webSockets) isKeyUpdateOverdue(c *connection) bool {
 // could not tell the phone without keeping its address.
 func (w *webSockets) invalidateConnection(c *connection) {
 	w.metrics.CountDrop("websocket_timed_out")
-	w.FlushOutput()
 	c.backlog.Erase()
 	c.session.Invalidate()
-	c.hasFailed = c.hasFailed || replaceSocket(c.descriptor, discardQueues) != nil || c.watchSocket(unix.EPOLL_CTL_ADD) != nil
-	c.isRenewalDue = false
+	if socket := (rawSocket{descriptor: c.descriptor}); w.isRenewalTurn(c) || socket.getQueueSize(unix.SIOCOUTQ) > 0 {
+		c.hasFailed = c.hasFailed || replaceSocket(c.descriptor, discardQueues) != nil || c.watchSocket(unix.EPOLL_CTL_ADD) != nil
+	}
+	c.isOutputSuspended, c.isRenewalDue = false, false
 }
 
 // continueSweep serves the connections that are due at offset from the start of the sweep. It returns the offset of
@@ -137,7 +152,7 @@ func (w *webSockets) sweepConnection(c *connection) {
 	// Every socket is renewed, since the age of one that is renewed only after traffic would date that traffic.
 	c.isRenewalDue = c.isRenewalDue || w.isRenewalTurn(c)
 	if w.isKeyUpdateOverdue(c) {
-		w.invalidateConnection(c)
+		w.handleOverdueKeyUpdate(c)
 	}
 	w.renewIfDue(c) // It precedes the key update, which makes the socket busy.
 	size := 0

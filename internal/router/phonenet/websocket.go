@@ -141,7 +141,7 @@ func (w *webSockets) sendPacket(to *access.Endpoint, packet []byte) {
 	switch c := w.findConnection(to); {
 	case c == nil:
 		w.metrics.CountDrop("websocket_closed")
-	case c.backlog.Len() > 0:
+	case c.backlog.Len() > 0 || c.isOutputSuspended:
 		w.metrics.CountDrop("websocket_queue_full")
 	case len(packet) > access.MaxPacketSize:
 		w.metrics.CountDrop("websocket_oversized_packet")
