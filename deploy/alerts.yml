@@ -114,6 +114,11 @@ groups:
       - record: mist:min_bindings_after_move
         expr: |
           0.5 * max_over_time(mist:group_bindings[1h]) * (min_over_time(mist:group_slots[1d]) / max_over_time(mist:group_slots[1d]) < 1) >= 50
+      # A group starts a new history only from three empty disks, so a change proves a loss even where the counts cannot.
+      - record: mist:group_history
+        expr: |
+          max by (group) ((mist_registry_history_start_seconds and on (instance) mist_registry_complete == 1)
+            * on (instance) group_left (group) mist_info{level="lighthouse"})
       - alert: MistBindingsLost
         expr: |
           mist:expected_group{level="lighthouse"} and on (group) (
@@ -122,7 +127,8 @@ groups:
               max by (group) (mist_registry_bindings * on (instance) group_left (group) mist_info)
                 unless on (group) last_over_time(mist:move_timestamp_seconds[1d] @ end()) >= time())[1d:1m])
           or max by (group) (mist_registry_bindings * on (instance) group_left (group) mist_info and on (instance) mist_registry_complete == 1)
-            < mist:min_bindings_after_move)
+            < mist:min_bindings_after_move
+          or changes(mist:group_history[1h]) > 0)
         labels: {severity: critical}
         annotations:
           summary: "Lighthouse group {{ $labels.group_name }} has lost bindings. Its phones restore them within 15 minutes."

@@ -333,3 +333,20 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, instance: p, kind: turn, address: "turn:192.0.2.1", cause: refused}
             exp_annotations: {summary: "TURN server turn:192.0.2.1 fails: refused."}
+  - name: a new lighthouse group loses all disks 5 minutes after its first move
+    interval: 1m
+    input_series:
+      - {series: 'up{job="mist",instance="a"}', values: 1x25}
+      - {series: 'mist_info{instance="a",level="lighthouse",group="1",group_name="x"}', values: 1x25}
+      - {series: 'mist_registry_complete{instance="a"}', values: 1x25}
+      - {series: 'mist_registry_bindings{instance="a"}', values: 0+100x9 1000x4 0+70x10}
+      - {series: 'mist_registry_history_start_seconds{instance="a"}', values: 100x14 1000x10}
+      - {series: 'mist_slots{instance="a"}', values: 2048x25}
+      - {series: 'mist_registry_moving_slots{instance="a"}', values: 2048x9 0x15}
+    alert_rule_test:
+      - {eval_time: 14m, alertname: MistBindingsLost}
+      - eval_time: 16m
+        alertname: MistBindingsLost
+        exp_alerts:
+          - exp_labels: {severity: critical, level: lighthouse, group: "1", group_name: x}
+            exp_annotations: {summary: Lighthouse group x has lost bindings. Its phones restore them within 15 minutes.}

@@ -9,10 +9,13 @@ type replicaMetrics struct {
 	bindings, leader, lease, complete, term, pending, witnessed *metrics.Gauge
 	movingSlots                                                 *metrics.Gauge
 	elections, proposals, transfers                             *metrics.Counter
+	historyStart                                                *metrics.Gauge
 }
 
 func newReplicaMetrics(set *metrics.Set) replicaMetrics {
 	return replicaMetrics{
+		historyStart: set.NewGauge("registry_history_start_seconds", "The Unix time at which the group last started from empty disks, or 0 if unknown."),
+
 		bindings:  set.NewGauge("registry_bindings", "Bindings in this replica."),
 		leader:    set.NewGauge("registry_leader", "1 if this replica accepts registrations."),
 		lease:     set.NewGauge("registry_lease", "1 if this replica holds a read lease."),
@@ -33,6 +36,7 @@ func (r *Replica) updateGauges(now clock.Time) {
 	if r.leadership != nil {
 		pendingCount = r.leadership.registrar.pending.Len()
 	}
+	r.metrics.historyStart.Set(float64(r.store.history >> historyRandomBitCount))
 	r.metrics.pending.Set(float64(pendingCount))
 	r.metrics.bindings.Set(float64(r.store.table.bindingCount))
 	r.metrics.movingSlots.Set(float64(r.ownership.progress.MovingSlotCount))
