@@ -109,6 +109,9 @@ func (l *Listen) validate(level topology.Level) error {
 		if current.address.Port() == 0 {
 			return fmt.Errorf("%s: %s has no port from 1 to 65535", current.key, current.address)
 		}
+		if current.address.Addr().IsMulticast() {
+			return fmt.Errorf("%s: %s is a multicast address, expected one of this host", current.key, current.address)
+		}
 		if other := slices.IndexFunc(listeners[:index], current.overlaps); other >= 0 {
 			return fmt.Errorf("%s: %s overlaps %s of %s", current.key, current.address, listeners[other].address, listeners[other].key)
 		}
@@ -136,6 +139,6 @@ func (l listener) overlaps(other listener) bool {
 }
 
 func (l listener) covers(other listener) bool {
-	own, otherIP := l.address.Addr(), other.address.Addr()
+	own, otherIP := l.address.Addr().Unmap(), other.address.Addr().Unmap()
 	return own == otherIP || own.IsUnspecified() && (l.protocol == "tcp" || canExchangePackets(own, otherIP))
 }

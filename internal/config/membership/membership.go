@@ -62,7 +62,10 @@ func ParseRequest(contents []byte) (Request, error) {
 }
 
 func validateDisplayName(displayName string) error {
-	if len(displayName) > identity.MaxDisplayNameSize || !utf8.ValidString(displayName) {
+	if !utf8.ValidString(displayName) {
+		return fmt.Errorf("display name %q is not UTF-8; set the terminal's encoding to UTF-8", displayName)
+	}
+	if len(displayName) > identity.MaxDisplayNameSize {
 		return fmt.Errorf("display name must be UTF-8 of at most %d bytes, and has %d", identity.MaxDisplayNameSize, len(displayName))
 	}
 	return nil

@@ -1,6 +1,7 @@
 package topologyfile
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -78,11 +79,17 @@ func (s *Spec) validatePush() error {
 		return fmt.Errorf("push.contact: %q is not a mailto: or https: URL", p.Contact)
 	}
 	for _, service := range s.Push.Services {
-		if err := push.ValidateService(service); err != nil {
+		if err := cmp.Or(push.ValidateService(service), validateURLEndpoint(service)); err != nil {
 			return fmt.Errorf("push.services: %w", err)
 		}
 	}
+	gatewayIndexes := map[string]int{}
 	for index, gateway := range s.Push.Gateways {
+		address := normalizeAddress(gateway.Address.String())
+		if otherIndex, found := gatewayIndexes[address]; found {
+			return fmt.Errorf("push.gateway %d: address: %s is already used by gateway %d", index+1, address, otherIndex+1)
+		}
+		gatewayIndexes[address] = index
 		if err := s.checkServiceHost(gateway.Address, gateway.Host, "push tokens"); err != nil {
 			return fmt.Errorf("push.gateway %d: %w", index+1, err)
 		}
@@ -92,7 +99,7 @@ func (s *Spec) validatePush() error {
 
 // checkServiceHost keeps a service, which sees subject, off every host that sees phone addresses, regions or identities.
 func (s *Spec) checkServiceHost(address netip.AddrPort, hostName, subject string) error {
-	if !address.IsValid() || address.Addr().IsUnspecified() || address.Port() == 0 {
+	if ValidateAddress(address.String()) != nil {
 		return errors.New(`address: is not an IP address and port such as "192.0.2.9:7400"`)
 	}
 	hosts := canonicalizeHosts([]string{address.Addr().String(), hostName})

@@ -60,8 +60,12 @@ func (t *TURNServerSpec) validate() error {
 		return fmt.Errorf("urls: has %d entries, expected 1 to %d", len(t.URLs), maxTURNListLength)
 	}
 	for _, url := range t.URLs {
-		if _, err := topology.ParseTURNURL(url); err != nil {
+		endpoint, err := topology.ParseTURNURL(url)
+		if err != nil {
 			return fmt.Errorf("urls: %w", err)
+		}
+		if err := validateHost(endpoint.Host); err != nil {
+			return fmt.Errorf("urls: %q %w", url, err)
 		}
 	}
 	switch addresses := t.getServer().RelayAddresses; {
@@ -69,8 +73,8 @@ func (t *TURNServerSpec) validate() error {
 		return errors.New("relay_addresses: is required, because no URL has an IP address")
 	case len(addresses) > maxTURNListLength:
 		return fmt.Errorf("relay_addresses: has %d entries, the limit is %d", len(addresses), maxTURNListLength)
-	case slices.ContainsFunc(addresses, func(address netip.Addr) bool { return !address.IsValid() || address.IsUnspecified() }):
-		return errors.New("relay_addresses: has an empty or wildcard address")
+	case slices.ContainsFunc(addresses, func(address netip.Addr) bool { return validateHost(address.String()) != nil }):
+		return errors.New("relay_addresses: has an empty or wildcard address, or another that is not that of one host")
 	default:
 		return nil
 	}

@@ -4,11 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/netip"
 	"net/url"
-	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/vanterra/mist/internal/protocol/timing"
@@ -52,14 +49,7 @@ func (s *Spec) validateRouters() error {
 		if err := router.validate(); err != nil {
 			return fmt.Errorf("router %d (%q): %w", index+1, router.Name, err)
 		}
-		uniqueValues := []string{"name: " + router.Name}
-		if router.Address != "" {
-			uniqueValues = append(uniqueValues, "address: "+strings.ToLower(router.Address))
-		}
-		for _, address := range router.UDP {
-			uniqueValues = append(uniqueValues, "udp: "+address.String())
-		}
-		for _, value := range uniqueValues {
+		for _, value := range router.listUniqueValues() {
 			if owner, found := owners[value]; found {
 				return fmt.Errorf("router %d (%q): %s is already used by router %d", index+1, router.Name, value, owner+1)
 			}
@@ -67,6 +57,30 @@ func (s *Spec) validateRouters() error {
 		}
 	}
 	return nil
+}
+
+// listUniqueValues returns the name and the sockets, which no other key may repeat. A link listener has both a TCP and a UDP socket.
+func (r *RouterSpec) listUniqueValues() []string {
+	values := []string{"name: " + r.Name}
+	if r.Address != "" {
+		values = append(values, "UDP address: "+normalizeAddress(r.Address), "TCP address: "+normalizeAddress(r.Address))
+	}
+	for _, address := range r.UDP {
+		values = append(values, "UDP address: "+normalizeAddress(address.String()))
+	}
+	if r.getAdminHost() != "" {
+		values = append(values, "TCP address: "+normalizeAddress(r.AdminAddress))
+	}
+	return values
+}
+
+// getAdminHost returns "" for a loopback address, which is the end of a tunnel.
+func (r *RouterSpec) getAdminHost() string {
+	host, _, _ := net.SplitHostPort(r.AdminAddress)
+	if slices.Contains(canonicalizeHosts([]string{host}), "localhost") {
+		return ""
+	}
+	return host
 }
 
 func (r *RouterSpec) validate() error {
@@ -114,28 +128,14 @@ func (r *RouterSpec) validatePortal() error {
 			return fmt.Errorf("udp: %w", err)
 		}
 	}
-	if r.WebSocketURL != "" {
-		if parsed, err := url.Parse(r.WebSocketURL); err != nil || parsed.Scheme != "wss" || parsed.Hostname() == "" {
-			return fmt.Errorf(`websocket_url: %q is not a URL such as "wss://portal.example.org/"`, r.WebSocketURL)
-		}
+	if r.WebSocketURL == "" {
+		return nil
 	}
-	return nil
-}
-
-var hostNamePattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9._-]*$`)
-
-// ValidateAddress checks a host:port that others dial.
-func ValidateAddress(address string) error {
-	host, portText, splitErr := net.SplitHostPort(address)
-	ip, ipErr := netip.ParseAddr(host)
-	if splitErr != nil || ipErr != nil && !hostNamePattern.MatchString(host) {
-		return fmt.Errorf(`%q is not a host and port, such as "192.0.2.1:7400" or "[2001:db8::1]:7400"`, address)
+	if parsed, err := url.Parse(r.WebSocketURL); err != nil || parsed.Scheme != "wss" || parsed.Hostname() == "" || strings.ContainsAny(r.WebSocketURL, " *#") {
+		return fmt.Errorf(`websocket_url: %q is not a URL such as "wss://portal.example.org/"`, r.WebSocketURL)
 	}
-	if port, err := strconv.ParseUint(portText, 10, 16); err != nil || port == 0 {
-		return fmt.Errorf("%q has no port from 1 to 65535", address)
-	}
-	if ip.IsUnspecified() {
-		return fmt.Errorf("%q is a wildcard address, which nobody can dial", address)
+	if err := validateURLEndpoint(r.WebSocketURL); err != nil {
+		return fmt.Errorf("websocket_url: %w", err)
 	}
 	return nil
 }
@@ -212,26 +212,9 @@ func (r *RouterSpec) listHosts() []string {
 // listMachineHosts returns every name of the router's machine that the spec shows, in canonical form.
 func (r *RouterSpec) listMachineHosts() []string {
 	linkHost, _, _ := net.SplitHostPort(r.Address) // A portal has no address, and yields "".
-	hosts := []string{r.Host, linkHost}
-	adminHost, _, _ := net.SplitHostPort(r.AdminAddress)
-	if !slices.Contains(canonicalizeHosts([]string{adminHost}), "localhost") { // A loopback address is the end of a tunnel.
-		hosts = append(hosts, adminHost)
-	}
+	hosts := []string{r.Host, linkHost, r.getAdminHost()}
 	for _, address := range r.UDP {
 		hosts = append(hosts, address.Addr().String())
 	}
 	return canonicalizeHosts(hosts)
-}
-
-func canonicalizeHosts(hosts []string) []string {
-	for index, host := range hosts {
-		hosts[index] = strings.TrimSuffix(strings.ToLower(host), ".")
-		if ip, err := netip.ParseAddr(host); err == nil && ip.IsLoopback() {
-			hosts[index] = "localhost"
-		} else if err == nil {
-			hosts[index] = ip.Unmap().String()
-		}
-	}
-	slices.Sort(hosts)
-	return slices.DeleteFunc(slices.Compact(hosts), func(host string) bool { return host == "" })
 }
