@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -147,7 +148,7 @@ func (d Database) useFile(creationFlag int, options *bbolt.Options, use func(*bb
 	_, statErr := os.Stat(string(d))
 	options.Timeout = timing.IssuerLockTimeout
 	options.OpenFile = func(path string, flags int, mode os.FileMode) (_ *os.File, err error) {
-		underlying, err = os.OpenFile(path, flags&^os.O_CREATE|creationFlag, mode)
+		underlying, err = openFile(path, flags&^os.O_CREATE|creationFlag, mode)
 		return underlying, err
 	}
 	file, err := bbolt.Open(string(d), 0o600, options)
@@ -163,6 +164,27 @@ func (d Database) useFile(creationFlag int, options *bbolt.Options, use func(*bb
 		return fmt.Errorf("%w (%w)", errDamagedDatabase, err)
 	}
 	return err
+}
+
+// openFile gives a file that root creates to the owner of its directory, who runs the service. It creates none through a symbolic link.
+func openFile(path string, flags int, mode os.FileMode) (*os.File, error) {
+	if flags&os.O_CREATE == 0 || os.Geteuid() != 0 {
+		return os.OpenFile(path, flags, mode)
+	}
+	var directory unix.Stat_t
+	if err := unix.Stat(filepath.Dir(path), &directory); err != nil {
+		return nil, &os.PathError{Op: "stat", Path: filepath.Dir(path), Err: err}
+	}
+	file, err := os.OpenFile(path, flags|os.O_EXCL, mode)
+	if errors.Is(err, os.ErrExist) {
+		return os.OpenFile(path, flags&^os.O_CREATE, mode)
+	} else if err != nil {
+		return nil, err
+	}
+	if err := file.Chown(int(directory.Uid), int(directory.Gid)); err != nil {
+		return nil, errors.Join(err, file.Close(), os.Remove(path))
+	}
+	return file, nil
 }
 
 func (d Database) lockFile(creationFlag int, use func(*bbolt.DB) error) error {

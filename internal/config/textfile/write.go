@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/google/renameio/v2"
 )
@@ -33,6 +34,9 @@ func ReplacePrivate(path string, contents []byte, checkPrecondition func() error
 		return err
 	}
 	removeAbandonedFiles(directory, filepath.Base(path))
+	if err := keepOwner(file.File, directory, path); err != nil {
+		return err
+	}
 	if _, err := file.Write(contents); err != nil {
 		return err
 	}
@@ -40,6 +44,21 @@ func ReplacePrivate(path string, contents []byte, checkPrecondition func() error
 		return err
 	}
 	return directory.Sync()
+}
+
+// keepOwner leaves a file that root replaces readable for its user. That user must also own the directory, because anybody can
+// create a file in one such as /tmp.
+func keepOwner(replacement, directory *os.File, path string) error {
+	fileInfo, fileErr := os.Lstat(path)
+	directoryInfo, directoryErr := directory.Stat()
+	if os.Geteuid() != 0 || fileErr != nil || directoryErr != nil {
+		return directoryErr
+	}
+	owner := fileInfo.Sys().(*syscall.Stat_t)
+	if owner.Uid == 0 || owner.Uid != directoryInfo.Sys().(*syscall.Stat_t).Uid {
+		return nil
+	}
+	return replacement.Chown(int(owner.Uid), int(owner.Gid))
 }
 
 // minRandomDigits distinguishes the random suffix of a temporary file from a number or a date that a user has appended.
