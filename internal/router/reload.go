@@ -89,7 +89,7 @@ func (r *Router) reload(ctx context.Context) (err error) {
 		return err
 	}
 	if requiresRestart(previous.Config, next.Config) {
-		r.logger.Warn("changes to listen, source_address, data_directory and debug take effect after a restart")
+		r.logger.Warn("changes to listen, websocket_acme, source_address, data_directory and debug take effect after a restart")
 	}
 	return certificateErr
 }

@@ -198,9 +198,11 @@ func (r *Router) Run(ctx context.Context) error {
 		goroutines.Go(func() { r.serveAdmin(ctx) })
 	}
 	if r.sockets != nil {
-		goroutines.Go(func() {
-			r.sockets.ServeWebSocket(ctx, func() *tls.Certificate { return r.configuration.Load().webSocketCertificate })
-		})
+		manager := r.newACMEManager()
+		goroutines.Go(func() { r.sockets.ServeWebSocket(ctx, r.selectCertificate(manager)) })
+		if manager != nil {
+			goroutines.Go(func() { manager.Run(ctx) })
+		}
 	}
 	err := r.runLoop(ctx)
 	stop()

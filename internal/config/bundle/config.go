@@ -45,6 +45,8 @@ type Config struct {
 	// WebSocketTLS is the certificate of a portal's WebSocket listener. If it is empty, the listener
 	// presents a self-signed one that names nothing.
 	WebSocketTLS KeyPairFiles `toml:"websocket_tls,omitempty"`
+	// WebSocketACME obtains and renews that certificate instead.
+	WebSocketACME ACME `toml:"websocket_acme,omitempty"`
 }
 
 // Listen holds the local addresses of a router's listeners. An address that is not valid disables
@@ -81,6 +83,9 @@ func ReadConfig(path string) (Config, error) {
 	}
 	if (config.WebSocketTLS.CertificateFile == "") != (config.WebSocketTLS.KeyFile == "") {
 		return Config{}, fmt.Errorf("%s: websocket_tls: needs both certificate_file and key_file", path)
+	}
+	if err := config.validateACME(); err != nil {
+		return Config{}, fmt.Errorf("%s: %w", path, err)
 	}
 	if config.BundleDirectory == "" {
 		config.BundleDirectory = "."

@@ -69,7 +69,7 @@ func (b *Bundle) checkResources() error {
 	if b.View.Self.Level == topology.Lighthouse {
 		errs = append(errs, checkWritableDirectory("data_directory", config.DataDirectory))
 	}
-	return errors.Join(append(errs, checkWritableDirectory("bundle_directory", config.BundleDirectory))...)
+	return errors.Join(append(errs, b.checkACMEHost(), checkWritableDirectory("bundle_directory", config.BundleDirectory))...)
 }
 
 // checkLocalAddress binds an ephemeral port, because the running router may hold the configured one.

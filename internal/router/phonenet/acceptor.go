@@ -2,7 +2,6 @@ package phonenet
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"hash/maphash"
 	"net"
@@ -18,6 +17,7 @@ import (
 	"github.com/vanterra/mist/internal/core/metrics"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/router/erasure"
+	"github.com/vanterra/mist/internal/router/wss"
 )
 
 const (
@@ -90,7 +90,7 @@ func useDescriptor(file *os.File, operation func(descriptor int) error) error {
 }
 
 // serveConnections passes each established connection to adopt. It returns when ctx and every handshake have ended.
-func (a *acceptor) serveConnections(ctx context.Context, getCertificate func() *tls.Certificate, adopt func(establishedSocket)) {
+func (a *acceptor) serveConnections(ctx context.Context, selectCertificate wss.CertificateSelector, adopt func(establishedSocket)) {
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
 	context.AfterFunc(ctx, a.closeListeners)
@@ -106,7 +106,7 @@ func (a *acceptor) serveConnections(ctx context.Context, getCertificate func() *
 			a.addHandshake(h)
 			goroutines.Go(func() {
 				defer a.removeHandshake(h)
-				if h.establishSession(getCertificate(), adopt) != nil {
+				if h.establishSession(selectCertificate, adopt) != nil {
 					a.metrics.CountDrop("websocket_handshake_failed")
 				}
 			})

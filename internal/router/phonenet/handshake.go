@@ -2,7 +2,6 @@ package phonenet
 
 import (
 	"context"
-	"crypto/tls"
 	"io"
 	"os"
 	"time"
@@ -33,9 +32,9 @@ type establishedSocket struct {
 }
 
 // establishSession passes the result to adopt, and then erases it.
-func (h *handshake) establishSession(certificate *tls.Certificate, adopt func(establishedSocket)) error {
+func (h *handshake) establishSession(selectCertificate wss.CertificateSelector, adopt func(establishedSocket)) error {
 	defer h.socket.Close()
-	session, err := wss.Handshake(h.ctx, h.socket, certificate, h)
+	session, err := wss.Handshake(h.ctx, h.socket, selectCertificate, h)
 	if err != nil {
 		return err
 	}

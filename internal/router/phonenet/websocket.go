@@ -2,7 +2,6 @@ package phonenet
 
 import (
 	"context"
-	"crypto/tls"
 	"net/netip"
 	"sync"
 	"unsafe"
@@ -85,7 +84,7 @@ func (s *Sockets) ListenWebSocket(address netip.AddrPort) (err error) {
 
 // ServeWebSocket accepts phones until ctx ends, if there is a listener. One binary message is one packet.
 // Noise authenticates the portal, so TLS serves only to pass networks that allow nothing else.
-func (s *Sockets) ServeWebSocket(ctx context.Context, getCertificate func() *tls.Certificate) {
+func (s *Sockets) ServeWebSocket(ctx context.Context, selectCertificate wss.CertificateSelector) {
 	w := s.webSockets
 	if w == nil {
 		return
@@ -93,7 +92,7 @@ func (s *Sockets) ServeWebSocket(ctx context.Context, getCertificate func() *tls
 	var sweeper sync.WaitGroup
 	defer sweeper.Wait()
 	sweeper.Go(func() { w.runSweeps(ctx) })
-	w.acceptor.serveConnections(ctx, getCertificate, func(socket establishedSocket) {
+	w.acceptor.serveConnections(ctx, selectCertificate, func(socket establishedSocket) {
 		s.loop.Call(context.WithoutCancel(ctx), func() { w.adoptConnection(socket) })
 	})
 }

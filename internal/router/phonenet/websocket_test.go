@@ -90,7 +90,7 @@ func startPortal(t *testing.T, maxConnectionCount int) *testPortal {
 	var goroutines sync.WaitGroup
 	ctx := t.Context()
 	goroutines.Go(func() {
-		p.acceptor.serveConnections(ctx, func() *tls.Certificate { return certificate }, func(socket establishedSocket) {
+		p.acceptor.serveConnections(ctx, func(*tls.ClientHelloInfo) *tls.Certificate { return certificate }, func(socket establishedSocket) {
 			p.Call(ctx, func() { p.adoptConnection(socket) })
 		})
 	})

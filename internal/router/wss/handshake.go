@@ -9,6 +9,9 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
+
+	"golang.org/x/crypto/acme"
 
 	"github.com/vanterra/mist/internal/router/erasure"
 )
@@ -24,18 +27,33 @@ type Scheduler interface {
 	Release()
 }
 
+// CertificateSelector returns the certificate for a client. It must not block.
+type CertificateSelector func(hello *tls.ClientHelloInfo) *tls.Certificate
+
+// IsChallenge reports whether hello is that of a certificate authority which validates the portal's name (RFC 8737).
+func IsChallenge(hello *tls.ClientHelloInfo) bool {
+	return slices.Equal(hello.SupportedProtos, []string{acme.ALPNProto})
+}
+
 // Handshake runs the server's TLS 1.3 handshake. It reads nothing beyond the client's Finished, and
 // closes stream only if ctx ends. The copies of the secrets that crypto/tls leaves are all garbage.
-func Handshake(ctx context.Context, stream io.ReadWriteCloser, certificate *tls.Certificate, scheduler Scheduler) (*Session, error) {
+func Handshake(ctx context.Context, stream io.ReadWriteCloser, selectCertificate CertificateSelector, scheduler Scheduler) (*Session, error) {
 	session, transport := new(Session), &handshakeTransport{stream: stream, scheduler: scheduler}
-	connection := tls.Server(transport, &tls.Config{
-		MinVersion:   tls.VersionTLS13,
-		MaxVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{*certificate},
+	config := &tls.Config{
+		MinVersion: tls.VersionTLS13,
+		MaxVersion: tls.VersionTLS13,
 		// A ticket would let the portal link a phone's visits. It would also use a sequence number.
 		SessionTicketsDisabled: true,
 		KeyLogWriter:           secretWriter{session},
-	})
+	}
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		config.Certificates = []tls.Certificate{*selectCertificate(hello)}
+		if IsChallenge(hello) {
+			config.NextProtos = hello.SupportedProtos
+		}
+		return config, nil
+	}
+	connection := tls.Server(transport, config)
 	err := connection.HandshakeContext(ctx)
 	transport.release()
 	if transport.wasScheduled {

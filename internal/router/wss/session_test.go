@@ -49,7 +49,7 @@ func acceptClient(t *testing.T, startClient func(address string)) *echoServer {
 	certificate, err := NewAnonymousCertificate()
 	require.NoError(t, err)
 	server := &echoServer{socket: socket}
-	server.Session, err = Handshake(t.Context(), socket, certificate, server)
+	server.Session, err = Handshake(t.Context(), socket, func(*tls.ClientHelloInfo) *tls.Certificate { return certificate }, server)
 	require.NoError(t, err)
 	require.Zero(t, server.acquiredCount)
 	server.Start(server, new(Scratch))
