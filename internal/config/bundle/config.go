@@ -45,6 +45,8 @@ type Config struct {
 	// WebSocketTLS is the certificate of a portal's WebSocket listener. If it is empty, the listener
 	// presents a self-signed one that names nothing.
 	WebSocketTLS KeyPairFiles `toml:"websocket_tls,omitempty"`
+	// WebSocketACME obtains and renews that certificate instead.
+	WebSocketACME ACME `toml:"websocket_acme,omitempty"`
 }
 
 // Listen holds the local addresses of a router's listeners. An address that is not valid disables
@@ -82,6 +84,9 @@ func ReadConfig(path string) (Config, error) {
 	if (config.WebSocketTLS.CertificateFile == "") != (config.WebSocketTLS.KeyFile == "") {
 		return Config{}, fmt.Errorf("%s: websocket_tls: needs both certificate_file and key_file", path)
 	}
+	if err := config.validateACME(); err != nil {
+		return Config{}, fmt.Errorf("%s: %w", path, err)
+	}
 	if config.BundleDirectory == "" {
 		config.BundleDirectory = "."
 	}
@@ -108,6 +113,9 @@ func (l *Listen) validate(level topology.Level) error {
 	for index, current := range listeners {
 		if current.address.Port() == 0 {
 			return fmt.Errorf("%s: %s has no port from 1 to 65535", current.key, current.address)
+		}
+		if current.address.Addr().IsMulticast() {
+			return fmt.Errorf("%s: %s is a multicast address, expected one of this host", current.key, current.address)
 		}
 		if other := slices.IndexFunc(listeners[:index], current.overlaps); other >= 0 {
 			return fmt.Errorf("%s: %s overlaps %s of %s", current.key, current.address, listeners[other].address, listeners[other].key)
@@ -136,6 +144,6 @@ func (l listener) overlaps(other listener) bool {
 }
 
 func (l listener) covers(other listener) bool {
-	own, otherIP := l.address.Addr(), other.address.Addr()
+	own, otherIP := l.address.Addr().Unmap(), other.address.Addr().Unmap()
 	return own == otherIP || own.IsUnspecified() && (l.protocol == "tcp" || canExchangePackets(own, otherIP))
 }
