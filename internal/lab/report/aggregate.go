@@ -35,11 +35,15 @@ func isMissed(call *replay.Call) bool {
 	return call.IsMarked && !hasRungBy(call, getRingLimit(call, RingDeadline))
 }
 
+func hasRungWithinLateDeadline(call *replay.Call) bool {
+	return hasRungBy(call, call.Times[replay.Start]+lateRingDeadline)
+}
+
 func (t *tally) addCall(call *replay.Call) {
 	t.attempts++
 	t.eligible += int(countIf(call.IsMarked))
 	t.missed += int(countIf(isMissed(call)))
-	t.lateMissed += int(countIf(call.IsMarked && !hasRungBy(call, call.Times[replay.Start]+lateRingDeadline)))
+	t.lateMissed += int(countIf(call.IsMarked && !hasRungWithinLateDeadline(call)))
 	if call.Has(replay.Ringback) {
 		t.postDialDelays = append(t.postDialDelays, call.Times[replay.Ringback]-call.Times[replay.Start])
 	}
@@ -168,7 +172,7 @@ func (b *Builder) summarizeCalls(index int, calls []*replay.Call) Phase {
 	var total tally
 	var missed []*replay.Call
 	var ringDelays, busyDelays []time.Duration
-	reasons := make(map[string]int)
+	reasons, lateMissReasons := make(map[string]int), make(map[string]int)
 	for _, call := range calls {
 		total.addCall(call)
 		reasons[b.formatResult(call)]++
@@ -178,13 +182,16 @@ func (b *Builder) summarizeCalls(index int, calls []*replay.Call) Phase {
 		if call.Outcome == history.Busy && call.Reason != history.ReasonCalleeBusy {
 			busyDelays = append(busyDelays, call.Times[replay.Outcome]-call.Times[replay.Start])
 		}
+		if call.IsMarked && !hasRungWithinLateDeadline(call) {
+			lateMissReasons[b.formatResult(call)]++
+		}
 		if isMissed(call) {
 			missed = append(missed, call)
 		}
 	}
 	phase := Phase{
 		Name: record.name, StartSeconds: (record.start - b.getOrigin()).Seconds(), DurationSeconds: duration.Seconds(),
-		Attempts: total.attempts, Outcomes: total.outcomes, Reasons: reasons, RingFigures: b.computeRingFigures(index, calls),
+		Attempts: total.attempts, Outcomes: total.outcomes, Reasons: reasons, LateMissReasons: lateMissReasons, RingFigures: b.computeRingFigures(index, calls),
 		PostDialMilliseconds: computePercentiles(total.postDialDelays),
 		RingMilliseconds:     computePercentiles(ringDelays), RefusalMilliseconds: computePercentiles(busyDelays),
 		Misses: b.sampleMisses(missed),

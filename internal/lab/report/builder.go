@@ -39,6 +39,7 @@ type phaseRecord struct {
 	registrationDelays                       []time.Duration
 	slowestLogin                             time.Duration
 	pushCount, awakePushCount, lostPushCount int
+	droppedReportCount                       int
 }
 
 // NewBuilder returns a Builder for events that refer to symbols.
@@ -69,6 +70,8 @@ func (b *Builder) Observe(event *history.Event) {
 		b.countRegistration(event)
 	case history.KindPush, history.KindPushLost:
 		b.observePush(event)
+	case history.KindReportsDropped:
+		b.phases[len(b.phases)-1].droppedReportCount += int(event.Count)
 	default:
 	}
 	call, isRepeated := b.state.Apply(event)

@@ -9,7 +9,8 @@
 //   - attempts, outcomes, reasons: The attempts that started in the phase, and how they ended
 //   - skipped: Arrivals and redials that found no idle caller
 //   - ring_success, worst_window_ring_success: See docs/promises.md
-//   - ring_success_20s: The share of the eligible attempts with a ring and a ringback within 20 s of the tap
+//   - ring_success_20s: The share of the eligible attempts with a ring and a ringback within 20 s of the tap.
+//     miss_reasons_20s counts the others by their outcome
 //   - regions: The same figures for the attempts with a party in the largest region, for all others, and for each
 //     region
 //   - slowest_login_ms: The longest wait of a login that started in the phase, acknowledged or not
@@ -24,6 +25,8 @@
 //     attempt, post_dial_less_push_ms and ring_less_push_ms
 //   - handsets.killed: The attempts to killed phones, their ring_success, ring_success_20s and misses, and how many
 //     were rung, missed (reported) or lost
+//   - handsets.unreported: The attempts that neither rang nor were reported, by their outcome. dropped_reports counts
+//     the records that full inboxes dropped, in the phase in which their phones learned of that
 //   - push_gateway_cpu_seconds: The CPU time of the gateways that the simulator started
 //   - cohorts: Ring success and delay, separately for the attempts that the workload targets
 //   - generator: The simulator's own CPU time, memory, lag and socket drops, its proxy's errors, and flood_packets

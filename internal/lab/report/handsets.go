@@ -22,6 +22,10 @@ type Handsets struct {
 	PostDialMilliseconds Percentiles    `json:"post_dial_less_push_ms"`
 	RingMilliseconds     Percentiles    `json:"ring_less_push_ms"`
 	Killed               KilledAttempts `json:"killed"`
+	// Unreported counts by "outcome/reason" the attempts to any callee that neither rang nor were reported.
+	Unreported map[string]int `json:"unreported,omitempty"`
+	// DroppedReports is the sum of the counts that phones got in the phase in place of reports.
+	DroppedReports int `json:"dropped_reports"`
 }
 
 // KilledAttempts describes the attempts that would be eligible if their callee had not been killed.
@@ -39,7 +43,7 @@ type KilledAttempts struct {
 }
 
 func (b *Builder) summarizeHandsets(record *phaseRecord, calls []*replay.Call) *Handsets {
-	handsets := &Handsets{Pushes: record.pushCount, AwakePushes: record.awakePushCount, LostPushes: record.lostPushCount}
+	handsets := &Handsets{Pushes: record.pushCount, AwakePushes: record.awakePushCount, LostPushes: record.lostPushCount, DroppedReports: record.droppedReportCount}
 	var ringbackDelays, ringDelays []time.Duration
 	var killedCalls []*replay.Call
 	for _, call := range calls {
@@ -60,8 +64,22 @@ func (b *Builder) summarizeHandsets(record *phaseRecord, calls []*replay.Call) *
 		return nil
 	}
 	handsets.PostDialMilliseconds, handsets.RingMilliseconds = computePercentiles(ringbackDelays), computePercentiles(ringDelays)
-	handsets.Killed = b.summarizeKilled(killedCalls)
+	handsets.Killed, handsets.Unreported = b.summarizeKilled(killedCalls), b.countUnreported(calls)
 	return handsets
+}
+
+// countUnreported returns nil if every attempt has rung or has been reported.
+func (b *Builder) countUnreported(calls []*replay.Call) (counts map[string]int) {
+	for _, call := range calls {
+		if call.Has(replay.Ring) || call.Has(replay.Missed) {
+			continue
+		}
+		if counts == nil {
+			counts = make(map[string]int)
+		}
+		counts[b.formatResult(call)]++
+	}
+	return counts
 }
 
 func (b *Builder) summarizeKilled(calls []*replay.Call) KilledAttempts {
@@ -72,7 +90,7 @@ func (b *Builder) summarizeKilled(calls []*replay.Call) KilledAttempts {
 		if !hasRungBy(call, getRingLimit(call, killedRingDeadline)) {
 			misses = append(misses, call)
 		}
-		lateMissCount += int(countIf(!hasRungBy(call, call.Times[replay.Start]+lateRingDeadline)))
+		lateMissCount += int(countIf(!hasRungWithinLateDeadline(call)))
 		switch {
 		case call.Has(replay.Ring):
 			killed.Rung++

@@ -41,6 +41,8 @@ type Phase struct {
 	// Reasons counts the attempts by "outcome/reason".
 	Reasons map[string]int `json:"reasons,omitempty"`
 	RingFigures
+	// LateMissReasons counts by "outcome/reason" the attempts that RingFigures.LateRingSuccess misses.
+	LateMissReasons map[string]int `json:"miss_reasons_20s,omitempty"`
 	// SlowestLoginMilliseconds is the longest wait of a login that started in the phase. One that is never
 	// acknowledged waits until its phone powers off, its identity logs in again or the history ends.
 	SlowestLoginMilliseconds float64     `json:"slowest_login_ms"`

@@ -108,6 +108,7 @@ func (w *worker) handleRing(device *device, key callKey, event *phone.Event) {
 	}
 	w.calls[key] = call{token: token, side: history.Callee, startTime: w.now}
 	w.endNotice(device.user, key.id)
+	delete(w.unsettledAttempts, key.id)
 	w.recordDeviceEvent(device, history.Event{Kind: history.KindRing, Call: token.Call, Version: event.Version})
 	device.phone.AcknowledgeCall(w.now, key.id)
 	switch plan := w.getPlan(token); plan.Response {

@@ -49,7 +49,7 @@ func (w *worker) updateLinger(device *device) {
 func (w *worker) endLinger(due clock.Time, device *device) {
 	switch {
 	case due != device.lingerEnd:
-	case !w.isInSetup() && w.random.Float64() < w.load.Handset.Kill:
+	case !w.isInSetup() && w.collection.startTime == 0 && w.random.Float64() < w.load.Handset.Kill:
 		w.disruptionTimes[w.users[device.user].identity].Store(int64(w.now))
 		w.endProcess(device, history.KindKilled)
 	default:

@@ -57,8 +57,25 @@ func TestKilledPhonesAreWoken(t *testing.T) {
 	result := runWithoutViolation(t, newOptions(t, routers, workloadText))
 	require.Equal(t, 150, result.Check.RollCallIdentityCount)
 	killed := result.Report.RollCall.Handsets.Killed
-	require.Positive(t, killed.Rung+killed.Missed)
+	require.Positive(t, killed.Attempts)
+	require.Equal(t, killed.Attempts, killed.Rung)
 	require.Positive(t, result.Report.Phases[0].PushGatewayCPUSeconds)
+}
+
+func TestAbsentPhonesFetchTheirReportsAfterTheRollCall(t *testing.T) {
+	t.Parallel()
+	routers := clustertest.Start(t, cluster.Options{PushServices: []string{cluster.SimulatedPushService}})
+	phase := runWithoutViolation(t, newOptions(t, routers, `
+seed = 1
+phones = 100
+population = {offline = 0.5}
+callee = {ring_time = "100ms", hold_time = "300ms"}
+caller = {timeout = "5s", cancel = 0}
+handset = {sleep = 0.8, linger = "300ms", push_delay = "50ms", push_jitter = "50ms", push_loss = 0.3}
+phase = [{duration = "3s", calls_per_second = 15, roam_per_minute = 0}]`)).Report.Phases[0]
+	require.Positive(t, phase.Handsets.LostPushes)
+	require.Greater(t, phase.Outcomes.TimedOut, phase.Attempts/4, "half of the callees are off")
+	require.Zero(t, phase.Handsets.Unreported["timed_out/timeout"])
 }
 
 func TestSleepingPhonesNeedSimulatedPushServices(t *testing.T) {

@@ -136,7 +136,7 @@ func (w *worker) attributePush(userIndex uint32) (calls []uint64) {
 	return calls
 }
 
-// deliverPush loses the share handset.push_loss. A push that arrives also lists the attempts that await their ring without a push of their own.
+// deliverPush loses the share handset.push_loss before the roll call. A push that arrives also lists the attempts that await their ring without a push of their own.
 func (w *worker) deliverPush(device *device, number uint32) {
 	delivered := w.delayedPushes[number]
 	delete(w.delayedPushes, number)
@@ -144,8 +144,9 @@ func (w *worker) deliverPush(device *device, number uint32) {
 	recordPush := func(kind history.Kind) {
 		w.recordEvent(history.Event{Kind: kind, Identity: user.identity, Calls: w.recorder.symbols.AddCalls(delivered.calls), Delay: delivered.delay})
 	}
-	// The push service is outside every country.
-	if w.random.Float64() < w.load.Handset.PushLoss || w.borders.isCut(user.country) {
+	// The roll call tests the bindings, which the loss of all pushes of an attempt would hide. The push service is
+	// outside every country.
+	if w.rollCall.startTime == 0 && w.random.Float64() < w.load.Handset.PushLoss || w.borders.isCut(user.country) {
 		recordPush(history.KindPushLost)
 		return
 	}
@@ -180,6 +181,7 @@ func (w *world) dispatchNotice(notice attemptNotice) {
 			owner.endNotice(location.user, notice.ID)
 			return
 		}
+		owner.unsettledAttempts[notice.ID] = location.user
 		owner.notices[location.user] = append(owner.notices[location.user], incomingAttempt{attemptNotice: notice})
 		*owner.timers.Add(owner.now.Add(noticeLifetime)) = timer{kind: timerExpireNotice, key: callKey{device: location.user}}
 	})

@@ -38,6 +38,7 @@ func (i *attemptIndex) find(id phone.CallID) (indexedAttempt, bool) {
 // handleReport shows a call report and then acknowledges it, as an application does.
 func (w *worker) handleReport(device *device, event *phone.Event) {
 	defer device.phone.AcknowledgeCall(w.now, event.Call)
+	delete(w.unsettledAttempts, event.Call)
 	callee := w.users[device.user].identity
 	if _, isInProgress := w.calls[callKey{event.Call, device.phone.GetIndex()}]; isInProgress {
 		w.addViolation("identity %d got a report of a call in progress", callee)

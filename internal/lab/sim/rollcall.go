@@ -59,17 +59,23 @@ func (w *worker) continueRollCall() bool {
 }
 
 // mayStartRollCallAttempt follows the routers' capacity. The push service's delay hides their queues, so
-// sleeping phones are called at a fixed rate: half of the workload's highest, because each attempt wakes two.
+// sleeping phones are called at a fixed rate.
 func (w *worker) mayStartRollCallAttempt() bool {
 	r, share := &w.rollCall, 1/float64(w.workerCount*w.shardCount)
 	if w.load.Handset.Sleep == 0 {
 		return r.pacer.admit(r.inFlightCount - int(w.now.Sub(r.lastRefusal).Seconds()*rollCallGrowth*share))
 	}
+	return float64(r.startedCount) <= w.now.Sub(r.startTime).Seconds()*w.getWakeRate()
+}
+
+// getWakeRate returns how many sleeping phones the worker may call or start each second. It is the worker's share of
+// half of the workload's highest rate, because each attempt wakes two.
+func (w *world) getWakeRate() float64 {
 	rate := minSleeperRollCallRate
 	for _, phase := range w.load.Phases {
 		rate = max(rate, phase.CallsPerSecond/2)
 	}
-	return float64(r.startedCount) <= w.now.Sub(r.startTime).Seconds()*rate*share
+	return rate / float64(w.workerCount*w.shardCount)
 }
 
 // inviteUser starts an attempt, unless the callee is in a call or no caller is idle.

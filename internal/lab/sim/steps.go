@@ -216,6 +216,9 @@ func (c *controller) runRollCall(ctx context.Context) error {
 			}
 		})
 	}
+	if err := c.collectReports(ctx); err != nil {
+		return err
+	}
 	_, err = c.waitForShards(ctx)
 	return err
 }

@@ -62,6 +62,8 @@ type worker struct {
 	callers, hotCallers population.Distribution
 	// notices holds the recent attempts to each user, oldest first.
 	notices map[uint32][]incomingAttempt
+	// unsettledAttempts holds the callee of each announced attempt that has neither rung nor been reported.
+	unsettledAttempts map[phone.CallID]uint32
 	// delayedPushes is keyed by the value that pushCount had for each.
 	delayedPushes map[uint32]delayedPush
 	pushCount     uint32
@@ -70,6 +72,7 @@ type worker struct {
 	generators []generator
 	isDraining bool
 	rollCall   rollCall
+	collection collection
 
 	// departureTimes holds, by address number from 1, when the address fell silent, or zero.
 	departureTimes []clock.Time
@@ -88,7 +91,7 @@ func newWorker(world *world, index int, identities []history.Identity) (*worker,
 		world: world, index: index, socket: socket, directory: world.initialDirectory,
 		random:   population.NewRandom(world.load.Seed, population.StreamWorker, uint64(index*world.shardCount+world.shardIndex)),
 		commands: make(chan func(), 1), timers: wheel.New[timer](clock.Now()), calls: make(map[callKey]call),
-		notices: make(map[uint32][]incomingAttempt), delayedPushes: make(map[uint32]delayedPush),
+		notices: make(map[uint32][]incomingAttempt), delayedPushes: make(map[uint32]delayedPush), unsettledAttempts: make(map[phone.CallID]uint32),
 	}
 	if err := w.inbox.open(); err != nil {
 		socket.Close()
@@ -195,7 +198,7 @@ func (w *worker) serveTimers() bool {
 // startWork starts one batch of each kind of work, and reports whether it could start more at once.
 func (w *worker) startWork() bool {
 	w.runGenerators()
-	return w.continueSetup() || w.continueRollCall()
+	return w.continueSetup() || w.continueRollCall() || w.continueCollection()
 }
 
 // publishEvents hands the buffered events to the recorder. No later event may precede watermark.

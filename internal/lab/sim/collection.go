@@ -1,0 +1,68 @@
+package sim
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/vanterra/mist/internal/protocol/clock"
+)
+
+// collection is the progress of a worker's part of the last step of a run with sleeping phones. Every callee of an
+// attempt that has neither rung nor been reported starts its application, so that the history shows whether its
+// record was lost or was only waiting.
+type collection struct {
+	// userIndexes holds those callees. The first startedCount have started their applications.
+	userIndexes  []uint32
+	startedCount int
+	// startTime is zero before the step.
+	startTime clock.Time
+}
+
+func (c *controller) collectReports(ctx context.Context) error {
+	c.runOnWorkers(func(w *worker) {
+		w.collection = collection{userIndexes: slices.Compact(slices.Sorted(maps.Values(w.unsettledAttempts))), startTime: w.now}
+	})
+	remaining, err := c.waitUntilZero(ctx, "phones to fetch their reports", stallTimeout, (*worker).countFetchingPhones)
+	if err == nil && remaining > 0 {
+		c.runOnWorkers(func(w *worker) {
+			for range w.countFetchingPhones() {
+				w.addViolation("a phone has not fetched its reports after the roll call")
+			}
+		})
+	}
+	return err
+}
+
+// continueCollection starts applications, and reports whether it could start more at once.
+func (w *worker) continueCollection() bool {
+	c := &w.collection
+	for range startBatchSize {
+		if c.startedCount == len(c.userIndexes) || float64(c.startedCount) > w.now.Sub(c.startTime).Seconds()*w.getWakeRate() {
+			return false
+		}
+		deviceIndex := w.users[c.userIndexes[c.startedCount]].active
+		c.startedCount++
+		w.now = clock.Now()
+		if device := w.devices[deviceIndex]; device.isPowered {
+			device.requestTime = w.now
+			w.handlePush(device)
+			w.processDeviceEvents(device)
+		} else {
+			w.bootDevice(deviceIndex)
+			w.logIn(device)
+		}
+	}
+	return true
+}
+
+// countFetchingPhones waits for the suspension of a phone that sleeps, which shows the checker that its fetch is complete.
+func (w *worker) countFetchingPhones() int {
+	count := len(w.collection.userIndexes) - w.collection.startedCount
+	for _, userIndex := range w.collection.userIndexes[:w.collection.startedCount] {
+		user := &w.users[userIndex]
+		device := w.devices[user.active]
+		count += boolToInt(device.isRunning() && (user.isSleeper || device.requestTime != 0 || !device.phone.IsInboxSynchronized()))
+	}
+	return count
+}
