@@ -70,9 +70,11 @@ func TestBurstLeavesNoRingAfterBusy(t *testing.T) {
 func loseResponsesDuringBurst(t *testing.T) (*simnet.Network, []*simnet.Call) {
 	t.Helper()
 	network, _, placeCalls := startBurst(t, 0, false)
-	network.Drop(simnet.AtHop(simnet.PortalToRelay), isInCall).Limit(20)
+	// No phone is the origin of a message that follows a commit, which is a RINGING or a grant here.
+	lost := network.Drop(simnet.AtHop(simnet.LighthouseToSpine), isInCall, func(message *simnet.Message) bool { return message.Origin == nil }).Limit(80)
 	calls := placeCalls()
 	network.Run(2 * time.Second)
+	require.Len(t, lost.Messages, 80)
 	return network, calls
 }
 

@@ -10,7 +10,7 @@ import (
 	"github.com/vanterra/mist/internal/lab/simnet"
 )
 
-// fillCallMemory rings callee more often than it can remember, within one timing.SavedCallTimeStep.
+// fillCallMemory rings callee 520 times in half a minute.
 func fillCallMemory(t *testing.T, network *simnet.Network, callee *simnet.Phone) (callers []*simnet.Phone) {
 	t.Helper()
 	for index := range 10 {
