@@ -296,7 +296,8 @@ func TestSleepingCallee(t *testing.T) {
 			require.Equal(t, test.eligible, phase.Eligible)
 			require.Len(t, phase.Misses, test.eligible-test.rings)
 			figures := cmp.Or(phase.Handsets, new(report.Handsets)).Killed
-			require.Equal(t, test.killed, killedCounts{figures.Attempts, int(figures.RingSuccess * float64(figures.Attempts)), figures.Rung, figures.Missed, figures.Lost})
+			actual := killedCounts{figures.Attempts, int(figures.RingSuccess * float64(figures.Attempts)), figures.Rung, figures.Missed, figures.Lost}
+			require.Equal(t, test.killed, actual)
 		})
 	}
 }
