@@ -5,6 +5,7 @@ import (
 
 	"github.com/vanterra/mist/internal/config/bundle"
 	"github.com/vanterra/mist/internal/core/lighthouse"
+	"github.com/vanterra/mist/internal/core/lighthouse/inbox"
 	"github.com/vanterra/mist/internal/core/lighthouse/registry"
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/core/portal"
@@ -76,6 +77,9 @@ func (r *Router) createLighthouse(loaded *bundle.Bundle, environment node.Enviro
 	if err != nil {
 		return fmt.Errorf("data_directory %s: %w", loaded.Config.DataDirectory, err)
 	}
+	inboxLimits := inbox.DefaultLimits
+	inboxLimits.Retention = loaded.Config.GetRecordRetention()
+	replica.SetInboxLimits(inboxLimits)
 	replica.SetMajorityClock(r.wallClock.readMajorityTime)
 	core := lighthouse.New(environment, loaded.View, &r.keyring, replica)
 	r.attachPushSockets(core, loaded.Config.SourceAddress)

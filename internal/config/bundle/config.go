@@ -7,8 +7,10 @@ import (
 	"net/netip"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/vanterra/mist/internal/config/tomlfile"
+	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
@@ -27,14 +29,18 @@ const (
 	AcceptedFile = "router.accepted"
 )
 
+const maxRecordRetentionDays = 365
+
 // Config is a router's configuration file: the settings that its host's operator chooses. After
 // [ReadConfig], no path is relative to the file any longer.
 type Config struct {
 	// BundleDirectory holds KeyFile, InstalledFile and UpdateFile. The default is the file's directory.
 	BundleDirectory string `toml:"bundle_directory,omitempty"`
-	// DataDirectory holds a lighthouse's bindings. The default is "data".
+	// DataDirectory holds a lighthouse's bindings and call records. The default is "data".
 	DataDirectory string     `toml:"data_directory"`
 	LogLevel      slog.Level `toml:"log_level"`
+	// RecordRetentionDays is how long a lighthouse keeps a call record that no phone acknowledges. It is nil for the default.
+	RecordRetentionDays *int `toml:"record_retention_days,omitempty"`
 	// Debug enables /debug/pprof, the runtime's crash reports and core dumps, which help to find a bug.
 	// It is off because all three can reveal phones' data; turn it on only in a test network. See
 	// journal/router-process.md.
@@ -87,6 +93,9 @@ func ReadConfig(path string) (Config, error) {
 	if err := config.validateACME(); err != nil {
 		return Config{}, fmt.Errorf("%s: %w", path, err)
 	}
+	if days := config.RecordRetentionDays; days != nil && (*days < 1 || *days > maxRecordRetentionDays) {
+		return Config{}, fmt.Errorf("%s: record_retention_days: %d is not from 1 to %d", path, *days, maxRecordRetentionDays)
+	}
 	if config.BundleDirectory == "" {
 		config.BundleDirectory = "."
 	}
@@ -96,6 +105,14 @@ func ReadConfig(path string) (Config, error) {
 		}
 	}
 	return config, nil
+}
+
+// GetRecordRetention returns RecordRetentionDays as a duration, or the default.
+func (c *Config) GetRecordRetention() time.Duration {
+	if c.RecordRetentionDays == nil {
+		return timing.DefaultRecordRetention
+	}
+	return time.Duration(*c.RecordRetentionDays) * 24 * time.Hour
 }
 
 func (l *Listen) validate(level topology.Level) error {
