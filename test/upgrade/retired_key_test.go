@@ -12,8 +12,10 @@ func TestUpgradeFrom569f4cbEndsTheMembershipsOfARetiredKey(t *testing.T) {
 	t.Parallel()
 	oldBinary, _ := buildRelease(t, "569f4cb")
 	d, newBinary := newDeployment(t, oldBinary), clustertest.BuildBinary(t)
+	service := d.listPushGateway()
 	d.createMembers()
 	bob := d.logIn("bob")
+	subscription := subscribePhone(bob, service)
 	for index, stage := range []string{"add", "activate", "retire"} {
 		d.runMist("authority", "rotate", stage)
 		d.publishUpdate(3 + index)
@@ -25,18 +27,12 @@ func TestUpgradeFrom569f4cbEndsTheMembershipsOfARetiredKey(t *testing.T) {
 	alice := d.logIn("alice")
 	completeCall(alice, "bob", func() *localphonetest.Process { return bob })
 	alice.Stop()
-	suspendWithoutPush(bob)
+	suspendPhone(bob, subscription)
 	d.upgradeServers(newBinary, 5)
-	suspendWithoutPush(d.logIn("bob"))
+	suspendPhone(d.logIn("bob"), subscription)
 
 	d.runMist("authority", "rotate-keys", "add", "--all")
 	d.publishUpdate(6)
 	d.startPhone("bob").WaitForLine(`"reason":"denied"`)
 	d.logIn("alice")
-}
-
-func suspendWithoutPush(phone *localphonetest.Process) {
-	phone.WriteLine(`{"command":"suspend"}`)
-	phone.WaitForLine(`"state":"suspended"`)
-	phone.Stop()
 }

@@ -162,21 +162,30 @@ func suspendPhone(phone *localphonetest.Process, subscription *pushtest.Subscrip
 	phone.Stop()
 }
 
+// listPushGateway returns the gateway's push service.
+func (d *deployment) listPushGateway() *pushtest.Service {
+	service := pushtest.Start(d.t)
+	d.topology += fmt.Sprintf("[push]\nservices = [%q]\ncontact = \"mailto:operator@example.org\"\n[[push.gateway]]\naddress = %q\n", service.URL, drawEndpoint())
+	d.servers = append(d.servers, []string{"push-gateway", "--config", d.getPath("push-gateway.json")})
+	return service
+}
+
+func subscribePhone(phone *localphonetest.Process, service *pushtest.Service) *pushtest.Subscription {
+	phone.WriteLine(`{"command":"vapid-key"}`)
+	return service.Subscribe(phone.WaitForLine(`"key":"([^"]+)"`)[1])
+}
+
 // createServices is createMembers for a network with TURN, an issuer and a push gateway. It adds Carol, who is suspended.
 func (d *deployment) createServices() (m members, invitationCode string, subscription *pushtest.Subscription) {
-	service := pushtest.Start(d.t)
-	startTURNServer := d.listTURNServer()
-	d.topology += fmt.Sprintf("[issuer]\naddress = %q\n[push]\nservices = [%q]\ncontact = \"mailto:operator@example.org\"\n[[push.gateway]]\naddress = %q\n",
-		drawEndpoint(), service.URL, drawEndpoint())
-	d.servers = append(d.servers, []string{"push-gateway", "--config", d.getPath("push-gateway.json")},
-		[]string{"issuer", "serve", "--config", d.getPath("issuer.json"), "--database", d.getPath("issuer.db")})
+	startTURNServer, service := d.listTURNServer(), d.listPushGateway()
+	d.topology += fmt.Sprintf("[issuer]\naddress = %q\n", drawEndpoint())
+	d.servers = append(d.servers, []string{"issuer", "serve", "--config", d.getPath("issuer.json"), "--database", d.getPath("issuer.db")})
 	m = d.createMembers(startTURNServer)
 	invitationCode = strings.Fields(d.runMist("issuer", "invite", "Dave"))[0]
 	d.runPhone("alice", "add", "Carol", d.admitMember("carol"))
 	d.runPhone("carol", "add", "Alice", m.aliceAddress)
 	carol := d.logIn("carol")
-	carol.WriteLine(`{"command":"vapid-key"}`)
-	subscription = service.Subscribe(carol.WaitForLine(`"key":"([^"]+)"`)[1])
+	subscription = subscribePhone(carol, service)
 	suspendPhone(carol, subscription)
 	return m, invitationCode, subscription
 }
