@@ -75,4 +75,16 @@ first test, and a change after the release by `TestNoChangeFollowsTheReleaseOfIt
 
 ## Cost
 
-COST
+One run each, on four vCPUs of a host with a load average of 40 to 60:
+
+| | |
+| --- | --- |
+| Applying a claim or an acknowledgment, with its encoding and the sweeps (`BenchmarkApplyChange`) | 2.7 µs |
+| Commits for 2,000 changes a second (`TestChangesShareTheCommitsOfLogins`) | at most 40 a second, as for logins alone |
+| Heap of 512,000 records with 488 MiB of data (`BenchmarkFullInboxes`) | 851 MiB, with fragmentation |
+| Their checkpoint, with 160,000 bindings and push tokens | 671 MiB in 9 s alone, and in 21 s with three members on one disk |
+| A garbage collection of that heap on two processors | 188 ms |
+| Resident memory of a router on that data | 1,028 MiB after the start, 1,564 MiB at most |
+
+The checkpoint's timer still depends only on the number of bindings, so that inboxes do not delay the erasure of earlier routes. Full
+inboxes thus cost about 2 MiB/s of writes.
