@@ -161,9 +161,12 @@ func (c *Call) GetPeerSilence() (isSilent bool, changed <-chan struct{}) {
 }
 
 // Acknowledge tells the network that the application has an incoming call, so that no later login reports it. It is needed only
-// with Options.DeferAcknowledgment, and every method that answers, confirms or ends the call includes it.
+// with Options.DeferAcknowledgment, and is valid after the end of the call too. Answer includes it.
 func (c *Call) Acknowledge() error {
-	return c.runOperation(func(*phone.Phone, clock.Time, phone.CallID) error { return nil })
+	return c.phone.runStep(func(now clock.Time) error {
+		c.phone.core.AcknowledgeCall(now, c.id)
+		return nil
+	})
 }
 
 // ConfirmRinging tells the caller that an incoming call rings. It has no effect unless
@@ -234,8 +237,5 @@ func (c *Call) HangUp(ctx context.Context) error {
 }
 
 func (c *Call) runOperation(operation func(*phone.Phone, clock.Time, phone.CallID) error) error {
-	return c.phone.runStep(func(now clock.Time) error {
-		c.phone.core.AcknowledgeCall(now, c.id)
-		return operation(&c.phone.core, now, c.id)
-	})
+	return c.phone.runStep(func(now clock.Time) error { return operation(&c.phone.core, now, c.id) })
 }

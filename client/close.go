@@ -28,9 +28,8 @@ func (p *Phone) closeWithCause(cause error) (err error) {
 		}
 		p.hangUpAll(hangupTimeout)
 		p.waitForShutdown(shutdownTimeout)
-		_ = p.runStep(func(clock.Time) error {
-			p.goOffline(cause)
-			p.store.saveHeldVersion(p.core.GetHeldVersion()) // No event has reported the commit of StartShutdown.
+		_ = p.runStep(func(now clock.Time) error {
+			p.lifecycle.Stop(now, cause)
 			p.isClosed = true
 			if p.wipeTimer != nil {
 				p.wipeTimer.Stop()
@@ -68,7 +67,6 @@ func (p *Phone) waitForShutdown(timeout time.Duration) {
 	_ = p.runStep(func(now clock.Time) error {
 		p.core.EndCalls(now, phone.ReasonPowerOff) // A call may have started during hangUpAll.
 		p.core.StartShutdown(now)
-		p.isShuttingDown = true
 		return nil
 	})
 	p.waitWhilePending(context.Background(), timeout, func(now clock.Time) bool {

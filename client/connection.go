@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/vanterra/mist/client/internal/transport"
+	"github.com/vanterra/mist/internal/core/phone/lifecycle"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
@@ -25,8 +26,10 @@ type connection struct {
 	routeTime clock.Time
 	// cancelSearch ends the running search for a route. It is nil if none runs.
 	cancelSearch context.CancelFunc
-	// isLoginPending means that the core logs in, with takeover, once a search has found a route.
-	isLoginPending, takeover bool
+	// regionName and transportName describe the latest route for the Status, also while the phone looks for the next.
+	regionName, transportName string
+	// searchError is that of the latest search, until the phone has a route or is online.
+	searchError error
 	// failedRouteCount is the number of consecutive routes that answered probes but gave no attachment.
 	failedRouteCount int
 	// searchDelay postpones the next search, after one that got no reply.
@@ -96,50 +99,6 @@ func (p *Phone) checkSuspend(now clock.Time) {
 	p.stepTime = now
 }
 
-func (p *Phone) startLogin(takeover bool) { p.startRegistration(StateLoggingIn, takeover) }
-
-// startRegistration finds a portal, at which logInCore then logs in, or out if state is StateLoggingOut.
-func (p *Phone) startRegistration(state State, takeover bool) {
-	if p.status.State != StateLoggingIn {
-		p.loginOrigin, p.offlineCause = p.getLoginOrigin(), nil
-	}
-	if p.sockets == nil {
-		p.replaceSockets()
-	}
-	p.isLoginPending, p.takeover = true, takeover
-	p.failedRouteCount, p.searchDelay = 0, 0
-	p.setState(state, nil)
-	if !p.reuseRoute() {
-		p.startSearch(false)
-	}
-}
-
-func (p *Phone) goOffline(cause error) {
-	p.core.PowerOff()
-	p.stopSearch()
-	p.closeSockets()
-	p.isLoginPending = false
-	p.setState(StateOffline, cause)
-}
-
-func (p *Phone) handleSuperseded() {
-	if p.store.state.HasLostDevice {
-		p.handleTenureEnd(ErrDeviceIDLost)
-	} else {
-		p.handleTenureEnd(ErrSuperseded)
-	}
-}
-
-// handleTenureEnd lets a pending login continue: the core has not started it, so the event concerns an
-// earlier one.
-func (p *Phone) handleTenureEnd(cause error) {
-	p.discardSuspension()
-	p.loginOrigin, p.offlineCause = originOffline, cause
-	if !p.isLoginPending {
-		p.goOffline(cause)
-	}
-}
-
 // replaceSockets forgets the route, because the new sockets may have a new address: a region that this
 // address contacted first would learn that the phone has come from there.
 func (p *Phone) replaceSockets() {
@@ -184,26 +143,20 @@ func (p *Phone) closeSockets() {
 	}
 }
 
-func (p *Phone) publishRoute(state State) {
-	status := Status{State: state, Transport: p.route.Kind.String()}
+func (p *Phone) describeRoute() {
+	p.regionName, p.transportName, p.searchError = "", p.route.Kind.String(), nil
 	for _, region := range p.getPermittedDirectory().Regions {
 		if region.ID == p.route.Region {
-			status.Region = region.Name
+			p.regionName = region.Name
 		}
 	}
-	p.setStatus(status)
 }
 
-func (p *Phone) handleRegistered(version uint64) {
-	if p.isLoginPending || p.status.State == StateLoggingOut || p.status.State == StateSuspending {
-		return
+func (p *Phone) handleRegistered() {
+	if p.getState() == lifecycle.StateOnline {
+		p.failedRouteCount, p.searchDelay = 0, 0
+		p.describeRoute() // A new directory may have renamed the region.
 	}
-	p.failedRouteCount, p.searchDelay = 0, 0
-	if p.store.state.Suspension == nil { // Otherwise the next record holds the version.
-		p.store.saveRegistration(version)
-	}
-	p.registrationCount++
-	p.publishRoute(StateOnline)
 }
 
 func (p *Phone) handleUnreachable(now clock.Time) {
@@ -229,11 +182,11 @@ func (p *Phone) handleDirectory(now clock.Time, signed []byte) {
 	}
 	p.host.SetDirectory(p.getPermittedDirectory())
 	p.renewal.stopRequest() // It starts again with the new keys.
-	if !wasComplete && p.status.State == StateLoggingIn {
+	if !wasComplete && p.getState() == lifecycle.StateLoggingIn {
 		// The bootstrap file listed only some regions. Choose among all before the first registration.
 		// The transport is known by now, and waiting for UDP again would double the time to log in.
-		p.core.PowerOff()
-		p.route.Region, p.isLoginPending = 0, true
+		p.lifecycle.RestartLogin(now)
+		p.route.Region = 0
 		p.startSearch(p.route.Kind == transport.WebSocket)
 	}
 	p.core.Advance(now)

@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	"github.com/vanterra/mist/internal/core/phone"
+	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/identity/enrollment"
 	"github.com/vanterra/mist/internal/protocol/topology"
@@ -68,6 +69,6 @@ func requestCertificate(
 	return result, errors.Join(err, requester.Close())
 }
 
-func (p *Phone) handleCertified(certificate identity.Certificate) {
-	p.goOffline(cmp.Or(p.store.writer.writeCertificate(&certificate), errCertified))
+func (p *Phone) handleCertified(now clock.Time, certificate identity.Certificate) {
+	p.lifecycle.GoOffline(now, cmp.Or(p.store.writer.writeCertificate(&certificate), errCertified))
 }

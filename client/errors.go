@@ -6,6 +6,7 @@ import (
 
 	"github.com/vanterra/mist/client/internal/transport"
 	"github.com/vanterra/mist/internal/core/phone"
+	"github.com/vanterra/mist/internal/core/phone/lifecycle"
 )
 
 // Errors about a [Profile]. Test for them, and for all others, with [errors.Is].
@@ -31,10 +32,10 @@ var (
 // Errors about a [Phone].
 var (
 	ErrClosed          = errors.New("the phone is closed")
-	ErrNotOnline       = errors.New("the phone is not logged in")
-	ErrLogoutAbandoned = errors.New("a login started before the network had acknowledged the logout")
-	ErrSuperseded      = errors.New("another device has logged in with this identity")
-	ErrDenied          = errors.New("the network refused the membership certificate: it is expired, revoked or of another network")
+	ErrNotOnline       = lifecycle.ErrNotOnline
+	ErrLogoutAbandoned = lifecycle.ErrLogoutAbandoned
+	ErrSuperseded      = lifecycle.ErrSuperseded
+	ErrDenied          = lifecycle.ErrDenied
 	ErrUnreachable     = transport.ErrNoReply
 	// ErrRegionIsolated is the ErrUnreachable of a phone whose portals answer, but reach no spine.
 	ErrRegionIsolated  = transport.ErrIsolated

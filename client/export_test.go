@@ -50,8 +50,8 @@ func NewDirectoryStorage(directory string) Storage { return directoryStorage(dir
 // Kill stops the phone without another packet or write, as the end of its process does. Close must follow.
 func (p *Phone) Kill() {
 	p.store.saver.close()
-	_ = p.runStep(func(clock.Time) error {
-		p.goOffline(nil)
+	_ = p.runStep(func(now clock.Time) error {
+		p.lifecycle.GoOffline(now, nil)
 		return nil
 	})
 }

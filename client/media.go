@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vanterra/mist/internal/core/phone/lifecycle"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/sdpfilter"
 	"github.com/vanterra/mist/internal/protocol/timing"
@@ -58,9 +59,9 @@ func (m *media) setCredential(now clock.Time, credential turnrest.Credential) {
 // reply in about 2 s, or if ctx ends first, it returns what the phone has. It registers if it lacks a current credential.
 // Like [Phone.Dial], it wakes a suspended phone.
 func (p *Phone) GetICEServers(ctx context.Context) (servers []ICEServer, err error) {
-	err = p.runStep(func(clock.Time) error {
+	err = p.runStep(func(now clock.Time) error {
 		if ctx.Err() == nil {
-			p.wakeForCall()
+			p.lifecycle.Wake(now)
 		}
 		return nil
 	})
@@ -73,7 +74,7 @@ func (p *Phone) GetICEServers(ctx context.Context) (servers []ICEServer, err err
 		err = p.runStep(func(now clock.Time) (err error) {
 			credentialChanged, statusChanged = p.media.credentialChanged, p.statusChanged
 			servers, err = p.listICEServers(now)
-			if p.status.State == StateOnline && ctx.Err() == nil && p.awaitDirectoryCheck(now, startTime) {
+			if p.getState() == lifecycle.StateOnline && ctx.Err() == nil && p.awaitDirectoryCheck(now, startTime) {
 				checkDone = p.media.directoryCheck.done
 			}
 			return err
@@ -98,9 +99,9 @@ func (p *Phone) GetICEServers(ctx context.Context) (servers []ICEServer, err err
 func (p *Phone) listICEServers(now clock.Time) (servers []ICEServer, err error) {
 	directory, m := p.store.directory, &p.media
 	switch {
-	case p.status.State == StateOffline || p.status.State == StateSuspended || p.status.State == StateLoggingOut:
+	case p.getState() == lifecycle.StateOffline || p.getState() == lifecycle.StateSuspended || p.getState() == lifecycle.StateLoggingOut:
 		return nil, ErrNotOnline
-	case p.status.State == StateLoggingIn:
+	case p.getState() == lifecycle.StateLoggingIn:
 	case len(directory.TURNServers) == 0:
 		return nil, ErrNoTURNServer
 	case m.credential.Expiry != 0 && m.credential.Generation == directory.TURNGeneration &&

@@ -82,14 +82,14 @@ func TestSetPushSubscriptionSucceedsAmongOverlappingSuspends(t *testing.T) {
 	f, ctx := startWakeFixture(t), localphonetest.NewContext(t)
 	subscription, _ := f.createSubscription(t)
 	require.NoError(t, f.callee.Suspend(ctx, subscription))
-	suspendCount := 0
+	current, messages := f.createSubscription(t)
 	suspendDuringWait := func() {
-		if suspendCount < 3 {
-			suspendCount++
-			require.NoError(t, f.callee.Suspend(ctx, subscription))
+		for range 3 {
+			require.NoError(t, f.callee.Suspend(ctx, current))
 		}
 	}
-	require.NoError(t, f.callee.SetPushSubscription(waitedContext{ctx, suspendDuringWait}, subscription))
-	require.Equal(t, 3, suspendCount)
-	require.Equal(t, client.StateOnline, getStatus(f.callee).State)
+	require.NoError(t, f.callee.SetPushSubscription(waitedContext{ctx, suspendDuringWait}, current))
+	require.Equal(t, client.StateSuspended, getStatus(f.callee).State)
+	f.dialCallee(t)
+	localphonetest.Receive(t, messages)
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/core/phone"
+	"github.com/vanterra/mist/internal/core/phone/lifecycle"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/identity"
@@ -77,34 +78,26 @@ type Phone struct {
 	closeOnce  sync.Once
 
 	// mutex serializes the core, and guards the fields below and those of every Call.
-	mutex    sync.Mutex
-	isClosed bool
-	store    *store
-	host     *phone.Host
-	core     phone.Phone
-	timer    *time.Timer
+	mutex     sync.Mutex
+	isClosed  bool
+	store     *store
+	host      *phone.Host
+	core      phone.Phone
+	lifecycle *lifecycle.Lifecycle
+	timer     *time.Timer
 	// wipeTimer is nil unless the profile is a directory.
 	wipeTimer *time.Timer
 	// calls holds each call until it is released.
 	calls map[phone.CallID]*Call
-	// publishedStatus is the result of deriveStatus at the last setStatus.
-	status, publishedStatus Status
-	statusChanged           chan struct{}
-	media                   media
-	incoming                trackedChannel[*Call]
-	reports                 reportQueue
-	// isShuttingDown is set once Close has started the core's shutdown.
-	isShuttingDown bool
-	// suspendGroup is set while any call of Suspend runs.
-	suspendGroup *suspendGroup
-	// suspensionCount is the number of transitions to StateSuspended.
-	suspensionCount int
-	// suspendResult is set while a call of Suspend waits.
-	suspendResult chan error
+	// status is that at the end of the latest step.
+	status        Status
+	statusChanged chan struct{}
+	media         media
+	incoming      trackedChannel[*Call]
+	reports       reportQueue
 	waiters       []*waiter
 	renewal       renewal
 	connection
-	logins
 }
 
 // Start locks the profile and returns an offline phone, which sends nothing before [Phone.Login] or
@@ -128,16 +121,15 @@ func Start(profile *Profile, options Options) (*Phone, error) {
 func newPhone(store *store, certificate identity.Certificate, options Options, enrollment *phone.Enrollment) *Phone {
 	options.Logger = options.getLogger()
 	p := &Phone{
-		options:         options,
-		incoming:        trackedChannel[*Call]{channel: make(chan *Call, incomingQueueSize+int(options.MaxCalls))},
-		reports:         newReportQueue(reportQueueSize + int(options.MaxCalls)),
-		store:           store,
-		renewal:         renewal{isEnrolling: enrollment != nil},
-		calls:           make(map[phone.CallID]*Call),
-		status:          Status{State: StateOffline},
-		publishedStatus: Status{State: StateOffline},
-		statusChanged:   make(chan struct{}),
-		media:           media{credentialChanged: make(chan struct{}), failureTimes: map[string]clock.Time{}},
+		options:       options,
+		incoming:      trackedChannel[*Call]{channel: make(chan *Call, incomingQueueSize+int(options.MaxCalls))},
+		reports:       newReportQueue(reportQueueSize + int(options.MaxCalls)),
+		store:         store,
+		renewal:       renewal{isEnrolling: enrollment != nil},
+		calls:         make(map[phone.CallID]*Call),
+		status:        Status{State: StateOffline},
+		statusChanged: make(chan struct{}),
+		media:         media{credentialChanged: make(chan struct{}), failureTimes: map[string]clock.Time{}},
 	}
 	p.host = phone.NewHost(phone.HostConfig{
 		Directory:           p.getPermittedDirectory(),
@@ -160,6 +152,7 @@ func newPhone(store *store, certificate identity.Certificate, options Options, e
 	}
 	config.SetSupersedingVersion(store.state.SupersedingVersion)
 	p.core.Initialize(p.host, config)
+	p.lifecycle = lifecycle.New(&p.core, driver{p}, store.loadLifecycle(clock.Now()))
 	p.timer = time.AfterFunc(math.MaxInt64, func() {
 		_ = p.runStep(func(now clock.Time) error { p.core.Advance(now); return nil })
 	})
@@ -186,14 +179,10 @@ func (p *Phone) runStep(operation func(now clock.Time) error) error {
 	p.advanceRetirement(now)
 	p.advanceUDPRetry(now)
 	p.advanceRenewal(now)
-	p.store.saveSupersedingVersion(p.core.GetSupersedingVersion())
-	for event, exists := p.host.PollEvent(); exists; event, exists = p.host.PollEvent() {
-		p.handleEvent(now, &event)
-	}
+	p.handleEvents(now)
 	p.advanceCalls(now)
 	p.reports.fillChannels()
-	p.updateStatus()
-	p.checkSuspendInterrupted()
+	p.publishStatus()
 	p.notifyWaiters(now)
 	p.stepTime = p.stepTime.Add(time.Since(startTime)) // A slow storage is no suspend, during which Go's clock stops.
 	if p.sockets != nil {
@@ -208,35 +197,40 @@ func (p *Phone) getNextStepTime(now clock.Time) clock.Time {
 	if len(p.waiters) > 0 && p.reports.hasReportSince(now.Add(-timing.ReportAcknowledgmentWait)) {
 		interval = timing.ChannelPollInterval
 	}
-	return min(p.core.GetNextTimer(), now.Add(interval))
+	return min(p.core.GetNextTimer(), p.lifecycle.GetNextTimer(), now.Add(interval))
+}
+
+// handleEvents returns when neither the core nor the lifecycle has anything left to do at now.
+func (p *Phone) handleEvents(now clock.Time) {
+	for isReconciled := false; ; {
+		event, exists := p.host.PollEvent()
+		switch {
+		case exists:
+			p.handleEvent(now, &event)
+			isReconciled = false
+		case isReconciled:
+			return
+		default:
+			p.lifecycle.Reconcile(now)
+			isReconciled = true
+		}
+	}
 }
 
 func (p *Phone) handleEvent(now clock.Time, event *phone.Event) {
+	p.lifecycle.HandleEvent(now, event)
 	switch event.Kind {
 	case phone.EventRegistered, phone.EventResumed:
 		p.media.setCredential(now, event.TURN)
-		p.handleRegistered(event.Version)
-	case phone.EventSuperseded:
-		p.handleSuperseded()
-	case phone.EventDenied:
-		p.goOffline(ErrDenied)
+		p.handleRegistered()
+	case phone.EventCommitted:
+		p.media.setCredential(now, event.TURN)
 	case phone.EventCertified:
-		p.handleCertified(identity.Certificate(event.Data))
-	case phone.EventLoggedOut:
-		p.logoutCount++
-		p.handleTenureEnd(nil)
+		p.handleCertified(now, identity.Certificate(event.Data))
 	case phone.EventUnreachable:
 		p.handleUnreachable(now)
 	case phone.EventDirectoryFetched:
 		p.handleDirectory(now, event.Data)
-	case phone.EventSuspended:
-		p.handleSuspended(event)
-	case phone.EventCommitted:
-		p.media.setCredential(now, event.TURN)
-	case phone.EventRecord:
-		p.saveRecord(event)
-	case phone.EventSubscriptionGone:
-		p.handleSubscriptionGone()
 	case phone.EventCallReport:
 		p.handleReport(now, event)
 	case phone.EventDroppedReports:

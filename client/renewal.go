@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/vanterra/mist/internal/core/phone/lifecycle"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/timing"
@@ -41,10 +42,10 @@ func (p *Phone) getMembershipSchedule() timing.MembershipSchedule {
 
 func (p *Phone) advanceRenewal(now clock.Time) {
 	r := &p.renewal
-	if r.isEnrolling && p.status.State == StateLoggingIn && p.store.isComplete() && p.store.directory.Issuer == nil {
-		p.goOffline(ErrNoIssuer)
+	if r.isEnrolling && p.getState() == lifecycle.StateLoggingIn && p.store.isComplete() && p.store.directory.Issuer == nil {
+		p.lifecycle.GoOffline(now, ErrNoIssuer)
 	}
-	if p.status.State != StateOnline || r.cancel != nil || now < r.checkTime {
+	if p.getState() != lifecycle.StateOnline || r.cancel != nil || now < r.checkTime {
 		return
 	}
 	// A random interval keeps the phones that learn of a new key together from renewing together.
@@ -98,7 +99,7 @@ func isRenewalDue(certificate *identity.Certificate, directory *topology.Directo
 // startRenewal uses a second phone with attachments of its own, so that an issuer which is down delays no roam.
 func (p *Phone) startRenewal(certificate identity.Certificate) {
 	options, profile, directory := p.options, p.store.profile, p.store.directory
-	options.Region = p.status.Region
+	options.Region = p.regionName
 	ctx, cancel := context.WithTimeout(context.Background(), timing.EnrollmentTimeout)
 	p.renewal.cancel = cancel
 	p.goroutines.Go(func() {

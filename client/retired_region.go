@@ -50,7 +50,7 @@ func (p *Phone) advanceRetirement(now clock.Time) {
 	if retired == nil {
 		return
 	}
-	isRegistered := p.status.State == StateOnline || p.status.State == StateReconnecting
+	isRegistered := p.getState().IsRegistered()
 	if p.sockets != nil && p.isRegionRetained() {
 		if retired.shutdownDeadline == 0 {
 			// An invite that has woken the phone arrives after the directory.
@@ -65,13 +65,13 @@ func (p *Phone) advanceRetirement(now clock.Time) {
 			return
 		}
 		_, err := p.findRegion(p.options.Region)
-		p.goOffline(err)
+		p.lifecycle.GoOffline(now, err)
 		isRegistered = false
 	}
 	p.retiredRegion = nil
 	p.host.SetDirectory(p.getPermittedDirectory())
 	if isRegistered && retired.shutdownDeadline != 0 { // The core accepts no invite after StartShutdown.
-		p.core.PowerOff()
-		p.startLogin(false)
+		p.lifecycle.RestartLogin(now)
+		driver{p}.Connect()
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/vanterra/mist/client/internal/transport"
 	"github.com/vanterra/mist/internal/core/phone"
+	"github.com/vanterra/mist/internal/core/phone/lifecycle"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
@@ -34,7 +35,7 @@ func (p *Phone) startSearch(skipUDP bool) {
 	p.stopSearch()
 	query, err := p.buildQuery()
 	if err != nil {
-		p.goOffline(err)
+		p.lifecycle.GoOffline(p.stepTime, err)
 		return
 	}
 	query.SkipUDP, p.udpRetry.trialEnd = query.SkipUDP || skipUDP, 0
@@ -124,9 +125,8 @@ func (p *Phone) useRoute(now clock.Time, reply transport.Reply) {
 	}
 	p.core.AssumeRoundTrip(reply.RoundTrip)
 	switch {
-	case p.isLoginPending:
-		err = p.logInCore(now, route.Region)
-		p.isLoginPending = err != nil
+	case p.lifecycle.NeedsRegion():
+		err = p.lifecycle.UseRegion(now, route.Region)
 	case route != previous:
 		err = p.core.ChangeNetwork(now, route.Region)
 	}
@@ -134,7 +134,7 @@ func (p *Phone) useRoute(now clock.Time, reply transport.Reply) {
 		p.startSearch(false)
 		return
 	}
-	p.publishRoute(p.status.State)
+	p.describeRoute()
 }
 
 func (p *Phone) retrySearch(cause error) {
@@ -143,9 +143,9 @@ func (p *Phone) retrySearch(cause error) {
 	if p.failedRouteCount%fallbackCount != fallbackOtherRegion {
 		p.failedRouteCount = 0
 	}
-	if p.status.State != StateOnline {
+	if p.getState() != lifecycle.StateOnline {
 		p.searchDelay = min(p.searchDelay+timing.SearchBackoff, timing.MaxSearchBackoff)
-		p.setState(p.status.State, cause)
+		p.searchError = cause
 		p.startSearch(false)
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/vanterra/mist/internal/core/phone/lifecycle"
 )
 
 // State is the state of a phone's registration.
@@ -62,7 +64,7 @@ type Status struct {
 func (p *Phone) GetStatus() (Status, <-chan struct{}) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.publishedStatus, p.statusChanged
+	return p.status, p.statusChanged
 }
 
 // WaitOnline waits until the state is StateOnline. It fails when the phone is offline.
@@ -93,52 +95,40 @@ func addStatusError(err error, status Status) error {
 	return err
 }
 
-// deriveStatus returns p.status with the fields that follow from the core's state.
+func (p *Phone) getState() lifecycle.State {
+	state, _ := p.lifecycle.GetState()
+	return state
+}
+
 func (p *Phone) deriveStatus() Status {
-	status := p.status
-	status.DroppedCallCount = int(p.reports.droppedCount)
-	status.IsTraceable = status.Transport != "" && p.isTraceable()
-	if status.State == StateOffline {
+	state, cause := p.lifecycle.GetState()
+	status := Status{
+		State: State(state.String()), Err: p.explainError(cause), Region: p.regionName, Transport: p.transportName,
+		IsTraceable: p.transportName != "" && p.isTraceable(), DroppedCallCount: int(p.reports.droppedCount),
+	}
+	if state == lifecycle.StateOffline {
 		return status
 	}
 	status.IsLinkTooSlow, status.MembershipExpiry = p.core.IsLinkTooSlow(), p.renewal.expiryWarning
 	status.IsSubscriptionPending, status.IsSubscriptionGone = p.core.IsSubscriptionPending(), p.core.IsSubscriptionGone()
+	status.Err = p.searchError
 	if status.Err == nil && p.core.NeedsUpgrade() {
 		status.Err = ErrUpgradeRequired
 	}
 	return status
 }
 
-// setStatus takes State, Err, Region and Transport from status, and notifies the callers of GetStatus of any change.
-func (p *Phone) setStatus(status Status) {
-	p.status = status
-	previous, current := p.publishedStatus, p.deriveStatus()
-	p.publishedStatus = current
+// publishStatus notifies the callers of GetStatus of any change.
+func (p *Phone) publishStatus() {
+	if p.getState() == lifecycle.StateOnline {
+		p.searchError = nil
+	}
+	previous, current := p.status, p.deriveStatus()
+	p.status = current
 	isSameError := errors.Is(previous.Err, current.Err) && errors.Is(current.Err, previous.Err)
 	previous.Err, current.Err = nil, nil
 	if previous != current || !isSameError {
 		close(p.statusChanged)
 		p.statusChanged = make(chan struct{})
-	}
-}
-
-func (p *Phone) setState(state State, err error) {
-	status := p.status
-	status.State, status.Err = state, err
-	if state == StateOffline {
-		status.Region, status.Transport = "", ""
-	}
-	p.setStatus(status)
-}
-
-// updateStatus makes StateOnline follow whether a call would reach the phone, and updates IsLinkTooSlow.
-func (p *Phone) updateStatus() {
-	switch isCallable := p.core.IsCallable(); {
-	case p.status.State == StateOnline && !isCallable:
-		p.setState(StateReconnecting, nil)
-	case p.status.State == StateReconnecting && isCallable && !p.core.IsRegistering():
-		p.publishRoute(StateOnline)
-	default:
-		p.setStatus(p.status)
 	}
 }

@@ -7,9 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"time"
 
 	"github.com/vanterra/mist/internal/config/pki"
 	"github.com/vanterra/mist/internal/core/phone"
+	"github.com/vanterra/mist/internal/core/phone/lifecycle"
+	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
@@ -56,6 +59,8 @@ type store struct {
 	writer  profileWriter
 	state   deviceState
 	saver   *saver
+	// record is the lifecycle's form of state.Suspension.
+	record *lifecycle.Record
 	// directory is the newest verified directory, or the partial one of the bootstrap file.
 	directory *topology.Directory
 }
@@ -110,24 +115,32 @@ func (s *store) saveState() {
 // flushState waits for the scheduled writes, and returns the error of the state's. It does not need Phone.mutex.
 func (s *store) flushState() error { return s.saver.flush()[stateFileName] }
 
-func (s *store) saveRegistration(version uint64) {
-	s.state.BindingVersion, s.state.HasLostDevice = version, false
+// maxRecordAge exceeds every handle epoch, and keeps a wrong wall clock from causing an overflow.
+const maxRecordAge = 10 * 365 * 24 * time.Hour
+
+func (s *store) loadLifecycle(now clock.Time) lifecycle.SavedState {
+	if saved := s.state.Suspension; saved != nil {
+		age := min(time.Since(time.Unix(0, saved.UnixNano)).Abs(), maxRecordAge)
+		s.record = &lifecycle.Record{Data: saved.Record, Time: now.Add(-age)}
+	}
+	return lifecycle.SavedState{
+		Version: s.state.BindingVersion, SupersedingVersion: s.state.SupersedingVersion, Record: s.record,
+		IsSubscriptionRefused: s.state.IsSubscriptionRefused,
+	}
+}
+
+// saveLifecycle stores route with a new record.
+func (s *store) saveLifecycle(saved lifecycle.SavedState, route *savedRoute) {
+	s.state.BindingVersion, s.state.SupersedingVersion = saved.Version, saved.SupersedingVersion
+	s.state.IsSubscriptionRefused = saved.IsSubscriptionRefused
+	s.state.HasLostDevice = s.state.HasLostDevice && saved.Version == 0
+	if saved.Record == nil {
+		s.state.Suspension = nil
+	} else if saved.Record != s.record {
+		s.state.Suspension = &savedRecord{Record: saved.Record.Data, UnixNano: time.Now().UnixNano(), Route: route}
+	}
+	s.record = saved.Record
 	s.saveState()
-}
-
-// saveHeldVersion saves the state only if version is the device's own, and newer than BindingVersion.
-func (s *store) saveHeldVersion(version uint64) {
-	if version > s.state.BindingVersion && s.state.SupersedingVersion == 0 {
-		s.saveRegistration(version)
-	}
-}
-
-// saveSupersedingVersion saves the state only if version has changed.
-func (s *store) saveSupersedingVersion(version uint64) {
-	if version != s.state.SupersedingVersion {
-		s.state.SupersedingVersion = version
-		s.saveState()
-	}
 }
 
 // isComplete reports whether the directory is more than that of the bootstrap file.

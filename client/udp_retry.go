@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/vanterra/mist/client/internal/transport"
+	"github.com/vanterra/mist/internal/core/phone/lifecycle"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
@@ -33,7 +34,7 @@ func (p *Phone) advanceUDPRetry(now clock.Time) {
 		if p.sockets.GetDatagramCount() == retry.datagramCount {
 			p.changeTransport(now, transport.WebSocket)
 		}
-	case p.route.Kind == transport.WebSocket && p.status.State == StateOnline && now.Sub(p.routeTime) >= retry.getInterval():
+	case p.route.Kind == transport.WebSocket && p.getState() == lifecycle.StateOnline && now.Sub(p.routeTime) >= retry.getInterval():
 		p.routeTime = now
 		retry.doubleInterval()
 		isOther := func(region topology.Region) bool { return region.ID != p.route.Region }
@@ -51,5 +52,5 @@ func (p *Phone) startUDPTrial(now clock.Time, reply transport.Reply, err error) 
 func (p *Phone) changeTransport(now clock.Time, kind transport.Kind) {
 	p.route.Kind = kind
 	p.core.ChangeTransport(now)
-	p.publishRoute(p.status.State)
+	p.describeRoute()
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/vanterra/mist/client/internal/transport"
-	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
@@ -46,7 +45,7 @@ func (p *Phone) noteSearchResult(reply transport.Reply) {
 // reuseRoute starts a pending wake on the saved route, and reports whether it did. A route that no longer
 // works causes a search like any other.
 func (p *Phone) reuseRoute() bool {
-	if !p.isAsleep() || p.store.state.Suspension.Route == nil {
+	if !p.lifecycle.IsAsleep() || p.store.state.Suspension == nil || p.store.state.Suspension.Route == nil {
 		return false
 	}
 	saved := p.store.state.Suspension.Route
@@ -72,46 +71,6 @@ func (p *Phone) forgetRoute() {
 	}
 }
 
-func (p *Phone) saveRecord(event *phone.Event) {
-	p.store.state.Suspension = &savedRecord{Record: event.Data, UnixNano: time.Now().UnixNano(), Route: p.searchResult}
-	p.store.saveRegistration(event.Version)
-}
-
-func (p *Phone) discardSuspension() {
-	if p.store.state.Suspension != nil {
-		p.store.state.Suspension = nil
-		p.store.saveState()
-	}
-}
-
-// isAsleep reports whether the network may hold a push token of this device, and the core has not woken.
-func (p *Phone) isAsleep() bool {
-	return p.store.state.Suspension != nil && p.core.GetState() == phone.StateOffline
-}
-
-// logInCore wakes the core if the profile holds a record. If the record is damaged, the phone starts a new tenure instead.
-func (p *Phone) logInCore(now clock.Time, region topology.GroupID) error {
-	saved := p.store.state.Suspension
-	if saved == nil || p.core.Wake(now, region, saved.Record, time.Since(time.Unix(0, saved.UnixNano))) != nil || p.takeover {
-		if err := p.core.Login(now, region, p.takeover); err != nil {
-			return err
-		}
-	}
-	if p.status.State == StateLoggingOut {
-		return p.core.Logout(now)
-	}
-	return nil
-}
-
-// wakeForCall starts a wake if the phone is suspended or suspending. It reports whether a wake is in progress.
-func (p *Phone) wakeForCall() bool {
-	if p.status.State == StateSuspending || p.isAsleep() && p.sockets == nil {
-		p.loginCount++ // It abandons a call of Suspend that has not reached the core.
-		p.startLogin(false)
-	}
-	return p.status.State == StateLoggingIn && p.loginOrigin == originSuspended
-}
-
 // runAwake is runStep that wakes a suspended phone if operation fails with ErrNotOnline, and repeats it until the wake has ended.
 func (p *Phone) runAwake(ctx context.Context, wakeTimeout time.Duration, operation func(now clock.Time) error) error {
 	ctx, cancel := context.WithTimeout(ctx, wakeTimeout)
@@ -123,10 +82,10 @@ func (p *Phone) runAwake(ctx context.Context, wakeTimeout time.Duration, operati
 				return cmp.Or(p.status.Err, ErrNotOnline)
 			}
 			if hasWaited && ctx.Err() != nil {
-				return addStatusError(ctx.Err(), p.publishedStatus)
+				return addStatusError(ctx.Err(), p.status)
 			}
 			err := translateError(operation(now))
-			if errors.Is(err, ErrNotOnline) && p.wakeForCall() {
+			if errors.Is(err, ErrNotOnline) && p.lifecycle.Wake(now) {
 				statusChanged, committed = p.statusChanged, p.media.credentialChanged
 			}
 			return err

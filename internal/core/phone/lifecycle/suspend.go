@@ -1,0 +1,185 @@
+package lifecycle
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/vanterra/mist/internal/core/phone"
+	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/push"
+	"github.com/vanterra/mist/internal/protocol/timing"
+)
+
+// phase is the progress of an operation with a subscription. Only a kindSuspend has the three in the middle, which complete the work that
+// a phone that wakes only briefly would never finish.
+type phase uint8
+
+const (
+	// phaseWaking lasts until the phone is online.
+	phaseWaking phase = iota
+	// phaseDownloading may last until the deadline, because a new directory may have a push key without which no push wakes the phone.
+	phaseDownloading
+	// phaseRenewing gets half of the remaining time, so that an issuer which is down does not keep the phone awake.
+	phaseRenewing
+	// phaseClosingCalls lets the peers of ended calls confirm. Otherwise the suspension must start a new tenure.
+	phaseClosingCalls
+	// phaseSubmitted means that the phone has the subscription. After half of the remaining time, a suspension stops waiting for receipts.
+	phaseSubmitted
+)
+
+// Subscribe wakes a suspended phone, and succeeds when the network holds subscription.
+func (l *Lifecycle) Subscribe(now clock.Time, subscription push.Subscription, handleResult ResultHandler) *Operation {
+	return l.startSubscriber(now, l.addOperation(kindSubscribe, handleResult), subscription)
+}
+
+// Suspend is Subscribe, and succeeds when the phone is suspended and its state is saved. Overlapping operations share one
+// suspension. deadline is when the application will cancel the operation, or clock.Never.
+func (l *Lifecycle) Suspend(now clock.Time, subscription push.Subscription, deadline clock.Time, handleResult ResultHandler) *Operation {
+	operation := l.addOperation(kindSuspend, handleResult)
+	operation.deadline = deadline
+	return l.startSubscriber(now, operation, subscription)
+}
+
+func (l *Lifecycle) startSubscriber(now clock.Time, operation *Operation, subscription push.Subscription) *Operation {
+	operation.subscription = subscription
+	if l.canWake() {
+		l.startLogin(now)
+	} else {
+		l.setState(now, l.state, l.cause) // It fails the operation of a phone that is offline or logging out.
+	}
+	return operation
+}
+
+func (l *Lifecycle) advanceSubscribers(now clock.Time) {
+	for _, operation := range l.listOperations(kindSubscribe, kindSuspend) {
+		l.advanceSubscriber(now, operation)
+	}
+	if l.state == StateSuspending {
+		for _, operation := range l.listOperations(kindSubscribe, kindSuspend) {
+			l.advanceSubscriber(now, operation) // It joins a suspension that a later operation has just started.
+		}
+	}
+}
+
+func (l *Lifecycle) advanceSubscriber(now clock.Time, operation *Operation) {
+	switch {
+	case operation.phase == phaseSubmitted:
+	case l.state == StateSuspending || l.state == StateOnline && operation.kind == kindSubscribe:
+		l.recordSubmission(now, operation, l.core.SetSubscription(now, operation.subscription))
+	case operation.kind == kindSuspend:
+		l.prepareSuspension(now, operation)
+	}
+	switch {
+	case operation.phase == phaseSubmitted && operation.kind == kindSubscribe && !l.core.IsSubscriptionPending():
+		l.finishOperation(now, operation, nil)
+	case operation.phase == phaseSubmitted && now >= operation.timer:
+		operation.timer = clock.Never
+		l.core.StopAwaitingReceipts(now)
+	}
+}
+
+// prepareSuspension passes the phases that have nothing to wait for, and then starts the suspension.
+func (l *Lifecycle) prepareSuspension(now clock.Time, operation *Operation) {
+	if !l.state.IsRegistered() || l.core.GetState() != phone.StateRegistered {
+		operation.enterPhase(now, phaseWaking)
+		return
+	}
+	for !l.isPhasePending(now, operation) {
+		if operation.phase == phaseClosingCalls {
+			l.recordSubmission(now, operation, l.startSuspension(now, operation.subscription))
+			return
+		}
+		operation.enterPhase(now, operation.phase+1)
+	}
+}
+
+func (l *Lifecycle) isPhasePending(now clock.Time, operation *Operation) bool {
+	switch {
+	case operation.phase == phaseWaking:
+		return l.state != StateOnline
+	case now >= operation.timer || l.core.GetCallCount() > 0:
+		return false
+	case operation.phase == phaseDownloading:
+		return l.core.IsDownloading()
+	case operation.phase == phaseRenewing:
+		return l.driver.IsRenewing()
+	default:
+		return !l.core.IsIdle()
+	}
+}
+
+func (o *Operation) enterPhase(now clock.Time, next phase) {
+	halfTime := clock.Never
+	if o.deadline != clock.Never {
+		halfTime = now.Add(o.deadline.Sub(now) / 2)
+	}
+	o.phase = next
+	switch next {
+	case phaseWaking:
+		o.timer = clock.Never
+	case phaseDownloading:
+		o.timer = now.Add(timing.EnrollmentTimeout)
+	case phaseRenewing:
+		o.timer = min(now.Add(timing.SuspendRenewalTimeout), halfTime)
+	case phaseClosingCalls:
+		o.timer = now.Add(timing.SuspendCloseTimeout)
+	case phaseSubmitted:
+		o.timer = halfTime
+	}
+}
+
+// startSuspension refuses a subscription that is gone only once, because some services issue the same endpoint again.
+func (l *Lifecycle) startSuspension(now clock.Time, subscription push.Subscription) error {
+	if l.saved.IsSubscriptionRefused && l.core.IsSubscriptionGone() {
+		if err := l.core.SetSubscription(now, subscription); err != nil {
+			return err
+		}
+	}
+	err := l.core.Suspend(now, subscription)
+	if err == nil {
+		l.setState(now, StateSuspending, nil)
+	}
+	return err
+}
+
+// recordSubmission takes the phone's response to the subscription of operation.
+func (l *Lifecycle) recordSubmission(now clock.Time, operation *Operation, err error) {
+	if err == nil {
+		operation.enterPhase(now, phaseSubmitted)
+		return
+	}
+	l.recordRefusal(err)
+	l.finishOperation(now, operation, err)
+}
+
+func (l *Lifecycle) recordRefusal(err error) {
+	if errors.Is(err, phone.ErrSubscriptionGone) {
+		l.saved.IsSubscriptionRefused = true
+	}
+}
+
+// handleSuspensionAbandoned follows a phone that has given up its suspension by itself, and registers again.
+func (l *Lifecycle) handleSuspensionAbandoned(now clock.Time, cause error) {
+	if l.state == StateSuspending {
+		l.recordRefusal(cause)
+		l.finishOperations(now, cause, kindSuspend)
+		l.setState(now, StateReconnecting, nil)
+	}
+}
+
+func (l *Lifecycle) handleSuspended(now clock.Time, event *phone.Event) {
+	l.saved.IsSubscriptionRefused = false
+	l.saveRecord(now, event)
+	if l.login.needsRegion { // That login wakes the phone.
+		return
+	}
+	l.saveChanges()
+	if err := l.driver.FlushState(); err != nil {
+		l.finishOperations(now, fmt.Errorf("save the suspension: %w", err), kindSuspend)
+		l.startLogin(now)
+		return
+	}
+	l.driver.Disconnect()
+	l.finishOperations(now, nil, kindSubscribe, kindSuspend)
+	l.setState(now, StateSuspended, nil)
+}
