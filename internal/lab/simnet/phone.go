@@ -91,6 +91,8 @@ type Phone struct {
 	// core is nil while the phone has no power.
 	core        *phone.Phone
 	hasLoggedIn bool
+	// application is nil unless AddApplication was called.
+	application *Application
 	// unacknowledged holds the rings and reports of this process that its application has not acknowledged.
 	unacknowledged []*Event
 	// isAwaitingAck is set from a login or roam until its acknowledgment.
@@ -352,6 +354,9 @@ func (p *Phone) serveCore() {
 		p.supersedingVersion = p.core.GetSupersedingVersion()
 	}
 	p.drainEvents()
+	if p.application != nil && p.application.process != nil {
+		p.application.process.serve()
+	}
 	if p.IsPowered() {
 		p.wakeBy(p.core.GetNextTimer(), p.advance)
 	}

@@ -103,6 +103,8 @@ func (p *Phone) acceptPush() {
 func (p *Phone) deliverPush() {
 	switch {
 	case p.IgnoresPush || p.IsPaused():
+	case p.application != nil:
+		p.application.Resume()
 	case p.IsPowered():
 		p.mustAct("handle a push", func(now clock.Time) error { p.core.HandlePush(now); return nil })
 	default:
