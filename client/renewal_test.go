@@ -66,6 +66,8 @@ func TestPhoneWithASlowClockRenewsByTheTimeOfItsLighthouse(t *testing.T) {
 				directory := p.store.directory
 				directory.Authorities, directory.HandleEpoch = []ed25519.PublicKey{ed25519.PublicKey(authority[32:])}, time.Hour
 				directory.Issuer = &topology.IssuerDirectory{Lifetime: 100 * day, SigningKeys: make([][32]byte, 1)}
+				p.lifecycle.Resume(now, func(error) {})
+				require.NoError(t, p.lifecycle.UseRegion(now, directory.Regions[0].ID))
 				p.handleEvent(now, &phone.Event{Kind: phone.EventRegistered, Version: 1, TURN: issuer.IssueCredential(time.Now().Add(clockLag))})
 				p.advanceRenewal(now)
 				isRenewing, hasWarning = p.renewal.cancel != nil, !p.deriveStatus().MembershipExpiry.IsZero()

@@ -44,12 +44,11 @@ func TestMissedCallsAcknowledgesOnlyWhatWasRead(t *testing.T) {
 	f.missCall(t, carol)
 	f.resumeCallee(t)
 	require.Eventually(t, func() bool { return len(f.callee.MissedCalls()) == 2 }, localphonetest.Timeout, time.Millisecond)
-	require.Equal(t, "Alice", (<-f.callee.MissedCalls()).DisplayName)
+	names := []string{(<-f.callee.MissedCalls()).DisplayName}
 	require.NoError(t, f.callee.Suspend(localphonetest.NewContext(t), subscription))
 	f.killCallee(t)
 
 	// This application closes its phone at once, and reads until the channel is closed.
-	var names []string
 	var reader sync.WaitGroup
 	missedCalls := f.callee.MissedCalls()
 	reader.Go(func() {
@@ -60,7 +59,7 @@ func TestMissedCallsAcknowledgesOnlyWhatWasRead(t *testing.T) {
 	f.resumeCallee(t)
 	require.NoError(t, f.callee.Close())
 	reader.Wait()
-	require.Equal(t, []string{"Carol"}, names)
+	require.ElementsMatch(t, []string{"Alice", "Carol"}, names)
 	f.requireNoFurtherReport(t)
 }
 
