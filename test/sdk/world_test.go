@@ -169,6 +169,12 @@ type activeAtStartContext struct {
 	isChecked atomic.Bool
 }
 
+// Done keeps the contract of a context: Err is not nil once the channel is closed.
+func (c *activeAtStartContext) Done() <-chan struct{} {
+	c.isChecked.Store(true)
+	return c.Context.Done()
+}
+
 func (c *activeAtStartContext) Err() error {
 	if !c.isChecked.Swap(true) {
 		return nil

@@ -81,6 +81,52 @@ func TestSuspendRefusesASubscriptionThatIsGoneOnlyOnce(t *testing.T) {
 	network.WaitUntil(alice.Call(bob.Phone).HasRung)
 }
 
+func addApplication(t *testing.T, original *simnet.Application) *simnet.Application {
+	t.Helper()
+	added := original.Phone.AddDevice().AddApplication()
+	t.Cleanup(added.Remove)
+	return added
+}
+
+func cancelAfter(network *simnet.Network, delay time.Duration, request *simnet.Request) {
+	network.Run(delay)
+	request.Cancel(context.DeadlineExceeded)
+}
+
+func TestCancelledLoginDoesNotDisplaceALaterOne(t *testing.T) {
+	network, _, bob := startApplication(t, 0)
+	require.NoError(t, waitForResult(network, bob.Suspend(time.Minute)))
+	outage := network.Isolate(bob.Phone)
+	cancelAfter(network, time.Second, bob.Login())
+	require.NoError(t, waitForResult(network, addApplication(t, bob).Login()))
+	outage.Heal()
+	network.WaitUntil(func() bool { return getLifecycleState(bob) != lifecycle.StateLoggingIn })
+	_, cause := bob.GetState()
+	require.ErrorIs(t, cause, lifecycle.ErrSuperseded)
+}
+
+func TestLogoutContinuesAfterACancelledResume(t *testing.T) {
+	network, _, bob := startApplication(t, 0)
+	outage := network.Isolate(bob.Phone)
+	logout := bob.Logout()
+	cancelAfter(network, time.Second, bob.Resume())
+	require.ErrorIs(t, logout.Err, lifecycle.ErrLogoutAbandoned)
+	outage.Heal()
+	network.WaitUntil(func() bool { return getLifecycleState(bob) == lifecycle.StateOffline })
+	require.ErrorIs(t, waitForResult(network, bob.Suspend(time.Minute)), lifecycle.ErrNotOnline)
+	require.NoError(t, waitForResult(network, addApplication(t, bob).Resume()), "the first device still holds the identity")
+}
+
+func TestCancelledSuspendLeavesThePhoneOnline(t *testing.T) {
+	network, alice, bob := startApplication(t, 0)
+	network.Run(5 * time.Second)
+	cancelAfter(network, time.Millisecond, bob.Suspend(time.Minute))
+	network.Run(10 * time.Second)
+	require.Equal(t, lifecycle.StateOnline, getLifecycleState(bob))
+	network.WaitUntil(alice.Call(bob.Phone).HasRung)
+	require.Zero(t, bob.Phone.PushCount)
+}
+
 // lifecycleRun is two devices of one identity, on which operations overlap, time out and are killed.
 type lifecycleRun struct {
 	*testing.T
@@ -97,8 +143,7 @@ func TestOverlappingOperationsKeepTheirPromises(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			r := lifecycleRun{T: t, random: rand.New(rand.NewPCG(seed, 3))}
 			r.network, r.caller, r.devices[0] = startApplication(t, seed)
-			r.devices[1] = r.devices[0].Phone.AddDevice().AddApplication()
-			t.Cleanup(r.devices[1].Remove)
+			r.devices[1] = addApplication(t, r.devices[0])
 			require.ErrorIs(t, waitForResult(r.network, r.devices[1].Resume()), lifecycle.ErrSuperseded)
 			for range 24 {
 				r.runAction(r.random.IntN(3) / 2)
