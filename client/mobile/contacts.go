@@ -5,7 +5,7 @@ import (
 	"errors"
 
 	"github.com/vanterra/mist/client"
-	"github.com/vanterra/mist/internal/app/contacts"
+	"github.com/vanterra/mist/client/contacts"
 )
 
 // Contacts holds a profile's contacts, blocked addresses and screening policy, which are encrypted, exported

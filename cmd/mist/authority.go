@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/vanterra/mist/internal/app/safetext"
 	"github.com/vanterra/mist/internal/config/authority"
 	"github.com/vanterra/mist/internal/config/membership"
 	"github.com/vanterra/mist/internal/config/pki"
+	"github.com/vanterra/mist/internal/config/safetext"
 	"github.com/vanterra/mist/internal/config/textfile"
 	"github.com/vanterra/mist/internal/config/topologyfile"
 	"github.com/vanterra/mist/internal/protocol/identity"

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/vanterra/mist/internal/app/safetext"
 	"github.com/vanterra/mist/internal/config/listfile"
+	"github.com/vanterra/mist/internal/config/safetext"
 )
 
 // parseBatch parses each argument, and the list at path, if that is not empty.

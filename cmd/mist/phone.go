@@ -17,8 +17,8 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/vanterra/mist/client"
+	"github.com/vanterra/mist/client/contacts"
 	"github.com/vanterra/mist/internal/app/console"
-	"github.com/vanterra/mist/internal/app/contacts"
 	"github.com/vanterra/mist/internal/lab/localphone"
 	"github.com/vanterra/mist/internal/protocol/timing"
 )

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/vanterra/mist/client"
-	"github.com/vanterra/mist/internal/app/safetext"
+	"github.com/vanterra/mist/internal/config/safetext"
 	"github.com/vanterra/mist/internal/protocol/identity/enrollment"
 	"github.com/vanterra/mist/internal/protocol/timing"
 )

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/vanterra/mist/client"
-	"github.com/vanterra/mist/internal/app/safetext"
+	"github.com/vanterra/mist/internal/config/safetext"
 	"github.com/vanterra/mist/internal/config/textfile"
 	"github.com/vanterra/mist/internal/protocol/timing"
 )

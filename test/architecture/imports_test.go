@@ -52,7 +52,7 @@ var rules = []rule{
 	{from: spine, to: slices.Concat(portal, relay, lighthouse, phone)},
 	{from: lighthouse, to: slices.Concat(portal, relay, spine, phone)},
 	{from: pure, to: slices.Concat(trees{"internal/router", "internal/config", "internal/app", "client"}, libraries)},
-	{from: trees{"client"}, to: slices.Concat(libraries, trees{"google.golang.org/protobuf", "github.com/pion"})},
+	{from: trees{"client"}, to: slices.Concat(libraries, trees{"internal/app", "google.golang.org/protobuf", "github.com/pion"})},
 	{from: product, to: tooling},
 	{from: trees{"internal/router"}, to: trees{"internal/config/authority"}},
 }

@@ -9,8 +9,8 @@ import (
 	"strings"
 
 	"github.com/vanterra/mist/client"
-	"github.com/vanterra/mist/internal/app/contacts"
-	"github.com/vanterra/mist/internal/app/safetext"
+	"github.com/vanterra/mist/client/contacts"
+	"github.com/vanterra/mist/internal/config/safetext"
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
 

@@ -10,7 +10,7 @@ import (
 	"sync"
 
 	"github.com/vanterra/mist/client"
-	"github.com/vanterra/mist/internal/app/contacts"
+	"github.com/vanterra/mist/client/contacts"
 )
 
 // Config configures a session.

@@ -17,8 +17,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/mist/client"
-	"github.com/vanterra/mist/internal/app/safetext"
 	"github.com/vanterra/mist/internal/config/authority"
+	"github.com/vanterra/mist/internal/config/safetext"
 	"github.com/vanterra/mist/internal/config/topologyfile"
 	"github.com/vanterra/mist/internal/lab/cluster"
 	"github.com/vanterra/mist/internal/testutil/clustertest"

@@ -8,8 +8,8 @@ import (
 	"unicode/utf8"
 
 	"github.com/vanterra/mist/client"
-	"github.com/vanterra/mist/internal/app/contacts"
-	"github.com/vanterra/mist/internal/app/safetext"
+	"github.com/vanterra/mist/client/contacts"
+	"github.com/vanterra/mist/internal/config/safetext"
 )
 
 // protocolVersion is the version of the JSON Lines format. New events and fields do not change it.

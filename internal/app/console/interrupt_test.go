@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/mist/client"
+	"github.com/vanterra/mist/client/contacts"
 	"github.com/vanterra/mist/internal/app/console"
-	"github.com/vanterra/mist/internal/app/contacts"
 	"github.com/vanterra/mist/internal/lab/cluster"
 	"github.com/vanterra/mist/internal/testutil/clustertest"
 	"github.com/vanterra/mist/internal/testutil/localphonetest"

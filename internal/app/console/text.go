@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/vanterra/mist/client"
-	"github.com/vanterra/mist/internal/app/contacts"
-	"github.com/vanterra/mist/internal/app/safetext"
+	"github.com/vanterra/mist/client/contacts"
+	"github.com/vanterra/mist/internal/config/safetext"
 )
 
 // A description is shown only in part, so that it cannot scroll the caller's identity off the screen or

@@ -9,7 +9,7 @@ import (
 	"rsc.io/qr"
 
 	"github.com/vanterra/mist/client"
-	"github.com/vanterra/mist/internal/app/safetext"
+	"github.com/vanterra/mist/internal/config/safetext"
 )
 
 const sampleAddress = "mist1kv2dq26akyd4zf3rd6csp2ywpreavst2intkjh6gzxhk4oifxxekbw2x"

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/vanterra/mist/internal/app/reachability"
-	"github.com/vanterra/mist/internal/app/safetext"
+	"github.com/vanterra/mist/internal/config/safetext"
 )
 
 // cause is the step at which a call failed. A phone learns no more than that; the routers export the rest.

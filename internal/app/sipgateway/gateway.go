@@ -14,7 +14,7 @@ import (
 	"github.com/emiago/sipgo/sip"
 
 	"github.com/vanterra/mist/client"
-	"github.com/vanterra/mist/internal/app/contacts"
+	"github.com/vanterra/mist/client/contacts"
 	"github.com/vanterra/mist/internal/app/sipgateway/endpoint"
 )
 

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/mist/client"
-	"github.com/vanterra/mist/internal/app/contacts"
+	"github.com/vanterra/mist/client/contacts"
 	"github.com/vanterra/mist/internal/app/sipgateway"
 	"github.com/vanterra/mist/internal/lab/cluster"
 	"github.com/vanterra/mist/internal/lab/localphone"

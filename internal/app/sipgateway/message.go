@@ -12,8 +12,8 @@ import (
 	"github.com/emiago/sipgo/sip"
 
 	"github.com/vanterra/mist/client"
-	"github.com/vanterra/mist/internal/app/safetext"
 	"github.com/vanterra/mist/internal/app/sipgateway/endpoint"
+	"github.com/vanterra/mist/internal/config/safetext"
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
 

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/mist/client"
-	"github.com/vanterra/mist/internal/app/contacts"
+	"github.com/vanterra/mist/client/contacts"
 	"github.com/vanterra/mist/internal/app/sipgateway/endpoint"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"

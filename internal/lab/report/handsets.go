@@ -3,7 +3,7 @@ package report
 import (
 	"time"
 
-	"github.com/vanterra/mist/internal/app/safetext"
+	"github.com/vanterra/mist/internal/config/safetext"
 	"github.com/vanterra/mist/internal/lab/history"
 	"github.com/vanterra/mist/internal/lab/history/replay"
 )

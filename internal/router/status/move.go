@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/vanterra/mist/internal/app/safetext"
+	"github.com/vanterra/mist/internal/config/safetext"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 

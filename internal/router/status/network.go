@@ -15,8 +15,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vanterra/mist/internal/app/reachability"
-	"github.com/vanterra/mist/internal/app/safetext"
 	"github.com/vanterra/mist/internal/config/pki"
+	"github.com/vanterra/mist/internal/config/safetext"
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"

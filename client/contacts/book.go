@@ -11,7 +11,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/vanterra/mist/client"
-	"github.com/vanterra/mist/internal/app/safetext"
+	"github.com/vanterra/mist/internal/config/safetext"
 )
 
 const (
