@@ -19,7 +19,7 @@ type localClock struct {
 	// latestStartTime is the highest node.Peer.StartTime so far.
 	latestStartTime clock.Time
 	// provenStopTime is when two neighbors last showed that this clock had stopped. One alone could be lying. The core then sees
-	// every link as new, because a held invite outlasts any quarantine.
+	// every link as new, because a stored attempt outlasts a quarantine.
 	provenStopTime clock.Time
 }
 

@@ -11,7 +11,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
-// A link shows only the difference between the stops of its two ends. Held invites and the phones' samples of a portal's clock
+// A link shows only the difference between the stops of its two ends. Stored attempts and the phones' samples of a portal's clock
 // outlast a quarantine, so spines report their own stops to lighthouses, and relays to portals. The receiver adds that difference.
 // Spines and relays also report to each other, and forward such a stop to their lighthouses or portals.
 
