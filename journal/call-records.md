@@ -81,7 +81,7 @@ A grant's time less its invite's time is the callee's round trip. The last age b
 
 - An attempt's start, expiry and erasure are whole seconds. It keeps the first copy of a fragment, because a later one has a higher serial number.
 - A claim is erased at its commit, and its timer is stopped. The fence records a grant on a grid of 2 s, which its window has room for.
-- The count of a caller's frames rises by 16, for one frame in 16 at random.
+- A caller's lighthouse counts attempts, not frames, and keeps their call IDs for at most 10 s.
 
 What remains is a class: a callee that needs more than 1 s has a pending row before its claim, and a push. A caller's rounded expiry can be a second later
 if it has retransmitted.
@@ -89,7 +89,9 @@ if it has retransmitted.
 ## Floods
 
 One member may send 72 invite frames in 3 s to each of three lighthouses. Its lighthouse marks all but two attempts as low priority, and each shared resource
-has a reserve for unmarked ones (`docs/overload.md`). Priority now also ends after 128 frames, because retransmissions of the two attempts could fill a callee's quota.
+has a reserve for unmarked ones (`docs/overload.md`). I first kept the old test for a retransmission, an equal tag. That was a hole: held invites had been keyed by tag, but records are keyed by call ID, so one tag
+carried any number of attempts of priority. The test is now the call ID, which may be kept only briefly, and the callee's group remembers the priority.
+An admitted attempt uses the reserve only for a new fragment or a later expiry, because its retransmissions could otherwise fill the callee's quota.
 
 A flood made each call ID stay for 130 s, and 72 a second would have filled the first bound of 8,192 IDs and so stopped every claim. The bound is now 24,576, with a reserve.
 `TestCallToASleepingPhoneRingsDuringAnEndlessFlood` runs past that time.

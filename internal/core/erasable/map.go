@@ -63,6 +63,12 @@ func (m *Map[Key, Value]) Delete(key Key) {
 	}
 }
 
+// Clear erases all entries, and releases the table.
+func (m *Map[Key, Value]) Clear() {
+	clear(m.slots)
+	*m = Map[Key, Value]{}
+}
+
 // DeleteFunc erases the entries for which shouldDelete returns true. It may pass a remaining entry twice.
 func (m *Map[Key, Value]) DeleteFunc(shouldDelete func(Key, Value) bool) {
 	for index := 0; index < len(m.slots) && m.count > 0; {

@@ -130,6 +130,8 @@ func TestClaimThatATakeoverPrecedesIsVoid(t *testing.T) {
 	require.NotContains(t, listKinds(f.toCallee), signaling.KindGrant)
 	require.Empty(t, f.toCaller)
 	require.Equal(t, signaling.RecordNone, f.lookupRecord(invite).State)
+	f.run(timing.AwakePushDelay)
+	require.Equal(t, signaling.RecordPending, f.lookupRecord(invite).State, "the call would be lost")
 }
 
 func TestNewLeaderGrantsByTheCopyOfATransmission(t *testing.T) {

@@ -26,19 +26,12 @@ func TestFewCallersCannotExhaustACallee(t *testing.T) {
 				flooders[index], invites[index] = f.register(f.newPhone(byte(3+index)), full), f.newInvite(f.callee)
 			}
 			f.runUntilNextCallerWindow()
-			roundCount := 1
-			if reusesAttempt {
-				roundCount = 8 // The flooders first use up their frames of priority.
-			}
-			for range roundCount {
-				f.run(timing.QuotaWindow)
-				for index, flooder := range flooders {
-					for range admission.SenderLimits[node.ClassInvite] {
-						if !reusesAttempt {
-							invites[index] = f.newInvite(f.callee)
-						}
-						f.submit(flooder, node.ClassInvite, invites[index])
+			for index, flooder := range flooders {
+				for range admission.SenderLimits[node.ClassInvite] {
+					if !reusesAttempt {
+						invites[index] = f.newInvite(f.callee)
 					}
+					f.submit(flooder, node.ClassInvite, invites[index])
 				}
 			}
 			f.network.TakeSent()
@@ -51,14 +44,13 @@ func (f *fixture) runUntilNextCallerWindow() {
 	f.run(timing.CallerWindow - f.now.Sub(0)%timing.CallerWindow)
 }
 
-// floodFromAllMembers sends callee each flooder's whole quota through each member, and runs for timing.QuotaWindow.
+// floodFromAllMembers sends callee each flooder's whole quota through each member, all with one tag, and runs for timing.QuotaWindow.
 func (f *callFixture) floodFromAllMembers(flooders ...*testPhone) {
 	invite := f.newInvite(f.callee)
 	for range admission.SenderLimits[node.ClassInvite] {
 		for _, router := range groupRouters {
 			f.Lighthouse = f.members[router.ID].core
 			for _, flooder := range flooders {
-				invite.Tag = f.Random.Uint32()
 				f.Random.Fill(invite.Body[1:17])
 				f.submit(flooder, node.ClassInvite, invite)
 			}
@@ -143,14 +135,15 @@ func TestFloodDoesNotDelayARegistration(t *testing.T) {
 func TestRetransmissionsKeepTheirPriorityAndCallersAreErased(t *testing.T) {
 	f := newFixture(t)
 	caller, callee := f.register(f.newPhone(1), full), f.register(f.newPhone(2), full)
-	for _, tag := range []uint32{0, 1, 2, 0, 2, 1} {
-		invite := f.newInvite(callee)
-		invite.CalleeGroup, invite.Tag = otherLighthouse.Group, tag
+	invites := []*signaling.Submission{f.newInvite(callee), f.newInvite(callee), f.newInvite(callee)}
+	for _, index := range []int{0, 1, 2, 0, 2, 1} {
+		invite := invites[index]
+		invite.CalleeGroup = otherLighthouse.Group
 		f.submit(caller, node.ClassInvite, invite)
 		var forward signaling.Forward
 		require.True(t, forward.Parse(f.network.TakeOne(t).Payload))
-		require.Equal(t, tag == 2, forward.IsLowPriority, "tag %d", tag)
+		require.Equal(t, index == 2, forward.IsLowPriority, "attempt %d", index)
 	}
-	f.run(timing.CallerWindow + time.Second)
+	f.run(timing.CallerWindow + 2*timing.PriorityAge)
 	require.Zero(t, f.callers)
 }

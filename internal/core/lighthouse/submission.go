@@ -90,7 +90,7 @@ func (l *Lighthouse) forwardInvite(now clock.Time, origin *origin, sender *conte
 		Kind: submission.Kind, Flags: origin.flags, Age: submission.Age, IsLifetimeExtended: submission.IsLifetimeExtended,
 		Callee: submission.Callee, CallID: submission.CallID, Tag: submission.Tag, From: l.sealReplyHandle(sender), Body: submission.Body,
 	}
-	forward.IsLowPriority = l.callers.recordFrame(now, getQuotaKey(sender.locator.Prefix[:]), submission.Tag, l.Random.IntN(frameCountStep) == 0)
+	forward.IsLowPriority = !l.callers.recordFrame(now, priorityAttempt{getQuotaKey(sender.locator.Prefix[:]), submission.GetCallID()}, submission.Age)
 	l.sendForward(now, &forward, submission.CalleeGroup, origin.deadline)
 }
 

@@ -16,6 +16,8 @@ const (
 	AttemptRecoveryTime = 10 * time.Second
 	// DisplacementCopyInterval separates the batches of notices of takeovers for a member that has reconnected.
 	DisplacementCopyInterval = 20 * time.Millisecond
+	// PriorityAge is the age below which a frame can start an attempt with priority.
+	PriorityAge = 5 * time.Second
 	// CallerWindow is the period in which a caller's lighthouse counts its attempts. It exceeds MaxAttempt.
 	CallerWindow = 130 * time.Second
 )

@@ -12,7 +12,7 @@ import (
 // attempt gets no answer: its caller may yet transmit to this leader.
 func (l *Leader) HandleClaim(now clock.Time, claim *Request) {
 	record, tracked := l.lookupRecord(&claim.Identity, claim.CallID), l.findAttempt(&claim.Identity, claim.CallID)
-	l.recordResponse(tracked)
+	recordResponse(tracked)
 	if isUndecided(&record) {
 		if !tracked.IsLive(now) {
 			l.Metrics.CountDrop("attempt_not_live")

@@ -73,7 +73,7 @@ func (l *Leader) HandleInboxRequest(now clock.Time, request *Request) {
 func (l *Leader) proposeRequest(now clock.Time, request *Request) {
 	for _, callIDs := range [...][]signaling.CallID{request.Acknowledged, request.Released} {
 		for _, callID := range callIDs {
-			l.recordResponse(l.findAttempt(&request.Identity, callID))
+			recordResponse(l.findAttempt(&request.Identity, callID))
 		}
 	}
 	l.visitChanges(now, request, func(record inbox.Record, change inbox.Change) {

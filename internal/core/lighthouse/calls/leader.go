@@ -55,7 +55,9 @@ type attemptState struct {
 	// isHandled is set once this member has decided on owesPush.
 	isHandled bool
 	// owesPush is set from the first sight of an undecided attempt until its first push, or the callee's response.
-	owesPush               bool
+	owesPush bool
+	// hasResponse is set from a response of the callee until the next timer.
+	hasResponse            bool
 	isAppended, isReported bool
 	pushCount              int
 	// deliveredVersion is that of the latest binding that this member has sent the invite.

@@ -28,10 +28,15 @@ func (l *Leader) HandleTransmission(now clock.Time, transmission *attempt.Transm
 	if forward.Kind == signaling.KindInviteRefresh && (tracked == nil || !tracked.IsComplete()) {
 		return l.getReceipt(now, wire.ReasonResend), false
 	}
+	hasPassedPacer := tracked == nil || tracked.IsLowPriority
 	tracked, isNews = l.attempts.Add(now, key, transmission)
+	// An attempt of priority uses the callee's reserve only for news, so its own retransmissions cannot carry a flood.
+	hasPassedPacer = hasPassedPacer || l.pacer.Admit(now, getPacerKey(key), !isNews, isNews)
 	if id, binding, found := l.lookupCallee(now, key.Callee); found {
 		record := l.lookupRecord(&id, key.CallID)
-		l.deliverTransmission(now, &id, &binding, &record, tracked, transmission)
+		if hasPassedPacer {
+			l.deliverTransmission(now, &id, &binding, &record, tracked, transmission)
+		}
 		l.updateAttempt(now, &id, &binding, &record, tracked)
 	} else if l.isServing(now) {
 		l.Metrics.CountDrop("callee_not_registered")
@@ -70,6 +75,7 @@ func (l *Leader) adoptAttempt(now clock.Time, tracked *trackedAttempt) {
 		return
 	}
 	record := l.lookupRecord(&id, tracked.CallID)
+	tracked.State.isAppended = false // The proposal may have been lost with this member's earlier term.
 	if tracked.IsLive(now) && isUndecided(&record) {
 		l.deliverOnce(now, &id, &binding, &record, tracked)
 	}
@@ -83,20 +89,25 @@ func (l *Leader) adoptAttempt(now clock.Time, tracked *trackedAttempt) {
 	l.updateAttempt(now, &id, &binding, &record, tracked)
 }
 
-// findOverload returns the metric's reason for refusing forward, or nothing. tracked is nil for a new attempt.
+// findOverload returns the metric's reason for refusing forward, or nothing. tracked is nil for a new attempt. One that has been
+// admitted with priority is never refused.
 func (l *Leader) findOverload(now clock.Time, key attempt.Key, tracked *trackedAttempt, forward *signaling.Forward) string {
-	isFurtherFragment := tracked != nil && tracked.LacksFragment(forward.Body)
+	mayUseReserve := tracked == nil && !forward.IsLowPriority && forward.Kind == signaling.KindInvite
 	switch {
+	case tracked != nil && !tracked.IsLowPriority:
+		return ""
 	case tracked == nil && !l.attempts.HasRoom(forward.IsLowPriority):
 		return "attempts_full"
 	case tracked == nil && l.Replica.IsLeader() && !l.Replica.HasInboxCapacity():
 		return "inbox_backlog"
-	case !l.pacer.Admit(now, binary.LittleEndian.Uint64(key.Callee[:]), forward.IsLowPriority, isFurtherFragment):
+	case !l.pacer.Admit(now, getPacerKey(key), !mayUseReserve, tracked != nil && tracked.LacksFragment(forward.Body)):
 		return "callee_quota"
 	default:
 		return ""
 	}
 }
+
+func getPacerKey(key attempt.Key) uint64 { return binary.LittleEndian.Uint64(key.Callee[:]) }
 
 // lookupCallee finds nobody unless this member serves.
 func (l *Leader) lookupCallee(now clock.Time, prefix [handle.PrefixSize]byte) (id identity.ID, binding registry.Binding, found bool) {

@@ -51,6 +51,10 @@ func (l *Leader) wakeCallee(now clock.Time, tracked *trackedAttempt) {
 	if record.State == signaling.RecordNone && !tracked.IsCancelled && !state.isAppended {
 		state.isAppended = l.proposeChange(now, &id, &record, inbox.Change{Operation: inbox.Append})
 	}
+	if state.hasResponse {
+		state.hasResponse = false
+		return
+	}
 	isWaiting := tracked.IsLive(now) && isUndecided(&record)
 	if !state.owesPush && !isWaiting || state.pushCount > len(timing.PushSchedule) {
 		return
@@ -69,12 +73,11 @@ func (l *Leader) wakeCallee(now clock.Time, tracked *trackedAttempt) {
 	state.pushCount++
 }
 
-// recordResponse stops the pushes for an attempt that has reached its callee. It does nothing for nil. If the response's
-// change is void, the caller's next transmission resumes them.
-func (l *Leader) recordResponse(tracked *trackedAttempt) {
+// recordResponse suppresses the next push for an attempt that has reached its callee. It does nothing for nil. The timer runs until
+// the response's change is committed, so the attempt gets its record and its later pushes if that change is void.
+func recordResponse(tracked *trackedAttempt) {
 	if tracked != nil {
-		tracked.State.isHandled, tracked.State.owesPush = true, false
-		l.attempts.Schedule(tracked, clock.Never)
+		tracked.State.isHandled, tracked.State.owesPush, tracked.State.hasResponse = true, false, true
 	}
 }
 
@@ -92,7 +95,7 @@ func (l *Leader) claimForWake(now clock.Time, request *registry.Request, previou
 		record := l.lookupRecord(id, tracked.CallID)
 		claim := inbox.Change{Operation: inbox.Claim, Record: inbox.Record{Nonce: request.ClaimNonce}, Tenure: next.Tenure}
 		if tracked.IsLive(now) && isUndecided(&record) && l.proposeChange(now, id, &record, claim) {
-			l.recordResponse(tracked)
+			recordResponse(tracked)
 			tracked.State.wakeIncarnation = request.Incarnation
 		}
 	}
@@ -113,6 +116,7 @@ func (l *Leader) HandleSuspension(now clock.Time, request *Request, binding *reg
 		l.Pushes.Cancel(id)
 		for tracked := range l.attempts.IterateRecent(getPrefix(id)) {
 			if tracked.IsLive(now) && !slices.Contains(request.Acknowledged, tracked.CallID) {
+				tracked.State.hasResponse = false
 				l.attempts.Schedule(tracked, now)
 			}
 		}
