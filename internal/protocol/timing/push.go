@@ -6,8 +6,6 @@ import "time"
 const (
 	// ScreeningRetryInterval separates the repetitions of a missed call's deferred screening.
 	ScreeningRetryInterval = time.Second
-	// MaxInviteInterval is the longest interval of InviteSchedule, with its jitter and its rounding to AgeStep.
-	MaxInviteInterval = 11 * time.Second
 	// SuspendCloseTimeout is how long a driver lets ended calls be confirmed before it suspends the phone.
 	SuspendCloseTimeout = 3 * time.Second
 	// HeldInviteWait, plus one repair on the access link, is how long after a login's commit a phone defers its
@@ -24,15 +22,6 @@ const (
 	// TokenUploadLifetime bounds the time for which a lighthouse keeps one part of a push token.
 	TokenUploadLifetime = 20 * time.Second
 
-	// AnnouncedClockLag bounds how far a neighbor's announced wall time is behind its clock: it is truncated to a second, and was in flight.
-	AnnouncedClockLag = time.Second + FrameLifetime
-	// MaxWallClockAge is the highest age by wall clocks with which a lighthouse releases an invite. Such an age is an upper
-	// bound: it includes AnnouncedClockLag, and the start time is truncated to a second twice.
-	MaxWallClockAge = MaxAttempt + AnnouncedClockLag + 2*time.Second
-	// CallMemoryRetention is how long a callee remembers an invite. It covers a release at MaxWallClockAge.
-	CallMemoryRetention = MaxWallClockAge + FrameLifetime + FenceMargin
-	// SavedCallTimeStep is the precision of a call's time in a phone's saved records.
-	SavedCallTimeStep = MaxAttempt
 	// StandbyRequestLifetime is how long a follower keeps a registration, to process it after an election.
 	StandbyRequestLifetime = time.Second
 	// PushMemory is the least time for which a gateway remembers the result of a push.
