@@ -162,7 +162,7 @@ type page struct{ *target }
 // openPage fails the test if the page throws, or violates its content security policy.
 func (b *browser) openPage(url string) page {
 	b.tb.Helper()
-	ctx, cancel := chromedp.NewContext(b.ctx)
+	ctx, cancel := chromedp.NewContext(b.ctx, chromedp.WithNewWindow(false))
 	require.NoError(b.tb, chromedp.Do(ctx))
 	var reading sync.WaitGroup
 	messages := chromedp.Console(ctx)

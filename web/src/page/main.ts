@@ -11,6 +11,7 @@ import { type Screen, View } from "./view.ts";
 const isSupported = ["WebAssembly", "RTCPeerConnection", "BroadcastChannel", "indexedDB"].every((name) => name in window) && "locks" in navigator;
 
 const app = new App(() => {
+  document.documentElement.dataset.push = app.pushState;
   consumeLink();
   view.render();
 });

@@ -64,7 +64,7 @@ func (b *Bridge) startPhone(profile *mobile.Profile, p *parameters) (err error) 
 	started := &phone{bridge: b, eventsEnded: make(chan struct{})}
 	options := &mobile.PhoneOptions{Region: p.Name, DeferReportAcknowledgment: true, Logger: started}
 	if p.IsEnabled {
-		options.Screener = started
+		options.Previewer = started
 	}
 	started.Phone, err = profile.StartPhone(options)
 	if err == nil {
@@ -74,8 +74,8 @@ func (b *Bridge) startPhone(profile *mobile.Profile, p *parameters) (err error) 
 	return err
 }
 
-// ScreenCall leaves an attempt for another process to ring, unless the user has declined it.
-func (m *phone) ScreenCall(caller *mobile.Peer) int32 {
+// PreviewCall leaves an attempt for another process to ring, unless the user has declined it.
+func (m *phone) PreviewCall(caller *mobile.Peer) int32 {
 	_, isDeclined := m.declinedCallers.LoadAndDelete(caller.Address)
 	m.bridge.sendMessage(object{"event": object{"kind": "preview", "peer": encodePeer(caller), "isDeclined": isDeclined}})
 	if isDeclined {
