@@ -16,7 +16,8 @@
 // makes it log in. A call wakes it through a real mist push-gateway and a simulated push service, which checks each
 // request and speaks HTTP/2 over TLS. The cluster gets two of each. A phone without power ignores a message. The
 // history attributes each message to the oldest attempt that awaits its ring and has none, or else to all that await
-// their ring.
+// their ring. Shards tell each other of their attempts through the push services, so without sleeping phones the
+// history omits the report of another shard's attempt.
 //
 // The proxy delays and holds a link's TCP handshake and close, but never loses them.
 package sim
