@@ -55,6 +55,8 @@ when its caller vanished therefore gets that report at its next fetch or refresh
 - **Ending a dial that crosses a claim at once** left the user with neither call if the claim failed (6% of the explorer's seeds). The dial now waits for the claim.
 - **Dropping the report of every crossed attempt** lost calls when the phone's own attempt failed, and again when the user called back later. It needs the own attempt's
   ringback while the other caller still transmits.
+- **Sending BUSY together with the release.** If the phone was killed before that commit, its successor rang for a caller that had discarded its keys, and stayed in the
+  answered call. A refusal now follows the commit, which costs it one round trip. Keeping every refused attempt open at its caller would have cost a registration at its next suspension.
 - **Dense refreshes with loss repair** queued about 20 KB for a callee at 20 kbit/s, behind which its grant expired. Those of the first 2 s are now best effort.
 - **A fixed timeout of 11 s for a receipt** ended attempts on the slowest path after two lost transmissions. It is now at least three path timeouts and a round trip.
 

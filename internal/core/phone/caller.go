@@ -36,7 +36,7 @@ type outgoingInvite struct {
 	// yieldTime is when the attempt loses its priority over the callee's own. It is clock.Never until they cross.
 	yieldTime clock.Time
 
-	// receiptTime is that of the latest receipt from the callee's leader, or the last time at which the phone could not have got one.
+	// receiptTime is that of the latest receipt from the callee's leader, or later after an outage of the phone.
 	receiptTime clock.Time
 	// hasReceipt is set while the callee's leader is known to hold the first fragment.
 	hasReceipt bool
@@ -205,6 +205,13 @@ func (c *call) getReceiptTimer() clock.Time {
 	return max(c.invite.receiptTime, c.receiveTime).Add(timeout)
 }
 
+// extendReceiptTimeout leaves an attempt at least timing.ReceiptGracePeriod, during an outage of the phone and at its end.
+func (c *call) extendReceiptTimeout(now clock.Time) {
+	if c.state == stateInviting {
+		c.invite.receiptTime = max(c.invite.receiptTime, now.Add(timing.ReceiptGracePeriod-timing.ReceiptTimeout))
+	}
+}
+
 // checkReceipts ends an attempt for which the portals have accepted transmissions, and no lighthouse has, for timing.ReceiptTimeout.
 func (c *call) checkReceipts(now clock.Time) {
 	if c.state != stateInviting {
@@ -212,7 +219,7 @@ func (c *call) checkReceipts(now clock.Time) {
 	}
 	v := &c.phone.visit
 	if c.phone.registration.binding.attachments&v.getWorking() == 0 || now.Sub(v.getReceiveTime()) > timing.CallerSilenceTimeout {
-		c.invite.receiptTime = now
+		c.extendReceiptTimeout(now)
 	}
 	if now >= c.getReceiptTimer() {
 		c.reportEnd(now, OutcomeBusy, ReasonUnavailable)
@@ -259,7 +266,19 @@ func (c *call) expireAttempt(now clock.Time) {
 	c.abandon(now)
 }
 
+// isUncommittedEnd reports whether r may end a claim that has not committed. A later process of the callee can then still ring,
+// so the caller keeps its handshake, to tell that one of the end.
+func (c *call) isUncommittedEnd(r *record) bool {
+	return c.invite != nil && r.kind == recordGone && r.precedesRing
+}
+
 func (c *call) handleInviting(now clock.Time, via path, r *record) {
+	if c.isUncommittedEnd(r) {
+		c.reportEnd(now, OutcomeTimedOut, ReasonGone)
+		c.abandon(now)
+		c.respond(now, via, record{kind: recordHangupAck})
+		return
+	}
 	invite := c.invite
 	c.discardInvite()
 	switch r.kind {

@@ -139,6 +139,9 @@ func TestClaimReservesTheCall(t *testing.T) {
 
 	second, _, caller := a.newFragments(&carol, newAttempt(false))
 	a.deliver(a.request, second[0])
+	a.deliver(a.request, second[0])
+	require.Empty(t, a.takeRecordKinds(a.request, caller), "BUSY precedes the commit of the release")
+	a.answerInboxRequest(a.request, signaling.Delivery{})
 	require.Equal(t, []recordKind{recordBusy}, a.takeRecordKinds(a.request, caller))
 
 	a.callAlice()
@@ -202,6 +205,7 @@ func TestUnconfirmedCallSendsItsCallerNothingAndCausesNoBusy(t *testing.T) {
 
 	require.NoError(t, f.phone.ConfirmRinging(f.now, a.claim.CallID))
 	f.deliver(request, second)
+	f.answerInboxRequest(request, signaling.Delivery{})
 	require.Equal(t, []recordKind{recordBusy}, f.takeRecordKinds(request, caller))
 }
 
@@ -221,6 +225,7 @@ func TestPreviewNeverClaims(t *testing.T) {
 
 	result = ScreeningRefuse
 	f.deliver(request, invite)
+	f.answerInboxRequest(request, signaling.Delivery{})
 	require.Equal(t, []string{"Alice", "Alice"}, previewed)
 	require.Equal(t, []recordKind{recordRefuse}, f.takeRecordKinds(request, caller))
 	require.NoError(t, f.phone.Login(f.now, 1, false))

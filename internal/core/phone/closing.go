@@ -151,6 +151,10 @@ func (c *call) isPeerIgnored(now clock.Time) bool {
 }
 
 func (c *call) handleEnded(now clock.Time, via path, r *record) {
+	if c.isUncommittedEnd(r) {
+		c.respond(now, via, record{kind: recordHangupAck})
+		return
+	}
 	c.discardInvite()
 	switch r.kind {
 	case recordHangupAck, recordBusy, recordRefuse:

@@ -56,6 +56,7 @@ func (v *visit) probeCallsAfterOutage(now clock.Time) {
 // expediteTransmissions makes each call send the invite, PROBE or closing message that an outage may have made necessary.
 func (t *callTable) expediteTransmissions(now clock.Time) {
 	for _, c := range t.entries {
+		c.extendReceiptTimeout(now)
 		// The first packet to an idle phone also looks like the end of an outage, so a new attempt keeps its schedule.
 		isWaitingAttempt := c.state == stateInviting && !c.session.isEstablished() && now.Sub(c.invite.startTime) >= timing.HeartbeatInterval
 		if isWaitingAttempt || c.needsHeartbeats() || c.isAwaitingAccessLink() {

@@ -116,3 +116,15 @@ func TestCallerAcceptsALaterProcessOfItsCalleeOnlyUntilOneRings(t *testing.T) {
 	}
 	require.Equal(t, []string{"ringback"}, a.takeEvents())
 }
+
+func TestCallerTellsALaterProcessAfterAnEndThatNoClaimPrecedes(t *testing.T) {
+	a := startAdmittedAttempt(t)
+	first, second := a.respondAsAlice(a.id), a.respondAsAlice(a.id)
+	for range 2 {
+		a.deliver(a.request, signaling.Delivery{Kind: signaling.KindInCall, Body: first.sealRecord(nil, nil, a.id, &record{kind: recordGone, precedesRing: true})})
+	}
+	a.run(time.Minute)
+	a.deliver(a.request, signaling.Delivery{Kind: signaling.KindInCall, Body: second.sealRecord(nil, nil, a.id, &record{kind: recordRinging})})
+	require.Equal(t, []string{"timed_out gone"}, a.takeEvents())
+	require.Equal(t, []recordKind{recordCancel}, a.takeRecordKinds(a.request, second))
+}

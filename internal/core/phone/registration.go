@@ -346,7 +346,7 @@ func (g *registration) endTenure(reason Reason) {
 	for _, c := range g.phone.calls.entries {
 		c.reportEnd(c.receiveTime, OutcomeTimedOut, reason) // The time only dates the release of a claim.
 	}
-	g.phone.calls.entries, g.phone.calls.inboxRequest = nil, nil
+	g.phone.calls.entries, g.phone.calls.inboxRequest, g.phone.calls.pendingRefusals = nil, nil, nil
 	g.binding, g.tenure, g.isTenureAcknowledged = route{}, 0, false
 	if g.pushState != nil {
 		g.pushState.renewsTenure = false

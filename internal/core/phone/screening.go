@@ -2,7 +2,6 @@ package phone
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
@@ -72,39 +71,6 @@ func (t *callTable) acceptInvite(now clock.Time, attempt *incomingAttempt, isGra
 	}
 }
 
-// refuseInvite decides that the attempt will not ring, and tells its caller by a record of kind.
-func (t *callTable) refuseInvite(now clock.Time, attempt *incomingAttempt, kind recordKind) {
-	invite := attempt.Invite
-	switch {
-	case kind == recordRefuse:
-		t.incoming.Acknowledge(now, attempt)
-	case !t.isRingingUnconfirmed():
-		t.incoming.Release(now, attempt)
-	case kind == recordBusy:
-		return // A later delivery gets the response, once the application has decided about its calls.
-	default:
-		t.incoming.Release(now, attempt)
-		return
-	}
-	attempt.Refusal = uint8(kind)
-	if t.claimRejection(now) {
-		t.respondToInvite(now, attempt.ID, invite, record{kind: kind, precedesRing: kind == recordGone})
-	}
-}
-
-// repeatRefusal responds to a decided invite as before. Screening precedes every response, a repeated one too.
-func (t *callTable) repeatRefusal(now clock.Time, via path, delivery *signaling.Delivery, attempt *incomingAttempt, b *body) {
-	kind := recordKind(attempt.Refusal)
-	if kind == 0 || b.fragment.index != 0 {
-		return
-	}
-	opened, ok := t.phone.openInvite(b.id, b.form == formWithheldInvite, b.ciphertext)
-	if ok && delivery.Age < opened.timeout && !t.phone.screenCaller(opened.caller).isSilent() && t.claimRejection(now) {
-		invite := incomingInvite{assembly: assembly{via: via}, delivery: *delivery, opened: &opened}
-		t.respondToInvite(now, b.id, &invite, record{kind: kind, precedesRing: kind == recordGone})
-	}
-}
-
 // newIncomingCall returns the callee's side of the call of invite, or nil if its handshake fails.
 func (t *callTable) newIncomingCall(id CallID, invite *incomingInvite) *call {
 	if !invite.session.isEstablished() {
@@ -123,22 +89,6 @@ func (t *callTable) respondToInvite(now clock.Time, id CallID, invite *incomingI
 		c.sendMessage(now, invite.via, response)
 		invite.session = c.session // The next response must continue its counter.
 	}
-}
-
-// claimRejection records a response to an invite that does not ring, and reports whether it is to be sent.
-// Under a flood these would use up the phone's quota of in-call frames, which its call needs.
-func (t *callTable) claimRejection(now clock.Time) bool {
-	drainTime := max(t.rejectionDrainTime, now).Add(timing.RejectionInterval)
-	if drainTime.Sub(now) > timing.RejectionBurst {
-		return false
-	}
-	t.rejectionDrainTime = drainTime
-	return true
-}
-
-// isRingingUnconfirmed reports whether the phone defers ringing, and has shown no caller that it is on.
-func (t *callTable) isRingingUnconfirmed() bool {
-	return t.phone.host.config.DeferRinging && !slices.ContainsFunc(t.entries, func(c *call) bool { return c.isActive() && !c.isSuppressed })
 }
 
 // isWith reports whether both parties know that the call is between this phone and caller. Reacting to

@@ -46,6 +46,7 @@ type callTable struct {
 	incoming             incoming.Table[incomingInvite]
 	inboxRequest         *inboxRequest
 	nextInboxRequestTime clock.Time
+	pendingRefusals      []pendingRefusal
 	// rejectionDrainTime is the state of claimRejection's leaky bucket.
 	rejectionDrainTime clock.Time
 	// hasUnverifiedRecord is set if a record waits for a directory that lists its caller's signer.
@@ -219,9 +220,7 @@ func (t *callTable) resumeCalls(now clock.Time) {
 		t.inboxRequest.retransmitter = retransmitter{timer: now}
 	}
 	for _, c := range t.entries {
-		if c.invite != nil {
-			c.invite.receiptTime = now
-		}
+		c.extendReceiptTimeout(now)
 		if c.state <= stateClosing && now < c.deadline {
 			c.restartTransmission(now)
 		} else if c.state == stateAbandoned && c.finalKind == recordHangup && !c.isEndForwarded && !c.isPeerIgnored(now) {

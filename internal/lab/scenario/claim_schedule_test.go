@@ -131,3 +131,19 @@ func TestAttemptEndsAsBusyWhileAGroupIsDown(t *testing.T) {
 		})
 	}
 }
+
+func TestCallConnectsIfItsBusyCalleeIsKilledBeforeItsReleaseCommits(t *testing.T) {
+	network, alice, bob := startSubscribedPair(t)
+	setScreening(bob, phone.ScreeningBusy)
+	// The inbox request with the release is shorter than BUSY.
+	requests := network.Drop(simnet.SentBy(bob), isPastPortal, isInCall, func(message *simnet.Message) bool { return len(message.Data) < 280 })
+	call := alice.Call(bob)
+	network.WaitUntil(requests.HasMatched)
+	network.Run(200 * time.Millisecond)
+	requests.Remove()
+	bob.ScreenCaller = nil
+	bob.Wake()
+	network.WaitUntil(call.HasRung)
+	require.NoError(t, call.Answer())
+	network.WaitUntil(call.IsConnected)
+}

@@ -9,6 +9,8 @@ const (
 	// ReceiptTimeout is how long a caller with a working access link waits for a receipt or a response, before it concludes
 	// that a lighthouse group is down. It exceeds an election and the transmission that follows it.
 	ReceiptTimeout = 11 * time.Second
+	// ReceiptGracePeriod is the least that remains of it after an outage or a roam of the caller.
+	ReceiptGracePeriod = 4 * time.Second
 	// FirstFragmentTimeout is the callee's silence after which a caller repeats the first fragment of a long invite. It exceeds the
 	// time that a window of fragments takes at 10 kbit/s.
 	FirstFragmentTimeout = 6 * time.Second

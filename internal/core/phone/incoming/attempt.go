@@ -87,6 +87,11 @@ func (a *Attempt[Invite]) GetState() State { return a.state }
 // IsUndecided reports whether the phone may still claim the attempt.
 func (a *Attempt[Invite]) IsUndecided() bool { return a.state < StateClaiming }
 
+// IsAwaitingCommit reports whether the lighthouses have yet to confirm the attempt's release or acknowledgment.
+func (a *Attempt[Invite]) IsAwaitingCommit() bool {
+	return a.state == StateReleasing || a.state == StateAcknowledging
+}
+
 // Advance moves the attempt to state, unless it has passed that. An attempt that has rung can only be acknowledged.
 func (a *Attempt[Invite]) Advance(now clock.Time, state State) {
 	if state <= a.state || a.hasRung && state < StateAcknowledging {
