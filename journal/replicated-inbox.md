@@ -63,8 +63,8 @@ The phone's age rule is gone, so the group must refuse an attempt that may have 
 The first version dated every attempt by the earliest time at which its frame can have left the caller. A wrong guess was that 2 s of
 allowance for the access link was all that a new network needed: the caller and the lighthouse each round the age up to a second, and the
 first call of a new cluster did not ring, in two scenarios and five tests of the SDK. A group cannot tell a first start from a loss of all disks, so
-without a restored binding or a forced recovery it now dates an attempt by its latest possible start. The gap needs a claim, the replacement of three
-disks and a new election within about 2 s of the tap, and then the login of a device that has never registered.
+without a restored binding, a forced recovery or an [earlier epoch](group-epochs.md) it now dates an attempt by its latest possible start. The gap needs a claim, the replacement of three
+disks, a restart of all spines and a new election within about 2 s of the tap, and then the login of a device that has never registered.
 
 ## Tests
 

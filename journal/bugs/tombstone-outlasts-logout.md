@@ -17,3 +17,4 @@
   `TestCopiesOfADisplacementCauseNoAdditionalNotice` and `TestStopThatOnlyPortalsShowRaisesTheAgeOfAHeldInvite` failed too, and the test of an unrelated known issue passed.
   Those were not diagnosed for lack of time, so they do not refute the idea. A spine could open the new record, and a login to any identity would end the earlier logouts of all at the next loss.
 - **Tests.** `TestDisplacedDeviceResumesAfterALogoutAndADataLoss` and `TestOnlyALogoutOfTheLastSuccessorAdmitsADisplacedDeviceAfterDataLoss` fail without the fix.
+- **Later.** [Group epochs](../group-epochs.md) removed the limit.

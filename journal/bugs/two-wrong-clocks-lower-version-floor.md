@@ -27,3 +27,4 @@
   displaced device would still hold a higher version than the holder.
 - **Tests.** `TestVersionFloorToleratesTwoWrongClocks` and, with real links, `TestTwoLighthousesWithWrongClocksUseTheirNeighborsVersionFloor` fail without
   the fix. `TestVersionFloorDoesNotDateLogins` and `TestMedianOriginFollowsOnlyAMajorityOfTheAnnouncedClocks` cover its limits.
+- **Later.** With [group epochs](../group-epochs.md), what remains also needs a restart of all spines.

@@ -154,7 +154,7 @@ func (l *Lighthouse) HandleFrame(now clock.Time, frame node.Frame) {
 	case fromLighthouse && forward.Parse(frame.Payload) && forward.Kind.GetClass() == frame.Class:
 		l.deliverForward(now, &forward, forwardSource{group: frame.From.Group, deadline: frame.Deadline})
 	case fromLighthouse && (l.handleStandbyRequest(now, &frame) || l.handleReferral(now, &frame)):
-	case !fromLighthouse && l.replica.HandleTombstoneFrame(&frame):
+	case !fromLighthouse && l.replica.HandleSpineFrame(now, &frame):
 	case !fromLighthouse:
 		l.handleEnvelope(now, origin{class: frame.Class, deadline: frame.Deadline, payload: frame.Payload}, frame.From.Group)
 	default:

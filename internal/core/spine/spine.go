@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/vanterra/mist/internal/core/admission"
+	"github.com/vanterra/mist/internal/core/epoch"
 	"github.com/vanterra/mist/internal/core/health"
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/core/tombstone"
@@ -27,6 +28,7 @@ type Spine struct {
 	health     health.Monitor
 	isIsolated bool
 	tombstones *tombstone.Store
+	epochs     epoch.Keeper
 
 	limiter         *admission.Limiter
 	lighthouseGates admission.Gates
@@ -94,7 +96,7 @@ func (s *Spine) HandleFrame(now clock.Time, frame node.Frame) {
 		s.forwardUp(now, &frame, &up, &envelope)
 	case frame.From.Level == topology.Lighthouse && down.Parse(frame.Payload, topology.Spine):
 		s.forwardDown(now, &frame, &down)
-	case s.tombstones.HandleFrame(&frame):
+	case s.tombstones.HandleFrame(&frame) || s.epochs.HandleFrame(now, s.Network, &frame):
 	default:
 		s.Metrics.CountDrop("malformed_frame")
 	}

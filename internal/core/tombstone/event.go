@@ -24,7 +24,15 @@ type Displacement struct {
 	Successor uint64
 }
 
-// event is the sealed content of a record. Only kindDisplacement uses other fields than Version.
+// Logout is the end of a device's login. The zero value is none.
+type Logout struct {
+	Device, Version uint64
+	// History names the history of the group that has committed it.
+	History uint64
+}
+
+// event is the sealed content of a record. Only kindDisplacement uses other fields than Version, but a kindLogout has its
+// Logout.History in place of Successor.
 type event struct {
 	kind eventKind
 	Displacement
@@ -56,11 +64,11 @@ func (s *Store) RecordReturn(id *[32]byte, device, version uint64) {
 
 // RecordLogout notes at a lighthouse that the committed version of the identity id is a logout of device. It adds a
 // record only if device has displaced another.
-func (s *Store) RecordLogout(id *[32]byte, device, version uint64) {
+func (s *Store) RecordLogout(id *[32]byte, device, version, history uint64) {
 	tag := deriveSuccessorTag(id, device)
 	for set := range s.iterateOwnSets {
 		if set.hasSuccessor(tag) {
-			s.addRecord(id, device, event{kindLogout, Displacement{Version: version}})
+			s.addRecord(id, device, event{kindLogout, Displacement{Version: version, Successor: history}})
 			return
 		}
 	}
@@ -74,17 +82,17 @@ func (s *Store) FindDisplacement(id *[32]byte, device uint64) Displacement {
 	return Displacement{}
 }
 
-// FindLogout follows the successors from displacement. It returns the last one and the version of its logout, or zeros if
-// it is not known to have logged out.
-func (s *Store) FindLogout(id *[32]byte, displacement Displacement) (device, version uint64) {
+// FindLogout follows the successors from displacement. It returns the logout of the last one, or none if
+// that is not known to have logged out.
+func (s *Store) FindLogout(id *[32]byte, displacement Displacement) Logout {
 	for {
 		switch latest := s.findLatestEvent(id, displacement.Successor); {
 		case latest.kind == kindLogout && latest.Version >= displacement.Version:
-			return displacement.Successor, latest.Version
+			return Logout{displacement.Successor, latest.Version, latest.Successor}
 		case latest.kind == kindDisplacement && latest.Version > displacement.Version:
 			displacement = latest.Displacement
 		default:
-			return 0, 0
+			return Logout{}
 		}
 	}
 }

@@ -20,7 +20,7 @@ const (
 )
 
 const (
-	// fetchReplyTimeout ends the wait for a spine that is down, cut off or runs an earlier release.
+	// fetchReplyTimeout ends the wait for a spine that is down or cut off.
 	fetchReplyTimeout = 3 * time.Second
 	// fetchTimeout ends the wait for a spine that never completes. Unrequested batches carry all records in that time.
 	fetchTimeout = bucketCount * batchInterval

@@ -11,8 +11,7 @@ import (
 )
 
 const (
-	// optionType is that of the optional field that holds one record. A control frame consists only of these, so a router
-	// of an earlier release drops it.
+	// optionType is that of the optional field that holds one record. A control frame consists only of these.
 	optionType = codec.OptionBit | 0x38
 	optionSize = 2 + recordSize
 	// A link carries about batchSize old records and at most batchSize new ones per batchInterval.

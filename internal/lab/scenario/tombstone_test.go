@@ -264,17 +264,15 @@ func TestOnlyALogoutOfTheLastSuccessorAdmitsADisplacedDeviceAfterDataLoss(t *tes
 }
 
 func TestLogoutBeforeADataLossAdmitsNoDisplacedDeviceAfterASecondLoss(t *testing.T) {
-	knownissue.ExpectFailure(t, "the displaced device rang", func(t *testing.T) {
-		network, alice, displaced, successor := startDisplacedPair(t)
-		require.NoError(t, successor.Logout())
-		network.Run(time.Minute)
-		wipeGroupOf(network, successor)
-		holder := successor.AddDevice()
-		network.Register(holder)
-		suspendPhone(t, network, holder)
-		wipeGroupOf(network, holder)
-		displaced.Wake()
-		network.Run(time.Minute)
-		requireNoRingAtDisplaced(t, network, alice, displaced)
-	})
+	network, alice, displaced, successor := startDisplacedPair(t)
+	require.NoError(t, successor.Logout())
+	network.Run(time.Minute)
+	wipeGroupOf(network, successor)
+	holder := successor.AddDevice()
+	network.Register(holder)
+	suspendPhone(t, network, holder)
+	wipeGroupOf(network, holder)
+	displaced.Wake()
+	network.Run(time.Minute)
+	requireNoRingAtDisplaced(t, network, alice, displaced)
 }

@@ -35,6 +35,7 @@ func (r *Replica) correctVersionFloor(now clock.Time) {
 		return
 	}
 	g.floorClock.origin, g.versionFloor = origin, getVersionFloor(wallTime)
+	g.epochs.RepeatAnnouncements()
 	for _, peer := range g.peers {
 		peer.requestHello(false)
 	}

@@ -3,6 +3,7 @@ package registry
 import (
 	"slices"
 
+	"github.com/vanterra/mist/internal/core/epoch"
 	"github.com/vanterra/mist/internal/core/logging"
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/core/tombstone"
@@ -37,6 +38,7 @@ type group struct {
 	spines     []topology.Router
 	spineLinks spineLinks
 	tombstones *tombstone.Store
+	epochs     *epoch.Client
 	frame      []byte
 }
 
@@ -86,6 +88,7 @@ func (p *peer) clearOutbox() {
 func newGroup(environment node.Environment, store *store, view *topology.View) *group {
 	g := &group{environment: environment, store: store, routerID: view.Self.ID, boot: drawNonzero(environment.Random), spines: listSpines(view)}
 	g.floorClock.readTime, g.tombstones = environment.ReadWallClock, tombstone.NewStore(environment, view)
+	g.epochs = epoch.NewClient(environment.Network)
 	g.raiseVersionFloor()
 	for index, router := range listPeerRouters(view) {
 		g.peers = append(g.peers, &peer{router: router, memberIndex: index + 1, challenge: drawNonzero(environment.Random)})

@@ -108,8 +108,8 @@ func (h *lossHorizon) isRestorationRecent(now clock.Time, slot int) bool {
 
 // mayPrecedeLoss reports whether the attempt of change may have been claimed in a lost history. record is absent or pending.
 //
-// After a known loss an attempt is dated by the earliest time at which its frame can have left the caller. A new history may as
-// well be a new group, whose first calls that bound would refuse. The latest time at which the attempt can have reached a spine dates it then.
+// After a known loss an attempt is dated by the earliest time at which its frame can have left the caller. A new history of which no
+// spine knows a predecessor may as well be a new group, whose first calls that bound would refuse. The latest time at which the attempt can have reached a spine dates it then.
 func (h *lossHorizon) mayPrecedeLoss(now clock.Time, change *inbox.LoggedChange, record *inbox.Record, isRestored bool) bool {
 	slot := change.Identity.GetSlot()
 	knownLoss := h.getRecoveryTime(now)
@@ -118,6 +118,9 @@ func (h *lossHorizon) mayPrecedeLoss(now clock.Time, change *inbox.LoggedChange,
 	}
 	if change.Deadline == 0 {
 		return record.State == signaling.RecordPending && knownLoss != distantPast && record.UnixMinute <= h.getLostMinute(now, knownLoss)
+	}
+	if record.State == signaling.RecordNone && h.group.epochs.HasPreviousHistory() {
+		knownLoss = max(knownLoss, h.getHistoryStart(now, slot))
 	}
 	if change.Deadline.Add(-clock.Stretch(change.Age+timing.FrameLifetime)) < knownLoss {
 		return true

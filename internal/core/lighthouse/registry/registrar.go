@@ -170,7 +170,7 @@ func (r *registrar) evaluateRequest(now clock.Time, request *Request, batch *bat
 	if pending != nil && !pending.isCommitted {
 		return false
 	}
-	if r.awaitsTombstones(now, request) {
+	if r.awaitsEpochs(now, request) || r.awaitsTombstones(now, request) {
 		r.restorationCount++
 		return r.restorationCount > maxRestorationCount
 	}
@@ -186,7 +186,8 @@ func (r *registrar) evaluateRequest(now clock.Time, request *Request, batch *bat
 			displaced = binding.Route
 		}
 		if request.Takeover {
-			request.VersionFloor = max(request.VersionFloor, r.group.findDisplacement(&request.Identity, request.Device).Version)
+			inheritedFloor := getVersionFloor(r.group.epochs.GetInheritedTime())
+			request.VersionFloor = max(request.VersionFloor, inheritedFloor, r.group.findDisplacement(&request.Identity, request.Device).Version)
 		}
 		binding.isRestored = binding.isRestored && r.mover.losses.isRestorationRecent(now, request.Identity.GetSlot())
 		binding = request.buildBinding(&binding)

@@ -22,10 +22,11 @@ func (g *group) raiseVersionFloor() {
 
 // GetVersionFloor returns the least version of a takeover of id, which outranks every version that a device has kept
 // from before a loss of data. Two members have raised their floors since a loss by this group, and the slot was
-// acquired after a loss by an earlier owner. The median of the members' floors tolerates one wrong clock.
+// acquired after a loss by an earlier owner. The median of the members' floors tolerates one wrong clock, and the
+// time that the spines have kept from the earlier history any number.
 func (r *Replica) GetVersionFloor(id *identity.ID) uint64 {
 	groupFloor := r.group.getMedian(func(status *memberStatus) uint64 { return status.VersionFloor })
-	return max(groupFloor, r.store.table.getSlotRecord(id.GetSlot()).versionFloor)
+	return max(groupFloor, getVersionFloor(r.group.epochs.GetInheritedTime()), r.store.table.getSlotRecord(id.GetSlot()).versionFloor)
 }
 
 // getCurrentVersionFloor returns the floor of a slot that the group acquires now. It tolerates one wrong clock.

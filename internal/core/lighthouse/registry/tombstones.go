@@ -7,8 +7,12 @@ import (
 	"github.com/vanterra/mist/internal/protocol/identity"
 )
 
-// HandleTombstoneFrame returns false unless frame, from a spine, holds tombstones.
-func (r *Replica) HandleTombstoneFrame(frame *node.Frame) bool {
+// HandleSpineFrame returns false unless frame, from a spine, holds tombstones or an epoch.
+func (r *Replica) HandleSpineFrame(now clock.Time, frame *node.Frame) bool {
+	if r.group.epochs.HandleFrame(now, frame, r.group.floorClock.readTime) {
+		r.scheduler.hasWork = true
+		return true
+	}
 	return r.group.tombstones.HandleFrame(frame)
 }
 
@@ -24,7 +28,7 @@ func (g *group) recordTombstones(incoming *row, change *change) {
 		g.tombstones.RecordReturn(id, device, version)
 	}
 	if change.isLogout {
-		g.tombstones.RecordLogout(id, device, version)
+		g.tombstones.RecordLogout(id, device, version, uint64(g.store.history))
 	}
 }
 
@@ -47,6 +51,15 @@ func (r *registrar) awaitsTombstones(now clock.Time, request *Request) bool {
 	return !request.Takeover && request.isAheadOf(&binding) && !r.group.tombstones.FetchRecords(now)
 }
 
+// awaitsEpochs reports whether the result of request may depend on an earlier history, of which a spine has yet to tell.
+func (r *registrar) awaitsEpochs(now clock.Time, request *Request) bool {
+	if !r.group.epochs.IsAwaitingAnswers(now, r.mover.losses.isFounder) {
+		return false
+	}
+	_, _, found := r.table.lookup(&request.Identity)
+	return request.Takeover || !found
+}
+
 // findLostDisplacement returns the displacement of the requesting device, if neither binding nor the device has a later version.
 func (r *registrar) findLostDisplacement(request *Request, binding *Binding) (displacement tombstone.Displacement, isLost bool) {
 	if request.Takeover {
@@ -64,8 +77,10 @@ func (r *registrar) findLostDisplacement(request *Request, binding *Binding) (di
 func (r *registrar) lookupBinding(request *Request) (Binding, rowIndex) {
 	binding, index, _ := r.table.lookup(&request.Identity)
 	if displacement, isLost := r.findLostDisplacement(request, &binding); isLost && !request.IsRefresh && binding.Version < displacement.CappedVersion {
-		if device, version := r.group.tombstones.FindLogout((*[32]byte)(&request.Identity), displacement); version != 0 {
-			binding = Binding{Version: version, Tenure: version, Device: device}
+		// In any history after that of the logout, a device may have logged in without a tombstone.
+		logout := r.group.tombstones.FindLogout((*[32]byte)(&request.Identity), displacement)
+		if logout.Version != 0 && (logout.History == uint64(r.group.store.history) || r.group.epochs.MayBePreviousHistory(logout.History)) {
+			binding = Binding{Version: logout.Version, Tenure: logout.Version, Device: logout.Device}
 		}
 	}
 	return binding, index

@@ -1,0 +1,93 @@
+// Package epoch lets a lighthouse group that has lost all its disks learn from the spines that it had an earlier history, and how far
+// that history's clock had come. An empty group cannot otherwise tell a loss from a first start, nor order its versions after the
+// lost ones without a right wall clock.
+//
+// Each member announces its group's [Epoch] on every new link to a spine, and the spine answers with the previous one. Spines keep
+// epochs only in memory, and they name no identity.
+package epoch
+
+import (
+	"time"
+
+	"github.com/vanterra/mist/internal/core/node"
+	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/codec"
+	"github.com/vanterra/mist/internal/protocol/topology"
+)
+
+// optionType is that of the optional field that holds an Epoch. It is a whole control frame.
+const optionType = codec.OptionBit | 0x3c
+
+// Epoch describes one history of a group.
+type Epoch struct {
+	History uint64
+	// UnixTime is the current time on the fastest clock from which that history, or an earlier one, has derived versions. It is
+	// zero in the answer of a spine that knows no other history.
+	UnixTime uint32
+}
+
+func (e *Epoch) transcode(c *codec.Codec) {
+	codec.Uint64(c, &e.History)
+	codec.Uint32(c, &e.UnixTime)
+}
+
+func sendEpoch(network node.Network, neighbor topology.RouterID, epoch Epoch) bool {
+	return network.Send(neighbor, node.ClassControl, clock.Never, codec.AppendOption(nil, optionType, codec.Append(nil, epoch.transcode)))
+}
+
+func parseEpoch(frame *node.Frame) (epoch Epoch, isValid bool) {
+	if frame.Class != node.ClassControl {
+		return epoch, false
+	}
+	value, isFound := codec.FindOption(frame.Payload, optionType)
+	isValid = isFound && codec.Parse(value, func(c *codec.Codec) { epoch.transcode(c) })
+	return epoch, isValid
+}
+
+// runningEpoch is an Epoch whose time advances with the local clock.
+type runningEpoch struct {
+	Epoch
+	receiptTime clock.Time
+}
+
+// getEpoch rounds the time up.
+func (r *runningEpoch) getEpoch(now clock.Time) Epoch {
+	if r.UnixTime == 0 {
+		return Epoch{}
+	}
+	return Epoch{r.History, r.UnixTime + uint32((now.Sub(r.receiptTime)+time.Second-1)/time.Second)}
+}
+
+// mergeEpoch adopts the history of received, and the later of the two times.
+func (r *runningEpoch) mergeEpoch(now clock.Time, received Epoch) {
+	if received.UnixTime > r.getEpoch(now).UnixTime {
+		r.UnixTime, r.receiptTime = received.UnixTime, now
+	}
+	r.History = received.History
+}
+
+// Keeper holds, at a spine, the latest two epochs of each lighthouse group. Its zero value is empty.
+type Keeper struct {
+	groups map[topology.GroupID]groupEpochs
+}
+
+type groupEpochs struct{ current, previous runningEpoch }
+
+// HandleFrame returns false unless frame is the announcement of a lighthouse, which it answers.
+func (k *Keeper) HandleFrame(now clock.Time, network node.Network, frame *node.Frame) bool {
+	announced, isValid := parseEpoch(frame)
+	if !isValid || frame.From.Level != topology.Lighthouse {
+		return false
+	}
+	if k.groups == nil {
+		k.groups = map[topology.GroupID]groupEpochs{}
+	}
+	epochs := k.groups[frame.From.Group]
+	if announced.History != epochs.current.History {
+		epochs.previous = epochs.current
+	}
+	epochs.current.mergeEpoch(now, announced)
+	k.groups[frame.From.Group] = epochs
+	sendEpoch(network, frame.From.ID, epochs.previous.getEpoch(now))
+	return true
+}
