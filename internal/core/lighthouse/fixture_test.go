@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/mist/internal/core/epoch"
 	"github.com/vanterra/mist/internal/core/lighthouse/registry"
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
@@ -120,6 +121,8 @@ func (f *fixture) run(duration time.Duration) {
 					}
 					receiver.core.HandleFrame(f.now, node.Frame{From: &groupRouters[index], Class: sent.Class, Deadline: sent.Deadline, Payload: sent.Payload})
 					next = f.now
+				} else if f.answerEpoch(index, &sent) {
+					next = f.now
 				} else if isTombstone := sent.To == spineRouter.ID && sent.Class == node.ClassControl && sent.Payload[0] == tombstoneOptionType; !isTombstone {
 					f.output = append(f.output, sent)
 				}
@@ -132,6 +135,19 @@ func (f *fixture) run(duration time.Duration) {
 		f.events = nil
 		f.now = max(next, f.now+1)
 	}
+}
+
+// answerEpoch plays the spine, and reports whether sent is the announcement of an epoch by the member at index.
+func (f *fixture) answerEpoch(index int, sent *nodetest.Sent) bool {
+	if sent.To != spineRouter.ID || sent.Class != node.ClassControl {
+		return false
+	}
+	spine := nodetest.NewNetwork(spineRouter, groupRouters[index])
+	if !new(epoch.Keeper).HandleFrame(f.now, spine, &node.Frame{From: &groupRouters[index], Class: sent.Class, Payload: sent.Payload}) {
+		return false
+	}
+	f.members[groupRouters[index].ID].core.HandleFrame(f.now, node.Frame{From: &spineRouter, Class: sent.Class, Deadline: clock.Never, Payload: spine.TakeSent()[0].Payload})
+	return true
 }
 
 func (f *fixture) newPhone(seed byte) *testPhone {
