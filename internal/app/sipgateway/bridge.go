@@ -50,6 +50,8 @@ type bridge struct {
 	endCause error
 	// hasRung is set once the caller of an incoming call has been told that it rings.
 	hasRung bool
+	// isUnshown marks an incoming call that no softphone has rung for, answered or declined. It is acknowledged only by its report.
+	isUnshown bool
 
 	requests       chan serverTransaction
 	responses      chan inviteResponse
@@ -201,7 +203,7 @@ func (b *bridge) hangUp(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timing.SIPResponseTimeout)
 	defer cancel()
-	if b.call.GetEndReason() != client.ReasonCrossed {
+	if b.call.GetEndReason() != client.ReasonCrossed && !b.isUnshown {
 		_ = b.call.HangUp(ctx) // After the timeout the phone keeps retransmitting by itself.
 	}
 	logger.Info("call ended", "outcome", b.call.GetResult().Outcome, "reason", b.call.GetEndReason())

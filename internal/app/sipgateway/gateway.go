@@ -66,6 +66,11 @@ type Gateway struct {
 	// bindingsChanged holds an element while a registration is not saved.
 	bindingsChanged chan struct{}
 
+	// registrationConfirmed holds an element after the response to a REGISTER.
+	registrationConfirmed chan struct{}
+	// reports holds the incoming calls that have ended before a softphone showed them.
+	reports chan report
+
 	// dialMutex guards lastDialTime.
 	dialMutex    sync.Mutex
 	lastDialTime time.Time
@@ -121,6 +126,7 @@ func Listen(config Config) (*Gateway, error) {
 	g := &Gateway{
 		config: config, address: sipEndpoint.GetAddress(), endpoint: sipEndpoint, bindingsChanged: make(chan struct{}, 1),
 		authenticator: authenticator{password: config.Password}, calls: newCallTable(int(config.MaxCalls)),
+		registrationConfirmed: make(chan struct{}, 1), reports: make(chan report, maxQueuedReportCount),
 	}
 	g.loadState()
 	return g, nil
@@ -134,16 +140,21 @@ func (g *Gateway) GetAddress() netip.AddrPort { return g.address }
 func (g *Gateway) GetPhoneOptions() client.Options {
 	return client.Options{
 		MaxCalls:   uint16(min(int(g.config.MaxCalls)+maxWaitingCallCount, math.MaxUint16)),
-		ScreenCall: g.screenCall, DeferRinging: true, DirectMedia: g.config.DirectMedia, Logger: g.config.Logger,
+		ScreenCall: g.screenCall, DeferRinging: true, DeferAcknowledgment: true, DirectMedia: g.config.DirectMedia, Logger: g.config.Logger,
 	}
 }
 
-// screenCall makes the phone look switched off while there is no softphone.
+// screenCall makes the phone look switched off while there is no softphone. The network keeps those calls for a later one.
 func (g *Gateway) screenCall(caller client.Peer) client.Verdict {
-	if len(g.listSoftphones()) == 0 {
+	verdict := g.config.Contacts.ScreenCall(caller)
+	switch {
+	case len(g.listSoftphones()) > 0:
+		return verdict
+	case verdict == client.VerdictIgnore || verdict == client.VerdictReject:
 		return client.VerdictIgnore
+	default:
+		return client.VerdictDefer
 	}
-	return g.config.Contacts.ScreenCall(caller)
 }
 
 // Close releases the sockets. Serve does so too.

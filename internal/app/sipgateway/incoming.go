@@ -22,7 +22,12 @@ import (
 // gets no response until a softphone has sent one.
 func (g *Gateway) deliverCall(ctx context.Context, call *client.Call) {
 	b := g.newBridge()
-	b.call, b.isIncoming = call, true
+	b.call, b.isIncoming, b.isUnshown = call, true, true
+	defer func(startTime time.Time) {
+		if b.isUnshown {
+			g.reportMissedCall(call, startTime)
+		}
+	}(time.Now())
 	if !g.calls.waitAndAdd(b, 0, call.Done()) {
 		_ = call.RejectBusy() // Like every response, it fails only if the caller has given up meanwhile.
 		return
@@ -81,6 +86,12 @@ func (s *session) answerCall(ctx context.Context) {
 	if answerErr != nil && !isClosed(s.call.Decided()) {
 		s.endUnansweredCall(ctx, s.call.Reject) // The softphone has left before its answer was ready.
 	}
+}
+
+// acknowledgeCall records that a softphone has shown the call, so that nothing reports it as missed.
+func (b *bridge) acknowledgeCall() {
+	b.isUnshown = false
+	_ = b.call.Acknowledge()
 }
 
 // endUnansweredCall tells only a caller who has heard a ring, with reject. If the gateway is stopping, it
@@ -185,7 +196,9 @@ func (r *ringer) ringSoftphones(ctx context.Context) {
 	r.cancelBranches(func(*branch) bool { return true }, reason...)
 	switch {
 	case r.session != nil:
+		r.acknowledgeCall()
 	case r.isDeclined:
+		r.acknowledgeCall()
 		_ = r.call.Reject()
 	case r.isBusy:
 		_ = r.call.RejectBusy()
@@ -342,6 +355,7 @@ func (r *ringer) handleResponse(invite *clientInvite, response *sip.Response) {
 		}
 		b.ringing, r.hasRung = response, true
 		r.gateway.calls.setConfirmed(r.bridge, true)
+		r.acknowledgeCall()
 		_ = r.call.ConfirmRinging()
 		return
 	case response.IsSuccess():
@@ -377,15 +391,19 @@ func (r *ringer) startSession(invite *clientInvite, b *branch, response *sip.Res
 	r.pendingInvite, r.session.inviteTimeout = invite, time.After(timing.SIPTransactionTimeout/2)
 }
 
-// describeCaller returns a From header whose URI calls the caller back. Anyone can have any certified
-// name, so that of a caller who is not a contact is marked.
+// describeCaller returns a From header whose URI calls the caller back.
 func (g *Gateway) describeCaller(caller client.Peer) sip.FromHeader {
+	address := newURI(caller.Address.String(), g.address)
 	if caller.IsWithheld {
-		return sip.FromHeader{DisplayName: "Anonymous", Address: sip.Uri{Scheme: "sip", User: anonymousUser, Host: anonymousHost}}
+		address = sip.Uri{Scheme: "sip", User: anonymousUser, Host: anonymousHost}
 	}
-	name := g.config.Contacts.GetBook().FindName(caller.Address)
-	if name == "" {
-		name = "(not a contact) " + caller.DisplayName
+	return sip.FromHeader{DisplayName: escapeText(g.getCallerName(caller)), Address: address}
+}
+
+// getCallerName marks the name of a caller who is not a contact, because anyone can have any certified name.
+func (g *Gateway) getCallerName(caller client.Peer) string {
+	if caller.IsWithheld {
+		return "Anonymous"
 	}
-	return sip.FromHeader{DisplayName: escapeText(name), Address: newURI(caller.Address.String(), g.address)}
+	return cmp.Or(g.config.Contacts.GetBook().FindName(caller.Address), "(not a contact) "+caller.DisplayName)
 }

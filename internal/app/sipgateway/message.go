@@ -57,7 +57,7 @@ func getResultStatus(result client.Result) status {
 	switch {
 	case result.Outcome == client.OutcomeConnected:
 		return statusOK
-	case result.Reason == client.ReasonOverload, result.Reason == client.ReasonDenied, result.Reason == client.ReasonSuperseded,
+	case result.Reason == client.ReasonOverload, result.Reason == client.ReasonUnavailable, result.Reason == client.ReasonDenied, result.Reason == client.ReasonSuperseded,
 		result.Reason == client.ReasonLoggedOut, result.Reason == client.ReasonPowerOff:
 		return statusServiceUnavailable
 	case result.Reason == client.ReasonWithheldRefused:

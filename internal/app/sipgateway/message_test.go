@@ -9,7 +9,7 @@ import (
 )
 
 func TestAttemptThatEndsWithTheGatewaysLoginGets503(t *testing.T) {
-	for _, reason := range []client.Reason{client.ReasonDenied, client.ReasonSuperseded, client.ReasonLoggedOut, client.ReasonPowerOff} {
+	for _, reason := range []client.Reason{client.ReasonUnavailable, client.ReasonDenied, client.ReasonSuperseded, client.ReasonLoggedOut, client.ReasonPowerOff} {
 		require.Equal(t, statusServiceUnavailable, getResultStatus(client.Result{Outcome: client.OutcomeRejected, Reason: reason}), reason)
 	}
 	require.Equal(t, statusUnavailable, getResultStatus(client.Result{Outcome: client.OutcomeTimedOut, Reason: client.ReasonGone}))

@@ -54,6 +54,9 @@ func (g *Gateway) confirmRegistrations(count int) {
 	for _, registration := range g.pendingRegistrations[:count] {
 		registration.transaction.respond(statusOK, registration.headers...)
 	}
+	if count > 0 {
+		trySend(g.registrationConfirmed, struct{}{})
+	}
 	g.reportRegistrations(count)
 	g.pendingRegistrations = slices.Delete(g.pendingRegistrations, 0, count)
 }

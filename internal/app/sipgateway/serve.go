@@ -26,6 +26,7 @@ func (g *Gateway) Serve(ctx context.Context, phone *client.Phone, logIn func(con
 	defer g.saveState()
 	g.goroutines.Go(func() { g.saveChanges(ctx) })
 	g.goroutines.Go(func() { g.logStatus(ctx) })
+	g.goroutines.Go(func() { g.deliverReports(ctx) })
 	g.goroutines.Go(func() {
 		err := logIn(ctx)
 		if err == nil {

@@ -103,6 +103,8 @@ type softphone struct {
 	pending []sip.Message
 	// seen holds the messages received, to skip their retransmissions.
 	seen map[string]bool
+	// receivesReports stops receiveNew from accepting and skipping each MESSAGE.
+	receivesReports bool
 }
 
 func (g *testGateway) newSoftphone(socket net.Conn) *softphone {
@@ -212,7 +214,7 @@ func (s *softphone) receiveNew() sip.Message {
 	for deadline := time.Now().Add(localphonetest.Timeout); ; {
 		require.True(s.t, time.Now().Before(deadline), "only probes and retransmissions have arrived")
 		message := s.receive()
-		if request, isRequest := message.(*sip.Request); isRequest && (request.Method == sip.OPTIONS || request.Method == sip.INFO) {
+		if request, isRequest := message.(*sip.Request); isRequest && (request.Method == sip.OPTIONS || request.Method == sip.INFO || request.Method == sip.MESSAGE && !s.receivesReports) {
 			s.respond(request, 200, "")
 		} else if text := message.String(); !s.seen[text] && !strings.HasPrefix(text, "SIP/2.0 100") {
 			s.seen[text] = true

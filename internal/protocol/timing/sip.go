@@ -21,6 +21,8 @@ const (
 	// SIPRequestTimeout bounds the time for which a softphone's request waits for the peer. It is below
 	// SIPTransactionTimeout, after which the softphone would end the call.
 	SIPRequestTimeout = 31 * time.Second
+	// SIPReportRetryInterval separates the attempts to deliver a missed call to softphones that do not register meanwhile.
+	SIPReportRetryInterval = 5 * time.Minute
 	// SIPSocketRetryInterval follows a failed accept or read.
 	SIPSocketRetryInterval = 50 * time.Millisecond
 	// SIPMinSessionInterval is the lowest Session-Expires that RFC 4028 permits.
