@@ -265,3 +265,14 @@ func TestPBXCallsBaresip(t *testing.T) {
 	bob.WriteLine("/hangup")
 	require.Zero(t, pbx.Wait(localphonetest.Timeout))
 }
+
+func TestBaresipShowsACallFromBeforeItsStart(t *testing.T) {
+	t.Parallel()
+	path := localphonetest.RequireProgram(t, "baresip", "baresip-core")
+	network := clustertest.Start(t, cluster.Options{})
+	gateway, caller := startGatewayProcess(t, network, new(localphonetest.Secrets)), localphonetest.LogIn(t, network, "Caller", client.Options{})
+	call, err := caller.Dial(t.Context(), gateway.profile.GetAddress(), []byte("offer"), shortAttempt)
+	require.NoError(t, err)
+	requireSwitchedOff(t, call)
+	startBaresip(t, path, "udp", gateway, 440).WaitForLine(`Missed call from \(not a contact\) Caller at `)
+}
