@@ -22,7 +22,7 @@ func TestCheckCommand(t *testing.T) {
 		"valid":             {[]string{valid, "--html", pagePath}, 0, "1 of 1 roll call attempts rang"},
 		"invalid":           {[]string{invalid}, exitFailure, "VIOLATION P3 second-ring"},
 		"separate runs":     {[]string{invalid, valid}, exitFailure, "checking each file by itself"},
-		"shards":            {skewed, exitFailure, "ringback-without-ring"},
+		"shards":            {skewed, exitFailure, "connected-without-ring"},
 		"larger clock skew": {append([]string{"--clock-skew", "1s"}, skewed...), 0, "Violations: 0"},
 		"negative skew":     {[]string{"--clock-skew", "-1s", valid}, exitUsage, "--clock-skew: must not be negative"},
 		"missing shard":     {skewed[:1], exitUsage, "run has 2 shards"},
