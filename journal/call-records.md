@@ -101,7 +101,19 @@ Two members can still evict another caller's record, by 24 attempts of priority 
 ## Gateways that are down
 
 Each push polled a silent gateway, and each poll sealed a token of 1,128 bytes. Pushes now wait in a list, and the lighthouse sends one probe for each gateway per 150 ms.
-GATEWAY_FIGURES
+
+Six lighthouses served 100 attempts a second between sleeping phones, first with both gateways and then without any. These are single runs on an oversubscribed
+machine, and the simulator did not keep up with the first 35 s of the old release's.
+
+| Lighthouses' CPUs | Gateways up | Gateways down |
+| --- | --- | --- |
+| 42c8ca2a | 0.43 | 0.59 |
+| Call records | 0.48 | 0.44 |
+
+With the gateways up, an attempt took 7% more bytes on the uplinks and 17% more between the core's routers.
+
+That run also repeated 5% of its pushes. A callee's response had stopped the attempt's timer, and a refresh before the commit started it again. The timer now runs until
+the commit, which also gives the attempt its record if the claim is void. A later run repeated 3 of 14,048, all for wakes that took over 5 s.
 
 ## What was given up
 

@@ -40,6 +40,21 @@ func TestWakeClaimsInItsOwnCommit(t *testing.T) {
 	}
 }
 
+func TestRefreshDuringTheCommitOfAWakeCausesNoPush(t *testing.T) {
+	f := newCallFixture(t)
+	f.suspendCallee()
+	invite := f.newInvite(f.callee)
+	f.exchange(f.caller, invite)
+	f.callee.registration.ClaimNonce = testNonce
+	f.startRegistration(f.callee, resumed)
+	_, err := f.Advance(f.now)
+	require.NoError(t, err)
+	require.Equal(t, signaling.RecordPending, f.lookupRecord(invite).State)
+	f.exchange(f.caller, newInviteRefresh(invite))
+	require.Equal(t, signaling.RecordClaimed, f.lookupRecord(invite).State)
+	require.Len(t, f.pushTimes, 1)
+}
+
 func TestOnlyTheHolderClaimsByItsRegistration(t *testing.T) {
 	for name, prepare := range map[string]func(registration *signaling.Registration){
 		"takeover":       func(registration *signaling.Registration) { registration.Takeover = true },
