@@ -107,6 +107,10 @@ func (c *Client) Request(now clock.Time, id *identity.ID, cause Cause, isUrgent 
 	t.request.expiryTime = timer.RoundUp(now.Add(timing.PushLifetime))
 	if t.state == stateThrottled {
 		c.timers.Set(t, max(now, t.getBudgetTime()))
+	} else if isUrgent && t.request.element == nil {
+		// The backoff of an earlier push must not delay a caller who waits now.
+		t.request.startTime = now
+		c.timers.Set(t, now)
 	}
 }
 

@@ -127,6 +127,16 @@ func TestPushMovesToAnotherGateway(t *testing.T) {
 	}
 }
 
+func TestUrgentRequestEndsTheBackoffOfAFailedPush(t *testing.T) {
+	f := newFixture(t, protocol.StatusFailed)
+	f.Request(f.now, newID(1), CauseSuspended, true)
+	f.run(13 * time.Second)
+	f.requests, f.statuses = nil, [2]protocol.Status{protocol.StatusAccepted, protocol.StatusAccepted}
+	f.Request(f.now, newID(1), CauseSuspended, true)
+	f.run(time.Millisecond)
+	require.Len(t, f.requests, 1)
+}
+
 func TestGoneTokenIsReported(t *testing.T) {
 	f := newFixture(t, 0)
 	f.Request(f.now, newID(1), CauseSuspended, true)
