@@ -76,8 +76,8 @@ func (p *Phone) addCall(id phone.CallID, peer Peer) *Call {
 // Dial starts a call attempt that offers description, and returns at once. If ctx ends before the attempt
 // has an outcome, it is cancelled; a connected call does not depend on ctx.
 //
-// On a suspended or waking phone, it first completes the wake, and can fail like [Phone.Resume]. DialOptions.Timeout bounds
-// that too. The phone then stays awake until the next [Phone.Suspend].
+// It wakes a suspended phone, which then stays awake until the next [Phone.Suspend]. If that phone is on another network than before,
+// Dial first waits for a portal to answer, for at most DialOptions.Timeout. The attempt's timeout starts again when the phone has woken.
 //
 // Like every method that sends to the peer, it returns ErrRevealsAddress for SDP with an address that is
 // not a TURN server's. See [Phone.GetICEServers].

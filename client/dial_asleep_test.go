@@ -24,6 +24,9 @@ func TestDialWakesASuspendedPhone(t *testing.T) {
 	completeCall(t, f.callee, f.caller, 10)
 	f.killCallee(t)
 	completeCall(t, f.callee, f.caller, 10)
+	require.NoError(t, f.callee.Suspend(ctx, subscription))
+	f.callee.ReportNetworkChange()
+	completeCall(t, f.callee, f.caller, client.MaxDescriptionSize)
 
 	require.NoError(t, f.callee.Suspend(ctx, subscription))
 	servers, err := f.callee.GetICEServers(ctx)
@@ -37,20 +40,26 @@ func TestDialWakesASuspendedPhone(t *testing.T) {
 	require.ErrorIs(t, localphonetest.Receive(t, suspended), client.ErrSuspendAbandoned)
 }
 
-func TestDialOfASuspendedPhoneFailsLikeResume(t *testing.T) {
+func TestDialOfASuspendedPhoneEndsWithTheCauseOfAFailedWake(t *testing.T) {
 	t.Parallel()
 	f, ctx := startWakeFixture(t), localphonetest.NewContext(t)
 	subscription, _ := f.createSubscription(t)
+	shortTimeout := client.DialOptions{Timeout: 100 * time.Millisecond}
 	require.NoError(t, f.callee.Suspend(ctx, subscription))
 	f.link.setFilter(dropAll)
-	_, err := f.callee.Dial(ctx, f.caller.GetAddress(), nil, client.DialOptions{Timeout: 100 * time.Millisecond})
+	requireResult(t, dial(t, f.callee, f.caller, shortTimeout), client.OutcomeTimedOut, client.ReasonTimeout)
+	f.link.filter.Store(nil)
+	require.NoError(t, f.callee.Suspend(ctx, subscription))
+
+	f.callee.ReportNetworkChange()
+	f.link.setFilter(dropAll)
+	_, err := f.callee.Dial(ctx, f.caller.GetAddress(), nil, shortTimeout)
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 	f.link.filter.Store(nil)
 	require.NoError(t, f.callee.Suspend(ctx, subscription))
 
 	require.NoError(t, addDevice(t, f.callee).Login(ctx))
-	_, err = f.callee.Dial(ctx, f.caller.GetAddress(), nil, client.DialOptions{})
-	require.ErrorIs(t, err, client.ErrSuperseded)
+	requireResult(t, dial(t, f.callee, f.caller, client.DialOptions{}), client.OutcomeTimedOut, client.ReasonSuperseded)
 	_, err = f.callee.Dial(ctx, f.caller.GetAddress(), nil, client.DialOptions{})
 	require.ErrorIs(t, err, client.ErrNotOnline)
 	require.Empty(t, f.caller.Incoming())

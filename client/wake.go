@@ -71,7 +71,7 @@ func (p *Phone) forgetRoute() {
 	}
 }
 
-// runAwake is runStep that wakes a suspended phone if operation fails with ErrNotOnline, and repeats it until the wake has ended.
+// runAwake is runStep that wakes a suspended phone if operation fails with ErrNotOnline, and repeats it until the wake has a route.
 func (p *Phone) runAwake(ctx context.Context, wakeTimeout time.Duration, operation func(now clock.Time) error) error {
 	ctx, cancel := context.WithTimeout(ctx, wakeTimeout)
 	defer cancel()
@@ -85,7 +85,11 @@ func (p *Phone) runAwake(ctx context.Context, wakeTimeout time.Duration, operati
 				return addStatusError(ctx.Err(), p.status)
 			}
 			err := translateError(operation(now))
-			if errors.Is(err, ErrNotOnline) && p.lifecycle.Wake(now) {
+			if !errors.Is(err, ErrNotOnline) || !p.lifecycle.Wake(now) {
+				return err
+			}
+			err = translateError(operation(now)) // A saved route has started the core's wake already.
+			if errors.Is(err, ErrNotOnline) {
 				statusChanged, committed = p.statusChanged, p.media.credentialChanged
 			}
 			return err

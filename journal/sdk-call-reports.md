@@ -22,8 +22,3 @@ Each report is offered on both channels, so there is no mode to configure, and t
 `MissedCalls` knows nothing of the dropped count, so the SDK acknowledges that for it. The count would otherwise cause a fetch at each registration.
 
 `client/mobile` reads both channels at once into its own queue. It therefore defers the acknowledgments to the return of `WaitEvent`.
-
-## Dial on a suspended phone
-
-A `Call` that exists before its invite has no ID, because the ID is derived from the invite, and each of its methods would need another
-state. `Dial` therefore blocks until the wake has committed. It does not wait for the fence, nor for the write of the profile.

@@ -41,6 +41,9 @@ type outgoingInvite struct {
 	// hasReceipt is set while the callee's leader is known to hold the first fragment.
 	hasReceipt bool
 
+	// isHeld is set until the phone has a binding.
+	isHeld bool
+
 	wasSent, isFirstRefused, isLongLived bool
 	// wasRestarted is set if transmissionCount omits earlier transmissions, which may have rung.
 	wasRestarted bool
@@ -73,7 +76,7 @@ func (p *Phone) Call(now clock.Time, attempt Attempt) (CallID, error) {
 		attempt.Timeout = timing.MaxAttempt
 	}
 	invite := &outgoingInvite{secret: secret, startTime: now, deadline: now.Add(attempt.Timeout), yieldTime: clock.Never}
-	invite.isLongLived = p.visit.estimate.isSlowerThan(timing.SlowRoundTrip)
+	invite.isHeld = p.registration.binding.attachments == 0
 	// The callee may already distrust the signer of the registered certificate. The reload changes a copy, so that
 	// SetCertificate still registers the new one.
 	caller := p.config
@@ -93,9 +96,16 @@ func (p *Phone) Call(now clock.Time, attempt Attempt) (CallID, error) {
 	p.calls.insertCall(now, c)
 	c.enterState(stateInviting, c.invite.deadline)
 	c.outgoing = newTransfer(parts) // It is encrypted once; only the age outside it changes.
-	c.outgoing.isEager = len(parts) <= thinWindow && !p.visit.estimate.isThin()
+	c.selectInviteMode()
 	c.transmit(now)
 	return id, nil
+}
+
+// selectInviteMode adapts an invite that has not been sent to the phone's access link.
+func (c *call) selectInviteMode() {
+	estimate := &c.phone.visit.estimate
+	c.invite.isLongLived = estimate.isSlowerThan(timing.SlowRoundTrip)
+	c.outgoing.isEager = len(c.outgoing.parts) <= thinWindow && !estimate.isThin()
 }
 
 // getLocalRefusal returns why the attempt is busy without any transmission or public-key operation.
@@ -217,14 +227,22 @@ func (c *call) checkReceipts(now clock.Time) {
 	if c.state != stateInviting {
 		return
 	}
-	v := &c.phone.visit
-	if c.phone.registration.binding.attachments&v.getWorking() == 0 || now.Sub(v.getReceiveTime()) > timing.CallerSilenceTimeout {
+	if !c.mayReceiveReceipt(now) {
 		c.extendReceiptTimeout(now)
 	}
 	if now >= c.getReceiptTimer() {
 		c.reportEnd(now, OutcomeBusy, ReasonUnavailable)
 		c.announceEnd(now)
 	}
+}
+
+// mayReceiveReceipt reports whether the phone's access works. A held attempt sends nothing, so its portals may be silent.
+func (c *call) mayReceiveReceipt(now clock.Time) bool {
+	v := &c.phone.visit
+	if c.isHeld() {
+		return v.getWorking() != 0
+	}
+	return c.phone.registration.binding.attachments&v.getWorking() != 0 && now.Sub(v.getReceiveTime()) <= timing.CallerSilenceTimeout
 }
 
 // discardInvite follows the callee's decision. With a new tag, no late receipt for the invite counts for a closing message.
@@ -263,7 +281,11 @@ func (c *call) expireAttempt(now clock.Time) {
 		c.reportEnd(now, OutcomeTimedOut, ReasonTimeout)
 		c.finalKind = recordTimeout
 	}
-	c.abandon(now)
+	if c.isHeld() {
+		c.close(now)
+	} else {
+		c.abandon(now)
+	}
 }
 
 // isUncommittedEnd reports whether r may end a claim that has not committed. A later process of the callee can then still ring,

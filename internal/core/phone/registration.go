@@ -239,7 +239,7 @@ func (g *registration) handleConflict(now clock.Time, reply *signaling.Registrat
 	switch {
 	case isSuperseded && !g.login.isCommitted && g.request.startTime < g.takeoverExpiry:
 		// The request may have overtaken a cancelled takeover, whose commit would leave both devices offline.
-		g.endTenure(ReasonSuperseded)
+		g.replaceTenure()
 		g.restartRequest(g.takeoverExpiry)
 		return
 	case isSuperseded || isOther && g.login.isCommitted:
@@ -249,7 +249,7 @@ func (g *registration) handleConflict(now clock.Time, reply *signaling.Registrat
 	case !isOwn:
 		isLogout := reply.Incarnation == 0 && reply.Version > g.heldVersion
 		g.login.followsOtherDevice = g.login.followsOtherDevice || isLogout || isOther && g.login.takeover
-		g.endTenure(ReasonSuperseded)
+		g.replaceTenure()
 	}
 	g.restartRequest(now)
 }
@@ -276,8 +276,8 @@ func (g *registration) adoptBinding(now clock.Time, reply *signaling.Registratio
 	if reply.Tenure != g.tenure {
 		// A renewal has replaced the phone's own version, so no other process has held the binding.
 		staysAcknowledged, closingCalls := g.renewsTenure() && g.isTenureAcknowledged, g.phone.listCallsForShutdown()
-		g.endTenure(ReasonSuperseded)
-		g.phone.calls.entries, g.isTenureAcknowledged = closingCalls, staysAcknowledged
+		g.replaceTenure()
+		g.phone.calls.entries, g.isTenureAcknowledged = append(g.phone.calls.entries, closingCalls...), staysAcknowledged
 	}
 	if h := g.pushState; h != nil {
 		h.renewsTenure, h.retransmitter = false, retransmitter{timer: now}
@@ -337,7 +337,7 @@ func (g *registration) handleSupersededNotice(isPending bool, notice *signaling.
 		g.reportSuperseded()
 	default:
 		// The notice concerns the tenure before the current login, which continues.
-		g.endTenure(ReasonSuperseded)
+		g.replaceTenure()
 	}
 }
 

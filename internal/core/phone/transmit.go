@@ -20,6 +20,9 @@ func (c *call) transmit(now clock.Time) {
 	if c.mayExchangeMessages() {
 		c.expectResponse(now)
 	}
+	if usable != 0 && c.isHeld() {
+		c.releaseHeldAttempt(now)
+	}
 	switch {
 	case usable != 0 && c.state == stateClaiming:
 		c.sendClaim(now, visit.startTransmission(now, &c.retransmitter, usable, timing.RoamSchedule))

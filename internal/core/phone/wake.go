@@ -77,8 +77,7 @@ func (p *Phone) loadRecord(record []byte) (saved savedState, err error) {
 	return saved, nil
 }
 
-// mayCall reports whether the state of the registration permits Call. A phone that starts after it was killed may call from
-// EventCommitted on.
+// mayCall reports whether the state of the registration permits Call. A wake does from its start, also after a kill.
 func (p *Phone) mayCall() bool {
 	g := &p.registration
 	if p.isLogoutDeferred() {
@@ -87,7 +86,8 @@ func (p *Phone) mayCall() bool {
 	if g.isWaking() && g.binding.attachments != 0 {
 		return true // A registered phone logs in again, as it does for a push message.
 	}
-	return p.GetState() == StateRegistered || g.state == StateLoggingIn && g.pushState != nil && g.tenure != 0 && g.login.isCommitted && !g.login.takeover && !g.renewsTenure()
+	isWake := g.state == StateLoggingIn && g.pushState != nil && !g.login.takeover && !g.renewsTenure()
+	return p.GetState() == StateRegistered || isWake && !isBootstrap(p.host.config.Directory)
 }
 
 // HandlePush reacts to a push message that reaches a running phone. The leader holds an invite that the

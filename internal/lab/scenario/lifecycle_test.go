@@ -170,19 +170,30 @@ func (r *lifecycleRun) runAction(index int) {
 	device.SearchDelay = r.drawDuration(time.Second)
 	suspend := func() *simnet.Request { return device.Suspend(timeout) }
 	methods := []func() *simnet.Request{device.Login, device.Resume, device.Resume, device.Logout, device.Subscribe, suspend, suspend}
-	switch action := r.random.IntN(len(methods) + 3); action - len(methods) {
+	switch action := r.random.IntN(len(methods) + 5); action - len(methods) {
 	case 0:
 		r.network.Schedule(r.drawDuration(8*time.Second), r.network.Isolate(device.Phone).Heal)
 	case 1:
 		device.Phone.PowerOff()
 	case 2:
-		if call, err := r.caller.StartCall(device.Phone.Identity, simnet.CallOptions{Timeout: 3 * time.Second}); err == nil {
-			r.network.Schedule(r.drawDuration(4*time.Second), func() { _ = call.Hangup(phone.SideCaller) }) // It may have ended.
+		r.placeCall(r.caller, device.Phone.Identity)
+	case 3, 4:
+		device.SearchDelay = 0
+		device.Resume()
+		r.network.Run(r.drawDuration(100 * time.Millisecond))
+		if device.IsRunning() {
+			r.placeCall(device.Phone, r.caller.Identity)
 		}
 	default:
 		request := methods[action]()
 		r.requests[index] = append(r.requests[index], request)
 		r.network.Schedule(timeout, func() { request.Cancel(context.DeadlineExceeded) })
+	}
+}
+
+func (r *lifecycleRun) placeCall(caller *simnet.Phone, callee *simnet.Identity) {
+	if call, err := caller.StartCall(callee, simnet.CallOptions{Timeout: 3 * time.Second}); err == nil {
+		r.network.Schedule(r.drawDuration(4*time.Second), func() { _ = call.Hangup(phone.SideCaller) }) // It may have ended.
 	}
 }
 

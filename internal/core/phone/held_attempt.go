@@ -1,0 +1,35 @@
+package phone
+
+import (
+	"slices"
+
+	"github.com/vanterra/mist/internal/protocol/clock"
+)
+
+// An attempt that starts during a wake is held until the wake's commit. It occupies the phone from the user's action on, and ends
+// as unavailable if the phone's own group is down. See journal/dial-during-a-wake.md.
+
+// isHeld reports whether the call is an attempt that waits for the phone's first binding.
+func (c *call) isHeld() bool { return c.state == stateInviting && c.invite.isHeld }
+
+// releaseHeldAttempt starts the attempt's age and timeout at now. An age that included the wake would tell the callee and its
+// lighthouses the phone's distance, and the callee derives its own timeout from the age.
+func (c *call) releaseHeldAttempt(now clock.Time) {
+	invite := c.invite
+	delay := now.Sub(invite.startTime)
+	invite.startTime, invite.deadline, invite.isHeld = now, invite.deadline.Add(delay), false
+	c.deadline = invite.deadline
+	c.selectInviteMode()
+}
+
+// replaceTenure is endTenure within a login that continues. It keeps the held attempts, of which no peer knows.
+func (g *registration) replaceTenure() {
+	calls := &g.phone.calls
+	var held []*call
+	if !g.login.takeover {
+		held = slices.DeleteFunc(slices.Clone(calls.entries), func(c *call) bool { return !c.isHeld() })
+		calls.entries = slices.DeleteFunc(calls.entries, (*call).isHeld)
+	}
+	g.endTenure(ReasonSuperseded)
+	calls.entries = append(calls.entries, held...)
+}
