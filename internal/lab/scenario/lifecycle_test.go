@@ -193,7 +193,11 @@ func (r *lifecycleRun) runAction(index int) {
 
 func (r *lifecycleRun) placeCall(caller *simnet.Phone, callee *simnet.Identity) {
 	if call, err := caller.StartCall(callee, simnet.CallOptions{Timeout: 3 * time.Second}); err == nil {
-		r.network.Schedule(r.drawDuration(4*time.Second), func() { _ = call.Hangup(phone.SideCaller) }) // It may have ended.
+		r.network.Schedule(r.drawDuration(4*time.Second), func() {
+			if call.IsActive(phone.SideCaller) {
+				require.NoError(r, call.Hangup(phone.SideCaller))
+			}
+		})
 	}
 }
 
