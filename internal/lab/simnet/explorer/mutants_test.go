@@ -116,7 +116,7 @@ var recordMutants = []mutant{
 		}`), []string{oracle.RuleUncommittedClaim},
 	},
 	{"ringback-before-commit", insert("calls", "HandleClaim", "if len(claim.Body) > 0 { l.ForwardClaim(now, *claim) }"), []string{oracle.RuleUncommittedClaim}},
-	{"ringback-without-grant", insert("calls", "sendFenced", "if delivery.Kind == signaling.KindGrant { return true }"), []string{checker.RuleRingbackWithoutRing.Name}},
+	{"ringback-without-grant", insert("calls", "sendFenced", "if delivery.State == signaling.RecordClaimed { return true }"), []string{checker.RuleRingbackWithoutRing.Name}},
 	{"grant-fence", omitFence("KindGrant"), []string{oracle.RuleLiveInvite}},
 	{"report-fence", omitFence("KindInboxResponse"), []string{oracle.RuleLiveInvite}},
 	{"grant-lifetime", insert("calls", "getStoredFraming", "return downlink.NewCallFraming(now, flags)"), []string{oracle.RuleExpiredInvite}},
