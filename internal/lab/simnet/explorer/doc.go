@@ -5,28 +5,33 @@
 //
 // A run checks every rule of package checker, and these:
 //
-//   - live-invite: An invite for an earlier version has not expired when a lighthouse acknowledges a registration, or
-//     is sent later.
+//   - live-invite: An invite, a grant or a fetched record for an earlier version has not expired when a lighthouse
+//     acknowledges a registration, or is sent later.
 //   - live-acknowledgment: The same for an acknowledgment of an earlier tenure.
 //   - stale-lease: A replica holds a lease and lacks an acknowledged version other than the first.
-//   - expired-invite: A router handles an invite, or a phone rings, after the true deadline of any earlier hop.
+//   - expired-invite: A router handles an invite or a grant, or a phone rings, after the true deadline of an earlier hop, or
+//     more than 9.5 s after the caller's latest transmission.
+//   - uncommitted-claim: A lighthouse permits a ring, or a caller has a ringback, before any replica has committed that claim.
+//   - ungranted-ring: A phone rings while no grant to it is alive.
+//   - record-regression: A second nonce claims a record, or a lighthouse names a record's earlier state, more than a lease
+//     after it was missed or acknowledged.
 //   - not-linearizable: Porcupine finds no order of an identity's registrations that fits one compare-and-swap
 //     register.
 //   - leak: Sixteen bytes occur both at a lighthouse and at a portal or relay, or an identity, address or description
 //     occurs at a level that must not hold it. Eight bytes suffice for an identity, an address and one value in 32.
 //   - corrupt-call: A description or a caller's name differs from what was sent.
 //   - no-recovery: Three minutes after the last fault a router is not ready, a login is unfinished, a call table is
-//     not empty, or the holder of a binding does not ring.
+//     not empty, the holder of a binding does not ring, also after a kill, or its inbox does not empty.
 //   - lasting-outage: A call or login takes over 2 s, 15 s after paths have failed that all have an alternative. One
 //     seed in 16 is such a scenario.
 //   - router-failed, oversized-packet, panic: A router stops without a disk fault, a datagram exceeds 1,200 bytes, or
 //     a core panics or loops.
 //
 // One seed in 16 has faults that last for minutes. lost-hangup, which allows 60 s, counts from the end of an
-// outage in which a party was unreachable for 60 s.
+// outage in which one party or the other was unreachable for 60 s.
 //
-// lost-call applies to every attempt that a surviving lighthouse has held for an identity with one device. If it has not
-// been shown when the faults end, the run wakes that device.
+// lost-call applies to every attempt whose record any replica has committed. When the faults end, the run starts the
+// devices of each identity that has records and no online phone.
 //
 // # Failover
 //
