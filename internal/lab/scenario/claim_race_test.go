@@ -300,3 +300,22 @@ func TestCallRingsDespiteTwoLostPushes(t *testing.T) {
 		})
 	}
 }
+
+// A slow caller's frame may have used most of timing.MaxFrameLifetime on its way up, so its attempt gets no extension.
+func TestSlowCallersAttemptDoesNotRingAtALateWake(t *testing.T) {
+	network, _, bob := startSubscribedPair(t)
+	caller := network.AddPhone("carol")
+	caller.ExtraDelay, bob.IgnoresPush = timing.SlowRoundTrip*3/4, true
+	network.Register(caller)
+	suspendPhone(t, network, bob)
+	network.Run(timing.MaxFrameLifetime)
+	network.Delay(3800*time.Millisecond, simnet.SentBy(caller), simnet.AtHop(simnet.PortalToRelay))
+	call := startLongCall(t, caller, bob)
+	network.Run(200 * time.Millisecond)
+	caller.PowerOff()
+	network.Run(timing.MaxFrameLifetime - 200*time.Millisecond)
+	bob.Wake()
+	network.Run(timing.MaxFrameLifetime)
+	require.Empty(t, call.Rings, "the attempt rang too late")
+	network.WaitUntil(call.IsReported)
+}

@@ -128,6 +128,23 @@ func TestCallDuringTheLoginOfAKilledPhoneRings(t *testing.T) {
 	}
 }
 
+// The caller sends no CANCEL, and the phone gets neither a grant nor the time to release the attempt.
+func TestShortAttemptDuringALoginIsShownAfterAKill(t *testing.T) {
+	network, alice, bob := startSubscribedPair(t)
+	requireRing(t, network, alice, bob) // Its fence delays the acknowledgment.
+	bob.Reboot()
+	network.Run(time.Second)
+	call := startLongCall(t, alice, bob)
+	network.Run(time.Second)
+	alice.PowerOff()
+	require.False(t, bob.IsRegistered())
+	bob.PowerOff()
+	bob.IgnoresPush = true
+	network.Run(time.Minute)
+	bob.Wake()
+	requireMissedOnce(t, network, call)
+}
+
 func TestRestoredBackupDoesNotRepeatAnAcknowledgedReport(t *testing.T) {
 	for _, restoreDelay := range []time.Duration{time.Second, 2 * timing.MaxAttempt} {
 		t.Run(restoreDelay.String(), func(t *testing.T) {

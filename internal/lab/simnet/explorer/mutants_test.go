@@ -59,7 +59,6 @@ var (
 
 // ruleMutants must each break a promise in a way that a user would notice.
 var ruleMutants = []mutant{
-	{"lease", insert("registry", "isHeld", "return l.rejoin.isComplete"), staleRingRules},
 	{"fence", insert("registry", "getFenceTime", "return distantPast"), staleRingRules},
 	{"deadline", append(insert("link", "hasExpired", "return false"), insert("phone", "isExpired", "return false")...), staleRingRules},
 	{"slewed-clock", insert("clock", "ReadTime", "return Time(r.kernel.ReadBootClock())"), lateInviteRules},
@@ -76,7 +75,6 @@ var ruleMutants = []mutant{
 		[]string{checker.RuleCrossedWithoutRing.Name},
 	},
 	{"withdrawal", insert("phone", "startWithdrawal", "return"), []string{checker.RuleDescriptionMismatch.Name}},
-	{"stopped-lease", withoutQuarantine(insert("downlink", "sendDown", "needsLease = false")), staleRingRules},
 	{"quarantine", withoutQuarantine(nil), lateInviteRules},
 	{"commit-bound", insert("registry", "recordCommit", "needsFence = false"), staleRingRules},
 	{"detour", insert("link", "findSibling", "return nil"), []string{explorer.RuleLastingOutage}},
@@ -148,9 +146,11 @@ var recordMutants = []mutant{
 
 // partMutants measure how fine a defect the search finds. They break a margin that the oracle checks.
 var partMutants = []mutant{
+	// A replaced leader can grant no claim, so without its lease it only delivers invites to an earlier binding.
+	{"lease", insert("registry", "isHeld", "return l.rejoin.isComplete"), []string{oracle.RuleLiveInvite}},
+	{"stopped-lease", withoutQuarantine(insert("downlink", "sendDown", "needsLease = false")), []string{oracle.RuleLiveInvite}},
 	{"link-deadline", insert("link", "hasExpired", "return false"), []string{oracle.RuleExpiredInvite}},
 	{"phone-deadline", insert("phone", "isExpired", "return false"), []string{oracle.RuleExpiredInvite}},
-	{"extended-lifetime", insert("attempt", "recordTimes", "transmission.Forward.IsLifetimeExtended = false"), []string{oracle.RuleExpiredInvite}},
 	{"clock-drift", insert("clock", "computeDrift", "return 0"), []string{oracle.RuleExpiredInvite}},
 	{"suspended-clock", insert("clock", "readSuspendedTime", "return 0"), lateInviteRules},
 	{"stopped-deadline", withoutQuarantine(insert("link", "startedAfterConfirmation", "return false")), lateInviteRules},
@@ -193,19 +193,31 @@ func TestScenarioMutants(t *testing.T) {
 			t.Parallel()
 			output, err := buildTest(t, patches, "../../scenario", scenario)()
 			require.Error(t, err, "the scenario does not expose the mutant")
-			require.Contains(t, output, oracle.RuleExpiredInvite)
+			require.Regexp(t, oracle.RuleExpiredInvite+"|the stale invite was accepted", output)
 			output, err = buildTest(t, withoutQuarantine(nil), "../../scenario", scenario)()
 			require.NoError(t, err, "the scenario also fails without the quarantine alone:\n%s", output)
 		})
 	}
 }
 
-// TestLostHistoryMutant covers the loss of all disks, which no seed includes.
-func TestLostHistoryMutant(t *testing.T) {
-	t.Parallel()
-	output, err := buildTest(t, insert("registry", "mayPrecedeLoss", "return false"), "../../scenario", "TestAttemptThatRangBeforeALossOfAllDisksIsNeitherRungNorMissed")()
-	require.Error(t, err, "the scenario does not expose the mutant")
-	require.Contains(t, output, "should have 1 item(s), but has 2")
+// TestRecordScenarioMutants covers the loss of all disks and very slow callers, which no seed includes.
+func TestRecordScenarioMutants(t *testing.T) {
+	for scenario, test := range map[string]struct {
+		patches  []overlaytest.Patch
+		expected string
+	}{
+		"TestAttemptThatRangBeforeALossOfAllDisksIsNeitherRungNorMissed": {insert("registry", "mayPrecedeLoss", "return false"), "should have 1 item(s), but has 2"},
+		"TestSlowCallersAttemptDoesNotRingAtALateWake": {
+			insert("attempt", "recordTimes", "transmission.Forward.IsLifetimeExtended = false"), "the attempt rang too late",
+		},
+	} {
+		t.Run(scenario, func(t *testing.T) {
+			t.Parallel()
+			output, err := buildTest(t, test.patches, "../../scenario", scenario)()
+			require.Error(t, err, "the scenario does not expose the mutant")
+			require.Contains(t, output, test.expected)
+		})
+	}
 }
 
 func TestMutants(t *testing.T) {

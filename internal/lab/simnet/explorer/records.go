@@ -20,7 +20,13 @@ const (
 // callWithoutResponses starts a long attempt whose caller does not hear the callee, and therefore keeps inviting.
 func (a actor) callWithoutResponses(callee *simnet.Identity) {
 	if caller := a.drawCaller(callee); caller != nil {
-		a.schedule(raceDuration, a.network.Drop(simnet.IsResponseTo(caller)).Remove)
+		// The end of a connected call gets through, because this loss and a silence together can outlast a hang-up's minute.
+		hasNoAnsweredCall := func(*simnet.Message) bool {
+			return !slices.ContainsFunc(a.network.Calls, func(c *simnet.Call) bool {
+				return c.Outcome == phone.OutcomeConnected && !c.HasEnded() && (c.Caller == caller || slices.Contains(c.Rings, caller))
+			})
+		}
+		a.schedule(raceDuration, a.network.Drop(simnet.IsResponseTo(caller), hasNoAnsweredCall).Remove)
 		_, _ = caller.StartCall(callee, simnet.CallOptions{}) // The caller may have reached its limit of calls.
 	}
 }

@@ -80,6 +80,7 @@ func (o *Oracle) ObserveSend(message *simnet.Message) {
 	}
 	if recipient, delivery := o.decryptor.openDelivery(message); delivery != nil {
 		o.checkDelivery(recipient.Identity, delivery, message)
+		o.checkFrameLifetime(delivery, message)
 		o.checkRecordDelivery(recipient, delivery, message)
 		o.getRecord(recipient.Identity).addReply(message.Time, delivery)
 	}

@@ -40,6 +40,8 @@ type callRecord struct {
 	missTime, acknowledgmentTime time.Duration
 	// transmissionTime is when the caller sent the latest invite fragment or refresh that has reached a lighthouse.
 	transmissionTime time.Duration
+	// frameDeadline is the latest time at which any of those frames may be alive, by the lifetime that it states.
+	frameDeadline time.Duration
 	// grantDeadlines holds the latest deadline of a permission to ring, by its recipient.
 	grantDeadlines map[*simnet.Phone]time.Duration
 }
@@ -114,7 +116,26 @@ func (o *Oracle) observeTransmission(message *simnet.Message) {
 		message = message.Cause
 	}
 	record := o.getCallRecord(call)
+	lifetime := timing.FrameLifetime
+	if submission.IsLifetimeExtended {
+		lifetime = timing.MaxFrameLifetime
+	}
 	record.transmissionTime = max(record.transmissionTime, message.Time)
+	record.frameDeadline = max(record.frameDeadline, message.Time+clock.Stretch(lifetime))
+}
+
+// checkFrameLifetime checks what a leader assumes of each transmission that it passes on: the caller sent it at most its stated
+// lifetime before its deadline.
+func (o *Oracle) checkFrameLifetime(delivery *signaling.Delivery, message *simnet.Message) {
+	if delivery.Kind != signaling.KindInvite || signaling.IsCancelBody(delivery.Body) || message.From.HasClockStopped() ||
+		message.Cause == nil || message.Cause.Class != node.ClassInvite {
+		return
+	}
+	if call := o.network.FindCall(signaling.GetCallID(delivery.Body)); call != nil {
+		if excess := message.Deadline - o.getCallRecord(call).frameDeadline; excess > o.getStopTolerance() {
+			o.network.AddViolation(RuleExpiredInvite, "%s lives %s longer than the transmissions of %s state", message, excess, call)
+		}
+	}
 }
 
 // checkRecordDelivery checks the state that a delivery names against the committed one. Under a read lease, a leader that has
