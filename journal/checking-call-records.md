@@ -44,9 +44,12 @@ The first 100 seeds ran within a minute of the three cores meeting, and 94 passe
 | A dial to a peer whose call was being claimed ended as `crossed` at once. If the claim failed, neither call rang. | 158 of 3,000 | The dial yields only at the ring. |
 | An attempt counted as crossed, and was erased without a report, although the phone's own call then failed. | 2 of 3,000 | Only the own call's ringback marks it. |
 | That ringback also marked an invite whose caller had left 22 s earlier. | 1 of 4,000 | Only an invite whose caller still transmits is marked. |
-@@MORE@@
-Two failures were the harness's. Four faults that alternated between the two parties delayed a hang-up by 97 s, and the explorer
-measured outages for each phone; it now measures them for each call. The history's `lost-call` did not know of an ignored caller.
+| A process sent BUSY and was killed before its release committed. Its wake rang under a new handshake, which the caller could not open, so an answered call never ended. | 1 of 4,000 | BUSY follows the commit. |
+| A follower passes invites and claims to its leader on the direct link, also if that is a second slower than a detour. | 2 of 3,000 | @@DETOUR@@ |
+
+Three failures were the harness's. Four faults that alternated between the two parties delayed a hang-up by 97 s, and the explorer
+measured outages for each phone; it now measures them for each call. A loss of responses followed by a silence left less than one
+retransmission of a hang-up's minute; that loss now spares connected calls. The history's `lost-call` did not know of an ignored caller.
 
 ## Tests that had stopped testing
 
@@ -57,6 +60,8 @@ With that change all three known issues fail again, one of them with a grant in 
 
 The scenarios in which a stopped lighthouse keeps its lease still pass without the links' quarantine. Only a leader delivers, and
 one that reaches no follower stops serving after about 0.35 s, before a relay has redialed. The explorer's mutants cover those rules.
+For the same reason, and because a replaced leader can commit no claim, about 1,000 seeds without the lease rang no superseded phone. The
+mutants `lease` and `stopped-lease` are therefore exposed by the oracle, as invites for an earlier binding.
 
 A mutant that withheld every grant was not exposed at first. The callee asks for a refresh when its grant is late, and that invite
 carries its nonce, so it rang. The mutant now withholds both.

@@ -3,8 +3,6 @@ package simnet
 import (
 	"strings"
 	"time"
-
-	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
 // WaitTimeout is the virtual time after which WaitUntil fails the test.
@@ -43,8 +41,6 @@ func Start(t TestingT, config Config) *Network {
 		}
 	})
 	n.WaitUntil(n.IsReady)
-	// A new group grants no attempt that may have rung in an earlier history, and it knows the start of one only to these steps.
-	n.Run(timing.AgeStep + timing.RetainedTimeStep)
 	return n
 }
 

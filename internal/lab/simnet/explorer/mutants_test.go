@@ -147,7 +147,7 @@ var recordMutants = []mutant{
 // partMutants measure how fine a defect the search finds. They break a margin that the oracle checks.
 var partMutants = []mutant{
 	// A replaced leader can grant no claim, so without its lease it only delivers invites to an earlier binding.
-	{"lease", insert("registry", "isHeld", "return l.rejoin.isComplete"), []string{oracle.RuleLiveInvite}},
+	{"lease", insert("registry", "isHeld", "return l.rejoin.isComplete"), []string{oracle.RuleLiveInvite, oracle.RuleStaleLease}},
 	{"stopped-lease", withoutQuarantine(insert("downlink", "sendDown", "needsLease = false")), []string{oracle.RuleLiveInvite}},
 	{"link-deadline", insert("link", "hasExpired", "return false"), []string{oracle.RuleExpiredInvite}},
 	{"phone-deadline", insert("phone", "isExpired", "return false"), []string{oracle.RuleExpiredInvite}},

@@ -1,6 +1,7 @@
 package explorer
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -81,20 +82,22 @@ func (a actor) dropInvitesToPeers(replica *simnet.Router) {
 	}).Remove)
 }
 
-// raceStoppedLease stops the clock of a replica across a move. It then meets the spines before its peers.
+// raceStoppedLease stops the clock of a leader across a move. It then meets the spines before its peers.
 // Its link to one spine may outlast the stop.
 func (a actor) raceStoppedLease() {
 	member := a.drawIdentity()
-	replica := a.drawReplica(member)
+	replica := cmp.Or(a.network.GetLeader(member.Group), a.drawReplica(member))
+	// A leader that finds its peers' links closed stops serving at once.
+	a.schedule(raceDuration, a.network.Separate(simnet.ToNodes(replica), simnet.ToNodes(a.listPeers(replica)...)).Heal)
 	if a.drawBool(0.5) {
 		spine := drawElement(a.random, a.network.GetLevel(topology.Spine))
 		a.schedule(raceDuration, a.network.Separate(simnet.ToNodes(replica), simnet.ToNodes(spine)).Heal)
 	}
 	a.stopClockAcrossMove(member, replica, func() {
-		a.cutPaths(simnet.ToNodes(replica), simnet.ToNodes(a.listPeers(replica)...), a.drawFaultDuration())
 		a.dropInvitesToPeers(replica)
+		a.cutPaths(simnet.ToNodes(a.listPeers(replica)...), a.network.GetOtherNodes(simnet.ToNodes(a.listPeers(replica)...)...), a.drawFaultDuration())
 		for range 6 {
-			a.schedule(a.drawLogUniform(50*time.Millisecond, timing.ReadLease/2), func() { a.callIdentity(member) })
+			a.schedule(a.drawLogUniform(time.Millisecond, timing.ReadLease/4), func() { a.callIdentity(member) })
 		}
 	})
 }
