@@ -60,7 +60,7 @@ With that change all three known issues fail again, one of them with a grant in 
 
 The scenarios in which a stopped lighthouse keeps its lease still pass without the links' quarantine. Only a leader delivers, and
 one that reaches no follower stops serving after about 0.35 s, before a relay has redialed. The explorer's mutants cover those rules.
-For the same reason, and because a replaced leader can commit no claim, about 1,000 seeds without the lease rang no superseded phone. The
+For the same reason, and because a replaced leader can commit no claim, four minutes of search without the lease rang no superseded phone. The
 mutants `lease` and `stopped-lease` are therefore exposed by the oracle, as invites for an earlier binding.
 
 A mutant that withheld every grant was not exposed at first. The callee asks for a refresh when its grant is late, and that invite

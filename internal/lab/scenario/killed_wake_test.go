@@ -23,7 +23,7 @@ func killDuringWake(network *simnet.Network, callee *simnet.Phone, filters ...si
 func TestPhoneKilledDuringAWakeReportsTheCallAtItsNextStart(t *testing.T) {
 	for name, getFilter := range map[string]func(*simnet.Phone) simnet.Filter{
 		"before the request": simnet.SentBy,
-		"before the reply":   func(p *simnet.Phone) simnet.Filter { return simnet.IsResponseTo(p) },
+		"before the reply":   simnet.IsResponseTo,
 		"before the record": func(p *simnet.Phone) simnet.Filter {
 			return func(message *simnet.Message) bool {
 				return message.Origin == p && isInCall(message) && simnet.To(p)(message)
