@@ -49,6 +49,11 @@ the invite that was in flight to the crashed one.
 
 Not built: a new leader could ask the callers, but a record must hold no handle. Refreshes every 500 ms would double the frames on the uplink.
 
+### A follower can take a detour to its leader
+
+Any member served a call before, so a slow link between two members delayed no ring. Now the invite and the claim may both cross it, and the explorer found
+2 of 190 path scenarios with lasting late rings. A follower therefore uses the third member when that saves more than 250 ms.
+
 ### The receipt does not wait for a commit
 
 It was to follow the next commit, for every identity alike. An idle group would then commit for each call to an unknown address, or the

@@ -8,6 +8,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/handle"
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
+	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
@@ -134,6 +135,19 @@ func (l *Lighthouse) findLeader() (topology.RouterID, bool) {
 	return 0, false
 }
 
+// sendToLeader sends message through the third member if the link to leader is worse than distance can explain. A call crosses
+// that link twice.
+func (l *Lighthouse) sendToLeader(leader topology.RouterID, message *referral, class node.Class, deadline clock.Time) {
+	route := node.Route{Neighbor: leader, Destination: node.GetDestination(&l.view.Self), Policy: node.SelectLeader}
+	directCost := l.Network.GetPeer(leader).PathCost
+	for _, member := range l.otherMembers {
+		if peer := l.Network.GetPeer(member); peer.Healthy && peer.PathCost+timing.LinkDistanceTolerance < directCost {
+			route.Neighbor, route.IsDetour = member, true
+		}
+	}
+	l.Network.Forward(route, class, deadline, message.append(l.buffers.output[:0]))
+}
+
 // passToLeader reports whether it has referred forward, which only the leader can handle. Its sender may reach no other member
 // than this one. No forward passes between members twice.
 func (l *Lighthouse) passToLeader(kind signaling.Kind, recipient *contents, forward *signaling.Forward, source forwardSource) bool {
@@ -144,7 +158,7 @@ func (l *Lighthouse) passToLeader(kind signaling.Kind, recipient *contents, forw
 	if found {
 		message := l.newForwardReferral(kind, forward, source)
 		message.phone = *recipient
-		l.Network.Send(leader, forward.Kind.GetClass(), source.deadline, message.append(l.buffers.output[:0]))
+		l.sendToLeader(leader, &message, forward.Kind.GetClass(), source.deadline)
 	}
 	return found
 }

@@ -152,7 +152,7 @@ func (l *Lighthouse) handleRequest(now clock.Time, origin *origin, sender *conte
 	if !l.replica.IsLeader() {
 		if leader, found := l.findLeader(); found && !origin.isFromMember {
 			message := newSubmissionReferral(origin, sender, submission.Append(l.buffers.plaintext[:0]))
-			l.Network.Send(leader, origin.class, origin.deadline, message.append(l.buffers.output[:0]))
+			l.sendToLeader(leader, message, origin.class, origin.deadline)
 		} else {
 			l.Metrics.CountDrop("no_leader")
 		}

@@ -69,7 +69,9 @@ func (m *Mesh) completeDetour(frame *node.Frame, encoded []byte) bool {
 	isValid := codec.Parse(encoded, func(c *codec.Codec) { d.transcode(c) })
 	// The only control frames that take a detour are those of a move of slots.
 	isBetweenLighthouses := m.self.Level == topology.Lighthouse && d.destination.Level == topology.Lighthouse
-	if !isValid || d.destination == node.GetDestination(m.self) || frame.Class == node.ClassControl && !isBetweenLighthouses {
+	// Within a group, only a follower's frame for its leader does.
+	isForLeader := isBetweenLighthouses && d.policy == node.SelectLeader && frame.Class != node.ClassControl
+	if !isValid || d.destination == node.GetDestination(m.self) && !isForLeader || frame.Class == node.ClassControl && !isBetweenLighthouses {
 		return false
 	}
 	member := m.selectHop(d.destination, d.policy).member

@@ -240,7 +240,7 @@ func (m *Mesh) GetPeer(id topology.RouterID) node.Peer {
 		Stalling: p.delays[delayStall] > timing.LinkSlownessTolerance, QueueDelay: p.delays[delayQueue],
 		SendDelay: p.getSendDelay(m.now), ReceiveDelay: p.delays[delaySend], PathDelay: p.roundTrip.getPathDelay(),
 		LossRate: p.getLossRate(), IsTooNarrow: p.isTooNarrow(), ConfirmationTime: p.peerClock.GetConfirmationTime(),
-		IsQuarantined: isQuarantined, LocalStop: p.localStop,
+		PathCost: p.getPathCost(), IsQuarantined: isQuarantined, LocalStop: p.localStop,
 	}
 }
 

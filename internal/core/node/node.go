@@ -80,6 +80,8 @@ type Peer struct {
 	SendDelay, ReceiveDelay time.Duration
 	// PathDelay is the time that a round trip spends in the queues of the network, in both directions.
 	PathDelay time.Duration
+	// PathCost is the round trip to the neighbor, with a penalty for loss.
+	PathCost time.Duration
 	// LossRate is the recent share of this router's packets that did not reach the neighbor.
 	LossRate float64
 	// IsTooNarrow reports that short packets reach the neighbor, but not those that need an MTU of 1,280 bytes.
