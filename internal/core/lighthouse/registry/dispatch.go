@@ -222,6 +222,8 @@ func (r *Replica) handleRaftMessage(now clock.Time, peer *peer, body []byte) err
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		r.processRaftOutput(now)
 		isAccepted = r.election.filterVoteRequest(now, peer, message)
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		peer.hasResponded = true
 	case raftpb.MsgSnap:
 		message.Snapshot.Metadata.ConfState = buildConfState()
 		fallthrough

@@ -48,6 +48,9 @@ type peer struct {
 	// memberIndex indexes per-member arrays, in which this replica has index 0.
 	memberIndex int
 	link        linkState
+	// hasResponded is set if the peer has answered a leader's message since the health of link last changed. A link is unhealthy during its
+	// quarantine, but still carries those.
+	hasResponded bool
 	// version is the protocol version of the peer's latest frame.
 	version uint8
 
@@ -147,6 +150,7 @@ func (g *group) pollLinks() (hasChanged bool) {
 			peer.requestHello(true)
 		}
 		hasChanged = hasChanged || link != peer.link
+		peer.hasResponded = peer.hasResponded && link.isConnected && link.isHealthy == peer.link.isHealthy
 		peer.link = link
 	}
 	previous := g.spineLinks

@@ -86,7 +86,9 @@ type testMember struct {
 	silentSince [memberCount]time.Duration
 	queueDelay  time.Duration
 	isStalling  bool
-	advanceErr  error
+	// isQuarantined makes the links to this member unhealthy, although they carry its frames.
+	isQuarantined bool
+	advanceErr    error
 }
 
 // newTestGroup returns a group whose members have not been started.
@@ -334,7 +336,7 @@ func (m *testMember) GetPeer(id topology.RouterID) node.Peer {
 	}
 	isHealthy := m.group.now-m.silentSince[other.index] < timing.LinkSuspectTimeout
 	return node.Peer{
-		Connected: true, Healthy: isHealthy, Stalling: other.isStalling, QueueDelay: other.queueDelay,
+		Connected: true, Healthy: isHealthy && !other.isQuarantined, Stalling: other.isStalling, QueueDelay: other.queueDelay,
 		Status: node.Status{Ready: other.IsComplete() && !other.election.isDraining},
 	}
 }

@@ -106,7 +106,7 @@ func (l *leadership) advance(now clock.Time) {
 	isHandingOver := l.handover.advance(now, yieldTime)
 	mayAnswer := l.isCurrent && l.lease.isHeld(now)
 	// With this replica, one peer makes a quorum.
-	l.isServing = mayAnswer && slices.ContainsFunc(l.group.peers, l.demotion.canJoinQuorum) && !isHandingOver
+	l.isServing = mayAnswer && slices.ContainsFunc(l.group.peers, l.canCommitWith) && !isHandingOver
 	if mayAnswer {
 		l.registrar.reportDueRequests(now)
 		l.recorder.reportCommittedChanges(now)
@@ -122,6 +122,10 @@ func (l *leadership) advance(now clock.Time) {
 	l.snapshots.advance(now)
 	l.retransmit(now)
 	l.scheduler.requestAdvance(now, l.getProposalTime(), l.grantor.renewalTime)
+}
+
+func (l *leadership) canCommitWith(peer *peer) bool {
+	return (peer.link.isHealthy || peer.hasResponded) && !l.demotion.isDemoted(peer)
 }
 
 // isWaiting reports whether the leader awaits an answer from its followers.

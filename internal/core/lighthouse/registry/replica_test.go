@@ -9,6 +9,7 @@ import (
 
 	"github.com/vanterra/mist/internal/core/lighthouse/inbox"
 	"github.com/vanterra/mist/internal/core/node"
+	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
@@ -254,4 +255,16 @@ func FuzzApplyEntry(f *testing.F) {
 			require.GreaterOrEqual(t, s.inboxes.GetTotals().Size, 0)
 		}
 	})
+}
+
+func TestLeaderServesWithAQuarantinedPeerThatResponds(t *testing.T) {
+	g, leader, lost, quarantined := startRegisteredGroup(t)
+	lost.crash()
+	quarantined.isQuarantined = true
+	g.run(2 * timing.LeaseRenewalInterval)
+	require.True(t, leader.IsLeader())
+	require.Equal(t, signaling.RecordPending, g.commitChange(1, buildChange(inbox.Append, 1, 0)).State)
+	quarantined.crash()
+	g.run(promptDelay)
+	require.False(t, leader.IsLeader())
 }
