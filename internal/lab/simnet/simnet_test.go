@@ -25,7 +25,9 @@ func startPair(t *testing.T) (network *simnet.Network, alice, bob *simnet.Phone)
 
 func TestCallTakesEveryHop(t *testing.T) {
 	network, alice, bob := startPair(t)
-	invites := network.Copy(simnet.SentBy(alice))
+	invites := network.Copy(simnet.SentBy(alice), simnet.OfClass(node.ClassInvite), func(message *simnet.Message) bool {
+		return message.GetHop() != simnet.LighthouseToLighthouse || message.From.Group != message.To.Group // Members also share it.
+	})
 	network.WaitUntil(alice.Call(bob).HasRung)
 	var hops []simnet.Hop
 	for _, message := range invites.Messages {
@@ -84,16 +86,17 @@ func TestPausedPhoneHandlesItsInputWhenItResumes(t *testing.T) {
 	bob.Pause()
 	call := alice.Call(bob)
 	require.False(t, network.RunUntil(call.HasRung, time.Second))
+	require.Zero(t, bob.ClaimCount)
 	bob.Resume()
-	require.True(t, call.HasRung())
+	require.Equal(t, 1, bob.ClaimCount)
 }
 
 func TestBlockCutsOneDirection(t *testing.T) {
 	network, alice, bob := startPair(t)
 	partition := network.Block(simnet.ToNodes(bob), network.GetOtherNodes(bob))
 	call := alice.Call(bob)
-	network.WaitUntil(call.HasRung)
 	require.False(t, network.RunUntil(call.HasRingback, time.Second))
+	require.Equal(t, 1, bob.ClaimCount)
 	partition.Heal()
 	network.WaitUntil(call.HasRingback)
 }
@@ -181,9 +184,12 @@ func TestDocumentedScenario(t *testing.T) {
 	invites := network.Hold(simnet.SentBy(alice), simnet.AtHop(simnet.SpineToRelay))
 	call := alice.Call(bob)
 	network.WaitUntil(invites.HasMatched)
-	network.Register(bob.AddDevice())
+	tablet := bob.AddDevice()
+	network.Register(tablet)
 	invites.Release()
-	require.False(t, network.RunUntil(call.HasRung, 10*time.Second))
+	network.WaitUntil(call.HasRung)
+	require.Zero(t, bob.ClaimCount)
+	require.Equal(t, []*simnet.Phone{tablet}, call.Rings)
 }
 
 func TestHealEndsAStallOfTheDisks(t *testing.T) {
