@@ -19,9 +19,10 @@ var (
 	nameHeadingPattern = regexp.MustCompile(`(?i)^((display|full|member)[ _-]?)?names?:?$|^(member|invitee|nom|nombre|nome|naam|имя|фио|ім'я|姓名|名前|الاسم|نام)$`)
 	noteHeadingPattern = regexp.MustCompile(`(?i)^((private[ _-]?)?note|comment|remark|nota|notiz|bemerkung|remarque|заметка|примечание|备注)s?:?$`)
 	// otherHeadingPattern matches headings that do not identify the column of the display name.
-	otherHeadingPattern = regexp.MustCompile(`(?i)^((first|last|given|family|sur|user|nick|vor|nach)[ _-]?name|e-?mail)$`)
+	otherHeadingPattern = regexp.MustCompile(`(?i)^((first|last|given|family|sur|user|nick|vor|nach)[ _-]?name|e-?mail|[\w']+ name|(name|note)s? ?\(.*\)|name of .*)$`)
 	// joinedCellsPattern matches a separator inside a name. People type a space after a comma, and spreadsheets do not.
-	joinedCellsPattern = regexp.MustCompile(`[;|]|,\S`)
+	// Arabic, Chinese and Japanese keyboards have their own separators, and a typed list may align its columns with spaces.
+	joinedCellsPattern = regexp.MustCompile(`[;|،؛，；｜、]|,\S|\pZ{3}`)
 	// typedCommaPattern matches a row such as `Testov, Amara`.
 	typedCommaPattern = regexp.MustCompile(`^[^",]*,\s+\S`)
 	// nonNamePattern matches a comment, a code fence, a spreadsheet's error value or formula, and a row of sums.
