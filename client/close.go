@@ -15,8 +15,8 @@ import (
 // a phone that is switched off, and the next login reports their calls.
 //
 // It waits at most 3 s for the network: for the peers to confirm the ends of the calls, and for the commit of the application's
-// acknowledgments. A peer that has not confirmed gets ReasonGone. If the network is unreachable, that peer learns of the end only
-// at the next login, which also repeats the reports.
+// acknowledgments. The network stores the end of a call for a peer that has not confirmed it. If the network is unreachable, the
+// profile keeps that end until the next login, which also repeats the reports.
 func (p *Phone) Close() error { return p.closeWithCause(ErrClosed) }
 
 // closeWithCause is Close, and makes cause the final Status.Err.

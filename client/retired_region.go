@@ -43,8 +43,8 @@ func (p *Phone) isRegionRetained() bool {
 	return err != nil && !slices.ContainsFunc(p.store.directory.Regions, func(region topology.Region) bool { return region.ID == p.retiredRegion.ID })
 }
 
-// advanceRetirement takes the phone offline after its last call in a retired region. Like Close, it first starts a new tenure if
-// a peer has not confirmed the end.
+// advanceRetirement takes the phone offline after its last call in a retired region. Like Close, it first repeats
+// the ends that no peer has confirmed.
 func (p *Phone) advanceRetirement(now clock.Time) {
 	retired := p.retiredRegion
 	if retired == nil {

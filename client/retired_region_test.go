@@ -107,7 +107,7 @@ func TestPhoneRepeatsItsHangupBeforeItLeavesARetiredRegion(t *testing.T) {
 	requireOfflineWithoutRegion(t, caller)
 }
 
-func TestPeerThatMissedTheHangupFromARetiredRegionGetsGone(t *testing.T) {
+func TestPeerThatMissedTheHangupFromARetiredRegionGetsIt(t *testing.T) {
 	t.Parallel()
 	link := new(accessNetwork)
 	caller, outgoing, incoming := retireRegionDuringCall(t, new(accessNetwork), link)
@@ -117,7 +117,7 @@ func TestPeerThatMissedTheHangupFromARetiredRegionGetsGone(t *testing.T) {
 	time.Sleep(timing.FrameLifetime) // A portal repeats the last HANGUP until it expires.
 	setPacketLoss(link, false)
 	localphonetest.Receive(t, incoming.Done())
-	require.Equal(t, client.ReasonGone, incoming.GetEndReason())
+	require.Equal(t, client.ReasonPeerHangup, incoming.GetEndReason())
 }
 
 func TestHangupArrivesAfterThePortalsOfARetiredRegionHaveStopped(t *testing.T) {

@@ -35,6 +35,8 @@ type deviceState struct {
 	SupersedingVersion uint64 `json:"superseding_version,omitempty"`
 	// Suspension is set for as long as a push can start the phone. It is replaced, never modified.
 	Suspension *savedRecord `json:"suspension,omitempty"`
+	// Ends is set while the network has not stored the end of a call. It holds no identity and no time.
+	Ends []byte `json:"ends,omitempty"`
 	// ShownCalls and RecentRequests are what earlier releases saved about their last calls and registrations.
 	ShownCalls     json.RawMessage `json:"shown_calls,omitempty"`
 	RecentRequests json.RawMessage `json:"recent_requests,omitempty"`
@@ -125,14 +127,14 @@ func (s *store) loadLifecycle(now clock.Time) lifecycle.SavedState {
 	}
 	return lifecycle.SavedState{
 		Version: s.state.BindingVersion, SupersedingVersion: s.state.SupersedingVersion, Record: s.record,
-		IsSubscriptionRefused: s.state.IsSubscriptionRefused,
+		IsSubscriptionRefused: s.state.IsSubscriptionRefused, Ends: string(s.state.Ends),
 	}
 }
 
 // saveLifecycle stores route with a new record.
 func (s *store) saveLifecycle(saved lifecycle.SavedState, route *savedRoute) {
 	s.state.BindingVersion, s.state.SupersedingVersion = saved.Version, saved.SupersedingVersion
-	s.state.IsSubscriptionRefused = saved.IsSubscriptionRefused
+	s.state.IsSubscriptionRefused, s.state.Ends = saved.IsSubscriptionRefused, []byte(saved.Ends)
 	s.state.HasLostDevice = s.state.HasLostDevice && saved.Version == 0
 	if saved.Record == nil {
 		s.state.Suspension = nil

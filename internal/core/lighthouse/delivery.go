@@ -44,19 +44,19 @@ func (l *Lighthouse) deliverForward(now clock.Time, forward *signaling.Forward, 
 	} else {
 		l.Metrics.CountDrop("invalid_reply_handle")
 	}
-	// The receipt depends on nothing that the recipient controls, and so reveals nothing about it.
-	if forward.RequestsReceipt && !forward.IsFinal || forward.IsFinal && !opened {
-		l.answerForward(now, forward, source.group, l.getReceiptReason())
+	if forward.IsFinal && !opened {
+		l.answerForward(now, forward, source.group, wire.ReasonResend)
 	}
 }
 
-// getReceiptReason withholds the receipt while the lighthouse can deliver to nobody. It must not test the recipient's own
-// spine group, which would show the sender that the recipient has a route.
-func (l *Lighthouse) getReceiptReason() wire.Reason {
-	if !node.HasHealthyNeighbor(l.Network, l.view, topology.Spine) || !l.replica.IsComplete() {
-		return wire.ReasonUnavailable
+// sendFinalReceipt withholds the receipt while the lighthouse can deliver to nobody, so that the sender's retransmissions reach the
+// recipient after that outage. It must not test the recipient's own spine group, which would show that the recipient has a route.
+func (l *Lighthouse) sendFinalReceipt(now clock.Time, receipt calls.Receipt) {
+	if node.HasHealthyNeighbor(l.Network, l.view, topology.Spine) {
+		l.sendReceipt(now, receipt, wire.ReasonForwarded)
+	} else {
+		l.sendReceipt(now, receipt, wire.ReasonUnavailable)
 	}
-	return wire.ReasonForwarded
 }
 
 func (l *Lighthouse) deliverByTenure(now clock.Time, forward *signaling.Forward, recipient *contents, source forwardSource) {
@@ -75,7 +75,7 @@ func (l *Lighthouse) deliverByTenure(now clock.Time, forward *signaling.Forward,
 		l.Metrics.CountDrop("gone")
 	}
 	if forward.IsFinal && found && l.replica.IsLeader() {
-		l.calls.HandleFinalMessage(now, &id, forward.Body, newReceipt(forward, source.group))
+		l.calls.HandleFinalMessage(now, &id, forward.Body, binding.Tenure > recipient.tenure, newReceipt(forward, source.group))
 	}
 }
 

@@ -117,7 +117,7 @@ func (f *callFixture) newFinalMessage() (hangup, probe *signaling.Submission) {
 	invite := f.newInvite(f.callee)
 	probe = newInCall(invite, f.requireRing(invite).To)
 	hangup = newInCall(invite, f.toCaller[0].From)
-	hangup.IsFinal, hangup.RequestsReceipt = true, true
+	hangup.IsFinal = true
 	f.requestInbox(signaling.Submission{Acknowledged: []signaling.CallID{invite.GetCallID()}})
 	return hangup, probe
 }

@@ -70,6 +70,7 @@ func (l *Lighthouse) routeSubmission(now clock.Time, origin *origin, sender *con
 		l.refuseSubmission(now, origin, &submission, &binding, wire.ReasonOverload, "sender_quota")
 	case submission.Kind.IsAddressedByIdentity():
 		l.forwardInvite(now, origin, sender, &binding, &submission)
+		l.calls.RepeatEndRecord(now, &id, &binding, submission.GetCallID().GetPrefix(), &origin.route, origin.flags)
 	case submission.Kind == signaling.KindInCall:
 		l.handleInCall(now, origin, sender, &id, &binding, &submission)
 	default:
@@ -89,8 +90,9 @@ func (l *Lighthouse) forwardInvite(now clock.Time, origin *origin, sender *conte
 	forward := signaling.Forward{
 		Kind: submission.Kind, Flags: origin.flags, Age: submission.Age, IsLifetimeExtended: submission.IsLifetimeExtended,
 		Callee: submission.Callee, CallID: submission.CallID, Tag: submission.Tag, From: l.sealReplyHandle(sender), Body: submission.Body,
+		IsFinal: submission.IsFinal,
 	}
-	forward.IsLowPriority = !l.callers.recordFrame(now, priorityAttempt{getQuotaKey(sender.locator.Prefix[:]), submission.GetCallID()}, submission.Age)
+	forward.IsLowPriority = submission.IsFinal || !l.callers.recordFrame(now, priorityAttempt{getQuotaKey(sender.locator.Prefix[:]), submission.GetCallID()}, submission.Age)
 	l.sendForward(now, &forward, submission.CalleeGroup, origin.deadline)
 }
 
@@ -102,11 +104,11 @@ func (l *Lighthouse) admitInvite(now clock.Time, calleeGroup topology.GroupID, t
 
 func (l *Lighthouse) handleInCall(now clock.Time, origin *origin, sender *contents, id *identity.ID, binding *registry.Binding, submission *signaling.Submission) {
 	if submission.IsFinal && l.finalQuota.CountRequest(now, getQuotaKey(id[:])) > maxFinalMessages {
-		submission.IsFinal, submission.RequestsReceipt = false, false
+		submission.IsFinal = false
 	}
-	// The peer chooses its handle, and must not be able to suppress a receipt by one that does not open.
-	if isOpened := l.forwardInCall(now, sender, submission, origin.flags, origin.deadline); !isOpened && (submission.RequestsReceipt || submission.IsFinal) {
-		l.answerSubmission(now, origin, submission, binding, wire.ReasonForwarded)
+	// The peer chooses its handle, and must not be able to prolong the retransmissions by one that does not open.
+	if isOpened := l.forwardInCall(now, sender, submission, origin.flags, origin.deadline); !isOpened && submission.IsFinal {
+		l.answerSubmission(now, origin, submission, binding, wire.ReasonResend)
 	}
 	prefix := signaling.GetCallPrefix(submission.Body)
 	l.calls.RepeatEndRecord(now, id, binding, prefix, &origin.route, origin.flags)
@@ -129,7 +131,7 @@ func (l *Lighthouse) forwardInCall(now clock.Time, sender *contents, submission 
 		l.referPeerHandle(int(sender.locator.Slot), &submission.To, &forward, deadline)
 		return false
 	}
-	forward.To, forward.RequestsReceipt = peer.reply, submission.RequestsReceipt
+	forward.To = peer.reply
 	l.sendForward(now, &forward, peer.group, deadline)
 	return true
 }

@@ -33,7 +33,7 @@ const (
 	// formWithheldInvite the same with Noise NK.
 	formInvite form = iota + 1
 	formWithheldInvite
-	// formCancel is a CANCEL from a caller that has no response yet.
+	// formCancel is a CANCEL or TIMEOUT from a caller that has no response yet.
 	formCancel
 	// formResponse is the second Noise message and a record. The callee sends it until it has opened a
 	// record from the caller.
@@ -90,6 +90,7 @@ type body struct {
 
 	fragment      fragment     // formInvite, formWithheldInvite
 	secret        cancelSecret // formCancel
+	isTimeout     bool         // formCancel
 	noiseResponse []byte       // formResponse
 	// counter is the record's nonce. Every transmission has a new one.
 	counter uint32 // formResponse, formRecord
@@ -106,6 +107,7 @@ func (b *body) transcode(c *codec.Codec) {
 		c.Rest(&b.ciphertext)
 	case formCancel:
 		c.Array(b.secret[:])
+		c.Bool(&b.isTimeout)
 		b.id = b.secret.deriveCallID()
 		transcodeTrailer(c)
 	case formResponse, formRecord:

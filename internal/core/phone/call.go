@@ -26,10 +26,8 @@ const (
 
 	// In the remaining states the application has seen the call's last event.
 
-	// stateClosing: the phone repeats call.finalKind.
-	stateClosing
-	// stateAbandoned: the peer may not know of the end, and is told if it sends anything.
-	stateAbandoned
+	// stateEnded: the peer may not know of the end. The keys stay to respond to its messages.
+	stateEnded
 	// stateClosed: the peer knows of the end. The keys stay to confirm its retransmissions.
 	stateClosed
 )
@@ -48,8 +46,6 @@ type call struct {
 	isWithheld bool
 	// isSuppressed forbids every transmission, before ConfirmRinging and after Ignore.
 	isSuppressed bool
-	// isEndForwarded reports that the peer's lighthouse has received finalKind since the last startClosing.
-	isEndForwarded bool
 	// hasSeenRotation is set once a directory has replaced keys during the call.
 	hasSeenRotation bool
 	// repairProbeCount counts the PROBEs that went by identity since then.
@@ -61,14 +57,13 @@ type call struct {
 	// retransmitter repeats the state's request, or starts a probe if there is none.
 	retransmitter
 	liveness
-	// deadline ends the state, or in stateConnected the pending offer. In stateAbandoned and stateClosed
+	// deadline ends the state, or in stateConnected the pending offer. In stateEnded and stateClosed
 	// it is not a timer: the entry is removed by the first Advance after it.
 	deadline clock.Time
-	// closingDeadline is the deadline of stateClosing without a receipt.
-	closingDeadline clock.Time
-	// responseTime is when the phone last responded to a retransmission, and endTime when the
-	// application saw the call end.
-	responseTime, endTime clock.Time
+	// peerExpiryTime is when the peer of an ended call ends it by itself, or clock.Never.
+	peerExpiryTime clock.Time
+	// responseTime is when the phone last responded to a retransmission.
+	responseTime clock.Time
 	// tenureCheckTime is the time of the first RINGING, or of the last checkPeerTenure.
 	tenureCheckTime clock.Time
 	// heartbeatTime is that of the latest sendHeartbeat. One heartbeat serves all calls.
@@ -95,12 +90,7 @@ type call struct {
 	messages *messageChannel
 }
 
-func (c *call) isActive() bool { return c.state < stateClosing }
-
-// isConnectedAtPeer reports whether the peer may consider the call connected.
-func (c *call) isConnectedAtPeer() bool {
-	return c.state == stateConnected || c.finalKind == recordHangup && c.state != stateClosed
-}
+func (c *call) isActive() bool { return c.state < stateEnded }
 
 // enterState stops the retransmissions of the previous state.
 func (c *call) enterState(state callState, deadline clock.Time) {
@@ -117,7 +107,7 @@ func (c *call) emitEvent(event Event) {
 }
 
 func (c *call) getNextTimer() clock.Time {
-	if c.state > stateClosing {
+	if !c.isActive() {
 		return clock.Never
 	}
 	return min(c.timer, c.silenceTimer, c.deadline, c.getReceiptTimer(), c.getAckTimer(), c.getMessageTimer(), c.getTenureCheckTimer(), c.getHeartbeatTimer())
@@ -160,9 +150,7 @@ func (c *call) checkDeadline(now clock.Time) {
 		c.close(now)
 	case stateConnected:
 		c.expireOffer(now)
-	case stateClosing:
-		c.abandon(now)
-	case stateAnswered, stateAbandoned, stateClosed:
+	case stateAnswered, stateEnded, stateClosed:
 	}
 }
 
@@ -205,7 +193,7 @@ func (c *call) handleRecord(now clock.Time, via path, r *record) {
 		c.handleAnswered(now, via, r)
 	case stateConnected:
 		c.handleConnected(now, via, r)
-	case stateClosing, stateAbandoned, stateClosed:
+	case stateEnded, stateClosed:
 		c.handleEnded(now, via, r)
 	}
 }

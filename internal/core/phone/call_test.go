@@ -72,7 +72,7 @@ func TestCancelNeedsTheSecret(t *testing.T) {
 
 func TestTablesStayBoundedUnderAFlood(t *testing.T) {
 	f, request := newRegisteredFixture(t)
-	for number := range 2 * maxEndedCalls[retentionHarmless] {
+	for number := range 2 * maxEndedCalls {
 		invite, id, _ := f.newInvite()
 		f.deliver(request, invite)
 		require.NoError(t, f.phone.Reject(f.now, id))
@@ -80,7 +80,7 @@ func TestTablesStayBoundedUnderAFlood(t *testing.T) {
 		invite.Body = signaling.PadBody(partial.append(nil))
 		f.deliver(request, invite)
 	}
-	require.Len(t, f.phone.calls.entries, 1+maxEndedCalls[retentionHarmless])
+	require.Len(t, f.phone.calls.entries, 1+maxEndedCalls)
 	require.Len(t, f.phone.calls.incoming.ListUndecided(), 1+maxUndecidedInvites)
 	f.run(2 * timing.MaxAttempt)
 	require.Empty(t, f.phone.calls.entries)
@@ -201,7 +201,7 @@ func TestRingingAfterARefusalIsCancelled(t *testing.T) {
 	require.Len(t, f.takeFrames(node.ClassInCall), 1)
 }
 
-func TestAttemptRefusedAfterARoamKeepsItsKeysForALateCallee(t *testing.T) {
+func TestAttemptRefusedAfterARoamIsCancelledAtALateResponse(t *testing.T) {
 	f, request := newRegisteredFixture(t)
 	id := f.callAlice()
 	ringing := f.newRinging(id)

@@ -79,9 +79,9 @@ func (c *call) handleRepeatedInvite(now clock.Time, via path, delivery *signalin
 	switch {
 	case c.handleGrant(now, delivery):
 		c.sendMessage(now, via, record{kind: recordRinging})
-	case c.session.noiseResponse != nil && c.state == stateAbandoned && c.isEndForwarded:
-		c.answerLatePeer(now)
-	case c.session.noiseResponse == nil || c.state > stateClosing || c.state == stateClosing && c.isPeerIgnored(now):
+	case c.session.noiseResponse == nil:
+	case !c.isActive():
+		c.repeatEnd(now, via)
 	case !via.flags.Has(wire.FlagRetransmission) && now.Sub(c.responseTime) < timing.DuplicateWindow:
 		// After a wake an invite arrives through both portals.
 	case !c.phone.visit.isUrgent(now, delivery.Age) && !c.claimResponse(now, via):

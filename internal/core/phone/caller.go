@@ -245,7 +245,7 @@ func (c *call) mayReceiveReceipt(now clock.Time) bool {
 	return c.phone.registration.binding.attachments&v.getWorking() != 0 && now.Sub(v.getReceiveTime()) <= timing.CallerSilenceTimeout
 }
 
-// discardInvite follows the callee's decision. With a new tag, no late receipt for the invite counts for a closing message.
+// discardInvite follows the callee's decision. With a new tag, no late refusal of the invite affects the call.
 func (c *call) discardInvite() {
 	if c.invite != nil {
 		c.invite, c.lighthouseTag = nil, drawNonzero[uint32](c.phone.host.config.Random)
@@ -257,34 +257,32 @@ func (c *call) discardInvite() {
 // first response, and in-call messages are simply retransmitted.
 func (c *call) handleOverload(now clock.Time) {
 	switch {
-	case c.session.isEstablished() || c.state > stateClosing:
-	case c.state == stateClosing:
-		c.abandon(now)
+	case c.session.isEstablished() || !c.isActive():
 	case c.transmissionCount == 1 && c.phone.visit.getThrottle(now) == 0:
 		// Without throttling the overload is brief or local, and another path probably admits the invite.
 		c.invite.isFirstRefused, c.timer = true, min(c.timer, now.Add(timing.RefusalRetryDelay))
 	case !c.invite.wasRestarted && (c.transmissionCount == 1 || c.transmissionCount == 2 && c.invite.isFirstRefused):
 		c.reportEnd(now, OutcomeBusy, ReasonOverload)
-		c.abandon(now) // Every transmission was refused, but a copy that a router has redirected may ring.
+		c.abandonRefusedAttempt(now)
 	case !c.invite.isRefused:
 		// An earlier transmission may have been admitted. Giving up now would waste that work.
 		c.invite.isRefused, c.deadline = true, min(c.deadline, now.Add(timing.RefusalGrace))
 	}
 }
 
-// expireAttempt ends an attempt at its deadline. The callee knows the timeout, so it is told only if it
-// has answered meanwhile.
+// expireAttempt ends an attempt at its deadline. The callee knows the timeout, but may have answered just before it.
 func (c *call) expireAttempt(now clock.Time) {
-	if c.invite != nil && c.invite.isRefused {
-		c.reportEnd(now, OutcomeBusy, ReasonOverload)
-	} else {
+	switch {
+	case c.invite == nil || !c.invite.isRefused:
 		c.reportEnd(now, OutcomeTimedOut, ReasonTimeout)
 		c.finalKind = recordTimeout
-	}
-	if c.isHeld() {
-		c.close(now)
-	} else {
-		c.abandon(now)
+		c.announceEnd(now)
+	case c.isInviteAdmitted():
+		c.reportEnd(now, OutcomeBusy, ReasonOverload)
+		c.announceEnd(now)
+	default:
+		c.reportEnd(now, OutcomeBusy, ReasonOverload)
+		c.abandonRefusedAttempt(now)
 	}
 }
 
@@ -297,7 +295,7 @@ func (c *call) isUncommittedEnd(r *record) bool {
 func (c *call) handleInviting(now clock.Time, via path, r *record) {
 	if c.isUncommittedEnd(r) {
 		c.reportEnd(now, OutcomeTimedOut, ReasonGone)
-		c.abandon(now)
+		c.announceEnd(now)
 		c.respond(now, via, record{kind: recordHangupAck})
 		return
 	}

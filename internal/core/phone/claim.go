@@ -120,6 +120,5 @@ func (c *call) refreshForGrant(now clock.Time, via path) {
 		return
 	}
 	via.attachmentIndex, via.isLongLived = c.phone.visit.selectAttachment(via.attachmentIndex, usable), c.claimedInvite.isLongLived
-	// Without a tag, its receipt cannot count for a closing message.
 	c.phone.registration.sendSubmission(now, via, c.claimedInvite.newRefresh(now, via, c.id))
 }

@@ -2,8 +2,8 @@ package phone
 
 import (
 	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/timing"
-	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // Hangup ends a call in any state: it cancels an attempt and rejects a ringing call.
@@ -49,16 +49,62 @@ func (c *call) yield(now clock.Time) {
 	c.announceEnd(now)
 }
 
-// announceEnd tells the peer, if it may know of the call. Only HANGUP is repeated beyond the attempt's
-// timeout, at which a peer that has not answered ends the call by itself.
+// announceEnd ends the call, and puts its finalKind into the outbox if the peer may know of the call.
 func (c *call) announceEnd(now clock.Time) {
-	switch {
-	case c.isSuppressed || c.invite != nil && !c.invite.wasSent:
+	if c.isSuppressed || c.invite != nil && !c.invite.wasSent {
 		c.close(now)
-	case c.finalKind == recordHangup:
-		c.startClosing(now, now.Add(timing.HangupTimeout))
-	default:
-		c.startClosing(now, c.deadline)
+		return
+	}
+	end := c.enqueueEnd(now)
+	end.restart(now)
+	c.phone.transmitEnd(now, end)
+}
+
+// abandonRefusedAttempt ends an attempt that routers have refused, and that none is known to have admitted. A CANCEL would add to the
+// overload, so it waits for a response to a copy that a router has redirected, or until the phone leaves.
+func (c *call) abandonRefusedAttempt(now clock.Time) {
+	end := c.enqueueEnd(now)
+	end.isSpeculative, end.expiryTime = true, now.Add(timing.GoneNoticePeriod)
+}
+
+// enqueueEnd ends the call, and returns its new dormant entry of the outbox.
+func (c *call) enqueueEnd(now clock.Time) *outgoingEnd {
+	c.enterEndedState(now, stateEnded)
+	p := c.phone
+	end := &outgoingEnd{
+		callID: c.id, kind: c.finalKind, tag: c.lighthouseTag, peer: c.peer, side: c.side,
+		expiryTime: c.peerExpiryTime, saveTime: now.Add(timing.ClosingPeriod), isFirstRound: true, tenure: p.registration.tenure,
+	}
+	if invite := c.invite; invite != nil {
+		// Without a handle for the callee, CANCEL takes the route of the invite.
+		cancel := body{form: formCancel, secret: invite.secret, isTimeout: c.finalKind == recordTimeout}
+		end.body, end.box, end.groupKey = signaling.PadBody(cancel.append(nil)), invite.box, invite.groupKey
+		end.isAddressedByIdentity, end.attemptStartTime = true, invite.startTime
+		end.tag = drawNonzero[uint32](p.host.config.Random) // A late receipt for the invite must not count for it.
+	} else {
+		end.body = c.session.sealRecord(nil, p.host.outbound[0][:], c.id, &record{kind: c.finalKind, precedesRing: c.isRejectedBeforeRing})
+		end.peerHandle = c.peerHandle
+	}
+	if c.finalKind != recordHangup {
+		end.attempt = c.attempt
+	}
+	p.outbox.remove(p.outbox.find(c.id))
+	p.outbox.insert(end, p.getMaxOutboxCount())
+	return end
+}
+
+// repeatEnd responds to a message of a peer that does not know of the end.
+func (c *call) repeatEnd(now clock.Time, via path) {
+	if c.state != stateEnded || c.phone.isPeerIgnored(c.side, c.peer) || !c.claimResponse(now, via) {
+		return
+	}
+	p := c.phone
+	switch end := p.outbox.find(c.id); {
+	case end == nil || !end.isTransmitting() || end.isAddressedByIdentity:
+		c.announceEnd(now)
+	case p.registration.binding.attachments != 0:
+		end.peerHandle = c.peerHandle
+		p.sendEnd(now, via, end)
 	}
 }
 
@@ -69,85 +115,31 @@ func (c *call) acceptEnd(now clock.Time, via path, outcome Outcome, reason Reaso
 	c.respond(now, via, record{kind: recordHangupAck})
 }
 
-func (c *call) enterEndedState(now clock.Time, state callState, deadline clock.Time) {
-	if c.isActive() {
-		c.endTime = now
-	}
-	c.enterState(state, deadline)
-}
-
-func (c *call) startClosing(now, deadline clock.Time) {
-	c.enterEndedState(now, stateClosing, deadline)
-	c.isEndForwarded, c.closingDeadline = false, deadline
-	c.transmit(now)
-}
-
-// prepareReceipt reports whether a record that leaves by via must request a receipt. If the path is too long for a
-// retransmission within timing.ClosingPeriod, it gives the first transmission the redundancy of one.
-func (c *call) prepareReceipt(via *path) bool {
-	if c.state != stateClosing {
-		return false
-	}
-	if c.phone.visit.estimate.getPathTimeout() >= timing.ClosingPeriod {
-		via.flags |= wire.FlagRetransmission
-	}
-	return via.flags.Has(wire.FlagRetransmission)
-}
-
-// handleReceipt limits the repetitions to timing.ClosingPeriod. Only the peer's silence now withholds the confirmation, and
-// a caller must not be able to make this phone's portals see frames for minutes. The peer asks when it returns.
-func (c *call) handleReceipt(now clock.Time) {
-	if c.state != stateClosing || c.isEndForwarded {
+// enterEndedState never extends the linger of an ended call, so that the peer cannot keep it in the table.
+func (c *call) enterEndedState(now clock.Time, state callState) {
+	if !c.isActive() {
+		c.state = max(c.state, state)
 		return
 	}
-	if now.Sub(c.startTime) >= timing.ClosingPeriod+c.phone.visit.estimate.getPathTimeout() {
-		// An outage has ended, and the links below the peer's lighthouse may recover later. The period starts again.
-		c.retransmitter = retransmitter{startTime: now, timer: now}
+	// A callee that has answered has no deadline, and a caller cannot know whether it has.
+	c.peerExpiryTime = clock.Never
+	if c.side == SideCallee && c.finalKind != recordHangup {
+		c.peerExpiryTime = c.deadline
 	}
-	c.isEndForwarded, c.deadline = true, min(c.deadline, c.startTime.Add(timing.ClosingPeriod))
+	c.enterState(state, now.Add(timing.CallLinger))
 }
 
-// revokeReceipt undoes handleReceipt. A lighthouse with idle links learns of their failure only by losing the copy that it confirmed.
-func (c *call) revokeReceipt() {
-	if c.state == stateClosing && c.isEndForwarded {
-		c.isEndForwarded, c.deadline = false, c.closingDeadline
-	}
-}
-
-// answerLatePeer resumes the closing of an abandoned call, whose peer does not know of the end. An ignored peer learns only
-// what the repetitions until timing.HangupTimeout would have told it.
-func (c *call) answerLatePeer(now clock.Time) {
-	if c.isEndForwarded && now.Sub(c.endTime) < timing.HangupTimeout || !c.isPeerIgnored(now) {
-		c.resumeClosing(now)
-	}
-}
-
-func (c *call) resumeClosing(now clock.Time) { c.startClosing(now, now.Add(timing.SilenceTimeout)) }
-
-// abandon keeps the keys longer if the peer may be answered or connected, and so has no deadline.
-func (c *call) abandon(now clock.Time) {
-	linger := timing.CallLinger
-	if c.side == SideCaller || c.finalKind == recordHangup {
-		linger = timing.UnconfirmedHangupLinger
-	} else if c.isEndForwarded {
-		linger += timing.MaxAttempt // The caller's attempt continues.
-	}
-	c.enterEndedState(now, stateAbandoned, now.Add(linger))
-}
-
-// close never extends the linger of a closed call, so that the peer cannot keep it in the table.
+// close follows the evidence that the peer needs no message.
 func (c *call) close(now clock.Time) {
-	if c.state != stateClosed {
-		c.enterEndedState(now, stateClosed, now.Add(timing.CallLinger))
-		c.discardInvite()
-	}
+	c.enterEndedState(now, stateClosed)
+	c.discardInvite()
+	c.phone.outbox.remove(c.phone.outbox.find(c.id))
 }
 
-// isPeerIgnored reports whether the peer of an ended call must get no response, which would show a
-// blocked peer that the phone is on. A peer whom the user called is not screened within
-// timing.CallLinger, so that a phone that ignores strangers still ends its calls to them.
-func (c *call) isPeerIgnored(now clock.Time) bool {
-	return (c.side == SideCallee || now.Sub(c.endTime) > timing.CallLinger) && c.phone.screenCaller(c.peer).isSilent()
+// isPeerIgnored reports whether the peer of an ended call must get no response, which would show a blocked peer that the phone is on.
+// A peer whom the user called is not screened, so that a phone that ignores strangers still ends its calls to them.
+func (p *Phone) isPeerIgnored(side Side, peer Caller) bool {
+	return side == SideCallee && p.screenCaller(peer).isSilent()
 }
 
 func (c *call) handleEnded(now clock.Time, via path, r *record) {
@@ -161,17 +153,10 @@ func (c *call) handleEnded(now clock.Time, via path, r *record) {
 		c.close(now)
 	case recordReject, recordRejectBusy, recordRejectMedia, recordGone, recordCancel, recordTimeout, recordHangup:
 		c.close(now)
-		if !c.isPeerIgnored(now) {
+		if !c.phone.isPeerIgnored(c.side, c.peer) {
 			c.respond(now, via, record{kind: recordHangupAck})
 		}
 	default:
-		// The peer does not know of the end yet.
-		switch {
-		case c.state == stateAbandoned:
-			c.answerLatePeer(now)
-		case c.state == stateClosed || c.isPeerIgnored(now):
-		default:
-			c.respond(now, via, record{kind: c.finalKind, precedesRing: c.isRejectedBeforeRing})
-		}
+		c.repeatEnd(now, via)
 	}
 }

@@ -195,7 +195,7 @@ func FuzzInboxDeliveries(f *testing.F) {
 			case 6:
 				x.run(2 * time.Second)
 			default:
-				x.phone.calls.handleBlindCancel(x.now, path{}, &delivery, id)
+				x.phone.calls.handleBlindCancel(x.now, path{}, &delivery, &body{form: formCancel, id: id})
 			}
 		}
 		x.run(0)

@@ -8,7 +8,7 @@ import (
 )
 
 // A rotation of the lighthouse keys retires both handles of a call whose parties exchange nothing meanwhile. A party that is
-// present has the lighthouses renew its handle. In case neither is, a PROBE or HANGUP later
+// present has the lighthouses renew its handle. In case neither is, a PROBE later
 // also travels by identity, as the data of repairFragment, and its delivery carries a new handle.
 
 // maxRepairProbeCount limits the PROBEs by identity after a change of keys, because they also reach the peer's later tenures.
@@ -41,16 +41,13 @@ func (c *call) needsHandleRenewal() bool {
 
 // needsHandleRepair reports whether a record of kind must also go by identity. Only the caller can send one without a caller ID.
 func (c *call) needsHandleRepair(now clock.Time, kind recordKind) bool {
-	isRepairProbe := kind == recordProbe && c.state == stateConnected && c.repairProbeCount < maxRepairProbeCount && now >= c.nextRepairTime
-	return c.hasSeenRotation && !c.peer.Withheld && (kind == recordHangup || isRepairProbe) &&
-		now.Sub(c.receiveTime) > c.getProbeInterval()+timing.SilenceTimeout
+	return kind == recordProbe && c.state == stateConnected && c.hasSeenRotation && !c.peer.Withheld &&
+		c.repairProbeCount < maxRepairProbeCount && now >= c.nextRepairTime && now.Sub(c.receiveTime) > c.getProbeInterval()+timing.SilenceTimeout
 }
 
 func (c *call) sendRecordByIdentity(now clock.Time, via path, message *record) {
-	if message.kind == recordProbe {
-		c.repairProbeCount++
-		c.nextRepairTime = now.Add(min(timing.SilentProbeInterval, c.getProbeInterval()))
-	}
+	c.repairProbeCount++
+	c.nextRepairTime = now.Add(min(timing.SilentProbeInterval, c.getProbeInterval()))
 	p := c.phone
 	groupKey := getLighthouseKey(p.directory, &c.peer.ID)
 	box, err := signaling.SealBox(groupKey, c.peer.ID, p.host.config.Random)

@@ -59,10 +59,11 @@ func (t *callTable) expediteTransmissions(now clock.Time) {
 		c.extendReceiptTimeout(now)
 		// The first packet to an idle phone also looks like the end of an outage, so a new attempt keeps its schedule.
 		isWaitingAttempt := c.state == stateInviting && !c.session.isEstablished() && now.Sub(c.invite.startTime) >= timing.HeartbeatInterval
-		if isWaitingAttempt || c.needsHeartbeats() || c.isAwaitingAccessLink() {
+		if isWaitingAttempt || c.needsHeartbeats() {
 			c.timer = min(c.timer, now)
 		}
 	}
+	t.phone.expediteEnds(now)
 }
 
 // probeQuietCalls starts a probe in each call that has been quiet for long enough to have lost all repetitions of its end.

@@ -69,6 +69,9 @@ func (t *callTable) handleInviteFragment(now clock.Time, via path, delivery *sig
 	if c := t.findCall(invertCallID(b.id)); c != nil && c.receiveRecordByIdentity(now, via, delivery, b) {
 		return
 	}
+	if b.fragment == repairFragment {
+		t.phone.resumeEndForPeer(now, invertCallID(b.id).GetPrefix(), delivery)
+	}
 	if c := t.findCall(b.id); c != nil {
 		c.handleRepeatedInvite(now, via, delivery, b)
 		return
@@ -199,17 +202,21 @@ func (t *callTable) advanceInvites(now clock.Time) {
 }
 
 // handleBlindCancel ends the call or the attempt. If the CANCEL has overtaken the invite, its entry keeps that from ringing.
-func (t *callTable) handleBlindCancel(now clock.Time, via path, delivery *signaling.Delivery, id CallID) {
-	if c := t.findCall(id); c != nil {
+func (t *callTable) handleBlindCancel(now clock.Time, via path, delivery *signaling.Delivery, b *body) {
+	if c := t.findCall(b.id); c != nil {
+		end := record{kind: recordCancel}
+		if b.isTimeout {
+			end.kind = recordTimeout
+		}
 		if c.side == SideCallee {
-			c.handleRecord(now, via, &record{kind: recordCancel})
+			c.handleRecord(now, via, &end)
 		}
 		return
 	}
-	switch attempt := t.incoming.FindOrInsert(now, id); {
+	switch attempt := t.incoming.FindOrInsert(now, b.id); {
 	case attempt.Invite != nil && attempt.Invite.opened != nil:
 		t.releaseInvite(now, attempt)
-	case t.incoming.IsOwnClaim(delivery):
+	case t.incoming.IsOwnClaim(delivery) || delivery.IsEndRecord:
 		t.incoming.Release(now, attempt)
 	case attempt.IsUndecided():
 		attempt.Advance(now, incoming.StateReleased) // The CANCEL itself makes the record missed.

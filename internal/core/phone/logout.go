@@ -1,8 +1,6 @@
 package phone
 
 import (
-	"slices"
-
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
@@ -18,7 +16,7 @@ func (p *Phone) Logout(now clock.Time) error {
 		p.startLogoutRequest(now)
 	} else if !p.isLogoutDeferred() {
 		p.CancelTakeover(now)
-		p.logoutDeadline = clock.Never
+		p.logoutDeadline, p.registration.login.hasDeferredLogout = clock.Never, true
 	}
 	p.Advance(now)
 	return nil
@@ -26,12 +24,10 @@ func (p *Phone) Logout(now clock.Time) error {
 
 func (p *Phone) isLogoutDeferred() bool { return p.logoutDeadline != 0 }
 
-// isAwaitingPeer reports whether a HANGUP, a CANCEL or a change of the inbox is unconfirmed. The caller of a ringing call checks
-// the tenure by itself.
+// isAwaitingPeer reports whether the end of a call or a change of the inbox is unconfirmed. The caller of a ringing call checks
+// the tenure by itself, and so needs no GONE.
 func (p *Phone) isAwaitingPeer() bool {
-	return p.calls.incoming.HasUnconfirmedChanges() || slices.ContainsFunc(p.calls.entries, func(c *call) bool {
-		return c.state == stateClosing && (c.finalKind == recordHangup || c.finalKind == recordCancel)
-	})
+	return p.calls.incoming.HasUnconfirmedChanges() || p.outbox.contains(func(e *outgoingEnd) bool { return e.isTransmitting() && e.kind != recordGone })
 }
 
 // shouldDeferLogout is isAwaitingPeer, except that a shutdown waits only for a binding by which the closing messages can leave.
@@ -40,9 +36,11 @@ func (p *Phone) shouldDeferLogout() bool {
 	return p.isAwaitingPeer() && (!g.login.isShuttingDown || g.binding.attachments == 0)
 }
 
-// lacksPortalResponse is isAwaitingAccessLink from the first transmission on, when an outage may have begun unnoticed.
-func (c *call) lacksPortalResponse() bool {
-	return c.isAwaitingAccessLink() || c.state == stateClosing && c.transmissionCount == 1
+// isAwaitingAccessLink reports whether an end that the phone is transmitting may not have left it.
+func (p *Phone) isAwaitingAccessLink() bool {
+	return p.outbox.contains(func(e *outgoingEnd) bool {
+		return e.awaitsReceipt() && (p.registration.binding.attachments == 0 || e.transmissionCount <= 1 || p.visit.getReceiveTime() <= e.startTime)
+	})
 }
 
 // getLogoutTimer returns when advanceLogout is due. Zero is in the past.
@@ -50,7 +48,7 @@ func (p *Phone) getLogoutTimer() clock.Time {
 	switch {
 	case !p.isLogoutDeferred():
 		return clock.Never
-	case !p.shouldDeferLogout() || p.logoutDeadline == clock.Never && !slices.ContainsFunc(p.calls.entries, (*call).lacksPortalResponse):
+	case !p.shouldDeferLogout() || p.logoutDeadline == clock.Never && !p.isAwaitingAccessLink():
 		return 0
 	default:
 		return p.logoutDeadline

@@ -70,6 +70,8 @@ type Phone struct {
 	visit        visit
 	registration registration
 	calls        callTable
+	// outbox outlives the tenure, and PowerOff.
+	outbox outbox
 	// logoutDeadline is zero unless a logout waits for the peers of its calls, and clock.Never until the phone can reach them.
 	logoutDeadline clock.Time
 }
@@ -160,6 +162,10 @@ func (p *Phone) PowerOff() {
 	for _, attempt := range p.calls.incoming.ListUndecided() {
 		p.calls.incoming.RemoveUndecided(attempt)
 	}
+	for _, e := range p.outbox.entries {
+		e.roundDeadline, e.isFirstRound = 0, false
+		p.markEndAsSaved(e)
+	}
 	p.visit.closeAttachments()
 	p.logoutDeadline, p.registration.login.isShuttingDown = 0, false
 	p.registration.request, p.registration.resumption, p.registration.state = nil, resumption{}, StateOffline
@@ -172,7 +178,7 @@ func (p *Phone) goOffline(kind EventKind, reason Reason) {
 	}
 	p.emitEvent(Event{Kind: kind})
 	p.registration.endTenure(reason)
-	p.registration.pushState = nil
+	p.registration.pushState, p.outbox = nil, outbox{} // The lighthouses answer the peers with wire.ReasonGone.
 	p.detach()
 }
 
@@ -197,6 +203,7 @@ func (p *Phone) Advance(now clock.Time) {
 	p.advanceLogout(now)
 	p.registration.advance(now)
 	p.calls.advance(now)
+	p.advanceOutbox(now)
 }
 
 // GetNextTimer returns when Advance is next due, or clock.Never. Every other method may change it.
@@ -204,7 +211,7 @@ func (p *Phone) GetNextTimer() clock.Time {
 	if p.registration.state == StateOffline {
 		return clock.Never
 	}
-	return min(p.visit.getNextTimer(), p.registration.getNextTimer(), p.calls.getNextTimer(), p.getLogoutTimer())
+	return min(p.visit.getNextTimer(), p.registration.getNextTimer(), p.calls.getNextTimer(), p.outbox.getNextTimer(), p.getLogoutTimer())
 }
 
 func (p *Phone) emitEvent(event Event) {

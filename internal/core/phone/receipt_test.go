@@ -123,7 +123,8 @@ func TestCallerTellsALaterProcessAfterAnEndThatNoClaimPrecedes(t *testing.T) {
 	for range 2 {
 		a.deliver(a.request, signaling.Delivery{Kind: signaling.KindInCall, Body: first.sealRecord(nil, nil, a.id, &record{kind: recordGone, precedesRing: true})})
 	}
-	a.run(time.Minute)
+	require.True(t, signaling.IsCancelBody(a.takeSubmission(a.request, signaling.KindInvite).Body))
+	a.run(timing.SilenceTimeout)
 	a.deliver(a.request, signaling.Delivery{Kind: signaling.KindInCall, Body: second.sealRecord(nil, nil, a.id, &record{kind: recordRinging})})
 	require.Equal(t, []string{"timed_out gone"}, a.takeEvents())
 	require.Equal(t, []recordKind{recordCancel}, a.takeRecordKinds(a.request, second))

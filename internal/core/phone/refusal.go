@@ -1,6 +1,8 @@
 package phone
 
 import (
+	"slices"
+
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/timing"
@@ -24,17 +26,26 @@ func (p *Phone) handleAccessRefusal(now clock.Time, index int, refusal *wire.Ref
 			refused, refusedCall = &c.retransmitter, c
 		}
 	}
-	isRequest := refused != nil && refusedCall == nil
+	var refusedEnd *outgoingEnd
+	for _, e := range p.outbox.entries {
+		if e.hasTag(refusal.Tag) {
+			refused, refusedEnd = &e.retransmitter, e
+		}
+	}
+	isRequest := refused != nil && refusedCall == nil && refusedEnd == nil
 	reason := refusal.Reason
 	if reason == wire.ReasonOverload && p.visit.shouldBypassPortal(index) {
 		reason = wire.ReasonNoRelay
 	}
 	switch reason {
 	case wire.ReasonOverload:
-		if isRequest {
+		switch {
+		case isRequest:
 			p.registration.handleRequestRefusal(now, refusal)
-		} else if refusedCall != nil {
+		case refusedCall != nil:
 			refusedCall.handleRefusedMessage(now)
+		case refusedEnd != nil:
+			p.handleEndRefusal(now, refusedEnd, reason)
 		}
 	case wire.ReasonNoRelay:
 		if other := &p.visit.attachments[1-index]; refused != nil && refused.timer != clock.Never &&
@@ -80,6 +91,9 @@ func (p *Phone) handleLighthouseRefusal(now clock.Time, isPending bool, delivery
 	case wire.ReasonDenied:
 		p.registration.handleDenial(now, refusal)
 	default:
+		if index := slices.IndexFunc(p.outbox.entries, func(e *outgoingEnd) bool { return e.tag == refusal.Tag }); index >= 0 {
+			p.handleEndRefusal(now, p.outbox.entries[index], refusal.Reason)
+		}
 		for _, c := range p.calls.entries {
 			switch {
 			case c.lighthouseTag != refusal.Tag:
@@ -96,16 +110,8 @@ func (p *Phone) handleCallRefusal(now clock.Time, c *call, reason wire.Reason) {
 	switch reason {
 	case wire.ReasonOverload:
 		c.handleRefusedMessage(now)
-	case wire.ReasonForwarded:
-		if c.invite != nil {
-			c.handleInviteReceipt(now, true)
-		} else {
-			c.handleReceipt(now)
-		}
-	case wire.ReasonResend:
-		c.handleInviteReceipt(now, false)
-	case wire.ReasonUnavailable:
-		c.revokeReceipt()
+	case wire.ReasonForwarded, wire.ReasonResend:
+		c.handleInviteReceipt(now, reason == wire.ReasonForwarded)
 	case wire.ReasonGone:
 		c.reportEnd(now, OutcomeTimedOut, ReasonGone)
 		c.close(now)

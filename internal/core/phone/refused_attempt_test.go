@@ -12,7 +12,7 @@ import (
 )
 
 // A router redirects the frames of a silent link, so one transmission can both ring and be refused.
-func TestAttemptWhoseOnlyTransmissionWasRefusedKeepsItsKeys(t *testing.T) {
+func TestAttemptWhoseOnlyTransmissionWasRefusedIsCancelledAtALateResponse(t *testing.T) {
 	f, request := newRegisteredFixture(t)
 	id := f.callAlice()
 	ringing := f.newRinging(id)

@@ -48,6 +48,8 @@ type registration struct {
 	refreshAgeSeconds    uint16
 	state                State
 	isTenureAcknowledged bool
+	// renewsTenure is set from renewTenureForEnds to the commit of the new tenure, which needs no acknowledgment of its own.
+	renewsTenure bool
 }
 
 // resumption lets the next request omit the public-key operations of the phone-lighthouse layer.
@@ -78,8 +80,10 @@ type login struct {
 	isSpineGroupCommitted bool
 	// followsOtherDevice is set if another device's takeover or a logout may have removed the phone's push token.
 	followsOtherDevice bool
-	// isShuttingDown is set from a StartShutdown that renews the tenure until PowerOff.
+	// isShuttingDown is set from StartShutdown until PowerOff.
 	isShuttingDown bool
+	// hasDeferredLogout is set once a Logout has waited for the peers of calls.
+	hasDeferredLogout bool
 }
 
 // scheduleRequest makes a new request start no later than startTime, or when the one in progress
@@ -99,7 +103,7 @@ func (p *Phone) RefreshRegistration(now clock.Time) {
 // expectsCalls reports whether an invite rings as soon as the phone has a route, as in a roam or a wake.
 func (g *registration) expectsCalls() bool {
 	isEntitled := g.isTenureAcknowledged || g.continuesAcknowledgedBinding() && !g.login.takeover
-	return g.state == StateRegistered || g.state == StateLoggingIn && isEntitled && !g.renewsTenure()
+	return g.state == StateRegistered || g.state == StateLoggingIn && isEntitled && !g.isLeavingTenure()
 }
 
 // continuesAcknowledgedBinding reports whether no device has taken the identity since this one's last acknowledgment, as far as
@@ -110,8 +114,11 @@ func (g *registration) continuesAcknowledgedBinding() bool {
 
 // acceptsInvites reports whether the phone processes an invite that was routed under tenure.
 func (g *registration) acceptsInvites(tenure uint64) bool {
-	return tenure == g.tenure && g.state != StateOffline && g.phone.GetState() != StateLoggingOut && !g.renewsTenure()
+	return tenure == g.tenure && g.state != StateOffline && g.phone.GetState() != StateLoggingOut && !g.isLeavingTenure()
 }
+
+// isLeavingTenure reports whether a call that started now would end with the tenure or the process.
+func (g *registration) isLeavingTenure() bool { return g.renewsTenure || g.login.isShuttingDown }
 
 // mayRing reports whether the phone may respond to that invite, claim it and ring.
 func (g *registration) mayRing(tenure uint64) bool {
@@ -136,7 +143,7 @@ func (g *registration) refreshBinding(now clock.Time) {
 }
 
 func (g *registration) getNextTimer() clock.Time {
-	return min(g.getRequestTimer(), g.getSuspensionTimer(), g.getRenewalTimer())
+	return min(g.getRequestTimer(), g.getSuspensionTimer())
 }
 
 func (g *registration) getRequestTimer() clock.Time {
@@ -153,7 +160,6 @@ func (g *registration) getRequestTimer() clock.Time {
 }
 
 func (g *registration) advance(now clock.Time) {
-	g.advanceRenewal(now)
 	switch {
 	case now < g.getRequestTimer():
 	case g.request == nil:
@@ -272,15 +278,15 @@ func (g *registration) handleLogoutConflict(now clock.Time, reply *signaling.Reg
 // adoptBinding makes the committed request's route the binding. The previous route still receives
 // until the acknowledgment, because frames that were sent by it may be in flight.
 func (g *registration) adoptBinding(now clock.Time, reply *signaling.RegistrationReply) {
-	r, unforwardedEnds := g.request, g.listUnforwardedEnds()
+	r := g.request
 	if reply.Tenure != g.tenure {
 		// A renewal has replaced the phone's own version, so no other process has held the binding.
-		staysAcknowledged, closingCalls := g.renewsTenure() && g.isTenureAcknowledged, g.phone.listCallsForShutdown()
+		staysAcknowledged := g.renewsTenure && g.isTenureAcknowledged
 		g.replaceTenure()
-		g.phone.calls.entries, g.isTenureAcknowledged = append(g.phone.calls.entries, closingCalls...), staysAcknowledged
+		g.isTenureAcknowledged = staysAcknowledged
 	}
 	if h := g.pushState; h != nil {
-		h.renewsTenure, h.retransmitter = false, retransmitter{timer: now}
+		h.retransmitter = retransmitter{timer: now}
 	}
 	if !g.login.isCommitted {
 		g.login.startTime = now
@@ -292,9 +298,6 @@ func (g *registration) adoptBinding(now clock.Time, reply *signaling.Registratio
 	g.phone.config.isSuperseded = false
 	if wasUnreachable {
 		g.phone.calls.resumeCalls(now)
-	}
-	for _, c := range unforwardedEnds {
-		c.transmit(now) // The commit shows that frames pass again. This is the last copy.
 	}
 }
 
@@ -330,7 +333,7 @@ func (g *registration) handleSupersededNotice(isPending bool, notice *signaling.
 	}
 	switch {
 	case notice.Tenure <= ownTenure || g.state == StateLoggingOut:
-	case g.renewsTenure():
+	case g.renewsTenure:
 		// The tenure may be the phone's own next one. The reply to its request decides.
 	case isPending || g.login.isCommitted:
 		g.version = max(g.version, notice.Version)
@@ -347,8 +350,5 @@ func (g *registration) endTenure(reason Reason) {
 		c.reportEnd(c.receiveTime, OutcomeTimedOut, reason) // The time only dates the release of a claim.
 	}
 	g.phone.calls.entries, g.phone.calls.inboxRequest, g.phone.calls.pendingRefusals = nil, nil, nil
-	g.binding, g.tenure, g.isTenureAcknowledged = route{}, 0, false
-	if g.pushState != nil {
-		g.pushState.renewsTenure = false
-	}
+	g.binding, g.tenure, g.isTenureAcknowledged, g.renewsTenure = route{}, 0, false, false
 }

@@ -29,13 +29,8 @@ func (p *Phone) AcknowledgeDroppedReports(now clock.Time, count uint32) {
 
 // handleRecord reports, releases or acknowledges the record in an inbox response.
 func (t *callTable) handleRecord(now clock.Time, via path, response *signaling.Delivery) {
-	var b body
-	isWellFormed := b.parse(response.Body)
 	if response.IsEndRecord {
-		if isWellFormed {
-			t.dispatchRecord(now, via, response, &b)
-		}
-		t.incoming.Acknowledge(now, t.incoming.FindOrInsert(now, response.CallID))
+		t.handleEndRecord(now, via, response)
 		return
 	}
 	if c := t.findCall(response.CallID); c != nil && c.state == stateClaiming && !t.incoming.IsOwnClaim(response) {
@@ -45,8 +40,9 @@ func (t *callTable) handleRecord(now clock.Time, via path, response *signaling.D
 	if attempt == nil {
 		return
 	}
+	var b body
 	var opened openedInvite
-	isAuthentic := isWellFormed && b.form <= formWithheldInvite
+	isAuthentic := b.parse(response.Body) && b.form <= formWithheldInvite
 	if isAuthentic {
 		opened, isAuthentic = t.phone.openInvite(attempt.ID, b.form == formWithheldInvite, b.ciphertext)
 	}
@@ -65,6 +61,20 @@ func (t *callTable) handleRecord(now clock.Time, via path, response *signaling.D
 	default:
 		t.hasUnverifiedRecord = true
 	}
+}
+
+// handleEndRecord passes the stored end to its call, if the phone still has that.
+func (t *callTable) handleEndRecord(now clock.Time, via path, response *signaling.Delivery) {
+	via.isFromInbox = true
+	var b body
+	switch {
+	case !b.parse(response.Body):
+	case b.form == formCancel:
+		t.handleBlindCancel(now, via, response, &b)
+	case b.form >= formResponse:
+		t.dispatchRecord(now, via, response, &b)
+	}
+	t.incoming.Acknowledge(now, t.incoming.FindOrInsert(now, response.CallID))
 }
 
 // isDirectoryCurrentFor reports whether no later directory can add the signer of a call that was placed at callTime.

@@ -123,7 +123,7 @@ func (g *registration) sealRegistration(r *request, lighthouse topology.GroupKey
 	message := signaling.Registration{
 		ExpectedVersion: r.expectedVersion, HeldVersion: g.heldVersion, HeldTenure: g.tenure,
 		Device: g.phone.config.Device, Incarnation: g.incarnation, RequestID: r.id,
-		Takeover: g.state == StateLoggingIn && g.login.takeover, Logout: g.state == StateLoggingOut, RenewsTenure: g.renewsTenure(),
+		Takeover: g.state == StateLoggingIn && g.login.takeover, Logout: g.state == StateLoggingOut, RenewsTenure: g.renewsTenure,
 	}
 	if g.isWaking() && !g.login.takeover && g.phone.host.config.PreviewCall == nil {
 		message.ClaimNonce = g.phone.calls.incoming.GetNonce()
@@ -207,7 +207,7 @@ func (g *registration) transmitRequest(now clock.Time) {
 	r.isRefused, r.unansweredCount = false, incrementSaturating(r.unansweredCount)
 	via := g.phone.visit.startTransmission(now, &r.retransmitter, r.route.attachments, schedule)
 	// A connected call cannot be ended while the phone is unreachable, so it does not back off.
-	if isRoam && slices.ContainsFunc(g.phone.calls.entries, (*call).isConnectedAtPeer) {
+	if isRoam && g.phone.hasConnectedPeer() {
 		r.timer = min(r.timer, now.Add(max(timing.InCallRetryAfter, g.phone.visit.estimate.getPathTimeout())))
 	}
 	if isRoam && g.state == StateLoggingIn {

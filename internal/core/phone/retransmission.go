@@ -21,6 +21,8 @@ type path struct {
 	scheduledTime clock.Time
 	// isLongLived is set for an invite on a slow link, and for the fragments that may wait behind the first.
 	isLongLived bool
+	// isFromInbox is set for an end record. Its sender needs no response, which would show when the phone has returned.
+	isFromInbox bool
 }
 
 // retransmitter is the state of one message that is repeated until it is answered.
@@ -143,7 +145,7 @@ func (p *Phone) drawRetryDelay(now clock.Time, retryAfter time.Duration) time.Du
 	// A connected call is accepted work, and cannot be ended while the phone is unreachable. So is an
 	// invite that waits for a wake.
 	g := &p.registration
-	if g.binding.attachments == 0 && (g.isWaking() || slices.ContainsFunc(p.calls.entries, (*call).isConnectedAtPeer)) {
+	if g.binding.attachments == 0 && (g.isWaking() || p.hasConnectedPeer()) {
 		retryAfter = min(retryAfter, timing.InCallRetryAfter)
 	}
 	return p.host.drawBetween(retryAfter/2, retryAfter*3/2)

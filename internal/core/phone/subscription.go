@@ -28,15 +28,13 @@ type pushState struct {
 	// upload is the token until a request with it has committed.
 	upload *push.SealedToken
 	isGone bool
-	// renewsTenure is set from a Suspend that discards unconfirmed calls until its new tenure has committed.
-	renewsTenure bool
+	// awaitsReceipts is set from Suspend to StopAwaitingReceipts.
+	awaitsReceipts bool
 	// hasFetched is set once the latest Suspend has started a fetch.
 	hasFetched bool
 
 	// retransmitter belongs to the latest Suspend.
 	retransmitter
-	// closingDeadline is zero unless the suspension waits for the peers of ended calls, and clock.Never until the phone can reach them.
-	closingDeadline clock.Time
 }
 
 // SetSubscription makes the lighthouses send a push message to subscription whenever a call finds the phone

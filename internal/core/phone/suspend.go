@@ -8,6 +8,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/push"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // ErrCallInProgress is an error of Suspend.
@@ -37,94 +38,32 @@ func (p *Phone) Suspend(now clock.Time, subscription push.Subscription) error {
 	}
 	h := g.pushState
 	g.state, h.retransmitter = StateSuspending, retransmitter{timer: now}
-	h.closingDeadline, h.hasFetched = now, false
+	h.awaitsReceipts, h.hasFetched = true, false
 	calls.incoming.FlushAcknowledgments(signaling.MaxSuspensionCalls)
-	if slices.ContainsFunc(calls.entries, (*call).delaysSuspension) {
-		h.closingDeadline = clock.Never
-	}
-	g.advanceRenewal(now)
+	p.startSpeculativeEnds(now)
 	p.Advance(now)
 	return nil
 }
 
-// isAwaitingAccessLink reports whether the closing message cannot have left the phone: it has no binding, or no portal has
-// responded since the first transmission.
-func (c *call) isAwaitingAccessLink() bool {
-	return c.state == stateClosing && !c.isEndForwarded &&
-		(c.phone.registration.binding.attachments == 0 || c.transmissionCount > 1 && c.phone.visit.getReceiveTime() <= c.startTime)
-}
-
-// delaysSuspension reports whether the closing message may not have reached the peer's lighthouse. Each retransmission
-// of a HANGUP or REJECT requests a receipt, which the peer cannot withhold.
-func (c *call) delaysSuspension() bool {
-	awaitsReceipt := slices.Contains([]recordKind{recordHangup, recordReject, recordRejectBusy, recordRejectMedia}, c.finalKind)
-	return c.isAwaitingAccessLink() || c.state == stateClosing && awaitsReceipt && !c.isEndForwarded
-}
-
-// StopAwaitingReceipts lets the suspension in progress continue although a HANGUP or REJECT has no receipt. It has no effect
-// during an outage of the phone's access link.
+// StopAwaitingReceipts lets the suspension in progress continue although the end of a call has no receipt. The next wake repeats that end.
 func (p *Phone) StopAwaitingReceipts(now clock.Time) {
-	g := &p.registration
-	if g.state == StateSuspending && g.pushState.closingDeadline == clock.Never && !slices.ContainsFunc(p.calls.entries, (*call).isAwaitingAccessLink) {
-		g.pushState.closingDeadline = now
+	if g := &p.registration; g.state == StateSuspending {
+		g.pushState.awaitsReceipts = false
 		p.Advance(now)
 	}
 }
 
-// getRenewalTimer returns when advanceRenewal is due. Zero is in the past.
-func (g *registration) getRenewalTimer() clock.Time {
-	switch {
-	case g.state != StateSuspending || g.pushState.closingDeadline == 0:
-		return clock.Never
-	case g.phone.IsIdle() || g.pushState.closingDeadline == clock.Never && !slices.ContainsFunc(g.phone.calls.entries, (*call).delaysSuspension):
-		return 0
-	default:
-		return g.pushState.closingDeadline
-	}
-}
-
-// advanceRenewal discards the ended calls of a suspending phone. After an outage that has delayed
-// the suspension, their peers first get timing.SuspendCloseTimeout to confirm.
-func (g *registration) advanceRenewal(now clock.Time) {
-	h, calls := g.pushState, &g.phone.calls
-	switch {
-	case now < g.getRenewalTimer():
-	case h.closingDeadline == clock.Never && !g.phone.IsIdle():
-		h.closingDeadline = now.Add(timing.SuspendCloseTimeout)
-	default:
-		h.closingDeadline = 0
-		if calls.hasUnconfirmedEnd() {
-			// The phone loses the keys with which it would tell this peer of the end. A new tenure tells it instead.
-			h.renewsTenure = true
-			calls.entries = g.listUnforwardedEnds()
-			g.restartRequest(now)
-		}
-	}
-}
-
-// listUnforwardedEnds returns the calls that repeat their closing message until the new tenure of a suspension commits.
-func (g *registration) listUnforwardedEnds() []*call {
-	if !g.renewsTenure() || g.login.isShuttingDown {
-		return nil
-	}
-	return slices.DeleteFunc(slices.Clone(g.phone.calls.entries), func(c *call) bool { return !c.delaysSuspension() })
-}
-
-// renewsTenure reports whether the next request starts a new tenure that needs no acknowledgment of its own.
-func (g *registration) renewsTenure() bool {
-	return g.login.isShuttingDown || g.pushState != nil && g.pushState.renewsTenure
-}
-
-// isReadyToSuspend reports whether no request of the phone can change the binding any more, every invite is decided, and no
-// report is on its way.
+// isReadyToSuspend reports whether no request of the phone can change the binding any more, every invite is decided, no
+// report is on its way, and the phone awaits no receipt.
 func (g *registration) isReadyToSuspend() bool {
 	table := &g.phone.calls.incoming
 	return g.state == StateSuspending && g.isTenureAcknowledged && g.binding.attachments != 0 && (g.request == nil || g.request.isCommitted) &&
-		g.pushState.upload == nil && !g.pushState.renewsTenure && len(table.ListUndecided()) == 0 && !table.DelaysSuspension()
+		g.pushState.upload == nil && !g.renewsTenure && len(table.ListUndecided()) == 0 && !table.DelaysSuspension() &&
+		(!g.pushState.awaitsReceipts || !g.phone.outbox.contains((*outgoingEnd).awaitsReceipt))
 }
 
 func (g *registration) getSuspensionTimer() clock.Time {
-	if !g.isReadyToSuspend() || g.pushState.closingDeadline != 0 {
+	if !g.isReadyToSuspend() {
 		return clock.Never
 	}
 	// A wake claims the waiting attempts, for which the lighthouses then send no further push.
@@ -133,17 +72,28 @@ func (g *registration) getSuspensionTimer() clock.Time {
 
 // advanceSuspension sends the suspension by the binding's own keys, so that no router needs a public-key operation.
 func (g *registration) advanceSuspension(now clock.Time) {
-	if now >= g.getSuspensionTimer() {
-		via := g.phone.visit.startTransmission(now, &g.pushState.retransmitter, g.binding.attachments, timing.InCallSchedule)
-		g.sendSubmission(now, via, &signaling.Submission{
-			Kind: signaling.KindSuspension, Version: g.heldVersion, Acknowledged: g.phone.calls.incoming.ListAcknowledgments(signaling.MaxSuspensionCalls),
-		})
+	if now < g.getSuspensionTimer() {
+		return
 	}
+	g.renewTenureForEnds(now)
+	if g.renewsTenure {
+		return
+	}
+	via := g.phone.visit.startTransmission(now, &g.pushState.retransmitter, g.binding.attachments, timing.InCallSchedule)
+	for _, e := range g.phone.outbox.entries {
+		if e.awaitsReceipt() {
+			// A suspension that passes after an outage would otherwise precede the end's next transmission.
+			g.phone.sendEnd(now, path{attachmentIndex: via.attachmentIndex, flags: wire.FlagRetransmission}, e)
+		}
+	}
+	g.sendSubmission(now, via, &signaling.Submission{
+		Kind: signaling.KindSuspension, Version: g.heldVersion, Acknowledged: g.phone.calls.incoming.ListAcknowledgments(signaling.MaxSuspensionCalls),
+	})
 }
 
 // handleSuspensionReply ends the incarnation if the lighthouses hold its token. A pending fence carries over to the wake.
 func (g *registration) handleSuspensionReply(now clock.Time, reply *signaling.Delivery) {
-	if !g.isReadyToSuspend() || g.pushState.closingDeadline != 0 || reply.Version != g.heldVersion {
+	if !g.isReadyToSuspend() || reply.Version != g.heldVersion {
 		return
 	}
 	p, h := g.phone, g.pushState

@@ -3,40 +3,18 @@ package phone
 import (
 	"bytes"
 	"slices"
-	"time"
 
 	"github.com/vanterra/mist/internal/core/phone/incoming"
 
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
-	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
 // maxSilentCalls bounds the calls with a silent peer that do not count toward Config.MaxCalls.
 const maxSilentCalls = 64
 
-// retentionClass says what the peer loses if the table evicts an ended call. Each class has its own
-// limit, so calls of one class never evict those of another.
-type retentionClass uint8
-
-const (
-	// retentionHarmless: the peer knows of the end, has a deadline of its own, or has long not responded.
-	retentionHarmless retentionClass = iota
-	// retentionUnconfirmed: the peer may still be answered or connected.
-	retentionUnconfirmed
-	// retentionOutgoing is retentionUnconfirmed for a call that the user placed, until timing.UnconfirmedHangupLinger after
-	// its end. Its callee may have answered even if no response has arrived.
-	retentionOutgoing
-	// retentionExpired: see call.isLingerExpired.
-	retentionExpired
-)
-
-// maxAdmittedAttempts is the number of invites that a lighthouse admits from one phone in timing.UnconfirmedHangupLinger,
-// at 24 a second. A phone that keeps that quota evicts no call of retentionOutgoing.
-const maxAdmittedAttempts = 24 * int(timing.UnconfirmedHangupLinger/time.Second)
-
-// maxEndedCalls bounds the ended calls of each class, in addition to Config.MaxCalls.
-var maxEndedCalls = [...]int{retentionHarmless: 64, retentionUnconfirmed: 1024, retentionOutgoing: maxAdmittedAttempts, retentionExpired: 64}
+// maxEndedCalls bounds the ended calls, in addition to Config.MaxCalls. The outbox and the lighthouses deliver the end of an evicted one.
+const maxEndedCalls = 256
 
 // callTable holds the calls of one incarnation.
 type callTable struct {
@@ -59,13 +37,19 @@ func (p *Phone) GetCallCount() int { return p.calls.countCalls((*call).isActive)
 // IsIdle reports whether the phone has no call in progress, and no end of a call that it is still
 // reporting to the peer.
 func (p *Phone) IsIdle() bool {
-	return !slices.ContainsFunc(p.calls.entries, func(c *call) bool { return c.state <= stateClosing })
+	return p.GetCallCount() == 0 && (p.registration.state == StateOffline || !p.outbox.contains((*outgoingEnd).isTransmitting))
 }
 
 // IsClosing reports whether the phone is still telling the peer that the call has ended.
 func (p *Phone) IsClosing(id CallID) bool {
-	c := p.calls.findCall(id)
-	return c != nil && c.state == stateClosing
+	end := p.outbox.find(id)
+	return end != nil && end.isTransmitting()
+}
+
+// hasConnectedPeer reports whether the peer of a call may consider it connected, and the phone must be able to end it.
+func (p *Phone) hasConnectedPeer() bool {
+	return slices.ContainsFunc(p.calls.entries, func(c *call) bool { return c.state == stateConnected || c.state == stateAnswered }) ||
+		p.outbox.contains(func(e *outgoingEnd) bool { return e.kind == recordHangup && !e.hasReceipt })
 }
 
 // EndCalls ends every call with reason and tells the peers, because the phone is about to go offline.
@@ -84,6 +68,7 @@ func (p *Phone) EndCalls(now clock.Time, reason Reason) {
 			c.terminate(now, reason)
 		}
 	}
+	p.startSpeculativeEnds(now)
 	t.incoming.FlushAcknowledgments(0)
 	t.advanceInbox(now)
 }
@@ -128,60 +113,19 @@ func (t *callTable) findActiveCall(id CallID, states ...callState) (*call, error
 	}
 }
 
-// getRetentionClass requires a call that has ended.
-func (c *call) getRetentionClass(now clock.Time) retentionClass {
-	switch {
-	case c.isLingerExpired():
-		return retentionExpired
-	case c.state == stateClosed || !slices.Contains([]recordKind{recordHangup, recordCancel, recordTimeout}, c.finalKind):
-		return retentionHarmless
-	case c.side == SideCaller && now.Sub(c.endTime) <= timing.UnconfirmedHangupLinger:
-		return retentionOutgoing
-	case !c.session.isEstablished():
-		return retentionHarmless
-	default:
-		return retentionUnconfirmed
-	}
-}
-
-// evictEndedCalls removes the oldest ended calls of each class that exceeds its limit.
-func (t *callTable) evictEndedCalls(now clock.Time) {
-	var counts [len(maxEndedCalls)]int
-	for index, c := range slices.Backward(t.entries) {
-		if c.isActive() {
-			continue
-		}
-		class := c.getRetentionClass(now)
-		counts[class]++
-		if counts[class] >= maxEndedCalls[class]+int(t.phone.config.MaxCalls) {
-			t.entries = slices.Delete(t.entries, index, index+1)
-		}
-	}
-}
-
 func (t *callTable) insertCall(now clock.Time, c *call) {
 	t.removeExpiredCalls(now)
-	t.evictEndedCalls(now)
+	if len(t.entries)-t.countCalls((*call).isActive) >= maxEndedCalls+int(t.phone.config.MaxCalls) {
+		oldestIndex := slices.IndexFunc(t.entries, func(c *call) bool { return !c.isActive() })
+		t.entries = slices.Delete(t.entries, oldestIndex, oldestIndex+1)
+	}
 	c.phone, c.lighthouseTag = t.phone, drawNonzero[uint32](t.phone.host.config.Random)
 	c.liveness = liveness{receiveTime: now, silenceTimer: clock.Never}
 	t.entries = append(t.entries, c)
 }
 
-// isLingerExpired reports whether the call is an attempt whose end is still unconfirmed after timing.UnconfirmedHangupLinger.
-// A callee that has answered has no deadline, so the keys have none either.
-func (c *call) isLingerExpired() bool { return c.state == stateAbandoned && c.deadline == clock.Never }
-
 func (t *callTable) removeExpiredCalls(now clock.Time) {
-	needsEviction := false
-	for _, c := range t.entries {
-		if c.state == stateAbandoned && now >= c.deadline && c.side == SideCaller && c.finalKind != recordHangup {
-			c.deadline, needsEviction = clock.Never, true
-		}
-	}
-	if needsEviction {
-		t.evictEndedCalls(now)
-	}
-	t.entries = slices.DeleteFunc(t.entries, func(c *call) bool { return c.state > stateClosing && now >= c.deadline })
+	t.entries = slices.DeleteFunc(t.entries, func(c *call) bool { return !c.isActive() && now >= c.deadline })
 	if len(t.entries) == 0 {
 		t.entries = nil
 	}
@@ -221,12 +165,11 @@ func (t *callTable) resumeCalls(now clock.Time) {
 	}
 	for _, c := range t.entries {
 		c.extendReceiptTimeout(now)
-		if c.state <= stateClosing && now < c.deadline {
+		if c.isActive() && now < c.deadline {
 			c.restartTransmission(now)
-		} else if c.state == stateAbandoned && c.finalKind == recordHangup && !c.isEndForwarded && !c.isPeerIgnored(now) {
-			c.resumeClosing(now) // The phone itself may have been the reason that HANGUP did not arrive.
 		}
 	}
+	t.phone.resumeEnds(now)
 }
 
 // handleBody dispatches a message from another phone. An INVITE is accepted only by identity, so that
@@ -240,7 +183,7 @@ func (t *callTable) handleBody(now clock.Time, via path, delivery *signaling.Del
 	case formInvite, formWithheldInvite:
 		t.handleInviteFragment(now, via, delivery, &b)
 	case formCancel:
-		t.handleBlindCancel(now, via, delivery, b.id)
+		t.handleBlindCancel(now, via, delivery, &b)
 	case formResponse, formRecord:
 		t.dispatchRecord(now, via, delivery, &b)
 	}
@@ -252,5 +195,8 @@ func (t *callTable) dispatchRecord(now clock.Time, via path, delivery *signaling
 		if bytes.HasPrefix(c.id[:], b.id[:idPrefixSize]) && c.receiveRecord(now, via, delivery, b) {
 			return
 		}
+	}
+	if !delivery.IsEndRecord {
+		t.phone.resumeEndForPeer(now, b.id.GetPrefix(), delivery)
 	}
 }

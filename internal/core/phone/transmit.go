@@ -9,10 +9,6 @@ import (
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
-// maxBlindCancelCount bounds the transmissions of a CANCEL to a callee that has not responded, and may
-// be switched off.
-const maxBlindCancelCount = 4
-
 // transmit sends the request of the call's state, and sets the timer for the next transmission.
 // Without a binding it waits for resumeCalls.
 func (c *call) transmit(now clock.Time) {
@@ -45,11 +41,9 @@ func (c *call) transmit(now clock.Time) {
 			c.timer = c.invite.startTime.Add(latest.Sub(c.invite.startTime).Truncate(timing.AgeStep))
 			c.scheduledTime = c.timer
 		}
-	case c.invite != nil && c.transmissionCount == maxBlindCancelCount:
-		c.abandon(now)
 	default:
 		c.sendRequest(now, visit.startTransmission(now, &c.retransmitter, usable, timing.InCallSchedule))
-		if c.isPeerSilent && c.isActive() {
+		if c.isPeerSilent {
 			c.timer = max(c.timer, now.Add(min(timing.SilentProbeInterval, c.getProbeInterval())))
 		}
 	}
@@ -87,13 +81,8 @@ func (v *visit) isUrgent(now clock.Time, age time.Duration) bool {
 // sendRequest sends the message to which the call awaits a response, after the INVITE.
 func (c *call) sendRequest(now clock.Time, via path) {
 	switch u := &c.update; {
-	case c.invite != nil:
-		// Without a handle for the callee, CANCEL takes the route of the invite.
-		c.sendByIdentity(now, via, &body{form: formCancel, secret: c.invite.secret})
 	case c.state == stateClaiming:
 		c.sendClaim(now, via)
-	case c.state == stateClosing:
-		c.sendMessage(now, via, record{kind: c.finalKind, precedesRing: c.isRejectedBeforeRing})
 	case c.state == stateAnswered:
 		c.sendMessage(now, via, record{kind: recordAnswer, transfer: c.outgoing})
 	case u.isWithdrawing:
@@ -112,7 +101,7 @@ func (c *call) getPreferredPath() path {
 
 // respond responds to a message by the path on which it arrived, which is known to work.
 func (c *call) respond(now clock.Time, via path, response record) {
-	if c.claimResponse(now, via) {
+	if !via.isFromInbox && c.claimResponse(now, via) {
 		c.sendMessage(now, via, response)
 	}
 }
@@ -154,27 +143,30 @@ func getFragmentPath(via path, f fragment) path {
 	return via
 }
 
+// getRecordFlags returns how the access links treat a record of kind that leaves by via.
+func getRecordFlags(kind recordKind, via path) wire.Flags {
+	switch kind {
+	case recordRinging, recordBusy, recordRefuse:
+		return 0
+	case recordFragmentAck:
+		return wire.FlagBestEffort // The next one replaces it.
+	case recordHangup, recordTimeout, recordHangupAck, recordProbe, recordProbeAck:
+		return wire.Flags(0).With(wire.FlagBestEffort, !via.flags.Has(wire.FlagRetransmission))
+	default:
+		return wire.FlagDeferrable
+	}
+}
+
 func (c *call) sendRecord(now clock.Time, via path, message *record) {
-	requestsReceipt := c.prepareReceipt(&via)
 	// The peer needs no new handle just after the invite or at the end, unless the one that it has may have failed.
 	isFirstAck := message.kind == recordAck && c.session.sendCounter == 0
 	omitsFrom := (isFirstAck || !c.isActive()) && c.session.noiseResponse == nil && !via.flags.Has(wire.FlagRetransmission)
 	// The messages up to the connection or the rejection carry the acknowledgment, so that one loss does not matter.
 	mayCarry := c.attempt != nil && (c.state == stateAnswered || c.finalKind != recordHangup)
-	switch message.kind {
-	case recordRinging, recordBusy, recordRefuse:
-	case recordFragmentAck:
-		via.flags |= wire.FlagBestEffort // The next one replaces it.
-	case recordHangup, recordHangupAck, recordProbe, recordProbeAck:
-		if !via.flags.Has(wire.FlagRetransmission) {
-			via.flags |= wire.FlagBestEffort
-		}
-	default:
-		via.flags |= wire.FlagDeferrable
-	}
+	via.flags |= getRecordFlags(message.kind, via)
 	sealed := c.session.sealRecord(c.phone.host.outbound[1][:0], c.phone.host.outbound[0][:], c.id, message)
 	c.phone.registration.sendSubmission(now, via, &signaling.Submission{
-		Kind: signaling.KindInCall, Tag: c.lighthouseTag, To: c.peerHandle, OmitsFrom: omitsFrom, RequestsReceipt: requestsReceipt,
+		Kind: signaling.KindInCall, Tag: c.lighthouseTag, To: c.peerHandle, OmitsFrom: omitsFrom,
 		AcknowledgesRecord: mayCarry && c.attempt.CarryAcknowledgment(), RequestsRenewal: c.needsHandleRenewal() && message.kind == recordProbe, Body: sealed,
 	})
 	if c.needsHandleRepair(now, message.kind) {

@@ -86,7 +86,7 @@ func (p *Phone) mayCall() bool {
 	if g.isWaking() && g.binding.attachments != 0 {
 		return true // A registered phone logs in again, as it does for a push message.
 	}
-	isWake := g.state == StateLoggingIn && g.pushState != nil && !g.login.takeover && !g.renewsTenure()
+	isWake := g.state == StateLoggingIn && g.pushState != nil && !g.login.takeover && !g.isLeavingTenure()
 	return p.GetState() == StateRegistered || isWake && !isBootstrap(p.host.config.Directory)
 }
 

@@ -11,7 +11,6 @@ import (
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/timing"
-	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
 // startBurst returns a callee with room for every call, and a function by which 30 callers place 30 calls each to it.
@@ -86,13 +85,10 @@ func TestRingEndsSoonAfterBusyAndALostResponse(t *testing.T) {
 }
 
 func TestDeferredCallEndsSoonAfterBusy(t *testing.T) {
-	knownissue.ExpectFailure(t, "the callee still has the call", func(t *testing.T) {
-		t.Helper()
-		network, callee, placeCalls := startBurst(t, 0, true)
-		calls := placeCalls()
-		network.Run(2 * time.Second)
-		require.Positive(t, callee.CountEvents(phone.EventRing))
-		network.Run(timing.RingbackCheckInterval + timing.MaxRoundTrip)
-		require.Zero(t, countRingsAfterBusy(calls), "the callee still has the call")
-	})
+	network, callee, placeCalls := startBurst(t, 0, true)
+	calls := placeCalls()
+	network.Run(2 * time.Second)
+	require.Positive(t, callee.CountEvents(phone.EventRing))
+	network.Run(timing.RingbackCheckInterval + timing.MaxRoundTrip)
+	require.Zero(t, countRingsAfterBusy(calls), "the callee still has the call")
 }

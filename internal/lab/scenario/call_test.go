@@ -19,20 +19,20 @@ func TestLossFreeCallCostsSixMessages(t *testing.T) {
 	call := alice.Call(bob)
 	network.Run(timing.RingbackCheckInterval - time.Second)
 	require.NoError(t, call.Answer())
-	network.Run(50 * time.Second)
+	network.Run(timing.CallProbeInterval * 9 / 10)
 	requireHangup(t, network, call, phone.SideCaller)
 	network.Run(time.Minute)
 	require.Len(t, sent.Messages, 6)
 	require.Len(t, delivered.Messages, 8, "those six, the invite's receipt and the grant")
 }
 
-func TestUnansweredCallEndsAtBothPhonesWithoutAMessage(t *testing.T) {
+func TestUnansweredCallEndsWithOneConfirmedMessage(t *testing.T) {
 	network, alice, bob := startPair(t)
 	sent := network.Copy(isUplink, simnet.IsSignaling)
 	call := alice.Call(bob)
 	require.True(t, network.RunUntil(call.HasEnded, simnet.DefaultCallTimeout+time.Second))
 	requireOutcome(t, call, phone.OutcomeTimedOut, phone.ReasonTimeout)
-	require.Len(t, sent.Messages, 5, "INVITE, the claim, the caller's checks after 10 and 20 s, and the acknowledgment of the record")
+	require.Len(t, sent.Messages, 6, "INVITE, the claim, the caller's checks after 10 and 20 s, TIMEOUT and its confirmation")
 }
 
 func TestCallCompletesAfterTheLossOfAnyMessage(t *testing.T) {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/simnet"
-	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
 // dialDuringOutage starts an attempt with timeout to a suspended phone, 6 s into an outage of the caller's access link.
@@ -49,14 +48,12 @@ func TestAttemptRingsAsSoonAsItsCallerRecovers(t *testing.T) {
 }
 
 func TestRejectionDuringTheCallersOutageKeepsItsReasonAfterASuspension(t *testing.T) {
-	knownissue.ExpectFailure(t, "timed_out/gone", func(t *testing.T) {
-		network, alice, bob := startPair(t)
-		call := advanceTo(t, network, alice, bob, stageRinging)
-		network.Schedule(10*time.Second, network.Isolate(alice).Heal)
-		require.NoError(t, call.Reject())
-		network.WaitUntil(bob.IsIdle)
-		suspendPhone(t, network, bob)
-		network.WaitUntil(call.HasEnded)
-		requireOutcome(t, call, phone.OutcomeRejected, phone.ReasonDeclined)
-	})
+	network, alice, bob := startPair(t)
+	call := advanceTo(t, network, alice, bob, stageRinging)
+	network.Schedule(10*time.Second, network.Isolate(alice).Heal)
+	require.NoError(t, call.Reject())
+	network.WaitUntil(bob.IsIdle)
+	suspendPhone(t, network, bob)
+	network.WaitUntil(call.HasEnded)
+	requireOutcome(t, call, phone.OutcomeRejected, phone.ReasonDeclined)
 }

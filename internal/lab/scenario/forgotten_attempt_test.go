@@ -9,10 +9,9 @@ import (
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/timing"
-	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
-// answerDuringLongLoss returns at the end of a loss of all responses that has outlasted timing.UnconfirmedHangupLinger.
+// answerDuringLongLoss returns at the end of a loss of all responses that has outlasted timing.GoneNoticePeriod.
 func answerDuringLongLoss(t *testing.T) (network *simnet.Network, alice, bob *simnet.Phone) {
 	t.Helper()
 	network, alice, bob = startPair(t)
@@ -20,7 +19,7 @@ func answerDuringLongLoss(t *testing.T) (network *simnet.Network, alice, bob *si
 	call := startCall(t, alice, bob, simnet.CallOptions{Timeout: 4 * time.Second})
 	network.Run(time.Second)
 	require.NoError(t, call.Answer())
-	network.Run(timing.UnconfirmedHangupLinger + time.Minute)
+	network.Run(timing.GoneNoticePeriod + time.Minute)
 	rule.Remove()
 	return network, alice, bob
 }
@@ -31,12 +30,10 @@ func TestAnsweredCallEndsAfterALongLossOfAllItsResponses(t *testing.T) {
 }
 
 func TestAnsweredCallEndsAfterItsCallerHasForgottenTheAttempt(t *testing.T) {
-	knownissue.ExpectFailure(t, "the answered call has not ended", func(t *testing.T) {
-		network, alice, bob := answerDuringLongLoss(t)
-		alice.Reboot()
-		network.Register(alice)
-		require.True(t, network.RunUntil(bob.IsIdle, 3*time.Minute), "the answered call has not ended")
-	})
+	network, alice, bob := answerDuringLongLoss(t)
+	alice.Reboot()
+	network.Register(alice)
+	require.True(t, network.RunUntil(bob.IsIdle, 3*time.Minute), "the answered call has not ended")
 }
 
 func TestConnectedCallSurvivesALongLossOfItsAcknowledgment(t *testing.T) {
@@ -45,7 +42,7 @@ func TestConnectedCallSurvivesALongLossOfItsAcknowledgment(t *testing.T) {
 	network.Run(time.Second)
 	rule := network.Drop(simnet.SentBy(alice), simnet.AtHop(simnet.PortalToRelay), simnet.OfClass(node.ClassInCall))
 	require.NoError(t, call.Answer())
-	network.Run(timing.UnconfirmedHangupLinger + time.Minute)
+	network.Run(timing.GoneNoticePeriod + time.Minute)
 	rule.Remove()
 	network.Run(3 * time.Minute)
 	require.False(t, alice.IsIdle() || bob.IsIdle(), "the connected call has ended")

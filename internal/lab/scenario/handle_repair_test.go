@@ -208,27 +208,23 @@ func TestCallEndsAtAPartyThatWasAbsentDuringARotationAndItsPeersRestart(t *testi
 }
 
 func TestCallEndsAtAPartyThatWasAbsentDuringARotationAndItsPeersClose(t *testing.T) {
-	knownissue.ExpectFailure(t, "the caller stays connected", func(t *testing.T) {
-		network, alice, bob := startWithOneGroupPerLevel(t)
-		call := network.Connect(alice, bob)
-		endOutage := isolateDuringRotation(network, alice)
-		bob.Close()
-		network.Run(10 * time.Second)
-		endOutage()
-		require.True(t, network.RunUntil(call.HasEnded, 3*timing.CallProbeInterval), "the caller stays connected")
-	})
+	network, alice, bob := startWithOneGroupPerLevel(t)
+	call := network.Connect(alice, bob)
+	endOutage := isolateDuringRotation(network, alice)
+	bob.Close()
+	network.Run(10 * time.Second)
+	endOutage()
+	require.True(t, network.RunUntil(call.HasEnded, 3*timing.CallProbeInterval), "the caller stays connected")
 }
 
 func TestAnonymousHangupReachesACalleeThatWasAbsentDuringARotation(t *testing.T) {
-	knownissue.ExpectFailure(t, "the callee stays connected", func(t *testing.T) {
-		network, alice, bob := startWithOneGroupPerLevel(t)
-		call := connectAnonymously(t, network, alice, bob)
-		endOutage := isolateDuringRotation(network, bob)
-		require.NoError(t, call.Hangup(phone.SideCaller))
-		network.Run(20 * time.Second)
-		endOutage()
-		require.True(t, network.RunUntil(call.HasEnded, 3*timing.CallProbeInterval), "the callee stays connected")
-	})
+	network, alice, bob := startWithOneGroupPerLevel(t)
+	call := connectAnonymously(t, network, alice, bob)
+	endOutage := isolateDuringRotation(network, bob)
+	require.NoError(t, call.Hangup(phone.SideCaller))
+	network.Run(20 * time.Second)
+	endOutage()
+	require.True(t, network.RunUntil(call.HasEnded, 3*timing.CallProbeInterval), "the callee stays connected")
 }
 
 func TestCallSurvivesIfBothPartiesMissARotationAndReturnMinutesApart(t *testing.T) {

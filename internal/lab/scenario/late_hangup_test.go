@@ -65,6 +65,7 @@ func TestLaterAttemptsDoNotEvictATimedOutAttemptThatWasAnswered(t *testing.T) {
 			call := startCall(t, alice, bob, simnet.CallOptions{Timeout: time.Second})
 			network.WaitUntil(call.HasRung, func() bool { return hasOutageStarted(call) })
 			require.NoError(t, call.Answer())
+			deliveries := network.Drop(simnet.To(bob), simnet.IsSignaling)
 			network.WaitUntil(call.HasOutcome)
 			for index := range 200 {
 				later := startCall(t, alice, carol, simnet.CallOptions{Timeout: 500 * time.Millisecond})
@@ -76,6 +77,7 @@ func TestLaterAttemptsDoNotEvictATimedOutAttemptThatWasAnswered(t *testing.T) {
 			}
 			require.True(t, call.IsActive(phone.SideCallee))
 			responses.Remove()
+			deliveries.Remove()
 			require.True(t, network.RunUntil(call.HasEnded, 90*time.Second))
 		})
 	}

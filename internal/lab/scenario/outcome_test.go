@@ -26,17 +26,14 @@ func TestAnswerReachesACallerThatWasUnreachable(t *testing.T) {
 	network.WaitUntil(call.IsConnected)
 }
 
-func TestAnswerLongAfterTheCallersTimeoutEndsAsTimeout(t *testing.T) {
+func TestAnswerThatNeverArrivesEndsAtTheCallersTimeout(t *testing.T) {
 	network, alice, bob := startPair(t)
 	call := alice.Call(bob)
 	network.WaitUntil(call.HasRingback)
-	answers := network.Drop(simnet.SentBy(bob), isPastPortal, isInCall)
+	network.Drop(simnet.SentBy(bob), isPastPortal, isInCall)
 	require.NoError(t, call.Answer())
-	network.Run(5 * time.Minute)
+	require.True(t, network.RunUntil(call.HasEnded, simnet.DefaultCallTimeout+time.Second))
 	requireOutcome(t, call, phone.OutcomeTimedOut, phone.ReasonTimeout)
-	require.True(t, call.IsActive(phone.SideCallee))
-	answers.Remove()
-	network.WaitUntil(call.HasEnded)
 	require.Equal(t, phone.ReasonTimeout, call.EndReasons[phone.SideCallee])
 }
 

@@ -85,7 +85,9 @@ func TestIgnoredCallerGetsNoResponse(t *testing.T) {
 			run(t, network, alice, bob, func() {
 				bob.ScreenCaller = func(phone.Caller) phone.Screening { return phone.ScreeningIgnore }
 				requests = network.Copy(simnet.SentBy(alice), simnet.AtHop(simnet.RelayToPortal))
-				responses = network.Copy(simnet.IsResponseTo(alice))
+				// A message without an origin follows a commit. Without a claim, it is the receipt of an end record.
+				claimCount := bob.ClaimCount
+				responses = network.Copy(simnet.IsResponseTo(alice), func(m *simnet.Message) bool { return m.Origin != nil || bob.ClaimCount > claimCount })
 			})
 			network.Run(simnet.DefaultCallTimeout + time.Second)
 			require.True(t, requests.HasMatched())

@@ -133,7 +133,7 @@ func TestSuspensionEndsTheCallOfAPeerThatMissedTheHangup(t *testing.T) {
 	require.True(t, network.RunUntil(bob.IsSuspended, time.Second), "the suspension must not wait for the fence")
 	network.Schedule(timing.FrameLifetime, hangups.Remove)
 	network.WaitUntil(call.HasEnded)
-	require.Equal(t, phone.ReasonGone, call.EndReasons[phone.SideCaller])
+	require.Equal(t, phone.ReasonPeerHangup, call.EndReasons[phone.SideCaller])
 	network.Connect(alice, bob)
 }
 

@@ -9,7 +9,6 @@ import (
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/timing"
-	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
 // hangUpDuringUplinkLoss hangs up at the callee while the portals' links lose its in-call frames for 20 s, and
@@ -78,14 +77,12 @@ func suspendWithoutReceipt(t *testing.T) (*simnet.Network, *simnet.Call) {
 func TestCallEndsAfterASuspensionThatStopsAwaitingTheReceipt(t *testing.T) {
 	network, call := suspendWithoutReceipt(t)
 	require.True(t, network.RunUntil(call.HasEnded, timing.HangupTimeout+timing.CallProbeInterval))
-	require.Equal(t, phone.ReasonGone, call.EndReasons[phone.SideCaller])
+	require.Equal(t, phone.ReasonPeerHangup, call.EndReasons[phone.SideCaller])
 }
 
 func TestHangupArrivesAfterASuspensionWithAShortDeadlineDuringAnUplinkLoss(t *testing.T) {
-	knownissue.ExpectFailure(t, "the peer stays connected", func(t *testing.T) {
-		network, call := suspendWithoutReceipt(t)
-		require.True(t, network.RunUntil(call.HasEnded, timing.HangupTimeout-30*time.Second), "the peer stays connected")
-	})
+	network, call := suspendWithoutReceipt(t)
+	require.True(t, network.RunUntil(call.HasEnded, timing.HangupTimeout-30*time.Second), "the peer stays connected")
 }
 
 // The loss also stops the new tenure, whose commit shows that it has ended.

@@ -183,17 +183,15 @@ func TestHangupArrivesSoonAfterALossThatNoRouterReports(t *testing.T) {
 
 // The callee probes timing.CallProbeInterval after the caller's last record, which is the ACK here.
 func TestLostHangupJustAfterTheCallersLastRecordArrivesWithinTheHangupTimeout(t *testing.T) {
-	knownissue.ExpectFailure(t, "the callee is still connected after timing.HangupTimeout", func(t *testing.T) {
-		network, alice, bob := startPair(t)
-		call := network.Connect(alice, bob)
-		for _, portal := range bob.GetPortals() {
-			network.Schedule(6*time.Second, network.Drop(simnet.To(portal), isInCall).Remove)
-		}
-		require.NoError(t, call.Hangup(phone.SideCaller))
-		hasEndedInTime := network.RunUntil(call.HasEnded, timing.HangupTimeout)
-		require.True(t, network.RunUntil(call.HasEnded, time.Second), "the callee's probe has not ended the call")
-		require.True(t, hasEndedInTime, "the callee is still connected after timing.HangupTimeout")
-	})
+	network, alice, bob := startPair(t)
+	call := network.Connect(alice, bob)
+	for _, portal := range bob.GetPortals() {
+		network.Schedule(6*time.Second, network.Drop(simnet.To(portal), isInCall).Remove)
+	}
+	require.NoError(t, call.Hangup(phone.SideCaller))
+	hasEndedInTime := network.RunUntil(call.HasEnded, timing.HangupTimeout)
+	require.True(t, network.RunUntil(call.HasEnded, time.Second), "the callee's probe has not ended the call")
+	require.True(t, hasEndedInTime, "the callee is still connected after timing.HangupTimeout")
 }
 
 func TestHangupArrivesAfterACloseWithoutANetwork(t *testing.T) {
@@ -208,14 +206,12 @@ func TestHangupArrivesAfterACloseWithoutANetwork(t *testing.T) {
 }
 
 func TestRejectionDuringTheCallersOutageKeepsItsReasonAfterClose(t *testing.T) {
-	knownissue.ExpectFailure(t, "timed_out/gone", func(t *testing.T) {
-		network, alice, bob := startPair(t)
-		call := advanceTo(t, network, alice, bob, stageRinging)
-		network.Schedule(10*time.Second, network.Isolate(alice).Heal)
-		require.NoError(t, call.Reject())
-		network.WaitUntil(bob.IsIdle)
-		bob.Close()
-		network.WaitUntil(call.HasEnded)
-		requireOutcome(t, call, phone.OutcomeRejected, phone.ReasonDeclined)
-	})
+	network, alice, bob := startPair(t)
+	call := advanceTo(t, network, alice, bob, stageRinging)
+	network.Schedule(10*time.Second, network.Isolate(alice).Heal)
+	require.NoError(t, call.Reject())
+	network.WaitUntil(bob.IsIdle)
+	bob.Close()
+	network.WaitUntil(call.HasEnded)
+	requireOutcome(t, call, phone.OutcomeRejected, phone.ReasonDeclined)
 }

@@ -68,7 +68,7 @@ func (a *Application) GetState() (lifecycle.State, error) { return a.process.lif
 func (a *Application) startProcess() {
 	p := a.Phone
 	p.PowerOff()
-	p.SavedVersion, p.supersedingVersion = a.saved.Version, a.saved.SupersedingVersion
+	p.SavedVersion, p.supersedingVersion, p.savedEnds = a.saved.Version, a.saved.SupersedingVersion, nil
 	p.powerOn()
 	p.hasLoggedIn = true
 	if record := a.saved.Record; record != nil {

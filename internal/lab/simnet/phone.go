@@ -85,6 +85,8 @@ type Phone struct {
 	incarnation                uint64
 	// supersedingVersion is the last result of GetSupersedingVersion. It survives a reboot.
 	supersedingVersion uint64
+	// savedEnds is the last result of EncodeEnds. It survives a reboot.
+	savedEnds []byte
 	// directory is the newest one that the phone has fetched. It survives a reboot.
 	directory *topology.Directory
 	host      *phone.Host
@@ -185,6 +187,9 @@ func (p *Phone) newCore() *phone.Phone {
 	}
 	config.SetSupersedingVersion(p.supersedingVersion)
 	core.Initialize(p.host, config)
+	if err := core.RestoreEnds(p.savedEnds); err != nil {
+		panic(err)
+	}
 	return core
 }
 
@@ -351,7 +356,7 @@ func (p *Phone) advance() {
 // serveCore takes the events of the core and sets its timer.
 func (p *Phone) serveCore() {
 	if p.IsPowered() {
-		p.supersedingVersion = p.core.GetSupersedingVersion()
+		p.supersedingVersion, p.savedEnds = p.core.GetSupersedingVersion(), p.core.EncodeEnds()
 	}
 	p.drainEvents()
 	if p.application != nil && p.application.process != nil {

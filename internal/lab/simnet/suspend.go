@@ -83,6 +83,7 @@ func (p *Phone) saveRecord(event *Event) {
 }
 
 func (p *Phone) exitSuspended() {
+	p.savedEnds = p.core.EncodeEnds()
 	p.record(history.Event{Kind: history.KindPowerOff})
 	p.core = nil
 	p.stopProcess()

@@ -16,7 +16,7 @@ const (
 	HeartbeatInterval = 3 * time.Second
 	// BriefOutageLifetime is how long a portal tells of a relay's brief outage. It covers a heartbeat and its repetition.
 	BriefOutageLifetime = 2*HeartbeatInterval + HealthInterval
-	// ShutdownTimeout bounds a closing phone's wait for the new tenure that ends its unconfirmed calls. It follows CloseTimeout.
+	// ShutdownTimeout bounds a closing phone's repetitions of unconfirmed ends, and its wait for a new tenure. It follows CloseTimeout.
 	ShutdownTimeout = 2 * time.Second
 	// WipeCloseTimeout replaces both CloseTimeout and ShutdownTimeout after a wipe. With WipeCheckInterval, they stay below 2 s.
 	WipeCloseTimeout = 400 * time.Millisecond

@@ -393,16 +393,14 @@ const (
 	SilentProbeInterval = 10 * time.Second
 	// UpdateTimeout is how long a phone repeats a description offer.
 	UpdateTimeout = 30 * time.Second
-	// HangupTimeout is how long a phone repeats HANGUP without a receipt.
+	// HangupTimeout is how long a phone repeats the end of a call without a receipt.
 	HangupTimeout = 60 * time.Second
 	// CallProbeInterval is the period of the probe in a ringing or connected call.
-	CallProbeInterval = 60 * time.Second
+	CallProbeInterval = 50 * time.Second
 	// RingbackCheckInterval is how soon a caller learns that a ringing callee has restarted or was displaced.
 	RingbackCheckInterval = 10 * time.Second
 	// CallLinger is how long an ended call keeps its keys, to respond to the peer's retransmissions.
 	CallLinger = SilenceTimeout + MaxFrameLifetime
-	// UnconfirmedHangupLinger replaces it if the peer may not know of the end.
-	UnconfirmedHangupLinger = BindingRecoveryTime
 	// GoneNoticePeriod is how long after a phone's last message its peer can learn that its tenure has ended.
 	GoneNoticePeriod = 15 * time.Minute
 	// CallIDRetention outlasts every invite of an attempt whose stated age is at most MaxAttempt.

@@ -67,7 +67,7 @@ func TestOrderingConstraints(t *testing.T) {
 		{"a caller that gave up responds to an ANSWER before it counts as silent", SilenceTimeout, CallLinger},
 		{"a held fragment acknowledgment precedes the sender's timeout", FragmentAckInterval, MinFragmentTimeout},
 		{"a heartbeat notices an outage that has lost every closing message", HeartbeatInterval, ClosingPeriod},
-		{"a peer's probe meets an unconfirmed hang-up", CallProbeInterval, UnconfirmedHangupLinger},
+		{"a probe finds a hang-up in time, although a late record has restarted its timer", CallProbeInterval + MaxFrameLifetime, HangupTimeout},
 		{"a second refresh makes up for a lost one", 2 * (BindingRefreshInterval + MaxKeepaliveInterval), BindingRecoveryTime},
 		{"only a closed portal gives the longest retry delay", MaxQueueWait, ClosedRetryAfter},
 		{"a cookie outlives the longest wait for overload, with its jitter", MaxOverloadRetryAfter * 3 / 2, CookieLifetime},

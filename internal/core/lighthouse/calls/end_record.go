@@ -1,6 +1,8 @@
 package calls
 
 import (
+	"time"
+
 	"github.com/vanterra/mist/internal/core/lighthouse/downlink"
 	"github.com/vanterra/mist/internal/core/lighthouse/inbox"
 	"github.com/vanterra/mist/internal/core/lighthouse/registry"
@@ -8,6 +10,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/handle"
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
+	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
@@ -21,26 +24,60 @@ type Receipt struct {
 	Flags wire.Flags
 }
 
-// HandleFinalMessage stores body, once for each call, as an end record of id. That does not depend on the recipient's tenure or
-// presence, so neither does the time of the receipt. An end record causes no push.
-func (l *Leader) HandleFinalMessage(now clock.Time, id *identity.ID, body []byte, receipt Receipt) {
-	callID := signaling.GetEndRecordID(signaling.GetCallPrefix(body))
-	if _, isStored := l.Replica.LookupRecord(id, callID); !isStored {
-		change := inbox.Change{Operation: inbox.Append, Record: inbox.Record{Kind: inbox.KindEnd, CallID: callID, Body: body}}
-		if !l.Replica.HasInboxCapacity() || !l.Replica.ProposeInboxChange(now, id, &change) {
-			l.Metrics.CountDrop("inbox_backlog")
-			return
-		}
+// HandleFinalMessage stores body, once for each call, as an end record of id. If the recipient's tenure has ended, only the
+// record's ID is committed, so the time of the receipt depends on no state of the recipient. An end record causes no push.
+func (l *Leader) HandleFinalMessage(now clock.Time, id *identity.ID, body []byte, hasTenureEnded bool, receipt Receipt) {
+	change := newEndChange(signaling.GetCallPrefix(body), body)
+	if hasTenureEnded {
+		change.Operation = inbox.Acknowledge
 	}
-	l.answerOrWait(now, &Request{Identity: *id, Submission: signaling.Submission{Kind: signaling.KindInCall, CallID: callID}, receipt: receipt})
+	request := Request{Identity: *id, Submission: signaling.Submission{Kind: signaling.KindInCall, CallID: change.Record.CallID}, receipt: receipt}
+	switch {
+	case l.lookupRecord(id, request.CallID).State != signaling.RecordNone:
+		l.SendReceipt(now, receipt)
+	case l.proposeEnd(now, id, &change):
+		l.requests.removeKey(request.getKey())
+		l.requests.add(now, &request)
+	}
 }
 
-func (l *Leader) answerFinalMessage(now clock.Time, request *Request) bool {
-	_, isStored := l.Replica.LookupRecord(&request.Identity, request.CallID)
-	if isStored {
-		l.SendReceipt(now, request.receipt, wire.ReasonForwarded)
+func newEndChange(prefix signaling.CallPrefix, body []byte) inbox.Change {
+	return inbox.Change{Operation: inbox.Append, Record: inbox.Record{Kind: inbox.KindEnd, CallID: signaling.GetEndRecordID(prefix), Body: body}}
+}
+
+// proposeEnd reports whether the record of change is committed or proposed.
+func (l *Leader) proposeEnd(now clock.Time, id *identity.ID, change *inbox.Change) bool {
+	_, isStored := l.Replica.LookupRecord(id, change.Record.CallID)
+	if !isStored && (!l.Replica.HasInboxCapacity() || !l.Replica.ProposeInboxChange(now, id, change)) {
+		l.Metrics.CountDrop("inbox_backlog")
+		return false
 	}
-	return isStored
+	return true
+}
+
+// storeEndByIdentity stores a CANCEL or a final message that no handle addresses. Any member can send one, so it has low priority. A
+// suspended phone has no calls.
+func (l *Leader) storeEndByIdentity(now clock.Time, id *identity.ID, binding *registry.Binding, forward *signaling.Forward) {
+	if binding.Presence != registry.PresenceSuspended && len(forward.Body) <= signaling.MaxFinalBodySize {
+		change := newEndChange(forward.GetCallID().GetPrefix(), forward.Body)
+		change.Record.IsLowPriority = true
+		l.proposeEnd(now, id, &change)
+	}
+}
+
+// mayHaveRung reports whether the attempt of a CANCEL with age may have rung. No grant follows a CANCEL, and an acknowledged
+// record leaves its ID for longer than timing.MaxAttempt.
+func mayHaveRung(record *inbox.Record, age time.Duration) bool {
+	return record.State == signaling.RecordClaimed || record.State == signaling.RecordAcknowledged || record.State == signaling.RecordNone && age > timing.MaxAttempt
+}
+
+// answerFinalMessage follows a commit, also a void one. A recipient could otherwise prolong the sender's retransmissions by filling
+// its own inbox.
+func (l *Leader) answerFinalMessage(now clock.Time, id *identity.ID, callID signaling.CallID) {
+	if waiting := l.requests.byKey.Get(requestKey{*id, signaling.KindInCall, callID}); waiting != nil {
+		l.SendReceipt(now, waiting.receipt)
+		l.requests.remove(waiting)
+	}
 }
 
 // RepeatEndRecord sends the end record of the call with prefix, if id has one, down route. Any member may call it: a phone that

@@ -18,7 +18,6 @@ import (
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/timing"
-	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // Config is everything that a Leader uses.
@@ -32,7 +31,7 @@ type Config struct {
 	// ForwardClaim passes the body of a granted claim to the caller.
 	ForwardClaim func(now clock.Time, claim Request)
 	// SendReceipt answers the sender of a final message.
-	SendReceipt func(now clock.Time, receipt Receipt, reason wire.Reason)
+	SendReceipt func(now clock.Time, receipt Receipt)
 }
 
 // Leader exists at every member. At a follower it only keeps copies of the recent transmissions.
@@ -146,8 +145,9 @@ func (l *Leader) handleCommit(now clock.Time, id *identity.ID, callID signaling.
 		l.attempts.Schedule(tracked, clock.Never)
 	}
 	l.reportEndedAttempt(now, id, &record, tracked)
+	l.answerFinalMessage(now, id, callID)
 	for _, key := range [...]requestKey{
-		{*id, signaling.KindClaim, callID}, {*id, signaling.KindInCall, callID},
+		{*id, signaling.KindClaim, callID},
 		{identity: *id, kind: signaling.KindInboxRequest}, {identity: *id, kind: signaling.KindInboxResponse}, {identity: *id, kind: signaling.KindSuspension},
 	} {
 		if waiting := l.requests.byKey.Get(key); waiting != nil && l.answerRequest(now, &waiting.Request) {

@@ -67,6 +67,12 @@ func (t *requestTable) remove(waiting *waitingRequest) {
 	*waiting = waitingRequest{}
 }
 
+func (t *requestTable) removeKey(key requestKey) {
+	if waiting := t.byKey.Get(key); waiting != nil {
+		t.remove(waiting)
+	}
+}
+
 // removeExpired returns when it must run again.
 func (t *requestTable) removeExpired(now clock.Time) clock.Time {
 	for waiting := range t.timers.IterateDue(now) {
@@ -77,9 +83,7 @@ func (t *requestTable) removeExpired(now clock.Time) clock.Time {
 
 // answerOrWait must follow the proposals of request.
 func (l *Leader) answerOrWait(now clock.Time, request *Request) {
-	if earlier := l.requests.byKey.Get(request.getKey()); earlier != nil {
-		l.requests.remove(earlier)
-	}
+	l.requests.removeKey(request.getKey())
 	if !l.answerRequest(now, request) {
 		l.requests.add(now, request)
 	}
@@ -87,9 +91,6 @@ func (l *Leader) answerOrWait(now clock.Time, request *Request) {
 
 // answerRequest reports false if request must wait for a commit.
 func (l *Leader) answerRequest(now clock.Time, request *Request) bool {
-	if request.Kind == signaling.KindInCall {
-		return l.answerFinalMessage(now, request)
-	}
 	binding, _ := l.Replica.Lookup(&request.Identity)
 	switch {
 	case binding.Tenure != request.Tenure:

@@ -25,6 +25,12 @@ func (l *Leader) HandleTransmission(now clock.Time, transmission *attempt.Transm
 		l.Metrics.CountRefusal(metricReason)
 		return wire.ReasonOverload, false
 	}
+	if forward.IsFinal {
+		if id, binding, found := l.lookupCallee(now, key.Callee); found {
+			l.storeEndByIdentity(now, &id, &binding, forward)
+		}
+		return l.getReceipt(now, wire.ReasonForwarded), false
+	}
 	if forward.Kind == signaling.KindInviteRefresh && (tracked == nil || !tracked.IsComplete()) {
 		return l.getReceipt(now, wire.ReasonResend), false
 	}
@@ -36,6 +42,9 @@ func (l *Leader) HandleTransmission(now clock.Time, transmission *attempt.Transm
 		record := l.lookupRecord(&id, key.CallID)
 		if hasPassedPacer {
 			l.deliverTransmission(now, &id, &binding, &record, tracked, transmission)
+		}
+		if isCancel(forward) && mayHaveRung(&record, forward.Age) {
+			l.storeEndByIdentity(now, &id, &binding, forward)
 		}
 		l.updateAttempt(now, &id, &binding, &record, tracked)
 	} else if l.isServing(now) {
@@ -49,6 +58,10 @@ func (l *Leader) HandleTransmission(now clock.Time, transmission *attempt.Transm
 		}
 	}
 	return l.getReceipt(now, wire.ReasonForwarded), isNews
+}
+
+func isCancel(forward *signaling.Forward) bool {
+	return forward.Kind == signaling.KindInvite && signaling.IsCancelBody(forward.Body)
 }
 
 // getReceipt withholds reason while the group has no leader, so that the caller learns of its outage.
@@ -90,11 +103,11 @@ func (l *Leader) adoptAttempt(now clock.Time, tracked *trackedAttempt) {
 }
 
 // findOverload returns the metric's reason for refusing forward, or nothing. tracked is nil for a new attempt. One that has been
-// admitted with priority is never refused.
+// admitted with priority is never refused, and neither is the first CANCEL of any other.
 func (l *Leader) findOverload(now clock.Time, key attempt.Key, tracked *trackedAttempt, forward *signaling.Forward) string {
 	mayUseReserve := tracked == nil && !forward.IsLowPriority && forward.Kind == signaling.KindInvite
 	switch {
-	case tracked != nil && !tracked.IsLowPriority:
+	case tracked != nil && (!tracked.IsLowPriority || isCancel(forward) && !tracked.IsCancelled):
 		return ""
 	case tracked == nil && !l.attempts.HasRoom(forward.IsLowPriority):
 		return "attempts_full"

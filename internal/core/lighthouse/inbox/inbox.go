@@ -11,8 +11,10 @@ import (
 )
 
 const (
-	// MaxRecordCount bounds the records of one kind in an inbox.
+	// MaxRecordCount bounds the records of KindCall in an inbox, and those of KindEnd that have low priority.
 	MaxRecordCount = 16
+	// endRecordFactor multiplies that limit for all records of KindEnd, so that a gateway's outage loses the end of none of its calls.
+	endRecordFactor = 64
 	// maxRetainedCount bounds the retained IDs of an inbox, which then accepts no new call ID.
 	maxRetainedCount = 24 << 10
 	// maxLowPriorityCount replaces it for a change of low priority. It exceeds the attempts that admission passes to one callee
@@ -157,18 +159,25 @@ func (b *inbox) applyWithoutRecord(change *LoggedChange) {
 	}
 }
 
-// enforceLimit evicts one record if more than recordLimit have kind: the oldest of low priority, or else the oldest.
+// enforceLimit evicts one record if those of kind exceed their limits: the oldest of low priority, or else the oldest.
 func (b *inbox) enforceLimit(kind Kind, recordLimit int) {
-	count, victimIndex := 0, -1
+	count, lowPriorityCount, victimIndex := 0, 0, -1
 	for index := range b.records {
 		if record := &b.records[index]; record.Kind == kind {
 			count++
+			if record.IsLowPriority {
+				lowPriorityCount++
+			}
 			if victimIndex < 0 || record.IsLowPriority && !b.records[victimIndex].IsLowPriority {
 				victimIndex = index
 			}
 		}
 	}
-	if count > recordLimit {
+	totalLimit := recordLimit
+	if kind == KindEnd {
+		totalLimit *= endRecordFactor
+	}
+	if count > totalLimit || lowPriorityCount > recordLimit {
 		b.removeRecord(victimIndex)
 	}
 }
@@ -191,7 +200,7 @@ func (b *inbox) transcode(c *codec.Codec) {
 	c.Array(b.identity[:])
 	codec.Uint32(c, &b.lastSequence)
 	codec.Uint32(c, &b.droppedCount)
-	const maxCount = int(kindCount) * MaxRecordCount
+	const maxCount = (1 + endRecordFactor) * MaxRecordCount
 	transcodeList(c, &b.records, maxCount, func(index int) {
 		record := &b.records[index]
 		codec.Uint32(c, &record.Sequence)

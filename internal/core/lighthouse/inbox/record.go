@@ -116,7 +116,7 @@ func (r *Record) transcode(c *codec.Codec) {
 type LoggedChange struct {
 	Identity identity.ID
 	Change
-	// RecordLimit is the number of records of one kind beyond which the change must not enlarge the inbox.
+	// RecordLimit replaces MaxRecordCount as the limit beyond which the change must not enlarge the inbox.
 	RecordLimit uint8
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/topology"
@@ -342,4 +343,27 @@ func FuzzParse(f *testing.F) {
 		}
 		require.LessOrEqual(t, len(encodeStore(&store)), store.GetTotals().Size)
 	})
+}
+
+func TestEndsOfLowPriorityEvictOnlyEachOther(t *testing.T) {
+	const endCount = endRecordFactor * MaxRecordCount
+	s := newTestStore()
+	appendEnd := func(number int, isLowPriority bool) {
+		change := buildChange(Append, number, 0)
+		change.Record.Kind, change.Record.IsLowPriority = KindEnd, isLowPriority
+		s.applyChange(change)
+	}
+	for number := range 100 {
+		appendEnd(endCount+number, true)
+	}
+	require.Len(t, s.listCallNumbers(), MaxRecordCount)
+	for number := range endCount {
+		appendEnd(number, false)
+	}
+	appendEnd(2*endCount, true)
+	require.Len(t, s.listCallNumbers(), endCount)
+	require.Equal(t, endCount-1, slices.Max(s.listCallNumbers()))
+	require.Zero(t, s.GetDroppedCount(&s.id))
+	encoded := codec.Append(nil, s.findInbox(&s.id).transcode)
+	require.True(t, codec.Parse(encoded, new(inbox).transcode))
 }

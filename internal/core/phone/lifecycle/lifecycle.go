@@ -68,6 +68,8 @@ type SavedState struct {
 	Record *Record
 	// IsSubscriptionRefused is set from a phone.ErrSubscriptionGone to the next suspension.
 	IsSubscriptionRefused bool
+	// Ends is the result of phone.Phone.EncodeEnds.
+	Ends string
 }
 
 // Record is a record for phone.Phone.Wake. It is replaced, never modified.
@@ -94,6 +96,7 @@ type Lifecycle struct {
 
 // New returns the lifecycle of an offline phone, whose configuration has the versions of saved.
 func New(core *phone.Phone, driver Driver, saved SavedState) *Lifecycle {
+	_ = core.RestoreEnds([]byte(saved.Ends)) // The first Reconcile erases a damaged value.
 	return &Lifecycle{core: core, driver: driver, saved: saved, written: saved}
 }
 
@@ -159,8 +162,7 @@ func (l *Lifecycle) GoOffline(now clock.Time, cause error) {
 	l.setState(now, StateOffline, cause)
 }
 
-// Stop is the GoOffline before the end of a process. It also saves a commit that no event has reported, such as that
-// of phone.Phone.StartShutdown.
+// Stop is the GoOffline before the end of a process. It also saves a commit that no event has reported.
 func (l *Lifecycle) Stop(now clock.Time, cause error) {
 	l.GoOffline(now, cause)
 	if l.core.GetSupersedingVersion() == 0 {
@@ -187,7 +189,7 @@ func (l *Lifecycle) saveRecord(now clock.Time, event *phone.Event) {
 }
 
 func (l *Lifecycle) saveChanges() {
-	l.saved.SupersedingVersion = l.core.GetSupersedingVersion()
+	l.saved.SupersedingVersion, l.saved.Ends = l.core.GetSupersedingVersion(), string(l.core.EncodeEnds())
 	if l.saved != l.written {
 		l.written = l.saved
 		l.driver.SaveState(l.saved)

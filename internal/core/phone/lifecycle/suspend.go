@@ -21,7 +21,7 @@ const (
 	phaseDownloading
 	// phaseRenewing gets half of the remaining time, so that an issuer which is down does not keep the phone awake.
 	phaseRenewing
-	// phaseClosingCalls lets the peers of ended calls confirm. Otherwise the suspension must start a new tenure.
+	// phaseClosingCalls lets the peers of ended calls confirm. Their end records would be delivered later.
 	phaseClosingCalls
 	// phaseSubmitted means that the phone has the subscription. After half of the remaining time, a suspension stops waiting for receipts.
 	phaseSubmitted

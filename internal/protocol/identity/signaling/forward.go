@@ -20,9 +20,10 @@ type Forward struct {
 	Callee        Box    // KindInvite, KindInviteRefresh
 	CallID        CallID // KindInviteRefresh
 
-	To                                                   handle.Reply // KindInCall, KindRefusal
-	OmitsFrom, RequestsReceipt, RequestsRenewal, IsFinal bool         // KindInCall
-	Refusal                                              wire.Refusal // KindRefusal
+	To                         handle.Reply // KindInCall, KindRefusal
+	OmitsFrom, RequestsRenewal bool         // KindInCall
+	IsFinal                    bool         // KindInCall, KindInvite
+	Refusal                    wire.Refusal // KindRefusal
 
 	// KindRefusal has no Tag and Body, and a From only in reply to RequestsRenewal.
 	Tag  uint32
@@ -50,11 +51,11 @@ func (f *Forward) transcode(c *codec.Codec) {
 	switch f.Kind {
 	case KindInvite, KindInviteRefresh:
 		c.Milliseconds(&f.Age)
-		c.Bits(&f.IsLifetimeExtended, &f.IsLowPriority)
+		c.Bits(&f.IsLifetimeExtended, &f.IsLowPriority, &f.IsFinal)
 		c.Array(f.Callee[:])
 	case KindInCall:
 		c.Array(f.To[:])
-		c.Bits(&f.OmitsFrom, &f.RequestsReceipt, &f.RequestsRenewal, &f.IsFinal)
+		c.Bits(&f.OmitsFrom, &f.RequestsRenewal, &f.IsFinal)
 	case KindRefusal:
 		c.Array(f.To[:])
 		f.Refusal.Transcode(c)
@@ -67,6 +68,7 @@ func (f *Forward) transcode(c *codec.Codec) {
 	c.Array(f.From[:])
 	if f.Kind == KindInviteRefresh {
 		c.Array(f.CallID[:])
+		c.Require(!f.IsFinal)
 	} else {
 		TranscodeBody(c, &f.Body)
 		c.Require(!f.IsFinal || len(f.Body) <= MaxFinalBodySize)

@@ -37,7 +37,7 @@ var sampleCallID = CallID(codectest.Repeat(0xcc, len(CallID{})))
 var sampleMessages = map[string]message{
 	"invite":                  &sampleSubmission,
 	"refresh":                 &Submission{Kind: KindInviteRefresh, Tag: 5, Age: time.Second, IsLifetimeExtended: true, CalleeGroup: 6, Callee: Box{1}, CallID: sampleCallID},
-	"final message":           &Submission{Kind: KindInCall, To: handle.Peer{1}, RequestsReceipt: true, AcknowledgesRecord: true, IsFinal: true, Body: PadBody(nil)},
+	"final message":           &Submission{Kind: KindInCall, To: handle.Peer{1}, AcknowledgesRecord: true, IsFinal: true, Body: PadBody(nil)},
 	"claim":                   &Submission{Kind: KindClaim, CallID: sampleCallID, Nonce: 7, Body: PadBody(nil)},
 	"claim without a body":    &Submission{Kind: KindClaim, Tag: 5, CallID: sampleCallID, Nonce: 7, To: handle.Peer(codectest.Repeat(0xdd, handle.PeerSize)), Body: []byte{}},
 	"inbox request":           &Submission{Kind: KindInboxRequest, Tag: 5, Nonce: 7, Fetches: true, Cursor: 2, AcknowledgedDropCount: 3, Acknowledged: []CallID{sampleCallID}},

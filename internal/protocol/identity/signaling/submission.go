@@ -26,14 +26,13 @@ type Submission struct {
 	To handle.Peer // KindInCall, KindClaim
 	// OmitsFrom is set if the recipient needs no fresh handle for the sender.
 	OmitsFrom bool // KindInCall
-	// RequestsReceipt makes the recipient's lighthouse reply with wire.ReasonForwarded.
-	RequestsReceipt bool // KindInCall
 	// RequestsRenewal makes the recipient's lighthouse reply with a refusal whose From replaces To.
 	RequestsRenewal bool // KindInCall
 	// AcknowledgesRecord acknowledges the sender's claimed record that has the CallPrefix of Body. It gets no confirmation.
 	AcknowledgesRecord bool // KindInCall
-	// IsFinal makes the recipient's group store Body as an end record. The commit draws wire.ReasonForwarded.
-	IsFinal bool // KindInCall
+	// IsFinal makes the recipient's group store Body as an end record. The reply is wire.ReasonForwarded, or wire.ReasonResend
+	// if To does not open. Body is a record of a call also in a KindInvite, which is then no part of an attempt.
+	IsFinal bool // KindInCall, KindInvite
 
 	// Version is that of the binding whose route the phone leaves.
 	Version uint64 // KindSuspension
@@ -58,12 +57,14 @@ func (s *Submission) transcode(c *codec.Codec) {
 	case KindInvite:
 		s.transcodeAttempt(c)
 		TranscodeBody(c, &s.Body)
+		c.Require(!s.IsFinal || len(s.Body) <= MaxFinalBodySize)
 	case KindInviteRefresh:
 		s.transcodeAttempt(c)
 		c.Array(s.CallID[:])
+		c.Require(!s.IsFinal)
 	case KindInCall:
 		c.Array(s.To[:])
-		c.Bits(&s.OmitsFrom, &s.RequestsReceipt, &s.RequestsRenewal, &s.AcknowledgesRecord, &s.IsFinal)
+		c.Bits(&s.OmitsFrom, &s.RequestsRenewal, &s.AcknowledgesRecord, &s.IsFinal)
 		TranscodeBody(c, &s.Body)
 		c.Require(!s.IsFinal || len(s.Body) <= MaxFinalBodySize)
 	case KindClaim:
@@ -90,7 +91,7 @@ func (s *Submission) transcode(c *codec.Codec) {
 
 func (s *Submission) transcodeAttempt(c *codec.Codec) {
 	c.Milliseconds(&s.Age)
-	c.Bool(&s.IsLifetimeExtended)
+	c.Bits(&s.IsLifetimeExtended, &s.IsFinal)
 	codec.Uint16(c, &s.CalleeGroup)
 	c.Array(s.Callee[:])
 }
