@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -12,6 +13,12 @@ import (
 	"github.com/vanterra/mist/internal/testutil/clustertest"
 	"github.com/vanterra/mist/internal/testutil/localphonetest"
 )
+
+// waitForIncomingCount waits for the rings of calls whose ringbacks have arrived, which may precede them.
+func waitForIncomingCount(t *testing.T, callee localphonetest.Member, count int) {
+	t.Helper()
+	require.Eventually(t, func() bool { return len(callee.Incoming()) == count }, 10*time.Second, time.Millisecond)
+}
 
 func TestSimultaneousCallersRingUpToMaxCalls(t *testing.T) {
 	t.Parallel()
@@ -36,7 +43,7 @@ func TestSimultaneousCallersRingUpToMaxCalls(t *testing.T) {
 			for _, call := range calls {
 				localphonetest.Receive(t, call.Ringing())
 			}
-			require.Len(t, hotline.Incoming(), len(callers))
+			waitForIncomingCount(t, hotline, len(callers))
 			for _, call := range calls {
 				require.NoError(t, call.Cancel())
 			}
@@ -52,9 +59,10 @@ func TestCallerIsBusyWithoutRingbackWhileTheIncomingQueueIsFull(t *testing.T) {
 	dialBob := func() *client.Call {
 		return dial(t, localphonetest.LogIn(t, network, "Caller", client.Options{}), bob, client.DialOptions{})
 	}
-	for range cap(bob.Incoming()) {
+	for index := range cap(bob.Incoming()) {
 		call := dialBob()
 		localphonetest.Receive(t, call.Ringing())
+		waitForIncomingCount(t, bob, index+1)
 		require.NoError(t, call.HangUp(localphonetest.NewContext(t)))
 	}
 	refused := dialBob()
