@@ -182,7 +182,9 @@ func (p *Phone) handleDirectory(now clock.Time, signed []byte) {
 	}
 	p.host.SetDirectory(p.getPermittedDirectory())
 	p.renewal.stopRequest() // It starts again with the new keys.
-	if !wasComplete && p.getState() == lifecycle.StateLoggingIn {
+
+	isAnyRegionEnough := p.renewal.isEnrolling && p.options.Region == "" // An enrollment is a single request.
+	if !wasComplete && p.getState() == lifecycle.StateLoggingIn && !isAnyRegionEnough {
 		// The bootstrap file listed only some regions. Choose among all before the first registration.
 		// The transport is known by now, and waiting for UDP again would double the time to log in.
 		p.lifecycle.RestartLogin(now)

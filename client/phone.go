@@ -136,6 +136,7 @@ func newPhone(store *store, certificate identity.Certificate, options Options, e
 		Random:              crypt.NewRandom(),
 		SendPacket:          p.sendPacket,
 		SendMappingProbe:    p.sendMappingProbe,
+		IsPortalProbed:      p.isPortalProbed,
 		ScreenCaller:        p.screenCaller,
 		NeedsDirectory:      p.needsDirectory,
 		ReloadCertificate:   p.reloadCertificate,
@@ -246,6 +247,10 @@ func (p *Phone) handleEvent(now clock.Time, event *phone.Event) {
 
 func (p *Phone) sendMappingProbe(_ *phone.Phone, portal *topology.PortalEntry, packet []byte) bool {
 	return p.sockets != nil && p.sockets.SendMappingProbe(p.route.Kind, portal, packet)
+}
+
+func (p *Phone) isPortalProbed(portal topology.RouterID) bool {
+	return p.sockets != nil && p.sockets.HasUnusedWebSocket(portal)
 }
 
 func (p *Phone) sendPacket(_ *phone.Phone, portal *topology.PortalEntry, _ node.Class, packet []byte) {

@@ -58,6 +58,15 @@ func (s *Sockets) HasIntermediary(portal *topology.PortalEntry) bool {
 	return hasIntermediary == true
 }
 
+// HasUnusedWebSocket reports whether a search has left a connection to portal, open or opening, that no attachment has used.
+// Using it saves a TLS handshake and three round trips.
+func (s *Sockets) HasUnusedWebSocket(portal topology.RouterID) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	socket := s.webSockets[portal]
+	return socket != nil && socket.isProbeOnly
+}
+
 func (s *Sockets) countUsedWebSockets() (count int) {
 	for _, socket := range s.webSockets {
 		if !socket.isProbeOnly {

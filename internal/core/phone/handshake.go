@@ -80,12 +80,14 @@ func (v *visit) selectPortal(index int) *topology.PortalEntry {
 	portals := getPortals(v.phone.directory, v.region)
 	previous, other := v.attachments[index].portal, &v.attachments[1-index]
 	var selected, fallback *topology.PortalEntry
-	candidateCount := 0
+	candidateCount, isProbed := 0, v.phone.host.config.IsPortalProbed
 	for portalIndex := range portals {
 		switch portal := &portals[portalIndex]; {
 		case (other.isEstablished || other.initiator != nil) && portal.ID == other.portal.ID:
 		case previous != nil && portal.ID == previous.ID:
 			fallback = portal
+		case isProbed != nil && isProbed(portal.ID):
+			return portal
 		default:
 			candidateCount++
 			if v.phone.host.config.Random.IntN(candidateCount) == 0 {

@@ -25,6 +25,9 @@ type HostConfig struct {
 	// SendMappingProbe, if set, transmits packet from a second UDP socket, whose packets the driver also passes
 	// to HandlePacket. It returns false if the portal is not reached by UDP.
 	SendMappingProbe func(phone *Phone, portal *topology.PortalEntry, packet []byte) bool
+	// IsPortalProbed, if set, reports that the driver has a connection to portal which only a probe has used. The phone
+	// prefers such a portal, so the driver must have drawn it at random.
+	IsPortalProbed func(portal topology.RouterID) bool
 	// TrackAttachment, if set, reports that packets with id now belong to phone, or no longer do. It
 	// precedes the first packet sent with id.
 	TrackAttachment func(phone *Phone, id access.AttachmentID, isOpen bool)
