@@ -18,8 +18,8 @@ import (
 )
 
 var (
-	cpuSlowdown  = flag.Int("cpu-slowdown", 6, "the factor by which BenchmarkCheapHandset slows pages and workers")
-	slowsBrowser = flag.Bool("slow-browser", false, "also slow the browser's other processes")
+	cpuSlowdown = flag.Int("cpu-slowdown", 6, "the factor by which BenchmarkCheapHandset slows the CPU")
+	slowedPart  = flag.String("slow", "renderers", "what it slows: page (the main thread, as DevTools does), renderers (pages and workers) or browser (every process)")
 )
 
 // idleTime separates the steps that a user would not take at once.
@@ -31,7 +31,7 @@ spine_groups = 1
 spines_per_group = 2
 regions = 40
 relays_per_region = 2
-portals_per_region = 2
+portals_per_region = 4
 `
 
 // recordTimesScript chooses Join at once. It keeps the time at which each status first showed in the promise `times[status]`.
@@ -88,8 +88,15 @@ func measureHandset(n *network, caller *client.Phone) map[string]float64 {
 	device := n.startHandset(link.getBrowserOptions()...)
 	device.startScripts = append(device.startScripts, recordTimesScript)
 	fullSpeedTime := evaluate[float64](device.getBlankTab(), timeLoopScript)
-	stopThrottling := throttleCPU(n.tb, device.browser, *cpuSlowdown, *slowsBrowser)
+	stopThrottling := func() {}
+	if *slowedPart == "page" {
+		device.pageSlowdown = *cpuSlowdown
+		device.getBlankTab().call("Emulation.setCPUThrottlingRate", object{"rate": *cpuSlowdown})
+	} else {
+		stopThrottling = throttleCPU(n.tb, device.browser, *cpuSlowdown, *slowedPart == "browser")
+	}
 	figures["slowdown"] = evaluate[float64](device.getBlankTab(), timeLoopScript) / fullSpeedTime
+	device.getBlankTab().call("Emulation.setCPUThrottlingRate", object{"rate": 1}) // Its thread would keep a CPU busy.
 
 	// open measures from the start of the navigation until the page shows status.
 	open := func(name, url, status string) page {

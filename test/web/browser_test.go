@@ -39,6 +39,8 @@ type browser struct {
 	// startScripts run in each page before its own.
 	startScripts []string
 	isHandset    bool
+	// pageSlowdown, unless zero, slows the main thread of each page.
+	pageSlowdown int
 }
 
 // writeTone writes a WAV file of beeps, because noise suppression would remove a steady tone.
@@ -188,6 +190,8 @@ func (b *browser) openPage(url string) page {
 	})
 	p.call("Emulation.setDeviceMetricsOverride", object{"width": 360, "height": 640, "deviceScaleFactor": 1.5, "mobile": true})
 	p.call("Emulation.setTouchEmulationEnabled", object{"enabled": b.isHandset})
+	p.call("Emulation.setCPUThrottlingRate", object{"rate": max(1, b.pageSlowdown)})
+	p.call("Network.disable", nil) // It would copy each response.
 	for _, script := range b.startScripts {
 		p.call("Page.addScriptToEvaluateOnNewDocument", object{"source": script})
 	}

@@ -7,8 +7,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/mist/client"
+	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/testutil/clustertest"
 	"github.com/vanterra/mist/internal/testutil/localphonetest"
+	"github.com/vanterra/mist/internal/testutil/turntest"
 )
 
 // recordConnectionsScript keeps the page's peer connections in `connections`.
@@ -101,6 +103,27 @@ func TestCallCarriesAudioThroughCoturn(t *testing.T) {
 	for _, secret := range []string{code, bobAddress, "Cookie"} {
 		require.NotContains(t, n.getRequests(), secret)
 	}
+}
+
+// TestCallSurvivesTheLossOfItsPaths loses what a phone loses when its network changes unannounced: its media path, and its
+// connection to a portal.
+func TestCallSurvivesTheLossOfItsPaths(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, networkOptions{turnServers: []turntest.Starter{turntest.StartPion, turntest.StartPion}})
+	bobBrowser := n.startBrowser(bobFrequency)
+	bobBrowser.startScripts = []string{recordConnectionsScript}
+	alice, bob := n.joinPair(bobBrowser)
+	alice.click(".dial")
+	bob.click("#answer")
+	requireAudioBothWays(alice, bob)
+
+	n.stopTURNServers[evaluate[string](bob.target, `/(\S+) \d+ typ relay/.exec(connections[0].localDescription.sdp)[1]`)]()
+	n.Kill(n.ListRouters(topology.Portal)[0])
+	bob.waitForStatus("reconnecting")
+	bob.checkScreen("reconnecting")
+	requireAudioBothWays(alice, bob)
+	alice.click("#hangUp")
+	require.Equal(t, []string{"Alice: Answered"}, bob.listHistory())
 }
 
 func TestUnansweredCallsAreExplained(t *testing.T) {

@@ -41,7 +41,7 @@ type network struct {
 	files       webphone.Files
 	site        webphone.SiteURL
 	pushService *pushtest.Service
-	// stopTURNServers stops each coturn, by its address.
+	// stopTURNServers stops each TURN server, by its IP address.
 	stopTURNServers map[string]func()
 
 	mutex sync.Mutex
@@ -51,9 +51,10 @@ type network struct {
 
 type networkOptions struct {
 	// topology is "minimal" by default.
-	topology             string
-	extraTURNServerCount int
-	isCompressed         bool
+	topology string
+	// turnServers is one coturn by default.
+	turnServers  []turntest.Starter
+	isCompressed bool
 }
 
 func skipIfShort(tb testing.TB) {
@@ -84,7 +85,10 @@ func startNetwork(tb testing.TB, options networkOptions) *network {
 	spec, err := topologyfile.LoadSpec(cmp.Or(options.topology, "minimal"))
 	require.NoError(tb, err)
 	var turnAddresses []netip.AddrPort
-	for range 1 + options.extraTURNServerCount {
+	if options.turnServers == nil {
+		options.turnServers = []turntest.Starter{turntest.StartCoturn}
+	}
+	for range options.turnServers {
 		address := netip.AddrPortFrom(localphone.DrawLoopbackAddress(), 3478)
 		turnAddresses, spec.TURNServers = append(turnAddresses, address), append(spec.TURNServers, topologyfile.TURNServerSpec{URLs: turnserver.ListURLs(address)})
 	}
@@ -93,8 +97,10 @@ func startNetwork(tb testing.TB, options networkOptions) *network {
 	n.Cluster = clustertest.Start(tb, cluster.Options{Topology: topologyPath, KeepTURNServers: true, HasIssuer: true, PushServices: []string{n.pushService.URL}})
 	secret, err := n.ReadTURNSecret()
 	require.NoError(tb, err)
-	for _, address := range turnAddresses {
-		n.stopTURNServers[address.Addr().String()] = turntest.StartCoturn(tb, address, secret)
+	for index, address := range turnAddresses {
+		stop := sync.OnceFunc(options.turnServers[index](tb, address, secret))
+		n.stopTURNServers[address.Addr().String()] = stop
+		tb.Cleanup(stop)
 	}
 	n.startWebHost(options.isCompressed)
 	return n

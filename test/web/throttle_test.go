@@ -130,7 +130,7 @@ func copySlowly(destination io.WriteCloser, source io.Reader, limiter *rate.Limi
 // slow only a page's main thread, and so neither the SDK nor the service worker. If includesBrowser is set, the processes
 // of the browser's own window, its network and its storage are slowed too.
 func throttleCPU(tb testing.TB, device *browser, slowdown int, includesBrowser bool) (stop func()) {
-	const runTime, listInterval = 2 * time.Millisecond, 100 * time.Millisecond
+	const runTime, listInterval = 5 * time.Millisecond, 100 * time.Millisecond
 	ctx, cancel := context.WithCancel(tb.Context())
 	var processes atomic.Pointer[[]*os.Process]
 	listProcesses := func() {

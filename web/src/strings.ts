@@ -7,9 +7,9 @@ const rightToLeftScripts = ["Arab", "Hebr", "Thaa", "Nkoo", "Syrc", "Adlm", "Roh
 
 /** The first of the user's languages that has strings. */
 export const language =
-  navigator.languages.flatMap((tag) => [tag, new Intl.Locale(tag).language]).find((tag) => tag === "en" || tag in TRANSLATIONS) ?? "en";
+  navigator.languages.flatMap((tag) => [tag, tag.replace(/-.*/, "")]).find((tag) => tag === "en" || tag in TRANSLATIONS) ?? "en";
 
-export const direction = rightToLeftScripts.includes(new Intl.Locale(language).maximize().script ?? "") ? "rtl" : "ltr";
+export const direction = language !== "en" && rightToLeftScripts.includes(new Intl.Locale(language).maximize().script ?? "") ? "rtl" : "ltr";
 
 export function isStringKey(key: string): key is StringKey {
   return key in english;

@@ -10,6 +10,9 @@ export interface Runtime {
   stop(): void;
 }
 
+/** This package's `mist.wasm`, from `WebAssembly.compileStreaming`. A module that has run before starts faster. */
+export type Module = WebAssembly.Module | Promise<WebAssembly.Module>;
+
 interface GoProcess {
   argv: string[];
   importObject: WebAssembly.Imports;
@@ -17,10 +20,10 @@ interface GoProcess {
 }
 
 /** Runs the module on `port`, and returns the cause of its end. */
-export async function runModule(wasm: Response | PromiseLike<Response>, port: MessagePort): Promise<unknown> {
+export async function runModule(module: Module, port: MessagePort): Promise<unknown> {
   try {
     const go = new (globalThis as unknown as { Go: new () => GoProcess }).Go();
-    const { instance } = await WebAssembly.instantiateStreaming(wasm, go.importObject);
+    const instance = await WebAssembly.instantiate(await module, go.importObject);
     const portName = crypto.randomUUID();
     Object.assign(globalThis, { [portName]: port });
     go.argv = ["mist", portName];
@@ -32,19 +35,21 @@ export async function runModule(wasm: Response | PromiseLike<Response>, port: Me
 }
 
 /** For a service worker, which cannot start a worker. The instance stays in memory until the thread ends. */
-export function startInThisThread(wasm: Response | PromiseLike<Response>): Runtime {
+export function startInThisThread(module: Module): Runtime {
   const { port1, port2 } = new MessageChannel();
-  return { port: port1, failure: runModule(wasm, port2), stop: () => port1.close() };
+  return { port: port1, failure: runModule(module, port2), stop: () => port1.close() };
 }
 
 /**
  * For a page. `worker` runs this package's `worker.js`. Unlike a hidden page, a worker keeps the precise timers that the
  * protocol needs, and its cryptography does not delay the user interface.
  */
-export function startInWorker(worker: Worker, wasmURL: string | URL): Runtime {
+export function startInWorker(worker: Worker, module: Module): Runtime {
   const { port1, port2 } = new MessageChannel();
-  worker.postMessage(new URL(wasmURL, location.href).href, [port2]);
   const failure = new Promise((resolve) => {
+    Promise.resolve(module)
+      .then((compiled) => worker.postMessage(compiled, [port2]))
+      .catch(resolve);
     worker.onmessage = (event) => resolve(event.data);
     worker.onerror = (event) => resolve(event.message ?? "the worker's script did not load");
   });

@@ -36,6 +36,7 @@ export type Reason =
   | "unsupported_media"
   | "callee_busy"
   | "overload"
+  | "unavailable"
   | "crossed"
   | "timeout"
   | "hangup"

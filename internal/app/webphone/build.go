@@ -62,11 +62,13 @@ func (s Source) BuildSite(ctx context.Context, options Options) (Files, error) {
 		return contents
 	}
 	define("TRANSLATIONS", options.Translations.getNonNil())
-	define("WASM_PATH", files.addAsset("mist.wasm", toolchain.module))
+	modulePath := files.addAsset("mist.wasm", toolchain.module)
+	define("WASM_PATH", modulePath)
 	define("BOOTSTRAP_PATH", files.addAsset("bootstrap.txt", options.Bootstrap))
 	define("WORKER_PATH", files.addAsset("worker.js", bundle(bindingsDirectory+"/src/worker.ts", true)))
 	pageValues := map[string]string{
 		"Policy":     ContentSecurityPolicy,
+		"ModulePath": modulePath,
 		"ScriptPath": files.addAsset("page.js", bundle(applicationDirectory+"/src/page/main.ts", false)),
 		"StylePath":  files.addAsset("style.css", bundle(applicationDirectory+"/src/page/style.css", false)),
 	}

@@ -16,7 +16,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
-// NewFileHandler serves files as docs/web-phone.md tells operators to.
+// NewFileHandler serves files as deploy/Caddyfile does.
 func NewFileHandler(files webphone.Files) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		name := cmp.Or(strings.TrimPrefix(request.URL.Path, "/"), webphone.PageFile)

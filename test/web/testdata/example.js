@@ -4,7 +4,8 @@ import { AudioCall, Client, EncryptedStorage, Ownership, startInWorker } from ".
 export async function answerCalls(bootstrap, invitationCode) {
   const ownership = await Ownership.acquire("example", { handleRequest: () => false, handleLoss: () => client.close() });
   const storage = await EncryptedStorage.open(ownership);
-  const client = await Client.open(startInWorker(new Worker("mist/worker.js"), "mist/mist.wasm"), storage);
+  const module = WebAssembly.compileStreaming(fetch("mist/mist.wasm"));
+  const client = await Client.open(startInWorker(new Worker("mist/worker.js"), module), storage);
 
   const profile = await client.createProfile();
   await profile.installBootstrap(bootstrap);

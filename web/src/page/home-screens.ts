@@ -7,9 +7,6 @@ import { createSettings } from "./settings-screens.ts";
 import { createJoinForm } from "./start-screens.ts";
 import type { Screen, Tab } from "./view.ts";
 
-const timeFormat = new Intl.DateTimeFormat(language, { month: "short", day: "numeric", hour: "numeric", minute: "2-digit" });
-const collator = new Intl.Collator(language);
-
 export function buildHomeScreen(context: Context): Screen {
   const { tab } = context.view;
   const statusKey = getStatusKey(context.member.phone.status);
@@ -42,10 +39,10 @@ function createWarnings({ view, member }: Context): Child[] {
     ];
   if (errorCode === "denied") return [createWarning(createText("deniedText"), createJoinForm(view))];
   if (view.tab !== "contacts") return [];
-  const date = new Date(membershipExpiry).toLocaleDateString(language, { dateStyle: "long" });
+  const formatExpiry = () => new Date(membershipExpiry).toLocaleDateString(language, { dateStyle: "long" });
   return [
     view.invitation && createWarning(createText("alreadyJoined")),
-    membershipExpiry > 0 && createWarning(createText("expiryText", { date })),
+    membershipExpiry > 0 && createWarning(createText("expiryText", { date: formatExpiry() })),
     app.pushState === "askable" &&
       createWarning(
         createText("notificationsAsk"),
@@ -91,7 +88,7 @@ export function createPersonRow(context: Context, peer: Peer, detail = "", isHig
 
 function createContacts(context: Context): Child[] {
   const { view, session } = context;
-  const contacts = [...session.contacts.contacts].sort((a, b) => collator.compare(a.name, b.name));
+  const contacts = [...session.contacts.contacts].sort((a, b) => a.name.localeCompare(b.name, language));
   const rows = contacts.map(({ name, address }) => createPersonRow(context, { address, displayName: name, isWithheld: false }));
   return [
     rows.length > 0 ? createElement("ul", {}, ...rows) : createText("contactsEmpty"),
@@ -103,6 +100,7 @@ function createContacts(context: Context): Child[] {
 function createHistory(context: Context): Child[] {
   const { view, session } = context;
   const { history, droppedCount } = session.data;
+  const timeFormat = new Intl.DateTimeFormat(language, { month: "short", day: "numeric", hour: "numeric", minute: "2-digit" });
   const rows = history.map((entry) =>
     createPersonRow(context, entry.peer, `${translate(`history_${entry.kind}`)} · ${timeFormat.format(entry.time)}`, isMissed(entry)),
   );

@@ -4,6 +4,7 @@ import { App } from "./app.ts";
 import { buildCallScreen } from "./call-screen.ts";
 import { buildHomeScreen } from "./home-screens.ts";
 import { buildAddScreen, buildPersonScreen, buildShareScreen, openPerson } from "./person-screens.ts";
+import { preloadRuntime } from "./scripts.ts";
 import { buildExportScreen, buildLockScreen, buildTraceableScreen, buildWipeScreen } from "./settings-screens.ts";
 import { buildImportScreen, buildJoinScreen, buildPhaseScreen, buildUnsupportedScreen } from "./start-screens.ts";
 import { type Screen, View } from "./view.ts";
@@ -74,8 +75,8 @@ function watchConnectionType(): void {
 
 document.documentElement.lang = language;
 document.documentElement.dir = direction;
-app.handleChange();
 if (isSupported) {
+  preloadRuntime();
   addEventListener("hashchange", app.handleChange);
   addEventListener("online", reportNetworkChange);
   addEventListener("pagehide", () => app.line.call?.state !== "incoming" && app.line.call?.hangUp());
@@ -84,5 +85,7 @@ if (isSupported) {
   watchConnectionType();
   if (navigator.serviceWorker) navigator.serviceWorker.onmessage = (event) => app.line.setChoice(event.data);
   setInterval(() => app.line.isBusy && view.render(), 1000); // For the call's duration.
-  void app.updateOwnership();
+  void app.updateOwnership(); // It renders the first screen.
+} else {
+  view.render();
 }

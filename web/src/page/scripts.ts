@@ -12,8 +12,22 @@ interface Policy {
 const rules: Policy = { createScriptURL: (path) => path };
 const policy = typeof trustedTypes === "undefined" ? rules : trustedTypes.createPolicy("mist", rules);
 
+let module: Promise<WebAssembly.Module> | undefined;
+let preloadedRuntime: Runtime | undefined;
+
+/** Starts the next runtime early, because that takes longer than everything else that the page does. */
+export function preloadRuntime(): void {
+  preloadedRuntime = startRuntime();
+}
+
 export function startRuntime(): Runtime {
-  return startInWorker(new Worker(policy.createScriptURL(WORKER_PATH)), WASM_PATH);
+  module ??= WebAssembly.compileStreaming(fetch(WASM_PATH));
+  module.catch(() => {
+    module = preloadedRuntime = undefined; // The next runtime downloads it again.
+  });
+  const runtime = preloadedRuntime ?? startInWorker(new Worker(policy.createScriptURL(WORKER_PATH)), module);
+  preloadedRuntime = undefined;
+  return runtime;
 }
 
 /** Call it after the module has loaded, so that the worker's cache takes the module from the HTTP cache. */

@@ -19,18 +19,19 @@ const pollIntervalMillis = 500;
 export class BackgroundPhone {
   readonly #registration: ServiceWorkerRegistration;
   readonly #notifications: Notifications;
-  readonly #fetchWasm: () => Promise<Response>;
+  readonly #compileModule: () => Promise<WebAssembly.Module>;
   #currentRun: Promise<"finished" | "owned_by_page"> | undefined;
+  #module: Promise<WebAssembly.Module> | undefined;
   #session: Session | undefined;
   /** The addresses of the callers whose notification has been shown. */
   readonly #shownAddresses = new Set<string>();
   #declinedAddresses: string[] = [];
   #activityTime = 0;
 
-  constructor(registration: ServiceWorkerRegistration, notifications: Notifications, fetchWasm: () => Promise<Response>) {
+  constructor(registration: ServiceWorkerRegistration, notifications: Notifications, compileModule: () => Promise<WebAssembly.Module>) {
     this.#registration = registration;
     this.#notifications = notifications;
-    this.#fetchWasm = fetchWasm;
+    this.#compileModule = compileModule;
   }
 
   /** Wakes the phone, and resolves when it has no more callers, or a page has taken it. */
@@ -79,8 +80,9 @@ export class BackgroundPhone {
   }
 
   async #openSession(ownership: Ownership): Promise<Session> {
+    this.#module ??= this.#compileModule();
     const storage = await EncryptedStorage.open(ownership);
-    const session = await Session.open(storage, startInThisThread(this.#fetchWasm()), {
+    const session = await Session.open(storage, startInThisThread(this.#module), {
       handleChange() {},
       handleMissedCall: async (caller) => {
         await this.#notifications.showMissedCall(session, caller);

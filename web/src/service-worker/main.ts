@@ -8,10 +8,10 @@ declare const self: ServiceWorkerGlobalScope;
 const pageRingMillis = 4000;
 
 const notifications = new Notifications(self.registration);
-const backgroundPhone = new BackgroundPhone(self.registration, notifications, () => fetchFile(WASM_PATH));
+const backgroundPhone = new BackgroundPhone(self.registration, notifications, () => WebAssembly.compileStreaming(fetchFile(WASM_PATH)));
 
 // A new build waits until every page of the old one has closed, so that a page and its worker always match.
-self.addEventListener("install", (event) => event.waitUntil(cacheFiles()));
+self.addEventListener("install", (event) => event.waitUntil(Promise.all([cacheFiles(), bypassWorker(event)])));
 self.addEventListener("activate", (event) => event.waitUntil(deleteOtherCaches()));
 self.addEventListener("fetch", (event) => event.respondWith(fetchFile(event.request)));
 self.addEventListener("push", (event) => event.waitUntil(handlePush()));
@@ -22,6 +22,11 @@ async function cacheFiles(): Promise<void> {
   // The name of each file in `assets` holds its hash. The others may be stale in the HTTP cache.
   const requests = CACHED_PATHS.map((path) => new Request(path, { cache: path.startsWith("assets/") ? "force-cache" : "no-cache" }));
   await (await caches.open(CACHE_NAME)).addAll(requests);
+}
+
+/** Lets a browser that has static routes read the cache without starting this worker. */
+function bypassWorker(event: ExtendableEvent & { addRoutes?(route: object): Promise<void> }): Promise<void> | undefined {
+  return event.addRoutes?.({ condition: { requestMethod: "GET" }, source: { cacheName: CACHE_NAME } });
 }
 
 async function deleteOtherCaches(): Promise<void> {

@@ -44,7 +44,12 @@ func (s *storage) WriteRecord(name string, contents []byte) error {
 	return s.changeRecord(name, append([]byte{}, contents...))
 }
 
-func (s *storage) RemoveRecord(name string) error { return s.changeRecord(name, nil) }
+func (s *storage) RemoveRecord(name string) error {
+	if _, exists := s.records.Load(name); !exists {
+		return nil
+	}
+	return s.changeRecord(name, nil)
+}
 
 // changeRecord removes the record if contents is nil.
 func (s *storage) changeRecord(name string, contents []byte) error {
