@@ -24,7 +24,7 @@ var errCertified = errors.New("the phone has a new certificate")
 
 // Enroll redeems an invitation code through the network, and installs the membership certificate. The
 // profile needs a bootstrap file, and no running phone. The first identity that redeems a code may repeat
-// that, so it is safe to call Enroll again after any error. The issuer confirms a redemption only after 8 s.
+// that, so it is safe to call Enroll again after any error.
 func Enroll(ctx context.Context, profile *Profile, invitationCode string, options Options) (err error) {
 	code, err := enrollment.ParseCode(invitationCode)
 	if err != nil {

@@ -70,7 +70,7 @@ func (i *issuerCommands) newServeCommand() *cobra.Command {
 		server := issuer.NewServer(service, logger)
 		servers, ctx := errgroup.WithContext(command.Context())
 		servers.Go(func() error {
-			return server.Serve(ctx, reachability.AnswerIssuerPings(socket, service.GetChannelKey(), time.Now, server.ExchangeCheckpoint))
+			return server.Serve(ctx, reachability.AnswerIssuerPings(socket, service.GetChannelKey(), time.Now, server.HandlePing))
 		})
 		if metricsAddress.IsValid() {
 			servers.Go(func() error { return serveMetrics(ctx, metricsAddress, server.Requests) })
@@ -122,41 +122,38 @@ func (i *issuerCommands) newCancelCommand() *cobra.Command {
 		if err := i.database.CancelInvitations(codes); err != nil {
 			return markFailure(fmt.Errorf("no code was canceled: %w", err))
 		}
+		if err := i.commitCancellations(command, codes, listenAddress); err != nil {
+			return markFailure(err)
+		}
 		fmt.Fprintf(command.OutOrStdout(), "Canceled codes: %d\n", len(codes))
-		return markFailure(i.confirmCancellation(command, listenAddress))
+		return nil
 	}
 	return command
 }
 
-// confirmCancellation waits until half of the lighthouses hold its checkpoint. It answers their pings itself unless the service has
-// listenAddress. A timeout is no error, because the codes are invalid already, and earlier releases hold no checkpoint.
-func (i *issuerCommands) confirmCancellation(command *cobra.Command, listenAddress netip.AddrPort) error {
-	command.PrintErrf("Waiting up to %v for the lighthouses to confirm the cancellation\n", issuer.ConfirmationTimeout)
-	ctx, cancel := context.WithTimeout(command.Context(), issuer.ConfirmationTimeout)
+// commitCancellations waits until the lighthouse groups have committed the cancellation of codes. It proposes the rows itself unless
+// the service has listenAddress.
+func (i *issuerCommands) commitCancellations(command *cobra.Command, codes []enrollment.Code, listenAddress netip.AddrPort) error {
+	command.PrintErrln("Waiting for the lighthouses to commit the cancellation")
+	ctx, cancel := context.WithCancel(command.Context())
 	defer cancel()
-	responder, ctx := errgroup.WithContext(ctx)
+	proposer, ctx := errgroup.WithContext(ctx)
 	var socket *net.UDPConn
 	file, listenErr := parseInput(command, i.configPath, servicefile.ParseIssuer)
 	if listenErr == nil {
 		socket, listenErr = net.ListenUDP("udp", net.UDPAddrFromAddrPort(cmp.Or(listenAddress, file.Address)))
 	}
 	if listenErr == nil {
-		service := issuer.New(file, i.database)
-		server := issuer.NewServer(service, slog.New(slog.DiscardHandler))
-		responder.Go(func() error {
-			return server.ServePings(ctx, reachability.AnswerIssuerPings(socket, service.GetChannelKey(), time.Now, server.ExchangeCheckpoint))
-		})
+		server := issuer.NewServer(issuer.New(file, i.database), slog.New(slog.DiscardHandler))
+		server.IgnoresRequests = true
+		proposer.Go(func() error { return server.Serve(ctx, socket) })
 	}
-	err := i.database.AwaitConfirmation(ctx)
+	err := i.database.AwaitCancellations(ctx, codes, timing.CancellationTimeout)
 	cancel()
-	if err := responder.Wait(); err != nil {
-		return err
+	if errors.Is(err, issuer.ErrUncommitted) && listenErr != nil {
+		err = fmt.Errorf("%w. If the service is stopped, start it, because this command could not listen: %w", err, listenErr)
 	}
-	if errors.Is(err, ctx.Err()) {
-		command.PrintErrf("warning: too few lighthouses have confirmed it (%v); until the service reaches a majority, a restored disk snapshot could undo it\n", cmp.Or(listenErr, err))
-		return nil
-	}
-	return err
+	return cmp.Or(proposer.Wait(), err)
 }
 
 func (i *issuerCommands) newExportRosterCommand() *cobra.Command {

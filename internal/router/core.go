@@ -85,7 +85,6 @@ func (r *Router) createLighthouse(loaded *bundle.Bundle, environment node.Enviro
 	r.attachPushSockets(core, loaded.Config.SourceAddress)
 	r.loadRevocations(core, loaded.View)
 	r.attachIssuerSocket(core, loaded.Config.SourceAddress)
-	r.services.loadIssuerCheckpoint(loaded)
 	r.reportMove = func() *status.Move { return buildMoveReport(replica, r.configuration.Load().View) }
 	r.core, r.replica, r.drainCore = core, replica, replica.Drain
 	return nil

@@ -19,8 +19,6 @@ import (
 type issuerSocket struct {
 	loop *eventloop.Loop
 	core *lighthouse.Lighthouse
-	// saveCheckpoint gets each reply before the phone does.
-	saveCheckpoint func(sealed []byte)
 	// source is the bundle's source_address, or invalid.
 	source netip.Addr
 	// connection is connected to address, or nil. The event loop owns both.
@@ -31,7 +29,7 @@ type issuerSocket struct {
 }
 
 func (r *Router) attachIssuerSocket(core *lighthouse.Lighthouse, source netip.Addr) {
-	socket := &issuerSocket{loop: r.loop, core: core, saveCheckpoint: r.saveReplyCheckpoint, source: source}
+	socket := &issuerSocket{loop: r.loop, core: core, source: source}
 	core.SetIssuerSender(socket.send)
 	r.closers = append(r.closers, func() {
 		socket.closeConnection()
@@ -70,9 +68,6 @@ func (s *issuerSocket) readReplies(connection *net.UDPConn) {
 	buffer := make([]byte, enrollment.MaxDatagramSize)
 	for {
 		size, err := connection.Read(buffer)
-		if err == nil {
-			s.saveCheckpoint(buffer[:size])
-		}
 		if errors.Is(err, net.ErrClosed) || err == nil && !s.loop.Call(context.Background(), func() { s.handleReply(buffer[:size]) }) {
 			return
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/mist/internal/app/issuer"
 	"github.com/vanterra/mist/internal/app/probe"
 	"github.com/vanterra/mist/internal/config/bundle"
 	"github.com/vanterra/mist/internal/config/membership"
@@ -110,8 +111,7 @@ func TestFilesOfVersion4StillOpen(t *testing.T) {
 	code, err := enrollment.ParseCode(codes[1])
 	require.NoError(t, err)
 	require.True(t, (&enrollment.Ticket{ID: code.Secret.GetID(), Tag: code.Tag}).Verify(view.Issuer.ChannelKey))
-	_, err = runIssuer("cancel", codes[1])
-	require.NoError(t, err)
+	require.NoError(t, issuer.Database(d.getPath("issuer.db")).CancelInvitations([]enrollment.Code{code}))
 
 	serviceFiles := d.readFile("issuer.json") + d.readFile("push-gateway.json")
 	d.signTopology()

@@ -131,16 +131,19 @@ func TestInvitationLeadsToACallWithOneCommand(t *testing.T) {
 	caller.WaitForLine(`"reason":"denied"`)
 }
 
-// relayPing sends ping to issuer from a new socket, and any reply from proxy to lighthouse, which repeats an unanswered ping.
-func relayPing(t *testing.T, proxy *net.UDPConn, ping []byte, lighthouse, issuer netip.AddrPort) {
+// relayDatagram sends datagram to issuer from a new socket, and every reply from proxy to lighthouse.
+func relayDatagram(t *testing.T, proxy *net.UDPConn, datagram []byte, lighthouse, issuer netip.AddrPort) {
 	connection, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(issuer))
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = connection.Close() })
-	_, err = connection.Write(ping)
+	_, err = connection.Write(datagram)
 	require.NoError(t, err)
 	go func() {
-		reply := make([]byte, enrollment.MaxDatagramSize)
-		if size, err := connection.Read(reply); err == nil {
+		for reply := make([]byte, enrollment.MaxDatagramSize); ; {
+			size, err := connection.Read(reply)
+			if err != nil {
+				return
+			}
 			_, _ = proxy.WriteToUDPAddrPort(reply[:size], lighthouse)
 		}
 	}()
@@ -155,6 +158,7 @@ func TestEnrollmentSurvivesALostReplyAndACrash(t *testing.T) {
 	require.ErrorContains(t, profile.Enroll(new(enrollment.Code).Format(), int32(timeout.Milliseconds())), mobile.ErrorNoIssuer)
 	n.listIssuer(0)
 
+	const requestVersion = 2
 	// A proxy at the issuer's address passes the first request on, and discards the reply.
 	proxy, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(n.spec.Issuer.Address))
 	require.NoError(t, err)
@@ -171,8 +175,8 @@ func TestEnrollmentSurvivesALostReplyAndACrash(t *testing.T) {
 		if source == hidden {
 			break
 		}
-		if size != enrollment.MaxDatagramSize { // It is a lighthouse's ping.
-			relayPing(t, proxy, buffer[:size], source, hidden)
+		if buffer[0] != requestVersion { // It is a ping, a poll or a code row.
+			relayDatagram(t, proxy, buffer[:size], source, hidden)
 			continue
 		}
 		_, err = proxy.WriteToUDPAddrPort(buffer[:size], hidden)
@@ -273,39 +277,6 @@ func TestRunningIssuerStopsWhenItsDatabaseIsRestored(t *testing.T) {
 	phone := n.startInvitedPhone(t.TempDir(), code)
 	require.Equal(t, 1, issuer.Wait(timeout))
 	require.Contains(t, issuer.GetOutput(), "run `mist issuer recover`")
-
-	mustRunMist(t, n.getIssuerArguments("recover")...)
-	n.startIssuer()
-	phone.WaitForLine("refused the invitation code")
-}
-
-func TestIssuerStopsAfterItsDiskSnapshotIsRestored(t *testing.T) {
-	t.Parallel()
-	n := startNetwork(t, twoRegions, topologyfile.DefaultHandleEpoch)
-	n.listIssuer(0)
-	issuer, databasePath := n.startIssuer(), filepath.Join(n.Path, "issuer.db")
-	code := n.inviteMember("Alice")
-	killIssuer := func() (markerPath string) {
-		issuer.Kill()
-		paths, err := filepath.Glob(databasePath + ".commit-*")
-		require.NoError(t, err)
-		return paths[0]
-	}
-	snapshotMarkerPath := killIssuer()
-	snapshot := readFile(t, databasePath)
-	issuer = n.startIssuer()
-	n.startInvitedPhone(t.TempDir(), code, "--json").WaitForLine(`"online"`)
-	lighthouses := n.ListRouters(topology.Lighthouse)
-	n.Kill(lighthouses...)
-
-	// A block-level snapshot also restores the marker's name, inode and birth time.
-	require.NoError(t, os.Rename(killIssuer(), snapshotMarkerPath))
-	require.NoError(t, os.WriteFile(databasePath, snapshot, 0o600))
-	require.NoError(t, n.Restart(lighthouses...))
-	issuer = n.startIssuer()
-	phone := n.startInvitedPhone(t.TempDir(), code)
-	require.Equal(t, 1, issuer.Wait(timeout))
-	require.Contains(t, issuer.GetOutput(), "a lighthouse knows a transaction that the file lacks")
 
 	mustRunMist(t, n.getIssuerArguments("recover")...)
 	n.startIssuer()

@@ -16,7 +16,7 @@ import (
 )
 
 // replaceLighthouses moves every slot to two new groups, and removes the old ones.
-func (n *network) replaceLighthouses() {
+func (n *network) replaceLighthouses(moveVersion uint64) {
 	old := n.ListRouters(topology.Lighthouse)
 	for _, router := range old {
 		n.findSpec(router.Name).Retiring = true
@@ -34,13 +34,13 @@ func (n *network) replaceLighthouses() {
 	}
 	n.submitUpdate(n.ListRouters(topology.Portal)[0])
 	require.Eventually(n.t, func() bool { return strings.Contains(n.getStatusOutput(), "Slots are moving") }, timeout, pollInterval)
-	require.Eventually(n.t, func() bool { return strings.Contains(n.getStatusOutput(), "Set finished_move = 2 ") }, 3*time.Minute, time.Second)
+	require.Eventually(n.t, func() bool { return strings.Contains(n.getStatusOutput(), fmt.Sprintf("Set finished_move = %d ", moveVersion)) }, 3*time.Minute, time.Second)
 
 	n.spec.Routers = slices.DeleteFunc(n.spec.Routers, func(router topologyfile.RouterSpec) bool { return router.Retiring })
 	require.NoError(n.t, tomlfile.Write(n.GetTopologyPath(), n.spec))
 	_, err := runMist(n.t, "authority", "--dir", n.GetAuthorityPath(), "publish", n.GetTopologyPath(), "--output", n.Path)
 	require.ErrorContains(n.t, err, "may still have bindings")
-	n.spec.FinishedMove = 2
+	n.spec.FinishedMove = moveVersion
 	n.publishUpdate()
 	n.submitUpdate(n.ListRouters(topology.Portal)[0])
 	n.Kill(old...)
@@ -49,5 +49,5 @@ func (n *network) replaceLighthouses() {
 func TestEveryLighthouseGroupIsReplacedDuringCalls(t *testing.T) {
 	clustertest.SkipIfShort(t)
 	t.Parallel()
-	startNetwork(t, twoRegions, 30*time.Second).runWithCalls((*network).replaceLighthouses)
+	startNetwork(t, twoRegions, 30*time.Second).runWithCalls(func(n *network) { n.replaceLighthouses(2) })
 }

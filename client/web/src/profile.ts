@@ -23,7 +23,7 @@ export class Profile {
     return this.#channel.request("installBootstrap", { text: contents });
   }
 
-  /** Redeems an invitation code, which takes at least 8 s. It needs no running phone, and is safe to repeat. */
+  /** Redeems an invitation code. It needs no running phone, and is safe to repeat. */
   enroll(invitationCode: string, timeoutMillis = 0): Promise<void> {
     return this.#channel.request("enroll", { text: invitationCode, timeoutMillis });
   }

@@ -2,76 +2,130 @@ package issuer
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
-	"net"
+	"fmt"
 	"os"
-	"sync"
+	"slices"
+	"strings"
 	"time"
 
 	"go.etcd.io/bbolt"
 
+	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/identity/enrollment"
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
-// ConfirmationTimeout covers a lighthouse's first ping, the wait for all others, the ping that gets a checkpoint,
-// and the one that presents it.
-const ConfirmationTimeout = 4 * timing.MaxServiceCheckPeriod
+// rowState is the progress of a redemption or a cancellation at the group that serves its code.
+type rowState uint8
 
-// unconfirmedCancellationKey, in transaction.metadata, holds the sequence number of the latest cancellation until half
-// of the lighthouses have presented that checkpoint or a later one.
-var unconfirmedCancellationKey = []byte("unconfirmed cancellation")
+const (
+	rowPending rowState = iota
+	rowCommitted
+	// rowConflicting means that the group has committed another row for the code.
+	rowConflicting
+)
 
-// getUnconfirmedSequence returns zero if every cancellation is confirmed.
-func getUnconfirmedSequence(metadata *bbolt.Bucket) uint64 {
-	return append(decodeNumbers(metadata.Get(unconfirmedCancellationKey)), 0)[0]
+// ErrUncommitted reports cancellations that no lighthouse group has committed yet.
+var ErrUncommitted = errors.New("no lighthouse group has committed the cancellation")
+
+func getCancellationState(stored []byte) rowState {
+	if len(stored) <= expirySize {
+		return rowPending
+	}
+	return rowState(stored[expirySize])
 }
 
-// AwaitConfirmation returns nil once half of the lighthouses hold the checkpoint of every cancellation, so that no restored disk
-// snapshot can undo one. It must follow CancelInvitations, and a Server must answer pings meanwhile.
-func (d Database) AwaitConfirmation(ctx context.Context) error {
-	for ticks := time.Tick(timing.EndpointCheckRetryInterval); ; {
-		var sequence uint64
-		if err := d.useFile(0, &bbolt.Options{ReadOnly: true}, func(file *bbolt.DB, _ *os.File) error {
-			return file.View(func(underlying *bbolt.Tx) error {
-				sequence = getUnconfirmedSequence(underlying.Bucket(metadataBucket))
-				return nil
-			})
-		}); err != nil || sequence == 0 {
-			return err
+// CancelInvitations makes this database refuse codes, or changes nothing if one is unknown or already redeemed. It accepts a
+// canceled code. The cancellation survives a restored disk only once AwaitCancellations has returned nil.
+func (d Database) CancelInvitations(codes []enrollment.Code) error {
+	return d.runTransaction(func(t *transaction) error {
+		expiries := map[string][]byte{}
+		var ids []string
+		for _, code := range codes {
+			id := code.Secret.GetID()
+			switch record, expiry := t.getInvitation(&code.Secret); {
+			case record == nil && t.cancellations.Get(id[:]) == nil:
+				return fmt.Errorf("code %s is unknown, expired or already canceled", code.Format())
+			case record == nil:
+			case record.ID != identity.ID{}:
+				return fmt.Errorf("code %s was already redeemed by %s; revoke that address", code.Format(), record.ID)
+			default:
+				ids, expiries[string(id[:])] = append(ids, string(id[:])), slices.Clone(expiry)
+			}
 		}
-		select {
-		case <-ticks:
-		case <-ctx.Done():
-			// The transaction fails if a lighthouse has shown that the database is outdated.
-			if err := d.runTransaction(func(*transaction) error { return nil }); err != nil {
+		slices.Sort(ids) // See CreateInvitations.
+		for _, id := range ids {
+			if err := errors.Join(t.invitations.Delete([]byte(id)), t.cancellations.Put([]byte(id), expiries[id])); err != nil {
 				return err
 			}
-			return ctx.Err()
 		}
-	}
+		return nil
+	})
 }
 
-// ServePings is Serve for the time in which the service is stopped. It discards all requests.
-func (s *Server) ServePings(ctx context.Context, socket net.PacketConn) error {
-	err := s.witnesses.refreshHistory()
-	var reader sync.WaitGroup
-	defer reader.Wait()
-	if err == nil {
-		reader.Go(func() {
-			for buffer := make([]byte, enrollment.MaxDatagramSize); ; {
-				if _, _, err := socket.ReadFrom(buffer); err != nil {
-					return
-				}
-			}
-		})
-	}
-	for ticks := time.Tick(timing.EndpointCheckRetryInterval); err == nil && ctx.Err() == nil; {
-		select {
-		case <-ticks:
-			err = s.witnesses.refreshHistory()
-		case <-ctx.Done():
+// readCancellations returns the proposals of the cancellations that are pending.
+func (i *Issuer) readCancellations(t *transaction, now time.Time) map[enrollment.RowKey]*proposal {
+	pending, cursor := map[enrollment.RowKey]*proposal{}, t.cancellations.Cursor()
+	for id, stored := cursor.First(); id != nil; id, stored = cursor.Next() {
+		if len(id) == len(baselineCodeID) && len(stored) == expirySize {
+			p := i.proposeRow([16]byte(id), identity.ID{}, stored, now)
+			pending[p.row.Key] = p
 		}
 	}
-	return errors.Join(err, socket.Close())
+	return pending
+}
+
+// proposeRow returns the proposal that gives a code, with its stored expiry, to holder.
+func (i *Issuer) proposeRow(codeID [16]byte, holder identity.ID, expiry []byte, now time.Time) *proposal {
+	return newProposal(codeID, i.keys.NewCodeRow(codeID, holder, time.Unix(max(int64(binary.BigEndian.Uint64(expiry)), now.Unix()), 0)))
+}
+
+func (t *transaction) resolveCancellation(codeID [16]byte, state rowState) error {
+	if stored := t.cancellations.Get(codeID[:]); len(stored) == expirySize {
+		return t.cancellations.Put(codeID[:], append(slices.Clone(stored), byte(state)))
+	}
+	return nil
+}
+
+// AwaitCancellations returns nil once the groups have committed the cancellation of each of codes. It must follow
+// CancelInvitations, and a Server must run meanwhile. It returns ErrUncommitted after timeout without any commit.
+func (d Database) AwaitCancellations(ctx context.Context, codes []enrollment.Code, timeout time.Duration) error {
+	pending, deadline := slices.Clone(codes), time.Now().Add(timeout)
+	var redeemed []string
+	for ticks := time.Tick(timing.EndpointCheckRetryInterval); len(pending) > 0 && time.Now().Before(deadline) && ctx.Err() == nil; {
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+		}
+		if err := d.useFile(0, &bbolt.Options{ReadOnly: true}, func(file *bbolt.DB, _ *os.File) error {
+			return file.View(func(underlying *bbolt.Tx) error {
+				pending = slices.DeleteFunc(pending, func(code enrollment.Code) bool {
+					id := code.Secret.GetID()
+					state := getCancellationState(underlying.Bucket(cancellationsBucket).Get(id[:]))
+					if state == rowConflicting {
+						redeemed = append(redeemed, code.Format())
+					}
+					if state != rowPending {
+						deadline = time.Now().Add(timeout)
+					}
+					return state != rowPending
+				})
+				return nil
+			})
+		}); err != nil {
+			return err
+		}
+	}
+	var err error
+	if len(redeemed) > 0 {
+		err = fmt.Errorf("the lighthouses hold a redemption of %s, which this database lacks; "+
+			"if the code has admitted a member, the roster lists the address after its next renewal", strings.Join(redeemed, ", "))
+	}
+	if len(pending) > 0 {
+		err = errors.Join(err, fmt.Errorf("%w of %d of %d codes, such as %s; this database refuses them, but a restored disk would not. "+
+			"Check `mist status`, and repeat the command", ErrUncommitted, len(pending), len(codes), pending[0].Format()))
+	}
+	return err
 }

@@ -1,6 +1,8 @@
 package issuer
 
 import (
+	"encoding/binary"
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,6 +15,9 @@ import (
 
 	"github.com/vanterra/mist/internal/protocol/identity/enrollment"
 )
+
+// The layout of bbolt's pages.
+const pageHeaderSize, pageIDSize = 16, 8
 
 func TestDamagedDatabaseGivesAnError(t *testing.T) {
 	metadataSize := 2 * os.Getpagesize()
@@ -74,7 +79,7 @@ func TestDamagedSizeIsDetectedBeforeAnyWrite(t *testing.T) {
 		rootOffset = int(t.invitations.Root()) * os.Getpagesize()
 		return nil
 	}))
-	leafOffset := int(pageOrder.Uint64(intact[rootOffset+pageHeaderSize+8:])) * os.Getpagesize()
+	leafOffset := int(binary.NativeEndian.Uint64(intact[rootOffset+pageHeaderSize+8:])) * os.Getpagesize()
 	intact, err = os.ReadFile(string(i.database))
 	require.NoError(t, err)
 	for name, offset := range map[string]int{
@@ -85,7 +90,7 @@ func TestDamagedSizeIsDetectedBeforeAnyWrite(t *testing.T) {
 		damaged[offset] ^= 1
 		require.NoError(t, os.WriteFile(string(i.database), damaged, 0o600))
 		_, err := i.database.Prepare()
-		require.ErrorIs(t, err, errDamagedDatabase, name)
+		require.True(t, errors.Is(err, errDamagedDatabase) || errors.Is(err, errWrongChecksum), "%s: %v", name, err)
 		actual, err := os.ReadFile(string(i.database))
 		require.NoError(t, err)
 		require.Equal(t, damaged, actual, name)

@@ -11,7 +11,6 @@ import (
 	"go.etcd.io/bbolt"
 
 	"github.com/vanterra/mist/internal/protocol/identity/enrollment"
-	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
 func readDatabase(t *testing.T, i *Issuer) []byte {
@@ -46,7 +45,7 @@ func loseWrite(t *testing.T, i *Issuer, spendCode func(enrollment.Code)) enrollm
 	contents, page := findPage()
 	copy(page[pageIDSize:], earlierPage[pageIDSize:])
 	require.NoError(t, os.WriteFile(string(i.database), contents, 0o600))
-	require.NoError(t, i.database.checkPages())
+	require.NoError(t, i.database.checkSize())
 	return codes[0]
 }
 
@@ -113,16 +112,13 @@ func TestTransactionOfAnEarlierReleaseIsNoDamage(t *testing.T) {
 }
 
 func TestRunningIssuerRefusesASpentCodeOfAStalePage(t *testing.T) {
-	knownissue.ExpectFailure(t, "the code has admitted a second identity", func(t *testing.T) {
-		i := newIssuer(t)
-		code := loseWrite(t, i, func(code enrollment.Code) { require.True(t, redeemCode(t, i, code, alice, testTime).IsGranted) })
-		sealed, err := code.Secret.Seal(i.keys.Exchange.Public, bob, i.random)
-		require.NoError(t, err)
-		var reply enrollment.Reply
-		err = i.database.commitUnchecked(func(current *transaction) (err error) {
-			reply, err = i.decideRequest(current, &enrollment.Request{NewMember: bob, Secret: sealed}, testTime)
-			return err
-		})
-		require.False(t, err == nil && reply.IsGranted, "the code has admitted a second identity")
+	i, group := newIssuer(t), newTestGroup(nil)
+	code := loseWrite(t, i, func(code enrollment.Code) {
+		s := startServer(t, i, group)
+		defer s.stopServer()
+		require.True(t, s.isGranted(code, alice))
 	})
+	s := startServer(t, i, group) // Unlike Prepare, it does not verify the checksum.
+	defer s.stopServer()
+	require.False(t, s.isGranted(code, bob), "the code has admitted a second identity")
 }

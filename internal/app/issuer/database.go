@@ -1,6 +1,7 @@
 package issuer
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -15,13 +16,13 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/vanterra/mist/internal/protocol/crypt"
-	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/identity/enrollment"
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
-// databaseFormat is stored as the sequence number of the bucket of members. Format 2 adds the marker.
-const databaseFormat = 2
+// databaseFormat is stored as the sequence number of the bucket of members. Format 2 adds the marker, and format 3 the
+// cancellations and the baseline.
+const databaseFormat = 3
 
 var (
 	errDamagedDatabase = errors.New("the file is damaged; move it away, put the newest backup in its place if there is one, and run `mist issuer recover`")
@@ -29,8 +30,9 @@ var (
 	// noRosterEntry is the value of a member who was recorded without a roster key.
 	noRosterEntry = []byte{0}
 
-	invitationsBucket = []byte("invitations")
-	metadataBucket    = []byte("metadata")
+	invitationsBucket   = []byte("invitations")
+	cancellationsBucket = []byte("cancellations")
+	metadataBucket      = []byte("metadata")
 	// The keys of transaction.metadata: the file ID of the marker, and the date of the last loss of transactions.
 	markerKey, recoveryDateKey = []byte("marker"), []byte("recovery date")
 )
@@ -46,8 +48,8 @@ type transaction struct {
 	// members maps hashMember to a roster entry or noRosterEntry.
 	members  checksumBucket
 	metadata *bbolt.Bucket
-	// hasCheckpoint is set once the transaction has extended the history.
-	hasCheckpoint bool
+	// cancellations maps enrollment.Secret.GetID to an expiry, followed by a rowState unless that is rowPending.
+	cancellations *bbolt.Bucket
 }
 
 // runTransaction returns nil once the changes of operation are durable.
@@ -62,7 +64,7 @@ func (d Database) runTransaction(operation func(*transaction) error) error {
 	})
 }
 
-// commitUnchecked is runTransaction without checkPages and verifyChecksum, whose time grows with the file. A server uses it after Prepare.
+// commitUnchecked is runTransaction without checkSize and verifyChecksum, whose time grows with the file. A server uses it after Prepare.
 func (d Database) commitUnchecked(operation func(*transaction) error) error {
 	return d.lockUnchecked(0, func(file *bbolt.DB) error { return d.commitTransaction(file, operation) })
 }
@@ -122,7 +124,7 @@ func (d Database) Recover(isNewest bool, now time.Time) (deletedCount int, err e
 				return errors.Join(err, t.metadata.Delete(markerKey))
 			}
 			deletedCount = t.invitations.Stats().KeyN
-			return errors.Join(t.restartHistory(now), t.metadata.Delete(markerKey),
+			return errors.Join(t.metadata.Delete(outdatedKey), t.metadata.Delete(baselineKey), t.metadata.Delete(markerKey),
 				t.metadata.Put(recoveryDateKey, []byte(now.UTC().Format(time.DateOnly))), underlying.DeleteBucket(invitationsBucket))
 		}); err != nil {
 			return err
@@ -187,8 +189,32 @@ func openFile(path string, flags int, mode os.FileMode) (*os.File, error) {
 	return file, nil
 }
 
+// checkSize refuses a file that is shorter than its pages claim. It accepts a missing or empty one, which bbolt initializes.
+func (d Database) checkSize() error {
+	if information, err := os.Stat(string(d)); err != nil || information.Size() == 0 {
+		return nil //nolint:nilerr // Opening the database reports the error.
+	}
+	return d.useFile(0, &bbolt.Options{ReadOnly: true}, func(file *bbolt.DB, underlying *os.File) error {
+		return file.View(func(t *bbolt.Tx) error {
+			information, err := underlying.Stat() // A transaction may have extended the file before the lock was granted.
+			if err != nil {
+				return err
+			}
+			size := t.Size()
+			if size <= information.Size() {
+				statistics := t.Cursor().Bucket().Stats()
+				size = int64(statistics.BranchAlloc + statistics.LeafAlloc)
+			}
+			if size > information.Size() {
+				return fmt.Errorf("%w (it has %d of %d bytes)", errDamagedDatabase, information.Size(), size)
+			}
+			return nil
+		})
+	})
+}
+
 func (d Database) lockFile(creationFlag int, use func(*bbolt.DB) error) error {
-	if err := d.checkPages(); err != nil {
+	if err := d.checkSize(); err != nil {
 		return fmt.Errorf("database %s: %w", d, err)
 	}
 	return d.lockUnchecked(creationFlag, use)
@@ -214,13 +240,34 @@ func openBuckets(underlying *bbolt.Tx) (*transaction, error) {
 	invitations, invitationsErr := underlying.CreateBucketIfNotExists(invitationsBucket)
 	members, membersErr := underlying.CreateBucketIfNotExists([]byte("members"))
 	metadata, metadataErr := underlying.CreateBucketIfNotExists(metadataBucket)
-	if err := errors.Join(invitationsErr, membersErr, metadataErr); err != nil {
+	cancellations, cancellationsErr := underlying.CreateBucketIfNotExists(cancellationsBucket)
+	if err := errors.Join(invitationsErr, membersErr, metadataErr, cancellationsErr); err != nil {
 		return nil, err
 	}
+	t := &transaction{underlying.ID(), checksumBucket{Bucket: invitations}, checksumBucket{Bucket: members}, metadata, cancellations}
 	if format := members.Sequence(); format > databaseFormat {
 		return nil, fmt.Errorf("format %d is newer than this program's, %d", format, databaseFormat)
+	} else if format != 0 && format < databaseFormat {
+		if err := t.convertFromFormat2(); err != nil {
+			return nil, err
+		}
 	}
-	return &transaction{id: underlying.ID(), invitations: checksumBucket{Bucket: invitations}, members: checksumBucket{Bucket: members}, metadata: metadata}, members.SetSequence(databaseFormat)
+	return t, members.SetSequence(databaseFormat)
+}
+
+func decodeNumbers(encoded []byte) (numbers []uint64) {
+	for ; len(encoded) >= 8; encoded = encoded[8:] {
+		numbers = append(numbers, binary.BigEndian.Uint64(encoded))
+	}
+	return numbers
+}
+
+func (t *transaction) putNumbers(key []byte, numbers ...uint64) error {
+	var encoded []byte
+	for _, number := range numbers {
+		encoded = binary.BigEndian.AppendUint64(encoded, number)
+	}
+	return t.metadata.Put(key, encoded)
 }
 
 // ReadRoster returns the encrypted roster entries, and the date of the last recovery that may have lost some, or "".
@@ -235,27 +282,6 @@ func (d Database) ReadRoster() (entries [][]byte, recoveryDate string, err error
 		})
 	})
 	return entries, recoveryDate, err
-}
-
-// CancelInvitations deletes the invitations of codes, or none if one is unknown or already redeemed.
-func (d Database) CancelInvitations(codes []enrollment.Code) error {
-	return d.runTransaction(func(t *transaction) error {
-		for _, code := range codes {
-			if record, _ := t.getInvitation(&code.Secret); record == nil {
-				return fmt.Errorf("code %s is unknown, expired or already canceled", code.Format())
-			} else if record.ID != (identity.ID{}) {
-				return fmt.Errorf("code %s was already redeemed by %s; revoke that address", code.Format(), record.ID)
-			}
-		}
-		for _, code := range codes {
-			id := code.Secret.GetID()
-			if err := t.invitations.Delete(id[:]); err != nil {
-				return err
-			}
-		}
-		earlier := t.readHistory()
-		return errors.Join(t.putNumbers(unconfirmedCancellationKey, earlier.getNextSequence()), t.appendCheckpoint())
-	})
 }
 
 // getInvitation returns nil for an unknown secret.

@@ -33,6 +33,13 @@ type expiryCheck struct {
 
 func (c *expiryCheck) isDue() bool { return len(c.times) > 0 && !c.agreedTime.IsZero() }
 
+func (t *transaction) readExpiryCheck() expiryCheck {
+	return expiryCheck{
+		times: t.readUncheckedExpiries(), corrections: decodeNumbers(t.metadata.Get(correctedExpiriesKey)),
+		reversibleCorrections: decodeNumbers(t.metadata.Get(reversibleCorrectionsKey)),
+	}
+}
+
 func (t *transaction) readUncheckedExpiries() []uint64 {
 	return decodeNumbers(t.metadata.Get(uncheckedExpiriesKey))
 }

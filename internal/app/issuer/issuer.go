@@ -12,6 +12,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/bbolt"
+
 	"github.com/vanterra/mist/internal/config/servicefile"
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/identity"
@@ -57,7 +59,7 @@ func (i *Issuer) CreateInvitations(records []enrollment.Record, now, expiry time
 		indexByID[string(id[:])] = index
 	}
 	return codes, i.database.runTransaction(func(t *transaction) error {
-		if err := errors.Join(t.deleteExpiredInvitations(t.limitToConfirmedTime(now)), t.recordInvitationChannel(i.getChannelID())); err != nil {
+		if err := errors.Join(deleteExpired(&t.invitations, t.limitToConfirmedTime(now)), deleteExpired(t.cancellations, t.limitToConfirmedTime(now))); err != nil {
 			return err
 		}
 		// bbolt splits pages only at the commit, so keys in random order would take quadratic time.
@@ -71,23 +73,29 @@ func (i *Issuer) CreateInvitations(records []enrollment.Record, now, expiry time
 	})
 }
 
-func (t *transaction) deleteExpiredInvitations(now time.Time) error {
+// expiringBucket is a bucket whose values start with an expiry.
+type expiringBucket interface {
+	Cursor() *bbolt.Cursor
+	Delete(key []byte) error
+}
+
+func deleteExpired(bucket expiringBucket, now time.Time) error {
 	var expiredIDs [][]byte
-	cursor := t.invitations.Cursor()
+	cursor := bucket.Cursor()
 	for id, invitation := cursor.First(); id != nil; id, invitation = cursor.Next() {
 		if hasExpired(invitation, now) {
 			expiredIDs = append(expiredIDs, id)
 		}
 	}
 	for _, id := range expiredIDs {
-		if err := t.invitations.Delete(id); err != nil {
+		if err := bucket.Delete(id); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// decideRequest returns a reply that may be sent once t has committed.
+// decideRequest returns a reply that may be sent once t has committed. A redemption must have its row committed first.
 func (i *Issuer) decideRequest(t *transaction, request *enrollment.Request, now time.Time) (reply enrollment.Reply, err error) {
 	var record *enrollment.Record
 	if request.IsRenewal {
@@ -107,21 +115,36 @@ func (i *Issuer) decideRequest(t *transaction, request *enrollment.Request, now 
 	return enrollment.Reply{IsGranted: signingErr == nil, Certificate: certificate}, nil
 }
 
-// redeemInvitation returns nil for a refusal. The identity that redeemed a code may repeat that, because a
-// reply can be lost.
-func (i *Issuer) redeemInvitation(t *transaction, request *enrollment.Request, now time.Time) (record *enrollment.Record, err error) {
+// findInvitation is the database's check of a redemption, and returns a nil record for a refusal. The identity that redeemed a code may
+// repeat that, because a reply can be lost.
+func (i *Issuer) findInvitation(t *transaction, request *enrollment.Request, now time.Time) (secret enrollment.Secret, record *enrollment.Record, expiry []byte) {
 	secret, isAuthentic := request.Secret.Open(i.keys.Exchange, request.NewMember)
-	stored, expiry := t.getInvitation(&secret)
+	record, expiry = t.getInvitation(&secret)
 	// The zero identity marks an unused code, and is a point of low order for which anyone can sign.
-	isValid := isAuthentic && stored != nil && !hasExpired(expiry, now) && request.NewMember != identity.ID{}
-	if isValid && cmp.Or(stored.ID, request.NewMember) == request.NewMember {
-		if stored.ID != request.NewMember {
-			err = t.appendCheckpoint()
-		}
-		stored.ID = request.NewMember
-		record, err = stored, errors.Join(err, t.putInvitation(&secret, expiry, stored))
+	isValid := isAuthentic && record != nil && !hasExpired(expiry, now) && request.NewMember != identity.ID{}
+	if !isValid || cmp.Or(record.ID, request.NewMember) != request.NewMember {
+		return secret, nil, nil
 	}
-	return record, err
+	return secret, record, expiry
+}
+
+// proposeRedemption returns nil for a refusal, and changes nothing.
+func (i *Issuer) proposeRedemption(t *transaction, request *enrollment.Request, now time.Time) *proposal {
+	secret, record, expiry := i.findInvitation(t, request, now)
+	if record == nil {
+		return nil
+	}
+	return i.proposeRow(secret.GetID(), request.NewMember, expiry, now)
+}
+
+// redeemInvitation returns nil for a refusal.
+func (i *Issuer) redeemInvitation(t *transaction, request *enrollment.Request, now time.Time) (*enrollment.Record, error) {
+	secret, record, expiry := i.findInvitation(t, request, now)
+	if record == nil {
+		return nil, nil
+	}
+	record.ID = request.NewMember
+	return record, t.putInvitation(&secret, expiry, record)
 }
 
 // checkRenewal returns nil for a refusal. It repeats the lighthouse's checks other than revocation, so that

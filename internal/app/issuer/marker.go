@@ -55,8 +55,8 @@ func (m marker) readFileID() ([]byte, error) {
 
 // verifyTransactionID returns the markers, unless one or a lighthouse shows that the database that t has opened lacks transactions.
 func (d Database) verifyTransactionID(t *transaction) ([]marker, error) {
-	if t.metadata.Get(missingCheckpointKey) != nil {
-		return nil, errMissingCheckpoint
+	if t.metadata.Get(outdatedKey) != nil {
+		return nil, errRefutedDatabase
 	}
 	markers, err := d.listMarkers()
 	for _, m := range markers {

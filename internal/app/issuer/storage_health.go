@@ -33,12 +33,12 @@ func (h *storageHealth) hasError(now time.Time) bool {
 	return h.isFailing || now.Before(h.batchErrorExpiry)
 }
 
-// refreshStorage is witnesses.refreshHistory that always runs a transaction after a failed one. Only the goroutine of Serve
+// refreshStorage is refreshState that always runs a transaction after a failed one. Only the goroutine of Serve
 // may call it, since that alone writes isFailing.
 func (s *Server) refreshStorage() (err error) {
 	if s.storage.isFailing {
-		err = s.witnesses.runTransaction(func(*transaction) error { return nil })
-	} else if err = s.witnesses.refreshHistory(); err != nil {
+		err = s.runTransaction(func(*transaction) error { return nil })
+	} else if err = s.refreshState(); err != nil {
 		s.logger.Error("a transaction failed", "error", err)
 	}
 	s.storage.mutex.Lock()

@@ -15,8 +15,8 @@ import (
 func runServiceTransaction(t *testing.T, i *Issuer, serviceTime, lighthouseTime time.Time) {
 	server := NewServer(i, slog.New(slog.DiscardHandler))
 	server.readClock = func() time.Time { return serviceTime }
-	require.NoError(t, server.witnesses.refreshHistory())
-	server.ExchangeCheckpoint(enrollment.Checkpoint{}, enrollment.Witness{}, lighthouseTime)
+	require.NoError(t, server.refreshState())
+	server.HandlePing(lighthouseTime)
 	require.NoError(t, server.answerBatch(nil, nil))
 }
 
@@ -51,7 +51,7 @@ func TestPingConfirmsTheExpiryOfACode(t *testing.T) {
 	defer s.stopServer()
 	for deadline, isStored := time.Now().Add(time.Minute), true; isStored; time.Sleep(100 * time.Millisecond) {
 		require.True(t, time.Now().Before(deadline), "the expired code was not deleted")
-		s.sendPing(enrollment.Checkpoint{})
+		s.sendPing()
 		inviteAlice(t, i, time.Now())
 		require.NoError(t, i.database.runTransaction(func(transaction *transaction) error {
 			record, _ := transaction.getInvitation(&expired.Secret)
@@ -72,13 +72,13 @@ func TestIdleServiceCorrectsOnlyTheExpiriesFromAClockAhead(t *testing.T) {
 	i, now := newIssuer(t), testTime.AddDate(0, -1, 0)
 	server := NewServer(i, slog.New(slog.DiscardHandler))
 	server.readClock = func() time.Time { return now }
-	require.NoError(t, server.witnesses.refreshHistory())
-	server.ExchangeCheckpoint(enrollment.Checkpoint{}, enrollment.Witness{}, now) // This time is outdated when the codes are created.
+	require.NoError(t, server.refreshState())
+	server.HandlePing(now) // This time is outdated when the codes are created.
 	codes := []enrollment.Code{inviteAlice(t, i, testTime), inviteAlice(t, i, testTime.AddDate(1, 0, 0))}
-	require.NoError(t, server.witnesses.refreshHistory())
+	require.NoError(t, server.refreshState())
 	for _, now = range []time.Time{testTime.AddDate(-1, 0, 0), testTime} {
-		server.ExchangeCheckpoint(enrollment.Checkpoint{}, enrollment.Witness{}, testTime)
-		require.NoError(t, server.witnesses.refreshHistory())
+		server.HandlePing(testTime)
+		require.NoError(t, server.refreshState())
 	}
 	for _, code := range codes {
 		require.False(t, redeemCode(t, i, code, alice, testTime.AddDate(0, 1, 0)).IsGranted)
@@ -102,11 +102,11 @@ func TestCorrectionIsFinalIfTheClockReachesTheCreationTimeWithoutAStep(t *testin
 	require.NoError(t, err)
 	server := NewServer(i, slog.New(slog.DiscardHandler))
 	server.readClock = func() time.Time { return now }
-	server.witnesses.readUptime = func() (uint64, time.Duration) { return 1, now.Sub(testTime) }
-	require.NoError(t, server.witnesses.refreshHistory())
+	server.clocks.readUptime = func() (uint64, time.Duration) { return 1, now.Sub(testTime) }
+	require.NoError(t, server.refreshState())
 	for ; now.Before(creationTime.Add(time.Hour)); now = now.Add(10 * time.Minute) {
-		server.ExchangeCheckpoint(enrollment.Checkpoint{}, enrollment.Witness{}, now)
-		require.NoError(t, server.witnesses.refreshHistory())
+		server.HandlePing(now)
+		require.NoError(t, server.refreshState())
 	}
 	require.False(t, redeemCode(t, i, codes[0], alice, testTime.Add(25*time.Hour)).IsGranted)
 	require.True(t, redeemCode(t, i, codes[0], alice, testTime.Add(23*time.Hour)).IsGranted)
@@ -135,10 +135,10 @@ func isCorrectionReverted(t *testing.T, bootID uint64, uptime time.Duration) boo
 	}{{1, 0, -3 * time.Hour}, {1, 2 * time.Hour, -time.Hour}, {bootID, uptime, 2 * time.Hour}} {
 		server := NewServer(i, slog.New(slog.DiscardHandler))
 		server.readClock = func() time.Time { return testTime.Add(run.offset) }
-		server.witnesses.readUptime = func() (uint64, time.Duration) { return run.bootID, run.uptime }
-		require.NoError(t, server.witnesses.refreshHistory())
-		server.ExchangeCheckpoint(enrollment.Checkpoint{}, enrollment.Witness{}, server.readClock())
-		require.NoError(t, server.witnesses.refreshHistory())
+		server.clocks.readUptime = func() (uint64, time.Duration) { return run.bootID, run.uptime }
+		require.NoError(t, server.refreshState())
+		server.HandlePing(server.readClock())
+		require.NoError(t, server.refreshState())
 	}
 	return redeemCode(t, i, codes[0], alice, testTime.Add(23*time.Hour)).IsGranted
 }

@@ -36,7 +36,7 @@ const (
 	CauseWrongClock = "wrong_clock"
 	// CauseStorageError is that of an issuer which cannot use its database.
 	CauseStorageError = "storage_error"
-	// CauseNoQuorum is that of an issuer which too few lighthouses ping, or have pinged since its start.
+	// CauseNoQuorum is that of an issuer which the leader of some lighthouse group does not reach.
 	CauseNoQuorum  = "no_quorum"
 	CauseRefused   = "refused"
 	CauseForbidden = "forbidden_peer"

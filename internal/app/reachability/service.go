@@ -24,12 +24,8 @@ const (
 // ping is the request of a lighthouse (crypt.Uplink) and the reply of a service (crypt.Downlink).
 type ping struct {
 	nonce uint64
-	// unixTime is the sender's clock. It is zero in the request of an earlier release.
+	// unixTime is the sender's clock.
 	unixTime int64
-	// checkpoint is optional, and zero unless the service is the issuer.
-	checkpoint enrollment.Checkpoint
-	// witness is optional, and zero except in a request to the issuer.
-	witness enrollment.Witness
 	// faults is optional, and zero except in a reply of the issuer.
 	faults enrollment.IssuerFaults
 }
@@ -40,11 +36,11 @@ func (p *ping) transcode(c *codec.Codec) {
 }
 
 func (p *ping) sealDatagram(key *crypt.LayerKey, direction crypt.Direction) []byte {
-	options := p.witness.AppendOption(p.checkpoint.AppendOption(nil))
+	var options []byte
 	if p.faults.HasStorageError {
 		options = codec.AppendOption(options, storageErrorOptionType, nil)
 	}
-	if p.faults.IsAwaitingQuorum {
+	if p.faults.LacksLeader {
 		options = codec.AppendOption(options, noQuorumOptionType, nil)
 	}
 	return key.Seal([]byte{pingMarker}, direction, codec.Append(options, p.transcode))
@@ -55,8 +51,7 @@ func (p *ping) openDatagram(datagram []byte, key *crypt.LayerKey, direction cryp
 		return false
 	}
 	plaintext, isAuthentic := key.Open(nil, direction, datagram[1:])
-	p.checkpoint, p.witness = enrollment.FindCheckpoint(plaintext), enrollment.FindWitness(plaintext)
-	p.faults = enrollment.IssuerFaults{HasStorageError: codec.HasOption(plaintext, storageErrorOptionType), IsAwaitingQuorum: codec.HasOption(plaintext, noQuorumOptionType)}
+	p.faults = enrollment.IssuerFaults{HasStorageError: codec.HasOption(plaintext, storageErrorOptionType), LacksLeader: codec.HasOption(plaintext, noQuorumOptionType)}
 	return isAuthentic && codec.Parse(codec.SkipOptions(plaintext), p.transcode)
 }
 
@@ -66,31 +61,21 @@ func derivePingKey(channelKey crypt.LayerKey) *crypt.LayerKey {
 
 // NewServiceEndpoint checks that the issuer or a push gateway runs, has channelKey, and agrees with readClock.
 func NewServiceEndpoint(kind string, source netip.Addr, address netip.AddrPort, channelKey crypt.LayerKey, readClock func() time.Time) Endpoint {
-	return newPingEndpoint(kind, source, address, channelKey, readClock, enrollment.Checkpoint{}, enrollment.Witness{}, func(enrollment.Checkpoint) {})
-}
-
-// NewIssuerEndpoint is NewServiceEndpoint that presents held as witness, and passes the reply's checkpoint to recordCheckpoint.
-func NewIssuerEndpoint(source netip.Addr, address netip.AddrPort, channelKey crypt.LayerKey, readClock func() time.Time, held enrollment.Checkpoint, witness enrollment.Witness, recordCheckpoint func(enrollment.Checkpoint)) Endpoint {
-	return newPingEndpoint(KindIssuer, source, address, channelKey, readClock, held, witness, recordCheckpoint)
-}
-
-func newPingEndpoint(kind string, source netip.Addr, address netip.AddrPort, channelKey crypt.LayerKey, readClock func() time.Time, held enrollment.Checkpoint, witness enrollment.Witness, recordCheckpoint func(enrollment.Checkpoint)) Endpoint {
 	return Endpoint{kind, address.String(), func(ctx context.Context) (cause, detail string) {
-		request, reply, key := ping{nonce: crypt.NewRandom().Uint64(), unixTime: readClock().Unix(), checkpoint: held, witness: witness}, ping{}, derivePingKey(channelKey)
+		request, reply, key := ping{nonce: crypt.NewRandom().Uint64(), unixTime: readClock().Unix()}, ping{}, derivePingKey(channelKey)
 		if exchangeDatagrams(ctx, source, address, request.sealDatagram(key, crypt.Uplink), func(datagram []byte) bool {
 			return reply.openDatagram(datagram, key, crypt.Downlink) && reply.nonce == request.nonce
 		}) != nil {
 			return CauseNoAnswer, "it is down or unreachable, or lacks the file of the newest publication"
 		}
-		recordCheckpoint(reply.checkpoint)
 		if reply.faults.HasStorageError {
 			return CauseStorageError, "it cannot write its database; see its log"
 		}
 		if offset := time.Unix(reply.unixTime, 0).Sub(readClock()); offset.Abs() > timing.MaxServiceClockSkew {
 			return CauseWrongClock, fmt.Sprintf("its clock differs from this router's by %s", offset.Round(time.Second))
 		}
-		if reply.faults.IsAwaitingQuorum {
-			return CauseNoQuorum, "it redeems no code, because too few lighthouses that store its checkpoints reach it; its log has the cause"
+		if reply.faults.LacksLeader {
+			return CauseNoQuorum, "a lighthouse group has no leader that reaches it, so that group's codes cannot be redeemed or canceled"
 		}
 		return "", ""
 	}}
@@ -99,21 +84,19 @@ func newPingEndpoint(kind string, source netip.Addr, address netip.AddrPort, cha
 // pingResponder is a service's socket that answers pings by itself.
 type pingResponder struct {
 	net.PacketConn
-	key                *crypt.LayerKey
-	readClock          func() time.Time
-	exchangeCheckpoint func(held enrollment.Checkpoint, witness enrollment.Witness, lighthouseTime time.Time) (latest enrollment.Checkpoint, faults enrollment.IssuerFaults)
+	key        *crypt.LayerKey
+	readClock  func() time.Time
+	handlePing func(lighthouseTime time.Time) enrollment.IssuerFaults
 }
 
 // AnswerPings returns socket with a ReadFrom that answers the checks of lighthouses, and returns all other datagrams.
 func AnswerPings(socket net.PacketConn, channelKey crypt.LayerKey, readClock func() time.Time) net.PacketConn {
-	return AnswerIssuerPings(socket, channelKey, readClock, func(enrollment.Checkpoint, enrollment.Witness, time.Time) (enrollment.Checkpoint, enrollment.IssuerFaults) {
-		return enrollment.Checkpoint{}, enrollment.IssuerFaults{}
-	})
+	return AnswerIssuerPings(socket, channelKey, readClock, func(time.Time) enrollment.IssuerFaults { return enrollment.IssuerFaults{} })
 }
 
-// AnswerIssuerPings is AnswerPings that maps the checkpoint and time of each ping to the checkpoint of its reply.
-func AnswerIssuerPings(socket net.PacketConn, channelKey crypt.LayerKey, readClock func() time.Time, exchangeCheckpoint func(held enrollment.Checkpoint, witness enrollment.Witness, lighthouseTime time.Time) (latest enrollment.Checkpoint, faults enrollment.IssuerFaults)) net.PacketConn {
-	return &pingResponder{socket, derivePingKey(channelKey), readClock, exchangeCheckpoint}
+// AnswerIssuerPings is AnswerPings that maps the time of each ping to the faults in its reply.
+func AnswerIssuerPings(socket net.PacketConn, channelKey crypt.LayerKey, readClock func() time.Time, handlePing func(lighthouseTime time.Time) enrollment.IssuerFaults) net.PacketConn {
+	return &pingResponder{socket, derivePingKey(channelKey), readClock, handlePing}
 }
 
 func (r *pingResponder) ReadFrom(buffer []byte) (int, net.Addr, error) {
@@ -123,8 +106,7 @@ func (r *pingResponder) ReadFrom(buffer []byte) (int, net.Addr, error) {
 		if err != nil || !request.openDatagram(buffer[:size], r.key, crypt.Uplink) {
 			return size, source, err
 		}
-		reply := ping{nonce: request.nonce, unixTime: r.readClock().Unix()}
-		reply.checkpoint, reply.faults = r.exchangeCheckpoint(request.checkpoint, request.witness, time.Unix(request.unixTime, 0))
+		reply := ping{nonce: request.nonce, unixTime: r.readClock().Unix(), faults: r.handlePing(time.Unix(request.unixTime, 0))}
 		_, _ = r.WriteTo(reply.sealDatagram(r.key, crypt.Downlink), source) // The lighthouse retransmits.
 	}
 }

@@ -30,6 +30,8 @@ type IssuerSender func(issuer netip.AddrPort, datagram []byte) bool
 type issuerChannel struct {
 	send      IssuerSender
 	returnKey crypt.LayerKey
+	// pollTime is when a leader next polls the issuer.
+	pollTime clock.Time
 }
 
 // returnRoute is the plaintext of an enrollment.ReturnHandle.
@@ -119,8 +121,11 @@ func (l *Lighthouse) forwardEnrollment(route *returnRoute, request *enrollment.R
 	}
 }
 
-// HandleIssuerDatagram passes the issuer's reply to the phone. It does not retain sealed.
+// HandleIssuerDatagram passes the issuer's reply to the phone, or its code rows to the registry. It does not retain sealed.
 func (l *Lighthouse) HandleIssuerDatagram(now clock.Time, sealed []byte) {
+	if l.handleCodeRows(sealed) {
+		return
+	}
 	var datagram enrollment.Datagram
 	var reply enrollment.Reply
 	if l.view.Issuer == nil || !datagram.Open(l.buffers.opened[:0], sealed, l.view.Issuer.ChannelKey, crypt.Downlink) || !reply.Parse(datagram.Message) {

@@ -35,7 +35,9 @@ func newEnrollmentFixture(t *testing.T, isRenewal bool) *enrollmentFixture {
 	f.request = enrollment.Request{IsRenewal: isRenewal, Certificate: f.phone.registration.Certificate, NewMember: f.phone.privateKey.GetID()}
 	f.drawTicket()
 	f.SetIssuerSender(func(_ netip.AddrPort, datagram []byte) bool {
-		f.forwarded = append(f.forwarded, slices.Clone(datagram))
+		if !new(enrollment.RowMessage).Open(datagram, channelKey, crypt.Uplink) {
+			f.forwarded = append(f.forwarded, slices.Clone(datagram))
+		}
 		return true
 	})
 	return f
@@ -144,9 +146,9 @@ func TestReplyFromAWrongClockReachesNoPhone(t *testing.T) {
 	f.sendRequest()
 	var datagram enrollment.Datagram
 	require.True(t, datagram.Open(nil, f.forwarded[0], channelKey, crypt.Uplink))
-	reply, checkpoint := enrollment.Reply{IsGranted: true, Certificate: f.request.Certificate}, enrollment.Checkpoint{1}
+	reply := enrollment.Reply{IsGranted: true, Certificate: f.request.Certificate}
 	for offset, expectedCount := range map[time.Duration]int{timing.RevocationMargin: 0, -timing.RevocationMargin: 0, time.Hour: 1} {
-		datagram.Message = reply.Append(enrollment.AppendIssueTime(checkpoint.AppendOption(nil), f.ReadWallClock().Add(offset)))
+		datagram.Message = reply.Append(enrollment.AppendIssueTime(nil, f.ReadWallClock().Add(offset)))
 		f.HandleIssuerDatagram(f.now, datagram.Seal(nil, channelKey, crypt.Downlink))
 		require.Len(t, f.network.TakeSent(), expectedCount, "offset %s", offset)
 	}

@@ -125,7 +125,7 @@ func (l *Lighthouse) Advance(now clock.Time) (clock.Time, error) {
 	l.calls.RunTimers(now)
 	next, err := l.replica.Advance(now)
 	l.redeliver(now)
-	next = min(next, l.calls.Advance(now), l.pushes.Advance(now), l.advanceStandbyRequests(now), l.repeatDisplacementNotices(now))
+	next = min(next, l.calls.Advance(now), l.pushes.Advance(now), l.advanceStandbyRequests(now), l.repeatDisplacementNotices(now), l.advanceCodeRows(now))
 	l.buffers = buffers{}
 	l.downlink.Erase()
 	ready, readinessTime := l.readiness.Check(now, l.Network, l.view)

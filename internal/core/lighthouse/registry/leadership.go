@@ -8,6 +8,7 @@ import (
 	"github.com/vanterra/mist/internal/core/metrics"
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
@@ -29,6 +30,7 @@ type leadership struct {
 	handover  *handover
 	snapshots *snapshotSender
 	mover     *mover
+	codes     *codeRegistrar
 
 	// isCurrent is set once an entry of this term is applied, and with it all earlier ones.
 	isCurrent bool
@@ -50,6 +52,7 @@ func newLeadership(now clock.Time, r *Replica) *leadership {
 		handover:      newHandover(r.consensus, r.scheduler, r.demotion),
 		snapshots:     &snapshotSender{group: r.group, store: r.store, scheduler: r.scheduler, consensus: r.consensus},
 		mover:         mover,
+		codes:         &codeRegistrar{table: r.store.table, mover: mover, pending: map[identity.ID]struct{}{}},
 		heartbeatTime: now.Add(timing.ReplicationRetryInterval),
 	}
 }
@@ -92,6 +95,7 @@ func (l *leadership) noteAppliedEntry(now clock.Time, entry *raftpb.Entry, ownBo
 	if batch := l.registrar.commitBatch(now, entry.GetIndex(), ownBounds); batch != nil {
 		l.recorder.commitBatch(batch)
 	}
+	l.codes.noteAppliedRows(getEntryRows(entry))
 	if hasSlotChanged := l.mover.noteAppliedRows(getEntryRows(entry)); hasSlotChanged {
 		l.registrar.dropMovedRequests(now)
 	}

@@ -48,7 +48,7 @@ type moveMessage struct {
 	LossAge time.Duration
 }
 
-// moveEntry is a Raft entry that awaits its proposal: imported rows and inboxes, and then a record for each of slots.
+// moveEntry is a Raft entry that awaits its proposal: code rows or imported rows and inboxes, and then a record for each of slots.
 type moveEntry struct {
 	rows, inboxes []byte
 	slots         []int

@@ -131,7 +131,7 @@ func (m *mover) sendChunk(now clock.Time, export *slotExport, header chunkHeader
 	if export.inboxes == nil {
 		indexes := export.indexes[int(header.ChunkIndex)*chunkRowCount:]
 		return m.sendMessage(now, message, func(buffer []byte) []byte {
-			return m.table.appendBindings(buffer, indexes[:min(len(indexes), chunkRowCount)], &export.slots)
+			return m.table.appendSlotMembers(buffer, indexes[:min(len(indexes), chunkRowCount)], &export.slots)
 		})
 	}
 	message.Kind = moveInboxChunk
@@ -178,7 +178,7 @@ func (m *mover) extendExports(rows []byte) {
 	for changed := range iterateRows(rows) {
 		slot := changed.getID().GetSlot()
 		for _, export := range m.exports {
-			if export.slots.contains(slot) && changed.isBinding() {
+			if export.slots.contains(slot) && changed.belongsToSlot() {
 				_, index, _ := m.table.find(changed.getID()[:])
 				export.changed[index] = struct{}{}
 			}
@@ -186,12 +186,12 @@ func (m *mover) extendExports(rows []byte) {
 	}
 }
 
-// appendBindings appends the current rows at indexes that are bindings of slots.
-func (t *table) appendBindings(buffer []byte, indexes []rowIndex, slots *slotSet) []byte {
+// appendSlotMembers appends the current rows at indexes that belong to slots.
+func (t *table) appendSlotMembers(buffer []byte, indexes []rowIndex, slots *slotSet) []byte {
 	defer runtime.KeepAlive(t)
 	buffer = slices.Grow(buffer, len(indexes)*rowSize)
 	for _, index := range indexes {
-		if stored := t.getRow(index); stored.isBinding() && slots.contains(stored.getID().GetSlot()) {
+		if stored := t.getRow(index); stored.belongsToSlot() && slots.contains(stored.getID().GetSlot()) {
 			buffer = t.appendStoredRow(buffer, index)
 		}
 	}

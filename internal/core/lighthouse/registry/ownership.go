@@ -138,9 +138,9 @@ func (e *slotEraser) advance(now clock.Time, store *store, leaseStart clock.Time
 	if !e.isRunning || leaseStart <= e.chunkTime {
 		return clock.Never
 	}
-	e.nextRow = t.scanBindings(e.nextRow, func(index rowIndex, slot int) {
+	e.nextRow = t.scanSlotMembers(e.nextRow, func(index rowIndex, slot int) {
 		if t.getSlotRecord(slot).getState() == slotErased {
-			t.eraseBinding(index)
+			t.eraseRow(index)
 			store.hasChanged = true
 		}
 	})

@@ -16,18 +16,19 @@ import (
 // Replica is one member of a lighthouse group. It implements node.Core. It has no protocol state of its
 // own: it passes events to the state machines below, each of which uses only those that precede it.
 type Replica struct {
-	scheduler *scheduler
-	store     *store
-	usage     *usageLog
-	losses    *lossHorizon
-	ownership *ownership
-	eraser    slotEraser
-	group     *group
-	consensus *consensus
-	demotion  *demotion
-	rejoin    *rejoin
-	election  *election
-	lease     *lease
+	scheduler  *scheduler
+	store      *store
+	usage      *usageLog
+	losses     *lossHorizon
+	ownership  *ownership
+	eraser     slotEraser
+	codeEraser codeRowEraser
+	group      *group
+	consensus  *consensus
+	demotion   *demotion
+	rejoin     *rejoin
+	election   *election
+	lease      *lease
 	// leadership is nil unless Raft is in the leader state.
 	leadership *leadership
 
@@ -63,6 +64,7 @@ func New(environment node.Environment, view *topology.View, storage Storage) (*R
 		losses:             newLossHorizon(group),
 		ownership:          newOwnership(store, view),
 		eraser:             slotEraser{chunkTime: distantPast},
+		codeEraser:         codeRowEraser{scanTime: distantPast},
 		group:              group,
 		tombstoneScan:      tombstoneScan{chunkTime: distantPast, reportedVersions: map[rowIndex]uint64{}},
 		metrics:            newReplicaMetrics(environment.Metrics),
@@ -256,7 +258,7 @@ func (r *Replica) runSteps(now clock.Time) {
 		r.scheduler.hasWork = r.scheduler.hasWork || r.consensus.raft.HasReady()
 	}
 	if r.lease.isHeld(now) {
-		r.scheduler.requestAdvance(now, r.eraser.advance(now, r.store, r.lease.getStart()))
+		r.scheduler.requestAdvance(now, r.eraser.advance(now, r.store, r.lease.getStart()), r.codeEraser.advance(now, r.store, r.losses.readWallClock))
 	}
 	r.store.advanceCheckpoint(now)
 	r.scheduler.requestAdvance(now, r.store.erasureTime)

@@ -80,8 +80,10 @@ func (r *row) isSlotRow() bool { return string(r[2:versionOffset]) == slotRowSuf
 // getRecordedSlot returns the slot that a slot row describes.
 func (r *row) getRecordedSlot() int { return int(binary.BigEndian.Uint16(r[:]) % topology.SlotCount) }
 
-// isBinding is false for a slot row and for an erased row.
-func (r *row) isBinding() bool { return r.getVersion() != 0 && !r.isSlotRow() }
+// belongsToSlot is true for a binding and a code row, which move with their slot, and false for a slot row and an erased row.
+func (r *row) belongsToSlot() bool { return r.getVersion() != 0 && !r.isSlotRow() }
+
+func (r *row) isBinding() bool { return r.belongsToSlot() && !r.isCodeRow() }
 
 // indexSlotRow must be called after each change of a slot row.
 func (t *table) indexSlotRow(stored *row) {
@@ -99,24 +101,28 @@ func (t *table) getSlotRecord(slot int) slotRecord {
 	return t.slots[slot]
 }
 
-// scanBindings calls visit for the bindings among scanRowCount rows from first, and returns the next row.
-func (t *table) scanBindings(first int, visit func(index rowIndex, slot int)) int {
+// scanSlotMembers calls visit for the bindings and code rows among scanRowCount rows from first, and returns the next row.
+func (t *table) scanSlotMembers(first int, visit func(index rowIndex, slot int)) int {
 	defer runtime.KeepAlive(t)
 	end := min(first+scanRowCount, t.getRowCount())
 	for index := rowIndex(first); index < rowIndex(end); index++ {
-		if stored := t.getRow(index); stored.isBinding() {
+		if stored := t.getRow(index); stored.belongsToSlot() {
 			visit(index, stored.getID().GetSlot())
 		}
 	}
 	return end
 }
 
-// eraseBinding leaves a row of zeros, which no lookup matches.
-func (t *table) eraseBinding(index rowIndex) {
+// eraseRow leaves a row of zeros, which no lookup matches.
+func (t *table) eraseRow(index rowIndex) {
 	defer runtime.KeepAlive(t)
 	t.erasePushToken(index)
+	if t.getRow(index).isCodeRow() {
+		t.codeRowCount--
+	} else {
+		t.bindingCount--
+	}
 	clear(t.getRow(index)[:])
-	t.bindingCount--
 }
 
 // slotSet has one bit for each slot.

@@ -9,9 +9,13 @@
 //     channel key.
 //   - request, 316 bytes: 0, identity 32, ID 16, tag 4, the secret sealed to the issuer for that identity 58; or 1,
 //     certificate. Then zeros, signature 64.
-//   - reply: granted 1, certificate or zeros. A code is spent on disk first, and its identity may ask again.
+//   - reply: granted 1, certificate or zeros. A code is spent in its group's log and on disk first, and
+//     its identity may ask again.
 //   - datagram: version 1, Seal(return handle 116, unsigned request or reply) under the channel key of lighthouses and
 //     issuer
+//   - poll, from a leader: 0x11, Seal(one bit for each slot that its group serves)
+//   - code rows: 0x10, Seal(up to 25 of key 16, holder 16, tag 8, expiry day 4). The issuer proposes them, and the leader
+//     returns the committed row of each key. Both messages use keys that derive from the channel key.
 //   - ping: 0x80, Seal(nonce 8, Unix time 8) under a key that derives from the channel key. The issuer and the push
 //     gateways echo the nonce.
 //   - revocation list: Seal(version 1, count 4, sorted entries of hash 14 and last day 2, zeros to a multiple of 4,096

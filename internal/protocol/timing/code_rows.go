@@ -1,0 +1,19 @@
+package timing
+
+import "time"
+
+// The timers of the rows in which lighthouse groups record spent and canceled invitation codes.
+const (
+	// IssuerPollInterval separates a leader's polls of the issuer, each of which also makes the issuer retransmit its rows.
+	IssuerPollInterval = time.Second
+	// IssuerPollLifetime is how long the issuer sends rows to the source of a poll.
+	IssuerPollLifetime = 4 * IssuerPollInterval
+	// IssuerCoverageTimeout is how long a slot may lack a polling leader before the issuer reports that. It outlasts an election.
+	IssuerCoverageTimeout = 10 * time.Second
+	// CancellationTimeout bounds the time for which `mist issuer cancel` waits without any commit.
+	CancellationTimeout = 20 * time.Second
+	// CodeRowMargin is how long a row outlasts its code, so that clocks which are ahead by less erase no row of a valid code.
+	CodeRowMargin = 30 * 24 * time.Hour
+	// CodeRowScanInterval separates a replica's searches for expired rows.
+	CodeRowScanInterval = time.Hour
+)
