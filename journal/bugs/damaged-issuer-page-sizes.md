@@ -7,3 +7,5 @@
   With the same 500 trials, each command works or names the remedy.
 - **Cost.** Each command reads the whole file. A running issuer does not repeat the check.
 - **Test.** `TestDamagedSizeIsDetectedBeforeAnyWrite` in `internal/app/issuer`.
+
+[Code rows](../code-rows.md) have since replaced the mechanism that this entry describes.

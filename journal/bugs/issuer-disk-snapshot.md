@@ -67,3 +67,5 @@
   redeemed with the running group, which it does not without the change. In 24 simulated combinations of snapshot time and running groups, no restored issuer redeemed after an answered redemption.
   But `TestEitherGroupConfirmsRedemptionsAfterAnAddition` failed: after a swap without an overlap, the running issuer redeemed nothing. The change thus trades one outage for another.
   The package's other tests were unaffected, and `TestRestartedIssuerRedeemsWhileOneOfTwoGroupsIsDown` still failed. Real processes were not run.
+
+[Code rows](../code-rows.md) have since replaced the mechanism that this entry describes.

@@ -22,3 +22,5 @@ Real processes were not run, and the metadata and branch pages stayed uncovered.
 
 **Tests.** `TestStalePageDoesNotRestoreACode`, `TestDamagedRosterIsReportedAndRecoveryKeepsTheRest` and `TestTransactionOfAnEarlierReleaseIsNoDamage`
 in `internal/app/issuer`. `TestRunningIssuerRefusesASpentCodeOfAStalePage` is expected to fail.
+
+[Code rows](../code-rows.md) have since replaced the mechanism that this entry describes.
