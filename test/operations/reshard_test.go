@@ -34,7 +34,9 @@ func (n *network) replaceLighthouses(moveVersion uint64) {
 	}
 	n.submitUpdate(n.ListRouters(topology.Portal)[0])
 	require.Eventually(n.t, func() bool { return strings.Contains(n.getStatusOutput(), "Slots are moving") }, timeout, pollInterval)
-	require.Eventually(n.t, func() bool { return strings.Contains(n.getStatusOutput(), fmt.Sprintf("Set finished_move = %d ", moveVersion)) }, 3*time.Minute, time.Second)
+	require.Eventually(n.t, func() bool {
+		return strings.Contains(n.getStatusOutput(), fmt.Sprintf("Set finished_move = %d ", moveVersion))
+	}, 3*time.Minute, time.Second)
 
 	n.spec.Routers = slices.DeleteFunc(n.spec.Routers, func(router topologyfile.RouterSpec) bool { return router.Retiring })
 	require.NoError(n.t, tomlfile.Write(n.GetTopologyPath(), n.spec))

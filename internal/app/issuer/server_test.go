@@ -213,7 +213,7 @@ func TestRestoredDiskSnapshotAcceptsNoSpentOrCanceledCode(t *testing.T) {
 	require.True(t, s.isGranted(unused, bob))
 	require.NoError(t, cancelCodes(t, i, time.Minute, canceled))
 	require.ErrorContains(t, cancelCodes(t, i, time.Minute, otherSpent), "the lighthouses hold a redemption of "+otherSpent.Format())
-	require.EqualValues(t, 2, s.countRequests("conflict"))
+	require.Equal(t, 2, int(s.countRequests("conflict")))
 }
 
 func TestIssuerRefusesASpentCodeAfterItsGroupHasLostTheRow(t *testing.T) {

@@ -3,6 +3,7 @@ package registry
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -41,39 +42,45 @@ func (g *testGroup) commitCodeRow(codeRow enrollment.CodeRow) enrollment.CodeRow
 	return committed[0]
 }
 
+// codeRowProposer gives every member of both groups its own proposals, for a new key and for a random earlier one.
+type codeRowProposer struct {
+	model                  *inboxModel
+	keys                   []enrollment.RowKey
+	reported               map[enrollment.RowKey]enrollment.CodeRow
+	stepCount, reportCount int
+}
+
+func (p *codeRowProposer) proposeRows() {
+	p.stepCount++
+	for _, m := range slices.Concat(p.model.groups[0].members, p.model.groups[1].members) {
+		if !m.isRunning() {
+			continue
+		}
+		for _, committed := range m.TakeCommittedCodeRows() {
+			if _, isKnown := p.reported[committed.Key]; !isKnown {
+				p.reported[committed.Key] = committed
+			}
+			require.Equal(p.model.t, p.reported[committed.Key], committed)
+			p.reportCount++
+		}
+		newest := min(p.stepCount/4, len(p.keys)-1)
+		for _, index := range []int{newest, m.group.random.IntN(newest + 1)} {
+			codeRow := enrollment.CodeRow{Key: p.keys[index], ExpiryDay: 1 << 20}
+			m.group.random.Fill(codeRow.Holder[:])
+			m.submitCodeRow(codeRow)
+		}
+	}
+	p.model.groups[0].schedule(50*time.Millisecond, p.proposeRows)
+}
+
 func TestFirstReportedCodeRowIsFinalThroughMovesAndRandomFaults(t *testing.T) {
 	keys := listModelRowKeys(400)
 	for seed := range *modelSeedCount {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			model, reported := startInboxModel(t, seed, 2), map[enrollment.RowKey]enrollment.CodeRow{}
-			stepCount, reportCount := 0, 0
-			// Every member of both groups gets its own proposal for a new key, and for a random earlier one.
-			var proposeRows func()
-			proposeRows = func() {
-				stepCount++
-				for _, g := range model.groups {
-					for _, m := range g.members {
-						if !m.isRunning() {
-							continue
-						}
-						for _, committed := range m.TakeCommittedCodeRows() {
-							if _, isKnown := reported[committed.Key]; !isKnown {
-								reported[committed.Key] = committed
-							}
-							require.Equal(t, reported[committed.Key], committed)
-							reportCount++
-						}
-						newest := min(stepCount/4, len(keys)-1)
-						for _, index := range []int{newest, int(g.random.Uint64() % uint64(newest+1))} {
-							codeRow := enrollment.CodeRow{Key: keys[index], ExpiryDay: 1 << 20}
-							g.random.Fill(codeRow.Holder[:])
-							m.submitCodeRow(codeRow)
-						}
-					}
-				}
-				model.groups[0].schedule(50*time.Millisecond, proposeRows)
-			}
-			proposeRows()
+			model := startInboxModel(t, seed, 2)
+			proposer := &codeRowProposer{model: model, keys: keys, reported: map[enrollment.RowKey]enrollment.CodeRow{}}
+			proposer.proposeRows()
+			reported := proposer.reported
 			moveCount := 1 + int(seed%3)
 			for index := range moveCount {
 				model.runWithFaults(20 * time.Second)
@@ -83,7 +90,7 @@ func TestFirstReportedCodeRowIsFinalThroughMovesAndRandomFaults(t *testing.T) {
 			model.verifyRecords()
 			model.run(10 * time.Second)
 
-			require.Greater(t, reportCount, 2*len(reported))
+			require.Greater(t, proposer.reportCount, 2*len(reported))
 			require.NotEmpty(t, reported)
 			for index := range memberCount {
 				require.Zero(t, model.groups[(moveCount+1)%2].members[index].store.table.codeRowCount, "the source has kept a row")
