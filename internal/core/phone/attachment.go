@@ -203,6 +203,8 @@ func (v *visit) advance(now clock.Time) {
 		case now < a.timer:
 		case a.isEstablished && a.unansweredCount == 0:
 			v.startExchange(now, index)
+		case a.isEstablished && now < v.getQueueDrainTime(a):
+			a.timer = v.getQueueDrainTime(a)
 		case a.isEstablished:
 			v.sendKeepalive(now, index)
 		case a.isCookiePending:

@@ -69,6 +69,15 @@ func (v *visit) sendKeepalive(now clock.Time, index int) {
 	v.noteKeepalive(now, index)
 }
 
+// getQueueDrainTime returns until when the reply to the keepalives of a may wait behind other packets of a thin link. Further keepalives would
+// only lengthen that queue, and end in the replacement of a portal that works. The queue holds nothing for longer than a frame's lifetime.
+func (v *visit) getQueueDrainTime(a *attachment) clock.Time {
+	if !v.estimate.isThin() {
+		return 0
+	}
+	return min(v.getReceiveTime().Add(v.estimate.fullSizeRoundTrip), a.requestTime.Add(timing.MaxFrameLifetime))
+}
+
 // shouldKeepSilentPortal reports whether a new handshake would gain nothing. An overloaded portal drops
 // keepalives and defers handshakes, but still delivers. It therefore stays while the binding depends on it
 // alone, or while the other portal answers and the region has no third.

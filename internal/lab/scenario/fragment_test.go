@@ -36,6 +36,21 @@ func TestLargeDescriptionsConnectOverAThinLink(t *testing.T) {
 	}
 }
 
+// The replies to keepalives wait behind the fragments.
+func TestAnswerFillsAThinLinkAtAnyPhaseOfTheKeepalives(t *testing.T) {
+	for seed := range uint64(20) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			network, alice, bob := startSeededPair(t, seed)
+			network.Conditions.LinkDelay, alice.BitRate = 50*time.Millisecond, 10_000
+			network.Run(5*time.Minute + time.Duration(seed)*1300*time.Millisecond)
+			call := startCall(t, alice, bob, simnet.CallOptions{DescriptionSize: 5800, Timeout: 2 * time.Minute})
+			network.WaitUntil(isRinging(call))
+			require.NoError(t, call.Answer())
+			require.True(t, network.RunUntil(call.IsConnected, 15*time.Second))
+		})
+	}
+}
+
 func TestTypicalOfferRingsInOneRoundTrip(t *testing.T) {
 	network, alice, bob := startPair(t)
 	network.Delay(500*time.Millisecond, isPastPortal, simnet.IsSignaling)
