@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
@@ -10,16 +11,15 @@ import (
 	"github.com/vanterra/mist/internal/testutil/localphonetest"
 )
 
-// Close renews the tenure after an attempt that has timed out.
+// Close renews the tenure because no lighthouse gets its hang-up.
 func TestLoginRingsForAWaitingCallAfterACloseThatRenewedTheTenure(t *testing.T) {
 	t.Parallel()
 	f, ctx := startWakeFixture(t), localphonetest.NewContext(t)
-	// This attempt may ring until after the restart, so it must not occupy the only call of f.caller.
-	carol := localphonetest.LogIn(t, f.network, "Carol", client.Options{})
-	unanswered, err := f.callee.Dial(ctx, carol.GetAddress(), nil, client.DialOptions{Timeout: 500 * time.Millisecond})
-	require.NoError(t, err)
-	localphonetest.Receive(t, unanswered.Done())
+	connectCall(t, localphonetest.LogIn(t, f.network, "Carol", client.Options{}), f.callee, 10)
+	f.link.setFilter(dropHangups)
 	f.restartCallee(t)
+	require.Contains(t, readStateFile(t, f.callee), `"ends"`)
+	f.link.setFilter(func([]byte, netip.AddrPort) (time.Duration, bool) { return 0, true })
 	f.dialCallee(t)
 	time.Sleep(time.Second) // The attempt must precede the login.
 	require.NoError(t, f.callee.Login(ctx))

@@ -12,15 +12,18 @@ import (
 	"github.com/vanterra/mist/internal/testutil/localphonetest"
 )
 
+// dropHangups is a filterFunc.
+func dropHangups(packet []byte, _ netip.AddrPort) (time.Duration, bool) {
+	const minHangupSize, maxHangupSize = 284, 294
+	return 0, len(packet) < minHangupSize || len(packet) > maxHangupSize
+}
+
 func TestSuspendSucceedsWithinItsContextAfterAHangupWithoutAReceipt(t *testing.T) {
 	t.Parallel()
 	f := startWakeFixture(t)
 	subscription, _ := f.createSubscription(t)
 	outgoing, incoming := connectCall(t, f.caller, f.callee, 10)
-	const minHangupSize, maxHangupSize = 284, 294
-	f.link.setFilter(func(packet []byte, _ netip.AddrPort) (time.Duration, bool) {
-		return 0, len(packet) < minHangupSize || len(packet) > maxHangupSize
-	})
+	f.link.setFilter(dropHangups)
 	endedContext, cancel := context.WithCancel(t.Context())
 	cancel()
 	require.ErrorIs(t, incoming.HangUp(endedContext), context.Canceled)

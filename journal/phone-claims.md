@@ -56,7 +56,7 @@ when its caller vanished therefore gets that report at its next fetch or refresh
 - **Dropping the report of every crossed attempt** lost calls when the phone's own attempt failed, and again when the user called back later. It needs the own attempt's
   ringback while the other caller still transmits.
 - **Sending BUSY together with the release.** If the phone was killed before that commit, its successor rang for a caller that had discarded its keys, and stayed in the
-  answered call. A refusal now follows the commit, which costs it one round trip. Keeping every refused attempt open at its caller would have cost a registration at its next suspension.
+  answered call. A refusal now follows the commit. The phone first waited for that itself, which cost a round trip; the leader now holds the refusal. Keeping every refused attempt open at its caller would have cost a registration at its next suspension.
 - **Dense refreshes with loss repair** queued about 20 KB for a callee at 20 kbit/s, behind which its grant expired. Those of the first 2 s are now best effort.
 - **A fixed timeout of 11 s for a receipt** ended attempts on the slowest path after two lost transmissions. It is now at least three path timeouts and a round trip.
 
@@ -71,4 +71,4 @@ and the last also includes the lighthouse's change to best-effort receipts.
 | the first fragment is repeated after 6 s of silence, not 3.5 s | 20 / 22 | 25 / 31 |
 
 An answer of 5,800 bytes to a caller at 10 kbit/s still took 40 s in two of those ten seeds, against at most 14 s at 42c8ca2a. In the one that was traced, its
-fragments filled the link until keepalives timed out and the caller replaced a portal. That was not fixed.
+fragments filled the link until keepalives timed out and the caller replaced a portal. A keepalive now waits while packets arrive on a thin link, and the worst of 40 phases is 14 s, where 3 of 20 took 31 to 63 s.

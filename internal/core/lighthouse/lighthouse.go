@@ -89,7 +89,7 @@ func New(environment node.Environment, view *topology.View, keyring *handle.Keyr
 	lighthouse.pushes = push.NewClient(environment, lighthouse.getPushToken)
 	lighthouse.calls = calls.NewLeader(calls.Config{
 		Environment: environment, Replica: replica, Downlink: lighthouse.downlink, Pushes: lighthouse.pushes,
-		IsRevoked: func(id identity.ID) bool { return lighthouse.isRevoked(&id) }, ForwardClaim: lighthouse.forwardClaim, SendReceipt: lighthouse.sendFinalReceipt,
+		IsRevoked: func(id identity.ID) bool { return lighthouse.isRevoked(&id) }, ForwardBody: lighthouse.forwardBody, SendReceipt: lighthouse.sendFinalReceipt,
 	})
 	lighthouse.installView(view)
 	replica.SetResultHandler(lighthouse.sendResult)

@@ -136,10 +136,10 @@ func (l *Lighthouse) forwardInCall(now clock.Time, sender *contents, submission 
 	return true
 }
 
-// forwardClaim sends the body of a granted claim like an in-call message.
-func (l *Lighthouse) forwardClaim(now clock.Time, claim calls.Request) {
-	sender := contents{locator: signaling.NewLocator(&claim.Identity), tenure: claim.Tenure}
-	l.forwardInCall(now, &sender, &claim.Submission, claim.Flags, now.Add(timing.CoreLifetime))
+// forwardBody sends the body of a granted claim, or of a rejection, like an in-call message.
+func (l *Lighthouse) forwardBody(now clock.Time, request calls.Request) {
+	sender := contents{locator: signaling.NewLocator(&request.Identity), tenure: request.Tenure}
+	l.forwardInCall(now, &sender, &request.Submission, request.Flags, now.Add(timing.CoreLifetime))
 }
 
 func (l *Lighthouse) sealReplyHandle(sender *contents) (sealed handle.Reply) {
@@ -149,7 +149,7 @@ func (l *Lighthouse) sealReplyHandle(sender *contents) (sealed handle.Reply) {
 	return sealed
 }
 
-// handleRequest passes a claim, an inbox request or a suspension to the leader.
+// handleRequest passes a claim, a rejection, an inbox request or a suspension to the leader.
 func (l *Lighthouse) handleRequest(now clock.Time, origin *origin, sender *contents, id *identity.ID, binding *registry.Binding, submission *signaling.Submission) {
 	if !l.replica.IsLeader() {
 		if leader, found := l.findLeader(); found && !origin.isFromMember {
@@ -168,6 +168,8 @@ func (l *Lighthouse) handleRequest(now clock.Time, origin *origin, sender *conte
 		l.Metrics.CountDrop("replica_behind")
 	case submission.Kind == signaling.KindClaim:
 		l.calls.HandleClaim(now, &request)
+	case submission.Kind == signaling.KindRejection:
+		l.calls.HandleRejection(now, &request)
 	case submission.Kind == signaling.KindInboxRequest:
 		l.calls.HandleInboxRequest(now, &request)
 	case l.calls.HandleSuspension(now, &request, binding):

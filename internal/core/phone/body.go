@@ -92,7 +92,7 @@ type body struct {
 	secret        cancelSecret // formCancel
 	isTimeout     bool         // formCancel
 	noiseResponse []byte       // formResponse
-	// counter is the record's nonce. Every transmission has a new one.
+	// counter is the record's nonce. Every transmission but that of an outgoingEnd has a new one.
 	counter uint32 // formResponse, formRecord
 	// ciphertext is the fragment of the invite, or the encrypted record.
 	ciphertext []byte

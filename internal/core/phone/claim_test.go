@@ -131,6 +131,14 @@ func TestCallerThatIsBlockedDuringTheClaimDoesNotRing(t *testing.T) {
 	require.Empty(t, a.takeSubmissions(a.request, signaling.KindInCall))
 }
 
+// takeRejection returns the kind of the record in the next signaling.KindRejection.
+func (f *fixture) takeRejection(request *openedRequest, caller *session) recordKind {
+	f.Helper()
+	opened, _, ok := openBody(caller, f.takeSubmission(request, signaling.KindRejection).Body)
+	require.True(f, ok)
+	return opened.kind
+}
+
 func TestClaimReservesTheCall(t *testing.T) {
 	a := startClaim(t)
 	carol := newMember(3, "Carol")
@@ -139,10 +147,8 @@ func TestClaimReservesTheCall(t *testing.T) {
 
 	second, _, caller := a.newFragments(&carol, newAttempt(false))
 	a.deliver(a.request, second[0])
-	a.deliver(a.request, second[0])
 	require.Empty(t, a.takeRecordKinds(a.request, caller), "BUSY precedes the commit of the release")
-	a.answerInboxRequest(a.request, signaling.Delivery{})
-	require.Equal(t, []recordKind{recordBusy}, a.takeRecordKinds(a.request, caller))
+	require.Equal(t, recordBusy, a.takeRejection(a.request, caller))
 
 	a.callAlice()
 	a.run(time.Second)
@@ -205,8 +211,7 @@ func TestUnconfirmedCallSendsItsCallerNothingAndCausesNoBusy(t *testing.T) {
 
 	require.NoError(t, f.phone.ConfirmRinging(f.now, a.claim.CallID))
 	f.deliver(request, second)
-	f.answerInboxRequest(request, signaling.Delivery{})
-	require.Equal(t, []recordKind{recordBusy}, f.takeRecordKinds(request, caller))
+	require.Equal(t, recordBusy, f.takeRejection(request, caller))
 }
 
 func TestPreviewNeverClaims(t *testing.T) {
@@ -225,9 +230,8 @@ func TestPreviewNeverClaims(t *testing.T) {
 
 	result = ScreeningRefuse
 	f.deliver(request, invite)
-	f.answerInboxRequest(request, signaling.Delivery{})
 	require.Equal(t, []string{"Alice", "Alice"}, previewed)
-	require.Equal(t, []recordKind{recordRefuse}, f.takeRecordKinds(request, caller))
+	require.Equal(t, recordRefuse, f.takeRejection(request, caller))
 	require.NoError(t, f.phone.Login(f.now, 1, false))
 	require.Zero(t, f.takeRequest().ClaimNonce)
 }

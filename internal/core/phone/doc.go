@@ -55,8 +55,8 @@
 // within 15 minutes of the peer's last message. An attempt that ends in either way is timed_out with that reason.
 // Logout ends each call with the reason logged_out, and an attempt as rejected.
 //
-// A closing message is repeated for timing.ClosingPeriod. Without a lighthouse's receipt, a HANGUP is repeated for
-// timing.HangupTimeout. A CANCEL before any response is routed like the invite, at most four times.
+// closing.go seals the message that ends a call, outbox.go repeats it until a lighthouse has stored it, and saved_ends.go passes it
+// to the next process. A CANCEL before any response is routed like the invite.
 //
 // # Retransmission
 //

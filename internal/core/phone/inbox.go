@@ -52,7 +52,7 @@ func (t *callTable) advanceInbox(now clock.Time) {
 	}
 	r := t.inboxRequest
 	if r.transmissionCount >= maxInboxTransmissions && p.registration.state != StateSuspending {
-		t.inboxRequest, t.pendingRefusals = nil, nil
+		t.inboxRequest = nil
 		t.incoming.PauseRequests()
 		return
 	}
@@ -74,7 +74,6 @@ func (t *callTable) handleInboxResponse(now clock.Time, via path, response *sign
 		if count := t.incoming.ReceiveResponse(now, &r.submission, response); count != 0 {
 			t.phone.emitEvent(Event{Kind: EventDroppedReports, Count: count})
 		}
-		t.sendConfirmedRefusals(now)
 	}
 	if response.HasRecord() {
 		t.handleRecord(now, via, response)

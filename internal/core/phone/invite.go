@@ -90,6 +90,7 @@ func (t *callTable) handleInviteFragment(now clock.Time, via path, delivery *sig
 		if attempt == nil {
 			attempt = t.insertInvite(now, b.id)
 		}
+		t.incoming.NoteDelivery(attempt, delivery)
 		attempt.Invite.addFragment(now, via, delivery, b)
 		t.processInvite(now, attempt, t.incoming.IsOwnClaim(delivery))
 	}
@@ -213,7 +214,9 @@ func (t *callTable) handleBlindCancel(now clock.Time, via path, delivery *signal
 		}
 		return
 	}
-	switch attempt := t.incoming.FindOrInsert(now, b.id); {
+	attempt := t.incoming.FindOrInsert(now, b.id)
+	t.incoming.NoteDelivery(attempt, delivery)
+	switch {
 	case attempt.Invite != nil && attempt.Invite.opened != nil:
 		t.releaseInvite(now, attempt)
 	case t.incoming.IsOwnClaim(delivery) || delivery.IsEndRecord:

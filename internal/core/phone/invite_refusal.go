@@ -23,46 +23,30 @@ func (t *callTable) refuseInvite(now clock.Time, attempt *incomingAttempt, kind 
 		return
 	}
 	attempt.Refusal = uint8(kind)
-	switch {
-	case !t.claimRejection(now):
-	case invite.delivery.State > signaling.RecordPending:
+	if t.claimRejection(now) {
 		t.sendRefusal(now, attempt, invite)
-	case len(t.pendingRefusals) < maxPendingRefusals:
-		t.pendingRefusals = append(t.pendingRefusals, pendingRefusal{attempt, invite})
 	}
 }
 
-// maxPendingRefusals is the number that claimRejection admits at once. The caller of any other gets its refusal at its next transmission.
-const maxPendingRefusals = int(timing.RejectionBurst / timing.RejectionInterval)
-
-// pendingRefusal waits until the record can no longer be claimed. If the phone were killed before that, its next process
-// could ring for a caller that has had the refusal, and has discarded its keys.
-type pendingRefusal struct {
-	attempt *incomingAttempt
-	invite  *incomingInvite
-}
-
-// sendConfirmedRefusals follows each inbox response.
-func (t *callTable) sendConfirmedRefusals(now clock.Time) {
-	var remaining []pendingRefusal
-	for _, pending := range t.pendingRefusals {
-		if pending.attempt.IsAwaitingCommit() {
-			remaining = append(remaining, pending)
-		} else if now < pending.invite.getSilenceTime() && !t.phone.screenCaller(pending.invite.opened.caller).isSilent() {
-			t.sendRefusal(now, pending.attempt, pending.invite)
-		}
-	}
-	t.pendingRefusals = remaining
-}
-
+// sendRefusal lets the phone's leader hold the refusal for as long as the record may be claimed.
 func (t *callTable) sendRefusal(now clock.Time, attempt *incomingAttempt, invite *incomingInvite) {
-	kind := recordKind(attempt.Refusal)
-	t.respondToInvite(now, attempt.ID, invite, record{kind: kind, precedesRing: kind == recordGone})
+	p, kind := t.phone, recordKind(attempt.Refusal)
+	refusal := record{kind: kind, precedesRing: kind == recordGone}
+	if invite.delivery.State > signaling.RecordPending {
+		t.respondToInvite(now, attempt.ID, invite, refusal)
+		return
+	}
+	if c, usable := t.newIncomingCall(attempt.ID, invite), p.registration.binding.attachments; c != nil && usable != 0 {
+		via := invite.via
+		via.attachmentIndex = p.visit.selectAttachment(via.attachmentIndex, usable)
+		sealed := c.session.sealRecord(p.host.outbound[1][:0], p.host.outbound[0][:], c.id, &refusal)
+		p.registration.sendSubmission(now, via, &signaling.Submission{Kind: signaling.KindRejection, CallID: c.id, To: c.peerHandle, Body: sealed})
+	}
 }
 
 // repeatRefusal responds to a decided invite as before. Screening precedes every response, a repeated one too.
 func (t *callTable) repeatRefusal(now clock.Time, via path, delivery *signaling.Delivery, attempt *incomingAttempt, b *body) {
-	if attempt.Refusal == 0 || b.fragment.index != 0 || attempt.IsAwaitingCommit() && delivery.State <= signaling.RecordPending {
+	if attempt.Refusal == 0 || b.fragment.index != 0 {
 		return
 	}
 	opened, ok := t.phone.openInvite(b.id, b.form == formWithheldInvite, b.ciphertext)

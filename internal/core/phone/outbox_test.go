@@ -93,6 +93,20 @@ func TestRefusedAttemptIsCancelledOnlyWhenThePhoneLeaves(t *testing.T) {
 	require.True(t, signaling.IsCancelBody(f.takeSubmission(request, signaling.KindInvite).Body))
 }
 
+// A response would tell the sender when the recipient has returned.
+func TestEndRecordIsAcknowledgedAndDrawsNoResponse(t *testing.T) {
+	a := startAdmittedAttempt(t)
+	callee := a.respondAsAlice(a.id)
+	end := signaling.Delivery{
+		Kind: signaling.KindInboxResponse, Tenure: 1, IsEndRecord: true, State: signaling.RecordPending, CallID: signaling.GetEndRecordID(a.id.GetPrefix()),
+		Body: callee.sealRecord(nil, nil, a.id, &record{kind: recordReject}),
+	}
+	a.deliver(a.request, end)
+	require.Equal(t, []string{"ringback", "rejected declined"}, a.takeEvents())
+	require.Empty(t, a.takeSubmissions(a.request, signaling.KindInCall))
+	require.Equal(t, []CallID{end.CallID}, a.takeSubmission(a.request, signaling.KindInboxRequest).Acknowledged)
+}
+
 func FuzzRestoreEnds(f *testing.F) {
 	cancel := body{form: formCancel, secret: cancelSecret{1}}
 	p := Phone{outbox: outbox{entries: []*outgoingEnd{{savedEnd: savedEnd{body: signaling.PadBody(cancel.append(nil))}, expiryTime: clock.Never, saveTime: clock.Never}}}}

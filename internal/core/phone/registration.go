@@ -349,6 +349,6 @@ func (g *registration) endTenure(reason Reason) {
 	for _, c := range g.phone.calls.entries {
 		c.reportEnd(c.receiveTime, OutcomeTimedOut, reason) // The time only dates the release of a claim.
 	}
-	g.phone.calls.entries, g.phone.calls.inboxRequest, g.phone.calls.pendingRefusals = nil, nil, nil
+	g.phone.calls.entries, g.phone.calls.inboxRequest = nil, nil
 	g.binding, g.tenure, g.isTenureAcknowledged, g.renewsTenure = route{}, 0, false, false
 }

@@ -28,6 +28,8 @@ type pushState struct {
 	// upload is the token until a request with it has committed.
 	upload *push.SealedToken
 	isGone bool
+	// acknowledged lists the records that the suspension in progress acknowledges.
+	acknowledged []CallID
 	// awaitsReceipts is set from Suspend to StopAwaitingReceipts.
 	awaitsReceipts bool
 	// hasFetched is set once the latest Suspend has started a fetch.

@@ -79,6 +79,10 @@ func (g *registration) advanceSuspension(now clock.Time) {
 	if g.renewsTenure {
 		return
 	}
+	if h := g.pushState; h.transmissionCount == 0 {
+		// The reply confirms this list, whichever transmission it answers.
+		h.acknowledged = g.phone.calls.incoming.ListAcknowledgments(signaling.MaxSuspensionCalls)
+	}
 	via := g.phone.visit.startTransmission(now, &g.pushState.retransmitter, g.binding.attachments, timing.InCallSchedule)
 	for _, e := range g.phone.outbox.entries {
 		if e.awaitsReceipt() {
@@ -86,9 +90,7 @@ func (g *registration) advanceSuspension(now clock.Time) {
 			g.phone.sendEnd(now, path{attachmentIndex: via.attachmentIndex, flags: wire.FlagRetransmission}, e)
 		}
 	}
-	g.sendSubmission(now, via, &signaling.Submission{
-		Kind: signaling.KindSuspension, Version: g.heldVersion, Acknowledged: g.phone.calls.incoming.ListAcknowledgments(signaling.MaxSuspensionCalls),
-	})
+	g.sendSubmission(now, via, &signaling.Submission{Kind: signaling.KindSuspension, Version: g.heldVersion, Acknowledged: g.pushState.acknowledged})
 }
 
 // handleSuspensionReply ends the incarnation if the lighthouses hold its token. A pending fence carries over to the wake.
@@ -111,7 +113,7 @@ func (g *registration) handleSuspensionReply(now clock.Time, reply *signaling.De
 		h.hasFetched, h.retransmitter = true, retransmitter{timer: now}
 		p.calls.incoming.StartFetch()
 	default:
-		p.calls.incoming.ConfirmAcknowledgments(now, p.calls.incoming.ListAcknowledgments(signaling.MaxSuspensionCalls))
+		p.calls.incoming.ConfirmAcknowledgments(now, h.acknowledged)
 		p.emitEvent(Event{Kind: EventSuspended, Version: g.heldVersion, Data: p.encodeRecord(true)})
 		p.detach()
 	}

@@ -24,7 +24,6 @@ type callTable struct {
 	incoming             incoming.Table[incomingInvite]
 	inboxRequest         *inboxRequest
 	nextInboxRequestTime clock.Time
-	pendingRefusals      []pendingRefusal
 	// rejectionDrainTime is the state of claimRejection's leaky bucket.
 	rejectionDrainTime clock.Time
 	// hasUnverifiedRecord is set if a record waits for a directory that lists its caller's signer.

@@ -273,7 +273,7 @@ func TestScreening(t *testing.T) {
 
 			requireOutcome(t, call, test.outcome, test.reason)
 			require.False(t, call.HasRung() || call.HasRingback())
-			require.Len(t, screened, map[phone.Screening]int{phone.ScreeningIgnore: 1, phone.ScreeningRefuse: 2}[test.screening], "once more before a response")
+			require.Len(t, screened, 1)
 			require.Equal(t, test.isWithheld, screened[0].Withheld)
 			require.Equal(t, test.screening != phone.ScreeningIgnore, responses.HasMatched())
 		})

@@ -147,3 +147,21 @@ func TestCallConnectsIfItsBusyCalleeIsKilledBeforeItsReleaseCommits(t *testing.T
 	require.NoError(t, call.Answer())
 	network.WaitUntil(call.IsConnected)
 }
+
+func TestBusyArrivesAsSoonAsARingback(t *testing.T) {
+	network, alice, bob := startPair(t)
+	network.Conditions.AccessDelay, network.Conditions.LinkDelay = 70*time.Millisecond, 35*time.Millisecond
+	network.Run(mappingSearchDuration)
+	call := alice.Call(bob)
+	network.WaitUntil(call.HasRingback)
+	ringbackDelay := network.GetTime() - call.StartTime
+	require.NoError(t, call.Cancel())
+	network.Run(time.Minute)
+	setScreening(bob, phone.ScreeningBusy)
+	call = alice.Call(bob)
+	network.WaitUntil(call.HasOutcome)
+	busyDelay := network.GetTime() - call.StartTime
+	t.Logf("ringback after %s, busy after %s", ringbackDelay, busyDelay)
+	requireOutcome(t, call, phone.OutcomeBusy, phone.ReasonCalleeBusy)
+	require.Less(t, busyDelay, ringbackDelay+timing.ProposalInterval)
+}

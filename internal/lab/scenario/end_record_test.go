@@ -12,6 +12,28 @@ import (
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
+// leaveUnstoredEnd makes the next suspension of p renew its tenure, because no lighthouse gets the end of an attempt.
+func leaveUnstoredEnd(t *testing.T, network *simnet.Network, p *simnet.Phone) {
+	t.Helper()
+	loss := network.Drop(simnet.SentBy(p), isPastPortal, isInvite)
+	network.WaitUntil(startCall(t, p, network.AddPhone("absent"), simnet.CallOptions{Timeout: 200 * time.Millisecond}).HasOutcome, p.HasSavedEnds, p.IsIdle)
+	loss.Remove()
+}
+
+func TestSuspensionRenewsTheTenureWhileThePeersGroupIsDown(t *testing.T) {
+	network, alice, bob := startSubscribedPair(t)
+	call := network.Connect(alice, bob)
+	outage := isolateLighthouseGroup(network, alice)
+	require.NoError(t, call.Hangup(phone.SideCallee))
+	require.NoError(t, bob.StartSuspension())
+	network.Run(10 * time.Second)
+	require.NoError(t, bob.StopAwaitingReceipts())
+	network.WaitUntil(bob.IsSuspended)
+	require.True(t, bob.HasSavedEnds())
+	outage()
+	require.True(t, network.RunUntil(call.HasEnded, timing.CallProbeInterval))
+}
+
 func TestEndOfAPhoneThatLeftWithoutANetworkArrivesAtItsNextLogin(t *testing.T) {
 	for name, leave := range map[string]func(*testing.T, *simnet.Network, *simnet.Call, phone.Side){
 		"close": func(_ *testing.T, _ *simnet.Network, call *simnet.Call, side phone.Side) { call.GetPhone(side).Close() },
@@ -94,23 +116,6 @@ func TestSuspensionAfterAnUnconfirmedEndNeedsNoRegistration(t *testing.T) {
 			require.True(t, network.RunUntil(call.HasEnded, 15*time.Second))
 		})
 	}
-}
-
-// A response would tell the sender when the recipient has returned.
-func TestEndRecordDrawsNoResponse(t *testing.T) {
-	network, alice, bob := startPair(t)
-	call := network.Connect(alice, bob)
-	outage := network.Isolate(bob)
-	require.NoError(t, call.Hangup(phone.SideCaller))
-	network.Run(timing.CallLinger + time.Second)
-	outage.Heal()
-	network.WaitUntil(call.HasEnded)
-	network.Run(100 * time.Millisecond)
-	require.True(t, hasEmptyInbox(network, bob)())
-	// Only the PROBE that has fetched the record may reach the sender.
-	responses := network.Copy(simnet.SentBy(bob), simnet.To(alice))
-	network.Run(time.Minute)
-	require.False(t, responses.HasMatched())
 }
 
 func TestGatewayLearnsOfEveryEndAfterItsOutage(t *testing.T) {

@@ -29,8 +29,7 @@ func TestShortAttemptDuringAFirstSuspensionThatRenewsTheTenureIsShown(t *testing
 	for callDelay := time.Duration(0); callDelay < 100*time.Millisecond; callDelay += 25 * time.Millisecond {
 		t.Run(fmt.Sprint(callDelay), func(t *testing.T) {
 			network, alice, bob := startPair(t)
-			unanswered := startCall(t, bob, network.AddPhone("carol"), simnet.CallOptions{Timeout: time.Second})
-			network.WaitUntil(unanswered.HasOutcome)
+			leaveUnstoredEnd(t, network, bob)
 			network.Run(10 * time.Second)
 			bob.ExtraDelay = 150 * time.Millisecond
 			require.NoError(t, bob.StartSuspension())
@@ -47,7 +46,7 @@ func TestInviteThatRingsAfterARenewalOfTheTenureGetsARingback(t *testing.T) {
 		for leadTime := 300 * time.Millisecond; leadTime <= 420*time.Millisecond; leadTime += 20 * time.Millisecond {
 			t.Run(fmt.Sprint(descriptionSize, " bytes, ", leadTime), func(t *testing.T) {
 				network, alice, bob := startSubscribedPair(t)
-				network.WaitUntil(startCall(t, bob, network.AddPhone("carol"), simnet.CallOptions{Timeout: 200 * time.Millisecond}).HasOutcome)
+				leaveUnstoredEnd(t, network, bob)
 				alice.ExtraDelay = 300 * time.Millisecond
 				call := startCall(t, alice, bob, simnet.CallOptions{DescriptionSize: descriptionSize})
 				network.Run(leadTime)

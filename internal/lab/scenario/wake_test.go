@@ -129,8 +129,11 @@ func TestRenewedTenureDoesNotSupersedeItsOwnPhone(t *testing.T) {
 	hangups := network.Hold(simnet.SentBy(bob), simnet.AtHop(simnet.RelayToSpine), isInCall).Limit(1)
 	require.NoError(t, call.Hangup(phone.SideCallee))
 	replies := network.Hold(simnet.AtHop(simnet.SpineToRelay), isInCall).Limit(1)
+	tenure := getBinding(network, bob).Tenure
 	require.NoError(t, bob.StartSuspension())
+	require.NoError(t, bob.StopAwaitingReceipts())
 	network.WaitUntil(replies.HasMatched)
+	require.Greater(t, getBinding(network, bob).Tenure, tenure)
 	hangups.Release()
 	network.WaitUntil(bob.IsOffline)
 	require.Zero(t, bob.CountEvents(phone.EventSuperseded))
@@ -149,7 +152,7 @@ func TestInviteThatCrossesTheSuspensionRings(t *testing.T) {
 			t.Run(fmt.Sprint(delay, " after the dial, renewal ", renewsTenure), func(t *testing.T) {
 				network, alice, bob := startSubscribedPair(t)
 				if renewsTenure {
-					network.WaitUntil(bob.Call(network.AddPhone("absent")).HasOutcome)
+					leaveUnstoredEnd(t, network, bob)
 				}
 				var call *simnet.Call
 				network.Schedule(time.Second, func() { call = alice.Call(bob); network.Drop(isUplink, isInvite) })
@@ -168,7 +171,7 @@ func TestInviteThatCrossesARenewalIsHeldUntilTheWake(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			network, alice, bob := startSeededPair(t, seed)
 			require.NoError(t, bob.SetSubscription())
-			network.WaitUntil(bob.Call(network.AddPhone("absent")).HasOutcome)
+			leaveUnstoredEnd(t, network, bob)
 			bob.PushDelay = 3 * time.Second
 			invites := network.Drop(simnet.AtHop(simnet.LighthouseToSpine), isInvite)
 			call := alice.Call(bob)
@@ -258,7 +261,7 @@ func TestAttemptThatEndsBeforeTheWakeIsMissedOnce(t *testing.T) {
 				network.Run(4 * time.Second)
 				require.NoError(t, endAttempt(call))
 				network.WaitUntil(bob.IsRegistered)
-				network.Run(10 * time.Second) // The leader first waits for a caller that may be in an outage.
+				network.Run(time.Second)
 				require.Empty(t, call.Rings)
 				require.Len(t, call.Misses, 1)
 			})

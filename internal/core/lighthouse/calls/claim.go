@@ -35,7 +35,7 @@ func (l *Leader) answerClaim(now clock.Time, claim *Request) bool {
 	case !tracked.IsLive(now):
 		l.Metrics.CountDrop("attempt_not_live")
 	case l.sendFenced(now, &claim.Identity, &grant, getStoredFraming(now, tracked, claim.Flags)) && len(claim.Body) > 0:
-		l.ForwardClaim(now, *claim)
+		l.ForwardBody(now, *claim)
 	}
 	return true
 }

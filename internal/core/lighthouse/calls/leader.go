@@ -28,8 +28,8 @@ type Config struct {
 	Pushes   *push.Client
 	// IsRevoked reports whether id has lost its membership.
 	IsRevoked func(id identity.ID) bool
-	// ForwardClaim passes the body of a granted claim to the caller.
-	ForwardClaim func(now clock.Time, claim Request)
+	// ForwardBody passes the body of a granted claim, or of a rejection, to the caller.
+	ForwardBody func(now clock.Time, request Request)
 	// SendReceipt answers the sender of a final message.
 	SendReceipt func(now clock.Time, receipt Receipt)
 }
@@ -147,7 +147,7 @@ func (l *Leader) handleCommit(now clock.Time, id *identity.ID, callID signaling.
 	l.reportEndedAttempt(now, id, &record, tracked)
 	l.answerFinalMessage(now, id, callID)
 	for _, key := range [...]requestKey{
-		{*id, signaling.KindClaim, callID},
+		{*id, signaling.KindClaim, callID}, {*id, signaling.KindRejection, callID},
 		{identity: *id, kind: signaling.KindInboxRequest}, {identity: *id, kind: signaling.KindInboxResponse}, {identity: *id, kind: signaling.KindSuspension},
 	} {
 		if waiting := l.requests.byKey.Get(key); waiting != nil && l.answerRequest(now, &waiting.Request) {

@@ -18,7 +18,7 @@ import (
 // its answer with a retransmission.
 const maxWaitingRequests = 1 << 15
 
-// Request is a claim, inbox request or suspension from the phone that holds Tenure of Identity. The fetch that the leader makes
+// Request is a claim, rejection, inbox request or suspension from the phone that holds Tenure of Identity. The fetch that the leader makes
 // for a refresh has signaling.KindInboxResponse.
 type Request struct {
 	signaling.Submission
@@ -97,6 +97,8 @@ func (l *Leader) answerRequest(now clock.Time, request *Request) bool {
 		return true // Its retransmission is refused as superseded.
 	case request.Kind == signaling.KindClaim:
 		return l.answerClaim(now, request)
+	case request.Kind == signaling.KindRejection:
+		return l.answerRejection(now, request)
 	case l.hasUncommittedChange(now, request):
 		return false
 	case request.Kind == signaling.KindSuspension:

@@ -77,6 +77,8 @@ type Attempt[Invite any] struct {
 	state State
 	// isShown is set once the application has had the ring or the report, and hasRung if it was the ring.
 	isShown, hasRung bool
+	// mayBeGranted is set once the process has sent a claim, or has seen one with its nonce.
+	mayBeGranted bool
 	// isInCall is set while a message of the call can carry the acknowledgment, and isCarried once one has.
 	isInCall, isCarried bool
 }
@@ -86,11 +88,6 @@ func (a *Attempt[Invite]) GetState() State { return a.state }
 
 // IsUndecided reports whether the phone may still claim the attempt.
 func (a *Attempt[Invite]) IsUndecided() bool { return a.state < StateClaiming }
-
-// IsAwaitingCommit reports whether the lighthouses have yet to confirm the attempt's release or acknowledgment.
-func (a *Attempt[Invite]) IsAwaitingCommit() bool {
-	return a.state == StateReleasing || a.state == StateAcknowledging
-}
 
 // Advance moves the attempt to state, unless it has passed that. An attempt that has rung can only be acknowledged.
 func (a *Attempt[Invite]) Advance(now clock.Time, state State) {
@@ -104,6 +101,7 @@ func (a *Attempt[Invite]) Advance(now clock.Time, state State) {
 	if state == StateRung {
 		a.hasRung, a.isInCall = true, true
 	}
+	a.mayBeGranted = a.mayBeGranted || state == StateClaiming || state == StateRung
 	a.isShown = a.isShown || state == StateRung || state == StateReported
 }
 

@@ -34,6 +34,11 @@ func (t *Table[Invite]) IsOwnClaim(delivery *signaling.Delivery) bool {
 	return delivery.State == signaling.RecordClaimed && delivery.Nonce == t.nonce
 }
 
+// NoteDelivery must follow each delivery that shows the record of attempt.
+func (t *Table[Invite]) NoteDelivery(attempt *Attempt[Invite], delivery *signaling.Delivery) {
+	attempt.mayBeGranted = attempt.mayBeGranted || t.IsOwnClaim(delivery)
+}
+
 // Find returns the attempt with id, or nil.
 func (t *Table[Invite]) Find(id signaling.CallID) *Attempt[Invite] {
 	for _, attempt := range slices.Backward(t.attempts) {
@@ -86,10 +91,10 @@ func (a *Attempt[Invite]) getEvictionCost(now clock.Time) evictionCost {
 	switch {
 	case a.state <= StateClaiming:
 		return costRing
-	case a.state == StateAcknowledged && (!a.hasRung || now.Sub(a.changeTime) > timing.StaleGrantLifetime):
+	case a.state == StateAcknowledged && (!a.mayBeGranted || now.Sub(a.changeTime) > timing.StaleGrantLifetime):
 		return costNone
-	case a.hasRung:
-		return costNonce
+	case a.hasRung || a.mayBeGranted && (a.state == StateReleasing || now.Sub(a.changeTime) <= timing.StaleGrantLifetime):
+		return costNonce // A grant in flight would otherwise ring after the refusal or the report.
 	default:
 		return costRepetition
 	}
@@ -146,7 +151,9 @@ func (t *Table[Invite]) ReceiveRecord(now clock.Time, response *signaling.Delive
 	if response.State != signaling.RecordClaimed && response.State != signaling.RecordMissed {
 		return nil
 	}
-	switch attempt := t.FindOrInsert(now, response.CallID); {
+	attempt := t.FindOrInsert(now, response.CallID)
+	t.NoteDelivery(attempt, response)
+	switch {
 	case attempt.state >= StateAcknowledging:
 		// An earlier acknowledgment was lost, unless the response has crossed it.
 		attempt.state, attempt.isInCall, attempt.isCarried = StateAcknowledging, false, false

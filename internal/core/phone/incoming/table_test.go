@@ -87,6 +87,19 @@ func TestFloodOfRefusedAttemptsEvictsNoRingAndNoUndecidedAttempt(t *testing.T) {
 	require.EqualValues(t, 1, table.GetNonce())
 }
 
+func TestReportedClaimOutlastsItsGrantsInATableOfRings(t *testing.T) {
+	table := NewTable[struct{}](1)
+	for number := range MaxAttempts - 1 {
+		insertRing(&table, startTime, number)
+	}
+	claim := signaling.Delivery{CallID: newCallID(MaxAttempts), State: signaling.RecordClaimed, Nonce: 1}
+	require.Nil(t, table.ReceiveRecord(startTime, &claim))
+	commitRequests(&table, startTime)
+	table.Find(claim.CallID).Advance(startTime, StateReported)
+	table.FindOrInsert(startTime, newCallID(MaxAttempts+1))
+	require.False(t, table.Find(claim.CallID) == nil && table.IsOwnClaim(&claim), "a delayed invite with the claim would ring")
+}
+
 func TestRingStaysUntilItsAcknowledgmentIsCommitted(t *testing.T) {
 	table := NewTable[struct{}](1)
 	attempt := insertRing(&table, startTime, 0)

@@ -27,6 +27,8 @@ const (
 	KindInboxRequest Kind = 0x09
 	// KindInboxResponse answers KindInboxRequest, or reports a record without a request.
 	KindInboxResponse Kind = 0x0a
+	// KindRejection is a response to an invite that will not ring. The phone's own leader forwards it once the record is decided.
+	KindRejection Kind = 0x0b
 )
 
 // The kinds of referrals, which carry a message from the lighthouse that has opened it to the one that must handle it.

@@ -40,6 +40,7 @@ var sampleMessages = map[string]message{
 	"final message":           &Submission{Kind: KindInCall, To: handle.Peer{1}, AcknowledgesRecord: true, IsFinal: true, Body: PadBody(nil)},
 	"claim":                   &Submission{Kind: KindClaim, CallID: sampleCallID, Nonce: 7, Body: PadBody(nil)},
 	"claim without a body":    &Submission{Kind: KindClaim, Tag: 5, CallID: sampleCallID, Nonce: 7, To: handle.Peer(codectest.Repeat(0xdd, handle.PeerSize)), Body: []byte{}},
+	"rejection":               &Submission{Kind: KindRejection, CallID: sampleCallID, To: handle.Peer{1}, Body: PadBody(nil)},
 	"inbox request":           &Submission{Kind: KindInboxRequest, Tag: 5, Nonce: 7, Fetches: true, Cursor: 2, AcknowledgedDropCount: 3, Acknowledged: []CallID{sampleCallID}},
 	"release":                 &Submission{Kind: KindInboxRequest, Released: make([]CallID, MaxListedCalls)},
 	"suspension":              &Submission{Kind: KindSuspension, Version: 9, Acknowledged: []CallID{{1}, {2}}},

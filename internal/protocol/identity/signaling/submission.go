@@ -20,10 +20,10 @@ type Submission struct {
 	IsLifetimeExtended bool             // KindInvite, KindInviteRefresh
 	CalleeGroup        topology.GroupID // KindInvite, KindInviteRefresh
 	Callee             Box              // KindInvite, KindInviteRefresh
-	CallID             CallID           // KindInviteRefresh, KindClaim
+	CallID             CallID           // KindInviteRefresh, KindClaim, KindRejection
 	Nonce              ClaimNonce       // KindClaim, KindInboxRequest
 
-	To handle.Peer // KindInCall, KindClaim
+	To handle.Peer // KindInCall, KindClaim, KindRejection
 	// OmitsFrom is set if the recipient needs no fresh handle for the sender.
 	OmitsFrom bool // KindInCall
 	// RequestsRenewal makes the recipient's lighthouse reply with a refusal whose From replaces To.
@@ -47,7 +47,7 @@ type Submission struct {
 	AcknowledgedDropCount uint32 // KindInboxRequest
 
 	// Body is the phone-phone layer, padded by PadBody. That of a KindClaim may be empty.
-	Body []byte // KindInvite, KindInCall, KindClaim
+	Body []byte // KindInvite, KindInCall, KindClaim, KindRejection
 }
 
 func (s *Submission) transcode(c *codec.Codec) {
@@ -73,6 +73,10 @@ func (s *Submission) transcode(c *codec.Codec) {
 		c.Require(s.Nonce != 0)
 		c.Array(s.To[:])
 		transcodeOptionalBody(c, &s.Body)
+	case KindRejection:
+		c.Array(s.CallID[:])
+		c.Array(s.To[:])
+		TranscodeBody(c, &s.Body)
 	case KindInboxRequest:
 		codec.Uint64(c, &s.Nonce)
 		c.Bool(&s.Fetches)
