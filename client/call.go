@@ -229,8 +229,8 @@ func (c *Call) Cancel() error {
 // waits until the peer has acknowledged that, or the retransmissions have ended, which takes 4 s if only the peer is silent.
 // If ctx ends first, they continue in the background.
 //
-// Nil therefore does not mean that the peer knows. A peer that has missed the end learns of it when it next sends, which it
-// does at least every 60 s, also after Close, Logout or Suspend of this phone.
+// Nil therefore does not mean that the peer knows. The network stores the end, and a peer that has missed it gets it when it next sends,
+// which it does at least every 50 s, also after Close, Logout or Suspend of this phone.
 func (c *Call) HangUp(ctx context.Context) error {
 	_ = c.runOperation((*phone.Phone).Hangup) // It fails only for a call that has ended.
 	return waitForSignal(ctx, c.released)

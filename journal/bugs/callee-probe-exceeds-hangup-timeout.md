@@ -1,4 +1,4 @@
-# Open: the callee's probe finds a lost hang-up after more than 60 s
+# The callee's probe found a lost hang-up after more than 60 s
 
 - **Found by** the explorer, seed 16006040 at 020eaccb (`lost-hangup`).
 - **Symptom.** The portals drop the callee's in-call packets for 22 s, while control packets pass. The caller hangs up during that time, and the callee's
@@ -8,6 +8,5 @@
   the probe's round trip, or for a record that arrives after the hang-up. The caller's timer is 3.75 s shorter.
 - **Age.** The scripted test fails in the same way at 8ee4821b, where the call ends after 60.04 s. The seed and its reduced scenario pass there:
   they need a hang-up within a fraction of a second of the last record.
-- **Fix.** None was attempted, because the bug was found after the last change of product code. A shorter probe interval for both sides would
-  cover the round trip and a bounded delay of the last record, at the cost of more frames in every call.
-- **Test.** `TestLostHangupJustAfterTheCallersLastRecordArrivesWithinTheHangupTimeout`, expected to fail.
+- **Fix.** `CallProbeInterval` is 50 s, which leaves a frame's lifetime for the last record and the probe. A long call sends a fifth more probes.
+- **Test.** `TestLostHangupJustAfterTheCallersLastRecordArrivesWithinTheHangupTimeout`.

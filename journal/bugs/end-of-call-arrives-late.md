@@ -1,4 +1,4 @@
-# Open: the end of a call can arrive late, without its reason, or only at the next login
+# Open: the end of a call can arrive late, or only at the next login
 
 **Found by** the developer (a model) who fixed [the loss of a hang-up](hangup-lost-after-close.md), in simulation.
 
@@ -29,5 +29,7 @@ The check of clients' records met this once in 24,609 attempts: a callee rejecte
 **A false report.** Explorer seed 12002126 reports `lost-hangup`. A partition blocks all output of a lighthouse group for 65 s, until 60.2 s after the hang-up,
 which arrives 0.9 s later. The checker assumes that no outage lasts a minute, and the explorer's `measureOutages` [did not recognize this one](explorer-misses-group-partition.md).
 
-**Tests.** `TestHangupArrivesSoonAfterALossThatNoRouterReports`, `TestHangupArrivesAfterACloseWithoutANetwork`, `TestHangupArrivesAfterACloseDuringAnOutageOfTheLighthouses`,
-`TestRejectionDuringTheCallersOutageKeepsItsReasonAfterClose` and `TestRejectionDuringTheCallersOutageKeepsItsReasonAfterASuspension`, expected to fail.
+**Since [end records](../end-records.md)** the reason is kept, the regular probe comes within 50 s, and the next login ends the call however late it is.
+
+**Tests.** `TestHangupArrivesSoonAfterALossThatNoRouterReports`, `TestHangupArrivesAfterACloseWithoutANetwork` and `TestHangupArrivesAfterACloseDuringAnOutageOfTheLighthouses`
+are expected to fail. `TestRejectionDuringTheCallersOutageKeepsItsReasonAfterClose` and `TestRejectionDuringTheCallersOutageKeepsItsReasonAfterASuspension` pass.

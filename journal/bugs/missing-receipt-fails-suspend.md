@@ -9,7 +9,7 @@
 - **Second fix.** It repeats the HANGUP until that tenure commits, and once more then, because the commit shows that frames pass again. `Suspend` takes no longer
   (`TestHangupArrivesIfAnUplinkLossEndsAfterTheWaitForItsReceipt`).
 - **Open.** The peer still stays connected if the registration passes and every HANGUP is lost, including the last. The registration would have to carry the HANGUP, which was not built.
-  `TestHangupArrivesAfterASuspensionWithAShortDeadlineDuringAnUplinkLoss` is expected to fail.
+  `TestHangupArrivesAfterASuspensionWithAShortDeadlineDuringAnUplinkLoss` failed until a copy of the end [accompanied each transmission](../end-records.md) of the suspension.
 - **Failed attempt.** Without a receipt the phone kept waiting, so that `Suspend` failed at its deadline. That passes the open test, but it is the first symptom again:
   `TestSuspendSucceedsWithinItsContextAfterAHangupWithoutAReceipt` fails. It also costs a ring. In virtual time the peer's group was down, and the process exited after 30 s without
   a suspension, as a mobile system enforces. The next call was only shown as missed, whereas it rings today.

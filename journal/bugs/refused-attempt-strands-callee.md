@@ -8,8 +8,8 @@
 - **Cost.** Those keys count toward the existing limit of ended calls for longer.
 - **Second fix.** A callee whose responses were all lost for over 15 minutes still got no outcome. The caller now keeps the keys of its last 64 such attempts until its tenure ends.
   They cost memory, but no frame and no new tenure. A callee could already keep them alive by sending.
-- **Open.** If the caller's tenure has ended by then, or it has evicted the keys, the callee gets no outcome. The lighthouses hide a restart from a peer after 15 minutes.
+- **What that left.** If the caller's tenure has ended by then, or it has evicted the keys, the callee gets no outcome. The lighthouses hide a restart from a peer after 15 minutes.
 - **Failed attempt.** A callee that hangs up 15 minutes after the attempt's timeout passes the test of that case. It cannot tell it from a connected caller whose frames are lost,
   and ended the connected call of `TestConnectedCallSurvivesALongLossOfItsAcknowledgment`.
-- **Tests.** `TestAttemptWhoseOnlyTransmissionWasRefusedKeepsItsKeys` and `TestAnsweredCallEndsAfterALongLossOfAllItsResponses`.
-  `TestAnsweredCallEndsAfterItsCallerHasForgottenTheAttempt` is expected to fail.
+- **Tests.** `TestAttemptWhoseOnlyTransmissionWasRefusedIsCancelledAtALateResponse` and `TestAnsweredCallEndsAfterALongLossOfAllItsResponses`.
+  `TestAnsweredCallEndsAfterItsCallerHasForgottenTheAttempt` failed until [end records](../end-records.md) replaced the keys.

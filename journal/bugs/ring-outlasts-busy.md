@@ -23,4 +23,5 @@
   calls. Its cost at overloaded routers was not measured. The second variant can also send frames to the callee over 10 s after the attempt, which would mark it at its portal.
 - **Not built.** Ending a deferred call when its retransmissions stop. The callee cannot tell a refused caller from one with an outage, and silence must not end a call.
 - **Tests.** `TestBurstLeavesNoRingAfterBusy`, `TestInviteBeyondTheQuotaRingsAtALaterTransmission`, `TestInviteDoesNotRingWhileTheSendQueueIsFull`, `TestRefusedInviteDoesNotRingAfterItsEviction` and
-  `TestRingEndsAtItsTenureCheckAfterBusyAndALostResponse`. `TestRingEndsSoonAfterBusyAndALostResponse` and `TestDeferredCallEndsSoonAfterBusy` are expected to fail.
+  `TestRingEndsAtItsTenureCheckAfterBusyAndALostResponse`. `TestRingEndsSoonAfterBusyAndALostResponse` and `TestDeferredCallEndsSoonAfterBusy` were expected to fail until
+  claims and [end records](../end-records.md): an admitted attempt now sends a CANCEL that the leader does not refuse.

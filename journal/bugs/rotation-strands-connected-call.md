@@ -41,5 +41,5 @@ without the rotation, and draws no `gone`. The replies to PROBEs now last until 
 | End the call with `gone` if six PROBEs by identity bring neither a response nor a new handle | The call ends after the peer's restart. | It drops a live call if both parties missed the rotation and return at different times, against P5. Two tests fail, such as `TestCallSurvivesIfBothPartiesMissARotationAndReturnMinutesApart`. |
 | After a rotation, an anonymous caller repeats an unconfirmed HANGUP every minute while it keeps the call's keys | The callee gets the hang-up within a minute of its return. | A callee that stays silent draws 14 frames instead of none through the anonymous caller's portals, at times that it knows. Receipts exist to prevent that trace. |
 
-**Tests.** `handle_repair_test.go` in `internal/lab/scenario`. The three tests whose names contain `AbsentDuringARotation` are expected to fail: for a restart,
-a `Close` and an anonymous hang-up.
+**Tests.** `handle_repair_test.go` in `internal/lab/scenario`. [End records](../end-records.md) have fixed the `Close` and the anonymous hang-up.
+`TestCallEndsAtAPartyThatWasAbsentDuringARotationAndItsPeersRestart` is expected to fail.
