@@ -6,4 +6,4 @@
 - **Fix.** An attempt that the process has claimed costs the nonce if it is evicted while a grant can still arrive, like a ring (`TestReportedClaimOutlastsItsGrantsInATableOfRings`).
 - **`missed` for a call that rang.** The reply to a suspension confirmed the acknowledgments that were outstanding at its arrival, not those that the suspension had carried. The phone could
   so forget a ring whose record was still claimed, and later report it as missed. It needs an acknowledgment between the suspension and its reply, two lost messages, and a wake in the same process.
-- **Fix.** All transmissions of a suspension carry one list, and the reply confirms that list. It has no test.
+- **Fix.** All transmissions of a suspension carry one list, and the reply confirms that list. `TestSuspensionConfirmsOnlyTheAcknowledgmentsThatItHasCarried` fails without that.

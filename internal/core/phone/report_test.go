@@ -8,7 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/mist/internal/core/phone/incoming"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
+	"github.com/vanterra/mist/internal/protocol/push"
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
@@ -244,4 +246,21 @@ func TestOldRecordOfARetiredSignerIsReportedWithoutAName(t *testing.T) {
 			require.Equal(t, Caller{ID: alice.PrivateKey.GetID()}, f.events[0].Caller)
 		}
 	}
+}
+
+func TestSuspensionConfirmsOnlyTheAcknowledgmentsThatItHasCarried(t *testing.T) {
+	f, request := newRegisteredFixture(t)
+	f.run(time.Minute)
+	g, table := &f.phone.registration, &f.phone.calls.incoming
+	g.state, g.pushState = StateSuspending, &pushState{digest: subscriptionDigest{1}, tokenID: 1, retransmitter: retransmitter{timer: f.now}}
+	rung := table.FindOrInsert(f.now, CallID{1})
+	rung.Advance(f.now, incoming.StateRung)
+	rung.EndCall()
+	require.Empty(t, f.takeSubmission(request, signaling.KindSuspension).Acknowledged)
+
+	table.Acknowledge(f.now, rung)
+	require.True(t, rung.CarryAcknowledgment()) // The message that carries it may be lost.
+	f.deliver(request, signaling.Delivery{Kind: signaling.KindSuspension, Version: 1, Token: push.TokenStatus{ID: 1}})
+	require.Equal(t, []string{"suspended"}, f.takeEvents())
+	require.Equal(t, incoming.StateAcknowledging, rung.GetState())
 }
