@@ -71,7 +71,7 @@ func (c *call) handleGrant(now clock.Time, delivery *signaling.Delivery) (hasRun
 	case screening.isBlocked():
 		c.finalKind, c.isSuppressed = recordReject, screening == ScreeningIgnore
 	case !t.incoming.IsOwnClaim(delivery):
-	case screening == ScreeningBusy || t.countOccupyingCalls() > int(c.phone.config.MaxCalls) && t.findCrossedAttempt(&c.peer) == nil:
+	case screening == ScreeningBusy || t.isReplacedByCallWithPeer(c):
 		c.finalKind = recordRejectBusy
 	default:
 		c.startRinging(now, delivery.Version)
@@ -79,6 +79,13 @@ func (c *call) handleGrant(now clock.Time, delivery *signaling.Delivery) (hasRun
 	}
 	c.abandonClaim(now)
 	return false
+}
+
+// isReplacedByCallWithPeer reports whether another call with the same peer, such as a crossed attempt that has rung, has taken
+// the room that claiming reserved. A silent call with anyone else that resumes takes none: it could as well resume after the ring.
+func (t *callTable) isReplacedByCallWithPeer(claiming *call) bool {
+	hasOtherCall := t.countCalls(func(c *call) bool { return c != claiming && c.isActive() && c.isWith(&claiming.peer) }) > 0
+	return hasOtherCall && t.countOccupyingCalls() > int(t.phone.config.MaxCalls) && t.findCrossedAttempt(&claiming.peer) == nil
 }
 
 // abandonClaim releases the record, and ends the attempt for the caller, which may have RINGING.
