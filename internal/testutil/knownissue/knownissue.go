@@ -1,4 +1,4 @@
-// Package knownissue marks the tests of open bugs as expected to fail.
+// Package knownissue marks the tests of open bugs and limits as expected to fail.
 package knownissue
 
 import (
@@ -16,7 +16,7 @@ import (
 const testNameVariable = "MIST_EXPECTED_FAILURE"
 
 var (
-	errPassed       = errors.New("the test passed: remove ExpectFailure and its entry in the README's known issues")
+	errPassed       = errors.New("the test passed: remove ExpectFailure and its entry in docs/known-issues.md")
 	errOtherFailure = errors.New("the test did not fail as expected")
 )
 

@@ -1,0 +1,68 @@
+# Which known issues are limits
+
+## Problem
+
+Release 42c8ca2a listed 81 known issues as open bugs. A first triage called about half of them impossible to fix, or outside the fault model.
+That label is cheap, and it ends the search for a fix. A reviewer (a model) who had written none of those arguments therefore tried to refute each one whose
+effect is lost data, a lost call, a leak, or a wrong ring or answer, under protocol 4.
+
+## The rule
+
+| Option | Verdict |
+| --- | --- |
+| Whatever lies outside the fault model is a limit. | Rejected. A loss of all three disks is outside it, and group epochs still fixed one of its bugs. |
+| Whatever has an expected-to-fail test is an open bug. | Rejected. Some of those tests contradict another test with the same input, so the list could never empty. |
+| Such an effect is an open bug for as long as an idea remains untried. | Chosen for [docs/known-issues.md](../docs/known-issues.md). |
+
+A limit keeps its expected-to-fail test. That test fails the run when the behavior changes in either way, and it shows what a fix would have to achieve.
+
+The verdicts come from reading the code and the journal, unless they name a test that was run. None of the ideas below has been built.
+
+## Arguments that were refuted
+
+These stay open bugs.
+
+| Issue | The argument | Why it fails |
+| --- | --- | --- |
+| [A displaced device after a loss of all disks](bugs/displaced-device-restores-itself.md) | Every record of the takeover is destroyed. | Only because spines keep tombstones in memory. A spine cannot match one to an identity, so its disk could hold them. A spine's core has no storage yet. |
+| [A reverted login](bugs/two-wrong-clocks-lower-version-floor.md), and a second ring after a misdated loss | After a restart of all spines only wall clocks order versions. | A spine could save each group's epoch. A saved clock lacks the downtime, but a value that is saved ahead of use is still an upper bound. Unreachable spines remain. |
+| [A disk without a history ID](bugs/disk-from-before-data-loss.md) | The old formats store none. | The running group could commit a new ID once all members have upgraded. Every old disk would then belong to an earlier history. |
+| [An incomplete table of an old release](bugs/damaged-checkpoint.md) | Distrusting old logs endangers a rolling upgrade. | All three members now upgrade together, so they could compare digests. Damage to the only copy remains undetectable. |
+| [Stops that no neighbor sees](bugs/stop-with-all-neighbors-lowers-age.md) | No router can detect them. | True, but the callee's clock runs. Its claim already carries RINGING, so it could ring only at the caller's timely reply. A query to the caller cost a woken phone 0.7 s on wide-area links, with a p99 of 2.26 s against a target of 2 s. |
+| [Repetitions of an end](bugs/retransmissions-mark-phone.md) | The end must be repeated until a receipt arrives. | The sender's own group could [store it](end-records.md#not-built) and send the receipt. An outage of that group remains. |
+| [Retries during a group's outage](bugs/group-outage-marks-phones.md) | A phone without a binding must retransmit. | The prototype of a notice cut the mean share of marked phones from 49.9% to 1.0%. One of its two obstacles, routers of 569f4cb, is gone. |
+| [A stopped portal's phones in the log](bugs/portal-loss-shows-in-log.md) | Exactly those phones must register. | They must replace a portal, which only the relay's handle names. Relays could map the old token to a new one until the next regular registration. That is state for each phone at a relay, and needs its own audit. |
+| [A killed peer](bugs/rotation-strands-connected-call.md) | It has sealed no end. | It could seal one when the call connects. The obstacle is a write that dates the call on the handset, not a lack of information. |
+| [A relay's handle of a wrong epoch](bugs/refresh-keeps-unusable-handle.md) | Epochs come from wall clocks. | They need not. An agreed counter has not been tried, nor has a check of the relay's epoch at each refresh. |
+| [The subscription after a loss of all disks](bugs/data-loss-drops-subscription.md) | A refresh has no reply. | Spines now know when a group's history changes, so they could make the phones of all groups upload again. See below. |
+| [A denial by wrong clocks](bugs/wrong-clock-without-a-majority.md) | Expiry needs real time. | A portal's clock could be the second witness that a new process lacks. See below. |
+
+## Two fixes that looked small
+
+**Retrying a denial in every state** needs only the removal of conditions in `handleDenial`. A new process has no clock but its own, though. A member who has really expired,
+and whose phone is hours behind, would then wait for those hours in place of `ErrDenied`. Such phones are common, and a majority of routers that are weeks ahead is not. The change would
+trade a rare wrong answer for a frequent one, so it was not made. The effect is smaller than was listed: a denial keeps the saved record, so a sleeping
+phone rings at the next push (`TestPhoneWhoseWakeWasDeniedByWrongClocksRingsAtTheNextPush`).
+
+**Answering a refresh that has restored a binding** would restore the subscription. Any such answer, and the upload that follows, shows a portal which phones belong to the emptied group, which
+`TestPortalsCannotTellWhichGroupIsDownOrEmpty` forbids. The token in every refresh avoids that, at about 10 KB an hour, a fifth of a phone's idle traffic, and a resumed process
+does not have it. An upload by all phones is 3 million registrations within 7 minutes, during a recovery. None was built. The call is no longer lost, only its ring
+(`TestCallIsReportedAfterADataLossHasRemovedTheSubscription`).
+
+## Arguments that stand
+
+These are limits.
+
+| Issue | What was tried against it | Why it stands |
+| --- | --- | --- |
+| [A phone's stopped clock](bugs/stopped-phone-clock.md) | The claim is a new round trip before each ring. | The pause can begin after the grant has arrived. The test still fails with claims. |
+| [A proxy, a browser or a pause](bugs/traceable-websockets.md) | Cover traffic that hides a call in the byte count. | It would have to match a call at all times, in every idle phone. A paused process can neither send nor erase. Chromium on Linux was measured, and leaves no trace. |
+| [A close without a network](bugs/end-of-call-arrives-late.md) | A lease on the call that the peer renews; a portal that keeps the end. | A lease ends live calls in an outage. A kept frame ties an address to a call for longer than 10 s. The part that could be fixed was: the end now arrives at any later login. |
+| [A NAT that shortens its timeout](bugs/nat-shortens-timeout.md) | Records and pushes. | They remove the loss of the call (`TestNoCallIsLostAfterTheNATShortensItsTimeout`). No packet reaches a phone without a subscription until it sends one, so the ring stays late. |
+| [A handset that is disconnected from ntfy](bugs/missing-and-extra-pushes.md) | Letting ntfy store the push; a later push for the report. | A stored push shows the times of calls. A late one wakes the phone at a time that a silent caller chooses. Repeated pushes cover a waiting caller, and the record covers the report. |
+| [A full uplink](bugs/full-uplink-gives-timeout.md) | Withholding the new receipt, so that the caller ends as `unavailable`. | Any difference that the caller sees names the callee's region, and the leader would have to learn it first. |
+| [A restarted softphone that accepts INFO](bugs/restarted-softphone-keeps-call.md) | A re-INVITE for softphones that send `Allow`. | The softphone of the test sends none, and its responses equal those of a healthy one in `TestRestartDetectionKeepsHealthyCalls`. Correct softphones would get a re-INVITE every 30 s for nothing. |
+| [A softphone that ignores re-INVITE](bugs/ignored-reinvite-ends-call.md) | Ignoring that timeout. | It keeps the calls of restarted softphones, which send the same messages. |
+
+Two issues of this kind no longer need an argument. Group epochs fixed the logout before a second loss, and a CANCEL now ends the ring that outlasted `busy`.
+The limits whose effect is only a delay or a cosmetic fault were not reviewed.
