@@ -45,9 +45,10 @@ The first 100 seeds ran within a minute of the three cores meeting, and 94 passe
 | An attempt counted as crossed, and was erased without a report, although the phone's own call then failed. | 2 of 3,000 | Only the own call's ringback marks it. |
 | That ringback also marked an invite whose caller had left 22 s earlier. | 1 of 4,000 | Only an invite whose caller still transmits is marked. |
 | A process sent BUSY and was killed before its release committed. Its wake rang under a new handshake, which the caller could not open, so an answered call never ended. | 1 of 4,000 | BUSY follows the commit. |
-| A follower passes invites and claims to its leader on the direct link, also if that is a second slower than a detour. | 2 of 3,000 | Open. It delays a ring, and breaks no promise. |
+| A follower passes invites and claims to its leader on the direct link, also if that is a second slower than a detour. | 6 of about 8,000 | It takes the detour through the third member. |
+| An acknowledgment of *n* dropped records was repeated after *n* more were dropped, and erased those too. | 1 of about 5,000 | The inbox retains the request's ID like a call's, and a phone that discards the request reads the count anew. A cumulative count would also have worked, but changes the wire and storage formats. |
 
-Three failures were the harness's. Four faults that alternated between the two parties delayed a hang-up by 97 s, and the explorer
+Four kinds of failure were the harness's. The oracle held a new leader's delivery of a copied attempt to the lifetime of one frame. Four faults that alternated between the two parties delayed a hang-up by 97 s, and the explorer
 measured outages for each phone; it now measures them for each call. A loss of responses followed by a silence left less than one
 retransmission of a hang-up's minute; that loss now spares connected calls. The history's `lost-call` did not know of an ignored caller.
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/mist/internal/core/lighthouse/inbox"
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
@@ -318,4 +319,38 @@ func TestSlowCallersAttemptDoesNotRingAtALateWake(t *testing.T) {
 	network.Run(timing.MaxFrameLifetime)
 	require.Empty(t, call.Rings, "the attempt rang too late")
 	network.WaitUntil(call.IsReported)
+}
+
+// The inbox drops as many records again as the acknowledgment names, before that is repeated.
+func TestRepeatedAcknowledgmentDoesNotEraseLaterDrops(t *testing.T) {
+	for name, delay := range map[string]time.Duration{"retransmission": 0, "next request": 30 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			network, _, bob := startSubscribedPair(t)
+			callers := addPhones(network, "caller", inbox.MaxRecordCount+2)
+			cancelCall := func(caller *simnet.Phone) {
+				call := caller.Call(bob)
+				network.Run(200 * time.Millisecond)
+				require.NoError(t, call.Cancel())
+				network.Run(200 * time.Millisecond)
+			}
+			bob.DefersAcknowledgments, bob.IgnoresPush = true, true
+			bob.PowerOff()
+			for _, caller := range callers[1:] {
+				cancelCall(caller)
+			}
+			bob.Wake()
+			network.Run(15 * time.Second)
+			require.Equal(t, 1, bob.Identity.DroppedReportCount)
+
+			responses := network.Drop(simnet.To(bob), simnet.IsSignaling)
+			bob.AcknowledgeDrops()
+			network.Run(100 * time.Millisecond)
+			cancelCall(callers[0])
+			network.Run(2*time.Second + delay)
+			responses.Remove()
+			bob.Roam(bob.Region)
+			network.Run(15 * time.Second)
+			require.Equal(t, 2, bob.Identity.DroppedReportCount)
+		})
+	}
 }

@@ -1,6 +1,8 @@
 package simnet
 
 import (
+	"slices"
+
 	"github.com/vanterra/mist/internal/core/lighthouse/inbox"
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/history"
@@ -32,6 +34,15 @@ func (p *Phone) AcknowledgeCalls() {
 	if len(p.unacknowledged) > 0 && p.IsPowered() && !p.IsPaused() {
 		p.mustAct("acknowledge rings and reports", func(clock.Time) error { p.acknowledgeEvents(); return nil })
 	}
+}
+
+// AcknowledgeDrops acknowledges only the counts of dropped records that DefersAcknowledgments has left.
+func (p *Phone) AcknowledgeDrops() {
+	isCall := func(event *Event) bool { return event.Call != nil }
+	calls := slices.DeleteFunc(slices.Clone(p.unacknowledged), func(event *Event) bool { return !isCall(event) })
+	p.unacknowledged = slices.DeleteFunc(p.unacknowledged, isCall)
+	p.AcknowledgeCalls()
+	p.unacknowledged = append(calls, p.unacknowledged...)
 }
 
 func (p *Phone) addUnacknowledged(event *Event) {

@@ -1,6 +1,7 @@
 package calls
 
 import (
+	"encoding/binary"
 	"time"
 
 	"github.com/vanterra/mist/internal/core/lighthouse/downlink"
@@ -101,13 +102,22 @@ func (l *Leader) visitChanges(now clock.Time, request *Request, visit func(inbox
 		}
 	}
 	if count := request.AcknowledgedDropCount; count != 0 && count == l.Replica.GetDroppedCount(id) {
-		visit(inbox.Record{}, inbox.Change{Operation: inbox.AcknowledgeDrops, DropCount: count})
+		if record := l.lookupRecord(id, request.getID()); record.State == signaling.RecordNone {
+			visit(record, inbox.Change{Operation: inbox.AcknowledgeDrops, DropCount: count})
+		}
 	}
 	for _, record := range l.Replica.ListRecords(id) {
 		if request.Fetches && l.getVisibility(now, id, &record, request.Nonce) == visibilityAbandoned {
 			visit(record, inbox.Change{Operation: inbox.Miss})
 		}
 	}
+}
+
+// getID names an inbox request and its retransmissions.
+func (r *Request) getID() (id signaling.CallID) {
+	binary.BigEndian.PutUint64(id[:], uint64(r.Nonce))
+	binary.BigEndian.PutUint32(id[len(id)-4:], r.Tag)
+	return id
 }
 
 // mayRingAt reports whether the process with nonce, which may be zero, has claimed record or still can.

@@ -108,9 +108,7 @@ func (b *inbox) applyChange(change *LoggedChange) {
 	switch recordIndex := b.findRecord(change.Record.CallID); {
 	case change.Operation == Void:
 	case change.Operation == AcknowledgeDrops:
-		if change.DropCount == b.droppedCount {
-			b.droppedCount = 0
-		}
+		b.acknowledgeDrops(change)
 	case recordIndex >= 0:
 		record := &b.records[recordIndex]
 		record.State, record.Nonce = change.getNextState(record.State, record.Nonce)
@@ -119,6 +117,18 @@ func (b *inbox) applyChange(change *LoggedChange) {
 		}
 	default:
 		b.applyWithoutRecord(change)
+	}
+}
+
+// acknowledgeDrops retains the ID of change, because its repetition would erase as many later drops.
+func (b *inbox) acknowledgeDrops(change *LoggedChange) {
+	index, isRepeated := b.findRetainedID(change.Record.CallID)
+	if isRepeated || b.findRecord(change.Record.CallID) >= 0 || change.DropCount != b.droppedCount {
+		return
+	}
+	b.droppedCount = 0
+	if len(b.retainedIDs) < maxRetainedCount {
+		b.retainedIDs = slices.Insert(b.retainedIDs, index, retainedID{callID: change.Record.CallID, state: signaling.RecordAcknowledged})
 	}
 }
 

@@ -62,7 +62,8 @@ const (
 	Miss
 	// Acknowledge erases a record but for its call ID.
 	Acknowledge
-	// AcknowledgeDrops resets the count of dropped records if it equals Change.DropCount.
+	// AcknowledgeDrops resets the count of dropped records if it equals Change.DropCount. Record.CallID names the
+	// acknowledgment, which takes effect once.
 	AcknowledgeDrops
 	operationCount
 )

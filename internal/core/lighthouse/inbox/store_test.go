@@ -136,10 +136,10 @@ func TestFloodEvictsRecordsOfLowPriorityAndIsCounted(t *testing.T) {
 	droppedCount := uint32(floodCount + 1 - MaxRecordCount)
 	require.Equal(t, droppedCount, s.GetDroppedCount(&s.id))
 
-	s.applyChange(Change{Operation: AcknowledgeDrops, DropCount: droppedCount})
+	s.applyChange(Change{Operation: AcknowledgeDrops, Record: Record{CallID: signaling.CallID{15: 0xff}}, DropCount: droppedCount})
 	require.Zero(t, s.GetDroppedCount(&s.id))
 	s.applyChange(buildChange(Append, floodCount+2, 0))
-	s.applyChange(Change{Operation: AcknowledgeDrops, DropCount: droppedCount})
+	s.applyChange(Change{Operation: AcknowledgeDrops, Record: Record{CallID: signaling.CallID{15: 0xff}}, DropCount: droppedCount})
 	require.EqualValues(t, 1, s.GetDroppedCount(&s.id), "a retransmitted acknowledgment must not erase a later drop")
 }
 

@@ -14,6 +14,8 @@ type inbox struct {
 	// reportedDropCount is the count of dropped records that the application has, and acknowledgedDropCount the one that
 	// it has acknowledged. Both return to zero when that is committed.
 	reportedDropCount, acknowledgedDropCount uint32
+	// isDropCountSent is set once a request has carried acknowledgedDropCount.
+	isDropCountSent bool
 	// needsFetch starts a fetch from the first record, after the one in progress.
 	isFetching, needsFetch bool
 	isPaused               bool
@@ -96,6 +98,11 @@ func (t *Table[Invite]) confirmState(now clock.Time, ids []signaling.CallID, req
 
 // StartRequest returns the next inbox request. The phone repeats it unchanged until ReceiveResponse, or discards it.
 func (t *Table[Invite]) StartRequest(tag uint32) signaling.Submission {
+	if t.inbox.isDropCountSent {
+		// The discarded request may have taken effect, and a new one would then acknowledge later drops. The count is read anew.
+		t.inbox.reportedDropCount, t.inbox.acknowledgedDropCount, t.inbox.needsFetch = 0, 0, true
+	}
+	t.inbox.isDropCountSent = t.inbox.acknowledgedDropCount != 0
 	request := signaling.Submission{
 		Kind: signaling.KindInboxRequest, Tag: tag, Nonce: t.nonce,
 		Acknowledged: t.ListAcknowledgments(signaling.MaxListedCalls), AcknowledgedDropCount: t.inbox.acknowledgedDropCount,
@@ -126,7 +133,7 @@ func (t *Table[Invite]) ReceiveResponse(now clock.Time, request *signaling.Submi
 		inbox.cursor = response.Cursor
 	}
 	if request.AcknowledgedDropCount != 0 {
-		inbox.reportedDropCount, inbox.acknowledgedDropCount = 0, 0
+		inbox.reportedDropCount, inbox.acknowledgedDropCount, inbox.isDropCountSent = 0, 0, false
 	}
 	if response.DroppedCount <= inbox.reportedDropCount {
 		return 0

@@ -131,6 +131,9 @@ func (o *Oracle) checkFrameLifetime(delivery *signaling.Delivery, message *simne
 		message.Cause == nil || message.Cause.Class != node.ClassInvite {
 		return
 	}
+	if from := message.Cause.From; from.Level == topology.Lighthouse && from.Group == message.From.Group && message.Deadline > message.Cause.Deadline {
+		return // A member's copy makes a new leader deliver the stored attempt, which checkLiveness bounds.
+	}
 	if call := o.network.FindCall(signaling.GetCallID(delivery.Body)); call != nil {
 		if excess := message.Deadline - o.getCallRecord(call).frameDeadline; excess > o.getStopTolerance() {
 			o.network.AddViolation(RuleExpiredInvite, "%s lives %s longer than the transmissions of %s state", message, excess, call)
