@@ -118,7 +118,7 @@ func TestPhoneNoticesAStopOfItsOwnClockAtItsNextKeepalive(t *testing.T) {
 // too long to reveal it, so they must not confirm the deadlines that arrive with them. The oracle checks those
 // deadlines, and the explorer's TestScenarioMutants that this test can fail.
 func TestPartitionDoesNotHideAStoppedClock(t *testing.T) {
-	for seed := range uint64(6) {
+	for seed := range uint64(12) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			network, alice, bob := startSeededPair(t, seed)
 			const stopDuration = 600 * time.Millisecond
