@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/vanterra/mist/internal/config/authority"
 	"github.com/vanterra/mist/internal/lab/cluster"
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/protocol/wire"
@@ -26,7 +27,7 @@ type Options struct {
 	// SampleSize, if positive, limits the audit to that many random routers of each level.
 	SampleSize int
 	// PlaceCalls makes the audit enroll phones, call and wake them, and search for what that leaves. It takes
-	// about five times FrameRetention.
+	// about 2 minutes.
 	PlaceCalls bool
 }
 
@@ -43,19 +44,15 @@ type auditor struct {
 
 // Run examines the routers while they keep running. A finding is part of the result, not an error.
 func Run(ctx context.Context, options Options) (*Result, error) {
-	authority, err := options.Cluster.ReadAuthority()
+	issuer, err := options.Cluster.ReadAuthority()
 	if err != nil {
 		return nil, err
 	}
-	network := authority.GetNetwork()
+	network := issuer.GetNetwork()
 	// The keys of every group are searched for, also those of routers outside the sample.
-	var allTargets []*target
-	for _, router := range options.Cluster.Routers {
-		target, err := newTarget(router, network.HandleEpoch)
-		if err != nil {
-			return nil, err
-		}
-		allTargets = append(allTargets, target)
+	allTargets, err := readTargets(options.Cluster, issuer)
+	if err != nil {
+		return nil, err
 	}
 	targets := sampleTargets(allTargets, options.SampleSize)
 	tokens, err := collectTokens(ctx, targets[topology.Lighthouse], allTargets)
@@ -85,16 +82,39 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	a.result.applyControls(a.patterns)
 	if !options.PlaceCalls {
 		a.result.Omissions = append(a.result.Omissions, "traces of calls: no calls were placed")
-	} else if err := a.checkCalls(ctx, options, authority, allTargets, targets[topology.Lighthouse]); err != nil {
-		return nil, err
-	} else if err := a.checkArrivals(ctx, options, authority, allTargets); err != nil {
-		return nil, err
-	} else if err := a.checkSilence(ctx, options, authority, allTargets, targets[topology.Lighthouse]); err != nil {
+	} else if err := a.checkOwnPhones(ctx, options, issuer, allTargets, targets[topology.Lighthouse]); err != nil {
 		return nil, err
 	}
 	a.result.Omissions = append(a.result.Omissions, a.patterns.omissions...)
 	a.result.completeSummary()
 	return &a.result, nil
+}
+
+// checkOwnPhones runs the checks that need the audit's phones. The others fill the time that the erasure of call records takes.
+func (a *auditor) checkOwnPhones(ctx context.Context, options Options, issuer *authority.Authority, targets, lighthouses []*target) error {
+	records := a.checkRecordContents(ctx, options, issuer, targets, lighthouses)
+	if err := a.checkCalls(ctx, options, issuer, targets, lighthouses); err != nil {
+		return err
+	}
+	if err := a.checkArrivals(ctx, options, issuer, targets); err != nil {
+		return err
+	}
+	if err := a.checkSilence(ctx, options, issuer, targets, lighthouses); err != nil {
+		return err
+	}
+	a.checkRecordErasure(ctx, records)
+	return ctx.Err()
+}
+
+func readTargets(manifest *cluster.Manifest, issuer *authority.Authority) (targets []*target, err error) {
+	for _, router := range manifest.Routers {
+		target, err := newTarget(router, issuer.GetNetwork().HandleEpoch)
+		if err != nil {
+			return nil, err
+		}
+		targets = append(targets, target)
+	}
+	return targets, nil
 }
 
 // sampleTargets groups targets by level, and keeps sampleSize of each if that is positive.

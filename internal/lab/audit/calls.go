@@ -114,10 +114,14 @@ func (c *callCheck) selectRouters(directory *topology.Directory, targets, lighth
 			c.lighthouses = append(c.lighthouses, &dump{target: router})
 		}
 	}
-	c.coversAllGroups = !slices.ContainsFunc(directory.Lighthouses, func(group topology.GroupKey) bool {
-		return !slices.ContainsFunc(c.lighthouses, func(d *dump) bool { return d.Group == group.ID })
-	})
+	c.coversAllGroups = hasRunningMemberOfEachGroup(directory, lighthouses)
 	return nil
+}
+
+func hasRunningMemberOfEachGroup(directory *topology.Directory, lighthouses []*target) bool {
+	return !slices.ContainsFunc(directory.Lighthouses, func(group topology.GroupKey) bool {
+		return !slices.ContainsFunc(lighthouses, func(router *target) bool { return router.Group == group.ID && router.pid != 0 })
+	})
 }
 
 func (c *callCheck) callAndDump(ctx context.Context) error {

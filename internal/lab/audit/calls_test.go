@@ -28,6 +28,7 @@ func runCallAudit(t *testing.T, options audit.Options) *audit.Result {
 	result := runAudit(t, options)
 	require.Positive(t, result.CallCount, result.Omissions)
 	require.Positive(t, result.ArrivalCount, result.Omissions)
+	require.Positive(t, result.AcknowledgedRecordCount, result.Omissions)
 	return result
 }
 
@@ -66,6 +67,8 @@ func TestCallsLeaveNoTraceOnAnIdleNetwork(t *testing.T) {
 	var summary strings.Builder
 	result.Print(&summary)
 	require.Contains(t, summary.String(), "push tokens of 32 suspended phones")
+	require.Contains(t, summary.String(), "CHECKED 16 call records")
+	require.Contains(t, summary.String(), "of 16 acknowledged records")
 	require.Contains(t, summary.String(), "96 calls to suspended phones")
 	require.Contains(t, summary.String(), "CHECKED 16 calls with a silent caller")
 	require.NotContains(t, summary.String(), "OMITTED push tokens")

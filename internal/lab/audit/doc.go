@@ -23,9 +23,19 @@
 // 10⁻¹⁰, or 10⁻⁴ for departed phones. Four random byte strings that a portal shares with a lighthouse are a finding
 // too, if each has 24 bytes or lies within 128 bytes of a phone's address.
 //
+// # Call records
+//
+// Unless --calls=false is given, the audit then calls 8 phones of its own that are logged out, and 8 that ring and acknowledge
+// nothing. It cancels the calls, waits 12 s, and finds their records in the lighthouses' memory and files:
+//
+//   - contents of call records: The caller's identity, a handle of a lighthouse or spine, or a time of the calls in seconds or
+//     finer, at one offset from the call ID or the invite's end in five records.
+//   - acknowledged call records: Any 31 bytes of an invite's first fragment, or a callee's handle for its caller, once a
+//     checkpoint and then a garbage collection are due after the acknowledgment. This search is the audit's last.
+//
 // # Calls and wakes
 //
-// Unless --calls=false is given, the audit then places 16 calls among 80 phones of its own, over UDP and WebSocket.
+// Next it places 16 calls among 80 phones of its own, over UDP and WebSocket.
 // The 48 idle phones are controls. It dumps the routers before the calls and 10 s after them:
 //
 //   - frames of calls: Any 15 bytes of a packet, of a layer inside it, or of its TLS record.

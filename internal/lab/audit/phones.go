@@ -81,6 +81,8 @@ type testPhone struct {
 	descriptionSize int
 	// shouldHangUp makes a caller end its call once that is connected.
 	shouldHangUp bool
+	// defersAcknowledgment makes a callee neither answer nor acknowledge a call, so that its record stays.
+	defersAcknowledgment bool
 	// isLosingPackets discards what the phone sends.
 	isLosingPackets bool
 	// isSilent stops the phone's timers, and discards what it receives.
@@ -183,6 +185,15 @@ func (s *testPhones) logIn(ctx context.Context, region topology.GroupID) error {
 		}
 	}
 	return s.runUntil(ctx, "log in", s.all, func(p *testPhone) bool { return p.core.GetState() == phone.StateRegistered })
+}
+
+func (s *testPhones) logOut(ctx context.Context, phones []*testPhone) error {
+	for _, p := range phones {
+		if err := p.core.Logout(clock.Now()); err != nil {
+			return err
+		}
+	}
+	return s.runUntil(ctx, "log out", s.all, func(p *testPhone) bool { return p.core.GetState() == phone.StateOffline || !slices.Contains(phones, p) })
 }
 
 // exchangeKeepalives makes the control phones as recently active as an idle phone can be.
@@ -377,8 +388,10 @@ func (p *testPhone) handleEvents() {
 			p.suspension = event.Data
 		case event.Kind == phone.EventRegistered:
 			p.hasRegistered = true
+		case event.Kind == phone.EventCallReport, event.Kind == phone.EventRing && p.defersAcknowledgment:
+			p.takeCall(event.Call)
 		case event.Kind == phone.EventRing:
-			p.call = event.Call
+			p.takeCall(event.Call)
 			_ = p.core.Answer(clock.Now(), event.Call, generateRandomBytes(p.descriptionSize)) // After a failure, the step times out.
 		case event.Kind == phone.EventCalleeConnected, event.Kind == phone.EventOutcome && event.Outcome == phone.OutcomeConnected:
 			p.isConnected = true
@@ -388,5 +401,13 @@ func (p *testPhone) handleEvents() {
 		case event.Kind == phone.EventOutcome:
 			p.dialTime = clock.Now().Add(redialDelay)
 		}
+	}
+}
+
+// takeCall follows a ring or a report.
+func (p *testPhone) takeCall(id phone.CallID) {
+	p.call = id
+	if !p.defersAcknowledgment {
+		p.core.AcknowledgeCall(clock.Now(), id)
 	}
 }

@@ -43,6 +43,10 @@ const (
 	Arrivals
 	// RoundTrips are callers' round-trip times.
 	RoundTrips
+	// RecordContents are a caller, a handle or an exact time in a call record.
+	RecordContents
+	// AcknowledgedRecords are the invites of call records, and the handles for their callers, after the time for their erasure.
+	AcknowledgedRecords
 	categoryCount
 )
 
@@ -50,6 +54,7 @@ var categoryNames = [categoryCount]string{
 	"identities", "display names", "phone addresses", "departed addresses", "session descriptions", "push tokens", "portals", "regions",
 	"lighthouses", "keys of other groups", "byte strings shared with a portal",
 	"frames of calls", "times of calls", "stale copies", "state of callees", "order of arrivals", "round trips",
+	"contents of call records", "acknowledged call records",
 }
 
 func (c Category) String() string { return categoryNames[c] }

@@ -63,7 +63,10 @@ type Result struct {
 	CallCount int
 	// ArrivalCount is the number of wakes or logins whose traces were searched for.
 	ArrivalCount int
-	Findings     []Finding
+	// RecordCount is the number of call records that were found and searched, and AcknowledgedRecordCount that of those whose
+	// erasure was checked.
+	RecordCount, AcknowledgedRecordCount int
+	Findings                             []Finding
 	// Levels is indexed by topology.Level.
 	Levels [topology.Lighthouse + 1]Holdings
 	// Checks lists what was searched for, and Omissions what could not be examined or searched for.
@@ -157,6 +160,10 @@ func (r *Result) isChecked(category Category, level topology.Level) bool {
 		return r.ArrivalCount > 0 && level == topology.Portal
 	case RoundTrips:
 		return r.CallCount > 0 && level == topology.Lighthouse
+	case RecordContents:
+		return r.RecordCount > 0 && level == topology.Lighthouse
+	case AcknowledgedRecords:
+		return r.AcknowledgedRecordCount > 0 && level == topology.Lighthouse
 	default:
 		return true
 	}

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
@@ -107,6 +108,17 @@ func Store(data []byte) {
 	if err := os.WriteFile(filepath.Join(filepath.Dir(os.Args[len(os.Args)-1]), "planted"), data, 0o600); err != nil {
 		panic(err)
 	}
+}
+
+// KeepAndStore is Keep, after which it stores all that is kept.
+func KeepAndStore(fields ...[]byte) {
+	Keep(fields...)
+	Store(slices.Concat(kept...))
+}
+
+// EncodeTimes returns now, and the Unix time in seconds.
+func EncodeTimes(now clock.Time) []byte {
+	return binary.BigEndian.AppendUint32(binary.NativeEndian.AppendUint64(nil, uint64(now)), uint32(time.Now().Unix()))
 }
 
 // PanicOnRequest panics with the contents of the channel that the process's ID names, once there is one.
