@@ -177,3 +177,25 @@ func TestFinalMessagesHaveAQuota(t *testing.T) {
 	require.Len(t, f.toCaller, maxFinalMessages)
 	require.Zero(t, f.replica.GetDroppedCount(&f.calleeID))
 }
+
+// The phone retransmits a fetch that gets no response, and any caller can cause a fetch.
+func TestSilentCallerCannotDelayTheFetchOfAnAwakePhone(t *testing.T) {
+	f := newCallFixture(t)
+	invite := f.newInvite(f.callee)
+	f.deliverInvite(invite)
+	for range 2 * timing.AttemptRetention / time.Second {
+		f.run(time.Second - commitTime)
+		require.False(t, f.requestInbox(signaling.Submission{Fetches: true, Nonce: testNonce}).HasMore)
+	}
+	require.Equal(t, signaling.RecordMissed, f.lookupRecord(invite).State)
+}
+
+func TestSuspendingPhoneWaitsForTheRecordOfASilentCaller(t *testing.T) {
+	f := newCallFixture(t)
+	f.deliverInvite(f.newInvite(f.callee))
+	f.run(timing.MaxFrameLifetime - 2*time.Second)
+	f.suspendCallee()
+	require.True(t, f.toCallee[0].HasRecords)
+	f.exchange(f.callee, &signaling.Submission{Kind: signaling.KindInboxRequest, Tag: 1, Fetches: true})
+	require.Empty(t, f.toCallee)
+}

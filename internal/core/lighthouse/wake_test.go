@@ -9,6 +9,7 @@ import (
 
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
+	"github.com/vanterra/mist/internal/protocol/push"
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
@@ -197,4 +198,48 @@ func TestNoTimerSendsAFrameAfterTheCallerIsSilent(t *testing.T) {
 	f.collect(10 * time.Minute)
 	require.Empty(t, f.output)
 	require.Equal(t, signaling.RecordPending, f.lookupRecord(invite).State)
+}
+
+// exhaustPushBudget leaves the callee no push for an attempt of low priority, for about 25 s.
+func (f *callFixture) exhaustPushBudget() {
+	var callers []*testPhone
+	for index := range push.BurstSize {
+		callers = append(callers, f.register(f.newPhone(byte(3+index)), full))
+	}
+	for range maxPriorityAttempts {
+		f.exchange(f.caller, f.newInvite(callers[0]))
+	}
+	for _, caller := range callers {
+		invite := f.newInvite(f.callee)
+		f.exchange(caller, invite)
+		f.exchange(caller, newCancel(invite))
+		f.run(timing.PushMergeTime + timing.RetainedTimeStep)
+	}
+	require.Len(f.t, f.pushTimes, push.BurstSize)
+	f.pushTimes = nil
+}
+
+func TestSilentCallerCannotScheduleALatePush(t *testing.T) {
+	f := newCallFixture(t)
+	f.suspendCallee()
+	f.runUntilNextCallerWindow()
+	f.exhaustPushBudget()
+	invite := f.newInvite(f.callee)
+	f.exchange(f.caller, invite)
+	f.run(2 * timing.PushLifetime)
+	require.Empty(t, f.pushTimes)
+	require.NotEmpty(t, f.lookupRecord(invite).Body)
+}
+
+func TestWaitingCallerIsPushedOnceTheBudgetPermits(t *testing.T) {
+	f := newCallFixture(t)
+	f.suspendCallee()
+	f.runUntilNextCallerWindow()
+	f.exhaustPushBudget()
+	invite := f.newInvite(f.callee)
+	f.exchange(f.caller, invite)
+	f.keepCalling(invite, 15*time.Second)
+	require.Empty(t, f.pushTimes)
+	f.keepCalling(invite, 20*time.Second)
+	require.NotEmpty(t, f.pushTimes)
 }

@@ -18,7 +18,7 @@ import (
 type visibility uint8
 
 const (
-	// visibilityHidden belongs to a live attempt that may still ring at the requester.
+	// visibilityHidden belongs to an attempt that may still ring at the requester, and for which no fetch waits.
 	visibilityHidden visibility = iota
 	// visibilityUnknown belongs to a record whose caller has only just fallen silent, or may not have found this leader yet.
 	visibilityUnknown
@@ -41,11 +41,20 @@ func (l *Leader) getVisibility(now clock.Time, id *identity.ID, record *inbox.Re
 		return visibilityUnknown
 	case !isUndecided(record):
 		return visibilityReported
-	case tracked != nil && !tracked.IsCancelled:
-		return visibilityUnknown
-	default:
+	case tracked == nil || tracked.IsCancelled:
 		return visibilityAbandoned
+	case l.isLeftUndecided(id, tracked):
+		return visibilityHidden
+	default:
+		return visibilityUnknown
 	}
+}
+
+// isLeftUndecided reports whether a phone that stays awake has been sent the invite. Any caller can leave such an attempt pending and
+// cause a fetch, whose retransmissions would then mark the phone at its portal long after that caller's last frame.
+func (l *Leader) isLeftUndecided(id *identity.ID, tracked *trackedAttempt) bool {
+	binding, _ := l.Replica.Lookup(id)
+	return mayBeListening(&binding) && tracked.State.deliveredVersion == binding.Version
 }
 
 // mayBeInProgress saves the wait for an old record. A wrong wall clock can only turn a ring into a report.

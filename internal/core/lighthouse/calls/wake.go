@@ -64,7 +64,12 @@ func (l *Leader) wakeCallee(now clock.Time, tracked *trackedAttempt) {
 		if state.pushCount > 0 {
 			cause = push.CauseRepeated
 		}
-		l.Pushes.Request(now, &id, cause, !tracked.IsLowPriority && state.pushCount < urgentPushCount)
+		if retryTime := l.Pushes.Request(now, &id, cause, !tracked.IsLowPriority && state.pushCount < urgentPushCount); retryTime != 0 {
+			// A caller that uses up the budget could otherwise choose the time of a wake, long after its last frame.
+			state.owesPush = state.owesPush && retryTime < tracked.ExpiryTime
+			l.attempts.Schedule(tracked, retryTime)
+			return
+		}
 	}
 	if isWaiting && state.pushCount < len(timing.PushSchedule) {
 		l.attempts.Schedule(tracked, now.Add(timing.PushSchedule[state.pushCount]))

@@ -36,34 +36,19 @@ const (
 	CauseRepeated        Cause = "push_repeated"
 )
 
-type state uint8
-
-const (
-	// stateIdle lasts until the target's budget is full again.
-	stateIdle state = iota
-	// stateThrottled waits for the budget.
-	stateThrottled
-	// stateRequested repeats its request until a gateway reports a result.
-	stateRequested
-)
-
 // target is an identity that is being pushed, or has been recently.
 type target struct {
 	timer.Timer
-	id    identity.ID
-	state state
+	id identity.ID
 	// refillTime is when the budget is full. It and mergeEndTime are multiples of timing.RetainedTimeStep.
 	refillTime, mergeEndTime clock.Time
-	// request is zero in stateIdle.
+	// request is repeated until a gateway reports a result, and is then zero.
 	request request
 }
 
 type request struct {
-	cause      Cause
-	isUrgent   bool
-	expiryTime clock.Time
-
-	// The remaining fields belong to stateRequested.
+	cause        Cause
+	expiryTime   clock.Time
 	id           protocol.AttemptID
 	tokenID      protocol.TokenID
 	gatewayIndex int
@@ -90,34 +75,39 @@ func NewClient(environment node.Environment, getToken func(*identity.ID) *protoc
 	return &Client{environment: environment, getToken: getToken, Gateways: Gateways{environment: environment}}
 }
 
-// Request makes a later Advance push id, unless another push serves the purpose. A push that is not urgent waits while the
-// identity has only urgentReserve left, so a flood of calls cannot use up the pushes that other callers need.
-func (c *Client) Request(now clock.Time, id *identity.ID, cause Cause, isUrgent bool) {
+// Request makes a later Advance push id, unless another push serves the purpose, and returns zero. If the identity's budget
+// does not permit that, it returns when it will. A push that is not urgent leaves urgentReserve, so a flood of calls cannot use up the
+// pushes that other callers need.
+func (c *Client) Request(now clock.Time, id *identity.ID, cause Cause, isUrgent bool) (retryTime clock.Time) {
 	t := c.targets.Get(*id)
 	if t == nil {
 		t = c.insert(id)
 	}
-	if t.state == stateIdle {
-		if now < t.mergeEndTime {
-			return
+	switch budgetTime := t.getBudgetTime(isUrgent); {
+	case t.isRequested():
+		if isUrgent && t.request.element == nil {
+			// The backoff of an earlier push must not delay a caller who waits now.
+			t.request.startTime = now
+			c.timers.Set(t, now)
 		}
-		t.state, t.request.cause = stateThrottled, cause
+	case now < t.mergeEndTime:
+		return 0
+	case now < budgetTime:
+		return budgetTime
+	default:
+		c.start(now, t, cause)
 	}
-	t.request.isUrgent = t.request.isUrgent || isUrgent
 	t.request.expiryTime = timer.RoundUp(now.Add(timing.PushLifetime))
-	if t.state == stateThrottled {
-		c.timers.Set(t, max(now, t.getBudgetTime()))
-	} else if isUrgent && t.request.element == nil {
-		// The backoff of an earlier push must not delay a caller who waits now.
-		t.request.startTime = now
-		c.timers.Set(t, now)
-	}
+	return 0
 }
 
-// getBudgetTime returns when the budget permits the request.
-func (t *target) getBudgetTime() clock.Time {
+// isRequested is false for a target that is only kept until its budget is full again.
+func (t *target) isRequested() bool { return t.request.cause != "" }
+
+// getBudgetTime returns when the budget permits a request.
+func (t *target) getBudgetTime(isUrgent bool) clock.Time {
 	usableCount := protocol.BurstSize
-	if !t.request.isUrgent {
+	if !isUrgent {
 		usableCount -= urgentReserve
 	}
 	return t.refillTime.Add(-time.Duration(usableCount-1) * timing.PushRefillInterval)
@@ -152,7 +142,7 @@ func (c *Client) insert(id *identity.ID) *target {
 func (c *Client) finish(t *target) {
 	c.leaveBacklog(t)
 	c.byRequest.Delete(t.request.id)
-	t.state, t.request = stateIdle, request{}
+	t.request = request{}
 	c.timers.Set(t, max(t.refillTime, t.mergeEndTime))
 }
 
@@ -174,13 +164,11 @@ func (c *Client) leaveBacklog(t *target) {
 func (c *Client) Advance(now clock.Time) clock.Time {
 	for t := range c.timers.IterateDue(now) {
 		switch {
-		case t.state == stateIdle:
+		case !t.isRequested():
 			c.remove(t)
 		case now >= t.request.expiryTime:
 			c.environment.Metrics.CountDrop("push_expired")
 			c.finish(t)
-		case t.state == stateThrottled:
-			c.start(now, t)
 		default:
 			c.sendRequest(now, t)
 		}
@@ -188,13 +176,13 @@ func (c *Client) Advance(now clock.Time) clock.Time {
 	return min(c.advanceBacklog(now), c.timers.GetNextTime())
 }
 
-func (c *Client) start(now clock.Time, t *target) {
-	t.state, t.refillTime = stateRequested, max(t.refillTime, timer.RoundUp(now)).Add(timing.PushRefillInterval)
+func (c *Client) start(now clock.Time, t *target, cause Cause) {
+	t.request.cause, t.refillTime = cause, max(t.refillTime, timer.RoundUp(now)).Add(timing.PushRefillInterval)
 	c.environment.Random.Fill(t.request.id[:])
 	// The first gateway is random, so that a repeated push can avoid one whose host the push service refuses.
 	t.request.gatewayIndex, t.request.startTime = int(binary.BigEndian.Uint16(t.request.id[:])), now
 	c.byRequest.Set(t.request.id, t)
-	c.sendRequest(now, t)
+	c.timers.Set(t, now)
 }
 
 // sendRequest repeats a request to the same gateway, which merges the copies, unless that one is silent or has failed.
