@@ -62,8 +62,8 @@ func (f *callFixture) floodFromAllMembers(flooders ...*testPhone) {
 }
 
 // isRecordKeptAfterFlood stores one call amid those of flooderCount callers. They use every member of their group, at the end
-// of one timing.CallerWindow and the start of the next.
-func isRecordKeptAfterFlood(t *testing.T, flooderCount int) bool {
+// of one timing.CallerWindow and the start of the next. The call follows the first of these floods if isCallBetween is set.
+func isRecordKeptAfterFlood(t *testing.T, flooderCount int, isCallBetween bool) bool {
 	f := newCallFixture(t)
 	f.suspendCallee()
 	var flooders []*testPhone
@@ -72,6 +72,9 @@ func isRecordKeptAfterFlood(t *testing.T, flooderCount int) bool {
 	}
 	f.runUntilNextCallerWindow()
 	f.run(timing.CallerWindow - timing.QuotaWindow - time.Second)
+	if isCallBetween {
+		f.floodFromAllMembers(flooders...)
+	}
 	invite := f.newInvite(f.callee)
 	f.exchange(f.caller, invite)
 	f.floodFromAllMembers(flooders...)
@@ -80,12 +83,20 @@ func isRecordKeptAfterFlood(t *testing.T, flooderCount int) bool {
 }
 
 func TestOneCallerCannotEvictARecord(t *testing.T) {
-	require.True(t, isRecordKeptAfterFlood(t, 1), "the first caller's record is evicted")
+	for _, isCallBetween := range []bool{false, true} {
+		require.True(t, isRecordKeptAfterFlood(t, 1, isCallBetween), "the other caller's record is evicted")
+	}
 }
 
-func TestTwoCallersCannotEvictARecord(t *testing.T) {
-	knownissue.ExpectFailure(t, "the first caller's record is evicted", func(t *testing.T) {
-		require.True(t, isRecordKeptAfterFlood(t, 2), "the first caller's record is evicted")
+func TestLaterCallersCannotEvictARecord(t *testing.T) {
+	for _, flooderCount := range []int{2, 8} {
+		require.True(t, isRecordKeptAfterFlood(t, flooderCount, false), "%d callers evict the first caller's record", flooderCount)
+	}
+}
+
+func TestTwoCallersCannotEvictARecordBetweenTheirFloods(t *testing.T) {
+	knownissue.ExpectFailure(t, "the other caller's record is evicted", func(t *testing.T) {
+		require.True(t, isRecordKeptAfterFlood(t, 2, true), "the other caller's record is evicted")
 	})
 }
 

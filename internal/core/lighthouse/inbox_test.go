@@ -199,3 +199,31 @@ func TestSuspendingPhoneWaitsForTheRecordOfASilentCaller(t *testing.T) {
 	f.exchange(f.callee, &signaling.Submission{Kind: signaling.KindInboxRequest, Tag: 1, Fetches: true})
 	require.Empty(t, f.toCallee)
 }
+
+// A phone that sleeps keeps the record, and one that is awake erases it within minutes.
+func TestReceiptOfAnEndDoesNotShowThatItsRecordExists(t *testing.T) {
+	f := newCallFixture(t)
+	hangup, _ := f.newFinalMessage()
+	f.suspendCallee()
+	f.exchange(f.caller, hangup)
+	require.Len(t, f.replica.ListRecords(&f.calleeID), 1)
+	f.submit(f.caller, node.ClassInCall, hangup)
+	require.Empty(t, f.openDeliveries(f.caller, f.network.TakeSent()), "the receipt precedes a commit")
+	f.collect(commitTime)
+	require.Equal(t, wire.ReasonForwarded, f.toCaller[0].Refusal.Reason)
+}
+
+func TestOnlyANewIncarnationFetchesNoEndRecords(t *testing.T) {
+	f := newCallFixture(t)
+	hangup, _ := f.newFinalMessage()
+	for index := range maxFinalMessages {
+		hangup.Body[1] = byte(index)
+		f.exchange(f.caller, hangup)
+	}
+	f.register(f.callee, resumed)
+	require.True(t, f.callee.reply.HasRecords)
+	require.Len(t, f.replica.ListRecords(&f.calleeID), maxFinalMessages)
+	f.restartCallee(testNonce)
+	require.False(t, f.callee.reply.HasRecords)
+	require.Empty(t, f.replica.ListRecords(&f.calleeID))
+}

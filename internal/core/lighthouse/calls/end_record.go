@@ -25,17 +25,15 @@ type Receipt struct {
 }
 
 // HandleFinalMessage stores body, once for each call, as an end record of id. If the recipient's tenure has ended, only the
-// record's ID is committed, so the time of the receipt depends on no state of the recipient. An end record causes no push.
+// record's ID is committed. Every message waits for a commit, also one whose record exists: an earlier receipt would tell a blocked
+// peer that the phone has not fetched that record. An end record causes no push.
 func (l *Leader) HandleFinalMessage(now clock.Time, id *identity.ID, body []byte, hasTenureEnded bool, receipt Receipt) {
 	change := newEndChange(signaling.GetCallPrefix(body), body)
 	if hasTenureEnded {
 		change.Operation = inbox.Acknowledge
 	}
 	request := Request{Identity: *id, Submission: signaling.Submission{Kind: signaling.KindInCall, CallID: change.Record.CallID}, receipt: receipt}
-	switch {
-	case l.lookupRecord(id, request.CallID).State != signaling.RecordNone:
-		l.SendReceipt(now, receipt)
-	case l.proposeEnd(now, id, &change):
+	if l.proposeEnd(now, id, &change) {
 		l.requests.removeKey(request.getKey())
 		l.requests.add(now, &request)
 	}
@@ -45,10 +43,9 @@ func newEndChange(prefix signaling.CallPrefix, body []byte) inbox.Change {
 	return inbox.Change{Operation: inbox.Append, Record: inbox.Record{Kind: inbox.KindEnd, CallID: signaling.GetEndRecordID(prefix), Body: body}}
 }
 
-// proposeEnd reports whether the record of change is committed or proposed.
+// proposeEnd reports whether the registry has accepted change.
 func (l *Leader) proposeEnd(now clock.Time, id *identity.ID, change *inbox.Change) bool {
-	_, isStored := l.Replica.LookupRecord(id, change.Record.CallID)
-	if !isStored && (!l.Replica.HasInboxCapacity() || !l.Replica.ProposeInboxChange(now, id, change)) {
+	if !l.Replica.HasInboxCapacity() || !l.Replica.ProposeInboxChange(now, id, change) {
 		l.Metrics.CountDrop("inbox_backlog")
 		return false
 	}
@@ -58,10 +55,21 @@ func (l *Leader) proposeEnd(now clock.Time, id *identity.ID, change *inbox.Chang
 // storeEndByIdentity stores a CANCEL or a final message that no handle addresses. Any member can send one, so it has low priority. A
 // suspended phone has no calls.
 func (l *Leader) storeEndByIdentity(now clock.Time, id *identity.ID, binding *registry.Binding, forward *signaling.Forward) {
-	if binding.Presence != registry.PresenceSuspended && len(forward.Body) <= signaling.MaxFinalBodySize {
-		change := newEndChange(forward.GetCallID().GetPrefix(), forward.Body)
-		change.Record.IsLowPriority = true
+	change := newEndChange(forward.GetCallID().GetPrefix(), forward.Body)
+	change.Record.IsLowPriority = true
+	_, isStored := l.Replica.LookupRecord(id, change.Record.CallID)
+	if !isStored && binding.Presence != registry.PresenceSuspended && len(forward.Body) <= signaling.MaxFinalBodySize {
 		l.proposeEnd(now, id, &change)
+	}
+}
+
+// discardEndRecords follows the acceptance of a new incarnation, which has no calls. A peer can store so many end records that
+// fetching them would keep the phone awake, and mark it at its portal, for minutes.
+func (l *Leader) discardEndRecords(now clock.Time, id *identity.ID) {
+	for _, record := range l.Replica.ListRecords(id) {
+		if record.Kind == inbox.KindEnd {
+			l.Replica.ProposeInboxChange(now, id, &inbox.Change{Operation: inbox.Acknowledge, Record: inbox.Record{Kind: inbox.KindEnd, CallID: record.CallID}})
+		}
 	}
 }
 

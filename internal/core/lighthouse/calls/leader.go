@@ -70,7 +70,7 @@ type attemptState struct {
 func NewLeader(config Config) *Leader {
 	leader := &Leader{Config: config, recoveryEndTime: clock.Never}
 	config.Replica.SetInboxHandler(leader.handleCommit)
-	config.Replica.SetProposalHandler(leader.claimForWake)
+	config.Replica.SetProposalHandler(leader.handleProposal)
 	return leader
 }
 

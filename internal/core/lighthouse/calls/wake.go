@@ -86,16 +86,25 @@ func recordResponse(tracked *trackedAttempt) {
 	}
 }
 
-// claimForWake adds the claims of an accepted registration to its commit, which saves a woken phone a round trip.
-func (l *Leader) claimForWake(now clock.Time, request *registry.Request, previous, next *registry.Binding) {
-	id := &request.Identity
-	if !request.IsRefresh {
-		l.Pushes.Cancel(id)
-	}
-	holdsBinding := previous.Device == request.Device && previous.Incarnation != 0
-	if request.ClaimNonce == 0 || request.Takeover || request.Logout || !holdsBinding {
+// handleProposal adds the changes that follow from an accepted registration to its commit.
+func (l *Leader) handleProposal(now clock.Time, request *registry.Request, previous, next *registry.Binding) {
+	if request.IsRefresh {
 		return
 	}
+	l.Pushes.Cancel(&request.Identity)
+	holdsBinding := previous.Device == request.Device && previous.Incarnation != 0
+	if request.ClaimNonce != 0 && !request.Takeover && !request.Logout && holdsBinding {
+		l.claimForWake(now, request, next)
+	}
+	// If the group has lost the phone's latest version, its incarnation may be older than it seems.
+	if next.Incarnation != previous.Incarnation && request.HeldVersion <= previous.Version {
+		l.discardEndRecords(now, &request.Identity)
+	}
+}
+
+// claimForWake saves a woken phone the round trip of its claims.
+func (l *Leader) claimForWake(now clock.Time, request *registry.Request, next *registry.Binding) {
+	id := &request.Identity
 	for tracked := range l.attempts.IterateRecent(getPrefix(id)) {
 		record := l.lookupRecord(id, tracked.CallID)
 		claim := inbox.Change{Operation: inbox.Claim, Record: inbox.Record{Nonce: request.ClaimNonce}, Tenure: next.Tenure}

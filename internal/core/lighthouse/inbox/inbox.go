@@ -169,18 +169,22 @@ func (b *inbox) applyWithoutRecord(change *LoggedChange) {
 	}
 }
 
-// enforceLimit evicts one record if those of kind exceed their limits: the oldest of low priority, or else the oldest.
+// enforceLimit evicts one record if those of kind exceed their limits: the oldest of low priority, or else the oldest after the first
+// half of recordLimit. Callers are anonymous, so several can take any share of an inbox. To displace another's record, they must
+// call both before and after it.
 func (b *inbox) enforceLimit(kind Kind, recordLimit int) {
 	count, lowPriorityCount, victimIndex := 0, 0, -1
 	for index := range b.records {
-		if record := &b.records[index]; record.Kind == kind {
-			count++
-			if record.IsLowPriority {
-				lowPriorityCount++
-			}
-			if victimIndex < 0 || record.IsLowPriority && !b.records[victimIndex].IsLowPriority {
-				victimIndex = index
-			}
+		record := &b.records[index]
+		if record.Kind != kind {
+			continue
+		}
+		if lowPriorityCount == 0 && (record.IsLowPriority || count == recordLimit/2) {
+			victimIndex = index
+		}
+		count++
+		if record.IsLowPriority {
+			lowPriorityCount++
 		}
 	}
 	totalLimit := recordLimit

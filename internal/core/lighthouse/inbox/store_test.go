@@ -367,3 +367,11 @@ func TestEndsOfLowPriorityEvictOnlyEachOther(t *testing.T) {
 	encoded := codec.Append(nil, s.findInbox(&s.id).transcode)
 	require.True(t, codec.Parse(encoded, new(inbox).transcode))
 }
+
+func TestFullInboxKeepsItsOldestAndLatestRecords(t *testing.T) {
+	s := newTestStore()
+	for number := range 100 {
+		s.applyChange(buildChange(Append, number, 0))
+	}
+	require.Equal(t, []int{0, 1, 2, 3, 4, 5, 6, 7, 92, 93, 94, 95, 96, 97, 98, 99}, s.listCallNumbers())
+}
