@@ -49,7 +49,7 @@ func TestFetchHidesOnlyWhatMayRingAtTheRequester(t *testing.T) {
 	f.requireRing(invite)
 	require.Zero(t, f.requestInbox(signaling.Submission{Fetches: true, Nonce: testNonce}).State)
 	require.Equal(t, signaling.RecordClaimed, f.requestInbox(signaling.Submission{Fetches: true, Nonce: testNonce + 1}).State)
-	f.run(timing.MaxFrameLifetime)
+	f.run(timing.AttemptRetention)
 	require.Equal(t, signaling.RecordClaimed, f.requestInbox(signaling.Submission{Fetches: true, Nonce: testNonce}).State)
 }
 
@@ -226,4 +226,18 @@ func TestOnlyANewIncarnationFetchesNoEndRecords(t *testing.T) {
 	f.restartCallee(testNonce)
 	require.False(t, f.callee.reply.HasRecords)
 	require.Empty(t, f.replica.ListRecords(&f.calleeID))
+}
+
+// A refresh has no nonce, and a phone releases a claim of its own that it gets as a report.
+func TestRefreshOfABindingSendsOnlyANotice(t *testing.T) {
+	f := newCallFixture(t)
+	f.suspendCallee()
+	f.exchange(f.caller, f.newInvite(f.callee))
+	f.wakeCallee(testNonce)
+	f.calls.HandleRefresh(f.now, &f.calleeID)
+	f.collect(commitTime)
+	require.Len(t, f.toCallee, 1)
+	require.True(t, f.toCallee[0].HasMore)
+	require.False(t, f.toCallee[0].HasRecord())
+	require.Zero(t, f.requestInbox(signaling.Submission{Fetches: true, Nonce: testNonce}).State)
 }

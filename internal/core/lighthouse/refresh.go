@@ -33,7 +33,7 @@ func (l *Lighthouse) handleRefresh(now clock.Time, origin *origin, envelope *sig
 		if binding.Route.SpineGroup == origin.route.SpineGroup && handle.IsEpochOutOfRange(binding.Route.SpineHandle[:], origin.route.SpineHandle[:]) {
 			l.refuseEnvelope(now, origin, wire.Refusal{Reason: wire.ReasonStaleKey}, "stale_spine_handle")
 		} else if l.replica.IsLeader() {
-			l.calls.HandleRefresh(now, &member.identity, binding.Tenure)
+			l.calls.HandleRefresh(now, &member.identity)
 		}
 	case l.senderQuota.Check(now, getQuotaKey(member.identity[:]), node.ClassRegister) != admission.Accept:
 		l.Metrics.CountDrop("sender_quota")

@@ -28,7 +28,7 @@ func TestLeaksOfSilentPartiesAndRegistrationsAreFound(t *testing.T) {
 	t.Parallel()
 	const planted = "github.com/vanterra/mist/internal/lab/audit/testdata/planted"
 	executable := overlaytest.BuildBinary(t, []overlaytest.Patch{
-		{Package: "phone", Function: "handleReceipt", Statement: "return"},
+		{Package: "phone", Function: "handleEndReceipt", Statement: "return"},
 		{Package: "phone", Function: "sealRequest", Statement: "g.login.isSpineGroupCommitted = false"},
 		{Package: "phonenet", Function: "invalidateConnection", Statement: "return"},
 		{Package: "erasable", Function: "Set", Statement: "planted.GetMap[Key, Value]()[key] = value", Import: planted},

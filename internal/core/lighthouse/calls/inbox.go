@@ -35,26 +35,25 @@ func (l *Leader) getVisibility(now clock.Time, id *identity.ID, record *inbox.Re
 	tracked := l.findAttempt(id, record.CallID)
 	mayRing := mayRingAt(record, nonce)
 	switch {
-	case mayRing && tracked.IsLive(now):
+	case mayRing && (tracked.IsLive(now) || l.isDeliveredToAwakePhone(id, tracked)):
 		return visibilityHidden
 	case mayRing && tracked == nil && now < l.recoveryEndTime && l.mayBeInProgress(record):
 		return visibilityUnknown
 	case !isUndecided(record):
 		return visibilityReported
-	case tracked == nil || tracked.IsCancelled:
-		return visibilityAbandoned
-	case l.isLeftUndecided(id, tracked):
-		return visibilityHidden
-	default:
+	case tracked != nil && !tracked.IsCancelled:
 		return visibilityUnknown
+	default:
+		return visibilityAbandoned
 	}
 }
 
-// isLeftUndecided reports whether a phone that stays awake has been sent the invite. Any caller can leave such an attempt pending and
-// cause a fetch, whose retransmissions would then mark the phone at its portal long after that caller's last frame.
-func (l *Leader) isLeftUndecided(id *identity.ID, tracked *trackedAttempt) bool {
+// isDeliveredToAwakePhone reports whether the caller's next transmission, if any, reaches a phone that has been sent the invite. No
+// fetch waits for such an attempt. Any caller can leave one pending and cause a fetch, whose retransmissions would mark the phone at its
+// portal long after that caller's last frame.
+func (l *Leader) isDeliveredToAwakePhone(id *identity.ID, tracked *trackedAttempt) bool {
 	binding, _ := l.Replica.Lookup(id)
-	return mayBeListening(&binding) && tracked.State.deliveredVersion == binding.Version
+	return tracked != nil && !tracked.IsCancelled && mayBeListening(&binding) && tracked.State.deliveredVersion == binding.Version
 }
 
 // mayBeInProgress saves the wait for an old record. A wrong wall clock can only turn a ring into a report.
@@ -204,18 +203,12 @@ func (l *Leader) sendUnsolicited(now clock.Time, id *identity.ID, record *inbox.
 	}
 }
 
-// HandleRefresh brings a phone that stays awake the records that wait for it.
-func (l *Leader) HandleRefresh(now clock.Time, id *identity.ID, tenure uint64) {
+// HandleRefresh makes a phone that stays awake fetch the records that wait for it. It sends no record: a refresh has no nonce, and a
+// phone that got its own claim as a report would release an attempt that can still ring.
+func (l *Leader) HandleRefresh(now clock.Time, id *identity.ID) {
 	if l.HasRecords(now, id, 0) {
-		request := Request{Submission: signaling.Submission{Kind: signaling.KindInboxResponse, Fetches: true}, Identity: *id, Tenure: tenure}
-		l.proposeRequest(now, &request)
-		l.answerOrWait(now, &request)
+		l.sendUnsolicited(now, id, &inbox.Record{}, wire.FlagDeferrable)
 	}
-}
-
-func (l *Leader) answerRefresh(now clock.Time, id *identity.ID) {
-	record, _ := l.findNextReport(now, id, 0, 0)
-	l.sendUnsolicited(now, id, &record, wire.FlagDeferrable)
 }
 
 // FindClaimedCall returns the ID of the claimed record of id that has prefix. Any member may call it.

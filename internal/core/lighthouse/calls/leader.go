@@ -151,7 +151,7 @@ func (l *Leader) handleCommit(now clock.Time, id *identity.ID, callID signaling.
 	l.answerFinalMessage(now, id, callID)
 	for _, key := range [...]requestKey{
 		{*id, signaling.KindClaim, callID}, {*id, signaling.KindRejection, callID},
-		{identity: *id, kind: signaling.KindInboxRequest}, {identity: *id, kind: signaling.KindInboxResponse}, {identity: *id, kind: signaling.KindSuspension},
+		{identity: *id, kind: signaling.KindInboxRequest}, {identity: *id, kind: signaling.KindSuspension},
 	} {
 		if waiting := l.requests.byKey.Get(key); waiting != nil && l.answerRequest(now, &waiting.Request) {
 			l.requests.remove(waiting)

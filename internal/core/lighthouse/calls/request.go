@@ -18,8 +18,7 @@ import (
 // its answer with a retransmission.
 const maxWaitingRequests = 1 << 15
 
-// Request is a claim, rejection, inbox request or suspension from the phone that holds Tenure of Identity. The fetch that the leader makes
-// for a refresh has signaling.KindInboxResponse.
+// Request is a claim, rejection, inbox request or suspension from the phone that holds Tenure of Identity.
 type Request struct {
 	signaling.Submission
 	Identity identity.ID
@@ -106,8 +105,6 @@ func (l *Leader) answerRequest(now clock.Time, request *Request) bool {
 			Kind: signaling.KindSuspension, Version: request.Version, Token: binding.PushToken.GetStatus(), HasRecords: l.HasRecords(now, &request.Identity, 0),
 		}
 		l.Downlink.SendDelivery(&request.Route, &reply, downlink.NewCallFraming(now, request.Flags))
-	case request.Kind == signaling.KindInboxResponse:
-		l.answerRefresh(now, &request.Identity)
 	default:
 		l.answerInboxRequest(now, request, &binding)
 	}
