@@ -6,9 +6,10 @@
 | --- | --- | --- |
 | A seized router advertises later key generations, so that its siblings count as behind and are not ready. | Fixed. A neighbor reports only a member that lacks one of its own updates or stages. A lighthouse no longer takes one peer's word. | `TestLaterKeyGenerationsOfOneMemberDisableNoSibling` |
 | Senders repeat a tag that a limiter has admitted, and pass it without bound. | Fixed. An admission covers 24 further frames, which is one invite's worth. | `TestRepeatedTagDoesNotBypassTheLimit` |
-| One member, even a blocked one, evicts a sleeping callee's held invites. | Fixed for each caller's first two attempts in 130 s. | `TestOneCallerCannotEvictAHeldInvite`, `TestMissedCallSurvivesAFloodFromAnotherCaller` |
-| Two members evict them, or one evicts those of a frequent caller, such as a SIP gateway. | Open | `TestTwoCallersCannotEvictAHeldInvite` |
-| Two members exhaust a callee's quota. | Open | `TestFewCallersCannotExhaustACallee` |
+| One member, even a blocked one, evicts the record of a call to a sleeping phone. | Fixed for each caller's first two attempts in 130 s. | `TestOneCallerCannotEvictARecord`, `TestMissedCallSurvivesAFloodFromAnotherCaller` |
+| Several members evict it afterwards. | Fixed for an inbox's first 8 records. | `TestLaterCallersCannotEvictARecord` |
+| Two members call both before and after it, or one does so over several minutes, or one evicts those of a frequent caller, such as a SIP gateway. | Open. The phone gets the number of dropped records. | `TestTwoCallersCannotEvictARecordBetweenTheirFloods` |
+| Two members exhaust a callee's quota. | Fixed by a reserve for unmarked attempts. | `TestFewCallersCannotExhaustACallee` |
 | While a lighthouse group is down, outsiders get attachments that count as registered, and fill a portal. | Open | `TestOutsiderGetsNoRegisteredAttachmentWhileAGroupIsDown` |
 
 ## Held invites
@@ -27,7 +28,16 @@ Two other rules were tried against one to five flooders. Neither was kept.
 | Refuse the newest invite while 16 unmarked ones wait. | An earlier invite survives five flooders, so the test passes. But one that follows two flooders' 24 invites is not held. A `busy` for it would show that the callee is a member and sleeps. |
 | Leave only a caller's first attempt unmarked. | An invite survives two flooders, but not three. One flooder can then evict any caller's second attempt. |
 
-Every bound for a callee has a number of members that fills it, and a phone queues only 16 missed calls.
+Every bound for a callee has a number of members that fills it.
+
+## Call records
+
+A record waits for days, so even one caller can collect 16 unmarked attempts, 6 in each window. Eviction of the oldest then let anybody erase a call
+afterwards, and refusal of the newest would let anybody block all later ones. A full inbox now keeps its first 8 records and its latest 8. An attacker needs 8 unmarked
+attempts before the call, which it cannot foresee, and 8 after it, while the phone fetches nothing. A continuous flood against a phone that is off still does that.
+
+A label for each caller would close the rest. The caller's lighthouse does not know the callee, so the label would be the same for all callees, and would
+link one member's calls at every group. It was not built.
 
 ## The callee's quota
 
