@@ -498,6 +498,7 @@ func TestAttemptRingsOnceAcrossANewDirectory(t *testing.T) {
 			bob.Wake()
 			require.True(t, network.RunUntil(call.HasRingback, ringTarget))
 			pushCount := bob.PushCount
+			require.LessOrEqual(t, pushCount, 1+countScheduledPushes(20*time.Second), "only the new group's leader may start the schedule again")
 			network.Run(timing.MaxAttempt)
 			require.Equal(t, pushCount, bob.PushCount)
 			require.Len(t, call.Rings, 1)

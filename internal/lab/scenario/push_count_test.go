@@ -134,6 +134,7 @@ func TestWaitingCallerThatIsIgnoredAfterADeferralCausesNoFurtherPush(t *testing.
 				setScreening(bob, phone.ScreeningIgnore)
 				network.WaitUntil(hasRecordState(network, call, signaling.RecordAcknowledged))
 				pushCount := bob.PushCount
+				require.LessOrEqual(t, pushCount, countScheduledPushes(pushDelay+time.Second), "a push followed the wake")
 				network.Run(6 * time.Second)
 				switch action {
 				case "suspend after":
@@ -185,13 +186,13 @@ func TestRollingRestartAfterAnIgnoredCallCausesNoPush(t *testing.T) {
 func TestIgnoredLongInviteCausesNoFurtherPush(t *testing.T) {
 	for _, wakeDelay := range []time.Duration{0, 10 * time.Second} {
 		t.Run(wakeDelay.String(), func(t *testing.T) {
-			network, bob, _ := startHeldAttempt(t, 9000)
+			network, bob, call := startHeldAttempt(t, 9000)
 			bob.ScreenCaller = func(phone.Caller) phone.Screening { return phone.ScreeningIgnore }
 			network.Run(wakeDelay)
-			pushCount := bob.PushCount
+			expectedCount := countScheduledPushes(network.GetTime() - call.StartTime)
 			bob.Wake()
 			network.Run(timing.MaxAttempt)
-			require.Equal(t, pushCount, bob.PushCount)
+			require.Equal(t, expectedCount, bob.PushCount)
 		})
 	}
 }
@@ -351,4 +352,15 @@ func TestMemberThatWasPausedDuringAWakeSendsNoFurtherPush(t *testing.T) {
 		require.LessOrEqual(t, pushCount, 2, "each leader pushes once: index %d", index)
 		require.Equal(t, pushCount, bob.PushCount, "index %d", index)
 	}
+}
+
+// countScheduledPushes returns the number of pushes for a suspended phone whose caller has waited for waitTime.
+func countScheduledPushes(waitTime time.Duration) int {
+	pushCount := 1
+	for _, interval := range timing.PushSchedule {
+		if waitTime -= interval; waitTime >= 0 {
+			pushCount++
+		}
+	}
+	return pushCount
 }

@@ -58,7 +58,7 @@ func TestInviteInFlightToACrashingRouterTakesAnother(t *testing.T) {
 }
 
 // By its own clock the former leader still has its lease, and a link to a spine from before the stop.
-func TestRedirectionDoesNotExtendALeaseAcrossAStoppedClock(t *testing.T) {
+func TestResumedLeaderCausesNoRingByItsExpiredLease(t *testing.T) {
 	// With a second neighbor that shows the stop, the lighthouse would send no invite.
 	shape := simnet.DefaultShape
 	shape.LighthouseGroups, shape.SpineGroups = 1, 1
