@@ -210,8 +210,9 @@ func (c *recordCheck) waitForErasure(ctx context.Context, lighthouse *target, in
 	if err != nil {
 		return nil, fmt.Errorf("read the number of bindings of %s: %w", lighthouse.Name, err)
 	}
-	chunkCount := 1 + time.Duration(report.Metrics["mist_registry_bindings"])/bindingsPerChunk
-	deadline := c.acknowledgmentTime.Add(timing.RowErasureDelay + chunkCount*timing.RowErasureDelayPerChunk + checkpointAllowance + timing.RouterCollectionInterval)
+	chunkCount := 1 + int(report.Metrics["mist_registry_bindings"])/bindingsPerChunk
+	checkpointDelay := timing.RowErasureDelay + time.Duration(chunkCount)*timing.RowErasureDelayPerChunk
+	deadline := c.acknowledgmentTime.Add(checkpointDelay + checkpointAllowance + timing.RouterCollectionInterval)
 	for {
 		isDue := clock.Now() >= deadline
 		findings, err := c.findResidue(ctx, lighthouse, index)
