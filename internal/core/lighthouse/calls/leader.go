@@ -12,7 +12,6 @@ import (
 	"github.com/vanterra/mist/internal/core/lighthouse/inbox"
 	"github.com/vanterra/mist/internal/core/lighthouse/push"
 	"github.com/vanterra/mist/internal/core/lighthouse/registry"
-	"github.com/vanterra/mist/internal/core/lighthouse/timer"
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/handle"
@@ -130,9 +129,7 @@ func isUndecided(record *inbox.Record) bool { return record.State <= signaling.R
 func (l *Leader) proposeChange(now clock.Time, id *identity.ID, record *inbox.Record, change inbox.Change) bool {
 	change.Record.CallID = record.CallID
 	if tracked := l.findAttempt(id, record.CallID); tracked != nil {
-		// Copies of the change stay in freed memory, where the exact time of a claim would show the callee's round trip.
-		roundedTime := timer.RoundDown(now)
-		change.Age, change.Deadline = tracked.GetAge(roundedTime), roundedTime.Add(timing.CoreLifetime)
+		change.Age, change.Deadline = tracked.GetAge(now), now.Add(timing.CoreLifetime)
 		change.Record.IsLowPriority = tracked.IsLowPriority
 		if record.State == signaling.RecordNone {
 			change.Record.Body = tracked.GetFirstFragment()

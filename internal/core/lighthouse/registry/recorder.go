@@ -32,7 +32,9 @@ type recorder struct {
 	limits       *inbox.Limits
 	handleChange func(now clock.Time, id *identity.ID, callID signaling.CallID)
 
-	queue      []inbox.LoggedChange
+	// queue holds pointers, so that its growth leaves no copy of a change in freed memory. The exact times of a record and of
+	// its claim would show the callee's round trip.
+	queue      []*inbox.LoggedChange
 	queuedSize int
 	// changeCount is the number of changes that have entered the queue.
 	changeCount uint64
@@ -77,7 +79,7 @@ func (r *recorder) enqueue(id *identity.ID, change *inbox.Change) bool {
 	if r.queuedSize >= maxSize {
 		return false
 	}
-	queued := inbox.LoggedChange{Identity: *id, Change: *change}
+	queued := &inbox.LoggedChange{Identity: *id, Change: *change}
 	queued.Record.Body = bytes.Clone(change.Record.Body)
 	if record, _ := r.store.inboxes.LookupRecord(id, change.Record.CallID); len(record.Body) > 0 {
 		queued.Record.Body = nil // The call ID outlasts this change, even if the record is evicted.
@@ -104,8 +106,7 @@ func (r *recorder) isFull() bool { return r.queuedSize >= fullChangeSize }
 func (r *recorder) appendSections(now clock.Time, data []byte, batch *batch) []byte {
 	wallTime := r.losses.readWallClock()
 	changes := make([]byte, 0, r.queuedSize)
-	for index := range r.queue {
-		change := &r.queue[index]
+	for _, change := range r.queue {
 		batch.changes = append(batch.changes, changeKey{change.Identity, change.Record.CallID})
 		r.evaluateChange(now, change)
 		if change.Operation == inbox.Void {
@@ -114,6 +115,7 @@ func (r *recorder) appendSections(now clock.Time, data []byte, batch *batch) []b
 			change.Record.UnixMinute, change.RecordLimit = inbox.GetUnixMinute(wallTime), r.limits.GetRecordLimit(r.store.inboxes.GetTotals())
 		}
 		changes = change.Append(changes)
+		*change = inbox.LoggedChange{}
 	}
 	data = appendSection(data, sectionInboxChanges, changes)
 	if r.sweep != nil {
