@@ -335,18 +335,25 @@ func (s *testPhones) deliverPackets(ctx context.Context, handleTick func() (isDo
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case packet := <-s.received:
-			if packet.phone.isSilent {
-				continue
-			}
-			s.lastPacketTime = max(s.lastPacketTime, clock.Now())
-			packet.phone.core.HandlePacket(clock.Now(), slices.Clone(packet.data))
-			packet.phone.recordBytes(packet.data)
-			packet.phone.handleEvents()
+			s.deliverPacket(packet)
 		case <-ticks:
+			// If a tick took longer than timerResolution, every other selection would be a tick, and replies would expire in the queue.
+			for range len(s.received) {
+				s.deliverPacket(<-s.received)
+			}
 			if handleTick() {
 				return nil
 			}
 		}
+	}
+}
+
+func (s *testPhones) deliverPacket(packet receivedPacket) {
+	if p := packet.phone; !p.isSilent {
+		s.lastPacketTime = max(s.lastPacketTime, clock.Now())
+		p.core.HandlePacket(clock.Now(), slices.Clone(packet.data))
+		p.recordBytes(packet.data)
+		p.handleEvents()
 	}
 }
 
