@@ -13,6 +13,9 @@ import (
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
+// maxUnpacedInviteSize is the largest fragment that a caller repeats densely after its receipt.
+const maxUnpacedInviteSize = recordCapacity / 2
+
 // Attempt describes an outgoing call.
 type Attempt struct {
 	Callee      identity.ID
@@ -38,6 +41,8 @@ type outgoingInvite struct {
 
 	// receiptTime is that of the latest receipt from the callee's leader, or later after an outage of the phone.
 	receiptTime clock.Time
+	// sendTime is that of the latest transmission.
+	sendTime clock.Time
 	// hasReceipt is set while the callee's leader is known to hold the first fragment.
 	hasReceipt bool
 
@@ -138,7 +143,7 @@ func (c *call) getInviteForm() form {
 func (c *call) sendInvite(now clock.Time, via path) {
 	header := body{form: c.getInviteForm(), id: c.id}
 	c.invite.wasRestarted = c.invite.wasRestarted || c.invite.wasSent && c.transmissionCount == 1
-	c.invite.wasSent = true
+	c.invite.wasSent, c.invite.sendTime = true, now
 	if c.mayRefresh() {
 		if now.Sub(c.invite.startTime) < timing.UrgentAgeEnd {
 			// The next one follows at once. On a thin link of the callee, the portals' copies would delay the grant until it expires.
@@ -203,7 +208,15 @@ func (c *call) handleInviteReceipt(now clock.Time, isHeld bool) {
 	}
 	if mustResend {
 		c.transmit(now)
+	} else if c.isPacedForThinLink() {
+		c.postponeTransmission(c.invite.sendTime.Add(timing.MinFragmentTimeout))
 	}
+}
+
+// isPacedForThinLink reports whether the invite is large, and the callee's leader holds it. Each transmission or refresh then
+// puts a full packet on the callee's link. If that is thin, the grant would expire behind the copies of a dense schedule.
+func (c *call) isPacedForThinLink() bool {
+	return c.invite.hasReceipt && (len(c.outgoing.parts) > 1 || len(c.outgoing.parts[0]) > maxUnpacedInviteSize)
 }
 
 func (c *call) getReceiptTimer() clock.Time {

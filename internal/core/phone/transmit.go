@@ -33,7 +33,7 @@ func (c *call) transmit(now clock.Time) {
 			visit.hedgeInvite(now, via)
 		}
 		// A long path crosses uplinks, where a duplicate would cost a fifth of the bytes of a call to a sleeping phone.
-		if visit.isUrgent(now, now.Sub(c.invite.startTime)) && len(c.outgoing.parts) == 1 && !visit.estimate.isLongPath() {
+		if visit.isUrgent(now, now.Sub(c.invite.startTime)) && len(c.outgoing.parts) == 1 && !visit.estimate.isLongPath() && !c.isPacedForThinLink() {
 			c.sendInvite(now, visit.getDuplicatePath(via, usable))
 		}
 		// The leader counts the attempt as live only for a few seconds after each transmission, also on the slowest link.
