@@ -1,19 +1,19 @@
 package topology
 
-// A bootstrap file lists a few portals in each of a few regions: enough to survive outages, and small
+// A bootstrap file lists two portals in each of a few regions: enough to survive outages, and small
 // enough to paste.
-const (
-	bootstrapRegionCount = 4
-	bootstrapPortalCount = 2
-)
+const bootstrapRegionCount = 4
 
-// GetBootstrap returns the first portals of regions spread evenly over the directory.
+// GetBootstrap returns the first and the last portal of regions spread evenly over the directory. A portal that the operator
+// appends in place of blocked ones is therefore listed, beside one that is already running.
 func (d *Directory) GetBootstrap() *Bootstrap {
 	bootstrap := &Bootstrap{Version: d.Version, Authorities: d.Authorities}
 	regionCount := min(len(d.Regions), bootstrapRegionCount)
 	for index := range regionCount {
 		region := d.Regions[index*len(d.Regions)/regionCount]
-		region.Portals = region.Portals[:min(len(region.Portals), bootstrapPortalCount)]
+		if portalCount := len(region.Portals); portalCount > 2 {
+			region.Portals = []PortalEntry{region.Portals[0], region.Portals[portalCount-1]}
+		}
 		bootstrap.Regions = append(bootstrap.Regions, region)
 	}
 	return bootstrap
