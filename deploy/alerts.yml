@@ -79,6 +79,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} ({{ $labels.level }} group {{ $labels.group_name }}) refused a bundle or configuration, and runs the previous one."
+      - alert: MistRevocationsUncommitted
+        expr: count(mist_revocations_uncommitted == 1 and on (instance) mist:expected_router)
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} routers hold a revocation list that some lighthouse group has not committed."
       - alert: MistTopologyBehind
         expr: (mist_topology_version < scalar(max(mist_topology_version))) * on (instance) group_left (level, group, group_name) mist:expected_router
         for: 30m

@@ -297,6 +297,20 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, instance: p, kind: spine, group_name: north, state: failed, cause: no_registration}
             exp_annotations: {summary: "Test calls fail through spine group north: no_registration."}
+  - name: a revocation list stays uncommitted
+    interval: 1m
+    input_series:
+      - {series: 'up{job="mist",instance="a"}', values: 1x60}
+      - {series: 'mist_info{instance="a",level="lighthouse",group="1",group_name="x"}', values: 1x60}
+      - {series: 'mist_revocations_uncommitted{instance="a"}', values: 1x40 0x20}
+    alert_rule_test:
+      - {eval_time: 20m, alertname: MistRevocationsUncommitted}
+      - eval_time: 38m
+        alertname: MistRevocationsUncommitted
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: 1 routers hold a revocation list that some lighthouse group has not committed.}
+      - {eval_time: 50m, alertname: MistRevocationsUncommitted}
   - name: services, endpoints and a clock fail
     interval: 1m
     input_series:

@@ -5,11 +5,14 @@ import (
 	"fmt"
 	"io"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/vanterra/mist/internal/config/topologyfile"
 	"github.com/vanterra/mist/internal/protocol/document"
+	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/router/status"
 )
 
@@ -18,7 +21,8 @@ func newRouterSubmitCommand() *cobra.Command {
 		Use:   "submit UPDATE_FILE...",
 		Short: "Give a signed update to one running router, which passes it to all others (- reads standard input)",
 		Long: "Give an update of `mist authority publish` to any one running router, on its host or at its admin_address.\n" +
-			"The router installs it and passes it on. An update that it refuses changes nothing.",
+			"The router installs it and passes it on. An update that it refuses changes nothing.\n" +
+			"For a revocation list, the command succeeds only once every lighthouse group has committed it.",
 		Example: "  ssh spine-1.example.org mist router submit - < bundles/topology.update",
 		Args:    cobra.MinimumNArgs(1),
 	}
@@ -30,6 +34,7 @@ func newRouterSubmitCommand() *cobra.Command {
 		if err := topologyfile.ValidateAddress(*adminAddress); err != nil {
 			return fmt.Errorf("--admin: %w", err)
 		}
+		var commitTimeout time.Duration
 		for _, path := range paths {
 			encoded, err := readUpdateFile(command, path)
 			if err != nil {
@@ -43,10 +48,33 @@ func newRouterSubmitCommand() *cobra.Command {
 				return markFailure(fmt.Errorf("%s: %w", path, err))
 			}
 			fmt.Fprintf(command.OutOrStdout(), "%s: accepted. Follow it with `mist status`.\n", path)
+			if kind, _ := document.ReadKind(encoded); kind == topology.KindRevocations {
+				commitTimeout = timing.ListCommitTimeout + time.Duration(len(encoded)>>20)*timing.ListCommitTimePerMiB
+			}
 		}
-		return nil
+		if commitTimeout == 0 {
+			return nil
+		}
+		return markFailure(waitForListCommit(command, *adminAddress, commitTimeout))
 	}
 	return command
+}
+
+// waitForListCommit returns nil once every lighthouse group has committed the revocation list of the router at adminAddress.
+func waitForListCommit(command *cobra.Command, adminAddress string, timeout time.Duration) error {
+	command.PrintErrf("Waiting up to %v for every lighthouse group to commit the revocations\n", timeout)
+	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); time.Sleep(timing.EndpointCheckRetryInterval) {
+		report, err := status.Fetch(command.Context(), adminAddress)
+		if err != nil {
+			return fmt.Errorf("the commit of the revocation list is unknown; submit it again: %w", err)
+		}
+		if version := report.CommittedRevocations; version > 0 && version >= report.Updates[topology.KindRevocations.String()] {
+			fmt.Fprintf(command.OutOrStdout(), "Every lighthouse group has committed revocation list %d.\n", version)
+			return nil
+		}
+	}
+	return fmt.Errorf("not every lighthouse group has committed the revocation list after %v, so a revoked member may still be admitted. "+
+		"The routers keep trying. `mist status` shows a group that is down, moves slots or refuses the list; submit it again afterward", timeout)
 }
 
 func readUpdateFile(command *cobra.Command, path string) ([]byte, error) {

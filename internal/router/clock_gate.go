@@ -36,9 +36,9 @@ func (g *clockGate) HandleFrame(now clock.Time, frame node.Frame) {
 	g.Core.HandleFrame(now, frame)
 }
 
-// HasLease implements node.LeaseHolder.
+// HasLease implements node.RevocationEnforcer.
 func (g *clockGate) HasLease(now clock.Time) bool {
-	holder, isHolder := g.Core.(node.LeaseHolder)
+	holder, isHolder := g.Core.(node.RevocationEnforcer)
 	return isHolder && holder.HasLease(now)
 }
 

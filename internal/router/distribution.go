@@ -27,13 +27,12 @@ type heldDocument struct {
 
 // distributionMailbox implements distribution.Driver. It passes the event loop's requests to the control goroutine.
 type distributionMailbox struct {
-	// first keeps the first download that the control goroutine has not taken, and downloads the latest.
-	first, downloads [topology.DocumentKindCount]atomic.Pointer[document.Document]
-	signal           chan struct{}
+	// downloads holds the latest download that the control goroutine has not taken.
+	downloads [topology.DocumentKindCount]atomic.Pointer[document.Document]
+	signal    chan struct{}
 }
 
 func (m *distributionMailbox) StoreDocument(downloaded *document.Document) {
-	m.first[downloaded.Kind].CompareAndSwap(nil, downloaded)
 	m.downloads[downloaded.Kind].Store(downloaded)
 	m.RequestStage()
 }
@@ -95,10 +94,6 @@ func (r *Router) advanceDistribution(ctx context.Context) {
 	versions := map[string]uint64{}
 	for kind := range topology.DocumentKindCount {
 		held := &r.documents[kind]
-		if first := r.mailbox.first[kind].Swap(nil); kind == topology.KindRevocations && first.GetVersion() > held.GetVersion() {
-			*held = heldDocument{Document: first}
-			_ = r.processDocument(ctx, held) // The next list is compared with this one. A failure is retried below.
-		}
 		if downloaded := r.mailbox.downloads[kind].Swap(nil); downloaded.GetVersion() > held.GetVersion() {
 			*held = heldDocument{Document: downloaded}
 		}
@@ -131,8 +126,6 @@ func (r *Router) processDocument(ctx context.Context, held *heldDocument) (err e
 		held.isStored = err == nil
 	}
 	if held.Kind == topology.KindRevocations && !held.isInstalled {
-		refusedVersion := held.Version
-		r.loop.Call(ctx, func() { r.distributor.RecordRefusedList(refusedVersion) })
 		return err // The previous list stays on offer, because a lighthouse without it would accept this one.
 	}
 	offered := held.Document

@@ -44,7 +44,7 @@ func (r *Router) findCause(report *status.Report, view *topology.View) (cause, d
 	case isIsolated:
 		return "no_lighthouse", "no lighthouse that answers is ready"
 	case condition.LacksRevocations:
-		return "no_revocation_list", "the lighthouse lacks the revocation list that its topology needs, or is downloading one that it has missed; submit the newest revocations.update at a lighthouse"
+		return "no_revocation_list", "the lighthouse lacks the revocation list that its topology needs, or is downloading its first; submit the newest revocations.update at a lighthouse"
 	case condition.IsRejoining:
 		return "rejoining", "the lighthouse has restarted, and waits for the other members and their bindings"
 	case condition.LacksLease:

@@ -33,6 +33,7 @@ type gauges struct {
 
 	info, cause                            *labelGauge
 	slots, draining, retiring, clockOffset *metrics.Gauge
+	revocationsUncommitted                 *metrics.Gauge
 
 	ready, leader, topologyVersion, certificateExpiry, reloadSuccessful *metrics.Gauge
 	neighbors, healthyNeighbors, queueDelay, batchPeriod                *metrics.Gauge
@@ -93,6 +94,8 @@ func newGauges(set *metrics.Set, self *topology.Router, version string) gauges {
 		sentFrames:        newOutputCounter("mist_link_sent_frames_total", "Frames sent on links, without repairs."),
 		sentPackets:       newOutputCounter("mist_link_sent_packets_total", "Datagrams sent on links."),
 		sentBytes:         newOutputCounter("mist_link_sent_bytes_total", "UDP payload sent on links."),
+
+		revocationsUncommitted: set.NewGauge("revocations_uncommitted", "Whether the router holds a revocation list that some lighthouse group has yet to commit."),
 	}
 }
 
@@ -114,7 +117,7 @@ func (r *Router) buildReport() *status.Report {
 		GroupName: cmp.Or(current.View.GroupName, strconv.Itoa(int(self.Group))), Retiring: current.View.IsRetiring,
 		Ready: advertised.Ready, Draining: r.isDraining.Load(), Leader: advertised.Leader,
 		TopologyVersion: current.View.Version, KeyGeneration: current.KeyGeneration, DirectoryVersion: current.DirectoryVersion,
-		Stage: current.Stage.String(), Updates: current.documentVersions,
+		Stage: current.Stage.String(), Updates: current.documentVersions, CommittedRevocations: r.distributor.GetCommittedListVersion(),
 		CertificateExpiry: current.Credentials.GetExpiry(), NeighborCount: len(current.View.Neighbors), WallClock: time.Now(),
 	}
 	report.ClockOffset = r.connector.Clocks.GetOffset(current.View.Neighbors, clock.Now(), report.WallClock).Round(time.Second)
@@ -161,6 +164,7 @@ func (r *Router) updateGauges(report *status.Report) {
 	g.cause.label.Store(report.Cause)
 	g.clockOffset.Set(report.ClockOffset.Seconds())
 	g.draining.Set(toNumber[report.Draining])
+	g.revocationsUncommitted.Set(toNumber[r.distributor.IsListUncommitted()])
 	g.retiring.Set(toNumber[report.Retiring])
 	slotCount := 0
 	for _, group := range r.configuration.Load().View.Slots {

@@ -57,13 +57,15 @@ func (r *Router) checkRevocationVersion() error {
 	return nil
 }
 
-// LacksRevocations implements node.RevocationEnforcer.
-func (g *clockGate) LacksRevocations() bool {
-	core, isLighthouse := g.Core.(*lighthouse.Lighthouse)
-	return isLighthouse && core.LacksRevocations()
+// GetCommittedListVersion implements node.RevocationEnforcer.
+func (g *clockGate) GetCommittedListVersion() uint64 {
+	if core, isLighthouse := g.Core.(*lighthouse.Lighthouse); isLighthouse {
+		return core.GetCommittedListVersion()
+	}
+	return 0
 }
 
-// SetAwaitingRevocations implements node.RevocationAwaiter.
+// SetAwaitingRevocations implements node.RevocationEnforcer.
 func (g *clockGate) SetAwaitingRevocations(isAwaiting bool) {
 	if core, isLighthouse := g.Core.(*lighthouse.Lighthouse); isLighthouse {
 		core.SetAwaitingRevocations(isAwaiting)

@@ -3,7 +3,6 @@ package operations
 import (
 	"flag"
 	"fmt"
-	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -28,6 +27,11 @@ var revocationCount = flag.Int("revocations", 130_000, "the number of members th
 func (n *network) submitRevocations() error {
 	_, err := runMist(n.t, "router", "submit", "--admin", n.Routers[0].AdminAddress, filepath.Join(n.Path, "revocations.update"))
 	return err
+}
+
+// offerRevocations gives the list to a spine, and does not wait for its commit.
+func (n *network) offerRevocations() {
+	require.NoError(n.t, status.SubmitUpdate(n.t.Context(), n.ListRouters(topology.Spine)[0].AdminAddress, readFile(n.t, n.Path, "revocations.update")))
 }
 
 func (n *network) distributeRevocations(version uint64) {
@@ -88,27 +92,6 @@ func TestLongRevocationList(t *testing.T) {
 	n.requireDenial(revoked)
 	require.NoError(t, completeCall(t.Context(), localphonetest.LogIn(t, n.Cluster, "caller", client.Options{}), localphonetest.LogIn(t, n.Cluster, "callee", client.Options{})))
 	n.logLighthouseMemory()
-}
-
-func TestReturningLighthouseIsNotReadyWithoutTheListThatItHasMissed(t *testing.T) {
-	t.Parallel()
-	n := startNetwork(t, twoRegions, topologyfile.DefaultHandleEpoch)
-	var addresses strings.Builder
-	for index := range 500_000 { // The download takes 2 s.
-		fmt.Fprintln(&addresses, identity.ID{byte(index), byte(index >> 8), byte(index >> 16)})
-	}
-	n.runAuthority("revoke-member", "--file", writeTemporaryFile(t, addresses.String()))
-	n.runAuthority("publish-revocations", "--output", n.Path)
-	lighthouses := n.ListRouters(topology.Lighthouse)
-	absent, others := lighthouses[:1], lighthouses[1:]
-	n.Kill(absent...)
-	_, err := runMist(t, "router", "submit", "--admin", others[0].AdminAddress, filepath.Join(n.Path, "revocations.update"))
-	require.NoError(t, err)
-	n.waitForReports(others, 4*timeout, func(report *status.Report) bool { return report.Updates["revocations"] == 1 })
-
-	require.NoError(t, n.Restart(absent...))
-	n.waitForReports(absent, 4*timeout, func(report *status.Report) bool { return report.Ready })
-	require.FileExists(t, filepath.Join(absent[0].Directory, "revocations.update"), "the lighthouse is ready without the list")
 }
 
 func TestRestoredAuthorityCannotUndoListedRevocations(t *testing.T) {
@@ -202,48 +185,6 @@ func TestRecoveryNeverRestoresTheServiceKeysOfARevokedLighthouse(t *testing.T) {
 	}
 }
 
-func TestLighthouseWithoutAListRefusesOneThatTheOthersHaveRefused(t *testing.T) {
-	t.Parallel()
-	n := startNetwork(t, twoRegions, topologyfile.DefaultHandleEpoch)
-	d := &deployment{t, n.Path, n.spec}
-	backup, revoked := d.readFile(stateFile), localphonetest.NewProfile(t, n.Cluster, "revoked")
-	n.runAuthority("revoke-member", revoked.GetAddress().String())
-	n.runAuthority("publish-revocations", "--output", n.Path)
-	n.distributeRevocations(1)
-
-	d.writeFile(stateFile, backup)
-	for range 2 {
-		n.runAuthority("publish-revocations", "--output", n.Path)
-	}
-	_, err := runMist(t, "router", "submit", "--admin", n.ListRouters(topology.Spine)[0].AdminAddress, filepath.Join(n.Path, "revocations.update"))
-	require.NoError(t, err)
-	lighthouses := n.ListRouters(topology.Lighthouse)
-	hasRefused := func(report *status.Report) bool {
-		return strings.Contains(report.UpdateError, "admits 1 revoked members again")
-	}
-	n.waitForReports(lighthouses, 4*timeout, hasRefused)
-	for _, lighthouse := range lighthouses {
-		n.Kill(lighthouse)
-		require.NoError(t, os.Remove(filepath.Join(lighthouse.Directory, "revocations.update")))
-		require.NoError(t, n.Restart(lighthouse))
-		n.waitForReports(lighthouses, timeout, hasRefused)
-	}
-	for _, lighthouse := range lighthouses {
-		n.Kill(lighthouse)
-	}
-	require.NoError(t, os.Remove(filepath.Join(lighthouses[0].Directory, "revocations.update")))
-	require.NoError(t, n.Restart(lighthouses[0]))
-	time.Sleep(6 * time.Second) // The others start after the distribution's firstReportTimeout.
-	for _, lighthouse := range lighthouses[1:] {
-		require.NoError(t, n.Restart(lighthouse))
-	}
-	n.waitForReports(lighthouses, 2*timeout, hasRefused)
-	n.requireDenial(revoked)
-
-	n.runAuthority("publish-revocations", "--output", n.Path, "--merge", filepath.Join(lighthouses[0].Directory, "revocations.update"))
-	n.distributeRevocations(3)
-}
-
 func TestRefusedListDoesNotDelayTheRejoinOfALighthouse(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, twoRegions, topologyfile.DefaultHandleEpoch)
@@ -256,8 +197,7 @@ func TestRefusedListDoesNotDelayTheRejoinOfALighthouse(t *testing.T) {
 	for range 2 {
 		n.runAuthority("publish-revocations", "--output", n.Path)
 	}
-	_, err := runMist(t, "router", "submit", "--admin", n.ListRouters(topology.Spine)[0].AdminAddress, filepath.Join(n.Path, "revocations.update"))
-	require.NoError(t, err)
+	n.offerRevocations()
 	lighthouses := n.ListRouters(topology.Lighthouse)
 	n.waitForReports(lighthouses, 4*timeout, func(report *status.Report) bool {
 		return strings.Contains(report.UpdateError, "admits 1 revoked members again")
@@ -288,42 +228,4 @@ func TestEveryPublicationThatOmitsRevocationsNamesTheListFirst(t *testing.T) {
 		require.Equal(t, batch > 0, strings.Contains(output, "without version 1 of the list"), output)
 		require.Equal(t, batch > 0, regexp.MustCompile(`(?s)mist router submit revocations.update.*mist router submit topology.update`).MatchString(output), output)
 	}
-}
-
-func TestGroupThatNeedsAListInstallsNoOutdatedOneDuringTheOutageOfItsHolders(t *testing.T) {
-	t.Parallel()
-	shape := twoRegions
-	shape.LighthouseGroups = 2
-	n := startNetwork(t, shape, topologyfile.DefaultHandleEpoch)
-	d := &deployment{t, n.Path, n.spec}
-	backup, lighthouses := d.readFile(stateFile), n.ListRouters(topology.Lighthouse)
-	var addresses strings.Builder
-	for index := range 1200 {
-		fmt.Fprintln(&addresses, identity.ID{byte(index), byte(index >> 8)})
-	}
-	n.runAuthority("revoke-member", "--file", writeTemporaryFile(t, addresses.String()))
-	n.publishUpdate()
-	n.distributeRevocations(1)
-	n.submitUpdate(n.Routers[0])
-	n.waitUntilHealthy()
-
-	d.writeFile(stateFile, backup)
-	for range 2 {
-		n.runAuthority("publish-revocations", "--output", n.Path)
-	}
-	n.Kill(lighthouses...)
-	_, err := runMist(t, "router", "submit", "--admin", n.ListRouters(topology.Spine)[0].AdminAddress, filepath.Join(n.Path, "revocations.update"))
-	require.NoError(t, err)
-	for _, lighthouse := range lighthouses[:3] {
-		require.NoError(t, os.Remove(filepath.Join(lighthouse.Directory, "revocations.update")))
-	}
-	require.NoError(t, n.Restart(lighthouses[:3]...))
-	lacksList := func(report *status.Report) bool { return report.Cause == "no_revocation_list" }
-	n.waitForReports(lighthouses[:3], timeout, lacksList)
-	time.Sleep(10 * time.Second) // The holders start after the election and the distribution's firstReportTimeout.
-	n.waitForReports(lighthouses[:3], timeout, lacksList)
-	require.NoError(t, n.Restart(lighthouses[3:]...))
-	n.waitForReports(lighthouses, 2*timeout, func(report *status.Report) bool {
-		return strings.Contains(report.UpdateError, "admits 1200 revoked members again")
-	})
 }

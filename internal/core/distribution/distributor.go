@@ -12,7 +12,7 @@ import (
 
 // Driver does a Distributor's file I/O, on another goroutine. Its methods must not block or call the Distributor.
 type Driver interface {
-	// StoreDocument receives a document that is verified and newer than the last. SetDocument or RecordRefusedList follows.
+	// StoreDocument receives a document that is verified and newer than the last. SetDocument follows unless it is refused.
 	StoreDocument(downloaded *document.Document)
 	// RequestStage is called until SetStage has reported the stage of GetSafeStage.
 	RequestStage()
@@ -36,9 +36,11 @@ type Distributor struct {
 	neighborsByID       map[topology.RouterID]*neighbor
 	// timer is a multiple of a fixed period, so that it does not record when a phone's frame passed.
 	timer clock.Time
-	// reportDeadline ends a lighthouse's firstReportTimeout.
-	reportDeadline clock.Time
-	listWait       listWait
+	// enforcer is nil except at a lighthouse.
+	enforcer node.RevocationEnforcer
+	listWait listWait
+	// committedListVersion never falls, because a new leader reports nothing until it has read its list.
+	committedListVersion uint64
 }
 
 type neighbor struct {
@@ -47,8 +49,6 @@ type neighbor struct {
 	// reported is the neighbor's latest announcement on this link, if hasReported.
 	reported    state
 	hasReported bool
-	// reportLinkStartTime is the Peer.StartTime of that link.
-	reportLinkStartTime clock.Time
 	// announced is this router's latest, and queryTime the earliest time of its next query.
 	announced   state
 	isReplyOwed bool
@@ -62,10 +62,11 @@ type neighbor struct {
 
 // New returns a Distributor that holds no document. The driver calls SetStage before the first Advance.
 func New(environment node.Environment, view *topology.View, levelCore node.Core, driver Driver) *Distributor {
-	d := &Distributor{environment: environment, levelCore: levelCore, driver: driver, reportDeadline: clock.Never}
+	d := &Distributor{environment: environment, levelCore: levelCore, driver: driver}
 	d.installView(view)
 	if view.Self.Level == topology.Lighthouse {
-		d.listWait.core, _ = levelCore.(node.RevocationAwaiter)
+		d.enforcer, _ = levelCore.(node.RevocationEnforcer)
+		d.listWait.core = d.enforcer
 	}
 	return d
 }
@@ -118,9 +119,7 @@ func (d *Distributor) SetDocument(stored *document.Document) {
 func (d *Distributor) HandleFrame(now clock.Time, frame node.Frame) {
 	if !IsMessage(&frame) {
 		d.levelCore.HandleFrame(now, frame)
-		if d.listWait.phase == phaseIsolated {
-			d.advanceListWait(now) // The frame may have granted a lease.
-		}
+		d.advanceListWait(now) // The frame may have granted a lease.
 		return
 	}
 	var m message
@@ -132,7 +131,6 @@ func (d *Distributor) HandleFrame(now clock.Time, frame node.Frame) {
 	switch m.Type {
 	case typeAnnouncement, typeQuery:
 		n.reported, n.hasReported, n.isReplyOwed = m.State, true, n.isReplyOwed || m.Type == typeQuery
-		n.reportLinkStartTime = d.environment.Network.GetPeer(frame.From.ID).StartTime
 		d.advanceListWait(now)
 		d.clocks.handleOption(frame.From.ID, frame.Payload)
 	case typeRequest, typeCancellation:
@@ -150,10 +148,8 @@ func (d *Distributor) Advance(now clock.Time) (clock.Time, error) {
 		d.timer = d.serveNeighbors(now)
 	}
 	next, err := d.levelCore.Advance(now)
-	if d.listWait.phase == phaseIsolated {
-		d.advanceListWait(now) // The core may have gained a lease.
-	}
-	if d.listWait.phase == phaseWaiting {
+	d.advanceListWait(now) // The core may have gained a lease.
+	if d.listWait.core != nil && d.listWait.startTime != 0 {
 		next = min(next, getNextMultiple(now, timing.DistributionTick))
 	}
 	return min(next, d.timer), err
@@ -176,6 +172,7 @@ func (d *Distributor) serveNeighbors(now clock.Time) clock.Time {
 		}
 	}
 	d.reportRolloutState()
+	d.updateListCommit()
 	announcementTime := d.clocks.scheduleAnnouncements(now, d.neighbors)
 	for _, n := range d.neighbors {
 		isWaiting = d.announceState(now, n) || isWaiting
@@ -192,9 +189,9 @@ func (d *Distributor) serveNeighbors(now clock.Time) clock.Time {
 // announceState sends this router's state if it has changed or was asked for, and reports whether the
 // neighbor's must still change. While it must, queries repair any announcement that was lost.
 func (d *Distributor) announceState(now clock.Time, n *neighbor) (isWaiting bool) {
-	own := state{InstalledVersion: d.view.Version, Round: d.getCompletedRound()}
+	own := state{InstalledVersion: d.view.Version, Round: d.getCompletedRound(), CommittedListVersion: d.getAnnouncedListCommit()}
 	isWaiting = !n.hasReported || own.InstalledVersion != n.reported.InstalledVersion || own.Round != n.reported.Round ||
-		own.Round > 0 && own.Round < finalRound
+		own.Round > 0 && own.Round < finalRound || d.IsListUncommitted() && d.reportsListCommit(n)
 	for kind := range topology.DocumentKindCount {
 		own.Documents[kind].Version, own.Documents[kind].IsOffered = d.documents[kind].GetVersion(), n.uploads[kind].isOffered
 		isWaiting = isWaiting || d.canOffer(n, kind)

@@ -17,8 +17,6 @@ type download struct {
 	completedVersion uint64
 	// partial holds the verified blocks. It outlives a failed source.
 	partial *document.Document
-	// deferralEnd ends the earlierListTimeout, and is zero while no offer waits.
-	deferralEnd clock.Time
 
 	// source is nil between transfers.
 	source                   *neighbor
@@ -48,7 +46,7 @@ func (d *Distributor) advanceDownload(now clock.Time, kind topology.DocumentKind
 		return hasOffer
 	}
 	*current = download{
-		completedVersion: current.completedVersion, partial: current.partial, deferralEnd: current.deferralEnd,
+		completedVersion: current.completedVersion, partial: current.partial,
 		source: source, version: source.reported.Documents[kind].Version, deadline: now.Add(timing.TransferTimeout),
 	}
 	if current.partial.GetVersion() == current.version {
@@ -61,14 +59,13 @@ func (d *Distributor) advanceDownload(now clock.Time, kind topology.DocumentKind
 // selectSource prefers the neighbor with the fewest failures to the one with the highest version, which is only
 // a claim until its manifest arrives.
 func (d *Distributor) selectSource(now clock.Time, kind topology.DocumentKind) (best *neighbor, hasOffer bool) {
-	versionLimit := d.getVersionLimit(now, kind)
 	for _, n := range d.neighbors {
 		offer := n.reported.Documents[kind]
 		if !offer.IsOffered || offer.Version <= d.downloads[kind].completedVersion {
 			continue
 		}
 		hasOffer = true
-		if now >= n.retryTime && offer.Version <= versionLimit && (best == nil || n.failureCount < best.failureCount ||
+		if now >= n.retryTime && (best == nil || n.failureCount < best.failureCount ||
 			n.failureCount == best.failureCount && offer.Version > best.reported.Documents[kind].Version) {
 			best = n
 		}

@@ -1,7 +1,7 @@
 package distribution
 
 import (
-	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,20 +10,29 @@ import (
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
-	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
 // awaitingCore is the core of a lighthouse, which serves while it has a lease and awaits no list.
 type awaitingCore struct {
 	*router
-	isAwaiting     bool
-	leaseStartTime clock.Time
+	isAwaiting bool
+	// isLeader makes the core commit its list while it has a lease.
+	isLeader bool
 }
 
 func (c *awaitingCore) SetAwaitingRevocations(isAwaiting bool) { c.isAwaiting = isAwaiting }
 
-func (c *awaitingCore) HasLease(now clock.Time) bool {
-	return now >= c.leaseStartTime && c.isReachable() && c.router.HasLease(now)
+func (c *awaitingCore) HasLease(clock.Time) bool {
+	return c.isReachable() && slices.ContainsFunc(c.network.routers, func(other *router) bool {
+		return other != c.router && other.IsSibling(&c.Router) && other.isReachable()
+	})
+}
+
+func (c *awaitingCore) GetCommittedListVersion() uint64 {
+	if !c.isLeader || !c.HasLease(c.network.now) {
+		return 0
+	}
+	return c.documents[topology.KindRevocations].GetVersion()
 }
 
 func (c *awaitingCore) isServing() bool { return c.HasLease(c.network.now) && !c.isAwaiting }
@@ -60,92 +69,42 @@ func (n *network) submitList(holder *router, version uint64) {
 	})
 }
 
-func TestReturningLighthouseServesOnlyWithTheListThatItHasMissed(t *testing.T) {
-	for _, isRestarted := range []bool{true, false} {
-		n, core := startAwaitingCore(t)
-		holder := n.listRouters(topology.Lighthouse)[4]
-		n.checkInvariants = func() { require.True(t, core.isServing(), "a new list interrupted a running lighthouse") }
-		n.submitList(holder, 1)
-
-		core.isCutOff = true
-		n.checkInvariants = func() {
-			require.False(t, core.isServing() && core.documents[topology.KindRevocations].Version < 2, "the lighthouse served with an outdated list")
-		}
-		n.submitList(holder, 2)
-		if core.isCutOff = false; isRestarted {
-			core.restart()
-		}
-		core.waitUntilServing(5 * time.Second)
-	}
-}
-
-// reconnectPairFirst lets two members miss a list. They connect to each other 500 ms before they reach any other router.
-func reconnectPairFirst(t *testing.T, isPaused, isLinkKept bool) {
-	const kind = topology.KindRevocations
+func TestLighthouseThatStartsWithoutAListServesOnlyWithOne(t *testing.T) {
 	n, core := startAwaitingCore(t)
-	n.runFor(time.Minute)
-	lighthouses := n.listRouters(topology.Lighthouse)
-	sibling, distributor := lighthouses[1], core.distributor
-	core.isCutOff, sibling.isCutOff = true, true
-	if isPaused {
-		core.distributor = nil
-	}
-	n.submitList(lighthouses[4], 1)
-	n.runFor(5 * time.Second)
-	core.distributor, core.leaseStartTime = distributor, n.now.Add(100*time.Millisecond)
+	n.checkInvariants = func() { require.True(t, core.isServing(), "a new list interrupted a running lighthouse") }
+	n.submitList(n.listRouters(topology.Lighthouse)[4], 1)
+
+	core.documents[topology.KindRevocations] = nil
 	n.checkInvariants = func() {
-		require.False(t, core.isServing() && core.documents[kind] == nil, "the lighthouse served without the list")
+		require.False(t, core.isServing() && core.documents[topology.KindRevocations] == nil, "the lighthouse served without a list")
 	}
-	if !isLinkKept {
-		n.runTick()
-	}
-	for _, r := range n.routers {
-		r.isCutOff = r != core.router && r != sibling
-	}
-	n.runFor(500 * time.Millisecond)
-	for _, r := range n.routers {
-		r.isCutOff = false
-	}
+	core.restart()
 	core.waitUntilServing(5 * time.Second)
 }
 
-func TestPausedPairServesOnlyWithTheListThatItHasMissed(t *testing.T) {
-	for _, isLinkKept := range []bool{true, false} {
-		t.Run(fmt.Sprint("isLinkKept=", isLinkKept), func(t *testing.T) {
-			knownissue.ExpectFailure(t, "the lighthouse served without the list", func(t *testing.T) { reconnectPairFirst(t, true, isLinkKept) })
-		})
-	}
-}
-
-func TestPartitionedPairServesOnlyWithTheListThatItHasMissed(t *testing.T) {
-	knownissue.ExpectFailure(t, "the lighthouse served without the list", func(t *testing.T) { reconnectPairFirst(t, false, false) })
-}
-
-func TestReturningLighthouseDoesNotAwaitAListThatItHasRefused(t *testing.T) {
+func TestListIsReportedAsCommittedOnlyAfterEveryGroupHasCommittedIt(t *testing.T) {
 	const kind = topology.KindRevocations
-	n, core := startAwaitingCore(t)
-	core.diskTime = clock.Never
-	downloadList := func(holder *router, version uint64) {
-		holder.distributor.SetDocument(n.signDocument(kind, version))
-		n.runUntilAll(time.Minute, func(r *router) bool {
-			return r.Level != topology.Lighthouse || r.distributor.downloads[kind].completedVersion == version
-		})
-	}
-	rejoinGroup := func() {
-		core.isCutOff = true
-		n.runFor(5 * time.Second)
-		core.isCutOff = false
-	}
-	// The other lighthouses accept each list, and announce it.
-	for version := uint64(1); version <= 2; version++ {
-		downloadList(n.listRouters(topology.Spine)[0], version)
-		rejoinGroup()
-		n.runFor(5 * time.Second)
-		require.False(t, core.isServing(), "the lighthouse served during the installation of list %d", version)
-		core.distributor.RecordRefusedList(version)
-		core.waitUntilServing(time.Second)
-		rejoinGroup()
-		core.waitUntilServing(time.Second)
+	for _, level := range topology.Levels {
+		n := newNetwork(t, 1)
+		lighthouses, holder := n.listRouters(topology.Lighthouse), n.listRouters(level)[1]
+		for index, r := range lighthouses {
+			(&awaitingCore{router: r, isLeader: index%topology.LighthouseGroupSize == 0}).restart()
+		}
+		n.runFor(time.Minute)
+		// The leader of the second group gets the list, but the majority of its group misses it.
+		lighthouses[4].isCutOff, lighthouses[5].isCutOff = true, true
+		holder.documents[kind] = n.signDocument(kind, 1)
+		holder.distributor.SetDocument(holder.documents[kind])
+		n.runFor(time.Minute)
+		require.NotNil(t, lighthouses[3].documents[kind])
+		for _, r := range n.routers {
+			require.Zero(t, r.distributor.GetCommittedListVersion())
+		}
+
+		n.filter = func(_, _ *router, m *message) bool { return m.Type > typeQuery || n.random.IntN(2) == 0 }
+		lighthouses[4].isCutOff = false
+		n.runUntilAll(time.Minute, func(r *router) bool { return !r.distributor.IsListUncommitted() })
+		require.EqualValues(t, 1, holder.distributor.GetCommittedListVersion())
 	}
 }
 
@@ -159,7 +118,7 @@ func TestNeighborCannotKeepAReturningLighthouseOutOfService(t *testing.T) {
 			announced := &m.State.Documents[topology.KindRevocations]
 			announced.Version, announced.IsOffered = uint64(n.now), true
 			return true
-		}, missedListTimeout},
+		}, firstListTimeout},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n, core := startAwaitingCore(t)

@@ -29,7 +29,9 @@ type state struct {
 	// InstalledVersion is that of the sender's view, and Round its progress in that version's rollout.
 	InstalledVersion uint64
 	Round            round
-	Documents        [topology.DocumentKindCount]struct {
+	// CommittedListVersion is that of the revocation list which a lighthouse's group, or for another sender every group, has committed.
+	CommittedListVersion uint64
+	Documents            [topology.DocumentKindCount]struct {
 		Version uint64
 		// IsOffered permits the receiver to request the document.
 		IsOffered bool
@@ -60,6 +62,7 @@ func (m *message) transcode(c *codec.Codec) {
 		codec.Uint64(c, &m.State.InstalledVersion)
 		codec.Uint8(c, &m.State.Round)
 		c.Require(m.State.Round <= finalRound)
+		codec.Uint64(c, &m.State.CommittedListVersion)
 		for kind := range m.State.Documents {
 			codec.Uint64(c, &m.State.Documents[kind].Version)
 			c.Bool(&m.State.Documents[kind].IsOffered)

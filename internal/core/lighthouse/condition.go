@@ -10,5 +10,5 @@ func (l *Lighthouse) GetCondition(now clock.Time) Condition {
 	return Condition{HasStaleKeys: l.hasStaleKeys(), IsRejoining: !l.replica.IsComplete(), LacksLease: !l.replica.HasLease(now), LacksRevocations: !l.hasRevocations}
 }
 
-// HasLease implements node.LeaseHolder.
+// HasLease implements node.RevocationEnforcer.
 func (l *Lighthouse) HasLease(now clock.Time) bool { return l.replica.HasLease(now) }

@@ -80,7 +80,7 @@ func (l *Lighthouse) handleEnrollment(now clock.Time, origin *origin, envelope *
 		l.Metrics.CountDrop("invalid_lighthouse_layer")
 	case !l.mayEnroll(&request):
 		l.sendEnrollmentReply(now, &returnRoute{Route: origin.route, flags: origin.flags}, &enrollment.Reply{})
-	case l.revocationVersion < l.view.Revocations.ListVersion || l.isAwaitingRevocations:
+	case l.revocationVersion < l.view.Revocations.ListVersion || l.isAwaitingRevocations || !l.replica.HasLease(now):
 		// A revoked member's new certificate could outlast its entry in the list.
 		l.refuseEnvelope(now, origin, admission.QuotaRefusal, "revocations_behind")
 	case !l.chargeEnrollmentQuota(now, &request):

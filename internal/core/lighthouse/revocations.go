@@ -6,9 +6,10 @@ import (
 	"github.com/vanterra/mist/internal/protocol/identity/revocation"
 )
 
-// SetRevocations replaces the revocation list, which applies in addition to the view's revocations.
+// SetRevocations replaces the revocation list, which applies in addition to the view's revocations and the group's committed ones.
 func (l *Lighthouse) SetRevocations(list revocation.List, version uint64) {
 	l.revocations, l.revocationVersion = list, version
+	l.replica.SetRevocations(list, version)
 	l.updateRevokedMembers()
 }
 
@@ -33,20 +34,16 @@ func (l *Lighthouse) updateRevokedMembers() {
 	l.SetAwaitingRevocations(l.isAwaitingRevocations)
 }
 
-// SetAwaitingRevocations implements node.RevocationAwaiter.
+// SetAwaitingRevocations implements node.RevocationEnforcer.
 func (l *Lighthouse) SetAwaitingRevocations(isAwaiting bool) {
 	l.isAwaitingRevocations, l.hasRevocations = isAwaiting, l.hasViewRevocations && !isAwaiting
 }
 
-var _ node.RevocationAwaiter = (*Lighthouse)(nil)
+var _ node.RevocationEnforcer = (*Lighthouse)(nil)
 
 func (l *Lighthouse) isRevoked(id *identity.ID) bool {
-	if len(l.revokedMembers) == 0 && len(l.revocations) == 0 {
-		return false
-	}
-	hash := id.Hash()
-	return l.revokedMembers[hash] || l.revocations.Contains(hash)
+	return len(l.revokedMembers) > 0 && l.revokedMembers[id.Hash()] || l.replica.IsRevoked(id)
 }
 
-// LacksRevocations implements node.RevocationEnforcer.
-func (l *Lighthouse) LacksRevocations() bool { return !l.hasViewRevocations }
+// GetCommittedListVersion implements node.RevocationEnforcer.
+func (l *Lighthouse) GetCommittedListVersion() uint64 { return l.replica.GetCommittedListVersion() }

@@ -185,18 +185,12 @@ type BacklogObserver interface {
 	HasLoginBacklog(now clock.Time) bool
 }
 
-// RevocationEnforcer is a Core that admits nobody while it lacks a revocation list that its topology needs: a lighthouse.
+// RevocationEnforcer is a Core that commits revocation lists in its group: a lighthouse.
 type RevocationEnforcer interface {
-	LacksRevocations() bool
-}
-
-// RevocationAwaiter is a Core that can admit nobody while a neighbor may hold a revocation list that it has missed: a lighthouse.
-type RevocationAwaiter interface {
-	LeaseHolder
+	// GetCommittedListVersion returns the version of a list whose entries the group has committed, or zero.
+	GetCommittedListVersion() uint64
+	// SetAwaitingRevocations says whether the core must admit nobody, because it awaits its first list.
 	SetAwaitingRevocations(isAwaiting bool)
-}
-
-// LeaseHolder is a Core that registers phones and delivers calls only under a lease of its group: a lighthouse.
-type LeaseHolder interface {
+	// HasLease reports whether the core holds a lease of its group.
 	HasLease(now clock.Time) bool
 }

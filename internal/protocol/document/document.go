@@ -89,6 +89,14 @@ func (d *Document) RestrictToScope(router *topology.Router) {
 	}
 }
 
+// ReadKind returns the kind that an update file claims, without verifying it.
+func ReadKind(encoded []byte) (kind topology.DocumentKind, isFound bool) {
+	var f file
+	body, hasHeader := bytes.CutPrefix(encoded, []byte(fileHeader))
+	isFound = hasHeader && codec.Parse(body, f.transcode)
+	return f.kind, isFound
+}
+
 // IsWhole reports whether the document has every block.
 func (d *Document) IsWhole() bool {
 	return !slices.ContainsFunc(d.Contents, func(contents []byte) bool { return contents == nil })

@@ -51,7 +51,9 @@ type Report struct {
 	DirectoryVersion uint64 `json:"directory_version,omitempty"`
 	// Updates holds the version of each kind of update that the router offers to its neighbors.
 	Updates map[string]uint64 `json:"updates,omitempty"`
-	// UpdateError tells why one is not stored, installed or completed.
+	// CommittedRevocations is the version of the revocation list, up to the router's own, that every lighthouse group has committed.
+	CommittedRevocations uint64 `json:"committed_revocations,omitempty"`
+	// UpdateError tells why an update is not stored, installed or completed.
 	UpdateError string `json:"update_error,omitempty"`
 	// Move is set at a lighthouse once the slot map has changed.
 	Move *Move `json:"move,omitempty"`

@@ -2,12 +2,9 @@ package registry
 
 import (
 	"runtime"
-	"time"
 
-	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/identity/enrollment"
-	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
 // A code row is a row of version 1 whose spine handle holds an enrollment.CodeRow. It is replicated, stored and moved like a
@@ -51,8 +48,7 @@ type codeRegistrar struct {
 func (c *codeRegistrar) submitRow(codeRow *enrollment.CodeRow) {
 	id := codeRow.Key.GetRowID()
 	_, isPending := c.pending[id]
-	isServed := c.mover.ownership.isOwned(id.GetSlot()) && c.mover.mayEvaluate(&id)
-	if isPending || !isServed || len(c.pending)+len(c.committed) >= maxPendingCodeRowCount {
+	if isPending || !c.mover.mayChangeSlot(id.GetSlot()) || len(c.pending)+len(c.committed) >= maxPendingCodeRowCount {
 		return
 	}
 	if stored, found := c.table.lookupCodeRow(&id); found {
@@ -91,35 +87,4 @@ func (r *Replica) TakeCommittedCodeRows() (committed []enrollment.CodeRow) {
 		committed, r.leadership.codes.committed = r.leadership.codes.committed, nil
 	}
 	return committed
-}
-
-// codeRowEraser is a replica's search for expired code rows. Members need not agree on the result, because the issuer refuses an
-// expired code, and the next search erases a row that a snapshot has brought back.
-type codeRowEraser struct {
-	nextRow  int
-	scanTime clock.Time
-}
-
-// advance returns when it must run again.
-func (e *codeRowEraser) advance(now clock.Time, store *store, readWallClock func() time.Time) clock.Time {
-	t := store.table
-	if t.codeRowCount == 0 {
-		return clock.Never
-	}
-	if now < e.scanTime {
-		return e.scanTime
-	}
-	defer runtime.KeepAlive(t)
-	cutoff := readWallClock().Add(-timing.CodeRowMargin)
-	for end := min(e.nextRow+scanRowCount, t.getRowCount()); e.nextRow < end; e.nextRow++ {
-		if stored := t.getRow(rowIndex(e.nextRow)); stored.isCodeRow() && new(stored.getCodeRow()).GetExpiry().Before(cutoff) {
-			t.eraseRow(rowIndex(e.nextRow))
-			store.hasChanged = true
-		}
-	}
-	e.scanTime = now.Add(timing.MoveErasureInterval)
-	if e.nextRow == t.getRowCount() {
-		e.nextRow, e.scanTime = 0, now.Add(timing.CodeRowScanInterval)
-	}
-	return e.scanTime
 }

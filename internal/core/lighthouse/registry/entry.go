@@ -13,7 +13,7 @@ import (
 type sectionKind uint8
 
 const (
-	// sectionRows is bindings, code rows and slot records.
+	// sectionRows is bindings, code rows, revocation rows and slot records.
 	sectionRows sectionKind = iota + 1
 	// sectionInboxChanges is a sequence of inbox.LoggedChange.
 	sectionInboxChanges

@@ -24,13 +24,14 @@ type leadership struct {
 	lease     *lease
 	proposals *metrics.Counter
 
-	registrar *registrar
-	recorder  *recorder
-	grantor   *grantor
-	handover  *handover
-	snapshots *snapshotSender
-	mover     *mover
-	codes     *codeRegistrar
+	registrar   *registrar
+	recorder    *recorder
+	grantor     *grantor
+	handover    *handover
+	snapshots   *snapshotSender
+	mover       *mover
+	codes       *codeRegistrar
+	revocations *revocationImport
 
 	// isCurrent is set once an entry of this term is applied, and with it all earlier ones.
 	isCurrent bool
@@ -53,6 +54,7 @@ func newLeadership(now clock.Time, r *Replica) *leadership {
 		snapshots:     &snapshotSender{group: r.group, store: r.store, scheduler: r.scheduler, consensus: r.consensus},
 		mover:         mover,
 		codes:         &codeRegistrar{table: r.store.table, mover: mover, pending: map[identity.ID]struct{}{}},
+		revocations:   &revocationImport{table: r.store.table, mover: mover, list: &r.list, stepTime: distantPast},
 		heartbeatTime: now.Add(timing.ReplicationRetryInterval),
 	}
 }
@@ -116,6 +118,7 @@ func (l *leadership) advance(now clock.Time) {
 		l.recorder.reportCommittedChanges(now)
 		l.recorder.prepareSweep(now)
 		l.mover.advance(now)
+		l.scheduler.requestAdvance(now, l.revocations.advance(now))
 	}
 	if mayAnswer && !isHandingOver && !l.registrar.isPipelineFull() && !l.store.isDiskBehind() {
 		l.proposeNextEntry(now)

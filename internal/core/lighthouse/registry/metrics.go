@@ -9,7 +9,7 @@ type replicaMetrics struct {
 	bindings, leader, lease, complete, term, pending, witnessed *metrics.Gauge
 	movingSlots, inboxRecords, inboxBytes                       *metrics.Gauge
 	elections, proposals, transfers                             *metrics.Counter
-	historyStart, codeRows                                      *metrics.Gauge
+	historyStart, codeRows, revocationRows                      *metrics.Gauge
 }
 
 func newReplicaMetrics(set *metrics.Set) replicaMetrics {
@@ -27,10 +27,11 @@ func newReplicaMetrics(set *metrics.Set) replicaMetrics {
 		proposals: set.GetEventCounter("registry_proposal"),
 		transfers: set.GetEventCounter("registry_snapshot_transfer"),
 
-		codeRows:     set.NewGauge("registry_code_rows", "Spent and canceled invitation codes in this replica."),
-		inboxRecords: set.NewGauge("registry_inbox_records", "Call records that await their acknowledgment."),
-		inboxBytes:   set.NewGauge("registry_inbox_bytes", "The size of the inboxes."),
-		movingSlots:  set.NewGauge("registry_moving_slots", "Slots whose move this group has not finished."),
+		codeRows:       set.NewGauge("registry_code_rows", "Spent and canceled invitation codes in this replica."),
+		revocationRows: set.NewGauge("registry_revocation_rows", "Committed revocations in this replica."),
+		inboxRecords:   set.NewGauge("registry_inbox_records", "Call records that await their acknowledgment."),
+		inboxBytes:     set.NewGauge("registry_inbox_bytes", "The size of the inboxes."),
+		movingSlots:    set.NewGauge("registry_moving_slots", "Slots whose move this group has not finished."),
 	}
 }
 
@@ -43,6 +44,7 @@ func (r *Replica) updateGauges(now clock.Time) {
 	r.metrics.pending.Set(float64(pendingCount))
 	r.metrics.bindings.Set(float64(r.store.table.bindingCount))
 	r.metrics.codeRows.Set(float64(r.store.table.codeRowCount))
+	r.metrics.revocationRows.Set(float64(r.store.table.revocationRowCount))
 	r.metrics.movingSlots.Set(float64(r.ownership.progress.MovingSlotCount))
 	r.metrics.inboxRecords.Set(float64(r.GetInboxTotals().RecordCount))
 	r.metrics.inboxBytes.Set(float64(r.GetInboxTotals().Size))

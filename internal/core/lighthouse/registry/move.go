@@ -48,7 +48,7 @@ type moveMessage struct {
 	LossAge time.Duration
 }
 
-// moveEntry is a Raft entry that awaits its proposal: code rows or imported rows and inboxes, and then a record for each of slots.
+// moveEntry is a Raft entry that awaits its proposal: rows of codes, of revocations or of a move, and inboxes, and then a record for each of slots.
 type moveEntry struct {
 	rows, inboxes []byte
 	slots         []int
@@ -285,10 +285,11 @@ func (m *mover) noteAppliedRows(rows []byte) (hasSlotChanged bool) {
 
 // mayEvaluate reports whether the leader may answer a request of id. No row or inbox change may follow the release of its slot in the log.
 func (m *mover) mayEvaluate(id *identity.ID) bool {
-	if !m.ownership.hasMoves() {
-		return true
-	}
-	slot := id.GetSlot()
+	return !m.ownership.hasMoves() || m.mayChangeSlot(id.GetSlot())
+}
+
+// mayChangeSlot reports whether the group serves slot, and has not proposed its release.
+func (m *mover) mayChangeSlot(slot int) bool {
 	latest := slotRecord{version: m.getLatestVersion(slot)}
 	return m.ownership.isOwned(slot) && (latest.version == 0 || latest.getState() >= slotAcquired)
 }

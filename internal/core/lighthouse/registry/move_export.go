@@ -176,7 +176,7 @@ func (m *mover) extendExports(rows []byte) {
 		return
 	}
 	for changed := range iterateRows(rows) {
-		slot := changed.getID().GetSlot()
+		slot := changed.getSlot()
 		for _, export := range m.exports {
 			if export.slots.contains(slot) && changed.belongsToSlot() {
 				_, index, _ := m.table.find(changed.getID()[:])
@@ -191,7 +191,7 @@ func (t *table) appendSlotMembers(buffer []byte, indexes []rowIndex, slots *slot
 	defer runtime.KeepAlive(t)
 	buffer = slices.Grow(buffer, len(indexes)*rowSize)
 	for _, index := range indexes {
-		if stored := t.getRow(index); stored.belongsToSlot() && slots.contains(stored.getID().GetSlot()) {
+		if stored := t.getRow(index); stored.belongsToSlot() && slots.contains(stored.getSlot()) {
 			buffer = t.appendStoredRow(buffer, index)
 		}
 	}

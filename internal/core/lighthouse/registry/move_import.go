@@ -12,7 +12,7 @@ import (
 // maxReceiptCount bounds the chunks that a leader has queued and not answered. It drops further ones.
 const maxReceiptCount = 8 * transferWindow
 
-// countChunkRows returns the number of rows in the body of a chunk, and whether it holds only bindings, code rows or inboxes of the chunk's slots.
+// countChunkRows returns the number of rows in the body of a chunk, and whether it holds only rows or inboxes of the chunk's slots.
 func countChunkRows(chunk *moveMessage, body []byte) (rowCount int, isValid bool) {
 	if chunk.Kind == moveInboxChunk {
 		return 0, inbox.AreInboxesValid(body, func(key inbox.Key) bool { return chunk.Slots.contains(int(key.Slot)) })
@@ -21,7 +21,7 @@ func countChunkRows(chunk *moveMessage, body []byte) (rowCount int, isValid bool
 		return 0, false
 	}
 	for incoming := range iterateRows(body) {
-		if !incoming.belongsToSlot() || !chunk.Slots.contains(incoming.getID().GetSlot()) {
+		if !incoming.belongsToSlot() || !chunk.Slots.contains(incoming.getSlot()) {
 			return 0, false
 		}
 		rowCount++

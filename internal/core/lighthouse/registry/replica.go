@@ -22,7 +22,8 @@ type Replica struct {
 	losses     *lossHorizon
 	ownership  *ownership
 	eraser     slotEraser
-	codeEraser codeRowEraser
+	expiryScan expiryScan
+	list       installedList
 	group      *group
 	consensus  *consensus
 	demotion   *demotion
@@ -64,7 +65,7 @@ func New(environment node.Environment, view *topology.View, storage Storage) (*R
 		losses:             newLossHorizon(group),
 		ownership:          newOwnership(store, view),
 		eraser:             slotEraser{chunkTime: distantPast},
-		codeEraser:         codeRowEraser{scanTime: distantPast},
+		expiryScan:         expiryScan{scanTime: distantPast},
 		group:              group,
 		tombstoneScan:      tombstoneScan{chunkTime: distantPast, reportedVersions: map[rowIndex]uint64{}},
 		metrics:            newReplicaMetrics(environment.Metrics),
@@ -258,7 +259,7 @@ func (r *Replica) runSteps(now clock.Time) {
 		r.scheduler.hasWork = r.scheduler.hasWork || r.consensus.raft.HasReady()
 	}
 	if r.lease.isHeld(now) {
-		r.scheduler.requestAdvance(now, r.eraser.advance(now, r.store, r.lease.getStart()), r.codeEraser.advance(now, r.store, r.losses.readWallClock))
+		r.scheduler.requestAdvance(now, r.eraser.advance(now, r.store, r.lease.getStart()), r.expiryScan.advance(now, r.store, r.list.entries, r.losses.readWallClock))
 	}
 	r.store.advanceCheckpoint(now)
 	r.scheduler.requestAdvance(now, r.store.erasureTime)

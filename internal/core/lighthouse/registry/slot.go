@@ -80,10 +80,10 @@ func (r *row) isSlotRow() bool { return string(r[2:versionOffset]) == slotRowSuf
 // getRecordedSlot returns the slot that a slot row describes.
 func (r *row) getRecordedSlot() int { return int(binary.BigEndian.Uint16(r[:]) % topology.SlotCount) }
 
-// belongsToSlot is true for a binding and a code row, which move with their slot, and false for a slot row and an erased row.
+// belongsToSlot is true for the rows that move with their slot, and false for a slot row and an erased row.
 func (r *row) belongsToSlot() bool { return r.getVersion() != 0 && !r.isSlotRow() }
 
-func (r *row) isBinding() bool { return r.belongsToSlot() && !r.isCodeRow() }
+func (r *row) isBinding() bool { return r.belongsToSlot() && !r.isCodeRow() && !r.isRevocationRow() }
 
 // indexSlotRow must be called after each change of a slot row.
 func (t *table) indexSlotRow(stored *row) {
@@ -101,27 +101,35 @@ func (t *table) getSlotRecord(slot int) slotRecord {
 	return t.slots[slot]
 }
 
-// scanSlotMembers calls visit for the bindings and code rows among scanRowCount rows from first, and returns the next row.
+// scanSlotMembers calls visit for the rows that belong to a slot among scanRowCount rows from first, and returns the next row.
 func (t *table) scanSlotMembers(first int, visit func(index rowIndex, slot int)) int {
 	defer runtime.KeepAlive(t)
 	end := min(first+scanRowCount, t.getRowCount())
 	for index := rowIndex(first); index < rowIndex(end); index++ {
 		if stored := t.getRow(index); stored.belongsToSlot() {
-			visit(index, stored.getID().GetSlot())
+			visit(index, stored.getSlot())
 		}
 	}
 	return end
+}
+
+// getKindCount returns the counter for the kind of a row that belongs to a slot.
+func (t *table) getKindCount(r *row) *int {
+	switch {
+	case r.isCodeRow():
+		return &t.codeRowCount
+	case r.isRevocationRow():
+		return &t.revocationRowCount
+	default:
+		return &t.bindingCount
+	}
 }
 
 // eraseRow leaves a row of zeros, which no lookup matches.
 func (t *table) eraseRow(index rowIndex) {
 	defer runtime.KeepAlive(t)
 	t.erasePushToken(index)
-	if t.getRow(index).isCodeRow() {
-		t.codeRowCount--
-	} else {
-		t.bindingCount--
-	}
+	*t.getKindCount(t.getRow(index))--
 	clear(t.getRow(index)[:])
 }
 

@@ -37,8 +37,8 @@ type table struct {
 	pushTokens map[rowIndex]*tokenEntry
 	// leasePeriod numbers, from 1, the periods in which the replica has held a lease without a gap.
 	leasePeriod uint64
-	// bindingCount excludes slot rows, code rows and erased rows.
-	bindingCount, codeRowCount int
+	// These counts exclude slot rows and erased rows.
+	bindingCount, codeRowCount, revocationRowCount int
 	// slots indexes the slot rows, and is nil until there is one.
 	slots           *[topology.SlotCount]slotRecord
 	slotChangeCount uint64
@@ -124,10 +124,8 @@ func (t *table) merge(incoming *row, token *push.SealedToken) (rowIndex, change)
 		effect.isLogin = isLoggedIn && (stored.getDevice() != incoming.getDevice() || stored.getBinding().Incarnation == 0)
 		effect.isLogout = !isLoggedIn && stored.isBinding()
 	}
-	if !stored.isBinding() && incoming.isBinding() {
-		t.bindingCount++
-	} else if !found && incoming.isCodeRow() {
-		t.codeRowCount++
+	if !stored.belongsToSlot() && incoming.belongsToSlot() {
+		*t.getKindCount(incoming)++
 	}
 	t.mergePushToken(index, incoming, token)
 	*stored = *incoming

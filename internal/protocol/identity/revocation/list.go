@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// hashSize makes a collision with any of 2^24 members take 2^88 key generations.
-	hashSize  = 14
-	entrySize = hashSize + 2
+	// HashSize makes a collision with any of 2^24 members take 2^88 key generations.
+	HashSize  = 14
+	entrySize = HashSize + 2
 
 	// MaxEntryCount keeps a list within half of topology.MaxContentSize.
 	MaxEntryCount = 4_000_000
@@ -42,11 +42,11 @@ type Entry [entrySize]byte
 func NewEntry(hash [32]byte, expiry Day) Entry { return Entry(hash[:]).ReplaceExpiry(expiry) }
 
 // GetExpiry returns the entry's last day.
-func (e Entry) GetExpiry() Day { return Day(binary.BigEndian.Uint16(e[hashSize:])) }
+func (e Entry) GetExpiry() Day { return Day(binary.BigEndian.Uint16(e[HashSize:])) }
 
 // ReplaceExpiry returns a copy of e with expiry.
 func (e Entry) ReplaceExpiry(expiry Day) Entry {
-	binary.BigEndian.PutUint16(e[hashSize:], uint16(expiry))
+	binary.BigEndian.PutUint16(e[HashSize:], uint16(expiry))
 	return e
 }
 
@@ -59,7 +59,7 @@ func NewList(entries []Entry) List {
 	slices.SortFunc(entries, func(a, b Entry) int { return bytes.Compare(a[:], b[:]) })
 	list := make(List, 0, len(entries)*entrySize)
 	for index, entry := range entries {
-		if index+1 == len(entries) || !bytes.Equal(entry[:hashSize], entries[index+1][:hashSize]) {
+		if index+1 == len(entries) || !bytes.Equal(entry[:HashSize], entries[index+1][:HashSize]) {
 			list = append(list, entry[:]...)
 		}
 	}
@@ -82,13 +82,16 @@ func (l List) Validate() error {
 // Len returns the number of entries.
 func (l List) Len() int { return len(l) / entrySize }
 
-func (l List) getHash(index int) []byte { return l[index*entrySize:][:hashSize] }
+func (l List) getHash(index int) []byte { return l[index*entrySize:][:HashSize] }
+
+// GetEntry returns the entry at index.
+func (l List) GetEntry(index int) Entry { return Entry(l[index*entrySize:]) }
 
 // All yields the entries in order.
 func (l List) All() iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
 		for index := range l.Len() {
-			if !yield(Entry(l[index*entrySize:])) {
+			if !yield(l.GetEntry(index)) {
 				return
 			}
 		}
@@ -97,7 +100,7 @@ func (l List) All() iter.Seq[Entry] {
 
 // Contains reports whether the list has an entry for the result of identity.ID.Hash.
 func (l List) Contains(hash [32]byte) bool {
-	_, found := sort.Find(l.Len(), func(index int) int { return bytes.Compare(hash[:hashSize], l.getHash(index)) })
+	_, found := sort.Find(l.Len(), func(index int) int { return bytes.Compare(hash[:HashSize], l.getHash(index)) })
 	return found
 }
 
@@ -105,10 +108,10 @@ func (l List) Contains(hash [32]byte) bool {
 func (l List) CountMissing(previous List, day Day) (missingCount int) {
 	index := 0
 	for entry := range previous.All() {
-		for index < l.Len() && bytes.Compare(l.getHash(index), entry[:hashSize]) < 0 {
+		for index < l.Len() && bytes.Compare(l.getHash(index), entry[:HashSize]) < 0 {
 			index++
 		}
-		if entry.GetExpiry() > day && (index == l.Len() || !bytes.Equal(l.getHash(index), entry[:hashSize])) {
+		if entry.GetExpiry() > day && (index == l.Len() || !bytes.Equal(l.getHash(index), entry[:HashSize])) {
 			missingCount++
 		}
 	}

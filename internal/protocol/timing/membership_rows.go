@@ -2,7 +2,7 @@ package timing
 
 import "time"
 
-// The timers of the rows in which lighthouse groups record spent and canceled invitation codes.
+// The timers of the rows in which lighthouse groups record revocations, and spent and canceled invitation codes.
 const (
 	// IssuerPollInterval separates a leader's polls of the issuer, each of which also makes the issuer retransmit its rows.
 	IssuerPollInterval = time.Second
@@ -14,6 +14,12 @@ const (
 	CancellationTimeout = 20 * time.Second
 	// CodeRowMargin is how long a row outlasts its code, so that clocks which are ahead by less erase no row of a valid code.
 	CodeRowMargin = 30 * 24 * time.Hour
-	// CodeRowScanInterval separates a replica's searches for expired rows.
-	CodeRowScanInterval = time.Hour
+	// RowExpiryScanInterval separates a replica's searches for expired rows.
+	RowExpiryScanInterval = time.Hour
+	// RevocationImportInterval separates two steps of a leader's pass over its revocation list.
+	RevocationImportInterval = 10 * time.Millisecond
+	// ListCommitTimeout bounds the wait of `mist router submit` for the commit of a revocation list, with ListCommitTimePerMiB for
+	// each MiB of the file. That allows 200 ms for each commit of 512 entries, and the transfer.
+	ListCommitTimeout    = 30 * time.Second
+	ListCommitTimePerMiB = 30 * time.Second
 )
