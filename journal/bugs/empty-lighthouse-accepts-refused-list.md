@@ -9,3 +9,5 @@
 - **Cost.** A starting lighthouse waits up to 3 s for a lighthouse that is down. A seized lighthouse can delay each list by 10 s.
 - **Limit.** A lighthouse still installs such a list if it reaches no lighthouse of this release with the previous one in that time, which [starts with its lease](first-lighthouse-accepts-refused-list.md).
 - **Test.** `TestLighthouseWithoutAListRefusesOneThatTheOthersHaveRefused` in `test/operations` fails without the fix.
+
+[Revocation rows](../revocation-rows.md) have since replaced the mechanism that this entry describes.

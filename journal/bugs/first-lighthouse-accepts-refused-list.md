@@ -14,3 +14,5 @@
   serves while it waits, so it admits the members of both lists, also if the new one is right. Untried: fetching the earlier list when a holder returns, and enforcing both.
 - **Tests.** `TestLighthouseWithoutAListWaitsForItsGroup` fails without the fix. `TestLighthouseWithoutAListRefusesOneThatTheOthersHaveRefused` and
   `TestGroupThatNeedsAListInstallsNoOutdatedOneDuringTheOutageOfItsHolders` have the cases with real routers.
+
+[Revocation rows](../revocation-rows.md) have since replaced the mechanism that this entry describes.

@@ -12,3 +12,5 @@
   Members that are paused together [do so too](paused-lighthouses-serve-without-list.md).
 - **Tests.** `TestReturningLighthouseIsNotReadyWithoutTheListThatItHasMissed` (real routers), `TestReturningLighthouseServesOnlyWithTheListThatItHasMissed` and
   `TestTopologyAfterAMergeNeedsAListWithTheMergedRevocations` fail without the fix. `TestNeighborCannotKeepAReturningLighthouseOutOfService` checks the timeouts.
+
+[Revocation rows](../revocation-rows.md) have since replaced the mechanism that this entry describes.

@@ -13,3 +13,5 @@
   (`TestPartitionedPairServesOnlyWithTheListThatItHasMissed`, expected to fail). Members that keep their lease cannot tell that partition from a failure of the others. For those that lose it,
   a wait of 2 s from the rejoin would narrow the gap, but delay every return of a quorum while a lighthouse is down; that was not tried.
 - **Test.** `TestPausedPairServesOnlyWithTheListThatItHasMissed` is expected to fail.
+
+[Revocation rows](../revocation-rows.md) have since replaced the mechanism that this entry describes.

@@ -6,3 +6,5 @@
 - **Fix.** The router reports the version that it has refused. A rejoining lighthouse waits only for a later one, also if another lighthouse announces the refused one.
 - **Cost.** None. No frame or file changes.
 - **Tests.** `TestRefusedListDoesNotDelayTheRejoinOfALighthouse` (real routers) and `TestReturningLighthouseDoesNotAwaitAListThatItHasRefused` fail without the fix.
+
+[Revocation rows](../revocation-rows.md) have since replaced the mechanism that this entry describes.

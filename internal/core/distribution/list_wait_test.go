@@ -101,7 +101,9 @@ func TestListIsReportedAsCommittedOnlyAfterEveryGroupHasCommittedIt(t *testing.T
 			require.Zero(t, r.distributor.GetCommittedListVersion())
 		}
 
-		n.filter = func(_, _ *router, m *message) bool { return m.Type > typeQuery || n.random.IntN(2) == 0 }
+		// The first announcements of the commit are lost.
+		lossEnd := n.now.Add(10 * time.Second)
+		n.filter = func(_, _ *router, m *message) bool { return m.State.CommittedListVersion == 0 || n.now >= lossEnd }
 		lighthouses[4].isCutOff = false
 		n.runUntilAll(time.Minute, func(r *router) bool { return !r.distributor.IsListUncommitted() })
 		require.EqualValues(t, 1, holder.distributor.GetCommittedListVersion())

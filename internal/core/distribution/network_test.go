@@ -209,6 +209,14 @@ func (r *router) StoreDocument(downloaded *document.Document) {
 }
 func (r *router) RequestStage() { r.isStageRequested = true }
 
+func (r *router) SetAwaitingRevocations(bool) {}
+func (r *router) HasLease(clock.Time) bool    { return true }
+
+// GetCommittedListVersion makes every lighthouse commit its list at once.
+func (r *router) GetCommittedListVersion() uint64 {
+	return r.documents[topology.KindRevocations].GetVersion()
+}
+
 func (r *router) HandleFrame(clock.Time, node.Frame)     {}
 func (r *router) SetView(clock.Time, *topology.View)     {}
 func (r *router) Advance(clock.Time) (clock.Time, error) { return clock.Never, nil }
