@@ -2,6 +2,7 @@ package registry
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -89,6 +90,23 @@ func TestLaterListRemovesNoRevocationBeforeItsExpiry(t *testing.T) {
 	requireRevoked(true, false, true, true)
 }
 
+// installListUntilCommit keeps list installed at all members, and removes it as soon as both groups report its commit.
+func (model *inboxModel) installListUntilCommit(list revocation.List, isCommitted *bool) {
+	*isCommitted = !slices.ContainsFunc(model.groups, func(g *testGroup) bool {
+		return !g.hasLeader() || g.findLeader().GetCommittedListVersion() != 1
+	})
+	for _, m := range slices.Concat(model.groups[0].members, model.groups[1].members) {
+		if *isCommitted {
+			m.installList(nil, 0)
+		} else {
+			m.installList(list, 1)
+		}
+	}
+	if !*isCommitted {
+		model.groups[0].schedule(10*time.Millisecond, func() { model.installListUntilCommit(list, isCommitted) })
+	}
+}
+
 func TestCommittedListSurvivesMovesAndRandomFaults(t *testing.T) {
 	const entryCount = 3000
 	list := buildList(0, entryCount, revocation.Never)
@@ -96,29 +114,8 @@ func TestCommittedListSurvivesMovesAndRandomFaults(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			model := startInboxModel(t, seed, 2)
 			model.publishMove(1)
-			// The members have the list during the move, and lose it as soon as both groups report its commit.
 			isCommitted := false
-			var installLists func()
-			installLists = func() {
-				committedCount := 0
-				for _, g := range model.groups {
-					if leader := g.findLeader(); leader != nil && leader.GetCommittedListVersion() == 1 {
-						committedCount++
-					}
-				}
-				isCommitted = committedCount == len(model.groups)
-				for _, m := range append(model.groups[0].members[:memberCount:memberCount], model.groups[1].members...) {
-					if isCommitted {
-						m.installList(nil, 0)
-					} else {
-						m.installList(list, 1)
-					}
-				}
-				if !isCommitted {
-					model.groups[0].schedule(10*time.Millisecond, installLists)
-				}
-			}
-			model.groups[0].schedule(time.Duration(seed%3)*40*time.Millisecond, installLists)
+			model.groups[0].schedule(time.Duration(seed%3)*40*time.Millisecond, func() { model.installListUntilCommit(list, &isCommitted) })
 			model.runWithFaults(30 * time.Second)
 			model.verifyRecords()
 			require.True(t, isCommitted)
