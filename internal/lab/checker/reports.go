@@ -35,12 +35,14 @@ type inbox struct {
 	// fetchTime is the start of the latest fetch that must have returned all earlier records.
 	fetchTime                       time.Duration
 	exitTime, suspendTime, dropTime time.Duration
+	// droppedCount is the sum of the counts of reports_dropped.
+	droppedCount int
 }
 
 // reportTimes holds the times of a call's latest report, and of its first report_ack or replay.Never.
 type reportTimes struct{ report, acknowledgment time.Duration }
 
-// dueReport is a push or a ringback. It proves that the lighthouses have a record, which any fetch from time onward returns.
+// dueReport is a push, a ringback or the outcome callee_busy. It proves that the lighthouses have a record, which any fetch from time onward returns.
 type dueReport struct {
 	callee   history.Identity
 	evidence history.Event
@@ -49,7 +51,7 @@ type dueReport struct {
 
 func (r *reports) getInbox(identity history.Identity) *inbox {
 	if r.inboxes[identity] == nil {
-		r.inboxes[identity] = &inbox{math.MinInt64, math.MinInt64, math.MinInt64, math.MinInt64}
+		r.inboxes[identity] = &inbox{math.MinInt64, math.MinInt64, math.MinInt64, math.MinInt64, 0}
 	}
 	return r.inboxes[identity]
 }
@@ -75,7 +77,16 @@ func (c *Checker) observeReports(event *history.Event) {
 			r.latest[event.Call] = reportTimes{times.report, min(times.acknowledgment, event.Time)}
 		}
 	case history.KindReportsDropped:
-		r.getInbox(event.Identity).dropTime = event.Time
+		box := r.getInbox(event.Identity)
+		box.dropTime, box.droppedCount = event.Time, box.droppedCount+int(event.Count)
+	case history.KindRing:
+		if previous, isReported := r.latest[event.Call]; isReported {
+			c.checkRingAfterReport(event, previous.report)
+		}
+	case history.KindOutcome:
+		if call := c.state.FindCall(event.Call); event.Reason == history.ReasonCalleeBusy && call != nil && call.Has(replay.Start) && !call.Has(replay.Ring) {
+			c.requireReport(call.Callee, *event, event.Time)
+		}
 	case history.KindRegisterAck:
 		if r.inboxes[event.Identity] != nil {
 			r.fetches = append(r.fetches, *event)
@@ -130,6 +141,14 @@ func (c *Checker) observeReport(event *history.Event) {
 	}
 }
 
+// checkRingAfterReport covers a report that says unconfirmed. checkCall covers one that says missed.
+func (c *Checker) checkRingAfterReport(ring *history.Event, reportTime time.Duration) {
+	call := c.state.FindCall(ring.Call)
+	if call != nil && call.ReportState == history.ReportUnconfirmed && c.state.IsUndisturbed(replay.PhoneID{Identity: ring.Identity, Incarnation: ring.Incarnation}, reportTime) {
+		c.addCallViolation(RuleRungAndMissed, call, *ring)
+	}
+}
+
 // listAttempts returns the attempts of which one has the record of due. It is empty if the history lacks the start of any.
 func (c *Checker) listAttempts(due *dueReport) (calls []*replay.Call) {
 	ids := []uint64{due.evidence.Call}
@@ -150,7 +169,7 @@ func (c *Checker) listAttempts(due *dueReport) (calls []*replay.Call) {
 func (c *Checker) isSettled(call *replay.Call, due *dueReport) bool {
 	start := call.Times[replay.Start] - 2*c.maxSkew
 	if call.Has(replay.Ring) || call.Has(replay.Missed) || call.Reason == history.ReasonDeclined || call.Reason == history.ReasonCrossed ||
-		c.reports.inboxes[due.callee].dropTime >= start || c.isWaived(due.callee, start) {
+		c.isWaived(due.callee, start) {
 		return true
 	}
 	// A push does not wait for the commit. If the leader fails in between, only a caller that still waits creates the record.
@@ -190,7 +209,7 @@ func (c *Checker) finishReports() {
 			shownCalls[call.Callee] = append(shownCalls[call.Callee], call)
 		}
 	}
-	isLost := make(map[*replay.Call]bool)
+	isJudged := make(map[*replay.Call]bool)
 	for _, due := range unsettled {
 		call, evidence := c.listAttempts(&due)[0], []history.Event{}
 		if due.evidence.Kind == history.KindPush {
@@ -199,8 +218,18 @@ func (c *Checker) finishReports() {
 			}
 			evidence = append(evidence, due.evidence)
 		}
-		if !isLost[call] && !slices.ContainsFunc(ringbacks[due.callee], func(reverse *replay.Call) bool { return c.haveCrossed(call, reverse) }) {
-			isLost[call] = true
+		if isJudged[call] || slices.ContainsFunc(ringbacks[due.callee], func(reverse *replay.Call) bool { return c.haveCrossed(call, reverse) }) {
+			continue
+		}
+		box, calls := c.reports.inboxes[due.callee], c.listAttempts(&due)
+		mayBeDropped := slices.ContainsFunc(calls, func(call *replay.Call) bool { return box.dropTime >= call.Times[replay.Start]-2*c.maxSkew })
+		switch {
+		case mayBeDropped && len(calls) > 1: // The push does not show which of them has the record.
+		case mayBeDropped && box.droppedCount > 0:
+			isJudged[call] = true
+			box.droppedCount--
+		default:
+			isJudged[call] = true
 			c.addCallViolation(RuleLostCall, call, evidence...)
 		}
 	}
