@@ -9,13 +9,17 @@ import (
 	"github.com/vanterra/mist/internal/router/status"
 )
 
+// getCondition returns the zero Condition at the other levels.
+func (r *Router) getCondition() lighthouse.Condition {
+	if core, isLighthouse := r.core.(*lighthouse.Lighthouse); isLighthouse {
+		return core.GetCondition(clock.Now())
+	}
+	return lighthouse.Condition{}
+}
+
 // findCause returns the Cause and CauseDetail of a router that is not ready. A cause precedes its
 // consequences. Neither names another group, so the result tells no level more than its view does.
-func (r *Router) findCause(report *status.Report, view *topology.View) (cause, detail string) {
-	var condition lighthouse.Condition
-	if core, isLighthouse := r.core.(*lighthouse.Lighthouse); isLighthouse {
-		condition = core.GetCondition(clock.Now())
-	}
+func (r *Router) findCause(report *status.Report, view *topology.View, condition lighthouse.Condition) (cause, detail string) {
 	switch {
 	case report.Draining:
 		return "draining", "the router is about to stop"
@@ -49,6 +53,8 @@ func (r *Router) findCause(report *status.Report, view *topology.View) (cause, d
 		return "rejoining", "the lighthouse has restarted, and waits for the other members and their bindings"
 	case condition.LacksLease:
 		return "no_lease", "the group has no leader, or the leader does not reach this member"
+	case condition.IsLossRecent:
+		return "recovering", "the group has just resumed after a loss of data, and rings no call that may have rung before it"
 	default:
 		return "starting", "the router waits for its remaining links"
 	}

@@ -140,8 +140,10 @@ func (r *Router) buildReport() *status.Report {
 			report.Ready = false
 		}
 	}
-	if !report.Ready {
-		report.Cause, report.CauseDetail = r.findCause(report, current.View)
+	// After a loss of data a lighthouse serves registrations at once, but rings calls only a few seconds later.
+	condition := r.getCondition()
+	if report.Ready = report.Ready && !condition.IsLossRecent; !report.Ready {
+		report.Cause, report.CauseDetail = r.findCause(report, current.View, condition)
 	}
 	if current.reloadErr != nil {
 		report.ReloadError = current.reloadErr.Error()

@@ -7,13 +7,11 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/mist/client"
 	"github.com/vanterra/mist/internal/lab/cluster"
-	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/router/status"
 	"github.com/vanterra/mist/internal/testutil/clustertest"
@@ -70,14 +68,7 @@ func (f *recoveryFixture) forceRecovery(lighthouse *cluster.Router) {
 // requireService places a call by the stored bindings, and then commits a new one.
 func (f *recoveryFixture) requireService() {
 	f.t.Helper()
-	// An attempt whose frame can have left before the recovery may have rung in the lost log, so it is reported in place of a ring.
-	ambiguityEnd := time.Now().Add(timing.FrameLifetime - timing.CoreLifetime + timing.AgeStep)
-	if err := completeCall(f.t.Context(), f.caller, f.callee); err != nil {
-		require.ErrorContains(f.t, err, "Reason:gone")
-		require.Equal(f.t, client.ReportUnconfirmed, localphonetest.Receive(f.t, f.callee.CallReports()).State)
-		time.Sleep(time.Until(ambiguityEnd))
-		require.NoError(f.t, completeCall(f.t.Context(), f.caller, f.callee))
-	}
+	require.NoError(f.t, completeCall(f.t.Context(), f.caller, f.callee))
 	f.callee.ReportNetworkChange()
 	require.NoError(f.t, f.callee.WaitOnline(localphonetest.NewContext(f.t)))
 }

@@ -75,11 +75,15 @@ func (h *lossHorizon) convertUnixTime(now clock.Time, unixTime uint32, latest cl
 
 // getHistoryStart returns a time after the start of the group's history, and after any loss by an earlier owner of slot.
 func (h *lossHorizon) getHistoryStart(now clock.Time, slot int) clock.Time {
-	start := h.joinTime
-	if !h.isFounder {
-		start = h.convertUnixTime(now, h.store.history.getUnixTime(), h.joinTime)
+	return max(h.getOwnHistoryStart(now), h.convertUnixTime(now, h.store.table.getSlotRecord(slot).lossTime, h.getAcquisitionTime(slot)))
+}
+
+// getOwnHistoryStart returns a time after the start of the group's history.
+func (h *lossHorizon) getOwnHistoryStart(now clock.Time) clock.Time {
+	if h.isFounder {
+		return h.joinTime
 	}
-	return max(start, h.convertUnixTime(now, h.store.table.getSlotRecord(slot).lossTime, h.getAcquisitionTime(slot)))
+	return h.convertUnixTime(now, h.store.history.getUnixTime(), h.joinTime)
 }
 
 // getRecoveryTime returns a time after the latest forced recovery, or distantPast.
@@ -93,6 +97,17 @@ func (h *lossHorizon) getRecoveryTime(now clock.Time) clock.Time {
 // getLatestLoss returns a time after every loss of slot that the group knows of, or distantPast.
 func (h *lossHorizon) getLatestLoss(now clock.Time, slot int) clock.Time {
 	return max(h.getHistoryStart(now, slot), h.getRecoveryTime(now))
+}
+
+// IsLossRecent reports whether an attempt that begins at now could be mistaken for one from before a forced recovery or a loss
+// of all disks, and so would not ring.
+func (r *Replica) IsLossRecent(now clock.Time) bool {
+	h := r.losses
+	lossTime := h.getRecoveryTime(now)
+	if h.group.epochs.HasPreviousHistory() {
+		lossTime = max(lossTime, h.getOwnHistoryStart(now))
+	}
+	return lossTime != distantPast && now.Add(timing.CoreLifetime-clock.Stretch(timing.FrameLifetime+ageRounding)) < lossTime
 }
 
 // getLostMinute returns the last inbox.Record.UnixMinute of a pending record whose claim a loss before lossTime may have erased.
