@@ -84,9 +84,7 @@ func (c *Checker) observeReports(event *history.Event) {
 			c.checkRingAfterReport(event, previous.report)
 		}
 	case history.KindOutcome:
-		if call := c.state.FindCall(event.Call); event.Reason == history.ReasonCalleeBusy && call != nil && call.Has(replay.Start) && !call.Has(replay.Ring) {
-			c.requireReport(call.Callee, *event, event.Time)
-		}
+		c.observeOutcome(event)
 	case history.KindRegisterAck:
 		if r.inboxes[event.Identity] != nil {
 			r.fetches = append(r.fetches, *event)
@@ -138,6 +136,14 @@ func (c *Checker) observeReport(event *history.Event) {
 		c.addCallViolation(RuleRepeatedEvent, call, *event)
 	case event.State == history.ReportUnconfirmed && call.Has(replay.Ring) && c.state.IsUndisturbed(call.Phones[history.Callee], call.Times[replay.Ring]):
 		c.addCallViolation(RuleRungAndMissed, call, *event)
+	}
+}
+
+// observeOutcome relies on the commit that precedes a callee's BUSY. A phone that calls itself gets that result without the network.
+func (c *Checker) observeOutcome(event *history.Event) {
+	call := c.state.FindCall(event.Call)
+	if event.Reason == history.ReasonCalleeBusy && call != nil && call.Has(replay.Start) && !call.Has(replay.Ring) && call.Callee != call.Phones[history.Caller].Identity {
+		c.requireReport(call.Callee, *event, event.Time)
 	}
 }
 
