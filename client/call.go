@@ -77,7 +77,8 @@ func (p *Phone) addCall(id phone.CallID, peer Peer) *Call {
 // has an outcome, it is cancelled; a connected call does not depend on ctx.
 //
 // It wakes a suspended phone, which then stays awake until the next [Phone.Suspend]. If that phone is on another network than before,
-// Dial first waits for a portal to answer, for at most DialOptions.Timeout. The attempt's timeout starts again when the phone has woken.
+// Dial first waits for a portal to answer, for at most DialOptions.Timeout. The attempt's timeout starts again when the phone has woken,
+// or has reconnected after the loss of its portals.
 //
 // Like every method that sends to the peer, it returns ErrRevealsAddress for SDP with an address that is
 // not a TURN server's. See [Phone.GetICEServers].

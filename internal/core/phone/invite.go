@@ -177,6 +177,8 @@ func (t *callTable) getInviteDeadline(invite *incomingInvite) clock.Time {
 	switch {
 	case t.phone.registration.state != StateSuspending:
 		return invite.getExpiryTime()
+	case invite.opened == nil && invite.parts[0] == nil && t.incoming.IsOwnClaim(&invite.delivery): // No other process can ring for it.
+		return invite.getSilenceTime()
 	case invite.opened == nil && !t.phone.IsDownloading():
 		return invite.arrivalTime
 	default:
