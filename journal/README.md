@@ -16,6 +16,18 @@ describes the code of its time, so its package paths and figures may be outdated
 - [Changing the protocol without breaking phones](protocol-versions.md)
 - [What a phone believes without the lighthouse's key](unsealed-refusals.md)
 
+## Protocol 4
+
+- [Call records at the lighthouse](call-records.md)
+- [Checking call records](checking-call-records.md)
+- [An attempt starts with the user's action, also during a wake](dial-during-a-wake.md)
+- [The end of a call](end-records.md)
+- [The phone's side of call records](phone-claims.md)
+- [Privacy of call records](privacy-of-call-records.md)
+- [Replicating inboxes beside a table that is copied live](replicated-inbox.md)
+- [How the SDK learns that the application has a call](sdk-call-reports.md)
+- [Are a full uplink's drops a regression?](uplink-drops-against-release.md)
+
 ## Privacy
 
 - [Searching router dumps](audit.md)
@@ -59,6 +71,11 @@ describes the code of its time, so its package paths and figures may be outdated
 - [The SIP gateway](sip-gateway.md)
 - [The SIP gateway under restarts, moves and overlapping requests](sip-gateway-failures.md)
 - [Three suspected bugs of the SIP gateway](sip-gateway-leads.md)
+- [The profile is written in the background](background-profile-writes.md)
+- [The registration's lifecycle is a state machine in the core](lifecycle-in-the-core.md)
+- [One owner writes a profile](profile-owner.md)
+- [Missed calls at a softphone](sip-missed-calls.md)
+- [A phone in the browser](web-phone.md)
 
 ## Replication
 
@@ -70,6 +87,7 @@ describes the code of its time, so its package paths and figures may be outdated
 - [Slow disks: latency is not a queue](registry-slow-disks.md)
 - [Storage and snapshots of the registry](registry-storage.md)
 - [Moving slots between lighthouse groups](resharding.md)
+- [What an empty group can know about its past](group-epochs.md)
 
 ## Links
 
@@ -102,6 +120,9 @@ describes the code of its time, so its package paths and figures may be outdated
 - [The online issuer](online-issuer.md)
 - [The revocation list](revocation-list.md)
 - [Test calls, and alerts that name a group](probe.md)
+- [Spent codes are rows in the lighthouses' logs](code-rows.md)
+- [Reading lists from spreadsheets](lists.md)
+- [Revocations have a commit point](revocation-rows.md)
 
 ## Verification
 
@@ -114,90 +135,15 @@ describes the code of its time, so its package paths and figures may be outdated
 - [Wide-area links in the simulator](link-emulation.md)
 - [Faults from outside, without root](cluster-faults.md)
 - [Tests on a busy machine](flaky-tests.md)
+- [Which known issues are limits](known-issues-review.md)
 
 ## Bugs
 
-Open, or open in part:
-
-- [A phone that is absent during the removal of its chosen region stays `unreachable`](bugs/absent-phone-misses-region-removal.md)
-- [`MistBindingsLost` was muted for 25 hours after a move](bugs/binding-loss-alert-muted.md)
-- [An awake callee dropped the invites of a new signer](bugs/callee-lacks-new-signer.md)
-- [Open: the callee's probe finds a lost hang-up after more than 60 s](bugs/callee-probe-exceeds-hangup-timeout.md)
-- [A clock error of minutes stopped all registrations of a region or lighthouse group](bugs/clock-gate-stops-registrations.md)
-- [Clocks that were briefly behind expired valid codes](bugs/clocks-behind-expire-codes.md)
-- [The publication after a wrong clock omitted bundles and notices](bugs/corrected-publication-omits-output.md)
-- [A member served from an incomplete checkpoint](bugs/damaged-checkpoint.md)
-- [An awake phone lost its push subscription with its group's data (partly open)](bugs/data-loss-drops-subscription.md)
-- [Open: outsiders can fill a portal, and members can crowd out a callee's invites](bugs/denial-of-service.md)
-- [A disk from before a loss of data overruled the group](bugs/disk-from-before-data-loss.md)
-- [A device that never learned of its displacement rang after its group lost all disks](bugs/displaced-device-restores-itself.md)
-- [Open: the end of a call can arrive late, without its reason, or only at the next login](bugs/end-of-call-arrives-late.md)
-- [A phone that does not wake within 100 s gets a second push (open)](bugs/final-push-is-a-second-push.md)
-- [A lighthouse without a list that started before its group installed a refused one](bugs/first-lighthouse-accepts-refused-list.md)
-- [A roam on a full disk hid a later missed call](bugs/full-disk-hides-missed-call.md)
-- [Open: a call to a region with a full uplink times out without `busy`](bugs/full-uplink-gives-timeout.md)
-- [Open: a group's outage marks its phones at a portal](bugs/group-outage-marks-phones.md)
-- [Open: an ignored caller causes a second push](bugs/ignored-caller-causes-final-push.md)
-- [The gateway ends the call of a softphone that ignores INFO and re-INVITE (open)](bugs/ignored-reinvite-ends-call.md)
-- [An interrupted wake or a rolling restart lost the missed call](bugs/interrupted-wake-loses-call.md)
-- [Open: an invite waits for its schedule after its caller's outage](bugs/invite-waits-after-caller-outage.md)
-- [A restored snapshot of the issuer's disk made spent codes valid](bugs/issuer-disk-snapshot.md)
-- [Open: a kill just after the profile has recorded a call loses that call](bugs/kill-after-saved-ring-loses-call.md)
-- [Open: a kill during or after a login loses a short attempt](bugs/kill-during-login-loses-short-attempt.md)
-- [A phone that was killed during its wake lost the call](bugs/kill-during-wake-loses-call.md)
-- [A late ACK moved a dialog back to its closed connection](bugs/late-ack-moves-dialog-back.md)
-- [Open: a late wake for a dead caller marks the callee at its portal](bugs/late-dismissal-marks-callee.md)
-- [A group with a member of 569f4cb sent a final push after a verdict](bugs/legacy-member-causes-final-push.md)
-- [A login on the only device hid a missed call](bugs/login-hides-missed-call.md)
-- [A lighthouse that had missed a verdict sent another push](bugs/missed-verdict-causes-push.md)
-- [Open: a lighthouse that has missed a verdict makes a restored profile show a call that rang](bugs/missed-verdict-shows-rung-call.md)
-- [A call can cause no push, or two (open)](bugs/missing-and-extra-pushes.md)
-- [`Suspend` failed for a minute after a hang-up without a receipt](bugs/missing-receipt-fails-suspend.md)
-- [A phone missed calls for 30 minutes after its NAT shortened its timeout](bugs/nat-shortens-timeout.md)
-- [A running phone that was offline kept the time of its last call](bugs/offline-phone-keeps-call-time.md)
-- [Open: lighthouses that were paused together serve without the list that they have missed](bugs/paused-lighthouses-serve-without-list.md)
-- [A paused lighthouse repeated a push that another had completed](bugs/paused-member-repeats-push.md)
-- [Open: a stopped portal's phones stand out in a lighthouse's log](bugs/portal-loss-shows-in-log.md)
-- [The profile kept the exact times of calls](bugs/profile-keeps-ring-times.md)
-- [A phone kept a binding whose handle had a wrong epoch](bugs/refresh-keeps-unusable-handle.md)
-- [The callee of a refused attempt waited without end](bugs/refused-attempt-strands-callee.md)
-- [A phone without a portal kept the delay of a refused replacement](bugs/refused-replacement-delays-calls.md)
-- [A call outlasted the restart of a softphone that does not register](bugs/restarted-softphone-keeps-call.md)
-- [A restored profile showed a missed call again](bugs/restored-profile-repeats-missed-call.md)
-- [A retired region ended its phones' calls without telling the peers](bugs/retired-region-drops-calls.md)
-- [Retransmissions marked a phone at its portal](bugs/retransmissions-mark-phone.md)
-- [A callee kept ringing after its caller had got busy](bugs/ring-outlasts-busy.md)
-- [A ring outlasted the gateway or the calling softphone](bugs/ring-outlasts-gateway.md)
-- [A displaced device stayed online after a rolling restart](bugs/rolling-restart-drops-takeover-notice.md)
-- [Open: a rolling restart drops a verdict, so a push follows it](bugs/rolling-restart-drops-verdict.md)
-- [A rolling restart was faster than the copies of held invites](bugs/rolling-restart-outruns-copies.md)
-- [A connected call lost its signaling after an outage during a key rotation](bugs/rotation-strands-connected-call.md)
-- [A call that had rung was shown as missed after a logout](bugs/rung-call-shown-as-missed.md)
-- [A second gateway ignores an endpoint's Retry-After (open)](bugs/second-gateway-ignores-retry-after.md)
-- [One process showed a call as missed, and another of the same device then rang](bugs/second-process-misses-ringing-call.md)
-- [Seized keys outlasted `sign`, and a rollback passed after 256 versions](bugs/seized-keys-outlast-sign-and-lineage.md)
-- [Calls rang late after a phone's two portals crashed in turn](bugs/sequential-portal-crashes.md)
-- [Behind a SOCKS proxy, a phone never logged in above a round trip of 3 s](bugs/socks-proxy-on-slow-link.md)
-- [The login of a stale backup showed a call that had rung as missed](bugs/stale-backup-shows-rung-call.md)
-- [Damage inside a valid page of `issuer.db` restored codes and lost members](bugs/stale-issuer-page.md)
-- [A starved portal dropped hang-ups](bugs/starved-routers-drop-hangups.md)
-- [A router whose clock stopped with all its neighbors understated ages](bugs/stop-with-all-neighbors-lowers-age.md)
-- [An expired invite passed a router that had no evidence of its own stop](bugs/stop-without-a-running-neighbor.md)
-- [Open: a superseded phone rings after its own clock has stopped](bugs/stopped-phone-clock.md)
-- [The takeover horizon hides a call that never rang](bugs/takeover-horizon-hides-later-call.md)
-- [A tombstone refused `Resume` although no device was logged in](bugs/tombstone-outlasts-logout.md)
-- [Open: a proxy, a browser or a pause keeps the traces of a call](bugs/traceable-websockets.md)
-- [Open: two processes of one device both show a missed call](bugs/two-processes-show-one-missed-call.md)
-- [Two wrong clocks in a group reverted a login after a loss of all disks](bugs/two-wrong-clocks-lower-version-floor.md)
-- [An invite with an unconfirmed age was also lost for a phone that was not killed](bugs/unconfirmed-age-needs-suspension-record.md)
-- [Contacts that were unreadable for a second lost the call that woke the phone](bugs/unreadable-contacts-lose-call.md)
-- [Open: two members form no quorum after their witness crashes](bugs/witness-crash.md)
-- [A router used its wrong clock until it had a majority, and after it lost one](bugs/wrong-clock-without-a-majority.md)
-
-Fixed:
+An entry gives the state of its bug at the time of writing. [The known issues](../docs/known-issues.md) list those that remain.
 
 - [An abandoned long invite was not shown, and blocked `Suspend`](bugs/abandoned-long-invite.md)
 - [A killed writer left a temporary file with old keys](bugs/abandoned-temporary-files.md)
+- [A phone that is absent during the removal of its chosen region stays `unreachable`](bugs/absent-phone-misses-region-removal.md)
 - [One failed accept could end a router's admin server](bugs/accept-error-ends-admin-server.md)
 - [The access link repeated a takeover after Login had failed](bugs/access-link-repeats-takeover.md)
 - [`Answer` waited for an attempt that its caller had evicted](bugs/answer-waits-for-evicted-attempt.md)
@@ -208,10 +154,13 @@ Fixed:
 - [An authority with a clock ahead made registered phones unreachable](bugs/authority-clock-erases-handle-keys.md)
 - [A membership from an authority with a wrong clock outlasted its revocation](bugs/authority-clock-outlasts-revocation.md)
 - [One 429 delayed the push of a later call](bugs/backoff-drains-push-limit.md)
+- [`MistBindingsLost` was muted for 25 hours after a move](bugs/binding-loss-alert-muted.md)
 - [A blocked caller rang while the contacts were unreadable](bugs/blocked-caller-rings.md)
 - [A blocked log stopped a router](bugs/blocked-log.md)
 - [A phone with a blocked output ignored signals](bugs/blocked-stdout-ignores-signals.md)
 - [A phone with DeferRinging answered busy before any confirmation](bugs/busy-before-confirmed-ring.md)
+- [An awake callee dropped the invites of a new signer](bugs/callee-lacks-new-signer.md)
+- [Open: the callee's probe finds a lost hang-up after more than 60 s](bugs/callee-probe-exceeds-hangup-timeout.md)
 - [A callee rang for a minute after its caller had restarted](bugs/callee-rings-after-caller-restart.md)
 - [A caller was not told that the ringing softphone had left](bugs/caller-not-told-of-softphone-exit.md)
 - [A lighthouse's window of recent callers dated its first call](bugs/caller-window-dates-call.md)
@@ -219,32 +168,41 @@ Fixed:
 - [A cancelled attempt had the result `connected`](bugs/cancelled-attempt-reports-connected.md)
 - [A batch of trickled candidates passed whole](bugs/candidate-batch.md)
 - [The checker took the push of an ended attempt as proof of another](bugs/checker-misattributes-push.md)
+- [A clock error of minutes stopped all registrations of a region or lighthouse group](bugs/clock-gate-stops-registrations.md)
+- [Clocks that were briefly behind expired valid codes](bugs/clocks-behind-expire-codes.md)
 - [`Close` dropped a deferred `Logout`](bugs/close-drops-deferred-logout.md)
 - [The bindings' Close dropped unread events](bugs/close-drops-events.md)
 - [`Close` sent no hang-up during a roam](bugs/close-during-roam.md)
 - [A compaction removed segments before their replacement was durable](bugs/compaction-before-directory-sync.md)
 - [Open contacts were still readable after a wipe](bugs/contacts-outlive-wipe.md)
 - [Control-C did not end `mist phone` while a command waited](bugs/control-c-behind-waiting-command.md)
+- [The publication after a wrong clock omitted bundles and notices](bugs/corrected-publication-omits-output.md)
 - [A failed create erased a profile whose key was on another volume](bugs/create-erases-linked-profile.md)
 - [A crossed call rang late at a SIP gateway](bugs/crossed-gateway-call-rings-late.md)
 - [A phone that woke only briefly renewed neither its membership nor its push key](bugs/daily-wake-never-renews.md)
+- [A member served from an incomplete checkpoint](bugs/damaged-checkpoint.md)
 - [A damaged `issuer.db` crashed `serve` and `recover`](bugs/damaged-issuer-database.md)
 - [One damaged bit in `issuer.db` could exhaust memory or the disk](bugs/damaged-issuer-page-sizes.md)
 - [After a group lost all disks, its online phones could not call](bugs/data-loss-blocks-outgoing-calls.md)
+- [An awake phone lost its push subscription with its group's data (partly open)](bugs/data-loss-drops-subscription.md)
 - [A call that had rung woke the phone 100 s later](bugs/decided-call-causes-final-push.md)
 - [A waiting caller that was deferred and then ignored caused a second push](bugs/deferred-caller-pushes-twice.md)
 - [A deferred ring after a fast wake caused a second push](bugs/deferred-ring-pushes-twice.md)
 - [An invite that was delayed in a burst neither rang nor was shown as missed](bugs/delayed-invite-is-never-shown.md)
+- [Open: outsiders can fill a portal, and members can crowd out a callee's invites](bugs/denial-of-service.md)
 - [A relay with a detour reported that it reached no spine](bugs/detour-counts-as-isolation.md)
 - [`Dial` failed while an online phone handled a push](bugs/dial-fails-during-wake.md)
 - [A wait for the directory made a superseded device ring](bugs/directory-check-delays-ring.md)
+- [A disk from before a loss of data overruled the group](bugs/disk-from-before-data-loss.md)
 - [A disk stall ended a call of the SIP gateway](bugs/disk-stall-ends-gateway-call.md)
+- [A device that never learned of its displacement rang after its group lost all disks](bugs/displaced-device-restores-itself.md)
 - [A displaced device showed online for minutes](bugs/displaced-device-stays-online.md)
 - [A call stayed on a TURN connection that was silently dropped](bugs/dropped-turn-connection-blocks-keepalive.md)
 - [Each election restarted the fence of a move](bugs/elections-restart-move-fence.md)
 - [`MistBindingsLost` did not fire for a group that had once moved slots](bugs/empty-disk-mutes-binding-alert.md)
 - [A lighthouse with an empty disk installed a revocation list that the others had refused](bugs/empty-lighthouse-accepts-refused-list.md)
 - [encrypt beside another command replaced the contacts with zeros](bugs/encrypt-zeroes-concurrent-record.md)
+- [Open: the end of a call can arrive late, without its reason, or only at the next login](bugs/end-of-call-arrives-late.md)
 - [An ended attempt rang at a later wake](bugs/ended-attempt-rings.md)
 - [A suspension just after a call caused a push for that call](bugs/ended-call-causes-push.md)
 - [`Suspend` failed until the attempt's timeout after a short `VerdictDefer`](bugs/ended-deferral-blocks-suspension.md)
@@ -258,32 +216,48 @@ Fixed:
 - [The outage of one push service stopped the pushes of all others](bugs/failed-service-stops-all-pushes.md)
 - [A ringing phone waited 7 s for a new TURN credential](bugs/fence-delays-turn-credential.md)
 - [One byte turned the address filter off](bugs/filter-fails-open.md)
+- [A phone that does not wake within 100 s gets a second push (open)](bugs/final-push-is-a-second-push.md)
 - [Final pushes exhausted an endpoint's rate limit](bugs/final-pushes-exhaust-rate-limit.md)
+- [A lighthouse without a list that started before its group installed a refused one](bugs/first-lighthouse-accepts-refused-list.md)
 - [A short call during a first suspension was lost](bugs/first-suspension-loses-call.md)
 - [Frequent publications kept old directories valid for new phones](bugs/frequent-publications-keep-old-directories.md)
+- [A roam on a full disk hid a later missed call](bugs/full-disk-hides-missed-call.md)
+- [Open: a call to a region with a full uplink times out without `busy`](bugs/full-uplink-gives-timeout.md)
 - [The SIP gateway dropped connected calls](bugs/gateway-drops-connected-call.md)
 - [The SIP gateway repeated descriptions in the wrong role](bugs/gateway-offer-answer-errors.md)
 - [A gateway without a softphone showed that it runs](bugs/gateway-without-softphone-responds.md)
 - [A cluster test failed now and then at its start](bugs/generated-sources-fail-test-build.md)
+- [Open: a group's outage marks its phones at a portal](bugs/group-outage-marks-phones.md)
 - [A record that repairs handles understated the age of its call's attempt](bugs/handle-repair-understates-age.md)
 - [A hang-up was lost if its sender closed, and late after an outage](bugs/hangup-lost-after-close.md)
 - [`Suspend` and `Logout` lost a hang-up](bugs/hangup-lost-at-suspend.md)
 - [SIGHUP ended programs without their shutdown](bugs/hangup-signal.md)
 - [A held invite kept its leftover lifetime, so the call was lost and `Suspend` blocked](bugs/held-invite-keeps-leftover-lifetime.md)
 - [An idle link tested its MTU only once](bugs/idle-link-keeps-its-mtu.md)
+- [Open: an ignored caller causes a second push](bugs/ignored-caller-causes-final-push.md)
 - [A blocked caller caused a second push if the woken phone closed](bugs/ignored-caller-pushes-twice.md)
+- [The gateway ends the call of a softphone that ignores INFO and re-INVITE (open)](bugs/ignored-reinvite-ends-call.md)
 - [Control-C during an outgoing ring reported `power_off`](bugs/interrupted-ring-reports-power-off.md)
+- [An interrupted wake or a rolling restart lost the missed call](bugs/interrupted-wake-loses-call.md)
 - [An invite carried a certificate that had been replaced](bugs/invite-carries-replaced-certificate.md)
+- [Open: an invite waits for its schedule after its caller's outage](bugs/invite-waits-after-caller-outage.md)
 - [A portal whose region reached no spine was ready](bugs/isolated-portal-is-ready.md)
 - [A site that was cut off from the others kept attracting traffic](bugs/isolated-site-attracts-traffic.md)
 - [`issuer invite` with a clock that was ahead deleted valid codes](bugs/issuer-clock-deletes-codes.md)
 - [Codes from a clock that was ahead expired late](bugs/issuer-clock-extends-codes.md)
 - [An issuer with a wrong clock signed memberships that outlasted their revocations](bugs/issuer-clock-outlasts-revocation.md)
+- [A restored snapshot of the issuer's disk made spent codes valid](bugs/issuer-disk-snapshot.md)
 - [The JSON console ignored a field, and dropped replies at quit](bugs/json-console-commands.md)
+- [Open: a kill just after the profile has recorded a call loses that call](bugs/kill-after-saved-ring-loses-call.md)
 - [A kill after a takeover lost a call](bugs/kill-after-takeover-loses-call.md)
+- [Open: a kill during or after a login loses a short attempt](bugs/kill-during-login-loses-short-attempt.md)
+- [A phone that was killed during its wake lost the call](bugs/kill-during-wake-loses-call.md)
 - [A second kill lost the missed call](bugs/killed-phone-loses-call.md)
+- [A late ACK moved a dialog back to its closed connection](bugs/late-ack-moves-dialog-back.md)
 - [`MistCallsFail` fired after 4.6 minutes instead of 3](bugs/late-calls-fail-alert.md)
+- [Open: a late wake for a dead caller marks the callee at its portal](bugs/late-dismissal-marks-callee.md)
 - [A later fragment used up an attempt's only push](bugs/later-fragment-uses-up-push.md)
+- [A group with a member of 569f4cb sent a final push after a verdict](bugs/legacy-member-causes-final-push.md)
 - [A lighthouse's wrong clock raised alerts about healthy services](bugs/lighthouse-clock-fails-service-checks.md)
 - [A lighthouse served without a revocation that only a list had](bugs/lighthouse-serves-without-missed-list.md)
 - [A lighthouse showed the identities of a stopped portal](bugs/lighthouse-shows-stopped-portal.md)
@@ -292,6 +266,7 @@ Fixed:
 - [A lighthouse that had lost most of its links did not release a held invite](bugs/link-outage-loses-held-call.md)
 - [A link stayed throttled on a longer, lossy route](bugs/link-stays-throttled.md)
 - [A Login that timed out in its fence left both devices offline](bugs/login-cancelled-in-fence.md)
+- [A login on the only device hid a missed call](bugs/login-hides-missed-call.md)
 - [A Login lost to a restart of the old device](bugs/login-loses-to-old-device.md)
 - [A login restored a subscription that a takeover had ended](bugs/login-restores-ended-subscription.md)
 - [A login was reverted after a loss of data and a move](bugs/login-reverted-after-move.md)
@@ -300,6 +275,10 @@ Fixed:
 - [A killed phone did not show an abandoned long invite](bugs/long-invite-to-killed-phone.md)
 - [A NAT mapping probe linked two addresses of a phone](bugs/mapping-probe-links-addresses.md)
 - [A missed call was shown after its caller was blocked](bugs/missed-call-outlasts-block.md)
+- [A lighthouse that had missed a verdict sent another push](bugs/missed-verdict-causes-push.md)
+- [Open: a lighthouse that has missed a verdict makes a restored profile show a call that rang](bugs/missed-verdict-shows-rung-call.md)
+- [A call can cause no push, or two (open)](bugs/missing-and-extra-pushes.md)
+- [`Suspend` failed for a minute after a hang-up without a receipt](bugs/missing-receipt-fails-suspend.md)
 - [A group with members of two releases held an invite twice](bugs/mixed-group-holds-an-invite-twice.md)
 - [A phone on UDP did not notice a move to a network that routes only to its proxy](bugs/move-behind-proxy-unnoticed.md)
 - [A move from a 569f4cb group to an upgraded group never started](bugs/move-from-earlier-release-stalls.md)
@@ -308,9 +287,11 @@ Fixed:
 - [Routers that returned with a longer uptime expired the held invites of every region](bugs/moved-routers-expire-held-invites.md)
 - [A suspended phone got no push after a move](bugs/moved-suspended-phone.md)
 - [Four mutants passed whatever their own patch did](bugs/mutants-exposed-by-another-patch.md)
+- [A phone missed calls for 30 minutes after its NAT shortened its timeout](bugs/nat-shortens-timeout.md)
 - [A new identity registered as the wiped one](bugs/new-identity-adopts-wiped-state.md)
 - [A phone with an older directory removed the candidates of a new TURN server](bugs/new-relay-candidate-removed.md)
 - [The documented replacement of the TURN secret failed calls](bugs/new-turn-secret-fails-calls.md)
+- [A running phone that was offline kept the time of its last call](bugs/offline-phone-keeps-call-time.md)
 - [A phone of 569f4cb showed an answered call as missed after a logout](bugs/old-phone-misses-answered-call-after-logout.md)
 - [Two fuzz targets failed on correct behavior](bugs/outdated-fuzz-targets.md)
 - [A lighthouse with an outdated revocation list served revoked members](bugs/outdated-revocation-list.md)
@@ -319,6 +300,10 @@ Fixed:
 - [An overloaded portal kept a hash of a woken phone's address](bugs/overloaded-portal-keeps-address-hashes.md)
 - [A new passphrase kept the record key](bugs/passphrase-keeps-record-key.md)
 - [A lighthouse that was paused during a wake sent a second push](bugs/pause-during-wake-causes-second-push.md)
+- [Open: lighthouses that were paused together serve without the list that they have missed](bugs/paused-lighthouses-serve-without-list.md)
+- [A paused lighthouse repeated a push that another had completed](bugs/paused-member-repeats-push.md)
+- [Open: a stopped portal's phones stand out in a lighthouse's log](bugs/portal-loss-shows-in-log.md)
+- [The profile kept the exact times of calls](bugs/profile-keeps-ring-times.md)
 - [A proxy that closed its tunnel failed the call](bugs/proxy-closes-turn-tunnel.md)
 - [A phone behind a proxy missed a new source address](bugs/proxy-hides-network-change.md)
 - [A repeated publication did not list the changes of a killed one](bugs/publication-omits-changes.md)
@@ -337,9 +322,12 @@ Fixed:
 - [`recover` undid `rotate activate`](bugs/recovery-reactivates-authority-key.md)
 - [`authority recover` brought back seized issuer and push keys](bugs/recovery-restores-service-keys.md)
 - [A group could not open the refreshes of a referred phone](bugs/refresh-after-referral.md)
+- [A phone kept a binding whose handle had a wrong epoch](bugs/refresh-keeps-unusable-handle.md)
 - [A caller forgot an attempt that was refused after a roam](bugs/refusal-after-roam-forgets-attempt.md)
 - [A caller whose age report was refused got `timed_out`, not `busy`](bugs/refused-age-report-gives-timeout.md)
+- [The callee of a refused attempt waited without end](bugs/refused-attempt-strands-callee.md)
 - [After a refused revocation list, each rejoin of a lighthouse took 15 s](bugs/refused-list-delays-rejoin.md)
+- [A phone without a portal kept the delay of a refused replacement](bugs/refused-replacement-delays-calls.md)
 - [Monitoring missed a portal that refused every WebSocket](bugs/refused-websockets-are-not-reported.md)
 - [A woken phone rang, and its answer never connected](bugs/renewal-replaces-invite-session.md)
 - [One source held more than 1,200 TURN allocations](bugs/reopened-turn-flow-escapes-limits.md)
@@ -352,18 +340,33 @@ Fixed:
 - [A rolling restart lost a call that needed a late wake](bugs/restart-drops-final-push.md)
 - [A restart of the second member stalled a forced recovery](bugs/restart-during-forced-recovery.md)
 - [A busy callee ignored new calls for 4 s after a restart](bugs/restart-with-full-memory-ignores-calls.md)
+- [A call outlasted the restart of a softphone that does not register](bugs/restarted-softphone-keeps-call.md)
 - [A group restored displaced devices before its tombstones were back](bugs/restoration-precedes-tombstones.md)
+- [A restored profile showed a missed call again](bugs/restored-profile-repeats-missed-call.md)
 - [Memberships of a retired authority key kept working](bugs/retired-authority-key-resumes.md)
+- [A retired region ended its phones' calls without telling the peers](bugs/retired-region-drops-calls.md)
+- [Retransmissions marked a phone at its portal](bugs/retransmissions-mark-phone.md)
 - [A reverted update discarded the candidate of a later ICE restart](bugs/reverted-update-discards-candidate.md)
 - [A revocation reached neither an idle phone nor the peer of its call](bugs/revocation-is-not-reported.md)
 - [A revoked gateway reported its callee as unavailable](bugs/revoked-gateway-blames-callee.md)
+- [A callee kept ringing after its caller had got busy](bugs/ring-outlasts-busy.md)
+- [A ring outlasted the gateway or the calling softphone](bugs/ring-outlasts-gateway.md)
 - [A ringback left before the application had the call](bugs/ringback-before-queue.md)
 - [A busy gateway caused a ringback](bugs/ringback-before-rejection.md)
+- [A displaced device stayed online after a rolling restart](bugs/rolling-restart-drops-takeover-notice.md)
+- [Open: a rolling restart drops a verdict, so a push follows it](bugs/rolling-restart-drops-verdict.md)
+- [A rolling restart was faster than the copies of held invites](bugs/rolling-restart-outruns-copies.md)
+- [A connected call lost its signaling after an outage during a key rotation](bugs/rotation-strands-connected-call.md)
 - [A router that joined during a key rotation could not open the handles in use](bugs/router-joins-during-rotation.md)
+- [A call that had rung was shown as missed after a logout](bugs/rung-call-shown-as-missed.md)
 - [Incomplete or escaped SDP skipped the address filter](bugs/sdp-fragment-skips-filter.md)
 - [A softphone's second account ended its outgoing ring](bugs/second-account-ends-attempt.md)
+- [A second gateway ignores an endpoint's Retry-After (open)](bugs/second-gateway-ignores-retry-after.md)
+- [One process showed a call as missed, and another of the same device then rang](bugs/second-process-misses-ringing-call.md)
 - [A lighthouse that had gone back to 569f4cb reported a loss of all disks](bugs/second-upgrade-refuses-data.md)
 - [A Secret appeared in a JSON log](bugs/secret-in-json-log.md)
+- [Seized keys outlasted `sign`, and a rollback passed after 256 versions](bugs/seized-keys-outlast-sign-and-lineage.md)
+- [Calls rang late after a phone's two portals crashed in turn](bugs/sequential-portal-crashes.md)
 - [SetRegion on a suspended phone kept the saved route](bugs/set-region-keeps-route.md)
 - [The authority accepted a lighthouse on a portal's host](bugs/shared-host-in-url-or-admin-address.md)
 - [A short call to a suspended phone got no push after a restart or a partition](bugs/short-call-gets-no-push.md)
@@ -377,18 +380,25 @@ Fixed:
 - [A `Resume` that timed out behind a slow write did not wake the phone](bugs/slow-write-cancels-wake.md)
 - [With one group at each level, single restarts lost held invites](bugs/small-network-loses-held-call.md)
 - [A snapshot on a slow link never ended](bugs/snapshot-never-ends.md)
+- [Behind a SOCKS proxy, a phone never logged in above a round trip of 3 s](bugs/socks-proxy-on-slow-link.md)
 - [A softphone that registered during a ring rang twice](bugs/softphone-rings-twice.md)
 - [A seized spine could evict the authentic tombstones](bugs/spine-evicts-tombstones.md)
 - [Two spine groups could share a bit of the health report](bugs/spine-groups-share-a-health-bit.md)
 - [Spines sent frames to the wrong part of a split region](bugs/split-region-drops-frames.md)
+- [The login of a stale backup showed a call that had rung as missed](bugs/stale-backup-shows-rung-call.md)
 - [Publishing again did not correct a new router's first bundle](bugs/stale-first-bundle.md)
+- [Damage inside a valid page of `issuer.db` restored codes and lost members](bugs/stale-issuer-page.md)
 - [A broken NAT entry cut a router off until its restart](bugs/stale-nat-flow.md)
 - [A phone kept an outdated NAT64 prefix](bugs/stale-nat64-prefix.md)
 - [A router kept the corrected clock error of neighbors that ran an earlier release](bugs/stale-neighbor-clock.md)
 - [A leader without CPU time refused logins beside idle members](bugs/starved-leader-keeps-role.md)
+- [A starved portal dropped hang-ups](bugs/starved-routers-drop-hangups.md)
+- [A router whose clock stopped with all its neighbors understated ages](bugs/stop-with-all-neighbors-lowers-age.md)
+- [An expired invite passed a router that had no evidence of its own stop](bugs/stop-without-a-running-neighbor.md)
 - [A superseded device rang after two neighbors' clocks stopped together](bugs/stopped-clocks.md)
 - [A phone that stopped during a long invite got no push](bugs/stopped-during-long-invite.md)
 - [A held invite's age was too low after most neighbors' clocks had stopped](bugs/stopped-majority-lowers-held-age.md)
+- [Open: a superseded phone rings after its own clock has stopped](bugs/stopped-phone-clock.md)
 - [`SetPushSubscription` failed among overlapping Suspends](bugs/subscription-fails-among-suspends.md)
 - [SetPushSubscription failed during a Suspend](bugs/subscription-fails-during-suspend.md)
 - [A device that had reported `superseded` restored itself after a loss of all disks](bugs/superseded-device-restores-itself.md)
@@ -396,10 +406,13 @@ Fixed:
 - [A suspension discarded a hang-up that no lighthouse had received](bugs/suspension-discards-hangup.md)
 - [A suspension discarded a rejection that had not arrived](bugs/suspension-discards-rejection.md)
 - [Writes and wipes did not follow symbolic links](bugs/symbolic-link-not-followed.md)
+- [The takeover horizon hides a call that never rang](bugs/takeover-horizon-hides-later-call.md)
 - [The console truncated a long line in a terminal](bugs/terminal-truncates-line.md)
 - [The event loop's tests failed now and then with a port in use](bugs/test-link-port-in-use.md)
 - [One throttled gateway kept half of the sleeping phones from ringing](bugs/throttled-gateway-loses-calls.md)
+- [A tombstone refused `Resume` although no device was logged in](bugs/tombstone-outlasts-logout.md)
 - [Tombstones hid rightful holders, and left displaced devices online](bugs/tombstones-misjudge-devices.md)
+- [Open: a proxy, a browser or a pause keeps the traces of a call](bugs/traceable-websockets.md)
 - [A truncated state file lost the gateway's registrations](bugs/truncated-gateway-state.md)
 - [A 437 from coturn failed the call](bugs/turn-allocation-mismatch.md)
 - [One silent TURN server failed calls although another worked](bugs/turn-failover-exceeds-setup-timeout.md)
@@ -408,7 +421,11 @@ Fixed:
 - [The TURN server's firewall rules dated each phone's last packet at a portal](bugs/turn-rules-track-phones.md)
 - [On a slow link the SIP gateway failed calls although a TURN server worked](bugs/turn-setup-ignores-round-trip.md)
 - [The SIP gateway could not call on a slow link](bugs/turn-timeout-on-slow-link.md)
+- [Open: two processes of one device both show a missed call](bugs/two-processes-show-one-missed-call.md)
+- [Two wrong clocks in a group reverted a login after a loss of all disks](bugs/two-wrong-clocks-lower-version-floor.md)
 - [One read error ended a phone's UDP reader](bugs/udp-read-error.md)
+- [An invite with an unconfirmed age was also lost for a phone that was not killed](bugs/unconfirmed-age-needs-suspension-record.md)
+- [Contacts that were unreadable for a second lost the call that woke the phone](bugs/unreadable-contacts-lose-call.md)
 - [A kill before a takeover's acknowledgment hid every call until the restart](bugs/unsaved-takeover-hides-later-calls.md)
 - [An issuer that could not write its database was not reported](bugs/unwritable-issuer-is-not-reported.md)
 - [An upgraded member discarded a complete log beside an empty disk](bugs/upgrade-discards-complete-log.md)
@@ -420,6 +437,11 @@ Fixed:
 - [A write beside a wipe brought the contacts back](bugs/wipe-races-with-write.md)
 - [A wipe left the private key of a killed import](bugs/wipe-refuses-interrupted-import.md)
 - [A wiped phone in a call took up to 3.7 s to close](bugs/wiped-phone-closes-late.md)
+- [Open: two members form no quorum after their witness crashes](bugs/witness-crash.md)
 - [A lighthouse with a wrong year logged phones out](bugs/wrong-clock-denies-members.md)
 - [A lighthouse with a slow clock issued expired TURN credentials](bugs/wrong-clock-expires-turn-credential.md)
 - [A spine's wrong clock left phones unreachable after its correction](bugs/wrong-clock-strands-phones.md)
+- [A router used its wrong clock until it had a majority, and after it lost one](bugs/wrong-clock-without-a-majority.md)
+- [Two gaps in the phone's table of attempts](bugs/evicted-claim-can-ring.md)
+- [A grant expired behind copies of its own invite](bugs/grant-expires-behind-invite-copies.md)
+- [A busy SIP gateway ignored callers and softphones](bugs/sip-gateway-drops-calls-of-a-burst.md)
