@@ -10,12 +10,13 @@ read the code against three questions: what a dump shows, what a caller can lear
 | Leak | Found by | Fix |
 | --- | --- | --- |
 | A queued change held the exact time of its proposal, and stayed in freed memory for up to a minute. The times of a record and its claim gave the callee's round trip. | reading, and then the new audit in 16 of 16 records | The queue holds pointers, and clears each change. Rounding the time to a second was tried first, but the audit still found it, and a record may show only its minute. |
+| Each freed batch held its entry's index and the exact time of its proposal, which dated the log. | the audit, in 5 of 8 runs, because batches and records share a size class | The commit clears that time. |
 | A final message whose end record existed got its receipt at once, and any other after a commit. A blocked peer that repeated one after 4 minutes learned whether the phone had been awake. | reading | Every final message waits for a commit. |
 | A push over the budget waited for it, up to 70 s, and its caller knew the time of that wake. | reading | The attempt waits in place of the push, and only while its caller could still ring. The client's throttled state is gone. |
 | A fetch got no response while any pending attempt was 6 to 11 s old. A caller left one undecided and cancelled another, and the phone's retransmissions ended up to 15 s after that caller's last frame. | reading | A fetch does not wait for an attempt that an awake phone has been sent. |
 | A former peer could store 1,024 end records for a sleeping phone, whose next wake fetched them one at a time. | reading | A new incarnation has no calls, so its registration erases them. |
 
-The third fix has a price. The fifth short attempt of one caller within about 40 s may get no push, and is then reported at the next wake.
+The fix of the push has a price. The fifth short attempt of one caller within about 40 s may get no push, and is then reported at the next wake.
 
 The refresh of a binding had fetched without a nonce, and so could report a live claim to its own claimant, which released it. A run on starved routers lost 12 of 18,000 rings, and a scenario reproduced this cause.
 It now draws only a notice, which also removed the leader's only request of its own.

@@ -48,8 +48,7 @@ func TestPlantedLeaksOfCallRecordsAreFound(t *testing.T) {
 func TestCallRecordsShowNoCallerAndAreErased(t *testing.T) {
 	clustertest.SkipIfShort(t)
 	t.Parallel()
-	routers := clustertest.Start(t, cluster.Options{})
-	result, err := audit.CheckCallRecords(t.Context(), audit.Options{Cluster: routers.Manifest, Secrets: new(audit.Secrets)})
+	result, err := audit.CheckCallRecords(t.Context(), runPhones(t, clustertest.Start(t, cluster.Options{})))
 	require.NoError(t, err)
 	require.Empty(t, result.Findings)
 	require.Empty(t, result.Omissions)

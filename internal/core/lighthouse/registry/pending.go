@@ -111,6 +111,7 @@ func (r *registrar) commitBatch(now clock.Time, entryIndex uint64, ownBounds []c
 	}
 	batch := r.uncommitted[0]
 	r.uncommitted, r.commitLatency = r.uncommitted[1:], now.Sub(batch.proposalTime)
+	batch.proposalTime = 0 // In freed memory it would date the entry's claims exactly.
 	for index, pending := range batch.requests {
 		pending.isCommitted, pending.noticeTime = true, now.Add(timing.CommitNoticeDelay)
 		if pending.isWake {
