@@ -36,4 +36,6 @@ for every attempt would hide that, but would let any member make every group wri
 ## The audit
 
 A record's neighbors in a log or a heap are arbitrary, so one match beside it means nothing. A finding needs the same kind of field at the same offset in five records.
+For times that was too few: objects with a counter and a time, 150 ms apart and unrelated to calls, share the records' size class, and matched up to six in 2 of 16 runs. A time must
+therefore be beside all records of one state. The audit would find the queued changes again, but not the batches, which it had met by the same chance.
 The erasure takes a checkpoint and then a collection, at least 90 s. The audit therefore acknowledges the records first, runs its other checks meanwhile, and stops polling once a lighthouse is clean.

@@ -44,7 +44,8 @@ type recordedCall struct {
 	caller *testPhone
 	id     signaling.CallID
 	// body is the first fragment of the invite.
-	body []byte
+	body    []byte
+	hasRung bool
 }
 
 // CheckCallRecords runs only the searches of call records, which take about as long as the records' erasure.
@@ -134,7 +135,7 @@ func (c *recordCheck) leaveRecords(ctx context.Context) error {
 		caller.handleEvents()
 		caller.dialTime = clock.Never
 		if body := caller.findFirstFragment(); body != nil {
-			c.calls = append(c.calls, recordedCall{caller, caller.call, body})
+			c.calls = append(c.calls, recordedCall{caller, caller.call, body, caller.peer.call == caller.call})
 		}
 	}
 	if err := s.logOut(ctx, callers); err != nil {

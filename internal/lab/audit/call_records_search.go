@@ -20,6 +20,7 @@ const (
 	bodyHeaderSize, bodyPieceSize = 20, 16
 	// minMatchingRecords must have a field at the same offset. Anything can lie beside one or two by chance.
 	minMatchingRecords = 5
+	nanosecondsName    = "a time in nanoseconds"
 )
 
 // storedSources are the sources in which a lighthouse may hold a record.
@@ -86,7 +87,8 @@ func (c *recordCheck) searchContents(ctx context.Context, result *Result) error 
 
 func (c *recordCheck) reportContents(result *Result, fields map[recordField]fieldMatches, isStored map[Source]map[int]bool) {
 	for field, matches := range fields {
-		if count := len(matches.callIndexes); count >= minMatchingRecords {
+		count := len(matches.callIndexes)
+		if count >= minMatchingRecords && (field.name != nanosecondsName || c.coversOneState(matches.callIndexes, isStored[field.source])) {
 			example := fmt.Sprintf("%s at offset %+d from %s", field.name, field.offset, field.anchor)
 			result.addMatch(Finding{topology.Lighthouse, matches.router.Name, field.source, RecordContents, count, example})
 		}
@@ -104,6 +106,18 @@ func (c *recordCheck) reportContents(result *Result, fields map[recordField]fiel
 	result.addCheck("%d call records in %d lighthouses for a caller, a handle, a route and a time more exact than a minute", result.RecordCount, len(c.lighthouses))
 }
 
+// coversOneState reports whether isMatch holds all stored calls whose callees have rung, or all others. Periodic work, such as the
+// renewal of a lease, leaves objects with a time in the heap between records, and so beside some of them.
+func (c *recordCheck) coversOneState(isMatch, isStored map[int]bool) bool {
+	isCovered := map[bool]bool{}
+	for callIndex := range isStored {
+		hasRung := c.calls[callIndex].hasRung
+		wasCovered, isSeen := isCovered[hasRung]
+		isCovered[hasRung] = isMatch[callIndex] && (wasCovered || !isSeen)
+	}
+	return isCovered[false] || isCovered[true]
+}
+
 // findFields calls found for each thing in context that a record must not hold.
 func (c *recordCheck) findFields(context *stateContext, caller *testPhone, found func(name string, offset int)) {
 	hash := caller.id.Hash()
@@ -118,7 +132,7 @@ func (c *recordCheck) findFields(context *stateContext, caller *testPhone, found
 		})
 	}
 	for offset := range c.window.findTimes(context, FrameRetention) {
-		found("a time in nanoseconds", offset)
+		found(nanosecondsName, offset)
 	}
 	for offset := range len(context) - 7 {
 		if c.window.hasUnixTime(context[offset:]) {
