@@ -45,7 +45,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "Lighthouse group {{ $labels.group_name }} has no leader, so its phones cannot register."
+          summary: "Lighthouse group {{ $labels.group_name }} has no leader, so its phones can neither register nor ring."
       - alert: MistFrequentElections
         expr: (delta(mist_registry_term[15m]) > 5) * on (instance) group_left (level, group, group_name) mist:expected_router
         labels: {severity: warning}

@@ -29,7 +29,7 @@ tests:
         alertname: MistNoLeader
         exp_alerts:
           - exp_labels: {severity: critical, level: lighthouse, group: "1", group_name: x}
-            exp_annotations: {summary: "Lighthouse group x has no leader, so its phones cannot register."}
+            exp_annotations: {summary: "Lighthouse group x has no leader, so its phones can neither register nor ring."}
       - eval_time: 35m
         alertname: MistGroupDown
         exp_alerts:

@@ -22,8 +22,9 @@
 //   - the directory changes a key or moves a slot. The phone then waits for a random time;
 //   - the spine group is unreachable or silent. The phone then chooses another, as it does for each visit.
 //
-// After each BindingRefreshInterval without a request, a phone states its binding in place of one keepalive. There is
-// no reply unless the phone is revoked or superseded. That restores a lost binding, and writes nothing otherwise.
+// After each BindingRefreshInterval without a request, a phone states its binding in place of one keepalive. That restores
+// a lost binding, and writes nothing otherwise. There is no reply unless call records wait, the stored spine handle is stale, or
+// the phone is revoked or superseded.
 //
 // The phone reacts to each reply as follows:
 //

@@ -3,7 +3,8 @@
 // A [Replica] is a single-threaded core around etcd/raft. The leader evaluates each compare-and-swap
 // and replicates its result, a row, so applying an entry means keeping the row with the higher
 // version. That makes replay idempotent and lets snapshots be copied from the live table in chunks. An entry
-// also holds changes of the inboxes, whose copies package inbox keeps exact.
+// also holds changes of the inboxes, whose copies package inbox keeps exact. Besides bindings, the table has a row for each
+// spent or canceled invitation code and each revoked identity of the group's slots.
 //
 // The Replica only passes events to state machines that own their fields: rejoin, demotion, election and lease
 // in every member, and in a leader a registrar, a recorder, a grantor, a handover, a snapshotSender and a mover.
