@@ -17,6 +17,7 @@ import (
 const mappingSearchDuration = 3 * time.Minute
 
 func TestAccessLinkRepairsItsOwnLosses(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		delay time.Duration
 		loss  float64
@@ -43,6 +44,7 @@ func TestAccessLinkRepairsItsOwnLosses(t *testing.T) {
 }
 
 func TestCallsConnectOverASlowAccessLink(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		roundTrip       time.Duration
 		bitRate         float64
@@ -76,11 +78,13 @@ func TestCallsConnectOverASlowAccessLink(t *testing.T) {
 }
 
 func TestPhoneReportsALinkThatIsTooSlow(t *testing.T) {
+	t.Parallel()
 	for name, degrade := range map[string]func(*simnet.Phone){
 		"long": func(p *simnet.Phone) { p.ExtraDelay = 3 * time.Second },
 		"thin": func(p *simnet.Phone) { p.BitRate = 2400 },
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			network, alice, _ := startPair(t)
 			degrade(alice)
 			network.WaitUntil(alice.IsLinkTooSlow)
@@ -106,12 +110,14 @@ func TestSwitchedOffCalleeCostsFewFrames(t *testing.T) {
 }
 
 func TestPhoneStaysReachableWhileItLearnsTheNATTimeout(t *testing.T) {
+	t.Parallel()
 	const checkPacketCount = 4.0 // A check runs in every first, second or third keepalive round.
 	for natTimeout, expectedPacketRate := range map[time.Duration]float64{
 		10 * time.Second: 7 / 24.5, 20 * time.Second: (5 + checkPacketCount/3) / 24.5, 30 * time.Second: (3 + checkPacketCount/3) / 24.5,
 		50 * time.Second: (4 + checkPacketCount/2) / 39.5, 2 * time.Minute: (4 + checkPacketCount) / 63.5,
 	} {
 		t.Run(natTimeout.String(), func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startPair(t)
 			network.Conditions.NATTimeout = natTimeout
 			bob.Roam(2)
@@ -130,6 +136,7 @@ func TestPhoneStaysReachableWhileItLearnsTheNATTimeout(t *testing.T) {
 const maxMappingCheckDelay = 2*timing.MaxKeepaliveInterval + 5*time.Second
 
 func TestEveryCallRingsSoonAfterTheNATShortensItsTimeout(t *testing.T) {
+	t.Parallel()
 	for _, timeouts := range [][2]int{{120, 30}, {120, 50}, {120, 12}, {50, 30}, {30, 20}, {20, 12}} {
 		offsets := []int{0, 25, 50} // They cover the phases of the checks.
 		if timeouts[1] == 30 && timeouts[0] == 120 {
@@ -137,6 +144,7 @@ func TestEveryCallRingsSoonAfterTheNATShortensItsTimeout(t *testing.T) {
 		}
 		for _, offset := range offsets {
 			t.Run(fmt.Sprintf("%d s to %d s at %d s", timeouts[0], timeouts[1], offset), func(t *testing.T) {
+				t.Parallel()
 				network, alice, bob := startPair(t)
 				network.Conditions.NATTimeout = time.Duration(timeouts[0]) * time.Second
 				bob.Roam(2)
@@ -153,8 +161,10 @@ func TestEveryCallRingsSoonAfterTheNATShortensItsTimeout(t *testing.T) {
 }
 
 func TestPhoneNoticesThatTheNATTimeoutHasShrunk(t *testing.T) {
+	t.Parallel()
 	for keepsPort, delay := range map[bool]time.Duration{true: maxMappingCheckDelay, false: timing.KeepaliveInterval} {
 		t.Run(fmt.Sprint("the NAT keeps the port: ", keepsPort), func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startPair(t)
 			network.Run(mappingSearchDuration)
 			network.Conditions.NATTimeout = 12 * time.Second
@@ -171,6 +181,7 @@ func TestPhoneNoticesThatTheNATTimeoutHasShrunk(t *testing.T) {
 }
 
 func TestCallRingsAtOnceAfterTheNATShortensItsTimeout(t *testing.T) {
+	t.Parallel()
 	knownissue.ExpectFailure(t, "has no ringback", func(t *testing.T) {
 		network, alice, bob := startPair(t)
 		network.Conditions.NATTimeout = 120 * time.Second

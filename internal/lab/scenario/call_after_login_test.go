@@ -21,10 +21,12 @@ func startSlowCaller(t *testing.T, roundTrip time.Duration) (network *simnet.Net
 }
 
 func TestAttemptThatStartsAfterTheCalleesLoginRings(t *testing.T) {
+	t.Parallel()
 	for _, roundTrip := range []time.Duration{0, 1200 * time.Millisecond, 2 * time.Second, 3 * time.Second} {
 		for _, size := range []int{48, 5800} {
 			for lostCount := range 3 {
 				t.Run(fmt.Sprintf("round trip %s, %d bytes, %d invites lost", roundTrip, size, lostCount), func(t *testing.T) {
+					t.Parallel()
 					network, alice, bob := startSlowCaller(t, roundTrip)
 					bob.Reboot()
 					network.WaitUntil(bob.IsRegistered)
@@ -44,6 +46,7 @@ func TestAttemptThatStartsAfterTheCalleesLoginRings(t *testing.T) {
 }
 
 func TestDelayedInviteDoesNotRingAnAttemptThatRangElsewhere(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	network.Drop(simnet.IsResponseTo(alice))
 	call := alice.Call(bob)

@@ -55,6 +55,7 @@ func TestBurstLeavesNoRingAfterBusy(t *testing.T) {
 	t.Parallel()
 	for _, interval := range []time.Duration{0, 30 * time.Millisecond} {
 		t.Run(interval.String(), func(t *testing.T) {
+			t.Parallel()
 			network, callee, placeCalls := startBurst(t, interval, false)
 			calls := placeCalls()
 			network.Run(2 * time.Second)
@@ -85,6 +86,7 @@ func TestRingEndsSoonAfterBusyAndALostResponse(t *testing.T) {
 }
 
 func TestDeferredCallEndsSoonAfterBusy(t *testing.T) {
+	t.Parallel()
 	network, callee, placeCalls := startBurst(t, 0, true)
 	calls := placeCalls()
 	network.Run(2 * time.Second)

@@ -22,6 +22,7 @@ func startAbsentCallee(t *testing.T) (network *simnet.Network, alice, bob *simne
 }
 
 func TestAbsentPhoneGetsEachReportWithItsTime(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startAbsentCallee(t)
 	var calls []*simnet.Call
 	for _, options := range []simnet.CallOptions{{}, {WithholdCallerID: true}, {DescriptionSize: phone.MaxDescriptionSize}} {
@@ -43,6 +44,7 @@ func TestAbsentPhoneGetsEachReportWithItsTime(t *testing.T) {
 }
 
 func TestAttemptThatGotBusyIsReported(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	carol := network.AddPhone("carol")
 	network.Register(carol)
@@ -54,6 +56,7 @@ func TestAttemptThatGotBusyIsReported(t *testing.T) {
 }
 
 func TestNewDeviceRingsForAWaitingCallerAfterASuspensionAndAReboot(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	bob.PowerOff()
 	call := startCall(t, alice, bob, simnet.CallOptions{Timeout: time.Minute})
@@ -72,9 +75,11 @@ func TestNewDeviceRingsForAWaitingCallerAfterASuspensionAndAReboot(t *testing.T)
 }
 
 func TestSuspensionShowsALongInviteThatTimesOutJustAfterTheWake(t *testing.T) {
+	t.Parallel()
 	const timeout = 10 * time.Second
 	for leadTime := -200 * time.Millisecond; leadTime <= 1500*time.Millisecond; leadTime += 100 * time.Millisecond {
 		t.Run(fmt.Sprint("wake ", leadTime, " before the timeout"), func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startAbsentCallee(t)
 			alice.ExtraDelay = 150 * time.Millisecond
 			call := startCall(t, alice, bob, simnet.CallOptions{Timeout: timeout, DescriptionSize: phone.MaxDescriptionSize})

@@ -13,6 +13,7 @@ import (
 )
 
 func TestLossFreeCallCostsSixMessages(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	sent := network.Copy(isUplink, simnet.IsSignaling)
 	delivered := network.Copy(simnet.AtHop(simnet.PortalToPhone), simnet.IsSignaling)
@@ -27,6 +28,7 @@ func TestLossFreeCallCostsSixMessages(t *testing.T) {
 }
 
 func TestUnansweredCallEndsWithOneConfirmedMessage(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	sent := network.Copy(isUplink, simnet.IsSignaling)
 	call := alice.Call(bob)
@@ -36,8 +38,10 @@ func TestUnansweredCallEndsWithOneConfirmedMessage(t *testing.T) {
 }
 
 func TestCallCompletesAfterTheLossOfAnyMessage(t *testing.T) {
+	t.Parallel()
 	for lostIndex := range 6 {
 		t.Run(fmt.Sprint("message ", lostIndex), func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startPair(t)
 			sentCount := 0
 			lost := network.Drop(isUplink, simnet.IsSignaling, func(*simnet.Message) bool {
@@ -57,6 +61,7 @@ func TestCallCompletesAfterTheLossOfAnyMessage(t *testing.T) {
 }
 
 func TestRejections(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		reject  func(*simnet.Call) error
 		outcome phone.Outcome
@@ -66,6 +71,7 @@ func TestRejections(t *testing.T) {
 		"busy":     {(*simnet.Call).RejectBusy, phone.OutcomeBusy, phone.ReasonCalleeBusy},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startPair(t)
 			call := advanceTo(t, network, alice, bob, stageRinging)
 			network.Drop(simnet.From(bob), isInCall).Limit(2)
@@ -77,9 +83,11 @@ func TestRejections(t *testing.T) {
 }
 
 func TestCancelOrTimeoutCrossesTheAnswer(t *testing.T) {
+	t.Parallel()
 	for _, hop := range simnet.CallPath {
 		for _, isTimeout := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s, timeout %t", hop, isTimeout), func(t *testing.T) {
+				t.Parallel()
 				network, alice, bob := startPair(t)
 				call := startCall(t, alice, bob, simnet.CallOptions{Timeout: time.Second})
 				network.WaitUntil(call.HasRingback)
@@ -104,6 +112,7 @@ func TestCancelOrTimeoutCrossesTheAnswer(t *testing.T) {
 }
 
 func TestCancelOvertakesTheInvite(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	invite := network.Hold(simnet.SentBy(alice), simnet.AtHop(simnet.LighthouseToSpine)).Limit(1)
 	call := alice.Call(bob)
@@ -118,6 +127,7 @@ func TestCancelOvertakesTheInvite(t *testing.T) {
 }
 
 func TestCancelBeforeRingbackStopsTheRinging(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	call := advanceTo(t, network, alice, bob, stageInviting)
 	require.NoError(t, call.Cancel())
@@ -126,9 +136,11 @@ func TestCancelBeforeRingbackStopsTheRinging(t *testing.T) {
 }
 
 func TestExpiredInviteDoesNotRing(t *testing.T) {
+	t.Parallel()
 	for _, hop := range simnet.CallPath {
 		for _, hasRestart := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s, restart %t", hop, hasRestart), func(t *testing.T) {
+				t.Parallel()
 				network, alice, bob := startPair(t)
 				invite := network.Hold(simnet.SentBy(alice), simnet.AtHop(hop))
 				call := alice.Call(bob)
@@ -149,6 +161,7 @@ func TestExpiredInviteDoesNotRing(t *testing.T) {
 }
 
 func TestRingingStopsIfEveryCancelIsLost(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	call := alice.Call(bob)
 	network.WaitUntil(call.HasRingback)
@@ -159,9 +172,11 @@ func TestRingingStopsIfEveryCancelIsLost(t *testing.T) {
 }
 
 func TestCrossedCallsConnectOnce(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		for lostIndex, name := range []string{"first invite lost", "second invite lost", "no loss"} {
 			t.Run(fmt.Sprintf("%s, seed %d", name, seed), func(t *testing.T) {
+				t.Parallel()
 				network, alice, bob := startSeededPair(t, seed)
 				for index, p := range []*simnet.Phone{alice, bob} {
 					if index == lostIndex {
@@ -185,6 +200,7 @@ func TestCrossedCallsConnectOnce(t *testing.T) {
 }
 
 func TestDuplicatedInviteRingsOnce(t *testing.T) {
+	t.Parallel()
 	for name, end := range map[string]func(*simnet.Network, *simnet.Call) error{
 		"reject": func(_ *simnet.Network, call *simnet.Call) error { return call.Reject() },
 		"answer and hang up": func(network *simnet.Network, call *simnet.Call) error {
@@ -197,6 +213,7 @@ func TestDuplicatedInviteRingsOnce(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startPair(t)
 			invite := network.Copy(simnet.SentBy(alice), simnet.AtHop(simnet.SpineToLighthouse)).Limit(1)
 			delivered := network.Copy(simnet.To(bob), isInvite)
@@ -219,6 +236,7 @@ func TestDuplicatedInviteRingsOnce(t *testing.T) {
 
 // The callee gives up long before the caller, which never gets a response.
 func TestRetransmissionLongAfterTheCalleeGaveUpDoesNotRing(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	call := startCall(t, alice, bob, simnet.CallOptions{Timeout: timing.MaxAttempt})
 	network.Drop(simnet.IsResponseTo(alice))
@@ -230,6 +248,7 @@ func TestRetransmissionLongAfterTheCalleeGaveUpDoesNotRing(t *testing.T) {
 }
 
 func TestBusyVerdictIsFinal(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	carol := network.AddPhone("carol")
 	network.Register(carol)
@@ -245,11 +264,13 @@ func TestBusyVerdictIsFinal(t *testing.T) {
 }
 
 func TestCallingOneselfIsBusy(t *testing.T) {
+	t.Parallel()
 	_, alice, _ := startPair(t)
 	requireOutcome(t, alice.Call(alice), phone.OutcomeBusy, phone.ReasonCalleeBusy)
 }
 
 func TestScreening(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		screening  phone.Screening
 		isWithheld bool
@@ -261,6 +282,7 @@ func TestScreening(t *testing.T) {
 		"ignored":          {phone.ScreeningIgnore, false, phone.OutcomeTimedOut, phone.ReasonTimeout},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startPair(t)
 			var screened []phone.Caller
 			bob.ScreenCaller = func(caller phone.Caller) phone.Screening {
@@ -281,6 +303,7 @@ func TestScreening(t *testing.T) {
 }
 
 func TestWithheldCallConnects(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	call := startCall(t, alice, bob, simnet.CallOptions{WithholdCallerID: true})
 	network.WaitUntil(call.HasRingback)
@@ -290,6 +313,7 @@ func TestWithheldCallConnects(t *testing.T) {
 }
 
 func TestSilenceDoesNotEndAConnectedCall(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	call := network.Connect(alice, bob)
 	outage := network.Isolate(bob)
@@ -299,6 +323,7 @@ func TestSilenceDoesNotEndAConnectedCall(t *testing.T) {
 }
 
 func TestHangupReachesAPeerThatReturnsWhileItIsRepeated(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	call := network.Connect(alice, bob)
 	outage := network.Isolate(bob)
@@ -312,6 +337,7 @@ func TestHangupReachesAPeerThatReturnsWhileItIsRepeated(t *testing.T) {
 // The history does not show a phone's outage, so the checker would report this hang-up as late. The
 // network is therefore one that is not checked at the end.
 func TestHangupReachesAPeerThatReturnsMinutesLater(t *testing.T) {
+	t.Parallel()
 	network := simnet.New(simnet.Config{})
 	alice, bob := network.AddPhone("alice"), network.AddPhone("bob")
 	alice.Login()
@@ -332,6 +358,7 @@ func TestHangupReachesAPeerThatReturnsMinutesLater(t *testing.T) {
 }
 
 func TestCancelToASwitchedOffCalleeIsSentFourTimes(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	bob.PowerOff()
 	call := alice.Call(bob)

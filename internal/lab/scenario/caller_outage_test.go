@@ -28,8 +28,10 @@ func dialDuringOutage(t *testing.T, seed uint64, timeout time.Duration) (*simnet
 }
 
 func TestAttemptIsShownIfItsCallerRecoversFourSecondsBeforeTheTimeout(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
 			network, call := dialDuringOutage(t, seed, 21*time.Second)
 			network.Run(2 * time.Minute)
 			require.Equal(t, 1, len(getRingNames(call))+len(call.Misses), "the attempt neither rang nor was shown as missed")
@@ -38,8 +40,10 @@ func TestAttemptIsShownIfItsCallerRecoversFourSecondsBeforeTheTimeout(t *testing
 }
 
 func TestAttemptRingsAsSoonAsItsCallerRecovers(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
 			network, call := dialDuringOutage(t, seed, 30*time.Second)
 			require.True(t, network.RunUntil(call.Caller.IsCallable, 11*time.Second))
 			require.True(t, network.RunUntil(call.HasRingback, time.Second))
@@ -48,6 +52,7 @@ func TestAttemptRingsAsSoonAsItsCallerRecovers(t *testing.T) {
 }
 
 func TestRejectionDuringTheCallersOutageKeepsItsReasonAfterASuspension(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	call := advanceTo(t, network, alice, bob, stageRinging)
 	network.Schedule(10*time.Second, network.Isolate(alice).Heal)

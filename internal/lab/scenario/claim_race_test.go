@@ -21,6 +21,7 @@ func startLongCall(t *testing.T, caller, callee *simnet.Phone) *simnet.Call {
 }
 
 func TestPhoneKilledBetweenItsClaimAndItsRingReportsTheCallAsUnconfirmed(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startSubscribedPair(t)
 	dropResponses(network, bob)
 	grants := network.Drop(simnet.IsGrant)
@@ -35,6 +36,7 @@ func TestPhoneKilledBetweenItsClaimAndItsRingReportsTheCallAsUnconfirmed(t *test
 }
 
 func TestLostGrantIsRepeated(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	grants := network.Drop(simnet.IsGrant, simnet.AtHop(simnet.LighthouseToSpine)).Limit(1)
 	call := alice.Call(bob)
@@ -43,6 +45,7 @@ func TestLostGrantIsRepeated(t *testing.T) {
 }
 
 func TestCallerLearnsThatNoGrantHasArrived(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	network.Drop(simnet.IsGrant)
 	call := startLongCall(t, alice, bob)
@@ -54,6 +57,7 @@ func TestCallerLearnsThatNoGrantHasArrived(t *testing.T) {
 }
 
 func TestCancelBetweenClaimAndGrantIsReportedAsMissed(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	grants := network.Hold(simnet.IsGrant)
 	call := alice.Call(bob)
@@ -65,6 +69,7 @@ func TestCancelBetweenClaimAndGrantIsReportedAsMissed(t *testing.T) {
 }
 
 func TestTakeoverWaitsForADelayedGrant(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	network.Run(timing.MaxFrameLifetime)
 	claims := network.Hold(simnet.SentBy(bob), simnet.AtHop(simnet.PhoneToPortal))
@@ -81,6 +86,7 @@ func TestTakeoverWaitsForADelayedGrant(t *testing.T) {
 }
 
 func TestCallRingsIfTheLeaderFailsBeforeTheClaimCommits(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	claims := network.Copy(simnet.SentBy(bob), simnet.AtHop(simnet.SpineToLighthouse))
 	leader := network.GetLeader(bob.Identity.Group)
@@ -92,6 +98,7 @@ func TestCallRingsIfTheLeaderFailsBeforeTheClaimCommits(t *testing.T) {
 }
 
 func TestCallRingsIfTheLeaderFailsBetweenTheCommitAndTheGrant(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	leader := network.GetLeader(bob.Identity.Group)
 	call := startLongCall(t, alice, bob)
@@ -105,6 +112,7 @@ func TestCallRingsIfTheLeaderFailsBetweenTheCommitAndTheGrant(t *testing.T) {
 
 // The caller hears nothing, so it repeats the attempt to a process that does not know of the ring.
 func TestAttemptThatHasRungDoesNotRingInTheNextProcess(t *testing.T) {
+	t.Parallel()
 	for name, disturb := range map[string]func(*testing.T, *simnet.Network, *simnet.Phone){
 		"no fault":   func(*testing.T, *simnet.Network, *simnet.Phone) {},
 		"new leader": func(_ *testing.T, network *simnet.Network, p *simnet.Phone) { crashLeader(network, p) },
@@ -132,6 +140,7 @@ func TestAttemptThatHasRungDoesNotRingInTheNextProcess(t *testing.T) {
 	} {
 		for suffix, isDeferred := range map[string]bool{"acknowledged": false, "claimed": true} {
 			t.Run(name+"/"+suffix, func(t *testing.T) {
+				t.Parallel()
 				network, alice, bob := startSubscribedPair(t)
 				bob.DefersAcknowledgments, bob.IgnoresPush = isDeferred, true
 				network.Drop(simnet.IsResponseTo(alice))
@@ -168,6 +177,7 @@ func floodInbox(t *testing.T, network *simnet.Network, callee *simnet.Phone) (ca
 }
 
 func TestFullInboxPreventsNoRingAndCountsWhatItDrops(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startSubscribedPair(t)
 	bob.IgnoresPush = true
 	suspendPhone(t, network, bob)
@@ -182,6 +192,7 @@ func TestFullInboxPreventsNoRingAndCountsWhatItDrops(t *testing.T) {
 }
 
 func TestAttemptThatRangBeforeALossOfAllDisksIsNeitherRungNorMissed(t *testing.T) {
+	t.Parallel()
 	for name, isCancelled := range map[string]bool{"waiting": false, "cancelled": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -207,6 +218,7 @@ func TestAttemptThatRangBeforeALossOfAllDisksIsNeitherRungNorMissed(t *testing.T
 
 // The retained ID has expired before the caller's last CANCEL.
 func TestLateCancelDoesNotMakeARungAttemptMissed(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startSubscribedPair(t)
 	network.Drop(simnet.IsResponseTo(alice))
 	call := startCall(t, alice, bob, simnet.CallOptions{Timeout: timing.MaxAttempt})
@@ -223,8 +235,10 @@ func TestLateCancelDoesNotMakeARungAttemptMissed(t *testing.T) {
 }
 
 func TestWakeDuringAnUnacknowledgedTakeoverRingsOnlyAfterItsAcknowledgment(t *testing.T) {
+	t.Parallel()
 	for name, restoresBackup := range map[string]bool{"latest profile": false, "backup": true} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startSubscribedPair(t)
 			backup, tablet := bob.Record, bob.AddDevice()
 			network.Register(tablet)
@@ -245,6 +259,7 @@ func TestWakeDuringAnUnacknowledgedTakeoverRingsOnlyAfterItsAcknowledgment(t *te
 }
 
 func TestSuspensionAfterALostInviteDoesNotLoseTheRing(t *testing.T) {
+	t.Parallel()
 	network, bob, call := startHeldAttempt(t, 64)
 	invites := network.Drop(simnet.AtHop(simnet.LighthouseToSpine), isInvite)
 	bob.Wake()
@@ -257,6 +272,7 @@ func TestSuspensionAfterALostInviteDoesNotLoseTheRing(t *testing.T) {
 }
 
 func TestReportIsRepeatedUntilTheApplicationAcknowledgesIt(t *testing.T) {
+	t.Parallel()
 	network, bob, call := startCancelledAttempt(t)
 	bob.DefersAcknowledgments = true
 	for reportCount := 1; reportCount <= 3; reportCount++ {
@@ -272,6 +288,7 @@ func TestReportIsRepeatedUntilTheApplicationAcknowledgesIt(t *testing.T) {
 }
 
 func TestAbsentPhoneGetsItsReportAfterRestartsARotationAndAMove(t *testing.T) {
+	t.Parallel()
 	network, bob, call := startCancelledAttempt(t)
 	call.Caller.PowerOff()
 	applyToAll(network.GetLevel(topology.Lighthouse), (*simnet.Router).Restart)
@@ -289,8 +306,10 @@ func TestAbsentPhoneGetsItsReportAfterRestartsARotationAndAMove(t *testing.T) {
 }
 
 func TestCallRingsDespiteTwoLostPushes(t *testing.T) {
+	t.Parallel()
 	for name, isKilled := range map[string]bool{"suspended": false, "killed": true} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startSubscribedPair(t)
 			if bob.PushLossCount = 2; isKilled {
 				bob.PowerOff()
@@ -304,6 +323,7 @@ func TestCallRingsDespiteTwoLostPushes(t *testing.T) {
 
 // A slow caller's frame may have used most of timing.MaxFrameLifetime on its way up, so its attempt gets no extension.
 func TestSlowCallersAttemptDoesNotRingAtALateWake(t *testing.T) {
+	t.Parallel()
 	network, _, bob := startSubscribedPair(t)
 	caller := network.AddPhone("carol")
 	caller.ExtraDelay, bob.IgnoresPush = timing.SlowRoundTrip*3/4, true
@@ -323,8 +343,10 @@ func TestSlowCallersAttemptDoesNotRingAtALateWake(t *testing.T) {
 
 // The inbox drops as many records again as the acknowledgment names, before that is repeated.
 func TestRepeatedAcknowledgmentDoesNotEraseLaterDrops(t *testing.T) {
+	t.Parallel()
 	for name, delay := range map[string]time.Duration{"retransmission": 0, "next request": 30 * time.Second} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			network, _, bob := startSubscribedPair(t)
 			callers := addPhones(network, "caller", inbox.MaxRecordCount+2)
 			cancelCall := func(caller *simnet.Phone) {

@@ -22,9 +22,11 @@ func isRinging(call *simnet.Call) func() bool {
 }
 
 func TestKilledPhoneRingsAtItsCommit(t *testing.T) {
+	t.Parallel()
 	for _, idleTime := range []time.Duration{0, time.Minute, time.Hour} {
 		for _, size := range []int{64, 3000, phone.MaxDescriptionSize} {
 			t.Run(fmt.Sprint("killed ", idleTime, " before a call of ", size, " bytes"), func(t *testing.T) {
+				t.Parallel()
 				network, alice, bob := startSubscribedPair(t)
 				bob.PushDelay = 500 * time.Millisecond
 				for range 3 {
@@ -45,6 +47,7 @@ func TestKilledPhoneRingsAtItsCommit(t *testing.T) {
 }
 
 func TestPhoneKilledAfterItAcknowledgesFragmentsRingsInItsNextProcess(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startSubscribedPair(t)
 	acknowledgments := network.Copy(simnet.SentBy(bob), isPastPortal, isInCall)
 	call := startCall(t, alice, bob, simnet.CallOptions{DescriptionSize: phone.MaxDescriptionSize})
@@ -58,8 +61,10 @@ func TestPhoneKilledAfterItAcknowledgesFragmentsRingsInItsNextProcess(t *testing
 }
 
 func TestPhoneKilledBetweenItsClaimAndItsGrantReportsTheCallAsUnconfirmed(t *testing.T) {
+	t.Parallel()
 	for name, losesRinging := range map[string]bool{"the caller has ringback": false, "the caller still invites": true} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startSubscribedPair(t)
 			grants, responses := network.Drop(simnet.IsGrant), network.Drop(simnet.IsResponseTo(alice))
 			if !losesRinging {
@@ -82,6 +87,7 @@ func TestPhoneKilledBetweenItsClaimAndItsGrantReportsTheCallAsUnconfirmed(t *tes
 }
 
 func TestRestoredBackupReportsARingWithALostAcknowledgmentAsUnconfirmed(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	suspendPhone(t, network, bob)
 	backup := bob.Record
@@ -99,9 +105,11 @@ func TestRestoredBackupReportsARingWithALostAcknowledgmentAsUnconfirmed(t *testi
 }
 
 func TestCallRingsOnceIfTheLeaderCrashesAtAnyStep(t *testing.T) {
+	t.Parallel()
 	for _, isSuspended := range []bool{false, true} {
 		for delay := time.Duration(0); delay <= 150*time.Millisecond; delay += 10 * time.Millisecond {
 			t.Run(fmt.Sprint("suspended ", isSuspended, ", after ", delay), func(t *testing.T) {
+				t.Parallel()
 				network, alice, bob := startSubscribedPair(t)
 				if isSuspended {
 					suspendPhone(t, network, bob)
@@ -119,8 +127,10 @@ func TestCallRingsOnceIfTheLeaderCrashesAtAnyStep(t *testing.T) {
 }
 
 func TestAttemptEndsAsBusyWhileAGroupIsDown(t *testing.T) {
+	t.Parallel()
 	for _, side := range sides {
 		t.Run("group of the "+sideNames[side], func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startPair(t)
 			for _, member := range network.GetGroup(topology.Lighthouse, []*simnet.Phone{alice, bob}[side].Identity.Group) {
 				member.Crash()
@@ -133,6 +143,7 @@ func TestAttemptEndsAsBusyWhileAGroupIsDown(t *testing.T) {
 }
 
 func TestCallConnectsIfItsBusyCalleeIsKilledBeforeItsReleaseCommits(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startSubscribedPair(t)
 	setScreening(bob, phone.ScreeningBusy)
 	// The inbox request with the release is shorter than BUSY.
@@ -149,6 +160,7 @@ func TestCallConnectsIfItsBusyCalleeIsKilledBeforeItsReleaseCommits(t *testing.T
 }
 
 func TestBusyArrivesAsSoonAsARingback(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	network.Conditions.AccessDelay, network.Conditions.LinkDelay = 70*time.Millisecond, 35*time.Millisecond
 	network.Run(mappingSearchDuration)

@@ -10,6 +10,7 @@ import (
 )
 
 func TestLeaderWithADisputedClockTransfersLeadership(t *testing.T) {
+	t.Parallel()
 	network, _, bob := startPair(t)
 	for range 3 {
 		leader := network.GetLeader(bob.Identity.Group)

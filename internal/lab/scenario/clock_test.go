@@ -21,6 +21,7 @@ func takeOverSilently(network *simnet.Network, callee *simnet.Phone) *simnet.Pho
 }
 
 func TestSlewedClockDoesNotExtendAnInvite(t *testing.T) {
+	t.Parallel()
 	const chronySlewLimitPPM = 83_333
 	network, alice, bob := startPair(t)
 	bob.SlewClock(-chronySlewLimitPPM)
@@ -42,8 +43,10 @@ func requireNoRingAfterTakeover(t *testing.T, network *simnet.Network, caller, c
 }
 
 func TestStoppedClockDoesNotExtendALease(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startSeededPair(t, seed)
 			group := getLighthouses(network, bob)
 			paused := group[seed%3]
@@ -75,10 +78,12 @@ func TestStoppedClockDoesNotExtendALease(t *testing.T) {
 }
 
 func TestStoppedClockDoesNotExtendAnInvite(t *testing.T) {
+	t.Parallel()
 	for _, hop := range []simnet.Hop{simnet.LighthouseToSpine, simnet.SpineToRelay, simnet.RelayToPortal} {
 		for _, pause := range []time.Duration{0, 5 * time.Second, 20 * time.Second} {
 			for _, inputDelay := range []time.Duration{0, 1500 * time.Millisecond} {
 				t.Run(fmt.Sprint(hop, " ", pause, " ", inputDelay), func(t *testing.T) {
+					t.Parallel()
 					network, alice, bob := startPair(t)
 					sent := network.Copy(isInvite, simnet.AtHop(hop))
 					startCall(t, alice, bob, simnet.CallOptions{Timeout: 100 * time.Millisecond})
@@ -105,6 +110,7 @@ func TestStoppedClockDoesNotExtendAnInvite(t *testing.T) {
 }
 
 func TestPhoneNoticesAStopOfItsOwnClockAtItsNextKeepalive(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	bob.StopClock()
 	network.Run(10 * time.Second)
@@ -118,8 +124,10 @@ func TestPhoneNoticesAStopOfItsOwnClockAtItsNextKeepalive(t *testing.T) {
 // too long to reveal it, so they must not confirm the deadlines that arrive with them. The oracle checks those
 // deadlines, and the explorer's TestScenarioMutants that this test can fail.
 func TestPartitionDoesNotHideAStoppedClock(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startSeededPair(t, seed)
 			const stopDuration = 600 * time.Millisecond
 			spines := []*simnet.Router{network.GetGroup(topology.Spine, 1)[0], network.GetGroup(topology.Spine, 2)[0]}
@@ -155,9 +163,11 @@ func TestPartitionDoesNotHideAStoppedClock(t *testing.T) {
 // The caller's sample of its portal's clock predates the stop, so its deadline is late by stopDuration on any link that
 // has started since. The oracle checks the invite's age. Restarted relays cannot tell the portal about the stop.
 func TestStoppedPortalClockDoesNotExtendACallersDeadline(t *testing.T) {
+	t.Parallel()
 	const stopDuration = 4 * time.Second
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startSeededPair(t, seed)
 			network.Run(4 * timing.FirstKeepaliveDelay)
 			portals := network.GetGroup(topology.Portal, alice.Region)
@@ -188,8 +198,10 @@ func TestStoppedPortalClockDoesNotExtendACallersDeadline(t *testing.T) {
 
 // A portal that has lost all its links cannot rule out a stop of its clock, and refuses the next invite of each phone.
 func TestCallRingsAfterAllRelaysOfTheCallerRestart(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startSeededPair(t, seed)
 			network.Run(4 * timing.FirstKeepaliveDelay)
 			for _, relay := range network.GetGroup(topology.Relay, alice.Region) {

@@ -12,6 +12,7 @@ import (
 )
 
 func TestHangupArrivesAfterACloseDuringAnOutageOfTheLighthouses(t *testing.T) {
+	t.Parallel()
 	knownissue.ExpectFailure(t, "the peer stays connected", func(t *testing.T) {
 		t.Helper()
 		network, alice, bob := startPair(t)

@@ -17,11 +17,13 @@ import (
 // Each identity has a displaced device that was never told, and a holder that does something at a random
 // time after the loss.
 func TestHoldersReturnAfterTheirGroupLosesAllDisks(t *testing.T) {
+	t.Parallel()
 	actions := []func(*simnet.Phone){
 		func(*simnet.Phone) {}, func(p *simnet.Phone) { p.Roam(2) }, (*simnet.Phone).Reboot, (*simnet.Phone).Login,
 	}
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
 			network, caller, others := startPopulation(t, simnet.Config{Seed: seed})
 			random := rand.New(rand.NewPCG(seed, 0))
 			drawDelay := func() time.Duration { return time.Duration(random.Int64N(int64(timing.BindingRefreshInterval))) }
@@ -53,6 +55,7 @@ func TestHoldersReturnAfterTheirGroupLosesAllDisks(t *testing.T) {
 }
 
 func TestPortalsCannotTellWhichGroupIsDownOrEmpty(t *testing.T) {
+	t.Parallel()
 	network, caller, _ := startPopulation(t, simnet.Config{})
 	for _, fail := range []func(){
 		func() { applyToAll(network.GetGroup(topology.Lighthouse, 1), (*simnet.Router).CutPower) },
@@ -75,8 +78,10 @@ func TestPortalsCannotTellWhichGroupIsDownOrEmpty(t *testing.T) {
 }
 
 func TestPhonesReturnInTimeDespiteALostRefresh(t *testing.T) {
+	t.Parallel()
 	for _, natTimeout := range []time.Duration{30 * time.Second, 2 * time.Minute} {
 		t.Run(natTimeout.String(), func(t *testing.T) {
+			t.Parallel()
 			network, caller, phones := startPopulation(t, simnet.Config{})
 			network.Conditions.NATTimeout = natTimeout
 			for _, p := range network.Phones {
@@ -98,6 +103,7 @@ func TestPhonesReturnInTimeDespiteALostRefresh(t *testing.T) {
 }
 
 func TestHangupArrivesOnceALostBindingIsRestored(t *testing.T) {
+	t.Parallel()
 	for _, side := range sides {
 		t.Run(sideNames[side], func(t *testing.T) {
 			t.Parallel()

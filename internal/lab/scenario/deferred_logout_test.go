@@ -10,8 +10,10 @@ import (
 )
 
 func TestCloseCompletesADeferredLogout(t *testing.T) {
+	t.Parallel()
 	for _, fault := range []string{"silent peer", "slow link", "roam"} {
 		t.Run(fault, func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startSubscribedPair(t)
 			network.Connect(alice, bob)
 			network.Run(time.Second)

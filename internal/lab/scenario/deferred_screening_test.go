@@ -28,9 +28,11 @@ func wakeWithDeferredScreening(network *simnet.Network, callee *simnet.Phone, du
 }
 
 func TestAttemptRingsAfterDeferredScreening(t *testing.T) {
+	t.Parallel()
 	for _, descriptionSize := range []int{64, 3000, phone.MaxDescriptionSize} {
 		for delay := time.Duration(0); delay < 24*time.Second; delay += 3 * time.Second {
 			t.Run(fmt.Sprint(descriptionSize, " bytes after ", delay), func(t *testing.T) {
+				t.Parallel()
 				network, bob, call := startHeldAttempt(t, descriptionSize)
 				network.Run(delay)
 				wakeWithDeferredScreening(network, bob, time.Second)
@@ -45,6 +47,7 @@ func TestAttemptRingsAfterDeferredScreening(t *testing.T) {
 }
 
 func TestCancelledAttemptIsMissedAfterDeferredScreening(t *testing.T) {
+	t.Parallel()
 	network, bob, call := startCancelledAttempt(t)
 	wakeWithDeferredScreening(network, bob, 5*time.Second)
 	require.Empty(t, call.Misses)
@@ -52,6 +55,7 @@ func TestCancelledAttemptIsMissedAfterDeferredScreening(t *testing.T) {
 }
 
 func TestCancelledAttemptIsMissedAfterASuspensionDuringDeferredScreening(t *testing.T) {
+	t.Parallel()
 	network, bob, call := startCancelledAttempt(t)
 	bob.ScreenCaller = func(phone.Caller) phone.Screening { return phone.ScreeningDefer }
 	bob.Wake()
@@ -66,8 +70,10 @@ func TestCancelledAttemptIsMissedAfterASuspensionDuringDeferredScreening(t *test
 }
 
 func TestCancelledAttemptIsMissedAfterAnExitDuringDeferredScreening(t *testing.T) {
+	t.Parallel()
 	for name, stopPhone := range map[string]func(*simnet.Phone){"kill": (*simnet.Phone).PowerOff, "close": (*simnet.Phone).Close} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			network, bob, call := startCancelledAttempt(t)
 			setScreening(bob, phone.ScreeningDefer)
 			bob.Wake()
@@ -82,6 +88,7 @@ func TestCancelledAttemptIsMissedAfterAnExitDuringDeferredScreening(t *testing.T
 }
 
 func TestRunningPhoneShowsAnAttemptAfterALongDeferredScreening(t *testing.T) {
+	t.Parallel()
 	network, bob, call := startCancelledAttempt(t)
 	wakeWithDeferredScreening(network, bob, 2*timing.MaxAttempt)
 	require.Empty(t, call.Misses)
@@ -89,8 +96,10 @@ func TestRunningPhoneShowsAnAttemptAfterALongDeferredScreening(t *testing.T) {
 }
 
 func TestAwakePhoneShowsAnAttemptThatEndedDuringDeferredScreening(t *testing.T) {
+	t.Parallel()
 	for _, isCancelled := range []bool{false, true} {
 		t.Run(fmt.Sprint("cancelled ", isCancelled), func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startPair(t)
 			bob.ScreenCaller = func(phone.Caller) phone.Screening { return phone.ScreeningDefer }
 			call := startCall(t, alice, bob, simnet.CallOptions{Timeout: 30 * time.Second})
@@ -107,11 +116,13 @@ func TestAwakePhoneShowsAnAttemptThatEndedDuringDeferredScreening(t *testing.T) 
 }
 
 func TestSuspensionCompletesAfterTheDeferredScreeningOfADeadCaller(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct{ callerLifetime, deferralDuration time.Duration }{
 		{500 * time.Millisecond, timing.CallerSilenceTimeout}, {500 * time.Millisecond, 30 * time.Second}, {20 * time.Second, 11 * time.Second},
 	} {
 		for _, suspendsDuringDeferral := range []bool{false, true} {
 			t.Run(fmt.Sprint(test.callerLifetime, test.deferralDuration, suspendsDuringDeferral), func(t *testing.T) {
+				t.Parallel()
 				network, alice, bob := startSubscribedPair(t)
 				network.Run(10 * time.Second)
 				setScreening(bob, phone.ScreeningDefer)
@@ -138,8 +149,10 @@ func TestSuspensionCompletesAfterTheDeferredScreeningOfADeadCaller(t *testing.T)
 }
 
 func TestWaitingCallerRingsASuspendingPhoneAfterDeferredScreening(t *testing.T) {
+	t.Parallel()
 	for duration := 500 * time.Millisecond; duration < 20*time.Second; duration += 1500 * time.Millisecond {
 		t.Run(duration.String(), func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startSubscribedPair(t)
 			network.Run(10 * time.Second)
 			setScreening(bob, phone.ScreeningDefer)

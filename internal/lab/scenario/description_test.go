@@ -14,9 +14,11 @@ import (
 
 // The network itself checks that each description arrives intact and that no packet is oversized.
 func TestDescriptionsArriveDespiteLoss(t *testing.T) {
+	t.Parallel()
 	for _, size := range []int{1, 702, 703, 3000, phone.MaxDescriptionSize} {
 		for _, isWithheld := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%d bytes, withheld %t", size, isWithheld), func(t *testing.T) {
+				t.Parallel()
 				network, alice, bob := startPair(t)
 				network.Conditions.Loss, network.Conditions.AccessJitter = 0.05, 20*time.Millisecond
 				call := startCall(t, alice, bob, simnet.CallOptions{DescriptionSize: size, WithholdCallerID: isWithheld})
@@ -36,6 +38,7 @@ func TestDescriptionsArriveDespiteLoss(t *testing.T) {
 }
 
 func TestOversizedDescriptionIsAnError(t *testing.T) {
+	t.Parallel()
 	_, alice, bob := startPair(t)
 	_, err := alice.StartCall(bob.Identity, simnet.CallOptions{DescriptionSize: phone.MaxDescriptionSize + 1})
 	require.ErrorIs(t, err, phone.ErrDescriptionTooLarge)
@@ -54,8 +57,10 @@ func requireUpdateFailure(t *testing.T, network *simnet.Network, p *simnet.Phone
 }
 
 func TestCallersOfferWinsWhenOffersCross(t *testing.T) {
+	t.Parallel()
 	for _, delayedSide := range sides {
 		t.Run("offer of the "+sideNames[delayedSide]+" is late", func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startPair(t)
 			call := network.Connect(alice, bob)
 			late := network.Hold(simnet.From(call.GetPhone(delayedSide)), isInCall).Limit(1)
@@ -75,6 +80,7 @@ func TestCallersOfferWinsWhenOffersCross(t *testing.T) {
 }
 
 func TestOfferWaitsForTheLostAnswerToAnEarlierOne(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	call := network.Connect(alice, bob)
 	require.NoError(t, call.OfferUpdate(phone.SideCaller))
@@ -91,6 +97,7 @@ func TestOfferWaitsForTheLostAnswerToAnEarlierOne(t *testing.T) {
 }
 
 func TestUnansweredOfferLeavesTheCallConnected(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	call := network.Connect(alice, bob)
 	offers := network.Drop(simnet.From(alice), isInCall)

@@ -12,6 +12,7 @@ import (
 
 // One detour remains in each direction: portal, first relay, second relay, spine.
 func TestPhoneLogsInThroughARelayThatReachesSpinesOnlyByDetour(t *testing.T) {
+	t.Parallel()
 	network, alice, _ := startPair(t)
 	for region := range topology.GroupID(simnet.DefaultShape.Regions) {
 		relays := network.GetGroup(topology.Relay, region+1)
@@ -32,6 +33,7 @@ func TestPhoneLogsInThroughARelayThatReachesSpinesOnlyByDetour(t *testing.T) {
 
 // The relays reach only the first spine of group 1, which reaches the lighthouses through the second.
 func TestPhoneKeepsASpineGroupThatReachesLighthousesOnlyByDetour(t *testing.T) {
+	t.Parallel()
 	network := simnet.Start(t, simnet.Config{})
 	spines := network.GetGroup(topology.Spine, 1)
 	network.Separate(simnet.ToNodes(spines[0]), simnet.ToNodes(network.GetLevel(topology.Lighthouse)...))
@@ -51,6 +53,7 @@ func TestPhoneKeepsASpineGroupThatReachesLighthousesOnlyByDetour(t *testing.T) {
 }
 
 func TestPortalIsReadyOnlyWhileItsRegionReachesASpine(t *testing.T) {
+	t.Parallel()
 	network, _, _ := startPair(t)
 	portal := network.GetLevel(topology.Portal)[0]
 	partition := network.Separate(simnet.ToNodes(network.GetLevel(topology.Relay)...), simnet.ToNodes(network.GetLevel(topology.Spine)...))

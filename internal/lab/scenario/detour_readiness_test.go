@@ -11,6 +11,7 @@ import (
 
 // In each group, one member reaches blockedLevel only through its siblings, whose paths to slowLevel take seconds.
 func TestMemberWithOnlyDetoursIsPreferredToASlowPath(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct{ slowLevel, level, blockedLevel topology.Level }{
 		{topology.Relay, topology.Spine, topology.Lighthouse},
 		{topology.Lighthouse, topology.Spine, topology.Relay},
@@ -18,6 +19,7 @@ func TestMemberWithOnlyDetoursIsPreferredToASlowPath(t *testing.T) {
 		{topology.Spine, topology.Relay, topology.Portal},
 	} {
 		t.Run(fmt.Sprint(test.level, " without ", test.blockedLevel), func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startPair(t)
 			for _, router := range network.GetLevel(test.level) {
 				if router == network.GetGroup(router.Level, router.Group)[0] {

@@ -21,6 +21,7 @@ func leaveUnstoredEnd(t *testing.T, network *simnet.Network, p *simnet.Phone) {
 }
 
 func TestSuspensionRenewsTheTenureWhileThePeersGroupIsDown(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startSubscribedPair(t)
 	call := network.Connect(alice, bob)
 	outage := isolateLighthouseGroup(network, alice)
@@ -35,6 +36,7 @@ func TestSuspensionRenewsTheTenureWhileThePeersGroupIsDown(t *testing.T) {
 }
 
 func TestEndOfAPhoneThatLeftWithoutANetworkArrivesAtItsNextLogin(t *testing.T) {
+	t.Parallel()
 	for name, leave := range map[string]func(*testing.T, *simnet.Network, *simnet.Call, phone.Side){
 		"close": func(_ *testing.T, _ *simnet.Network, call *simnet.Call, side phone.Side) { call.GetPhone(side).Close() },
 		"kill after the hang-up": func(t *testing.T, network *simnet.Network, call *simnet.Call, side phone.Side) {
@@ -45,6 +47,7 @@ func TestEndOfAPhoneThatLeftWithoutANetworkArrivesAtItsNextLogin(t *testing.T) {
 	} {
 		for _, side := range sides {
 			t.Run(fmt.Sprint(name, " ", sideNames[side]), func(t *testing.T) {
+				t.Parallel()
 				network, alice, bob := startPair(t)
 				call := network.Connect(alice, bob)
 				closer := call.GetPhone(side)
@@ -79,8 +82,10 @@ func TestEndIsStoredAfterARotationHasRetiredItsHandle(t *testing.T) {
 }
 
 func TestStoredEndOutlivesItsSenderAndARestartOfItsGroup(t *testing.T) {
+	t.Parallel()
 	for _, side := range sides {
 		t.Run(sideNames[side], func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startPair(t)
 			call := network.Connect(alice, bob)
 			sender, recipient := call.GetPhone(side), call.GetPhone(1-side)
@@ -102,8 +107,10 @@ func TestStoredEndOutlivesItsSenderAndARestartOfItsGroup(t *testing.T) {
 }
 
 func TestSuspensionAfterAnUnconfirmedEndNeedsNoRegistration(t *testing.T) {
+	t.Parallel()
 	for _, target := range []stage{stageInviting, stageRinging, stageConnected} {
 		t.Run(string(target), func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startSubscribedPair(t)
 			call := advanceTo(t, network, bob, alice, target)
 			outage := network.Isolate(alice)

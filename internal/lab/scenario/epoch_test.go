@@ -13,6 +13,7 @@ import (
 )
 
 func TestLoginAfterALossOfDataStandsIfAllClocksOfTheGroupAreBehind(t *testing.T) {
+	t.Parallel()
 	for _, lossCount := range []int{1, 2} {
 		t.Run(fmt.Sprint(lossCount, " losses"), func(t *testing.T) {
 			t.Parallel()

@@ -16,6 +16,7 @@ import (
 )
 
 func TestKeepalivesHoldTheNATOpenAndStopAtThePortal(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	forwarded := network.Copy(simnet.AtHop(simnet.PortalToRelay), func(m *simnet.Message) bool { return m.Origin != nil })
 	network.Run(mappingSearchDuration)
@@ -38,6 +39,7 @@ func TestKeepalivesHoldTheNATOpenAndStopAtThePortal(t *testing.T) {
 }
 
 func TestLostKeepalivesAreRepeatedBeforeTheNATForgets(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	network.Run(timing.KeepaliveInterval)
 	version := bob.Version
@@ -50,6 +52,7 @@ func TestLostKeepalivesAreRepeatedBeforeTheNATForgets(t *testing.T) {
 }
 
 func TestNATRebindingHealsWithinOneKeepaliveInterval(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	version := bob.Version
 	bob.RebindNAT()
@@ -59,8 +62,10 @@ func TestNATRebindingHealsWithinOneKeepaliveInterval(t *testing.T) {
 }
 
 func TestCallerRingsAtOnceAfterItsNATRebinds(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startSeededPair(t, seed)
 			alice.RebindNAT()
 			requireRing(t, network, alice, bob)
@@ -69,9 +74,11 @@ func TestCallerRingsAtOnceAfterItsNATRebinds(t *testing.T) {
 }
 
 func TestHangupArrivesAfterARouterOnThePathCrashes(t *testing.T) {
+	t.Parallel()
 	for _, hop := range simnet.CallPath[:len(simnet.CallPath)-1] {
 		for _, side := range sides {
 			t.Run(fmt.Sprintf("receiver of %s, %s hangs up", hop, sideNames[side]), func(t *testing.T) {
+				t.Parallel()
 				network, alice, bob := startPair(t)
 				path := network.Copy(simnet.SentBy(alice), simnet.AtHop(hop))
 				call := network.Connect(alice, bob)
@@ -99,9 +106,11 @@ func selectRouters(network *simnet.Network, target *simnet.Phone, choice uint64)
 
 // No other traffic reveals the failure, so the attempt's own transmissions must.
 func TestCallRingsInTimeRightAfterASilentFailure(t *testing.T) {
+	t.Parallel()
 	for levelIndex, level := range []string{"portal", "relay", "spine", "lighthouse"} {
 		for seed := range uint64(8) {
 			t.Run(fmt.Sprintf("%s, seed %d", level, seed), func(t *testing.T) {
+				t.Parallel()
 				network, alice, bob := startSeededPair(t, seed)
 				selectRouters(network, network.Phones[seed%2], seed/2)[levelIndex].Pause()
 				requireRing(t, network, alice, bob)
@@ -111,8 +120,10 @@ func TestCallRingsInTimeRightAfterASilentFailure(t *testing.T) {
 }
 
 func TestCallRingsInTimeRightAfterASilentFailureAtEveryLevel(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(16) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startSeededPair(t, seed)
 			for _, router := range selectRouters(network, network.Phones[seed%2], seed/2) {
 				router.Pause()
@@ -123,9 +134,11 @@ func TestCallRingsInTimeRightAfterASilentFailureAtEveryLevel(t *testing.T) {
 }
 
 func TestKilledPhoneRingsAgainAndItsPeerLearnsGone(t *testing.T) {
+	t.Parallel()
 	for _, target := range stages {
 		for _, side := range sides {
 			t.Run(fmt.Sprintf("%s killed while %s", sideNames[side], target), func(t *testing.T) {
+				t.Parallel()
 				network, alice, bob := startPair(t)
 				call := advanceTo(t, network, alice, bob, target)
 				killed, peer := call.GetPhone(side), call.GetPhone(1-side)
@@ -141,6 +154,7 @@ func TestKilledPhoneRingsAgainAndItsPeerLearnsGone(t *testing.T) {
 }
 
 func TestCallTablesAreEmptyAfterALossySoak(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	phones := []*simnet.Phone{alice, bob, network.AddPhone("carol"), network.AddPhone("dave")}
 	network.Register(phones[2:]...)
@@ -176,8 +190,10 @@ func TestCallTablesAreEmptyAfterALossySoak(t *testing.T) {
 // Both portals fail while a login awaits its fence. Until the phone has a new one, every request names only
 // the silent portal that the binding keeps.
 func TestLoginMovesToANewPortalWhenItsOwnAreSilent(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(16) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startSeededPair(t, seed)
 			requireRing(t, network, alice, bob)
 			bob.Reboot()
@@ -196,8 +212,10 @@ func TestLoginMovesToANewPortalWhenItsOwnAreSilent(t *testing.T) {
 }
 
 func TestPhoneRingsAtOnceAfterItsPortalRestarts(t *testing.T) {
+	t.Parallel()
 	for index := range 2 {
 		t.Run(fmt.Sprint("attachment ", index), func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startPair(t)
 			portal, version := bob.GetPortals()[index], bob.Version
 			portal.Restart()
@@ -211,6 +229,7 @@ func TestPhoneRingsAtOnceAfterItsPortalRestarts(t *testing.T) {
 }
 
 func TestPhoneReplacesAFailedPortal(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		fail    func(*simnet.Network, *simnet.Router)
 		timeout time.Duration
@@ -227,6 +246,7 @@ func TestPhoneReplacesAFailedPortal(t *testing.T) {
 		}, 3 * timing.KeepaliveInterval},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startPair(t)
 			failed, survivor := bob.GetPortals()[0], bob.GetPortals()[1]
 			test.fail(network, failed)
@@ -241,6 +261,7 @@ func TestPhoneReplacesAFailedPortal(t *testing.T) {
 }
 
 func TestPhoneStaysReachableWhileBothItsPortalsDrain(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	draining := bob.GetPortals()
 	handshakes := network.Drop(simnet.From(bob), func(m *simnet.Message) bool {
@@ -258,6 +279,7 @@ func TestPhoneStaysReachableWhileBothItsPortalsDrain(t *testing.T) {
 
 // An overloaded portal loses keepalives and handshakes in its socket buffer, and still delivers.
 func TestPhoneStaysReachableWhileItsPortalsDropKeepalives(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	network.Drop(simnet.From(bob), simnet.OfClass(node.ClassControl))
 	network.Conditions.NATTimeout = time.Hour
@@ -271,6 +293,7 @@ func TestPhoneStaysReachableWhileItsPortalsDropKeepalives(t *testing.T) {
 }
 
 func TestPhoneReplacesBothPortalsIfBothDie(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	dead := bob.GetPortals()
 	for _, portal := range dead {
@@ -283,6 +306,7 @@ func TestPhoneReplacesBothPortalsIfBothDie(t *testing.T) {
 }
 
 func TestPhoneReportsAnUnreachableRegionAndRecovers(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	outage := network.Isolate(bob)
 	packets := network.Copy(simnet.From(bob), simnet.OfClass(node.ClassControl))
@@ -297,6 +321,7 @@ func TestPhoneReportsAnUnreachableRegionAndRecovers(t *testing.T) {
 }
 
 func TestCallerLeavesADeadSpineGroup(t *testing.T) {
+	t.Parallel()
 	network, alice, _ := startPair(t)
 	registrations := network.Copy(simnet.SentBy(alice), simnet.AtHop(simnet.RelayToSpine))
 	alice.Roam(1)
@@ -317,6 +342,7 @@ func TestCallerLeavesADeadSpineGroup(t *testing.T) {
 // A phone reads no wall clock, and every machine's monotonic clock has a random origin and drift. What
 // remains of a clock step is a suspend, after which all timers and clock bounds are stale at once.
 func TestCallSurvivesALongSuspend(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	call := network.Connect(alice, bob)
 	bob.Pause()

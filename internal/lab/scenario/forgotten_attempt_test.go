@@ -25,11 +25,13 @@ func answerDuringLongLoss(t *testing.T) (network *simnet.Network, alice, bob *si
 }
 
 func TestAnsweredCallEndsAfterALongLossOfAllItsResponses(t *testing.T) {
+	t.Parallel()
 	network, _, bob := answerDuringLongLoss(t)
 	require.True(t, network.RunUntil(bob.IsIdle, 3*time.Minute), "the answered call has not ended")
 }
 
 func TestAnsweredCallEndsAfterItsCallerHasForgottenTheAttempt(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := answerDuringLongLoss(t)
 	alice.Reboot()
 	network.Register(alice)
@@ -37,6 +39,7 @@ func TestAnsweredCallEndsAfterItsCallerHasForgottenTheAttempt(t *testing.T) {
 }
 
 func TestConnectedCallSurvivesALongLossOfItsAcknowledgment(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	call := startCall(t, alice, bob, simnet.CallOptions{Timeout: 4 * time.Second})
 	network.Run(time.Second)

@@ -62,10 +62,12 @@ func (a *fragmentedAttempt) requireRingAndNoFurtherPush(t *testing.T) {
 // The seed selects the delays, and what follows each fragment that precedes the first: nothing, the crash of a member, or
 // a wake without a push and another suspension.
 func TestAnyOrderOfFragmentsCausesAPushAndRings(t *testing.T) {
+	t.Parallel()
 	const wakeEvent, crashEvent = 0, 1
 	for _, order := range [][]int{{0, 1, 2}, {0, 2, 1}, {1, 0, 2}, {1, 2, 0}, {2, 0, 1}, {2, 1, 0}} {
 		for seed := range uint64(8) {
 			t.Run(fmt.Sprint(order, seed), func(t *testing.T) {
+				t.Parallel()
 				random := rand.New(rand.NewPCG(seed, uint64(3*order[0]+order[1])))
 				a := startFragmentedAttempt(t)
 				network, hasCrashed := a.network, false
@@ -97,8 +99,10 @@ func TestAnyOrderOfFragmentsCausesAPushAndRings(t *testing.T) {
 }
 
 func TestRingAfterALateFirstFragmentEndsThePushes(t *testing.T) {
+	t.Parallel()
 	for _, wakeDuration := range []time.Duration{500 * time.Millisecond, 2 * timing.CoreLifetime} {
 		t.Run(wakeDuration.String(), func(t *testing.T) {
+			t.Parallel()
 			a := startFragmentedAttempt(t)
 			a.callee.IgnoresPush = true
 			a.admitFragment(1)
@@ -118,6 +122,7 @@ func TestRingAfterALateFirstFragmentEndsThePushes(t *testing.T) {
 }
 
 func TestInviteWithoutItsFirstFragmentCausesNoPush(t *testing.T) {
+	t.Parallel()
 	a := startFragmentedAttempt(t)
 	a.admitFragment(1)
 	a.network.Run(time.Second)

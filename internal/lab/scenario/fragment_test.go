@@ -13,12 +13,14 @@ import (
 )
 
 func TestLargeDescriptionsConnectOverAThinLink(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct{ size, bitRate int }{
 		{5800, 10_000}, {phone.MaxDescriptionSize, 10_000},
 		{5800, 20_000}, {phone.MaxDescriptionSize, 20_000}, {phone.MaxDescriptionSize, 100_000},
 	} {
 		for _, side := range sides {
 			t.Run(fmt.Sprintf("%d bytes, %s at %d bps", test.size, sideNames[side], test.bitRate), func(t *testing.T) {
+				t.Parallel()
 				network, alice, bob := startPair(t)
 				network.Conditions.LinkDelay = 50 * time.Millisecond
 				[]*simnet.Phone{alice, bob}[side].BitRate = float64(test.bitRate)
@@ -38,8 +40,10 @@ func TestLargeDescriptionsConnectOverAThinLink(t *testing.T) {
 
 // The replies to keepalives wait behind the fragments.
 func TestAnswerFillsAThinLinkAtAnyPhaseOfTheKeepalives(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(20) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startSeededPair(t, seed)
 			network.Conditions.LinkDelay, alice.BitRate = 50*time.Millisecond, 10_000
 			network.Run(5*time.Minute + time.Duration(seed)*1300*time.Millisecond)
@@ -52,6 +56,7 @@ func TestAnswerFillsAThinLinkAtAnyPhaseOfTheKeepalives(t *testing.T) {
 }
 
 func TestTypicalOfferRingsInOneRoundTrip(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	network.Delay(500*time.Millisecond, isPastPortal, simnet.IsSignaling)
 	call := startCall(t, alice, bob, simnet.CallOptions{DescriptionSize: 6 << 10})
@@ -59,9 +64,11 @@ func TestTypicalOfferRingsInOneRoundTrip(t *testing.T) {
 }
 
 func TestSmallFragmentedOfferRingsInTimeAfterAnyLoss(t *testing.T) {
+	t.Parallel()
 	for size, fragmentCount := range map[int]int{1500: 2, 3000: 4} {
 		for lostSet := 1; lostSet < 1<<fragmentCount; lostSet++ {
 			t.Run(fmt.Sprintf("%d bytes, lost fragments %b", size, lostSet), func(t *testing.T) {
+				t.Parallel()
 				network, alice, bob := startPair(t)
 				network.Conditions.AccessDelay, network.Conditions.LinkDelay = 70*time.Millisecond, 35*time.Millisecond
 				network.Run(mappingSearchDuration)
@@ -78,9 +85,11 @@ func TestSmallFragmentedOfferRingsInTimeAfterAnyLoss(t *testing.T) {
 }
 
 func TestOnlyTheLostFragmentIsRepeated(t *testing.T) {
+	t.Parallel()
 	const size, fragmentCount = 5800, 7
 	for lostIndex := range fragmentCount {
 		t.Run(fmt.Sprint("fragment ", lostIndex), func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startPair(t)
 			var sent []*simnet.Rule
 			for _, p := range []*simnet.Phone{alice, bob} {
@@ -100,6 +109,7 @@ func TestOnlyTheLostFragmentIsRepeated(t *testing.T) {
 }
 
 func TestSwitchedOffCalleeCostsOneWindowMoreThanASmallOffer(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	bob.PowerOff()
 	countFrames := func(size int) int {
@@ -111,6 +121,7 @@ func TestSwitchedOffCalleeCostsOneWindowMoreThanASmallOffer(t *testing.T) {
 }
 
 func TestLargeDescriptionsConnectBetweenTwoThinLinks(t *testing.T) {
+	t.Parallel()
 	for _, delay := range []time.Duration{0, 50 * time.Millisecond, 300 * time.Millisecond} {
 		t.Run(delay.String(), func(t *testing.T) {
 			t.Parallel()

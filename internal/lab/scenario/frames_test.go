@@ -38,6 +38,7 @@ func listAppearances(t *testing.T, network *simnet.Network, action func()) (appe
 }
 
 func TestRegistrationsAndTheirRepliesLookAlike(t *testing.T) {
+	t.Parallel()
 	network, alice, _ := startPair(t)
 	requests := network.Copy(simnet.AtHop(simnet.PortalToRelay), isRegistration)
 	requireUsualReplies := func(name string, action func()) {
@@ -75,6 +76,7 @@ func TestRegistrationsAndTheirRepliesLookAlike(t *testing.T) {
 }
 
 func TestRefusalOfAnInviteLooksLikeItsReceipt(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	invites := network.Copy(simnet.AtHop(simnet.SpineToLighthouse), isInvite).Limit(1)
 	receipt := appearance{node.ClassInCall, wire.FlagBestEffort, wire.CallReplySize}
@@ -94,6 +96,7 @@ func TestRefusalOfAnInviteLooksLikeItsReceipt(t *testing.T) {
 
 // TestBytesOnTheUplink logs the figures in journal/lean-frames.md.
 func TestBytesOnTheUplink(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	for _, test := range []struct{ descriptionSize, byteLimit int }{{64, 3700}, {300, 5000}, {1500, 11_000}, {6000, 35_500}} {
 		frames := network.Copy(simnet.IsSignaling, func(message *simnet.Message) bool {

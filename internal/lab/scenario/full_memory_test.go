@@ -37,6 +37,7 @@ func fillCallMemory(t *testing.T, network *simnet.Network, callee *simnet.Phone)
 }
 
 func TestCallsRingAfterARestartWithAFullMemory(t *testing.T) {
+	t.Parallel()
 	network, _, bob := startPair(t)
 	callers := fillCallMemory(t, network, bob)
 	bob.Reboot()
@@ -48,6 +49,7 @@ func TestCallsRingAfterARestartWithAFullMemory(t *testing.T) {
 }
 
 func TestCallsRingAfterAWakeWithAFullMemory(t *testing.T) {
+	t.Parallel()
 	network, _, bob := startPair(t)
 	callers := fillCallMemory(t, network, bob)
 	suspendPhone(t, network, bob)
@@ -60,6 +62,7 @@ func TestCallsRingAfterAWakeWithAFullMemory(t *testing.T) {
 }
 
 func TestCallsRingAfterAnImmediateWakeWithAFullMemory(t *testing.T) {
+	t.Parallel()
 	network, _, bob := startPair(t)
 	callers := fillCallMemory(t, network, bob)
 	network.Run(6 * time.Second) // No fence delays the wake.

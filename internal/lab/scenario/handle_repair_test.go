@@ -16,6 +16,7 @@ import (
 )
 
 func TestHangupArrivesAfterAnOutageDuringALighthouseKeyRotation(t *testing.T) {
+	t.Parallel()
 	sides := []phone.Side{phone.SideCaller, phone.SideCallee}
 	for absentIndex := range sides {
 		for endingIndex, endingSide := range sides {
@@ -69,6 +70,7 @@ func TestProbesDoNotFollowAPeerToItsNextLoginWithoutEnd(t *testing.T) {
 }
 
 func TestCallEndsAfterItsPeerRestartsAcrossAKeyRotation(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startWithOneGroupPerLevel(t)
 	call := restartCalleeAcrossRotation(network, alice, bob)
 	require.True(t, network.RunUntil(call.HasEnded, 2*timing.CallProbeInterval), "the caller stays connected")
@@ -104,6 +106,7 @@ func connectAnonymously(t *testing.T, network *simnet.Network, caller, callee *s
 }
 
 func TestAnonymousCallSurvivesALongOutageOfItsCalleeAcrossAKeyRotation(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startWithOneGroupPerLevel(t)
 	call := connectAnonymously(t, network, alice, bob)
 	outage := network.Isolate(bob)
@@ -127,6 +130,7 @@ func isolateDuringRotation(network *simnet.Network, party *simnet.Phone) func() 
 }
 
 func TestCallRecoversIfOnePartyIsBrieflyAbsentAtTheOthersReturnFromARotation(t *testing.T) {
+	t.Parallel()
 	for _, isCallerPaused := range []bool{false, true} {
 		t.Run(fmt.Sprintf("caller paused during the rotation %t", isCallerPaused), func(t *testing.T) {
 			t.Parallel()
@@ -150,6 +154,7 @@ func TestCallRecoversIfOnePartyIsBrieflyAbsentAtTheOthersReturnFromARotation(t *
 }
 
 func TestCallEndsAfterItsPeerRestartsAcrossARotationOfAnyGroups(t *testing.T) {
+	t.Parallel()
 	for _, groups := range [][]topology.GroupID{{1}, {2}, {1, 2}} {
 		t.Run(fmt.Sprint(groups), func(t *testing.T) {
 			t.Parallel()
@@ -200,6 +205,7 @@ func TestProbesOfAReturningCallerDoNotFollowItsPeerWithoutEnd(t *testing.T) {
 }
 
 func TestCallEndsAtAPartyThatWasAbsentDuringARotationAndItsPeersRestart(t *testing.T) {
+	t.Parallel()
 	knownissue.ExpectFailure(t, "the caller stays connected", func(t *testing.T) {
 		network, alice, bob := startWithOneGroupPerLevel(t)
 		call := restartCalleeOfAnAbsentCaller(network, alice, bob)
@@ -208,6 +214,7 @@ func TestCallEndsAtAPartyThatWasAbsentDuringARotationAndItsPeersRestart(t *testi
 }
 
 func TestCallEndsAtAPartyThatWasAbsentDuringARotationAndItsPeersClose(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startWithOneGroupPerLevel(t)
 	call := network.Connect(alice, bob)
 	endOutage := isolateDuringRotation(network, alice)
@@ -218,6 +225,7 @@ func TestCallEndsAtAPartyThatWasAbsentDuringARotationAndItsPeersClose(t *testing
 }
 
 func TestAnonymousHangupReachesACalleeThatWasAbsentDuringARotation(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startWithOneGroupPerLevel(t)
 	call := connectAnonymously(t, network, alice, bob)
 	endOutage := isolateDuringRotation(network, bob)
@@ -240,6 +248,7 @@ func TestCallSurvivesIfBothPartiesMissARotationAndReturnMinutesApart(t *testing.
 }
 
 func TestAnonymousCallSurvivesARotationAfterALongAbsenceOfItsCallee(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startWithOneGroupPerLevel(t)
 	call := connectAnonymously(t, network, alice, bob)
 	outage := network.Isolate(bob)

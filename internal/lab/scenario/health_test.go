@@ -16,7 +16,6 @@ import (
 // keepalives are as far apart as they get.
 func startPopulation(t *testing.T, config simnet.Config) (network *simnet.Network, caller *simnet.Phone, phones []*simnet.Phone) {
 	t.Helper()
-	t.Parallel()
 	network = simnet.Start(t, config)
 	network.Conditions.NATTimeout = 2 * time.Minute
 	caller = network.AddPhone("caller")
@@ -39,6 +38,7 @@ func requireAllRing(t *testing.T, network *simnet.Network, caller *simnet.Phone,
 }
 
 func TestIdlePhonesLeaveAFailedSpineGroup(t *testing.T) {
+	t.Parallel()
 	for name, fail := range map[string]func(*simnet.Network, []*simnet.Router){
 		"down": func(_ *simnet.Network, spines []*simnet.Router) { applyToAll(spines, (*simnet.Router).CutPower) },
 		"cut from one lighthouse group": func(network *simnet.Network, spines []*simnet.Router) {
@@ -46,6 +46,7 @@ func TestIdlePhonesLeaveAFailedSpineGroup(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			network, caller, phones := startPopulation(t, simnet.Config{})
 			group := getBinding(network, phones[1]).Route.SpineGroup
 			fail(network, network.GetGroup(topology.Spine, group))
@@ -59,8 +60,10 @@ func TestIdlePhonesLeaveAFailedSpineGroup(t *testing.T) {
 }
 
 func TestIdlePhonesLeaveAFailedRegion(t *testing.T) {
+	t.Parallel()
 	for name, level := range map[string]topology.Level{"without relays": topology.Portal, "without spines": topology.Spine} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			network, caller, phones := startPopulation(t, simnet.Config{})
 			deadline := network.GetTime() + 35*time.Second
 			network.Separate(simnet.ToNodes(network.GetGroup(topology.Relay, 1)...), simnet.ToNodes(network.GetLevel(level)...))
@@ -70,6 +73,7 @@ func TestIdlePhonesLeaveAFailedRegion(t *testing.T) {
 		})
 	}
 	t.Run("without portals", func(t *testing.T) {
+		t.Parallel()
 		network, caller, phones := startPopulation(t, simnet.Config{})
 		applyToAll(network.GetGroup(topology.Portal, 1), (*simnet.Router).CutPower)
 		network.Run(timing.MaxKeepaliveInterval + 40*time.Second)
@@ -78,6 +82,7 @@ func TestIdlePhonesLeaveAFailedRegion(t *testing.T) {
 }
 
 func TestBriefFaultsAndLighthouseOutagesMoveNoPhone(t *testing.T) {
+	t.Parallel()
 	network, caller, phones := startPopulation(t, simnet.Config{})
 	requests := network.Copy(isUplink, isRegistration)
 	for _, level := range []topology.Level{topology.Relay, topology.Spine, topology.Lighthouse} {
@@ -95,8 +100,10 @@ func TestBriefFaultsAndLighthouseOutagesMoveNoPhone(t *testing.T) {
 }
 
 func TestRollingRestartOfATwoPortalRegionMissesNoCall(t *testing.T) {
+	t.Parallel()
 	for _, downtime := range []time.Duration{0, 5 * time.Second, time.Minute} {
 		t.Run(downtime.String(), func(t *testing.T) {
+			t.Parallel()
 			shape := simnet.DefaultShape
 			shape.PortalsPerRegion = 2
 			network, caller, phones := startPopulation(t, simnet.Config{Shape: shape})
@@ -119,6 +126,7 @@ func TestRollingRestartOfATwoPortalRegionMissesNoCall(t *testing.T) {
 }
 
 func TestPhonesSurviveAKeyRotationThatAllPortalsMiss(t *testing.T) {
+	t.Parallel()
 	network, caller, phones := startPopulation(t, simnet.Config{})
 	network.ReplaceGroupKey(topology.Lighthouse, 1)
 	for _, stage := range []topology.Stage{topology.StageInstalled, topology.StageActive, topology.StageComplete} {

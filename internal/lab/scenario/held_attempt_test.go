@@ -26,9 +26,9 @@ func startSleepingCaller(t *testing.T, isKilled bool) (network *simnet.Network, 
 }
 
 func runForSleepingCallers(t *testing.T, test func(t *testing.T, network *simnet.Network, alice, bob *simnet.Phone)) {
-	t.Parallel()
 	for name, isKilled := range map[string]bool{"suspended": false, "killed": true} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startSleepingCaller(t, isKilled)
 			test(t, network, alice, bob)
 		})
@@ -36,6 +36,7 @@ func runForSleepingCallers(t *testing.T, test func(t *testing.T, network *simnet
 }
 
 func TestAttemptThatStartsWithAWakeRingsAndHidesTheWakesDuration(t *testing.T) {
+	t.Parallel()
 	runForSleepingCallers(t, func(t *testing.T, network *simnet.Network, alice, bob *simnet.Phone) {
 		const timeout, outage = 20 * time.Second, 5 * time.Second
 		network.Schedule(outage, network.Isolate(bob).Heal)
@@ -51,6 +52,7 @@ func TestAttemptThatStartsWithAWakeRingsAndHidesTheWakesDuration(t *testing.T) {
 }
 
 func TestAttemptOfAWakingPhoneWhoseGroupIsDownIsBusyWithin15Seconds(t *testing.T) {
+	t.Parallel()
 	runForSleepingCallers(t, func(t *testing.T, network *simnet.Network, alice, bob *simnet.Phone) {
 		for _, router := range network.Routers {
 			if router.Level == topology.Lighthouse && router.Group == bob.Identity.Group {
@@ -69,6 +71,7 @@ func TestAttemptOfAWakingPhoneWhoseGroupIsDownIsBusyWithin15Seconds(t *testing.T
 }
 
 func TestCallThatWaitsForAWakeDoesNotDisplaceTheUsersOwnAttempt(t *testing.T) {
+	t.Parallel()
 	runForSleepingCallers(t, func(t *testing.T, network *simnet.Network, alice, bob *simnet.Phone) {
 		carol := network.AddPhone("carol")
 		network.Register(carol)
@@ -82,6 +85,7 @@ func TestCallThatWaitsForAWakeDoesNotDisplaceTheUsersOwnAttempt(t *testing.T) {
 }
 
 func TestAttemptOfADisplacedWakingPhoneReachesNobody(t *testing.T) {
+	t.Parallel()
 	runForSleepingCallers(t, func(t *testing.T, network *simnet.Network, alice, bob *simnet.Phone) {
 		network.Register(bob.AddDevice())
 		bob.Wake()

@@ -35,7 +35,6 @@ func startPair(t *testing.T) (network *simnet.Network, alice, bob *simnet.Phone)
 
 func startSeededPair(t *testing.T, seed uint64) (network *simnet.Network, alice, bob *simnet.Phone) {
 	t.Helper()
-	t.Parallel()
 	network = simnet.Start(t, simnet.Config{Seed: seed})
 	oracle.Attach(network)
 	alice, bob = network.AddPhone("alice"), network.AddPhone("bob")

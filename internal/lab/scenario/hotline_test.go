@@ -16,6 +16,7 @@ import (
 
 // Each caller stays within its own quota, and together they exceed the callee's.
 func TestFloodedCalleeCanStillHangUp(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	callers := make([]*simnet.Phone, 40)
 	for index := range callers {

@@ -102,6 +102,7 @@ func runInterruptions(t *testing.T, test func(t *testing.T, network *simnet.Netw
 	for interruptionName, interrupt := range interruptions {
 		for restartName, restart := range restarts {
 			t.Run(interruptionName+"/"+restartName, func(t *testing.T) {
+				t.Parallel()
 				network, alice, bob := startPair(t)
 				test(t, network, alice, bob, func() *simnet.Phone {
 					device := interrupt(t, network, bob)
@@ -114,8 +115,10 @@ func runInterruptions(t *testing.T, test func(t *testing.T, network *simnet.Netw
 }
 
 func TestWaitingCallRingsAfterAnInterruptedLogin(t *testing.T) {
+	t.Parallel()
 	for _, restartDelay := range []time.Duration{100 * time.Millisecond, 10 * time.Second} {
 		t.Run(restartDelay.String(), func(t *testing.T) {
+			t.Parallel()
 			runInterruptions(t, func(t *testing.T, network *simnet.Network, alice, _ *simnet.Phone, interrupt func() *simnet.Phone, restart func(*simnet.Phone)) {
 				device := interrupt()
 				call := startLongCall(t, alice, device)
@@ -130,6 +133,7 @@ func TestWaitingCallRingsAfterAnInterruptedLogin(t *testing.T) {
 }
 
 func TestEndedCallIsMissedAfterAnInterruptedLogin(t *testing.T) {
+	t.Parallel()
 	runInterruptions(t, func(t *testing.T, network *simnet.Network, alice, _ *simnet.Phone, interrupt func() *simnet.Phone, restart func(*simnet.Phone)) {
 		device := interrupt()
 		call := startCall(t, alice, device, simnet.CallOptions{Timeout: time.Second})
@@ -142,6 +146,7 @@ func TestEndedCallIsMissedAfterAnInterruptedLogin(t *testing.T) {
 
 // The caller gets no response, so it repeats its invite to the next process.
 func TestCallThatRangBeforeAnInterruptedLoginIsNeitherRungNorMissed(t *testing.T) {
+	t.Parallel()
 	runInterruptions(t, func(t *testing.T, network *simnet.Network, alice, bob *simnet.Phone, interrupt func() *simnet.Phone, restart func(*simnet.Phone)) {
 		network.Drop(simnet.IsResponseTo(alice))
 		call := startLongCall(t, alice, bob)
@@ -158,6 +163,7 @@ func TestCallThatRangBeforeAnInterruptedLoginIsNeitherRungNorMissed(t *testing.T
 
 // The first request of a new identity commits without a reply, so the next request replaces the phone's own binding.
 func TestCallRingsAfterARoamDuringTheFirstLogin(t *testing.T) {
+	t.Parallel()
 	network, alice, _ := startPair(t)
 	carol := network.AddPhone("carol")
 	replies := network.Drop(simnet.AtHop(simnet.LighthouseToSpine), isInCall)
@@ -172,8 +178,10 @@ func TestCallRingsAfterARoamDuringTheFirstLogin(t *testing.T) {
 }
 
 func TestPushStartsAPhoneThatWasKilledDuringItsTakeover(t *testing.T) {
+	t.Parallel()
 	for _, callerDelay := range []time.Duration{0, timing.SlowRoundTrip * 3 / 4} {
 		t.Run(callerDelay.String(), func(t *testing.T) {
+			t.Parallel()
 			network, _, bob := startPair(t)
 			caller := network.AddPhone("carol")
 			caller.ExtraDelay = callerDelay
@@ -188,8 +196,10 @@ func TestPushStartsAPhoneThatWasKilledDuringItsTakeover(t *testing.T) {
 
 // The large invites stay incomplete.
 func TestAttemptsThatPrecedeATakeoverDoNotPreventASuspension(t *testing.T) {
+	t.Parallel()
 	for _, size := range []int{48, 12_000} {
 		t.Run(strconv.Itoa(size), func(t *testing.T) {
+			t.Parallel()
 			network, _, bob := startPair(t)
 			bob.Pause()
 			var calls []*simnet.Call
@@ -220,6 +230,7 @@ func TestAttemptsThatPrecedeATakeoverDoNotPreventASuspension(t *testing.T) {
 }
 
 func TestSupersededPhoneWithStoppedClockDoesNotRingForAnInvite(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	network.Run(20 * time.Second)
 	bob.StopClock()
@@ -234,6 +245,7 @@ func TestSupersededPhoneWithStoppedClockDoesNotRingForAnInvite(t *testing.T) {
 
 // The grant waits in the socket of the stopped process.
 func TestSupersededPhoneWithStoppedClockDoesNotRing(t *testing.T) {
+	t.Parallel()
 	knownissue.ExpectFailure(t, "the superseded device rang", func(t *testing.T) {
 		network, alice, bob := startPair(t)
 		network.Run(20 * time.Second)

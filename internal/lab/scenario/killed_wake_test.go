@@ -21,6 +21,7 @@ func killDuringWake(network *simnet.Network, callee *simnet.Phone, filters ...si
 }
 
 func TestPhoneKilledDuringAWakeReportsTheCallAtItsNextStart(t *testing.T) {
+	t.Parallel()
 	for name, getFilter := range map[string]func(*simnet.Phone) simnet.Filter{
 		"before the request": simnet.SentBy,
 		"before the reply":   simnet.IsResponseTo,
@@ -32,6 +33,7 @@ func TestPhoneKilledDuringAWakeReportsTheCallAtItsNextStart(t *testing.T) {
 	} {
 		for _, absence := range []time.Duration{time.Second, 2 * timing.MaxAttempt} {
 			t.Run(name+"/"+absence.String(), func(t *testing.T) {
+				t.Parallel()
 				network, bob, call := startCancelledAttempt(t)
 				killDuringWake(network, bob, getFilter(bob))
 				network.Run(absence)
@@ -43,6 +45,7 @@ func TestPhoneKilledDuringAWakeReportsTheCallAtItsNextStart(t *testing.T) {
 }
 
 func TestNextPushRingsAPhoneThatWasKilledBeforeItsWakeRegistered(t *testing.T) {
+	t.Parallel()
 	network, bob, call := startHeldAttempt(t, 64)
 	killDuringWake(network, bob, simnet.SentBy(bob))
 	bob.IgnoresPush = false
@@ -52,6 +55,7 @@ func TestNextPushRingsAPhoneThatWasKilledBeforeItsWakeRegistered(t *testing.T) {
 // The wake has claimed the attempt, so the next process cannot know that it has not rung. The caller still waits, and only a push
 // tells the callee of the call.
 func TestPhoneKilledBeforeTheInviteOfItsWakeArrivesReportsTheCall(t *testing.T) {
+	t.Parallel()
 	network, bob, call := startHeldAttempt(t, 64)
 	killDuringWake(network, bob, simnet.IsGrant)
 	network.Run(time.Minute)
@@ -61,8 +65,10 @@ func TestPhoneKilledBeforeTheInviteOfItsWakeArrivesReportsTheCall(t *testing.T) 
 }
 
 func TestIgnoredCallerCausesOnePushIfTheWokenPhoneCloses(t *testing.T) {
+	t.Parallel()
 	for name, isKilled := range map[string]bool{"suspended": false, "killed": true} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startSubscribedPair(t)
 			setScreening(bob, phone.ScreeningIgnore)
 			if isKilled {
@@ -81,6 +87,7 @@ func TestIgnoredCallerCausesOnePushIfTheWokenPhoneCloses(t *testing.T) {
 }
 
 func TestPhoneKilledAtEveryPushShowsTheCallAtItsNextStart(t *testing.T) {
+	t.Parallel()
 	network, bob, call := startHeldAttempt(t, 64)
 	loss := network.Drop(simnet.SentBy(bob))
 	for pushCount := 1; network.RunUntil(func() bool { return bob.PushCount >= pushCount }, timing.MaxAttempt); pushCount++ {
@@ -95,6 +102,7 @@ func TestPhoneKilledAtEveryPushShowsTheCallAtItsNextStart(t *testing.T) {
 }
 
 func TestKilledPhoneShowsItsCallAfterAFastRollingRestart(t *testing.T) {
+	t.Parallel()
 	network, bob, call := startSingleGroupAttempt(t, true)
 	members := getLighthouses(network, bob)
 	members[0].Crash()
@@ -110,8 +118,10 @@ func TestKilledPhoneShowsItsCallAfterAFastRollingRestart(t *testing.T) {
 
 // An earlier call's fence delays the acknowledgment of the wake.
 func TestCallDuringTheLoginOfAKilledPhoneRings(t *testing.T) {
+	t.Parallel()
 	for name, restoresBackup := range map[string]bool{"latest profile": false, "backup": true} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startSubscribedPair(t)
 			backup := bob.Record
 			bob.Wake()
@@ -130,6 +140,7 @@ func TestCallDuringTheLoginOfAKilledPhoneRings(t *testing.T) {
 
 // The caller sends no CANCEL, and the phone gets neither a grant nor the time to release the attempt.
 func TestShortAttemptDuringALoginIsShownAfterAKill(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startSubscribedPair(t)
 	requireRing(t, network, alice, bob) // Its fence delays the acknowledgment.
 	bob.Reboot()
@@ -146,8 +157,10 @@ func TestShortAttemptDuringALoginIsShownAfterAKill(t *testing.T) {
 }
 
 func TestRestoredBackupDoesNotRepeatAnAcknowledgedReport(t *testing.T) {
+	t.Parallel()
 	for _, restoreDelay := range []time.Duration{time.Second, 2 * timing.MaxAttempt} {
 		t.Run(restoreDelay.String(), func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startSubscribedPair(t)
 			backup := bob.Record
 			setScreening(bob, phone.ScreeningBusy)
@@ -166,6 +179,7 @@ func TestRestoredBackupDoesNotRepeatAnAcknowledgedReport(t *testing.T) {
 
 // The verdict passes the callee's lighthouses, but only a retransmission makes the callee repeat it.
 func TestCallerOfAWokenPhoneGetsALostRefusalAgain(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startSubscribedPair(t)
 	setScreening(bob, phone.ScreeningBusy)
 	suspendPhone(t, network, bob)

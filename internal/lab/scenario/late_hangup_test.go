@@ -13,6 +13,7 @@ import (
 )
 
 func TestHangupArrivesAsSoonAsALongRoamEnds(t *testing.T) {
+	t.Parallel()
 	network := simnet.New(simnet.Config{})
 	require.True(t, network.RunUntil(network.IsReady, time.Minute))
 	alice, bob := network.AddPhone("alice"), network.AddPhone("bob")
@@ -37,6 +38,7 @@ func TestHangupArrivesAsSoonAsALongRoamEnds(t *testing.T) {
 }
 
 func TestPeerLearnsOfAHangupBeforeASuspensionAfterItsOutage(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startSubscribedPair(t)
 	call := advanceTo(t, network, alice, bob, stageConnected)
 	network.Run(time.Second)
@@ -51,10 +53,12 @@ func TestPeerLearnsOfAHangupBeforeASuspensionAfterItsOutage(t *testing.T) {
 }
 
 func TestLaterAttemptsDoNotEvictATimedOutAttemptThatWasAnswered(t *testing.T) {
+	t.Parallel()
 	for name, hasOutageStarted := range map[string]func(*simnet.Call) bool{
 		"before the ringback": (*simnet.Call).HasRung, "after the ringback": (*simnet.Call).HasRingback,
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startPair(t)
 			carol := network.AddPhone("carol")
 			carol.MaxCalls = 2
@@ -84,6 +88,7 @@ func TestLaterAttemptsDoNotEvictATimedOutAttemptThatWasAnswered(t *testing.T) {
 }
 
 func TestLaterAttemptsDoNotEvictAnUnconfirmedEnd(t *testing.T) {
+	t.Parallel()
 	for _, target := range []stage{stageAnswered, stageConnected} {
 		for _, otherCallee := range []string{"is off", "rings"} {
 			t.Run(string(target)+", the other callee "+otherCallee, func(t *testing.T) {

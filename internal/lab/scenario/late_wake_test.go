@@ -28,6 +28,7 @@ func rejectCallAndKillCallee(t *testing.T, network *simnet.Network, callee *simn
 }
 
 func TestRestoredBackupDoesNotShowARejectedCallAfterAPauseOfTheLeader(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startSubscribedPair(t)
 	suspendPhone(t, network, bob)
 	backup, leader := bob.Record, network.GetLeader(bob.Identity.Group)
@@ -46,6 +47,7 @@ func TestRestoredBackupDoesNotShowARejectedCallAfterAPauseOfTheLeader(t *testing
 }
 
 func TestRestoredBackupDoesNotShowACallThatRangWhileAMemberWasCutOff(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startSubscribedPair(t)
 	suspendPhone(t, network, bob)
 	backup := bob.Record
@@ -66,8 +68,10 @@ func TestRestoredBackupDoesNotShowACallThatRangWhileAMemberWasCutOff(t *testing.
 }
 
 func TestEndedAttemptDoesNotRingAtALaterWake(t *testing.T) {
+	t.Parallel()
 	for _, descriptionSize := range []int{64, 3000} {
 		t.Run(fmt.Sprint(descriptionSize), func(t *testing.T) {
+			t.Parallel()
 			network, bob, ended := startHeldAttempt(t, descriptionSize)
 			ended.Caller.PowerOff()
 			carol := network.AddPhone("carol")
@@ -82,9 +86,11 @@ func TestEndedAttemptDoesNotRingAtALaterWake(t *testing.T) {
 }
 
 func TestLateWakeRingsIfItsCallerStillWaits(t *testing.T) {
+	t.Parallel()
 	for _, descriptionSize := range []int{64, 3000, phone.MaxDescriptionSize} {
 		for delay := 10 * time.Second; delay < 18*time.Second; delay += 2 * time.Second {
 			t.Run(fmt.Sprint(descriptionSize, " bytes after ", delay), func(t *testing.T) {
+				t.Parallel()
 				network, bob, call := startHeldAttempt(t, descriptionSize)
 				network.Run(delay)
 				bob.Wake()
@@ -95,8 +101,10 @@ func TestLateWakeRingsIfItsCallerStillWaits(t *testing.T) {
 }
 
 func TestLateWakeRingsIfItsCallerHasASlowLink(t *testing.T) {
+	t.Parallel()
 	for delay := 10 * time.Second; delay < 26*time.Second; delay += 500 * time.Millisecond {
 		t.Run(delay.String(), func(t *testing.T) {
+			t.Parallel()
 			network, bob, call := startHeldAttempt(t, 64)
 			call.Caller.ExtraDelay = 1700 * time.Millisecond
 			network.Run(delay)
@@ -108,8 +116,10 @@ func TestLateWakeRingsIfItsCallerHasASlowLink(t *testing.T) {
 }
 
 func TestShownInvitePassesNoPortalAgain(t *testing.T) {
+	t.Parallel()
 	for name, screening := range map[string]phone.Screening{"missed": phone.ScreeningRing, "ignored": phone.ScreeningIgnore} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			network, bob, _ := startCancelledAttempt(t)
 			bob.ScreenCaller = func(phone.Caller) phone.Screening { return screening }
 			bob.Wake()
@@ -125,9 +135,11 @@ func TestShownInvitePassesNoPortalAgain(t *testing.T) {
 
 // The outage starts 5 s before the wake. After a long one the phone has reported the call, which then cannot ring.
 func TestLateWakeRingsAfterAnOutageOfItsCaller(t *testing.T) {
+	t.Parallel()
 	for _, descriptionSize := range []int{64, 3000} {
 		for outageTime := 5 * time.Second; outageTime <= 15*time.Second; outageTime += 2 * time.Second {
 			t.Run(fmt.Sprint(descriptionSize, " bytes for ", outageTime), func(t *testing.T) {
+				t.Parallel()
 				network, bob, call := startHeldAttempt(t, descriptionSize)
 				network.Run(10 * time.Second)
 				network.Schedule(outageTime, network.Isolate(call.Caller).Heal)
@@ -146,8 +158,10 @@ func TestLateWakeRingsAfterAnOutageOfItsCaller(t *testing.T) {
 }
 
 func TestInviteThatExpiresOnItsWayToAWokenPhoneIsNotLost(t *testing.T) {
+	t.Parallel()
 	for delay := 6 * time.Second; delay < 14*time.Second; delay += 250 * time.Millisecond {
 		t.Run(delay.String(), func(t *testing.T) {
+			t.Parallel()
 			network, bob, call := startHeldAttempt(t, 64)
 			network.Delay(1200*time.Millisecond, simnet.AtHop(simnet.RelayToPortal), isInvite)
 			network.Run(delay)
@@ -158,6 +172,7 @@ func TestInviteThatExpiresOnItsWayToAWokenPhoneIsNotLost(t *testing.T) {
 }
 
 func TestLateWakeOfAKilledPhoneShowsTheCallBeforeASecondKill(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startSubscribedPair(t)
 	bob.IgnoresPush = true
 	bob.PowerOff()
@@ -173,9 +188,11 @@ func TestLateWakeOfAKilledPhoneShowsTheCallBeforeASecondKill(t *testing.T) {
 }
 
 func TestPhoneKilledDuringAnOutageOfItsCallerShowsTheCall(t *testing.T) {
+	t.Parallel()
 	for _, wakeDelay := range []time.Duration{2 * time.Second, 10 * time.Second, 95 * time.Second, 105 * time.Second, 114 * time.Second} {
 		for _, descriptionSize := range []int{64, 3000, phone.MaxDescriptionSize} {
 			t.Run(fmt.Sprint(descriptionSize, " bytes after ", wakeDelay), func(t *testing.T) {
+				t.Parallel()
 				network, bob, call, outage := startCallerQuery(t, descriptionSize, wakeDelay)
 				bob.PowerOff()
 				outage.Heal()
@@ -190,6 +207,7 @@ func TestPhoneKilledDuringAnOutageOfItsCallerShowsTheCall(t *testing.T) {
 }
 
 func TestWakeDuringAnOutageOfTheCallerEndsThePushes(t *testing.T) {
+	t.Parallel()
 	for name, continueWake := range map[string]func(*testing.T, *simnet.Phone, *simnet.Partition){
 		"caller is gone": func(*testing.T, *simnet.Phone, *simnet.Partition) {},
 		"caller replies": func(_ *testing.T, _ *simnet.Phone, outage *simnet.Partition) { outage.Heal() },
@@ -200,6 +218,7 @@ func TestWakeDuringAnOutageOfTheCallerEndsThePushes(t *testing.T) {
 		"restart": func(_ *testing.T, bob *simnet.Phone, _ *simnet.Partition) { bob.Wake() },
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			network, bob, call, outage := startCallerQuery(t, 64, 10*time.Second)
 			pushCount := bob.PushCount
 			continueWake(t, bob, outage)
@@ -211,8 +230,10 @@ func TestWakeDuringAnOutageOfTheCallerEndsThePushes(t *testing.T) {
 }
 
 func TestKilledPhoneShowsACancelledLongInviteAsMissed(t *testing.T) {
+	t.Parallel()
 	for _, descriptionSize := range []int{1800, 4000, phone.MaxDescriptionSize} {
 		t.Run(fmt.Sprint(descriptionSize), func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startSubscribedPair(t)
 			bob.IgnoresPush = true
 			bob.PowerOff()
@@ -234,6 +255,7 @@ func carriesInvite(message *simnet.Message) bool {
 }
 
 func TestInterruptedWakeShowsTheMissedCall(t *testing.T) {
+	t.Parallel()
 	for name, interrupt := range map[string]func(*testing.T, *simnet.Network, *simnet.Phone){
 		"lost frame": func(*testing.T, *simnet.Network, *simnet.Phone) {},
 		"roam":       func(_ *testing.T, _ *simnet.Network, bob *simnet.Phone) { bob.Roam(1) },
@@ -246,6 +268,7 @@ func TestInterruptedWakeShowsTheMissedCall(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			network, bob, call := startCancelledAttempt(t)
 			releases := network.Drop(simnet.AtHop(simnet.LighthouseToSpine), carriesInvite).Limit(1)
 			bob.Wake()
@@ -259,6 +282,7 @@ func TestInterruptedWakeShowsTheMissedCall(t *testing.T) {
 }
 
 func TestSuspensionWaitsForAnInviteOrRecordThatWasLost(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		endAttempt    func(*simnet.Call)
 		expectedRings int
@@ -268,6 +292,7 @@ func TestSuspensionWaitsForAnInviteOrRecordThatWasLost(t *testing.T) {
 		"caller waits":    {func(*simnet.Call) {}, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			network, bob, call := startHeldAttempt(t, 64)
 			test.endAttempt(call)
 			network.Run(15 * time.Second)
@@ -286,6 +311,7 @@ func TestSuspensionWaitsForAnInviteOrRecordThatWasLost(t *testing.T) {
 }
 
 func TestInvitesOfAnIgnoredCallerDoNotPreventASuspension(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startSubscribedPair(t)
 	bob.IgnoresPush, bob.ScreenCaller = true, func(phone.Caller) phone.Screening { return phone.ScreeningIgnore }
 	suspendPhone(t, network, bob)
@@ -324,14 +350,17 @@ func ringAndRestoreBackup(t *testing.T, losesResponses bool) *simnet.Call {
 }
 
 func TestRestoredBackupDoesNotShowACallThatRangAsMissed(t *testing.T) {
+	t.Parallel()
 	require.Empty(t, ringAndRestoreBackup(t, false).Misses)
 }
 
 func TestRestoredBackupReportsARingWithoutAnAcknowledgmentAsUnconfirmed(t *testing.T) {
+	t.Parallel()
 	require.Equal(t, []string{"unconfirmed"}, getReportStates(ringAndRestoreBackup(t, true)))
 }
 
 func TestCancelAfterLostDeliveriesLeavesAMissedCall(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startSubscribedPair(t)
 	bob.PushDelay = 8 * time.Second
 	invites := network.Drop(simnet.AtHop(simnet.LighthouseToSpine), isInvite)
@@ -343,6 +372,7 @@ func TestCancelAfterLostDeliveriesLeavesAMissedCall(t *testing.T) {
 }
 
 func TestAbandonedLongInviteIsMissedAndPermitsASuspension(t *testing.T) {
+	t.Parallel()
 	network, bob, call := startHeldAttempt(t, phone.MaxDescriptionSize)
 	call.Caller.PowerOff()
 	network.Run(5 * time.Second)
@@ -355,6 +385,7 @@ func TestAbandonedLongInviteIsMissedAndPermitsASuspension(t *testing.T) {
 }
 
 func TestCallThatRangBeforeALogoutIsNotMissedAfterARestart(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startSubscribedPair(t)
 	dropResponses(network, bob)
 	call := alice.Call(bob)
@@ -367,14 +398,17 @@ func TestCallThatRangBeforeALogoutIsNotMissedAfterARestart(t *testing.T) {
 }
 
 func TestRegisteredPhoneCallsWhileItLogsInAgain(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startSubscribedPair(t)
 	bob.LoginWithoutTakeover()
 	requireRing(t, network, bob, alice)
 }
 
 func TestMissedCallSurvivesAFloodFromAnotherCaller(t *testing.T) {
+	t.Parallel()
 	for _, crashesLeader := range []bool{false, true} {
 		t.Run(fmt.Sprintf("leader crashes %t", crashesLeader), func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startSubscribedPair(t)
 			flooder := network.AddPhone("flooder")
 			network.Register(flooder)
@@ -406,6 +440,7 @@ func TestMissedCallSurvivesAFloodFromAnotherCaller(t *testing.T) {
 
 // The only transmission waits at the caller's paused group and then at the callee's, and uses up most of timing.CoreLifetime.
 func TestInviteThatArrivesJustBeforeItsDeadlineIsShownAfterTheWake(t *testing.T) {
+	t.Parallel()
 	for _, secondPause := range []time.Duration{1500 * time.Millisecond, 1900 * time.Millisecond, 2100 * time.Millisecond} {
 		t.Run(fmt.Sprint(secondPause), func(t *testing.T) {
 			t.Parallel()
@@ -459,13 +494,16 @@ func interruptInviteTransfer(t *testing.T, descriptionSize int, stopPhone func(*
 }
 
 func TestPhoneStoppedDuringALongInviteGetsAPush(t *testing.T) {
+	t.Parallel()
 	for _, descriptionSize := range []int{1800, 3000, 8000, phone.MaxDescriptionSize} {
 		t.Run(fmt.Sprint("killed ", descriptionSize), func(t *testing.T) {
+			t.Parallel()
 			network, bob, call := interruptInviteTransfer(t, descriptionSize, (*simnet.Phone).PowerOff)
 			bob.Wake()
 			require.True(t, network.RunUntil(call.HasRingback, 15*time.Second))
 		})
 		t.Run(fmt.Sprint("paused ", descriptionSize), func(t *testing.T) {
+			t.Parallel()
 			network, bob, call := interruptInviteTransfer(t, descriptionSize, (*simnet.Phone).Pause)
 			bob.Resume()
 			require.True(t, network.RunUntil(call.HasRingback, 15*time.Second))
@@ -475,6 +513,7 @@ func TestPhoneStoppedDuringALongInviteGetsAPush(t *testing.T) {
 
 // A caller seals the callee's identity again when its directory names another key or group for it.
 func TestAttemptRingsOnceAcrossANewDirectory(t *testing.T) {
+	t.Parallel()
 	for name, changeDirectory := range map[string]func(*simnet.Network, *simnet.Phone){
 		"move": func(network *simnet.Network, callee *simnet.Phone) {
 			startMove(network, callee)
@@ -487,6 +526,7 @@ func TestAttemptRingsOnceAcrossANewDirectory(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startPair(t)
 			suspendPhone(t, network, bob)
 			bob.IgnoresPush = true

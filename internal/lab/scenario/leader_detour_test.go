@@ -14,8 +14,10 @@ import (
 
 // The spines prefer one follower, whose own link to its leader is slow. An invite and its claim both cross from that follower.
 func TestFollowerAvoidsASlowLinkToItsLeader(t *testing.T) {
+	t.Parallel()
 	for followerIndex := range topology.LighthouseGroupSize - 1 {
 		t.Run(fmt.Sprint(followerIndex), func(t *testing.T) {
+			t.Parallel()
 			network, _, bob := startPair(t)
 			carol := network.AddPhoneInGroup("carol", bob.Identity.Group)
 			network.Register(carol)

@@ -51,6 +51,7 @@ func getDistributionDistance(left, right []float64) (distance float64) {
 // A new visit is what a portal sees of a wake. The settled phones have the longest keepalive interval that the NAT
 // allows, and have measured their links for ten minutes.
 func TestLeaseDoesNotShowThatAVisitIsNew(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct{ natTimeout, accessDelay time.Duration }{
 		{30 * time.Second, 10 * time.Millisecond}, {50 * time.Second, 150 * time.Millisecond}, {2 * time.Minute, 300 * time.Millisecond},
 	} {

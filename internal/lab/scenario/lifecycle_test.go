@@ -23,7 +23,6 @@ var lifecycleSeedCount = flag.Uint64("lifecycle-seeds", 40, "number of seeds of 
 // startApplication returns a registered caller, and an online application with a push subscription.
 func startApplication(t *testing.T, seed uint64) (network *simnet.Network, alice *simnet.Phone, bob *simnet.Application) {
 	t.Helper()
-	t.Parallel()
 	network = simnet.Start(t, simnet.Config{Seed: seed})
 	oracle.Attach(network)
 	alice, bob = network.AddPhone("alice"), network.AddPhone("bob").AddApplication()
@@ -45,6 +44,7 @@ func getLifecycleState(application *simnet.Application) lifecycle.State {
 }
 
 func TestOverlappingSuspendsShareOneSuspension(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startApplication(t, 0)
 	first, cancelled := bob.Suspend(time.Minute), bob.Suspend(time.Minute)
 	require.Equal(t, lifecycle.StateSuspending, getLifecycleState(bob))
@@ -57,6 +57,7 @@ func TestOverlappingSuspendsShareOneSuspension(t *testing.T) {
 }
 
 func TestRenewalDelaysASuspensionByHalfOfItsTime(t *testing.T) {
+	t.Parallel()
 	network, _, bob := startApplication(t, 0)
 	bob.IsRenewing = true
 	for timeout, expectedDelay := range map[time.Duration]time.Duration{10 * time.Second: 5 * time.Second, time.Hour: timing.SuspendRenewalTimeout} {
@@ -67,6 +68,7 @@ func TestRenewalDelaysASuspensionByHalfOfItsTime(t *testing.T) {
 }
 
 func TestSuspendRefusesASubscriptionThatIsGoneOnlyOnce(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startApplication(t, 0)
 	require.NoError(t, waitForResult(network, bob.Suspend(time.Minute)))
 	bob.Phone.SubscriptionIndex++
@@ -94,6 +96,7 @@ func cancelAfter(network *simnet.Network, delay time.Duration, request *simnet.R
 }
 
 func TestCancelledLoginDoesNotDisplaceALaterOne(t *testing.T) {
+	t.Parallel()
 	network, _, bob := startApplication(t, 0)
 	require.NoError(t, waitForResult(network, bob.Suspend(time.Minute)))
 	outage := network.Isolate(bob.Phone)
@@ -106,6 +109,7 @@ func TestCancelledLoginDoesNotDisplaceALaterOne(t *testing.T) {
 }
 
 func TestLogoutContinuesAfterACancelledResume(t *testing.T) {
+	t.Parallel()
 	network, _, bob := startApplication(t, 0)
 	outage := network.Isolate(bob.Phone)
 	logout := bob.Logout()
@@ -118,6 +122,7 @@ func TestLogoutContinuesAfterACancelledResume(t *testing.T) {
 }
 
 func TestCancelledSuspendLeavesThePhoneOnline(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startApplication(t, 0)
 	network.Run(5 * time.Second)
 	cancelAfter(network, time.Millisecond, bob.Suspend(time.Minute))
@@ -141,6 +146,7 @@ func TestOverlappingOperationsKeepTheirPromises(t *testing.T) {
 	t.Parallel()
 	for seed := range *lifecycleSeedCount {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
 			r := lifecycleRun{T: t, random: rand.New(rand.NewPCG(seed, 3))}
 			r.network, r.caller, r.devices[0] = startApplication(t, seed)
 			r.devices[1] = addApplication(t, r.devices[0])

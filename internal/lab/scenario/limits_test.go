@@ -14,6 +14,7 @@ import (
 // These tests bound the effects of entries in docs/known-issues.md.
 
 func TestNoCallIsLostAfterTheNATShortensItsTimeout(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	network.Conditions.NATTimeout = 120 * time.Second
 	bob.Roam(2)
@@ -34,6 +35,7 @@ func TestNoCallIsLostAfterTheNATShortensItsTimeout(t *testing.T) {
 }
 
 func TestCallIsReportedAfterADataLossHasRemovedTheSubscription(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startUncheckedPair(t)
 	require.NoError(t, bob.SetSubscription())
 	network.Run(10 * time.Second)
@@ -47,6 +49,7 @@ func TestCallIsReportedAfterADataLossHasRemovedTheSubscription(t *testing.T) {
 }
 
 func TestPhoneWhoseWakeWasDeniedByWrongClocksRingsAtTheNextPush(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startApplication(t, 0)
 	require.NoError(t, waitForResult(network, bob.Suspend(time.Minute)))
 	setGroupClockOffset(t, network, bob.Phone, simnet.MembershipLifetime+time.Hour)

@@ -13,7 +13,9 @@ import (
 )
 
 func TestLogoutDuringALoginLeavesNoRouteToTheDevice(t *testing.T) {
+	t.Parallel()
 	t.Run("after a restart", func(t *testing.T) {
+		t.Parallel()
 		network, _, bob := startPair(t)
 		lost := network.Drop(simnet.SentBy(bob), simnet.AtHop(simnet.PortalToRelay), isRegistration).Limit(1)
 		bob.Reboot()
@@ -24,6 +26,7 @@ func TestLogoutDuringALoginLeavesNoRouteToTheDevice(t *testing.T) {
 		require.Zero(t, binding.Route)
 	})
 	t.Run("before a delayed takeover", func(t *testing.T) {
+		t.Parallel()
 		network, _, bob := startPair(t)
 		tablet := bob.AddDevice()
 		tablet.LoginWithoutTakeover()
@@ -42,6 +45,7 @@ func TestLogoutDuringALoginLeavesNoRouteToTheDevice(t *testing.T) {
 }
 
 func TestNoCallRingsUnderATenureThatAnAbandonedLogoutEnds(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	logout := network.Hold(simnet.SentBy(bob), isPastPortal, isRegistration)
 	require.NoError(t, bob.Logout())
@@ -57,6 +61,7 @@ func TestNoCallRingsUnderATenureThatAnAbandonedLogoutEnds(t *testing.T) {
 }
 
 func TestLogoutTellsThePeerOfItsCall(t *testing.T) {
+	t.Parallel()
 	for name, disturb := range map[string]func(*simnet.Network, *simnet.Phone){
 		"during a roam": func(_ *simnet.Network, bob *simnet.Phone) { bob.Roam(2) },
 		"during a roam without coverage": func(network *simnet.Network, bob *simnet.Phone) {
@@ -76,6 +81,7 @@ func TestLogoutTellsThePeerOfItsCall(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startPair(t)
 			call := advanceTo(t, network, alice, bob, stageConnected)
 			disturb(network, bob)
@@ -89,6 +95,7 @@ func TestLogoutTellsThePeerOfItsCall(t *testing.T) {
 }
 
 func TestLogoutDoesNotRingWhileItWaitsForASilentPeer(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	carol := network.AddPhone("carol")
 	network.Register(carol)
@@ -101,6 +108,7 @@ func TestLogoutDoesNotRingWhileItWaitsForASilentPeer(t *testing.T) {
 }
 
 func TestLogoutDuringAResumePlacesNoCallWhileItWaitsForThePeer(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	advanceTo(t, network, alice, bob, stageConnected)
 	bob.LoginWithoutTakeover()

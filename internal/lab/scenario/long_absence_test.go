@@ -45,8 +45,10 @@ func placeMissedCall(t *testing.T, network *simnet.Network, caller, callee *simn
 }
 
 func TestReportsSurviveSixDaysRestartsAKeyRotationAndAMove(t *testing.T) {
+	t.Parallel()
 	for _, isSuspended := range []bool{false, true} {
 		t.Run(fmt.Sprint("suspended ", isSuspended), func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startSubscribedPair(t)
 			carol := network.AddPhone("carol")
 			network.Register(carol)
@@ -104,6 +106,7 @@ func TestReportsSurviveSixDaysRestartsAKeyRotationAndAMove(t *testing.T) {
 }
 
 func TestExpiredRecordIsCountedAsDropped(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	alice.PowerOff()
 	bob.PowerOff()

@@ -24,9 +24,11 @@ func requireReasonAfterLostRejection(t *testing.T, suspendsCallee bool) {
 }
 
 func TestLostRejectionKeepsItsReasonWithoutASuspension(t *testing.T) {
+	t.Parallel()
 	requireReasonAfterLostRejection(t, false)
 }
 
 func TestLostRejectionKeepsItsReasonAfterASuspension(t *testing.T) {
+	t.Parallel()
 	requireReasonAfterLostRejection(t, true)
 }

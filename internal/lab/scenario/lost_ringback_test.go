@@ -9,8 +9,10 @@ import (
 )
 
 func TestRejectionOfARingingCallReplacesItsLostRingback(t *testing.T) {
+	t.Parallel()
 	for name, reject := range map[string]func(*simnet.Call) error{"declined": (*simnet.Call).Reject, "busy": (*simnet.Call).RejectBusy} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startPair(t)
 			call := advanceTo(t, network, alice, bob, stageInviting)
 			require.NoError(t, reject(call))

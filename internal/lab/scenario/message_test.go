@@ -12,6 +12,7 @@ import (
 )
 
 func TestMessagesArriveOnceAndInOrder(t *testing.T) {
+	t.Parallel()
 	const messageCount = 200
 	buildMessage := func(side phone.Side, number int) []byte {
 		return bytes.Repeat([]byte{byte(number) + byte(side)}, []int{0, 1, 100, phone.MaxMessageSize}[number%4])
@@ -58,6 +59,7 @@ func TestMessagesArriveOnceAndInOrder(t *testing.T) {
 }
 
 func TestMessageDoesNotOvertakeALostAnswer(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	call := startCall(t, alice, bob, simnet.CallOptions{})
 	network.WaitUntil(call.HasRingback)

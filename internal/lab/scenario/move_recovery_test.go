@@ -14,6 +14,7 @@ import (
 )
 
 func TestLoginAfterALossOfDataAndAMoveStands(t *testing.T) {
+	t.Parallel()
 	network, alice, holder, displaced := startDisplacedPair(t)
 	// After this, the version of displaced is above the floor of the other group, which has not restarted.
 	wipeGroupOf(network, displaced)
@@ -33,8 +34,10 @@ func TestLoginAfterALossOfDataAndAMoveStands(t *testing.T) {
 }
 
 func TestVersionFloorOfAMovedSlotToleratesAWrongClockAtTheTargetLeader(t *testing.T) {
+	t.Parallel()
 	for _, offset := range []time.Duration{-4 * time.Minute, 4 * time.Minute} {
 		t.Run(offset.String(), func(t *testing.T) {
+			t.Parallel()
 			network, _, bob := startPair(t)
 			network.Run(time.Minute)
 			startFloor := network.GetLeader(bob.Identity.Group).GetReplica().GetVersionFloor(&bob.Identity.ID)
@@ -50,6 +53,7 @@ func TestVersionFloorOfAMovedSlotToleratesAWrongClockAtTheTargetLeader(t *testin
 }
 
 func TestAttemptThatRangBeforeALossOfDataAndAMoveDoesNotRingAgain(t *testing.T) {
+	t.Parallel()
 	network, alice, displaced, holder := startDisplacedPair(t)
 	dropResponses(network, holder)
 	call := startCall(t, alice, holder, simnet.CallOptions{Timeout: time.Minute})
@@ -63,6 +67,7 @@ func TestAttemptThatRangBeforeALossOfDataAndAMoveDoesNotRingAgain(t *testing.T) 
 }
 
 func TestFirstInviteAfterAMovePushesASuspendedPhone(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	suspendPhone(t, network, bob)
 	startMove(network, bob)
@@ -79,6 +84,7 @@ func cutRouterLink(network *simnet.Network, first, second *simnet.Router) {
 }
 
 func TestMoveEndsWhileTheTargetLeaderLacksOneSpine(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	cutRouterLink(network, network.GetLeader(3-bob.Identity.Group), network.GetLevel(topology.Spine)[0])
 	startMove(network, bob)
@@ -87,8 +93,10 @@ func TestMoveEndsWhileTheTargetLeaderLacksOneSpine(t *testing.T) {
 }
 
 func TestMoveEndsWhileTheLeadersHaveNoLink(t *testing.T) {
+	t.Parallel()
 	for _, messageCount := range []int{0, 1, 2, 3, 4, 5, 6, 7} {
 		t.Run(fmt.Sprint("cut after message ", messageCount), func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startPair(t)
 			messages := network.Copy(isMoveMessage)
 			first, second := network.GetLeader(1), network.GetLeader(2)
@@ -104,8 +112,10 @@ func TestMoveEndsWhileTheLeadersHaveNoLink(t *testing.T) {
 
 // Bob registers at the target while the source still serves his slot, and sends his refreshes to the target.
 func TestRefreshRestoresABindingThatWasRegisteredByReferral(t *testing.T) {
+	t.Parallel()
 	for _, hasPushToken := range []bool{false, true} {
 		t.Run(fmt.Sprint("push token ", hasPushToken), func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startPair(t)
 			blocked := network.Drop(isMoveMessage)
 			source, target := startMove(network, bob)
@@ -127,6 +137,7 @@ func TestRefreshRestoresABindingThatWasRegisteredByReferral(t *testing.T) {
 }
 
 func TestElectionsDoNotRestartTheFenceOfAMove(t *testing.T) {
+	t.Parallel()
 	network, _, bob := startPair(t)
 	_, target := startMove(network, bob)
 	network.WaitUntil(isServedBy(network, target, bob))

@@ -13,6 +13,7 @@ import (
 )
 
 func TestPhoneOfAStoppedGroupSendsNoMoreFramesThanOthers(t *testing.T) {
+	t.Parallel()
 	knownissue.ExpectFailure(t, "retries mark the stopped group's phone", func(t *testing.T) {
 		network, alice, bob := startPair(t)
 		group := network.GetGroup(topology.Lighthouse, bob.Identity.Group)
@@ -29,6 +30,7 @@ func TestPhoneOfAStoppedGroupSendsNoMoreFramesThanOthers(t *testing.T) {
 
 // A lighthouse's log lists the identities that have registered in the last minute.
 func TestRecentRegistrationsDoNotSingleOutAStoppedPortal(t *testing.T) {
+	t.Parallel()
 	knownissue.ExpectFailure(t, "the log marks the stopped portal's phones", func(t *testing.T) {
 		const phoneCount, roamCount = 400, 20
 		network := startLargeRegion(t, phoneCount)

@@ -15,6 +15,7 @@ import (
 var isPastPortal = simnet.AtHop(simnet.PortalToRelay)
 
 func TestAnswerReachesACallerThatWasUnreachable(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	call := advanceTo(t, network, alice, bob, stageRinging)
 	outage := network.Isolate(alice)
@@ -27,6 +28,7 @@ func TestAnswerReachesACallerThatWasUnreachable(t *testing.T) {
 }
 
 func TestAnswerThatNeverArrivesEndsAtTheCallersTimeout(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	call := alice.Call(bob)
 	network.WaitUntil(call.HasRingback)
@@ -38,6 +40,7 @@ func TestAnswerThatNeverArrivesEndsAtTheCallersTimeout(t *testing.T) {
 }
 
 func TestSilenceAfterTheAnswerDoesNotEndTheCall(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	call := advanceTo(t, network, alice, bob, stageRinging)
 	acknowledgments := network.Drop(simnet.SentBy(alice), isPastPortal, isInCall)
@@ -49,6 +52,7 @@ func TestSilenceAfterTheAnswerDoesNotEndTheCall(t *testing.T) {
 }
 
 func TestHangupThatOvertakesTheAnswerIsNotDeclined(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	call := advanceTo(t, network, alice, bob, stageRinging)
 	answer := network.Drop(simnet.SentBy(bob), isPastPortal).Limit(1)
@@ -60,6 +64,7 @@ func TestHangupThatOvertakesTheAnswerIsNotDeclined(t *testing.T) {
 }
 
 func TestLogoutWhileRingingIsNotDeclined(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	call := advanceTo(t, network, alice, bob, stageRinging)
 	require.NoError(t, bob.Logout())
@@ -69,6 +74,7 @@ func TestLogoutWhileRingingIsNotDeclined(t *testing.T) {
 }
 
 func TestAttemptEndsWithItsOwnPhone(t *testing.T) {
+	t.Parallel()
 	for reason, test := range map[phone.Reason]struct {
 		end     func(*simnet.Phone)
 		outcome phone.Outcome
@@ -78,6 +84,7 @@ func TestAttemptEndsWithItsOwnPhone(t *testing.T) {
 		phone.ReasonSuperseded: {func(p *simnet.Phone) { p.AddDevice().Login() }, phone.OutcomeTimedOut},
 	} {
 		t.Run(reason.String(), func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startPair(t)
 			call := advanceTo(t, network, alice, bob, stageRinging)
 			test.end(alice)
@@ -88,8 +95,10 @@ func TestAttemptEndsWithItsOwnPhone(t *testing.T) {
 }
 
 func TestCallAfterLoginConnectsOnceWhileThePeerIsStillDialing(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startSeededPair(t, seed)
 			bob.PowerOff()
 			winner := startCall(t, alice, bob, simnet.CallOptions{Timeout: time.Minute})
@@ -109,8 +118,10 @@ func TestCallAfterLoginConnectsOnceWhileThePeerIsStillDialing(t *testing.T) {
 }
 
 func TestCrossedCallRingsIfTheOtherInviteNeverArrives(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startSeededPair(t, seed)
 			network.Drop(simnet.SentBy(alice), isPastPortal, isInvite)
 			lost, call := alice.Call(bob), bob.Call(alice)
@@ -121,6 +132,7 @@ func TestCrossedCallRingsIfTheOtherInviteNeverArrives(t *testing.T) {
 }
 
 func TestCopyOfAnAcknowledgedInviteDoesNotRingAfterItsTimeout(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	fragments := network.Hold(simnet.AtHop(simnet.SpineToRelay), isInvite)
 	acknowledgments := network.Copy(simnet.SentBy(bob), simnet.To(alice))
@@ -137,6 +149,7 @@ func TestCopyOfAnAcknowledgedInviteDoesNotRingAfterItsTimeout(t *testing.T) {
 }
 
 func TestWithheldCallsDoNotCross(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	for _, call := range []*simnet.Call{startCall(t, alice, bob, simnet.CallOptions{WithholdCallerID: true}), bob.Call(alice)} {
 		network.WaitUntil(call.HasOutcome)
@@ -145,9 +158,11 @@ func TestWithheldCallsDoNotCross(t *testing.T) {
 }
 
 func TestPeerThatRestartedCanCallBack(t *testing.T) {
+	t.Parallel()
 	for _, target := range []stage{stageRinging, stageConnected} {
 		for _, side := range sides {
 			t.Run(fmt.Sprint(target, " ", sideNames[side]), func(t *testing.T) {
+				t.Parallel()
 				network, alice, bob := startPair(t)
 				call := advanceTo(t, network, alice, bob, target)
 				restarted := call.GetPhone(side)
@@ -161,6 +176,7 @@ func TestPeerThatRestartedCanCallBack(t *testing.T) {
 }
 
 func TestSecondCallOfAConnectedPeerIsBusy(t *testing.T) {
+	t.Parallel()
 	network, _, bob := startPair(t)
 	carol := network.AddPhone("carol")
 	carol.MaxCalls = 2
@@ -174,8 +190,10 @@ func TestSecondCallOfAConnectedPeerIsBusy(t *testing.T) {
 }
 
 func TestCallWithADeadPeerDoesNotKeepThePhoneBusy(t *testing.T) {
+	t.Parallel()
 	for _, side := range sides {
 		t.Run(sideNames[side], func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startPair(t)
 			carol := network.AddPhone("carol")
 			network.Register(carol)
@@ -190,6 +208,7 @@ func TestCallWithADeadPeerDoesNotKeepThePhoneBusy(t *testing.T) {
 }
 
 func TestCallersOfferWinsAlthoughItIsLost(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	call := network.Connect(alice, bob)
 	network.Drop(simnet.SentBy(alice), isPastPortal).Limit(1)
@@ -208,8 +227,10 @@ func TestCallersOfferWinsAlthoughItIsLost(t *testing.T) {
 }
 
 func TestNewerOfferReplacesOneThatTimedOut(t *testing.T) {
+	t.Parallel()
 	for _, side := range sides {
 		t.Run(sideNames[side], func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startPair(t)
 			call := network.Connect(alice, bob)
 			require.NoError(t, call.OfferUpdate(side))
@@ -224,8 +245,10 @@ func TestNewerOfferReplacesOneThatTimedOut(t *testing.T) {
 }
 
 func TestHangupOrOfferReplacesALostAck(t *testing.T) {
+	t.Parallel()
 	for name, act := range map[string]func(*simnet.Call, phone.Side) error{"hangup": (*simnet.Call).Hangup, "offer": (*simnet.Call).OfferUpdate} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startPair(t)
 			call := advanceTo(t, network, alice, bob, stageRinging)
 			require.NoError(t, call.Answer())
@@ -237,11 +260,13 @@ func TestHangupOrOfferReplacesALostAck(t *testing.T) {
 }
 
 func TestRingbackEndsSoonAfterTheCalleeIsGone(t *testing.T) {
+	t.Parallel()
 	for name, endTenure := range map[string]func(*simnet.Phone){
 		"restart":  (*simnet.Phone).Reboot,
 		"takeover": func(p *simnet.Phone) { p.AddDevice().Login() },
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startPair(t)
 			call := advanceTo(t, network, alice, bob, stageRinging)
 			endTenure(bob)
@@ -252,11 +277,13 @@ func TestRingbackEndsSoonAfterTheCalleeIsGone(t *testing.T) {
 }
 
 func TestRingEndsSoonAfterTheCallerIsGone(t *testing.T) {
+	t.Parallel()
 	for name, endTenure := range map[string]func(*simnet.Phone){
 		"restart":  (*simnet.Phone).Reboot,
 		"takeover": func(p *simnet.Phone) { p.AddDevice().Login() },
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startPair(t)
 			call := advanceTo(t, network, alice, bob, stageRinging)
 			endTenure(alice)
@@ -267,6 +294,7 @@ func TestRingEndsSoonAfterTheCallerIsGone(t *testing.T) {
 }
 
 func TestRingingCalleeChecksOnlyASilentCaller(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	call := advanceTo(t, network, alice, bob, stageRinging)
 	network.Run(time.Second)

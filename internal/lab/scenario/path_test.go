@@ -16,7 +16,6 @@ import (
 // in region 2, and callees of both lighthouse groups in region 1. Each router's nearest neighbors are at its own site.
 func startThreeSites(t *testing.T) (network *simnet.Network, caller *simnet.Phone, callees []*simnet.Phone) {
 	t.Helper()
-	t.Parallel()
 	shape := simnet.DefaultShape
 	shape.SpinesPerGroup, shape.PortalsPerRegion = 3, 2
 	network = simnet.Start(t, simnet.Config{Shape: shape})
@@ -83,9 +82,11 @@ func requireRingsWithoutRetransmission(t *testing.T, network *simnet.Network, ca
 }
 
 func TestCutPathWithAnAlternativeCostsNoRetransmission(t *testing.T) {
+	t.Parallel()
 	for name, getSides := range pathFaults {
 		for _, direction := range []string{"forward", "backward", "both"} {
 			t.Run(name+"/"+direction, func(t *testing.T) {
+				t.Parallel()
 				network, caller, callees := startThreeSites(t)
 				left, right := getSides(network)
 				if direction != "backward" {
@@ -102,8 +103,10 @@ func TestCutPathWithAnAlternativeCostsNoRetransmission(t *testing.T) {
 }
 
 func TestMuchLongerRouteIsAvoided(t *testing.T) {
+	t.Parallel()
 	for name, getSides := range pathFaults {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			network, caller, callees := startThreeSites(t)
 			left, right := getSides(network)
 			network.Degrade(left, right, simnet.PathConditions{Delay: 400 * time.Millisecond})
@@ -114,6 +117,7 @@ func TestMuchLongerRouteIsAvoided(t *testing.T) {
 }
 
 func TestInviteInFlightTakesADetour(t *testing.T) {
+	t.Parallel()
 	network, caller, callees := startThreeSites(t)
 	var partition *simnet.Partition
 	network.Copy(isInvite, simnet.AtHop(simnet.SpineToRelay), func(message *simnet.Message) bool {
@@ -128,6 +132,7 @@ func TestInviteInFlightTakesADetour(t *testing.T) {
 }
 
 func TestReplyToARepeatedRegistrationTakesAnotherPath(t *testing.T) {
+	t.Parallel()
 	network, _, callees := startThreeSites(t)
 	var nearest *simnet.Machine
 	network.Drop(simnet.AtHop(simnet.LighthouseToSpine), func(message *simnet.Message) bool {

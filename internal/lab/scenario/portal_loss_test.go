@@ -16,7 +16,6 @@ import (
 // startLargeRegion returns a network with one region of the full topology's size, and phoneCount registered phones.
 func startLargeRegion(t *testing.T, phoneCount int) *simnet.Network {
 	t.Helper()
-	t.Parallel()
 	shape := simnet.DefaultShape
 	shape.Regions, shape.PortalsPerRegion, shape.LighthouseGroups, shape.SpineGroups = 1, 25, 1, 1
 	network := simnet.Start(t, simnet.Config{Shape: shape})
@@ -29,6 +28,7 @@ func startLargeRegion(t *testing.T, phoneCount int) *simnet.Network {
 }
 
 func TestCallerThatHasLostBothPortalsRingsInTime(t *testing.T) {
+	t.Parallel()
 	network := startLargeRegion(t, 8)
 	caller := network.Phones[0]
 	dead := caller.GetPortals()
@@ -40,6 +40,7 @@ func TestCallerThatHasLostBothPortalsRingsInTime(t *testing.T) {
 }
 
 func TestPhoneLeavesTwoDeadPortalsSoonAfterItsKeepalive(t *testing.T) {
+	t.Parallel()
 	network := startLargeRegion(t, 1)
 	p := network.Phones[0]
 	applyToAll(p.GetPortals(), (*simnet.Router).Crash)
@@ -49,6 +50,7 @@ func TestPhoneLeavesTwoDeadPortalsSoonAfterItsKeepalive(t *testing.T) {
 }
 
 func TestBriefLossOfCoverageReplacesNoPortal(t *testing.T) {
+	t.Parallel()
 	network := startLargeRegion(t, 20)
 	for range 30 {
 		outage := network.Separate(simnet.ToNodes(network.Phones...), simnet.ToNodes(network.Routers...))
@@ -63,11 +65,13 @@ func TestBriefLossOfCoverageReplacesNoPortal(t *testing.T) {
 
 // A lighthouse's log orders the registrations of about a minute, so a burst would name the portal's phones.
 func TestPhonesOfAStoppedPortalRegisterSlowly(t *testing.T) {
+	t.Parallel()
 	for name, stop := range map[string]func(*testing.T, *simnet.Router){
 		"drain": drain,
 		"crash": func(_ *testing.T, portal *simnet.Router) { portal.Crash() },
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			const window = 10 * time.Second
 			network := startLargeRegion(t, 500)
 			portal := network.GetLevel(topology.Portal)[0]
@@ -92,6 +96,7 @@ func TestPhonesOfAStoppedPortalRegisterSlowly(t *testing.T) {
 
 // A phone watches its remaining portal with heartbeats. If each lost one ended its delay, the registrations would come early.
 func TestRandomLossSeldomEndsTheWaitForAReplacement(t *testing.T) {
+	t.Parallel()
 	network := startLargeRegion(t, 500)
 	portal := network.GetLevel(topology.Portal)[0]
 	affected := slices.DeleteFunc(slices.Clone(network.Phones), func(p *simnet.Phone) bool { return !slices.Contains(p.GetPortals(), portal) })
@@ -104,6 +109,7 @@ func TestRandomLossSeldomEndsTheWaitForAReplacement(t *testing.T) {
 }
 
 func TestSecondPortalsDrainEndsTheWaitForAReplacement(t *testing.T) {
+	t.Parallel()
 	network := startLargeRegion(t, 2)
 	caller, callee := network.Phones[0], network.Phones[1]
 	for _, portal := range callee.GetPortals() {

@@ -34,8 +34,10 @@ func startPostponedCall(t *testing.T, network *simnet.Network, caller, callee *s
 }
 
 func TestPostponedInviteRingsSoonAfterTheDirectoryArrives(t *testing.T) {
+	t.Parallel()
 	for name, isSuspended := range map[string]bool{"awake": false, "suspended": true} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startPair(t)
 			if isSuspended {
 				suspendPhone(t, network, bob)
@@ -54,6 +56,7 @@ func TestPostponedInviteRingsSoonAfterTheDirectoryArrives(t *testing.T) {
 }
 
 func TestPostponedInviteIsMissedIfItsCallerCancels(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	call, missedCount := startPostponedCall(t, network, alice, bob)
 	require.NoError(t, call.Hangup(phone.SideCaller))
@@ -62,6 +65,7 @@ func TestPostponedInviteIsMissedIfItsCallerCancels(t *testing.T) {
 }
 
 func TestPostponedInviteDoesNotRingWithoutALaterFragment(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	call, missedCount := startPostponedCall(t, network, alice, bob)
 	network.Isolate(alice)
@@ -72,6 +76,7 @@ func TestPostponedInviteDoesNotRingWithoutALaterFragment(t *testing.T) {
 }
 
 func TestPostponedInviteOfAnIgnoredCallerDrawsNoResponse(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	bob.ScreenCaller = func(phone.Caller) phone.Screening { return phone.ScreeningIgnore }
 	bob.NeedsDirectory = func(_, _ clock.Time) bool { return true }

@@ -16,6 +16,7 @@ import (
 
 // The calls do not fit in the suspension's list of acknowledgments.
 func TestCallsThatRangJustBeforeASuspensionCauseNoPush(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startSubscribedPair(t)
 	callers := []*simnet.Phone{alice}
 	for index := range signaling.MaxSuspensionCalls {
@@ -37,6 +38,7 @@ func TestCallsThatRangJustBeforeASuspensionCauseNoPush(t *testing.T) {
 }
 
 func TestCallerThatIsIgnoredAfterADeferralCausesOnePush(t *testing.T) {
+	t.Parallel()
 	network, bob, _ := startCancelledAttempt(t)
 	setScreening(bob, phone.ScreeningDefer)
 	bob.Wake()
@@ -47,6 +49,7 @@ func TestCallerThatIsIgnoredAfterADeferralCausesOnePush(t *testing.T) {
 }
 
 func TestCallerThatIsIgnoredAfterADeferralAndASuspensionCausesOnePush(t *testing.T) {
+	t.Parallel()
 	network, bob, _ := startCancelledAttempt(t)
 	setScreening(bob, phone.ScreeningDefer)
 	bob.Wake()
@@ -60,6 +63,7 @@ func TestCallerThatIsIgnoredAfterADeferralAndASuspensionCausesOnePush(t *testing
 }
 
 func TestCallerThatIsIgnoredAfterADeferralAndACloseCausesOnePush(t *testing.T) {
+	t.Parallel()
 	network, bob, _ := startCancelledAttempt(t)
 	setScreening(bob, phone.ScreeningDefer)
 	bob.Wake()
@@ -71,6 +75,7 @@ func TestCallerThatIsIgnoredAfterADeferralAndACloseCausesOnePush(t *testing.T) {
 }
 
 func TestShortAttemptsShareTheirPushes(t *testing.T) {
+	t.Parallel()
 	const callCount = 5
 	network, alice, bob := startSubscribedPair(t)
 	bob.IgnoresPush = true
@@ -87,6 +92,7 @@ func TestShortAttemptsShareTheirPushes(t *testing.T) {
 }
 
 func TestIgnoredCallerCausesOnePushAfterALateGatewayReply(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startSubscribedPair(t)
 	setScreening(bob, phone.ScreeningIgnore)
 	suspendPhone(t, network, bob)
@@ -103,6 +109,7 @@ func TestIgnoredCallerCausesOnePushAfterALateGatewayReply(t *testing.T) {
 }
 
 func TestIgnoredDeferredRingCausesNoPush(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startSubscribedPair(t)
 	bob.DeferRinging = true
 	bob.Wake()
@@ -117,9 +124,11 @@ func TestIgnoredDeferredRingCausesNoPush(t *testing.T) {
 }
 
 func TestWaitingCallerThatIsIgnoredAfterADeferralCausesNoFurtherPush(t *testing.T) {
+	t.Parallel()
 	for _, pushDelay := range []time.Duration{0, 8 * time.Second, 17 * time.Second} {
 		for _, action := range []string{"stay awake", "suspend during", "suspend after", "close"} {
 			t.Run(fmt.Sprint(pushDelay, " ", action), func(t *testing.T) {
+				t.Parallel()
 				network, alice, bob := startSubscribedPair(t)
 				bob.PushDelay = pushDelay
 				setScreening(bob, phone.ScreeningDefer)
@@ -176,16 +185,20 @@ func countPushesAfterIgnoredCall(t *testing.T, restartCount int) int {
 }
 
 func TestRestartOfTwoMembersAfterAnIgnoredCallCausesNoPush(t *testing.T) {
+	t.Parallel()
 	require.Zero(t, countPushesAfterIgnoredCall(t, 2), "a push followed the acknowledgment")
 }
 
 func TestRollingRestartAfterAnIgnoredCallCausesNoPush(t *testing.T) {
+	t.Parallel()
 	require.Zero(t, countPushesAfterIgnoredCall(t, 3), "a push followed the acknowledgment")
 }
 
 func TestIgnoredLongInviteCausesNoFurtherPush(t *testing.T) {
+	t.Parallel()
 	for _, wakeDelay := range []time.Duration{0, 10 * time.Second} {
 		t.Run(wakeDelay.String(), func(t *testing.T) {
+			t.Parallel()
 			network, bob, call := startHeldAttempt(t, 9000)
 			bob.ScreenCaller = func(phone.Caller) phone.Screening { return phone.ScreeningIgnore }
 			network.Run(wakeDelay)
@@ -198,6 +211,7 @@ func TestIgnoredLongInviteCausesNoFurtherPush(t *testing.T) {
 }
 
 func TestDeferredRingOfASlowInviteCausesOnePush(t *testing.T) {
+	t.Parallel()
 	network, bob, call := startHeldAttempt(t, 9000)
 	network.Schedule(6*time.Second, network.Drop(simnet.SentBy(call.Caller), isInvite).Remove)
 	bob.DeferRinging = true
@@ -210,6 +224,7 @@ func TestDeferredRingOfASlowInviteCausesOnePush(t *testing.T) {
 }
 
 func TestLateWakeForADeadCallerSendsNoLateFrame(t *testing.T) {
+	t.Parallel()
 	network, bob, call := startHeldAttempt(t, 64)
 	call.Caller.PowerOff()
 	network.Run(10 * time.Second)
@@ -224,6 +239,7 @@ func TestLateWakeForADeadCallerSendsNoLateFrame(t *testing.T) {
 }
 
 func TestPhoneThatDoesNotWakeGetsABoundedNumberOfPushes(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	suspendPhone(t, network, bob)
 	bob.IgnoresPush = true
@@ -270,6 +286,7 @@ func requireNoPushFromACutOffMember(t *testing.T, memberIndex int, knowsOfWake b
 }
 
 func TestMemberThatIsCutOffDuringAWakeCausesNoFurtherPush(t *testing.T) {
+	t.Parallel()
 	for _, outage := range []time.Duration{2 * time.Second, 6 * time.Second, 80 * time.Second} {
 		for index := range 2 * topology.LighthouseGroupSize {
 			t.Run(fmt.Sprint(outage, " ", index), func(t *testing.T) {
@@ -286,6 +303,7 @@ func TestMemberThatIsCutOffForMinutesCausesNoFurtherPush(t *testing.T) {
 }
 
 func TestDeferredRingAfterAFastWakeCausesOnePush(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startSubscribedPair(t)
 	bob.DeferRinging = true
 	suspendPhone(t, network, bob)
@@ -300,6 +318,7 @@ func TestDeferredRingAfterAFastWakeCausesOnePush(t *testing.T) {
 }
 
 func TestSuspensionJustAfterARingCausesNoPush(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startSubscribedPair(t)
 	network.Run(10 * time.Second)
 	call := startCall(t, alice, bob, simnet.CallOptions{})
@@ -312,6 +331,7 @@ func TestSuspensionJustAfterARingCausesNoPush(t *testing.T) {
 }
 
 func TestSuspensionJustAfterADeferredScreeningShowsTheCall(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startSubscribedPair(t)
 	bob.ScreenCaller = func(phone.Caller) phone.Screening { return phone.ScreeningDefer }
 	suspendPhone(t, network, bob)

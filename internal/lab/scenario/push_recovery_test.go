@@ -23,8 +23,10 @@ func setPushFailureCount(network *simnet.Network, count int) {
 
 // A push for an ended attempt exists only at the leader. Without it the phone has the report at its next wake.
 func TestPendingPushSurvivesRestarts(t *testing.T) {
+	t.Parallel()
 	for _, restartsLeader := range []bool{false, true} {
 		t.Run(fmt.Sprint("leader restarts ", restartsLeader), func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startSubscribedPair(t)
 			suspendPhone(t, network, bob)
 			setPushFailureCount(network, math.MaxInt)
@@ -48,6 +50,7 @@ func TestPendingPushSurvivesRestarts(t *testing.T) {
 }
 
 func TestNextLeaderContinuesThePushOfACancelledAttempt(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startSubscribedPair(t)
 	suspendPhone(t, network, bob)
 	setPushFailureCount(network, math.MaxInt)
@@ -62,8 +65,10 @@ func TestNextLeaderContinuesThePushOfACancelledAttempt(t *testing.T) {
 }
 
 func TestSuspensionThroughAnIsolatedMemberReachesTheOthers(t *testing.T) {
+	t.Parallel()
 	for index := range topology.LighthouseGroupSize {
 		t.Run(fmt.Sprint(index), func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startSubscribedPair(t)
 			network.Run(10 * time.Second)
 			members := getLighthouses(network, bob)
@@ -87,6 +92,7 @@ func requirePushAfterAKill(t *testing.T, network *simnet.Network, caller, callee
 }
 
 func TestRegistrationRestoresTheSubscriptionAfterADataLoss(t *testing.T) {
+	t.Parallel()
 	for _, hasWoken := range []bool{false, true} {
 		t.Run(fmt.Sprint("woken ", hasWoken), func(t *testing.T) {
 			t.Parallel()
@@ -154,8 +160,10 @@ func TestPausedMemberDoesNotRepeatAnAdoptedPush(t *testing.T) {
 }
 
 func TestLoginDoesNotRestoreASubscriptionThatATakeoverEnded(t *testing.T) {
+	t.Parallel()
 	for _, subscriptionTime := range []string{"before the suspension", "before the takeover", "during the login"} {
 		t.Run(subscriptionTime, func(t *testing.T) {
+			t.Parallel()
 			network, _, bob := startSubscribedPair(t)
 			if subscriptionTime == "before the takeover" {
 				bob.Pause()
@@ -184,6 +192,7 @@ func TestLoginDoesNotRestoreASubscriptionThatATakeoverEnded(t *testing.T) {
 }
 
 func TestResumeDoesNotRestoreASubscriptionThatATakeoverEnded(t *testing.T) {
+	t.Parallel()
 	network, _, bob := startSubscribedPair(t)
 	suspendPhone(t, network, bob)
 	other := bob.AddDevice()
@@ -201,6 +210,7 @@ func TestResumeDoesNotRestoreASubscriptionThatATakeoverEnded(t *testing.T) {
 }
 
 func TestRotationAfterARestartWhileAMemberIsDownAddsNoPush(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	members := getLighthouses(network, bob)
 	members[0].Crash()

@@ -16,6 +16,7 @@ import (
 
 // The link to a neighbor that is silent cannot show that the clock has stood still.
 func TestRecordSurvivesAStopOfItsOnlyRunningMember(t *testing.T) {
+	t.Parallel()
 	network, bob, call := startCancelledAttempt(t)
 	members := network.GetGroup(topology.Lighthouse, bob.Identity.Group)
 	network.GetGroup(topology.Lighthouse, call.Caller.Identity.Group)[0].Pause()
@@ -32,6 +33,7 @@ func TestRecordSurvivesAStopOfItsOnlyRunningMember(t *testing.T) {
 }
 
 func TestRecordSurvivesAStopThatNoNeighborShows(t *testing.T) {
+	t.Parallel()
 	network, bob, call := startCancelledAttempt(t)
 	members := network.GetGroup(topology.Lighthouse, bob.Identity.Group)
 	applyToAll(members, (*simnet.Router).StopClock)
@@ -50,12 +52,15 @@ func TestRecordSurvivesAStopThatNoNeighborShows(t *testing.T) {
 }
 
 func TestRecordSurvivesAClockStopOfItsGroup(t *testing.T) {
+	t.Parallel()
 	interruptGroup(t, (*simnet.Router).StopClock, (*simnet.Router).Resume)
 }
 
 func TestRecordSurvivesAStopThatOneNeighborShows(t *testing.T) {
+	t.Parallel()
 	for _, stopDuration := range []time.Duration{20 * time.Second, 3 * time.Minute} {
 		t.Run(fmt.Sprint(stopDuration), func(t *testing.T) {
+			t.Parallel()
 			network, bob, call := startCancelledAttempt(t)
 			runningSpine := network.GetLevel(topology.Spine)[0]
 			resume := stopClocks(append(network.GetLevel(topology.Lighthouse), network.GetLevel(topology.Spine)[1:]...)...)
@@ -85,11 +90,13 @@ func wakeAfterOutage(t *testing.T, wakeDelay time.Duration) (*simnet.Network, *s
 }
 
 func TestRecordSurvivesTheLossOfAllLinks(t *testing.T) {
+	t.Parallel()
 	network, call := wakeAfterOutage(t, 2*timing.LinkQuarantineTime)
 	requireMissedOnce(t, network, call)
 }
 
 func TestWakeJustAfterTheLossOfAllLinksShowsTheCall(t *testing.T) {
+	t.Parallel()
 	for name, continueWake := range map[string]func(*testing.T, *simnet.Phone){
 		"stays awake": func(*testing.T, *simnet.Phone) {},
 		"is killed":   func(_ *testing.T, bob *simnet.Phone) { bob.Wake() },
@@ -99,6 +106,7 @@ func TestWakeJustAfterTheLossOfAllLinksShowsTheCall(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			network, call := wakeAfterOutage(t, 0)
 			bob := call.Callee.Phones[0]
 			network.WaitUntil(bob.IsRegistered)
@@ -111,9 +119,11 @@ func TestWakeJustAfterTheLossOfAllLinksShowsTheCall(t *testing.T) {
 }
 
 func TestRecordSurvivesARebootOfMostNeighbors(t *testing.T) {
+	t.Parallel()
 	for _, wakeDelay := range []time.Duration{0, 3 * timing.LinkQuarantineTime} {
 		for _, suspends := range []bool{false, true} {
 			t.Run(fmt.Sprint(wakeDelay, " suspends ", suspends), func(t *testing.T) {
+				t.Parallel()
 				network, bob, call := startCancelledAttempt(t)
 				rebootNeighbors(getLighthouses(network, bob))
 				network.Run(wakeDelay)
@@ -131,8 +141,10 @@ func TestRecordSurvivesARebootOfMostNeighbors(t *testing.T) {
 }
 
 func TestWaitingCallerRingsAfterARebootOfMostNeighbors(t *testing.T) {
+	t.Parallel()
 	for wakeDelay := time.Duration(0); wakeDelay <= 20*time.Second; wakeDelay += 5 * time.Second {
 		t.Run(wakeDelay.String(), func(t *testing.T) {
+			t.Parallel()
 			network, bob, call := startHeldAttempt(t, 64)
 			network.Run(15 * time.Second)
 			rebootNeighbors(getLighthouses(network, bob))
@@ -145,6 +157,7 @@ func TestWaitingCallerRingsAfterARebootOfMostNeighbors(t *testing.T) {
 
 // The routers' clocks stop while the lighthouses have a transmission of a call that the phone has reported.
 func TestStoppedClocksDoNotRepeatAReport(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startSubscribedPair(t)
 	bob.IgnoresPush = true
 	bob.PowerOff()
@@ -171,18 +184,22 @@ func TestStoppedClocksDoNotRepeatAReport(t *testing.T) {
 }
 
 func TestInviteForAKilledPhoneSurvivesARebootOfMostNeighbors(t *testing.T) {
+	t.Parallel()
 	rebootNeighborsOfAKilledPhone(t, 0, 0)
 }
 
 func TestInviteForAKilledPhoneSurvivesRebootsBesideAWrongWallClock(t *testing.T) {
+	t.Parallel()
 	rebootNeighborsOfAKilledPhone(t, 0, 3*time.Minute)
 }
 
 func TestKilledPhoneWithAWrongWallClockShowsItsCallAfterReboots(t *testing.T) {
+	t.Parallel()
 	rebootNeighborsOfAKilledPhone(t, 3*time.Minute, 0)
 }
 
 func TestKilledPhoneWithAWrongWallClockShowsItsCallBesideAWrongRouterClock(t *testing.T) {
+	t.Parallel()
 	rebootNeighborsOfAKilledPhone(t, 3*time.Minute, 3*time.Minute)
 }
 
@@ -209,8 +226,10 @@ func rebootNeighborsOfAKilledPhone(t *testing.T, phoneLag, spineLead time.Durati
 }
 
 func TestRecordSurvivesStopsThatSeveralNeighborsShow(t *testing.T) {
+	t.Parallel()
 	for _, stopCount := range []int{1, 2} {
 		t.Run(fmt.Sprint(stopCount), func(t *testing.T) {
+			t.Parallel()
 			network, bob, call := startCancelledAttempt(t)
 			for range stopCount {
 				resume := stopClocks(getLighthouses(network, bob)...)
@@ -227,6 +246,7 @@ func TestRecordSurvivesStopsThatSeveralNeighborsShow(t *testing.T) {
 }
 
 func TestRecordFromJustAfterARestartSurvivesRebootsOfMostNeighbors(t *testing.T) {
+	t.Parallel()
 	network, _, bob := startSubscribedPair(t)
 	carol := network.AddPhoneInGroup("carol", bob.Identity.Group)
 	network.Register(carol)
@@ -258,8 +278,10 @@ func listRoutersExcept(network *simnet.Network, runningLevel topology.Level) []*
 }
 
 func TestRecordSurvivesAStopThatOnlyPortalsShow(t *testing.T) {
+	t.Parallel()
 	for _, stopDuration := range []time.Duration{time.Minute, 3 * time.Minute} {
 		t.Run(stopDuration.String(), func(t *testing.T) {
+			t.Parallel()
 			network, bob, call := startCancelledAttempt(t)
 			network.Schedule(stopDuration, stopClocks(listRoutersExcept(network, topology.Portal)...))
 			network.Run(stopDuration + 2*timing.LinkQuarantineTime)
@@ -273,11 +295,13 @@ func TestRecordSurvivesAStopThatOnlyPortalsShow(t *testing.T) {
 }
 
 func TestStopThatOnlyLighthousesShowDoesNotExtendACallersDeadline(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startSeededPair(t, 0)
 	requireNoRingOfDelayedInvite(t, network, alice, bob, listRoutersExcept(network, topology.Lighthouse))
 }
 
 func TestLoginAfterASuspensionShowsACallFromBeforeReboots(t *testing.T) {
+	t.Parallel()
 	network, bob, call := startCancelledAttempt(t)
 	rebootNeighbors(getLighthouses(network, bob))
 	network.Run(3 * timing.LinkQuarantineTime)
@@ -288,6 +312,7 @@ func TestLoginAfterASuspensionShowsACallFromBeforeReboots(t *testing.T) {
 }
 
 func TestUnreachablePhoneShowsACallFromBeforeReboots(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startSubscribedPair(t)
 	bob.IgnoresPush = true
 	partition := network.Isolate(bob)
@@ -302,8 +327,10 @@ func TestUnreachablePhoneShowsACallFromBeforeReboots(t *testing.T) {
 }
 
 func TestSuspendedPhoneShowsItsCallDespiteWrongWallClocks(t *testing.T) {
+	t.Parallel()
 	for _, offset := range []time.Duration{-3 * time.Minute, 3 * time.Minute} {
 		t.Run(offset.String(), func(t *testing.T) {
+			t.Parallel()
 			network, bob, call := startCancelledAttempt(t)
 			rebootNeighbors(getLighthouses(network, bob))
 			applyToAll(network.Routers, func(router *simnet.Router) { router.WallClockOffset = offset })
@@ -315,6 +342,7 @@ func TestSuspendedPhoneShowsItsCallDespiteWrongWallClocks(t *testing.T) {
 }
 
 func TestRungCallIsNeitherRungNorMissedAfterAStopOfItsGroup(t *testing.T) {
+	t.Parallel()
 	network, bob, call := startUnacknowledgedRing(t)
 	members := getLighthouses(network, bob)
 	resume := stopClocks(members...)
@@ -330,6 +358,7 @@ func TestRungCallIsNeitherRungNorMissedAfterAStopOfItsGroup(t *testing.T) {
 
 // Only one spine, which is off meanwhile, has the right time after the stop. To the lighthouses its clock seems to be ahead.
 func TestRungCallIsNeitherRungNorMissedAfterAStopOfMostRouters(t *testing.T) {
+	t.Parallel()
 	network, bob, call := startUnacknowledgedRing(t)
 	members, spine := getLighthouses(network, bob), network.GetLevel(topology.Spine)[0]
 	rebootNeighbors(members)
@@ -360,9 +389,11 @@ func startUnacknowledgedRing(t *testing.T) (*simnet.Network, *simnet.Phone, *sim
 }
 
 func TestRecordSurvivesAStopOfALighthouseWithAllNeighbors(t *testing.T) {
+	t.Parallel()
 	const lighthouseStop = time.Minute
 	for _, spineStop := range []time.Duration{lighthouseStop, lighthouseStop - 20*time.Second, lighthouseStop + 2*time.Second} {
 		t.Run(fmt.Sprint(spineStop), func(t *testing.T) {
+			t.Parallel()
 			network, bob, call := startCancelledAttempt(t)
 			network.Schedule(lighthouseStop, stopClocks(network.GetLevel(topology.Lighthouse)...))
 			network.Schedule(spineStop, stopClocks(network.GetLevel(topology.Spine)...))
@@ -375,6 +406,7 @@ func TestRecordSurvivesAStopOfALighthouseWithAllNeighbors(t *testing.T) {
 }
 
 func TestRecordSurvivesAStopOfTheSpines(t *testing.T) {
+	t.Parallel()
 	network, bob, call := startCancelledAttempt(t)
 	network.Schedule(time.Minute, stopClocks(network.GetLevel(topology.Spine)[:2]...))
 	network.Run(time.Minute + 2*timing.LinkQuarantineTime)
@@ -383,6 +415,7 @@ func TestRecordSurvivesAStopOfTheSpines(t *testing.T) {
 }
 
 func TestInviteThatIsInFlightDuringAStopDoesNotRing(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startSubscribedPair(t)
 	bob.IgnoresPush = true
 	suspendPhone(t, network, bob)
@@ -405,12 +438,14 @@ func TestInviteThatIsInFlightDuringAStopDoesNotRing(t *testing.T) {
 }
 
 func TestStopOfAPortalWithAllRelaysDoesNotExtendACallersDeadline(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startSeededPair(t, 0)
 	routers := slices.Concat(network.GetGroup(topology.Portal, alice.Region), network.GetGroup(topology.Relay, alice.Region))
 	requireNoRingOfDelayedInvite(t, network, alice, bob, routers)
 }
 
 func TestStopOfAllRoutersDoesNotExtendACallersDeadline(t *testing.T) {
+	t.Parallel()
 	knownissue.ExpectFailure(t, "the expired invite rang", func(t *testing.T) {
 		network, alice, bob := startSeededPair(t, 0)
 		network.Run(4 * timing.FirstKeepaliveDelay)
@@ -429,6 +464,7 @@ func TestStopOfAllRoutersDoesNotExtendACallersDeadline(t *testing.T) {
 }
 
 func TestRecordSurvivesAStopOfAllRouters(t *testing.T) {
+	t.Parallel()
 	network, bob, call := startCancelledAttempt(t)
 	const stopDuration = 3 * time.Minute
 	network.Schedule(stopDuration, stopClocks(network.Routers...))

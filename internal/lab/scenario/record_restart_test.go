@@ -15,6 +15,7 @@ import (
 )
 
 func TestRecordOfAKilledPhoneSurvivesAFastRollingRestart(t *testing.T) {
+	t.Parallel()
 	network, bob, call := startSingleGroupAttempt(t, true)
 	members := getLighthouses(network, bob)
 	members[0].Crash()
@@ -31,6 +32,7 @@ func TestRecordOfAKilledPhoneSurvivesAFastRollingRestart(t *testing.T) {
 }
 
 func TestReportFollowsItsSlot(t *testing.T) {
+	t.Parallel()
 	network, bob, call := startCancelledAttempt(t)
 	startMove(network, bob)
 	network.WaitUntil(network.HasFinishedMoves)
@@ -39,8 +41,10 @@ func TestReportFollowsItsSlot(t *testing.T) {
 }
 
 func TestRecordSurvivesARollingRestart(t *testing.T) {
+	t.Parallel()
 	for _, level := range []topology.Level{topology.Lighthouse, topology.Spine} {
 		t.Run(level.String(), func(t *testing.T) {
+			t.Parallel()
 			network, bob, call := startCancelledAttempt(t)
 			for _, router := range network.GetLevel(level) {
 				router.Crash()
@@ -55,8 +59,10 @@ func TestRecordSurvivesARollingRestart(t *testing.T) {
 }
 
 func TestRecordSurvivesARollingRestartWithLateSpineLinks(t *testing.T) {
+	t.Parallel()
 	for _, linkDelay := range []time.Duration{0, 100 * time.Millisecond, 300 * time.Millisecond, time.Second} {
 		t.Run(linkDelay.String(), func(t *testing.T) {
+			t.Parallel()
 			network, bob, call := startCancelledAttempt(t)
 			var spines []simnet.Node
 			for _, spine := range network.GetLevel(topology.Spine) {
@@ -90,12 +96,15 @@ func interruptGroup(t *testing.T, stop, start func(*simnet.Router)) {
 }
 
 func TestRecordSurvivesARestartOfItsGroup(t *testing.T) {
+	t.Parallel()
 	interruptGroup(t, (*simnet.Router).Crash, (*simnet.Router).Restart)
 }
 
 func TestWaitingCallerRingsAfterARestartOfTheCalleesGroup(t *testing.T) {
+	t.Parallel()
 	for _, outage := range []time.Duration{0, 3 * time.Second, 6 * time.Second} {
 		t.Run(outage.String(), func(t *testing.T) {
+			t.Parallel()
 			network, bob, call := startHeldAttempt(t, 64)
 			applyToAll(getLighthouses(network, bob), (*simnet.Router).Crash)
 			network.Run(outage)
@@ -108,6 +117,7 @@ func TestWaitingCallerRingsAfterARestartOfTheCalleesGroup(t *testing.T) {
 }
 
 func TestCallerOfAGroupThatStaysDownGetsBusyAndIsReported(t *testing.T) {
+	t.Parallel()
 	network, bob, call := startHeldAttempt(t, 64)
 	applyToAll(getLighthouses(network, bob), (*simnet.Router).Crash)
 	network.Run(20 * time.Second)
@@ -119,6 +129,7 @@ func TestCallerOfAGroupThatStaysDownGetsBusyAndIsReported(t *testing.T) {
 }
 
 func TestManyRecordsSurviveARollingRestartWithoutADrain(t *testing.T) {
+	t.Parallel()
 	const calleeCount, callsPerCallee = 80, 15
 	network := simnet.Start(t, simnet.Config{})
 	var callers, callees []*simnet.Phone
@@ -156,6 +167,7 @@ func TestManyRecordsSurviveARollingRestartWithoutADrain(t *testing.T) {
 }
 
 func TestRecordSurvivesRestartsWhileAMemberOfTheOnlyGroupIsDown(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		isKilled        bool
 		restartInterval time.Duration
@@ -165,6 +177,7 @@ func TestRecordSurvivesRestartsWhileAMemberOfTheOnlyGroupIsDown(t *testing.T) {
 		"killed":          {true, 15 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			network, bob, call := startSingleGroupAttempt(t, test.isKilled)
 			members := getLighthouses(network, bob)
 			members[0].Crash()
@@ -182,8 +195,10 @@ func TestRecordSurvivesRestartsWhileAMemberOfTheOnlyGroupIsDown(t *testing.T) {
 }
 
 func TestRecordSurvivesTwoCrashesAtEachLevelOfTheOnlyGroup(t *testing.T) {
+	t.Parallel()
 	for _, isKilled := range []bool{false, true} {
 		t.Run(fmt.Sprint("killed ", isKilled), func(t *testing.T) {
+			t.Parallel()
 			network, bob, call := startSingleGroupAttempt(t, isKilled)
 			members, spines := getLighthouses(network, bob), network.GetLevel(topology.Spine)
 			applyToAll([]*simnet.Router{members[0], spines[0]}, (*simnet.Router).Crash)

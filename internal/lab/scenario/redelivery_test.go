@@ -17,7 +17,6 @@ import (
 // startDistantPair is startPair on a path whose round trip, 1.1 s, leaves no time for a retransmission.
 func startDistantPair(t *testing.T) (network *simnet.Network, alice, bob *simnet.Phone) {
 	t.Helper()
-	t.Parallel()
 	network = simnet.Start(t, simnet.Config{})
 	oracle.Attach(network)
 	network.Conditions.AccessDelay, network.Conditions.LinkDelay = 160*time.Millisecond, 30*time.Millisecond
@@ -29,12 +28,14 @@ func startDistantPair(t *testing.T) (network *simnet.Network, alice, bob *simnet
 }
 
 func TestInviteFollowsACalleeThatHasJustRoamed(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startDistantPair(t)
 	bob.Roam(2)
 	requireRing(t, network, alice, bob)
 }
 
 func TestRingingFollowsACallerThatHasJustRoamed(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startDistantPair(t)
 	const roamDelay = 600 * time.Millisecond
 	call := alice.Call(bob)
@@ -44,8 +45,10 @@ func TestRingingFollowsACallerThatHasJustRoamed(t *testing.T) {
 }
 
 func TestInviteInFlightToACrashingRouterTakesAnother(t *testing.T) {
+	t.Parallel()
 	for _, hop := range simnet.CallPath[1:7] {
 		t.Run(hop.String(), func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startDistantPair(t)
 			invites := network.Copy(simnet.AtHop(hop), isInvite)
 			call := alice.Call(bob)
@@ -59,6 +62,7 @@ func TestInviteInFlightToACrashingRouterTakesAnother(t *testing.T) {
 
 // By its own clock the former leader still has its lease, and a link to a spine from before the stop.
 func TestResumedLeaderCausesNoRingByItsExpiredLease(t *testing.T) {
+	t.Parallel()
 	// With a second neighbor that shows the stop, the lighthouse would send no invite.
 	shape := simnet.DefaultShape
 	shape.LighthouseGroups, shape.SpineGroups = 1, 1
@@ -87,8 +91,10 @@ func TestResumedLeaderCausesNoRingByItsExpiredLease(t *testing.T) {
 
 // The invite arrives over a link from before the stop, after the lighthouse has new links and a new lease.
 func TestRedeliveryDoesNotExtendAnInviteAcrossAStoppedClock(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startSeededPair(t, seed)
 			sent := network.Copy(isInvite, func(message *simnet.Message) bool {
 				return message.To.Level == topology.Lighthouse && message.To.Group == bob.Identity.Group

@@ -13,6 +13,7 @@ import (
 )
 
 func TestGroupWithALostMemberSurvivesARestart(t *testing.T) {
+	t.Parallel()
 	for name, stop := range map[string]func(*simnet.Router, simnet.Disk){
 		"current disk": func(router *simnet.Router, _ simnet.Disk) { router.Crash() },
 		"empty disk":   func(router *simnet.Router, _ simnet.Disk) { router.Crash(); router.WipeDisk() },
@@ -20,6 +21,7 @@ func TestGroupWithALostMemberSurvivesARestart(t *testing.T) {
 	} {
 		for seed := range uint64(6) {
 			t.Run(fmt.Sprint(name, " ", seed), func(t *testing.T) {
+				t.Parallel()
 				network, alice, bob := startSeededPair(t, seed)
 				group := getLighthouses(network, bob)
 				lost, restarted := group[seed%3], group[(seed+1+seed/3)%3]
@@ -42,8 +44,10 @@ func TestGroupWithALostMemberSurvivesARestart(t *testing.T) {
 }
 
 func TestRepeatedElectionsStarveNoLogin(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
 			network, _, bob := startSeededPair(t, seed)
 			isOver := false
 			var crashRepeatedly func()
@@ -68,8 +72,10 @@ func TestRepeatedElectionsStarveNoLogin(t *testing.T) {
 }
 
 func TestLeaderThatLosesSpinesHandsOver(t *testing.T) {
+	t.Parallel()
 	for _, losesAll := range []bool{true, false} {
 		t.Run(fmt.Sprint("all spine groups ", losesAll), func(t *testing.T) {
+			t.Parallel()
 			network, _, bob := startPair(t)
 			leader, spines := network.GetLeader(bob.Identity.Group), network.GetLevel(topology.Spine)
 			if !losesAll {

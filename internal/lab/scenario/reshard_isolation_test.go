@@ -18,7 +18,6 @@ import (
 // startFourGroups returns a network with four lighthouse groups, in which alice belongs to group 1 and bob to group 2.
 func startFourGroups(t *testing.T) (network *simnet.Network, alice, bob *simnet.Phone) {
 	t.Helper()
-	t.Parallel()
 	config := simnet.Config{Shape: simnet.DefaultShape}
 	config.Shape.LighthouseGroups = 4
 	network = simnet.Start(t, config)
@@ -42,6 +41,7 @@ func involvesGroup(group topology.GroupID) simnet.Filter {
 }
 
 func TestUnknownCalleeReachesOnlyTheGroupsOfItsSlot(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startFourGroups(t)
 	carol := network.AddPhoneInGroup("carol", 1)
 	network.Register(carol)
@@ -60,6 +60,7 @@ func TestUnknownCalleeReachesOnlyTheGroupsOfItsSlot(t *testing.T) {
 }
 
 func TestThirdGroupTakesNoPartInAMove(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startFourGroups(t)
 	call := network.Connect(alice, bob)
 	atThird := network.Copy(involvesGroup(4))
@@ -71,6 +72,7 @@ func TestThirdGroupTakesNoPartInAMove(t *testing.T) {
 
 // Group 4 is the source of another move to the same target.
 func TestMoveFinishesWhileAThirdGroupHasNoQuorum(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startFourGroups(t)
 	carol := network.AddPhoneInGroup("carol", 4)
 	network.MoveIdentities(3, carol.Identity, bob.Identity)
@@ -83,6 +85,7 @@ func TestMoveFinishesWhileAThirdGroupHasNoQuorum(t *testing.T) {
 }
 
 func TestTargetRefusesRowsFromAThirdGroup(t *testing.T) {
+	t.Parallel()
 	network, _, bob := startFourGroups(t)
 	fromSource := network.Drop(isMoveMessage, func(m *simnet.Message) bool { return m.From.Group == 2 && m.To.Group == 3 })
 	network.Drop(isMoveMessage, involvesGroup(4))
@@ -103,8 +106,10 @@ func TestTargetRefusesRowsFromAThirdGroup(t *testing.T) {
 }
 
 func TestWipedSourceRefersTheHangupsOfItsFormerPhones(t *testing.T) {
+	t.Parallel()
 	for _, side := range sides {
 		t.Run(sideNames[side], func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startFourGroups(t)
 			call := network.Connect(alice, bob)
 			moveToGroup(network, 3, bob)
@@ -120,8 +125,10 @@ func TestWipedSourceRefersTheHangupsOfItsFormerPhones(t *testing.T) {
 
 // Each group finds all moves in its view before the first has started.
 func TestOverlappingMovesRunInOrder(t *testing.T) {
+	t.Parallel()
 	for _, targets := range [][]topology.GroupID{{3, 4}, {3, 2}, {3, 4, 2, 3}} {
 		t.Run(fmt.Sprint(targets), func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startFourGroups(t)
 			call := network.Connect(alice, bob)
 			for _, target := range targets {
@@ -139,6 +146,7 @@ func TestOverlappingMovesRunInOrder(t *testing.T) {
 }
 
 func TestWipedFormerOwnerNeverServesTheSlotAgain(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startFourGroups(t)
 	for _, target := range []topology.GroupID{3, 4} {
 		moveToGroup(network, target, bob)
@@ -151,6 +159,7 @@ func TestWipedFormerOwnerNeverServesTheSlotAgain(t *testing.T) {
 }
 
 func TestTargetThatIsWipedBeforeTheLastChunkGetsTheRowsAgain(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startFourGroups(t)
 	moveToGroup(network, 3, bob)
 	network.WaitUntil(func() bool { return !isServedBy(network, 2, bob)() })

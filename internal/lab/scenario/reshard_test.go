@@ -39,6 +39,7 @@ func requireMessagesBothWays(t *testing.T, network *simnet.Network, call *simnet
 }
 
 func TestMoveKeepsBindingAndCallWithoutThePhonesKnowing(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	call := network.Connect(alice, bob)
 	expected, _ := network.GetLeader(bob.Identity.Group).GetReplica().Lookup(&bob.Identity.ID)
@@ -60,6 +61,7 @@ func TestMoveKeepsBindingAndCallWithoutThePhonesKnowing(t *testing.T) {
 }
 
 func TestPhonesWithAnOldDirectoryRegisterAtTheNewGroup(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	carol := network.AddPhoneInGroup("carol", bob.Identity.Group)
 	network.MoveIdentities(alice.Identity.Group, carol.Identity)
@@ -74,6 +76,7 @@ func TestPhonesWithAnOldDirectoryRegisterAtTheNewGroup(t *testing.T) {
 }
 
 func TestPhonesWithANewDirectoryWorkBeforeTheMove(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	call := network.Connect(alice, bob)
 	blocked := network.Drop(isMoveMessage)
@@ -91,6 +94,7 @@ func TestPhonesWithANewDirectoryWorkBeforeTheMove(t *testing.T) {
 }
 
 func TestMoveIsReversedBeforeTheRelease(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	blocked := network.Drop(isMoveMessage)
 	startMove(network, bob)
@@ -102,6 +106,7 @@ func TestMoveIsReversedBeforeTheRelease(t *testing.T) {
 }
 
 func TestDisplacedDeviceCannotCallThroughTheOldGroup(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	startMove(network, bob)
 	network.WaitUntil(network.HasFinishedMoves)
@@ -115,6 +120,7 @@ func TestDisplacedDeviceCannotCallThroughTheOldGroup(t *testing.T) {
 }
 
 func TestSuspendedPhoneIsWokenAfterAMove(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	suspendPhone(t, network, bob)
 	startMove(network, bob)
@@ -126,6 +132,7 @@ func TestSuspendedPhoneIsWokenAfterAMove(t *testing.T) {
 }
 
 func TestFenceCoversTheInvitesOfTheOldGroup(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	invites := network.Hold(isInvite, simnet.AtHop(simnet.SpineToRelay))
 	alice.Call(bob)
@@ -138,8 +145,10 @@ func TestFenceCoversTheInvitesOfTheOldGroup(t *testing.T) {
 
 // The registration arrives before the copy, between the copy and the release, and while the release awaits its commit.
 func TestRegistrationAtEveryStepOfAMove(t *testing.T) {
+	t.Parallel()
 	for delay := time.Duration(0); delay < 50*time.Millisecond; delay += 2 * time.Millisecond {
 		t.Run(delay.String(), func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startPair(t)
 			request := network.Hold(isRegistration, simnet.AtHop(simnet.SpineToLighthouse))
 			bob.Roam(1)
@@ -157,6 +166,7 @@ func TestRegistrationAtEveryStepOfAMove(t *testing.T) {
 }
 
 func TestFaultAtEveryStepOfAMove(t *testing.T) {
+	t.Parallel()
 	// A move without faults has this many messages: queries, the copy and its receipt, the last chunk and the confirmation.
 	const messageCount = 8
 	for name, listVictims := range map[string]func(*simnet.Network, topology.GroupID) []*simnet.Router{
@@ -170,6 +180,7 @@ func TestFaultAtEveryStepOfAMove(t *testing.T) {
 		for index := range 2 * messageCount {
 			step, isSource := 1+index/2, index%2 == 0
 			t.Run(fmt.Sprintf("%s/source=%t/message %d", name, isSource, step), func(t *testing.T) {
+				t.Parallel()
 				network, alice, bob := startSeededPair(t, uint64(index))
 				call := network.Connect(alice, bob)
 				messages := network.Copy(isMoveMessage)
@@ -223,6 +234,7 @@ func TestGroupIsAddedAndAnotherSwitchedOffDuringACall(t *testing.T) {
 }
 
 func TestGroupRestoredFromBeforeAMoveStopsServingTheSlot(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	members := network.GetGroup(topology.Lighthouse, bob.Identity.Group)
 	var backups []simnet.Disk
@@ -241,6 +253,7 @@ func TestGroupRestoredFromBeforeAMoveStopsServingTheSlot(t *testing.T) {
 }
 
 func TestGroupThatLosesItsDataAfterAMoveServesOnlyItsSlots(t *testing.T) {
+	t.Parallel()
 	for _, lostGroup := range []topology.GroupID{1, 2} {
 		t.Run(fmt.Sprint("group ", lostGroup), func(t *testing.T) {
 			t.Parallel()

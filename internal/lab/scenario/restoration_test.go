@@ -14,7 +14,6 @@ import (
 // oracle, because a loss of data is not linearizable.
 func startDisplacedPair(t *testing.T) (network *simnet.Network, alice, displaced, holder *simnet.Phone) {
 	t.Helper()
-	t.Parallel()
 	network = simnet.Start(t, simnet.Config{})
 	alice, displaced = network.AddPhone("alice"), network.AddPhone("bob")
 	holder = displaced.AddDevice()
@@ -26,6 +25,7 @@ func startDisplacedPair(t *testing.T) (network *simnet.Network, alice, displaced
 }
 
 func TestAttemptThatRangAtTheHolderDoesNotRingAtARestoredDevice(t *testing.T) {
+	t.Parallel()
 	network, alice, displaced, holder := startDisplacedPair(t)
 	responses := dropResponses(network, holder)
 	call := startCall(t, alice, holder, simnet.CallOptions{Timeout: time.Minute})
@@ -40,6 +40,7 @@ func TestAttemptThatRangAtTheHolderDoesNotRingAtARestoredDevice(t *testing.T) {
 }
 
 func TestAttemptThatRangAtARestoredDeviceDoesNotRingAtTheReturningHolder(t *testing.T) {
+	t.Parallel()
 	network, alice, displaced, holder := startDisplacedPair(t)
 	wipeGroupAndTombstones(network, holder)
 	displaced.Wake()
@@ -55,8 +56,10 @@ func TestAttemptThatRangAtARestoredDeviceDoesNotRingAtTheReturningHolder(t *test
 }
 
 func TestLoginAfterALossOfDataStands(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"new device", "displaced device"} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			network, alice, successor, holder := startDisplacedPair(t)
 			wipeGroupOf(network, holder)
 			if name == "new device" {

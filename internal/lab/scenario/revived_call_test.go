@@ -12,6 +12,7 @@ import (
 
 // A silent call leaves room for another. The caller of that one has its ringback from the commit of the claim on.
 func TestClaimedCallRingsAlthoughASilentCallResumesBeforeItsGrant(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	carol := network.AddPhone("carol")
 	network.Register(carol)

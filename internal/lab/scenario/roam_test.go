@@ -14,8 +14,10 @@ import (
 )
 
 func TestInviteHeldAcrossARoamIsNotDelivered(t *testing.T) {
+	t.Parallel()
 	for _, hop := range simnet.CallPath[5:] {
 		t.Run(hop.String(), func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startPair(t)
 			// The rule also holds the copy that the lighthouse sends down the new binding.
 			held := network.Hold(simnet.AtHop(hop), isInvite)
@@ -35,6 +37,7 @@ func TestInviteHeldAcrossARoamIsNotDelivered(t *testing.T) {
 
 // The phone keeps its other portal, so only the deadline and the erased keys stop the invite.
 func TestInviteHeldAcrossAPortalReplacementIsNotDelivered(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	held := network.Hold(simnet.To(bob), isInvite)
 	alice.Call(bob)
@@ -53,6 +56,7 @@ func TestInviteHeldAcrossAPortalReplacementIsNotDelivered(t *testing.T) {
 }
 
 func TestLateTeardownLeavesTheNewBinding(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	drained := bob.GetPortals()[0]
 	teardown := network.Hold(simnet.From(bob), simnet.To(drained), simnet.OfClass(node.ClassControl))
@@ -67,6 +71,7 @@ func TestLateTeardownLeavesTheNewBinding(t *testing.T) {
 }
 
 func TestLateLogoutLeavesTheNewBinding(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	network.Run(timing.FrameLifetime) // The fence of a recent acknowledgment would outlast the logout.
 	logout := network.Hold(simnet.SentBy(bob), simnet.AtHop(simnet.SpineToLighthouse), isRegistration)
@@ -82,10 +87,12 @@ func TestLateLogoutLeavesTheNewBinding(t *testing.T) {
 }
 
 func TestCallSurvivesRoams(t *testing.T) {
+	t.Parallel()
 	for _, target := range stages {
 		for _, roamers := range [][]phone.Side{sides[:1], sides[1:], sides} {
 			for _, hangupSide := range sides {
 				t.Run(fmt.Sprintf("%s, sides %v roam, %s hangs up", target, roamers, sideNames[hangupSide]), func(t *testing.T) {
+					t.Parallel()
 					network, alice, bob := startPair(t)
 					call := advanceTo(t, network, alice, bob, target)
 					for _, side := range roamers {
@@ -105,6 +112,7 @@ func TestCallSurvivesRoams(t *testing.T) {
 }
 
 func TestPhoneCallsAndRingsWhileItsRoamAwaitsTheFence(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	requireRing(t, network, alice, bob)
 	bob.Roam(1)
@@ -114,8 +122,10 @@ func TestPhoneCallsAndRingsWhileItsRoamAwaitsTheFence(t *testing.T) {
 }
 
 func TestRoamDoesNotWaitForADeadSecondPortal(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startSeededPair(t, seed)
 			dead := alice.GetPortals()[0]
 			dead.Pause()
@@ -127,6 +137,7 @@ func TestRoamDoesNotWaitForADeadSecondPortal(t *testing.T) {
 }
 
 func TestCalleeRingsAlthoughTheRepliesToItsRoamAreLost(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	bob.Roam(1)
 	replies := network.Drop(simnet.To(bob), isInCall).Limit(2)
@@ -136,6 +147,7 @@ func TestCalleeRingsAlthoughTheRepliesToItsRoamAreLost(t *testing.T) {
 }
 
 func TestRoamOnASlowLinkCompletesItsFirstHandshakes(t *testing.T) {
+	t.Parallel()
 	network, _, bob := startPair(t)
 	network.Conditions.AccessDelay = 300 * time.Millisecond
 	bob.Roam(1)
@@ -145,6 +157,7 @@ func TestRoamOnASlowLinkCompletesItsFirstHandshakes(t *testing.T) {
 }
 
 func TestAttemptCancelledDuringARoamSendsNothing(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	invites := network.Copy(simnet.From(alice), isInvite)
 	alice.Roam(2)

@@ -16,8 +16,10 @@ import (
 // A phone replaces its handles once, when its directory names a new key. If the group still sealed under
 // the old key then, retiring that key would leave the phone unreachable until its next periodic refresh.
 func TestPhoneLearnsOfANewKeyBeforeItsGroupDoes(t *testing.T) {
+	t.Parallel()
 	for _, level := range []topology.Level{topology.Relay, topology.Spine, topology.Lighthouse} {
 		t.Run(level.String(), func(t *testing.T) {
+			t.Parallel()
 			shape := simnet.DefaultShape
 			shape.LighthouseGroups, shape.SpineGroups = 1, 1
 			network := simnet.Start(t, simnet.Config{Shape: shape})

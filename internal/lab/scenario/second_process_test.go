@@ -13,9 +13,11 @@ import (
 
 // The invites of the first process arrive once the second has rung or reported the call, or maxDelay after its start.
 func TestTwoProcessesOfADeviceRingOnce(t *testing.T) {
+	t.Parallel()
 	for _, maxDelay := range []time.Duration{0, 2500 * time.Millisecond, time.Minute} {
 		for _, hasCurrentVersion := range []bool{false, true} {
 			t.Run(fmt.Sprint(maxDelay, ", current version ", hasCurrentVersion), func(t *testing.T) {
+				t.Parallel()
 				network, alice, bob := startPair(t)
 				bob.PowerOff()
 				oldProcess := bob.AddProcess()
@@ -40,6 +42,7 @@ func TestTwoProcessesOfADeviceRingOnce(t *testing.T) {
 }
 
 func TestProcessThatIsCutOffDoesNotReportTheCallOfItsSuccessor(t *testing.T) {
+	t.Parallel()
 	network, bob, call, _ := startCallerQuery(t, phone.MaxDescriptionSize, 0)
 	network.Isolate(bob)
 	second := bob.AddProcess()
@@ -50,6 +53,7 @@ func TestProcessThatIsCutOffDoesNotReportTheCallOfItsSuccessor(t *testing.T) {
 }
 
 func TestOnlyProcessThatIsCutOffAndKilledReportsItsCall(t *testing.T) {
+	t.Parallel()
 	network, bob, call, _ := startCallerQuery(t, phone.MaxDescriptionSize, 0)
 	network.Isolate(bob)
 	network.Run(3 * time.Minute)

@@ -16,15 +16,18 @@ import (
 )
 
 func TestCallRingsPromptlyAfterSequentialPortalCrashes(t *testing.T) {
+	t.Parallel()
 	requirePromptRingAfterPortalFaults(t, (*simnet.Router).Restart, 40*time.Second)
 }
 
 // A portal that stays down sends no reset, so the phone learns of its loss from the other one.
 func TestCallRingsPromptlyAfterSequentialSilentPortalCrashes(t *testing.T) {
+	t.Parallel()
 	requirePromptRingAfterPortalFaults(t, (*simnet.Router).Crash, 40*time.Second)
 }
 
 func TestCallRingsPromptlyAfterAlmostSimultaneousPortalCrashes(t *testing.T) {
+	t.Parallel()
 	knownissue.ExpectFailure(t, "ring delay", func(t *testing.T) { requirePromptRingAfterPortalFaults(t, (*simnet.Router).Crash, 2*time.Second) })
 }
 
@@ -50,6 +53,7 @@ func requirePromptRingAfterPortalFaults(t *testing.T, firstFault func(*simnet.Ro
 
 // All phones get the notice within seconds. If they registered as closely together, a lighthouse's log would show who was at the portal.
 func TestNoticeOfALostPortalCausesNoBurstOfRegistrations(t *testing.T) {
+	t.Parallel()
 	shape := topologyfile.Shape{LighthouseGroups: 1, SpineGroups: 1, SpinesPerGroup: 2, Regions: 1, RelaysPerRegion: 2, PortalsPerRegion: 3}
 	network := simnet.Start(t, simnet.Config{Shape: shape})
 	for index := range 100 {
@@ -70,6 +74,7 @@ func TestNoticeOfALostPortalCausesNoBurstOfRegistrations(t *testing.T) {
 }
 
 func TestLostPortalIsAnnouncedOnceAndOnlyIfAllRelaysAgree(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	network.Run(time.Minute)
 	usedPortals := slices.Concat(alice.GetPortals(), bob.GetPortals())

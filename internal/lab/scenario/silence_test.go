@@ -12,6 +12,7 @@ import (
 )
 
 func TestSilenceAndItsEndAreReported(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	call := network.Connect(alice, bob)
 	require.NoError(t, call.OfferUpdate(phone.SideCaller))
@@ -30,6 +31,7 @@ func TestSilenceAndItsEndAreReported(t *testing.T) {
 }
 
 func TestAnswerThatMissesTheOffersTimeoutIsReverted(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	call := network.Connect(alice, bob)
 	expected := call.GetDescriptionDigest(phone.SideCaller)
@@ -47,6 +49,7 @@ func TestAnswerThatMissesTheOffersTimeoutIsReverted(t *testing.T) {
 }
 
 func TestIgnoredCallerGetsNoResponse(t *testing.T) {
+	t.Parallel()
 	// Each case calls block at the point from which bob must send nothing to alice.
 	for name, run := range map[string]func(t *testing.T, network *simnet.Network, alice, bob *simnet.Phone, block func()){
 		"fragments": func(t *testing.T, _ *simnet.Network, alice, bob *simnet.Phone, block func()) {
@@ -80,6 +83,7 @@ func TestIgnoredCallerGetsNoResponse(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startPair(t)
 			var requests, responses *simnet.Rule
 			run(t, network, alice, bob, func() {

@@ -16,6 +16,7 @@ import (
 // Each frame shows at a portal for seconds. A peer that goes silent must not make the phone send them for longer than the
 // call, and must still learn of the end soon after its outage.
 func TestEndOfACallIsNotRepeatedToASilentPeer(t *testing.T) {
+	t.Parallel()
 	for _, target := range []stage{stageInviting, stageRinging, stageConnected} {
 		for _, side := range sides {
 			for _, outageDuration := range []time.Duration{2 * time.Second, 4 * time.Second, 6 * time.Second, 15 * time.Second, 45 * time.Second} {
@@ -23,6 +24,7 @@ func TestEndOfACallIsNotRepeatedToASilentPeer(t *testing.T) {
 					continue // A CANCEL without a session has its own limit.
 				}
 				t.Run(fmt.Sprint(target, " ", sideNames[side], " ", outageDuration), func(t *testing.T) {
+					t.Parallel()
 					network, alice, bob := startPair(t)
 					call := advanceTo(t, network, alice, bob, target)
 					parties := [...]*simnet.Phone{phone.SideCaller: alice, phone.SideCallee: bob}
@@ -50,6 +52,7 @@ func TestEndOfACallIsNotRepeatedToASilentPeer(t *testing.T) {
 }
 
 func TestHangupIsRepeatedUntilTheLighthouseHasForwardedIt(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	call := network.Connect(alice, bob)
 	loss := network.Drop(simnet.SentBy(bob), isPastPortal, isInCall)
@@ -60,6 +63,7 @@ func TestHangupIsRepeatedUntilTheLighthouseHasForwardedIt(t *testing.T) {
 }
 
 func TestPeerThatIsBlockedAfterTheHangupStillLearnsOfIt(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	call := network.Connect(alice, bob)
 	outage := network.Isolate(alice)
@@ -71,6 +75,7 @@ func TestPeerThatIsBlockedAfterTheHangupStillLearnsOfIt(t *testing.T) {
 }
 
 func TestUndisturbedCallSendsNoFramesBetweenItsProbes(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	network.Connect(alice, bob)
 	network.Run(time.Second)
@@ -81,9 +86,11 @@ func TestUndisturbedCallSendsNoFramesBetweenItsProbes(t *testing.T) {
 
 // An outage that meets a periodic keepalive makes the phone replace a portal, so its first packet afterward may be a handshake's.
 func TestHangupArrivesSoonAfterAnOutageAtAnyPhaseOfTheKeepalives(t *testing.T) {
+	t.Parallel()
 	for _, outageDuration := range []time.Duration{10 * time.Second, 30 * time.Second} {
 		for seed := range uint64(25) {
 			t.Run(fmt.Sprint(outageDuration, " ", seed), func(t *testing.T) {
+				t.Parallel()
 				network, alice, bob := startSeededPair(t, seed)
 				network.Run(time.Duration(seed) * time.Second)
 				call := network.Connect(alice, bob)
@@ -100,6 +107,7 @@ func TestHangupArrivesSoonAfterAnOutageAtAnyPhaseOfTheKeepalives(t *testing.T) {
 }
 
 func TestEndOfACallIsNotRepeatedWhileThePeersGroupIsDown(t *testing.T) {
+	t.Parallel()
 	knownissue.ExpectFailure(t, "repetitions mark the phone", func(t *testing.T) {
 		network, alice, bob := startPair(t)
 		call := network.Connect(alice, bob)

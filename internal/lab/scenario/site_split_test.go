@@ -46,9 +46,11 @@ func separateSite(network *simnet.Network, site ...*simnet.Router) {
 }
 
 func TestFramesAvoidTheSpinesOfAnIsolatedSite(t *testing.T) {
+	t.Parallel()
 	// Each spine is a group and an index.
 	for name, spines := range map[string][][2]int{"one member of each group": {{1, 0}, {2, 0}}, "a whole spine group": {{1, 0}, {1, 1}}} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			network := startRegisteredPhones(t, simnet.Config{}, 12)
 			site := []*simnet.Router{network.GetGroup(topology.Lighthouse, 1)[0], network.GetGroup(topology.Lighthouse, 2)[0]}
 			for _, spine := range spines {
@@ -62,6 +64,7 @@ func TestFramesAvoidTheSpinesOfAnIsolatedSite(t *testing.T) {
 }
 
 func TestFramesAvoidAReadySpineThatMissesALighthouseGroup(t *testing.T) {
+	t.Parallel()
 	network := startRegisteredPhones(t, simnet.Config{}, 12)
 	spines := network.GetGroup(topology.Spine, 1)
 	network.Separate(simnet.ToNodes(spines[0]), simnet.ToNodes(append(network.GetGroup(topology.Lighthouse, 1), spines[1:]...)...))
@@ -78,6 +81,7 @@ func TestFramesAvoidAReadySpineThatMissesALighthouseGroup(t *testing.T) {
 }
 
 func TestDownwardFramesReachBothPartsOfASplitRegion(t *testing.T) {
+	t.Parallel()
 	shape := simnet.DefaultShape
 	shape.PortalsPerRegion = 4
 	network := startRegisteredPhones(t, simnet.Config{Shape: shape}, 24)
@@ -88,6 +92,7 @@ func TestDownwardFramesReachBothPartsOfASplitRegion(t *testing.T) {
 }
 
 func TestCrashesOfARelayAndAPortalCauseNoCopies(t *testing.T) {
+	t.Parallel()
 	shape := simnet.DefaultShape
 	shape.RelaysPerRegion, shape.PortalsPerRegion = 3, 4
 	network := startRegisteredPhones(t, simnet.Config{Shape: shape}, 2)

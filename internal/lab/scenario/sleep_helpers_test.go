@@ -65,7 +65,6 @@ func startCallerQuery(t *testing.T, descriptionSize int, wakeDelay time.Duration
 // startSingleGroupAttempt returns an ended attempt whose invite waits at lighthouses that have only four neighbors each.
 func startSingleGroupAttempt(t *testing.T, isKilled bool) (*simnet.Network, *simnet.Phone, *simnet.Call) {
 	t.Helper()
-	t.Parallel()
 	shape := simnet.DefaultShape
 	shape.LighthouseGroups, shape.SpineGroups = 1, 1
 	network := simnet.Start(t, simnet.Config{Shape: shape})

@@ -11,9 +11,11 @@ import (
 )
 
 func TestLongInviteRingsAfterAWakeOnSlowLinks(t *testing.T) {
+	t.Parallel()
 	for _, roundTrips := range [][2]int{{1200, 1200}, {2000, 3000}} {
 		for _, pushMilliseconds := range []int{200, 400, 1500} {
 			t.Run(fmt.Sprintf("round trips %d ms, push %d ms", roundTrips, pushMilliseconds), func(t *testing.T) {
+				t.Parallel()
 				network, alice, bob := startSubscribedPair(t)
 				for index, party := range []*simnet.Phone{alice, bob} {
 					party.ExtraDelay = time.Duration(roundTrips[index]) * time.Millisecond / 2

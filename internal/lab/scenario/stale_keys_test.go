@@ -15,6 +15,7 @@ import (
 )
 
 func TestMemberThatMissedAKeyRotationIsAvoided(t *testing.T) {
+	t.Parallel()
 	for _, level := range []topology.Level{topology.Relay, topology.Spine, topology.Lighthouse} {
 		for reloadCount := range 2 {
 			t.Run(fmt.Sprintf("%s after %d stages", level, reloadCount), func(t *testing.T) {
@@ -62,6 +63,7 @@ func startWithOneGroupPerLevel(t *testing.T) (network *simnet.Network, alice, bo
 }
 
 func TestRouterThatJoinsDuringARotationIsAvoided(t *testing.T) {
+	t.Parallel()
 	for _, level := range []topology.Level{topology.Relay, topology.Spine, topology.Lighthouse} {
 		for _, stage := range []topology.Stage{topology.StageInstalled, topology.StageActive} {
 			t.Run(fmt.Sprintf("%s in stage %s", level, stage), func(t *testing.T) {
@@ -111,6 +113,7 @@ func TestRotationMakesNoRouterUnready(t *testing.T) {
 
 // Only one member has the later generations, as if it were seized and made them up.
 func TestLaterKeyGenerationsOfOneMemberDisableNoSibling(t *testing.T) {
+	t.Parallel()
 	for _, level := range []topology.Level{topology.Relay, topology.Spine, topology.Lighthouse} {
 		t.Run(level.String(), func(t *testing.T) {
 			t.Parallel()

@@ -15,8 +15,10 @@ import (
 )
 
 func TestLostInviteIsRepeatedInTimeAfterPortalsHaveStalled(t *testing.T) {
+	t.Parallel()
 	for _, stalledIndexes := range [][]int{{0}, {1}, {0, 1}} {
 		t.Run(fmt.Sprint(stalledIndexes), func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startPair(t)
 			network.Run(mappingSearchDuration)
 			for range 3 {
@@ -41,8 +43,10 @@ func TestLostInviteIsRepeatedInTimeAfterPortalsHaveStalled(t *testing.T) {
 }
 
 func TestCallFromASlowLinkRingsUntilItsTimeout(t *testing.T) {
+	t.Parallel()
 	for _, timeout := range []time.Duration{3 * time.Second, 10 * time.Second} {
 		t.Run(timeout.String(), func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startPair(t)
 			alice.ExtraDelay = timing.SlowRoundTrip * 3 / 4
 			network.Run(mappingSearchDuration)
@@ -55,6 +59,7 @@ func TestCallFromASlowLinkRingsUntilItsTimeout(t *testing.T) {
 }
 
 func TestPhonesRingWhenTheTwoPortalsOfARegionStallInTurn(t *testing.T) {
+	t.Parallel()
 	shape := simnet.DefaultShape
 	shape.PortalsPerRegion = 2
 	network, caller, phones := startPopulation(t, simnet.Config{Shape: shape})

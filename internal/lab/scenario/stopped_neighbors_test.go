@@ -15,6 +15,7 @@ import (
 
 // The lighthouse keeps its lease and its links to the spines. Their links to the relays start after the stop.
 func TestClocksThatStopTogetherDoNotExtendALease(t *testing.T) {
+	t.Parallel()
 	faults := []struct {
 		name  string
 		apply func(relay *simnet.Router)
@@ -26,6 +27,7 @@ func TestClocksThatStopTogetherDoNotExtendALease(t *testing.T) {
 	for _, fault := range faults {
 		for seed := range uint64(3) {
 			t.Run(fmt.Sprint(fault.name, " relays ", seed), func(t *testing.T) {
+				t.Parallel()
 				network := simnet.Start(t, simnet.Config{Seed: seed})
 				alice, bob := network.AddPhoneInGroup("alice", 1), network.AddPhoneInGroup("bob", 1)
 				network.Register(alice, bob)
@@ -111,6 +113,7 @@ func requireNoRingAfterStopAndReboots(t *testing.T, isolationTime time.Duration,
 }
 
 func TestGroupThatReturnsOnOtherMachinesRingsAtOnce(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -133,9 +136,11 @@ func TestGroupThatReturnsOnOtherMachinesRingsAtOnce(t *testing.T) {
 
 // A router that returns with another clock must not be ready while its neighbors quarantine it.
 func TestRollingRestartOnOtherMachinesStopsNoCall(t *testing.T) {
+	t.Parallel()
 	for index := range uint64(4) {
 		config := simnet.Config{Seed: index}
 		t.Run(fmt.Sprintf("seed=%d", config.Seed), func(t *testing.T) {
+			t.Parallel()
 			network := simnet.Start(t, config)
 			alice, bob := network.AddPhone("alice"), network.AddPhone("bob")
 			network.Register(alice, bob)
@@ -156,6 +161,7 @@ func TestRollingRestartOnOtherMachinesStopsNoCall(t *testing.T) {
 }
 
 func TestPhoneDropsAnInviteThatArrivedWhileItsClockStoodStill(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	network.Run(20 * time.Second)
 	bob.StopClock()

@@ -13,7 +13,6 @@ import (
 
 // startSupersededPair returns a device that has reported its displacement by holder, from a notice or from a reply.
 func startSupersededPair(t *testing.T, isNotified bool) (network *simnet.Network, alice, displaced, holder *simnet.Phone) {
-	t.Parallel()
 	network = simnet.Start(t, simnet.Config{}) // The oracle's specification has no loss of data.
 	alice, displaced = network.AddPhone("alice"), network.AddPhone("bob")
 	network.Register(alice, displaced)
@@ -30,9 +29,11 @@ func startSupersededPair(t *testing.T, isNotified bool) (network *simnet.Network
 }
 
 func TestSupersededDeviceDoesNotRestoreItselfAfterDataLoss(t *testing.T) {
+	t.Parallel()
 	for _, isNotified := range []bool{false, true} {
 		for _, restarts := range []bool{false, true} {
 			t.Run(fmt.Sprint("notified ", isNotified, ", restarts ", restarts), func(t *testing.T) {
+				t.Parallel()
 				network, alice, displaced, holder := startSupersededPair(t, isNotified)
 				holder.PowerOff()
 				wipeGroupAndTombstones(network, holder)
@@ -55,6 +56,7 @@ func TestSupersededDeviceDoesNotRestoreItselfAfterDataLoss(t *testing.T) {
 }
 
 func TestSupersededDeviceResumesAfterALogoutAndThenSurvivesDataLoss(t *testing.T) {
+	t.Parallel()
 	network, alice, displaced, holder := startSupersededPair(t, true)
 	wipeGroupOf(network, holder)
 	require.NoError(t, holder.Logout())

@@ -14,8 +14,10 @@ import (
 )
 
 func TestSuspendedPhoneSendsNothingUntilAnInviteWakesIt(t *testing.T) {
+	t.Parallel()
 	for _, pushDelay := range []time.Duration{0, time.Second, 5 * time.Second} {
 		t.Run(pushDelay.String(), func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startPair(t)
 			bob.PushDelay = pushDelay
 			suspendPhone(t, network, bob)
@@ -33,6 +35,7 @@ func TestSuspendedPhoneSendsNothingUntilAnInviteWakesIt(t *testing.T) {
 }
 
 func TestWakeNeedsNoRetransmissionOfTheInvite(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	bob.PushDelay = time.Second
 	suspendPhone(t, network, bob)
@@ -42,6 +45,7 @@ func TestWakeNeedsNoRetransmissionOfTheInvite(t *testing.T) {
 }
 
 func TestWakeDoesNotWaitForADeadPortal(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	suspendPhone(t, network, bob)
 	bob.Region = 2
@@ -54,6 +58,7 @@ func TestWakeDoesNotWaitForADeadPortal(t *testing.T) {
 }
 
 func TestPushTokenSurvivesPowerLossAndASnapshotTransfer(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	suspendPhone(t, network, bob)
 	group := network.GetGroup(topology.Lighthouse, bob.Identity.Group)
@@ -72,6 +77,7 @@ func TestPushTokenSurvivesPowerLossAndASnapshotTransfer(t *testing.T) {
 }
 
 func TestAttemptThatRangBeforeTheSuspensionDoesNotRingAgain(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	responses := dropResponses(network, bob)
 	call := alice.Call(bob)
@@ -88,6 +94,7 @@ func TestAttemptThatRangBeforeTheSuspensionDoesNotRingAgain(t *testing.T) {
 }
 
 func TestRestoredSuspensionStartsANewTenure(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	suspendPhone(t, network, bob)
 	backup, responses := bob.Record, dropResponses(network, bob)
@@ -102,6 +109,7 @@ func TestRestoredSuspensionStartsANewTenure(t *testing.T) {
 }
 
 func TestCrashBeforeTheWakeCommitsStillRings(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	suspendPhone(t, network, bob)
 	call := alice.Call(bob)
@@ -111,6 +119,7 @@ func TestCrashBeforeTheWakeCommitsStillRings(t *testing.T) {
 }
 
 func TestTakeoverRemovesThePushToken(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	suspendPhone(t, network, bob)
 	other := bob.AddDevice()
@@ -123,6 +132,7 @@ func TestTakeoverRemovesThePushToken(t *testing.T) {
 }
 
 func TestSuspensionEndsTheCallOfAPeerThatMissedTheHangup(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	call := network.Connect(alice, bob)
 	hangups, receipts := network.Drop(simnet.To(alice), isInCall), network.Copy(simnet.To(bob), isInCall)
@@ -138,6 +148,7 @@ func TestSuspensionEndsTheCallOfAPeerThatMissedTheHangup(t *testing.T) {
 }
 
 func TestIgnoredCallerOfASuspendedPhoneReceivesNothing(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	bob.ScreenCaller = func(phone.Caller) phone.Screening { return phone.ScreeningIgnore }
 	suspendPhone(t, network, bob)
@@ -149,8 +160,10 @@ func TestIgnoredCallerOfASuspendedPhoneReceivesNothing(t *testing.T) {
 }
 
 func TestPhoneThatHasLostItsRecordRingsAfterItsLogin(t *testing.T) {
+	t.Parallel()
 	for screening, expectedCount := range []int{phone.ScreeningRing: 1, phone.ScreeningRefuse: 0, phone.ScreeningIgnore: 0} {
 		t.Run([]string{"ring", "refuse", "ignore"}[screening], func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startPair(t)
 			setScreening(bob, phone.Screening(screening))
 			suspendPhone(t, network, bob)

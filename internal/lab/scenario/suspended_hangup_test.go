@@ -26,11 +26,13 @@ func hangUpDuringUplinkLoss(t *testing.T) (*simnet.Network, *simnet.Phone, *simn
 }
 
 func TestHangupArrivesAfterAnUplinkLoss(t *testing.T) {
+	t.Parallel()
 	network, _, call := hangUpDuringUplinkLoss(t)
 	require.True(t, network.RunUntil(call.HasEnded, 30*time.Second))
 }
 
 func TestHangupArrivesAfterASuspensionDuringAnUplinkLoss(t *testing.T) {
+	t.Parallel()
 	network, bob, call := hangUpDuringUplinkLoss(t)
 	network.Run(timing.SuspendCloseTimeout)
 	require.NoError(t, bob.StartSuspension())
@@ -39,8 +41,10 @@ func TestHangupArrivesAfterASuspensionDuringAnUplinkLoss(t *testing.T) {
 
 // The peer's offer reaches the phone after the first HANGUP, so a portal seems to have responded.
 func TestHangupArrivesAfterASuspensionDuringAnOutageThatBeginsWithTheUplink(t *testing.T) {
+	t.Parallel()
 	for _, duration := range []time.Duration{0, time.Second, 6 * time.Second, 20 * time.Second} {
 		t.Run(duration.String(), func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startPair(t)
 			call := network.Connect(alice, bob)
 			network.Run(time.Second)
@@ -75,18 +79,21 @@ func suspendWithoutReceipt(t *testing.T) (*simnet.Network, *simnet.Call) {
 }
 
 func TestCallEndsAfterASuspensionThatStopsAwaitingTheReceipt(t *testing.T) {
+	t.Parallel()
 	network, call := suspendWithoutReceipt(t)
 	require.True(t, network.RunUntil(call.HasEnded, timing.HangupTimeout+timing.CallProbeInterval))
 	require.Equal(t, phone.ReasonPeerHangup, call.EndReasons[phone.SideCaller])
 }
 
 func TestHangupArrivesAfterASuspensionWithAShortDeadlineDuringAnUplinkLoss(t *testing.T) {
+	t.Parallel()
 	network, call := suspendWithoutReceipt(t)
 	require.True(t, network.RunUntil(call.HasEnded, timing.HangupTimeout-30*time.Second), "the peer stays connected")
 }
 
 // The loss also stops the new tenure, whose commit shows that it has ended.
 func TestHangupArrivesIfAnUplinkLossEndsAfterTheWaitForItsReceipt(t *testing.T) {
+	t.Parallel()
 	network, bob, call := hangUpDuringUplinkLoss(t)
 	network.Schedule(20*time.Second, network.Drop(simnet.SentBy(bob), simnet.AtHop(simnet.PortalToRelay)).Remove)
 	network.Run(timing.SuspendCloseTimeout)

@@ -11,8 +11,10 @@ import (
 )
 
 func TestLongInviteThatCrossesASuspensionRings(t *testing.T) {
+	t.Parallel()
 	for leadTime := time.Duration(0); leadTime <= 30*time.Millisecond; leadTime += 5 * time.Millisecond {
 		t.Run(leadTime.String(), func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startSubscribedPair(t)
 			network.Run(10 * time.Second)
 			bob.PushDelay = 500 * time.Millisecond
@@ -26,8 +28,10 @@ func TestLongInviteThatCrossesASuspensionRings(t *testing.T) {
 }
 
 func TestShortAttemptDuringAFirstSuspensionThatRenewsTheTenureIsShown(t *testing.T) {
+	t.Parallel()
 	for callDelay := time.Duration(0); callDelay < 100*time.Millisecond; callDelay += 25 * time.Millisecond {
 		t.Run(fmt.Sprint(callDelay), func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startPair(t)
 			leaveUnstoredEnd(t, network, bob)
 			network.Run(10 * time.Second)
@@ -42,9 +46,11 @@ func TestShortAttemptDuringAFirstSuspensionThatRenewsTheTenureIsShown(t *testing
 }
 
 func TestInviteThatRingsAfterARenewalOfTheTenureGetsARingback(t *testing.T) {
+	t.Parallel()
 	for _, descriptionSize := range []int{64, 16000} {
 		for leadTime := 300 * time.Millisecond; leadTime <= 420*time.Millisecond; leadTime += 20 * time.Millisecond {
 			t.Run(fmt.Sprint(descriptionSize, " bytes, ", leadTime), func(t *testing.T) {
+				t.Parallel()
 				network, alice, bob := startSubscribedPair(t)
 				leaveUnstoredEnd(t, network, bob)
 				alice.ExtraDelay = 300 * time.Millisecond

@@ -28,6 +28,7 @@ func holdTakeover(network *simnet.Network, device *simnet.Phone) *simnet.Rule {
 }
 
 func TestLoginWinsAgainstRestartsOfTheOldDevice(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	tablet := bob.AddDevice()
 	network.Delay(700*time.Millisecond, simnet.SentBy(tablet), simnet.AtHop(simnet.PortalToRelay), isRegistration)
@@ -45,6 +46,7 @@ func TestLoginWinsAgainstRestartsOfTheOldDevice(t *testing.T) {
 }
 
 func TestDelayedTakeoverDoesNotUndoALaterLoginOfTheHolder(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	tablet := bob.AddDevice()
 	takeover := holdTakeover(network, tablet)
@@ -59,6 +61,7 @@ func TestDelayedTakeoverDoesNotUndoALaterLoginOfTheHolder(t *testing.T) {
 }
 
 func TestLoginRetriesAfterLoginsOfTheOldDevice(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	tablet := bob.AddDevice()
 	request := holdTakeover(network, tablet)
@@ -81,8 +84,10 @@ func TestLoginRetriesAfterLoginsOfTheOldDevice(t *testing.T) {
 }
 
 func TestCancelledTakeoverThatCommitsLateLeavesOneDeviceOnline(t *testing.T) {
+	t.Parallel()
 	for _, commits := range []bool{true, false} {
 		t.Run(fmt.Sprint("the takeover commits: ", commits), func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startPair(t)
 			tablet := bob.AddDevice()
 			takeover := holdTakeover(network, tablet)
@@ -104,9 +109,11 @@ func TestCancelledTakeoverThatCommitsLateLeavesOneDeviceOnline(t *testing.T) {
 }
 
 func TestProxyCannotDelayACancelledTakeoverBeyondItsDeadline(t *testing.T) {
+	t.Parallel()
 	const maxUplinkDelay = timing.MaxFrameLifetime - timing.CoreLifetime
 	for delay, commits := range map[time.Duration]bool{time.Second: true, maxUplinkDelay: false, timing.MaxFrameLifetime: false} {
 		t.Run(delay.String(), func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startPair(t)
 			tablet := bob.AddDevice()
 			tablet.Login()
@@ -130,8 +137,10 @@ func TestProxyCannotDelayACancelledTakeoverBeyondItsDeadline(t *testing.T) {
 }
 
 func TestDisplacedDeviceGoesOfflineSoonAfterAnOutage(t *testing.T) {
+	t.Parallel()
 	for _, outageSeconds := range []int{4, 12, 30, 55, 80, 200} {
 		t.Run(fmt.Sprintf("%d s", outageSeconds), func(t *testing.T) {
+			t.Parallel()
 			network, _, bob := startPair(t)
 			network.Conditions.NATTimeout = 5 * time.Minute // The phone sends its keepalives as rarely as it can.
 			bob.Roam(2)
@@ -148,8 +157,10 @@ func TestDisplacedDeviceGoesOfflineSoonAfterAnOutage(t *testing.T) {
 }
 
 func TestNoticeOfATakeoverSurvivesALeaderCrash(t *testing.T) {
+	t.Parallel()
 	for name, addPhone := range map[string]func(*simnet.Phone) *simnet.Phone{"device": (*simnet.Phone).AddDevice, "copied profile": (*simnet.Phone).AddProcess} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			network, _, bob := startPair(t)
 			notices := network.Drop(simnet.To(bob), isInCall)
 			addPhone(bob).Login()
@@ -176,6 +187,7 @@ func restartMembersInTurn(network *simnet.Network, p *simnet.Phone) {
 
 // The number of takeovers exceeds one batch of copies.
 func TestNoticeOfATakeoverSurvivesARollingRestart(t *testing.T) {
+	t.Parallel()
 	shape := simnet.DefaultShape
 	shape.LighthouseGroups = 1
 	network := simnet.Start(t, simnet.Config{Shape: shape})
@@ -200,6 +212,7 @@ func TestNoticeOfATakeoverSurvivesARollingRestart(t *testing.T) {
 }
 
 func TestNoticeOfATakeoverSurvivesTheRestartOfAllMembersAtOnce(t *testing.T) {
+	t.Parallel()
 	knownissue.ExpectFailure(t, "the displaced device is still online", func(t *testing.T) {
 		network, _, bob := startPair(t)
 		notices := network.Drop(simnet.To(bob), isInCall)
@@ -216,6 +229,7 @@ func TestNoticeOfATakeoverSurvivesTheRestartOfAllMembersAtOnce(t *testing.T) {
 }
 
 func TestCopiesOfADisplacementCauseNoAdditionalNotice(t *testing.T) {
+	t.Parallel()
 	network, _, bob := startPair(t)
 	notices := network.Drop(simnet.To(bob), isInCall)
 	bob.AddDevice().Login()
@@ -242,6 +256,7 @@ func TestCopiesOfADisplacementCauseNoAdditionalNotice(t *testing.T) {
 
 // A caller can cause the restart of a killed phone, so late frames would mark its previous attachments.
 func TestRestartCausesNoRepeatedNotice(t *testing.T) {
+	t.Parallel()
 	network, _, bob := startPair(t)
 	bob.Reboot()
 	network.WaitUntil(bob.IsRegistered)

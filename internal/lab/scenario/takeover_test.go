@@ -36,8 +36,10 @@ func requireNoSecondRing(t *testing.T, network *simnet.Network, call *simnet.Cal
 }
 
 func TestRetransmissionDoesNotRingTheDeviceThatTookOver(t *testing.T) {
+	t.Parallel()
 	for _, hasLeaderCrash := range []bool{false, true} {
 		t.Run(fmt.Sprint("leader crash ", hasLeaderCrash), func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startPair(t)
 			call, retransmissions := ringWithoutReply(t, network, alice, bob)
 			if hasLeaderCrash {
@@ -53,6 +55,7 @@ func TestRetransmissionDoesNotRingTheDeviceThatTookOver(t *testing.T) {
 }
 
 func TestRetransmissionDoesNotRingTheDeviceThatRegainedTheIdentity(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	tablet := bob.AddDevice()
 	network.Register(tablet)
@@ -64,6 +67,7 @@ func TestRetransmissionDoesNotRingTheDeviceThatRegainedTheIdentity(t *testing.T)
 }
 
 func TestRetransmissionDoesNotRingAResumedProcess(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	bob.Pause()
 	// The invite waits in the paused process's socket buffer.
@@ -82,6 +86,7 @@ func TestRetransmissionDoesNotRingAResumedProcess(t *testing.T) {
 }
 
 func TestRetransmissionDoesNotRingAResumedProcessThatLogsInAgain(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	bob.Pause()
 	tablet := bob.AddDevice()
@@ -95,11 +100,13 @@ func TestRetransmissionDoesNotRingAResumedProcessThatLogsInAgain(t *testing.T) {
 }
 
 func TestPendingFenceOfATakeoverHolds(t *testing.T) {
+	t.Parallel()
 	for name, disturb := range map[string]func(*simnet.Network, *simnet.Phone){
 		"the new device roams": func(_ *simnet.Network, tablet *simnet.Phone) { tablet.Roam(2) },
 		"the leader changes":   crashLeader,
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startPair(t)
 			invites := network.Copy(simnet.AtHop(simnet.LighthouseToSpine), isInvite)
 			call, retransmissions := ringWithoutReply(t, network, alice, bob)
@@ -117,12 +124,14 @@ func TestPendingFenceOfATakeoverHolds(t *testing.T) {
 }
 
 func TestSupersededDeviceDoesNotRegainTheIdentityByItself(t *testing.T) {
+	t.Parallel()
 	for name, act := range map[string]func(superseded, other *simnet.Phone){
 		"roam":   func(p, _ *simnet.Phone) { p.Roam(1) },
 		"reboot": func(p, _ *simnet.Phone) { p.Reboot() },
 		"call":   func(p, other *simnet.Phone) { p.Call(other) },
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startPair(t)
 			notices := network.Drop(simnet.To(bob), isInCall)
 			tablet := bob.AddDevice()
@@ -137,6 +146,7 @@ func TestSupersededDeviceDoesNotRegainTheIdentityByItself(t *testing.T) {
 }
 
 func TestLateSupersededNoticeIsIgnored(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	notices := network.Hold(simnet.To(bob), isInCall).Limit(2)
 	tablet := bob.AddDevice()
@@ -151,6 +161,7 @@ func TestLateSupersededNoticeIsIgnored(t *testing.T) {
 }
 
 func TestConcurrentLoginsLeaveOneHolder(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	devices := []*simnet.Phone{bob.AddDevice(), bob.AddDevice(), bob.AddDevice()}
 	for _, device := range devices {
@@ -169,6 +180,7 @@ func TestConcurrentLoginsLeaveOneHolder(t *testing.T) {
 }
 
 func TestTakeoverEndsAConnectedCall(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	call := network.Connect(alice, bob)
 	network.Register(bob.AddDevice())
@@ -177,6 +189,7 @@ func TestTakeoverEndsAConnectedCall(t *testing.T) {
 }
 
 func TestLogoutEndsCallsAndRemovesTheBinding(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	call := network.Connect(alice, bob)
 	require.NoError(t, bob.Logout())
@@ -192,6 +205,7 @@ func TestLogoutEndsCallsAndRemovesTheBinding(t *testing.T) {
 }
 
 func TestExpiredMembershipIsDenied(t *testing.T) {
+	t.Parallel()
 	network, _, bob := startPair(t)
 	for _, lighthouse := range network.GetGroup(topology.Lighthouse, bob.Identity.Group) {
 		lighthouse.WallClockOffset = simnet.MembershipLifetime
@@ -204,6 +218,7 @@ func TestExpiredMembershipIsDenied(t *testing.T) {
 }
 
 func TestRebootIsNotSupersededByALateLoginOfTheSameDevice(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	// Each incarnation first learns the version from a conflict. Its second request is held.
 	rebootAndHoldRequest := func() *simnet.Rule {

@@ -31,10 +31,12 @@ func requireNoRingAtDisplaced(t *testing.T, network *simnet.Network, caller, dis
 }
 
 func TestDisplacedDeviceStaysDisplacedAfterDataLoss(t *testing.T) {
+	t.Parallel()
 	for name, restartedLevels := range map[string][]topology.Level{
 		"no restart": nil, "rolling restarts": {topology.Spine, topology.Lighthouse, topology.Spine},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			network, alice, displaced, holder := startDisplacedPair(t)
 			suspendPhone(t, network, holder)
 			for _, level := range restartedLevels {
@@ -61,6 +63,7 @@ func TestDisplacedDeviceStaysDisplacedAfterDataLoss(t *testing.T) {
 }
 
 func TestDeviceThatLoggedInAgainIsRestoredDespiteItsTombstone(t *testing.T) {
+	t.Parallel()
 	network, alice, returned, _ := startDisplacedPair(t)
 	returned.Wake()
 	network.Register(returned)
@@ -71,6 +74,7 @@ func TestDeviceThatLoggedInAgainIsRestoredDespiteItsTombstone(t *testing.T) {
 }
 
 func TestLateTombstoneSilencesARestoredDevice(t *testing.T) {
+	t.Parallel()
 	network, alice, displaced, holder := restoreUntilTombstone(t)
 	requireNoRingAtDisplaced(t, network, alice, displaced)
 	holder.Wake()
@@ -78,6 +82,7 @@ func TestLateTombstoneSilencesARestoredDevice(t *testing.T) {
 }
 
 func TestDisplacedDeviceStaysDisplacedIfAllSpinesRestartDuringTheDataLoss(t *testing.T) {
+	t.Parallel()
 	knownissue.ExpectFailure(t, "the displaced device rang", func(t *testing.T) {
 		network, alice, displaced, holder := startDisplacedPair(t)
 		suspendPhone(t, network, holder)
@@ -90,8 +95,10 @@ func TestDisplacedDeviceStaysDisplacedIfAllSpinesRestartDuringTheDataLoss(t *tes
 
 // A forced recovery from an old disk would bring oldBinding back. The simulator has none, so this asks the replicas.
 func TestOldBindingIsHiddenUnlessItsDeviceHasReturned(t *testing.T) {
+	t.Parallel()
 	for loginCount := 1; loginCount <= 4; loginCount++ {
 		t.Run(fmt.Sprint(loginCount), func(t *testing.T) {
+			t.Parallel()
 			network, _, bob := startPair(t)
 			suspendPhone(t, network, bob)
 			network.Run(time.Second)
@@ -152,6 +159,7 @@ func restoreUntilTombstone(t *testing.T) (network *simnet.Network, alice, displa
 }
 
 func TestLateTombstoneSupersedesARestoredDeviceAtItsNextRefresh(t *testing.T) {
+	t.Parallel()
 	network, _, displaced, _ := restoreUntilTombstone(t)
 	notices := network.Drop(simnet.To(displaced), isInCall)
 	network.Run(timing.DisplacementNoticePeriod + time.Second)
@@ -161,6 +169,7 @@ func TestLateTombstoneSupersedesARestoredDeviceAtItsNextRefresh(t *testing.T) {
 }
 
 func TestLateTombstoneSupersedesARestoredDeviceThatDials(t *testing.T) {
+	t.Parallel()
 	network, alice, displaced, _ := restoreUntilTombstone(t)
 	call := displaced.Call(alice)
 	network.Run(time.Second)
@@ -169,11 +178,13 @@ func TestLateTombstoneSupersedesARestoredDeviceThatDials(t *testing.T) {
 }
 
 func TestLateTombstoneSupersedesAnIdleRestoredDevicePromptly(t *testing.T) {
+	t.Parallel()
 	_, _, displaced, _ := restoreBeforeTombstone(t)
 	require.True(t, displaced.IsOffline(), "the displaced device is online")
 }
 
 func TestDisplacedDeviceResumesAfterALogoutAndADataLoss(t *testing.T) {
+	t.Parallel()
 	network, _, displaced, holder := startDisplacedPair(t)
 	require.NoError(t, holder.Logout())
 	network.Run(time.Minute)
@@ -184,6 +195,7 @@ func TestDisplacedDeviceResumesAfterALogoutAndADataLoss(t *testing.T) {
 }
 
 func TestRefreshOfADisplacedDeviceIsAnsweredAfterDataLoss(t *testing.T) {
+	t.Parallel()
 	network, _, displaced := startPair(t)
 	holder := displaced.AddDevice()
 	notices := network.Drop(simnet.To(displaced), isInCall)
@@ -199,6 +211,7 @@ func TestRefreshOfADisplacedDeviceIsAnsweredAfterDataLoss(t *testing.T) {
 }
 
 func TestDisplacedDeviceStaysDisplacedAfterRapidTakeoversAndADataLoss(t *testing.T) {
+	t.Parallel()
 	network, alice, displaced, holder := startDisplacedPair(t)
 	displaced.Wake()
 	for range 40 {
@@ -220,6 +233,7 @@ func TestDisplacedDeviceStaysDisplacedAfterRapidTakeoversAndADataLoss(t *testing
 }
 
 func TestDisplacedDeviceThatResumesDuringADataLossIsNotRestored(t *testing.T) {
+	t.Parallel()
 	network, _, displaced, holder := startDisplacedPair(t)
 	suspendPhone(t, network, holder)
 	tombstones := network.Hold(simnet.AtHop(simnet.SpineToLighthouse), simnet.OfClass(node.ClassControl))
@@ -234,9 +248,11 @@ func TestDisplacedDeviceThatResumesDuringADataLossIsNotRestored(t *testing.T) {
 }
 
 func TestOnlyALogoutOfTheLastSuccessorAdmitsADisplacedDeviceAfterDataLoss(t *testing.T) {
+	t.Parallel()
 	for _, isThirdDevice := range []bool{false, true} {
 		for _, isLoggedOut := range []bool{false, true} {
 			t.Run(fmt.Sprintf("isThirdDevice=%t,isLoggedOut=%t", isThirdDevice, isLoggedOut), func(t *testing.T) {
+				t.Parallel()
 				network, alice, displaced, holder := startDisplacedPair(t)
 				require.NoError(t, holder.Logout())
 				network.Run(15 * time.Second)
@@ -264,6 +280,7 @@ func TestOnlyALogoutOfTheLastSuccessorAdmitsADisplacedDeviceAfterDataLoss(t *tes
 }
 
 func TestLogoutBeforeADataLossAdmitsNoDisplacedDeviceAfterASecondLoss(t *testing.T) {
+	t.Parallel()
 	network, alice, displaced, successor := startDisplacedPair(t)
 	require.NoError(t, successor.Logout())
 	network.Run(time.Minute)

@@ -16,6 +16,7 @@ import (
 
 // TestBytesOnTheAir logs the figures in docs/performance.md, and fails if one grows by about a tenth.
 func TestBytesOnTheAir(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	measure := func(name string, byteLimit int, action func()) {
 		alice.PacketCount, alice.ByteCount = 0, 0
@@ -39,8 +40,10 @@ func TestBytesOnTheAir(t *testing.T) {
 }
 
 func TestBrowserOfferWithVideoFitsOnePacket(t *testing.T) {
+	t.Parallel()
 	for _, browser := range []string{"chromium", "firefox"} {
 		t.Run(browser, func(t *testing.T) {
+			t.Parallel()
 			text, err := os.ReadFile(moduletest.GetPath(t, "internal/protocol/compression/testdata/"+browser+"-video-offer.sdp"))
 			require.NoError(t, err)
 			offer := bytes.ReplaceAll(text, []byte("\n"), []byte("\r\n"))

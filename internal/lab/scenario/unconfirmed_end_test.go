@@ -39,6 +39,7 @@ func endCallDuringFault(t *testing.T, fault faultFunc, duration time.Duration, c
 		for _, side := range sides {
 			for seed := range uint64(3) {
 				t.Run(fmt.Sprint(target, " ", sideNames[side], " ", seed), func(t *testing.T) {
+					t.Parallel()
 					network, alice, bob := startSeededPair(t, seed)
 					call := advanceTo(t, network, alice, bob, target)
 					network.Run(time.Duration(seed+1) * time.Second)
@@ -52,6 +53,7 @@ func endCallDuringFault(t *testing.T, fault faultFunc, duration time.Duration, c
 }
 
 func TestUnconfirmedEndArrivesAfterCloseOrLogout(t *testing.T) {
+	t.Parallel()
 	for faultName, fault := range map[string]faultFunc{"access link": isolatePeer, "region": cutRegionUplink, "group": isolateLighthouseGroup} {
 		for _, delay := range []time.Duration{0, 5 * time.Second} {
 			for actionName, action := range map[string]func(*simnet.Phone) error{
@@ -72,6 +74,7 @@ func TestUnconfirmedEndArrivesAfterCloseOrLogout(t *testing.T) {
 }
 
 func TestEndArrivesSoonAfterAnOutageBeyondTheSendersLighthouse(t *testing.T) {
+	t.Parallel()
 	for name, fault := range map[string]faultFunc{"region": cutRegionUplink, "group": isolateLighthouseGroup} {
 		for _, duration := range []time.Duration{4 * time.Second, 5 * time.Second, 6 * time.Second, 8 * time.Second, 20 * time.Second} {
 			t.Run(fmt.Sprint(name, " ", duration), func(t *testing.T) {
@@ -85,6 +88,7 @@ func TestEndArrivesSoonAfterAnOutageBeyondTheSendersLighthouse(t *testing.T) {
 }
 
 func TestEndArrivesSoonAfterThePeersLighthousesRegainTheSpines(t *testing.T) {
+	t.Parallel()
 	for _, duration := range []time.Duration{5 * time.Second, 20 * time.Second} {
 		t.Run(duration.String(), func(t *testing.T) {
 			t.Parallel()
@@ -96,6 +100,7 @@ func TestEndArrivesSoonAfterThePeersLighthousesRegainTheSpines(t *testing.T) {
 }
 
 func TestOneLighthouseWithoutSpinesDoesNotProlongTheRepetitions(t *testing.T) {
+	t.Parallel()
 	for memberIndex := range 3 {
 		fault := func(network *simnet.Network, peer *simnet.Phone) func() {
 			member := network.GetGroup(topology.Lighthouse, peer.Identity.Group)[memberIndex]
@@ -112,8 +117,10 @@ func TestOneLighthouseWithoutSpinesDoesNotProlongTheRepetitions(t *testing.T) {
 }
 
 func TestHangupDuringTheSendersOutagePrecedesItsSuspension(t *testing.T) {
+	t.Parallel()
 	for _, duration := range []time.Duration{4 * time.Second, 10 * time.Second, 30 * time.Second} {
 		t.Run(duration.String(), func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startSubscribedPair(t)
 			call := advanceTo(t, network, alice, bob, stageConnected)
 			network.Run(time.Second)
@@ -128,8 +135,10 @@ func TestHangupDuringTheSendersOutagePrecedesItsSuspension(t *testing.T) {
 }
 
 func TestCloseDuringASlowRoamTellsThePeer(t *testing.T) {
+	t.Parallel()
 	for _, side := range sides {
 		t.Run(sideNames[side], func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startPair(t)
 			call := network.Connect(alice, bob)
 			network.Conditions.AccessDelay = 300 * time.Millisecond
@@ -144,6 +153,7 @@ func TestCloseDuringASlowRoamTellsThePeer(t *testing.T) {
 
 // The outage is too short for the peer's heartbeats to show it.
 func TestCloseRepeatsTheEndThroughAShortOutageOfThePeer(t *testing.T) {
+	t.Parallel()
 	endCallDuringFault(t, isolatePeer, 2200*time.Millisecond, func(t *testing.T, network *simnet.Network, call *simnet.Call, closer *simnet.Phone) {
 		closer.Close()
 		require.True(t, network.RunUntil(call.HasEnded, 3*time.Second))
@@ -152,6 +162,7 @@ func TestCloseRepeatsTheEndThroughAShortOutageOfThePeer(t *testing.T) {
 }
 
 func TestCloseSendsNothingToASilentPeerAndNoRegistrationAfterAConfirmedEnd(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	requireHangup(t, network, network.Connect(alice, bob), phone.SideCallee)
 	carol := network.AddPhone("carol")
@@ -169,6 +180,7 @@ func TestCloseSendsNothingToASilentPeerAndNoRegistrationAfterAConfirmedEnd(t *te
 }
 
 func TestHangupArrivesSoonAfterALossThatNoRouterReports(t *testing.T) {
+	t.Parallel()
 	knownissue.ExpectFailure(t, "the peer waits for its regular probe", func(t *testing.T) {
 		network, alice, bob := startPair(t)
 		call := network.Connect(alice, bob)
@@ -183,6 +195,7 @@ func TestHangupArrivesSoonAfterALossThatNoRouterReports(t *testing.T) {
 
 // The callee probes timing.CallProbeInterval after the caller's last record, which is the ACK here.
 func TestLostHangupJustAfterTheCallersLastRecordArrivesWithinTheHangupTimeout(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	call := network.Connect(alice, bob)
 	for _, portal := range bob.GetPortals() {
@@ -195,6 +208,7 @@ func TestLostHangupJustAfterTheCallersLastRecordArrivesWithinTheHangupTimeout(t 
 }
 
 func TestHangupArrivesAfterACloseWithoutANetwork(t *testing.T) {
+	t.Parallel()
 	knownissue.ExpectFailure(t, "the peer stays connected", func(t *testing.T) {
 		network, alice, bob := startPair(t)
 		call := network.Connect(alice, bob)
@@ -206,6 +220,7 @@ func TestHangupArrivesAfterACloseWithoutANetwork(t *testing.T) {
 }
 
 func TestRejectionDuringTheCallersOutageKeepsItsReasonAfterClose(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	call := advanceTo(t, network, alice, bob, stageRinging)
 	network.Schedule(10*time.Second, network.Isolate(alice).Heal)

@@ -11,12 +11,14 @@ import (
 )
 
 func TestRebootSucceedsWithAnyVersionHint(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		// hint counts versions from the first, which is 1.
 		hint                 uint64
 		expectedRequestCount int
 	}{"current": {1, 1}, "missing": {0, 2}, "lost by the group": {99, 1}} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			network := simnet.Start(t, simnet.Config{})
 			alice := network.AddPhone("alice")
 			alice.LoginWithoutTakeover()

@@ -13,8 +13,10 @@ import (
 // The attempt of a caller on a slow link is not live just before each refresh. A fetch in that interval must not make the
 // callee release a record that its wake has claimed, and whose delivery was lost.
 func TestWakeRingsForASlowCallerAfterALostDelivery(t *testing.T) {
+	t.Parallel()
 	for wakeDelay := 4 * time.Second; wakeDelay < 11*time.Second; wakeDelay += 100 * time.Millisecond {
 		t.Run(wakeDelay.String(), func(t *testing.T) {
+			t.Parallel()
 			network, _, bob := startSubscribedPair(t)
 			caller := network.AddPhone("carol")
 			caller.ExtraDelay, bob.ExtraDelay, bob.IgnoresPush = timing.SlowRoundTrip*3/4, 200*time.Millisecond, true

@@ -77,10 +77,16 @@ func countLateRingbacks(t *testing.T, seed uint64, isAsleep bool, listVictims fu
 
 // Every call here depends on the crashed lighthouse's group, and a third of them on the crashed router of
 // another level. Without timing.WakeSchedule, a leader's crash makes 9% of them late.
-func TestWakesRingInTimeAcrossACrash(t *testing.T) { requireRingsInTimeAcrossACrash(t, true) }
+func TestWakesRingInTimeAcrossACrash(t *testing.T) {
+	t.Parallel()
+	requireRingsInTimeAcrossACrash(t, true)
+}
 
 // An awake phone's ring waits for a commit, and so for an election.
-func TestAwakePhonesRingInTimeAcrossACrash(t *testing.T) { requireRingsInTimeAcrossACrash(t, false) }
+func TestAwakePhonesRingInTimeAcrossACrash(t *testing.T) {
+	t.Parallel()
+	requireRingsInTimeAcrossACrash(t, false)
+}
 
 func requireRingsInTimeAcrossACrash(t *testing.T, isAsleep bool) {
 	t.Helper()

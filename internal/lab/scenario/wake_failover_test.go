@@ -38,8 +38,10 @@ func requireRingbackAfterPush(t *testing.T, network *simnet.Network, call *simne
 }
 
 func TestNextLeaderCommitsAWakeWithoutARetransmission(t *testing.T) {
+	t.Parallel()
 	for name, hop := range map[string]simnet.Hop{"before the request arrives": simnet.RelayToSpine, "before the commit": simnet.LighthouseToLighthouse} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			network, caller, callee := startWideAreaPair(t)
 			requests := network.Copy(simnet.SentBy(callee), simnet.OfClass(node.ClassRegister), simnet.AtHop(hop))
 			call := caller.Call(callee)
@@ -54,8 +56,10 @@ func TestNextLeaderCommitsAWakeWithoutARetransmission(t *testing.T) {
 }
 
 func TestInviteSurvivesTheCrashOfBothEndsOfAnUplink(t *testing.T) {
+	t.Parallel()
 	for _, hop := range []simnet.Hop{simnet.RelayToSpine, simnet.SpineToRelay} {
 		t.Run(hop.String(), func(t *testing.T) {
+			t.Parallel()
 			network, caller, callee := startWideAreaPair(t)
 			callee.PushDelay = 1100 * time.Millisecond
 			invites := network.Copy(simnet.OfClass(node.ClassInvite), simnet.AtHop(hop))
@@ -70,6 +74,7 @@ func TestInviteSurvivesTheCrashOfBothEndsOfAnUplink(t *testing.T) {
 }
 
 func TestCallerLeavesADeadPortalAtTheFirstTimeout(t *testing.T) {
+	t.Parallel()
 	network, caller, callee := startWideAreaPair(t)
 	invites := network.Copy(simnet.From(caller), simnet.OfClass(node.ClassInvite))
 	call := caller.Call(callee)
@@ -79,6 +84,7 @@ func TestCallerLeavesADeadPortalAtTheFirstTimeout(t *testing.T) {
 
 // A wake that registered with one portal would register again for the second, and depend on the first until then.
 func TestWakeReplacesALostHandshakeBeforeItRegisters(t *testing.T) {
+	t.Parallel()
 	for _, lostCount := range []int{1, 2} {
 		network, caller, callee := startWideAreaPair(t)
 		version := callee.SavedVersion
@@ -92,6 +98,7 @@ func TestWakeReplacesALostHandshakeBeforeItRegisters(t *testing.T) {
 }
 
 func TestReleasedInviteTakesBothPortalsAndDrawsNoFurtherResponse(t *testing.T) {
+	t.Parallel()
 	network, caller, callee := startWideAreaPair(t)
 	invites := network.Copy(simnet.To(callee), simnet.OfClass(node.ClassInvite))
 	responses := network.Copy(simnet.From(callee), simnet.OfClass(node.ClassInCall))
@@ -102,6 +109,7 @@ func TestReleasedInviteTakesBothPortalsAndDrawsNoFurtherResponse(t *testing.T) {
 }
 
 func TestInviteCrossesAnUplinkTwiceBeforeTheWake(t *testing.T) {
+	t.Parallel()
 	network, caller, callee := startWideAreaPair(t)
 	invites := network.Copy(simnet.AtHop(simnet.RelayToSpine), simnet.OfClass(node.ClassInvite))
 	requireRingbackAfterPush(t, network, caller.Call(callee), callee)

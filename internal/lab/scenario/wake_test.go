@@ -16,6 +16,7 @@ import (
 )
 
 func TestMedianRingbackFollowsThePushWithinItsLimit(t *testing.T) {
+	t.Parallel()
 	const limit, callCount = 1400 * time.Millisecond, 8
 	for _, descriptionSize := range []int{64, 3000, 6144} {
 		for _, pushDelay := range []time.Duration{300 * time.Millisecond, time.Second, 3 * time.Second, 7 * time.Second, 25 * time.Second} {
@@ -53,6 +54,7 @@ func TestMedianRingbackFollowsThePushWithinItsLimit(t *testing.T) {
 }
 
 func TestCycleOfSleepAndWakeTakesOneRegistration(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startSubscribedPair(t)
 	version := getBinding(network, bob).Version
 	requests := network.Copy(simnet.SentBy(bob), isUplink, isRegistration)
@@ -68,6 +70,7 @@ func TestCycleOfSleepAndWakeTakesOneRegistration(t *testing.T) {
 }
 
 func TestSuspensionNeedsNoLeader(t *testing.T) {
+	t.Parallel()
 	network, _, bob := startSubscribedPair(t)
 	applyToAll(network.GetGroup(topology.Lighthouse, bob.Identity.Group), func(member *simnet.Router) { member.StallDisk(time.Minute) })
 	require.NoError(t, bob.StartSuspension())
@@ -75,6 +78,7 @@ func TestSuspensionNeedsNoLeader(t *testing.T) {
 }
 
 func TestEveryMemberPushesAtOnceAfterARestart(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startSubscribedPair(t)
 	suspendPhone(t, network, bob)
 	for _, member := range network.GetGroup(topology.Lighthouse, bob.Identity.Group) {
@@ -87,14 +91,17 @@ func TestEveryMemberPushesAtOnceAfterARestart(t *testing.T) {
 }
 
 func TestAwakePhoneThatRespondsGetsNoPush(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startSubscribedPair(t)
 	requireHangup(t, network, network.Connect(alice, bob), phone.SideCaller)
 	require.Zero(t, bob.PushCount)
 }
 
 func TestKilledPhoneRingsOrShowsOneMissedCall(t *testing.T) {
+	t.Parallel()
 	for pushDelay, rings := range map[time.Duration]bool{0: true, 5 * time.Second: true, simnet.DefaultCallTimeout + 10*time.Second: false} {
 		t.Run(pushDelay.String(), func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startSubscribedPair(t)
 			suspendPhone(t, network, bob)
 			requireRing(t, network, alice, bob)
@@ -111,6 +118,7 @@ func TestKilledPhoneRingsOrShowsOneMissedCall(t *testing.T) {
 }
 
 func TestKilledPhoneCallsBeforeItsFenceHasPassed(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startSubscribedPair(t)
 	requireRing(t, network, alice, bob)
 	bob.PowerOff()
@@ -123,6 +131,7 @@ func TestKilledPhoneCallsBeforeItsFenceHasPassed(t *testing.T) {
 }
 
 func TestRenewedTenureDoesNotSupersedeItsOwnPhone(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startSubscribedPair(t)
 	call := network.Connect(alice, bob)
 	network.Run(2 * timing.RedeliveryWindow)
@@ -141,15 +150,18 @@ func TestRenewedTenureDoesNotSupersedeItsOwnPhone(t *testing.T) {
 }
 
 func TestPushMakesAPhoneThatLostItsRouteRing(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startSubscribedPair(t)
 	bob.RebindNAT()
 	require.True(t, network.RunUntil(alice.Call(bob).HasRingback, timing.AwakePushDelay+time.Second))
 }
 
 func TestInviteThatCrossesTheSuspensionRings(t *testing.T) {
+	t.Parallel()
 	for _, renewsTenure := range []bool{false, true} {
 		for delay := -40 * time.Millisecond; delay <= 30*time.Millisecond; delay += 5 * time.Millisecond {
 			t.Run(fmt.Sprint(delay, " after the dial, renewal ", renewsTenure), func(t *testing.T) {
+				t.Parallel()
 				network, alice, bob := startSubscribedPair(t)
 				if renewsTenure {
 					leaveUnstoredEnd(t, network, bob)
@@ -167,8 +179,10 @@ func TestInviteThatCrossesTheSuspensionRings(t *testing.T) {
 
 // The invite is sent to the old tenure, and its repetition to the new one is lost.
 func TestInviteThatCrossesARenewalIsHeldUntilTheWake(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startSeededPair(t, seed)
 			require.NoError(t, bob.SetSubscription())
 			leaveUnstoredEnd(t, network, bob)
@@ -185,6 +199,7 @@ func TestInviteThatCrossesARenewalIsHeldUntilTheWake(t *testing.T) {
 }
 
 func TestInviteAbandonsASuspensionThatHasNotArrived(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startSubscribedPair(t)
 	network.Drop(simnet.SentBy(bob), simnet.AtHop(simnet.PortalToRelay)).Limit(1)
 	bob.IgnoresPush = true
@@ -196,6 +211,7 @@ func TestInviteAbandonsASuspensionThatHasNotArrived(t *testing.T) {
 }
 
 func TestIgnoredAttemptCausesOnePush(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startSubscribedPair(t)
 	bob.ScreenCaller = func(phone.Caller) phone.Screening { return phone.ScreeningIgnore }
 	suspendPhone(t, network, bob)
@@ -211,6 +227,7 @@ func TestIgnoredAttemptCausesOnePush(t *testing.T) {
 }
 
 func TestAttemptGetsOnePushDespiteAFault(t *testing.T) {
+	t.Parallel()
 	for name, injectFault := range map[string]func(gateways []simnet.PushGateway, index int){
 		"lost requests":  func(gateways []simnet.PushGateway, index int) { gateways[index].LostRequestCount = 2 },
 		"lost replies":   func(gateways []simnet.PushGateway, index int) { gateways[index].LostReplyCount = 2 },
@@ -219,6 +236,7 @@ func TestAttemptGetsOnePushDespiteAFault(t *testing.T) {
 	} {
 		for index := range len(simnet.Network{}.PushGateways) {
 			t.Run(fmt.Sprint(name, " at gateway ", index), func(t *testing.T) {
+				t.Parallel()
 				network, alice, bob := startSubscribedPair(t)
 				bob.PushDelay = time.Second
 				suspendPhone(t, network, bob)
@@ -232,6 +250,7 @@ func TestAttemptGetsOnePushDespiteAFault(t *testing.T) {
 }
 
 func TestGatewayIsUsedAgainAfterItsRestart(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startSubscribedPair(t)
 	gateway := &network.PushGateways[0]
 	placeCalls := func() (requestCount int) {
@@ -250,9 +269,11 @@ func TestGatewayIsUsedAgainAfterItsRestart(t *testing.T) {
 }
 
 func TestAttemptThatEndsBeforeTheWakeIsMissedOnce(t *testing.T) {
+	t.Parallel()
 	for name, endAttempt := range map[string]func(*simnet.Call) error{"cancelled": (*simnet.Call).Cancel, "timed out": func(*simnet.Call) error { return nil }} {
 		for _, descriptionSize := range []int{64, 3000} {
 			t.Run(fmt.Sprint(name, " with ", descriptionSize, " bytes"), func(t *testing.T) {
+				t.Parallel()
 				network, alice, bob := startSubscribedPair(t)
 				timeout := map[string]time.Duration{"cancelled": timing.MaxAttempt, "timed out": 10 * time.Second}[name]
 				bob.PushDelay = 15 * time.Second
@@ -270,8 +291,10 @@ func TestAttemptThatEndsBeforeTheWakeIsMissedOnce(t *testing.T) {
 }
 
 func TestHeldInviteSurvivesTheCrashOfAnyMember(t *testing.T) {
+	t.Parallel()
 	for index := range topology.LighthouseGroupSize {
 		t.Run(fmt.Sprint(index), func(t *testing.T) {
+			t.Parallel()
 			network, alice, bob := startSubscribedPair(t)
 			bob.PushDelay = 3 * time.Second
 			suspendPhone(t, network, bob)
@@ -288,6 +311,7 @@ func TestHeldInviteSurvivesTheCrashOfAnyMember(t *testing.T) {
 }
 
 func TestLargestInviteFinishesAfterTheWake(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startSubscribedPair(t)
 	bob.PushDelay = 4 * time.Second
 	suspendPhone(t, network, bob)
@@ -296,6 +320,7 @@ func TestLargestInviteFinishesAfterTheWake(t *testing.T) {
 }
 
 func TestLateAndDuplicatePushesDisturbNoCall(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startSubscribedPair(t)
 	bob.PushDelay, bob.DuplicatePushDelay = 5*time.Second, 10*time.Second
 	suspendPhone(t, network, bob)
@@ -310,6 +335,7 @@ func TestLateAndDuplicatePushesDisturbNoCall(t *testing.T) {
 }
 
 func TestWaitingAttemptRingsANewDeviceOnlyAfterItsAcknowledgment(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startSubscribedPair(t)
 	bob.IgnoresPush = true
 	bob.PowerOff()
@@ -323,6 +349,7 @@ func TestWaitingAttemptRingsANewDeviceOnlyAfterItsAcknowledgment(t *testing.T) {
 }
 
 func TestLogoutRemovesThePushToken(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startSubscribedPair(t)
 	require.NoError(t, bob.Logout())
 	network.WaitUntil(bob.IsOffline, alice.Call(bob).HasOutcome)
@@ -331,6 +358,7 @@ func TestLogoutRemovesThePushToken(t *testing.T) {
 }
 
 func TestPhoneIsToldThatItsSubscriptionIsGone(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startSubscribedPair(t)
 	suspendPhone(t, network, bob)
 	bob.SubscriptionIndex++

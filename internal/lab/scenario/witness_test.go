@@ -9,6 +9,7 @@ import (
 
 // This is the counterexample of journal/bug-witness-crash.md to a witness that needs a spine's confirmation.
 func TestWitnessAdmitsAMemberAfterAllSpinesHaveRestarted(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	members := getLighthouses(network, bob)
 	members[0].Crash()

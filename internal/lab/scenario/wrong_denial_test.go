@@ -20,6 +20,7 @@ func setGroupClockOffset(t *testing.T, network *simnet.Network, member *simnet.P
 }
 
 func TestPhoneRecoversFromADenialByWrongClocks(t *testing.T) {
+	t.Parallel()
 	network, alice, bob := startPair(t)
 	setGroupClockOffset(t, network, bob, simnet.MembershipLifetime+time.Hour)
 	bob.Roam(bob.Region)
@@ -31,6 +32,7 @@ func TestPhoneRecoversFromADenialByWrongClocks(t *testing.T) {
 }
 
 func TestPhoneThatIsDeniedByWrongClocksRetriesRarely(t *testing.T) {
+	t.Parallel()
 	network, _, bob := startPair(t)
 	setGroupClockOffset(t, network, bob, simnet.MembershipLifetime+time.Hour)
 	bob.Roam(bob.Region)
@@ -45,6 +47,7 @@ func TestPhoneThatIsDeniedByWrongClocksRetriesRarely(t *testing.T) {
 
 // The lighthouses' clocks are right here, and the phone's is a year behind.
 func TestExpiredMembershipIsDeniedAtOnceDespiteASlowPhoneClock(t *testing.T) {
+	t.Parallel()
 	network, _, bob := startPair(t)
 	setGroupClockOffset(t, network, bob, simnet.MembershipLifetime-time.Minute)
 	bob.Roam(bob.Region)
@@ -56,6 +59,7 @@ func TestExpiredMembershipIsDeniedAtOnceDespiteASlowPhoneClock(t *testing.T) {
 }
 
 func TestLoginRecoversFromADenialByWrongClocks(t *testing.T) {
+	t.Parallel()
 	knownissue.ExpectFailure(t, "the phone of a valid member stays offline", func(t *testing.T) {
 		network, _, bob := startPair(t)
 		setGroupClockOffset(t, network, bob, simnet.MembershipLifetime+time.Hour)
