@@ -113,7 +113,7 @@ var recordMutants = []mutant{
 			l.sendFenced(now, &claim.Identity, &grant, downlink.NewCallFraming(now, 0))
 		}`), []string{oracle.RuleUncommittedClaim},
 	},
-	{"ringback-before-commit", insert("calls", "HandleClaim", "if len(claim.Body) > 0 { l.ForwardClaim(now, *claim) }"), []string{oracle.RuleUncommittedClaim}},
+	{"ringback-before-commit", insert("calls", "HandleClaim", "if len(claim.Body) > 0 { l.ForwardBody(now, *claim) }"), []string{oracle.RuleUncommittedClaim}},
 	{"ringback-without-grant", insert("calls", "sendFenced", "if delivery.State == signaling.RecordClaimed { return true }"), []string{checker.RuleRingbackWithoutRing.Name}},
 	{"grant-fence", omitFence("KindGrant"), []string{oracle.RuleLiveInvite}},
 	{"report-fence", omitFence("KindInboxResponse"), []string{oracle.RuleLiveInvite}},
@@ -172,7 +172,7 @@ var partMutants = []mutant{
 	{"inherited-demotion", insert("registry", "inheritDemotion", "return"), lostRegistrationRules},
 	{"move-fence", insert("registry", "getMoveClearTime", "return distantPast"), []string{oracle.RuleLiveInvite, oracle.RuleLiveAcknowledgment, oracle.RuleStaleLease}},
 	{"move-release", insert("registry", "hasReleased", "return true"), []string{oracle.RuleStaleLease, oracle.RuleNotLinearizable}},
-	{"move-rows", insert("registry", "appendBindings", "return buffer"), lostRegistrationRules},
+	{"move-rows", insert("registry", "appendSlotMembers", "return buffer"), lostRegistrationRules},
 	{"vote-floor", insert("registry", "permitsLog", "return true"), lostRegistrationRules},
 	{"fsync", insert("registry", "isSynced", "return true"), lostRegistrationRules},
 	{"compare-and-swap", insert("registry", "findRefusal", "return 0"), []string{oracle.RuleNotLinearizable}},
@@ -218,6 +218,17 @@ func TestRecordScenarioMutants(t *testing.T) {
 			require.Contains(t, output, test.expected)
 		})
 	}
+}
+
+// A renamed function invalidates its patch. This test reports that without a search, also for partMutants.
+func TestMutantPatchesCompile(t *testing.T) {
+	t.Parallel()
+	var patches []overlaytest.Patch
+	for _, m := range slices.Concat(ruleMutants, recordMutants, partMutants) {
+		patches = append(patches, m.patches...)
+	}
+	output, err := exec.CommandContext(t.Context(), "go", "build", "-overlay", overlaytest.Write(t, patches), ".").CombinedOutput()
+	require.NoError(t, err, "%s", output)
 }
 
 func TestMutants(t *testing.T) {
