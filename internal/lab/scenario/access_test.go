@@ -45,6 +45,7 @@ func TestAccessLinkRepairsItsOwnLosses(t *testing.T) {
 
 func TestCallsConnectOverASlowAccessLink(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for name, test := range map[string]struct {
 		roundTrip       time.Duration
 		bitRate         float64
@@ -54,7 +55,7 @@ func TestCallsConnectOverASlowAccessLink(t *testing.T) {
 		"thin": {100 * time.Millisecond, 20_000, 5800},
 	} {
 		for _, side := range sides {
-			t.Run(name+" at the "+sideNames[side], func(t *testing.T) {
+			runCase(name+" at the "+sideNames[side], func(t *testing.T) {
 				t.Parallel()
 				network := simnet.Start(t, simnet.Config{})
 				oracle.Attach(network)
@@ -111,12 +112,13 @@ func TestSwitchedOffCalleeCostsFewFrames(t *testing.T) {
 
 func TestPhoneStaysReachableWhileItLearnsTheNATTimeout(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	const checkPacketCount = 4.0 // A check runs in every first, second or third keepalive round.
 	for natTimeout, expectedPacketRate := range map[time.Duration]float64{
 		10 * time.Second: 7 / 24.5, 20 * time.Second: (5 + checkPacketCount/3) / 24.5, 30 * time.Second: (3 + checkPacketCount/3) / 24.5,
 		50 * time.Second: (4 + checkPacketCount/2) / 39.5, 2 * time.Minute: (4 + checkPacketCount) / 63.5,
 	} {
-		t.Run(natTimeout.String(), func(t *testing.T) {
+		runCase(natTimeout.String(), func(t *testing.T) {
 			t.Parallel()
 			network, alice, bob := startPair(t)
 			network.Conditions.NATTimeout = natTimeout
@@ -137,13 +139,14 @@ const maxMappingCheckDelay = 2*timing.MaxKeepaliveInterval + 5*time.Second
 
 func TestEveryCallRingsSoonAfterTheNATShortensItsTimeout(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for _, timeouts := range [][2]int{{120, 30}, {120, 50}, {120, 12}, {50, 30}, {30, 20}, {20, 12}} {
 		offsets := []int{0, 25, 50} // They cover the phases of the checks.
 		if timeouts[1] == 30 && timeouts[0] == 120 {
 			offsets = append(offsets, 1700, 1760, 1820) // The next search is in progress.
 		}
 		for _, offset := range offsets {
-			t.Run(fmt.Sprintf("%d s to %d s at %d s", timeouts[0], timeouts[1], offset), func(t *testing.T) {
+			runCase(fmt.Sprintf("%d s to %d s at %d s", timeouts[0], timeouts[1], offset), func(t *testing.T) {
 				t.Parallel()
 				network, alice, bob := startPair(t)
 				network.Conditions.NATTimeout = time.Duration(timeouts[0]) * time.Second

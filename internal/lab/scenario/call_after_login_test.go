@@ -22,10 +22,11 @@ func startSlowCaller(t *testing.T, roundTrip time.Duration) (network *simnet.Net
 
 func TestAttemptThatStartsAfterTheCalleesLoginRings(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for _, roundTrip := range []time.Duration{0, 1200 * time.Millisecond, 2 * time.Second, 3 * time.Second} {
 		for _, size := range []int{48, 5800} {
 			for lostCount := range 3 {
-				t.Run(fmt.Sprintf("round trip %s, %d bytes, %d invites lost", roundTrip, size, lostCount), func(t *testing.T) {
+				runCase(fmt.Sprintf("round trip %s, %d bytes, %d invites lost", roundTrip, size, lostCount), func(t *testing.T) {
 					t.Parallel()
 					network, alice, bob := startSlowCaller(t, roundTrip)
 					bob.Reboot()

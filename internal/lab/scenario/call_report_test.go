@@ -76,9 +76,10 @@ func TestNewDeviceRingsForAWaitingCallerAfterASuspensionAndAReboot(t *testing.T)
 
 func TestSuspensionShowsALongInviteThatTimesOutJustAfterTheWake(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	const timeout = 10 * time.Second
 	for leadTime := -200 * time.Millisecond; leadTime <= 1500*time.Millisecond; leadTime += 100 * time.Millisecond {
-		t.Run(fmt.Sprint("wake ", leadTime, " before the timeout"), func(t *testing.T) {
+		runCase(fmt.Sprint("wake ", leadTime, " before the timeout"), func(t *testing.T) {
 			t.Parallel()
 			network, alice, bob := startAbsentCallee(t)
 			alice.ExtraDelay = 150 * time.Millisecond

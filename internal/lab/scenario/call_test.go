@@ -39,8 +39,9 @@ func TestUnansweredCallEndsWithOneConfirmedMessage(t *testing.T) {
 
 func TestCallCompletesAfterTheLossOfAnyMessage(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for lostIndex := range 6 {
-		t.Run(fmt.Sprint("message ", lostIndex), func(t *testing.T) {
+		runCase(fmt.Sprint("message ", lostIndex), func(t *testing.T) {
 			t.Parallel()
 			network, alice, bob := startPair(t)
 			sentCount := 0
@@ -84,9 +85,10 @@ func TestRejections(t *testing.T) {
 
 func TestCancelOrTimeoutCrossesTheAnswer(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for _, hop := range simnet.CallPath {
 		for _, isTimeout := range []bool{false, true} {
-			t.Run(fmt.Sprintf("%s, timeout %t", hop, isTimeout), func(t *testing.T) {
+			runCase(fmt.Sprintf("%s, timeout %t", hop, isTimeout), func(t *testing.T) {
 				t.Parallel()
 				network, alice, bob := startPair(t)
 				call := startCall(t, alice, bob, simnet.CallOptions{Timeout: time.Second})
@@ -137,9 +139,10 @@ func TestCancelBeforeRingbackStopsTheRinging(t *testing.T) {
 
 func TestExpiredInviteDoesNotRing(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for _, hop := range simnet.CallPath {
 		for _, hasRestart := range []bool{false, true} {
-			t.Run(fmt.Sprintf("%s, restart %t", hop, hasRestart), func(t *testing.T) {
+			runCase(fmt.Sprintf("%s, restart %t", hop, hasRestart), func(t *testing.T) {
 				t.Parallel()
 				network, alice, bob := startPair(t)
 				invite := network.Hold(simnet.SentBy(alice), simnet.AtHop(hop))
@@ -173,9 +176,10 @@ func TestRingingStopsIfEveryCancelIsLost(t *testing.T) {
 
 func TestCrossedCallsConnectOnce(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for seed := range uint64(4) {
 		for lostIndex, name := range []string{"first invite lost", "second invite lost", "no loss"} {
-			t.Run(fmt.Sprintf("%s, seed %d", name, seed), func(t *testing.T) {
+			runCase(fmt.Sprintf("%s, seed %d", name, seed), func(t *testing.T) {
 				t.Parallel()
 				network, alice, bob := startSeededPair(t, seed)
 				for index, p := range []*simnet.Phone{alice, bob} {

@@ -29,8 +29,9 @@ func dialDuringOutage(t *testing.T, seed uint64, timeout time.Duration) (*simnet
 
 func TestAttemptIsShownIfItsCallerRecoversFourSecondsBeforeTheTimeout(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for seed := range uint64(8) {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+		runCase(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			network, call := dialDuringOutage(t, seed, 21*time.Second)
 			network.Run(2 * time.Minute)
@@ -41,8 +42,9 @@ func TestAttemptIsShownIfItsCallerRecoversFourSecondsBeforeTheTimeout(t *testing
 
 func TestAttemptRingsAsSoonAsItsCallerRecovers(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for seed := range uint64(8) {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+		runCase(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			network, call := dialDuringOutage(t, seed, 30*time.Second)
 			require.True(t, network.RunUntil(call.Caller.IsCallable, 11*time.Second))

@@ -113,6 +113,7 @@ func TestCallRingsIfTheLeaderFailsBetweenTheCommitAndTheGrant(t *testing.T) {
 // The caller hears nothing, so it repeats the attempt to a process that does not know of the ring.
 func TestAttemptThatHasRungDoesNotRingInTheNextProcess(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for name, disturb := range map[string]func(*testing.T, *simnet.Network, *simnet.Phone){
 		"no fault":   func(*testing.T, *simnet.Network, *simnet.Phone) {},
 		"new leader": func(_ *testing.T, network *simnet.Network, p *simnet.Phone) { crashLeader(network, p) },
@@ -139,7 +140,7 @@ func TestAttemptThatHasRungDoesNotRingInTheNextProcess(t *testing.T) {
 		},
 	} {
 		for suffix, isDeferred := range map[string]bool{"acknowledged": false, "claimed": true} {
-			t.Run(name+"/"+suffix, func(t *testing.T) {
+			runCase(name+"/"+suffix, func(t *testing.T) {
 				t.Parallel()
 				network, alice, bob := startSubscribedPair(t)
 				bob.DefersAcknowledgments, bob.IgnoresPush = isDeferred, true

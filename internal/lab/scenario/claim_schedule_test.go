@@ -23,9 +23,10 @@ func isRinging(call *simnet.Call) func() bool {
 
 func TestKilledPhoneRingsAtItsCommit(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for _, idleTime := range []time.Duration{0, time.Minute, time.Hour} {
 		for _, size := range []int{64, 3000, phone.MaxDescriptionSize} {
-			t.Run(fmt.Sprint("killed ", idleTime, " before a call of ", size, " bytes"), func(t *testing.T) {
+			runCase(fmt.Sprint("killed ", idleTime, " before a call of ", size, " bytes"), func(t *testing.T) {
 				t.Parallel()
 				network, alice, bob := startSubscribedPair(t)
 				bob.PushDelay = 500 * time.Millisecond
@@ -106,9 +107,10 @@ func TestRestoredBackupReportsARingWithALostAcknowledgmentAsUnconfirmed(t *testi
 
 func TestCallRingsOnceIfTheLeaderCrashesAtAnyStep(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for _, isSuspended := range []bool{false, true} {
 		for delay := time.Duration(0); delay <= 150*time.Millisecond; delay += 10 * time.Millisecond {
-			t.Run(fmt.Sprint("suspended ", isSuspended, ", after ", delay), func(t *testing.T) {
+			runCase(fmt.Sprint("suspended ", isSuspended, ", after ", delay), func(t *testing.T) {
 				t.Parallel()
 				network, alice, bob := startSubscribedPair(t)
 				if isSuspended {

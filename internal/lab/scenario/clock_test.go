@@ -44,8 +44,9 @@ func requireNoRingAfterTakeover(t *testing.T, network *simnet.Network, caller, c
 
 func TestStoppedClockDoesNotExtendALease(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for seed := range uint64(6) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+		runCase(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			network, alice, bob := startSeededPair(t, seed)
 			group := getLighthouses(network, bob)
@@ -79,10 +80,11 @@ func TestStoppedClockDoesNotExtendALease(t *testing.T) {
 
 func TestStoppedClockDoesNotExtendAnInvite(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for _, hop := range []simnet.Hop{simnet.LighthouseToSpine, simnet.SpineToRelay, simnet.RelayToPortal} {
 		for _, pause := range []time.Duration{0, 5 * time.Second, 20 * time.Second} {
 			for _, inputDelay := range []time.Duration{0, 1500 * time.Millisecond} {
-				t.Run(fmt.Sprint(hop, " ", pause, " ", inputDelay), func(t *testing.T) {
+				runCase(fmt.Sprint(hop, " ", pause, " ", inputDelay), func(t *testing.T) {
 					t.Parallel()
 					network, alice, bob := startPair(t)
 					sent := network.Copy(isInvite, simnet.AtHop(hop))
@@ -125,8 +127,9 @@ func TestPhoneNoticesAStopOfItsOwnClockAtItsNextKeepalive(t *testing.T) {
 // deadlines, and the explorer's TestScenarioMutants that this test can fail.
 func TestPartitionDoesNotHideAStoppedClock(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for seed := range uint64(12) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+		runCase(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			network, alice, bob := startSeededPair(t, seed)
 			const stopDuration = 600 * time.Millisecond
@@ -164,9 +167,10 @@ func TestPartitionDoesNotHideAStoppedClock(t *testing.T) {
 // has started since. The oracle checks the invite's age. Restarted relays cannot tell the portal about the stop.
 func TestStoppedPortalClockDoesNotExtendACallersDeadline(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	const stopDuration = 4 * time.Second
 	for seed := range uint64(6) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+		runCase(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			network, alice, bob := startSeededPair(t, seed)
 			network.Run(4 * timing.FirstKeepaliveDelay)
@@ -199,8 +203,9 @@ func TestStoppedPortalClockDoesNotExtendACallersDeadline(t *testing.T) {
 // A portal that has lost all its links cannot rule out a stop of its clock, and refuses the next invite of each phone.
 func TestCallRingsAfterAllRelaysOfTheCallerRestart(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for seed := range uint64(6) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+		runCase(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			network, alice, bob := startSeededPair(t, seed)
 			network.Run(4 * timing.FirstKeepaliveDelay)

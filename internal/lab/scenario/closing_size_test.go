@@ -14,9 +14,10 @@ import (
 // A starved portal selects packets by their size. That must suffice for an end, its repetitions and the peer's probe.
 func TestCallEndsByPacketsThatAStarvedPortalOpens(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for _, target := range []stage{stageRinging, stageConnected} {
 		for _, side := range sides {
-			t.Run(fmt.Sprint(target, " ", sideNames[side]), func(t *testing.T) {
+			runCase(fmt.Sprint(target, " ", sideNames[side]), func(t *testing.T) {
 				t.Parallel()
 				network, alice, bob := startPair(t)
 				call := advanceTo(t, network, alice, bob, target)

@@ -29,9 +29,10 @@ func wakeWithDeferredScreening(network *simnet.Network, callee *simnet.Phone, du
 
 func TestAttemptRingsAfterDeferredScreening(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for _, descriptionSize := range []int{64, 3000, phone.MaxDescriptionSize} {
 		for delay := time.Duration(0); delay < 24*time.Second; delay += 3 * time.Second {
-			t.Run(fmt.Sprint(descriptionSize, " bytes after ", delay), func(t *testing.T) {
+			runCase(fmt.Sprint(descriptionSize, " bytes after ", delay), func(t *testing.T) {
 				t.Parallel()
 				network, bob, call := startHeldAttempt(t, descriptionSize)
 				network.Run(delay)
@@ -117,11 +118,12 @@ func TestAwakePhoneShowsAnAttemptThatEndedDuringDeferredScreening(t *testing.T) 
 
 func TestSuspensionCompletesAfterTheDeferredScreeningOfADeadCaller(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for _, test := range []struct{ callerLifetime, deferralDuration time.Duration }{
 		{500 * time.Millisecond, timing.CallerSilenceTimeout}, {500 * time.Millisecond, 30 * time.Second}, {20 * time.Second, 11 * time.Second},
 	} {
 		for _, suspendsDuringDeferral := range []bool{false, true} {
-			t.Run(fmt.Sprint(test.callerLifetime, test.deferralDuration, suspendsDuringDeferral), func(t *testing.T) {
+			runCase(fmt.Sprint(test.callerLifetime, test.deferralDuration, suspendsDuringDeferral), func(t *testing.T) {
 				t.Parallel()
 				network, alice, bob := startSubscribedPair(t)
 				network.Run(10 * time.Second)
@@ -150,8 +152,9 @@ func TestSuspensionCompletesAfterTheDeferredScreeningOfADeadCaller(t *testing.T)
 
 func TestWaitingCallerRingsASuspendingPhoneAfterDeferredScreening(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for duration := 500 * time.Millisecond; duration < 20*time.Second; duration += 1500 * time.Millisecond {
-		t.Run(duration.String(), func(t *testing.T) {
+		runCase(duration.String(), func(t *testing.T) {
 			t.Parallel()
 			network, alice, bob := startSubscribedPair(t)
 			network.Run(10 * time.Second)

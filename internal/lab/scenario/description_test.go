@@ -15,9 +15,10 @@ import (
 // The network itself checks that each description arrives intact and that no packet is oversized.
 func TestDescriptionsArriveDespiteLoss(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for _, size := range []int{1, 702, 703, 3000, phone.MaxDescriptionSize} {
 		for _, isWithheld := range []bool{false, true} {
-			t.Run(fmt.Sprintf("%d bytes, withheld %t", size, isWithheld), func(t *testing.T) {
+			runCase(fmt.Sprintf("%d bytes, withheld %t", size, isWithheld), func(t *testing.T) {
 				t.Parallel()
 				network, alice, bob := startPair(t)
 				network.Conditions.Loss, network.Conditions.AccessJitter = 0.05, 20*time.Millisecond

@@ -12,13 +12,14 @@ import (
 // In each group, one member reaches blockedLevel only through its siblings, whose paths to slowLevel take seconds.
 func TestMemberWithOnlyDetoursIsPreferredToASlowPath(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for _, test := range []struct{ slowLevel, level, blockedLevel topology.Level }{
 		{topology.Relay, topology.Spine, topology.Lighthouse},
 		{topology.Lighthouse, topology.Spine, topology.Relay},
 		{topology.Portal, topology.Relay, topology.Spine},
 		{topology.Spine, topology.Relay, topology.Portal},
 	} {
-		t.Run(fmt.Sprint(test.level, " without ", test.blockedLevel), func(t *testing.T) {
+		runCase(fmt.Sprint(test.level, " without ", test.blockedLevel), func(t *testing.T) {
 			t.Parallel()
 			network, alice, bob := startPair(t)
 			for _, router := range network.GetLevel(test.level) {

@@ -37,6 +37,7 @@ func TestSuspensionRenewsTheTenureWhileThePeersGroupIsDown(t *testing.T) {
 
 func TestEndOfAPhoneThatLeftWithoutANetworkArrivesAtItsNextLogin(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for name, leave := range map[string]func(*testing.T, *simnet.Network, *simnet.Call, phone.Side){
 		"close": func(_ *testing.T, _ *simnet.Network, call *simnet.Call, side phone.Side) { call.GetPhone(side).Close() },
 		"kill after the hang-up": func(t *testing.T, network *simnet.Network, call *simnet.Call, side phone.Side) {
@@ -46,7 +47,7 @@ func TestEndOfAPhoneThatLeftWithoutANetworkArrivesAtItsNextLogin(t *testing.T) {
 		},
 	} {
 		for _, side := range sides {
-			t.Run(fmt.Sprint(name, " ", sideNames[side]), func(t *testing.T) {
+			runCase(fmt.Sprint(name, " ", sideNames[side]), func(t *testing.T) {
 				t.Parallel()
 				network, alice, bob := startPair(t)
 				call := network.Connect(alice, bob)

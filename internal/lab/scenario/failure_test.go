@@ -63,8 +63,9 @@ func TestNATRebindingHealsWithinOneKeepaliveInterval(t *testing.T) {
 
 func TestCallerRingsAtOnceAfterItsNATRebinds(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for seed := range uint64(4) {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+		runCase(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			network, alice, bob := startSeededPair(t, seed)
 			alice.RebindNAT()
@@ -75,9 +76,10 @@ func TestCallerRingsAtOnceAfterItsNATRebinds(t *testing.T) {
 
 func TestHangupArrivesAfterARouterOnThePathCrashes(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for _, hop := range simnet.CallPath[:len(simnet.CallPath)-1] {
 		for _, side := range sides {
-			t.Run(fmt.Sprintf("receiver of %s, %s hangs up", hop, sideNames[side]), func(t *testing.T) {
+			runCase(fmt.Sprintf("receiver of %s, %s hangs up", hop, sideNames[side]), func(t *testing.T) {
 				t.Parallel()
 				network, alice, bob := startPair(t)
 				path := network.Copy(simnet.SentBy(alice), simnet.AtHop(hop))
@@ -107,9 +109,10 @@ func selectRouters(network *simnet.Network, target *simnet.Phone, choice uint64)
 // No other traffic reveals the failure, so the attempt's own transmissions must.
 func TestCallRingsInTimeRightAfterASilentFailure(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for levelIndex, level := range []string{"portal", "relay", "spine", "lighthouse"} {
 		for seed := range uint64(8) {
-			t.Run(fmt.Sprintf("%s, seed %d", level, seed), func(t *testing.T) {
+			runCase(fmt.Sprintf("%s, seed %d", level, seed), func(t *testing.T) {
 				t.Parallel()
 				network, alice, bob := startSeededPair(t, seed)
 				selectRouters(network, network.Phones[seed%2], seed/2)[levelIndex].Pause()
@@ -121,8 +124,9 @@ func TestCallRingsInTimeRightAfterASilentFailure(t *testing.T) {
 
 func TestCallRingsInTimeRightAfterASilentFailureAtEveryLevel(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for seed := range uint64(16) {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+		runCase(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			network, alice, bob := startSeededPair(t, seed)
 			for _, router := range selectRouters(network, network.Phones[seed%2], seed/2) {
@@ -135,9 +139,10 @@ func TestCallRingsInTimeRightAfterASilentFailureAtEveryLevel(t *testing.T) {
 
 func TestKilledPhoneRingsAgainAndItsPeerLearnsGone(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for _, target := range stages {
 		for _, side := range sides {
-			t.Run(fmt.Sprintf("%s killed while %s", sideNames[side], target), func(t *testing.T) {
+			runCase(fmt.Sprintf("%s killed while %s", sideNames[side], target), func(t *testing.T) {
 				t.Parallel()
 				network, alice, bob := startPair(t)
 				call := advanceTo(t, network, alice, bob, target)
@@ -191,8 +196,9 @@ func TestCallTablesAreEmptyAfterALossySoak(t *testing.T) {
 // the silent portal that the binding keeps.
 func TestLoginMovesToANewPortalWhenItsOwnAreSilent(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for seed := range uint64(16) {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+		runCase(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			network, alice, bob := startSeededPair(t, seed)
 			requireRing(t, network, alice, bob)

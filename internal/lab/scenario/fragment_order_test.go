@@ -63,10 +63,11 @@ func (a *fragmentedAttempt) requireRingAndNoFurtherPush(t *testing.T) {
 // a wake without a push and another suspension.
 func TestAnyOrderOfFragmentsCausesAPushAndRings(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	const wakeEvent, crashEvent = 0, 1
 	for _, order := range [][]int{{0, 1, 2}, {0, 2, 1}, {1, 0, 2}, {1, 2, 0}, {2, 0, 1}, {2, 1, 0}} {
 		for seed := range uint64(8) {
-			t.Run(fmt.Sprint(order, seed), func(t *testing.T) {
+			runCase(fmt.Sprint(order, seed), func(t *testing.T) {
 				t.Parallel()
 				random := rand.New(rand.NewPCG(seed, uint64(3*order[0]+order[1])))
 				a := startFragmentedAttempt(t)

@@ -14,12 +14,13 @@ import (
 
 func TestLargeDescriptionsConnectOverAThinLink(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for _, test := range []struct{ size, bitRate int }{
 		{5800, 10_000}, {phone.MaxDescriptionSize, 10_000},
 		{5800, 20_000}, {phone.MaxDescriptionSize, 20_000}, {phone.MaxDescriptionSize, 100_000},
 	} {
 		for _, side := range sides {
-			t.Run(fmt.Sprintf("%d bytes, %s at %d bps", test.size, sideNames[side], test.bitRate), func(t *testing.T) {
+			runCase(fmt.Sprintf("%d bytes, %s at %d bps", test.size, sideNames[side], test.bitRate), func(t *testing.T) {
 				t.Parallel()
 				network, alice, bob := startPair(t)
 				network.Conditions.LinkDelay = 50 * time.Millisecond
@@ -41,8 +42,9 @@ func TestLargeDescriptionsConnectOverAThinLink(t *testing.T) {
 // The replies to keepalives wait behind the fragments.
 func TestAnswerFillsAThinLinkAtAnyPhaseOfTheKeepalives(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for seed := range uint64(20) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+		runCase(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			network, alice, bob := startSeededPair(t, seed)
 			network.Conditions.LinkDelay, alice.BitRate = 50*time.Millisecond, 10_000
@@ -65,9 +67,10 @@ func TestTypicalOfferRingsInOneRoundTrip(t *testing.T) {
 
 func TestSmallFragmentedOfferRingsInTimeAfterAnyLoss(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for size, fragmentCount := range map[int]int{1500: 2, 3000: 4} {
 		for lostSet := 1; lostSet < 1<<fragmentCount; lostSet++ {
-			t.Run(fmt.Sprintf("%d bytes, lost fragments %b", size, lostSet), func(t *testing.T) {
+			runCase(fmt.Sprintf("%d bytes, lost fragments %b", size, lostSet), func(t *testing.T) {
 				t.Parallel()
 				network, alice, bob := startPair(t)
 				network.Conditions.AccessDelay, network.Conditions.LinkDelay = 70*time.Millisecond, 35*time.Millisecond
@@ -86,9 +89,10 @@ func TestSmallFragmentedOfferRingsInTimeAfterAnyLoss(t *testing.T) {
 
 func TestOnlyTheLostFragmentIsRepeated(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	const size, fragmentCount = 5800, 7
 	for lostIndex := range fragmentCount {
-		t.Run(fmt.Sprint("fragment ", lostIndex), func(t *testing.T) {
+		runCase(fmt.Sprint("fragment ", lostIndex), func(t *testing.T) {
 			t.Parallel()
 			network, alice, bob := startPair(t)
 			var sent []*simnet.Rule

@@ -17,11 +17,12 @@ import (
 
 func TestHangupArrivesAfterAnOutageDuringALighthouseKeyRotation(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	sides := []phone.Side{phone.SideCaller, phone.SideCallee}
 	for absentIndex := range sides {
 		for endingIndex, endingSide := range sides {
 			for _, endsInOutage := range []bool{false, true} {
-				t.Run(fmt.Sprintf("absent %d, ending %d, in the outage %t", absentIndex, endingIndex, endsInOutage), func(t *testing.T) {
+				runCase(fmt.Sprintf("absent %d, ending %d, in the outage %t", absentIndex, endingIndex, endsInOutage), func(t *testing.T) {
 					t.Parallel()
 					network, alice, bob := startWithOneGroupPerLevel(t)
 					parties, call := []*simnet.Phone{alice, bob}, network.Connect(alice, bob)

@@ -116,8 +116,9 @@ func runInterruptions(t *testing.T, test func(t *testing.T, network *simnet.Netw
 
 func TestWaitingCallRingsAfterAnInterruptedLogin(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for _, restartDelay := range []time.Duration{100 * time.Millisecond, 10 * time.Second} {
-		t.Run(restartDelay.String(), func(t *testing.T) {
+		runCase(restartDelay.String(), func(t *testing.T) {
 			t.Parallel()
 			runInterruptions(t, func(t *testing.T, network *simnet.Network, alice, _ *simnet.Phone, interrupt func() *simnet.Phone, restart func(*simnet.Phone)) {
 				device := interrupt()

@@ -22,6 +22,7 @@ func killDuringWake(network *simnet.Network, callee *simnet.Phone, filters ...si
 
 func TestPhoneKilledDuringAWakeReportsTheCallAtItsNextStart(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for name, getFilter := range map[string]func(*simnet.Phone) simnet.Filter{
 		"before the request": simnet.SentBy,
 		"before the reply":   simnet.IsResponseTo,
@@ -32,7 +33,7 @@ func TestPhoneKilledDuringAWakeReportsTheCallAtItsNextStart(t *testing.T) {
 		},
 	} {
 		for _, absence := range []time.Duration{time.Second, 2 * timing.MaxAttempt} {
-			t.Run(name+"/"+absence.String(), func(t *testing.T) {
+			runCase(name+"/"+absence.String(), func(t *testing.T) {
 				t.Parallel()
 				network, bob, call := startCancelledAttempt(t)
 				killDuringWake(network, bob, getFilter(bob))

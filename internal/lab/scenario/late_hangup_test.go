@@ -89,9 +89,10 @@ func TestLaterAttemptsDoNotEvictATimedOutAttemptThatWasAnswered(t *testing.T) {
 
 func TestLaterAttemptsDoNotEvictAnUnconfirmedEnd(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for _, target := range []stage{stageAnswered, stageConnected} {
 		for _, otherCallee := range []string{"is off", "rings"} {
-			t.Run(string(target)+", the other callee "+otherCallee, func(t *testing.T) {
+			runCase(string(target)+", the other callee "+otherCallee, func(t *testing.T) {
 				// The outage outlasts the oracle's limit for a hang-up, so this network has no oracle.
 				t.Parallel()
 				network := simnet.New(simnet.Config{})

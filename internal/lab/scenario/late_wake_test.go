@@ -87,9 +87,10 @@ func TestEndedAttemptDoesNotRingAtALaterWake(t *testing.T) {
 
 func TestLateWakeRingsIfItsCallerStillWaits(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for _, descriptionSize := range []int{64, 3000, phone.MaxDescriptionSize} {
 		for delay := 10 * time.Second; delay < 18*time.Second; delay += 2 * time.Second {
-			t.Run(fmt.Sprint(descriptionSize, " bytes after ", delay), func(t *testing.T) {
+			runCase(fmt.Sprint(descriptionSize, " bytes after ", delay), func(t *testing.T) {
 				t.Parallel()
 				network, bob, call := startHeldAttempt(t, descriptionSize)
 				network.Run(delay)
@@ -102,8 +103,9 @@ func TestLateWakeRingsIfItsCallerStillWaits(t *testing.T) {
 
 func TestLateWakeRingsIfItsCallerHasASlowLink(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for delay := 10 * time.Second; delay < 26*time.Second; delay += 500 * time.Millisecond {
-		t.Run(delay.String(), func(t *testing.T) {
+		runCase(delay.String(), func(t *testing.T) {
 			t.Parallel()
 			network, bob, call := startHeldAttempt(t, 64)
 			call.Caller.ExtraDelay = 1700 * time.Millisecond
@@ -136,9 +138,10 @@ func TestShownInvitePassesNoPortalAgain(t *testing.T) {
 // The outage starts 5 s before the wake. After a long one the phone has reported the call, which then cannot ring.
 func TestLateWakeRingsAfterAnOutageOfItsCaller(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for _, descriptionSize := range []int{64, 3000} {
 		for outageTime := 5 * time.Second; outageTime <= 15*time.Second; outageTime += 2 * time.Second {
-			t.Run(fmt.Sprint(descriptionSize, " bytes for ", outageTime), func(t *testing.T) {
+			runCase(fmt.Sprint(descriptionSize, " bytes for ", outageTime), func(t *testing.T) {
 				t.Parallel()
 				network, bob, call := startHeldAttempt(t, descriptionSize)
 				network.Run(10 * time.Second)
@@ -159,8 +162,9 @@ func TestLateWakeRingsAfterAnOutageOfItsCaller(t *testing.T) {
 
 func TestInviteThatExpiresOnItsWayToAWokenPhoneIsNotLost(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for delay := 6 * time.Second; delay < 14*time.Second; delay += 250 * time.Millisecond {
-		t.Run(delay.String(), func(t *testing.T) {
+		runCase(delay.String(), func(t *testing.T) {
 			t.Parallel()
 			network, bob, call := startHeldAttempt(t, 64)
 			network.Delay(1200*time.Millisecond, simnet.AtHop(simnet.RelayToPortal), isInvite)
@@ -189,9 +193,10 @@ func TestLateWakeOfAKilledPhoneShowsTheCallBeforeASecondKill(t *testing.T) {
 
 func TestPhoneKilledDuringAnOutageOfItsCallerShowsTheCall(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for _, wakeDelay := range []time.Duration{2 * time.Second, 10 * time.Second, 95 * time.Second, 105 * time.Second, 114 * time.Second} {
 		for _, descriptionSize := range []int{64, 3000, phone.MaxDescriptionSize} {
-			t.Run(fmt.Sprint(descriptionSize, " bytes after ", wakeDelay), func(t *testing.T) {
+			runCase(fmt.Sprint(descriptionSize, " bytes after ", wakeDelay), func(t *testing.T) {
 				t.Parallel()
 				network, bob, call, outage := startCallerQuery(t, descriptionSize, wakeDelay)
 				bob.PowerOff()
@@ -208,6 +213,7 @@ func TestPhoneKilledDuringAnOutageOfItsCallerShowsTheCall(t *testing.T) {
 
 func TestWakeDuringAnOutageOfTheCallerEndsThePushes(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for name, continueWake := range map[string]func(*testing.T, *simnet.Phone, *simnet.Partition){
 		"caller is gone": func(*testing.T, *simnet.Phone, *simnet.Partition) {},
 		"caller replies": func(_ *testing.T, _ *simnet.Phone, outage *simnet.Partition) { outage.Heal() },
@@ -217,7 +223,7 @@ func TestWakeDuringAnOutageOfTheCallerEndsThePushes(t *testing.T) {
 		},
 		"restart": func(_ *testing.T, bob *simnet.Phone, _ *simnet.Partition) { bob.Wake() },
 	} {
-		t.Run(name, func(t *testing.T) {
+		runCase(name, func(t *testing.T) {
 			t.Parallel()
 			network, bob, call, outage := startCallerQuery(t, 64, 10*time.Second)
 			pushCount := bob.PushCount
@@ -256,6 +262,7 @@ func carriesInvite(message *simnet.Message) bool {
 
 func TestInterruptedWakeShowsTheMissedCall(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for name, interrupt := range map[string]func(*testing.T, *simnet.Network, *simnet.Phone){
 		"lost frame": func(*testing.T, *simnet.Network, *simnet.Phone) {},
 		"roam":       func(_ *testing.T, _ *simnet.Network, bob *simnet.Phone) { bob.Roam(1) },
@@ -267,7 +274,7 @@ func TestInterruptedWakeShowsTheMissedCall(t *testing.T) {
 			bob.Wake()
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
+		runCase(name, func(t *testing.T) {
 			t.Parallel()
 			network, bob, call := startCancelledAttempt(t)
 			releases := network.Drop(simnet.AtHop(simnet.LighthouseToSpine), carriesInvite).Limit(1)

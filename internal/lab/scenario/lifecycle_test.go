@@ -144,8 +144,9 @@ type lifecycleRun struct {
 
 func TestOverlappingOperationsKeepTheirPromises(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for seed := range *lifecycleSeedCount {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+		runCase(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			r := lifecycleRun{T: t, random: rand.New(rand.NewPCG(seed, 3))}
 			r.network, r.caller, r.devices[0] = startApplication(t, seed)

@@ -62,6 +62,7 @@ func TestNoCallRingsUnderATenureThatAnAbandonedLogoutEnds(t *testing.T) {
 
 func TestLogoutTellsThePeerOfItsCall(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for name, disturb := range map[string]func(*simnet.Network, *simnet.Phone){
 		"during a roam": func(_ *simnet.Network, bob *simnet.Phone) { bob.Roam(2) },
 		"during a roam without coverage": func(network *simnet.Network, bob *simnet.Phone) {
@@ -80,7 +81,7 @@ func TestLogoutTellsThePeerOfItsCall(t *testing.T) {
 			network.Drop(simnet.SentBy(bob), simnet.AtHop(simnet.PortalToRelay), simnet.OfClass(node.ClassInCall)).Limit(1)
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
+		runCase(name, func(t *testing.T) {
 			t.Parallel()
 			network, alice, bob := startPair(t)
 			call := advanceTo(t, network, alice, bob, stageConnected)

@@ -94,8 +94,9 @@ func TestMoveEndsWhileTheTargetLeaderLacksOneSpine(t *testing.T) {
 
 func TestMoveEndsWhileTheLeadersHaveNoLink(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for _, messageCount := range []int{0, 1, 2, 3, 4, 5, 6, 7} {
-		t.Run(fmt.Sprint("cut after message ", messageCount), func(t *testing.T) {
+		runCase(fmt.Sprint("cut after message ", messageCount), func(t *testing.T) {
 			t.Parallel()
 			network, alice, bob := startPair(t)
 			messages := network.Copy(isMoveMessage)

@@ -96,8 +96,9 @@ func TestAttemptEndsWithItsOwnPhone(t *testing.T) {
 
 func TestCallAfterLoginConnectsOnceWhileThePeerIsStillDialing(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for seed := range uint64(8) {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+		runCase(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			network, alice, bob := startSeededPair(t, seed)
 			bob.PowerOff()
@@ -119,8 +120,9 @@ func TestCallAfterLoginConnectsOnceWhileThePeerIsStillDialing(t *testing.T) {
 
 func TestCrossedCallRingsIfTheOtherInviteNeverArrives(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for seed := range uint64(6) {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+		runCase(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			network, alice, bob := startSeededPair(t, seed)
 			network.Drop(simnet.SentBy(alice), isPastPortal, isInvite)
@@ -159,9 +161,10 @@ func TestWithheldCallsDoNotCross(t *testing.T) {
 
 func TestPeerThatRestartedCanCallBack(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for _, target := range []stage{stageRinging, stageConnected} {
 		for _, side := range sides {
-			t.Run(fmt.Sprint(target, " ", sideNames[side]), func(t *testing.T) {
+			runCase(fmt.Sprint(target, " ", sideNames[side]), func(t *testing.T) {
 				t.Parallel()
 				network, alice, bob := startPair(t)
 				call := advanceTo(t, network, alice, bob, target)

@@ -83,9 +83,10 @@ func requireRingsWithoutRetransmission(t *testing.T, network *simnet.Network, ca
 
 func TestCutPathWithAnAlternativeCostsNoRetransmission(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for name, getSides := range pathFaults {
 		for _, direction := range []string{"forward", "backward", "both"} {
-			t.Run(name+"/"+direction, func(t *testing.T) {
+			runCase(name+"/"+direction, func(t *testing.T) {
 				t.Parallel()
 				network, caller, callees := startThreeSites(t)
 				left, right := getSides(network)
@@ -104,8 +105,9 @@ func TestCutPathWithAnAlternativeCostsNoRetransmission(t *testing.T) {
 
 func TestMuchLongerRouteIsAvoided(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for name, getSides := range pathFaults {
-		t.Run(name, func(t *testing.T) {
+		runCase(name, func(t *testing.T) {
 			t.Parallel()
 			network, caller, callees := startThreeSites(t)
 			left, right := getSides(network)

@@ -125,9 +125,10 @@ func TestIgnoredDeferredRingCausesNoPush(t *testing.T) {
 
 func TestWaitingCallerThatIsIgnoredAfterADeferralCausesNoFurtherPush(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for _, pushDelay := range []time.Duration{0, 8 * time.Second, 17 * time.Second} {
 		for _, action := range []string{"stay awake", "suspend during", "suspend after", "close"} {
-			t.Run(fmt.Sprint(pushDelay, " ", action), func(t *testing.T) {
+			runCase(fmt.Sprint(pushDelay, " ", action), func(t *testing.T) {
 				t.Parallel()
 				network, alice, bob := startSubscribedPair(t)
 				bob.PushDelay = pushDelay
@@ -287,9 +288,10 @@ func requireNoPushFromACutOffMember(t *testing.T, memberIndex int, knowsOfWake b
 
 func TestMemberThatIsCutOffDuringAWakeCausesNoFurtherPush(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for _, outage := range []time.Duration{2 * time.Second, 6 * time.Second, 80 * time.Second} {
 		for index := range 2 * topology.LighthouseGroupSize {
-			t.Run(fmt.Sprint(outage, " ", index), func(t *testing.T) {
+			runCase(fmt.Sprint(outage, " ", index), func(t *testing.T) {
 				t.Parallel()
 				requireNoPushFromACutOffMember(t, index/2, index%2 == 1, outage)
 			})

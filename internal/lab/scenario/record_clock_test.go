@@ -120,9 +120,10 @@ func TestWakeJustAfterTheLossOfAllLinksShowsTheCall(t *testing.T) {
 
 func TestRecordSurvivesARebootOfMostNeighbors(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for _, wakeDelay := range []time.Duration{0, 3 * timing.LinkQuarantineTime} {
 		for _, suspends := range []bool{false, true} {
-			t.Run(fmt.Sprint(wakeDelay, " suspends ", suspends), func(t *testing.T) {
+			runCase(fmt.Sprint(wakeDelay, " suspends ", suspends), func(t *testing.T) {
 				t.Parallel()
 				network, bob, call := startCancelledAttempt(t)
 				rebootNeighbors(getLighthouses(network, bob))
@@ -142,8 +143,9 @@ func TestRecordSurvivesARebootOfMostNeighbors(t *testing.T) {
 
 func TestWaitingCallerRingsAfterARebootOfMostNeighbors(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for wakeDelay := time.Duration(0); wakeDelay <= 20*time.Second; wakeDelay += 5 * time.Second {
-		t.Run(wakeDelay.String(), func(t *testing.T) {
+		runCase(wakeDelay.String(), func(t *testing.T) {
 			t.Parallel()
 			network, bob, call := startHeldAttempt(t, 64)
 			network.Run(15 * time.Second)

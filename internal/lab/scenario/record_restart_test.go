@@ -60,8 +60,9 @@ func TestRecordSurvivesARollingRestart(t *testing.T) {
 
 func TestRecordSurvivesARollingRestartWithLateSpineLinks(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for _, linkDelay := range []time.Duration{0, 100 * time.Millisecond, 300 * time.Millisecond, time.Second} {
-		t.Run(linkDelay.String(), func(t *testing.T) {
+		runCase(linkDelay.String(), func(t *testing.T) {
 			t.Parallel()
 			network, bob, call := startCancelledAttempt(t)
 			var spines []simnet.Node

@@ -46,8 +46,9 @@ func TestRingingFollowsACallerThatHasJustRoamed(t *testing.T) {
 
 func TestInviteInFlightToACrashingRouterTakesAnother(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for _, hop := range simnet.CallPath[1:7] {
-		t.Run(hop.String(), func(t *testing.T) {
+		runCase(hop.String(), func(t *testing.T) {
 			t.Parallel()
 			network, alice, bob := startDistantPair(t)
 			invites := network.Copy(simnet.AtHop(hop), isInvite)
@@ -92,8 +93,9 @@ func TestResumedLeaderCausesNoRingByItsExpiredLease(t *testing.T) {
 // The invite arrives over a link from before the stop, after the lighthouse has new links and a new lease.
 func TestRedeliveryDoesNotExtendAnInviteAcrossAStoppedClock(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for seed := range uint64(8) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+		runCase(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			network, alice, bob := startSeededPair(t, seed)
 			sent := network.Copy(isInvite, func(message *simnet.Message) bool {

@@ -14,13 +14,14 @@ import (
 
 func TestGroupWithALostMemberSurvivesARestart(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for name, stop := range map[string]func(*simnet.Router, simnet.Disk){
 		"current disk": func(router *simnet.Router, _ simnet.Disk) { router.Crash() },
 		"empty disk":   func(router *simnet.Router, _ simnet.Disk) { router.Crash(); router.WipeDisk() },
 		"old disk":     func(router *simnet.Router, backup simnet.Disk) { router.Crash(); router.RestoreDisk(backup) },
 	} {
 		for seed := range uint64(6) {
-			t.Run(fmt.Sprint(name, " ", seed), func(t *testing.T) {
+			runCase(fmt.Sprint(name, " ", seed), func(t *testing.T) {
 				t.Parallel()
 				network, alice, bob := startSeededPair(t, seed)
 				group := getLighthouses(network, bob)
@@ -45,8 +46,9 @@ func TestGroupWithALostMemberSurvivesARestart(t *testing.T) {
 
 func TestRepeatedElectionsStarveNoLogin(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for seed := range uint64(6) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+		runCase(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			network, _, bob := startSeededPair(t, seed)
 			isOver := false

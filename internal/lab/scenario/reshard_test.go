@@ -146,8 +146,9 @@ func TestFenceCoversTheInvitesOfTheOldGroup(t *testing.T) {
 // The registration arrives before the copy, between the copy and the release, and while the release awaits its commit.
 func TestRegistrationAtEveryStepOfAMove(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for delay := time.Duration(0); delay < 50*time.Millisecond; delay += 2 * time.Millisecond {
-		t.Run(delay.String(), func(t *testing.T) {
+		runCase(delay.String(), func(t *testing.T) {
 			t.Parallel()
 			network, alice, bob := startPair(t)
 			request := network.Hold(isRegistration, simnet.AtHop(simnet.SpineToLighthouse))
@@ -167,6 +168,7 @@ func TestRegistrationAtEveryStepOfAMove(t *testing.T) {
 
 func TestFaultAtEveryStepOfAMove(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	// A move without faults has this many messages: queries, the copy and its receipt, the last chunk and the confirmation.
 	const messageCount = 8
 	for name, listVictims := range map[string]func(*simnet.Network, topology.GroupID) []*simnet.Router{
@@ -179,7 +181,7 @@ func TestFaultAtEveryStepOfAMove(t *testing.T) {
 	} {
 		for index := range 2 * messageCount {
 			step, isSource := 1+index/2, index%2 == 0
-			t.Run(fmt.Sprintf("%s/source=%t/message %d", name, isSource, step), func(t *testing.T) {
+			runCase(fmt.Sprintf("%s/source=%t/message %d", name, isSource, step), func(t *testing.T) {
 				t.Parallel()
 				network, alice, bob := startSeededPair(t, uint64(index))
 				call := network.Connect(alice, bob)

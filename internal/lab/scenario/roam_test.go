@@ -15,8 +15,9 @@ import (
 
 func TestInviteHeldAcrossARoamIsNotDelivered(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for _, hop := range simnet.CallPath[5:] {
-		t.Run(hop.String(), func(t *testing.T) {
+		runCase(hop.String(), func(t *testing.T) {
 			t.Parallel()
 			network, alice, bob := startPair(t)
 			// The rule also holds the copy that the lighthouse sends down the new binding.
@@ -88,10 +89,11 @@ func TestLateLogoutLeavesTheNewBinding(t *testing.T) {
 
 func TestCallSurvivesRoams(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for _, target := range stages {
 		for _, roamers := range [][]phone.Side{sides[:1], sides[1:], sides} {
 			for _, hangupSide := range sides {
-				t.Run(fmt.Sprintf("%s, sides %v roam, %s hangs up", target, roamers, sideNames[hangupSide]), func(t *testing.T) {
+				runCase(fmt.Sprintf("%s, sides %v roam, %s hangs up", target, roamers, sideNames[hangupSide]), func(t *testing.T) {
 					t.Parallel()
 					network, alice, bob := startPair(t)
 					call := advanceTo(t, network, alice, bob, target)
@@ -123,8 +125,9 @@ func TestPhoneCallsAndRingsWhileItsRoamAwaitsTheFence(t *testing.T) {
 
 func TestRoamDoesNotWaitForADeadSecondPortal(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for seed := range uint64(4) {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+		runCase(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			network, alice, bob := startSeededPair(t, seed)
 			dead := alice.GetPortals()[0]

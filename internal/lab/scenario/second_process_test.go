@@ -14,9 +14,10 @@ import (
 // The invites of the first process arrive once the second has rung or reported the call, or maxDelay after its start.
 func TestTwoProcessesOfADeviceRingOnce(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for _, maxDelay := range []time.Duration{0, 2500 * time.Millisecond, time.Minute} {
 		for _, hasCurrentVersion := range []bool{false, true} {
-			t.Run(fmt.Sprint(maxDelay, ", current version ", hasCurrentVersion), func(t *testing.T) {
+			runCase(fmt.Sprint(maxDelay, ", current version ", hasCurrentVersion), func(t *testing.T) {
 				t.Parallel()
 				network, alice, bob := startPair(t)
 				bob.PowerOff()

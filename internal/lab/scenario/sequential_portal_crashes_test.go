@@ -35,7 +35,7 @@ func TestCallRingsPromptlyAfterAlmostSimultaneousPortalCrashes(t *testing.T) {
 func requirePromptRingAfterPortalFaults(t *testing.T, firstFault func(*simnet.Router), interval time.Duration) {
 	t.Helper()
 	shape := topologyfile.Shape{LighthouseGroups: 1, SpineGroups: 1, SpinesPerGroup: 2, Regions: 2, RelaysPerRegion: 2, PortalsPerRegion: 25}
-	for seed := range uint64(20) {
+	for seed := range getSeedCount(20) {
 		network := simnet.Start(t, simnet.Config{Seed: seed, Shape: shape})
 		alice, bob := network.AddPhone("alice"), network.AddPhone("bob")
 		bob.Region = 2

@@ -50,6 +50,7 @@ func TestAnswerThatMissesTheOffersTimeoutIsReverted(t *testing.T) {
 
 func TestIgnoredCallerGetsNoResponse(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	// Each case calls block at the point from which bob must send nothing to alice.
 	for name, run := range map[string]func(t *testing.T, network *simnet.Network, alice, bob *simnet.Phone, block func()){
 		"fragments": func(t *testing.T, _ *simnet.Network, alice, bob *simnet.Phone, block func()) {
@@ -82,7 +83,7 @@ func TestIgnoredCallerGetsNoResponse(t *testing.T) {
 			block()
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
+		runCase(name, func(t *testing.T) {
 			t.Parallel()
 			network, alice, bob := startPair(t)
 			var requests, responses *simnet.Rule

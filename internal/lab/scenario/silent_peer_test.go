@@ -17,13 +17,14 @@ import (
 // call, and must still learn of the end soon after its outage.
 func TestEndOfACallIsNotRepeatedToASilentPeer(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for _, target := range []stage{stageInviting, stageRinging, stageConnected} {
 		for _, side := range sides {
 			for _, outageDuration := range []time.Duration{2 * time.Second, 4 * time.Second, 6 * time.Second, 15 * time.Second, 45 * time.Second} {
 				if target == stageInviting && side == phone.SideCaller {
 					continue // A CANCEL without a session has its own limit.
 				}
-				t.Run(fmt.Sprint(target, " ", sideNames[side], " ", outageDuration), func(t *testing.T) {
+				runCase(fmt.Sprint(target, " ", sideNames[side], " ", outageDuration), func(t *testing.T) {
 					t.Parallel()
 					network, alice, bob := startPair(t)
 					call := advanceTo(t, network, alice, bob, target)
@@ -87,9 +88,10 @@ func TestUndisturbedCallSendsNoFramesBetweenItsProbes(t *testing.T) {
 // An outage that meets a periodic keepalive makes the phone replace a portal, so its first packet afterward may be a handshake's.
 func TestHangupArrivesSoonAfterAnOutageAtAnyPhaseOfTheKeepalives(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for _, outageDuration := range []time.Duration{10 * time.Second, 30 * time.Second} {
 		for seed := range uint64(25) {
-			t.Run(fmt.Sprint(outageDuration, " ", seed), func(t *testing.T) {
+			runCase(fmt.Sprint(outageDuration, " ", seed), func(t *testing.T) {
 				t.Parallel()
 				network, alice, bob := startSeededPair(t, seed)
 				network.Run(time.Duration(seed) * time.Second)

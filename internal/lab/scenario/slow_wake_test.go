@@ -12,9 +12,10 @@ import (
 
 func TestLongInviteRingsAfterAWakeOnSlowLinks(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for _, roundTrips := range [][2]int{{1200, 1200}, {2000, 3000}} {
 		for _, pushMilliseconds := range []int{200, 400, 1500} {
-			t.Run(fmt.Sprintf("round trips %d ms, push %d ms", roundTrips, pushMilliseconds), func(t *testing.T) {
+			runCase(fmt.Sprintf("round trips %d ms, push %d ms", roundTrips, pushMilliseconds), func(t *testing.T) {
 				t.Parallel()
 				network, alice, bob := startSubscribedPair(t)
 				for index, party := range []*simnet.Phone{alice, bob} {

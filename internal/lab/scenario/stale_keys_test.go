@@ -16,9 +16,10 @@ import (
 
 func TestMemberThatMissedAKeyRotationIsAvoided(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for _, level := range []topology.Level{topology.Relay, topology.Spine, topology.Lighthouse} {
 		for reloadCount := range 2 {
-			t.Run(fmt.Sprintf("%s after %d stages", level, reloadCount), func(t *testing.T) {
+			runCase(fmt.Sprintf("%s after %d stages", level, reloadCount), func(t *testing.T) {
 				t.Parallel()
 				shape := simnet.DefaultShape
 				shape.LighthouseGroups, shape.SpineGroups = 1, 1
@@ -64,9 +65,10 @@ func startWithOneGroupPerLevel(t *testing.T) (network *simnet.Network, alice, bo
 
 func TestRouterThatJoinsDuringARotationIsAvoided(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for _, level := range []topology.Level{topology.Relay, topology.Spine, topology.Lighthouse} {
 		for _, stage := range []topology.Stage{topology.StageInstalled, topology.StageActive} {
-			t.Run(fmt.Sprintf("%s in stage %s", level, stage), func(t *testing.T) {
+			runCase(fmt.Sprintf("%s in stage %s", level, stage), func(t *testing.T) {
 				t.Parallel()
 				network, alice, bob := startWithOneGroupPerLevel(t)
 				joining, running := network.GetGroup(level, 1)[0], network.GetGroup(level, 1)[1]

@@ -29,6 +29,9 @@ func TestStopOfTwoLighthousesBesideRebootsDoesNotExtendADeadline(t *testing.T) {
 	t.Parallel()
 	detourCount := 0
 	for seed := range uint64(16) {
+		if testing.Short() && detourCount > 0 {
+			break
+		}
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			network := simnet.Start(t, simnet.Config{Seed: seed})
 			alice, bob := network.AddPhoneInGroup("alice", 2), network.AddPhoneInGroup("bob", 1)
@@ -70,6 +73,9 @@ func TestRedirectionAfterAStopDoesNotExtendALease(t *testing.T) {
 	t.Parallel()
 	sentCount := 0
 	for seed := range uint64(12) {
+		if testing.Short() && sentCount > 0 {
+			break
+		}
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			network := simnet.Start(t, simnet.Config{Seed: seed})
 			alice, bob := network.AddPhoneInGroup("alice", 1), network.AddPhoneInGroup("bob", 1)
@@ -96,6 +102,9 @@ func TestReopenedLinkKeepsItsQuarantine(t *testing.T) {
 	t.Parallel()
 	sentCount := 0
 	for seed := range uint64(6) {
+		if testing.Short() && sentCount > 0 {
+			break
+		}
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			network := simnet.Start(t, simnet.Config{Seed: seed})
 			alice, bob := network.AddPhoneInGroup("alice", 1), network.AddPhoneInGroup("bob", 1)

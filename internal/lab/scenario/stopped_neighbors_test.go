@@ -16,6 +16,7 @@ import (
 // The lighthouse keeps its lease and its links to the spines. Their links to the relays start after the stop.
 func TestClocksThatStopTogetherDoNotExtendALease(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	faults := []struct {
 		name  string
 		apply func(relay *simnet.Router)
@@ -26,7 +27,7 @@ func TestClocksThatStopTogetherDoNotExtendALease(t *testing.T) {
 	}
 	for _, fault := range faults {
 		for seed := range uint64(3) {
-			t.Run(fmt.Sprint(fault.name, " relays ", seed), func(t *testing.T) {
+			runCase(fmt.Sprint(fault.name, " relays ", seed), func(t *testing.T) {
 				t.Parallel()
 				network := simnet.Start(t, simnet.Config{Seed: seed})
 				alice, bob := network.AddPhoneInGroup("alice", 1), network.AddPhoneInGroup("bob", 1)
@@ -78,7 +79,7 @@ func TestStopOfIsolatedSpinesJustAfterTheirStartDoesNotExtendALease(t *testing.T
 // requireNoRingAfterStopAndReboots stops a lighthouse and two spines across a takeover and a reboot of all their neighbors. For
 // isolationTime before the stop, the spines reach only that lighthouse. With restartsSpines, they restart as that time begins.
 func requireNoRingAfterStopAndReboots(t *testing.T, isolationTime time.Duration, restartsSpines bool) {
-	for seed := range uint64(6) {
+	for seed := range getSeedCount(6) {
 		network := simnet.Start(t, simnet.Config{Seed: seed})
 		alice, bob := network.AddPhoneInGroup("alice", 1), network.AddPhoneInGroup("bob", 1)
 		network.Register(alice, bob)
@@ -114,8 +115,9 @@ func requireNoRingAfterStopAndReboots(t *testing.T, isolationTime time.Duration,
 
 func TestGroupThatReturnsOnOtherMachinesRingsAtOnce(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for seed := range uint64(12) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+		runCase(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			network := simnet.Start(t, simnet.Config{Seed: seed})
 			alice, bob := network.AddPhone("alice"), network.AddPhone("bob")
@@ -137,9 +139,10 @@ func TestGroupThatReturnsOnOtherMachinesRingsAtOnce(t *testing.T) {
 // A router that returns with another clock must not be ready while its neighbors quarantine it.
 func TestRollingRestartOnOtherMachinesStopsNoCall(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for index := range uint64(4) {
 		config := simnet.Config{Seed: index}
-		t.Run(fmt.Sprintf("seed=%d", config.Seed), func(t *testing.T) {
+		runCase(fmt.Sprintf("seed=%d", config.Seed), func(t *testing.T) {
 			t.Parallel()
 			network := simnet.Start(t, config)
 			alice, bob := network.AddPhone("alice"), network.AddPhone("bob")

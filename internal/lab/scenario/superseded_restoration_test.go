@@ -30,9 +30,10 @@ func startSupersededPair(t *testing.T, isNotified bool) (network *simnet.Network
 
 func TestSupersededDeviceDoesNotRestoreItselfAfterDataLoss(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for _, isNotified := range []bool{false, true} {
 		for _, restarts := range []bool{false, true} {
-			t.Run(fmt.Sprint("notified ", isNotified, ", restarts ", restarts), func(t *testing.T) {
+			runCase(fmt.Sprint("notified ", isNotified, ", restarts ", restarts), func(t *testing.T) {
 				t.Parallel()
 				network, alice, displaced, holder := startSupersededPair(t, isNotified)
 				holder.PowerOff()

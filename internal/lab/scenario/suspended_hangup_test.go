@@ -42,8 +42,9 @@ func TestHangupArrivesAfterASuspensionDuringAnUplinkLoss(t *testing.T) {
 // The peer's offer reaches the phone after the first HANGUP, so a portal seems to have responded.
 func TestHangupArrivesAfterASuspensionDuringAnOutageThatBeginsWithTheUplink(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for _, duration := range []time.Duration{0, time.Second, 6 * time.Second, 20 * time.Second} {
-		t.Run(duration.String(), func(t *testing.T) {
+		runCase(duration.String(), func(t *testing.T) {
 			t.Parallel()
 			network, alice, bob := startPair(t)
 			call := network.Connect(alice, bob)

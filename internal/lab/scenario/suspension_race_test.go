@@ -12,8 +12,9 @@ import (
 
 func TestLongInviteThatCrossesASuspensionRings(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for leadTime := time.Duration(0); leadTime <= 30*time.Millisecond; leadTime += 5 * time.Millisecond {
-		t.Run(leadTime.String(), func(t *testing.T) {
+		runCase(leadTime.String(), func(t *testing.T) {
 			t.Parallel()
 			network, alice, bob := startSubscribedPair(t)
 			network.Run(10 * time.Second)
@@ -29,8 +30,9 @@ func TestLongInviteThatCrossesASuspensionRings(t *testing.T) {
 
 func TestShortAttemptDuringAFirstSuspensionThatRenewsTheTenureIsShown(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for callDelay := time.Duration(0); callDelay < 100*time.Millisecond; callDelay += 25 * time.Millisecond {
-		t.Run(fmt.Sprint(callDelay), func(t *testing.T) {
+		runCase(fmt.Sprint(callDelay), func(t *testing.T) {
 			t.Parallel()
 			network, alice, bob := startPair(t)
 			leaveUnstoredEnd(t, network, bob)
@@ -47,9 +49,10 @@ func TestShortAttemptDuringAFirstSuspensionThatRenewsTheTenureIsShown(t *testing
 
 func TestInviteThatRingsAfterARenewalOfTheTenureGetsARingback(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for _, descriptionSize := range []int{64, 16000} {
 		for leadTime := 300 * time.Millisecond; leadTime <= 420*time.Millisecond; leadTime += 20 * time.Millisecond {
-			t.Run(fmt.Sprint(descriptionSize, " bytes, ", leadTime), func(t *testing.T) {
+			runCase(fmt.Sprint(descriptionSize, " bytes, ", leadTime), func(t *testing.T) {
 				t.Parallel()
 				network, alice, bob := startSubscribedPair(t)
 				leaveUnstoredEnd(t, network, bob)

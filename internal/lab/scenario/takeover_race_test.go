@@ -138,8 +138,9 @@ func TestProxyCannotDelayACancelledTakeoverBeyondItsDeadline(t *testing.T) {
 
 func TestDisplacedDeviceGoesOfflineSoonAfterAnOutage(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for _, outageSeconds := range []int{4, 12, 30, 55, 80, 200} {
-		t.Run(fmt.Sprintf("%d s", outageSeconds), func(t *testing.T) {
+		runCase(fmt.Sprintf("%d s", outageSeconds), func(t *testing.T) {
 			t.Parallel()
 			network, _, bob := startPair(t)
 			network.Conditions.NATTimeout = 5 * time.Minute // The phone sends its keepalives as rarely as it can.

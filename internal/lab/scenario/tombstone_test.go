@@ -96,8 +96,9 @@ func TestDisplacedDeviceStaysDisplacedIfAllSpinesRestartDuringTheDataLoss(t *tes
 // A forced recovery from an old disk would bring oldBinding back. The simulator has none, so this asks the replicas.
 func TestOldBindingIsHiddenUnlessItsDeviceHasReturned(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for loginCount := 1; loginCount <= 4; loginCount++ {
-		t.Run(fmt.Sprint(loginCount), func(t *testing.T) {
+		runCase(fmt.Sprint(loginCount), func(t *testing.T) {
 			t.Parallel()
 			network, _, bob := startPair(t)
 			suspendPhone(t, network, bob)
@@ -249,9 +250,10 @@ func TestDisplacedDeviceThatResumesDuringADataLossIsNotRestored(t *testing.T) {
 
 func TestOnlyALogoutOfTheLastSuccessorAdmitsADisplacedDeviceAfterDataLoss(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for _, isThirdDevice := range []bool{false, true} {
 		for _, isLoggedOut := range []bool{false, true} {
-			t.Run(fmt.Sprintf("isThirdDevice=%t,isLoggedOut=%t", isThirdDevice, isLoggedOut), func(t *testing.T) {
+			runCase(fmt.Sprintf("isThirdDevice=%t,isLoggedOut=%t", isThirdDevice, isLoggedOut), func(t *testing.T) {
 				t.Parallel()
 				network, alice, displaced, holder := startDisplacedPair(t)
 				require.NoError(t, holder.Logout())

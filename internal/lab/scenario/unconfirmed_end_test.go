@@ -54,12 +54,13 @@ func endCallDuringFault(t *testing.T, fault faultFunc, duration time.Duration, c
 
 func TestUnconfirmedEndArrivesAfterCloseOrLogout(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for faultName, fault := range map[string]faultFunc{"access link": isolatePeer, "region": cutRegionUplink, "group": isolateLighthouseGroup} {
 		for _, delay := range []time.Duration{0, 5 * time.Second} {
 			for actionName, action := range map[string]func(*simnet.Phone) error{
 				"close": func(p *simnet.Phone) error { p.Close(); return nil }, "logout": (*simnet.Phone).Logout,
 			} {
-				t.Run(fmt.Sprint(faultName, " ", actionName, " after ", delay), func(t *testing.T) {
+				runCase(fmt.Sprint(faultName, " ", actionName, " after ", delay), func(t *testing.T) {
 					t.Parallel()
 					endCallDuringFault(t, fault, 10*time.Second, func(t *testing.T, network *simnet.Network, call *simnet.Call, closer *simnet.Phone) {
 						deadline := network.GetTime() + timing.CallProbeInterval
@@ -75,9 +76,10 @@ func TestUnconfirmedEndArrivesAfterCloseOrLogout(t *testing.T) {
 
 func TestEndArrivesSoonAfterAnOutageBeyondTheSendersLighthouse(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for name, fault := range map[string]faultFunc{"region": cutRegionUplink, "group": isolateLighthouseGroup} {
 		for _, duration := range []time.Duration{4 * time.Second, 5 * time.Second, 6 * time.Second, 8 * time.Second, 20 * time.Second} {
-			t.Run(fmt.Sprint(name, " ", duration), func(t *testing.T) {
+			runCase(fmt.Sprint(name, " ", duration), func(t *testing.T) {
 				t.Parallel()
 				endCallDuringFault(t, fault, duration, func(t *testing.T, network *simnet.Network, call *simnet.Call, _ *simnet.Phone) {
 					require.True(t, network.RunUntil(call.HasEnded, duration+10*time.Second))
@@ -89,8 +91,9 @@ func TestEndArrivesSoonAfterAnOutageBeyondTheSendersLighthouse(t *testing.T) {
 
 func TestEndArrivesSoonAfterThePeersLighthousesRegainTheSpines(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for _, duration := range []time.Duration{5 * time.Second, 20 * time.Second} {
-		t.Run(duration.String(), func(t *testing.T) {
+		runCase(duration.String(), func(t *testing.T) {
 			t.Parallel()
 			endCallDuringFault(t, cutGroupFromSpines, duration, func(t *testing.T, network *simnet.Network, call *simnet.Call, _ *simnet.Phone) {
 				require.True(t, network.RunUntil(call.HasEnded, duration+10*time.Second))

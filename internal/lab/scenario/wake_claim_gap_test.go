@@ -14,8 +14,9 @@ import (
 // callee release a record that its wake has claimed, and whose delivery was lost.
 func TestWakeRingsForASlowCallerAfterALostDelivery(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for wakeDelay := 4 * time.Second; wakeDelay < 11*time.Second; wakeDelay += 100 * time.Millisecond {
-		t.Run(wakeDelay.String(), func(t *testing.T) {
+		runCase(wakeDelay.String(), func(t *testing.T) {
 			t.Parallel()
 			network, _, bob := startSubscribedPair(t)
 			caller := network.AddPhone("carol")

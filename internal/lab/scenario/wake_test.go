@@ -17,10 +17,11 @@ import (
 
 func TestMedianRingbackFollowsThePushWithinItsLimit(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	const limit, callCount = 1400 * time.Millisecond, 8
 	for _, descriptionSize := range []int{64, 3000, 6144} {
 		for _, pushDelay := range []time.Duration{300 * time.Millisecond, time.Second, 3 * time.Second, 7 * time.Second, 25 * time.Second} {
-			t.Run(fmt.Sprint(descriptionSize, " bytes after ", pushDelay), func(t *testing.T) {
+			runCase(fmt.Sprint(descriptionSize, " bytes after ", pushDelay), func(t *testing.T) {
 				t.Parallel()
 				shape := simnet.DefaultShape
 				shape.SpinesPerGroup, shape.SpineGroups = 3, 1
@@ -158,9 +159,10 @@ func TestPushMakesAPhoneThatLostItsRouteRing(t *testing.T) {
 
 func TestInviteThatCrossesTheSuspensionRings(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for _, renewsTenure := range []bool{false, true} {
 		for delay := -40 * time.Millisecond; delay <= 30*time.Millisecond; delay += 5 * time.Millisecond {
-			t.Run(fmt.Sprint(delay, " after the dial, renewal ", renewsTenure), func(t *testing.T) {
+			runCase(fmt.Sprint(delay, " after the dial, renewal ", renewsTenure), func(t *testing.T) {
 				t.Parallel()
 				network, alice, bob := startSubscribedPair(t)
 				if renewsTenure {
@@ -180,8 +182,9 @@ func TestInviteThatCrossesTheSuspensionRings(t *testing.T) {
 // The invite is sent to the old tenure, and its repetition to the new one is lost.
 func TestInviteThatCrossesARenewalIsHeldUntilTheWake(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for seed := range uint64(6) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+		runCase(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			network, alice, bob := startSeededPair(t, seed)
 			require.NoError(t, bob.SetSubscription())
@@ -228,6 +231,7 @@ func TestIgnoredAttemptCausesOnePush(t *testing.T) {
 
 func TestAttemptGetsOnePushDespiteAFault(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for name, injectFault := range map[string]func(gateways []simnet.PushGateway, index int){
 		"lost requests":  func(gateways []simnet.PushGateway, index int) { gateways[index].LostRequestCount = 2 },
 		"lost replies":   func(gateways []simnet.PushGateway, index int) { gateways[index].LostReplyCount = 2 },
@@ -235,7 +239,7 @@ func TestAttemptGetsOnePushDespiteAFault(t *testing.T) {
 		"dead gateway":   func(gateways []simnet.PushGateway, index int) { gateways[index].Crash() },
 	} {
 		for index := range len(simnet.Network{}.PushGateways) {
-			t.Run(fmt.Sprint(name, " at gateway ", index), func(t *testing.T) {
+			runCase(fmt.Sprint(name, " at gateway ", index), func(t *testing.T) {
 				t.Parallel()
 				network, alice, bob := startSubscribedPair(t)
 				bob.PushDelay = time.Second
@@ -270,9 +274,10 @@ func TestGatewayIsUsedAgainAfterItsRestart(t *testing.T) {
 
 func TestAttemptThatEndsBeforeTheWakeIsMissedOnce(t *testing.T) {
 	t.Parallel()
+	runCase := newSweep(t)
 	for name, endAttempt := range map[string]func(*simnet.Call) error{"cancelled": (*simnet.Call).Cancel, "timed out": func(*simnet.Call) error { return nil }} {
 		for _, descriptionSize := range []int{64, 3000} {
-			t.Run(fmt.Sprint(name, " with ", descriptionSize, " bytes"), func(t *testing.T) {
+			runCase(fmt.Sprint(name, " with ", descriptionSize, " bytes"), func(t *testing.T) {
 				t.Parallel()
 				network, alice, bob := startSubscribedPair(t)
 				timeout := map[string]time.Duration{"cancelled": timing.MaxAttempt, "timed out": 10 * time.Second}[name]
