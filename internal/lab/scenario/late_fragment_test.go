@@ -12,6 +12,7 @@ import (
 
 // An application may suspend as soon as its wake is complete. The other fragments of an invite can arrive before the first one.
 func TestSuspensionAfterAWakeWaitsForTheFirstFragment(t *testing.T) {
+	t.Parallel()
 	network, bob, call := startHeldAttempt(t, phone.MaxDescriptionSize)
 	deliveryCount := 0
 	network.Drop(simnet.AtHop(simnet.LighthouseToSpine), carriesInvite, func(*simnet.Message) bool {
