@@ -26,8 +26,12 @@ func (c *controller) collectReports(ctx context.Context) error {
 	remaining, err := c.waitUntilZero(ctx, "phones to fetch their reports", stallTimeout, (*worker).countFetchingPhones)
 	if err == nil && remaining > 0 {
 		c.runOnWorkers(func(w *worker) {
-			for range w.countFetchingPhones() {
-				w.addViolation("a phone has not fetched its reports after the roll call")
+			for _, userIndex := range w.collection.userIndexes {
+				if user := &w.users[userIndex]; w.isFetching(user) {
+					core := &w.devices[user.active].phone
+					w.addViolation("identity %d has not fetched its reports after the roll call (sleeps: %t, state: %v, inbox synchronized: %t)",
+						user.identity, user.isSleeper, core.GetState(), core.IsInboxSynchronized())
+				}
 			}
 		})
 	}
@@ -56,13 +60,16 @@ func (w *worker) continueCollection() bool {
 	return true
 }
 
-// countFetchingPhones waits for the suspension of a phone that sleeps, which shows the checker that its fetch is complete.
 func (w *worker) countFetchingPhones() int {
 	count := len(w.collection.userIndexes) - w.collection.startedCount
 	for _, userIndex := range w.collection.userIndexes[:w.collection.startedCount] {
-		user := &w.users[userIndex]
-		device := w.devices[user.active]
-		count += boolToInt(device.isRunning() && (user.isSleeper || device.requestTime != 0 || !device.phone.IsInboxSynchronized()))
+		count += boolToInt(w.isFetching(&w.users[userIndex]))
 	}
 	return count
+}
+
+// isFetching lasts until the suspension of a phone that sleeps, which shows the checker that its fetch is complete.
+func (w *worker) isFetching(user *user) bool {
+	device := w.devices[user.active]
+	return device.isRunning() && (user.isSleeper || device.requestTime != 0 || !device.phone.IsInboxSynchronized())
 }
