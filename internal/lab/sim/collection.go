@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/protocol/clock"
 )
 
@@ -49,6 +50,10 @@ func (w *worker) continueCollection() bool {
 		c.startedCount++
 		w.now = clock.Now()
 		if device := w.devices[deviceIndex]; device.isPowered {
+			if device.isRunning() && device.phone.GetCallCount() == 0 {
+				// This resumes the inbox requests that a phone has given up during an outage, as the SDK's Close does.
+				device.phone.EndCalls(w.now, phone.ReasonHangup)
+			}
 			device.requestTime = w.now
 			w.handlePush(device)
 			w.processDeviceEvents(device)
