@@ -24,6 +24,7 @@ a record that waits from one that is lost. [docs/performance.md](../docs/perform
 | 0.65% of eligible attempts ended as `busy` at the caller | A call came in during the caller's wake. | The same change. |
 | 3 in 18,000 roll call attempts ended as `gone` on starved routers | The binding's periodic refresh drew a claimed record whose delivery was lost, and the phone released it. | A deterministic test reproduced it. My first guess, a fetch between two transmissions of a slow caller, did not. |
 | One ringback without a ring after a group's return | A silent call resumed between a claim and its grant, and the phone answered BUSY. This was inferred from the code, and a scenario reproduces it. | The phone rings. |
+| In 4 of 7 runs of `group-down.toml`, one awake phone never finished the last step | Its group stopped as it was called. It gave up an inbox request by design, and the step waited for that request. Three of those runs had their latest `busy` after 16.6, 15.3 and 15.0 s. | The step resumes such requests, as `Close` does. Four further runs had no violation. |
 
 ## Runs that were not valid
 
