@@ -27,6 +27,8 @@ describes the code of its time, so its package paths and figures may be outdated
 - [Replicating inboxes beside a table that is copied live](replicated-inbox.md)
 - [How the SDK learns that the application has a call](sdk-call-reports.md)
 - [Are a full uplink's drops a regression?](uplink-drops-against-release.md)
+- [Measuring protocol 4 on real processes](measuring-call-records.md)
+- [The independent promise check of protocol 4](promise-check-protocol-4.md)
 
 ## Privacy
 
@@ -109,6 +111,7 @@ describes the code of its time, so its package paths and figures may be outdated
 - [What a portal spends on a call and on an idle phone](portal-cost.md)
 - [Measurements of protocol version 1](protocol-1-figures.md)
 - [Carrying the design load](design-load.md)
+- [Measurements of protocol versions 2 and 3](protocol-3-figures.md)
 
 ## Operations
 

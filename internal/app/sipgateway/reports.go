@@ -91,7 +91,8 @@ func (g *Gateway) deliverReport(ctx context.Context, r *report) bool {
 			return true
 		}
 		for _, softphone := range g.listSoftphones() {
-			if !isDue || verdict != client.VerdictRing || pendingFlows[softphone.flow] {
+			// A MESSAGE must not precede the 200 of the softphone's REGISTER, whose confirmation makes r due again.
+			if !isDue || verdict != client.VerdictRing || pendingFlows[softphone.flow] || g.countPendingRegistrations() > 0 {
 				continue
 			}
 			pendingFlows[softphone.flow] = true

@@ -15,7 +15,7 @@ const (
 )
 
 // limitReview tests whether a rate limit has an effect. A longer route looks like a queue, and random loss like an
-// overflow, but a lower rate reduces neither. See journal/bug-link-stays-throttled.md.
+// overflow, but a lower rate reduces neither. See journal/bugs/link-stays-throttled.md.
 //
 // Its fields describe the latest rounds whose round trips differ by no more than jitter explains.
 type limitReview struct {

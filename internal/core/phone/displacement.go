@@ -1,7 +1,7 @@
 package phone
 
 // A device that knows of its displacement must not use a loss of the group's data to undo it. Without takeover it claims
-// no version, and replaces only a binding from its displacement on. See journal/bug-superseded-device-restores-itself.md.
+// no version, and replaces only a binding from its displacement on. See journal/bugs/superseded-device-restores-itself.md.
 
 // GetSupersedingVersion returns, from EventSuperseded to the next commit, the least version that the device may replace
 // without takeover, and otherwise zero. A driver saves it for Config.SetSupersedingVersion before it reports an event.

@@ -203,7 +203,7 @@ func TestInvitesToAnOverloadedRegionAreShedWithoutAReply(t *testing.T) {
 	}
 }
 
-// The only known fix would contradict the test above: see journal/bug-full-uplink-gives-timeout.md.
+// The only known fix would contradict the test above: see journal/bugs/full-uplink-gives-timeout.md.
 func TestCallerLearnsThatItsInviteWasShed(t *testing.T) {
 	knownissue.ExpectFailure(t, "invites that were neither forwarded nor refused", func(t *testing.T) {
 		const inviteCount = 2000

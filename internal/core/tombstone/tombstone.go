@@ -1,5 +1,5 @@
 // Package tombstone keeps opaque records of displaced devices in the memory of a lighthouse group and of the spines, so that
-// they outlast a loss of the group's disks. See journal/bug-displaced-device-restores-itself.md.
+// they outlast a loss of the group's disks. See journal/bugs/displaced-device-restores-itself.md.
 package tombstone
 
 import (

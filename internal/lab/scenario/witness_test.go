@@ -7,7 +7,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
-// This is the counterexample of journal/bug-witness-crash.md to a witness that needs a spine's confirmation.
+// This is the counterexample of journal/bugs/witness-crash.md to a witness that needs a spine's confirmation.
 func TestWitnessAdmitsAMemberAfterAllSpinesHaveRestarted(t *testing.T) {
 	t.Parallel()
 	network, alice, bob := startPair(t)

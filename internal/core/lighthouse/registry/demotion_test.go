@@ -83,7 +83,7 @@ func TestDemotedMemberReplacesACrashedWitness(t *testing.T) {
 	})
 }
 
-// This is the counterexample of journal/bug-witness-crash.md to every rule by which two members end a demotion alone.
+// This is the counterexample of journal/bugs/witness-crash.md to every rule by which two members end a demotion alone.
 func TestEndingADemotionWithoutTheWitnessLosesARegistration(t *testing.T) {
 	g, returned, first, witness := demoteMember(t, 0)
 	backup := first.disk.Clone(0)
@@ -102,7 +102,7 @@ func TestEndingADemotionWithoutTheWitnessLosesARegistration(t *testing.T) {
 	require.EqualValues(t, 1, binding.Version, "version 2 is acknowledged, and the witness has admitted a member without it")
 }
 
-// This and the next test are the counterexamples of journal/bug-witness-crash.md to a witness that routes without a lease.
+// This and the next test are the counterexamples of journal/bugs/witness-crash.md to a witness that routes without a lease.
 func TestWitnessRoutesNoInviteThatItsNextBootLeavesUnfenced(t *testing.T) {
 	g, _, _, _ := demoteMember(t, 0)
 	leader, witness, _ := g.getRoles()

@@ -7,7 +7,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
-// floorClock is the source of version floors. See journal/bug-two-wrong-clocks-lower-version-floor.md.
+// floorClock is the source of version floors. See journal/bugs/two-wrong-clocks-lower-version-floor.md.
 type floorClock struct {
 	readTime func() time.Time
 	// isMajority is false if readTime is the local wall clock, whose steps must not replace the floor.

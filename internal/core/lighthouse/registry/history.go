@@ -6,7 +6,7 @@ import (
 )
 
 // A history is the log that a group has written since it last started from three empty disks. Terms, indexes and
-// recovery counts are comparable only within one history. See journal/bug-disk-from-before-data-loss.md.
+// recovery counts are comparable only within one history. See journal/bugs/disk-from-before-data-loss.md.
 
 var errOtherHistory = errors.New("this member's data is from another history of the group: the group has lost all its disks since, " +
 	"or an earlier release had not finished rebuilding this member; empty its data directory and start it again")
@@ -28,7 +28,7 @@ func (h historyID) getUnixTime() uint32 { return uint32(h >> historyRandomBitCou
 const termCountBitCount = 21
 
 // getFirstTerm returns the term before the first election of history h. Storage formats 1 to 3 have no historyID, but do
-// have terms. See journal/bug-second-upgrade-refuses-data.md.
+// have terms. See journal/bugs/second-upgrade-refuses-data.md.
 func (h historyID) getFirstTerm() uint64 {
 	return uint64(h>>historyRandomBitCount) << termCountBitCount
 }
