@@ -210,14 +210,17 @@ func TestSuspendRefusesASubscriptionThatIsGone(t *testing.T) {
 	call := f.dialCallee(t)
 	require.Eventually(t, func() bool { return requestCount.Load() > 0 }, localphonetest.Timeout, time.Millisecond)
 	require.NoError(t, call.Cancel())
-	// The report of the service may still be on its way to the lighthouses.
+	// A wake that overtakes the gateway's reply ends that push, and the lighthouses learn the result only from the next one.
 	require.Eventually(t, func() bool {
 		err := f.callee.Suspend(ctx, ended)
 		if status, _ := f.callee.GetStatus(); err == nil && status.State != client.StateSuspended {
 			t.Errorf("Suspend returned nil in state %s", status.State)
 		}
+		if err == nil {
+			_ = f.dialCallee(t).Cancel() // It fails only if the attempt has already ended.
+		}
 		return errors.Is(err, client.ErrSubscriptionGone)
-	}, localphonetest.Timeout, 100*time.Millisecond)
+	}, localphonetest.Timeout, time.Second)
 	require.NoError(t, f.callee.WaitOnline(ctx))
 	status, _ := f.callee.GetStatus()
 	require.True(t, status.IsSubscriptionGone)
