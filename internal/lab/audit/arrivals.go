@@ -29,7 +29,7 @@ type ArrivalOptions struct {
 }
 
 // defaultArrivalOptions finds a trace that ranks the woken phone among the first sixth of the awake ones.
-var defaultArrivalOptions = ArrivalOptions{TryCount: 48, MaxOwnAttachments: 6}
+var defaultArrivalOptions = ArrivalOptions{TryCount: 72, MaxOwnAttachments: 6}
 
 // arrivalTry is one wake.
 type arrivalTry struct {

@@ -69,7 +69,7 @@ func TestCallsLeaveNoTraceOnAnIdleNetwork(t *testing.T) {
 	require.Contains(t, summary.String(), "push tokens of 32 suspended phones")
 	require.Contains(t, summary.String(), "CHECKED 16 call records")
 	require.Contains(t, summary.String(), "of 16 acknowledged records")
-	require.Contains(t, summary.String(), "96 calls to suspended phones")
+	require.Contains(t, summary.String(), "144 calls to suspended phones")
 	require.Contains(t, summary.String(), "CHECKED 16 calls with a silent caller")
 	require.NotContains(t, summary.String(), "OMITTED push tokens")
 }

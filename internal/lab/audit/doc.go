@@ -49,9 +49,9 @@
 //   - round trips: In a lighthouse, two times beside a caller's key or handle that reveal the delay which the audit
 //     gave that caller.
 //
-// It then calls 96 suspended phones, between anonymous attachments of its own, and dumps two portals 10 s later.
+// It then calls 144 suspended phones, between anonymous attachments of its own, and dumps two portals 10 s later.
 // Without a push gateway, those phones log in instead. The finding order of arrivals is any field, location, token,
-// descriptor or inode that tells them from 96 awake phones.
+// descriptor or inode that tells them from 144 awake phones.
 //
 // # Silent parties and registrations
 //
