@@ -108,18 +108,10 @@ func (v *View) validate() error {
 }
 
 func (d *Directory) validate() error {
-	if d.HandleEpoch <= 0 || len(d.Spines) == 0 || len(d.Slots) != SlotCount {
-		return errors.New("directory lacks its handle epoch, spine groups or slot map")
+	if d.HandleEpoch <= 0 {
+		return errors.New("directory has no handle epoch")
 	}
-	for _, id := range slices.Compact(slices.Clone(d.Slots)) {
-		if !slices.ContainsFunc(d.Lighthouses, func(key GroupKey) bool { return key.ID == id }) {
-			return fmt.Errorf("directory has no key for lighthouse group %d", id)
-		}
-	}
-	if slices.ContainsFunc(d.TURNServers, func(server TURNServer) bool { return len(server.URLs) == 0 }) {
-		return errors.New("directory has a TURN server without a URL")
-	}
-	return errors.Join(validateAuthorities(d.Authorities), validateRegions(d.Regions))
+	return errors.Join(d.validateHomes(), validateAuthorities(d.Authorities), validateRegions(d.Regions))
 }
 
 func (b *Bootstrap) validate() error {

@@ -48,16 +48,24 @@ func (l *Level) UnmarshalText(text []byte) (err error) {
 	return err
 }
 
-// IsNeighbor reports whether the two routers share a link. The relation is symmetric.
+// IsNeighbor reports whether the two routers share a link. The relation is symmetric. A regional spine has no link
+// that leaves its region, and two regional homes have none between them.
 func (r *Router) IsNeighbor(other *Router) bool {
-	lower, upper := min(r.Level, other.Level), max(r.Level, other.Level)
-	switch lower {
-	case Lighthouse:
-		return r.ID != other.ID
-	case Portal:
-		return upper == Relay && r.Group == other.Group
+	lower, upper := r, other
+	if lower.Level > upper.Level {
+		lower, upper = upper, lower
+	}
+	switch {
+	case lower.Level == Lighthouse:
+		return r.ID != other.ID && (r.Home == other.Home || r.Home == GlobalHome || other.Home == GlobalHome)
+	case upper.Level != lower.Level+1:
+		return r.IsSibling(other)
+	case lower.Level == Portal:
+		return r.Group == other.Group
+	case lower.Level == Relay:
+		return upper.Home == GlobalHome || upper.Home.GetRegion() == lower.Group
 	default:
-		return upper == lower+1 || r.IsSibling(other)
+		return lower.Home == GlobalHome || lower.Home == upper.Home
 	}
 }
 

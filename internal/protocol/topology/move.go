@@ -21,7 +21,7 @@ type Move struct {
 // HasSource reports whether another group must release the slot before Target may serve it.
 func (m Move) HasSource() bool { return m.Source != 0 && m.Source != m.Target }
 
-// SlotHistory holds every slot map of a network, and the lighthouse groups that exist.
+// SlotHistory holds every slot map of a home, and the lighthouse groups that exist.
 type SlotHistory struct {
 	maps   []SlotMapVersion
 	groups []GroupID
@@ -100,11 +100,11 @@ func (s SlotMap) Rebalance(groups []GroupID) SlotMap {
 	return next
 }
 
-// ListOtherLighthouseGroups returns the lighthouse groups besides that of the router, in ascending order.
+// ListOtherLighthouseGroups returns the other lighthouse groups of the router's home, in ascending order.
 func (v *View) ListOtherLighthouseGroups() []GroupID {
 	var groups []GroupID
 	for index := range v.Neighbors {
-		if router := &v.Neighbors[index]; router.Level == Lighthouse && router.Group != v.Self.Group {
+		if router := &v.Neighbors[index]; router.Level == Lighthouse && router.Home == v.Self.Home && router.Group != v.Self.Group {
 			groups = append(groups, router.Group)
 		}
 	}

@@ -31,9 +31,12 @@ type Router struct {
 	// PublicKey is the only Ed25519 key with which the router may authenticate, so a view revokes a
 	// credential by omitting it.
 	PublicKey [32]byte `cbor:"6,keyasint,omitempty"`
+	// Home is that of a spine's or lighthouse's group. It is GlobalHome for a portal or a relay.
+	Home Home `cbor:"7,keyasint,omitempty" json:",omitempty"`
 }
 
-// View is the part of the topology that one router may know.
+// View is the part of the topology that one router may know. A lighthouse's slots, moves, TURN secret and
+// push gateways are those of its own home.
 type View struct {
 	Version   uint64   `cbor:"1,keyasint,omitempty"`
 	Self      Router   `cbor:"2,keyasint,omitempty"`
@@ -75,6 +78,7 @@ type View struct {
 }
 
 // Directory is the part of the topology that phones know. It holds no address above the portals.
+// Spines, Lighthouses, Slots, Push and the TURN fields are those of the global home.
 type Directory struct {
 	Version     uint64              `cbor:"1,keyasint,omitempty"`
 	Authorities []ed25519.PublicKey `cbor:"2,keyasint,omitempty"`
@@ -94,6 +98,8 @@ type Directory struct {
 	Push *PushDirectory `cbor:"20,keyasint,omitempty"`
 	// Issuer is nil unless the network has an issuer.
 	Issuer *IssuerDirectory `cbor:"41,keyasint,omitempty"`
+	// Homes lists the regional homes.
+	Homes []HomeDirectory `cbor:"70,keyasint,omitempty"`
 }
 
 // Region lists the portals of one region.
