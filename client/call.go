@@ -90,7 +90,7 @@ func (p *Phone) Dial(ctx context.Context, callee Address, description []byte, op
 	var filter sdpfilter.Filter
 	err := p.runAwake(ctx, cmp.Or(max(options.Timeout, 0), timing.MaxAttempt), p.addFilter(&filter, description, func(now clock.Time, description []byte) error {
 		id, err := p.core.Call(now, phone.Attempt{
-			Callee: callee.id, Description: description, Timeout: options.Timeout, WithholdCallerID: options.WithholdCallerID,
+			Callee: callee.value.ID, CalleeHome: callee.value.Home, Description: description, Timeout: options.Timeout, WithholdCallerID: options.WithholdCallerID,
 		})
 		if err != nil {
 			return err

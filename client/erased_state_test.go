@@ -42,7 +42,7 @@ func TestPhoneThatClosesDuringARenewalStartsAgain(t *testing.T) {
 	profile := localphonetest.NewProfile(t, network, "Alice")
 	signer, err := network.ReadAuthority()
 	require.NoError(t, err)
-	id, err := identity.ParseAddress(profile.GetAddress().String())
+	id, err := identity.ParseID(profile.GetAddress().String())
 	require.NoError(t, err)
 	expiring, err := signer.IssueMembership(id, "Alice", time.Now().Add(100*24*time.Hour))
 	require.NoError(t, err)

@@ -6,7 +6,7 @@ import (
 )
 
 func newPeer(caller phone.Caller) Peer {
-	return Peer{Address: Address{caller.ID}, DisplayName: caller.DisplayName, IsWithheld: caller.Withheld}
+	return Peer{Address: Address{caller.GetAddress()}, DisplayName: caller.DisplayName, IsWithheld: caller.Withheld}
 }
 
 func (p *Phone) screenCaller(_ *phone.Phone, caller phone.Caller) phone.Screening {

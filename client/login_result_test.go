@@ -46,7 +46,7 @@ func installMembership(t *testing.T, network *cluster.Cluster, profile *client.P
 	t.Helper()
 	issuer, err := network.ReadAuthority()
 	require.NoError(t, err)
-	id, err := identity.ParseAddress(profile.GetAddress().String())
+	id, err := identity.ParseID(profile.GetAddress().String())
 	require.NoError(t, err)
 	certificate, err := identity.IssueCertificate(issuer.GetIssuingKey(), id, "Alice", expiry)
 	require.NoError(t, err)

@@ -55,10 +55,10 @@ func (o *profileOwner) loadState() (deviceState, error) {
 	}
 	switch state, err := parseState(contents); {
 	case errors.Is(err, errStateErased):
-		return o.createState(state.Address == o.profile.GetAddress().String())
+		return o.createState(state.Address == o.profile.privateKey.GetID().String())
 	case err != nil:
 		return state, addLocation(o.profile.storage, stateFileName, err)
-	case state.Address != "" && state.Address != o.profile.GetAddress().String():
+	case state.Address != "" && state.Address != o.profile.privateKey.GetID().String():
 		return o.createState(false)
 	default:
 		o.device = state.Device
@@ -77,7 +77,7 @@ func (o *profileOwner) writeState(state deviceState) error {
 	if state.Version != stateVersion || state.Device == 0 || state.Device != o.device {
 		return fmt.Errorf("refused to replace %s: the new state has another format version or device ID", stateFileName)
 	}
-	state.Address = o.profile.GetAddress().String()
+	state.Address = o.profile.privateKey.GetID().String()
 	contents, err := json.Marshal(state)
 	if err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/vanterra/mist/internal/config/membership"
@@ -21,6 +22,8 @@ import (
 type Profile struct {
 	storage    *recordStore
 	privateKey identity.PrivateKey
+	// home is that of the latest certificate that was read, or nil.
+	home atomic.Pointer[topology.Home]
 }
 
 // ProfileOptions selects where and how a Profile is stored.
@@ -85,7 +88,7 @@ func createProfile(options ProfileOptions, key ed25519.PrivateKey, files map[str
 			return nil, err
 		}
 	}
-	return &Profile{records, identity.PrivateKey(key)}, nil
+	return &Profile{storage: records, privateKey: identity.PrivateKey(key)}, nil
 }
 
 // prepareStorage erases what an interrupted wipe or import has left in a storage without a key file, so that a new
@@ -124,11 +127,21 @@ func OpenProfileWith(options ProfileOptions) (*Profile, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Profile{records, identity.PrivateKey(key)}, nil
+	return &Profile{storage: records, privateKey: identity.PrivateKey(key)}, nil
 }
 
-// GetAddress returns the address at which others call this identity.
-func (p *Profile) GetAddress() Address { return Address{p.privateKey.GetID()} }
+// GetAddress returns the address at which others call this identity. It has the home of the membership, so that of a
+// regional member is final only after the enrollment.
+func (p *Profile) GetAddress() Address {
+	address := identity.Address{ID: p.privateKey.GetID()}
+	if p.home.Load() == nil {
+		_, _ = p.readCertificate() // A profile without a membership has the global home.
+	}
+	if home := p.home.Load(); home != nil {
+		address.Home = *home
+	}
+	return Address{address}
+}
 
 func (p *Profile) getPrivateKey() identity.PrivateKey { return p.privateKey }
 
@@ -198,6 +211,9 @@ func (p *Profile) InstallMembership(contents []byte) error {
 		return errors.New("membership certificate is corrupt, or not signed by this network's authority; " +
 			"if the authority's key has changed, install the current bootstrap file first")
 	}
+	if installed, err := p.readCertificate(); err == nil && installed.GetHome() != certificate.GetHome() {
+		return fmt.Errorf("membership certificate is for %s, but this identity is %s, and its home never changes", certificate.GetAddress(), installed.GetAddress())
+	}
 	return p.storage.Write(membershipFileName, block)
 }
 
@@ -225,13 +241,15 @@ func (p *Profile) readCertificate() (identity.Certificate, error) {
 	if err != nil {
 		return certificate, addLocation(p.storage, membershipFileName, err)
 	}
+	home := certificate.GetHome()
+	p.home.Store(&home)
 	return certificate, nil
 }
 
 func (p *Profile) parseCertificate(contents []byte) (identity.Certificate, error) {
 	certificate, err := membership.ParseCertificate(contents)
 	if err == nil && certificate.GetID() != p.privateKey.GetID() {
-		err = fmt.Errorf("membership certificate is for %s, but this identity is %s", certificate.GetID(), p.GetAddress())
+		err = fmt.Errorf("membership certificate is for %s, but this identity is %s", certificate.GetID(), p.privateKey.GetID())
 	}
 	return certificate, err
 }

@@ -42,7 +42,7 @@ func (a *authorityCommands) newRevokeMemberCommand() *cobra.Command {
 	command := &cobra.Command{Use: "revoke-member {ADDRESS... | --file FILE}", Short: "Make the network refuse identities"}
 	path := command.Flags().String("file", "", "text or CSV `file` with one address in each row (- reads standard input)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		ids, err := parseBatch(command, arguments, *path, identity.ParseAddress, listfile.ReadAddresses)
+		ids, err := parseBatch(command, arguments, *path, identity.ParseID, listfile.ReadAddresses)
 		if err != nil {
 			return err
 		}

@@ -81,7 +81,7 @@ func TestBriefWakeRenewsTheMembership(t *testing.T) {
 	p := startSleepingPhone(t)
 	signer, err := p.ReadAuthority()
 	require.NoError(t, err)
-	id, err := identity.ParseAddress(p.profile.GetAddress().String())
+	id, err := identity.ParseID(p.profile.GetAddress().String())
 	require.NoError(t, err)
 	expiring, err := signer.IssueMembership(id, "Bob", time.Now().Add(48*time.Hour))
 	require.NoError(t, err)

@@ -56,7 +56,7 @@ func (n *network) runWithCalls(procedure func(*network)) {
 	var secrets audit.Secrets
 	for index := range 4 {
 		members = append(members, localphonetest.LogIn(t, n.Cluster, fmt.Sprint("member ", index), client.Options{}))
-		id, err := identity.ParseAddress(members[index].GetAddress().String())
+		id, err := identity.ParseID(members[index].GetAddress().String())
 		require.NoError(t, err)
 		secrets.Identities = append(secrets.Identities, id)
 	}

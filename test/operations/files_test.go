@@ -95,7 +95,7 @@ func TestFilesOfVersion4StillOpen(t *testing.T) {
 	require.NoError(t, err)
 	list, err := revocation.Open(update, view.Revocations.Key)
 	require.NoError(t, err)
-	revoked, err := identity.ParseAddress(d.readFile("revoked.txt"))
+	revoked, err := identity.ParseID(d.readFile("revoked.txt"))
 	require.NoError(t, err)
 	require.True(t, list.Contains(revoked.Hash()))
 

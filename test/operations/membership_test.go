@@ -197,7 +197,7 @@ func TestRunningPhoneWarnsAndRenewsWithoutARestart(t *testing.T) {
 	callee, profile := localphonetest.LogIn(t, n.Cluster, "callee", client.Options{}), localphonetest.NewProfile(t, n.Cluster, "Alice")
 	signer, err := n.ReadAuthority()
 	require.NoError(t, err)
-	id, err := identity.ParseAddress(profile.GetAddress().String())
+	id, err := identity.ParseID(profile.GetAddress().String())
 	require.NoError(t, err)
 	first, err := signer.IssueMembership(id, "Alice", time.Now().Add(lifetime/4))
 	require.NoError(t, err)

@@ -81,7 +81,7 @@ func TestPortalForgetsCallsToChromium(t *testing.T) {
 		return !assert.Subset(t, idleWindows, windows) || !assert.Less(t, slices.Max(append(counts, 0)), maxKeepaliveBytes)
 	}, 3*audit.FrameRetention, 500*time.Millisecond)
 
-	id, err := identity.ParseAddress(address.String())
+	id, err := identity.ParseID(address.String())
 	require.NoError(t, err)
 	secrets := localphonetest.Secrets{Secrets: audit.Secrets{Identities: []identity.ID{id}, DisplayNames: []string{name}, Descriptions: []string{offer.String()}}}
 	secrets.RequireCleanAudit(t, n.Cluster)

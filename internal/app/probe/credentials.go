@@ -70,7 +70,7 @@ func getGroupNames(network *topologyfile.Network, level topology.Level) map[topo
 }
 
 func getID(profile *client.Profile) *identity.ID {
-	id, _ := identity.ParseAddress(profile.GetAddress().String()) // The text form always parses.
+	id, _ := identity.ParseID(profile.GetAddress().String()) // The text form always parses.
 	return &id
 }
 

@@ -19,7 +19,7 @@ type keyFormat[T any] struct {
 }
 
 var (
-	addressFormat = keyFormat[identity.ID]{"address", identity.ParseAddress, regexp.MustCompile(`(?i)\bmist1|[a-z2-7]{40}`)}
+	addressFormat = keyFormat[identity.ID]{"address", identity.ParseID, regexp.MustCompile(`(?i)\bmist1|[a-z2-7]{40}`)}
 	codeFormat    = keyFormat[enrollment.Code]{"code", enrollment.ParseCode, regexp.MustCompile(`(?i)([a-z0-9]{4,6}\p{Pd}){5}|[a-z2-7]{40}`)}
 )
 

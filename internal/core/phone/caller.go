@@ -18,7 +18,9 @@ const maxUnpacedInviteSize = recordCapacity / 2
 
 // Attempt describes an outgoing call.
 type Attempt struct {
+	// Callee and CalleeHome are the two parts of the callee's address.
 	Callee      identity.ID
+	CalleeHome  topology.Home
 	Description []byte
 	// Timeout is the time until OutcomeTimedOut. Zero means the maximum, timing.MaxAttempt.
 	Timeout          time.Duration
@@ -96,7 +98,7 @@ func (p *Phone) Call(now clock.Time, attempt Attempt) (CallID, error) {
 	}
 	c := &call{
 		id: id, side: SideCaller, finalKind: recordCancel, reference: attempt.Reference, session: callSession,
-		peer: Caller{ID: attempt.Callee}, isWithheld: attempt.WithholdCallerID, invite: invite,
+		peer: Caller{ID: attempt.Callee, Home: attempt.CalleeHome}, isWithheld: attempt.WithholdCallerID, invite: invite,
 	}
 	p.calls.insertCall(now, c)
 	c.enterState(stateInviting, c.invite.deadline)

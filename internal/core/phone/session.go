@@ -168,7 +168,7 @@ func openInvite(id CallID, isWithheld bool, message []byte, callee *identity.Pri
 		return invite, true
 	}
 	invite.certificate.RestoreID([32]byte(handshake.PeerStatic()))
-	invite.caller.ID, invite.caller.DisplayName = invite.certificate.GetID(), invite.certificate.GetDisplayName()
+	invite.caller.ID, invite.caller.Home, invite.caller.DisplayName = invite.certificate.GetID(), invite.certificate.GetHome(), invite.certificate.GetDisplayName()
 	callerKey, ok := invite.caller.ID.GetNoisePublicKey()
 	if !ok || !bytes.Equal(callerKey, handshake.PeerStatic()) {
 		return invite, false

@@ -125,7 +125,7 @@ func (s *Secrets) parseLine(line string) error {
 	key, value := cutField(line)
 	switch key {
 	case "identity":
-		return appendParsed(&s.Identities, identity.ParseAddress, value)
+		return appendParsed(&s.Identities, identity.ParseID, value)
 	case "address":
 		return appendParsed(&s.Addresses, netip.ParseAddr, value)
 	case "departed":

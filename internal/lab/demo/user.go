@@ -38,7 +38,7 @@ func (d *demo) addUser(name string, region *topology.Region) (*user, error) {
 	if err := localphone.Enroll(d.cluster.Manifest, profile, displayName); err != nil {
 		return nil, err
 	}
-	id, err := identity.ParseAddress(u.address.String())
+	id, err := identity.ParseID(u.address.String())
 	if err != nil {
 		return nil, err
 	}

@@ -2,50 +2,97 @@ package identity
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/base32"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 	"unicode"
+
+	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
 const (
 	// addressPrefix names the format and its version.
 	addressPrefix = "mist1"
-	checksumSize  = 3
-	addressLength = len(addressPrefix) + (len(ID{})+checksumSize)*8/5
+	// homePrefix and homeSuffix enclose the number of a regional home.
+	homePrefix, homeSuffix = "r", "_"
+	checksumSize           = 3
+	encodedKeyLength       = (len(ID{}) + checksumSize) * 8 / 5
 )
 
 var addressEncoding = base32.NewEncoding("abcdefghijklmnopqrstuvwxyz234567").WithPadding(base32.NoPadding)
 
-// String returns the identity's address: "mist1", then the key and a checksum in base32.
-func (id ID) String() string {
-	digest := id.Hash()
-	return addressPrefix + addressEncoding.EncodeToString(append(id[:], digest[len(digest)-checksumSize:]...))
+// Address is what a caller must know of a member: its identity, and the home whose lighthouses serve it.
+type Address struct {
+	ID   ID
+	Home topology.Home
+}
+
+// String returns "mist1", a regional home as in "r12_", and then the key and a checksum in base32.
+func (a Address) String() string {
+	return formatAddressPrefix(a.Home) + addressEncoding.EncodeToString(append(a.ID[:], a.getChecksum()...))
+}
+
+// String returns the address that the identity has with the global home.
+func (id ID) String() string { return Address{ID: id}.String() }
+
+func formatAddressPrefix(home topology.Home) string {
+	if home == topology.GlobalHome {
+		return addressPrefix
+	}
+	return addressPrefix + homePrefix + strconv.Itoa(int(home)) + homeSuffix
+}
+
+func (a Address) getChecksum() []byte {
+	covered := a.ID[:]
+	if a.Home != topology.GlobalHome {
+		covered = binary.BigEndian.AppendUint16(covered, uint16(a.Home))
+	}
+	digest := sha256.Sum256(covered)
+	return digest[len(digest)-checksumSize:]
 }
 
 // ParseAddress decodes an address. It ignores letter case, whitespace and invisible format characters.
-func ParseAddress(address string) (ID, error) {
-	address = strings.Map(func(character rune) rune {
+func ParseAddress(text string) (Address, error) {
+	text = strings.Map(func(character rune) rune {
 		if unicode.IsSpace(character) || unicode.Is(unicode.Cf, character) {
 			return -1
 		}
 		return unicode.ToLower(character)
-	}, address)
-	encoded, hasPrefix := strings.CutPrefix(address, addressPrefix)
+	}, text)
+	encoded, hasPrefix := strings.CutPrefix(text, addressPrefix)
 	if !hasPrefix {
-		return ID{}, fmt.Errorf("address must start with %q", addressPrefix)
+		return Address{}, fmt.Errorf("address must start with %q", addressPrefix)
 	}
-	if length := len([]rune(address)); length != addressLength {
-		return ID{}, fmt.Errorf("address has %d characters, expected %d", length, addressLength)
+	var address Address
+	if homeText, rest, hasHome := strings.Cut(encoded, homeSuffix); hasHome {
+		// The comparison below rejects all that ParseUint does.
+		home, _ := strconv.ParseUint(strings.TrimPrefix(homeText, homePrefix), 10, 16)
+		address.Home, encoded = topology.Home(home), rest
+	}
+	prefix := formatAddressPrefix(address.Home)
+	if prefix+encoded != text {
+		return Address{}, fmt.Errorf("address has a typo: one with a regional home starts like %q", formatAddressPrefix(12))
+	}
+	if length, expected := len([]rune(text)), len(prefix)+encodedKeyLength; length != expected {
+		return Address{}, fmt.Errorf("address has %d characters, expected %d", length, expected)
 	}
 	decoded, err := addressEncoding.DecodeString(encoded)
 	if err != nil || len(decoded) != len(ID{})+checksumSize {
-		return ID{}, fmt.Errorf("address has a typo: only a-z and 2-7 may follow %q", addressPrefix)
+		return Address{}, fmt.Errorf("address has a typo: only a-z and 2-7 may follow %q", prefix)
 	}
-	id := ID(decoded)
-	if digest := id.Hash(); !bytes.HasSuffix(digest[:], decoded[len(id):]) {
-		return ID{}, errors.New("address has a typo: its checksum does not match")
+	address.ID = ID(decoded)
+	if !bytes.Equal(address.getChecksum(), decoded[len(ID{}):]) {
+		return Address{}, errors.New("address has a typo: its checksum does not match")
 	}
-	return id, nil
+	return address, nil
+}
+
+// ParseID returns the identity in an address of any home.
+func ParseID(text string) (ID, error) {
+	address, err := ParseAddress(text)
+	return address.ID, err
 }

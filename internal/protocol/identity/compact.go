@@ -10,14 +10,14 @@ import (
 
 // An Ed25519 key is its X25519 form and one bit, the sign of x, which is the top bit of its last byte.
 const (
-	signOffset = expiryOffset - 1
+	signOffset = homeOffset - 1
 	signMask   = 0x80
 	// optionalFieldsMarker replaces the name's length if the whole name field follows, with its optional fields.
 	optionalFieldsMarker = 0x7f
 )
 
 // TranscodeCompact transcodes the certificate for a peer that has the member's X25519 key: the name's
-// length with the key's sign bit, the expiry, the unpadded name and the signature. A parser must start
+// length with the key's sign bit, the home, the expiry, the unpadded name and the signature. A parser must start
 // from the zero value, and call RestoreID afterward.
 func (c *Certificate) TranscodeCompact(encoding *codec.Codec) {
 	nameSize := c[nameOffset]
@@ -27,7 +27,7 @@ func (c *Certificate) TranscodeCompact(encoding *codec.Codec) {
 	header := c[signOffset]&signMask | nameSize
 	codec.Uint8(encoding, &header)
 	c[signOffset], nameSize = c[signOffset]|header&signMask, header&^signMask
-	encoding.Array(c[expiryOffset:nameOffset])
+	encoding.Array(c[homeOffset:nameOffset])
 	if nameSize == optionalFieldsMarker {
 		encoding.Array(c[nameOffset:signatureOffset])
 		encoding.Require(c.hasOptionalFields())
@@ -52,5 +52,5 @@ func (c *Certificate) RestoreID(noiseKey [32]byte) {
 	y.Multiply(y.Subtract(u, one), divisor.Invert(divisor.Add(u, one)))
 	sign := c[signOffset] & signMask
 	copy(c[idOffset:], y.Bytes())
-	c[0], c[signOffset] = certificateVersion, c[signOffset]|sign
+	c[0], c[signOffset] = getCertificateVersion(c.GetHome()), c[signOffset]|sign
 }

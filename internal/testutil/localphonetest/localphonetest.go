@@ -100,7 +100,7 @@ type Secrets struct {
 // AddMember records the identity and display name of profile, and returns a source address for its phone.
 func (s *Secrets) AddMember(tb testing.TB, profile *client.Profile) netip.Addr {
 	tb.Helper()
-	id, err := identity.ParseAddress(profile.GetAddress().String())
+	id, err := identity.ParseID(profile.GetAddress().String())
 	require.NoError(tb, err)
 	membership, err := profile.ReadMembership()
 	require.NoError(tb, err)

@@ -12,6 +12,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
+	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
 // State is the progress of an attempt at its callee.
@@ -42,12 +43,16 @@ const (
 
 // Caller is the authenticated origin of an incoming call.
 type Caller struct {
-	// Withheld means that the caller is a member who did not reveal ID and DisplayName.
+	// Withheld means that the caller is a member who did not reveal ID, Home and DisplayName.
 	Withheld bool
 	ID       identity.ID
+	Home     topology.Home
 	// DisplayName is certified by the authority. It may hold control characters.
 	DisplayName string
 }
+
+// GetAddress returns the address at which the caller can be called.
+func (c *Caller) GetAddress() identity.Address { return identity.Address{ID: c.ID, Home: c.Home} }
 
 // Report describes an attempt that the application may not have seen.
 type Report struct {
