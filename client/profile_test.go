@@ -100,7 +100,7 @@ func TestBadInputLosesNothing(t *testing.T) {
 		return membership.EncodeCertificate(&certificate)
 	}
 	require.ErrorContains(t, profile.InstallMembership(issue(identity.ID{1})), "but this identity is "+fixtureAddress)
-	require.ErrorContains(t, profile.InstallMembership(issue(profile.GetAddress().id)), "not signed by this network's authority")
+	require.ErrorContains(t, profile.InstallMembership(issue(profile.GetAddress().value.ID)), "not signed by this network's authority")
 	bootstrap := readTestFile(t, profile.getPath(bootstrapFileName))
 	require.ErrorIs(t, profile.InstallMembership(bootstrap), ErrWrongFile)
 	require.ErrorIs(t, profile.InstallBootstrap(bootstrap[:len(bootstrap)/2]), ErrWrongFile)
