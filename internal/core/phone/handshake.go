@@ -44,14 +44,28 @@ func (v *visit) sendInitiation(now clock.Time, a *attachment) {
 		// With a dead portal and one lost packet neither handshake completes. The other one stays in flight, in case the link is slow.
 		a.timer = now.Add(max(timing.WakeHandshakeTimeout, v.estimate.getRepairTimeout()))
 	}
-	a.initiator.Packet.IsUrgent = v.isHandshakeUrgent()
+	a.initiator.Packet.Priority = v.getHandshakePriority()
 	v.phone.host.config.SendPacket(v.phone, a.portal, node.ClassControl, a.initiator.Packet.Append(v.phone.host.outbound[0][:0]))
 }
 
-// isHandshakeUrgent reports whether a handshake belongs to a roam or a wake, or is the second of a login.
-func (v *visit) isHandshakeUrgent() bool {
+func (v *visit) getHandshakePriority() access.Priority {
 	g := &v.phone.registration
-	return g.expectsCalls() && g.binding.attachments == 0 || g.state == StateLoggingIn && v.getEstablished() != 0
+	lacksRoute := g.expectsCalls() && g.binding.attachments == 0
+	switch {
+	case lacksRoute && g.isWaking() && !g.login.isForCall, v.phone.hasAdmittedCall():
+		return access.PriorityAdmittedCall
+	case lacksRoute, g.state == StateLoggingIn && v.getEstablished() != 0:
+		return access.PriorityNewCall
+	default:
+		return access.PriorityBackground
+	}
+}
+
+// hasAdmittedCall reports whether the phone is a party of a call or attempt that has reached the callee's lighthouses.
+func (p *Phone) hasAdmittedCall() bool {
+	return p.hasConnectedPeer() || p.calls.countCalls(func(c *call) bool {
+		return c.isActive() && (c.state != stateInviting || c.invite.hasReceipt)
+	}) > 0
 }
 
 // NeedsUpgrade reports whether a portal has refused the phone's protocol version, and none has accepted it since.
@@ -127,8 +141,8 @@ func (v *visit) handleCookie(now clock.Time, a *attachment, packet *access.Packe
 	}
 	a.initiator.Packet.Cookie = packet.Cookie
 	v.endOutage() // A busy region must not pass its load on.
-	// The delay does not apply to a handshake that has become urgent since the refused initiation.
-	if packet.RetryAfter == 0 || !a.initiator.Packet.IsUrgent && v.isHandshakeUrgent() {
+	// The delay does not apply to a handshake whose priority has risen since the refused initiation.
+	if packet.RetryAfter == 0 || v.getHandshakePriority() > a.initiator.Packet.Priority {
 		v.sendInitiation(now, a)
 		return
 	}
@@ -169,7 +183,7 @@ func (v *visit) establishAttachment(now clock.Time, index int, session *access.S
 		v.probeAttachment(now, index)
 	}
 
-	// The other handshake of a login has just become urgent, and need not wait for its turn.
+	// The other handshake of a login now has a higher priority, and need not wait for its turn.
 	if other := &v.attachments[1-index]; v.phone.registration.state == StateLoggingIn && other.isCookiePending {
 		other.timer = now
 	}

@@ -110,6 +110,12 @@ func (p *Phone) Login(now clock.Time, region topology.GroupID, takeover bool) er
 	if len(getPortals(p.host.config.Directory, region)) == 0 {
 		return ErrUnknownRegion
 	}
+	p.startLogin(now, region, takeover)
+	p.Advance(now)
+	return nil
+}
+
+func (p *Phone) startLogin(now clock.Time, region topology.GroupID, takeover bool) {
 	wasAttached := p.registration.state != StateOffline && p.visit.region == region
 	p.registration.state, p.registration.login = StateLoggingIn, login{startTime: now, takeover: takeover, followsOtherDevice: takeover && p.config.isSuperseded}
 	p.logoutDeadline = 0
@@ -117,8 +123,6 @@ func (p *Phone) Login(now clock.Time, region topology.GroupID, takeover bool) er
 	if !wasAttached {
 		p.visit.start(now, region)
 	}
-	p.Advance(now)
-	return nil
 }
 
 // CancelLogin returns to the acknowledged tenure from which Login was called. It returns false, and has

@@ -69,6 +69,8 @@ type login struct {
 	// handshake. A binding with one portal would not survive that portal, and would soon be replaced.
 	deferralEnd clock.Time
 	takeover    bool
+	// isForCall is set from WakeToCall until a push arrives.
+	isForCall bool
 	// isCommitted is set once the login has held the binding. It never displaces anyone afterwards.
 	isCommitted bool
 	// noSpineCount is the number of consecutive refusals for wire.ReasonNoSpine.

@@ -27,6 +27,24 @@ const maxEarlyInvites = 64
 // replaces the record's version. A record that was used before, such as one from a backup, therefore meets a conflict and
 // starts a new tenure.
 func (p *Phone) Wake(now clock.Time, region topology.GroupID, record []byte, recordAge time.Duration) error {
+	err := p.startWake(now, region, record, recordAge)
+	if err == nil {
+		p.Advance(now)
+	}
+	return err
+}
+
+// WakeToCall is Wake for an outgoing call, which overloaded portals refuse before the wake of a callee. The phone sends
+// nothing until the next Call or Advance, which is due at once.
+func (p *Phone) WakeToCall(now clock.Time, region topology.GroupID, record []byte, recordAge time.Duration) error {
+	err := p.startWake(now, region, record, recordAge)
+	if err == nil {
+		p.registration.login.isForCall = true
+	}
+	return err
+}
+
+func (p *Phone) startWake(now clock.Time, region topology.GroupID, record []byte, recordAge time.Duration) error {
 	if len(getPortals(p.host.config.Directory, region)) == 0 {
 		return ErrUnknownRegion
 	}
@@ -47,7 +65,8 @@ func (p *Phone) Wake(now clock.Time, region topology.GroupID, record []byte, rec
 	if epoch := p.host.config.Directory.HandleEpoch; epoch == 0 || recordAge < epoch {
 		g.resumption = saved.resumption
 	}
-	return p.Login(now, region, false)
+	p.startLogin(now, region, false)
+	return nil
 }
 
 // RestoreRecord gives an offline phone the version and subscription of a record for Wake, but neither its tenure nor
@@ -93,6 +112,7 @@ func (p *Phone) mayCall() bool {
 // HandlePush reacts to a push message that reaches a running phone. The leader holds an invite that the
 // phone may have missed, and delivers it again at its next registration.
 func (p *Phone) HandlePush(now clock.Time) {
+	p.registration.login.isForCall = false
 	switch g := &p.registration; {
 	case g.state == StateSuspending:
 		g.abandonSuspension(now)

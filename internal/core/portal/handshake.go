@@ -34,7 +34,7 @@ func (p *Portal) handleInitiation(now clock.Time, from access.Endpoint, initiati
 		return
 	}
 	request := firstHandshake
-	if initiation.IsUrgent {
+	if initiation.Priority != access.PriorityBackground {
 		request = urgentHandshake
 	}
 	if refusal, admitted := p.admit(now, from, request, 0); !admitted {

@@ -338,7 +338,10 @@ func TestUrgentHandshakesPassAStormOfLogins(t *testing.T) {
 	for index := range 6000 {
 		f.advance(time.Millisecond)
 		initiation.ID++
-		initiation.Cookie, initiation.IsUrgent = f.deriveCookie(f.now, phoneEndpoint), index%100 == 0
+		initiation.Cookie, initiation.Priority = f.deriveCookie(f.now, phoneEndpoint), access.PriorityBackground
+		if index%100 == 0 {
+			initiation.Priority = access.PriorityAdmittedCall
+		}
 		if reply := f.exchange(phoneEndpoint, initiation.Append(nil)); reply.Kind == access.PacketCookie && index > 1000 {
 			refusalCounts[min(index%100, 1)]++
 		}

@@ -15,7 +15,7 @@ func (w *worker) prepareCaller(callerIndex uint32, due clock.Time, action timer)
 	device := w.devices[caller.active]
 	w.setDialing(caller, true)
 	if device.isAsleep {
-		w.wakePhone(device)
+		w.wakePhone(device, device.phone.WakeToCall)
 	}
 	w.processDeviceEvents(device)
 	action.key.device = caller.active

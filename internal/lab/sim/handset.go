@@ -8,6 +8,7 @@ import (
 	"github.com/vanterra/mist/internal/lab/history"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
 // suspendRetryInterval is how often a phone whose suspension is due checks whether it can suspend.
@@ -95,8 +96,8 @@ func (w *worker) endProcess(device *device, kind history.Kind) {
 	w.setDepartureTime(device, w.now)
 }
 
-// wakePhone starts a process that has only what the SDK saves.
-func (w *worker) wakePhone(device *device) {
+// wakePhone starts a process that has only what the SDK saves. wake is the Wake or WakeToCall of the device's phone.
+func (w *worker) wakePhone(device *device, wake func(clock.Time, topology.GroupID, []byte, time.Duration) error) {
 	w.recordDeviceEvent(device, history.Event{Kind: history.KindWake})
 	w.startProcess(device.phone.GetIndex())
 	w.setDepartureTime(device, 0)
@@ -104,7 +105,7 @@ func (w *worker) wakePhone(device *device) {
 	device.isWaking, device.requestTime = true, w.now
 	region := w.getRegion(&w.users[device.user])
 	if device.record != nil {
-		w.checkOperation("wake", device.phone.Wake(w.now, region, device.record, w.now.Sub(device.recordTime)))
+		w.checkOperation("wake", wake(w.now, region, device.record, w.now.Sub(device.recordTime)))
 	} else {
 		w.checkOperation("login", device.phone.Login(w.now, region, false))
 	}
@@ -114,7 +115,7 @@ func (w *worker) wakePhone(device *device) {
 func (w *worker) handlePush(device *device) {
 	device.lingerEnd = 0
 	if device.isAsleep {
-		w.wakePhone(device)
+		w.wakePhone(device, device.phone.Wake)
 		return
 	}
 	if device.phone.GetState() == phone.StateSuspending {

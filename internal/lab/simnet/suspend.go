@@ -10,6 +10,7 @@ import (
 	"github.com/vanterra/mist/internal/lab/history"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/push"
+	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
 // SavedRecord is a phone's record on its device's storage.
@@ -114,7 +115,12 @@ func (p *Phone) deliverPush() {
 }
 
 // Wake starts a new process, with an unrelated clock, from the Record. Without one it is Reboot.
-func (p *Phone) Wake() {
+func (p *Phone) Wake() { p.wakeWith((*phone.Phone).Wake) }
+
+// WakeToCall is Wake for a Call that follows in the same instant.
+func (p *Phone) WakeToCall() { p.wakeWith((*phone.Phone).WakeToCall) }
+
+func (p *Phone) wakeWith(wake func(*phone.Phone, clock.Time, topology.GroupID, []byte, time.Duration) error) {
 	saved := p.Record
 	if saved == nil {
 		p.Reboot()
@@ -125,7 +131,7 @@ func (p *Phone) Wake() {
 	p.incarnation, p.hasLoggedIn, p.isAwaitingAck = cmp.Or(saved.incarnation, p.incarnation), true, true
 	p.record(history.Event{Kind: history.KindLogin, Device: p.device})
 	p.mustAct(fmt.Sprintf("wake from version %d in region %d", saved.version, p.Region), func(now clock.Time) error {
-		return p.core.Wake(now, p.Region, saved.data, p.network.now-saved.time)
+		return wake(p.core, now, p.Region, saved.data, p.network.now-saved.time)
 	})
 }
 

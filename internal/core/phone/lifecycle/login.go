@@ -108,7 +108,11 @@ func (l *Lifecycle) NeedsRegion() bool { return l.login.needsRegion }
 // damaged, the phone starts a new tenure instead of waking.
 func (l *Lifecycle) UseRegion(now clock.Time, region topology.GroupID) error {
 	record, takeover := l.saved.Record, l.hasOperation(kindLogin)
-	hasWoken := record != nil && l.core.Wake(now, region, record.Data, now.Sub(record.Time)) == nil
+	wake := l.core.Wake
+	if l.state == StateLoggingIn && !l.hasOperation(kindLogin, kindResume) {
+		wake = l.core.WakeToCall
+	}
+	hasWoken := record != nil && wake(now, region, record.Data, now.Sub(record.Time)) == nil
 	if !hasWoken || takeover {
 		if err := l.core.Login(now, region, takeover); err != nil {
 			return err

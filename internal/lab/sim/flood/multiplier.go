@@ -82,7 +82,7 @@ func (m *multiplier) forwardUp(sender *phone.Phone, portal *topology.PortalEntry
 		m.network.TrackAttachment(sender.GetIndex(), initiator.Packet.ID, true)
 	}
 	if packet.Kind == access.PacketInitiation {
-		a.initiator.Packet.Cookie, a.initiator.Packet.IsUrgent = packet.Cookie, packet.IsUrgent
+		a.initiator.Packet.Cookie, a.initiator.Packet.Priority = packet.Cookie, packet.Priority
 		m.network.Send(m.now, sender.GetIndex(), portal, a.initiator.Packet.Append(m.packet[:0]))
 	} else if incoming, _ := a.toPhone.Open(m.message[:], &packet); incoming.Message != nil {
 		for range m.getCopyCount(sender, class) {

@@ -51,15 +51,26 @@ type (
 	ResetToken [16]byte
 )
 
+// Priority is what a phone states about the purpose of a handshake. It is not encrypted, so that an overloaded portal can
+// refuse an initiation before any public-key operation. A portal honors it within the fair share of the source address.
+type Priority uint8
+
+const (
+	// PriorityBackground is for a handshake on which no call waits, such as the first of a login.
+	PriorityBackground Priority = iota
+	// PriorityNewCall is for the wake of a caller. An idle phone's roam and the second handshake of a login have it too.
+	PriorityNewCall
+	// PriorityAdmittedCall is for the wake of a pushed callee, and for each handshake of a party of an admitted call.
+	PriorityAdmittedCall
+)
+
 // Packet is one datagram or WebSocket message.
 type Packet struct {
 	Kind PacketKind
 	ID   AttachmentID
 
-	Cookie Cookie // PacketInitiation (zero if the phone has none), PacketCookie
-	// IsUrgent marks a handshake that a registered phone needs to be reachable, or that completes the pair
-	// of a login. Under overload it is preferred, within the fair share of its source address.
-	IsUrgent   bool          // PacketInitiation
+	Cookie     Cookie        // PacketInitiation (zero if the phone has none), PacketCookie
+	Priority   Priority      // PacketInitiation
 	RetryAfter time.Duration // PacketCookie
 	ResetToken ResetToken    // PacketReset
 	UpgradeTag UpgradeTag    // PacketUpgrade
@@ -77,7 +88,8 @@ func (p *Packet) transcode(c *codec.Codec) {
 	switch p.Kind {
 	case PacketInitiation:
 		c.Slice(&p.Ciphertext, handshakeMessageSize)
-		c.Bool(&p.IsUrgent)
+		codec.Uint8(c, &p.Priority)
+		c.Require(p.Priority <= PriorityAdmittedCall)
 		c.Array(p.Cookie[:])
 	case PacketResponse:
 		c.Slice(&p.Ciphertext, handshakeMessageSize)
