@@ -126,7 +126,7 @@ func (f *callFixture) requireGrant(state signaling.RecordState, nonce signaling.
 }
 
 func (f *callFixture) newSuspension(acknowledged ...signaling.CallID) *signaling.Submission {
-	return &signaling.Submission{Kind: signaling.KindSuspension, Tag: 10, Version: f.callee.reply.Version, Acknowledged: acknowledged}
+	return &signaling.Submission{Kind: signaling.KindSuspension, Tag: 10, Version: f.callee.reply.Version, Nonce: testNonce, Acknowledged: acknowledged}
 }
 
 func (f *callFixture) suspendCallee() {

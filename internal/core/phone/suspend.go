@@ -90,7 +90,9 @@ func (g *registration) advanceSuspension(now clock.Time) {
 			g.phone.sendEnd(now, path{attachmentIndex: via.attachmentIndex, flags: wire.FlagRetransmission}, e)
 		}
 	}
-	g.sendSubmission(now, via, &signaling.Submission{Kind: signaling.KindSuspension, Version: g.heldVersion, Acknowledged: g.pushState.acknowledged})
+	g.sendSubmission(now, via, &signaling.Submission{
+		Kind: signaling.KindSuspension, Version: g.heldVersion, Nonce: g.phone.calls.incoming.GetNonce(), Acknowledged: g.pushState.acknowledged,
+	})
 }
 
 // handleSuspensionReply ends the incarnation if the lighthouses hold its token. A pending fence carries over to the wake.

@@ -148,12 +148,14 @@ func TestCallConnectsIfItsBusyCalleeIsKilledBeforeItsReleaseCommits(t *testing.T
 	t.Parallel()
 	network, alice, bob := startSubscribedPair(t)
 	setScreening(bob, phone.ScreeningBusy)
-	// The inbox request with the release is shorter than BUSY.
-	requests := network.Drop(simnet.SentBy(bob), isPastPortal, isInCall, func(message *simnet.Message) bool { return len(message.Data) < 280 })
+	members := getLighthouses(network, bob)
+	applyToAll(members, func(member *simnet.Router) { member.StallDisk(time.Second) })
+	rejections := network.Copy(simnet.SentBy(bob), simnet.AtHop(simnet.SpineToLighthouse), isInCall)
 	call := alice.Call(bob)
-	network.WaitUntil(requests.HasMatched)
+	network.WaitUntil(rejections.HasMatched)
 	network.Run(200 * time.Millisecond)
-	requests.Remove()
+	applyToAll(members, (*simnet.Router).CutPower)
+	applyToAll(members, (*simnet.Router).Restart)
 	bob.ScreenCaller = nil
 	bob.Wake()
 	network.WaitUntil(call.HasRung)

@@ -1,6 +1,7 @@
 package attempt
 
 import (
+	"cmp"
 	"container/list"
 	"iter"
 	"math"
@@ -109,7 +110,8 @@ func (t *Table[State]) insert(key Key, transmission *Transmission) *Attempt[Stat
 	return attempt
 }
 
-// IterateRecent yields the attempts for callee that have transmitted last, those of low priority after the others.
+// IterateRecent yields the attempts for callee that have transmitted last, those of low priority after the others. Within a
+// priority the earliest StartTime comes first, so a woken phone rings for the caller that has waited longest.
 func (t *Table[State]) IterateRecent(callee [handle.PrefixSize]byte) iter.Seq[*Attempt[State]] {
 	return func(yield func(*Attempt[State]) bool) {
 		lists := t.byCallee.Get(callee)
@@ -117,12 +119,15 @@ func (t *Table[State]) IterateRecent(callee [handle.PrefixSize]byte) iter.Seq[*A
 			return
 		}
 		for index := range lists {
-			element := lists[index].Front()
-			for range min(lists[index].Len(), maxListedAttempts) {
-				if !yield(element.Value.(*Attempt[State])) {
+			recent := make([]*Attempt[State], 0, maxListedAttempts)
+			for element := lists[index].Front(); element != nil && len(recent) < maxListedAttempts; element = element.Next() {
+				recent = append(recent, element.Value.(*Attempt[State]))
+			}
+			slices.SortStableFunc(recent, func(first, second *Attempt[State]) int { return cmp.Compare(first.StartTime, second.StartTime) })
+			for _, attempt := range recent {
+				if !yield(attempt) {
 					return
 				}
-				element = element.Next()
 			}
 		}
 	}

@@ -20,7 +20,7 @@ type visibility uint8
 const (
 	// visibilityHidden belongs to an attempt that may still ring at the requester, and for which no fetch waits.
 	visibilityHidden visibility = iota
-	// visibilityUnknown belongs to a record whose caller has only just fallen silent, or may not have found this leader yet.
+	// visibilityUnknown belongs to a record whose caller has only just fallen silent, or has yet to send this leader its invite.
 	visibilityUnknown
 	// visibilityAbandoned belongs to a pending record whose caller is silent. The fetch makes it missed.
 	visibilityAbandoned
@@ -33,18 +33,17 @@ func (l *Leader) getVisibility(now clock.Time, id *identity.ID, record *inbox.Re
 		return visibilityReported
 	}
 	tracked := l.findAttempt(id, record.CallID)
-	mayRing := mayRingAt(record, nonce)
 	switch {
-	case mayRing && (tracked.IsLive(now) || l.isDeliveredToAwakePhone(id, tracked)):
-		return visibilityHidden
-	case mayRing && tracked == nil && now < l.recoveryEndTime && l.mayBeInProgress(record):
-		return visibilityUnknown
-	case !isUndecided(record):
+	case !mayRingAt(record, nonce):
 		return visibilityReported
-	case tracked != nil && !tracked.IsCancelled:
+	case tracked.IsLive(now) || l.isDeliveredToAwakePhone(id, tracked):
+		return visibilityHidden
+	case tracked != nil && !tracked.IsCancelled, tracked == nil && now < l.recoveryEndTime && l.mayBeInProgress(record):
 		return visibilityUnknown
-	default:
+	case isUndecided(record):
 		return visibilityAbandoned
+	default:
+		return visibilityReported // The requester releases its own claim, unless it has rung.
 	}
 }
 

@@ -61,8 +61,6 @@ type attemptState struct {
 	pushCount              int
 	// deliveredVersion is that of the latest binding that this member has sent the invite.
 	deliveredVersion uint64
-	// wakeIncarnation is that of the registration that has claimed the attempt, or zero.
-	wakeIncarnation uint64
 }
 
 // NewLeader returns a leader that receives the inbox and proposal events of config.Replica.

@@ -1,10 +1,17 @@
 package calls
 
-import "github.com/vanterra/mist/internal/protocol/clock"
+import (
+	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/identity/signaling"
+)
 
-// HandleRejection forwards the body of rejection once its record can no longer be claimed. The phone's inbox request makes that change.
-// If the phone were killed before the commit, its next process could ring for a caller that has had the rejection.
-func (l *Leader) HandleRejection(now clock.Time, rejection *Request) { l.answerOrWait(now, rejection) }
+// HandleRejection releases the record of rejection, and forwards its body once that is committed. If the phone were killed before the
+// commit, its next process could ring for a caller that has had the rejection.
+func (l *Leader) HandleRejection(now clock.Time, rejection *Request) {
+	rejection.Released = []signaling.CallID{rejection.CallID}
+	l.proposeRequest(now, rejection)
+	l.answerOrWait(now, rejection)
+}
 
 func (l *Leader) answerRejection(now clock.Time, rejection *Request) bool {
 	record := l.lookupRecord(&rejection.Identity, rejection.CallID)

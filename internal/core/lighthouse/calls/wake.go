@@ -110,7 +110,6 @@ func (l *Leader) claimForWake(now clock.Time, request *registry.Request, next *r
 		claim := inbox.Change{Operation: inbox.Claim, Record: inbox.Record{Nonce: request.ClaimNonce}, Tenure: next.Tenure}
 		if tracked.IsLive(now) && isUndecided(&record) && l.proposeChange(now, id, &record, claim) {
 			recordResponse(tracked)
-			tracked.State.wakeIncarnation = request.Incarnation
 		}
 	}
 }
@@ -121,7 +120,7 @@ func (l *Leader) HandleSuspension(now clock.Time, request *Request, binding *reg
 	id := &request.Identity
 	isNew := binding.Version == request.Version && binding.Presence != registry.PresenceSuspended
 	l.proposeRequest(now, request)
-	if isNew && l.redeliverWakeClaims(now, request, binding) {
+	if isNew && l.redeliverClaims(now, request) {
 		return false
 	}
 	l.Replica.MarkSuspended(id, request.Version)
@@ -139,15 +138,18 @@ func (l *Leader) HandleSuspension(now clock.Time, request *Request, binding *reg
 	return true
 }
 
-// redeliverWakeClaims reports whether the phone's wake has claimed a live attempt that it does not acknowledge. Its delivery
-// may have been lost, and a claimed attempt gets no further push, so the phone must not suspend yet.
-func (l *Leader) redeliverWakeClaims(now clock.Time, request *Request, binding *registry.Binding) (hasClaim bool) {
-	for tracked := range l.attempts.IterateRecent(getPrefix(&request.Identity)) {
-		if !tracked.IsLive(now) || tracked.State.wakeIncarnation != binding.Incarnation || slices.Contains(request.Acknowledged, tracked.CallID) {
+// redeliverClaims reports whether the process of suspension has an unacknowledged claim of an attempt whose caller may still wait.
+// Its delivery may have been lost, and a claimed attempt gets no further push, so the phone must not suspend yet.
+func (l *Leader) redeliverClaims(now clock.Time, suspension *Request) (hasClaim bool) {
+	id := &suspension.Identity
+	for _, record := range l.Replica.ListRecords(id) {
+		if record.Nonce == 0 || record.Nonce != suspension.Nonce || slices.Contains(suspension.Acknowledged, record.CallID) {
 			continue
 		}
-		if record := l.lookupRecord(&request.Identity, tracked.CallID); record.State == signaling.RecordClaimed {
-			l.deliverStoredInvite(now, &request.Identity, &record, tracked)
+		if tracked := l.findAttempt(id, record.CallID); tracked.IsLive(now) {
+			l.deliverStoredInvite(now, id, &record, tracked)
+			hasClaim = true
+		} else if l.getVisibility(now, id, &record, suspension.Nonce) == visibilityUnknown {
 			hasClaim = true
 		}
 	}

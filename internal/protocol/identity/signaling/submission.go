@@ -21,7 +21,7 @@ type Submission struct {
 	CalleeGroup        topology.GroupID // KindInvite, KindInviteRefresh
 	Callee             Box              // KindInvite, KindInviteRefresh
 	CallID             CallID           // KindInviteRefresh, KindClaim, KindRejection
-	Nonce              ClaimNonce       // KindClaim, KindInboxRequest
+	Nonce              ClaimNonce       // KindClaim, KindInboxRequest, KindSuspension
 
 	To handle.Peer // KindInCall, KindClaim, KindRejection
 	// OmitsFrom is set if the recipient needs no fresh handle for the sender.
@@ -86,6 +86,7 @@ func (s *Submission) transcode(c *codec.Codec) {
 		transcodeCallIDs(c, &s.Released, MaxListedCalls)
 	case KindSuspension:
 		codec.Uint64(c, &s.Version)
+		codec.Uint64(c, &s.Nonce)
 		transcodeCallIDs(c, &s.Acknowledged, MaxSuspensionCalls)
 		c.Padding(max(0, MaxSuspensionCalls-len(s.Acknowledged)) * len(CallID{}))
 	default:
