@@ -30,8 +30,8 @@ const (
 	StateFile = "authority.json"
 
 	// stateFormat 2 adds lineages, former routers and groups, TURN, and LostKeys. All are empty in format 1.
-	// Format 3 adds DeliverySeed, format 4 Members, and format 5 the channel generation and IntermediateSlots.
-	stateFormat = 5
+	// Format 3 adds DeliverySeed, format 4 Members, format 5 the channel generation and IntermediateSlots, and format 6 regional homes.
+	stateFormat = 6
 )
 
 // Authority is the state of a network's authority. It is not safe for concurrent use.
@@ -62,9 +62,11 @@ type state struct {
 	// SecretHolders maps each router that was sent a secret to its group's path. It outlives the
 	// router's entry in the topology, so that revoking a removed router still replaces the secret.
 	SecretHolders map[string]string
-	// HasExposedChannelKeys is set from the revocation of a lighthouse until the next publication, which replaces
+	// HasExposedChannelKeys is set from the revocation of a global lighthouse until the next publication, which replaces
 	// the keys that it shared with the issuer and the push gateways.
 	HasExposedChannelKeys bool `json:",omitempty"`
+	// ExposedHomes lists the regional homes for which the same holds.
+	ExposedHomes []topology.Home `json:",omitempty"`
 	// HasExposedGroupKeys is set from the withdrawal of a holder of group keys, or of a signer of memberships, until a
 	// publication that replaces those keys is written.
 	HasExposedGroupKeys bool `json:",omitempty"`
@@ -241,7 +243,7 @@ func (a *Authority) RevokeRouter(name string, now time.Time) (group string, err 
 	}
 	delete(a.state.SecretHolders, name)
 	if strings.HasPrefix(path, getGroupPath(topology.Lighthouse, "")) {
-		a.state.HasExposedChannelKeys = true
+		a.state.exposeChannelKeys(a.findGroupHome(path))
 	}
 	if !slices.Contains(a.ListGroups(), path) { // A former group has no traffic to keep, so it needs no stages.
 		a.replaceSecrets(path, now, network.HandleEpoch)

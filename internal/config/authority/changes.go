@@ -78,10 +78,7 @@ func listGroupChanges(previous, next *topologyfile.Network) (changes []string) {
 			changes = append(changes, "add group "+getGroupPath(group.Level, group.Name))
 		}
 	}
-	if next.Move != previous.Move {
-		changes = append(changes, "move slots between lighthouse groups; start all lighthouses before you submit the update")
-	}
-	return changes
+	return append(changes, listHomeChanges(previous, next)...)
 }
 
 func listRouterChanges(previous, next *topologyfile.Network) (changes []string) {

@@ -92,11 +92,11 @@ func (a *Authority) Publish(publication Publication) error {
 	var writers errgroup.Group
 	writers.SetLimit(writerCount)
 	for name, contents := range documents {
-		writers.Go(func() error { return textfile.WritePrivate(filepath.Join(publication.OutputDirectory, name), contents) })
+		writers.Go(func() error { return writeOutputFile(filepath.Join(publication.OutputDirectory, name), contents) })
 	}
 	for index := range a.state.Network.Nodes {
 		if node := &a.state.Network.Nodes[index]; bundles[node.Name] != nil {
-			writers.Go(func() error { return writeBundle(publication.getBundlePath(node), bundles[node.Name]) })
+			writers.Go(func() error { return writeOutputFile(publication.getBundlePath(node), bundles[node.Name].Encode()) })
 		} else if node.Revoked || history.hasSpuriousBundle(node, publication.Now) { // An undelivered earlier bundle must not reach it either.
 			writers.Go(func() error { return os.RemoveAll(publication.getBundlePath(node)) })
 		}
@@ -114,11 +114,7 @@ func (a *Authority) signNextVersion(publication Publication) (map[string][]byte,
 	if err != nil {
 		return nil, err
 	}
-	if a.state.HasExposedChannelKeys {
-		network.ChannelGeneration, a.state.HasExposedChannelKeys = network.ChannelGeneration+1, false
-	}
-	if err := cmp.Or(a.assignRouterKeys(network), a.assignIssuer(network, publication.Spec.Issuer), a.assignPushSecret(network),
-		a.assignTURNSecret(network, publication.Spec.TURNSecretGeneration)); err != nil {
+	if err := cmp.Or(a.assignRouterKeys(network), a.assignHomeSecrets(network, publication.Spec), a.assignIssuer(network, publication.Spec.Issuer)); err != nil {
 		return nil, fmt.Errorf("%s: %w", publication.Spec.Source, err)
 	}
 	network.Authorities = a.listTrustedKeys()
@@ -163,10 +159,7 @@ func (a *Authority) signNextVersion(publication Publication) (map[string][]byte,
 	if signedList != nil {
 		documents[document.GetFileName(topology.KindRevocations)] = signedList
 	}
-	if len(network.TURNServers) > 0 {
-		documents[TURNSecretFile] = []byte(network.TURNSecret.Text + "\n")
-	}
-	return documents, errors.Join(addPushFile(documents, network), a.addIssuerFile(documents, network))
+	return documents, errors.Join(addHomeFiles(documents, network), a.addIssuerFile(documents, network))
 }
 
 func (a *Authority) recordSecretHolder(node *topologyfile.Node) {
@@ -261,11 +254,11 @@ func (a *Authority) signBootstrap(network *topologyfile.Network, directory *topo
 	return a.getSigner().SignBootstrap(bootstrap)
 }
 
-func writeBundle(path string, contents *bundle.Contents) error {
+func writeOutputFile(path string, contents []byte) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	return textfile.WritePrivate(path, contents.Encode())
+	return textfile.WritePrivate(path, contents)
 }
 
 func (p *Publication) getBundlePath(node *topologyfile.Node) string {

@@ -11,14 +11,13 @@ import (
 )
 
 // assignPushSecret keeps the published secret until the operator raises its generation or removes the gateways.
-func (a *Authority) assignPushSecret(network *topologyfile.Network) error {
-	previous := a.getPublishedNetwork()
+func (a *Authority) assignPushSecret(home, previous *topologyfile.HomeState) error {
 	secret := previous.PushSecret
 	// The state of an earlier release can hold the secret of gateways that are already removed.
-	if (network.Push == nil || previous.Push == nil) && secret.Seed != (crypt.Key{}) {
+	if (home.Push == nil || previous.Push == nil) && secret.Seed != (crypt.Key{}) {
 		secret = topologyfile.PushSecret{Generation: getNextGeneration(secret.Generation)}
 	}
-	switch spec := network.Push; {
+	switch spec := home.Push; {
 	case spec == nil:
 	case spec.KeyGeneration < secret.Generation:
 		return fmt.Errorf("push.key_generation: is %d, expected at least the published %d", spec.KeyGeneration, secret.Generation)
@@ -27,7 +26,7 @@ func (a *Authority) assignPushSecret(network *topologyfile.Network) error {
 		_, _ = rand.Read(salt[:]) // Documented never to fail.
 		secret = a.derivePushSecret(spec.KeyGeneration, salt)
 	}
-	network.PushSecret = secret
+	home.PushSecret = secret
 	return nil
 }
 
@@ -35,17 +34,17 @@ func (a *Authority) derivePushSecret(generation uint8, salt [16]byte) topologyfi
 	return topologyfile.PushSecret{Generation: generation, Seed: a.state.Members.Seed.Derive("push seed", salt[:]), Salt: salt}
 }
 
-func addPushFile(documents map[string][]byte, network *topologyfile.Network) (err error) {
-	if spec := network.Push; spec != nil {
+func addPushFile(documents map[string][]byte, home *topologyfile.HomeState, region string) (err error) {
+	if spec := home.Push; spec != nil {
 		file := servicefile.PushGateway{
-			Seed: network.PushSecret.Seed[:], ChannelGeneration: network.ChannelGeneration, Gateways: spec.ListAddresses(), Services: spec.Services, Contact: spec.Contact,
+			Seed: home.PushSecret.Seed[:], ChannelGeneration: home.ChannelGeneration, Gateways: spec.ListAddresses(), Services: spec.Services, Contact: spec.Contact,
 		}
-		documents[servicefile.PushGatewayName], err = file.Encode()
+		documents[GetHomeFile(region, servicefile.PushGatewayName)], err = file.Encode()
 	}
 	return err
 }
 
-func listPushChanges(previous, next *topologyfile.Network) (changes []string) {
+func listPushChanges(previous, next *topologyfile.HomeState, region string) (changes []string) {
 	if next.Push == nil {
 		if previous.Push != nil {
 			changes = append(changes, "remove the push gateways: no call wakes a suspended phone")
@@ -53,9 +52,9 @@ func listPushChanges(previous, next *topologyfile.Network) (changes []string) {
 		return changes
 	}
 	if !reflect.DeepEqual(previous.Push, next.Push) || previous.ChannelGeneration != next.ChannelGeneration {
-		changes = append(changes, fmt.Sprintf("push gateways %v need the new %s, with services %v", next.Push.ListAddresses(), servicefile.PushGatewayName, next.Push.Services))
+		changes = append(changes, fmt.Sprintf("push gateways %v need the new %s, with services %v", next.Push.ListAddresses(), GetHomeFile(region, servicefile.PushGatewayName), next.Push.Services))
 	}
-	if previous.Version > 0 && previous.PushSecret != next.PushSecret {
+	if previous.Slots != nil && previous.PushSecret != next.PushSecret {
 		changes = append(changes, "new push keys: a call wakes only the phones that subscribe and suspend afterward")
 	}
 	return changes

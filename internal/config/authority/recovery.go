@@ -271,7 +271,9 @@ func (a *Authority) recoverSecrets(group *topologyfile.Group, previous *topology
 			continue
 		}
 		if node.Revoked && sourceVersions[node.Name] > version || slices.Contains(a.state.RevokedRouterKeys, node.PublicKey) {
-			a.state.HasExposedChannelKeys = a.state.HasExposedChannelKeys || group.Level == topology.Lighthouse
+			if group.Level == topology.Lighthouse {
+				a.state.exposeChannelKeys(group.Home)
+			}
 			return a.replaceExposedKeys(path, now)
 		}
 	}

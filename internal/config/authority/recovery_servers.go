@@ -14,21 +14,32 @@ import (
 // not include, so that the next publication lists what an outdated topology file would undo. bundles is sorted by version.
 func (a *Authority) recoverServers(previous *topologyfile.Network, bundles []InstalledBundle) (findings []string) {
 	network := a.state.Network
-	pushSpec := *cmp.Or(network.Push, new(topologyfile.PushSpec))
-	hasPush := network.Push != nil
+	bundles = slices.DeleteFunc(slices.Clone(bundles), func(installed InstalledBundle) bool { return previous.Includes(installed.view) })
 	for _, installed := range bundles {
-		if previous.Includes(installed.view) {
-			continue
-		}
-		if directory := installed.directory; directory != nil {
-			adoptPortalSettings(network, directory)
-			network.TURNServers, hasPush = directory.TURNServers, directory.Push != nil
-			pushSpec.Services = cmp.Or(directory.Push, new(topology.PushDirectory)).Services
+		if installed.directory != nil {
+			adoptPortalSettings(network, installed.directory)
 		}
 		if node := network.FindNode(installed.view.Self.Name); node != nil && node.Level == topology.Spine {
 			node.Spec.Retiring = installed.view.IsRetiring
 		}
-		if view := installed.view; view.Self.Level == topology.Lighthouse {
+	}
+	for _, id := range network.ListHomes() {
+		findings = append(findings, addHomePrefix(network.GetHomeRegion(id), recoverHomeServers(id, network.GetHome(id), previous.GetHome(id), bundles))...)
+	}
+	return findings
+}
+
+func recoverHomeServers(id topology.Home, home, previous *topologyfile.HomeState, bundles []InstalledBundle) (findings []string) {
+	pushSpec := *cmp.Or(home.Push, new(topologyfile.PushSpec))
+	hasPush := home.Push != nil
+	for _, installed := range bundles {
+		if installed.directory != nil {
+			entry, _ := installed.directory.GetHome(id)
+			entry = cmp.Or(entry, new(topology.HomeDirectory))
+			home.TURNServers, hasPush = entry.TURNServers, entry.Push != nil
+			pushSpec.Services = cmp.Or(entry.Push, new(topology.PushDirectory)).Services
+		}
+		if view := installed.view; view.Self.Level == topology.Lighthouse && view.Self.Home == id {
 			hasPush = view.Push != nil
 			if hasPush && !slices.Equal(pushSpec.ListAddresses(), view.Push.Gateways) {
 				pushSpec.Gateways = nil
@@ -38,15 +49,15 @@ func (a *Authority) recoverServers(previous *topologyfile.Network, bundles []Ins
 			}
 		}
 	}
-	network.Push = nil
+	home.Push = nil
 	if hasPush {
-		network.Push = &pushSpec
+		home.Push = &pushSpec
 	}
-	for _, change := range listTURNServerChanges(previous, network) {
+	for _, change := range listTURNServerChanges(previous, home) {
 		findings = append(findings, "the topology file needs this change: "+change)
 	}
 	switch {
-	case reflect.DeepEqual(previous.Push, network.Push):
+	case reflect.DeepEqual(previous.Push, home.Push):
 	case hasPush:
 		findings = append(findings, fmt.Sprintf("[push] needs the gateways %v and the services %v", pushSpec.ListAddresses(), pushSpec.Services))
 	default:

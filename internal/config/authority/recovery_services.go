@@ -12,22 +12,29 @@ import (
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
-// recoverServices adopts the keys of the issuer and the push gateways from the newest lighthouse view in views,
+// recoverServices adopts the keys of the issuer and the push gateways from the newest lighthouse view of each home in views,
 // which are sorted by version.
-func (a *Authority) recoverServices(views []*topology.View) ([]string, error) {
+func (a *Authority) recoverServices(views []*topology.View) (findings []string, _ error) {
+	isRecovered := map[topology.Home]bool{}
 	for _, view := range slices.Backward(views) {
-		if view.Self.Level == topology.Lighthouse {
-			findings, err := a.recoverIssuer(view)
-			return append(findings, a.recoverPushSecret(view)...), err
+		if view.Self.Level != topology.Lighthouse || isRecovered[view.Self.Home] {
+			continue
 		}
+		isRecovered[view.Self.Home] = true
+		issuerFindings, err := a.recoverIssuer(view)
+		if err != nil {
+			return nil, err
+		}
+		findings = slices.Concat(findings, issuerFindings, addHomePrefix(a.state.Network.GetHomeRegion(view.Self.Home), a.recoverPushSecret(view)))
 	}
-	return nil, nil
+	return findings, nil
 }
 
 func (a *Authority) recoverIssuer(view *topology.View) (findings []string, err error) {
 	issuer := &a.state.Network.Issuer
 	oldest, newest := view.KeyHistory.OldestIssuerGeneration, view.KeyHistory.IssuerGeneration
 	switch {
+	case view.Self.Home.IsRegional(): // It has only the KeyHistory.
 	case view.Issuer != nil: // The keys give the generations also in a view without a KeyHistory.
 		oldest, newest, err = a.findIssuerGenerations(view.Issuer)
 		if err != nil {
@@ -42,7 +49,9 @@ func (a *Authority) recoverIssuer(view *topology.View) (findings []string, err e
 		findings = append(findings, fmt.Sprintf("the issuer's key was replaced or removed: [issuer] needs key_generation = %d and oldest_key_generation = %d",
 			issuer.KeyGeneration, issuer.OldestKeyGeneration))
 	}
-	issuer.View = view.Issuer
+	if view.Self.Home == topology.GlobalHome {
+		issuer.View = view.Issuer
+	}
 	return findings, nil
 }
 
@@ -57,7 +66,7 @@ func (a *Authority) findIssuerGenerations(view *topology.IssuerView) (oldest, ne
 
 // recoverPushSecret keeps the seed of the backup only if view proves that it is still in use.
 func (a *Authority) recoverPushSecret(view *topology.View) []string {
-	secret, history := &a.state.Network.PushSecret, &view.KeyHistory
+	secret, history := &a.state.Network.GetHome(view.Self.Home).PushSecret, &view.KeyHistory
 	recovered := topologyfile.PushSecret{Generation: max(secret.Generation, history.PushGeneration)}
 	finding := "the push keys were replaced or removed, and this backup cannot derive them: the next publication with [push] creates new ones"
 	switch {

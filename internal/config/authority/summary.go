@@ -23,6 +23,9 @@ func (a *Authority) FormatSummary() string {
 	fmt.Fprintf(&summary, "authority: %s\n", topology.FormatAuthorities(a.listTrustedKeys()))
 	if network := a.state.Network; network != nil {
 		fmt.Fprintf(&summary, "topology: version %d, %d routers, signed %s\n", network.Version, len(network.Nodes), a.state.PublishTime.UTC().Format(time.RFC3339))
+		for _, id := range network.ListRegionalHomes() {
+			fmt.Fprintf(&summary, "home: %s, number %d in its members' addresses\n", network.GetHomeRegion(id), id)
+		}
 		for _, node := range network.Nodes {
 			if request, found := a.state.Routers[node.Name]; !found {
 				fmt.Fprintf(&summary, "not enrolled: %s\n", node.Name)

@@ -12,21 +12,21 @@ import (
 
 // assignTURNSecret keeps the published secret until the operator raises its generation or removes all servers.
 // A phone would take a reused generation for that of the credential which it holds.
-func (a *Authority) assignTURNSecret(network *topologyfile.Network, generation uint8) error {
-	network.TURNSecret = a.getPublishedNetwork().TURNSecret
-	if len(network.TURNServers) == 0 && network.TURNSecret.Text != "" {
-		network.TURNSecret = topology.TURNSecret{Generation: getNextGeneration(network.TURNSecret.Generation)}
+func assignTURNSecret(home, previous *topologyfile.HomeState, generation uint8) error {
+	home.TURNSecret = previous.TURNSecret
+	if len(home.TURNServers) == 0 && home.TURNSecret.Text != "" {
+		home.TURNSecret = topology.TURNSecret{Generation: getNextGeneration(home.TURNSecret.Generation)}
 	}
-	if len(network.TURNServers) > 0 && generation < network.TURNSecret.Generation {
-		return fmt.Errorf("turn_secret_generation: is %d, expected at least the published %d", generation, network.TURNSecret.Generation)
+	if len(home.TURNServers) > 0 && generation < home.TURNSecret.Generation {
+		return fmt.Errorf("turn_secret_generation: is %d, expected at least the published %d", generation, home.TURNSecret.Generation)
 	}
-	if len(network.TURNServers) > 0 && (network.TURNSecret.Text == "" || network.TURNSecret.Generation != generation) {
-		network.TURNSecret = topology.TURNSecret{Generation: generation, Text: rand.Text()}
+	if len(home.TURNServers) > 0 && (home.TURNSecret.Text == "" || home.TURNSecret.Generation != generation) {
+		home.TURNSecret = topology.TURNSecret{Generation: generation, Text: rand.Text()}
 	}
 	return nil
 }
 
-func listTURNServerChanges(previous, next *topologyfile.Network) (changes []string) {
+func listTURNServerChanges(previous, next *topologyfile.HomeState) (changes []string) {
 	listMissing := func(verb string, servers, others []topology.TURNServer) {
 		for _, server := range servers {
 			if !slices.ContainsFunc(others, func(other topology.TURNServer) bool { return reflect.DeepEqual(server, other) }) {
@@ -39,10 +39,10 @@ func listTURNServerChanges(previous, next *topologyfile.Network) (changes []stri
 	return changes
 }
 
-func listTURNChanges(previous, next *topologyfile.Network) []string {
+func listTURNChanges(previous, next *topologyfile.HomeState, region string) []string {
 	changes := listTURNServerChanges(previous, next)
 	if len(next.TURNServers) > 0 && next.TURNSecret != previous.TURNSecret {
-		changes = append(changes, "every TURN server needs the new "+TURNSecretFile)
+		changes = append(changes, "every TURN server needs the new "+GetHomeFile(region, TURNSecretFile))
 	}
 	return changes
 }

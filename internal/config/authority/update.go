@@ -198,7 +198,7 @@ func (a *Authority) signBundle(node *topologyfile.Node, signedDirectory []byte, 
 	if err != nil {
 		return nil, err
 	}
-	notBefore, notAfter := publication.Now.Add(-timing.CertificateBackdating), publication.Now.Add(publication.CertificateLifetime)
+	notBefore, notAfter := publication.Now.Add(-timing.CertificateBackdating), publication.Now.Add(publication.CertificateLifetime+getCertificateExtension(a.state.Network, node))
 	contents.Certificate, err = pki.IssueCertificate(a.GetIssuingKey(), &node.Router, notBefore, notAfter, a.state.History...)
 	if err != nil {
 		return nil, err

@@ -73,7 +73,7 @@ func (h *clockHistory) hadWrongClock(publishTime, replacedTime, now time.Time) b
 
 func (a *Authority) listNewServiceChanges(next *topologyfile.Network, publication Publication) []string {
 	previous := a.getPublishedNetwork()
-	return slices.Concat(listTURNChanges(previous, next), listPushChanges(previous, next), a.listIssuerChanges(next, publication.Spec.Issuer))
+	return slices.Concat(listHomeServiceChanges(previous, next), a.listIssuerChanges(next, publication.Spec.Issuer))
 }
 
 // listServiceChanges describes the changes to TURN servers, push gateways and the issuer, with those of publications that had a wrong clock.

@@ -166,8 +166,13 @@ func (r *record) checkDirectory(previous *record) error {
 	if r.view.Self.Level != topology.Portal || old == nil {
 		return nil
 	}
-	if err := cmp.Or(checkGroupKeys(topology.Relay, listRegionKeys(next), listRegionKeys(old)),
-		checkGroupKeys(topology.Spine, next.Spines, old.Spines), checkGroupKeys(topology.Lighthouse, next.Lighthouses, old.Lighthouses)); err != nil {
+	err := checkGroupKeys(topology.Relay, listRegionKeys(next), listRegionKeys(old))
+	for _, home := range next.ListHomes() {
+		if oldHome, isKnown := old.GetHome(home.ID); isKnown {
+			err = cmp.Or(err, checkGroupKeys(topology.Spine, home.Spines, oldHome.Spines), checkGroupKeys(topology.Lighthouse, home.Lighthouses, oldHome.Lighthouses))
+		}
+	}
+	if err != nil {
 		return err
 	}
 	if next.Version < old.Version {

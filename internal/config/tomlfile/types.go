@@ -27,17 +27,27 @@ func checkTypes(key string, value any, destination reflect.Type) error {
 		}
 	case map[string]any:
 		for _, name := range slices.Sorted(maps.Keys(value)) {
-			for field := range destination.Fields() {
-				if tag, _, _ := strings.Cut(field.Tag.Get("toml"), ","); !strings.EqualFold(tag, name) {
-					continue
-				}
-				if err := checkTypes(strings.TrimPrefix(key+"."+name, "."), value[name], field.Type); err != nil {
+			if fieldType, isKnown := findFieldType(destination, name); isKnown {
+				if err := checkTypes(strings.TrimPrefix(key+"."+name, "."), value[name], fieldType); err != nil {
 					return err
 				}
 			}
 		}
 	}
 	return nil
+}
+
+// findFieldType returns the type of the key name in table, which is a map or a struct.
+func findFieldType(table reflect.Type, name string) (_ reflect.Type, isKnown bool) {
+	if table.Kind() == reflect.Map {
+		return table.Elem(), true
+	}
+	for _, field := range reflect.VisibleFields(table) {
+		if tag, _, _ := strings.Cut(field.Tag.Get("toml"), ","); tag != "" && strings.EqualFold(tag, name) {
+			return field.Type, true
+		}
+	}
+	return nil, false
 }
 
 func describeType(goType reflect.Type) string {

@@ -21,19 +21,24 @@ func (n *Network) GetView(node *Node) *topology.View {
 		view.KeyGeneration = group.Key.Generation
 	}
 	if node.Level == topology.Lighthouse {
-		view.Slots, view.RevokedMembers, view.TURNSecret = n.Slots, n.RevokedMembers, n.TURNSecret
-		view.Push, view.Revocations, view.Issuer = n.getPushView(), n.Revocations, n.Issuer.View
-		view.Move, view.InitialSlots, view.ChannelGeneration = n.Move, n.InitialSlots, n.ChannelGeneration
-		view.IntermediateSlots = n.IntermediateSlots
-		view.KeyHistory = *n.getKeyHistory()
+		home := n.GetHome(node.Home)
+		view.Slots, view.Move, view.InitialSlots, view.IntermediateSlots = home.Slots, home.Move, home.InitialSlots, home.IntermediateSlots
+		view.TURNSecret, view.Push, view.ChannelGeneration = home.TURNSecret, home.getPushView(), home.ChannelGeneration
+		view.RevokedMembers, view.Revocations, view.KeyHistory = n.RevokedMembers, n.Revocations, *n.getKeyHistory(node.Home)
+		if node.Home == topology.GlobalHome {
+			view.Issuer = n.Issuer.View
+		} else if n.Issuer.View != nil {
+			view.IssuerKeys = n.Issuer.View.SigningKeys
+		}
 	}
 	return view
 }
 
-func (n *Network) getKeyHistory() *topology.KeyHistory {
+func (n *Network) getKeyHistory(home topology.Home) *topology.KeyHistory {
+	secret := &n.GetHome(home).PushSecret
 	return &topology.KeyHistory{
 		RevokedRouters: n.RevokedRouters, IssuerGeneration: n.Issuer.KeyGeneration, OldestIssuerGeneration: n.Issuer.OldestKeyGeneration,
-		PushGeneration: n.PushSecret.Generation, PushSalt: n.PushSecret.Salt,
+		PushGeneration: secret.Generation, PushSalt: secret.Salt,
 	}
 }
 
@@ -46,14 +51,15 @@ func (n *Network) isRetiring(node *Node) bool {
 
 // GetDirectory returns what phones may know.
 func (n *Network) GetDirectory() *topology.Directory {
+	global := n.getHomeDirectory(topology.GlobalHome)
 	directory := &topology.Directory{
-		Version: n.DirectoryVersion, Authorities: n.Authorities, HandleEpoch: n.HandleEpoch,
-		Spines: n.listGroupKeys(topology.Spine), Lighthouses: n.listGroupKeys(topology.Lighthouse), Slots: n.Slots,
-		TURNServers: n.TURNServers, TURNGeneration: n.TURNSecret.Generation, Push: n.getPushDirectory(), Issuer: n.Issuer.Directory,
+		Version: n.DirectoryVersion, Authorities: n.Authorities, HandleEpoch: n.HandleEpoch, Issuer: n.Issuer.Directory,
+		Spines: global.Spines, Lighthouses: global.Lighthouses, Slots: global.Slots,
+		TURNServers: global.TURNServers, TURNGeneration: global.TURNGeneration, Push: global.Push,
 	}
-	directory.Spines = slices.DeleteFunc(directory.Spines, func(key topology.GroupKey) bool {
-		return !slices.ContainsFunc(n.Nodes, func(node Node) bool { return node.Level == topology.Spine && node.Group == key.ID && node.IsListed() })
-	})
+	for _, id := range n.ListRegionalHomes() {
+		directory.Homes = append(directory.Homes, n.getHomeDirectory(id))
+	}
 	for _, group := range n.Groups {
 		if group.Level != topology.Relay {
 			continue
@@ -72,6 +78,17 @@ func (n *Network) GetDirectory() *topology.Directory {
 		}
 	}
 	return directory
+}
+
+func (n *Network) getHomeDirectory(id topology.Home) topology.HomeDirectory {
+	home := n.GetHome(id)
+	spines := slices.DeleteFunc(n.listGroupKeys(topology.Spine, id), func(key topology.GroupKey) bool {
+		return !slices.ContainsFunc(n.Nodes, func(node Node) bool { return node.Level == topology.Spine && node.Group == key.ID && node.IsListed() })
+	})
+	return topology.HomeDirectory{
+		ID: id, Name: n.GetHomeRegion(id), Spines: spines, Lighthouses: n.listGroupKeys(topology.Lighthouse, id), Slots: home.Slots,
+		TURNServers: home.TURNServers, TURNGeneration: home.TURNSecret.Generation, Push: home.getPushDirectory(),
+	}
 }
 
 // IsListed reports whether phones may choose the router.

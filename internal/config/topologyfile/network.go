@@ -24,24 +24,16 @@ type Network struct {
 	Authorities            []ed25519.PublicKey
 	HandleEpoch            time.Duration
 	// Groups holds the lighthouse groups, the spine groups and, at level Relay, the regions.
-	Groups         []Group
-	Nodes          []Node
-	Slots          topology.SlotMap
+	Groups []Group
+	Nodes  []Node
+	// HomeState is that of the global home, and Homes has the regional ones, removed ones included.
+	HomeState
+	Homes          map[topology.Home]*HomeState `json:",omitempty"`
 	RevokedMembers [][32]byte
 	Revocations    topology.RevocationView
-	TURNServers    []topology.TURNServer
-	TURNSecret     topology.TURNSecret
 	// RevokedRouters is topology.KeyHistory.RevokedRouters.
 	RevokedRouters []topology.RouterKeyDigest `json:",omitempty"`
-	// Push is nil if the network has no push gateway.
-	Push       *PushSpec  `json:",omitempty"`
-	PushSecret PushSecret `json:",omitzero"`
-	Issuer     Issuer     `json:",omitzero"`
-	// ChannelGeneration, Move, InitialSlots and IntermediateSlots are those of topology.View.
-	ChannelGeneration uint32                    `json:",omitempty"`
-	Move              uint64                    `json:",omitempty"`
-	InitialSlots      topology.SlotMap          `json:",omitempty"`
-	IntermediateSlots []topology.SlotMapVersion `json:",omitempty"`
+	Issuer         Issuer                     `json:",omitzero"`
 	// FormerGroups and FormerNodes were in an earlier version. They keep their IDs in case they return.
 	FormerGroups []Group
 	FormerNodes  []Node
@@ -55,6 +47,7 @@ type Group struct {
 	Level topology.Level
 	Name  string
 	Key   topology.GroupKey
+	Home  topology.Home `json:",omitempty"`
 	// Lineage is kept for each group, because a restored authority recovers each group's state separately.
 	Lineage topology.Lineage
 }
@@ -79,8 +72,8 @@ type Node struct {
 // getFormerEntry omits the addresses, which the authority has no reason to keep.
 func (n *Node) getFormerEntry() Node {
 	return Node{
-		Router: topology.Router{ID: n.ID, Name: n.Name, Level: n.Level, Group: n.Group},
-		Spec:   RouterSpec{Name: n.Name, Level: n.Level, Group: n.Spec.Group},
+		Router: topology.Router{ID: n.ID, Name: n.Name, Level: n.Level, Group: n.Group, Home: n.Home},
+		Spec:   RouterSpec{Name: n.Name, Level: n.Level, Group: n.Spec.Group, Home: n.Spec.Home},
 	}
 }
 
@@ -95,7 +88,7 @@ func Resolve(spec *Spec, previous *Network) (*Network, error) {
 		previous = &Network{HandleEpoch: spec.HandleEpoch.Duration}
 	}
 	network := &Network{
-		Version: previous.Version + 1, HandleEpoch: spec.HandleEpoch.Duration, ChannelGeneration: previous.ChannelGeneration,
+		Version: previous.Version + 1, HandleEpoch: spec.HandleEpoch.Duration,
 		LastRouterID: previous.LastRouterID, LastGroupID: map[topology.Level]topology.GroupID{}, RevokedRouters: slices.Clone(previous.RevokedRouters),
 	}
 	maps.Copy(network.LastGroupID, previous.LastGroupID)
@@ -104,12 +97,8 @@ func Resolve(spec *Spec, previous *Network) (*Network, error) {
 			return nil, fmt.Errorf("%s: %w", spec.Source, err)
 		}
 	}
-	for index := range spec.TURNServers {
-		network.TURNServers = append(network.TURNServers, spec.TURNServers[index].getServer())
-	}
-	network.Push = spec.Push
 	network.keepConsistentIDs(previous)
-	if err := cmp.Or(network.checkSuccession(previous), network.assignSlots(spec, previous)); err != nil {
+	if err := cmp.Or(network.assignGroupHomes(previous), network.checkSuccession(previous), network.resolveHomes(spec, previous)); err != nil {
 		return nil, fmt.Errorf("%s: %w", spec.Source, err)
 	}
 	return network, nil
@@ -132,6 +121,18 @@ func findDistinctSpineID(first topology.GroupID, groups []Group) topology.GroupI
 	return first
 }
 
+// listAlternativeSpineGroups returns the groups that a relay may have beside a new spine group of home. No relay has those of two regional homes.
+func (n *Network) listAlternativeSpineGroups(home string, previous *Network) (groups []Group) {
+	for _, network := range []*Network{n, previous} {
+		for index := range network.Nodes {
+			if node := &network.Nodes[index]; node.Level == topology.Spine && (home == "" || node.Spec.Home == "" || node.Spec.Home == home) {
+				groups = append(groups, Group{Level: topology.Spine, Key: topology.GroupKey{ID: node.Group}})
+			}
+		}
+	}
+	return groups
+}
+
 func (n *Network) addNode(spec RouterSpec, previous *Network) error {
 	groupLevel := getGroupLevel(spec.Level)
 	group := n.FindGroup(groupLevel, spec.Group)
@@ -143,7 +144,7 @@ func (n *Network) addNode(spec RouterSpec, previous *Network) error {
 			}
 			n.LastGroupID[groupLevel]++
 			if groupLevel == topology.Spine {
-				n.LastGroupID[groupLevel] = findDistinctSpineID(n.LastGroupID[groupLevel], slices.Concat(n.Groups, previous.Groups))
+				n.LastGroupID[groupLevel] = findDistinctSpineID(n.LastGroupID[groupLevel], n.listAlternativeSpineGroups(spec.Home, previous))
 			}
 			group = &Group{Level: groupLevel, Name: spec.Group, Key: topology.GroupKey{ID: n.LastGroupID[groupLevel]}}
 		}
@@ -247,10 +248,10 @@ func findGroup(groups []Group, level topology.Level, name string) *Group {
 	return nil
 }
 
-func (n *Network) listGroupKeys(level topology.Level) []topology.GroupKey {
+func (n *Network) listGroupKeys(level topology.Level, home topology.Home) []topology.GroupKey {
 	var keys []topology.GroupKey
 	for _, group := range n.Groups {
-		if group.Level == level {
+		if group.Level == level && group.Home == home {
 			keys = append(keys, group.Key)
 		}
 	}

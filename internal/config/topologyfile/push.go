@@ -51,24 +51,25 @@ func (p *PushSpec) ListAddresses() (addresses []netip.AddrPort) {
 	return addresses
 }
 
-func (n *Network) getPushView() *topology.PushView {
-	if n.Push == nil {
+func (h *HomeState) getPushView() *topology.PushView {
+	if h.Push == nil {
 		return nil
 	}
-	return &topology.PushView{Gateways: n.Push.ListAddresses(), RequestKey: push.DeriveRequestKey(n.PushSecret.Seed, n.ChannelGeneration)}
+	return &topology.PushView{Gateways: h.Push.ListAddresses(), RequestKey: push.DeriveRequestKey(h.PushSecret.Seed, h.ChannelGeneration)}
 }
 
-func (n *Network) getPushDirectory() *topology.PushDirectory {
-	if n.Push == nil {
+func (h *HomeState) getPushDirectory() *topology.PushDirectory {
+	if h.Push == nil {
 		return nil
 	}
-	return push.DeriveKeys(n.PushSecret.Seed).GetDirectory(n.Push.Services)
+	return push.DeriveKeys(h.PushSecret.Seed).GetDirectory(h.Push.Services)
 }
 
 var contactPattern = regexp.MustCompile(`^(mailto:[!-~]+@|https://)[!-~]+$`)
 
-func (s *Spec) validatePush() error {
-	switch p := s.Push; {
+// validatePush adds the gateways of p, whose keys start with keyPrefix, to gatewayNames, which is keyed by address.
+func (s *Spec) validatePush(p *PushSpec, keyPrefix string, gatewayNames map[string]string) error {
+	switch {
 	case p == nil:
 		return nil
 	case len(p.Services) == 0 || len(p.Services) > maxPushListLength:
@@ -78,18 +79,20 @@ func (s *Spec) validatePush() error {
 	case !contactPattern.MatchString(p.Contact):
 		return fmt.Errorf("push.contact: %q is not a mailto: or https: URL", p.Contact)
 	}
-	for _, service := range s.Push.Services {
+	for _, service := range p.Services {
 		if err := cmp.Or(push.ValidateService(service), validateURLEndpoint(service)); err != nil {
 			return fmt.Errorf("push.services: %w", err)
 		}
 	}
-	gatewayIndexes := map[string]int{}
-	for index, gateway := range s.Push.Gateways {
+	for index, gateway := range p.Gateways {
 		address := normalizeAddress(gateway.Address.String())
-		if otherIndex, found := gatewayIndexes[address]; found {
-			return fmt.Errorf("push.gateway %d: address: %s is already used by gateway %d", index+1, address, otherIndex+1)
+		if other, found := gatewayNames[address]; found {
+			return fmt.Errorf("push.gateway %d: address: %s is already used by %s", index+1, address, other)
 		}
-		gatewayIndexes[address] = index
+		gatewayNames[address] = fmt.Sprintf("gateway %d", index+1)
+		if keyPrefix != "" {
+			gatewayNames[address] = keyPrefix + "push." + gatewayNames[address]
+		}
 		if err := s.checkServiceHost(gateway.Address, gateway.Host, "push tokens"); err != nil {
 			return fmt.Errorf("push.gateway %d: %w", index+1, err)
 		}
@@ -103,8 +106,8 @@ func (s *Spec) checkServiceHost(address netip.AddrPort, hostName, subject string
 		return errors.New(`address: is not an IP address and port such as "192.0.2.9:7400"`)
 	}
 	hosts := canonicalizeHosts([]string{address.Addr().String(), hostName})
-	for index := range s.TURNServers {
-		for _, host := range s.TURNServers[index].listHosts() {
+	for _, server := range s.ListTURNServers() {
+		for _, host := range server.listHosts() {
 			if !s.TestNetwork && slices.Contains(hosts, host) {
 				return fmt.Errorf("shares host %s with a TURN server, so one seizure could link %s to locations%s", host, subject, sharedHostHint)
 			}

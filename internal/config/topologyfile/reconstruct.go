@@ -14,7 +14,7 @@ type SourceVersions map[string]uint64
 
 // Includes reports whether the network descends from the publication that signed view.
 func (n *Network) Includes(view *topology.View) bool {
-	if n.getKeyHistory().CheckIncludes(&view.KeyHistory) != nil { // The lineage cannot tell for an old view.
+	if n.getKeyHistory(view.Self.Home).CheckIncludes(&view.KeyHistory) != nil { // The lineage cannot tell for an old view.
 		return false
 	}
 	groups := slices.Concat(n.Groups, n.FormerGroups)
@@ -33,13 +33,14 @@ func (n *Network) Includes(view *topology.View) bool {
 func Reconstruct(spec *Spec, previous *Network, views []*topology.View) (*Network, SourceVersions, error) {
 	// DirectoryVersion stays zero, because the directory that phones hold is unknown.
 	network := &Network{
-		Version: previous.Version, Slots: previous.Slots, RevokedMembers: previous.RevokedMembers, Revocations: previous.Revocations, Issuer: previous.Issuer,
-		TURNServers: previous.TURNServers, TURNSecret: previous.TURNSecret, Push: previous.Push, PushSecret: previous.PushSecret,
-		Move: previous.Move, InitialSlots: previous.InitialSlots, IntermediateSlots: previous.IntermediateSlots, ChannelGeneration: previous.ChannelGeneration,
+		Version: previous.Version, RevokedMembers: previous.RevokedMembers, Revocations: previous.Revocations, Issuer: previous.Issuer,
 		LastRouterID: previous.LastRouterID, LastGroupID: map[topology.Level]topology.GroupID{},
 		RevokedRouters: slices.Clone(previous.RevokedRouters), OldestDirectoryVersion: previous.OldestDirectoryVersion,
 	}
 	maps.Copy(network.LastGroupID, previous.LastGroupID)
+	for _, id := range previous.ListHomes() {
+		network.SetHome(id, previous.GetHome(id))
+	}
 	routers, sourceVersions := map[string]topology.Router{}, SourceVersions{}
 	for _, view := range views {
 		if err := checkSameHistory(view, views[len(views)-1]); err != nil {
@@ -47,9 +48,11 @@ func Reconstruct(spec *Spec, previous *Network, views []*topology.View) (*Networ
 		}
 		network.Version, network.Authorities, network.HandleEpoch = max(network.Version, view.Version), view.Authorities, view.HandleEpoch
 		if view.Self.Level == topology.Lighthouse {
-			network.Slots, network.RevokedMembers, network.TURNSecret = view.Slots, view.RevokedMembers, view.TURNSecret
-			network.Revocations, network.Move, network.InitialSlots, network.IntermediateSlots = view.Revocations, view.Move, view.InitialSlots, view.IntermediateSlots
-			network.ChannelGeneration = max(network.ChannelGeneration, view.ChannelGeneration)
+			home := network.GetHome(view.Self.Home)
+			home.Slots, home.Move, home.InitialSlots, home.IntermediateSlots = view.Slots, view.Move, view.InitialSlots, view.IntermediateSlots
+			home.TURNSecret, home.ChannelGeneration = view.TURNSecret, max(home.ChannelGeneration, view.ChannelGeneration)
+			network.SetHome(view.Self.Home, home)
+			network.RevokedMembers, network.Revocations = view.RevokedMembers, view.Revocations
 		}
 		network.AddRevokedRouters(view.KeyHistory.RevokedRouters...)
 		maps.DeleteFunc(routers, func(_ string, router topology.Router) bool { return wouldList(view, &router) })
@@ -64,6 +67,11 @@ func Reconstruct(spec *Spec, previous *Network, views []*topology.View) (*Networ
 	}
 	network.keepUncoveredNodes(previous, views)
 	network.keepConsistentIDs(previous)
+	for id, home := range network.Homes {
+		if network.listGroupKeys(topology.Lighthouse, id) == nil { // The home was removed after the backup.
+			*home = HomeState{TURNSecret: home.TURNSecret, PushSecret: home.PushSecret, ChannelGeneration: home.ChannelGeneration}
+		}
+	}
 	for index := range network.Groups {
 		for _, view := range views {
 			if group := &network.Groups[index]; group.hasMember(&view.Self) {
@@ -119,7 +127,7 @@ func (n *Network) adoptRouter(router topology.Router, spec *Spec, previous *Netw
 	} else {
 		return fmt.Errorf("%s: lacks %s %q, which the bundles list; add it, and remove it after the recovery if it is gone", spec.Source, router.Level, router.Name)
 	}
-	group := Group{Level: groupLevel, Name: node.Spec.Group, Key: topology.GroupKey{ID: router.Group}}
+	group := Group{Level: groupLevel, Name: node.Spec.Group, Key: topology.GroupKey{ID: router.Group}, Home: router.Home}
 	if node.Spec.Level != router.Level || slices.ContainsFunc(n.Groups, group.contradicts) {
 		return fmt.Errorf("%s: router %q: its level or the members of its group %q differ from those in the bundles", spec.Source, router.Name, group.Name)
 	}

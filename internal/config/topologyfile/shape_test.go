@@ -36,7 +36,7 @@ func TestShapeErrorsNameKeyAndCause(t *testing.T) {
 		"largest_region_portals=1":                              "generate.largest_region_portals: is 1, expected 2",
 		"regional_spine_groups=-1":                              "generate.regional_spine_groups: is -1, expected 0",
 		"regional_lighthouse_groups=1":                          "expected both or neither to be 0",
-		"regional_spine_groups=1\nregional_lighthouse_groups=1": "this version has no regional groups",
+		"regional_spine_groups=1\nregional_lighthouse_groups=1": "generate.lighthouse_groups: is 1, expected at least 2",
 	} {
 		_, err := loadShape(t, keys)
 		require.ErrorContains(t, err, expected, keys)

@@ -8,40 +8,41 @@ import (
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
-// assignSlots shares the slots among the lighthouse groups that are not retiring.
-func (n *Network) assignSlots(spec *Spec, previous *Network) error {
-	groups, err := n.listServingGroups()
+// assignSlots shares the slots of a home among its lighthouse groups that are not retiring.
+func (n *Network) assignSlots(id topology.Home, finishedMove uint64, previous *Network) error {
+	groups, err := n.listServingGroups(id)
 	if err != nil {
 		return err
 	}
-	if previous.Version == 0 {
-		n.Slots = topology.NewSlotMap(groups)
+	home, old := n.GetHome(id), previous.GetHome(id)
+	if old.Slots == nil {
+		home.Slots = topology.NewSlotMap(groups)
 		return nil
 	}
-	n.Slots, n.Move, n.InitialSlots, n.IntermediateSlots = previous.Slots, previous.Move, previous.InitialSlots, previous.IntermediateSlots
-	n.MoveSlots(previous.Slots.Rebalance(groups), n.Version)
-	return n.checkRemovedGroups(spec, previous)
+	home.Slots, home.Move, home.InitialSlots, home.IntermediateSlots = old.Slots, old.Move, old.InitialSlots, old.IntermediateSlots
+	home.MoveSlots(old.Slots.Rebalance(groups), n.Version)
+	return n.checkRemovedGroups(id, finishedMove, previous)
 }
 
 // MoveSlots makes slots the slot map from version on.
-func (n *Network) MoveSlots(slots topology.SlotMap, version uint64) {
-	if slices.Equal(slots, n.Slots) {
+func (h *HomeState) MoveSlots(slots topology.SlotMap, version uint64) {
+	if slices.Equal(slots, h.Slots) {
 		return
 	}
-	if n.Move == 0 {
-		n.InitialSlots = n.Slots
+	if h.Move == 0 {
+		h.InitialSlots = h.Slots
 	} else {
-		n.IntermediateSlots = append(slices.Clip(n.IntermediateSlots), topology.SlotMapVersion{Version: n.Move, Slots: n.Slots})
+		h.IntermediateSlots = append(slices.Clip(h.IntermediateSlots), topology.SlotMapVersion{Version: h.Move, Slots: h.Slots})
 	}
-	n.Slots, n.Move = slots, version
+	h.Slots, h.Move = slots, version
 }
 
-func (n *Network) listServingGroups() ([]topology.GroupID, error) {
+func (n *Network) listServingGroups(id topology.Home) ([]topology.GroupID, error) {
 	isRetiring := map[topology.GroupID]bool{}
 	var groups []topology.GroupID
 	for index := range n.Nodes {
 		node := &n.Nodes[index]
-		if node.Level != topology.Lighthouse {
+		if node.Level != topology.Lighthouse || node.Home != id {
 			continue
 		}
 		expected, isKnown := isRetiring[node.Group]
@@ -53,7 +54,10 @@ func (n *Network) listServingGroups() ([]topology.GroupID, error) {
 			groups = append(groups, node.Group)
 		}
 	}
-	if len(groups) == 0 {
+	if len(groups) == 0 && id.IsRegional() {
+		region := n.GetHomeRegion(id)
+		return nil, fmt.Errorf("retiring: at least one lighthouse group of home %q must remain; %s", region, describeHomeRemoval(region))
+	} else if len(groups) == 0 {
 		return nil, errors.New("retiring: at least one lighthouse group must remain")
 	}
 	return groups, nil
@@ -61,17 +65,22 @@ func (n *Network) listServingGroups() ([]topology.GroupID, error) {
 
 // checkRemovedGroups refuses to drop a group that may have the only copy of a binding. The authority is
 // offline, so the operator must state that the move has finished.
-func (n *Network) checkRemovedGroups(spec *Spec, previous *Network) error {
+func (n *Network) checkRemovedGroups(id topology.Home, finishedMove uint64, previous *Network) error {
+	old := previous.GetHome(id)
 	for _, group := range previous.Groups {
 		switch {
-		case group.Level != topology.Lighthouse || n.FindGroup(group.Level, group.Name) != nil:
-		case slices.Contains(previous.Slots, group.Key.ID):
+		case group.Level != topology.Lighthouse || group.Home != id || n.FindGroup(group.Level, group.Name) != nil:
+		case slices.Contains(old.Slots, group.Key.ID):
 			return fmt.Errorf("group %q: has bindings; before you remove it, set retiring = true on its lighthouses and publish", group.Name)
-		case spec.FinishedMove != previous.Move:
+		case finishedMove != old.Move:
 			return fmt.Errorf("group %q: may still have bindings; wait until `mist status` reports that the move is finished, and set finished_move as it says", group.Name)
 		}
 	}
-	// The moves to it have been skipped since its removal, and its data does not show that.
+	return nil
+}
+
+// checkReturningGroups refuses a removed lighthouse group. The moves to it have been skipped since, and its data does not show that.
+func (n *Network) checkReturningGroups(previous *Network) error {
 	for _, group := range previous.FormerGroups {
 		if group.Level == topology.Lighthouse && n.FindGroup(group.Level, group.Name) != nil {
 			return fmt.Errorf("group %q: has been removed; a lighthouse group that returns needs new names and empty data directories", group.Name)

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io/fs"
 	"net/netip"
+	"slices"
 	"strings"
 	"time"
 
@@ -27,17 +28,13 @@ type Spec struct {
 	// the loss of a host.
 	TestNetwork bool              `toml:"test_network,omitempty"`
 	HandleEpoch tomlfile.Duration `toml:"handle_epoch"`
-	// TURNSecretGeneration replaces the secret of the TURN servers when it changes.
-	TURNSecretGeneration uint8 `toml:"turn_secret_generation,omitempty"`
-	// FinishedMove states that `mist status` has reported this move as finished, which permits the removal of
-	// the lighthouse groups that it has emptied.
-	FinishedMove uint64 `toml:"finished_move,omitempty"`
 	// Generate replaces Routers in the file of a test cluster.
-	Generate    *Shape           `toml:"generate,omitempty"`
-	Routers     []RouterSpec     `toml:"router"`
-	TURNServers []TURNServerSpec `toml:"turn_server,omitempty"`
-	Push        *PushSpec        `toml:"push,omitempty"`
-	Issuer      *IssuerSpec      `toml:"issuer,omitempty"`
+	Generate *Shape       `toml:"generate,omitempty"`
+	Routers  []RouterSpec `toml:"router"`
+	HomeSpec
+	Issuer *IssuerSpec `toml:"issuer,omitempty"`
+	// Homes holds the settings of regional homes, by region.
+	Homes map[string]RegionalHomeSpec `toml:"home,omitempty"`
 }
 
 // RouterSpec is one [[router]] table.
@@ -46,6 +43,8 @@ type RouterSpec struct {
 	Level topology.Level `toml:"level"`
 	// Group names the router's group. The group of a portal or a relay is its region.
 	Group string `toml:"group"`
+	// Home names the region whose home a spine or lighthouse serves. It is empty for the core.
+	Home string `toml:"home,omitempty" json:",omitempty"`
 	// Address is the host:port of the link listener. Portals have none.
 	Address string `toml:"address,omitempty"`
 	// Host names the machine, so that validation can tell when different addresses share one.
@@ -75,8 +74,7 @@ type Shape struct {
 	PortalsPerRegion int `toml:"portals_per_region"`
 	// LargestRegionPortals replaces PortalsPerRegion in the first region, unless it is zero.
 	LargestRegionPortals int `toml:"largest_region_portals,omitempty"`
-	// RegionalSpineGroups and RegionalLighthouseGroups count the first region's own groups. Routers cannot serve
-	// regional homes, so LoadSpec refuses a count other than zero.
+	// RegionalSpineGroups and RegionalLighthouseGroups count the first region's own groups.
 	RegionalSpineGroups      int `toml:"regional_spine_groups,omitempty"`
 	RegionalLighthouseGroups int `toml:"regional_lighthouse_groups,omitempty"`
 }
@@ -115,22 +113,27 @@ func (s *Spec) generateRouters() error {
 	if err := shape.validate(); err != nil {
 		return err
 	}
-	addMembers := func(level topology.Level, group string, groupIndex, memberCount int) {
+	addMembers := func(level topology.Level, group, home string, groupIndex, memberCount int) {
 		for memberIndex := range memberCount {
 			name := generateName(fmt.Sprintf("%s-%d-%d", level, groupIndex+1, memberIndex+1))
-			s.Routers = append(s.Routers, RouterSpec{Name: name, Level: level, Group: group})
+			s.Routers = append(s.Routers, RouterSpec{Name: name, Level: level, Group: group, Home: home})
 		}
 	}
-	for index := range shape.LighthouseGroups {
-		addMembers(topology.Lighthouse, generateName(fmt.Sprint("lighthouses-", index+1)), index, topology.LighthouseGroupSize)
+	largestRegion := generateName("region-1")
+	addGroups := func(level topology.Level, globalCount, regionalCount, memberCount int) {
+		for index, home := range slices.Concat(make([]string, globalCount), slices.Repeat([]string{largestRegion}, regionalCount)) {
+			addMembers(level, generateName(fmt.Sprintf("%ss-%d", level, index+1)), home, index, memberCount)
+		}
 	}
-	for index := range shape.SpineGroups {
-		addMembers(topology.Spine, generateName(fmt.Sprint("spines-", index+1)), index, shape.SpinesPerGroup)
-	}
+	addGroups(topology.Lighthouse, shape.LighthouseGroups, shape.RegionalLighthouseGroups, topology.LighthouseGroupSize)
+	addGroups(topology.Spine, shape.SpineGroups, shape.RegionalSpineGroups, shape.SpinesPerGroup)
 	for index := range shape.Regions {
-		region := generateName(fmt.Sprint("region-", index+1))
-		addMembers(topology.Relay, region, index, shape.RelaysPerRegion)
-		addMembers(topology.Portal, region, index, shape.getPortalCount(index))
+		region := largestRegion
+		if index > 0 {
+			region = generateName(fmt.Sprint("region-", index+1))
+		}
+		addMembers(topology.Relay, region, "", index, shape.RelaysPerRegion)
+		addMembers(topology.Portal, region, "", index, shape.getPortalCount(index))
 	}
 	s.Generate = nil
 	return nil
@@ -165,10 +168,10 @@ func (s Shape) validate() error {
 	switch {
 	case (s.RegionalSpineGroups == 0) != (s.RegionalLighthouseGroups == 0):
 		return fmt.Errorf("generate: regional_spine_groups is %d and regional_lighthouse_groups is %d, expected both or neither to be 0", s.RegionalSpineGroups, s.RegionalLighthouseGroups)
-	case s.RegionalSpineGroups > 0:
-		return errors.New("generate: this version has no regional groups, so regional_spine_groups and regional_lighthouse_groups must be 0")
+	case s.RegionalSpineGroups > 0 && s.LighthouseGroups < topology.MinTransitGroups:
+		return fmt.Errorf("generate.lighthouse_groups: is %d, expected at least %d with regional groups", s.LighthouseGroups, topology.MinTransitGroups)
 	}
-	routerCount := s.LighthouseGroups*topology.LighthouseGroupSize + s.SpineGroups*s.SpinesPerGroup +
+	routerCount := (s.LighthouseGroups+s.RegionalLighthouseGroups)*topology.LighthouseGroupSize + (s.SpineGroups+s.RegionalSpineGroups)*s.SpinesPerGroup +
 		s.Regions*s.RelaysPerRegion + (s.Regions-1)*s.PortalsPerRegion + s.getPortalCount(0)
 	if routerCount > MaxRouters {
 		return fmt.Errorf("generate: describes %d routers, the limit is %d", routerCount, MaxRouters)

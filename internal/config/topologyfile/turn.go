@@ -80,12 +80,12 @@ func (t *TURNServerSpec) validate() error {
 	}
 }
 
-func (s *Spec) validateTURNServers() error {
-	if len(s.TURNServers) > maxTURNServerCount {
-		return fmt.Errorf("turn_server: has %d tables, the limit is %d", len(s.TURNServers), maxTURNServerCount)
+func (s *Spec) validateTURNServers(servers []TURNServerSpec) error {
+	if len(servers) > maxTURNServerCount {
+		return fmt.Errorf("turn_server: has %d tables, the limit is %d", len(servers), maxTURNServerCount)
 	}
-	for index := range s.TURNServers {
-		server := &s.TURNServers[index]
+	for index := range servers {
+		server := &servers[index]
 		err := server.validate()
 		if err == nil && !s.TestNetwork {
 			err = s.checkTURNHost(server)

@@ -24,7 +24,7 @@ const (
 
 // Validate checks the spec by itself. [Resolve] also checks it against the previous version.
 func (s *Spec) Validate() error {
-	for _, check := range []func() error{s.validateLimits, s.validateRouters, s.validateGroups, s.validateHosts, s.validateTURNServers, s.validatePush, s.validateIssuer} {
+	for _, check := range []func() error{s.validateLimits, s.validateRouters, s.validateGroups, s.validateHomes, s.validateHosts, s.validateServices, s.validateIssuer} {
 		if err := check(); err != nil {
 			return fmt.Errorf("%s: %w", s.Source, err)
 		}
@@ -92,6 +92,9 @@ func (r *RouterSpec) validate() error {
 	}
 	if err := topology.ValidateName(r.Group); err != nil {
 		return fmt.Errorf("group: %w", err)
+	}
+	if err := r.validateHome(); err != nil {
+		return fmt.Errorf("home: %w", err)
 	}
 	if r.AdminAddress != "" {
 		if err := ValidateAddress(r.AdminAddress); err != nil {
@@ -187,6 +190,10 @@ func (s *Spec) validateHosts() error {
 				if (router.Level == topology.Lighthouse) != (other.Level == topology.Lighthouse) {
 					return fmt.Errorf("%s %q and %s %q share host %s, so one seizure could link identities to locations%s",
 						other.Level, other.Name, router.Level, router.Name, host, sharedHostHint)
+				}
+				if router.Level >= topology.Spine && other.Level >= topology.Spine && router.Home != other.Home {
+					return fmt.Errorf("%ss %q and %q have different homes and share host %s, so one seizure or cut would take both%s",
+						router.Level, other.Name, router.Name, host, sharedHostHint)
 				}
 				isSharedMachine := slices.Contains(router.listMachineHosts(), host) && slices.Contains(other.listMachineHosts(), host)
 				if router.Level == other.Level && router.Group == other.Group && isSharedMachine {

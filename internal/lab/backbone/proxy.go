@@ -32,6 +32,7 @@ type Router struct {
 	ID    topology.RouterID
 	Level topology.Level
 	Group topology.GroupID
+	Home  topology.Home
 	// Address is the one that neighbors dial. The router dials from the same IP address.
 	Address netip.AddrPort
 	// ListenAddress is where the router listens instead. If it is zero, neighbors reach the router directly.
@@ -117,10 +118,10 @@ func (p *Proxy) openSockets(ctx context.Context, targets []*Router) error {
 func checkFileLimit(routers []Router) error {
 	fileCount := uint64(spareFileCount + 3*len(routers))
 	for _, dialer := range routers {
-		self := topology.Router{ID: dialer.ID, Level: dialer.Level, Group: dialer.Group}
+		self := topology.Router{ID: dialer.ID, Level: dialer.Level, Group: dialer.Group, Home: dialer.Home}
 		for _, target := range routers {
 			isDialed := target.Level > dialer.Level || target.Level == dialer.Level && target.ID > dialer.ID
-			if isDialed && target.ListenAddress.IsValid() && self.IsNeighbor(&topology.Router{ID: target.ID, Level: target.Level, Group: target.Group}) {
+			if isDialed && target.ListenAddress.IsValid() && self.IsNeighbor(&topology.Router{ID: target.ID, Level: target.Level, Group: target.Group, Home: target.Home}) {
 				fileCount += 2
 			}
 		}

@@ -31,11 +31,19 @@ const (
 	proxiedPortOffset = 3
 	// reservationPortOffset is bound on a block's first address for as long as a cluster uses it.
 	reservationPortOffset = 4
-	// turnPortOffset is that of the TURN server, on a block's first address.
+	// turnPortOffset is that of the TURN server, on the service address of its home.
 	turnPortOffset = 5
 	// pushPortOffset is that of the first push gateway, on the same address. The second has the next port.
 	pushPortOffset = 6
 )
+
+// getServiceAddress returns the address of the services of the home with homeIndex in topologyfile.Spec.ListHomes: the block's first for
+// the global home, and its last ones, which no router has, for the others.
+func (m *Manifest) getServiceAddress(homeIndex int) netip.Addr {
+	const blockSize = 1 << (32 - blockPrefixLength)
+	first := binary.BigEndian.Uint32(m.AddressBlock.Addr().AsSlice())
+	return netip.AddrFrom4([4]byte(binary.BigEndian.AppendUint32(nil, first+uint32(blockSize-homeIndex)%blockSize)))
+}
 
 func addPortOffset(base netip.AddrPort, offset uint16) netip.AddrPort {
 	return netip.AddrPortFrom(base.Addr(), base.Port()+offset)
@@ -92,7 +100,7 @@ func reserveFreeBlock(ctx context.Context, isResumable bool) (block netip.Prefix
 func assignEndpoint(router *topologyfile.RouterSpec, endpoint netip.AddrPort, listenAddress, adminAddress netip.Addr) bundle.Config {
 	config := bundle.NewDefaultConfig()
 	config.SetListeners(router.Level, netip.AddrPortFrom(listenAddress, endpoint.Port()), adminAddress)
-	*router = topologyfile.RouterSpec{Name: router.Name, Level: router.Level, Group: router.Group, AdminAddress: config.Listen.Admin.String()}
+	*router = topologyfile.RouterSpec{Name: router.Name, Level: router.Level, Group: router.Group, Home: router.Home, AdminAddress: config.Listen.Admin.String()}
 	if router.Level == topology.Portal {
 		router.UDP = []netip.AddrPort{endpoint}
 		router.WebSocketURL = fmt.Sprintf("wss://%s/", addPortOffset(endpoint, bundle.WebSocketPortOffset))

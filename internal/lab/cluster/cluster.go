@@ -127,7 +127,7 @@ func Launch(ctx context.Context, options Options) (*Cluster, error) {
 	if err := cluster.prepareDirectory(ctx); err != nil {
 		return nil, errors.Join(InputError{err}, cluster.Close())
 	}
-	if err := cluster.startTURNServer(); err != nil {
+	if err := cluster.startTURNServers(); err != nil {
 		return nil, errors.Join(err, cluster.Close())
 	}
 	if err := cluster.launchRouters(ctx); err != nil {
@@ -186,7 +186,7 @@ func (c *Cluster) prepareDirectory(ctx context.Context) (err error) {
 	}
 	c.AddressBlock, c.resources = block, append(c.resources, reservation)
 	if !options.KeepTURNServers {
-		c.assignTURNAddress(spec)
+		c.assignTURNAddresses(spec)
 	}
 	c.assignLocalPushGateways(spec, options.PushServices)
 	c.assignLocalIssuer(spec, options.HasIssuer)
@@ -267,7 +267,7 @@ func (c *Cluster) launchRouters(ctx context.Context) (err error) {
 
 func (c *Cluster) listLinkEnds() (ends []backbone.Router) {
 	for _, router := range c.Routers {
-		end := backbone.Router{ID: router.ID, Level: router.Level, Group: router.Group, Address: router.Address, Site: c.getSite(router)}
+		end := backbone.Router{ID: router.ID, Level: router.Level, Group: router.Group, Home: router.Home, Address: router.Address, Site: c.getSite(router)}
 		if c.options.needsProxy(router.Level) {
 			end.ListenAddress = addPortOffset(router.Address, proxiedPortOffset)
 		}

@@ -26,7 +26,7 @@ const workerCount = 32
 
 // generatedEntries is everything that a cluster creates in its directory.
 var generatedEntries = []string{
-	authority.RoutersDirectory, authority.BootstrapFile, authority.DirectoryFile, authority.TURNSecretFile,
+	authority.RoutersDirectory, authority.HomesDirectory, authority.BootstrapFile, authority.DirectoryFile, authority.TURNSecretFile,
 	servicefile.PushGatewayName, pushservice.CredentialsFile, servicefile.IssuerName, issuerDirectory,
 	pushGatewayPrefix + ".log", pushGatewayPrefix + ".pid", pushGatewayPrefix + "-2.log", pushGatewayPrefix + "-2.pid",
 	AuthorityDirectory, TopologyFile, savedDisksDirectory, ManifestFile,
@@ -62,7 +62,11 @@ func (m *Manifest) createFiles(create func() error) error {
 }
 
 func (m *Manifest) removeFiles() error {
-	for _, name := range generatedEntries {
+	names := slices.Clone(generatedEntries)
+	for _, gateway := range m.PushGateways {
+		names = append(names, gateway.Name+".log", gateway.Name+".pid")
+	}
+	for _, name := range names {
 		if err := os.RemoveAll(filepath.Join(m.Path, name)); err != nil {
 			return err
 		}
@@ -122,7 +126,7 @@ func (m *Manifest) publishRouters(signer *authority.Authority, spec *topologyfil
 	}
 	for _, node := range signer.GetNetwork().Nodes[first:] {
 		added = append(added, &Router{
-			ID: node.ID, Name: node.Name, Level: node.Level, Group: node.Group, GroupName: node.Spec.Group, Host: node.Spec.Host,
+			ID: node.ID, Name: node.Name, Level: node.Level, Group: node.Group, GroupName: node.Spec.Group, Home: node.Home, HomeName: node.Spec.Home, Host: node.Spec.Host,
 			Address: getEndpoint(&node.Spec), AdminAddress: node.Spec.AdminAddress, Directory: m.getRouterDirectory(node.Name),
 		})
 	}

@@ -102,14 +102,16 @@ func Generate(options GenerateOptions) (*Manifest, error) {
 		configs[index] = assignEndpoint(router, endpoint, getListenAddress(endpoint).Addr(), adminAddress)
 		router.Host = host.Name
 	}
-	for _, host := range options.Hosts {
-		if host.IsPushGateway {
-			port := firstHostPort + (len(spec.Routers)+len(manifest.PushGateways))*portsPerRouter
-			manifest.addPushGateway(host.Name, netip.AddrPortFrom(host.Address, uint16(port)), true)
+	for _, homeName := range spec.ListHomes() {
+		for _, host := range options.Hosts {
+			if host.IsPushGateway {
+				port := firstHostPort + (len(spec.Routers)+len(manifest.PushGateways))*portsPerRouter
+				manifest.addPushGateway(homeName, host.Name, netip.AddrPortFrom(host.Address, uint16(port)), true)
+			}
 		}
 	}
 	if manifest.PushGateways != nil {
-		spec.Push = manifest.buildPushSpec()
+		manifest.setPushSpecs(spec)
 	}
 	manifest.Path, err = filepath.Abs(options.OutputDirectory)
 	if err != nil {

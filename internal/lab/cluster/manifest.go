@@ -52,10 +52,12 @@ type Manifest struct {
 	AddressBlock netip.Prefix `json:"address_block,omitzero"`
 	// TURNAddress is that of the cluster's own TURN server, if it has one.
 	TURNAddress netip.AddrPort `json:"turn_address,omitzero"`
+	// RegionalTURNAddresses holds those of the regional homes, by the name of the region.
+	RegionalTURNAddresses map[string]netip.AddrPort `json:"regional_turn_addresses,omitempty"`
 	// PushGatewayAddress is that of the first gateway of a cluster on one machine, if it has PushServices.
 	PushGatewayAddress netip.AddrPort `json:"push_gateway_address,omitzero"`
 	PushServices       []string       `json:"push_services,omitempty"`
-	// PushGateways lists the gateways that the cluster, or this share of it, runs.
+	// PushGateways lists the gateways that the cluster, or this share of it, runs, those of the global home first.
 	PushGateways []PushGateway `json:"push_gateways,omitempty"`
 	// Source and Host are set in one host's share of a network. Source is the network's directory,
 	// which holds the files of the authority.
@@ -77,6 +79,9 @@ type Router struct {
 	Level     topology.Level    `json:"level"`
 	Group     topology.GroupID  `json:"group"`
 	GroupName string            `json:"group_name"`
+	// Home and HomeName, which is that of the region, are zero except for a regional spine or lighthouse.
+	Home     topology.Home `json:"home,omitempty"`
+	HomeName string        `json:"home_name,omitempty"`
 	// Host names the router's machine. It is empty in a cluster on one machine.
 	Host string `json:"host,omitempty"`
 	// Address is the router's UDP endpoint if it is a portal, and otherwise its link endpoint.
@@ -113,7 +118,7 @@ func (m *Manifest) decode(contents []byte) error {
 		return fmt.Errorf("format: is %d, expected %d", m.Format, manifestFormat)
 	}
 	if m.PushGatewayAddress.IsValid() && m.PushGateways == nil { // The manifest of an earlier version has no list.
-		m.addPushGateway("", m.PushGatewayAddress, false)
+		m.addPushGateway("", "", m.PushGatewayAddress, false)
 	}
 	for index, gateway := range m.PushGateways {
 		if topology.ValidateName(gateway.Name) != nil {
@@ -205,8 +210,8 @@ func (m *Manifest) FindRouter(name string) *Router {
 
 // IsNeighbor reports whether the two routers share a link.
 func (r *Router) IsNeighbor(other *Router) bool {
-	self := topology.Router{ID: r.ID, Level: r.Level, Group: r.Group}
-	return self.IsNeighbor(&topology.Router{ID: other.ID, Level: other.Level, Group: other.Group})
+	self := topology.Router{ID: r.ID, Level: r.Level, Group: r.Group, Home: r.Home}
+	return self.IsNeighbor(&topology.Router{ID: other.ID, Level: other.Level, Group: other.Group, Home: other.Home})
 }
 
 // GetConfigPath returns the path of the router's configuration file.

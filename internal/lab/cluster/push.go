@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/vanterra/mist/internal/config/authority"
 	"github.com/vanterra/mist/internal/config/servicefile"
 	"github.com/vanterra/mist/internal/config/textfile"
 	"github.com/vanterra/mist/internal/config/topologyfile"
@@ -26,6 +27,8 @@ const pushGatewayPrefix = "push-gateway"
 // PushGateway is one push gateway of a cluster.
 type PushGateway struct {
 	Name string `json:"name"`
+	// HomeName is as for a Router.
+	HomeName string `json:"home_name,omitempty"`
 	// Host is as for a Router.
 	Host    string         `json:"host,omitempty"`
 	Address netip.AddrPort `json:"address"`
@@ -34,8 +37,8 @@ type PushGateway struct {
 }
 
 // addPushGateway adds a gateway at address, and a service at the same port if hasService is set.
-func (m *Manifest) addPushGateway(host string, address netip.AddrPort, hasService bool) {
-	gateway := PushGateway{Name: pushGatewayPrefix, Host: host, Address: address}
+func (m *Manifest) addPushGateway(homeName, host string, address netip.AddrPort, hasService bool) {
+	gateway := PushGateway{Name: pushGatewayPrefix, HomeName: homeName, Host: host, Address: address}
 	if len(m.PushGateways) > 0 {
 		gateway.Name = fmt.Sprintf("%s-%d", pushGatewayPrefix, len(m.PushGateways)+1)
 	}
@@ -45,34 +48,55 @@ func (m *Manifest) addPushGateway(host string, address netip.AddrPort, hasServic
 	m.PushGateways = append(m.PushGateways, gateway)
 }
 
-// assignLocalPushGateways replaces the push gateways in spec with those that services need, on the first
-// address of the cluster's block. Simulated services get two gateways, so that a workload can kill one.
+// assignLocalPushGateways replaces the push gateways of each home in spec with those that services need, on that home's service
+// address. Simulated services get two gateways, so that a workload can kill one.
 func (m *Manifest) assignLocalPushGateways(spec *topologyfile.Spec, services []string) {
-	spec.Push = nil
-	if len(services) == 0 {
-		return
+	if len(services) > 0 {
+		isSimulated := slices.Contains(services, SimulatedPushService)
+		for index, homeName := range spec.ListHomes() {
+			address := netip.AddrPortFrom(m.getServiceAddress(index), localBasePort+pushPortOffset)
+			m.addPushGateway(homeName, "", address, isSimulated)
+			if isSimulated {
+				m.addPushGateway(homeName, "", addPortOffset(address, 1), true)
+			}
+		}
+		m.PushGatewayAddress, m.PushServices = m.PushGateways[0].Address, services
 	}
-	m.PushGatewayAddress, m.PushServices = netip.AddrPortFrom(m.AddressBlock.Addr(), localBasePort+pushPortOffset), services
-	isSimulated := slices.Contains(services, SimulatedPushService)
-	m.addPushGateway("", m.PushGatewayAddress, isSimulated)
-	if isSimulated {
-		m.addPushGateway("", addPortOffset(m.PushGatewayAddress, 1), true)
-	}
-	spec.Push = m.buildPushSpec()
+	m.setPushSpecs(spec)
 }
 
-func (m *Manifest) buildPushSpec() *topologyfile.PushSpec {
+// setPushSpecs gives each home of spec exactly its PushGateways.
+func (m *Manifest) setPushSpecs(spec *topologyfile.Spec) {
+	for _, homeName := range spec.ListHomes() {
+		home := spec.GetHome(homeName)
+		home.Push = m.buildPushSpec(homeName)
+		spec.SetHome(homeName, home)
+	}
+}
+
+// buildPushSpec returns nil if the home has no gateway.
+func (m *Manifest) buildPushSpec(homeName string) *topologyfile.PushSpec {
 	spec := &topologyfile.PushSpec{
 		Services: slices.DeleteFunc(slices.Clone(m.PushServices), func(service string) bool { return service == SimulatedPushService }),
 		Contact:  "mailto:operator@example.org",
 	}
 	for _, gateway := range m.PushGateways {
+		if gateway.HomeName != homeName {
+			continue
+		}
 		spec.Gateways = append(spec.Gateways, topologyfile.PushGatewaySpec{Address: gateway.Address, Host: gateway.Host})
+		if gateway.ServiceAddress.IsValid() {
+			spec.Services = append(spec.Services, pushservice.FormatOrigin(gateway.ServiceAddress))
+		}
 	}
-	for _, address := range m.ListPushServiceAddresses() {
-		spec.Services = append(spec.Services, pushservice.FormatOrigin(address))
+	if spec.Gateways == nil {
+		return nil
 	}
 	return spec
+}
+
+func (m *Manifest) getGatewayConfigPath(gateway *PushGateway) string {
+	return m.getSharedPath(authority.GetHomeFile(gateway.HomeName, servicefile.PushGatewayName))
 }
 
 // ListPushServiceAddresses returns nil, or the simulated push service of each of PushGateways.
@@ -111,14 +135,14 @@ func (c *Cluster) startPushGateways(ctx context.Context) error {
 			if gateway.ServiceAddress.IsValid() {
 				environment = []string{"SSL_CERT_FILE=" + c.GetPushCredentialsPath()}
 			}
-			return c.spawner.startCommand(gatewayProcess.logPath, environment, "push-gateway", "--config", c.getSharedPath(servicefile.PushGatewayName), "--listen", listenAddress.String())
+			return c.spawner.startCommand(gatewayProcess.logPath, environment, "push-gateway", "--config", c.getGatewayConfigPath(&gateway), "--listen", listenAddress.String())
 		}
 		c.gatewayProcesses = append(c.gatewayProcesses, gatewayProcess)
 		if err := gatewayProcess.start(); err != nil {
 			return err
 		}
 		if gateway.ServiceAddress.IsValid() {
-			if err := c.startPushService(ctx, gateway.ServiceAddress, gatewayProcess); err != nil {
+			if err := c.startPushService(ctx, &gateway, gatewayProcess); err != nil {
 				return fmt.Errorf("start the push service of %s: %w", gateway.Name, err)
 			}
 		}
@@ -126,8 +150,8 @@ func (c *Cluster) startPushGateways(ctx context.Context) error {
 	return nil
 }
 
-func (c *Cluster) startPushService(ctx context.Context, address netip.AddrPort, gatewayProcess *process) error {
-	file, err := servicefile.ReadPushGateway(c.getSharedPath(servicefile.PushGatewayName))
+func (c *Cluster) startPushService(ctx context.Context, gateway *PushGateway, gatewayProcess *process) error {
+	file, err := servicefile.ReadPushGateway(c.getGatewayConfigPath(gateway))
 	if err != nil {
 		return err
 	}
@@ -136,7 +160,7 @@ func (c *Cluster) startPushService(ctx context.Context, address netip.AddrPort, 
 		return err
 	}
 	service, err := pushservice.Start(ctx, pushservice.Config{
-		Address: address, ListenAddress: getListenAddress(address), TLS: credentials,
+		Address: gateway.ServiceAddress, ListenAddress: getListenAddress(gateway.ServiceAddress), TLS: credentials,
 		VAPIDKey:    base64.RawURLEncoding.EncodeToString(file.GetKeys().VAPID.PublicKey().Bytes()),
 		KillGateway: func() error { <-gatewayProcess.stop(syscall.SIGKILL); return nil }, RestartGateway: gatewayProcess.start,
 	})

@@ -30,7 +30,7 @@ func (c *Cluster) getProcess(router *Router) *process {
 	return c.processes[router]
 }
 
-// Reshard publishes a topology in which the first groupCount lighthouse groups share the slots. It starts
+// Reshard publishes a topology in which the first groupCount global lighthouse groups share the slots. It starts
 // the groups that are missing, and the others retire and keep running. The cluster must have no proxies.
 func (c *Cluster) Reshard(ctx context.Context, groupCount int) error {
 	spec, err := topologyfile.LoadSpec(c.GetTopologyPath())
@@ -39,7 +39,7 @@ func (c *Cluster) Reshard(ctx context.Context, groupCount int) error {
 	}
 	var groups []string
 	for _, router := range spec.Routers {
-		if router.Level == topology.Lighthouse && !slices.Contains(groups, router.Group) {
+		if router.Level == topology.Lighthouse && router.Home == "" && !slices.Contains(groups, router.Group) {
 			groups = append(groups, router.Group)
 		}
 	}
@@ -94,11 +94,13 @@ func (c *Cluster) addRouters(added []*Router) error {
 	return c.Restart(added...)
 }
 
-// FetchMove returns what `mist status` shows of the latest move of slots.
+// FetchMove returns what `mist status` shows of the latest move of the global home's slots.
 func (c *Cluster) FetchMove(ctx context.Context) (total status.Move, isFinished bool) {
 	var routers []*status.Router
 	for _, router := range c.ListRouters(topology.Lighthouse) {
-		routers = append(routers, &status.Router{AdminAddress: router.AdminAddress})
+		if router.Home == topology.GlobalHome {
+			routers = append(routers, &status.Router{AdminAddress: router.AdminAddress})
+		}
 	}
 	return status.FetchNetwork(ctx, routers, time.Now()).SumMoves()
 }

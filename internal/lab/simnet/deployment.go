@@ -120,7 +120,7 @@ func (n *Network) GetGroupSecrets(level topology.Level, group topology.GroupID) 
 // newSpec names each router LEVEL-GROUP-MEMBER. The names of topologyfile.LoadSpec are random, so a seed
 // would not replay its trace.
 func newSpec(config *Config) *topologyfile.Spec {
-	spec, shape := &topologyfile.Spec{Source: "simnet", TestNetwork: true, Push: &pushSpec}, config.Shape
+	spec, shape := &topologyfile.Spec{Source: "simnet", TestNetwork: true, HomeSpec: topologyfile.HomeSpec{Push: &pushSpec}}, config.Shape
 	spec.HandleEpoch.Duration = config.HandleEpoch
 	addGroups := func(level topology.Level, groupCount, memberCount int) {
 		for index := range groupCount * memberCount {

@@ -40,7 +40,7 @@ type IssuerDirectory struct {
 // ListMemberSigners returns the keys that may sign a membership certificate.
 func (v *View) ListMemberSigners() []ed25519.PublicKey {
 	if v.Issuer == nil {
-		return v.Authorities
+		return joinSigners(v.IssuerKeys, v.Authorities)
 	}
 	return joinSigners(v.Issuer.SigningKeys, v.Authorities)
 }

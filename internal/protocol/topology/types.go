@@ -68,10 +68,12 @@ type View struct {
 	IntermediateSlots []SlotMapVersion `cbor:"52,keyasint,omitempty"`
 	// Revocations is zero unless the router is a lighthouse.
 	Revocations RevocationView `cbor:"40,keyasint,omitzero"`
-	// Issuer is nil unless the router is a lighthouse and the network has an issuer.
-	Issuer *IssuerView `cbor:"41,keyasint,omitempty"`
+	// Issuer is nil unless the router is a global lighthouse and the network has an issuer. A regional lighthouse
+	// has no channel to the issuer, and only its SigningKeys, in IssuerKeys.
+	Issuer     *IssuerView                   `cbor:"41,keyasint,omitempty"`
+	IssuerKeys [][ed25519.PublicKeySize]byte `cbor:"44,keyasint,omitempty"`
 	// ChannelGeneration is that of the keys which lighthouses share with the issuer and the push gateways.
-	// It rises whenever a lighthouse is revoked. Only lighthouses have it.
+	// It rises whenever a lighthouse of the home is revoked. Only lighthouses have it.
 	ChannelGeneration uint32 `cbor:"42,keyasint,omitempty"`
 	// KeyHistory is zero unless the router is a lighthouse.
 	KeyHistory KeyHistory `cbor:"43,keyasint,omitzero"`
