@@ -169,14 +169,24 @@ func (b *browser) openPage(url string) page {
 	var reading sync.WaitGroup
 	messages := chromedp.Console(ctx)
 	reading.Go(func() {
+		counts := map[string]int{}
 		for message, err := range messages {
 			if err != nil {
-				return
+				break
 			}
-			if text := fmt.Sprint(message); isDefectMessage(text) {
+			text := fmt.Sprint(message)
+			counts[text]++
+			switch {
+			case counts[text] > 1:
+			case isDefectMessage(text):
 				b.tb.Errorf("console: %s", text)
-			} else {
+			default:
 				b.tb.Logf("console: %s", text)
+			}
+		}
+		for text, count := range counts {
+			if count > 1 {
+				b.tb.Logf("console, %d times: %s", count, text)
 			}
 		}
 	})

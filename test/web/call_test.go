@@ -3,6 +3,7 @@ package web
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -126,6 +127,16 @@ func TestCallSurvivesTheLossOfItsPaths(t *testing.T) {
 	require.Equal(t, []string{"Alice: Answered"}, bob.listHistory())
 }
 
+// dialWithPlainOffer returns the result of a call with a softphone's offer, which has no DTLS.
+func dialWithPlainOffer(t *testing.T, caller localphonetest.Member, callee client.Address) client.Result {
+	t.Helper()
+	const offer = "v=0\r\no=- 1 1 IN IP4 0.0.0.0\r\ns=-\r\nc=IN IP4 0.0.0.0\r\nt=0 0\r\nm=audio 9 RTP/AVP 0\r\n"
+	call, err := caller.Dial(t.Context(), callee, []byte(offer), client.DialOptions{})
+	require.NoError(t, err)
+	localphonetest.Receive(t, call.Decided())
+	return call.GetResult()
+}
+
 func TestUnansweredCallsAreExplained(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, networkOptions{})
@@ -154,15 +165,8 @@ func TestUnansweredCallsAreExplained(t *testing.T) {
 	alice.click("#close")
 	alice.setPermission("microphone", "granted")
 
-	// A softphone's offer has no DTLS.
 	softphone := localphonetest.LogIn(t, n.Cluster, "Softphone", client.Options{})
-	bobAddress, err := client.ParseAddress(bob.readAddress())
-	require.NoError(t, err)
-	const plainOffer = "v=0\r\no=- 1 1 IN IP4 0.0.0.0\r\ns=-\r\nc=IN IP4 0.0.0.0\r\nt=0 0\r\nm=audio 9 RTP/AVP 0\r\n"
-	call, err := softphone.Dial(t.Context(), bobAddress, []byte(plainOffer), client.DialOptions{})
-	require.NoError(t, err)
-	localphonetest.Receive(t, call.Decided())
-	require.Equal(t, client.Result{Outcome: client.OutcomeRejected, Reason: client.ReasonUnsupportedMedia}, call.GetResult())
+	require.Equal(t, client.Result{Outcome: client.OutcomeRejected, Reason: client.ReasonUnsupportedMedia}, dialWithPlainOffer(t, softphone, bob.parseAddress()))
 	bob.addContact(softphone.GetAddress().String(), "Softphone")
 	bob.click(".dial")
 	require.NoError(t, localphonetest.Receive(t, softphone.Incoming()).RejectMedia())
@@ -178,13 +182,11 @@ func TestUnansweredCallsAreExplained(t *testing.T) {
 	bob.click("#settings")
 	bob.waitFor(`#acceptWithheld[aria-checked="false"]`)
 	bob.checkScreen("settings")
-	aliceAddress, err := client.ParseAddress(alice.readAddress())
-	require.NoError(t, err)
+	aliceAddress := alice.parseAddress()
 	alice.click(".dial")
 	alice.waitForStatus("calling")
-	probe, err := softphone.Dial(t.Context(), aliceAddress, []byte(plainOffer), client.DialOptions{})
-	require.NoError(t, err)
-	localphonetest.Receive(t, probe.Decided())
+	require.Eventually(t, func() bool { return dialWithPlainOffer(t, softphone, aliceAddress).Reason == client.ReasonCalleeBusy },
+		localphonetest.Timeout, time.Second, "Alice's SDK has not started her call")
 	bob.click("#contacts")
 	bob.click(".dial")
 	localphonetest.Receive(t, softphone.Incoming())

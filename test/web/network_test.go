@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/mist/client"
 	"github.com/vanterra/mist/internal/app/webphone"
 	"github.com/vanterra/mist/internal/config/tomlfile"
 	"github.com/vanterra/mist/internal/config/topologyfile"
@@ -177,6 +178,13 @@ func (p page) readAddress() string {
 	p.waitFor(".address code")
 	address := evaluate[string](p.target, `document.querySelector(".address code").textContent`)
 	p.goBack()
+	return address
+}
+
+func (p page) parseAddress() client.Address {
+	p.tb.Helper()
+	address, err := client.ParseAddress(p.readAddress())
+	require.NoError(p.tb, err)
 	return address
 }
 

@@ -1,6 +1,6 @@
 import type { Call } from "./call.ts";
 import { Emitter } from "./emitter.ts";
-import { type ErrorCode, MistError } from "./errors.ts";
+import { type ErrorCode, hasErrorCode, MistError } from "./errors.ts";
 import type { Phone } from "./phone.ts";
 import { createConnection, createRelayedAnswer, createRelayedOffer } from "./relay.ts";
 import type { DialOptions, Peer, Reason } from "./types.ts";
@@ -13,6 +13,9 @@ export type AudioCallEndReason = Reason | ErrorCode | "microphone_denied" | "mic
 const restartDelayMillis = { connecting: 10_000, disconnected: 2000, restarted: 5000 };
 /** A call ends after this long without a media path. */
 const mediaTimeoutMillis = 90_000;
+/** An incoming call can take the phone's only slot while an offer is prepared. The application gets this long to reject it. */
+const slotTimeoutMillis = 10_000;
+const slotRetryMillis = 100;
 
 /** A call that carries audio through the network's TURN servers, and restores it after a change of network. */
 export class AudioCall extends Emitter<{ change: [] }> {
@@ -113,8 +116,15 @@ export class AudioCall extends Emitter<{ change: [] }> {
   async #sendOffer(options: DialOptions): Promise<void> {
     await this.#openMicrophone();
     const offer = await createRelayedOffer(this.#phone, this.#connection);
-    if (this.endReason) return;
-    this.#attachCall(await this.#phone.dial(this.peer.address, offer, options));
+    const deadline = performance.now() + slotTimeoutMillis;
+    while (!this.call && !this.endReason) {
+      try {
+        this.#attachCall(await this.#phone.dial(this.peer.address, offer, options));
+      } catch (error) {
+        if (!hasErrorCode(error, "too_many_calls") || performance.now() > deadline) throw error;
+        await new Promise((resolve) => setTimeout(resolve, slotRetryMillis));
+      }
+    }
     if (this.endReason) await this.call?.hangUp();
   }
 

@@ -6,6 +6,8 @@ const releaseTimeoutMillis = 8000;
 export interface OwnershipOptions {
   /** Passed to the current owner's `handleRequest`. If it is omitted, that owner is not asked and keeps the storage. */
   readonly reason?: string;
+  /** Asked before the storage is taken from an owner that does not reply. If it returns false, that owner is only busy and keeps it. */
+  mayOwnerBeFrozen?(): Promise<boolean>;
   /** Returns whether this owner yields to another context. If so, it must close its phone and call `release`. */
   handleRequest(reason: string): boolean;
   /** Another context has taken the storage while this one was frozen. Call `Client.close`. */
@@ -42,6 +44,7 @@ export class Ownership {
     setTimeout(() => waiting.abort(), yields ? releaseTimeoutMillis : 0);
     const granted = await queued;
     if (granted || yields === false || (await isPinned(name))) return granted;
+    if ((await options.mayOwnerBeFrozen?.()) === false) return undefined;
     return Ownership.#requestLock(name, { steal: true }, options);
   }
 

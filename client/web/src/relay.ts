@@ -36,15 +36,23 @@ async function allocateRelay(phone: Phone, connection: RTCPeerConnection): Promi
   return description;
 }
 
+/**
+ * Resolves to undefined if the server fails. The end of gathering does not show that by itself, because the event names no ICE
+ * generation: Chromium sends it for an offer that was rolled back, while the answer is still gathering.
+ */
 function waitForCandidate(connection: RTCPeerConnection): Promise<string | undefined> {
   return new Promise((resolve) => {
+    let hasServerError = false;
     const checkDescription = () => {
       const description = connection.localDescription?.sdp;
       if (description?.includes(" typ relay")) resolve(description);
     };
+    connection.onicecandidateerror = () => {
+      hasServerError = true;
+    };
     connection.onicecandidate = (event) => {
       checkDescription();
-      if (!event.candidate) resolve(undefined);
+      if (!event.candidate && hasServerError) resolve(undefined);
     };
     checkDescription();
     setTimeout(resolve, allocationTimeoutMillis);

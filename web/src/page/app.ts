@@ -138,10 +138,14 @@ export class App {
   }
 
   async #openSession(password?: string, asksOwner = !document.hidden): Promise<void> {
+    let isLost = false;
     this.#ownership = await Ownership.acquire(storageName, {
       reason: asksOwner ? "page" : undefined,
       handleRequest: (reason) => this.#handleRequest(reason),
-      handleLoss: () => this.session?.client.close(),
+      handleLoss: () => {
+        isLost = true;
+        this.session?.client.close();
+      },
     });
     if (!this.#ownership) return this.#closeSession("elsewhere");
     try {
@@ -153,6 +157,7 @@ export class App {
       const session = await Session.open(storage, startRuntime(), this);
       session.client.on("close", (cause) => this.#handleRuntimeEnd(session, cause));
       this.session = session;
+      if (isLost) return this.#closeSession("elsewhere");
       this.#registration ??= registerServiceWorker().then(
         (registration) => {
           this.notifications = new Notifications(registration);
@@ -163,6 +168,7 @@ export class App {
       await this.#startPhone(session);
       this.phase = "open";
     } catch (error) {
+      if (isLost) return this.#closeSession("elsewhere");
       const isLocked = hasErrorCode(error, "locked", "wrong_secret");
       await this.#closeSession(isLocked ? "locked" : "failed");
       if (!isLocked) console.warn(error);

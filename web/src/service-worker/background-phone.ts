@@ -3,6 +3,7 @@ import type { Notifications } from "../notifications.ts";
 import { Session, storageName } from "../session.ts";
 import { updateSubscription } from "../subscription.ts";
 import { sleep } from "../timers.ts";
+import { hasVisiblePage } from "./pages.ts";
 
 /** Without a connection by then, the user is told that someone may be calling. */
 const connectTimeoutMillis = 6000;
@@ -64,7 +65,9 @@ export class BackgroundPhone {
       takeover.abort();
       return true;
     };
-    const ownership = await Ownership.acquire(storageName, { reason: "push", handleRequest, handleLoss: handleRequest });
+    // A browser freezes no visible page. If the owner is another page, the visible one takes the storage itself.
+    const mayOwnerBeFrozen = async () => !(await hasVisiblePage());
+    const ownership = await Ownership.acquire(storageName, { reason: "push", mayOwnerBeFrozen, handleRequest, handleLoss: handleRequest });
     if (!ownership) return "owned_by_page";
     try {
       const session = await this.#openSession(ownership);

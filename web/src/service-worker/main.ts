@@ -1,6 +1,7 @@
 import { type CallChoice, Notifications } from "../notifications.ts";
 import { sleep } from "../timers.ts";
 import { BackgroundPhone } from "./background-phone.ts";
+import { hasVisiblePage, listPages } from "./pages.ts";
 
 declare const self: ServiceWorkerGlobalScope;
 
@@ -39,10 +40,6 @@ async function fetchFile(request: Request | string): Promise<Response> {
   return (await caches.match(request, { cacheName: CACHE_NAME, ignoreSearch: true, ignoreVary: true })) ?? fetch(request);
 }
 
-function listPages(): Promise<readonly WindowClient[]> {
-  return self.clients.matchAll({ type: "window", includeUncontrolled: true });
-}
-
 /**
  * Every push shows a notification, because Safari ends a subscription after three that do not, and Chrome and Firefox
  * ration them. If nothing rings, it is a silent one, which a visible page makes unnecessary at once.
@@ -51,7 +48,7 @@ async function handlePush(): Promise<void> {
   if ((await backgroundPhone.run()) === "owned_by_page") await sleep(pageRingMillis);
   if (await notifications.isAnyShown()) return;
   await notifications.showIdle();
-  if ((await listPages()).some((page) => page.visibilityState === "visible")) await notifications.close("idle");
+  if (await hasVisiblePage()) await notifications.close("idle");
 }
 
 async function handleClick({ action, notification }: NotificationEvent): Promise<void> {
