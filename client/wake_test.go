@@ -210,17 +210,14 @@ func TestSuspendRefusesASubscriptionThatIsGone(t *testing.T) {
 	call := f.dialCallee(t)
 	require.Eventually(t, func() bool { return requestCount.Load() > 0 }, localphonetest.Timeout, time.Millisecond)
 	require.NoError(t, call.Cancel())
-	// A wake that overtakes the gateway's reply ends that push, and the lighthouses learn the result only from the next one.
+	// The report of the service may still be on its way to the lighthouses.
 	require.Eventually(t, func() bool {
 		err := f.callee.Suspend(ctx, ended)
 		if status, _ := f.callee.GetStatus(); err == nil && status.State != client.StateSuspended {
 			t.Errorf("Suspend returned nil in state %s", status.State)
 		}
-		if err == nil {
-			_ = f.dialCallee(t).Cancel() // It fails only if the attempt has already ended.
-		}
 		return errors.Is(err, client.ErrSubscriptionGone)
-	}, localphonetest.Timeout, time.Second)
+	}, localphonetest.Timeout, 100*time.Millisecond)
 	require.NoError(t, f.callee.WaitOnline(ctx))
 	status, _ := f.callee.GetStatus()
 	require.True(t, status.IsSubscriptionGone)

@@ -44,6 +44,9 @@ type target struct {
 	refillTime, mergeEndTime clock.Time
 	// request is repeated until a gateway reports a result, and is then zero.
 	request request
+	// cancelledID and cancelledTokenID are those of the latest request that Cancel has ended. Its result may still arrive.
+	cancelledID      protocol.AttemptID
+	cancelledTokenID protocol.TokenID
 }
 
 type request struct {
@@ -115,9 +118,17 @@ func (t *target) getBudgetTime(isUrgent bool) clock.Time {
 
 // Cancel ends the push of a phone that has shown that it runs. The next Request is not merged with an earlier one.
 func (c *Client) Cancel(id *identity.ID) {
-	if t := c.targets.Get(*id); t != nil {
-		c.finish(t)
-		t.mergeEndTime = 0
+	t := c.targets.Get(*id)
+	if t == nil {
+		return
+	}
+	cancelled := t.request
+	c.finish(t)
+	t.mergeEndTime = 0
+	if cancelled.tokenID != 0 { // A gateway has been asked, and may yet report that the token is gone.
+		c.byRequest.Delete(t.cancelledID)
+		t.cancelledID, t.cancelledTokenID = cancelled.id, cancelled.tokenID
+		c.byRequest.Set(t.cancelledID, t)
 	}
 }
 
@@ -149,6 +160,7 @@ func (c *Client) finish(t *target) {
 func (c *Client) remove(t *target) {
 	c.finish(t)
 	c.timers.Stop(t)
+	c.byRequest.Delete(t.cancelledID)
 	c.targets.Delete(t.id)
 	*t = target{}
 }
@@ -237,6 +249,12 @@ func (c *Client) HandleReply(now clock.Time, datagram []byte) (id identity.ID, g
 	reply, isValid := c.Gateways.openReply(datagram)
 	t := c.byRequest.Get(reply.Attempt)
 	if !isValid || t == nil {
+		return id, 0
+	}
+	if reply.Attempt == t.cancelledID {
+		if reply.Status == protocol.StatusGone {
+			return t.id, t.cancelledTokenID
+		}
 		return id, 0
 	}
 	switch reply.Status {

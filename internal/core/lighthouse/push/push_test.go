@@ -147,6 +147,32 @@ func TestGoneTokenIsReported(t *testing.T) {
 	require.Equal(t, f.requests[0].Token.GetStatus().ID, tokenID)
 }
 
+func TestGoneTokenIsReportedIfAWakeOvertakesTheReply(t *testing.T) {
+	f := newFixture(t, protocol.StatusPending)
+	handleFirstReply := func(status protocol.Status) (identity.ID, protocol.TokenID) {
+		reply := protocol.Reply{Status: status, Attempt: f.requests[0].Attempt}
+		return f.HandleReply(f.now, reply.Seal(nil, f.network.View.Push.RequestKey))
+	}
+	f.Request(f.now, newID(1), CauseSuspended, true)
+	f.run(time.Millisecond)
+	f.Cancel(newID(1))
+	f.Cancel(newID(1))
+	f.run(timing.PushServiceTimeout)
+	require.Len(t, f.requests, 1)
+	f.Request(f.now, newID(1), CauseSuspended, true)
+	_, tokenID := handleFirstReply(protocol.StatusAccepted)
+	require.Zero(t, tokenID)
+	id, tokenID := handleFirstReply(protocol.StatusGone)
+	require.Equal(t, *newID(1), id)
+	require.Equal(t, f.requests[0].Token.GetStatus().ID, tokenID)
+
+	f.run(time.Millisecond)
+	require.Len(t, f.requests, 2, "the result of the cancelled request has ended the next one")
+	f.Cancel(newID(1))
+	f.run(3 * timing.PushRefillInterval)
+	require.Zero(t, f.targets.Len()+f.byRequest.Len())
+}
+
 func TestOutageOfAllGatewaysCostsOnlyProbes(t *testing.T) {
 	const pushCount, outage = 6000, time.Minute
 	f := newFixture(t, 0)
