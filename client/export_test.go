@@ -3,6 +3,7 @@ package client
 import (
 	"time"
 
+	"github.com/vanterra/mist/client/internal/transport"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
@@ -13,6 +14,13 @@ func (p *Phone) GetPreferredRegion() topology.GroupID {
 	defer p.mutex.Unlock()
 	query, _ := p.buildQuery()
 	return query.Preferred
+}
+
+// HasReturnedToUDP is false during a trial, which Status shows as UDP although a late reply still makes the phone fall back.
+func (p *Phone) HasReturnedToUDP() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.route.Kind != transport.WebSocket && p.udpRetry.trialEnd == 0
 }
 
 // SimulateSuspend makes the clock seem to have advanced by duration while no timer ran.

@@ -83,7 +83,7 @@ func TestPhoneReturnsToUDP(t *testing.T) {
 	waitForTransport(t, bob.Phone, "udp4")
 	waitForTransport(t, bob.Phone, "websocket")
 	link.filter.Store(nil)
-	waitForTransport(t, bob.Phone, "udp4")
+	require.Eventually(t, bob.HasReturnedToUDP, localphonetest.Timeout, 10*time.Millisecond)
 	updateDescription(t, incoming, outgoing)
 	hangUp(t, outgoing, incoming)
 	require.Equal(t, "udp4", getStatus(bob).Transport)

@@ -73,17 +73,17 @@ func TestLighthouseWithARightClockAcceptsRegistrationsIfHalfOfAllClocksAreWrong(
 		c.restartWithClockOffset(members[0], &offset)
 		instance := c.restartWithClockOffset(members[1], new(atomic.Int64))
 		var isClosed bool
-		c.waitUntil(func() bool {
-			announcementCount := 0
+		c.waitUntil(func() (isConclusive bool) {
 			instance.loop.Call(t.Context(), func() {
-				for _, neighbor := range instance.configuration.Load().View.Neighbors {
-					if _, sampleTime := instance.connector.Clocks.GetAnnouncedOrigin(neighbor.ID); sampleTime != 0 {
-						announcementCount++
-					}
-				}
+				clocks, neighbors := &instance.connector.Clocks, instance.configuration.Load().View.Neighbors
+				sampleCount := clocks.GetSampleCount()
 				isClosed = instance.clockGate.isClosed()
+				// A handshake does not show the simulated error, and replaces the sample of an earlier announcement.
+				now, origin := clock.Now(), getOrigin(time.Now())
+				isConclusive = clocks.CountSupporters(neighbors, now, origin) == 1 && clocks.CountSupporters(neighbors, now, origin.Add(72*time.Hour)) == 2 &&
+					clocks.GetOffset(neighbors, now, time.Now()) < -time.Hour && clocks.GetSampleCount() == sampleCount
 			})
-			return announcementCount == 3
+			return isConclusive
 		})
 		require.False(t, isClosed, "the router drops registrations")
 	})

@@ -59,13 +59,20 @@ func TestEveryCallerOfABurstIsAnswered(t *testing.T) {
 	var group sync.WaitGroup
 	for _, caller := range callers {
 		group.Go(func() {
-			for range callsPerCaller {
+			ctx := localphonetest.NewContext(t)
+			for remainingCount := callsPerCaller; remainingCount > 0; {
 				call, err := caller.Dial(t.Context(), s.address, []byte("offer"), client.DialOptions{Timeout: 20 * time.Second})
 				if err != nil {
 					t.Error(err)
 					return
 				}
 				<-call.Decided()
+				// Routers that share a busy machine shed calls. The gateway cannot cause this reason.
+				if call.GetResult().Reason == client.ReasonOverload && ctx.Err() == nil {
+					<-time.After(time.Second)
+					continue
+				}
+				remainingCount--
 				assert.Equal(t, client.OutcomeConnected, call.GetResult().Outcome, call.GetResult().Reason)
 				assert.NoError(t, call.HangUp(t.Context()))
 			}

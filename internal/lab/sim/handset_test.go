@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -64,18 +65,26 @@ func TestKilledPhonesAreWoken(t *testing.T) {
 
 func TestAbsentPhonesFetchTheirReportsAfterTheRollCall(t *testing.T) {
 	t.Parallel()
-	routers := clustertest.Start(t, cluster.Options{PushServices: []string{cluster.SimulatedPushService}})
-	phase := runWithoutViolation(t, newOptions(t, routers, `
+	const workloadFormat = `
 seed = 1
 phones = 100
 population = {offline = 0.5}
 callee = {ring_time = "100ms", hold_time = "300ms"}
 caller = {timeout = "5s", cancel = 0}
-handset = {sleep = 0.8, linger = "300ms", push_delay = "50ms", push_jitter = "50ms", push_loss = 0.3}
-phase = [{duration = "3s", calls_per_second = 15, roam_per_minute = 0}]`)).Report.Phases[0]
-	require.Positive(t, phase.Handsets.LostPushes)
-	require.Greater(t, phase.Outcomes.TimedOut, phase.Attempts/4, "half of the callees are off")
-	require.Zero(t, phase.Handsets.Unreported["timed_out/timeout"])
+handset = {sleep = 0.8, linger = "300ms", push_delay = "50ms", push_jitter = "50ms", push_loss = %v}
+phase = [{duration = "3s", calls_per_second = 15, roam_per_minute = 0}]`
+	for _, pushLoss := range []float64{0.3, 0.999} {
+		t.Run(fmt.Sprint("push loss ", pushLoss), func(t *testing.T) {
+			t.Parallel()
+			routers := clustertest.Start(t, cluster.Options{PushServices: []string{cluster.SimulatedPushService}})
+			phase := runWithoutViolation(t, newOptions(t, routers, fmt.Sprintf(workloadFormat, pushLoss))).Report.Phases[0]
+			if pushLoss > 0.9 { // The lower rate may spare all of the phase's few pushes.
+				require.Positive(t, phase.Handsets.LostPushes)
+			}
+			require.Greater(t, phase.Outcomes.TimedOut, phase.Attempts/4, "half of the callees are off")
+			require.Zero(t, phase.Handsets.Unreported["timed_out/timeout"])
+		})
+	}
 }
 
 func TestSleepingPhonesNeedSimulatedPushServices(t *testing.T) {
