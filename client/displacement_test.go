@@ -23,7 +23,7 @@ func TestSupersededProfileNeedsALoginAfterItsGroupLosesAllDisks(t *testing.T) {
 	require.NoError(t, holder.Close())
 	restartAfterDataLoss := func() {
 		require.NoError(t, bob.Close())
-		restartSpines, err := network.Inject(cluster.ActionKill, network.ListRouters(topology.Spine)...) // They hold tombstones.
+		restartSpines, err := network.Inject(cluster.ActionWipe, network.ListRouters(topology.Spine)...) // They hold tombstones.
 		require.NoError(t, err)
 		restart, err := network.Inject(cluster.ActionWipe, network.ListRouters(topology.Lighthouse)...)
 		require.NoError(t, err)

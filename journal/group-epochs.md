@@ -31,7 +31,7 @@ of those rings a wrong device. Only a spine's first answer raises the floor, bec
 
 ## What remains
 
-If every spine restarts, or is unreachable for those 5 s, the runs with and without a loss are identical at every router, and wall clocks
+Spines now [store the epochs](spine-snapshots.md). If every spine loses its disk, or is unreachable for those 5 s, the runs with and without a loss are identical at every router, and wall clocks
 order the versions. `TestVersionFloorToleratesAWrongMajorityOfClocks` runs without spines and still fails. Epochs do not follow a move of slots.
 
 ## Tests

@@ -2,6 +2,7 @@ package router
 
 import (
 	"fmt"
+	"path/filepath"
 
 	"github.com/vanterra/mist/internal/config/bundle"
 	"github.com/vanterra/mist/internal/core/lighthouse"
@@ -11,11 +12,15 @@ import (
 	"github.com/vanterra/mist/internal/core/portal"
 	"github.com/vanterra/mist/internal/core/relay"
 	"github.com/vanterra/mist/internal/core/spine"
+	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/router/phonenet"
 	"github.com/vanterra/mist/internal/router/status"
 	"github.com/vanterra/mist/internal/router/storage"
 )
+
+// spineSnapshotFile is in a spine's data directory.
+const spineSnapshotFile = "spine.snapshot"
 
 func (r *Router) createCore(loaded *bundle.Bundle, environment node.Environment) error {
 	r.drainCore = func() {}
@@ -26,11 +31,19 @@ func (r *Router) createCore(loaded *bundle.Bundle, environment node.Environment)
 		r.core = relay.New(environment, loaded.View, &r.keyring)
 		r.installDirectory(loaded)
 	case topology.Spine:
-		r.core = spine.New(environment, loaded.View, &r.keyring)
+		core := spine.New(environment, loaded.View, &r.keyring)
+		core.LoadSnapshot(clock.Now(), r.openSnapshotFile(filepath.Join(loaded.Config.DataDirectory, spineSnapshotFile)))
+		r.core = core
 	case topology.Lighthouse:
 		return r.createLighthouse(loaded, environment)
 	}
 	return nil
+}
+
+func (r *Router) openSnapshotFile(path string) *storage.SnapshotFile {
+	file := storage.OpenSnapshotFile(path, r.logger)
+	r.closers = append(r.closers, file.Close)
+	return file
 }
 
 func (r *Router) installDirectory(loaded *bundle.Bundle) {

@@ -21,9 +21,9 @@
   without its own fix. It now applies only below the version floor.
 - **Cost.** Up to 0.8 MB per group at each spine and member, about 27 kbit/s for up to 256 s on a new link, and a hash per invite and registration. A spine learns how
   many devices a group replaces each week. A router of an earlier release counts these frames as `malformed_frame`. See also the [faults of the tombstones](tombstones-misjudge-devices.md).
-- **What remains.** No tombstone exists if all spines restart while the group is down, for a takeover under an earlier release or in the last second before the loss, beyond a
+- **What remains.** No tombstone exists if all spines [lose their disks](../spine-snapshots.md) while the group is down, for a takeover under an earlier release or in the last second before the loss, beyond a
   group's latest 16,384, or after a move of the slot. The device also rings while no spine with its tombstone answers.
   A member sends 64 new records a second, so a faster burst of takeovers extends that last second.
-  `TestDisplacedDeviceStaysDisplacedIfAllSpinesRestartDuringTheDataLoss` is expected to fail.
+  `TestDisplacedDeviceStaysDisplacedIfAllSpinesLoseTheirDisksToo` is expected to fail.
 - **Tests.** `TestDisplacedDeviceStaysDisplacedAfterDataLoss` and `TestLateTombstoneSilencesARestoredDevice` fail without the fix.
-  `TestProfileThatWasClosedDuringATakeoverNeedsALoginAfterItsGroupLosesAllDisks` uses real routers. The tests of the other rules for restored devices now restart the spines too.
+  `TestProfileThatWasClosedDuringATakeoverNeedsALoginAfterItsGroupLosesAllDisks` uses real routers. The tests of the other rules for restored devices now wipe the spines too.

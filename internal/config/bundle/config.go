@@ -36,7 +36,7 @@ const maxRecordRetentionDays = 365
 type Config struct {
 	// BundleDirectory holds KeyFile, InstalledFile and UpdateFile. The default is the file's directory.
 	BundleDirectory string `toml:"bundle_directory,omitempty"`
-	// DataDirectory holds a lighthouse's bindings and call records. The default is "data".
+	// DataDirectory holds a lighthouse's bindings and call records, or a spine's snapshot. The default is "data".
 	DataDirectory string     `toml:"data_directory"`
 	LogLevel      slog.Level `toml:"log_level"`
 	// RecordRetentionDays is how long a lighthouse keeps a call record that no phone acknowledges. It is nil for the default.

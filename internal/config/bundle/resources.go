@@ -66,7 +66,7 @@ func (b *Bundle) checkResources() error {
 		_, err := config.WebSocketTLS.LoadCertificate()
 		errs = append(errs, err)
 	}
-	if b.View.Self.Level == topology.Lighthouse {
+	if b.View.Self.Level >= topology.Spine {
 		errs = append(errs, checkWritableDirectory("data_directory", config.DataDirectory))
 	}
 	return errors.Join(append(errs, b.checkACMEHost(), checkWritableDirectory("bundle_directory", config.BundleDirectory))...)

@@ -1,8 +1,6 @@
 package distribution
 
 import (
-	"time"
-
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/document"
@@ -138,7 +136,7 @@ func (d *Distributor) HandleFrame(now clock.Time, frame node.Frame) {
 	case typeManifest, typeChunk:
 		d.handleData(now, n, &m)
 	}
-	d.timer = min(d.timer, getNextMultiple(now, timing.DistributionTick))
+	d.timer = min(d.timer, now.GetNextMultiple(timing.DistributionTick))
 }
 
 // Advance implements node.Core.
@@ -150,7 +148,7 @@ func (d *Distributor) Advance(now clock.Time) (clock.Time, error) {
 	next, err := d.levelCore.Advance(now)
 	d.advanceListWait(now) // The core may have gained a lease.
 	if d.listWait.core != nil && d.listWait.startTime != 0 {
-		next = min(next, getNextMultiple(now, timing.DistributionTick))
+		next = min(next, now.GetNextMultiple(timing.DistributionTick))
 	}
 	return min(next, d.timer), err
 }
@@ -179,9 +177,9 @@ func (d *Distributor) serveNeighbors(now clock.Time) clock.Time {
 	}
 	switch {
 	case isUploading:
-		return getNextMultiple(now, timing.DistributionTick)
+		return now.GetNextMultiple(timing.DistributionTick)
 	case isWaiting:
-		return getNextMultiple(now, timing.DistributionPollInterval)
+		return now.GetNextMultiple(timing.DistributionPollInterval)
 	}
 	return announcementTime
 }
@@ -201,7 +199,7 @@ func (d *Distributor) announceState(now clock.Time, n *neighbor) (isWaiting bool
 	case !n.isConnected:
 		return true
 	case isWaiting && now >= n.queryTime:
-		announcement.Type, n.queryTime = typeQuery, getNextMultiple(now, timing.AnnouncementInterval)
+		announcement.Type, n.queryTime = typeQuery, now.GetNextMultiple(timing.AnnouncementInterval)
 	case own == n.announced && !n.isReplyOwed:
 		return isWaiting
 	}
@@ -215,8 +213,4 @@ func (d *Distributor) sendMessage(to *neighbor, m *message) { d.sendPayload(to, 
 // sendPayload gives the frame the longest lifetime that a link permits.
 func (d *Distributor) sendPayload(to *neighbor, payload []byte) {
 	d.environment.Network.Send(to.router.ID, node.ClassControl, clock.Never, payload)
-}
-
-func getNextMultiple(now clock.Time, period time.Duration) clock.Time {
-	return (now - now%clock.Time(period)).Add(period)
 }

@@ -163,7 +163,7 @@ func (d *Distributor) failDownload(now clock.Time, kind topology.DocumentKind, c
 	if !d.downloads[kind].hasProgress {
 		delay = min(time.Duration(source.failureCount)*delay, timing.MaxTransferRetryDelay)
 	}
-	source.retryTime = getNextMultiple(now.Add(delay), timing.DistributionPollInterval)
+	source.retryTime = now.Add(delay).GetNextMultiple(timing.DistributionPollInterval)
 	d.environment.Metrics.GetEventCounter("update_transfer_failed").Inc()
 	d.environment.Logger.Warn("download of an update failed", logging.KeyNeighbor, source.router.Name, logging.KeyCause, cause)
 	d.cancelDownload(kind)

@@ -86,7 +86,7 @@ func (d *Distributor) advanceRollout(now clock.Time) bool {
 		d.enterRound(now, majority)
 	}
 	if quorum == 0 { // The timeout does not run while the router is cut off.
-		r.startTime = max(r.startTime, getNextMultiple(now, timing.DistributionTick))
+		r.startTime = max(r.startTime, now.GetNextMultiple(timing.DistributionTick))
 	}
 	// The quorum keeps a router that is cut off from erasing the keys that the others still use.
 	for r.round < finalRound && r.round == d.getCompletedRound() && now >= r.startTime && quorum >= r.round && d.finishWaiting(now) {

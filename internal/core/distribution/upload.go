@@ -113,7 +113,7 @@ func (d *Distributor) extendOffers(now clock.Time, kind topology.DocumentKind) {
 		}
 		openCounts[way]++
 		size := d.getTransferSize(n, d.documents[kind])
-		expiry := getNextMultiple(now.Add(2*timing.TransferTimeout+congestedSlowdown*way.getTransferTime(size)), timing.DistributionPollInterval)
+		expiry := now.Add(2*timing.TransferTimeout + congestedSlowdown*way.getTransferTime(size)).GetNextMultiple(timing.DistributionPollInterval)
 		n.uploads[kind] = upload{isOffered: true, offerExpiry: expiry, remainingBytes: maxCopyCount * size}
 	}
 }

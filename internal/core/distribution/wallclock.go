@@ -36,7 +36,7 @@ func (e *clockExchange) scheduleAnnouncements(now clock.Time, neighbors []*neigh
 		return clock.Never
 	}
 	if now >= e.announcementTime {
-		e.announcementTime = getNextMultiple(now, timing.WallClockCheckInterval)
+		e.announcementTime = now.GetNextMultiple(timing.WallClockCheckInterval)
 		for _, n := range neighbors {
 			n.isReplyOwed = true
 		}

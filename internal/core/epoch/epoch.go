@@ -2,8 +2,8 @@
 // that history's clock had come. An empty group cannot otherwise tell a loss from a first start, nor order its versions after the
 // lost ones without a right wall clock.
 //
-// Each member announces its group's [Epoch] on every new link to a spine, and the spine answers with the previous one. Spines keep
-// epochs only in memory, and they name no identity.
+// Each member announces its group's [Epoch] on every new link to a spine, and the spine answers with the previous one. Spines store
+// the epochs, which name no identity.
 package epoch
 
 import (
@@ -20,10 +20,10 @@ const optionType = codec.OptionBit | 0x3c
 
 // Epoch describes one history of a group.
 type Epoch struct {
-	History uint64
+	History uint64 `cbor:"1,keyasint"`
 	// UnixTime is the current time on the fastest clock from which that history, or an earlier one, has derived versions. It is
 	// zero in the answer of a spine that knows no other history.
-	UnixTime uint32
+	UnixTime uint32 `cbor:"2,keyasint"`
 }
 
 func (e *Epoch) transcode(c *codec.Codec) {
@@ -90,4 +90,24 @@ func (k *Keeper) HandleFrame(now clock.Time, network node.Network, frame *node.F
 	k.groups[frame.From.Group] = epochs
 	sendEpoch(network, frame.From.ID, epochs.previous.getEpoch(now))
 	return true
+}
+
+// Snapshot holds the current and the previous epoch of one group.
+type Snapshot [2]Epoch
+
+// Export returns the epochs as they will be at exportTime.
+func (k *Keeper) Export(exportTime clock.Time) map[topology.GroupID]Snapshot {
+	exported := make(map[topology.GroupID]Snapshot, len(k.groups))
+	for group, epochs := range k.groups {
+		exported[group] = Snapshot{epochs.current.getEpoch(exportTime), epochs.previous.getEpoch(exportTime)}
+	}
+	return exported
+}
+
+// Import replaces the epochs by a result of Export. Their clocks omit the time for which the spine was down, in which it carried no login.
+func (k *Keeper) Import(now clock.Time, exported map[topology.GroupID]Snapshot) {
+	k.groups = make(map[topology.GroupID]groupEpochs, len(exported))
+	for group, saved := range exported {
+		k.groups[group] = groupEpochs{runningEpoch{saved[0], now}, runningEpoch{saved[1], now}}
+	}
 }

@@ -29,6 +29,7 @@ type Spine struct {
 	isIsolated bool
 	tombstones *tombstone.Store
 	epochs     epoch.Keeper
+	snapshots  snapshotWriter
 
 	limiter         *admission.Limiter
 	lighthouseGates admission.Gates
@@ -78,7 +79,7 @@ func (s *Spine) Advance(now clock.Time) (clock.Time, error) {
 	ready, next := s.readiness.Check(now, s.Network, s.view)
 	s.Network.SetStatus(node.Status{Ready: ready && !s.isIsolated, Keys: s.keyring.GetGenerations()})
 	next = min(next, s.limiter.Advance(now), s.lighthouseGates.Advance(now), s.regionGates.Advance(now), s.feedback.Advance(now), s.loginBacklog.Advance(now))
-	return min(next, s.health.Timer, s.tombstones.Advance(now)), nil
+	return min(next, s.health.Timer, s.tombstones.Advance(now), s.saveSnapshot(now)), nil
 }
 
 // HasLoginBacklog implements node.BacklogObserver.
@@ -97,6 +98,7 @@ func (s *Spine) HandleFrame(now clock.Time, frame node.Frame) {
 	case frame.From.Level == topology.Lighthouse && down.Parse(frame.Payload, topology.Spine):
 		s.forwardDown(now, &frame, &down)
 	case s.tombstones.HandleFrame(&frame) || s.epochs.HandleFrame(now, s.Network, &frame):
+		s.snapshots.hasChanged = true
 	default:
 		s.Metrics.CountDrop("malformed_frame")
 	}

@@ -1,4 +1,4 @@
-// Package tombstone keeps opaque records of displaced devices in the memory of a lighthouse group and of the spines, so that
+// Package tombstone keeps opaque records of displaced devices in the memory of a lighthouse group and on the disks of the spines, so that
 // they outlast a loss of the group's disks. See journal/bugs/displaced-device-restores-itself.md.
 package tombstone
 

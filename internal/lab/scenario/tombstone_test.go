@@ -14,10 +14,21 @@ import (
 	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
-// wipeGroupAndTombstones also restarts all spines, so that no router remembers a displacement in the group of p.
+// wipeGroupAndTombstones also wipes all spines, so that no router remembers a displacement in the group of p.
 func wipeGroupAndTombstones(network *simnet.Network, p *simnet.Phone) {
 	for _, spine := range network.GetLevel(topology.Spine) {
+		spine.WipeDisk()
 		spine.Restart()
+	}
+	wipeGroupOf(network, p)
+}
+
+// wipeGroupDuringPowerLoss also cuts the power of all spines, which keep their disks.
+func wipeGroupDuringPowerLoss(network *simnet.Network, p *simnet.Phone) {
+	for _, action := range []func(*simnet.Router){(*simnet.Router).CutPower, (*simnet.Router).Restart} {
+		for _, spine := range network.GetLevel(topology.Spine) {
+			action(spine)
+		}
 	}
 	wipeGroupOf(network, p)
 }
@@ -83,14 +94,21 @@ func TestLateTombstoneSilencesARestoredDevice(t *testing.T) {
 
 func TestDisplacedDeviceStaysDisplacedIfAllSpinesRestartDuringTheDataLoss(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, "the displaced device rang", func(t *testing.T) {
-		network, alice, displaced, holder := startDisplacedPair(t)
-		suspendPhone(t, network, holder)
-		wipeGroupAndTombstones(network, holder)
-		displaced.Wake()
-		network.Run(timing.BindingRecoveryTime)
-		requireNoRingAtDisplaced(t, network, alice, displaced)
-	})
+	requireDisplacementAfterLoss(t, wipeGroupDuringPowerLoss)
+}
+
+func TestDisplacedDeviceStaysDisplacedIfAllSpinesLoseTheirDisksToo(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "the displaced device rang", func(t *testing.T) { requireDisplacementAfterLoss(t, wipeGroupAndTombstones) })
+}
+
+func requireDisplacementAfterLoss(t *testing.T, loseData func(*simnet.Network, *simnet.Phone)) {
+	network, alice, displaced, holder := startDisplacedPair(t)
+	suspendPhone(t, network, holder)
+	loseData(network, holder)
+	displaced.Wake()
+	network.Run(timing.BindingRecoveryTime)
+	requireNoRingAtDisplaced(t, network, alice, displaced)
 }
 
 // A forced recovery from an old disk would bring oldBinding back. The simulator has none, so this asks the replicas.
@@ -145,6 +163,7 @@ func restoreUntilTombstone(t *testing.T) (network *simnet.Network, alice, displa
 	spines := network.GetLevel(topology.Spine)
 	spines[0].Pause()
 	for _, spine := range spines[1:] {
+		spine.WipeDisk()
 		spine.Restart()
 	}
 	wipeGroupOf(network, holder)

@@ -65,7 +65,9 @@ func (r *Router) startProcess() {
 	case topology.Relay:
 		p.core = relay.New(environment, r.view, &p.keyring)
 	case topology.Spine:
-		p.core = spine.New(environment, r.view, &p.keyring)
+		core := spine.New(environment, r.view, &p.keyring)
+		core.LoadSnapshot(r.readClock(), snapshotFile{p, "spine"})
+		p.core = core
 	case topology.Lighthouse:
 		var err error
 		p.replica, err = registry.New(environment, r.view, r.disk)

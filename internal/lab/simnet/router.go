@@ -31,6 +31,8 @@ type Router struct {
 	// powered reports that the kernel runs, and therefore resets the connections of a dead process.
 	powered bool
 	disk    *registrytest.Storage
+	// snapshots holds the contents of each snapshotFile.
+	snapshots map[string][]byte
 	// diskError is the error that the disk returns until the next restart.
 	diskError error
 	// diskStallEnd is the true time before which no fsync completes.
@@ -43,6 +45,7 @@ func newRouter(network *Network, self *topologyfile.Node) *Router {
 		ID:           self.ID,
 		routerBundle: network.deployment.getLatest().bundles[self.ID],
 		disk:         &registrytest.Storage{Manual: true},
+		snapshots:    map[string][]byte{},
 	}
 }
 
@@ -161,6 +164,7 @@ func (r *Router) WipeDisk() {
 	r.CutPower()
 	r.network.Logf(r, "wipe disk")
 	r.disk = &registrytest.Storage{Manual: true}
+	clear(r.snapshots)
 }
 
 // StallDisk delays every fsync that starts within duration until its end, or until Network.Heal.

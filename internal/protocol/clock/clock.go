@@ -35,3 +35,6 @@ func Shrink(duration time.Duration) time.Duration { return duration - computeDri
 func computeDrift(duration time.Duration) time.Duration {
 	return (duration.Abs()/1_000_000 + 1) * (2*MaxDriftPPM + 1)
 }
+
+// GetNextMultiple returns the first multiple of period after t. A timer at that time does not show when it was set.
+func (t Time) GetNextMultiple(period time.Duration) Time { return (t - t%Time(period)).Add(period) }

@@ -1,4 +1,4 @@
-// Package storage keeps a lighthouse's log of records in its data directory.
+// Package storage keeps a lighthouse's log of records, and the snapshots of a router.
 package storage
 
 import (

@@ -46,6 +46,10 @@ func computeChecksum(index uint64, envelope []byte) uint32 {
 	return crc32.Update(uint32(index), checksumTable, envelope[magicOffset:])
 }
 
+func isIntact(index uint64, envelope []byte) bool {
+	return len(envelope) >= envelopeSize && binary.BigEndian.Uint32(envelope) == computeChecksum(index, envelope)
+}
+
 func sealEnvelope(index, writeIndex uint64, record []byte) []byte {
 	envelope := append(make([]byte, magicOffset, envelopeSize+len(record)), envelopeMagic...)
 	envelope = binary.BigEndian.AppendUint64(append(envelope, FormatVersion), writeIndex)
@@ -59,7 +63,7 @@ func scanSegment(data []byte, index uint64) (intactSize int, nextIndex uint64, e
 	for ; ; index++ {
 		size, prefixSize := binary.Uvarint(data[intactSize:])
 		rest := data[intactSize+max(prefixSize, 0):]
-		if size < uint64(envelopeSize) || size > uint64(len(rest)) || binary.BigEndian.Uint32(rest) != computeChecksum(index, rest[:size]) {
+		if size > uint64(len(rest)) || !isIntact(index, rest[:size]) {
 			return intactSize, index, nil
 		}
 		if version := rest[formatVersionOffset]; version > FormatVersion {

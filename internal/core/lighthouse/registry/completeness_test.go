@@ -39,7 +39,7 @@ func convertToFormat4(records [][]byte) (converted [][]byte) {
 			for _, entry := range entries {
 				entry.Data = getEntryRows(entry)
 			}
-			body = slices.Delete(encodeLogRecord(kind, &header, entries)[len(legacy):], recoveryTimeOffset, recoveryTimeOffset+4)
+			body = slices.Delete(encodeLogRecord(kind, &header, entries)[len(legacy):], oldStateSize, binary.Size(durableState{}))
 		}
 		converted = append(converted, append(legacy, body...))
 	}

@@ -152,7 +152,7 @@ func TestVersionFloorIsRightAsSoonAsAGroupWithTwoWrongClocksServes(t *testing.T)
 	require.Greater(t, leader.GetVersionFloor(new(makeID(1))), earlierFloor, "a version from before the loss outranks the takeover")
 }
 
-// This group has no spines, like one whose spines have all restarted during its loss. Nothing then remembers its earlier clock.
+// This group has no spines, like one whose spines have all lost their disks too. Nothing then remembers its earlier clock.
 func TestVersionFloorToleratesAWrongMajorityOfClocks(t *testing.T) {
 	knownissue.ExpectFailure(t, "a version from before the loss outranks the takeover", func(t *testing.T) {
 		g := startTestGroup(t)

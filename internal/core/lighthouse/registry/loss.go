@@ -15,7 +15,8 @@ const ageRounding = timing.AgeStep + timing.RetainedTimeStep
 // lossHorizon dates the events that may have lost a claim: the start of the group's history, a forced recovery, either of those at
 // a slot's previous owner, and the loss that a restored binding shows. An attempt that began before one is never claimed.
 //
-// A member that took part in an event knows its time. Any other converts the stored Unix time, which it bounds by when it joined.
+// A member that took part in an event knows its time. Any other converts the stored Unix time, which it bounds by when it joined. Wall
+// clocks may have stepped since, so for a known loss it assumes that bound until it has settled.
 type lossHorizon struct {
 	store *store
 	group *group
@@ -75,15 +76,11 @@ func (h *lossHorizon) convertUnixTime(now clock.Time, unixTime uint32, latest cl
 
 // getHistoryStart returns a time after the start of the group's history, and after any loss by an earlier owner of slot.
 func (h *lossHorizon) getHistoryStart(now clock.Time, slot int) clock.Time {
-	return max(h.getOwnHistoryStart(now), h.convertUnixTime(now, h.store.table.getSlotRecord(slot).lossTime, h.getAcquisitionTime(slot)))
-}
-
-// getOwnHistoryStart returns a time after the start of the group's history.
-func (h *lossHorizon) getOwnHistoryStart(now clock.Time) clock.Time {
-	if h.isFounder {
-		return h.joinTime
+	start := h.joinTime
+	if !h.isFounder {
+		start = h.convertUnixTime(now, h.store.history.getUnixTime(), h.joinTime)
 	}
-	return h.convertUnixTime(now, h.store.history.getUnixTime(), h.joinTime)
+	return max(start, h.convertUnixTime(now, h.store.table.getSlotRecord(slot).lossTime, h.getAcquisitionTime(slot)))
 }
 
 // getRecoveryTime returns a time after the latest forced recovery, or distantPast.
@@ -94,6 +91,27 @@ func (h *lossHorizon) getRecoveryTime(now clock.Time) clock.Time {
 	return h.convertUnixTime(now, h.store.state.RecoveryTime, max(h.recoveryTime, h.joinTime))
 }
 
+// settle sets durableState.IsSettled when it is due, and returns when it must run again. The member must have joined.
+func (h *lossHorizon) settle(now clock.Time) clock.Time {
+	if h.store.state.IsSettled {
+		return clock.Never
+	}
+	settlingTime := max(h.joinTime, h.recoveryTime).Add(clock.Stretch(timing.InboxIDRetention))
+	if now >= settlingTime {
+		h.store.state.IsSettled = true
+		h.store.saveState()
+	}
+	return settlingTime
+}
+
+// getUnsettledLoss returns a time after any known loss that an attempt may still span, or distantPast. It uses no wall clock.
+func (h *lossHorizon) getUnsettledLoss() clock.Time {
+	if state := &h.store.state; state.IsSettled || state.RecoveryTime == 0 && !h.group.epochs.HasPreviousHistory() {
+		return distantPast
+	}
+	return max(h.joinTime, h.recoveryTime)
+}
+
 // getLatestLoss returns a time after every loss of slot that the group knows of, or distantPast.
 func (h *lossHorizon) getLatestLoss(now clock.Time, slot int) clock.Time {
 	return max(h.getHistoryStart(now, slot), h.getRecoveryTime(now))
@@ -102,11 +120,7 @@ func (h *lossHorizon) getLatestLoss(now clock.Time, slot int) clock.Time {
 // IsLossRecent reports whether an attempt that begins at now could be mistaken for one from before a forced recovery or a loss
 // of all disks, and so would not ring.
 func (r *Replica) IsLossRecent(now clock.Time) bool {
-	h := r.losses
-	lossTime := h.getRecoveryTime(now)
-	if h.group.epochs.HasPreviousHistory() {
-		lossTime = max(lossTime, h.getOwnHistoryStart(now))
-	}
+	lossTime := r.losses.getUnsettledLoss()
 	return lossTime != distantPast && now.Add(timing.CoreLifetime-clock.Stretch(timing.FrameLifetime+ageRounding)) < lossTime
 }
 
@@ -137,7 +151,7 @@ func (h *lossHorizon) mayPrecedeLoss(now clock.Time, change *inbox.LoggedChange,
 	if record.State == signaling.RecordNone && h.group.epochs.HasPreviousHistory() {
 		knownLoss = max(knownLoss, h.getHistoryStart(now, slot))
 	}
-	if change.Deadline.Add(-clock.Stretch(change.Age+timing.FrameLifetime)) < knownLoss {
+	if change.Deadline.Add(-clock.Stretch(change.Age+timing.FrameLifetime)) < max(knownLoss, h.getUnsettledLoss()) {
 		return true
 	}
 	latestStart := change.Deadline.Add(ageRounding - timing.CoreLifetime - change.Age)

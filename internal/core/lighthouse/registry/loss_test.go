@@ -10,6 +10,7 @@ import (
 	"github.com/vanterra/mist/internal/core/lighthouse/inbox"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/testutil/knownissue"
 	"github.com/vanterra/mist/internal/testutil/registrytest"
 )
 
@@ -157,4 +158,52 @@ func TestForcedRecoveryGrantsNoEarlierAttemptAndReportsNoneAsMissed(t *testing.T
 		g.cutAllPower()
 		require.Equal(t, signaling.RecordMissed, g.commitChange(0, buildChange(inbox.Miss, 5, 0)).State)
 	}
+}
+
+func TestStepOfAllClocksDoesNotMisdateAForcedRecovery(t *testing.T) {
+	g := startTestGroup(t)
+	g.populate(0, 1)
+	g.run(timing.InboxIDRetention + time.Minute)
+	startTime := g.now
+	leader, follower, survivor := g.getRoles()
+	g.isolate(survivor)
+	require.True(t, g.claimAttempt(0, 1, startTime))
+	leader.wipe()
+	follower.wipe()
+	g.heal()
+	survivor.restartByForce()
+	g.startAll()
+	g.verifyRecovery()
+	for _, m := range g.members {
+		m.wallClockOffset = time.Hour
+	}
+	g.cutAllPower()
+	require.False(t, g.claimAttempt(0, 1, startTime))
+
+	g.run(timing.InboxIDRetention + time.Second)
+	startTime = g.now
+	g.cutAllPower()
+	require.True(t, g.claimAttempt(0, 2, startTime), "an attempt does not outlast a restart after the recovery has settled")
+}
+
+// The group cannot tell this from a loss of power, which an attempt must outlast.
+func TestAttemptIsNotClaimedAgainAfterAllDisksReturnToBackupsWithItsBinding(t *testing.T) {
+	knownissue.ExpectFailure(t, "the attempt is claimed twice", func(t *testing.T) {
+		g := startTestGroup(t)
+		g.populate(0, 1)
+		g.run(time.Minute)
+		backups, startTime := g.listDisks(), g.now
+		require.True(t, g.claimAttempt(0, 1, startTime))
+		for _, m := range g.members {
+			m.restore(backups[m.index])
+		}
+		clear(g.oracle.identities)
+		g.startAll()
+		g.verifyRecovery()
+		leader, _, _ := g.getRoles()
+		change := buildChange(inbox.Claim, 1, 8)
+		binding, _ := leader.Lookup(new(makeID(0)))
+		change.Tenure, change.Age, change.Deadline = binding.Tenure, g.now-startTime, leader.readClock().Add(timing.CoreLifetime)
+		require.NotEqualValues(t, 8, g.commitChange(0, change).Nonce, "the attempt is claimed twice")
+	})
 }

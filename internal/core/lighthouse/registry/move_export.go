@@ -105,6 +105,9 @@ func (m *mover) requestReview() { m.reviewTime, m.scheduler.hasWork = distantPas
 func (m *mover) advanceExport(now clock.Time, export *slotExport) {
 	isReleased := m.hasReleased(export)
 	if export.round.isComplete() {
+		if !isReleased && m.losses.getUnsettledLoss() != distantPast {
+			return // A member of the target that restarts could date the loss only by its wall clock.
+		}
 		if !isReleased {
 			for slot := range export.slots.iterateSlots() {
 				m.proposeSlotState(slot, export.move, slotReleased)

@@ -45,7 +45,7 @@ const (
 	routeFormatFlag = 0x80
 	// unusedFlag may be set in storage format 4.
 	unusedFlag = 0x40
-	// sectionsFlag is set from storage format 5 on. Without it an entry is only rows, and a logHeader lacks the RecoveryTime.
+	// sectionsFlag is set from storage format 5 on. Without it an entry is only rows, and a logHeader has a state of oldStateSize.
 	sectionsFlag = 0x20
 )
 
@@ -95,12 +95,14 @@ type durableState struct {
 	IsRebuilding bool
 	// IsForced is set by ForceRecovery, until the replica has rejoined.
 	IsForced bool
-	// RecoveryTime is the Unix time of the latest forced recovery, or zero. It must be the last field.
+	// RecoveryTime is the Unix time of the latest forced recovery, or zero.
 	RecoveryTime uint32
+	// IsSettled is set once this member has outlasted every attempt from before the history's start and the latest forced recovery.
+	IsSettled bool
 }
 
-// recoveryTimeOffset is the size of the durableState of storage formats 1 to 4.
-const recoveryTimeOffset = 24
+// oldStateSize is the size of the durableState of storage formats 1 to 4, which ends before RecoveryTime.
+const oldStateSize = 24
 
 type logHeader struct {
 	State durableState
@@ -121,8 +123,8 @@ func encodeLogRecord(kind recordKind, header *logHeader, entries []*raftpb.Entry
 
 // parseLogRecord decodes a body of format. The entries do not alias body.
 func parseLogRecord(body []byte, format recordFormat) (logHeader, []*raftpb.Entry, error) {
-	if !format.hasSections && len(body) >= recoveryTimeOffset {
-		body = slices.Concat(body[:recoveryTimeOffset], make([]byte, 4), body[recoveryTimeOffset:])
+	if !format.hasSections && len(body) >= oldStateSize {
+		body = slices.Concat(body[:oldStateSize], make([]byte, binary.Size(durableState{})-oldStateSize), body[oldStateSize:])
 	}
 	header, rest, err := parseFixed[logHeader](body)
 	var entries []*raftpb.Entry

@@ -175,7 +175,7 @@ func (j *rejoin) dropAbsentReports() {
 
 // enterRecovery adopts a forced recovery at unixTime, which may have lost registrations and claims.
 func (j *rejoin) enterRecovery(now clock.Time, recoveryCount, unixTime uint32, isRecoverer bool) {
-	j.store.state.RecoveryCount, j.store.state.RecoveryTime = recoveryCount, unixTime
+	j.store.state.RecoveryCount, j.store.state.RecoveryTime, j.store.state.IsSettled = recoveryCount, unixTime, false
 	j.losses.recoveryTime, j.losses.isRecoverer = now, isRecoverer
 	j.wasIncluded = [memberCount]bool{}
 	j.demotion.cancelAll()

@@ -250,6 +250,7 @@ func (r *Replica) runSteps(now clock.Time) {
 	if r.consensus.isStarted() {
 		r.election.advance(now)
 		r.lease.advance(now)
+		r.scheduler.requestAdvance(now, r.losses.settle(now))
 		if r.rejoin.isComplete {
 			r.scheduler.requestAdvance(now, r.group.epochs.Advance(now, r.group.spines, uint64(r.store.history), r.group.floorClock.readTime))
 		}

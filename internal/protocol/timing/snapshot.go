@@ -1,0 +1,11 @@
+package timing
+
+import "time"
+
+// The snapshots of a spine. Both intervals are powers of two, and grow for a large snapshot.
+const (
+	// SpineSnapshotInterval is how soon a change is saved.
+	SpineSnapshotInterval = time.Second
+	// SpineSnapshotRefreshInterval separates the snapshots without a change, which erase the time of the previous one.
+	SpineSnapshotRefreshInterval = 8 * time.Second
+)
