@@ -17,18 +17,40 @@ var (
 	ErrMalformedInvitation = enrollment.ErrMalformedCode
 	ErrInvitationRefused   = errors.New("the network refused the invitation code: it is used, expired or of another network, or this identity is revoked")
 	ErrNoIssuer            = phone.ErrNoIssuer
+	ErrNoOfferedHome       = errors.New("the invitation code offers no regional home")
+	ErrUnknownHome         = errors.New("the network does not have that regional home")
+	ErrOtherHome           = errors.New("the identity already has another home, and a home never changes")
 )
 
 // errCertified ends the login of a phone that has requested a certificate, and has received it.
 var errCertified = errors.New("the phone has a new certificate")
 
-// Enroll redeems an invitation code through the network, and installs the membership certificate. The
+// Enroll redeems an invitation code through the network, and installs a membership certificate with the global home. The
 // profile needs a bootstrap file, and no running phone. The first identity that redeems a code may repeat
 // that, so it is safe to call Enroll again after any error.
-func Enroll(ctx context.Context, profile *Profile, invitationCode string, options Options) (err error) {
+func Enroll(ctx context.Context, profile *Profile, invitationCode string, options Options) error {
 	code, err := enrollment.ParseCode(invitationCode)
 	if err != nil {
 		return err
+	}
+	return redeemInvitation(ctx, profile, &phone.Enrollment{Code: &code}, options)
+}
+
+// EnrollInHome is [Enroll] with the regional home that the code offers. The choice is permanent, and a repetition must make the same one.
+func EnrollInHome(ctx context.Context, profile *Profile, invitationCode string, options Options) error {
+	code, err := enrollment.ParseCode(invitationCode)
+	if err != nil {
+		return err
+	}
+	if !code.OfferedHome.IsRegional() {
+		return ErrNoOfferedHome
+	}
+	return redeemInvitation(ctx, profile, &phone.Enrollment{Code: &code, Home: code.OfferedHome}, options)
+}
+
+func redeemInvitation(ctx context.Context, profile *Profile, request *phone.Enrollment, options Options) (err error) {
+	if installed, err := profile.readCertificate(); err == nil && installed.GetHome() != request.Home {
+		return ErrOtherHome
 	}
 	owner, err := acquireProfile(profile)
 	if err != nil {
@@ -41,7 +63,7 @@ func Enroll(ctx context.Context, profile *Profile, invitationCode string, option
 	}
 	// A cached directory may predate the issuer or its key. Without a slot map, the phone downloads it again.
 	directory := &topology.Directory{Version: cached.Version, Authorities: cached.Authorities, Regions: cached.Regions}
-	result, err := requestCertificate(ctx, profile, directory, identity.Certificate{}, options, &code)
+	result, err := requestCertificate(ctx, profile, directory, identity.Certificate{}, options, request)
 	if result.signedDirectory != nil {
 		_ = owner.writeDirectory(result.signedDirectory) // The first login downloads a missing one again.
 	}
@@ -55,13 +77,14 @@ func Enroll(ctx context.Context, profile *Profile, invitationCode string, option
 	}
 }
 
-// requestCertificate redeems code, or renews certificate if code is nil. It runs a phone that cannot write to profile.
+// requestCertificate redeems the code of request, or else renews certificate. It runs a phone that cannot write to profile.
 func requestCertificate(
-	ctx context.Context, profile profileReader, directory *topology.Directory, certificate identity.Certificate, options Options, code *enrollment.Code,
+	ctx context.Context, profile profileReader, directory *topology.Directory, certificate identity.Certificate, options Options, request *phone.Enrollment,
 ) (*enrollmentResult, error) {
 	result := new(enrollmentResult)
 	volatile := &store{profile: profile, writer: result, saver: newSaver(options.getLogger()), directory: directory}
-	requester := newPhone(volatile, certificate, options, &phone.Enrollment{Code: code})
+	requester := newPhone(volatile, certificate, options, request)
+	requester.renewal.home = request.Home
 	err := requester.Resume(ctx)
 	if errors.Is(err, errCertified) {
 		err = nil

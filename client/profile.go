@@ -174,9 +174,44 @@ func (p *Profile) Encrypt(secret Secret) error {
 }
 
 // RequestMembership returns a request file for the network's authority, which answers with a membership
-// certificate. The request holds the address and displayName, and no secret.
+// certificate. The request holds the address and displayName, and no secret. It asks for the home of the installed membership, or
+// else for the global home.
 func (p *Profile) RequestMembership(displayName string) ([]byte, error) {
-	return membership.EncodeRequest(&p.privateKey, displayName)
+	homeName, _, err := p.readHomeName()
+	if err != nil {
+		return nil, err
+	}
+	return membership.EncodeRequest(&p.privateKey, displayName, homeName)
+}
+
+// RequestMembershipInHome is [Profile.RequestMembership] with the home of region. The choice is permanent.
+func (p *Profile) RequestMembershipInHome(displayName, region string) ([]byte, error) {
+	homeName, hasMembership, err := p.readHomeName()
+	if err != nil {
+		return nil, err
+	}
+	if hasMembership && homeName != region {
+		return nil, ErrOtherHome
+	}
+	return membership.EncodeRequest(&p.privateKey, displayName, region)
+}
+
+// readHomeName returns the region of the installed membership's home, which is empty for the global home.
+func (p *Profile) readHomeName() (region string, hasMembership bool, _ error) {
+	certificate, certificateErr := p.readCertificate() // A new request also replaces a certificate that is unreadable.
+	if hasMembership = certificateErr == nil; !hasMembership || !certificate.GetHome().IsRegional() {
+		return "", hasMembership, nil
+	}
+	directory, err := p.readDirectory()
+	if err != nil {
+		return "", true, err
+	}
+	for _, region := range directory.Regions {
+		if region.ID == certificate.GetHome().GetRegion() {
+			return region.Name, true, nil
+		}
+	}
+	return "", true, fmt.Errorf("%w; install the current bootstrap file", ErrUnknownHome)
 }
 
 // InstallBootstrap stores the contents of a network's bootstrap file. The file decides whom the phone

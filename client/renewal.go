@@ -6,17 +6,20 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/core/phone/lifecycle"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/identity"
+	"github.com/vanterra/mist/internal/protocol/identity/enrollment"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
 // renewal is the part of a Phone that keeps its membership current.
 type renewal struct {
-	// isEnrolling marks a phone that only requests a certificate.
+	// isEnrolling marks a phone that only requests a certificate, and home is that of the request.
 	isEnrolling bool
+	home        topology.Home
 	// checkTime is zero before the first check, so that a phone which runs only briefly renews too.
 	checkTime clock.Time
 	// cancel ends the request in progress. It is nil if there is none.
@@ -42,8 +45,12 @@ func (p *Phone) getMembershipSchedule() timing.MembershipSchedule {
 
 func (p *Phone) advanceRenewal(now clock.Time) {
 	r := &p.renewal
-	if r.isEnrolling && p.getState() == lifecycle.StateLoggingIn && p.store.isComplete() && p.store.directory.Issuer == nil {
-		p.lifecycle.GoOffline(now, ErrNoIssuer)
+	if r.isEnrolling && p.getState() == lifecycle.StateLoggingIn && p.store.isComplete() {
+		if _, hasHome := p.store.directory.GetHome(r.home); !hasHome {
+			p.lifecycle.GoOffline(now, ErrUnknownHome)
+		} else if p.store.directory.Issuer == nil {
+			p.lifecycle.GoOffline(now, ErrNoIssuer)
+		}
 	}
 	if p.getState() != lifecycle.StateOnline || r.cancel != nil || now < r.checkTime {
 		return
@@ -78,9 +85,14 @@ func (p *Phone) adoptCertificate(now clock.Time, certificate *identity.Certifica
 
 func (p *Phone) updateExpiryWarning(certificate *identity.Certificate) {
 	p.renewal.expiryWarning = time.Time{}
-	if expiry := certificate.GetExpiry(); expiry.Sub(p.estimateWallTime()) < p.getMembershipSchedule().WarningPeriod {
-		p.renewal.expiryWarning = expiry
+	if getRemainingTime(certificate, p.estimateWallTime()) < p.getMembershipSchedule().WarningPeriod {
+		p.renewal.expiryWarning = certificate.GetExpiry()
 	}
+}
+
+// getRemainingTime omits the time that a regional membership keeps in reserve for a cut.
+func getRemainingTime(certificate *identity.Certificate, wallTime time.Time) time.Duration {
+	return certificate.GetExpiry().Add(-enrollment.GetExtension(certificate.GetHome())).Sub(wallTime)
 }
 
 // isRenewalDue reports whether certificate expires soon, or its signer has a successor. An issuer's certificate
@@ -89,7 +101,7 @@ func isRenewalDue(certificate *identity.Certificate, directory *topology.Directo
 	if directory.Issuer == nil {
 		return false
 	}
-	remaining, period := certificate.GetExpiry().Sub(wallTime), timing.GetMembershipSchedule(directory.Issuer.Lifetime).RenewalPeriod
+	remaining, period := getRemainingTime(certificate, wallTime), timing.GetMembershipSchedule(directory.Issuer.Lifetime).RenewalPeriod
 	if certificate.Verify(directory.ListMemberSigners()[:1]) {
 		return remaining < period || remaining > directory.Issuer.Lifetime+period/2
 	}
@@ -104,7 +116,7 @@ func (p *Phone) startRenewal(certificate identity.Certificate) {
 	p.renewal.cancel = cancel
 	p.goroutines.Go(func() {
 		defer cancel()
-		result, err := requestCertificate(ctx, profile, directory, certificate, options, nil)
+		result, err := requestCertificate(ctx, profile, directory, certificate, options, &phone.Enrollment{Home: certificate.GetHome()})
 		_ = p.runStep(func(now clock.Time) error {
 			p.renewal.cancel = nil
 			if err == nil {

@@ -16,6 +16,7 @@ import (
 	"github.com/vanterra/mist/internal/config/textfile"
 	"github.com/vanterra/mist/internal/config/topologyfile"
 	"github.com/vanterra/mist/internal/protocol/identity"
+	"github.com/vanterra/mist/internal/protocol/identity/enrollment"
 )
 
 // authorityCommands builds the subcommands of `mist authority`, which share its --dir flag.
@@ -190,8 +191,15 @@ func (a *authorityCommands) newIssueMemberCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		address, err := signer.GetRequestedAddress(&request)
+		if err != nil {
+			return fmt.Errorf("%s: %w", arguments[0], err)
+		}
+		if !command.Flags().Changed("days") {
+			lifetime += enrollment.GetExtension(address.Home)
+		}
 		expiry := time.Now().Add(lifetime)
-		certificate, err := signer.IssueMembership(request.ID, request.DisplayName, expiry)
+		certificate, err := signer.IssueMembershipForAddress(address, request.DisplayName, expiry)
 		if err == nil {
 			err = a.recordMembership(signer, lifetime, expiry)
 		}
@@ -206,7 +214,10 @@ func (a *authorityCommands) newIssueMemberCommand() *cobra.Command {
 		}
 		if err == nil {
 			// Callees see this name, so the operator must see what was certified.
-			command.PrintErrf("Certified %s as %s until %s\n", safetext.Quote(request.DisplayName), request.ID, certificate.GetExpiry().Format(time.DateOnly))
+			command.PrintErrf("Certified %s as %s until %s\n", safetext.Quote(request.DisplayName), address, certificate.GetExpiry().Format(time.DateOnly))
+			if address.Home.IsRegional() {
+				command.PrintErrf("Its home is %s, as the request asks\n", request.HomeName)
+			}
 		}
 		return err
 	}

@@ -42,11 +42,15 @@ func (a *authorityCommands) newRevokeMemberCommand() *cobra.Command {
 	command := &cobra.Command{Use: "revoke-member {ADDRESS... | --file FILE}", Short: "Make the network refuse identities"}
 	path := command.Flags().String("file", "", "text or CSV `file` with one address in each row (- reads standard input)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		ids, err := parseBatch(command, arguments, *path, identity.ParseID, listfile.ReadAddresses)
+		addresses, err := parseBatch(command, arguments, *path, identity.ParseAddress, listfile.ReadAddresses)
 		if err != nil {
 			return err
 		}
-		subject := ids[0].String()
+		var ids []identity.ID
+		for _, address := range addresses {
+			ids = append(ids, address.ID)
+		}
+		subject := addresses[0].String()
 		if len(ids) > 1 {
 			subject = fmt.Sprintf("%d addresses", len(ids))
 		}

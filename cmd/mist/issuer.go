@@ -7,6 +7,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/netip"
@@ -23,6 +24,7 @@ import (
 	"github.com/vanterra/mist/internal/config/servicefile"
 	"github.com/vanterra/mist/internal/protocol/identity/enrollment"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
 // rosterPrefix starts each line of an exported roster, and states its format version.
@@ -80,21 +82,37 @@ func (i *issuerCommands) newServeCommand() *cobra.Command {
 	return command
 }
 
-func parseInvitee(argument string) (enrollment.Record, error) {
-	name, note, _ := strings.Cut(argument, "\t")
-	return listfile.NewInvitee(name, note)
+// readInvitees offers defaultHome to each invitee whose row names none.
+func readInvitees(command *cobra.Command, arguments []string, path string, file *servicefile.Issuer, defaultHome string) ([]enrollment.Record, error) {
+	home, err := file.FindHome(defaultHome)
+	if err != nil {
+		return nil, fmt.Errorf("--offer-home: %w", err)
+	}
+	parseInvitee := func(argument string) (enrollment.Record, error) {
+		name, note, _ := strings.Cut(argument, "\t")
+		record, err := listfile.NewInvitee(name, note)
+		record.Home = home
+		return record, err
+	}
+	return parseBatch(command, arguments, path, parseInvitee, func(input io.Reader) (listfile.List[enrollment.Record], error) {
+		return listfile.ReadInvitees(input, func(name string) (topology.Home, error) { return file.FindHome(cmp.Or(name, defaultHome)) })
+	})
 }
 
 func (i *issuerCommands) newInviteCommand() *cobra.Command {
 	command := &cobra.Command{Use: "invite {DISPLAY_NAME | --file FILE}", Short: "Print a single-use invitation code for each name", Args: cobra.MaximumNArgs(1)}
 	path := command.Flags().String("file", "", "text or CSV `file` with a name in each row, and optionally a note for the roster (- reads standard input)")
 	getLifetime := addDaysFlag(command, timing.DefaultInvitationLifetime, timing.MaxInvitationLifetime, "validity period of the codes")
+	homeName := command.Flags().String("offer-home", topology.GlobalHomeName, "let the invitees choose the home of this `region`, unless a list's column \"offered home\" names another")
 	links := addInvitationLinkFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		lifetime, lifetimeErr := getLifetime()
 		file, fileErr := parseInput(command, i.configPath, servicefile.ParseIssuer)
-		records, recordsErr := parseBatch(command, arguments, *path, parseInvitee, listfile.ReadInvitees)
-		if err := cmp.Or(lifetimeErr, fileErr, recordsErr); err != nil {
+		if err := cmp.Or(lifetimeErr, fileErr); err != nil {
+			return err
+		}
+		records, err := readInvitees(command, arguments, *path, file, *homeName)
+		if err != nil {
 			return err
 		}
 		if err := links.prepare(); err != nil {
@@ -211,7 +229,7 @@ func (a *authorityCommands) newReadRosterCommand() *cobra.Command {
 				if err != nil || !record.OpenRosterEntry(key, entry) {
 					return errors.New("not an intact entry of this network's roster")
 				}
-				printRow(output, record.ID.String(), record.DisplayName, record.Note)
+				printRow(output, record.GetAddress().String(), record.DisplayName, record.Note)
 				return nil
 			})
 			return cmp.Or(err, markFailure(output.Flush()))

@@ -50,7 +50,7 @@ func (d Database) CancelInvitations(codes []enrollment.Code) error {
 				return fmt.Errorf("code %s is unknown, expired or already canceled", code.Format())
 			case record == nil:
 			case record.ID != identity.ID{}:
-				return fmt.Errorf("code %s was already redeemed by %s; revoke that address", code.Format(), record.ID)
+				return fmt.Errorf("code %s was already redeemed by %s; revoke that address", code.Format(), record.GetAddress())
 			default:
 				ids, expiries[string(id[:])] = append(ids, string(id[:])), slices.Clone(expiry)
 			}

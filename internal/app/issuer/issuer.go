@@ -3,7 +3,6 @@
 package issuer
 
 import (
-	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
@@ -19,6 +18,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/identity/enrollment"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
 // expirySize is the length of the Unix time that starts a stored invitation.
@@ -55,6 +55,7 @@ func (i *Issuer) CreateInvitations(records []enrollment.Record, now, expiry time
 	codes, indexByID := make([]enrollment.Code, len(records)), make(map[string]int, len(records))
 	for index := range codes {
 		codes[index] = enrollment.NewCode(i.keys.Channel, i.random)
+		codes[index].OfferedHome = records[index].Home
 		id := codes[index].Secret.GetID()
 		indexByID[string(id[:])] = index
 	}
@@ -109,23 +110,30 @@ func (i *Issuer) decideRequest(t *transaction, request *enrollment.Request, now 
 	if err := i.recordMember(t, record); err != nil {
 		return reply, err
 	}
-	expiry := now.Add(i.file.Lifetime).Truncate(timing.GetMembershipSchedule(i.file.Lifetime).ExpiryStep)
+	expiry := now.Add(i.file.Lifetime + enrollment.GetExtension(record.Home)).Truncate(timing.GetMembershipSchedule(i.file.Lifetime).ExpiryStep)
 	// Signing fails only for a name that no honest signer has certified, which must not abort the batch.
-	certificate, signingErr := identity.IssueCertificate(i.keys.Signing, record.ID, record.DisplayName, expiry)
+	certificate, signingErr := identity.IssueCertificateForAddress(i.keys.Signing, record.GetAddress(), record.DisplayName, expiry)
 	return enrollment.Reply{IsGranted: signingErr == nil, Certificate: certificate}, nil
 }
 
 // findInvitation is the database's check of a redemption, and returns a nil record for a refusal. The identity that redeemed a code may
-// repeat that, because a reply can be lost.
+// repeat that with the same home, because a reply can be lost.
 func (i *Issuer) findInvitation(t *transaction, request *enrollment.Request, now time.Time) (secret enrollment.Secret, record *enrollment.Record, expiry []byte) {
 	secret, isAuthentic := request.Secret.Open(i.keys.Exchange, request.NewMember)
 	record, expiry = t.getInvitation(&secret)
 	// The zero identity marks an unused code, and is a point of low order for which anyone can sign.
-	isValid := isAuthentic && record != nil && !hasExpired(expiry, now) && request.NewMember != identity.ID{}
-	if !isValid || cmp.Or(record.ID, request.NewMember) != request.NewMember {
+	isValid := isAuthentic && record != nil && !hasExpired(expiry, now) && request.NewMember.ID != identity.ID{}
+	if !isValid || !admitsAddress(record, request.NewMember) {
 		return secret, nil, nil
 	}
 	return secret, record, expiry
+}
+
+func admitsAddress(invitation *enrollment.Record, address identity.Address) bool {
+	if invitation.ID != (identity.ID{}) {
+		return address == invitation.GetAddress()
+	}
+	return address.Home == topology.GlobalHome || address.Home == invitation.Home
 }
 
 // proposeRedemption returns nil for a refusal, and changes nothing.
@@ -134,7 +142,7 @@ func (i *Issuer) proposeRedemption(t *transaction, request *enrollment.Request, 
 	if record == nil {
 		return nil
 	}
-	return i.proposeRow(secret.GetID(), request.NewMember, expiry, now)
+	return i.proposeRow(secret.GetID(), request.NewMember.ID, expiry, now)
 }
 
 // redeemInvitation returns nil for a refusal.
@@ -143,7 +151,7 @@ func (i *Issuer) redeemInvitation(t *transaction, request *enrollment.Request, n
 	if record == nil {
 		return nil, nil
 	}
-	record.ID = request.NewMember
+	record.ID, record.Home = request.NewMember.ID, request.NewMember.Home
 	return record, t.putInvitation(&secret, expiry, record)
 }
 
@@ -151,7 +159,7 @@ func (i *Issuer) redeemInvitation(t *transaction, request *enrollment.Request, n
 // a seized lighthouse creates no member. An earlier key may have been seized, so its certificates count only
 // for a recorded member.
 func (i *Issuer) checkRenewal(t *transaction, certificate *identity.Certificate, now time.Time) *enrollment.Record {
-	record := &enrollment.Record{ID: certificate.GetID(), DisplayName: certificate.GetDisplayName()}
+	record := &enrollment.Record{ID: certificate.GetID(), DisplayName: certificate.GetDisplayName(), Home: certificate.GetHome()}
 	signers := append([]ed25519.PublicKey{ed25519.PublicKey(i.keys.Signing[ed25519.SeedSize:])}, i.file.Authorities...)
 	if t.members.Get(hashMember(record)) != nil {
 		signers = append(signers, i.file.EarlierKeys...)
@@ -163,7 +171,11 @@ func (i *Issuer) checkRenewal(t *transaction, certificate *identity.Certificate,
 }
 
 func hashMember(record *enrollment.Record) []byte {
-	digest := sha256.Sum256(slices.Concat([]byte("mist/2 issuer member"), record.ID[:], []byte(record.DisplayName)))
+	label := []byte("mist/2 issuer member")
+	if record.Home.IsRegional() {
+		label = binary.BigEndian.AppendUint16([]byte("mist/4 issuer regional member"), uint16(record.Home))
+	}
+	digest := sha256.Sum256(slices.Concat(label, record.ID[:], []byte(record.DisplayName)))
 	return digest[:16]
 }
 

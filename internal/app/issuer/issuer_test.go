@@ -52,9 +52,9 @@ func submitRequest(t *testing.T, i *Issuer, request *enrollment.Request, now tim
 }
 
 func redeemCode(t *testing.T, i *Issuer, code enrollment.Code, id identity.ID, now time.Time) enrollment.Reply {
-	sealed, err := code.Secret.Seal(i.keys.Exchange.Public, id, i.random)
+	sealed, err := code.Secret.Seal(i.keys.Exchange.Public, identity.Address{ID: id}, i.random)
 	require.NoError(t, err)
-	return submitRequest(t, i, &enrollment.Request{NewMember: id, Secret: sealed}, now)
+	return submitRequest(t, i, &enrollment.Request{NewMember: identity.Address{ID: id}, Secret: sealed}, now)
 }
 
 func TestCodeAdmitsOneIdentityHoweverOftenItAsks(t *testing.T) {

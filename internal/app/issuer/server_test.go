@@ -141,9 +141,9 @@ func (s *testServer) sendPing() []reachability.Failure {
 // sendRedemption returns when the server has counted the request.
 func (s *testServer) sendRedemption(code enrollment.Code, id identity.ID) {
 	initialCount := s.countRequests("")
-	sealed, err := code.Secret.Seal(s.issuer.keys.Exchange.Public, id, s.issuer.random)
+	sealed, err := code.Secret.Seal(s.issuer.keys.Exchange.Public, identity.Address{ID: id}, s.issuer.random)
 	require.NoError(s.t, err)
-	datagram := enrollment.Datagram{Message: (&enrollment.Request{NewMember: id, Secret: sealed}).Append(nil)}
+	datagram := enrollment.Datagram{Message: (&enrollment.Request{NewMember: identity.Address{ID: id}, Secret: sealed}).Append(nil)}
 	_, err = s.connection.Write(datagram.Seal(nil, s.issuer.keys.Channel, crypt.Uplink))
 	require.NoError(s.t, err)
 	require.Eventually(s.t, func() bool { return s.countRequests("") > initialCount }, time.Minute, time.Millisecond)

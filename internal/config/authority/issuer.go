@@ -12,6 +12,7 @@ import (
 	"github.com/vanterra/mist/internal/config/topologyfile"
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/identity/enrollment"
+	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
@@ -89,6 +90,9 @@ func (a *Authority) assignIssuer(network *topologyfile.Network, spec *topologyfi
 		Directory: &topology.IssuerDirectory{ExchangeKey: keys.Exchange.Public, Lifetime: spec.GetLifetime(), SigningKeys: signingKeys},
 	}
 	a.RecordLifetime(spec.GetLifetime())
+	if len(network.Homes) > 0 {
+		a.RecordLifetime(spec.GetLifetime() + timing.MaxCutDuration)
+	}
 	return nil
 }
 
@@ -104,6 +108,10 @@ func (a *Authority) addIssuerFile(documents map[string][]byte, network *topology
 	for _, key := range issuer.View.SigningKeys[:len(issuer.View.SigningKeys)-1] {
 		file.EarlierKeys = append(file.EarlierKeys, key[:])
 	}
+	file.Homes = map[string]topology.Home{}
+	for _, id := range network.ListRegionalHomes() {
+		file.Homes[network.GetHomeRegion(id)] = id
+	}
 	if issuer.HasRoster {
 		file.RosterKey = a.GetRosterKey().Public[:]
 	}
@@ -113,7 +121,8 @@ func (a *Authority) addIssuerFile(documents map[string][]byte, network *topology
 
 func (a *Authority) listIssuerChanges(next *topologyfile.Network, spec *topologyfile.IssuerSpec) (changes []string) {
 	previous := a.getPublishedNetwork()
-	if spec != nil && (!reflect.DeepEqual(previous.Issuer, next.Issuer) || !reflect.DeepEqual(previous.Authorities, next.Authorities)) {
+	if spec != nil && (!reflect.DeepEqual(previous.Issuer, next.Issuer) || !reflect.DeepEqual(previous.Authorities, next.Authorities) ||
+		!slices.Equal(previous.ListRegionalHomes(), next.ListRegionalHomes())) {
 		changes = append(changes, fmt.Sprintf("the issuer at %s needs the new %s", spec.Address, servicefile.IssuerName))
 	}
 	if previous.Issuer.View != nil && previous.Issuer.KeyGeneration != next.Issuer.KeyGeneration {

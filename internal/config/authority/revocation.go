@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vanterra/mist/internal/config/membership"
 	"github.com/vanterra/mist/internal/config/textfile"
 	"github.com/vanterra/mist/internal/config/topologyfile"
 	"github.com/vanterra/mist/internal/protocol/crypt"
@@ -97,13 +98,27 @@ func (m *memberState) countUnsigned() (count int) {
 	return count
 }
 
-// IssueMembership signs a membership certificate. It must not leave the process until
-// [Authority.CoversMembership] is true for the saved state.
+// IssueMembership is IssueMembershipForAddress with the global home.
 func (a *Authority) IssueMembership(id identity.ID, displayName string, expiry time.Time) (identity.Certificate, error) {
-	if a.state.Members.Revocations.Contains(id.Hash()) {
-		return identity.Certificate{}, fmt.Errorf("identity %s is revoked; the member needs a new identity", id)
+	return a.IssueMembershipForAddress(identity.Address{ID: id}, displayName, expiry)
+}
+
+// IssueMembershipForAddress signs a membership certificate. It must not leave the process until
+// [Authority.CoversMembership] is true for the saved state.
+func (a *Authority) IssueMembershipForAddress(address identity.Address, displayName string, expiry time.Time) (identity.Certificate, error) {
+	switch {
+	case a.state.Members.Revocations.Contains(address.ID.Hash()):
+		return identity.Certificate{}, fmt.Errorf("identity %s is revoked; the member needs a new identity", address)
+	case address.Home.IsRegional() && !a.getPublishedNetwork().HasHome(address.Home):
+		return identity.Certificate{}, fmt.Errorf("address %s has home %d, which is not in the published topology", address, address.Home)
 	}
-	return identity.IssueCertificate(a.GetIssuingKey(), id, displayName, expiry)
+	return identity.IssueCertificateForAddress(a.GetIssuingKey(), address, displayName, expiry)
+}
+
+// GetRequestedAddress returns the address for which request asks.
+func (a *Authority) GetRequestedAddress(request *membership.Request) (identity.Address, error) {
+	home, err := a.getPublishedNetwork().FindHome(cmp.Or(request.HomeName, topology.GlobalHomeName))
+	return identity.Address{ID: request.ID, Home: home}, err
 }
 
 // CoversMembership reports whether every later revocation outlasts a certificate with lifetime and expiry.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/vanterra/mist/internal/config/textfile"
 	"github.com/vanterra/mist/internal/protocol/identity/enrollment"
+	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
 const headerAdvice = `put a header row with the columns "name" and "note" above the first invitee`
@@ -18,6 +19,8 @@ const headerAdvice = `put a header row with the columns "name" and "note" above 
 var (
 	nameHeadingPattern = regexp.MustCompile(`(?i)^((display|full|member)[ _-]?)?names?:?$|^(member|invitee|nom|nombre|nome|naam|имя|фио|ім'я|姓名|名前|الاسم|نام)$`)
 	noteHeadingPattern = regexp.MustCompile(`(?i)^((private[ _-]?)?note|comment|remark|nota|notiz|bemerkung|remarque|заметка|примечание|备注)s?:?$`)
+	// homeHeadingPattern does not match "home", which may be the heading of a postal address or a telephone number.
+	homeHeadingPattern = regexp.MustCompile(`(?i)^offered[ _-]?homes?:?$`)
 	// otherHeadingPattern matches headings that do not identify the column of the display name.
 	otherHeadingPattern = regexp.MustCompile(`(?i)^((first|last|given|family|sur|user|nick|vor|nach)[ _-]?name|e-?mail|[\w']+ name|(name|note)s? ?\(.*\)|name of .*)$`)
 	// joinedCellsPattern matches a separator inside a name. People type a space after a comma, and spreadsheets do not.
@@ -36,8 +39,8 @@ func NewInvitee(name, note string) (enrollment.Record, error) {
 }
 
 // ReadInvitees reads a list of display names and notes. A header row names their columns. Without one, the name is
-// in the first column and the note in the second.
-func ReadInvitees(input io.Reader) (list List[enrollment.Record], err error) {
+// in the first column and the note in the second. findHome resolves each row's offered home, whose name is empty if the row has none.
+func ReadInvitees(input io.Reader, findHome func(name string) (topology.Home, error)) (list List[enrollment.Record], err error) {
 	t, err := readTable(input)
 	if err != nil {
 		return list, err
@@ -45,7 +48,7 @@ func ReadInvitees(input io.Reader) (list List[enrollment.Record], err error) {
 	if err := textfile.CheckUTF8([]byte(t.text)); err != nil {
 		return list, err
 	}
-	rows, columns := slices.Collect(t.iterateRows()), inviteeColumns{nameIndex: 0, noteIndex: 1, count: 2}
+	rows, columns := slices.Collect(t.iterateRows()), inviteeColumns{nameIndex: 0, noteIndex: 1, homeIndex: -1, count: 2}
 	if headerIndex := slices.IndexFunc(rows, isHeader); headerIndex >= 0 {
 		columns, list.Notices, err = parseHeader(rows[:headerIndex], &rows[headerIndex])
 		rows = rows[headerIndex+1:]
@@ -63,6 +66,10 @@ func ReadInvitees(input io.Reader) (list List[enrollment.Record], err error) {
 		if err != nil {
 			return List[enrollment.Record]{}, err
 		}
+		record.Home, err = findHome(r.getCell(columns.homeIndex))
+		if err != nil {
+			return List[enrollment.Record]{}, r.newError("%w", err)
+		}
 		list.Items = append(list.Items, record)
 	}
 	return list, nil
@@ -74,8 +81,8 @@ func isHeader(r row) bool {
 	return index == 0 || index > 0 && !strings.EqualFold(r.cells[index], "member") && !strings.EqualFold(r.cells[index], "invitee")
 }
 
-// inviteeColumns is the layout of a list. noteIndex is negative if it has no notes.
-type inviteeColumns struct{ nameIndex, noteIndex, count int }
+// inviteeColumns is the layout of a list. The index of a column that it lacks is negative.
+type inviteeColumns struct{ nameIndex, noteIndex, homeIndex, count int }
 
 func parseHeader(titles []row, header *row) (columns inviteeColumns, notices []string, err error) {
 	for index, title := range titles {
@@ -89,16 +96,19 @@ func parseHeader(titles []row, header *row) (columns inviteeColumns, notices []s
 	columns = inviteeColumns{
 		nameIndex: slices.IndexFunc(header.cells, nameHeadingPattern.MatchString),
 		noteIndex: slices.IndexFunc(header.cells, noteHeadingPattern.MatchString), count: len(header.cells),
+		homeIndex: slices.IndexFunc(header.cells, homeHeadingPattern.MatchString),
 	}
-	if columns.noteIndex < 0 && columns.count == 2 {
+	if columns.noteIndex < 0 && columns.homeIndex < 0 && columns.count == 2 {
 		columns.noteIndex = 1 - columns.nameIndex
 	}
 	for index, heading := range header.cells {
 		switch {
 		case index != columns.nameIndex && nameHeadingPattern.MatchString(heading):
 			return columns, nil, header.newError("both %q and %q may be the column of the display name; rename one", header.cells[columns.nameIndex], heading)
-		case index != columns.nameIndex && index != columns.noteIndex && heading != "":
-			notices = append(notices, fmt.Sprintf(`column %.80q is neither "name" nor "note", and was skipped`, heading))
+		case index != columns.homeIndex && homeHeadingPattern.MatchString(heading):
+			return columns, nil, header.newError("both %q and %q may be the column of the offered home; rename one", header.cells[columns.homeIndex], heading)
+		case index != columns.nameIndex && index != columns.noteIndex && index != columns.homeIndex && heading != "":
+			notices = append(notices, fmt.Sprintf(`column %.80q is not "name", "note" or "offered home", and was skipped`, heading))
 		}
 	}
 	return columns, notices, nil

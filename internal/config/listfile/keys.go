@@ -19,12 +19,14 @@ type keyFormat[T any] struct {
 }
 
 var (
-	addressFormat = keyFormat[identity.ID]{"address", identity.ParseID, regexp.MustCompile(`(?i)\bmist1|[a-z2-7]{40}`)}
+	addressFormat = keyFormat[identity.Address]{"address", identity.ParseAddress, regexp.MustCompile(`(?i)\bmist1|[a-z2-7]{40}`)}
 	codeFormat    = keyFormat[enrollment.Code]{"code", enrollment.ParseCode, regexp.MustCompile(`(?i)([a-z0-9]{4,6}\p{Pd}){5}|[a-z2-7]{40}`)}
 )
 
 // ReadAddresses reads a list that has exactly one address in each row, all in one column.
-func ReadAddresses(input io.Reader) (List[identity.ID], error) { return addressFormat.readList(input) }
+func ReadAddresses(input io.Reader) (List[identity.Address], error) {
+	return addressFormat.readList(input)
+}
 
 // ReadCodes is [ReadAddresses] for invitation codes.
 func ReadCodes(input io.Reader) (List[enrollment.Code], error) { return codeFormat.readList(input) }

@@ -1,6 +1,7 @@
 package listfile
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/identity/enrollment"
+	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
 func encodeUTF16(t *testing.T, text string) string {
@@ -36,7 +38,7 @@ func TestInviteesAreReadAsSpreadsheetsSaveThem(t *testing.T) {
 		"other columns":        ",No.,Name,Phone,Note\n,1,Amara Testov,555,depot 7\n,2,Inés Ejemplo,556,nurse\n",
 		"Russian header":       "Заметка;Имя\ndepot 7;Amara Testov\nnurse;Inés Ejemplo\n",
 	} {
-		list, err := ReadInvitees(strings.NewReader(contents))
+		list, err := ReadInvitees(strings.NewReader(contents), findHome)
 		require.NoError(t, err, name)
 		require.Equal(t, expected, list.Items, name)
 	}
@@ -50,16 +52,16 @@ func TestNamesKeepTheirPunctuation(t *testing.T) {
 		"name;note\nTestov, Amara;\nBob;\"a; b, c\"\n":  {{DisplayName: "Testov, Amara"}, {DisplayName: "Bob", Note: "a; b, c"}},
 		"Amara,driver; nights\nBob,member\nCarol,x|y\n": {{DisplayName: "Amara", Note: "driver; nights"}, {DisplayName: "Bob", Note: "member"}, {DisplayName: "Carol", Note: "x|y"}},
 	} {
-		list, err := ReadInvitees(strings.NewReader(contents))
+		list, err := ReadInvitees(strings.NewReader(contents), findHome)
 		require.NoError(t, err, contents)
 		require.Equal(t, expected, list.Items, contents)
 	}
 }
 
 func TestSkippedTextIsReported(t *testing.T) {
-	list, err := ReadInvitees(strings.NewReader("\nVolunteers\nname,phone,note\nAmara,555,driver\n"))
+	list, err := ReadInvitees(strings.NewReader("\nVolunteers\nname,phone,note\nAmara,555,driver\n"), findHome)
 	require.NoError(t, err)
-	require.Equal(t, []string{`line 2 is a title or a header, and was skipped: "Volunteers"`, `column "phone" is neither "name" nor "note", and was skipped`}, list.Notices)
+	require.Equal(t, []string{`line 2 is a title or a header, and was skipped: "Volunteers"`, `column "phone" is not "name", "note" or "offered home", and was skipped`}, list.Notices)
 }
 
 func TestAmbiguousInviteesAreRefusedWithTheCause(t *testing.T) {
@@ -97,16 +99,16 @@ func TestAmbiguousInviteesAreRefusedWithTheCause(t *testing.T) {
 		"PK\x03\x04\x14\x00":                               "workbook",
 		strings.Repeat("Amara\n", 20) + "Name\nZoe\n":      "line 9: this row may be an invitee",
 	} {
-		list, err := ReadInvitees(strings.NewReader(contents))
+		list, err := ReadInvitees(strings.NewReader(contents), findHome)
 		require.ErrorContains(t, err, expected, contents)
 		require.Empty(t, list.Items)
 	}
 }
 
-var firstID, secondID = identity.ID{1}, identity.ID{2}
+var firstAddress, secondAddress = identity.Address{ID: identity.ID{1}}, identity.Address{ID: identity.ID{2}, Home: 12}
 
-// expandAddresses replaces $1 and $2 with the addresses of firstID and secondID.
-var expandAddresses = strings.NewReplacer("$1", firstID.String(), "$2", secondID.String()).Replace
+// expandAddresses replaces $1 and $2 with firstAddress and secondAddress.
+var expandAddresses = strings.NewReplacer("$1", firstAddress.String(), "$2", secondAddress.String()).Replace
 
 func TestAddressesAreReadFromAnyColumn(t *testing.T) {
 	for _, contents := range []string{
@@ -115,7 +117,7 @@ func TestAddressesAreReadFromAnyColumn(t *testing.T) {
 	} {
 		list, err := ReadAddresses(strings.NewReader(expandAddresses(contents)))
 		require.NoError(t, err, contents)
-		require.Equal(t, []identity.ID{firstID, secondID}, list.Items, contents)
+		require.Equal(t, []identity.Address{firstAddress, secondAddress}, list.Items, contents)
 	}
 }
 
@@ -127,7 +129,7 @@ func TestNoAddressIsSkipped(t *testing.T) {
 		"$1,\n,$2\n":                        "line 2: column 2 also",
 		"$1 $2\n":                           "line 1: address has",
 		"Revoke $1\n$2\n":                   "line 1: address must start",
-		firstID.String()[1:] + "\n$2\n":     "line 1: address must start",
+		firstAddress.String()[1:] + "\n$2\n":     "line 1: address must start",
 		"mist1abc\n$2\n":                    "line 1: address has 8 characters",
 		"Amara,$1\nBob,\n":                  "line 2: no address",
 		strings.Repeat("Amara\n", 9) + "$1": "line 9: no address",
@@ -153,7 +155,7 @@ func FuzzReadInvitees(f *testing.F) {
 	f.Add("\xff\xfeA\x00\t\x00b\x00\n\x00")
 	f.Add("sep=;\nTitle\nnote;name\n\"a\nb\";A \"B\"\n")
 	f.Fuzz(func(t *testing.T, contents string) {
-		list, _ := ReadInvitees(strings.NewReader(contents))
+		list, _ := ReadInvitees(strings.NewReader(contents), findHome)
 		for _, expected := range list.Items {
 			var stored enrollment.Record
 			require.True(t, stored.Parse(expected.Encode()))
@@ -167,8 +169,28 @@ func FuzzReadAddresses(f *testing.F) {
 	f.Add("address\n", "\tAmara\n", ",\"Bob\"")
 	f.Add("\"", "\";\"a\nb\"\r", "")
 	f.Fuzz(func(t *testing.T, prefix, infix, suffix string) {
-		if list, err := ReadAddresses(strings.NewReader("\n" + prefix + firstID.String() + infix + secondID.String() + suffix)); err == nil {
-			require.Subset(t, list.Items, []identity.ID{firstID, secondID})
+		if list, err := ReadAddresses(strings.NewReader("\n" + prefix + firstAddress.String() + infix + secondAddress.String() + suffix)); err == nil {
+			require.Subset(t, list.Items, []identity.Address{firstAddress, secondAddress})
 		}
 	})
+}
+
+func findHome(name string) (topology.Home, error) {
+	home, isKnown := map[string]topology.Home{"": 0, "ke": 7}[name]
+	if !isKnown {
+		return 0, fmt.Errorf("home %q is unknown", name)
+	}
+	return home, nil
+}
+
+func TestRowsOfferHomes(t *testing.T) {
+	list, err := ReadInvitees(strings.NewReader("Offered Home;Name\r\n ke ;Amara\r\n;Inés\r\n"), findHome)
+	require.NoError(t, err)
+	require.Equal(t, List[enrollment.Record]{Items: []enrollment.Record{{DisplayName: "Amara", Home: 7}, {DisplayName: "Inés"}}}, list)
+	list, err = ReadInvitees(strings.NewReader("name,note,home\nAmara,driver,ke\n"), findHome)
+	require.NoError(t, err)
+	require.Zero(t, list.Items[0].Home)
+	require.Equal(t, []string{`column "home" is not "name", "note" or "offered home", and was skipped`}, list.Notices)
+	_, err = ReadInvitees(strings.NewReader("name,offered_home\nAmara,ke\nInés,es\n"), findHome)
+	require.ErrorContains(t, err, `line 3: home "es" is unknown`)
 }

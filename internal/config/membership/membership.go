@@ -3,6 +3,7 @@
 package membership
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"encoding/pem"
 	"errors"
@@ -12,7 +13,9 @@ import (
 	"unicode/utf8"
 
 	"github.com/vanterra/mist/internal/config/textfile"
+	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/identity"
+	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
 // CertificateBlockType labels the PEM block of a certificate file.
@@ -21,24 +24,30 @@ const CertificateBlockType = "MIST MEMBERSHIP CERTIFICATE"
 const (
 	requestBlockType = "MIST MEMBERSHIP REQUEST V1"
 	requestLabel     = "mist/1 membership request"
-	// optionalFieldsSeparator occurs in no UTF-8 text. A reader skips what follows it in a request.
+	// optionalFieldsSeparator occurs in no UTF-8 text. Optional fields follow it in a request.
 	optionalFieldsSeparator = "\xff"
+	homeOptionType          = codec.OptionBit | 1
 )
 
-// Request asks for a certificate. Its encoding is a signature by the identity, the identity, and the
-// display name.
+// Request asks for a certificate. Its encoding is a signature by the identity, the identity, the
+// display name, and optional fields.
 type Request struct {
 	ID          identity.ID
 	DisplayName string
+	// HomeName is the region whose home the member has chosen, or empty for the global home.
+	HomeName string
 }
 
 // EncodeRequest returns the contents of a request file.
-func EncodeRequest(key *identity.PrivateKey, displayName string) ([]byte, error) {
-	if err := validateDisplayName(displayName); err != nil {
+func EncodeRequest(key *identity.PrivateKey, displayName, homeName string) ([]byte, error) {
+	if err := cmp.Or(validateDisplayName(displayName), validateHomeName(homeName)); err != nil {
 		return nil, err
 	}
 	id := key.GetID()
 	body := slices.Concat(id[:], []byte(displayName))
+	if homeName != "" {
+		body = codec.AppendOption(append(body, optionalFieldsSeparator...), homeOptionType, []byte(homeName))
+	}
 	signature := ed25519.Sign(key[:], slices.Concat([]byte(requestLabel), body))
 	return pem.EncodeToMemory(&pem.Block{Type: requestBlockType, Bytes: slices.Concat(signature, body)}), nil
 }
@@ -53,12 +62,20 @@ func ParseRequest(contents []byte) (Request, error) {
 		return Request{}, errors.New("membership request is truncated")
 	}
 	signature, body := encoded[:ed25519.SignatureSize], encoded[ed25519.SignatureSize:]
-	displayName, _, _ := strings.Cut(string(body[len(identity.ID{}):]), optionalFieldsSeparator)
-	request := Request{identity.ID(body), displayName}
+	displayName, options, _ := strings.Cut(string(body[len(identity.ID{}):]), optionalFieldsSeparator)
+	homeName, _ := codec.FindOption([]byte(options), homeOptionType)
+	request := Request{identity.ID(body), displayName, string(homeName)}
 	if !ed25519.Verify(request.ID[:], slices.Concat([]byte(requestLabel), body), signature) {
 		return Request{}, errors.New("membership request is corrupt: its signature does not match")
 	}
-	return request, validateDisplayName(request.DisplayName)
+	return request, cmp.Or(validateDisplayName(request.DisplayName), validateHomeName(request.HomeName))
+}
+
+func validateHomeName(name string) error {
+	if err := topology.ValidateName(name); name != "" && err != nil {
+		return fmt.Errorf("home: %w", err)
+	}
+	return nil
 }
 
 func validateDisplayName(displayName string) error {

@@ -15,11 +15,11 @@ import (
 
 func TestRequestProvesItsKey(t *testing.T) {
 	key := identity.NewPrivateKey([32]byte{1})
-	encoded, err := EncodeRequest(&key, "Зоя")
+	encoded, err := EncodeRequest(&key, "Зоя", "ke")
 	require.NoError(t, err)
 	request, err := ParseRequest(encoded)
 	require.NoError(t, err)
-	require.Equal(t, Request{key.GetID(), "Зоя"}, request)
+	require.Equal(t, Request{key.GetID(), "Зоя", "ke"}, request)
 
 	block, _ := pem.Decode(encoded)
 	block.Bytes = append(block.Bytes, '!')
@@ -27,13 +27,15 @@ func TestRequestProvesItsKey(t *testing.T) {
 	require.ErrorContains(t, err, "signature does not match")
 	_, err = ParseCertificate(encoded)
 	require.ErrorContains(t, err, "MIST MEMBERSHIP CERTIFICATE")
-	_, err = EncodeRequest(&key, strings.Repeat("a", identity.MaxDisplayNameSize+1))
+	_, err = EncodeRequest(&key, strings.Repeat("a", identity.MaxDisplayNameSize+1), "")
 	require.ErrorContains(t, err, "at most 96 bytes")
+	_, err = EncodeRequest(&key, "Зоя", "Кения")
+	require.ErrorContains(t, err, "home: ")
 }
 
 func FuzzFiles(f *testing.F) {
 	key := identity.NewPrivateKey([32]byte{1})
-	request, err := EncodeRequest(&key, "name")
+	request, err := EncodeRequest(&key, "name", "ke")
 	require.NoError(f, err)
 	certificate, err := identity.IssueCertificate(ed25519.PrivateKey(key[:]), key.GetID(), "name", time.Unix(1, 0))
 	require.NoError(f, err)

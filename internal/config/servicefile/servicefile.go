@@ -6,13 +6,16 @@ import (
 	"crypto/ed25519"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/netip"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/vanterra/mist/internal/config/textfile"
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/push"
+	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
 // The names of the files in a publication.
@@ -36,6 +39,18 @@ type Issuer struct {
 	EarlierKeys []ed25519.PublicKey `json:"earlier_keys,omitempty"`
 	// RosterKey is the authority's public HPKE key, or empty.
 	RosterKey []byte `json:"roster_key,omitempty"`
+	// Homes holds the regional homes that an invitation can offer, by name.
+	Homes map[string]topology.Home `json:"homes,omitempty"`
+}
+
+// FindHome returns the home with the name of a region, or topology.GlobalHomeName, in any letter case.
+func (f *Issuer) FindHome(name string) (topology.Home, error) {
+	home, isKnown := f.Homes[strings.ToLower(name)]
+	if !isKnown && !strings.EqualFold(name, topology.GlobalHomeName) {
+		return 0, fmt.Errorf("home %.80q is not among %q; after adding a home, copy the new %s from the authority's publication",
+			name, append([]string{topology.GlobalHomeName}, slices.Sorted(maps.Keys(f.Homes))...), IssuerName)
+	}
+	return home, nil
 }
 
 // PushGateway is all that a push gateway knows about its network.

@@ -32,7 +32,7 @@ type enrollmentFixture struct {
 func newEnrollmentFixture(t *testing.T, isRenewal bool) *enrollmentFixture {
 	f := &enrollmentFixture{fixture: newFixture(t)}
 	f.view.Issuer, f.phone = &topology.IssuerView{ChannelKey: channelKey}, f.newPhone(1)
-	f.request = enrollment.Request{IsRenewal: isRenewal, Certificate: f.phone.registration.Certificate, NewMember: f.phone.privateKey.GetID()}
+	f.request = enrollment.Request{IsRenewal: isRenewal, Certificate: f.phone.registration.Certificate, NewMember: identity.Address{ID: f.phone.privateKey.GetID()}}
 	f.drawTicket()
 	f.SetIssuerSender(func(_ netip.AddrPort, datagram []byte) bool {
 		if !new(enrollment.RowMessage).Open(datagram, channelKey, crypt.Uplink) {
@@ -57,7 +57,7 @@ func (f *enrollmentFixture) sendRequest() {
 }
 
 func (f *enrollmentFixture) listAsRevoked() {
-	f.SetRevocations(revocation.NewList([]revocation.Entry{revocation.NewEntry(f.request.NewMember.Hash(), revocation.Never)}), 1)
+	f.SetRevocations(revocation.NewList([]revocation.Entry{revocation.NewEntry(f.request.NewMember.ID.Hash(), revocation.Never)}), 1)
 }
 
 func (f *enrollmentFixture) takeReply() (reply enrollment.Reply) {

@@ -19,6 +19,8 @@ var ErrNoIssuer = errors.New("the network has no online issuer of memberships")
 type Enrollment struct {
 	// Code is nil for the renewal of Config.Certificate.
 	Code *enrollment.Code
+	// Home is the one that the user has chosen with Code, or that of Config.Certificate.
+	Home topology.Home
 }
 
 // SetCertificate replaces Config.Certificate. The phone registers again, because its resume handle holds the
@@ -30,13 +32,17 @@ func (p *Phone) SetCertificate(now clock.Time, certificate identity.Certificate)
 	}
 }
 
+func (p *Phone) getEnrollingAddress() identity.Address {
+	return identity.Address{ID: p.config.PrivateKey.GetID(), Home: p.host.config.Enrollment.Home}
+}
+
 // sealEnrollment is sealRegistration for HostConfig.Enrollment.
 func (p *Phone) sealEnrollment(r *route, lighthouse topology.GroupKey) (sealed []byte, err error) {
 	random, code := p.host.config.Random, p.host.config.Enrollment.Code
 	if p.directory.Issuer == nil {
 		return nil, ErrNoIssuer
 	}
-	request := enrollment.Request{IsRenewal: code == nil, Certificate: p.config.Certificate, NewMember: p.config.PrivateKey.GetID()}
+	request := enrollment.Request{IsRenewal: code == nil, Certificate: p.config.Certificate, NewMember: p.getEnrollingAddress()}
 	if code != nil {
 		request.Ticket = enrollment.Ticket{ID: code.Secret.GetID(), Tag: code.Tag}
 		request.Secret, err = code.Secret.Seal(p.directory.Issuer.ExchangeKey, request.NewMember, random)
@@ -59,7 +65,7 @@ func (p *Phone) handleEnrollmentReply(r *route, sealed []byte) {
 	case !isAuthentic || !reply.Parse(plaintext):
 	case !reply.IsGranted:
 		p.goOffline(EventDenied, ReasonDenied)
-	case reply.Certificate.GetID() == p.config.PrivateKey.GetID() && reply.Certificate.Verify(p.directory.ListMemberSigners()):
+	case reply.Certificate.GetAddress() == p.getEnrollingAddress() && reply.Certificate.Verify(p.directory.ListMemberSigners()):
 		p.emitEvent(Event{Kind: EventCertified, Data: reply.Certificate[:]})
 		p.detach()
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/vanterra/mist/internal/config/topologyfile"
 	"github.com/vanterra/mist/internal/protocol/identity/enrollment"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
 // issuerDirectory holds the issuer's database, log and pid file.
@@ -58,12 +59,21 @@ func (c *Cluster) startIssuer() error {
 
 // CreateInvitation returns a code for displayName. It requires Options.HasIssuer.
 func (c *Cluster) CreateInvitation(displayName string) (string, error) {
+	return c.CreateHomeInvitation(displayName, topology.GlobalHomeName)
+}
+
+// CreateHomeInvitation is CreateInvitation for a code that offers the home of a region.
+func (c *Cluster) CreateHomeInvitation(displayName, homeName string) (string, error) {
 	file, err := textfile.ReadAndParse(c.getSharedPath(servicefile.IssuerName), servicefile.ParseIssuer)
 	if err != nil {
 		return "", err
 	}
+	home, err := file.FindHome(homeName)
+	if err != nil {
+		return "", err
+	}
 	service := issuer.New(file, issuer.Database(c.getIssuerPath("issuer.db")))
-	codes, err := service.CreateInvitations([]enrollment.Record{{DisplayName: displayName}}, time.Now(), time.Now().Add(timing.DefaultInvitationLifetime))
+	codes, err := service.CreateInvitations([]enrollment.Record{{DisplayName: displayName, Home: home}}, time.Now(), time.Now().Add(timing.DefaultInvitationLifetime))
 	if err != nil {
 		return "", err
 	}

@@ -22,6 +22,19 @@ func Enroll(network *cluster.Manifest, profile *client.Profile, displayName stri
 	if err != nil {
 		return err
 	}
+	return installMembership(network, profile, request)
+}
+
+// EnrollInHome is Enroll with the home of region.
+func EnrollInHome(network *cluster.Manifest, profile *client.Profile, displayName, region string) error {
+	request, err := profile.RequestMembershipInHome(displayName, region)
+	if err != nil {
+		return err
+	}
+	return installMembership(network, profile, request)
+}
+
+func installMembership(network *cluster.Manifest, profile *client.Profile, request []byte) error {
 	reply, err := IssueMembership(network, request)
 	if err != nil {
 		return err
@@ -42,7 +55,11 @@ func IssueMembership(network *cluster.Manifest, encodedRequest []byte) ([]byte, 
 	if err != nil {
 		return nil, err
 	}
-	certificate, err := issuer.IssueMembership(request.ID, request.DisplayName, time.Now().Add(authority.DefaultCertificateLifetime))
+	address, err := issuer.GetRequestedAddress(&request)
+	if err != nil {
+		return nil, err
+	}
+	certificate, err := issuer.IssueMembershipForAddress(address, request.DisplayName, time.Now().Add(authority.DefaultCertificateLifetime))
 	if err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/base32"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,12 +13,15 @@ import (
 
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/identity"
+	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
 const (
 	secretSize, tagSize, checksumSize = 14, 4, 2
 
-	codeLength      = (secretSize + tagSize + checksumSize) * 8 / 5
+	codeLength = (secretSize + tagSize + checksumSize) * 8 / 5
+	// offerLength is what the 2 bytes of an offered home add.
+	offerLength     = 4
 	groupLength     = 4
 	redemptionLabel = "mist/2 invitation redemption"
 )
@@ -40,12 +44,16 @@ func (s *Secret) deriveKey(label string) crypt.LayerKey {
 	return key.Derive(label, nil)
 }
 
-// SealedSecret is a Secret that only the issuer opens, and only for one identity.
+// SealedSecret is a Secret that only the issuer opens, and only for one identity and the home that it has chosen.
 type SealedSecret [len(crypt.Encapsulation{}) + crypt.LayerOverhead + secretSize]byte
 
+func getRedemptionLabel(address identity.Address) string {
+	return redemptionLabel + string(binary.BigEndian.AppendUint16(address.ID[:], uint16(address.Home)))
+}
+
 // Seal encrypts the secret to the issuer's publicKey.
-func (s *Secret) Seal(publicKey [32]byte, id identity.ID, random *crypt.Random) (SealedSecret, error) {
-	sealed, err := crypt.SealMessage(publicKey, redemptionLabel+string(id[:]), s[:], random)
+func (s *Secret) Seal(publicKey [32]byte, address identity.Address, random *crypt.Random) (SealedSecret, error) {
+	sealed, err := crypt.SealMessage(publicKey, getRedemptionLabel(address), s[:], random)
 	if err != nil {
 		return SealedSecret{}, err
 	}
@@ -53,8 +61,8 @@ func (s *Secret) Seal(publicKey [32]byte, id identity.ID, random *crypt.Random) 
 }
 
 // Open is the inverse of [Secret.Seal].
-func (s *SealedSecret) Open(privateKey *crypt.PrivateKey, id identity.ID) (secret Secret, isAuthentic bool) {
-	plaintext, isAuthentic := privateKey.OpenMessage(redemptionLabel+string(id[:]), s[:])
+func (s *SealedSecret) Open(privateKey *crypt.PrivateKey, address identity.Address) (secret Secret, isAuthentic bool) {
+	plaintext, isAuthentic := privateKey.OpenMessage(getRedemptionLabel(address), s[:])
 	copy(secret[:], plaintext)
 	return secret, isAuthentic
 }
@@ -80,7 +88,11 @@ func (t *Ticket) Verify(channelKey crypt.LayerKey) bool {
 type Code struct {
 	Secret Secret
 	Tag    [tagSize]byte
+	// OfferedHome tells the phone which regional home it may choose, if any. The issuer trusts only its own record of that.
+	OfferedHome topology.Home
 }
+
+var codeEncoding = base32.StdEncoding.WithPadding(base32.NoPadding)
 
 // NewCode returns a random code.
 func NewCode(channelKey crypt.LayerKey, random *crypt.Random) (code Code) {
@@ -92,9 +104,12 @@ func NewCode(channelKey crypt.LayerKey, random *crypt.Random) (code Code) {
 // Format returns the code and a checksum in groups of base32.
 func (c *Code) Format() string {
 	body := slices.Concat(c.Secret[:], c.Tag[:])
+	if c.OfferedHome.IsRegional() {
+		body = binary.BigEndian.AppendUint16(body, uint16(c.OfferedHome))
+	}
 	digest := sha256.Sum256(append([]byte("mist/2 invitation code"), body...))
 	var groups []string
-	for group := range slices.Chunk(base32.StdEncoding.AppendEncode(nil, append(body, digest[:checksumSize]...)), groupLength) {
+	for group := range slices.Chunk(codeEncoding.AppendEncode(nil, append(body, digest[:checksumSize]...)), groupLength) {
 		groups = append(groups, string(group))
 	}
 	return strings.Join(groups, "-")
@@ -113,14 +128,17 @@ func normalizeCode(text string) string {
 // ParseCode is the inverse of [Code.Format]. It ignores letter case, whitespace, dashes and format characters.
 func ParseCode(text string) (Code, error) {
 	text = normalizeCode(text)
-	if length := len([]rune(text)); length != codeLength {
-		return Code{}, fmt.Errorf("%w: it has %d characters, expected %d", ErrMalformedCode, length, codeLength)
+	if length := len([]rune(text)); length != codeLength && length != codeLength+offerLength {
+		return Code{}, fmt.Errorf("%w: it has %d characters, expected %d or %d", ErrMalformedCode, length, codeLength, codeLength+offerLength)
 	}
-	decoded, err := base32.StdEncoding.WithPadding(base32.NoPadding).DecodeString(text)
+	decoded, err := codeEncoding.DecodeString(text)
 	if err != nil {
 		return Code{}, fmt.Errorf("%w: only A-Z and 2-7 may occur", ErrMalformedCode)
 	}
-	code := Code{Secret(decoded), [tagSize]byte(decoded[secretSize:])}
+	code := Code{Secret: Secret(decoded), Tag: [tagSize]byte(decoded[secretSize:])}
+	if len(text) > codeLength {
+		code.OfferedHome = topology.Home(binary.BigEndian.Uint16(decoded[secretSize+tagSize:]))
+	}
 	if normalizeCode(code.Format()) != text {
 		return Code{}, fmt.Errorf("%w: its checksum does not match", ErrMalformedCode)
 	}

@@ -1,14 +1,14 @@
 // Package enrollment defines how a phone obtains a membership certificate from the online issuer, through
-// its lighthouse group. docs/membership.md is the overview.
+// the global lighthouse group of its slot, whatever its home. docs/membership.md is the overview.
 //
 // # Formats
 //
 // docs/protocol.md defines the primitives. A number after a name is a size in bytes.
 //
-//   - code: base32 of secret 14, tag 4, checksum 2. Its ID derives from the secret, and the tag from the ID and the
-//     channel key.
-//   - request, 316 bytes: 0, identity 32, ID 16, tag 4, the secret sealed to the issuer for that identity 58; or 1,
-//     certificate. Then zeros, signature 64.
+//   - code: base32 of secret 14, tag 4, the offered home 2 if there is one, checksum 2. Its ID derives from the secret, and the
+//     tag from the ID and the channel key.
+//   - request, 316 bytes: 0, identity 32, chosen home 2, ID 16, tag 4, the secret sealed to the issuer for that identity and
+//     home 58; or 1, certificate. Then zeros, signature 64.
 //   - reply: granted 1, certificate or zeros. A code is spent in its group's log and on disk first, and
 //     its identity may ask again.
 //   - datagram: version 1, Seal(return handle 116, unsigned request or reply) under the channel key of lighthouses and

@@ -2,6 +2,7 @@ package enrollment
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 	"testing"
 
@@ -32,11 +33,16 @@ func TestMessagesAreAsLongAsThoseOfARegistration(t *testing.T) {
 }
 
 func TestCodeToleratesFormattingButNoTypo(t *testing.T) {
-	text := testCode.Format()
+	checkCodeFormat(t, testCode)
+	checkCodeFormat(t, Code{testCode.Secret, testCode.Tag, 300})
+}
+
+func checkCodeFormat(t *testing.T, code Code) {
+	text := code.Format()
 	for _, variant := range []string{text, strings.ToLower(text) + "\r\n", strings.NewReplacer("-", " \u2013\u200b", "O", "0", "I", "1").Replace(text)} {
 		parsed, err := ParseCode(variant)
 		require.NoError(t, err)
-		require.Equal(t, testCode, parsed)
+		require.Equal(t, code, parsed)
 	}
 	for index := range text {
 		if typo := text[:index] + "7" + text[index+1:]; typo != text {
@@ -46,13 +52,15 @@ func TestCodeToleratesFormattingButNoTypo(t *testing.T) {
 	}
 }
 
-func TestSealedSecretOpensOnlyForItsIdentity(t *testing.T) {
-	sealed, err := testCode.Secret.Seal(testKeys.Exchange.Public, identity.ID{1}, crypt.NewRandom())
+func TestSealedSecretOpensOnlyForItsIdentityAndHome(t *testing.T) {
+	sealed, err := testCode.Secret.Seal(testKeys.Exchange.Public, identity.Address{ID: identity.ID{1}}, crypt.NewRandom())
 	require.NoError(t, err)
-	secret, _ := sealed.Open(testKeys.Exchange, identity.ID{1})
+	secret, _ := sealed.Open(testKeys.Exchange, identity.Address{ID: identity.ID{1}})
 	require.Equal(t, testCode.Secret, secret)
-	_, isAuthentic := sealed.Open(testKeys.Exchange, identity.ID{2})
-	require.False(t, isAuthentic)
+	for _, other := range []identity.Address{{ID: identity.ID{2}}, {ID: identity.ID{1}, Home: 7}} {
+		_, isAuthentic := sealed.Open(testKeys.Exchange, other)
+		require.False(t, isAuthentic)
+	}
 }
 
 func TestUnknownOptionsAreSkipped(t *testing.T) {
@@ -63,6 +71,8 @@ func TestUnknownOptionsAreSkipped(t *testing.T) {
 
 func FuzzParsers(f *testing.F) {
 	f.Add([]byte(testCode.Format()))
+	f.Add([]byte((&Code{OfferedHome: 7}).Format()))
+	f.Add(make([]byte, recordSize))
 	f.Add(new(Request).Append(nil))
 	f.Add((&Request{IsRenewal: true}).Append(nil))
 	f.Add(new(Request).AppendSigned(nil, new(identity.NewPrivateKey([32]byte{})), &testKeys.Channel))
@@ -83,7 +93,7 @@ func FuzzParsers(f *testing.F) {
 			require.Equal(t, codec.SkipOptions(source), reply.Append(nil))
 		}
 		if record := new(Record); record.Parse(source) {
-			require.Equal(t, source, record.Encode())
+			require.Equal(t, append(slices.Clone(source), 0, 0)[:recordSize+homeSize], record.Encode())
 		}
 		if datagram := new(Datagram); datagram.Open(nil, source, testKeys.Channel, crypt.Uplink) {
 			require.Equal(t, source, datagram.Seal(nil, testKeys.Channel, crypt.Uplink))

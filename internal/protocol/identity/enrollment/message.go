@@ -11,7 +11,7 @@ import (
 const (
 	// requestSize makes a signed Request as long as a signaling.Registration.
 	requestSize    = 57 + identity.CertificateSize
-	invitationSize = len(identity.ID{}) + len(Ticket{}.ID) + tagSize + len(SealedSecret{})
+	invitationSize = len(identity.ID{}) + homeSize + len(Ticket{}.ID) + tagSize + len(SealedSecret{})
 )
 
 // Request asks for a certificate.
@@ -20,8 +20,8 @@ type Request struct {
 	// Certificate is the current one of a renewal.
 	Certificate identity.Certificate
 
-	// NewMember, Ticket and Secret redeem an invitation.
-	NewMember identity.ID
+	// NewMember, Ticket and Secret redeem an invitation. The home of NewMember is the user's choice.
+	NewMember identity.Address
 	Ticket    Ticket
 	Secret    SealedSecret
 }
@@ -33,7 +33,8 @@ func (r *Request) transcode(c *codec.Codec) {
 		c.Padding(requestSize - 1 - identity.CertificateSize)
 		return
 	}
-	c.Array(r.NewMember[:])
+	c.Array(r.NewMember.ID[:])
+	codec.Uint16(c, &r.NewMember.Home)
 	c.Array(r.Ticket.ID[:])
 	c.Array(r.Ticket.Tag[:])
 	c.Array(r.Secret[:])
@@ -45,7 +46,7 @@ func (r *Request) GetID() identity.ID {
 	if r.IsRenewal {
 		return r.Certificate.GetID()
 	}
-	return r.NewMember
+	return r.NewMember.ID
 }
 
 // Append appends the encoding to destination.

@@ -2,6 +2,7 @@ package enrollment
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"strings"
 	"unicode"
@@ -9,12 +10,15 @@ import (
 
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/identity"
+	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
 const (
 	maxNoteSize = 64
+	homeSize    = 2
 	rosterLabel = "mist/2 roster entry"
-	recordSize  = len(identity.ID{}) + identity.MaxDisplayNameSize + maxNoteSize
+	// recordSize omits the home, as the records of earlier releases do.
+	recordSize = len(identity.ID{}) + identity.MaxDisplayNameSize + maxNoteSize
 )
 
 // Record is the plaintext of a stored invitation, and of a roster entry.
@@ -24,7 +28,12 @@ type Record struct {
 	DisplayName string
 	// Note tells members of one name apart. Only the roster shows it.
 	Note string
+	// Home is the offered one until the invitation is redeemed, and then the chosen one.
+	Home topology.Home
 }
+
+// GetAddress returns the address of a member.
+func (r *Record) GetAddress() identity.Address { return identity.Address{ID: r.ID, Home: r.Home} }
 
 // Validate checks the text of an invitation.
 func (r *Record) Validate() error {
@@ -46,16 +55,19 @@ func (r *Record) Encode() []byte {
 	copy(encoded, r.ID[:])
 	copy(encoded[len(r.ID):recordSize-maxNoteSize], r.DisplayName)
 	copy(encoded[recordSize-maxNoteSize:], r.Note)
-	return encoded
+	return binary.BigEndian.AppendUint16(encoded, uint16(r.Home))
 }
 
 // Parse overwrites r and reports whether source has the length of a record.
 func (r *Record) Parse(source []byte) bool {
-	if len(source) != recordSize {
+	if len(source) != recordSize && len(source) != recordSize+homeSize {
 		return false
 	}
-	name, note := source[len(r.ID):recordSize-maxNoteSize], source[recordSize-maxNoteSize:]
-	*r = Record{identity.ID(source), string(bytes.TrimRight(name, "\x00")), string(bytes.TrimRight(note, "\x00"))}
+	name, note := source[len(r.ID):recordSize-maxNoteSize], source[recordSize-maxNoteSize:recordSize]
+	*r = Record{ID: identity.ID(source), DisplayName: string(bytes.TrimRight(name, "\x00")), Note: string(bytes.TrimRight(note, "\x00"))}
+	if len(source) > recordSize {
+		r.Home = topology.Home(binary.BigEndian.Uint16(source[recordSize:]))
+	}
 	return true
 }
 
