@@ -7,3 +7,8 @@
 - **Fix.** A message of a call to a revoked member draws `gone`, as after a restart. `TestPeerOfARevokedMemberGetsGone` shows it.
   Its refresh gets `denied`, which `TestRefreshOfARevokedMemberIsDenied` shows.
 - **Cost.** One lookup in the revocation list for each message of a call.
+
+**Second fix.** An idle phone still showed `online` until that refresh. Each new revocation row, and each new entry of a topology, now starts a scan of the bindings, because it holds only
+a hash. An awake phone gets `denied` through the queue that repeats the notices of takeovers. The scan hashes 512 rows every 20 ms, so 160,000 bindings take 6 s.
+Beyond 2,048 phones in 90 s a notice is sent only once. A member that is catching up does not scan, so the refresh remains for a phone that all notices have missed.
+`TestIdlePhoneOfARevokedMemberGetsNotices` failed before.

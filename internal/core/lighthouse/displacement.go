@@ -19,7 +19,7 @@ import (
 // displacementCopyBatchSize is the number of copies per timing.DisplacementCopyInterval, which is about 1.6 Mbit/s.
 const displacementCopyBatchSize = 20
 
-// displacement is a notice of a takeover, which the leader repeats because a phone does not acknowledge it. A follower
+// displacement is a notice of a takeover or a revocation, which the leader repeats because a phone does not acknowledge it. A follower
 // keeps it in case it leads next. The notice of a restart is not repeated: a caller can cause one, and its late frames
 // would mark the callee at its portals.
 type displacement struct {
@@ -43,6 +43,7 @@ func (d *displacementCopy) transcode(c *codec.Codec) {
 	c.Array(d.Route.Key[:])
 	codec.Uint64(c, &d.Version)
 	codec.Uint64(c, &d.Tenure)
+	c.Bool(&d.IsRevocation)
 	codec.Uint64(c, &d.lifetime)
 	c.Require(d.lifetime > 0 && d.lifetime <= timing.DisplacementNoticePeriod)
 }
@@ -58,9 +59,10 @@ type displacementQueue struct {
 	copyTime clock.Time
 }
 
-// add queues the repetitions of added that fall within lifetime, unless they are queued already.
+// add queues the repetitions of added that fall within lifetime, unless they are queued already. A list of revocations leaves half of the
+// queue to takeovers.
 func (q *displacementQueue) add(now clock.Time, added registry.Displacement, lifetime time.Duration) {
-	if q.isQueued.Len() >= registry.MaxDisplacements || q.isQueued.Get(added) {
+	if count := q.isQueued.Len(); count >= registry.MaxDisplacements || added.IsRevocation && count >= registry.MaxDisplacements/2 || q.isQueued.Get(added) {
 		return
 	}
 	laterCount := int((lifetime - 1) / timing.DisplacementNoticeInterval)
@@ -101,12 +103,13 @@ func (l *Lighthouse) copyDisplacements(now clock.Time) {
 func (l *Lighthouse) repeatDisplacementNotices(now clock.Time) clock.Time {
 	q := &l.displacements
 	for _, added := range l.replica.TakeDisplacements() {
+		if added.IsRevocation {
+			l.sendDisplacementNotice(now, &added) // The first notice of a takeover accompanies its result.
+		}
 		q.add(now, added, timing.DisplacementNoticePeriod)
 	}
 	for queued := range q.timers.IterateDue(now) {
-		if l.replica.IsLeader() {
-			l.downlink.SendSuperseded(&queued.Route, queued.Version, queued.Tenure, downlink.NewCallFraming(now, wire.FlagRetransmission))
-		}
+		l.sendDisplacementNotice(now, &queued.Displacement)
 		queued.remainingCount--
 		if queued.remainingCount > 0 {
 			q.timers.Set(queued, now.Add(timing.DisplacementNoticeInterval))
@@ -116,4 +119,15 @@ func (l *Lighthouse) repeatDisplacementNotices(now clock.Time) clock.Time {
 		}
 	}
 	return min(q.timers.GetNextTime(), cmp.Or(q.copyTime, clock.Never))
+}
+
+// sendDisplacementNotice does nothing at a follower.
+func (l *Lighthouse) sendDisplacementNotice(now clock.Time, displaced *registry.Displacement) {
+	switch framing := downlink.NewCallFraming(now, wire.FlagRetransmission); {
+	case !l.replica.IsLeader():
+	case displaced.IsRevocation:
+		l.downlink.SendDelivery(&displaced.Route, &signaling.Delivery{Kind: signaling.KindRefusal, Refusal: wire.Refusal{Reason: wire.ReasonDenied}}, framing)
+	default:
+		l.downlink.SendSuperseded(&displaced.Route, displaced.Version, displaced.Tenure, framing)
+	}
 }

@@ -23,7 +23,15 @@ const (
 	resumed = signaling.EnvelopeResume
 )
 
+// revokeMember returns after the last notice to phone.
 func revokeMember(f *fixture, phone *testPhone) {
+	addViewRevocation(f, phone)
+	f.skipNotices()
+}
+
+func (f *fixture) skipNotices() { f.run(timing.DisplacementNoticePeriod + time.Second) }
+
+func addViewRevocation(f *fixture, phone *testPhone) {
 	id := phone.privateKey.GetID()
 	f.view.RevokedMembers = [][32]byte{id.Hash()}
 	f.SetView(f.now, f.view)

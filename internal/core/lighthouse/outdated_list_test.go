@@ -45,6 +45,7 @@ func TestLighthouseThatStartsWithoutTheRevocationListAdmitsNobody(t *testing.T) 
 
 	// An older list is sufficient if it has the view's oldest revocation.
 	f.SetRevocations(revocation.NewList([]revocation.Entry{revocation.NewEntry(hashMember(revoked), revocation.Never), revocation.NewEntry(newest, revocation.Never)}), 1)
+	f.skipNotices()
 	require.Equal(t, wire.ReasonDenied, f.getRegistrationRefusal(revoked))
 	require.Zero(t, f.getRegistrationRefusal(other))
 	require.True(t, f.network.Status.Ready)

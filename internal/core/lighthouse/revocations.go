@@ -21,6 +21,11 @@ func (l *Lighthouse) updateRevokedMembers() {
 	isListSufficient := l.view.Revocations.OmittedCount == 0 || l.view.Revocations.OmitsOnlyExpired ||
 		l.revocationVersion >= l.view.Revocations.ListVersion ||
 		len(newest) > 0 && l.revocations.Contains(newest[0])
+	for _, hash := range newest {
+		if !l.revokedMembers[hash] {
+			l.replica.NotifyRevoked(hash[:])
+		}
+	}
 	if isListSufficient || l.revokedMembers == nil {
 		l.revokedMembers = make(map[[32]byte]bool, len(newest))
 	}

@@ -310,7 +310,10 @@ func (r *Replica) applyEntry(now clock.Time, entry *raftpb.Entry) {
 			r.handleRegistration(row.getID())
 		}
 		if change.displaced.SpineGroup != 0 && len(r.displacements) < MaxDisplacements {
-			r.displacements = append(r.displacements, Displacement{change.displaced, row.getVersion(), row.getTenure()})
+			r.displacements = append(r.displacements, Displacement{Route: change.displaced, Version: row.getVersion(), Tenure: row.getTenure()})
+		}
+		if change.isNewVersion && row.isRevocationRow() {
+			r.NotifyRevoked(row[:])
 		}
 	}
 	if len(entry.GetData()) > 0 {

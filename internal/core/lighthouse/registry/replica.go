@@ -41,6 +41,7 @@ type Replica struct {
 	inboxLimits        inbox.Limits
 	displacements      []Displacement
 	tombstoneScan      tombstoneScan
+	revocationScan     revocationScan
 	handleNotice       func(now clock.Time, notice []byte) bool
 	failure            error
 }
@@ -220,7 +221,7 @@ func (r *Replica) Advance(now clock.Time) (next clock.Time, err error) {
 	for _, peer := range r.group.peers {
 		r.group.flushOutbox(now, peer)
 	}
-	return min(s.nextTime, r.group.tombstones.Advance(now), r.scanForLostDisplacements(now)), nil
+	return min(s.nextTime, r.group.tombstones.Advance(now), r.scanForLostDisplacements(now), r.scanForRevokedPhones(now)), nil
 }
 
 func (r *Replica) pollStorage(now clock.Time) {

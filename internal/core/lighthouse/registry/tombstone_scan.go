@@ -6,7 +6,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/clock"
 )
 
-// scanInterval separates two chunks of a tombstoneScan, each of which takes less than a millisecond.
+// scanInterval separates two chunks of a tombstoneScan or a revocationScan, each of which takes less than a millisecond.
 const scanInterval = 20 * time.Millisecond
 
 // tombstoneScan finds the devices that were restored before their tombstones arrived. A tombstone names no identity, so
@@ -42,7 +42,7 @@ func (r *Replica) scanForLostDisplacements(now clock.Time) clock.Time {
 		isAwake := binding.Route.SpineGroup != 0 && binding.Presence != PresenceSuspended
 		if isAwake && scan.reportedVersions[index] != binding.Version && r.HasLostDisplacement(&id, &binding) && !r.HasMoved(&id) {
 			scan.reportedVersions[index] = binding.Version
-			r.displacements = append(r.displacements, Displacement{binding.Route, binding.Version, binding.Version + 1})
+			r.displacements = append(r.displacements, Displacement{Route: binding.Route, Version: binding.Version, Tenure: binding.Version + 1})
 		}
 	}
 	return scan.chunkTime
