@@ -32,3 +32,25 @@ The padding class of 480 bytes became 384 and 544. An audio invite has about 500
 - The simulator's "random" descriptions were letters with 4 bits each, and one test sent 16 KiB of zeros. Both would have shrunk, and made
   their checks easier without failing. They now use random bytes.
 - The dictionary is in every binary, so an audit that searched the routers for `a=rtpmap:0 PCMU/8000` found it everywhere.
+
+## Values in binary
+
+An audio offer holds about 120 random bytes, and took 292. Each of its 22 values interrupted a match, which costs about 3 bytes, and was
+written as text. A description crosses an uplink four times in a call, so that was a tenth of [its bytes](call-traffic.md).
+
+| Option | Result |
+| --- | --- |
+| A context-mixing coder that is primed with the dictionary | Not built. It would reach an estimated 180 bytes without knowing any format, but takes about 1.5 ms for a video offer, and megabytes of model. |
+| Values selected by the attribute before them | Not built. It needs a list of attributes for each program. |
+| **Every word that the dictionary lacks and that some format restores exactly** | Chosen. The round trip is the only validation, so no text can be changed. |
+
+| Offer | Before | After | As JSON |
+| --- | --- | --- | --- |
+| Chromium, audio | 292 | 173 | 190 |
+| Chromium, video | 401 | 261 | 285 |
+| Firefox, audio | 316 | 180 | 198 |
+| Firefox, video | 446 | 273 | 295 |
+| pion, video | 799 | 677 | 721 |
+
+The lengths 320, 384 and 544 of a body became 288, 416 and 512, so there are still eight. The values precede the DEFLATE stream, so that
+the audit can still expand the first fragment of a long description.

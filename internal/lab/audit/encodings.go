@@ -2,6 +2,7 @@ package audit
 
 import (
 	"bytes"
+	"encoding/binary"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -117,8 +118,12 @@ func expandDescriptions(data []byte, found decodedFunc) {
 		if distance < 0 || offset+sampleSize > len(data) {
 			return
 		}
+		valuesSize, headerSize := binary.Uvarint(data[offset+1:])
+		if headerSize <= 0 || valuesSize >= uint64(min(len(data)-offset-1-headerSize, phone.MaxDescriptionSize)) {
+			continue
+		}
 		// A DEFLATE block with fixed or dynamic codes has type 1 or 2.
-		if blockType := data[offset+1] >> 1 & 3; blockType-1 < 2 && bytes.Count(data[offset:][:sampleSize], []byte{0}) <= maxZeroCount {
+		if blockType := data[offset+1+headerSize+int(valuesSize)] >> 1 & 3; blockType-1 < 2 && bytes.Count(data[offset:][:sampleSize], []byte{0}) <= maxZeroCount {
 			expanded, _ := compression.Expand(data[offset:], phone.MaxDescriptionSize)
 			found("a compressed description", expanded, offset)
 		}

@@ -97,7 +97,7 @@ func TestOnlyTheLostFragmentIsRepeated(t *testing.T) {
 			network, alice, bob := startPair(t)
 			var sent []*simnet.Rule
 			for _, p := range []*simnet.Phone{alice, bob} {
-				fragments := network.Copy(simnet.SentBy(p), isPastPortal, func(message *simnet.Message) bool { return len(message.Data) > 700 })
+				fragments := network.Copy(simnet.SentBy(p), isPastPortal, func(message *simnet.Message) bool { return len(message.Data) > 600 })
 				network.Drop(func(message *simnet.Message) bool { return slices.Index(fragments.Messages, message) == lostIndex })
 				sent = append(sent, fragments)
 			}

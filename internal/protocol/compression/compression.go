@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"compress/flate"
 	_ "embed"
+	"encoding/binary"
 	"io"
 	"strings"
 	"sync"
@@ -17,14 +18,14 @@ const Overhead = 1
 // The first byte of a compressed description.
 const (
 	methodNone = iota
-	// methodDeflate is RFC 1951 with the preset dictionary.
+	// methodDeflate is the length of the values (a varint), the values, and the template in RFC 1951 with the preset dictionary.
 	methodDeflate
 )
 
 // minSize is shorter than any SDP. Below it, the gain does not pay for loading the dictionary.
 const minSize = 128
 
-// dictionaryLines is one offer each of Firefox 153 and Chromium 156 without their random values, after
+// dictionaryLines is one offer each of Firefox 153 and Chromium 156 with a placeholder for each random value, after
 // attributes that other programs use. It is part of the protocol: a change needs a new method.
 //
 //go:embed dictionary.txt
@@ -45,11 +46,12 @@ var writers = sync.Pool{New: func() any {
 // Compress returns the encoding of description, in a new slice.
 func Compress(description []byte) []byte {
 	if len(description) >= minSize {
-		output := bytes.NewBuffer([]byte{methodDeflate})
+		template, values := extractValues(string(description))
+		output := bytes.NewBuffer(append(binary.AppendUvarint([]byte{methodDeflate}, uint64(len(values))), values...))
 		writer := writers.Get().(*flate.Writer)
 		defer writers.Put(writer)
 		writer.Reset(output)
-		_, _ = writer.Write(description) // A bytes.Buffer never fails.
+		_, _ = writer.Write(template) // A bytes.Buffer never fails.
 		_ = writer.Close()
 		if output.Len() <= len(description) {
 			return output.Bytes()
@@ -68,8 +70,14 @@ func Expand(compressed []byte, maxSize int) (description []byte, isValid bool) {
 	case methodNone:
 		return contents, len(contents) <= maxSize
 	case methodDeflate:
-		description, err := io.ReadAll(io.LimitReader(flate.NewReaderDict(bytes.NewReader(contents), dictionary), int64(maxSize)+1))
-		return description, err == nil && len(description) <= maxSize
+		valuesSize, headerSize := binary.Uvarint(contents)
+		if headerSize <= 0 || valuesSize > uint64(len(contents)-headerSize) {
+			return nil, false
+		}
+		values, deflated := contents[headerSize:][:valuesSize], contents[headerSize:][valuesSize:]
+		template, err := io.ReadAll(io.LimitReader(flate.NewReaderDict(bytes.NewReader(deflated), dictionary), int64(maxSize)+1))
+		description, isValid := insertValues(template, values, maxSize)
+		return description, isValid && err == nil && len(template) <= maxSize
 	default:
 		return nil, false
 	}

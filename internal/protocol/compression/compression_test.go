@@ -6,13 +6,16 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/pion/webrtc/v4"
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/testutil/codectest"
+	"github.com/vanterra/mist/internal/testutil/propertytest"
 )
 
 const maxSize = 16 << 10
@@ -63,6 +66,29 @@ func TestRealDescriptionsShrink(t *testing.T) {
 	}
 }
 
+func TestBrowserDescriptionsHaveLittleBesidesTheirValues(t *testing.T) {
+	for name, text := range readSamples(t) {
+		_, values := extractValues(string(text))
+		require.Less(t, len(Compress(text)), min(len(values)+90, 280), name)
+	}
+}
+
+func TestEveryTextIsRestored(t *testing.T) {
+	fingerprint := strings.Repeat("0A:", maxValueSize-1) + "0A"
+	words := []string{
+		"$", " ", ":", "-", "\r\n", "é", "\xff", "0", "0123", "+123", "1234", "18446744073709551616", "192.0.2.1", "192.0.2.01", "7iiF", "7iiFa",
+		"8b87dee9", "288f6305-02e4-458c-9036-476be677e2cb", "288f630502e4458c9036476be677e2cb", fingerprint, strings.ToLower(fingerprint),
+	}
+	propertytest.Check(t, func(t *rapid.T) {
+		word := rapid.OneOf(rapid.SampledFrom(words), rapid.StringMatching(`[0-9a-f]{4} `))
+		description := strings.Join(rapid.SliceOfN(word, 0, 400).Draw(t, "words"), "")
+		template, values := extractValues(description)
+		restored, isValid := insertValues(template, values, len(description))
+		require.True(t, isValid)
+		require.Equal(t, description, string(restored))
+	})
+}
+
 func TestRandomBytesGrowByTheOverhead(t *testing.T) {
 	for _, size := range []int{0, 1, minSize, maxSize} {
 		description := make([]byte, size)
@@ -76,6 +102,8 @@ func TestExpandRefusesOversizedAndDamagedInput(t *testing.T) {
 	for name, compressed := range map[string][]byte{
 		"one byte too long": Compress(make([]byte, maxSize+1)), "8 MiB of zeros": Compress(make([]byte, 8<<20)),
 		"long without compression": make([]byte, Overhead+maxSize+1),
+		"long by its values":       Compress(bytes.Repeat([]byte("1234567890 "), maxSize/10)),
+		"values beyond the end":    {methodDeflate, 2, 0},
 		"truncated":                valid[:len(valid)-1], "unknown method": {methodDeflate + 1}, "empty": nil,
 	} {
 		description, isValid := Expand(compressed, maxSize)
@@ -94,10 +122,12 @@ func FuzzExpand(f *testing.F) {
 		f.Add(Compress(sample))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if description, isValid := Expand(data, maxSize); isValid {
-			restored, isValid := Expand(Compress(description), maxSize)
+		expanded, _ := Expand(data, maxSize)
+		require.LessOrEqual(t, len(expanded), max(maxSize+1, len(data)))
+		for _, description := range [][]byte{data, expanded} {
+			restored, isValid := Expand(Compress(description), len(description))
 			require.True(t, isValid)
-			require.Equal(t, description, restored)
+			require.Equal(t, string(description), string(restored))
 		}
 	})
 }

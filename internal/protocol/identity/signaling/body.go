@@ -11,8 +11,9 @@ import (
 const MaxBodySize = 928
 
 // bodySizes are the only lengths that a body may have, so that its length says little about it. The
-// first holds every message without a description, and the second the same with the callee's handshake.
-var bodySizes = [...]int{36, 84, 160, 320, 384, 544, 704, MaxBodySize}
+// first holds every message without a description, and the second the same with the callee's handshake. The fourth
+// holds a browser's answer with audio, the fifth its offer, and the sixth its offer with video.
+var bodySizes = [...]int{36, 84, 160, 288, 416, 512, 704, MaxBodySize}
 
 // PadBody appends zeros to body, which is at most MaxBodySize long, up to the next permitted length.
 func PadBody(body []byte) []byte {
