@@ -12,6 +12,9 @@ const (
 	// AttemptRetention is how long after a transmission has passed its spine the leader keeps the attempt. It outlasts every
 	// earlier transmission, so none can revive an attempt after its CANCEL.
 	AttemptRetention = MaxFrameLifetime + FenceMargin + RetainedTimeStep
+	// ProvisionalRetention replaces it until the caller confirms a provisional invite, which takes one round trip. The fetch of a
+	// woken callee waits for that long.
+	ProvisionalRetention = CoreLifetime + RetainedTimeStep
 	// AttemptRecoveryTime is how long a new leader waits for the callers of pending records to transmit again.
 	AttemptRecoveryTime = 10 * time.Second
 	// DisplacementCopyInterval separates the batches of notices of takeovers for a member that has reconnected.

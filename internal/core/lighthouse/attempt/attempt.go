@@ -47,6 +47,8 @@ type Attempt[State any] struct {
 	ExpiryTime, ConfirmationTime clock.Time
 	// IsLowPriority is that of the first transmission.
 	IsLowPriority, IsCancelled bool
+	// IsProvisional is set while the only transmission is a provisional invite. The attempt is not live then.
+	IsProvisional bool
 	// State belongs to the table's owner.
 	State State
 
@@ -99,6 +101,10 @@ func (a *Attempt[State]) GetAge(now clock.Time) time.Duration {
 // recordTimes merges the times of transmission, which has passed its spine no earlier than CoreLifetime before its deadline.
 func (a *Attempt[State]) recordTimes(now clock.Time, transmission *Transmission) {
 	spineTime := transmission.Deadline.Add(-timing.CoreLifetime)
+	if a.IsProvisional = transmission.Forward.IsProvisional; a.IsProvisional {
+		a.StartTime, a.erasureTime = timer.RoundDown(spineTime), timer.RoundDown(spineTime.Add(timing.ProvisionalRetention))
+		return
+	}
 	a.erasureTime = max(a.erasureTime, timer.RoundDown(spineTime.Add(timing.AttemptRetention)))
 
 	// The caller has sent the frame at most FrameLifetime, or else MaxFrameLifetime, before its deadline.

@@ -21,6 +21,9 @@ func (l *Leader) HandleTransmission(now clock.Time, transmission *attempt.Transm
 	forward := transmission.Forward
 	key := attempt.Key{Callee: transmission.Callee.Prefix, CallID: forward.GetCallID()}
 	tracked := l.attempts.Get(key)
+	if forward.IsProvisional && tracked != nil {
+		return 0, false
+	}
 	if metricReason := l.findOverload(now, key, tracked, forward); metricReason != "" {
 		l.Metrics.CountRefusal(metricReason)
 		return wire.ReasonOverload, false
@@ -40,7 +43,7 @@ func (l *Leader) HandleTransmission(now clock.Time, transmission *attempt.Transm
 	hasPassedPacer = hasPassedPacer || l.pacer.Admit(now, getPacerKey(key), !isNews, isNews)
 	if id, binding, found := l.lookupCallee(now, key.Callee); found {
 		record := l.lookupRecord(&id, key.CallID)
-		if hasPassedPacer {
+		if hasPassedPacer && !forward.IsProvisional {
 			l.deliverTransmission(now, &id, &binding, &record, tracked, transmission)
 		}
 		if isCancel(forward) && mayHaveRung(&record, forward.Age) {
@@ -53,7 +56,7 @@ func (l *Leader) HandleTransmission(now clock.Time, transmission *attempt.Transm
 		l.Metrics.CountDrop("no_leader")
 	}
 	if forward.Kind == signaling.KindInvite && !signaling.IsCancelBody(forward.Body) {
-		if index, _ := signaling.GetFragmentPosition(forward.Body); index > 0 {
+		if index, _ := signaling.GetFragmentPosition(forward.Body); index > 0 || forward.IsProvisional {
 			return 0, isNews
 		}
 	}
@@ -75,7 +78,8 @@ func (l *Leader) getReceipt(now clock.Time, reason wire.Reason) wire.Reason {
 // HandleCopy keeps a transmission that another member has admitted. This one may lead by now.
 func (l *Leader) HandleCopy(now clock.Time, transmission *attempt.Transmission) {
 	key := attempt.Key{Callee: transmission.Callee.Prefix, CallID: transmission.Forward.GetCallID()}
-	if l.attempts.Get(key) != nil || l.attempts.HasRoom(transmission.Forward.IsLowPriority) {
+	isTracked := l.attempts.Get(key) != nil
+	if isTracked && !transmission.Forward.IsProvisional || !isTracked && l.attempts.HasRoom(transmission.Forward.IsLowPriority) {
 		tracked, _ := l.attempts.Add(now, key, transmission)
 		l.adoptAttempt(now, tracked)
 	}

@@ -25,6 +25,10 @@ func (l *Leader) updateAttempt(now clock.Time, id *identity.ID, binding *registr
 	if !isUndecided(record) || record.State == signaling.RecordNone && tracked.GetFirstFragment() == nil {
 		return
 	}
+	isAwake := binding.Route.SpineGroup != 0 && binding.Presence == registry.PresenceAwake
+	if isAwake && tracked.IsProvisional {
+		return // The phone has not been sent the invite, and so cannot respond yet.
+	}
 	if !tracked.State.isHandled {
 		tracked.State.isHandled, tracked.State.owesPush = true, true
 	}
@@ -34,7 +38,7 @@ func (l *Leader) updateAttempt(now clock.Time, id *identity.ID, binding *registr
 	if tracked.IsScheduled() {
 		return
 	}
-	if binding.Route.SpineGroup != 0 && binding.Presence == registry.PresenceAwake {
+	if isAwake {
 		l.attempts.Schedule(tracked, now.Add(timing.AwakePushDelay))
 	} else {
 		l.attempts.Schedule(tracked, now)
@@ -71,7 +75,7 @@ func (l *Leader) wakeCallee(now clock.Time, tracked *trackedAttempt) {
 			return
 		}
 	}
-	if isWaiting && state.pushCount < len(timing.PushSchedule) {
+	if (isWaiting || tracked.IsProvisional) && state.pushCount < len(timing.PushSchedule) {
 		l.attempts.Schedule(tracked, now.Add(timing.PushSchedule[state.pushCount]))
 	}
 	state.owesPush = false

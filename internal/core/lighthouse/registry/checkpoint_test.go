@@ -113,7 +113,7 @@ func TestIdleMemberErasesEarlierVisitsAndTheRouteOfALogout(t *testing.T) {
 		} {
 			for index, request := range requests {
 				isFound := bytes.Contains(dump, request.Route.SpineHandle[:]) || bytes.Contains(dump, request.Route.Key[:])
-				require.Equal(t, request == current, isFound, "the route of request %d in the %s of member %d", index, name, m.index)
+				require.Equal(t, request.RequestID == current.RequestID, isFound, "the route of request %d in the %s of member %d", index, name, m.index)
 			}
 		}
 	}

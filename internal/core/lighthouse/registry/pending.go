@@ -25,10 +25,12 @@ type pendingRequest struct {
 	request         Request
 	version, tenure uint64
 	displaced       Route
-	isCommitted     bool
+	// invite is the next Result.Invite.
+	invite      []byte
+	isCommitted bool
 	// isFirst and isRestored are those of the binding.
 	isFirst, isRestored bool
-	// isWake is set if a new incarnation continues the tenure. It may ring at the commit, so Committed is reported at once.
+	// isWake is set if a new incarnation continues the tenure, or follows a killed one on its device. It may ring at the commit, so Committed is reported at once.
 	isWake bool
 	// clearTimes holds, by memberIndex, the time from which nothing that the member sent to an earlier
 	// version or tenure is alive.
@@ -90,6 +92,7 @@ func (r *registrar) removePending(pending *pendingRequest) {
 	if batch.pendingCount == 0 {
 		delete(r.batches, batch.entryIndex)
 	}
+	clear(pending.invite)
 	*pending = pendingRequest{}
 }
 
@@ -167,8 +170,8 @@ func (r *registrar) replacePending(now clock.Time, pending *pendingRequest) {
 }
 
 func (r *registrar) reportPending(now clock.Time, pending *pendingRequest, outcome Outcome) {
-	r.reportResult(now, &pending.request, outcome, pending.displaced)
-	pending.displaced, pending.noticeTime = Route{}, clock.Never
+	r.reportResult(now, Result{Request: pending.request, Outcome: outcome, Displaced: pending.displaced, Invite: pending.invite})
+	pending.displaced, pending.invite, pending.noticeTime = Route{}, nil, clock.Never
 	r.reschedule(pending)
 }
 

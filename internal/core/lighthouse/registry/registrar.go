@@ -161,6 +161,7 @@ func (r *registrar) evaluateRequest(now clock.Time, request *Request, batch *bat
 	}
 	pending := r.pending.Get(request.Identity)
 	if pending != nil && pending.isRepeatedBy(request) {
+		request.eraseInvite()
 		pending.request = *request
 		if pending.isCommitted {
 			r.reportPending(now, pending, Committed)
@@ -176,6 +177,7 @@ func (r *registrar) evaluateRequest(now clock.Time, request *Request, batch *bat
 	}
 	binding, index := r.lookupBinding(request)
 	if r.findRefusalOrDisplacement(request, &binding) != 0 {
+		request.eraseInvite()
 		r.refusals = append(r.refusals, *request)
 		return true
 	}
@@ -192,15 +194,22 @@ func (r *registrar) evaluateRequest(now clock.Time, request *Request, batch *bat
 		binding.isRestored = binding.isRestored && r.mover.losses.isRestorationRecent(now, request.Identity.GetSlot())
 		binding = request.buildBinding(&binding)
 	} else if usage, _ := r.usage.get(index); usage.acknowledgedVersion == binding.Version {
-		r.reportResult(now, request, Acknowledged, Route{})
+		request.eraseInvite()
+		r.reportResult(now, Result{Request: *request, Outcome: Acknowledged})
 		return true
 	}
 	// A retransmission whose fence is unknown repeats its row, which makes every member report.
 	if pending != nil {
 		r.replacePending(now, pending)
 	}
+	var invite []byte
+	if binding.Version != previous.Version && !binding.isRestored { // After a loss of data, an old copy writes a version again.
+		invite, request.Invite = request.Invite, nil
+	}
+	request.eraseInvite()
 	pending = r.addPending(batch, request, &binding, displaced)
-	pending.isWake = previous.Incarnation != binding.Incarnation && previous.Tenure == binding.Tenure
+	pending.invite = invite
+	pending.isWake = previous.Incarnation != binding.Incarnation && (previous.Tenure == binding.Tenure || request.ClaimNonce != 0)
 	*rows = appendRow(*rows, &request.Identity, &binding)
 	if binding.Version != previous.Version {
 		r.handleProposal(now, request, &previous, &binding)
@@ -232,14 +241,15 @@ func (r *registrar) reportRefusal(now clock.Time, request *Request) {
 	}
 	binding, _ := r.lookupBinding(request)
 	if outcome := r.findRefusalOrDisplacement(request, &binding); outcome != 0 {
-		r.reportResult(now, request, outcome, Route{})
+		r.reportResult(now, Result{Request: *request, Outcome: outcome})
 	} else {
 		r.queue = append(r.queue, *request)
 	}
 }
 
-// reportResult calls the result handler with the identity's current binding.
-func (r *registrar) reportResult(now clock.Time, request *Request, outcome Outcome, displaced Route) {
+// reportResult calls the result handler with result and the identity's current binding.
+func (r *registrar) reportResult(now clock.Time, result Result) {
+	request, outcome := &result.Request, result.Outcome
 	binding, index := r.lookupBinding(request)
 	if outcome == Acknowledged {
 		r.usage.recordAcknowledgment(now, index, binding.Version)
@@ -248,7 +258,9 @@ func (r *registrar) reportResult(now clock.Time, request *Request, outcome Outco
 		// Only a tombstone refuses a request that is ahead of the table. The phone would take a lower version for a delayed reply.
 		binding.Version = max(binding.Version, request.HeldVersion)
 	}
-	r.result = Result{*request, outcome, binding, displaced}
+	result.Binding = binding
+	r.result = result
 	r.handleResult(now, &r.result)
+	clear(result.Invite)
 	r.result = Result{}
 }

@@ -15,6 +15,7 @@ type Forward struct {
 
 	Age                time.Duration // KindInvite, KindInviteRefresh
 	IsLifetimeExtended bool          // KindInvite, KindInviteRefresh
+	IsProvisional      bool          // KindInvite
 	// IsLowPriority is set if the caller has recently started other attempts. It never reaches the callee.
 	IsLowPriority bool   // KindInvite, KindInviteRefresh
 	Callee        Box    // KindInvite, KindInviteRefresh
@@ -51,7 +52,7 @@ func (f *Forward) transcode(c *codec.Codec) {
 	switch f.Kind {
 	case KindInvite, KindInviteRefresh:
 		c.Milliseconds(&f.Age)
-		c.Bits(&f.IsLifetimeExtended, &f.IsLowPriority, &f.IsFinal)
+		c.Bits(&f.IsLifetimeExtended, &f.IsLowPriority, &f.IsFinal, &f.IsProvisional)
 		c.Array(f.Callee[:])
 	case KindInCall:
 		c.Array(f.To[:])
@@ -68,10 +69,11 @@ func (f *Forward) transcode(c *codec.Codec) {
 	c.Array(f.From[:])
 	if f.Kind == KindInviteRefresh {
 		c.Array(f.CallID[:])
-		c.Require(!f.IsFinal)
+		c.Require(!f.IsFinal && !f.IsProvisional)
 	} else {
 		TranscodeBody(c, &f.Body)
 		c.Require(!f.IsFinal || len(f.Body) <= MaxFinalBodySize)
+		c.Require(!f.IsProvisional || !f.IsFinal && isFirstFragment(f.Body))
 	}
 }
 

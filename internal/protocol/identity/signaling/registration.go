@@ -39,6 +39,9 @@ type Registration struct {
 	// TokenPart is empty, or one part of a new push.SealedToken. A request is sent once with each part.
 	TokenPart      []byte
 	TokenPartIndex uint8
+	// Invite is empty, or an encoded Submission with IsProvisional, which the leader forwards if the request commits. It replaces
+	// the padding of an EnvelopeResume.
+	Invite []byte
 
 	// Certificate and Signature are the proof, which only EnvelopeFull has.
 	Certificate identity.Certificate
@@ -46,8 +49,8 @@ type Registration struct {
 }
 
 func (r *Registration) transcode(c *codec.Codec, kind EnvelopeKind) {
-	hasTokenPart := len(r.TokenPart) > 0
-	c.Bits(&r.Takeover, &r.Logout, &r.RenewsTenure, &hasTokenPart)
+	hasTokenPart, hasInvite := len(r.TokenPart) > 0, len(r.Invite) > 0
+	c.Bits(&r.Takeover, &r.Logout, &r.RenewsTenure, &hasTokenPart, &hasInvite)
 	codec.Uint64(c, &r.ExpectedVersion)
 	codec.Uint64(c, &r.HeldVersion)
 	codec.Uint64(c, &r.HeldTenure)
@@ -56,10 +59,15 @@ func (r *Registration) transcode(c *codec.Codec, kind EnvelopeKind) {
 	codec.Uint64(c, &r.RequestID)
 	codec.Uint64(c, &r.ClaimNonce)
 	c.Require(r.HeldTenure <= r.HeldVersion && r.Device != 0 && r.Incarnation != 0 && r.RequestID != 0)
-	if kind == EnvelopeFull {
+	switch {
+	case hasInvite:
+		c.Rest(&r.Invite)
+		var invite Submission
+		c.Require(kind == EnvelopeResume && !hasTokenPart && !r.Takeover && !r.Logout && invite.Parse(r.Invite) && invite.IsProvisional)
+	case kind == EnvelopeFull:
 		c.Array(r.Certificate[:])
 		c.Array(r.Signature[:])
-	} else {
+	default:
 		c.Padding(resumePaddingSize)
 	}
 	if hasTokenPart {

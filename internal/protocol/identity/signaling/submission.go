@@ -17,11 +17,14 @@ type Submission struct {
 	// Age is an upper bound on the time since the attempt's first transmission.
 	Age time.Duration // KindInvite, KindInviteRefresh
 	// IsLifetimeExtended is set if the frame's lifetime exceeds timing.FrameLifetime.
-	IsLifetimeExtended bool             // KindInvite, KindInviteRefresh
-	CalleeGroup        topology.GroupID // KindInvite, KindInviteRefresh
-	Callee             Box              // KindInvite, KindInviteRefresh
-	CallID             CallID           // KindInviteRefresh, KindClaim, KindRejection
-	Nonce              ClaimNonce       // KindClaim, KindInboxRequest, KindSuspension
+	IsLifetimeExtended bool // KindInvite, KindInviteRefresh
+	// IsProvisional is set for the Invite of a Registration. No deadline bounds its delay, so it reaches no phone and permits
+	// no ring until another transmission of the attempt has confirmed it.
+	IsProvisional bool             // KindInvite
+	CalleeGroup   topology.GroupID // KindInvite, KindInviteRefresh
+	Callee        Box              // KindInvite, KindInviteRefresh
+	CallID        CallID           // KindInviteRefresh, KindClaim, KindRejection
+	Nonce         ClaimNonce       // KindClaim, KindInboxRequest, KindSuspension
 
 	To handle.Peer // KindInCall, KindClaim, KindRejection
 	// OmitsFrom is set if the recipient needs no fresh handle for the sender.
@@ -58,10 +61,11 @@ func (s *Submission) transcode(c *codec.Codec) {
 		s.transcodeAttempt(c)
 		TranscodeBody(c, &s.Body)
 		c.Require(!s.IsFinal || len(s.Body) <= MaxFinalBodySize)
+		c.Require(!s.IsProvisional || !s.IsFinal && isFirstFragment(s.Body))
 	case KindInviteRefresh:
 		s.transcodeAttempt(c)
 		c.Array(s.CallID[:])
-		c.Require(!s.IsFinal)
+		c.Require(!s.IsFinal && !s.IsProvisional)
 	case KindInCall:
 		c.Array(s.To[:])
 		c.Bits(&s.OmitsFrom, &s.RequestsRenewal, &s.AcknowledgesRecord, &s.IsFinal)
@@ -96,7 +100,7 @@ func (s *Submission) transcode(c *codec.Codec) {
 
 func (s *Submission) transcodeAttempt(c *codec.Codec) {
 	c.Milliseconds(&s.Age)
-	c.Bits(&s.IsLifetimeExtended, &s.IsFinal)
+	c.Bits(&s.IsLifetimeExtended, &s.IsFinal, &s.IsProvisional)
 	codec.Uint16(c, &s.CalleeGroup)
 	c.Array(s.Callee[:])
 }
