@@ -60,7 +60,7 @@ func (b *backlog) addLogin(startTime clock.Time) {
 // serveLogin handles requests until it has admitted one.
 func (b *backlog) serveLogin() {
 	const roundTrip = 300 * time.Millisecond
-	for request := (Request{Kind: KindLogin, Cost: 3}); ; b.refusalCount++ {
+	for request := (Request{Priority: wire.PriorityBackground, Cost: 3}); ; b.refusalCount++ {
 		login := heap.Pop(b).(*pendingLogin)
 		b.now = max(b.now, login.arrivalTime)
 		if b.limiter.Admit(b.now, b.now.Sub(login.arrivalTime), request) {

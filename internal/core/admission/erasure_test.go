@@ -41,7 +41,7 @@ func TestTimerErasesEveryTraceOfARequest(t *testing.T) {
 func TestSparseRequestsDoNotPreserveAnotherSource(t *testing.T) {
 	limiter, feedback := NewLimiter(timing.AdmissionTarget), new(Feedback)
 	for second := range 5 {
-		request, now := Request{Kind: KindInvite, Cost: 5, Source: uint8(min(second, 1))}, requestTime.Add(time.Duration(second)*time.Second)
+		request, now := Request{Priority: wire.PriorityNewCall, Cost: 5, Source: uint8(min(second, 1))}, requestTime.Add(time.Duration(second)*time.Second)
 		limiter.Admit(now, 0, request)
 		feedback.Record(now, request)
 	}
@@ -85,7 +85,7 @@ func TestOverloadedLimiterErasesTheSourceOfARegistration(t *testing.T) {
 				start = start.Add(time.Millisecond)
 				limiter.Admit(start, time.Second, invite)
 			}
-			require.True(t, limiter.Admit(start, time.Second, Request{Kind: KindRegistration, Cost: 0.3, Source: source}))
+			require.True(t, limiter.Admit(start, time.Second, Request{Priority: wire.PriorityAdmittedCall, Cost: 0.3, Source: source}))
 			require.NotZero(t, limiter.usage.sources[source])
 			now := start
 			for now.Add(period).Sub(start) <= loadDuration {

@@ -16,7 +16,7 @@ type Feedback struct {
 	decayTime clock.Time
 }
 
-// Record counts an admitted request. Registrations count for their region only beyond their minimum share, so
+// Record counts an admitted request. Background work counts for its region only beyond its minimum share, so
 // that a storm in one region is not limited to that region's share.
 func (f *Feedback) Record(now clock.Time, request Request) {
 	if now >= f.decayTime {
@@ -24,15 +24,15 @@ func (f *Feedback) Record(now clock.Time, request Request) {
 		f.decayTime, f.maxUsage = now.Add(timing.AdmissionInterval), decayValue(f.maxUsage, factor)
 		f.usage.decay(factor)
 	}
-	isExempt := request.Kind != KindInvite && f.usage.lacksRegistrations(request)
+	isUncounted := f.usage.isBelowMinShare(request)
 	f.usage.add(request)
-	if isExempt {
-		f.usage.sources[request.Source] -= float32(request.Cost)
+	if isUncounted {
+		f.usage.sources[request.Source].total -= float32(request.Cost)
 	}
-	f.maxUsage = max(f.maxUsage, f.usage.sources[request.Source])
+	f.maxUsage = max(f.maxUsage, f.usage.sources[request.Source].total)
 }
 
 // GetDelay returns the part of delay that source is told.
 func (f *Feedback) GetDelay(delay time.Duration, source uint8) time.Duration {
-	return time.Duration(float32(delay) * f.usage.sources[source] / max(f.maxUsage, 1))
+	return time.Duration(float32(delay) * f.usage.sources[source].total / max(f.maxUsage, 1))
 }

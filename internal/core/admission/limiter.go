@@ -27,7 +27,7 @@ const (
 	minSurgeRate   = 10 * minRate
 	recentRateTime = time.Second
 	// minRate, in calls per second, is one call per interval: the least from which the controller can learn
-	// anything. It is never refused in any kind.
+	// anything. It is never refused at any priority.
 	minRate = float64(time.Second / timing.AdmissionInterval)
 	// minBucketDepth, in calls, keeps the thresholds of heavy and light senders apart at low rates.
 	minBucketDepth = 30
@@ -39,38 +39,12 @@ const (
 	maxDecisionRepeatCount = 24
 )
 
-// Kind is a type of new work.
-type Kind uint8
-
-const (
-	// KindInvite starts a call.
-	KindInvite Kind = iota
-	// KindLogin is the first step of a login.
-	KindLogin
-	// KindRegistration is a roam, or a later step of a login. Its own share lets both finish in a storm.
-	KindRegistration
-	kindCount
-)
-
-// Request describes one piece of new work.
-type Request struct {
-	Kind Kind
-	// Source groups the requests that have one fair share.
-	Source uint8
-	// Tag is the same, and not zero, for requests that are useful only together. They get one decision.
-	Tag uint32
-	// Cost approximates what the request takes of the protected resource, in calls.
-	Cost float64
-	// MinShare, if above minRegistrationShare, replaces it for this registration.
-	MinShare float64
-}
-
-// Limiter admits registrations and invites at the rate that holds a queueing delay at its target.
-// It admits everything until the delay has stayed well above the target.
+// Limiter admits work at the rate that holds a queueing delay at its target. It admits everything until the delay
+// has stayed well above the target.
 //
-// While it limits, a request needs a fuller token bucket the more its kind and its source have
-// recently been given. The heaviest users therefore absorb the refusals, and the shares converge to
-// max-min fairness.
+// While it limits, the work of admitted calls passes, and takes its tokens from the new work. Any other request needs
+// a fuller token bucket the more its priority and its source have recently been given. The heaviest users therefore
+// absorb the refusals, and the shares converge to max-min fairness.
 type Limiter struct {
 	target time.Duration
 
@@ -87,7 +61,7 @@ type Limiter struct {
 	tokens      float64
 	refillTime  clock.Time
 	refusalTime clock.Time
-	retryQueues [kindCount]RetryQueue
+	retryQueues [wire.PriorityCount]RetryQueue
 	usage       usage
 	// decisions holds the latest decisions while limiting, indexed by tag. Each interval erases half.
 	decisions [2][decisionCount]decision
@@ -125,24 +99,24 @@ func (l *Limiter) Admit(now clock.Time, delay time.Duration, request Request) bo
 	l.interval.lastDelay, l.interval.minDelay = delay, min(l.interval.minDelay, delay)
 	l.interval.delaySum += delay
 	l.interval.sampleCount++
-	if l.IsLimiting() && !l.usage.isPrepaid(request) && !l.decide(now, request) {
+	if l.IsLimiting() && !l.decide(now, request) {
 		l.interval.refused, l.refusalTime = true, now
 		return false
 	}
 	l.interval.admittedCost += request.Cost
 	l.usage.add(request)
 	if !l.IsLimiting() {
-		l.usage.sources[request.Source] = 0 // At a portal, Source is a hash of the phone's address.
+		l.usage.sources[request.Source] = sourceUsage{} // At a portal, Source is a hash of the phone's address.
 	}
 	return true
 }
 
-// NewRefusal returns the reply to a refused request.
+// NewRefusal returns the reply to a refused request. A new call ends as busy, and so joins no queue.
 func (l *Limiter) NewRefusal(now clock.Time, request Request) wire.Refusal {
-	if request.Kind == KindInvite {
+	if request.Priority == wire.PriorityNewCall {
 		return wire.Refusal{Reason: wire.ReasonOverload}
 	}
-	return l.retryQueues[request.Kind].NewRefusal(now, time.Duration(request.Cost/max(l.capacity, minRate)*float64(time.Second)))
+	return l.retryQueues[request.Priority].NewRefusal(now, time.Duration(request.Cost/max(l.capacity, minRate)*float64(time.Second)))
 }
 
 // decide repeats the decision on an earlier request with the same tag, so that an invite does not lose
@@ -167,8 +141,8 @@ func (l *Limiter) takeTokens(now clock.Time, request Request) bool {
 	depth := max(2*l.capacity*timing.AdmissionInterval.Seconds(), minBucketDepth)
 	l.tokens = min(l.tokens+l.rate*now.Sub(l.refillTime).Seconds(), depth)
 	l.refillTime = now
-	isBelowMinRate := l.usage.kinds[request.Kind] < minRate*usageMemory.Seconds()
-	if !isBelowMinRate && l.tokens < l.usage.getShare(request)*depth*0.75 {
+	isBelowMinRate := l.usage.priorities[request.Priority] < minRate*usageMemory.Seconds()
+	if !isBelowMinRate && !l.usage.isExempt(request) && l.tokens < l.usage.getShare(request)*depth*0.75 {
 		return false
 	}
 	l.tokens = max(l.tokens-request.Cost, 0)
@@ -213,13 +187,13 @@ func (l *Limiter) adjustRate(now clock.Time) {
 
 // HasLoginBacklog reports whether refused logins have been told to wait for at least stormWait.
 func (l *Limiter) HasLoginBacklog(now clock.Time) bool {
-	return l.retryQueues[KindLogin].endTime.Sub(now) >= stormWait
+	return l.retryQueues[wire.PriorityBackground].endTime.Sub(now) >= stormWait
 }
 
 // getTarget rises with the time for which refused logins have been told to wait. Where several limiters share
 // a bottleneck, those without a storm then refuse first, and leave their share to the one that has it.
 func (l *Limiter) getTarget(now clock.Time) time.Duration {
-	wait := max(l.retryQueues[KindLogin].endTime.Sub(now), 0)
+	wait := max(l.retryQueues[wire.PriorityBackground].endTime.Sub(now), 0)
 	return l.target + time.Duration(float64(timing.MaxStormDelay)*min(wait.Seconds()/stormWait.Seconds(), 1))
 }
 

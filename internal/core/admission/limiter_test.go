@@ -10,6 +10,7 @@ import (
 
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 const (
@@ -17,15 +18,15 @@ const (
 	step     = 10 * time.Microsecond
 )
 
-var invite = Request{Kind: KindInvite, Cost: 1}
+var invite = Request{Priority: wire.PriorityNewCall, Cost: 1}
 
-var kindCosts = [kindCount]float64{KindRegistration: 2, KindInvite: 1}
+var costs = [wire.PriorityCount]float64{wire.PriorityBackground: 2, wire.PriorityAdmittedCall: 1, wire.PriorityNewCall: 1}
 
 // flow is a Poisson source of requests.
 type flow struct {
-	kind   Kind
-	source uint8
-	rate   float64
+	priority wire.Priority
+	source   uint8
+	rate     float64
 
 	offeredCount, admittedCount int
 }
@@ -38,6 +39,7 @@ type server struct {
 	random          *rand.Rand
 	now             clock.Time
 	delay, maxDelay time.Duration
+	maxSourceShare  float64
 }
 
 func newServer() *server {
@@ -57,9 +59,9 @@ func (s *server) run(duration time.Duration, flows ...*flow) {
 				continue
 			}
 			f.offeredCount++
-			if s.limiter.Admit(s.now, s.delay, Request{Kind: f.kind, Cost: kindCosts[f.kind], Source: f.source}) {
+			if s.limiter.Admit(s.now, s.delay, Request{Priority: f.priority, Cost: costs[f.priority], Source: f.source, MaxSourceShare: s.maxSourceShare}) {
 				f.admittedCount++
-				s.delay += time.Duration(kindCosts[f.kind] * float64(time.Second) / capacity)
+				s.delay += time.Duration(costs[f.priority] * float64(time.Second) / capacity)
 			}
 		}
 		s.maxDelay = max(s.maxDelay, s.delay)
@@ -68,7 +70,7 @@ func (s *server) run(duration time.Duration, flows ...*flow) {
 
 func TestOverloadKeepsGoodputAndDelayAndEnds(t *testing.T) {
 	for _, load := range []float64{1.2, 2, 5, 20} {
-		s, invites := newServer(), &flow{kind: KindInvite, rate: load * capacity}
+		s, invites := newServer(), &flow{priority: wire.PriorityNewCall, rate: load * capacity}
 		s.run(5*time.Second, invites)
 		s.run(10*time.Second, invites)
 		require.Greater(t, float64(invites.admittedCount), 0.95*10*capacity, "load %v", load)
@@ -81,7 +83,7 @@ func TestOverloadKeepsGoodputAndDelayAndEnds(t *testing.T) {
 }
 
 func TestPauseBelowCapacityRefusesNothing(t *testing.T) {
-	s, invites := newServer(), &flow{kind: KindInvite, rate: 0.7 * capacity}
+	s, invites := newServer(), &flow{priority: wire.PriorityNewCall, rate: 0.7 * capacity}
 	s.run(10*time.Second, invites)
 	require.Equal(t, invites.offeredCount, invites.admittedCount)
 
@@ -114,9 +116,9 @@ func TestBacklogThatDrainsAfterAStallRefusesNothing(t *testing.T) {
 
 func TestHeavyFlowAbsorbsTheRefusals(t *testing.T) {
 	for name, flows := range map[string][2]*flow{
-		"registration storm": {{kind: KindRegistration, rate: 5 * capacity}, {kind: KindInvite, rate: 0.2 * capacity}},
-		"call storm":         {{kind: KindInvite, rate: 5 * capacity}, {kind: KindRegistration, rate: 0.05 * capacity}},
-		"hot source":         {{kind: KindInvite, rate: 5 * capacity}, {kind: KindInvite, source: 1, rate: 0.2 * capacity}},
+		"registration storm": {{priority: wire.PriorityBackground, rate: 5 * capacity}, {priority: wire.PriorityNewCall, rate: 0.2 * capacity}},
+		"call storm":         {{priority: wire.PriorityNewCall, rate: 5 * capacity}, {priority: wire.PriorityBackground, rate: 0.05 * capacity}},
+		"hot source":         {{priority: wire.PriorityNewCall, rate: 5 * capacity}, {priority: wire.PriorityNewCall, source: 1, rate: 0.2 * capacity}},
 	} {
 		s := newServer()
 		s.run(3*time.Second, flows[0], flows[1])
@@ -127,10 +129,10 @@ func TestHeavyFlowAbsorbsTheRefusals(t *testing.T) {
 
 func TestBothClassesProgressWhenBothAreInExcess(t *testing.T) {
 	s := newServer()
-	registrations, invites := &flow{kind: KindRegistration, rate: 20 * capacity}, &flow{kind: KindInvite, rate: 2 * capacity}
+	registrations, invites := &flow{priority: wire.PriorityBackground, rate: 20 * capacity}, &flow{priority: wire.PriorityNewCall, rate: 2 * capacity}
 	s.run(3*time.Second, registrations, invites)
 	s.run(10*time.Second, registrations, invites)
-	require.Greater(t, float64(registrations.admittedCount)*kindCosts[KindRegistration], 0.5*10*capacity)
+	require.Greater(t, float64(registrations.admittedCount)*costs[wire.PriorityBackground], 0.5*10*capacity)
 	require.Greater(t, float64(invites.admittedCount), 0.3*10*capacity)
 }
 
@@ -164,8 +166,8 @@ func TestFeedbackIsProportionalToUse(t *testing.T) {
 func TestRareInvitesPassWhateverTheDelayAndTheOtherKinds(t *testing.T) {
 	limiter := NewLimiter(timing.AdmissionTarget)
 	for now := clock.Time(0); now < clock.Time(time.Minute); now = now.Add(time.Millisecond) {
-		limiter.Admit(now, 5*time.Second, Request{Kind: KindLogin, Cost: 5})
-		limiter.Admit(now, 5*time.Second, Request{Kind: KindRegistration, Cost: 1})
+		limiter.Admit(now, 5*time.Second, Request{Priority: wire.PriorityBackground, Cost: 5})
+		limiter.Admit(now, 5*time.Second, Request{Priority: wire.PriorityAdmittedCall, Cost: 1})
 		if time.Duration(now)%(2*timing.AdmissionInterval) == 0 { // Half of minRate.
 			require.True(t, limiter.Admit(now, 5*time.Second, invite), "at %v", time.Duration(now))
 		}
@@ -175,11 +177,11 @@ func TestRareInvitesPassWhateverTheDelayAndTheOtherKinds(t *testing.T) {
 
 func TestFragmentsOfAnInviteShareOneDecision(t *testing.T) {
 	s := newServer()
-	s.run(3500*time.Millisecond, &flow{kind: KindInvite, rate: 2 * capacity})
+	s.run(3500*time.Millisecond, &flow{priority: wire.PriorityNewCall, rate: 2 * capacity})
 	admittedCount := 0
 	for range 100 {
-		s.run(10*time.Millisecond, &flow{kind: KindInvite, rate: 2 * capacity})
-		fragment := Request{Kind: KindInvite, Tag: s.random.Uint32(), Cost: 1}
+		s.run(10*time.Millisecond, &flow{priority: wire.PriorityNewCall, rate: 2 * capacity})
+		fragment := Request{Priority: wire.PriorityNewCall, Tag: s.random.Uint32(), Cost: 1}
 		isAdmitted := s.limiter.Admit(s.now, s.delay, fragment)
 		require.Equal(t, isAdmitted, s.limiter.Admit(s.now, s.delay, fragment))
 		if isAdmitted {
@@ -202,10 +204,10 @@ func TestThrottleIgnoresAFewRefusals(t *testing.T) {
 
 func TestRepeatedTagDoesNotBypassTheLimit(t *testing.T) {
 	s := newServer()
-	s.run(3500*time.Millisecond, &flow{kind: KindInvite, rate: 2 * capacity})
-	request := Request{Kind: KindInvite, Tag: 1, Cost: 1}
+	s.run(3500*time.Millisecond, &flow{priority: wire.PriorityNewCall, rate: 2 * capacity})
+	request := Request{Priority: wire.PriorityNewCall, Tag: 1, Cost: 1}
 	for !s.limiter.Admit(s.now, s.delay, request) {
-		s.run(time.Millisecond, &flow{kind: KindInvite, rate: capacity})
+		s.run(time.Millisecond, &flow{priority: wire.PriorityNewCall, rate: capacity})
 		request.Tag++
 	}
 	admittedCount := 0

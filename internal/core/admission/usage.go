@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 const (
@@ -12,59 +13,59 @@ const (
 	usageDecay  = 0.9
 	minUsage    = 0.01
 	usageMemory = 10 * timing.AdmissionInterval
-	// registrationDiscount gives registrations 4/7 of a bottleneck, which keeps them above half despite noise.
-	registrationDiscount = 0.75
-	// minRegistrationShare is what they get even if they all have one source, and the invites have many.
-	minRegistrationShare = 0.55
-	// prepaidShare of a login's cost covers its second handshake, and its registration with some retransmissions.
-	prepaidShare = 0.5
+	// backgroundDiscount gives background work 4/7 of the new work, which keeps it above half despite noise.
+	backgroundDiscount = 0.75
+	// minBackgroundShare of the new work goes to background requests, even if they all have one source and the calls have many.
+	minBackgroundShare = 0.55
+	// maxAdmittedShare bounds what false priorities can take. Admitted calls have about half of the cost in an honest load.
+	maxAdmittedShare = 0.75
 )
 
 // usage is the recently admitted cost.
 type usage struct {
-	total   float64
-	kinds   [kindCount]float64
-	sources [256]float32
-	// credit is what admitted logins have paid for their later steps.
-	credit float64
+	total      float64
+	priorities [wire.PriorityCount]float64
+	sources    [256]sourceUsage
+}
+
+type sourceUsage struct {
+	// admittedCalls is the part of total that had wire.PriorityAdmittedCall.
+	total, admittedCalls float32
 }
 
 func (u *usage) add(request Request) {
 	u.total += request.Cost
-	u.kinds[request.Kind] += request.Cost
-	u.sources[request.Source] += float32(request.Cost)
-	switch request.Kind {
-	case KindLogin:
-		u.credit += prepaidShare * request.Cost
-	case KindRegistration:
-		u.credit = max(u.credit-request.Cost, 0)
-	default:
+	u.priorities[request.Priority] += request.Cost
+	u.sources[request.Source].total += float32(request.Cost)
+	if request.Priority == wire.PriorityAdmittedCall {
+		u.sources[request.Source].admittedCalls += float32(request.Cost)
 	}
 }
 
-// isPrepaid reports whether request needs no tokens. The later steps of a login arrive after its first has
-// raised the delay. Refusing them would waste that work, and their retries would delay roams and wakes.
-func (u *usage) isPrepaid(request Request) bool {
-	return request.Kind == KindRegistration && u.credit >= request.Cost
+// isExempt reports whether request passes without tokens, because a refusal would waste the work that its call has had. No router can
+// verify the priority, so beyond its share and that of its source the request competes like any other.
+func (u *usage) isExempt(request Request) bool {
+	return request.Priority == wire.PriorityAdmittedCall && u.priorities[request.Priority] <= maxAdmittedShare*u.total &&
+		(request.MaxSourceShare == 0 || float64(u.sources[request.Source].admittedCalls) <= request.MaxSourceShare*u.total)
 }
 
-// lacksRegistrations reports whether registrations have had less than their minimum share.
-func (u *usage) lacksRegistrations(request Request) bool {
-	return u.kinds[KindInvite] > (1-max(minRegistrationShare, request.MinShare))*u.total
+// isBelowMinShare reports whether request is background work, and that has had less than its minimum share of the new work.
+func (u *usage) isBelowMinShare(request Request) bool {
+	background, newCalls := u.priorities[wire.PriorityBackground], u.priorities[wire.PriorityNewCall]
+	return request.Priority == wire.PriorityBackground && background < max(minBackgroundShare, request.MinShare)*(background+newCalls)
 }
 
-// getShare returns a mean of the shares of the request's source and of its kind. In the latter, logins
-// and other registrations count half as one kind. Registrations below their minimum get a share near zero, so they are
-// refused last.
+// getShare returns the mean of the shares of the request's source and of its priority. Background work below its minimum gets
+// a share near zero, so it is refused last.
 func (u *usage) getShare(request Request) float64 {
-	kindUsage := u.kinds[request.Kind]
-	if request.Kind != KindInvite {
-		if u.lacksRegistrations(request) {
-			return request.Cost / u.total
-		}
-		kindUsage = registrationDiscount * (kindUsage + u.kinds[KindLogin] + u.kinds[KindRegistration]) / 2
+	if u.isBelowMinShare(request) {
+		return request.Cost / (u.total + request.Cost)
 	}
-	return (kindUsage + float64(u.sources[request.Source])) / (2 * (u.total + request.Cost))
+	priorityUsage := u.priorities[request.Priority]
+	if request.Priority == wire.PriorityBackground {
+		priorityUsage *= backgroundDiscount
+	}
+	return (priorityUsage + float64(u.sources[request.Source].total)) / (2 * (u.total + request.Cost))
 }
 
 // getDecayFactor returns the share of a usage that remains after elapsed. It depends on the time and not
@@ -75,16 +76,15 @@ func getDecayFactor(elapsed time.Duration) float64 {
 
 func (u *usage) decay(factor float64) {
 	u.total = decayValue(u.total, factor)
-	u.credit = decayValue(u.credit, math.Cbrt(factor)) // It lasts for the round trips of a login.
-	for kind, value := range u.kinds {
-		u.kinds[kind] = decayValue(value, factor)
+	for priority, value := range u.priorities {
+		u.priorities[priority] = decayValue(value, factor)
 	}
 	u.decaySources(factor)
 }
 
 func (u *usage) decaySources(factor float64) {
-	for source := range u.sources {
-		u.sources[source] = decayValue(u.sources[source], factor)
+	for index, source := range &u.sources {
+		u.sources[index] = sourceUsage{decayValue(source.total, factor), decayValue(source.admittedCalls, factor)}
 	}
 }
 

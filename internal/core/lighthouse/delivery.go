@@ -133,7 +133,7 @@ func (l *Lighthouse) redeliver(now clock.Time) {
 func (l *Lighthouse) openInvite(now clock.Time, forward *signaling.Forward, source forwardSource) {
 	callee, isOpened := l.calls.FindCallee(&forward.Callee)
 	if !isOpened {
-		if !l.limiter.Admit(now, l.Network.GetQueueDelay(), admission.Request{Kind: admission.KindInvite, Cost: 1}) {
+		if !l.limiter.Admit(now, l.Network.GetQueueDelay(), admission.Request{Priority: wire.PriorityNewCall, Cost: 1}) {
 			l.refuseForward(now, forward, source.group, wire.ReasonOverload, "lighthouse_overload")
 			return
 		}

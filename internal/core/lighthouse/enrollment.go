@@ -62,7 +62,7 @@ func (l *Lighthouse) handleEnrollment(now clock.Time, origin *origin, envelope *
 		l.Metrics.CountDrop("no_issuer")
 		return
 	}
-	if cost := registrationRequests[signaling.EnvelopeFull]; !l.limiter.Admit(now, l.Network.GetQueueDelay(), cost) {
+	if cost := newRegistrationRequest(origin, signaling.EnvelopeFull); !l.limiter.Admit(now, l.Network.GetQueueDelay(), cost) {
 		l.refuseEnvelope(now, origin, l.limiter.NewRefusal(now, cost), "lighthouse_overload")
 		return
 	}

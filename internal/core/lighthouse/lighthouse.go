@@ -172,6 +172,7 @@ func (l *Lighthouse) handleEnvelope(now clock.Time, origin origin, spineGroup to
 		return
 	}
 	origin.route, origin.flags = registry.Route{SpineGroup: spineGroup, SpineHandle: handle.Spine(up.Route)}, up.Flags
+	origin.priority = up.Priority
 	switch envelope.Kind {
 	case signaling.EnvelopeCall:
 		l.handleSubmission(now, &origin, &envelope)

@@ -16,6 +16,8 @@ type origin struct {
 	class    node.Class
 	flags    wire.Flags
 	deadline clock.Time
+	// priority is wire.PriorityNewCall or wire.PriorityAdmittedCall in a spine's frame, and zero after a referral.
+	priority wire.Priority
 	// payload is that of the spine's frame, or nil after a referral.
 	payload []byte
 	// isFromMember is set if another member of this group has passed the envelope or its contents on.

@@ -23,17 +23,23 @@ var statuses = [...]signaling.Status{
 	registry.Superseded:   signaling.StatusSuperseded,
 }
 
-// registrationRequests makes resumed registrations a kind of their own, so that a storm of logins does
-// not stop roams, nor the second request of a login that met a conflict.
-var registrationRequests = [...]admission.Request{
-	signaling.EnvelopeFull:   {Kind: admission.KindLogin, Cost: 3},
-	signaling.EnvelopeResume: {Kind: admission.KindRegistration, Cost: 0.5},
+// newRegistrationRequest counts a resumed registration as admitted work unless it starts a call, so that a storm of logins
+// does not stop roams, nor the second request of a login that met a conflict. A spine does not pass wire.PriorityBackground on.
+func newRegistrationRequest(origin *origin, kind signaling.EnvelopeKind) admission.Request {
+	request := admission.Request{Priority: wire.PriorityAdmittedCall, Cost: 0.5}
+	if kind == signaling.EnvelopeFull {
+		request = admission.Request{Priority: wire.PriorityBackground, Cost: 3}
+	}
+	if origin.priority == wire.PriorityNewCall {
+		request.Priority = wire.PriorityNewCall
+	}
+	return request
 }
 
 // admitRegistration makes the cheap checks, which come before any public-key operation. The parts of a push
 // token have the same tag.
 func (l *Lighthouse) admitRegistration(now clock.Time, origin *origin, kind signaling.EnvelopeKind, tag uint32) bool {
-	request := registrationRequests[kind]
+	request := newRegistrationRequest(origin, kind)
 	request.Tag = tag
 	switch {
 	case !l.replica.IsLeader():
@@ -41,7 +47,7 @@ func (l *Lighthouse) admitRegistration(now clock.Time, origin *origin, kind sign
 		if kind == signaling.EnvelopeResume {
 			l.shareRequest(now, origin)
 		}
-	case !l.replica.HasRoom(kind == signaling.EnvelopeResume):
+	case !l.replica.HasRoom(request.Priority == wire.PriorityAdmittedCall):
 		l.refuseForBacklog(now, origin, kind)
 	case !l.limiter.Admit(now, l.Network.GetQueueDelay(), request):
 		l.refuseEnvelope(now, origin, l.limiter.NewRefusal(now, request), "lighthouse_overload")

@@ -19,6 +19,9 @@ import (
 // ordinary in-call messages that get no receipt, so their sender repeats them.
 const maxFinalMessages = 24
 
+// forwardCosts holds what the callee's group spends. A refresh needs no public-key operation there.
+var forwardCosts = admission.FrameCosts{Refresh: 0.1}
+
 // handleSubmission is the sender's half of routing: it authenticates envelope and forwards its body
 // to the recipient's group, with a reply handle in place of the sender's identity.
 func (l *Lighthouse) handleSubmission(now clock.Time, origin *origin, envelope *signaling.Envelope) {
@@ -83,7 +86,7 @@ func (l *Lighthouse) forwardInvite(now clock.Time, origin *origin, sender *conte
 		l.refuseSubmission(now, origin, submission, binding, wire.ReasonOverload, "revocations_behind")
 		return
 	}
-	if !l.admitInvite(now, submission.CalleeGroup, submission.Tag) {
+	if !l.admitInvite(now, origin, submission) {
 		l.refuseSubmission(now, origin, submission, binding, wire.ReasonOverload, "lighthouse_group_overload")
 		return
 	}
@@ -97,9 +100,10 @@ func (l *Lighthouse) forwardInvite(now clock.Time, origin *origin, sender *conte
 }
 
 // admitInvite decides by the delay of the callee's group, unless that is this one.
-func (l *Lighthouse) admitInvite(now clock.Time, calleeGroup topology.GroupID, tag uint32) bool {
-	gate := l.groupGates[calleeGroup]
-	return gate == nil || calleeGroup == l.view.Self.Group || gate.Admit(now, admission.Request{Kind: admission.KindInvite, Tag: tag, Cost: 1})
+func (l *Lighthouse) admitInvite(now clock.Time, origin *origin, submission *signaling.Submission) bool {
+	gate := l.groupGates[submission.CalleeGroup]
+	return gate == nil || submission.CalleeGroup == l.view.Self.Group ||
+		gate.Admit(now, forwardCosts.NewRequest(node.ClassInvite, origin.priority, submission.Tag, len(origin.payload)-handle.SpineSize))
 }
 
 func (l *Lighthouse) handleInCall(now clock.Time, origin *origin, sender *contents, id *identity.ID, binding *registry.Binding, submission *signaling.Submission) {

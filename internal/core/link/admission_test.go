@@ -14,6 +14,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // A relay refuses work by the backlog of its links, so they seldom have one. The two controllers must still fill the uplink.
@@ -34,7 +35,7 @@ func TestUplinkStaysFullBehindAdmissionControl(t *testing.T) {
 				binary.BigEndian.PutUint64(payload, uint64(u.elapsed))
 				for range int(float64(2*capacity/frameSize)*testResolution.Seconds() + u.random.Float64()) {
 					id, _ := u.relay.Select(topology.Spine, testGroup, node.SelectUniform)
-					if gates[testGroup].Admit(now, admission.Request{Kind: admission.KindInvite, Cost: 1.0 / 6, Tag: u.random.Uint32()}) {
+					if gates[testGroup].Admit(now, admission.Request{Priority: wire.PriorityNewCall, Cost: 1.0 / 6, Tag: u.random.Uint32()}) {
 						u.relay.Send(id, node.ClassRegister, clock.Never, payload)
 						result.offeredCount++
 					}

@@ -63,7 +63,7 @@ func TestSecondHandshakeOfALoginIsUrgentInEitherOrderOfTheReplies(t *testing.T) 
 		initiationCount := 0
 		f.handleInitiation = func(_ topology.RouterID, initiation *access.Packet) *access.Packet {
 			initiationCount++
-			if initiationCount == admittedNumber || initiation.Priority != access.PriorityBackground {
+			if initiationCount == admittedNumber || initiation.Priority != wire.PriorityBackground {
 				return nil
 			}
 			return &access.Packet{Kind: access.PacketCookie, ID: initiation.ID, Cookie: access.Cookie{7}, RetryAfter: timing.MaxOverloadRetryAfter}

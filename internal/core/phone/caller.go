@@ -50,6 +50,8 @@ type outgoingInvite struct {
 
 	// isHeld is set until the phone has a binding.
 	isHeld bool
+	// isAdmittedWithWake is set if the routers have admitted the attempt by the wake for which it was held.
+	isAdmittedWithWake bool
 
 	wasSent, isFirstRefused, isLongLived bool
 	// wasRestarted is set if transmissionCount omits earlier transmissions, which may have rung.
@@ -104,6 +106,9 @@ func (p *Phone) Call(now clock.Time, attempt Attempt) (CallID, error) {
 	c.enterState(stateInviting, c.invite.deadline)
 	c.outgoing = newTransfer(parts) // It is encrypted once; only the age outside it changes.
 	c.selectInviteMode()
+	if invite.isHeld {
+		p.registration.expediteWake(now)
+	}
 	c.transmit(now)
 	return id, nil
 }
@@ -172,6 +177,7 @@ func (c *call) mayRefresh() bool { return c.invite.hasReceipt && len(c.outgoing.
 // sendByIdentity sends b, or a refresh if b is nil. It stamps the age and the deadline from the same clock reading.
 func (c *call) sendByIdentity(now clock.Time, via path, b *body) {
 	invite := c.invite
+	via.priority = c.getInvitePriority()
 	via.isLongLived = invite.isLongLived || b != nil && b.fragment.index > 0
 	if groupKey := getLighthouseKey(c.phone.directory, &c.peer.ID); groupKey != invite.groupKey {
 		box, err := signaling.SealBox(groupKey, c.peer.ID, c.phone.host.config.Random)
@@ -292,6 +298,8 @@ func (c *call) expireAttempt(now clock.Time) {
 		c.reportEnd(now, OutcomeTimedOut, ReasonTimeout)
 		c.finalKind = recordTimeout
 		c.announceEnd(now)
+	case c.isUnsent():
+		c.phone.registration.refuseUnsentAttempts(now)
 	case c.isInviteAdmitted():
 		c.reportEnd(now, OutcomeBusy, ReasonOverload)
 		c.announceEnd(now)

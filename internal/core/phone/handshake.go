@@ -8,6 +8,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/location/access"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // maxClosedPortalCount is the number of portals that a phone skips before it waits for one.
@@ -46,26 +47,6 @@ func (v *visit) sendInitiation(now clock.Time, a *attachment) {
 	}
 	a.initiator.Packet.Priority = v.getHandshakePriority()
 	v.phone.host.config.SendPacket(v.phone, a.portal, node.ClassControl, a.initiator.Packet.Append(v.phone.host.outbound[0][:0]))
-}
-
-func (v *visit) getHandshakePriority() access.Priority {
-	g := &v.phone.registration
-	lacksRoute := g.expectsCalls() && g.binding.attachments == 0
-	switch {
-	case lacksRoute && g.isWaking() && !g.login.isForCall, v.phone.hasAdmittedCall():
-		return access.PriorityAdmittedCall
-	case lacksRoute, g.state == StateLoggingIn && v.getEstablished() != 0:
-		return access.PriorityNewCall
-	default:
-		return access.PriorityBackground
-	}
-}
-
-// hasAdmittedCall reports whether the phone is a party of a call or attempt that has reached the callee's lighthouses.
-func (p *Phone) hasAdmittedCall() bool {
-	return p.hasConnectedPeer() || p.calls.countCalls(func(c *call) bool {
-		return c.isActive() && (c.state != stateInviting || c.invite.hasReceipt)
-	}) > 0
 }
 
 // NeedsUpgrade reports whether a portal has refused the phone's protocol version, and none has accepted it since.
@@ -119,7 +100,7 @@ func (v *visit) handleHandshakePacket(now clock.Time, index int, packet *access.
 	a := &v.attachments[index]
 	switch packet.Kind {
 	case access.PacketCookie:
-		v.handleCookie(now, a, packet)
+		v.handleCookie(now, index, packet)
 	case access.PacketUpgrade:
 		v.needsUpgrade = v.needsUpgrade || a.initiator.VerifyUpgradeNotice(packet)
 	case access.PacketResponse:
@@ -132,7 +113,8 @@ func (v *visit) handleHandshakePacket(now clock.Time, index int, packet *access.
 
 // handleCookie repeats the initiation with the portal's cookie. The packet is not authenticated, so
 // its delay is capped, and a handshake that outlasts the cookie starts anew after the delay.
-func (v *visit) handleCookie(now clock.Time, a *attachment, packet *access.Packet) {
+func (v *visit) handleCookie(now clock.Time, index int, packet *access.Packet) {
+	a := &v.attachments[index]
 	isRepeated := a.initiator.Packet.Cookie != access.Cookie{} && packet.RetryAfter == 0
 	// A draining or full portal gives the longest delay. Another portal is tried at the timeout.
 	isClosed := packet.RetryAfter >= timing.ClosedRetryAfter && a.unansweredCount <= maxClosedPortalCount
@@ -149,6 +131,9 @@ func (v *visit) handleCookie(now clock.Time, a *attachment, packet *access.Packe
 	a.timer = now.Add(v.drawHandshakeDelay(now, packet.RetryAfter))
 	a.isCookiePending = a.timer.Sub(a.requestTime) < timing.CookieLifetime
 	v.phone.registration.login.deferralEnd = max(v.phone.registration.login.deferralEnd, min(a.timer.Add(timing.LoginPortalWait), v.phone.registration.login.startTime.Add(timing.MaxLoginDeferral)))
+	if a.initiator.Packet.Priority == wire.PriorityNewCall {
+		v.handleRefusedCallHandshake(now, index)
+	}
 }
 
 // drawHandshakeDelay returns the delay after a refused handshake. A phone that is reachable through a portal that will
@@ -171,6 +156,7 @@ func (v *visit) establishAttachment(now clock.Time, index int, session *access.S
 		timer: clock.Never, retireTimer: clock.Never, receiveTime: now, isEstablished: true,
 	}
 	v.needsUpgrade = false
+	v.phone.calls.revokeCallRefusal()
 	a.bounds.ObserveEpoch(welcome.ClockEpoch, welcome.PortalTime, now)
 	a.bounds.ObserveRoundTrip(welcome.PortalTime, requestTime, now)
 	roundTripTime := now.Sub(initiationTime)

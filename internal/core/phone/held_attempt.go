@@ -19,6 +19,7 @@ func (c *call) releaseHeldAttempt(now clock.Time) {
 	delay := now.Sub(invite.startTime)
 	invite.startTime, invite.deadline, invite.isHeld = now, invite.deadline.Add(delay), false
 	c.deadline, invite.receiptTime = invite.deadline, now
+	invite.isAdmittedWithWake = c.phone.registration.isWakingToCall()
 	c.selectInviteMode()
 }
 

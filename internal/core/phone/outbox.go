@@ -225,7 +225,10 @@ func (p *Phone) sendEnd(now clock.Time, via path, e *outgoingEnd) {
 		p.sealEndBox(e)
 		submission.Kind, submission.CalleeGroup, submission.Callee = signaling.KindInvite, e.groupKey.ID, e.box
 		submission.IsFinal = !signaling.IsCancelBody(e.body)
-		submission.Age = getCancelAge(now, e)
+		submission.Age, via.priority = getCancelAge(now, e), wire.PriorityAdmittedCall
+		if e.isSpeculative {
+			via.priority = wire.PriorityNewCall
+		}
 	} else {
 		// The peer needs a new handle only for its confirmation, if it has none or the one that it has may have failed.
 		needsHandle := submission.IsFinal || form(e.body[0]) == formResponse

@@ -15,7 +15,7 @@ func (v *visit) sendFrame(now clock.Time, via path, r *route, class node.Class, 
 	a, host := &v.attachments[via.attachmentIndex], v.phone.host
 	deadline := cmp.Or(via.scheduledTime, now).Add(getFrameLifetime(class, via))
 	request := access.Request{
-		Kind: access.MessageFrame, Class: class, Flags: via.flags, SpineGroup: r.spineGroup, RelayGeneration: r.relayGeneration, Tag: via.tag,
+		Kind: access.MessageFrame, Class: class, Flags: via.flags, Priority: via.priority, SpineGroup: r.spineGroup, RelayGeneration: r.relayGeneration, Tag: via.tag,
 		Deadline: a.bounds.GetEarliest(deadline), ClockEpoch: a.bounds.GetEpoch(), Payload: payload,
 	}
 	if class == node.ClassRegister {

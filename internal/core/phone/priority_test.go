@@ -7,10 +7,11 @@ import (
 
 	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/location/access"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // takeFirstPriority removes the unsent packets, and returns the priority of the first initiation among them.
-func (f *fixture) takeFirstPriority() access.Priority {
+func (f *fixture) takeFirstPriority() wire.Priority {
 	f.Helper()
 	sent := f.outbox
 	f.outbox = nil
@@ -32,27 +33,27 @@ func newSuspensionRecord() []byte {
 func TestInitiationStatesItsPriority(t *testing.T) {
 	f := newFixture(t)
 	require.NoError(t, f.phone.Login(f.now, 1, false))
-	require.Equal(t, access.PriorityBackground, f.takeFirstPriority(), "login")
+	require.Equal(t, wire.PriorityBackground, f.takeFirstPriority(), "login")
 
 	f = newFixture(t)
 	require.NoError(t, f.phone.Wake(f.now, 1, newSuspensionRecord(), 0))
-	require.Equal(t, access.PriorityAdmittedCall, f.takeFirstPriority(), "pushed callee")
+	require.Equal(t, wire.PriorityAdmittedCall, f.takeFirstPriority(), "pushed callee")
 
 	f = newFixture(t)
 	require.NoError(t, f.phone.WakeToCall(f.now, 1, newSuspensionRecord(), 0))
 	f.phone.Advance(f.now)
-	require.Equal(t, access.PriorityNewCall, f.takeFirstPriority(), "caller")
+	require.Equal(t, wire.PriorityNewCall, f.takeFirstPriority(), "caller")
 	f.phone.HandlePush(f.now)
 	require.NoError(t, f.phone.ChangeNetwork(f.now, 1))
-	require.Equal(t, access.PriorityAdmittedCall, f.takeFirstPriority(), "caller that was pushed")
+	require.Equal(t, wire.PriorityAdmittedCall, f.takeFirstPriority(), "caller that was pushed")
 
 	f, _ = newRegisteredFixture(t)
 	require.NoError(t, f.phone.ChangeNetwork(f.now, 1))
-	require.Equal(t, access.PriorityNewCall, f.takeFirstPriority(), "idle roam")
+	require.Equal(t, wire.PriorityAdmittedCall, f.takeFirstPriority(), "idle roam")
 
 	f, request := newRegisteredFixture(t)
 	invite, _, _ := f.newInvite()
 	f.deliver(request, invite)
 	require.NoError(t, f.phone.ChangeNetwork(f.now, 1))
-	require.Equal(t, access.PriorityAdmittedCall, f.takeFirstPriority(), "roam of a ringing phone")
+	require.Equal(t, wire.PriorityAdmittedCall, f.takeFirstPriority(), "roam of a ringing phone")
 }

@@ -45,7 +45,9 @@ type registration struct {
 	// spineGroup is the group of the next request, or zero before the first of a visit.
 	spineGroup topology.GroupID
 	// refreshAgeSeconds sums the keepalive intervals since the last acknowledgment or refresh.
-	refreshAgeSeconds    uint16
+	refreshAgeSeconds uint16
+	// refusalCount counts the refused handshakes and requests since the last acknowledgment or push.
+	refusalCount         uint8
 	state                State
 	isTenureAcknowledged bool
 	// renewsTenure is set from renewTenureForEnds to the commit of the new tenure, which needs no acknowledgment of its own.
@@ -71,6 +73,12 @@ type login struct {
 	takeover    bool
 	// isForCall is set from WakeToCall until a push arrives.
 	isForCall bool
+	// isDeferred is set from the refusal of that call until the wake gets another purpose, or a reply.
+	isDeferred bool
+	// hasReply is set once a lighthouse has answered a request of the login.
+	hasReply bool
+	// unrefusedCount is zero if no transmission of a request can have committed.
+	unrefusedCount uint8
 	// isCommitted is set once the login has held the binding. It never displaces anyone afterwards.
 	isCommitted bool
 	// noSpineCount is the number of consecutive refusals for wire.ReasonNoSpine.
@@ -183,6 +191,7 @@ func (g *registration) handleRegistrationReply(now clock.Time, reply *signaling.
 		return
 	}
 	r.unansweredCount, g.phone.config.VersionHint = 0, 0
+	g.login.hasReply, g.login.isDeferred = true, false
 	g.phone.visit.estimate.addRegistrationTime(now.Sub(r.startTime))
 	g.resumption = resumption{reply.Resume, signaling.DeriveResumeSecret(&r.route.lighthouseKey), r.route.lighthouseGroup, r.route.lighthouseGeneration}
 	switch {
@@ -311,7 +320,7 @@ func (g *registration) completeRequest(now clock.Time, credential turnrest.Crede
 		g.scheduleRequest(g.request.startTime.Add(g.phone.host.drawBetween(epoch/2, timing.GetMaxRegistrationInterval(epoch))))
 	}
 	*g.request = request{}
-	g.request, g.refreshAgeSeconds, g.queuePosition = nil, 0, wire.QueuePosition{}
+	g.request, g.refreshAgeSeconds, g.queuePosition, g.refusalCount = nil, 0, wire.QueuePosition{}, 0
 	if g.pushState != nil {
 		// A caller can cause this phone's registration, so the next refresh must not date it.
 		g.refreshAgeSeconds = uint16(g.phone.host.drawBetween(0, timing.BindingRefreshInterval) / time.Second)

@@ -206,6 +206,7 @@ func (g *registration) transmitRequest(now clock.Time) {
 	}
 	r.isRefused, r.unansweredCount = false, incrementSaturating(r.unansweredCount)
 	via := g.phone.visit.startTransmission(now, &r.retransmitter, r.route.attachments, schedule)
+	via.priority, g.login.unrefusedCount = g.getRequestPriority(), incrementSaturating(g.login.unrefusedCount)
 	// A connected call cannot be ended while the phone is unreachable, so it does not back off.
 	if isRoam && g.phone.hasConnectedPeer() {
 		r.timer = min(r.timer, now.Add(max(timing.InCallRetryAfter, g.phone.visit.estimate.getPathTimeout())))
@@ -230,7 +231,7 @@ func (g *registration) handleRequestRefusal(now clock.Time, refusal *wire.Refusa
 	r.unansweredCount = 0
 	switch {
 	case refusal.Reason == wire.ReasonOverload:
-		r.isRefused, r.timer = !r.isCommitted, now.Add(g.phone.drawRetryDelay(now, refusal.RetryAfter))
+		g.handleRequestOverload(now, refusal)
 	case refusal.Reason == wire.ReasonStaleKey && r.isResumed:
 		g.resumption = resumption{}
 		g.restartRequest(now)

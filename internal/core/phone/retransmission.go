@@ -15,6 +15,8 @@ type path struct {
 	attachmentIndex int
 	// flags is wire.FlagRetransmission or zero.
 	flags wire.Flags
+	// priority applies to a registration or an invite.
+	priority wire.Priority
 	// tag is the transmission's reference in the access layer.
 	tag uint32
 	// scheduledTime, if set, replaces the present as the origin of the frame's age and deadline.
@@ -106,7 +108,7 @@ func (v *visit) startTransmission(now clock.Time, r *retransmitter, usable attac
 
 // getDuplicatePath returns the path of a second copy of a transmission. A refusal of it is ignored.
 func (v *visit) getDuplicatePath(original path, usable attachmentSet) path {
-	return path{attachmentIndex: v.selectAttachment(1-original.attachmentIndex, usable), flags: original.flags, scheduledTime: original.scheduledTime}
+	return path{attachmentIndex: v.selectAttachment(1-original.attachmentIndex, usable), flags: original.flags, priority: original.priority, scheduledTime: original.scheduledTime}
 }
 
 // selectAttachment returns index, unless the other attachment is more likely to work.
@@ -145,7 +147,8 @@ func (p *Phone) drawRetryDelay(now clock.Time, retryAfter time.Duration) time.Du
 	// A connected call is accepted work, and cannot be ended while the phone is unreachable. So is an
 	// invite that waits for a wake.
 	g := &p.registration
-	if g.binding.attachments == 0 && (g.isWaking() || p.hasConnectedPeer()) {
+	g.refusalCount = incrementSaturating(g.refusalCount)
+	if g.binding.attachments == 0 && g.getPriority(true) != wire.PriorityBackground && (g.isWaking() || p.GetCallCount() > 0 || p.hasConnectedPeer()) {
 		retryAfter = min(retryAfter, timing.InCallRetryAfter)
 	}
 	return p.host.drawBetween(retryAfter/2, retryAfter*3/2)

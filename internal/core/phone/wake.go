@@ -112,7 +112,8 @@ func (p *Phone) mayCall() bool {
 // HandlePush reacts to a push message that reaches a running phone. The leader holds an invite that the
 // phone may have missed, and delivers it again at its next registration.
 func (p *Phone) HandlePush(now clock.Time) {
-	p.registration.login.isForCall = false
+	p.registration.login.isForCall, p.registration.refusalCount = false, 0
+	p.registration.expediteWake(now)
 	switch g := &p.registration; {
 	case g.state == StateSuspending:
 		g.abandonSuspension(now)

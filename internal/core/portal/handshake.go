@@ -33,12 +33,10 @@ func (p *Portal) handleInitiation(now clock.Time, from access.Endpoint, initiati
 		p.refuseHandshake(now, from, initiation, 0, "cookie_required")
 		return
 	}
-	request := firstHandshake
-	if initiation.Priority != access.PriorityBackground {
-		request = urgentHandshake
-	}
-	if refusal, admitted := p.admit(now, from, request, 0); !admitted {
-		p.refuseHandshake(now, from, initiation, refusal.RetryAfter, "handshake_overload")
+	if !p.admitHandshake(now, from, initiation) {
+		if isUnproven {
+			p.quota.RefundRequest(unprovenHandshakeKey) // Refused callers must not cost the callees a round trip for a cookie.
+		}
 		return
 	}
 	if !p.reserveEntry() {

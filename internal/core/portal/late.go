@@ -7,6 +7,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/location/access"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // A portal that cannot keep up gives up its work in steps, as the wait in its socket grows. Each step costs less for a
@@ -22,12 +23,21 @@ const (
 )
 
 // HandleLatePacket replaces HandlePacket for a packet that has waited for longer than timing.MaxSocketWait, because the portal
-// lacks CPU time. It serves connected calls, keeps attachments, and admits nothing.
+// lacks CPU time. It serves admitted calls, keeps attachments, and admits nothing new.
 func (p *Portal) HandleLatePacket(now clock.Time, from access.Endpoint, data []byte, wait time.Duration) {
 	var packet access.Packet
 	var entry *attachment
-	if wait <= maxShortFrameWait && packet.Parse(data) && packet.Kind == access.PacketData && (wait <= maxOpenWait || packet.HasShortFrameSize()) {
+	switch {
+	case wait > maxShortFrameWait || !packet.Parse(data):
+	case packet.Kind == access.PacketData && (wait <= maxOpenWait || packet.HasShortFrameSize()):
 		entry = p.attachments.findByID(packet.ID)
+	case packet.Kind != access.PacketInitiation:
+	case packet.Priority == wire.PriorityAdmittedCall && wait <= maxOpenWait:
+		p.handleInitiation(now, from, &packet)
+		return
+	case wait <= maxRefusalWait:
+		p.refuseHandshakeForOverload(now, from, &packet)
+		return
 	}
 	if entry == nil {
 		p.Metrics.CountDrop("udp_stale")
@@ -37,13 +47,14 @@ func (p *Portal) HandleLatePacket(now clock.Time, from access.Endpoint, data []b
 	hasMoved, hasRequest := p.openRequest(now, from, entry, &packet, &request)
 	switch {
 	case !hasRequest:
-	case request.Kind == access.MessageDetach, request.Kind == access.MessageFrame && request.Class == node.ClassInCall:
+	case request.Kind == access.MessageDetach, request.Kind == access.MessageFrame && request.Class == node.ClassInCall,
+		request.Kind == access.MessageFrame && request.Priority == wire.PriorityAdmittedCall && wait <= maxOpenWait:
 		p.serveRequest(now, from, entry, &request, hasMoved)
 	case request.Kind == access.MessageFrame && wait <= maxRefusalWait:
 		if request.Class == node.ClassInvite {
 			p.throttle.Record(now, false)
 		}
-		p.refuse(now, entry, &request, p.relayGate.NewRefusal(now, frameRequests[request.Class]), "portal_overload")
+		p.refuse(now, entry, &request, p.relayGate.NewRefusal(now, newFrameRequest(&request)), "portal_overload")
 	default:
 		p.Metrics.CountDrop("udp_stale")
 	}

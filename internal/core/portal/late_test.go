@@ -70,9 +70,22 @@ func TestStarvedPortalRefusesNewWorkWhileItCanAffordThat(t *testing.T) {
 		require.Zero(t, f.sendLateFrame(phone, class, maxRefusalWait+1))
 	}
 	f.HandleLatePacket(f.now, otherEndpoint, f.newInitiator().Packet.Append(nil), maxRefusalWait)
+	require.Positive(t, f.takePacket().RetryAfter)
+	f.HandleLatePacket(f.now, otherEndpoint, f.newInitiator().Packet.Append(nil), maxRefusalWait+1)
 	require.Empty(t, f.sent)
 	require.Empty(t, f.network.TakeSent())
 	require.Equal(t, 1, f.GetAttachmentCount())
+}
+
+func TestStarvedPortalServesTheRoamOfAnAdmittedCall(t *testing.T) {
+	f := newFixture(t)
+	initiation := f.newInitiator().Packet
+	initiation.Priority = wire.PriorityAdmittedCall
+	f.HandleLatePacket(f.now, otherEndpoint, initiation.Append(nil), maxOpenWait)
+	require.Equal(t, access.PacketResponse, f.takePacket().Kind)
+	request := access.Request{Kind: access.MessageFrame, Class: node.ClassRegister, Priority: wire.PriorityAdmittedCall, Deadline: clock.Never, Payload: make([]byte, 400)}
+	f.sendLateRequest(f.attach(), &request, maxOpenWait)
+	require.Equal(t, node.ClassRegister, f.network.TakeOne(t).Class)
 }
 
 func TestStarvedPortalKeepsTheAttachmentOfAPhoneThatSendsKeepalives(t *testing.T) {

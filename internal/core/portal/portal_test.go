@@ -338,9 +338,9 @@ func TestUrgentHandshakesPassAStormOfLogins(t *testing.T) {
 	for index := range 6000 {
 		f.advance(time.Millisecond)
 		initiation.ID++
-		initiation.Cookie, initiation.Priority = f.deriveCookie(f.now, phoneEndpoint), access.PriorityBackground
+		initiation.Cookie, initiation.Priority = f.deriveCookie(f.now, phoneEndpoint), wire.PriorityBackground
 		if index%100 == 0 {
-			initiation.Priority = access.PriorityAdmittedCall
+			initiation.Priority = wire.PriorityAdmittedCall
 		}
 		if reply := f.exchange(phoneEndpoint, initiation.Append(nil)); reply.Kind == access.PacketCookie && index > 1000 {
 			refusalCounts[min(index%100, 1)]++

@@ -1,8 +1,6 @@
 package portal
 
 import (
-	"encoding/binary"
-
 	"github.com/vanterra/mist/internal/core/admission"
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
@@ -128,7 +126,7 @@ func (p *Portal) forwardUp(now clock.Time, from access.Endpoint, entry *attachme
 		return
 	}
 	if request.Class != node.ClassInCall {
-		if refusal, admitted := p.admit(now, from, frameRequests[request.Class], request.Tag); !admitted {
+		if refusal, admitted := p.admitFrame(now, from, request); !admitted {
 			p.refuse(now, entry, request, refusal, "portal_overload")
 			return
 		}
@@ -138,45 +136,10 @@ func (p *Portal) forwardUp(now clock.Time, from access.Endpoint, entry *attachme
 	route := append(append(p.plaintext[:0], token[:]...), request.OtherToken[:]...)
 	flags := request.Flags.With(wire.FlagLoginBacklog, p.relayGate.HasLoginBacklog(now))
 	up := wire.Up{
-		Flags: flags, SpineGroup: request.SpineGroup, RelayGeneration: request.RelayGeneration,
+		Flags: flags, Priority: request.Priority, SpineGroup: request.SpineGroup, RelayGeneration: request.RelayGeneration,
 		Tag: request.Tag, Route: route, Payload: request.Payload,
 	}
 	p.Network.Send(relay, request.Class, min(request.Deadline, now.Add(timing.MaxFrameLifetime)), up.Append(p.output[:0], topology.Portal))
-}
-
-// What a portal charges for new work. The first handshake of a login pays most of the login's cost.
-var (
-	firstHandshake  = admission.Request{Kind: admission.KindLogin, Cost: 5}
-	urgentHandshake = admission.Request{Kind: admission.KindRegistration, Cost: 1}
-	frameRequests   = [node.ClassCount]admission.Request{
-		node.ClassRegister: {Kind: admission.KindRegistration, Cost: 0.3}, node.ClassInvite: {Kind: admission.KindInvite, Cost: 1},
-	}
-)
-
-// admit decides on new work by the queueing delay of the whole path to the lighthouses.
-func (p *Portal) admit(now clock.Time, from access.Endpoint, request admission.Request, tag uint32) (wire.Refusal, bool) {
-	if request.Kind == admission.KindInvite && !p.yield.Admit(tag) {
-		return p.relayGate.NewRefusal(now, request), false
-	}
-	request.Source, request.Tag = p.hashSource(from), tag
-	admitted := p.relayGate.Limiter.Admit(now, p.Network.GetQueueDelay()+p.relayGate.GetDelay()+p.getSpineDelay(now), request)
-	if request.Kind == admission.KindInvite {
-		p.throttle.Record(now, admitted)
-	}
-	if admitted {
-		return wire.Refusal{}, true
-	}
-	return p.relayGate.NewRefusal(now, request), false
-}
-
-// hashSource assigns an IPv4 address or an IPv6 /64 to a fair share, by multiply-shift hashing. No
-// address has a fixed limit, so the phones behind one carrier NAT can use all spare capacity.
-func (p *Portal) hashSource(from access.Endpoint) uint8 {
-	prefix := binary.BigEndian.Uint64(from.IP[:])
-	if prefix == 0 {
-		prefix = binary.BigEndian.Uint64(from.IP[8:])
-	}
-	return uint8(prefix * p.sourceSeed >> 56)
 }
 
 func (p *Portal) refuse(now clock.Time, entry *attachment, request *access.Request, refusal wire.Refusal, metricReason string) {

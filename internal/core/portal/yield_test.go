@@ -27,7 +27,7 @@ func TestPortalReportsALoginBacklogUntilItHasEnded(t *testing.T) {
 	require.Zero(t, forwardFrame())
 	for range 2000 {
 		f.advance(time.Millisecond)
-		f.admit(f.now, phoneEndpoint, firstHandshake, 0)
+		f.admitHandshake(f.now, phoneEndpoint, &access.Packet{Kind: access.PacketInitiation})
 	}
 	require.Equal(t, wire.FlagLoginBacklog, forwardFrame())
 	f.network.QueueDelay = 0

@@ -86,15 +86,14 @@ func (r *Relay) HandleFrame(now clock.Time, frame node.Frame) {
 	}
 }
 
-// frameRequests holds what new work takes of the uplink. An invite stands for the three frames of its call
+// frameCosts holds what work takes of the uplink. An invite stands for the three frames of its call
 // in each direction, and for those of a call into the region, which the spines admit at the same share.
-//
-// A relay cannot tell a login from a roam, so all registrations count as logins. While they wait, its target rises,
-// and the spines drop invites to the region first. journal/link-congestion.md has the measurements behind MinShare.
-var frameRequests = [node.ClassCount]admission.Request{
-	node.ClassRegister: {Kind: admission.KindLogin, Cost: 1.0 / 6, MinShare: 0.85},
-	node.ClassInvite:   {Kind: admission.KindInvite, Cost: 1},
+var frameCosts = admission.FrameCosts{
+	Registrations: [...]float64{wire.PriorityBackground: 1.0 / 6, wire.PriorityNewCall: 1, wire.PriorityAdmittedCall: 1.0 / 6}, Refresh: 1.0 / 16,
 }
+
+// minLoginShare is the share of the uplink's new work that logins get if they need it. journal/link-congestion.md has the measurements.
+const minLoginShare = 0.85
 
 func (r *Relay) forwardUp(now clock.Time, frame *node.Frame, up *wire.Up) {
 	r.regionBacklog.Record(now, up.Flags)
@@ -108,8 +107,8 @@ func (r *Relay) forwardUp(now clock.Time, frame *node.Frame, up *wire.Up) {
 		r.refuse(frame, up, wire.Refusal{Reason: wire.ReasonNoRelay}, "missing_relay_key")
 		return
 	}
-	gate, request := r.uplinkGates[up.SpineGroup], frameRequests[frame.Class]
-	request.Tag = up.Tag
+	gate, request := r.uplinkGates[up.SpineGroup], frameCosts.NewRequest(frame.Class, up.Priority, up.Tag, len(up.Payload))
+	request.MinShare = minLoginShare
 	if frame.Class != node.ClassInCall && !gate.Admit(now, request) {
 		r.refuse(frame, up, gate.NewRefusal(now, request), "uplink_overload")
 		return

@@ -33,7 +33,7 @@ func TestStormGetsMostOfAFullUplink(t *testing.T) {
 				up := wire.Up{SpineGroup: spineRouter.Group, Route: make([]byte, 2*wire.TokenSize)}
 				relay.HandleFrame(clock.Time(elapsed), node.Frame{From: &firstPortal, Class: node.Class(class), Payload: up.Append(nil, topology.Portal)})
 				if network.TakeOne(t).To == spineRouter.ID {
-					duration := time.Duration(frameRequests[class].Cost * float64(callDuration))
+					duration := time.Duration(frameCosts.NewRequest(node.Class(class), up.Priority, 0, 0).Cost * float64(callDuration))
 					spine.ReceiveDelay += duration
 					usage[class] += duration
 				}

@@ -3,6 +3,7 @@ package spine
 import (
 	"time"
 
+	"github.com/vanterra/mist/internal/core/admission"
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/crypt"
@@ -25,7 +26,9 @@ func (s *Spine) forwardDown(now clock.Time, frame *node.Frame, down *wire.Down) 
 		s.Metrics.CountDrop("no_relay")
 		return
 	}
-	if frame.Class == node.ClassInvite && !s.regionGates[phone.group].Admit(now, frameRequests[node.ClassInvite]) {
+	// The relay has admitted the registration that released an invite with wire.FlagRegistered.
+	isNewCall := frame.Class == node.ClassInvite && !down.Flags.Has(wire.FlagRegistered)
+	if isNewCall && !s.regionGates[phone.group].Admit(now, admission.Request{Priority: wire.PriorityNewCall, Cost: 1}) {
 		s.Metrics.CountDrop("region_overload")
 		return
 	}

@@ -11,9 +11,9 @@ import (
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
-// frameRequests holds what a spine, and about what a lighthouse, spends on a registration and on a call.
-var frameRequests = [node.ClassCount]admission.Request{
-	node.ClassRegister: {Kind: admission.KindRegistration, Cost: 2}, node.ClassInvite: {Kind: admission.KindInvite, Cost: 1},
+// frameCosts holds what a spine, and about what a lighthouse, spends.
+var frameCosts = admission.FrameCosts{
+	Registrations: [...]float64{wire.PriorityBackground: 2, wire.PriorityNewCall: 3, wire.PriorityAdmittedCall: 1}, Refresh: 0.1,
 }
 
 // forwardUp removes the phone-spine layer of envelope and passes the rest to the phone's lighthouse
@@ -28,8 +28,8 @@ func (s *Spine) forwardUp(now clock.Time, frame *node.Frame, up *wire.Up, envelo
 		return
 	}
 	// Regions share the capacity fairly, so a hot one absorbs the refusals.
-	request := frameRequests[frame.Class]
-	request.Source, request.Tag = uint8(frame.From.Group), up.Tag
+	request := frameCosts.NewRequest(frame.Class, up.Priority, up.Tag, len(up.Payload))
+	request.Source = uint8(frame.From.Group)
 	isNewWork := frame.Class != node.ClassInCall
 	if isNewWork && !s.limiter.Admit(now, s.Network.GetQueueDelay(), request) {
 		s.refuse(now, frame, up, s.limiter.NewRefusal(now, request), "spine_overload")
@@ -75,6 +75,10 @@ func (s *Spine) forwardUp(now clock.Time, frame *node.Frame, up *wire.Up, envelo
 		s.feedback.Record(now, request)
 	}
 	s.sealHandle(envelope.Generation, s.buffers.spineHandle[:], handle.KindSpine, &route)
+	if up.Priority != wire.PriorityNewCall {
+		// The difference would tell a lighthouse who replaces a lost portal, and whom an overloaded region has refused.
+		up.Priority = wire.PriorityAdmittedCall
+	}
 	up.Route, up.Payload = s.buffers.spineHandle[:], uplink.Payload
 	s.Network.Forward(nextHop, frame.Class, deadline, up.Append(s.buffers.output[:0], topology.Spine))
 }

@@ -89,7 +89,7 @@ func (c *Checker) observeReports(event *history.Event) {
 		if r.inboxes[event.Identity] != nil {
 			r.fetches = append(r.fetches, *event)
 		}
-	case history.KindSuspend, history.KindKilled, history.KindPowerOff:
+	case history.KindSuspend, history.KindKilled, history.KindPowerOff, history.KindWakeAbandoned:
 		if box := r.inboxes[event.Identity]; box != nil {
 			c.observeExit(box, event)
 		}

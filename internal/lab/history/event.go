@@ -34,12 +34,13 @@ const (
 	KindMissed                          // Call, Identity, State
 	KindReportAck                       // Call, Identity
 	KindReportsDropped                  // Identity, Count
+	KindWakeAbandoned                   // Identity, Incarnation
 )
 
 var kindNames = []string{
 	"", "phase", "fault", "shard", "login", "register_ack", "power_off", "logout",
 	"call_start", "ring", "ringback", "outcome", "callee_connected", "hangup", "call_end", "reject", "binding_lost", "violation",
-	"suspend", "killed", "wake", "push", "push_lost", "missed", "report_ack", "reports_dropped",
+	"suspend", "killed", "wake", "push", "push_lost", "missed", "report_ack", "reports_dropped", "wake_abandoned",
 }
 
 func (k Kind) String() string { return kindNames[k] }

@@ -60,6 +60,7 @@ var kindFields = [...][]field{
 	KindReject:          {fieldCall},
 	KindSuspend:         {fieldIdentity, fieldIncarnation},
 	KindKilled:          {fieldIdentity, fieldIncarnation},
+	KindWakeAbandoned:   {fieldIdentity, fieldIncarnation},
 	KindWake:            {fieldIdentity, fieldIncarnation},
 	KindPush:            {fieldIdentity, fieldCalls, fieldPushDelay},
 	KindPushLost:        {fieldIdentity, fieldCalls, fieldPushDelay},

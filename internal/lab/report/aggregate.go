@@ -144,7 +144,7 @@ func (b *Builder) summarizePhase(index int, calls []*replay.Call) Phase {
 	phase, record := b.summarizeCalls(index, calls), &b.phases[index]
 	phase.Registrations, phase.RegisterMilliseconds = record.registrationCount, computePercentiles(record.registrationDelays)
 	phase.SlowestLoginMilliseconds, phase.Regions = toMilliseconds(record.slowestLogin), b.summarizeRegions(index, calls)
-	phase.Handsets = b.summarizeHandsets(record, calls)
+	phase.Handsets, phase.Overload = b.summarizeHandsets(record, calls), b.summarizeOverload(index, calls)
 	callsByCohort := make(map[history.Cohort][]*replay.Call)
 	for _, call := range calls {
 		callsByCohort[call.Cohort] = append(callsByCohort[call.Cohort], call)
@@ -179,7 +179,7 @@ func (b *Builder) summarizeCalls(index int, calls []*replay.Call) Phase {
 		if call.Has(replay.Ring) {
 			ringDelays = append(ringDelays, call.Times[replay.Ring]-call.Times[replay.Start])
 		}
-		if call.Outcome == history.Busy && call.Reason != history.ReasonCalleeBusy {
+		if isRefused(call) {
 			busyDelays = append(busyDelays, call.Times[replay.Outcome]-call.Times[replay.Start])
 		}
 		if call.IsMarked && !hasRungWithinLateDeadline(call) {

@@ -91,7 +91,7 @@ func (b *Builder) trackLogin(event *history.Event) {
 		}
 		b.endLogin(id)
 		b.pendingLogins[id] = pendingLogin{event.Time, len(b.phases) - 1}
-	case history.KindRegisterAck, history.KindPowerOff, history.KindLogout, history.KindKilled:
+	case history.KindRegisterAck, history.KindPowerOff, history.KindLogout, history.KindKilled, history.KindWakeAbandoned:
 		b.endLogin(id)
 	default:
 	}

@@ -63,6 +63,8 @@ type Phase struct {
 	Links Links `json:"links,omitzero"`
 	// Generator holds the load generator's figures about itself, by name (measured).
 	Generator map[string]float64 `json:"generator,omitempty"`
+	// Overload is nil in a cohort.
+	Overload *Overload `json:"overload,omitempty"`
 	// Handsets is nil if no push was delivered and no attempt went to a killed phone.
 	Handsets *Handsets `json:"handsets,omitempty"`
 	// PushGatewayCPUSeconds is the sum over the gateways that the simulator started (measured).

@@ -43,11 +43,12 @@ func (c *controller) collectReports(ctx context.Context) error {
 func (w *worker) continueCollection() bool {
 	c := &w.collection
 	for range startBatchSize {
-		if c.startedCount == len(c.userIndexes) || float64(c.startedCount) > w.now.Sub(c.startTime).Seconds()*w.getWakeRate() {
+		if c.startedCount == len(c.userIndexes) || !w.rollCall.wakePacer.mayStart(w.now) {
 			return false
 		}
 		deviceIndex := w.users[c.userIndexes[c.startedCount]].active
 		c.startedCount++
+		w.rollCall.wakePacer.recordStart(w.now)
 		w.now = clock.Now()
 		if device := w.devices[deviceIndex]; device.isPowered {
 			if device.isRunning() && device.phone.GetCallCount() == 0 {

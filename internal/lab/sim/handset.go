@@ -36,7 +36,8 @@ func (w *worker) updateLinger(device *device) {
 	user := &w.users[device.user]
 	switch {
 	case !user.isSleeper:
-	case device != w.devices[user.active] || device.isAsleep || !w.isRegistered(user) || user.isDialing || device.phone.GetCallCount() > 0:
+	case device != w.devices[user.active] || device.isAsleep || !w.isRegistered(user) || user.isDialing || device.phone.GetCallCount() > 0,
+		device.phone.IsWakeDeferred() && !device.phone.MayAbandonWake():
 		device.lingerEnd = 0
 	case device.lingerEnd == 0:
 		device.lingerEnd = w.now
@@ -61,6 +62,10 @@ func (w *worker) endLinger(due clock.Time, device *device) {
 // suspendPhone first lets the peers of ended calls confirm, as the SDK does.
 func (w *worker) suspendPhone(device *device) {
 	if device.lingerEnd == 0 || w.now < device.lingerEnd {
+		return
+	}
+	if device.phone.AbandonWake(w.getSubscription(device)) {
+		w.endProcess(device, history.KindWakeAbandoned)
 		return
 	}
 	err := phone.ErrCallInProgress

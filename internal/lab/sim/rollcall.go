@@ -28,12 +28,14 @@ const (
 // worker, so it knows without a race that neither is in another call.
 type rollCall struct {
 	pacer pacer
+	// wakePacer replaces pacer if phones sleep. It also paces the collection of reports.
+	wakePacer wakePacer
 	// lastRefusal is the time of the last refusal for overload, or of the start.
 	lastRefusal clock.Time
 	// queue holds the indexes of the users that are yet to be invited.
-	queue                                      []uint32
-	startedCount, inFlightCount, retryingCount int
-	startTime                                  clock.Time
+	queue                        []uint32
+	inFlightCount, retryingCount int
+	startTime                    clock.Time
 }
 
 func (r *rollCall) getRemainingCount() int { return len(r.queue) + r.inFlightCount + r.retryingCount }
@@ -58,19 +60,18 @@ func (w *worker) continueRollCall() bool {
 	return true
 }
 
-// mayStartRollCallAttempt follows the routers' capacity. The push service's delay hides their queues, so
-// sleeping phones are called at a fixed rate.
+// mayStartRollCallAttempt follows the routers' capacity.
 func (w *worker) mayStartRollCallAttempt() bool {
 	r, share := &w.rollCall, 1/float64(w.workerCount*w.shardCount)
 	if w.load.Handset.Sleep == 0 {
 		return r.pacer.admit(r.inFlightCount - int(w.now.Sub(r.lastRefusal).Seconds()*rollCallGrowth*share))
 	}
-	return float64(r.startedCount) <= w.now.Sub(r.startTime).Seconds()*w.getWakeRate()
+	return r.wakePacer.mayStart(w.now)
 }
 
-// getWakeRate returns how many sleeping phones the worker may call or start each second. It is the worker's share of
+// getMaxWakeRate returns how many sleeping phones the worker may call or start each second. It is the worker's share of
 // half of the workload's highest rate, because each attempt wakes two.
-func (w *world) getWakeRate() float64 {
+func (w *world) getMaxWakeRate() float64 {
 	rate := minSleeperRollCallRate
 	for _, phase := range w.load.Phases {
 		rate = max(rate, phase.CallsPerSecond/2)
@@ -92,7 +93,7 @@ func (w *worker) inviteUser(calleeIndex uint32) bool {
 		return false
 	}
 	w.rollCall.inFlightCount++
-	w.rollCall.startedCount++
+	w.rollCall.wakePacer.recordStart(w.now)
 	w.prepareCaller(callerIndex, w.now.Add(w.getDialLead()), timer{kind: timerDialRollCall, target: calleeIndex})
 	return true
 }
@@ -120,6 +121,7 @@ func (w *worker) finishRollCallAttempt(call *call, event *phone.Event) {
 	case phone.OutcomeBusy:
 		if event.Reason == phone.ReasonOverload {
 			w.rollCall.lastRefusal = w.now
+			w.rollCall.wakePacer.recordRefusal(w.now)
 		}
 		w.retryRollCall(calleeIndex)
 	case phone.OutcomeTimedOut:

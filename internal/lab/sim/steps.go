@@ -194,7 +194,7 @@ func (c *controller) runRollCall(ctx context.Context) error {
 	}
 	sample := c.population.GetOrder()[:min(rollCallSize, c.population.GetPoweredCount())]
 	c.runOnWorkers(func(w *worker) {
-		w.rollCall = rollCall{pacer: newPacer(w.now, rollCallQueueingDelay, w.load.Network), lastRefusal: w.now, startTime: w.now}
+		w.rollCall = rollCall{pacer: newPacer(w.now, rollCallQueueingDelay, w.load.Network), wakePacer: newWakePacer(w.now, w.getMaxWakeRate()), lastRefusal: w.now, startTime: w.now}
 		for _, identity := range sample {
 			if location := w.locations[identity]; location.isLocal && int(location.worker) == w.index {
 				w.rollCall.queue = append(w.rollCall.queue, location.user)

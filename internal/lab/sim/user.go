@@ -235,10 +235,10 @@ func (w *worker) drawRegisteredUser() (uint32, bool) {
 	return w.idle.draw(w.random)
 }
 
-// isRegistered includes a phone that is asleep.
+// isRegistered includes a phone that is asleep, or whose wake is deferred.
 func (w *worker) isRegistered(user *user) bool {
 	device := w.devices[user.active]
-	return device.isPowered && !device.isLoggingIn && (device.isAsleep || device.phone.GetState() == phone.StateRegistered)
+	return device.isPowered && !device.isLoggingIn && (device.isAsleep || device.phone.GetState() == phone.StateRegistered) || device.phone.IsWakeDeferred()
 }
 
 // roam kills the old address of a user's active device, and then reports the new one to the phone.

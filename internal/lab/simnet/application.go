@@ -107,6 +107,14 @@ func (a *Application) Resume() *Request {
 	return a.startRequest("Resume", (*lifecycle.Lifecycle).Resume)
 }
 
+// Wake calls lifecycle.Lifecycle.Wake, as the SDK does before an outgoing call.
+func (a *Application) Wake() {
+	a.startRequest("Wake", func(l *lifecycle.Lifecycle, now clock.Time, _ lifecycle.ResultHandler) *lifecycle.Operation {
+		l.Wake(now)
+		return nil
+	})
+}
+
 // Logout starts lifecycle.Lifecycle.Logout.
 func (a *Application) Logout() *Request {
 	return a.startRequest("Logout", (*lifecycle.Lifecycle).Logout)

@@ -22,6 +22,8 @@ type Router struct {
 	ClockDispute node.ClockDispute
 	// ExtraSyncDelay is added to each fsync until Network.Heal.
 	ExtraSyncDelay time.Duration
+	// ReportedQueueDelay is what the core is told about the wait of its input. It delays nothing.
+	ReportedQueueDelay time.Duration
 
 	routerBundle
 	// update is the stored update, or nil.
@@ -136,6 +138,11 @@ func (r *Router) readWallClock() time.Time {
 
 // GetClockDispute implements node.ClockMonitor.
 func (i interceptedNetwork) GetClockDispute() node.ClockDispute { return i.process.router.ClockDispute }
+
+// GetQueueDelay implements node.Network.
+func (i interceptedNetwork) GetQueueDelay() time.Duration {
+	return i.process.mesh.GetQueueDelay() + i.process.router.ReportedQueueDelay
+}
 
 // Drain starts a graceful stop. The router keeps running until Crash or Restart.
 func (r *Router) Drain() {

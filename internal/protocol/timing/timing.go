@@ -301,6 +301,8 @@ var (
 		350 * time.Millisecond, 350 * time.Millisecond, 300 * time.Millisecond, 300 * time.Millisecond, 350 * time.Millisecond,
 		1500 * time.Millisecond, MaxRefreshInterval,
 	}
+	// RedialBackoffSchedule holds the times for which a phone ends its attempts as busy, after successive refusals of its wake.
+	RedialBackoffSchedule = Schedule{time.Second, 2 * time.Second, 3 * time.Second}
 	// InCallSchedule is for ANSWER, REJECT, CANCEL, HANGUP and description offers.
 	InCallSchedule = Schedule{700 * time.Millisecond, 700 * time.Millisecond, time.Second, time.Second, 2 * time.Second, 2 * time.Second, 4 * time.Second}
 )

@@ -80,7 +80,8 @@ func (f Flags) GetPolicy(initial node.Policy) node.Policy {
 
 // Up is a frame from a portal, relay or spine to the level above.
 type Up struct {
-	Flags Flags
+	Flags    Flags
+	Priority Priority
 	// SpineGroup is the phone's spine group. Only a portal sends it.
 	SpineGroup topology.GroupID
 	// RelayGeneration is the region's key generation in a registering phone's directory. Only a portal
@@ -94,7 +95,7 @@ type Up struct {
 }
 
 func (u *Up) transcode(c *codec.Codec, sender topology.Level) {
-	codec.Uint8(c, &u.Flags)
+	TranscodeUpwardFlags(c, &u.Flags, &u.Priority)
 	c.Require(u.Flags&^(PhoneFlags|FlagLoginBacklog) == 0)
 	if sender == topology.Portal {
 		codec.Uint16(c, &u.SpineGroup)

@@ -66,6 +66,8 @@ func (l *Lifecycle) advanceSubscriber(now clock.Time, operation *Operation) {
 	case operation.phase == phaseSubmitted:
 	case l.state == StateSuspending || l.state == StateOnline && operation.kind == kindSubscribe:
 		l.recordSubmission(now, operation, l.core.SetSubscription(now, operation.subscription))
+	case operation.kind == kindSuspend && l.abandonWake(now, operation.subscription):
+		return
 	case operation.kind == kindSuspend:
 		l.prepareSuspension(now, operation)
 	}
@@ -76,6 +78,17 @@ func (l *Lifecycle) advanceSubscriber(now clock.Time, operation *Operation) {
 		operation.timer = clock.Never
 		l.core.StopAwaitingReceipts(now)
 	}
+}
+
+// abandonWake completes a lone Suspend if the network has refused the wake, and so still holds the suspension.
+func (l *Lifecycle) abandonWake(now clock.Time, subscription push.Subscription) bool {
+	if l.state != StateLoggingIn || l.login.needsRegion || len(l.operations) > 1 || !l.core.AbandonWake(subscription) {
+		return false
+	}
+	l.driver.Disconnect()
+	l.finishOperations(now, nil, kindSuspend)
+	l.setState(now, StateSuspended, nil)
+	return true
 }
 
 // prepareSuspension passes the phases that have nothing to wait for, and then starts the suspension.

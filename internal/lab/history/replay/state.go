@@ -31,7 +31,7 @@ func (s *State) Apply(event *history.Event) (call *Call, isRepeated bool) {
 	case history.KindPhase, history.KindFault, history.KindShard, history.KindBindingLost, history.KindViolation, history.KindPush, history.KindPushLost,
 		history.KindReportAck, history.KindReportsDropped:
 		return nil, false
-	case history.KindSuspend, history.KindKilled, history.KindWake:
+	case history.KindSuspend, history.KindKilled, history.KindWake, history.KindWakeAbandoned:
 		s.GetPhone(PhoneID{event.Identity, event.Incarnation}).applyProcessEvent(event)
 		return nil, false
 	case history.KindLogin, history.KindRegisterAck, history.KindPowerOff, history.KindLogout:

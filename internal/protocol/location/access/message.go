@@ -73,6 +73,7 @@ type Request struct {
 
 	Class      node.Class
 	Flags      wire.Flags
+	Priority   wire.Priority
 	SpineGroup topology.GroupID
 	// Tag is the phone's random reference for a refusal by the portal, relay or spine.
 	Tag uint32
@@ -101,7 +102,7 @@ func (r *Request) transcode(c *codec.Codec) {
 		}
 	case MessageFrame:
 		codec.Uint8(c, &r.Class)
-		codec.Uint8(c, &r.Flags)
+		wire.TranscodeUpwardFlags(c, &r.Flags, &r.Priority)
 		codec.Uint16(c, &r.SpineGroup)
 		codec.Uint32(c, &r.Tag)
 		codec.Uint64(c, &r.Deadline)

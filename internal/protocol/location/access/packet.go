@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/vanterra/mist/internal/protocol/codec"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 const (
@@ -51,26 +52,13 @@ type (
 	ResetToken [16]byte
 )
 
-// Priority is what a phone states about the purpose of a handshake. It is not encrypted, so that an overloaded portal can
-// refuse an initiation before any public-key operation. A portal honors it within the fair share of the source address.
-type Priority uint8
-
-const (
-	// PriorityBackground is for a handshake on which no call waits, such as the first of a login.
-	PriorityBackground Priority = iota
-	// PriorityNewCall is for the wake of a caller. An idle phone's roam and the second handshake of a login have it too.
-	PriorityNewCall
-	// PriorityAdmittedCall is for the wake of a pushed callee, and for each handshake of a party of an admitted call.
-	PriorityAdmittedCall
-)
-
 // Packet is one datagram or WebSocket message.
 type Packet struct {
 	Kind PacketKind
 	ID   AttachmentID
 
 	Cookie     Cookie        // PacketInitiation (zero if the phone has none), PacketCookie
-	Priority   Priority      // PacketInitiation
+	Priority   wire.Priority // PacketInitiation
 	RetryAfter time.Duration // PacketCookie
 	ResetToken ResetToken    // PacketReset
 	UpgradeTag UpgradeTag    // PacketUpgrade
@@ -89,7 +77,7 @@ func (p *Packet) transcode(c *codec.Codec) {
 	case PacketInitiation:
 		c.Slice(&p.Ciphertext, handshakeMessageSize)
 		codec.Uint8(c, &p.Priority)
-		c.Require(p.Priority <= PriorityAdmittedCall)
+		c.Require(p.Priority < wire.PriorityCount)
 		c.Array(p.Cookie[:])
 	case PacketResponse:
 		c.Slice(&p.Ciphertext, handshakeMessageSize)

@@ -1,0 +1,44 @@
+package admission
+
+import (
+	"github.com/vanterra/mist/internal/core/node"
+	"github.com/vanterra/mist/internal/protocol/wire"
+)
+
+// MaxRefreshSize bounds the payload of an invite's refresh or CANCEL, and is below that of any invite that can ring.
+const MaxRefreshSize = 256
+
+// Request describes one piece of work that a router may refuse.
+type Request struct {
+	Priority wire.Priority
+	// Source groups the requests that have one fair share.
+	Source uint8
+	// Tag is the same, and not zero, for requests that are useful only together. They get one decision.
+	Tag uint32
+	// Cost approximates what the request takes of the protected resource, in calls between awake phones.
+	Cost float64
+	// MinShare, if above minBackgroundShare, replaces it for this request.
+	MinShare float64
+	// MaxSourceShare, unless it is zero, is the share of all work up to which the Source's wire.PriorityAdmittedCall is honored.
+	MaxSourceShare float64
+}
+
+// FrameCosts holds the values of Request.Cost at one level. An invite costs 1.
+type FrameCosts struct {
+	Registrations [wire.PriorityCount]float64
+	// Refresh is for a frame of an admitted attempt that is too short to start another.
+	Refresh float64
+}
+
+// NewRequest returns the request for a frame of node.ClassRegister or node.ClassInvite. A false priority
+// does not lower the cost of an invite.
+func (c *FrameCosts) NewRequest(class node.Class, priority wire.Priority, tag uint32, payloadSize int) Request {
+	switch {
+	case class == node.ClassRegister:
+		return Request{Priority: priority, Tag: tag, Cost: c.Registrations[priority]}
+	case priority == wire.PriorityAdmittedCall && payloadSize <= MaxRefreshSize:
+		return Request{Priority: priority, Tag: tag, Cost: c.Refresh}
+	default:
+		return Request{Priority: max(priority, wire.PriorityNewCall), Tag: tag, Cost: 1}
+	}
+}

@@ -1,0 +1,64 @@
+package phone
+
+import (
+	"slices"
+
+	"github.com/vanterra/mist/internal/protocol/wire"
+)
+
+// maxUrgentRefusalCount is the number of refusals, for two tries at both portals, after which a wake or an idle roam waits with
+// the logins. Routers refuse admitted calls only if too many phones claim one, as after a power cut, and its retries would then
+// delay the roams of connected calls.
+const maxUrgentRefusalCount = 4
+
+func (v *visit) getHandshakePriority() wire.Priority {
+	g := &v.phone.registration
+	if g.state == StateLoggingIn && v.getEstablished() != 0 && !g.login.isDeferred {
+		return wire.PriorityAdmittedCall // The other portal has admitted the login as a whole.
+	}
+	return g.getPriority(g.binding.attachments == 0)
+}
+
+func (g *registration) getRequestPriority() wire.Priority {
+	if g.request.isCommitted || g.state == StateLoggingIn && g.login.hasReply {
+		return wire.PriorityAdmittedCall
+	}
+	return g.getPriority(!g.phone.visit.isReachable())
+}
+
+// getPriority returns the priority of the next step toward a route. lacksRoute is set if the phone has none now.
+func (g *registration) getPriority(lacksRoute bool) wire.Priority {
+	switch {
+	case g.phone.hasAdmittedCall():
+		return wire.PriorityAdmittedCall
+	case !lacksRoute || !g.expectsCalls() || g.login.isDeferred:
+		return wire.PriorityBackground
+	case g.isWakingToCall():
+		return wire.PriorityNewCall
+	case g.refusalCount < maxUrgentRefusalCount:
+		return wire.PriorityAdmittedCall
+	case slices.ContainsFunc(g.phone.calls.entries, (*call).isUnsent):
+		return wire.PriorityNewCall
+	default:
+		return wire.PriorityBackground
+	}
+}
+
+func (g *registration) isWakingToCall() bool { return g.isWaking() && g.login.isForCall }
+
+// hasAdmittedCall reports whether the phone is a party of a call or attempt that the routers have admitted.
+func (p *Phone) hasAdmittedCall() bool {
+	return p.hasConnectedPeer() || slices.ContainsFunc(p.calls.entries, func(c *call) bool {
+		return c.isActive() && (c.state != stateInviting || c.getInvitePriority() == wire.PriorityAdmittedCall)
+	})
+}
+
+func (c *call) getInvitePriority() wire.Priority {
+	if c.invite.isAdmittedWithWake || c.isInviteAdmitted() {
+		return wire.PriorityAdmittedCall
+	}
+	return wire.PriorityNewCall
+}
+
+// isUnsent reports whether the call is an attempt that has not left the phone.
+func (c *call) isUnsent() bool { return c.state == stateInviting && !c.invite.wasSent }

@@ -1,0 +1,79 @@
+package portal
+
+import (
+	"encoding/binary"
+
+	"github.com/vanterra/mist/internal/core/admission"
+	"github.com/vanterra/mist/internal/core/node"
+	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/location/access"
+	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/wire"
+)
+
+// maxSourceShare is the share of a portal's capacity that one source address can take by a false priority.
+const maxSourceShare = 0.25
+
+var (
+	// handshakeCosts charges the first handshake of a login or a call for most of the steps that follow it.
+	handshakeCosts = [wire.PriorityCount]float64{wire.PriorityBackground: 5, wire.PriorityNewCall: 4, wire.PriorityAdmittedCall: 0.5}
+	frameCosts     = admission.FrameCosts{Registrations: [...]float64{0.3, 0.3, 0.3}, Refresh: 0.05}
+)
+
+func newHandshakeRequest(initiation *access.Packet) admission.Request {
+	return admission.Request{Priority: initiation.Priority, Cost: handshakeCosts[initiation.Priority]}
+}
+
+func newFrameRequest(frame *access.Request) admission.Request {
+	return frameCosts.NewRequest(frame.Class, frame.Priority, frame.Tag, len(frame.Payload))
+}
+
+// admitHandshake decides on a login or a sleeping phone's call as a whole.
+func (p *Portal) admitHandshake(now clock.Time, from access.Endpoint, initiation *access.Packet) bool {
+	isAdmitted := p.admit(now, from, newHandshakeRequest(initiation), uint32(initiation.ID))
+	if !isAdmitted {
+		p.refuseHandshakeForOverload(now, from, initiation)
+	}
+	return isAdmitted
+}
+
+func (p *Portal) refuseHandshakeForOverload(now clock.Time, from access.Endpoint, initiation *access.Packet) {
+	// A cookie without a delay would ask for the initiation again.
+	retryAfter := max(p.relayGate.NewRefusal(now, newHandshakeRequest(initiation)).RetryAfter, timing.MinRetryAfter)
+	p.refuseHandshake(now, from, initiation, retryAfter, "handshake_overload")
+}
+
+// admitFrame decides on a registration or an invite.
+func (p *Portal) admitFrame(now clock.Time, from access.Endpoint, frame *access.Request) (wire.Refusal, bool) {
+	request := newFrameRequest(frame)
+	if frame.Class == node.ClassRegister {
+		request.Priority = wire.PriorityAdmittedCall // This portal has decided at the handshake.
+	}
+	isAdmitted := p.admit(now, from, request, frame.Tag)
+	if request.Priority == wire.PriorityNewCall {
+		p.throttle.Record(now, isAdmitted)
+	}
+	if isAdmitted {
+		return wire.Refusal{}, true
+	}
+	return p.relayGate.NewRefusal(now, request), false
+}
+
+// admit decides by the queueing delay of the whole path to the lighthouses. yieldTag is random, and the same for the fragments of an invite.
+func (p *Portal) admit(now clock.Time, from access.Endpoint, request admission.Request, yieldTag uint32) bool {
+	if request.Priority == wire.PriorityNewCall && !p.yield.Admit(yieldTag) {
+		return false
+	}
+	request.Source, request.MaxSourceShare = p.hashSource(from), maxSourceShare
+	return p.relayGate.Limiter.Admit(now, p.Network.GetQueueDelay()+p.relayGate.GetDelay()+p.getSpineDelay(now), request)
+}
+
+// hashSource assigns an IPv4 address or an IPv6 /64 to a fair share, by multiply-shift hashing. No
+// address has a fixed limit, so the phones behind one carrier NAT can use all spare capacity.
+func (p *Portal) hashSource(from access.Endpoint) uint8 {
+	prefix := binary.BigEndian.Uint64(from.IP[:])
+	if prefix == 0 {
+		prefix = binary.BigEndian.Uint64(from.IP[8:])
+	}
+	return uint8(prefix * p.sourceSeed >> 56)
+}
