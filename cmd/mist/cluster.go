@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -66,8 +68,11 @@ func runCluster(ctx context.Context, options cluster.Options, output io.Writer) 
 			if running.TURNAddress.IsValid() {
 				fmt.Fprintf(output, "  TURN server:    %s (UDP and TCP)\n", running.TURNAddress)
 			}
+			for _, homeName := range slices.Sorted(maps.Keys(running.RegionalTURNAddresses)) {
+				fmt.Fprintf(output, "  TURN server:    %s (UDP and TCP)%s\n", running.RegionalTURNAddresses[homeName], formatHomeSuffix(homeName))
+			}
 			for _, gateway := range running.PushGateways {
-				fmt.Fprintf(output, "  push gateway:   %s\n", gateway.Address)
+				fmt.Fprintf(output, "  push gateway:   %s%s\n", gateway.Address, formatHomeSuffix(gateway.HomeName))
 			}
 			<-ctx.Done()
 		}
@@ -79,6 +84,13 @@ func runCluster(ctx context.Context, options cluster.Options, output io.Writer) 
 		return nil //nolint:nilerr // An interrupt is the normal way to stop, also during start-up.
 	}
 	return markFailure(err)
+}
+
+func formatHomeSuffix(homeName string) string {
+	if homeName == "" {
+		return ""
+	}
+	return ", of home " + homeName
 }
 
 func newClusterGenerateCommand() *cobra.Command {

@@ -22,7 +22,8 @@ func newRouterSubmitCommand() *cobra.Command {
 		Short: "Give a signed update to one running router, which passes it to all others (- reads standard input)",
 		Long: "Give an update of `mist authority publish` to any one running router, on its host or at its admin_address.\n" +
 			"The router installs it and passes it on. An update that it refuses changes nothing.\n" +
-			"For a revocation list, the command succeeds only once every lighthouse group has committed it.",
+			"For a revocation list, the command succeeds only once every lighthouse group has committed it. During a cut\n" +
+			"that covers only the homes on this side, and the command says so.",
 		Example: "  ssh spine-1.example.org mist router submit - < bundles/topology.update",
 		Args:    cobra.MinimumNArgs(1),
 	}
@@ -61,17 +62,29 @@ func newRouterSubmitCommand() *cobra.Command {
 }
 
 // waitForListCommit returns nil once every lighthouse group has committed the revocation list of the router at adminAddress.
+// During a cut it waits only for the groups on this side. A portal or a regional spine has no link across the cut, and so waits for timeout.
 func waitForListCommit(command *cobra.Command, adminAddress string, timeout time.Duration) error {
 	command.PrintErrf("Waiting up to %v for every lighthouse group to commit the revocations\n", timeout)
+	var isCommittedWithinReach bool
 	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); time.Sleep(timing.EndpointCheckRetryInterval) {
 		report, err := status.Fetch(command.Context(), adminAddress)
 		if err != nil {
 			return fmt.Errorf("the commit of the revocation list is unknown; submit it again: %w", err)
 		}
-		if version := report.CommittedRevocations; version > 0 && version >= report.Updates[topology.KindRevocations.String()] {
+		version := max(report.Updates[topology.KindRevocations.String()], 1)
+		if report.CommittedRevocations >= version {
 			fmt.Fprintf(command.OutOrStdout(), "Every lighthouse group has committed revocation list %d.\n", version)
 			return nil
 		}
+		isCommittedWithinReach = report.ReachableRevocations >= version
+		if isCommittedWithinReach && len(report.UnreachableHomes) > 0 {
+			break
+		}
+	}
+	if isCommittedWithinReach {
+		fmt.Fprintln(command.OutOrStdout(), "The homes that this router reaches have committed the revocation list, but another home is cut off or down. "+
+			"It may admit its revoked members until the list arrives, so submit the list on the other side of the cut too.")
+		return nil
 	}
 	return fmt.Errorf("not every lighthouse group has committed the revocation list after %v, so a revoked member may still be admitted. "+
 		"The routers keep trying. `mist status` shows a group that is down, moves slots or refuses the list; submit it again afterward", timeout)

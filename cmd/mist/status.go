@@ -68,7 +68,7 @@ func listPublicEndpoints(spec *topologyfile.Spec, routers []*status.Router) (end
 			endpoints = append(endpoints, reachability.ListPortalEndpoints(&entry)...)
 		}
 	}
-	for _, server := range spec.TURNServers {
+	for _, server := range spec.ListTURNServers() {
 		for _, url := range server.URLs {
 			endpoints = append(endpoints, turnclient.NewEndpoint(client.ICEServer{URL: url}, nil))
 		}
@@ -88,7 +88,7 @@ func listStatusRouters(topologyPath, clusterDirectory string, addresses []string
 			return nil, nil, err
 		}
 		for _, router := range spec.Routers {
-			routers = append(routers, &status.Router{Name: router.Name, Level: router.Level, AdminAddress: router.AdminAddress})
+			routers = append(routers, &status.Router{Name: router.Name, Level: router.Level, HomeName: router.Home, AdminAddress: router.AdminAddress})
 		}
 	case clusterDirectory != "":
 		manifest, err := cluster.Open(clusterDirectory)
@@ -97,7 +97,7 @@ func listStatusRouters(topologyPath, clusterDirectory string, addresses []string
 		}
 		spec, _ = topologyfile.LoadSpec(manifest.GetTopologyPath()) // A host's share of a cluster may lack the file.
 		for _, router := range manifest.Routers {
-			routers = append(routers, &status.Router{Name: router.Name, Level: router.Level, AdminAddress: router.AdminAddress})
+			routers = append(routers, &status.Router{Name: router.Name, Level: router.Level, HomeName: router.HomeName, AdminAddress: router.AdminAddress})
 		}
 	case len(addresses) == 0:
 		addresses = []string{findLocalAdminAddress()}

@@ -60,10 +60,10 @@ func (r *Router) findCause(report *status.Report, view *topology.View, condition
 	}
 }
 
-// countLinks counts the neighbors at level. At the router's own level it counts only those of its group.
+// countLinks counts the trusted neighbors at level. At the router's own level it counts only those of its group.
 func (r *Router) countLinks(view *topology.View, level topology.Level) (healthyCount, totalCount int) {
 	for _, neighbor := range view.Neighbors {
-		if neighbor.Level == level && (level != view.Self.Level || neighbor.Group == view.Self.Group) {
+		if neighbor.Level == level && view.Self.Trusts(&neighbor) && (level != view.Self.Level || neighbor.Group == view.Self.Group) {
 			totalCount++
 			if r.loop.Mesh.GetPeer(neighbor.ID).Healthy {
 				healthyCount++

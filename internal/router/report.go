@@ -38,6 +38,7 @@ type gauges struct {
 	ready, leader, topologyVersion, certificateExpiry, reloadSuccessful *metrics.Gauge
 	neighbors, healthyNeighbors, queueDelay, batchPeriod                *metrics.Gauge
 	frames, sentFrames, sentPackets, sentBytes                          *prometheus.CounterVec
+	homeReachable                                                       *prometheus.GaugeVec
 	// countedFrames is the part of the mesh's counts that the counters include.
 	countedFrames link.Counts
 }
@@ -58,11 +59,14 @@ func (g *labelGauge) Collect(series chan<- prometheus.Metric) {
 
 func newGauges(set *metrics.Set, self *topology.Router, version string) gauges {
 	info := &labelGauge{description: prometheus.NewDesc("mist_info", "Always 1; the labels describe the router.", []string{"group_name"},
-		prometheus.Labels{"level": self.Level.String(), "group": strconv.Itoa(int(self.Group)), "version": version})}
+		prometheus.Labels{"level": self.Level.String(), "group": strconv.Itoa(int(self.Group)), "home": strconv.Itoa(int(self.Home)), "version": version})}
 	cause := &labelGauge{description: prometheus.NewDesc("mist_not_ready", "1 while the router is not ready, and otherwise absent.", []string{"cause"}, nil)}
 	frames := prometheus.NewCounterVec(prometheus.CounterOpts{Name: "mist_frames_total", Help: "Frames on links."}, []string{"class", "direction"})
+	homeReachable := prometheus.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "mist_home_reachable", Help: "Whether a link to a spine or lighthouse of another home is healthy. The core is home 0.",
+	}, []string{"home"})
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(setCollector{set}, info, cause, frames, collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(setCollector{set}, info, cause, frames, homeReachable, collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	newOutputCounter := func(name, help string) *prometheus.CounterVec {
 		counter := prometheus.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{"neighbor_level"})
 		registry.MustRegister(counter)
@@ -91,6 +95,7 @@ func newGauges(set *metrics.Set, self *topology.Router, version string) gauges {
 		queueDelay:        set.NewGauge("queue_delay_seconds", "How long input waits for the router."),
 		batchPeriod:       set.NewGauge("batch_period_seconds", "How long the router collects input to save CPU time. With spare CPUs it is 0.006 at a portal, and 0 elsewhere."),
 		frames:            frames,
+		homeReachable:     homeReachable,
 		sentFrames:        newOutputCounter("mist_link_sent_frames_total", "Frames sent on links, without repairs."),
 		sentPackets:       newOutputCounter("mist_link_sent_packets_total", "Datagrams sent on links."),
 		sentBytes:         newOutputCounter("mist_link_sent_bytes_total", "UDP payload sent on links."),
@@ -121,6 +126,7 @@ func (r *Router) buildReport() *status.Report {
 		CertificateExpiry: current.Credentials.GetExpiry(), NeighborCount: len(current.View.Neighbors), WallClock: time.Now(),
 	}
 	report.ClockOffset = r.connector.Clocks.GetOffset(current.View.Neighbors, clock.Now(), report.WallClock).Round(time.Second)
+	report.Home, report.UnreachableHomes, report.ReachableRevocations = self.Home, r.listUnreachableHomes(current.View), r.distributor.GetReachableListVersion()
 	report.ServiceFailures = r.services.listFailures()
 	if err := current.Credentials.CheckValidity(time.Now()); err != nil {
 		report.CertificateError = err.Error()
@@ -168,6 +174,10 @@ func (r *Router) updateGauges(report *status.Report) {
 	g.draining.Set(toNumber[report.Draining])
 	g.revocationsUncommitted.Set(toNumber[r.distributor.IsListUncommitted()])
 	g.retiring.Set(toNumber[report.Retiring])
+	g.homeReachable.Reset()
+	for home, isReachable := range r.getHomeReachability(r.configuration.Load().View) {
+		g.homeReachable.WithLabelValues(strconv.Itoa(int(home))).Set(toNumber[isReachable])
+	}
 	slotCount := 0
 	for _, group := range r.configuration.Load().View.Slots {
 		if group == report.Group {

@@ -35,10 +35,9 @@ type Distributor struct {
 	// timer is a multiple of a fixed period, so that it does not record when a phone's frame passed.
 	timer clock.Time
 	// enforcer is nil except at a lighthouse.
-	enforcer node.RevocationEnforcer
-	listWait listWait
-	// committedListVersion never falls, because a new leader reports nothing until it has read its list.
-	committedListVersion uint64
+	enforcer   node.RevocationEnforcer
+	listWait   listWait
+	listCommit listCommit
 }
 
 type neighbor struct {
@@ -187,9 +186,9 @@ func (d *Distributor) serveNeighbors(now clock.Time) clock.Time {
 // announceState sends this router's state if it has changed or was asked for, and reports whether the
 // neighbor's must still change. While it must, queries repair any announcement that was lost.
 func (d *Distributor) announceState(now clock.Time, n *neighbor) (isWaiting bool) {
-	own := state{InstalledVersion: d.view.Version, Round: d.getCompletedRound(), CommittedListVersion: d.getAnnouncedListCommit()}
+	own := state{InstalledVersion: d.view.Version, Round: d.getCompletedRound(), CommittedListVersion: d.getAnnouncedListCommit(), IsListCommitted: !d.IsListUncommitted()}
 	isWaiting = !n.hasReported || own.InstalledVersion != n.reported.InstalledVersion || own.Round != n.reported.Round ||
-		own.Round > 0 && own.Round < finalRound || d.IsListUncommitted() && d.reportsListCommit(n)
+		own.Round > 0 && own.Round < finalRound || d.IsListUncommitted() && (d.reportsLocalCommit(n) || d.reportsGlobalCommit(n))
 	for kind := range topology.DocumentKindCount {
 		own.Documents[kind].Version, own.Documents[kind].IsOffered = d.documents[kind].GetVersion(), n.uploads[kind].isOffered
 		isWaiting = isWaiting || d.canOffer(n, kind)

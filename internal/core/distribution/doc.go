@@ -14,8 +14,10 @@
 //
 // Routers then count rounds with their neighbors. Once all have the new keys, they use them and the new directory,
 // from the lighthouses down. Two minutes later they erase the old keys. This needs half of the spines and half of the
-// lighthouses, and ignores a neighbor that lags for over a minute.
+// lighthouses, and ignores a neighbor that lags for over a minute. The core counts only its own routers. A region with a home needs
+// those of either the core or the home, so it completes an update that is submitted there during a cut.
 //
 // The leader of each lighthouse group announces the revocation list that its group has committed. A router that holds that list
-// announces it in turn once all groups have, which is how `mist router submit` learns of the commit.
+// announces it in turn once all groups have, which is how `mist router submit` learns of the commit. It separately announces the
+// list that all groups on its side of a cut have committed.
 package distribution

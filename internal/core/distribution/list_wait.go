@@ -64,7 +64,7 @@ func (d *Distributor) mayLackList(now clock.Time) bool {
 	// The source of a list that the driver is still installing may have disconnected.
 	return d.downloads[kind].completedVersion > 0 || slices.ContainsFunc(d.neighbors, func(n *neighbor) bool {
 		switch {
-		case n.router.Level != topology.Lighthouse:
+		case n.router.Level != topology.Lighthouse || !d.view.Self.Trusts(n.router):
 			return false
 		case n.hasReported:
 			return n.reported.Documents[kind].Version > 0

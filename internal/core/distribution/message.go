@@ -29,8 +29,10 @@ type state struct {
 	// InstalledVersion is that of the sender's view, and Round its progress in that version's rollout.
 	InstalledVersion uint64
 	Round            round
-	// CommittedListVersion is that of the revocation list which a lighthouse's group, or for another sender every group, has committed.
+	// CommittedListVersion is that of the revocation list which a lighthouse's group has committed, or for another sender every
+	// group of the homes that it reaches. IsListCommitted reports that every group of the network has committed the sender's list.
 	CommittedListVersion uint64
+	IsListCommitted      bool
 	Documents            [topology.DocumentKindCount]struct {
 		Version uint64
 		// IsOffered permits the receiver to request the document.
@@ -63,6 +65,7 @@ func (m *message) transcode(c *codec.Codec) {
 		codec.Uint8(c, &m.State.Round)
 		c.Require(m.State.Round <= finalRound)
 		codec.Uint64(c, &m.State.CommittedListVersion)
+		c.Bool(&m.State.IsListCommitted)
 		for kind := range m.State.Documents {
 			codec.Uint64(c, &m.State.Documents[kind].Version)
 			c.Bool(&m.State.Documents[kind].IsOffered)

@@ -38,7 +38,9 @@ type network struct {
 	filter func(from, to *router, m *message) bool
 	// checkInvariants runs after every tick.
 	checkInvariants func()
-	sentBytes       map[[2]*router]int
+	// isCut separates homeRegion, with its home, from all other routers.
+	isCut     bool
+	sentBytes map[[2]*router]int
 }
 
 type transmission struct {
@@ -222,7 +224,8 @@ func (r *router) SetView(clock.Time, *topology.View)     {}
 func (r *router) Advance(clock.Time) (clock.Time, error) { return clock.Never, nil }
 
 func (r *router) GetPeer(id topology.RouterID) node.Peer {
-	return node.Peer{Connected: r.isReachable() && r.network.routers[id-1].isReachable(), SendDelay: r.sendDelay}
+	other := r.network.routers[id-1]
+	return node.Peer{Connected: r.isReachable() && other.isReachable() && (!r.network.isCut || r.isInHomeRegion() == other.isInHomeRegion()), SendDelay: r.sendDelay}
 }
 
 func (r *router) Send(id topology.RouterID, _ node.Class, _ clock.Time, payload []byte) bool {

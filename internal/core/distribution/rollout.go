@@ -148,20 +148,27 @@ func (d *Distributor) getRoundOf(n *neighbor) round {
 
 // getReferenceRounds returns the highest rounds that half of the reference level has completed, and more than
 // half. A portal erases nothing, so one relay is its quorum.
+//
+// A region with a home has references in the core and in that home. Either is a quorum, so the region completes an update
+// during a cut and while its home is down. It skips rounds only if all that answer have gone on, because its members may have
+// used the old keys throughout a cut.
 func (d *Distributor) getReferenceRounds() (quorum, majority round) {
-	var references []round
+	references, isAnswering := map[topology.Home][]round{}, map[topology.Home]bool{}
 	for _, n := range d.neighbors {
-		if n.router.Level == referenceLevels[d.view.Self.Level] {
-			references = append(references, d.getRoundOf(n))
+		if home := n.router.Home; n.router.Level == referenceLevels[d.view.Self.Level] && d.view.Self.Trusts(n.router) {
+			references[home], isAnswering[home] = append(references[home], d.getRoundOf(n)), isAnswering[home] || n.isConnected
 		}
 	}
-	if len(references) == 0 {
-		return 0, 0
+	var majorities []round
+	for home, rounds := range references {
+		slices.Sort(rounds)
+		quorum = max(quorum, rounds[len(rounds)/2])
+		if d.view.Self.Level == topology.Portal {
+			quorum = rounds[len(rounds)-1]
+		}
+		if isAnswering[home] {
+			majorities = append(majorities, rounds[(len(rounds)-1)/2])
+		}
 	}
-	slices.Sort(references)
-	quorum, majority = references[len(references)/2], references[(len(references)-1)/2]
-	if d.view.Self.Level == topology.Portal {
-		quorum = references[len(references)-1]
-	}
-	return quorum, majority
+	return quorum, getMinimum(majorities)
 }

@@ -15,7 +15,7 @@ type direction uint8
 const (
 	// towardCore leaves the region in which an operator submitted the document.
 	towardCore direction = iota
-	// withinCore joins spines and lighthouses.
+	// withinCore joins the spines and lighthouses of one home.
 	withinCore
 	intoRegion
 	withinRegion
@@ -46,11 +46,11 @@ const (
 
 func getDirection(source, destination *topology.Router) direction {
 	switch {
-	case min(source.Level, destination.Level) >= topology.Spine:
+	case min(source.Level, destination.Level) >= topology.Spine && source.Home == destination.Home:
 		return withinCore
-	case source.Level < destination.Level:
+	case destination.IsInCore() || source.Level == topology.Portal:
 		return towardCore
-	case source.Level == topology.Spine:
+	case source.IsInCore():
 		return intoRegion
 	}
 	return withinRegion

@@ -98,9 +98,7 @@ func (c *Cluster) addRouters(added []*Router) error {
 func (c *Cluster) FetchMove(ctx context.Context) (total status.Move, isFinished bool) {
 	var routers []*status.Router
 	for _, router := range c.ListRouters(topology.Lighthouse) {
-		if router.Home == topology.GlobalHome {
-			routers = append(routers, &status.Router{AdminAddress: router.AdminAddress})
-		}
+		routers = append(routers, &status.Router{AdminAddress: router.AdminAddress})
 	}
-	return status.FetchNetwork(ctx, routers, time.Now()).SumMoves()
+	return status.FetchNetwork(ctx, routers, time.Now()).SumMoves(topology.GlobalHome)
 }

@@ -88,3 +88,10 @@ func (h *HomeDirectory) validate() error {
 	}
 	return nil
 }
+
+// IsInCore reports whether the router is a spine or a lighthouse of the global home.
+func (r *Router) IsInCore() bool { return r.Level >= Spine && r.Home == GlobalHome }
+
+// Trusts reports whether the router may count neighbor in a quorum or for its readiness. The core counts no regional
+// spine or lighthouse, so that a region that is cut off or seized can neither stall nor outvote it.
+func (r *Router) Trusts(neighbor *Router) bool { return !r.IsInCore() || neighbor.Home == GlobalHome }

@@ -21,11 +21,11 @@ type Move struct {
 	DrainSeconds int `json:"drain_seconds"`
 }
 
-// SumMoves sums the groups' reports of the newest move. isFinished requires that they account for every slot.
-func (n *Network) SumMoves() (total Move, isFinished bool) {
+// SumMoves sums the groups' reports of the newest move in home. isFinished requires that they account for every slot.
+func (n *Network) SumMoves(home topology.Home) (total Move, isFinished bool) {
 	groups := map[topology.GroupID]Move{}
 	for _, router := range n.Routers {
-		if router.Report == nil || router.Report.Move == nil || router.Report.Move.Version < total.Version {
+		if router.Report == nil || router.Report.Home != home || router.Report.Move == nil || router.Report.Move.Version < total.Version {
 			continue
 		}
 		move := router.Report.Move
@@ -45,11 +45,15 @@ func (n *Network) SumMoves() (total Move, isFinished bool) {
 }
 
 // writeMove writes nothing unless a move is in progress or has left a lighthouse without slots.
-func (n *Network) writeMove(output io.Writer) {
-	total, isFinished := n.SumMoves()
+func (n *Network) writeMove(output io.Writer, home topology.Home) {
+	total, isFinished := n.SumMoves(home)
+	prefix, location := "", "the topology"
+	if home.IsRegional() {
+		prefix, location = fmt.Sprintf("Home %s: ", n.getHomeName(home)), fmt.Sprintf("[home.%s]", n.getHomeName(home))
+	}
 	var emptied []string
 	for _, router := range n.Routers {
-		if report := router.Report; report != nil && report.Move != nil && report.Move.SlotCount == 0 {
+		if report := router.Report; report != nil && report.Home == home && report.Move != nil && report.Move.SlotCount == 0 {
 			emptied = append(emptied, safetext.Escape(router.Name))
 		}
 	}
@@ -59,12 +63,13 @@ func (n *Network) writeMove(output io.Writer) {
 	switch {
 	case total.Version == 0:
 	case !isFinished:
-		fmt.Fprintf(output, "Slots are moving: the lighthouses that answer serve %d of %d, and have %d slot steps left. Keep all lighthouses running.\n",
-			total.SlotCount, topology.SlotCount, total.MovingSlotCount)
+		fmt.Fprintf(output, "%sSlots are moving: the lighthouses that answer serve %d of %d, and have %d slot steps left. Keep all lighthouses running.\n",
+			prefix, total.SlotCount, topology.SlotCount, total.MovingSlotCount)
 	case len(emptied) == 0:
 	case total.DrainSeconds > 0 || !isPublished:
-		fmt.Fprintf(output, "The slots have moved. Keep all lighthouses running until every router has activated the update, and for %d s more.\n", total.DrainSeconds)
+		fmt.Fprintf(output, "%sThe slots have moved. Keep all lighthouses running until every router has activated the update, and for %d s more.\n", prefix, total.DrainSeconds)
 	default:
-		fmt.Fprintf(output, "The move is finished. Set finished_move = %d in the topology, remove %s, publish, and then switch them off.\n", total.Version, strings.Join(emptied, ", "))
+		fmt.Fprintf(output, "%sThe move is finished. Set finished_move = %d in %s, remove %s, publish, and then switch them off.\n",
+			prefix, total.Version, location, strings.Join(emptied, ", "))
 	}
 }

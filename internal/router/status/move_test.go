@@ -26,8 +26,9 @@ func TestRemovalIsReportedAsSafeOnlyAfterTheMove(t *testing.T) {
 			report := &Report{Group: topology.GroupID(len(network.Routers) + 1), TopologyVersion: move.Version, Move: &move}
 			network.Routers = append(network.Routers, &Router{Report: report})
 		}
+		network.Routers = append(network.Routers, &Router{HomeName: "ke", Report: &Report{Group: 9, Home: 2, TopologyVersion: 9, Move: &Move{Version: 9}}})
 		var output strings.Builder
-		network.writeMove(&output)
+		network.writeMove(&output, topology.GlobalHome)
 		require.Contains(t, output.String(), test.expected, name)
 	}
 }

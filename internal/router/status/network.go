@@ -37,6 +37,8 @@ type Router struct {
 	Name         string         `json:"name"`
 	Level        topology.Level `json:"level,omitzero"`
 	AdminAddress string         `json:"admin_address"`
+	// HomeName is the home of a regional spine or lighthouse in the topology.
+	HomeName string `json:"home_name,omitempty"`
 	// Report is nil if the router did not answer.
 	Report   *Report  `json:"report"`
 	Problems []string `json:"problems,omitempty"`
@@ -156,17 +158,28 @@ func joinFirstNames(names []string) string {
 	return strings.Join(names[:min(len(names), maxListedNeighbors)], ", ")
 }
 
-// WriteSummary writes one row for each level, and then the problems. It escapes what routers
+// WriteSummary writes one row for each level and regional home, and then the problems. It escapes what routers
 // report, because a seized one may answer.
 func (n *Network) WriteSummary(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "LEVEL\tREADY\tLINKS UP\tSOFTWARE\tHOLDS")
 	for _, level := range slices.Backward(topology.Levels[:]) {
-		n.writeLevel(table, level)
+		n.writeLevel(table, level, "")
+	}
+	var homeNames []string
+	for _, router := range n.Routers {
+		if name := n.getRouterHomeName(router); name != "" && !slices.Contains(homeNames, name) {
+			homeNames = append(homeNames, name)
+			n.writeLevel(table, topology.Lighthouse, name)
+			n.writeLevel(table, topology.Spine, name)
+		}
 	}
 	fmt.Fprintln(table)
 	n.writeRollout(table)
-	n.writeMove(table)
+	for _, home := range n.listHomes() {
+		n.writeMove(table, home)
+	}
+	n.writeCuts(table)
 	fmt.Fprintf(table, "Topology version: %d. Problems: %d.\n", n.TopologyVersion, n.ProblemCount)
 	for _, router := range n.Routers {
 		for _, problem := range router.Problems {
@@ -213,13 +226,13 @@ func (n *Network) WriteRouters(output io.Writer) error {
 	return table.Flush()
 }
 
-func (n *Network) writeLevel(table io.Writer, level topology.Level) {
+func (n *Network) writeLevel(table io.Writer, level topology.Level, homeName string) {
 	var routerCount, readyCount, linkCount, healthyLinkCount int
 	var attachmentCount, bindingCount float64
 	var versions []string
 	groupBindingCounts := map[topology.GroupID]float64{}
 	for _, router := range n.Routers {
-		if router.Level != level {
+		if router.Level != level || n.getRouterHomeName(router) != homeName {
 			continue
 		}
 		routerCount++
@@ -242,8 +255,12 @@ func (n *Network) writeLevel(table io.Writer, level topology.Level) {
 		topology.Lighthouse: fmt.Sprintf("%.0f bindings", bindingCount),
 	}
 	slices.Sort(versions)
+	label := level.String()
+	if homeName != "" {
+		label += " of " + homeName
+	}
 	if routerCount > 0 {
-		fmt.Fprintf(table, "%s\t%d/%d\t%d/%d\t%s\t%s\n", level, readyCount, routerCount, healthyLinkCount, linkCount,
+		fmt.Fprintf(table, "%s\t%d/%d\t%d/%d\t%s\t%s\n", label, readyCount, routerCount, healthyLinkCount, linkCount,
 			strings.Join(slices.Compact(versions), " "), cmp.Or(holdings[level], "-"))
 	}
 }

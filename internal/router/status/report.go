@@ -23,6 +23,10 @@ type Report struct {
 	Group topology.GroupID `json:"group"`
 	// GroupName is the ID in decimal if the router's bundle names no group.
 	GroupName string `json:"group_name"`
+	// Home is zero except at a regional spine or lighthouse.
+	Home topology.Home `json:"home,omitempty"`
+	// UnreachableHomes lists the other homes in which the router has neighbors, but no healthy link.
+	UnreachableHomes []topology.Home `json:"unreachable_homes,omitempty"`
 	// Version is that of the software.
 	Version string `json:"version"`
 	// Ready is what GET /readyz reports.
@@ -53,6 +57,8 @@ type Report struct {
 	Updates map[string]uint64 `json:"updates,omitempty"`
 	// CommittedRevocations is the version of the revocation list, up to the router's own, that every lighthouse group has committed.
 	CommittedRevocations uint64 `json:"committed_revocations,omitempty"`
+	// ReachableRevocations is CommittedRevocations without the homes on the other side of a cut.
+	ReachableRevocations uint64 `json:"reachable_revocations,omitempty"`
 	// UpdateError tells why an update is not stored, installed or completed.
 	UpdateError string `json:"update_error,omitempty"`
 	// Move is set at a lighthouse once the slot map has changed.
