@@ -25,10 +25,10 @@ const (
 // tally accumulates the attempts of a phase, a window or a second.
 type tally struct {
 	attempts, eligible, missed int
-	// lateMissed counts the eligible attempts that had not rung by lateRingDeadline.
-	lateMissed     int
-	outcomes       Outcomes
-	postDialDelays []time.Duration
+	// slowMissed and lateMissed count the eligible attempts that had not rung by slowRingDeadline and lateRingDeadline.
+	slowMissed, lateMissed int
+	outcomes               Outcomes
+	postDialDelays         []time.Duration
 }
 
 func isMissed(call *replay.Call) bool {
@@ -43,6 +43,7 @@ func (t *tally) addCall(call *replay.Call) {
 	t.attempts++
 	t.eligible += int(countIf(call.IsMarked))
 	t.missed += int(countIf(isMissed(call)))
+	t.slowMissed += int(countIf(call.IsMarked && !hasRungBy(call, getRingLimit(call, slowRingDeadline))))
 	t.lateMissed += int(countIf(call.IsMarked && !hasRungWithinLateDeadline(call)))
 	if call.Has(replay.Ringback) {
 		t.postDialDelays = append(t.postDialDelays, call.Times[replay.Ringback]-call.Times[replay.Start])

@@ -14,6 +14,8 @@ const (
 	RingDeadline = 2 * time.Second
 	// killedRingDeadline replaces RingDeadline for a callee that was killed.
 	killedRingDeadline = 4 * time.Second
+	// slowRingDeadline replaces RingDeadline in RingFigures.SlowRingSuccess, which is for a region behind a satellite link.
+	slowRingDeadline = 6 * time.Second
 	// lateRingDeadline is the limit of RingFigures.LateRingSuccess. No push extends it.
 	lateRingDeadline = 20 * time.Second
 )

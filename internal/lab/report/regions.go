@@ -23,6 +23,8 @@ type RingFigures struct {
 	// RingSuccess is the share of eligible attempts with a ring and a ringback within their limit, or 1 if there are none.
 	RingSuccess            float64 `json:"ring_success"`
 	WorstWindowRingSuccess float64 `json:"worst_window_ring_success"`
+	// SlowRingSuccess is RingSuccess with a limit of 6 s plus the push's delay.
+	SlowRingSuccess float64 `json:"ring_success_6s"`
 	// LateRingSuccess is RingSuccess with a limit of 20 s.
 	LateRingSuccess float64 `json:"ring_success_20s"`
 }
@@ -66,7 +68,8 @@ func (b *Builder) computeRingFigures(index int, calls []*replay.Call) RingFigure
 		windows[window].addCall(call)
 		total.addCall(call)
 	}
-	figures := RingFigures{Eligible: total.eligible, RingSuccess: total.getRingSuccess(), WorstWindowRingSuccess: 1, LateRingSuccess: computeSuccess(total.eligible, total.lateMissed)}
+	figures := RingFigures{Eligible: total.eligible, RingSuccess: total.getRingSuccess(), WorstWindowRingSuccess: 1}
+	figures.SlowRingSuccess, figures.LateRingSuccess = computeSuccess(total.eligible, total.slowMissed), computeSuccess(total.eligible, total.lateMissed)
 	for _, window := range windows {
 		figures.WorstWindowRingSuccess = min(figures.WorstWindowRingSuccess, window.getRingSuccess())
 	}

@@ -59,6 +59,8 @@ type Phase struct {
 	RouterRSSBytes   Levels[int64]   `json:"router_rss_bytes"`
 	// RouterCPUMicrosecondsPerCall is the CPU time of all levels per attempt. SetRouterUsage sets it.
 	RouterCPUMicrosecondsPerCall float64 `json:"router_cpu_us_per_call"`
+	// RouterDiscards counts the packets and frames that routers refused or dropped, by reason (measured).
+	RouterDiscards map[string]int64 `json:"router_discards,omitempty"`
 	// Links is set by SetLinks (measured).
 	Links Links `json:"links,omitzero"`
 	// Generator holds the load generator's figures about itself, by name (measured).

@@ -207,10 +207,10 @@ func TestRegionsHaveTheirOwnWorstWindows(t *testing.T) {
 	}
 	s.addNote(20000, history.KindPhase, history.PhaseDrain)
 	summary := s.buildReport()
-	largest := report.RingFigures{Eligible: 3, RingSuccess: 2.0 / 3, LateRingSuccess: 2.0 / 3}
+	largest := report.RingFigures{Eligible: 3, RingSuccess: 2.0 / 3, SlowRingSuccess: 2.0 / 3, LateRingSuccess: 2.0 / 3}
 	require.Equal(t, &report.Regions{
-		Largest: largest, Others: report.RingFigures{Eligible: 1, RingSuccess: 1, WorstWindowRingSuccess: 1, LateRingSuccess: 1},
-		Each: map[history.Region]report.RingFigures{1: largest, 2: {Eligible: 2, RingSuccess: 1, WorstWindowRingSuccess: 1, LateRingSuccess: 1}, 3: {Eligible: 2, RingSuccess: 0.5, LateRingSuccess: 0.5}},
+		Largest: largest, Others: report.RingFigures{Eligible: 1, RingSuccess: 1, WorstWindowRingSuccess: 1, SlowRingSuccess: 1, LateRingSuccess: 1},
+		Each: map[history.Region]report.RingFigures{1: largest, 2: {Eligible: 2, RingSuccess: 1, WorstWindowRingSuccess: 1, SlowRingSuccess: 1, LateRingSuccess: 1}, 3: {Eligible: 2, RingSuccess: 0.5, SlowRingSuccess: 0.5, LateRingSuccess: 0.5}},
 	}, summary.Phases[0].Regions)
 	var text strings.Builder
 	summary.Print(&text)
@@ -328,7 +328,7 @@ func TestLimitUsesTheDelayOfTheFirstAcceptedPush(t *testing.T) {
 		s.add(test.ringTime-100, history.Event{Kind: history.KindRingback, Call: 1})
 		s.add(test.ringTime, history.Event{Kind: history.KindRing, Call: 1, Identity: callee})
 		phase := s.buildReport().Phases[0]
-		require.Equal(t, report.RingFigures{Eligible: 1, RingSuccess: test.success, WorstWindowRingSuccess: test.success, LateRingSuccess: test.lateSuccess}, phase.RingFigures, name)
+		require.Equal(t, report.RingFigures{Eligible: 1, RingSuccess: test.success, WorstWindowRingSuccess: test.success, SlowRingSuccess: test.success, LateRingSuccess: test.lateSuccess}, phase.RingFigures, name)
 		require.InDelta(t, test.ringTime, phase.RingMilliseconds.P50, 0, name)
 		require.InDelta(t, test.ringTime-test.pushes[0].delay, phase.Handsets.RingMilliseconds.P50, 0, name)
 	}

@@ -72,7 +72,8 @@ func TestTrafficCountsSurviveRestarts(t *testing.T) {
 			meter.readRouters(t.Context(), routers.Routers)
 			return len(meter.runs) == runCount
 		}, time.Minute, 20*time.Millisecond)
-		return meter.getTotal()
+		links, _ := meter.getTotal()
+		return links
 	}
 	before, portals := waitForRuns(len(routers.Routers)), routers.ListRouters(topology.Portal)
 	routers.Kill(portals...)

@@ -23,6 +23,7 @@ type sample struct {
 	maxRSSBytes                 int64
 	floodPacketCount            int64
 	links                       report.Links
+	discards                    map[string]int64
 	emulator                    backbone.Counts
 }
 
@@ -45,7 +46,7 @@ func (c *controller) takeSample(ctx context.Context) {
 		return int(w.socket.GetReceiveDrops()) + int(w.socket.SendFailures)
 	})
 	c.traffic.readRouters(ctx, c.options.Manifest.GetRouters())
-	current.links = c.traffic.getTotal()
+	current.links, current.discards = c.traffic.getTotal()
 	for index := range c.workers {
 		current.health.add(healths[index])
 		current.links.Add(accessLinks[index])
@@ -108,6 +109,12 @@ func (c *controller) describeUsage(phase *report.Phase, before, after sample) {
 		collectLevels(func(level topology.Level) int64 { return after.routers[level].RSSBytes }))
 	phase.PushGatewayCPUSeconds = (after.pushGatewayCPUTime - before.pushGatewayCPUTime).Seconds()
 	phase.SetLinks(before.links, after.links)
+	phase.RouterDiscards = map[string]int64{}
+	for reason, count := range after.discards {
+		if count > before.discards[reason] {
+			phase.RouterDiscards[reason] = count - before.discards[reason]
+		}
+	}
 	toMilliseconds := func(duration time.Duration) float64 { return duration.Seconds() * 1000 }
 	phase.Generator = map[string]float64{
 		"workers":            float64(len(c.workers)),

@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"fmt"
+	"regexp"
 	"sync"
 	"time"
 
@@ -19,11 +20,19 @@ const (
 	startTimeMetric = "process_start_time_seconds"
 )
 
-// trafficMeter sums what the routers say they have sent on their links. What a router sends between its
+var discardMetric = regexp.MustCompile(`^mist_(?:refusals|drops)_total\{reason="(\w+)"\}$`)
+
+// trafficMeter sums what the routers say they have sent on their links, refused and dropped. What a router sends between its
 // last reading and an exit is missing. It is safe for concurrent use.
 type trafficMeter struct {
 	mutex sync.Mutex
-	runs  map[routerRun]report.Links
+	runs  map[routerRun]routerCounts
+}
+
+type routerCounts struct {
+	links report.Links
+	// discards holds the refusals and drops by reason.
+	discards map[string]int64
 }
 
 type routerRun struct {
@@ -65,19 +74,29 @@ func (m *trafficMeter) recordReading(router *cluster.Router, metrics map[string]
 		link.Packets += getCount("packets")
 		link.Frames += getCount("frames")
 	}
+	discards := map[string]int64{}
+	for name, count := range metrics {
+		if match := discardMetric.FindStringSubmatch(name); match != nil {
+			discards[match[1]] += int64(count)
+		}
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.runs == nil {
-		m.runs = map[routerRun]report.Links{}
+		m.runs = map[routerRun]routerCounts{}
 	}
-	m.runs[routerRun{router.ID, metrics[startTimeMetric]}] = links
+	m.runs[routerRun{router.ID, metrics[startTimeMetric]}] = routerCounts{links, discards}
 }
 
-func (m *trafficMeter) getTotal() (total report.Links) {
+func (m *trafficMeter) getTotal() (links report.Links, discards map[string]int64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for _, links := range m.runs {
-		total.Add(links)
+	discards = map[string]int64{}
+	for _, run := range m.runs {
+		links.Add(run.links)
+		for reason, count := range run.discards {
+			discards[reason] += count
+		}
 	}
-	return total
+	return links, discards
 }
