@@ -57,6 +57,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} ({{ $labels.level }} group {{ $labels.group_name }}) has lost many of its links."
+      # Home 0 is the core. A Prometheus inside a region sees a cut as that home's absence.
+      - alert: MistHomeUnreachable
+        expr: max by (home) (mist_home_reachable and on (instance) mist:expected_router{level="lighthouse"}) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No lighthouse of another home has a link to {{ if eq $labels.home `0` }}the core{{ else }}home {{ $labels.home }}{{ end }}, which is down or cut off."
       - alert: MistOverload
         expr: (avg_over_time(mist_queue_delay_seconds[5m]) > 0.015) * on (instance) group_left (level, group, group_name) mist:expected_router
         for: 5m

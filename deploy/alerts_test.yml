@@ -364,3 +364,24 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, level: lighthouse, group: "1", group_name: x}
             exp_annotations: {summary: Lighthouse group x has lost bindings. Its phones restore them within 15 minutes.}
+  - name: a region with a home is cut off after one lighthouse has lost its links to it
+    interval: 1m
+    input_series:
+      - {series: 'up{job="mist",instance="a"}', values: 1x20}
+      - {series: 'up{job="mist",instance="b"}', values: 1x20}
+      - {series: 'up{job="mist",instance="r"}', values: 1x20}
+      - {series: 'mist_info{instance="a",level="lighthouse",group="1",group_name="x",home="0"}', values: 1x20}
+      - {series: 'mist_info{instance="b",level="lighthouse",group="1",group_name="x",home="0"}', values: 1x20}
+      - {series: 'mist_info{instance="r",level="lighthouse",group="3",group_name="de",home="7"}', values: 1x20}
+      - {series: 'mist_home_reachable{instance="a",home="7"}', values: 0x20}
+      - {series: 'mist_home_reachable{instance="b",home="7"}', values: 1x9 0x10}
+      - {series: 'mist_home_reachable{instance="r",home="0"}', values: 1x9 0x10}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: MistHomeUnreachable}
+      - eval_time: 12m
+        alertname: MistHomeUnreachable
+        exp_alerts:
+          - exp_labels: {severity: critical, home: "7"}
+            exp_annotations: {summary: "No lighthouse of another home has a link to home 7, which is down or cut off."}
+          - exp_labels: {severity: critical, home: "0"}
+            exp_annotations: {summary: "No lighthouse of another home has a link to the core, which is down or cut off."}

@@ -177,7 +177,7 @@ func TestBadInputExitsWithItsCause(t *testing.T) {
 
 func TestDeployFilesNameRealMetrics(t *testing.T) {
 	t.Parallel()
-	n := startNetwork(t, twoRegions, topologyfile.DefaultHandleEpoch)
+	n := startNetwork(t, twoRegionsWithHome, topologyfile.DefaultHandleEpoch)
 	exported := map[string]bool{"mist_refusals_total": true, "mist_drops_total": true, "mist_not_ready": true, "mist_service_failure": true} // They appear with their first event.
 	probeDescriptions := make(chan *prometheus.Desc)
 	go func() { new(probe.Prober).Describe(probeDescriptions); close(probeDescriptions) }()

@@ -3,6 +3,7 @@ package authority
 import (
 	"cmp"
 	"fmt"
+	"net/netip"
 	"path/filepath"
 	"slices"
 	"time"
@@ -99,6 +100,12 @@ func listHomeChanges(previous, next *topologyfile.Network) (changes []string) {
 			}
 			if home.Push == nil {
 				changes = append(changes, fmt.Sprintf("home %s has no push gateway of its own: no call wakes its members", region))
+			}
+			for index := range next.Nodes {
+				node := &next.Nodes[index]
+				if _, err := netip.ParseAddrPort(node.Address); err != nil && (node.Home == id || node.Level == topology.Relay && node.Group == id.GetRegion()) {
+					changes = append(changes, fmt.Sprintf("home %s: the address of %s is a host name, which must resolve inside the region during a cut", region, node.Name))
+				}
 			}
 		case !next.HasHome(id) && previous.HasHome(id):
 			changes = append(changes, fmt.Sprintf("remove home %s: its members can no longer call or be called, and need new identities", region))
