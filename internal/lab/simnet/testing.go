@@ -29,6 +29,8 @@ func Start(t TestingT, config Config) *Network {
 	n := New(config)
 	n.test = t
 	t.Cleanup(func() {
+		// Package testing keeps the cleanup functions of parallel tests until all have ended, and so would keep every network.
+		defer func() { n = nil; trace.Reset() }()
 		violations := n.violations
 		if !t.Failed() {
 			violations = n.Finish()
