@@ -35,6 +35,8 @@ type Patch struct {
 	Replacement string
 	// Constant, in place of Function, names a constant before whose value Statement is inserted.
 	Constant string
+	// Switch, if set, names an environment variable without which Statement does not run. One binary then holds many variants.
+	Switch string
 }
 
 // Write returns the path of a file for go's -overlay flag that applies patches.
@@ -84,9 +86,13 @@ func (p *Patch) applyToFile(tb testing.TB, path string) (source []byte, matchCou
 	insert := func(position token.Pos, text string) {
 		source = slices.Insert(source, int(position-file.FileStart), []byte(text)...)
 	}
+	statement := p.Statement
+	if p.Switch != "" {
+		statement = fmt.Sprintf("if is%s { %s }", p.Switch, statement)
+	}
 	for _, declaration := range slices.Backward(file.Decls) {
 		if function, isFunction := declaration.(*ast.FuncDecl); isFunction && function.Name.Name == p.Function {
-			insert(function.Body.Lbrace+1, p.Statement+";")
+			insert(function.Body.Lbrace+1, statement+";")
 			matchCount++
 		}
 		if value := p.findConstant(declaration); value != nil {
@@ -96,6 +102,10 @@ func (p *Patch) applyToFile(tb testing.TB, path string) (source []byte, matchCou
 	}
 	if quoted := strconv.Quote(p.Import); p.Import != "" && !bytes.Contains(source, []byte(quoted)) {
 		insert(file.Name.End(), "; import "+quoted)
+	}
+	if p.Switch != "" {
+		insert(file.Name.End(), fmt.Sprintf(`; import os%s "os"`, p.Switch))
+		source = fmt.Appendf(source, "\nvar is%[1]s = os%[1]s.Getenv(%[1]q) != \"\"\n", p.Switch)
 	}
 	return source, matchCount
 }

@@ -1,17 +1,7 @@
 package explorer_test
 
 import (
-	"flag"
-	"fmt"
-	"os/exec"
-	"path/filepath"
-	"regexp"
 	"slices"
-	"strconv"
-	"strings"
-	"testing"
-
-	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/mist/internal/lab/checker"
 	"github.com/vanterra/mist/internal/lab/simnet"
@@ -19,14 +9,6 @@ import (
 	"github.com/vanterra/mist/internal/lab/simnet/oracle"
 	"github.com/vanterra/mist/internal/testutil/overlaytest"
 )
-
-var (
-	allMutants  = flag.Bool("all-mutants", false, "make TestMutants also remove the parts of each rule")
-	mutantRates = flag.Bool("mutant-rates", false, "make TestMutants run all -seeds, and log the share that exposes each mutant")
-)
-
-// mutantSeedLimit bounds the search for one mutant. A search normally ends within a hundredth of it.
-const mutantSeedLimit = 20_000
 
 // A mutant is the production code without one safety rule. The search must find a violation of one of
 // rules; any other, such as a panic of Raft, does not count.
@@ -155,7 +137,6 @@ var partMutants = []mutant{
 	{"suspended-clock", insert("clock", "readSuspendedTime", "return 0"), lateInviteRules},
 	{"stopped-deadline", withoutQuarantine(insert("link", "startedAfterConfirmation", "return false")), lateInviteRules},
 	{"stopped-redirection", withoutQuarantine(insert("link", "isConfirmedBy", "return true")), lateInviteRules},
-	{"stopped-redelivery", withoutQuarantine(insert("link", "GetConfirmationTime", "return c.now")), lateInviteRules},
 	{"stop-detection", insert("clock", "RevealsStop", "return false"), lateInviteRules},
 	{"invite-record", insert("registry", "recordInvite", "return"), []string{oracle.RuleLiveInvite}},
 	{"acknowledgment-record", insert("registry", "recordAcknowledgment", "return"), []string{oracle.RuleLiveAcknowledgment}},
@@ -183,116 +164,22 @@ var partMutants = []mutant{
 	},
 }
 
-// TestScenarioMutants covers the defects that fewer than one in mutantSeedLimit seeds expose.
-func TestScenarioMutants(t *testing.T) {
-	for scenario, patches := range map[string][]overlaytest.Patch{
-		"TestPartitionDoesNotHideAStoppedClock":               withoutQuarantine(insert("clock", "isUsualLength", "return true")),
-		"TestStoppedPortalClockDoesNotExtendACallersDeadline": withoutQuarantine(insert("portal", "updateClockEpoch", "p.clockEpoch.lastStartTime = clock.Never; return")),
-	} {
-		t.Run(scenario, func(t *testing.T) {
-			t.Parallel()
-			output, err := buildTest(t, patches, "../../scenario", scenario)()
-			require.Error(t, err, "the scenario does not expose the mutant")
-			require.Regexp(t, oracle.RuleExpiredInvite+"|the stale invite was accepted", output)
-			output, err = buildTest(t, withoutQuarantine(nil), "../../scenario", scenario)()
-			require.NoError(t, err, "the scenario also fails without the quarantine alone:\n%s", output)
-		})
-	}
+// Each of scenarioMutants is exposed by the test of package scenario that has its name. Its failure must match one of rules, which are patterns.
+var scenarioMutants = []mutant{
+	// Fewer than one in several thousand seeds expose these.
+	{"TestPartitionDoesNotHideAStoppedClock", withoutQuarantine(insert("clock", "isUsualLength", "return true")), staleInvitePatterns},
+	{
+		"TestStoppedPortalClockDoesNotExtendACallersDeadline",
+		withoutQuarantine(insert("portal", "updateClockEpoch", "p.clockEpoch.lastStartTime = clock.Never; return")), staleInvitePatterns,
+	},
+	{"TestAttemptThatArrivedOnALinkFromBeforeAStopDoesNotRing", withoutQuarantine(insert("link", "GetConfirmationTime", "return c.now")), staleInvitePatterns},
+
+	// No seed includes the loss of all disks, or very slow callers.
+	{"TestAttemptThatRangBeforeALossOfAllDisksIsNeitherRungNorMissed", insert("registry", "mayPrecedeLoss", "return false"), []string{`should have 1 item\(s\), but has 2`}},
+	{
+		"TestSlowCallersAttemptDoesNotRingAtALateWake", insert("attempt", "recordTimes", "transmission.Forward.IsLifetimeExtended = false"),
+		[]string{"the attempt rang too late"},
+	},
 }
 
-// TestRecordScenarioMutants covers the loss of all disks and very slow callers, which no seed includes.
-func TestRecordScenarioMutants(t *testing.T) {
-	for scenario, test := range map[string]struct {
-		patches  []overlaytest.Patch
-		expected string
-	}{
-		"TestAttemptThatRangBeforeALossOfAllDisksIsNeitherRungNorMissed": {insert("registry", "mayPrecedeLoss", "return false"), "should have 1 item(s), but has 2"},
-		"TestSlowCallersAttemptDoesNotRingAtALateWake": {
-			insert("attempt", "recordTimes", "transmission.Forward.IsLifetimeExtended = false"), "the attempt rang too late",
-		},
-	} {
-		t.Run(scenario, func(t *testing.T) {
-			t.Parallel()
-			output, err := buildTest(t, test.patches, "../../scenario", scenario)()
-			require.Error(t, err, "the scenario does not expose the mutant")
-			require.Contains(t, output, test.expected)
-		})
-	}
-}
-
-// A renamed function invalidates its patch. This test reports that without a search, also for partMutants.
-func TestMutantPatchesCompile(t *testing.T) {
-	t.Parallel()
-	var patches []overlaytest.Patch
-	for _, m := range slices.Concat(ruleMutants, recordMutants, partMutants) {
-		patches = append(patches, m.patches...)
-	}
-	output, err := exec.CommandContext(t.Context(), "go", "build", "-overlay", overlaytest.Write(t, patches), ".").CombinedOutput()
-	require.NoError(t, err, "%s", output)
-}
-
-func TestMutants(t *testing.T) {
-	if testing.Short() {
-		t.Skip("compiles the simulation once for each mutant")
-	}
-	mutants := slices.Concat(ruleMutants, recordMutants)
-	if *allMutants {
-		mutants = append(mutants, partMutants...)
-	}
-	for _, m := range mutants {
-		t.Run(m.name, func(t *testing.T) {
-			t.Parallel()
-			m.requireExposure(t)
-		})
-	}
-}
-
-// buildTest compiles the tests in directory with patches, and returns a function that runs testName with flags.
-func buildTest(t *testing.T, patches []overlaytest.Patch, directory, testName string) func(flags ...string) (string, error) {
-	binary := filepath.Join(t.TempDir(), "mutant.test")
-	output, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-o", binary, "-vet=off", "-ldflags=-s -w",
-		"-overlay", overlaytest.Write(t, patches), directory).CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	return func(flags ...string) (string, error) {
-		command := exec.CommandContext(t.Context(), binary, append(flags, "-test.timeout=10m", "-test.run=^"+testName+"$")...)
-		command.Dir = directory
-		output, err := command.CombinedOutput()
-		return string(output), err
-	}
-}
-
-var violationPattern = regexp.MustCompile(`seed (\d+) violates .*`)
-
-// requireExposure searches for a seed that violates one of m.rules. The removal of the quarantine violates them by itself,
-// so a seed counts for a further patch only if it passes without that patch.
-func (m mutant) requireExposure(t *testing.T) {
-	ruleFlag, runSeeds := "-rules="+strings.Join(m.rules, ","), buildTest(t, m.patches, ".", "TestSeeds")
-	var runControl func(flags ...string) (string, error)
-	if len(m.patches) > 1 && slices.Contains(m.patches, quarantinePatch) {
-		runControl = buildTest(t, withoutQuarantine(nil), ".", "TestSeeds")
-	}
-	lastSeed, failureLimit := uint64(mutantSeedLimit), 1
-	if *mutantRates {
-		lastSeed, failureLimit = *seedCount, mutantSeedLimit
-	}
-	for nextSeed := uint64(1); nextSeed <= lastSeed; {
-		output, err := runSeeds(ruleFlag, "-test.v", fmt.Sprint("-first-seed=", nextSeed), fmt.Sprint("-seeds=", lastSeed-nextSeed+1),
-			fmt.Sprint("-max-failures=", failureLimit))
-		require.Error(t, err, "no seed exposes the mutant")
-		violations := violationPattern.FindAllStringSubmatch(output, -1)
-		require.NotEmpty(t, violations, "the search did not run:\n%s", output)
-		for _, violation := range violations {
-			seed, err := strconv.ParseUint(violation[1], 10, 64)
-			require.NoError(t, err)
-			nextSeed = max(nextSeed, seed+1)
-			if runControl != nil {
-				if _, err := runControl(ruleFlag, "-first-seed="+violation[1], "-seeds=1"); err != nil {
-					continue
-				}
-			}
-			t.Logf("%s\n%s", regexp.MustCompile(`\d+ of \d+ seeds failed`).FindString(output), violation[0])
-			return
-		}
-	}
-	require.Fail(t, "no seed exposes the mutant")
-}
+var staleInvitePatterns = []string{oracle.RuleExpiredInvite, "the stale invite was accepted"}
