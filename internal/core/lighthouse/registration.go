@@ -2,6 +2,7 @@ package lighthouse
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/vanterra/mist/internal/core/admission"
 	"github.com/vanterra/mist/internal/core/lighthouse/downlink"
@@ -201,6 +202,7 @@ func (l *Lighthouse) submitRegistration(now clock.Time, origin *origin, member *
 			return true
 		}
 	}
+	request.Invite = slices.Clone(registration.Invite)
 	return l.replica.Submit(now, &request)
 }
 
@@ -233,6 +235,7 @@ func (l *Lighthouse) sendResult(now clock.Time, result *registry.Result) {
 		delivery.Reply.HasRecords = l.calls.HasRecords(now, &request.Identity, request.ClaimNonce)
 	}
 	l.downlink.SendDelivery(&request.Route, &delivery, downlink.NewRegistrationFraming(now, request.Flags))
+	l.queueProvisionalInvite(result)
 	l.recordRegistration(&request.Identity) // The previous leader may have committed it.
 }
 

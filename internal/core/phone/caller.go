@@ -25,6 +25,8 @@ type Attempt struct {
 	// Timeout is the time until OutcomeTimedOut. Zero means the maximum, timing.MaxAttempt.
 	Timeout          time.Duration
 	WithholdCallerID bool
+	// mayBeProvisional limits the first fragment to signaling.MaxProvisionalBodySize.
+	mayBeProvisional bool
 	// Reference is returned in the caller's events of the call.
 	Reference uint64
 }
@@ -50,6 +52,8 @@ type outgoingInvite struct {
 
 	// isHeld is set until the phone has a binding.
 	isHeld bool
+	// isForwarded is set while the only transmission is the refresh that confirms a provisional invite.
+	isForwarded bool
 	// isAdmittedWithWake is set if the routers have admitted the attempt by the wake for which it was held.
 	isAdmittedWithWake bool
 
@@ -94,6 +98,7 @@ func (p *Phone) Call(now clock.Time, attempt Attempt) (CallID, error) {
 		reload(&certificate)
 		caller.Certificate = certificate
 	}
+	attempt.mayBeProvisional = invite.isHeld && p.registration.isWaking() && p.registration.request == nil
 	callSession, parts, ok := sealInvite(id, &attempt, &caller, random)
 	if !ok {
 		return CallID{}, ErrInvalidCallee
@@ -148,6 +153,9 @@ func (c *call) getInviteForm() form {
 }
 
 func (c *call) sendInvite(now clock.Time, via path) {
+	if c.confirmProvisionalInvite(now, via) {
+		return
+	}
 	header := body{form: c.getInviteForm(), id: c.id}
 	c.invite.wasRestarted = c.invite.wasRestarted || c.invite.wasSent && c.transmissionCount == 1
 	c.invite.wasSent, c.invite.sendTime = true, now
@@ -179,12 +187,8 @@ func (c *call) sendByIdentity(now clock.Time, via path, b *body) {
 	invite := c.invite
 	via.priority = c.getInvitePriority()
 	via.isLongLived = invite.isLongLived || b != nil && b.fragment.index > 0
-	if groupKey := getLighthouseKey(c.phone.directory, &c.peer.ID); groupKey != invite.groupKey {
-		box, err := signaling.SealBox(groupKey, c.peer.ID, c.phone.host.config.Random)
-		if err != nil {
-			return // The directory holds an invalid group key, so the attempt times out.
-		}
-		invite.box, invite.groupKey = box, groupKey
+	if !c.sealBox() {
+		return // The attempt times out.
 	}
 	submission := invite.newRefresh(now, via, c.id)
 	submission.Tag = c.lighthouseTag
@@ -192,6 +196,18 @@ func (c *call) sendByIdentity(now clock.Time, via path, b *body) {
 		submission.Kind, submission.Body = signaling.KindInvite, signaling.PadBody(b.append(c.phone.host.outbound[1][:0]))
 	}
 	c.phone.registration.sendSubmission(now, via, submission)
+}
+
+// sealBox names the callee under the current key of its group. It reports false if the directory holds an invalid one.
+func (c *call) sealBox() bool {
+	if groupKey := getLighthouseKey(c.phone.directory, &c.peer.ID); groupKey != c.invite.groupKey {
+		box, err := signaling.SealBox(groupKey, c.peer.ID, c.phone.host.config.Random)
+		if err != nil {
+			return false
+		}
+		c.invite.box, c.invite.groupKey = box, groupKey
+	}
+	return true
 }
 
 func (i *outgoingInvite) newRefresh(now clock.Time, via path, id CallID) *signaling.Submission {
@@ -206,7 +222,7 @@ func (c *call) handleInviteReceipt(now clock.Time, isHeld bool) {
 	if c.state != stateInviting {
 		return
 	}
-	mustResend := c.invite.hasReceipt && !isHeld
+	mustResend := (c.invite.hasReceipt || c.invite.isForwarded) && !isHeld
 	c.invite.receiptTime, c.invite.hasReceipt = now, isHeld
 	if c.invite.isRefused {
 		c.invite.isRefused, c.deadline = false, c.invite.deadline

@@ -20,10 +20,11 @@ func (c *call) releaseHeldAttempt(now clock.Time) {
 	invite.startTime, invite.deadline, invite.isHeld = now, invite.deadline.Add(delay), false
 	c.deadline, invite.receiptTime = invite.deadline, now
 	invite.isAdmittedWithWake = c.phone.registration.isWakingToCall()
+	invite.isForwarded = c.phone.registration.hasForwardedInvite(c)
 	c.selectInviteMode()
 }
 
-// replaceTenure is endTenure within a login that continues. It keeps the held attempts, of which no peer knows.
+// replaceTenure is endTenure within a login that continues. It keeps the held attempts, which no peer has been sent.
 func (g *registration) replaceTenure() {
 	calls := &g.phone.calls
 	var held []*call

@@ -22,6 +22,9 @@ const maxUnansweredCount = 10
 type request struct {
 	// payloads holds the wire.SpineEnvelope, or one for each part of a push token.
 	payloads [][]byte
+	// invitePayload is the same request with the provisional invite of the attempt inviteID, or nil.
+	invitePayload []byte
+	inviteID      CallID
 	// earlyInvites wait for the reply.
 	earlyInvites []earlyInvite
 	retransmitter
@@ -99,6 +102,9 @@ func (g *registration) sealRequest(r *request) error {
 	r.route.spineGroup, r.route.spineGeneration = spine.ID, spine.Generation
 	r.route.lighthouseGroup, r.route.lighthouseGeneration = lighthouse.ID, lighthouse.Generation
 	r.route.relayGeneration = getRegion(g.phone.directory, g.phone.visit.region).KeyGeneration
+	if r.invitePayload != nil {
+		r.invitePayload = g.sealForSpine(&r.route, r.invitePayload, false)
+	}
 	for _, envelope := range envelopes {
 		r.payloads = append(r.payloads, g.sealForSpine(&r.route, envelope, false))
 	}
@@ -112,7 +118,7 @@ func (g *registration) sealForSpine(r *route, sealed []byte, isOneWay bool) []by
 	return r.spineKey.Seal(envelope.Append(nil, node.ClassRegister), crypt.Uplink, uplink.Append(g.phone.host.outbound[0][:0], node.ClassRegister))
 }
 
-// sealRegistration returns the request's signaling.Envelope for each payload. It does not resume
+// sealRegistration returns the request's signaling.Envelope for each payload, and puts that of invitePayload there. It does not resume
 // across a key generation, so that a seized key opens nothing that follows its replacement.
 func (g *registration) sealRegistration(r *request, lighthouse topology.GroupKey) (envelopes [][]byte, err error) {
 	if g.phone.host.config.Enrollment != nil {
@@ -154,7 +160,14 @@ func (g *registration) sealRegistration(r *request, lighthouse topology.GroupKey
 	}
 	token := g.getTokenUpload()
 	if token == nil {
-		return [][]byte{sealMessage()}, nil
+		envelopes = [][]byte{sealMessage()}
+		if r.isResumed && g.isWaking() && !message.Takeover {
+			message.Invite, r.inviteID = g.phone.calls.encodeProvisionalInvite()
+		}
+		if message.Invite != nil {
+			r.invitePayload = sealMessage()
+		}
+		return envelopes, nil
 	}
 	for message.TokenPartIndex = range uint8(push.TokenPartCount) {
 		message.TokenPart = token.GetPart(message.TokenPartIndex)
@@ -216,7 +229,7 @@ func (g *registration) transmitRequest(now clock.Time) {
 		g.phone.visit.hedgeTransmission(via)
 	}
 	isDuplicated := isRoam && g.phone.visit.isUrgent(now, now.Sub(r.startTime)) && r.unansweredCount > 2
-	for _, payload := range r.payloads {
+	for _, payload := range g.getRequestPayloads() {
 		g.phone.visit.sendFrame(now, via, &r.route, node.ClassRegister, payload)
 		if isDuplicated {
 			g.phone.visit.sendFrame(now, g.phone.visit.getDuplicatePath(via, r.route.attachments), &r.route, node.ClassRegister, payload)

@@ -11,6 +11,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/compression"
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/identity"
+	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 )
 
 // The number of bytes that the first Noise message adds to its payload.
@@ -86,7 +87,11 @@ func sealInvite(id CallID, attempt *Attempt, caller *Config, random *crypt.Rando
 	contents := invitation{timeout: attempt.Timeout, certificate: caller.Certificate, description: description}
 	payload := contents.append(make([]byte, 0, inviteCapacity), attempt.WithholdCallerID)
 	parts := [][]byte{nil}
-	if excess := overhead + len(payload) - inviteCapacity; excess > 0 {
+	capacity := inviteCapacity
+	if attempt.mayBeProvisional {
+		capacity = signaling.MaxProvisionalBodySize - inviteHeaderSize
+	}
+	if excess := overhead + len(payload) - capacity; excess > 0 {
 		size := len(description) - excess - len(contents.restKey)
 		if len(description) > 2*maxShortCount*inviteCapacity {
 			size = 0 // The first fragment is repeated while the others may still occupy a thin link.
