@@ -41,12 +41,14 @@ type visit struct {
 	mapping                      mappingSearch
 	estimate                     pathEstimate
 	throttleExpiry               clock.Time
-	download                     *download
-	outage                       *outage
+	// leaseCheckTime, unless zero, ends the period after a handshake in which every packet carries a lease.
+	leaseCheckTime clock.Time
+	download       *download
+	outage         *outage
 }
 
 func (v *visit) getNextTimer() clock.Time {
-	next := min(v.keepaliveTimer, v.mappingTimer, v.mapping.timer, v.getWatchTimer())
+	next := min(v.keepaliveTimer, v.mappingTimer, v.mapping.timer, v.getWatchTimer(), v.getLeaseCheckTimer())
 	for index := range v.attachments {
 		a := &v.attachments[index]
 		next = min(next, a.timer, a.retireTimer, a.getRepairTimer())
@@ -88,6 +90,8 @@ type attachment struct {
 	echo, lastEcho uint32
 	// unansweredCount counts the handshakes or keepalives since the portal last answered.
 	unansweredCount uint8
+	// leasePolicy is that of the latest lease that the portal has or will get, or zero.
+	leasePolicy access.RepairPolicy
 
 	isEstablished, isIsolated, hasStalled bool
 	// isPortalStalling is the latest access.Advice.Stalling.
@@ -142,7 +146,8 @@ func (v *visit) start(now clock.Time, region topology.GroupID) {
 	}
 	v.phone.registration.spineGroup, v.unreachableSpines = 0, 0
 	v.region, v.phone.registration.requestTimer, v.throttle, v.phone.registration.login.deferralEnd = region, clock.Never, 0, 0
-	v.keepaliveTimer, v.schedule = now.Add(timing.KeepaliveInterval), keepaliveSchedule{}
+	v.schedule, v.leaseCheckTime = keepaliveSchedule{}, 0
+	v.scheduleKeepalives(now, timing.KeepaliveInterval)
 	v.mapping, v.estimate = mappingSearch{timer: clock.Never, upper: longestMappingIndex}, pathEstimate{roundTrip: v.estimate.roundTrip, registrationTime: v.estimate.registrationTime}
 	v.mappingTimer = now.Add(v.mapping.getRefreshInterval())
 }
@@ -191,6 +196,7 @@ func (v *visit) trackAttachment(id access.AttachmentID, isOpen bool) {
 
 func (v *visit) advance(now clock.Time) {
 	v.advanceMappingSearch(now)
+	v.advanceLeaseCheck(now)
 	v.advanceKeepalives(now)
 	v.advanceWatch(now)
 	for index := range v.attachments {

@@ -148,7 +148,7 @@ func (v *visit) drawHandshakeDelay(now clock.Time, retryAfter time.Duration) tim
 }
 
 func (v *visit) establishAttachment(now clock.Time, index int, session *access.Session, welcome *access.Welcome) {
-	v.probeCallsAfterOutage(now)
+	v.probeCallsAfterOutage(now, true)
 	a := &v.attachments[index]
 	requestTime, initiationTime := a.requestTime, a.initiationTime
 	*a = attachment{
@@ -161,9 +161,9 @@ func (v *visit) establishAttachment(now clock.Time, index int, session *access.S
 	a.bounds.ObserveRoundTrip(welcome.PortalTime, requestTime, now)
 	roundTripTime := now.Sub(initiationTime)
 	v.measureRoundTrip(now, roundTripTime)
-	v.expediteKeepalives(now.Add(v.phone.host.drawBetween(timing.FirstKeepaliveDelay, 2*timing.FirstKeepaliveDelay)))
+	v.leaseCheckTime = now.Add(v.phone.host.drawBetween(timing.FirstKeepaliveDelay, 2*timing.FirstKeepaliveDelay))
 	if index == 0 {
-		v.mapping.restartTest(now)
+		v.mapping.restartTest(now.Add(v.getMappingTestDelay()))
 	}
 	if initiationTime.Sub(requestTime) > timing.MaxClockUncertainty {
 		v.probeAttachment(now, index)

@@ -7,7 +7,8 @@ import (
 )
 
 // A peer repeats the end of a call only for timing.ClosingPeriod. A phone in a call therefore monitors its access link, and
-// probes the peer after an outage. A heartbeat is a keepalive outside any exchange, so its loss replaces no portal.
+// probes the peer after an outage. A heartbeat is a keepalive outside any exchange, so its loss replaces no portal. An outage
+// between two heartbeats shows in the next reply: the repetitions take both portals, and leave a gap in the counters of each.
 
 // getReceiveTime returns the arrival of the latest packet from either portal.
 func (v *visit) getReceiveTime() clock.Time {
@@ -21,7 +22,7 @@ func (c *call) getHeartbeatTimer() clock.Time {
 	if !c.needsHeartbeats() {
 		return clock.Never
 	}
-	return max(c.phone.visit.getReceiveTime(), c.heartbeatTime).Add(timing.HeartbeatInterval)
+	return max(c.phone.visit.getReceiveTime().Add(timing.FirstHeartbeatDelay), c.heartbeatTime.Add(timing.HeartbeatInterval))
 }
 
 // sendHeartbeat uses the portal that has sent the latest packet, and then both in turn.
@@ -33,7 +34,7 @@ func (v *visit) sendHeartbeat(now clock.Time) {
 	if usable == 0 {
 		return
 	}
-	index := int(now.Sub(v.getReceiveTime())/timing.HeartbeatInterval+1) % 2
+	index := int((now.Sub(v.getReceiveTime())-timing.FirstHeartbeatDelay)/timing.HeartbeatInterval) % 2
 	if v.attachments[1].receiveTime > v.attachments[0].receiveTime {
 		index = 1 - index
 	}
@@ -45,21 +46,40 @@ func (v *visit) sendHeartbeatTo(a *attachment) {
 	v.sendRequest(a, &access.Request{Kind: access.MessageKeepalive, Echo: a.echo - 1})
 }
 
-// probeCallsAfterOutage must precede the update of attachment.receiveTime for a packet that arrives at now.
-func (v *visit) probeCallsAfterOutage(now clock.Time) {
-	if now.Sub(v.getReceiveTime()) < timing.HeartbeatInterval*3/2+v.estimate.roundTrip {
-		return
+// probeCallsAfterOutage must precede the update of attachment.receiveTime for a packet that arrives at now. mayFollowLoss
+// reports that earlier frames may be missing.
+func (v *visit) probeCallsAfterOutage(now clock.Time, mayFollowLoss bool) {
+	silence := now.Sub(v.getReceiveTime())
+	switch overdue := silence - timing.HeartbeatInterval/2 - v.estimate.roundTrip; {
+	case overdue >= timing.FirstHeartbeatDelay, mayFollowLoss && silence >= timing.HeartbeatInterval:
+		v.phone.calls.expediteTransmissions(now)
+	case overdue >= timing.HeartbeatInterval:
+		v.phone.calls.expediteRequests(now)
 	}
-	v.phone.calls.expediteTransmissions(now)
+}
+
+// mayFollowLoss reports whether the portal of a has sent, lost or held for too long a frame that the phone has not seen.
+func (a *attachment) mayFollowLoss(now clock.Time, incoming *access.Incoming, reply *access.Reply) bool {
+	return incoming.FollowsGap || reply.Advice.ClockEpoch != a.bounds.GetEpoch() || reply.Kind == access.MessageFrame && a.isExpired(now, reply.Deadline)
 }
 
 // expediteTransmissions makes each call send the invite, PROBE or closing message that an outage may have made necessary.
 func (t *callTable) expediteTransmissions(now clock.Time) {
 	for _, c := range t.entries {
+		if c.needsHeartbeats() {
+			c.timer = min(c.timer, now)
+		}
+	}
+	t.expediteRequests(now)
+}
+
+// expediteRequests is expediteTransmissions without the PROBEs. The other messages are repeated often enough that a shorter silence is an outage.
+func (t *callTable) expediteRequests(now clock.Time) {
+	for _, c := range t.entries {
 		c.extendReceiptTimeout(now)
 		// The first packet to an idle phone also looks like the end of an outage, so a new attempt keeps its schedule.
 		isWaitingAttempt := c.state == stateInviting && !c.session.isEstablished() && now.Sub(c.invite.startTime) >= timing.HeartbeatInterval
-		if isWaitingAttempt || c.needsHeartbeats() {
+		if isWaitingAttempt {
 			c.timer = min(c.timer, now)
 		}
 	}

@@ -59,7 +59,9 @@ func (v *visit) sendKeepalive(now clock.Time, index int) {
 	}
 	if a.isRefreshDue {
 		request.Lease = v.drawLease(now)
-		v.schedule.leasePolicy = request.Lease.Policy
+		a.leasePolicy = request.Lease.Policy
+	} else {
+		v.addFirstLease(now, a, &request, false)
 	}
 	a.lastEcho = request.Echo
 	v.sendRequest(a, &request)
@@ -182,7 +184,7 @@ func (v *visit) advanceKeepalives(now clock.Time) {
 // portals answer in turn, which still notices the loss of either within timing.MaxKeepaliveInterval.
 func (v *visit) selectStandby() int {
 	first, second := &v.attachments[0], &v.attachments[1]
-	if v.schedule.getInterval() != timing.KeepaliveInterval || v.getWorking() != bothAttachments || first.unansweredCount+second.unansweredCount > 0 {
+	if v.schedule.getInterval() != timing.KeepaliveInterval || v.leaseCheckTime != 0 || v.getWorking() != bothAttachments || first.unansweredCount+second.unansweredCount > 0 {
 		return -1
 	}
 	v.schedule.standbyIndex ^= 1

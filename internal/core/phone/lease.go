@@ -1,6 +1,7 @@
 package phone
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -23,12 +24,41 @@ type keepaliveSchedule struct {
 	intervalSeconds, correctionCount uint8
 	// standbyIndex is the latest result of selectStandby.
 	standbyIndex uint8
-	// leasePolicy is that of the latest lease in a keepalive.
-	leasePolicy access.RepairPolicy
 }
 
 func (s *keepaliveSchedule) getInterval() time.Duration {
 	return time.Duration(s.intervalSeconds) * time.Second
+}
+
+func (v *visit) getLeaseCheckTimer() clock.Time { return cmp.Or(v.leaseCheckTime, clock.Never) }
+
+// addFirstLease puts a lease into a request that soon follows a handshake, so that the attachment needs no keepalive of its own for
+// that. isRepaired reports that a loss of the packet causes another one: it is a frame that is repeated, or the acknowledgment of one.
+func (v *visit) addFirstLease(now clock.Time, a *attachment, request *access.Request, isRepaired bool) {
+	if v.leaseCheckTime == 0 {
+		return
+	}
+	request.Lease = v.drawLease(now)
+	if request.Kind == access.MessageEmpty {
+		request.Kind = access.MessageLease
+	}
+	if isRepaired {
+		a.leasePolicy = request.Lease.Policy
+	}
+}
+
+// advanceLeaseCheck sends keepalives if the packets since a handshake have left a portal without the final policy.
+func (v *visit) advanceLeaseCheck(now clock.Time) {
+	if now < v.getLeaseCheckTimer() {
+		return
+	}
+	v.leaseCheckTime = 0
+	recent := &v.estimate.recent
+	for index := range v.attachments {
+		if a := &v.attachments[index]; a.isEstablished && (recent.lacksFullSizeSample() || a.leasePolicy != recent.getRepairPolicy()) {
+			v.expediteKeepalives(now)
+		}
+	}
 }
 
 // expediteKeepalives sends the next periodic keepalives by deadline.
@@ -62,15 +92,24 @@ func (v *visit) drawLease(now clock.Time) access.Lease {
 	return access.Lease{Seconds: uint8(min(duration, timing.MaxLeaseDuration) / time.Second), Policy: v.estimate.recent.getRepairPolicy()}
 }
 
-// correctLease must be called after a periodic exchange. A policy that rests on a handshake, or lacks the round trip
-// of a full packet, would mark a new visit until the next keepalive.
+// correctLease must be called after a periodic exchange. A policy that rests on a stalled handshake, or lacks the round trip
+// of a full packet, would mark a new visit until the next keepalive. Jitter changes the policies of old visits too.
 func (v *visit) correctLease(now clock.Time, index int) {
 	recent, other := &v.estimate.recent, &v.attachments[1-index]
-	isOutdated := recent.lacksFullSizeSample() || v.schedule.leasePolicy != recent.getRepairPolicy()
+	isOutdated := recent.lacksFullSizeSample() || !differOnlyByJitter(v.attachments[index].leasePolicy, recent.getRepairPolicy())
 	if isOutdated && !other.isFullSizeDue && v.schedule.intervalSeconds != 0 && v.schedule.correctionCount < maxCorrectionCount {
 		v.schedule.correctionCount++
 		v.expediteKeepalives(now.Add(timing.AccessAckDelay))
 	}
+}
+
+// differOnlyByJitter reports whether two policies are equal, apart from timeouts within a factor of two on a short link.
+func differOnlyByJitter(left, right access.RepairPolicy) bool {
+	shorter, longer := min(left.GetTimeout(), right.GetTimeout()), max(left.GetTimeout(), right.GetTimeout())
+	if longer <= timing.MaxUnduplicatedTimeout && longer < 2*shorter {
+		left.TimeoutTicks = right.TimeoutTicks
+	}
+	return left == right
 }
 
 // recentSamples describes the access link without a history. Zero means unknown.

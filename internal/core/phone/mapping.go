@@ -92,6 +92,14 @@ func (m *mappingSearch) completeCheck(now clock.Time) {
 	m.startCheckIfDue(now)
 }
 
+// getMappingTestDelay returns the time from a handshake to the first test. Most wakes end before a test could.
+func (v *visit) getMappingTestDelay() time.Duration {
+	if g := &v.phone.registration; g.state == StateLoggingIn && g.pushState != nil {
+		return timing.KeepaliveInterval
+	}
+	return 0
+}
+
 // restartMappingSearch returns to the shortest interval, after the NAT has dropped a mapping sooner than it used to.
 func (v *visit) restartMappingSearch(now clock.Time) {
 	v.mapping = mappingSearch{timer: now, upper: longestMappingIndex}

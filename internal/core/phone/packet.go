@@ -21,6 +21,7 @@ func (v *visit) sendFrame(now clock.Time, via path, r *route, class node.Class, 
 	if class == node.ClassRegister {
 		request.Lease = v.drawLease(now)
 	}
+	v.addFirstLease(now, a, &request, !via.flags.Has(wire.FlagBestEffort))
 	if otherIndex := 1 - via.attachmentIndex; r.attachments.contains(otherIndex) {
 		request.OtherToken = v.attachments[otherIndex].token
 	}
@@ -85,7 +86,9 @@ func (v *visit) advanceRepair(now clock.Time, index int) {
 		v.rerouteFrames(now, index)
 	}
 	if a.session.IsAcknowledgmentDue && now >= a.acknowledgmentTime {
-		v.sendRequest(a, &access.Request{Kind: access.MessageEmpty})
+		acknowledgment := access.Request{Kind: access.MessageEmpty}
+		v.addFirstLease(now, a, &acknowledgment, true)
+		v.sendRequest(a, &acknowledgment)
 	}
 }
 
@@ -124,7 +127,7 @@ func (v *visit) handleDataPacket(now clock.Time, index int, packet *access.Packe
 	if !isNew {
 		return
 	}
-	v.probeCallsAfterOutage(now)
+	v.probeCallsAfterOutage(now, a.mayFollowLoss(now, &incoming, &reply))
 	a.receiveTime = now
 	if incoming.IsNewest {
 		v.applyAdvice(now, index, reply.Advice)

@@ -315,10 +315,10 @@ func TestPhoneReportsAnUnreachableRegionAndRecovers(t *testing.T) {
 	t.Parallel()
 	network, alice, bob := startPair(t)
 	outage := network.Isolate(bob)
-	packets := network.Copy(simnet.From(bob), simnet.OfClass(node.ClassControl))
 	network.WaitUntil(hasEvent(bob, phone.EventUnreachable))
+	packets := network.Copy(simnet.From(bob), simnet.OfClass(node.ClassControl))
 	network.Run(2 * time.Minute)
-	require.Less(t, len(packets.Messages), 50, "the handshakes did not back off")
+	require.Less(t, len(packets.Messages), 34, "the handshakes did not back off")
 
 	outage.Heal()
 	version := bob.Version

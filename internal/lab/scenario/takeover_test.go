@@ -14,13 +14,13 @@ import (
 )
 
 // ringWithoutReply returns a call that has rung callee, and whose caller retransmits because every
-// response is lost. The caller's lighthouse forwards nothing more until the returned rule is removed.
+// response is lost. No retransmission leaves the callee's lighthouses until the returned rule is removed.
 func ringWithoutReply(t *testing.T, network *simnet.Network, caller, callee *simnet.Phone) (*simnet.Call, *simnet.Rule) {
 	t.Helper()
 	network.Drop(simnet.IsResponseTo(caller))
 	call := startCall(t, caller, callee, simnet.CallOptions{Timeout: time.Minute})
 	network.WaitUntil(call.HasRung)
-	return call, network.Drop(simnet.From(caller), isInvite)
+	return call, network.Drop(simnet.SentBy(caller), simnet.AtHop(simnet.LighthouseToSpine), isInvite)
 }
 
 // requireNoSecondRing lets the retransmissions through until the attempt times out.

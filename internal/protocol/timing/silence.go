@@ -11,11 +11,13 @@ const (
 	// ClosingPeriod is how long a phone repeats a closing message that reaches the peer's lighthouse. A portal erases
 	// the last repetition within ErasureInterval plus CollectionInterval, and so within 10 s of the call's end.
 	ClosingPeriod = 4 * time.Second
-	// HeartbeatInterval is the silence of both portals after which a phone in a call sends a heartbeat. It is below
-	// ClosingPeriod, so the phone notices each outage that can lose all repetitions.
+	// HeartbeatInterval separates the unanswered heartbeats of a phone in a call. An outage that has lost all repetitions is longer.
 	HeartbeatInterval = 3 * time.Second
+	// FirstHeartbeatDelay is the silence of both portals after which that phone sends the first. It follows the end of the
+	// shortest such outage by at most HeartbeatInterval.
+	FirstHeartbeatDelay = 2 * HeartbeatInterval
 	// BriefOutageLifetime is how long a portal tells of a relay's brief outage. It covers a heartbeat and its repetition.
-	BriefOutageLifetime = 2*HeartbeatInterval + HealthInterval
+	BriefOutageLifetime = FirstHeartbeatDelay + HeartbeatInterval + HealthInterval
 	// ShutdownTimeout bounds a closing phone's repetitions of unconfirmed ends, and its wait for a new tenure. It follows CloseTimeout.
 	ShutdownTimeout = 2 * time.Second
 	// WipeCloseTimeout replaces both CloseTimeout and ShutdownTimeout after a wipe. With WipeCheckInterval, they stay below 2 s.

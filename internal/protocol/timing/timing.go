@@ -40,7 +40,7 @@ const (
 	// MaxLeaseDuration is LeaseGracePeriod plus the sum of KeepaliveIntervals.
 	MaxLeaseDuration = 164 * time.Second
 	// FirstKeepaliveDelay, plus up to as much again, separates a handshake from the keepalive that gives the
-	// attachment its first lease.
+	// attachment its first lease, if no other packet has carried that.
 	FirstKeepaliveDelay = 1500 * time.Millisecond
 	// CookieLifetime is the period of a portal's handshake cookies.
 	CookieLifetime = 30 * time.Second

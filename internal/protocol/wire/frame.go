@@ -17,7 +17,7 @@ import (
 )
 
 // MaxPayloadSize bounds a payload: what remains of a 1,200-byte datagram after the access layer.
-const MaxPayloadSize = 1122
+const MaxPayloadSize = 1119
 
 // MaxFrameSize bounds the encoding of an Up or a Down.
 const MaxFrameSize = 4 + handle.SpineSize + MaxPayloadSize

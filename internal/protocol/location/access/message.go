@@ -48,7 +48,7 @@ const (
 // on the age of the attachment nor on its calls.
 type Lease struct {
 	// Seconds is how long the portal keeps the attachment, up to timing.MaxLeaseDuration. Zero leaves the previous
-	// Lease in force, and is the value of every keepalive that a call has caused.
+	// Lease in force, and is the value of every packet that a call causes in a settled attachment.
 	Seconds uint8
 	Policy  RepairPolicy
 }
@@ -65,7 +65,7 @@ type Request struct {
 	Echo uint32 // MessageKeepalive
 	// IsFullSize pads a keepalive to MaxPacketSize.
 	IsFullSize bool
-	Lease      Lease  // MessageKeepalive, MessageLease, and MessageFrame of ClassRegister
+	Lease      Lease  // MessageKeepalive, MessageLease, MessageFrame
 	Offset     uint32 // MessageDirectory
 	Port       uint16 // MessageMappingTest
 
@@ -107,8 +107,8 @@ func (r *Request) transcode(c *codec.Codec) {
 		codec.Uint32(c, &r.Tag)
 		codec.Uint64(c, &r.Deadline)
 		c.Array(r.OtherToken[:])
+		r.Lease.transcode(c)
 		if r.Class == node.ClassRegister {
-			r.Lease.transcode(c)
 			codec.Uint8(c, &r.RelayGeneration)
 		}
 		if r.Class == node.ClassInvite {
