@@ -76,6 +76,6 @@
 // # Leases
 //
 // A phone asks its portals for a lease of the time to its next keepalive, plus 35 s, plus a uniform draw below each of
-// the intervals 25, 40 and 64 s other than its own. It sends its first keepalive within 3 s of a handshake, and the
-// next at a random phase. A new attachment then looks like an old one.
+// the intervals 25, 40 and 64 s other than its own. Its keepalives start at a random phase. For up to 3 s after a handshake
+// its other packets carry a lease too, and a keepalive follows if a portal got none. A new attachment then looks like an old one.
 package phone
