@@ -135,7 +135,7 @@ func (a *authorityCommands) createProbeCredentials(outputDirectory string, lifet
 	if err := a.recordMembership(signer, lifetime, expiry); err != nil {
 		return nil, err
 	}
-	return probe.CreateCredentials(signer.GetNetwork(), bootstrap, func(id identity.ID) (identity.Certificate, error) {
-		return signer.IssueMembership(id, "mist probe", expiry)
+	return probe.CreateCredentials(signer.GetNetwork(), bootstrap, func(address identity.Address) (identity.Certificate, error) {
+		return signer.IssueMembershipForAddress(address, "mist probe", expiry)
 	})
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/vanterra/mist/internal/config/authority"
 	"github.com/vanterra/mist/internal/config/topologyfile"
 	"github.com/vanterra/mist/internal/lab/audit"
+	"github.com/vanterra/mist/internal/lab/localphone"
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/testutil/localphonetest"
 )
@@ -48,6 +49,22 @@ func hangUp(ctx context.Context, own, peer *client.Call) error {
 	return nil
 }
 
+// logIn returns a new member of home in region. An empty home is the global one, and an empty region the phone's choice.
+func (n *network) logIn(displayName, home, region string) localphonetest.Member {
+	n.t.Helper()
+	profile, err := client.CreateProfile(n.t.TempDir())
+	require.NoError(n.t, err)
+	require.NoError(n.t, localphone.EnrollInHome(n.Manifest, profile, displayName, home))
+	return n.logInProfile(profile, region)
+}
+
+func (n *network) logInProfile(profile *client.Profile, region string) localphonetest.Member {
+	n.t.Helper()
+	phone := localphonetest.StartPhone(n.t, profile, client.Options{Region: region})
+	require.NoError(n.t, phone.Login(localphonetest.NewContext(n.t)))
+	return localphonetest.Member{Phone: phone, Profile: profile}
+}
+
 // runWithCalls requires that one call lasts through procedure, and that every one of a continuous
 // series of calls connects, including two after it.
 func (n *network) runWithCalls(procedure func(*network)) {
@@ -55,7 +72,7 @@ func (n *network) runWithCalls(procedure func(*network)) {
 	var members []localphonetest.Member
 	var secrets audit.Secrets
 	for index := range 4 {
-		members = append(members, localphonetest.LogIn(t, n.Cluster, fmt.Sprint("member ", index), client.Options{}))
+		members = append(members, n.logIn(fmt.Sprint("member ", index), n.callersHome, n.callersHome))
 		id, err := identity.ParseID(members[index].GetAddress().String())
 		require.NoError(t, err)
 		secrets.Identities = append(secrets.Identities, id)

@@ -62,6 +62,8 @@ type network struct {
 	lastAddress netip.Addr
 	// waitForPhones returns once every phone has followed the current directory.
 	waitForPhones func()
+	// callersHome is the home and the region of the members of runWithCalls, or empty.
+	callersHome string
 }
 
 func startNetwork(t *testing.T, shape topologyfile.Shape, handleEpoch time.Duration) *network {

@@ -29,7 +29,7 @@ func (p *Prober) placeCall(ctx context.Context, call *testCall, profiles [2]*cli
 	case err == nil:
 		call.ringDelay, call.cause = connectPhones(ctx, phones[0], phones[1], profiles[1].GetAddress())
 		if servers, err := phones[0].GetICEServers(ctx); err == nil {
-			p.turnCredential.Store(&servers[0])
+			p.turnCredentials.Store(call.caller[kindLighthouse].home, servers[0])
 		}
 	case errors.Is(err, client.ErrDenied):
 		call.cause = causeDenied

@@ -30,7 +30,7 @@ type Credentials struct {
 }
 
 // Certifier issues a membership certificate.
-type Certifier func(identity.ID) (identity.Certificate, error)
+type Certifier func(identity.Address) (identity.Certificate, error)
 
 // CreateCredentials generates identities in every lighthouse group of network: enough that the calls which
 // cover all groups can run at once.
@@ -39,24 +39,34 @@ func CreateCredentials(network *topologyfile.Network, bootstrap []byte, certify 
 		Version: formatVersion, Authorities: network.Authorities, Profiles: map[client.Address]map[string][]byte{},
 		SpineNames: getGroupNames(network, topology.Spine), LighthouseNames: getGroupNames(network, topology.Lighthouse),
 	}
-	groups := credentials.listGroups(network.GetDirectory())
-	lighthouseCount := len(groups[kindLighthouse])
-	countPerGroup := 2 * ((groups.getLargestCount() + lighthouseCount - 1) / lighthouseCount)
-	for counts := map[topology.GroupID]int{}; len(credentials.Profiles) < countPerGroup*lighthouseCount; {
-		storage := newMemoryStorage(nil)
-		profile, err := client.CreateProfileWith(client.ProfileOptions{Storage: storage})
-		if err != nil {
+	directory := network.GetDirectory()
+	for _, home := range directory.ListHomes() {
+		if err := credentials.addProfiles(credentials.listGroups(directory, &home), &home, bootstrap, certify); err != nil {
 			return nil, err
-		}
-		if group := network.Slots[getID(profile).GetSlot()]; counts[group] < countPerGroup {
-			if err := completeProfile(profile, bootstrap, certify); err != nil {
-				return nil, err
-			}
-			counts[group]++
-			credentials.Profiles[profile.GetAddress()] = storage.records
 		}
 	}
 	return credentials, nil
+}
+
+func (c *Credentials) addProfiles(groups groupTable, home *topology.HomeDirectory, bootstrap []byte, certify Certifier) error {
+	lighthouseCount := len(groups[kindLighthouse])
+	countPerGroup := 2 * ((groups.getLargestCount() + lighthouseCount - 1) / lighthouseCount)
+	for counts, expectedCount := map[topology.GroupID]int{}, len(c.Profiles)+countPerGroup*lighthouseCount; len(c.Profiles) < expectedCount; {
+		storage := newMemoryStorage(nil)
+		profile, err := client.CreateProfileWith(client.ProfileOptions{Storage: storage})
+		if err != nil {
+			return err
+		}
+		address := identity.Address{ID: getAddress(profile).ID, Home: home.ID}
+		if group := home.Slots[address.ID.GetSlot()]; counts[group] < countPerGroup {
+			if err := completeProfile(profile, address, bootstrap, certify); err != nil {
+				return err
+			}
+			counts[group]++
+			c.Profiles[profile.GetAddress()] = storage.records
+		}
+	}
+	return nil
 }
 
 func getGroupNames(network *topologyfile.Network, level topology.Level) map[topology.GroupID]string {
@@ -69,13 +79,13 @@ func getGroupNames(network *topologyfile.Network, level topology.Level) map[topo
 	return names
 }
 
-func getID(profile *client.Profile) *identity.ID {
-	id, _ := identity.ParseID(profile.GetAddress().String()) // The text form always parses.
-	return &id
+func getAddress(profile *client.Profile) identity.Address {
+	address, _ := identity.ParseAddress(profile.GetAddress().String()) // The text form always parses.
+	return address
 }
 
-func completeProfile(profile *client.Profile, bootstrap []byte, certify Certifier) error {
-	certificate, err := certify(*getID(profile))
+func completeProfile(profile *client.Profile, address identity.Address, bootstrap []byte, certify Certifier) error {
+	certificate, err := certify(address)
 	if err != nil {
 		return err
 	}

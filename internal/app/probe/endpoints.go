@@ -18,17 +18,19 @@ func (p *Prober) listEndpoints() (endpoints []reachability.Endpoint) {
 		}
 	}
 	var relays []netip.Addr
-	for _, server := range p.directory.TURNServers {
-		relays = append(relays, server.RelayAddresses...)
+	for _, home := range p.directory.ListHomes() {
+		for _, server := range home.TURNServers {
+			relays = append(relays, server.RelayAddresses...)
+		}
 	}
 	relays = slices.DeleteFunc(relays, netip.Addr.Is6) // The allocations are for IPv4.
-	var credential client.ICEServer
-	if latest := p.turnCredential.Swap(nil); latest != nil {
-		credential = *latest
-	}
-	for _, server := range p.directory.TURNServers {
-		for _, credential.URL = range server.URLs {
-			endpoints = append(endpoints, turnclient.NewEndpoint(credential, relays))
+	for _, home := range p.directory.ListHomes() {
+		latest, _ := p.turnCredentials.LoadAndDelete(home.ID)
+		credential, _ := latest.(client.ICEServer)
+		for _, server := range home.TURNServers {
+			for _, credential.URL = range server.URLs {
+				endpoints = append(endpoints, turnclient.NewEndpoint(credential, relays))
+			}
 		}
 	}
 	return endpoints

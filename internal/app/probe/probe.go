@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -25,8 +26,8 @@ type Prober struct {
 	directory       *topology.Directory
 	signedDirectory []byte
 
-	// turnCredential is that of a phone of the current round, or nil.
-	turnCredential        atomic.Pointer[client.ICEServer]
+	// turnCredentials maps a topology.Home to the client.ICEServer of one of its phones of the current round.
+	turnCredentials       sync.Map
 	lastResult            atomic.Pointer[Result]
 	pathFailureRoundCount atomic.Uint64
 }
@@ -103,7 +104,12 @@ type profilePool struct{ callers, callees chan *client.Profile }
 func (p *Prober) buildPools() map[topology.GroupID]profilePool {
 	pools := map[topology.GroupID]profilePool{}
 	for _, profile := range p.profiles {
-		id := p.directory.Slots[getID(profile).GetSlot()]
+		address := getAddress(profile)
+		home, hasHome := p.directory.GetHome(address.Home)
+		if !hasHome {
+			continue
+		}
+		id := home.Slots[address.ID.GetSlot()]
 		if _, exists := pools[id]; !exists {
 			pools[id] = profilePool{make(chan *client.Profile, len(p.profiles)), make(chan *client.Profile, len(p.profiles))}
 		}
@@ -118,7 +124,7 @@ func (p *Prober) buildPools() map[topology.GroupID]profilePool {
 
 func (p *Prober) testGroups(ctx context.Context) *Result {
 	pools := p.buildPools()
-	r := round{groups: p.credentials.listGroups(p.directory), placeCall: func(call *testCall) {
+	r := round{placeCall: func(call *testCall) {
 		callers, callees := pools[call.caller[kindLighthouse].id].callers, pools[call.callee[kindLighthouse].id].callees
 		profiles := [2]*client.Profile{<-callers, <-callees}
 		p.placeCall(ctx, call, profiles)
@@ -126,13 +132,25 @@ func (p *Prober) testGroups(ctx context.Context) *Result {
 		callees <- profiles[1]
 	}}
 	var untested []groupResult
-	r.groups[kindLighthouse] = slices.DeleteFunc(r.groups[kindLighthouse], func(g group) bool {
-		if len(pools[g.id].callees) > 0 {
-			return false
+	for _, home := range p.directory.ListHomes() {
+		groups := p.credentials.listGroups(p.directory, &home)
+		hasIdentities := func(g group) bool { return len(pools[g.id].callees) > 0 }
+		isTestable := slices.ContainsFunc(groups[kindLighthouse], hasIdentities)
+		for _, kind := range []groupKind{kindSpine, kindLighthouse} {
+			groups[kind] = slices.DeleteFunc(groups[kind], func(g group) bool {
+				isUntested := !isTestable || kind == kindLighthouse && !hasIdentities(g)
+				if isUntested {
+					untested = append(untested, groupResult{group: g, state: stateUnknown, cause: causeNoIdentity})
+				}
+				return isUntested
+			})
 		}
-		untested = append(untested, groupResult{group: g, state: stateUnknown, cause: causeNoIdentity})
-		return true
-	})
+		if home.ID == topology.GlobalHome {
+			r.groups = groups
+		} else {
+			r.homes = append(r.homes, groups)
+		}
+	}
 	r.placeAllCalls()
 	result := r.buildResult()
 	result.groups = append(result.groups, untested...)

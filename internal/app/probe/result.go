@@ -33,7 +33,7 @@ var causeDetails = map[cause]string{
 	causeOverload:       "the network refused the call",
 	causeDenied:         "the membership has expired or is revoked; run `mist authority issue-probe` again",
 	causeSuperseded:     "another probe uses the same credentials",
-	causeNoIdentity:     "the credentials predate the slot map; run `mist authority issue-probe` again",
+	causeNoIdentity:     "the credentials predate the slot map or the home; run `mist authority issue-probe` again",
 }
 
 type state string

@@ -30,6 +30,8 @@ type group struct {
 	kind groupKind
 	id   topology.GroupID
 	name string
+	// home is zero for a region.
+	home topology.Home
 }
 
 // groupTable lists the groups of each kind.
@@ -39,19 +41,21 @@ func (t groupTable) getLargestCount() int {
 	return max(len(t[kindRegion]), len(t[kindSpine]), len(t[kindLighthouse]))
 }
 
-// listGroups returns the groups that phones use, and so none that is retiring.
-func (c *Credentials) listGroups(directory *topology.Directory) (groups groupTable) {
-	addGroup := func(kind groupKind, id topology.GroupID, name string) {
-		groups[kind] = append(groups[kind], group{kind, id, cmp.Or(name, strconv.Itoa(int(id)))})
+// listGroups returns the groups that members of home use, and so none that is retiring. A regional home has only its own region.
+func (c *Credentials) listGroups(directory *topology.Directory, home *topology.HomeDirectory) (groups groupTable) {
+	addGroup := func(kind groupKind, id topology.GroupID, name string, home topology.Home) {
+		groups[kind] = append(groups[kind], group{kind, id, cmp.Or(name, strconv.Itoa(int(id))), home})
 	}
 	for _, region := range directory.Regions {
-		addGroup(kindRegion, region.ID, region.Name)
+		if home.ID == topology.GlobalHome || region.ID == home.ID.GetRegion() {
+			addGroup(kindRegion, region.ID, region.Name, topology.GlobalHome)
+		}
 	}
-	for _, spine := range directory.Spines {
-		addGroup(kindSpine, spine.ID, c.SpineNames[spine.ID])
+	for _, spine := range home.Spines {
+		addGroup(kindSpine, spine.ID, c.SpineNames[spine.ID], home.ID)
 	}
-	for _, id := range slices.Compact(slices.Sorted(slices.Values(directory.Slots))) {
-		addGroup(kindLighthouse, id, c.LighthouseNames[id])
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(home.Slots))) {
+		addGroup(kindLighthouse, id, c.LighthouseNames[id], home.ID)
 	}
 	return groups
 }
@@ -61,6 +65,19 @@ type path [kindCount]group
 
 func (p path) String() string {
 	return fmt.Sprintf("%s/%s/%s", p[kindRegion].name, p[kindSpine].name, p[kindLighthouse].name)
+}
+
+// isPossible reports whether the groups have links. A regional spine serves only its region and its home.
+func (p path) isPossible() bool {
+	home := p[kindSpine].home
+	return home == topology.GlobalHome || home == p[kindLighthouse].home && home.GetRegion() == p[kindRegion].id
+}
+
+func (p path) isGlobal() bool { return p[kindLighthouse].home == topology.GlobalHome }
+
+func (p path) replaceGroup(g group) path {
+	p[g.kind] = g
+	return p
 }
 
 type testCall struct {
@@ -73,38 +90,60 @@ type testCall struct {
 // round finds the groups that fail. A connected call clears all its groups. A group is blamed only if a
 // connected call fails when that group alone is substituted into it.
 type round struct {
+	// groups are those of the global home, and homes those of each regional one.
 	groups groupTable
+	homes  []groupTable
 	// placeCall fills in the call's result. It is called concurrently.
 	placeCall func(*testCall)
 	calls     []testCall
 	// workingPaths are those on which a call has connected.
 	workingPaths []path
+	// substitutedGroups have been put into one of workingPaths.
+	substitutedGroups []group
 }
 
 func (r *round) placeAllCalls() {
 	// A new order in each round covers every combination over time.
-	var shuffled groupTable
-	for kind, groups := range r.groups {
-		if len(groups) == 0 {
-			return
+	var tables []groupTable
+	for _, table := range append([]groupTable{r.groups}, r.homes...) {
+		var shuffled groupTable
+		for kind, groups := range table {
+			for _, index := range rand.Perm(len(groups)) {
+				shuffled[kind] = append(shuffled[kind], groups[index])
+			}
 		}
-		for _, index := range rand.Perm(len(groups)) {
-			shuffled[kind] = append(shuffled[kind], groups[index])
-		}
+		tables = append(tables, shuffled)
 	}
 	// Failed groups of different kinds can be in all the paths of one alignment.
 	for _, offsets := range [][kindCount]int{{0, 0, 0}, {0, 1, 0}, {0, 0, 1}, {0, 1, 1}} {
-		if len(r.workingPaths) == 0 {
-			r.testPaths(slices.DeleteFunc(listCoveringPaths(shuffled, offsets), r.isTested))
+		var paths []path
+		for _, table := range tables {
+			if !slices.ContainsFunc(table[kindLighthouse], func(g group) bool { return !r.isSuspected(g) }) {
+				paths = append(paths, slices.DeleteFunc(listCoveringPaths(table, offsets), r.isTested)...)
+			}
 		}
+		r.testPaths(paths)
 	}
-	if len(r.workingPaths) > 0 {
-		r.testPaths(r.listSubstitutions())
-		r.placeCalls(r.listCallsBetweenPaths())
+	// A regional spine can be substituted only once one of its home's lighthouse groups works.
+	for paths := r.takeSubstitutions(); len(paths) > 0; paths = r.takeSubstitutions() {
+		r.testPaths(paths)
 	}
+	r.testPaths(slices.DeleteFunc(r.listPathsFromAbroad(), r.isTested))
+	r.placeCalls(r.listCallsBetweenPaths())
+}
+
+func (r *round) listAllGroups() []group {
+	groups := slices.Concat(r.groups[:]...)
+	for _, home := range r.homes {
+		groups = slices.Concat(groups, home[kindSpine], home[kindLighthouse])
+	}
+	return groups
 }
 
 func listCoveringPaths(table groupTable, offsets [kindCount]int) []path {
+	if slices.ContainsFunc(table[:], func(groups []group) bool { return len(groups) == 0 }) {
+		return nil
+	}
 	paths := make([]path, table.getLargestCount())
 	for index := range paths {
 		for kind, groups := range table {
@@ -122,18 +161,40 @@ func (r *round) isSuspected(g group) bool {
 	return !slices.ContainsFunc(r.workingPaths, func(p path) bool { return p[g.kind] == g })
 }
 
-func (r *round) listSubstitutions() (paths []path) {
-	for _, g := range slices.Concat(r.groups[:]...) {
-		if r.isSuspected(g) {
-			substituted := r.workingPaths[len(paths)%len(r.workingPaths)]
-			substituted[g.kind] = g
-			paths = append(paths, substituted)
+// takeSubstitutions returns a path for each suspected group that has had none, if it fits into a working path.
+func (r *round) takeSubstitutions() (paths []path) {
+	for _, g := range r.listAllGroups() {
+		if !r.isSuspected(g) || slices.Contains(r.substitutedGroups, g) {
+			continue
+		}
+		candidates := slices.DeleteFunc(slices.Clone(r.workingPaths), func(p path) bool { return !p.replaceGroup(g).isPossible() })
+		if len(candidates) == 0 {
+			continue
+		}
+		// Only a path through its own region takes a regional spine afterward.
+		index := slices.IndexFunc(candidates, func(p path) bool { return p[kindRegion].id == g.home.GetRegion() })
+		if index < 0 {
+			index = len(paths) % len(candidates)
+		}
+		paths, r.substitutedGroups = append(paths, candidates[index].replaceGroup(g)), append(r.substitutedGroups, g)
+	}
+	return paths
+}
+
+// listPathsFromAbroad returns a path from another region to each regional lighthouse group that works.
+func (r *round) listPathsFromAbroad() (paths []path) {
+	for _, home := range r.homes {
+		for _, g := range home[kindLighthouse] {
+			index := slices.IndexFunc(r.workingPaths, func(p path) bool { return p.isGlobal() && p[kindRegion].id != g.home.GetRegion() })
+			if index >= 0 && !r.isSuspected(g) {
+				paths = append(paths, r.workingPaths[index].replaceGroup(g))
+			}
 		}
 	}
 	return paths
 }
 
-// listCallsBetweenPaths joins the working paths in a cycle, which tests forwarding between lighthouse groups.
+// listCallsBetweenPaths joins the working paths in a cycle, which tests forwarding between lighthouse groups, and transit between homes.
 func (r *round) listCallsBetweenPaths() (calls []testCall) {
 	for index, caller := range r.workingPaths {
 		if callee := r.workingPaths[(index+1)%len(r.workingPaths)]; callee != caller {
@@ -168,7 +229,7 @@ func (r *round) placeCalls(calls []testCall) {
 
 func (r *round) buildResult() *Result {
 	result := &Result{callCount: len(r.calls)}
-	for _, g := range slices.Concat(r.groups[:]...) {
+	for _, g := range r.listAllGroups() {
 		result.groups = append(result.groups, r.judgeGroup(g))
 	}
 	for _, call := range r.calls {
@@ -192,7 +253,7 @@ func (r *round) judgeGroup(g group) groupResult {
 			result.cause = call.cause
 		}
 	}
-	if len(r.workingPaths) > 0 && result.cause != causeDenied && result.cause != causeSuperseded {
+	if slices.Contains(r.substitutedGroups, g) && result.cause != causeDenied && result.cause != causeSuperseded {
 		result.state = stateFailed
 	}
 	return result

@@ -14,14 +14,14 @@ import (
 func buildTable(counts ...int) (table groupTable) {
 	for kind := range kindCount {
 		for index := range counts[kind] {
-			table[kind] = append(table[kind], group{kind, topology.GroupID(index + 1), fmt.Sprint(kind, index)})
+			table[kind] = append(table[kind], group{kind: kind, id: topology.GroupID(index + 1), name: fmt.Sprint(kind, index)})
 		}
 	}
 	return table
 }
 
-func runRound(table groupTable, failure cause, isFailing func(*testCall) bool) *Result {
-	r := round{groups: table, placeCall: func(call *testCall) {
+func runRound(table groupTable, failure cause, isFailing func(*testCall) bool, homes ...groupTable) *Result {
+	r := round{groups: table, homes: homes, placeCall: func(call *testCall) {
 		if isFailing(call) {
 			call.cause = failure
 		}
@@ -92,7 +92,32 @@ func TestLighthouseGroupWithoutIdentitiesIsReported(t *testing.T) {
 	prober := Prober{credentials: new(Credentials), directory: &topology.Directory{Slots: topology.NewSlotMap([]topology.GroupID{9})}}
 	result := prober.testGroups(t.Context())
 	require.False(t, result.IsHealthy())
-	require.Equal(t, []groupResult{{group: group{kindLighthouse, 9, "9"}, state: stateUnknown, cause: causeNoIdentity}}, result.groups)
+	require.Equal(t, []groupResult{{group: group{kind: kindLighthouse, id: 9, name: "9"}, state: stateUnknown, cause: causeNoIdentity}}, result.groups)
+}
+
+func TestGroupsOfAHomeAreBlamedExactly(t *testing.T) {
+	table := buildTable(2, 1, 2)
+	region, spine, lighthouse := table[kindRegion][0], group{kindSpine, 7, "s", 1}, group{kindLighthouse, 7, "l", 1}
+	home := groupTable{{region}, {spine}, {lighthouse}}
+	for _, test := range []struct{ down, failed, unknown []group }{
+		{},
+		{down: []group{spine}, failed: []group{spine}},
+		{down: []group{lighthouse}, failed: []group{lighthouse}, unknown: []group{spine}},
+		{down: []group{region}, failed: []group{region}, unknown: []group{spine}},
+		{down: table[kindSpine], failed: table[kindSpine], unknown: slices.Concat(table[kindRegion][1:], table[kindLighthouse])},
+	} {
+		result := runRound(table, causeNoRing, func(call *testCall) bool {
+			return !call.caller.isPossible() || matchGroups(test.down...)(call)
+		}, home)
+		require.Equal(t, test.failed, listGroupsInState(result, stateFailed))
+		require.Equal(t, test.unknown, listGroupsInState(result, stateUnknown))
+	}
+	for name, isFailing := range map[string]func(*testCall) bool{
+		"transit": func(call *testCall) bool { return call.caller.isGlobal() != call.callee.isGlobal() },
+		"abroad":  func(call *testCall) bool { return !call.caller.isGlobal() && call.caller[kindRegion] != region },
+	} {
+		require.NotEmpty(t, runRound(table, causeNoRing, isFailing, home).pathFailures, name)
+	}
 }
 
 func FuzzCredentials(f *testing.F) {

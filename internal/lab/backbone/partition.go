@@ -32,9 +32,11 @@ func (p *Proxy) Partition(routers []topology.RouterID, cut workload.Cut) (heal f
 	}})
 }
 
-// IsolateRegion silently cuts every link that leaves region, until heal is called.
+// IsolateRegion silently cuts every link that leaves region and its home, until heal is called.
 func (p *Proxy) IsolateRegion(region topology.GroupID) (heal func()) {
-	isInside := func(router *Router) bool { return router.Level <= topology.Relay && router.Group == region }
+	isInside := func(router *Router) bool {
+		return router.Home.GetRegion() == region || router.Level <= topology.Relay && router.Group == region
+	}
 	return p.addPartition(&partition{blocksPath: func(source, destination *Router) bool { return isInside(source) != isInside(destination) }})
 }
 
