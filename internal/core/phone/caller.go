@@ -273,10 +273,10 @@ func (c *call) checkReceipts(now clock.Time) {
 	}
 }
 
-// mayReceiveReceipt reports whether the phone's access works. A held attempt sends nothing, so its portals may be silent.
+// mayReceiveReceipt reports whether the phone's access works. Without a binding an attempt sends nothing, so its portals may be silent.
 func (c *call) mayReceiveReceipt(now clock.Time) bool {
 	v := &c.phone.visit
-	if c.isHeld() {
+	if c.phone.registration.binding.attachments == 0 {
 		return v.getWorking() != 0
 	}
 	return c.phone.registration.binding.attachments&v.getWorking() != 0 && now.Sub(v.getReceiveTime()) <= timing.CallerSilenceTimeout

@@ -18,7 +18,7 @@ func (c *call) releaseHeldAttempt(now clock.Time) {
 	invite := c.invite
 	delay := now.Sub(invite.startTime)
 	invite.startTime, invite.deadline, invite.isHeld = now, invite.deadline.Add(delay), false
-	c.deadline, invite.receiptTime = invite.deadline, now
+	c.deadline = invite.deadline
 	invite.isAdmittedWithWake = c.phone.registration.isWakingToCall()
 	invite.isForwarded = c.phone.registration.hasForwardedInvite(c)
 	c.selectInviteMode()

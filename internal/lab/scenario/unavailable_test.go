@@ -1,0 +1,58 @@
+package scenario
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/mist/internal/core/phone"
+	"github.com/vanterra/mist/internal/lab/simnet"
+	"github.com/vanterra/mist/internal/protocol/timing"
+)
+
+func requireUnavailableInTime(t *testing.T, network *simnet.Network, call *simnet.Call) {
+	t.Helper()
+	network.WaitUntil(call.HasOutcome)
+	requireOutcome(t, call, phone.OutcomeBusy, phone.ReasonUnavailable)
+	require.Less(t, call.OutcomeTime-call.StartTime, timing.ReceiptTimeout+time.Second)
+}
+
+// The pauses between the retries of a wake look like outages of the access link.
+func TestBackoffOfAWakeDoesNotDelayBusy(t *testing.T) {
+	t.Parallel()
+	runCase := newSweep(t)
+	for seed := range uint64(60) {
+		runCase(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			network, alice, bob := startSeededPair(t, seed)
+			suspendPhone(t, network, bob)
+			addWideAreaDelays(network)
+			applyToAll(getLighthouses(network, bob), (*simnet.Router).Crash)
+			network.Run(time.Second)
+			bob.Wake()
+			network.Run(time.Duration(seed%10) * time.Second)
+			requireUnavailableInTime(t, network, bob.Call(alice))
+		})
+	}
+}
+
+func TestSlowWakeDoesNotDelayBusy(t *testing.T) {
+	t.Parallel()
+	network, alice, bob := startSleepingCaller(t, false)
+	applyToAll(getLighthouses(network, alice), (*simnet.Router).Crash)
+	network.Schedule(5*time.Second, network.Drop(simnet.AtHop(simnet.SpineToLighthouse), isRegistration).Remove)
+	bob.Wake()
+	requireUnavailableInTime(t, network, bob.Call(alice))
+}
+
+func TestCallerThatRoamsDuringAnOutageOfItsGroupGetsBusy(t *testing.T) {
+	t.Parallel()
+	network, alice, bob := startPair(t)
+	applyToAll(getLighthouses(network, bob), (*simnet.Router).Crash)
+	call := bob.Call(alice)
+	network.Run(2 * time.Second)
+	bob.Roam(1)
+	requireUnavailableInTime(t, network, call)
+}
