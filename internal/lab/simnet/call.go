@@ -145,6 +145,11 @@ func (c *Call) RejectBusy() error {
 	return c.runAction(phone.SideCallee, "reject as busy", (*phone.Phone).RejectBusy)
 }
 
+// ConfirmRinging tells the caller of a ring that Phone.DeferRinging has kept from it.
+func (c *Call) ConfirmRinging() error {
+	return c.runAction(phone.SideCallee, "confirm the ring", (*phone.Phone).ConfirmRinging)
+}
+
 // Ignore declines at the callee without telling the caller.
 func (c *Call) Ignore() error {
 	return c.actAndRecord(phone.SideCallee, "ignore", (*phone.Phone).Ignore, history.KindReject)

@@ -71,7 +71,23 @@ func (p *Phone) screenCaller(caller phone.Caller) phone.Screening {
 	if p.ScreenCaller == nil {
 		return phone.ScreeningRing
 	}
-	screening := p.ScreenCaller(caller)
+	return p.recordScreening(caller, p.ScreenCaller(caller))
+}
+
+// IsPreviewing reports whether the phone's process has started with PreviewCall.
+func (p *Phone) IsPreviewing() bool { return p.IsPowered() && p.isPreviewing }
+
+// adaptPreview returns the phone.HostConfig.PreviewCall of a new process.
+func (p *Phone) adaptPreview() func(phone.Caller) phone.Screening {
+	preview := p.PreviewCall
+	if preview == nil {
+		return nil
+	}
+	return func(caller phone.Caller) phone.Screening { return p.recordScreening(caller, preview(caller)) }
+}
+
+// recordScreening returns screening.
+func (p *Phone) recordScreening(caller phone.Caller, screening phone.Screening) phone.Screening {
 	if screening == phone.ScreeningIgnore || screening == phone.ScreeningRefuse {
 		for _, c := range p.network.Calls {
 			if c.Callee == p.Identity && caller.Withheld == c.options.WithholdCallerID && (caller.Withheld || caller.ID == c.Caller.Identity.ID) {

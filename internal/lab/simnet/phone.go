@@ -50,6 +50,8 @@ type Phone struct {
 	MaxCalls uint16
 	// DeferRinging is phone.HostConfig.DeferRinging. It takes effect at the next incarnation.
 	DeferRinging bool
+	// PreviewCall is phone.HostConfig.PreviewCall. It takes effect at the next incarnation.
+	PreviewCall func(phone.Caller) phone.Screening
 	// ScreenCaller, if set, is phone.HostConfig.ScreenCaller.
 	ScreenCaller func(phone.Caller) phone.Screening
 	// NeedsDirectory, if set, is phone.HostConfig.NeedsDirectory.
@@ -91,8 +93,9 @@ type Phone struct {
 	directory *topology.Directory
 	host      *phone.Host
 	// core is nil while the phone has no power.
-	core        *phone.Phone
-	hasLoggedIn bool
+	core         *phone.Phone
+	isPreviewing bool
+	hasLoggedIn  bool
 	// application is nil unless AddApplication was called.
 	application *Application
 	// unacknowledged holds the rings and reports of this process that its application has not acknowledged.
@@ -157,6 +160,7 @@ func (p *Phone) powerOn() {
 		Directory:      p.directory,
 		FetchDirectory: true,
 		DeferRinging:   p.DeferRinging,
+		PreviewCall:    p.adaptPreview(),
 		Random:         n.newRandom(),
 		SendPacket: func(_ *phone.Phone, portal *topology.PortalEntry, class node.Class, packet []byte) {
 			p.sendUplink(p.address, portal, class, packet)
@@ -176,7 +180,7 @@ func (p *Phone) powerOn() {
 		},
 	})
 	p.core, p.incarnation, p.Version, p.hasLoggedIn = p.newCore(), n.lastIncarnation, 0, false
-	p.unacknowledged = nil
+	p.unacknowledged, p.isPreviewing = nil, p.PreviewCall != nil
 }
 
 func (p *Phone) newCore() *phone.Phone {

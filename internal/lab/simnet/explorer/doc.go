@@ -20,6 +20,7 @@
 //   - leak: Sixteen bytes occur both at a lighthouse and at a portal or relay, or an identity, address or description
 //     occurs at a level that must not hold it. Eight bytes suffice for an identity, an address and one value in 32.
 //   - corrupt-call: A description or a caller's name differs from what was sent.
+//   - preview-ring: A process with PreviewCall rings.
 //   - no-recovery: Three minutes after the last fault a router is not ready, a login is unfinished, a call table is
 //     not empty, the holder of a binding does not ring, also after a kill, or its inbox does not empty.
 //   - lasting-outage: A call or login takes over 2 s, 15 s after paths have failed that all have an alternative. One
@@ -29,6 +30,9 @@
 //
 // One seed in 16 has faults that last for minutes. lost-hangup, which allows 60 s, counts from the end of an
 // outage in which one party or the other was unreachable for 60 s.
+//
+// One seed in 4 has phones with DeferRinging or PreviewCall. In one of 8, a lighthouse group loses all its disks. The oracle then
+// checks the fence of each history by itself, and not the linearizability of that group's bindings. The roll call follows 15 minutes later.
 //
 // lost-call applies to every attempt whose record any replica has committed. When the faults end, the run starts the
 // devices of each identity that has records and no online phone.

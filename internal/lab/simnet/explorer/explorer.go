@@ -98,7 +98,11 @@ func (s *Scenario) Run(trace io.Writer) (result Result) {
 			router.Restart()
 		}
 	}
+	for _, p := range network.Phones {
+		endPreview(p)
+	}
 	r.finishMoves()
+	r.awaitRestoration()
 	r.endAbsences()
 	r.waitForKeyExpiry()
 	network.Finish()

@@ -31,6 +31,8 @@ type Parameters struct {
 	HasLongFaults bool
 	// DistributesUpdates makes new versions spread from one router. Otherwise each router reloads a bundle.
 	DistributesUpdates bool
+	// HasDataLoss is set if a group may lose all its disks.
+	HasDataLoss bool
 }
 
 // Step is one action at a fixed time.
@@ -165,7 +167,13 @@ func NewScenario(seed uint64) *Scenario {
 			s.Steps = append(s.Steps, Step{r.drawUniform(0, s.Duration-quietPeriod), kind, r.Uint64()})
 		}
 	}
-	if slices.ContainsFunc(s.Steps, func(step Step) bool { return step.Action == moveSlots }) {
+	if seed%applicationPeriod == 2 {
+		s.addApplicationSteps(r)
+	}
+	if seed%dataLossPeriod == 6 || seed%dataLossPeriod == 7 {
+		s.addDataLoss(r)
+	}
+	if s.hasStep(moveSlots) {
 		s.Shape.LighthouseGroups += r.IntN(3) // Only a move can involve a third group.
 	}
 	s.DistributesUpdates = s.hasStep(keyRotation)

@@ -43,6 +43,10 @@ func (a actor) reactToEvent(event *simnet.Event) {
 	c, side := event.Call, event.Side
 	hangUp := func() error { return c.Hangup(side) }
 	answerAndHangUp := func() error { return errors.Join(c.Answer(), hangUp()) }
+	if event.Kind == phone.EventRing {
+		a.checkRing(event)
+		a.confirmRingingLater(event)
+	}
 	switch {
 	case event.Kind == phone.EventRing && a.drawBool(0.8):
 		a.scheduleCallAction(c, side, 3*time.Second, drawElement(a.random, []func() error{c.Answer, c.Answer, c.Answer, c.Reject, answerAndHangUp}))

@@ -39,7 +39,9 @@ type numberedFrame struct {
 
 func (o *Oracle) checkDelivery(member *simnet.Identity, delivery *signaling.Delivery, message *simnet.Message) {
 	f, reply := &o.getRecord(member).freshness, &delivery.Reply
-	f.firstVersion = cmp.Or(f.firstVersion, reply.Version)
+	if reply.Status != signaling.StatusSuperseded { // After a loss of data, that reply may name a version which no replica has.
+		f.firstVersion = cmp.Or(f.firstVersion, reply.Version)
+	}
 	switch {
 	case delivery.Kind == signaling.KindInvite || isPermissionToRing(delivery) || isReport(delivery):
 		f.invites.frames = append(f.invites.frames, numberedFrame{delivery.Version, message})

@@ -6,6 +6,7 @@ package oracle
 
 import (
 	"slices"
+	"time"
 
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/simnet"
@@ -51,6 +52,8 @@ type Oracle struct {
 type record struct {
 	freshness
 	registrations
+	// lossTime is the identity's LossTime when the record was created.
+	lossTime time.Duration
 }
 
 // Attach starts checking network, in which no phone has sent anything yet. Network.Finish returns the
@@ -64,9 +67,10 @@ func newOracle(network *simnet.Network) *Oracle {
 	}
 }
 
+// getRecord starts a new record after each loss of all disks, which may lose the latest versions and their fences.
 func (o *Oracle) getRecord(member *simnet.Identity) *record {
-	if o.records[member] == nil {
-		o.records[member] = &record{}
+	if previous := o.records[member]; previous == nil || previous.lossTime != member.LossTime {
+		o.records[member] = &record{lossTime: member.LossTime}
 	}
 	return o.records[member]
 }
@@ -120,7 +124,9 @@ func (o *Oracle) Finish() {
 		o.network.AddViolation(RuleLeak, "%s", leak)
 	}
 	for _, member := range o.network.Identities {
-		o.checkLinearizability(member)
+		if member.LossTime == 0 { // The model has no restoration of a binding.
+			o.checkLinearizability(member)
+		}
 		o.checkLostCalls(member)
 	}
 }
