@@ -67,7 +67,7 @@ func TestEveryCallerOfABurstIsAnswered(t *testing.T) {
 					return
 				}
 				<-call.Decided()
-				// Routers that share a busy machine shed calls. The gateway cannot cause this reason.
+				// On a busy machine, retransmissions exceed the lighthouse's quota for one callee. No gateway gives this reason.
 				if call.GetResult().Reason == client.ReasonOverload && ctx.Err() == nil {
 					<-time.After(time.Second)
 					continue

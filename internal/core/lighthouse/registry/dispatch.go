@@ -19,7 +19,7 @@ func (r *Replica) HandleFrame(now clock.Time, frame node.Frame) {
 	if peer == nil || r.failure != nil {
 		return
 	}
-	r.scheduler.hasWork = true
+	r.scheduler.hasWork, r.group.receiveTime = true, now
 	if err := r.handleMessages(now, peer, frame.Payload); err != nil {
 		r.group.environment.Metrics.CountDrop("registry_malformed")
 	}
@@ -267,6 +267,11 @@ func (r *Replica) processRaftMessage(now clock.Time, message *raftpb.Message) {
 			r.applyEntry(now, entry)
 		}
 		r.consensus.deliverMessages(now, message.GetResponses()...)
+	case raftpb.MsgHeartbeat:
+		// The followers would take the heartbeats of a leader that cannot hear them for answers to their probes.
+		if !r.group.hasLostInput(now) {
+			r.consensus.deliverMessages(now, message)
+		}
 	case raftpb.MsgSnap:
 		if r.leadership != nil && message.GetTerm() == r.election.term {
 			r.metrics.transfers.Inc()

@@ -45,6 +45,18 @@ func TestFailoverTakesOneElectionAndInterruptsNoLease(t *testing.T) {
 	}
 }
 
+func TestLeaderWithoutInputIsReplacedWithinASecond(t *testing.T) {
+	for phase := range 20 {
+		g, leader, first, second := startRegisteredGroup(t)
+		g.run(time.Duration(phase) * 53 * time.Millisecond)
+		g.isBlocked[first.index][leader.index], g.isBlocked[second.index][leader.index] = true, true
+		leader.leadership.grantor.requestRound() // It repeats the heartbeats of an unanswered round.
+		leader.scheduler.hasWork = true
+		leader.advance()
+		require.Less(t, g.waitUntil(func() bool { return first.IsLeader() || second.IsLeader() }), time.Second)
+	}
+}
+
 func TestLeaderIsReplacedIfItCannotServe(t *testing.T) {
 	for name, injectFault := range map[string]func(g *testGroup, leader, first, second *testMember){
 		"stalled disk": func(_ *testGroup, leader, _, _ *testMember) { leader.isDiskStalled = true },

@@ -30,6 +30,8 @@ type group struct {
 	// boot is a random name for this run of the process.
 	boot  uint64
 	peers []*peer
+	// receiveTime is when the latest frame of any peer arrived.
+	receiveTime clock.Time
 	// versionFloor and hasJoined are sent in the memberStatus.
 	versionFloor uint64
 	hasJoined    bool
@@ -156,6 +158,11 @@ func (g *group) pollLinks() (hasChanged bool) {
 	previous := g.spineLinks
 	g.spineLinks = readSpineLinks(g.environment.Network, g.spines)
 	return hasChanged || g.spineLinks != previous
+}
+
+// hasLostInput reports whether no peer acknowledges or sends anything. A quarantined link is unhealthy too, but carries frames.
+func (g *group) hasLostInput(now clock.Time) bool {
+	return now.Sub(g.receiveTime) > timing.LinkSuspectTimeout && !slices.ContainsFunc(g.peers, func(p *peer) bool { return p.link.isHealthy })
 }
 
 // parseFrame returns the header and the messages of a frame from peer.

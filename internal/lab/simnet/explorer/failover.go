@@ -1,6 +1,7 @@
 package explorer
 
 import (
+	"slices"
 	"time"
 
 	"github.com/vanterra/mist/internal/config/topologyfile"
@@ -108,8 +109,14 @@ func (a actor) startTimedCall(caller, callee *simnet.Phone, rule string) {
 		return // The caller has reached its limit of calls.
 	}
 	a.counts[TimedCallCount]++
+	isSibling := func(other *simnet.Call) bool { return other != c && other.Caller == caller && other.Callee == c.Callee }
+	pending := slices.DeleteFunc(slices.Clone(a.network.Calls), func(other *simnet.Call) bool { return !isSibling(other) || other.HasEnded() })
+	callCount := len(a.network.Calls)
 	a.network.Schedule(report.RingDeadline, func() {
-		if rule != "" && !c.HasRingback() && c.Reason != phone.ReasonCalleeBusy && c.Reason != phone.ReasonCrossed {
+		// A callee that is busy with the same caller first probes that call, and refuses only a later transmission.
+		isBusy := c.Reason == phone.ReasonCalleeBusy || rule == RuleSlowRing &&
+			slices.ContainsFunc(append(pending, a.network.Calls[callCount:]...), func(other *simnet.Call) bool { return isSibling(other) && other.HasRung() })
+		if rule != "" && !c.HasRingback() && !isBusy && c.Reason != phone.ReasonCrossed {
 			a.network.AddViolation(rule, "%s of %s to %s has no ringback after %s", c, caller, callee, report.RingDeadline)
 		}
 		_ = c.Cancel() // The callee may have been busy.
