@@ -27,8 +27,6 @@ func (r *Router) findCause(report *status.Report, view *topology.View, condition
 		return "address_mismatch", report.AddressError
 	case report.CertificateError != "":
 		return "invalid_certificate", report.CertificateError
-	case r.clockGate.isClosed():
-		return "wrong_clock", "the neighbors that answer contradict this router's wall clock, and are too few to correct it; set the clocks, or start the other neighbors"
 	case condition.HasStaleKeys || r.loop.Mesh.HasStaleKeys():
 		return "stale_keys", "the router has missed a key rotation of its group; submit the newest update to it, or wait 2 minutes if it has joined during a rotation"
 	}

@@ -46,22 +46,20 @@ func (r *Router) runControl(ctx context.Context) {
 	erasure.ClearStack[controlFrame]()
 	clockChanges := r.connector.Clocks.GetChanges()
 	for {
-		// A stop may have kept a bundle that is already on disk from replacing the one that rotateKeys would save.
+		// A stop may have kept a bundle that is already on disk from replacing the one that retireKeys would save.
 		r.advanceDistribution(ctx)
 		if ctx.Err() != nil {
 			return
 		}
 		r.checkCertificate(time.Now())
-		r.wallClock.compareNeighbors(&r.connector.Clocks, r.configuration.Load().View.Neighbors)
-		now := r.wallClock.readTime()
-		origin := getOrigin(now)
-		r.rotateKeys(ctx, now)
-		r.clockGate.keyringOrigin.Store(&origin)
-		r.loop.Wake() // The core advertises its readiness again.
+		r.wallClock.compareNeighbors(&r.connector.Clocks, r.connector.Clocks.ListVoters(r.configuration.Load().View, clock.Now()))
+		r.retireKeys(ctx)
+		r.loop.Wake() // The key clock reads the wall clock again.
 		erasure.ClearStack[controlFrame]()
 		// A timer runs on the monotonic clock, so only polling notices a step of the wall clock.
 		select {
-		case <-time.After(min(timing.WallClockCheckInterval, r.configuration.Load().GetNextEpochStart(now).Sub(now))):
+		case <-time.After(timing.WallClockCheckInterval):
+		case <-r.keyTimeChanged:
 		case task := <-r.controlTasks:
 			task(ctx)
 		case <-r.mailbox.signal:
@@ -96,9 +94,9 @@ func (r *Router) reload(ctx context.Context) (err error) {
 
 // applyConfiguration runs next, whose bundle has replaced the current one on disk, and logs event.
 func (r *Router) applyConfiguration(ctx context.Context, next *configuration, event string) error {
-	now, previous := r.wallClock.readTime(), r.configuration.Load()
+	previous := r.configuration.Load()
 	var keyring handle.Keyring
-	if err := next.LoadKeyring(&keyring, now); err != nil {
+	if err := next.LoadKeyring(&keyring, *r.keyTime.Load()); err != nil {
 		return err
 	}
 	next.addressErr = r.checkAddresses(next.Bundle)
@@ -106,9 +104,9 @@ func (r *Router) applyConfiguration(ctx context.Context, next *configuration, ev
 		next.installTime = time.Now()
 	}
 	isInstalled := r.loop.Call(ctx, func() {
-		r.keyring.Replace(&keyring)
+		r.replaceKeyring(&keyring)
 		r.loop.SetCredentials(next.View, next.Credentials)
-		r.distributor.SetView(clock.Now(), next.View)
+		r.outerCore.SetView(clock.Now(), next.View)
 		r.distributor.SetStage(next.Stage)
 		if r.portal != nil {
 			r.portal.SetStaticKey(next.StaticKey)
@@ -122,7 +120,7 @@ func (r *Router) applyConfiguration(ctx context.Context, next *configuration, ev
 	previous.EraseSecrets()
 	r.connector.SetCredentials(next.View, next.Credentials)
 	r.logLevel.Set(next.Config.LogLevel)
-	r.epoch, r.lastWarning = 0, time.Time{}
+	r.lastWarning = time.Time{}
 	r.logger.Info(event, "topology_version", next.View.Version, "key_generation", next.KeyGeneration)
 	return nil
 }
@@ -155,26 +153,6 @@ func loadWebSocketCertificate(loaded *bundle.Bundle) (*tls.Certificate, error) {
 		return wss.NewAnonymousCertificate()
 	}
 	return files.LoadCertificate()
-}
-
-// rotateKeys moves the keyring to the epoch of now, and erases the retired keys. It retries a failure
-// at its next call.
-func (r *Router) rotateKeys(ctx context.Context, now time.Time) {
-	current := r.configuration.Load()
-	if epoch := bundle.GetEpoch(now, current.View.HandleEpoch); epoch != r.epoch {
-		var keyring handle.Keyring
-		if err := current.LoadKeyring(&keyring, now); err != nil {
-			r.logger.Error("handle key rotation failed", logging.KeyCause, err.Error())
-			return
-		}
-		r.loop.Call(ctx, func() { r.keyring.Replace(&keyring) })
-		r.epoch = epoch
-	}
-	// Erasure is final, so neighbors cannot advance it beyond the system clock.
-	erasureTime := now.Add(-max(r.wallClock.getCorrection(r.wallClock.readSystemClock()), 0))
-	if err := current.EraseRetiredKeys(erasureTime); err != nil {
-		r.logger.Error("erasing retired handle keys failed", logging.KeyCause, err.Error())
-	}
 }
 
 // checkCertificate only reports. Every handshake checks validity anew, so a router whose clock is

@@ -56,18 +56,3 @@ func (r *Router) checkRevocationVersion() error {
 	}
 	return nil
 }
-
-// GetCommittedListVersion implements node.RevocationEnforcer.
-func (g *clockGate) GetCommittedListVersion() uint64 {
-	if core, isLighthouse := g.Core.(*lighthouse.Lighthouse); isLighthouse {
-		return core.GetCommittedListVersion()
-	}
-	return 0
-}
-
-// SetAwaitingRevocations implements node.RevocationEnforcer.
-func (g *clockGate) SetAwaitingRevocations(isAwaiting bool) {
-	if core, isLighthouse := g.Core.(*lighthouse.Lighthouse); isLighthouse {
-		core.SetAwaitingRevocations(isAwaiting)
-	}
-}

@@ -19,6 +19,7 @@ import (
 
 	"github.com/vanterra/mist/internal/config/bundle"
 	"github.com/vanterra/mist/internal/core/distribution"
+	"github.com/vanterra/mist/internal/core/keyclock"
 	"github.com/vanterra/mist/internal/core/lighthouse/registry"
 	"github.com/vanterra/mist/internal/core/logging"
 	"github.com/vanterra/mist/internal/core/metrics"
@@ -65,10 +66,11 @@ type Router struct {
 	core        node.Core
 	keyring     handle.Keyring
 	wallClock   wallClock
-	clockGate   clockGate
 	environment node.Environment
-	// distributor wraps core.
+	// distributor wraps core, and keyClock wraps distributor unless the router is a portal. The event loop runs outerCore, the last of them.
 	distributor *distribution.Distributor
+	keyClock    *keyclock.Clock
+	outerCore   node.Core
 	mailbox     distributionMailbox
 	documents   [topology.DocumentKindCount]heldDocument
 	revocations installedRevocations
@@ -88,6 +90,9 @@ type Router struct {
 	// closers release resources, last first.
 	closers []func()
 
+	// keyTime is the latest time by which keyClock has retired keys. The event loop stores it, and signals keyTimeChanged.
+	keyTime        atomic.Pointer[time.Time]
+	keyTimeChanged chan struct{}
 	// epoch is that of the keyring, and lastWarning the time of the last certificate warning.
 	epoch       uint64
 	lastWarning time.Time
@@ -141,10 +146,11 @@ func (r *Router) initialize(loaded *bundle.Bundle) (err error) {
 	r.loadDocuments(loaded.View)
 	r.gauges = newGauges(r.metrics, &loaded.View.Self, r.options.Version)
 	r.gauges.registry.MustRegister(&r.services)
-	listen, now := loaded.Config.Listen, r.wallClock.readTime()
-	r.clockGate.keyringOrigin.Store(new(getOrigin(now)))
+	listen := loaded.Config.Listen
+	r.keyTime.Store(new(time.Time)) // The keyring starts with the oldest keys of the bundle.
+	r.keyTimeChanged = make(chan struct{}, 1)
 	if err := errors.Join(r.listen(&r.adminListener, "listen.admin", listen.Admin), r.listen(&r.linkListener, "listen.link", listen.Link),
-		loaded.LoadKeyring(&r.keyring, now)); err != nil {
+		loaded.LoadKeyring(&r.keyring, time.Time{})); err != nil {
 		return err
 	}
 	random := crypt.NewRandom()
@@ -156,7 +162,7 @@ func (r *Router) initialize(loaded *bundle.Bundle) (err error) {
 		return err
 	}
 	r.closers = append(r.closers, r.loop.Close)
-	r.environment = node.Environment{Network: &gatedNetwork{r.loop.Mesh, &r.clockGate}, Random: random, Metrics: r.metrics, Logger: r.logger, ReadWallClock: r.wallClock.readTime}
+	r.environment = node.Environment{Network: &monitoredNetwork{Mesh: r.loop.Mesh, router: r}, Random: random, Metrics: r.metrics, Logger: r.logger, ReadWallClock: r.wallClock.readTime}
 	return r.createCore(loaded, r.environment)
 }
 
@@ -179,13 +185,14 @@ func (r *Router) Run(ctx context.Context) error {
 	if observer, isObserver := r.core.(node.BacklogObserver); isObserver {
 		r.loop.SetBacklogObserver(observer)
 	}
-	r.clockGate.Core, r.clockGate.router = r.core, r
-	r.distributor = distribution.New(r.environment, current.View, &r.clockGate, &r.mailbox)
+	r.distributor = distribution.New(r.environment, current.View, r.core, &r.mailbox)
 	r.distributor.SetStage(current.Stage)
 	if r.revocations.version > 0 { // A lighthouse that starts at the same time relies on the first announcement.
 		r.distributor.SetDocument(r.documents[topology.KindRevocations].Document)
 	}
 	r.distributor.ExchangeClocks(r.wallClock.readSystemClock, r.connector.Clocks.RecordTime)
+	r.outerCore = r.distributor
+	r.addKeyClock(current.Bundle)
 
 	var goroutines sync.WaitGroup
 	goroutines.Go(func() { r.runControl(ctx) })
@@ -219,5 +226,5 @@ func (r *Router) runLoop(ctx context.Context) (err error) {
 			err = errPanic
 		}
 	}()
-	return r.loop.Run(ctx, r.distributor)
+	return r.loop.Run(ctx, r.outerCore)
 }

@@ -1,7 +1,6 @@
 package router
 
 import (
-	"bytes"
 	"crypto/tls"
 	"io"
 	"log/slog"
@@ -13,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -28,7 +28,6 @@ import (
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/handle"
 	"github.com/vanterra/mist/internal/protocol/location/access"
-	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/router/status"
 )
@@ -182,32 +181,32 @@ func TestPanicStopsTheRouterWithoutPrintingItsValue(t *testing.T) {
 
 func TestRetiredHandleKeysAreErased(t *testing.T) {
 	c := startCluster(t, cluster.Options{})
-	instance := c.loadStoppedRouter(c.relay, io.Discard)
-	stopped := make(chan error)
-	go func() { stopped <- instance.loop.Run(t.Context(), instance.core) }()
-	t.Cleanup(func() { require.NoError(t, <-stopped); instance.release() })
-	readBundle := func() []byte {
-		contents, err := os.ReadFile(filepath.Join(c.relay.Directory, bundle.InstalledFile))
+	instance, sealed := c.restartWithClockOffset(c.relay, new(atomic.Int64)), make([]byte, handle.Overhead)
+	canOpen := func(keyring *handle.Keyring) bool {
+		_, isOpened := keyring.Open(nil, handle.KindRelay, sealed)
+		return isOpened
+	}
+	isInMemory := func() (isOpened bool) {
+		instance.loop.Call(t.Context(), func() { isOpened = canOpen(&instance.keyring) })
+		return isOpened
+	}
+	isOnDisk := func() bool {
+		var keyring handle.Keyring
+		loaded, err := bundle.Check(c.relay.GetConfigPath(), time.Now())
 		require.NoError(t, err)
-		return contents
+		require.NoError(t, loaded.LoadKeyring(&keyring, time.Time{}))
+		return canOpen(&keyring)
 	}
-	now, firstBundle, sealed := time.Now(), readBundle(), make([]byte, handle.Overhead)
-	instance.loop.Call(t.Context(), func() { instance.keyring.Seal(sealed, handle.KindRelay, nil) })
-	for epochCount, expected := range []bool{true, true, false} {
-		instance.rotateKeys(t.Context(), now.Add(time.Duration(epochCount)*topologyfile.DefaultHandleEpoch))
-		var isOpened bool
-		instance.loop.Call(t.Context(), func() { _, isOpened = instance.keyring.Open(nil, handle.KindRelay, sealed) })
-		require.Equal(t, expected, isOpened, "after %d epochs", epochCount)
-	}
-	// The disk follows once a second reading has confirmed the clock.
-	instance.rotateKeys(t.Context(), now.Add(2*topologyfile.DefaultHandleEpoch+timing.ClockSettlingTime))
-	require.False(t, bytes.Equal(firstBundle, readBundle()))
+	instance.loop.Call(t.Context(), func() {
+		instance.keyClock.Update(clock.Now())
+		instance.keyring.Seal(sealed, handle.KindRelay, nil)
+	})
+	require.True(t, isInMemory() && isOnDisk())
 
-	// Turning the clock back does not recover the key from disk.
-	loaded, err := bundle.Load(c.relay.GetConfigPath(), now)
-	require.NoError(t, err)
-	var keyring handle.Keyring
-	require.NoError(t, loaded.LoadKeyring(&keyring, now))
-	_, isOpened := keyring.Open(nil, handle.KindRelay, sealed)
-	require.False(t, isOpened)
+	instance.loop.Call(t.Context(), func() { instance.keyClock.Update(clock.Now().Add(2 * topologyfile.DefaultHandleEpoch)) })
+	c.waitUntil(func() bool { return !isInMemory() && !isOnDisk() })
+	c.waitUntil(func() bool {
+		_, err := os.Stat(filepath.Join(c.relay.Directory, keyClockFile))
+		return err == nil
+	})
 }

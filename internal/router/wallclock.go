@@ -10,8 +10,8 @@ import (
 	"github.com/vanterra/mist/internal/router/linksetup"
 )
 
-// wallClock is the time for handle epochs, memberships and TURN credentials. It is the system's, unless most
-// neighbors contradict that: what a router seals or denies at a wrong time outlasts the correction of its clock.
+// wallClock is the time for memberships, TURN credentials and the key clock. It is the system's, unless most
+// neighbors contradict that: what a router issues or denies at a wrong time outlasts the correction of its clock.
 type wallClock struct {
 	readSystemClock func() time.Time
 	// bounds is nil until enough neighbors have stated their time.

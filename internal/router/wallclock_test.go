@@ -1,9 +1,7 @@
 package router
 
 import (
-	"context"
 	"io"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,14 +10,13 @@ import (
 
 	"github.com/vanterra/mist/internal/config/bundle"
 	"github.com/vanterra/mist/internal/core/lighthouse/registry"
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/lab/cluster"
 	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/handle"
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/router/linksetup"
-	"github.com/vanterra/mist/internal/router/status"
 )
 
 // restartWithClockOffset replaces the process of router with an instance whose system clock is off by offset nanoseconds.
@@ -65,49 +62,22 @@ func TestRouterWithAWrongClockUsesItsNeighborsTime(t *testing.T) {
 	instance := c.restartWithClockOffset(c.ListRouters(topology.Lighthouse)[0], &offset)
 
 	sealsInCurrentEpoch := func() bool {
-		var header []byte
-		instance.loop.Call(t.Context(), func() { header = slices.Clone(instance.keyring.ListHeaders()[0]) })
-		return header != nil && int8(header[1]-byte(bundle.GetEpoch(time.Now(), instance.configuration.Load().View.HandleEpoch))+1)/2 == 0
+		sealed := make([]byte, handle.Overhead)
+		instance.loop.Call(t.Context(), func() {
+			instance.keyClock.Update(clock.Now())
+			instance.keyring.Seal(sealed, handle.KindReply, nil)
+		})
+		return int8(sealed[1]-byte(bundle.GetEpoch(time.Now(), instance.configuration.Load().View.HandleEpoch))+1)/2 == 0
 	}
 	c.waitUntil(sealsInCurrentEpoch)
 	for _, step := range []time.Duration{400 * day, -3 * day, 3 * day, 0} {
 		offset.Store(int64(step))
 		require.WithinDuration(t, time.Now(), instance.environment.ReadWallClock(), timing.MaxClockSkew, "offset %s", step)
-		for range 2 { // The control goroutine checks the epoch between two tasks.
-			require.NoError(t, instance.runOnControl(t.Context(), func(context.Context) error { return nil }))
-		}
 		require.True(t, sealsInCurrentEpoch(), "offset %s", step)
 	}
 }
 
-func TestRouterThatStartsWithAWrongClockAcceptsNoRegistrationUntilItIsCorrected(t *testing.T) {
-	c := startCluster(t, cluster.Options{})
-	stopped := slices.Concat(c.ListRouters(topology.Relay)[1:], c.ListRouters(topology.Spine)[1:], c.ListRouters(topology.Portal)[1:])
-	c.Kill(stopped...)
-	var offset atomic.Int64
-	offset.Store(int64(72 * time.Hour))
-	instance := c.restartWithClockOffset(c.relay, &offset)
-	// The core counts each empty frame that reaches it as malformed.
-	sendRegistration := func() (handledCount uint64) {
-		instance.loop.Call(t.Context(), func() {
-			instance.distributor.HandleFrame(clock.Now(), node.Frame{From: &instance.configuration.Load().View.Neighbors[0], Class: node.ClassRegister})
-		})
-		values, err := getMetricValues(instance.gauges.registry)
-		require.NoError(t, err)
-		return uint64(values[`mist_drops_total{reason="malformed_frame"}`])
-	}
-	report := c.waitForStatus(c.relay, func(report *status.Report) bool { return report.HealthyNeighborCount == 2 })
-	require.Zero(t, sendRegistration())
-	require.Equal(t, "wrong_clock", report.Cause)
-
-	require.NoError(t, c.Restart(stopped...))
-	c.waitForStatus(c.relay, hasAllLinks)
-	require.WithinDuration(t, time.Now(), instance.environment.ReadWallClock(), timing.MaxClockSkew)
-	require.EqualValues(t, 1, sendRegistration())
-}
-
 func TestClockCorrectionOutlastsItsMajority(t *testing.T) {
-	const clockError = 72 * time.Hour
 	neighbors := []topology.Router{
 		{ID: 0, Level: topology.Portal}, {ID: 1, Level: topology.Spine}, {ID: 2, Level: topology.Spine}, {ID: 3, Level: topology.Relay}, {ID: 4, Level: topology.Portal},
 	}

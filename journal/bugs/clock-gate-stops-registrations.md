@@ -26,3 +26,4 @@
   `TestCoreReadsTheClockDisputeOfItsRouter` fails if a real router does not pass the dispute to its core.
   `TestGroupAcceptsRegistrationsDespiteAnUncorrectedClockErrorOfDays`, `TestOnlyRelayAcceptsRegistrationsDespiteAnUncorrectedClockErrorOfDays` and
   `TestLighthouseWithARightClockAcceptsRegistrationsIfHalfOfAllClocksAreWrong` are expected to fail.
+- **Later.** The [key clock](../key-clock.md) replaced the gate, and those three tests pass.

@@ -12,3 +12,4 @@
 - **Not built.** Comparing whole handles would also report every change of epoch, and the other order of the portal tokens. A spine that refused relay handles of
   a distant epoch would make groups depend on each other's clocks. The spine could tell the phone the relay's epoch and check it in each refresh, which changes two formats.
 - **Tests.** `TestRefreshReportsASpineHandleOfAWrongEpoch`. `TestRefreshReportsARelayHandleOfAWrongEpoch` is expected to fail.
+- **Later.** The [key clock](../key-clock.md) removed the cause, this check and both tests.

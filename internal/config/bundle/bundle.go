@@ -44,8 +44,7 @@ type Bundle struct {
 	loader   *loader
 	contents *Contents
 	record   *record
-	// earlierReading and hasUnsavedRatchet belong to EraseRetiredKeys.
-	earlierReading    time.Time
+	// hasUnsavedRatchet belongs to EraseRetiredKeys.
 	hasUnsavedRatchet bool
 }
 
@@ -186,8 +185,8 @@ func (l *loader) readSuccessor(name string, working *Bundle, now time.Time) (*Bu
 	return next, nil
 }
 
-// takeOverFrom checks that b may replace working. It then erases the epochs that working has erased, unless the
-// clock now shows that to have been a mistake: a bundle may have been signed long before it is installed.
+// takeOverFrom checks that b may replace working. It then erases the epochs that working has erased, because
+// a bundle may have been signed long before it is installed.
 func (b *Bundle) takeOverFrom(working *Bundle, now time.Time) error {
 	err := b.record.checkSuccession(working.record)
 	if err == nil && !b.hasSameCredentials(working) {
@@ -197,9 +196,9 @@ func (b *Bundle) takeOverFrom(working *Bundle, now time.Time) error {
 		return err
 	}
 	for index := range b.contents.Secrets {
-		b.contents.Secrets[index].Ratchet(min(working.contents.Secrets[0].Epoch, GetOldestEpoch(now, b.View.HandleEpoch)))
+		b.contents.Secrets[index].Ratchet(working.contents.Secrets[0].Epoch)
 	}
-	b.earlierReading, b.hasUnsavedRatchet = working.earlierReading, working.hasUnsavedRatchet
+	b.hasUnsavedRatchet = working.hasUnsavedRatchet
 	return nil
 }
 

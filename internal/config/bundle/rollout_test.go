@@ -13,7 +13,6 @@ import (
 	"github.com/vanterra/mist/internal/lab/cluster"
 	"github.com/vanterra/mist/internal/protocol/document"
 	"github.com/vanterra/mist/internal/protocol/handle"
-	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/testutil/authoritytest"
 )
@@ -99,12 +98,10 @@ func TestUpdateDoesNotUndoErasure(t *testing.T) {
 	spine := network.ListRouters(topology.Spine)[0]
 	running, later := loadBundle(t, spine), time.Now().Add(10*day)
 	skipped, update := publishUpdate(t, network, running), publishUpdate(t, network, running)
-	for _, now := range []time.Time{later.Add(-timing.ClockSettlingTime), later} {
-		require.NoError(t, running.EraseRetiredKeys(now))
-	}
+	require.NoError(t, running.EraseRetiredKeys(later))
 	expected := readInstalled(t, spine).Secrets
 	require.True(t, running.CanOpenSecrets(skipped))
-	installed, err := running.InstallUpdate(update, later)
+	installed, err := running.InstallUpdate(update, time.Now())
 	require.NoError(t, err)
 	require.Equal(t, expected, readInstalled(t, spine).Secrets, "the update was signed ten epochs ago")
 	require.False(t, installed.CanOpenSecrets(update))

@@ -2,12 +2,10 @@ package bundle
 
 import (
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/vanterra/mist/internal/config/textfile"
 	"github.com/vanterra/mist/internal/protocol/handle"
-	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
@@ -31,36 +29,21 @@ func RatchetSecrets(secrets []handle.Secret, now time.Time, epochLength time.Dur
 	return changed
 }
 
-// GetNextEpochStart returns when to call LoadKeyring and EraseRetiredKeys again.
-func (b *Bundle) GetNextEpochStart(now time.Time) time.Time {
-	return time.Unix(0, int64(GetEpoch(now, b.View.HandleEpoch)+1)*int64(b.View.HandleEpoch))
-}
-
-// LoadKeyring gives keyring the group's keys for now. It does no I/O, and nothing for a portal.
-func (b *Bundle) LoadKeyring(keyring *handle.Keyring, now time.Time) error {
+// LoadKeyring gives keyring the group's keys from the epoch before keyTime's. It does no I/O, and nothing for a portal.
+func (b *Bundle) LoadKeyring(keyring *handle.Keyring, keyTime time.Time) error {
 	if b.View.Self.Level == topology.Portal {
 		return nil
 	}
 	secrets := b.contents.ListSecrets()
 	defer clear(secrets)
-	return keyring.Load(secrets, b.KeyGeneration, GetEpoch(now, b.View.HandleEpoch))
+	return keyring.Load(secrets, b.KeyGeneration, GetEpoch(keyTime, b.View.HandleEpoch))
 }
 
-// EraseRetiredKeys ratchets the group's secrets in memory and in InstalledFile, so that a later
-// seizure opens no handle from before the previous epoch. Call it periodically.
-//
-// A ratchet cannot be undone, and one that followed a wrong clock would cut the router off from its
-// group's handles. So it goes only as far as two readings agree that lie a settling time apart on the
-// monotonic clock, and not at all while the router's certificate shows the clock to be wrong.
-func (b *Bundle) EraseRetiredKeys(now time.Time) error {
-	settlingTime := min(timing.ClockSettlingTime, b.View.HandleEpoch/4)
-	if b.Credentials.CheckValidity(now) == nil && now.Sub(b.earlierReading).Abs() >= settlingTime {
-		// Round drops the monotonic readings, so that the wall clock's are compared.
-		agreedTime := slices.MinFunc([]time.Time{b.earlierReading.Round(0), now.Round(0)}, time.Time.Compare)
-		for _, secrets := range [][]handle.Secret{b.contents.Secrets, b.contents.OutgoingSecrets} {
-			b.hasUnsavedRatchet = RatchetSecrets(secrets, agreedTime, b.View.HandleEpoch) || b.hasUnsavedRatchet
-		}
-		b.earlierReading = now
+// EraseRetiredKeys ratchets the group's secrets in memory and in InstalledFile, so that a later seizure opens no handle from before
+// the epoch that precedes keyTime's. That cannot be undone, so keyTime must not come from a wall clock. A later call repeats a failed write.
+func (b *Bundle) EraseRetiredKeys(keyTime time.Time) error {
+	for _, secrets := range [][]handle.Secret{b.contents.Secrets, b.contents.OutgoingSecrets} {
+		b.hasUnsavedRatchet = RatchetSecrets(secrets, keyTime, b.View.HandleEpoch) || b.hasUnsavedRatchet
 	}
 	if !b.hasUnsavedRatchet {
 		return nil

@@ -78,6 +78,8 @@ func (l *Lighthouse) handleEnrollment(now clock.Time, origin *origin, envelope *
 	switch {
 	case !isAuthentic || !request.ParseSigned(plaintext, &origin.route.Key):
 		l.Metrics.CountDrop("invalid_lighthouse_layer")
+	case request.IsRenewal && l.isExpiryDisputed(&contents{certificateExpiry: request.Certificate.GetExpiry().Unix()}):
+		l.refuseEnvelope(now, origin, admission.QuotaRefusal, "wrong_clock")
 	case !l.mayEnroll(&request):
 		l.sendEnrollmentReply(now, &returnRoute{Route: origin.route, flags: origin.flags}, &enrollment.Reply{})
 	case l.revocationVersion < l.view.Revocations.ListVersion || l.isAwaitingRevocations || !l.replica.HasLease(now):

@@ -29,10 +29,7 @@ func (l *Lighthouse) handleRefresh(now clock.Time, origin *origin, envelope *sig
 	isRevoked := l.isRevoked(&member.identity)
 	switch binding, _ := l.replica.Lookup(&member.identity); {
 	case !isRevoked && binding.Version >= refresh.Version && binding.Incarnation == refresh.Incarnation && !l.replica.HasLostDisplacement(&member.identity, &binding):
-		// A spine with a wrong clock has sealed the binding's handle. The refusal makes the phone register again.
-		if binding.Route.SpineGroup == origin.route.SpineGroup && handle.IsEpochOutOfRange(binding.Route.SpineHandle[:], origin.route.SpineHandle[:]) {
-			l.refuseEnvelope(now, origin, wire.Refusal{Reason: wire.ReasonStaleKey}, "stale_spine_handle")
-		} else if l.replica.IsLeader() {
+		if l.replica.IsLeader() {
 			l.calls.HandleRefresh(now, &member.identity)
 		}
 	case l.senderQuota.Check(now, getQuotaKey(member.identity[:]), node.ClassRegister) != admission.Accept:

@@ -9,6 +9,7 @@ import (
 
 	"github.com/vanterra/mist/internal/config/bundle"
 	"github.com/vanterra/mist/internal/core/distribution"
+	"github.com/vanterra/mist/internal/core/keyclock"
 	"github.com/vanterra/mist/internal/core/lighthouse"
 	"github.com/vanterra/mist/internal/core/lighthouse/registry"
 	"github.com/vanterra/mist/internal/core/link"
@@ -33,6 +34,7 @@ type process struct {
 	distributor     *distribution.Distributor
 	directoryServer node.DirectoryServer // Portals and relays only
 	keyring         handle.Keyring
+	keyClock        *keyclock.Clock   // All but portals. It wraps the distributor, and is core.
 	portal          *portal.Portal    // Portals only
 	replica         *registry.Replica // Lighthouses only
 
@@ -88,9 +90,14 @@ func (r *Router) startProcess() {
 			p.distributor.SetDocument(r.update)
 		}
 	}
+	if p.portal == nil {
+		p.keyClock = keyclock.New(r.readClock(), environment, r.view, p.core, keyclock.Config{
+			Keyring: &p.keyring, Store: snapshotFile{p, "key clock"}, RetireKeys: p.retireKeys,
+		})
+		p.core = p.keyClock
+	}
 	r.process, p.stepFunc, p.wakeFunc, p.intercepted = p, p.step, p.wake, interceptedCore{p.core, p}
 	p.installKeys()
-	p.scheduleEpochChange()
 	p.addNeighbors()
 	p.wake()
 }
@@ -152,28 +159,29 @@ func (p *process) reload() {
 	p.wake()
 }
 
-// installKeys gives a router the directory and its group's keys for this epoch.
+// installKeys gives a router the directory and its group's keys.
 func (p *process) installKeys() {
 	r, selection := p.router, p.router.getSelection()
 	if p.directoryServer != nil {
 		p.directoryServer.SetDirectory(selection.DirectoryVersion, selection.Directory)
 	}
-	if p.portal != nil {
-		return
-	}
-	if err := p.keyring.Load(r.contents.ListSecrets(), selection.KeyGeneration, bundle.GetEpoch(r.readWallClock(), r.view.HandleEpoch)); err != nil {
-		panic(err)
+	if p.keyClock != nil {
+		p.loadKeyring()
+		p.keyClock.Update(r.readClock())
 	}
 }
 
-func (p *process) scheduleEpochChange() {
+func (p *process) retireKeys(keyTime time.Time) {
+	if bundle.GetOldestEpoch(keyTime, p.router.view.HandleEpoch) > p.keyring.GetOldestEpoch() {
+		p.loadKeyring()
+	}
+}
+
+func (p *process) loadKeyring() {
 	r := p.router
-	p.network.Schedule(r.view.HandleEpoch-time.Duration(r.readWallClock().UnixNano())%r.view.HandleEpoch, func() {
-		if r.process == p {
-			r.execute(p.installKeys)
-			p.scheduleEpochChange()
-		}
-	})
+	if err := p.keyring.Load(r.contents.ListSecrets(), r.getSelection().KeyGeneration, bundle.GetEpoch(p.keyClock.GetKeyTime(), r.view.HandleEpoch)); err != nil {
+		panic(err)
+	}
 }
 
 func (p *process) drain() {

@@ -21,4 +21,6 @@ func (g Generations) LacksOutgoingKey(other Generations) bool {
 func (g Generations) Precedes(generation uint8) bool { return int8(generation-g.Newest) > 0 }
 
 // GetGenerations returns the generations that the keyring holds.
-func (k *Keyring) GetGenerations() Generations { return k.generations }
+func (k *Keyring) GetGenerations() Generations {
+	return Generations{k.keys[0].generation, k.keys[k.activeIndex].generation, k.keys[len(k.keys)-1].generation}
+}

@@ -29,45 +29,45 @@ func (s *Secret) Ratchet(epoch uint64) {
 // DeriveHandleKey returns the key that seals handles at Epoch.
 func (s *Secret) DeriveHandleKey() crypt.Key { return s.Chain.Derive("handle key", nil) }
 
+// EpochCount is the number of consecutive epochs that a keyring opens. A handle names its epoch by one byte.
+const EpochCount = 256
+
 // Keyring holds the keys that a member of a group uses now. It is not safe for concurrent use.
 type Keyring struct {
-	// keys starts with the key that seals.
-	keys        []epochKey
-	privateKeys map[uint8]*crypt.PrivateKey
-	generations Generations
+	// keys is ordered from the oldest generation.
+	keys []generationKeys
+	// activeIndex is the index in keys of the generation that seals.
+	activeIndex  int
+	sealingEpoch uint64
 }
 
-type epochKey struct {
-	header [headerSize]byte
-	key    crypt.GroupKey
-	// isUpcoming marks this epoch's key of a generation after the one that seals.
-	isUpcoming bool
+type generationKeys struct {
+	generation  uint8
+	privateKey  *crypt.PrivateKey
+	oldestEpoch uint64
+	// handleKeys is indexed by the low byte of the epoch.
+	handleKeys [EpochCount]crypt.GroupKey
 }
 
-// Load replaces the keys. The keyring then seals under the given generation at epoch, and opens
-// every generation in secrets, which is ordered from the oldest, from epoch - 1 to epoch + 1. That
-// tolerates unequal wall clocks within the group. On an error the keyring is unchanged.
+// Load replaces the keys. The keyring then seals under the given generation at epoch. It opens every generation in secrets,
+// which is ordered from the oldest, at EpochCount epochs from epoch - 1. Whoever has one epoch's chain can derive the later ones, so
+// holding them reveals nothing. On an error the keyring is unchanged.
 func (k *Keyring) Load(secrets []Secret, generation uint8, epoch uint64) error {
-	// A slice that grew would leave copies of the keys in freed memory.
-	loaded := Keyring{keys: make([]epochKey, 0, 3*len(secrets)), privateKeys: make(map[uint8]*crypt.PrivateKey, len(secrets))}
-	for _, secret := range secrets {
-		isUpcoming := loaded.privateKeys[generation] != nil
-		loaded.privateKeys[secret.Generation] = crypt.NewPrivateKey(secret.ExchangeSeed)
-		current := max(epoch, secret.Epoch)
-		for secret.Ratchet(max(current, 1) - 1); secret.Epoch <= current+1; secret.Ratchet(secret.Epoch + 1) {
-			handleKey := secret.DeriveHandleKey()
-			header := [headerSize]byte{secret.Generation, byte(secret.Epoch)}
-			loaded.keys = append(loaded.keys, epochKey{header, crypt.NewGroupKey(&handleKey), isUpcoming && secret.Epoch == current})
-			if secret.Generation == generation && secret.Epoch == current {
-				loaded.keys[0], loaded.keys[len(loaded.keys)-1] = loaded.keys[len(loaded.keys)-1], loaded.keys[0]
-			}
-		}
-	}
-	if loaded.privateKeys[generation] == nil {
-		clear(loaded.keys)
+	activeIndex := slices.IndexFunc(secrets, func(secret Secret) bool { return secret.Generation == generation })
+	if activeIndex < 0 {
 		return fmt.Errorf("no group secret has key generation %d", generation)
 	}
-	loaded.generations = Generations{secrets[0].Generation, generation, secrets[len(secrets)-1].Generation}
+	loaded := Keyring{make([]generationKeys, len(secrets)), activeIndex, epoch}
+	for index, secret := range secrets {
+		secret.Ratchet(max(epoch, 1) - 1)
+		keys := &loaded.keys[index]
+		keys.generation, keys.privateKey, keys.oldestEpoch = secret.Generation, crypt.NewPrivateKey(secret.ExchangeSeed), secret.Epoch
+		for range EpochCount {
+			handleKey := secret.DeriveHandleKey()
+			keys.handleKeys[byte(secret.Epoch)] = crypt.NewGroupKey(&handleKey)
+			secret.Ratchet(secret.Epoch + 1)
+		}
+	}
 	k.Replace(&loaded)
 	return nil
 }
@@ -75,79 +75,101 @@ func (k *Keyring) Load(secrets []Secret, generation uint8, epoch uint64) error {
 // Replace takes over the keys of next, and overwrites its own. The garbage collector overwrites their
 // AES key schedules, within timing.RouterCollectionInterval.
 func (k *Keyring) Replace(next *Keyring) {
-	clear(k.keys)
-	for _, privateKey := range k.privateKeys {
-		*privateKey = crypt.PrivateKey{}
+	for index := range k.keys {
+		*k.keys[index].privateKey = crypt.PrivateKey{}
 	}
+	clear(k.keys)
 	*k, *next = *next, Keyring{}
+}
+
+// GetOldestEpoch returns the first epoch that the keyring opens, of the generation that seals.
+func (k *Keyring) GetOldestEpoch() uint64 { return k.keys[k.activeIndex].oldestEpoch }
+
+// SetSealingEpoch makes the keyring seal at epoch, or else at the closest one that it holds.
+func (k *Keyring) SetSealingEpoch(epoch uint64) { k.sealingEpoch = epoch }
+
+func (k *Keyring) getSealingEpoch(keys *generationKeys) uint64 {
+	return min(max(k.sealingEpoch, keys.oldestEpoch), keys.oldestEpoch+EpochCount-1)
+}
+
+// findGeneration returns the index in k.keys of generation, or -1.
+func (k *Keyring) findGeneration(generation uint8) int {
+	for index := range k.keys {
+		if k.keys[index].generation == generation {
+			return index
+		}
+	}
+	return -1
 }
 
 // Seal overwrites handle, whose length must be len(contents) + Overhead.
 func (k *Keyring) Seal(handle []byte, kind Kind, contents []byte) {
-	k.keys[0].seal(handle, kind, contents)
+	keys := &k.keys[k.activeIndex]
+	keys.seal(k.getSealingEpoch(keys), handle, kind, contents)
 }
 
 // SealForGeneration is Seal for a phone whose directory names generation. Portals may announce a
 // generation before this router is told to use it. The phone then replaces its handles for the last
 // time, so they must not be sealed under the key that is about to be retired.
 func (k *Keyring) SealForGeneration(generation uint8, handle []byte, kind Kind, contents []byte) {
-	index := slices.IndexFunc(k.keys, func(key epochKey) bool { return key.isUpcoming && key.header[0] == generation })
-	k.keys[max(index, 0)].seal(handle, kind, contents)
+	keys := &k.keys[max(k.findGeneration(generation), k.activeIndex)]
+	keys.seal(k.getSealingEpoch(keys), handle, kind, contents)
 }
 
 // SealAtEpochOf is Seal at the epoch of original, so that handle expires with it. It fails if that epoch has no key.
 func (k *Keyring) SealAtEpochOf(original, handle []byte, kind Kind, contents []byte) bool {
-	header := [headerSize]byte{k.keys[0].header[0], original[1]}
-	for index := range k.keys {
-		if key := &k.keys[index]; key.header == header {
-			key.seal(handle, kind, contents)
-			return true
-		}
+	index, keys := k.findGeneration(GetGeneration(original)), &k.keys[k.activeIndex]
+	if index < 0 {
+		return false
 	}
-	return false
+	oldestEpoch := k.keys[index].oldestEpoch
+	epoch := oldestEpoch + uint64(original[1]-byte(oldestEpoch))
+	if epoch < keys.oldestEpoch || epoch >= keys.oldestEpoch+EpochCount {
+		return false
+	}
+	keys.seal(epoch, handle, kind, contents)
+	return true
 }
 
 // GetGeneration returns the generation under which handle is sealed.
 func GetGeneration(handle []byte) uint8 { return handle[0] }
 
-// IsEpochOutOfRange reports whether the keyring that has just sealed current cannot open stored, of the same generation, for its epoch.
-func IsEpochOutOfRange(stored, current []byte) bool {
-	difference := int8(stored[1] - current[1])
-	return GetGeneration(stored) == GetGeneration(current) && (difference < -1 || difference > 1)
-}
-
-func (key *epochKey) seal(handle []byte, kind Kind, contents []byte) {
-	copy(handle, key.header[:])
-	key.key.Seal(handle[:headerSize], uint8(kind), contents)
+func (keys *generationKeys) seal(epoch uint64, handle []byte, kind Kind, contents []byte) {
+	handle[0], handle[1] = keys.generation, byte(epoch)
+	keys.handleKeys[byte(epoch)].Seal(handle[:headerSize], uint8(kind), contents)
 }
 
 // Open appends the contents of handle to destination. It fails if the handle is forged, of another
 // kind, or sealed under a retired key.
 func (k *Keyring) Open(destination []byte, kind Kind, handle []byte) ([]byte, bool) {
-	for index := range k.keys {
-		if key := &k.keys[index]; key.header == [headerSize]byte(handle) {
-			return key.key.Open(destination, uint8(kind), handle[headerSize:])
-		}
+	index := k.findGeneration(GetGeneration(handle))
+	if index < 0 {
+		return nil, false
 	}
-	return nil, false
+	return k.keys[index].handleKeys[handle[1]].Open(destination, uint8(kind), handle[headerSize:])
 }
 
-// ListHeaders returns the leading bytes of the handles that the keyring may open.
+// ListHeaders returns the leading bytes of the handles that the keyring opens, up to the epoch after the one that seals.
 func (k *Keyring) ListHeaders() (headers [][]byte) {
 	for index := range k.keys {
-		headers = append(headers, k.keys[index].header[:])
+		keys := &k.keys[index]
+		for epoch := keys.oldestEpoch; epoch <= k.getSealingEpoch(keys)+1; epoch++ {
+			headers = append(headers, []byte{keys.generation, byte(epoch)})
+		}
 	}
 	return headers
 }
 
 // HasCurrentGeneration reports whether handle names the generation that seals now.
-func (k *Keyring) HasCurrentGeneration(handle []byte) bool { return handle[0] == k.keys[0].header[0] }
+func (k *Keyring) HasCurrentGeneration(handle []byte) bool {
+	return GetGeneration(handle) == k.keys[k.activeIndex].generation
+}
 
 // Decapsulate opens an HPKE encapsulation that a phone made for a generation of the group's key.
 func (k *Keyring) Decapsulate(generation uint8, encapsulation crypt.Encapsulation, label string) (crypt.LayerKey, bool) {
-	privateKey := k.privateKeys[generation]
-	if privateKey == nil {
+	index := k.findGeneration(generation)
+	if index < 0 {
 		return crypt.LayerKey{}, false
 	}
-	return privateKey.Decapsulate(encapsulation, label)
+	return k.keys[index].privateKey.Decapsulate(encapsulation, label)
 }

@@ -45,9 +45,9 @@ func TestHandleVector(t *testing.T) {
 	codectest.RequireVector(t, "Handle", sealRoute(loadKeyring(t, 1, 101, firstSecret)))
 }
 
-func TestHandleOpensInAdjacentEpochsOnly(t *testing.T) {
+func TestHandleOpensUntilTheEndOfTheNextEpoch(t *testing.T) {
 	sealed := sealRoute(loadKeyring(t, 1, 105, firstSecret))
-	for epoch, expected := range map[uint64]bool{103: false, 104: true, 105: true, 106: true, 107: false, 105 + 256: false} {
+	for epoch, expected := range map[uint64]bool{0: true, 103: true, 104: true, 105: true, 106: true, 107: false, 105 + 256: false} {
 		require.Equal(t, expected, canOpen(loadKeyring(t, 1, epoch, firstSecret), KindSpine, sealed), "epoch %d", epoch)
 	}
 }
@@ -59,6 +59,18 @@ func TestHandleSealedAtTheEpochOfAnotherExpiresWithIt(t *testing.T) {
 	require.True(t, canOpen(loadKeyring(t, 2, 106, secondSecret), KindSpine, renewed))
 	require.False(t, canOpen(loadKeyring(t, 2, 107, secondSecret), KindSpine, renewed))
 	require.False(t, loadKeyring(t, 2, 107, secondSecret).SealAtEpochOf(original, renewed, KindSpine, []byte("route")))
+	laterSecret := secondSecret
+	laterSecret.Ratchet(106)
+	require.False(t, loadKeyring(t, 2, 106, firstSecret, laterSecret).SealAtEpochOf(original, renewed, KindSpine, []byte("route")))
+}
+
+func TestKeyringOpensWhatItSealsAtAnyEpoch(t *testing.T) {
+	keyring := loadKeyring(t, 1, 105, firstSecret)
+	for requested, expected := range map[uint64]uint64{0: 104, 104: 104, 300: 300, 359: 359, 360: 359} {
+		keyring.SetSealingEpoch(requested)
+		require.Equal(t, sealRoute(loadKeyring(t, 1, expected, firstSecret)), sealRoute(keyring), "epoch %d", requested)
+		require.True(t, canOpen(keyring, KindSpine, sealRoute(keyring)), "epoch %d", requested)
+	}
 }
 
 func TestRatchetErasesEarlierEpochs(t *testing.T) {
@@ -111,9 +123,14 @@ func TestFailedLoadKeepsTheKeys(t *testing.T) {
 func TestLoadOverwritesTheRetiredKeys(t *testing.T) {
 	keyring := loadKeyring(t, 1, 105, firstSecret, secondSecret)
 	retired := keyring.keys
-	require.Len(t, retired, cap(retired), "the slice must not have been reallocated")
 	require.NoError(t, keyring.Load([]Secret{secondSecret}, 2, 110))
-	require.Equal(t, make([]epochKey, 6), retired)
+	require.Equal(t, make([]generationKeys, 2), retired)
+}
+
+func BenchmarkLoad(b *testing.B) {
+	for b.Loop() {
+		loadKeyring(b, 1, 100, firstSecret)
+	}
 }
 
 func BenchmarkSealAndOpen(b *testing.B) {

@@ -9,3 +9,6 @@ const (
 	// SpineSnapshotRefreshInterval separates the snapshots without a change, which erase the time of the previous one.
 	SpineSnapshotRefreshInterval = 8 * time.Second
 )
+
+// KeyClockSaveInterval is the most running time that a router's key time loses in a restart.
+const KeyClockSaveInterval = time.Minute

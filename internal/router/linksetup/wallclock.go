@@ -113,9 +113,9 @@ func (n *NeighborClocks) GetBounds(neighbors []topology.Router, now clock.Time) 
 }
 
 // GetDispute reports whether origin, a wall time at clock.Time zero, is contradicted by at least half of the neighbors that have
-// stated their time, and by most of those that are not portals. Half of the latter give node.ClockTied until most of them have stated it.
-// A sample within tolerance agrees. Only a recent one contradicts, because its sender's clock may have been corrected since.
-func (n *NeighborClocks) GetDispute(neighbors []topology.Router, now clock.Time, origin time.Time, tolerance time.Duration) node.ClockDispute {
+// stated their time, and by most of those that are not portals. Half of the latter suffice until most of them have stated it.
+// A sample within timing.MaxClockSkew agrees. Only a recent one contradicts, because its sender's clock may have been corrected since.
+func (n *NeighborClocks) GetDispute(neighbors []topology.Router, now clock.Time, origin time.Time) (dispute node.ClockDispute) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	var portals, interior struct{ totalCount, agreeingCount, contradictingCount int }
@@ -127,22 +127,22 @@ func (n *NeighborClocks) GetDispute(neighbors []topology.Router, now clock.Time,
 		votes.totalCount++
 		switch sample, exists := n.samples[neighbor.ID]; {
 		case !exists:
-		case sample.getOrigin().Sub(origin).Abs() <= tolerance:
+		case IsWithinSkew(sample.getOrigin(), origin):
 			votes.agreeingCount++
 		case now.Sub(sample.localTime) <= announcementLifetime:
 			votes.contradictingCount++
+			if neighbor.Level != topology.Portal {
+				dispute.MaxLead, dispute.MaxLag = max(dispute.MaxLead, origin.Sub(sample.getOrigin())), max(dispute.MaxLag, sample.getOrigin().Sub(origin))
+			}
 		}
 	}
 	margin := interior.contradictingCount - interior.agreeingCount
 	isEarlyTie := margin == 0 && interior.contradictingCount > 0 && interior.contradictingCount+interior.agreeingCount <= interior.totalCount/2
-	switch {
-	case margin+portals.contradictingCount < portals.agreeingCount:
-	case margin > 0:
-		return node.ClockContradicted
-	case isEarlyTie:
-		return node.ClockTied
+	if margin+portals.contradictingCount < portals.agreeingCount || margin <= 0 && !isEarlyTie {
+		return node.ClockDispute{}
 	}
-	return node.ClockUndisputed
+	dispute.IsContradicted = margin > 0
+	return dispute
 }
 
 // CountSupporters returns how many neighbors that are not portals have recently announced a time that agrees with origin.

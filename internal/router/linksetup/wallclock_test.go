@@ -98,6 +98,8 @@ func TestHandshakesDisputeAClockWithoutAQuorum(t *testing.T) {
 				clocks.recordSample(neighbor.ID, sample)
 			}
 		}
-		require.Equal(t, test.expected, clocks.GetDispute(neighbors, now, origin, 5*time.Minute) != node.ClockUndisputed, "%+v", test)
+		dispute := clocks.GetDispute(neighbors, now, origin)
+		require.Equal(t, test.expected, dispute != node.ClockDispute{}, "%+v", test)
+		require.Equal(t, test.expected, dispute.MaxLead == time.Hour && dispute.MaxLag == 0, "%+v", test)
 	}
 }

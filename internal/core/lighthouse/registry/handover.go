@@ -67,8 +67,10 @@ func (h *handover) advance(now, yieldTime clock.Time) (isHandingOver bool) {
 // findSuccessor returns the ready peer with the longest log, among those that would make a better leader, or nil.
 func (h *handover) findSuccessor(now, yieldTime clock.Time) (successor *peer) {
 	var longestMatch uint64
+	// Such a leader cannot decide the memberships that expire between its clock and those of its neighbors.
+	isContradicted := h.group.isClockContradicted()
 	h.consensus.visitFollowers(func(peer *peer, progress tracker.Progress) {
-		isBetter := now >= min(yieldTime, h.preferenceTimes[peer.memberIndex])
+		isBetter := now >= min(yieldTime, h.preferenceTimes[peer.memberIndex]) || isContradicted && peer.status != nil && !peer.status.IsClockContradicted
 		if isBetter && h.demotion.canJoinQuorum(peer) && peer.link.isReady && progress.Match > longestMatch {
 			successor, longestMatch = peer, progress.Match
 		}

@@ -6,7 +6,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/vanterra/mist/internal/core/metrics"
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/timing"
@@ -104,12 +103,7 @@ func (l *leadership) noteAppliedEntry(now clock.Time, entry *raftpb.Entry, ownBo
 }
 
 func (l *leadership) advance(now clock.Time) {
-	yieldTime := l.election.getYieldTime(l.registrar.commitLatency)
-	// Such a member still campaigns, because calls need a leader's leases even if no member accepts registrations.
-	if node.GetClockDispute(l.group.environment.Network) == node.ClockContradicted {
-		yieldTime = distantPast
-	}
-	isHandingOver := l.handover.advance(now, yieldTime)
+	isHandingOver := l.handover.advance(now, l.election.getYieldTime(l.registrar.commitLatency))
 	mayAnswer := l.isCurrent && l.lease.isHeld(now)
 	// With this replica, one peer makes a quorum.
 	l.isServing = mayAnswer && slices.ContainsFunc(l.group.peers, l.canCommitWith) && !isHandingOver

@@ -1,5 +1,7 @@
 package registry
 
+import "github.com/vanterra/mist/internal/core/node"
+
 // memberStatus describes the sender of a frame between members.
 type memberStatus struct {
 	History historyID
@@ -14,18 +16,25 @@ type memberStatus struct {
 	RowCount         uint32
 	// HasData is false for an empty store, HasJoined is set once Raft runs, and IsForced is durableState.IsForced.
 	HasData, HasJoined, IsForced bool
+	// IsClockContradicted is node.ClockDispute.IsContradicted.
+	IsClockContradicted bool
 }
 
 func (g *group) buildStatus() memberStatus {
 	return memberStatus{
-		History:          g.store.history,
-		VersionFloor:     g.versionFloor,
-		WallTime:         uint32(g.floorClock.readTime().Unix()),
-		RecoveryTime:     g.store.state.RecoveryTime,
-		UnterminatedSize: g.store.unterminatedSize,
-		RowCount:         uint32(g.store.table.getRowCount()),
-		HasData:          !g.store.isEmpty(),
-		HasJoined:        g.hasJoined,
-		IsForced:         g.store.state.IsForced,
+		History:             g.store.history,
+		VersionFloor:        g.versionFloor,
+		WallTime:            uint32(g.floorClock.readTime().Unix()),
+		RecoveryTime:        g.store.state.RecoveryTime,
+		UnterminatedSize:    g.store.unterminatedSize,
+		RowCount:            uint32(g.store.table.getRowCount()),
+		HasData:             !g.store.isEmpty(),
+		HasJoined:           g.hasJoined,
+		IsForced:            g.store.state.IsForced,
+		IsClockContradicted: g.isClockContradicted(),
 	}
+}
+
+func (g *group) isClockContradicted() bool {
+	return node.GetClockDispute(g.environment.Network).IsContradicted
 }
