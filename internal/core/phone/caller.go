@@ -47,6 +47,8 @@ type outgoingInvite struct {
 	receiptTime clock.Time
 	// sendTime is that of the latest transmission.
 	sendTime clock.Time
+	// unansweredTime is that of the first transmission after the latest packet from a portal, if it is later than that packet.
+	unansweredTime clock.Time
 	// hasReceipt is set while the callee's leader is known to hold the first fragment.
 	hasReceipt bool
 
@@ -159,6 +161,9 @@ func (c *call) sendInvite(now clock.Time, via path) {
 	header := body{form: c.getInviteForm(), id: c.id}
 	c.invite.wasRestarted = c.invite.wasRestarted || c.invite.wasSent && c.transmissionCount == 1
 	c.invite.wasSent, c.invite.sendTime = true, now
+	if c.invite.unansweredTime <= c.phone.visit.getReceiveTime() {
+		c.invite.unansweredTime = now
+	}
 	if c.mayRefresh() {
 		if now.Sub(c.invite.startTime) < timing.UrgentAgeEnd {
 			// The next one follows at once. On a thin link of the callee, the portals' copies would delay the grant until it expires.
@@ -264,22 +269,28 @@ func (c *call) checkReceipts(now clock.Time) {
 	if c.state != stateInviting {
 		return
 	}
-	if !c.mayReceiveReceipt(now) {
-		c.extendReceiptTimeout(now)
-	}
+	c.checkAccess(now)
 	if now >= c.getReceiptTimer() {
 		c.reportEnd(now, OutcomeBusy, ReasonUnavailable)
 		c.announceEnd(now)
 	}
 }
 
-// mayReceiveReceipt reports whether the phone's access works. Without a binding an attempt sends nothing, so its portals may be silent.
-func (c *call) mayReceiveReceipt(now clock.Time) bool {
-	v := &c.phone.visit
-	if c.phone.registration.binding.attachments == 0 {
-		return v.getWorking() != 0
+// checkAccess extends the receipt timeout unless the phone's access works. A silence of the portals is an outage only if it follows a
+// transmission, and without a binding an attempt has none.
+func (c *call) checkAccess(now clock.Time) {
+	if c.state != stateInviting {
+		return
 	}
-	return c.phone.registration.binding.attachments&v.getWorking() != 0 && now.Sub(v.getReceiveTime()) <= timing.CallerSilenceTimeout
+	p, unansweredTime := c.phone, c.invite.unansweredTime
+	isWorking := p.visit.getWorking() != 0
+	if p.registration.binding.attachments != 0 {
+		isSilent := p.visit.getReceiveTime() < unansweredTime && now.Sub(unansweredTime) > timing.AccessSilenceTimeout+p.visit.estimate.roundTrip
+		isWorking = p.IsCallable() && !isSilent
+	}
+	if !isWorking {
+		c.extendReceiptTimeout(now)
+	}
 }
 
 // discardInvite follows the callee's decision. With a new tag, no late refusal of the invite affects the call.

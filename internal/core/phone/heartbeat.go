@@ -76,9 +76,7 @@ func (t *callTable) expediteTransmissions(now clock.Time) {
 // expediteRequests is expediteTransmissions without the PROBEs. The other messages are repeated often enough that a shorter silence is an outage.
 func (t *callTable) expediteRequests(now clock.Time) {
 	for _, c := range t.entries {
-		if c.phone.registration.binding.attachments != 0 { // Otherwise the gap may be only the backoff of the registration.
-			c.extendReceiptTimeout(now)
-		}
+		c.checkAccess(now)
 		// The first packet to an idle phone also looks like the end of an outage, so a new attempt keeps its schedule.
 		isWaitingAttempt := c.state == stateInviting && !c.session.isEstablished() && now.Sub(c.invite.startTime) >= timing.HeartbeatInterval
 		if isWaitingAttempt {

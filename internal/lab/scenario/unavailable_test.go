@@ -56,3 +56,18 @@ func TestCallerThatRoamsDuringAnOutageOfItsGroupGetsBusy(t *testing.T) {
 	bob.Roam(1)
 	requireUnavailableInTime(t, network, call)
 }
+
+// The transmissions on the slowest paths are 6 s apart, and the portals send nothing in between.
+func TestCallerOnASlowPathGetsBusyBeforeItsTimeout(t *testing.T) {
+	t.Parallel()
+	network, _, bob := startPair(t)
+	caller := network.AddPhone("carol")
+	caller.ExtraDelay = timing.SlowRoundTrip * 3 / 4
+	network.Register(caller)
+	network.Run(time.Minute)
+	applyToAll(getLighthouses(network, bob), (*simnet.Router).Crash)
+	call := caller.Call(bob)
+	network.WaitUntil(call.HasOutcome)
+	requireOutcome(t, call, phone.OutcomeBusy, phone.ReasonUnavailable)
+	require.Less(t, call.OutcomeTime-call.StartTime, 22*time.Second)
+}

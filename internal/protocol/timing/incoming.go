@@ -11,6 +11,8 @@ const (
 	ReceiptTimeout = 11 * time.Second
 	// ReceiptGracePeriod is the least that remains of it after an outage or a roam of the caller.
 	ReceiptGracePeriod = 4 * time.Second
+	// AccessSilenceTimeout, plus a round trip, is how long an invite may draw no packet from a portal before that counts as such an outage.
+	AccessSilenceTimeout = 1500 * time.Millisecond
 	// FirstFragmentTimeout is the callee's silence after which a caller repeats the first fragment of a long invite. It exceeds the
 	// time that a window of fragments takes at 10 kbit/s.
 	FirstFragmentTimeout = 6 * time.Second
