@@ -97,16 +97,16 @@ func (p *Phone) GetICEServers(ctx context.Context) (servers []ICEServer, err err
 
 // listICEServers returns nothing while the phone waits for a credential.
 func (p *Phone) listICEServers(now clock.Time) (servers []ICEServer, err error) {
-	directory, m := p.store.directory, &p.media
+	home, m := p.getHome(), &p.media
 	switch {
 	case p.getState() == lifecycle.StateOffline || p.getState() == lifecycle.StateSuspended || p.getState() == lifecycle.StateLoggingOut:
 		return nil, ErrNotOnline
 	case p.getState() == lifecycle.StateLoggingIn:
-	case len(directory.TURNServers) == 0:
+	case len(home.TURNServers) == 0:
 		return nil, ErrNoTURNServer
-	case m.credential.Expiry != 0 && m.credential.Generation == directory.TURNGeneration &&
-		now.Sub(m.credentialTime) <= timing.GetMaxRegistrationInterval(directory.HandleEpoch):
-		for _, url := range m.chooseServer(now, directory.TURNServers).URLs {
+	case m.credential.Expiry != 0 && m.credential.Generation == home.TURNGeneration &&
+		now.Sub(m.credentialTime) <= timing.GetMaxRegistrationInterval(p.store.directory.HandleEpoch):
+		for _, url := range m.chooseServer(now, home.TURNServers).URLs {
 			servers = append(servers, ICEServer{url, m.credential.GetUsername(), m.credential.GetPassword()})
 		}
 	case now >= m.nextRefreshTime:
@@ -131,7 +131,7 @@ func (m *media) chooseServer(now clock.Time, servers []topology.TURNServer) topo
 func (p *Phone) ReportICEServerFailure(url string) {
 	_ = p.runStep(func(now clock.Time) error { // It fails only for a closed phone.
 		p.core.CheckDirectory(now) // The server or its secret may have been replaced.
-		for _, server := range p.store.directory.TURNServers {
+		for _, server := range p.getHome().TURNServers {
 			if slices.Contains(server.URLs, url) {
 				p.media.failureTimes[server.URLs[0]] = now
 			}
@@ -148,9 +148,13 @@ func (p *Phone) GetRoundTrip() time.Duration {
 	return p.core.GetRoundTrip()
 }
 
-// extendFilter adds the directory's relays to filter. A call keeps those that were listed earlier in it.
+// extendFilter adds the relays of all homes to filter. A call keeps those that were listed earlier in it.
 func (p *Phone) extendFilter(filter *sdpfilter.Filter) {
-	for _, server := range p.store.directory.TURNServers {
+	var servers []topology.TURNServer
+	for _, home := range p.store.directory.ListHomes() {
+		servers = append(servers, home.TURNServers...)
+	}
+	for _, server := range servers {
 		for _, address := range server.RelayAddresses {
 			if !slices.Contains(filter.RelayAddresses, address) {
 				filter.RelayAddresses = append(filter.RelayAddresses, address)

@@ -60,7 +60,7 @@ func (p *Phone) runSearch(query transport.Query, finish func(clock.Time, transpo
 }
 
 func (p *Phone) buildQuery() (transport.Query, error) {
-	query := transport.Query{Regions: p.store.directory.Regions, Preferred: p.route.Region, Delay: p.searchDelay}
+	query := transport.Query{Regions: p.store.directory.Regions, Home: p.core.GetHome(), Preferred: p.route.Region, Delay: p.searchDelay}
 	// A WebSocket on a slow link does not open within the first search.
 	query.MayBeSlow = p.searchDelay > 0 || p.roundTrip > timing.SearchTimeout/(2*transport.WebSocketProbeRoundTrips)
 	if p.options.Region != "" {
@@ -102,9 +102,32 @@ func (p *Phone) getPermittedDirectory() *topology.Directory {
 		directory.Regions = append(slices.Clone(directory.Regions), p.retiredRegion.Region)
 	}
 	if p.options.SpineGroup != 0 {
-		directory.Spines = slices.DeleteFunc(slices.Clone(directory.Spines), func(key topology.GroupKey) bool { return uint16(key.ID) != p.options.SpineGroup })
+		p.restrictSpines(&directory)
 	}
 	return &directory
+}
+
+// restrictSpines removes all spine groups but Options.SpineGroup. If that is a regional one, the global ones stay for other regions.
+func (p *Phone) restrictSpines(directory *topology.Directory) {
+	isOther := func(key topology.GroupKey) bool { return uint16(key.ID) != p.options.SpineGroup }
+	isRegional := false
+	directory.Homes = slices.Clone(directory.Homes)
+	for index := range directory.Homes {
+		home := &directory.Homes[index]
+		home.Spines = slices.DeleteFunc(slices.Clone(home.Spines), isOther)
+		isRegional = isRegional || len(home.Spines) > 0
+	}
+	if !isRegional {
+		directory.Spines = slices.DeleteFunc(slices.Clone(directory.Spines), isOther)
+	}
+}
+
+// getHome returns the phone's home in the directory, which is empty if that does not list it.
+func (p *Phone) getHome() *topology.HomeDirectory {
+	if home, isListed := p.store.directory.GetHome(p.core.GetHome()); isListed {
+		return home
+	}
+	return new(topology.HomeDirectory)
 }
 
 func (p *Phone) finishSearch(now clock.Time, reply transport.Reply, err error) {

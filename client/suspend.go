@@ -35,10 +35,10 @@ func (p *Phone) GetVAPIDKey() (key string, err error) {
 		if !p.store.isComplete() {
 			return ErrNotOnline
 		}
-		if p.store.directory.Push == nil {
+		if p.getHome().Push == nil {
 			return ErrNoPushGateway
 		}
-		key = base64.RawURLEncoding.EncodeToString(p.store.directory.Push.VAPIDKey)
+		key = base64.RawURLEncoding.EncodeToString(p.getHome().Push.VAPIDKey)
 		return nil
 	})
 	return key, err

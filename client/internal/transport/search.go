@@ -59,6 +59,8 @@ type Reply struct {
 // Query describes a search for a Route.
 type Query struct {
 	Regions []topology.Region
+	// Home is the phone's. A region that is cut off serves only the members of its own.
+	Home topology.Home
 	// Preferred is probed timing.ProbeHeadStart before the other regions. It must be zero unless these
 	// Sockets have used that region.
 	Preferred              topology.GroupID
@@ -164,8 +166,8 @@ func sleep(ctx context.Context, duration time.Duration) bool {
 	return ctx.Err() == nil
 }
 
-func (s *search) handleReply(route Route, sendTime time.Time, isRefusal bool) {
-	if isRefusal {
+func (s *search) handleReply(route Route, sendTime time.Time, reply *access.Packet) {
+	if !reply.IsOfferTo(s.query.Home, route.Region) {
 		s.hasRefusal.Store(true)
 		return
 	}
@@ -185,7 +187,7 @@ func (s *search) probeUDP(ctx context.Context, region topology.GroupID, portal *
 	}
 	for _, address := range portal.Addresses {
 		probe, sendTime := newProbe(), time.Now()
-		s.sockets.trackProbe(ctx, probe.ID, func(isRefusal bool) { s.handleReply(Route{region, getKind(address)}, sendTime, isRefusal) })
+		s.sockets.trackProbe(ctx, probe.ID, func(reply *access.Packet) { s.handleReply(Route{region, getKind(address)}, sendTime, reply) })
 		s.sockets.sendDatagram(s.sockets.udp, address, probe.Append(nil))
 	}
 }
@@ -193,13 +195,13 @@ func (s *search) probeUDP(ctx context.Context, region topology.GroupID, portal *
 func (s *search) probeWebSocket(ctx context.Context, region topology.GroupID, portal *topology.PortalEntry) {
 	if portal.WebSocketURL != "" {
 		probe, sendTime := newProbe(), time.Now()
-		s.sockets.trackProbe(ctx, probe.ID, func(isRefusal bool) { s.handleReply(Route{region, WebSocket}, sendTime, isRefusal) })
+		s.sockets.trackProbe(ctx, probe.ID, func(reply *access.Packet) { s.handleReply(Route{region, WebSocket}, sendTime, reply) })
 		s.sockets.sendMessage(portal, probe.Append(nil), true)
 	}
 }
 
 // trackProbe calls handleReply for each reply with id, until ctx ends.
-func (s *Sockets) trackProbe(ctx context.Context, id access.AttachmentID, handleReply func(isRefusal bool)) {
+func (s *Sockets) trackProbe(ctx context.Context, id access.AttachmentID, handleReply func(reply *access.Packet)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.probes[id] = handleReply
@@ -214,6 +216,6 @@ func (s *Sockets) completeProbe(packet *access.Packet, _ []byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if handleReply := s.probes[packet.ID]; handleReply != nil {
-		handleReply(packet.Kind == access.PacketProbeRefusal)
+		handleReply(packet)
 	}
 }

@@ -80,7 +80,7 @@ type Sockets struct {
 	mutex      sync.Mutex
 	webSockets map[topology.RouterID]*webSocket
 	// probes maps the ID of each outstanding probe to the function that receives its reply.
-	probes map[access.AttachmentID]func(isRefusal bool)
+	probes map[access.AttachmentID]func(reply *access.Packet)
 	nat64  nat64State
 	// proxyError is set from the start of a connection through HTTPS_PROXY until one opens.
 	proxyError error
@@ -94,7 +94,7 @@ func Open(config Config) *Sockets {
 		config:               config,
 		maxWebSocketLifetime: timing.MaxWebSocketLifetime,
 		webSockets:           make(map[topology.RouterID]*webSocket),
-		probes:               make(map[access.AttachmentID]func(isRefusal bool)),
+		probes:               make(map[access.AttachmentID]func(reply *access.Packet)),
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	if config.ListenPacket == nil {
@@ -104,7 +104,7 @@ func Open(config Config) *Sockets {
 	return s
 }
 
-// probeReplyHandler receives a PacketProbeReply or PacketProbeRefusal, and its encoding.
+// probeReplyHandler receives the answer to a probe, and its encoding.
 type probeReplyHandler func(packet *access.Packet, data []byte)
 
 func (s *Sockets) listen(handleProbeReply probeReplyHandler) (net.PacketConn, error) {
@@ -218,7 +218,7 @@ func (s *Sockets) dispatchPacket(data []byte, handleProbeReply probeReplyHandler
 	var packet access.Packet
 	switch {
 	case !packet.Parse(data):
-	case packet.Kind == access.PacketProbeReply || packet.Kind == access.PacketProbeRefusal:
+	case packet.AnswersProbe():
 		handleProbeReply(&packet, data)
 	default:
 		s.config.HandlePacket(data)

@@ -123,16 +123,16 @@ func TestAddressesAreReadFromAnyColumn(t *testing.T) {
 
 func TestNoAddressIsSkipped(t *testing.T) {
 	for contents, expected := range map[string]string{
-		"$1\t$2\n":                          "line 1: column 2 also",
-		"$1,Amara,\"see\n$2\"\n":            "line 1: column 3 also",
-		"$1\t\"a\n$2\tb\"\n":                "line 1: column 2 also",
-		"$1,\n,$2\n":                        "line 2: column 2 also",
-		"$1 $2\n":                           "line 1: address has",
-		"Revoke $1\n$2\n":                   "line 1: address must start",
-		firstAddress.String()[1:] + "\n$2\n":     "line 1: address must start",
-		"mist1abc\n$2\n":                    "line 1: address has 8 characters",
-		"Amara,$1\nBob,\n":                  "line 2: no address",
-		strings.Repeat("Amara\n", 9) + "$1": "line 9: no address",
+		"$1\t$2\n":                           "line 1: column 2 also",
+		"$1,Amara,\"see\n$2\"\n":             "line 1: column 3 also",
+		"$1\t\"a\n$2\tb\"\n":                 "line 1: column 2 also",
+		"$1,\n,$2\n":                         "line 2: column 2 also",
+		"$1 $2\n":                            "line 1: address has",
+		"Revoke $1\n$2\n":                    "line 1: address must start",
+		firstAddress.String()[1:] + "\n$2\n": "line 1: address must start",
+		"mist1abc\n$2\n":                     "line 1: address has 8 characters",
+		"Amara,$1\nBob,\n":                   "line 2: no address",
+		strings.Repeat("Amara\n", 9) + "$1":  "line 9: no address",
 	} {
 		list, err := ReadAddresses(strings.NewReader(expandAddresses(contents)))
 		require.ErrorContains(t, err, expected, contents)

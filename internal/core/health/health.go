@@ -97,6 +97,10 @@ func SendLostPortals(now clock.Time, network node.Network, view *topology.View, 
 
 func sendHealth(now clock.Time, network node.Network, view *topology.View, level topology.Level, message wire.Control) {
 	message.Kind = wire.ControlHealth
+	sendControl(now, network, view, level, &message)
+}
+
+func sendControl(now clock.Time, network node.Network, view *topology.View, level topology.Level, message *wire.Control) {
 	payload := message.Append(nil)
 	for index := range view.Neighbors {
 		if neighbor := &view.Neighbors[index]; neighbor.Level == level && network.GetPeer(neighbor.ID).Connected {

@@ -62,10 +62,16 @@ func (l *Lighthouse) isRecent(reply *contents) bool {
 func (l *Lighthouse) sealHandle(destination []byte, kind handle.Kind, plaintext *contents) {
 	encoded := codec.Append(l.buffers.handleContents[:0], func(c *codec.Codec) { plaintext.transcode(c, kind) })
 	l.keyring.Seal(destination, kind, encoded)
+	if kind == handle.KindReply {
+		l.Random.Fill(destination[handle.SealedReplySize:])
+	}
 }
 
 func (l *Lighthouse) openHandle(kind handle.Kind, sealed []byte) (contents, bool) {
 	var plaintext contents
+	if kind == handle.KindReply {
+		sealed = sealed[:handle.SealedReplySize]
+	}
 	encoded, opened := l.keyring.Open(l.buffers.handleContents[:0], kind, sealed)
 	codec.Parse(encoded, func(c *codec.Codec) { plaintext.transcode(c, kind) })
 	return plaintext, opened

@@ -12,7 +12,6 @@ import (
 	"github.com/vanterra/mist/internal/protocol/handle"
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
-	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
@@ -30,6 +29,10 @@ type forwardSource struct {
 
 // deliverForward is the recipient's half of routing: it sends forward down the recipient's binding.
 func (l *Lighthouse) deliverForward(now clock.Time, forward *signaling.Forward, source forwardSource) {
+	if l.isRegionalNeighbor(source.group) {
+		l.handleRegionalForward(now, forward, source)
+		return
+	}
 	if l.passToLeader(signaling.KindReferForward, &contents{}, forward, source) {
 		return
 	}
@@ -37,14 +40,17 @@ func (l *Lighthouse) deliverForward(now clock.Time, forward *signaling.Forward, 
 		l.openInvite(now, forward, source)
 		return
 	}
-	recipient, opened := l.openHandle(handle.KindReply, forward.To[:])
-	if opened {
+	if recipient, opened := l.openHandle(handle.KindReply, forward.To[:]); opened {
 		l.deliverByTenure(now, forward, &recipient, source)
 		l.renewReplyHandle(now, forward, &recipient, source.group)
-	} else {
-		l.Metrics.CountDrop("invalid_reply_handle")
+	} else if !l.transitByHandle(now, forward, source) {
+		l.rejectReplyHandle(now, forward, source)
 	}
-	if forward.IsFinal && !opened {
+}
+
+func (l *Lighthouse) rejectReplyHandle(now clock.Time, forward *signaling.Forward, source forwardSource) {
+	l.Metrics.CountDrop("invalid_reply_handle")
+	if forward.IsFinal {
 		l.answerForward(now, forward, source.group, wire.ReasonResend)
 	}
 }
@@ -133,16 +139,36 @@ func (l *Lighthouse) redeliver(now clock.Time) {
 func (l *Lighthouse) openInvite(now clock.Time, forward *signaling.Forward, source forwardSource) {
 	callee, isOpened := l.calls.FindCallee(&forward.Callee)
 	if !isOpened {
-		if !l.limiter.Admit(now, l.Network.GetQueueDelay(), admission.Request{Priority: wire.PriorityNewCall, Cost: 1}) {
-			l.refuseForward(now, forward, source.group, wire.ReasonOverload, "lighthouse_overload")
+		key, hasKey := l.openBoxKey(now, forward, source)
+		if !hasKey {
 			return
 		}
-		if callee, isOpened = forward.Callee.Open(l.keyring); !isOpened {
-			l.Metrics.CountDrop("invalid_box")
+		if callee, isOpened = forward.Callee.OpenCallee(&key); !isOpened {
+			l.transitInvite(now, forward, &key, source)
 			return
 		}
 	}
 	l.deliverInvite(now, forward, &callee, source)
+}
+
+// openBoxKey admits the public-key operation for the box of forward, and refuses or drops forward if it has no result.
+func (l *Lighthouse) openBoxKey(now clock.Time, forward *signaling.Forward, source forwardSource) (key signaling.BoxKey, isOpened bool) {
+	if !l.limiter.Admit(now, l.Network.GetQueueDelay(), newBoxRequest(forward)) {
+		l.refuseForward(now, forward, source.group, wire.ReasonOverload, "lighthouse_overload")
+		return key, false
+	}
+	if key, isOpened = forward.Callee.OpenKey(l.keyring); !isOpened {
+		l.Metrics.CountDrop("invalid_box")
+	}
+	return key, isOpened
+}
+
+// newBoxRequest takes a refresh for a part of an admitted call. A transit group keeps no attempt, and so opens the box of each.
+func newBoxRequest(forward *signaling.Forward) admission.Request {
+	if forward.Kind == signaling.KindInviteRefresh {
+		return admission.Request{Priority: wire.PriorityAdmittedCall, Cost: 1}
+	}
+	return admission.Request{Priority: wire.PriorityNewCall, Cost: 1}
 }
 
 // deliverInvite keeps the transmission for the next leader unless this member can serve it. The caller then gets no receipt.
@@ -187,5 +213,5 @@ func (l *Lighthouse) answerForward(now clock.Time, forward *signaling.Forward, s
 
 func (l *Lighthouse) sendReceipt(now clock.Time, receipt calls.Receipt, reason wire.Reason) {
 	refusal := signaling.Forward{Kind: signaling.KindRefusal, Flags: receipt.Flags, To: receipt.To, Refusal: wire.Refusal{Reason: reason, Tag: receipt.Tag}}
-	l.sendForward(now, &refusal, receipt.Group, now.Add(timing.CoreLifetime))
+	l.sendForward(now, &refusal, receipt.Group, now.Add(l.getForwardLifetime(receipt.Group)))
 }

@@ -5,7 +5,6 @@ import (
 	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/handle"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
-	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
@@ -35,6 +34,7 @@ func (l *Lighthouse) renewReplyHandle(now clock.Time, forward *signaling.Forward
 		if !l.keyring.SealAtEpochOf(forward.To[:], reply.From[:], handle.KindReply, encoded) {
 			return
 		}
+		l.Random.Fill(reply.From[handle.SealedReplySize:])
 	}
-	l.sendForward(now, &reply, senderGroup, now.Add(timing.CoreLifetime))
+	l.sendForward(now, &reply, senderGroup, now.Add(l.getForwardLifetime(senderGroup)))
 }

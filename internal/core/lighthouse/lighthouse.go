@@ -33,6 +33,7 @@ type Lighthouse struct {
 	readiness      node.Readiness
 	otherMembers   []topology.RouterID
 	otherGroups    []topology.GroupID
+	groupHomes     map[topology.GroupID]topology.Home
 	slotHistory    topology.SlotHistory
 	revokedMembers map[[32]byte]bool
 	turnIssuer     turnrest.Issuer
@@ -113,6 +114,7 @@ func (l *Lighthouse) installView(view *topology.View) {
 		}
 	}
 	l.otherGroups, l.slotHistory = view.ListOtherLighthouseGroups(), view.GetSlotHistory()
+	l.groupHomes = view.MapLighthouseHomes()
 	l.groupGates = admission.NewGates(l.Network, view, topology.Lighthouse, timing.InteriorAdmissionTarget, admission.GetExchangeDelay)
 	l.downlink.SetView(view)
 	l.pushes.Gateways.SetView(view)
@@ -146,9 +148,11 @@ func (l *Lighthouse) hasStaleKeys() bool {
 func (l *Lighthouse) HandleFrame(now clock.Time, frame node.Frame) {
 	var forward signaling.Forward
 	// The fence relies on this bound, and links permit a longer one.
-	frame.Deadline = min(frame.Deadline, now.Add(timing.CoreLifetime))
 	fromLighthouse := frame.From.Level == topology.Lighthouse
+	frame.Deadline = min(frame.Deadline, now.Add(l.getMaxLifetime(frame.From)))
 	switch {
+	case fromLighthouse && frame.Class == node.ClassControl && frame.From.Home != l.view.Self.Home:
+		l.Metrics.CountDrop("foreign_referral")
 	case fromLighthouse && frame.Class == node.ClassControl && frame.From.Group == l.view.Self.Group:
 		l.replica.HandleFrame(now, frame)
 	case fromLighthouse && frame.Class == node.ClassControl:

@@ -31,7 +31,7 @@ func (l *Lighthouse) queueProvisionalInvite(result *registry.Result) {
 func (l *Lighthouse) routeProvisionalInvites(now clock.Time) {
 	for index := range l.provisionalInvites {
 		invite := &l.provisionalInvites[index]
-		source := origin{route: invite.route, class: node.ClassInvite, priority: wire.PriorityAdmittedCall, deadline: now.Add(timing.CoreLifetime)}
+		source := origin{route: invite.route, class: node.ClassInvite, priority: wire.PriorityAdmittedCall, deadline: now.Add(timing.RegionalLifetime)}
 		l.routeSubmission(now, &source, &invite.sender, invite.submission)
 		clear(invite.submission)
 	}

@@ -195,6 +195,12 @@ func (l *Lighthouse) mayRefer(group topology.GroupID, phone *signaling.Locator) 
 	return (group == l.view.Self.Group || l.slotHistory.HasOwner(int(phone.Slot), group)) && (!found || id.GetSlot() == int(phone.Slot))
 }
 
+// mayReferAcrossHomes permits, between different homes, only what resolvePeerHandle sends to a transit group.
+func (l *Lighthouse) mayReferAcrossHomes(referrer *topology.Router, message *referral) bool {
+	return referrer.Home == l.view.Self.Home ||
+		message.kind == signaling.KindReferForward && l.isRegionalNeighbor(referrer.Group) && l.groupHomes[message.senderGroup] == referrer.Home
+}
+
 // handleReferral reports whether frame is a well-formed referral.
 func (l *Lighthouse) handleReferral(now clock.Time, frame *node.Frame) bool {
 	var message referral
@@ -208,7 +214,7 @@ func (l *Lighthouse) handleReferral(now clock.Time, frame *node.Frame) bool {
 	switch {
 	case (message.kind == signaling.KindReferRegistration) != (frame.Class == node.ClassRegister):
 		return false
-	case message.hasPhone() && !l.mayRefer(frame.From.Group, &message.phone.locator):
+	case !l.mayReferAcrossHomes(frame.From, &message), message.hasPhone() && !l.mayRefer(frame.From.Group, &message.phone.locator):
 		l.Metrics.CountDrop("foreign_referral")
 	case message.kind == signaling.KindReferRegistration:
 		l.handleReferredRegistration(now, &origin, frame.From.Group, message.payload)

@@ -152,7 +152,7 @@ func (l *Lighthouse) mayResume(envelope *signaling.Envelope, member *contents) b
 func (l *Lighthouse) verifyProof(kind signaling.EnvelopeKind, member *contents, registration *signaling.Registration) bool {
 	if kind == signaling.EnvelopeFull {
 		certificate := &registration.Certificate
-		if !certificate.Verify(l.view.ListMemberSigners()) || !registration.VerifySignature(&member.key) {
+		if certificate.GetHome() != l.view.Self.Home || !certificate.Verify(l.view.ListMemberSigners()) || !registration.VerifySignature(&member.key) {
 			return false
 		}
 		member.identity, member.certificateExpiry = certificate.GetID(), certificate.GetExpiry().Unix()

@@ -143,7 +143,7 @@ func (l *Lighthouse) forwardInCall(now clock.Time, sender *contents, submission 
 // forwardBody sends the body of a granted claim, or of a rejection, like an in-call message.
 func (l *Lighthouse) forwardBody(now clock.Time, request calls.Request) {
 	sender := contents{locator: signaling.NewLocator(&request.Identity), tenure: request.Tenure}
-	l.forwardInCall(now, &sender, &request.Submission, request.Flags, now.Add(timing.CoreLifetime))
+	l.forwardInCall(now, &sender, &request.Submission, request.Flags, now.Add(timing.RegionalLifetime))
 }
 
 func (l *Lighthouse) sealReplyHandle(sender *contents) (sealed handle.Reply) {
@@ -183,6 +183,7 @@ func (l *Lighthouse) handleRequest(now clock.Time, origin *origin, sender *conte
 
 // sendForward passes forward to a group, which may be this one.
 func (l *Lighthouse) sendForward(now clock.Time, forward *signaling.Forward, group topology.GroupID, deadline clock.Time) {
+	deadline = min(deadline, now.Add(l.getForwardLifetime(group)))
 	if group == l.view.Self.Group {
 		l.deliverForward(now, forward, forwardSource{group: group, deadline: deadline})
 		return

@@ -35,11 +35,17 @@ func (r *Readiness) Check(now clock.Time, network Network, view *topology.View) 
 
 // reachesLevel counts the detours of a relay or spine, because neighbors prefer any ready member, however slow its path is.
 func reachesLevel(network Network, view *topology.View, level topology.Level) bool {
-	if HasHealthyNeighbor(network, view, level) {
-		return true
+	// A global spine that reaches only regional lighthouses serves nearly nobody.
+	isRequired := func(neighbor *topology.Router) bool {
+		return neighbor.Level == level && (level != topology.Lighthouse || neighbor.Home == view.Self.Home)
+	}
+	for index := range view.Neighbors {
+		if neighbor := &view.Neighbors[index]; isRequired(neighbor) && network.GetPeer(neighbor.ID).Healthy {
+			return true
+		}
 	}
 	return view.Self.Level != topology.Lighthouse && slices.ContainsFunc(view.Neighbors, func(neighbor topology.Router) bool {
-		if neighbor.Level != level {
+		if !isRequired(&neighbor) {
 			return false
 		}
 		route, _ := network.SelectRoute(GetDestination(&neighbor), SelectNearest)

@@ -44,7 +44,9 @@ type visit struct {
 	// leaseCheckTime, unless zero, ends the period after a handshake in which every packet carries a lease.
 	leaseCheckTime clock.Time
 	download       *download
-	outage         *outage
+	// unreachableHomes is the latest access.Advice.UnreachableHomes, or nil if that is empty.
+	unreachableHomes *topology.HomeSet
+	outage           *outage
 }
 
 func (v *visit) getNextTimer() clock.Time {
@@ -255,8 +257,8 @@ func (p *Phone) HandlePacket(now clock.Time, source []byte) {
 	if !packet.Parse(source) {
 		return
 	}
-	if packet.Kind == access.PacketProbeReply {
-		p.visit.handleOutageProbeReply(now, packet.ID)
+	if packet.AnswersProbe() {
+		p.visit.handleOutageProbeReply(now, &packet)
 	}
 	for index := range p.visit.attachments {
 		switch a := &p.visit.attachments[index]; {

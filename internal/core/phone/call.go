@@ -72,7 +72,7 @@ type call struct {
 	nextRepairTime clock.Time
 
 	session session
-	// peer is the other party. At the caller only its ID is set.
+	// peer is the other party. At the caller only its ID and Home are set.
 	peer Caller
 	// peerHandle addresses the other phone, once the session is established.
 	peerHandle handle.Peer
@@ -110,12 +110,13 @@ func (c *call) getNextTimer() clock.Time {
 	if !c.isActive() {
 		return clock.Never
 	}
-	return min(c.timer, c.silenceTimer, c.deadline, c.getReceiptTimer(), c.getAckTimer(), c.getMessageTimer(), c.getTenureCheckTimer(), c.getHeartbeatTimer())
+	return min(c.timer, c.silenceTimer, c.deadline, c.getReceiptTimer(), c.getCutTimer(), c.getAckTimer(), c.getMessageTimer(), c.getTenureCheckTimer(), c.getHeartbeatTimer())
 }
 
 func (c *call) advance(now clock.Time) {
 	c.checkDeadline(now)
 	c.checkReceipts(now)
+	c.checkCut(now)
 	c.checkSilence(now)
 	if now >= c.getAckTimer() {
 		c.sendFragmentAck(now)

@@ -34,9 +34,7 @@ type Attempt struct {
 // outgoingInvite is what a caller needs until the callee responds.
 type outgoingInvite struct {
 	secret cancelSecret
-	// box names the callee to the lighthouse group that has groupKey.
-	box      signaling.Box
-	groupKey topology.GroupKey
+	inviteRoute
 	// startTime is the origin of the invite's age, and deadline the attempt's timeout.
 	startTime, deadline clock.Time
 
@@ -192,8 +190,8 @@ func (c *call) sendByIdentity(now clock.Time, via path, b *body) {
 	invite := c.invite
 	via.priority = c.getInvitePriority()
 	via.isLongLived = invite.isLongLived || b != nil && b.fragment.index > 0
-	if !c.sealBox() {
-		return // The attempt times out.
+	if !c.routeInvite(now) {
+		return // The directory lacks the callee's home or a valid key, so the attempt gets no receipt.
 	}
 	submission := invite.newRefresh(now, via, c.id)
 	submission.Tag = c.lighthouseTag
@@ -201,18 +199,6 @@ func (c *call) sendByIdentity(now clock.Time, via path, b *body) {
 		submission.Kind, submission.Body = signaling.KindInvite, signaling.PadBody(b.append(c.phone.host.outbound[1][:0]))
 	}
 	c.phone.registration.sendSubmission(now, via, submission)
-}
-
-// sealBox names the callee under the current key of its group. It reports false if the directory holds an invalid one.
-func (c *call) sealBox() bool {
-	if groupKey := getLighthouseKey(c.phone.directory, &c.peer.ID); groupKey != c.invite.groupKey {
-		box, err := signaling.SealBox(groupKey, c.peer.ID, c.phone.host.config.Random)
-		if err != nil {
-			return false
-		}
-		c.invite.box, c.invite.groupKey = box, groupKey
-	}
-	return true
 }
 
 func (i *outgoingInvite) newRefresh(now clock.Time, via path, id CallID) *signaling.Submission {
@@ -228,7 +214,7 @@ func (c *call) handleInviteReceipt(now clock.Time, isHeld bool) {
 		return
 	}
 	mustResend := (c.invite.hasReceipt || c.invite.isForwarded) && !isHeld
-	c.invite.receiptTime, c.invite.hasReceipt = now, isHeld
+	c.invite.receiptTime, c.invite.hasReceipt, c.invite.unansweredCount = now, isHeld, 0
 	if c.invite.isRefused {
 		c.invite.isRefused, c.deadline = false, c.invite.deadline
 	}

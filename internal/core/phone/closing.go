@@ -78,7 +78,7 @@ func (c *call) enqueueEnd(now clock.Time) *outgoingEnd {
 	if invite := c.invite; invite != nil {
 		// Without a handle for the callee, CANCEL takes the route of the invite.
 		cancel := body{form: formCancel, secret: invite.secret, isTimeout: c.finalKind == recordTimeout}
-		end.body, end.box, end.groupKey = signaling.PadBody(cancel.append(nil)), invite.box, invite.groupKey
+		end.body, end.peerRoute = signaling.PadBody(cancel.append(nil)), invite.peerRoute
 		end.isAddressedByIdentity, end.attemptStartTime = true, invite.startTime
 		end.tag = drawNonzero[uint32](p.host.config.Random) // A late receipt for the invite must not count for it.
 	} else {

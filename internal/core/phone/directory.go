@@ -34,10 +34,14 @@ func findGroupKey(keys []topology.GroupKey, group topology.GroupID) (topology.Gr
 	return keys[index], true
 }
 
-// getLighthouseKey returns the key of id's lighthouse group. If the directory does not list the
-// group, encapsulation to the zero key fails.
-func getLighthouseKey(directory *topology.Directory, id *identity.ID) topology.GroupKey {
-	key, _ := findGroupKey(directory.Lighthouses, directory.Slots[id.GetSlot()])
+// getLighthouseKey returns the key of the member's lighthouse group. If the directory does not list the
+// group or its home, encapsulation to the zero key fails.
+func getLighthouseKey(directory *topology.Directory, member identity.Address) topology.GroupKey {
+	home, isListed := directory.GetHome(member.Home)
+	if !isListed {
+		return topology.GroupKey{}
+	}
+	key, _ := findGroupKey(home.Lighthouses, home.Slots[member.ID.GetSlot()])
 	return key
 }
 
@@ -89,18 +93,29 @@ func (p *Phone) adoptDirectory(now clock.Time) {
 	}
 }
 
-// changesLighthouses is true for a change of any lighthouse group. If only that group's phones registered
-// again, their portals would learn the group.
+// changesLighthouses is true for a change of any lighthouse group of any home. If only that group's phones registered
+// again, their portals would learn the group, or the home.
 func changesLighthouses(previous, next *topology.Directory) bool {
-	return !slices.Equal(previous.Lighthouses, next.Lighthouses) || !slices.Equal(previous.Slots, next.Slots)
+	return !slices.EqualFunc(previous.ListHomes(), next.ListHomes(), func(a, b topology.HomeDirectory) bool {
+		return slices.Equal(a.Lighthouses, b.Lighthouses) && slices.Equal(a.Slots, b.Slots)
+	})
+}
+
+// hasNewKey reports whether a group that is in both lists has changed its key.
+func hasNewKey(previous, next []topology.GroupKey) bool {
+	return slices.ContainsFunc(previous, func(old topology.GroupKey) bool {
+		key, isListed := findGroupKey(next, old.ID)
+		return isListed && key != old
+	})
 }
 
 // invalidatesHandles reports whether the handles of any region, or of any lighthouse group that remains, will soon
 // stop opening. If only that region's phones registered again, the lighthouses would learn who is there.
 func invalidatesHandles(previous, next *topology.Directory) bool {
-	hasNewLighthouseKey := slices.ContainsFunc(previous.Lighthouses, func(old topology.GroupKey) bool {
-		key, isListed := findGroupKey(next.Lighthouses, old.ID)
-		return isListed && key != old
+	hasNewLighthouseKey := slices.ContainsFunc(previous.ListHomes(), func(old topology.HomeDirectory) bool {
+		home, isListed := next.GetHome(old.ID)
+		// The phones of a regional spine group would show their portals that they have that home.
+		return isListed && (hasNewKey(old.Lighthouses, home.Lighthouses) || old.ID.IsRegional() && hasNewKey(old.Spines, home.Spines))
 	})
 	hasNewRegionKey := slices.ContainsFunc(previous.Regions, func(old topology.Region) bool {
 		region := getRegion(next, old.ID)
@@ -110,7 +125,7 @@ func invalidatesHandles(previous, next *topology.Directory) bool {
 }
 
 func (g *registration) hasStaleKeys(r *route) bool {
-	spine, isListed := findGroupKey(g.phone.directory.Spines, r.spineGroup)
+	spine, isListed := g.phone.visit.findSpineKey(r.spineGroup)
 	return !isListed || spine.Generation != r.spineGeneration || getRegion(g.phone.directory, g.phone.visit.region).KeyGeneration != r.relayGeneration
 }
 

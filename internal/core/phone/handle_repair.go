@@ -9,9 +9,10 @@ import (
 
 // A rotation of the lighthouse keys retires both handles of a call whose parties exchange nothing meanwhile. A party that is
 // present has the lighthouses renew its handle. In case neither is, a PROBE later
-// also travels by identity, as the data of repairFragment, and its delivery carries a new handle.
+// also travels by identity, as the data of repairFragment, and its delivery carries a new handle. That also moves a call
+// whose transit group is down to another.
 
-// maxRepairProbeCount limits the PROBEs by identity after a change of keys, because they also reach the peer's later tenures.
+// maxRepairProbeCount limits the PROBEs by identity after a change of keys or during one silence, because they also reach the peer's later tenures.
 // A peer that returns later sends its own.
 const maxRepairProbeCount = 6
 
@@ -39,27 +40,29 @@ func (c *call) needsHandleRenewal() bool {
 	return c.hasSeenRotation && c.isProbing() && c.transmissionCount > 1
 }
 
-// needsHandleRepair reports whether a record of kind must also go by identity. Only the caller can send one without a caller ID.
+// needsHandleRepair reports whether a PROBE by identity must follow a record of kind. Only the caller can send one without a caller ID.
 func (c *call) needsHandleRepair(now clock.Time, kind recordKind) bool {
-	return kind == recordProbe && c.state == stateConnected && c.hasSeenRotation && !c.peer.Withheld &&
-		c.repairProbeCount < maxRepairProbeCount && now >= c.nextRepairTime && now.Sub(c.receiveTime) > c.getProbeInterval()+timing.SilenceTimeout
+	mayHaveLostKeys := c.hasSeenRotation && now.Sub(c.receiveTime) > c.getProbeInterval()+timing.SilenceTimeout
+	mayHaveLostTransit := c.isPeerSilent && c.phone.mayChangeRoute(&c.peer) && !c.phone.visit.isCutOffFrom(c.peer.Home)
+	return (kind == recordProbe && mayHaveLostKeys || mayHaveLostTransit) &&
+		c.state == stateConnected && !c.peer.Withheld && c.repairProbeCount < maxRepairProbeCount && now >= c.nextRepairTime
 }
 
-func (c *call) sendRecordByIdentity(now clock.Time, via path, message *record) {
+func (c *call) sendProbeByIdentity(now clock.Time, via path) {
 	c.repairProbeCount++
 	c.nextRepairTime = now.Add(min(timing.SilentProbeInterval, c.getProbeInterval()))
 	p := c.phone
-	groupKey := getLighthouseKey(p.directory, &c.peer.ID)
-	box, err := signaling.SealBox(groupKey, c.peer.ID, p.host.config.Random)
-	if err != nil {
-		return // The directory holds an invalid group key.
+	var route peerRoute
+	p.changeRoute(&route, &c.peer)
+	if !p.updateRoute(&route, &c.peer) {
+		return
 	}
-	sealed := c.session.sealRecord(nil, p.host.outbound[0][:], c.id, message)
+	sealed := c.session.sealRecord(nil, p.host.outbound[0][:], c.id, &record{kind: recordProbe})
 	wrapper := body{form: formInvite, id: invertCallID(c.id), fragment: repairFragment}
 	wrapper.ciphertext = codec.Append(nil, func(coder *codec.Codec) { transcodeWrappedRecord(coder, &sealed) })
 	p.registration.sendSubmission(now, via, &signaling.Submission{
 		Kind: signaling.KindInvite, Tag: c.lighthouseTag, IsLifetimeExtended: via.isLongLived,
-		CalleeGroup: groupKey.ID, Callee: box, Body: signaling.PadBody(wrapper.append(nil)),
+		CalleeGroup: route.groupKey.ID, Callee: route.box, Body: signaling.PadBody(wrapper.append(nil)),
 	})
 }
 

@@ -16,7 +16,7 @@ func (p *Phone) IsCallable() bool {
 	if r := p.registration.request; r != nil && r.isDenied {
 		return false // The binding's handles may expire before the lighthouse accepts a request.
 	}
-	return binding.attachments&v.getWorking() != 0 && !v.shouldAvoidSpineGroup(binding.spineGroup)
+	return binding.attachments&v.getWorking() != 0 && !v.shouldAvoidSpineGroup(binding.spineGroup) && !v.isCutOffFrom(p.GetHome())
 }
 
 // getWorking returns the attachments whose portals answer and reach a spine.
@@ -30,15 +30,13 @@ func (v *visit) getWorking() attachmentSet {
 	return working
 }
 
-// shouldAvoidSpineGroup reports whether the region does not reach group, but reaches another.
-func (v *visit) shouldAvoidSpineGroup(group topology.GroupID) bool {
-	return v.unreachableSpines.Contains(group) &&
-		slices.ContainsFunc(v.phone.directory.Spines, func(spine topology.GroupKey) bool { return !v.unreachableSpines.Contains(spine.ID) })
-}
-
 func (v *visit) applyAdvice(now clock.Time, index int, advice access.Advice) {
 	a, g := &v.attachments[index], &v.phone.registration
 	a.isPortalStalling = advice.Stalling
+	// A region that is cut off serves only the members of its own home. The others look for another.
+	advice.Isolated = advice.Isolated || advice.UnreachableHomes.Contains(topology.GlobalHome) && !v.isAtHome()
+	v.applyUnreachableHomes(now, advice.UnreachableHomes)
+	v.pollHome(now)
 	if !v.shouldBypassPortal(index) {
 		v.throttle, v.throttleExpiry = advice.Throttle, now.Add(timing.ThrottleDuration)
 	}
@@ -54,7 +52,7 @@ func (v *visit) applyAdvice(now clock.Time, index int, advice access.Advice) {
 	case !a.isIsolated:
 		v.endOutage()
 		v.unreachableSpines = advice.UnreachableSpines
-		if g.spineGroup != 0 && v.shouldAvoidSpineGroup(g.spineGroup) {
+		if g.spineGroup != 0 && v.shouldLeaveSpineGroup(g.spineGroup) {
 			g.spineGroup = 0
 			g.restartRequest(now)
 		}
@@ -139,9 +137,9 @@ func (v *visit) sendOutageProbe(region topology.GroupID, portals []topology.Port
 	config.SendPacket(v.phone, &portals[config.Random.IntN(len(portals))], node.ClassControl, probe.Append(v.phone.host.outbound[0][:0]))
 }
 
-func (v *visit) handleOutageProbeReply(now clock.Time, id access.AttachmentID) {
+func (v *visit) handleOutageProbeReply(now clock.Time, reply *access.Packet) {
 	switch o := v.outage; {
-	case o == nil || o.probeID == 0 || o.probeID != id:
+	case o == nil || o.probeID == 0 || o.probeID != reply.ID || !reply.IsOfferTo(v.phone.GetHome(), o.probeRegion):
 	case o.probeRegion == v.region:
 		v.abandonSilentPortals(now)
 	default:

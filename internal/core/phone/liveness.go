@@ -71,6 +71,9 @@ func (c *call) checkSilence(now clock.Time) {
 	if now >= c.silenceTimer {
 		c.isPeerSilent, c.silenceTimer = true, clock.Never
 		c.emitEvent(Event{Kind: EventPeerSilent})
+		if c.state == stateConnected && c.phone.mayChangeRoute(&c.peer) {
+			c.timer, c.repairProbeCount = min(c.timer, now), 0
+		}
 	}
 }
 

@@ -221,7 +221,11 @@ func (p *Phone) transmitEnd(now clock.Time, e *outgoingEnd) {
 func (p *Phone) sendEnd(now clock.Time, via path, e *outgoingEnd) {
 	via.attachmentIndex, e.transmissionTime = p.visit.selectAttachment(via.attachmentIndex, p.registration.binding.attachments), now
 	submission := signaling.Submission{Kind: signaling.KindInCall, Tag: e.tag, Body: e.body, IsFinal: via.flags.Has(wire.FlagRetransmission)}
-	if e.isAddressedByIdentity {
+	changesRoute := p.shouldChangeEndRoute(now, e)
+	if changesRoute {
+		p.changeRoute(&e.peerRoute, &e.peer)
+	}
+	if e.isAddressedByIdentity || changesRoute {
 		p.sealEndBox(e)
 		submission.Kind, submission.CalleeGroup, submission.Callee = signaling.KindInvite, e.groupKey.ID, e.box
 		submission.IsFinal = !signaling.IsCancelBody(e.body)
@@ -252,14 +256,8 @@ func getCancelAge(now clock.Time, e *outgoingEnd) time.Duration {
 
 // sealEndBox addresses the peer under the current key of its group, if the phone knows the peer's identity.
 func (p *Phone) sealEndBox(e *outgoingEnd) {
-	if e.peer.ID == (identity.ID{}) {
-		return
-	}
-	if groupKey := getLighthouseKey(p.directory, &e.peer.ID); groupKey != e.groupKey {
-		// With an invalid group key in the directory, the entry keeps its previous box.
-		if box, err := signaling.SealBox(groupKey, e.peer.ID, p.host.config.Random); err == nil {
-			e.box, e.groupKey = box, groupKey
-		}
+	if e.peer.ID != (identity.ID{}) {
+		p.updateRoute(&e.peerRoute, &e.peer) // With an invalid group key in the directory, the entry keeps its previous box.
 	}
 }
 

@@ -20,7 +20,7 @@ func (t *callTable) encodeProvisionalInvite() (submission []byte, id CallID) {
 	c := t.entries[index]
 	first := body{form: c.getInviteForm(), id: c.id, fragment: fragment{count: uint8(len(c.outgoing.parts))}, ciphertext: c.outgoing.parts[0]}
 	encoded := signaling.PadBody(first.append(nil))
-	if len(encoded) > signaling.MaxProvisionalBodySize || !c.sealBox() {
+	if len(encoded) > signaling.MaxProvisionalBodySize || !t.phone.updateRoute(&c.invite.peerRoute, &c.peer) {
 		return nil, id
 	}
 	invite := c.invite.newRefresh(c.invite.startTime, path{}, c.id)

@@ -82,8 +82,7 @@ func (g *registration) startRequest(now clock.Time, transmissionCount uint8) {
 // for a resumed request, because anything reused would be visible at the portals of two visits.
 func (g *registration) sealRequest(r *request) error {
 	random := g.phone.host.config.Random
-	id := g.phone.config.PrivateKey.GetID()
-	lighthouse := getLighthouseKey(g.phone.directory, &id)
+	lighthouse := g.phone.getOwnLighthouseKey()
 	envelopes, err := g.sealRegistration(r, lighthouse)
 	if err != nil {
 		return err
@@ -91,7 +90,7 @@ func (g *registration) sealRequest(r *request) error {
 	if g.login.isSpineGroupCommitted {
 		g.spineGroup = 0 // An unchanged group would distinguish the replacement of a portal from a roam.
 	}
-	spine, isListed := findGroupKey(g.phone.directory.Spines, g.spineGroup)
+	spine, isListed := g.phone.visit.findSpineKey(g.spineGroup)
 	if !isListed {
 		spine = g.selectOtherSpineGroup()
 	}
@@ -257,7 +256,7 @@ func (g *registration) handleRequestRefusal(now clock.Time, refusal *wire.Refusa
 func (g *registration) changeSpineGroup(now clock.Time) {
 	g.login.noSpineCount = 0
 	switch r := g.request; {
-	case len(g.phone.directory.Spines) < 2:
+	case len(g.phone.visit.getPreferredSpines()) < 2:
 	case r == nil:
 		g.selectOtherSpineGroup()
 		g.scheduleRequest(now)
@@ -269,7 +268,7 @@ func (g *registration) changeSpineGroup(now clock.Time) {
 
 // selectOtherSpineGroup draws one of the groups that the region reaches, and not the present one if it can.
 func (g *registration) selectOtherSpineGroup() topology.GroupKey {
-	spines := slices.DeleteFunc(slices.Clone(g.phone.directory.Spines), func(spine topology.GroupKey) bool { return g.phone.visit.shouldAvoidSpineGroup(spine.ID) })
+	spines := slices.DeleteFunc(slices.Clone(g.phone.visit.getPreferredSpines()), func(spine topology.GroupKey) bool { return g.phone.visit.shouldAvoidSpineGroup(spine.ID) })
 	if len(spines) > 1 {
 		spines = slices.DeleteFunc(spines, func(spine topology.GroupKey) bool { return spine.ID == g.spineGroup })
 	}

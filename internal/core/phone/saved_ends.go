@@ -7,7 +7,6 @@ import (
 	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/handle"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
-	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
 // ErrInvalidEnds is the error of RestoreEnds.
@@ -20,9 +19,8 @@ const savedEndFormat = 1
 type savedEnd struct {
 	body       []byte
 	peerHandle handle.Peer
-	// box names the peer to the lighthouse group with groupKey, of which only the ID is saved. Both may be zero.
-	box             signaling.Box
-	groupKey        topology.GroupKey
+	// peerRoute may be zero. Only its box and the ID of its groupKey are saved.
+	peerRoute
 	resumptionCount uint8
 	// isAddressedByIdentity selects box in place of peerHandle.
 	isAddressedByIdentity bool

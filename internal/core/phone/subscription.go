@@ -64,7 +64,7 @@ func (p *Phone) SetSubscription(now clock.Time, subscription push.Subscription) 
 
 // sealSubscription sets the token that the next request carries.
 func (p *Phone) sealSubscription(subscription *push.Subscription, digest subscriptionDigest) error {
-	token, err := push.SealToken(p.host.config.Directory.Push, *subscription, p.host.config.Random)
+	token, err := push.SealToken(p.findHome(p.host.config.Directory).Push, *subscription, p.host.config.Random)
 	if err != nil {
 		return err
 	}
@@ -97,7 +97,7 @@ func (p *Phone) IsSubscriptionGone() bool {
 }
 
 func (p *Phone) getSubscriptionDigest(subscription *push.Subscription) (subscriptionDigest, error) {
-	directory := p.host.config.Directory.Push
+	directory := p.findHome(p.host.config.Directory).Push
 	if directory == nil {
 		return subscriptionDigest{}, ErrNoPushGateway
 	}

@@ -170,6 +170,6 @@ func (c *call) sendRecord(now clock.Time, via path, message *record) {
 		AcknowledgesRecord: mayCarry && c.attempt.CarryAcknowledgment(), RequestsRenewal: c.needsHandleRenewal() && message.kind == recordProbe, Body: sealed,
 	})
 	if c.needsHandleRepair(now, message.kind) {
-		c.sendRecordByIdentity(now, via, message)
+		c.sendProbeByIdentity(now, via)
 	}
 }

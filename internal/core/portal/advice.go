@@ -4,6 +4,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/location/access"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
 // noticeBatchCount divides the notices of new advice. Sent at once, they would make the portal's phones
@@ -25,6 +26,12 @@ type announcer struct {
 // announceAdvice sends the next batch of notices and returns when the one after it is due.
 func (p *Portal) announceAdvice(now clock.Time, advice access.Advice) clock.Time {
 	a := &p.announcer
+	// Another region could otherwise make every phone in the world receive packets, by cutting its home off again and again.
+	for _, home := range [...]topology.Home{topology.GlobalHome, topology.Home(p.view.Self.Group)} {
+		if p.unreachableHomes.Contains(home) {
+			advice.UnreachableHomes.Add(home)
+		}
+	}
 	if advice != a.advice {
 		a.advice, a.remainingCount = advice, noticeBatchCount
 	}
@@ -45,7 +52,7 @@ func (p *Portal) announceAdvice(now clock.Time, advice access.Advice) clock.Time
 // encodeReply adds the portal's advice to reply, and returns it in p.plaintext.
 func (p *Portal) encodeReply(now clock.Time, reply *access.Reply) []byte {
 	reply.Advice = p.announcer.advice
-	reply.Advice.ClockEpoch = p.clockEpoch.number
+	reply.Advice.ClockEpoch, reply.Advice.UnreachableHomes = p.clockEpoch.number, p.unreachableHomes
 	reply.Advice.Throttle = p.throttle.GetShare(now)
 	reply.Advice.Stalling = p.Network.IsStalling()
 	return reply.Append(p.plaintext[:0])

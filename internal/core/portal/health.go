@@ -15,12 +15,13 @@ import (
 func (p *Portal) checkHealth(now clock.Time) {
 	unreachable, hasRelay := health.AllGroups, false
 	for index := range p.view.Neighbors {
-		if id := p.view.Neighbors[index].ID; p.Network.GetPeer(id).Healthy {
-			unreachable, hasRelay = unreachable&topology.GroupSet(p.health.GetFaults(id)), true
+		if relay := &p.view.Neighbors[index]; p.isInformed(now, relay) {
+			unreachable, hasRelay = unreachable&topology.GroupSet(p.health.GetFaults(relay.ID)), true
 		}
 	}
 	if p.health.DebounceFault(now, p.view.Self.Group, !hasRelay) || hasRelay {
 		p.unreachableSpines = unreachable
+		p.checkHomes(now)
 	}
 	if now < p.pollTime {
 		return
@@ -31,6 +32,28 @@ func (p *Portal) checkHealth(now clock.Time) {
 		p.Network.Send(relay, node.ClassControl, now.Add(timing.HealthLifetime), poll.Append(p.output[:0]))
 	}
 }
+
+// isInformed reports whether the silence of relay means that it has no fault. During a cut, one with a new link has yet to report.
+func (p *Portal) isInformed(now clock.Time, relay *topology.Router) bool {
+	peer := p.Network.GetPeer(relay.ID)
+	return peer.Healthy && (!p.isCutOff() || p.health.GetFaults(relay.ID) != 0 || now.Sub(peer.StartTime) >= 2*timing.HealthInterval)
+}
+
+// checkHomes finds the homes that no relay reaches. A relay that is cut off from the core knows only about the region's own.
+func (p *Portal) checkHomes(now clock.Time) {
+	p.unreachableHomes = p.homeReports.FindUnreachable(now, p.view, func(relay *topology.Router, home topology.Home) bool {
+		isLocal := home == topology.GlobalHome || home.GetRegion() == p.view.Self.Group
+		return p.isInformed(now, relay) && (isLocal || !p.homeReports.Contains(relay.ID, topology.GlobalHome))
+	})
+	// Such a relay is ready, since it serves the region's home, but would refuse all other frames.
+	for index := range p.view.Neighbors {
+		id := p.view.Neighbors[index].ID
+		p.Network.SetDegraded(id, !p.isCutOff() && p.homeReports.Contains(id, topology.GlobalHome))
+	}
+}
+
+// isCutOff reports whether the portal's region has a home, and no relay reaches the core.
+func (p *Portal) isCutOff() bool { return p.unreachableHomes.Contains(topology.GlobalHome) }
 
 // checkLostPortals announces each portal that all relays have lost, so that its phones need not wait for their next keepalive.
 // All phones get the notice, because a portal must not know their other portals. An overloaded portal sends none.
@@ -63,6 +86,8 @@ func (p *Portal) handleControl(now clock.Time, frame *node.Frame) {
 		} else if message.Faults == 0 {
 			p.briefOutageExpiry = now.Add(timing.BriefOutageLifetime)
 		}
+	case isValid && message.Kind == wire.ControlHomes:
+		p.homeReports.Record(now, frame.From.ID, message.UnreachableHomes)
 	case isValid && message.Kind == wire.ControlDirectory:
 		p.adoptDirectory(message.SignedDirectory)
 	default:

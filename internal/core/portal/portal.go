@@ -41,6 +41,8 @@ type Portal struct {
 	announcer announcer
 	health    health.Monitor
 	// unreachableSpines is health.AllGroups during a lasting isolation.
+	homeReports       health.HomeReports
+	unreachableHomes  topology.HomeSet
 	unreachableSpines topology.GroupSet
 	// portalReports holds each relay's wire.Control.LostPortals, and lostPortals is their intersection.
 	portalReports health.Monitor
@@ -170,6 +172,8 @@ func (p *Portal) HandlePacket(now clock.Time, from access.Endpoint, data []byte)
 	case valid && packet.Kind == access.PacketProbe && p.IsIsolated():
 		p.Metrics.CountDrop("probe_while_isolated") // A reply would attract the phone to this region.
 		p.sendPacket(from, &access.Packet{Kind: access.PacketProbeRefusal, ID: packet.ID})
+	case valid && packet.Kind == access.PacketProbe && p.isCutOff():
+		p.sendPacket(from, &access.Packet{Kind: access.PacketHomeProbeReply, ID: packet.ID})
 	case valid && packet.Kind == access.PacketProbe:
 		p.sendPacket(from, new(newProbeReply(packet.ID, from.Port)))
 	default:

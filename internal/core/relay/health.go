@@ -13,42 +13,47 @@ import (
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
+// down replaces the count of missing lighthouse groups for a spine that does not answer.
+const down = math.MaxUint32
+
+// spineGroupHealth is the state of the best member of a spine group.
+type spineGroupHealth struct {
+	home         topology.Home
+	missingCount uint32
+}
+
 // reportHealth tells the portals which spine groups are down even by a detour, or reach fewer lighthouse groups than
-// another. A lighthouse group that none of them reaches therefore moves no phone.
+// another of their home. A lighthouse group that none of them reaches therefore moves no phone.
 func (r *Relay) reportHealth(now clock.Time) {
-	const down = math.MaxUint32
-	missingCounts, bestCount := make(map[topology.GroupID]uint32), uint32(down)
-	for index := range r.view.Neighbors {
-		spine := &r.view.Neighbors[index]
-		if spine.Level != topology.Spine {
-			continue
-		}
-		count := r.health.GetFaults(spine.ID)
-		if !r.Network.GetPeer(spine.ID).Healthy {
-			count = down
-		}
-		if previous, exists := missingCounts[spine.Group]; !exists || count < previous {
-			missingCounts[spine.Group], bestCount = count, min(bestCount, count)
-		}
-	}
-	var unreachable topology.GroupSet
-	hasSpine, hasOutage := false, false
+	unreachableHomes := r.homeReports.FindUnreachable(now, r.view, r.mayReachHome)
+	groups, bestCounts := r.surveySpines(&unreachableHomes)
+	var unreachable, reachable topology.GroupSet
+	hasCore, hasOutage := false, false
 	// The choice of a route draws random numbers, so a simulation needs a fixed order.
-	for _, group := range slices.Sorted(maps.Keys(missingCounts)) {
-		isFaulty := missingCounts[group] > bestCount
-		if missingCounts[group] == down {
-			isFaulty = !health.HasDetour(r.Network, node.NewGroupDestination(topology.Spine, group))
+	for _, id := range slices.Sorted(maps.Keys(groups)) {
+		group := groups[id]
+		isFaulty := group.missingCount > bestCounts[group.home]
+		if group.missingCount == down {
+			isFaulty = !health.HasDetour(r.Network, node.NewGroupDestination(topology.Spine, id))
 			hasOutage = hasOutage || isFaulty
 		}
-		if r.health.DebounceFault(now, group, isFaulty) {
-			unreachable.Add(group)
+		r.hasReachedCore = r.hasReachedCore || !isFaulty && !group.home.IsRegional()
+		// A relay that starts during a cut must not report the core as reachable for the length of the debounce.
+		startsInCut := len(bestCounts) > 1 && !r.hasReachedCore && !group.home.IsRegional()
+		if r.health.DebounceFault(now, id, isFaulty) || isFaulty && startsInCut {
+			unreachable.Add(id)
 		} else {
-			hasSpine = true
+			reachable.Add(id)
+			hasCore = hasCore || !group.home.IsRegional()
 		}
 	}
-	if !hasSpine {
-		unreachable = health.AllGroups
+	if !hasCore {
+		unreachable = health.AllGroups &^ reachable
+		if len(bestCounts) > 1 {
+			unreachableHomes.Add(topology.GlobalHome)
+		}
 	}
+	health.SendHomes(now, r.Network, r.view, topology.Portal, unreachableHomes)
 	health.SendReport(now, r.Network, r.view, topology.Portal, uint32(unreachable))
 	health.SendLostPortals(now, r.Network, r.view, uint32(unreachable), r.findLostPortals(now))
 	if hasOutage && unreachable == 0 {
@@ -57,9 +62,37 @@ func (r *Relay) reportHealth(now clock.Time) {
 	// A spine that misses more than another member of its group would drop frames that the other delivers.
 	for index := range r.view.Neighbors {
 		if spine := &r.view.Neighbors[index]; spine.Level == topology.Spine {
-			r.Network.SetDegraded(spine.ID, r.health.GetFaults(spine.ID) > missingCounts[spine.Group])
+			r.Network.SetDegraded(spine.ID, r.health.GetFaults(spine.ID) > groups[spine.Group].missingCount)
 		}
 	}
+}
+
+// mayReachHome reports whether neighbor is a healthy spine that has links to the lighthouses of home.
+func (r *Relay) mayReachHome(neighbor *topology.Router, home topology.Home) bool {
+	return neighbor.Level == topology.Spine && home.IsRegional() && (neighbor.Home == home || !neighbor.Home.IsRegional()) && r.Network.GetPeer(neighbor.ID).Healthy
+}
+
+// surveySpines returns the state of each spine group, and the lowest missingCount in each home.
+func (r *Relay) surveySpines(unreachableHomes *topology.HomeSet) (groups map[topology.GroupID]spineGroupHealth, bestCounts map[topology.Home]uint32) {
+	groups, bestCounts = map[topology.GroupID]spineGroupHealth{}, map[topology.Home]uint32{}
+	for index := range r.view.Neighbors {
+		spine := &r.view.Neighbors[index]
+		if spine.Level != topology.Spine {
+			continue
+		}
+		count := r.health.GetFaults(spine.ID)
+		// The global spines may reach a home whose own spines do not.
+		if !r.Network.GetPeer(spine.ID).Healthy || r.homeReports.Contains(spine.ID, spine.Home) && !unreachableHomes.Contains(spine.Home) {
+			count = down
+		}
+		if previous, exists := groups[spine.Group]; !exists || count < previous.missingCount {
+			groups[spine.Group] = spineGroupHealth{spine.Home, count}
+		}
+		if best, exists := bestCounts[spine.Home]; !exists || count < best {
+			bestCounts[spine.Home] = count
+		}
+	}
+	return groups, bestCounts
 }
 
 // findLostPortals returns the health.GetRouterBit of each portal that has had no link for timing.HealthDelay.
@@ -105,6 +138,8 @@ func (r *Relay) handleControl(now clock.Time, frame *node.Frame) {
 	switch isValid := message.Parse(frame.Payload); {
 	case isValid && message.Kind == wire.ControlHealth && frame.From.Level == topology.Spine:
 		r.health.RecordFaults(now, frame.From.ID, message.Faults)
+	case isValid && message.Kind == wire.ControlHomes && frame.From.Level == topology.Spine && !message.UnreachableHomes.Contains(topology.GlobalHome):
+		r.homeReports.Record(now, frame.From.ID, message.UnreachableHomes)
 	case isValid && message.Kind == wire.ControlDirectoryPoll && frame.From.Level == topology.Portal:
 		if message.DirectoryVersion < r.directoryVersion {
 			r.Network.Send(frame.From.ID, node.ClassControl, now.Add(timing.MaxFrameLifetime), r.directoryFrame)

@@ -17,11 +17,14 @@ import (
 // Relay implements node.Core.
 type Relay struct {
 	node.Environment
-	view      *topology.View
-	keyring   *handle.Keyring
-	readiness node.Readiness
-	buffers   buffers
-	health    health.Monitor
+	view        *topology.View
+	keyring     *handle.Keyring
+	readiness   node.Readiness
+	buffers     buffers
+	health      health.Monitor
+	homeReports health.HomeReports
+	// hasReachedCore is set once a global spine group has been without a fault.
+	hasReachedCore bool
 	// splitMonitor and portalMonitor only debounce the faults of reportSplit and findLostPortals.
 	splitMonitor, portalMonitor health.Monitor
 	// uplinkGates refuse what the uplink cannot carry. Portals refuse for the CPUs above.

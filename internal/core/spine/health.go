@@ -12,7 +12,8 @@ import (
 )
 
 // reportHealth tells the relays in how many lighthouse groups the spine reaches no ready member, even by a detour, but not in which.
-// A member that is cut off from its group answers, and serves nothing.
+// A member that is cut off from its group answers, and serves nothing. Only the groups of the spine's own home count, so that
+// no region can steer the world's phones. It also names each home in which it reaches no group.
 func (s *Spine) reportHealth(now clock.Time) {
 	isReachable := make(map[topology.GroupID]bool)
 	for index := range s.view.Neighbors {
@@ -22,13 +23,24 @@ func (s *Spine) reportHealth(now clock.Time) {
 		}
 	}
 	var missingCount uint32
+	isHomeReachable := make(map[topology.Home]bool)
 	// The choice of a route draws random numbers, so a simulation needs a fixed order.
 	for _, group := range slices.Sorted(maps.Keys(isReachable)) {
-		if s.health.DebounceFault(now, group, !isReachable[group] && !health.HasDetour(s.Network, node.NewGroupDestination(topology.Lighthouse, group))) {
+		home := s.groupHomes[group]
+		isMissing := s.health.DebounceFault(now, group, !isReachable[group] && !health.HasDetour(s.Network, node.NewGroupDestination(topology.Lighthouse, group)))
+		isHomeReachable[home] = isHomeReachable[home] || !isMissing
+		if isMissing && home == s.view.Self.Home {
 			missingCount++
 		}
 	}
-	s.isIsolated = missingCount > 0 && int(missingCount) == len(isReachable)
+	s.isIsolated = missingCount > 0 && !isHomeReachable[s.view.Self.Home]
+	var unreachableHomes topology.HomeSet
+	for home, isReached := range isHomeReachable {
+		if home.IsRegional() && !isReached {
+			unreachableHomes.Add(home)
+		}
+	}
+	health.SendHomes(now, s.Network, s.view, topology.Relay, unreachableHomes)
 	health.SendReport(now, s.Network, s.view, topology.Relay, missingCount)
 }
 

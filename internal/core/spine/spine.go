@@ -27,6 +27,7 @@ type Spine struct {
 	readiness  node.Readiness
 	health     health.Monitor
 	isIsolated bool
+	groupHomes map[topology.GroupID]topology.Home
 	tombstones *tombstone.Store
 	epochs     epoch.Keeper
 	snapshots  snapshotWriter
@@ -61,7 +62,7 @@ func New(environment node.Environment, view *topology.View, keyring *handle.Keyr
 
 // SetView implements node.Core.
 func (s *Spine) SetView(_ clock.Time, view *topology.View) {
-	s.view = view
+	s.view, s.groupHomes = view, view.MapLighthouseHomes()
 	s.tombstones.SetView(view)
 	s.lighthouseGates = admission.NewGates(s.Network, view, topology.Lighthouse, timing.InteriorAdmissionTarget, admission.GetExchangeDelay)
 	s.regionGates = admission.NewGates(s.Network, view, topology.Relay, timing.UplinkAdmissionTarget, getRelayDelay)

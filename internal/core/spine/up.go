@@ -51,6 +51,13 @@ func (s *Spine) forwardUp(now clock.Time, frame *node.Frame, up *wire.Up, envelo
 	if frame.Class == node.ClassRegister {
 		phone.group, policy = uplink.LighthouseGroup, node.SelectLeader
 	}
+	if s.groupHomes[phone.group].IsRegional() {
+		deadline = now.Add(timing.RegionalLifetime)
+	}
+	if frame.Deadline < deadline {
+		s.Metrics.CountDrop("insufficient_lifetime")
+		return
+	}
 	nextHop, found := s.Network.SelectRoute(node.NewGroupDestination(topology.Lighthouse, phone.group), policy)
 	switch gate := s.lighthouseGates[phone.group]; {
 	case !found && gate != nil && frame.Class == node.ClassRegister && !uplink.IsOneWay:

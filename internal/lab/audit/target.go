@@ -183,7 +183,7 @@ var handleKinds = []struct {
 	{handle.KindUplink, handle.UplinkSize, topology.Spine},
 	{handle.KindSender, handle.SenderSize, topology.Lighthouse},
 	{handle.KindResume, handle.ResumeSize, topology.Lighthouse},
-	{handle.KindReply, handle.ReplySize, topology.Lighthouse},
+	{handle.KindReply, handle.SealedReplySize, topology.Lighthouse},
 	{handle.KindPeer, handle.PeerSize, topology.Lighthouse},
 }
 

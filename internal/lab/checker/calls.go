@@ -122,7 +122,7 @@ func (c *Checker) areBothUndisturbed(call *replay.Call) bool {
 }
 
 // getHangupDeadline returns when the peer's hang-up counts as lost at side. It needs hangupTimeout in one
-// piece, during which neither party's binding is waived.
+// piece, during which neither party's binding is waived and no region is cut off.
 func (c *Checker) getHangupDeadline(call *replay.Call, side history.Side) time.Duration {
 	start := call.Times[replay.GetHangupStep(side.GetPeer())]
 	lossTimes := slices.Concat(c.losses[call.Phones[history.Caller].Identity].times, c.losses[call.Phones[history.Callee].Identity].times)
@@ -132,7 +132,7 @@ func (c *Checker) getHangupDeadline(call *replay.Call, side history.Side) time.D
 			start = max(start, lossTime+timing.BindingRecoveryTime)
 		}
 	}
-	return start + hangupTimeout
+	return c.faults.skipCuts(start, hangupTimeout, c.lastTime) + hangupTimeout
 }
 
 // isHangupOverdue judges a hang-up that has not arrived by the end of the history. Only a lost binding

@@ -81,7 +81,7 @@ func (c *Checker) Observe(event *history.Event) {
 	c.observeReports(event)
 	switch event.Kind {
 	case history.KindFault:
-		c.faults.observeFault(event, c.symbols.GetNote(event.Note).Name)
+		c.faults.observeFault(event, c.symbols.GetNote(event.Note))
 	case history.KindShard:
 		c.AssumeClockSkew(event.Shard, c.symbols.GetNote(event.Note).ClockSkew)
 	case history.KindPhase:

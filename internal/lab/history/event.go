@@ -129,6 +129,9 @@ const (
 // ActionRecover is the action of the fault event that ends an earlier one.
 const ActionRecover = "recover"
 
+// ActionCut is the action of a fault that cuts a region off. Its ActionRecover names the same routers.
+const ActionCut = "cut"
+
 // Identity is a dense index of an identity. Consumers size their tables by the largest one.
 type Identity uint32
 

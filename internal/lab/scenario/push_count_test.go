@@ -27,7 +27,7 @@ func TestCallsThatRangJustBeforeASuspensionCauseNoPush(t *testing.T) {
 	network.Run(10 * time.Second)
 	for _, caller := range callers {
 		call := caller.Call(bob)
-		network.WaitUntil(call.HasRingback)
+		network.WaitUntil(isRinging(call))
 		require.NoError(t, call.Reject())
 		network.WaitUntil(call.HasOutcome)
 	}

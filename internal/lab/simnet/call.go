@@ -72,7 +72,7 @@ func (p *Phone) StartCall(callee *Identity, options CallOptions) (*Call, error) 
 	c.negotiations[phone.SideCaller].setOffer(c.descriptions[phone.SideCaller][0])
 	err := p.runAction(fmt.Sprintf("start %s to %s", c, callee.Name), func(now clock.Time) (err error) {
 		c.id, err = p.core.Call(now, phone.Attempt{
-			Callee: callee.ID, Description: c.descriptions[phone.SideCaller][0], Timeout: options.Timeout, WithholdCallerID: options.WithholdCallerID,
+			Callee: callee.ID, CalleeHome: callee.Home, Description: c.descriptions[phone.SideCaller][0], Timeout: options.Timeout, WithholdCallerID: options.WithholdCallerID,
 		})
 		if err == nil {
 			n.Calls, n.callsByID[c.id] = append(n.Calls, c), c

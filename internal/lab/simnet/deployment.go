@@ -58,6 +58,9 @@ func newDeployment(config *Config, random *crypt.Random) *deployment {
 		versions:   map[uint64]*version{},
 	}
 	d.Authorities = []ed25519.PublicKey{d.authority.Public().(ed25519.PublicKey)}
+	for _, home := range d.ListRegionalHomes() {
+		d.GetHome(home).PushSecret.Seed = getPushSeed(home)
+	}
 	for _, group := range d.Groups {
 		d.replaceSecret(groupName{group.Level, group.Key.ID})
 	}
@@ -140,6 +143,7 @@ func newSpec(config *Config) *topologyfile.Spec {
 	addGroups(topology.Spine, shape.SpineGroups, shape.SpinesPerGroup)
 	addGroups(topology.Relay, shape.Regions, shape.RelaysPerRegion)
 	addGroups(topology.Portal, shape.Regions, shape.PortalsPerRegion)
+	addHomes(spec, config)
 	return spec
 }
 

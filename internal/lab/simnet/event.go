@@ -42,9 +42,9 @@ func (p *Phone) record(event history.Event) {
 }
 
 // recordNote adds a phase or a fault to the history.
-func (n *Network) recordNote(kind history.Kind, name string) {
+func (n *Network) recordNote(kind history.Kind, name string, routers ...string) {
 	n.Logf(nil, "%s %s", kind, name)
-	n.history = append(n.history, history.Event{Time: n.now, Kind: kind, Note: n.symbols.AddNote(history.Note{Name: name})})
+	n.history = append(n.history, history.Event{Time: n.now, Kind: kind, Note: n.symbols.AddNote(history.Note{Name: name, Routers: routers})})
 }
 
 // drainEvents records all pending events before it lets the application react to any.
@@ -140,7 +140,7 @@ func (c *Call) checkDescription(event *Event) {
 }
 
 func (c *Call) checkCaller(event *Event) {
-	expected := phone.Caller{ID: c.Caller.Identity.ID, DisplayName: c.Caller.Identity.Name}
+	expected := phone.Caller{ID: c.Caller.Identity.ID, Home: c.Caller.Identity.Home, DisplayName: c.Caller.Identity.Name}
 	if c.options.WithholdCallerID {
 		expected = phone.Caller{Withheld: true}
 	}

@@ -23,6 +23,11 @@ type Machine struct {
 	Level topology.Level
 	// Group is zero for a phone. The group of a portal or relay is its region.
 	Group topology.GroupID
+	// Home is that of a spine or lighthouse, and zero otherwise.
+	Home topology.Home
+
+	// Location is the region in which a phone is, for a Cut. A login, a wake and a roam set it.
+	Location topology.GroupID
 
 	network *Network
 	bootID  uint32

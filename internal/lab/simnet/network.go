@@ -48,6 +48,8 @@ type Config struct {
 	Seed uint64
 	// Shape defaults to DefaultShape. Groups and regions are numbered from 1.
 	Shape topologyfile.Shape
+	// Homes lists the regional homes. Their groups are numbered after the global ones, in this order.
+	Homes []HomeShape
 	// HandleEpoch defaults to topologyfile.DefaultHandleEpoch.
 	HandleEpoch time.Duration
 	// DistributesUpdates runs the routers' distributors, which Router.Submit needs.
@@ -76,6 +78,7 @@ type Conditions struct {
 
 // Network is one simulated world. It is not safe for concurrent use.
 type Network struct {
+	// PushGateways are those of the global home.
 	PushGateways [pushGatewayCount]PushGateway
 	// Conditions starts as DefaultConditions, and may be changed at any time.
 	Conditions Conditions
@@ -103,6 +106,9 @@ type Network struct {
 	framePackets    map[string]*Message
 	callsByID       map[phone.CallID]*Call
 	lastIncarnation uint64
+
+	regionalPushGateways map[topology.Home]*[pushGatewayCount]PushGateway
+	cuts                 []*Cut
 
 	freeInputs   []*linkInput
 	rules        []*Rule

@@ -98,5 +98,5 @@ func (n *Network) IsLighthouseGroupPartitioned(group topology.GroupID) bool {
 }
 
 func (n *Network) isBlocked(sender, receiver Node) bool {
-	return n.findPartition(sender, receiver) != nil
+	return n.findPartition(sender, receiver) != nil || len(n.cuts) > 0 && n.isCutBetween(sender.getMachine().GetLocation(), receiver.getMachine().GetLocation())
 }

@@ -46,12 +46,12 @@ func (n *Network) getPathConditions(sender, receiver *Router) PathConditions {
 	return total
 }
 
-// GetSite returns the member at index of every spine and lighthouse group. A deployment puts those at one site.
+// GetSite returns the member at index of every global spine and lighthouse group. A deployment puts those at one site.
 func (n *Network) GetSite(index int) (members []*Router) {
 	memberCounts := map[groupName]int{}
 	for _, router := range n.Routers {
 		name := groupName{router.Level, router.Group}
-		if router.Level >= topology.Spine && memberCounts[name] == index {
+		if router.Level >= topology.Spine && !router.Home.IsRegional() && memberCounts[name] == index {
 			members = append(members, router)
 		}
 		memberCounts[name]++

@@ -22,6 +22,7 @@ const MembershipLifetime = 365 * 24 * time.Hour
 type Identity struct {
 	Name string
 	ID   identity.ID
+	Home topology.Home
 	// Group is the lighthouse group that holds the binding.
 	Group topology.GroupID
 	// Phones holds the devices and processes that have the key.
@@ -44,7 +45,7 @@ type Phone struct {
 	Machine
 	Sleep
 	Identity *Identity
-	// Region is where the next login attaches. It starts as 1.
+	// Region is where the next login attaches. It starts as the regional home, or as 1.
 	Region topology.GroupID
 	// MaxCalls is phone.Config.MaxCalls. It takes effect at the first login of an incarnation.
 	MaxCalls uint16
@@ -113,18 +114,20 @@ func (n *Network) AddPhone(name string) *Phone {
 	return n.AddPhoneInGroup(name, topology.GroupID(1+len(n.Identities)%n.config.Shape.LighthouseGroups))
 }
 
-// AddPhoneInGroup is AddPhone for an identity of the given lighthouse group.
+// AddPhoneInGroup is AddPhone for an identity of the given lighthouse group, and of its home.
 func (n *Network) AddPhoneInGroup(name string, group topology.GroupID) *Phone {
 	member, random := &Identity{Name: name, index: history.Identity(len(n.Identities))}, n.newRandom()
-	if !slices.Contains(n.deployment.Slots, group) {
-		group = n.deployment.Slots[0]
+	member.Home = n.getGroupHome(group)
+	slots := n.deployment.GetHome(member.Home).Slots
+	if !slices.Contains(slots, group) {
+		group = slots[0]
 	}
 	for member.Group != group {
 		member.privateKey = identity.NewPrivateKey(drawKey(random))
 		member.ID = member.privateKey.GetID()
-		member.Group = n.deployment.Slots[member.ID.GetSlot()]
+		member.Group = slots[member.ID.GetSlot()]
 	}
-	member.certificate = must(identity.IssueCertificate(n.deployment.authority, member.ID, name, wallClockOrigin.Add(MembershipLifetime)))
+	member.certificate = must(identity.IssueCertificateForAddress(n.deployment.authority, identity.Address{ID: member.ID, Home: member.Home}, name, wallClockOrigin.Add(MembershipLifetime)))
 	n.Identities = append(n.Identities, member)
 	return n.addPhone(member, n.random.Uint64()|1)
 }
@@ -142,9 +145,10 @@ func (p *Phone) AddProcess() *Phone {
 func (n *Network) addPhone(member *Identity, device uint64) *Phone {
 	p := &Phone{
 		Machine:  Machine{Name: fmt.Sprintf("%s/%d", member.Name, len(member.Phones)+1), Level: PhoneLevel, network: n},
-		Identity: member, Region: 1, device: device, directory: n.deployment.directory, natExpiries: map[natMapping]time.Duration{},
+		Identity: member, Region: max(1, member.Home.GetRegion()), device: device, directory: n.deployment.directory, natExpiries: map[natMapping]time.Duration{},
 		streams: map[streamKey]*stream{},
 	}
+	p.Location = p.Region
 	p.moveAddress(n.drawIP())
 	p.powerOn()
 	n.Phones, member.Phones = append(n.Phones, p), append(member.Phones, p)
@@ -261,7 +265,7 @@ func (p *Phone) login(takeover bool) {
 		p.core, p.hasLoggedIn = p.newCore(), true
 	}
 	p.record(history.Event{Kind: history.KindLogin, Device: p.device})
-	p.isAwaitingAck = true
+	p.isAwaitingAck, p.Location = true, p.Region
 	p.mustAct(fmt.Sprintf("login in region %d, takeover %t", p.Region, takeover), func(now clock.Time) error {
 		return p.core.Login(now, p.Region, takeover)
 	})
@@ -281,7 +285,7 @@ func (p *Phone) Logout() error {
 // Roam kills the phone's address, and reports a new one in region to the core.
 func (p *Phone) Roam(region topology.GroupID) {
 	p.moveAddress(p.network.drawIP())
-	p.Region, p.isAwaitingAck = region, true
+	p.Region, p.Location, p.isAwaitingAck = region, region, true
 	p.mustAct(fmt.Sprintf("roam to region %d", region), func(now clock.Time) error { return p.core.ChangeNetwork(now, region) })
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/vanterra/mist/internal/core/lighthouse"
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/push"
+	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
 const (
@@ -57,9 +58,10 @@ func consumeFault(count *int) bool {
 
 // sendPushRequest implements lighthouse.PushSender for core.
 func (p *process) sendPushRequest(core *lighthouse.Lighthouse, address netip.AddrPort, datagram []byte) bool {
-	n, gateway := p.network, &p.network.PushGateways[address.Port()-1]
+	n, home := p.network, p.router.Home
+	gateway, keys := &n.GetPushGateways(home)[(address.Port()-1)%pushGatewayCount], getPushKeys(home)
 	var request push.Request
-	if !request.Open(datagram, pushKeys.Request) {
+	if !request.Open(datagram, keys.Request) {
 		n.AddViolation(RuleCorruptCall, "%s sends a push request that does not open", p.router)
 		return true
 	}
@@ -70,11 +72,11 @@ func (p *process) sendPushRequest(core *lighthouse.Lighthouse, address netip.Add
 		if gateway.isDown || consumeFault(&gateway.LostRequestCount) {
 			return
 		}
-		reply := push.Reply{Status: n.handlePushRequest(gateway, &request), GatewayIndex: request.GatewayIndex, Attempt: request.Attempt}
+		reply := push.Reply{Status: n.handlePushRequest(home, gateway, &request), GatewayIndex: request.GatewayIndex, Attempt: request.Attempt}
 		sendReply := func(delay time.Duration, reply push.Reply) {
 			n.Schedule(delay+pushGatewayDelay, func() {
 				if p.router.process == p && !p.router.IsPaused() && !consumeFault(&gateway.LostReplyCount) {
-					core.HandlePushReply(p.router.readClock(), reply.Seal(nil, pushKeys.Request))
+					core.HandlePushReply(p.router.readClock(), reply.Seal(nil, keys.Request))
 					p.wake()
 				}
 			})
@@ -88,7 +90,7 @@ func (p *process) sendPushRequest(core *lighthouse.Lighthouse, address netip.Add
 	return true
 }
 
-func (n *Network) handlePushRequest(gateway *PushGateway, request *push.Request) push.Status {
+func (n *Network) handlePushRequest(home topology.Home, gateway *PushGateway, request *push.Request) push.Status {
 	if request.Attempt == (push.AttemptID{}) {
 		return push.StatusRefused
 	}
@@ -98,7 +100,7 @@ func (n *Network) handlePushRequest(gateway *PushGateway, request *push.Request)
 	if consumeFault(&gateway.FailureCount) {
 		return push.StatusFailed
 	}
-	subscription, isOpened := request.Token.Open(pushKeys.Token)
+	subscription, isOpened := request.Token.Open(getPushKeys(home).Token)
 	index := slices.IndexFunc(n.Phones, func(p *Phone) bool { return p.getSubscription() == subscription })
 	status := push.StatusAccepted
 	switch {
@@ -106,6 +108,8 @@ func (n *Network) handlePushRequest(gateway *PushGateway, request *push.Request)
 		n.AddViolation(RuleCorruptCall, "a push request holds a token that does not open")
 	case index < 0:
 		status = push.StatusGone
+	case n.isCutBetween(home.GetRegion(), n.Phones[index].Location):
+		n.Logf(n.Phones[index], "push lost in a cut")
 	default:
 		n.Phones[index].acceptPush()
 	}
@@ -122,6 +126,6 @@ func (n *Network) hasPushToken(p *Phone) bool {
 	if binding.PushToken == nil {
 		return false
 	}
-	subscription, _ := binding.PushToken.Open(pushKeys.Token)
+	subscription, _ := binding.PushToken.Open(getPushKeys(p.Identity.Home).Token)
 	return subscription == p.getSubscription()
 }

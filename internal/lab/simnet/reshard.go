@@ -10,25 +10,27 @@ import (
 
 // MoveIdentities publishes a version in which the slots of members belong to group. Routers must Reload it.
 func (n *Network) MoveIdentities(group topology.GroupID, members ...*Identity) {
-	slots := slices.Clone(n.deployment.Slots)
+	home := n.getGroupHome(group)
+	slots := slices.Clone(n.deployment.GetHome(home).Slots)
 	for _, member := range members {
 		n.Logf(nil, "move the slot of %s to group %d", member.Name, group)
 		slots[member.ID.GetSlot()] = group
 	}
-	n.publishSlots(slots)
+	n.publishSlots(home, slots)
 }
 
-// Rebalance publishes a version in which groups share all slots.
+// Rebalance publishes a version in which groups share all slots of their home.
 func (n *Network) Rebalance(groups ...topology.GroupID) {
 	n.Logf(nil, "share the slots among groups %v", groups)
-	n.publishSlots(n.deployment.Slots.Rebalance(groups))
+	home := n.getGroupHome(groups[0])
+	n.publishSlots(home, n.deployment.GetHome(home).Slots.Rebalance(groups))
 }
 
-func (n *Network) publishSlots(slots topology.SlotMap) {
-	n.deployment.MoveSlots(slots, n.deployment.Version+1)
+func (n *Network) publishSlots(home topology.Home, slots topology.SlotMap) {
+	n.deployment.GetHome(home).MoveSlots(slots, n.deployment.Version+1)
 	n.deployment.publish()
 	for _, member := range n.Identities {
-		if group := slots[member.ID.GetSlot()]; group != member.Group {
+		if group := slots[member.ID.GetSlot()]; member.Home == home && group != member.Group {
 			member.earlierGroups, member.Group = append(member.earlierGroups, member.Group), group
 		}
 	}
@@ -69,11 +71,12 @@ func (n *Network) AddLighthouseGroup() topology.GroupID {
 
 // HasFinishedMoves reports whether every running lighthouse has the latest slot map, and serves exactly its slots.
 func (n *Network) HasFinishedMoves() bool {
-	return n.deployment.Move == 0 || !slices.ContainsFunc(n.Routers, func(router *Router) bool {
-		if router.GetReplica() == nil {
+	return !slices.ContainsFunc(n.Routers, func(router *Router) bool {
+		move := n.deployment.GetHome(router.Home).Move
+		if move == 0 || router.GetReplica() == nil {
 			return false
 		}
 		progress := router.GetReplica().GetMoveProgress()
-		return progress.Move != n.deployment.Move || progress.MovingSlotCount > 0
+		return progress.Move != move || progress.MovingSlotCount > 0
 	})
 }

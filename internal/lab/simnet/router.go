@@ -43,7 +43,7 @@ type Router struct {
 
 func newRouter(network *Network, self *topologyfile.Node) *Router {
 	return &Router{
-		Machine:      Machine{Name: self.Name, Level: self.Level, Group: self.Group, network: network},
+		Machine:      Machine{Name: self.Name, Level: self.Level, Group: self.Group, Home: self.Home, network: network},
 		ID:           self.ID,
 		routerBundle: network.deployment.getLatest().bundles[self.ID],
 		disk:         &registrytest.Storage{Manual: true},

@@ -76,8 +76,14 @@ func (n *Network) Heal() {
 			router.Restart()
 		}
 	}
-	for index := range n.PushGateways {
-		n.PushGateways[index] = PushGateway{attempts: n.PushGateways[index].attempts}
+	for len(n.cuts) > 0 {
+		n.cuts[0].Repair()
+	}
+	for _, home := range n.deployment.ListHomes() {
+		gateways := n.GetPushGateways(home)
+		for index := range gateways {
+			gateways[index] = PushGateway{attempts: gateways[index].attempts}
+		}
 	}
 	for _, p := range n.Phones {
 		p.Resume()

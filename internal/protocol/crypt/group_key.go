@@ -16,7 +16,7 @@ type block = [aes.BlockSize]byte
 // in every frame, and is several times faster on short plaintexts. Its key schedules are on the heap, so it is
 // only for a key that names no phone. It is not safe for concurrent use.
 type GroupKey struct {
-	authentication, encryption cipher.Block
+	authentication, encryption, permutation cipher.Block
 	// subkeys are CMAC's, for a complete and for a padded last block.
 	subkeys [2]block
 	// blocks is the operand of the ciphers, whose interface would move a local variable to the heap. It is
@@ -25,7 +25,11 @@ type GroupKey struct {
 }
 
 // NewGroupKey expands secret.
-func NewGroupKey(secret *Key) GroupKey { return newGroupKey(secret.Derive("group key", nil)) }
+func NewGroupKey(secret *Key) GroupKey {
+	k, permutationKey := newGroupKey(secret.Derive("group key", nil)), secret.Derive("block key", nil)
+	k.permutation = must(aes.NewCipher(permutationKey[:KeySize/2]))
+	return k
+}
 
 func newGroupKey(halves Key) GroupKey {
 	k := GroupKey{authentication: must(aes.NewCipher(halves[:KeySize/2])), encryption: must(aes.NewCipher(halves[KeySize/2:]))}

@@ -24,7 +24,11 @@ const (
 	Overhead = headerSize + crypt.SIVOverhead
 	// SaltSize is the length of the random part of a Reply. Sealing is deterministic, and the contents of
 	// every other kind already differ wherever two handles must be unlinkable.
-	SaltSize = 6
+	SaltSize = 4
+	// replySpareSize random bytes follow a sealed Reply. WrapReply needs them for a group and a second header.
+	replySpareSize = 2 + headerSize
+	// SealedReplySize is the length of the part of a Reply that Seal writes and Open reads.
+	SealedReplySize = Overhead + LocatorSize + 8 + 2 + SaltSize
 	// PrefixSize is the length of the prefix by which a handle names an identity that has a binding.
 	PrefixSize = 16
 	// LocatorSize is the length of that prefix and the identity's slot.
@@ -38,7 +42,7 @@ const (
 	UplinkSize = Overhead + 2 + crypt.LayerKeySize
 	SenderSize = Overhead + LocatorSize + 8 + crypt.LayerKeySize
 	ResumeSize = Overhead + 32 + 8 + crypt.LayerKeySize
-	ReplySize  = Overhead + LocatorSize + 8 + 2 + SaltSize
+	ReplySize  = SealedReplySize + replySpareSize
 	PeerSize   = Overhead + 2 + ReplySize
 )
 
@@ -56,7 +60,7 @@ type (
 	// so that the phone's next registration needs no public-key operation there.
 	Resume [ResumeSize]byte
 	// Reply holds an identity, a tenure, the minute of its issue and a salt. The sender's lighthouse group seals
-	// it for the recipient's group.
+	// it for the recipient's group. A transit group wraps it.
 	Reply [ReplySize]byte
 	// Peer holds a lighthouse group and a Reply handle. The recipient's lighthouse group seals it, so
 	// that the recipient does not learn the sender's group.

@@ -5,3 +5,17 @@ import "time"
 // MaxCutDuration is how long a region with a home keeps working without the core. The certificates of its routers and of its
 // members last that much longer than the others, because their renewal needs the core.
 const MaxCutDuration = 30 * 24 * time.Hour
+
+const (
+	// RegionalLifetime replaces CoreLifetime on the way from a spine, through a regional lighthouse, to the transit group. The
+	// difference covers two crossings of the region's uplink, as for a member abroad.
+	RegionalLifetime = CoreLifetime + CoreTransitStep
+	// CutAttemptTimeout ends an attempt without a receipt while the portals report that a party's home is cut off. Their
+	// advice lags behind a repair, so the first transmissions must have the time to disprove it.
+	CutAttemptTimeout = 2 * time.Second
+	// RouteTimeout is the time without a receipt after which a message takes another transit group. It outlasts most
+	// elections, and leaves an attempt several groups within ReceiptTimeout.
+	RouteTimeout = 2 * time.Second
+	// HomePollInterval separates the keepalives of a member abroad while its home is cut off.
+	HomePollInterval = 10 * time.Second
+)

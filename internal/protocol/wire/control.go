@@ -1,6 +1,9 @@
 package wire
 
-import "github.com/vanterra/mist/internal/protocol/codec"
+import (
+	"github.com/vanterra/mist/internal/protocol/codec"
+	"github.com/vanterra/mist/internal/protocol/topology"
+)
 
 // ControlKind says what a Control holds.
 type ControlKind uint8
@@ -12,6 +15,8 @@ const (
 	ControlDirectoryPoll
 	// ControlDirectory answers the poll of a portal whose directory is older.
 	ControlDirectory
+	// ControlHomes reports to the level below which homes have been unreachable for long.
+	ControlHomes
 )
 
 // Control is a node.ClassControl frame between a portal and a relay, or from a spine to a relay.
@@ -23,6 +28,8 @@ type Control struct {
 	SignedDirectory  []byte // ControlDirectory
 	// LostPortals is a relay's set of portals without a link, as bits ID mod 32.
 	LostPortals uint32 // ControlHealth
+	// UnreachableHomes has topology.GlobalHome if a relay reaches only its own region's spines.
+	UnreachableHomes topology.HomeSet // ControlHomes
 }
 
 func (m *Control) transcode(c *codec.Codec) {
@@ -34,6 +41,8 @@ func (m *Control) transcode(c *codec.Codec) {
 		codec.Uint64(c, &m.DirectoryVersion)
 	case ControlDirectory:
 		c.Rest(&m.SignedDirectory)
+	case ControlHomes:
+		m.UnreachableHomes.Transcode(c)
 	default:
 		c.Require(false)
 	}

@@ -1,6 +1,9 @@
 package signaling
 
 import (
+	"bytes"
+	"encoding/binary"
+
 	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/handle"
@@ -35,32 +38,74 @@ func (l *Locator) Transcode(c *codec.Codec) {
 }
 
 // Box names a callee to its lighthouse group only: a key generation, an HPKE encapsulation and the
-// sealed Locator. All transmissions and fragments of one attempt carry the same box, so that a
+// sealed Locator, whose IV ends in spare bytes. All transmissions and fragments of one attempt carry the same box, so that a
 // lighthouse opens it once.
+//
+// The box for a transit group has that group's key generation. The spare bytes then hold the callee's group and its key
+// generation, and their block is enciphered for the transit group. One encapsulation serves both groups.
 type Box [boxSealedOffset + crypt.LayerOverhead + handle.LocatorSize]byte
+
+// BoxKey is the secret that a Box shares with one group.
+type BoxKey = crypt.LayerKey
 
 // SealBox returns a fresh box for callee, whose lighthouse group has groupKey.
 func SealBox(groupKey topology.GroupKey, callee identity.ID, random *crypt.Random) (Box, error) {
-	encapsulation, key, err := crypt.Encapsulate(groupKey.PublicKey, boxLabel, random)
+	return SealTransitBox(groupKey, groupKey, callee, random)
+}
+
+// SealTransitBox is SealBox for a box that goes to the group with transitKey first, unless that is groupKey.
+func SealTransitBox(transitKey, groupKey topology.GroupKey, callee identity.ID, random *crypt.Random) (Box, error) {
+	var ephemeralSeed crypt.Key
+	defer clear(ephemeralSeed[:])
+	random.Fill(ephemeralSeed[:])
+	encapsulation, key, err := crypt.Encapsulate(groupKey.PublicKey, boxLabel, bytes.NewReader(ephemeralSeed[:]))
 	if err != nil {
 		return Box{}, err
 	}
-	box := Box{groupKey.Generation}
+	box := Box{transitKey.Generation}
 	copy(box[1:], encapsulation[:])
 	locator := NewLocator(&callee)
-	key.Seal(box[:boxSealedOffset], crypt.Uplink, codec.Append(make([]byte, 0, handle.LocatorSize), func(c *codec.Codec) { locator.Transcode(c) }))
+	key.SealWithSpare(box[:boxSealedOffset], codec.Append(make([]byte, 0, handle.LocatorSize), func(c *codec.Codec) { locator.Transcode(c) }))
+	if transitKey == groupKey {
+		random.Fill(box.getSpare())
+		return box, nil
+	}
+	if _, key, err = crypt.Encapsulate(transitKey.PublicKey, boxLabel, bytes.NewReader(ephemeralSeed[:])); err != nil {
+		return Box{}, err
+	}
+	binary.BigEndian.PutUint16(box.getSpare(), uint16(groupKey.ID))
+	box.getSpare()[2] = groupKey.Generation
+	*box.getBlock() = key.EncryptBlock(*box.getBlock())
 	return box, nil
 }
 
-// Open returns the callee. It costs one X25519 operation.
-func (b *Box) Open(keyring *handle.Keyring) (callee Locator, ok bool) {
-	key, ok := keyring.Decapsulate(b[0], crypt.Encapsulation(b[1:]), boxLabel)
-	if !ok {
-		return callee, false
-	}
+func (b *Box) getSpare() []byte {
+	return b[boxSealedOffset+crypt.LayerOverhead-crypt.SpareSize:][:crypt.SpareSize]
+}
+
+func (b *Box) getBlock() *crypt.Block { return (*crypt.Block)(b[boxSealedOffset:]) }
+
+// OpenKey costs one X25519 operation. It fails for a key generation that keyring lacks.
+func (b *Box) OpenKey(keyring *handle.Keyring) (BoxKey, bool) {
+	return keyring.Decapsulate(b[0], crypt.Encapsulation(b[1:]), boxLabel)
+}
+
+// OpenCallee returns the callee, if key is that of its group.
+func (b Box) OpenCallee(key *BoxKey) (callee Locator, ok bool) {
 	var buffer [handle.LocatorSize]byte
 	defer clear(buffer[:])
-	plaintext, ok := key.Open(buffer[:0], crypt.Uplink, b[boxSealedOffset:])
+	clear(b.getSpare())
+	plaintext, ok := key.OpenWithSpare(buffer[:0], b[boxSealedOffset:])
 	isValid := codec.Parse(plaintext, func(c *codec.Codec) { callee.Transcode(c) })
 	return callee, ok && isValid
+}
+
+// Unwrap returns the callee's group and its box, if key is that of the transit group. Any other key yields a random group, and a box that nobody opens.
+func (b *Box) Unwrap(key *BoxKey) (group topology.GroupID, inner Box) {
+	inner = *b
+	*inner.getBlock() = key.DecryptBlock(*b.getBlock())
+	spare := inner.getSpare()
+	group, inner[0] = topology.GroupID(binary.BigEndian.Uint16(spare)), spare[2]
+	copy(spare, b.getSpare()) // To the callee's group, these are as random as those of any box.
+	return group, inner
 }

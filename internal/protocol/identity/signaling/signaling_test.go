@@ -98,15 +98,22 @@ func TestBoxOpensOnlyUnmodified(t *testing.T) {
 	keyring, publicKey := nodetest.NewKeyring(t)
 	box, err := SealBox(topology.GroupKey{PublicKey: publicKey}, identity.ID{9}, crypt.NewRandom())
 	require.NoError(t, err)
-	callee, opened := box.Open(keyring)
+	callee, opened := openBox(box, keyring)
 	require.True(t, opened)
 	require.Equal(t, NewLocator(&identity.ID{9}), callee)
 	for index := range box {
 		modified := box
 		modified[index] ^= 1
-		_, opened = modified.Open(keyring)
-		require.False(t, opened, "byte %d", index)
+		_, opened = openBox(modified, keyring)
+		spareOffset := boxSealedOffset + crypt.LayerOverhead - crypt.SpareSize
+		require.Equal(t, index >= spareOffset && index < spareOffset+crypt.SpareSize, opened, "byte %d", index)
 	}
+}
+
+func openBox(box Box, keyring *handle.Keyring) (Locator, bool) {
+	key, hasKey := box.OpenKey(keyring)
+	callee, isOpened := box.OpenCallee(&key)
+	return callee, hasKey && isOpened
 }
 
 func TestSignatureIsBoundToTheLayerKey(t *testing.T) {
@@ -147,9 +154,9 @@ func TestUplinkFrameSizes(t *testing.T) {
 	}
 	for name, size := range map[string]struct{ expected, actual int }{
 		"invite, up":                     {239, measureSubmission(KindInvite)},
-		"invite, down":                   {169, measureDown(wire.DownlinkDelivery, Delivery{Kind: KindInvite, Body: body})},
-		"in-call, up":                    {234, measureSubmission(KindInCall)},
-		"in-call, down":                  {141, measureDown(wire.DownlinkDelivery, Delivery{Kind: KindInCall, From: handle.Peer{1}, Body: body})},
+		"invite, down":                   {171, measureDown(wire.DownlinkDelivery, Delivery{Kind: KindInvite, Body: body})},
+		"in-call, up":                    {236, measureSubmission(KindInCall)},
+		"in-call, down":                  {143, measureDown(wire.DownlinkDelivery, Delivery{Kind: KindInCall, From: handle.Peer{1}, Body: body})},
 		"in-call without a handle, down": {77, measureDown(wire.DownlinkDelivery, Delivery{Kind: KindInCall, Body: body})},
 		"full registration":              {468, measureRegistration(EnvelopeFull)},
 		"resumed registration":           {468, measureRegistration(EnvelopeResume)},

@@ -159,6 +159,8 @@ type Advice struct {
 	ClockEpoch uint8
 	// UnreachableSpines holds the spine groups that no relay of the region reaches.
 	UnreachableSpines topology.GroupSet
+	// UnreachableHomes holds the regional homes that no relay reaches, and topology.GlobalHome while a region with a home is cut off.
+	UnreachableHomes topology.HomeSet
 }
 
 // Reply is the plaintext of a PacketData from a portal.
@@ -223,8 +225,15 @@ const optionBriefOutage = codec.OptionBit | 0x30
 // optionLostPortals encodes Reply.LostPortals.
 const optionLostPortals = codec.OptionBit | 0x31
 
+// optionUnreachableHomes encodes Advice.UnreachableHomes, unless that is empty.
+const optionUnreachableHomes = codec.OptionBit | 0x3d
+
 // Append appends the encoding to destination.
 func (r *Reply) Append(destination []byte) []byte {
+	// No lighthouse sends a payload that leaves no room.
+	if homes := r.Advice.UnreachableHomes; homes != (topology.HomeSet{}) && len(r.Payload) <= wire.MaxPayloadSize-2-topology.MaxHomeSetSize {
+		destination = codec.Append(append(destination, optionUnreachableHomes, byte(1+2*len(homes.List()))), func(c *codec.Codec) { homes.Transcode(c) })
+	}
 	if r.HasBriefOutage {
 		destination = codec.AppendOption(destination, optionBriefOutage, nil)
 	}
@@ -235,5 +244,8 @@ func (r *Reply) Append(destination []byte) []byte {
 // Parse overwrites r and reports whether source is well formed.
 func (r *Reply) Parse(source []byte) bool {
 	*r = Reply{HasBriefOutage: codec.HasOption(source, optionBriefOutage), LostPortals: codec.GetUint32Option(source, optionLostPortals)}
+	if value, isFound := codec.FindOption(source, optionUnreachableHomes); isFound && !codec.Parse(value, func(c *codec.Codec) { r.Advice.UnreachableHomes.Transcode(c) }) {
+		return false
+	}
 	return codec.Parse(codec.SkipOptions(source), func(c *codec.Codec) { r.transcode(c) })
 }

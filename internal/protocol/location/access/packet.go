@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/vanterra/mist/internal/protocol/codec"
+	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
@@ -43,6 +44,8 @@ const (
 	PacketUpgrade
 	// PacketProbeRefusal answers a PacketProbe at a portal whose region reaches no spine.
 	PacketProbeRefusal
+	// PacketHomeProbeReply answers a PacketProbe at a portal whose region reaches only its own home.
+	PacketHomeProbeReply
 )
 
 type (
@@ -94,12 +97,22 @@ func (p *Packet) transcode(c *codec.Codec) {
 		c.Array(p.UpgradeTag[:])
 	case PacketProbe:
 		c.Padding(2)
-	case PacketProbeRefusal:
+	case PacketProbeRefusal, PacketHomeProbeReply:
 	case PacketProbeReply:
 		codec.Uint16(c, &p.Port)
 	default:
 		c.Require(false)
 	}
+}
+
+// AnswersProbe reports whether the packet has one of the kinds that answer a PacketProbe.
+func (p *Packet) AnswersProbe() bool {
+	return p.Kind == PacketProbeReply || p.Kind == PacketProbeRefusal || p.Kind == PacketHomeProbeReply
+}
+
+// IsOfferTo reports whether the packet, which answers the probe of a portal of region, says that the portal serves the members of home.
+func (p *Packet) IsOfferTo(home topology.Home, region topology.GroupID) bool {
+	return p.Kind == PacketProbeReply || p.Kind == PacketHomeProbeReply && home.GetRegion() == region
 }
 
 // HasShortFrameSize reports whether a PacketData is as long as a Request with a call's message that has no description, such

@@ -1,0 +1,143 @@
+package phone
+
+import (
+	"slices"
+
+	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/identity"
+	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/topology"
+)
+
+// GetHome returns the home to which the phone sends its requests. Only the core reaches the issuer.
+func (p *Phone) GetHome() topology.Home {
+	if p.host.config.Enrollment != nil {
+		return topology.GlobalHome
+	}
+	return p.config.Certificate.GetHome()
+}
+
+// findHome returns the phone's home in directory. That of an unlisted one is empty.
+func (p *Phone) findHome(directory *topology.Directory) topology.HomeDirectory {
+	if home, isListed := directory.GetHome(p.GetHome()); isListed {
+		return *home
+	}
+	return topology.HomeDirectory{}
+}
+
+func (p *Phone) getOwnLighthouseKey() topology.GroupKey {
+	return getLighthouseKey(p.directory, identity.Address{ID: p.config.PrivateKey.GetID(), Home: p.GetHome()})
+}
+
+// isAtHome reports whether the phone visits the region of its regional home.
+func (v *visit) isAtHome() bool {
+	return v.phone.GetHome().IsRegional() && v.region == v.phone.GetHome().GetRegion()
+}
+
+// getRegionalSpines returns the spine groups besides the global ones that lead from the region to the phone's home.
+func (v *visit) getRegionalSpines() []topology.GroupKey {
+	if !v.isAtHome() {
+		return nil
+	}
+	return v.phone.findHome(v.phone.directory).Spines
+}
+
+// findSpineKey fails for a group that the directory does not list, or that the phone cannot use in this region.
+func (v *visit) findSpineKey(group topology.GroupID) (topology.GroupKey, bool) {
+	if key, isListed := findGroupKey(v.getRegionalSpines(), group); isListed {
+		return key, true
+	}
+	return findGroupKey(v.phone.directory.Spines, group)
+}
+
+// getPreferredSpines returns the groups of the phone's home region, unless the region reaches only global ones.
+func (v *visit) getPreferredSpines() []topology.GroupKey {
+	regional, global := v.getRegionalSpines(), v.phone.directory.Spines
+	if len(regional) == 0 || !v.reachesAnySpine(regional) && v.reachesAnySpine(global) {
+		return global
+	}
+	return regional
+}
+
+func (v *visit) reachesAnySpine(spines []topology.GroupKey) bool {
+	return slices.ContainsFunc(spines, func(spine topology.GroupKey) bool { return !v.unreachableSpines.Contains(spine.ID) })
+}
+
+// shouldAvoidSpineGroup reports whether the region does not reach group, but reaches another.
+func (v *visit) shouldAvoidSpineGroup(group topology.GroupID) bool {
+	return v.unreachableSpines.Contains(group) && v.reachesAnySpine(v.getPreferredSpines())
+}
+
+// shouldLeaveSpineGroup also holds for a global group, once the phone's home region has a spine again.
+func (v *visit) shouldLeaveSpineGroup(group topology.GroupID) bool {
+	if !v.isAtHome() {
+		return v.shouldAvoidSpineGroup(group)
+	}
+	_, isPreferred := findGroupKey(v.getPreferredSpines(), group)
+	return v.shouldAvoidSpineGroup(group) || !isPreferred
+}
+
+// isCutOffFrom reports whether the portals have told that no call passes between the phone and a member of home.
+func (v *visit) isCutOffFrom(home topology.Home) bool {
+	own, unreachable := v.phone.GetHome(), v.unreachableHomes
+	needsCore := home != own || !v.isAtHome()
+	return unreachable.Contains(own) || unreachable.Contains(home) || needsCore && unreachable.Contains(topology.GlobalHome)
+}
+
+// IsHomeReachable reports whether, as far as the portals have told, the phone and the members of home can call each other.
+// A callable phone that does not reach topology.GlobalHome is in a region that is cut off, and reaches only its own home.
+func (p *Phone) IsHomeReachable(home topology.Home) bool {
+	return p.IsCallable() && !p.visit.isCutOffFrom(home)
+}
+
+// applyUnreachableHomes adopts that part of a portal's advice.
+func (v *visit) applyUnreachableHomes(now clock.Time, homes topology.HomeSet) {
+	previous := v.unreachableHomes
+	if previous != nil && *previous == homes || previous == nil && homes == (topology.HomeSet{}) {
+		return
+	}
+	own := v.phone.GetHome()
+	hadOwnHome, hadCore := !v.isCutOffFrom(own), !v.isCutOffFrom(topology.GlobalHome)
+	v.unreachableHomes = nil
+	if homes != (topology.HomeSet{}) {
+		v.unreachableHomes = new(homes)
+	}
+	if !hadOwnHome && !v.isCutOffFrom(own) || !hadCore && !v.isCutOffFrom(topology.GlobalHome) {
+		v.phone.calls.expediteTransmissions(now)
+		v.phone.resumeEnds(now)
+	}
+}
+
+// pollHome asks for new advice while the phone's home is cut off from a region that it visits. Portals announce no change of
+// another region's home, with which that region could make every phone in the world receive packets.
+func (v *visit) pollHome(now clock.Time) {
+	if !v.isAtHome() && v.phone.GetHome().IsRegional() && v.unreachableHomes.Contains(v.phone.GetHome()) {
+		v.expediteKeepalives(now.Add(timing.HomePollInterval))
+	}
+}
+
+// getCutTimer returns when an attempt ends because the portals have told that a party's home is cut off.
+func (c *call) getCutTimer() clock.Time {
+	v := &c.phone.visit
+	if c.state != stateInviting || !v.isCutOffFrom(c.peer.Home) || c.isInviteAdmitted() {
+		return clock.Never
+	}
+	// Portals announce no repair of another region's home, so that advice must be from after the attempt's start.
+	if !v.isCutOffFrom(c.phone.GetHome()) && v.getReceiveTime() <= c.invite.startTime {
+		return clock.Never
+	}
+	return c.invite.startTime.Add(max(timing.CutAttemptTimeout, 2*v.estimate.getPathTimeout()))
+}
+
+// checkCut ends the attempt at getCutTimer. Its CANCEL would not cross the cut either.
+func (c *call) checkCut(now clock.Time) {
+	if now < c.getCutTimer() {
+		return
+	}
+	c.reportEnd(now, OutcomeBusy, ReasonUnavailable)
+	if c.invite.wasSent {
+		c.abandonRefusedAttempt(now)
+	} else {
+		c.close(now)
+	}
+}

@@ -1,0 +1,121 @@
+package phone
+
+import (
+	"slices"
+
+	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/identity"
+	"github.com/vanterra/mist/internal/protocol/identity/signaling"
+	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/topology"
+)
+
+// A message between different homes passes through a transit group: a global one that is neither party's. If that does not
+// respond, the phone draws another. In a network with regional homes it then does so between two global members too, since
+// their lighthouses would otherwise recognize a regional peer by the change. See journal/regional-homes.md.
+
+// minUnansweredCount keeps the loss of single receipts from changing a route.
+const minUnansweredCount = 3
+
+// peerRoute addresses a peer by its identity.
+type peerRoute struct {
+	// box names the peer to the group with destinationKey. It goes to the one with groupKey, which differs for a transit.
+	box                      signaling.Box
+	groupKey, destinationKey topology.GroupKey
+}
+
+// updateRoute seals r again unless it fits the directory. It reports false, and leaves r unchanged, if that lacks a valid key.
+func (p *Phone) updateRoute(r *peerRoute, peer *Caller) bool {
+	destination := getLighthouseKey(p.directory, peer.GetAddress())
+	isListed := r.groupKey == destination || slices.Contains(p.directory.Lighthouses, r.groupKey) && !p.isOwnGroup(r.groupKey.ID)
+	switch {
+	case destination.ID == 0:
+		return false
+	case r.destinationKey == destination && isListed:
+		return true
+	case peer.Home == p.GetHome():
+		return p.sealRoute(r, peer, destination)
+	default:
+		return p.sealRoute(r, peer, p.drawFirstGroup(destination.ID))
+	}
+}
+
+// mayChangeRoute reports whether messages to peer may take a transit group. Those within a regional home never leave it.
+func (p *Phone) mayChangeRoute(peer *Caller) bool {
+	return len(p.directory.Homes) > 0 && !peer.Withheld && (!peer.Home.IsRegional() || peer.Home != p.GetHome())
+}
+
+// changeRoute replaces the first group of r, which has not responded, if there is another.
+func (p *Phone) changeRoute(r *peerRoute, peer *Caller) {
+	destination, excluded := getLighthouseKey(p.directory, peer.GetAddress()), []topology.GroupID{r.groupKey.ID}
+	if !p.mayChangeRoute(peer) || p.isOwnGroup(destination.ID) {
+		return
+	}
+	if peer.Home != p.GetHome() {
+		excluded = append(excluded, destination.ID)
+	}
+	p.sealRoute(r, peer, p.drawFirstGroup(excluded...))
+}
+
+func (p *Phone) sealRoute(r *peerRoute, peer *Caller, first topology.GroupKey) bool {
+	destination := getLighthouseKey(p.directory, peer.GetAddress())
+	box, err := signaling.SealTransitBox(first, destination, peer.ID, p.host.config.Random)
+	if err == nil {
+		*r = peerRoute{box, first, destination}
+	}
+	return err == nil
+}
+
+// isOwnGroup reports whether group serves the phone, by the directory or by a binding from before a move of slots.
+func (p *Phone) isOwnGroup(group topology.GroupID) bool {
+	return group == p.registration.binding.lighthouseGroup || group == p.getOwnLighthouseKey().ID
+}
+
+// drawFirstGroup returns a global group that is neither the phone's nor excluded, or the zero key. It draws by slots, so the result
+// is distributed like the group of a random global member. A group without slots is the last resort.
+func (p *Phone) drawFirstGroup(excluded ...topology.GroupID) topology.GroupKey {
+	excluded = append(excluded, p.registration.binding.lighthouseGroup, p.getOwnLighthouseKey().ID)
+	groups := slices.Clone(p.directory.Slots)
+	groups = slices.DeleteFunc(groups, func(group topology.GroupID) bool { return slices.Contains(excluded, group) })
+	if len(groups) == 0 {
+		for _, key := range p.directory.Lighthouses {
+			if !slices.Contains(excluded, key.ID) {
+				groups = append(groups, key.ID)
+			}
+		}
+	}
+	if len(groups) == 0 {
+		return topology.GroupKey{}
+	}
+	key, _ := findGroupKey(p.directory.Lighthouses, groups[p.host.config.Random.IntN(len(groups))])
+	return key
+}
+
+// inviteRoute is the peerRoute of an attempt, and its transmissions since the last receipt or change of route.
+type inviteRoute struct {
+	peerRoute
+	firstUnansweredTime clock.Time
+	unansweredCount     uint8
+}
+
+// routeInvite precedes each transmission by identity, and reports whether the attempt has a route.
+func (c *call) routeInvite(now clock.Time) bool {
+	p, r := c.phone, &c.invite.inviteRoute
+	timeout := max(timing.RouteTimeout, 2*p.visit.estimate.getPathTimeout())
+	if r.unansweredCount >= minUnansweredCount && now.Sub(r.firstUnansweredTime) >= timeout && !c.session.isEstablished() && !c.invite.isRefused {
+		r.unansweredCount = 0
+		p.changeRoute(&r.peerRoute, &c.peer)
+	}
+	if r.unansweredCount == 0 {
+		r.firstUnansweredTime = now
+	}
+	r.unansweredCount = incrementSaturating(r.unansweredCount)
+	return p.updateRoute(&r.peerRoute, &c.peer)
+}
+
+// shouldChangeEndRoute reports whether a transmission of e goes by identity through another group. Every second one keeps
+// the peer's handle, whose end record has more room than one by identity.
+func (p *Phone) shouldChangeEndRoute(now clock.Time, e *outgoingEnd) bool {
+	isOverdue := !e.hasReceipt && now.Sub(e.startTime) >= timing.RouteTimeout && e.transmissionCount > minUnansweredCount
+	return isOverdue && e.transmissionCount%2 == 0 && e.peer.ID != identity.ID{} && p.mayChangeRoute(&e.peer) && !p.visit.isCutOffFrom(e.peer.Home)
+}
