@@ -130,7 +130,11 @@ groups:
       # A group starts a new history only from three empty disks, so a change proves a loss even where the counts cannot.
       - record: mist:group_history
         expr: |
-          max by (group) ((mist_registry_history_start_seconds and on (instance) mist_registry_complete == 1)
+          max by (group) ((mist_registry_history_start_seconds > 0 and on (instance) mist_registry_complete == 1)
+            * on (instance) group_left (group) mist_info{level="lighthouse"})
+      - record: mist:group_recoveries
+        expr: |
+          max by (group) ((mist_registry_recoveries and on (instance) mist_registry_complete == 1)
             * on (instance) group_left (group) mist_info{level="lighthouse"})
       - alert: MistBindingsLost
         expr: |
@@ -141,10 +145,11 @@ groups:
                 unless on (group) last_over_time(mist:move_timestamp_seconds[1d] @ end()) >= time())[1d:1m])
           or max by (group) (mist_registry_bindings * on (instance) group_left (group) mist_info and on (instance) mist_registry_complete == 1)
             < mist:min_bindings_after_move
-          or changes(mist:group_history[1h]) > 0)
+          or changes(mist:group_history[1h]) > 0
+          or changes(mist:group_recoveries[1h]) > 0)
         labels: {severity: critical}
         annotations:
-          summary: "Lighthouse group {{ $labels.group_name }} has lost bindings. Its phones restore them within 15 minutes."
+          summary: "Lighthouse group {{ $labels.group_name }} has lost bindings or was recovered by force. Its phones restore them within 15 minutes."
       - alert: MistMoveStalled
         expr: max by (group, group_name) (mist_info and on (instance) mist_registry_moving_slots > 0)
         for: 30m

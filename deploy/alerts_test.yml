@@ -88,7 +88,7 @@ tests:
         alertname: MistBindingsLost
         exp_alerts:
           - exp_labels: {severity: critical, level: lighthouse, group: "1", group_name: x}
-            exp_annotations: {summary: Lighthouse group x has lost bindings. Its phones restore them within 15 minutes.}
+            exp_annotations: {summary: Lighthouse group x has lost bindings or was recovered by force. Its phones restore them within 15 minutes.}
   - name: a spine group retires, a relay drains and leaves the targets, and a portal restarts slowly
     interval: 1m
     input_series:
@@ -201,7 +201,7 @@ tests:
         alertname: MistBindingsLost
         exp_alerts:
           - exp_labels: {severity: critical, level: lighthouse, group: "1", group_name: x}
-            exp_annotations: {summary: Lighthouse group x has lost bindings. Its phones restore them within 15 minutes.}
+            exp_annotations: {summary: Lighthouse group x has lost bindings or was recovered by force. Its phones restore them within 15 minutes.}
   - name: a lighthouse group that once took part in a move loses all disks
     interval: 1m
     input_series:
@@ -217,7 +217,7 @@ tests:
         alertname: MistBindingsLost
         exp_alerts:
           - exp_labels: {severity: critical, level: lighthouse, group: "1", group_name: x}
-            exp_annotations: {summary: Lighthouse group x has lost bindings. Its phones restore them within 15 minutes.}
+            exp_annotations: {summary: Lighthouse group x has lost bindings or was recovered by force. Its phones restore them within 15 minutes.}
   - name: a lighthouse group loses all disks during a move, and another does so 5 minutes after it
     interval: 1m
     input_series:
@@ -242,12 +242,12 @@ tests:
         alertname: MistBindingsLost
         exp_alerts:
           - exp_labels: {severity: critical, level: lighthouse, group: "1", group_name: x}
-            exp_annotations: {summary: Lighthouse group x has lost bindings. Its phones restore them within 15 minutes.}
+            exp_annotations: {summary: Lighthouse group x has lost bindings or was recovered by force. Its phones restore them within 15 minutes.}
       - eval_time: 26m
         alertname: MistBindingsLost
         exp_alerts:
           - exp_labels: {severity: critical, level: lighthouse, group: "2", group_name: z}
-            exp_annotations: {summary: Lighthouse group z has lost bindings. Its phones restore them within 15 minutes.}
+            exp_annotations: {summary: Lighthouse group z has lost bindings or was recovered by force. Its phones restore them within 15 minutes.}
   - name: a new lighthouse group reuses the address of another group's member
     interval: 1m
     input_series:
@@ -363,7 +363,25 @@ tests:
         alertname: MistBindingsLost
         exp_alerts:
           - exp_labels: {severity: critical, level: lighthouse, group: "1", group_name: x}
-            exp_annotations: {summary: Lighthouse group x has lost bindings. Its phones restore them within 15 minutes.}
+            exp_annotations: {summary: Lighthouse group x has lost bindings or was recovered by force. Its phones restore them within 15 minutes.}
+  - name: an upgraded lighthouse group names its history, and a forced recovery during its move keeps most bindings
+    interval: 1m
+    input_series:
+      - {series: 'up{job="mist",instance="a"}', values: 1x25}
+      - {series: 'mist_info{instance="a",level="lighthouse",group="1",group_name="x"}', values: 1x25}
+      - {series: 'mist_registry_complete{instance="a"}', values: 1x25}
+      - {series: 'mist_registry_bindings{instance="a"}', values: 1000x14 800x10}
+      - {series: 'mist_registry_history_start_seconds{instance="a"}', values: 0x4 100x20}
+      - {series: 'mist_registry_recoveries{instance="a"}', values: 0x14 1x10}
+      - {series: 'mist_slots{instance="a"}', values: 2048x25}
+      - {series: 'mist_registry_moving_slots{instance="a"}', values: 0x9 64x15}
+    alert_rule_test:
+      - {eval_time: 14m, alertname: MistBindingsLost}
+      - eval_time: 16m
+        alertname: MistBindingsLost
+        exp_alerts:
+          - exp_labels: {severity: critical, level: lighthouse, group: "1", group_name: x}
+            exp_annotations: {summary: Lighthouse group x has lost bindings or was recovered by force. Its phones restore them within 15 minutes.}
   - name: a region with a home is cut off after one lighthouse has lost its links to it
     interval: 1m
     input_series:

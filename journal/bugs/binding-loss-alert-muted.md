@@ -23,3 +23,5 @@ Each lighthouse now exports the start of its group's history, which changes only
 
 **Tests.** "a lighthouse group loses a fifth of its bindings an hour after a move" and "a lighthouse group loses all disks during a move, and another does so 5 minutes after it"
 in `deploy/alerts_test.yml`. "a new lighthouse group loses all disks 5 minutes after its first move" covers the third fix.
+
+**Fourth fix.** Each lighthouse also exports `mist_registry_recoveries`, and a change fires the alert for an hour, which removes that limit.

@@ -15,3 +15,6 @@
   intact log, and the loss of one other disk at that time left the group without a quorum (`TestGroupSurvivesTheLossOfADiskJustAfterAnUpgrade`).
 - **Tests.** `TestTruncatedLogIsRefusedOrCompleted`, `TestLogWithMissingFilesIsRefusedOrCompleted`, `TestDamagedFileIsRefusedOrHoldsItsCheckpoint`,
   `TestRollingUpgradeOfLighthousesFrom569f4cb`.
+- **Third fix.** All three members now upgrade together, and the higher version of a row wins. A member whose table descends from those formats therefore detects nothing: it merges the committed rows of its peers before it joins, including
+  those of entries that it has applied and they have not. That replaces the comparison of counts and the discarding of logs, and the test passes with a different chunk missing at each member. Digests were not built, because a mismatch needs the same transfer.
+  It costs one copy of each peer's table. A row that no disk has is restored by its phone.

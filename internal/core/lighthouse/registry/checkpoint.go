@@ -49,7 +49,7 @@ func (s *store) advanceCheckpoint(now clock.Time) {
 		s.checkpoint = nil
 	}
 	switch {
-	case s.checkpoint != nil || s.isUnverified:
+	case s.checkpoint != nil || s.mayLackRows:
 	case now >= s.erasureTime:
 		s.erasureTime, s.erasureIndex = clock.Never, s.state.AppliedIndex
 		s.startCheckpoint()

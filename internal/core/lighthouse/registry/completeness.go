@@ -3,128 +3,123 @@ package registry
 import (
 	"fmt"
 
-	"go.etcd.io/raft/v3"
-
 	"github.com/vanterra/mist/internal/core/node"
-	"github.com/vanterra/mist/internal/protocol/identity"
+	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/timing"
 )
+
+// Storage formats 1 to 3 have no end record, so their checkpoints may lack rows, and so may every table that descends from one. The
+// higher version of a row wins, so a member with such a table adds the committed rows of its peers before it joins.
+// See journal/bugs/damaged-checkpoint.md.
 
 // firstCheckpoint follows the replay of the checkpoint with which a storage starts. The records before it are
 // deleted, so the table lacks rows of its applied index unless the storage reaches that checkpoint's end.
 type firstCheckpoint struct {
 	kind        recordKind
 	recordCount uint64
-	chunkCount  uint32
 	hasEnded    bool
-	// Storage formats 1 to 3 have no end record, but only the last chunk of a checkpoint or snapshot is partial.
-	hasPartialChunk, hasSnapshot bool
 }
 
 func (c *firstCheckpoint) noteRecord(kind recordKind) {
 	c.recordCount++
-	switch {
-	case c.recordCount == 1:
+	if c.recordCount == 1 {
 		c.kind = kind
-	case kind == recordCheckpointEnd || kind.isCheckpoint():
+	} else if kind == recordCheckpointEnd || kind.isCheckpoint() {
 		c.hasEnded = true
-	case kind == recordSnapshot:
-		c.hasSnapshot = true
 	}
 }
 
-func (c *firstCheckpoint) noteChunk(rows []byte) {
-	rowCount := 0
-	for range iterateRows(rows) {
-		rowCount++
-	}
-	c.chunkCount++
-	c.hasPartialChunk = c.hasPartialChunk || rowCount < chunkRowCount
-}
-
-// checkCompleteness refuses a storage that ends within its first checkpoint, and marks one that may as unverified.
+// checkCompleteness refuses a storage that ends within its first checkpoint, and marks one that may lack rows.
 func (s *store) checkCompleteness(c *firstCheckpoint) error {
-	switch isCompacted := c.recordCount < s.lastIndex; {
-	case c.hasEnded:
-	case c.kind == recordCheckpointStart:
+	if c.kind == recordCheckpointStart && !c.hasEnded {
 		return fmt.Errorf("the log ends at record %d, before the end of its checkpoint: %w", s.lastIndex, node.ErrCorruptData)
-	case isCompacted && (!c.hasPartialChunk || c.hasSnapshot):
-		s.isUnverified, s.unterminatedSize = true, 1+c.chunkCount
+	}
+	hasOldCheckpoint := c.kind == recordCheckpoint && c.recordCount < s.lastIndex
+	s.mayLackRows = hasOldCheckpoint || s.history == 0 && !s.isEmpty()
+	return nil
+}
+
+// rowCursor is a position in the rows of a peer: first its entries that the requester has applied and it has not, then its table.
+type rowCursor struct {
+	EntryIndex uint64
+	ChunkIndex uint32
+	HasEnded   bool
+}
+
+type rowRequest struct {
+	Cursor rowCursor
+	// Applied is the requester's last applied entry.
+	Applied logPosition
+}
+
+// rowReply precedes the rows at Cursor.
+type rowReply struct{ Cursor, NextCursor rowCursor }
+
+// rowFetch is the progress of fetching the rows of one boot of a peer, with one request in flight.
+type rowFetch struct {
+	boot      uint64
+	cursor    rowCursor
+	retryTime clock.Time
+}
+
+// fetchRows clears store.mayLackRows once the table has the rows of every peer that has reported.
+func (j *rejoin) fetchRows(now clock.Time) {
+	j.store.mayLackRows = false
+	for _, peer := range j.group.peers {
+		fetch := &j.rowFetches[peer.memberIndex]
+		if fetch.boot != peer.boot && !fetch.cursor.HasEnded {
+			*fetch = rowFetch{boot: peer.boot, retryTime: now}
+		}
+		if peer.report == nil || fetch.cursor.HasEnded {
+			continue
+		}
+		j.store.mayLackRows = true
+		if now >= fetch.retryTime {
+			fetch.retryTime = now.Add(timing.FrameLifetime)
+			j.group.sendFixed(now, peer, kindRowRequest, &rowRequest{fetch.cursor, logPosition(j.store.getAppliedPosition())})
+		}
+		j.scheduler.requestAdvance(now, fetch.retryTime)
+	}
+}
+
+// handleRowMessage answers a request for rows, or merges a reply. The members need not have joined.
+func (j *rejoin) handleRowMessage(now clock.Time, peer *peer, kind messageKind, body []byte) error {
+	if kind == kindRowRequest {
+		request, err := parseExact[rowRequest](body)
+		if err == nil {
+			rows, next := j.store.readRows(&request)
+			j.group.send(now, peer, kindRowReply, func(buffer []byte) []byte {
+				return append(appendFixed(buffer, &rowReply{request.Cursor, next}), rows...)
+			})
+			clear(rows)
+		}
+		return err
+	}
+	reply, rows, err := parseFixed[rowReply](body)
+	if err != nil || !areRowsValid(rows) {
+		return errMalformed
+	}
+	if fetch := &j.rowFetches[peer.memberIndex]; j.store.mayLackRows && fetch.boot == peer.boot && fetch.cursor == reply.Cursor {
+		fetch.cursor, fetch.retryTime = reply.NextCursor, now
+		if j.store.replayRows(rows) {
+			j.store.saveChunk(recordRows, rows)
+		}
 	}
 	return nil
 }
 
-// verifyTable decides whether an unverified table is complete, once the reports permit joining. It is if a peer's
-// checkpoint ends at the same chunk, or its verified table is no larger.
-// Otherwise the replica is rebuilt from any peer that has a better copy. It stays unverified while another member is rebuilt.
-func (j *rejoin) verifyTable() {
-	hasEqualCopy, hasBetterCopy := false, false
-	for _, peer := range j.group.peers {
-		switch {
-		case peer.report == nil || peer.report.IsRebuilding:
-		case j.coversVerifiedTable(peer):
-			hasEqualCopy = true
-		case peer.status.UnterminatedSize == 0 || peer.status.UnterminatedSize > j.store.unterminatedSize:
-			hasBetterCopy = true
-		case peer.status.UnterminatedSize == j.store.unterminatedSize:
-			hasEqualCopy = true
-		}
+// readRows returns a copy of the rows at the cursor of request, and the cursor that follows.
+func (s *store) readRows(request *rowRequest) (rows []byte, next rowCursor) {
+	next = request.Cursor
+	// If the logs have the same entry at Applied, all entries up to it are committed.
+	if index := max(next.EntryIndex, s.state.AppliedIndex); index < request.Applied.Index && request.Applied.Term != 0 && s.getPosition(request.Applied.Index) == request.Applied {
+		next.EntryIndex = index + 1
+		return append(rows, getEntryRows(s.getEntries(index, index+1)[0])...), next
 	}
-	needsCopy := hasBetterCopy && !hasEqualCopy
-	if source := j.findOnlyOtherCopy(); needsCopy && source != nil {
-		// With two members rebuilding, the group would wait for a forced recovery.
-		switch third := j.group.getOtherPeer(source).status; {
-		case source.report.LogPosition.isBefore(j.store.getLastPosition()):
-			// No other disk has the end of this log, unless the third member has discarded its own. It then has rows.
-			needsCopy = third.RowCount > 0 || j.hasFewerRows(source.status)
-		case !j.isForced:
-			return // The source can rebuild the third member first.
-		}
+	next.HasEnded = int(next.ChunkIndex) >= s.table.getChunkCount()
+	if !next.HasEnded {
+		rows = s.table.appendChunk(nil, int(next.ChunkIndex))
+		next.ChunkIndex++
 	}
-	j.store.isUnverified = false
-	if needsCopy {
-		j.group.environment.Logger.Warn("the stored checkpoint may be incomplete; copying the table from the group")
-		j.store.discardLog()
-		j.startedEmpty, j.helloTime = true, distantPast
-	}
-}
-
-// findOnlyOtherCopy returns the peer that has data if the other peer is rebuilding, or nil.
-func (j *rejoin) findOnlyOtherCopy() *peer {
-	for _, peer := range j.group.peers {
-		if third := j.group.getOtherPeer(peer).report; peer.report != nil && !peer.report.IsRebuilding && third != nil && third.IsRebuilding {
-			return peer
-		}
-	}
-	return nil
-}
-
-// coversVerifiedTable reports whether peer has a verified table, a log that reaches this replica's, and no more rows.
-func (j *rejoin) coversVerifiedTable(peer *peer) bool {
-	isVerified := peer.status.UnterminatedSize == 0
-	return isVerified && !peer.report.LogPosition.isBefore(j.store.getLastPosition()) && !j.hasFewerRows(peer.status)
-}
-
-// hasFewerRows reports whether the table and the unapplied entries hold fewer rows than the member with status.
-func (j *rejoin) hasFewerRows(status *memberStatus) bool {
-	s := j.store
-	unapplied := map[identity.ID]bool{}
-	for _, entry := range s.getEntries(s.state.AppliedIndex, s.getLastPosition().Index) {
-		for row := range iterateRows(getEntryRows(entry)) {
-			if _, _, found := s.table.find(row.getID()[:]); !found {
-				unapplied[*row.getID()] = true
-			}
-		}
-	}
-	return int(status.RowCount) > s.table.getRowCount()+len(unapplied)
-}
-
-// discardLog makes the store that of a rebuilding member. The rows are committed, so they stay.
-func (s *store) discardLog() {
-	s.clearLog()
-	s.state.IsRebuilding, s.unterminatedSize = true, 0
-	s.startCheckpoint()
-}
-
-func (s *store) clearLog() {
-	s.log, s.state.AppliedIndex, s.appliedSize = raft.NewMemoryStorage(), 0, 0
+	return rows, next
 }

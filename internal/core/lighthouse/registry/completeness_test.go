@@ -15,7 +15,6 @@ import (
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/router/storage"
-	"github.com/vanterra/mist/internal/testutil/knownissue"
 	"github.com/vanterra/mist/internal/testutil/registrytest"
 )
 
@@ -59,6 +58,29 @@ func convertToFormat3(records [][]byte) (converted [][]byte) {
 		converted = append(converted, record)
 	}
 	return converted
+}
+
+// convertToUnnamedHistory is like convertToFormat3 or convertToFormat4, for a history that began in storage format 3. Its ID is zero, and its terms start at 1.
+func convertToUnnamedHistory(records [][]byte, format int) (converted [][]byte) {
+	for _, record := range records {
+		switch kind, bodyFormat, body, _ := splitRecord(record); {
+		case kind == recordHistory || kind == recordCheckpointEnd:
+			record = appendFixed(startRecord(kind), historyID(0))
+		case kind == recordLog || kind == recordSnapshot || kind.isCheckpoint():
+			header, entries, _ := parseLogRecord(body, bodyFormat)
+			header.State.Term %= 1 << termCountBitCount
+			header.Base.Term %= 1 << termCountBitCount
+			for _, entry := range entries {
+				*entry.Term %= 1 << termCountBitCount
+			}
+			record = encodeLogRecord(kind, &header, entries)
+		}
+		converted = append(converted, record)
+	}
+	if format == 3 {
+		return convertToFormat3(converted)
+	}
+	return convertToFormat4(converted)
 }
 
 // convertLogs rewrites logs in an earlier storage format, or leaves them in the current one.
@@ -226,28 +248,48 @@ func startWithVerifiedMemberAndEmptyDisk(g *testGroup, unverifiedLog, verifiedLo
 	g.members[2].wipe()
 	g.isBlocked[1][2], g.isBlocked[2][1] = true, true // Member 0 is the first to have both reports.
 	g.startAll()
-	g.members[1].store.isUnverified, g.members[1].store.unterminatedSize = false, 0
-	require.True(g.t, g.members[0].store.isUnverified)
+	g.members[1].store.mayLackRows = false
+	require.True(g.t, g.members[0].store.mayLackRows)
 	g.run(time.Second)
 	g.heal()
 }
 
-// An earlier release has loaded member 0's truncated log, and has then written a checkpoint that ends with a partial chunk.
+// An earlier release has loaded each member's truncated log, and has then written a checkpoint that ends with a partial chunk.
 func TestIncompleteTableThatAnEarlierReleaseHasCheckpointedIsCompleted(t *testing.T) {
-	knownissue.ExpectFailure(t, "member 0 has version 0, expected at least", func(t *testing.T) {
-		g, logs := buildCheckpointedLogs(t, 2*chunkRowCount+76, false)
-		for index := range logs {
-			logs[index] = convertToFormat3(logs[index])
-		}
-		logs[0] = slices.Delete(logs[0], 1, 2)
-		_, err := loadStore(newCompactedStorage(logs[0]))
-		require.NoError(t, err)
+	for _, format := range []int{3, 4} {
+		g, logs := buildCheckpointedLogs(t, 3*chunkRowCount+76, false)
 		for _, m := range g.members {
-			m.restore(newCompactedStorage(logs[m.index]))
+			log := slices.Delete(convertToUnnamedHistory(logs[m.index], format), 1+m.index, 2+m.index)
+			s, err := loadStore(newCompactedStorage(log))
+			require.NoError(t, err)
+			require.Equal(t, 2*chunkRowCount+76, s.table.bindingCount)
+			m.restore(newCompactedStorage(log))
 		}
 		g.startAll()
 		g.verifyRecovery()
-	})
+	}
+}
+
+// The last row is only in the logs of members 1 and 2, which have not stored that they applied it.
+func TestIncompleteTableGetsARowThatItsPeersHaveNotApplied(t *testing.T) {
+	g := startTestGroup(t)
+	g.populate(0, 1)
+	g.run(time.Second)
+	for _, m := range g.members {
+		m.crash()
+	}
+	disk := newMemoryStorage(listRecords(t, g.members[0].disk)...)
+	s, err := loadStore(disk)
+	require.NoError(t, err)
+	require.Zero(t, s.table.bindingCount, "the member has applied the row")
+	s.state.AppliedIndex = s.getLastPosition().Index
+	damaged := [][]byte{encodeLogRecord(recordCheckpoint, &logHeader{s.state, s.getLastPosition()}, nil)}
+	g.members[0].restore(newCompactedStorage(convertToUnnamedHistory(damaged, 3)))
+	for _, m := range g.members[1:] {
+		m.restore(newMemoryStorage(convertToUnnamedHistory(listRecords(t, m.disk), 3)...))
+	}
+	g.startAll()
+	g.verifyRecovery()
 }
 
 // Member 0 starts with an intact log of storage format 3. Its disk must still count as a current one.

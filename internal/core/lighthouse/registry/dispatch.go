@@ -50,7 +50,11 @@ func (r *Replica) handleMessages(now clock.Time, peer *peer, payload []byte) err
 		case err != nil:
 		case kind == kindHello:
 			err = r.handleHello(now, peer, &header, body)
-		case !r.group.isInSession(peer, &header) || r.group.hasOtherHistory(peer) || header.RecoveryCount != r.store.state.RecoveryCount:
+		case !r.group.isInSession(peer, &header) || r.group.hasOtherHistory(peer):
+			peer.requestHello(true)
+		case kind == kindRowRequest || kind == kindRowReply:
+			err = r.rejoin.handleRowMessage(now, peer, kind, body)
+		case header.RecoveryCount != r.store.state.RecoveryCount:
 			peer.requestHello(true)
 		case r.consensus.isStarted() && !r.demotion.isDemoted(peer):
 			err = r.handleMessage(now, peer, kind, body)

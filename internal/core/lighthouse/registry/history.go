@@ -3,6 +3,8 @@ package registry
 import (
 	"errors"
 	"slices"
+
+	"go.etcd.io/raft/v3/tracker"
 )
 
 // A history is the log that a group has written since it last started from three empty disks. Terms, indexes and
@@ -12,7 +14,7 @@ var errOtherHistory = errors.New("this member's data is from another history of 
 	"or an earlier release had not finished rebuilding this member; empty its data directory and start it again")
 
 // historyID names a history by the Unix time of its start and historyRandomBitCount random bits. It is zero for a
-// history that started in storage format 3 or earlier.
+// history that started in storage format 3 or earlier, until leadership.nameHistory gives it an ID without random bits.
 type historyID uint64
 
 const historyRandomBitCount = 28
@@ -36,6 +38,30 @@ func (h historyID) getFirstTerm() uint64 {
 // includesTerm reports whether term is from history h.
 func (h historyID) includesTerm(term uint64) bool {
 	return term>>termCountBitCount == uint64(h>>historyRandomBitCount)
+}
+
+// deriveHistoryID returns the ID without random bits that includes term.
+func deriveHistoryID(term uint64) historyID {
+	return historyID(term>>termCountBitCount) << historyRandomBitCount
+}
+
+// nameHistory gives a history with ID zero the ID of its current term, once all three logs end in that term. The followers then adopt
+// it, and every disk from before that term counts as one of an earlier history.
+func (l *leadership) nameHistory() {
+	if l.store.history != 0 || !l.isCurrent {
+		return
+	}
+	term, isReplicated := l.store.getLastPosition().Term, true
+	l.consensus.visitFollowers(func(_ *peer, progress tracker.Progress) {
+		isReplicated = isReplicated && l.store.getPosition(progress.Match).Term == term
+	})
+	if isReplicated {
+		l.store.saveHistory(deriveHistoryID(term))
+		for _, peer := range l.group.peers {
+			peer.requestHello(true)
+		}
+		l.scheduler.hasWork = true
+	}
 }
 
 // hasOtherHistory reports whether the latest frame of peer named another history than this replica's.

@@ -24,3 +24,12 @@ func TestHistoryMetricChangesOnlyWhenAllDisksAreLost(t *testing.T) {
 	require.InDelta(t, first, readAfterWipe(1), 0)
 	require.Greater(t, readAfterWipe(memberCount), first)
 }
+
+func TestRecoveryGaugeCountsForcedRecoveries(t *testing.T) {
+	g, absent, forced, second := startRegisteredGroup(t)
+	require.Zero(t, second.metrics.recoveries.Get())
+	absent.crash()
+	forced.restartByForce()
+	g.waitUntil(func() bool { return forced.hasLease() && second.hasLease() })
+	require.InDelta(t, 1, second.metrics.recoveries.Get(), 0)
+}

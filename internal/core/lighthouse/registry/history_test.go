@@ -263,19 +263,66 @@ func TestForcedRecoveryRaisesTheVersionFloor(t *testing.T) {
 	}
 }
 
-// Both histories began in storage format 3, which stores no ID.
-func TestDiskFromBeforeALossOfDataIsRefusedIfNeitherHistoryHasAnID(t *testing.T) {
-	knownissue.ExpectFailure(t, "the disk from before the loss was accepted", func(t *testing.T) {
-		g, backups := startSecondHistory(t, false)
-		for _, m := range g.members {
-			m.crash()
-			m.restore(newMemoryStorage(convertToFormat3(listRecords(t, m.disk))...))
+// stopUnnamedSecondHistory is like startSecondHistory, but both histories began in storage format 3, and the group is stopped.
+func stopUnnamedSecondHistory(t *testing.T, format int) (g *testGroup, backup *registrytest.Storage) {
+	g, backups := startSecondHistory(t, false)
+	for _, m := range g.members {
+		m.crash()
+		m.restore(newMemoryStorage(convertToUnnamedHistory(listRecords(t, m.disk), format)...))
+	}
+	return g, newMemoryStorage(convertToUnnamedHistory(listRecords(t, backups[0]), format)...)
+}
+
+func TestDiskFromBeforeALossOfDataIsRefusedIfNeitherHistoryHadAnID(t *testing.T) {
+	for _, format := range []int{3, 4} {
+		for _, restartsAll := range []bool{false, true} {
+			g, backup := stopUnnamedSecondHistory(t, format)
+			g.startAll()
+			g.verifyRecovery()
+			if restartsAll {
+				g.members[1].crash()
+				g.members[2].crash()
+			}
+			g.members[0].restore(backup)
+			g.startAll()
+			g.run(10 * time.Second)
+			require.ErrorIs(t, g.members[0].advanceErr, errOtherHistory, "the disk from before the loss was accepted")
+			leader, _, _ := g.getRoles()
+			g.oracle.checkDurability(leader)
 		}
-		restored := g.members[0]
-		restored.restore(newMemoryStorage(convertToFormat3(listRecords(t, backups[0]))...))
+	}
+}
+
+func TestUpgradedGroupNamesItsHistoryDespiteACrashAtAnyStep(t *testing.T) {
+	for crashedCount := 1; crashedCount <= memberCount; crashedCount++ {
+		for step := range 60 {
+			g, _ := stopUnnamedSecondHistory(t, 3)
+			for _, m := range g.members {
+				m.wallClockOffset = time.Duration((m.index+step)%memberCount) * time.Second
+			}
+			g.startAll()
+			g.run(time.Duration(step) * g.delay)
+			for _, m := range g.members[:crashedCount] {
+				m.cutPower(step % 2)
+			}
+			g.startAll()
+			g.verifyRecovery()
+			for _, m := range g.members {
+				require.NotZero(t, m.store.history)
+				require.Equal(t, g.members[0].store.history, m.store.history)
+			}
+		}
+	}
+}
+
+// That disk has the longest log and lacks rows of the others, like a current one with an incomplete table.
+func TestDiskFromBeforeALossOfDataIsRefusedAtTheUpgradeIfNeitherHistoryHasAnID(t *testing.T) {
+	knownissue.ExpectFailure(t, "the disk from before the loss was accepted", func(t *testing.T) {
+		g, backup := stopUnnamedSecondHistory(t, 3)
+		g.members[0].restore(backup)
 		g.startAll()
 		g.run(10 * time.Second)
-		require.ErrorIs(t, restored.advanceErr, errOtherHistory, "the disk from before the loss was accepted")
+		require.ErrorIs(t, g.members[0].advanceErr, errOtherHistory, "the disk from before the loss was accepted")
 	})
 }
 

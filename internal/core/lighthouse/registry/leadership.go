@@ -103,6 +103,7 @@ func (l *leadership) noteAppliedEntry(now clock.Time, entry *raftpb.Entry, ownBo
 }
 
 func (l *leadership) advance(now clock.Time) {
+	l.nameHistory()
 	isHandingOver := l.handover.advance(now, l.election.getYieldTime(l.registrar.commitLatency))
 	mayAnswer := l.isCurrent && l.lease.isHeld(now)
 	// With this replica, one peer makes a quorum.

@@ -46,7 +46,6 @@ func (s *store) replayRecord(record []byte, checkpoint *firstCheckpoint) error {
 	case kind == recordRows:
 		rows, err := format.convertRows(body)
 		s.replayRows(rows)
-		checkpoint.noteChunk(rows)
 		return err
 	case kind == recordInboxes:
 		stored, isValid := inbox.ParseCopy(body)
@@ -67,7 +66,7 @@ func (s *store) replayRecord(record []byte, checkpoint *firstCheckpoint) error {
 func (s *store) replayLogRecord(kind recordKind, format recordFormat, body []byte, isFirst bool) error {
 	header, entries, err := parseLogRecord(body, format)
 	if kind == recordCheckpointStart && header.Base.Index == 0 {
-		s.clearLog() // discardLog may have written the record.
+		s.log, s.state.AppliedIndex, s.appliedSize = raft.NewMemoryStorage(), 0, 0 // Storage format 4 could discard a log in this way.
 	}
 	if err != nil || header.Base.Index < s.state.AppliedIndex || header.Base.Index > math.MaxInt64 {
 		return errMalformed
@@ -92,8 +91,10 @@ func (s *store) replayLogRecord(kind recordKind, format recordFormat, body []byt
 	return nil
 }
 
-func (s *store) replayRows(rows []byte) {
+func (s *store) replayRows(rows []byte) (hasNewVersion bool) {
 	for row, token := range iterateRows(rows) {
-		s.table.merge(row, token)
+		_, change := s.table.merge(row, token)
+		hasNewVersion = hasNewVersion || change.isNewVersion
 	}
+	return hasNewVersion
 }

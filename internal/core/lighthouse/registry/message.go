@@ -42,6 +42,8 @@ const (
 	kindChunkReceipt
 	kindNotice
 	kindInboxChunk
+	kindRowRequest
+	kindRowReply
 )
 
 // hello establishes the session between two boots, and reports the sender's state.

@@ -9,12 +9,13 @@ type replicaMetrics struct {
 	bindings, leader, lease, complete, term, pending, witnessed *metrics.Gauge
 	movingSlots, inboxRecords, inboxBytes                       *metrics.Gauge
 	elections, proposals, transfers                             *metrics.Counter
-	historyStart, codeRows, revocationRows                      *metrics.Gauge
+	historyStart, recoveries, codeRows, revocationRows          *metrics.Gauge
 }
 
 func newReplicaMetrics(set *metrics.Set) replicaMetrics {
 	return replicaMetrics{
-		historyStart: set.NewGauge("registry_history_start_seconds", "The Unix time at which the group last started from empty disks, or 0 if unknown."),
+		historyStart: set.NewGauge("registry_history_start_seconds", "The Unix time at which the group last started from empty disks, or named a history of an earlier release. It is 0 before that."),
+		recoveries:   set.NewGauge("registry_recoveries", "The forced recoveries of the group's history."),
 
 		bindings:  set.NewGauge("registry_bindings", "Bindings in this replica."),
 		leader:    set.NewGauge("registry_leader", "1 if this replica accepts registrations."),
@@ -41,6 +42,7 @@ func (r *Replica) updateGauges(now clock.Time) {
 		pendingCount = r.leadership.registrar.pending.Len()
 	}
 	r.metrics.historyStart.Set(float64(r.store.history >> historyRandomBitCount))
+	r.metrics.recoveries.Set(float64(r.store.state.RecoveryCount))
 	r.metrics.pending.Set(float64(pendingCount))
 	r.metrics.bindings.Set(float64(r.store.table.bindingCount))
 	r.metrics.codeRows.Set(float64(r.store.table.codeRowCount))

@@ -40,6 +40,8 @@ type rejoin struct {
 	// isIncluded is set, by memberIndex, if this replica's forced recovery used the report of a peer's boot.
 	// wasIncluded stays set for the peer's later boots.
 	isIncluded, wasIncluded [memberCount]bool
+	// rowFetches is indexed by memberIndex.
+	rowFetches [memberCount]rowFetch
 
 	startTime, helloTime, warningTime clock.Time
 }
@@ -217,11 +219,10 @@ func (j *rejoin) joinRaft(now clock.Time) error {
 		j.dropAbsentReports()
 	}
 	term, floor, ok := j.assessReports()
-	if ok && j.store.isUnverified {
-		j.verifyTable()
-		term, floor, ok = j.assessReports()
+	if ok && j.store.mayLackRows {
+		j.fetchRows(now)
 	}
-	if !ok || j.store.isUnverified {
+	if !ok || j.store.mayLackRows {
 		return nil
 	}
 	if isOrdered {
@@ -232,6 +233,9 @@ func (j *rejoin) joinRaft(now clock.Time) error {
 	j.usage.start(now, j.computeEarlierBootClearTime(now, term, floor))
 	if floor.Index == 0 {
 		term = max(term, j.store.history.getFirstTerm())
+	}
+	if deriveHistoryID(term) == 0 {
+		term = j.group.buildHistoryID().getFirstTerm() // See leadership.nameHistory.
 	}
 	return j.consensus.start(term)
 }

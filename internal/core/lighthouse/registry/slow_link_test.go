@@ -13,8 +13,9 @@ import (
 
 // buildLargeCheckpoint returns the records of a checkpoint with bindingCount bindings.
 func buildLargeCheckpoint(bindingCount int, token *push.SealedToken) [][]byte {
-	header := logHeader{durableState{Group: 1, Term: 1, AppliedIndex: 100}, logPosition{1, 100}}
-	records := [][]byte{encodeLogRecord(recordCheckpoint, &header, nil)}
+	const term = 1<<termCountBitCount + 1
+	header := logHeader{durableState{Group: 1, Term: term, AppliedIndex: 100}, logPosition{term, 100}}
+	records := [][]byte{encodeLogRecord(recordCheckpointStart, &header, nil)}
 	for number := range bindingCount {
 		if number%chunkRowCount == 0 {
 			records = append(records, startRecord(recordRows))
@@ -22,7 +23,7 @@ func buildLargeCheckpoint(bindingCount int, token *push.SealedToken) [][]byte {
 		last := &records[len(records)-1]
 		*last = appendRow(*last, new(makeID(number)), &Binding{Version: 1, Tenure: 1, Device: 1, Incarnation: 1, PushToken: token})
 	}
-	return records
+	return append(records, appendFixed(startRecord(recordCheckpointEnd), deriveHistoryID(term)))
 }
 
 func TestSnapshotToTheOnlyFollowerEndsOnASlowLink(t *testing.T) {

@@ -11,9 +11,6 @@ type memberStatus struct {
 	WallTime uint32
 	// RecoveryTime is durableState.RecoveryTime.
 	RecoveryTime uint32
-	// UnterminatedSize is store.unterminatedSize.
-	UnterminatedSize uint32
-	RowCount         uint32
 	// HasData is false for an empty store, HasJoined is set once Raft runs, and IsForced is durableState.IsForced.
 	HasData, HasJoined, IsForced bool
 	// IsClockContradicted is node.ClockDispute.IsContradicted.
@@ -26,8 +23,6 @@ func (g *group) buildStatus() memberStatus {
 		VersionFloor:        g.versionFloor,
 		WallTime:            uint32(g.floorClock.readTime().Unix()),
 		RecoveryTime:        g.store.state.RecoveryTime,
-		UnterminatedSize:    g.store.unterminatedSize,
-		RowCount:            uint32(g.store.table.getRowCount()),
 		HasData:             !g.store.isEmpty(),
 		HasJoined:           g.hasJoined,
 		IsForced:            g.store.state.IsForced,

@@ -33,10 +33,8 @@ type store struct {
 	history historyID
 	table   *table
 	inboxes inbox.Store
-	// unterminatedSize counts the records of a loaded checkpoint of storage format 1 to 3 that may lack its last
-	// chunks, and is zero for any other. isUnverified is then set until rejoin.verifyTable has run.
-	unterminatedSize uint32
-	isUnverified     bool
+	// mayLackRows is set for a table that descends from storage formats 1 to 3, until rejoin.fetchRows has completed it.
+	mayLackRows bool
 
 	log *raft.MemoryStorage
 	// appliedSize is the size of the applied entries in log.
