@@ -262,15 +262,16 @@ func (p page) checkScreen(name string) {
 	}
 }
 
-// findToneScript results in the frequency that the page's speaker plays during a second, or zero for silence.
+// findToneScript results in the frequency that the page's speaker plays during a second, or zero for silence. A hidden page's
+// timers fire once a second, always at the same phase of the beeps, so each sample spans more than their period.
 const findToneScript = `(async () => {
 	const speaker = document.querySelector("audio");
 	const context = new AudioContext();
-	const analyser = new AnalyserNode(context, { fftSize: 4096, smoothingTimeConstant: 0 });
+	const analyser = new AnalyserNode(context, { fftSize: 32768, smoothingTimeConstant: 0 });
 	context.createMediaStreamSource(speaker.srcObject).connect(analyser);
 	const levels = new Float32Array(analyser.frequencyBinCount);
 	let [peakLevel, frequency] = [-60, 0];
-	for (let count = 0; count < 20; count++) {
+	for (const end = performance.now() + 1000; performance.now() < end; ) {
 		await new Promise((resolve) => setTimeout(resolve, 50));
 		analyser.getFloatFrequencyData(levels);
 		const level = Math.max(...levels);
