@@ -26,3 +26,7 @@ and refuse their descendants. That covers versions that were submitted, unlike t
 **Cost.** 9 bytes in every view for each revoked router. An authority cannot return to a binary that writes no such history.
 
 **Tests.** `TestSignAfterARevocationReplacesTheGroupKeys` and `TestRollbackIsRefusedBeyondTheLineage` in `internal/config/authority`.
+
+**Fix of the remainder.** A revision no longer counts as included because of its age, so a router accepts only a view that lists its own. The two objections above are met by bounding the lineage by
+its length, at 2,048 revisions, and not by their versions. `recover` then keeps the revisions that it merges, and a router can miss years of daily publications. One that has missed more is refused with the way out, which is a
+bundle by hand. Each view grows by up to 9 bytes with each publication, to 18 KB, where the limit was 2.3 KB. The test passes.

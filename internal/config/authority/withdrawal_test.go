@@ -12,7 +12,6 @@ import (
 	"github.com/vanterra/mist/internal/config/bundle"
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/testutil/authoritytest"
-	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
 func TestSignAfterARevocationReplacesTheGroupKeys(t *testing.T) {
@@ -69,23 +68,32 @@ func TestRollbackIsRefusedBeyondTheLineage(t *testing.T) {
 }
 
 func TestRollbackOfAnyChangeIsRefusedBeyondTheLineage(t *testing.T) {
-	knownissue.ExpectFailure(t, "the relay accepted the rollback", func(t *testing.T) {
-		network := authoritytest.Generate(t)
-		relay := network.ListRouters(topology.Relay)[0]
-		statePath := filepath.Join(network.GetAuthorityPath(), authority.StateFile)
-		backup, err := os.ReadFile(statePath)
-		require.NoError(t, err)
-		authoritytest.Publish(t, network)
-		loadBundle(t, relay)
-		require.NoError(t, os.WriteFile(statePath, backup, 0o600))
-		authoritytest.Publish(t, network, func(signer *authority.Authority, _ *authority.Publication) error {
-			signer.GetNetwork().Version += topology.LineageLength
-			return nil
-		})
-		loaded, err := bundle.Load(relay.GetConfigPath(), time.Now())
-		require.NoError(t, err)
-		require.Error(t, loaded.RefusedUpdate, "the relay accepted the rollback")
+	network := authoritytest.Generate(t)
+	relay := network.ListRouters(topology.Relay)[0]
+	statePath := filepath.Join(network.GetAuthorityPath(), authority.StateFile)
+	backup, err := os.ReadFile(statePath)
+	require.NoError(t, err)
+	authoritytest.Publish(t, network)
+	loadBundle(t, relay)
+	require.NoError(t, os.WriteFile(statePath, backup, 0o600))
+	authoritytest.Publish(t, network, func(signer *authority.Authority, _ *authority.Publication) error {
+		state := signer.GetNetwork()
+		for range topology.LineageLength + 1 { // The effect of that many refused publications.
+			state.Version++
+			for index := range state.Groups {
+				state.Groups[index].Lineage = state.Groups[index].Lineage.Merge(topology.Revision{Version: state.Version})
+			}
+		}
+		return nil
 	})
+	loaded, err := bundle.Load(relay.GetConfigPath(), time.Now())
+	require.NoError(t, err)
+	require.ErrorContains(t, loaded.RefusedUpdate, "lists no version as old as the installed version 2", "the relay accepted the rollback")
+
+	// The error's advice for a router that has only been absent.
+	require.NoError(t, os.Remove(filepath.Join(relay.Directory, bundle.InstalledFile)))
+	require.NoError(t, os.Remove(filepath.Join(relay.Directory, bundle.AcceptedFile)))
+	require.Greater(t, loadBundle(t, relay).View.Version, uint64(topology.LineageLength))
 }
 
 func TestSecondSignKeepsTheKeysOfAnUnsubmittedRollout(t *testing.T) {

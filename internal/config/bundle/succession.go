@@ -110,8 +110,8 @@ func (r *record) checkSuccession(previous *record) error {
 			r.view.Version, previous.view.Version, errStaleAuthority)
 	}
 	// The lineage alone detects every rollback. The other checks name the harm, and cover a previous
-	// view that has no lineage or is older than topology.LineageLength versions.
-	for _, check := range []func(*record) error{r.checkSecrets, r.checkDirectory, r.checkRevocations, r.checkLineage, r.checkKeyHistory} {
+	// view that has no lineage.
+	for _, check := range []func(*record) error{r.checkSecrets, r.checkDirectory, r.checkRevocations, r.checkKeyHistory, r.checkLineage} {
 		if err := check(previous); err != nil {
 			return fmt.Errorf("rollback refused: %w: %w", err, errStaleAuthority)
 		}
@@ -126,6 +126,9 @@ func (r *record) checkLineage(previous *record) error {
 			next.Self.Level, next.Self.ID, next.Self.Group, old.Self.Level, old.Self.ID, old.Self.Group)
 	case next.Version == old.Version && !bytes.Equal(r.View, previous.View):
 		return fmt.Errorf("bundle differs from the installed one, but both have topology version %d", old.Version)
+	case len(old.Lineage) > 0 && len(next.Lineage) > 0 && old.Version < next.Lineage[0].Version:
+		return fmt.Errorf("topology version %d lists no version as old as the installed version %d; if this router was absent for that long, delete %s and %s, "+
+			"and install its newest bundle by hand; otherwise", next.Version, old.Version, InstalledFile, AcceptedFile)
 	case len(old.Lineage) > 0 && !next.Lineage.Includes(old.Lineage.GetNewest()):
 		return fmt.Errorf("topology version %d lacks the changes of the installed version %d", next.Version, old.Version)
 	}

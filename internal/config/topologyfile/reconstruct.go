@@ -14,7 +14,7 @@ type SourceVersions map[string]uint64
 
 // Includes reports whether the network descends from the publication that signed view.
 func (n *Network) Includes(view *topology.View) bool {
-	if n.getKeyHistory(view.Self.Home).CheckIncludes(&view.KeyHistory) != nil { // The lineage cannot tell for an old view.
+	if n.getKeyHistory(view.Self.Home).CheckIncludes(&view.KeyHistory) != nil {
 		return false
 	}
 	groups := slices.Concat(n.Groups, n.FormerGroups)

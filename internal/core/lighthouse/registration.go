@@ -96,7 +96,12 @@ func (l *Lighthouse) processRegistration(now clock.Time, origin *origin, kind si
 		l.Metrics.CountDrop("invalid_lighthouse_layer")
 		return
 	}
-	if isAuthentic := l.verifyProof(kind, member, &registration); !isAuthentic || !l.isMember(member) {
+	isAuthentic := l.verifyProof(kind, member, &registration)
+	if isAuthentic && l.isExpiryDisputed(member) {
+		l.refuseEnvelope(now, origin, wire.Refusal{Reason: wire.ReasonUnavailable}, "wrong_clock")
+		return
+	}
+	if !isAuthentic || !l.isMember(member) {
 		// A denial takes the phone offline, so it is sealed: a spine must not be able to forge it.
 		l.Metrics.CountRefusal("denied")
 		origin.isUnauthorized = true
@@ -231,7 +236,7 @@ func (l *Lighthouse) sendResult(now clock.Time, result *registry.Result) {
 	}
 	if (result.Outcome == registry.Committed || result.Outcome == registry.Acknowledged) && !request.Logout {
 		l.sealHandle(delivery.Reply.Sender[:], handle.KindSender, &contents{locator: signaling.NewLocator(&request.Identity), tenure: binding.Tenure, key: request.Route.Key})
-		delivery.Reply.TURN, delivery.Reply.Token = l.turnIssuer.IssueCredential(l.ReadWallClock()), binding.PushToken.GetStatus()
+		delivery.Reply.TURN, delivery.Reply.Token = l.turnIssuer.IssueCredential(l.readLatestTime()), binding.PushToken.GetStatus()
 		delivery.Reply.HasRecords = l.calls.HasRecords(now, &request.Identity, request.ClaimNonce)
 	}
 	l.downlink.SendDelivery(&request.Route, &delivery, downlink.NewRegistrationFraming(now, request.Flags))

@@ -9,6 +9,7 @@ import (
 
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/core/phone"
+	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
@@ -37,6 +38,25 @@ func TestGroupWhoseClocksAreAllDisputedKeepsItsLeaderAndServes(t *testing.T) {
 	bob.Reboot()
 	network.WaitUntil(bob.IsRegistered)
 	requireRing(t, network, alice, bob)
+}
+
+func TestMembershipWhoseExpiryIsDisputedIsNeitherAcceptedNorDenied(t *testing.T) {
+	t.Parallel()
+	const afterExpiry = simnet.MembershipLifetime + time.Hour
+	for offset, dispute := range map[time.Duration]node.ClockDispute{0: {MaxLag: afterExpiry}, afterExpiry: {MaxLead: afterExpiry}} {
+		t.Run(offset.String(), func(t *testing.T) {
+			t.Parallel()
+			network, alice, bob := startPair(t)
+			members := getLighthouses(network, bob)
+			applyToAll(members, func(member *simnet.Router) { member.WallClockOffset, member.ClockDispute = offset, dispute })
+			bob.Reboot()
+			require.False(t, network.RunUntil(bob.IsRegistered, time.Minute))
+			require.Zero(t, bob.CountEvents(phone.EventDenied))
+			applyToAll(members, func(member *simnet.Router) { member.WallClockOffset, member.ClockDispute = 0, node.ClockDispute{} })
+			network.WaitUntil(bob.IsRegistered)
+			requireRing(t, network, alice, bob)
+		})
+	}
 }
 
 // No neighbor corrects a clock in the simulated network.

@@ -6,8 +6,8 @@ import (
 	"slices"
 )
 
-// LineageLength is the number of versions that a Lineage covers.
-const LineageLength = 256
+// LineageLength bounds the revisions of a Lineage. A router that has missed that many publications accepts no further one.
+const LineageLength = 2048
 
 // Revision identifies one publication. An authority that was restored from a backup signs a version
 // number for the second time, but draws another Tag.
@@ -31,21 +31,13 @@ func (l Lineage) GetNewest() Revision {
 	return l[len(l)-1]
 }
 
-// Includes reports whether revision is in the lineage, or is too old for the lineage to tell.
-func (l Lineage) Includes(revision Revision) bool {
-	return slices.Contains(l, revision) || l.hasExpired(revision)
-}
+// Includes reports whether revision is in the lineage.
+func (l Lineage) Includes(revision Revision) bool { return slices.Contains(l, revision) }
 
-func (l Lineage) hasExpired(revision Revision) bool {
-	return revision.Version+LineageLength <= l.GetNewest().Version
-}
-
-// Merge returns the union of the lineage and revisions, within the last LineageLength versions.
+// Merge returns the latest LineageLength revisions of the union of the lineage and revisions.
 func (l Lineage) Merge(revisions ...Revision) Lineage {
 	merged := slices.Concat(l, revisions)
 	slices.SortFunc(merged, func(a, b Revision) int { return cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(a.Tag, b.Tag)) })
-	for len(merged) > 0 && merged.hasExpired(merged[0]) {
-		merged = merged[1:]
-	}
-	return slices.Compact(merged)
+	merged = slices.Compact(merged)
+	return merged[max(len(merged)-LineageLength, 0):]
 }

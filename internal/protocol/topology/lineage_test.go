@@ -12,8 +12,9 @@ func TestLineageCoversABoundedNumberOfVersions(t *testing.T) {
 		lineage = lineage.Merge(Revision{Version: version + 1, Tag: 1})
 	}
 	require.Len(t, lineage, LineageLength)
-	require.True(t, lineage.Includes(Revision{Version: 10, Tag: 2}), "a router that missed more versions must be able to return")
-	other := Revision{Version: 11, Tag: 2}
+	require.False(t, lineage.Includes(Revision{Version: 10, Tag: 2}), "a revision counts as included because of its age")
+	require.True(t, lineage.Includes(Revision{Version: 11, Tag: 1}))
+	other := Revision{Version: 12, Tag: 2}
 	require.False(t, lineage.Includes(other))
 	require.True(t, lineage.Merge(other).Includes(other))
 	require.Equal(t, lineage.GetNewest(), lineage.Merge(other).GetNewest())
