@@ -16,7 +16,8 @@ effect is lost data, a lost call, a leak, or a wrong ring or answer, under proto
 
 A limit keeps its expected-to-fail test. That test fails the run when the behavior changes in either way, and it shows what a fix would have to achieve.
 
-The verdicts come from reading the code and the journal, unless they name a test that was run. None of the ideas below has been built.
+The verdicts come from reading the code and the journal, unless they name a test that was run. None of the ideas below had been built then.
+Those on lost disks and wrong clocks since led to [spine snapshots](spine-snapshots.md) and the [key clock](key-clock.md).
 
 ## Arguments that were refuted
 

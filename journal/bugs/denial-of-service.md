@@ -60,3 +60,10 @@ A spine's refusal carries the flag of a committed registration. The spine cannot
 
 An uplink handle proves membership to a spine, but only to the group that sealed it. Each visit draws its spine group anew and a first login has no handle, so
 those phones would still be marked. A fix needs an anonymous proof of membership that every spine can check, such as blind-signed tokens.
+
+Two cheaper designs were considered later, on paper.
+
+| Design | Why it was not built |
+| --- | --- |
+| One secret that all members share, which spines check. It is as anonymous as a blind token, and a member who leaks it can already fill a portal with its own attachments. | Like a token, it must come with the certificate, because a first login has had no reply. Every membership that exists lacks it, and its phone would be marked at a portal during its group's outage. It can start with new certificates, and be enforced once the old ones have expired. |
+| While any group is down, spines mark the replies of all groups as provisional, and a portal bounds those attachments apart. | Outsiders could then evict acknowledged phones, which breaks P5, and the mark would date an arrival. |

@@ -13,3 +13,7 @@ depends on one portal for up to 10 minutes, in which one more crash makes it unr
 reachability. The second needs most of the network to register within 75 s of each portal's stop; see [portal-loss.md](../portal-loss.md).
 
 **Test.** `TestRecentRegistrationsDoNotSingleOutAStoppedPortal`, expected to fail.
+
+**Later options,** on paper. Cover does not help. Half of the region would have to register to reach the test's bound, which shows the lighthouse that region. Committing every periodic refresh as a new route adds 14% of the phones
+each minute, and leaves the share at about a third. So the binding must not change. The phone could give its new portal the old delivery ID, and a relay that finds both named portals gone could send to the portals that a hash of
+that ID selects. That needs no state at a relay. It needs the phone and the relay to agree on which portals run, also under a censor, and it puts P1 on that agreement. It has not been tried.

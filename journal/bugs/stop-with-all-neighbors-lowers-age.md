@@ -33,3 +33,5 @@
   `TestStopRaisesTheAgeOfAnInviteThatWasInFlight`, `TestStopOfTheSpinesAloneDoesNotExpireAHeldInvite`, `TestOneNeighborCausesOneStopNoticePerInterval`,
   `TestStopThatOnlyPortalsShowRaisesTheAgeOfAHeldInvite`, `TestStopThatOnlyLighthousesShowDoesNotExtendACallersDeadline`, `TestStopIsForwardedOncePerIntervalIfTwoIndependentNeighborsAgree`.
   `TestStopOfAllRoutersDoesNotExtendACallersDeadline` and `TestStopOfAllRoutersRaisesTheAgeOfAHeldInvite` are expected to fail.
+- **Later option,** on paper. The invite could state the caller's wall time, so that only a callee whose own clock contradicts its age waits for the caller's confirmation. A modified caller could then find the callee's clock error by
+  bisection, and a clock that was set by hand shows its time zone. The confirmation before every ring remains the only safe fix. It is a choice between this ring, which needs a paused host and a lost CANCEL, and 0.7 s on every call.
