@@ -7,6 +7,7 @@ import (
 	"github.com/vanterra/mist/internal/core/lighthouse/registry"
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/lab/history"
+	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/document"
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/testutil/registrytest"
@@ -68,11 +69,18 @@ func (r *Router) IsRunning() bool { return r.process != nil }
 // IsReady reports whether the router runs and advertises that it is ready.
 func (r *Router) IsReady() bool { return r.IsRunning() && r.process.mesh.GetStatus().Ready }
 
-// HasLease reports whether the router is a running lighthouse whose invites may arrive. A stopped clock
-// extends no lease.
+// HasLease reports whether the router is a running lighthouse with a lease. A stopped clock extends no lease.
 func (r *Router) HasLease() bool {
-	replica := r.GetReplica()
-	return replica != nil && replica.HasLease(r.readClock().Add(r.kernel.getStoppedTime(replica.GetLeaseStart())))
+	return r.GetReplica() != nil && r.GetReplica().HasLease(r.readLeaseClock())
+}
+
+// HasLeaderLease reports whether the router is a running lighthouse whose invites may arrive.
+func (r *Router) HasLeaderLease() bool {
+	return r.GetReplica() != nil && r.GetReplica().HasLeaderLease(r.readLeaseClock())
+}
+
+func (r *Router) readLeaseClock() clock.Time {
+	return r.readClock().Add(r.kernel.getStoppedTime(r.GetReplica().GetLeaseStart()))
 }
 
 // GetReplica returns the replica of a running lighthouse, and otherwise nil.

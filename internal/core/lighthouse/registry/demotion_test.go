@@ -34,7 +34,7 @@ func TestTwoMembersSurviveEachOthersRestarts(t *testing.T) {
 					stop()
 					m.start()
 					require.Less(t, g.waitUntil(m.hasLease), time.Second)
-					require.Equal(t, version, m.invite(1))
+					require.Equal(t, version, m.readVersion(1))
 				}
 			}
 			g.heal()
@@ -126,7 +126,7 @@ func TestIsolatedWitnessRoutesNoInviteAfterAForcedRecovery(t *testing.T) {
 	forced.restartByForce()
 	g.run(time.Minute)
 	g.register(g.buildTakeover(1, 1, 2))
-	require.Zero(t, witness.invite(1))
+	require.Zero(t, witness.readVersion(1))
 }
 
 func TestForcedRecoveryEndsADemotion(t *testing.T) {
@@ -136,7 +136,7 @@ func TestForcedRecoveryEndsADemotion(t *testing.T) {
 		witness.crash()
 		g.heal()
 		[]*testMember{absent, first}[index].restartByForce()
-		g.waitUntil(func() bool { return absent.invite(1) == 2 && first.invite(1) == 2 })
+		g.waitUntil(func() bool { return absent.readVersion(1) == 2 && first.readVersion(1) == 2 })
 	}
 }
 

@@ -98,7 +98,7 @@ func (r *Replica) sendHellos(now clock.Time) {
 		message := hello{peer.challenge, peer.echo, peer.needsReply, r.rejoin.buildReport(), r.demotion.buildReport(peer, r.rejoin.isCaughtUp)}
 		message.Report.IsReceiverIncluded = r.rejoin.isIncluded[peer.memberIndex]
 		if r.leadership != nil {
-			message.Report.IsLeader, message.Report.FenceDelay = true, r.leadership.registrar.getFenceDelay(now, peer)
+			message.Report.IsLeader, message.Report.FenceDelay = true, r.leadership.registrar.getFenceDelay(now)
 		}
 		r.group.sendFixed(now, peer, kindHello, &message)
 		peer.isHelloDue, peer.needsReply = false, false

@@ -137,15 +137,13 @@ func computeLeaseClearTime(now clock.Time) clock.Time {
 	return now.Add(clock.Stretch(timing.ReadLease + fenceWindow))
 }
 
-// recordLease notes that the member at memberIndex may hold a lease from now. It must precede the read
-// index of that lease, because an entry that commits in between may be missing from the lease.
-func (r *registrar) recordLease(now clock.Time, memberIndex int) {
-	r.silentClearTimes[memberIndex] = computeLeaseClearTime(now)
-}
+// recordElection bounds what the other members can have sent. Only a leader sends what the fence covers, and every lease of an earlier
+// leader was requested before this election ended. A later leader first applies every entry that this one has committed.
+func (r *registrar) recordElection(now clock.Time) { r.silentClearTime = computeLeaseClearTime(now) }
 
-// getFenceDelay returns how long the messages that peer has sent under its leases may stay alive.
-func (r *registrar) getFenceDelay(now clock.Time, peer *peer) time.Duration {
-	return max(r.silentClearTimes[peer.memberIndex].Sub(now), 0)
+// getFenceDelay returns how long the messages of earlier leaders may stay alive.
+func (r *registrar) getFenceDelay(now clock.Time) time.Duration {
+	return max(r.silentClearTime.Sub(now), 0)
 }
 
 func appendFenceReport(buffer []byte, now clock.Time, entryIndex uint64, rowBounds []clearBounds) []byte {

@@ -32,14 +32,18 @@ func TestFenceWaitsForEachMembersInvites(t *testing.T) {
 	for index := range memberCount {
 		t.Run(fmt.Sprint(index), func(t *testing.T) {
 			g, _, _, _ := startRegisteredGroup(t)
+			leader := g.findLeader()
+			g.moveLeadership(g.members[index])
+			inviteTime := g.now
 			require.EqualValues(t, 1, g.members[index].invite(1))
-			g.run(2 * time.Second)
+			g.moveLeadership(leader)
+			g.run(inviteTime + 2*time.Second - g.now)
 			start, roam := g.now, g.buildRequest(1, 1, 1)
 			require.Equal(t, Committed, g.commit(roam).Outcome)
 			require.Less(t, g.now-start, promptDelay)
 
 			g.run(time.Second)
-			require.EqualValues(t, 2, g.members[index].invite(1), "invites to the new version do not extend the fence")
+			require.EqualValues(t, 2, leader.invite(1), "invites to the new version do not extend the fence")
 			g.register(roam)
 			requireDuration(t, fenceWindow-2*time.Second, g.now-start)
 		})
@@ -53,22 +57,30 @@ func TestFenceWaitsForAcknowledgmentsToEarlierTenures(t *testing.T) {
 	requireDuration(t, fenceWindow, g.register(g.buildTakeover(1, 3+DeviceVersionGap, 1)))
 }
 
-func TestFenceOutlastsASilentMembersLease(t *testing.T) {
+func TestFollowerRoutesNoInviteAndDelaysNoAcknowledgment(t *testing.T) {
 	g, _, silent, _ := startRegisteredGroup(t)
 	g.isolate(silent)
-	start, roam := g.now, g.buildRequest(1, 1, 1)
-	require.Equal(t, Committed, g.commit(roam).Outcome)
-	require.Less(t, g.now-start, timing.CommitNoticeDelay+promptDelay)
-	require.Less(t, g.register(g.buildRequest(2, 0, 1)), promptDelay, "a first registration has no fence")
-	for silent.invite(1) == 1 {
-		g.run(10 * time.Millisecond)
-	}
-	requireDuration(t, fenceWindow, g.register(roam))
-	require.Less(t, g.register(g.buildRequest(1, 2, 1)), promptDelay, "a member without a lease delays nothing")
+	require.Less(t, g.register(g.buildRequest(1, 1, 1)), promptDelay)
+	require.EqualValues(t, 1, silent.readVersion(1))
+	require.Zero(t, silent.invite(1))
 
 	g.heal()
-	g.waitUntil(silent.hasLease)
-	require.EqualValues(t, 3, silent.invite(1))
+	g.waitUntil(func() bool { return silent.readVersion(1) == 2 })
+	g.moveLeadership(silent)
+	require.EqualValues(t, 2, silent.invite(1))
+}
+
+func TestFenceOutlastsASilentLeadersLease(t *testing.T) {
+	g, silent, _, _ := startRegisteredGroup(t)
+	silent.isPaused = true
+	g.isolate(silent)
+	roam := g.buildRequest(1, 1, 1)
+	require.Equal(t, Committed, g.commit(roam).Outcome)
+	start := g.now
+	require.Less(t, g.register(g.buildRequest(2, 0, 1)), promptDelay, "a first registration has no fence")
+	g.register(roam)
+	require.InDelta(t, timing.ReadLease+fenceWindow, g.now-start, float64(time.Second))
+	require.Less(t, g.register(g.buildRequest(1, 2, 1)), promptDelay, "a member without a lease delays nothing")
 }
 
 func TestMemberThatCannotApplyStopsDelayingTheFence(t *testing.T) {
@@ -87,15 +99,18 @@ func TestMemberThatCannotApplyStopsDelayingTheFence(t *testing.T) {
 func TestFenceAllowsForClockDrift(t *testing.T) {
 	g := newTestGroup(t, 1)
 	g.delay, g.syncDelay = time.Microsecond, time.Microsecond
-	g.members[0].driftPPM, g.members[1].driftPPM = clock.MaxDriftPPM, -clock.MaxDriftPPM
+	g.members[0].driftPPM, g.members[1].driftPPM, g.members[2].driftPPM = -clock.MaxDriftPPM, clock.MaxDriftPPM, clock.MaxDriftPPM
 	g.startAll()
 	g.register(g.buildRequest(1, 0, 1))
 	g.run(time.Second / 2)
-	fast, slow := g.members[0], g.members[1]
-	require.True(t, fast.IsLeader())
+	slow := g.members[0]
+	require.True(t, slow.IsLeader())
+	slow.isPaused = true
 	g.isolate(slow)
 	roam := g.buildRequest(1, 1, 1)
 	g.commit(roam)
+	slow.resume()
+	require.EqualValues(t, 1, slow.invite(1))
 	for slow.invite(1) == 1 {
 		g.run(100 * time.Microsecond)
 	}
@@ -107,7 +122,8 @@ func TestFenceCoversInvitesFromBeforeARestart(t *testing.T) {
 		t.Run(fmt.Sprint(index), func(t *testing.T) {
 			g, _, _, _ := startRegisteredGroup(t)
 			restarted := g.members[index]
-			restarted.invite(1)
+			g.moveLeadership(restarted)
+			require.EqualValues(t, 1, restarted.invite(1))
 			restarted.crash()
 			restarted.start()
 			g.waitUntil(g.isServing)
@@ -148,8 +164,10 @@ func TestPendingFenceCarriesOver(t *testing.T) {
 		for index := range memberCount {
 			t.Run(fmt.Sprint(name, " after an invite by member ", index), func(t *testing.T) {
 				g, leader, _, _ := startRegisteredGroup(t)
-				g.members[index].invite(1)
+				g.moveLeadership(g.members[index])
+				require.EqualValues(t, 1, g.members[index].invite(1))
 				start, request := g.now, g.buildTakeover(1, 1, 2)
+				g.moveLeadership(leader)
 				require.Equal(t, Committed, g.commit(request).Outcome)
 				if test.changesLeader {
 					leader.Drain()

@@ -127,7 +127,7 @@ func TestWakeClaimsInItsOwnCommitAndIsAnsweredFirst(t *testing.T) {
 	g.populate(0, 1)
 	g.commitChange(0, buildChange(inbox.Append, 1, 0))
 	leader, follower, _ := g.getRoles()
-	follower.invite(0) // The fence delays the acknowledgment.
+	leader.invite(0) // The fence delays the acknowledgment.
 	follower.isPaused = true
 	g.handleProposal = func(m *testMember, request *Request, previous *Binding) {
 		require.EqualValues(t, 101, previous.Incarnation)

@@ -83,7 +83,6 @@ func (l *leadership) handleMessage(now clock.Time, peer *peer, kind messageKind,
 func (l *leadership) handleLeaseRequest(now clock.Time, peer *peer, body []byte) error {
 	request, err := parseExact[leaseRequest](body)
 	if err == nil {
-		l.registrar.recordLease(now, peer.memberIndex)
 		l.handover.compareFollower(now, peer, request.SpineGroupCount, l.registrar.requestCount+l.recorder.changeCount/changesPerRequest)
 		l.grantor.addLeaseRequest(peer, &request)
 	}

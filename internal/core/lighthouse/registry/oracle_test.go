@@ -151,6 +151,28 @@ func (m *testMember) invite(identityNumber int) uint64 {
 	return binding.Version
 }
 
+// readVersion returns the version that the member has under its lease, or zero.
+func (m *testMember) readVersion(identityNumber int) uint64 {
+	id := makeID(identityNumber)
+	if !m.hasLease() {
+		return 0
+	}
+	binding, _ := m.Lookup(&id)
+	return binding.Version
+}
+
+// moveLeadership makes target the leader, by draining the other members for a while.
+func (g *testGroup) moveLeadership(target *testMember) {
+	setDraining := func(isDraining bool) {
+		for _, m := range g.members {
+			m.election.isDraining, m.scheduler.hasWork, m.wakeTime = isDraining && m != target, true, g.now
+		}
+	}
+	setDraining(true)
+	g.waitUntil(target.IsLeader)
+	setDraining(false)
+}
+
 // send retransmits request to the current leader until it has a result that isFinal accepts.
 func (g *testGroup) send(request Request, isFinal func(Outcome) bool) (result Result) {
 	g.t.Helper()

@@ -105,9 +105,6 @@ func (r *registrar) reschedule(pending *pendingRequest) {
 }
 
 // commitBatch starts the fences of an entry of this term that the leader has applied, and returns its batch or nil.
-//
-// A lease that is requested from now on includes the entry. The leases recorded so far therefore bound
-// what any member can still send to an earlier version.
 func (r *registrar) commitBatch(now clock.Time, entryIndex uint64, ownBounds []clearBounds) *batch {
 	if len(r.uncommitted) == 0 || r.uncommitted[0].entryIndex != entryIndex {
 		return nil
@@ -124,7 +121,7 @@ func (r *registrar) commitBatch(now clock.Time, entryIndex uint64, ownBounds []c
 		pending.moveClearTime = r.mover.getMoveClearTime(&pending.request.Identity)
 		pending.expectDelay(now, pending.moveClearTime)
 		for _, peer := range r.group.peers {
-			pending.clearTimes[peer.memberIndex] = min(pending.clearTimes[peer.memberIndex], r.silentClearTimes[peer.memberIndex])
+			pending.clearTimes[peer.memberIndex] = min(pending.clearTimes[peer.memberIndex], r.silentClearTime)
 			if !peer.link.isHealthy {
 				pending.expectDelay(now, pending.clearTimes[peer.memberIndex])
 			}

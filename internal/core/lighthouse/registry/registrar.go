@@ -63,8 +63,8 @@ type registrar struct {
 	// commitLatency is the time from the proposal of the latest committed batch to its commit.
 	commitLatency time.Duration
 	timers        requestHeap
-	// silentClearTimes bounds, by memberIndex, the clear time of a member that reports nothing.
-	silentClearTimes [memberCount]clock.Time
+	// silentClearTime bounds the clear time of another member that reports nothing.
+	silentClearTime clock.Time
 }
 
 func newRegistrar(now clock.Time, replica *Replica, mover *mover) *registrar {
@@ -73,10 +73,7 @@ func newRegistrar(now clock.Time, replica *Replica, mover *mover) *registrar {
 		handleResult: replica.handleResult, handleProposal: replica.handleProposal,
 		proposalTime: distantPast, lastProposalTime: distantPast, batches: map[uint64]*batch{},
 	}
-	// Every lease of an earlier term was requested before this election ended.
-	for memberIndex := range memberCount {
-		r.recordLease(now, memberIndex)
-	}
+	r.recordElection(now)
 	return r
 }
 

@@ -235,7 +235,7 @@ func TestInterruptedRebuildDuringAStorm(t *testing.T) {
 
 	g.waitUntil(rebuilding.IsComplete)
 	for number := range identityCount {
-		require.EqualValues(t, 1, rebuilding.invite(number))
+		require.EqualValues(t, 1, rebuilding.readVersion(number))
 	}
 	g.run(10 * time.Second)
 	require.True(t, rebuilding.hasLease() && survivor.hasLease())
@@ -264,9 +264,14 @@ func TestOldVersionNeverWins(t *testing.T) {
 				}
 				require.False(t, stale.submit(replayed))
 				require.Zero(t, stale.invite(1))
+				if !isRestored {
+					g.run(timing.ReadLease)
+				}
+				require.Zero(t, stale.readVersion(1))
 
 				g.heal()
-				g.waitUntil(func() bool { return stale.invite(1) != 0 }) // The oracle checks the version.
+				g.waitUntil(stale.hasLease)
+				require.EqualValues(t, 3, stale.readVersion(1))
 				require.Equal(t, Conflict, g.commit(replayed).Outcome)
 				g.verifyRecovery()
 			})
@@ -288,7 +293,7 @@ func TestLogAndStorageStayBounded(t *testing.T) {
 
 	g.heal()
 	require.Less(t, g.waitUntil(absent.hasLease), 2*timing.LeaseRenewalInterval)
-	require.EqualValues(t, 1001, absent.invite(1))
+	require.EqualValues(t, 1001, absent.readVersion(1))
 	for _, m := range g.members {
 		m.cutPower(0)
 	}

@@ -123,8 +123,13 @@ func (r *Replica) SetStaleKeys(hasStaleKeys bool) {
 // before it started. It may then serve Lookup.
 func (r *Replica) IsComplete() bool { return r.rejoin.isComplete && r.failure == nil }
 
-// HasLease reports whether the replica may route invites.
+// HasLease reports whether the replica has every entry that was committed timing.ReadLease ago.
 func (r *Replica) HasLease(now clock.Time) bool { return r.lease.isHeld(now) && r.failure == nil }
+
+// HasLeaderLease reports whether the replica may send what the fence covers: it leads, has applied all earlier terms and holds a lease.
+func (r *Replica) HasLeaderLease(now clock.Time) bool {
+	return r.leadership != nil && r.leadership.isCurrent && r.HasLease(now)
+}
 
 // GetLeaseStart returns when the replica requested its latest lease. The lease is void for a link that
 // started later, because the clock may have stood still in between (node.Peer.StartTime).
@@ -136,7 +141,7 @@ func (r *Replica) Lookup(id *identity.ID) (Binding, bool) {
 	return binding, found
 }
 
-// LookupForInvite returns the binding of id if the replica holds a lease and serves its slot, and records
+// LookupForInvite returns the binding of id if the replica has HasLeaderLease and serves its slot, and records
 // that an invite is forwarded to it. The invite's deadline must be at most now + timing.FrameLifetime. With
 // PresenceSuspended nothing is recorded, and no invite may be forwarded.
 func (r *Replica) LookupForInvite(now clock.Time, id *identity.ID) (Binding, bool) {
@@ -158,7 +163,7 @@ func (r *Replica) LookupForResponse(now clock.Time, id *identity.ID) (Binding, b
 }
 
 func (r *Replica) lookupUnderLease(now clock.Time, id *identity.ID) (Binding, rowIndex, bool) {
-	if !r.HasLease(now) || r.HasMoved(id) {
+	if !r.HasLeaderLease(now) || r.HasMoved(id) {
 		return Binding{}, 0, false
 	}
 	binding, index, found := r.store.table.lookup(id)

@@ -55,7 +55,7 @@ func TestLogoutKeepsVersionAndDevice(t *testing.T) {
 	g := startTestGroup(t)
 	g.register(g.buildRequest(1, 0, 1))
 	g.run(2 * fenceWindow)
-	g.members[2].invite(1)
+	g.findLeader().invite(1)
 	logout := g.buildRequest(1, 1, 1)
 	logout.Logout = true
 	require.Greater(t, g.register(logout), timing.FrameLifetime)
@@ -142,7 +142,7 @@ func TestHotPathsDoNotAllocate(t *testing.T) {
 	g := startTestGroup(t)
 	g.register(g.buildRequest(1, 0, 1))
 	g.commitChange(1, buildChange(inbox.Append, 1, 0))
-	m := g.members[1]
+	m := g.findLeader()
 	g.run(promptDelay)
 	require.Zero(t, testing.AllocsPerRun(100, func() {
 		id := makeID(1) // It would be a copy of an identity on the heap.

@@ -8,7 +8,7 @@
 //   - live-invite: An invite, a grant or a fetched record for an earlier version has not expired when a lighthouse
 //     acknowledges a registration, or is sent later.
 //   - live-acknowledgment: The same for an acknowledgment of an earlier tenure.
-//   - stale-lease: A replica holds a lease and lacks an acknowledged version other than the first.
+//   - stale-lease: A leader holds a lease and lacks an acknowledged version other than the first.
 //   - expired-invite: A router handles an invite or a grant, or a phone rings, after the true deadline of an earlier hop, or
 //     more than 9.5 s after the caller's latest transmission.
 //   - uncommitted-claim: A lighthouse permits a ring, or a caller has a ringback, before any replica has committed that claim.

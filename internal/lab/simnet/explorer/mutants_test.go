@@ -140,7 +140,8 @@ var partMutants = []mutant{
 	{"stop-detection", insert("clock", "RevealsStop", "return false"), lateInviteRules},
 	{"invite-record", insert("registry", "recordInvite", "return"), []string{oracle.RuleLiveInvite}},
 	{"acknowledgment-record", insert("registry", "recordAcknowledgment", "return"), []string{oracle.RuleLiveAcknowledgment}},
-	{"silent-replica", insert("registry", "recordLease", "return"), []string{oracle.RuleLiveInvite, oracle.RuleStaleLease}},
+	{"silent-replica", insert("registry", "recordElection", "r.silentClearTime = distantPast; return"), []string{oracle.RuleLiveInvite, oracle.RuleStaleLease}},
+	{"follower-lease", insert("registry", "HasLeaderLease", "return r.HasLease(now)"), []string{oracle.RuleStaleLease}},
 	{
 		"restarted-replica", insert("registry", "computeEarlierBootClearTime", "return distantPast"),
 		[]string{oracle.RuleLiveInvite, oracle.RuleLiveAcknowledgment},

@@ -55,7 +55,7 @@ func (o *Oracle) checkDelivery(member *simnet.Identity, delivery *signaling.Deli
 	o.checkFence(RuleLiveAcknowledgment, member, &f.acknowledgments)
 	for _, replica := range o.network.GetLevel(topology.Lighthouse) {
 		// The first version needs no fence: a replica that lacks it drops an invite, which is retransmitted.
-		if replica.Home != member.Home || !replica.HasLease() || f.invites.floor == 0 || f.invites.floor == f.firstVersion && (f.firstVersion <= versionOffsetLimit || findVersionFloor(f.firstVersion) != 0) {
+		if replica.Home != member.Home || !replica.HasLeaderLease() || f.invites.floor == 0 || f.invites.floor == f.firstVersion && (f.firstVersion <= versionOffsetLimit || findVersionFloor(f.firstVersion) != 0) {
 			continue
 		}
 		if _, isOwned := replica.GetReplica().FindOwner(member.ID.GetSlot()); !isOwned {

@@ -19,7 +19,7 @@ const (
 	RuleLiveInvite = "live-invite"
 	// RuleLiveAcknowledgment forbids an unexpired acknowledgment for a tenure below an acknowledged one.
 	RuleLiveAcknowledgment = "live-acknowledgment"
-	// RuleStaleLease forbids a lease at a replica that lacks an acknowledged version.
+	// RuleStaleLease forbids a lease at a leader that lacks an acknowledged version.
 	RuleStaleLease = "stale-lease"
 	// RuleExpiredInvite forbids that a core handles an invite or a grant after the deadline of an earlier hop, and that a
 	// permission to ring outlasts the caller's latest transmission by more than timing.MaxFrameLifetime.
