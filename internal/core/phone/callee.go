@@ -84,12 +84,19 @@ func (c *call) handleRepeatedInvite(now clock.Time, via path, delivery *signalin
 		c.repeatEnd(now, via)
 	case !via.flags.Has(wire.FlagRetransmission) && now.Sub(c.responseTime) < timing.DuplicateWindow:
 		// After a wake an invite arrives through both portals.
+	case c.hasCrossedFirstRinging(now):
 	case !c.phone.visit.isUrgent(now, delivery.Age) && !c.claimResponse(now, via):
 	case c.state == stateRinging:
 		c.sendMessage(now, via, record{kind: recordRinging})
 	default:
 		c.sendRequest(now, via)
 	}
+}
+
+// hasCrossedFirstRinging reports whether an invite that arrives now left the caller before sendFirstRinging's message could reach it.
+// That takes a round trip between the phones, which is most of the path timeout.
+func (c *call) hasCrossedFirstRinging(now clock.Time) bool {
+	return c.state == stateRinging && c.tags[0] != 0 && now.Sub(c.startTime) < c.phone.visit.estimate.getPathTimeout()*3/4
 }
 
 func (c *call) handleRinging(now clock.Time, via path, r *record) {

@@ -1,6 +1,8 @@
 package phone
 
 import (
+	"time"
+
 	"github.com/vanterra/mist/internal/core/phone/incoming"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/identity"
@@ -29,11 +31,24 @@ func (t *callTable) startClaim(now clock.Time, attempt *incomingAttempt, isGrant
 		return
 	}
 	c.startRinging(now, invite.delivery.Version)
-	c.sendMessage(now, invite.via, record{kind: recordRinging})
-	if invite.delivery.Age > timing.AgeStep {
-		// After a wake the caller's next transmission is seconds away. This copy takes other routers and both of its portals.
-		c.sendMessage(now, path{attachmentIndex: 1 - invite.via.attachmentIndex, flags: wire.FlagRetransmission}, record{kind: recordRinging})
-	}
+	c.sendFirstRinging(now, invite.via, invite.delivery.Age)
+}
+
+// sendFirstRinging sends the RINGING of an attempt that a wake has claimed. The caller's next transmission may be seconds away, so
+// the phone itself repeats it by rerouteRinging if the portal does not acknowledge it at once. The links above repair their own losses.
+func (c *call) sendFirstRinging(now clock.Time, via path, age time.Duration) {
+	v := &c.phone.visit
+	via.attachmentIndex, via.tag = v.selectAttachment(via.attachmentIndex, c.phone.registration.binding.attachments), drawNonzero[uint32](c.phone.host.config.Random)
+	c.startTime, c.tags[0] = now, via.tag
+	via.flags = via.flags.With(wire.FlagRetransmission, age > timing.AgeStep) // It takes both of the caller's portals.
+	c.sendMessage(now, via, record{kind: recordRinging})
+	v.hedgeTransmission(path{attachmentIndex: via.attachmentIndex})
+}
+
+// rerouteRinging sends that RINGING again, through the other portal than the one at index.
+func (c *call) rerouteRinging(now clock.Time, index int) {
+	c.tags = [2]uint32{}
+	c.sendMessage(now, path{attachmentIndex: 1 - index, flags: wire.FlagRetransmission}, record{kind: recordRinging})
 }
 
 func (i *incomingInvite) getClaimDeadline() clock.Time {

@@ -48,8 +48,11 @@ func (p *Phone) handleAccessRefusal(now clock.Time, index int, refusal *wire.Ref
 			p.handleEndRefusal(now, refusedEnd, reason)
 		}
 	case wire.ReasonNoRelay:
-		if other := &p.visit.attachments[1-index]; refused != nil && refused.timer != clock.Never &&
-			refused.transmissionCount == 1 && other.isEstablished && !other.isIsolated {
+		switch other := &p.visit.attachments[1-index]; {
+		case refused == nil || !other.isEstablished || other.isIsolated:
+		case refusedCall != nil && refusedCall.state == stateRinging && refused.transmissionCount == 0:
+			refusedCall.rerouteRinging(now, index)
+		case refused.timer != clock.Never && refused.transmissionCount == 1:
 			refused.timer = now
 		}
 	case wire.ReasonNoSpine:

@@ -90,6 +90,7 @@ func (g *registration) advanceSuspension(now clock.Time) {
 			g.phone.sendEnd(now, path{attachmentIndex: via.attachmentIndex, flags: wire.FlagRetransmission}, e)
 		}
 	}
+	via.flags = via.flags.With(wire.FlagBestEffort, !via.flags.Has(wire.FlagRetransmission)) // The reply confirms it.
 	g.sendSubmission(now, via, &signaling.Submission{
 		Kind: signaling.KindSuspension, Version: g.heldVersion, Nonce: g.phone.calls.incoming.GetNonce(), Acknowledged: g.pushState.acknowledged,
 	})

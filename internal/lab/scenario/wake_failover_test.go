@@ -105,7 +105,30 @@ func TestReleasedInviteTakesBothPortalsAndDrawsNoFurtherResponse(t *testing.T) {
 	requireRingbackAfterPush(t, network, caller.Call(callee), callee)
 	require.Len(t, invites.Messages, 2)
 	require.NotSame(t, invites.Messages[0].From, invites.Messages[1].From)
-	require.Len(t, responses.Messages, 2, "RINGING, and its copy by another path")
+	require.Len(t, responses.Messages, 1)
+}
+
+func TestRingingOfAWakeLeavesADeadPortalAtTheFirstTimeout(t *testing.T) {
+	t.Parallel()
+	network, caller, callee := startWideAreaPair(t)
+	callee.PushDelay = 1500 * time.Millisecond // The caller's next transmission is too late.
+	responses := network.Copy(simnet.From(callee), simnet.OfClass(node.ClassInCall))
+	call := caller.Call(callee)
+	network.WaitUntil(responses.HasMatched)
+	findRouter(network, responses.Messages[0].To).CutPower()
+	requireRingbackAfterPush(t, network, call, callee)
+}
+
+func TestRefreshThatCrossesTheRingingOfAWakeDrawsNoResponse(t *testing.T) {
+	t.Parallel()
+	network, caller, callee := startWideAreaPair(t)
+	callee.PushDelay = 400 * time.Millisecond
+	invites := network.Copy(simnet.To(callee), simnet.OfClass(node.ClassInvite))
+	responses := network.Copy(simnet.From(callee), simnet.OfClass(node.ClassInCall))
+	requireRingbackAfterPush(t, network, caller.Call(callee), callee)
+	network.Run(time.Second)
+	require.Len(t, invites.Messages, 4, "the released invite and the refresh, through both portals")
+	require.Len(t, responses.Messages, 1)
 }
 
 func TestInviteCrossesAnUplinkTwiceBeforeTheWake(t *testing.T) {

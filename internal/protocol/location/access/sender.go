@@ -50,8 +50,11 @@ func (p *RepairPolicy) transcode(c *codec.Codec) {
 	c.Require(p.CopyCount <= MaxCopyCount)
 }
 
-// GetTimeout returns the retransmission timeout.
+// GetTimeout returns the retransmission timeout. A portal has the zero policy until the phone's first lease.
 func (p RepairPolicy) GetTimeout() time.Duration {
+	if p == (RepairPolicy{}) {
+		return timing.MaxUnduplicatedTimeout
+	}
 	return max(time.Duration(p.TimeoutTicks)*timing.RepairTick, timing.MinRepairTimeout)
 }
 
