@@ -28,6 +28,8 @@ type visit struct {
 	throttle uint8
 	// needsUpgrade is set by an authentic access.PacketUpgrade. It outlasts the visit.
 	needsUpgrade bool
+	// isClockInSync is the result of compareClock. It outlasts the visit, and a saved record holds it.
+	isClockInSync bool
 	// isAwaitingDirectoryVersion is set from RequestDirectoryVersion to the next reply to a keepalive.
 	isAwaitingDirectoryVersion bool
 	// reportedLost holds the attachments in a keepalive exchange that probeLostPortal has started.
@@ -184,7 +186,7 @@ func (v *visit) closeAttachment(index int) {
 	if v.phone.registration.request != nil {
 		v.phone.registration.request.previous.removeAttachment(index)
 		v.phone.registration.request.route.removeAttachment(index)
-		if v.phone.registration.request.route.attachments == 0 {
+		if v.phone.registration.request.route.getNamed() == 0 {
 			v.phone.registration.request = nil
 		}
 	}
@@ -197,6 +199,9 @@ func (v *visit) trackAttachment(id access.AttachmentID, isOpen bool) {
 }
 
 func (v *visit) advance(now clock.Time) {
+	if v.maySendEarlyRequest(now) {
+		v.startEarlyRequest(now)
+	}
 	v.advanceMappingSearch(now)
 	v.advanceLeaseCheck(now)
 	v.advanceKeepalives(now)
@@ -217,7 +222,7 @@ func (v *visit) advance(now clock.Time) {
 			v.sendKeepalive(now, index)
 		case a.isCookiePending:
 			a.isCookiePending = false
-			v.sendInitiation(now, a)
+			v.sendInitiation(now, index)
 		default:
 			v.startHandshake(now, index)
 		}

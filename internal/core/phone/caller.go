@@ -115,6 +115,9 @@ func (p *Phone) Call(now clock.Time, attempt Attempt) (CallID, error) {
 		p.registration.expediteWake(now)
 	}
 	c.transmit(now)
+	if p.visit.maySendEarlyRequest(now) {
+		p.Advance(now)
+	}
 	return id, nil
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/location/access"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
@@ -16,37 +17,58 @@ const maxClosedPortalCount = 3
 
 // startHandshake abandons any earlier handshake, because a portal answers each ID only once.
 func (v *visit) startHandshake(now clock.Time, index int) {
-	a := &v.attachments[index]
-	unansweredCount := a.unansweredCount
 	// Of two attachments that both fail to open, only the first reports it.
-	if unansweredCount > 0 && (index == 0 || v.attachments[0].isEstablished) {
+	if v.attachments[index].unansweredCount > 0 && (index == 0 || v.attachments[0].isEstablished) {
 		v.reportOutage(now)
 	}
+	if v.retryReservedHandshake(now, index) || v.openHandshake(now, index, access.Hello{}) {
+		v.sendInitiation(now, index)
+	}
+}
+
+// openHandshake replaces the attachment at index with a handshake that is not sent yet. It reports false if there is no portal for it.
+func (v *visit) openHandshake(now clock.Time, index int, hello access.Hello) bool {
+	a := &v.attachments[index]
+	unansweredCount := a.unansweredCount
 	v.closeAttachment(index)
 	a.unansweredCount = incrementSaturating(unansweredCount)
 	a.timer = now.Add(v.getHandshakeTimeout(a))
 	portal := v.selectPortal(index)
 	if portal == nil {
-		return
+		return false
 	}
 	a.portal = portal
-	initiator, err := access.NewInitiator(portal.PublicKey, v.phone.host.config.Random)
+	return v.createInitiator(now, a, hello)
+}
+
+// createInitiator completes hello, and starts a handshake with the portal of a.
+func (v *visit) createInitiator(now clock.Time, a *attachment, hello access.Hello) bool {
+	config := &v.phone.host.config
+	if hello.Seed != (crypt.LayerKey{}) {
+		hello.Timestamp = access.NewTimestamp(config.ReadWallClock())
+	}
+	initiator, err := access.NewInitiatorWithHello(a.portal.PublicKey, hello, config.Random)
 	if err != nil {
-		return // A portal with an invalid key is handled like one that does not answer.
+		return false // A portal with an invalid key is handled like one that does not answer.
 	}
 	a.initiator, a.requestTime = initiator, now
 	v.trackAttachment(initiator.Packet.ID, true)
-	v.sendInitiation(now, a)
+	return true
 }
 
-func (v *visit) sendInitiation(now clock.Time, a *attachment) {
+func (v *visit) sendInitiation(now clock.Time, index int) {
+	a := &v.attachments[index]
 	a.timer, a.initiationTime = now.Add(v.getHandshakeTimeout(a)), now
-	if v.phone.registration.isWaking() && a == &v.attachments[0] && a.unansweredCount == 1 && !v.attachments[1].isEstablished {
+	if v.phone.registration.isWaking() && index == 0 && a.unansweredCount == 1 && !v.attachments[1].isEstablished {
 		// With a dead portal and one lost packet neither handshake completes. The other one stays in flight, in case the link is slow.
 		a.timer = now.Add(max(timing.WakeHandshakeTimeout, v.estimate.getRepairTimeout()))
 	}
-	a.initiator.Packet.Priority = v.getHandshakePriority()
-	v.phone.host.config.SendPacket(v.phone, a.portal, node.ClassControl, a.initiator.Packet.Append(v.phone.host.outbound[0][:0]))
+	packet, class := &a.initiator.Packet, node.ClassControl
+	packet.Priority, packet.EarlyFrame = v.getHandshakePriority(), v.sealEarlyFrame(now, index)
+	if packet.EarlyFrame != nil {
+		class = node.ClassRegister
+	}
+	v.phone.host.config.SendPacket(v.phone, a.portal, class, packet.Append(v.phone.host.outbound[0][:0]))
 }
 
 // NeedsUpgrade reports whether a portal has refused the phone's protocol version, and none has accepted it since.
@@ -115,6 +137,7 @@ func (v *visit) handleHandshakePacket(now clock.Time, index int, packet *access.
 // its delay is capped, and a handshake that outlasts the cookie starts anew after the delay.
 func (v *visit) handleCookie(now clock.Time, index int, packet *access.Packet) {
 	a := &v.attachments[index]
+	v.revokeEarlyFrame(a)
 	isRepeated := a.initiator.Packet.Cookie != access.Cookie{} && packet.RetryAfter == 0
 	// A draining or full portal gives the longest delay. Another portal is tried at the timeout.
 	isClosed := packet.RetryAfter >= timing.ClosedRetryAfter && a.unansweredCount <= maxClosedPortalCount
@@ -125,7 +148,7 @@ func (v *visit) handleCookie(now clock.Time, index int, packet *access.Packet) {
 	v.endOutage() // A busy region must not pass its load on.
 	// The delay does not apply to a handshake whose priority has risen since the refused initiation.
 	if packet.RetryAfter == 0 || v.getHandshakePriority() > a.initiator.Packet.Priority {
-		v.sendInitiation(now, a)
+		v.sendInitiation(now, index)
 		return
 	}
 	a.timer = now.Add(v.drawHandshakeDelay(now, packet.RetryAfter))
@@ -151,11 +174,13 @@ func (v *visit) establishAttachment(now clock.Time, index int, session *access.S
 	v.probeCallsAfterOutage(now, true)
 	a := &v.attachments[index]
 	requestTime, initiationTime := a.requestTime, a.initiationTime
+	isHonored, hasEarlyFrame := a.token.GetDelivery() == welcome.Token.GetDelivery(), a.initiator.Packet.EarlyFrame != nil
 	*a = attachment{
 		portal: a.portal, session: *session, token: welcome.Token, resetToken: welcome.ResetToken,
 		timer: clock.Never, retireTimer: clock.Never, receiveTime: now, isEstablished: true,
 	}
 	v.needsUpgrade = false
+	v.compareClock(index, welcome)
 	v.phone.calls.revokeCallRefusal()
 	a.bounds.ObserveEpoch(welcome.ClockEpoch, welcome.PortalTime, now)
 	a.bounds.ObserveRoundTrip(welcome.PortalTime, requestTime, now)
@@ -174,35 +199,27 @@ func (v *visit) establishAttachment(now clock.Time, index int, session *access.S
 		other.timer = now
 	}
 
-	// One registration that names both portals is cheaper than two, and survives the loss of either.
-	var delay time.Duration
-	switch {
-	case v.attachments[1-index].isEstablished || len(getPortals(v.phone.directory, v.region)) == 1:
-	case v.phone.registration.state == StateLoggingIn && !v.phone.registration.expectsCalls():
-		delay = timing.LoginPortalWait
-	case v.phone.registration.isWaking() && v.attachments[1-index].initiator != nil:
-		delay = v.attachments[1-index].limitWakeHandshake(now, roundTripTime)
-	default:
-		delay = min(timing.RoamPortalWait+roundTripTime/2, timing.LoginPortalWait)
-	}
 	if !v.attachments[1-index].isEstablished {
 		v.preferredIndex = uint8(index)
 	}
-	v.phone.registration.scheduleRequest(now.Add(delay))
+	if isNamed := v.confirmReservation(now, index, roundTripTime, isHonored, hasEarlyFrame); !isNamed {
+		v.phone.registration.scheduleRequest(now.Add(v.getRequestDelay(index, roundTripTime)))
+	}
 	if v.outage != nil {
 		v.probeAttachment(now, index) // A welcome does not say whether the portal is isolated.
 	}
 	v.handleDirectoryVersion(now, index, welcome.DirectoryVersion)
 }
 
-// limitWakeHandshake returns how long a wake waits for the handshake of a, after the other one has taken roundTripTime. It
-// replaces a first handshake that is overdue: with one portal, a lost packet or a crash would make the ring late.
-func (a *attachment) limitWakeHandshake(now clock.Time, roundTripTime time.Duration) time.Duration {
-	timeout := roundTripTime + max(roundTripTime/2, timing.RoamPortalWait)
-	delay := max(a.initiationTime.Add(timeout).Sub(now), 0)
-	if a.unansweredCount == 1 && delay > 0 && !a.isCookiePending {
-		a.timer = min(a.timer, now.Add(delay))
-		delay += timeout
+// getRequestDelay returns how long a request waits for the other handshake, after that at index has taken roundTripTime. One
+// registration that names both portals is cheaper than two, and survives the loss of either.
+func (v *visit) getRequestDelay(index int, roundTripTime time.Duration) time.Duration {
+	switch g := &v.phone.registration; {
+	case v.attachments[1-index].isEstablished || len(getPortals(v.phone.directory, v.region)) == 1:
+		return 0
+	case g.state == StateLoggingIn && !g.expectsCalls():
+		return timing.LoginPortalWait
+	default:
+		return min(timing.RoamPortalWait+roundTripTime/2, timing.LoginPortalWait)
 	}
-	return min(delay, timing.LoginPortalWait)
 }

@@ -14,17 +14,9 @@ import (
 func (v *visit) sendFrame(now clock.Time, via path, r *route, class node.Class, payload []byte) {
 	a, host := &v.attachments[via.attachmentIndex], v.phone.host
 	deadline := cmp.Or(via.scheduledTime, now).Add(getFrameLifetime(class, via))
-	request := access.Request{
-		Kind: access.MessageFrame, Class: class, Flags: via.flags, Priority: via.priority, SpineGroup: r.spineGroup, RelayGeneration: r.relayGeneration, Tag: via.tag,
-		Deadline: a.bounds.GetEarliest(deadline), ClockEpoch: a.bounds.GetEpoch(), Payload: payload,
-	}
-	if class == node.ClassRegister {
-		request.Lease = v.drawLease(now)
-	}
+	request := v.newFrameRequest(now, via, r, class, payload)
+	request.Deadline, request.ClockEpoch = a.bounds.GetEarliest(deadline), a.bounds.GetEpoch()
 	v.addFirstLease(now, a, &request, !via.flags.Has(wire.FlagBestEffort))
-	if otherIndex := 1 - via.attachmentIndex; r.attachments.contains(otherIndex) {
-		request.OtherToken = v.attachments[otherIndex].token
-	}
 	if via.flags.Has(wire.FlagBestEffort) {
 		v.estimate.overlapped = bothAttachments
 		v.sendRequest(a, &request)
@@ -35,6 +27,21 @@ func (v *visit) sendFrame(now clock.Time, via path, r *route, class node.Class, 
 		outgoing.Class, outgoing.Tag, outgoing.IsDeferrable = class, via.tag, via.flags.Has(wire.FlagDeferrable)
 	}
 	v.transmitFrames(now, a)
+}
+
+// newFrameRequest leaves the deadline to the caller.
+func (v *visit) newFrameRequest(now clock.Time, via path, r *route, class node.Class, payload []byte) access.Request {
+	request := access.Request{
+		Kind: access.MessageFrame, Class: class, Flags: via.flags, Priority: via.priority, SpineGroup: r.spineGroup, RelayGeneration: r.relayGeneration, Tag: via.tag,
+		Payload: payload,
+	}
+	if class == node.ClassRegister {
+		request.Lease = v.drawLease(now)
+	}
+	if otherIndex := 1 - via.attachmentIndex; r.getNamed().contains(otherIndex) {
+		request.OtherToken = v.attachments[otherIndex].token
+	}
+	return request
 }
 
 func (v *visit) transmitFrames(now clock.Time, a *attachment) {

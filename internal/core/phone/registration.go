@@ -158,6 +158,8 @@ func (g *registration) getNextTimer() clock.Time {
 
 func (g *registration) getRequestTimer() clock.Time {
 	switch {
+	case g.request != nil && g.request.route.attachments == 0:
+		return clock.Never // The initiations repeat it.
 	case g.request != nil:
 		return g.request.timer
 	case g.phone.visit.getEstablished() == 0 || isBootstrap(g.phone.directory):

@@ -60,6 +60,13 @@ func (r *request) noteCommitted(retransmissionTime clock.Time) {
 // startRequest sends a new request for the established attachments. It continues the backoff of an
 // abandoned request that had transmissionCount transmissions.
 func (g *registration) startRequest(now clock.Time, transmissionCount uint8) {
+	if g.prepareRequest(now, transmissionCount) {
+		g.transmitRequest(now)
+	}
+}
+
+// prepareRequest is startRequest without the transmission. It reports false if it has scheduled another try.
+func (g *registration) prepareRequest(now clock.Time, transmissionCount uint8) bool {
 	r := &request{id: drawNonzero[uint64](g.phone.host.config.Random), expectedVersion: g.version}
 	if g.state == StateLoggingIn {
 		r.expectedVersion = max(g.version, g.phone.config.VersionHint)
@@ -68,14 +75,15 @@ func (g *registration) startRequest(now clock.Time, transmissionCount uint8) {
 		}
 	}
 	r.route.attachments, r.startTime, r.transmissionCount = g.phone.visit.getEstablished(), now, transmissionCount
+	r.route.reserved = g.phone.visit.getReserved()
 	if err := g.sealRequest(r); err != nil {
 		// The directory holds an invalid group key. Another spine group or directory may not.
 		g.spineGroup = 0
 		g.restartRequest(now.Add(timing.MaxRetryAfter))
-		return
+		return false
 	}
 	g.request, g.requestTimer = r, clock.Never
-	g.transmitRequest(now)
+	return true
 }
 
 // sealRequest sets up the request's keys and encodes its payload. The phone-spine key is fresh even
@@ -204,35 +212,52 @@ func (v *visit) shouldLeavePortal(named attachmentSet, expectsCalls bool) bool {
 	return named&answering == 0 && answering != 0
 }
 
-func (g *registration) transmitRequest(now clock.Time) {
+// isRoaming reports whether the phone misses calls until its request commits.
+func (g *registration) isRoaming() bool {
+	return !g.request.isCommitted && g.expectsCalls() && !g.phone.visit.isReachable()
+}
+
+// startRequestTransmission counts a transmission through one of usable, and sets the timer for the next.
+func (g *registration) startRequestTransmission(now clock.Time, usable attachmentSet) path {
 	r := g.request
-	schedule, isRoam := timing.RegistrationSchedule, false
+	schedule, isRoam := timing.RegistrationSchedule, g.isRoaming()
 	switch {
 	case r.isCommitted:
 		schedule = timing.FenceSchedule
-	case g.expectsCalls() && !g.phone.visit.isReachable():
-		schedule, isRoam = timing.RoamSchedule, true
+	case isRoam:
+		schedule = timing.RoamSchedule
 	}
 	if g.state == StateLoggingIn && g.login.takeover {
 		g.takeoverExpiry = now.Add(clock.Stretch(timing.MaxFrameLifetime))
 	}
 	r.isRefused, r.unansweredCount = false, incrementSaturating(r.unansweredCount)
-	via := g.phone.visit.startTransmission(now, &r.retransmitter, r.route.attachments, schedule)
+	via := g.phone.visit.startTransmission(now, &r.retransmitter, usable, schedule)
 	via.priority, g.login.unrefusedCount = g.getRequestPriority(), incrementSaturating(g.login.unrefusedCount)
 	// A connected call cannot be ended while the phone is unreachable, so it does not back off.
 	if isRoam && g.phone.hasConnectedPeer() {
 		r.timer = min(r.timer, now.Add(max(timing.InCallRetryAfter, g.phone.visit.estimate.getPathTimeout())))
 	}
+	if slices.ContainsFunc(g.phone.calls.entries, (*call).isHeld) {
+		r.timer = min(r.timer, now.Add(max(timing.MaxRefreshInterval, g.phone.visit.estimate.getPathTimeout()))) // The attempt's own would be no later.
+	}
 	if isRoam && g.state == StateLoggingIn {
 		g.advanceWakeTimer(now)
-		g.phone.visit.hedgeTransmission(via)
 	}
+	return via
+}
+
+func (g *registration) transmitRequest(now clock.Time) {
+	r, isRoam := g.request, g.isRoaming()
+	via := g.startRequestTransmission(now, r.route.attachments)
 	isDuplicated := isRoam && g.phone.visit.isUrgent(now, now.Sub(r.startTime)) && r.unansweredCount > 2
 	for _, payload := range g.getRequestPayloads() {
 		g.phone.visit.sendFrame(now, via, &r.route, node.ClassRegister, payload)
 		if isDuplicated {
 			g.phone.visit.sendFrame(now, g.phone.visit.getDuplicatePath(via, r.route.attachments), &r.route, node.ClassRegister, payload)
 		}
+	}
+	if isRoam && g.state == StateLoggingIn {
+		g.phone.visit.hedgeTransmission(via) // It applies to the frames that are queued.
 	}
 }
 

@@ -25,11 +25,17 @@ type route struct {
 	// attachments holds the open attachments that the request named. The route's bytes pass through no
 	// other, so that no portal can link them to an earlier visit. A route without any is erased.
 	attachments attachmentSet
+	// reserved holds the further attachments that it named, whose handshakes are in progress.
+	reserved attachmentSet
 }
 
+func (r *route) getNamed() attachmentSet { return r.attachments | r.reserved }
+
+// removeAttachment erases a route that loses its last open attachment, or before any has opened its last reserved one.
 func (r *route) removeAttachment(index int) {
-	r.attachments &^= 1 << index
-	if r.attachments == 0 {
+	wasLastOpen := r.attachments == 1<<index
+	r.attachments, r.reserved = r.attachments&^(1<<index), r.reserved&^(1<<index)
+	if wasLastOpen || r.getNamed() == 0 {
 		*r = route{}
 	}
 }

@@ -19,6 +19,8 @@ type savedState struct {
 	resumption resumption
 	digest     subscriptionDigest
 	tokenID    push.TokenID
+	// roundTripMilliseconds is that of the access link, or zero if the wake must not send its request in an initiation.
+	roundTripMilliseconds uint16
 }
 
 // encodeRecord returns the phone's savedState. If isFinal is set, the incarnation must end with it.
@@ -27,6 +29,7 @@ func (p *Phone) encodeRecord(isFinal bool) []byte {
 	saved := savedState{
 		format: savedStateFormat, device: p.config.Device, version: g.heldVersion, acknowledgedVersion: g.acknowledgedVersion,
 		resumption: g.resumption, digest: g.pushState.digest, tokenID: g.pushState.tokenID,
+		roundTripMilliseconds: p.visit.getSavedRoundTrip(),
 	}
 	if isFinal {
 		saved.tenure = g.tenure
@@ -51,6 +54,7 @@ func (s *savedState) transcode(c *codec.Codec) {
 	c.Require(s.format >= 1 && s.format <= savedStateFormat && s.tenure <= s.version)
 	if s.format == savedStateFormat {
 		codec.Uint64(c, &s.acknowledgedVersion)
+		codec.Uint16(c, &s.roundTripMilliseconds)
 	} else {
 		skipSavedCalls(c)
 		if s.tenure != 0 {

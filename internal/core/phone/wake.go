@@ -66,6 +66,7 @@ func (p *Phone) startWake(now clock.Time, region topology.GroupID, record []byte
 		g.resumption = saved.resumption
 	}
 	p.startLogin(now, region, false)
+	p.visit.restoreRoundTrip(saved.roundTripMilliseconds)
 	return nil
 }
 

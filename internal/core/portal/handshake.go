@@ -43,20 +43,32 @@ func (p *Portal) handleInitiation(now clock.Time, from access.Endpoint, initiati
 		p.refuseHandshake(now, from, initiation, timing.ClosedRetryAfter, "table_full")
 		return
 	}
+	p.completeHandshake(now, from, initiation, isUnproven)
+}
 
-	delivery := p.attachments.drawDelivery()
+// completeHandshake answers an initiation that the portal has admitted.
+func (p *Portal) completeHandshake(now clock.Time, from access.Endpoint, initiation *access.Packet, isUnproven bool) {
+	var responder access.Responder
+	if !responder.ReadInitiation(p.received[:], &p.staticKey, initiation) {
+		p.Metrics.CountDrop("invalid_handshake")
+		return
+	}
+	hello, wallTime := &responder.Hello, p.ReadWallClock()
+	isFresh := hello.IsFresh(wallTime)
+	delivery := p.assignDelivery(hello, isFresh)
+	if delivery == 0 {
+		p.Metrics.CountDrop("duplicate_handshake")
+		return
+	}
 	welcome := access.Welcome{
 		Token:            wire.NewToken(p.view.Self.ID, p.boot, delivery),
 		ResetToken:       p.deriveResetToken(initiation.ID),
 		PortalTime:       now,
 		ClockEpoch:       p.clockEpoch.number,
 		DirectoryVersion: p.directoryVersion,
+		UnixTime:         uint32(wallTime.Round(time.Second).Unix()),
 	}
-	session, response, authentic := access.Respond(p.output[:0], &p.staticKey, initiation, &welcome, p.Random)
-	if !authentic {
-		p.Metrics.CountDrop("invalid_handshake")
-		return
-	}
+	session, response := responder.WriteResponse(p.output[:0], &welcome, p.Random)
 	entry := attachment{
 		session: session, delivery: delivery, endpoint: removeSourceHash(from),
 		remainingSweeps: p.countSweeps(now, timing.InitialLeaseDuration), isUnproven: isUnproven,
@@ -64,6 +76,13 @@ func (p *Portal) handleInitiation(now clock.Time, from access.Endpoint, initiati
 	entry.quota.refill(p.Random.Uint64())
 	p.attachments.insertEntry(&entry)
 	p.socket.SendPacket(from, response)
+	switch {
+	case len(initiation.EarlyFrame) == 0:
+	case isFresh:
+		p.forwardEarlyFrame(now, p.attachments.findByID(initiation.ID), hello, initiation.EarlyFrame)
+	default:
+		p.Metrics.CountDrop("stale_initiation")
+	}
 }
 
 // countUnprovenHandshake charges a handshake from an unverified address, and reports whether it is within the limit.

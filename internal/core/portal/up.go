@@ -113,16 +113,8 @@ func (p *Portal) forwardUp(now clock.Time, from access.Endpoint, entry *attachme
 		p.Metrics.CountDrop("expired_request")
 		return
 	}
-	relay, found := p.Network.Select(topology.Relay, p.view.Self.Group, request.Flags.GetPolicy(node.SelectUniform))
-	if found && request.Class == node.ClassInvite {
-		relay, found = p.selectConfirmedRelay(relay)
-		if request.ClockEpoch != p.clockEpoch.number {
-			p.refuse(now, entry, request, wire.Refusal{Reason: wire.ReasonNoRelay}, "stale_clock_epoch")
-			return
-		}
-	}
+	relay, found := p.selectRelay(now, entry, request)
 	if !found {
-		p.refuse(now, entry, request, wire.Refusal{Reason: wire.ReasonNoRelay}, "no_relay")
 		return
 	}
 	if request.Class != node.ClassInCall {
@@ -131,7 +123,26 @@ func (p *Portal) forwardUp(now clock.Time, from access.Endpoint, entry *attachme
 			return
 		}
 	}
+	p.sendUp(now, relay, entry, request)
+}
 
+// selectRelay refuses request if no relay may take it.
+func (p *Portal) selectRelay(now clock.Time, entry *attachment, request *access.Request) (topology.RouterID, bool) {
+	relay, found := p.Network.Select(topology.Relay, p.view.Self.Group, request.Flags.GetPolicy(node.SelectUniform))
+	if found && request.Class == node.ClassInvite {
+		relay, found = p.selectConfirmedRelay(relay)
+		if request.ClockEpoch != p.clockEpoch.number {
+			p.refuse(now, entry, request, wire.Refusal{Reason: wire.ReasonNoRelay}, "stale_clock_epoch")
+			return 0, false
+		}
+	}
+	if !found {
+		p.refuse(now, entry, request, wire.Refusal{Reason: wire.ReasonNoRelay}, "no_relay")
+	}
+	return relay, found
+}
+
+func (p *Portal) sendUp(now clock.Time, relay topology.RouterID, entry *attachment, request *access.Request) {
 	token := wire.NewToken(p.view.Self.ID, p.boot, entry.delivery)
 	route := append(append(p.plaintext[:0], token[:]...), request.OtherToken[:]...)
 	flags := request.Flags.With(wire.FlagLoginBacklog, p.relayGate.HasLoginBacklog(now))

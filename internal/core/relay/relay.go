@@ -145,7 +145,7 @@ func (r *Relay) forwardDown(frame *node.Frame, down *wire.Down) {
 		token := (*wire.Token)(tokens)
 		portal := r.Network.GetPeer(token.GetPortal())
 		route, found := r.Network.SelectRoute(node.NewPortalDestination(token.GetPortal()), node.SelectNearest)
-		if !found || portal.Connected && portal.Boot != token.GetBoot() {
+		if !found || portal.Connected && !token.MatchesBoot(portal.Boot) {
 			continue
 		}
 		down.Route = token[:]

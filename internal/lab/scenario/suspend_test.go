@@ -112,6 +112,7 @@ func TestCrashBeforeTheWakeCommitsStillRings(t *testing.T) {
 	t.Parallel()
 	network, alice, bob := startPair(t)
 	suspendPhone(t, network, bob)
+	network.Drop(hasEarlyFrame).Limit(1)
 	call := alice.Call(bob)
 	network.WaitUntil(bob.IsPowered)
 	bob.Wake()

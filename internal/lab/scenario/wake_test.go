@@ -11,6 +11,7 @@ import (
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/lab/simnet/oracle"
+	"github.com/vanterra/mist/internal/protocol/location/access"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
@@ -67,7 +68,9 @@ func TestCycleOfSleepAndWakeTakesOneRegistration(t *testing.T) {
 	}
 	require.Equal(t, version+3, getBinding(network, bob).Version)
 	require.Len(t, requests.Messages, 3)
-	require.Less(t, len(requests.Messages[2].Data), 512, "a wake must not repeat the token")
+	var initiation access.Packet
+	require.True(t, initiation.Parse(requests.Messages[2].Data) && initiation.Kind == access.PacketInitiation)
+	require.Less(t, len(initiation.EarlyFrame), 512, "a wake must not repeat the token")
 }
 
 func TestSuspensionNeedsNoLeader(t *testing.T) {

@@ -108,9 +108,9 @@ func (l *Lifecycle) NeedsRegion() bool { return l.login.needsRegion }
 // damaged, the phone starts a new tenure instead of waking.
 func (l *Lifecycle) UseRegion(now clock.Time, region topology.GroupID) error {
 	record, takeover := l.saved.Record, l.hasOperation(kindLogin)
-	wake := l.core.Wake
-	if l.state == StateLoggingIn && !l.hasOperation(kindLogin, kindResume) {
-		wake = l.core.WakeToCall
+	wake := l.core.WakeToCall // It sends nothing yet, so a takeover or logout can still replace its request.
+	if l.state == StateLoggingIn && !takeover && l.hasOperation(kindResume) {
+		wake = l.core.Wake
 	}
 	hasWoken := record != nil && wake(now, region, record.Data, now.Sub(record.Time)) == nil
 	if !hasWoken || takeover {

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	welcomeSize = wire.TokenSize + len(ResetToken{}) + 8 + 1 + 8
+	welcomeSize = wire.TokenSize + len(ResetToken{}) + 8 + 1 + 8 + 4
 	// handshakeMessageSize is the length of both Noise messages. The first is padded to it.
 	handshakeMessageSize = 32 + welcomeSize + crypt.TagSize
 )
@@ -28,6 +28,8 @@ type Welcome struct {
 	PortalTime       clock.Time
 	ClockEpoch       uint8 // as in Advice
 	DirectoryVersion uint64
+	// UnixTime is the portal's wall clock, rounded to the second.
+	UnixTime uint32
 }
 
 func (w *Welcome) transcode(c *codec.Codec) {
@@ -36,6 +38,7 @@ func (w *Welcome) transcode(c *codec.Codec) {
 	codec.Uint64(c, &w.PortalTime)
 	codec.Uint8(c, &w.ClockEpoch)
 	codec.Uint64(c, &w.DirectoryVersion)
+	codec.Uint32(c, &w.UnixTime)
 }
 
 func appendPrologue(destination []byte, id AttachmentID) []byte {
@@ -47,11 +50,17 @@ func appendPrologue(destination []byte, id AttachmentID) []byte {
 type Initiator struct {
 	// Packet is the initiation. The phone sets its Cookie when a portal asks for one.
 	Packet    Packet
+	Hello     Hello
 	handshake *noise.HandshakeState
 }
 
-// NewInitiator starts a handshake with the portal that has portalKey.
+// NewInitiator starts a handshake with the portal that has portalKey, with an empty Hello.
 func NewInitiator(portalKey [32]byte, random *crypt.Random) (*Initiator, error) {
+	return NewInitiatorWithHello(portalKey, Hello{}, random)
+}
+
+// NewInitiatorWithHello starts a handshake with the portal that has portalKey.
+func NewInitiatorWithHello(portalKey [32]byte, hello Hello, random *crypt.Random) (*Initiator, error) {
 	id := AttachmentID(random.Uint64())
 	handshake, err := noise.NewHandshakeState(noise.Config{
 		CipherSuite: crypt.NoiseSuite, Pattern: noise.HandshakeNK, Prologue: appendPrologue(nil, id),
@@ -60,11 +69,11 @@ func NewInitiator(portalKey [32]byte, random *crypt.Random) (*Initiator, error) 
 	if err != nil {
 		return nil, fmt.Errorf("start portal handshake: %w", err)
 	}
-	message, _, _, err := handshake.WriteMessage(nil, make([]byte, welcomeSize))
+	message, _, _, err := handshake.WriteMessage(nil, codec.Append(nil, hello.transcode))
 	if err != nil {
 		return nil, fmt.Errorf("start portal handshake: %w", err)
 	}
-	return &Initiator{Packet{Kind: PacketInitiation, ID: id, Ciphertext: message}, handshake}, nil
+	return &Initiator{Packet{Kind: PacketInitiation, ID: id, Ciphertext: message}, hello, handshake}, nil
 }
 
 // Finish processes a PacketResponse. After a failure it can process another.
@@ -81,21 +90,39 @@ func (i *Initiator) Finish(response *Packet) (Session, Welcome, bool) {
 	return session, welcome, isValid
 }
 
-// Respond is the portal's side of a handshake, and appends the PacketResponse to destination. It costs three
-// X25519 operations, or one if the initiation is not for staticKey. It leaves nothing on the heap.
-func Respond(destination []byte, staticKey *crypt.PrivateKey, initiation *Packet, welcome *Welcome, random *crypt.Random) (Session, []byte, bool) {
-	var responder crypt.Responder
+// Responder is the portal's side of one handshake. It leaves nothing on the heap.
+type Responder struct {
+	Hello Hello
+	id    AttachmentID
+	noise crypt.Responder
+}
+
+// ReadInitiation decrypts into buffer, sets Hello, and reports whether initiation is for staticKey. It costs one X25519 operation.
+func (r *Responder) ReadInitiation(buffer []byte, staticKey *crypt.PrivateKey, initiation *Packet) bool {
 	var prologue [32]byte
-	var payload [welcomeSize]byte
-	if _, isAuthentic := responder.ReadInitiation(payload[:0], staticKey, appendPrologue(prologue[:0], initiation.ID), initiation.Ciphertext); !isAuthentic {
-		return Session{}, nil, false
-	}
+	r.id = initiation.ID
+	hello, isAuthentic := r.noise.ReadInitiation(buffer[:0], staticKey, appendPrologue(prologue[:0], r.id), initiation.Ciphertext)
+	return isAuthentic && codec.Parse(hello, func(c *codec.Codec) { r.Hello.transcode(c) })
+}
+
+// WriteResponse appends the PacketResponse to destination. It costs two X25519 operations.
+func (r *Responder) WriteResponse(destination []byte, welcome *Welcome, random *crypt.Random) (Session, []byte) {
 	response := slices.Grow(destination, headerSize+handshakeMessageSize)
-	response = binary.BigEndian.AppendUint64(append(response, Version, byte(PacketResponse)), uint64(initiation.ID))
+	response = binary.BigEndian.AppendUint64(append(response, Version, byte(PacketResponse)), uint64(r.id))
 	// The welcome is encrypted in place, behind the ephemeral key.
 	start := len(response) + crypt.PublicKeySize
 	encoded := codec.Append(response[start:start], func(c *codec.Codec) { welcome.transcode(c) })
-	response, transport := responder.WriteResponse(response, encoded, random)
-	_, session := newSessions(initiation.ID, &transport)
+	response, transport := r.noise.WriteResponse(response, encoded, random)
+	_, session := newSessions(r.id, &transport)
+	return session, response
+}
+
+// Respond is both steps of a Responder, for a welcome that does not depend on the Hello.
+func Respond(destination []byte, staticKey *crypt.PrivateKey, initiation *Packet, welcome *Welcome, random *crypt.Random) (Session, []byte, bool) {
+	var responder Responder
+	if !responder.ReadInitiation(destination[len(destination):], staticKey, initiation) {
+		return Session{}, nil, false
+	}
+	session, response := responder.WriteResponse(destination, welcome, random)
 	return session, response, true
 }

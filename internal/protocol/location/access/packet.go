@@ -12,7 +12,8 @@ const (
 	// MaxPacketSize bounds a datagram.
 	MaxPacketSize = 1200
 
-	headerSize = 1 + 1 + 8
+	headerSize        = 1 + 1 + 8
+	maxEarlyFrameSize = MaxPacketSize - headerSize - handshakeMessageSize - 1 - len(Cookie{})
 	// maxShortFrameCiphertextSize covers a rejection, which carries the callee's Noise message.
 	maxShortFrameCiphertextSize = 352
 )
@@ -68,6 +69,7 @@ type Packet struct {
 	Port       uint16        // PacketProbeReply: the source port of the probe, or zero for a MessageMappingTest
 	Counter    uint64        // PacketData
 	Ciphertext []byte        // PacketInitiation, PacketResponse, PacketData
+	EarlyFrame []byte        // PacketInitiation: empty, or the result of Hello.SealEarlyFrame
 }
 
 func (p *Packet) transcode(c *codec.Codec) {
@@ -82,6 +84,8 @@ func (p *Packet) transcode(c *codec.Codec) {
 		codec.Uint8(c, &p.Priority)
 		c.Require(p.Priority < wire.PriorityCount)
 		c.Array(p.Cookie[:])
+		c.Rest(&p.EarlyFrame)
+		c.Require(len(p.EarlyFrame) <= maxEarlyFrameSize)
 	case PacketResponse:
 		c.Slice(&p.Ciphertext, handshakeMessageSize)
 	case PacketCookie:

@@ -1,0 +1,152 @@
+package phone
+
+import (
+	"math"
+	"time"
+
+	"github.com/vanterra/mist/internal/core/node"
+	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/location/access"
+	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/wire"
+)
+
+// A wake sends its request in the initiation to its first portal. It derives the tokens of both attachments, so the request names
+// both before either portal has answered. An attachment is *reserved* in that route until its welcome confirms the token.
+// See journal/first-packet.md.
+
+// getSavedRoundTrip returns the savedState.roundTripMilliseconds for the next wake.
+func (v *visit) getSavedRoundTrip() uint16 {
+	if !v.isClockInSync || v.estimate.isSlowerThan(timing.SlowRoundTrip) {
+		return 0
+	}
+	return convertToMilliseconds(max(v.estimate.roundTrip, v.estimate.fullSizeRoundTrip))
+}
+
+// restoreRoundTrip must follow start. A measurement by the driver takes precedence over the saved one.
+func (v *visit) restoreRoundTrip(milliseconds uint16) {
+	v.isClockInSync = milliseconds != 0
+	if v.estimate.roundTrip == 0 {
+		v.estimate.roundTrip = time.Duration(milliseconds) * time.Millisecond
+	}
+	if v.isClockInSync {
+		v.estimate.recent.addRoundTrip(v.estimate.roundTrip) // It gives the first lease its repair policy.
+	}
+}
+
+// compareClock records whether the wall clock agrees with either portal's. A timestamp would otherwise show its error, by which
+// portals could link the phone's visits. The phone adopts no offset, because a portal could mark it with one.
+func (v *visit) compareClock(index int, welcome *access.Welcome) {
+	read := v.phone.host.config.ReadWallClock
+	portalTime := time.Unix(int64(welcome.UnixTime), 0)
+	v.isClockInSync = v.isClockInSync && v.attachments[1-index].isEstablished || read != nil && read().Sub(portalTime).Abs() <= timing.MaxPhoneClockError
+}
+
+// maySendEarlyRequest reports whether the first handshakes of a wake are due. The deadline of a takeover must be known, and a token
+// needs two frames.
+func (v *visit) maySendEarlyRequest(now clock.Time) bool {
+	g, first, second := &v.phone.registration, &v.attachments[0], &v.attachments[1]
+	return g.isWaking() && first.isDelayed() && second.isDelayed() && now >= max(first.timer, second.timer) &&
+		v.isClockInSync && v.phone.host.config.ReadWallClock != nil && !v.estimate.isSlowerThan(timing.SlowRoundTrip) &&
+		!g.login.takeover && g.getTokenUpload() == nil && !isBootstrap(v.phone.host.config.Directory)
+}
+
+// startEarlyRequest starts both handshakes, and a request that names them.
+func (v *visit) startEarlyRequest(now clock.Time) {
+	for index := range v.attachments {
+		var hello access.Hello
+		v.phone.host.config.Random.Fill(hello.Seed[:])
+		a := &v.attachments[index]
+		if v.openHandshake(now, index, hello) {
+			a.token = wire.NewToken(a.portal.ID, wire.UnknownBoot, hello.DeriveDelivery())
+		}
+	}
+	if v.getReserved() != 0 {
+		v.phone.registration.prepareRequest(now, 0)
+	}
+	for index := range v.attachments {
+		if v.attachments[index].initiator != nil {
+			v.sendInitiation(now, index)
+		}
+	}
+}
+
+// getReserved returns the attachments that are in a handshake, and whose tokens the phone has derived.
+func (v *visit) getReserved() (reserved attachmentSet) {
+	for index := range v.attachments {
+		if a := &v.attachments[index]; a.initiator != nil && a.token != (wire.Token{}) {
+			reserved |= 1 << index
+		}
+	}
+	return reserved
+}
+
+// retryReservedHandshake repeats a first handshake that has timed out, and reports whether it did. It keeps the portal and the token,
+// so a lost packet costs no second registration.
+func (v *visit) retryReservedHandshake(now clock.Time, index int) bool {
+	a := &v.attachments[index]
+	if !v.getReserved().contains(index) || a.initiator.Hello.IsRetry || a.isRefused() {
+		return false
+	}
+	hello := access.Hello{Seed: a.initiator.Hello.Seed, IsRetry: true}
+	v.trackAttachment(a.initiator.Packet.ID, false)
+	a.unansweredCount++
+	return v.createInitiator(now, a, hello)
+}
+
+// sealEarlyFrame returns the request for the initiation at index, or nil. While neither portal has answered, it travels in that to the
+// first portal and in each retry. A copy in the second would cross the uplink at every wake.
+func (v *visit) sealEarlyFrame(now clock.Time, index int) []byte {
+	g, hello := &v.phone.registration, &v.attachments[index].initiator.Hello
+	r := g.request
+	if r == nil || r.route.attachments != 0 || !r.route.reserved.contains(index) || r.route.reserved == bothAttachments && index == 1 && !hello.IsRetry {
+		return nil
+	}
+	r.transmissionCount = 0
+	via := g.startRequestTransmission(now, 1<<index)
+	r.scheduledTime = r.timer
+	frame := v.newFrameRequest(now, via, &r.route, node.ClassRegister, g.getRequestPayloads()[0])
+	return hello.SealEarlyFrame(frame.Append(v.phone.host.outbound[0][:0]))
+}
+
+// revokeEarlyFrame follows a cookie, with which the portal has refused the initiation of a and its frame.
+func (v *visit) revokeEarlyFrame(a *attachment) {
+	if count := &v.phone.registration.login.unrefusedCount; a.initiator.Packet.EarlyFrame != nil && *count > 0 && *count < math.MaxUint8 {
+		*count--
+	}
+	a.initiator.Packet.EarlyFrame = nil
+}
+
+// confirmReservation follows the welcome at index, and reports whether the newest route names that attachment. isHonored is set if the
+// portal has used the derived token, and so has forwarded the request if hasEarlyFrame is.
+func (v *visit) confirmReservation(now clock.Time, index int, roundTripTime time.Duration, isHonored, hasEarlyFrame bool) (isNamed bool) {
+	g := &v.phone.registration
+	isNamed = g.binding.confirmAttachment(index, isHonored)
+	r := g.request
+	if r == nil {
+		return isNamed
+	}
+	r.previous.confirmAttachment(index, isHonored)
+	isFirst := r.route.attachments == 0
+	isNamed = r.route.confirmAttachment(index, isHonored)
+	switch {
+	case r.route.attachments == 0:
+		g.request = nil
+	case !isNamed || r.isCommitted || r.isRefused:
+	case hasEarlyFrame && (isFirst || r.transmissionCount == 0):
+		r.transmissionCount, r.timer = 1, r.scheduledTime
+	case isFirst:
+		// The other portal has the request, unless that is dead or the packet lost. Its welcome may still be on its way.
+		r.transmissionCount, r.timer = 0, now.Add(max(timing.RoamPortalWait, roundTripTime/2))
+	}
+	return isNamed
+}
+
+// confirmAttachment ends the reservation at index, and reports whether the route now has that attachment.
+func (r *route) confirmAttachment(index int, isHonored bool) bool {
+	if r.reserved.contains(index) && isHonored {
+		r.attachments |= 1 << index
+	}
+	r.reserved &^= 1 << index
+	return r.attachments.contains(index)
+}

@@ -1,0 +1,58 @@
+package access
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/vanterra/mist/internal/core/node"
+	"github.com/vanterra/mist/internal/protocol/codec"
+	"github.com/vanterra/mist/internal/protocol/crypt"
+	"github.com/vanterra/mist/internal/protocol/timing"
+)
+
+const helloSize = 4 + crypt.LayerKeySize + 1
+
+// Hello is the payload of the phone's handshake message. The portal's static key opens it, and anyone can replay it.
+// It is empty unless the phone wakes.
+type Hello struct {
+	// Timestamp is the result of NewTimestamp. Unless it IsFresh, the portal ignores Seed and Packet.EarlyFrame.
+	Timestamp uint32
+	// Seed is random. It lets the phone name the attachment before the portal has answered.
+	Seed crypt.LayerKey
+	// IsRetry lets the attachment replace that of an earlier handshake with the same Seed, whose response may be lost.
+	IsRetry bool
+}
+
+func (h *Hello) transcode(c *codec.Codec) {
+	codec.Uint32(c, &h.Timestamp)
+	c.Array(h.Seed[:])
+	c.Bool(&h.IsRetry)
+	c.Padding(welcomeSize - helloSize)
+}
+
+// NewTimestamp rounds wallTime to timing.TimestampStep, so that it does not show the error of a phone's clock.
+func NewTimestamp(wallTime time.Time) uint32 {
+	return uint32(wallTime.Round(timing.TimestampStep).Unix())
+}
+
+// IsFresh reports whether the phone has sent h within a few seconds of the portal's wallTime.
+func (h *Hello) IsFresh(wallTime time.Time) bool {
+	return h.Timestamp != 0 && wallTime.Sub(time.Unix(int64(h.Timestamp), 0)).Abs() <= timing.InitiationWindow
+}
+
+// DeriveDelivery returns the delivery ID of the attachment, if h IsFresh. A phone can neither choose it nor make it zero.
+func (h *Hello) DeriveDelivery() uint64 {
+	derived := h.Seed.Derive("delivery id", nil)
+	return max(binary.BigEndian.Uint64(derived[:]), 1)
+}
+
+// SealEarlyFrame returns the Packet.EarlyFrame that holds the encoded Request of a registration.
+func (h *Hello) SealEarlyFrame(request []byte) []byte {
+	return h.Seed.Seal(nil, crypt.Uplink, request)
+}
+
+// OpenEarlyFrame decrypts sealed into buffer, and parses it into request.
+func (h *Hello) OpenEarlyFrame(buffer, sealed []byte, request *Request) bool {
+	plaintext, isAuthentic := h.Seed.Open(buffer[:0], crypt.Uplink, sealed)
+	return isAuthentic && request.Parse(plaintext) && request.Kind == MessageFrame && request.Class == node.ClassRegister
+}
