@@ -52,6 +52,11 @@ func (p *Phone) advanceRenewal(now clock.Time) {
 			p.lifecycle.GoOffline(now, ErrNoIssuer)
 		}
 	}
+	// The issuer is in the core. A request during a cut would only delay each suspension.
+	isCutOff := p.core.IsCallable() && !p.core.IsHomeReachable(topology.GlobalHome)
+	if isCutOff {
+		r.stopRequest()
+	}
 	if p.getState() != lifecycle.StateOnline || r.cancel != nil || now < r.checkTime {
 		return
 	}
@@ -64,7 +69,7 @@ func (p *Phone) advanceRenewal(now clock.Time) {
 		return
 	}
 	p.adoptCertificate(now, &certificate)
-	if isRenewalDue(&certificate, p.store.directory, p.estimateWallTime()) {
+	if !isCutOff && isRenewalDue(&certificate, p.store.directory, p.estimateWallTime()) {
 		p.startRenewal(certificate)
 	}
 }
