@@ -162,7 +162,10 @@ func (r *Router) initialize(loaded *bundle.Bundle) (err error) {
 		return err
 	}
 	r.closers = append(r.closers, r.loop.Close)
-	r.environment = node.Environment{Network: &monitoredNetwork{Mesh: r.loop.Mesh, router: r}, Random: random, Metrics: r.metrics, Logger: r.logger, ReadWallClock: r.wallClock.readTime}
+	r.environment = node.Environment{
+		Network: &monitoredNetwork{Mesh: r.loop.Mesh, router: r}, Random: random, Metrics: r.metrics, Logger: r.logger,
+		ReadWallClock: r.wallClock.readTime, GetBatchPeriod: r.loop.GetBatchPeriod,
+	}
 	return r.createCore(loaded, r.environment)
 }
 

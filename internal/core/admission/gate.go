@@ -66,11 +66,22 @@ func isAvoided(peer node.Peer) bool {
 	return peer.Stalling || peer.IsTooNarrow || peer.LossRate > node.LossyRate
 }
 
-// GetMinDelay returns the delay of the fastest group. It is high only if all groups are slow.
+// getLeaderDelay returns zero for a group without a leader.
+func (g *Gate) getLeaderDelay() time.Duration {
+	for _, member := range g.members {
+		if peer := g.network.GetPeer(member); peer.Leader && peer.Healthy {
+			return peer.QueueDelay
+		}
+	}
+	return 0
+}
+
+// GetMinDelay returns the delay of the fastest group. It is high only if all groups are slow. Every call needs a leader, so idle
+// followers do not make a group fast.
 func (g Gates) GetMinDelay() time.Duration {
 	delay := timing.FrameLifetime
 	for _, gate := range g {
-		delay = min(delay, gate.GetDelay())
+		delay = min(delay, max(gate.GetDelay(), gate.getLeaderDelay()))
 	}
 	return delay
 }

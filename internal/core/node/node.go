@@ -161,6 +161,8 @@ type Environment struct {
 	Logger *slog.Logger
 	// ReadWallClock serves certificate expiry only.
 	ReadWallClock func() time.Time
+	// GetBatchPeriod returns for how long the driver collects input because CPU time is scarce. Nil means zero.
+	GetBatchPeriod func() time.Duration
 }
 
 // Core is the protocol logic of one router.
