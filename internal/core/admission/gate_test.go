@@ -23,3 +23,11 @@ func TestGateFollowsTheBestMemberInUse(t *testing.T) {
 	}}}
 	require.Equal(t, 3*time.Millisecond, gate.GetDelay())
 }
+
+func TestIdleFollowersDoNotHideTheDelayOfTheirLeader(t *testing.T) {
+	gate := &Gate{getDelay: GetExchangeDelay, members: []topology.RouterID{1, 2}, network: &nodetest.Network{Peers: map[topology.RouterID]node.Peer{
+		1: {Status: node.Status{Ready: true}, Healthy: true},
+		2: {Status: node.Status{Ready: true, Leader: true}, Healthy: true, QueueDelay: time.Second},
+	}}}
+	require.Equal(t, time.Second, Gates{1: gate}.GetMinDelay())
+}

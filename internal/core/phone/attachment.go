@@ -52,7 +52,7 @@ type visit struct {
 }
 
 func (v *visit) getNextTimer() clock.Time {
-	next := min(v.keepaliveTimer, v.mappingTimer, v.mapping.timer, v.getWatchTimer(), v.getLeaseCheckTimer())
+	next := min(v.keepaliveTimer, v.mappingTimer, v.mapping.timer, v.getWatchTimer(), v.getSearchTimer(), v.getLeaseCheckTimer())
 	for index := range v.attachments {
 		a := &v.attachments[index]
 		next = min(next, a.timer, a.retireTimer, a.getRepairTimer())
@@ -206,6 +206,7 @@ func (v *visit) advance(now clock.Time) {
 	v.advanceLeaseCheck(now)
 	v.advanceKeepalives(now)
 	v.advanceWatch(now)
+	v.advanceSearch(now)
 	for index := range v.attachments {
 		a := &v.attachments[index]
 		v.advanceRepair(now, index)
@@ -235,9 +236,6 @@ func (v *visit) retireAttachment(now clock.Time, index int) {
 	isRegionRemoved := len(getPortals(v.phone.directory, v.region)) == 0
 	if isRegionRemoved {
 		v.phone.emitEvent(Event{Kind: EventUnreachable})
-	}
-	if v.attachments[index].isIsolated {
-		v.reportOutage(now)
 	}
 	if isRegionRemoved || v.phone.registration.binding.attachments&v.getWorking() == 1<<index {
 		v.attachments[index].retireTimer = now.Add(timing.ReplacementJitter)

@@ -60,7 +60,7 @@ func (v *visit) applyAdvice(now clock.Time, index int, advice access.Advice) {
 		// The portal's notice of its recovery may be lost, so the phone asks before it leaves.
 		v.expediteKeepalives(confirmationTime)
 	default:
-		v.scheduleRetirement(now, a)
+		v.handleLastingIsolation(now, a)
 	}
 	if advice.Draining && a.retireTimer == clock.Never {
 		v.scheduleRetirement(now, a)
@@ -86,6 +86,7 @@ type outage struct {
 	// probeID, unless it is zero, is that of the latest probe of a portal of probeRegion.
 	probeID     access.AttachmentID
 	probeRegion topology.GroupID
+	search      portalSearch
 }
 
 func (v *visit) startOutage(now clock.Time) {
@@ -126,13 +127,14 @@ func (v *visit) reportOutage(now clock.Time) {
 
 // sendOutageProbe probes one of portals, in place of any earlier probe.
 func (v *visit) sendOutageProbe(region topology.GroupID, portals []topology.PortalEntry) {
-	config, startTime := &v.phone.host.config, clock.Never
+	config, next := &v.phone.host.config, outage{startTime: clock.Never}
 	if v.outage != nil {
-		startTime = v.outage.startTime
+		next = *v.outage
 	}
 	probe := access.Packet{Kind: access.PacketProbe, ID: access.AttachmentID(drawNonzero[uint64](config.Random))}
 	v.endOutage()
-	v.outage = &outage{startTime, probe.ID, region}
+	next.probeID, next.probeRegion = probe.ID, region
+	v.outage = &next
 	v.trackAttachment(probe.ID, true)
 	config.SendPacket(v.phone, &portals[config.Random.IntN(len(portals))], node.ClassControl, probe.Append(v.phone.host.outbound[0][:0]))
 }
@@ -140,6 +142,8 @@ func (v *visit) sendOutageProbe(region topology.GroupID, portals []topology.Port
 func (v *visit) handleOutageProbeReply(now clock.Time, reply *access.Packet) {
 	switch o := v.outage; {
 	case o == nil || o.probeID == 0 || o.probeID != reply.ID || !reply.IsOfferTo(v.phone.GetHome(), o.probeRegion):
+	case o.search.timer != 0 && v.getAnswering() != 0:
+		v.handleSearchResult(now, o.probeRegion)
 	case o.probeRegion == v.region:
 		v.abandonSilentPortals(now)
 	default:

@@ -1,13 +1,11 @@
 package phone
 
 import (
-	"slices"
 	"time"
 
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/location/access"
 	"github.com/vanterra/mist/internal/protocol/timing"
-	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
 // A phone replaces one lost portal slowly, because a burst of registrations would show the lighthouses who was at that
@@ -85,12 +83,7 @@ func (v *visit) noteKeepalive(now clock.Time, index int) {
 	if !isRoundComplete || v.getAnswering() != bothAttachments {
 		return
 	}
-	spares := slices.DeleteFunc(slices.Clone(getPortals(v.phone.directory, v.region)), func(portal topology.PortalEntry) bool {
-		return portal.ID == own.portal.ID || portal.ID == other.portal.ID
-	})
-	if len(spares) > 0 {
-		v.sendOutageProbe(v.region, spares)
-	}
+	v.probeSparePortal()
 }
 
 // abandonSilentPortals ends both keepalive exchanges early. Replies that are already on their way may still arrive.

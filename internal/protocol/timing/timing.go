@@ -228,6 +228,8 @@ const (
 	ProposalInterval = 100 * time.Millisecond
 	// LoginProposalInterval replaces ProposalInterval while a login waits. A login may need two commits.
 	LoginProposalInterval = 25 * time.Millisecond
+	// BatchPeriodsPerProposal separate the proposals of a leader whose CPU time is scarce. At MaxBatchPeriod that is ProposalInterval.
+	BatchPeriodsPerProposal = 4
 	// ProposalBurst is how far proposals may run ahead of ProposalInterval after an idle period.
 	ProposalBurst = 500 * time.Millisecond
 	// CommitNoticeDelay is how long a committed registration may await its fence without a reply.
@@ -283,6 +285,8 @@ var (
 	KeepaliveSchedule = Schedule{500 * time.Millisecond, 700 * time.Millisecond, time.Second, 1800 * time.Millisecond, 3 * time.Second}
 	// SilentPortalSchedule continues it for the last attachment of a binding.
 	SilentPortalSchedule = Schedule{8 * time.Second}
+	// PortalSearchSchedule separates the probes of a phone whose portals reach no spine.
+	PortalSearchSchedule = Schedule{500 * time.Millisecond, time.Second, 2 * time.Second, 4 * time.Second, 8 * time.Second, 12 * time.Second}
 	// DownloadSchedule does not repeat: the directory download is abandoned at its end.
 	DownloadSchedule = Schedule{500 * time.Millisecond, time.Second, 2 * time.Second, 4 * time.Second}
 

@@ -146,10 +146,14 @@ func (l *leadership) retransmit(now clock.Time) {
 	l.scheduler.requestAdvance(now, l.heartbeatTime)
 }
 
-// getProposalTime paces proposals, because a commit costs about the same for one request or change as for many.
+// getProposalTime paces proposals, because a commit costs about the same for one request or change as for many. On full CPUs
+// it waits longer.
 func (l *leadership) getProposalTime() clock.Time {
 	if len(l.registrar.queue) == 0 && !l.recorder.hasWork() {
 		return clock.Never
+	}
+	if getPeriod := l.group.environment.GetBatchPeriod; getPeriod != nil {
+		return max(l.registrar.proposalTime, l.registrar.lastProposalTime.Add(timing.BatchPeriodsPerProposal*getPeriod()))
 	}
 	return l.registrar.proposalTime
 }

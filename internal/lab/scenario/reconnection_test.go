@@ -1,0 +1,44 @@
+package scenario
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/mist/internal/lab/simnet"
+	"github.com/vanterra/mist/internal/protocol/location/access"
+	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/topology"
+)
+
+func hasPacketKind(kind access.PacketKind) simnet.Filter {
+	return func(message *simnet.Message) bool {
+		var packet access.Packet
+		return message.GetHop() == simnet.PhoneToPortal && packet.Parse(message.Data) && packet.Kind == kind
+	}
+}
+
+func TestPhonesKeepTheirPortalsWhileNoRegionReachesASpine(t *testing.T) {
+	t.Parallel()
+	network, caller, phones := startPopulation(t, simnet.Config{})
+	initiations, probes := network.Copy(hasPacketKind(access.PacketInitiation)), network.Copy(hasPacketKind(access.PacketProbe))
+	cut := network.Separate(simnet.ToNodes(network.GetLevel(topology.Relay)...), simnet.ToNodes(network.GetLevel(topology.Spine)...))
+	network.Run(time.Minute)
+	require.False(t, phones[0].IsCallable())
+	require.Less(t, len(probes.Messages), 15*len(network.Phones))
+	cut.Heal()
+	network.Run(timing.NoticePeriod + 3*time.Second)
+	requireAllRing(t, network, caller, phones)
+	require.Empty(t, initiations.Messages)
+}
+
+func TestPhonesOfTwoIsolatedPortalsMoveToAnotherOfTheirRegion(t *testing.T) {
+	t.Parallel()
+	network, caller, phones := startPopulation(t, simnet.Config{})
+	portals := network.GetGroup(topology.Portal, 1)
+	network.Separate(simnet.ToNodes(portals[1:]...), simnet.ToNodes(network.GetLevel(topology.Relay)...))
+	network.Run(35 * time.Second)
+	requireAllRing(t, network, caller, phones)
+	require.Equal(t, len(phones), portals[0].GetAttachmentCount())
+}
