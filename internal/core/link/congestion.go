@@ -83,7 +83,8 @@ func (d *overloadDetector) addRound(round *congestionRound, roundTrip *roundTrip
 	d.previousSample = roundTrip.latest
 	d.deliveryRate += (round.getRate(round.ackedBytes) - d.deliveryRate) * min(1, round.duration.Seconds()/(timing.LinkOverloadTime/2).Seconds())
 	// One round is never enough, however long it has waited for an acknowledgment.
-	elapsed := min(round.duration, timing.LinkOverloadTime/2)
+	overloadTime := max(timing.LinkOverloadTime, roundTrip.base*timing.LinkOverloadRoundTrips)
+	elapsed := min(round.duration, overloadTime/2)
 	switch lossRate := round.getLossRate(); {
 	case isQueueDeep, lossRate > maxRandomLossRate, lossRate > maxQueuedLossRate && round.queueDelay > timing.LinkJitterAllowance:
 		d.duration, d.lossCount = d.duration+elapsed, d.lossCount+round.lossCount
@@ -92,7 +93,7 @@ func (d *overloadDetector) addRound(round *congestionRound, roundTrip *roundTrip
 	default:
 		d.duration, d.lossCount = 0, 0
 	}
-	return d.duration >= timing.LinkOverloadTime && (isQueueDeep || d.lossCount >= minOverloadLosses)
+	return d.duration >= overloadTime && (isQueueDeep || d.lossCount >= minOverloadLosses)
 }
 
 func newCongestionController(nextNumber packetNumber, inFlightBytes int) congestionController {

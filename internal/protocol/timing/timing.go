@@ -131,6 +131,8 @@ const (
 	// LinkOverloadTime is how long a path must deliver less than a link sends before the link limits its rate. It
 	// exceeds the overflow at the end of another flow's slow start, which lasts up to four round trips.
 	LinkOverloadTime = 1800 * time.Millisecond
+	// LinkOverloadRoundTrips, each without a queue, replace it on a path on which they take longer, such as one by satellite.
+	LinkOverloadRoundTrips = 7
 	// LinkMinRound is the shortest time between two changes of a link's rate, so that one late sample
 	// does not count as congestion.
 	LinkMinRound = 100 * time.Millisecond
