@@ -56,9 +56,15 @@ func (r *HomeReports) FindUnreachable(now clock.Time, view *topology.View, mayRe
 	return unreachable
 }
 
-// SendHomes sends unreachable, unless it is empty, to every neighbor at level.
-func SendHomes(now clock.Time, network node.Network, view *topology.View, level topology.Level, unreachable topology.HomeSet) {
-	if unreachable != (topology.HomeSet{}) {
+// HomeReporter sends a router's wire.ControlHomes. The zero value is ready for use.
+type HomeReporter struct {
+	previous topology.HomeSet
+}
+
+// Send sends unreachable to every neighbor at level. It sends an empty set once, so that a repair does not wait for the expiry of each level's report.
+func (r *HomeReporter) Send(now clock.Time, network node.Network, view *topology.View, level topology.Level, unreachable topology.HomeSet) {
+	if unreachable != (topology.HomeSet{}) || r.previous != unreachable {
 		sendControl(now, network, view, level, &wire.Control{Kind: wire.ControlHomes, UnreachableHomes: unreachable})
 	}
+	r.previous = unreachable
 }

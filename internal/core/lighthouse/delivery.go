@@ -153,7 +153,7 @@ func (l *Lighthouse) openInvite(now clock.Time, forward *signaling.Forward, sour
 
 // openBoxKey admits the public-key operation for the box of forward, and refuses or drops forward if it has no result.
 func (l *Lighthouse) openBoxKey(now clock.Time, forward *signaling.Forward, source forwardSource) (key signaling.BoxKey, isOpened bool) {
-	if !l.limiter.Admit(now, l.Network.GetQueueDelay(), newBoxRequest(forward)) {
+	if !l.limiter.Admit(now, l.Network.GetQueueDelay(), l.newBoxRequest(forward, source)) {
 		l.refuseForward(now, forward, source.group, wire.ReasonOverload, "lighthouse_overload")
 		return key, false
 	}
@@ -164,11 +164,16 @@ func (l *Lighthouse) openBoxKey(now clock.Time, forward *signaling.Forward, sour
 }
 
 // newBoxRequest takes a refresh for a part of an admitted call. A transit group keeps no attempt, and so opens the box of each.
-func newBoxRequest(forward *signaling.Forward) admission.Request {
+// Homes share the capacity fairly, so one that floods absorbs the refusals.
+func (l *Lighthouse) newBoxRequest(forward *signaling.Forward, source forwardSource) admission.Request {
+	request := admission.Request{Priority: wire.PriorityNewCall, Cost: 1, Source: uint8(l.groupHomes[source.group])}
 	if forward.Kind == signaling.KindInviteRefresh {
-		return admission.Request{Priority: wire.PriorityAdmittedCall, Cost: 1}
+		request.Priority = wire.PriorityAdmittedCall
 	}
-	return admission.Request{Priority: wire.PriorityNewCall, Cost: 1}
+	if l.isRegionalNeighbor(source.group) {
+		request.MaxSourceShare = maxRegionalShare
+	}
+	return request
 }
 
 // deliverInvite keeps the transmission for the next leader unless this member can serve it. The caller then gets no receipt.

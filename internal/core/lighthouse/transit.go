@@ -14,6 +14,9 @@ import (
 // Any global group carries calls between other groups. It takes the next group from the box or the reply handle, wraps the sender's
 // reply handle, and keeps nothing. Each party's group then sees an ordinary call with the transit group. See journal/regional-homes.md.
 
+// maxRegionalShare is the share of a global group's capacity that one region can take by a false priority.
+const maxRegionalShare = 0.25
+
 // isRegionalNeighbor reports whether this group is global, and group is regional. All that passes between the two is in transit,
 // because an exchange on behalf of a global member would show the other party's region.
 func (l *Lighthouse) isRegionalNeighbor(group topology.GroupID) bool {
@@ -54,7 +57,7 @@ func (l *Lighthouse) transitInvite(now clock.Time, forward *signaling.Forward, k
 	switch gate := l.groupGates[group]; {
 	case !l.mayTransitTo(group):
 		l.Metrics.CountDrop("invalid_box")
-	case group != l.view.Self.Group && !gate.Admit(now, newBoxRequest(forward)):
+	case group != l.view.Self.Group && !gate.Admit(now, l.newBoxRequest(forward, source)):
 		l.refuseForward(now, forward, source.group, wire.ReasonOverload, "lighthouse_group_overload")
 	default:
 		next := *forward

@@ -135,7 +135,7 @@ func (m *Mesh) observeClock(p *peer, h *header) bool {
 	if p.peerClock.recordArrival(m.now, h) {
 		p.status.Boot = h.boot
 		m.compareKeys(p, h.keys)
-		if m.countKeyReport(m.peers, p, h.isReceiverBehind, m.config.Metrics) {
+		if m.countKeyReport(m.self, m.peers, p, h.isReceiverBehind, m.config.Metrics) {
 			m.probeAllLinks()
 		}
 	}

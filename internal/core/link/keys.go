@@ -73,16 +73,18 @@ func (m *Mesh) judgeMember(g *group, member *peer) {
 
 // countKeyReport records whether p reports that this router is behind, and returns true if hasStaleKeys
 // changes. One neighbor's report is not enough, or a single portal could take all its relays out of service.
-func (k *keyMonitor) countKeyReport(peers []*peer, p *peer, isBehind bool, counters *metrics.Set) bool {
+func (k *keyMonitor) countKeyReport(self *topology.Router, peers []*peer, p *peer, isBehind bool, counters *metrics.Set) bool {
 	p.reportsBehind = isBehind
 	if !isBehind && !k.hasStaleKeys {
 		return false
 	}
 	margin := 0
 	for _, neighbor := range peers {
-		if neighbor.reportsBehind {
+		switch {
+		case !self.Trusts(neighbor.router):
+		case neighbor.reportsBehind:
 			margin++
-		} else if neighbor.connected {
+		case neighbor.connected:
 			margin--
 		}
 	}

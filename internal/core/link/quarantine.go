@@ -121,7 +121,9 @@ func (m *Mesh) checkContinuity(p *peer, h *header) (hasStopped bool) {
 		p.continuity = p.compareRoundTrip(m.now, startTime, h, p.bootID)
 		hasStopped = p.continuity == continuityBroken
 		p.recordJump(m.now, h)
-		if hasStopped {
+		if hasStopped && !m.self.Trusts(p.router) {
+			p.stopTime = m.now // It quarantines only this link.
+		} else if hasStopped {
 			m.recordStop(p, p.jump.minDuration)
 			p.recordLocalStop(m.now)
 			m.updateStopNotice(p)
@@ -163,7 +165,7 @@ func (m *Mesh) getRerouteLimit(source *peer) clock.Time {
 		return limit
 	}
 	for _, p := range m.peers {
-		if endTime := p.uncomparedEndTime; endTime != 0 && m.now.Sub(endTime) < timing.LinkQuarantineTime && source.peerClock.GetStartTime() <= endTime {
+		if endTime := p.uncomparedEndTime; endTime != 0 && m.self.Trusts(p.router) && m.now.Sub(endTime) < timing.LinkQuarantineTime && source.peerClock.GetStartTime() <= endTime {
 			limit = min(limit, endTime)
 		}
 	}
@@ -174,7 +176,7 @@ func (m *Mesh) getRerouteLimit(source *peer) clock.Time {
 // stop in the last timing.LinkQuarantineTime. Its frames may have expired, and a sibling that stopped too may be unable to tell.
 func (m *Mesh) precedesRecentStop(source *peer) bool {
 	return m.self.Level == topology.Lighthouse && slices.ContainsFunc(m.peers, func(p *peer) bool {
-		return source.peerClock.GetStartTime() < p.stopTime && m.now.Sub(p.stopTime) < timing.LinkQuarantineTime
+		return m.self.Trusts(p.router) && source.peerClock.GetStartTime() < p.stopTime && m.now.Sub(p.stopTime) < timing.LinkQuarantineTime
 	})
 }
 
@@ -201,7 +203,7 @@ func (m *Mesh) recordStop(p *peer, duration time.Duration) {
 	m.config.Metrics.GetEventCounter("link_quarantined").Inc()
 	p.stopTime, p.stopDuration = m.now, duration
 	if slices.ContainsFunc(m.peers, func(other *peer) bool {
-		return other != p && other.stopTime != 0 && m.now.Sub(other.stopTime) < timing.LinkQuarantineTime &&
+		return other != p && m.self.Trusts(other.router) && other.stopTime != 0 && m.now.Sub(other.stopTime) < timing.LinkQuarantineTime &&
 			(other.stopDuration-duration).Abs() < timing.MaxLinkGap
 	}) {
 		m.provenStopTime = m.now
@@ -213,7 +215,7 @@ func (m *Mesh) recordStop(p *peer, duration time.Duration) {
 func (m *Mesh) updateQuarantines(changed *peer) {
 	var suspects []*peer
 	for _, p := range m.peers {
-		if latest := max(p.stopTime, p.endTime); latest != 0 && m.now.Sub(latest) < timing.LinkQuarantineTime {
+		if latest := max(p.stopTime, p.endTime); latest != 0 && m.self.Trusts(p.router) && m.now.Sub(latest) < timing.LinkQuarantineTime {
 			suspects = append(suspects, p)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
 // disconnect ends the relay's link to spine at both ends.
@@ -111,6 +112,22 @@ func TestOnlyTwoNeighborsCanProveAStopForAllLinks(t *testing.T) {
 	require.Equal(t, startTime, getStartTime())
 	n.reconnectWithJump(n.spines[1], time.Second)
 	require.Greater(t, getStartTime(), startTime)
+}
+
+func TestRegionalNeighborsProveNoStopToTheCore(t *testing.T) {
+	n := newTestNetwork(t, 5*time.Millisecond, 5*time.Millisecond, 5*time.Millisecond)
+	n.relay.self.Level, n.relay.peers[0].router.Home, n.relay.peers[1].router.Home = topology.Lighthouse, 1, 1
+	startTime := n.relay.GetPeer(n.spines[2].id).StartTime
+	n.reconnectWithJump(n.spines[0], time.Second)
+	n.reconnectWithJump(n.spines[1], time.Second)
+	require.Equal(t, startTime, n.relay.GetPeer(n.spines[2].id).StartTime)
+	require.NotZero(t, n.relay.peers[1].quarantineEndTime, "the link itself is quarantined")
+	require.False(t, n.relay.precedesRecentStop(n.relay.peers[2]))
+
+	for _, regional := range n.relay.peers[:2] {
+		n.relay.countKeyReport(n.relay.self, n.relay.peers, regional, true, n.relay.metrics)
+	}
+	require.False(t, n.relay.HasStaleKeys())
 }
 
 func TestLinkThatOutlastedAStopConfirmsNothingDuringTheQuarantine(t *testing.T) {

@@ -40,6 +40,8 @@ type retransmitter struct {
 	attachmentIndex   uint8
 	// intervalCount is the number of the schedule's intervals that end by timer.
 	intervalCount uint8
+	// leavesHome is set if the response crosses the uplink of the phone's home, which its registration has not measured.
+	leavesHome bool
 }
 
 func (r *retransmitter) hasTag(tag uint32) bool {
@@ -94,7 +96,11 @@ func (v *visit) startTransmission(now clock.Time, r *retransmitter, usable attac
 	r.attachmentIndex, r.tags = uint8(next.attachmentIndex), [2]uint32{next.tag, r.tags[0]}
 	// A long path skips the transmissions of the schedule that would precede the response.
 	var interval time.Duration
-	for r.intervalCount = max(r.intervalCount, r.transmissionCount-1); interval < v.estimate.getPathTimeout()*9/10; {
+	pathTimeout := v.estimate.getPathTimeout()
+	if r.leavesHome {
+		pathTimeout = max(pathTimeout, timing.PathTimeouts[1])
+	}
+	for r.intervalCount = max(r.intervalCount, r.transmissionCount-1); interval < pathTimeout*9/10; {
 		r.intervalCount = incrementSaturating(r.intervalCount)
 		interval += v.phone.host.drawInterval(schedule, r.intervalCount)
 	}

@@ -15,7 +15,7 @@ import (
 // their lighthouses would otherwise recognize a regional peer by the change. See journal/regional-homes.md.
 
 // minUnansweredCount keeps the loss of single receipts from changing a route.
-const minUnansweredCount = 3
+const minUnansweredCount = 2
 
 // peerRoute addresses a peer by its identity.
 type peerRoute struct {

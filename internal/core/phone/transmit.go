@@ -27,13 +27,14 @@ func (c *call) transmit(now clock.Time) {
 	case c.state == stateInviting && !c.invite.wasSent && c.phone.calls.isClaimingFrom(c.peer.ID, c.isWithheld):
 		c.timer, c.invite.receiptTime = now.Add(timing.InviteSchedule[0]), now
 	case c.state == stateInviting:
+		c.leavesHome = visit.isAtHome() && c.peer.Home != c.phone.GetHome()
 		via := visit.startInviteTransmission(now, &c.retransmitter, usable, c.invite.startTime)
 		c.sendInvite(now, via)
 		if len(c.outgoing.parts) == 1 {
 			visit.hedgeInvite(now, via)
 		}
 		// A long path crosses uplinks, where a duplicate would cost a fifth of the bytes of a call to a sleeping phone.
-		if visit.isUrgent(now, now.Sub(c.invite.startTime)) && len(c.outgoing.parts) == 1 && !visit.estimate.isLongPath() && !c.isPacedForThinLink() {
+		if visit.isUrgent(now, now.Sub(c.invite.startTime)) && len(c.outgoing.parts) == 1 && !visit.estimate.isLongPath() && !c.leavesHome && !c.isPacedForThinLink() {
 			c.sendInvite(now, visit.getDuplicatePath(via, usable))
 		}
 		// The leader counts the attempt as live only for a few seconds after each transmission, also on the slowest link.

@@ -53,7 +53,7 @@ func (r *Relay) reportHealth(now clock.Time) {
 			unreachableHomes.Add(topology.GlobalHome)
 		}
 	}
-	health.SendHomes(now, r.Network, r.view, topology.Portal, unreachableHomes)
+	r.homeReporter.Send(now, r.Network, r.view, topology.Portal, unreachableHomes)
 	health.SendReport(now, r.Network, r.view, topology.Portal, uint32(unreachable))
 	health.SendLostPortals(now, r.Network, r.view, uint32(unreachable), r.findLostPortals(now))
 	if hasOutage && unreachable == 0 {

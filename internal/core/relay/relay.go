@@ -17,12 +17,13 @@ import (
 // Relay implements node.Core.
 type Relay struct {
 	node.Environment
-	view        *topology.View
-	keyring     *handle.Keyring
-	readiness   node.Readiness
-	buffers     buffers
-	health      health.Monitor
-	homeReports health.HomeReports
+	view         *topology.View
+	keyring      *handle.Keyring
+	readiness    node.Readiness
+	buffers      buffers
+	health       health.Monitor
+	homeReports  health.HomeReports
+	homeReporter health.HomeReporter
 	// hasReachedCore is set once a global spine group has been without a fault.
 	hasReachedCore bool
 	// splitMonitor and portalMonitor only debounce the faults of reportSplit and findLostPortals.

@@ -58,7 +58,7 @@ func roundDeadline(now, deadline clock.Time) clock.Time {
 // because a portal cannot tell that group's phones from the others.
 func (s *Spine) getRegionDelay(now clock.Time, region topology.GroupID) time.Duration {
 	if now.Sub(s.lighthouseDelayTime) >= timing.QueueDelayWindow {
-		s.lighthouseDelay, s.lighthouseDelayTime = s.lighthouseGates.GetMinDelay(), now
+		s.lighthouseDelay, s.lighthouseDelayTime = s.homeGates.GetMinDelay(), now
 	}
 	return s.feedback.GetDelay(s.Network.GetQueueDelay()+s.lighthouseDelay, uint8(region))
 }

@@ -40,7 +40,7 @@ func (s *Spine) reportHealth(now clock.Time) {
 			unreachableHomes.Add(home)
 		}
 	}
-	health.SendHomes(now, s.Network, s.view, topology.Relay, unreachableHomes)
+	s.homeReporter.Send(now, s.Network, s.view, topology.Relay, unreachableHomes)
 	health.SendReport(now, s.Network, s.view, topology.Relay, missingCount)
 }
 

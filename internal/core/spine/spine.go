@@ -5,6 +5,7 @@
 package spine
 
 import (
+	"maps"
 	"time"
 
 	"github.com/vanterra/mist/internal/core/admission"
@@ -22,21 +23,24 @@ import (
 // Spine implements node.Core.
 type Spine struct {
 	node.Environment
-	view       *topology.View
-	keyring    *handle.Keyring
-	readiness  node.Readiness
-	health     health.Monitor
-	isIsolated bool
-	groupHomes map[topology.GroupID]topology.Home
-	tombstones *tombstone.Store
-	epochs     epoch.Keeper
-	snapshots  snapshotWriter
+	view         *topology.View
+	keyring      *handle.Keyring
+	readiness    node.Readiness
+	health       health.Monitor
+	homeReporter health.HomeReporter
+	isIsolated   bool
+	groupHomes   map[topology.GroupID]topology.Home
+	tombstones   *tombstone.Store
+	epochs       epoch.Keeper
+	snapshots    snapshotWriter
 
 	limiter         *admission.Limiter
 	lighthouseGates admission.Gates
-	regionGates     admission.Gates
-	feedback        admission.Feedback
-	loginBacklog    admission.BacklogReport
+	// homeGates holds those of lighthouseGates that are of the spine's own home.
+	homeGates    admission.Gates
+	regionGates  admission.Gates
+	feedback     admission.Feedback
+	loginBacklog admission.BacklogReport
 	// lighthouseDelay is the delay that all lighthouse groups had at lighthouseDelayTime.
 	lighthouseDelay     time.Duration
 	lighthouseDelayTime clock.Time
@@ -65,6 +69,8 @@ func (s *Spine) SetView(_ clock.Time, view *topology.View) {
 	s.view, s.groupHomes = view, view.MapLighthouseHomes()
 	s.tombstones.SetView(view)
 	s.lighthouseGates = admission.NewGates(s.Network, view, topology.Lighthouse, timing.InteriorAdmissionTarget, admission.GetExchangeDelay)
+	s.homeGates = maps.Clone(s.lighthouseGates)
+	maps.DeleteFunc(s.homeGates, func(group topology.GroupID, _ *admission.Gate) bool { return s.groupHomes[group] != view.Self.Home })
 	s.regionGates = admission.NewGates(s.Network, view, topology.Relay, timing.UplinkAdmissionTarget, getRelayDelay)
 }
 

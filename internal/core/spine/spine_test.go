@@ -234,6 +234,19 @@ func TestDelayIsReportedOnlyIfEveryLighthouseGroupIsSlow(t *testing.T) {
 	require.InDelta(t, 50*time.Millisecond, getReportedDelay(), float64(time.Millisecond))
 }
 
+func TestIdleRegionalGroupHidesNoOverloadOfTheCore(t *testing.T) {
+	f := newFixture(t)
+	phone := f.register(&firstLighthouse)
+	f.network.View.Neighbors[2].Home = 1
+	f.SetView(f.now, f.network.View)
+	f.setDelay(&firstLighthouse, 50*time.Millisecond)
+	f.now = f.now.Add(time.Second)
+	f.sendDown(phone, &firstLighthouse, node.ClassInCall, 0)
+	var down wire.Down
+	require.True(t, down.Parse(f.network.TakeOne(t).Payload, topology.Relay))
+	require.InDelta(t, 50*time.Millisecond, down.Delay, float64(time.Millisecond))
+}
+
 func FuzzHandleFrame(f *testing.F) {
 	f.Add(make([]byte, 300), uint8(node.ClassRegister))
 	f.Add(make([]byte, 300), uint8(node.ClassInvite))

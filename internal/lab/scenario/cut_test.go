@@ -27,7 +27,7 @@ func TestEachSideOfACutServesItsOwnMembersThroughout(t *testing.T) {
 		{atHome.register(network, "alice"), atHome.register(network, "bob")},
 		{globalOutside.register(network, "carol"), atOtherHome.register(network, "dave")},
 	}
-	versions := [...]uint64{pairs[0][1].Version, pairs[1][0].Version}
+	expected := [...]uint64{pairs[0][1].Version, pairs[1][0].Version}
 	callEachSecond := func(duration time.Duration) {
 		for end := network.GetTime() + duration; network.GetTime() < end; network.Run(time.Second) {
 			for _, pair := range pairs {
@@ -39,7 +39,7 @@ func TestEachSideOfACutServesItsOwnMembersThroughout(t *testing.T) {
 	callEachSecond(30 * time.Second)
 	cut.Repair()
 	callEachSecond(20 * time.Second)
-	require.Equal(t, versions, [...]uint64{pairs[0][1].Version, pairs[1][0].Version}, "the cut must cause no registration")
+	require.Equal(t, expected, [...]uint64{pairs[0][1].Version, pairs[1][0].Version}, "the cut must cause no registration")
 }
 
 func TestPhonesKnowWhomTheyReachDuringACut(t *testing.T) {

@@ -216,6 +216,20 @@ func TestDomesticRingbackIsMuchFasterThanAGlobalOne(t *testing.T) {
 	}
 }
 
+// A phone at home measures only a short path, and must not take that for the path to another home.
+func TestCallThatLeavesAHomeIsNotRepeatedBeforeItsResponse(t *testing.T) {
+	t.Parallel()
+	network := startHomes(t, newHomesConfig())
+	network.SetUplinkDelay(homeRegion, 120*time.Millisecond)
+	network.SetUplinkDelay(plainRegion, 120*time.Millisecond)
+	network.Run(10 * time.Second)
+	alice, bob := atHome.register(network, "alice"), globalOutside.register(network, "bob")
+	network.Run(time.Second)
+	invites := network.Copy(isInvite, simnet.AtHop(simnet.PortalToRelay))
+	network.Connect(alice, bob)
+	require.Len(t, invites.Messages, 1)
+}
+
 // What a global member's lighthouse receives and sends has the same sizes and lifetimes, whatever the home of the peer.
 func TestGlobalLighthouseSeesAnOrdinaryCall(t *testing.T) {
 	t.Parallel()

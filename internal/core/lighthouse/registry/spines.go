@@ -8,9 +8,12 @@ import (
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
+// regionalSpineWeight exceeds the number of global spine groups, which serve only a regional home's members abroad.
+const regionalSpineWeight = 64
+
 // spineLinks sums up a replica's links to the spines.
 type spineLinks struct {
-	// groupCount is the number of spine groups that have a healthy member.
+	// groupCount is the number of spine groups that have a healthy member. A regional one counts as regionalSpineWeight.
 	groupCount uint16
 	// startTime is the latest node.Peer.StartTime.
 	startTime clock.Time
@@ -33,6 +36,9 @@ func readSpineLinks(network node.Network, spines []topology.Router) spineLinks {
 		if group := spines[index].Group; link.Healthy && group != countedGroup {
 			countedGroup = group
 			links.groupCount++
+			if spines[index].Home.IsRegional() {
+				links.groupCount += regionalSpineWeight - 1
+			}
 		}
 	}
 	return links
