@@ -198,7 +198,8 @@ func (l *Lighthouse) submitRegistration(now clock.Time, origin *origin, member *
 	if l.calls.HasAttempts(&member.identity) {
 		l.shareRequest(now, origin)
 	}
-	if registration.Takeover {
+	// After a loss of data, a device's first login may replace another device without a takeover, and must stand all the same.
+	if _, hasBinding := l.replica.Lookup(&member.identity); registration.Takeover || !hasBinding && registration.HeldVersion == 0 && !registration.Logout {
 		request.VersionFloor = l.replica.GetVersionFloor(&member.identity)
 	}
 	if len(registration.TokenPart) > 0 {

@@ -17,9 +17,9 @@ import (
 type Router struct {
 	Machine
 	ID topology.RouterID
-	// WallClockOffset is the error of the wall clock, which certificate expiry and handle epochs depend on.
+	// WallClockOffset is the error of the wall clock, which no neighbor corrects.
 	WallClockOffset time.Duration
-	// ClockDispute is what the core is told about its wall clock. It drops no registration.
+	// ClockDispute is what the core is told about its wall clock.
 	ClockDispute node.ClockDispute
 	// ExtraSyncDelay is added to each fsync until Network.Heal.
 	ExtraSyncDelay time.Duration

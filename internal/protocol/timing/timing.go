@@ -496,8 +496,6 @@ const (
 
 // Operations.
 const (
-	// ClockSettlingTime is how long a wall clock's reading must stand before keys are erased by it.
-	ClockSettlingTime = time.Hour
 	// CertificateBackdating lets a router whose wall clock is behind the authority's use a new certificate.
 	CertificateBackdating = time.Hour
 	// ExpiryWarningPeriod is how long before its expiry a router's certificate causes warnings.

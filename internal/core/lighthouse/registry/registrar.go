@@ -184,7 +184,7 @@ func (r *registrar) evaluateRequest(now clock.Time, request *Request, batch *bat
 		if binding.Incarnation != request.Incarnation && binding.Presence != PresenceSuspended {
 			displaced = binding.Route
 		}
-		if request.Takeover {
+		if request.Takeover || request.VersionFloor != 0 {
 			inheritedFloor := getVersionFloor(r.group.epochs.GetInheritedTime())
 			request.VersionFloor = max(request.VersionFloor, inheritedFloor, r.group.findDisplacement(&request.Identity, request.Device).Version)
 		}
