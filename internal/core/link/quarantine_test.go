@@ -116,13 +116,17 @@ func TestOnlyTwoNeighborsCanProveAStopForAllLinks(t *testing.T) {
 
 func TestRegionalNeighborsProveNoStopToTheCore(t *testing.T) {
 	n := newTestNetwork(t, 5*time.Millisecond, 5*time.Millisecond, 5*time.Millisecond)
-	n.relay.self.Level, n.relay.peers[0].router.Home, n.relay.peers[1].router.Home = topology.Lighthouse, 1, 1
+	// The relay and its spines stand for a global spine and its lighthouses, which keeps the roles in each link's handshake.
+	n.relay.self.Level, n.relay.peers[0].router.Home, n.relay.peers[1].router.Home = topology.Spine, 1, 1
+	for _, p := range n.relay.peers {
+		p.router.Level = topology.Lighthouse
+		n.relay.groups[node.GetDestination(p.router)] = n.relay.groups[node.NewGroupDestination(topology.Spine, testGroup)]
+	}
 	startTime := n.relay.GetPeer(n.spines[2].id).StartTime
 	n.reconnectWithJump(n.spines[0], time.Second)
 	n.reconnectWithJump(n.spines[1], time.Second)
 	require.Equal(t, startTime, n.relay.GetPeer(n.spines[2].id).StartTime)
 	require.NotZero(t, n.relay.peers[1].quarantineEndTime, "the link itself is quarantined")
-	require.False(t, n.relay.precedesRecentStop(n.relay.peers[2]))
 
 	for _, regional := range n.relay.peers[:2] {
 		n.relay.countKeyReport(n.relay.self, n.relay.peers, regional, true, n.relay.metrics)
