@@ -212,7 +212,7 @@ func inferRequestIDs(operations []porcupine.Operation) []porcupine.Operation {
 	return operations
 }
 
-// addFloorWrites returns the operations with a copy of each takeover for each floor that it may have written: one
+// addFloorWrites returns the operations with a copy of each takeover or first login for each floor that it may have written: one
 // that a read shows for its incarnation, or that only a notice shows. No phone can have expected any other.
 func (r *registrations) addFloorWrites() []porcupine.Operation {
 	var floors []read
@@ -234,7 +234,8 @@ func (r *registrations) addFloorWrites() []porcupine.Operation {
 	operations, isAdded := slices.Clone(r.operations), map[write]bool{}
 	for _, operation := range r.operations {
 		w, isWrite := operation.Input.(write)
-		if !isWrite || !w.takeover {
+		isFirstLogin := w.expectedVersion == 0 && w.heldVersion == 0 && !w.logout
+		if !isWrite || !w.takeover && !isFirstLogin {
 			continue
 		}
 		for _, floor := range floors {
