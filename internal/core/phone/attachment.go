@@ -85,8 +85,9 @@ type attachment struct {
 	retireTimer clock.Time
 	// requestTime is the first transmission of the handshake, or of the keepalive with echo.
 	requestTime clock.Time
-	// initiationTime is the last transmission of the handshake. While that is delayed, it is the last heartbeat of advanceWatch.
-	initiationTime clock.Time
+	// sendTime is the last transmission of the handshake, and then that of a packet which has refreshed the NAT mapping. While the handshake is delayed,
+	// it is the last heartbeat of advanceWatch.
+	sendTime clock.Time
 	// receiveTime is the arrival of the latest authentic packet, and isolationTime that of the first
 	// one in the current run with access.Advice.Isolated.
 	receiveTime, isolationTime clock.Time

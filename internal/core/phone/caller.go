@@ -224,9 +224,12 @@ func (c *call) handleInviteReceipt(now clock.Time, isHeld bool) {
 	if !c.session.isEstablished() {
 		c.timer = min(c.timer, now.Add(timing.MaxRefreshInterval))
 	}
-	if mustResend {
+	switch {
+	case mustResend:
 		c.transmit(now)
-	} else if c.isPacedForThinLink() {
+	case c.invite.isForwarded && c.phone.visit.estimate.isLongPath():
+		c.postponeTransmission(c.invite.sendTime.Add(timing.WakeRefreshDelay))
+	case c.isPacedForThinLink():
 		c.postponeTransmission(c.invite.sendTime.Add(timing.MinFragmentTimeout))
 	}
 }

@@ -1,8 +1,6 @@
 package phone
 
 import (
-	"time"
-
 	"github.com/vanterra/mist/internal/core/phone/incoming"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/identity"
@@ -31,18 +29,18 @@ func (t *callTable) startClaim(now clock.Time, attempt *incomingAttempt, isGrant
 		return
 	}
 	c.startRinging(now, invite.delivery.Version)
-	c.sendFirstRinging(now, invite.via, invite.delivery.Age)
+	c.sendFirstRinging(now, invite.via)
 }
 
 // sendFirstRinging sends the RINGING of an attempt that a wake has claimed. The caller's next transmission may be seconds away, so
 // the phone itself repeats it by rerouteRinging if the portal does not acknowledge it at once. The links above repair their own losses.
-func (c *call) sendFirstRinging(now clock.Time, via path, age time.Duration) {
+func (c *call) sendFirstRinging(now clock.Time, via path) {
 	v := &c.phone.visit
 	via.attachmentIndex, via.tag = v.selectAttachment(via.attachmentIndex, c.phone.registration.binding.attachments), drawNonzero[uint32](c.phone.host.config.Random)
 	c.startTime, c.tags[0] = now, via.tag
-	via.flags = via.flags.With(wire.FlagRetransmission, age > timing.AgeStep) // It takes both of the caller's portals.
+	via.flags |= wire.FlagBothPortals
 	c.sendMessage(now, via, record{kind: recordRinging})
-	v.hedgeTransmission(path{attachmentIndex: via.attachmentIndex})
+	v.hedgeTransmission(via)
 }
 
 // rerouteRinging sends that RINGING again, through the other portal than the one at index.

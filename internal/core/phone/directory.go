@@ -50,6 +50,12 @@ func (p *Phone) adoptDirectory(now clock.Time) {
 	isUrgent := p.directory != nil && invalidatesHandles(p.directory, p.host.config.Directory)
 	affectsAll := isUrgent || p.directory != nil && changesLighthouses(p.directory, p.host.config.Directory)
 	p.directory = p.host.config.Directory
+	if g := &p.registration; affectsAll {
+		g.resumption.isOutdated = true
+		if g.request != nil {
+			g.request.isOutdated = true
+		}
+	}
 	portals := getPortals(p.directory, p.visit.region)
 	for index := range p.visit.attachments {
 		a := &p.visit.attachments[index]

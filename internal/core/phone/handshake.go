@@ -58,7 +58,7 @@ func (v *visit) createInitiator(now clock.Time, a *attachment, hello access.Hell
 
 func (v *visit) sendInitiation(now clock.Time, index int) {
 	a := &v.attachments[index]
-	a.timer, a.initiationTime = now.Add(v.getHandshakeTimeout(a)), now
+	a.timer, a.sendTime = now.Add(v.getHandshakeTimeout(a)), now
 	if v.phone.registration.isWaking() && index == 0 && a.unansweredCount == 1 && !v.attachments[1].isEstablished {
 		// With a dead portal and one lost packet neither handshake completes. The other one stays in flight, in case the link is slow.
 		a.timer = now.Add(max(timing.WakeHandshakeTimeout, v.estimate.getRepairTimeout()))
@@ -173,24 +173,24 @@ func (v *visit) drawHandshakeDelay(now clock.Time, retryAfter time.Duration) tim
 func (v *visit) establishAttachment(now clock.Time, index int, session *access.Session, welcome *access.Welcome) {
 	v.probeCallsAfterOutage(now, true)
 	a := &v.attachments[index]
-	requestTime, initiationTime := a.requestTime, a.initiationTime
+	requestTime, sendTime := a.requestTime, a.sendTime
 	isHonored, hasEarlyFrame := a.token.GetDelivery() == welcome.Token.GetDelivery(), a.initiator.Packet.EarlyFrame != nil
 	*a = attachment{
 		portal: a.portal, session: *session, token: welcome.Token, resetToken: welcome.ResetToken,
-		timer: clock.Never, retireTimer: clock.Never, receiveTime: now, isEstablished: true,
+		timer: clock.Never, retireTimer: clock.Never, sendTime: sendTime, receiveTime: now, isEstablished: true,
 	}
 	v.needsUpgrade = false
 	v.compareClock(index, welcome)
 	v.phone.calls.revokeCallRefusal()
 	a.bounds.ObserveEpoch(welcome.ClockEpoch, welcome.PortalTime, now)
 	a.bounds.ObserveRoundTrip(welcome.PortalTime, requestTime, now)
-	roundTripTime := now.Sub(initiationTime)
+	roundTripTime := now.Sub(sendTime)
 	v.measureRoundTrip(now, roundTripTime)
 	v.leaseCheckTime = now.Add(v.phone.host.drawBetween(timing.FirstKeepaliveDelay, 2*timing.FirstKeepaliveDelay))
 	if index == 0 {
 		v.mapping.restartTest(now.Add(v.getMappingTestDelay()))
 	}
-	if initiationTime.Sub(requestTime) > timing.MaxClockUncertainty {
+	if sendTime.Sub(requestTime) > timing.MaxClockUncertainty {
 		v.probeAttachment(now, index)
 	}
 

@@ -38,7 +38,9 @@ func (v *visit) sendHeartbeat(now clock.Time) {
 	if v.attachments[1].receiveTime > v.attachments[0].receiveTime {
 		index = 1 - index
 	}
-	v.sendHeartbeatTo(&v.attachments[v.selectAttachment(index, usable)])
+	a := &v.attachments[v.selectAttachment(index, usable)]
+	a.sendTime = now
+	v.sendHeartbeatTo(a)
 }
 
 func (v *visit) sendHeartbeatTo(a *attachment) {

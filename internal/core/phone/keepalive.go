@@ -63,7 +63,7 @@ func (v *visit) sendKeepalive(now clock.Time, index int) {
 	} else {
 		v.addFirstLease(now, a, &request, false)
 	}
-	a.lastEcho = request.Echo
+	a.lastEcho, a.sendTime = request.Echo, now
 	v.sendRequest(a, &request)
 	if a.isRefreshDue && a.unansweredCount == suspectCount && v.attachments[1-index].receiveTime < a.requestTime {
 		v.probeAttachment(now, 1-index) // It may have been this round's standby.
@@ -169,12 +169,17 @@ func (v *visit) advanceKeepalives(now clock.Time) {
 		case isKeepaliveDue && int(a.unansweredCount) > len(timing.KeepaliveSchedule):
 			a.isRefreshDue = true // A silent portal has its own schedule.
 		case index == standbyIndex && refreshed == 0:
+			a.sendTime = now
 			v.sendRequest(a, &access.Request{Kind: access.MessageLease, Lease: v.drawLease(now)})
 		case isKeepaliveDue:
 			// The full-size keepalive leaves last, so that the other does not wait behind it.
 			a.isRefreshDue, a.isFullSizeDue = true, isFullSizeDue && v.getEstablished()>>index == 1
 			v.startExchange(now, index)
+		case v.mapping.index == 0 && now < a.sendTime.Add(interval-timing.KeepaliveJitter):
+			// Other packets have refreshed the mapping. At a longer interval, a check of the NAT relies on regular refreshes.
+			v.mappingTimer = min(v.mappingTimer, a.sendTime.Add(interval))
 		case a.unansweredCount == 0:
+			a.sendTime = now
 			v.sendRequest(a, &access.Request{Kind: access.MessageEmpty})
 		}
 	}

@@ -16,6 +16,7 @@ func (v *visit) sendFrame(now clock.Time, via path, r *route, class node.Class, 
 	deadline := cmp.Or(via.scheduledTime, now).Add(getFrameLifetime(class, via))
 	request := v.newFrameRequest(now, via, r, class, payload)
 	request.Deadline, request.ClockEpoch = a.bounds.GetEarliest(deadline), a.bounds.GetEpoch()
+	a.sendTime = now
 	v.addFirstLease(now, a, &request, !via.flags.Has(wire.FlagBestEffort))
 	if via.flags.Has(wire.FlagBestEffort) {
 		v.estimate.overlapped = bothAttachments
@@ -65,9 +66,10 @@ func (v *visit) hedgeTransmission(via path) bool {
 }
 
 // hedgeInvite also probes the portal in time for the first timeout, so that a random loss does not send the invite
-// across the uplink twice. On a short path the invite's own schedule is as fast.
-func (v *visit) hedgeInvite(now clock.Time, via path) {
-	if v.estimate.isLongPath() && v.hedgeTransmission(via) {
+// across the uplink twice. On a short path the invite's own schedule is as fast. The refresh that confirms a provisional invite needs no probe,
+// because its portal has just delivered the wake's reply.
+func (v *visit) hedgeInvite(now clock.Time, via path, isConfirmation bool) {
+	if v.estimate.isLongPath() && v.hedgeTransmission(via) && !isConfirmation {
 		a := &v.attachments[via.attachmentIndex]
 		a.timer = min(a.timer, now.Add(timing.HedgeProbeDelay))
 	}
@@ -94,6 +96,7 @@ func (v *visit) advanceRepair(now clock.Time, index int) {
 	}
 	if a.session.IsAcknowledgmentDue && now >= a.acknowledgmentTime {
 		acknowledgment := access.Request{Kind: access.MessageEmpty}
+		a.sendTime = now
 		v.addFirstLease(now, a, &acknowledgment, true)
 		v.sendRequest(a, &acknowledgment)
 	}

@@ -22,7 +22,7 @@ func (v *visit) findWatchedAttachment() (index int, isFound bool) {
 
 func (v *visit) getWatchTimer() clock.Time {
 	index, isWatching := v.findWatchedAttachment()
-	switch receiveTime, heartbeatTime := v.attachments[index].receiveTime, v.attachments[1-index].initiationTime; {
+	switch receiveTime, heartbeatTime := v.attachments[index].receiveTime, v.attachments[1-index].sendTime; {
 	case !isWatching:
 		return clock.Never
 	case heartbeatTime > receiveTime:
@@ -37,10 +37,10 @@ func (v *visit) advanceWatch(now clock.Time) {
 		return
 	}
 	index, _ := v.findWatchedAttachment()
-	if a, delayed := &v.attachments[index], &v.attachments[1-index]; delayed.initiationTime > a.receiveTime {
+	if a, delayed := &v.attachments[index], &v.attachments[1-index]; delayed.sendTime > a.receiveTime {
 		v.startExchange(now, index)
 	} else {
-		delayed.initiationTime = now
+		delayed.sendTime = now
 		v.sendHeartbeatTo(a)
 	}
 }

@@ -61,6 +61,9 @@ type resumption struct {
 	// group and generation name the lighthouse key which protected the first request of the chain.
 	group      topology.GroupID
 	generation uint8
+	// isOutdated is set if a directory has changed any group's key or slots since the last request was sealed. The phones of that
+	// group cannot resume, so the next request of every phone has the length of a full one.
+	isOutdated bool
 }
 
 // login is the progress of the latest Login.
@@ -195,7 +198,7 @@ func (g *registration) handleRegistrationReply(now clock.Time, reply *signaling.
 	r.unansweredCount, g.phone.config.VersionHint = 0, 0
 	g.login.hasReply, g.login.isDeferred = true, false
 	g.phone.visit.estimate.addRegistrationTime(now.Sub(r.startTime))
-	g.resumption = resumption{reply.Resume, signaling.DeriveResumeSecret(&r.route.lighthouseKey), r.route.lighthouseGroup, r.route.lighthouseGeneration}
+	g.resumption = resumption{reply.Resume, signaling.DeriveResumeSecret(&r.route.lighthouseKey), r.route.lighthouseGroup, r.route.lighthouseGeneration, r.isOutdated}
 	switch {
 	case reply.Status == signaling.StatusConflict || reply.Status == signaling.StatusSuperseded:
 		g.handleConflict(now, reply)

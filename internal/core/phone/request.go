@@ -35,6 +35,8 @@ type request struct {
 	unansweredCount uint8
 
 	isResumed, isCommitted bool
+	// isOutdated becomes resumption.isOutdated.
+	isOutdated bool
 	// isRefused is set while the request waits out a refusal, and isPrompted once noteCommitted acted.
 	isRefused, isPrompted bool
 	// isDenied is set after a denial that is not final. The retry is a new request, which has the current certificate.
@@ -162,13 +164,16 @@ func (g *registration) sealRegistration(r *request, lighthouse topology.GroupKey
 		message.Certificate = g.phone.config.Certificate
 		message.Sign(&g.phone.config.PrivateKey, key)
 	}
+	isCompact := r.isResumed && g.isWaking() && !message.Takeover && !g.resumption.isOutdated
+	// A killed phone's record can be older than its directory.
+	message.IsUnpadded = isCompact && g.tenure != 0
 	sealMessage := func() []byte {
 		return key.Seal(envelope.Append(nil), crypt.Uplink, message.Append(g.phone.host.outbound[0][:0], envelope.Kind))
 	}
 	token := g.getTokenUpload()
 	if token == nil {
 		envelopes = [][]byte{sealMessage()}
-		if r.isResumed && g.isWaking() && !message.Takeover {
+		if isCompact {
 			message.Invite, r.inviteID = g.phone.calls.encodeProvisionalInvite()
 		}
 		if message.Invite != nil {

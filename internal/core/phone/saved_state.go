@@ -55,6 +55,7 @@ func (s *savedState) transcode(c *codec.Codec) {
 	if s.format == savedStateFormat {
 		codec.Uint64(c, &s.acknowledgedVersion)
 		codec.Uint16(c, &s.roundTripMilliseconds)
+		c.Bool(&s.resumption.isOutdated)
 	} else {
 		skipSavedCalls(c)
 		if s.tenure != 0 {

@@ -31,7 +31,7 @@ func (c *call) transmit(now clock.Time) {
 		via := visit.startInviteTransmission(now, &c.retransmitter, usable, c.invite.startTime)
 		c.sendInvite(now, via)
 		if len(c.outgoing.parts) == 1 {
-			visit.hedgeInvite(now, via)
+			visit.hedgeInvite(now, via, c.invite.isForwarded)
 		}
 		// A long path crosses uplinks, where a duplicate would cost a fifth of the bytes of a call to a sleeping phone.
 		if visit.isUrgent(now, now.Sub(c.invite.startTime)) && len(c.outgoing.parts) == 1 && !visit.estimate.isLongPath() && !c.leavesHome && !c.isPacedForThinLink() {

@@ -152,7 +152,10 @@ func (r *Relay) forwardDown(frame *node.Frame, down *wire.Down) {
 		down.Route = token[:]
 		queued := r.Network.Forward(route, frame.Class, frame.Deadline, down.Append(r.buffers.output[:0], topology.Portal))
 		if queued && isDependable(&portal) && !down.Flags.Has(wire.FlagRetransmission|wire.FlagRegistered) {
-			return
+			if !down.Flags.Has(wire.FlagBothPortals) {
+				return
+			}
+			down.Flags |= wire.FlagBestEffort
 		}
 		sent = true
 	}

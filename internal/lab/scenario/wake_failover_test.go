@@ -119,6 +119,18 @@ func TestRingingOfAWakeLeavesADeadPortalAtTheFirstTimeout(t *testing.T) {
 	requireRingbackAfterPush(t, network, call, callee)
 }
 
+func TestRingingOfAWakeTakesBothPortalsOfTheCaller(t *testing.T) {
+	t.Parallel()
+	for index := range 2 {
+		network, caller, callee := startWideAreaPair(t)
+		callee.PushDelay = 1500 * time.Millisecond
+		call := caller.Call(callee)
+		network.WaitUntil(call.HasRung)
+		caller.GetPortals()[index].CutPower()
+		requireRingbackAfterPush(t, network, call, callee)
+	}
+}
+
 func TestRefreshThatCrossesTheRingingOfAWakeDrawsNoResponse(t *testing.T) {
 	t.Parallel()
 	network, caller, callee := startWideAreaPair(t)

@@ -45,9 +45,12 @@ const (
 	// FlagLoginBacklog reports that logins wait at a portal. It travels from that portal to the spines, and
 	// from them to every portal. It concerns no single frame, and reaches neither a lighthouse nor a phone.
 	FlagLoginBacklog
+	// FlagBothPortals marks a frame that a ring waits for, and that neither phone repeats soon. The last relay sends a copy
+	// with FlagBestEffort through the other portal.
+	FlagBothPortals
 
 	// PhoneFlags are those that travel from phone to phone.
-	PhoneFlags = FlagRetransmission | FlagDeferrable | FlagBestEffort
+	PhoneFlags = FlagRetransmission | FlagDeferrable | FlagBestEffort | FlagBothPortals
 )
 
 // Has reports whether any of flags is set.

@@ -42,6 +42,8 @@ type Registration struct {
 	// Invite is empty, or an encoded Submission with IsProvisional, which the leader forwards if the request commits. It replaces
 	// the padding of an EnvelopeResume.
 	Invite []byte
+	// IsUnpadded omits that padding. It is for a wake that the phones of every group could resume.
+	IsUnpadded bool
 
 	// Certificate and Signature are the proof, which only EnvelopeFull has.
 	Certificate identity.Certificate
@@ -50,7 +52,7 @@ type Registration struct {
 
 func (r *Registration) transcode(c *codec.Codec, kind EnvelopeKind) {
 	hasTokenPart, hasInvite := len(r.TokenPart) > 0, len(r.Invite) > 0
-	c.Bits(&r.Takeover, &r.Logout, &r.RenewsTenure, &hasTokenPart, &hasInvite)
+	c.Bits(&r.Takeover, &r.Logout, &r.RenewsTenure, &hasTokenPart, &hasInvite, &r.IsUnpadded)
 	codec.Uint64(c, &r.ExpectedVersion)
 	codec.Uint64(c, &r.HeldVersion)
 	codec.Uint64(c, &r.HeldTenure)
@@ -67,7 +69,7 @@ func (r *Registration) transcode(c *codec.Codec, kind EnvelopeKind) {
 	case kind == EnvelopeFull:
 		c.Array(r.Certificate[:])
 		c.Array(r.Signature[:])
-	default:
+	case !r.IsUnpadded:
 		c.Padding(resumePaddingSize)
 	}
 	if hasTokenPart {
