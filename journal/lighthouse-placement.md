@@ -28,13 +28,15 @@ anonymity set is 26,000 phones.
 
 ## Decision
 
+**[regional-homes.md](regional-homes.md) replaces this decision.** A remains the default, and a member may now choose B, without its directory.
+The original argument follows.
+
 A. Every other option puts identity and region in one process, which is the one thing that must not happen,
 and for an informant the country alone can be enough. B and C also need the directory and two lighthouses to
 agree during a cross-region roam, so freshness would need a protocol across Raft groups. A's load at the top is
 under 2,000 frames/s per process, and it scales by adding groups.
 
-The price is three more routers on a local call, and no calls inside a country that loses the spines. The
-architecture page says so.
+The price is three more routers on a local call, and no calls inside a country that loses the spines.
 
 A's zero holds only if the path to the lighthouse is independent of location. "Choosing the nearest healthy
 replica" looked like a free optimization. But if relays chose the nearest spine, the spine that delivers a

@@ -4,7 +4,7 @@
 
 A region with its own spines and lighthouses must keep working for 30 days without the core, and its seizure must gain nothing in the core.
 The operator's side assumed one set of lighthouses in six places: the slot map, the service secrets, the issuer's channel, the rounds of
-an update, the commit of a revocation list, and the clock votes. The protocol's side is in `lighthouse-placement.md`.
+an update, the commit of a revocation list, and the clock votes. The protocol's side is in `regional-homes.md`.
 
 ## A home is a second copy of the per-network state
 

@@ -84,6 +84,15 @@ func (v *visit) isCutOffFrom(home topology.Home) bool {
 	return unreachable.Contains(own) || unreachable.Contains(home) || needsCore && unreachable.Contains(topology.GlobalHome)
 }
 
+// isEndCutOff reports whether e must wait for the repair of a cut. A restored entry names only its first group.
+func (v *visit) isEndCutOff(e *outgoingEnd) bool {
+	if e.peer.ID != (identity.ID{}) {
+		return v.isCutOffFrom(e.peer.Home)
+	}
+	_, passesCore := findGroupKey(v.phone.directory.Lighthouses, e.groupKey.ID)
+	return passesCore && v.isCutOffFrom(topology.GlobalHome)
+}
+
 // IsHomeReachable reports whether, as far as the portals have told, the phone and the members of home can call each other.
 // A callable phone that does not reach topology.GlobalHome is in a region that is cut off, and reaches only its own home.
 func (p *Phone) IsHomeReachable(home topology.Home) bool {

@@ -147,10 +147,11 @@ func (e *outgoingEnd) restart(now clock.Time) {
 // resumeEnds follows a commit after which the phone can send again.
 func (p *Phone) resumeEnds(now clock.Time) {
 	for _, e := range slices.Clone(p.outbox.entries) {
-		if !e.isTransmitting() && e.isSpeculative {
+		if !e.isTransmitting() && (e.isSpeculative || p.visit.isEndCutOff(e)) {
 			continue
 		}
-		if !e.isTransmitting() {
+		// A restored entry does not name the peer's home, so any cut may be the reason for its failure.
+		if !e.isTransmitting() && p.visit.unreachableHomes == nil {
 			e.resumptionCount++
 		}
 		if e.resumptionCount > maxResumptionCount {

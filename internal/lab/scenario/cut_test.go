@@ -165,6 +165,54 @@ func TestHangupAcrossACutArrivesAfterTheRepair(t *testing.T) {
 	}
 }
 
+func TestCallEndsAfterARepairAlthoughThePhoneThatHungUpSleeps(t *testing.T) {
+	t.Parallel()
+	runForPairs(t, crossHomePairs[:2], func(t *testing.T, network *simnet.Network, alice, bob *simnet.Phone) {
+		call, cut := hangUpAndSleepDuringCut(t, network, alice, bob)
+		network.Run(timing.GoneNoticePeriod - 3*time.Minute)
+		cut.Repair()
+		require.True(t, network.RunUntil(call.HasEnded, time.Minute))
+	})
+}
+
+// Nothing answers the peer after timing.GoneNoticePeriod, so the saved end must last until the first wake after the repair.
+func TestSavedHangupOutlastsTheWakesOfALongCut(t *testing.T) {
+	t.Parallel()
+	runForPairs(t, crossHomePairs[:2], func(t *testing.T, network *simnet.Network, alice, bob *simnet.Phone) {
+		call, cut := hangUpAndSleepDuringCut(t, network, alice, bob)
+		for range 20 {
+			network.Run(time.Minute)
+			alice.Wake()
+			network.WaitUntil(alice.IsRegistered)
+			suspendWithoutReceipts(t, network, alice)
+		}
+		cut.Repair()
+		network.Run(repairTarget)
+		require.False(t, call.HasEnded())
+		alice.Wake()
+		require.True(t, network.RunUntil(call.HasEnded, ringTarget))
+		require.Equal(t, phone.ReasonPeerHangup, call.EndReasons[phone.SideCallee])
+	})
+}
+
+func hangUpAndSleepDuringCut(t *testing.T, network *simnet.Network, alice, bob *simnet.Phone) (*simnet.Call, *simnet.Cut) {
+	t.Helper()
+	call := network.Connect(alice, bob)
+	cut := network.CutRegion(homeRegion)
+	require.NoError(t, call.Hangup(phone.SideCaller))
+	suspendWithoutReceipts(t, network, alice)
+	return call, cut
+}
+
+func suspendWithoutReceipts(t *testing.T, network *simnet.Network, p *simnet.Phone) {
+	t.Helper()
+	require.NoError(t, p.StartSuspension())
+	if !network.RunUntil(p.IsSuspended, timing.ClosingPeriod) {
+		require.NoError(t, p.StopAwaitingReceipts())
+		network.WaitUntil(p.IsSuspended)
+	}
+}
+
 // Only the routers' links fail, so phones still reach the portals of other regions.
 func TestGlobalPhoneLeavesARegionWithoutAnUplinkAndARegionalOneStays(t *testing.T) {
 	t.Parallel()

@@ -47,8 +47,7 @@ const (
 	KindReferCopy Kind = 0x15
 )
 
-// The kinds between the members of one group. The numbers 0x30 to 0x3f are reserved for transit between homes, and
-// those from 0x70 for the routers' links.
+// The kinds between the members of one group. The numbers from 0x70 are reserved for the routers' links.
 const (
 	// KindStandbyRequest holds a registration that the winner of the next election processes.
 	KindStandbyRequest Kind = 0x20

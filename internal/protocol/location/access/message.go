@@ -226,7 +226,7 @@ const optionBriefOutage = codec.OptionBit | 0x30
 const optionLostPortals = codec.OptionBit | 0x31
 
 // optionUnreachableHomes encodes Advice.UnreachableHomes, unless that is empty.
-const optionUnreachableHomes = codec.OptionBit | 0x3d
+const optionUnreachableHomes = codec.OptionBit | 0x36
 
 // Append appends the encoding to destination.
 func (r *Reply) Append(destination []byte) []byte {
