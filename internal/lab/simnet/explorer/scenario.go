@@ -73,6 +73,7 @@ var actions = []*action{
 	{"rebind_nat", 3, actor.rebindNAT},
 	{"suspend", 6, actor.suspend},
 	{"wake", 3, actor.wake},
+	{"call_from_sleep", 5, actor.callFromSleep},
 	{"interrupt_suspension", 4, actor.interruptSuspension},
 	{"restore_suspension", 4, actor.restoreSuspension},
 	{"suspend_after_ring", 4, actor.suspendAfterRing},
