@@ -48,8 +48,6 @@ type call struct {
 	isSuppressed bool
 	// hasSeenRotation is set once a directory has replaced keys during the call.
 	hasSeenRotation bool
-	// repairProbeCount counts the PROBEs that went by identity since then.
-	repairProbeCount uint8
 	// lighthouseTag is the call's reference for refusals in the phone-lighthouse layer.
 	lighthouseTag uint32
 	reference     uint64
@@ -68,8 +66,6 @@ type call struct {
 	tenureCheckTime clock.Time
 	// heartbeatTime is that of the latest sendHeartbeat. One heartbeat serves all calls.
 	heartbeatTime clock.Time
-	// nextRepairTime is the earliest time of the next PROBE by identity.
-	nextRepairTime clock.Time
 
 	session session
 	// peer is the other party. At the caller only its ID and Home are set.

@@ -82,7 +82,7 @@ func (p *Phone) adoptDirectory(now clock.Time) {
 	window := min(timing.KeyRefreshWindow, p.directory.HandleEpoch/4)
 	for _, c := range p.calls.entries {
 		if affectsAll {
-			c.hasSeenRotation, c.repairProbeCount = true, 0
+			c.noteRotation()
 		}
 		if c.isProbing() {
 			// The peer's handle for this phone may be sealed under a key that is about to be retired.

@@ -66,11 +66,9 @@ func (i *incomingInvite) getSilenceTime() clock.Time {
 }
 
 func (t *callTable) handleInviteFragment(now clock.Time, via path, delivery *signaling.Delivery, b *body) {
-	if c := t.findCall(invertCallID(b.id)); c != nil && c.receiveRecordByIdentity(now, via, delivery, b) {
+	if b.fragment.isQuery() {
+		t.handleQuery(now, via, delivery, b)
 		return
-	}
-	if b.fragment == repairFragment {
-		t.phone.resumeEndForPeer(now, invertCallID(b.id).GetPrefix(), delivery)
 	}
 	if c := t.findCall(b.id); c != nil {
 		c.handleRepeatedInvite(now, via, delivery, b)

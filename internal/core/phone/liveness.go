@@ -15,6 +15,8 @@ type liveness struct {
 	// silenceTimer runs from the first request since then.
 	silenceTimer clock.Time
 	isPeerSilent bool
+	// query is nil until the first one.
+	query *callQuery
 }
 
 // getTenureCheckTimer returns when a call that rings next calls checkPeerTenure. The callee does so only
@@ -72,7 +74,7 @@ func (c *call) checkSilence(now clock.Time) {
 		c.isPeerSilent, c.silenceTimer = true, clock.Never
 		c.emitEvent(Event{Kind: EventPeerSilent})
 		if c.state == stateConnected && c.phone.mayChangeRoute(&c.peer) {
-			c.timer, c.repairProbeCount = min(c.timer, now), 0
+			c.timer = min(c.timer, now)
 		}
 	}
 }

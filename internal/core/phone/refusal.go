@@ -115,6 +115,9 @@ func (p *Phone) handleCallRefusal(now clock.Time, c *call, reason wire.Reason) {
 		c.handleRefusedMessage(now)
 	case wire.ReasonForwarded, wire.ReasonResend:
 		c.handleInviteReceipt(now, reason == wire.ReasonForwarded)
+		if c.query != nil && reason == wire.ReasonForwarded {
+			c.query.handleReceipt()
+		}
 	case wire.ReasonGone:
 		c.reportEnd(now, OutcomeTimedOut, ReasonGone)
 		c.close(now)

@@ -191,7 +191,7 @@ func (t *callTable) handleBody(now clock.Time, via path, delivery *signaling.Del
 // dispatchRecord passes the record in b to the call whose keys open it.
 func (t *callTable) dispatchRecord(now clock.Time, via path, delivery *signaling.Delivery, b *body) {
 	for _, c := range t.entries {
-		if bytes.HasPrefix(c.id[:], b.id[:idPrefixSize]) && c.receiveRecord(now, via, delivery, b) {
+		if bytes.HasPrefix(c.id[:], b.id[:idPrefixSize]) && c.receiveRecord(now, via, delivery, b) || c.receiveQueryResponse(now, b) {
 			return
 		}
 	}

@@ -170,7 +170,7 @@ func (c *call) sendRecord(now clock.Time, via path, message *record) {
 		Kind: signaling.KindInCall, Tag: c.lighthouseTag, To: c.peerHandle, OmitsFrom: omitsFrom,
 		AcknowledgesRecord: mayCarry && c.attempt.CarryAcknowledgment(), RequestsRenewal: c.needsHandleRenewal() && message.kind == recordProbe, Body: sealed,
 	})
-	if c.needsHandleRepair(now, message.kind) {
-		c.sendProbeByIdentity(now, via)
+	if c.isQueryDue(now) {
+		c.sendQuery(now, via)
 	}
 }

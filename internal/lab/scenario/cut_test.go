@@ -186,6 +186,7 @@ func TestSavedHangupOutlastsTheWakesOfALongCut(t *testing.T) {
 			network.WaitUntil(alice.IsRegistered)
 			suspendWithoutReceipts(t, network, alice)
 		}
+		alice.IgnoresPush = true // The peer's query would wake her.
 		cut.Repair()
 		network.Run(repairTarget)
 		require.False(t, call.HasEnded())

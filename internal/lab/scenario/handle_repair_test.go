@@ -12,7 +12,6 @@ import (
 	"github.com/vanterra/mist/internal/lab/simnet/oracle"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
-	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
 func TestHangupArrivesAfterAnOutageDuringALighthouseKeyRotation(t *testing.T) {
@@ -207,11 +206,9 @@ func TestProbesOfAReturningCallerDoNotFollowItsPeerWithoutEnd(t *testing.T) {
 
 func TestCallEndsAtAPartyThatWasAbsentDuringARotationAndItsPeersRestart(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, "the caller stays connected", func(t *testing.T) {
-		network, alice, bob := startWithOneGroupPerLevel(t)
-		call := restartCalleeOfAnAbsentCaller(network, alice, bob)
-		require.True(t, network.RunUntil(call.HasEnded, 2*timing.CallProbeInterval), "the caller stays connected")
-	})
+	network, alice, bob := startWithOneGroupPerLevel(t)
+	call := restartCalleeOfAnAbsentCaller(network, alice, bob)
+	require.True(t, network.RunUntil(call.HasEnded, 2*timing.CallProbeInterval), "the caller stays connected")
 }
 
 func TestCallEndsAtAPartyThatWasAbsentDuringARotationAndItsPeersClose(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"github.com/vanterra/mist/internal/core/lighthouse/attempt"
 	"github.com/vanterra/mist/internal/core/lighthouse/downlink"
 	"github.com/vanterra/mist/internal/core/lighthouse/inbox"
+	"github.com/vanterra/mist/internal/core/lighthouse/push"
 	"github.com/vanterra/mist/internal/core/lighthouse/registry"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/handle"
@@ -37,6 +38,10 @@ func (l *Leader) HandleTransmission(now clock.Time, transmission *attempt.Transm
 	if forward.Kind == signaling.KindInviteRefresh && (tracked == nil || !tracked.IsComplete()) {
 		return l.getReceipt(now, wire.ReasonResend), false
 	}
+	var isQuery, isWakingQuery bool
+	if forward.Kind == signaling.KindInvite {
+		isQuery, isWakingQuery = signaling.IsQueryBody(forward.Body)
+	}
 	hasPassedPacer := tracked == nil || tracked.IsLowPriority
 	tracked, isNews = l.attempts.Add(now, key, transmission)
 	// An attempt of priority uses the callee's reserve only for news, so its own retransmissions cannot carry a flood.
@@ -49,6 +54,9 @@ func (l *Leader) HandleTransmission(now clock.Time, transmission *attempt.Transm
 		if isCancel(forward) && mayHaveRung(&record, forward.Age) {
 			l.storeEndByIdentity(now, &id, &binding, forward)
 		}
+		if isWakingQuery {
+			l.Pushes.Request(now, &id, push.CauseUnresponsive, false) // Beyond the budget it gets no push, which would be late.
+		}
 		l.updateAttempt(now, &id, &binding, &record, tracked)
 	} else if l.isServing(now) {
 		l.Metrics.CountDrop("callee_not_registered")
@@ -56,7 +64,7 @@ func (l *Leader) HandleTransmission(now clock.Time, transmission *attempt.Transm
 		l.Metrics.CountDrop("no_leader")
 	}
 	if forward.Kind == signaling.KindInvite && !signaling.IsCancelBody(forward.Body) {
-		if index, _ := signaling.GetFragmentPosition(forward.Body); index > 0 || forward.IsProvisional {
+		if index, _ := signaling.GetFragmentPosition(forward.Body); index > 0 && !isQuery || forward.IsProvisional {
 			return 0, isNews
 		}
 	}

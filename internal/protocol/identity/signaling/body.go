@@ -35,10 +35,11 @@ func transcodeOptionalBody(c *codec.Codec, body *[]byte) {
 
 // The unencrypted fields of a body, which the lighthouses read. docs/calls.md defines the body.
 const (
-	cancelForm          = 3
-	cancelSecretSize    = 32
-	fragmentIndexOffset = 17
-	fragmentCountOffset = 18
+	cancelForm           = 3
+	cancelSecretSize     = 32
+	fragmentIndexOffset  = 17
+	fragmentCountOffset  = 18
+	fragmentSerialOffset = 19
 )
 
 // CallID names an attempt and the call that results from it.
@@ -76,6 +77,15 @@ func GetCallID(body []byte) CallID {
 // GetFragmentPosition returns the fragment header of the body of a parsed KindInvite that is no CANCEL.
 func GetFragmentPosition(body []byte) (index, count int) {
 	return int(body[fragmentIndexOffset]), int(body[fragmentCountOffset])
+}
+
+// WakingQuerySerial is the serial number of a query that requests a push.
+const WakingQuerySerial = 1
+
+// IsQueryBody reports whether the body of a parsed KindInvite asks a silent peer whether a call still exists.
+func IsQueryBody(body []byte) (isQuery, isWaking bool) {
+	isQuery = !IsCancelBody(body) && body[fragmentIndexOffset] == 1 && body[fragmentCountOffset] == 1
+	return isQuery, isQuery && body[fragmentSerialOffset] == WakingQuerySerial
 }
 
 // GetCallPrefix returns the prefix in the body of a parsed KindInCall, or of a KindInvite that is no CANCEL.

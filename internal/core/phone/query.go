@@ -1,0 +1,120 @@
+package phone
+
+import (
+	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/identity/signaling"
+	"github.com/vanterra/mist/internal/protocol/timing"
+)
+
+// A party whose peer is silent asks by identity whether the call still exists. This query is the first fragment of an
+// invite, with a PROBE of the call as its description. A process that has the call processes the PROBE, whose delivery carries a new
+// handle, also after a change of keys or of the transit group. Any other screens the sender like a caller, and responds with GONE. See journal/call-queries.md.
+
+// denseQueryCount is the number of queries that follow each other like PROBEs, after the start of a silence or a change of keys.
+const denseQueryCount = 6
+
+// callQuery is the state of the queries since the peer's latest record.
+type callQuery struct {
+	// session opens the response to the latest query.
+	session  session
+	nextTime clock.Time
+	count    uint8
+	// isDelivered is set once the peer's leader has had a query. The later ones request a push, until hasRequestedPush.
+	isDelivered, isWaking, hasRequestedPush bool
+}
+
+// invertCallID converts between the ID of a call and that of its queries. A query's age is not that of the attempt, so
+// under the call's ID it would lower the age of that attempt's pending invite at another device.
+func invertCallID(id CallID) CallID {
+	for index := range id {
+		id[index] = ^id[index]
+	}
+	return id
+}
+
+// noteRotation follows a directory that has replaced keys.
+func (c *call) noteRotation() {
+	if c.hasSeenRotation = true; c.query != nil {
+		c.query.count, c.query.nextTime = 0, 0
+	}
+}
+
+// needsHandleRenewal reports whether the peer does not respond to PROBEs after a change of keys, and so sends no new handle.
+func (c *call) needsHandleRenewal() bool {
+	return c.hasSeenRotation && c.isProbing() && c.transmissionCount > 1
+}
+
+// isQueryDue is false for a call that has a deadline, and for the callee of a call without a caller ID.
+func (c *call) isQueryDue(now clock.Time) bool {
+	return c.isPeerSilent && (c.state == stateAnswered || c.state == stateConnected) && !c.peer.Withheld &&
+		!c.phone.visit.isCutOffFrom(c.peer.Home) && (c.query == nil || now >= c.query.nextTime)
+}
+
+func (c *call) sendQuery(now clock.Time, via path) {
+	p, id := c.phone, invertCallID(c.id)
+	if c.query == nil {
+		c.query = new(callQuery)
+	}
+	query, interval := c.query, c.getProbeInterval()
+	if query.count = incrementSaturating(query.count); query.count < denseQueryCount {
+		interval = min(interval, timing.SilentProbeInterval)
+	}
+	query.nextTime = now.Add(interval)
+	var route peerRoute
+	p.changeRoute(&route, &c.peer)
+	probe := c.session.sealRecord(nil, p.host.outbound[0][:], c.id, &record{kind: recordProbe})
+	attempt := Attempt{Callee: c.peer.ID, Description: probe, WithholdCallerID: c.isWithheld}
+	querySession, parts, ok := sealInvite(id, &attempt, &p.config, p.host.config.Random)
+	if !ok || !p.updateRoute(&route, &c.peer) {
+		return // The directory holds an invalid group key.
+	}
+	query.session = querySession
+	message := body{form: c.getInviteForm(), id: id, fragment: fragment{index: 1, count: 1}, ciphertext: parts[0]}
+	if query.isWaking = query.isDelivered && !query.hasRequestedPush; query.isWaking {
+		message.fragment.serial = signaling.WakingQuerySerial
+	}
+	p.registration.sendSubmission(now, via, &signaling.Submission{
+		Kind: signaling.KindInvite, Tag: c.lighthouseTag, IsLifetimeExtended: via.isLongLived, CalleeGroup: route.groupKey.ID, Callee: route.box,
+		Age:  timing.PriorityAge, // It leaves the priority to the phone's attempts.
+		Body: signaling.PadBody(message.append(nil)),
+	})
+}
+
+func (q *callQuery) handleReceipt() {
+	q.isDelivered, q.hasRequestedPush = true, q.hasRequestedPush || q.isWaking
+}
+
+// isQuery reports whether an invite's fragment is a query. No invite of one fragment requests an acknowledgment.
+func (f fragment) isQuery() bool { return f.index == 1 && f.count == 1 }
+
+func (t *callTable) handleQuery(now clock.Time, via path, delivery *signaling.Delivery, query *body) {
+	p, id := t.phone, invertCallID(query.id)
+	opened, isCertified := p.openInvite(query.id, query.form == formWithheldInvite, query.ciphertext)
+	var probe body
+	if !isCertified && !opened.hasUnlistedSigner || !opened.openRest(nil) || !probe.parse(opened.description) {
+		return
+	}
+	switch c := t.findCall(id); {
+	case c != nil:
+		c.receiveRecord(now, via, delivery, &probe)
+	case p.outbox.contains(func(e *outgoingEnd) bool { return e.callID.GetPrefix() == id.GetPrefix() && e.kind != 0 }):
+		p.resumeEndForPeer(now, id.GetPrefix(), delivery)
+	case isCertified && p.registration.acceptsInvites(delivery.Tenure) && !t.isRingingUnconfirmed() &&
+		!p.screenCaller(opened.caller).isSilent() && t.claimRejection(now):
+		t.respondToInvite(now, query.id, &incomingInvite{assembly: assembly{via: via}, delivery: *delivery, opened: &opened}, record{kind: recordGone})
+	}
+}
+
+// receiveQueryResponse reports whether b is an authentic response to the latest query, which ends the call.
+func (c *call) receiveQueryResponse(now clock.Time, b *body) bool {
+	if c.query == nil || !c.isActive() || b.id.GetPrefix() != invertCallID(c.id).GetPrefix() {
+		return false
+	}
+	var response record
+	if _, ok := c.query.session.openRecord(c.phone.host.inbound[1][:], b, &response); !ok || response.kind != recordGone {
+		return false
+	}
+	c.reportEnd(now, OutcomeTimedOut, ReasonGone)
+	c.close(now)
+	return true
+}
