@@ -158,7 +158,7 @@ func TestPlantedLeaksAreFound(t *testing.T) {
 		{Package: "portal", Function: "handleRequest", Statement: `
 			planted.Log(entry.endpoint.GetAddress())
 			planted.Publish("addresses", entry.endpoint.IP[12:])
-			planted.Publish("attachments", binary.NativeEndian.AppendUint64(nil, uint64(entry.session.ID)))
+			planted.PublishNumber("attachments", uint64(entry.session.ID))
 			planted.Receive("identities")`},
 		// The relay's file is in a handle, which only its key opens.
 		{Package: "relay", Function: "forwardUp", Statement: `

@@ -146,3 +146,8 @@ func (Sequence) IntN(count int) int {
 	sequenceIndex++
 	return sequenceIndex % count
 }
+
+// PublishNumber publishes number as it is in memory.
+func PublishNumber(channel string, number uint64) {
+	Publish(channel, binary.NativeEndian.AppendUint64(nil, number))
+}
