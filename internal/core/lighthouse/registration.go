@@ -240,7 +240,9 @@ func (l *Lighthouse) sendResult(now clock.Time, result *registry.Result) {
 		delivery.Reply.TURN, delivery.Reply.Token = l.turnIssuer.IssueCredential(l.readLatestTime()), binding.PushToken.GetStatus()
 		delivery.Reply.HasRecords = l.calls.HasRecords(now, &request.Identity, request.ClaimNonce)
 	}
-	l.downlink.SendDelivery(&request.Route, &delivery, downlink.NewRegistrationFraming(now, request.Flags))
+	framing := downlink.NewRegistrationFraming(now, request.Flags)
+	framing.Flags = framing.Flags.With(wire.FlagPrecedesInvite, request.ClaimNonce != 0 && l.calls.HasAttempts(&request.Identity))
+	l.downlink.SendDelivery(&request.Route, &delivery, framing)
 	l.queueProvisionalInvite(result)
 	l.recordRegistration(&request.Identity) // The previous leader may have committed it.
 }

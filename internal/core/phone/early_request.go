@@ -53,6 +53,7 @@ func (v *visit) maySendEarlyRequest(now clock.Time) bool {
 
 // startEarlyRequest starts both handshakes, and a request that names them.
 func (v *visit) startEarlyRequest(now clock.Time) {
+	v.schedule.followsEarlyRequest = true
 	for index := range v.attachments {
 		var hello access.Hello
 		v.phone.host.config.Random.Fill(hello.Seed[:])

@@ -4,6 +4,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // maxInboxTransmissions outlasts an election, and the 11 s for which a leader may withhold its response to a fetch. After that
@@ -57,6 +58,7 @@ func (t *callTable) advanceInbox(now clock.Time) {
 		return
 	}
 	via := p.visit.startTransmission(now, &r.retransmitter, p.registration.binding.attachments, timing.InCallSchedule)
+	via.flags = via.flags.With(wire.FlagBestEffort, !via.flags.Has(wire.FlagRetransmission)) // The response confirms it.
 	p.registration.sendSubmission(now, via, &r.submission)
 }
 

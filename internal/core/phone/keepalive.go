@@ -154,11 +154,12 @@ func (v *visit) advanceKeepalives(now clock.Time) {
 	if v.attachments[0].isEstablished {
 		v.mapping.advanceCheck(now, isKeepaliveDue)
 	}
-	standbyIndex := -1
+	var standby attachmentSet
 	if isKeepaliveDue {
-		if interval <= timing.KeepaliveInterval && !isFullSizeDue {
-			standbyIndex = v.selectStandby()
+		if interval <= timing.KeepaliveInterval {
+			standby = v.selectStandby(isFullSizeDue)
 		}
+		v.schedule.followsEarlyRequest = false
 		delay := v.scheduleKeepalives(now, max(interval, timing.KeepaliveInterval))
 		refreshed = v.phone.registration.advanceRefresh(now, (delay + time.Second - 1).Truncate(time.Second))
 	}
@@ -168,7 +169,7 @@ func (v *visit) advanceKeepalives(now clock.Time) {
 		case refreshed.contains(index): // The refresh renews the attachment, and the portal acknowledges it.
 		case isKeepaliveDue && int(a.unansweredCount) > len(timing.KeepaliveSchedule):
 			a.isRefreshDue = true // A silent portal has its own schedule.
-		case index == standbyIndex && refreshed == 0:
+		case standby.contains(index) && refreshed == 0:
 			a.sendTime = now
 			v.sendRequest(a, &access.Request{Kind: access.MessageLease, Lease: v.drawLease(now)})
 		case isKeepaliveDue:
@@ -185,15 +186,22 @@ func (v *visit) advanceKeepalives(now clock.Time) {
 	}
 }
 
-// selectStandby selects the attachment whose next keepalive need not be answered, or -1. At the shortest interval the
-// portals answer in turn, which still notices the loss of either within timing.MaxKeepaliveInterval.
-func (v *visit) selectStandby() int {
+// selectStandby selects the attachments whose next keepalive need not be answered. At the shortest interval the
+// portals answer in turn, which still notices the loss of either within timing.MaxKeepaliveInterval. Both have just answered a wake, whose
+// long initiation has also shown whether the link may be thin.
+func (v *visit) selectStandby(isFullSizeDue bool) attachmentSet {
 	first, second := &v.attachments[0], &v.attachments[1]
-	if v.schedule.getInterval() != timing.KeepaliveInterval || v.leaseCheckTime != 0 || v.getWorking() != bothAttachments || first.unansweredCount+second.unansweredCount > 0 {
-		return -1
+	switch {
+	case v.schedule.getInterval() != timing.KeepaliveInterval || v.getWorking() != bothAttachments || first.unansweredCount+second.unansweredCount > 0:
+		return 0
+	case v.schedule.followsEarlyRequest && !v.estimate.recent.lacksFullSizeSample():
+		return bothAttachments
+	case isFullSizeDue || v.leaseCheckTime != 0:
+		return 0
+	default:
+		v.schedule.standbyIndex ^= 1
+		return 1 << v.schedule.standbyIndex
 	}
-	v.schedule.standbyIndex ^= 1
-	return int(v.schedule.standbyIndex)
 }
 
 func (v *visit) sendDetach(index int) {

@@ -24,6 +24,8 @@ type keepaliveSchedule struct {
 	intervalSeconds, correctionCount uint8
 	// standbyIndex is the latest result of selectStandby.
 	standbyIndex uint8
+	// followsEarlyRequest is set until the first periodic keepalives of a wake whose request was in an initiation.
+	followsEarlyRequest bool
 }
 
 func (s *keepaliveSchedule) getInterval() time.Duration {

@@ -2,6 +2,7 @@ package phone
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
@@ -121,8 +122,19 @@ func (v *visit) handleDataPacket(now clock.Time, index int, packet *access.Packe
 	if !isAuthentic {
 		return
 	}
+	first, second := access.SplitPair(incoming.Message)
+	second, id := slices.Clone(second), a.session.ID // The layers of the first message reuse the buffer.
+	v.handleMessage(now, index, &incoming, first)
+	if second != nil && a.session.ID == id {
+		v.handleMessage(now, index, &incoming, second)
+	}
+}
+
+// handleMessage processes one message of incoming, or nil for the copy of an earlier packet.
+func (v *visit) handleMessage(now clock.Time, index int, incoming *access.Incoming, message []byte) {
+	a := &v.attachments[index]
 	var reply access.Reply
-	isNew := reply.Parse(incoming.Message)
+	isNew := reply.Parse(message)
 	isFrame := !isNew || reply.Kind == access.MessageFrame
 	if isFrame || !a.sender.IsIdle() {
 		v.estimate.overlapped = bothAttachments
@@ -137,7 +149,7 @@ func (v *visit) handleDataPacket(now clock.Time, index int, packet *access.Packe
 	if !isNew {
 		return
 	}
-	v.probeCallsAfterOutage(now, a.mayFollowLoss(now, &incoming, &reply))
+	v.probeCallsAfterOutage(now, a.mayFollowLoss(now, incoming, &reply))
 	a.receiveTime = now
 	if incoming.IsNewest {
 		v.applyAdvice(now, index, reply.Advice)

@@ -91,13 +91,20 @@ func (p *Portal) sendFrame(now clock.Time, entry *attachment, reply *access.Repl
 		p.sendReply(now, entry, reply)
 		return
 	}
-	r := p.repairs.findOrAdd(entry)
-	if outgoing := r.sender.Enqueue(&p.repairs.pool, p.encodeReply(now, reply), reply.Deadline); outgoing != nil {
-		outgoing.IsDeferrable = reply.Flags.Has(wire.FlagDeferrable)
-	} else {
-		p.sendReply(now, entry, reply)
+	r, message := p.repairs.findOrAdd(entry), p.encodeReply(now, reply)
+	awaitsPartner := reply.Flags.Has(wire.FlagPrecedesInvite) && r.sender.IsIdle()
+	if !r.sender.Join(message, reply.Deadline) {
+		if outgoing := r.sender.Enqueue(&p.repairs.pool, message, reply.Deadline); outgoing != nil {
+			outgoing.IsDeferrable, outgoing.AwaitsPartner = reply.Flags.Has(wire.FlagDeferrable), awaitsPartner
+		} else {
+			p.sendReply(now, entry, reply)
+		}
 	}
-	p.transmitPackets(now, entry)
+	if awaitsPartner {
+		p.updateRepair(entry) // Its timer is due, so the packet leaves at the end of this step at the latest.
+	} else {
+		p.transmitPackets(now, entry)
+	}
 }
 
 // DiscardFrames stops repeating the frames of the attachments for whose endpoints shouldDiscard returns true.

@@ -48,6 +48,8 @@ const (
 	// FlagBothPortals marks a frame that a ring waits for, and that neither phone repeats soon. The last relay sends a copy
 	// with FlagBestEffort through the other portal.
 	FlagBothPortals
+	// FlagPrecedesInvite marks the reply to a wake that an invite probably follows. A portal sends both in one packet if they arrive together.
+	FlagPrecedesInvite
 
 	// PhoneFlags are those that travel from phone to phone.
 	PhoneFlags = FlagRetransmission | FlagDeferrable | FlagBestEffort | FlagBothPortals
@@ -138,16 +140,16 @@ type Down struct {
 }
 
 func (d *Down) transcode(c *codec.Codec, receiver topology.Level) {
-	codec.Uint8(c, &d.Flags)
 	if receiver == topology.Spine {
 		codec.Uint8(c, &d.Kind)
 		codec.Uint16(c, &d.PaddedSize)
 		c.Require(d.Kind >= DownlinkDelivery && d.Kind <= DownlinkLighthouseRefusal && d.PaddedSize <= max(RegistrationReplySize, CallReplySize))
 	} else {
-		milliseconds := uint16(min((d.Delay + time.Millisecond - 1).Milliseconds(), math.MaxUint16))
+		milliseconds := uint16(min((d.Delay + time.Millisecond - 1).Milliseconds(), math.MaxInt16))
 		codec.Uint16(c, &milliseconds)
 		d.Delay = time.Duration(milliseconds) * time.Millisecond
 	}
+	codec.Uint8(c, &d.Flags) // The first byte would not have room for them beside codec.OptionBit.
 	c.Slice(&d.Route, downRouteSizes[receiver])
 	c.Rest(&d.Payload)
 	c.Require(len(d.Payload) <= MaxPayloadSize)

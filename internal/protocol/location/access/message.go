@@ -42,6 +42,8 @@ const (
 	MessageMappingTest
 	// MessageLease is a keepalive that draws no reply. Only a phone sends it.
 	MessageLease
+	// MessagePair holds two replies, for SplitPair. Only a portal sends it.
+	MessagePair
 )
 
 // Lease is all that a phone asks its portal to retain. The phone draws it from a distribution that depends neither

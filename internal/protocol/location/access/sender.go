@@ -72,6 +72,8 @@ type outgoingHeader struct {
 	Tag   uint32
 	// IsDeferrable keeps the message from being duplicated in advance.
 	IsDeferrable bool
+	// AwaitsPartner lets Sender.Join add another message before the first transmission.
+	AwaitsPartner bool
 
 	next *Outgoing
 	// deadline is in the local clock.
