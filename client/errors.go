@@ -38,7 +38,9 @@ var (
 	ErrDenied          = lifecycle.ErrDenied
 	ErrUnreachable     = transport.ErrNoReply
 	// ErrRegionIsolated is the ErrUnreachable of a phone whose portals answer, but reach no spine.
-	ErrRegionIsolated  = transport.ErrIsolated
+	ErrRegionIsolated = transport.ErrIsolated
+	// ErrOverloaded means that the network has refused to wake the phone for an outgoing call.
+	ErrOverloaded      = errors.New("the network is overloaded; try again in a few seconds")
 	ErrUpgradeRequired = errors.New("the network no longer speaks this program's protocol version: upgrade the program")
 	ErrUnknownRegion   = errors.New("the network has no such region")
 )

@@ -57,7 +57,7 @@ func (m *media) setCredential(now clock.Time, credential turnrest.Credential) {
 //
 // It takes one round trip to a portal, which shows whether the operator has replaced the servers or their secret. Without a
 // reply in about 2 s, or if ctx ends first, it returns what the phone has. It registers if it lacks a current credential.
-// Like [Phone.Dial], it wakes a suspended phone.
+// Like [Phone.Dial], it wakes a suspended phone. It fails with ErrOverloaded if the network refuses that.
 func (p *Phone) GetICEServers(ctx context.Context) (servers []ICEServer, err error) {
 	err = p.runStep(func(now clock.Time) error {
 		if ctx.Err() == nil {
@@ -101,6 +101,8 @@ func (p *Phone) listICEServers(now clock.Time) (servers []ICEServer, err error) 
 	switch {
 	case p.getState() == lifecycle.StateOffline || p.getState() == lifecycle.StateSuspended || p.getState() == lifecycle.StateLoggingOut:
 		return nil, ErrNotOnline
+	case p.core.IsWakeDeferred():
+		return nil, ErrOverloaded
 	case p.getState() == lifecycle.StateLoggingIn:
 	case len(home.TURNServers) == 0:
 		return nil, ErrNoTURNServer

@@ -34,8 +34,8 @@ type accessNetwork struct {
 	filter      atomic.Pointer[filterFunc]
 	socketCount atomic.Int32
 	// oversizedCount counts the datagrams above the limit, in either direction.
-	oversizedCount atomic.Int32
-	dropsIncoming  atomic.Bool
+	oversizedCount                 atomic.Int32
+	dropsIncoming, refusesNewCalls atomic.Bool
 }
 
 func (n *accessNetwork) setFilter(filter filterFunc) { n.filter.Store(&filter) }
@@ -70,6 +70,9 @@ func (s filteredSocket) ReadFrom(buffer []byte) (int, net.Addr, error) {
 
 func (s filteredSocket) WriteTo(packet []byte, destination net.Addr) (int, error) {
 	s.checkSize(len(packet))
+	if s.network.refusesNewCalls.Load() && s.refuseNewCall(packet) {
+		return len(packet), nil
+	}
 	filter := s.network.filter.Load()
 	if filter == nil {
 		return s.PacketConn.WriteTo(packet, destination)

@@ -35,8 +35,9 @@ const (
 type Status struct {
 	State State
 	// Err is ErrSuperseded, ErrDenied, ErrUnknownRegion, ErrProfileChanged or ErrClosed if that ended the
-	// login. While the phone keeps trying, it is ErrUnreachable if no portal serves it, and ErrUpgradeRequired
-	// if portals refuse this version. Otherwise it is nil. ErrRegionIsolated and ErrDeviceIDLost name a more exact cause.
+	// login. While the phone keeps trying, it is ErrUnreachable if no portal serves it, ErrUpgradeRequired
+	// if portals refuse this version, and ErrOverloaded after the refusal of its wake for a call. Otherwise it is nil.
+	// ErrRegionIsolated and ErrDeviceIDLost name a more exact cause.
 	Err error
 	// Region is the name of the region whose portals the phone uses. It is empty until one answers.
 	Region string
@@ -114,6 +115,9 @@ func (p *Phone) deriveStatus() Status {
 	status.Err = p.searchError
 	if status.Err == nil && p.core.NeedsUpgrade() {
 		status.Err = ErrUpgradeRequired
+	}
+	if status.Err == nil && p.core.IsWakeDeferred() {
+		status.Err = ErrOverloaded
 	}
 	return status
 }

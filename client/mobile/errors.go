@@ -31,6 +31,7 @@ const (
 	ErrorSuperseded          = "superseded"
 	ErrorDenied              = "denied"
 	ErrorUnreachable         = "unreachable"
+	ErrorOverloaded          = "overloaded"
 	ErrorUpgradeRequired     = "upgrade_required"
 	ErrorUnknownRegion       = "unknown_region"
 	ErrorInvalidCallee       = "invalid_callee"
@@ -87,6 +88,7 @@ var errorCodes = []struct {
 	{client.ErrSuperseded, ErrorSuperseded},
 	{client.ErrDenied, ErrorDenied},
 	{client.ErrUnreachable, ErrorUnreachable},
+	{client.ErrOverloaded, ErrorOverloaded},
 	{client.ErrUpgradeRequired, ErrorUpgradeRequired},
 	{client.ErrUnknownRegion, ErrorUnknownRegion},
 	{client.ErrInvalidCallee, ErrorInvalidCallee},

@@ -20,6 +20,7 @@ export type ErrorCode =
   | "superseded"
   | "denied"
   | "unreachable"
+  | "overloaded"
   | "upgrade_required"
   | "unknown_region"
   | "invalid_callee"

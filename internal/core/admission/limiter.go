@@ -31,6 +31,8 @@ const (
 	minRate = float64(time.Second / timing.AdmissionInterval)
 	// minBucketDepth, in calls, keeps the thresholds of heavy and light senders apart at low rates.
 	minBucketDepth = 30
+	// newCallBurst is the number of new calls that may borrow tokens, beyond the debt of admitted calls.
+	newCallBurst = 8
 	// stormWait is the wait of logins at which the target has risen by timing.MaxStormDelay.
 	stormWait = 2 * time.Second
 	// decisionCount exceeds the number of invites whose fragments interleave.
@@ -42,7 +44,7 @@ const (
 // Limiter admits work at the rate that holds a queueing delay at its target. It admits everything until the delay
 // has stayed well above the target.
 //
-// While it limits, the work of admitted calls passes, and takes its tokens from the new work. Any other request needs
+// While it limits, urgent work borrows tokens, which the less urgent work then lacks. Any other request needs
 // a fuller token bucket the more its priority and its source have recently been given. The heaviest users therefore
 // absorb the refusals, and the shares converge to max-min fairness.
 type Limiter struct {
@@ -141,12 +143,23 @@ func (l *Limiter) takeTokens(now clock.Time, request Request) bool {
 	depth := max(2*l.capacity*timing.AdmissionInterval.Seconds(), minBucketDepth)
 	l.tokens = min(l.tokens+l.rate*now.Sub(l.refillTime).Seconds(), depth)
 	l.refillTime = now
-	isBelowMinRate := l.usage.priorities[request.Priority] < minRate*usageMemory.Seconds()
-	if !isBelowMinRate && !l.usage.isExempt(request) && l.tokens < l.usage.getShare(request)*depth*0.75 {
+	switch mayBorrow := l.usage.mayBorrow(request); {
+	case mayBorrow && request.Priority == wire.PriorityAdmittedCall:
+		// It passes whatever the debt, because a refusal would waste the work that its call has had.
+		l.takeTokensAbove(request.Cost, -depth)
+	case mayBorrow && l.tokens > -depth-newCallBurst*request.Cost, l.tokens >= l.usage.getShare(request)*depth*0.75:
+		l.tokens -= request.Cost
+	case l.usage.priorities[request.Priority] < minRate*usageMemory.Seconds():
+		l.takeTokensAbove(request.Cost, 0)
+	default:
 		return false
 	}
-	l.tokens = max(l.tokens-request.Cost, 0)
 	return true
+}
+
+// takeTokensAbove takes as much of cost as leaves the tokens at floor.
+func (l *Limiter) takeTokensAbove(cost, floor float64) {
+	l.tokens = min(l.tokens, max(l.tokens-cost, floor))
 }
 
 // adjustRate is a proportional-integral controller over the interval that ends now.

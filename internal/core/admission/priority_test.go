@@ -53,5 +53,6 @@ func TestFalsePriorityDoesNotLowerTheCostOfAnInvite(t *testing.T) {
 	for priority := range wire.PriorityCount {
 		request := costs.NewRequest(node.ClassInvite, priority, 0, MaxRefreshSize+1)
 		require.Equal(t, Request{Priority: max(priority, wire.PriorityNewCall), Cost: 1}, request)
+		require.Equal(t, Request{Priority: priority, Cost: 1}, costs.NewRequest(node.ClassRegister, priority, 0, MaxPlainRegistrationSize+1))
 	}
 }

@@ -5,8 +5,12 @@ import (
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
-// MaxRefreshSize bounds the payload of an invite's refresh or CANCEL, and is below that of any invite that can ring.
-const MaxRefreshSize = 256
+const (
+	// MaxRefreshSize bounds the payload of an invite's refresh or CANCEL, and is below that of any invite that can ring.
+	MaxRefreshSize = 256
+	// MaxPlainRegistrationSize bounds the payload of a registration that carries neither an invite nor a push token.
+	MaxPlainRegistrationSize = 448
+)
 
 // Request describes one piece of work that a router may refuse.
 type Request struct {
@@ -17,9 +21,9 @@ type Request struct {
 	Tag uint32
 	// Cost approximates what the request takes of the protected resource, in calls between awake phones.
 	Cost float64
-	// MinShare, if above minBackgroundShare, replaces it for this request.
-	MinShare float64
-	// MaxSourceShare, unless it is zero, is the share of all work up to which the Source's wire.PriorityAdmittedCall is honored.
+	// BackgroundShare, unless it is zero, replaces defaultBackgroundShare.
+	BackgroundShare float64
+	// MaxSourceShare, unless it is zero, is the share of all work up to which the priorities of Source are honored.
 	MaxSourceShare float64
 }
 
@@ -34,6 +38,8 @@ type FrameCosts struct {
 // does not lower the cost of an invite.
 func (c *FrameCosts) NewRequest(class node.Class, priority wire.Priority, tag uint32, payloadSize int) Request {
 	switch {
+	case class == node.ClassRegister && payloadSize > MaxPlainRegistrationSize:
+		return Request{Priority: priority, Tag: tag, Cost: max(c.Registrations[priority], 1)}
 	case class == node.ClassRegister:
 		return Request{Priority: priority, Tag: tag, Cost: c.Registrations[priority]}
 	case priority == wire.PriorityAdmittedCall && payloadSize <= MaxRefreshSize:

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -13,10 +14,8 @@ const (
 	usageDecay  = 0.9
 	minUsage    = 0.01
 	usageMemory = 10 * timing.AdmissionInterval
-	// backgroundDiscount gives background work 4/7 of the new work, which keeps it above half despite noise.
-	backgroundDiscount = 0.75
-	// minBackgroundShare of the new work goes to background requests, even if they all have one source and the calls have many.
-	minBackgroundShare = 0.55
+	// defaultBackgroundShare of the new work goes to background requests, even if they all have one source and the calls have many.
+	defaultBackgroundShare = 0.58
 	// maxAdmittedShare bounds what false priorities can take. Admitted calls have about half of the cost in an honest load.
 	maxAdmittedShare = 0.75
 )
@@ -42,17 +41,32 @@ func (u *usage) add(request Request) {
 	}
 }
 
-// isExempt reports whether request passes without tokens, because a refusal would waste the work that its call has had. No router can
-// verify the priority, so beyond its share and that of its source the request competes like any other.
-func (u *usage) isExempt(request Request) bool {
-	return request.Priority == wire.PriorityAdmittedCall && u.priorities[request.Priority] <= maxAdmittedShare*u.total &&
-		(request.MaxSourceShare == 0 || float64(u.sources[request.Source].admittedCalls) <= request.MaxSourceShare*u.total)
+// mayBorrow reports whether request may take tokens in advance, because less urgent work has had more than its minimum share and can yield.
+// No router can verify a priority, so beyond that share and that of its source the request competes like any other.
+func (u *usage) mayBorrow(request Request) bool {
+	source := &u.sources[request.Source]
+	isWithinSourceShare := func(sourceCost float32) bool {
+		return request.MaxSourceShare == 0 || float64(sourceCost) <= request.MaxSourceShare*u.total
+	}
+	switch request.Priority {
+	case wire.PriorityAdmittedCall:
+		return u.priorities[request.Priority] <= maxAdmittedShare*u.total && isWithinSourceShare(source.admittedCalls)
+	case wire.PriorityNewCall:
+		return u.getBackgroundSurplus(request) > 0 && isWithinSourceShare(source.total)
+	default:
+		return false
+	}
 }
 
-// isBelowMinShare reports whether request is background work, and that has had less than its minimum share of the new work.
-func (u *usage) isBelowMinShare(request Request) bool {
+// getBackgroundSurplus returns by how much the background work exceeds its minimum share of the new work.
+func (u *usage) getBackgroundSurplus(request Request) float64 {
 	background, newCalls := u.priorities[wire.PriorityBackground], u.priorities[wire.PriorityNewCall]
-	return request.Priority == wire.PriorityBackground && background < max(minBackgroundShare, request.MinShare)*(background+newCalls)
+	return background - cmp.Or(request.BackgroundShare, defaultBackgroundShare)*(background+newCalls)
+}
+
+// isBelowMinShare reports whether request is background work that lacks its minimum share.
+func (u *usage) isBelowMinShare(request Request) bool {
+	return request.Priority == wire.PriorityBackground && u.getBackgroundSurplus(request) < 0
 }
 
 // getShare returns the mean of the shares of the request's source and of its priority. Background work below its minimum gets
@@ -61,11 +75,7 @@ func (u *usage) getShare(request Request) float64 {
 	if u.isBelowMinShare(request) {
 		return request.Cost / (u.total + request.Cost)
 	}
-	priorityUsage := u.priorities[request.Priority]
-	if request.Priority == wire.PriorityBackground {
-		priorityUsage *= backgroundDiscount
-	}
-	return (priorityUsage + float64(u.sources[request.Source].total)) / (2 * (u.total + request.Cost))
+	return (u.priorities[request.Priority] + float64(u.sources[request.Source].total)) / (2 * (u.total + request.Cost))
 }
 
 // getDecayFactor returns the share of a usage that remains after elapsed. It depends on the time and not

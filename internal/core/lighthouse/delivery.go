@@ -147,6 +147,11 @@ func (l *Lighthouse) openInvite(now clock.Time, forward *signaling.Forward, sour
 			l.transitInvite(now, forward, &key, source)
 			return
 		}
+		// The refusal precedes the lookup, because it must not show whether the callee needs a push.
+		if forward.Kind == signaling.KindInvite && !forward.IsFinal && !signaling.IsCancelBody(forward.Body) && l.pushes.IsOverloaded(now) {
+			l.refuseForward(now, forward, source.group, wire.ReasonOverload, "push_backlog")
+			return
+		}
 	}
 	l.deliverInvite(now, forward, &callee, source)
 }

@@ -54,7 +54,7 @@ type outgoingInvite struct {
 	isHeld bool
 	// isForwarded is set while the only transmission is the refresh that confirms a provisional invite.
 	isForwarded bool
-	// isAdmittedWithWake is set if the routers have admitted the attempt by the wake for which it was held.
+	// isAdmittedWithWake is set if the routers have admitted the attempt with the wake of its caller.
 	isAdmittedWithWake bool
 
 	wasSent, isFirstRefused, isLongLived bool
@@ -80,7 +80,8 @@ func (p *Phone) Call(now clock.Time, attempt Attempt) (CallID, error) {
 	var secret cancelSecret
 	random.Fill(secret[:])
 	id := secret.deriveCallID()
-	if reason := p.calls.getLocalRefusal(now, &attempt); reason != ReasonNone {
+	isAdmitted := p.registration.takeAdmission(now)
+	if reason := p.calls.getLocalRefusal(now, &attempt, isAdmitted); reason != ReasonNone {
 		p.emitEvent(Event{Kind: EventOutcome, Call: id, Reference: attempt.Reference, Outcome: OutcomeBusy, Reason: reason})
 		return id, nil
 	}
@@ -88,7 +89,7 @@ func (p *Phone) Call(now clock.Time, attempt Attempt) (CallID, error) {
 	if attempt.Timeout <= 0 || attempt.Timeout > timing.MaxAttempt {
 		attempt.Timeout = timing.MaxAttempt
 	}
-	invite := &outgoingInvite{secret: secret, startTime: now, deadline: now.Add(attempt.Timeout), yieldTime: clock.Never}
+	invite := &outgoingInvite{secret: secret, startTime: now, deadline: now.Add(attempt.Timeout), yieldTime: clock.Never, isAdmittedWithWake: isAdmitted}
 	invite.isHeld = p.registration.binding.attachments == 0
 	// The callee may already distrust the signer of the registered certificate. The reload changes a copy, so that
 	// SetCertificate still registers the new one.
@@ -129,11 +130,11 @@ func (c *call) selectInviteMode() {
 }
 
 // getLocalRefusal returns why the attempt is busy without any transmission or public-key operation.
-func (t *callTable) getLocalRefusal(now clock.Time, attempt *Attempt) Reason {
+func (t *callTable) getLocalRefusal(now clock.Time, attempt *Attempt, isAdmitted bool) Reason {
 	if attempt.Callee == t.phone.config.PrivateKey.GetID() {
 		return ReasonCalleeBusy
 	}
-	if throttle := t.phone.visit.getThrottle(now); throttle > 0 && t.phone.host.config.Random.IntN(math.MaxUint8) < int(throttle) {
+	if throttle := t.phone.visit.getThrottle(now); throttle > 0 && !isAdmitted && t.phone.host.config.Random.IntN(math.MaxUint8) < int(throttle) {
 		return ReasonOverload
 	}
 	return ReasonNone

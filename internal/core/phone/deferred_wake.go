@@ -82,6 +82,13 @@ func (p *Phone) IsWakeDeferred() bool {
 	return p.registration.isWakingToCall() && p.registration.login.isDeferred
 }
 
+// RetryWake continues a deferred wake for another call, unless the phone still backs off.
+func (p *Phone) RetryWake(now clock.Time) {
+	if p.IsWakeDeferred() && p.visit.getThrottle(now) < math.MaxUint8 {
+		p.registration.expediteWake(now)
+	}
+}
+
 // MayAbandonWake reports whether the wake is deferred, and the lighthouses still hold the suspension from which it started.
 func (p *Phone) MayAbandonWake() bool {
 	g := &p.registration

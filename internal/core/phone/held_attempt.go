@@ -19,7 +19,7 @@ func (c *call) releaseHeldAttempt(now clock.Time) {
 	delay := now.Sub(invite.startTime)
 	invite.startTime, invite.deadline, invite.isHeld = now, invite.deadline.Add(delay), false
 	c.deadline = invite.deadline
-	invite.isAdmittedWithWake = c.phone.registration.isWakingToCall()
+	invite.isAdmittedWithWake = invite.isAdmittedWithWake || c.phone.registration.takeAdmission(now)
 	invite.isForwarded = c.phone.registration.hasForwardedInvite(c)
 	c.selectInviteMode()
 }

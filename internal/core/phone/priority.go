@@ -3,6 +3,8 @@ package phone
 import (
 	"slices"
 
+	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
@@ -45,6 +47,15 @@ func (g *registration) getPriority(lacksRoute bool) wire.Priority {
 }
 
 func (g *registration) isWakingToCall() bool { return g.isWaking() && g.login.isForCall }
+
+// takeAdmission reports whether a recent wake has been admitted as a call that no attempt has yet made. An application that needs a relay
+// wakes the phone first, and dials once it has a candidate.
+func (g *registration) takeAdmission(now clock.Time) bool {
+	l := &g.login
+	isAdmitted := l.isForCall && l.isCommitted && !l.isAdmissionTaken && now.Sub(l.startTime) < timing.CallAdmissionLifetime
+	l.isAdmissionTaken = l.isAdmissionTaken || isAdmitted
+	return isAdmitted
+}
 
 // hasAdmittedCall reports whether the phone is a party of a call or attempt that the routers have admitted.
 func (p *Phone) hasAdmittedCall() bool {

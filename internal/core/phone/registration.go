@@ -78,6 +78,8 @@ type login struct {
 	isForCall bool
 	// isDeferred is set from the refusal of that call until the wake gets another purpose, or a reply.
 	isDeferred bool
+	// isAdmissionTaken is set once an attempt has used the admission of that wake.
+	isAdmissionTaken bool
 	// hasReply is set once a lighthouse has answered a request of the login.
 	hasReply bool
 	// unrefusedCount is zero if no transmission of a request can have committed.

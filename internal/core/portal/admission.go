@@ -14,14 +14,22 @@ import (
 // maxSourceShare is the share of a portal's capacity that one source address can take by a false priority.
 const maxSourceShare = 0.25
 
+// maxEarlyFrameOverhead bounds the header and the authentication tag of access.Packet.EarlyFrame.
+const maxEarlyFrameOverhead = 64
+
 var (
 	// handshakeCosts charges the first handshake of a login or a call for most of the steps that follow it.
 	handshakeCosts = [wire.PriorityCount]float64{wire.PriorityBackground: 5, wire.PriorityNewCall: 4, wire.PriorityAdmittedCall: 0.5}
 	frameCosts     = admission.FrameCosts{Registrations: [...]float64{0.3, 0.3, 0.3}, Refresh: 0.05}
 )
 
+// newHandshakeRequest charges a whole call for an initiation that is long enough to carry an invite, whatever its priority.
 func newHandshakeRequest(initiation *access.Packet) admission.Request {
-	return admission.Request{Priority: initiation.Priority, Cost: handshakeCosts[initiation.Priority]}
+	request := admission.Request{Priority: initiation.Priority, Cost: handshakeCosts[initiation.Priority]}
+	if len(initiation.EarlyFrame) > admission.MaxPlainRegistrationSize+maxEarlyFrameOverhead {
+		request.Cost = max(request.Cost, handshakeCosts[wire.PriorityNewCall])
+	}
+	return request
 }
 
 func newFrameRequest(frame *access.Request) admission.Request {

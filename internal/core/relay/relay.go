@@ -96,8 +96,12 @@ var frameCosts = admission.FrameCosts{
 	Registrations: [...]float64{wire.PriorityBackground: 1.0 / 6, wire.PriorityNewCall: 1, wire.PriorityAdmittedCall: 1.0 / 6}, Refresh: 1.0 / 16,
 }
 
-// minLoginShare is the share of the uplink's new work that logins get if they need it. journal/link-congestion.md has the measurements.
-const minLoginShare = 0.85
+const (
+	// loginShare is the share of the uplink's new work that logins get although calls could use it. journal/call-admission.md has the measurements.
+	loginShare = 0.3
+	// costScale makes a short frame the unit of cost. The lowest rate of the limiters would otherwise fill a thin uplink.
+	costScale = 8
+)
 
 func (r *Relay) forwardUp(now clock.Time, frame *node.Frame, up *wire.Up) {
 	r.regionBacklog.Record(now, up.Flags)
@@ -112,7 +116,7 @@ func (r *Relay) forwardUp(now clock.Time, frame *node.Frame, up *wire.Up) {
 		return
 	}
 	gate, request := r.uplinkGates[up.SpineGroup], frameCosts.NewRequest(frame.Class, up.Priority, up.Tag, len(up.Payload))
-	request.MinShare = minLoginShare
+	request.BackgroundShare, request.Cost = loginShare, costScale*request.Cost
 	if frame.Class != node.ClassInCall && !gate.Admit(now, request) {
 		r.refuse(frame, up, gate.NewRefusal(now, request), "uplink_overload")
 		return

@@ -13,7 +13,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
-func TestStormGetsMostOfAFullUplink(t *testing.T) {
+func TestCallsGetMostOfAFullUplinkAndLoginsTheirShare(t *testing.T) {
 	// The uplink carries 500 calls/s. The invites would fill it twice, and the registrations with their retries four times.
 	const step, callDuration, measuredDuration = time.Millisecond, 2 * time.Millisecond, 10 * time.Second
 	frameCounts := [node.ClassCount]int{node.ClassRegister: 12, node.ClassInvite: 1}
@@ -41,8 +41,8 @@ func TestStormGetsMostOfAFullUplink(t *testing.T) {
 		}
 	}
 	t.Logf("registrations took %v and invites %v, at a mean delay of %v", usage[node.ClassRegister], usage[node.ClassInvite], meanDelay)
-	require.Greater(t, usage[node.ClassRegister], measuredDuration*8/10)
-	require.Greater(t, usage[node.ClassInvite], measuredDuration/10)
+	require.Greater(t, usage[node.ClassRegister], measuredDuration/4)
+	require.Greater(t, usage[node.ClassInvite], measuredDuration*6/10)
 	require.Greater(t, meanDelay, 2*timing.UplinkAdmissionTarget, "the spines must reach their target for invites to the region first")
 	require.Less(t, meanDelay, timing.LinkMaxInviteWait)
 }

@@ -149,6 +149,23 @@ func TestRefusedCallerCallsAfterItsBackoffOrGoesOnlineByItself(t *testing.T) {
 	}
 }
 
+func TestOneAttemptFollowsAnAdmittedWakeWithoutASecondDecision(t *testing.T) {
+	t.Parallel()
+	network, alice, bob := startPair(t)
+	suspendPhone(t, network, alice)
+	alice.WakeToCall()
+	network.WaitUntil(alice.IsRegistered)
+	network.Run(time.Second)
+	for _, expected := range []wire.Priority{wire.PriorityAdmittedCall, wire.PriorityNewCall} {
+		frames := network.Copy(simnet.AtHop(simnet.PortalToRelay), isInvite).Limit(1)
+		requireRing(t, network, alice, bob)
+		var up wire.Up
+		require.True(t, up.Parse(frames.Messages[0].Data, topology.Portal))
+		require.Equal(t, expected, up.Priority)
+		network.Run(time.Second)
+	}
+}
+
 func TestLighthouseCannotTellARoamFromALoginOrAReplacementByItsPriority(t *testing.T) {
 	t.Parallel()
 	network, alice, _ := startPair(t)
@@ -162,6 +179,23 @@ func TestLighthouseCannotTellARoamFromALoginOrAReplacementByItsPriority(t *testi
 		require.True(t, up.Parse(request.Data, topology.Spine))
 		require.Equal(t, wire.PriorityAdmittedCall, up.Priority)
 	}
+}
+
+func TestOnlyTheWakeOfACallerIsLongEnoughToCostACall(t *testing.T) {
+	t.Parallel()
+	network, alice, bob := startPair(t)
+	suspendPhone(t, network, alice)
+	suspendPhone(t, network, bob)
+	requests := network.Copy(simnet.AtHop(simnet.PortalToRelay), isRegistration)
+	alice.WakeToCall()
+	network.WaitUntil(alice.Call(bob).HasRingback)
+	isLong := map[wire.Priority]bool{}
+	for _, request := range requests.Messages {
+		var up wire.Up
+		require.True(t, up.Parse(request.Data, topology.Portal))
+		isLong[up.Priority] = isLong[up.Priority] || len(up.Payload) > admission.MaxPlainRegistrationSize
+	}
+	require.Equal(t, map[wire.Priority]bool{wire.PriorityNewCall: true, wire.PriorityAdmittedCall: false}, isLong)
 }
 
 func TestOnlyARefreshIsShortEnoughForItsCost(t *testing.T) {

@@ -58,6 +58,8 @@ type request struct {
 	startTime    clock.Time
 	// element is in Client.backlog, or nil.
 	element *list.Element
+	// isUnread is set while the request counts in Client.window.
+	isUnread bool
 }
 
 // Client has at most one push in progress for each identity.
@@ -71,6 +73,7 @@ type Client struct {
 	// backlog lists the requests that found every gateway down, the oldest first. They cost nothing until one answers a probe.
 	backlog     list.List
 	backlogTime clock.Time
+	window      window
 }
 
 // NewClient returns a client that reads each identity's current token, or nil, from getToken.
@@ -152,6 +155,7 @@ func (c *Client) insert(id *identity.ID) *target {
 
 func (c *Client) finish(t *target) {
 	c.leaveBacklog(t)
+	c.window.remove(&t.request)
 	c.byRequest.Delete(t.request.id)
 	t.request = request{}
 	c.timers.Set(t, max(t.refillTime, t.mergeEndTime))
@@ -194,6 +198,8 @@ func (c *Client) start(now clock.Time, t *target, cause Cause) {
 	// The first gateway is random, so that a repeated push can avoid one whose host the push service refuses.
 	t.request.gatewayIndex, t.request.startTime = int(binary.BigEndian.Uint16(t.request.id[:])), now
 	c.byRequest.Set(t.request.id, t)
+	t.request.isUnread = true
+	c.window.unreadCount++
 	c.timers.Set(t, now)
 }
 
@@ -214,6 +220,7 @@ func (c *Client) sendRequest(now clock.Time, t *target) {
 	index, isUp := c.Gateways.selectGateway(now, t.request.gatewayIndex)
 	if !isUp {
 		t.request.element = c.backlog.PushBack(t)
+		c.window.remove(&t.request)
 		c.timers.Set(t, t.request.expiryTime)
 		return
 	}
@@ -257,6 +264,7 @@ func (c *Client) HandleReply(now clock.Time, datagram []byte) (id identity.ID, g
 		}
 		return id, 0
 	}
+	c.window.recordReply(now, &t.request)
 	switch reply.Status {
 	case protocol.StatusPending:
 	case protocol.StatusFailed:

@@ -75,6 +75,7 @@ func (l *Lifecycle) Wake(now clock.Time) bool {
 		l.finishOperations(now, ErrSuspendAbandoned, kindSuspend)
 		l.startLogin(now)
 	}
+	l.core.RetryWake(now)
 	return l.state == StateLoggingIn && l.login.origin == originSuspended
 }
 
