@@ -18,6 +18,9 @@ const (
 	ErrorMalformedInvitation = "malformed_invitation"
 	ErrorInvitationRefused   = "invitation_refused"
 	ErrorNoIssuer            = "no_issuer"
+	ErrorNoOfferedHome       = "no_offered_home"
+	ErrorUnknownHome         = "unknown_home"
+	ErrorOtherHome           = "other_home"
 	ErrorWrongFile           = "wrong_file"
 	ErrorProfileInUse        = "profile_in_use"
 	ErrorProfileChanged      = "profile_changed"
@@ -108,6 +111,9 @@ var errorCodes = []struct {
 	{client.ErrMalformedInvitation, ErrorMalformedInvitation},
 	{client.ErrInvitationRefused, ErrorInvitationRefused},
 	{client.ErrNoIssuer, ErrorNoIssuer},
+	{client.ErrNoOfferedHome, ErrorNoOfferedHome},
+	{client.ErrUnknownHome, ErrorUnknownHome},
+	{client.ErrOtherHome, ErrorOtherHome},
 	{client.ErrNoPushGateway, ErrorNoPushGateway},
 	{client.ErrUnlistedPushService, ErrorUnlistedPushService},
 	{client.ErrCallInProgress, ErrorCallInProgress},
