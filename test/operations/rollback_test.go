@@ -116,7 +116,8 @@ func TestRoutersRefuseARestoredAuthority(t *testing.T) {
 		"with another key of generation 2":             {"portal-de-1", nil, spineSeizure, spineSeizure},
 		"admits a revoked member again":                {"lighthouse-a-1", nil, []string{revokeMember}, nil},
 		"trusts a retired authority key again":         {"relay-de-1", []string{"rotate add", "rotate activate"}, []string{"rotate retire"}, nil},
-		"lacks the changes of the installed version 2": {"relay-de-1", nil, []string{"revoke-router portal-de-2"}, nil},
+		"admits a revoked router again":                {"relay-de-1", nil, []string{"revoke-router portal-de-2"}, nil},
+		"lacks the changes of the installed version 2": {"relay-de-1", nil, []string{"show"}, nil},
 	} {
 		t.Run(expected, func(t *testing.T) {
 			d := newDeployment(t)
