@@ -68,7 +68,7 @@ func newGauges(set *metrics.Set, self *topology.Router, version string) gauges {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(setCollector{set}, info, cause, frames, homeReachable, collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	newOutputCounter := func(name, help string) *prometheus.CounterVec {
-		counter := prometheus.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{"neighbor_level"})
+		counter := prometheus.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{"neighbor_level", "link"})
 		registry.MustRegister(counter)
 		return counter
 	}
@@ -200,10 +200,12 @@ func (r *Router) updateGauges(report *status.Report) {
 		g.frames.WithLabelValues(name, "sent").Add(float64(counts.Sent[class] - g.countedFrames.Sent[class]))
 	}
 	for _, level := range topology.Levels {
-		if output, counted := counts.Output[level], g.countedFrames.Output[level]; output.Packets > 0 {
-			g.sentFrames.WithLabelValues(level.String()).Add(float64(output.Frames - counted.Frames))
-			g.sentPackets.WithLabelValues(level.String()).Add(float64(output.Packets - counted.Packets))
-			g.sentBytes.WithLabelValues(level.String()).Add(float64(output.Bytes - counted.Bytes))
+		for kind := range topology.LinkKindCount {
+			if output, counted := counts.Output[level][kind], g.countedFrames.Output[level][kind]; output.Packets > 0 {
+				g.sentFrames.WithLabelValues(level.String(), kind.String()).Add(float64(output.Frames - counted.Frames))
+				g.sentPackets.WithLabelValues(level.String(), kind.String()).Add(float64(output.Packets - counted.Packets))
+				g.sentBytes.WithLabelValues(level.String(), kind.String()).Add(float64(output.Bytes - counted.Bytes))
+			}
 		}
 	}
 	g.countedFrames = counts

@@ -85,8 +85,8 @@ type Mesh struct {
 // Counts holds the numbers of frames, by class, since the Mesh was created.
 type Counts struct {
 	Received, Sent [node.ClassCount]uint64
-	// Output is indexed by the neighbor's level.
-	Output [topology.Lighthouse + 1]Output
+	// Output is indexed by the neighbor's level and the kind of the link.
+	Output [topology.Lighthouse + 1][topology.LinkKindCount]Output
 }
 
 // Output counts what was sent. Bytes counts UDP payload, and includes repairs, as Packets does.
@@ -116,6 +116,7 @@ func IsDialer(self, neighbor *topology.Router) bool {
 func (m *Mesh) SetView(view *topology.View) {
 	removed := m.setNeighbors(view.Neighbors)
 	m.self, m.selector = &view.Self, newSelector(&view.Self, m.peers)
+	m.output.self = m.self
 	for _, p := range removed {
 		if p.open {
 			m.closeLink(p, CauseRemoved)

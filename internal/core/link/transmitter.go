@@ -10,6 +10,7 @@ import (
 
 // transmitter builds and writes the packets of all links.
 type transmitter struct {
+	self          *topology.Router
 	transport     Transport
 	pool          *pool
 	advertiser    *advertiser
@@ -60,7 +61,7 @@ func (t *transmitter) sendFrames(now clock.Time, p *peer) clock.Time {
 			return sendTime
 		}
 		secondPart = p.fillPacket(t.pool, now, &contents, maxFrameSize, now >= sendTime)
-		t.counts.addSentFrames(p.router.Level, &contents)
+		t.countSentFrames(p, &contents)
 		t.writePacket(now, p, &contents, packetOptions{
 			// On a short link, a delayed acknowledgment would hold a full window for many round trips.
 			isProbe: p.congestion.isWindowNearlyFull() && p.roundTrip.smoothed < timing.LinkAckDelay,
@@ -130,8 +131,8 @@ func (t *transmitter) writePacket(now clock.Time, p *peer, contents *queue, opti
 		copyCount = 2
 	}
 	for range copyCount {
-		t.counts.Output[p.router.Level].Packets++
-		t.counts.Output[p.router.Level].Bytes += uint64(len(packet))
+		t.getOutput(p).Packets++
+		t.getOutput(p).Bytes += uint64(len(packet))
 		t.transport.Write(p.router.ID, packet)
 	}
 	clear(packet)
@@ -144,11 +145,15 @@ func (t *transmitter) writePacket(now clock.Time, p *peer, contents *queue, opti
 	p.nextNumber++
 }
 
-func (c *Counts) addSentFrames(level topology.Level, contents *queue) {
+func (t *transmitter) getOutput(p *peer) *Output {
+	return &t.counts.Output[p.router.Level][t.self.GetLinkKind(p.router)]
+}
+
+func (t *transmitter) countSentFrames(p *peer, contents *queue) {
 	for b := contents.head; b != nil; b = b.next {
 		if b.isLast {
-			c.Sent[b.class]++
-			c.Output[level].Frames++
+			t.counts.Sent[b.class]++
+			t.getOutput(p).Frames++
 		}
 	}
 }

@@ -21,12 +21,15 @@ import (
 const timeout = time.Minute
 
 var (
-	portal     = &Router{ID: 1, Level: topology.Portal}
-	relay      = &Router{ID: 2, Level: topology.Relay}
+	portal     = &Router{ID: 1, Level: topology.Portal, Group: 5}
+	relay      = &Router{ID: 2, Level: topology.Relay, Group: 5}
 	spine      = &Router{ID: 3, Level: topology.Spine, Site: 1}
 	leader     = &Router{ID: 4, Level: topology.Lighthouse}
 	follower   = &Router{ID: 5, Level: topology.Lighthouse, Site: 1}
 	farReplica = &Router{ID: 6, Level: topology.Lighthouse, Site: 2}
+
+	homeSpine      = &Router{ID: 10, Level: topology.Spine, Home: 5}
+	homeLighthouse = &Router{ID: 11, Level: topology.Lighthouse, Home: 5, Site: 2}
 )
 
 func TestEachKindOfLinkHasItsDelayAndLoss(t *testing.T) {
@@ -41,6 +44,7 @@ func TestEachKindOfLinkHasItsDelayAndLoss(t *testing.T) {
 	}{
 		{portal, relay}: {10, 0.1}, {relay, spine}: {1088, 0.2}, {spine, follower}: {1000, 0},
 		{spine, leader}: {1011, 0.3}, {leader, farReplica}: {1045, 0.3}, {spine, farReplica}: {1048, 0.3},
+		{relay, homeSpine}: {10, 0.1}, {homeSpine, homeLighthouse}: {10, 0.1}, {homeLighthouse, spine}: {1088, 0.2}, {homeLighthouse, leader}: {1080, 0.2},
 	} {
 		lostCount := 0
 		for index := range packetCount {
@@ -57,9 +61,9 @@ func TestEachKindOfLinkHasItsDelayAndLoss(t *testing.T) {
 func TestRelaysOfARegionShareTheirUplink(t *testing.T) {
 	const size = 1000 - bottleneck.HeaderSize // It takes 1 ms.
 	random, m := rand.New(rand.NewPCG(1, 2)), newModel(workload.Backbone{UplinkMbit: 8, UplinkBuffer: 9500 * time.Microsecond})
-	relays := []*Router{relay, {ID: 7, Level: topology.Relay}}
+	relays := []*Router{relay, {ID: 7, Level: topology.Relay, Group: 5}, homeLighthouse}
 	for index := range 12 {
-		delay, isDelivered := m.scheduleDatagram(0, relays[index%2], spine, size, random)
+		delay, isDelivered := m.scheduleDatagram(0, relays[index%3], spine, size, random)
 		require.Equal(t, index < 10, isDelivered)
 		require.True(t, !isDelivered || delay == time.Duration(index+1)*time.Millisecond, delay)
 	}
@@ -197,7 +201,7 @@ func TestPartitionCutsOneDirectionToOneSite(t *testing.T) {
 	proxy, otherSpine := new(Proxy), &Router{ID: 8, Level: topology.Spine}
 	proxy.Partition([]topology.RouterID{relay.ID}, workload.Cut{Site: spine.Site + 1, Direction: workload.DirectionOutbound})
 	require.NotNil(t, proxy.findBlockingPartition(relay, spine))
-	for _, ends := range [][2]*Router{{spine, relay}, {relay, otherSpine}, {relay, {Level: topology.Portal, Site: spine.Site}}} {
+	for _, ends := range [][2]*Router{{spine, relay}, {relay, otherSpine}, {relay, {Level: topology.Portal, Group: 5, Site: spine.Site}}, {relay, {Level: topology.Spine, Home: 5, Site: spine.Site}}} {
 		require.Nil(t, proxy.findBlockingPartition(ends[0], ends[1]))
 	}
 }
@@ -255,6 +259,7 @@ func TestIsolatedRegionKeepsItsInternalLinks(t *testing.T) {
 	heal := proxy.IsolateRegion(relay.Group)
 	for ends, isBlocked := range map[[2]*Router]bool{
 		{relay, spine}: true, {spine, relay}: true, {portal, relay}: false, {spine, leader}: false, {{Level: topology.Relay, Group: 9}, spine}: false,
+		{relay, homeSpine}: false, {homeSpine, homeLighthouse}: false, {homeLighthouse, spine}: true, {leader, homeLighthouse}: true,
 	} {
 		require.Equal(t, isBlocked, proxy.findBlockingPartition(ends[0], ends[1]) != nil, "%v to %v", ends[0], ends[1])
 	}

@@ -20,7 +20,7 @@ type model struct {
 	degradations []*degradation
 }
 
-// uplinkID names one direction of the link that all relays of a region share.
+// uplinkID names one direction of the link that all routers of a region share.
 type uplinkID struct {
 	region   topology.GroupID
 	isUpward bool
@@ -30,15 +30,19 @@ func newModel(conditions workload.Backbone) *model {
 	return &model{Backbone: conditions, uplinks: map[uplinkID]bottleneck.Queue{}}
 }
 
+func (r *Router) getLocation() topology.GroupID {
+	return (&topology.Router{Level: r.Level, Group: r.Group, Home: r.Home}).GetLocation()
+}
+
 // getPath returns the one-way propagation delay and the loss between two neighbors.
 func (m *model) getPath(lower, upper *Router) (delay time.Duration, loss float64) {
-	if lower.Level > upper.Level {
+	if upper.getLocation() != 0 {
 		lower, upper = upper, lower
 	}
 	switch {
-	case upper.Level == topology.Relay:
+	case upper.getLocation() != 0:
 		return m.RegionalDelay, m.RegionalLoss
-	case lower.Level == topology.Relay:
+	case lower.getLocation() != 0:
 		return m.Delay + m.UplinkDelays[upper.Site], m.UplinkLoss
 	case lower.Site == upper.Site:
 		return m.Delay, 0
@@ -52,11 +56,11 @@ func (m *model) getPath(lower, upper *Router) (delay time.Duration, loss float64
 func (m *model) scheduleDatagram(now clock.Time, source, destination *Router, payloadSize int, random *rand.Rand) (time.Duration, bool) {
 	delay, loss := m.getPath(source, destination)
 	size := bottleneck.HeaderSize + payloadSize
-	switch {
-	case source.Level == topology.Relay && destination.Level == topology.Spine:
-		return m.scheduleUplink(now, uplinkID{source.Group, true}, destination.Site, delay, size, random)
-	case source.Level == topology.Spine && destination.Level == topology.Relay:
-		return m.scheduleUplink(now, uplinkID{destination.Group, false}, source.Site, delay, size, random)
+	switch from, to := source.getLocation(), destination.getLocation(); {
+	case from != 0 && to == 0:
+		return m.scheduleUplink(now, uplinkID{from, true}, destination.Site, delay, size, random)
+	case from == 0 && to != 0:
+		return m.scheduleUplink(now, uplinkID{to, false}, source.Site, delay, size, random)
 	default:
 		return delay, random.Float64() >= loss
 	}

@@ -24,7 +24,7 @@ func (p *Proxy) Partition(routers []topology.RouterID, cut workload.Cut) (heal f
 	}
 	isCutFrom := func(router, neighbor *Router) bool {
 		return isSelected[router.ID] && (len(cut.From) == 0 || slices.Contains(cut.From, neighbor.Level)) &&
-			(cut.Site == 0 || neighbor.Level >= topology.Spine && neighbor.Site+1 == cut.Site)
+			(cut.Site == 0 || neighbor.getLocation() == 0 && neighbor.Site+1 == cut.Site)
 	}
 	return p.addPartition(&partition{routers: isSelected, blocksPath: func(source, destination *Router) bool {
 		return cut.Direction != workload.DirectionInbound && isCutFrom(source, destination) ||
@@ -34,9 +34,7 @@ func (p *Proxy) Partition(routers []topology.RouterID, cut workload.Cut) (heal f
 
 // IsolateRegion silently cuts every link that leaves region and its home, until heal is called.
 func (p *Proxy) IsolateRegion(region topology.GroupID) (heal func()) {
-	isInside := func(router *Router) bool {
-		return router.Home.GetRegion() == region || router.Level <= topology.Relay && router.Group == region
-	}
+	isInside := func(router *Router) bool { return router.getLocation() == region }
 	return p.addPartition(&partition{blocksPath: func(source, destination *Router) bool { return isInside(source) != isInside(destination) }})
 }
 

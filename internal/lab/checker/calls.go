@@ -122,7 +122,7 @@ func (c *Checker) areBothUndisturbed(call *replay.Call) bool {
 }
 
 // getHangupDeadline returns when the peer's hang-up counts as lost at side. It needs hangupTimeout in one
-// piece, during which neither party's binding is waived and no region is cut off.
+// piece, during which neither party's binding is waived and no cut lies on the path of the call.
 func (c *Checker) getHangupDeadline(call *replay.Call, side history.Side) time.Duration {
 	start := call.Times[replay.GetHangupStep(side.GetPeer())]
 	lossTimes := slices.Concat(c.losses[call.Phones[history.Caller].Identity].times, c.losses[call.Phones[history.Callee].Identity].times)
@@ -132,11 +132,16 @@ func (c *Checker) getHangupDeadline(call *replay.Call, side history.Side) time.D
 			start = max(start, lossTime+timing.BindingRecoveryTime)
 		}
 	}
-	return c.faults.skipCuts(start, hangupTimeout, c.lastTime) + hangupTimeout
+	for _, cut := range c.state.Cuts {
+		if cut.StartTime <= start+hangupTimeout && c.state.CrossesBorder(call, cut.Region, cut.EndTime) {
+			start = max(start, min(cut.EndTime, c.lastTime))
+		}
+	}
+	return start + hangupTimeout
 }
 
 // isHangupOverdue judges a hang-up that has not arrived by the end of the history. Only a lost binding
-// lets it be on its way still.
+// or a cut lets it be on its way still.
 func (c *Checker) isHangupOverdue(call *replay.Call, side history.Side) bool {
 	hangup := replay.GetHangupStep(side.GetPeer())
 	return call.Has(hangup) && c.getHangupDeadline(call, side) <= max(c.lastTime, call.Times[hangup]+hangupTimeout)

@@ -81,7 +81,9 @@ func (c *Checker) Observe(event *history.Event) {
 	c.observeReports(event)
 	switch event.Kind {
 	case history.KindFault:
-		c.faults.observeFault(event, c.symbols.GetNote(event.Note))
+		action := c.symbols.GetNote(event.Note).Name
+		c.faults.observeFault(event, action)
+		c.state.ApplyCut(event, action)
 	case history.KindShard:
 		c.AssumeClockSkew(event.Shard, c.symbols.GetNote(event.Note).ClockSkew)
 	case history.KindPhase:

@@ -48,14 +48,15 @@ func (c *Cluster) SelectRouters(ctx context.Context, selection Selection, random
 	if !slices.Contains([]Target{TargetBusiest, TargetFollower, TargetRandom}, selection.Target) {
 		return nil, fmt.Errorf("target %q is not busiest, follower or random", selection.Target)
 	}
-	levels, err := selection.ListLevels()
+	levels, err := c.ListLevels(selection)
 	if err != nil {
 		return nil, err
 	}
 	var selected []*Router
 	for _, level := range levels {
 		candidates := slices.DeleteFunc(c.rankRouters(ctx, level, selection.Target, random), func(router *Router) bool {
-			return selection.Region != 0 && router.Group != selection.Region || selection.Scope == workload.ScopeSite && c.getSite(router)+1 != selection.Site
+			return selection.Region != 0 && router.GetLocation() != selection.Region ||
+				selection.Scope == workload.ScopeSite && (router.Home.IsRegional() || c.getSite(router)+1 != selection.Site)
 		})
 		routers, err := selection.chooseRouters(level, candidates)
 		if err != nil {
@@ -66,19 +67,24 @@ func (c *Cluster) SelectRouters(ctx context.Context, selection Selection, random
 	return selected, nil
 }
 
-// ListLevels returns the levels at which the selection takes routers.
-func (s *Selection) ListLevels() ([]topology.Level, error) {
+// ListLevels returns the levels at which s takes routers.
+func (m *Manifest) ListLevels(s Selection) ([]topology.Level, error) {
 	switch {
 	case s.Level != LevelEach:
 		level, err := topology.ParseLevel(s.Level)
 		return []topology.Level{level}, err
 	case s.Scope == workload.ScopeSite:
 		return []topology.Level{topology.Spine, topology.Lighthouse}, nil
-	case s.Region != 0:
+	case s.Region != 0 && !slices.ContainsFunc(m.ListRouters(topology.Spine), func(spine *Router) bool { return spine.GetLocation() == s.Region }):
 		return []topology.Level{topology.Portal, topology.Relay}, nil
 	default:
 		return topology.Levels[:], nil
 	}
+}
+
+// GetLocation returns the region in which the router runs, or zero for the core.
+func (r *Router) GetLocation() topology.GroupID {
+	return (&topology.Router{Level: r.Level, Group: r.Group, Home: r.Home}).GetLocation()
 }
 
 // chooseRouters applies Count and Scope to the candidates of one level, which are ordered best target first.

@@ -116,8 +116,8 @@ func (s *Symbols) decodeValue(field field, raw []byte, event *Event, note *Note)
 		note.ShardCount, err = decodeInteger[int](raw, 0)
 	case fieldDescriptions:
 		event.Descriptions, err = decodeUnsigned[uint32](raw)
-	case fieldCallerRegion, fieldCalleeRegion:
-		event.Regions[field-fieldCallerRegion], err = decodeUnsigned[Region](raw)
+	case fieldCallerRegion, fieldCalleeRegion, fieldCallerHome, fieldCalleeHome, fieldRegion:
+		*event.getRegion(field), err = decodeUnsigned[Region](raw)
 	case fieldRouters:
 		note.Routers = decodeList(raw)
 	case fieldReason:

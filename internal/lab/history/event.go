@@ -10,13 +10,13 @@ type Kind uint8
 // The kinds of event. Each comment lists the fields of [Event] that the kind uses besides Time.
 const (
 	KindPhase           Kind = iota + 1 // Note
-	KindFault                           // Note
+	KindFault                           // Note, Region
 	KindShard                           // Note
 	KindLogin                           // Identity, Incarnation, Device
 	KindRegisterAck                     // Identity, Incarnation, Version, Delay
 	KindPowerOff                        // Identity, Incarnation
 	KindLogout                          // Identity, Incarnation
-	KindCallStart                       // Call, Identity (the caller), Incarnation, Callee, Cohort, Regions
+	KindCallStart                       // Call, Identity (the caller), Incarnation, Callee, Cohort, Regions, Homes
 	KindRing                            // Call, Identity, Incarnation, Version
 	KindRingback                        // Call
 	KindOutcome                         // Call, Outcome, Reason
@@ -35,12 +35,13 @@ const (
 	KindReportAck                       // Call, Identity
 	KindReportsDropped                  // Identity, Count
 	KindWakeAbandoned                   // Identity, Incarnation
+	KindTravel                          // Identity, Region
 )
 
 var kindNames = []string{
 	"", "phase", "fault", "shard", "login", "register_ack", "power_off", "logout",
 	"call_start", "ring", "ringback", "outcome", "callee_connected", "hangup", "call_end", "reject", "binding_lost", "violation",
-	"suspend", "killed", "wake", "push", "push_lost", "missed", "report_ack", "reports_dropped", "wake_abandoned",
+	"suspend", "killed", "wake", "push", "push_lost", "missed", "report_ack", "reports_dropped", "wake_abandoned", "travel",
 }
 
 func (k Kind) String() string { return kindNames[k] }
@@ -129,7 +130,7 @@ const (
 // ActionRecover is the action of the fault event that ends an earlier one.
 const ActionRecover = "recover"
 
-// ActionCut is the action of a fault that cuts a region off. Its ActionRecover names the same routers.
+// ActionCut is the action of a fault that cuts its Region off. Its ActionRecover has the same Region.
 const ActionCut = "cut"
 
 // Identity is a dense index of an identity. Consumers size their tables by the largest one.
@@ -161,8 +162,10 @@ type Event struct {
 	Count  uint32
 	Reason Reason
 	Cohort Cohort
-	// Regions is indexed by Side.
-	Regions [2]Region
+	// Regions and Homes are indexed by Side. A home is the region of a regional one, or zero for the global one.
+	Regions, Homes [2]Region
+	// Region is that of a cut, or the destination of a phone.
+	Region Region
 	// Shard is the index of the file that the event was read from. Producers leave it zero.
 	Shard   uint16
 	Kind    Kind

@@ -25,6 +25,9 @@ const (
 	fieldDescriptions
 	fieldCallerRegion
 	fieldCalleeRegion
+	fieldCallerHome
+	fieldCalleeHome
+	fieldRegion
 	fieldCalls
 	fieldPushDelay
 	fieldDevice
@@ -36,19 +39,19 @@ const (
 var fieldNames = [fieldCount]string{
 	"t", "event", "call", "identity", "incarnation", "version", "caller", "callee", "side", "outcome",
 	"reason", "cohort", "roam_delay", "name", "action", "routers", "clock_skew", "shard_count", "descriptions",
-	"caller_region", "callee_region", "calls", "delay", "device", "state", "count",
+	"caller_region", "callee_region", "caller_home", "callee_home", "region", "calls", "delay", "device", "state", "count",
 }
 
 // kindFields lists the fields of each kind of event that follow fieldTime and fieldEvent.
 var kindFields = [...][]field{
 	KindPhase:           {fieldName},
-	KindFault:           {fieldAction, fieldRouters},
+	KindFault:           {fieldAction, fieldRouters, fieldRegion},
 	KindShard:           {fieldName, fieldClockSkew, fieldShardCount},
 	KindLogin:           {fieldIdentity, fieldIncarnation, fieldDevice},
 	KindRegisterAck:     {fieldIdentity, fieldIncarnation, fieldVersion, fieldDelay},
 	KindPowerOff:        {fieldIdentity, fieldIncarnation},
 	KindLogout:          {fieldIdentity, fieldIncarnation},
-	KindCallStart:       {fieldCall, fieldCaller, fieldCallee, fieldIncarnation, fieldCohort, fieldCallerRegion, fieldCalleeRegion},
+	KindCallStart:       {fieldCall, fieldCaller, fieldCallee, fieldIncarnation, fieldCohort, fieldCallerRegion, fieldCalleeRegion, fieldCallerHome, fieldCalleeHome},
 	KindRing:            {fieldCall, fieldIdentity, fieldIncarnation, fieldVersion},
 	KindRingback:        {fieldCall},
 	KindOutcome:         {fieldCall, fieldOutcome, fieldReason},
@@ -67,6 +70,7 @@ var kindFields = [...][]field{
 	KindMissed:          {fieldCall, fieldIdentity, fieldState},
 	KindReportAck:       {fieldCall, fieldIdentity},
 	KindReportsDropped:  {fieldIdentity, fieldDropCount},
+	KindTravel:          {fieldIdentity, fieldRegion},
 }
 
 // isOptional reports whether an event may omit the field.
@@ -75,4 +79,9 @@ func (f field) isOptional() bool {
 		f == fieldDevice || f == fieldState || f.isRegion()
 }
 
-func (f field) isRegion() bool { return f == fieldCallerRegion || f == fieldCalleeRegion }
+func (f field) isRegion() bool { return fieldCallerRegion <= f && f <= fieldRegion }
+
+// getRegion returns the value of a field for which isRegion holds.
+func (e *Event) getRegion(f field) *Region {
+	return [...]*Region{&e.Regions[Caller], &e.Regions[Callee], &e.Homes[Caller], &e.Homes[Callee], &e.Region}[f-fieldCallerRegion]
+}

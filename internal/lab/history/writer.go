@@ -43,7 +43,7 @@ func (s *Symbols) appendFields(line []byte, event *Event) []byte {
 	line = appendString(append(line, `,"event":`...), event.Kind.String())
 	for _, field := range kindFields[event.Kind] {
 		if (field == fieldDelay && event.Delay == 0) || (field == fieldCohort && event.Cohort == 0) || (field == fieldDescriptions && event.Descriptions == 0) ||
-			(field == fieldDevice && event.Device == 0) || (field.isRegion() && event.Regions[field-fieldCallerRegion] == 0) {
+			(field == fieldDevice && event.Device == 0) || (field.isRegion() && *event.getRegion(field) == 0) {
 			continue
 		}
 		line = append(append(append(line, `,"`...), fieldNames[field]...), `":`...)
@@ -81,8 +81,8 @@ func (s *Symbols) appendValue(line []byte, field field, event *Event) []byte {
 		return strconv.AppendUint(line, event.Version, 10)
 	case fieldDescriptions:
 		return strconv.AppendUint(line, uint64(event.Descriptions), 10)
-	case fieldCallerRegion, fieldCalleeRegion:
-		return strconv.AppendUint(line, uint64(event.Regions[field-fieldCallerRegion]), 10)
+	case fieldCallerRegion, fieldCalleeRegion, fieldCallerHome, fieldCalleeHome, fieldRegion:
+		return strconv.AppendUint(line, uint64(*event.getRegion(field)), 10)
 	case fieldCalls:
 		line = append(line, '[')
 		for index, call := range s.GetCalls(event.Calls) {

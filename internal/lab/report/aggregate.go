@@ -138,6 +138,7 @@ func (b *Builder) Finish() *Report {
 		note := b.symbols.GetNote(event.Note)
 		report.Faults = append(report.Faults, Fault{(event.Time - b.getOrigin()).Seconds(), note.Name, note.Routers})
 	}
+	report.Cuts = b.summarizeCuts()
 	return report
 }
 
@@ -146,14 +147,17 @@ func (b *Builder) summarizePhase(index int, calls []*replay.Call) Phase {
 	phase.Registrations, phase.RegisterMilliseconds = record.registrationCount, computePercentiles(record.registrationDelays)
 	phase.SlowestLoginMilliseconds, phase.Regions = toMilliseconds(record.slowestLogin), b.summarizeRegions(index, calls)
 	phase.Handsets, phase.Overload = b.summarizeHandsets(record, calls), b.summarizeOverload(index, calls)
+	phase.Homes = summarizeHomes(calls)
 	callsByCohort := make(map[history.Cohort][]*replay.Call)
 	for _, call := range calls {
 		callsByCohort[call.Cohort] = append(callsByCohort[call.Cohort], call)
 	}
-	if len(callsByCohort) > 1 {
+	if len(callsByCohort) > 1 || len(callsByCohort) == 1 && calls[0].Cohort != 0 && replay.IsRegionalCall(calls[0].Regions, calls[0].Homes) {
 		phase.Cohorts = make(map[string]Phase)
 		for cohort, calls := range callsByCohort {
-			phase.Cohorts[b.symbols.FormatCohort(cohort)] = b.summarizeCalls(index, calls)
+			summary := b.summarizeCalls(index, calls)
+			summary.Handsets = b.summarizeHandsets(new(phaseRecord), calls)
+			phase.Cohorts[b.symbols.FormatCohort(cohort)] = summary
 		}
 	}
 	return phase
@@ -226,7 +230,7 @@ func (b *Builder) sampleMisses(calls []*replay.Call) []Miss {
 		misses = append(misses, Miss{
 			Call: b.symbols.FormatID(call.ID), Caller: b.symbols.FormatIdentity(call.Phones[history.Caller].Identity),
 			Callee: b.symbols.FormatIdentity(call.Callee), AtSeconds: (call.Times[replay.Start] - b.getOrigin()).Seconds(),
-			Regions: call.Regions, Result: b.formatResult(call), RingMilliseconds: getDelay(replay.Ring), RingbackMilliseconds: getDelay(replay.Ringback),
+			Regions: call.Regions, Homes: call.Homes, Result: b.formatResult(call), RingMilliseconds: getDelay(replay.Ring), RingbackMilliseconds: getDelay(replay.Ringback),
 			PushDelayMilliseconds: toMilliseconds(call.PushDelay),
 		})
 	}

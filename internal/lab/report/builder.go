@@ -66,6 +66,7 @@ func (b *Builder) Observe(event *history.Event) {
 		}
 	case history.KindFault:
 		b.faults = append(b.faults, *event)
+		b.state.ApplyCut(event, b.symbols.GetNote(event.Note).Name)
 	case history.KindRegisterAck:
 		b.countRegistration(event)
 	case history.KindPush, history.KindPushLost:

@@ -2,8 +2,8 @@ package report
 
 // Links holds the traffic on each kind of link, in both directions.
 type Links struct {
-	// Access is between phones and portals, Regional between portals and relays, Uplink between relays
-	// and spines, and Core above.
+	// Access is between phones and portals, Regional between the routers of one region, Uplink between a region
+	// and the core, and Core between global spines and lighthouses.
 	Access   Traffic `json:"access"`
 	Regional Traffic `json:"regional"`
 	Uplink   Traffic `json:"uplink"`

@@ -58,10 +58,15 @@ func (b *Builder) summarizeRegions(index int, calls []*replay.Call) *Regions {
 
 // computeRingFigures takes attempts that started in the phase at index.
 func (b *Builder) computeRingFigures(index int, calls []*replay.Call) RingFigures {
+	return computeSpanFigures(b.phases[index].start, b.getDuration(index), calls)
+}
+
+// computeSpanFigures takes attempts that started within duration after start.
+func computeSpanFigures(start, duration time.Duration, calls []*replay.Call) RingFigures {
 	var total tally
-	windows, lastWindow := make(map[time.Duration]*tally), max((b.getDuration(index)+windowTolerance)/windowLength-1, 0)
+	windows, lastWindow := make(map[time.Duration]*tally), max((duration+windowTolerance)/windowLength-1, 0)
 	for _, call := range calls {
-		window := min((call.Times[replay.Start]-b.phases[index].start)/windowLength, lastWindow)
+		window := min((call.Times[replay.Start]-start)/windowLength, lastWindow)
 		if windows[window] == nil {
 			windows[window] = new(tally)
 		}

@@ -18,6 +18,7 @@ type Report struct {
 	Drain    *Phase  `json:"drain,omitempty"`
 	RollCall *Phase  `json:"roll_call,omitempty"`
 	Faults   []Fault `json:"faults,omitempty"`
+	Cuts     []Cut   `json:"cuts,omitempty"`
 	// Series has one element for each second from the start of the first phase.
 	Series []Second `json:"series,omitempty"`
 }
@@ -67,13 +68,15 @@ type Phase struct {
 	Generator map[string]float64 `json:"generator,omitempty"`
 	// Overload is nil in a cohort.
 	Overload *Overload `json:"overload,omitempty"`
-	// Handsets is nil if no push was delivered and no attempt went to a killed phone.
+	// Handsets is nil if no push was delivered and no attempt went to a killed phone. In a cohort, its counts of
+	// delivered pushes, lost pushes and dropped reports are zero.
 	Handsets *Handsets `json:"handsets,omitempty"`
 	// PushGatewayCPUSeconds is the sum over the gateways that the simulator started (measured).
 	PushGatewayCPUSeconds float64 `json:"push_gateway_cpu_seconds,omitempty"`
 	// Cohorts describes the attempts of each cohort like a phase of their own.
 	Cohorts map[string]Phase `json:"cohorts,omitempty"`
 	Regions *Regions         `json:"regions,omitempty"`
+	Homes   *Homes           `json:"homes,omitempty"`
 	// Misses samples the eligible attempts that had no ring or no ringback in time.
 	Misses []Miss `json:"misses,omitempty"`
 }
@@ -136,8 +139,9 @@ type Miss struct {
 	Caller    string  `json:"caller"`
 	Callee    string  `json:"callee"`
 	AtSeconds float64 `json:"at_seconds"`
-	// Regions holds the caller's and the callee's.
+	// Regions and Homes hold the caller's and the callee's.
 	Regions [2]history.Region `json:"regions,omitzero"`
+	Homes   [2]history.Region `json:"homes,omitzero"`
 	// Result is "outcome/reason".
 	Result string `json:"result"`
 	// RingMilliseconds and RingbackMilliseconds count from the start of the attempt. They are omitted

@@ -80,7 +80,7 @@ func (r *Report) buildTables() []table {
 	}
 	var tables []table
 	handsets, killed := r.buildHandsetTables()
-	for _, table := range []table{calls, r.buildOverloadTable(), handsets, killed, r.buildRegionTable(), cohorts, delays, r.buildLinkTable(), routers} {
+	for _, table := range []table{calls, r.buildOverloadTable(), handsets, killed, r.buildRegionTable(), r.buildHomeTable(), r.buildCutTable(), cohorts, delays, r.buildLinkTable(), routers} {
 		if len(table.Rows) > 1 {
 			tables = append(tables, table)
 		}

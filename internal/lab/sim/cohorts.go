@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/vanterra/mist/internal/lab/history"
+	"github.com/vanterra/mist/internal/lab/history/replay"
 	"github.com/vanterra/mist/internal/lab/workload"
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/topology"
@@ -13,7 +14,7 @@ import (
 // cohorts separates the attempts that a workload targets from the others, whose ring success shows
 // whether the network isolates them. A cohort that the workload does not call for is zero.
 type cohorts struct {
-	hotIdentity, slowGroup, largestCountry, sharedAddress, other history.Cohort
+	regional, hotIdentity, slowGroup, largestCountry, sharedAddress, other history.Cohort
 	// slowGroups holds the lighthouse groups that an event has slowed so far.
 	slowGroups *atomic.Pointer[[]topology.GroupID]
 }
@@ -26,6 +27,7 @@ func newCohorts(load *workload.Workload, symbols *history.Symbols) cohorts {
 			*cohort, c.other = symbols.InternCohort(name), symbols.InternCohort("other")
 		}
 	}
+	enableCohort(&c.regional, "regional", load.Population.RegionalHome > 0)
 	for _, phase := range load.Phases {
 		enableCohort(&c.hotIdentity, "hot_identity", phase.HotIdentity > 0)
 		enableCohort(&c.largestCountry, "largest_country", phase.HotCountry+phase.HotCallers > 0)
@@ -46,19 +48,22 @@ func (c *cohorts) addSlowGroup(group topology.GroupID) {
 	}
 }
 
-// classifyAttempt returns the first cohort that either party belongs to.
-func (w *worker) classifyAttempt(caller *user, callee history.Identity, calleeKey *identity.ID) history.Cohort {
-	isSlow := func(key *identity.ID) bool {
-		return slices.Contains(*w.cohorts.slowGroups.Load(), w.directory.Slots[key.GetSlot()])
+// classifyAttempt returns the first cohort that the attempt with the event start belongs to.
+func (w *worker) classifyAttempt(start *history.Event, calleeKey *identity.ID) history.Cohort {
+	caller, callee := start.Identity, start.Callee
+	isSlow := func(index history.Identity, key *identity.ID) bool {
+		return slices.Contains(*w.cohorts.slowGroups.Load(), w.getLighthouseGroup(w.directory, index, key))
 	}
 	switch c := &w.cohorts; {
+	case replay.IsRegionalCall(start.Regions, start.Homes):
+		return c.regional
 	case c.hotIdentity != 0 && callee == w.population.HotIdentity:
 		return c.hotIdentity
-	case c.slowGroup != 0 && (isSlow(calleeKey) || isSlow(&w.identityKeys[caller.identity])):
+	case c.slowGroup != 0 && (isSlow(callee, calleeKey) || isSlow(caller, &w.identityKeys[caller])):
 		return c.slowGroup
-	case c.sharedAddress != 0 && (w.population.IsBehindNAT(caller.identity) || w.population.IsBehindNAT(callee)):
+	case c.sharedAddress != 0 && (w.population.IsBehindNAT(caller) || w.population.IsBehindNAT(callee)):
 		return c.sharedAddress
-	case c.largestCountry != 0 && min(w.getCurrentRegion(caller.identity), w.getCurrentRegion(callee)) == history.LargestRegion:
+	case c.largestCountry != 0 && slices.Contains(start.Regions[:], history.LargestRegion):
 		return c.largestCountry
 	default:
 		return c.other

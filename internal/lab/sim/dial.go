@@ -47,16 +47,20 @@ func (w *worker) startCall(scheduled clock.Time, callerIndex uint32, callee hist
 		Call:   (w.callCount*maxWorkers+uint64(w.index))*uint64(w.shardCount) + uint64(w.shardIndex),
 		Caller: caller.identity, Callee: callee, IsRollCall: isRollCall,
 	}
-	attempt := &waitingAttempt{call{token: token, side: history.Caller, startTime: w.now}, phone.Attempt{Callee: w.getIdentityKey(callee), Timeout: w.load.Caller.Timeout}}
+	attempt := &waitingAttempt{call{token: token, side: history.Caller, startTime: w.now}, phone.Attempt{
+		Callee: w.getIdentityKey(callee), CalleeHome: w.getHome(callee), Timeout: w.load.Caller.Timeout,
+	}}
 	if isRollCall {
 		attempt.parameters.Timeout = max(attempt.parameters.Timeout, minRollCallTimeout)
 	}
 	w.counters.attemptCount++
-	w.recordEventAt(scheduled, history.Event{
+	event := history.Event{
 		Kind: history.KindCallStart, Call: token.Call, Identity: caller.identity, Incarnation: uint64(device.incarnation),
-		Callee: callee, Cohort: w.classifyAttempt(caller, callee, &attempt.parameters.Callee),
+		Callee: callee, Homes: [...]history.Region{w.getHomeRegion(caller.identity), w.getHomeRegion(callee)},
 		Regions: [...]history.Region{w.getCurrentRegion(caller.identity), w.getCurrentRegion(callee)},
-	})
+	}
+	event.Cohort = w.classifyAttempt(&event, &attempt.parameters.Callee)
+	w.recordEventAt(scheduled, event)
 	w.setDialing(caller, true)
 	device.waitingAttempt = attempt
 	w.processDeviceEvents(device)

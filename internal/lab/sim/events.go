@@ -29,8 +29,8 @@ func ChangesLinks(load *workload.Workload) bool {
 
 // checkWorkload refuses, before the run starts, what the network at hand cannot do.
 func checkWorkload(options *Options, directory *topology.Directory) error {
-	if options.Workload.Population.RegionalHome > 0 {
-		return fmt.Errorf("key %q: must be 0, because this version has no regional groups", "population.regional_home")
+	if options.Workload.Population.RegionalHome > 0 && len(directory.Homes) == 0 {
+		return fmt.Errorf("key %q: must be 0, because the topology has no regional groups", "population.regional_home")
 	}
 	if share := options.Workload.Population.LargestCountryShare; share > 0 && share < 1 && len(directory.Regions) == 1 {
 		return fmt.Errorf("key %q: is %v, but the topology has only one region", "population.largest_country_share", share)
@@ -41,6 +41,11 @@ func checkWorkload(options *Options, directory *topology.Directory) error {
 	gatewayCount := len(options.Manifest.ListPushServiceAddresses())
 	if options.Workload.Handset.Sleep > 0 && gatewayCount == 0 {
 		return fmt.Errorf("key %q: needs a cluster with `--push-service %s`, or with a host of the level %s", "handset.sleep", cluster.SimulatedPushService, workload.LevelPushGateway)
+	}
+	for _, home := range directory.Homes {
+		if options.Workload.Handset.Sleep > 0 && options.Workload.Population.RegionalHome > 0 && home.Push == nil {
+			return fmt.Errorf("key %q: needs a push gateway in the home %q", "handset.sleep", home.Name)
+		}
 	}
 	for index := range options.Workload.Events {
 		if key, err := checkEvent(options, directory, &options.Workload.Events[index], gatewayCount); err != nil {
@@ -74,17 +79,18 @@ func checkEvent(options *Options, directory *topology.Directory, event *workload
 }
 
 func checkCount(manifest *cluster.Manifest, selection cluster.Selection) error {
-	levels, err := selection.ListLevels()
+	levels, err := manifest.ListLevels(selection)
 	for _, level := range levels {
-		memberCounts := map[topology.GroupID]int{}
+		groups, regionalCount := map[topology.GroupID]bool{}, 0
 		for _, router := range manifest.ListRouters(level) {
-			memberCounts[router.Group]++
+			groups[router.Group] = true
+			regionalCount += boolToInt(router.GetLocation() == selection.Region)
 		}
-		if selection.Region == 0 && selection.Count > len(memberCounts) {
-			return fmt.Errorf("is %d, but the topology has %d groups of level %s", selection.Count, len(memberCounts), level)
+		if selection.Region == 0 && selection.Count > len(groups) {
+			return fmt.Errorf("is %d, but the topology has %d groups of level %s", selection.Count, len(groups), level)
 		}
-		if selection.Region != 0 && selection.Count > memberCounts[selection.Region] {
-			return fmt.Errorf("is %d, but that country has %d routers of level %s", selection.Count, memberCounts[selection.Region], level)
+		if selection.Region != 0 && selection.Count > regionalCount {
+			return fmt.Errorf("is %d, but that country has %d routers of level %s", selection.Count, regionalCount, level)
 		}
 	}
 	return err
@@ -242,7 +248,7 @@ func (f *fault) recover() error {
 func (f *fault) recordLostBindings() {
 	for index, key := range f.identityKeys {
 		holdsBinding := func(router *cluster.Router) bool {
-			return router.Level == topology.Lighthouse && router.Group == f.initialDirectory.Slots[key.GetSlot()]
+			return router.Level == topology.Lighthouse && router.Group == f.getLighthouseGroup(f.initialDirectory, history.Identity(index), &key)
 		}
 		if key != (identity.ID{}) && slices.ContainsFunc(f.routers, holdsBinding) {
 			f.lostBindings[index].Store(true)
@@ -255,6 +261,13 @@ func (f *fault) recordLostBindings() {
 
 func (f *fault) recordFault(action string) {
 	note := history.Note{Name: action, Routers: f.names}
-	f.recorder.submitNote(history.KindFault, note, 0)
-	f.printLine("%s %v", action, note.Routers)
+	if f.event.Action != workload.ActionCut {
+		f.recorder.submitNote(history.KindFault, note, 0)
+		f.printLine("%s %v", action, note.Routers)
+		return
+	}
+	f.recorder.submitEvent(0, func() history.Event {
+		return history.Event{Kind: history.KindFault, Note: f.recorder.symbols.AddNote(note), Region: history.Region(f.event.Country)}
+	})
+	f.printLine("%s [country %d]", action, f.event.Country)
 }

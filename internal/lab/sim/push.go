@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -16,6 +17,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/push"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
 // noticeLifetime covers an attempt, and a push that is delivered after its end.
@@ -46,7 +48,8 @@ func (c *controller) connectPushServices(ctx context.Context, fail func(error)) 
 	if err != nil {
 		return err
 	}
-	for _, address := range c.options.Manifest.ListPushServiceAddresses() {
+	c.homePushAgents = map[topology.Home][]*pushservice.Agent{}
+	for index, address := range c.options.Manifest.ListPushServiceAddresses() {
 		agent, err := pushservice.Connect(ctx, pushservice.AgentConfig{
 			Address: address, TLS: credentials, Channel: c.getChannel(c.shardIndex), HandleFailure: fail,
 			HandleMessage: func(message pushservice.Message) {
@@ -59,6 +62,11 @@ func (c *controller) connectPushServices(ctx context.Context, fail func(error)) 
 			return err
 		}
 		c.pushAgents = append(c.pushAgents, agent)
+		for _, home := range c.initialDirectory.ListHomes() {
+			if home.Name == cmp.Or(c.options.Manifest.PushGateways[index].HomeName, topology.GlobalHomeName) {
+				c.homePushAgents[home.ID] = append(c.homePushAgents[home.ID], agent)
+			}
+		}
 	}
 	return nil
 }
@@ -77,7 +85,8 @@ func (w *worker) getSubscription(device *device) push.Subscription {
 }
 
 func (w *world) getPushAgent(identity history.Identity) *pushservice.Agent {
-	return w.pushAgents[int(identity)%len(w.pushAgents)]
+	agents := w.homePushAgents[w.getHome(identity)]
+	return agents[int(identity)%len(agents)]
 }
 
 // dispatchMessage passes a message to its worker. The push service's delay counts from now.
@@ -145,8 +154,8 @@ func (w *worker) deliverPush(device *device, number uint32) {
 		w.recordEvent(history.Event{Kind: kind, Identity: user.identity, Calls: w.recorder.symbols.AddCalls(delivered.calls), Delay: delivered.delay})
 	}
 	// The roll call tests the bindings, which the loss of all pushes of an attempt would hide. The push service is
-	// outside every country.
-	if w.rollCall.startTime == 0 && w.random.Float64() < w.load.Handset.PushLoss || w.borders.isCut(user.country) {
+	// where the home is.
+	if w.rollCall.startTime == 0 && w.random.Float64() < w.load.Handset.PushLoss || w.borders.isCutBetween(w.getHomeRegion(user.identity), toRegion(user.country)) {
 		recordPush(history.KindPushLost)
 		return
 	}

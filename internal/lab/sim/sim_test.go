@@ -312,7 +312,7 @@ event = [{at = "0s", action = "kill", level = "each", count = 2}]`)
 	require.ErrorContains(t, err, `key "event[1].count": is 2, but the topology has 1 groups of level portal`)
 
 	for keys, expected := range map[string]string{
-		"population = {regional_home = 0.5}":                                               `key "population.regional_home": must be 0, because this version has no regional groups`,
+		"population = {regional_home = 0.5}":                                               `key "population.regional_home": must be 0, because the topology has no regional groups`,
 		"population = {largest_country_share = 0.5}":                                       "the topology has only one region",
 		`event = [{at = "0s", action = "cut", country = 2}]`:                               `key "event[1].country": is 2, but the topology has 1 regions`,
 		`event = [{at = "0s", action = "kill", level = "portal", country = 1, count = 3}]`: "is 3, but that country has 2 routers of level portal",

@@ -60,15 +60,12 @@ func (m *trafficMeter) readRouters(ctx context.Context, routers []*cluster.Route
 
 func (m *trafficMeter) recordReading(router *cluster.Router, metrics map[string]float64) {
 	var links report.Links
-	for _, level := range topology.Levels {
-		getCount := func(unit string) int64 {
-			return int64(metrics[fmt.Sprintf("mist_link_sent_%s_total{neighbor_level=%q}", unit, level)])
-		}
-		link := &links.Core
-		if max(router.Level, level) <= topology.Relay {
-			link = &links.Regional
-		} else if min(router.Level, level) == topology.Relay {
-			link = &links.Uplink
+	for kind, link := range map[topology.LinkKind]*report.Traffic{topology.LinkRegional: &links.Regional, topology.LinkUplink: &links.Uplink, topology.LinkCore: &links.Core} {
+		getCount := func(unit string) (count int64) {
+			for _, level := range topology.Levels {
+				count += int64(metrics[fmt.Sprintf("mist_link_sent_%s_total{link=%q,neighbor_level=%q}", unit, kind, level)])
+			}
+			return count
 		}
 		link.Bytes += getCount("bytes") + bottleneck.HeaderSize*getCount("packets")
 		link.Packets += getCount("packets")

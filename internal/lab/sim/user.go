@@ -108,7 +108,8 @@ func (w *worker) startProcess(deviceIndex uint32) {
 func (w *world) newPhoneConfig(index history.Identity, deviceIndex uint32) phone.Config {
 	key := w.secrets.DerivePrivateKey(index)
 	// A simulated display name is short ASCII, so this cannot fail.
-	certificate, _ := identity.IssueCertificate(w.authority, key.GetID(), w.secrets.FormatDisplayName(index), time.Now().Add(membershipLifetime))
+	certificate, _ := identity.IssueCertificateForAddress(w.authority, identity.Address{ID: key.GetID(), Home: w.getHome(index)},
+		w.secrets.FormatDisplayName(index), time.Now().Add(membershipLifetime))
 	// Device IDs are unrelated, like real ones, so that the order of registration shows in no dump.
 	digest := sha256.Sum256(binary.BigEndian.AppendUint32(key[:], deviceIndex))
 	return phone.Config{PrivateKey: key, Certificate: certificate, Device: binary.BigEndian.Uint64(digest[:]) | 1, Index: deviceIndex}
@@ -246,7 +247,8 @@ func (w *worker) roam(userIndex uint32, crossesCountry bool) {
 	user := &w.users[userIndex]
 	if crossesCountry {
 		user.country = uint16(w.population.DrawOtherCountry(w.random, int(user.country)))
-		w.roamedRegions[user.identity].Store(uint32(user.country) + uint32(history.LargestRegion))
+		w.roamedRegions[user.identity].Store(uint32(toRegion(user.country)))
+		w.recordEvent(history.Event{Kind: history.KindTravel, Identity: user.identity, Region: toRegion(user.country)})
 	}
 	device := w.devices[user.active]
 	w.assignAddress(device)

@@ -49,6 +49,8 @@ type world struct {
 	workers                             []*worker
 	// pushAgents has a connection to each push service, or is nil if no phone sleeps.
 	pushAgents []*pushservice.Agent
+	// homePushAgents divides pushAgents by the home of their gateways.
+	homePushAgents map[topology.Home][]*pushservice.Agent
 
 	// origin is the local time of the history's zero.
 	origin   clock.Time
@@ -138,5 +140,5 @@ func (w *world) wasDisruptedSince(index history.Identity, since clock.Time) bool
 
 // getCurrentRegion returns where an identity is, or where it started if it belongs to another shard.
 func (w *world) getCurrentRegion(index history.Identity) history.Region {
-	return cmp.Or(history.Region(w.roamedRegions[index].Load()), history.LargestRegion+history.Region(w.population.GetCountry(index)))
+	return cmp.Or(history.Region(w.roamedRegions[index].Load()), toRegion(w.population.GetCountry(index)))
 }

@@ -76,7 +76,11 @@ func (p *Phone) StartCall(callee *Identity, options CallOptions) (*Call, error) 
 		})
 		if err == nil {
 			n.Calls, n.callsByID[c.id] = append(n.Calls, c), c
-			p.record(history.Event{Kind: history.KindCallStart, Call: c.Number, Callee: callee.index})
+			p.record(history.Event{
+				Kind: history.KindCallStart, Call: c.Number, Callee: callee.index,
+				Regions: [...]history.Region{history.Region(p.Location), history.Region(callee.location)},
+				Homes:   [...]history.Region{history.Region(p.Identity.Home), history.Region(callee.Home)},
+			})
 		}
 		return err
 	})

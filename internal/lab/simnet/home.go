@@ -143,7 +143,18 @@ func (c *Cut) Repair() {
 }
 
 func (c *Cut) record(action string) {
-	c.network.recordNote(history.KindFault, action, c.network.GetGroup(topology.Relay, c.region)[0].Name)
+	n := c.network
+	n.recordNote(history.KindFault, action)
+	n.history[len(n.history)-1].Region = history.Region(c.region)
+}
+
+// updateLocation moves the phone to its Region. The identity is where its latest phone to log in, wake or roam is.
+func (p *Phone) updateLocation() {
+	p.Location = p.Region
+	if previous := p.Identity.location; previous != 0 && previous != p.Location {
+		p.record(history.Event{Kind: history.KindTravel, Region: history.Region(p.Location)})
+	}
+	p.Identity.location = p.Location
 }
 
 // isCutBetween takes two results of GetLocation.

@@ -35,6 +35,7 @@ type Identity struct {
 
 	// earlierGroups lists the groups from which the slot has been moved.
 	earlierGroups []topology.GroupID
+	location      topology.GroupID
 	index         history.Identity
 	privateKey    identity.PrivateKey
 	certificate   identity.Certificate
@@ -265,7 +266,8 @@ func (p *Phone) login(takeover bool) {
 		p.core, p.hasLoggedIn = p.newCore(), true
 	}
 	p.record(history.Event{Kind: history.KindLogin, Device: p.device})
-	p.isAwaitingAck, p.Location = true, p.Region
+	p.isAwaitingAck = true
+	p.updateLocation()
 	p.mustAct(fmt.Sprintf("login in region %d, takeover %t", p.Region, takeover), func(now clock.Time) error {
 		return p.core.Login(now, p.Region, takeover)
 	})
@@ -285,7 +287,8 @@ func (p *Phone) Logout() error {
 // Roam kills the phone's address, and reports a new one in region to the core.
 func (p *Phone) Roam(region topology.GroupID) {
 	p.moveAddress(p.network.drawIP())
-	p.Region, p.Location, p.isAwaitingAck = region, region, true
+	p.Region, p.isAwaitingAck = region, true
+	p.updateLocation()
 	p.mustAct(fmt.Sprintf("roam to region %d", region), func(now clock.Time) error { return p.core.ChangeNetwork(now, region) })
 }
 

@@ -121,7 +121,7 @@ func (p *Phone) Wake() { p.wakeWith((*phone.Phone).Wake) }
 func (p *Phone) WakeToCall() { p.wakeWith((*phone.Phone).WakeToCall) }
 
 func (p *Phone) wakeWith(wake func(*phone.Phone, clock.Time, topology.GroupID, []byte, time.Duration) error) {
-	p.Location = p.Region
+	p.updateLocation()
 	saved := p.Record
 	if saved == nil {
 		p.Reboot()

@@ -346,8 +346,8 @@ var neighborLevels = map[string][]topology.Level{
 }
 
 func checkSelection(t *table, key string, event *Event) {
-	if event.Country > 0 && !slices.Contains([]string{"portal", "relay", "each"}, event.Level) {
-		t.addError(key+".country", "needs the level portal or relay, or each, got %q", event.Level)
+	if event.Country > 0 && event.Level == LevelPushGateway {
+		t.addError(key+".country", "needs a level of routers, got %q", event.Level)
 	}
 	if event.Scope == ScopeSite && (event.Country > 0 || !slices.Contains([]string{"spine", "lighthouse", "each"}, event.Level)) {
 		t.addError(key+".scope", "%q needs the level spine, lighthouse or each, and no country", ScopeSite)

@@ -72,7 +72,7 @@ type Call struct {
 	Descriptions   [2]uint32
 	Reason         history.Reason
 	Cohort         history.Cohort
-	Regions        [2]history.Region
+	Regions, Homes [2]history.Region
 	Outcome        history.Outcome
 	// ReportState is that of the first report, which is the step Missed.
 	ReportState history.ReportState
@@ -143,7 +143,7 @@ func (s *State) applyCall(event *history.Event) (call *Call, isRepeated bool) {
 	switch step {
 	case Start:
 		call.Phones[history.Caller], call.Callee = PhoneID{event.Identity, event.Incarnation}, event.Callee
-		call.Cohort, call.Regions = event.Cohort, event.Regions
+		call.Cohort, call.Regions, call.Homes = event.Cohort, event.Regions, event.Homes
 	case Ring:
 		call.Phones[history.Callee], call.RingVersion = PhoneID{event.Identity, event.Incarnation}, event.Version
 	case Missed:

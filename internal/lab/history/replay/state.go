@@ -17,6 +17,10 @@ const Never time.Duration = math.MaxInt64
 
 // State is the state after the events applied so far. The zero value is ready to use.
 type State struct {
+	// Cuts is in order of their start.
+	Cuts []Cut
+
+	travels     map[history.Identity][]travel
 	bindings    table[Binding]
 	phones      table[Phone]
 	phoneIDs    map[PhoneID]uint32
@@ -30,6 +34,9 @@ func (s *State) Apply(event *history.Event) (call *Call, isRepeated bool) {
 	switch event.Kind {
 	case history.KindPhase, history.KindFault, history.KindShard, history.KindBindingLost, history.KindViolation, history.KindPush, history.KindPushLost,
 		history.KindReportAck, history.KindReportsDropped:
+		return nil, false
+	case history.KindTravel:
+		s.applyTravel(event)
 		return nil, false
 	case history.KindSuspend, history.KindKilled, history.KindWake, history.KindWakeAbandoned:
 		s.GetPhone(PhoneID{event.Identity, event.Incarnation}).applyProcessEvent(event)

@@ -115,6 +115,11 @@ func (p *Population) UsesWebSocket(identity history.Identity) bool {
 	return isInShare((uint64(identity)+1)<<32, p.webSocketShare)
 }
 
+// ChoosesRegionalHome reports whether an identity has its home in its country, provided that the country has one.
+func (p *Population) ChoosesRegionalHome(identity history.Identity) bool {
+	return isInShare(^(uint64(identity) << 32), p.settings.RegionalHome)
+}
+
 func isInShare(key uint64, share float64) bool { return float64(mixBits(key)>>11)/(1<<53) < share }
 
 // GetPoweredCount returns the number of identities that are not offline.
