@@ -117,7 +117,7 @@ func (g *registration) handleRequestOverload(now clock.Time, refusal *wire.Refus
 	if g.login.unrefusedCount == 1 {
 		g.login.unrefusedCount = 0
 	}
-	isForCall := g.getRequestPriority() == wire.PriorityNewCall
+	isForCall := !r.isCommitted && g.getPriority(!g.phone.visit.isReachable()) == wire.PriorityNewCall
 	r.isRefused, r.timer = !r.isCommitted, now.Add(g.phone.drawRetryDelay(now, refusal.RetryAfter))
 	if isForCall {
 		g.refuseUnsentAttempts(now)

@@ -21,11 +21,14 @@ func (v *visit) getHandshakePriority() wire.Priority {
 	return g.getPriority(g.binding.attachments == 0)
 }
 
+// getRequestPriority returns the priority of the request's next transmission. The repetition of a call's request that no router
+// has refused is no new call, because its refusal would end an attempt whose first transmission is only late.
 func (g *registration) getRequestPriority() wire.Priority {
-	if g.request.isCommitted || g.state == StateLoggingIn && g.login.hasReply {
+	priority := g.getPriority(!g.phone.visit.isReachable())
+	if g.request.isCommitted || g.state == StateLoggingIn && (g.login.hasReply || priority == wire.PriorityNewCall && g.login.unrefusedCount > 0) {
 		return wire.PriorityAdmittedCall
 	}
-	return g.getPriority(!g.phone.visit.isReachable())
+	return priority
 }
 
 // getPriority returns the priority of the next step toward a route. lacksRoute is set if the phone has none now.

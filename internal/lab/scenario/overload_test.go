@@ -104,12 +104,20 @@ func startRefusedApplication(t *testing.T) (network *simnet.Network, application
 	network.WaitUntil(application.Login().HasResult)
 	network.WaitUntil(application.Suspend(time.Minute).HasResult)
 	storm = startCallStorm(t, network, application.Phone.Region, (*simnet.Phone).WakeToCall)
-	application.Wake()
-	network.Run(0)
-	call := application.Phone.Call(callee)
-	require.True(t, network.RunUntil(call.HasOutcome, 500*time.Millisecond))
-	requireOutcome(t, call, phone.OutcomeBusy, phone.ReasonOverload)
-	return network, application, callee, storm
+	for range 20 { // The portals admit a few calls.
+		application.Wake()
+		network.Run(0)
+		call := application.Phone.Call(callee)
+		require.True(t, network.RunUntil(func() bool { return call.HasOutcome() || call.HasRingback() }, 500*time.Millisecond))
+		if call.HasOutcome() {
+			requireOutcome(t, call, phone.OutcomeBusy, phone.ReasonOverload)
+			return network, application, callee, storm
+		}
+		require.NoError(t, call.Cancel())
+		network.WaitUntil(application.Suspend(time.Minute).HasResult)
+	}
+	require.FailNow(t, "the portals refused no attempt")
+	return nil, nil, nil, nil
 }
 
 func TestRefusedCallerSuspendsWithoutAPacketAndRingsAfterAPush(t *testing.T) {
