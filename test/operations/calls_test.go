@@ -3,6 +3,7 @@ package operations
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -160,7 +161,10 @@ func TestRevokedMemberIsCutOff(t *testing.T) {
 		return result
 	}
 	require.Equal(t, client.Result{Outcome: client.OutcomeTimedOut, Reason: client.ReasonTimeout}, dial(other, revoked, 2*time.Second))
-	require.Equal(t, client.Result{Outcome: client.OutcomeTimedOut, Reason: client.ReasonDenied}, dial(revoked, other, time.Minute))
+	require.Eventually(t, func() bool {
+		status, _ := revoked.GetStatus()
+		return status.State == client.StateOffline && errors.Is(status.Err, client.ErrDenied)
+	}, 20*time.Second, 20*time.Millisecond, "the idle phone has had no notice")
 	require.NoError(t, revoked.Close())
 	err := localphonetest.StartPhone(t, revoked.Profile, client.Options{}).Login(localphonetest.NewContext(t))
 	require.ErrorIs(t, err, client.ErrDenied)

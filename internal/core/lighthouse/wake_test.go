@@ -213,7 +213,7 @@ func (f *callFixture) exhaustPushBudget() {
 		invite := f.newInvite(f.callee)
 		f.exchange(caller, invite)
 		f.exchange(caller, newCancel(invite))
-		f.run(timing.PushMergeTime + timing.RetainedTimeStep)
+		f.run(timing.PushMergeTime + 2*timing.RetainedTimeStep)
 	}
 	require.Len(f.t, f.pushTimes, push.BurstSize)
 	f.pushTimes = nil

@@ -244,7 +244,7 @@ func TestKilledPhoneShowsACancelledLongInviteAsMissed(t *testing.T) {
 			bob.IgnoresPush = true
 			bob.PowerOff()
 			call := startCall(t, alice, bob, simnet.CallOptions{DescriptionSize: descriptionSize})
-			network.Run(5 * time.Second)
+			network.Run(timing.PushSchedule[0])
 			require.NoError(t, call.Cancel())
 			network.Run(2 * time.Second)
 			require.Equal(t, 1, bob.PushCount)

@@ -229,5 +229,5 @@ func TestRotationAfterARestartWhileAMemberIsDownAddsNoPush(t *testing.T) {
 	applyToAll(network.Routers, (*simnet.Router).Install)
 	applyToAll(network.Routers, func(router *simnet.Router) { router.ApplyStage(topology.StageActive) })
 	network.Run(30 * time.Second)
-	require.Equal(t, 4, bob.PushCount, "timing.PushSchedule has that many in 31 s")
+	require.Equal(t, 5, bob.PushCount, "timing.PushSchedule has that many in 31 s")
 }

@@ -80,7 +80,7 @@ func startSingleGroupAttempt(t *testing.T, isKilled bool) (*simnet.Network, *sim
 		suspendPhone(t, network, bob)
 	}
 	network.Run(10 * time.Second)
-	call := startCall(t, alice, bob, simnet.CallOptions{Timeout: 5 * time.Second})
+	call := startCall(t, alice, bob, simnet.CallOptions{Timeout: timing.PushSchedule[0] - time.Second})
 	network.WaitUntil(call.HasOutcome)
 	require.Equal(t, 1, bob.PushCount)
 	return network, bob, call

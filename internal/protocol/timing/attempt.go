@@ -30,8 +30,8 @@ const (
 	// AwakePushDelay is how long a phone that has not suspended may leave an invite unanswered before it gets a record
 	// and a push. A phone that works has responded by then, unless its link is very long: 99% of claims take 0.75 s on wide-area links.
 	AwakePushDelay = time.Second
-	// PushMergeTime is how long a push also serves later attempts, unless the phone shows meanwhile that it runs.
-	PushMergeTime = 3 * time.Second
+	// PushMergeTime is how long after its request a push also serves later attempts, unless the phone shows meanwhile that it runs.
+	PushMergeTime = 2 * time.Second
 	// PushLifetime is how long a leader tries to have a push accepted.
 	PushLifetime = MaxAttempt
 	// PushBacklogInterval separates the batches of pushes that have waited for a gateway.
@@ -39,4 +39,4 @@ const (
 )
 
 // PushSchedule separates the pushes for an attempt whose caller waits. It does not repeat.
-var PushSchedule = Schedule{5 * time.Second, 6 * time.Second, 8 * time.Second, 15 * time.Second, 25 * time.Second, 30 * time.Second}
+var PushSchedule = Schedule{3 * time.Second, 5 * time.Second, 6 * time.Second, 8 * time.Second, 15 * time.Second, 25 * time.Second, 30 * time.Second}

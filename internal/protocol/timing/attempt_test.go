@@ -16,7 +16,7 @@ func TestAttemptOrderingConstraints(t *testing.T) {
 		{"a CANCEL is kept until every earlier transmission has expired", MaxFrameLifetime, AttemptRetention - RetainedTimeStep},
 		{"an attempt stays live between two refreshes", maxRefreshInterval, CoreLifetime + MaxFrameLifetime - FrameLifetime - RetainedTimeStep - MinGrantLifetime},
 		{"a new leader waits for two refreshes and a whole invite", 2*maxRefreshInterval + time.Second, AttemptRecoveryTime},
-		{"a repeated push is not merged with the one before", PushMergeTime + RetainedTimeStep, PushSchedule[0]},
+		{"a repeated push is not merged with the one before", PushMergeTime + RetainedTimeStep, PushSchedule[0] + 1},
 		{"three pushes leave in the first 13 s", AwakePushDelay + sumIntervals(PushSchedule[:2]), 13 * time.Second},
 		{"every push leaves while the caller may wait", AwakePushDelay + sumIntervals(PushSchedule), MaxAttempt},
 		{"an attempt lies in at most two windows of its caller", MaxAttempt, CallerWindow},

@@ -10,7 +10,7 @@ const (
 	// that a lighthouse group is down. It exceeds an election and the transmission that follows it.
 	ReceiptTimeout = 11 * time.Second
 	// ReceiptGracePeriod is the least that remains of it after an outage or a roam of the caller.
-	ReceiptGracePeriod = 4 * time.Second
+	ReceiptGracePeriod = MaxRoundTrip
 	// AccessSilenceTimeout, plus a round trip, is how long an invite may draw no packet from a portal before that counts as such an outage.
 	AccessSilenceTimeout = 1500 * time.Millisecond
 	// FirstFragmentTimeout is the callee's silence after which a caller repeats the first fragment of a long invite. It exceeds the

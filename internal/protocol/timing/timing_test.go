@@ -55,7 +55,7 @@ func TestOrderingConstraints(t *testing.T) {
 		{"an isolated portal is replaced at the next keepalive", IsolationTimeout, KeepaliveInterval - KeepaliveJitter},
 		{"a login waits for a second handshake", HandshakeSchedule[0] * 5 / 4, LoginPortalWait},
 		{"a long invite draws a receipt before its caller gives up", FirstFragmentTimeout + MaxRefreshInterval*5/4, ReceiptTimeout},
-		{"a caller learns within 15 s that a group is down", ReceiptTimeout + ReceiptGracePeriod, 15*time.Second + 1},
+		{"a caller learns within 15 s that a group is down", ReceiptTimeout + ReceiptGracePeriod, 15 * time.Second},
 		{"a callee does not take a waiting caller for a silent one", MaxRefreshInterval * 5 / 4, CallerSilenceTimeout},
 		{"a ring follows its ringback within 10 s", ClaimTimeout, 10 * time.Second},
 		{"a callee remembers a ring while a delivery can show its claim", StaleGrantLifetime, CallIDRetention},

@@ -274,7 +274,7 @@ func (c *Client) HandleReply(now clock.Time, datagram []byte) (id identity.ID, g
 		}
 	case protocol.StatusAccepted:
 		c.environment.Metrics.Events.Get(string(t.request.cause)).Inc()
-		t.mergeEndTime = timer.RoundUp(now.Add(timing.PushMergeTime))
+		t.mergeEndTime = timer.RoundUp(t.request.startTime.Add(timing.PushMergeTime))
 		c.finish(t)
 	case protocol.StatusGone:
 		id, goneTokenID = t.id, t.request.tokenID
