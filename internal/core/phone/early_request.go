@@ -53,7 +53,7 @@ func (v *visit) maySendEarlyRequest(now clock.Time) bool {
 
 // startEarlyRequest starts both handshakes, and a request that names them.
 func (v *visit) startEarlyRequest(now clock.Time) {
-	v.schedule.followsEarlyRequest = true
+	v.estimate.followsEarlyRequest = true
 	for index := range v.attachments {
 		var hello access.Hello
 		v.phone.host.config.Random.Fill(hello.Seed[:])
@@ -106,6 +106,7 @@ func (v *visit) sealEarlyFrame(now clock.Time, index int) []byte {
 	r.transmissionCount = 0
 	via := g.startRequestTransmission(now, 1<<index)
 	r.scheduledTime = r.timer
+	via.flags = via.flags.With(wire.FlagBothPortals, !hello.IsRetry)
 	frame := v.newFrameRequest(now, via, &r.route, node.ClassRegister, g.getRequestPayloads()[0])
 	return hello.SealEarlyFrame(frame.Append(v.phone.host.outbound[0][:0]))
 }

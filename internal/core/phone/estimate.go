@@ -41,7 +41,9 @@ type pathEstimate struct {
 	minMilliseconds uint16
 	// overlapped holds the attachments whose keepalive exchange began before the latest frame or its acknowledgment.
 	overlapped attachmentSet
-	recent     recentSamples
+	// followsEarlyRequest is set until the first periodic keepalives of a wake whose request was in an initiation.
+	followsEarlyRequest bool
+	recent              recentSamples
 }
 
 // GetRoundTrip returns the smoothed round trip to the portals, or zero before the first sample.

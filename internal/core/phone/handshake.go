@@ -45,7 +45,7 @@ func (v *visit) openHandshake(now clock.Time, index int, hello access.Hello) boo
 func (v *visit) createInitiator(now clock.Time, a *attachment, hello access.Hello) bool {
 	config := &v.phone.host.config
 	if hello.Seed != (crypt.LayerKey{}) {
-		hello.Timestamp = access.NewTimestamp(config.ReadWallClock())
+		hello.Timestamp, hello.Lease = access.NewTimestamp(config.ReadWallClock()), v.drawLease(now)
 	}
 	initiator, err := access.NewInitiatorWithHello(a.portal.PublicKey, hello, config.Random)
 	if err != nil {
@@ -178,6 +178,7 @@ func (v *visit) establishAttachment(now clock.Time, index int, session *access.S
 	*a = attachment{
 		portal: a.portal, session: *session, token: welcome.Token, resetToken: welcome.ResetToken,
 		timer: clock.Never, retireTimer: clock.Never, sendTime: sendTime, receiveTime: now, isEstablished: true,
+		leasePolicy: a.initiator.Hello.Lease.Policy,
 	}
 	v.needsUpgrade = false
 	v.compareClock(index, welcome)

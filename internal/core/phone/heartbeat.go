@@ -38,14 +38,18 @@ func (v *visit) sendHeartbeat(now clock.Time) {
 	if v.attachments[1].receiveTime > v.attachments[0].receiveTime {
 		index = 1 - index
 	}
-	a := &v.attachments[v.selectAttachment(index, usable)]
-	a.sendTime = now
-	v.sendHeartbeatTo(a)
+	index = v.selectAttachment(index, usable)
+	request := v.attachments[index].newHeartbeat()
+	v.addLease(now, index, &request, false)
+	v.attachments[index].sendTime = now
+	v.sendRequest(&v.attachments[index], &request)
 }
 
-func (v *visit) sendHeartbeatTo(a *attachment) {
-	// The echo precedes the latest exchange, so handleKeepaliveReply ignores the reply.
-	v.sendRequest(a, &access.Request{Kind: access.MessageKeepalive, Echo: a.echo - 1})
+func (v *visit) sendHeartbeatTo(a *attachment) { v.sendRequest(a, new(a.newHeartbeat())) }
+
+// newHeartbeat returns a keepalive whose echo precedes the latest exchange, so that handleKeepaliveReply ignores the reply.
+func (a *attachment) newHeartbeat() access.Request {
+	return access.Request{Kind: access.MessageKeepalive, Echo: a.echo - 1}
 }
 
 // probeCallsAfterOutage must precede the update of attachment.receiveTime for a packet that arrives at now. mayFollowLoss

@@ -59,9 +59,9 @@ func (v *visit) sendKeepalive(now clock.Time, index int) {
 	}
 	if a.isRefreshDue {
 		request.Lease = v.drawLease(now)
-		a.leasePolicy = request.Lease.Policy
+		a.leasePolicy, v.schedule.owedLeases = request.Lease.Policy, v.schedule.owedLeases&^(1<<index)
 	} else {
-		v.addFirstLease(now, a, &request, false)
+		v.addLease(now, index, &request, false)
 	}
 	a.lastEcho, a.sendTime = request.Echo, now
 	v.sendRequest(a, &request)
@@ -159,7 +159,7 @@ func (v *visit) advanceKeepalives(now clock.Time) {
 		if interval <= timing.KeepaliveInterval {
 			standby = v.selectStandby(isFullSizeDue)
 		}
-		v.schedule.followsEarlyRequest = false
+		v.schedule.owedLeases, v.estimate.followsEarlyRequest = v.schedule.owedLeases|standby, false
 		delay := v.scheduleKeepalives(now, max(interval, timing.KeepaliveInterval))
 		refreshed = v.phone.registration.advanceRefresh(now, (delay + time.Second - 1).Truncate(time.Second))
 	}
@@ -169,21 +169,39 @@ func (v *visit) advanceKeepalives(now clock.Time) {
 		case refreshed.contains(index): // The refresh renews the attachment, and the portal acknowledges it.
 		case isKeepaliveDue && int(a.unansweredCount) > len(timing.KeepaliveSchedule):
 			a.isRefreshDue = true // A silent portal has its own schedule.
-		case standby.contains(index) && refreshed == 0:
-			a.sendTime = now
-			v.sendRequest(a, &access.Request{Kind: access.MessageLease, Lease: v.drawLease(now)})
-		case isKeepaliveDue:
+		case isKeepaliveDue && (!standby.contains(index) || refreshed != 0):
 			// The full-size keepalive leaves last, so that the other does not wait behind it.
 			a.isRefreshDue, a.isFullSizeDue = true, isFullSizeDue && v.getEstablished()>>index == 1
 			v.startExchange(now, index)
-		case v.mapping.index == 0 && now < a.sendTime.Add(interval-timing.KeepaliveJitter):
-			// Other packets have refreshed the mapping. At a longer interval, a check of the NAT relies on regular refreshes.
-			v.mappingTimer = min(v.mappingTimer, a.sendTime.Add(interval))
 		case a.unansweredCount == 0:
-			a.sendTime = now
-			v.sendRequest(a, &access.Request{Kind: access.MessageEmpty})
+			v.refreshMapping(now, index)
 		}
 	}
+}
+
+// refreshMapping sends a packet that draws no reply, or sets mappingTimer if that can wait.
+func (v *visit) refreshMapping(now clock.Time, index int) {
+	a, dueTime := &v.attachments[index], now
+	// At a longer interval, a check of the NAT relies on regular refreshes.
+	if next := a.sendTime.Add(v.mapping.getRefreshInterval()); v.mapping.index == 0 && next.Sub(now) > timing.KeepaliveJitter {
+		dueTime = next
+	}
+	if v.schedule.owedLeases.contains(index) {
+		dueTime = min(dueTime, v.getOwedLeaseTime())
+	}
+	if now < dueTime {
+		v.mappingTimer = min(v.mappingTimer, dueTime)
+		return
+	}
+	v.sendEmpty(now, index, false)
+}
+
+// sendEmpty sends an acknowledgment, and a lease if one is due. isRepaired is that of addLease.
+func (v *visit) sendEmpty(now clock.Time, index int, isRepaired bool) {
+	request := access.Request{Kind: access.MessageEmpty}
+	v.addLease(now, index, &request, isRepaired)
+	v.attachments[index].sendTime = now
+	v.sendRequest(&v.attachments[index], &request)
 }
 
 // selectStandby selects the attachments whose next keepalive need not be answered. At the shortest interval the
@@ -194,7 +212,7 @@ func (v *visit) selectStandby(isFullSizeDue bool) attachmentSet {
 	switch {
 	case v.schedule.getInterval() != timing.KeepaliveInterval || v.getWorking() != bothAttachments || first.unansweredCount+second.unansweredCount > 0:
 		return 0
-	case v.schedule.followsEarlyRequest && !v.estimate.recent.lacksFullSizeSample():
+	case v.estimate.followsEarlyRequest && !v.estimate.recent.lacksFullSizeSample():
 		return bothAttachments
 	case isFullSizeDue || v.leaseCheckTime != 0:
 		return 0

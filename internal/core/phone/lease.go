@@ -24,8 +24,8 @@ type keepaliveSchedule struct {
 	intervalSeconds, correctionCount uint8
 	// standbyIndex is the latest result of selectStandby.
 	standbyIndex uint8
-	// followsEarlyRequest is set until the first periodic keepalives of a wake whose request was in an initiation.
-	followsEarlyRequest bool
+	// owedLeases holds the attachments whose next packet must carry a lease. getOwedLeaseTime bounds the wait for one.
+	owedLeases attachmentSet
 }
 
 func (s *keepaliveSchedule) getInterval() time.Duration {
@@ -34,33 +34,50 @@ func (s *keepaliveSchedule) getInterval() time.Duration {
 
 func (v *visit) getLeaseCheckTimer() clock.Time { return cmp.Or(v.leaseCheckTime, clock.Never) }
 
-// addFirstLease puts a lease into a request that soon follows a handshake, so that the attachment needs no keepalive of its own for
-// that. isRepaired reports that a loss of the packet causes another one: it is a frame that is repeated, or the acknowledgment of one.
-func (v *visit) addFirstLease(now clock.Time, a *attachment, request *access.Request, isRepaired bool) {
-	if v.leaseCheckTime == 0 {
+// addLease puts a lease into a request that soon follows a handshake, or to an attachment that is owed one, so that it needs no keepalive
+// for that. isRepaired reports that a loss of the packet causes another one: it is a frame that is repeated, or the acknowledgment of one.
+func (v *visit) addLease(now clock.Time, index int, request *access.Request, isRepaired bool) {
+	if v.leaseCheckTime == 0 && !v.schedule.owedLeases.contains(index) {
 		return
 	}
 	request.Lease = v.drawLease(now)
+	v.schedule.owedLeases &^= 1 << index
 	if request.Kind == access.MessageEmpty {
 		request.Kind = access.MessageLease
 	}
 	if isRepaired {
-		a.leasePolicy = request.Lease.Policy
+		v.attachments[index].leasePolicy = request.Lease.Policy
 	}
 }
 
-// advanceLeaseCheck sends keepalives if the packets since a handshake have left a portal without the final policy.
+// advanceLeaseCheck sends keepalives if the packets since a handshake have left a portal without a plausible policy.
 func (v *visit) advanceLeaseCheck(now clock.Time) {
 	if now < v.getLeaseCheckTimer() {
 		return
 	}
 	v.leaseCheckTime = 0
-	recent := &v.estimate.recent
+	policy := v.estimate.recent.getRepairPolicy()
 	for index := range v.attachments {
-		if a := &v.attachments[index]; a.isEstablished && (recent.lacksFullSizeSample() || a.leasePolicy != recent.getRepairPolicy()) {
+		switch a := &v.attachments[index]; {
+		case !a.isEstablished:
+		case v.estimate.recent.lacksFullSizeSample() || !differOnlyByJitter(a.leasePolicy, policy):
 			v.expediteKeepalives(now)
+		case a.leasePolicy != policy:
+			v.schedule.owedLeases |= 1 << index
+			v.mappingTimer = min(v.mappingTimer, v.getOwedLeaseTime())
 		}
 	}
+}
+
+// getOwedLeaseTime returns until when a lease may wait for another packet to travel with. A phone that has just had a call's
+// message can be found anyway, and a short wake usually ends before then.
+func (v *visit) getOwedLeaseTime() (deadline clock.Time) {
+	for _, c := range v.phone.calls.entries {
+		if c.receiveTime != 0 {
+			deadline = max(deadline, c.receiveTime.Add(timing.MaxLeaseDelay))
+		}
+	}
+	return deadline
 }
 
 // expediteKeepalives sends the next periodic keepalives by deadline.

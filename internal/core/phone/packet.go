@@ -18,7 +18,7 @@ func (v *visit) sendFrame(now clock.Time, via path, r *route, class node.Class, 
 	request := v.newFrameRequest(now, via, r, class, payload)
 	request.Deadline, request.ClockEpoch = a.bounds.GetEarliest(deadline), a.bounds.GetEpoch()
 	a.sendTime = now
-	v.addFirstLease(now, a, &request, !via.flags.Has(wire.FlagBestEffort))
+	v.addLease(now, via.attachmentIndex, &request, !via.flags.Has(wire.FlagBestEffort))
 	if via.flags.Has(wire.FlagBestEffort) {
 		v.estimate.overlapped = bothAttachments
 		v.sendRequest(a, &request)
@@ -96,10 +96,7 @@ func (v *visit) advanceRepair(now clock.Time, index int) {
 		v.rerouteFrames(now, index)
 	}
 	if a.session.IsAcknowledgmentDue && now >= a.acknowledgmentTime {
-		acknowledgment := access.Request{Kind: access.MessageEmpty}
-		a.sendTime = now
-		v.addFirstLease(now, a, &acknowledgment, true)
-		v.sendRequest(a, &acknowledgment)
+		v.sendEmpty(now, index, true)
 	}
 }
 

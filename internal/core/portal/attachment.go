@@ -28,7 +28,7 @@ type attachment struct {
 	remainingSweeps uint8
 	// isRegistered is set once a lighthouse has committed a registration that names the attachment.
 	isRegistered bool
-	// isUnproven is set from a handshake without a cookie until the first packet or sweep.
+	// isUnproven is set from a handshake without a cookie until the first packet, registration or sweep.
 	isUnproven bool
 	// repairNumber is the index in the repairTable plus one, or zero.
 	repairNumber uint32
@@ -73,6 +73,15 @@ func (p *Portal) markRegistered(entry *attachment) {
 	if !entry.isRegistered {
 		entry.isRegistered = true
 		p.attachments.unregisteredCount--
+	}
+	p.markProven(entry) // A wake sends its second portal no packet for seconds. A lighthouse's quota bounds a member's forged ones.
+}
+
+// markProven stops counting the handshake of entry toward maxUnprovenHandshakes.
+func (p *Portal) markProven(entry *attachment) {
+	if entry.isUnproven {
+		entry.isUnproven = false
+		p.quota.RefundRequest(unprovenHandshakeKey)
 	}
 }
 

@@ -31,9 +31,6 @@ func (p *Portal) forwardEarlyFrame(now clock.Time, entry *attachment, hello *acc
 		p.Metrics.CountDrop("malformed_request")
 		return
 	}
-	if request.Lease.Seconds != 0 {
-		p.renewLease(now, entry, request.Lease, true)
-	}
 	request.Deadline = now.Add(timing.FrameLifetime) // The phone has no sample of the portal's clock yet.
 	if relay, found := p.selectRelay(now, entry, &request); found {
 		p.sendUp(now, relay, entry, &request)

@@ -73,6 +73,9 @@ func (p *Portal) completeHandshake(now clock.Time, from access.Endpoint, initiat
 		session: session, delivery: delivery, endpoint: removeSourceHash(from),
 		remainingSweeps: p.countSweeps(now, timing.InitialLeaseDuration), isUnproven: isUnproven,
 	}
+	if hello.Lease.Seconds != 0 {
+		p.renewLease(now, &entry, hello.Lease, true)
+	}
 	entry.quota.refill(p.Random.Uint64())
 	p.attachments.insertEntry(&entry)
 	p.socket.SendPacket(from, response)

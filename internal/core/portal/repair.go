@@ -87,15 +87,16 @@ func (p *Portal) updateRepair(entry *attachment) (isRemoved bool) {
 
 // sendFrame sends a MessageFrame, until the phone acknowledges it unless it has wire.FlagBestEffort.
 func (p *Portal) sendFrame(now clock.Time, entry *attachment, reply *access.Reply) {
-	if reply.Flags.Has(wire.FlagBestEffort) {
+	isBestEffort := reply.Flags.Has(wire.FlagBestEffort)
+	if isBestEffort && !reply.Flags.Has(wire.FlagRegistered) {
 		p.sendReply(now, entry, reply)
 		return
 	}
 	r, message := p.repairs.findOrAdd(entry), p.encodeReply(now, reply)
 	awaitsPartner := reply.Flags.Has(wire.FlagPrecedesInvite) && r.sender.IsIdle()
-	if !r.sender.Join(message, reply.Deadline) {
+	if !r.sender.Join(message, reply.Deadline, isBestEffort) {
 		if outgoing := r.sender.Enqueue(&p.repairs.pool, message, reply.Deadline); outgoing != nil {
-			outgoing.IsDeferrable, outgoing.AwaitsPartner = reply.Flags.Has(wire.FlagDeferrable), awaitsPartner
+			outgoing.IsDeferrable, outgoing.AwaitsPartner, outgoing.IsBestEffort = reply.Flags.Has(wire.FlagDeferrable), awaitsPartner, isBestEffort
 		} else {
 			p.sendReply(now, entry, reply)
 		}

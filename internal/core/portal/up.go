@@ -31,10 +31,7 @@ func (p *Portal) openRequest(now clock.Time, from access.Endpoint, entry *attach
 		p.Metrics.CountDrop("forged_packet")
 		return false, false
 	}
-	if entry.isUnproven {
-		entry.isUnproven = false
-		p.quota.RefundRequest(unprovenHandshakeKey)
-	}
+	p.markProven(entry)
 	hasMoved = incoming.IsNewest && removeSourceHash(from) != entry.endpoint
 	if hasMoved {
 		entry.endpoint = removeSourceHash(from)

@@ -155,11 +155,12 @@ func (r *Relay) forwardDown(frame *node.Frame, down *wire.Down) {
 		}
 		down.Route = token[:]
 		queued := r.Network.Forward(route, frame.Class, frame.Deadline, down.Append(r.buffers.output[:0], topology.Portal))
-		if queued && isDependable(&portal) && !down.Flags.Has(wire.FlagRetransmission|wire.FlagRegistered) {
-			if !down.Flags.Has(wire.FlagBothPortals) {
-				return
-			}
+		switch {
+		case !queued || !isDependable(&portal) || down.Flags.Has(wire.FlagRetransmission):
+		case down.Flags.Has(wire.FlagBothPortals):
 			down.Flags |= wire.FlagBestEffort
+		case !down.Flags.Has(wire.FlagRegistered):
+			return
 		}
 		sent = true
 	}

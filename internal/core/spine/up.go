@@ -114,7 +114,7 @@ func (s *Spine) refuseForGroup(now clock.Time, frame *node.Frame, up *wire.Up, r
 	refusal.Tag = up.Tag
 	flags, downlink := up.Flags.GetReplyFlags(frame.Class), wire.SpineDownlink{Kind: wire.DownlinkSpineRefusal, Payload: refusal.Append(s.buffers.refusal[:0]), PaddedSize: wire.CallReplySize}
 	if frame.Class == node.ClassRegister {
-		flags, downlink.PaddedSize = wire.FlagRegistered|up.Flags&wire.FlagRetransmission, wire.RegistrationReplySize
+		flags, downlink.PaddedSize = wire.FlagRegistered|up.Flags&wire.RegistrationReplyFlags, wire.RegistrationReplySize
 	}
 	s.Network.Send(frame.From.ID, node.ClassInCall, roundDeadline(now, frame.Deadline), s.sealDownlink(now, route, flags, &downlink))
 }

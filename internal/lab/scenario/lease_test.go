@@ -76,6 +76,37 @@ func TestLeaseDoesNotShowThatAVisitIsNew(t *testing.T) {
 	}
 }
 
+// Half of the sleeping phones wake on a slower link than they were suspended on, and all answer a call.
+func TestLeaseDoesNotShowThatAPhoneWasWoken(t *testing.T) {
+	t.Parallel()
+	const phoneCount = 200
+	network := simnet.Start(t, simnet.Config{})
+	settled, woken := addPhones(network, "settled", phoneCount), addPhones(network, "woken", phoneCount)
+	for index := range phoneCount {
+		require.NoError(t, woken[index].StartSuspension())
+		settled[index].ExtraDelay = time.Duration(index%2) * 40 * time.Millisecond
+	}
+	network.Run(3 * time.Minute)
+	callers := addPhones(network, "caller", phoneCount)
+	var calls []*simnet.Call
+	for index, p := range woken {
+		p.ExtraDelay = settled[index].ExtraDelay
+		calls = append(calls, callers[index].Call(p))
+	}
+	network.Run(time.Second)
+	for _, call := range calls {
+		require.NoError(t, call.Answer())
+	}
+	start := network.GetTime()
+	for _, age := range []time.Duration{10 * time.Second, 20 * time.Second, time.Minute} {
+		network.Run(start + age - network.GetTime())
+		settledSeconds, settledPolicies := readLeases(t, settled)
+		wokenSeconds, wokenPolicies := readLeases(t, woken)
+		require.Equal(t, settledPolicies, wokenPolicies, age)
+		require.Less(t, getDistributionDistance(settledSeconds, wokenSeconds), 0.17, age)
+	}
+}
+
 func TestCallsFromTheLoginOnDoNotMarkTheRepairPolicy(t *testing.T) {
 	t.Parallel()
 	const phoneCount = 16

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
@@ -232,8 +233,10 @@ func TestLateWakeForADeadCallerSendsNoLateFrame(t *testing.T) {
 	pushCount := bob.PushCount
 	bob.Wake()
 	network.Run(10 * time.Second)
-	frames := network.Copy(simnet.SentBy(bob), simnet.AtHop(simnet.PortalToRelay))
+	// The periodic refresh of the binding has a random phase, and writes no version.
+	frames, version := network.Copy(simnet.SentBy(bob), simnet.AtHop(simnet.PortalToRelay), simnet.OfClass(node.ClassInCall, node.ClassInvite)), bob.Version
 	network.Run(time.Minute)
+	require.Equal(t, version, bob.Version)
 	require.Len(t, call.Misses, 1)
 	require.Equal(t, pushCount, bob.PushCount)
 	require.False(t, frames.HasMatched(), "the callee sent a frame more than 10 s after its wake")

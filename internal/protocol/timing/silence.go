@@ -16,6 +16,9 @@ const (
 	// FirstHeartbeatDelay is the silence of both portals after which that phone sends the first. It follows the end of the
 	// shortest such outage by at most HeartbeatInterval.
 	FirstHeartbeatDelay = 2 * HeartbeatInterval
+	// MaxLeaseDelay is how long after a call's message a lease may still be overdue. It is within the 10 s for which that message may show,
+	// and follows the first heartbeat, which can carry the lease.
+	MaxLeaseDelay = FirstHeartbeatDelay + time.Second
 	// BriefOutageLifetime is how long a portal tells of a relay's brief outage. It covers a heartbeat and its repetition.
 	BriefOutageLifetime = FirstHeartbeatDelay + HeartbeatInterval + HealthInterval
 	// ShutdownTimeout bounds a closing phone's repetitions of unconfirmed ends, and its wait for a new tenure. It follows CloseTimeout.

@@ -46,13 +46,15 @@ const (
 	// from them to every portal. It concerns no single frame, and reaches neither a lighthouse nor a phone.
 	FlagLoginBacklog
 	// FlagBothPortals marks a frame that a ring waits for, and that neither phone repeats soon. The last relay sends a copy
-	// with FlagBestEffort through the other portal.
+	// with FlagBestEffort through the other portal, also of a frame with FlagRegistered.
 	FlagBothPortals
 	// FlagPrecedesInvite marks the reply to a wake that an invite probably follows. A portal sends both in one packet if they arrive together.
 	FlagPrecedesInvite
 
 	// PhoneFlags are those that travel from phone to phone.
 	PhoneFlags = FlagRetransmission | FlagDeferrable | FlagBestEffort | FlagBothPortals
+	// RegistrationReplyFlags are those that the reply to a registration repeats.
+	RegistrationReplyFlags = FlagRetransmission | FlagBothPortals
 )
 
 // Has reports whether any of flags is set.

@@ -202,7 +202,7 @@ func (l *Leader) deliverOnce(now clock.Time, id *identity.ID, binding *registry.
 func (l *Leader) deliverStoredInvite(now clock.Time, id *identity.ID, record *inbox.Record, tracked *trackedAttempt) {
 	// A short invite takes both portals, like the reply that it follows. Copies of a longer one would congest a thin link.
 	_, fragmentCount := signaling.GetFragmentPosition(tracked.GetFirstFragment())
-	framing := getStoredFraming(now, tracked, wire.Flags(0).With(wire.FlagRegistered, fragmentCount == 1))
+	framing := getStoredFraming(now, tracked, wire.Flags(0).With(wire.FlagRegistered|wire.FlagBothPortals, fragmentCount == 1))
 	delivery := signaling.Delivery{Kind: signaling.KindInvite, Age: tracked.GetAge(now), State: record.State, Nonce: record.Nonce, From: tracked.From}
 	for _, delivery.Body = range tracked.GetFragments() {
 		if delivery.Body != nil {

@@ -25,7 +25,7 @@ type Framing struct {
 
 // NewRegistrationFraming returns the framing of every reply to a member's registration that had flags.
 func NewRegistrationFraming(now clock.Time, flags wire.Flags) Framing {
-	return Framing{Flags: wire.FlagRegistered | flags&wire.FlagRetransmission, PaddedSize: wire.RegistrationReplySize, Deadline: now.Add(timing.CoreLifetime)}
+	return Framing{Flags: wire.FlagRegistered | flags&wire.RegistrationReplyFlags, PaddedSize: wire.RegistrationReplySize, Deadline: now.Add(timing.CoreLifetime)}
 }
 
 // NewCallFraming returns the framing of a receipt for a message that had flags.

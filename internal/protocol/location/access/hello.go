@@ -10,7 +10,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
-const helloSize = 4 + crypt.LayerKeySize + 1
+const helloSize = 4 + crypt.LayerKeySize + 1 + 3
 
 // Hello is the payload of the phone's handshake message. The portal's static key opens it, and anyone can replay it.
 // It is empty unless the phone wakes.
@@ -21,12 +21,15 @@ type Hello struct {
 	Seed crypt.LayerKey
 	// IsRetry lets the attachment replace that of an earlier handshake with the same Seed, whose response may be lost.
 	IsRetry bool
+	// Lease is the first of the attachment.
+	Lease Lease
 }
 
 func (h *Hello) transcode(c *codec.Codec) {
 	codec.Uint32(c, &h.Timestamp)
 	c.Array(h.Seed[:])
 	c.Bool(&h.IsRetry)
+	h.Lease.transcode(c)
 	c.Padding(welcomeSize - helloSize)
 }
 

@@ -19,7 +19,7 @@ func SplitPair(message []byte) (first, second []byte) {
 }
 
 // Join adds message to a waiting one that has Outgoing.AwaitsPartner, and reports whether there is one with room for it.
-func (s *Sender) Join(message []byte, deadline clock.Time) bool {
+func (s *Sender) Join(message []byte, deadline clock.Time, isBestEffort bool) bool {
 	for o := s.head; o != nil; o = o.next {
 		if size := pairHeaderSize + int(o.size) + len(message); o.AwaitsPartner && o.transmissionCount == 0 && size <= MaxPacketSize-DataOverhead {
 			copy(o.data[pairHeaderSize:], o.GetPacket())
@@ -27,6 +27,7 @@ func (s *Sender) Join(message []byte, deadline clock.Time) bool {
 			binary.BigEndian.PutUint16(o.data[1:], o.size)
 			copy(o.data[pairHeaderSize+o.size:], message)
 			o.size, o.deadline, o.AwaitsPartner = uint16(size), max(o.deadline, deadline), false
+			o.IsBestEffort = o.IsBestEffort && isBestEffort
 			return true
 		}
 	}

@@ -16,15 +16,15 @@ func TestJoinedMessagesShareOnePacket(t *testing.T) {
 		var sender Sender
 		second := bytes.Repeat([]byte{0xff}, size)
 		outgoing := sender.Enqueue(&Pool{Limit: 1}, first, 1)
-		require.False(t, sender.Join(second, 2), "the message awaits no partner")
+		require.False(t, sender.Join(second, 2, false), "the message awaits no partner")
 		outgoing.AwaitsPartner = true
 		if size > room-len(first) {
-			require.False(t, sender.Join(second, 2))
+			require.False(t, sender.Join(second, 2, false))
 			require.Equal(t, first, outgoing.GetPacket())
 			continue
 		}
-		require.True(t, sender.Join(second, 2))
-		require.False(t, sender.Join(second, 2), "the pair is complete")
+		require.True(t, sender.Join(second, 2, false))
+		require.False(t, sender.Join(second, 2, false), "the pair is complete")
 		splitFirst, splitSecond := SplitPair(outgoing.GetPacket())
 		require.Equal(t, first, splitFirst)
 		require.Equal(t, second, splitSecond)

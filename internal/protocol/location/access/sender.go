@@ -74,6 +74,8 @@ type outgoingHeader struct {
 	IsDeferrable bool
 	// AwaitsPartner lets Sender.Join add another message before the first transmission.
 	AwaitsPartner bool
+	// IsBestEffort removes the message after its first transmission.
+	IsBestEffort bool
 
 	next *Outgoing
 	// deadline is in the local clock.
@@ -264,7 +266,8 @@ func (s *Sender) Transmit(now clock.Time, pool *Pool, policy RepairPolicy, sessi
 		}
 		byteCount, packetCount = byteCount+int(o.size), packetCount+1
 	}
-	if s.timer == 0 {
+	s.removeIf(pool, func(o *Outgoing) bool { return o.IsBestEffort && o.transmissionCount > 0 })
+	if s.timer == 0 && s.head != nil {
 		s.timer, s.progressTime = now.Add(s.getTimeout(policy)), now
 	}
 	for o := s.head; o != nil; o = o.next {
