@@ -15,6 +15,9 @@ func ParseAddress(text string) (Address, error) {
 // IsZero reports whether a names no identity.
 func (a Address) IsZero() bool { return a == Address{} }
 
+// HasSameKey reports whether a and other belong to one private key, although their homes may differ.
+func (a Address) HasSameKey(other Address) bool { return a.value.ID == other.value.ID }
+
 // String returns the text form.
 func (a Address) String() string { return a.value.String() }
 

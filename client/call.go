@@ -39,6 +39,7 @@ type Call struct {
 	// Phone.mutex guards the fields below.
 	result    Result
 	endReason Reason
+	isCutOff  bool
 	// description must pass filterIncoming before the application gets it.
 	description []byte
 	filter      sdpfilter.Filter

@@ -25,15 +25,20 @@ var (
 // errCertified ends the login of a phone that has requested a certificate, and has received it.
 var errCertified = errors.New("the phone has a new certificate")
 
-// Enroll redeems an invitation code through the network, and installs a membership certificate with the global home. The
-// profile needs a bootstrap file, and no running phone. The first identity that redeems a code may repeat
-// that, so it is safe to call Enroll again after any error.
+// Enroll redeems an invitation code through the network, and installs a membership certificate. A new member gets
+// the global home, and a former one keeps its home, which the code must then offer. See also [Profile.ReadHomeOffer]. The profile needs
+// a bootstrap file, and no running phone. The first identity that redeems a code may repeat that,
+// so it is safe to call Enroll again after any error.
 func Enroll(ctx context.Context, profile *Profile, invitationCode string, options Options) error {
 	code, err := enrollment.ParseCode(invitationCode)
 	if err != nil {
 		return err
 	}
-	return redeemInvitation(ctx, profile, &phone.Enrollment{Code: &code}, options)
+	request := &phone.Enrollment{Code: &code}
+	if profile.GetAddress().value.Home == code.OfferedHome {
+		request.Home = code.OfferedHome
+	}
+	return redeemInvitation(ctx, profile, request, options)
 }
 
 // EnrollInHome is [Enroll] with the regional home that the code offers. The choice is permanent, and a repetition must make the same one.

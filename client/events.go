@@ -58,6 +58,7 @@ func (c *Call) handleEvent(event *phone.Event) {
 		close(c.ringing)
 	case phone.EventOutcome:
 		c.description = unfiltered
+		c.isCutOff = reason == ReasonUnavailable && c.phone.core.IsCutOffFrom(c.peer.Address.value.Home)
 		c.setResult(Result{Outcome(event.Outcome.String()), reason})
 		if event.Outcome != phone.OutcomeConnected {
 			c.setEndReason(reason)

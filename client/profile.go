@@ -202,16 +202,8 @@ func (p *Profile) readHomeName() (region string, hasMembership bool, _ error) {
 	if hasMembership = certificateErr == nil; !hasMembership || !certificate.GetHome().IsRegional() {
 		return "", hasMembership, nil
 	}
-	directory, err := p.readDirectory()
-	if err != nil {
-		return "", true, err
-	}
-	for _, region := range directory.Regions {
-		if region.ID == certificate.GetHome().GetRegion() {
-			return region.Name, true, nil
-		}
-	}
-	return "", true, fmt.Errorf("%w; install the current bootstrap file", ErrUnknownHome)
+	region, err := p.readRegionName(certificate.GetHome())
+	return region, true, err
 }
 
 // InstallBootstrap stores the contents of a network's bootstrap file. The file decides whom the phone

@@ -43,6 +43,10 @@ type Status struct {
 	Region string
 	// Transport is "udp4", "udp6" or "websocket". It is empty until a portal answers.
 	Transport string
+	// Home is the name of the region that runs the identity's home. It is empty for the global home.
+	Home string
+	// Cut is not CutNone while the phone's region or home is cut off from the rest of the network.
+	Cut Cut
 	// IsLinkTooSlow is set while a round trip to the portals takes more than 3.5 s. Calls may then fail.
 	IsLinkTooSlow bool
 	// IsSubscriptionPending is set until the network holds the latest push subscription.
@@ -105,6 +109,7 @@ func (p *Phone) deriveStatus() Status {
 	state, cause := p.lifecycle.GetState()
 	status := Status{
 		State: State(state.String()), Err: p.explainError(cause), Region: p.regionName, Transport: p.transportName,
+		Home:        findRegionName(p.store.directory, p.core.GetHome()),
 		IsTraceable: p.transportName != "" && p.isTraceable(), DroppedCallCount: int(p.reports.droppedCount),
 	}
 	if state == lifecycle.StateOffline {
@@ -112,7 +117,7 @@ func (p *Phone) deriveStatus() Status {
 	}
 	status.IsLinkTooSlow, status.MembershipExpiry = p.core.IsLinkTooSlow(), p.renewal.expiryWarning
 	status.IsSubscriptionPending, status.IsSubscriptionGone = p.core.IsSubscriptionPending(), p.core.IsSubscriptionGone()
-	status.Err = p.searchError
+	status.Err, status.Cut = p.searchError, p.deriveCut(errors.Is(p.searchError, ErrRegionIsolated))
 	if status.Err == nil && p.core.NeedsUpgrade() {
 		status.Err = ErrUpgradeRequired
 	}

@@ -68,7 +68,8 @@ func (b *Book) Resolve(text string) (client.Address, error) {
 	return client.Address{}, err
 }
 
-// FindName returns the name of the contact that has address, or the empty string.
+// FindName returns the name of the contact that has address, or the empty string. The same key with another home is no contact,
+// because a call back would take another route than the user has chosen.
 func (b *Book) FindName(address client.Address) string {
 	if index := slices.IndexFunc(b.Contacts, func(contact Contact) bool { return contact.Address == address }); index >= 0 {
 		return b.Contacts[index].Name
@@ -106,9 +107,14 @@ func (b *Book) Remove(name string) error {
 	return nil
 }
 
-// SetBlocked blocks or unblocks calls from address.
+// IsBlocked ignores the home of address, so that a membership in another home evades no block.
+func (b *Book) IsBlocked(address client.Address) bool {
+	return slices.ContainsFunc(b.Blocked, address.HasSameKey)
+}
+
+// SetBlocked blocks or unblocks calls from the key of address, with any home.
 func (b *Book) SetBlocked(address client.Address, isBlocked bool) error {
-	b.Blocked = slices.DeleteFunc(b.Blocked, func(blocked client.Address) bool { return blocked == address })
+	b.Blocked = slices.DeleteFunc(b.Blocked, address.HasSameKey)
 	if !isBlocked {
 		return nil
 	}
@@ -146,7 +152,7 @@ func (b *Book) DescribePolicy() string {
 func (b *Book) ScreenCall(caller client.Peer) client.Verdict {
 	isIgnored := b.IgnoresWithheld()
 	if !caller.IsWithheld {
-		isIgnored = slices.Contains(b.Blocked, caller.Address) || b.ContactsOnly && b.FindName(caller.Address) == ""
+		isIgnored = b.IsBlocked(caller.Address) || b.ContactsOnly && b.FindName(caller.Address) == ""
 	}
 	if isIgnored {
 		return client.VerdictIgnore

@@ -12,6 +12,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vanterra/mist/client"
+	"github.com/vanterra/mist/internal/protocol/identity"
+	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
 func parseAddresses(tb testing.TB) (first, second client.Address) {
@@ -160,4 +162,27 @@ func FuzzParseBook(f *testing.F) {
 		_, err = parseBook(encoded)
 		require.NoError(t, err)
 	})
+}
+
+func TestSameKeyWithAnotherHomeIsBlockedButIsNoContact(t *testing.T) {
+	parseInHome := func(home topology.Home) client.Address {
+		address, err := client.ParseAddress(identity.Address{ID: identity.ID{7}, Home: home}.String())
+		require.NoError(t, err)
+		return address
+	}
+	for _, homes := range [][2]topology.Home{{0, 12}, {12, 0}, {12, 13}} {
+		known, other := parseInHome(homes[0]), parseInHome(homes[1])
+		book := Book{ContactsOnly: true}
+		require.NoError(t, book.Add("Amara", known))
+		require.ErrorContains(t, book.Add("Amara", other), "another address")
+		require.Empty(t, book.FindName(other))
+		require.Equal(t, client.VerdictRing, book.ScreenCall(client.Peer{Address: known}))
+		require.Equal(t, client.VerdictIgnore, book.ScreenCall(client.Peer{Address: other}))
+
+		book = Book{}
+		require.NoError(t, book.SetBlocked(known, true))
+		require.Equal(t, client.VerdictIgnore, book.ScreenCall(client.Peer{Address: other}))
+		require.NoError(t, book.SetBlocked(other, false))
+		require.Equal(t, client.VerdictRing, book.ScreenCall(client.Peer{Address: known}))
+	}
 }

@@ -80,6 +80,9 @@ func (c *Call) GetOutcome() string { return string(c.call.GetResult().Outcome) }
 // GetEndReason returns why the call or attempt ended, or the empty string before.
 func (c *Call) GetEndReason() string { return string(c.call.GetEndReason()) }
 
+// IsCutOff reports whether the attempt has ended with ReasonUnavailable because of a cut between the two parties.
+func (c *Call) IsCutOff() bool { return c.call.IsCutOff() }
+
 // ConfirmRinging tells the caller that the call rings, if PhoneOptions.DeferRinging is set.
 func (c *Call) ConfirmRinging() error { return addCode(c.call.ConfirmRinging()) }
 

@@ -13,6 +13,13 @@ const (
 	StateSuspended    = string(client.StateSuspended)
 )
 
+// The values of Status.Cut.
+const (
+	CutNone           = string(client.CutNone)
+	CutFromOtherHomes = string(client.CutFromOtherHomes)
+	CutFromOwnHome    = string(client.CutFromOwnHome)
+)
+
 // The results of Call.GetOutcome.
 const (
 	OutcomeConnected = string(client.OutcomeConnected)

@@ -61,6 +61,12 @@ func (c *Contacts) SetBlocked(address string, isBlocked bool) error {
 	return addCode(c.store.Edit(func(book *contacts.Book) error { return book.SetBlocked(parsed, isBlocked) }))
 }
 
+// IsBlocked reports whether the key of address is blocked, with any home.
+func (c *Contacts) IsBlocked(address string) bool {
+	parsed, err := parseAddress(address)
+	return err == nil && c.store.GetBook().IsBlocked(parsed)
+}
+
 // SetContactsOnly ignores every caller who is not a contact, or ends that.
 func (c *Contacts) SetContactsOnly(isEnabled bool) error {
 	return addCode(c.store.Edit(func(book *contacts.Book) error { book.ContactsOnly = isEnabled; return nil }))

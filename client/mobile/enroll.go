@@ -6,10 +6,36 @@ import (
 	"github.com/vanterra/mist/client"
 )
 
-// Enroll redeems an invitation code through the network, and installs the membership. It needs the bootstrap
+// Enroll redeems an invitation code through the network, and installs the membership, with the global home for a new member. It needs the bootstrap
 // file, and no running phone. It is safe to call again after any error.
 func (p *Profile) Enroll(invitationCode string, timeoutMillis int32) error {
 	return runWithTimeout(timeoutMillis, func(ctx context.Context) error {
 		return client.Enroll(ctx, p.profile, invitationCode, client.Options{})
 	})
 }
+
+// EnrollInHome is Enroll with the regional home that the code offers. The choice is permanent.
+func (p *Profile) EnrollInHome(invitationCode string, timeoutMillis int32) error {
+	return runWithTimeout(timeoutMillis, func(ctx context.Context) error {
+		return client.EnrollInHome(ctx, p.profile, invitationCode, client.Options{})
+	})
+}
+
+// HomeOffer is a regional home that the user may choose. Show Benefit and Price, which are English, before the choice.
+type HomeOffer struct {
+	// Region is empty if there is no choice.
+	Region         string
+	Benefit, Price string
+}
+
+// ReadHomeOffer returns the choice that an invitation code gives this profile. It needs the bootstrap file, and sends nothing.
+func (p *Profile) ReadHomeOffer(invitationCode string) (*HomeOffer, error) {
+	offer, _, err := p.profile.ReadHomeOffer(invitationCode)
+	if err != nil {
+		return nil, addCode(err)
+	}
+	return new(HomeOffer(offer)), nil
+}
+
+// DescribeHome returns what the user must know before RequestMembershipInHome.
+func DescribeHome(region string) *HomeOffer { return new(HomeOffer(client.DescribeHome(region))) }

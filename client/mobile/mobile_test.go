@@ -326,7 +326,7 @@ func listValueNames(t *testing.T, directory string) (names []string) {
 }
 
 func TestEveryErrorAndConstantOfTheSDKIsBound(t *testing.T) {
-	bound, pattern := listValueNames(t, "."), regexp.MustCompile(`^(Err|State|Outcome|Reason|Verdict)[A-Z]`)
+	bound, pattern := listValueNames(t, "."), regexp.MustCompile(`^(Err|State|Outcome|Reason|Verdict|Cut)[A-Z]`)
 	for _, name := range listValueNames(t, "..") {
 		if pattern.MatchString(name) {
 			require.Contains(t, bound, regexp.MustCompile(`^Err`).ReplaceAllString(name, "Error"))

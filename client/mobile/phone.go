@@ -185,8 +185,10 @@ type Status struct {
 	// ErrorMessage is English text that may name a more exact cause.
 	ErrorMessage      string
 	Region, Transport string
-	IsLinkTooSlow     bool
-	IsTraceable       bool
+	// Home is the region of a regional member's home, and Cut tells whom the phone cannot reach.
+	Home, Cut     string
+	IsLinkTooSlow bool
+	IsTraceable   bool
 	// IsSubscriptionGone asks the application for a new push subscription.
 	IsSubscriptionGone bool
 	// MembershipExpiry is in Unix seconds, and zero unless the membership ends soon.
@@ -203,7 +205,7 @@ func (p *Phone) GetStatus() *Status {
 
 func convertStatus(status client.Status) *Status {
 	converted := &Status{
-		State: string(status.State), Region: status.Region, Transport: status.Transport,
+		State: string(status.State), Region: status.Region, Transport: status.Transport, Home: status.Home, Cut: string(status.Cut),
 		IsLinkTooSlow: status.IsLinkTooSlow, IsTraceable: status.IsTraceable, IsSubscriptionGone: status.IsSubscriptionGone,
 		DroppedCallCount: int32(min(status.DroppedCallCount, math.MaxInt32)),
 	}

@@ -112,12 +112,18 @@ func WipeProfile(options *ProfileOptions) error {
 	return addCode(client.WipeProfile(options.getValue()))
 }
 
-// GetAddress returns the address at which others call this identity.
+// GetAddress returns the address at which others call this identity. That of a regional member is final only after the enrollment.
 func (p *Profile) GetAddress() string { return p.profile.GetAddress().String() }
 
 // RequestMembership returns a request for the network's authority. It holds no secret.
 func (p *Profile) RequestMembership(displayName string) (string, error) {
 	request, err := p.profile.RequestMembership(displayName)
+	return string(request), addCode(err)
+}
+
+// RequestMembershipInHome is RequestMembership with the home of region. The choice is permanent.
+func (p *Profile) RequestMembershipInHome(displayName, region string) (string, error) {
+	request, err := p.profile.RequestMembershipInHome(displayName, region)
 	return string(request), addCode(err)
 }
 

@@ -12,7 +12,7 @@ import (
 func newDemoCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "demo",
-		Short: "Show a call, a roam, crashes and what each level knows, on a local network",
+		Short: "Show a call, a roam, crashes, what each level knows and a cut-off region, on a local network",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			output := command.OutOrStdout()

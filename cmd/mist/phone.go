@@ -29,6 +29,7 @@ type phoneFlags struct {
 	passphrase     passphraseFlag
 	skipEncryption bool
 	region         string
+	home           string
 	localAddress   netip.Addr
 	takeover       bool
 	directMedia    bool

@@ -19,9 +19,13 @@ func addEnrollment(command *cobra.Command, flags *phoneFlags) {
 	code := command.Flags().String("invitation", "", "first create the profile if necessary, and become a member with this `code`")
 	bootstrapPath := command.Flags().String("bootstrap", "", "with --invitation: install the network's bootstrap `file`")
 	command.Flags().BoolVar(&flags.skipEncryption, "no-encryption", false, "with --invitation: ask for no passphrase for a new profile")
+	flags.addHomeFlag(command, "with --invitation: ")
 	command.PreRunE = func(command *cobra.Command, _ []string) error {
-		if !command.Flags().Changed("invitation") && *bootstrapPath == "" {
+		if !command.Flags().Changed("invitation") && *bootstrapPath == "" && flags.home == "" {
 			return nil
+		}
+		if *code == "" && flags.home != "" {
+			return errors.New("--home needs --invitation, because a member's home never changes")
 		}
 		if _, err := enrollment.ParseCode(*code); err != nil {
 			return fmt.Errorf("--invitation: %w", err)
@@ -64,10 +68,18 @@ func prepareProfile(command *cobra.Command, flags *phoneFlags, bootstrapPath str
 }
 
 func redeemInvitation(command *cobra.Command, flags *phoneFlags, profile *client.Profile, code string) error {
+	isHomeAccepted, err := chooseHome(command, flags, profile, code)
+	if err != nil {
+		return err
+	}
+	enroll := client.Enroll
+	if isHomeAccepted {
+		enroll = client.EnrollInHome
+	}
 	ctx, cancel := context.WithTimeout(command.Context(), timing.EnrollmentTimeout)
 	defer cancel()
 	command.PrintErrln("Redeeming the invitation.")
-	err := client.Enroll(ctx, profile, code, flags.completeOptions(client.Options{Logger: newClientLogger(command.ErrOrStderr())}))
+	err = enroll(ctx, profile, code, flags.completeOptions(client.Options{Logger: newClientLogger(command.ErrOrStderr())}))
 	if errors.Is(err, context.DeadlineExceeded) {
 		err = fmt.Errorf("no certificate arrived within %s; run the same command again (%w)", timing.EnrollmentTimeout, err)
 	}

@@ -37,9 +37,9 @@ func newProfileCommands(flags *phoneFlags) []*cobra.Command {
 		newEncryptCommand(flags),
 		newWipeCommand(flags),
 		offerEncryption(newCommand("create", "Create an identity and print its address", cobra.NoArgs, createIdentity)),
-		newCommand("request DISPLAY_NAME", "Print a membership request for the network's authority", cobra.MinimumNArgs(1), requestMembership),
+		flags.addHomeFlag(newCommand("request DISPLAY_NAME", "Print a membership request for the network's authority", cobra.MinimumNArgs(1), requestMembership), ""),
 		newCommand("install FILE...", "Install a bootstrap file and a membership certificate (- is standard input)", cobra.MinimumNArgs(1), installFiles),
-		offerEncryption(newCommand("join DISPLAY_NAME CLUSTER_DIRECTORY", "Create, request and install in one step, for a 'mist cluster up' network", cobra.ExactArgs(2), joinTestNetwork)),
+		flags.addHomeFlag(offerEncryption(newCommand("join DISPLAY_NAME CLUSTER_DIRECTORY", "Create, request and install in one step, for a 'mist cluster up' network", cobra.ExactArgs(2), joinTestNetwork)), ""),
 		offerEncryption(newCommand("export FILE", "Write the private key and the membership to a new file, for another device", cobra.ExactArgs(1), exportProfile)),
 		offerEncryption(newCommand("import FILE", "Create the profile from an exported file (- is standard input)", cobra.ExactArgs(1), importProfile)),
 	}
@@ -75,11 +75,23 @@ func requestMembership(command *cobra.Command, flags *phoneFlags, words []string
 	if err != nil {
 		return err
 	}
-	request, err := profile.RequestMembership(strings.Join(words, " "))
+	request, err := createRequest(command, flags, profile, strings.Join(words, " "))
 	if err == nil {
 		_, err = command.OutOrStdout().Write(request)
 	}
 	return err
+}
+
+func createRequest(command *cobra.Command, flags *phoneFlags, profile *client.Profile, displayName string) ([]byte, error) {
+	if !flags.hasRegionalHome() {
+		return profile.RequestMembership(displayName)
+	}
+	request, err := profile.RequestMembershipInHome(displayName, flags.home)
+	if err == nil {
+		printHomeOffer(command, client.DescribeHome(flags.home))
+		command.PrintErrln("Your address is final once you have installed the certificate; 'mist phone address' then shows it.")
+	}
+	return request, err
 }
 
 func readInputFile(command *cobra.Command, path string) ([]byte, error) {
@@ -136,7 +148,10 @@ func joinTestNetwork(command *cobra.Command, flags *phoneFlags, arguments []stri
 	if errors.Is(err, client.ErrNoIdentity) {
 		profile, err = createProfile(command, flags)
 	}
-	if err == nil {
+	if err == nil && flags.hasRegionalHome() {
+		printHomeOffer(command, client.DescribeHome(flags.home))
+		err = localphone.EnrollInHome(network, profile, arguments[0], flags.home)
+	} else if err == nil {
 		err = localphone.Enroll(network, profile, arguments[0])
 	}
 	if err == nil {

@@ -84,7 +84,7 @@ func BenchmarkCheapHandset(b *testing.B) {
 }
 
 func measureHandset(n *network, caller *client.Phone) map[string]float64 {
-	link, figures := n.startSlowLink(), map[string]float64{}
+	link, figures := n.startSlowLink(0), map[string]float64{}
 	device := n.startHandset(link.getBrowserOptions()...)
 	device.startScripts = append(device.startScripts, recordTimesScript)
 	fullSpeedTime := evaluate[float64](device.getBlankTab(), timeLoopScript)

@@ -18,6 +18,8 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
+
+	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
 const (
@@ -40,7 +42,8 @@ type slowLink struct {
 	connectionCount atomic.Int64
 }
 
-func (n *network) startSlowLink() *slowLink {
+// startSlowLink reaches the portals of onlyRegion, or all if that is zero.
+func (n *network) startSlowLink(onlyRegion topology.GroupID) *slowLink {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(n.tb, err)
 	n.tb.Cleanup(func() { require.NoError(n.tb, listener.Close()) })
@@ -58,7 +61,7 @@ func (n *network) startSlowLink() *slowLink {
 	require.NoError(n.tb, err)
 	for _, region := range directory.Regions {
 		for _, portal := range region.Portals {
-			link.portalHosts[parseHost(portal.WebSocketURL)] = true
+			link.portalHosts[parseHost(portal.WebSocketURL)] = onlyRegion == 0 || region.ID == onlyRegion
 		}
 	}
 	go func() {

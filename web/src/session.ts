@@ -4,6 +4,7 @@ import {
   type Contacts,
   type EncryptedStorage,
   hasErrorCode,
+  hasSameKey,
   type Peer,
   type Phone,
   type Profile,
@@ -121,6 +122,10 @@ export class Session {
   async changeContacts(change: Promise<Contacts>): Promise<void> {
     this.contacts = await change;
     this.#listener.handleChange();
+  }
+
+  isBlocked(address: string): boolean {
+    return this.contacts.blocked.some((blocked) => hasSameKey(blocked, address));
   }
 
   findContactName(address: string): string | undefined {

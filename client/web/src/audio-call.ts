@@ -7,7 +7,7 @@ import type { DialOptions, Peer, Reason } from "./types.ts";
 
 export type AudioCallState = "calling" | "ringback" | "incoming" | "connecting" | "connected" | "reconnecting" | "ended";
 
-export type AudioCallEndReason = Reason | ErrorCode | "microphone_denied" | "microphone_unavailable" | "media_failed";
+export type AudioCallEndReason = Reason | ErrorCode | "cut_off" | "microphone_denied" | "microphone_unavailable" | "media_failed";
 
 /** The time that a new or interrupted media path gets before the next ICE restart. */
 const restartDelayMillis = { connecting: 10_000, disconnected: 2000, restarted: 5000 };
@@ -114,6 +114,8 @@ export class AudioCall extends Emitter<{ change: [] }> {
   }
 
   async #sendOffer(options: DialOptions): Promise<void> {
+    // The TURN servers are beyond the cut too, and the wait for them would hide the cause.
+    if (this.#phone.status.cut === "own_home") return this.#end("cut_off");
     await this.#openMicrophone();
     const offer = await createRelayedOffer(this.#phone, this.#connection);
     const deadline = performance.now() + slotTimeoutMillis;
@@ -133,7 +135,7 @@ export class AudioCall extends Emitter<{ change: [] }> {
     call.on("ringing", () => this.#setState("ringback"));
     call.on("connected", () => this.#handleConnected(call));
     call.on("offer", (offer) => this.#handleOffer(call, offer));
-    call.on("ended", () => this.#end(call.endReason || "other", () => {}));
+    call.on("ended", () => this.#end(call.isCutOff ? "cut_off" : call.endReason || "other", () => {}));
     call.on("message", (message) => {
       // Other applications trickle their candidates. Any other message is ignored.
       this.#negotiate(() => this.#connection.addIceCandidate(JSON.parse(new TextDecoder().decode(message)))).catch(() => {});

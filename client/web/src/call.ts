@@ -51,6 +51,11 @@ export class Call extends Emitter<CallEvents> {
     return this.#snapshot.endReason;
   }
 
+  /** The attempt has ended as `unavailable` because of a cut between the two parties. */
+  get isCutOff(): boolean {
+    return this.#snapshot.isCutOff;
+  }
+
   /** Resolves when the caller confirms. After the timeout it hangs up. */
   answer(description: string, timeoutMillis = 0): Promise<void> {
     return this.#request("answer", { text: description, timeoutMillis });

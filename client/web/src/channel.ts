@@ -12,6 +12,7 @@ export interface CallSnapshot {
   peerDescription: string;
   outcome: Outcome | "";
   endReason: Reason | "";
+  isCutOff: boolean;
 }
 
 export type CallEvent =

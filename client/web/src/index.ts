@@ -1,3 +1,4 @@
+export { hasSameKey } from "./address.ts";
 export { AudioCall, type AudioCallEndReason, type AudioCallState } from "./audio-call.ts";
 export { Call } from "./call.ts";
 export { Client } from "./client.ts";

@@ -29,6 +29,8 @@ export class Phone extends Emitter<PhoneEvents> {
     state: "offline",
     errorCode: "",
     region: "",
+    home: "",
+    cut: "",
     isLinkTooSlow: false,
     isTraceable: false,
     isSubscriptionGone: false,

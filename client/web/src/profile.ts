@@ -1,6 +1,6 @@
 import type { Channel } from "./channel.ts";
 import { Phone, type PhoneOptions } from "./phone.ts";
-import type { Contact, Contacts, Membership } from "./types.ts";
+import type { Contact, Contacts, HomeOffer, Membership } from "./types.ts";
 
 interface EncodedContacts {
   book: { contacts?: Contact[]; blocked?: string[]; contacts_only?: boolean };
@@ -9,7 +9,8 @@ interface EncodedContacts {
 
 /** One identity on this device, and its contacts. Each change of the contacts applies at once, and returns them all. */
 export class Profile {
-  readonly address: string;
+  /** It changes when a membership with a regional home is installed. */
+  address: string;
   readonly #channel: Channel;
 
   /** @internal */
@@ -23,18 +24,28 @@ export class Profile {
     return this.#channel.request("installBootstrap", { text: contents });
   }
 
-  /** Redeems an invitation code. It needs no running phone, and is safe to repeat. */
-  enroll(invitationCode: string, timeoutMillis = 0): Promise<void> {
-    return this.#channel.request("enroll", { text: invitationCode, timeoutMillis });
+  /** Returns the choice that an invitation code gives this profile, if any. It needs the bootstrap file, and sends nothing. */
+  readHomeOffer(invitationCode: string): Promise<HomeOffer | null> {
+    return this.#channel.request("readHomeOffer", { text: invitationCode });
   }
 
-  /** Returns a request for the authority of a network that has no issuer. */
-  requestMembership(displayName: string): Promise<string> {
-    return this.#channel.request("requestMembership", { name: displayName });
+  /** Redeems an invitation code, with the global home for a new member. It needs no running phone, and is safe to repeat. */
+  async enroll(invitationCode: string, timeoutMillis = 0): Promise<void> {
+    this.address = await this.#channel.request<string>("enroll", { text: invitationCode, timeoutMillis });
   }
 
-  installMembership(contents: string): Promise<void> {
-    return this.#channel.request("installMembership", { text: contents });
+  /** Is `enroll` with the regional home that the code offers. The choice is permanent. */
+  async enrollInHome(invitationCode: string, timeoutMillis = 0): Promise<void> {
+    this.address = await this.#channel.request<string>("enroll", { text: invitationCode, timeoutMillis, isEnabled: true });
+  }
+
+  /** Returns a request for the authority of a network that has no issuer. `homeRegion` asks for a regional home. */
+  requestMembership(displayName: string, homeRegion = ""): Promise<string> {
+    return this.#channel.request("requestMembership", { name: displayName, text: homeRegion });
+  }
+
+  async installMembership(contents: string): Promise<void> {
+    this.address = await this.#channel.request<string>("installMembership", { text: contents });
   }
 
   /** Fails with `no_membership` before an enrollment. */

@@ -17,6 +17,10 @@ export interface Status {
   /** Why the phone is not online. */
   readonly errorCode: ErrorCode | "";
   readonly region: string;
+  /** The region of a regional member's home, or empty. */
+  readonly home: string;
+  /** With `other_homes` the phone reaches only the members of its home, and with `own_home` nobody. */
+  readonly cut: "" | "other_homes" | "own_home";
   readonly isLinkTooSlow: boolean;
   /** Whoever calls the phone and seizes its portal within 5 minutes can find its address. */
   readonly isTraceable: boolean;
@@ -61,6 +65,13 @@ export interface Membership {
   readonly expiry: number;
 }
 
+/** A regional home that the user may choose. Show `benefit` and `price`, which are English, before the choice. */
+export interface HomeOffer {
+  readonly region: string;
+  readonly benefit: string;
+  readonly price: string;
+}
+
 export interface Contact {
   readonly name: string;
   readonly address: string;
@@ -68,6 +79,7 @@ export interface Contact {
 
 export interface Contacts {
   readonly contacts: readonly Contact[];
+  /** A block covers its key with any home, so compare with `hasSameKey`. */
   readonly blocked: readonly string[];
   readonly isContactsOnly: boolean;
   readonly ignoresWithheld: boolean;

@@ -125,7 +125,7 @@ func (s *session) reportProgress(call *trackedCall) (hasEnded bool) {
 	}
 	if endReason != "" {
 		report := s.newCallEvent(eventEnded, call)
-		report.Outcome, report.Reason = result.Outcome, string(endReason)
+		report.Outcome, report.Reason, report.IsCutOff = result.Outcome, string(endReason), call.IsCutOff()
 		s.emit(report)
 	}
 	return endReason != ""

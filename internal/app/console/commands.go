@@ -126,7 +126,7 @@ func (s *session) setBlocked(_ context.Context, request *request) error {
 		return err
 	}
 	for _, call := range s.calls {
-		if isBlocked && call.GetPeer().Address == address {
+		if isBlocked && call.GetPeer().Address.HasSameKey(address) {
 			call.endNow()
 		}
 	}

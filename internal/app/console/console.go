@@ -78,7 +78,7 @@ func Run(ctx context.Context, config Config, input LineReader) error {
 		s.reportCalls()
 		// Commands wait for a login, so that a script need not, but not for a network that is down.
 		readyLines := lines
-		if s.isInputPaused && !errors.Is(s.status.Err, client.ErrUnreachable) && !errors.Is(s.status.Err, client.ErrUpgradeRequired) {
+		if s.isInputPaused && s.status.Cut != client.CutFromOwnHome && !errors.Is(s.status.Err, client.ErrUnreachable) && !errors.Is(s.status.Err, client.ErrUpgradeRequired) {
 			readyLines = nil
 		}
 		select {
@@ -136,7 +136,7 @@ func (s *session) reportStatus() <-chan struct{} {
 	report := newStatusEvent(status)
 	if previous := newStatusEvent(s.status); report.State != previous.State || report.Reason != previous.Reason ||
 		report.IsLinkTooSlow != previous.IsLinkTooSlow || report.IsTraceable != previous.IsTraceable ||
-		report.IsSubscriptionGone != previous.IsSubscriptionGone ||
+		report.IsSubscriptionGone != previous.IsSubscriptionGone || report.Cut != previous.Cut ||
 		errors.Is(status.Err, client.ErrRegionIsolated) != errors.Is(s.status.Err, client.ErrRegionIsolated) ||
 		status.State == client.StateOnline && (report.Region != previous.Region || report.Transport != previous.Transport) {
 		s.emit(report)

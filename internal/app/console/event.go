@@ -51,13 +51,15 @@ type event struct {
 	ID      json.RawMessage `json:"id,omitempty"`
 
 	// State is a client.State, or the client.ReportState of eventMissed.
-	State              string    `json:"state,omitempty"`
-	Region             string    `json:"region,omitempty"`
-	Transport          string    `json:"transport,omitempty"`
-	IsSubscriptionGone bool      `json:"subscription_gone,omitempty"`
-	IsLinkTooSlow      bool      `json:"link_too_slow,omitempty"`
-	IsTraceable        bool      `json:"traceable,omitempty"`
-	Expiry             time.Time `json:"expiry,omitzero"`
+	State              string     `json:"state,omitempty"`
+	Region             string     `json:"region,omitempty"`
+	Transport          string     `json:"transport,omitempty"`
+	Home               string     `json:"home,omitempty"`
+	Cut                client.Cut `json:"cut,omitempty"`
+	IsSubscriptionGone bool       `json:"subscription_gone,omitempty"`
+	IsLinkTooSlow      bool       `json:"link_too_slow,omitempty"`
+	IsTraceable        bool       `json:"traceable,omitempty"`
+	Expiry             time.Time  `json:"expiry,omitzero"`
 
 	Call        int            `json:"call,omitempty"`
 	CallID      client.CallID  `json:"call_id,omitzero"`
@@ -70,6 +72,7 @@ type event struct {
 	IsWithheld  bool           `json:"withheld,omitempty"`
 	Outcome     client.Outcome `json:"outcome,omitempty"`
 	Reason      string         `json:"reason,omitempty"`
+	IsCutOff    bool           `json:"cut_off,omitempty"`
 	Message     string         `json:"message,omitempty"`
 	// A description that is not UTF-8 is in BinaryDescription.
 	Description       string `json:"description,omitempty"`
@@ -95,7 +98,7 @@ func (e *event) setDescription(description []byte) {
 
 func newStatusEvent(status client.Status) *event {
 	report := &event{Event: eventStatus, State: string(status.State), Region: status.Region, Transport: status.Transport, IsLinkTooSlow: status.IsLinkTooSlow, IsTraceable: status.IsTraceable}
-	report.IsSubscriptionGone = status.IsSubscriptionGone
+	report.IsSubscriptionGone, report.Home, report.Cut = status.IsSubscriptionGone, status.Home, status.Cut
 	if status.Err == nil {
 		return report
 	}

@@ -104,12 +104,16 @@ func formatStatus(e *event) string {
 		return "Offline: an earlier release erased this profile's device ID, so the network takes it for another device. Type \"login\" once."
 	case e.Reason == "superseded":
 		return "Offline: another device holds your identity. Type \"login\" to move it to this one."
-	case e.Message == client.ErrRegionIsolated.Error():
+	case e.Cut == client.CutFromOwnHome && e.Home != "":
+		return fmt.Sprintf("Your home, %s, is cut off from where you are, so you cannot call or be called. Still trying.", safetext.Escape(e.Home))
+	case e.Cut == client.CutFromOwnHome, e.Message == client.ErrRegionIsolated.Error():
 		return "Portals answer, but their region is cut off from the rest of the network. Still trying."
 	case e.Reason == "unreachable":
 		return "No portal answers, over UDP or WebSocket: the connection is down, or the network runs another protocol version. Still trying."
 	case e.Message != "":
 		return "Offline: " + safetext.Escape(e.Message)
+	case e.Cut == client.CutFromOtherHomes:
+		return fmt.Sprintf("Online through %s (%s), which is cut off: you reach only the members of this home who are in the region.", safetext.Escape(e.Region), e.Transport)
 	case e.State == string(client.StateOnline):
 		return fmt.Sprintf("Online through %s (%s).", safetext.Escape(e.Region), e.Transport)
 	default:
@@ -177,6 +181,9 @@ func formatEnd(e *event) string {
 	reason := client.Reason(e.Reason)
 	if e.Direction == "incoming" && (reason == client.ReasonCancelled || reason == client.ReasonTimeout) {
 		return "Missed call."
+	}
+	if e.IsCutOff {
+		return "Call ended: the network is cut between you and the callee; no call passes until that is repaired."
 	}
 	return fmt.Sprintf("Call ended: %s.", cmp.Or(endReasonTexts[reason], e.Reason))
 }

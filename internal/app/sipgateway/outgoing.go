@@ -74,7 +74,10 @@ func (b *bridge) placeCall(ctx context.Context, t serverTransaction, callee clie
 	}
 	g.config.Logger.Info("outgoing call")
 	defer b.hangUp(ctx)
-	if status := b.waitForCallee(t, hasLostAttempt); status != statusOK {
+	if status := b.waitForCallee(t, hasLostAttempt); b.call.IsCutOff() {
+		t.respond(status, newWarningHeader("the network is cut between you and the callee"))
+		return
+	} else if status != statusOK {
 		t.respond(status)
 		return
 	}

@@ -74,6 +74,10 @@ func (g *Gateway) logStatus(ctx context.Context) {
 	for ctx.Err() == nil {
 		status, changed := g.phone.GetStatus()
 		switch {
+		case status.Cut == client.CutFromOtherHomes:
+			g.config.Logger.Warn("online, but the region is cut off: only the members of this home are reachable", "region", status.Region, "transport", status.Transport)
+		case status.Cut == client.CutFromOwnHome && status.Err == nil:
+			g.config.Logger.Warn("the identity's home is cut off from this region: no call passes")
 		case status.State == client.StateOnline:
 			g.config.Logger.Info("online", "region", status.Region, "transport", status.Transport)
 		case status.State != client.StateOffline && status.Err != nil:

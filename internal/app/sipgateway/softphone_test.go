@@ -37,6 +37,7 @@ type testGateway struct {
 	contacts      *contacts.Store
 	isDirectMedia bool
 	maxCalls      uint16
+	region        string
 	log           logBuffer
 	// writeMutex stalls the writes of the state file while a test holds it.
 	writeMutex sync.Mutex
@@ -79,7 +80,9 @@ func (g *testGateway) startGateway(password string) {
 		require.NoError(t, err)
 	}, localphonetest.Timeout, pollInterval)
 	g.listenAddress = gateway.GetAddress()
-	phone := localphonetest.StartPhone(g.t, g.profile, gateway.GetPhoneOptions())
+	options := gateway.GetPhoneOptions()
+	options.Region = g.region
+	phone := localphonetest.StartPhone(g.t, g.profile, options)
 	require.NoError(g.t, phone.Login(localphonetest.NewContext(g.t)))
 	ctx, cancel := context.WithCancel(g.t.Context())
 	results := make(chan error, 1)

@@ -99,6 +99,9 @@ func (p *Phone) IsHomeReachable(home topology.Home) bool {
 	return p.IsCallable() && !p.visit.isCutOffFrom(home)
 }
 
+// IsCutOffFrom reports whether the portals have told that a cut separates the phone from the members of home.
+func (p *Phone) IsCutOffFrom(home topology.Home) bool { return p.visit.isCutOffFrom(home) }
+
 // applyUnreachableHomes adopts that part of a portal's advice.
 func (v *visit) applyUnreachableHomes(now clock.Time, homes topology.HomeSet) {
 	previous := v.unreachableHomes

@@ -34,8 +34,10 @@ type demo struct {
 	cluster *cluster.Cluster
 	regions []topology.Region
 	// secrets is everything about the users that the audit searches for.
-	secrets    audit.Secrets
-	alice, bob *user
+	secrets           audit.Secrets
+	alice, bob, carol *user
+	// users holds those of the running cluster.
+	users []*user
 	// path holds the routers that carried the last exchange between the users.
 	path    []*cluster.Router
 	crashed []*cluster.Router
@@ -58,6 +60,8 @@ func Run(ctx context.Context, options Options) (err error) {
 		{"A router crashes at every level of the call's path", d.crashPath},
 		{"Alice calls Bob again, with those routers still down", d.placeSecondCall},
 		{"What would a seized router reveal?", d.auditRouters},
+		{"In another network, a region runs its own lighthouses", d.startHomeCluster},
+		{"That region is cut off from the world", d.cutRegion},
 	} {
 		d.printLine("\n" + d.emphasize(bold, fmt.Sprintf("%d. %s", index+1, step.title)))
 		stepCtx, cancel := context.WithTimeout(ctx, stepTimeout)
@@ -72,20 +76,19 @@ func Run(ctx context.Context, options Options) (err error) {
 }
 
 func (d *demo) close() (err error) {
-	for _, user := range []*user{d.alice, d.bob} {
-		if user != nil {
-			err = errors.Join(err, user.phone.Close())
-		}
+	for _, user := range d.users {
+		err = errors.Join(err, user.phone.Close())
 	}
 	if d.cluster != nil {
 		err = errors.Join(err, d.cluster.Close())
 	}
+	d.users, d.cluster = nil, nil
 	return err
 }
 
-func (d *demo) startCluster(ctx context.Context) (err error) {
-	startTime := time.Now()
-	d.cluster, err = cluster.Start(ctx, cluster.Options{Executable: d.options.Executable})
+func (d *demo) launchCluster(ctx context.Context, options cluster.Options) (err error) {
+	options.Executable = d.options.Executable
+	d.cluster, err = cluster.Start(ctx, options)
 	if err != nil {
 		return err
 	}
@@ -94,6 +97,14 @@ func (d *demo) startCluster(ctx context.Context) (err error) {
 		return err
 	}
 	d.regions = directory.Regions
+	return nil
+}
+
+func (d *demo) startCluster(ctx context.Context) error {
+	startTime := time.Now()
+	if err := d.launchCluster(ctx, cluster.Options{}); err != nil {
+		return err
+	}
 	d.printResult(startTime, "%d routers are up, each its own process with its own keys", len(d.cluster.Routers))
 	count := func(level topology.Level) int { return len(d.cluster.ListRouters(level)) }
 	d.printNote("%2d lighthouses  keep the registrations, in Raft groups of three", count(topology.Lighthouse))
@@ -104,15 +115,19 @@ func (d *demo) startCluster(ctx context.Context) (err error) {
 }
 
 func (d *demo) logIn(ctx context.Context) (err error) {
-	d.alice, err = d.addUser("Alice", &d.regions[0])
+	d.alice, err = d.addUser("Alice", &d.regions[0], false)
 	if err != nil {
 		return err
 	}
-	d.bob, err = d.addUser("Bob", &d.regions[1])
+	d.bob, err = d.addUser("Bob", &d.regions[1], false)
 	if err != nil {
 		return err
 	}
-	for _, user := range []*user{d.alice, d.bob} {
+	return d.logInUsers(ctx)
+}
+
+func (d *demo) logInUsers(ctx context.Context) error {
+	for _, user := range d.users {
 		startTime := time.Now()
 		if err := user.phone.Login(ctx); err != nil {
 			return fmt.Errorf("log %s in: %w", user.name, err)

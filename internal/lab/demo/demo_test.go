@@ -20,6 +20,7 @@ func TestDemoOutsideCheckout(t *testing.T) {
 	for _, pattern := range []string{
 		`Bob's phone rings`, `The move is confirmed`, `kill -9 portal-\S+ relay-\S+ spine-\S+ lighthouse-\S+$`, `Bob's phone rings`,
 		`identities +- +- +- +[12]$`, `phone addresses +[1-3] +- +- +-$`, `session descriptions +- +- +- +-$`,
+		`mist1r1_`, `reaches only its own home`, `Bob's phone rings`, `call to Carol fails`, `Alice reaches Carol`,
 	} {
 		process.WaitForLine(pattern)
 	}

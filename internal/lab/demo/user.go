@@ -14,7 +14,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
-// user is one of the demo's two people.
+// user is one of the demo's people.
 type user struct {
 	// networkCount is the version of the description, since each network needs an ICE restart.
 	networkCount int
@@ -28,16 +28,23 @@ type user struct {
 	marker string
 }
 
-func (d *demo) addUser(name string, region *topology.Region) (*user, error) {
+// addUser gives the user the home of region if isRegional is set.
+func (d *demo) addUser(name string, region *topology.Region, isRegional bool) (*user, error) {
 	profile, err := client.CreateProfile(filepath.Join(d.cluster.Path, "phones", name))
 	if err != nil {
 		return nil, err
 	}
-	u := &user{name: name, address: profile.GetAddress(), region: region, marker: rand.Text()}
+	u := &user{name: name, region: region, marker: rand.Text()}
 	displayName := name + " " + rand.Text()
-	if err := localphone.Enroll(d.cluster.Manifest, profile, displayName); err != nil {
+	if isRegional {
+		err = localphone.EnrollInHome(d.cluster.Manifest, profile, displayName, region.Name)
+	} else {
+		err = localphone.Enroll(d.cluster.Manifest, profile, displayName)
+	}
+	if err != nil {
 		return nil, err
 	}
+	u.address = profile.GetAddress()
 	id, err := identity.ParseID(u.address.String())
 	if err != nil {
 		return nil, err
@@ -52,6 +59,7 @@ func (d *demo) addUser(name string, region *topology.Region) (*user, error) {
 	if err != nil {
 		return nil, err
 	}
+	d.users = append(d.users, u)
 	return u, nil
 }
 

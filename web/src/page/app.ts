@@ -68,8 +68,11 @@ export class App {
     this.#key = this.session?.storage.key;
   }
 
-  /** Redeems an invitation. A member whose membership has ended keeps its identity. */
-  join(invitationCode: string): Promise<void> {
+  /**
+   * Redeems an invitation. A member whose membership has ended keeps its identity. If the invitation offers a home and
+   * `acceptsHome` is undefined, it only returns the name of that region.
+   */
+  join(invitationCode: string, acceptsHome?: boolean): Promise<string | undefined> {
     return this.#changeProfile(async (session) => {
       const bootstrap = await fetch(BOOTSTRAP_PATH);
       const profile = await session.client.openProfile().catch((error) => {
@@ -77,7 +80,11 @@ export class App {
         throw error;
       });
       await profile.installBootstrap(await bootstrap.text());
-      await profile.enroll(invitationCode, enrollTimeoutMillis);
+      const offer = acceptsHome === undefined && (await profile.readHomeOffer(invitationCode));
+      if (offer) return offer.region;
+      if (acceptsHome) await profile.enrollInHome(invitationCode, enrollTimeoutMillis);
+      else await profile.enroll(invitationCode, enrollTimeoutMillis);
+      return undefined;
     });
   }
 
@@ -131,7 +138,7 @@ export class App {
     return isHandset && document.hidden && this.pushState === "enabled" && !this.line.isBusy;
   }
 
-  #enqueue(transition: () => Promise<void>): Promise<void> {
+  #enqueue<Result>(transition: () => Promise<Result>): Promise<Result> {
     const result = this.#lastTransition.then(transition).finally(this.handleChange);
     this.#lastTransition = result.catch(() => {});
     return result;
@@ -226,7 +233,7 @@ export class App {
     });
   }
 
-  #changeProfile(change: (session: Session) => Promise<void>): Promise<void> {
+  #changeProfile<Result>(change: (session: Session) => Promise<Result>): Promise<Result> {
     return this.#enqueue(async () => {
       if (!this.#ownership) await this.#openSession();
       const session = this.session;
@@ -234,8 +241,9 @@ export class App {
       this.#isEnrolling = true;
       try {
         await session.closePhone();
-        await change(session);
+        const result = await change(session);
         void navigator.storage?.persist?.(); // Otherwise the browser may evict the identity.
+        return result;
       } finally {
         this.#isEnrolling = false;
         await this.#startPhone(session);

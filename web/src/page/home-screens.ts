@@ -18,8 +18,9 @@ export function buildHomeScreen(context: Context): Screen {
   };
 }
 
-function getStatusKey({ state, errorCode, isLinkTooSlow }: Status): StringKey {
+function getStatusKey({ state, errorCode, cut, isLinkTooSlow }: Status): StringKey {
   if (errorCode === "upgrade_required") return "statusUpgrade";
+  if (cut) return cut === "own_home" ? "statusCutOff" : "statusHomeOnly";
   if (errorCode === "unreachable") return "statusUnreachable";
   if (errorCode === "superseded" || errorCode === "denied") return "statusOffline";
   if (state !== "online") return "statusConnecting";
@@ -28,7 +29,7 @@ function getStatusKey({ state, errorCode, isLinkTooSlow }: Status): StringKey {
 
 function createWarnings({ view, member }: Context): Child[] {
   const { app } = view;
-  const { errorCode, membershipExpiry, isTraceable } = member.phone.status;
+  const { errorCode, home, cut, membershipExpiry, isTraceable } = member.phone.status;
   const createWarning = (...children: Child[]) => createElement("aside", {}, ...children);
   if (errorCode === "superseded")
     return [
@@ -39,8 +40,10 @@ function createWarnings({ view, member }: Context): Child[] {
     ];
   if (errorCode === "denied") return [createWarning(createText("deniedText"), createJoinForm(view))];
   if (view.tab !== "contacts") return [];
+  if (cut === "own_home") return [createWarning(createText("cutOffText"))];
   const formatExpiry = () => new Date(membershipExpiry).toLocaleDateString(language, { dateStyle: "long" });
   return [
+    cut === "other_homes" && createWarning(createText("homeOnlyText", { region: home })),
     view.invitation && createWarning(createText("alreadyJoined")),
     membershipExpiry > 0 && createWarning(createText("expiryText", { date: formatExpiry() })),
     app.pushState === "askable" &&
@@ -74,7 +77,7 @@ function createTabs({ view, session }: Context): HTMLElement {
 /** A person, whose name opens the details, beside a button that calls. */
 export function createPersonRow(context: Context, peer: Peer, detail = "", isHighlighted = false): HTMLLIElement {
   const { name, note } = context.session.describePeer(peer);
-  const isBlocked = context.session.contacts.blocked.includes(peer.address);
+  const isBlocked = context.session.isBlocked(peer.address);
   const details = [detail, isBlocked ? translate("blocked") : note].filter(Boolean).map((text) => createElement("small", {}, text));
   const openPerson = () => context.view.openDialog({ name: "person", peer });
   return createElement(

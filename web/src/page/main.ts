@@ -6,7 +6,7 @@ import { buildHomeScreen } from "./home-screens.ts";
 import { buildAddScreen, buildPersonScreen, buildShareScreen, openPerson } from "./person-screens.ts";
 import { preloadRuntime } from "./scripts.ts";
 import { buildExportScreen, buildLockScreen, buildTraceableScreen, buildWipeScreen } from "./settings-screens.ts";
-import { buildImportScreen, buildJoinScreen, buildPhaseScreen, buildUnsupportedScreen } from "./start-screens.ts";
+import { buildHomeChoiceScreen, buildImportScreen, buildJoinScreen, buildPhaseScreen, buildUnsupportedScreen } from "./start-screens.ts";
 import { type Screen, View } from "./view.ts";
 
 const isSupported = ["WebAssembly", "RTCPeerConnection", "BroadcastChannel", "indexedDB"].every((name) => name in window) && "locks" in navigator;
@@ -26,6 +26,7 @@ function buildScreen(view: View): Screen {
   if (dialog?.name === "wipe" && !line.call) return buildWipeScreen(view);
   if (!session || !member) {
     if (app.phase !== "open" && !(app.phase === "loading" && app.isNewDevice)) return buildPhaseScreen(view);
+    if (dialog?.name === "home") return buildHomeChoiceScreen(view, dialog.invitation, dialog.region);
     return dialog?.name === "import" ? buildImportScreen(view) : buildJoinScreen(view);
   }
   const context = { view, session, member };

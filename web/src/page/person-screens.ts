@@ -37,7 +37,7 @@ export function buildPersonScreen(context: Context, peer: Peer): Screen {
   const { view, session, member } = context;
   const { address } = peer;
   const { name, note } = session.describePeer(peer);
-  const isBlocked = session.contacts.blocked.includes(address);
+  const isBlocked = session.isBlocked(address);
   const saveContact = (fields: FormData) =>
     view.runAction(async () => {
       await session.changeContacts(member.profile.addContact(String(fields.get("name")), address)).catch((error) => {

@@ -1,4 +1,4 @@
-import { MistError } from "@vanterra/mist";
+import { hasErrorCode, MistError } from "@vanterra/mist";
 import { parseLink } from "../links.ts";
 import { type StringKey, translate } from "../strings.ts";
 import { type Child, createButton, createElement, createField, createForm, createText, createTitle } from "./dom.ts";
@@ -34,27 +34,46 @@ export function buildPhaseScreen(view: View): Screen {
   }
 }
 
+function join(view: View, invitation: string, acceptsHome?: boolean): Promise<void> {
+  return view.runAction(async () => {
+    try {
+      const region = await view.app.join(invitation, acceptsHome);
+      if (region) return view.openDialog({ name: "home", invitation, region });
+    } catch (error) {
+      if (hasErrorCode(error, "malformed_invitation", "invitation_refused")) discardInvitation(view);
+      throw error;
+    }
+    discardInvitation(view);
+  }, "joining");
+}
+
 /** It asks for an invitation only if the page's link has none. */
 export function createJoinForm(view: View): HTMLFormElement {
-  const join = (fields: FormData) => {
+  const submit = (fields: FormData) => {
     const text = String(fields.get("invitation") ?? view.invitation);
-    return view.runAction(async () => {
-      try {
-        await view.app.join(parseLink(text).invitation ?? text);
-      } catch (error) {
-        if (!(error instanceof MistError) || !["malformed_invitation", "invitation_refused"].includes(error.code)) throw error;
-        discardInvitation(view);
-        throw error;
-      }
-      discardInvitation(view);
-    }, "joining");
+    return join(view, parseLink(text).invitation ?? text);
   };
-  return createForm("join", join, !view.invitation && createField("invitation", { autocapitalize: "none" }));
+  return createForm("join", submit, !view.invitation && createField("invitation", { autocapitalize: "none" }));
+}
+
+/** The regional choice follows its price, so that nobody reaches the button without passing that. */
+export function buildHomeChoiceScreen(view: View, invitation: string, region: string): Screen {
+  return view.buildDialog(
+    "home",
+    translate("homeTitle"),
+    createText("homeText"),
+    createButton("homeGlobal", () => join(view, invitation, false), "primary"),
+    createElement("h2", {}, translate("homeRegionalTitle", { region })),
+    createText("homeBenefit"),
+    createElement("aside", {}, createText("homePrice")),
+    createButton("homeRegional", () => join(view, invitation, true)),
+  );
 }
 
 function discardInvitation(view: View): void {
   if (parseLink(location.hash).invitation) history.replaceState(null, "", "./");
   view.invitation = undefined;
+  if (view.dialog?.name === "home") view.closeDialog();
 }
 
 export function buildJoinScreen(view: View): Screen {

@@ -6,7 +6,10 @@ import { type Child, createControl, createElement, createIcon, createTitle, upda
 export type Tab = "contacts" | "history" | "settings";
 
 /** A screen that covers the current tab, until the user goes back. */
-export type Dialog = { name: "add" | "share" | "lock" | "export" | "import" | "wipe" | "traceable" } | { name: "person"; peer: Peer };
+export type Dialog =
+  | { name: "add" | "share" | "lock" | "export" | "import" | "wipe" | "traceable" }
+  | { name: "person"; peer: Peer }
+  | { name: "home"; invitation: string; region: string };
 
 export interface Screen {
   /** A screen with another name takes the focus. */

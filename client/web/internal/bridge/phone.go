@@ -129,7 +129,7 @@ func encodeEvent(event *mobile.Event) object {
 	}
 	if status := event.Status; status != nil {
 		encoded["status"] = object{
-			"state": status.State, "errorCode": status.ErrorCode, "region": status.Region, "isLinkTooSlow": status.IsLinkTooSlow,
+			"state": status.State, "errorCode": status.ErrorCode, "region": status.Region, "home": status.Home, "cut": status.Cut, "isLinkTooSlow": status.IsLinkTooSlow,
 			"isTraceable": status.IsTraceable, "isSubscriptionGone": status.IsSubscriptionGone,
 			"membershipExpiry": status.MembershipExpiry * millisPerSecond, "droppedCallCount": status.DroppedCallCount,
 		}
@@ -140,7 +140,7 @@ func encodeEvent(event *mobile.Event) object {
 func encodeCall(call *mobile.Call) object {
 	return object{
 		"number": call.GetNumber(), "id": call.GetID(), "peer": encodePeer(call.GetPeer()),
-		"peerDescription": call.GetPeerDescription(), "outcome": call.GetOutcome(), "endReason": call.GetEndReason(),
+		"peerDescription": call.GetPeerDescription(), "outcome": call.GetOutcome(), "endReason": call.GetEndReason(), "isCutOff": call.IsCutOff(),
 	}
 }
 

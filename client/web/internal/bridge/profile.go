@@ -24,9 +24,10 @@ var bridgeMethods = map[string]func(*Bridge, *parameters) (any, error){
 
 var profileMethods = map[string]func(*mobile.Profile, *parameters) (any, error){
 	"installBootstrap":  func(m *mobile.Profile, p *parameters) (any, error) { return nil, m.InstallBootstrap(p.Text) },
-	"installMembership": func(m *mobile.Profile, p *parameters) (any, error) { return nil, m.InstallMembership(p.Text) },
-	"requestMembership": func(m *mobile.Profile, p *parameters) (any, error) { return m.RequestMembership(p.Name) },
-	"enroll":            func(m *mobile.Profile, p *parameters) (any, error) { return nil, m.Enroll(p.Text, p.TimeoutMillis) },
+	"installMembership": installMembership,
+	"requestMembership": requestMembership,
+	"enroll":            enroll,
+	"readHomeOffer":     readHomeOffer,
 	"readMembership":    readMembership,
 	"exportEncrypted":   exportEncrypted,
 }
@@ -62,6 +63,38 @@ func (b *Bridge) importProfile(p *parameters) (_ any, err error) {
 		}
 	}
 	return b.setProfile(mobile.ImportProfile(b.getOptions(), p.Text, secret))
+}
+
+// installMembership results in the address, which has the membership's home.
+func installMembership(profile *mobile.Profile, p *parameters) (any, error) {
+	err := profile.InstallMembership(p.Text)
+	return profile.GetAddress(), err
+}
+
+// requestMembership asks for the home of the region p.Text, unless that is empty.
+func requestMembership(profile *mobile.Profile, p *parameters) (any, error) {
+	if p.Text != "" {
+		return profile.RequestMembershipInHome(p.Name, p.Text)
+	}
+	return profile.RequestMembership(p.Name)
+}
+
+// enroll accepts the offered home if p.IsEnabled is set, and results in the address.
+func enroll(profile *mobile.Profile, p *parameters) (any, error) {
+	redeemCode := profile.Enroll
+	if p.IsEnabled {
+		redeemCode = profile.EnrollInHome
+	}
+	err := redeemCode(p.Text, p.TimeoutMillis)
+	return profile.GetAddress(), err
+}
+
+func readHomeOffer(profile *mobile.Profile, p *parameters) (any, error) {
+	offer, err := profile.ReadHomeOffer(p.Text)
+	if err != nil || offer.Region == "" {
+		return nil, err
+	}
+	return object{"region": offer.Region, "benefit": offer.Benefit, "price": offer.Price}, nil
 }
 
 func readMembership(profile *mobile.Profile, _ *parameters) (any, error) {
