@@ -12,6 +12,7 @@ import (
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/codec"
+	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
@@ -68,7 +69,11 @@ func (r *runningEpoch) mergeEpoch(now clock.Time, received Epoch) {
 
 // Keeper holds, at a spine, the latest two epochs of each lighthouse group. Its zero value is empty.
 type Keeper struct {
+	// Home is that of the spine. No other home's loss counts, so that no region can make the world's phones register.
+	Home   topology.Home
 	groups map[topology.GroupID]groupEpochs
+	// recoveryEndTime is when every awake phone has refreshed its binding after the latest loss in the spine's home, or zero.
+	recoveryEndTime clock.Time
 }
 
 type groupEpochs struct{ current, previous runningEpoch }
@@ -85,11 +90,19 @@ func (k *Keeper) HandleFrame(now clock.Time, network node.Network, frame *node.F
 	epochs := k.groups[frame.From.Group]
 	if announced.History != epochs.current.History {
 		epochs.previous = epochs.current
+		if epochs.previous.UnixTime != 0 && frame.From.Home == k.Home {
+			k.recoveryEndTime = now.Add(timing.BindingRecoveryTime)
+		}
 	}
 	epochs.current.mergeEpoch(now, announced)
 	k.groups[frame.From.Group] = epochs
 	sendEpoch(network, frame.From.ID, epochs.previous.getEpoch(now))
 	return true
+}
+
+// IsLossRecent reports whether a group of Home has started a new history within timing.BindingRecoveryTime.
+func (k *Keeper) IsLossRecent(now clock.Time) bool {
+	return k.recoveryEndTime != 0 && now < k.recoveryEndTime
 }
 
 // Snapshot holds the current and the previous epoch of one group.

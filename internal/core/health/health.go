@@ -29,6 +29,8 @@ type Monitor struct {
 	reports map[topology.RouterID]report
 	// faultTimes holds, for each group of the level above that is faulty, since when.
 	faultTimes map[topology.GroupID]clock.Time
+	// sentCount is that of the latest SendCount.
+	sentCount uint32
 }
 
 // Check returns true once in each timing.HealthInterval.
@@ -64,7 +66,22 @@ func (m *Monitor) DebounceFault(now clock.Time, group topology.GroupID, isFaulty
 	if _, exists := m.faultTimes[group]; !exists {
 		m.faultTimes[group] = now
 	}
-	return now.Sub(m.faultTimes[group]) >= timing.HealthDelay
+	return m.HasLastingFault(now, group)
+}
+
+// HasLastingFault reports whether group was faulty at the latest DebounceFault, and has been for timing.HealthDelay.
+func (m *Monitor) HasLastingFault(now clock.Time, group topology.GroupID) bool {
+	faultTime, isFaulty := m.faultTimes[group]
+	return isFaulty && now.Sub(faultTime) >= timing.HealthDelay
+}
+
+// SendCount sends message, whose Faults counts lighthouse groups, to every neighbor at level. It sends zero only once, so that the
+// return of a group need not wait for the previous report to expire.
+func (m *Monitor) SendCount(now clock.Time, network node.Network, view *topology.View, level topology.Level, message wire.Control) {
+	if message.Faults != 0 || m.sentCount != 0 {
+		sendControl(now, network, view, level, &message)
+	}
+	m.sentCount = message.Faults
 }
 
 // HasDetour reports whether a sibling of the router has a much better path to destination.

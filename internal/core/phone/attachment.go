@@ -101,6 +101,10 @@ type attachment struct {
 	isEstablished, isIsolated, hasStalled bool
 	// isPortalStalling is the latest access.Advice.Stalling.
 	isPortalStalling bool
+	// groupOutage is the latest access.Advice.GroupOutage.
+	groupOutage access.GroupOutage
+	// isCertificateValid is the result of recordPortalTime.
+	isCertificateValid bool
 	// isRefreshDue is set during a periodic keepalive exchange, and isFullSizeDue if it starts with a full packet.
 	isRefreshDue, isFullSizeDue bool
 	// isCookiePending makes timer send the same initiation again.

@@ -5,13 +5,15 @@ import (
 	"time"
 
 	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/location/access"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/turnrest"
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
-// A lighthouse whose wall clock is ahead denies a valid certificate as expired. A registered phone can tell that from the
-// time that its last commit has stated, so a slow wall clock of its own does not delay the denial of an expired one.
+// A lighthouse whose wall clock is ahead denies a valid certificate as expired. A phone doubts that only if a second clock supports its
+// own, so a slow wall clock does not delay the denial of an expired one. For a registered phone that is the time which its last commit
+// has stated, and for any other that of its portals.
 
 const (
 	dayDuration = 24 * time.Hour
@@ -28,19 +30,27 @@ func (g *registration) recordLighthouseTime(now clock.Time, credential *turnrest
 	}
 }
 
-// isCertificateCurrent reports whether the certificate is valid both by login.validDayCount and by the phone's wall clock.
+// recordPortalTime follows each handshake.
+func (v *visit) recordPortalTime(index int, welcome *access.Welcome) {
+	v.attachments[index].isCertificateValid = time.Unix(int64(welcome.UnixTime), 0).Add(lighthouseTimeError).Before(v.phone.config.Certificate.GetExpiry())
+}
+
+// isCertificateCurrent reports whether the certificate is valid both by the phone's wall clock and by the second clock.
 func (g *registration) isCertificateCurrent(now clock.Time) bool {
+	isValid := g.phone.visit.attachments[0].isCertificateValid || g.phone.visit.attachments[1].isCertificateValid
+	if g.state == StateRegistered {
+		isValid = now.Sub(g.login.startTime) < time.Duration(g.login.validDayCount)*dayDuration
+	}
 	readWallClock := g.phone.host.config.ReadWallClock
-	return now.Sub(g.login.startTime) < time.Duration(g.login.validDayCount)*dayDuration &&
-		readWallClock != nil && readWallClock().Before(g.phone.config.Certificate.GetExpiry())
+	return isValid && readWallClock != nil && readWallClock().Before(g.phone.config.Certificate.GetExpiry())
 }
 
 // handleDenial processes an authentic wire.ReasonDenied. Its RetryAfter is zero unless expiry is the only cause.
 func (g *registration) handleDenial(now clock.Time, refusal *wire.Refusal) {
-	if refusal.RetryAfter == 0 || g.state != StateRegistered || !g.isCertificateCurrent(now) {
+	if refusal.RetryAfter == 0 || g.state == StateLoggingOut || !g.isCertificateCurrent(now) {
 		g.phone.goOffline(EventDenied, ReasonDenied)
 	} else if r := g.request; r != nil {
-		r.isDenied, r.unansweredCount = true, 0
+		r.isDenied, r.isPaused, r.unansweredCount = true, true, 0
 		r.timer = now.Add(g.phone.host.drawBetween(timing.ExpiryRetryInterval*7/8, timing.ExpiryRetryInterval*9/8))
 	}
 }

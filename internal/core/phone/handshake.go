@@ -182,6 +182,7 @@ func (v *visit) establishAttachment(now clock.Time, index int, session *access.S
 	}
 	v.needsUpgrade = false
 	v.compareClock(index, welcome)
+	v.recordPortalTime(index, welcome)
 	v.phone.calls.revokeCallRefusal()
 	a.bounds.ObserveEpoch(welcome.ClockEpoch, welcome.PortalTime, now)
 	a.bounds.ObserveRoundTrip(welcome.PortalTime, requestTime, now)

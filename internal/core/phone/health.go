@@ -37,6 +37,7 @@ func (v *visit) applyAdvice(now clock.Time, index int, advice access.Advice) {
 	advice.Isolated = advice.Isolated || advice.UnreachableHomes.Contains(topology.GlobalHome) && !v.isAtHome()
 	v.applyUnreachableHomes(now, advice.UnreachableHomes)
 	v.pollHome(now)
+	v.applyGroupOutage(now, a, advice.GroupOutage)
 	if !v.shouldBypassPortal(index) {
 		v.throttle, v.throttleExpiry = advice.Throttle, now.Add(timing.ThrottleDuration)
 	}

@@ -124,7 +124,7 @@ func (p *Phone) advanceOutbox(now clock.Time) {
 			p.markEndAsSaved(e)
 		}
 		isShortRound := !e.isFirstRound || e.isAddressedByIdentity
-		isRoundOver := e.isTransmitting() && (now >= e.getDeadline() || now >= e.timer && isShortRound && e.transmissionCount >= maxShortRoundCount)
+		isRoundOver := e.isTransmitting() && (now >= e.getDeadline() || now >= e.timer && (isShortRound && e.transmissionCount >= maxShortRoundCount || p.isEndStalled(now, e)))
 		switch {
 		case now >= e.expiryTime || isRoundOver && e.hasReceipt:
 			p.outbox.remove(e)

@@ -41,6 +41,8 @@ type request struct {
 	isRefused, isPrompted bool
 	// isDenied is set after a denial that is not final. The retry is a new request, which has the current certificate.
 	isDenied bool
+	// isPaused is set while the request waits for minutes, after such a denial or for the return of its lighthouse group.
+	isPaused bool
 }
 
 // getOtherRoute returns the route besides the binding by which frames can arrive.
@@ -274,6 +276,8 @@ func (g *registration) handleRequestRefusal(now clock.Time, refusal *wire.Refusa
 	switch {
 	case refusal.Reason == wire.ReasonOverload:
 		g.handleRequestOverload(now, refusal)
+	case refusal.Reason == wire.ReasonUnavailable:
+		g.handleGroupDown(now, refusal)
 	case refusal.Reason == wire.ReasonStaleKey && r.isResumed:
 		g.resumption = resumption{}
 		g.restartRequest(now)

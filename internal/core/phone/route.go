@@ -134,6 +134,8 @@ func (p *Phone) handleDownlinkRefusal(now clock.Time, via path, r *route, downli
 	var refusal wire.Refusal
 	switch {
 	case !refusal.Parse(downlink.Payload):
+	case refusal.Reason == wire.ReasonDataLoss:
+		p.registration.handleDataLoss(now)
 	case downlink.Kind == wire.DownlinkSpineRefusal && refusal.Reason != wire.ReasonUnavailable:
 		p.handleAccessRefusal(now, via.attachmentIndex, &refusal)
 	default:

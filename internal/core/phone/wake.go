@@ -115,6 +115,7 @@ func (p *Phone) mayCall() bool {
 func (p *Phone) HandlePush(now clock.Time) {
 	p.registration.login.isForCall, p.registration.refusalCount = false, 0
 	p.registration.expediteWake(now)
+	p.registration.resumeRequest(now)
 	switch g := &p.registration; {
 	case g.state == StateSuspending:
 		g.abandonSuspension(now)

@@ -2,10 +2,12 @@ package portal
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/vanterra/mist/internal/core/health"
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/location/access"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/protocol/wire"
@@ -22,6 +24,7 @@ func (p *Portal) checkHealth(now clock.Time) {
 	if p.health.DebounceFault(now, p.view.Self.Group, !hasRelay) || hasRelay {
 		p.unreachableSpines = unreachable
 		p.checkHomes(now)
+		p.checkGroupOutage(now)
 	}
 	if now < p.pollTime {
 		return
@@ -49,6 +52,22 @@ func (p *Portal) checkHomes(now clock.Time) {
 	for index := range p.view.Neighbors {
 		id := p.view.Neighbors[index].ID
 		p.Network.SetDegraded(id, !p.isCutOff() && p.homeReports.Contains(id, topology.GlobalHome))
+	}
+}
+
+// checkGroupOutage takes the lowest count of the relays, so that no single one can cause notices.
+func (p *Portal) checkGroupOutage(now clock.Time) {
+	p.outageReports.Check(now)
+	var counts []uint32
+	for index := range p.view.Neighbors {
+		if relay := &p.view.Neighbors[index]; p.isInformed(now, relay) {
+			counts = append(counts, p.outageReports.GetFaults(relay.ID))
+		}
+	}
+	p.groupOutage = access.GroupOutage{}
+	if len(counts) > 0 {
+		count := slices.Min(counts)
+		p.groupOutage = access.GroupOutage{IsActive: count > 0, IsCountOdd: count%2 == 1}
 	}
 }
 
@@ -86,6 +105,8 @@ func (p *Portal) handleControl(now clock.Time, frame *node.Frame) {
 		} else if message.Faults == 0 {
 			p.briefOutageExpiry = now.Add(timing.BriefOutageLifetime)
 		}
+	case isValid && message.Kind == wire.ControlGroupOutage:
+		p.outageReports.RecordFaults(now, frame.From.ID, message.Faults)
 	case isValid && message.Kind == wire.ControlHomes:
 		p.homeReports.Record(now, frame.From.ID, message.UnreachableHomes)
 	case isValid && message.Kind == wire.ControlDirectory:

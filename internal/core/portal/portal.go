@@ -44,6 +44,9 @@ type Portal struct {
 	homeReports       health.HomeReports
 	unreachableHomes  topology.HomeSet
 	unreachableSpines topology.GroupSet
+	// outageReports holds each relay's wire.ControlGroupOutage, from which groupOutage follows.
+	outageReports health.Monitor
+	groupOutage   access.GroupOutage
 	// portalReports holds each relay's wire.Control.LostPortals, and lostPortals is their intersection.
 	portalReports health.Monitor
 	lostPortals   uint32
@@ -149,7 +152,7 @@ func (p *Portal) Advance(now clock.Time) (clock.Time, error) {
 	p.updateClockEpoch()
 	advice := access.Advice{
 		Isolated: !ready, Draining: p.draining, UnreachableSpines: p.unreachableSpines,
-		ClockEpoch: p.clockEpoch.number,
+		ClockEpoch: p.clockEpoch.number, GroupOutage: p.groupOutage,
 	}
 	next = min(next, p.sweepTime, p.health.Timer, p.advanceQuotas(now), p.advanceRepairs(now), p.announceAdvice(now, advice))
 	if p.getSpineDelay(now) == 0 {

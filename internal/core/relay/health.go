@@ -55,6 +55,7 @@ func (r *Relay) reportHealth(now clock.Time) {
 	}
 	r.homeReporter.Send(now, r.Network, r.view, topology.Portal, unreachableHomes)
 	health.SendReport(now, r.Network, r.view, topology.Portal, uint32(unreachable))
+	r.health.SendCount(now, r.Network, r.view, topology.Portal, wire.Control{Kind: wire.ControlGroupOutage, Faults: countDownGroups(bestCounts)})
 	health.SendLostPortals(now, r.Network, r.view, uint32(unreachable), r.findLostPortals(now))
 	if hasOutage && unreachable == 0 {
 		health.SendBriefOutage(now, r.Network, r.view)
@@ -65,6 +66,16 @@ func (r *Relay) reportHealth(now clock.Time) {
 			r.Network.SetDegraded(spine.ID, r.health.GetFaults(spine.ID) > groups[spine.Group].missingCount)
 		}
 	}
+}
+
+// countDownGroups returns the number of lighthouse groups that the best spine of their home misses.
+func countDownGroups(bestCounts map[topology.Home]uint32) (total uint32) {
+	for _, count := range bestCounts {
+		if count != down {
+			total += count
+		}
+	}
+	return total
 }
 
 // mayReachHome reports whether neighbor is a healthy spine that has links to the lighthouses of home.

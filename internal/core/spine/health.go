@@ -41,7 +41,13 @@ func (s *Spine) reportHealth(now clock.Time) {
 		}
 	}
 	s.homeReporter.Send(now, s.Network, s.view, topology.Relay, unreachableHomes)
-	health.SendReport(now, s.Network, s.view, topology.Relay, missingCount)
+	s.health.SendCount(now, s.Network, s.view, topology.Relay, wire.Control{Kind: wire.ControlHealth, Faults: missingCount})
+}
+
+// isReportedDown reports whether the spine's health reports count group, and nextHop, if found, does not show its return.
+func (s *Spine) isReportedDown(now clock.Time, group topology.GroupID, nextHop node.Route, found bool) bool {
+	return s.health.HasLastingFault(now, group) && s.groupHomes[group] == s.view.Self.Home &&
+		(!found || !nextHop.IsDetour && !s.Network.GetPeer(nextHop.Neighbor).Ready)
 }
 
 // IsIsolated reports whether the spine has reached no ready lighthouse for timing.HealthDelay.

@@ -68,6 +68,7 @@ func New(environment node.Environment, view *topology.View, keyring *handle.Keyr
 func (s *Spine) SetView(_ clock.Time, view *topology.View) {
 	s.view, s.groupHomes = view, view.MapLighthouseHomes()
 	s.tombstones.SetView(view)
+	s.epochs.Home = view.Self.Home
 	s.lighthouseGates = admission.NewGates(s.Network, view, topology.Lighthouse, timing.InteriorAdmissionTarget, admission.GetExchangeDelay)
 	s.homeGates = maps.Clone(s.lighthouseGates)
 	maps.DeleteFunc(s.homeGates, func(group topology.GroupID, _ *admission.Gate) bool { return s.groupHomes[group] != view.Self.Home })

@@ -59,7 +59,15 @@ func (s *Spine) forwardUp(now clock.Time, frame *node.Frame, up *wire.Up, envelo
 		return
 	}
 	nextHop, found := s.Network.SelectRoute(node.NewGroupDestination(topology.Lighthouse, phone.group), policy)
+	if uplink.IsOneWay && s.epochs.IsLossRecent(now) {
+		// Only the emptied group has lost push tokens, but a reply to its phones alone would show a portal who they are.
+		// The reply overwrites the buffer of uplink.Payload.
+		defer s.sendSealedRefusal(now, frame, &route, wire.Refusal{Reason: wire.ReasonDataLoss}, 0, wire.CallReplySize)
+	}
 	switch gate := s.lighthouseGates[phone.group]; {
+	case frame.Class == node.ClassRegister && !uplink.IsOneWay && s.isReportedDown(now, phone.group, nextHop, found):
+		s.refuseForGroup(now, frame, up, &route, wire.Refusal{Reason: wire.ReasonUnavailable, RetryAfter: timing.BindingRefreshInterval}, "no_lighthouse")
+		return
 	case !found && gate != nil && frame.Class == node.ClassRegister && !uplink.IsOneWay:
 		s.refuseForGroup(now, frame, up, &route, wire.Refusal{Reason: wire.ReasonUnavailable}, "no_lighthouse")
 		return
@@ -112,9 +120,14 @@ func (s *Spine) refuse(now clock.Time, frame *node.Frame, up *wire.Up, refusal w
 func (s *Spine) refuseForGroup(now clock.Time, frame *node.Frame, up *wire.Up, route *contents, refusal wire.Refusal, metricReason string) {
 	s.Metrics.CountRefusal(metricReason)
 	refusal.Tag = up.Tag
-	flags, downlink := up.Flags.GetReplyFlags(frame.Class), wire.SpineDownlink{Kind: wire.DownlinkSpineRefusal, Payload: refusal.Append(s.buffers.refusal[:0]), PaddedSize: wire.CallReplySize}
 	if frame.Class == node.ClassRegister {
-		flags, downlink.PaddedSize = wire.FlagRegistered|up.Flags&wire.RegistrationReplyFlags, wire.RegistrationReplySize
+		s.sendSealedRefusal(now, frame, route, refusal, wire.FlagRegistered|up.Flags&wire.FlagRetransmission, wire.RegistrationReplySize)
+	} else {
+		s.sendSealedRefusal(now, frame, route, refusal, up.Flags.GetReplyFlags(frame.Class), wire.CallReplySize)
 	}
+}
+
+func (s *Spine) sendSealedRefusal(now clock.Time, frame *node.Frame, route *contents, refusal wire.Refusal, flags wire.Flags, paddedSize int) {
+	downlink := wire.SpineDownlink{Kind: wire.DownlinkSpineRefusal, Payload: refusal.Append(s.buffers.refusal[:0]), PaddedSize: paddedSize}
 	s.Network.Send(frame.From.ID, node.ClassInCall, roundDeadline(now, frame.Deadline), s.sealDownlink(now, route, flags, &downlink))
 }

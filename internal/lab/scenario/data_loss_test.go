@@ -57,19 +57,23 @@ func TestHoldersReturnAfterTheirGroupLosesAllDisks(t *testing.T) {
 func TestPortalsCannotTellWhichGroupIsDownOrEmpty(t *testing.T) {
 	t.Parallel()
 	network, caller, _ := startPopulation(t, simnet.Config{})
-	for _, fail := range []func(){
+	// After a loss of data, every refresh draws the same notice through one portal.
+	for noticeCount, fail := range []func(){
 		func() { applyToAll(network.GetGroup(topology.Lighthouse, 1), (*simnet.Router).CutPower) },
 		func() { network.WipeGroup(1) },
 	} {
 		fail()
 		up := network.Copy(simnet.AtHop(simnet.PortalToRelay), isRegistration)
-		down := network.Copy(simnet.AtHop(simnet.RelayToPortal))
+		down := network.Copy(simnet.AtHop(simnet.RelayToPortal), simnet.IsSignaling)
 		network.Run(timing.BindingRefreshInterval)
 		require.Len(t, up.Messages, len(network.Phones))
 		for _, message := range up.Messages {
 			require.Len(t, message.Data, len(up.Messages[0].Data))
 		}
-		require.Empty(t, down.Messages)
+		require.Len(t, down.Messages, noticeCount*len(network.Phones))
+		for _, message := range down.Messages {
+			require.Len(t, message.Data, len(down.Messages[0].Data))
+		}
 	}
 	for _, p := range network.Phones {
 		require.Equal(t, 1, countVersions(p, getBinding(network, p).Version), "a refresh must write no new version")

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/mist/internal/core/phone/lifecycle"
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
@@ -53,9 +52,11 @@ func TestPhoneWhoseWakeWasDeniedByWrongClocksRingsAtTheNextPush(t *testing.T) {
 	network, alice, bob := startApplication(t, 0)
 	require.NoError(t, waitForResult(network, bob.Suspend(time.Minute)))
 	setGroupClockOffset(t, network, bob.Phone, simnet.MembershipLifetime+time.Hour)
-	require.ErrorIs(t, waitForResult(network, bob.Resume()), lifecycle.ErrDenied)
+	wake := bob.Resume()
+	network.Run(10 * time.Second)
 	setGroupClockOffset(t, network, bob.Phone, 0)
 	network.Run(time.Minute)
+	require.True(t, wake.IsPending(), "the wake has ended with %v", wake.Err)
 	call := startCall(t, alice, bob.Phone, simnet.CallOptions{})
 	require.True(t, network.RunUntil(call.HasRung, 5*time.Second))
 }

@@ -14,18 +14,16 @@ import (
 
 func TestPhoneOfAStoppedGroupSendsNoMoreFramesThanOthers(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, "retries mark the stopped group's phone", func(t *testing.T) {
-		network, alice, bob := startPair(t)
-		group := network.GetGroup(topology.Lighthouse, bob.Identity.Group)
-		applyToAll(group, (*simnet.Router).Crash)
-		t.Cleanup(func() { applyToAll(group, (*simnet.Router).Restart) })
-		alice.Roam(1)
-		bob.Roam(1)
-		network.Run(30 * time.Second)
-		affected, other := network.Copy(simnet.From(bob), isRegistration), network.Copy(simnet.From(alice), isRegistration)
-		network.Run(time.Minute)
-		require.LessOrEqual(t, len(affected.Messages), len(other.Messages)+1, "retries mark the stopped group's phone")
-	})
+	network, alice, bob := startPair(t)
+	group := network.GetGroup(topology.Lighthouse, bob.Identity.Group)
+	applyToAll(group, (*simnet.Router).Crash)
+	t.Cleanup(func() { applyToAll(group, (*simnet.Router).Restart) })
+	alice.Roam(1)
+	bob.Roam(1)
+	network.Run(30 * time.Second)
+	affected, other := network.Copy(simnet.From(bob), isRegistration), network.Copy(simnet.From(alice), isRegistration)
+	network.Run(time.Minute)
+	require.LessOrEqual(t, len(affected.Messages), len(other.Messages)+1, "retries mark the stopped group's phone")
 }
 
 // A lighthouse's log lists the identities that have registered in the last minute.

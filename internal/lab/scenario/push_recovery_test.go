@@ -12,7 +12,6 @@ import (
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
-	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
 func setPushFailureCount(network *simnet.Network, count int) {
@@ -114,14 +113,12 @@ func TestRegistrationRestoresTheSubscriptionAfterADataLoss(t *testing.T) {
 
 func TestRefreshRestoresTheSubscriptionAfterADataLoss(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, "the killed phone did not get one push", func(t *testing.T) {
-		network, alice, bob := startUncheckedPair(t)
-		require.NoError(t, bob.SetSubscription())
-		network.Run(10 * time.Second)
-		wipeGroupOf(network, bob)
-		network.Run(timing.BindingRecoveryTime)
-		requirePushAfterAKill(t, network, alice, bob)
-	})
+	network, alice, bob := startUncheckedPair(t)
+	require.NoError(t, bob.SetSubscription())
+	network.Run(10 * time.Second)
+	wipeGroupOf(network, bob)
+	network.Run(timing.BindingRecoveryTime)
+	requirePushAfterAKill(t, network, alice, bob)
 }
 
 func TestProcessWithoutTheSubscriptionReportsItsLoss(t *testing.T) {

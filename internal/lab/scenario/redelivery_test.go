@@ -77,6 +77,7 @@ func TestResumedLeaderCausesNoRingByItsExpiredLease(t *testing.T) {
 	paused.StopClock()
 	takeOverSilently(network, bob)
 	applyToAll(followers, (*simnet.Router).CutPower)
+	network.GetGroup(topology.Spine, 1)[0].Crash() // Every invite then takes the other spine.
 	network.Run(timing.LinkRefreshInterval + timing.LinkCloseTimeout + timing.LinkQuarantineTime)
 	received := network.Copy(isInvite, simnet.To(paused))
 	paused.Resume()

@@ -8,7 +8,6 @@ import (
 
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/simnet"
-	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
 // setGroupClockOffset sets the wall clock error of all lighthouses of member's group, until the end of the test.
@@ -60,12 +59,10 @@ func TestExpiredMembershipIsDeniedAtOnceDespiteASlowPhoneClock(t *testing.T) {
 
 func TestLoginRecoversFromADenialByWrongClocks(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, "the phone of a valid member stays offline", func(t *testing.T) {
-		network, _, bob := startPair(t)
-		setGroupClockOffset(t, network, bob, simnet.MembershipLifetime+time.Hour)
-		bob.Reboot()
-		network.Run(10 * time.Second)
-		setGroupClockOffset(t, network, bob, 0)
-		require.True(t, network.RunUntil(bob.IsRegistered, 5*time.Minute), "the phone of a valid member stays offline")
-	})
+	network, _, bob := startPair(t)
+	setGroupClockOffset(t, network, bob, simnet.MembershipLifetime+time.Hour)
+	bob.Reboot()
+	network.Run(10 * time.Second)
+	setGroupClockOffset(t, network, bob, 0)
+	require.True(t, network.RunUntil(bob.IsRegistered, 5*time.Minute), "the phone of a valid member stays offline")
 }

@@ -17,13 +17,15 @@ const (
 	ControlDirectory
 	// ControlHomes reports to the level below which homes have been unreachable for long.
 	ControlHomes
+	// ControlGroupOutage tells a portal how many lighthouse groups no spine of their home reaches.
+	ControlGroupOutage
 )
 
 // Control is a node.ClassControl frame between a portal and a relay, or from a spine to a relay.
 type Control struct {
 	Kind ControlKind
 	// Faults is a spine's count of unreachable lighthouse groups, or a relay's set of unreachable spine groups.
-	Faults           uint32 // ControlHealth
+	Faults           uint32 // ControlHealth, ControlGroupOutage
 	DirectoryVersion uint64 // ControlDirectoryPoll
 	SignedDirectory  []byte // ControlDirectory
 	// LostPortals is a relay's set of portals without a link, as bits ID mod 32.
@@ -35,7 +37,7 @@ type Control struct {
 func (m *Control) transcode(c *codec.Codec) {
 	codec.Uint8(c, &m.Kind)
 	switch m.Kind {
-	case ControlHealth:
+	case ControlHealth, ControlGroupOutage:
 		codec.Uint32(c, &m.Faults)
 	case ControlDirectoryPoll:
 		codec.Uint64(c, &m.DirectoryVersion)

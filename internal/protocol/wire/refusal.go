@@ -26,14 +26,16 @@ const (
 	ReasonSuperseded
 	// ReasonDenied means that the membership is invalid, expired or revoked. Only lighthouses send it.
 	ReasonDenied
-	// ReasonUnavailable means that the lighthouse group has no leader in reach. The phone ignores it: it is
-	// sent so that the portals see a reply, as they do for every other group. In place of ReasonForwarded, it means that
+	// ReasonUnavailable means that the lighthouse group has no leader in reach. It is sent so that the portals see a reply, as they do
+	// for every other group. With a RetryAfter, portals will announce the group's return. In place of ReasonForwarded, it means that
 	// the recipient's lighthouse can deliver to nobody.
 	ReasonUnavailable
 	// ReasonForwarded is no refusal, but the receipt that a phone has requested from its lighthouse.
 	ReasonForwarded
 	// ReasonResend answers the refresh of an attempt that the callee's leader lacks. The caller sends the whole invite.
 	ReasonResend
+	// ReasonDataLoss is no refusal. A spine answers every refresh with it after any lighthouse group of its home has lost all disks.
+	ReasonDataLoss
 )
 
 // RefusalSize is the length of an encoded Refusal.

@@ -163,7 +163,11 @@ type Advice struct {
 	UnreachableSpines topology.GroupSet
 	// UnreachableHomes holds the regional homes that no relay reaches, and topology.GlobalHome while a region with a home is cut off.
 	UnreachableHomes topology.HomeSet
+	GroupOutage      GroupOutage
 }
+
+// GroupOutage tells whether any lighthouse group is down, and never which. It changes whenever one fails or returns.
+type GroupOutage struct{ IsActive, IsCountOdd bool }
 
 // Reply is the plaintext of a PacketData from a portal.
 type Reply struct {
@@ -194,7 +198,7 @@ type Reply struct {
 
 func (r *Reply) transcode(c *codec.Codec) {
 	codec.Uint8(c, &r.Kind)
-	c.Bits(&r.Advice.Isolated, &r.Advice.Draining, &r.Advice.Stalling, &r.HasMoved)
+	c.Bits(&r.Advice.Isolated, &r.Advice.Draining, &r.Advice.Stalling, &r.HasMoved, &r.Advice.GroupOutage.IsActive, &r.Advice.GroupOutage.IsCountOdd)
 	codec.Uint8(c, &r.Advice.Throttle)
 	codec.Uint8(c, &r.Advice.ClockEpoch)
 	codec.Uint32(c, &r.Advice.UnreachableSpines)
