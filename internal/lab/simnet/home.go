@@ -164,3 +164,8 @@ func (n *Network) isCutBetween(first, second topology.GroupID) bool {
 
 // IsHomeReachable reports whether the phone believes that it can call the members of home.
 func (p *Phone) IsHomeReachable(home topology.Home) bool { return p.core.IsHomeReachable(home) }
+
+// HasMovedSlots reports whether the slot of any identity has changed its group.
+func (n *Network) HasMovedSlots() bool {
+	return slices.ContainsFunc(n.Identities, func(member *Identity) bool { return len(member.earlierGroups) > 0 })
+}

@@ -19,12 +19,15 @@
 //     register.
 //   - leak: Sixteen bytes occur both at a lighthouse and at a portal or relay, or an identity, address or description
 //     occurs at a level that must not hold it. Eight bytes suffice for an identity, an address and one value in 32.
+//   - home-leak: A message of a global member passes directly between its own group and a regional one.
 //   - corrupt-call: A description or a caller's name differs from what was sent.
 //   - preview-ring: A process with PreviewCall rings.
 //   - no-recovery: Three minutes after the last fault a router is not ready, a login is unfinished, a call table is
 //     not empty, the holder of a binding does not ring, also after a kill, or its inbox does not empty.
 //   - lasting-outage: A call or login takes over 2 s, 15 s after paths have failed that all have an alternative. One
-//     seed in 16 is such a scenario.
+//     seed in 16 is such a scenario. Half of those have a regional home, which in most is also cut off.
+//   - slow-failure: An attempt that this cut separates from a lighthouse group of either party does not
+//     end as busy within 2.1 s.
 //   - router-failed, oversized-packet, panic: A router stops without a disk fault, a datagram exceeds 1,200 bytes, or
 //     a core panics or loops.
 //
@@ -33,6 +36,8 @@
 //
 // One seed in 4 has phones with DeferRinging or PreviewCall. In one of 8, a lighthouse group loses all its disks. The oracle then
 // checks the fence of each history by itself, and not the linearizability of that group's bindings. The roll call follows 15 minutes later.
+//
+// One seed in 4 has one or two regional homes, and cuts of up to 3 minutes.
 //
 // lost-call applies to every attempt whose record any replica has committed. When the faults end, the run starts the
 // devices of each identity that has records and no online phone.

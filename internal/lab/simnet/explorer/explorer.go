@@ -62,7 +62,7 @@ type run struct {
 
 // Run executes the scenario. It writes a trace unless trace is nil.
 func (s *Scenario) Run(trace io.Writer) (result Result) {
-	network := simnet.New(simnet.Config{Seed: s.Seed, Shape: s.Shape, HandleEpoch: s.HandleEpoch, DistributesUpdates: s.DistributesUpdates,
+	network := simnet.New(simnet.Config{Seed: s.Seed, Shape: s.Shape, Homes: s.Homes, HandleEpoch: s.HandleEpoch, DistributesUpdates: s.DistributesUpdates,
 		Trace: trace, MaxTrafficSize: maxTrafficSize})
 	r := &run{
 		Scenario: s, network: network, counts: map[string]int{}, interruptionTimes: map[*simnet.Call]time.Duration{},

@@ -60,6 +60,10 @@ var ruleMutants = []mutant{
 	{"quarantine", withoutQuarantine(nil), lateInviteRules},
 	{"commit-bound", insert("registry", "recordCommit", "needsFence = false"), staleRingRules},
 	{"detour", insert("link", "findSibling", "return nil"), []string{explorer.RuleLastingOutage}},
+	{"transit", insert("phone", "drawFirstGroup", "if !p.GetHome().IsRegional() { return p.getOwnLighthouseKey() }"), []string{oracle.RuleHomeLeak}},
+	{"transit-deadline", insert("lighthouse", "sendTransit", "source.deadline = now.Add(timing.CoreLifetime)"), lateInviteRules},
+	{"regional-spines", insert("phone", "getRegionalSpines", "return nil"), []string{explorer.RuleLastingOutage}},
+	{"cut-advice", insert("phone", "getCutTimer", "return clock.Never"), []string{explorer.RuleSlowFailure}},
 	{"witness", insert("registry", "hasWitness", "return d.group.peers[0].report != nil || d.group.peers[1].report != nil"), lostRegistrationRules},
 	{"rejoin", insert("registry", "assessReports", "return 0, logPosition{}, true"), lostRegistrationRules},
 }

@@ -96,6 +96,12 @@ func newPathScenario(seed uint64) *Scenario {
 	addSteps(20, warmUpPeriod, convergencePeriod/2, &action{name: "untimed_call", apply: func(a actor) { a.startUncrossedCall("") }})
 	addSteps(40, warmUpPeriod+convergencePeriod, observationPeriod, &action{name: "timed_call", apply: func(a actor) { a.startUncrossedCall(RuleLastingOutage) }})
 	addSteps(6, warmUpPeriod+convergencePeriod, observationPeriod, &action{name: "timed_login", apply: actor.startTimedLogin})
+	if seed%(2*pathScenarioPeriod) != 0 {
+		s.Homes, s.IdentityCount = []simnet.HomeShape{{Region: homeRegion}}, 8
+		if r.drawBool(0.6) {
+			s.addLastingCut(r)
+		}
+	}
 	return s
 }
 
@@ -108,7 +114,7 @@ func (a actor) failPaths() {
 			failed = append(failed, [2]*simnet.Router{router, other})
 		}
 	}
-	if !failed.leavesAlternatives(a.network.Routers) {
+	if !failed.leavesAlternatives(a.network.Routers, a.IsCut) {
 		return
 	}
 	a.failedLinks = failed
@@ -126,9 +132,16 @@ func (a actor) failPaths() {
 // linkSet holds links by their two ends, in any order.
 type linkSet [][2]*simnet.Router
 
-// listReachable returns the neighbors of router to which the set has no link.
-func (s linkSet) listReachable(router *simnet.Router) []*simnet.Router {
+// listNeighbors omits those across the border of homeRegion if isCut is set.
+func listNeighbors(router *simnet.Router, isCut bool) []*simnet.Router {
 	return slices.DeleteFunc(router.ListNeighbors(), func(neighbor *simnet.Router) bool {
+		return isCut && (router.GetLocation() == homeRegion) != (neighbor.GetLocation() == homeRegion)
+	})
+}
+
+// listReachable returns the neighbors of router to which the set has no link.
+func (s linkSet) listReachable(router *simnet.Router, isCut bool) []*simnet.Router {
+	return slices.DeleteFunc(listNeighbors(router, isCut), func(neighbor *simnet.Router) bool {
 		return slices.Contains(s, [2]*simnet.Router{router, neighbor}) || slices.Contains(s, [2]*simnet.Router{neighbor, router})
 	})
 }
@@ -136,16 +149,16 @@ func (s linkSet) listReachable(router *simnet.Router) []*simnet.Router {
 // leavesAlternatives reports whether, without the set's links, each router still reaches every neighboring destination,
 // directly or through one sibling. A spine must so reach every lighthouse, because any may lead, and a lighthouse
 // must keep a sibling.
-func (s linkSet) leavesAlternatives(routers []*simnet.Router) bool {
+func (s linkSet) leavesAlternatives(routers []*simnet.Router, isCut bool) bool {
 	for _, router := range routers {
-		direct := s.listReachable(router)
+		direct := s.listReachable(router, isCut)
 		reachable := slices.Clone(direct)
 		for _, sibling := range direct {
 			if sibling.GetDestination() == router.GetDestination() {
-				reachable = append(reachable, s.listReachable(sibling)...)
+				reachable = append(reachable, s.listReachable(sibling, isCut)...)
 			}
 		}
-		for _, neighbor := range router.ListNeighbors() {
+		for _, neighbor := range listNeighbors(router, isCut) {
 			isSibling := neighbor.GetDestination() == router.GetDestination()
 			isAlternative := func(other *simnet.Router) bool {
 				if router.Level == topology.Spine && neighbor.Level == topology.Lighthouse {
@@ -167,15 +180,22 @@ func (a actor) startUncrossedCall(rule string) {
 	indexes := a.Perm(a.IdentityCount)[:2]
 	caller, callee := a.network.Phones[slices.Min(indexes)], a.network.Phones[slices.Max(indexes)]
 	isPending := func(c *simnet.Call) bool { return c.Caller == caller && c.Callee == callee.Identity && !c.HasEnded() }
-	if !slices.ContainsFunc(a.network.Calls, isPending) {
+	switch {
+	case slices.ContainsFunc(a.network.Calls, isPending):
+	case rule != "" && a.crossesCut(caller, callee):
+		a.startCallAcrossCut(caller, callee)
+	default:
 		a.startTimedCall(caller, callee, rule)
 	}
 }
 
 func (a actor) startTimedLogin() {
-	p := a.network.AddPhone(fmt.Sprint("newcomer-", len(a.network.Identities)))
+	p := a.network.AddPhoneInGroup(fmt.Sprint("newcomer-", len(a.network.Identities)), a.drawLighthouseGroup())
 	p.Region = a.drawRegion()
 	p.Login()
+	if a.crossesCut(p) {
+		return
+	}
 	a.network.Schedule(loginDeadline, func() {
 		if p.Version == 0 {
 			a.network.AddViolation(RuleLastingOutage, "%s is not registered %s after its login", p, loginDeadline)

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/vanterra/mist/internal/lab/simnet"
-	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
 // moveSlots moves only the slot of one identity, because empty slots would add traffic and no race.
@@ -12,8 +11,7 @@ func (a actor) moveSlots() { a.moveIdentity(drawElement(a.random, a.network.Iden
 
 func (a actor) moveIdentity(member *simnet.Identity) {
 	a.counts["moves"]++
-	target := drawElement(a.random, a.network.GetLevel(topology.Lighthouse)).Group
-	a.network.MoveIdentities(target, member)
+	a.network.MoveIdentities(a.drawGroupOfHome(member.Home), member)
 	a.reloadRouters(a.drawLogUniform(time.Millisecond, 3*time.Second))
 }
 

@@ -22,6 +22,7 @@ type Scenario struct {
 type Parameters struct {
 	Seed        uint64
 	Shape       topologyfile.Shape
+	Homes       []simnet.HomeShape
 	HandleEpoch time.Duration
 	Conditions  simnet.Conditions
 	// IdentityCount is small, so that faults, logins and calls keep meeting at the same binding.
@@ -33,6 +34,8 @@ type Parameters struct {
 	DistributesUpdates bool
 	// HasDataLoss is set if a group may lose all its disks.
 	HasDataLoss bool
+	// IsCut is set if homeRegion is cut off from the end of warmUpPeriod on.
+	IsCut bool
 }
 
 // Step is one action at a fixed time.
@@ -176,6 +179,9 @@ func NewScenario(seed uint64) *Scenario {
 	}
 	if s.hasStep(moveSlots) {
 		s.Shape.LighthouseGroups += r.IntN(3) // Only a move can involve a third group.
+	}
+	if seed%homePeriod == homePeriod-1 {
+		s.addHomes(r)
 	}
 	s.DistributesUpdates = s.hasStep(keyRotation)
 	if s.hasStep(silence) {

@@ -19,7 +19,7 @@ const maxPhonesPerIdentity = 4
 func (r *run) addUsers() {
 	a := actor{r, newRandom(^r.Seed)}
 	for index := range r.IdentityCount {
-		p := r.network.AddPhoneInGroup(fmt.Sprint("subscriber-", index+1), topology.GroupID(1+a.IntN(r.Shape.LighthouseGroups)))
+		p := r.network.AddPhoneInGroup(fmt.Sprint("subscriber-", index+1), a.drawLighthouseGroup())
 		a.installApplication(p)
 		p.Login()
 	}
@@ -29,6 +29,9 @@ func (r *run) addUsers() {
 func (a actor) installApplication(p *simnet.Phone) {
 	user := actor{a.run, newRandom(a.Uint64())}
 	p.Region, p.MaxCalls = a.drawRegion(), drawElement(a.random, []uint16{1, 2, 8, 8})
+	if home := p.Identity.Home; home.IsRegional() && a.drawBool(0.6) {
+		p.Region = home.GetRegion()
+	}
 	p.UsesWebSocket = a.drawBool(0.2)
 	p.HandleEvent = func(event *simnet.Event) {
 		user.reactToEvent(event)

@@ -35,6 +35,8 @@ const (
 	RuleNotLinearizable = "not-linearizable"
 	// RuleLeak forbids that a level sees bytes that it must never hold.
 	RuleLeak = "leak"
+	// RuleHomeLeak forbids that the group of a global member exchanges that member's messages with a regional group.
+	RuleHomeLeak = "home-leak"
 )
 
 // Oracle implements simnet.Observer.
@@ -79,6 +81,7 @@ func (o *Oracle) getRecord(member *simnet.Identity) *record {
 func (o *Oracle) ObserveSend(message *simnet.Message) {
 	o.recordMessageBytes(message)
 	o.pollRecords()
+	o.checkTransit(message)
 	if message.GetHop() != simnet.LighthouseToSpine || !simnet.IsSignaling(message) {
 		return
 	}
