@@ -102,6 +102,7 @@ func (a *auditor) checkOwnPhones(ctx context.Context, options Options, issuer *a
 	if err := a.checkSilence(ctx, options, issuer, targets, lighthouses); err != nil {
 		return err
 	}
+	a.checkHomes(ctx, options, issuer, targets, lighthouses)
 	a.checkRecordErasure(ctx, records)
 	return ctx.Err()
 }

@@ -66,5 +66,16 @@
 // finding of portals, since they list the phones of a burst of registrations. Any integer below 2²⁴ counts as a row
 // index, if its value has 16 to 120 bytes.
 //
+// # Homes
+//
+// If a region has a home, the audit places 72 calls there: a third each from regional to global members, from global to regional
+// ones, and between global ones. The callees ring and acknowledge nothing, and the callers cancel. These are findings 12 s later:
+//
+//   - A lighthouse holds the identity of a member of another home.
+//   - In a global member's own group, a byte within 252 of its identity or its call ID shows whether the other party is regional.
+//   - In a portal, a byte within 252 of a phone's key, token, attachment ID or address shows whether that phone is regional.
+//
+// A byte shows that if chance would divide its values so unevenly with a probability below 10⁻¹⁰.
+//
 // A search that does not find its secrets where they belong is also a finding.
 package audit

@@ -59,10 +59,13 @@ const (
 	roleCallee
 )
 
+var roleNames = [...]string{"control phone", "caller", "callee"}
+
 // testPhone is one of the audit's own phones.
 type testPhone struct {
 	role role
 	id   identity.ID
+	home topology.Home
 	// peer is the other party of the phone's call, and delay the round trip that it adds to its path.
 	peer  *testPhone
 	delay time.Duration
@@ -97,7 +100,7 @@ type testPhone struct {
 }
 
 func (p *testPhone) String() string {
-	return fmt.Sprintf("a %s %s", transportNames[p.sockets.transport], [...]string{"control phone", "caller", "callee"}[p.role])
+	return fmt.Sprintf("a %s %s", transportNames[p.sockets.transport], roleNames[p.role])
 }
 
 type receivedPacket struct {
@@ -124,9 +127,16 @@ func generateRandomBytes(size int) []byte {
 // enrollPhones returns offline phones with the given source addresses. callerCount of them call as many others. Each
 // role has equally many phones on each transport.
 func enrollPhones(ctx context.Context, issuer *authority.Authority, directory *topology.Directory, addresses []netip.Addr, callerCount int) (*testPhones, error) {
+	return enrollMembers(ctx, issuer, directory, addresses, callerCount, func(int) topology.Home { return topology.GlobalHome })
+}
+
+// enrollMembers is enrollPhones for phones with the home that getHome returns for the index of their address.
+func enrollMembers(ctx context.Context, issuer *authority.Authority, directory *topology.Directory, addresses []netip.Addr, callerCount int,
+	getHome func(index int) topology.Home,
+) (*testPhones, error) {
 	s := &testPhones{received: make(chan receivedPacket, receiveQueueSize)}
 	for index, address := range addresses {
-		if err := s.addPhone(ctx, issuer, directory, address, transports[index%len(transports)]); err != nil {
+		if err := s.addPhone(ctx, issuer, directory, getHome(index), address, transports[index%len(transports)]); err != nil {
 			return nil, err
 		}
 	}
@@ -140,13 +150,15 @@ func enrollPhones(ctx context.Context, issuer *authority.Authority, directory *t
 	return s, nil
 }
 
-func (s *testPhones) addPhone(ctx context.Context, issuer *authority.Authority, directory *topology.Directory, address netip.Addr, transport access.Transport) error {
-	key := identity.NewPrivateKey([32]byte(generateRandomBytes(32)))
-	certificate, err := issuer.IssueMembership(key.GetID(), "mist audit", time.Now().Add(membershipLifetime))
+func (s *testPhones) addPhone(ctx context.Context, issuer *authority.Authority, directory *topology.Directory, home topology.Home, address netip.Addr,
+	transport access.Transport,
+) error {
+	key := generateKey(directory, home)
+	certificate, err := issuer.IssueMembershipForAddress(identity.Address{ID: key.GetID(), Home: home}, "mist audit", time.Now().Add(membershipLifetime))
 	if err != nil {
 		return fmt.Errorf("enroll a phone: %w", err)
 	}
-	p := &testPhone{id: key.GetID(), observed: make(map[string]bool), dialTime: clock.Never, descriptionSize: phone.MaxDescriptionSize}
+	p := &testPhone{id: key.GetID(), home: home, observed: make(map[string]bool), dialTime: clock.Never, descriptionSize: phone.MaxDescriptionSize}
 	p.sockets = newSockets(ctx, address, transport, func(packet []byte) {
 		select {
 		case s.received <- receivedPacket{p, packet}:
@@ -377,7 +389,7 @@ func (p *testPhone) runTimers() {
 	if now >= p.dialTime {
 		var err error
 		p.dialTime, p.callTime = clock.Never, now
-		p.call, err = p.core.Call(now, phone.Attempt{Callee: p.peer.id, Description: generateRandomBytes(p.descriptionSize)})
+		p.call, err = p.core.Call(now, phone.Attempt{Callee: p.peer.id, CalleeHome: p.peer.home, Description: generateRandomBytes(p.descriptionSize)})
 		if err != nil {
 			p.dialTime = now.Add(redialDelay)
 		}

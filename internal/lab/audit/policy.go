@@ -47,6 +47,9 @@ const (
 	RecordContents
 	// AcknowledgedRecords are the invites of call records, and the handles for their callers, after the time for their erasure.
 	AcknowledgedRecords
+	// Homes are a member of another home at a lighthouse, a field that tells a global member's lighthouse that the other party is
+	// regional, or one that tells a portal that a phone is.
+	Homes
 	categoryCount
 )
 
@@ -54,7 +57,7 @@ var categoryNames = [categoryCount]string{
 	"identities", "display names", "phone addresses", "departed addresses", "session descriptions", "push tokens", "portals", "regions",
 	"lighthouses", "keys of other groups", "byte strings shared with a portal",
 	"frames of calls", "times of calls", "stale copies", "state of callees", "order of arrivals", "round trips",
-	"contents of call records", "acknowledged call records",
+	"contents of call records", "acknowledged call records", "homes",
 }
 
 func (c Category) String() string { return categoryNames[c] }

@@ -74,7 +74,10 @@ type Result struct {
 
 	// routerOmissions come last in Omissions, so that the summary shows the others.
 	routerOmissions []string
-	controlCount    int
+	// HomeCallCount is the number of calls of the search for Homes.
+	HomeCallCount int
+
+	controlCount int
 	// hasDepartures records that some address was subject to AddressRetention.
 	hasDepartures bool
 	hasPushTokens bool
@@ -164,6 +167,8 @@ func (r *Result) isChecked(category Category, level topology.Level) bool {
 		return r.RecordCount > 0 && level == topology.Lighthouse
 	case AcknowledgedRecords:
 		return r.AcknowledgedRecordCount > 0 && level == topology.Lighthouse
+	case Homes:
+		return r.HomeCallCount > 0 && (level == topology.Portal || level == topology.Lighthouse)
 	default:
 		return true
 	}

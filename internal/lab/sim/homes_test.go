@@ -2,8 +2,6 @@ package sim
 
 import (
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,23 +11,9 @@ import (
 	"github.com/vanterra/mist/internal/testutil/clustertest"
 )
 
-const homeTopology = `
-[generate]
-lighthouse_groups = 2
-spine_groups = 1
-spines_per_group = 2
-regions = 2
-relays_per_region = 2
-portals_per_region = 2
-regional_spine_groups = 1
-regional_lighthouse_groups = 1
-`
-
 func TestSleepingMembersOfAHomeCallEachOtherDuringACut(t *testing.T) {
 	t.Parallel()
-	path := filepath.Join(t.TempDir(), "topology.toml")
-	require.NoError(t, os.WriteFile(path, []byte(homeTopology), 0o600))
-	routers := clustertest.Start(t, cluster.Options{Topology: path, Partitionable: true, PushServices: []string{cluster.SimulatedPushService}})
+	routers := clustertest.Start(t, cluster.Options{Topology: clustertest.WriteHomeTopology(t), Partitionable: true, PushServices: []string{cluster.SimulatedPushService}})
 	result := runWithoutViolation(t, newOptions(t, routers, `
 seed = 1
 phones = 300
