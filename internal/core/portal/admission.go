@@ -73,7 +73,7 @@ func (p *Portal) admit(now clock.Time, from access.Endpoint, request admission.R
 		return false
 	}
 	request.Source, request.MaxSourceShare = p.hashSource(from), maxSourceShare
-	return p.relayGate.Limiter.Admit(now, p.Network.GetQueueDelay()+p.relayGate.GetDelay()+p.getSpineDelay(now), request)
+	return p.relayGate.Limiter.Admit(now, p.Network.GetQueueDelay()+p.relayGate.GetDelay()+p.spineDelay.Get(now), request)
 }
 
 // hashSource assigns an IPv4 address or an IPv6 /64 to a fair share, by multiply-shift hashing. No

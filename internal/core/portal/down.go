@@ -1,18 +1,12 @@
 package portal
 
 import (
-	"time"
-
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/location/access"
-	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
-
-// spineDelaySmoothing is the number of frames over which a portal averages the reports of the spines.
-const spineDelaySmoothing = 16
 
 // HandleFrame implements node.Core.
 func (p *Portal) HandleFrame(now clock.Time, frame node.Frame) {
@@ -25,8 +19,7 @@ func (p *Portal) HandleFrame(now clock.Time, frame node.Frame) {
 		p.Metrics.CountDrop("malformed_frame")
 		return
 	}
-	previous := p.getSpineDelay(now)
-	p.spineDelay, p.spineDelayTime = previous+(down.Delay-previous)/spineDelaySmoothing, now
+	p.spineDelay.Record(now, down.Delay)
 	p.loginBacklog.Record(now, down.Flags)
 	p.yield.Update(now, down.Flags.Has(wire.FlagLoginBacklog) && p.areCPUsFull != nil && p.areCPUsFull())
 	token := (*wire.Token)(down.Route)
@@ -43,11 +36,3 @@ func (p *Portal) HandleFrame(now clock.Time, frame node.Frame) {
 
 // HasLoginBacklog implements node.BacklogObserver.
 func (p *Portal) HasLoginBacklog(now clock.Time) bool { return p.loginBacklog.IsActive(now) }
-
-// getSpineDelay returns the delay above the relays, or zero if no recent frame has reported it.
-func (p *Portal) getSpineDelay(now clock.Time) time.Duration {
-	if now.Sub(p.spineDelayTime) > timing.AdmissionHold {
-		return 0
-	}
-	return p.spineDelay
-}

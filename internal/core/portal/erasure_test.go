@@ -45,10 +45,9 @@ func TestTimeOfTheLastFrameIsErased(t *testing.T) {
 	f := newFixture(t)
 	down := wire.Down{Delay: timing.AdmissionTarget, Route: f.attach().welcome.Token[:], Payload: []byte("payload")}
 	f.HandleFrame(f.now, node.Frame{From: &relayRouter, Class: node.ClassInCall, Payload: down.Append(nil, topology.Portal)})
-	require.Equal(t, f.now, f.spineDelayTime)
+	require.NotZero(t, f.spineDelay)
 	for end := f.now.Add(10 * time.Second); f.now < end; {
 		f.now, _ = f.Advance(f.now)
 	}
-	require.Zero(t, f.spineDelayTime)
 	require.Zero(t, f.spineDelay)
 }

@@ -65,10 +65,8 @@ type Portal struct {
 	attachmentGauge *metrics.Gauge
 	sweepTime       clock.Time
 
-	relayGate *admission.Gate
-	// spineDelay is the smoothed wire.Down.Delay, as of spineDelayTime.
-	spineDelay     time.Duration
-	spineDelayTime clock.Time
+	relayGate  *admission.Gate
+	spineDelay admission.ReportedDelay
 	// quota counts only handshakes. Each attachment has a frameQuota, whose window ends at quotaWindowEnd unless that is zero.
 	quota          admission.Quota
 	quotaWindowEnd clock.Time
@@ -155,9 +153,7 @@ func (p *Portal) Advance(now clock.Time) (clock.Time, error) {
 		ClockEpoch: p.clockEpoch.number, GroupOutage: p.groupOutage,
 	}
 	next = min(next, p.sweepTime, p.health.Timer, p.advanceQuotas(now), p.advanceRepairs(now), p.announceAdvice(now, advice))
-	if p.getSpineDelay(now) == 0 {
-		p.spineDelay, p.spineDelayTime = 0, 0 // The time dates the last frame.
-	}
+	next = min(next, p.spineDelay.Advance(now))
 	clear(p.received[:])
 	clear(p.plaintext[:])
 	clear(p.output[:])

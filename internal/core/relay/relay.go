@@ -28,8 +28,9 @@ type Relay struct {
 	hasReachedCore bool
 	// splitMonitor and portalMonitor only debounce the faults of reportSplit and findLostPortals.
 	splitMonitor, portalMonitor health.Monitor
-	// uplinkGates refuse what the uplink cannot carry. Portals refuse for the CPUs above.
+	// uplinkGates refuse what the uplink cannot carry. Portals refuse for the CPUs above, except as homeDelays says.
 	uplinkGates admission.Gates
+	homeDelays  homeDelays
 	// regionBacklog is what the portals report, and is passed up. networkBacklog is what the spines report.
 	regionBacklog, networkBacklog admission.BacklogReport
 
@@ -55,6 +56,7 @@ func New(environment node.Environment, view *topology.View, keyring *handle.Keyr
 // SetView implements node.Core.
 func (r *Relay) SetView(_ clock.Time, view *topology.View) {
 	r.view = view
+	r.homeDelays.setView(view)
 	r.uplinkGates = admission.NewGates(r.Network, view, topology.Spine, timing.UplinkAdmissionTarget, admission.GetLinkDelay)
 }
 
@@ -67,7 +69,7 @@ func (r *Relay) Advance(now clock.Time) (clock.Time, error) {
 		r.reportHealth(now)
 		r.reportSplit(now)
 	}
-	return min(next, r.health.Timer, r.uplinkGates.Advance(now), r.regionBacklog.Advance(now), r.networkBacklog.Advance(now)), nil
+	return min(next, r.health.Timer, r.uplinkGates.Advance(now), r.homeDelays.advance(now), r.regionBacklog.Advance(now), r.networkBacklog.Advance(now)), nil
 }
 
 // HasLoginBacklog implements node.BacklogObserver.
@@ -84,6 +86,7 @@ func (r *Relay) HandleFrame(now clock.Time, frame node.Frame) {
 		r.forwardUp(now, &frame, &up)
 	case frame.From.Level == topology.Spine && down.Parse(frame.Payload, topology.Relay):
 		r.networkBacklog.Record(now, down.Flags)
+		down.Delay = r.homeDelays.recordReport(now, frame.From.Group, down.Delay)
 		r.forwardDown(&frame, &down)
 	default:
 		r.Metrics.CountDrop("malformed_frame")
@@ -117,7 +120,7 @@ func (r *Relay) forwardUp(now clock.Time, frame *node.Frame, up *wire.Up) {
 	}
 	gate, request := r.uplinkGates[up.SpineGroup], frameCosts.NewRequest(frame.Class, up.Priority, up.Tag, len(up.Payload))
 	request.BackgroundShare, request.Cost = loginShare, costScale*request.Cost
-	if frame.Class != node.ClassInCall && !gate.Admit(now, request) {
+	if frame.Class != node.ClassInCall && !gate.Limiter.Admit(now, gate.GetDelay()+r.homeDelays.getExcess(now, up.SpineGroup), request) {
 		r.refuse(frame, up, gate.NewRefusal(now, request), "uplink_overload")
 		return
 	}

@@ -1,0 +1,59 @@
+package relay
+
+import (
+	"time"
+
+	"github.com/vanterra/mist/internal/core/admission"
+	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/topology"
+)
+
+// homeDelays separates the overload of a region's home from that of the core. A portal decides before it knows a phone's home, and
+// throttles all its phones alike. It is therefore told only the delay that both homes have, and the relay refuses for the rest.
+type homeDelays struct {
+	// spineHomes is nil in a region without a home.
+	spineHomes       map[topology.GroupID]topology.Home
+	global, regional admission.ReportedDelay
+}
+
+func (d *homeDelays) setView(view *topology.View) {
+	spineHomes, hasHome := map[topology.GroupID]topology.Home{}, false
+	for index := range view.Neighbors {
+		if spine := &view.Neighbors[index]; spine.Level == topology.Spine {
+			spineHomes[spine.Group], hasHome = spine.Home, hasHome || spine.Home.IsRegional()
+		}
+	}
+	d.spineHomes = nil
+	if hasHome {
+		d.spineHomes = spineHomes
+	}
+}
+
+func (d *homeDelays) selectDelay(spineGroup topology.GroupID) *admission.ReportedDelay {
+	if d.spineHomes[spineGroup].IsRegional() {
+		return &d.regional
+	}
+	return &d.global
+}
+
+func (d *homeDelays) getCommonDelay(now clock.Time) time.Duration {
+	return min(d.global.Get(now), d.regional.Get(now))
+}
+
+// recordReport takes the wire.Down.Delay of a spine of spineGroup, and returns the one for the portal.
+func (d *homeDelays) recordReport(now clock.Time, spineGroup topology.GroupID, delay time.Duration) time.Duration {
+	if d.spineHomes == nil {
+		return delay
+	}
+	d.selectDelay(spineGroup).Record(now, delay)
+	return d.getCommonDelay(now)
+}
+
+// getExcess returns the part of the delay behind spineGroup that the portals are not told.
+func (d *homeDelays) getExcess(now clock.Time, spineGroup topology.GroupID) time.Duration {
+	return d.selectDelay(spineGroup).Get(now) - d.getCommonDelay(now)
+}
+
+func (d *homeDelays) advance(now clock.Time) clock.Time {
+	return min(d.global.Advance(now), d.regional.Advance(now))
+}
