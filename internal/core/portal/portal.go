@@ -4,7 +4,6 @@ package portal
 
 import (
 	"math"
-	"time"
 
 	"github.com/vanterra/mist/internal/core/admission"
 	"github.com/vanterra/mist/internal/core/health"
