@@ -96,7 +96,7 @@ func (c *Client) Request(now clock.Time, id *identity.ID, cause Cause, isUrgent 
 			t.request.startTime = now
 			c.timers.Set(t, now)
 		}
-	case now < t.mergeEndTime:
+	case now < t.mergeEndTime && !t.maySkipMerge(now, cause, isUrgent):
 		return 0
 	case now < budgetTime:
 		return budgetTime
@@ -105,6 +105,12 @@ func (c *Client) Request(now clock.Time, id *identity.ID, cause Cause, isUrgent 
 	}
 	t.request.expiryTime = timer.RoundUp(now.Add(timing.PushLifetime))
 	return 0
+}
+
+// maySkipMerge reports whether an attempt's first push follows a recent one, because a push service may delay each by seconds.
+// It never uses urgentReserve.
+func (t *target) maySkipMerge(now clock.Time, cause Cause, isUrgent bool) bool {
+	return isUrgent && cause != CauseRepeated && now >= t.getBudgetTime(false)
 }
 
 // isRequested is false for a target that is only kept until its budget is full again.

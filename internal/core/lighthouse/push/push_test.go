@@ -72,7 +72,8 @@ func newID(number int) *identity.ID {
 func TestPushesMergeUntilThePhoneRuns(t *testing.T) {
 	f := newFixture(t, protocol.StatusAccepted)
 	for range 5 {
-		f.Request(f.now, newID(1), CauseSuspended, true)
+		f.Request(f.now, newID(1), CauseSuspended, false)
+		f.Request(f.now, newID(1), CauseRepeated, true)
 		f.run(timing.PushMergeTime / 5)
 	}
 	require.Len(t, f.requests, 1)
@@ -82,6 +83,15 @@ func TestPushesMergeUntilThePhoneRuns(t *testing.T) {
 	require.Len(t, f.requests, 2)
 	f.run(3 * timing.PushRefillInterval)
 	require.Zero(t, f.targets.Len()+f.byRequest.Len())
+}
+
+func TestEachNewAttemptGetsItsOwnPushOutsideTheReserve(t *testing.T) {
+	f := newFixture(t, protocol.StatusAccepted)
+	for index := range protocol.BurstSize {
+		require.Zero(t, f.Request(f.now, newID(1), CauseSuspended, true))
+		f.run(50 * time.Millisecond)
+		require.Len(t, f.requests, min(index+1, protocol.BurstSize-urgentReserve))
+	}
 }
 
 func TestFloodStaysWithinTheGatewaysLimitAndLeavesAReserve(t *testing.T) {
