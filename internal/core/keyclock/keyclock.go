@@ -95,14 +95,13 @@ func (c *Clock) GetKeyTime() time.Time { return time.Unix(0, int64(c.keyTime)) }
 
 // Update selects the epoch that seals, and returns when it must run again. The driver calls it after each change of the keyring.
 func (c *Clock) Update(now clock.Time) clock.Time {
-	// Of the clocks that dispute each other, the latest is the safe one.
-	wallTime := c.environment.ReadWallClock().Add(node.GetClockDispute(c.environment.Network).MaxLag).Sub(time.Unix(0, 0))
-	wallTime = min(max(wallTime, 0), maxTime)
+	// Of the clocks that dispute each other, the latest is safe for sealing. It may be a sibling's, so it is no second source for erasing.
+	wallTime, latestTime := c.readWallTime(0), c.readWallTime(node.GetClockDispute(c.environment.Network).MaxLag)
 	elapsed := now.Sub(c.updateTime)
 	c.updateTime = now
 	c.keyTime = max(c.keyTime+elapsed, c.getEpochStart(c.config.Keyring.GetOldestEpoch()+1), c.getEpochStart(c.findConfirmedEpoch(wallTime)))
 
-	ownTime := min(max(c.keyTime, wallTime), c.getMaxSealingTime())
+	ownTime := min(max(c.keyTime, latestTime), c.getMaxSealingTime())
 	sealingTime := ownTime
 	for index := range c.siblings {
 		sealingTime = max(sealingTime, min(c.getEpochStart(uint64(c.siblings[index].received.sealingEpoch)), c.getMaxSealingTime()))
@@ -119,6 +118,10 @@ func (c *Clock) Update(now clock.Time) clock.Time {
 		c.config.Store.Save(codec.Append(nil, c.transcode))
 	}
 	return min(c.saveTime, now.Add(c.epochLength-max(c.keyTime%c.epochLength, ownTime%c.epochLength, c.pendingDuration)))
+}
+
+func (c *Clock) readWallTime(offset time.Duration) time.Duration {
+	return min(max(c.environment.ReadWallClock().Add(offset).Sub(time.Unix(0, 0)), 0), maxTime)
 }
 
 // findConfirmedEpoch returns the latest key epoch that two sources have reached, among the siblings and wallTime. Neither one wrong

@@ -279,6 +279,19 @@ func TestSeizedSiblingCannotEraseAKey(t *testing.T) {
 	}
 }
 
+// A router's first neighbor after a start disputes its clock alone.
+func TestSiblingThatAlsoDisputesTheClockCannotEraseAKey(t *testing.T) {
+	g := startTestGroup(3)
+	m, seized := g.members[0], g.members[2]
+	seized.clock = nil
+	sealed, forged := m.sealHandle(), announcement{firstEpoch + 10, firstEpoch + 10}
+	m.dispute.MaxLag = 10 * day
+	payload := codec.AppendOption(nil, optionType, codec.Append(nil, forged.transcode))
+	m.clock.HandleFrame(clock.Time(g.now), node.Frame{From: &seized.router, Class: node.ClassControl, Payload: payload})
+	g.run(stepSize)
+	require.Equal(t, 2, g.countOpeners(sealed))
+}
+
 // One member keeps running, so that each handle has a running time.
 func TestHandleOpensForAnEpochDespiteAnyClockStepsAndRestarts(t *testing.T) {
 	propertytest.Check(t, func(t *rapid.T) {
