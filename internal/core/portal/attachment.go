@@ -109,6 +109,7 @@ func (p *Portal) renewLease(now clock.Time, entry *attachment, lease access.Leas
 func (p *Portal) sweepAttachments(now clock.Time) {
 	elapsed := now.Sub(p.sweepTime).Truncate(timing.AttachmentSweepInterval) + timing.AttachmentSweepInterval
 	p.sweepTime = p.sweepTime.Add(elapsed)
+	p.awaitedDeliveries.eraseOldest()
 	sweepCount := int64(elapsed / timing.AttachmentSweepInterval)
 	for entry := range p.attachments.visitBatch(0, 1) {
 		if int64(entry.remainingSweeps) < sweepCount {

@@ -25,6 +25,9 @@ func (p *Portal) HandleFrame(now clock.Time, frame node.Frame) {
 	token := (*wire.Token)(down.Route)
 	entry := p.attachments.findByDelivery(token.GetDelivery())
 	if entry == nil || !token.MatchesBoot(p.boot) {
+		if token.GetBoot() == wire.UnknownBoot && down.Flags.Has(wire.FlagRegistered) {
+			p.awaitedDeliveries.addDelivery(token.GetDelivery())
+		}
 		p.Metrics.CountDrop("unknown_attachment")
 		return
 	}

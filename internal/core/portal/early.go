@@ -19,6 +19,9 @@ func (p *Portal) assignDelivery(hello *access.Hello, isFresh bool) uint64 {
 		if !hello.IsRetry {
 			return 0
 		}
+		if earlier.isRegistered {
+			p.awaitedDeliveries.addDelivery(delivery)
+		}
 		p.removeAttachment(earlier)
 	}
 	return delivery

@@ -78,6 +78,9 @@ func (p *Portal) completeHandshake(now clock.Time, from access.Endpoint, initiat
 	}
 	entry.quota.refill(p.Random.Uint64())
 	p.attachments.insertEntry(&entry)
+	if p.awaitedDeliveries.takeDelivery(delivery) {
+		p.markRegistered(p.attachments.findByID(initiation.ID))
+	}
 	p.socket.SendPacket(from, response)
 	switch {
 	case len(initiation.EarlyFrame) == 0:

@@ -59,10 +59,11 @@ type Portal struct {
 	boot       uint32
 	clockEpoch clockEpoch
 
-	attachments     table
-	repairs         repairTable
-	attachmentGauge *metrics.Gauge
-	sweepTime       clock.Time
+	attachments       table
+	awaitedDeliveries awaitedDeliveries
+	repairs           repairTable
+	attachmentGauge   *metrics.Gauge
+	sweepTime         clock.Time
 
 	relayGate  *admission.Gate
 	spineDelay admission.ReportedDelay

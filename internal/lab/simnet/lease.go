@@ -6,3 +6,13 @@ import "github.com/vanterra/mist/internal/protocol/location/access"
 func (r *Router) GetLease(p *Phone) access.Lease {
 	return r.process.portal.GetLease(access.NewEndpoint(p.address, access.TransportUDP))
 }
+
+// HasRegisteredAttachment reports whether the portal r protects an attachment at the address of p from eviction.
+func (r *Router) HasRegisteredAttachment(p *Phone) bool {
+	for endpoint, isRegistered := range r.process.portal.VisitEndpoints {
+		if isRegistered && endpoint.GetAddress() == p.address {
+			return true
+		}
+	}
+	return false
+}
