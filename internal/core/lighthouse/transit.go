@@ -23,13 +23,17 @@ func (l *Lighthouse) isRegionalNeighbor(group topology.GroupID) bool {
 	return !l.view.Self.Home.IsRegional() && l.groupHomes[group].IsRegional()
 }
 
-// getForwardLifetime returns the longest lifetime of a frame to group. The transit group cuts it to timing.CoreLifetime, which
-// removes the trace of the region's distance.
+// getForwardLifetime returns the longest lifetime of a frame to group. The transit group cuts it to that of any other forward,
+// which removes the trace of the region's distance.
 func (l *Lighthouse) getForwardLifetime(group topology.GroupID) time.Duration {
-	if l.view.Self.Home.IsRegional() && l.groupHomes[group] != l.view.Self.Home {
+	switch home := l.view.Self.Home; {
+	case home.IsRegional() && l.groupHomes[group] != home:
 		return timing.RegionalLifetime
+	case home.IsRegional() || group == l.view.Self.Group:
+		return timing.CoreLifetime
+	default:
+		return timing.ForwardLifetime
 	}
-	return timing.CoreLifetime
 }
 
 // getMaxLifetime returns the longest lifetime of a frame from sender. sendForward shortens one that stays in the home.

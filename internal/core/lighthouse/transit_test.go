@@ -31,7 +31,7 @@ func (f *fixture) exchangeForward(sender *topology.Router, forward *signaling.Fo
 	f.HandleFrame(f.now, node.Frame{From: sender, Class: forward.Kind.GetClass(), Deadline: f.now.Add(timing.RegionalLifetime), Payload: forward.Append(nil)})
 	sent := f.network.TakeOne(f.t)
 	require.Equal(f.t, receiver.ID, sent.To)
-	require.Equal(f.t, f.now.Add(timing.CoreLifetime), sent.Deadline)
+	require.Equal(f.t, f.now.Add(timing.ForwardLifetime), sent.Deadline)
 	require.True(f.t, result.Parse(sent.Payload))
 	return result
 }

@@ -1,6 +1,7 @@
 package phone
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/vanterra/mist/internal/protocol/clock"
@@ -36,7 +37,7 @@ func (p *Phone) updateRoute(r *peerRoute, peer *Caller) bool {
 	case peer.Home == p.GetHome():
 		return p.sealRoute(r, peer, destination)
 	default:
-		return p.sealRoute(r, peer, p.drawFirstGroup(destination.ID))
+		return p.sealRoute(r, peer, p.selectFirstGroup(p.getTransitSeed(peer), destination.ID))
 	}
 }
 
@@ -54,7 +55,7 @@ func (p *Phone) changeRoute(r *peerRoute, peer *Caller) {
 	if peer.Home != p.GetHome() {
 		excluded = append(excluded, destination.ID)
 	}
-	p.sealRoute(r, peer, p.drawFirstGroup(excluded...))
+	p.sealRoute(r, peer, p.selectFirstGroup(p.host.config.Random.Uint64(), excluded...))
 }
 
 func (p *Phone) sealRoute(r *peerRoute, peer *Caller, first topology.GroupKey) bool {
@@ -71,9 +72,19 @@ func (p *Phone) isOwnGroup(group topology.GroupID) bool {
 	return group == p.registration.binding.lighthouseGroup || group == p.getOwnLighthouseKey().ID
 }
 
-// drawFirstGroup returns a global group that is neither the phone's nor excluded, or the zero key. It draws by slots, so the result
+// getTransitSeed depends only on the regional party. All calls of a global member with one peer therefore pass through one group,
+// whichever home the peer has.
+func (p *Phone) getTransitSeed(peer *Caller) uint64 {
+	id := peer.ID
+	if !peer.Home.IsRegional() {
+		id = p.config.PrivateKey.GetID()
+	}
+	return binary.BigEndian.Uint64(id[:])
+}
+
+// selectFirstGroup returns a global group that is neither the phone's nor excluded, or the zero key. seed selects a slot, so the result
 // is distributed like the group of a random global member. A group without slots is the last resort.
-func (p *Phone) drawFirstGroup(excluded ...topology.GroupID) topology.GroupKey {
+func (p *Phone) selectFirstGroup(seed uint64, excluded ...topology.GroupID) topology.GroupKey {
 	excluded = append(excluded, p.registration.binding.lighthouseGroup, p.getOwnLighthouseKey().ID)
 	groups := slices.Clone(p.directory.Slots)
 	groups = slices.DeleteFunc(groups, func(group topology.GroupID) bool { return slices.Contains(excluded, group) })
@@ -87,7 +98,7 @@ func (p *Phone) drawFirstGroup(excluded ...topology.GroupID) topology.GroupKey {
 	if len(groups) == 0 {
 		return topology.GroupKey{}
 	}
-	key, _ := findGroupKey(p.directory.Lighthouses, groups[p.host.config.Random.IntN(len(groups))])
+	key, _ := findGroupKey(p.directory.Lighthouses, groups[seed%uint64(len(groups))])
 	return key
 }
 

@@ -234,6 +234,7 @@ func TestCallThatLeavesAHomeIsNotRepeatedBeforeItsResponse(t *testing.T) {
 func TestGlobalLighthouseSeesAnOrdinaryCall(t *testing.T) {
 	t.Parallel()
 	network := startHomes(t, newHomesConfig())
+	addWideAreaDelays(network)
 	network.SetUplinkDelay(homeRegion, 120*time.Millisecond)
 	network.Run(10 * time.Second)
 	target := globalOutside.register(network, "target")
@@ -250,7 +251,7 @@ func TestGlobalLighthouseSeesAnOrdinaryCall(t *testing.T) {
 		for _, message := range rule.Messages {
 			if isInbound := message.To.Group == target.Identity.Group; isInbound != (message.From.Group == target.Identity.Group) {
 				require.False(t, message.From.Home.IsRegional() || message.To.Home.IsRegional(), "%s", message)
-				require.InDelta(t, timing.CoreLifetime, message.Deadline-message.Time, float64(30*time.Millisecond), "%s", message)
+				require.InDelta(t, timing.ForwardLifetime, message.Deadline-message.Time, float64(3*time.Millisecond), "%s", message)
 				if kind := signaling.Kind(message.Data[0]); kind != signaling.KindInviteRefresh {
 					frames = append(frames, fmt.Sprint(isInbound, kind, len(message.Data)))
 				}
@@ -266,12 +267,29 @@ func TestGlobalLighthouseSeesAnOrdinaryCall(t *testing.T) {
 	}
 }
 
+// registerLike returns the phone of a new identity with the group and the region of model.
+func registerLike(network *simnet.Network, model *simnet.Phone) *simnet.Phone {
+	p := network.AddPhoneInGroup(fmt.Sprint("member-", len(network.Identities)), model.Identity.Group)
+	p.Region = model.Region
+	network.Register(p)
+	return p
+}
+
 func TestTransitGroupIsDrawnAmongTheOtherGlobalGroups(t *testing.T) {
 	t.Parallel()
 	runForPairs(t, crossHomePairs, func(t *testing.T, network *simnet.Network, alice, bob *simnet.Phone) {
 		frames := network.Copy(simnet.AtHop(simnet.LighthouseToLighthouse), simnet.IsSignaling)
-		for range 16 {
+		for range 8 {
 			requireRing(t, network, alice, bob)
+			network.Run(time.Second)
+		}
+		require.Len(t, findTransitGroups(frames.Messages, alice, bob), 1, "the calls with one peer must use one group, as with a global peer")
+		for range 16 {
+			if bob.Identity.Home.IsRegional() {
+				requireRing(t, network, alice, registerLike(network, bob))
+			} else {
+				requireRing(t, network, registerLike(network, alice), bob)
+			}
 			network.Run(time.Second)
 		}
 		expectedCount := 2

@@ -10,6 +10,9 @@ const (
 	// RegionalLifetime replaces CoreLifetime on the way from a spine, through a regional lighthouse, to the transit group. The
 	// difference covers two crossings of the region's uplink, as for a member abroad.
 	RegionalLifetime = CoreLifetime + CoreTransitStep
+	// ForwardLifetime is what a frame has left when it passes from a global group to another. The difference to CoreLifetime covers
+	// the way from a spine at another site, whose delay a frame from a regional home would otherwise lack.
+	ForwardLifetime = CoreLifetime - 100*time.Millisecond
 	// CutAttemptTimeout ends an attempt without a receipt while the portals report that a party's home is cut off. Their
 	// advice lags behind a repair, so the first transmissions must have the time to disprove it.
 	CutAttemptTimeout = 2 * time.Second

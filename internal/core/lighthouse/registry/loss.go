@@ -121,7 +121,7 @@ func (h *lossHorizon) getLatestLoss(now clock.Time, slot int) clock.Time {
 // of all disks, and so would not ring.
 func (r *Replica) IsLossRecent(now clock.Time) bool {
 	lossTime := r.losses.getUnsettledLoss()
-	return lossTime != distantPast && now.Add(timing.CoreLifetime-clock.Stretch(timing.FrameLifetime+ageRounding)) < lossTime
+	return lossTime != distantPast && now.Add(timing.ForwardLifetime-clock.Stretch(timing.FrameLifetime+ageRounding)) < lossTime
 }
 
 // getLostMinute returns the last inbox.Record.UnixMinute of a pending record whose claim a loss before lossTime may have erased.

@@ -60,8 +60,7 @@ var ruleMutants = []mutant{
 	{"quarantine", withoutQuarantine(nil), lateInviteRules},
 	{"commit-bound", insert("registry", "recordCommit", "needsFence = false"), staleRingRules},
 	{"detour", insert("link", "findSibling", "return nil"), []string{explorer.RuleLastingOutage}},
-	{"transit", insert("phone", "drawFirstGroup", "if !p.GetHome().IsRegional() { return p.getOwnLighthouseKey() }"), []string{oracle.RuleHomeLeak}},
-	{"transit-deadline", insert("lighthouse", "sendTransit", "source.deadline = now.Add(timing.CoreLifetime)"), lateInviteRules},
+	{"transit", insert("phone", "selectFirstGroup", "if !p.GetHome().IsRegional() { return p.getOwnLighthouseKey() }"), []string{oracle.RuleHomeLeak}},
 	{"regional-spines", insert("phone", "getRegionalSpines", "return nil"), []string{explorer.RuleLastingOutage}},
 	{"cut-advice", insert("phone", "getCutTimer", "return clock.Never"), []string{explorer.RuleSlowFailure}},
 	{"witness", insert("registry", "hasWitness", "return d.group.peers[0].report != nil || d.group.peers[1].report != nil"), lostRegistrationRules},
@@ -132,6 +131,7 @@ var recordMutants = []mutant{
 
 // partMutants measure how fine a defect the search finds. They break a margin that the oracle checks.
 var partMutants = []mutant{
+	{"transit-deadline", insert("lighthouse", "sendTransit", "source.deadline = now.Add(timing.CoreLifetime)"), lateInviteRules},
 	// A replaced leader can grant no claim, so without its lease it only delivers invites to an earlier binding.
 	{"lease", insert("registry", "isHeld", "return l.rejoin.isComplete"), []string{oracle.RuleLiveInvite, oracle.RuleStaleLease}},
 	{"stopped-lease", withoutQuarantine(insert("downlink", "sendDown", "needsLease = false")), []string{oracle.RuleLiveInvite}},
