@@ -56,6 +56,15 @@ A frame's remaining lifetime shows how long it has traveled, and a lighthouse ke
 forwards down would have taken 0.5 s from every global call. A spine gives frames for a regional group 5 s instead, and the transit group's ordinary limit of 4.5 s erases the difference.
 A regional phone's frame must therefore reach its spine within 1.5 s instead of 2 s, unless the phone knows that its link is slow.
 
+A review with three core sites refuted that. A direct forward has lost the way from its spine, and left its group with 4.490 to 4.492 s. One in transit left with 4.498 to 4.500 s,
+so a single frame marked a regional peer. The test had allowed 30 ms. Every forward between global groups is now cut to 4.4 s, which a spine's rounding to 4.0 s absorbs.
+
+The same review found that a random transit group for each attempt marks a redial: with four groups, two calls of one regional peer came through different ones two times in three, and those
+of a global peer never. The regional party's identity now selects the group. The price is that the calls to one regional hotline load one transit group, as those to a global one load its own.
+
+It found nothing against the shortened tag. The key seals one plaintext, so the IV need not resist collisions, and a forger gets one online try in 2⁷² for a box that it could have made itself. The three
+spare bytes are not authenticated, which is the known active test for a transit.
+
 ## A transit group that is down
 
 One member of three suffices, so this is outside the promises. Without recovery, though, an outage of one group would hit a call between homes for a third reason.
