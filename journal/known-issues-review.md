@@ -67,3 +67,27 @@ These are limits.
 
 Two issues of this kind no longer need an argument. Group epochs fixed the logout before a second loss, and a CANCEL now ends the ring that outlasted `busy`.
 The limits whose effect is only a delay or a cosmetic fault were not reviewed.
+
+## Later review
+
+Of the ideas above, these have since been built: the [notice of a group's return and the upload of tokens](group-outage-notice.md), the [query of a silent peer](call-queries.md), and the portal's
+time as the second clock of a login. Two open bugs became limits. Their arguments are those of the author of these fixes, and nobody else has tried to refute them yet.
+
+**Two flooding members can evict a record.** A lighthouse must not learn who calls, so the record of a first-time caller and that of a flooder look alike, apart from the priority that each member
+gets for two attempts in 130 s. An inbox is bounded, and two members can send 18,000 such records in 7 days. Whichever it drops can be the honest one.
+
+| Idea | Why it is no fix |
+| --- | --- |
+| A label for each caller | It links a caller's calls at the callee's lighthouse. One for each pair shows who calls one phone again, and needs a proof that it was derived for that callee. |
+| A token for contacts | It protects no first call, shows the lighthouse which calls are from contacts, and makes the caller's handset store whom it has called. A contact can be the flooder. |
+| Random eviction, or a larger inbox | Both only raise the length of the flood. The present rule needs calls both before and after the victim's. |
+| Waking the phone to drain its inbox | That happens. The case is a phone that is off. |
+
+**The log's order bounds a round trip.** A ring needs its claim in the log, and a caller can put its own entries around it.
+
+| Idea | Why it is no fix |
+| --- | --- |
+| Commits at a constant rate | Each entry's index then is its time, also in an idle group. |
+| Hold every claim until a fixed time after its invite | That time must cover the slowest phone, which is 3.5 s, or it still shows the phones beyond it. |
+| Encrypt the log, or shuffle it | A member must replay it in order after a crash, with keys that are on the same machine. |
+| Earlier checkpoints | They shorten the 30 s, and each rewrites up to 672 MiB. A running lighthouse can time the phone in any case. |

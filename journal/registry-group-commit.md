@@ -45,3 +45,18 @@ was to hand over after 500 ms instead of 2 s, which would cause elections on dis
 replica tells Raft at once that the entries are stable, and holds back only its acknowledgments and votes (df37dad).
 A committed entry is on two other disks, so applying it is safe.
 Afterward 0 of 2,796 attempts missed (`TestFailover` in `internal/simnet/explorer`, 800 seeds).
+
+## Fixed times replace the credit
+
+With call records, the credit for five immediate proposals was a side channel. A member calls an address of its own group, and then times its own roams. A record for an existing phone has used
+one credit. In the deterministic simulation, 20 roams took 1,557 ms after a call to a phone that is off, and 1,457 ms after one to an unknown address (`TestOwnCommitsDoNotShowThatAnAddressExists`).
+
+| Option | Result |
+| --- | --- |
+| Commit at a constant rate. | Not built. An idle group would write 40 times a second, and each index would date its entry. |
+| Charge a credit for an unknown address too. | Not built. The time of a phone's own response cannot be imitated. |
+| Propose only at multiples of 25 ms, and only if something waits. | Chosen. Both series take 1,502.5 ms. A wait depends on nothing but the request's own arrival. |
+| The same, with roams at multiples of 100 ms | A roam that joins another's earlier commit shows that commit. One that may not join waits 38 ms longer in a busy group. |
+
+A ring in an idle group takes 13 ms longer (72 to 85 ms, the mean of 50). A group that gets only roams, at 100 a second, commits 40 times a second in place of 10. One with calls already did, because each
+claim shortened the interval to 25 ms. The three exceptions above are now one: a full batch does not wait.

@@ -21,7 +21,7 @@ import (
 const (
 	testNonce signaling.ClaimNonce = 7
 	// commitTime is enough for a change to be committed and answered.
-	commitTime = 2 * timing.ProposalInterval
+	commitTime = 2 * timing.MaxProposalDelay
 )
 
 var ringingBody = signaling.PadBody([]byte("ringing"))

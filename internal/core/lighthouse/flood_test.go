@@ -139,7 +139,7 @@ func TestFloodDoesNotDelayARegistration(t *testing.T) {
 	for range topology.LighthouseGroupSize {
 		f.submit(flooder, node.ClassInvite, f.newInvite(f.callee))
 	}
-	f.run(timing.ProposalInterval + time.Millisecond)
+	f.run(timing.MaxProposalDelay + time.Millisecond)
 	require.Equal(t, signaling.KindRegistration, f.openDeliveries(f.caller, f.output)[0].Kind)
 }
 

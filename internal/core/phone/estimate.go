@@ -100,7 +100,7 @@ func (e *pathEstimate) needsFullSizeSample(isExpedited bool) bool {
 // addRegistrationTime follows a shorter sample at once, and a longer one only by a step.
 func (e *pathEstimate) addRegistrationTime(sample time.Duration) {
 	if e.registrationTime != 0 {
-		sample = min(sample, e.registrationTime+timing.ProposalInterval)
+		sample = min(sample, e.registrationTime+timing.MaxProposalDelay)
 	}
 	e.registrationTime = max(sample, 1)
 }
@@ -141,7 +141,7 @@ func (e *pathEstimate) getRepairPolicy() access.RepairPolicy {
 func (e *pathEstimate) getPathTimeout() time.Duration {
 	lighthouseRoundTrip := e.roundTrip + timing.MaxUplinkRoundTrip
 	if e.registrationTime != 0 {
-		lighthouseRoundTrip = min(lighthouseRoundTrip, max(e.roundTrip, e.registrationTime-timing.ProposalInterval))
+		lighthouseRoundTrip = min(lighthouseRoundTrip, max(e.roundTrip, e.registrationTime-timing.MaxProposalDelay))
 	}
 	index, _ := slices.BinarySearch(timing.PathTimeouts[:len(timing.PathTimeouts)-1], 2*lighthouseRoundTrip)
 	return timing.PathTimeouts[index]

@@ -179,5 +179,5 @@ func TestBusyArrivesAsSoonAsARingback(t *testing.T) {
 	busyDelay := network.GetTime() - call.StartTime
 	t.Logf("ringback after %s, busy after %s", ringbackDelay, busyDelay)
 	requireOutcome(t, call, phone.OutcomeBusy, phone.ReasonCalleeBusy)
-	require.Less(t, busyDelay, ringbackDelay+timing.ProposalInterval)
+	require.Less(t, busyDelay, ringbackDelay+timing.MaxProposalDelay)
 }

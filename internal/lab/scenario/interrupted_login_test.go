@@ -66,6 +66,7 @@ var interruptions = map[string]func(t *testing.T, network *simnet.Network, bob *
 	},
 	"kill during the fence of a takeover": func(t *testing.T, network *simnet.Network, bob *simnet.Phone) *simnet.Phone {
 		t.Helper()
+		network.Register(bob) // The fence outlasts this acknowledgment.
 		newDevice := startSubscribedTakeover(t, bob)
 		network.WaitUntil(hasEvent(newDevice, phone.EventRecord))
 		require.False(t, newDevice.IsRegistered())

@@ -56,9 +56,9 @@ func TestNoticeOfALostPortalCausesNoBurstOfRegistrations(t *testing.T) {
 	t.Parallel()
 	shape := topologyfile.Shape{LighthouseGroups: 1, SpineGroups: 1, SpinesPerGroup: 2, Regions: 1, RelaysPerRegion: 2, PortalsPerRegion: 3}
 	network := simnet.Start(t, simnet.Config{Shape: shape})
-	for index := range 100 {
+	for index := range 300 {
 		network.Register(network.AddPhone(fmt.Sprint("phone", index)))
-		network.Run(500 * time.Millisecond)
+		network.Run(150 * time.Millisecond)
 	}
 	network.Run(time.Minute)
 	network.GetLevel(topology.Portal)[0].Crash()
@@ -69,7 +69,7 @@ func TestNoticeOfALostPortalCausesNoBurstOfRegistrations(t *testing.T) {
 		windowCount, maxWindowCount, totalCount = 0, max(maxWindowCount, windowCount), totalCount+windowCount
 	}
 	t.Logf("%d of %d registrations in 10 s", maxWindowCount, totalCount)
-	require.Greater(t, totalCount, 50)
+	require.Greater(t, totalCount, 150)
 	require.Less(t, maxWindowCount, totalCount/3)
 }
 

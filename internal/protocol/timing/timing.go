@@ -225,15 +225,12 @@ const (
 	// ReplicationRetryInterval is the retransmission interval of hellos, lease requests, pre-votes and
 	// heartbeats. Nothing is sent at this rate unless a reply is outstanding.
 	ReplicationRetryInterval = 250 * time.Millisecond
-	// ProposalInterval is how long a leader under load collects roams for one commit, unless
-	// they fill a batch sooner. See journal/registry-group-commit.md.
-	ProposalInterval = 100 * time.Millisecond
-	// LoginProposalInterval replaces ProposalInterval while a login waits. A login may need two commits.
-	LoginProposalInterval = 25 * time.Millisecond
-	// BatchPeriodsPerProposal separate the proposals of a leader whose CPU time is scarce. At MaxBatchPeriod that is ProposalInterval.
+	// ProposalInterval separates the times at which a leader may propose. A request's wait then depends on no other request or
+	// change, and so does not show whether a call has created a record. See journal/registry-group-commit.md.
+	ProposalInterval = 25 * time.Millisecond
+	// BatchPeriodsPerProposal separate the proposals of a leader whose CPU time is scarce. At MaxBatchPeriod that is about MaxProposalDelay.
 	BatchPeriodsPerProposal = 4
-	// ProposalBurst is how far proposals may run ahead of ProposalInterval after an idle period.
-	ProposalBurst = 500 * time.Millisecond
+	MaxProposalDelay        = 100 * time.Millisecond
 	// CommitNoticeDelay is how long a committed registration may await its fence without a reply.
 	CommitNoticeDelay = 150 * time.Millisecond
 	// LeaderProbeInterval is the silence after which a follower in an active group probes its leader.

@@ -100,7 +100,7 @@ func TestRecordSurvivesALossOfPower(t *testing.T) {
 	g.populate(0, 1)
 	start := g.now
 	record := g.commitChange(0, buildChange(inbox.Claim, 1, 7))
-	require.Less(t, g.now-start, timing.LoginProposalInterval+10*time.Millisecond)
+	require.Less(t, g.now-start, timing.ProposalInterval+10*time.Millisecond)
 	expected := inbox.Record{CallID: makeCallID(1), Sequence: 1, State: signaling.RecordClaimed, Nonce: 7, UnixMinute: 30_000_000, Body: buildBody(makeCallID(1))}
 	require.Equal(t, expected, record)
 	g.cutAllPower()
@@ -139,7 +139,7 @@ func TestWakeClaimsInItsOwnCommitAndIsAnsweredFirst(t *testing.T) {
 	wake.Incarnation, wake.HeldVersion, wake.HeldTenure, wake.ClaimNonce = 555, 1, 1, 7
 	start := g.now
 	require.Equal(t, Committed, g.commit(wake).Outcome)
-	require.Less(t, g.now-start, timing.LoginProposalInterval+10*time.Millisecond)
+	require.Less(t, g.now-start, timing.ProposalInterval+10*time.Millisecond)
 	require.EqualValues(t, 7, leader.getRecord(0, 1).Nonce)
 	require.Equal(t, lastIndex+1, leader.store.getLastPosition().Index)
 	require.Equal(t, 2, g.changeCount)
@@ -204,7 +204,7 @@ func TestChangesShareTheCommitsOfLogins(t *testing.T) {
 		require.True(t, leader.propose(number/2%100, buildChange([]inbox.Operation{inbox.Claim, inbox.Acknowledge}[number%2], number/2, 7)))
 		g.run(time.Second / changesPerSecond)
 	}
-	require.LessOrEqual(t, leader.store.getLastPosition().Index-firstIndex, uint64((5*time.Second+timing.ProposalBurst)/timing.LoginProposalInterval))
+	require.LessOrEqual(t, leader.store.getLastPosition().Index-firstIndex, uint64(5*time.Second/timing.ProposalInterval+1))
 }
 
 func TestFullGroupEvictsAndStillGrantsClaims(t *testing.T) {

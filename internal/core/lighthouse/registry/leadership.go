@@ -31,6 +31,8 @@ type leadership struct {
 	mover       *mover
 	codes       *codeRegistrar
 	revocations *revocationImport
+	// proposalTime is when the queued requests and changes are proposed, or clock.Never.
+	proposalTime clock.Time
 
 	// isCurrent is set once an entry of this term is applied, and with it all earlier ones.
 	isCurrent bool
@@ -53,6 +55,7 @@ func newLeadership(now clock.Time, r *Replica) *leadership {
 		snapshots:     &snapshotSender{group: r.group, store: r.store, scheduler: r.scheduler, consensus: r.consensus},
 		mover:         mover,
 		codes:         &codeRegistrar{table: r.store.table, mover: mover, pending: map[identity.ID]struct{}{}},
+		proposalTime:  clock.Never,
 		revocations:   &revocationImport{table: r.store.table, mover: mover, list: &r.list, stepTime: distantPast},
 		heartbeatTime: now.Add(timing.ReplicationRetryInterval),
 	}
@@ -114,6 +117,7 @@ func (l *leadership) advance(now clock.Time) {
 		l.mover.advance(now)
 		l.scheduler.requestAdvance(now, l.revocations.advance(now))
 	}
+	l.scheduleProposal(now)
 	if mayAnswer && !isHandingOver && !l.registrar.isPipelineFull() && !l.store.isDiskBehind() {
 		l.proposeNextEntry(now)
 	}
@@ -122,7 +126,8 @@ func (l *leadership) advance(now clock.Time) {
 	}
 	l.snapshots.advance(now)
 	l.retransmit(now)
-	l.scheduler.requestAdvance(now, l.getProposalTime(), l.grantor.renewalTime)
+	l.scheduleProposal(now)
+	l.scheduler.requestAdvance(now, l.proposalTime, l.grantor.renewalTime)
 }
 
 func (l *leadership) canCommitWith(peer *peer) bool {
@@ -146,21 +151,23 @@ func (l *leadership) retransmit(now clock.Time) {
 	l.scheduler.requestAdvance(now, l.heartbeatTime)
 }
 
-// getProposalTime paces proposals, because a commit costs about the same for one request or change as for many. On full CPUs
+// scheduleProposal paces proposals, because a commit costs about the same for one request or change as for many. On full CPUs
 // it waits longer.
-func (l *leadership) getProposalTime() clock.Time {
-	if len(l.registrar.queue) == 0 && !l.recorder.hasWork() {
-		return clock.Never
+func (l *leadership) scheduleProposal(now clock.Time) {
+	switch {
+	case len(l.registrar.queue) == 0 && !l.recorder.hasWork():
+		l.proposalTime = clock.Never
+	case l.proposalTime == clock.Never:
+		l.proposalTime = clock.Time(now.Sub(0).Truncate(timing.ProposalInterval) + timing.ProposalInterval)
+		if getPeriod := l.group.environment.GetBatchPeriod; getPeriod != nil {
+			l.proposalTime = max(l.proposalTime, l.registrar.lastProposalTime.Add(timing.BatchPeriodsPerProposal*getPeriod()))
+		}
 	}
-	if getPeriod := l.group.environment.GetBatchPeriod; getPeriod != nil {
-		return max(l.registrar.proposalTime, l.registrar.lastProposalTime.Add(timing.BatchPeriodsPerProposal*getPeriod()))
-	}
-	return l.registrar.proposalTime
 }
 
 // proposeNextEntry proposes at most one entry, because the next one needs the index of this one in the log.
 func (l *leadership) proposeNextEntry(now clock.Time) {
-	isBatchDue := l.registrar.isBatchFull() || l.recorder.isFull() || now >= l.getProposalTime()
+	isBatchDue := l.registrar.isBatchFull() || l.recorder.isFull() || now >= l.proposalTime
 	isMove := l.mover.hasEntry() && (l.isMoveTurn || !isBatchDue)
 	if !isMove && !isBatchDue {
 		return
@@ -170,6 +177,7 @@ func (l *leadership) proposeNextEntry(now clock.Time) {
 	if isMove {
 		data = l.mover.takeEntry(batch.entryIndex)
 	} else {
+		l.proposalTime = clock.Never
 		rows := l.registrar.evaluateQueue(now, batch, l.recorder.hasRoomToJoin)
 		data = l.recorder.appendSections(now, appendSection(nil, sectionRows, rows), batch)
 	}

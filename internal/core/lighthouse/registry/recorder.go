@@ -87,9 +87,6 @@ func (r *recorder) enqueue(id *identity.ID, change *inbox.Change) bool {
 	r.queue = append(r.queue, queued)
 	r.changeCount++
 	r.queuedSize += inbox.LoggedChangeOverhead + len(queued.Record.Body)
-	if change.Operation == inbox.Claim || change.Operation == inbox.Miss {
-		r.registrar.expediteProposal() // A phone waits for it.
-	}
 	return true
 }
 

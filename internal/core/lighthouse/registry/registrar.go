@@ -7,7 +7,6 @@ import (
 	"github.com/vanterra/mist/internal/core/erasable"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/identity"
-	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
 // Bounds on the leader's backlog.
@@ -51,9 +50,8 @@ type registrar struct {
 	// isEvaluating is set while evaluateQueue runs, so that the inbox changes of handleProposal find room.
 	isEvaluating bool
 	// refusals holds the refused requests that await the next read round.
-	refusals []Request
-	// proposalTime is when the queue is evaluated next.
-	proposalTime, lastProposalTime clock.Time
+	refusals         []Request
+	lastProposalTime clock.Time
 
 	// pending has at most one request for each identity.
 	pending erasable.Map[identity.ID, *pendingRequest]
@@ -71,7 +69,7 @@ func newRegistrar(now clock.Time, replica *Replica, mover *mover) *registrar {
 	r := &registrar{
 		group: replica.group, table: replica.store.table, scheduler: replica.scheduler, usage: replica.usage, mover: mover,
 		handleResult: replica.handleResult, handleProposal: replica.handleProposal,
-		proposalTime: distantPast, lastProposalTime: distantPast, batches: map[uint64]*batch{},
+		lastProposalTime: distantPast, batches: map[uint64]*batch{},
 	}
 	r.recordElection(now)
 	return r
@@ -101,20 +99,12 @@ func (r *registrar) getServiceInterval(now clock.Time) time.Duration {
 
 // enqueue returns false if the table has no room for a new identity.
 func (r *registrar) enqueue(request *Request) bool {
-	binding, _, found := r.table.lookup(&request.Identity)
+	_, _, found := r.table.lookup(&request.Identity)
 	if !found && r.table.getRowCount()+r.pending.Len()+len(r.queue) >= maxBindingCount {
 		return false
 	}
-	if binding.Incarnation != request.Incarnation {
-		r.expediteProposal()
-	}
 	r.queue, r.requestCount = append(r.queue, *request), r.requestCount+1
 	return true
-}
-
-// expediteProposal shortens the wait for the next proposal to timing.LoginProposalInterval.
-func (r *registrar) expediteProposal() {
-	r.proposalTime = min(r.proposalTime, r.lastProposalTime.Add(timing.LoginProposalInterval))
 }
 
 func (r *registrar) isPipelineFull() bool { return len(r.uncommitted) >= maxUncommittedBatchCount }
@@ -134,7 +124,6 @@ func (r *registrar) evaluateQueue(now clock.Time, batch *batch, hasChangeRoom fu
 		}
 	}
 	r.queue, r.blockedCount = slices.Concat(blocked, unread, r.queue), len(blocked)
-	r.proposalTime = min(max(r.proposalTime, now.Add(-timing.ProposalBurst)), now).Add(timing.ProposalInterval)
 	r.lastProposalTime, r.isEvaluating = now, false
 	return rows
 }

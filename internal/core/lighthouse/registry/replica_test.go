@@ -221,9 +221,9 @@ func TestRoamsShareCommitsUnderLoad(t *testing.T) {
 		require.True(t, leader.submit(g.buildRequest(number, 1, 1)))
 		g.run(roamInterval)
 	}
-	require.Less(t, leader.store.getLastPosition().Index-firstIndex, uint64(roamCount/9))
-	require.GreaterOrEqual(t, len(g.results), 2*roamCount-int(timing.ProposalInterval/roamInterval))
-	require.Less(t, g.register(g.buildRequest(roamCount, 0, 1)), 2*timing.LoginProposalInterval)
+	require.LessOrEqual(t, leader.store.getLastPosition().Index-firstIndex, uint64(roamCount*roamInterval/timing.ProposalInterval)+1)
+	require.GreaterOrEqual(t, len(g.results), 2*roamCount-int(timing.ProposalInterval/roamInterval)-1)
+	require.Less(t, g.register(g.buildRequest(roamCount, 0, 1)), 2*timing.ProposalInterval)
 
 	for number := range fullBatchCount {
 		require.True(t, leader.submit(g.buildRequest(number, 2, 1)))

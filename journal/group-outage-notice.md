@@ -1,0 +1,44 @@
+# A notice of a group's return replaces retries
+
+## Problem
+
+While a lighthouse group was down, its phones that had roamed repeated their registrations every 8 s, and a phone that ended a call with one of its members repeated that end for 60 s.
+The first [showed a portal](bugs/group-outage-marks-phones.md) which phones belong to the group. The second let the peer [find the phone's address](bugs/retransmissions-mark-phone.md), against P4.
+Both had one cause: only a retransmission could tell a phone that the group was back.
+
+## Design
+
+Spines already counted the groups that they miss. Relays now pass the count of the best spine to their portals, whose advice has two bits: whether any group is down, and whether the count is odd.
+No bit names a group, and all phones get the same.
+
+| The phone has | While the advice shows an outage | When it changes |
+| --- | --- | --- |
+| a registration that a spine has refused as down | It waits, for at most 6.5 minutes. | It retransmits at once. |
+| an end without a receipt after 4 s | It keeps the end, and sends nothing. | It still sends nothing. |
+| a call | | It sends a PROBE, which draws a waiting end. |
+
+The sender of an end does not resume it at the notice, because its peer knows when the group returns. A silent peer therefore causes no frame.
+
+## Options
+
+| Option | Why not |
+| --- | --- |
+| A single notice, as in the earlier prototype | A lost one cost 384 s. The advice is in every packet, so a loss now costs one keepalive interval. |
+| Wait after any `unavailable` | An election of a second would strand the phone while another group is down. Only a spine that counts this group marks its refusal, so a notice must follow. |
+| The sender's group stores the end. | It does not cover an outage of that group, and needs a commit and a second kind of record. |
+| The lighthouse repeats the end. | One frame from a caller would mark a silent callee at its portal for a minute. |
+| A count in the advice | It adds a byte to every packet. Two spare bits show each single change. |
+| All phones that roamed during the outage register at its end. | It would hide the last 10 s too, at up to 25 times the registrations just as a group recovers. |
+
+## Cost
+
+- A phone registers, and a hang-up arrives, up to 10 s after the return, because a portal spreads its notices over 7 s. That took up to 10 s and 5 s.
+- While any group is down, a hang-up that is lost for 4 s for another reason waits for the peer's regular PROBE, up to 50 s.
+- If one group returns in the second in which another fails, the bits do not change, and the first group's waiting phones retry after 6.5 minutes.
+- Every failure and return sends each attachment one packet, and every return a PROBE for each party of a call.
+
+## Push tokens after a loss of all disks
+
+A refresh restores a binding without its token, and a reply to the emptied group's phones [would mark them](bugs/data-loss-drops-subscription.md). A spine learns of the loss from the group's epoch, and recognizes a refresh.
+For 15 minutes it answers every refresh alike, and every awake phone with a token uploads it. That is about two registrations for each, or 700 a second among 300,000 awake phones.
+A process that has only resumed lacks the subscription. It registers, and reports the loss to its application, whose new subscription a portal sees as before.
