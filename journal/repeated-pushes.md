@@ -10,7 +10,7 @@ entered another call before the repetition at 5 s had woken them.
 | Option | Ring within 20 s, without and with the crashes |
 | --- | --- |
 | A wake delivers the oldest attempt first. | 98.82% and 99.33%, in one valid run. A second run on the same machine was starved, and did not finish. |
-| That, and a first repetition after 3 s | RESULT |
+| That, and a first repetition after 3 s | Not measured at full size. |
 
 The order alone gained little. A likely cause is that both invites leave together, through two portals and over links that reorder, and it does not help a callee who dials meanwhile. It stays because it
 is the fair order, and costs a sort of at most 16 attempts.

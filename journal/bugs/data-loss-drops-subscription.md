@@ -1,4 +1,4 @@
-# An awake phone lost its push subscription with its group's data (partly open)
+# An awake phone lost its push subscription with its group's data
 
 - **Found by** an independent tester of the promises under load (a model), in 6 of 6 trials.
 - **Symptom.** After a loss of all disks the phone restored its binding and rang. Once it was killed, a call caused no push. Its status had shown nothing.
@@ -14,3 +14,5 @@
 **A failed attempt.** The lighthouse sent a notice down each route that a refresh had restored, and the phone then registered. That restored the subscription, but broke
 `TestPortalsCannotTellWhichGroupIsDownOrEmpty`: the notice shows a portal which of its idle phones belong to the emptied group.
 Not tried: a reply to every refresh, or a token of 1,128 bytes in each. Either adds idle traffic for all phones.
+
+**Fixed** later by [a reply to every refresh](../group-outage-notice.md#push-tokens-after-a-loss-of-all-disks), for 15 minutes after a loss.

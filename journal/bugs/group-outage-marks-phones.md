@@ -1,4 +1,4 @@
-# Open: a group's outage marks its phones at a portal
+# A group's outage marks its phones at a portal
 
 **Found by** independent testers of privacy (models). While one lighthouse group is down, its phones that have roamed repeat their
 registrations every 8 s. One dump of a portal held such a frame in 3.1% of their samples over UDP, and 13% of their sockets showed it
@@ -27,4 +27,6 @@ So the notice hides the phones during the outage, and marks them at its end, unl
 exposure from the whole outage to seconds. It was not kept, because each missed notice costs 6 minutes of calls, and no router could yet send it reliably:
 those of 569f4cb send none, and a lighthouse gives the same refusal for a slot that it does not serve yet, which no spine sees. The routers' part was not built.
 
-**Test.** `TestPhoneOfAStoppedGroupSendsNoMoreFramesThanOthers`, expected to fail.
+**Test.** `TestPhoneOfAStoppedGroupSendsNoMoreFramesThanOthers`.
+
+**Fixed** later by [a notice in the portals' advice](../group-outage-notice.md). The seconds after the return remain.

@@ -41,3 +41,5 @@ address, now [only for seconds](overloaded-portal-keeps-address-hashes.md). One 
 **Tests.** `TestEndOfACallIsNotRepeatedToASilentPeer`, `TestHangupIsRepeatedUntilTheLighthouseHasForwardedIt`,
 `TestRetransmissionCreatesNoStateThatNamesItsSender`, `TestQuotaOfARetransmittingPhoneIsDistributedLikeAnIdleOne`.
 Built into 569f4cb, `mist audit` marks 8 of 8 such callees over WebSocket and 5 to 8 over UDP (`TestLeaksOfSilentPartiesAndRegistrationsAreFound`).
+
+**Later.** A phone stops the repetitions once its portals [report an outage](../group-outage-notice.md). The expected failure now covers only a group that fails at the hang-up.

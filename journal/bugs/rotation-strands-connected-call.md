@@ -43,3 +43,5 @@ without the rotation, and draws no `gone`. The replies to PROBEs now last until 
 
 **Tests.** `handle_repair_test.go` in `internal/lab/scenario`. [End records](../end-records.md) have fixed the `Close` and the anonymous hang-up.
 `TestCallEndsAtAPartyThatWasAbsentDuringARotationAndItsPeersRestart` is expected to fail.
+
+**Fixed** later by [queries](../call-queries.md), which replace the PROBEs by identity. That test passes.

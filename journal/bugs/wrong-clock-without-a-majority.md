@@ -26,3 +26,5 @@
 - **Tests.** `TestRouterThatStartsWithAWrongClockAcceptsNoRegistrationUntilItIsCorrected`, `TestClockCorrectionOutlastsItsMajority` and
   `TestHandshakesDisputeAClockWithoutAQuorum`. For the second fix, `TestPhoneRecoversFromADenialByWrongClocks`, `TestPhoneThatIsDeniedByWrongClocksRetriesRarely`,
   `TestExpiredMembershipIsDeniedAtOnceDespiteASlowPhoneClock` and `TestOnlyADenialForAnExpiryThatBothClocksContradictIsRetried`. `TestLoginRecoversFromADenialByWrongClocks` is expected to fail.
+- **Third fix.** A handshake states the portal's time. A login, a wake or a suspension uses that as its second clock, and retries like a registered phone. That test passes, and
+  `TestLoginOfAnExpiredMemberIsDeniedAtOnceDespiteASlowPhoneClock` covers the true denial. A push or a new `Login` retries at once.
