@@ -131,7 +131,9 @@ func (c *arrivalCheck) scoreArrivals(ctx context.Context, issuer *authority.Auth
 	}
 	for _, transport := range transports {
 		score, scoreErr := c.scoreTransport(transport, features)
-		scores, err = append(scores, score), errors.Join(err, scoreErr)
+		findings, searchErr := c.searchFirstPackets(ctx, transport)
+		score.Findings = append(score.Findings, findings...)
+		scores, err = append(scores, score), errors.Join(err, scoreErr, searchErr)
 	}
 	return scores, err
 }

@@ -78,6 +78,20 @@ func TestDescriptorsInOrderOfArrivalAreFound(t *testing.T) {
 	require.False(t, slices.ContainsFunc(result.Findings, func(finding audit.Finding) bool { return !strings.Contains(finding.Example, "WebSocket") }), result.Findings)
 }
 
+func TestRetainedFirstPacketIsFound(t *testing.T) {
+	clustertest.SkipIfShort(t)
+	t.Parallel()
+	executable, _ := buildPlantedBinary(t, []overlaytest.Patch{
+		{Package: "portal", Function: "forwardEarlyFrame", Statement: `planted.Keep(append([]byte(nil), sealed...))`},
+	})
+	routers := clustertest.Start(t, cluster.Options{Executable: executable, PushServices: []string{pushtest.Start(t).URL}})
+	scores, err := audit.CheckArrivals(t.Context(), routers.Manifest, audit.ArrivalOptions{TryCount: audit.CandidateCount, MaxOwnAttachments: 1})
+	require.NoError(t, err)
+	for _, score := range scores {
+		require.True(t, slices.ContainsFunc(score.Findings, func(finding audit.Finding) bool { return strings.Contains(finding.Example, "first packet") }), score)
+	}
+}
+
 // After one lighthouse group's key rotation or outage, such a record would list the phones of that group.
 func TestRecordOfRegistrationsIsFound(t *testing.T) {
 	clustertest.SkipIfShort(t)

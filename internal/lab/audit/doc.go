@@ -51,7 +51,7 @@
 //
 // It then calls 144 suspended phones, between anonymous attachments of its own, and dumps two portals 10 s later.
 // Without a push gateway, those phones log in instead. The finding order of arrivals is any field, location, token,
-// descriptor or inode that tells them from 144 awake phones.
+// descriptor or inode that tells them from 144 awake phones, and the first packet of a wake, which has a timestamp.
 //
 // # Silent parties and registrations
 //

@@ -97,6 +97,8 @@ type testPhone struct {
 	// suspension is the record of the latest phone.EventSuspended.
 	suspension   []byte
 	subscription push.Subscription
+	// firstPackets holds the initiations that have carried the request of a wake.
+	firstPackets []access.Packet
 }
 
 func (p *testPhone) String() string {
@@ -166,9 +168,10 @@ func (s *testPhones) addPhone(ctx context.Context, issuer *authority.Authority, 
 		}
 	})
 	p.host = phone.NewHost(phone.HostConfig{
-		Directory: directory, ObserveLayer: p.recordBytes, Random: crypt.NewRandom(),
+		Directory: directory, ObserveLayer: p.recordBytes, Random: crypt.NewRandom(), ReadWallClock: time.Now,
 		SendPacket: func(_ *phone.Phone, portal *topology.PortalEntry, _ node.Class, packet []byte) {
 			p.recordBytes(packet)
+			p.recordFirstPacket(packet)
 			if p.isLosingPackets {
 				return
 			}
