@@ -61,10 +61,9 @@ type Lighthouse struct {
 	pushes     *push.Client
 	deliveries redelivery.Log
 	// registeredIDs lists the phones that have registered since the last Advance, and may have missed a message.
-	registeredIDs      []identity.ID
-	provisionalInvites []provisionalInvite
-	tokenUploads       tokenUploads
-	displacements      displacementQueue
+	registeredIDs []identity.ID
+	tokenUploads  tokenUploads
+	displacements displacementQueue
 	// standbyRequests is in order of arrival.
 	standbyRequests []standbyRequest
 	buffers         buffers
@@ -128,7 +127,6 @@ func (l *Lighthouse) Advance(now clock.Time) (clock.Time, error) {
 	l.calls.RunTimers(now)
 	next, err := l.replica.Advance(now)
 	l.redeliver(now)
-	l.routeProvisionalInvites(now)
 	next = min(next, l.calls.Advance(now), l.pushes.Advance(now), l.advanceStandbyRequests(now), l.repeatDisplacementNotices(now), l.advanceCodeRows(now))
 	l.buffers = buffers{}
 	l.downlink.Erase()

@@ -2,7 +2,6 @@ package lighthouse
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"github.com/vanterra/mist/internal/core/admission"
 	"github.com/vanterra/mist/internal/core/lighthouse/downlink"
@@ -208,8 +207,11 @@ func (l *Lighthouse) submitRegistration(now clock.Time, origin *origin, member *
 			return true
 		}
 	}
-	request.Invite = slices.Clone(registration.Invite)
-	return l.replica.Submit(now, &request)
+	if !l.replica.Submit(now, &request) {
+		return false
+	}
+	l.serveWake(now, origin, &member.identity, registration)
+	return true
 }
 
 // sendResult answers a registration, and tells the phone that it displaced.
@@ -243,7 +245,6 @@ func (l *Lighthouse) sendResult(now clock.Time, result *registry.Result) {
 	framing := downlink.NewRegistrationFraming(now, request.Flags)
 	framing.Flags = framing.Flags.With(wire.FlagPrecedesInvite, request.ClaimNonce != 0 && l.calls.HasAttempts(&request.Identity))
 	l.downlink.SendDelivery(&request.Route, &delivery, framing)
-	l.queueProvisionalInvite(result)
 	l.recordRegistration(&request.Identity) // The previous leader may have committed it.
 }
 

@@ -139,7 +139,7 @@ func (m *Mesh) Connect(id topology.RouterID, established *Session) bool {
 		p.sendKey, p.receiveKey = p.receiveKey, p.sendKey
 	}
 	p.recovery, p.bootID = newRecovery(), established.PeerBootID
-	p.retainsFrames = precedesUplink(m.self, p.router)
+	p.retainsFrames = mayLoseAcknowledgedFrames(m.self, p.router)
 	m.sendProbe(p)
 	return true
 }

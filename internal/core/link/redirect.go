@@ -10,10 +10,12 @@ import (
 // maxDeliveredCount bounds recovery.delivered.
 const maxDeliveredCount = 512
 
-// precedesUplink reports whether neighbor passes the frames of self across an uplink. If the routers at both ends of
-// that crash, neither redirects the frames that were between them.
-func precedesUplink(self, neighbor *topology.Router) bool {
-	return self.Level == topology.Portal || self.Level == topology.Lighthouse && neighbor.Level == topology.Spine
+// mayLoseAcknowledgedFrames reports whether the crash of neighbor loses frames of self for a while after their acknowledgment. A lighthouse
+// holds a request until its commit. The others pass frames across an uplink, and if the routers at both ends of that crash, neither
+// redirects the frames that were between them.
+func mayLoseAcknowledgedFrames(self, neighbor *topology.Router) bool {
+	return self.Level == topology.Portal || self.Level == topology.Lighthouse && neighbor.Level == topology.Spine ||
+		self.Level == topology.Spine && neighbor.Level == topology.Lighthouse
 }
 
 // retainFrame releases an acknowledged buffer, or keeps it so that Disconnect can redirect it.

@@ -20,7 +20,8 @@ func (c *call) releaseHeldAttempt(now clock.Time) {
 	invite.startTime, invite.deadline, invite.isHeld = now, invite.deadline.Add(delay), false
 	c.deadline = invite.deadline
 	invite.isAdmittedWithWake = invite.isAdmittedWithWake || c.phone.registration.takeAdmission(now)
-	invite.isForwarded = c.phone.registration.hasForwardedInvite(c)
+	// A lighthouse may have refused the provisional invite. The whole one then gets the usual tries.
+	invite.isForwarded, invite.isRefused = c.phone.registration.hasForwardedInvite(c) && !invite.isRefused, false
 	c.selectInviteMode()
 }
 

@@ -37,8 +37,8 @@ func (g *registration) getRequestPayloads() [][]byte {
 	return r.payloads
 }
 
-// hasForwardedInvite reports whether the commit of the request has probably forwarded the whole invite of c. A retransmission
-// suggests a change of leader, which loses the invite.
+// hasForwardedInvite reports whether the leader has probably forwarded the whole invite of c with the committed request. A
+// retransmission suggests a change of leader, which may lose the invite.
 func (g *registration) hasForwardedInvite(c *call) bool {
 	r := g.request
 	return r != nil && r.isCommitted && r.inviteID == c.id && r.transmissionCount == 1 && len(c.outgoing.parts) == 1

@@ -240,6 +240,7 @@ func (g *registration) startRequestTransmission(now clock.Time, usable attachmen
 	r.isRefused, r.unansweredCount = false, incrementSaturating(r.unansweredCount)
 	via := g.phone.visit.startTransmission(now, &r.retransmitter, usable, schedule)
 	via.priority, g.login.unrefusedCount = g.getRequestPriority(), incrementSaturating(g.login.unrefusedCount)
+	via.flags = via.flags.With(wire.FlagDeferrable, r.isCommitted && g.mayRing(g.tenure))
 	// A connected call cannot be ended while the phone is unreachable, so it does not back off.
 	if isRoam && g.phone.hasConnectedPeer() {
 		r.timer = min(r.timer, now.Add(max(timing.InCallRetryAfter, g.phone.visit.estimate.getPathTimeout())))

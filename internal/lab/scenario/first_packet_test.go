@@ -278,3 +278,28 @@ func TestOneRequestOfAWakeSurvivesTheCrashOfEitherPortal(t *testing.T) {
 		}
 	}
 }
+
+func TestRepeatedRequestOfAWakeDrawsItsInviteAgain(t *testing.T) {
+	t.Parallel()
+	network, caller, callee := startSleepingWideAreaPair(t)
+	call := wakeAndCall(caller, callee)
+	network.WaitUntil(callee.IsPowered)
+	lost := network.Drop(simnet.AtHop(simnet.LighthouseToSpine), simnet.IsSignaling)
+	network.Schedule(500*time.Millisecond, lost.Remove)
+	network.Drop(simnet.From(caller), simnet.OfClass(node.ClassInvite))
+	require.Less(t, measureRingback(network, call, callee), ringTarget)
+}
+
+func TestCallersRequestSurvivesTheCrashOfItsLeaderBeforeTheCommit(t *testing.T) {
+	t.Parallel()
+	network, caller, callee := startSleepingWideAreaPair(t)
+	leader := network.GetLeader(caller.Identity.Group)
+	network.Drop(simnet.From(leader))
+	requests := network.Copy(simnet.To(leader), simnet.OfClass(node.ClassRegister))
+	call := wakeAndCall(caller, callee)
+	network.Drop(simnet.From(caller), simnet.OfClass(node.ClassRegister))
+	network.WaitUntil(requests.HasMatched)
+	network.Run(150 * time.Millisecond) // The spine has its acknowledgment.
+	leader.Crash()
+	require.Less(t, measureRingback(network, call, callee), ringTarget)
+}

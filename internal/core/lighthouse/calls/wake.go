@@ -124,7 +124,7 @@ func (l *Leader) HandleSuspension(now clock.Time, request *Request, binding *reg
 	id := &request.Identity
 	isNew := binding.Version == request.Version && binding.Presence != registry.PresenceSuspended
 	l.proposeRequest(now, request)
-	if isNew && l.redeliverClaims(now, request) {
+	if isNew && l.RedeliverClaims(now, id, request.Nonce, request.Acknowledged) {
 		return false
 	}
 	l.Replica.MarkSuspended(id, request.Version)
@@ -142,18 +142,17 @@ func (l *Leader) HandleSuspension(now clock.Time, request *Request, binding *reg
 	return true
 }
 
-// redeliverClaims reports whether the process of suspension has an unacknowledged claim of an attempt whose caller may still wait.
+// RedeliverClaims reports whether the process with nonce has an unacknowledged claim of an attempt whose caller may still wait.
 // Its delivery may have been lost, and a claimed attempt gets no further push, so the phone must not suspend yet.
-func (l *Leader) redeliverClaims(now clock.Time, suspension *Request) (hasClaim bool) {
-	id := &suspension.Identity
+func (l *Leader) RedeliverClaims(now clock.Time, id *identity.ID, nonce signaling.ClaimNonce, acknowledged []signaling.CallID) (hasClaim bool) {
 	for _, record := range l.Replica.ListRecords(id) {
-		if record.Nonce == 0 || record.Nonce != suspension.Nonce || slices.Contains(suspension.Acknowledged, record.CallID) {
+		if record.Nonce == 0 || record.Nonce != nonce || slices.Contains(acknowledged, record.CallID) {
 			continue
 		}
 		if tracked := l.findAttempt(id, record.CallID); tracked.IsLive(now) {
 			l.deliverStoredInvite(now, id, &record, tracked)
 			hasClaim = true
-		} else if l.getVisibility(now, id, &record, suspension.Nonce) == visibilityUnknown {
+		} else if l.getVisibility(now, id, &record, nonce) == visibilityUnknown {
 			hasClaim = true
 		}
 	}

@@ -76,8 +76,6 @@ type Request struct {
 	Flags             wire.Flags
 	Resume            handle.Resume
 	ClaimNonce        signaling.ClaimNonce
-	// Invite is that of the signaling.Registration. The registry owns it from Submit on.
-	Invite []byte
 }
 
 // Outcome is the state of a Request.
@@ -104,14 +102,6 @@ type Result struct {
 	Binding Binding
 	// Displaced is the route of the tenure that the request ended, if any. It is set once.
 	Displaced Route
-	// Invite is that of the request, in the first result after it has written a new version. No copy of a request can do that
-	// again. It is erased when the handler returns.
-	Invite []byte
-}
-
-func (r *Request) eraseInvite() {
-	clear(r.Invite)
-	r.Invite = nil
 }
 
 // isRetransmission reports whether binding is the result of the request.

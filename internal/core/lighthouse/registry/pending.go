@@ -25,9 +25,7 @@ type pendingRequest struct {
 	request         Request
 	version, tenure uint64
 	displaced       Route
-	// invite is the next Result.Invite.
-	invite      []byte
-	isCommitted bool
+	isCommitted     bool
 	// isFirst and isRestored are those of the binding.
 	isFirst, isRestored bool
 	// isWake is set if a new incarnation continues the tenure, or follows a killed one on its device. It may ring at the commit, so Committed is reported at once.
@@ -92,7 +90,6 @@ func (r *registrar) removePending(pending *pendingRequest) {
 	if batch.pendingCount == 0 {
 		delete(r.batches, batch.entryIndex)
 	}
-	clear(pending.invite)
 	*pending = pendingRequest{}
 }
 
@@ -167,8 +164,8 @@ func (r *registrar) replacePending(now clock.Time, pending *pendingRequest) {
 }
 
 func (r *registrar) reportPending(now clock.Time, pending *pendingRequest, outcome Outcome) {
-	r.reportResult(now, Result{Request: pending.request, Outcome: outcome, Displaced: pending.displaced, Invite: pending.invite})
-	pending.displaced, pending.invite, pending.noticeTime = Route{}, nil, clock.Never
+	r.reportResult(now, &pending.request, outcome, pending.displaced)
+	pending.displaced, pending.noticeTime = Route{}, clock.Never
 	r.reschedule(pending)
 }
 

@@ -147,7 +147,6 @@ func (r *registrar) evaluateRequest(now clock.Time, request *Request, batch *bat
 	}
 	pending := r.pending.Get(request.Identity)
 	if pending != nil && pending.isRepeatedBy(request) {
-		request.eraseInvite()
 		pending.request = *request
 		if pending.isCommitted {
 			r.reportPending(now, pending, Committed)
@@ -163,7 +162,6 @@ func (r *registrar) evaluateRequest(now clock.Time, request *Request, batch *bat
 	}
 	binding, index := r.lookupBinding(request)
 	if r.findRefusalOrDisplacement(request, &binding) != 0 {
-		request.eraseInvite()
 		r.refusals = append(r.refusals, *request)
 		return true
 	}
@@ -180,21 +178,14 @@ func (r *registrar) evaluateRequest(now clock.Time, request *Request, batch *bat
 		binding.isRestored = binding.isRestored && r.mover.losses.isRestorationRecent(now, request.Identity.GetSlot())
 		binding = request.buildBinding(&binding)
 	} else if usage, _ := r.usage.get(index); usage.acknowledgedVersion == binding.Version {
-		request.eraseInvite()
-		r.reportResult(now, Result{Request: *request, Outcome: Acknowledged})
+		r.reportResult(now, request, Acknowledged, Route{})
 		return true
 	}
 	// A retransmission whose fence is unknown repeats its row, which makes every member report.
 	if pending != nil {
 		r.replacePending(now, pending)
 	}
-	var invite []byte
-	if binding.Version != previous.Version && !binding.isRestored { // After a loss of data, an old copy writes a version again.
-		invite, request.Invite = request.Invite, nil
-	}
-	request.eraseInvite()
 	pending = r.addPending(batch, request, &binding, displaced)
-	pending.invite = invite
 	pending.isWake = previous.Incarnation != binding.Incarnation && (previous.Tenure == binding.Tenure || request.ClaimNonce != 0)
 	*rows = appendRow(*rows, &request.Identity, &binding)
 	if binding.Version != previous.Version {
@@ -227,15 +218,14 @@ func (r *registrar) reportRefusal(now clock.Time, request *Request) {
 	}
 	binding, _ := r.lookupBinding(request)
 	if outcome := r.findRefusalOrDisplacement(request, &binding); outcome != 0 {
-		r.reportResult(now, Result{Request: *request, Outcome: outcome})
+		r.reportResult(now, request, outcome, Route{})
 	} else {
 		r.queue = append(r.queue, *request)
 	}
 }
 
-// reportResult calls the result handler with result and the identity's current binding.
-func (r *registrar) reportResult(now clock.Time, result Result) {
-	request, outcome := &result.Request, result.Outcome
+// reportResult calls the result handler with the identity's current binding.
+func (r *registrar) reportResult(now clock.Time, request *Request, outcome Outcome, displaced Route) {
 	binding, index := r.lookupBinding(request)
 	if outcome == Acknowledged {
 		r.usage.recordAcknowledgment(now, index, binding.Version)
@@ -244,9 +234,7 @@ func (r *registrar) reportResult(now clock.Time, result Result) {
 		// Only a tombstone refuses a request that is ahead of the table. The phone would take a lower version for a delayed reply.
 		binding.Version = max(binding.Version, request.HeldVersion)
 	}
-	result.Binding = binding
-	r.result = result
+	r.result = Result{*request, outcome, binding, displaced}
 	r.handleResult(now, &r.result)
-	clear(result.Invite)
 	r.result = Result{}
 }

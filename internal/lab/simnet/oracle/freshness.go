@@ -94,6 +94,9 @@ func (o *Oracle) checkExpiry(message *simnet.Message) {
 		if hop.From.HasClockStopped() || hop.Via != nil && hop.Via.HasClockStopped() {
 			tolerance = o.getStopTolerance()
 		}
+		if hop.GetHop() == simnet.PhoneToPortal && hop.Class == node.ClassRegister && message.To.Level == topology.Lighthouse {
+			return // A provisional invite has no deadline at the phone. It counts as no transmission, so checkLiveness refuses a ring for it.
+		}
 		deadline := cmp.Or(hop.Deadline, hop.Time+clock.Stretch(timing.MaxFrameLifetime))
 		if lateness := o.network.GetTime() - deadline; lateness >= tolerance {
 			o.network.AddViolation(RuleExpiredInvite, "%s is accepted %s after its deadline at %s", message, lateness, hop.From)
