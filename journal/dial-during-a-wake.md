@@ -13,7 +13,7 @@ And 0.65% of eligible attempts failed because another call rang at the caller du
 | --- | --- |
 | `Dial` blocks until the commit. | Built first. It is simple, but has both effects, and each driver must repeat the wait. |
 | The SDK returns a `Call` that the core does not know yet. | The call has no ID, and each of its methods needs another state. |
-| Send the invite with the registration. | It would gain about 0.6 s on wide-area links, but the invite needs the binding's handles, so it is a change of the protocol. Not tried. |
+| Send the invite with the registration. | It would gain about 0.6 s on wide-area links, but the invite needs the binding's handles, so it is a change of the protocol. It came later, in [first-packet.md](first-packet.md). |
 | The core holds the attempt in its table until the commit. | Chosen. |
 
 A held attempt occupies the phone, survives the change of tenure that a killed phone's wake brings, and ends as `unavailable` if portals answer and

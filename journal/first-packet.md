@@ -23,10 +23,10 @@ first four arguments use no wall clock.
 
 1. **No superseded location.** The request is a compare-and-swap on the saved version. After any later registration, logout or takeover it is refused. While it
    is the current request it is a retransmission, which keeps the stored route. A takeover, whose deadline a logout relies on, never travels this way.
-2. **No second ring, record or push.** The leader forwards the invite only with the first result of a request that has written a new version, which
-   a request does once. After a loss of the group's data it could do so again, so a restored binding forwards nothing.
+2. **No second ring, record or push.** The leader forwards the invite only under its lease, and while the binding has the expected version and device. The commit ends that. Until then the
+   callee's leader ignores a second copy. Only a request that never commits, or a group restored from an old disk, can repeat a missed call's report.
 3. **No stale ring.** The invite is *provisional*. It creates the record and the push, but the attempt is not live, so no phone is sent it and no claim commits. The caller
-   confirms it with an ordinary refresh, whose deadline is real. That refresh arrives 370 ms later, and the callee's wake 190 ms plus the push's delay later.
+   confirms it with an ordinary refresh, whose deadline is real. That refresh arrives about 400 ms later, and the callee's wake 190 ms plus the push's delay later.
 4. **A packet that arrives for the first time, but late,** commits only if its phone has not registered since. That is the state after a process is killed just
    behind its request. The callee gets a missed call that its caller did place, and a claim with the dead nonce is reported as unconfirmed.
 5. **No trace at a time of the attacker's choice.** A replay that reached the lighthouse would leave the identity in its quota and buffers. An observer of the access link could
@@ -48,3 +48,37 @@ routers had to collude while the binding lasted. The threat model says so.
 The request must name both attachments before either portal has answered. The delivery ID is a hash of a seed in the initiation, so a phone cannot choose one, and the
 other token has no boot ID. A stale initiation gets a random delivery ID, or a replay could reopen a killed phone's attachment and watch its calls. A handshake that times out is
 repeated once with the same portal and seed, so a lost packet costs no second registration. That replaced the wait for the second handshake in [wake-failover.md](wake-failover.md).
+
+## What each change gained
+
+`go test ./internal/lab/scenario -v -run FromTheTap -tap-seeds 8` places 200 calls between sleeping phones in each network, on wide-area links with 1% loss. The region has only three portals, and every call
+depends on the crashed routers, so the crashes are far harsher than in `tap-to-ring.toml`. Times are from the tap, less the push's delay. Other changes landed between the rows.
+
+| Change | Median, no fault | Late of 1,600: no fault | Portal | Caller's leader | Callee's leader | One at each level |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 1,666 ms | 31 | 376 | 98 | 156 | 661 |
+| The invite travels with the registration, and is forwarded at the commit. | 1,301 ms | 0 | 24 | 9 | 3 | 49 |
+| Both travel in the initiation, which names both tokens. | 996 ms | 0 | 5 | 8 | 0 | 8 |
+| The same code, with 12 seeds (late of 2,400) | 991 ms | 0 | 5 | 7 | 0 | 13 |
+| The three changes below (late of 2,400) | 962 ms | 0 | 1 | 0 | 0 | 1 |
+
+The last three landed together, and each belongs to a class of traced misses.
+
+- **The leader forwards the invite when the request arrives,** not at its commit. That is the whole gain in the median. It also removed the invite from the registry, because
+  a provisional invite needs neither the new tenure nor the new route.
+- **A spine keeps its acknowledged frames for a lighthouse for 250 ms,** and redirects them if that crashes. A leader that crashed with a caller's uncommitted request had cost
+  650 ms. Copying each such request to the followers would have cost two core frames for every call.
+- **A retransmitted wake draws its claimed invites again.** A retry of a handshake discards the frames that wait for that attachment. The reply was repeated, but the invite waited for the caller's next refresh, up to 3 s.
+
+## The largest class was the push
+
+With the first packet, three runs of `tap-to-ring.toml` had 64 to 71 late attempts of 31,500 by a script that approximates eligibility, about 99.8%. I had expected crashes and losses. But in about five of six that I listed, a second call to a
+sleeping phone came within 3 s of a first whose push was slow, and was merged into that push. The deterministic measurement has one call for each callee, and so could not show it. An attempt of priority now
+gets its own first push, as long as that leaves the callee's reserve.
+
+## What remains
+
+- A sleeping caller's call to an awake phone takes about 1,215 ms, because the provisional invite reaches no phone. Delivering it and holding the claim would save about 380 ms. But a caller that never confirms could then make
+  the callee repeat its claim for 9.5 s and its GONE for 4 s more, which marks the callee at its portal for longer than privacy rule 2 allows.
+- An application that needs relay candidates for its offer calls `GetICEServers` first. That waits for the wake's commit, so only the registration gains.
+- A reserved second attachment, opened only when the first fails, is not built. The derived token would permit it, but the phone would be unreachable from its portal's crash until its next heartbeat, which breaks P1.
