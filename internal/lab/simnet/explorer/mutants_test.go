@@ -179,6 +179,10 @@ var scenarioMutants = []mutant{
 	},
 	{"TestAttemptThatArrivedOnALinkFromBeforeAStopDoesNotRing", withoutQuarantine(insert("link", "GetConfirmationTime", "return c.now")), staleInvitePatterns},
 
+	// A provisional invite has no deadline at the phone, so the oracle must still catch the ring that it would permit.
+	{"TestDelayedFirstPacketOfACallerNeverRings", insert("attempt", "recordTimes", "transmission.Forward.IsProvisional = false"), []string{oracle.RuleExpiredInvite}},
+	{"TestPortalForwardsNoReplayOfAFirstPacket", insert("access", "IsFresh", "return h.Timestamp != 0"), []string{"Should be empty"}},
+
 	// No seed includes the loss of all disks, or very slow callers.
 	{"TestAttemptThatRangBeforeALossOfAllDisksIsNeitherRungNorMissed", insert("registry", "mayPrecedeLoss", "return false"), []string{`should have 1 item\(s\), but has 2`}},
 	{
