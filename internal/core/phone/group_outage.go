@@ -22,6 +22,10 @@ func (v *visit) applyGroupOutage(now clock.Time, a *attachment, outage access.Gr
 		v.phone.calls.expediteTransmissions(now)
 	}
 	a.groupOutage = outage
+	// The attachment that told of the outage may have been closed since, and then tells of no return.
+	if g := &v.phone.registration; g.request != nil && !g.request.isDenied && !v.hasGroupOutage() {
+		g.resumeRequest(now)
+	}
 }
 
 // handleGroupDown processes wire.ReasonUnavailable for the request. Only a spine whose health reports count the group sets a RetryAfter.

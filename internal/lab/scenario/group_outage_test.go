@@ -153,3 +153,19 @@ func TestLoginOfAnExpiredMemberIsDeniedAtOnceDespiteASlowPhoneClock(t *testing.T
 	bob.Reboot()
 	require.True(t, network.RunUntil(hasEvent(bob, phone.EventDenied), time.Second))
 }
+
+func TestLossOfTheOnlyPortalThatReportedAnOutageEndsTheWait(t *testing.T) {
+	t.Parallel()
+	network, _, bob := startPair(t)
+	members := getLighthouses(network, bob)
+	applyToAll(members, (*simnet.Router).Crash)
+	bob.Roam(1)
+	network.Run(time.Second)
+	portals := bob.GetPortals()
+	network.Drop(simnet.To(portals[0]), simnet.AtHop(simnet.RelayToPortal), simnet.OfClass(node.ClassControl))
+	network.Run(time.Minute)
+
+	network.Drop(simnet.From(portals[1]), simnet.To(bob))
+	restartGroup(network, members)
+	require.True(t, network.RunUntil(bob.IsCallable, 3*timing.MaxKeepaliveInterval))
+}

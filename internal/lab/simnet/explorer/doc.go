@@ -27,7 +27,7 @@
 //   - lasting-outage: A call or login takes over 2 s, 15 s after paths have failed that all have an alternative. One
 //     seed in 16 is such a scenario. Half of those have a regional home, which in most is also cut off.
 //   - slow-failure: An attempt that this cut separates from a lighthouse group of either party does not
-//     end as busy within 2.1 s.
+//     end as busy within 2.1 s, or 5 s if some route is very long.
 //   - router-failed, oversized-packet, panic: A router stops without a disk fault, a datagram exceeds 1,200 bytes, or
 //     a core panics or loops.
 //

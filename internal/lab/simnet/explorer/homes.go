@@ -18,8 +18,11 @@ const (
 	homePeriod = 4
 	// homeRegion has a home in every such network.
 	homeRegion topology.GroupID = 1
-	// maxFailureDelay is timing.CutAttemptTimeout, and a margin for the rate of the phone's clock.
-	maxFailureDelay = timing.CutAttemptTimeout + 100*time.Millisecond
+	// longRouteCount is the key in Result.Counts of the paths that failPaths has made longer.
+	longRouteCount = "long routes"
+	// maxFailureDelay is twice the path timeout of a phone that has measured the long routes of failPaths. Any other
+	// phone needs timing.CutAttemptTimeout.
+	maxFailureDelay = 5 * time.Second
 )
 
 var (
@@ -63,7 +66,7 @@ func (a actor) drawGroupOfHome(home topology.Home) topology.GroupID {
 
 // addLastingCut turns a path scenario into one in which homeRegion is also cut off for good.
 func (s *Scenario) addLastingCut(r random) {
-	s.IsCut = true
+	s.IsCut, s.Duration = true, s.Duration+maxFailureDelay
 	s.Steps = append(s.Steps, Step{warmUpPeriod, &action{name: "lasting_cut", apply: func(a actor) { a.network.CutRegion(homeRegion) }}, r.Uint64()})
 }
 
@@ -88,9 +91,13 @@ func (a actor) startCallAcrossCut(caller, callee *simnet.Phone) {
 		return
 	}
 	a.counts["call across a cut"]++
-	a.network.Schedule(maxFailureDelay, func() {
+	limit := timing.CutAttemptTimeout + 100*time.Millisecond // The phone's clock may be slow.
+	if a.counts[longRouteCount] > 0 {
+		limit = maxFailureDelay
+	}
+	a.network.Schedule(limit, func() {
 		if c.Outcome != phone.OutcomeBusy {
-			a.network.AddViolation(RuleSlowFailure, "%s of %s to %s has not failed after %s", c, caller, callee, maxFailureDelay)
+			a.network.AddViolation(RuleSlowFailure, "%s of %s to %s has not failed after %s", c, caller, callee, limit)
 		}
 	})
 }

@@ -124,6 +124,7 @@ func (a actor) failPaths() {
 		if isCut {
 			a.network.Block(simnet.ToNodes(direction[0]...), simnet.ToNodes(direction[1]...))
 		} else {
+			a.counts[longRouteCount]++
 			a.network.Degrade(direction[0], direction[1], simnet.PathConditions{Delay: 500 * time.Millisecond})
 		}
 	}
