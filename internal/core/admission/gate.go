@@ -48,11 +48,13 @@ func NewGates(network node.Network, view *topology.View, level topology.Level, t
 
 // GetDelay returns the lowest delay among the members to which the network sends. The backlog for a
 // failed or slow member is no sign of overload, because the others take over.
-func (g *Gate) GetDelay() (delay time.Duration) {
+func (g *Gate) GetDelay() time.Duration { return g.getLowestDelay(g.getDelay) }
+
+func (g *Gate) getLowestDelay(getDelay DelayFunc) (delay time.Duration) {
 	var best node.Peer
 	for _, member := range g.members {
 		peer := g.network.GetPeer(member)
-		peerDelay := g.getDelay(peer)
+		peerDelay := getDelay(peer)
 		isBetter := !best.Healthy || isAvoided(best) && !isAvoided(peer) || isAvoided(best) == isAvoided(peer) && peerDelay < delay
 		if peer.Healthy && peer.Ready && isBetter {
 			best, delay = peer, peerDelay

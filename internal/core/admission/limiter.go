@@ -48,7 +48,7 @@ const (
 // a fuller token bucket the more its priority and its source have recently been given. The heaviest users therefore
 // absorb the refusals, and the shares converge to max-min fairness.
 type Limiter struct {
-	target time.Duration
+	targets
 
 	interval           interval
 	previousDelay      time.Duration
@@ -69,6 +69,9 @@ type Limiter struct {
 	decisions [2][decisionCount]decision
 }
 
+// targets holds the delay that a Limiter keeps, and the most that it adds to that while logins wait.
+type targets struct{ target, maxStormDelay time.Duration }
+
 type decision struct {
 	tag         uint32
 	isAdmitted  bool
@@ -86,7 +89,9 @@ type interval struct {
 }
 
 // NewLimiter returns a limiter that holds the delay at target.
-func NewLimiter(target time.Duration) *Limiter { return &Limiter{target: target} }
+func NewLimiter(target time.Duration) *Limiter {
+	return &Limiter{targets: targets{target, timing.MaxStormDelay}}
+}
 
 // IsLimiting reports whether the limiter has a rate in force.
 func (l *Limiter) IsLimiting() bool { return l.rate > 0 }
@@ -185,7 +190,7 @@ func (l *Limiter) adjustRate(now clock.Time) {
 		}
 		l.tokens, l.refillTime, l.refusalTime = minBucketDepth, now, now
 	case now.Sub(l.refusalTime) > timing.AdmissionHold && excess <= 0:
-		*l = Limiter{target: l.target, recentRate: l.interval.admittedCost / elapsed.Seconds()}
+		*l = Limiter{targets: l.targets, recentRate: l.interval.admittedCost / elapsed.Seconds()}
 		return
 	// The estimate stays put while a backlog drains or the rate is unused, or it would wind up.
 	case excess > 0 && growth >= 0:
@@ -207,7 +212,7 @@ func (l *Limiter) HasLoginBacklog(now clock.Time) bool {
 // a bottleneck, those without a storm then refuse first, and leave their share to the one that has it.
 func (l *Limiter) getTarget(now clock.Time) time.Duration {
 	wait := max(l.retryQueues[wire.PriorityBackground].endTime.Sub(now), 0)
-	return l.target + time.Duration(float64(timing.MaxStormDelay)*min(wait.Seconds()/stormWait.Seconds(), 1))
+	return l.target + time.Duration(float64(l.maxStormDelay)*min(wait.Seconds()/stormWait.Seconds(), 1))
 }
 
 // detectCongestion reports whether limiting must start, and then sets the first capacity estimate.

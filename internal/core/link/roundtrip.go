@@ -41,6 +41,8 @@ func (r *roundTripEstimator) addSample(sample time.Duration) {
 func (r *roundTripEstimator) raiseBase(isCongested, isOverloaded bool) {
 	switch excess := r.periodMin - r.base; {
 	case r.periodMin == noSample, isOverloaded:
+	case !isCongested && excess < timing.AdmissionTolerance:
+		r.base += excess / 8 // It may be the queue that admission holds, which would otherwise grow by its own length in each period.
 	case !isCongested, r.smoothed+4*r.deviation-r.periodMin < excess/8:
 		r.base += excess
 	default:

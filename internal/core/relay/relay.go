@@ -9,7 +9,6 @@ import (
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/handle"
-	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
@@ -29,7 +28,7 @@ type Relay struct {
 	// splitMonitor and portalMonitor only debounce the faults of reportSplit and findLostPortals.
 	splitMonitor, portalMonitor health.Monitor
 	// uplinkGates refuse what the uplink cannot carry. Portals refuse for the CPUs above, except as homeDelays says.
-	uplinkGates admission.Gates
+	uplinkGates admission.UplinkGates
 	homeDelays  homeDelays
 	// regionBacklog is what the portals report, and is passed up. networkBacklog is what the spines report.
 	regionBacklog, networkBacklog admission.BacklogReport
@@ -57,7 +56,7 @@ func New(environment node.Environment, view *topology.View, keyring *handle.Keyr
 func (r *Relay) SetView(_ clock.Time, view *topology.View) {
 	r.view = view
 	r.homeDelays.setView(view)
-	r.uplinkGates = admission.NewGates(r.Network, view, topology.Spine, timing.UplinkAdmissionTarget, admission.GetLinkDelay)
+	r.uplinkGates = admission.NewUplinkGates(r.Network, view)
 }
 
 // Advance implements node.Core.
@@ -101,7 +100,7 @@ var frameCosts = admission.FrameCosts{
 
 const (
 	// loginShare is the share of the uplink's new work that logins get although calls could use it. journal/call-admission.md has the measurements.
-	loginShare = 0.3
+	loginShare = 0.2
 	// costScale makes a short frame the unit of cost. The lowest rate of the limiters would otherwise fill a thin uplink.
 	costScale = 8
 )
@@ -118,11 +117,13 @@ func (r *Relay) forwardUp(now clock.Time, frame *node.Frame, up *wire.Up) {
 		r.refuse(frame, up, wire.Refusal{Reason: wire.ReasonNoRelay}, "missing_relay_key")
 		return
 	}
-	gate, request := r.uplinkGates[up.SpineGroup], frameCosts.NewRequest(frame.Class, up.Priority, up.Tag, len(up.Payload))
-	request.BackgroundShare, request.Cost = loginShare, costScale*request.Cost
-	if frame.Class != node.ClassInCall && !gate.Limiter.Admit(now, gate.GetDelay()+r.homeDelays.getExcess(now, up.SpineGroup), request) {
-		r.refuse(frame, up, gate.NewRefusal(now, request), "uplink_overload")
-		return
+	if frame.Class != node.ClassInCall {
+		request := frameCosts.NewRequest(frame.Class, up.Priority, up.Tag, len(up.Payload))
+		request.BackgroundShare, request.Cost = loginShare, costScale*request.Cost
+		if refusal, isAdmitted := r.uplinkGates[up.SpineGroup].Admit(now, r.homeDelays.getExcess(now, up.SpineGroup), request); !isAdmitted {
+			r.refuse(frame, up, refusal, "uplink_overload")
+			return
+		}
 	}
 	r.keyring.SealForGeneration(up.RelayGeneration, r.buffers.handle[:], handle.KindRelay, up.Route)
 	up.Flags, up.Route = up.Flags.With(wire.FlagLoginBacklog, r.regionBacklog.IsActive(now)), r.buffers.handle[:]

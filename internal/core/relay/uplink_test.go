@@ -41,8 +41,27 @@ func TestCallsGetMostOfAFullUplinkAndLoginsTheirShare(t *testing.T) {
 		}
 	}
 	t.Logf("registrations took %v and invites %v, at a mean delay of %v", usage[node.ClassRegister], usage[node.ClassInvite], meanDelay)
-	require.Greater(t, usage[node.ClassRegister], measuredDuration/4)
-	require.Greater(t, usage[node.ClassInvite], measuredDuration*6/10)
-	require.Greater(t, meanDelay, 2*timing.UplinkAdmissionTarget, "the spines must reach their target for invites to the region first")
-	require.Less(t, meanDelay, timing.LinkMaxInviteWait)
+	require.Greater(t, usage[node.ClassRegister], measuredDuration*18/100)
+	require.Greater(t, usage[node.ClassInvite], measuredDuration*7/10)
+	require.Less(t, meanDelay, 2*timing.UplinkAdmissionTarget)
+}
+
+func TestQueueInTheNetworkDefersLoginsAndRefusesNoCall(t *testing.T) {
+	relay, network := newRelay(t)
+	spine := healthy
+	spine.PathDelay = 150 * time.Millisecond
+	network.Peers[spineRouter.ID] = spine
+	var refusalCounts [node.ClassCount]int
+	for step := range 10_000 {
+		class, up := node.ClassRegister, wire.Up{SpineGroup: spineRouter.Group, Route: make([]byte, 2*wire.TokenSize)}
+		if step%50 == 0 {
+			class = node.ClassInvite
+		}
+		relay.HandleFrame(clock.Time(step+1)*clock.Time(time.Millisecond), node.Frame{From: &firstPortal, Class: class, Payload: up.Append(nil, topology.Portal)})
+		if network.TakeOne(t).To != spineRouter.ID {
+			refusalCounts[class]++
+		}
+	}
+	require.Greater(t, refusalCounts[node.ClassRegister], 5000)
+	require.Zero(t, refusalCounts[node.ClassInvite])
 }
