@@ -17,6 +17,8 @@ No bit names a group, and all phones get the same.
 | an end without a receipt after 4 s | It keeps the end, and sends nothing. | It still sends nothing. |
 | a call | | It sends a PROBE, which draws a waiting end. |
 
+In the first version a peer probed only if its advice had changed. It missed an outage that ended before the first notice had reached it, so a return is now also flagged for 10 s, like a brief outage of a spine.
+
 The sender of an end does not resume it at the notice, because its peer knows when the group returns. A silent peer therefore causes no frame.
 
 ## Options

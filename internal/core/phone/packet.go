@@ -154,11 +154,11 @@ func (v *visit) handleMessage(now clock.Time, index int, incoming *access.Incomi
 	if incoming.IsNewest && reply.Kind != access.MessageKeepalive && reply.Advice.ClockEpoch != a.bounds.GetEpoch() {
 		v.probeAttachment(now, index)
 	}
+	if reply.HasBriefOutage {
+		v.phone.calls.probeQuietCalls(now)
+	}
 	switch reply.Kind {
 	case access.MessageKeepalive:
-		if reply.HasBriefOutage {
-			v.phone.calls.probeQuietCalls(now)
-		}
 		v.handleKeepaliveReply(now, index, &reply)
 	case access.MessageFrame:
 		v.phone.handleFrame(now, index, &reply)

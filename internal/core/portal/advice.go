@@ -42,7 +42,7 @@ func (p *Portal) announceAdvice(now clock.Time, advice access.Advice) clock.Time
 	if now >= a.timer {
 		a.timer = now.Add(timing.NoticeInterval)
 		for entry := range p.attachments.visitBatch(a.index, noticeBatchCount) {
-			p.sendReply(now, entry, &access.Reply{Kind: access.MessageEmpty, LostPortals: a.lostPortals})
+			p.sendReply(now, entry, &access.Reply{Kind: access.MessageEmpty, LostPortals: a.lostPortals, HasBriefOutage: now < p.briefOutageExpiry})
 		}
 		a.index, a.remainingCount = (a.index+1)%noticeBatchCount, a.remainingCount-1
 	}

@@ -106,6 +106,10 @@ func (p *Portal) handleControl(now clock.Time, frame *node.Frame) {
 			p.briefOutageExpiry = now.Add(timing.BriefOutageLifetime)
 		}
 	case isValid && message.Kind == wire.ControlGroupOutage:
+		if message.Faults < p.outageReports.GetFaults(frame.From.ID) {
+			// The peer of a phone that has stopped repeating an end may not have had the advice of a short outage.
+			p.briefOutageExpiry = now.Add(timing.BriefOutageLifetime)
+		}
 		p.outageReports.RecordFaults(now, frame.From.ID, message.Faults)
 	case isValid && message.Kind == wire.ControlHomes:
 		p.homeReports.Record(now, frame.From.ID, message.UnreachableHomes)

@@ -71,3 +71,23 @@ func TestCallerOnASlowPathGetsBusyBeforeItsTimeout(t *testing.T) {
 	requireOutcome(t, call, phone.OutcomeBusy, phone.ReasonUnavailable)
 	require.Less(t, call.OutcomeTime-call.StartTime, 22*time.Second)
 }
+
+// The advice of an outage that ends just after its report reaches only some phones.
+func TestEndArrivesSoonAfterAnOutageOfAnyDuration(t *testing.T) {
+	t.Parallel()
+	runCase := newSweep(t)
+	for downtime := 3 * time.Second; downtime < 14*time.Second; downtime += 100 * time.Millisecond {
+		runCase(downtime.String(), func(t *testing.T) {
+			t.Parallel()
+			network, alice, bob := startSeededPair(t, uint64(downtime))
+			call := network.Connect(alice, bob)
+			members := getLighthouses(network, bob)
+			applyToAll(members, (*simnet.Router).Crash)
+			network.Run(downtime / 3)
+			require.NoError(t, call.Hangup(phone.SideCaller))
+			network.Run(downtime - downtime/3)
+			restartGroup(network, members)
+			require.True(t, network.RunUntil(call.HasEnded, returnNoticeTime))
+		})
+	}
+}

@@ -178,8 +178,9 @@ type Reply struct {
 	PortalTime clock.Time // MessageKeepalive
 	// HasMoved reports that the keepalive came from another endpoint than the previous packet.
 	HasMoved bool // MessageKeepalive
-	// HasBriefOutage reports that a relay has recently lacked a spine group, for too short a time to change the Advice.
-	HasBriefOutage bool // MessageKeepalive
+	// HasBriefOutage reports that a relay has recently lacked a spine group, for too short a time to change the Advice, or that a
+	// lighthouse group has recently returned.
+	HasBriefOutage bool // MessageKeepalive, MessageEmpty
 	// LostPortals holds the portals that all relays of the region have just lost, as bits ID mod 32.
 	LostPortals uint32 // MessageEmpty
 
