@@ -152,13 +152,14 @@ func TestReplayThatAPortalForwardsCausesNoRingPushOrNewBinding(t *testing.T) {
 			}
 			network.Run(5 * time.Minute) // The lighthouses forget the call ID.
 			require.Zero(t, network.CountRecords(callee.Identity))
-			versions := [...]uint64{getBindingVersion(network, caller), getBindingVersion(network, callee)}
+			callerVersion, calleeVersion := getBindingVersion(network, caller), getBindingVersion(network, callee)
 
 			requests := copyForwardedRequests(network)
 			replayAsFresh(network, initiations)
 			network.Run(20 * time.Second)
 			require.Len(t, requests.Messages, 2)
-			require.Equal(t, versions, [...]uint64{getBindingVersion(network, caller), getBindingVersion(network, callee)})
+			require.Equal(t, callerVersion, getBindingVersion(network, caller))
+			require.Equal(t, calleeVersion, getBindingVersion(network, callee))
 			require.Equal(t, 1, callee.PushCount)
 			require.Zero(t, network.CountRecords(callee.Identity))
 			require.Less(t, measureRingback(network, wakeAndCall(caller, callee), callee), ringTarget)
@@ -302,4 +303,26 @@ func TestCallersRequestSurvivesTheCrashOfItsLeaderBeforeTheCommit(t *testing.T) 
 	network.Run(150 * time.Millisecond) // The spine has its acknowledgment.
 	leader.Crash()
 	require.Less(t, measureRingback(network, call, callee), ringTarget)
+}
+
+func TestFirstPacketThatArrivesAfterItsRetryDoesNotReplaceTheAttachment(t *testing.T) {
+	t.Parallel()
+	network, _, callee := startWideAreaPair(t)
+	initiation := network.Hold(hasEarlyFrame).Limit(1)
+	callee.Wake()
+	network.Run(2 * time.Second)
+	require.Len(t, callee.GetPortals(), 2)
+	requests, responses := copyForwardedRequests(network), network.Copy(isHandshakeResponse)
+	initiation.Release()
+	network.Run(time.Second)
+	require.Empty(t, requests.Messages)
+	require.Empty(t, responses.Messages)
+}
+
+func TestCallerWhoCancelsDuringItsWakeCausesNoRing(t *testing.T) {
+	t.Parallel()
+	network, caller, callee := startSleepingWideAreaPair(t)
+	call := wakeAndCall(caller, callee)
+	require.NoError(t, call.Cancel())
+	requireMissedOnce(t, network, call)
 }

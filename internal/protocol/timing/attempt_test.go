@@ -17,6 +17,8 @@ func TestAttemptOrderingConstraints(t *testing.T) {
 		{"an attempt stays live between two refreshes", maxRefreshInterval, CoreLifetime + MaxFrameLifetime - FrameLifetime - RetainedTimeStep - MinGrantLifetime},
 		{"a new leader waits for two refreshes and a whole invite", 2*maxRefreshInterval + time.Second, AttemptRecoveryTime},
 		{"a repeated push is not merged with the one before", PushMergeTime + RetainedTimeStep, PushSchedule[0] + 1},
+		{"a first packet is stale before a portal must have forgotten its attachment", 2 * InitiationWindow, 10 * time.Second},
+		{"a provisional invite outlasts the slowest round trip of its caller", MaxRoundTrip + MaxUplinkRoundTrip, ProvisionalRetention - RetainedTimeStep},
 		{"three pushes leave in the first 13 s", AwakePushDelay + sumIntervals(PushSchedule[:2]), 13 * time.Second},
 		{"every push leaves while the caller may wait", AwakePushDelay + sumIntervals(PushSchedule), MaxAttempt},
 		{"an attempt lies in at most two windows of its caller", MaxAttempt, CallerWindow},
