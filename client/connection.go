@@ -81,6 +81,20 @@ func (p *Phone) SetRegion(name string) error {
 	})
 }
 
+// ListWebSocketURLs returns those of the portals of Status.Region. A browser stores them, to connect while the SDK next starts.
+func (p *Phone) ListWebSocketURLs() (urls []string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if region, err := p.findRegion(p.regionName); err == nil {
+		for _, portal := range region.Portals {
+			if portal.WebSocketURL != "" {
+				urls = append(urls, portal.WebSocketURL)
+			}
+		}
+	}
+	return urls
+}
+
 func (p *Phone) changeNetwork() {
 	if p.sockets == nil {
 		return

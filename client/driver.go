@@ -16,6 +16,8 @@ func (d driver) Connect() {
 	p := d.phone
 	if p.sockets == nil {
 		p.replaceSockets()
+	} else if p.cancelSearch != nil && p.searchDelay == 0 && p.failedRouteCount == 0 && p.lifecycle.IsAsleep() {
+		return // A repeated push must not close the WebSockets that the wake is opening.
 	}
 	p.failedRouteCount, p.searchDelay, p.searchError = 0, 0, nil
 	if !p.reuseRoute() {

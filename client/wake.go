@@ -31,15 +31,24 @@ type savedRoute struct {
 	SearchUnix int64  `json:"search_unix"`
 }
 
-// getNetworkDigest changes with the phone's source addresses. It is too short to show an IPv4 address.
-func (p *Phone) getNetworkDigest() uint32 {
-	digest := sha256.Sum256(fmt.Append(nil, p.options.Region, transport.FindSourceAddresses(p.listWatchedAddresses())))
+// getNetworkDigest changes with the phone's source addresses and with Options.Region. It is too short to show an IPv4 address.
+func (p *Phone) getNetworkDigest(regionOption string) uint32 {
+	digest := sha256.Sum256(fmt.Append(nil, regionOption, transport.FindSourceAddresses(p.listWatchedAddresses())))
 	return uint32(digest[0])<<8 | uint32(digest[1])
 }
 
 // noteSearchResult keeps the result of a search for the next record.
 func (p *Phone) noteSearchResult(reply transport.Reply) {
-	p.searchResult = &savedRoute{reply.Region, reply.Kind, reply.RoundTrip, p.getNetworkDigest(), time.Now().Unix()}
+	p.searchResult = &savedRoute{reply.Region, reply.Kind, reply.RoundTrip, p.getNetworkDigest(p.options.Region), time.Now().Unix()}
+}
+
+// isSameSearch also holds if Options.Region now names the region that a search among all of them has found.
+func (p *Phone) isSameSearch(saved *savedRoute) bool {
+	if saved.Network == p.getNetworkDigest(p.options.Region) {
+		return true
+	}
+	region, err := p.findRegion(p.options.Region)
+	return err == nil && region.ID == saved.Region && saved.Network == p.getNetworkDigest("")
 }
 
 // reuseRoute starts a pending wake on the saved route, and reports whether it did. A route that no longer
@@ -49,17 +58,30 @@ func (p *Phone) reuseRoute() bool {
 		return false
 	}
 	saved := p.store.state.Suspension.Route
-	if time.Since(time.Unix(saved.SearchUnix, 0)).Abs() > timing.SavedRouteLifetime || saved.Network != p.getNetworkDigest() {
+	if time.Since(time.Unix(saved.SearchUnix, 0)).Abs() > timing.SavedRouteLifetime || !p.isSameSearch(saved) {
 		return false
 	}
 	p.route.Region, p.roundTrip = saved.Region, saved.RoundTrip
-	if saved.Kind != transport.UDP4 && saved.Kind != transport.UDP6 {
-		p.startSearch(true) // The search opens the WebSocket.
-		return true
+	known := transport.Reply{Route: transport.Route{Region: saved.Region, Kind: saved.Kind}, RoundTrip: saved.RoundTrip}
+	query, err := p.buildQuery()
+	if err != nil {
+		return false
 	}
 	p.stopSearch()
-	p.searchResult = saved
-	p.useRoute(p.stepTime, transport.Reply{Route: transport.Route{Region: saved.Region, Kind: saved.Kind}, RoundTrip: saved.RoundTrip})
+	finish := func(now clock.Time, reply transport.Reply, err error) {
+		if reply != known {
+			p.finishSearch(now, reply, err)
+			return
+		}
+		p.searchResult = saved
+		p.useRoute(now, known)
+	}
+	if saved.Kind == transport.UDP4 || saved.Kind == transport.UDP6 {
+		finish(p.stepTime, known, nil)
+	} else { // The search opens the WebSockets, so that the handshakes' timers need not cover that.
+		query.SkipUDP, query.Known = true, known
+		p.runSearch(query, finish)
+	}
 	return true
 }
 

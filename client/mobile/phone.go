@@ -177,6 +177,9 @@ func (p *Phone) ReportNetworkChange() { p.phone.ReportNetworkChange() }
 // SetRegion moves to the portals of a region. The empty name means the nearest.
 func (p *Phone) SetRegion(name string) error { return addCode(p.phone.SetRegion(name)) }
 
+// ListWebSocketURLs returns those of the portals of Status.Region, separated by spaces.
+func (p *Phone) ListWebSocketURLs() string { return strings.Join(p.phone.ListWebSocketURLs(), " ") }
+
 // Status has the meaning of client.Status.
 type Status struct {
 	State string

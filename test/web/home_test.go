@@ -46,6 +46,7 @@ func TestMembersOfAHomeTalkDuringACut(t *testing.T) {
 	healLinks := homeNetwork.CutHome(t)
 	alice.waitForStatus("statusHomeOnly")
 	alice.checkScreen("home-only")
+	require.NotContains(t, evaluate[string](alice.target, "document.body.innerText"), "already joined")
 	dial(alice, bobAddress)
 	bob.click("#answer")
 	requireAudioBothWays(alice, bob)

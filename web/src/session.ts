@@ -43,24 +43,28 @@ export class Session {
   #regionTimer: number | undefined;
   #isStoringDroppedCount = false;
 
-  private constructor(storage: EncryptedStorage, client: Client, listener: SessionListener) {
+  private constructor(storage: EncryptedStorage, client: Client, data: UserData, listener: SessionListener) {
     this.storage = storage;
     this.client = client;
-    this.data = readUserData(storage);
+    this.data = data;
     this.#listener = listener;
   }
 
   static async open(storage: EncryptedStorage, runtime: Runtime, listener: SessionListener): Promise<Session> {
-    return new Session(storage, await Client.open(runtime, storage), listener);
+    const data = readUserData(storage);
+    return new Session(storage, await Client.open(runtime, storage, data.portalURLs), data, listener);
   }
 
   /** Returns undefined if this device has not joined. Add listeners to the phone, and then call `connect`. */
   async startPhone(previewsCalls: boolean): Promise<Member | undefined> {
     try {
       const profile = await this.client.openProfile();
-      const { displayName } = await profile.readMembership();
-      this.contacts = await profile.readContacts();
-      const phone = await profile.startPhone({ region: this.data.region, previewsCalls });
+      const [{ displayName }, contacts, phone] = await Promise.all([
+        profile.readMembership(),
+        profile.readContacts(),
+        profile.startPhone({ region: this.data.region, previewsCalls }),
+      ]);
+      this.contacts = contacts;
       phone.on("status", (status) => this.#handleStatus(phone, status));
       phone.on("report", (report) => this.#storeReport(phone, report));
       this.member = { profile, displayName, phone };
@@ -87,7 +91,7 @@ export class Session {
 
   /** Searches all regions for the nearest. */
   async findRegion(): Promise<void> {
-    await this.changeData({ region: "" });
+    await this.changeData({ region: "", portalURLs: [] });
     await this.member?.phone.setRegion("");
     if (this.member?.phone.status.state === "offline") await this.connect();
   }
@@ -158,6 +162,11 @@ export class Session {
     }
   }
 
+  async #storeRegion(phone: Phone, region: string): Promise<void> {
+    const portalURLs = await phone.listPortalURLs();
+    if (region !== this.data.region || String(portalURLs) !== String(this.data.portalURLs)) await this.changeData({ region, portalURLs });
+  }
+
   #handleStatus(phone: Phone, status: Status): void {
     if (status.state === "logging_in" || status.state === "reconnecting") {
       // A region can accept connections and still be cut off.
@@ -167,7 +176,7 @@ export class Session {
       this.#regionTimer = undefined;
     }
     if (status.errorCode === "unknown_region" && this.data.region) void this.findRegion();
-    if (status.state === "online" && status.region !== this.data.region) void this.changeData({ region: status.region });
+    if (status.state === "online") this.#storeRegion(phone, status.region).catch(() => {}); // The next start searches for it.
     if (status.droppedCallCount > 0 && !this.#isStoringDroppedCount) void this.#storeDroppedCount(phone, status.droppedCallCount);
     this.#listener.handleChange();
   }

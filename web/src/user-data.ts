@@ -20,6 +20,8 @@ export interface UserData {
   droppedCount: number;
   /** The region of the last connection, or empty. */
   region: string;
+  /** Those of `region`. */
+  portalURLs?: string[];
   /** Set from an import until its login has displaced the other device. */
   needsLogin: boolean;
   subscription?: PushSubscriptionJSON;

@@ -65,6 +65,8 @@ type Query struct {
 	// Sockets have used that region.
 	Preferred              topology.GroupID
 	SkipUDP, SkipWebSocket bool
+	// Known, if it has a region, is an earlier result. The opening of a WebSocket to that region confirms it, without a probe's round trip.
+	Known Reply
 	// Delay postpones the search.
 	Delay time.Duration
 	// MayBeSlow selects timing.SlowSearchTimeout in place of timing.SearchTimeout.
@@ -144,7 +146,7 @@ func (s *search) scheduleRounds(ctx context.Context, delay, headStart, interval,
 			wait += headStart
 		}
 		s.goroutines.Go(func() {
-			order := crypt.NewRandom().Perm(len(region.Portals))
+			order := drawProbeOrder(&region)
 			for round, next := 0, 0; sleep(ctx, wait); round++ {
 				wait = min(interval<<round, maxInterval)
 				for range min(portalsPerRound, len(order)) {
@@ -157,6 +159,19 @@ func (s *search) scheduleRounds(ctx context.Context, delay, headStart, interval,
 	}
 }
 
+// drawProbeOrder returns the indexes of region's portals in random order, those with a preconnection first.
+func drawProbeOrder(region *topology.Region) []int {
+	var first, rest []int
+	for _, index := range crypt.NewRandom().Perm(len(region.Portals)) {
+		if hasPreconnection(region.Portals[index].WebSocketURL) {
+			first = append(first, index)
+		} else {
+			rest = append(rest, index)
+		}
+	}
+	return append(first, rest...)
+}
+
 // sleep reports whether duration passed before ctx ended.
 func sleep(ctx context.Context, duration time.Duration) bool {
 	select {
@@ -166,13 +181,17 @@ func sleep(ctx context.Context, duration time.Duration) bool {
 	return ctx.Err() == nil
 }
 
-func (s *search) handleReply(route Route, sendTime time.Time, reply *access.Packet) {
-	if !reply.IsOfferTo(s.query.Home, route.Region) {
+func (s *search) handleReply(route Route, roundTrip time.Duration, reply *access.Packet) {
+	if reply.IsOfferTo(s.query.Home, route.Region) {
+		s.reportRoute(Reply{route, roundTrip})
+	} else {
 		s.hasRefusal.Store(true)
-		return
 	}
+}
+
+func (s *search) reportRoute(route Reply) {
 	select {
-	case s.found <- Reply{route, time.Since(sendTime)}:
+	case s.found <- route:
 	default:
 	}
 }
@@ -187,16 +206,42 @@ func (s *search) probeUDP(ctx context.Context, region topology.GroupID, portal *
 	}
 	for _, address := range portal.Addresses {
 		probe, sendTime := newProbe(), time.Now()
-		s.sockets.trackProbe(ctx, probe.ID, func(reply *access.Packet) { s.handleReply(Route{region, getKind(address)}, sendTime, reply) })
+		s.sockets.trackProbe(ctx, probe.ID, func(reply *access.Packet) {
+			s.handleReply(Route{region, getKind(address)}, time.Since(sendTime), reply)
+		})
 		s.sockets.sendDatagram(s.sockets.udp, address, probe.Append(nil))
 	}
 }
 
 func (s *search) probeWebSocket(ctx context.Context, region topology.GroupID, portal *topology.PortalEntry) {
-	if portal.WebSocketURL != "" {
-		probe, sendTime := newProbe(), time.Now()
-		s.sockets.trackProbe(ctx, probe.ID, func(reply *access.Packet) { s.handleReply(Route{region, WebSocket}, sendTime, reply) })
-		s.sockets.sendMessage(portal, probe.Append(nil), true)
+	if portal.WebSocketURL == "" {
+		return
+	}
+	route, probe, sendTime, replies := Route{region, WebSocket}, newProbe(), time.Now(), make(chan access.Packet, 1)
+	s.sockets.trackProbe(ctx, probe.ID, func(reply *access.Packet) {
+		select {
+		case replies <- *reply:
+		default:
+		}
+	})
+	socket := s.sockets.sendMessage(portal, probe.Append(nil), true)
+	if socket == nil {
+		return
+	}
+	var opened <-chan struct{}
+	if route == s.query.Known.Route {
+		opened = socket.opened
+	}
+	select {
+	case <-opened:
+		s.reportRoute(s.query.Known)
+	case reply := <-replies:
+		roundTrip := time.Since(sendTime)
+		if socket.preconnection != nil { // The measurement lacks the opening, or a part of it.
+			roundTrip = WebSocketProbeRoundTrips * min(roundTrip, time.Since(socket.openTime))
+		}
+		s.handleReply(route, roundTrip, &reply)
+	case <-ctx.Done():
 	}
 }
 

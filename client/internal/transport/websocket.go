@@ -30,17 +30,22 @@ type webSocket struct {
 	cancel context.CancelFunc
 	// isProbeOnly reports that no attachment has used the connection.
 	isProbeOnly bool
+	// preconnection is nil unless the first connection is one.
+	preconnection *preconnection
+	// opened is closed when the first connection is open, which was at openTime.
+	opened   chan struct{}
+	openTime time.Time
 }
 
 // sendMessage queues packet for the portal's WebSocket, and opens it if necessary. The size of the
-// directory bounds the connections of probes.
-func (s *Sockets) sendMessage(portal *topology.PortalEntry, packet []byte, isProbe bool) {
+// directory bounds the connections of probes. It returns nil if it has dropped packet for lack of a WebSocket.
+func (s *Sockets) sendMessage(portal *topology.PortalEntry, packet []byte, isProbe bool) *webSocket {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	socket := s.webSockets[portal.ID]
 	if socket == nil {
 		if s.ctx.Err() != nil || !isProbe && s.countUsedWebSockets() >= maxWebSockets {
-			return
+			return nil
 		}
 		socket = s.openWebSocket(portal)
 	}
@@ -49,6 +54,7 @@ func (s *Sockets) sendMessage(portal *topology.PortalEntry, packet []byte, isPro
 	case socket.queue <- bytes.Clone(packet):
 	default:
 	}
+	return socket
 }
 
 // HasIntermediary reports whether the latest TCP connection toward portal is known to end elsewhere, such as at a proxy.
@@ -79,7 +85,10 @@ func (s *Sockets) countUsedWebSockets() (count int) {
 // openWebSocket requires the mutex.
 func (s *Sockets) openWebSocket(portal *topology.PortalEntry) *webSocket {
 	ctx, cancel := context.WithCancel(s.ctx)
-	socket := &webSocket{queue: make(chan []byte, sendQueueSize), cancel: cancel, isProbeOnly: true}
+	socket := &webSocket{
+		queue: make(chan []byte, sendQueueSize), cancel: cancel, isProbeOnly: true,
+		preconnection: takePreconnection(portal.WebSocketURL), opened: make(chan struct{}),
+	}
 	s.webSockets[portal.ID] = socket
 	s.goroutines.Go(func() {
 		defer cancel()
@@ -112,7 +121,13 @@ func (s *Sockets) closeProbeWebSockets(region *topology.Region) {
 // serveWebSocket runs successive connections until one fails or falls silent. Keepalives prevent the latter while an
 // attachment uses it and the path works. It reports whether a packet other than a probe reply arrived.
 func (s *Sockets) serveWebSocket(ctx context.Context, portal topology.RouterID, portalURL string, socket *webSocket) (hasDelivered bool) {
-	connection, err := s.dialWebSocket(ctx, portalURL)
+	var connection *websocket.Conn
+	var err error
+	if socket.preconnection != nil {
+		connection, err = socket.preconnection.waitUntilOpen(ctx)
+	} else {
+		connection, err = s.dialWebSocket(ctx, portalURL)
+	}
 	// An overloaded portal closes excess connections. Without the pause, each retransmission would open another.
 	if isShed := errors.Is(err, io.EOF) || errors.Is(err, errConnectionReset); isShed && sleep(ctx, timing.WebSocketRedialDelay/2+rand.N(timing.WebSocketRedialDelay)) {
 		connection, err = s.dialWebSocket(ctx, portalURL)
@@ -120,6 +135,8 @@ func (s *Sockets) serveWebSocket(ctx context.Context, portal topology.RouterID, 
 	if err != nil {
 		return false
 	}
+	socket.openTime = time.Now()
+	close(socket.opened)
 	silence := time.AfterFunc(timing.WebSocketIdleTimeout, socket.cancel)
 	defer silence.Stop()
 	handlePacket := func(packet []byte) {

@@ -15,10 +15,13 @@ export class Client extends Emitter<{ close: [cause: MistError] }> {
     channel.on("close", (cause) => this.emit("close", cause));
   }
 
-  /** Resolves once the module has loaded. */
-  static async open(runtime: Runtime, storage: EncryptedStorage): Promise<Client> {
+  /**
+   * Resolves once the module has loaded. If a login follows at once, pass the last result of `Phone.listPortalURLs`, so that
+   * the WebSockets open while the SDK starts.
+   */
+  static async open(runtime: Runtime, storage: EncryptedStorage, portalURLs: readonly string[] = []): Promise<Client> {
     const channel = new Channel(runtime, storage);
-    await channel.loadRecords();
+    await Promise.all([channel.request("preconnect", { text: portalURLs.join(" ") }), channel.loadRecords()]);
     return new Client(channel);
   }
 

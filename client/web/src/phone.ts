@@ -77,6 +77,11 @@ export class Phone extends Emitter<PhoneEvents> {
     return this.#channel.request("setRegion", { name });
   }
 
+  /** Returns those of `Status.region`, for the next `Client.open`. */
+  listPortalURLs(): Promise<string[]> {
+    return this.#channel.request("listPortalURLs");
+  }
+
   /** Offers a session description, and returns before the callee rings. `AudioCall.dial` also supplies the media. */
   async dial(address: string, offer: string, options: DialOptions = {}): Promise<Call> {
     const parameters = { address, text: offer, isEnabled: options.withholdCallerID, timeoutMillis: options.timeoutMillis };

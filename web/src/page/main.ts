@@ -26,7 +26,7 @@ function buildScreen(view: View): Screen {
   if (dialog?.name === "wipe" && !line.call) return buildWipeScreen(view);
   if (!session || !member) {
     if (app.phase !== "open" && !(app.phase === "loading" && app.isNewDevice)) return buildPhaseScreen(view);
-    if (dialog?.name === "home") return buildHomeChoiceScreen(view, dialog.invitation, dialog.region);
+    if (view.homeOffer) return buildHomeChoiceScreen(view, view.homeOffer.invitation, view.homeOffer.region);
     return dialog?.name === "import" ? buildImportScreen(view) : buildJoinScreen(view);
   }
   const context = { view, session, member };

@@ -38,7 +38,8 @@ function join(view: View, invitation: string, acceptsHome?: boolean): Promise<vo
   return view.runAction(async () => {
     try {
       const region = await view.app.join(invitation, acceptsHome);
-      if (region) return view.openDialog({ name: "home", invitation, region });
+      view.homeOffer = region ? { invitation, region } : undefined;
+      if (view.homeOffer) return;
     } catch (error) {
       if (hasErrorCode(error, "malformed_invitation", "invitation_refused")) discardInvitation(view);
       throw error;
@@ -58,22 +59,21 @@ export function createJoinForm(view: View): HTMLFormElement {
 
 /** The regional choice follows its price, so that nobody reaches the button without passing that. */
 export function buildHomeChoiceScreen(view: View, invitation: string, region: string): Screen {
-  return view.buildDialog(
-    "home",
-    translate("homeTitle"),
+  const children = [
+    createTitle(translate("homeTitle")),
     createText("homeText"),
     createButton("homeGlobal", () => join(view, invitation, false), "primary"),
     createElement("h2", {}, translate("homeRegionalTitle", { region })),
     createText("homeBenefit"),
     createElement("aside", {}, createText("homePrice")),
     createButton("homeRegional", () => join(view, invitation, true)),
-  );
+  ];
+  return { name: "home", children };
 }
 
 function discardInvitation(view: View): void {
   if (parseLink(location.hash).invitation) history.replaceState(null, "", "./");
-  view.invitation = undefined;
-  if (view.dialog?.name === "home") view.closeDialog();
+  view.invitation = view.homeOffer = undefined;
 }
 
 export function buildJoinScreen(view: View): Screen {

@@ -6,10 +6,7 @@ import { type Child, createControl, createElement, createIcon, createTitle, upda
 export type Tab = "contacts" | "history" | "settings";
 
 /** A screen that covers the current tab, until the user goes back. */
-export type Dialog =
-  | { name: "add" | "share" | "lock" | "export" | "import" | "wipe" | "traceable" }
-  | { name: "person"; peer: Peer }
-  | { name: "home"; invitation: string; region: string };
+export type Dialog = { name: "add" | "share" | "lock" | "export" | "import" | "wipe" | "traceable" } | { name: "person"; peer: Peer };
 
 export interface Screen {
   /** A screen with another name takes the focus. */
@@ -26,6 +23,8 @@ export class View {
   dialog: Dialog | undefined;
   /** The code of the link that opened the page. */
   invitation: string | undefined;
+  /** Set until the user has chosen a home. It is no dialog, whose history entry would leave the link in the one before. */
+  homeOffer: { invitation: string; region: string } | undefined;
   readonly #buildScreen: (view: View) => Screen;
   readonly #main = document.querySelector("main") as HTMLElement;
   readonly #notice = document.getElementById("notice") as HTMLElement;

@@ -2,6 +2,7 @@ package bridge
 
 import (
 	"encoding/json"
+	"strings"
 	"sync"
 
 	"github.com/vanterra/mist/client/mobile"
@@ -28,6 +29,7 @@ var phoneMethods = map[string]func(*phone, *parameters) (any, error){
 	"reportNetworkChange":     func(m *phone, _ *parameters) (any, error) { m.ReportNetworkChange(); return nil, nil },
 	"setRegion":               func(m *phone, p *parameters) (any, error) { return nil, m.SetRegion(p.Name) },
 	"reportICEServerFailure":  func(m *phone, p *parameters) (any, error) { m.ReportICEServerFailure(p.Text); return nil, nil },
+	"listPortalURLs":          func(m *phone, _ *parameters) (any, error) { return strings.Fields(m.ListWebSocketURLs()), nil },
 	"getVAPIDKey":             func(m *phone, _ *parameters) (any, error) { return m.GetVAPIDKey() },
 	"acknowledgeCallReport":   func(m *phone, p *parameters) (any, error) { return nil, m.AcknowledgeCallReport(p.Text) },
 	"acknowledgeDroppedCalls": func(m *phone, p *parameters) (any, error) { return nil, m.AcknowledgeDroppedCalls(p.Count) },
