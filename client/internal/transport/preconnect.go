@@ -27,7 +27,6 @@ var preconnections sync.Map
 // browser, the start of the SDK takes as long as their three round trips. They close unless a search takes them within timing.SearchTimeout.
 func Preconnect(portalURLs []string) {
 	dialer := new(Sockets)
-	dialer.useSystemSockets()
 	for _, index := range crypt.NewRandom().Perm(len(portalURLs))[:min(portalsPerRound, len(portalURLs))] {
 		portalURL, opening := portalURLs[index], &preconnection{done: make(chan struct{})}
 		if _, exists := preconnections.LoadOrStore(portalURL, opening); exists {
