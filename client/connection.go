@@ -37,8 +37,9 @@ type connection struct {
 	// roundTrip is that of the probe which found route.
 	roundTrip time.Duration
 	// stepTime is when the phone last ran.
-	stepTime clock.Time
-	udpRetry udpRetry
+	stepTime   clock.Time
+	udpRetry   udpRetry
+	homeSearch homeSearch
 	// searchResult describes route for the next wake.
 	searchResult *savedRoute
 	// retiredRegion is nil unless the phone has been using Options.Region since before its retirement.
@@ -119,7 +120,7 @@ func (p *Phone) replaceSockets() {
 	p.stopSearch()
 	p.closeSockets()
 	p.core.LeaveNetwork()
-	p.route, p.udpRetry, p.searchResult = transport.Route{}, udpRetry{}, nil
+	p.route, p.udpRetry, p.homeSearch, p.searchResult = transport.Route{}, udpRetry{}, homeSearch{}, nil
 	p.sockets = transport.Open(transport.Config{
 		ListenPacket: p.options.ListenPacket,
 		DialContext:  p.options.DialContext,

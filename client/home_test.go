@@ -1,13 +1,16 @@
 package client_test
 
 import (
+	"net/netip"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/mist/client"
+	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/testutil/localphonetest"
 )
 
@@ -113,4 +116,33 @@ func TestPhonesTellWhoIsReachableDuringACut(t *testing.T) {
 	}
 	completeCall(t, inside, outside, 10)
 	completeCall(t, visitor, traveler, 10)
+}
+
+func TestMemberInANearerRegionMovesToItsHomeDuringACut(t *testing.T) {
+	t.Parallel()
+	network, ctx, link := localphonetest.StartHomeNetwork(t), localphonetest.NewContext(t), new(accessNetwork)
+	link.setFilter(func(_ []byte, destination netip.AddrPort) (time.Duration, bool) {
+		if slices.ContainsFunc(network.Home.Portals, func(portal topology.PortalEntry) bool { return slices.Contains(portal.Addresses, destination) }) {
+			return 400 * time.Millisecond, true
+		}
+		return 0, true
+	})
+	logIn := func(name string) localphonetest.Member {
+		profile := network.NewRegionalProfile(t, name)
+		phone := localphonetest.StartPhone(t, profile, link.getOptions())
+		require.NoError(t, phone.Login(ctx))
+		return localphonetest.Member{Phone: phone, Profile: profile}
+	}
+	earlier := logIn("Amara")
+	status, _ := earlier.GetStatus()
+	require.Equal(t, network.Abroad.Name, status.Region)
+
+	network.CutHome(t)
+	later := logIn("Bola")
+	for _, member := range []localphonetest.Member{later, earlier} {
+		waitForStatus(t, member.Phone, func(status client.Status) bool {
+			return status.Cut == client.CutFromOtherHomes && status.Region == network.Home.Name
+		})
+	}
+	completeCall(t, earlier, later, 10)
 }

@@ -181,6 +181,7 @@ func (p *Phone) runStep(operation func(now clock.Time) error) error {
 	p.advanceUDPRetry(now)
 	p.advanceRenewal(now)
 	p.handleEvents(now)
+	p.advanceHomeSearch(now)
 	p.advanceCalls(now)
 	p.reports.fillChannels()
 	p.publishStatus()

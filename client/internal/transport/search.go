@@ -61,6 +61,8 @@ type Query struct {
 	Regions []topology.Region
 	// Home is the phone's. A region that is cut off serves only the members of its own.
 	Home topology.Home
+	// IsHomeRequired ignores the replies of every other region than that of Home.
+	IsHomeRequired bool
 	// Preferred is probed timing.ProbeHeadStart before the other regions. It must be zero unless these
 	// Sockets have used that region.
 	Preferred              topology.GroupID
@@ -190,6 +192,9 @@ func (s *search) handleReply(route Route, roundTrip time.Duration, reply *access
 }
 
 func (s *search) reportRoute(route Reply) {
+	if s.query.IsHomeRequired && route.Region != s.query.Home.GetRegion() {
+		return
+	}
 	select {
 	case s.found <- route:
 	default:
