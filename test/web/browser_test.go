@@ -255,7 +255,7 @@ func (p page) checkScreen(name string) {
 			return (!label || Math.min(width, height) < 44) && "no label, or too small: " + control.outerHTML;
 		}),
 	].filter(Boolean)`), name)
-	if *screenshotDirectory != "" {
+	if *screenshotDirectory != "" && !evaluate[bool](p.target, "document.hidden") { // A hidden page draws no frame.
 		image, err := chromedp.Run(p.ctx, chromedp.CaptureScreenshot())
 		require.NoError(p.tb, err)
 		require.NoError(p.tb, os.WriteFile(filepath.Join(*screenshotDirectory, name+".png"), image, 0o600))

@@ -21,8 +21,8 @@ const (
 	RouteTimeout = 2 * time.Second
 	// HomePollInterval separates the keepalives of a member abroad while its home is cut off.
 	HomePollInterval = 10 * time.Second
-	// MinHomeSearchInterval separates that member's first two searches for the portals of its home. The interval then doubles up to
-	// MaxHomeSearchInterval, because each search probes every region, and fails for a member that is really abroad.
+	// MinHomeSearchInterval separates that member's first two searches for the portals of its home.
 	MinHomeSearchInterval = 30 * time.Second
+	// MaxHomeSearchInterval ends the doubling of that interval. Each search probes every region, and fails for a member that is really abroad.
 	MaxHomeSearchInterval = 10 * time.Minute
 )
