@@ -25,7 +25,7 @@ type spineGroupHealth struct {
 // reportHealth tells the portals which spine groups are down even by a detour, or reach fewer lighthouse groups than
 // another of their home. A lighthouse group that none of them reaches therefore moves no phone.
 func (r *Relay) reportHealth(now clock.Time) {
-	unreachableHomes := r.homeReports.FindUnreachable(now, r.view, r.mayReachHome)
+	unreachableHomes := r.findUnreachableHomes(now)
 	groups, bestCounts := r.surveySpines(&unreachableHomes)
 	var unreachable, reachable topology.GroupSet
 	hasCore, hasOutage := false, false
@@ -76,6 +76,23 @@ func countDownGroups(bestCounts map[topology.Home]uint32) (total uint32) {
 		}
 	}
 	return total
+}
+
+// findUnreachableHomes adopts the result of any sibling while no global spine has a healthy link. The portals would take the
+// relay's silence to mean that it reaches every home.
+func (r *Relay) findUnreachableHomes(now clock.Time) topology.HomeSet {
+	unreachable := r.homeReports.FindUnreachable(now, r.view, r.mayReachHome)
+	r.siblingReporter.Send(now, r.Network, r.view, topology.Relay, unreachable)
+	hasCoreLink := slices.ContainsFunc(r.view.Neighbors, func(spine topology.Router) bool { return spine.IsInCore() && r.Network.GetPeer(spine.ID).Healthy })
+	adopted := r.siblingReports.FindUnreachable(now, r.view, func(sibling *topology.Router, home topology.Home) bool {
+		return !hasCoreLink && home.GetRegion() != r.view.Self.Group && r.siblingReports.Contains(sibling.ID, home)
+	})
+	for _, home := range adopted.List() {
+		if !unreachable.Contains(home) {
+			unreachable.Add(home)
+		}
+	}
+	return unreachable
 }
 
 // mayReachHome reports whether neighbor is a healthy spine that has links to the lighthouses of home.
@@ -151,6 +168,8 @@ func (r *Relay) handleControl(now clock.Time, frame *node.Frame) {
 		r.health.RecordFaults(now, frame.From.ID, message.Faults)
 	case isValid && message.Kind == wire.ControlHomes && frame.From.Level == topology.Spine && !message.UnreachableHomes.Contains(topology.GlobalHome):
 		r.homeReports.Record(now, frame.From.ID, message.UnreachableHomes)
+	case isValid && message.Kind == wire.ControlHomes && frame.From.Level == topology.Relay && !message.UnreachableHomes.Contains(topology.GlobalHome):
+		r.siblingReports.Record(now, frame.From.ID, message.UnreachableHomes)
 	case isValid && message.Kind == wire.ControlDirectoryPoll && frame.From.Level == topology.Portal:
 		if message.DirectoryVersion < r.directoryVersion {
 			r.Network.Send(frame.From.ID, node.ClassControl, now.Add(timing.MaxFrameLifetime), r.directoryFrame)

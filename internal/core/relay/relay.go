@@ -23,6 +23,9 @@ type Relay struct {
 	health       health.Monitor
 	homeReports  health.HomeReports
 	homeReporter health.HomeReporter
+	// siblingReports and siblingReporter carry what the spines report to a relay that reaches them only by a detour.
+	siblingReports  health.HomeReports
+	siblingReporter health.HomeReporter
 	// hasReachedCore is set once a global spine group has been without a fault.
 	hasReachedCore bool
 	// splitMonitor and portalMonitor only debounce the faults of reportSplit and findLostPortals.
