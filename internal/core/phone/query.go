@@ -63,13 +63,16 @@ func (c *call) sendQuery(now clock.Time, via path) {
 	var route peerRoute
 	p.changeRoute(&route, &c.peer)
 	probe := c.session.sealRecord(nil, p.host.outbound[0][:], c.id, &record{kind: recordProbe})
-	attempt := Attempt{Callee: c.peer.ID, Description: probe, WithholdCallerID: c.isWithheld}
+	attempt, inviteForm := Attempt{Callee: c.peer.ID, Description: probe, WithholdCallerID: c.isWithheld}, c.getInviteForm()
+	if c.side == SideCallee {
+		attempt.WithholdCallerID, inviteForm = true, formWithheldInvite // A caller could otherwise get the callee's name by falling silent.
+	}
 	querySession, parts, ok := sealInvite(id, &attempt, &p.config, p.host.config.Random)
 	if !ok || !p.updateRoute(&route, &c.peer) {
 		return // The directory holds an invalid group key.
 	}
 	query.session = querySession
-	message := body{form: c.getInviteForm(), id: id, fragment: fragment{index: 1, count: 1}, ciphertext: parts[0]}
+	message := body{form: inviteForm, id: id, fragment: fragment{index: 1, count: 1}, ciphertext: parts[0]}
 	if query.isWaking = query.isDelivered && !query.hasRequestedPush; query.isWaking {
 		message.fragment.serial = signaling.WakingQuerySerial
 	}

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -49,6 +50,22 @@ func TestCallEndsWhenAKilledPhoneLogsInAnHourLater(t *testing.T) {
 		require.True(t, network.RunUntil(call.HasEnded, timing.CallProbeInterval+2*timing.SilentProbeInterval), "the peer stays connected")
 		require.Equal(t, phone.ReasonGone, call.EndReasons[phone.SideCaller])
 	}
+}
+
+func TestQueryOfACalleeDoesNotShowItsCertificate(t *testing.T) {
+	t.Parallel()
+	network, alice, bob := startPair(t)
+	call := network.Connect(alice, bob)
+	alice.PowerOff()
+	network.Run(time.Hour)
+	var senders []phone.Caller
+	alice.ScreenCaller = func(sender phone.Caller) phone.Screening {
+		senders = append(senders, sender)
+		return phone.ScreeningRing
+	}
+	alice.Reboot()
+	network.WaitUntil(call.HasEnded)
+	require.Equal(t, []phone.Caller{{Withheld: true}}, slices.Compact(senders))
 }
 
 func TestQueryOfAnIgnoredPeerGetsNoResponse(t *testing.T) {
