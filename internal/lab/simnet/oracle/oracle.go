@@ -21,6 +21,8 @@ const (
 	RuleLiveAcknowledgment = "live-acknowledgment"
 	// RuleStaleLease forbids a lease at a leader that lacks an acknowledged version.
 	RuleStaleLease = "stale-lease"
+	// RuleDisplacedRing forbids that a loss of all disks lets a device ring whose successor has been acknowledged.
+	RuleDisplacedRing = "displaced-ring"
 	// RuleExpiredInvite forbids that a core handles an invite or a grant after the deadline of an earlier hop, and that a
 	// permission to ring outlasts the caller's latest transmission by more than timing.MaxFrameLifetime.
 	RuleExpiredInvite = "expired-invite"
@@ -44,6 +46,7 @@ type Oracle struct {
 	network   *simnet.Network
 	decryptor decryptor
 	records   map[*simnet.Identity]*record
+	holders   map[*simnet.Identity]*holder
 	detector  leakDetector
 	calls     callRecords
 	// identityCount is the number of the network's identities that detector has.
@@ -64,7 +67,7 @@ func Attach(network *simnet.Network) { network.AddObserver(newOracle(network)) }
 
 func newOracle(network *simnet.Network) *Oracle {
 	return &Oracle{
-		network: network, decryptor: newDecryptor(network), records: map[*simnet.Identity]*record{},
+		network: network, decryptor: newDecryptor(network), records: map[*simnet.Identity]*record{}, holders: map[*simnet.Identity]*holder{},
 		calls: callRecords{records: map[*simnet.Call]*callRecord{}},
 	}
 }
@@ -97,6 +100,7 @@ func (o *Oracle) ObserveSend(message *simnet.Message) {
 func (o *Oracle) ObserveDelivery(message *simnet.Message) {
 	if message.To.Level == topology.Lighthouse && message.From.Level == topology.Spine {
 		if registration := o.decryptor.openRegistration(message); registration != nil {
+			o.getHolder(message.Origin.Identity).addRequest(o.network.GetTime(), message.Origin, registration)
 			o.getRecord(message.Origin.Identity).addRequest(o.network.GetTime(), registration)
 		}
 		o.observeTransmission(message)
@@ -113,9 +117,12 @@ func (o *Oracle) ObserveEvent(event *simnet.Event) {
 		o.detector.addBytes(slices.Clone(event.Data), seenInDescription, event)
 	}
 	switch {
+	case event.Kind == phone.EventRegistered:
+		o.getHolder(event.Phone.Identity).addAcknowledgment(event.Time, event.Phone)
 	case event.Call == nil:
 	case event.Kind == phone.EventRing:
 		o.checkRing(event)
+		o.checkRingingDevice(event.Phone)
 	case event.Kind == phone.EventRingback:
 		o.checkRingback(event.Call)
 	}

@@ -187,3 +187,32 @@ func TestDelayedTakeoverMayFollowARoamButNoOtherTakeover(t *testing.T) {
 		require.Equal(t, isExpectedLegal, isLegal, "after %+v", intervening)
 	}
 }
+
+func TestRingOfADeviceThatALossOfAllStateHasRestoredIsAViolation(t *testing.T) {
+	network := simnet.New(simnet.Config{})
+	Attach(network)
+	waitUntil := func(condition func() bool) { require.True(t, network.RunUntil(condition, time.Minute)) }
+	alice, displaced := network.AddPhone("alice"), network.AddPhone("bob")
+	for _, p := range []*simnet.Phone{alice, displaced} {
+		p.Login()
+		waitUntil(p.IsRegistered)
+	}
+	require.NoError(t, displaced.StartSuspension())
+	waitUntil(displaced.IsSuspended)
+	successor := displaced.AddDevice()
+	network.Run(time.Minute)
+	successor.Login()
+	waitUntil(successor.IsRegistered)
+	successor.PowerOff()
+	network.Run(time.Minute)
+	for _, spine := range network.GetLevel(topology.Spine) {
+		spine.WipeDisk()
+		spine.Restart()
+	}
+	network.WipeGroup(displaced.Identity.Group)
+	displaced.Wake()
+	waitUntil(displaced.IsRegistered)
+	waitUntil(alice.Call(displaced).HasRung)
+	require.Len(t, network.GetViolations(), 1)
+	require.Equal(t, RuleDisplacedRing, network.GetViolations()[0].Rule)
+}

@@ -1,0 +1,64 @@
+package oracle
+
+import (
+	"time"
+
+	"github.com/vanterra/mist/internal/lab/simnet"
+	"github.com/vanterra/mist/internal/protocol/identity/signaling"
+	"github.com/vanterra/mist/internal/protocol/timing"
+)
+
+const (
+	// tombstoneDelay bounds the time from a takeover until the spines have stored its tombstone.
+	tombstoneDelay = 3 * time.Second
+	// maxAcknowledgmentDelay is how long before another device's acknowledgment a request may have arrived, and still commit after it.
+	maxAcknowledgmentDelay = 2 * timing.MaxFrameLifetime
+)
+
+// holder follows which device holds an identity, also across a loss of all disks, after which package checker waives P2.
+type holder struct {
+	device uint64
+	// startTime is the first acknowledgment of device since that of another.
+	startTime time.Duration
+	// takeoverTimes is keyed by device. It and logoutTime hold the arrival of the latest request.
+	takeoverTimes map[uint64]time.Duration
+	logoutTime    time.Duration
+	devices       map[*simnet.Phone]uint64
+}
+
+func (o *Oracle) getHolder(member *simnet.Identity) *holder {
+	if o.holders[member] == nil {
+		o.holders[member] = &holder{takeoverTimes: map[uint64]time.Duration{}, devices: map[*simnet.Phone]uint64{}}
+	}
+	return o.holders[member]
+}
+
+func (h *holder) addRequest(now time.Duration, sender *simnet.Phone, registration *signaling.Registration) {
+	h.devices[sender] = registration.Device
+	if registration.Takeover {
+		h.takeoverTimes[registration.Device] = now
+	}
+	if registration.Logout {
+		h.logoutTime = now
+	}
+}
+
+// hasOutlastedLoss reports whether the group has lost all disks at lossTime, and must still know the holder.
+func (h *holder) hasOutlastedLoss(lossTime time.Duration) bool {
+	return h.device != 0 && lossTime != 0 && (h.startTime+tombstoneDelay < lossTime || h.startTime > lossTime)
+}
+
+// addAcknowledgment ignores a device that has restored its binding without a takeover or a logout.
+func (h *holder) addAcknowledgment(now time.Duration, p *simnet.Phone) {
+	device := h.devices[p]
+	requestTime := max(h.logoutTime, h.takeoverTimes[device])
+	if device != h.device && (!h.hasOutlastedLoss(p.Identity.LossTime) || requestTime > h.startTime-maxAcknowledgmentDelay) {
+		h.device, h.startTime = device, now
+	}
+}
+
+func (o *Oracle) checkRingingDevice(p *simnet.Phone) {
+	if h := o.getHolder(p.Identity); h.devices[p] != h.device && h.hasOutlastedLoss(p.Identity.LossTime) {
+		o.network.AddViolation(RuleDisplacedRing, "%s rings after a loss of data, although another device has held its identity since %s", p, h.startTime)
+	}
+}
