@@ -209,6 +209,10 @@ func (g *registration) handleRegistrationReply(now clock.Time, reply *signaling.
 		if reply.Status == signaling.StatusAcknowledged {
 			g.phone.goOffline(EventLoggedOut, ReasonLoggedOut)
 		}
+	case r.isCommitted && (reply.Version != g.heldVersion || reply.Tenure != g.tenure):
+		// The group has lost the commit and repeated it, so the binding's handles name another tenure.
+		g.version = reply.Version
+		g.restartRequest(now)
 	case downlink.Kind == wire.DownlinkCommitted:
 		g.handleCommit(now, reply, downlink.Uplink)
 	}
