@@ -33,5 +33,7 @@ A silent call sends six queries 10 s apart, and then one with about each PROBE i
 ## What remains
 
 - The callee of a call without a caller ID cannot address a query. Only the 15 minutes apply to it.
+- A callee's query has no caller ID. With its certificate, any caller whom it had answered got its name by falling silent. A caller that ignores withheld calls therefore does not respond.
+  The push still starts it, and its lighthouses then answer within the 15 minutes.
 - A phone that ignores the peer, or that defers ringing and has confirmed no call, does not respond.
 - A phone that was off for over 15 minutes, and then runs for only seconds at a time, may meet no query. A push for each query would wake a phone that ignores its peer for as long as that peer stays.

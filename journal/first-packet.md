@@ -32,6 +32,7 @@ first four arguments use no wall clock.
 5. **No trace at a time of the attacker's choice.** A replay that reached the lighthouse would leave the identity in its quota and buffers. An observer of the access link could
    replay an old packet, seize that lighthouse, and so name the owner of an address. The initiation therefore has a timestamp, and the portal forwards
    the frame only within 4 s of it. Within that window the attachment itself refuses a copy, so the portal needs no list of used packets, which would date the wakes.
+   After a detach or a restart of the portal a copy passes, at most 8 s after the original, whose trace is still there.
 
 A timestamp would show a wrong clock's offset, which links visits. It is rounded to 2 s, and a phone sends one only if its clock agreed with its last
 portal's. Adopting the portal's offset would keep wrong clocks on the fast path, but a seized portal could then mark a phone with a unique one.

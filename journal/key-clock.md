@@ -40,7 +40,7 @@ Epochs keep their numbers, so stored bundles and handles open as before.
 
 ## What remains
 
-These arguments are a model's, and await an independent review.
+These arguments are a model's, and another has [tried to refute them](known-issues-review.md#second-review).
 
 - A router returns after over a quarter of an epoch with a clock that is behind, reaches no sibling, and has no neighbor with a right clock. It seals under an epoch that its siblings may erase before the phone registers again. Its input equals that after a short restart.
   The check in the refresh had repaired this for spines.

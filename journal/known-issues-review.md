@@ -71,7 +71,7 @@ The limits whose effect is only a delay or a cosmetic fault were not reviewed.
 ## Later review
 
 Of the ideas above, these have since been built: the [notice of a group's return and the upload of tokens](group-outage-notice.md), the [query of a silent peer](call-queries.md), and the portal's
-time as the second clock of a login. Two open bugs became limits. Their arguments are those of the author of these fixes, and nobody else has tried to refute them yet.
+time as the second clock of a login. Two open bugs became limits. Their arguments are those of the author of these fixes, and the [second review](#second-review) has tried to refute them.
 
 **Two flooding members can evict a record.** A lighthouse must not learn who calls, so the record of a first-time caller and that of a flooder look alike, apart from the priority that each member
 gets for two attempts in 130 s. An inbox is bounded, and two members can send 18,000 such records in 7 days. Whichever it drops can be the honest one.
@@ -91,3 +91,56 @@ gets for two attempts in 130 s. An inbox is bounded, and two members can send 18
 | Hold every claim until a fixed time after its invite | That time must cover the slowest phone, which is 3.5 s, or it still shows the phones beyond it. |
 | Encrypt the log, or shuffle it | A member must replay it in order after a crash, with keys that are on the same machine. |
 | Earlier checkpoints | They shorten the 30 s, and each rewrites up to 672 MiB. A running lighthouse can time the phone in any case. |
+
+## Second review
+
+A reviewer (a model) who had written none of the code tried to refute the arguments below. A verdict rests on reading the code, unless it names a run.
+No second ring and no stale ring was found within the assumptions.
+
+### The first packet of a wake
+
+| Argument | Verdict |
+| --- | --- |
+| A replayed, delayed or reordered first packet supersedes no location, and causes no ring. | It stands, also with wrong wall clocks and a restarted portal. The version decides, and only a frame with a real deadline makes an attempt live. |
+| A lost handshake packet costs nothing. | **Refuted, and fixed.** The reply reached the other portal before its attachment existed, or a retry replaced that. It then stayed unregistered for the whole visit, which showed the wake in a dump and let outsiders evict it. Portals now keep such a delivery ID for 5 to 10 s (`TestBothAttachmentsOfAWakeAreRegisteredWhicheverPacketIsLostOrLate`: 5 of 6 cases failed). A second registration would have cost a commit and a fence. |
+| The reserved attachment keeps P1. | It stands. A registration can be acknowledged before that handshake completes, as one with a single portal could before. |
+| A portal keeps no copy, and its key dates nothing. | It stands, but was unchecked: the audit's phones had no wall clock, and so sent no first packet. They do now, and the audit searches for it (no finding in 800 wakes; `TestRetainedFirstPacketIsFound`). With a recording, the key also shows a past visit's spine group, and so whether its member is regional. |
+| A provisional invite costs no ring. | **Refuted, now a limit.** A caller that receives nothing for 6 to 11 s ends as `gone`, where its held attempt would have continued. Dialing again under a new call ID would add a ring to the missed call, and was not built. |
+
+### The acknowledgment at the commit
+
+| Argument | Verdict |
+| --- | --- |
+| Only a current leader sends what the fence covers, and every earlier leader's lease was requested before the election. | It stands. All such frames pass `lookupUnderLease`. `TestTakeoverOutlastsTheInvitesOfADeposedLeader` pauses, stops, crashes, drains and partitions the leader; without the wait after an election, 10 of its 15 cases fail. |
+| Leases and counters date no wake. | It stands. The audit guessed 5 to 10 of 200 woken phones in each of four runs, where chance gives 6.25. |
+| A phone that has its commit needs only the acknowledgment. | **Refuted by an explorer seed, and fixed.** After a loss of all disks the group committed the retransmission with another tenure. The phone took that acknowledgment, and ignored every invite until its next registration (`TestLoginIsReachableIfItsGroupLosesAllDisksDuringTheFence`). |
+
+### Lost disks and wrong clocks
+
+| Argument | Verdict |
+| --- | --- |
+| A displaced device rings only if the spines lose their disks, are cut off or crash. | **Incomplete.** Tombstones leave once a second, so a loss within that second needs no fault of a spine (9 of 10 phases). The limit now says so. Delaying each takeover's acknowledgment would close it, for three disks that are destroyed in one second. |
+| Without a spine's record nothing tells the runs apart; the same with wrong clocks; three disks return to backups. | They stand. The caller cannot help either, because it transmits only while it has no ringback. |
+| A disk from before a loss, restored before the upgrade. | It stands. Those releases left no mark at any level. |
+| No single source erases a key. | **Refuted, and fixed.** A sibling's clock entered the router's own through a dispute, which a starting router's first neighbor decides alone (`TestSiblingThatAlsoDisputesTheClockCannotEraseAKey`). |
+| The three remaining cases of the key clock, and a disputed expiry. | They stand. Each has the same input as a run that needs the other result. |
+| A spine's disk shows nothing forbidden. | It stands. It has no region, and matching a record needs a device's 64-bit ID. Its difference from the memory dates a takeover to one interval, without saying whose or where. |
+
+### Calls
+
+| Argument | Verdict |
+| --- | --- |
+| Two flooders can evict a record. | It stands. A limit for each pair needs a label, and 16 calls in a week are within any limit for each caller. |
+| The log's order bounds a round trip. | It stands. It adds knowledge only for an ignored caller, since any other can time the phone. |
+| A query shows no more than an invite. | **Refuted, and fixed.** A callee's query gave its certified name to the caller (`TestQueryOfACalleeDoesNotShowItsCertificate`). |
+| A paused registration always gets its notice. | It stands for one failed group. With a second one down, a spine whose link returns late can pause a phone again, for 6.5 minutes. That was not run. |
+
+### Relaxed checks
+
+| Change since 42c8ca2a | Verdict |
+| --- | --- |
+| `ringback-without-ring`, `superseded-ring`, `unacknowledged-ring`, `repeated-event`, `rung-and-missed` and `lost-call` for call records | Each is as strict as its new guarantee. The roll call is stricter. |
+| `stale-lease` only for leaders; the floor of a first login; no deadline at the phone for a provisional invite | As strict about rings. `live-invite` and `ungranted-ring` still see every frame and every ring. |
+| `lost-hangup` after a cut | As strict, since it applies only to calls across that cut. |
+| The oracle starts anew after a loss of all disks, and the checker waives P2 for 15 minutes. | **Too weak** now that tombstones are a guarantee: no seed could show a displaced device's ring. The new rule `displaced-ring` does. It passed 400 seeds with a loss, and found 2 violations in 317 without tombstones. |
+| A box's tag of 72 bits, later epochs that open, merged pushes, retries after `overload`, and the counts of frames and commits | None hides a ring, a report or a leak. They were judged by their descriptions, and not rerun. |

@@ -35,7 +35,7 @@ The price is an attempt that spans both a restart of the leader and the first 13
 
 ## Why the rest are limits
 
-These arguments are a model's, and await an independent review.
+These arguments are a model's, and another has [tried to refute them](known-issues-review.md#second-review).
 
 1. **No spine that answers has the record.** Take a run with a takeover whose device is then silent, and one without. Every reachable router and the displaced device hold the same state in both, and it must ring in the second.
    Waiting for all spines would close the case of a partition, but a new group is in the same state as an emptied one, and would then accept no login while any spine is down. Waiting for a majority proves nothing, because

@@ -14,5 +14,5 @@
 - **Second fix.** A group with ID zero moves its terms into the range of a new ID. Once all three logs end in such a term, the leader saves that ID, and the followers adopt it [as after a return to 569f4cb](second-upgrade-refuses-data.md).
   The ID has no random bits, so two leaders choose the same. Every disk from before the upgrade is then refused, also one of the same history, and must be emptied
   (`TestDiskFromBeforeALossOfDataIsRefusedIfNeitherHistoryHadAnID`).
-- **Limit,** by a model's argument that awaits an independent review. A disk that is restored before that has no mark. If its log is the longest and it lacks rows of its peers, so does a current disk with a [damaged checkpoint](damaged-checkpoint.md), which must
+- **Limit,** by a model's argument that another has [tried to refute](../known-issues-review.md#second-review). A disk that is restored before that has no mark. If its log is the longest and it lacks rows of its peers, so does a current disk with a [damaged checkpoint](damaged-checkpoint.md), which must
   not be erased. Terms, indexes and versions of those releases all start again after a loss, so none of them orders the two. The merge of the tables keeps the current history's rows, unless the old disk has a higher version of the same identity.

@@ -24,18 +24,18 @@ func callDuringDownlinkOutage(t *testing.T, outage time.Duration) (*simnet.Netwo
 
 func TestCallFromSleepRingsOrIsReportedAfterAnOutageOfItsDownlink(t *testing.T) {
 	t.Parallel()
-	for _, outage := range []time.Duration{2 * time.Second, 5 * time.Second, 20 * time.Second} {
+	for _, outage := range []time.Duration{2 * time.Second, 5 * time.Second, 8 * time.Second, 20 * time.Second} {
 		network, call := callDuringDownlinkOutage(t, outage)
 		network.Run(10 * time.Second)
 		require.NotEqual(t, call.HasRung(), call.IsReported(), outage)
-		require.True(t, call.HasRung() || outage > 3*time.Second, outage)
+		require.True(t, call.HasRung() || outage > 5*time.Second, outage)
 	}
 }
 
 func TestCallFromSleepRingsAfterALongOutageOfItsDownlink(t *testing.T) {
 	t.Parallel()
 	knownissue.ExpectFailure(t, "the call did not ring", func(t *testing.T) {
-		_, call := callDuringDownlinkOutage(t, 5*time.Second)
+		_, call := callDuringDownlinkOutage(t, 8*time.Second)
 		require.True(t, call.HasRingback(), "the call did not ring")
 	})
 }

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -42,4 +43,25 @@ func TestBothAttachmentsOfAWakeAreRegisteredWhicheverPacketIsLostOrLate(t *testi
 			}
 		})
 	}
+}
+
+// A restart empties the portal's table, which is its replay cache, while the timestamps are still fresh.
+func TestReplayToARestartedPortalCausesNoSecondRing(t *testing.T) {
+	t.Parallel()
+	network, caller, callee := startSleepingWideAreaPair(t)
+	initiations := network.Copy(hasEarlyFrame).Limit(2)
+	call := wakeAndCall(caller, callee)
+	network.WaitUntil(call.HasRingback)
+	for _, initiation := range initiations.Messages {
+		findRouter(network, initiation.To).Restart()
+	}
+	network.WaitUntil(network.IsReady)
+	requests := copyForwardedRequests(network)
+	replayAsFresh(network, initiations)
+	require.True(t, slices.ContainsFunc(requests.Messages, func(m *simnet.Message) bool { return slices.Contains(initiations.Messages, m.Cause) }))
+	network.Run(20 * time.Second)
+	require.NoError(t, call.Answer())
+	network.WaitUntil(call.IsConnected)
+	require.Len(t, call.Rings, 1)
+	require.Equal(t, 1, callee.PushCount)
 }

@@ -9,6 +9,7 @@
 //     acknowledges a registration, or is sent later.
 //   - live-acknowledgment: The same for an acknowledgment of an earlier tenure.
 //   - stale-lease: A leader holds a lease and lacks an acknowledged version other than the first.
+//   - displaced-ring: After a loss of all disks, a device rings although another has been acknowledged since its last takeover.
 //   - expired-invite: A router handles an invite or a grant, or a phone rings, after the true deadline of an earlier hop, or
 //     more than 9.5 s after the caller's latest transmission.
 //   - uncommitted-claim: A lighthouse permits a ring, or a caller has a ringback, before any replica has committed that claim.
