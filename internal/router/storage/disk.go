@@ -2,6 +2,8 @@
 package storage
 
 import (
+	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -22,7 +24,10 @@ type Disk struct {
 	// syncDirectory makes the entries of directory durable.
 	syncDirectory func() error
 
-	log    *wal.Log
+	log *wal.Log
+	// lastSegmentSize is an upper bound. tidwall/wal starts no new segment while it is below segmentSize.
+	lastSegmentSize int64
+
 	wake   func()
 	signal chan struct{}
 	done   chan struct{}
@@ -72,8 +77,21 @@ func (s *Disk) openSegments() error {
 		return err
 	}
 	log, err := wal.Open(s.directory.Name(), &wal.Options{SegmentSize: segmentSize, SegmentCacheSize: 1, NoCopy: true, DirPerms: 0o700, FilePerms: 0o600})
+	if err != nil {
+		return err
+	}
+	s.log = log
+	return s.measureLastSegment()
+}
+
+func (s *Disk) measureLastSegment() error {
+	segments, err := listSegments(s.directory.Name())
+	if err != nil || len(segments) == 0 {
+		return cmp.Or(err, os.ErrNotExist)
+	}
+	status, err := os.Stat(segments[len(segments)-1].path)
 	if err == nil {
-		s.log = log
+		s.lastSegmentSize = status.Size()
 	}
 	return err
 }
@@ -161,13 +179,14 @@ func (s *Disk) writeRecords(records [][]byte) error {
 	for _, record := range records {
 		batch.Write(index, sealEnvelope(index, firstIndex, record))
 		index++
+		s.lastSegmentSize += int64(binary.MaxVarintLen32 + envelopeSize + len(record))
 	}
 	if err := s.log.WriteBatch(batch); err != nil {
 		return err
 	}
 	// tidwall/wal does not sync the directory entry of a new file, and caches the previous one.
-	if hasSegment(s.directory.Name(), firstIndex, index) {
-		if err := errors.Join(s.syncDirectory(), s.log.ClearCache()); err != nil {
+	if s.lastSegmentSize >= segmentSize {
+		if err := errors.Join(s.syncDirectory(), s.log.ClearCache(), s.measureLastSegment()); err != nil {
 			return err
 		}
 	}

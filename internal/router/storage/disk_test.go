@@ -9,6 +9,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -264,4 +265,25 @@ func FuzzScanSegment(f *testing.F) {
 		require.NoError(t, err)
 		require.Equal(t, []any{intactSize, nextIndex}, []any{size, index})
 	})
+}
+
+func TestEveryNewSegmentIsFollowedByASyncOfTheDirectory(t *testing.T) {
+	directory := writeDirectory(t, makeRecords(1, segmentSize/2)...)
+	d := mustOpenTestDisk(t, directory)
+	syncedCount, syncCount := 1, 0
+	countSegments := func() int {
+		segments, err := listSegments(directory)
+		assert.NoError(t, err)
+		return len(segments)
+	}
+	d.syncDirectory = func() error {
+		syncedCount, syncCount = countSegments(), syncCount+1
+		return nil
+	}
+	for _, record := range makeRecords(40, segmentSize/10) {
+		require.NoError(t, d.write(record))
+		require.Equal(t, countSegments(), syncedCount)
+	}
+	require.Equal(t, syncedCount-1, syncCount, "other writes need no sync of the directory")
+	require.Greater(t, syncCount, 2)
 }

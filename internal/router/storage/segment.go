@@ -184,16 +184,6 @@ func removeTemporaryFiles(directory string) error {
 	return err
 }
 
-// hasSegment reports whether a segment starts at any index from first to last.
-func hasSegment(directory string, first, last uint64) bool {
-	for index := first; index <= last; index++ {
-		if _, err := os.Stat(filepath.Join(directory, fmt.Sprintf(segmentNameFormat, index))); !errors.Is(err, os.ErrNotExist) {
-			return true
-		}
-	}
-	return false
-}
-
 // syncDirectories makes a new directory and its entries durable.
 func syncDirectories(directory string) error {
 	for _, path := range []string{directory, filepath.Join(directory, "..")} {
