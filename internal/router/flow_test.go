@@ -35,18 +35,17 @@ func TestUnansweredRequestsChangeTheirSourcePort(t *testing.T) {
 	loop, err := eventloop.New(eventloop.Config{View: &topology.View{}, Random: crypt.NewRandom(), Metrics: metrics.NewSet(), Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
 	defer loop.Close()
-	issuer, push := &issuerSocket{loop: loop}, &pushSockets{loop: loop, sources: map[int]*pushReplySource{}}
+	issuer, push := &issuerSocket{loop: loop}, &pushSockets{loop: loop, sources: map[netip.Addr]*pushReplySource{}}
 	defer issuer.closeConnection()
 	defer push.closeSockets()
 	address := netip.MustParseAddrPort(server.LocalAddr().String())
-	family, _ := convertAddress(address)
 
 	for name, socket := range map[string]struct {
 		send    func(netip.AddrPort, []byte) bool
 		getFlow func() *flowMonitor
 	}{
 		"issuer": {issuer.send, func() *flowMonitor { return &issuer.flow }},
-		"push":   {push.sendRequest, func() *flowMonitor { return &push.sources[family].flow }},
+		"push":   {push.sendRequest, func() *flowMonitor { return &push.sources[netip.IPv4Unspecified()].flow }},
 	} {
 		readSourcePort := func() uint16 {
 			require.True(t, socket.send(address, []byte{0}), name)

@@ -3,100 +3,95 @@ package router
 import (
 	"net/netip"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/vanterra/mist/internal/core/lighthouse"
 	"github.com/vanterra/mist/internal/protocol/clock"
-	"github.com/vanterra/mist/internal/protocol/push"
 	"github.com/vanterra/mist/internal/router/eventloop"
+	"github.com/vanterra/mist/internal/router/udp"
 )
 
-// maxPushRepliesPerRead bounds one iteration's work for a socket.
-const maxPushRepliesPerRead = 64
-
-// pushSockets carries a lighthouse's datagrams to and from the push gateways. It uses raw sockets, because a
-// net.UDPConn would block the event loop on a full buffer.
+// pushSockets carries a lighthouse's datagrams to and from the push gateways. A net.UDPConn would block the event
+// loop on a full buffer, and its system calls would wake the runtime's monitor thread.
 type pushSockets struct {
 	loop *eventloop.Loop
 	core *lighthouse.Lighthouse
 	// source is the bundle's source_address, or invalid.
 	source netip.Addr
-	// sources holds one socket for each address family that has been used.
-	sources map[int]*pushReplySource
+	// sources holds one socket for each local address that has been used.
+	sources map[netip.Addr]*pushReplySource
 }
 
 func (r *Router) attachPushSockets(core *lighthouse.Lighthouse, source netip.Addr) {
-	sockets := &pushSockets{loop: r.loop, core: core, source: source, sources: map[int]*pushReplySource{}}
+	sockets := &pushSockets{loop: r.loop, core: core, source: source, sources: map[netip.Addr]*pushReplySource{}}
 	core.SetPushSender(sockets.sendRequest)
 	r.closers = append(r.closers, sockets.closeSockets)
 }
 
 func (s *pushSockets) closeSockets() {
 	for _, source := range s.sources {
-		_ = unix.Close(source.descriptor)
+		source.Close()
 	}
 }
 
 // sendRequest implements lighthouse.PushSender.
 func (s *pushSockets) sendRequest(gateway netip.AddrPort, datagram []byte) bool {
-	family, destination := convertAddress(gateway)
-	if source := s.sources[family]; (source == nil || source.flow.recordRequest(clock.Now())) && s.openSocket(family) != nil {
+	local := s.selectLocalAddress(gateway.Addr())
+	if source := s.sources[local]; (source == nil || source.flow.recordRequest(clock.Now())) && s.openSocket(local) != nil {
 		return false
 	}
-	return unix.Sendto(s.sources[family].descriptor, datagram, 0, destination) == nil
+	socket := s.sources[local]
+	failureCount := socket.SendFailures
+	socket.Send(udp.Datagram{Remote: gateway, Payload: datagram})
+	socket.Flush()
+	return socket.SendFailures == failureCount
 }
 
-// openSocket replaces any earlier socket of family.
-func (s *pushSockets) openSocket(family int) error {
-	descriptor, err := unix.Socket(family, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+// selectLocalAddress returns source if it has the IP version of gateway, and otherwise that version's wildcard.
+func (s *pushSockets) selectLocalAddress(gateway netip.Addr) netip.Addr {
+	switch isIPv4 := gateway.Unmap().Is4(); {
+	case s.source.IsValid() && s.source.Unmap().Is4() == isIPv4:
+		return s.source
+	case isIPv4:
+		return netip.IPv4Unspecified()
+	default:
+		return netip.IPv6Unspecified()
+	}
+}
+
+// openSocket replaces any earlier socket of local.
+func (s *pushSockets) openSocket(local netip.Addr) error {
+	socket, err := udp.Listen(netip.AddrPortFrom(local, 0))
 	if err != nil {
 		return err
 	}
-	if sourceFamily, source := convertAddress(netip.AddrPortFrom(s.source, 0)); s.source.IsValid() && sourceFamily == family {
-		err = unix.Bind(descriptor, source)
-	}
-	opened := &pushReplySource{core: s.core, descriptor: descriptor}
-	if err == nil {
-		err = s.loop.AddSource(descriptor, opened)
-	}
-	if err != nil {
-		_ = unix.Close(descriptor)
+	opened := &pushReplySource{Socket: socket, core: s.core}
+	if err := s.loop.AddSource(socket.Descriptor, opened); err != nil {
+		socket.Close()
 		return err
 	}
-	if previous := s.sources[family]; previous != nil {
-		s.loop.RemoveSource(previous.descriptor)
-		_ = unix.Close(previous.descriptor)
+	if previous := s.sources[local]; previous != nil {
+		s.loop.RemoveSource(previous.Descriptor)
+		previous.Close()
 	}
-	s.sources[family] = opened
+	s.sources[local] = opened
 	return nil
 }
 
 // pushReplySource implements eventloop.Source for one socket.
 type pushReplySource struct {
-	core       *lighthouse.Lighthouse
-	descriptor int
-	flow       flowMonitor
-	// buffer has room for the optional fields of later versions.
-	buffer [8 * push.ReplySize]byte
+	*udp.Socket
+	core *lighthouse.Lighthouse
+	flow flowMonitor
 }
 
 func (s *pushReplySource) ReadInput() eventloop.Input {
-	for range maxPushRepliesPerRead {
-		size, err := unix.Read(s.descriptor, s.buffer[:])
-		if err != nil {
-			return eventloop.Input{}
-		}
+	replies, _ := s.Receive()
+	defer s.EraseInput()
+	now := clock.Now()
+	for index := range replies {
 		s.flow.recordReply()
-		s.core.HandlePushReply(clock.Now(), s.buffer[:size])
+		s.core.HandlePushReply(now, replies[index].Payload)
 	}
-	return eventloop.Input{HasMore: true}
+	return eventloop.Input{HasMore: len(replies) == udp.BatchSize}
 }
 
 func (s *pushReplySource) FlushOutput() {}
-
-func convertAddress(address netip.AddrPort) (family int, converted unix.Sockaddr) {
-	if ip := address.Addr().Unmap(); ip.Is4() {
-		return unix.AF_INET, &unix.SockaddrInet4{Addr: ip.As4(), Port: int(address.Port())}
-	}
-	return unix.AF_INET6, &unix.SockaddrInet6{Addr: address.Addr().As16(), Port: int(address.Port())}
-}
