@@ -51,7 +51,7 @@ func (t *table) listChunkBoundaries() []rowIndex {
 	size := chunkSize
 	for index := range rowIndex(t.getRowCount()) {
 		encodedSize := rowSize
-		if t.pushTokens[index] != nil {
+		if t.pushTokens.get(index) != nil {
 			encodedSize += push.SealedTokenSize
 		}
 		size += encodedSize

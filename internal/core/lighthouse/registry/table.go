@@ -34,7 +34,7 @@ type table struct {
 	indexes map[uint32]rowIndex
 	pages   []*hugepage.Array[row]
 	// pushTokens has an entry for each binding that has a token. No stored row has a flag for it.
-	pushTokens map[rowIndex]*tokenEntry
+	pushTokens tokenIndex
 	// leasePeriod numbers, from 1, the periods in which the replica has held a lease without a gap.
 	leasePeriod uint64
 	// These counts exclude slot rows and erased rows.
@@ -45,13 +45,13 @@ type table struct {
 }
 
 func newTable() *table {
-	return &table{seed: maphash.MakeSeed(), indexes: map[uint32]rowIndex{}, pushTokens: map[rowIndex]*tokenEntry{}, leasePeriod: 1}
+	return &table{seed: maphash.MakeSeed(), indexes: map[uint32]rowIndex{}, leasePeriod: 1}
 }
 
 func (t *table) getRowCount() int { return len(t.indexes) }
 
 func (t *table) getSize() int {
-	return t.getRowCount()*rowSize + len(t.pushTokens)*push.SealedTokenSize
+	return t.getRowCount()*rowSize + t.pushTokens.count*push.SealedTokenSize
 }
 
 // lookup returns the binding of id, or the zero Binding.
@@ -77,7 +77,7 @@ func (r *Replica) LookupPrefix(prefix [handle.PrefixSize]byte) (identity.ID, Bin
 
 func (t *table) getBinding(index rowIndex) Binding {
 	binding := t.getRow(index).getBinding()
-	if entry := t.pushTokens[index]; entry != nil {
+	if entry := t.pushTokens.get(index); entry != nil {
 		binding.PushToken, binding.Presence = &entry.token, t.getPresence(entry, &binding)
 	}
 	return binding
@@ -157,7 +157,7 @@ func (t *table) appendRowRange(buffer []byte, first, end rowIndex) []byte {
 
 func (t *table) appendStoredRow(buffer []byte, index rowIndex) []byte {
 	var token *push.SealedToken
-	if entry := t.pushTokens[index]; entry != nil {
+	if entry := t.pushTokens.get(index); entry != nil {
 		token = &entry.token
 	}
 	return t.getRow(index).append(buffer, token)

@@ -29,6 +29,33 @@ type tokenEntry struct {
 	awakePeriod uint64
 }
 
+// tokenIndex finds the tokenEntry of a row. Every frame reads it, and a map would miss the cache twice more.
+type tokenIndex struct {
+	entries []*tokenEntry
+	count   int
+}
+
+// get returns nil if the row at index has no token.
+func (x *tokenIndex) get(index rowIndex) *tokenEntry {
+	if int(index) >= len(x.entries) {
+		return nil
+	}
+	return x.entries[index]
+}
+
+// insert requires that the row at index has no token.
+func (x *tokenIndex) insert(index rowIndex, entry *tokenEntry) {
+	x.entries = append(x.entries, make([]*tokenEntry, max(int(index)+1-len(x.entries), 0))...)
+	x.entries[index] = entry
+	x.count++
+}
+
+// remove requires that the row at index has a token.
+func (x *tokenIndex) remove(index rowIndex) {
+	x.entries[index] = nil
+	x.count--
+}
+
 func (t *table) getPresence(entry *tokenEntry, binding *Binding) Presence {
 	switch {
 	case entry.suspendedVersion >= binding.Version || binding.Route.SpineGroup == 0:
@@ -42,9 +69,9 @@ func (t *table) getPresence(entry *tokenEntry, binding *Binding) Presence {
 
 // mergePushToken applies the token of a row that replaces the one at index. token is nil unless it follows the row.
 func (t *table) mergePushToken(index rowIndex, incoming *row, token *push.SealedToken) {
-	switch entry := t.pushTokens[index]; {
+	switch entry := t.pushTokens.get(index); {
 	case token != nil && entry == nil:
-		t.pushTokens[index] = &tokenEntry{token: *token}
+		t.pushTokens.insert(index, &tokenEntry{token: *token})
 	case token != nil:
 		entry.token, entry.awakePeriod = *token, 0
 	case entry != nil && incoming.hasFlag(flagKeepsToken):
@@ -57,22 +84,22 @@ func (t *table) mergePushToken(index rowIndex, incoming *row, token *push.Sealed
 // completePushToken applies the token of a row whose version the table already has. A replay can meet a row
 // that keeps its token before the checkpoint's copy of that token.
 func (t *table) completePushToken(index rowIndex, token *push.SealedToken) {
-	if token != nil && (t.pushTokens[index] == nil || token.GetStatus().IsGone) {
+	if token != nil && (t.pushTokens.get(index) == nil || token.GetStatus().IsGone) {
 		t.mergePushToken(index, nil, token)
 	}
 }
 
 func (t *table) erasePushToken(index rowIndex) {
-	if entry := t.pushTokens[index]; entry != nil {
+	if entry := t.pushTokens.get(index); entry != nil {
 		*entry = tokenEntry{}
-		delete(t.pushTokens, index)
+		t.pushTokens.remove(index)
 	}
 }
 
 // markAwake must be called when a running replica applies a new version. It cannot have missed a suspension of that
 // version.
 func (t *table) markAwake(index rowIndex) {
-	if entry := t.pushTokens[index]; entry != nil {
+	if entry := t.pushTokens.get(index); entry != nil {
 		entry.awakePeriod = t.leasePeriod
 	}
 }
@@ -82,7 +109,7 @@ func (r *Replica) findTokenEntry(id *identity.ID) *tokenEntry {
 	if !found {
 		return nil
 	}
-	return r.store.table.pushTokens[index]
+	return r.store.table.pushTokens.get(index)
 }
 
 // MarkSuspended records that the phone of id has suspended at version, which the replica may have yet to apply.
