@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"runtime"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -18,6 +19,8 @@ import (
 	"github.com/vanterra/mist/internal/app/reachability"
 	"github.com/vanterra/mist/internal/config/servicefile"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/router/erasure"
+	"github.com/vanterra/mist/internal/router/tuning"
 )
 
 func newPushGatewayCommand() *cobra.Command {
@@ -32,6 +35,10 @@ func newPushGatewayCommand() *cobra.Command {
 			"if the topology has a [push] table. Run the gateway on a host that has no router.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			ignoreTerminalSignals()
+			if err := tuning.RelaxTimers(erasure.ConfigureRuntime); err != nil {
+				return markFailure(err)
+			}
 			file, err := servicefile.ReadPushGateway(path)
 			if err != nil {
 				return err
@@ -46,7 +53,7 @@ func newPushGatewayCommand() *cobra.Command {
 			if buffered, hasBuffer := socket.(interface{ SetReadBuffer(int) error }); hasBuffer {
 				_ = buffered.SetReadBuffer(pushgateway.ReadBufferSize) // A lighthouse repeats a request that a smaller one loses.
 			}
-			ignoreTerminalSignals()
+			defer tuning.Start(command.Context(), runtime.GOMAXPROCS(0))()
 			gateway := pushgateway.New(file, openLog(command.ErrOrStderr()))
 			servers, ctx := errgroup.WithContext(command.Context())
 			servers.Go(func() error {

@@ -12,6 +12,7 @@ import (
 	"github.com/vanterra/mist/internal/config/bundle"
 	"github.com/vanterra/mist/internal/router"
 	"github.com/vanterra/mist/internal/router/erasure"
+	"github.com/vanterra/mist/internal/router/tuning"
 )
 
 func newRouterCommand() *cobra.Command {
@@ -33,7 +34,7 @@ SIGTERM or SIGINT drains the router and then exits. A second one exits at once.`
 
 func runRouter(configPath string) error {
 	ignoreTerminalSignals()
-	if err := erasure.ConfigureRuntime(); err != nil {
+	if err := tuning.RelaxTimers(erasure.ConfigureRuntime); err != nil {
 		return markFailure(err)
 	}
 	interrupted, stopNotifying := notifyOnInterrupt()
@@ -55,6 +56,7 @@ func runRouter(configPath string) error {
 	defer context.AfterFunc(interrupted, instance.Drain)()
 	ctx, stop := context.WithCancel(context.WithoutCancel(interrupted))
 	defer stop()
+	defer router.TuneProcess(ctx, loaded.View.Self.Level)()
 	go func() {
 		defer stop()
 		for interruptCount := 0; interruptCount < 2; {

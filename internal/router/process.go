@@ -1,6 +1,7 @@
 package router
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -11,20 +12,20 @@ import (
 
 	"github.com/vanterra/mist/internal/config/bundle"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/router/tuning"
 )
 
-const portalGCPercent = 50
+const (
+	portalGCPercent = 50
+	// lighthouseProcessorCount leaves a busy lighthouse's disk and garbage collector a processor beside the event loop's.
+	lighthouseProcessorCount = 2
+)
 
 // ConfigureProcess prepares a process that will run only the given router. It replaces os.Stderr.
 func ConfigureProcess(loaded *bundle.Bundle) error {
-	// One thread runs the event loop. Idle processors would only spin each time that it wakes. A
-	// lighthouse has a second one for its disk.
+	// One thread runs the event loop. Idle processors would only spin each time that it wakes.
 	if os.Getenv("GOMAXPROCS") == "" {
-		processorCount := 1
-		if loaded.View.Self.Level == topology.Lighthouse {
-			processorCount = 2
-		}
-		runtime.GOMAXPROCS(processorCount)
+		runtime.GOMAXPROCS(1)
 	}
 	// A portal's heap is mostly its attachment table, which holds no pointers and costs a collection
 	// nothing. The default would let garbage grow to the size of the table.
@@ -39,6 +40,14 @@ func ConfigureProcess(loaded *bundle.Bundle) error {
 		return fmt.Errorf("disable crash dumps: %w", err)
 	}
 	return nil
+}
+
+// TuneProcess adapts the process of ConfigureProcess to its load, until ctx ends or stop is called.
+func TuneProcess(ctx context.Context, level topology.Level) (stop func()) {
+	if level != topology.Lighthouse {
+		return func() {}
+	}
+	return tuning.Start(ctx, lighthouseProcessorCount)
 }
 
 // discardRuntimeOutput moves os.Stderr to another descriptor and points descriptor 2 at the null

@@ -11,10 +11,14 @@ import (
 
 	"github.com/vanterra/mist/internal/protocol/push"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/router/erasure"
 )
 
 // ReadBufferSize holds the requests of timing.PushFailoverTimeout at the design load.
 const ReadBufferSize = 8 << 20
+
+// senderFrame grows a sender's stack in one step, while that has no frames to copy.
+type senderFrame [8 << 10]byte
 
 // replySender sends a reply to the lighthouse of a request.
 type replySender func(datagram []byte)
@@ -29,7 +33,7 @@ func (g *Gateway) Serve(ctx context.Context, socket net.PacketConn) error {
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
 	g.logger.Info("push gateway started")
 	// Opening a token takes a public-key operation, so each CPU reads requests.
-	for range runtime.GOMAXPROCS(0) {
+	for range runtime.NumCPU() {
 		readers.Go(func() error { return g.readRequests(ctx, socket) })
 	}
 	return readers.Wait()
@@ -108,6 +112,7 @@ func (g *Gateway) startPush(ctx context.Context, now time.Time, token *push.Seal
 	startTime := time.Now()
 	g.senders.Go(func() {
 		defer g.inFlight[serviceIndex].Release(1)
+		erasure.ClearStack[senderFrame]()
 		outcome := g.serviceSenders[serviceIndex].sendMessage(ctx, &subscription)
 		g.countResult(outcome)
 		endTime := now.Add(time.Since(startTime))

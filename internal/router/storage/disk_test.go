@@ -9,7 +9,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -273,7 +272,7 @@ func TestEveryNewSegmentIsFollowedByASyncOfTheDirectory(t *testing.T) {
 	syncedCount, syncCount := 1, 0
 	countSegments := func() int {
 		segments, err := listSegments(directory)
-		assert.NoError(t, err)
+		require.NoError(t, err)
 		return len(segments)
 	}
 	d.syncDirectory = func() error {
