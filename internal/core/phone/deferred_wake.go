@@ -10,7 +10,7 @@ import (
 )
 
 // A router that refuses the wake of a caller refuses its call. The attempt ends as busy, and the wake is deferred: it continues
-// as background work after about timing.MaxOverloadRetryAfter, or at once for another Call, a push or a Login. Meanwhile the
+// as background work after about timing.DeferredWakeDelay, or at once for another Call, a push or a Login. Meanwhile the
 // lighthouses still hold the phone as suspended, so a call reaches it by a push. See journal/call-admission.md.
 
 // handleRefusedCallHandshake follows the refusal of a handshake with wire.PriorityNewCall at index. Either portal can admit the call.
@@ -51,7 +51,7 @@ func (g *registration) refuseUnsentAttempts(now clock.Time) {
 		return
 	}
 	g.login.isDeferred = true
-	retryTime := now.Add(p.host.drawBetween(timing.MaxOverloadRetryAfter/2, timing.MaxOverloadRetryAfter*3/2))
+	retryTime := now.Add(p.host.drawBetween(timing.DeferredWakeDelay/2, timing.DeferredWakeDelay*3/2))
 	for index := range p.visit.attachments {
 		if !p.visit.attachments[index].isEstablished {
 			p.visit.closeAttachment(index)

@@ -48,7 +48,9 @@ func (b *Builder) summarizeOverload(index int, calls []*replay.Call) *Overload {
 			figures.Refusals++
 			lateRefusalCount += int(countIf(call.Times[replay.Outcome]-call.Times[replay.Start] > refusalDeadline))
 		}
-		if attempt := b.candidates[call]; call.IsMarked && attempt != nil && attempt.pushCount > 0 {
+		// A push is also attributed to the other attempts in progress. One that was refused and never reported has no record, and so caused none.
+		mayHaveRecord := !isRefused(call) || call.Has(replay.Ring) || call.Has(replay.Missed)
+		if attempt := b.candidates[call]; call.IsMarked && attempt != nil && attempt.pushCount > 0 && mayHaveRecord {
 			figures.PushedAttempts++
 			unrungCount += int(countIf(!call.Has(replay.Ring)))
 		}

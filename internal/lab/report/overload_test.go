@@ -43,6 +43,7 @@ func TestOverloadCountsLateRefusalsLateHangupsAndPushesWithoutARing(t *testing.T
 	s.add(30_000, history.Event{Kind: history.KindCallStart, Call: 200, Callee: callee})
 	s.add(30_050, history.Event{Kind: history.KindPush, Identity: callee, Calls: s.symbols.AddCalls([]uint64{200})})
 	s.add(32_001, history.Event{Kind: history.KindOutcome, Call: 200, Outcome: history.Busy, Reason: history.ReasonOverload})
+	s.add(33_000, history.Event{Kind: history.KindMissed, Call: 200, Identity: callee})
 	s.addNote(40_000, history.KindPhase, history.PhaseDrain)
 
 	result := s.buildReport()

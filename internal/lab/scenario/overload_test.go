@@ -153,7 +153,7 @@ func TestRefusedCallerCallsAfterItsBackoffOrGoesOnlineByItself(t *testing.T) {
 		if redials {
 			require.True(t, network.RunUntil(application.Phone.Call(peer).HasRingback, time.Second))
 		}
-		require.True(t, network.RunUntil(application.Phone.IsRegistered, 2*timing.MaxOverloadRetryAfter))
+		require.True(t, network.RunUntil(application.Phone.IsRegistered, 2*timing.DeferredWakeDelay))
 	}
 }
 

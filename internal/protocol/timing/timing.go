@@ -376,8 +376,9 @@ const (
 	AgeStep = time.Second
 	// RefusalRetryDelay precedes the one repetition of a refused invite.
 	RefusalRetryDelay = 200 * time.Millisecond
-	// RefusalGrace is how long a caller waits for an earlier invite after a router refused a later one.
-	RefusalGrace = 600 * time.Millisecond
+	// RefusalGrace is how long a caller waits for an earlier invite after a router refused a later one. It covers the
+	// round trip to the callee's leader on full CPUs, and leaves a refusal within 2 s of the tap.
+	RefusalGrace = 1200 * time.Millisecond
 	// SessionRefusalGrace is RefusalGrace after the first receipt or response. It covers two refreshes.
 	SessionRefusalGrace = 2 * MaxRoundTrip
 	// DuplicateWindow is the time within which the two copies of a retransmission draw one response.
