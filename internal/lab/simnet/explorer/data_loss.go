@@ -1,7 +1,6 @@
 package explorer
 
 import (
-	"slices"
 	"time"
 
 	"github.com/vanterra/mist/internal/core/phone"
@@ -15,10 +14,9 @@ const dataLossPeriod = 16
 
 var dataLoss = &action{"lose_all_disks", 0, actor.loseAllDisks}
 
-// addDataLoss adds one loss of all disks. The oracle does not follow a move of slots across one.
+// addDataLoss adds one loss of all disks.
 func (s *Scenario) addDataLoss(r random) {
 	s.HasDataLoss = true
-	s.Steps = slices.DeleteFunc(s.Steps, func(step Step) bool { return step.Action == moveSlots })
 	s.Steps = append(s.Steps, Step{r.drawUniform(5*time.Second, s.Duration-quietPeriod), dataLoss, r.Uint64()})
 }
 

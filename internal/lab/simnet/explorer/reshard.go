@@ -10,6 +10,9 @@ import (
 func (a actor) moveSlots() { a.moveIdentity(drawElement(a.random, a.network.Identities)) }
 
 func (a actor) moveIdentity(member *simnet.Identity) {
+	if a.HasDataLoss {
+		return // Network.WipeGroup could not tell which group has the binding.
+	}
 	a.counts["moves"]++
 	a.network.MoveIdentities(a.drawGroupOfHome(member.Home), member)
 	a.reloadRouters(a.drawLogUniform(time.Millisecond, 3*time.Second))
