@@ -13,17 +13,24 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// openPseudoTerminal returns the master, which takes the keys, and the Terminal of its slave.
-func openPseudoTerminal(t *testing.T, interrupt func()) (*os.File, *Terminal) {
+// OpenPseudoTerminalPair is exported for package console_test.
+func OpenPseudoTerminalPair(t *testing.T) (master, slave *os.File) {
 	t.Helper()
 	master, err := os.OpenFile("/dev/ptmx", os.O_RDWR|unix.O_NOCTTY, 0)
 	require.NoError(t, err)
 	require.NoError(t, unix.IoctlSetPointerInt(int(master.Fd()), unix.TIOCSPTLCK, 0))
 	index, err := unix.IoctlGetInt(int(master.Fd()), unix.TIOCGPTN)
 	require.NoError(t, err)
-	slave, err := os.OpenFile(fmt.Sprintf("/dev/pts/%d", index), os.O_RDWR|unix.O_NOCTTY, 0)
+	slave, err = os.OpenFile(fmt.Sprintf("/dev/pts/%d", index), os.O_RDWR|unix.O_NOCTTY, 0)
 	require.NoError(t, err)
 	t.Cleanup(func() { _, _ = master.Close(), slave.Close() })
+	return master, slave
+}
+
+// openPseudoTerminal returns the master, which takes the keys, and the Terminal of its slave.
+func openPseudoTerminal(t *testing.T, interrupt func()) (*os.File, *Terminal) {
+	t.Helper()
+	master, slave := OpenPseudoTerminalPair(t)
 	terminal, err := OpenTerminal(slave, io.Discard, interrupt)
 	require.NoError(t, err)
 	return master, terminal
