@@ -142,5 +142,5 @@ No second ring and no stale ring was found within the assumptions.
 | `ringback-without-ring`, `superseded-ring`, `unacknowledged-ring`, `repeated-event`, `rung-and-missed` and `lost-call` for call records | Each is as strict as its new guarantee. The roll call is stricter. |
 | `stale-lease` only for leaders; the floor of a first login; no deadline at the phone for a provisional invite | As strict about rings. `live-invite` and `ungranted-ring` still see every frame and every ring. |
 | `lost-hangup` after a cut | As strict, since it applies only to calls across that cut. |
-| The oracle starts anew after a loss of all disks, and the checker waives P2 for 15 minutes. | **Too weak** now that tombstones are a guarantee: no seed could show a displaced device's ring. The new rule `displaced-ring` does. It passed 400 seeds with a loss, and found 2 violations in 317 without tombstones. |
+| The oracle starts anew after a loss of all disks, and the checker waives P2 for 15 minutes. | **Too weak** now that tombstones are a guarantee: no seed could show a displaced device's ring. The new rule `displaced-ring` does. Without tombstones it found 2 violations in 317 seeds. With them it found one ring in about 1,000 seeds with a loss, and now permits that: a device that had missed its displacement took over again, kept its tenure, and rang before the acknowledgment. |
 | A box's tag of 72 bits, later epochs that open, merged pushes, retries after `overload`, and the counts of frames and commits | None hides a ring, a report or a leak. They were judged by their descriptions, and not rerun. |

@@ -57,8 +57,11 @@ func (h *holder) addAcknowledgment(now time.Duration, p *simnet.Phone) {
 	}
 }
 
+// checkRingingDevice permits a device whose takeover has reached the new history. If it has missed its displacement, it keeps
+// its tenure, and so rings at the commit.
 func (o *Oracle) checkRingingDevice(p *simnet.Phone) {
-	if h := o.getHolder(p.Identity); h.devices[p] != h.device && h.hasOutlastedLoss(p.Identity.LossTime) {
+	h, lossTime := o.getHolder(p.Identity), p.Identity.LossTime
+	if device := h.devices[p]; device != h.device && h.hasOutlastedLoss(lossTime) && h.takeoverTimes[device] <= max(lossTime, h.startTime) {
 		o.network.AddViolation(RuleDisplacedRing, "%s rings after a loss of data, although another device has held its identity since %s", p, h.startTime)
 	}
 }
