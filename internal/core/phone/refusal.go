@@ -56,6 +56,9 @@ func (p *Phone) handleAccessRefusal(now clock.Time, index int, refusal *wire.Ref
 			refused.timer = now
 		}
 	case wire.ReasonNoSpine:
+		if p.visit.attachments[index].isIsolated {
+			return // No other group is better, and the binding works again at the repair.
+		}
 		p.registration.login.noSpineCount++
 		if p.registration.login.noSpineCount >= maxNoSpineCount {
 			p.registration.changeSpineGroup(now)

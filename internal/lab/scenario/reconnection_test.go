@@ -24,13 +24,17 @@ func TestPhonesKeepTheirPortalsWhileNoRegionReachesASpine(t *testing.T) {
 	network, caller, phones := startPopulation(t, simnet.Config{})
 	initiations, probes := network.Copy(hasPacketKind(access.PacketInitiation)), network.Copy(hasPacketKind(access.PacketProbe))
 	cut := network.Separate(simnet.ToNodes(network.GetLevel(topology.Relay)...), simnet.ToNodes(network.GetLevel(topology.Spine)...))
-	network.Run(time.Minute)
+	network.Run(30 * time.Second)
+	requests := network.Copy(isUplink, isRegistration)
+	phones[0].Call(caller)
+	network.Run(30 * time.Second)
 	require.False(t, phones[0].IsCallable())
 	require.Less(t, len(probes.Messages), 15*len(network.Phones))
 	cut.Heal()
 	network.Run(timing.NoticePeriod + 3*time.Second)
 	requireAllRing(t, network, caller, phones)
 	require.Empty(t, initiations.Messages)
+	require.Empty(t, requests.Messages, "a caller has changed its spine group")
 }
 
 func TestPhonesOfTwoIsolatedPortalsMoveToAnotherOfTheirRegion(t *testing.T) {
