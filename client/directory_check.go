@@ -32,7 +32,7 @@ func (p *Phone) advanceDirectoryCheck(now clock.Time) {
 	switch duration := now.Sub(check.startTime); {
 	case check.done == nil:
 	case p.sockets != nil && p.core.IsDownloading() && duration < timing.DirectoryCheckTimeout:
-	case p.sockets != nil && p.core.IsAwaitingDirectoryVersion() && duration < timing.DirectoryVersionTimeout+2*roundTrip:
+	case p.sockets != nil && p.core.IsAwaitingDirectoryVersion() && !p.core.IsWakeDeferred() && duration < timing.DirectoryVersionTimeout+2*roundTrip:
 		if now.Sub(check.requestTime) >= timing.KeepaliveSchedule[0]+roundTrip {
 			check.requestTime = now
 			p.core.RequestDirectoryVersion()

@@ -39,7 +39,7 @@ func (d driver) AbortStreams() {
 }
 
 func (d driver) SaveState(saved lifecycle.SavedState) {
-	d.phone.store.saveLifecycle(saved, d.phone.searchResult)
+	d.phone.store.saveLifecycle(saved, d.phone.searchResult, d.phone.media.getSavedCredential(clock.Now()))
 }
 
 func (d driver) FlushState() error { return d.phone.store.flushState() }

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"net/netip"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -36,4 +37,32 @@ func TestResumeAndDialSendTheirRequestInTheFirstPacket(t *testing.T) {
 		localphonetest.Receive(t, f.caller.Incoming())
 	})
 	require.Greater(t, sizeWithInvite, requestSize)
+}
+
+func TestICEServersOfASuspendedPhoneWaitOnlyForTheHandshake(t *testing.T) {
+	t.Parallel()
+	f, ctx := startWakeFixture(t), localphonetest.NewContext(t)
+	subscription, _ := f.createSubscription(t)
+	previous, err := f.callee.GetICEServers(ctx)
+	require.NoError(t, err)
+	require.NoError(t, f.callee.Suspend(ctx, subscription))
+	f.restartCallee(t)
+
+	var hasSentHandshake atomic.Bool
+	f.link.setFilter(func(data []byte, _ netip.AddrPort) (time.Duration, bool) {
+		var packet access.Packet
+		isHandshake := packet.Parse(data) && packet.Kind == access.PacketInitiation && len(packet.EarlyFrame) == 0
+		if isHandshake {
+			hasSentHandshake.Store(true)
+		}
+		return 0, isHandshake || packet.Kind == access.PacketProbe
+	})
+	servers, err := f.callee.GetICEServers(ctx)
+	require.NoError(t, err)
+	require.True(t, hasSentHandshake.Load(), "only a portal can tell whether the servers have been replaced")
+	status, _ := f.callee.GetStatus()
+	require.Equal(t, client.StateLoggingIn, status.State)
+	require.Equal(t, previous[0].Credential, servers[0].Credential)
+	f.link.filter.Store(nil)
+	completeCall(t, f.callee, f.caller, 10)
 }

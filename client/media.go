@@ -57,7 +57,8 @@ func (m *media) setCredential(now clock.Time, credential turnrest.Credential) {
 //
 // It takes one round trip to a portal, which shows whether the operator has replaced the servers or their secret. Without a
 // reply in about 2 s, or if ctx ends first, it returns what the phone has. It registers if it lacks a current credential.
-// Like [Phone.Dial], it wakes a suspended phone. It fails with ErrOverloaded if the network refuses that.
+// Like [Phone.Dial], it wakes a suspended phone, and fails with ErrOverloaded if the network refuses that. With the credential of
+// its last registration it returns after the wake's handshake, so the application gathers candidates while the wake completes.
 func (p *Phone) GetICEServers(ctx context.Context) (servers []ICEServer, err error) {
 	err = p.runStep(func(now clock.Time) error {
 		if ctx.Err() == nil {
@@ -74,7 +75,7 @@ func (p *Phone) GetICEServers(ctx context.Context) (servers []ICEServer, err err
 		err = p.runStep(func(now clock.Time) (err error) {
 			credentialChanged, statusChanged = p.media.credentialChanged, p.statusChanged
 			servers, err = p.listICEServers(now)
-			if p.getState() == lifecycle.StateOnline && ctx.Err() == nil && p.awaitDirectoryCheck(now, startTime) {
+			if (p.getState() == lifecycle.StateOnline || p.lifecycle.IsWaking()) && ctx.Err() == nil && p.awaitDirectoryCheck(now, startTime) {
 				checkDone = p.media.directoryCheck.done
 			}
 			return err
@@ -98,16 +99,17 @@ func (p *Phone) GetICEServers(ctx context.Context) (servers []ICEServer, err err
 // listICEServers returns nothing while the phone waits for a credential.
 func (p *Phone) listICEServers(now clock.Time) (servers []ICEServer, err error) {
 	home, m := p.getHome(), &p.media
+	hasCredential := len(home.TURNServers) > 0 && m.credential.Expiry != 0 && m.credential.Generation == home.TURNGeneration &&
+		now.Sub(m.credentialTime) <= timing.GetMaxRegistrationInterval(p.store.directory.HandleEpoch)
 	switch {
 	case p.getState() == lifecycle.StateOffline || p.getState() == lifecycle.StateSuspended || p.getState() == lifecycle.StateLoggingOut:
 		return nil, ErrNotOnline
 	case p.core.IsWakeDeferred():
 		return nil, ErrOverloaded
-	case p.getState() == lifecycle.StateLoggingIn:
+	case p.getState() == lifecycle.StateLoggingIn && (!hasCredential || !p.lifecycle.IsWaking()):
 	case len(home.TURNServers) == 0:
 		return nil, ErrNoTURNServer
-	case m.credential.Expiry != 0 && m.credential.Generation == home.TURNGeneration &&
-		now.Sub(m.credentialTime) <= timing.GetMaxRegistrationInterval(p.store.directory.HandleEpoch):
+	case hasCredential:
 		for _, url := range m.chooseServer(now, home.TURNServers).URLs {
 			servers = append(servers, ICEServer{url, m.credential.GetUsername(), m.credential.GetPassword()})
 		}

@@ -154,6 +154,7 @@ func newPhone(store *store, certificate identity.Certificate, options Options, e
 	config.SetSupersedingVersion(store.state.SupersedingVersion)
 	p.core.Initialize(p.host, config)
 	p.lifecycle = lifecycle.New(&p.core, driver{p}, store.loadLifecycle(clock.Now()))
+	p.media.restoreCredential(clock.Now(), store.state.Suspension)
 	p.timer = time.AfterFunc(math.MaxInt64, func() {
 		_ = p.runStep(func(now clock.Time) error { p.core.Advance(now); return nil })
 	})

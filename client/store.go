@@ -131,15 +131,15 @@ func (s *store) loadLifecycle(now clock.Time) lifecycle.SavedState {
 	}
 }
 
-// saveLifecycle stores route with a new record.
-func (s *store) saveLifecycle(saved lifecycle.SavedState, route *savedRoute) {
+// saveLifecycle stores route and credential with a new record.
+func (s *store) saveLifecycle(saved lifecycle.SavedState, route *savedRoute, credential *savedCredential) {
 	s.state.BindingVersion, s.state.SupersedingVersion = saved.Version, saved.SupersedingVersion
 	s.state.IsSubscriptionRefused, s.state.Ends = saved.IsSubscriptionRefused, []byte(saved.Ends)
 	s.state.HasLostDevice = s.state.HasLostDevice && saved.Version == 0
 	if saved.Record == nil {
 		s.state.Suspension = nil
 	} else if saved.Record != s.record {
-		s.state.Suspension = &savedRecord{Record: saved.Record.Data, UnixNano: time.Now().UnixNano(), Route: route}
+		s.state.Suspension = &savedRecord{Record: saved.Record.Data, UnixNano: time.Now().UnixNano(), Route: route, TURN: credential}
 	}
 	s.record = saved.Record
 	s.saveState()

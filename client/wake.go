@@ -16,9 +16,10 @@ import (
 
 // savedRecord holds a record of the core, and the time at which it was saved.
 type savedRecord struct {
-	Record   []byte      `json:"record"`
-	UnixNano int64       `json:"unix_nano,string"`
-	Route    *savedRoute `json:"route,omitempty"`
+	Record   []byte           `json:"record"`
+	UnixNano int64            `json:"unix_nano,string"`
+	Route    *savedRoute      `json:"route,omitempty"`
+	TURN     *savedCredential `json:"turn,omitempty"`
 }
 
 // savedRoute is the result of a search, which a wake on the same network uses again.
@@ -88,7 +89,8 @@ func (p *Phone) reuseRoute() bool {
 // forgetRoute makes the next wake search for a region.
 func (p *Phone) forgetRoute() {
 	if saved := p.store.state.Suspension; saved != nil && saved.Route != nil {
-		p.store.state.Suspension = &savedRecord{Record: saved.Record, UnixNano: saved.UnixNano}
+		changed := *saved
+		changed.Route, p.store.state.Suspension = nil, &changed
 		p.store.saveState()
 	}
 }

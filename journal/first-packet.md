@@ -77,9 +77,16 @@ With the first packet, three runs of `tap-to-ring.toml` had 64 to 71 late attemp
 sleeping phone came within 3 s of a first whose push was slow, and was merged into that push. The deterministic measurement has one call for each callee, and so could not show it. An attempt of priority now
 gets its own first push, as long as that leaves the callee's reserve.
 
+## Relay candidates come first
+
+An application with WebRTC calls `GetICEServers`, gathers candidates and only then dials. On a suspended phone that waited for the wake's commit, which brings a TURN credential, and then for a round trip to check the directory. By
+the legs above that is about 520 ms. The profile now keeps the last credential, and the handshake's directory version is the check, so the call returns after about 140 ms and the commit overlaps the gathering. I did not time it.
+
+Returning without a wake would save those 140 ms too, and put the invite into the first packet. But a phone that has slept through the replacement of a seized TURN server would show it its address, and would offer a relay that the callee
+refuses. The TURN server now sees the hour of a sleeping caller's previous registration in its credential, as it does for an awake one.
+
 ## What remains
 
 - A sleeping caller's call to an awake phone takes about 1,215 ms, because the provisional invite reaches no phone. Delivering it and holding the claim would save about 380 ms. But a caller that never confirms could then make
   the callee repeat its claim for 9.5 s and its GONE for 4 s more, which marks the callee at its portal for longer than privacy rule 2 allows.
-- An application that needs relay candidates for its offer calls `GetICEServers` first. That waits for the wake's commit, so only the registration gains.
 - A reserved second attachment, opened only when the first fails, is not built. The derived token would permit it, but the phone would be unreachable from its portal's crash until its next heartbeat, which breaks P1.

@@ -180,7 +180,7 @@ func (v *visit) establishAttachment(now clock.Time, index int, session *access.S
 		timer: clock.Never, retireTimer: clock.Never, sendTime: sendTime, receiveTime: now, isEstablished: true,
 		leasePolicy: a.initiator.Hello.Lease.Policy,
 	}
-	v.needsUpgrade = false
+	v.needsUpgrade, v.isAwaitingDirectoryVersion = false, false
 	v.compareClock(index, welcome)
 	v.recordPortalTime(index, welcome)
 	v.phone.calls.revokeCallRefusal()

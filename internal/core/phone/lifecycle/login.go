@@ -76,6 +76,11 @@ func (l *Lifecycle) Wake(now clock.Time) bool {
 		l.startLogin(now)
 	}
 	l.core.RetryWake(now)
+	return l.IsWaking()
+}
+
+// IsWaking reports whether the login of a suspended, suspending or killed phone is in progress.
+func (l *Lifecycle) IsWaking() bool {
 	return l.state == StateLoggingIn && l.login.origin == originSuspended
 }
 
