@@ -44,7 +44,9 @@ type recordedCall struct {
 	caller *testPhone
 	id     signaling.CallID
 	// body is the first fragment of the invite.
-	body    []byte
+	body []byte
+	// layers holds what the caller and the callee have sent and received, at each layer.
+	layers  [][]byte
 	hasRung bool
 }
 
@@ -134,8 +136,9 @@ func (c *recordCheck) leaveRecords(ctx context.Context) error {
 		_ = caller.core.Cancel(clock.Now(), caller.call) // It fails if the attempt was refused.
 		caller.handleEvents()
 		caller.dialTime = clock.Never
-		if body := caller.findFirstFragment(); body != nil {
-			c.calls = append(c.calls, recordedCall{caller, caller.call, body, caller.peer.call == caller.call})
+		layers := slices.Concat(caller.takeObservations(), caller.peer.takeObservations())
+		if body := findFirstFragment(layers, caller.call); body != nil {
+			c.calls = append(c.calls, recordedCall{caller, caller.call, body, layers, caller.peer.call == caller.call})
 		}
 	}
 	if err := s.logOut(ctx, callers); err != nil {
@@ -145,11 +148,11 @@ func (c *recordCheck) leaveRecords(ctx context.Context) error {
 	return s.runTimersFor(ctx, timing.AttemptRetention+timing.ErasureInterval)
 }
 
-// findFirstFragment returns that of the phone's latest attempt, or nil if it has sent none.
-func (p *testPhone) findFirstFragment() []byte {
-	for _, layer := range p.takeObservations() {
+// findFirstFragment returns that of the attempt with id, or nil if layers lacks it.
+func findFirstFragment(layers [][]byte, id signaling.CallID) []byte {
+	for _, layer := range layers {
 		var invite signaling.Submission
-		if invite.Parse(layer) && invite.Kind == signaling.KindInvite && invite.GetCallID() == p.call && !signaling.IsCancelBody(invite.Body) {
+		if invite.Parse(layer) && invite.Kind == signaling.KindInvite && invite.GetCallID() == id && !signaling.IsCancelBody(invite.Body) {
 			if index, _ := signaling.GetFragmentPosition(invite.Body); index == 0 {
 				return invite.Body
 			}

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/handle"
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/topology"
@@ -62,7 +63,7 @@ func (c *recordCheck) searchContents(ctx context.Context, result *Result) error 
 			}
 			context := new(stateContext)
 			copy(context[max(contextRadius-offset, 0):], data[max(offset-contextRadius, 0):])
-			c.findFields(context, c.calls[callIndex].caller, func(name string, fieldOffset int) {
+			c.findFields(context, &c.calls[callIndex], func(name string, fieldOffset int) {
 				field := recordField{source, name, anchorNames[anchorIndex], fieldOffset - contextRadius}
 				if fields[field].router == nil {
 					fields[field] = fieldMatches{map[int]bool{}, lighthouse}
@@ -119,7 +120,8 @@ func (c *recordCheck) coversOneState(isMatch, isStored map[int]bool) bool {
 }
 
 // findFields calls found for each thing in context that a record must not hold.
-func (c *recordCheck) findFields(context *stateContext, caller *testPhone, found func(name string, offset int)) {
+func (c *recordCheck) findFields(context *stateContext, call *recordedCall, found func(name string, offset int)) {
+	caller := call.caller
 	hash := caller.id.Hash()
 	for _, form := range [...][]byte{caller.id[:], hash[:], convertToX25519([]identity.ID{caller.id})[0].Bytes()} {
 		for offset := range findAll(context[:], form[:anchorSize]) {
@@ -127,8 +129,10 @@ func (c *recordCheck) findFields(context *stateContext, caller *testPhone, found
 		}
 	}
 	for _, holder := range c.keyHolders {
-		holder.openHandles(context[:], func(level topology.Level, _ []byte, offset int) {
-			found(fmt.Sprintf("a handle of a %s", level), offset)
+		holder.openHandles(context[:], func(level topology.Level, contents []byte, offset int) {
+			if level != topology.Spine || call.isRouteOfParty(contents) {
+				found(fmt.Sprintf("a handle of a %s", level), offset)
+			}
 		})
 	}
 	for offset := range c.window.findTimes(context, FrameRetention) {
@@ -139,6 +143,17 @@ func (c *recordCheck) findFields(context *stateContext, caller *testPhone, found
 			found("a Unix time", offset)
 		}
 	}
+}
+
+// isRouteOfParty reports whether the contents of a spine's handle have the phone-spine key of the caller or the callee. A Raft entry
+// has its rows just before its inbox changes, so the route of an unrelated phone often lies at one offset from a call ID.
+func (r *recordedCall) isRouteOfParty(contents []byte) bool {
+	const groupIDSize = 2
+	key := crypt.LayerKey(contents[groupIDSize:])
+	return slices.ContainsFunc(r.layers, func(layer []byte) bool {
+		_, isAuthentic := key.Open(nil, crypt.Downlink, layer)
+		return isAuthentic
+	})
 }
 
 // hasUnixTime reports whether data starts with a Unix time of the window in seconds (32 bits), milliseconds or microseconds.

@@ -21,7 +21,10 @@ func TestPlantedLeaksOfCallRecordsAreFound(t *testing.T) {
 			planted.KeepAndStore(plantedID[:], sender.locator.Prefix[:], planted.EncodeTimes(now), origin.route.SpineHandle[:], make([]byte, 256))`},
 		{Package: "lighthouse", Function: "deliverInvite", Statement: `
 			plantedHandle := l.sealPeerHandle(forward, source.group)
-			planted.KeepAndStore(forward.Body, plantedHandle[:], make([]byte, 256))`},
+			planted.KeepAndStore(forward.Body, plantedHandle[:], make([]byte, 256))
+			_, plantedBinding, _ := l.replica.LookupPrefix(callee.Prefix)
+			plantedID := forward.GetCallID()
+			planted.KeepAndStore(plantedID[:], make([]byte, 8), plantedBinding.Route.SpineHandle[:], make([]byte, 256))`},
 	})
 	routers := clustertest.Start(t, cluster.Options{Executable: executable})
 	result, err := audit.CheckCallRecords(t.Context(), audit.Options{Cluster: routers.Manifest, Secrets: new(audit.Secrets)})
@@ -34,6 +37,7 @@ func TestPlantedLeaksOfCallRecordsAreFound(t *testing.T) {
 				`a time in nanoseconds at offset \+32 from the call ID`,
 				`a Unix time at offset \+40 from the call ID`,
 				`a handle of a spine at offset \+44 from the call ID`,
+				`a handle of a spine at offset \+24 from the call ID`,
 				`a handle of a lighthouse at offset \+16 from the last 16 bytes of the invite`,
 			},
 			audit.AcknowledgedRecords: {"16 bytes of an invite", "a callee's handle for its caller"},
