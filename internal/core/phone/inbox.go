@@ -59,6 +59,7 @@ func (t *callTable) advanceInbox(now clock.Time) {
 	}
 	via := p.visit.startTransmission(now, &r.retransmitter, p.registration.binding.attachments, timing.InCallSchedule)
 	via.flags = via.flags.With(wire.FlagBestEffort, !via.flags.Has(wire.FlagRetransmission)) // The response confirms it.
+	r.isFirstUnacknowledged = true
 	p.registration.sendSubmission(now, via, &r.submission)
 }
 

@@ -11,6 +11,7 @@ import (
 // refuseInvite decides that the attempt will not ring, and tells its caller by a record of kind.
 func (t *callTable) refuseInvite(now clock.Time, attempt *incomingAttempt, kind recordKind) {
 	invite := attempt.Invite
+	wasSynchronized := t.incoming.IsSynchronized()
 	switch {
 	case kind == recordRefuse:
 		t.incoming.Acknowledge(now, attempt)
@@ -23,8 +24,13 @@ func (t *callTable) refuseInvite(now clock.Time, attempt *incomingAttempt, kind 
 		return
 	}
 	attempt.Refusal = uint8(kind)
-	if t.claimRejection(now) {
-		t.sendRefusal(now, attempt, invite)
+	if !t.claimRejection(now) {
+		return
+	}
+	t.sendRefusal(now, attempt, invite)
+	if wasSynchronized && kind == recordBusy && invite.delivery.State <= signaling.RecordPending {
+		// The rejection releases the record, which the leader then sends. A request is needed only if either is lost.
+		t.nextInboxRequestTime = max(t.nextInboxRequestTime, now.Add(t.phone.visit.estimate.getPathTimeout()/2))
 	}
 }
 

@@ -210,6 +210,7 @@ func (p *Phone) transmitEnd(now clock.Time, e *outgoingEnd) {
 		e.timer = clock.Never
 		return
 	}
+	e.isFirstUnacknowledged = e.isFirstRound && e.kind == recordHangup
 	via := p.visit.startTransmission(now, &e.retransmitter, usable, timing.InCallSchedule)
 	// A first transmission usually draws the peer's confirmation, which saves the commit of an end record.
 	if !e.isFirstRound || p.visit.estimate.getPathTimeout() >= timing.ClosingPeriod {

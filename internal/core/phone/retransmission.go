@@ -42,6 +42,8 @@ type retransmitter struct {
 	intervalCount uint8
 	// leavesHome is set if the response crosses the uplink of the phone's home, which its registration has not measured.
 	leavesHome bool
+	// isFirstUnacknowledged is set if the first transmission has wire.FlagBestEffort, so that silent portals mean nothing yet.
+	isFirstUnacknowledged bool
 }
 
 func (r *retransmitter) hasTag(tag uint32) bool {
@@ -87,8 +89,9 @@ func (v *visit) startTransmission(now clock.Time, r *retransmitter, usable attac
 	if r.transmissionCount == 0 {
 		r.startTime, r.intervalCount = now, 0
 	}
+	isSilenceSuspect := r.transmissionCount > 1 || r.transmissionCount == 1 && !r.isFirstUnacknowledged
 	for index := range v.attachments {
-		if r.transmissionCount > 0 && v.attachments[index].receiveTime <= r.startTime {
+		if isSilenceSuspect && v.attachments[index].receiveTime <= r.startTime {
 			v.probeAttachment(now, index)
 		}
 	}

@@ -91,6 +91,7 @@ func (g *registration) advanceSuspension(now clock.Time) {
 		}
 	}
 	via.flags = via.flags.With(wire.FlagBestEffort, !via.flags.Has(wire.FlagRetransmission)) // The reply confirms it.
+	g.pushState.isFirstUnacknowledged = true
 	g.sendSubmission(now, via, &signaling.Submission{
 		Kind: signaling.KindSuspension, Version: g.heldVersion, Nonce: g.phone.calls.incoming.GetNonce(), Acknowledged: g.pushState.acknowledged,
 	})

@@ -39,7 +39,7 @@ const (
 	// MaxListedCalls bounds Submission.Acknowledged and Submission.Released in a KindInboxRequest.
 	MaxListedCalls = 16
 	// MaxSuspensionCalls bounds Submission.Acknowledged in a KindSuspension.
-	MaxSuspensionCalls = 4
+	MaxSuspensionCalls = 2
 )
 
 // transcodeCallIDs transcodes a count of at most maxCount, and that many IDs.
