@@ -146,5 +146,5 @@ func TestLedgerOfACallBetweenSleepingPhones(t *testing.T) {
 	frameCount, byteCount := frames.logMeans(t, "uplink frames", callCount)
 	assert.Less(t, packetCount, 44.0)
 	assert.Less(t, frameCount, 22.0)
-	assert.Less(t, byteCount, 6400.0)
+	assert.Less(t, byteCount, 6300.0)
 }

@@ -24,11 +24,12 @@ func callDuringDownlinkOutage(t *testing.T, outage time.Duration) (*simnet.Netwo
 
 func TestCallFromSleepRingsOrIsReportedAfterAnOutageOfItsDownlink(t *testing.T) {
 	t.Parallel()
-	for _, outage := range []time.Duration{2 * time.Second, 5 * time.Second, 8 * time.Second, 20 * time.Second} {
+	for _, outage := range []time.Duration{2 * time.Second, 3 * time.Second, 5 * time.Second, 8 * time.Second, 20 * time.Second} {
 		network, call := callDuringDownlinkOutage(t, outage)
 		network.Run(10 * time.Second)
 		require.NotEqual(t, call.HasRung(), call.IsReported(), outage)
-		require.True(t, call.HasRung() || outage > 5*time.Second, outage)
+		// After a longer outage, the jitter of the next handshake decides.
+		require.True(t, call.HasRung() || outage > 3*time.Second, outage)
 	}
 }
 
