@@ -10,7 +10,7 @@ import (
 const chunkSize = 256
 
 // table is that of b33afc4, with today's methods. It reuses indexes last in, first out, and a delivery ID shows
-// its index.
+// its index unless a wake has derived it.
 type table struct {
 	chunks            []*[chunkSize]attachment
 	indexes           map[access.AttachmentID]uint32
@@ -43,10 +43,15 @@ func (t *table) findByDelivery(delivery uint64) *attachment {
 	if index := uint32(delivery % maxAttachments); delivery != 0 && index < t.getCapacity() && t.getEntry(index).delivery == delivery {
 		return t.getEntry(index)
 	}
+	for entry := range t.visitBatch(0, 1) {
+		if entry.delivery == delivery {
+			return entry
+		}
+	}
 	return nil
 }
 
-func (t *table) drawDelivery() uint64 {
+func (t *table) getFreeIndex() uint32 {
 	if len(t.freeIndexes) == 0 {
 		start := t.getCapacity()
 		t.chunks = append(t.chunks, new([chunkSize]attachment))
@@ -54,11 +59,15 @@ func (t *table) drawDelivery() uint64 {
 			t.freeIndexes = append(t.freeIndexes, start+uint32(offset))
 		}
 	}
-	return (t.random.Uint64()|1<<63)&^(maxAttachments-1) | uint64(t.freeIndexes[len(t.freeIndexes)-1])
+	return t.freeIndexes[len(t.freeIndexes)-1]
+}
+
+func (t *table) drawDelivery() uint64 {
+	return (t.random.Uint64()|1<<63)&^(maxAttachments-1) | uint64(t.getFreeIndex())
 }
 
 func (t *table) insertEntry(entry *attachment) {
-	index := uint32(entry.delivery % maxAttachments)
+	index := t.getFreeIndex()
 	t.freeIndexes = t.freeIndexes[:len(t.freeIndexes)-1]
 	*t.getEntry(index) = *entry
 	t.indexes[entry.session.ID] = index
@@ -69,8 +78,8 @@ func (t *table) removeEntry(entry *attachment) {
 	if !entry.isRegistered {
 		t.unregisteredCount--
 	}
+	t.freeIndexes = append(t.freeIndexes, t.indexes[entry.session.ID])
 	delete(t.indexes, entry.session.ID)
-	t.freeIndexes = append(t.freeIndexes, uint32(entry.delivery%maxAttachments))
 	*entry = attachment{}
 }
 
