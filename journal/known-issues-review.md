@@ -105,7 +105,7 @@ No second ring and no stale ring was found within the assumptions.
 | A lost handshake packet costs nothing. | **Refuted, and fixed.** The reply reached the other portal before its attachment existed, or a retry replaced that. It then stayed unregistered for the whole visit, which showed the wake in a dump and let outsiders evict it. Portals now keep such a delivery ID for 5 to 10 s (`TestBothAttachmentsOfAWakeAreRegisteredWhicheverPacketIsLostOrLate`: 5 of 6 cases failed). A second registration would have cost a commit and a fence. |
 | The reserved attachment keeps P1. | It stands. A registration can be acknowledged before that handshake completes, as one with a single portal could before. |
 | A portal keeps no copy, and its key dates nothing. | It stands, but was unchecked: the audit's phones had no wall clock, and so sent no first packet. They do now, and the audit searches for it (no finding in 800 wakes; `TestRetainedFirstPacketIsFound`). With a recording, the key also shows a past visit's spine group, and so whether its member is regional. |
-| A provisional invite costs no ring. | **Refuted, now a limit.** A caller that receives nothing for 6 to 11 s ends as `gone`, where its held attempt would have continued. Dialing again under a new call ID would add a ring to the missed call, and was not built. |
+| A provisional invite costs no ring. | **Refuted, now a limit.** A caller that receives nothing for 4 to 11 s can end as `gone`, where its held attempt would have continued. Dialing again under a new call ID would add a ring to the missed call, and was not built. |
 
 ### The acknowledgment at the commit
 
