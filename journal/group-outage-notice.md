@@ -26,7 +26,8 @@ The sender of an end does not resume it at the notice, because its peer knows wh
 | Option | Why not |
 | --- | --- |
 | A single notice, as in the earlier prototype | A lost one cost 384 s. The advice is in every packet, so a loss now costs one keepalive interval. |
-| Wait after any `unavailable` | An election of a second would strand the phone while another group is down. Only a spine that counts this group marks its refusal, so a notice must follow. |
+| Wait after any `unavailable` | An election of a second would strand the phone while another group is down. Only a spine that counts this group puts its count into the refusal, and the phone waits only if the advice has the same parity, so a change must follow. |
+| A flag in the refusal, in place of the count | Spines learn of a failure or a return up to seconds apart. Beside another group's outage, the advice then never counted the phone's group, or had already dropped it: over half of the seeds waited 6 minutes. Setting the flag only after 10 s left the second case, in 2 of 30 seeds. |
 | The sender's group stores the end. | It does not cover an outage of that group, and needs a commit and a second kind of record. |
 | The lighthouse repeats the end. | One frame from a caller would mark a silent callee at its portal for a minute. |
 | A count in the advice | It adds a byte to every packet. Two spare bits show each single change. |

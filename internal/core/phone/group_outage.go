@@ -28,9 +28,20 @@ func (v *visit) applyGroupOutage(now clock.Time, a *attachment, outage access.Gr
 	}
 }
 
-// handleGroupDown processes wire.ReasonUnavailable for the request. Only a spine whose health reports count the group sets a RetryAfter.
+// matchesGroupCount reports whether a portal has told of an outage, and all that have agree with a spine's missingGroupCount. Otherwise
+// the advice lags or leads that spine, so it may not count the phone's group, and would not change at that group's return.
+func (v *visit) matchesGroupCount(missingGroupCount uint32) bool {
+	for index := range v.attachments {
+		if outage := v.attachments[index].groupOutage; outage.IsActive && outage.IsCountOdd != (missingGroupCount%2 == 1) {
+			return false
+		}
+	}
+	return missingGroupCount > 0 && v.hasGroupOutage()
+}
+
+// handleGroupDown processes wire.ReasonUnavailable for the request.
 func (g *registration) handleGroupDown(now clock.Time, refusal *wire.Refusal) {
-	if r := g.request; refusal.RetryAfter != 0 && g.phone.visit.hasGroupOutage() {
+	if r := g.request; g.phone.visit.matchesGroupCount(refusal.GetMissingGroupCount()) {
 		r.isPaused, r.timer = true, now.Add(g.phone.host.drawBetween(timing.BindingRefreshInterval*7/8, timing.BindingRefreshInterval))
 	}
 }

@@ -33,6 +33,7 @@ func (s *Spine) reportHealth(now clock.Time) {
 			missingCount++
 		}
 	}
+	s.missingGroupCount = missingCount
 	s.isIsolated = missingCount > 0 && !isHomeReachable[s.view.Self.Home]
 	var unreachableHomes topology.HomeSet
 	for home, isReached := range isHomeReachable {

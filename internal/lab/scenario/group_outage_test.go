@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -65,18 +66,26 @@ func TestOutageOfAnotherGroupDelaysNoRegistration(t *testing.T) {
 	t.Parallel()
 	shape := simnet.DefaultShape
 	shape.LighthouseGroups = 3
-	network := simnet.Start(t, simnet.Config{Shape: shape})
-	bob := network.AddPhoneInGroup("bob", 1)
-	network.Register(bob)
-	applyToAll(network.GetGroup(topology.Lighthouse, 3), (*simnet.Router).Crash)
-	members := getLighthouses(network, bob)
-	for _, downtime := range []time.Duration{time.Second, 4 * time.Second, 6 * time.Second, time.Minute} {
-		network.Run(2 * outageReportTime)
-		applyToAll(members, (*simnet.Router).Crash)
-		bob.Roam(1)
-		network.Run(downtime)
-		restartGroup(network, members)
-		require.True(t, network.RunUntil(bob.IsCallable, returnNoticeTime), "after a downtime of %s", downtime)
+	// A phone that has not paused can be refused by a spine that has not seen the return yet, and then waits for its longest interval.
+	maxDelay := timing.LinkRefreshInterval + slices.Max(timing.RegistrationSchedule)*5/4
+	runCase := newSweep(t)
+	for seed := range uint64(30) {
+		runCase(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			network := simnet.Start(t, simnet.Config{Shape: shape, Seed: seed})
+			bob := network.AddPhoneInGroup("bob", 1)
+			network.Register(bob)
+			applyToAll(network.GetGroup(topology.Lighthouse, 3), (*simnet.Router).Crash)
+			members, fail := getLighthouses(network, bob), []func(*simnet.Router){(*simnet.Router).Crash, (*simnet.Router).CutPower}[seed%2]
+			for _, seconds := range []time.Duration{1, 4, 5, 6, 9, 10, 11, 12, 14, 60} {
+				network.Run(2 * outageReportTime)
+				applyToAll(members, fail)
+				bob.Roam(1)
+				network.Run(seconds * time.Second)
+				restartGroup(network, members)
+				require.True(t, network.RunUntil(bob.IsCallable, maxDelay), "after a downtime of %d s", seconds)
+			}
+		})
 	}
 }
 

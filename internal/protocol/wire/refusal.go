@@ -50,6 +50,15 @@ type Refusal struct {
 	RetryAfter time.Duration
 }
 
+// NewGroupDownRefusal returns the refusal of a spine whose health reports count missingGroupCount groups, among them the requested one.
+// The count takes the place of RetryAfter.
+func NewGroupDownRefusal(missingGroupCount uint32) Refusal {
+	return Refusal{Reason: ReasonUnavailable, RetryAfter: time.Duration(missingGroupCount) * time.Millisecond}
+}
+
+// GetMissingGroupCount returns the argument of NewGroupDownRefusal, or zero for any other refusal with ReasonUnavailable.
+func (r *Refusal) GetMissingGroupCount() uint32 { return uint32(r.RetryAfter.Milliseconds()) }
+
 // Transcode is the encoding of a refusal, for messages that embed one.
 func (r *Refusal) Transcode(c *codec.Codec) {
 	codec.Uint8(c, &r.Reason)
