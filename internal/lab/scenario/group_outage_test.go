@@ -77,11 +77,11 @@ func TestOutageOfAnotherGroupDelaysNoRegistration(t *testing.T) {
 			network.Register(bob)
 			applyToAll(network.GetGroup(topology.Lighthouse, 3), (*simnet.Router).Crash)
 			members, fail := getLighthouses(network, bob), []func(*simnet.Router){(*simnet.Router).Crash, (*simnet.Router).CutPower}[seed%2]
-			for _, seconds := range []time.Duration{1, 4, 5, 6, 9, 10, 11, 12, 14, 60} {
+			for _, seconds := range []int{1, 4, 5, 6, 9, 10, 11, 12, 14, 60} {
 				network.Run(2 * outageReportTime)
 				applyToAll(members, fail)
 				bob.Roam(1)
-				network.Run(seconds * time.Second)
+				network.Run(time.Duration(seconds) * time.Second)
 				restartGroup(network, members)
 				require.True(t, network.RunUntil(bob.IsCallable, maxDelay), "after a downtime of %d s", seconds)
 			}
