@@ -107,6 +107,10 @@ func (v *visit) sealEarlyFrame(now clock.Time, index int) []byte {
 	via := g.startRequestTransmission(now, 1<<index)
 	r.scheduledTime = r.timer
 	via.flags = via.flags.With(wire.FlagBothPortals, !hello.IsRetry)
+	// A caller's reply needs no repair: it takes both portals, and on a short link the request's own retransmission still rings in time.
+	// That would not bring a callee its invite.
+	isShortLink := v.estimate.getRepairTimeout() <= timing.MaxUnduplicatedTimeout
+	via.flags = via.flags.With(wire.FlagBestEffort, !hello.IsRetry && g.login.isForCall && isShortLink)
 	frame := v.newFrameRequest(now, via, &r.route, node.ClassRegister, g.getRequestPayloads()[0])
 	return hello.SealEarlyFrame(frame.Append(v.phone.host.outbound[0][:0]))
 }

@@ -121,7 +121,7 @@ func (s *Spine) refuseForGroup(now clock.Time, frame *node.Frame, up *wire.Up, r
 	s.Metrics.CountRefusal(metricReason)
 	refusal.Tag = up.Tag
 	if frame.Class == node.ClassRegister {
-		s.sendSealedRefusal(now, frame, route, refusal, wire.FlagRegistered|up.Flags&wire.FlagRetransmission, wire.RegistrationReplySize)
+		s.sendSealedRefusal(now, frame, route, refusal, wire.FlagRegistered|up.Flags&wire.RegistrationReplyFlags, wire.RegistrationReplySize)
 	} else {
 		s.sendSealedRefusal(now, frame, route, refusal, up.Flags.GetReplyFlags(frame.Class), wire.CallReplySize)
 	}

@@ -75,6 +75,20 @@ func TestRegistrationsAndTheirRepliesLookAlike(t *testing.T) {
 	}
 }
 
+func TestRefusalOfAWakeLooksLikeItsReply(t *testing.T) {
+	t.Parallel()
+	var replies []appearance
+	for _, isGroupDown := range []bool{false, true} {
+		network, caller, _ := startSleepingWideAreaPair(t)
+		if isGroupDown {
+			applyToAll(network.GetGroup(topology.Lighthouse, caller.Identity.Group), (*simnet.Router).Crash)
+		}
+		network.Run(time.Second)
+		replies = append(replies, listAppearances(t, network, func() { caller.WakeToCall(); network.Run(time.Second / 2) })[0])
+	}
+	require.Equal(t, replies[0], replies[1])
+}
+
 func TestRefusalOfAnInviteLooksLikeItsReceipt(t *testing.T) {
 	t.Parallel()
 	network, alice, bob := startPair(t)

@@ -54,7 +54,7 @@ const (
 	// PhoneFlags are those that travel from phone to phone.
 	PhoneFlags = FlagRetransmission | FlagDeferrable | FlagBestEffort | FlagBothPortals
 	// RegistrationReplyFlags are those that the reply to a registration repeats.
-	RegistrationReplyFlags = FlagRetransmission | FlagBothPortals
+	RegistrationReplyFlags = FlagRetransmission | FlagBestEffort | FlagBothPortals
 )
 
 // Has reports whether any of flags is set.
