@@ -28,6 +28,20 @@ That core has 2 ms between all routers, so it understates the extra hop, which t
 is the cheaper one for the uplink. With the three sites of `addWideAreaDelays`, the medians were 347 ms against 798 ms for awake phones (0.44), and 520 ms against 1,101 ms for
 sleeping ones without a push delay (0.47).
 
+Three runs of `country-cut.toml` with real processes, side by side on 32 cores, had no violation:
+
+| Figure | Gate | Runs |
+| --- | --- | --- |
+| `regional` during the phase of the cut | 99.9% | 99.991%, 99.991%, 99.972% |
+| its worst window | 99% | 99.91%, 99.91%, 99.81% |
+| other countries | 99.8% | 99.971%, 99.964%, 99.949% |
+| attempts across the border back at 99% | 20 s | 4 s in each |
+| ringback over a global call's, before the cut | 0.75 | 0.581, 0.578, 0.581 |
+| the same in the last phase | 0.75 | 0.598, 0.594, 0.598 |
+
+Counting frames had hidden some bytes. With 1% of loss on the access links, 40 domestic calls a second tripled the idle traffic of a small region's uplink, from 68 to 212 kB in 20 s. Each
+retransmission made its routers probe all their idle links. The first guess, corrections of advertised delays, changed nothing. Only a retransmission toward the core now probes the uplink, and the same run has 73 kB.
+
 ## Options for the transit
 
 | Option | Cost | Why not |

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"slices"
 	"time"
 
 	"github.com/vanterra/mist/internal/core/metrics"
@@ -117,6 +118,7 @@ func (m *Mesh) SetView(view *topology.View) {
 	removed := m.setNeighbors(view.Neighbors)
 	m.self, m.selector = &view.Self, newSelector(&view.Self, m.peers)
 	m.output.self = m.self
+	m.isInHomeRegion = !m.self.IsInCore() && slices.ContainsFunc(m.peers, func(p *peer) bool { return p.router.Home.IsRegional() })
 	for _, p := range removed {
 		if p.open {
 			m.closeLink(p, CauseRemoved)

@@ -13,8 +13,10 @@ type peerSet struct {
 	peers     []*peer
 	peersByID map[topology.RouterID]*peer
 	// active holds the peers that have output or a timer.
-	active     []*peer
-	nextSearch clock.Time
+	active []*peer
+	// isInHomeRegion is set if the router is in a region that has a home. nextCoreSearch then applies to its links to the core.
+	isInHomeRegion             bool
+	nextSearch, nextCoreSearch clock.Time
 }
 
 // setNeighbors returns the peers that are no longer neighbors, or have changed their level or group.
@@ -79,13 +81,24 @@ func (s *peerSet) probeAllLinks() {
 
 // searchForFailures treats a retransmission as a sign that some router has failed. Without it, each
 // retransmission of a call on a quiet network would discover one more dead link by being lost on it.
-func (s *peerSet) searchForFailures(now clock.Time) {
-	if now < s.nextSearch {
+// In a region with a home, only a frame for a target in the core probes the uplink, so that a domestic call puts nothing on it.
+func (s *peerSet) searchForFailures(now clock.Time, target *peer) {
+	s.probeIdleLinks(now, &s.nextSearch, false)
+	if s.isBeyondHomeRegion(target) {
+		s.probeIdleLinks(now, &s.nextCoreSearch, true)
+	}
+}
+
+func (s *peerSet) isBeyondHomeRegion(p *peer) bool { return s.isInHomeRegion && p.router.IsInCore() }
+
+// probeIdleLinks takes the peers for which isBeyondHomeRegion returns isBeyond, unless now is before nextTime.
+func (s *peerSet) probeIdleLinks(now clock.Time, nextTime *clock.Time, isBeyond bool) {
+	if now < *nextTime {
 		return
 	}
-	s.nextSearch = now.Add(timing.LinkSearchInterval)
+	*nextTime = now.Add(timing.LinkSearchInterval)
 	for _, p := range s.peers {
-		if !p.isAwaitingAck() && now.Sub(p.newestArrival) >= timing.LinkSuspectTimeout {
+		if s.isBeyondHomeRegion(p) == isBeyond && !p.isAwaitingAck() && now.Sub(p.newestArrival) >= timing.LinkSuspectTimeout {
 			s.sendProbe(p)
 		}
 	}

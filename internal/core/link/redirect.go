@@ -62,7 +62,7 @@ func (m *Mesh) redirectQueue(failed *peer, q *queue) {
 			// On a quiet network the other members' links may have failed too, unnoticed, so the copy stays
 			// eligible until it takes a detour.
 			b.isRedirected, next.outbound[b.class].tail.isRedirected = true, route.IsDetour
-			m.searchForFailures(m.getTime())
+			m.searchForFailures(m.getTime(), failed)
 		}
 	}
 }

@@ -12,7 +12,7 @@ const maxKeyAge = 3
 
 func (m *Mesh) refreshLinks() {
 	m.nextRefresh = m.now.Add(timing.LinkRefreshInterval)
-	m.nextSearch = 0
+	m.nextSearch, m.nextCoreSearch = 0, 0
 	m.stalls.startPeriod()
 	for _, p := range m.peers {
 		p.releaseDelivered(&m.pool, m.now)

@@ -126,7 +126,7 @@ func (m *Mesh) selectHop(destination node.Destination, policy node.Policy) choic
 		return choice{}
 	}
 	if policy == node.SelectAlternate {
-		m.searchForFailures(m.getTime())
+		m.searchForFailures(m.getTime(), g.members[0])
 	}
 	return m.getChoice(g, &criteria{now, policy, m.startedAfterConfirmation}, m.config.Random)
 }

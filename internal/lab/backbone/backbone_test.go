@@ -162,7 +162,7 @@ func TestLateDatagramsAreCounted(t *testing.T) {
 		f.forwardDatagram(sendTime, relay, spine, route{descriptor: f.back.Descriptor}, nil)
 	}
 	f.releaseDatagrams(now.Add(time.Second + 3*MaxLateness/2))
-	require.Equal(t, Counts{Datagrams: 2, Late: 1}, proxy.GetCounts())
+	require.Equal(t, Counts{Datagrams: 2, Late: 1, UplinkBytes: 2 * bottleneck.HeaderSize}, proxy.GetCounts())
 }
 
 func TestProxyDelaysAndHoldsBytes(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/vanterra/mist/internal/core/link"
+	"github.com/vanterra/mist/internal/lab/bottleneck"
 	"github.com/vanterra/mist/internal/lab/sim/wheel"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/router/poll"
@@ -159,6 +160,9 @@ func (f *forwarder) routeDatagram(input socket, datagram *udp.Datagram) (source,
 
 func (f *forwarder) forwardDatagram(sendTime clock.Time, source, destination *Router, output route, payload []byte) {
 	defer f.datagramCount.Add(1)
+	if source.getLocation() != destination.getLocation() {
+		f.uplinkByteCount.Add(int64(bottleneck.HeaderSize + len(payload)))
+	}
 	if f.findBlockingPartition(source, destination) != nil {
 		return
 	}

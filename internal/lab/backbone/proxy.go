@@ -41,18 +41,20 @@ type Router struct {
 	Site int
 }
 
-// Counts is a Proxy's cumulative record of its own accuracy.
+// Counts is a Proxy's cumulative record of its traffic and of its own accuracy.
 type Counts struct {
 	Datagrams int64
 	// Late counts the datagrams that left more than MaxLateness after the time that the conditions gave.
 	Late int64
 	// Overflows counts those that were lost in the proxy's own buffers.
 	Overflows int64
+	// UplinkBytes is what routers have sent between the regions and the core, with headers. Unlike their own counters, it is exact.
+	UplinkBytes int64
 }
 
 // Subtract returns the counts since earlier.
 func (c Counts) Subtract(earlier Counts) Counts {
-	return Counts{c.Datagrams - earlier.Datagrams, c.Late - earlier.Late, c.Overflows - earlier.Overflows}
+	return Counts{c.Datagrams - earlier.Datagrams, c.Late - earlier.Late, c.Overflows - earlier.Overflows, c.UplinkBytes - earlier.UplinkBytes}
 }
 
 // Proxy carries links. It is safe for concurrent use.
@@ -63,7 +65,7 @@ type Proxy struct {
 	cancel           context.CancelFunc
 	workers          sync.WaitGroup
 
-	datagramCount, lateCount, overflowCount atomic.Int64
+	datagramCount, lateCount, overflowCount, uplinkByteCount atomic.Int64
 
 	mutex      sync.RWMutex
 	partitions []*partition
@@ -138,7 +140,7 @@ func checkFileLimit(routers []Router) error {
 
 // GetCounts must not be called after Close.
 func (p *Proxy) GetCounts() Counts {
-	counts := Counts{p.datagramCount.Load(), p.lateCount.Load(), p.overflowCount.Load()}
+	counts := Counts{p.datagramCount.Load(), p.lateCount.Load(), p.overflowCount.Load(), p.uplinkByteCount.Load()}
 	for _, forwarder := range p.forwarders {
 		for _, socket := range forwarder.sockets {
 			dropCount := int64(socket.GetReceiveDrops())

@@ -130,6 +130,7 @@ func (c *controller) describeUsage(phase *report.Phase, before, after sample) {
 	if counts := after.emulator.Subtract(before.emulator); counts.Datagrams > 0 {
 		phase.Generator["emulator_datagrams"] = float64(counts.Datagrams)
 		phase.Generator["emulator_late_datagrams"] = float64(counts.Late)
+		phase.Generator["emulator_uplink_bytes"] = float64(counts.UplinkBytes)
 		phase.Generator["emulator_overflows"] = float64(counts.Overflows)
 	}
 }
