@@ -112,7 +112,7 @@ No second ring and no stale ring was found within the assumptions.
 | Argument | Verdict |
 | --- | --- |
 | Only a current leader sends what the fence covers, and every earlier leader's lease was requested before the election. | It stands. All such frames pass `lookupUnderLease`. `TestTakeoverOutlastsTheInvitesOfADeposedLeader` pauses, stops, crashes, drains and partitions the leader; without the wait after an election, 10 of its 15 cases fail. |
-| Leases and counters date no wake. | It stands. The audit guessed 5 to 10 of 200 woken phones in each of four runs, where chance gives 6.25. |
+| Leases and counters date no wake. | It stands for leases' lengths and counters: the audit guessed 5 to 10 of 200 woken phones in each of four runs, where chance gives 6.25. **Unexplained:** in 2 of 38 runs with six clusters on starved CPUs, the class of round trip told woken UDP phones from the controls. A third audit had a finding of that category. The controls log in together and then measure in bursts, which may be the cause. It did not recur when the values were logged. |
 | A phone that has its commit needs only the acknowledgment. | **Refuted by an explorer seed, and fixed.** After a loss of all disks the group committed the retransmission with another tenure. The phone took that acknowledgment, and ignored every invite until its next registration (`TestLoginIsReachableIfItsGroupLosesAllDisksDuringTheFence`). |
 
 ### Lost disks and wrong clocks
@@ -133,7 +133,7 @@ No second ring and no stale ring was found within the assumptions.
 | Two flooders can evict a record. | It stands. A limit for each pair needs a label, and 16 calls in a week are within any limit for each caller. |
 | The log's order bounds a round trip. | It stands. It adds knowledge only for an ignored caller, since any other can time the phone. |
 | A query shows no more than an invite. | **Refuted, and fixed.** A callee's query gave its certified name to the caller (`TestQueryOfACalleeDoesNotShowItsCertificate`). |
-| A paused registration always gets its notice. | It stands for one failed group. With a second one down, a spine whose link returns late can pause a phone again, for 6.5 minutes. That was not run. |
+| A paused registration always gets its notice. | It stands for one failed group. A spine that lagged behind a second group's outage paused phones for 6.5 minutes, which its count in the refusal has fixed. Two changes that leave the count's parity as it was remain a limit: the advice is a state, so only more bits in every packet would show them. |
 
 ### Relaxed checks
 
@@ -143,4 +143,6 @@ No second ring and no stale ring was found within the assumptions.
 | `stale-lease` only for leaders; the floor of a first login; no deadline at the phone for a provisional invite | As strict about rings. `live-invite` and `ungranted-ring` still see every frame and every ring. |
 | `lost-hangup` after a cut | As strict, since it applies only to calls across that cut. |
 | The oracle starts anew after a loss of all disks, and the checker waives P2 for 15 minutes. | **Too weak** now that tombstones are a guarantee: no seed could show a displaced device's ring. The new rule `displaced-ring` does. Without tombstones it found 2 violations in 317 seeds. With them it found one ring in about 1,000 seeds with a loss, and now permits that: a device that had missed its displacement took over again, kept its tenure, and rang before the acknowledgment. |
+| The audit counts a route beside a call record only if it is a party's. | As strict, since any entry has other phones' rows. Its callers are awake, though. A sleeping caller of the callee's own group can have its row in the entry of the record, which the threat model now says. That was not run. |
+| 13 s in place of 11 s to register after a group's return; one equal notice to all phones after a loss; 40 commits a second | Accepted. The first is an ordinary retry interval, the second shows no group, and the third is a cost. |
 | A box's tag of 72 bits, later epochs that open, merged pushes, retries after `overload`, and the counts of frames and commits | None hides a ring, a report or a leak. They were judged by their descriptions, and not rerun. |
