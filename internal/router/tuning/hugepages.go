@@ -20,9 +20,9 @@ const (
 	absentPageDivisor = 4
 )
 
-// collapseHeap moves the densely used memory of the process to huge pages, until ctx ends. In a virtual machine a miss of the
+// collapseMemory moves the densely used memory of the process to huge pages, until ctx ends. In a virtual machine a miss of the
 // TLB costs as much as a miss of the cache.
-func collapseHeap(ctx context.Context) {
+func collapseMemory(ctx context.Context) {
 	for ticks := time.Tick(collapseInterval); ; {
 		select {
 		case <-ticks:
@@ -36,14 +36,14 @@ func collapseHeap(ctx context.Context) {
 	}
 }
 
-// iterateDenseRanges yields the start of each aligned range of hugepage.Size that is anonymous and mostly resident.
+// iterateDenseRanges yields the start of each aligned range of hugepage.Size that is mostly resident, and holds code or anonymous data.
 func iterateDenseRanges() iter.Seq[uintptr] {
 	return func(yield func(uintptr) bool) {
 		process, _ := procfs.Self() // Without /proc there are no mappings.
 		mappings, _ := process.ProcMaps()
 		residency := make([]byte, hugepage.Size/os.Getpagesize())
 		for _, mapping := range mappings {
-			if mapping.Inode != 0 || !mapping.Perms.Write {
+			if isHeap := mapping.Inode == 0 && mapping.Perms.Write; !isHeap && !mapping.Perms.Execute {
 				continue
 			}
 			for address := mapping.StartAddr + -mapping.StartAddr%hugepage.Size; address+hugepage.Size <= mapping.EndAddr; address += hugepage.Size {

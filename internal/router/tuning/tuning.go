@@ -14,6 +14,6 @@ func Start(ctx context.Context, maxProcessorCount int) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var goroutines sync.WaitGroup
 	goroutines.Go(func() { scaleProcessors(ctx, maxProcessorCount) })
-	goroutines.Go(func() { collapseHeap(ctx) })
+	goroutines.Go(func() { collapseMemory(ctx) })
 	return func() { cancel(); goroutines.Wait() }
 }
