@@ -53,6 +53,8 @@ type peer struct {
 	// hasResponded is set if the peer has answered a leader's message since the health of link last changed. A link is unhealthy during its
 	// quarantine, but still carries those.
 	hasResponded bool
+	// isSpare is meaningful only at a leader. See spare.go.
+	isSpare bool
 	// version is the protocol version of the peer's latest frame.
 	version uint8
 
@@ -207,7 +209,9 @@ func (g *group) sendFixed(now clock.Time, peer *peer, kind messageKind, body any
 // flushOutbox sends the queued messages as one frame. Every message is retried or has a timeout.
 func (g *group) flushOutbox(now clock.Time, peer *peer) {
 	if len(peer.outbox) > 0 && peer.link.isConnected {
-		g.frame = appendFixed(g.frame[:0], &frameHeader{protocolVersion, g.boot, peer.boot, g.store.state.RecoveryCount, g.buildStatus()})
+		header := frameHeader{protocolVersion, g.boot, peer.boot, g.store.state.RecoveryCount, g.buildStatus()}
+		header.Status.IsReceiverSpare = peer.isSpare
+		g.frame = appendFixed(g.frame[:0], &header)
 		g.frame = append(g.frame, peer.outbox...)
 		g.environment.Network.Send(peer.router.ID, node.ClassControl, now.Add(timing.FrameLifetime), g.frame)
 		clear(g.frame)

@@ -89,6 +89,9 @@ type testMember struct {
 	// isQuarantined makes the links to this member unhealthy, although they carry its frames.
 	isQuarantined bool
 	advanceErr    error
+	// distance adds to the delay of each frame from or to this member.
+	distance  time.Duration
+	syncCount int
 }
 
 // newTestGroup returns a group whose members have not been started.
@@ -318,6 +321,7 @@ func (m *testMember) advance() {
 	m.wakeTime = g.now + min(next.Sub(now), time.Hour)
 	if disk := m.disk; disk.IsSyncPending() && !m.isSyncing && !m.isDiskStalled {
 		m.isSyncing = true
+		m.syncCount++
 		g.schedule(g.syncDelay, func() {
 			if m.disk == disk {
 				m.isSyncing = false
@@ -337,7 +341,7 @@ func (m *testMember) GetPeer(id topology.RouterID) node.Peer {
 	isHealthy := m.group.now-m.silentSince[other.index] < timing.LinkSuspectTimeout
 	return node.Peer{
 		Connected: true, Healthy: isHealthy && !other.isQuarantined, Stalling: other.isStalling, QueueDelay: other.queueDelay,
-		Status: node.Status{Ready: other.IsComplete() && !other.election.isDraining},
+		Status: node.Status{Ready: other.IsComplete() && !other.election.isDraining}, PathCost: 2 * (m.distance + other.distance),
 	}
 }
 
@@ -378,7 +382,7 @@ func (m *testMember) Send(to topology.RouterID, _ node.Class, _ clock.Time, payl
 			g.idleTimes[m.index] = max(g.idleTimes[m.index], g.now) + time.Duration(8*len(payload))*time.Second/time.Duration(g.bitRate)
 			queueDelay = g.idleTimes[m.index] - g.now
 		}
-		g.schedule(queueDelay+g.delay+time.Duration(g.random.Int64N(int64(g.jitter)+1)), deliver)
+		g.schedule(queueDelay+g.delay+m.distance+receiver.distance+time.Duration(g.random.Int64N(int64(g.jitter)+1)), deliver)
 	}
 	return true
 }

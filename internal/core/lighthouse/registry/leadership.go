@@ -126,6 +126,7 @@ func (l *leadership) advance(now clock.Time) {
 	}
 	l.snapshots.advance(now)
 	l.retransmit(now)
+	l.markSpareFollower(now)
 	l.scheduleProposal(now)
 	l.scheduler.requestAdvance(now, l.proposalTime, l.grantor.renewalTime)
 }

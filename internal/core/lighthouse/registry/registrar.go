@@ -90,11 +90,16 @@ func (r *registrar) isNearlyFull() bool {
 }
 
 func (r *registrar) getServiceInterval(now clock.Time) time.Duration {
+	return r.getCommitLatency(now) / pipelineCount
+}
+
+// getCommitLatency returns commitLatency, or the age of the oldest uncommitted batch if that is greater.
+func (r *registrar) getCommitLatency(now clock.Time) time.Duration {
 	latency := r.commitLatency
 	if len(r.uncommitted) > 0 {
 		latency = max(latency, now.Sub(r.uncommitted[0].proposalTime))
 	}
-	return latency / pipelineCount
+	return latency
 }
 
 // enqueue returns false if the table has no room for a new identity.

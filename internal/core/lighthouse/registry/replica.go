@@ -269,6 +269,7 @@ func (r *Replica) runSteps(now clock.Time) {
 		r.scheduler.requestAdvance(now, r.eraser.advance(now, r.store, r.lease.getStart()), r.expiryScan.advance(now, r.store, r.list.entries, r.losses.readWallClock))
 	}
 	r.store.advanceCheckpoint(now)
+	r.scheduler.requestAdvance(now, r.advanceSync(now))
 	r.scheduler.requestAdvance(now, r.store.erasureTime)
 	r.ownership.updateProgress(now)
 	r.updateGauges(now)

@@ -15,6 +15,8 @@ type memberStatus struct {
 	HasData, HasJoined, IsForced bool
 	// IsClockContradicted is node.ClockDispute.IsContradicted.
 	IsClockContradicted bool
+	// IsReceiverSpare is a leader's peer.isSpare.
+	IsReceiverSpare bool
 }
 
 func (g *group) buildStatus() memberStatus {

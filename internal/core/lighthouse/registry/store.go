@@ -46,6 +46,9 @@ type store struct {
 	// deferredActions wait for storage, in the order of their indexes. The latest to run had waited for syncLatency.
 	deferredActions []deferredAction
 	syncLatency     time.Duration
+	// needsSync is set while Replica.advanceSync has entries to sync. A spare follower does that at spareSyncTime.
+	needsSync     bool
+	spareSyncTime clock.Time
 	// storedSize is the size of the records since the start of the latest checkpoint.
 	storedSize int
 	checkpoint *checkpoint
@@ -115,9 +118,14 @@ func (s *store) saveRaftState(term uint64, snapshot *raftpb.SnapshotMetadata, en
 	case term <= s.state.Term:
 		return // The commit index and the vote are not stored.
 	}
+	hasOnlyEntries := kind == recordLog && term <= s.state.Term
 	s.state.Term = max(s.state.Term, term)
 	_ = s.log.Append(entries) // MemoryStorage never returns an error here.
-	s.appendRequiredRecord(encodeLogRecord(kind, &logHeader{s.state, base}, entries))
+	s.appendWithoutSync(encodeLogRecord(kind, &logHeader{s.state, base}, entries))
+	s.requiredIndex = s.lastIndex
+	if !hasOnlyEntries {
+		s.requestSync()
+	}
 }
 
 func (s *store) saveState() {
@@ -136,9 +144,19 @@ func (s *store) appendRequiredRecord(record []byte) {
 }
 
 func (s *store) appendRecord(record []byte) {
+	s.appendWithoutSync(record)
+	s.requestSync()
+}
+
+func (s *store) appendWithoutSync(record []byte) {
 	s.lastIndex++
 	s.storedSize += len(record)
 	s.storage.Append(record)
+	s.needsSync = true
+}
+
+func (s *store) requestSync() {
+	s.needsSync = false
 	s.storage.Sync()
 }
 
