@@ -2,4 +2,94 @@
 
 ## Problem
 
-Protocol 4 cost 1.07 times the CPU time of protocol 3 on `sleeping-cost.toml`, with a gate of 0.8. Removing packets and frames gave 0.96.
+Protocol 4 took 1.07 times the CPU time of protocol 3 on `sleeping-cost.toml`, routers and push gateways together. The gate is 0.8 and the goal 0.5.
+[Fewer packets and frames](lean-frames.md) gave 0.96, all of it below the lighthouses. A profile at 200 calls/s then showed these shares:
+
+| Work | Share |
+| --- | --- |
+| X25519: 10% at portals, the rest at spines, lighthouses and gateways | 14% |
+| The push gateways, of which a third was the scheduler and the growth of stacks | 14% |
+| The lighthouses' monitor thread and scheduler | 8% |
+| Their disks, of which a seventh was `stat` | 7% |
+| Their logic and Raft, with no function above 1% | 20% |
+
+Fifteen processes share two CPUs, so each wakes with cold caches. A lookup in a map took as long as a small encryption.
+
+## Method
+
+Consecutive runs differ by up to 10% on this machine. Each comparison therefore ran whole clusters **at the same time on the same two CPUs**, at 150 calls/s each
+with 8,000 phones, and read `/proc/PID/task/*/schedstat` over 20 s. That repeats to about 2%, and the relays show each cluster's offset. It overstates the
+cost of wake-ups, because one cluster has a third of the workload's rate. The figures are ms of CPU time per second.
+
+**Wrong guess:** `perf record` on one of two clusters is harmless. It added about 15% to that cluster, and hid the whole gain.
+
+## Each change
+
+| Change | Where | Before | After | Runs |
+| --- | --- | --- | --- | --- |
+| A timer slack of 1 ms, by itself | lighthouses, gateways | 233, 49 | 226, 50 | 1, at 100 calls/s |
+| One processor, by itself | lighthouses, gateways | 233, 49 | 231, 47 | the same |
+| **Both** | lighthouses, gateways | 233, 49 | 190, 40 | the same |
+| **Heap on huge pages** | lighthouses, gateways | 280, 69 | 262, 66 | 1; a prototype had 274 to 252 |
+| **Code on huge pages** | all levels' sum | 576 | 558 | 1; a prototype had 546 to 535 |
+| **The spare follower syncs every 100 ms** | lighthouses | 238, 247, 235 | 232, 232, 231 | 3 |
+| No `stat` for each record | lighthouses | 1.0% of all samples | none | profile |
+| Push tokens in a slice, not a map | lighthouses | up to 1% | not measured | profile |
+| One step of growth for a sender's stack | gateways | up to 1% | not measured | profile |
+| Raw system calls for push requests | lighthouses | | not measured | They no longer wake the monitor thread. |
+| All of them, against protocol 3 | all levels' sum | 711, 673, 679 | 536, 535, 542 | 3: **0.75, 0.79, 0.80** |
+
+Alone at 450 calls/s, before the spare follower, three runs took 1,050, 1,127 and 1,129 against one of protocol 3 with 1,256. That is 0.84 to 0.90.
+
+- **Slack and processors gain only together.** Any ordinary system call wakes the runtime's monitor thread, which then polls every 20 µs. With two processors a
+  second thread also spins at each handover to the disk's goroutine. With one and no slack, the monitor takes the processor from each `fsync` and starts a thread for it.
+  With both, a short `fsync` simply runs on the loop's thread, and a long one loses the processor after about 2 ms. A process that uses half a CPU gets all its processors back within 250 ms.
+- **Huge pages** have a price while the heap grows, because the kernel clears and copies each range: 1.6% of the samples in a run's first minute. The code's pages are shared,
+  but count in each process's resident size. Portals, relays and spines gained 3 to 4% in the prototype, and are left out: the kernel does not erase the small pages, and each router would grow by megabytes.
+- **The spare follower** delays no commit while the other two members work. When one of those fails, the commits in progress take up to 100 ms longer. After a power
+  failure of all three and the loss of two disks, a forced recovery from the spare one may lack 100 ms more. Holding back its *frames* would also save Raft's work, but that member authenticates phones by its table, which must stay current.
+
+## What failed, or was not kept
+
+| Idea | Result |
+| --- | --- |
+| Key generation by the tables of `edwards25519` | 20 µs against 27 in a loop, and nothing at a portal in two runs. The tables are probably cold there. |
+| X25519 by `edwards25519` | 70 µs against 39. No maintained Go library is faster than circl. |
+| Keeping the period of 6 ms down to 40% utilization | 1,127 against 1,129. |
+| Updating the key clock at most every 50 ms | An estimated 1%. It delays announcements, and was not measured. |
+| One ephemeral key for many handshakes | An estimated 2.4%. Noise forbids it, and a replayed initiation would repeat a key and its nonce. |
+| Longer periods, or fewer commits | Each costs tens of milliseconds of ring delay. |
+
+## Resumption tickets
+
+Tickets are **not built**. A mock measured their upper bound: one hash replaced each X25519 operation and key generation of the access handshake and of the phone-spine layer.
+
+| | Portals | Spines | All |
+| --- | --- | --- | --- |
+| X25519 | 129, 135 | 79, 82 | 584, 598 |
+| Mock | 77, 78 | 69, 70 | 521, 530 |
+
+That is **11%**, or about 5% if the handshake keeps its ephemeral exchange. Neither form could be the default:
+
+- A portal or spine that issues a ticket can link it to its use, and so two visits. The threat model states that those share no bytes.
+- Each visit draws its portals and spine group anew. A ticket needs either the same ones, which marks a wake, or a key for the whole region, which one seized portal would then hold.
+- Without the ephemeral exchange, that key opens the recorded traffic of every wake for as long as phones sleep.
+
+An option that operators should never enable would be a second handshake to maintain and audit.
+
+## Awake calls
+
+**Awake calls still cost more than with protocol 3.** `cost.toml` at 1,500 calls/s with 12,000 phones, side by side on three CPUs, one run before the last two changes:
+
+| | Lighthouses | Portals | Relays | Spines | All |
+| --- | --- | --- | --- | --- | --- |
+| Protocol 3 | 319 | 336 | 199 | 167 | 1,022 |
+| Protocol 4 | 621 | 366 | 216 | 185 | 1,388 |
+
+A ring now needs a committed claim, where protocol 3 wrote nothing. Of the lighthouses' time, the disk takes 12%, Raft and the inboxes 12%, threads 8%, and the followers'
+copies of invites about 5%. The other levels carry the receipt and the grant. No local change removes those.
+
+## What is left
+
+At 450 calls/s: X25519 17%, UDP system calls 13%, gateways 12%, disks 5%, the scheduler 9%, and reading clocks 3%. The rest is spread over hundreds of functions that miss the cache.
+The goal of 0.5 is out of reach without tickets, a single attachment and fewer commits, each of which gives up a promise or adds delay.
