@@ -48,5 +48,26 @@ Slowing every process of the browser gave 35 to 36 s to join, 6 to 8 s to start 
 | No inlining | 9% smaller with Brotli but 10% larger without, and it would slow the cryptography. Sparing that and the runtime leaves 5%. Not kept. |
 | A WebSocket without `net/http` | 2% smaller, measured with a stub. Not built. |
 
-Joining cannot meet its target with this module: the download takes 12 s, the issuer holds its reply for 8 s, which the phone's schedule of retransmissions makes about 10 s, and two logins take
-2.5 s. A start needs six round trips, 0.9 s, of which opening the WebSockets while the module starts could hide three. That is not built.
+### On an idle machine
+
+Joining met its target once the issuer no longer held its reply for 8 s. A trace of a later start then showed four round trips for the WebSockets and the probe, which began only after the module had started. Three changes
+were made together, so the figures do not separate them:
+
+- The page stores its region's URLs, and the module opens two of them before it reads the profile. A fresh random pair keeps a portal from linking two starts.
+- A wake takes an open WebSocket as the confirmation of its saved route, and sends its first packet without waiting for a probe's reply.
+- A repeated push no longer restarts the search. It came after 3 s, and closed the connections that were opening.
+
+| Seconds | Before, 3 users | After, 6 users |
+| --- | --- | --- |
+| A later start | 3.62, 3.70, 4.10 | 2.81, 2.90, 2.91, 2.96, 3.22, 3.59 |
+| A start after a kill | 3.42, 3.43, 3.62 | 2.95, 3.02, 3.09, 3.21, 3.33, 3.36 |
+| From a push to the notification | 3.47, 3.52, 4.19 | 3.05, 3.11, 3.13, 3.32, 3.34, 3.36 |
+| From opening the page to its ring | 4.58, 4.63, 4.70 | 3.27, 3.32, 3.33, 3.41, 3.53, 3.73 |
+
+The cost is one more connection in four of the six later starts, whose cause is not known. Both targets are still missed.
+
+What remains is CPU time. In a slowed trace, about 1 s passes before the module is instantiated. A profile at full speed then has 245 ms in the module, without a peak: 80 ms for Go's runtime and the packages' initialization, about 20 ms each for
+JSON's reflection, the key file (mostly Ed25519's table) and the wake's handshakes, and 10 ms each for the directory and the regular expressions. Much of it seems to be the browser's lazy compilation of each function at its first call, so
+the targets probably need less code on that path.
+
+Merging the module's 100,000 data segments into one made it 5% smaller with Brotli (2.23 against 2.35 MB), and no faster in Node. It needs a rewriter for WebAssembly, so it is not kept while the size is within its limit.
