@@ -6,7 +6,7 @@ describes the code of its time, so its package paths and figures may be outdated
 ## Architecture
 
 - [Baseline](baseline.md)
-- [Lighthouses at the top, or per subtree with a directory](lighthouse-placement.md)
+- [Lighthouses at the top, or per subtree with a directory](lighthouse-placement.md), which [regional homes](#regional-homes) revise
 - [Sealed handles, or a table at each hop](sealed-handles.md)
 - [The lifetime of a frame](frame-lifetime.md)
 - [Clocks that are slewed, and clocks that stop](clocks.md)
@@ -15,6 +15,7 @@ describes the code of its time, so its package paths and figures may be outdated
 - [Compressing descriptions](compression.md)
 - [Changing the protocol without breaking phones](protocol-versions.md)
 - [What a phone believes without the lighthouse's key](unsealed-refusals.md)
+- [Handle epochs without a wall clock](key-clock.md)
 
 ## Protocol 4
 
@@ -29,6 +30,17 @@ describes the code of its time, so its package paths and figures may be outdated
 - [Are a full uplink's drops a regression?](uplink-drops-against-release.md)
 - [Measuring protocol 4 on real processes](measuring-call-records.md)
 - [The independent promise check of protocol 4](promise-check-protocol-4.md)
+- [A silent peer is asked whether the call exists](call-queries.md)
+- [The registration and the invite in a wake's first packet](first-packet.md)
+- [A notice of a group's return replaces retries](group-outage-notice.md)
+- [When a push is repeated](repeated-pushes.md)
+
+## Regional homes
+
+- [Regional homes, and calls between them](regional-homes.md)
+- [Choosing a home, and showing a cut](choosing-a-home.md)
+- [Overload in a region with a home](home-overload.md)
+- [Operating regional homes](operating-homes.md)
 
 ## Privacy
 
@@ -90,6 +102,7 @@ describes the code of its time, so its package paths and figures may be outdated
 - [Storage and snapshots of the registry](registry-storage.md)
 - [Moving slots between lighthouse groups](resharding.md)
 - [What an empty group can know about its past](group-epochs.md)
+- [What a spine stores](spine-snapshots.md)
 
 ## Links
 
@@ -112,6 +125,9 @@ describes the code of its time, so its package paths and figures may be outdated
 - [Measurements of protocol version 1](protocol-1-figures.md)
 - [Carrying the design load](design-load.md)
 - [Measurements of protocol versions 2 and 3](protocol-3-figures.md)
+- [Admitting a call once](call-admission.md)
+- [The traffic of a call between sleeping phones](call-traffic.md)
+- [CPU time of a call between sleeping phones](cpu-per-wake.md)
 
 ## Operations
 
@@ -151,6 +167,7 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [The access link repeated a takeover after Login had failed](bugs/access-link-repeats-takeover.md)
 - [`Answer` waited for an attempt that its caller had evicted](bugs/answer-waits-for-evicted-attempt.md)
 - [A call that was answered while the gateway was down outlasted the restart](bugs/answer-while-gateway-is-down.md)
+- [During a group's outage, `busy` came late or never](bugs/attempt-times-out-without-a-receipt.md)
 - [The audit missed leaked round trips on a loaded machine](bugs/audit-misses-queued-round-trips.md)
 - [The audit once reported two deleted identities in a lighthouse](bugs/audit-reports-deleted-identities.md)
 - [An authority with a wrong year dropped revocations](bugs/authority-clock-drops-revocations.md)
@@ -162,6 +179,7 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [A blocked log stopped a router](bugs/blocked-log.md)
 - [A phone with a blocked output ignored signals](bugs/blocked-stdout-ignores-signals.md)
 - [A phone with DeferRinging answered busy before any confirmation](bugs/busy-before-confirmed-ring.md)
+- [Callers of a busy phone got no response for 11 s](bugs/busy-waits-for-a-fetch.md)
 - [An awake callee dropped the invites of a new signer](bugs/callee-lacks-new-signer.md)
 - [Open: the callee's probe finds a lost hang-up after more than 60 s](bugs/callee-probe-exceeds-hangup-timeout.md)
 - [A callee rang for a minute after its caller had restarted](bugs/callee-rings-after-caller-restart.md)
@@ -209,6 +227,7 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [An ended attempt rang at a later wake](bugs/ended-attempt-rings.md)
 - [A suspension just after a call caused a push for that call](bugs/ended-call-causes-push.md)
 - [`Suspend` failed until the attempt's timeout after a short `VerdictDefer`](bugs/ended-deferral-blocks-suspension.md)
+- [Two gaps in the phone's table of attempts](bugs/evicted-claim-can-ring.md)
 - [The explorer did not count a partitioned lighthouse group as an outage](bugs/explorer-misses-group-partition.md)
 - [The explorer reported a refused call as lost](bugs/explorer-reports-a-refused-early-invite.md)
 - [An export could not log in after the portals of its bootstrap file had moved](bugs/export-keeps-outdated-portals.md)
@@ -230,11 +249,13 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [The SIP gateway repeated descriptions in the wrong role](bugs/gateway-offer-answer-errors.md)
 - [A gateway without a softphone showed that it runs](bugs/gateway-without-softphone-responds.md)
 - [A cluster test failed now and then at its start](bugs/generated-sources-fail-test-build.md)
+- [A grant expired behind copies of its own invite](bugs/grant-expires-behind-invite-copies.md)
 - [Open: a group's outage marks its phones at a portal](bugs/group-outage-marks-phones.md)
 - [A record that repairs handles understated the age of its call's attempt](bugs/handle-repair-understates-age.md)
 - [A hang-up was lost if its sender closed, and late after an outage](bugs/hangup-lost-after-close.md)
 - [`Suspend` and `Logout` lost a hang-up](bugs/hangup-lost-at-suspend.md)
 - [SIGHUP ended programs without their shutdown](bugs/hangup-signal.md)
+- [Hang-ups waited behind the wakes of new callers](bugs/hangup-waits-behind-wakes.md)
 - [A held invite kept its leftover lifetime, so the call was lost and `Suspend` blocked](bugs/held-invite-keeps-leftover-lifetime.md)
 - [An idle link tested its MTU only once](bugs/idle-link-keeps-its-mtu.md)
 - [Open: an ignored caller causes a second push](bugs/ignored-caller-causes-final-push.md)
@@ -260,6 +281,7 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [`MistCallsFail` fired after 4.6 minutes instead of 3](bugs/late-calls-fail-alert.md)
 - [Open: a late wake for a dead caller marks the callee at its portal](bugs/late-dismissal-marks-callee.md)
 - [A later fragment used up an attempt's only push](bugs/later-fragment-uses-up-push.md)
+- [A leader that received nothing kept its role for 3 s](bugs/leader-without-input.md)
 - [A group with a member of 569f4cb sent a final push after a verdict](bugs/legacy-member-causes-final-push.md)
 - [A lighthouse's wrong clock raised alerts about healthy services](bugs/lighthouse-clock-fails-service-checks.md)
 - [A lighthouse served without a revocation that only a list had](bugs/lighthouse-serves-without-missed-list.md)
@@ -292,6 +314,7 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [Four mutants passed whatever their own patch did](bugs/mutants-exposed-by-another-patch.md)
 - [A phone missed calls for 30 minutes after its NAT shortened its timeout](bugs/nat-shortens-timeout.md)
 - [A new identity registered as the wiped one](bugs/new-identity-adopts-wiped-state.md)
+- [A woken phone reported a call as missed while its caller waited](bugs/new-leader-reports-a-waiting-call.md)
 - [A phone with an older directory removed the candidates of a new TURN server](bugs/new-relay-candidate-removed.md)
 - [The documented replacement of the TURN secret failed calls](bugs/new-turn-secret-fails-calls.md)
 - [A running phone that was offline kept the time of its last call](bugs/offline-phone-keeps-call-time.md)
@@ -305,6 +328,7 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [A lighthouse that was paused during a wake sent a second push](bugs/pause-during-wake-causes-second-push.md)
 - [Open: lighthouses that were paused together serve without the list that they have missed](bugs/paused-lighthouses-serve-without-list.md)
 - [A paused lighthouse repeated a push that another had completed](bugs/paused-member-repeats-push.md)
+- [A registration waited for a notice that no portal would send](bugs/paused-request-outlived-its-notice.md)
 - [Open: a stopped portal's phones stand out in a lighthouse's log](bugs/portal-loss-shows-in-log.md)
 - [The profile kept the exact times of calls](bugs/profile-keeps-ring-times.md)
 - [A proxy that closed its tunnel failed the call](bugs/proxy-closes-turn-tunnel.md)
@@ -376,6 +400,7 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [Control-C did not end a command that read standard input](bugs/signal-ignored-during-input.md)
 - [A call to a silent WebSocket phone marked its socket](bugs/silent-websocket-marks-callee.md)
 - [The simulation reported a live invite as expired](bugs/simulation-mistakes-drift-for-a-clock-stop.md)
+- [A busy SIP gateway ignored callers and softphones](bugs/sip-gateway-drops-calls-of-a-burst.md)
 - [A slow clock or a forced recovery left the version floor too low](bugs/slow-clock-lowers-version-floor.md)
 - [A phone with a slow clock never renewed its membership](bugs/slow-clock-prevents-renewal.md)
 - [On a slow disk, a roam never completed](bugs/slow-disk-restarts-roam.md)
@@ -436,6 +461,7 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [A binding's version showed which phones had lost a portal](bugs/version-counts-registrations.md)
 - [The bindings' `WaitEvent` never reported `closed` after a wipe](bugs/wait-event-blocks-after-wipe.md)
 - [A busy callee ignored calls that started within 7 s of its suspension](bugs/wake-with-full-memory-ignores-calls.md)
+- [Three races in the web phone](bugs/web-phone-races.md)
 - [Without UDP, a phone never logged in above a round trip of 1.8 s](bugs/websocket-on-slow-link.md)
 - [A write beside a wipe brought the contacts back](bugs/wipe-races-with-write.md)
 - [A wipe left the private key of a killed import](bugs/wipe-refuses-interrupted-import.md)
@@ -445,6 +471,3 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [A lighthouse with a slow clock issued expired TURN credentials](bugs/wrong-clock-expires-turn-credential.md)
 - [A spine's wrong clock left phones unreachable after its correction](bugs/wrong-clock-strands-phones.md)
 - [A router used its wrong clock until it had a majority, and after it lost one](bugs/wrong-clock-without-a-majority.md)
-- [Two gaps in the phone's table of attempts](bugs/evicted-claim-can-ring.md)
-- [A grant expired behind copies of its own invite](bugs/grant-expires-behind-invite-copies.md)
-- [A busy SIP gateway ignored callers and softphones](bugs/sip-gateway-drops-calls-of-a-burst.md)

@@ -17,7 +17,7 @@ const (
 	// CoreTransitStep is the unit to which a spine rounds up the time that a downward frame has spent above
 	// the relays, so that no remainder shows which lighthouse groups it passed.
 	CoreTransitStep = 500 * time.Millisecond
-	// ReadLease is how long a replica may route invites after it requested a Raft read index.
+	// ReadLease is how long a leader may route invites after it requested a Raft read index.
 	ReadLease = 3 * time.Second
 	// MaxAttempt bounds a call attempt, and therefore an invite's age.
 	MaxAttempt = 120 * time.Second

@@ -11,8 +11,8 @@
 //
 // Three rules carry the promises, and docs/replication.md states each:
 //
-//   - The lease (lease.isHeld): a replica routes invites and sends acknowledgments only shortly
-//     after the leader has confirmed that its table was current.
+//   - The lease (lease.isHeld): the leader routes invites and sends acknowledgments only shortly
+//     after a quorum has confirmed that its table was current.
 //   - The fence (pendingRequest.getFenceTime): a registration is acknowledged only when every invite
 //     to an earlier version, and every acknowledgment to an earlier tenure, has expired.
 //   - Rejoining (rejoin.assessReports): a replica never trusts its disk to be current. It takes part
@@ -22,8 +22,8 @@
 // # Replies and batches
 //
 // Superseded and Conflict wait for a Raft read index. A successful request gets Acknowledged, after Committed if its
-// fence exceeds 150 ms or it is a wake. Under load a leader collects roams and records for 100 ms, and logins, wakes and claims for
-// 25 ms. While a follower loses the chunks of a snapshot, the leader backs off to one chunk in 8 s.
+// fence exceeds 150 ms or it is a wake. A leader proposes at multiples of 25 ms, or about every 100 ms if its CPUs are
+// full. While a follower loses the chunks of a snapshot, the leader backs off to one chunk in 8 s.
 //
 // # Bounds of the fence
 //

@@ -28,7 +28,7 @@ func newLease(election *election) *lease {
 	}
 }
 
-// isHeld reports whether the replica may route invites. This is the lease rule.
+// isHeld reports whether the replica's table is current enough for a leader to route invites. This is the lease rule.
 func (l *lease) isHeld(now clock.Time) bool { return now < l.expiry }
 
 func (l *lease) getStart() clock.Time { return l.expiry.Add(-timing.ReadLease) }
