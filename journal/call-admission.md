@@ -30,8 +30,8 @@ Unless a table says otherwise, each figure is one run on a machine with a load a
 
 The last figure counted attempts that a portal had refused, because the simulator attributes a push to every attempt in progress. The report now leaves out a refused attempt that has no record.
 
-**Recovery within 10 s is out of reach of admission.** Half of the refused callers dial again after a mean of 3 s. At the end of the last overload about 6,000 redials are
-pending, and they decay by about 18% a second. Ten seconds later they and the new calls offered 320 to 610 attempts a second, against a capacity of about 300.
+**Recovery within 10 s depends on the capacity more than on admission.** Half of the refused callers dial again after a mean of 3 s. At the end of the last overload about 6,000 redials are
+pending, and they decay by about 18% a second. Ten seconds later they and the new calls offered 320 to 610 attempts a second, against a capacity of about 300 on the busy machine.
 
 ## A thin uplink
 
@@ -91,3 +91,26 @@ In a queue model the gateways stay busy at 10 times their capacity, and no push 
 | That, and a target of 32 ms | 1,035, 1,059 |
 
 The kept pair moved refusals from the lighthouses to the portals (2,369 to 799 in 10 s). I did not measure its parts apart. What remains is the cost of a claim, not its admission.
+
+## The gates
+
+Three runs of each workload. The first two ran side by side on an otherwise idle machine of 32 vCPUs, and the others on the busy one.
+
+| Workload | Figure | Runs |
+| --- | --- | --- |
+| `sleeping-overload` | Connected calls a second at 2, 5 and 10 times | 263, 254, 156; 239, 259, 202; 259, 254, 196 |
+| | Pushed attempts that rang, in the worst phase | 95.2; 98.2; 97.9% |
+| | Refusals within 2 s, in the worst phase of overload | 98.4; 99.3; 99.2% |
+| | Hang-ups within 5 s, in the worst phase | 99.97; 100; 100% |
+| | Seconds until ring success stays at 99% | never; 9; 9 |
+| `thin-uplink-storm` | Worst window of the largest region | 100; 99.6; 99.6% |
+| | Slowest login | 42; 46; 41 s |
+| | `unreachable` in the roll call | 2; 1; 0 |
+| `reconnection` | The portals' CPU use in the cut, as a multiple | 1.57; 1.59; 1.48 |
+| | Ring success from 10 s after the repair | 100% in each |
+| `satellite-uplink` | Rang within 6 s, in the worst phase | 99.4; 98.3; 99.6% |
+| | `unreachable` in the roll call | 0; 0; 5, at a load average of 179 |
+
+**The goodput at ten times is 59, 78 and 76% of the best phase's, which misses 80%.** With all rates raised by 40%, one run on the busy machine connected 204, 240 and 167 calls a second, and took 55 s to recover.
+The first phase of the three runs rang only 80 to 84% in time, while the other three runs were in their setup. I did not trace that, nor the run that never reached 99%.
+The `unreachable` attempts of the thin uplink all ended as `gone`, 8 to 9 s after the tap, while the roll call overloaded the uplink. Every identity rang at a later attempt.
