@@ -195,7 +195,8 @@ func (c *call) sendByIdentity(now clock.Time, via path, b *body) {
 	via.priority = c.getInvitePriority()
 	via.isLongLived = invite.isLongLived || b != nil && b.fragment.index > 0
 	if !c.routeInvite(now) {
-		return // The directory lacks the callee's home or a valid key, so the attempt gets no receipt.
+		c.phone.visit.probeDirectory(now) // It lacks the callee's home or a valid key. A newer one may list them.
+		return
 	}
 	submission := invite.newRefresh(now, via, c.id)
 	submission.Tag = c.lighthouseTag
