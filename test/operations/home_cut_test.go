@@ -95,10 +95,23 @@ func TestRegionOutlastsMembershipsHandleEpochsAndRestartsDuringACut(t *testing.T
 	require.NoError(t, err)
 	require.Equal(t, "turn:"+n.RegionalTURNAddresses[n.home].String(), servers[0].URL)
 	require.Contains(t, n.getStatusOutput(), "Home "+n.home+" is down or cut off")
+	require.NotContains(t, n.getStatusOutput(), "does not answer over UDP")
 
 	repairCut()
 	require.Eventually(t, func() bool { return n.readExpiry(first).After(expiry) }, 2*timeout, pollInterval, "the membership was not renewed")
 	n.requireCalls(first, n.logIn("global", "", ""))
+}
+
+func TestProbeThatStartsDuringACutTestsTheHomeOfItsSide(t *testing.T) {
+	clustertest.SkipIfShort(t)
+	t.Parallel()
+	n := startCutNetwork(t)
+	_, abroad := n.getRegions()
+	credentials := n.issueProbe()
+	n.cutRegion()
+	n.Kill(slices.DeleteFunc(n.ListRouters(topology.Portal), func(router *cluster.Router) bool { return router.GroupName != abroad })...)
+	output, _ := runMist(t, "probe", credentials, "--timeout", "8s")
+	require.Regexp(t, "lighthouse +"+n.listHomeRouters(topology.Lighthouse)[0].GroupName+" +ok", output)
 }
 
 func TestRevocationsAndUpdatesAreSubmittedOnEitherSideOfACut(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -71,11 +72,25 @@ func (p *Prober) RunRound(ctx context.Context) (*Result, error) {
 	return result, nil
 }
 
-// refreshDirectory downloads the directory as a new phone does. The phones of a call end too soon for that.
-func (p *Prober) refreshDirectory(ctx context.Context) error {
+// refreshDirectory tries one member of each home, the global one first, because during a cut a phone uses only the portals on its home's side.
+func (p *Prober) refreshDirectory(ctx context.Context) (err error) {
+	members := map[topology.Home]client.Address{}
+	for _, profile := range p.profiles {
+		members[getAddress(profile).Home] = profile.GetAddress()
+	}
+	for _, home := range slices.Sorted(maps.Keys(members)) {
+		if err = p.downloadDirectory(ctx, members[home]); err == nil {
+			break
+		}
+	}
+	return err
+}
+
+// downloadDirectory starts member as a new phone. The phones of a call end too soon for a download.
+func (p *Prober) downloadDirectory(ctx context.Context, member client.Address) error {
 	ctx, cancel := context.WithTimeout(ctx, p.timeout)
 	defer cancel()
-	storage := newMemoryStorage(p.credentials.Profiles[p.profiles[0].GetAddress()])
+	storage := newMemoryStorage(p.credentials.Profiles[member])
 	storage.handleDirectory = cancel
 	profile, err := client.OpenProfileWith(client.ProfileOptions{Storage: storage})
 	if err != nil {

@@ -93,7 +93,7 @@ func NewPortalEndpoint(address netip.AddrPort) Endpoint {
 		probe := access.Packet{Kind: access.PacketProbe, ID: access.AttachmentID(crypt.NewRandom().Uint64())}
 		err := exchangeDatagrams(ctx, netip.Addr{}, address, probe.Append(nil), func(datagram []byte) bool {
 			var reply access.Packet
-			return reply.Parse(datagram) && reply.Kind == access.PacketProbeReply && reply.ID == probe.ID
+			return reply.Parse(datagram) && (reply.Kind == access.PacketProbeReply || reply.Kind == access.PacketHomeProbeReply) && reply.ID == probe.ID
 		})
 		if err == nil || address.Addr().Is6() && isUnroutable(err) {
 			return "", ""
