@@ -65,7 +65,7 @@ a first heartbeat after 6 s still follows it within 3 s. A long call now has 40 
 
 **Leases.** The early keepalives only gave each portal [a lease that does not date the wake](arrival-order.md). A lease fits into any packet. A policy from the saved round trip is
 replaced if the link has changed, at the latest 7 s after the call's last message. Until then that message shows anyway. `TestLeaseDoesNotShowThatAPhoneWasWoken` checks it.
-The price is that a woken phone without a call notices the loss of both portals after up to 50 s at first, not 25.
+That missed that the keepalives had also measured the link, so [they returned for longer wakes](bugs/handshake-marks-repair-policy.md).
 
 **One reply.** The leader waited for each follower's fence report, so it sent *committed* and then *acknowledged*, each through both portals. Since
 [call records](call-records.md), followers send nothing that the fence covers. The registry now enforces that, and the bound for other members

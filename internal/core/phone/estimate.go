@@ -44,6 +44,10 @@ type pathEstimate struct {
 	// followsEarlyRequest is set until the first periodic keepalives of a wake whose request was in an initiation.
 	followsEarlyRequest bool
 	recent              recentSamples
+	// dueSampleCount is the number of keepalives' round trips that must still replace those of handshakes in recent. A handshake's
+	// is longer by its larger packets, its key exchange and the start of the radio, so a policy that rests on it would date the attachment.
+	// remainingCheckCount bounds the lease checks that wait for them.
+	dueSampleCount, remainingCheckCount uint8
 }
 
 // GetRoundTrip returns the smoothed round trip to the portals, or zero before the first sample.

@@ -188,7 +188,7 @@ func (v *visit) establishAttachment(now clock.Time, index int, session *access.S
 	a.bounds.ObserveRoundTrip(welcome.PortalTime, requestTime, now)
 	roundTripTime := now.Sub(sendTime)
 	v.measureRoundTrip(now, roundTripTime)
-	v.leaseCheckTime = now.Add(v.phone.host.drawBetween(timing.FirstKeepaliveDelay, 2*timing.FirstKeepaliveDelay))
+	v.scheduleLeaseCheck(now)
 	if index == 0 {
 		v.mapping.restartTest(now.Add(v.getMappingTestDelay()))
 	}

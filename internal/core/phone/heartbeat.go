@@ -25,11 +25,16 @@ func (c *call) getHeartbeatTimer() clock.Time {
 	return max(c.phone.visit.getReceiveTime().Add(timing.FirstHeartbeatDelay), c.heartbeatTime.Add(timing.HeartbeatInterval))
 }
 
-// sendHeartbeat uses the portal that has sent the latest packet, and then both in turn.
-func (v *visit) sendHeartbeat(now clock.Time) {
-	for _, c := range v.phone.calls.entries {
+// postponeHeartbeats follows a keepalive that serves as the heartbeat of every call.
+func (t *callTable) postponeHeartbeats(now clock.Time) {
+	for _, c := range t.entries {
 		c.heartbeatTime = now
 	}
+}
+
+// sendHeartbeat uses the portal that has sent the latest packet, and then both in turn.
+func (v *visit) sendHeartbeat(now clock.Time) {
+	v.phone.calls.postponeHeartbeats(now)
 	usable := v.phone.registration.binding.attachments
 	if usable == 0 {
 		return

@@ -132,6 +132,7 @@ func (v *visit) measureExchange(now clock.Time, index int, roundTrip time.Durati
 		e.recent.addRoundTrip(min(roundTrip, e.recent.getRoundTrip()))
 	default:
 		v.measureRoundTrip(now, roundTrip)
+		e.dueSampleCount = max(e.dueSampleCount, 1) - 1
 	}
 }
 

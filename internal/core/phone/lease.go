@@ -50,22 +50,48 @@ func (v *visit) addLease(now clock.Time, index int, request *access.Request, isR
 	}
 }
 
-// advanceLeaseCheck sends keepalives if the packets since a handshake have left a portal without a plausible policy.
+// scheduleLeaseCheck must follow each handshake.
+func (v *visit) scheduleLeaseCheck(now clock.Time) {
+	v.leaseCheckTime = now.Add(v.phone.host.drawBetween(timing.FirstKeepaliveDelay, 2*timing.FirstKeepaliveDelay))
+	v.estimate.dueSampleCount, v.estimate.remainingCheckCount = uint8(len(v.estimate.recent.roundTripMilliseconds)), maxCorrectionCount
+}
+
+// advanceLeaseCheck replaces the round trips of handshakes with those of keepalives, and then gives each portal the resulting policy.
+// It sends keepalives at once if the packets since a handshake have left a portal without a plausible policy.
 func (v *visit) advanceLeaseCheck(now clock.Time) {
 	if now < v.getLeaseCheckTimer() {
 		return
 	}
 	v.leaseCheckTime = 0
+	if v.estimate.dueSampleCount > 0 && v.estimate.remainingCheckCount > 0 {
+		v.requestSamples(now)
+	}
 	policy := v.estimate.recent.getRepairPolicy()
 	for index := range v.attachments {
 		switch a := &v.attachments[index]; {
 		case !a.isEstablished:
+		case a.isRefreshDue: // The reply to its keepalive causes any correction.
 		case v.estimate.recent.lacksFullSizeSample() || !differOnlyByJitter(a.leasePolicy, policy):
 			v.expediteKeepalives(now)
 		case a.leasePolicy != policy:
 			v.schedule.owedLeases |= 1 << index
 			v.mappingTimer = min(v.mappingTimer, v.getOwedLeaseTime())
 		}
+	}
+}
+
+// requestSamples schedules another lease check, and sends keepalives once no packet has arrived for timing.FirstHeartbeatDelay. They
+// replace a call's first heartbeat, and a short wake ends before them. Their lease follows within the 10 s for which the latest frame may show.
+func (v *visit) requestSamples(now clock.Time) {
+	if sendTime := v.getReceiveTime().Add(timing.FirstHeartbeatDelay); now < sendTime {
+		v.leaseCheckTime = sendTime
+		return
+	}
+	v.estimate.remainingCheckCount--
+	v.leaseCheckTime = now.Add(timing.FirstKeepaliveDelay)
+	if !v.attachments[0].isRefreshDue && !v.attachments[1].isRefreshDue {
+		v.expediteKeepalives(now)
+		v.phone.calls.postponeHeartbeats(now)
 	}
 }
 

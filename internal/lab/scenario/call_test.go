@@ -14,7 +14,7 @@ import (
 
 func TestLossFreeCallCostsSixMessages(t *testing.T) {
 	t.Parallel()
-	network, alice, bob := startPair(t)
+	network, alice, bob := startUndisturbedPair(t)
 	sent := network.Copy(isUplink, simnet.IsSignaling)
 	delivered := network.Copy(simnet.AtHop(simnet.PortalToPhone), simnet.IsSignaling)
 	call := alice.Call(bob)
@@ -29,7 +29,7 @@ func TestLossFreeCallCostsSixMessages(t *testing.T) {
 
 func TestUnansweredCallEndsWithOneConfirmedMessage(t *testing.T) {
 	t.Parallel()
-	network, alice, bob := startPair(t)
+	network, alice, bob := startUndisturbedPair(t)
 	sent := network.Copy(isUplink, simnet.IsSignaling)
 	call := alice.Call(bob)
 	require.True(t, network.RunUntil(call.HasEnded, simnet.DefaultCallTimeout+time.Second))

@@ -107,6 +107,50 @@ func TestLeaseDoesNotShowThatAPhoneWasWoken(t *testing.T) {
 	}
 }
 
+// A handshake takes longer than a keepalive, by its larger packets, its key exchange and the start of the radio. Here that moves its round
+// trip into the next class, by less than the factor of two that jitter may cause.
+func TestSlowHandshakeDoesNotMarkTheRepairPolicy(t *testing.T) {
+	t.Parallel()
+	for _, shouldWake := range []bool{false, true} {
+		t.Run(fmt.Sprint("wake: ", shouldWake), func(t *testing.T) {
+			t.Parallel()
+			const phoneCount, handshakeDelay = 32, 40 * time.Millisecond
+			network := simnet.Start(t, simnet.Config{})
+			network.Conditions.AccessDelay = 10 * time.Millisecond
+			settled, arrived := addPhones(network, "settled", phoneCount), addPhones(network, "arrived", phoneCount)
+			for _, p := range arrived {
+				if shouldWake {
+					require.NoError(t, p.StartSuspension())
+				}
+			}
+			network.Run(3 * time.Minute)
+			var calls []*simnet.Call
+			for index, caller := range addPhones(network, "caller", phoneCount) {
+				arrived[index].ExtraDelay = handshakeDelay
+				if shouldWake {
+					calls = append(calls, caller.Call(arrived[index]))
+				} else {
+					arrived[index].Roam(1)
+				}
+			}
+			network.Run(time.Second)
+			for _, p := range arrived {
+				p.ExtraDelay = 0
+			}
+			for _, call := range calls {
+				require.True(t, call.HasRung())
+				require.NoError(t, call.Cancel())
+			}
+			for _, step := range []time.Duration{9 * time.Second, 10 * time.Second, 20 * time.Second} {
+				network.Run(step)
+				_, settledPolicies := readLeases(t, settled)
+				_, arrivedPolicies := readLeases(t, arrived)
+				require.Equal(t, settledPolicies, arrivedPolicies)
+			}
+		})
+	}
+}
+
 func TestCallsFromTheLoginOnDoNotMarkTheRepairPolicy(t *testing.T) {
 	t.Parallel()
 	const phoneCount = 16

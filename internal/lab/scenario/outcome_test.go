@@ -298,7 +298,7 @@ func TestRingEndsSoonAfterTheCallerIsGone(t *testing.T) {
 
 func TestRingingCalleeChecksOnlyASilentCaller(t *testing.T) {
 	t.Parallel()
-	network, alice, bob := startPair(t)
+	network, alice, bob := startUndisturbedPair(t)
 	call := advanceTo(t, network, alice, bob, stageRinging)
 	network.Run(time.Second)
 	checks := network.Copy(simnet.SentBy(bob), isPastPortal, isInCall)

@@ -75,9 +75,17 @@ func TestPeerThatIsBlockedAfterTheHangupStillLearnsOfIt(t *testing.T) {
 	require.True(t, network.RunUntil(call.HasEnded, timing.HeartbeatInterval+time.Second))
 }
 
+// startUndisturbedPair is startPair, after which no portal reports the start of the network as a brief outage. That report makes a quiet call probe.
+func startUndisturbedPair(t *testing.T) (network *simnet.Network, alice, bob *simnet.Phone) {
+	t.Helper()
+	network, alice, bob = startPair(t)
+	network.Run(timing.BriefOutageLifetime)
+	return network, alice, bob
+}
+
 func TestUndisturbedCallSendsNoFramesBetweenItsProbes(t *testing.T) {
 	t.Parallel()
-	network, alice, bob := startPair(t)
+	network, alice, bob := startUndisturbedPair(t)
 	network.Connect(alice, bob)
 	network.Run(time.Second)
 	frames := network.Copy(isInCall)

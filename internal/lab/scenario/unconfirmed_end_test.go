@@ -185,7 +185,7 @@ func TestCloseSendsNothingToASilentPeerAndNoRegistrationAfterAConfirmedEnd(t *te
 func TestHangupArrivesSoonAfterALossThatNoRouterReports(t *testing.T) {
 	t.Parallel()
 	knownissue.ExpectFailure(t, "the peer waits for its regular probe", func(t *testing.T) {
-		network, alice, bob := startPair(t)
+		network, alice, bob := startUndisturbedPair(t)
 		call := network.Connect(alice, bob)
 		network.Run(time.Second)
 		for _, portal := range bob.GetPortals() {
