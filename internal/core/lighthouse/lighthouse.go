@@ -51,6 +51,7 @@ type Lighthouse struct {
 	// loginRetries schedules the logins that found the registry's backlog full.
 	loginRetries admission.RetryQueue
 	groupGates   admission.Gates
+	transitGate  *admission.TransitGate
 	senderQuota  admission.Quota
 	// finalQuota counts each sender's messages with IsFinal.
 	finalQuota admission.Quota
@@ -115,6 +116,7 @@ func (l *Lighthouse) installView(view *topology.View) {
 	l.otherGroups, l.slotHistory = view.ListOtherLighthouseGroups(), view.GetSlotHistory()
 	l.groupHomes = view.MapLighthouseHomes()
 	l.groupGates = admission.NewGates(l.Network, view, topology.Lighthouse, timing.InteriorAdmissionTarget, admission.GetExchangeDelay)
+	l.transitGate = admission.NewTransitGate(l.Network, view)
 	l.downlink.SetView(view)
 	l.pushes.Gateways.SetView(view)
 	l.updateRevokedMembers()
@@ -133,7 +135,7 @@ func (l *Lighthouse) Advance(now clock.Time) (clock.Time, error) {
 	ready, readinessTime := l.readiness.Check(now, l.Network, l.view)
 	l.Network.SetStatus(node.Status{Ready: ready && l.hasRevocations && l.replica.HasLease(now), Leader: l.replica.IsLeader(), Keys: l.keyring.GetGenerations()})
 	next = min(next, l.senderQuota.Advance(now), l.finalQuota.Advance(now), l.limiter.Advance(now), l.loginRetries.Advance(now), l.groupGates.Advance(now))
-	return min(next, readinessTime, l.deliveries.Advance(now), l.tokenUploads.erase(now), l.callers.erase(now)), err
+	return min(next, readinessTime, l.deliveries.Advance(now), l.tokenUploads.erase(now), l.callers.erase(now), l.transitGate.Advance(now)), err
 }
 
 // hasStaleKeys takes the verdict of most neighbors, because one seized member could advertise any generations.

@@ -86,7 +86,12 @@ func (l *Lighthouse) forwardInvite(now clock.Time, origin *origin, sender *conte
 		l.refuseSubmission(now, origin, submission, binding, wire.ReasonOverload, "revocations_behind")
 		return
 	}
-	if !l.admitInvite(now, origin, submission) {
+	request := forwardCosts.NewRequest(node.ClassInvite, origin.priority, submission.Tag, len(origin.payload)-handle.SpineSize)
+	if l.isOutsideRegion(submission.CalleeGroup) && !l.transitGate.Admit(now, request) {
+		l.refuseSubmission(now, origin, submission, binding, wire.ReasonOverload, "uplink_overload")
+		return
+	}
+	if !l.admitInvite(now, submission.CalleeGroup, request) {
 		l.refuseSubmission(now, origin, submission, binding, wire.ReasonOverload, "lighthouse_group_overload")
 		return
 	}
@@ -100,10 +105,9 @@ func (l *Lighthouse) forwardInvite(now clock.Time, origin *origin, sender *conte
 }
 
 // admitInvite decides by the delay of the callee's group, unless that is this one.
-func (l *Lighthouse) admitInvite(now clock.Time, origin *origin, submission *signaling.Submission) bool {
-	gate := l.groupGates[submission.CalleeGroup]
-	return gate == nil || submission.CalleeGroup == l.view.Self.Group ||
-		gate.Admit(now, forwardCosts.NewRequest(node.ClassInvite, origin.priority, submission.Tag, len(origin.payload)-handle.SpineSize))
+func (l *Lighthouse) admitInvite(now clock.Time, calleeGroup topology.GroupID, request admission.Request) bool {
+	gate := l.groupGates[calleeGroup]
+	return gate == nil || calleeGroup == l.view.Self.Group || gate.Admit(now, request)
 }
 
 func (l *Lighthouse) handleInCall(now clock.Time, origin *origin, sender *contents, id *identity.ID, binding *registry.Binding, submission *signaling.Submission) {

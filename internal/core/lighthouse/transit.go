@@ -23,11 +23,16 @@ func (l *Lighthouse) isRegionalNeighbor(group topology.GroupID) bool {
 	return !l.view.Self.Home.IsRegional() && l.groupHomes[group].IsRegional()
 }
 
+// isOutsideRegion reports whether this group is regional, and a frame to group crosses its region's uplink.
+func (l *Lighthouse) isOutsideRegion(group topology.GroupID) bool {
+	return l.view.Self.Home.IsRegional() && l.groupHomes[group] != l.view.Self.Home
+}
+
 // getForwardLifetime returns the longest lifetime of a frame to group. The transit group cuts it to that of any other forward,
 // which removes the trace of the region's distance.
 func (l *Lighthouse) getForwardLifetime(group topology.GroupID) time.Duration {
 	switch home := l.view.Self.Home; {
-	case home.IsRegional() && l.groupHomes[group] != home:
+	case l.isOutsideRegion(group):
 		return timing.RegionalLifetime
 	case home.IsRegional() || group == l.view.Self.Group:
 		return timing.CoreLifetime

@@ -113,3 +113,52 @@ func TestCertificateOfAnotherHomeIsDenied(t *testing.T) {
 	require.Len(t, sent, 1)
 	require.Equal(t, wire.ReasonDenied, f.openDelivery(phone, sent[0]).Refusal.Reason)
 }
+
+func TestRegionalGroupRefusesCallsToOtherHomesWhileItsUplinkIsFull(t *testing.T) {
+	// 15 calls/s are below the lowest rate of a gate that counts in calls.
+	const callerCount, dialInterval = 150, time.Second / 15
+	for name, test := range map[string]struct {
+		leaderDelay  time.Duration
+		calleeGroup  topology.GroupID
+		expectsBusy  bool
+		isLeaderDown bool
+	}{
+		"full uplink":      {leaderDelay: 100 * time.Millisecond, calleeGroup: otherLighthouse.Group, expectsBusy: true},
+		"idle uplink":      {calleeGroup: otherLighthouse.Group},
+		"failed leader":    {leaderDelay: time.Second, calleeGroup: otherLighthouse.Group, isLeaderDown: true},
+		"call within home": {leaderDelay: time.Second, calleeGroup: regionalLighthouse.Group},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			var callers []*testPhone
+			for index := range callerCount {
+				callers = append(callers, f.register(f.newPhone(byte(index+1)), signaling.EnvelopeFull))
+			}
+			follower, leader := otherLighthouse, f.network.Peers[otherLighthouse.ID]
+			follower.ID = 99
+			f.network.View.Neighbors = append(f.network.View.Neighbors, follower)
+			f.network.Peers[follower.ID] = leader
+			f.network.View.Self.Home = regionalLighthouse.Home
+			f.addRegionalNeighbor()
+			leader.Leader, leader.Healthy, leader.SendDelay = true, !test.isLeaderDown, test.leaderDelay
+			f.network.Peers[otherLighthouse.ID] = leader
+
+			refusalCount := 0
+			for _, caller := range callers {
+				f.now = f.now.Add(dialInterval)
+				invite := f.newInvite(caller)
+				invite.CalleeGroup = test.calleeGroup
+				f.submit(caller, node.ClassInvite, invite)
+				if sent := f.network.TakeOne(t); sent.To == spineRouter.ID {
+					require.Equal(t, wire.ReasonOverload, f.openDelivery(caller, sent).Refusal.Reason)
+					refusalCount++
+				}
+			}
+			if test.expectsBusy {
+				require.Greater(t, refusalCount, callerCount/2)
+			} else {
+				require.Zero(t, refusalCount)
+			}
+		})
+	}
+}

@@ -101,12 +101,8 @@ var frameCosts = admission.FrameCosts{
 	Registrations: [...]float64{wire.PriorityBackground: 1.0 / 6, wire.PriorityNewCall: 1, wire.PriorityAdmittedCall: 1.0 / 6}, Refresh: 1.0 / 16,
 }
 
-const (
-	// loginShare is the share of the uplink's new work that logins get although calls could use it. journal/call-admission.md has the measurements.
-	loginShare = 0.2
-	// costScale makes a short frame the unit of cost. The lowest rate of the limiters would otherwise fill a thin uplink.
-	costScale = 8
-)
+// loginShare is the share of the uplink's new work that logins get although calls could use it. journal/call-admission.md has the measurements.
+const loginShare = 0.2
 
 func (r *Relay) forwardUp(now clock.Time, frame *node.Frame, up *wire.Up) {
 	r.regionBacklog.Record(now, up.Flags)
@@ -122,7 +118,7 @@ func (r *Relay) forwardUp(now clock.Time, frame *node.Frame, up *wire.Up) {
 	}
 	if frame.Class != node.ClassInCall {
 		request := frameCosts.NewRequest(frame.Class, up.Priority, up.Tag, len(up.Payload))
-		request.BackgroundShare, request.Cost = loginShare, costScale*request.Cost
+		request.BackgroundShare, request.Cost = loginShare, admission.UplinkCostScale*request.Cost
 		if refusal, isAdmitted := r.uplinkGates[up.SpineGroup].Admit(now, r.homeDelays.getExcess(now, up.SpineGroup), request); !isAdmitted {
 			r.refuse(frame, up, refusal, "uplink_overload")
 			return
