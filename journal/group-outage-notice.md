@@ -33,11 +33,26 @@ The sender of an end does not resume it at the notice, because its peer knows wh
 | A count in the advice | It adds a byte to every packet. Two spare bits show each single change. |
 | All phones that roamed during the outage register at its end. | It would hide the last 10 s too, at up to 25 times the registrations just as a group recovers. |
 
+## Two changes at once
+
+The parity alone hid a return that came within seconds of another group's failure or return, and the waiting phones then retried after 6.5 minutes.
+`TestReturnOfAGroupIsNoticedAlthoughAnotherFailsOrReturnsWithIt` failed for 10 of its 28 timings, and now for none.
+
+A spine knows which groups it counts, so it announces each return, without the group. Relays pass that on, and a portal advances an epoch in the advice's last two spare bits. The spine that
+refused a phone thus causes a change after the return, whatever the counts do. The epoch is the same for all phones, and hidden while no group is down, so the outage of a single group costs no further notice.
+
+| Option, rejected without a run | Why not |
+| --- | --- |
+| A count of the changes of the portal's own count | The lowest count of spines that are seconds apart can stay at 1 while one group replaces another. |
+| A spine delays counting a failure after a return | The same, and it does not show two returns. |
+| An epoch that advances at each announcement | Four announcements between two notices would wrap it around. It advances at most once in a round of notices. |
+| The epoch in place of the parity | The parity keeps a phone from waiting if only its own spine misses its group. |
+
 ## Cost
 
 - A phone registers, and a hang-up arrives, up to 10 s after the return, because a portal spreads its notices over 7 s. That took up to 10 s and 5 s.
 - While any group is down, a hang-up that is lost for 4 s for another reason waits for the peer's regular PROBE, up to 50 s.
-- If one group returns in the second in which another fails, the bits do not change, and the first group's waiting phones retry after 6.5 minutes.
+- While some group stays down, a return can cause a second round of notices 7 s after the first, and so a second retry by that group's waiting phones.
 - Every failure and return sends each attachment one packet, and every return a PROBE for each party of a call.
 
 ## Push tokens after a loss of all disks

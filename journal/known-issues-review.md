@@ -133,7 +133,7 @@ No second ring and no stale ring was found within the assumptions.
 | Two flooders can evict a record. | It stands. A limit for each pair needs a label, and 16 calls in a week are within any limit for each caller. |
 | The log's order bounds a round trip. | It stands. It adds knowledge only for an ignored caller, since any other can time the phone. |
 | A query shows no more than an invite. | **Refuted, and fixed.** A callee's query gave its certified name to the caller (`TestQueryOfACalleeDoesNotShowItsCertificate`). |
-| A paused registration always gets its notice. | It stands for one failed group. A spine that lagged behind a second group's outage paused phones for 6.5 minutes, which its count in the refusal has fixed. Two changes that leave the count's parity as it was remain a limit: the advice is a state, so only more bits in every packet would show them. |
+| A paused registration always gets its notice. | It stands for one failed group. A spine that lagged behind a second group's outage paused phones for 6.5 minutes, which its count in the refusal has fixed. Two changes that leave the count's parity as it was were a limit, until [an epoch in two spare bits](group-outage-notice.md#two-changes-at-once) showed them. |
 
 ### Relaxed checks
 

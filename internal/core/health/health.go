@@ -84,6 +84,11 @@ func (m *Monitor) SendCount(now clock.Time, network node.Network, view *topology
 	m.sentCount = message.Faults
 }
 
+// SendGroupReturn sends wire.ControlGroupReturn to every neighbor at level.
+func SendGroupReturn(now clock.Time, network node.Network, view *topology.View, level topology.Level) {
+	sendControl(now, network, view, level, &wire.Control{Kind: wire.ControlGroupReturn})
+}
+
 // HasDetour reports whether a sibling of the router has a much better path to destination.
 func HasDetour(network node.Network, destination node.Destination) bool {
 	route, found := network.SelectRoute(destination, node.SelectNearest)

@@ -55,7 +55,7 @@ func (p *Portal) checkHomes(now clock.Time) {
 	}
 }
 
-// checkGroupOutage takes the lowest count of the relays, so that no single one can cause notices.
+// checkGroupOutage takes the lowest count of the relays, so that no single one can cause notices while all groups are up.
 func (p *Portal) checkGroupOutage(now clock.Time) {
 	p.outageReports.Check(now)
 	var counts []uint32
@@ -65,9 +65,24 @@ func (p *Portal) checkGroupOutage(now clock.Time) {
 		}
 	}
 	p.groupOutage = access.GroupOutage{}
-	if len(counts) > 0 {
-		count := slices.Min(counts)
-		p.groupOutage = access.GroupOutage{IsActive: count > 0, IsCountOdd: count%2 == 1}
+	p.returnEpoch.advance(now)
+	if len(counts) > 0 && slices.Min(counts) > 0 {
+		p.groupOutage = access.GroupOutage{IsActive: true, IsCountOdd: slices.Min(counts)%2 == 1, ReturnEpoch: p.returnEpoch.number}
+	}
+}
+
+// returnEpoch is the source of access.GroupOutage.ReturnEpoch.
+type returnEpoch struct {
+	number uint8
+	// isDue is set from a wire.ControlGroupReturn until number advances.
+	isDue bool
+	// holdExpiry is when every phone has been sent number. An earlier advance could wrap it around between two notices.
+	holdExpiry clock.Time
+}
+
+func (e *returnEpoch) advance(now clock.Time) {
+	if e.isDue && now >= e.holdExpiry {
+		*e = returnEpoch{number: (e.number + 1) % access.ReturnEpochCount, holdExpiry: now.Add(timing.NoticePeriod)}
 	}
 }
 
@@ -111,6 +126,8 @@ func (p *Portal) handleControl(now clock.Time, frame *node.Frame) {
 			p.briefOutageExpiry = now.Add(timing.BriefOutageLifetime)
 		}
 		p.outageReports.RecordFaults(now, frame.From.ID, message.Faults)
+	case isValid && message.Kind == wire.ControlGroupReturn:
+		p.returnEpoch.isDue = true
 	case isValid && message.Kind == wire.ControlHomes:
 		p.homeReports.Record(now, frame.From.ID, message.UnreachableHomes)
 	case isValid && message.Kind == wire.ControlDirectory:

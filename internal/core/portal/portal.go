@@ -46,6 +46,7 @@ type Portal struct {
 	// outageReports holds each relay's wire.ControlGroupOutage, from which groupOutage follows.
 	outageReports health.Monitor
 	groupOutage   access.GroupOutage
+	returnEpoch   returnEpoch
 	// portalReports holds each relay's wire.Control.LostPortals, and lostPortals is their intersection.
 	portalReports health.Monitor
 	lostPortals   uint32

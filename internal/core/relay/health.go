@@ -56,6 +56,10 @@ func (r *Relay) reportHealth(now clock.Time) {
 	r.homeReporter.Send(now, r.Network, r.view, topology.Portal, unreachableHomes)
 	health.SendReport(now, r.Network, r.view, topology.Portal, uint32(unreachable))
 	r.health.SendCount(now, r.Network, r.view, topology.Portal, wire.Control{Kind: wire.ControlGroupOutage, Faults: countDownGroups(bestCounts)})
+	if r.hasGroupReturn {
+		r.hasGroupReturn = false
+		health.SendGroupReturn(now, r.Network, r.view, topology.Portal)
+	}
 	health.SendLostPortals(now, r.Network, r.view, uint32(unreachable), r.findLostPortals(now))
 	if hasOutage && unreachable == 0 {
 		health.SendBriefOutage(now, r.Network, r.view)
@@ -166,6 +170,8 @@ func (r *Relay) handleControl(now clock.Time, frame *node.Frame) {
 	switch isValid := message.Parse(frame.Payload); {
 	case isValid && message.Kind == wire.ControlHealth && frame.From.Level == topology.Spine:
 		r.health.RecordFaults(now, frame.From.ID, message.Faults)
+	case isValid && message.Kind == wire.ControlGroupReturn && frame.From.Level == topology.Spine:
+		r.hasGroupReturn = true
 	case isValid && message.Kind == wire.ControlHomes && frame.From.Level == topology.Spine && !message.UnreachableHomes.Contains(topology.GlobalHome):
 		r.homeReports.Record(now, frame.From.ID, message.UnreachableHomes)
 	case isValid && message.Kind == wire.ControlHomes && frame.From.Level == topology.Relay && !message.UnreachableHomes.Contains(topology.GlobalHome):

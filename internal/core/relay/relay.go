@@ -28,6 +28,8 @@ type Relay struct {
 	siblingReporter health.HomeReporter
 	// hasReachedCore is set once a global spine group has been without a fault.
 	hasReachedCore bool
+	// hasGroupReturn is set from a spine's wire.ControlGroupReturn until the next report.
+	hasGroupReturn bool
 	// splitMonitor and portalMonitor only debounce the faults of reportSplit and findLostPortals.
 	splitMonitor, portalMonitor health.Monitor
 	// uplinkGates refuse what the uplink cannot carry. Portals refuse for the CPUs above, except as homeDelays says.

@@ -22,7 +22,7 @@ func (s *Spine) reportHealth(now clock.Time) {
 			isReachable[neighbor.Group] = isReachable[neighbor.Group] || peer.Healthy && peer.Ready
 		}
 	}
-	var missingCount uint32
+	var missingGroups []topology.GroupID
 	isHomeReachable := make(map[topology.Home]bool)
 	// The choice of a route draws random numbers, so a simulation needs a fixed order.
 	for _, group := range slices.Sorted(maps.Keys(isReachable)) {
@@ -30,10 +30,14 @@ func (s *Spine) reportHealth(now clock.Time) {
 		isMissing := s.health.DebounceFault(now, group, !isReachable[group] && !health.HasDetour(s.Network, node.NewGroupDestination(topology.Lighthouse, group)))
 		isHomeReachable[home] = isHomeReachable[home] || !isMissing
 		if isMissing && home == s.view.Self.Home {
-			missingCount++
+			missingGroups = append(missingGroups, group)
 		}
 	}
-	s.missingGroupCount = missingCount
+	if slices.ContainsFunc(s.missingGroups, func(group topology.GroupID) bool { return !slices.Contains(missingGroups, group) }) {
+		health.SendGroupReturn(now, s.Network, s.view, topology.Relay)
+	}
+	s.missingGroups = missingGroups
+	missingCount := uint32(len(missingGroups))
 	s.isIsolated = missingCount > 0 && !isHomeReachable[s.view.Self.Home]
 	var unreachableHomes topology.HomeSet
 	for home, isReached := range isHomeReachable {

@@ -29,12 +29,12 @@ type Spine struct {
 	health       health.Monitor
 	homeReporter health.HomeReporter
 	isIsolated   bool
-	// missingGroupCount is the count of the latest health report.
-	missingGroupCount uint32
-	groupHomes        map[topology.GroupID]topology.Home
-	tombstones        *tombstone.Store
-	epochs            epoch.Keeper
-	snapshots         snapshotWriter
+	// missingGroups lists the lighthouse groups that the latest health report counts.
+	missingGroups []topology.GroupID
+	groupHomes    map[topology.GroupID]topology.Home
+	tombstones    *tombstone.Store
+	epochs        epoch.Keeper
+	snapshots     snapshotWriter
 
 	limiter         *admission.Limiter
 	lighthouseGates admission.Gates

@@ -66,7 +66,7 @@ func (s *Spine) forwardUp(now clock.Time, frame *node.Frame, up *wire.Up, envelo
 	}
 	switch gate := s.lighthouseGates[phone.group]; {
 	case frame.Class == node.ClassRegister && !uplink.IsOneWay && s.isReportedDown(now, phone.group, nextHop, found):
-		s.refuseForGroup(now, frame, up, &route, wire.NewGroupDownRefusal(s.missingGroupCount), "no_lighthouse")
+		s.refuseForGroup(now, frame, up, &route, wire.NewGroupDownRefusal(uint32(len(s.missingGroups))), "no_lighthouse")
 		return
 	case !found && gate != nil && frame.Class == node.ClassRegister && !uplink.IsOneWay:
 		s.refuseForGroup(now, frame, up, &route, wire.Refusal{Reason: wire.ReasonUnavailable}, "no_lighthouse")

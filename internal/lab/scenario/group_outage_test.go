@@ -178,3 +178,41 @@ func TestLossOfTheOnlyPortalThatReportedAnOutageEndsTheWait(t *testing.T) {
 	restartGroup(network, members)
 	require.True(t, network.RunUntil(bob.IsCallable, 3*timing.MaxKeepaliveInterval))
 }
+
+func TestReturnOfAGroupIsNoticedAlthoughAnotherFailsOrReturnsWithIt(t *testing.T) {
+	t.Parallel()
+	shape := simnet.DefaultShape
+	shape.LighthouseGroups = 4
+	runCase := newSweep(t)
+	// Groups 1 to downCount are down at first, and group 1 is the phone's. Each change leaves the count odd.
+	changes := map[string]struct {
+		downCount int
+		apply     func(*simnet.Network)
+	}{
+		"fails":   {1, func(n *simnet.Network) { applyToAll(n.GetGroup(topology.Lighthouse, 2), (*simnet.Router).Crash) }},
+		"returns": {3, func(n *simnet.Network) { applyToAll(n.GetGroup(topology.Lighthouse, 2), (*simnet.Router).Restart) }},
+	}
+	for name, change := range changes {
+		for seed := range uint64(14) {
+			// A failure is counted after timing.HealthDelay, so the leads cover both orders.
+			lead := time.Duration(seed) * 500 * time.Millisecond
+			runCase(fmt.Sprintf("group 2 %s %s before", name, lead), func(t *testing.T) {
+				t.Parallel()
+				network := simnet.Start(t, simnet.Config{Shape: shape, Seed: seed})
+				bob := network.AddPhoneInGroup("bob", 1)
+				network.Register(bob)
+				for index := range change.downCount {
+					applyToAll(network.GetGroup(topology.Lighthouse, topology.GroupID(index+1)), (*simnet.Router).Crash)
+				}
+				network.Run(outageReportTime)
+				bob.Roam(1)
+				network.Run(time.Minute)
+
+				change.apply(network)
+				network.Run(lead)
+				restartGroup(network, getLighthouses(network, bob))
+				require.True(t, network.RunUntil(bob.IsCallable, returnNoticeTime+timing.NoticePeriod))
+			})
+		}
+	}
+}

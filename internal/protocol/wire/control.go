@@ -19,6 +19,8 @@ const (
 	ControlHomes
 	// ControlGroupOutage tells a portal how many lighthouse groups no spine of their home reaches.
 	ControlGroupOutage
+	// ControlGroupReturn tells the level below that a spine has stopped counting some lighthouse group as down.
+	ControlGroupReturn
 )
 
 // Control is a node.ClassControl frame between a portal and a relay, or from a spine to a relay.
@@ -45,6 +47,7 @@ func (m *Control) transcode(c *codec.Codec) {
 		c.Rest(&m.SignedDirectory)
 	case ControlHomes:
 		m.UnreachableHomes.Transcode(c)
+	case ControlGroupReturn:
 	default:
 		c.Require(false)
 	}

@@ -41,3 +41,11 @@ func FuzzUnreachableHomes(f *testing.F) {
 		}
 	})
 }
+
+func TestEveryReturnEpochIsEncoded(t *testing.T) {
+	for epoch := range uint8(ReturnEpochCount) {
+		reply, parsed := Reply{Kind: MessageEmpty, Advice: Advice{GroupOutage: GroupOutage{IsActive: true, ReturnEpoch: epoch}}}, Reply{}
+		require.True(t, parsed.Parse(reply.Append(nil)))
+		require.Equal(t, reply.Advice, parsed.Advice)
+	}
+}

@@ -167,7 +167,14 @@ type Advice struct {
 }
 
 // GroupOutage tells whether any lighthouse group is down, and never which. It changes whenever one fails or returns.
-type GroupOutage struct{ IsActive, IsCountOdd bool }
+type GroupOutage struct {
+	IsActive, IsCountOdd bool
+	// ReturnEpoch advances after each return, which a second return or a failure would hide from IsCountOdd. It is below ReturnEpochCount.
+	ReturnEpoch uint8
+}
+
+// ReturnEpochCount is the modulus of GroupOutage.ReturnEpoch, which has two bits.
+const ReturnEpochCount = 4
 
 // Reply is the plaintext of a PacketData from a portal.
 type Reply struct {
@@ -199,7 +206,14 @@ type Reply struct {
 
 func (r *Reply) transcode(c *codec.Codec) {
 	codec.Uint8(c, &r.Kind)
-	c.Bits(&r.Advice.Isolated, &r.Advice.Draining, &r.Advice.Stalling, &r.HasMoved, &r.Advice.GroupOutage.IsActive, &r.Advice.GroupOutage.IsCountOdd)
+	outage := &r.Advice.GroupOutage
+	epochBits := [...]bool{outage.ReturnEpoch&1 != 0, outage.ReturnEpoch&2 != 0}
+	c.Bits(&r.Advice.Isolated, &r.Advice.Draining, &r.Advice.Stalling, &r.HasMoved, &outage.IsActive, &outage.IsCountOdd, &epochBits[0], &epochBits[1])
+	for index, isSet := range epochBits {
+		if isSet {
+			outage.ReturnEpoch |= 1 << index
+		}
+	}
 	codec.Uint8(c, &r.Advice.Throttle)
 	codec.Uint8(c, &r.Advice.ClockEpoch)
 	codec.Uint32(c, &r.Advice.UnreachableSpines)
