@@ -195,7 +195,7 @@ func (c *call) sendByIdentity(now clock.Time, via path, b *body) {
 	via.priority = c.getInvitePriority()
 	via.isLongLived = invite.isLongLived || b != nil && b.fragment.index > 0
 	if !c.routeInvite(now) {
-		c.phone.visit.probeDirectory(now) // It lacks the callee's home or a valid key. A newer one may list them.
+		c.phone.requestMissingRoute(now)
 		return
 	}
 	submission := invite.newRefresh(now, via, c.id)

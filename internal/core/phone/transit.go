@@ -124,6 +124,16 @@ func (c *call) routeInvite(now clock.Time) bool {
 	return p.updateRoute(&r.peerRoute, &c.peer)
 }
 
+// requestMissingRoute follows a failure of routeInvite. A binding from before a move of slots excludes a second group from
+// transit, which leaves none of two. Otherwise the directory lacks the callee's home or a valid key, which a newer one may list.
+func (p *Phone) requestMissingRoute(now clock.Time) {
+	if g := &p.registration; g.request == nil && g.binding.lighthouseGroup != p.getOwnLighthouseKey().ID {
+		g.scheduleRequest(now)
+	} else {
+		p.visit.probeDirectory(now)
+	}
+}
+
 // shouldChangeEndRoute reports whether a transmission of e goes by identity through another group. Every second one keeps
 // the peer's handle, whose end record has more room than one by identity.
 func (p *Phone) shouldChangeEndRoute(now clock.Time, e *outgoingEnd) bool {
