@@ -93,7 +93,7 @@ func (p *Phone) deriveCut(isRegionIsolated bool) Cut {
 }
 
 // IsCutOff reports whether the attempt has ended with ReasonUnavailable because a cut separates the two parties' homes, or the caller
-// from its own. Another attempt fails too until that is repaired.
+// from its own. A home whose lighthouses are all down counts as cut off. Another attempt fails too until that is repaired.
 func (c *Call) IsCutOff() bool {
 	c.phone.mutex.Lock()
 	defer c.phone.mutex.Unlock()
