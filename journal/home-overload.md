@@ -42,4 +42,8 @@ Measured on the roll call of 3,000 phones in the same network, about 2,600 attem
 
 With 10 Mbit/s, 80 calls a second and four kills or pauses of lighthouses in every group, it refused none of 3,951 attempts.
 
-Most of the remaining timeouts end as `gone`, which is a [known issue](../docs/known-issues.md). Calls into the home keep the old gate: a transit group's refusal for a region's uplink could show a global lighthouse the callee's region.
+Most of the remaining timeouts end as `gone`, which is a [known issue](../docs/known-issues.md).
+An experiment let saturated links keep invite frames of up to 420 bytes, meant to be the refreshes, for 1 s in place of 100 ms.
+It left 2 and 8 `gone`, against 3 and 8, and 1 `unreachable` in each run, so it was not kept.
+
+Calls into the home keep the old gate: a transit group's refusal for a region's uplink could show a global lighthouse the callee's region.
