@@ -24,7 +24,7 @@ import (
 func (n *accessNetwork) dropRegistrations() <-chan struct{} {
 	dropped := make(chan struct{}, 1)
 	n.setFilter(func(packet []byte, _ netip.AddrPort) (time.Duration, bool) {
-		if len(packet) < 280 {
+		if len(packet) < 270 { // An unpadded registration has 277 bytes.
 			return 0, true
 		}
 		select {
