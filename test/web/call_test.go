@@ -86,7 +86,8 @@ func TestCallCarriesAudioThroughCoturn(t *testing.T) {
 	alice.click("#mute")
 	bob.waitForTone(aliceFrequency)
 
-	// The first change reaches one party, and the second both, so that their offers cross.
+	// The first change reaches one party, and the second both, so that their offers cross. The first offer fails.
+	evaluate[bool](bob.target, `!!(connections[0].restartIce = () => { delete connections[0].restartIce; throw new Error("injected failure") })`)
 	for _, movers := range [][]page{{bob}, {alice, bob}} {
 		const readGeneration = `/ice-ufrag:\S+/.exec(connections[0].currentRemoteDescription.sdp)[0]`
 		generation := evaluate[string](bob.target, readGeneration)

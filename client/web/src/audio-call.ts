@@ -11,6 +11,8 @@ export type AudioCallEndReason = Reason | ErrorCode | "cut_off" | "microphone_de
 
 /** The time that a new or interrupted media path gets before the next ICE restart. */
 const restartDelayMillis = { connecting: 10_000, disconnected: 2000, restarted: 5000 };
+/** The ICE restarts that a change of network gets while the old path still counts as connected. */
+const maxRestartCount = 4;
 /** A call ends after this long without a media path. */
 const mediaTimeoutMillis = 90_000;
 /** An incoming call can take the phone's only slot while an offer is prepared. The application gets this long to reject it. */
@@ -37,6 +39,8 @@ export class AudioCall extends Emitter<{ change: [] }> {
   /** Orders the exchanges of descriptions, and the candidates that a peer trickles after one. */
   #lastNegotiation: Promise<unknown> = Promise.resolve();
   #isRestarting = false;
+  /** Positive until an exchange of descriptions that began after the latest change of network has succeeded. */
+  #remainingRestartCount = 0;
   #restartTimer: number | undefined;
   #mediaTimer: number | undefined;
 
@@ -96,7 +100,9 @@ export class AudioCall extends Emitter<{ change: [] }> {
 
   /** Finds a new media path at once. Call it after `Phone.reportNetworkChange`. */
   reportNetworkChange(): void {
-    if (this.call?.outcome === "connected") this.#scheduleRestart(0);
+    if (this.call?.outcome !== "connected") return;
+    this.#remainingRestartCount = maxRestartCount;
+    this.#scheduleRestart(0);
   }
 
   async #openMicrophone(): Promise<void> {
@@ -157,6 +163,7 @@ export class AudioCall extends Emitter<{ change: [] }> {
       this.#clearTimers();
       this.connectTime ??= Date.now();
       this.#setState("connected");
+      this.#repeatRestartIfNeeded();
     } else if (state === "disconnected" || state === "failed") {
       if (this.connectTime !== undefined) this.#setState("reconnecting");
       this.#awaitMedia(restartDelayMillis.disconnected);
@@ -178,7 +185,7 @@ export class AudioCall extends Emitter<{ change: [] }> {
     if (this.#isRestarting) return;
     this.#isRestarting = true;
     try {
-      await this.#negotiate(async () => {
+      await this.#renegotiate(async () => {
         const answer = await this.call?.update(await createRelayedOffer(this.#phone, this.#connection));
         await this.#connection.setRemoteDescription({ type: "answer", sdp: answer });
       });
@@ -186,11 +193,11 @@ export class AudioCall extends Emitter<{ change: [] }> {
       // The offer has crossed the peer's, or the network is still down. The next description replaces it.
     }
     this.#isRestarting = false;
-    this.#repeatRestartUnlessConnected();
+    this.#repeatRestartIfNeeded();
   }
 
-  #repeatRestartUnlessConnected(): void {
-    if (this.#connection.connectionState !== "connected") this.#scheduleRestart(restartDelayMillis.restarted);
+  #repeatRestartIfNeeded(): void {
+    if (this.#remainingRestartCount > 0 || this.#connection.connectionState !== "connected") this.#scheduleRestart(restartDelayMillis.restarted);
   }
 
   /** As in the SDK, the caller's offer wins if both parties make one. */
@@ -198,14 +205,27 @@ export class AudioCall extends Emitter<{ change: [] }> {
     try {
       if (this.#isRestarting && !this.isIncoming) throw new MistError("update_crossed", "this side is making an offer");
       clearTimeout(this.#restartTimer);
-      await this.#negotiate(async () => {
+      await this.#renegotiate(async () => {
         await this.#connection.setRemoteDescription({ type: "offer", sdp: offer });
         await call.answerUpdate(await createRelayedAnswer(this.#phone, this.#connection));
       });
     } catch {
       await call.rejectUpdate().catch(() => {}); // The offer or the call has ended.
     }
-    this.#repeatRestartUnlessConnected();
+    this.#repeatRestartIfNeeded();
+  }
+
+  #renegotiate(exchange: () => Promise<void>): Promise<void> {
+    return this.#negotiate(async () => {
+      const restartCount = this.#remainingRestartCount;
+      this.#remainingRestartCount = 0;
+      try {
+        await exchange();
+      } catch (error) {
+        this.#remainingRestartCount = Math.max(this.#remainingRestartCount, restartCount - 1);
+        throw error;
+      }
+    });
   }
 
   #negotiate(exchange: () => Promise<void>): Promise<void> {
