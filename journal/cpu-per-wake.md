@@ -89,6 +89,58 @@ An option that operators should never enable would be a second handshake to main
 A ring now needs a committed claim, where protocol 3 wrote nothing. Of the lighthouses' time, the disk takes 12%, Raft and the inboxes 12%, threads 8%, and the followers'
 copies of invites about 5%. The other levels carry the receipt and the grant. No local change removes those.
 
+## Awake calls at saturation
+
+**With all 30 routers of the small topology on one CPU, protocol 4 connects about half as many calls as protocol 3, and no small change helped.** The workload was `overload.toml` with 6,000 to 8,000 phones and one
+phase of 3,000 to 3,500 offered calls a second. Two clusters ran at the same time, each with its own CPU for the routers. A figure is the ringbacks a second over 10 to 15 s. The machine's load average was 60 to 175,
+so differences under 15% mean nothing. `capacity.toml` was not run.
+
+In one run under `perf`, protocol 3 (7f48cd14) had 2,081 ringbacks a second and protocol 4 had 972. That build of protocol 4 had the paced collapse of the second table. Both filled their CPU.
+
+| CPU time for each call, in µs | Protocol 3 | Protocol 4 |
+| --- | --- | --- |
+| Lighthouses: X25519 | 49 | 46 |
+| Lighthouses: opening, routing and sealing frames | 57 | 72 |
+| Lighthouses: claims, grants and acknowledgments | | 48 |
+| Lighthouses: the table of attempts, with the followers' copies | | 21 |
+| Lighthouses: Raft and the inboxes | 1 | 36 |
+| Lighthouses: the disk | 1 | 37 |
+| Lighthouses: the scheduler and the garbage collector | 7 | 47 |
+| Lighthouses: collapsing huge pages | | 11 |
+| Lighthouses: links and UDP | 27 | 63 |
+| Lighthouses: the rest | 16 | 36 |
+| Portals | 161 | 283 |
+| Relays and spines | 138 | 258 |
+| **Sum** | **457** | **958** |
+
+A call took 7.5 frames from the portals upward in place of 6.7, and 10.2 from the spines downward in place of 7.2. The levels below the lighthouses cost nearly the same per second in both protocols, 526 against 623 ms.
+Most of their time is therefore the fixed cost of wake-ups, and each microsecond that a lighthouse adds to a call also spreads that cost over fewer calls. Protocol 4 had 4,161 context switches a second against 2,376.
+Its batch period moves between 6 and 24 ms, because a leader's delay makes the portals refuse before the CPU is full.
+
+| Tried, and not kept | With it | Without it, at the same time |
+| --- | --- | --- |
+| Spines report a quarter of the leader's delay | 778; 705 | 739; 735 |
+| Lighthouses always have two processors | 823 | 869 |
+| Lighthouses have a higher scheduling priority than the other routers | 1,020 | 1,034 |
+| No huge pages | 766 | 907 |
+| A pause of 50 times its duration after each collapse of a huge page | 925; 1,022 | 893; 1,050 |
+| A fixed batch period of 24 ms | 695 | 787 |
+| That, a quarter of the leader's delay, and no huge pages | 1,008 | 1,139 |
+| 24 ms, a target of 32 ms, and proposals 144 ms apart | 1,014 | not run |
+| 48 ms, a target of 32 ms, and proposals 96 ms apart | 786 | not run |
+
+- **Late refusals are not the cause.** The lighthouses refused 20 to 190 invites a second, and the phones refused most of the excess themselves. With the higher priority the lighthouses refused almost none, and no more calls rang.
+- **Longer periods lose their gain to more frames.** The last two rows took 9.5 and 18 upward frames for each call. Those are probably retransmissions, because the commit and the grant lengthen the path to the ring. I did not count them by kind.
+- **The admitted rate oscillates.** About every 5 s a leader's delay reached 100 to 370 ms, and a portal's capacity estimate then fell by up to half and took 4 s to return. The collapse of huge pages has that period, and took up to
+  190 ms of CPU time within a second, summed over the six lighthouses. The pause cut its busiest quarter of a second from 65 to 20 ms, but connected no more calls.
+
+Equal goodput needs less work for each call. These are the candidates, none of them measured:
+
+1. Send the acknowledgment of a ring to the log in larger batches, or with the callee's next change. It is the second of a call's two changes, and usually needs a referral to the leader.
+2. Route a phone's claims and invites to its leader. A follower now opens most of them, and refers the claims and the invites within its group.
+3. Let a receipt postpone the caller's first refresh under overload, so that a period of 24 or 48 ms causes no retransmission.
+4. Keep the invite's body out of the log of a call that rings at once. The report of an `unconfirmed` call needs it, so that changes a guarantee.
+
 ## What is left
 
 At 450 calls/s: X25519 17%, UDP system calls 13%, gateways 12%, disks 5%, the scheduler 9%, and reading clocks 3%. The rest is spread over hundreds of functions that miss the cache.
