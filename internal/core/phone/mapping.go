@@ -83,7 +83,9 @@ func (m *mappingSearch) startCheckIfDue(now clock.Time) {
 
 // completeCheck records that the mapping has survived.
 func (m *mappingSearch) completeCheck(now clock.Time) {
-	m.remainingCheckCount--
+	if m.index < longestMappingIndex { // Otherwise a search could find nothing longer, and would interrupt the checks.
+		m.remainingCheckCount--
+	}
 	if m.remainingCheckCount == 0 {
 		m.restartTest(now)
 		return

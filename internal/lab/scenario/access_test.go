@@ -143,7 +143,7 @@ func TestEveryCallRingsSoonAfterTheNATShortensItsTimeout(t *testing.T) {
 	for _, timeouts := range [][2]int{{120, 30}, {120, 50}, {120, 12}, {50, 30}, {30, 20}, {20, 12}} {
 		offsets := []int{0, 25, 50} // They cover the phases of the checks.
 		if timeouts[1] == 30 && timeouts[0] == 120 {
-			offsets = append(offsets, 1700, 1760, 1820) // The next search is in progress.
+			offsets = append(offsets, 1700, 1760, 1820) // A repeated search would be in progress.
 		}
 		for _, offset := range offsets {
 			runCase(fmt.Sprintf("%d s to %d s at %d s", timeouts[0], timeouts[1], offset), func(t *testing.T) {

@@ -197,7 +197,11 @@ func TestInviteThatCrossesARenewalIsHeldUntilTheWake(t *testing.T) {
 			call := alice.Call(bob)
 			network.Drop(isUplink, isInvite)
 			network.WaitUntil(invites.HasMatched)
-			suspendPhone(t, network, bob)
+			require.NoError(t, bob.StartSuspension())
+			if !network.RunUntil(bob.IsSuspended, bob.PushDelay) {
+				require.NoError(t, bob.StopAwaitingReceipts()) // The push would end a suspension that still waits for the lost end.
+			}
+			network.WaitUntil(bob.IsSuspended)
 			invites.Remove()
 			require.True(t, network.RunUntil(call.HasRingback, bob.PushDelay+time.Second))
 		})
