@@ -30,6 +30,7 @@ describes the code of its time, so its package paths and figures may be outdated
 - [Are a full uplink's drops a regression?](uplink-drops-against-release.md)
 - [Measuring protocol 4 on real processes](measuring-call-records.md)
 - [The independent promise check of protocol 4](promise-check-protocol-4.md)
+- [The independent promise check with regional homes](promise-check-homes.md)
 - [A silent peer is asked whether the call exists](call-queries.md)
 - [The registration and the invite in a wake's first packet](first-packet.md)
 - [A notice of a group's return replaces retries](group-outage-notice.md)
@@ -471,3 +472,4 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [A lighthouse with a slow clock issued expired TURN credentials](bugs/wrong-clock-expires-turn-credential.md)
 - [A spine's wrong clock left phones unreachable after its correction](bugs/wrong-clock-strands-phones.md)
 - [A router used its wrong clock until it had a majority, and after it lost one](bugs/wrong-clock-without-a-majority.md)
+- [The round trip of a handshake marked a new attachment's repair policy](bugs/handshake-marks-repair-policy.md)
