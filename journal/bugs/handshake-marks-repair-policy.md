@@ -12,3 +12,8 @@
 - **Limits.** On a link of 32 kbit/s with a short round trip, a new attachment looks like one on a fast link until its first full-size keepalive, within 40 s. The two keepalives leave together, as at
   the longer intervals, so the second waits for the first. On that link of 256 kbit/s, 172 woken attachments now have the longer timeout, against 150 whose portals answer in turn.
 - **Test.** `TestSlowHandshakeDoesNotMarkTheRepairPolicy`.
+
+## The audit's power
+
+The audit missed the planted table of b33afc4 under load. Its best features had 50 or 51 hits in 72 tries, where chance gives 2.25, but their mean ranks were only 4.0 to 7.2 standard deviations from chance, and a finding
+needed 6. The number of hits is now a second test. Filling the entries that the suspensions had freed gave only 4.9 to 7.8.

@@ -17,6 +17,8 @@ const (
 	CandidateCount = 32
 	// maxRankDeviation is in standard deviations. One of 20,000 features exceeds it by chance once in 50,000 audits.
 	maxRankDeviation = 6
+	// hitSignificance is exceeded by 27 hits in 72 tries, where chance gives 2.25. It is low because the tries share their awake phones.
+	hitSignificance = 1e-20
 )
 
 // ArrivalScore is how well the dumps of two portals tell woken phones from awake ones, on one transport.
@@ -26,7 +28,7 @@ type ArrivalScore struct {
 	// TryCount tries, and chance in one of CandidateCount.
 	Feature                          string
 	FeatureCount, HitCount, TryCount int
-	// Findings has the features that rank the woken phones higher than chance explains, at either portal.
+	// Findings has the features that find the woken phones more often, or rank them higher, than chance explains, at either portal.
 	Findings []Finding
 }
 
@@ -43,6 +45,11 @@ type guessScore struct {
 	meanRank float64
 	// deviation is the distance of meanRank below a half, in standard deviations.
 	deviation float64
+}
+
+// exceedsChance also tests the hits. A feature that finds the woken phone in two of three tries, and ranks it low in the others, has an ordinary mean rank.
+func (s guessScore) exceedsChance() bool {
+	return s.deviation >= maxRankDeviation || boundChance(s.hitCount, s.tryCount, 1.0/CandidateCount) <= hitSignificance
 }
 
 // scoreGuesses scores values. getReference returns the caller's own value in a try, if it has one.
@@ -150,9 +157,9 @@ func (c *arrivalCheck) scoreTransport(transport access.Transport, features []por
 			result.Feature, result.FeatureCount = sorted[complete].name, len(sorted)
 		}
 		result.HitCount, result.TryCount = scores[result.Feature].hitCount, scores[result.Feature].tryCount
-		if count := slices.IndexFunc(sorted, func(score guessScore) bool { return score.deviation < maxRankDeviation }); count != 0 {
-			best := sorted[0]
-			result.Findings = append(result.Findings, d.newFinding(Arrivals, max(count, 1), fmt.Sprintf(
+		if significant := slices.DeleteFunc(sorted, func(score guessScore) bool { return !score.exceedsChance() }); len(significant) > 0 {
+			best := significant[0]
+			result.Findings = append(result.Findings, d.newFinding(Arrivals, len(significant), fmt.Sprintf(
 				"%s, which finds a woken %s phone among %d in %d of %d tries", best.name, result.Transport, CandidateCount, best.hitCount, best.tryCount)))
 		}
 	}
