@@ -29,6 +29,7 @@ describes the code of its time, so its package paths and figures may be outdated
 - [How the SDK learns that the application has a call](sdk-call-reports.md)
 - [Are a full uplink's drops a regression?](uplink-drops-against-release.md)
 - [Measuring protocol 4 on real processes](measuring-call-records.md)
+- [The first figures of protocol 4](early-protocol-4-figures.md)
 - [The independent promise check of protocol 4](promise-check-protocol-4.md)
 - [The independent promise check with regional homes](promise-check-homes.md)
 - [A silent peer is asked whether the call exists](call-queries.md)

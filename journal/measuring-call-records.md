@@ -4,7 +4,7 @@
 
 The published ring success of 99.995% started 2 s after a sleeping caller had opened its application, and needed only the ringback. From the tap,
 protocol 3 has 77.6% on `tap-to-ring.toml`. Protocol 4 also promises a report for each attempt that does not ring, and the simulator could not tell
-a record that waits from one that is lost. [docs/performance.md](../docs/performance.md) has the resulting figures.
+a record that waits from one that is lost. [Another entry](early-protocol-4-figures.md) has the resulting figures.
 
 ## Decisions
 
