@@ -85,14 +85,14 @@ func (c *Call) handleEvent(event *phone.Event) {
 		c.hasWithdrawnOffer = !c.discardUnreadOffer() || c.hasWithdrawnOffer
 	case phone.EventUpdateReverted:
 		if c.updateResult == nil { // A pending offer is later than the reverted answer, and sets the ICE generation.
-			c.filter.NoteFailedUpdate()
+			c.filter.RecordFailedUpdate()
 		}
 		c.revertUpdate()
 	case phone.EventUpdateAnswered:
 		c.description = unfiltered
 		c.finishUpdate(*event)
 	case phone.EventUpdateFailed:
-		c.filter.NoteFailedUpdate()
+		c.filter.RecordFailedUpdate()
 		c.finishUpdate(*event)
 	default:
 	}

@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/core/phone/lifecycle"
 	"github.com/vanterra/mist/internal/protocol/clock"
@@ -18,6 +17,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // incomingQueueSize bounds the unread incoming calls beyond Options.MaxCalls.
@@ -255,7 +255,7 @@ func (p *Phone) isPortalProbed(portal topology.RouterID) bool {
 	return p.sockets != nil && p.sockets.HasUnusedWebSocket(portal)
 }
 
-func (p *Phone) sendPacket(_ *phone.Phone, portal *topology.PortalEntry, _ node.Class, packet []byte) {
+func (p *Phone) sendPacket(_ *phone.Phone, portal *topology.PortalEntry, _ wire.Class, packet []byte) {
 	if p.sockets != nil {
 		p.pendingPackets = append(p.pendingPackets, pendingPacket{p.route.Kind, *portal, bytes.Clone(packet)})
 	}

@@ -22,7 +22,7 @@ type retiredRegion struct {
 func (p *Phone) retainRegion(now clock.Time, previous *topology.Region) {
 	if _, err := p.findRegion(p.options.Region); err != nil && previous != nil && p.retiredRegion == nil {
 		p.retiredRegion = &retiredRegion{Region: *previous, startTime: now}
-		p.core.NoteRegionRetirement(now)
+		p.core.RecordRegionRetirement(now)
 	}
 }
 

@@ -135,7 +135,7 @@ func (p *Phone) finishSearch(now clock.Time, reply transport.Reply, err error) {
 		p.retrySearch(err)
 		return
 	}
-	p.noteSearchResult(reply)
+	p.recordSearchResult(reply)
 	p.useRoute(now, reply)
 }
 

@@ -38,8 +38,8 @@ func (p *Phone) getNetworkDigest(regionOption string) uint32 {
 	return uint32(digest[0])<<8 | uint32(digest[1])
 }
 
-// noteSearchResult keeps the result of a search for the next record.
-func (p *Phone) noteSearchResult(reply transport.Reply) {
+// recordSearchResult keeps the result of a search for the next record.
+func (p *Phone) recordSearchResult(reply transport.Reply) {
 	p.searchResult = &savedRoute{reply.Region, reply.Kind, reply.RoundTrip, p.getNetworkDigest(p.options.Region), time.Now().Unix()}
 }
 

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/vanterra/mist/internal/core/lighthouse"
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // Drain makes Run return once the router's traffic has moved elsewhere. It does not block.
@@ -27,7 +27,7 @@ func (r *Router) awaitDrain(ctx context.Context) {
 	r.logger.Info("drain started")
 	ctx, cancel := context.WithTimeout(ctx, timing.DrainTimeout)
 	defer cancel()
-	var previousCounts [node.ClassCount]uint64
+	var previousCounts [wire.ClassCount]uint64
 	var hadCopyBacklog bool // The last copies need a quiet period to arrive.
 	r.loop.Call(ctx, func() {
 		r.loop.Mesh.Drain()
@@ -58,8 +58,8 @@ func (r *Router) hasCopyBacklog() bool {
 }
 
 // getPhoneFrameCounts leaves out replication, which continues until the router exits.
-func (r *Router) getPhoneFrameCounts() [node.ClassCount]uint64 {
+func (r *Router) getPhoneFrameCounts() [wire.ClassCount]uint64 {
 	counts := r.loop.Mesh.GetCounts().Received
-	counts[node.ClassControl] = 0
+	counts[wire.ClassControl] = 0
 	return counts
 }

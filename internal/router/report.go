@@ -14,15 +14,15 @@ import (
 
 	"github.com/vanterra/mist/internal/core/link"
 	"github.com/vanterra/mist/internal/core/metrics"
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 	"github.com/vanterra/mist/internal/router/status"
 )
 
-var classNames = [node.ClassCount]string{"control", "in_call", "register", "invite"}
+var classNames = [wire.ClassCount]string{"control", "in_call", "register", "invite"}
 
 // gauges are the metrics that getReport brings up to date, so that the hot path does not.
 type gauges struct {

@@ -51,6 +51,7 @@ var rules = []rule{
 	{from: relay, to: slices.Concat(portal, spine, lighthouse, phone)},
 	{from: spine, to: slices.Concat(portal, relay, lighthouse, phone)},
 	{from: lighthouse, to: slices.Concat(portal, relay, spine, phone)},
+	{from: trees{"internal/protocol"}, to: trees{"internal/core"}},
 	{from: pure, to: slices.Concat(trees{"internal/router", "internal/config", "internal/app", "client"}, libraries)},
 	{from: trees{"client"}, to: slices.Concat(libraries, trees{"internal/app", "google.golang.org/protobuf", "github.com/pion"})},
 	{from: product, to: tooling},

@@ -45,7 +45,7 @@ type state struct {
 	Format int
 	// Keys are the trusted authority keys, and History lists every key that there has been.
 	Keys    rotation[ed25519.PrivateKey]
-	History []topology.Succession
+	History []topology.AuthorityKeyRecord
 	// LostKeys were added after the backup from which this state was recovered. They are trusted until
 	// the next StageRetire.
 	LostKeys []ed25519.PublicKey

@@ -176,7 +176,7 @@ func (a *Authority) recoverAuthorityKeys(trusted []ed25519.PublicKey) error {
 	}
 	keys.ActiveIndex = max(slices.IndexFunc(keys.Keys, func(key ed25519.PrivateKey) bool { return key.Equal(active) }), 0)
 	findInHistory := func(key crypto.PublicKey) int {
-		return slices.IndexFunc(a.state.History, func(entry topology.Succession) bool { return entry.PublicKey.Equal(key) })
+		return slices.IndexFunc(a.state.History, func(entry topology.AuthorityKeyRecord) bool { return entry.PublicKey.Equal(key) })
 	}
 	a.state.History = a.state.History[:findInHistory(keys.getNewestKey().Public())+1]
 	a.state.LostKeys = slices.DeleteFunc(slices.Clone(trusted), func(key ed25519.PublicKey) bool { return findInHistory(key) >= 0 })

@@ -14,7 +14,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
-const headerAdvice = `put a header row with the columns "name" and "note" above the first invitee`
+const headerPortalStatus = `put a header row with the columns "name" and "note" above the first invitee`
 
 var (
 	nameHeadingPattern = regexp.MustCompile(`(?i)^((display|full|member)[ _-]?)?names?:?$|^(member|invitee|nom|nombre|nome|naam|имя|фио|ім'я|姓名|名前|الاسم|نام)$`)
@@ -120,7 +120,7 @@ func checkRowsWithoutHeader(rows []row, separator rune) error {
 	for _, r := range rows {
 		isQuoted, isTabSeparated := strings.HasPrefix(strings.TrimSpace(r.source), `"`), separator == '\t' && len(r.cells) > 1
 		if !isQuoted && !isTabSeparated && (strings.Contains(r.cells[0], ",") || separator == ',' && typedCommaPattern.MatchString(r.source)) {
-			return r.newError("the comma in %.80q may be part of a name, or start a note; put the name in double quotes, or %s", r.source, headerAdvice)
+			return r.newError("the comma in %.80q may be part of a name, or start a note; put the name in double quotes, or %s", r.source, headerPortalStatus)
 		}
 		if r.getCell(1) != "" {
 			noteCount++
@@ -137,7 +137,7 @@ func checkRowsWithoutHeader(rows []row, separator rune) error {
 	isTyped := separator == '\t' && len(first.cells) == 1
 	isOnlyRowWithoutNote := noteCount > 1 && noteCount == len(rows)-1
 	if first.getCell(1) == "" && (rows[1].lineNumber > first.lineNumber+1 || isOnlyRowWithoutNote || noteCount > 0 && !isTyped) {
-		return first.newError("%.80q may be a title or a name; %s", first.cells[0], headerAdvice)
+		return first.newError("%.80q may be a title or a name; %s", first.cells[0], headerPortalStatus)
 	}
 	return nil
 }

@@ -34,7 +34,7 @@ func (e *ValidityError) Error() string {
 }
 
 // IssueCertificate returns a router's certificate in DER. history lists the network's authority keys.
-func IssueCertificate(authority ed25519.PrivateKey, router *topology.Router, notBefore, notAfter time.Time, history ...topology.Succession) ([]byte, error) {
+func IssueCertificate(authority ed25519.PrivateKey, router *topology.Router, notBefore, notAfter time.Time, history ...topology.AuthorityKeyRecord) ([]byte, error) {
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: router.Name},
 		NotBefore:   notBefore,

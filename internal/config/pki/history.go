@@ -22,8 +22,8 @@ const (
 	maxHistoryLength = 8
 )
 
-func encodeHistory(history []topology.Succession, issuer ed25519.PrivateKey) (names []*url.URL) {
-	end := 1 + slices.IndexFunc(history, func(entry topology.Succession) bool { return entry.PublicKey.Equal(issuer.Public()) })
+func encodeHistory(history []topology.AuthorityKeyRecord, issuer ed25519.PrivateKey) (names []*url.URL) {
+	end := 1 + slices.IndexFunc(history, func(entry topology.AuthorityKeyRecord) bool { return entry.PublicKey.Equal(issuer.Public()) })
 	if end < 2 {
 		return nil
 	}
@@ -34,7 +34,7 @@ func encodeHistory(history []topology.Succession, issuer ed25519.PrivateKey) (na
 	return names
 }
 
-func decodeHistory(certificate *x509.Certificate) (history []topology.Succession) {
+func decodeHistory(certificate *x509.Certificate) (history []topology.AuthorityKeyRecord) {
 	for _, name := range certificate.URIs {
 		encoded, isHistory := strings.CutPrefix(name.Opaque, historyPrefix)
 		if !isHistory {
@@ -44,7 +44,7 @@ func decodeHistory(certificate *x509.Certificate) (history []topology.Succession
 		if err != nil || len(decoded) < ed25519.PublicKeySize || len(history) == maxHistoryLength {
 			return nil
 		}
-		history = append(history, topology.Succession{PublicKey: decoded[:ed25519.PublicKeySize], Endorsement: decoded[ed25519.PublicKeySize:]})
+		history = append(history, topology.AuthorityKeyRecord{PublicKey: decoded[:ed25519.PublicKeySize], Endorsement: decoded[ed25519.PublicKeySize:]})
 	}
 	return history
 }

@@ -138,7 +138,7 @@ func TestLinksSpanMissedAuthorityRotations(t *testing.T) {
 		forged := topology.NewSigner(GenerateKey()).Endorse(signer.PrivateKey).History
 		forged[0] = signer.History[0]
 		current.view.Authorities = []ed25519.PublicKey{signer.GetPublicKey()}
-		for isAuthentic, history := range map[bool][]topology.Succession{true: signer.History, false: forged} {
+		for isAuthentic, history := range map[bool][]topology.AuthorityKeyRecord{true: signer.History, false: forged} {
 			certificate, err := IssueCertificate(signer.PrivateKey, &current.view.Self, current.notBefore, current.notAfter, history...)
 			require.NoError(t, err)
 			credentials, err := NewCredentials(current.key, certificate, &current.view)

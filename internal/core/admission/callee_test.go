@@ -6,10 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 func TestFloodedCalleeIsPaced(t *testing.T) {
@@ -41,7 +41,7 @@ func TestFloodedCalleeIsPaced(t *testing.T) {
 func TestOneCallerCannotKeepACalleeUnreachable(t *testing.T) {
 	var pacer CalleePacer
 	for now := clock.Time(0); now < clock.Time(time.Minute); now = now.Add(timing.QuotaWindow) {
-		for range topology.LighthouseGroupSize * SenderLimits[node.ClassInvite] {
+		for range topology.LighthouseGroupSize * SenderLimits[wire.ClassInvite] {
 			pacer.Admit(now, 1, true, true)
 		}
 		require.True(t, pacer.Admit(now, 1, true, false))

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/wire"
@@ -19,7 +18,7 @@ func TestTimerErasesEveryTraceOfARequest(t *testing.T) {
 	quota, feedback, throttle := new(Quota), new(Feedback), new(Throttle)
 	newGates := func() Gates { return Gates{1: {Limiter: NewLimiter(timing.AdmissionTarget)}} }
 	gates := newGates()
-	quota.Check(requestTime, 7, node.ClassInvite)
+	quota.Check(requestTime, 7, wire.ClassInvite)
 	feedback.Record(requestTime, invite)
 	throttle.Record(requestTime, true)
 	gates[1].Limiter.Admit(requestTime, 0, invite)
@@ -53,7 +52,7 @@ func TestQuotaCountsExactlyAndClearsEveryTable(t *testing.T) {
 	var quota Quota
 	random, expected, tables := rand.New(rand.NewPCG(1, 2)), map[[2]uint64]int{}, map[int][]quotaSlot{}
 	for range 20_000 {
-		key, class := random.Uint64N(1000), random.Uint64N(uint64(node.ClassCount))
+		key, class := random.Uint64N(1000), random.Uint64N(uint64(wire.ClassCount))
 		expected[[2]uint64{key, class}]++
 		require.Equal(t, expected[[2]uint64{key, class}], quota.incrementCounter(requestTime, key*countersPerKey+class))
 		tables[len(quota.slots)] = quota.slots
@@ -68,7 +67,7 @@ func TestQuotaCountsExactlyAndClearsEveryTable(t *testing.T) {
 func TestRequestsShareNoCounterWithFrames(t *testing.T) {
 	var quota Quota
 	for key := range uint64(3) {
-		for class := range node.ClassCount {
+		for class := range wire.ClassCount {
 			quota.Check(requestTime, key, class)
 		}
 	}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
@@ -51,8 +50,8 @@ func TestFalsePriorityTakesABoundedShare(t *testing.T) {
 func TestFalsePriorityDoesNotLowerTheCostOfAnInvite(t *testing.T) {
 	costs := FrameCosts{Refresh: 0.1}
 	for priority := range wire.PriorityCount {
-		request := costs.NewRequest(node.ClassInvite, priority, 0, MaxRefreshSize+1)
+		request := costs.NewRequest(wire.ClassInvite, priority, 0, MaxRefreshSize+1)
 		require.Equal(t, Request{Priority: max(priority, wire.PriorityNewCall), Cost: 1}, request)
-		require.Equal(t, Request{Priority: priority, Cost: 1}, costs.NewRequest(node.ClassRegister, priority, 0, MaxPlainRegistrationSize+1))
+		require.Equal(t, Request{Priority: priority, Cost: 1}, costs.NewRequest(wire.ClassRegister, priority, 0, MaxPlainRegistrationSize+1))
 	}
 }

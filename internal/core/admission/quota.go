@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/wire"
@@ -10,11 +9,11 @@ import (
 // SenderLimits is the number of frames of each class that one attachment, and one identity, may send
 // to a router per timing.QuotaWindow. The invite limit covers three transmissions of the largest
 // description. ClassControl stands for a phone's messages to its portal.
-var SenderLimits = [node.ClassCount]int{
-	node.ClassControl:  600,
-	node.ClassInCall:   300,
-	node.ClassRegister: 24,
-	node.ClassInvite:   72,
+var SenderLimits = [wire.ClassCount]int{
+	wire.ClassControl:  600,
+	wire.ClassInCall:   300,
+	wire.ClassRegister: 24,
+	wire.ClassInvite:   72,
 }
 
 // QuotaRefusal is the reply to a frame with the verdict Refuse.
@@ -40,18 +39,18 @@ type quotaSlot struct {
 }
 
 // countersPerKey is one counter for each traffic class, and one for CountRequest.
-const countersPerKey = uint64(node.ClassCount) + 1
+const countersPerKey = uint64(wire.ClassCount) + 1
 
 // CountRequest records one request that has no traffic class, such as a handshake, and returns the number for key in
 // the current window. Keys are random, or hashes that a sender cannot choose.
 func (q *Quota) CountRequest(now clock.Time, key uint64) int {
-	return q.incrementCounter(now, key*countersPerKey+uint64(node.ClassCount))
+	return q.incrementCounter(now, key*countersPerKey+uint64(wire.ClassCount))
 }
 
 // RefundRequest reverts one CountRequest of key. The count stays positive, which keeps its slot in use.
 func (q *Quota) RefundRequest(key uint64) {
 	if q.usedCount > 0 {
-		if slot := q.findSlot(key*countersPerKey + uint64(node.ClassCount)); slot.count > 1 {
+		if slot := q.findSlot(key*countersPerKey + uint64(wire.ClassCount)); slot.count > 1 {
 			slot.count--
 		}
 	}
@@ -104,12 +103,12 @@ func (q *Quota) growTable() {
 	clear(previous)
 }
 
-// Verdict is what a router does with a sender's frame.
-type Verdict uint8
+// QuotaDecision is what a router does with a sender's frame.
+type QuotaDecision uint8
 
 // The verdicts.
 const (
-	Accept Verdict = iota
+	Accept QuotaDecision = iota
 	// Refuse answers a new invite or registration over the limit.
 	Refuse
 	// Drop applies to other classes, and to a sender that ignores refusals, since they cost CPU too.
@@ -117,16 +116,16 @@ const (
 )
 
 // Check counts one frame against SenderLimits.
-func (q *Quota) Check(now clock.Time, key uint64, class node.Class) Verdict {
+func (q *Quota) Check(now clock.Time, key uint64, class wire.Class) QuotaDecision {
 	return GetVerdict(class, q.incrementCounter(now, key*countersPerKey+uint64(class))-SenderLimits[class])
 }
 
 // GetVerdict decides on a frame of class that takes its sender excessCount frames beyond its quota.
-func GetVerdict(class node.Class, excessCount int) Verdict {
+func GetVerdict(class wire.Class, excessCount int) QuotaDecision {
 	switch {
 	case excessCount <= 0:
 		return Accept
-	case excessCount <= SenderLimits[class] && class >= node.ClassRegister:
+	case excessCount <= SenderLimits[class] && class >= wire.ClassRegister:
 		return Refuse
 	default:
 		return Drop

@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
@@ -34,13 +33,13 @@ type FrameCosts struct {
 	Refresh float64
 }
 
-// NewRequest returns the request for a frame of node.ClassRegister or node.ClassInvite. A false priority
+// NewRequest returns the request for a frame of wire.ClassRegister or wire.ClassInvite. A false priority
 // does not lower the cost of an invite.
-func (c *FrameCosts) NewRequest(class node.Class, priority wire.Priority, tag uint32, payloadSize int) Request {
+func (c *FrameCosts) NewRequest(class wire.Class, priority wire.Priority, tag uint32, payloadSize int) Request {
 	switch {
-	case class == node.ClassRegister && payloadSize > MaxPlainRegistrationSize:
+	case class == wire.ClassRegister && payloadSize > MaxPlainRegistrationSize:
 		return Request{Priority: priority, Tag: tag, Cost: max(c.Registrations[priority], 1)}
-	case class == node.ClassRegister:
+	case class == wire.ClassRegister:
 		return Request{Priority: priority, Tag: tag, Cost: c.Registrations[priority]}
 	case priority == wire.PriorityAdmittedCall && payloadSize <= MaxRefreshSize:
 		return Request{Priority: priority, Tag: tag, Cost: c.Refresh}

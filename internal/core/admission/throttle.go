@@ -8,10 +8,10 @@ import (
 )
 
 const (
-	// toleratedRefusalShare of invites are refused without advice. The surplus keeps the limiter
-	// supplied while advice takes effect and expires.
+	// toleratedRefusalShare of invites are refused without portal status. The surplus keeps the limiter
+	// supplied while portal status takes effect and expires.
 	toleratedRefusalShare = 0.1
-	// Fewer than minRefusalCount refusals per interval cost nothing, while advice outlasts their cause.
+	// Fewer than minRefusalCount refusals per interval cost nothing, while portal status outlasts their cause.
 	minRefusalCount  = 10
 	throttleGain     = 5
 	throttleInterval = 4 * timing.AdmissionInterval
@@ -34,7 +34,7 @@ func (t *Throttle) Record(now clock.Time, admitted bool) {
 	}
 }
 
-// GetShare returns the advice, in 255ths.
+// GetShare returns the portal status, in 255ths.
 func (t *Throttle) GetShare(now clock.Time) uint8 {
 	if now >= t.intervalEnd {
 		share := 0.0

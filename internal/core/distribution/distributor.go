@@ -6,6 +6,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/document"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // Driver does a Distributor's file I/O, on another goroutine. Its methods must not block or call the Distributor.
@@ -211,5 +212,5 @@ func (d *Distributor) sendMessage(to *neighbor, m *message) { d.sendPayload(to, 
 
 // sendPayload gives the frame the longest lifetime that a link permits.
 func (d *Distributor) sendPayload(to *neighbor, payload []byte) {
-	d.environment.Network.Send(to.router.ID, node.ClassControl, clock.Never, payload)
+	d.environment.Network.Send(to.router.ID, wire.ClassControl, clock.Never, payload)
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // marker starts every message, and no other control frame.
@@ -54,7 +55,7 @@ type message struct {
 
 // IsMessage reports whether frame belongs to a Distributor.
 func IsMessage(frame *node.Frame) bool {
-	return frame.Class == node.ClassControl && bytes.HasPrefix(codec.SkipOptions(frame.Payload), []byte{marker})
+	return frame.Class == wire.ClassControl && bytes.HasPrefix(codec.SkipOptions(frame.Payload), []byte{marker})
 }
 
 func (m *message) transcode(c *codec.Codec) {

@@ -17,6 +17,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/document"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 const (
@@ -228,7 +229,7 @@ func (r *router) GetPeer(id topology.RouterID) node.Peer {
 	return node.Peer{Connected: r.isReachable() && other.isReachable() && (!r.network.isCut || r.isInHomeRegion() == other.isInHomeRegion()), SendDelay: r.sendDelay}
 }
 
-func (r *router) Send(id topology.RouterID, _ node.Class, _ clock.Time, payload []byte) bool {
+func (r *router) Send(id topology.RouterID, _ wire.Class, _ clock.Time, payload []byte) bool {
 	var m message
 	if !IsMessage(&node.Frame{Payload: payload}) || !m.parse(payload) {
 		r.network.tb.Fatalf("message %x does not parse", payload)

@@ -14,6 +14,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // optionType is that of the optional field that holds an Epoch. It is a whole control frame.
@@ -33,11 +34,11 @@ func (e *Epoch) transcode(c *codec.Codec) {
 }
 
 func sendEpoch(network node.Network, neighbor topology.RouterID, epoch Epoch) bool {
-	return network.Send(neighbor, node.ClassControl, clock.Never, codec.AppendOption(nil, optionType, codec.Append(nil, epoch.transcode)))
+	return network.Send(neighbor, wire.ClassControl, clock.Never, codec.AppendOption(nil, optionType, codec.Append(nil, epoch.transcode)))
 }
 
 func parseEpoch(frame *node.Frame) (epoch Epoch, isValid bool) {
-	if frame.Class != node.ClassControl {
+	if frame.Class != wire.ClassControl {
 		return epoch, false
 	}
 	value, isFound := codec.FindOption(frame.Payload, optionType)

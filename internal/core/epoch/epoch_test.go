@@ -9,6 +9,7 @@ import (
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 var (
@@ -29,7 +30,7 @@ func (l *testLink) GetPeer(topology.RouterID) node.Peer {
 	return node.Peer{Connected: true, StartTime: l.startTime}
 }
 
-func (l *testLink) Send(_ topology.RouterID, _ node.Class, _ clock.Time, payload []byte) bool {
+func (l *testLink) Send(_ topology.RouterID, _ wire.Class, _ clock.Time, payload []byte) bool {
 	l.payload = payload
 	return true
 }
@@ -39,8 +40,8 @@ func (l *testLink) exchangeEpochs(t *testing.T, client *Client, elapsed time.Dur
 	now, readTime := clock.Time(elapsed), func() time.Time { return wallTime }
 	l.startTime++
 	require.Equal(t, now.Add(retryInterval), client.Advance(now, []topology.Router{spine}, history, readTime))
-	require.True(t, l.keeper.HandleFrame(now, l, &node.Frame{From: &lighthouse, Class: node.ClassControl, Payload: l.payload}))
-	require.True(t, client.HandleFrame(now, &node.Frame{From: &spine, Class: node.ClassControl, Payload: l.payload}, readTime))
+	require.True(t, l.keeper.HandleFrame(now, l, &node.Frame{From: &lighthouse, Class: wire.ClassControl, Payload: l.payload}))
+	require.True(t, client.HandleFrame(now, &node.Frame{From: &spine, Class: wire.ClassControl, Payload: l.payload}, readTime))
 	require.Equal(t, clock.Never, client.Advance(now, []topology.Router{spine}, history, readTime))
 	require.False(t, client.IsAwaitingAnswers(now, true))
 }
@@ -89,8 +90,8 @@ func FuzzHandleFrame(f *testing.F) {
 	f.Add(link.payload)
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		link := &testLink{}
-		if link.keeper.HandleFrame(0, link, &node.Frame{From: &lighthouse, Class: node.ClassControl, Payload: payload}) {
-			answer, isValid := parseEpoch(&node.Frame{Class: node.ClassControl, Payload: link.payload})
+		if link.keeper.HandleFrame(0, link, &node.Frame{From: &lighthouse, Class: wire.ClassControl, Payload: payload}) {
+			answer, isValid := parseEpoch(&node.Frame{Class: wire.ClassControl, Payload: link.payload})
 			require.True(t, isValid)
 			require.Zero(t, answer)
 		}

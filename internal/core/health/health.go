@@ -126,7 +126,7 @@ func sendControl(now clock.Time, network node.Network, view *topology.View, leve
 	payload := message.Append(nil)
 	for index := range view.Neighbors {
 		if neighbor := &view.Neighbors[index]; neighbor.Level == level && network.GetPeer(neighbor.ID).Connected {
-			network.Send(neighbor.ID, node.ClassControl, now.Add(timing.HealthLifetime), payload)
+			network.Send(neighbor.ID, wire.ClassControl, now.Add(timing.HealthLifetime), payload)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // optionType is that of the optional field that holds an announcement. It is a whole control frame.
@@ -39,7 +40,7 @@ func (c *Clock) sendAnnouncements(current announcement) {
 			continue
 		}
 		payload := codec.AppendOption(nil, optionType, codec.Append(nil, func(encoder *codec.Codec) { current.transcode(encoder) }))
-		if c.environment.Network.Send(s.id, node.ClassControl, clock.Never, payload) {
+		if c.environment.Network.Send(s.id, wire.ClassControl, clock.Never, payload) {
 			s.sent, s.linkStart = current, peer.StartTime
 		}
 	}
@@ -47,7 +48,7 @@ func (c *Clock) sendAnnouncements(current announcement) {
 
 // HandleFrame implements node.Core.
 func (c *Clock) HandleFrame(now clock.Time, frame node.Frame) {
-	if frame.Class != node.ClassControl || !c.handleAnnouncement(&frame) {
+	if frame.Class != wire.ClassControl || !c.handleAnnouncement(&frame) {
 		c.Core.HandleFrame(now, frame)
 	}
 }

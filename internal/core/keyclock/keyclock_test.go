@@ -13,6 +13,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/handle"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 	"github.com/vanterra/mist/internal/testutil/nodetest"
 	"github.com/vanterra/mist/internal/testutil/propertytest"
 )
@@ -272,7 +273,7 @@ func TestSeizedSiblingCannotEraseAKey(t *testing.T) {
 		sealed := g.members[0].sealHandle()
 		for _, m := range g.listRunning()[:1+dayCount%2] {
 			payload := codec.AppendOption(nil, optionType, codec.Append(nil, forged.transcode))
-			m.clock.HandleFrame(clock.Time(g.now), node.Frame{From: &seized.router, Class: node.ClassControl, Payload: payload})
+			m.clock.HandleFrame(clock.Time(g.now), node.Frame{From: &seized.router, Class: wire.ClassControl, Payload: payload})
 		}
 		g.run(day - stepSize)
 		require.Equal(t, 2, g.countOpeners(sealed), "day %d", dayCount)
@@ -287,7 +288,7 @@ func TestSiblingThatAlsoDisputesTheClockCannotEraseAKey(t *testing.T) {
 	sealed, forged := m.sealHandle(), announcement{firstEpoch + 10, firstEpoch + 10}
 	m.dispute.MaxLag = 10 * day
 	payload := codec.AppendOption(nil, optionType, codec.Append(nil, forged.transcode))
-	m.clock.HandleFrame(clock.Time(g.now), node.Frame{From: &seized.router, Class: node.ClassControl, Payload: payload})
+	m.clock.HandleFrame(clock.Time(g.now), node.Frame{From: &seized.router, Class: wire.ClassControl, Payload: payload})
 	g.run(stepSize)
 	require.Equal(t, 2, g.countOpeners(sealed))
 }

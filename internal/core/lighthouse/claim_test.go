@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/wire"
@@ -18,7 +17,7 @@ func TestRingbackAndGrantFollowTheCommit(t *testing.T) {
 	invite := f.newInvite(f.callee)
 	claim := newClaim(invite, testNonce, f.deliverInvite(invite))
 	require.Equal(t, signaling.RecordNone, f.lookupRecord(invite).State, "a second row would show the callee's round trip")
-	f.submit(f.callee, node.ClassInCall, claim)
+	f.submit(f.callee, wire.ClassInCall, claim)
 	require.Empty(t, f.network.TakeSent())
 	f.collect(commitTime)
 	f.requireGrant(signaling.RecordClaimed, testNonce)
@@ -154,7 +153,7 @@ func TestInviteThatArrivesDuringAnElectionIsDeliveredByItsWinner(t *testing.T) {
 		peer.Leader = false
 		f.network.Peers[id] = peer
 	}
-	f.submit(f.caller, node.ClassInvite, f.newInvite(f.callee))
+	f.submit(f.caller, wire.ClassInvite, f.newInvite(f.callee))
 	f.collect(time.Second)
 	require.Contains(t, listKinds(f.toCallee), signaling.KindInvite)
 	require.Empty(t, f.toCaller, "a member that does not lead sends a receipt")
@@ -190,7 +189,7 @@ func TestRepliesToTheCallerDoNotDependOnTheCallee(t *testing.T) {
 			prepare(f)
 			invite := f.newInvite(f.callee)
 			requireImmediateReply := func(submission *signaling.Submission, expected wire.Reason) {
-				f.submit(f.caller, node.ClassInvite, submission)
+				f.submit(f.caller, wire.ClassInvite, submission)
 				require.Equal(t, wire.Refusal{Reason: expected, Tag: invite.Tag}, f.takeDelivery(f.caller).Refusal)
 				f.collect(5 * time.Second)
 				require.Empty(t, f.toCaller)

@@ -33,7 +33,7 @@ func (l *Lighthouse) deliverForward(now clock.Time, forward *signaling.Forward, 
 		l.handleRegionalForward(now, forward, source)
 		return
 	}
-	if l.passToLeader(signaling.KindReferForward, &contents{}, forward, source) {
+	if l.passToLeader(signaling.KindReferForward, &handlePlaintext{}, forward, source) {
 		return
 	}
 	if forward.Kind.IsAddressedByIdentity() {
@@ -65,7 +65,7 @@ func (l *Lighthouse) sendFinalReceipt(now clock.Time, receipt calls.Receipt) {
 	}
 }
 
-func (l *Lighthouse) deliverByTenure(now clock.Time, forward *signaling.Forward, recipient *contents, source forwardSource) {
+func (l *Lighthouse) deliverByTenure(now clock.Time, forward *signaling.Forward, recipient *handlePlaintext, source forwardSource) {
 	if l.referIfMoved(recipient, forward, source) {
 		return
 	}
@@ -106,7 +106,7 @@ func (l *Lighthouse) deliverToBinding(now clock.Time, id *identity.ID, binding *
 }
 
 func (l *Lighthouse) sealPeerHandle(forward *signaling.Forward, senderGroup topology.GroupID) (sealed handle.Peer) {
-	l.sealHandle(sealed[:], handle.KindPeer, &contents{group: senderGroup, reply: forward.From})
+	l.sealHandle(sealed[:], handle.KindPeer, &handlePlaintext{group: senderGroup, reply: forward.From})
 	return sealed
 }
 
@@ -183,7 +183,7 @@ func (l *Lighthouse) newBoxRequest(forward *signaling.Forward, source forwardSou
 
 // deliverInvite keeps the transmission for the next leader unless this member can serve it. The caller then gets no receipt.
 func (l *Lighthouse) deliverInvite(now clock.Time, forward *signaling.Forward, callee *signaling.Locator, source forwardSource) {
-	if l.referIfMoved(&contents{locator: *callee}, forward, source) {
+	if l.referIfMoved(&handlePlaintext{locator: *callee}, forward, source) {
 		return
 	}
 	if !l.hasRevocations {

@@ -57,7 +57,7 @@ func (l *Lighthouse) SetIssuerSender(send IssuerSender) {
 
 // handleEnrollment admits envelope like a login, and passes it to the issuer if it comes from a member or
 // from the holder of a code.
-func (l *Lighthouse) handleEnrollment(now clock.Time, origin *origin, envelope *signaling.Envelope) {
+func (l *Lighthouse) handleEnrollment(now clock.Time, origin *requestContext, envelope *signaling.Envelope) {
 	if l.view.Issuer == nil || l.issuer.send == nil {
 		l.Metrics.CountDrop("no_issuer")
 		return
@@ -78,7 +78,7 @@ func (l *Lighthouse) handleEnrollment(now clock.Time, origin *origin, envelope *
 	switch {
 	case !isAuthentic || !request.ParseSigned(plaintext, &origin.route.Key):
 		l.Metrics.CountDrop("invalid_lighthouse_layer")
-	case request.IsRenewal && l.isExpiryDisputed(&contents{certificateExpiry: request.Certificate.GetExpiry().Unix()}):
+	case request.IsRenewal && l.isExpiryDisputed(&handlePlaintext{certificateExpiry: request.Certificate.GetExpiry().Unix()}):
 		l.refuseEnvelope(now, origin, admission.QuotaRefusal, "wrong_clock")
 	case !l.mayEnroll(&request):
 		l.sendEnrollmentReply(now, &returnRoute{Route: origin.route, flags: origin.flags}, &enrollment.Reply{})
@@ -93,7 +93,7 @@ func (l *Lighthouse) handleEnrollment(now clock.Time, origin *origin, envelope *
 }
 
 func (l *Lighthouse) mayEnroll(request *enrollment.Request) bool {
-	member := contents{identity: request.GetID(), certificateExpiry: request.Certificate.GetExpiry().Unix()}
+	member := handlePlaintext{identity: request.GetID(), certificateExpiry: request.Certificate.GetExpiry().Unix()}
 	switch {
 	case l.isRevoked(&member.identity):
 		return false

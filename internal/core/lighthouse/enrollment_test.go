@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/identity/enrollment"
@@ -52,7 +51,7 @@ func (f *enrollmentFixture) sendRequest() {
 	encapsulation, key, err := crypt.Encapsulate(f.publicKey, signaling.EnrollmentKeyLabel, f.Random)
 	require.NoError(f.t, err)
 	f.phone.key = key
-	f.sendEnvelope(f.phone, node.ClassRegister, &signaling.Envelope{Kind: signaling.EnvelopeEnrollment, Encapsulation: encapsulation},
+	f.sendEnvelope(f.phone, wire.ClassRegister, &signaling.Envelope{Kind: signaling.EnvelopeEnrollment, Encapsulation: encapsulation},
 		f.request.AppendSigned(nil, &f.phone.privateKey, &key))
 }
 

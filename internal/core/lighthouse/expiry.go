@@ -14,7 +14,7 @@ func (l *Lighthouse) readLatestTime() time.Time {
 }
 
 // isExpiryDisputed reports whether the certificate of member has expired by some of those clocks, but not by all.
-func (l *Lighthouse) isExpiryDisputed(member *contents) bool {
+func (l *Lighthouse) isExpiryDisputed(member *handlePlaintext) bool {
 	wallTime, dispute := l.ReadWallClock(), node.GetClockDispute(l.Network)
 	return wallTime.Add(-dispute.MaxLead).Unix() < member.certificateExpiry && member.certificateExpiry <= wallTime.Add(dispute.MaxLag).Unix()
 }

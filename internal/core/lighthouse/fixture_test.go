@@ -116,14 +116,14 @@ func (f *fixture) run(duration time.Duration) {
 			f.advertiseLeader(groupRouters[index].ID)
 			for _, sent := range sender.network.TakeSent() {
 				if receiver, isMember := f.members[sent.To]; isMember {
-					if f.dropsInviteCopies && sent.Class == node.ClassInvite {
+					if f.dropsInviteCopies && sent.Class == wire.ClassInvite {
 						continue
 					}
 					receiver.core.HandleFrame(f.now, node.Frame{From: &groupRouters[index], Class: sent.Class, Deadline: sent.Deadline, Payload: sent.Payload})
 					next = f.now
 				} else if f.answerEpoch(index, &sent) {
 					next = f.now
-				} else if isTombstone := sent.To == spineRouter.ID && sent.Class == node.ClassControl && sent.Payload[0] == tombstoneOptionType; !isTombstone {
+				} else if isTombstone := sent.To == spineRouter.ID && sent.Class == wire.ClassControl && sent.Payload[0] == tombstoneOptionType; !isTombstone {
 					f.output = append(f.output, sent)
 				}
 			}
@@ -139,7 +139,7 @@ func (f *fixture) run(duration time.Duration) {
 
 // answerEpoch plays the spine, and reports whether sent is the announcement of an epoch by the member at index.
 func (f *fixture) answerEpoch(index int, sent *nodetest.Sent) bool {
-	if sent.To != spineRouter.ID || sent.Class != node.ClassControl {
+	if sent.To != spineRouter.ID || sent.Class != wire.ClassControl {
 		return false
 	}
 	spine := nodetest.NewNetwork(spineRouter, groupRouters[index])
@@ -159,7 +159,7 @@ func (f *fixture) newPhone(seed byte) *testPhone {
 	return phone
 }
 
-func (f *fixture) sendEnvelope(phone *testPhone, class node.Class, envelope *signaling.Envelope, plaintext []byte) {
+func (f *fixture) sendEnvelope(phone *testPhone, class wire.Class, envelope *signaling.Envelope, plaintext []byte) {
 	envelope.Sealed = phone.key.Seal(nil, crypt.Uplink, plaintext)
 	up := wire.Up{Route: phone.spineHandle[:], Payload: envelope.Append(nil)}
 	f.lastFrame = node.Frame{From: &spineRouter, Class: class, Deadline: f.now.Add(timing.MaxFrameLifetime), Payload: up.Append(nil, topology.Spine)}
@@ -186,7 +186,7 @@ func (f *fixture) startRegistration(phone *testPhone, kind signaling.EnvelopeKin
 		phone.key = signaling.DeriveResumedKey(&secret, &envelope.Salt)
 	}
 	phone.registration.RequestID++
-	f.sendEnvelope(phone, node.ClassRegister, &envelope, phone.registration.Append(nil, kind))
+	f.sendEnvelope(phone, wire.ClassRegister, &envelope, phone.registration.Append(nil, kind))
 }
 
 func (f *fixture) register(phone *testPhone, kind signaling.EnvelopeKind) *testPhone {
@@ -261,12 +261,12 @@ func newInviteRefresh(invite *signaling.Submission) *signaling.Submission {
 	return &refresh
 }
 
-func (f *fixture) submit(phone *testPhone, class node.Class, submission *signaling.Submission) {
+func (f *fixture) submit(phone *testPhone, class wire.Class, submission *signaling.Submission) {
 	f.sendEnvelope(phone, class, &signaling.Envelope{Kind: signaling.EnvelopeCall, Sender: phone.reply.Sender}, submission.Append(nil))
 }
 
 func (f *fixture) submitInCall(phone *testPhone, to handle.Peer) {
-	f.submit(phone, node.ClassInCall, &signaling.Submission{Kind: signaling.KindInCall, Tag: 8, To: to, Body: signaling.PadBody(nil)})
+	f.submit(phone, wire.ClassInCall, &signaling.Submission{Kind: signaling.KindInCall, Tag: 8, To: to, Body: signaling.PadBody(nil)})
 }
 
 // tombstoneOptionType starts a control frame of tombstones. See docs/protocol.md.

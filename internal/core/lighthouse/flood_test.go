@@ -9,10 +9,10 @@ import (
 
 	"github.com/vanterra/mist/internal/core/admission"
 	"github.com/vanterra/mist/internal/core/lighthouse/inbox"
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
@@ -27,11 +27,11 @@ func TestFewCallersCannotExhaustACallee(t *testing.T) {
 			}
 			f.runUntilNextCallerWindow()
 			for index, flooder := range flooders {
-				for range admission.SenderLimits[node.ClassInvite] {
+				for range admission.SenderLimits[wire.ClassInvite] {
 					if !reusesAttempt {
 						invites[index] = f.newInvite(f.callee)
 					}
-					f.submit(flooder, node.ClassInvite, invites[index])
+					f.submit(flooder, wire.ClassInvite, invites[index])
 				}
 			}
 			f.network.TakeSent()
@@ -47,15 +47,15 @@ func (f *fixture) runUntilNextCallerWindow() {
 // floodFromAllMembers sends callee each flooder's whole quota through each member, all with one tag, and runs for timing.QuotaWindow.
 func (f *callFixture) floodFromAllMembers(flooders ...*testPhone) {
 	invite := f.newInvite(f.callee)
-	for range admission.SenderLimits[node.ClassInvite] {
+	for range admission.SenderLimits[wire.ClassInvite] {
 		for _, router := range groupRouters {
 			f.Lighthouse = f.members[router.ID].core
 			for _, flooder := range flooders {
 				f.Random.Fill(invite.Body[1:17])
-				f.submit(flooder, node.ClassInvite, invite)
+				f.submit(flooder, wire.ClassInvite, invite)
 			}
 		}
-		f.run(timing.QuotaWindow / time.Duration(admission.SenderLimits[node.ClassInvite]))
+		f.run(timing.QuotaWindow / time.Duration(admission.SenderLimits[wire.ClassInvite]))
 	}
 	f.selectMember(true)
 	f.output = nil
@@ -137,7 +137,7 @@ func TestFloodDoesNotDelayARegistration(t *testing.T) {
 	f.caller.registration.Takeover = false
 	f.startRegistration(f.caller, resumed)
 	for range topology.LighthouseGroupSize {
-		f.submit(flooder, node.ClassInvite, f.newInvite(f.callee))
+		f.submit(flooder, wire.ClassInvite, f.newInvite(f.callee))
 	}
 	f.run(timing.MaxProposalDelay + time.Millisecond)
 	require.Equal(t, signaling.KindRegistration, f.openDeliveries(f.caller, f.output)[0].Kind)
@@ -150,7 +150,7 @@ func TestRetransmissionsKeepTheirPriorityAndCallersAreErased(t *testing.T) {
 	for _, index := range []int{0, 1, 2, 0, 2, 1} {
 		invite := invites[index]
 		invite.CalleeGroup = otherLighthouse.Group
-		f.submit(caller, node.ClassInvite, invite)
+		f.submit(caller, wire.ClassInvite, invite)
 		var forward signaling.Forward
 		require.True(t, forward.Parse(f.network.TakeOne(t).Payload))
 		require.Equal(t, index == 2, forward.IsLowPriority, "attempt %d", index)

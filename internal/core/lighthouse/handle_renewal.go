@@ -12,7 +12,7 @@ import (
 // renewReplyHandle returns recipient to the sender of forward, sealed under the current key, if that has requested it. The reply
 // depends on nothing but the handle, whose issueMinute never rises. The new salt hides whether the key has changed.
 // A handle that is no longer recent keeps its epoch, so that repeated renewals cannot keep it valid without end.
-func (l *Lighthouse) renewReplyHandle(now clock.Time, forward *signaling.Forward, recipient *contents, senderGroup topology.GroupID) {
+func (l *Lighthouse) renewReplyHandle(now clock.Time, forward *signaling.Forward, recipient *handlePlaintext, senderGroup topology.GroupID) {
 	if forward.Kind != signaling.KindInCall || !forward.RequestsRenewal {
 		return
 	}

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/mist/internal/core/lighthouse/inbox"
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/handle"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/timing"
@@ -157,7 +156,7 @@ func TestReceiptOfAnEndFollowsACommitForEveryRecipient(t *testing.T) {
 			hangup, _ := f.newFinalMessage()
 			prepare(f)
 			f.wallTime = f.wallTime.Add(timing.GoneNoticePeriod)
-			f.submit(f.caller, node.ClassInCall, hangup)
+			f.submit(f.caller, wire.ClassInCall, hangup)
 			require.Empty(t, f.openDeliveries(f.caller, f.network.TakeSent()))
 			f.collect(commitTime)
 			require.Len(t, f.toCaller, 1)
@@ -171,7 +170,7 @@ func TestFinalMessagesHaveAQuota(t *testing.T) {
 	hangup, _ := f.newFinalMessage()
 	for index := range 4 * maxFinalMessages {
 		hangup.Body[1] = byte(index)
-		f.submit(f.caller, node.ClassInCall, hangup)
+		f.submit(f.caller, wire.ClassInCall, hangup)
 	}
 	f.collect(commitTime)
 	require.Len(t, f.toCaller, maxFinalMessages)
@@ -207,7 +206,7 @@ func TestReceiptOfAnEndDoesNotShowThatItsRecordExists(t *testing.T) {
 	f.suspendCallee()
 	f.exchange(f.caller, hangup)
 	require.Len(t, f.replica.ListRecords(&f.calleeID), 1)
-	f.submit(f.caller, node.ClassInCall, hangup)
+	f.submit(f.caller, wire.ClassInCall, hangup)
 	require.Empty(t, f.openDeliveries(f.caller, f.network.TakeSent()), "the receipt precedes a commit")
 	f.collect(commitTime)
 	require.Equal(t, wire.ReasonForwarded, f.toCaller[0].Refusal.Reason)

@@ -151,29 +151,29 @@ func (l *Lighthouse) HandleFrame(now clock.Time, frame node.Frame) {
 	fromLighthouse := frame.From.Level == topology.Lighthouse
 	frame.Deadline = min(frame.Deadline, now.Add(l.getMaxLifetime(frame.From)))
 	switch {
-	case fromLighthouse && frame.Class == node.ClassControl && frame.From.Home != l.view.Self.Home:
+	case fromLighthouse && frame.Class == wire.ClassControl && frame.From.Home != l.view.Self.Home:
 		l.Metrics.CountDrop("foreign_referral")
-	case fromLighthouse && frame.Class == node.ClassControl && frame.From.Group == l.view.Self.Group:
+	case fromLighthouse && frame.Class == wire.ClassControl && frame.From.Group == l.view.Self.Group:
 		l.replica.HandleFrame(now, frame)
-	case fromLighthouse && frame.Class == node.ClassControl:
+	case fromLighthouse && frame.Class == wire.ClassControl:
 		l.replica.HandleMoveFrame(now, frame)
 	case fromLighthouse && forward.Parse(frame.Payload) && forward.Kind.GetClass() == frame.Class:
 		l.deliverForward(now, &forward, forwardSource{group: frame.From.Group, deadline: frame.Deadline})
 	case fromLighthouse && (l.handleStandbyRequest(now, &frame) || l.handleReferral(now, &frame)):
 	case !fromLighthouse && l.replica.HandleSpineFrame(now, &frame):
 	case !fromLighthouse:
-		l.handleEnvelope(now, origin{class: frame.Class, deadline: frame.Deadline, payload: frame.Payload}, frame.From.Group)
+		l.handleEnvelope(now, requestContext{class: frame.Class, deadline: frame.Deadline, payload: frame.Payload}, frame.From.Group)
 	default:
 		l.Metrics.CountDrop("malformed_frame")
 	}
 }
 
 // handleEnvelope dispatches origin.payload, which a spine of spineGroup has sent.
-func (l *Lighthouse) handleEnvelope(now clock.Time, origin origin, spineGroup topology.GroupID) {
+func (l *Lighthouse) handleEnvelope(now clock.Time, origin requestContext, spineGroup topology.GroupID) {
 	var up wire.Up
 	var envelope signaling.Envelope
 	if !up.Parse(origin.payload, topology.Spine) || !envelope.Parse(up.Payload) ||
-		(envelope.Kind == signaling.EnvelopeCall) == (origin.class == node.ClassRegister) {
+		(envelope.Kind == signaling.EnvelopeCall) == (origin.class == wire.ClassRegister) {
 		l.Metrics.CountDrop("malformed_frame")
 		return
 	}

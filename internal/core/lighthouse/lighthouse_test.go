@@ -89,7 +89,7 @@ func TestForwardToAnotherGroupNamesNeitherParty(t *testing.T) {
 	caller, callee := f.register(f.newPhone(1), full), f.newPhone(2)
 	invite := f.newInvite(callee)
 	invite.CalleeGroup = otherLighthouse.Group
-	f.submit(caller, node.ClassInvite, invite)
+	f.submit(caller, wire.ClassInvite, invite)
 	sent := f.network.TakeOne(t)
 	require.Equal(t, otherLighthouse.ID, sent.To)
 	for _, secret := range [][]byte{caller.privateKey[32:], callee.privateKey[32:], caller.spineHandle[:], caller.reply.Sender[:]} {
@@ -101,16 +101,16 @@ func TestCallsOfOneCallerShareNoHandle(t *testing.T) {
 	f := newFixture(t)
 	caller, callee := f.register(f.newPhone(1), full), f.register(f.newPhone(2), full)
 	invite := f.newInvite(callee)
-	f.submit(caller, node.ClassInvite, invite)
+	f.submit(caller, wire.ClassInvite, invite)
 	first := f.takeDelivery(callee).From
-	f.submit(caller, node.ClassInvite, invite)
+	f.submit(caller, wire.ClassInvite, invite)
 	require.NotEqual(t, first, f.takeDelivery(callee).From)
 }
 
 func TestCallLeavesNoCopy(t *testing.T) {
 	f := newFixture(t)
 	caller, callee := f.register(f.newPhone(1), full), f.register(f.newPhone(2), full)
-	f.submit(caller, node.ClassInvite, f.newInvite(callee))
+	f.submit(caller, wire.ClassInvite, f.newInvite(callee))
 	peer := f.takeDelivery(callee).From
 	f.network.RequireNoAllocation(t, func() { f.HandleFrame(f.now, f.lastFrame) })
 	f.submitInCall(callee, peer)
@@ -132,7 +132,7 @@ func TestCallLeavesNoCopy(t *testing.T) {
 func TestPeerHandleFollowsARoamAndEndsWithTheTenure(t *testing.T) {
 	f := newFixture(t)
 	caller, callee := f.register(f.newPhone(1), full), f.register(f.newPhone(2), full)
-	f.submit(caller, node.ClassInvite, f.newInvite(callee))
+	f.submit(caller, wire.ClassInvite, f.newInvite(callee))
 	invite := f.takeDelivery(callee)
 	require.Equal(t, time.Second, invite.Age)
 
@@ -154,7 +154,7 @@ func TestPeerHandleFollowsARoamAndEndsWithTheTenure(t *testing.T) {
 func TestOldPeerHandleDoesNotShowThatThePhoneRestarted(t *testing.T) {
 	f := newFixture(t)
 	phone, peer := f.register(f.newPhone(1), full), f.register(f.newPhone(2), full)
-	f.submit(phone, node.ClassInvite, f.newInvite(peer))
+	f.submit(phone, wire.ClassInvite, f.newInvite(peer))
 	invite, successor := f.takeDelivery(peer), f.newPhone(1)
 	successor.registration.ExpectedVersion = phone.reply.Version
 	f.sendRegistration(successor, full)
@@ -170,7 +170,7 @@ func TestOldPeerHandleDoesNotShowThatThePhoneRestarted(t *testing.T) {
 func TestInviteDeclaredAsInCallIsDropped(t *testing.T) {
 	f := newFixture(t)
 	caller, callee := f.register(f.newPhone(1), full), f.register(f.newPhone(2), full)
-	f.submit(caller, node.ClassInCall, f.newInvite(callee))
+	f.submit(caller, wire.ClassInCall, f.newInvite(callee))
 	require.Empty(t, f.network.TakeSent())
 }
 
@@ -179,7 +179,7 @@ func TestNoFrameOutlivesCoreLifetime(t *testing.T) {
 	start := f.now
 	require.InDelta(t, timing.CoreLifetime, f.sendRegistration(f.newPhone(3), full)[0].Deadline.Sub(start), float64(timing.CommitNoticeDelay))
 	caller, callee := f.register(f.newPhone(1), full), f.register(f.newPhone(2), full)
-	f.submit(caller, node.ClassInvite, f.newInvite(callee))
+	f.submit(caller, wire.ClassInvite, f.newInvite(callee))
 	sent := f.network.TakeSent()
 	require.Len(t, sent, 4, "the invite, its copies and its receipt")
 	for _, frame := range sent {
@@ -191,7 +191,7 @@ func TestInviteNeedsALease(t *testing.T) {
 	f := newFixture(t)
 	caller, callee := f.register(f.newPhone(1), full), f.register(f.newPhone(2), full)
 	f.now = f.now.Add(timing.ReadLease)
-	f.submit(caller, node.ClassInvite, f.newInvite(callee))
+	f.submit(caller, wire.ClassInvite, f.newInvite(callee))
 	require.Empty(t, f.takeSent())
 	require.Equal(t, 1, f.network.GetCount(t, "no_leader"))
 }
@@ -201,7 +201,7 @@ func TestFollowerPassesAnInviteToTheLeaderOnce(t *testing.T) {
 	caller, callee := f.register(f.newPhone(1), full), f.register(f.newPhone(2), full)
 	leaderID := f.view.Self.ID
 	f.selectMember(false)
-	f.submit(caller, node.ClassInvite, f.newInvite(callee))
+	f.submit(caller, wire.ClassInvite, f.newInvite(callee))
 	referred := f.network.TakeOne(t)
 	require.Equal(t, leaderID, referred.To)
 	require.Equal(t, f.now.Add(timing.CoreLifetime), referred.Deadline)
@@ -221,10 +221,10 @@ func TestFloodingCallerCannotExhaustACallee(t *testing.T) {
 	flooder, caller, callee := f.register(f.newPhone(1), full), f.register(f.newPhone(2), full), f.register(f.newPhone(3), full)
 	invite := f.newInvite(callee)
 	for range 2 * admission.CalleeLimit {
-		f.submit(flooder, node.ClassInvite, invite)
+		f.submit(flooder, wire.ClassInvite, invite)
 	}
-	require.Len(t, f.takeSent(), 3*admission.SenderLimits[node.ClassInvite], "as many receipts and refusals as invites, then silence")
-	f.submit(caller, node.ClassInvite, f.newInvite(callee))
+	require.Len(t, f.takeSent(), 3*admission.SenderLimits[wire.ClassInvite], "as many receipts and refusals as invites, then silence")
+	f.submit(caller, wire.ClassInvite, f.newInvite(callee))
 	require.Equal(t, signaling.KindInvite, f.takeDelivery(callee).Kind)
 }
 
@@ -239,7 +239,7 @@ func TestHotCalleeIsCappedWhetherOrNotItExists(t *testing.T) {
 			callers[index] = f.register(f.newPhone(byte(index+1)), full)
 		}
 		for index := range 2 * admission.CalleeLimit {
-			f.submit(callers[index%len(callers)], node.ClassInvite, f.newInvite(callee))
+			f.submit(callers[index%len(callers)], wire.ClassInvite, f.newInvite(callee))
 		}
 		sent, receiptCount := f.network.TakeSent(), 0
 		for _, caller := range callers {
@@ -252,22 +252,22 @@ func TestHotCalleeIsCappedWhetherOrNotItExists(t *testing.T) {
 		require.Equal(t, admission.CalleeLimit, receiptCount)
 		require.Equal(t, exists, len(f.openDeliveries(callee, sent)) == admission.CalleeLimit)
 		invite := f.newInvite(callee)
-		f.submit(callers[0], node.ClassInvite, invite)
+		f.submit(callers[0], wire.ClassInvite, invite)
 		require.Equal(t, wire.Refusal{Reason: wire.ReasonOverload, Tag: invite.Tag}, f.takeDelivery(callers[0]).Refusal)
 	}
 }
 
 // FuzzHandleFrame sends data as a frame from each level, and as the plaintext of a member's envelope.
 func FuzzHandleFrame(f *testing.F) {
-	f.Add((&signaling.Forward{Kind: signaling.KindInvite, Body: signaling.PadBody(nil)}).Append(nil), uint8(node.ClassInvite))
-	f.Add((&signaling.Submission{Kind: signaling.KindInCall, Body: signaling.PadBody(nil)}).Append(nil), uint8(node.ClassInCall))
-	f.Add((&signaling.Submission{Kind: signaling.KindClaim, Nonce: 1}).Append(nil), uint8(node.ClassInCall))
-	f.Add((&signaling.Submission{Kind: signaling.KindInboxRequest, Tag: 1, Fetches: true, Released: []signaling.CallID{{1}}}).Append(nil), uint8(node.ClassInCall))
-	f.Add((&signaling.Forward{Kind: signaling.KindInviteRefresh}).Append(nil), uint8(node.ClassInvite))
-	f.Add((&signaling.Forward{Kind: signaling.KindInCall, IsFinal: true, Body: signaling.PadBody(nil)}).Append(nil), uint8(node.ClassInCall))
-	f.Add((&wire.Up{Route: make([]byte, handle.SpineSize), Payload: (&signaling.Envelope{Kind: full}).Append(nil)}).Append(nil, topology.Spine), uint8(node.ClassRegister))
+	f.Add((&signaling.Forward{Kind: signaling.KindInvite, Body: signaling.PadBody(nil)}).Append(nil), uint8(wire.ClassInvite))
+	f.Add((&signaling.Submission{Kind: signaling.KindInCall, Body: signaling.PadBody(nil)}).Append(nil), uint8(wire.ClassInCall))
+	f.Add((&signaling.Submission{Kind: signaling.KindClaim, Nonce: 1}).Append(nil), uint8(wire.ClassInCall))
+	f.Add((&signaling.Submission{Kind: signaling.KindInboxRequest, Tag: 1, Fetches: true, Released: []signaling.CallID{{1}}}).Append(nil), uint8(wire.ClassInCall))
+	f.Add((&signaling.Forward{Kind: signaling.KindInviteRefresh}).Append(nil), uint8(wire.ClassInvite))
+	f.Add((&signaling.Forward{Kind: signaling.KindInCall, IsFinal: true, Body: signaling.PadBody(nil)}).Append(nil), uint8(wire.ClassInCall))
+	f.Add((&wire.Up{Route: make([]byte, handle.SpineSize), Payload: (&signaling.Envelope{Kind: full}).Append(nil)}).Append(nil, topology.Spine), uint8(wire.ClassRegister))
 	f.Fuzz(func(t *testing.T, data []byte, classByte uint8) {
-		lighthouse, class := newFixture(t), node.Class(classByte)%node.ClassCount
+		lighthouse, class := newFixture(t), wire.Class(classByte)%wire.ClassCount
 		phone := lighthouse.register(lighthouse.newPhone(1), full)
 		id := phone.privateKey.GetID()
 		expected, _ := lighthouse.replica.Lookup(&id)

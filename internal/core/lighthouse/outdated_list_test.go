@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/identity/revocation"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/wire"
@@ -36,7 +35,7 @@ func TestLighthouseThatStartsWithoutTheRevocationListAdmitsNobody(t *testing.T) 
 	f.Lighthouse = New(f.Environment, f.view, f.keyring, f.replica)
 	f.members[f.view.Self.ID] = member{f.Lighthouse, f.network}
 
-	f.submit(revoked, node.ClassInvite, f.newInvite(other))
+	f.submit(revoked, wire.ClassInvite, f.newInvite(other))
 	require.Equal(t, wire.ReasonOverload, f.takeDelivery(revoked).Refusal.Reason)
 	require.Equal(t, wire.ReasonUnavailable, f.getRegistrationRefusal(revoked))
 	f.run(time.Second)

@@ -1,7 +1,6 @@
 package lighthouse
 
 import (
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
@@ -9,13 +8,13 @@ import (
 )
 
 // serveWake does for a submitted registration of id what need not wait for the registry. See journal/first-packet.md.
-func (l *Lighthouse) serveWake(now clock.Time, from *origin, id *identity.ID, registration *signaling.Registration) {
+func (l *Lighthouse) serveWake(now clock.Time, from *requestContext, id *identity.ID, registration *signaling.Registration) {
 	switch binding, _ := l.replica.Lookup(id); {
 	case binding.Device != registration.Device || binding.Incarnation == 0 || !l.replica.HasLease(now):
 	case binding.Version == registration.ExpectedVersion && len(registration.Invite) > 0:
 		// The commit ends this condition for every copy of the request.
-		source := origin{route: from.route, class: node.ClassInvite, priority: wire.PriorityAdmittedCall, deadline: from.deadline}
-		l.routeSubmission(now, &source, &contents{locator: signaling.NewLocator(id), tenure: binding.Tenure}, registration.Invite)
+		source := requestContext{route: from.route, class: wire.ClassInvite, priority: wire.PriorityAdmittedCall, deadline: from.deadline}
+		l.routeSubmission(now, &source, &handlePlaintext{locator: signaling.NewLocator(id), tenure: binding.Tenure}, registration.Invite)
 	case binding.RequestID == registration.RequestID && !from.flags.Has(wire.FlagDeferrable):
 		// The phone lacks the reply, and so probably the invites that followed it.
 		l.calls.RedeliverClaims(now, id, registration.ClaimNonce, nil)

@@ -28,8 +28,8 @@ type referral struct {
 	// resume is sealed by the group to which the phone sends its refreshes.
 	resume handle.Resume // KindReferRegistration
 	// phone has the locator, tenure and issueMinute of the sender or recipient.
-	phone contents    // KindReferSubmission, KindReferDelivery, KindReferCopy
-	peer  handle.Peer // KindReferPeerHandle
+	phone handlePlaintext // KindReferSubmission, KindReferDelivery, KindReferCopy
+	peer  handle.Peer     // KindReferPeerHandle
 	// senderGroup has sealed the From of a forward.
 	senderGroup topology.GroupID
 	payload     []byte
@@ -73,7 +73,7 @@ func (r *referral) parse(source []byte) bool {
 	return codec.Parse(codec.SkipOptions(source), func(c *codec.Codec) { r.transcode(c) })
 }
 
-func newSubmissionReferral(origin *origin, sender *contents, plaintext []byte) *referral {
+func newSubmissionReferral(origin *requestContext, sender *handlePlaintext, plaintext []byte) *referral {
 	return &referral{kind: signaling.KindReferSubmission, count: origin.referralCount, flags: origin.flags, route: origin.route, phone: *sender, payload: plaintext}
 }
 
@@ -83,7 +83,7 @@ func (l *Lighthouse) newForwardReferral(kind signaling.Kind, forward *signaling.
 }
 
 // referToOwner sends message toward the group that serves slot.
-func (l *Lighthouse) referToOwner(slot int, message *referral, class node.Class, deadline clock.Time) {
+func (l *Lighthouse) referToOwner(slot int, message *referral, class wire.Class, deadline clock.Time) {
 	owner, _ := l.replica.FindOwner(slot)
 	if message.count >= maxReferralCount || owner == l.view.Self.Group {
 		l.Metrics.CountDrop("slot_not_served")
@@ -109,13 +109,13 @@ func (l *Lighthouse) referPeerHandle(senderSlot int, sealed *handle.Peer, forwar
 	}
 }
 
-func (l *Lighthouse) sendReferral(group topology.GroupID, message *referral, class node.Class, deadline clock.Time) {
-	policy := message.flags.GetPolicy(node.SelectNearest)
+func (l *Lighthouse) sendReferral(group topology.GroupID, message *referral, class wire.Class, deadline clock.Time) {
+	policy := node.SelectPolicy(message.flags, node.SelectNearest)
 	switch class {
-	case node.ClassRegister:
+	case wire.ClassRegister:
 		policy = node.SelectLeader
-	case node.ClassInvite:
-		policy = message.flags.GetPolicy(node.SelectLeader)
+	case wire.ClassInvite:
+		policy = node.SelectPolicy(message.flags, node.SelectLeader)
 	}
 	route, found := l.Network.SelectRoute(node.NewGroupDestination(topology.Lighthouse, group), policy)
 	if !found {
@@ -137,7 +137,7 @@ func (l *Lighthouse) findLeader() (topology.RouterID, bool) {
 
 // sendToLeader sends message through the third member if the link to leader is worse than distance can explain. A call crosses
 // that link twice.
-func (l *Lighthouse) sendToLeader(leader topology.RouterID, message *referral, class node.Class, deadline clock.Time) {
+func (l *Lighthouse) sendToLeader(leader topology.RouterID, message *referral, class wire.Class, deadline clock.Time) {
 	route := node.Route{Neighbor: leader, Destination: node.GetDestination(&l.view.Self), Policy: node.SelectLeader}
 	directCost := l.Network.GetPeer(leader).PathCost
 	for _, member := range l.otherMembers {
@@ -150,7 +150,7 @@ func (l *Lighthouse) sendToLeader(leader topology.RouterID, message *referral, c
 
 // passToLeader reports whether it has referred forward, which only the leader can handle. Its sender may reach no other member
 // than this one. No forward passes between members twice.
-func (l *Lighthouse) passToLeader(kind signaling.Kind, recipient *contents, forward *signaling.Forward, source forwardSource) bool {
+func (l *Lighthouse) passToLeader(kind signaling.Kind, recipient *handlePlaintext, forward *signaling.Forward, source forwardSource) bool {
 	if !needsLeader(forward) || l.replica.IsLeader() || source.isFromMember {
 		return false
 	}
@@ -171,13 +171,13 @@ func (l *Lighthouse) sendCopies(forward *signaling.Forward, callee *signaling.Lo
 	encoded := message.append(l.buffers.output[:0])
 	for _, member := range l.otherMembers {
 		if l.Network.GetPeer(member).Healthy {
-			l.Network.Send(member, node.ClassInvite, source.deadline, encoded)
+			l.Network.Send(member, wire.ClassInvite, source.deadline, encoded)
 		}
 	}
 }
 
 // referIfMoved reports whether another group serves the recipient of forward, and then passes it on.
-func (l *Lighthouse) referIfMoved(recipient *contents, forward *signaling.Forward, source forwardSource) bool {
+func (l *Lighthouse) referIfMoved(recipient *handlePlaintext, forward *signaling.Forward, source forwardSource) bool {
 	slot := int(recipient.locator.Slot)
 	if l.servesSlot(slot) {
 		return false
@@ -208,11 +208,11 @@ func (l *Lighthouse) handleReferral(now clock.Time, frame *node.Frame) bool {
 	if !message.parse(frame.Payload) {
 		return false
 	}
-	origin := origin{route: message.route, class: frame.Class, flags: message.flags, deadline: frame.Deadline, referralCount: message.count, resume: message.resume}
+	origin := requestContext{route: message.route, class: frame.Class, flags: message.flags, deadline: frame.Deadline, referralCount: message.count, resume: message.resume}
 	source := forwardSource{group: message.senderGroup, deadline: frame.Deadline, isFromMember: frame.From.Group == l.view.Self.Group}
 	origin.isFromMember = source.isFromMember
 	switch {
-	case (message.kind == signaling.KindReferRegistration) != (frame.Class == node.ClassRegister):
+	case (message.kind == signaling.KindReferRegistration) != (frame.Class == wire.ClassRegister):
 		return false
 	case !l.mayReferAcrossHomes(frame.From, &message), message.hasPhone() && !l.mayRefer(frame.From.Group, &message.phone.locator):
 		l.Metrics.CountDrop("foreign_referral")
@@ -241,7 +241,7 @@ func (l *Lighthouse) handleReferral(now clock.Time, frame *node.Frame) bool {
 }
 
 // deliverReferred is deliverForward for a recipient whose box or reply handle another group has opened.
-func (l *Lighthouse) deliverReferred(now clock.Time, forward *signaling.Forward, recipient *contents, source forwardSource) {
+func (l *Lighthouse) deliverReferred(now clock.Time, forward *signaling.Forward, recipient *handlePlaintext, source forwardSource) {
 	switch {
 	case l.passToLeader(signaling.KindReferDelivery, recipient, forward, source):
 	case forward.Kind.IsAddressedByIdentity():
@@ -268,7 +268,7 @@ func (l *Lighthouse) resolvePeerHandle(now clock.Time, sealed *handle.Peer, forw
 }
 
 // handleReferredRegistration leaves any refusal to the group that serves the identity.
-func (l *Lighthouse) handleReferredRegistration(now clock.Time, origin *origin, referrer topology.GroupID, plaintext []byte) {
+func (l *Lighthouse) handleReferredRegistration(now clock.Time, origin *requestContext, referrer topology.GroupID, plaintext []byte) {
 	var registration signaling.Registration
 	if !registration.Parse(plaintext, signaling.EnvelopeFull) {
 		l.Metrics.CountDrop("invalid_lighthouse_layer")
@@ -280,13 +280,13 @@ func (l *Lighthouse) handleReferredRegistration(now clock.Time, origin *origin, 
 	case !l.servesIdentity(&id):
 		l.referRegistration(origin, &id, plaintext)
 	case l.admitRegistration(now, origin, signaling.EnvelopeFull, uint32(registration.RequestID)):
-		l.processRegistration(now, origin, signaling.EnvelopeFull, &contents{key: origin.route.Key}, plaintext)
+		l.processRegistration(now, origin, signaling.EnvelopeFull, &handlePlaintext{key: origin.route.Key}, plaintext)
 	}
 }
 
-func (l *Lighthouse) referRegistration(origin *origin, id *identity.ID, plaintext []byte) {
+func (l *Lighthouse) referRegistration(origin *requestContext, id *identity.ID, plaintext []byte) {
 	message := referral{kind: signaling.KindReferRegistration, count: origin.referralCount, flags: origin.flags, route: origin.route, resume: origin.resume, payload: plaintext}
-	l.referToOwner(id.GetSlot(), &message, node.ClassRegister, origin.deadline)
+	l.referToOwner(id.GetSlot(), &message, wire.ClassRegister, origin.deadline)
 }
 
 func (l *Lighthouse) servesIdentity(id *identity.ID) bool { return l.servesSlot(id.GetSlot()) }

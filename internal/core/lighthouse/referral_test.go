@@ -14,6 +14,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/push"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 func encodeReferral(message *referral) []byte {
@@ -71,8 +72,8 @@ func TestReferralIsAcceptedOnlyFromAnOwnerOfTheSlot(t *testing.T) {
 	countDeliveries := func(formerSlot, claimedSlot uint16) int {
 		f.slotHistory = (&topology.View{Move: 2, Slots: f.view.Slots, InitialSlots: slices.Replace(slices.Clone(f.view.Slots), int(formerSlot), int(formerSlot)+1, 2)}).GetSlotHistory()
 		forward := signaling.Forward{Kind: signaling.KindInvite, Body: signaling.PadBody(nil)}
-		message := referral{kind: signaling.KindReferDelivery, count: 1, phone: contents{locator: signaling.Locator{Prefix: locator.Prefix, Slot: claimedSlot}}, payload: forward.Append(nil)}
-		f.HandleFrame(f.now, node.Frame{From: &otherLighthouse, Class: node.ClassInvite, Deadline: f.now.Add(time.Second), Payload: encodeReferral(&message)})
+		message := referral{kind: signaling.KindReferDelivery, count: 1, phone: handlePlaintext{locator: signaling.Locator{Prefix: locator.Prefix, Slot: claimedSlot}}, payload: forward.Append(nil)}
+		f.HandleFrame(f.now, node.Frame{From: &otherLighthouse, Class: wire.ClassInvite, Deadline: f.now.Add(time.Second), Payload: encodeReferral(&message)})
 		return len(f.openDeliveries(callee, f.network.TakeSent()))
 	}
 	require.Zero(t, countDeliveries(otherSlot, locator.Slot))

@@ -4,7 +4,6 @@ import (
 	"github.com/vanterra/mist/internal/core/admission"
 	"github.com/vanterra/mist/internal/core/lighthouse/downlink"
 	"github.com/vanterra/mist/internal/core/lighthouse/registry"
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/handle"
@@ -13,7 +12,7 @@ import (
 )
 
 // handleRefresh restores a binding that the group has lost. An intact one costs a lookup, and brings the phone its waiting records.
-func (l *Lighthouse) handleRefresh(now clock.Time, origin *origin, envelope *signaling.Envelope) {
+func (l *Lighthouse) handleRefresh(now clock.Time, origin *requestContext, envelope *signaling.Envelope) {
 	member, opened := l.openHandle(handle.KindResume, envelope.Resume[:])
 	if !opened || !l.mayResume(envelope, &member) {
 		l.Metrics.CountDrop("stale_refresh")
@@ -32,7 +31,7 @@ func (l *Lighthouse) handleRefresh(now clock.Time, origin *origin, envelope *sig
 		if l.replica.IsLeader() {
 			l.calls.HandleRefresh(now, &member.identity)
 		}
-	case l.senderQuota.Check(now, getQuotaKey(member.identity[:]), node.ClassRegister) != admission.Accept:
+	case l.senderQuota.Check(now, getQuotaKey(member.identity[:]), wire.ClassRegister) != admission.Accept:
 		l.Metrics.CountDrop("sender_quota")
 	case isRevoked:
 		l.Metrics.CountRefusal("denied")

@@ -6,7 +6,6 @@ import (
 	"github.com/vanterra/mist/internal/core/admission"
 	"github.com/vanterra/mist/internal/core/lighthouse/downlink"
 	"github.com/vanterra/mist/internal/core/lighthouse/registry"
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/handle"
@@ -25,7 +24,7 @@ var statuses = [...]signaling.Status{
 
 // newRegistrationRequest counts a resumed registration as admitted work unless it starts a call, so that a storm of logins
 // does not stop roams, nor the second request of a login that met a conflict. A spine does not pass wire.PriorityBackground on.
-func newRegistrationRequest(origin *origin, kind signaling.EnvelopeKind) admission.Request {
+func newRegistrationRequest(origin *requestContext, kind signaling.EnvelopeKind) admission.Request {
 	request := admission.Request{Priority: wire.PriorityAdmittedCall, Cost: 0.5}
 	if kind == signaling.EnvelopeFull {
 		request = admission.Request{Priority: wire.PriorityBackground, Cost: 3}
@@ -38,7 +37,7 @@ func newRegistrationRequest(origin *origin, kind signaling.EnvelopeKind) admissi
 
 // admitRegistration makes the cheap checks, which come before any public-key operation. The parts of a push
 // token have the same tag.
-func (l *Lighthouse) admitRegistration(now clock.Time, origin *origin, kind signaling.EnvelopeKind, tag uint32) bool {
+func (l *Lighthouse) admitRegistration(now clock.Time, origin *requestContext, kind signaling.EnvelopeKind, tag uint32) bool {
 	request := newRegistrationRequest(origin, kind)
 	request.Tag = tag
 	switch {
@@ -58,7 +57,7 @@ func (l *Lighthouse) admitRegistration(now clock.Time, origin *origin, kind sign
 }
 
 // refuseForBacklog lets a resumed registration return at once, because it finds room before any login does.
-func (l *Lighthouse) refuseForBacklog(now clock.Time, origin *origin, kind signaling.EnvelopeKind) {
+func (l *Lighthouse) refuseForBacklog(now clock.Time, origin *requestContext, kind signaling.EnvelopeKind) {
 	refusal := wire.Refusal{Reason: wire.ReasonOverload, RetryAfter: timing.MinRetryAfter}
 	if kind == signaling.EnvelopeFull {
 		refusal = l.loginRetries.NewRefusal(now, l.replica.GetServiceInterval(now))
@@ -67,7 +66,7 @@ func (l *Lighthouse) refuseForBacklog(now clock.Time, origin *origin, kind signa
 }
 
 // handleRegistration opens envelope.
-func (l *Lighthouse) handleRegistration(now clock.Time, origin *origin, envelope *signaling.Envelope) {
+func (l *Lighthouse) handleRegistration(now clock.Time, origin *requestContext, envelope *signaling.Envelope) {
 	// A request has either a random encapsulation or a random salt.
 	tag := binary.BigEndian.Uint32(envelope.Encapsulation[:]) ^ binary.BigEndian.Uint32(envelope.Salt[:])
 	if !l.admitRegistration(now, origin, envelope.Kind, tag) {
@@ -89,7 +88,7 @@ func (l *Lighthouse) handleRegistration(now clock.Time, origin *origin, envelope
 }
 
 // processRegistration authenticates a registration and submits it to the registry.
-func (l *Lighthouse) processRegistration(now clock.Time, origin *origin, kind signaling.EnvelopeKind, member *contents, plaintext []byte) {
+func (l *Lighthouse) processRegistration(now clock.Time, origin *requestContext, kind signaling.EnvelopeKind, member *handlePlaintext, plaintext []byte) {
 	var registration signaling.Registration
 	if !registration.Parse(plaintext, kind) {
 		l.Metrics.CountDrop("invalid_lighthouse_layer")
@@ -111,7 +110,7 @@ func (l *Lighthouse) processRegistration(now clock.Time, origin *origin, kind si
 		l.downlink.SendDelivery(&origin.route, &delivery, origin.getReplyFraming(now))
 		return
 	}
-	switch l.senderQuota.Check(now, getQuotaKey(member.identity[:]), node.ClassRegister) {
+	switch l.senderQuota.Check(now, getQuotaKey(member.identity[:]), wire.ClassRegister) {
 	case admission.Accept:
 		switch {
 		case l.replica.HasMoved(&member.identity):
@@ -135,10 +134,10 @@ func (l *Lighthouse) processRegistration(now clock.Time, origin *origin, kind si
 }
 
 // openRegistrationKey returns the phone-lighthouse key, and for a resumption the member too.
-func (l *Lighthouse) openRegistrationKey(envelope *signaling.Envelope) (contents, bool) {
+func (l *Lighthouse) openRegistrationKey(envelope *signaling.Envelope) (handlePlaintext, bool) {
 	if envelope.Kind == signaling.EnvelopeFull {
 		key, opened := l.keyring.Decapsulate(envelope.Generation, envelope.Encapsulation, signaling.KeyLabel)
-		return contents{key: key}, opened
+		return handlePlaintext{key: key}, opened
 	}
 	member, opened := l.openHandle(handle.KindResume, envelope.Resume[:])
 	member.key = signaling.DeriveResumedKey(&member.key, &envelope.Salt)
@@ -148,12 +147,12 @@ func (l *Lighthouse) openRegistrationKey(envelope *signaling.Envelope) (contents
 // mayResume is false where only a full registration can succeed or is safe: after the certificate has
 // expired, across key generations, since whoever seized the old one knows the secret, and for a slot that
 // has moved, whose owner needs the proof.
-func (l *Lighthouse) mayResume(envelope *signaling.Envelope, member *contents) bool {
+func (l *Lighthouse) mayResume(envelope *signaling.Envelope, member *handlePlaintext) bool {
 	return l.keyring.HasCurrentGeneration(envelope.Resume[:]) && !l.hasExpired(member) && !l.replica.HasMoved(&member.identity)
 }
 
 // verifyProof verifies a full registration's proof and copies its identity and expiry to member.
-func (l *Lighthouse) verifyProof(kind signaling.EnvelopeKind, member *contents, registration *signaling.Registration) bool {
+func (l *Lighthouse) verifyProof(kind signaling.EnvelopeKind, member *handlePlaintext, registration *signaling.Registration) bool {
 	if kind == signaling.EnvelopeFull {
 		certificate := &registration.Certificate
 		if certificate.GetHome() != l.view.Self.Home || !certificate.Verify(l.view.ListMemberSigners()) || !registration.VerifySignature(&member.key) {
@@ -164,15 +163,15 @@ func (l *Lighthouse) verifyProof(kind signaling.EnvelopeKind, member *contents, 
 	return true
 }
 
-func (l *Lighthouse) isMember(member *contents) bool {
+func (l *Lighthouse) isMember(member *handlePlaintext) bool {
 	return !l.hasExpired(member) && !l.isRevoked(&member.identity)
 }
 
-func (l *Lighthouse) hasExpired(member *contents) bool {
+func (l *Lighthouse) hasExpired(member *handlePlaintext) bool {
 	return l.ReadWallClock().Unix() >= member.certificateExpiry
 }
 
-func (l *Lighthouse) submitRegistration(now clock.Time, origin *origin, member *contents, registration *signaling.Registration) bool {
+func (l *Lighthouse) submitRegistration(now clock.Time, origin *requestContext, member *handlePlaintext, registration *signaling.Registration) bool {
 	request := registry.Request{
 		Identity:          member.identity,
 		ExpectedVersion:   registration.ExpectedVersion,
@@ -238,7 +237,7 @@ func (l *Lighthouse) sendResult(now clock.Time, result *registry.Result) {
 		delivery.Reply.Resume = l.sealResumeHandle(&request.Identity, request.CertificateExpiry, &request.Route.Key)
 	}
 	if (result.Outcome == registry.Committed || result.Outcome == registry.Acknowledged) && !request.Logout {
-		l.sealHandle(delivery.Reply.Sender[:], handle.KindSender, &contents{locator: signaling.NewLocator(&request.Identity), tenure: binding.Tenure, key: request.Route.Key})
+		l.sealHandle(delivery.Reply.Sender[:], handle.KindSender, &handlePlaintext{locator: signaling.NewLocator(&request.Identity), tenure: binding.Tenure, key: request.Route.Key})
 		delivery.Reply.TURN, delivery.Reply.Token = l.turnIssuer.IssueCredential(l.readLatestTime()), binding.PushToken.GetStatus()
 		delivery.Reply.HasRecords = l.calls.HasRecords(now, &request.Identity, request.ClaimNonce)
 	}
@@ -250,6 +249,6 @@ func (l *Lighthouse) sendResult(now clock.Time, result *registry.Result) {
 
 // sealResumeHandle returns the handle by which a phone resumes or refreshes the registration that has key.
 func (l *Lighthouse) sealResumeHandle(id *identity.ID, certificateExpiry int64, key *crypt.LayerKey) (sealed handle.Resume) {
-	l.sealHandle(sealed[:], handle.KindResume, &contents{identity: *id, certificateExpiry: certificateExpiry, key: signaling.DeriveResumeSecret(key)})
+	l.sealHandle(sealed[:], handle.KindResume, &handlePlaintext{identity: *id, certificateExpiry: certificateExpiry, key: signaling.DeriveResumeSecret(key)})
 	return sealed
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/identity/revocation"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/timing"
@@ -16,7 +15,7 @@ import (
 func TestPeerOfARevokedMemberGetsGone(t *testing.T) {
 	f := newFixture(t)
 	revoked, peer := f.register(f.newPhone(1), full), f.register(f.newPhone(2), full)
-	f.submit(revoked, node.ClassInvite, f.newInvite(peer))
+	f.submit(revoked, wire.ClassInvite, f.newInvite(peer))
 	invite := f.takeDelivery(peer)
 	revokeMember(f, revoked)
 	f.submitInCall(peer, invite.From)
@@ -29,7 +28,7 @@ func TestRefreshOfARevokedMemberIsDenied(t *testing.T) {
 	revokeMember(f, phone)
 	refresh, secret, sender := signaling.Refresh{Version: phone.reply.Version, Tenure: phone.reply.Tenure, Device: 1, Incarnation: 1, Key: phone.key}, signaling.DeriveResumeSecret(&phone.key), *phone
 	sender.key = signaling.DeriveRefreshKey(&secret)
-	f.sendEnvelope(&sender, node.ClassRegister, &signaling.Envelope{Kind: signaling.EnvelopeRefresh, Resume: phone.reply.Resume}, refresh.Append(nil))
+	f.sendEnvelope(&sender, wire.ClassRegister, &signaling.Envelope{Kind: signaling.EnvelopeRefresh, Resume: phone.reply.Resume}, refresh.Append(nil))
 	sent := f.network.TakeSent()
 	require.NotEmpty(t, sent, "the refresh has no reply")
 	require.Equal(t, wire.ReasonDenied, f.openDelivery(phone, sent[0]).Refusal.Reason)

@@ -9,6 +9,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // maxStandbyRequests exceeds the wakes and roams of one group in twice timing.StandbyRequestLifetime at the design load.
@@ -37,7 +38,7 @@ func (s *standbyRequest) parse(source []byte) bool {
 }
 
 // shareRequest passes the registration of origin to the other members, and keeps it unless this member leads.
-func (l *Lighthouse) shareRequest(now clock.Time, origin *origin) {
+func (l *Lighthouse) shareRequest(now clock.Time, origin *requestContext) {
 	if origin.isFromMember || origin.payload == nil {
 		return
 	}
@@ -45,7 +46,7 @@ func (l *Lighthouse) shareRequest(now clock.Time, origin *origin) {
 	encoded := codec.Append(l.buffers.output[:0], func(c *codec.Codec) { request.transcode(c) })
 	for _, member := range l.otherMembers {
 		if l.Network.GetPeer(member).Healthy {
-			l.Network.Send(member, node.ClassRegister, request.deadline, encoded)
+			l.Network.Send(member, wire.ClassRegister, request.deadline, encoded)
 		}
 	}
 	if !l.replica.IsLeader() {
@@ -56,7 +57,7 @@ func (l *Lighthouse) shareRequest(now clock.Time, origin *origin) {
 // handleStandbyRequest reports whether frame is a well-formed standbyRequest.
 func (l *Lighthouse) handleStandbyRequest(now clock.Time, frame *node.Frame) bool {
 	request := standbyRequest{deadline: frame.Deadline}
-	if frame.Class != node.ClassRegister || frame.From.Group != l.view.Self.Group || !request.parse(frame.Payload) {
+	if frame.Class != wire.ClassRegister || frame.From.Group != l.view.Self.Group || !request.parse(frame.Payload) {
 		return false
 	}
 	l.keepRequest(now, request)
@@ -81,7 +82,7 @@ func (l *Lighthouse) advanceStandbyRequests(now clock.Time) clock.Time {
 				// Erasing in batches saves a follower one wake-up for each request.
 				return request.deadline.Add(timing.StandbyRequestLifetime)
 			}
-			l.handleEnvelope(now, origin{class: node.ClassRegister, deadline: request.deadline, payload: request.payload, isFromMember: true}, request.spineGroup)
+			l.handleEnvelope(now, requestContext{class: wire.ClassRegister, deadline: request.deadline, payload: request.payload, isFromMember: true}, request.spineGroup)
 			next = now
 		}
 		clear(request.payload)

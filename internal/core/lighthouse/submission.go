@@ -24,7 +24,7 @@ var forwardCosts = admission.FrameCosts{Refresh: 0.1}
 
 // handleSubmission is the sender's half of routing: it authenticates envelope and forwards its body
 // to the recipient's group, with a reply handle in place of the sender's identity.
-func (l *Lighthouse) handleSubmission(now clock.Time, origin *origin, envelope *signaling.Envelope) {
+func (l *Lighthouse) handleSubmission(now clock.Time, origin *requestContext, envelope *signaling.Envelope) {
 	sender, opened := l.openHandle(handle.KindSender, envelope.Sender[:])
 	if !opened {
 		l.refuseEnvelope(now, origin, wire.Refusal{Reason: wire.ReasonStaleKey}, "stale_lighthouse_key")
@@ -39,7 +39,7 @@ func (l *Lighthouse) handleSubmission(now clock.Time, origin *origin, envelope *
 	l.routeSubmission(now, origin, &sender, plaintext)
 }
 
-func (l *Lighthouse) routeSubmission(now clock.Time, origin *origin, sender *contents, plaintext []byte) {
+func (l *Lighthouse) routeSubmission(now clock.Time, origin *requestContext, sender *handlePlaintext, plaintext []byte) {
 	var submission signaling.Submission
 	// The phone declares the class, so a new invite could otherwise jump the queues below.
 	if !submission.Parse(plaintext) || submission.Kind.GetClass() != origin.class {
@@ -56,7 +56,7 @@ func (l *Lighthouse) routeSubmission(now clock.Time, origin *origin, sender *con
 	switch {
 	case !l.servesSlot(int(sender.locator.Slot)):
 		l.referToOwner(int(sender.locator.Slot), newSubmissionReferral(origin, sender, plaintext), origin.class, origin.deadline)
-	case !found && origin.class == node.ClassInvite && l.replica.HasLease(now):
+	case !found && origin.class == wire.ClassInvite && l.replica.HasLease(now):
 		// The group has lost the binding. This reason makes the phone refresh its own.
 		l.refuseEnvelope(now, origin, wire.Refusal{Reason: wire.ReasonStaleKey}, "unknown_sender")
 	case !found:
@@ -64,7 +64,7 @@ func (l *Lighthouse) routeSubmission(now clock.Time, origin *origin, sender *con
 	case binding.Tenure > sender.tenure:
 		l.Metrics.CountRefusal("superseded")
 		l.downlink.SendSuperseded(&origin.route, binding.Version, binding.Tenure, origin.getReplyFraming(now))
-	case origin.class == node.ClassInvite && binding.Tenure == sender.tenure && l.replica.HasLostDisplacement(&id, &binding):
+	case origin.class == wire.ClassInvite && binding.Tenure == sender.tenure && l.replica.HasLostDisplacement(&id, &binding):
 		l.Metrics.CountRefusal("superseded")
 		l.sendOutranked(&origin.route, binding.Version, origin.getReplyFraming(now))
 	case l.isRevoked(&id):
@@ -81,12 +81,12 @@ func (l *Lighthouse) routeSubmission(now clock.Time, origin *origin, sender *con
 	}
 }
 
-func (l *Lighthouse) forwardInvite(now clock.Time, origin *origin, sender *contents, binding *registry.Binding, submission *signaling.Submission) {
+func (l *Lighthouse) forwardInvite(now clock.Time, origin *requestContext, sender *handlePlaintext, binding *registry.Binding, submission *signaling.Submission) {
 	if !l.hasRevocations {
 		l.refuseSubmission(now, origin, submission, binding, wire.ReasonOverload, "revocations_behind")
 		return
 	}
-	request := forwardCosts.NewRequest(node.ClassInvite, origin.priority, submission.Tag, len(origin.payload)-handle.SpineSize)
+	request := forwardCosts.NewRequest(wire.ClassInvite, origin.priority, submission.Tag, len(origin.payload)-handle.SpineSize)
 	if l.isOutsideRegion(submission.CalleeGroup) && !l.transitGate.Admit(now, request) {
 		l.refuseSubmission(now, origin, submission, binding, wire.ReasonOverload, "uplink_overload")
 		return
@@ -110,7 +110,7 @@ func (l *Lighthouse) admitInvite(now clock.Time, calleeGroup topology.GroupID, r
 	return gate == nil || calleeGroup == l.view.Self.Group || gate.Admit(now, request)
 }
 
-func (l *Lighthouse) handleInCall(now clock.Time, origin *origin, sender *contents, id *identity.ID, binding *registry.Binding, submission *signaling.Submission) {
+func (l *Lighthouse) handleInCall(now clock.Time, origin *requestContext, sender *handlePlaintext, id *identity.ID, binding *registry.Binding, submission *signaling.Submission) {
 	if submission.IsFinal && l.finalQuota.CountRequest(now, getQuotaKey(id[:])) > maxFinalMessages {
 		submission.IsFinal = false
 	}
@@ -129,7 +129,7 @@ func (l *Lighthouse) handleInCall(now clock.Time, origin *origin, sender *conten
 }
 
 // forwardInCall reports false if this group cannot open the peer handle of submission.
-func (l *Lighthouse) forwardInCall(now clock.Time, sender *contents, submission *signaling.Submission, flags wire.Flags, deadline clock.Time) bool {
+func (l *Lighthouse) forwardInCall(now clock.Time, sender *handlePlaintext, submission *signaling.Submission, flags wire.Flags, deadline clock.Time) bool {
 	forward := signaling.Forward{
 		Kind: signaling.KindInCall, Flags: flags, Tag: submission.Tag, From: l.sealReplyHandle(sender), Body: submission.Body,
 		OmitsFrom: submission.OmitsFrom, RequestsRenewal: submission.RequestsRenewal, IsFinal: submission.IsFinal,
@@ -146,19 +146,19 @@ func (l *Lighthouse) forwardInCall(now clock.Time, sender *contents, submission 
 
 // forwardBody sends the body of a granted claim, or of a rejection, like an in-call message.
 func (l *Lighthouse) forwardBody(now clock.Time, request calls.Request) {
-	sender := contents{locator: signaling.NewLocator(&request.Identity), tenure: request.Tenure}
+	sender := handlePlaintext{locator: signaling.NewLocator(&request.Identity), tenure: request.Tenure}
 	l.forwardInCall(now, &sender, &request.Submission, request.Flags, now.Add(timing.RegionalLifetime))
 }
 
-func (l *Lighthouse) sealReplyHandle(sender *contents) (sealed handle.Reply) {
-	reply := contents{locator: sender.locator, tenure: sender.tenure, issueMinute: l.readMinute()}
+func (l *Lighthouse) sealReplyHandle(sender *handlePlaintext) (sealed handle.Reply) {
+	reply := handlePlaintext{locator: sender.locator, tenure: sender.tenure, issueMinute: l.readMinute()}
 	l.Random.Fill(reply.salt[:])
 	l.sealHandle(sealed[:], handle.KindReply, &reply)
 	return sealed
 }
 
 // handleRequest passes a claim, a rejection, an inbox request or a suspension to the leader.
-func (l *Lighthouse) handleRequest(now clock.Time, origin *origin, sender *contents, id *identity.ID, binding *registry.Binding, submission *signaling.Submission) {
+func (l *Lighthouse) handleRequest(now clock.Time, origin *requestContext, sender *handlePlaintext, id *identity.ID, binding *registry.Binding, submission *signaling.Submission) {
 	if !l.replica.IsLeader() {
 		if leader, found := l.findLeader(); found && !origin.isFromMember {
 			message := newSubmissionReferral(origin, sender, submission.Append(l.buffers.plaintext[:0]))
@@ -207,17 +207,17 @@ func needsLeader(forward *signaling.Forward) bool {
 
 func getPolicy(forward *signaling.Forward) node.Policy {
 	if needsLeader(forward) {
-		return forward.Flags.GetPolicy(node.SelectLeader)
+		return node.SelectPolicy(forward.Flags, node.SelectLeader)
 	}
-	return forward.Flags.GetPolicy(node.SelectNearest)
+	return node.SelectPolicy(forward.Flags, node.SelectNearest)
 }
 
-func (l *Lighthouse) refuseSubmission(now clock.Time, origin *origin, submission *signaling.Submission, binding *registry.Binding, reason wire.Reason, metricReason string) {
+func (l *Lighthouse) refuseSubmission(now clock.Time, origin *requestContext, submission *signaling.Submission, binding *registry.Binding, reason wire.Reason, metricReason string) {
 	l.Metrics.CountRefusal(metricReason)
 	l.answerSubmission(now, origin, submission, binding, reason)
 }
 
-func (l *Lighthouse) answerSubmission(now clock.Time, origin *origin, submission *signaling.Submission, binding *registry.Binding, reason wire.Reason) {
+func (l *Lighthouse) answerSubmission(now clock.Time, origin *requestContext, submission *signaling.Submission, binding *registry.Binding, reason wire.Reason) {
 	delivery := signaling.Delivery{
 		Kind: signaling.KindRefusal, Version: binding.Version, Tenure: binding.Tenure, Refusal: wire.Refusal{Reason: reason, Tag: submission.Tag},
 	}

@@ -6,12 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/push"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 func (f *fixture) uploadTokenPart(memberNumber int, partIndex uint8) (isComplete bool) {
@@ -54,7 +54,7 @@ func TestOverloadedLeaderAdmitsBothPartsOfATokenOrNeither(t *testing.T) {
 		f.Random.Fill(envelope.Encapsulation[:])
 		refusalCount := f.Metrics.GetLossCount("lighthouse_overload")
 		for range push.TokenPartCount {
-			f.sendEnvelope(phone, node.ClassRegister, &envelope, []byte{0})
+			f.sendEnvelope(phone, wire.ClassRegister, &envelope, []byte{0})
 		}
 		requestCounts[f.Metrics.GetLossCount("lighthouse_overload")-refusalCount]++
 		f.run(2 * time.Millisecond)

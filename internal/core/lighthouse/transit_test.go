@@ -54,7 +54,7 @@ func TestFollowerCarriesATransitAndChangesOnlyItsAddresses(t *testing.T) {
 	expected := *invite
 	expected.Callee, expected.From = passed.Callee, passed.From
 	require.Equal(t, expected, passed)
-	own := f.sealReplyHandle(&contents{})
+	own := f.sealReplyHandle(&handlePlaintext{})
 	require.Equal(t, own[:2], passed.From[:2], "the header must be that of the group's own handles")
 	require.False(t, bytes.Contains(passed.From[:], invite.From[:4]))
 
@@ -74,7 +74,7 @@ func TestOverloadOfTheNextGroupIsRefusedToTheSender(t *testing.T) {
 	var refusalCount int
 	for range 200 {
 		f.now = f.now.Add(10 * time.Millisecond)
-		f.HandleFrame(f.now, node.Frame{From: &otherLighthouse, Class: node.ClassInvite, Deadline: f.now.Add(time.Second), Payload: f.newTransitInvite(regionalLighthouse.Group).Append(nil)})
+		f.HandleFrame(f.now, node.Frame{From: &otherLighthouse, Class: wire.ClassInvite, Deadline: f.now.Add(time.Second), Payload: f.newTransitInvite(regionalLighthouse.Group).Append(nil)})
 		if sent, reply := f.network.TakeOne(t), new(signaling.Forward); sent.To == otherLighthouse.ID && reply.Parse(sent.Payload) && reply.Refusal.Reason == wire.ReasonOverload {
 			refusalCount++
 		}
@@ -88,7 +88,7 @@ func TestRegionalGroupReachesNoGlobalMemberDirectly(t *testing.T) {
 	callee := f.register(f.newPhone(1), signaling.EnvelopeFull)
 	f.addRegionalNeighbor()
 	id, invite := callee.privateKey.GetID(), f.newInvite(callee)
-	recipient := contents{locator: signaling.NewLocator(&id), tenure: callee.reply.Tenure}
+	recipient := handlePlaintext{locator: signaling.NewLocator(&id), tenure: callee.reply.Tenure}
 	for _, forward := range []*signaling.Forward{
 		{Kind: signaling.KindInvite, Callee: invite.Callee, Body: invite.Body},
 		{Kind: signaling.KindInCall, To: f.sealReplyHandle(&recipient), Body: invite.Body},
@@ -148,7 +148,7 @@ func TestRegionalGroupRefusesCallsToOtherHomesWhileItsUplinkIsFull(t *testing.T)
 				f.now = f.now.Add(dialInterval)
 				invite := f.newInvite(caller)
 				invite.CalleeGroup = test.calleeGroup
-				f.submit(caller, node.ClassInvite, invite)
+				f.submit(caller, wire.ClassInvite, invite)
 				if sent := f.network.TakeOne(t); sent.To == spineRouter.ID {
 					require.Equal(t, wire.ReasonOverload, f.openDelivery(caller, sent).Refusal.Reason)
 					refusalCount++

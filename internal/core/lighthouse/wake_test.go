@@ -7,10 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/push"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 func TestWakeClaimsInItsOwnCommit(t *testing.T) {
@@ -122,7 +122,7 @@ func TestCancelledAttemptGetsOnePush(t *testing.T) {
 			f.suspendCallee()
 		}
 		invite := f.newInvite(f.callee)
-		f.submit(f.caller, node.ClassInvite, invite)
+		f.submit(f.caller, wire.ClassInvite, invite)
 		for range 20 {
 			f.exchange(f.caller, newCancel(invite))
 			f.run(3 * time.Second)
@@ -175,7 +175,7 @@ func TestSuspensionWaitsForAnInviteThatItsWakeHasClaimed(t *testing.T) {
 	require.Equal(t, []signaling.Kind{signaling.KindInvite}, listKinds(f.toCallee))
 	require.Equal(t, testNonce, f.toCallee[0].Nonce)
 
-	f.submit(f.callee, node.ClassInCall, f.newSuspension(invite.GetCallID()))
+	f.submit(f.callee, wire.ClassInCall, f.newSuspension(invite.GetCallID()))
 	require.Empty(t, f.openDeliveries(f.callee, slices.Clone(f.network.TakeSent())), "the confirmation precedes the commit")
 	f.collect(commitTime)
 	require.Equal(t, []signaling.Kind{signaling.KindSuspension}, listKinds(f.toCallee))

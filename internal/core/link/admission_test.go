@@ -36,7 +36,7 @@ func TestUplinkStaysFullBehindAdmissionControl(t *testing.T) {
 				for range int(float64(2*capacity/frameSize)*testResolution.Seconds() + u.random.Float64()) {
 					id, _ := u.relay.Select(topology.Spine, testGroup, node.SelectUniform)
 					if gates[testGroup].Admit(now, admission.Request{Priority: wire.PriorityNewCall, Cost: 1.0 / 6, Tag: u.random.Uint32()}) {
-						u.relay.Send(id, node.ClassRegister, clock.Never, payload)
+						u.relay.Send(id, wire.ClassRegister, clock.Never, payload)
 						result.offeredCount++
 					}
 				}

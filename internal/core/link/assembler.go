@@ -4,6 +4,7 @@ import (
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 const (
@@ -26,7 +27,7 @@ type assembler struct {
 // packet original. It returns false if the neighbor has exceeded a bound.
 func (a *assembler) addFragment(buffers *pool, input *inbox, b *buffer, original packetNumber) bool {
 	switch {
-	case b.class == node.ClassControl:
+	case b.class == wire.ClassControl:
 		return a.addControlFragment(buffers, input, b)
 	case b.isFirst && b.isLast:
 		input.pushFrame(buffers, &queue{b, b, 1})
@@ -113,7 +114,7 @@ func (a *assembler) addControlFragment(buffers *pool, input *inbox, b *buffer) b
 			input.pushFrame(buffers, &a.partial)
 		}
 	}
-	return a.early.length <= classLimits[node.ClassControl].inboundLength
+	return a.early.length <= classLimits[wire.ClassControl].inboundLength
 }
 
 func (a *assembler) releaseFragments(buffers *pool) {

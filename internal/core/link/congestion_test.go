@@ -11,20 +11,21 @@ import (
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 const testFrameSize = 300
 
 // runLoad offers each spine rates[class] frames per second, and returns the sorted latencies of those
 // that arrive meanwhile.
-func (n *testNetwork) runLoad(duration time.Duration, rates [node.ClassCount]float64) (latencies [node.ClassCount][]time.Duration) {
+func (n *testNetwork) runLoad(duration time.Duration, rates [wire.ClassCount]float64) (latencies [wire.ClassCount][]time.Duration) {
 	payload := make([]byte, testFrameSize)
 	n.runEach(duration, func() {
 		binary.BigEndian.PutUint64(payload, uint64(n.elapsed))
 		for _, spine := range n.spines {
 			for class, rate := range rates {
 				for range int(rate*testResolution.Seconds() + n.random.Float64()) {
-					n.relay.Send(spine.id, node.Class(class), clock.Never, payload)
+					n.relay.Send(spine.id, wire.Class(class), clock.Never, payload)
 				}
 			}
 			for _, frame := range spine.frames {
@@ -47,9 +48,9 @@ func TestRandomLossNeitherSetsTheRateNorDelaysOtherFrames(t *testing.T) {
 	const delay, rate = 80 * time.Millisecond, 8000 // 20 Mbit/s, where loss-based TCP carries 1.
 	n := newTestNetwork(t, delay)
 	n.relay.outputs[1].loss, n.relay.inputs[1].loss = 0.01, 0.01
-	rates := [node.ClassCount]float64{node.ClassInvite: rate}
+	rates := [wire.ClassCount]float64{wire.ClassInvite: rate}
 	n.runLoad(2*time.Second, rates)
-	latencies := n.runLoad(8*time.Second, rates)[node.ClassInvite]
+	latencies := n.runLoad(8*time.Second, rates)[wire.ClassInvite]
 	require.InEpsilon(t, 8*rate, len(latencies), 0.002)
 	require.LessOrEqual(t, getPercentile(latencies, 98), delay+timing.LinkFlushPeriod+testResolution)
 }
@@ -58,7 +59,7 @@ func TestLoneFrameIsRepairedInOneTimeout(t *testing.T) {
 	const delay = 80 * time.Millisecond
 	n := newTestNetwork(t, delay)
 	n.relay.outputs[1].loss = 1
-	n.relay.send(n.spines[0], node.ClassInvite, "")
+	n.relay.send(n.spines[0], wire.ClassInvite, "")
 	n.run(2 * timing.LinkFlushPeriod)
 	n.relay.outputs[1].loss = 0
 	require.LessOrEqual(t, n.runUntil(func() bool { return len(n.spines[0].frames) == 1 }), 3*delay+80*time.Millisecond)
@@ -83,11 +84,11 @@ func TestSharedBottleneckStaysFullOfTimelyWork(t *testing.T) {
 			}
 			// Each link's share is about 430 frames per second.
 			const seconds = 10
-			rates := [node.ClassCount]float64{node.ClassInCall: 150, node.ClassRegister: 300, node.ClassInvite: 400}
+			rates := [wire.ClassCount]float64{wire.ClassInCall: 150, wire.ClassRegister: 300, wire.ClassInvite: 400}
 			n.runLoad(30*time.Second, rates) // Long enough for a wrong base round trip to show.
 			bottleneck.dropCount = 0
 			latencies := n.runLoad(seconds*time.Second, rates)
-			inCall, registrations, invites := latencies[node.ClassInCall], latencies[node.ClassRegister], latencies[node.ClassInvite]
+			inCall, registrations, invites := latencies[wire.ClassInCall], latencies[wire.ClassRegister], latencies[wire.ClassInvite]
 			goodput := float64((len(inCall)+len(registrations)+len(invites))*testFrameSize) / float64(seconds*bottleneck.bytesPerSecond)
 			// The delays follow the rate's sawtooth, so one reading shows little.
 			const sampleCount = 40
@@ -114,7 +115,7 @@ func TestSharedBottleneckStaysFullOfTimelyWork(t *testing.T) {
 			require.Less(t, relayView.PathDelay, bottleneckDelay+negligibleDelay)
 			require.Zero(t, relayView.QueueDelay)
 
-			n.runLoad(3*time.Second, [node.ClassCount]float64{node.ClassInvite: 20})
+			n.runLoad(3*time.Second, [wire.ClassCount]float64{wire.ClassInvite: 20})
 			require.Zero(t, n.relay.GetPeer(1).SendDelay+n.spines[0].GetPeer(n.relay.id).ReceiveDelay)
 			require.Less(t, n.relay.GetPeer(1).PathDelay, negligibleDelay)
 		})
@@ -126,7 +127,7 @@ func TestPathDelayReportsAStandingQueue(t *testing.T) {
 	bottleneck := &testBottleneck{bytesPerSecond: 2_500_000, maxDelay: 2 * queueDelay}
 	n := newTestNetwork(t, 80*time.Millisecond)
 	n.relay.outputs[1].bottleneck = bottleneck
-	rates := [node.ClassCount]float64{node.ClassInvite: 400}
+	rates := [wire.ClassCount]float64{wire.ClassInvite: 400}
 	n.runLoad(5*time.Second, rates)
 	for range 100 {
 		bottleneck.idleTime = max(bottleneck.idleTime, n.elapsed+queueDelay) // Another flow keeps the queue this long.
@@ -137,11 +138,11 @@ func TestPathDelayReportsAStandingQueue(t *testing.T) {
 
 func TestRateRecoversOnALongerRoute(t *testing.T) {
 	n := newTestNetwork(t, 20*time.Millisecond)
-	rates := [node.ClassCount]float64{node.ClassInvite: 1000}
+	rates := [wire.ClassCount]float64{wire.ClassInvite: 1000}
 	n.runLoad(2*time.Second, rates)
 	n.relay.outputs[1].delay, n.relay.inputs[1].delay = 80*time.Millisecond, 80*time.Millisecond
 	n.runLoad(10*time.Second, rates)
-	require.InEpsilon(t, 3000, len(n.runLoad(3*time.Second, rates)[node.ClassInvite]), 0.01)
+	require.InEpsilon(t, 3000, len(n.runLoad(3*time.Second, rates)[wire.ClassInvite]), 0.01)
 	require.Less(t, n.relay.GetPeer(1).PathDelay, timing.LinkJitterAllowance)
 }
 
@@ -150,8 +151,8 @@ func TestOverheadOfALongLink(t *testing.T) {
 		n := newTestNetwork(t, 80*time.Millisecond)
 		up, down := n.relay.outputs[1], n.relay.inputs[1]
 		up.byteCount, down.byteCount = 0, 0
-		n.runLoad(20*time.Second, [node.ClassCount]float64{node.ClassInvite: rate})
-		overhead := (up.byteCount+down.byteCount)/int(n.relay.GetCounts().Sent[node.ClassInvite]) - testFrameSize
+		n.runLoad(20*time.Second, [wire.ClassCount]float64{wire.ClassInvite: rate})
+		overhead := (up.byteCount+down.byteCount)/int(n.relay.GetCounts().Sent[wire.ClassInvite]) - testFrameSize
 		t.Logf("%v frames/s in one direction: %d bytes of IP, UDP, link headers and acknowledgments per frame", rate, overhead)
 		require.LessOrEqual(t, overhead, limit)
 	}
@@ -159,7 +160,7 @@ func TestOverheadOfALongLink(t *testing.T) {
 
 func TestBriefDelayOnAShortLinkIsNoCongestion(t *testing.T) {
 	n := newTestNetwork(t, 0)
-	rates := [node.ClassCount]float64{node.ClassInvite: 5000}
+	rates := [wire.ClassCount]float64{wire.ClassInvite: 5000}
 	for range 10 {
 		// The sender loses its CPU between reading its clock and writing to the socket.
 		n.relay.outputs[1].bottleneck = &testBottleneck{bytesPerSecond: 1e9, maxDelay: time.Second, idleTime: n.elapsed + 30*time.Millisecond}

@@ -10,6 +10,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // The members of a group tell each other what it costs them to reach each neighboring destination. A cost is
@@ -163,7 +164,7 @@ func (m *Mesh) advertiseCosts() {
 	}
 	m.costs.frame = frame
 	for _, p := range m.siblings {
-		if p.connected && !p.sentCosts.isCloseTo(frame[1:]) && m.Send(p.router.ID, node.ClassControl, clock.Never, frame) {
+		if p.connected && !p.sentCosts.isCloseTo(frame[1:]) && m.Send(p.router.ID, wire.ClassControl, clock.Never, frame) {
 			p.sentCosts = append(p.sentCosts[:0], frame[1:]...)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // A router whose own paths to a destination have failed or degraded sends its outgoing frame to a sibling, another
@@ -29,7 +30,7 @@ func (d *detour) transcode(c *codec.Codec) {
 }
 
 // Forward implements node.Network.
-func (m *Mesh) Forward(route node.Route, class node.Class, deadline clock.Time, payload []byte) bool {
+func (m *Mesh) Forward(route node.Route, class wire.Class, deadline clock.Time, payload []byte) bool {
 	if route.IsDetour {
 		d := detour{route.Destination, route.Policy, payload}
 		payload = codec.Append(append(m.detourFrame[:0], detourMarker), func(c *codec.Codec) { d.transcode(c) })
@@ -46,10 +47,10 @@ func (m *Mesh) handleSiblingFrame(p *peer, frame *node.Frame) bool {
 	}
 	var isValid bool
 	switch marker, rest := payload[0], payload[1:]; {
-	case marker == costTableMarker && frame.Class == node.ClassControl:
+	case marker == costTableMarker && frame.Class == wire.ClassControl:
 		p.receivedCosts, isValid = append(p.receivedCosts[:0], rest...), len(rest)%costEntrySize == 0
 	case marker == detourMarker:
-		if frame.Class != node.ClassControl {
+		if frame.Class != wire.ClassControl {
 			m.confirmationTime = min(m.confirmationTime, m.getRerouteLimit(p))
 		}
 		isValid = m.completeDetour(frame, rest)
@@ -70,8 +71,8 @@ func (m *Mesh) completeDetour(frame *node.Frame, encoded []byte) bool {
 	// The only control frames that take a detour are those of a move of slots.
 	isBetweenLighthouses := m.self.Level == topology.Lighthouse && d.destination.Level == topology.Lighthouse
 	// Within a group, only a follower's frame for its leader does.
-	isForLeader := isBetweenLighthouses && d.policy == node.SelectLeader && frame.Class != node.ClassControl
-	if !isValid || d.destination == node.GetDestination(m.self) && !isForLeader || frame.Class == node.ClassControl && !isBetweenLighthouses {
+	isForLeader := isBetweenLighthouses && d.policy == node.SelectLeader && frame.Class != wire.ClassControl
+	if !isValid || d.destination == node.GetDestination(m.self) && !isForLeader || frame.Class == wire.ClassControl && !isBetweenLighthouses {
 		return false
 	}
 	member := m.selectHop(d.destination, d.policy).member

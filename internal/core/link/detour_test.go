@@ -10,6 +10,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 	"github.com/vanterra/mist/internal/testutil/codectest"
 )
 
@@ -38,7 +39,7 @@ func TestEveryPolicyAvoidsADegradedPathUntilItRecovers(t *testing.T) {
 func TestNarrowPathIsAvoided(t *testing.T) {
 	n := newTestNetwork(t, 0, 0)
 	n.relay.outputs[1].maxSize = 1000
-	n.relay.Send(1, node.ClassInvite, clock.Never, make([]byte, node.MaxSignalingPayload))
+	n.relay.Send(1, wire.ClassInvite, clock.Never, make([]byte, node.MaxSignalingPayload))
 	n.runUntil(func() bool { return n.relay.GetPeer(1).IsTooNarrow })
 	counts, _ := countSelections(n, node.SelectUniform)
 	require.Zero(t, counts[1])
@@ -48,13 +49,13 @@ func TestSiblingFramesSkipUnknownOptions(t *testing.T) {
 	spine, sibling := newSpineWithSibling(t)
 	relayGroup := node.NewGroupDestination(topology.Relay, testGroup)
 	costs := codectest.PrependOptions(codec.Append([]byte{costTableMarker}, (&costEntry{relayGroup, time.Second, time.Second}).transcode))
-	require.True(t, spine.handleSiblingFrame(sibling, &node.Frame{Class: node.ClassControl, Payload: costs}))
+	require.True(t, spine.handleSiblingFrame(sibling, &node.Frame{Class: wire.ClassControl, Payload: costs}))
 	require.Zero(t, testing.AllocsPerRun(5, func() { sibling.receivedCosts.getCost(relayGroup, node.SelectNearest) }))
 	require.Equal(t, time.Second, sibling.receivedCosts.getCost(relayGroup, node.SelectNearest))
 
 	detoured := codectest.PrependOptions(codec.Append([]byte{detourMarker}, (&detour{destination: relayGroup, payload: []byte{1}}).transcode))
-	require.True(t, spine.handleSiblingFrame(sibling, &node.Frame{Class: node.ClassInvite, Deadline: clock.Never, Payload: detoured}))
-	require.Equal(t, 1, spine.peers[0].outbound[node.ClassInvite].length)
+	require.True(t, spine.handleSiblingFrame(sibling, &node.Frame{Class: wire.ClassInvite, Deadline: clock.Never, Payload: detoured}))
+	require.Equal(t, 1, spine.peers[0].outbound[wire.ClassInvite].length)
 }
 
 // newSpineWithSibling returns a mesh whose first peer is a relay.
@@ -72,13 +73,13 @@ func FuzzSiblingFrame(f *testing.F) {
 	f.Add([]byte{costTableMarker, byte(topology.Relay), 0, 0, 0, 1, 0, 9, 0, 9}, true)
 	f.Fuzz(func(t *testing.T, payload []byte, isControl bool) {
 		spine, sibling := newSpineWithSibling(t)
-		frame := node.Frame{From: sibling.router, Class: node.ClassInvite, Deadline: clock.Never, Payload: payload}
+		frame := node.Frame{From: sibling.router, Class: wire.ClassInvite, Deadline: clock.Never, Payload: payload}
 		if isControl {
-			frame.Class = node.ClassControl
+			frame.Class = wire.ClassControl
 		}
 		spine.handleSiblingFrame(sibling, &frame)
 		spine.SelectRoute(node.NewGroupDestination(topology.Relay, testGroup), node.SelectLeader)
-		require.LessOrEqual(t, spine.peers[0].outbound[node.ClassInvite].length, 1)
-		require.Zero(t, spine.peers[1].outbound[node.ClassInvite].length)
+		require.LessOrEqual(t, spine.peers[0].outbound[wire.ClassInvite].length, 1)
+		require.Zero(t, spine.peers[1].outbound[wire.ClassInvite].length)
 	})
 }

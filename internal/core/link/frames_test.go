@@ -16,6 +16,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/handle"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 	"github.com/vanterra/mist/internal/testutil/propertytest"
 )
 
@@ -26,7 +27,7 @@ func TestPacketVector(t *testing.T) {
 		ack:      acknowledgment{time.Millisecond, [maxAckRanges]packetRange{{0x01000005, 0x01000007}, {0x01000000, 0x01000003}}, 2},
 		baseTime: 0x21222324,
 	}
-	invite := fragment{class: node.ClassInvite, isFirst: true, isLast: true}
+	invite := fragment{class: wire.ClassInvite, isFirst: true, isLast: true}
 	encoded := invite.append(expected.append(nil), 4500*time.Millisecond, []byte("hi"))
 	require.Equal(t, "fd"+"01000002"+"0102030405060708"+"1112131415161718"+"000003e8"+"0000b007"+"01020901"+"001e000003e8"+
 		"400a"+"010000070002"+"010000030003"+"21222324"+"7c009194"+"6869", hex.EncodeToString(encoded))
@@ -45,10 +46,10 @@ func TestFramesArriveOnceDespiteLossDuplicationAndReordering(t *testing.T) {
 			pipe.loss, pipe.duplication = 0.1, 0.1
 			pipe.jitter = time.Duration(rapid.IntRange(0, 50).Draw(property, "jitter")) * time.Millisecond
 		}
-		var expected, actual [node.ClassCount][]string
+		var expected, actual [wire.ClassCount][]string
 		for index, size := range rapid.SliceOfN(rapid.IntRange(0, 20_000), 1, 40).Draw(property, "sizes") {
-			class := node.Class(rapid.IntRange(0, 3).Draw(property, "class"))
-			if class != node.ClassControl {
+			class := wire.Class(rapid.IntRange(0, 3).Draw(property, "class"))
+			if class != wire.ClassControl {
 				size = min(size, node.MaxSignalingPayload)
 			}
 			payload := strings.Repeat(string(rune('A'+index)), size)
@@ -61,7 +62,7 @@ func TestFramesArriveOnceDespiteLossDuplicationAndReordering(t *testing.T) {
 		for _, frame := range spine.frames {
 			actual[frame.Class] = append(actual[frame.Class], string(frame.Payload))
 		}
-		for class := node.ClassControl + 1; class < node.ClassCount; class++ {
+		for class := wire.ClassControl + 1; class < wire.ClassCount; class++ {
 			slices.Sort(expected[class])
 			slices.Sort(actual[class])
 		}
@@ -79,7 +80,7 @@ func TestDeadlineIsEarlyByLittleMoreThanTheOneWayDelay(t *testing.T) {
 	n.run(2100 * time.Millisecond)
 
 	trueDeadline := spine.readClock().Add(time.Second)
-	require.True(t, n.relay.Send(spine.id, node.ClassInvite, n.relay.readClock().Add(time.Second), nil))
+	require.True(t, n.relay.Send(spine.id, wire.ClassInvite, n.relay.readClock().Add(time.Second), nil))
 	n.runUntil(func() bool { return len(spine.frames) == 1 })
 	earliness := trueDeadline.Sub(spine.frames[0].Deadline)
 	require.GreaterOrEqual(t, earliness, delay)
@@ -90,7 +91,7 @@ func TestFrameExpiresInAPausedReceiversSocket(t *testing.T) {
 	n := newTestNetwork(t, 0)
 	spine := n.spines[0]
 	spine.isPaused = true
-	n.relay.send(spine, node.ClassInvite, "stale")
+	n.relay.send(spine, wire.ClassInvite, "stale")
 	n.run(timing.FrameLifetime)
 	spine.isPaused = false
 	n.run(time.Second)
@@ -102,7 +103,7 @@ func TestReceiverClampsADeadline(t *testing.T) {
 	n := newTestNetwork(t, 0)
 	spine := n.spines[0]
 	future := header{flags: flagFrames, baseTime: uint32(spine.readClock().Add(time.Hour) / 1e6)}
-	n.relay.inject(spine, (&fragment{class: node.ClassInvite, isFirst: true, isLast: true}).append(future.append(nil), 16*time.Second, nil))
+	n.relay.inject(spine, (&fragment{class: wire.ClassInvite, isFirst: true, isLast: true}).append(future.append(nil), 16*time.Second, nil))
 	require.Equal(t, spine.readClock().Add(timing.MaxFrameLifetime), spine.frames[0].Deadline)
 }
 
@@ -111,22 +112,22 @@ func TestBacklogIsBoundedPrioritizedAndMeasured(t *testing.T) {
 	spine, payload := n.spines[0], strings.Repeat("x", quotaBytes-frameHeaderSize)
 	pipe := n.relay.outputs[spine.id]
 	pipe.isCut = true
-	n.relay.send(spine, node.ClassControl, strings.Repeat("x", initialWindow))
+	n.relay.send(spine, wire.ClassControl, strings.Repeat("x", initialWindow))
 	n.run(10 * time.Millisecond)
 
-	for _, class := range []node.Class{node.ClassInvite, node.ClassRegister, node.ClassInCall} {
+	for _, class := range []wire.Class{wire.ClassInvite, wire.ClassRegister, wire.ClassInCall} {
 		for n.relay.send(spine, class, payload) {
 		}
 		require.Equal(t, 1, n.relay.getCount(classLimits[class].fullReason))
 	}
-	require.True(t, n.relay.send(spine, node.ClassControl, payload))
+	require.True(t, n.relay.send(spine, wire.ClassControl, payload))
 	n.run(300 * time.Millisecond)
 	require.Greater(t, n.relay.GetPeer(spine.id).SendDelay, 200*time.Millisecond)
 
 	pipe.isCut = false
 	n.run(10 * time.Millisecond)
-	require.Equal(t, node.ClassControl, spine.frames[1].Class)
-	var counts [node.ClassCount]int
+	require.Equal(t, wire.ClassControl, spine.frames[1].Class)
+	var counts [wire.ClassCount]int
 	for _, frame := range spine.frames[2:642] {
 		counts[frame.Class]++
 	}
@@ -136,8 +137,8 @@ func TestBacklogIsBoundedPrioritizedAndMeasured(t *testing.T) {
 func TestControlFramesContinueAfterOneExpiresHalfSent(t *testing.T) {
 	n := newTestNetwork(t, 40*time.Millisecond)
 	spine := n.spines[0]
-	require.True(t, n.relay.Send(spine.id, node.ClassControl, n.relay.readClock().Add(100*time.Millisecond), make([]byte, node.MaxPayload)))
-	n.relay.send(spine, node.ClassControl, "next")
+	require.True(t, n.relay.Send(spine.id, wire.ClassControl, n.relay.readClock().Add(100*time.Millisecond), make([]byte, node.MaxPayload)))
+	n.relay.send(spine, wire.ClassControl, "next")
 	n.runUntil(func() bool { return len(spine.frames) > 0 })
 	require.Equal(t, "next", string(spine.frames[0].Payload))
 	require.Equal(t, 1, n.relay.getCount("link_expired"))
@@ -146,13 +147,13 @@ func TestControlFramesContinueAfterOneExpiresHalfSent(t *testing.T) {
 func TestSendRefusesWhatCannotBeDelivered(t *testing.T) {
 	n := newTestNetwork(t, 0)
 	spine := n.spines[0]
-	require.False(t, n.relay.Send(spine.id, node.ClassInvite, n.relay.now, nil))
-	require.False(t, n.relay.Send(spine.id, node.ClassControl, clock.Never, make([]byte, node.MaxPayload+1)))
-	require.False(t, n.relay.Send(spine.id, node.ClassInvite, clock.Never, make([]byte, node.MaxSignalingPayload+1)))
-	require.False(t, n.relay.Send(99, node.ClassInvite, clock.Never, nil))
-	require.True(t, n.relay.Send(spine.id, node.ClassControl, clock.Never, make([]byte, node.MaxPayload)))
+	require.False(t, n.relay.Send(spine.id, wire.ClassInvite, n.relay.now, nil))
+	require.False(t, n.relay.Send(spine.id, wire.ClassControl, clock.Never, make([]byte, node.MaxPayload+1)))
+	require.False(t, n.relay.Send(spine.id, wire.ClassInvite, clock.Never, make([]byte, node.MaxSignalingPayload+1)))
+	require.False(t, n.relay.Send(99, wire.ClassInvite, clock.Never, nil))
+	require.True(t, n.relay.Send(spine.id, wire.ClassControl, clock.Never, make([]byte, node.MaxPayload)))
 	n.relay.Disconnect(spine.id)
-	require.False(t, n.relay.send(spine, node.ClassInvite, ""))
+	require.False(t, n.relay.send(spine, wire.ClassInvite, ""))
 	require.Equal(t, 3, n.relay.getCount("link_disconnected"))
 	require.Equal(t, node.Peer{}, n.relay.GetPeer(spine.id))
 }
@@ -169,7 +170,7 @@ func TestSetViewClosesOnlyRemovedAndRegroupedNeighbors(t *testing.T) {
 
 func FuzzReceive(f *testing.F) {
 	valid := (&header{flags: flagAck | flagDelays | flagFrames, ack: acknowledgment{rangeCount: 2}, baseTime: 3_601_000}).append(nil)
-	f.Add((&fragment{class: node.ClassInCall, isFirst: true, isLast: true}).append(slices.Clip(valid), time.Second, []byte("hi")), valid)
+	f.Add((&fragment{class: wire.ClassInCall, isFirst: true, isLast: true}).append(slices.Clip(valid), time.Second, []byte("hi")), valid)
 	f.Add((&fragment{isLast: true, sequence: 1}).append(slices.Clip(valid), time.Second, valid), (&fragment{isFirst: true}).append(slices.Clip(valid), time.Second, valid))
 	f.Add((&header{flags: flagClock | flagRepair | flagProbe, echo: 1}).append(nil), []byte{0xff})
 	f.Fuzz(func(t *testing.T, data, moreData []byte) {
@@ -180,10 +181,10 @@ func FuzzReceive(f *testing.F) {
 		n.relay.inject(spine, data)
 		n.relay.inject(spine, moreData)
 		require.Equal(t, spine.GetPeer(relayID).Connected, len(spine.closed) == 0)
-		spine.Send(relayID, node.ClassInCall, clock.Never, data)
+		spine.Send(relayID, wire.ClassInCall, clock.Never, data)
 		_, _ = spine.Step(spine)
 		for _, frame := range spine.frames {
-			require.Less(t, frame.Class, node.ClassCount)
+			require.Less(t, frame.Class, wire.ClassCount)
 			require.Greater(t, frame.Deadline, spine.readClock())
 			require.LessOrEqual(t, frame.Deadline, spine.readClock().Add(timing.MaxFrameLifetime))
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 func TestSilentFailureIsDetectedAndRecoveryNoticed(t *testing.T) {
@@ -25,8 +26,8 @@ func TestSilentFailureIsDetectedAndRecoveryNoticed(t *testing.T) {
 			*getFault(relay, spine) = true
 			detectionTime := n.runUntil(func() bool {
 				// Traffic in the direction that works must not hide the failure.
-				relay.send(spine, node.ClassInvite, "up")
-				spine.send(relay, node.ClassInvite, "down")
+				relay.send(spine, wire.ClassInvite, "up")
+				spine.send(relay, wire.ClassInvite, "down")
 				return !relay.GetPeer(spine.id).Healthy
 			})
 			require.LessOrEqual(t, detectionTime, 310*time.Millisecond+2*delay)
@@ -71,7 +72,7 @@ func TestIdleRouterRarelyWakes(t *testing.T) {
 func TestOwnPauseIsNotANeighborsFailure(t *testing.T) {
 	n := newTestNetwork(t, 40*time.Millisecond)
 	relay, spine := n.relay, n.spines[0]
-	relay.send(spine, node.ClassInvite, "")
+	relay.send(spine, wire.ClassInvite, "")
 	n.run(testResolution)
 	// The process stops after it has polled its sockets, so its next step finds no acknowledgment.
 	relay.isPaused, relay.inputs[spine.id].isCut = true, true
@@ -86,8 +87,8 @@ func TestOverloadIsAdvertisedAndIsNotAFailure(t *testing.T) {
 	relay, spine := n.relay, n.spines[0]
 	spine.frameCost = time.Millisecond
 	n.runEach(time.Second, func() {
-		relay.send(spine, node.ClassInvite, "")
-		relay.send(spine, node.ClassInvite, "")
+		relay.send(spine, wire.ClassInvite, "")
+		relay.send(spine, wire.ClassInvite, "")
 	})
 	require.Zero(t, relay.getCount("link_suspected"))
 	require.InDelta(t, 450*time.Millisecond, spine.GetQueueDelay(), float64(50*time.Millisecond))
@@ -102,7 +103,7 @@ func TestQueueDelayIgnoresPropagationAndSingleStalls(t *testing.T) {
 	n := newTestNetwork(t, 40*time.Millisecond)
 	relay, spine := n.relay, n.spines[0]
 	n.runEach(time.Second, func() {
-		relay.send(spine, node.ClassInvite, "")
+		relay.send(spine, wire.ClassInvite, "")
 		if n.elapsed == 1500*time.Millisecond {
 			spine.ObserveInput(time.Second, 10_000)
 		}
@@ -110,7 +111,7 @@ func TestQueueDelayIgnoresPropagationAndSingleStalls(t *testing.T) {
 	})
 	// A router that shares a CPU gets most of its input late, and a little of it promptly.
 	n.runEach(time.Second, func() {
-		relay.send(spine, node.ClassInvite, "")
+		relay.send(spine, wire.ClassInvite, "")
 		if n.elapsed%(10*time.Millisecond) == 0 {
 			spine.ObserveInput(30*time.Millisecond, 10_000)
 		}
@@ -124,7 +125,7 @@ func countSelections(n *testNetwork, policy node.Policy) (counts map[topology.Ro
 	var previous topology.RouterID
 	n.runEach(10*time.Second, func() {
 		id, _ := n.relay.Select(topology.Spine, testGroup, policy)
-		n.relay.Send(id, node.ClassInvite, n.relay.readClock().Add(time.Second), nil)
+		n.relay.Send(id, wire.ClassInvite, n.relay.readClock().Add(time.Second), nil)
 		counts[id]++
 		if id != previous {
 			previous, changeCount = id, changeCount+1
@@ -152,7 +153,7 @@ func TestSelectPrefersLeaderThenReadyThenHealthyThenConnected(t *testing.T) {
 	n.spines[0].SetStatus(node.Status{Ready: true, Leader: true})
 	n.spines[2].Drain()
 	n.spines[3].isPaused = true
-	n.relay.send(n.spines[3], node.ClassInvite, "")
+	n.relay.send(n.spines[3], wire.ClassInvite, "")
 	n.run(time.Second)
 	for _, expected := range n.spines {
 		selected, found := n.relay.Select(topology.Spine, testGroup, node.SelectLeader)
@@ -173,7 +174,7 @@ func TestSlowMemberIsAvoidedAtAnyDutyCycle(t *testing.T) {
 			n.runEach(16*time.Second, func() {
 				n.spines[0].isPaused = n.elapsed/time.Millisecond%(cycle.runTime+cycle.stallTime) >= cycle.runTime
 				id, _ := n.relay.Select(topology.Spine, testGroup, policy)
-				n.relay.Send(id, node.ClassInvite, clock.Never, nil)
+				n.relay.Send(id, wire.ClassInvite, clock.Never, nil)
 				if n.elapsed >= 7*time.Second {
 					counts[id]++
 				}
@@ -188,7 +189,7 @@ func TestSlowMemberIsAvoidedAtAnyDutyCycle(t *testing.T) {
 func TestMemberIsNotAvoidedAfterOneShortStall(t *testing.T) {
 	n := newTestNetwork(t, 0, 0)
 	n.spines[0].isPaused = true
-	n.runEach(150*time.Millisecond, func() { n.relay.send(n.spines[0], node.ClassInvite, "") })
+	n.runEach(150*time.Millisecond, func() { n.relay.send(n.spines[0], wire.ClassInvite, "") })
 	n.spines[0].isPaused = false
 	counts, _ := countSelections(n, node.SelectAlternate)
 	require.InDelta(t, counts[1], counts[2], 400)

@@ -1,7 +1,7 @@
 package link
 
 import (
-	"github.com/vanterra/mist/internal/core/node"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // inbox holds the complete frames of all links until the core handles them.
@@ -20,7 +20,7 @@ func (i *inbox) pushFrame(buffers *pool, fragments *queue) {
 
 // popFrame removes the oldest frame of class, or returns nil. It returns the frame's first buffer and its whole
 // payload. The caller must erase both.
-func (i *inbox) popFrame(buffers *pool, class node.Class) (first *buffer, payload []byte) {
+func (i *inbox) popFrame(buffers *pool, class wire.Class) (first *buffer, payload []byte) {
 	q := &i.classQueues[class]
 	if q.head == nil {
 		return nil, nil

@@ -10,6 +10,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // Transport carries the datagrams of a Mesh. It may lose, duplicate and reorder them. Its methods must
@@ -85,7 +86,7 @@ type Mesh struct {
 
 // Counts holds the numbers of frames, by class, since the Mesh was created.
 type Counts struct {
-	Received, Sent [node.ClassCount]uint64
+	Received, Sent [wire.ClassCount]uint64
 	// Output is indexed by the neighbor's level and the kind of the link.
 	Output [topology.Lighthouse + 1][topology.LinkKindCount]Output
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 const (
@@ -146,7 +147,7 @@ func (r *testRouter) runStep() {
 	}
 }
 
-func (r *testRouter) send(to *testRouter, class node.Class, payload string) bool {
+func (r *testRouter) send(to *testRouter, class wire.Class, payload string) bool {
 	return r.Send(to.id, class, r.readClock().Add(timing.FrameLifetime), []byte(payload))
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/handle"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // A packet is one datagram. The package comment defines its fields.
@@ -181,14 +182,14 @@ const (
 // fragment is the part of a frame that one packet carries. A signaling frame has at most two, which end one
 // packet and start the next.
 type fragment struct {
-	class           node.Class
+	class           wire.Class
 	isFirst, isLast bool
 	// sequence orders the fragments of control frames.
 	sequence uint32
 }
 
 func (f *fragment) getHeaderSize() int {
-	if f.class == node.ClassControl {
+	if f.class == wire.ClassControl {
 		return frameHeaderSize + sequenceSize
 	}
 	return frameHeaderSize
@@ -198,7 +199,7 @@ func (f *fragment) getHeaderSize() int {
 func (f *fragment) append(destination []byte, lifetime time.Duration, payload []byte) []byte {
 	destination = binary.BigEndian.AppendUint32(destination, bitFrame|encodeFlag(f.isFirst, bitFirst)|encodeFlag(f.isLast, bitLast)|
 		uint32(f.class)<<classShift|uint32(len(payload))<<lengthShift|uint32(lifetime.Milliseconds()))
-	if f.class == node.ClassControl {
+	if f.class == wire.ClassControl {
 		destination = binary.BigEndian.AppendUint32(destination, f.sequence)
 	}
 	return append(destination, payload...)
@@ -210,9 +211,9 @@ func (f *fragment) parse(data []byte) (lifetime time.Duration, payload, rest []b
 		return 0, nil, nil, false
 	}
 	field := binary.BigEndian.Uint32(data)
-	*f = fragment{class: node.Class(field >> classShift & 3), isFirst: field&bitFirst != 0, isLast: field&bitLast != 0}
+	*f = fragment{class: wire.Class(field >> classShift & 3), isFirst: field&bitFirst != 0, isLast: field&bitLast != 0}
 	start, length := f.getHeaderSize(), int(field&(1<<classShift-1)>>lengthShift)
-	isControl := f.class == node.ClassControl
+	isControl := f.class == wire.ClassControl
 	if field/bitFrame != 1 || length > node.MaxSignalingPayload || len(data) < start+length || !isControl && !f.isFirst && !f.isLast {
 		return 0, nil, nil, false
 	}

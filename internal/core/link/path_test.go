@@ -34,12 +34,12 @@ func TestEveryFrameSizeCrossesTheMinimumMTU(t *testing.T) {
 	var expected, actual []string
 	for size := range node.MaxSignalingPayload + 1 {
 		expected = append(expected, strings.Repeat("0123456", size)[:size])
-		require.True(t, n.relay.send(spine, node.ClassRegister, expected[size]))
-		spine.send(n.relay, node.ClassInCall, "to be acknowledged")
+		require.True(t, n.relay.send(spine, wire.ClassRegister, expected[size]))
+		spine.send(n.relay, wire.ClassInCall, "to be acknowledged")
 		n.run(time.Duration(size%8) * time.Millisecond)
 	}
 	expected = append(expected, strings.Repeat("control", 10_000))
-	require.True(t, n.relay.send(spine, node.ClassControl, expected[len(expected)-1]))
+	require.True(t, n.relay.send(spine, wire.ClassControl, expected[len(expected)-1]))
 	n.run(timing.FrameLifetime)
 	for _, frame := range spine.frames {
 		actual = append(actual, string(frame.Payload))
@@ -53,7 +53,7 @@ func TestPhonesLongestFrameTakesOnePacket(t *testing.T) {
 	spine, pipe := n.spines[0], n.relay.outputs[1]
 	frame := wire.Up{Route: make([]byte, handle.RelaySize), Payload: make([]byte, wire.MaxPayloadSize)}
 	pipe.packetCount = 0
-	require.True(t, n.relay.Send(spine.id, node.ClassInvite, clock.Never, frame.Append(nil, topology.Relay)))
+	require.True(t, n.relay.Send(spine.id, wire.ClassInvite, clock.Never, frame.Append(nil, topology.Relay)))
 	n.runUntil(func() bool { return len(spine.frames) == 1 })
 	require.Equal(t, 1, pipe.packetCount)
 }
@@ -62,7 +62,7 @@ func TestNarrowPathIsReportedUntilItWidens(t *testing.T) {
 	for name, useLink := range map[string]func(*testNetwork){
 		"new link": func(n *testNetwork) { n.reconnect(n.spines[0]) },
 		"link with a long frame": func(n *testNetwork) {
-			n.relay.send(n.spines[0], node.ClassInvite, strings.Repeat("x", node.MaxSignalingPayload))
+			n.relay.send(n.spines[0], wire.ClassInvite, strings.Repeat("x", node.MaxSignalingPayload))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -73,7 +73,7 @@ func TestNarrowPathIsReportedUntilItWidens(t *testing.T) {
 			require.Less(t, n.runUntil(func() bool { return n.relay.GetPeer(spine.id).IsTooNarrow }), 2*time.Second)
 			n.runEach(20*time.Second, func() { require.True(t, n.relay.GetPeer(spine.id).IsTooNarrow) })
 			require.False(t, spine.GetPeer(n.relay.id).IsTooNarrow, "the other direction is wide enough")
-			require.True(t, n.relay.send(spine, node.ClassInvite, "short"))
+			require.True(t, n.relay.send(spine, wire.ClassInvite, "short"))
 			n.runUntil(func() bool { return len(spine.frames) == 1 })
 
 			n.relay.outputs[spine.id].maxSize = minimumMTUPayload
@@ -101,7 +101,7 @@ func TestLossRateCountsOnlyLossesTowardTheNeighbor(t *testing.T) {
 		"reordering":           {func(upward, _ *testPipe) { upward.jitter = 60 * time.Millisecond }, 0},
 	} {
 		for trafficName, sendTraffic := range map[string]func(*testNetwork){
-			"frames": func(n *testNetwork) { n.relay.send(n.spines[0], node.ClassInvite, "") },
+			"frames": func(n *testNetwork) { n.relay.send(n.spines[0], wire.ClassInvite, "") },
 			"probes": func(n *testNetwork) { n.relay.sendProbe(n.relay.peers[0]) },
 		} {
 			t.Run(name+" of "+trafficName, func(t *testing.T) {
@@ -124,7 +124,7 @@ func TestPartOfAFrameIsErasedIfTheOtherPartNeverArrives(t *testing.T) {
 	n := newTestNetwork(t, 0)
 	spine := n.spines[0]
 	n.relay.outputs[spine.id].maxSize = 1000
-	n.relay.send(spine, node.ClassInvite, strings.Repeat("x", node.MaxSignalingPayload))
+	n.relay.send(spine, wire.ClassInvite, strings.Repeat("x", node.MaxSignalingPayload))
 	n.runUntil(func() bool { return spine.peers[0].unpaired.length == 1 })
 	require.Less(t, n.runUntil(func() bool { return spine.peers[0].unpaired.length == 0 }), erasureDeadline)
 	require.Empty(t, spine.frames)
@@ -134,7 +134,7 @@ func TestUnknownOptionalFieldIsSkipped(t *testing.T) {
 	n := newTestNetwork(t, 0)
 	spine := n.spines[0]
 	h := header{flags: flagFrames, baseTime: uint32(spine.readClock() / 1e6)}
-	invite := fragment{class: node.ClassInvite, isFirst: true, isLast: true}
+	invite := fragment{class: wire.ClassInvite, isFirst: true, isLast: true}
 	n.relay.inject(spine, invite.append(append(h.append(nil), 0xff, 2, 0xff, 0, 0x80, 0), time.Second, []byte("hi")))
 	require.Equal(t, "hi", string(spine.frames[0].Payload))
 	n.relay.inject(spine, append(h.append(nil), 0x80, 3, 0))

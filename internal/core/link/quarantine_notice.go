@@ -7,6 +7,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // A router without a boot ID that returns with a later clock sees nothing unusual, but its neighbors quarantine their links to it.
@@ -34,7 +35,7 @@ func (m *Mesh) sendQuarantineNotice(p *peer) {
 		return
 	}
 	notice := quarantineNotice{max(p.quarantineEndTime.Sub(m.now), 0)}
-	if m.Send(p.router.ID, node.ClassControl, clock.Never, codec.Append(nil, func(c *codec.Codec) { notice.transcode(c) })) {
+	if m.Send(p.router.ID, wire.ClassControl, clock.Never, codec.Append(nil, func(c *codec.Codec) { notice.transcode(c) })) {
 		p.notices.sentEndTime = p.quarantineEndTime
 	}
 }
@@ -42,7 +43,7 @@ func (m *Mesh) sendQuarantineNotice(p *peer) {
 // handleQuarantineNotice returns false unless frame, which p has sent, is a quarantineNotice.
 func (m *Mesh) handleQuarantineNotice(p *peer, frame *node.Frame) bool {
 	var notice quarantineNotice
-	if frame.Class != node.ClassControl || !codec.Parse(codec.SkipOptions(frame.Payload), func(c *codec.Codec) { notice.transcode(c) }) {
+	if frame.Class != wire.ClassControl || !codec.Parse(codec.SkipOptions(frame.Payload), func(c *codec.Codec) { notice.transcode(c) }) {
 		return false
 	}
 	p.notices.receivedEndTime, m.quarantineTimer = m.now.Add(clock.Stretch(min(notice.remaining, timing.LinkQuarantineTime))), m.now

@@ -9,6 +9,7 @@ import (
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // disconnect ends the relay's link to spine at both ends.
@@ -80,13 +81,13 @@ func TestLinkIsQuarantinedOnlyIfTheLocalClockMayHaveStopped(t *testing.T) {
 			test.applyFault(n, spine, n.spines[1])
 			require.Equal(t, !test.isQuarantined, n.relay.GetPeer(spine.id).Healthy)
 			require.Equal(t, !test.isQuarantined, spine.GetPeer(n.relay.id).Healthy, "the neighbor must learn of the quarantine")
-			require.True(t, n.relay.send(spine, node.ClassControl, "control"))
+			require.True(t, n.relay.send(spine, wire.ClassControl, "control"))
 			n.run(timing.LinkQuarantineTime - timing.FenceMargin)
-			require.Equal(t, !test.isQuarantined, n.relay.send(spine, node.ClassInvite, "invite"))
+			require.Equal(t, !test.isQuarantined, n.relay.send(spine, wire.ClassInvite, "invite"))
 
 			n.run(timing.FenceMargin)
 			require.True(t, n.relay.GetPeer(spine.id).Healthy && spine.GetPeer(n.relay.id).Healthy)
-			require.True(t, n.relay.send(spine, node.ClassInvite, "invite"))
+			require.True(t, n.relay.send(spine, wire.ClassInvite, "invite"))
 		})
 	}
 }

@@ -3,13 +3,13 @@ package link
 import (
 	"time"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // classLimits holds the bounds and the share of each class.
-var classLimits = [node.ClassCount]struct {
+var classLimits = [wire.ClassCount]struct {
 	// inboundLength bounds the buffers in the router's one input queue, and outboundLength those in each
 	// neighbor's output queue.
 	inboundLength, outboundLength int
@@ -21,10 +21,10 @@ var classLimits = [node.ClassCount]struct {
 	// fullReason is the drop reason for a full queue.
 	fullReason string
 }{
-	node.ClassControl:  {24 << 10, 8 << 10, 256, timing.MaxFrameLifetime, "link_queue_full_control"},
-	node.ClassInCall:   {8 << 10, 2 << 10, 48, timing.LinkMaxWait, "link_queue_full_in_call"},
-	node.ClassRegister: {8 << 10, 2 << 10, 8, timing.LinkMaxWait, "link_queue_full_register"},
-	node.ClassInvite:   {8 << 10, 2 << 10, 8, timing.LinkMaxInviteWait, "link_queue_full_invite"},
+	wire.ClassControl:  {24 << 10, 8 << 10, 256, timing.MaxFrameLifetime, "link_queue_full_control"},
+	wire.ClassInCall:   {8 << 10, 2 << 10, 48, timing.LinkMaxWait, "link_queue_full_in_call"},
+	wire.ClassRegister: {8 << 10, 2 << 10, 8, timing.LinkMaxWait, "link_queue_full_register"},
+	wire.ClassInvite:   {8 << 10, 2 << 10, 8, timing.LinkMaxInviteWait, "link_queue_full_invite"},
 }
 
 // quotaBytes is about the size of a typical frame.
@@ -80,7 +80,7 @@ func (q *queue) takeAll(source *queue) {
 }
 
 // classQueues holds one queue for each class.
-type classQueues [node.ClassCount]queue
+type classQueues [wire.ClassCount]queue
 
 func (c *classQueues) hasFrames() bool {
 	for class := range c {

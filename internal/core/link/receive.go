@@ -7,6 +7,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // Receive queues the frames of a datagram that has spent wait in the socket. It decrypts in place, and
@@ -83,7 +84,7 @@ func (m *Mesh) queueFrames(p *peer, h *header, data []byte, mayBeDuplicate bool)
 			return false
 		}
 		data = rest
-		if mayBeDuplicate && (f.class != node.ClassControl || p.hasControlFragment(f.sequence)) {
+		if mayBeDuplicate && (f.class != wire.ClassControl || p.hasControlFragment(f.sequence)) {
 			continue
 		}
 		b := m.pool.allocate(payload)
@@ -104,7 +105,7 @@ func (m *Mesh) deliverFrames(core node.Core) (hasBacklog bool) {
 		if m.now >= sliceEnd {
 			return true
 		}
-		for class := range node.ClassCount {
+		for class := range wire.ClassCount {
 			for range classLimits[class].quota {
 				b, payload := m.inbound.popFrame(&m.pool, class)
 				if b == nil {

@@ -3,9 +3,9 @@ package link
 import (
 	"time"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // recovery holds the packets in flight on one link, and detects their loss by time, as RACK does (RFC 8985).
@@ -142,7 +142,7 @@ func (r *recovery) takeLostPacket(buffers *pool, now clock.Time) (contents queue
 		size := b.getWireSize()
 		byteCount += size
 		switch {
-		case b.isProbe, b.class == node.ClassControl:
+		case b.isProbe, b.class == wire.ClassControl:
 			// The receiver needs even an expired control fragment, to continue with the next.
 		case hasExpired(b.deadline, now):
 			buffers.convertToProbe(b, "link_expired")

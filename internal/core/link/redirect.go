@@ -5,6 +5,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // maxDeliveredCount bounds recovery.delivered.
@@ -20,7 +21,7 @@ func mayLoseAcknowledgedFrames(self, neighbor *topology.Router) bool {
 
 // retainFrame releases an acknowledged buffer, or keeps it so that Disconnect can redirect it.
 func (r *recovery) retainFrame(buffers *pool, b *buffer, now clock.Time) {
-	if !r.retainsFrames || b.class == node.ClassControl || b.isProbe || b.isRedirected {
+	if !r.retainsFrames || b.class == wire.ClassControl || b.isProbe || b.isRedirected {
 		buffers.release(b)
 		return
 	}
@@ -54,7 +55,7 @@ func (m *Mesh) redirectFrames(failed *peer) {
 
 func (m *Mesh) redirectQueue(failed *peer, q *queue) {
 	for b := q.head; b != nil; b = b.next {
-		if b.class == node.ClassControl || b.isProbe || b.isRedirected || hasExpired(b.deadline, m.now) {
+		if b.class == wire.ClassControl || b.isProbe || b.isRedirected || hasExpired(b.deadline, m.now) {
 			continue
 		}
 		route, next := m.findReplacementRoute(failed, b.class)
@@ -68,7 +69,7 @@ func (m *Mesh) redirectQueue(failed *peer, q *queue) {
 }
 
 // findReplacementRoute returns a route to the destination of failed, and its next hop or nil.
-func (m *Mesh) findReplacementRoute(failed *peer, class node.Class) (node.Route, *peer) {
+func (m *Mesh) findReplacementRoute(failed *peer, class wire.Class) (node.Route, *peer) {
 	if m.precedesRecentStop(failed) {
 		return node.Route{}, nil
 	}
@@ -77,7 +78,7 @@ func (m *Mesh) findReplacementRoute(failed *peer, class node.Class) (node.Route,
 		return p == failed || !p.isConfirmedBy(failed) || p.peerClock.GetStartTime() > limit ||
 			p.outbound[class].length >= classLimits[class].outboundLength
 	}}
-	if class == node.ClassRegister && failed.router.Level == topology.Lighthouse {
+	if class == wire.ClassRegister && failed.router.Level == topology.Lighthouse {
 		c.policy = node.SelectLeader
 	}
 	g := m.groups[node.GetDestination(failed.router)]

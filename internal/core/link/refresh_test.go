@@ -13,6 +13,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // erasureDeadline is the time after which nothing may show that a frame has passed.
@@ -36,8 +37,8 @@ func TestStateDoesNotDependOnPastFrames(t *testing.T) {
 			n.relay.outputs[1].loss = 0.001 * float64(frameCount)
 			for range frameCount {
 				n.relay.Select(topology.Spine, testGroup, node.SelectAlternate)
-				n.relay.send(n.spines[0], node.ClassInvite, strings.Repeat("x", node.MaxSignalingPayload))
-				n.spines[0].send(n.relay, node.ClassInCall, "ringing")
+				n.relay.send(n.spines[0], wire.ClassInvite, strings.Repeat("x", node.MaxSignalingPayload))
+				n.spines[0].send(n.relay, wire.ClassInCall, "ringing")
 			}
 			n.run(testResolution)
 			n.relay.outputs[1].loss = 0
@@ -59,7 +60,7 @@ func TestNoHeldKeyOpensAnOldPacket(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			n := newTestNetwork(t, 10*time.Millisecond)
 			relay, spine := n.relay, n.spines[0]
-			require.True(t, relay.send(spine, node.ClassInvite, "up") && spine.send(relay, node.ClassInvite, "down"))
+			require.True(t, relay.send(spine, wire.ClassInvite, "up") && spine.send(relay, wire.ClassInvite, "down"))
 			n.run(testResolution)
 			recorded := [][]byte{bytes.Clone(spine.inputs[relay.id].chunks[0].data), bytes.Clone(relay.inputs[spine.id].chunks[0].data)}
 			countOpenings := func() (count int) {
@@ -90,10 +91,10 @@ func TestNoHeldKeyOpensAnOldPacket(t *testing.T) {
 func TestLinkOutlivesTheWrapOfItsEpoch(t *testing.T) {
 	n := newTestNetwork(t, 0)
 	for range 300 {
-		n.relay.send(n.spines[0], node.ClassInvite, "")
+		n.relay.send(n.spines[0], wire.ClassInvite, "")
 		n.run(timing.LinkRefreshInterval)
 	}
-	n.spines[0].send(n.relay, node.ClassInCall, "")
+	n.spines[0].send(n.relay, wire.ClassInCall, "")
 	n.run(time.Second)
 	require.Len(t, n.spines[0].frames, 300)
 	require.Len(t, n.relay.frames, 1)
@@ -133,20 +134,20 @@ func TestControlFramesArriveOnceAfterTheirPacketNumbersAreForgotten(t *testing.T
 	spine.outputs[n.relay.id].loss = 1
 	for index, payload := range []string{"delivered", "lost", "early"} {
 		n.relay.outputs[spine.id].loss = float64(index % 2)
-		n.relay.send(spine, node.ClassControl, payload)
-		n.relay.send(spine, node.ClassInvite, payload)
+		n.relay.send(spine, wire.ClassControl, payload)
+		n.relay.send(spine, wire.ClassInvite, payload)
 		n.run(2 * testResolution)
 	}
 	spine.peersByID[n.relay.id].received.forgetBefore(n.relay.peersByID[spine.id].nextNumber)
 	spine.outputs[n.relay.id].loss = 0
-	n.relay.send(spine, node.ClassControl, "next")
+	n.relay.send(spine, wire.ClassControl, "next")
 	n.run(time.Second)
 
-	var payloads [node.ClassCount][]string
+	var payloads [wire.ClassCount][]string
 	for _, frame := range spine.frames {
 		payloads[frame.Class] = append(payloads[frame.Class], string(frame.Payload))
 	}
-	require.Equal(t, []string{"delivered", "lost", "early", "next"}, payloads[node.ClassControl])
-	require.Equal(t, []string{"delivered", "early"}, payloads[node.ClassInvite])
+	require.Equal(t, []string{"delivered", "lost", "early", "next"}, payloads[wire.ClassControl])
+	require.Equal(t, []string{"delivered", "early"}, payloads[wire.ClassInvite])
 	require.Zero(t, spine.peersByID[n.relay.id].early.length)
 }

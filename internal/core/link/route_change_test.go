@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/mist/internal/core/node"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // pathConditions apply to both directions of a link. A zero bytesPerSecond means unlimited capacity.
@@ -22,7 +22,7 @@ type pathConditions struct {
 func measureAfterChanges(t *testing.T, seed uint64, frameRate float64, changes ...pathConditions) int {
 	n := newTestNetwork(t, changes[0].delay)
 	n.random = rand.New(rand.NewPCG(seed, 0))
-	rates := [node.ClassCount]float64{node.ClassInvite: frameRate}
+	rates := [wire.ClassCount]float64{wire.ClassInvite: frameRate}
 	for _, change := range changes {
 		for _, pipe := range []*testPipe{n.relay.outputs[1], n.relay.inputs[1]} {
 			pipe.delay, pipe.jitter, pipe.loss, pipe.bottleneck = change.delay, change.jitter, change.loss, nil
@@ -32,7 +32,7 @@ func measureAfterChanges(t *testing.T, seed uint64, frameRate float64, changes .
 		}
 		n.runLoad(change.duration, rates)
 	}
-	return len(n.runLoad(10*time.Second, rates)[node.ClassInvite])
+	return len(n.runLoad(10*time.Second, rates)[wire.ClassInvite])
 }
 
 func TestRateDoesNotDependOnEarlierConditions(t *testing.T) {

@@ -3,9 +3,9 @@ package link
 import (
 	"time"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // scheduler holds the frames that wait for one link, and decides which of them share the next packet.
@@ -14,7 +14,7 @@ type scheduler struct {
 	// queuedBytes is the sum of the wire sizes in outbound.
 	queuedBytes int
 	// credits holds the bytes that each class may still send in this round.
-	credits      [node.ClassCount]int
+	credits      [wire.ClassCount]int
 	nextSequence uint32
 	// flushTime is when the queued frames stop waiting for others to fill their packet.
 	flushTime clock.Time
@@ -24,14 +24,14 @@ type scheduler struct {
 
 // pushBuffer queues b. If flushTime is after b.queueTime, a packet that b starts waits until then for more frames.
 func (s *scheduler) pushBuffer(b *buffer, flushTime clock.Time) {
-	if s.queuedBytes == 0 || b.class == node.ClassControl {
+	if s.queuedBytes == 0 || b.class == wire.ClassControl {
 		s.flushTime = flushTime
 	}
 	s.outbound[b.class].push(b)
 	s.queuedBytes += b.getWireSize()
 }
 
-func (s *scheduler) popBuffer(class node.Class) *buffer {
+func (s *scheduler) popBuffer(class wire.Class) *buffer {
 	b := s.outbound[class].pop()
 	s.queuedBytes -= b.getWireSize()
 	return b
@@ -46,7 +46,7 @@ func (s *scheduler) isCollecting(now clock.Time) bool {
 // findNextFrame schedules the classes by deficit round robin, and drops the frames that have waited too long.
 func (s *scheduler) findNextFrame(buffers *pool, now clock.Time) *buffer {
 	for s.queuedBytes > 0 {
-		for class := range node.ClassCount {
+		for class := range wire.ClassCount {
 			s.dropStaleFrames(buffers, now, class)
 			if b := s.outbound[class].head; b != nil && s.credits[class] > 0 {
 				return b
@@ -56,11 +56,11 @@ func (s *scheduler) findNextFrame(buffers *pool, now clock.Time) *buffer {
 			s.credits[class] = min(s.credits[class], 0) + classLimits[class].quota*quotaBytes
 		}
 	}
-	s.flushTime, s.blockedSince, s.credits = 0, 0, [node.ClassCount]int{}
+	s.flushTime, s.blockedSince, s.credits = 0, 0, [wire.ClassCount]int{}
 	return nil
 }
 
-func (s *scheduler) dropStaleFrames(buffers *pool, now clock.Time, class node.Class) {
+func (s *scheduler) dropStaleFrames(buffers *pool, now clock.Time, class wire.Class) {
 	for b := s.outbound[class].head; b != nil; b = s.outbound[class].head {
 		switch {
 		case hasExpired(b.deadline, now):
@@ -94,7 +94,7 @@ func (s *scheduler) fillPacket(buffers *pool, now clock.Time, contents *queue, m
 			return buffers.split(b, freeBytes-frameHeaderSize)
 		}
 		freeBytes -= size
-		if b.class == node.ClassControl {
+		if b.class == wire.ClassControl {
 			b.sequence = s.nextSequence
 			s.nextSequence++
 		}
@@ -109,7 +109,7 @@ func (s *scheduler) markBlocked(now clock.Time) {
 }
 
 func (s *scheduler) dropQueuedFrames(buffers *pool, reason string) {
-	for class := range node.ClassCount {
+	for class := range wire.ClassCount {
 		for s.outbound[class].head != nil {
 			buffers.drop(s.popBuffer(class), reason)
 		}

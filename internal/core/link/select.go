@@ -56,17 +56,17 @@ type group struct {
 	destination node.Destination
 	members     []*peer
 	// choices holds the current choice of each policy.
-	choices [node.SelectLeader + 1]choice
+	choices [node.SelectLeader + 1]selectedNextHop
 }
 
-type choice struct {
+type selectedNextHop struct {
 	// sibling, unless it is nil, has a much better path to the group than member, which may be nil.
 	member, sibling *peer
 	expiry          clock.Time
 }
 
 // getRoute returns the route of the choice, and its next hop or nil.
-func (c choice) getRoute(destination node.Destination, policy node.Policy) (node.Route, *peer) {
+func (c selectedNextHop) getRoute(destination node.Destination, policy node.Policy) (node.Route, *peer) {
 	route, next := node.Route{Destination: destination, Policy: policy}, c.member
 	if c.sibling != nil {
 		next, route.IsDetour = c.sibling, true
@@ -120,10 +120,10 @@ func (m *Mesh) SelectRoute(destination node.Destination, policy node.Policy) (no
 	return route, next != nil
 }
 
-func (m *Mesh) selectHop(destination node.Destination, policy node.Policy) choice {
+func (m *Mesh) selectHop(destination node.Destination, policy node.Policy) selectedNextHop {
 	g, now := m.groups[destination], m.getTime()
 	if g == nil {
-		return choice{}
+		return selectedNextHop{}
 	}
 	if policy == node.SelectAlternate {
 		m.searchForFailures(m.getTime(), g.members[0])
@@ -132,7 +132,7 @@ func (m *Mesh) selectHop(destination node.Destination, policy node.Policy) choic
 }
 
 // getChoice keeps a choice for timing.LinkSelectionHold, unless a better member appears or the sibling fails.
-func (s *selector) getChoice(g *group, c *criteria, random *crypt.Random) choice {
+func (s *selector) getChoice(g *group, c *criteria, random *crypt.Random) selectedNextHop {
 	current, bestRank := &g.choices[c.policy], g.getBestRank(c)
 	isValid := c.now < current.expiry && current.member != nil && bestRank > rankSuspected && c.getRank(current.member) == bestRank &&
 		(current.sibling == nil || c.getRank(current.sibling) > rankSuspected)
@@ -142,8 +142,8 @@ func (s *selector) getChoice(g *group, c *criteria, random *crypt.Random) choice
 	return *current
 }
 
-func (s *selector) drawChoice(g *group, c *criteria, random *crypt.Random) choice {
-	return choice{g.drawMember(c, random), s.findSibling(g, c), c.now.Add(timing.LinkSelectionHold)}
+func (s *selector) drawChoice(g *group, c *criteria, random *crypt.Random) selectedNextHop {
+	return selectedNextHop{g.drawMember(c, random), s.findSibling(g, c), c.now.Add(timing.LinkSelectionHold)}
 }
 
 func (g *group) getBestRank(c *criteria) (best rank) {

@@ -5,12 +5,13 @@ import (
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // Send implements node.Network.
-func (m *Mesh) Send(to topology.RouterID, class node.Class, deadline clock.Time, payload []byte) bool {
+func (m *Mesh) Send(to topology.RouterID, class wire.Class, deadline clock.Time, payload []byte) bool {
 	maxSize, fragmentSize := node.MaxSignalingPayload, node.MaxSignalingPayload
-	if class == node.ClassControl {
+	if class == wire.ClassControl {
 		maxSize, fragmentSize = node.MaxPayload, maxFragmentSize
 	}
 	var reason string
@@ -19,9 +20,9 @@ func (m *Mesh) Send(to topology.RouterID, class node.Class, deadline clock.Time,
 		reason = "link_disconnected"
 	case hasExpired(deadline, m.getTime()):
 		reason = "link_expired"
-	case class != node.ClassControl && m.startedAfterConfirmation(p):
+	case class != wire.ClassControl && m.startedAfterConfirmation(p):
 		reason = "link_too_new"
-	case class != node.ClassControl && p.isQuarantined(m.now):
+	case class != wire.ClassControl && p.isQuarantined(m.now):
 		reason = "link_quarantined"
 	case len(payload) > maxSize:
 		reason = "link_oversized"
@@ -36,9 +37,9 @@ func (m *Mesh) Send(to topology.RouterID, class node.Class, deadline clock.Time,
 	return false
 }
 
-func (s *sender) enqueueFrame(buffers *pool, now clock.Time, class node.Class, deadline clock.Time, payload []byte, fragmentSize int) {
+func (s *sender) enqueueFrame(buffers *pool, now clock.Time, class wire.Class, deadline clock.Time, payload []byte, fragmentSize int) {
 	var flushTime clock.Time
-	if class != node.ClassControl && s.roundTrip.isLongHaul() {
+	if class != wire.ClassControl && s.roundTrip.isLongHaul() {
 		flushTime = roundUp(now, timing.LinkFlushPeriod)
 	}
 	for isFirst := true; isFirst || len(payload) > 0; isFirst = false {

@@ -9,6 +9,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // A link shows only the difference between the stops of its two ends. Stored attempts and the phones' samples of a portal's clock
@@ -120,7 +121,7 @@ func (m *Mesh) advanceStopNotices() {
 		if m.now >= m.stopNoticeExpiry || p.stopNotices.sent == m.stopNotice || !isReceiver {
 			continue
 		}
-		if m.Send(p.router.ID, node.ClassControl, clock.Never, codec.Append(nil, m.stopNotice.transcode)) {
+		if m.Send(p.router.ID, wire.ClassControl, clock.Never, codec.Append(nil, m.stopNotice.transcode)) {
 			p.stopNotices.sent = m.stopNotice
 		} else {
 			m.hasDueStopNotices = true
@@ -131,7 +132,7 @@ func (m *Mesh) advanceStopNotices() {
 // handleStopNotice returns false unless frame, which p has sent, is a stopNotice.
 func (m *Mesh) handleStopNotice(p *peer, frame *node.Frame) bool {
 	var notice stopNotice
-	if frame.Class != node.ClassControl || !reportsStops(p.router, m.self) && !reportsStopsForForwarding(p.router, m.self) ||
+	if frame.Class != wire.ClassControl || !reportsStops(p.router, m.self) && !reportsStopsForForwarding(p.router, m.self) ||
 		!codec.Parse(codec.SkipOptions(frame.Payload), func(c *codec.Codec) { notice.transcode(c) }) {
 		return false
 	}

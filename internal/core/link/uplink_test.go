@@ -10,6 +10,7 @@ import (
 
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 const megabit = 1_000_000 / 8
@@ -89,7 +90,7 @@ func (u *testUplink) offerLoad(duration time.Duration, bytesPerSecond int, isFin
 		for range int(framesPerStep + u.random.Float64()) {
 			if !isFinal || u.elapsed < start+duration-2*time.Second {
 				size := u.frameSizes[u.random.IntN(len(u.frameSizes))]
-				u.relay.Send(u.spines[u.random.IntN(len(u.spines))].id, node.ClassInvite, clock.Never, payload[:size])
+				u.relay.Send(u.spines[u.random.IntN(len(u.spines))].id, wire.ClassInvite, clock.Never, payload[:size])
 				result.offeredCount++
 			}
 		}

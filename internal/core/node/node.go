@@ -14,27 +14,14 @@ import (
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/handle"
 	"github.com/vanterra/mist/internal/protocol/topology"
-)
-
-// Class is a frame's traffic class. Lower values are served first.
-type Class uint8
-
-// The traffic classes.
-const (
-	// ClassControl is link control and replication. Phones cannot use it.
-	ClassControl Class = iota
-	ClassInCall
-	ClassRegister
-	ClassInvite
-	// ClassCount is the number of classes.
-	ClassCount
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // Frame is one message received from a neighbor.
 type Frame struct {
 	// From is the authenticated sender, an element of the view's Neighbors.
 	From  *topology.Router
-	Class Class
+	Class wire.Class
 	// Deadline is in the local clock. It is after now and at most now + timing.MaxFrameLifetime.
 	Deadline clock.Time
 	// Payload is valid until HandleFrame returns. The core may overwrite it.
@@ -116,20 +103,28 @@ const (
 	SelectLeader
 )
 
+// SelectPolicy returns the policy for a frame with flags whose first transmission uses initial.
+func SelectPolicy(flags wire.Flags, initial Policy) Policy {
+	if flags.Has(wire.FlagRetransmission) {
+		return SelectAlternate
+	}
+	return initial
+}
+
 // Network is a core's access to its neighbors. A frame arrives at most once at a neighbor, and is lost only
 // if it expires, a queue overflows or the link ends. Signaling for a neighbor that fails may also go to
-// another member of its group, or take a detour. Only ClassControl frames stay in order.
+// another member of its group, or take a detour. Only wire.ClassControl frames stay in order.
 type Network interface {
 	// Send copies payload into the queue for the neighbor. It returns false, and counts the drop, if
 	// the neighbor is not connected, the queue is full or the deadline has passed.
-	Send(to topology.RouterID, class Class, deadline clock.Time, payload []byte) bool
+	Send(to topology.RouterID, class wire.Class, deadline clock.Time, payload []byte) bool
 	// Select returns a connected neighbor in the group, or false if there is none.
 	Select(level topology.Level, group topology.GroupID, policy Policy) (topology.RouterID, bool)
 	// SelectRoute is like Select, but returns a detour if another member of this router's group has a much
 	// better path to destination.
 	SelectRoute(destination Destination, policy Policy) (Route, bool)
 	// Forward is like Send, for a signaling frame that takes route.
-	Forward(route Route, class Class, deadline clock.Time, payload []byte) bool
+	Forward(route Route, class wire.Class, deadline clock.Time, payload []byte) bool
 	// GetPeer returns the state of the link to a neighbor, or the zero Peer for any other router.
 	GetPeer(id topology.RouterID) Peer
 	// SetStatus advertises status. It is cheap if nothing changed.
@@ -146,7 +141,7 @@ type Network interface {
 	IsStalling() bool
 }
 
-// MaxPayload bounds the payload of a ClassControl frame, and MaxSignalingPayload that of any other.
+// MaxPayload bounds the payload of a wire.ClassControl frame, and MaxSignalingPayload that of any other.
 const (
 	MaxPayload          = 1 << 20
 	MaxSignalingPayload = 1350

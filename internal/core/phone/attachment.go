@@ -17,14 +17,14 @@ const bothAttachments attachmentSet = 0b11
 
 func (s attachmentSet) contains(index int) bool { return s>>index&1 != 0 }
 
-// visit is the phone's presence at the portals of one region, from a login or network change to the
+// portalConnections is the phone's presence at the portals of one region, from a login or network change to the
 // next network change.
-type visit struct {
+type portalConnections struct {
 	phone       *Phone
 	attachments [2]attachment
 	// preferredIndex is the attachment that last delivered a frame.
 	preferredIndex uint8
-	// throttle is the latest access.Advice.Throttle, valid until throttleExpiry.
+	// throttle is the latest access.PortalStatus.Throttle, valid until throttleExpiry.
 	throttle uint8
 	// needsUpgrade is set by an authentic access.PacketUpgrade. It outlasts the visit.
 	needsUpgrade bool
@@ -36,7 +36,7 @@ type visit struct {
 	reportedLost attachmentSet
 	schedule     keepaliveSchedule
 	region       topology.GroupID
-	// unreachableSpines is the latest access.Advice.UnreachableSpines.
+	// unreachableSpines is the latest access.PortalStatus.UnreachableSpines.
 	unreachableSpines topology.GroupSet
 	// mappingTimer refreshes the NAT mappings, if that is due before keepaliveTimer.
 	keepaliveTimer, mappingTimer clock.Time
@@ -46,12 +46,12 @@ type visit struct {
 	// leaseCheckTime, unless zero, ends the period after a handshake in which every packet carries a lease.
 	leaseCheckTime clock.Time
 	download       *download
-	// unreachableHomes is the latest access.Advice.UnreachableHomes, or nil if that is empty.
+	// unreachableHomes is the latest access.PortalStatus.UnreachableHomes, or nil if that is empty.
 	unreachableHomes *topology.HomeSet
 	outage           *outage
 }
 
-func (v *visit) getNextTimer() clock.Time {
+func (v *portalConnections) getNextTimer() clock.Time {
 	next := min(v.keepaliveTimer, v.mappingTimer, v.mapping.timer, v.getWatchTimer(), v.getSearchTimer(), v.getLeaseCheckTimer())
 	for index := range v.attachments {
 		a := &v.attachments[index]
@@ -89,7 +89,7 @@ type attachment struct {
 	// it is the last heartbeat of advanceWatch.
 	sendTime clock.Time
 	// receiveTime is the arrival of the latest authentic packet, and isolationTime that of the first
-	// one in the current run with access.Advice.Isolated.
+	// one in the current run with access.PortalStatus.Isolated.
 	receiveTime, isolationTime clock.Time
 	// echo and lastEcho are those of the first and the latest keepalive of the exchange.
 	echo, lastEcho uint32
@@ -99,9 +99,9 @@ type attachment struct {
 	leasePolicy access.RepairPolicy
 
 	isEstablished, isIsolated, hasStalled bool
-	// isPortalStalling is the latest access.Advice.Stalling.
+	// isPortalStalling is the latest access.PortalStatus.Stalling.
 	isPortalStalling bool
-	// groupOutage is the latest access.Advice.GroupOutage.
+	// groupOutage is the latest access.PortalStatus.GroupOutage.
 	groupOutage access.GroupOutage
 	// isCertificateValid is the result of recordPortalTime.
 	isCertificateValid bool
@@ -121,7 +121,7 @@ func (p *Phone) GetPortals() (portals [2]topology.RouterID) {
 	return portals
 }
 
-func (v *visit) getEstablished() (established attachmentSet) {
+func (v *portalConnections) getEstablished() (established attachmentSet) {
 	for index := range v.attachments {
 		if v.attachments[index].isEstablished {
 			established |= 1 << index
@@ -131,7 +131,7 @@ func (v *visit) getEstablished() (established attachmentSet) {
 }
 
 // getAnswering returns the established attachments that have not missed a whole keepalive exchange.
-func (v *visit) getAnswering() attachmentSet {
+func (v *portalConnections) getAnswering() attachmentSet {
 	answering := v.getEstablished()
 	for index := range v.attachments {
 		if int(v.attachments[index].unansweredCount) > len(timing.KeepaliveSchedule) {
@@ -142,13 +142,13 @@ func (v *visit) getAnswering() attachmentSet {
 }
 
 // isReachable reports whether the binding leads to a portal that answers.
-func (v *visit) isReachable() bool {
+func (v *portalConnections) isReachable() bool {
 	return v.phone.registration.binding.attachments&v.getAnswering() != 0
 }
 
 // start replaces both attachments. The old portals are not told: a packet from the new address
 // would link the two visits. So would any choice that depended on the old portals or spine group.
-func (v *visit) start(now clock.Time, region topology.GroupID) {
+func (v *portalConnections) start(now clock.Time, region topology.GroupID) {
 	v.closeAttachments()
 	for index := range v.attachments {
 		v.attachments[index].portal, v.attachments[index].timer = nil, now
@@ -161,7 +161,7 @@ func (v *visit) start(now clock.Time, region topology.GroupID) {
 	v.mappingTimer = now.Add(v.mapping.getRefreshInterval())
 }
 
-func (v *visit) closeAttachments() {
+func (v *portalConnections) closeAttachments() {
 	for index := range v.attachments {
 		v.closeAttachment(index)
 	}
@@ -170,7 +170,7 @@ func (v *visit) closeAttachments() {
 }
 
 // closeAttachment erases an attachment, and the keys of every route that has no other.
-func (v *visit) closeAttachment(index int) {
+func (v *portalConnections) closeAttachment(index int) {
 	a := &v.attachments[index]
 	switch {
 	case a.initiator != nil:
@@ -197,13 +197,13 @@ func (v *visit) closeAttachment(index int) {
 	}
 }
 
-func (v *visit) trackAttachment(id access.AttachmentID, isOpen bool) {
+func (v *portalConnections) trackAttachment(id access.AttachmentID, isOpen bool) {
 	if track := v.phone.host.config.TrackAttachment; track != nil {
 		track(v.phone, id, isOpen)
 	}
 }
 
-func (v *visit) advance(now clock.Time) {
+func (v *portalConnections) advance(now clock.Time) {
 	if v.maySendEarlyRequest(now) {
 		v.startEarlyRequest(now)
 	}
@@ -237,7 +237,7 @@ func (v *visit) advance(now clock.Time) {
 
 // retireAttachment replaces a working attachment, but not while the binding depends on it alone, or
 // while the driver has yet to leave a region that the directory no longer lists.
-func (v *visit) retireAttachment(now clock.Time, index int) {
+func (v *portalConnections) retireAttachment(now clock.Time, index int) {
 	isRegionRemoved := len(getPortals(v.phone.directory, v.region)) == 0
 	if isRegionRemoved {
 		v.phone.emitEvent(Event{Kind: EventUnreachable})
@@ -250,7 +250,7 @@ func (v *visit) retireAttachment(now clock.Time, index int) {
 	v.replaceAttachment(now, index)
 }
 
-func (v *visit) scheduleRetirement(now clock.Time, a *attachment) {
+func (v *portalConnections) scheduleRetirement(now clock.Time, a *attachment) {
 	if a.retireTimer == clock.Never {
 		a.retireTimer = now.Add(v.phone.host.drawBetween(0, timing.ReplacementJitter))
 	}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/location/access"
 	"github.com/vanterra/mist/internal/protocol/timing"
@@ -51,7 +50,7 @@ func TestLoginWaitsForASecondPortalThatDefersIt(t *testing.T) {
 			}
 			f.login()
 			f.run(timing.MaxLoginDeferral)
-			require.Equal(t, test.hasTwoTokens, f.takeFrames(node.ClassRegister)[0].OtherToken != wire.Token{})
+			require.Equal(t, test.hasTwoTokens, f.takeFrames(wire.ClassRegister)[0].OtherToken != wire.Token{})
 			require.Less(t, initiationCount, 20)
 		})
 	}
@@ -155,7 +154,7 @@ func TestIdlePhoneIsSmall(t *testing.T) {
 	require.Nil(t, f.phone.registration.request)
 
 	// The two keepalives allocate nothing beyond the ciphers of access.Session.
-	f.host.config.SendPacket = func(*Phone, *topology.PortalEntry, node.Class, []byte) {}
+	f.host.config.SendPacket = func(*Phone, *topology.PortalEntry, wire.Class, []byte) {}
 	session, scratch := f.phone.visit.attachments[0].session, new(buffer)
 	cipherAllocations := testing.AllocsPerRun(100, func() { session.Seal(scratch[:0], nil) })
 	require.GreaterOrEqual(t, 2*cipherAllocations, testing.AllocsPerRun(100, func() {
@@ -174,7 +173,7 @@ func TestBootstrapFetchesTheDirectoryBeforeItRegisters(t *testing.T) {
 	f.login()
 	f.run(5 * time.Second)
 	require.Equal(t, f.signedDirectory, f.events[0].Data)
-	require.Empty(t, f.takeFrames(node.ClassRegister))
+	require.Empty(t, f.takeFrames(wire.ClassRegister))
 
 	f.host.SetDirectory(newDirectory())
 	f.phone.Advance(f.now)

@@ -25,13 +25,13 @@ type cancelSecret [32]byte
 
 func (s *cancelSecret) deriveCallID() CallID { return signaling.DeriveCallID((*[32]byte)(s)) }
 
-// form is the first byte of a body.
-type form uint8
+// bodyType is the first byte of a body.
+type bodyType uint8
 
 const (
 	// formInvite is a fragment of an invite that starts with the first Noise IK message, and
 	// formWithheldInvite the same with Noise NK.
-	formInvite form = iota + 1
+	formInvite bodyType = iota + 1
 	formWithheldInvite
 	// formCancel is a CANCEL or TIMEOUT from a caller that has no response yet.
 	formCancel
@@ -84,7 +84,7 @@ func transcodeData(c *codec.Codec, data *[]byte, maxSize int) {
 
 // body is the phone-phone layer as lighthouses see it.
 type body struct {
-	form form
+	form bodyType
 	// id is only a prefix in a parsed record, and derived from secret in formCancel.
 	id CallID
 

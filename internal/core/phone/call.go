@@ -164,7 +164,7 @@ func (c *call) receiveRecord(now clock.Time, via path, delivery *signaling.Deliv
 		if delivery.HasFrom() {
 			c.peerHandle = delivery.From
 		}
-		c.notePeerAlive(now)
+		c.recordPeerAlive(now)
 	}
 	switch {
 	case r.kind != recordFragmentAck:

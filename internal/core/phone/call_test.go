@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/location/access"
 	"github.com/vanterra/mist/internal/protocol/timing"
@@ -91,7 +90,7 @@ func TestInviteRetransmissionsAlternateAndBackOff(t *testing.T) {
 	f, _ := newRegisteredFixture(t)
 	f.callAlice()
 	f.run(2 * time.Second)
-	early := f.takeFrames(node.ClassInvite)
+	early := f.takeFrames(wire.ClassInvite)
 	require.Len(t, early, 10)
 	require.NotSame(t, early[0].session, early[1].session)
 	for index, frame := range early {
@@ -100,17 +99,17 @@ func TestInviteRetransmissionsAlternateAndBackOff(t *testing.T) {
 		require.LessOrEqual(t, frame.Deadline.Sub(frame.time), timing.FrameLifetime)
 	}
 	f.run(timing.ReceiptTimeout - 2*time.Second)
-	require.LessOrEqual(t, len(f.takeFrames(node.ClassInvite)), 5)
+	require.LessOrEqual(t, len(f.takeFrames(wire.ClassInvite)), 5)
 }
 
 func TestRefusedInviteIsRepeatedOnce(t *testing.T) {
 	f, _ := newRegisteredFixture(t)
 	f.callAlice()
-	first := f.takeFrame(node.ClassInvite)
+	first := f.takeFrame(wire.ClassInvite)
 	f.refuse(first, wire.ReasonOverload, 0)
 	f.run(timing.RefusalRetryDelay)
 	require.Empty(t, f.takeEvents())
-	second := f.takeFrame(node.ClassInvite)
+	second := f.takeFrame(wire.ClassInvite)
 	require.NotSame(t, first.session, second.session)
 	f.refuse(second, wire.ReasonOverload, 0)
 	require.Equal(t, []string{"busy overload"}, f.takeEvents())
@@ -119,8 +118,8 @@ func TestRefusedInviteIsRepeatedOnce(t *testing.T) {
 func TestRefusalWithThrottlingIsBusyAtOnce(t *testing.T) {
 	f, _ := newRegisteredFixture(t)
 	f.callAlice()
-	f.advice = access.Advice{Throttle: 1}
-	f.refuse(f.takeFrame(node.ClassInvite), wire.ReasonOverload, 0)
+	f.portalStatus = access.PortalStatus{Throttle: 1}
+	f.refuse(f.takeFrame(wire.ClassInvite), wire.ReasonOverload, 0)
 	require.Equal(t, []string{"busy overload"}, f.takeEvents())
 	f.run(time.Minute)
 	require.Empty(t, f.frames)
@@ -130,15 +129,15 @@ func TestStallingPortalIsBypassed(t *testing.T) {
 	f, _ := newRegisteredFixture(t)
 	f.phone.config.MaxCalls = 2
 	f.callAlice()
-	refused := f.takeFrame(node.ClassInvite)
-	f.advice = access.Advice{Stalling: true, Throttle: 255}
+	refused := f.takeFrame(wire.ClassInvite)
+	f.portalStatus = access.PortalStatus{Stalling: true, Throttle: 255}
 	refusal := wire.Refusal{Reason: wire.ReasonOverload, Tag: refused.Tag}
 	f.sendReply(refused.session, access.Reply{Kind: access.MessageFrame, Flags: wire.FlagRefusal, Deadline: f.now.Add(time.Second), Payload: refusal.Append(nil)})
-	f.advice = access.Advice{}
+	f.portalStatus = access.PortalStatus{}
 	f.callAlice()
 	f.run(0)
 	require.Empty(t, f.takeEvents(), "neither the refusal nor the throttle applies")
-	invites := f.takeFrames(node.ClassInvite)
+	invites := f.takeFrames(wire.ClassInvite)
 	require.Len(t, invites, 2)
 	for _, invite := range invites {
 		require.NotSame(t, refused.session, invite.session)
@@ -147,11 +146,11 @@ func TestStallingPortalIsBypassed(t *testing.T) {
 
 func TestRefusalCountsIfBothPortalsStall(t *testing.T) {
 	f, _ := newRegisteredFixture(t)
-	f.advice = access.Advice{Stalling: true}
+	f.portalStatus = access.PortalStatus{Stalling: true}
 	f.run(5 * time.Minute)
 	f.callAlice()
-	f.advice.Throttle = 1
-	f.refuse(f.takeFrame(node.ClassInvite), wire.ReasonOverload, 0)
+	f.portalStatus.Throttle = 1
+	f.refuse(f.takeFrame(wire.ClassInvite), wire.ReasonOverload, 0)
 	require.Equal(t, []string{"busy overload"}, f.takeEvents())
 }
 
@@ -159,7 +158,7 @@ func TestRefusedRetransmissionWaitsForTheFirst(t *testing.T) {
 	f, _ := newRegisteredFixture(t)
 	f.callAlice()
 	f.run(timing.InviteSchedule[0])
-	f.refuse(f.takeFrame(node.ClassInvite), wire.ReasonOverload, 0)
+	f.refuse(f.takeFrame(wire.ClassInvite), wire.ReasonOverload, 0)
 	require.Empty(t, f.takeEvents())
 	f.run(timing.RefusalGrace)
 	require.Equal(t, []string{"busy overload"}, f.takeEvents())
@@ -183,7 +182,7 @@ func (f *fixture) newRinging(id CallID) signaling.Delivery {
 func TestRefusalAfterRingingIsIgnored(t *testing.T) {
 	f, request := newRegisteredFixture(t)
 	f.deliver(request, f.newRinging(f.callAlice()))
-	f.refuse(f.takeFrame(node.ClassInvite), wire.ReasonOverload, 0)
+	f.refuse(f.takeFrame(wire.ClassInvite), wire.ReasonOverload, 0)
 	f.refuseEnvelope(request, wire.Refusal{Reason: wire.ReasonOverload})
 	f.run(time.Second)
 	require.Equal(t, []string{"ringback"}, f.takeEvents())
@@ -193,22 +192,22 @@ func TestRingingAfterARefusalIsCancelled(t *testing.T) {
 	f, request := newRegisteredFixture(t)
 	id := f.callAlice()
 	ringing := f.newRinging(id)
-	f.advice = access.Advice{Throttle: 1}
-	f.refuse(f.takeFrame(node.ClassInvite), wire.ReasonOverload, 0)
+	f.portalStatus = access.PortalStatus{Throttle: 1}
+	f.refuse(f.takeFrame(wire.ClassInvite), wire.ReasonOverload, 0)
 	f.deliver(request, ringing)
 	require.Equal(t, []string{"busy overload"}, f.takeEvents())
 	require.True(t, f.phone.IsClosing(id))
-	require.Len(t, f.takeFrames(node.ClassInCall), 1)
+	require.Len(t, f.takeFrames(wire.ClassInCall), 1)
 }
 
 func TestAttemptRefusedAfterARoamIsCancelledAtALateResponse(t *testing.T) {
 	f, request := newRegisteredFixture(t)
 	id := f.callAlice()
 	ringing := f.newRinging(id)
-	f.takeFrame(node.ClassInvite) // This transmission is admitted.
+	f.takeFrame(wire.ClassInvite) // This transmission is admitted.
 	f.phone.calls.resumeCalls(f.now)
-	f.advice = access.Advice{Throttle: 1}
-	f.refuse(f.takeFrame(node.ClassInvite), wire.ReasonOverload, 0)
+	f.portalStatus = access.PortalStatus{Throttle: 1}
+	f.refuse(f.takeFrame(wire.ClassInvite), wire.ReasonOverload, 0)
 	f.run(2 * timing.CallLinger)
 	require.Equal(t, []string{"busy overload"}, f.takeEvents())
 	f.deliver(request, ringing)
@@ -217,7 +216,7 @@ func TestAttemptRefusedAfterARoamIsCancelledAtALateResponse(t *testing.T) {
 
 func TestThrottleRefusesItsShareWithoutSending(t *testing.T) {
 	f, request := newRegisteredFixture(t)
-	f.advice = access.Advice{Throttle: 230}
+	f.portalStatus = access.PortalStatus{Throttle: 230}
 	f.sendReply(request.session, access.Reply{Kind: access.MessageKeepalive})
 	const attemptCount = 500
 	f.phone.config.MaxCalls = attemptCount
@@ -226,9 +225,9 @@ func TestThrottleRefusesItsShareWithoutSending(t *testing.T) {
 	}
 	busyCount := len(f.takeEvents())
 	require.InDelta(t, attemptCount*230/255, busyCount, 25)
-	require.Len(t, f.takeFrames(node.ClassInvite), attemptCount-busyCount)
+	require.Len(t, f.takeFrames(wire.ClassInvite), attemptCount-busyCount)
 
-	f.advice = access.Advice{}
+	f.portalStatus = access.PortalStatus{}
 	f.run(time.Second)
 	for range 20 {
 		f.callAlice()

@@ -149,7 +149,7 @@ func (p *Phone) Cancel(now clock.Time, id CallID) error {
 	return err
 }
 
-func (c *call) getInviteForm() form {
+func (c *call) getInviteForm() bodyType {
 	if c.isWithheld {
 		return formWithheldInvite
 	}

@@ -14,7 +14,7 @@ import (
 // lighthouses still hold the phone as suspended, so a call reaches it by a push. See journal/call-admission.md.
 
 // handleRefusedCallHandshake follows the refusal of a handshake with wire.PriorityNewCall at index. Either portal can admit the call.
-func (v *visit) handleRefusedCallHandshake(now clock.Time, index int) {
+func (v *portalConnections) handleRefusedCallHandshake(now clock.Time, index int) {
 	g, other := &v.phone.registration, &v.attachments[1-index]
 	if other.initiator != nil && !other.isCookiePending {
 		for _, c := range v.phone.calls.entries {

@@ -31,8 +31,8 @@ func (g *registration) recordLighthouseTime(now clock.Time, credential *turnrest
 }
 
 // recordPortalTime follows each handshake.
-func (v *visit) recordPortalTime(index int, welcome *access.Welcome) {
-	v.attachments[index].isCertificateValid = time.Unix(int64(welcome.UnixTime), 0).Add(lighthouseTimeError).Before(v.phone.config.Certificate.GetExpiry())
+func (v *portalConnections) recordPortalTime(index int, handshakeResponse *access.HandshakeResponse) {
+	v.attachments[index].isCertificateValid = time.Unix(int64(handshakeResponse.UnixTime), 0).Add(lighthouseTimeError).Before(v.phone.config.Certificate.GetExpiry())
 }
 
 // isCertificateCurrent reports whether the certificate is valid both by the phone's wall clock and by the second clock.

@@ -82,7 +82,7 @@ func (p *Phone) adoptDirectory(now clock.Time) {
 	window := min(timing.KeyRefreshWindow, p.directory.HandleEpoch/4)
 	for _, c := range p.calls.entries {
 		if affectsAll {
-			c.noteRotation()
+			c.recordRotation()
 		}
 		if c.isProbing() {
 			// The peer's handle for this phone may be sealed under a key that is about to be retired.
@@ -136,4 +136,6 @@ func (g *registration) hasStaleKeys(r *route) bool {
 }
 
 // probeDirectory asks a portal for its directory version, after a router refused a key as retired.
-func (v *visit) probeDirectory(now clock.Time) { v.probeAttachment(now, int(v.preferredIndex)) }
+func (v *portalConnections) probeDirectory(now clock.Time) {
+	v.probeAttachment(now, int(v.preferredIndex))
+}

@@ -35,16 +35,16 @@ func (p *Phone) IsDownloading() bool { return p.visit.download != nil }
 // CheckDirectory asks a portal for its directory version. A newer one starts a download.
 func (p *Phone) CheckDirectory(now clock.Time) { p.visit.probeDirectory(now) }
 
-// NoteRegionRetirement reports that the driver has added the phone's region to a directory that lacks it. The phone registers
+// RecordRegionRetirement reports that the driver has added the phone's region to a directory that lacks it. The phone registers
 // again as all others do, so that a lighthouse cannot tell which phones are there.
-func (p *Phone) NoteRegionRetirement(now clock.Time) {
+func (p *Phone) RecordRegionRetirement(now clock.Time) {
 	window := min(timing.KeyRefreshWindow, p.host.config.Directory.HandleEpoch/4)
 	p.registration.scheduleRequest(now.Add(p.host.drawBetween(0, window)))
 }
 
 // handleDirectoryVersion starts a download if a portal announces a newer directory. A failed or
 // rejected download is repeated at the next announcement.
-func (v *visit) handleDirectoryVersion(now clock.Time, index int, version uint64) {
+func (v *portalConnections) handleDirectoryVersion(now clock.Time, index int, version uint64) {
 	current := v.phone.host.config.Directory
 	if v.phone.host.config.FetchDirectory && v.download == nil && (version > current.Version || isBootstrap(current)) {
 		v.download = &download{chunks: make([][]byte, 1), windowEnd: 1, attachmentIndex: index}
@@ -52,7 +52,7 @@ func (v *visit) handleDirectoryVersion(now clock.Time, index int, version uint64
 	}
 }
 
-func (v *visit) advanceDownload(now clock.Time) {
+func (v *portalConnections) advanceDownload(now clock.Time) {
 	d := v.download
 	if d == nil || now < d.timer {
 		return
@@ -67,11 +67,11 @@ func (v *visit) advanceDownload(now clock.Time) {
 }
 
 // restartDownloadTimer allows for a chunk being ten times as long as the packets that were timed.
-func (v *visit) restartDownloadTimer(now clock.Time) {
+func (v *portalConnections) restartDownloadTimer(now clock.Time) {
 	v.download.timer = now.Add(timing.DownloadSchedule[v.download.timeoutCount] + min(10*v.estimate.roundTrip, v.estimate.roundTrip+timing.SlowRoundTrip))
 }
 
-func (v *visit) requestChunks(now clock.Time) {
+func (v *portalConnections) requestChunks(now clock.Time) {
 	d := v.download
 	v.restartDownloadTimer(now)
 	for index, chunk := range d.chunks[:d.windowEnd] {
@@ -82,7 +82,7 @@ func (v *visit) requestChunks(now clock.Time) {
 	}
 }
 
-func (v *visit) handleDirectoryChunk(now clock.Time, attachmentIndex int, reply *access.Reply) {
+func (v *portalConnections) handleDirectoryChunk(now clock.Time, attachmentIndex int, reply *access.Reply) {
 	d := v.download
 	size, offset := int(reply.DirectorySize), int(reply.Offset)
 	if d == nil || d.attachmentIndex != attachmentIndex || size > maxDirectorySize || offset >= size ||

@@ -4,7 +4,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/location/access"
 	"github.com/vanterra/mist/internal/protocol/timing"
@@ -16,7 +15,7 @@ import (
 // See journal/first-packet.md.
 
 // getSavedRoundTrip returns the savedState.roundTripMilliseconds for the next wake.
-func (v *visit) getSavedRoundTrip() uint16 {
+func (v *portalConnections) getSavedRoundTrip() uint16 {
 	if !v.isClockInSync || v.estimate.isSlowerThan(timing.SlowRoundTrip) {
 		return 0
 	}
@@ -24,7 +23,7 @@ func (v *visit) getSavedRoundTrip() uint16 {
 }
 
 // restoreRoundTrip must follow start. A measurement by the driver takes precedence over the saved one.
-func (v *visit) restoreRoundTrip(milliseconds uint16) {
+func (v *portalConnections) restoreRoundTrip(milliseconds uint16) {
 	v.isClockInSync = milliseconds != 0
 	if v.estimate.roundTrip == 0 {
 		v.estimate.roundTrip = time.Duration(milliseconds) * time.Millisecond
@@ -36,15 +35,15 @@ func (v *visit) restoreRoundTrip(milliseconds uint16) {
 
 // compareClock records whether the wall clock agrees with either portal's. A timestamp would otherwise show its error, by which
 // portals could link the phone's visits. The phone adopts no offset, because a portal could mark it with one.
-func (v *visit) compareClock(index int, welcome *access.Welcome) {
+func (v *portalConnections) compareClock(index int, handshakeResponse *access.HandshakeResponse) {
 	read := v.phone.host.config.ReadWallClock
-	portalTime := time.Unix(int64(welcome.UnixTime), 0)
+	portalTime := time.Unix(int64(handshakeResponse.UnixTime), 0)
 	v.isClockInSync = v.isClockInSync && v.attachments[1-index].isEstablished || read != nil && read().Sub(portalTime).Abs() <= timing.MaxPhoneClockError
 }
 
 // maySendEarlyRequest reports whether the first handshakes of a wake are due. The deadline of a takeover must be known, and a token
 // needs two frames.
-func (v *visit) maySendEarlyRequest(now clock.Time) bool {
+func (v *portalConnections) maySendEarlyRequest(now clock.Time) bool {
 	g, first, second := &v.phone.registration, &v.attachments[0], &v.attachments[1]
 	return g.isWaking() && first.isDelayed() && second.isDelayed() && now >= max(first.timer, second.timer) &&
 		v.isClockInSync && v.phone.host.config.ReadWallClock != nil && !v.estimate.isSlowerThan(timing.SlowRoundTrip) &&
@@ -52,7 +51,7 @@ func (v *visit) maySendEarlyRequest(now clock.Time) bool {
 }
 
 // startEarlyRequest starts both handshakes, and a request that names them.
-func (v *visit) startEarlyRequest(now clock.Time) {
+func (v *portalConnections) startEarlyRequest(now clock.Time) {
 	v.estimate.followsEarlyRequest = true
 	for index := range v.attachments {
 		var hello access.Hello
@@ -73,7 +72,7 @@ func (v *visit) startEarlyRequest(now clock.Time) {
 }
 
 // getReserved returns the attachments that are in a handshake, and whose tokens the phone has derived.
-func (v *visit) getReserved() (reserved attachmentSet) {
+func (v *portalConnections) getReserved() (reserved attachmentSet) {
 	for index := range v.attachments {
 		if a := &v.attachments[index]; a.initiator != nil && a.token != (wire.Token{}) {
 			reserved |= 1 << index
@@ -84,7 +83,7 @@ func (v *visit) getReserved() (reserved attachmentSet) {
 
 // retryReservedHandshake repeats a first handshake that has timed out, and reports whether it did. It keeps the portal and the token,
 // so a lost packet costs no second registration.
-func (v *visit) retryReservedHandshake(now clock.Time, index int) bool {
+func (v *portalConnections) retryReservedHandshake(now clock.Time, index int) bool {
 	a := &v.attachments[index]
 	if !v.getReserved().contains(index) || a.initiator.Hello.IsRetry || a.isRefused() {
 		return false
@@ -97,7 +96,7 @@ func (v *visit) retryReservedHandshake(now clock.Time, index int) bool {
 
 // sealEarlyFrame returns the request for the initiation at index, or nil. While neither portal has answered, it travels in that to the
 // first portal and in each retry. A copy in the second would cross the uplink at every wake.
-func (v *visit) sealEarlyFrame(now clock.Time, index int) []byte {
+func (v *portalConnections) sealEarlyFrame(now clock.Time, index int) []byte {
 	g, hello := &v.phone.registration, &v.attachments[index].initiator.Hello
 	r := g.request
 	if r == nil || r.route.attachments != 0 || !r.route.reserved.contains(index) || r.route.reserved == bothAttachments && index == 1 && !hello.IsRetry {
@@ -111,12 +110,12 @@ func (v *visit) sealEarlyFrame(now clock.Time, index int) []byte {
 	// That would not bring a callee its invite.
 	isShortLink := v.estimate.getRepairTimeout() <= timing.MaxUnduplicatedTimeout
 	via.flags = via.flags.With(wire.FlagBestEffort, !hello.IsRetry && g.login.isForCall && isShortLink)
-	frame := v.newFrameRequest(now, via, &r.route, node.ClassRegister, g.getRequestPayloads()[0])
+	frame := v.newFrameRequest(now, via, &r.route, wire.ClassRegister, g.getRequestPayloads()[0])
 	return hello.SealEarlyFrame(frame.Append(v.phone.host.outbound[0][:0]))
 }
 
 // revokeEarlyFrame follows a cookie, with which the portal has refused the initiation of a and its frame.
-func (v *visit) revokeEarlyFrame(a *attachment) {
+func (v *portalConnections) revokeEarlyFrame(a *attachment) {
 	if count := &v.phone.registration.login.unrefusedCount; a.initiator.Packet.EarlyFrame != nil && *count > 0 && *count < math.MaxUint8 {
 		*count--
 	}
@@ -125,7 +124,7 @@ func (v *visit) revokeEarlyFrame(a *attachment) {
 
 // confirmReservation follows the welcome at index, and reports whether the newest route names that attachment. isHonored is set if the
 // portal has used the derived token, and so has forwarded the request if hasEarlyFrame is.
-func (v *visit) confirmReservation(now clock.Time, index int, roundTripTime time.Duration, isHonored, hasEarlyFrame bool) (isNamed bool) {
+func (v *portalConnections) confirmReservation(now clock.Time, index int, roundTripTime time.Duration, isHonored, hasEarlyFrame bool) (isNamed bool) {
 	g := &v.phone.registration
 	isNamed = g.binding.confirmAttachment(index, isHonored)
 	r := g.request

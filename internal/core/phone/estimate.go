@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/location/access"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 const (
@@ -78,7 +78,7 @@ func (e *pathEstimate) addRoundTrip(sample time.Duration) (hasRisen bool) {
 }
 
 // measureRoundTrip adds sample to the estimate, and repeats the measurement after a sudden rise.
-func (v *visit) measureRoundTrip(now clock.Time, sample time.Duration) {
+func (v *portalConnections) measureRoundTrip(now clock.Time, sample time.Duration) {
 	if v.estimate.addRoundTrip(sample) {
 		v.expediteKeepalives(now.Add(timing.RoundTripRetestDelay))
 	}
@@ -176,8 +176,8 @@ func (e *pathEstimate) isSlowerThan(roundTrip time.Duration) bool {
 
 // getFrameLifetime returns the lifetime of a new frame. An invite has a long one only where it must, because that shortens
 // the time in which a grant can follow.
-func getFrameLifetime(class node.Class, via path) time.Duration {
-	if class == node.ClassInvite && !via.isLongLived {
+func getFrameLifetime(class wire.Class, via path) time.Duration {
+	if class == wire.ClassInvite && !via.isLongLived {
 		return timing.FrameLifetime
 	}
 	return timing.MaxFrameLifetime

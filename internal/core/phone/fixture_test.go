@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
@@ -34,7 +33,7 @@ type fixture struct {
 
 	// handleInitiation, if set, may return a packet that replaces the portal's response.
 	handleInitiation func(topology.RouterID, *access.Packet) *access.Packet
-	advice           access.Advice
+	portalStatus     access.PortalStatus
 	directoryVersion uint64
 	signedDirectory  []byte
 	// dropChunk, if set, reports whether to drop a request for the directory.
@@ -79,7 +78,7 @@ func newFixture(t *testing.T) *fixture {
 	f := &fixture{T: t, random: crypt.NewSeededRandom([32]byte{}), now: clock.Time(time.Hour), sessions: map[access.AttachmentID]*access.Session{}}
 	f.host = NewHost(HostConfig{
 		Directory: newDirectory(), Random: f.random, FetchDirectory: true,
-		SendPacket: func(_ *Phone, portal *topology.PortalEntry, _ node.Class, packet []byte) {
+		SendPacket: func(_ *Phone, portal *topology.PortalEntry, _ wire.Class, packet []byte) {
 			f.outbox = append(f.outbox, sentPacket{portal.ID, slices.Clone(packet)})
 		},
 	})
@@ -159,20 +158,20 @@ func (f *fixture) serveInitiation(portal topology.RouterID, initiation *access.P
 			return
 		}
 	}
-	welcome := access.Welcome{Token: wire.NewToken(portal, 1, 1), ResetToken: access.ResetToken{1}, PortalTime: f.now, DirectoryVersion: f.directoryVersion}
-	session, response, ok := access.Respond(nil, portalKey, initiation, &welcome, f.random)
+	handshakeResponse := access.HandshakeResponse{Token: wire.NewToken(portal, 1, 1), ResetToken: access.ResetToken{1}, PortalTime: f.now, DirectoryVersion: f.directoryVersion}
+	session, response, ok := access.Respond(nil, portalKey, initiation, &handshakeResponse, f.random)
 	require.True(f, ok)
 	f.sessions[initiation.ID] = &session
 	f.phone.HandlePacket(f.now, response)
 }
 
 func (f *fixture) sendReply(session *access.Session, reply access.Reply) {
-	reply.Advice = f.advice
+	reply.PortalStatus = f.portalStatus
 	f.phone.HandlePacket(f.now, session.Seal(nil, reply.Append(nil)))
 }
 
 // takeFrames removes and returns the frames of class.
-func (f *fixture) takeFrames(class node.Class) (taken []*sentFrame) {
+func (f *fixture) takeFrames(class wire.Class) (taken []*sentFrame) {
 	f.run(0)
 	f.frames = slices.DeleteFunc(f.frames, func(frame *sentFrame) bool {
 		if frame.Class == class {
@@ -183,7 +182,7 @@ func (f *fixture) takeFrames(class node.Class) (taken []*sentFrame) {
 	return taken
 }
 
-func (f *fixture) takeFrame(class node.Class) *sentFrame {
+func (f *fixture) takeFrame(class wire.Class) *sentFrame {
 	f.Helper()
 	frames := f.takeFrames(class)
 	require.NotEmpty(f, frames, "the phone sent no frame of class %d", class)
@@ -208,14 +207,14 @@ type openedRequest struct {
 // takeRequest opens the latest registration. The fixture's resume handles hold their secret in the clear.
 func (f *fixture) takeRequest() *openedRequest {
 	f.Helper()
-	request := &openedRequest{sentFrame: f.takeFrame(node.ClassRegister)}
+	request := &openedRequest{sentFrame: f.takeFrame(wire.ClassRegister)}
 	var spineEnvelope wire.SpineEnvelope
 	var uplink wire.SpineUplink
 	var envelope signaling.Envelope
-	require.True(f, spineEnvelope.Parse(request.Payload, node.ClassRegister))
+	require.True(f, spineEnvelope.Parse(request.Payload, wire.ClassRegister))
 	request.spineKey, _ = groupKey.Decapsulate(spineEnvelope.Encapsulation, wire.SpineKeyLabel)
 	plaintext, ok := request.spineKey.Open(nil, crypt.Uplink, spineEnvelope.Sealed)
-	require.True(f, ok && uplink.Parse(plaintext, node.ClassRegister) && envelope.Parse(uplink.Payload))
+	require.True(f, ok && uplink.Parse(plaintext, wire.ClassRegister) && envelope.Parse(uplink.Payload))
 	request.isResumed = envelope.Kind == signaling.EnvelopeResume
 	if request.isResumed {
 		request.lighthouseKey = signaling.DeriveResumedKey((*crypt.LayerKey)(envelope.Resume[:]), &envelope.Salt)

@@ -11,12 +11,12 @@ import (
 // A phone waits instead for the portals' notice that some group has returned. See journal/group-outage-notice.md.
 
 // hasGroupOutage reports whether a portal has told that some lighthouse group is down.
-func (v *visit) hasGroupOutage() bool {
+func (v *portalConnections) hasGroupOutage() bool {
 	return v.attachments[0].groupOutage.IsActive || v.attachments[1].groupOutage.IsActive
 }
 
-// applyGroupOutage adopts that part of the advice of a. After a return, the PROBE of each call fetches an end that the peer has stopped repeating.
-func (v *visit) applyGroupOutage(now clock.Time, a *attachment, outage access.GroupOutage) {
+// applyGroupOutage adopts that part of the portal status of a. After a return, the PROBE of each call fetches an end that the peer has stopped repeating.
+func (v *portalConnections) applyGroupOutage(now clock.Time, a *attachment, outage access.GroupOutage) {
 	if a.groupOutage.IsActive && outage != a.groupOutage {
 		v.phone.registration.resumeRequest(now)
 		v.phone.calls.expediteTransmissions(now)
@@ -29,8 +29,8 @@ func (v *visit) applyGroupOutage(now clock.Time, a *attachment, outage access.Gr
 }
 
 // matchesGroupCount reports whether a portal has told of an outage, and all that have agree with a spine's missingGroupCount. Otherwise
-// the advice lags or leads that spine, so it may not count the phone's group, and would not change at that group's return.
-func (v *visit) matchesGroupCount(missingGroupCount uint32) bool {
+// the portal status lags or leads that spine, so it may not count the phone's group, and would not change at that group's return.
+func (v *portalConnections) matchesGroupCount(missingGroupCount uint32) bool {
 	for index := range v.attachments {
 		if outage := v.attachments[index].groupOutage; outage.IsActive && outage.IsCountOdd != (missingGroupCount%2 == 1) {
 			return false

@@ -3,7 +3,6 @@ package phone
 import (
 	"time"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/location/access"
@@ -16,7 +15,7 @@ import (
 const maxClosedPortalCount = 3
 
 // startHandshake abandons any earlier handshake, because a portal answers each ID only once.
-func (v *visit) startHandshake(now clock.Time, index int) {
+func (v *portalConnections) startHandshake(now clock.Time, index int) {
 	// Of two attachments that both fail to open, only the first reports it.
 	if v.attachments[index].unansweredCount > 0 && (index == 0 || v.attachments[0].isEstablished) {
 		v.reportOutage(now)
@@ -27,7 +26,7 @@ func (v *visit) startHandshake(now clock.Time, index int) {
 }
 
 // openHandshake replaces the attachment at index with a handshake that is not sent yet. It reports false if there is no portal for it.
-func (v *visit) openHandshake(now clock.Time, index int, hello access.Hello) bool {
+func (v *portalConnections) openHandshake(now clock.Time, index int, hello access.Hello) bool {
 	a := &v.attachments[index]
 	unansweredCount := a.unansweredCount
 	v.closeAttachment(index)
@@ -42,7 +41,7 @@ func (v *visit) openHandshake(now clock.Time, index int, hello access.Hello) boo
 }
 
 // createInitiator completes hello, and starts a handshake with the portal of a.
-func (v *visit) createInitiator(now clock.Time, a *attachment, hello access.Hello) bool {
+func (v *portalConnections) createInitiator(now clock.Time, a *attachment, hello access.Hello) bool {
 	config := &v.phone.host.config
 	if hello.Seed != (crypt.LayerKey{}) {
 		hello.Timestamp, hello.Lease = access.NewTimestamp(config.ReadWallClock()), v.drawLease(now)
@@ -56,17 +55,17 @@ func (v *visit) createInitiator(now clock.Time, a *attachment, hello access.Hell
 	return true
 }
 
-func (v *visit) sendInitiation(now clock.Time, index int) {
+func (v *portalConnections) sendInitiation(now clock.Time, index int) {
 	a := &v.attachments[index]
 	a.timer, a.sendTime = now.Add(v.getHandshakeTimeout(a)), now
 	if v.phone.registration.isWaking() && index == 0 && a.unansweredCount == 1 && !v.attachments[1].isEstablished {
 		// With a dead portal and one lost packet neither handshake completes. The other one stays in flight, in case the link is slow.
 		a.timer = now.Add(max(timing.WakeHandshakeTimeout, v.estimate.getRepairTimeout()))
 	}
-	packet, class := &a.initiator.Packet, node.ClassControl
+	packet, class := &a.initiator.Packet, wire.ClassControl
 	packet.Priority, packet.EarlyFrame = v.getHandshakePriority(), v.sealEarlyFrame(now, index)
 	if packet.EarlyFrame != nil {
-		class = node.ClassRegister
+		class = wire.ClassRegister
 	}
 	v.phone.host.config.SendPacket(v.phone, a.portal, class, packet.Append(v.phone.host.outbound[0][:0]))
 }
@@ -83,7 +82,7 @@ func (p *Phone) AssumeRoundTrip(roundTrip time.Duration) {
 	}
 }
 
-func (v *visit) getHandshakeTimeout(a *attachment) time.Duration {
+func (v *portalConnections) getHandshakeTimeout(a *attachment) time.Duration {
 	schedule := timing.HandshakeSchedule
 	if v.phone.registration.expectsCalls() {
 		schedule = timing.RoamHandshakeSchedule
@@ -93,7 +92,7 @@ func (v *visit) getHandshakeTimeout(a *attachment) time.Duration {
 
 // selectPortal returns a random portal of the region that the other attachment does not use, or nil.
 // It returns the attachment's previous portal only if there is no alternative.
-func (v *visit) selectPortal(index int) *topology.PortalEntry {
+func (v *portalConnections) selectPortal(index int) *topology.PortalEntry {
 	portals := getPortals(v.phone.directory, v.region)
 	previous, other := v.attachments[index].portal, &v.attachments[1-index]
 	var selected, fallback *topology.PortalEntry
@@ -118,7 +117,7 @@ func (v *visit) selectPortal(index int) *topology.PortalEntry {
 	return selected
 }
 
-func (v *visit) handleHandshakePacket(now clock.Time, index int, packet *access.Packet) {
+func (v *portalConnections) handleHandshakePacket(now clock.Time, index int, packet *access.Packet) {
 	a := &v.attachments[index]
 	switch packet.Kind {
 	case access.PacketCookie:
@@ -126,8 +125,8 @@ func (v *visit) handleHandshakePacket(now clock.Time, index int, packet *access.
 	case access.PacketUpgrade:
 		v.needsUpgrade = v.needsUpgrade || a.initiator.VerifyUpgradeNotice(packet)
 	case access.PacketResponse:
-		if session, welcome, ok := a.initiator.Finish(packet); ok {
-			v.establishAttachment(now, index, &session, &welcome)
+		if session, handshakeResponse, ok := a.initiator.Finish(packet); ok {
+			v.establishAttachment(now, index, &session, &handshakeResponse)
 		}
 	default:
 	}
@@ -135,7 +134,7 @@ func (v *visit) handleHandshakePacket(now clock.Time, index int, packet *access.
 
 // handleCookie repeats the initiation with the portal's cookie. The packet is not authenticated, so
 // its delay is capped, and a handshake that outlasts the cookie starts anew after the delay.
-func (v *visit) handleCookie(now clock.Time, index int, packet *access.Packet) {
+func (v *portalConnections) handleCookie(now clock.Time, index int, packet *access.Packet) {
 	a := &v.attachments[index]
 	v.revokeEarlyFrame(a)
 	isRepeated := a.initiator.Packet.Cookie != access.Cookie{} && packet.RetryAfter == 0
@@ -161,7 +160,7 @@ func (v *visit) handleCookie(now clock.Time, index int, packet *access.Packet) {
 
 // drawHandshakeDelay returns the delay after a refused handshake. A phone that is reachable through a portal that will
 // stay takes no position in the queue and waits its whole length, so that phones without a portal go first.
-func (v *visit) drawHandshakeDelay(now clock.Time, retryAfter time.Duration) time.Duration {
+func (v *portalConnections) drawHandshakeDelay(now clock.Time, retryAfter time.Duration) time.Duration {
 	isRetiring := min(v.attachments[0].retireTimer, v.attachments[1].retireTimer) != clock.Never
 	if !v.isReachable() || isRetiring || retryAfter >= timing.ClosedRetryAfter {
 		return v.phone.drawRetryDelay(now, retryAfter)
@@ -170,22 +169,22 @@ func (v *visit) drawHandshakeDelay(now clock.Time, retryAfter time.Duration) tim
 	return v.phone.host.drawBetween(retryAfter/2, retryAfter*3/2)
 }
 
-func (v *visit) establishAttachment(now clock.Time, index int, session *access.Session, welcome *access.Welcome) {
+func (v *portalConnections) establishAttachment(now clock.Time, index int, session *access.Session, handshakeResponse *access.HandshakeResponse) {
 	v.probeCallsAfterOutage(now, true)
 	a := &v.attachments[index]
 	requestTime, sendTime := a.requestTime, a.sendTime
-	isHonored, hasEarlyFrame := a.token.GetDelivery() == welcome.Token.GetDelivery(), a.initiator.Packet.EarlyFrame != nil
+	isHonored, hasEarlyFrame := a.token.GetDelivery() == handshakeResponse.Token.GetDelivery(), a.initiator.Packet.EarlyFrame != nil
 	*a = attachment{
-		portal: a.portal, session: *session, token: welcome.Token, resetToken: welcome.ResetToken,
+		portal: a.portal, session: *session, token: handshakeResponse.Token, resetToken: handshakeResponse.ResetToken,
 		timer: clock.Never, retireTimer: clock.Never, sendTime: sendTime, receiveTime: now, isEstablished: true,
 		leasePolicy: a.initiator.Hello.Lease.Policy,
 	}
 	v.needsUpgrade, v.isAwaitingDirectoryVersion = false, false
-	v.compareClock(index, welcome)
-	v.recordPortalTime(index, welcome)
+	v.compareClock(index, handshakeResponse)
+	v.recordPortalTime(index, handshakeResponse)
 	v.phone.calls.revokeCallRefusal()
-	a.bounds.ObserveEpoch(welcome.ClockEpoch, welcome.PortalTime, now)
-	a.bounds.ObserveRoundTrip(welcome.PortalTime, requestTime, now)
+	a.bounds.ObserveEpoch(handshakeResponse.ClockEpoch, handshakeResponse.PortalTime, now)
+	a.bounds.ObserveRoundTrip(handshakeResponse.PortalTime, requestTime, now)
 	roundTripTime := now.Sub(sendTime)
 	v.measureRoundTrip(now, roundTripTime)
 	v.scheduleLeaseCheck(now)
@@ -210,12 +209,12 @@ func (v *visit) establishAttachment(now clock.Time, index int, session *access.S
 	if v.outage != nil {
 		v.probeAttachment(now, index) // A welcome does not say whether the portal is isolated.
 	}
-	v.handleDirectoryVersion(now, index, welcome.DirectoryVersion)
+	v.handleDirectoryVersion(now, index, handshakeResponse.DirectoryVersion)
 }
 
 // getRequestDelay returns how long a request waits for the other handshake, after that at index has taken roundTripTime. One
 // registration that names both portals is cheaper than two, and survives the loss of either.
-func (v *visit) getRequestDelay(index int, roundTripTime time.Duration) time.Duration {
+func (v *portalConnections) getRequestDelay(index int, roundTripTime time.Duration) time.Duration {
 	switch g := &v.phone.registration; {
 	case v.attachments[1-index].isEstablished || len(getPortals(v.phone.directory, v.region)) == 1:
 		return 0

@@ -3,11 +3,11 @@ package phone
 import (
 	"slices"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/location/access"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // IsCallable reports whether, as far as the portals have told, the binding leads to the phone.
@@ -20,7 +20,7 @@ func (p *Phone) IsCallable() bool {
 }
 
 // getWorking returns the attachments whose portals answer and reach a spine.
-func (v *visit) getWorking() attachmentSet {
+func (v *portalConnections) getWorking() attachmentSet {
 	working := v.getAnswering()
 	for index := range v.attachments {
 		if v.attachments[index].isIsolated {
@@ -30,29 +30,29 @@ func (v *visit) getWorking() attachmentSet {
 	return working
 }
 
-func (v *visit) applyAdvice(now clock.Time, index int, advice access.Advice) {
+func (v *portalConnections) applyPortalStatus(now clock.Time, index int, portalStatus access.PortalStatus) {
 	a, g := &v.attachments[index], &v.phone.registration
-	a.isPortalStalling = advice.Stalling
+	a.isPortalStalling = portalStatus.Stalling
 	// A region that is cut off serves only the members of its own home. The others look for another.
-	advice.Isolated = advice.Isolated || advice.UnreachableHomes.Contains(topology.GlobalHome) && !v.isAtHome()
-	v.applyUnreachableHomes(now, advice.UnreachableHomes)
+	portalStatus.Isolated = portalStatus.Isolated || portalStatus.UnreachableHomes.Contains(topology.GlobalHome) && !v.isAtHome()
+	v.applyUnreachableHomes(now, portalStatus.UnreachableHomes)
 	v.pollHome(now)
-	v.applyGroupOutage(now, a, advice.GroupOutage)
+	v.applyGroupOutage(now, a, portalStatus.GroupOutage)
 	if !v.shouldBypassPortal(index) {
-		v.throttle, v.throttleExpiry = advice.Throttle, now.Add(timing.ThrottleDuration)
+		v.throttle, v.throttleExpiry = portalStatus.Throttle, now.Add(timing.ThrottleDuration)
 	}
-	if advice.Isolated && !a.isIsolated {
+	if portalStatus.Isolated && !a.isIsolated {
 		a.isolationTime = now
 	}
-	if group := g.binding.spineGroup; !advice.Isolated && (a.isIsolated || v.unreachableSpines.Contains(group) && !advice.UnreachableSpines.Contains(group)) {
+	if group := g.binding.spineGroup; !portalStatus.Isolated && (a.isIsolated || v.unreachableSpines.Contains(group) && !portalStatus.UnreachableSpines.Contains(group)) {
 		v.phone.calls.expediteTransmissions(now)
 	}
-	a.isIsolated = advice.Isolated
+	a.isIsolated = portalStatus.Isolated
 	v.startOutage(now)
 	switch confirmationTime := a.isolationTime.Add(timing.IsolationTimeout); {
 	case !a.isIsolated:
 		v.endOutage()
-		v.unreachableSpines = advice.UnreachableSpines
+		v.unreachableSpines = portalStatus.UnreachableSpines
 		if g.spineGroup != 0 && v.shouldLeaveSpineGroup(g.spineGroup) {
 			g.spineGroup = 0
 			g.restartRequest(now)
@@ -63,7 +63,7 @@ func (v *visit) applyAdvice(now clock.Time, index int, advice access.Advice) {
 	default:
 		v.handleLastingIsolation(now, a)
 	}
-	if advice.Draining && a.retireTimer == clock.Never {
+	if portalStatus.Draining && a.retireTimer == clock.Never {
 		v.scheduleRetirement(now, a)
 		v.checkAttachment(now, 1-index)
 	}
@@ -72,7 +72,7 @@ func (v *visit) applyAdvice(now clock.Time, index int, advice access.Advice) {
 
 // checkAttachment verifies an attachment on which the phone is about to depend: in a rolling restart,
 // its portal has just returned.
-func (v *visit) checkAttachment(now clock.Time, index int) {
+func (v *portalConnections) checkAttachment(now clock.Time, index int) {
 	if a := &v.attachments[index]; a.isEstablished {
 		v.startExchange(now, index)
 	} else if a.unansweredCount > 0 {
@@ -90,7 +90,7 @@ type outage struct {
 	search      portalSearch
 }
 
-func (v *visit) startOutage(now clock.Time) {
+func (v *portalConnections) startOutage(now clock.Time) {
 	if v.getWorking() != 0 {
 		return
 	}
@@ -100,7 +100,7 @@ func (v *visit) startOutage(now clock.Time) {
 	v.outage.startTime = min(v.outage.startTime, now)
 }
 
-func (v *visit) endOutage() {
+func (v *portalConnections) endOutage() {
 	if v.outage != nil && v.outage.probeID != 0 {
 		v.trackAttachment(v.outage.probeID, false)
 	}
@@ -109,7 +109,7 @@ func (v *visit) endOutage() {
 
 // reportOutage emits EventUnreachable if no attachment works. After timing.IsolationTimeout it also probes
 // a random other region. An isolated portal does not reply, and no reply reaches a phone without coverage.
-func (v *visit) reportOutage(now clock.Time) {
+func (v *portalConnections) reportOutage(now clock.Time) {
 	if v.getWorking() != 0 {
 		return
 	}
@@ -127,7 +127,7 @@ func (v *visit) reportOutage(now clock.Time) {
 }
 
 // sendOutageProbe probes one of portals, in place of any earlier probe.
-func (v *visit) sendOutageProbe(region topology.GroupID, portals []topology.PortalEntry) {
+func (v *portalConnections) sendOutageProbe(region topology.GroupID, portals []topology.PortalEntry) {
 	config, next := &v.phone.host.config, outage{startTime: clock.Never}
 	if v.outage != nil {
 		next = *v.outage
@@ -137,10 +137,10 @@ func (v *visit) sendOutageProbe(region topology.GroupID, portals []topology.Port
 	next.probeID, next.probeRegion = probe.ID, region
 	v.outage = &next
 	v.trackAttachment(probe.ID, true)
-	config.SendPacket(v.phone, &portals[config.Random.IntN(len(portals))], node.ClassControl, probe.Append(v.phone.host.outbound[0][:0]))
+	config.SendPacket(v.phone, &portals[config.Random.IntN(len(portals))], wire.ClassControl, probe.Append(v.phone.host.outbound[0][:0]))
 }
 
-func (v *visit) handleOutageProbeReply(now clock.Time, reply *access.Packet) {
+func (v *portalConnections) handleOutageProbeReply(now clock.Time, reply *access.Packet) {
 	switch o := v.outage; {
 	case o == nil || o.probeID == 0 || o.probeID != reply.ID || !reply.IsOfferTo(v.phone.GetHome(), o.probeRegion):
 	case o.search.timer != 0 && v.getAnswering() != 0:

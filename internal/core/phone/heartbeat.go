@@ -11,7 +11,7 @@ import (
 // between two heartbeats shows in the next reply: the repetitions take both portals, and leave a gap in the counters of each.
 
 // getReceiveTime returns the arrival of the latest packet from either portal.
-func (v *visit) getReceiveTime() clock.Time {
+func (v *portalConnections) getReceiveTime() clock.Time {
 	return max(v.attachments[0].receiveTime, v.attachments[1].receiveTime)
 }
 
@@ -33,7 +33,7 @@ func (t *callTable) postponeHeartbeats(now clock.Time) {
 }
 
 // sendHeartbeat uses the portal that has sent the latest packet, and then both in turn.
-func (v *visit) sendHeartbeat(now clock.Time) {
+func (v *portalConnections) sendHeartbeat(now clock.Time) {
 	v.phone.calls.postponeHeartbeats(now)
 	usable := v.phone.registration.binding.attachments
 	if usable == 0 {
@@ -50,7 +50,7 @@ func (v *visit) sendHeartbeat(now clock.Time) {
 	v.sendRequest(&v.attachments[index], &request)
 }
 
-func (v *visit) sendHeartbeatTo(a *attachment) { v.sendRequest(a, new(a.newHeartbeat())) }
+func (v *portalConnections) sendHeartbeatTo(a *attachment) { v.sendRequest(a, new(a.newHeartbeat())) }
 
 // newHeartbeat returns a keepalive whose echo precedes the latest exchange, so that handleKeepaliveReply ignores the reply.
 func (a *attachment) newHeartbeat() access.Request {
@@ -59,7 +59,7 @@ func (a *attachment) newHeartbeat() access.Request {
 
 // probeCallsAfterOutage must precede the update of attachment.receiveTime for a packet that arrives at now. mayFollowLoss
 // reports that earlier frames may be missing.
-func (v *visit) probeCallsAfterOutage(now clock.Time, mayFollowLoss bool) {
+func (v *portalConnections) probeCallsAfterOutage(now clock.Time, mayFollowLoss bool) {
 	silence := now.Sub(v.getReceiveTime())
 	switch overdue := silence - timing.HeartbeatInterval/2 - v.estimate.roundTrip; {
 	case overdue >= timing.FirstHeartbeatDelay, mayFollowLoss && silence >= timing.HeartbeatInterval:
@@ -71,7 +71,7 @@ func (v *visit) probeCallsAfterOutage(now clock.Time, mayFollowLoss bool) {
 
 // mayFollowLoss reports whether the portal of a has sent, lost or held for too long a frame that the phone has not seen.
 func (a *attachment) mayFollowLoss(now clock.Time, incoming *access.Incoming, reply *access.Reply) bool {
-	return incoming.FollowsGap || reply.Advice.ClockEpoch != a.bounds.GetEpoch() || reply.Kind == access.MessageFrame && a.isExpired(now, reply.Deadline)
+	return incoming.FollowsGap || reply.PortalStatus.ClockEpoch != a.bounds.GetEpoch() || reply.Kind == access.MessageFrame && a.isExpired(now, reply.Deadline)
 }
 
 // expediteTransmissions makes each call send the invite, PROBE or closing message that an outage may have made necessary.

@@ -30,12 +30,12 @@ func (p *Phone) getOwnLighthouseKey() topology.GroupKey {
 }
 
 // isAtHome reports whether the phone visits the region of its regional home.
-func (v *visit) isAtHome() bool {
+func (v *portalConnections) isAtHome() bool {
 	return v.phone.GetHome().IsRegional() && v.region == v.phone.GetHome().GetRegion()
 }
 
 // getRegionalSpines returns the spine groups besides the global ones that lead from the region to the phone's home.
-func (v *visit) getRegionalSpines() []topology.GroupKey {
+func (v *portalConnections) getRegionalSpines() []topology.GroupKey {
 	if !v.isAtHome() {
 		return nil
 	}
@@ -43,7 +43,7 @@ func (v *visit) getRegionalSpines() []topology.GroupKey {
 }
 
 // findSpineKey fails for a group that the directory does not list, or that the phone cannot use in this region.
-func (v *visit) findSpineKey(group topology.GroupID) (topology.GroupKey, bool) {
+func (v *portalConnections) findSpineKey(group topology.GroupID) (topology.GroupKey, bool) {
 	if key, isListed := findGroupKey(v.getRegionalSpines(), group); isListed {
 		return key, true
 	}
@@ -51,7 +51,7 @@ func (v *visit) findSpineKey(group topology.GroupID) (topology.GroupKey, bool) {
 }
 
 // getPreferredSpines returns the groups of the phone's home region, unless the region reaches only global ones.
-func (v *visit) getPreferredSpines() []topology.GroupKey {
+func (v *portalConnections) getPreferredSpines() []topology.GroupKey {
 	regional, global := v.getRegionalSpines(), v.phone.directory.Spines
 	if len(regional) == 0 || !v.reachesAnySpine(regional) && v.reachesAnySpine(global) {
 		return global
@@ -59,17 +59,17 @@ func (v *visit) getPreferredSpines() []topology.GroupKey {
 	return regional
 }
 
-func (v *visit) reachesAnySpine(spines []topology.GroupKey) bool {
+func (v *portalConnections) reachesAnySpine(spines []topology.GroupKey) bool {
 	return slices.ContainsFunc(spines, func(spine topology.GroupKey) bool { return !v.unreachableSpines.Contains(spine.ID) })
 }
 
 // shouldAvoidSpineGroup reports whether the region does not reach group, but reaches another.
-func (v *visit) shouldAvoidSpineGroup(group topology.GroupID) bool {
+func (v *portalConnections) shouldAvoidSpineGroup(group topology.GroupID) bool {
 	return v.unreachableSpines.Contains(group) && v.reachesAnySpine(v.getPreferredSpines())
 }
 
 // shouldLeaveSpineGroup also holds for a global group, once the phone's home region has a spine again.
-func (v *visit) shouldLeaveSpineGroup(group topology.GroupID) bool {
+func (v *portalConnections) shouldLeaveSpineGroup(group topology.GroupID) bool {
 	if !v.isAtHome() {
 		return v.shouldAvoidSpineGroup(group)
 	}
@@ -78,14 +78,14 @@ func (v *visit) shouldLeaveSpineGroup(group topology.GroupID) bool {
 }
 
 // isCutOffFrom reports whether the portals have told that no call passes between the phone and a member of home.
-func (v *visit) isCutOffFrom(home topology.Home) bool {
+func (v *portalConnections) isCutOffFrom(home topology.Home) bool {
 	own, unreachable := v.phone.GetHome(), v.unreachableHomes
 	needsCore := home != own || !v.isAtHome()
 	return unreachable.Contains(own) || unreachable.Contains(home) || needsCore && unreachable.Contains(topology.GlobalHome)
 }
 
 // isEndCutOff reports whether e must wait for the repair of a cut. A restored entry names only its first group.
-func (v *visit) isEndCutOff(e *outgoingEnd) bool {
+func (v *portalConnections) isEndCutOff(e *outgoingEnd) bool {
 	if e.peer.ID != (identity.ID{}) {
 		return v.isCutOffFrom(e.peer.Home)
 	}
@@ -102,8 +102,8 @@ func (p *Phone) IsHomeReachable(home topology.Home) bool {
 // IsCutOffFrom reports whether the portals have told that a cut separates the phone from the members of home.
 func (p *Phone) IsCutOffFrom(home topology.Home) bool { return p.visit.isCutOffFrom(home) }
 
-// applyUnreachableHomes adopts that part of a portal's advice.
-func (v *visit) applyUnreachableHomes(now clock.Time, homes topology.HomeSet) {
+// applyUnreachableHomes adopts that part of a portal's portal status.
+func (v *portalConnections) applyUnreachableHomes(now clock.Time, homes topology.HomeSet) {
 	previous := v.unreachableHomes
 	if previous != nil && *previous == homes || previous == nil && homes == (topology.HomeSet{}) {
 		return
@@ -120,9 +120,9 @@ func (v *visit) applyUnreachableHomes(now clock.Time, homes topology.HomeSet) {
 	}
 }
 
-// pollHome asks for new advice while the phone's home is cut off from a region that it visits. Portals announce no change of
+// pollHome asks for new portal status while the phone's home is cut off from a region that it visits. Portals announce no change of
 // another region's home, with which that region could make every phone in the world receive packets.
-func (v *visit) pollHome(now clock.Time) {
+func (v *portalConnections) pollHome(now clock.Time) {
 	if !v.isAtHome() && v.phone.GetHome().IsRegional() && v.unreachableHomes.Contains(v.phone.GetHome()) {
 		v.expediteKeepalives(now.Add(timing.HomePollInterval))
 	}
@@ -134,7 +134,7 @@ func (c *call) getCutTimer() clock.Time {
 	if c.state != stateInviting || !v.isCutOffFrom(c.peer.Home) || c.isInviteAdmitted() {
 		return clock.Never
 	}
-	// Portals announce no repair of another region's home, so that advice must be from after the attempt's start.
+	// Portals announce no repair of another region's home, so that portal status must be from after the attempt's start.
 	if !v.isCutOffFrom(c.phone.GetHome()) && v.getReceiveTime() <= c.invite.startTime {
 		return clock.Never
 	}

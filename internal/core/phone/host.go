@@ -4,12 +4,12 @@ import (
 	"math"
 	"time"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/location/access"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // HostConfig connects a Host to its driver. The callbacks must not call into the Host, and may only
@@ -20,8 +20,8 @@ type HostConfig struct {
 	Directory *topology.Directory
 	Random    *crypt.Random
 	// SendPacket transmits packet, which is valid only during the call. class is that of the frame in it, or
-	// node.ClassControl.
-	SendPacket func(phone *Phone, portal *topology.PortalEntry, class node.Class, packet []byte)
+	// wire.ClassControl.
+	SendPacket func(phone *Phone, portal *topology.PortalEntry, class wire.Class, packet []byte)
 	// SendMappingProbe, if set, transmits packet from a second UDP socket, whose packets the driver also passes
 	// to HandlePacket. It returns false if the portal is not reached by UDP.
 	SendMappingProbe func(phone *Phone, portal *topology.PortalEntry, packet []byte) bool

@@ -88,7 +88,7 @@ func (t *callTable) handleInviteFragment(now clock.Time, via path, delivery *sig
 		if attempt == nil {
 			attempt = t.insertInvite(now, b.id)
 		}
-		t.incoming.NoteDelivery(attempt, delivery)
+		t.incoming.RecordDelivery(attempt, delivery)
 		attempt.Invite.addFragment(now, via, delivery, b)
 		t.processInvite(now, attempt, t.incoming.IsOwnClaim(delivery))
 	}
@@ -215,7 +215,7 @@ func (t *callTable) handleBlindCancel(now clock.Time, via path, delivery *signal
 		return
 	}
 	attempt := t.incoming.FindOrInsert(now, b.id)
-	t.incoming.NoteDelivery(attempt, delivery)
+	t.incoming.RecordDelivery(attempt, delivery)
 	switch {
 	case attempt.Invite != nil && attempt.Invite.opened != nil:
 		t.releaseInvite(now, attempt)

@@ -20,8 +20,8 @@ type portalSearch struct {
 	foundRegion    topology.GroupID
 }
 
-// handleLastingIsolation follows advice that the portal of a has been isolated for timing.IsolationTimeout.
-func (v *visit) handleLastingIsolation(now clock.Time, a *attachment) {
+// handleLastingIsolation follows portal status that the portal of a has been isolated for timing.IsolationTimeout.
+func (v *portalConnections) handleLastingIsolation(now clock.Time, a *attachment) {
 	switch {
 	case v.getWorking() != 0:
 		v.scheduleRetirement(now, a)
@@ -30,7 +30,7 @@ func (v *visit) handleLastingIsolation(now clock.Time, a *attachment) {
 	}
 }
 
-func (v *visit) getSearchTimer() clock.Time {
+func (v *portalConnections) getSearchTimer() clock.Time {
 	if v.outage == nil || v.outage.search.timer == 0 {
 		return clock.Never
 	}
@@ -38,7 +38,7 @@ func (v *visit) getSearchTimer() clock.Time {
 }
 
 // advanceSearch probes the phone's own region and the others in turn.
-func (v *visit) advanceSearch(now clock.Time) {
+func (v *portalConnections) advanceSearch(now clock.Time) {
 	if now < v.getSearchTimer() {
 		return
 	}
@@ -64,7 +64,7 @@ func (v *visit) advanceSearch(now clock.Time) {
 }
 
 // probeSparePortal probes a portal of the region that neither attachment uses, and reports whether there is one.
-func (v *visit) probeSparePortal() bool {
+func (v *portalConnections) probeSparePortal() bool {
 	spares := slices.DeleteFunc(slices.Clone(getPortals(v.phone.directory, v.region)), func(portal topology.PortalEntry) bool {
 		return slices.ContainsFunc(v.attachments[:], func(a attachment) bool { return a.isEstablished && a.portal.ID == portal.ID })
 	})
@@ -76,7 +76,7 @@ func (v *visit) probeSparePortal() bool {
 
 // handleSearchResult asks the phone's own portals before it leaves them. One repair may have reached the probed portal and them
 // together, and their notice of it takes up to timing.NoticePeriod.
-func (v *visit) handleSearchResult(now clock.Time, region topology.GroupID) {
+func (v *portalConnections) handleSearchResult(now clock.Time, region topology.GroupID) {
 	v.outage.search.foundRegion, v.outage.search.timer = region, now.Add(v.estimate.getRepairTimeout())
 	for index := range v.attachments {
 		v.probeAttachment(now, index)

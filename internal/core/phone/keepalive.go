@@ -24,7 +24,7 @@ func (p *Phone) ProbePortal(now clock.Time, portal topology.RouterID) {
 }
 
 // probeAttachment starts a keepalive exchange, unless one is in progress.
-func (v *visit) probeAttachment(now clock.Time, index int) {
+func (v *portalConnections) probeAttachment(now clock.Time, index int) {
 	if a := &v.attachments[index]; a.isEstablished && a.unansweredCount == 0 {
 		v.startExchange(now, index)
 	}
@@ -32,7 +32,7 @@ func (v *visit) probeAttachment(now clock.Time, index int) {
 
 // startExchange continues the echoes of the previous exchange, whose late replies then seem to answer a
 // transmission in the distant future, and are ignored.
-func (v *visit) startExchange(now clock.Time, index int) {
+func (v *portalConnections) startExchange(now clock.Time, index int) {
 	a := &v.attachments[index]
 	a.echo, a.requestTime = a.lastEcho+1, now
 	v.estimate.overlapped &^= 1 << index
@@ -40,7 +40,7 @@ func (v *visit) startExchange(now clock.Time, index int) {
 }
 
 // sendKeepalive sends the next keepalive of an exchange, or gives the portal up after the last one.
-func (v *visit) sendKeepalive(now clock.Time, index int) {
+func (v *portalConnections) sendKeepalive(now clock.Time, index int) {
 	a := &v.attachments[index]
 	switch {
 	case int(a.unansweredCount) < len(timing.KeepaliveSchedule):
@@ -68,12 +68,12 @@ func (v *visit) sendKeepalive(now clock.Time, index int) {
 	if a.isRefreshDue && a.unansweredCount == suspectCount && v.attachments[1-index].receiveTime < a.requestTime {
 		v.probeAttachment(now, 1-index) // It may have been this round's standby.
 	}
-	v.noteKeepalive(now, index)
+	v.recordKeepalive(now, index)
 }
 
 // getQueueDrainTime returns until when the reply to the keepalives of a may wait behind other packets of a thin link. Further keepalives would
 // only lengthen that queue, and end in the replacement of a portal that works. The queue holds nothing for longer than a frame's lifetime.
-func (v *visit) getQueueDrainTime(a *attachment) clock.Time {
+func (v *portalConnections) getQueueDrainTime(a *attachment) clock.Time {
 	if !v.estimate.isThin() {
 		return 0
 	}
@@ -83,13 +83,13 @@ func (v *visit) getQueueDrainTime(a *attachment) clock.Time {
 // shouldKeepSilentPortal reports whether a new handshake would gain nothing. An overloaded portal drops
 // keepalives and defers handshakes, but still delivers. It therefore stays while the binding depends on it
 // alone, or while the other portal answers and the region has no third.
-func (v *visit) shouldKeepSilentPortal(index int) bool {
+func (v *portalConnections) shouldKeepSilentPortal(index int) bool {
 	bound, portalCount := v.phone.registration.binding.attachments, len(getPortals(v.phone.directory, v.region))
 	return bound == 1<<index && portalCount > 1 ||
 		bound == bothAttachments && portalCount == 2 && v.attachments[1-index].unansweredCount <= 1
 }
 
-func (v *visit) handleKeepaliveReply(now clock.Time, index int, reply *access.Reply) {
+func (v *portalConnections) handleKeepaliveReply(now clock.Time, index int, reply *access.Reply) {
 	if v.isAwaitingDirectoryVersion {
 		v.isAwaitingDirectoryVersion = false
 		v.handleDirectoryVersion(now, index, reply.DirectoryVersion)
@@ -104,7 +104,7 @@ func (v *visit) handleKeepaliveReply(now clock.Time, index int, reply *access.Re
 		return
 	}
 	a.sender.ConfirmPeer(sendTime)
-	a.bounds.ObserveEpoch(reply.Advice.ClockEpoch, reply.PortalTime, now)
+	a.bounds.ObserveEpoch(reply.PortalStatus.ClockEpoch, reply.PortalTime, now)
 	a.bounds.ObserveRoundTrip(reply.PortalTime, sendTime, now)
 	if reply.HasMoved && v.mapping.index > 0 && v.attachments[0].isEstablished {
 		v.restartMappingSearch(now)
@@ -119,7 +119,7 @@ func (v *visit) handleKeepaliveReply(now clock.Time, index int, reply *access.Re
 }
 
 // measureExchange adds a periodic exchange to the estimate. isFirst reports that the reply is to its first keepalive.
-func (v *visit) measureExchange(now clock.Time, index int, roundTrip time.Duration, isFirst bool) {
+func (v *portalConnections) measureExchange(now clock.Time, index int, roundTrip time.Duration, isFirst bool) {
 	a, e, mayHaveQueued := &v.attachments[index], &v.estimate, v.hasCarriedFrames(index)
 	if !mayHaveQueued {
 		e.addExchange(a.unansweredCount)
@@ -138,13 +138,13 @@ func (v *visit) measureExchange(now clock.Time, index int, roundTrip time.Durati
 
 // hasCarriedFrames reports whether frames have used the access link during the exchange at index. They delay and
 // displace keepalives, so its round trip is only an upper bound.
-func (v *visit) hasCarriedFrames(index int) bool {
+func (v *portalConnections) hasCarriedFrames(index int) bool {
 	return v.estimate.overlapped.contains(index) || !v.attachments[0].sender.IsIdle() || !v.attachments[1].sender.IsIdle()
 }
 
 // advanceKeepalives serves both attachments together, so that the radio wakes once. Between keepalives
 // it refreshes short-lived NAT mappings with packets that draw no reply.
-func (v *visit) advanceKeepalives(now clock.Time) {
+func (v *portalConnections) advanceKeepalives(now clock.Time) {
 	if now < min(v.keepaliveTimer, v.mappingTimer) {
 		return
 	}
@@ -181,7 +181,7 @@ func (v *visit) advanceKeepalives(now clock.Time) {
 }
 
 // refreshMapping sends a packet that draws no reply, or sets mappingTimer if that can wait.
-func (v *visit) refreshMapping(now clock.Time, index int) {
+func (v *portalConnections) refreshMapping(now clock.Time, index int) {
 	a, dueTime := &v.attachments[index], now
 	// At a longer interval, a check of the NAT relies on regular refreshes.
 	if next := a.sendTime.Add(v.mapping.getRefreshInterval()); v.mapping.index == 0 && next.Sub(now) > timing.KeepaliveJitter {
@@ -198,7 +198,7 @@ func (v *visit) refreshMapping(now clock.Time, index int) {
 }
 
 // sendEmpty sends an acknowledgment, and a lease if one is due. isRepaired is that of addLease.
-func (v *visit) sendEmpty(now clock.Time, index int, isRepaired bool) {
+func (v *portalConnections) sendEmpty(now clock.Time, index int, isRepaired bool) {
 	request := access.Request{Kind: access.MessageEmpty}
 	v.addLease(now, index, &request, isRepaired)
 	v.attachments[index].sendTime = now
@@ -208,7 +208,7 @@ func (v *visit) sendEmpty(now clock.Time, index int, isRepaired bool) {
 // selectStandby selects the attachments whose next keepalive need not be answered. At the shortest interval the
 // portals answer in turn, which still notices the loss of either within timing.MaxKeepaliveInterval. Both have just answered a wake, whose
 // long initiation has also shown whether the link may be thin.
-func (v *visit) selectStandby(isFullSizeDue bool) attachmentSet {
+func (v *portalConnections) selectStandby(isFullSizeDue bool) attachmentSet {
 	first, second := &v.attachments[0], &v.attachments[1]
 	switch {
 	case v.schedule.getInterval() != timing.KeepaliveInterval || v.getWorking() != bothAttachments || first.unansweredCount+second.unansweredCount > 0:
@@ -223,14 +223,14 @@ func (v *visit) selectStandby(isFullSizeDue bool) attachmentSet {
 	}
 }
 
-func (v *visit) sendDetach(index int) {
+func (v *portalConnections) sendDetach(index int) {
 	if a := &v.attachments[index]; a.isEstablished {
 		v.sendRequest(a, &access.Request{Kind: access.MessageDetach})
 	}
 }
 
 // getThrottle returns the share of new attempts, in 255ths, that the phone must not send.
-func (v *visit) getThrottle(now clock.Time) uint8 {
+func (v *portalConnections) getThrottle(now clock.Time) uint8 {
 	if now >= v.throttleExpiry {
 		return 0
 	}

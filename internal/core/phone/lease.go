@@ -32,11 +32,13 @@ func (s *keepaliveSchedule) getInterval() time.Duration {
 	return time.Duration(s.intervalSeconds) * time.Second
 }
 
-func (v *visit) getLeaseCheckTimer() clock.Time { return cmp.Or(v.leaseCheckTime, clock.Never) }
+func (v *portalConnections) getLeaseCheckTimer() clock.Time {
+	return cmp.Or(v.leaseCheckTime, clock.Never)
+}
 
 // addLease puts a lease into a request that soon follows a handshake, or to an attachment that is owed one, so that it needs no keepalive
 // for that. isRepaired reports that a loss of the packet causes another one: it is a frame that is repeated, or the acknowledgment of one.
-func (v *visit) addLease(now clock.Time, index int, request *access.Request, isRepaired bool) {
+func (v *portalConnections) addLease(now clock.Time, index int, request *access.Request, isRepaired bool) {
 	if v.leaseCheckTime == 0 && !v.schedule.owedLeases.contains(index) {
 		return
 	}
@@ -51,14 +53,14 @@ func (v *visit) addLease(now clock.Time, index int, request *access.Request, isR
 }
 
 // scheduleLeaseCheck must follow each handshake.
-func (v *visit) scheduleLeaseCheck(now clock.Time) {
+func (v *portalConnections) scheduleLeaseCheck(now clock.Time) {
 	v.leaseCheckTime = now.Add(v.phone.host.drawBetween(timing.FirstKeepaliveDelay, 2*timing.FirstKeepaliveDelay))
 	v.estimate.dueSampleCount, v.estimate.remainingCheckCount = uint8(len(v.estimate.recent.roundTripMilliseconds)), maxCorrectionCount
 }
 
 // advanceLeaseCheck replaces the round trips of handshakes with those of keepalives, and then gives each portal the resulting policy.
 // It sends keepalives at once if the packets since a handshake have left a portal without a plausible policy.
-func (v *visit) advanceLeaseCheck(now clock.Time) {
+func (v *portalConnections) advanceLeaseCheck(now clock.Time) {
 	if now < v.getLeaseCheckTimer() {
 		return
 	}
@@ -82,7 +84,7 @@ func (v *visit) advanceLeaseCheck(now clock.Time) {
 
 // requestSamples schedules another lease check, and sends keepalives once no packet has arrived for timing.FirstHeartbeatDelay. They
 // replace a call's first heartbeat, and a short wake ends before them. Their lease follows within the 10 s for which the latest frame may show.
-func (v *visit) requestSamples(now clock.Time) {
+func (v *portalConnections) requestSamples(now clock.Time) {
 	if sendTime := v.getReceiveTime().Add(timing.FirstHeartbeatDelay); now < sendTime {
 		v.leaseCheckTime = sendTime
 		return
@@ -97,7 +99,7 @@ func (v *visit) requestSamples(now clock.Time) {
 
 // getOwedLeaseTime returns until when a lease may wait for another packet to travel with. A phone that has just had a call's
 // message can be found anyway, and a short wake usually ends before then.
-func (v *visit) getOwedLeaseTime() (deadline clock.Time) {
+func (v *portalConnections) getOwedLeaseTime() (deadline clock.Time) {
 	for _, c := range v.phone.calls.entries {
 		if c.receiveTime != 0 {
 			deadline = max(deadline, c.receiveTime.Add(timing.MaxLeaseDelay))
@@ -107,7 +109,7 @@ func (v *visit) getOwedLeaseTime() (deadline clock.Time) {
 }
 
 // expediteKeepalives sends the next periodic keepalives by deadline.
-func (v *visit) expediteKeepalives(deadline clock.Time) {
+func (v *portalConnections) expediteKeepalives(deadline clock.Time) {
 	if deadline < v.keepaliveTimer {
 		v.keepaliveTimer, v.schedule.intervalSeconds = deadline, 0
 	}
@@ -115,7 +117,7 @@ func (v *visit) expediteKeepalives(deadline clock.Time) {
 
 // scheduleKeepalives sets the timer of the next periodic keepalives, and returns the time until then. It draws a new
 // phase unless those that leave now are on the schedule of interval.
-func (v *visit) scheduleKeepalives(now clock.Time, interval time.Duration) time.Duration {
+func (v *portalConnections) scheduleKeepalives(now clock.Time, interval time.Duration) time.Duration {
 	jitter := timing.KeepaliveJitter
 	if v.schedule.getInterval() != interval {
 		jitter = interval
@@ -127,7 +129,7 @@ func (v *visit) scheduleKeepalives(now clock.Time, interval time.Duration) time.
 // drawLease returns a lease that outlasts the next keepalive. At a random moment, the time until that is uniform
 // over the phone's interval. With one uniform term for each other interval, the rest of the lease has the same
 // distribution for all of them. A new visit has the shortest interval, which would otherwise mark it.
-func (v *visit) drawLease(now clock.Time) access.Lease {
+func (v *portalConnections) drawLease(now clock.Time) access.Lease {
 	duration := max(v.keepaliveTimer.Sub(now), 0) + timing.LeaseGracePeriod
 	for _, interval := range timing.KeepaliveIntervals {
 		if interval != max(v.schedule.getInterval(), timing.KeepaliveInterval) {
@@ -139,7 +141,7 @@ func (v *visit) drawLease(now clock.Time) access.Lease {
 
 // correctLease must be called after a periodic exchange. A policy that rests on a stalled handshake, or lacks the round trip
 // of a full packet, would mark a new visit until the next keepalive. Jitter changes the policies of old visits too.
-func (v *visit) correctLease(now clock.Time, index int) {
+func (v *portalConnections) correctLease(now clock.Time, index int) {
 	recent, other := &v.estimate.recent, &v.attachments[1-index]
 	isOutdated := recent.lacksFullSizeSample() || !differOnlyByJitter(v.attachments[index].leasePolicy, recent.getRepairPolicy())
 	if isOutdated && !other.isFullSizeDue && v.schedule.intervalSeconds != 0 && v.schedule.correctionCount < maxCorrectionCount {

@@ -79,7 +79,7 @@ func (c *call) checkSilence(now clock.Time) {
 	}
 }
 
-func (c *call) notePeerAlive(now clock.Time) {
+func (c *call) recordPeerAlive(now clock.Time) {
 	if c.isPeerSilent && c.isActive() {
 		c.emitEvent(Event{Kind: EventPeerResponsive})
 	}

@@ -95,7 +95,7 @@ func (m *mappingSearch) completeCheck(now clock.Time) {
 }
 
 // getMappingTestDelay returns the time from a handshake to the first test. Most wakes end before a test could.
-func (v *visit) getMappingTestDelay() time.Duration {
+func (v *portalConnections) getMappingTestDelay() time.Duration {
 	if g := &v.phone.registration; g.state == StateLoggingIn && g.pushState != nil {
 		return timing.KeepaliveInterval
 	}
@@ -103,7 +103,7 @@ func (v *visit) getMappingTestDelay() time.Duration {
 }
 
 // restartMappingSearch returns to the shortest interval, after the NAT has dropped a mapping sooner than it used to.
-func (v *visit) restartMappingSearch(now clock.Time) {
+func (v *portalConnections) restartMappingSearch(now clock.Time) {
 	v.mapping = mappingSearch{timer: now, upper: longestMappingIndex}
 	v.mappingTimer = now.Add(v.mapping.getRefreshInterval())
 }
@@ -126,7 +126,7 @@ func (m *mappingSearch) handleReply(now clock.Time, roundTrip time.Duration, por
 }
 
 // advanceMappingSearch tests through the first attachment.
-func (v *visit) advanceMappingSearch(now clock.Time) {
+func (v *portalConnections) advanceMappingSearch(now clock.Time) {
 	m, a := &v.mapping, &v.attachments[0]
 	if now < m.timer {
 		return

@@ -237,7 +237,7 @@ func (p *Phone) sendEnd(now clock.Time, via path, e *outgoingEnd) {
 		}
 	} else {
 		// The peer needs a new handle only for its confirmation, if it has none or the one that it has may have failed.
-		needsHandle := submission.IsFinal || form(e.body[0]) == formResponse
+		needsHandle := submission.IsFinal || bodyType(e.body[0]) == formResponse
 		submission.To, submission.OmitsFrom = e.peerHandle, !needsHandle || p.calls.findCall(e.callID) == nil
 		submission.AcknowledgesRecord = e.attempt != nil && e.attempt.CarryAcknowledgment()
 		via.flags |= getRecordFlags(e.kind, via)

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/location/access"
@@ -52,7 +51,7 @@ func TestEndIsSavedOnlyWhileItIsOverdue(t *testing.T) {
 func TestEndGoesByIdentityIfItsHandleDoesNotOpen(t *testing.T) {
 	a := cancelInRingback(t)
 	first := a.takeSubmission(a.request, signaling.KindInCall)
-	a.takeFrames(node.ClassInvite)
+	a.takeFrames(wire.ClassInvite)
 	a.replyToEnd(wire.ReasonResend)
 	a.run(time.Minute)
 	sent := a.takeSubmissions(a.request, signaling.KindInvite)
@@ -84,10 +83,10 @@ func TestSavedEndIsDiscardedAfterABoundedNumberOfStarts(t *testing.T) {
 func TestRefusedAttemptIsCancelledOnlyWhenThePhoneLeaves(t *testing.T) {
 	f, request := newRegisteredFixture(t)
 	f.callAlice()
-	f.advice = access.Advice{Throttle: 1}
-	f.refuse(f.takeFrame(node.ClassInvite), wire.ReasonOverload, 0)
+	f.portalStatus = access.PortalStatus{Throttle: 1}
+	f.refuse(f.takeFrame(wire.ClassInvite), wire.ReasonOverload, 0)
 	f.run(time.Minute)
-	require.Empty(t, f.takeFrames(node.ClassInvite))
+	require.Empty(t, f.takeFrames(wire.ClassInvite))
 	require.Empty(t, f.phone.EncodeEnds())
 	f.phone.EndCalls(f.now, ReasonPowerOff)
 	require.True(t, signaling.IsCancelBody(f.takeSubmission(request, signaling.KindInvite).Body))

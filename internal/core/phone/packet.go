@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/location/access"
 	"github.com/vanterra/mist/internal/protocol/timing"
@@ -12,7 +11,7 @@ import (
 )
 
 // sendFrame sends a wire.SpineEnvelope of r, which may be in outbound[1], until the portal acknowledges it.
-func (v *visit) sendFrame(now clock.Time, via path, r *route, class node.Class, payload []byte) {
+func (v *portalConnections) sendFrame(now clock.Time, via path, r *route, class wire.Class, payload []byte) {
 	a, host := &v.attachments[via.attachmentIndex], v.phone.host
 	deadline := cmp.Or(via.scheduledTime, now).Add(getFrameLifetime(class, via))
 	request := v.newFrameRequest(now, via, r, class, payload)
@@ -32,12 +31,12 @@ func (v *visit) sendFrame(now clock.Time, via path, r *route, class node.Class, 
 }
 
 // newFrameRequest leaves the deadline to the caller.
-func (v *visit) newFrameRequest(now clock.Time, via path, r *route, class node.Class, payload []byte) access.Request {
+func (v *portalConnections) newFrameRequest(now clock.Time, via path, r *route, class wire.Class, payload []byte) access.Request {
 	request := access.Request{
 		Kind: access.MessageFrame, Class: class, Flags: via.flags, Priority: via.priority, SpineGroup: r.spineGroup, RelayGeneration: r.relayGeneration, Tag: via.tag,
 		Payload: payload,
 	}
-	if class == node.ClassRegister {
+	if class == wire.ClassRegister {
 		request.Lease = v.drawLease(now)
 	}
 	if otherIndex := 1 - via.attachmentIndex; r.getNamed().contains(otherIndex) {
@@ -46,7 +45,7 @@ func (v *visit) newFrameRequest(now clock.Time, via path, r *route, class node.C
 	return request
 }
 
-func (v *visit) transmitFrames(now clock.Time, a *attachment) {
+func (v *portalConnections) transmitFrames(now clock.Time, a *attachment) {
 	host := v.phone.host
 	hasStalled := a.sender.Transmit(now, &host.pool, v.estimate.getRepairPolicy(), &a.session, func(outgoing *access.Outgoing) {
 		host.config.SendPacket(v.phone, a.portal, outgoing.Class, outgoing.GetPacket())
@@ -58,7 +57,7 @@ func (v *visit) transmitFrames(now clock.Time, a *attachment) {
 
 // hedgeTransmission makes one timeout suffice for a stall, unless the portal of via answers a keepalive until then. A call to a sleeping
 // phone has no time for two. It reports false if the link is too slow for that to help, or the transmission is not the first.
-func (v *visit) hedgeTransmission(via path) bool {
+func (v *portalConnections) hedgeTransmission(via path) bool {
 	isHedged := !via.flags.Has(wire.FlagRetransmission) && !v.estimate.isThin() && v.estimate.getRepairTimeout() <= timing.MaxUnduplicatedTimeout
 	if isHedged {
 		v.attachments[via.attachmentIndex].sender.Hedge()
@@ -69,7 +68,7 @@ func (v *visit) hedgeTransmission(via path) bool {
 // hedgeInvite also probes the portal in time for the first timeout, so that a random loss does not send the invite
 // across the uplink twice. On a short path the invite's own schedule is as fast. The refresh that confirms a provisional invite needs no probe,
 // because its portal has just delivered the wake's reply.
-func (v *visit) hedgeInvite(now clock.Time, via path, isConfirmation bool) {
+func (v *portalConnections) hedgeInvite(now clock.Time, via path, isConfirmation bool) {
 	if v.estimate.isLongPath() && v.hedgeTransmission(via) && !isConfirmation {
 		a := &v.attachments[via.attachmentIndex]
 		a.timer = min(a.timer, now.Add(timing.HedgeProbeDelay))
@@ -84,7 +83,7 @@ func (a *attachment) getRepairTimer() clock.Time {
 }
 
 // advanceRepair repeats frames and sends a due acknowledgment.
-func (v *visit) advanceRepair(now clock.Time, index int) {
+func (v *portalConnections) advanceRepair(now clock.Time, index int) {
 	a := &v.attachments[index]
 	if now < a.getRepairTimer() {
 		return
@@ -101,19 +100,19 @@ func (v *visit) advanceRepair(now clock.Time, index int) {
 }
 
 // rerouteFrames treats the portal at index like one without a relay, so that its unacknowledged frames are sent through the other.
-func (v *visit) rerouteFrames(now clock.Time, index int) {
+func (v *portalConnections) rerouteFrames(now clock.Time, index int) {
 	for tag := range v.attachments[index].sender.Tags {
 		v.phone.handleAccessRefusal(now, index, &wire.Refusal{Reason: wire.ReasonNoRelay, Tag: tag})
 	}
 }
 
 // sendRequest sends request once. It overwrites both outbound buffers.
-func (v *visit) sendRequest(a *attachment, request *access.Request) {
+func (v *portalConnections) sendRequest(a *attachment, request *access.Request) {
 	host := v.phone.host
 	host.config.SendPacket(v.phone, a.portal, request.Class, a.session.Seal(host.outbound[1][:0], request.Append(host.outbound[0][:0])))
 }
 
-func (v *visit) handleDataPacket(now clock.Time, index int, packet *access.Packet) {
+func (v *portalConnections) handleDataPacket(now clock.Time, index int, packet *access.Packet) {
 	a := &v.attachments[index]
 	incoming, isAuthentic := a.session.Open(v.phone.host.inbound[0][:], packet)
 	if !isAuthentic {
@@ -128,7 +127,7 @@ func (v *visit) handleDataPacket(now clock.Time, index int, packet *access.Packe
 }
 
 // handleMessage processes one message of incoming, or nil for the copy of an earlier packet.
-func (v *visit) handleMessage(now clock.Time, index int, incoming *access.Incoming, message []byte) {
+func (v *portalConnections) handleMessage(now clock.Time, index int, incoming *access.Incoming, message []byte) {
 	a := &v.attachments[index]
 	var reply access.Reply
 	isNew := reply.Parse(message)
@@ -149,9 +148,9 @@ func (v *visit) handleMessage(now clock.Time, index int, incoming *access.Incomi
 	v.probeCallsAfterOutage(now, a.mayFollowLoss(now, incoming, &reply))
 	a.receiveTime = now
 	if incoming.IsNewest {
-		v.applyAdvice(now, index, reply.Advice)
+		v.applyPortalStatus(now, index, reply.PortalStatus)
 	}
-	if incoming.IsNewest && reply.Kind != access.MessageKeepalive && reply.Advice.ClockEpoch != a.bounds.GetEpoch() {
+	if incoming.IsNewest && reply.Kind != access.MessageKeepalive && reply.PortalStatus.ClockEpoch != a.bounds.GetEpoch() {
 		v.probeAttachment(now, index)
 	}
 	if reply.HasBriefOutage {

@@ -67,7 +67,7 @@ type Phone struct {
 	// directory is the one to which the phone has reacted.
 	directory *topology.Directory
 
-	visit        visit
+	visit        portalConnections
 	registration registration
 	calls        callTable
 	// outbox outlives the tenure, and PowerOff.
@@ -81,7 +81,7 @@ type Phone struct {
 func (p *Phone) Initialize(host *Host, config Config) {
 	config.MaxCalls = max(config.MaxCalls, 1)
 	*p = Phone{
-		host: host, config: config, visit: visit{phone: p}, calls: callTable{phone: p},
+		host: host, config: config, visit: portalConnections{phone: p}, calls: callTable{phone: p},
 		registration: registration{phone: p, heldVersion: config.VersionHint, incarnation: drawNonzero[uint64](host.config.Random)},
 	}
 	p.calls.incoming = incoming.NewTable[incomingInvite](signaling.ClaimNonce(drawNonzero[uint64](host.config.Random)))

@@ -11,7 +11,7 @@ import (
 // random loss seldom shortens it.
 
 // findWatchedAttachment returns the attachment on which the phone depends alone by its own choice. An overloaded portal is spared.
-func (v *visit) findWatchedAttachment() (index int, isFound bool) {
+func (v *portalConnections) findWatchedAttachment() (index int, isFound bool) {
 	for index := range v.attachments {
 		if v.attachments[1-index].isDelayed() && v.isDependable(index) && v.attachments[index].unansweredCount == 0 && v.throttle == 0 {
 			return index, true
@@ -20,7 +20,7 @@ func (v *visit) findWatchedAttachment() (index int, isFound bool) {
 	return 0, false
 }
 
-func (v *visit) getWatchTimer() clock.Time {
+func (v *portalConnections) getWatchTimer() clock.Time {
 	index, isWatching := v.findWatchedAttachment()
 	switch receiveTime, heartbeatTime := v.attachments[index].receiveTime, v.attachments[1-index].sendTime; {
 	case !isWatching:
@@ -32,7 +32,7 @@ func (v *visit) getWatchTimer() clock.Time {
 	}
 }
 
-func (v *visit) advanceWatch(now clock.Time) {
+func (v *portalConnections) advanceWatch(now clock.Time) {
 	if now < v.getWatchTimer() {
 		return
 	}
@@ -46,7 +46,7 @@ func (v *visit) advanceWatch(now clock.Time) {
 }
 
 // probeLostPortal tests the attachment at index if the other portal reports it in lostPortals. A false report costs one keepalive.
-func (v *visit) probeLostPortal(now clock.Time, index int, lostPortals uint32) {
+func (v *portalConnections) probeLostPortal(now clock.Time, index int, lostPortals uint32) {
 	if a := &v.attachments[index]; a.isEstablished && a.unansweredCount == 0 && lostPortals&health.GetRouterBit(a.portal.ID) != 0 {
 		v.reportedLost |= 1 << index
 		v.startExchange(now, index)

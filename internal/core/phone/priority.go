@@ -13,7 +13,7 @@ import (
 // delay the roams of connected calls.
 const maxUrgentRefusalCount = 4
 
-func (v *visit) getHandshakePriority() wire.Priority {
+func (v *portalConnections) getHandshakePriority() wire.Priority {
 	g := &v.phone.registration
 	if g.state == StateLoggingIn && v.getEstablished() != 0 && !g.login.isDeferred {
 		return wire.PriorityAdmittedCall // The other portal has admitted the login as a whole.

@@ -32,8 +32,8 @@ func invertCallID(id CallID) CallID {
 	return id
 }
 
-// noteRotation follows a directory that has replaced keys.
-func (c *call) noteRotation() {
+// recordRotation follows a directory that has replaced keys.
+func (c *call) recordRotation() {
 	if c.hasSeenRotation = true; c.query != nil {
 		c.query.count, c.query.nextTime = 0, 0
 	}

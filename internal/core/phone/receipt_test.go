@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/wire"
@@ -69,7 +68,7 @@ func TestAttemptOutlastsAnOutageOfItsAccessLink(t *testing.T) {
 
 func TestRefusedRefreshesEndTheAttemptAsBusy(t *testing.T) {
 	for name, refuse := range map[string]func(*admittedAttempt){
-		"portal":     func(a *admittedAttempt) { a.refuse(a.takeFrame(node.ClassInvite), wire.ReasonOverload, 0) },
+		"portal":     func(a *admittedAttempt) { a.refuse(a.takeFrame(wire.ClassInvite), wire.ReasonOverload, 0) },
 		"lighthouse": func(a *admittedAttempt) { a.replyAsLeader(wire.ReasonOverload) },
 	} {
 		t.Run(name, func(t *testing.T) {

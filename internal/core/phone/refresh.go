@@ -3,11 +3,11 @@ package phone
 import (
 	"time"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // advanceRefresh counts a keepalive interval that starts now, and sends a signaling.Refresh if one is due.
@@ -22,7 +22,7 @@ func (g *registration) advanceRefresh(now clock.Time, interval time.Duration) (u
 		envelope, key := signaling.Envelope{Kind: signaling.EnvelopeRefresh, Resume: g.resumption.handle}, signaling.DeriveRefreshKey(&g.resumption.secret)
 		sealed := key.Seal(envelope.Append(buffers[1][:0]), crypt.Uplink, refresh.Append(buffers[0][:0]))
 		via := path{attachmentIndex: visit.selectAttachment(g.phone.host.config.Random.IntN(len(visit.attachments)), r.attachments)}
-		visit.sendFrame(now, via, r, node.ClassRegister, g.sealForSpine(r, sealed, true))
+		visit.sendFrame(now, via, r, wire.ClassRegister, g.sealForSpine(r, sealed, true))
 		used = 1 << via.attachmentIndex
 	}
 	if isDue {

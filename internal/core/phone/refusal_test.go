@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
@@ -17,7 +16,7 @@ func TestRefusedRequestKeepsItsQueuePositionUntilTheAcknowledgment(t *testing.T)
 	// refuseRequest refuses the latest transmission, and returns the time until the next.
 	refuseRequest := func(retryAfter time.Duration) time.Duration {
 		refusalTime := f.now
-		f.refuse(f.takeFrame(node.ClassRegister), wire.ReasonOverload, retryAfter)
+		f.refuse(f.takeFrame(wire.ClassRegister), wire.ReasonOverload, retryAfter)
 		delay := f.phone.registration.request.timer.Sub(refusalTime)
 		f.run(delay + time.Millisecond)
 		return delay

@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/location/access"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/wire"
@@ -16,8 +15,8 @@ func TestAttemptWhoseOnlyTransmissionWasRefusedIsCancelledAtALateResponse(t *tes
 	f, request := newRegisteredFixture(t)
 	id := f.callAlice()
 	ringing := f.newRinging(id)
-	f.advice = access.Advice{Throttle: 1}
-	f.refuse(f.takeFrame(node.ClassInvite), wire.ReasonOverload, 0)
+	f.portalStatus = access.PortalStatus{Throttle: 1}
+	f.refuse(f.takeFrame(wire.ClassInvite), wire.ReasonOverload, 0)
 	f.run(2 * timing.CallLinger)
 	require.Equal(t, []string{"busy overload"}, f.takeEvents())
 	f.deliver(request, ringing)

@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/location/access"
@@ -59,7 +58,7 @@ func TestAccessLinkDoesNotRepeatACancelledTakeover(t *testing.T) {
 			}
 			f.phone.CancelTakeover(f.now)
 			f.run(3 * time.Second)
-			frames := f.takeFrames(node.ClassRegister)
+			frames := f.takeFrames(wire.ClassRegister)
 			require.NotEmpty(t, frames)
 			for _, frame := range frames {
 				f.frames = []*sentFrame{frame}
@@ -128,7 +127,7 @@ func TestStaleReplyAndNoticeAreIgnored(t *testing.T) {
 	f.deliver(request, signaling.Delivery{Kind: signaling.KindRefusal, Version: 1, Tenure: 1, Refusal: wire.Refusal{Reason: wire.ReasonSuperseded}})
 	f.reply(f.roam(), signaling.RegistrationReply{Status: signaling.StatusConflict, Version: 4, Tenure: 4, Incarnation: 7})
 	require.Equal(t, []string{"registered"}, f.takeEvents())
-	require.Empty(t, f.takeFrames(node.ClassRegister))
+	require.Empty(t, f.takeFrames(wire.ClassRegister))
 }
 
 func TestPhoneRegistersAgainAfterItsGroupLostTheBinding(t *testing.T) {
@@ -166,7 +165,7 @@ func TestRefusalOfACommittedRequestSparesCalls(t *testing.T) {
 	f.refuseEnvelope(request, wire.Refusal{Reason: wire.ReasonOverload, RetryAfter: 10 * time.Second})
 	f.run(4 * time.Second)
 	require.Empty(t, f.takeEvents())
-	require.Empty(t, f.takeFrames(node.ClassRegister), "the request did not wait for its RetryAfter")
+	require.Empty(t, f.takeFrames(wire.ClassRegister), "the request did not wait for its RetryAfter")
 }
 
 func TestRefusedRequestWaitsForRetryAfter(t *testing.T) {
@@ -174,7 +173,7 @@ func TestRefusedRequestWaitsForRetryAfter(t *testing.T) {
 	request := f.roam()
 	f.refuse(request.sentFrame, wire.ReasonOverload, 10*time.Second)
 	f.run(15 * time.Second)
-	require.InDelta(t, 10*time.Second, f.takeFrames(node.ClassRegister)[0].time.Sub(request.time), float64(5*time.Second))
+	require.InDelta(t, 10*time.Second, f.takeFrames(wire.ClassRegister)[0].time.Sub(request.time), float64(5*time.Second))
 }
 
 func TestStaleResumeHandleFallsBackToAFullRequest(t *testing.T) {
@@ -188,7 +187,7 @@ func TestStaleResumeHandleFallsBackToAFullRequest(t *testing.T) {
 func TestStaleUplinkHandleIsReplaced(t *testing.T) {
 	f, _ := newRegisteredFixture(t)
 	f.callAlice()
-	f.refuse(f.takeFrame(node.ClassInvite), wire.ReasonStaleKey, 0)
+	f.refuse(f.takeFrame(wire.ClassInvite), wire.ReasonStaleKey, 0)
 	require.EqualValues(t, 1, f.takeRequest().ExpectedVersion)
 }
 
@@ -241,7 +240,7 @@ func TestLighthouseOutageChangesNeitherSpineGroupNorPortals(t *testing.T) {
 func TestBindingIsRefreshedPeriodicallyAndReplacedWithinTheHandleEpoch(t *testing.T) {
 	f, first := newRegisteredFixture(t)
 	f.run(time.Hour)
-	frames := f.takeFrames(node.ClassRegister)
+	frames := f.takeFrames(wire.ClassRegister)
 	requestIndex := slices.IndexFunc(frames, func(frame *sentFrame) bool { return len(frame.Payload) == len(first.Payload) })
 	require.InDelta(t, 40*time.Minute, frames[requestIndex].time.Sub(first.time), float64(10*time.Minute))
 	require.GreaterOrEqual(t, requestIndex, 2)
@@ -287,14 +286,14 @@ func TestNewKeyGenerationCausesARegistration(t *testing.T) {
 func TestVisitsShareNoBytes(t *testing.T) {
 	f, login := newRegisteredFixture(t)
 	f.callAlice()
-	before := []*sentFrame{login.sentFrame, f.takeFrame(node.ClassInvite)}
+	before := []*sentFrame{login.sentFrame, f.takeFrame(wire.ClassInvite)}
 	roam := f.roam()
 	f.run(time.Second)
-	require.Empty(t, f.takeFrames(node.ClassInvite), "the old uplink handle was used")
+	require.Empty(t, f.takeFrames(wire.ClassInvite), "the old uplink handle was used")
 	f.acknowledge(roam, 2)
 
 	const windowSize = 8
-	for _, later := range []*sentFrame{roam.sentFrame, f.takeFrame(node.ClassInvite)} {
+	for _, later := range []*sentFrame{roam.sentFrame, f.takeFrame(wire.ClassInvite)} {
 		for _, earlier := range before {
 			require.NotEqual(t, earlier.Tag, later.Tag)
 			for start := range len(earlier.Payload) - windowSize {
@@ -367,5 +366,5 @@ func TestLoginStopsWaitingForAPortalThatKeepsDeferringIt(t *testing.T) {
 	startTime := f.now
 	f.login()
 	f.run(timing.MaxLoginDeferral)
-	require.Equal(t, timing.MaxLoginDeferral, f.takeFrames(node.ClassRegister)[0].time.Sub(startTime))
+	require.Equal(t, timing.MaxLoginDeferral, f.takeFrames(wire.ClassRegister)[0].time.Sub(startTime))
 }

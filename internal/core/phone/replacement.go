@@ -19,7 +19,7 @@ const suspectCount = 2
 const unreportedLossDelay = 2*timing.KeepaliveInterval + 7*time.Second
 
 // replaceAttachment closes an attachment and schedules a handshake with another portal.
-func (v *visit) replaceAttachment(now clock.Time, index int) {
+func (v *portalConnections) replaceAttachment(now clock.Time, index int) {
 	hadRequest, receiveTime := v.phone.registration.request != nil, v.attachments[index].receiveTime
 	delayStartTime := now
 	if v.reportedLost.contains(index) { // All phones get the report together, so it must not advance their registrations.
@@ -44,7 +44,7 @@ func (v *visit) replaceAttachment(now clock.Time, index int) {
 }
 
 // isDependable reports whether the binding leads to the attachment at index, and its portal shows no sign of trouble.
-func (v *visit) isDependable(index int) bool {
+func (v *portalConnections) isDependable(index int) bool {
 	a := &v.attachments[index]
 	return v.phone.registration.binding.attachments.contains(index) && a.unansweredCount < suspectCount &&
 		a.retireTimer == clock.Never && !a.isIsolated && !a.isPortalStalling
@@ -61,15 +61,15 @@ func (a *attachment) isRefused() bool {
 }
 
 // expediteReplacement ends the delay that replaceAttachment has given the attachment at index, unless the other is dependable.
-func (v *visit) expediteReplacement(now clock.Time, index int) {
+func (v *portalConnections) expediteReplacement(now clock.Time, index int) {
 	if a := &v.attachments[index]; a.isDelayed() && !v.isDependable(1-index) {
 		a.timer = min(a.timer, now)
 	}
 }
 
-// noteKeepalive must be called after each keepalive to the portal at index. If neither portal answers, it probes a
+// recordKeepalive must be called after each keepalive to the portal at index. If neither portal answers, it probes a
 // third: a reply shows that the portals have failed, and not the access link.
-func (v *visit) noteKeepalive(now clock.Time, index int) {
+func (v *portalConnections) recordKeepalive(now clock.Time, index int) {
 	v.expediteReplacement(now, 1-index)
 	if g := &v.phone.registration; g.request != nil && g.expectsCalls() && !g.request.isRefused && v.shouldLeavePortal(g.request.route.attachments, true) {
 		g.request.timer = now
@@ -87,7 +87,7 @@ func (v *visit) noteKeepalive(now clock.Time, index int) {
 }
 
 // abandonSilentPortals ends both keepalive exchanges early. Replies that are already on their way may still arrive.
-func (v *visit) abandonSilentPortals(now clock.Time) {
+func (v *portalConnections) abandonSilentPortals(now clock.Time) {
 	for index := range v.attachments {
 		if a := &v.attachments[index]; a.isEstablished && a.unansweredCount >= suspectCount {
 			a.unansweredCount = max(a.unansweredCount, uint8(len(timing.KeepaliveSchedule)))

@@ -3,7 +3,6 @@ package phone
 import (
 	"slices"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
@@ -37,7 +36,7 @@ type request struct {
 	isResumed, isCommitted bool
 	// isOutdated becomes resumption.isOutdated.
 	isOutdated bool
-	// isRefused is set while the request waits out a refusal, and isPrompted once noteCommitted acted.
+	// isRefused is set while the request waits out a refusal, and isPrompted once recordCommitted acted.
 	isRefused, isPrompted bool
 	// isDenied is set after a denial that is not final. The retry is a new request, which has the current certificate.
 	isDenied bool
@@ -53,9 +52,9 @@ func (r *request) getOtherRoute() *route {
 	return &r.route
 }
 
-// noteCommitted retransmits the request by retransmissionTime, after a call message arrived by its route. The
+// recordCommitted retransmits the request by retransmissionTime, after a call message arrived by its route. The
 // reply was lost or is late, and the phone cannot respond without the handles in it.
-func (r *request) noteCommitted(retransmissionTime clock.Time) {
+func (r *request) recordCommitted(retransmissionTime clock.Time) {
 	if !r.isPrompted {
 		r.isPrompted, r.timer = true, min(r.timer, retransmissionTime)
 	}
@@ -126,7 +125,7 @@ func (g *registration) sealRequest(r *request) error {
 func (g *registration) sealForSpine(r *route, sealed []byte, isOneWay bool) []byte {
 	envelope := wire.SpineEnvelope{Generation: r.spineGeneration, Encapsulation: r.encapsulation}
 	uplink := wire.SpineUplink{LighthouseGroup: r.lighthouseGroup, IsOneWay: isOneWay, Payload: sealed}
-	return r.spineKey.Seal(envelope.Append(nil, node.ClassRegister), crypt.Uplink, uplink.Append(g.phone.host.outbound[0][:0], node.ClassRegister))
+	return r.spineKey.Seal(envelope.Append(nil, wire.ClassRegister), crypt.Uplink, uplink.Append(g.phone.host.outbound[0][:0], wire.ClassRegister))
 }
 
 // sealRegistration returns the request's signaling.Envelope for each payload, and puts that of invitePayload there. It does not resume
@@ -209,7 +208,7 @@ func (g *registration) retransmitRequest(now clock.Time) {
 
 // shouldLeavePortal reports whether named holds only a silent portal, and the other one answers. A phone that is
 // missing calls does not wait for the end of the keepalive exchange.
-func (v *visit) shouldLeavePortal(named attachmentSet, expectsCalls bool) bool {
+func (v *portalConnections) shouldLeavePortal(named attachmentSet, expectsCalls bool) bool {
 	answering := v.getAnswering()
 	for index := range v.attachments {
 		if expectsCalls && named == 1<<index && v.attachments[index].unansweredCount >= suspectCount && v.attachments[1-index].unansweredCount < suspectCount {
@@ -259,9 +258,9 @@ func (g *registration) transmitRequest(now clock.Time) {
 	via := g.startRequestTransmission(now, r.route.attachments)
 	isDuplicated := isRoam && g.phone.visit.isUrgent(now, now.Sub(r.startTime)) && r.unansweredCount > 2
 	for _, payload := range g.getRequestPayloads() {
-		g.phone.visit.sendFrame(now, via, &r.route, node.ClassRegister, payload)
+		g.phone.visit.sendFrame(now, via, &r.route, wire.ClassRegister, payload)
 		if isDuplicated {
-			g.phone.visit.sendFrame(now, g.phone.visit.getDuplicatePath(via, r.route.attachments), &r.route, node.ClassRegister, payload)
+			g.phone.visit.sendFrame(now, g.phone.visit.getDuplicatePath(via, r.route.attachments), &r.route, wire.ClassRegister, payload)
 		}
 	}
 	if isRoam && g.state == StateLoggingIn {

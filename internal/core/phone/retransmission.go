@@ -53,7 +53,7 @@ func (r *retransmitter) hasTag(tag uint32) bool {
 // startInviteTransmission is startTransmission for a message that states the age of its attempt. It keeps
 // the schedule's times independent of the round trip, so that a transmission on schedule can state its
 // exact age. One that is rounded up would end the ring before the timeout.
-func (v *visit) startInviteTransmission(now clock.Time, r *retransmitter, usable attachmentSet, attemptStart clock.Time) path {
+func (v *portalConnections) startInviteTransmission(now clock.Time, r *retransmitter, usable attachmentSet, attemptStart clock.Time) path {
 	scheduledTime := max(r.scheduledTime, attemptStart)
 	next := v.startTransmission(now, r, usable, timing.InviteSchedule)
 	if lateness := now.Sub(scheduledTime); lateness >= 0 && lateness < timing.PathTimeouts[0]/2 {
@@ -80,7 +80,7 @@ func roundUpAge(age time.Duration) time.Duration {
 // startTransmission counts a transmission through one of usable, which must not be empty, and sets
 // the timer for the next. A retransmission changes portal. It also probes each portal that has been
 // silent since the first transmission, so that the following ones avoid a dead portal.
-func (v *visit) startTransmission(now clock.Time, r *retransmitter, usable attachmentSet, schedule timing.Schedule) path {
+func (v *portalConnections) startTransmission(now clock.Time, r *retransmitter, usable attachmentSet, schedule timing.Schedule) path {
 	next := path{attachmentIndex: int(v.preferredIndex), tag: drawNonzero[uint32](v.phone.host.config.Random)}
 	if r.transmissionCount > 0 {
 		next.attachmentIndex, next.flags = 1-int(r.attachmentIndex), wire.FlagRetransmission
@@ -116,19 +116,19 @@ func (v *visit) startTransmission(now clock.Time, r *retransmitter, usable attac
 }
 
 // getDuplicatePath returns the path of a second copy of a transmission. A refusal of it is ignored.
-func (v *visit) getDuplicatePath(original path, usable attachmentSet) path {
+func (v *portalConnections) getDuplicatePath(original path, usable attachmentSet) path {
 	return path{attachmentIndex: v.selectAttachment(1-original.attachmentIndex, usable), flags: original.flags, priority: original.priority, scheduledTime: original.scheduledTime}
 }
 
 // selectAttachment returns index, unless the other attachment is more likely to work.
-func (v *visit) selectAttachment(index int, usable attachmentSet) int {
+func (v *portalConnections) selectAttachment(index int, usable attachmentSet) int {
 	if v.rankAttachment(1-index, usable) > v.rankAttachment(index, usable) {
 		return 1 - index
 	}
 	return index
 }
 
-func (v *visit) rankAttachment(index int, usable attachmentSet) int {
+func (v *portalConnections) rankAttachment(index int, usable attachmentSet) int {
 	switch a := &v.attachments[index]; {
 	case !usable.contains(index):
 		return 0
@@ -145,7 +145,7 @@ func (v *visit) rankAttachment(index int, usable attachmentSet) int {
 
 // shouldBypassPortal reports whether only the portal at index stalls. Its refusals and its throttle then
 // describe its own host, and not the network's load.
-func (v *visit) shouldBypassPortal(index int) bool {
+func (v *portalConnections) shouldBypassPortal(index int) bool {
 	other := &v.attachments[1-index]
 	return v.attachments[index].isPortalStalling && other.isEstablished && !other.isIsolated && !other.isPortalStalling
 }

@@ -122,7 +122,7 @@ func (p *Phone) handleDownlink(now clock.Time, via path, r *route, downlink *wir
 			return
 		}
 		if isPending {
-			p.registration.request.noteCommitted(now)
+			p.registration.request.recordCommitted(now)
 		}
 		p.calls.handleBody(now, via, &delivery)
 	default:

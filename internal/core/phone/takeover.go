@@ -1,8 +1,8 @@
 package phone
 
 import (
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // IsTakeoverInFlight reports whether a transmitted takeover may still commit.
@@ -17,7 +17,7 @@ func (p *Phone) CancelTakeover(now clock.Time) bool {
 	if p.IsTakeoverInFlight(now) {
 		// The access link would repeat the frames for seconds, also those of a takeover that a logout has replaced.
 		for index := range p.visit.attachments {
-			p.visit.attachments[index].sender.Discard(&p.host.pool, node.ClassRegister)
+			p.visit.attachments[index].sender.Discard(&p.host.pool, wire.ClassRegister)
 		}
 	}
 	if g.state != StateLoggingIn || !g.login.takeover {

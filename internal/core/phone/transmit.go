@@ -75,7 +75,7 @@ func (c *call) restartTransmission(now clock.Time) {
 // isUrgent reports whether an attempt of this age has probably lost two transmissions and can still
 // ring in time. On a short path its INVITE is then sent twice, and every copy draws a response: a router learns of a
 // silent failure only by losing a frame, so on a quiet network each dead link costs one.
-func (v *visit) isUrgent(now clock.Time, age time.Duration) bool {
+func (v *portalConnections) isUrgent(now clock.Time, age time.Duration) bool {
 	return age >= timing.UrgentAgeStart && age < timing.UrgentAgeEnd && v.getThrottle(now) == 0
 }
 

@@ -150,7 +150,7 @@ func (r *request) deferInvite(now clock.Time, invite earlyInvite) {
 		invite.delivery.Body = slices.Clone(invite.delivery.Body)
 		r.earlyInvites = append(r.earlyInvites, invite)
 	}
-	r.noteCommitted(now.Add(timing.EarlyInviteDelay))
+	r.recordCommitted(now.Add(timing.EarlyInviteDelay))
 }
 
 // handleEarlyInvites treats each fragment as if it arrived now, and so discards those that have expired.

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 
 	"github.com/vanterra/mist/internal/core/admission"
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/location/access"
 	"github.com/vanterra/mist/internal/protocol/timing"
@@ -54,7 +53,7 @@ func (p *Portal) refuseHandshakeForOverload(now clock.Time, from access.Endpoint
 // admitFrame decides on a registration or an invite.
 func (p *Portal) admitFrame(now clock.Time, from access.Endpoint, frame *access.Request) (wire.Refusal, bool) {
 	request := newFrameRequest(frame)
-	if frame.Class == node.ClassRegister {
+	if frame.Class == wire.ClassRegister {
 		request.Priority = wire.PriorityAdmittedCall // This portal has decided at the handshake.
 	}
 	isAdmitted := p.admit(now, from, request, frame.Tag)

@@ -7,15 +7,15 @@ import (
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
-// noticeBatchCount divides the notices of new advice. Sent at once, they would make the portal's phones
+// noticeBatchCount divides the notices of new portal status. Sent at once, they would make the portal's phones
 // all register again within a second.
 const noticeBatchCount = uint64(timing.NoticePeriod / timing.NoticeInterval)
 
-// announcer tells every phone that the portal's advice has changed, so that none waits for its next
+// announcer tells every phone that the portal's portal status has changed, so that none waits for its next
 // keepalive to learn of it.
 type announcer struct {
-	// advice is the portal's state, without Throttle and Stalling, for which it has no time to send notices.
-	advice access.Advice
+	// portal status is the portal's state, without Throttle and Stalling, for which it has no time to send notices.
+	portalStatus access.PortalStatus
 	// lostPortals is the access.Reply.LostPortals of the remaining notices.
 	lostPortals uint32
 	// remainingCount batches of attachments, from index on and in cyclic order, have not been told.
@@ -23,17 +23,17 @@ type announcer struct {
 	timer                 clock.Time
 }
 
-// announceAdvice sends the next batch of notices and returns when the one after it is due.
-func (p *Portal) announceAdvice(now clock.Time, advice access.Advice) clock.Time {
+// announcePortalStatus sends the next batch of notices and returns when the one after it is due.
+func (p *Portal) announcePortalStatus(now clock.Time, portalStatus access.PortalStatus) clock.Time {
 	a := &p.announcer
 	// Another region could otherwise make every phone in the world receive packets, by cutting its home off again and again.
 	for _, home := range [...]topology.Home{topology.GlobalHome, topology.Home(p.view.Self.Group)} {
 		if p.unreachableHomes.Contains(home) {
-			advice.UnreachableHomes.Add(home)
+			portalStatus.UnreachableHomes.Add(home)
 		}
 	}
-	if advice != a.advice {
-		a.advice, a.remainingCount = advice, noticeBatchCount
+	if portalStatus != a.portalStatus {
+		a.portalStatus, a.remainingCount = portalStatus, noticeBatchCount
 	}
 	if a.remainingCount == 0 || p.attachments.getCount() == 0 {
 		a.remainingCount, a.lostPortals = 0, 0
@@ -49,12 +49,12 @@ func (p *Portal) announceAdvice(now clock.Time, advice access.Advice) clock.Time
 	return a.timer
 }
 
-// encodeReply adds the portal's advice to reply, and returns it in p.plaintext.
+// encodeReply adds the portal's portal status to reply, and returns it in p.plaintext.
 func (p *Portal) encodeReply(now clock.Time, reply *access.Reply) []byte {
-	reply.Advice = p.announcer.advice
-	reply.Advice.ClockEpoch, reply.Advice.UnreachableHomes = p.clockEpoch.number, p.unreachableHomes
-	reply.Advice.Throttle = p.throttle.GetShare(now)
-	reply.Advice.Stalling = p.Network.IsStalling()
+	reply.PortalStatus = p.announcer.portalStatus
+	reply.PortalStatus.ClockEpoch, reply.PortalStatus.UnreachableHomes = p.clockEpoch.number, p.unreachableHomes
+	reply.PortalStatus.Throttle = p.throttle.GetShare(now)
+	reply.PortalStatus.Stalling = p.Network.IsStalling()
 	return reply.Append(p.plaintext[:0])
 }
 

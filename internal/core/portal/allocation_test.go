@@ -29,7 +29,7 @@ func TestFramesLeaveNoCopyOnTheHeap(t *testing.T) {
 	f.sent = nil
 	f.sendRequest(departed, &access.Request{Kind: access.MessageDetach})
 	f.socket = socket
-	request := access.Request{Kind: access.MessageFrame, Class: node.ClassInvite, Deadline: clock.Never, Payload: make([]byte, 100)}
+	request := access.Request{Kind: access.MessageFrame, Class: wire.ClassInvite, Deadline: clock.Never, Payload: make([]byte, 100)}
 	var packets [][]byte
 	for range frameCount {
 		packets = append(packets, phone.session.Seal(nil, request.Append(nil)))
@@ -39,8 +39,8 @@ func TestFramesLeaveNoCopyOnTheHeap(t *testing.T) {
 		packets = packets[1:]
 	})
 
-	down := wire.Down{Route: phone.welcome.Token[:], Payload: request.Payload}
-	frame := node.Frame{From: &relayRouter, Class: node.ClassInvite, Deadline: f.now.Add(timing.CoreLifetime), Payload: down.Append(nil, topology.Portal)}
+	down := wire.Down{Route: phone.handshakeResponse.Token[:], Payload: request.Payload}
+	frame := node.Frame{From: &relayRouter, Class: wire.ClassInvite, Deadline: f.now.Add(timing.CoreLifetime), Payload: down.Append(nil, topology.Portal)}
 	socket.packetCount = 0
 	require.Zero(t, testing.AllocsPerRun(frameCount, func() { f.HandleFrame(f.now, frame) }))
 	require.Positive(t, socket.packetCount)

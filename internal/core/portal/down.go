@@ -10,7 +10,7 @@ import (
 
 // HandleFrame implements node.Core.
 func (p *Portal) HandleFrame(now clock.Time, frame node.Frame) {
-	if frame.Class == node.ClassControl {
+	if frame.Class == wire.ClassControl {
 		p.handleControl(now, &frame)
 		return
 	}

@@ -33,7 +33,7 @@ func TestLostPacketLeavesNoCountInTheAttachment(t *testing.T) {
 func TestGapStaysOpenWhileItsFrameCanPassTheSpine(t *testing.T) {
 	f := newFixture(t)
 	phone := f.attach()
-	request := access.Request{Kind: access.MessageFrame, Class: node.ClassInCall, Deadline: f.now.Add(timing.MaxFrameLifetime), Payload: make([]byte, 100)}
+	request := access.Request{Kind: access.MessageFrame, Class: wire.ClassInCall, Deadline: f.now.Add(timing.MaxFrameLifetime), Payload: make([]byte, 100)}
 	delayed := phone.session.Seal(nil, request.Append(nil))
 	f.sendRequest(phone, &access.Request{Kind: access.MessageEmpty})
 	f.advance(timing.MaxFrameLifetime - timing.CoreLifetime - 1)
@@ -43,8 +43,8 @@ func TestGapStaysOpenWhileItsFrameCanPassTheSpine(t *testing.T) {
 
 func TestTimeOfTheLastFrameIsErased(t *testing.T) {
 	f := newFixture(t)
-	down := wire.Down{Delay: timing.AdmissionTarget, Route: f.attach().welcome.Token[:], Payload: []byte("payload")}
-	f.HandleFrame(f.now, node.Frame{From: &relayRouter, Class: node.ClassInCall, Payload: down.Append(nil, topology.Portal)})
+	down := wire.Down{Delay: timing.AdmissionTarget, Route: f.attach().handshakeResponse.Token[:], Payload: []byte("payload")}
+	f.HandleFrame(f.now, node.Frame{From: &relayRouter, Class: wire.ClassInCall, Payload: down.Append(nil, topology.Portal)})
 	require.NotZero(t, f.spineDelay)
 	for end := f.now.Add(10 * time.Second); f.now < end; {
 		f.now, _ = f.Advance(f.now)

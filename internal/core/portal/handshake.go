@@ -60,7 +60,7 @@ func (p *Portal) completeHandshake(now clock.Time, from access.Endpoint, initiat
 		p.Metrics.CountDrop("duplicate_handshake")
 		return
 	}
-	welcome := access.Welcome{
+	handshakeResponse := access.HandshakeResponse{
 		Token:            wire.NewToken(p.view.Self.ID, p.boot, delivery),
 		ResetToken:       p.deriveResetToken(initiation.ID),
 		PortalTime:       now,
@@ -68,7 +68,7 @@ func (p *Portal) completeHandshake(now clock.Time, from access.Endpoint, initiat
 		DirectoryVersion: p.directoryVersion,
 		UnixTime:         uint32(wallTime.Round(time.Second).Unix()),
 	}
-	session, response := responder.WriteResponse(p.output[:0], &welcome, p.Random)
+	session, response := responder.WriteResponse(p.output[:0], &handshakeResponse, p.Random)
 	entry := attachment{
 		session: session, delivery: delivery, endpoint: removeSourceHash(from),
 		remainingSweeps: p.countSweeps(now, timing.InitialLeaseDuration), isUnproven: isUnproven,

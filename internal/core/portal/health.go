@@ -32,7 +32,7 @@ func (p *Portal) checkHealth(now clock.Time) {
 	p.pollTime = p.health.Timer.Add(timing.DirectoryPollInterval)
 	if relay, found := p.Network.Select(topology.Relay, p.view.Self.Group, node.SelectAlternate); found && p.directory != nil {
 		poll := wire.Control{Kind: wire.ControlDirectoryPoll, DirectoryVersion: p.directoryVersion}
-		p.Network.Send(relay, node.ClassControl, now.Add(timing.HealthLifetime), poll.Append(p.output[:0]))
+		p.Network.Send(relay, wire.ClassControl, now.Add(timing.HealthLifetime), poll.Append(p.output[:0]))
 	}
 }
 
@@ -122,7 +122,7 @@ func (p *Portal) handleControl(now clock.Time, frame *node.Frame) {
 		}
 	case isValid && message.Kind == wire.ControlGroupOutage:
 		if message.Faults < p.outageReports.GetFaults(frame.From.ID) {
-			// The peer of a phone that has stopped repeating an end may not have had the advice of a short outage.
+			// The peer of a phone that has stopped repeating an end may not have had the portal status of a short outage.
 			p.briefOutageExpiry = now.Add(timing.BriefOutageLifetime)
 		}
 		p.outageReports.RecordFaults(now, frame.From.ID, message.Faults)

@@ -3,7 +3,6 @@ package portal
 import (
 	"time"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/location/access"
 	"github.com/vanterra/mist/internal/protocol/timing"
@@ -47,11 +46,11 @@ func (p *Portal) HandleLatePacket(now clock.Time, from access.Endpoint, data []b
 	hasMoved, hasRequest := p.openRequest(now, from, entry, &packet, &request)
 	switch {
 	case !hasRequest:
-	case request.Kind == access.MessageDetach, request.Kind == access.MessageFrame && request.Class == node.ClassInCall,
+	case request.Kind == access.MessageDetach, request.Kind == access.MessageFrame && request.Class == wire.ClassInCall,
 		request.Kind == access.MessageFrame && request.Priority == wire.PriorityAdmittedCall && wait <= maxOpenWait:
 		p.serveRequest(now, from, entry, &request, hasMoved)
 	case request.Kind == access.MessageFrame && wait <= maxRefusalWait:
-		if request.Class == node.ClassInvite {
+		if request.Class == wire.ClassInvite {
 			p.throttle.Record(now, false)
 		}
 		p.refuse(now, entry, &request, p.relayGate.NewRefusal(now, newFrameRequest(&request)), "portal_overload")

@@ -149,11 +149,11 @@ func (p *Portal) Advance(now clock.Time) (clock.Time, error) {
 	ready = ready && !p.IsIsolated()
 	p.Network.SetStatus(node.Status{Ready: ready, Boot: p.boot})
 	p.updateClockEpoch()
-	advice := access.Advice{
+	portalStatus := access.PortalStatus{
 		Isolated: !ready, Draining: p.draining, UnreachableSpines: p.unreachableSpines,
 		ClockEpoch: p.clockEpoch.number, GroupOutage: p.groupOutage,
 	}
-	next = min(next, p.sweepTime, p.health.Timer, p.advanceQuotas(now), p.advanceRepairs(now), p.announceAdvice(now, advice))
+	next = min(next, p.sweepTime, p.health.Timer, p.advanceQuotas(now), p.advanceRepairs(now), p.announcePortalStatus(now, portalStatus))
 	next = min(next, p.spineDelay.Advance(now))
 	clear(p.received[:])
 	clear(p.plaintext[:])

@@ -41,8 +41,8 @@ type fixture struct {
 }
 
 type testPhone struct {
-	session access.Session
-	welcome access.Welcome
+	session           access.Session
+	handshakeResponse access.HandshakeResponse
 }
 
 func newFixture(t testing.TB) *fixture {
@@ -88,22 +88,22 @@ func (f *fixture) newInitiator() *access.Initiator {
 func (f *fixture) attach() *testPhone {
 	initiator := f.newInitiator()
 	response := f.exchange(phoneEndpoint, initiator.Packet.Append(nil))
-	session, welcome, authentic := initiator.Finish(&response)
+	session, handshakeResponse, authentic := initiator.Finish(&response)
 	require.True(f.t, authentic)
-	return &testPhone{session, welcome}
+	return &testPhone{session, handshakeResponse}
 }
 
 func (f *fixture) sendRequest(phone *testPhone, request *access.Request) access.Packet {
 	return f.exchange(phoneEndpoint, phone.session.Seal(nil, request.Append(nil)))
 }
 
-func (f *fixture) sendFrame(phone *testPhone, class node.Class) access.Packet {
+func (f *fixture) sendFrame(phone *testPhone, class wire.Class) access.Packet {
 	return f.sendRequest(phone, &access.Request{Kind: access.MessageFrame, Class: class, Tag: 77, Deadline: clock.Never, Payload: make([]byte, 100)})
 }
 
 func (f *fixture) deliver(phone *testPhone, flags wire.Flags) {
-	down := wire.Down{Flags: flags, Route: phone.welcome.Token[:], Payload: []byte("payload")}
-	f.HandleFrame(f.now, node.Frame{From: &relayRouter, Class: node.ClassInCall, Deadline: f.now.Add(timing.CoreLifetime), Payload: down.Append(nil, topology.Portal)})
+	down := wire.Down{Flags: flags, Route: phone.handshakeResponse.Token[:], Payload: []byte("payload")}
+	f.HandleFrame(f.now, node.Frame{From: &relayRouter, Class: wire.ClassInCall, Deadline: f.now.Add(timing.CoreLifetime), Payload: down.Append(nil, topology.Portal)})
 }
 
 func (f *fixture) openReply(phone *testPhone, packet access.Packet) access.Reply {
@@ -124,10 +124,10 @@ func (f *fixture) openRefusal(phone *testPhone, packet access.Packet) wire.Refus
 func TestFrameDeadlineIsClampedAndEnforced(t *testing.T) {
 	f := newFixture(t)
 	phone := f.attach()
-	f.sendFrame(phone, node.ClassInvite)
+	f.sendFrame(phone, wire.ClassInvite)
 	require.Equal(t, f.now.Add(timing.MaxFrameLifetime), f.network.TakeOne(t).Deadline)
 
-	f.sendRequest(phone, &access.Request{Kind: access.MessageFrame, Class: node.ClassInvite, Deadline: f.now, Payload: make([]byte, 100)})
+	f.sendRequest(phone, &access.Request{Kind: access.MessageFrame, Class: wire.ClassInvite, Deadline: f.now, Payload: make([]byte, 100)})
 	require.Empty(t, f.network.TakeSent())
 	require.Equal(t, 1, f.network.GetCount(t, "expired_request"))
 }
@@ -158,7 +158,7 @@ func TestOnlyTheNewestPacketMovesAnAttachment(t *testing.T) {
 func TestRestartedPortalSendsAnAuthenticReset(t *testing.T) {
 	phone := newFixture(t).attach()
 	reset := newFixture(t).sendRequest(phone, &access.Request{Kind: access.MessageKeepalive})
-	require.Equal(t, access.Packet{Kind: access.PacketReset, ID: phone.session.ID, ResetToken: phone.welcome.ResetToken}, reset)
+	require.Equal(t, access.Packet{Kind: access.PacketReset, ID: phone.session.ID, ResetToken: phone.handshakeResponse.ResetToken}, reset)
 }
 
 func TestHandshakeFloodNeedsCookies(t *testing.T) {
@@ -231,7 +231,7 @@ func TestLeaseIsBoundedAndNotShortenedByADelayedPacket(t *testing.T) {
 func TestPortalForwardsOneCopyAndAcknowledgesEach(t *testing.T) {
 	f := newFixture(t)
 	phone := f.attach()
-	request := access.Request{Kind: access.MessageFrame, Class: node.ClassInvite, Deadline: clock.Never, Payload: make([]byte, 100)}
+	request := access.Request{Kind: access.MessageFrame, Class: wire.ClassInvite, Deadline: clock.Never, Payload: make([]byte, 100)}
 	packet := phone.session.Seal(nil, request.Append(nil))
 	for range 3 {
 		f.HandlePacket(f.now, phoneEndpoint, packet)
@@ -276,7 +276,7 @@ func TestDiscardedFramesAreNotRepeated(t *testing.T) {
 func TestFloodingAttachmentIsRefusedAndThenIgnored(t *testing.T) {
 	f := newFixture(t)
 	flooder, neighbor := f.attach(), f.attach()
-	for class := node.ClassInCall; class < node.ClassCount; class++ {
+	for class := wire.ClassInCall; class < wire.ClassCount; class++ {
 		limit := admission.SenderLimits[class]
 		requireFlood := func(acceptedCount int) {
 			refusalCount := 0
@@ -288,7 +288,7 @@ func TestFloodingAttachmentIsRefusedAndThenIgnored(t *testing.T) {
 				}
 			}
 			require.Len(t, f.network.TakeSent(), acceptedCount)
-			if class == node.ClassInCall {
+			if class == wire.ClassInCall {
 				require.Zero(t, refusalCount)
 			} else {
 				require.Equal(t, limit, refusalCount)
@@ -318,15 +318,15 @@ func TestOverloadRefusesInvitesAndAdvisesThrottlingButForwardsInCallMessages(t *
 		f.advance(time.Millisecond)
 		f.sent = nil
 		phone := phones[index%len(phones)]
-		if packet := f.sendFrame(phone, node.ClassInvite); packet.Kind != 0 {
+		if packet := f.sendFrame(phone, wire.ClassInvite); packet.Kind != 0 {
 			refused, refusal = phone, packet
 		}
 	}
 	require.Less(t, len(f.network.TakeSent()), 1000)
 	require.Equal(t, wire.Refusal{Reason: wire.ReasonOverload, Tag: 77}, f.openRefusal(refused, refusal))
-	require.NotZero(t, f.openReply(refused, f.sendRequest(refused, &access.Request{Kind: access.MessageKeepalive})).Advice.Throttle)
+	require.NotZero(t, f.openReply(refused, f.sendRequest(refused, &access.Request{Kind: access.MessageKeepalive})).PortalStatus.Throttle)
 
-	f.sendFrame(refused, node.ClassInCall)
+	f.sendFrame(refused, wire.ClassInCall)
 	f.network.TakeOne(t)
 }
 
@@ -355,8 +355,8 @@ func TestPortalWithoutRelaysSaysSo(t *testing.T) {
 	phone := f.attach()
 	clear(f.network.Peers)
 	f.advance(0)
-	require.Equal(t, wire.ReasonNoRelay, f.openRefusal(phone, f.sendFrame(phone, node.ClassInCall)).Reason)
-	require.True(t, f.openReply(phone, f.sendRequest(phone, &access.Request{Kind: access.MessageKeepalive})).Advice.Isolated)
+	require.Equal(t, wire.ReasonNoRelay, f.openRefusal(phone, f.sendFrame(phone, wire.ClassInCall)).Reason)
+	require.True(t, f.openReply(phone, f.sendRequest(phone, &access.Request{Kind: access.MessageKeepalive})).PortalStatus.Isolated)
 }
 
 func TestDrainNotifiesPhonesAndKeepsServingThem(t *testing.T) {
@@ -366,7 +366,7 @@ func TestDrainNotifiesPhonesAndKeepsServingThem(t *testing.T) {
 	for range noticeBatchCount {
 		f.advance(timing.NoticeInterval)
 	}
-	require.True(t, f.openReply(phone, f.takePacket()).Advice.Draining)
+	require.True(t, f.openReply(phone, f.takePacket()).PortalStatus.Draining)
 	require.Equal(t, access.PacketCookie, f.exchange(phoneEndpoint, f.newInitiator().Packet.Append(nil)).Kind)
 	f.deliver(phone, 0)
 	require.Equal(t, "payload", string(f.openReply(phone, f.takePacket()).Payload))
@@ -377,7 +377,7 @@ func TestRepliesSayWhetherThePortalStalls(t *testing.T) {
 	phone := f.attach()
 	for _, isStalling := range []bool{true, false} {
 		f.network.Stalling = isStalling
-		require.Equal(t, isStalling, f.openReply(phone, f.sendRequest(phone, &access.Request{Kind: access.MessageKeepalive})).Advice.Stalling)
+		require.Equal(t, isStalling, f.openReply(phone, f.sendRequest(phone, &access.Request{Kind: access.MessageKeepalive})).PortalStatus.Stalling)
 	}
 }
 
@@ -387,7 +387,7 @@ func FuzzHandlePacket(f *testing.F) {
 	f.Add((&access.Packet{Kind: access.PacketProbe}).Append(nil))
 	f.Add((&access.Packet{Kind: access.PacketData, Ciphertext: make([]byte, 17)}).Append(nil))
 	f.Add((&access.Request{Kind: access.MessageDirectory, Offset: 1}).Append(nil))
-	f.Add((&access.Request{Kind: access.MessageFrame, Class: node.ClassRegister, Deadline: clock.Never, Payload: make([]byte, 64)}).Append(nil))
+	f.Add((&access.Request{Kind: access.MessageFrame, Class: wire.ClassRegister, Deadline: clock.Never, Payload: make([]byte, 64)}).Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		portal := newFixture(t)
 		portal.SetDirectory(1, make([]byte, 3000))
@@ -399,7 +399,7 @@ func FuzzHandlePacket(f *testing.F) {
 			portal.sent = nil
 		}
 		portal.HandleFrame(portal.now, node.Frame{From: &relayRouter, Payload: data})
-		portal.HandleFrame(portal.now, node.Frame{From: &relayRouter, Class: node.ClassInCall, Payload: data})
+		portal.HandleFrame(portal.now, node.Frame{From: &relayRouter, Class: wire.ClassInCall, Payload: data})
 	})
 }
 

@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"github.com/vanterra/mist/internal/core/admission"
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 const (
@@ -22,7 +22,7 @@ const (
 //
 // A phone repeats messages for minutes if its peer or its lighthouse group is silent, so an exact count would mark it.
 // Every attachment therefore has a frameQuota, which starts at admission.SenderLimits plus noise that is recorded nowhere.
-type frameQuota [node.ClassCount]int16
+type frameQuota [wire.ClassCount]int16
 
 // refill starts a new window. A class whose quota was exceeded gets no noise, which holds a flood to the exact limit.
 func (q *frameQuota) refill(randomBits uint64) {
@@ -37,7 +37,7 @@ func (q *frameQuota) refill(randomBits uint64) {
 }
 
 // chargeQuota counts one frame of entry.
-func (p *Portal) chargeQuota(now clock.Time, entry *attachment, class node.Class) admission.Verdict {
+func (p *Portal) chargeQuota(now clock.Time, entry *attachment, class wire.Class) admission.QuotaDecision {
 	if p.advanceQuotas(now) == clock.Never {
 		p.quotaWindowEnd = now.Add(timing.QuotaWindow)
 	}

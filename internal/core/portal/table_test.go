@@ -70,9 +70,9 @@ func TestTokensOfSuccessiveAttachmentsShareNoBits(t *testing.T) {
 		phone := f.attach()
 		f.sendRequest(phone, &access.Request{Kind: access.MessageDetach})
 		for bit := range equalCounts {
-			equalCounts[bit] += int(^(phone.welcome.Token.GetDelivery() ^ previous) >> bit & 1)
+			equalCounts[bit] += int(^(phone.handshakeResponse.Token.GetDelivery() ^ previous) >> bit & 1)
 		}
-		previous = phone.welcome.Token.GetDelivery()
+		previous = phone.handshakeResponse.Token.GetDelivery()
 	}
 	for bit, equalCount := range equalCounts {
 		require.InDelta(t, count/2, equalCount, count/5, "bit %d", bit)

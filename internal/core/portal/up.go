@@ -57,7 +57,7 @@ func (p *Portal) openRequest(now clock.Time, from access.Endpoint, entry *attach
 func (p *Portal) serveRequest(now clock.Time, from access.Endpoint, entry *attachment, request *access.Request, hasMoved bool) {
 	switch {
 	case request.Kind != access.MessageFrame || request.Flags.Has(wire.FlagBestEffort):
-	case request.Flags.Has(wire.FlagRetransmission) && request.Class != node.ClassInvite && entry.repairNumber == 0:
+	case request.Flags.Has(wire.FlagRetransmission) && request.Class != wire.ClassInvite && entry.repairNumber == 0:
 		// A phone retransmits for minutes, and the repair of each delayed acknowledgment would name its attachment.
 		p.sendReply(now, entry, &access.Reply{Kind: access.MessageEmpty})
 	default:
@@ -114,7 +114,7 @@ func (p *Portal) forwardUp(now clock.Time, from access.Endpoint, entry *attachme
 	if !found {
 		return
 	}
-	if request.Class != node.ClassInCall {
+	if request.Class != wire.ClassInCall {
 		if refusal, admitted := p.admitFrame(now, from, request); !admitted {
 			p.refuse(now, entry, request, refusal, "portal_overload")
 			return
@@ -125,8 +125,8 @@ func (p *Portal) forwardUp(now clock.Time, from access.Endpoint, entry *attachme
 
 // selectRelay refuses request if no relay may take it.
 func (p *Portal) selectRelay(now clock.Time, entry *attachment, request *access.Request) (topology.RouterID, bool) {
-	relay, found := p.Network.Select(topology.Relay, p.view.Self.Group, request.Flags.GetPolicy(node.SelectUniform))
-	if found && request.Class == node.ClassInvite {
+	relay, found := p.Network.Select(topology.Relay, p.view.Self.Group, node.SelectPolicy(request.Flags, node.SelectUniform))
+	if found && request.Class == wire.ClassInvite {
 		relay, found = p.selectConfirmedRelay(relay)
 		if request.ClockEpoch != p.clockEpoch.number {
 			p.refuse(now, entry, request, wire.Refusal{Reason: wire.ReasonNoRelay}, "stale_clock_epoch")

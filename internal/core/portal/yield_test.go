@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/location/access"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
@@ -18,7 +17,7 @@ func TestPortalReportsALoginBacklogUntilItHasEnded(t *testing.T) {
 	phone := f.attach()
 	forwardFrame := func() wire.Flags {
 		f.sent = nil
-		f.sendFrame(phone, node.ClassInCall)
+		f.sendFrame(phone, wire.ClassInCall)
 		var up wire.Up
 		require.True(t, up.Parse(f.network.TakeOne(t).Payload, topology.Portal))
 		return up.Flags
@@ -55,12 +54,12 @@ func TestPortalYieldsOnlyInvitesAndOnlyOnFullCPUsDuringALoginBacklog(t *testing.
 				require.Equal(t, wire.FlagBestEffort, f.openReply(phone, f.takePacket()).Flags)
 			}
 			require.Equal(t, test.flags != 0, f.HasLoginBacklog(f.now))
-			if reply := f.sendFrame(phone, node.ClassInvite); test.isRefused {
+			if reply := f.sendFrame(phone, wire.ClassInvite); test.isRefused {
 				require.Equal(t, wire.Refusal{Reason: wire.ReasonOverload, Tag: 77}, f.openRefusal(phone, reply))
 			} else {
 				f.network.TakeOne(t)
 			}
-			for _, class := range []node.Class{node.ClassRegister, node.ClassInCall} {
+			for _, class := range []wire.Class{wire.ClassRegister, wire.ClassInCall} {
 				require.Equal(t, access.Packet{}, f.sendFrame(phone, class))
 				f.network.TakeOne(t)
 			}

@@ -178,7 +178,7 @@ func (r *Relay) handleControl(now clock.Time, frame *node.Frame) {
 		r.siblingReports.Record(now, frame.From.ID, message.UnreachableHomes)
 	case isValid && message.Kind == wire.ControlDirectoryPoll && frame.From.Level == topology.Portal:
 		if message.DirectoryVersion < r.directoryVersion {
-			r.Network.Send(frame.From.ID, node.ClassControl, now.Add(timing.MaxFrameLifetime), r.directoryFrame)
+			r.Network.Send(frame.From.ID, wire.ClassControl, now.Add(timing.MaxFrameLifetime), r.directoryFrame)
 		}
 	default:
 		r.Metrics.CountDrop("malformed_frame")

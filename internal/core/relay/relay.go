@@ -84,7 +84,7 @@ func (r *Relay) HandleFrame(now clock.Time, frame node.Frame) {
 	var up wire.Up
 	var down wire.Down
 	switch {
-	case frame.Class == node.ClassControl:
+	case frame.Class == wire.ClassControl:
 		r.handleControl(now, &frame)
 	case frame.From.Level == topology.Portal && up.Parse(frame.Payload, topology.Portal):
 		r.forwardUp(now, &frame, &up)
@@ -108,17 +108,17 @@ const loginShare = 0.2
 
 func (r *Relay) forwardUp(now clock.Time, frame *node.Frame, up *wire.Up) {
 	r.regionBacklog.Record(now, up.Flags)
-	route, found := r.Network.SelectRoute(node.NewGroupDestination(topology.Spine, up.SpineGroup), up.Flags.GetPolicy(node.SelectUniform))
+	route, found := r.Network.SelectRoute(node.NewGroupDestination(topology.Spine, up.SpineGroup), node.SelectPolicy(up.Flags, node.SelectUniform))
 	if !found {
 		r.refuse(frame, up, wire.Refusal{Reason: wire.ReasonNoSpine}, "no_spine")
 		return
 	}
 	// The phone would take a handle under an earlier key for a current one, and keep it after that key is retired.
-	if frame.Class == node.ClassRegister && r.keyring.GetGenerations().Precedes(up.RelayGeneration) {
+	if frame.Class == wire.ClassRegister && r.keyring.GetGenerations().Precedes(up.RelayGeneration) {
 		r.refuse(frame, up, wire.Refusal{Reason: wire.ReasonNoRelay}, "missing_relay_key")
 		return
 	}
-	if frame.Class != node.ClassInCall {
+	if frame.Class != wire.ClassInCall {
 		request := frameCosts.NewRequest(frame.Class, up.Priority, up.Tag, len(up.Payload))
 		request.BackgroundShare, request.Cost = loginShare, admission.UplinkCostScale*request.Cost
 		if refusal, isAdmitted := r.uplinkGates[up.SpineGroup].Admit(now, r.homeDelays.getExcess(now, up.SpineGroup), request); !isAdmitted {
@@ -135,7 +135,7 @@ func (r *Relay) refuse(frame *node.Frame, up *wire.Up, refusal wire.Refusal, met
 	r.Metrics.CountRefusal(metricReason)
 	refusal.Tag = up.Tag
 	down := wire.Down{Flags: wire.FlagRefusal, Route: up.Route[:wire.TokenSize], Payload: refusal.Append(r.buffers.refusal[:0])}
-	r.Network.Send(frame.From.ID, node.ClassInCall, frame.Deadline, down.Append(r.buffers.output[:0], topology.Portal))
+	r.Network.Send(frame.From.ID, wire.ClassInCall, frame.Deadline, down.Append(r.buffers.output[:0], topology.Portal))
 }
 
 func isDependable(portal *node.Peer) bool {

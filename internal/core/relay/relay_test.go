@@ -34,7 +34,7 @@ func newRelay(t testing.TB) (*Relay, *nodetest.Network) {
 
 func sendUp(relay *Relay, spineGroup topology.GroupID, otherToken wire.Token) {
 	up := wire.Up{SpineGroup: spineGroup, Tag: 7, Route: append(firstToken[:], otherToken[:]...)}
-	relay.HandleFrame(0, node.Frame{From: &firstPortal, Class: node.ClassRegister, Payload: up.Append(nil, topology.Portal)})
+	relay.HandleFrame(0, node.Frame{From: &firstPortal, Class: wire.ClassRegister, Payload: up.Append(nil, topology.Portal)})
 }
 
 func TestDeliveryChoosesPortals(t *testing.T) {
@@ -66,7 +66,7 @@ func TestDeliveryChoosesPortals(t *testing.T) {
 			opener, network := newRelay(t)
 			network.Peers[firstPortal.ID] = test.first
 			down := wire.Down{Flags: test.flags, Route: up.Route}
-			opener.HandleFrame(0, node.Frame{From: &spineRouter, Class: node.ClassInvite, Payload: down.Append(nil, topology.Relay)})
+			opener.HandleFrame(0, node.Frame{From: &spineRouter, Class: wire.ClassInvite, Payload: down.Append(nil, topology.Relay)})
 			var portals []topology.RouterID
 			for _, frame := range network.TakeSent() {
 				portals = append(portals, frame.To)
@@ -79,11 +79,11 @@ func TestDeliveryChoosesPortals(t *testing.T) {
 func TestCallLeavesNoCopy(t *testing.T) {
 	relay, network := newRelay(t)
 	up := wire.Up{SpineGroup: 1, Route: append(firstToken[:], secondToken[:]...), Payload: make([]byte, wire.MaxPayloadSize)}
-	upFrame := node.Frame{From: &firstPortal, Class: node.ClassInvite, Payload: up.Append(nil, topology.Portal)}
+	upFrame := node.Frame{From: &firstPortal, Class: wire.ClassInvite, Payload: up.Append(nil, topology.Portal)}
 	relay.HandleFrame(0, upFrame)
 	require.True(t, up.Parse(network.TakeOne(t).Payload, topology.Relay))
 	down := wire.Down{Route: up.Route, Payload: up.Payload}
-	downFrame := node.Frame{From: &spineRouter, Class: node.ClassInvite, Payload: down.Append(nil, topology.Relay)}
+	downFrame := node.Frame{From: &spineRouter, Class: wire.ClassInvite, Payload: down.Append(nil, topology.Relay)}
 	for _, frame := range []node.Frame{upFrame, downFrame} {
 		network.RequireNoAllocation(t, func() { relay.HandleFrame(0, frame) })
 	}
@@ -105,7 +105,7 @@ func TestRegistrationForAMissingKeyIsRefused(t *testing.T) {
 	newest := relay.keyring.GetGenerations().Newest
 	for generation, expected := range map[uint8]topology.RouterID{newest - 1: spineRouter.ID, newest: spineRouter.ID, newest + 1: firstPortal.ID} {
 		up := wire.Up{SpineGroup: 1, RelayGeneration: generation, Route: append(firstToken[:], secondToken[:]...)}
-		relay.HandleFrame(0, node.Frame{From: &firstPortal, Class: node.ClassRegister, Payload: up.Append(nil, topology.Portal)})
+		relay.HandleFrame(0, node.Frame{From: &firstPortal, Class: wire.ClassRegister, Payload: up.Append(nil, topology.Portal)})
 		require.Equal(t, expected, network.TakeOne(t).To, "generation %d", generation)
 	}
 }
@@ -114,11 +114,11 @@ func FuzzHandleFrame(f *testing.F) {
 	f.Add(make([]byte, 200))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		relay, network := newRelay(t)
-		relay.HandleFrame(0, node.Frame{From: &spineRouter, Class: node.ClassInvite, Payload: data})
-		relay.HandleFrame(0, node.Frame{From: &spineRouter, Class: node.ClassControl, Payload: data})
+		relay.HandleFrame(0, node.Frame{From: &spineRouter, Class: wire.ClassInvite, Payload: data})
+		relay.HandleFrame(0, node.Frame{From: &spineRouter, Class: wire.ClassControl, Payload: data})
 		require.Empty(t, network.TakeSent(), "a forged handle reached a portal")
-		relay.HandleFrame(0, node.Frame{From: &firstPortal, Class: node.ClassInvite, Payload: data})
-		relay.HandleFrame(0, node.Frame{From: &firstPortal, Class: node.ClassControl, Payload: data})
+		relay.HandleFrame(0, node.Frame{From: &firstPortal, Class: wire.ClassInvite, Payload: data})
+		relay.HandleFrame(0, node.Frame{From: &firstPortal, Class: wire.ClassControl, Payload: data})
 		require.LessOrEqual(t, len(network.TakeSent()), 1)
 	})
 }
@@ -127,7 +127,7 @@ func TestLoginBacklogMarksTheFramesOfEveryPortalUntilItExpires(t *testing.T) {
 	relay, network := newRelay(t)
 	forward := func(now clock.Time, from *topology.Router, flags wire.Flags) wire.Flags {
 		up := wire.Up{Flags: flags, SpineGroup: spineRouter.Group, Route: make([]byte, 2*wire.TokenSize)}
-		relay.HandleFrame(now, node.Frame{From: from, Class: node.ClassInCall, Payload: up.Append(nil, topology.Portal)})
+		relay.HandleFrame(now, node.Frame{From: from, Class: wire.ClassInCall, Payload: up.Append(nil, topology.Portal)})
 		require.True(t, up.Parse(network.TakeOne(t).Payload, topology.Relay))
 		return up.Flags
 	}
@@ -139,11 +139,11 @@ func TestLoginBacklogMarksTheFramesOfEveryPortalUntilItExpires(t *testing.T) {
 func TestLoginBacklogFromASpineIsNotPassedUpAgain(t *testing.T) {
 	relay, network := newRelay(t)
 	down := wire.Down{Flags: wire.FlagLoginBacklog, Route: make([]byte, handle.RelaySize)}
-	relay.HandleFrame(1, node.Frame{From: &spineRouter, Class: node.ClassInCall, Payload: down.Append(nil, topology.Relay)})
+	relay.HandleFrame(1, node.Frame{From: &spineRouter, Class: wire.ClassInCall, Payload: down.Append(nil, topology.Relay)})
 	require.True(t, relay.HasLoginBacklog(2))
 
 	up := wire.Up{SpineGroup: spineRouter.Group, Route: make([]byte, 2*wire.TokenSize)}
-	relay.HandleFrame(2, node.Frame{From: &firstPortal, Class: node.ClassInCall, Payload: up.Append(nil, topology.Portal)})
+	relay.HandleFrame(2, node.Frame{From: &firstPortal, Class: wire.ClassInCall, Payload: up.Append(nil, topology.Portal)})
 	require.True(t, up.Parse(network.TakeOne(t).Payload, topology.Relay))
 	require.Zero(t, up.Flags)
 }

@@ -16,14 +16,14 @@ import (
 func TestCallsGetMostOfAFullUplinkAndLoginsTheirShare(t *testing.T) {
 	// The uplink carries 500 calls/s. The invites would fill it twice, and the registrations with their retries four times.
 	const step, callDuration, measuredDuration = time.Millisecond, 2 * time.Millisecond, 10 * time.Second
-	frameCounts := [node.ClassCount]int{node.ClassRegister: 12, node.ClassInvite: 1}
+	frameCounts := [wire.ClassCount]int{wire.ClassRegister: 12, wire.ClassInvite: 1}
 	relay, network := newRelay(t)
 	spine := healthy
-	var usage [node.ClassCount]time.Duration
+	var usage [wire.ClassCount]time.Duration
 	var meanDelay time.Duration
 	for elapsed := step; elapsed <= 2*measuredDuration; elapsed += step {
 		if elapsed == measuredDuration {
-			usage, meanDelay = [node.ClassCount]time.Duration{}, 0
+			usage, meanDelay = [wire.ClassCount]time.Duration{}, 0
 		}
 		spine.ReceiveDelay = max(spine.ReceiveDelay-step, 0)
 		network.Peers[spineRouter.ID] = spine
@@ -31,18 +31,18 @@ func TestCallsGetMostOfAFullUplinkAndLoginsTheirShare(t *testing.T) {
 		for class, frameCount := range frameCounts {
 			for range frameCount {
 				up := wire.Up{SpineGroup: spineRouter.Group, Route: make([]byte, 2*wire.TokenSize)}
-				relay.HandleFrame(clock.Time(elapsed), node.Frame{From: &firstPortal, Class: node.Class(class), Payload: up.Append(nil, topology.Portal)})
+				relay.HandleFrame(clock.Time(elapsed), node.Frame{From: &firstPortal, Class: wire.Class(class), Payload: up.Append(nil, topology.Portal)})
 				if network.TakeOne(t).To == spineRouter.ID {
-					duration := time.Duration(frameCosts.NewRequest(node.Class(class), up.Priority, 0, 0).Cost * float64(callDuration))
+					duration := time.Duration(frameCosts.NewRequest(wire.Class(class), up.Priority, 0, 0).Cost * float64(callDuration))
 					spine.ReceiveDelay += duration
 					usage[class] += duration
 				}
 			}
 		}
 	}
-	t.Logf("registrations took %v and invites %v, at a mean delay of %v", usage[node.ClassRegister], usage[node.ClassInvite], meanDelay)
-	require.Greater(t, usage[node.ClassRegister], measuredDuration*18/100)
-	require.Greater(t, usage[node.ClassInvite], measuredDuration*7/10)
+	t.Logf("registrations took %v and invites %v, at a mean delay of %v", usage[wire.ClassRegister], usage[wire.ClassInvite], meanDelay)
+	require.Greater(t, usage[wire.ClassRegister], measuredDuration*18/100)
+	require.Greater(t, usage[wire.ClassInvite], measuredDuration*7/10)
 	require.Less(t, meanDelay, 2*timing.UplinkAdmissionTarget)
 }
 
@@ -51,17 +51,17 @@ func TestQueueInTheNetworkDefersLoginsAndRefusesNoCall(t *testing.T) {
 	spine := healthy
 	spine.PathDelay = 150 * time.Millisecond
 	network.Peers[spineRouter.ID] = spine
-	var refusalCounts [node.ClassCount]int
+	var refusalCounts [wire.ClassCount]int
 	for step := range 10_000 {
-		class, up := node.ClassRegister, wire.Up{SpineGroup: spineRouter.Group, Route: make([]byte, 2*wire.TokenSize)}
+		class, up := wire.ClassRegister, wire.Up{SpineGroup: spineRouter.Group, Route: make([]byte, 2*wire.TokenSize)}
 		if step%50 == 0 {
-			class = node.ClassInvite
+			class = wire.ClassInvite
 		}
 		relay.HandleFrame(clock.Time(step+1)*clock.Time(time.Millisecond), node.Frame{From: &firstPortal, Class: class, Payload: up.Append(nil, topology.Portal)})
 		if network.TakeOne(t).To != spineRouter.ID {
 			refusalCounts[class]++
 		}
 	}
-	require.Greater(t, refusalCounts[node.ClassRegister], 5000)
-	require.Zero(t, refusalCounts[node.ClassInvite])
+	require.Greater(t, refusalCounts[wire.ClassRegister], 5000)
+	require.Zero(t, refusalCounts[wire.ClassInvite])
 }

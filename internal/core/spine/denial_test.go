@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/protocol/wire"
@@ -19,8 +18,8 @@ func TestOutsiderGetsNoRegisteredAttachmentWhileAGroupIsDown(t *testing.T) {
 		delete(f.network.Peers, secondLighthouse.ID)
 		encapsulation, key, err := crypt.Encapsulate(f.publicKey, wire.SpineKeyLabel, f.Random)
 		require.NoError(t, err)
-		plaintext := (&wire.SpineUplink{LighthouseGroup: secondLighthouse.Group, Payload: innerPayload}).Append(nil, node.ClassRegister)
-		f.sendUp(node.ClassRegister, &wire.SpineEnvelope{Encapsulation: encapsulation, Sealed: key.Seal(nil, crypt.Uplink, plaintext)})
+		plaintext := (&wire.SpineUplink{LighthouseGroup: secondLighthouse.Group, Payload: innerPayload}).Append(nil, wire.ClassRegister)
+		f.sendUp(wire.ClassRegister, &wire.SpineEnvelope{Encapsulation: encapsulation, Sealed: key.Seal(nil, crypt.Uplink, plaintext)})
 		var down wire.Down
 		require.True(t, down.Parse(f.network.TakeOne(t).Payload, topology.Relay))
 		require.False(t, down.Flags.Has(wire.FlagRegistered), "a sender without a membership counts as registered")

@@ -21,13 +21,13 @@ func (s *Spine) forwardDown(now clock.Time, frame *node.Frame, down *wire.Down) 
 		s.Metrics.CountDrop("invalid_spine_handle")
 		return
 	}
-	route, found := s.Network.SelectRoute(node.NewGroupDestination(topology.Relay, phone.group), down.Flags.GetPolicy(node.SelectNearest))
+	route, found := s.Network.SelectRoute(node.NewGroupDestination(topology.Relay, phone.group), node.SelectPolicy(down.Flags, node.SelectNearest))
 	if !found {
 		s.Metrics.CountDrop("no_relay")
 		return
 	}
 	// The relay has admitted the registration that released an invite with wire.FlagRegistered.
-	isNewCall := frame.Class == node.ClassInvite && !down.Flags.Has(wire.FlagRegistered)
+	isNewCall := frame.Class == wire.ClassInvite && !down.Flags.Has(wire.FlagRegistered)
 	if isNewCall && !s.regionGates[phone.group].Admit(now, admission.Request{Priority: wire.PriorityNewCall, Cost: 1}) {
 		s.Metrics.CountDrop("region_overload")
 		return
@@ -35,7 +35,7 @@ func (s *Spine) forwardDown(now clock.Time, frame *node.Frame, down *wire.Down) 
 
 	downlink := wire.SpineDownlink{Kind: down.Kind, Payload: down.Payload, PaddedSize: int(down.PaddedSize)}
 	if down.Kind == wire.DownlinkCommitted {
-		s.sealHandle(handle.GetGeneration(down.Route), downlink.Uplink[:], handle.KindUplink, &contents{group: frame.From.Group, key: phone.key})
+		s.sealHandle(handle.GetGeneration(down.Route), downlink.Uplink[:], handle.KindUplink, &handlePlaintext{group: frame.From.Group, key: phone.key})
 	}
 	deadline, payload := roundDeadline(now, frame.Deadline), s.sealDownlink(now, &phone, down.Flags, &downlink)
 	s.Network.Forward(route, frame.Class, deadline, payload)
@@ -43,7 +43,7 @@ func (s *Spine) forwardDown(now clock.Time, frame *node.Frame, down *wire.Down) 
 }
 
 // sealDownlink returns the frame that carries downlink along the contents of a spine handle.
-func (s *Spine) sealDownlink(now clock.Time, phone *contents, flags wire.Flags, downlink *wire.SpineDownlink) []byte {
+func (s *Spine) sealDownlink(now clock.Time, phone *handlePlaintext, flags wire.Flags, downlink *wire.SpineDownlink) []byte {
 	flags = flags.With(wire.FlagLoginBacklog, s.loginBacklog.IsActive(now))
 	header := wire.Down{Flags: flags &^ wire.FlagRefusal, Delay: s.getRegionDelay(now, phone.group), Route: phone.relayHandle}
 	return phone.key.Seal(header.Append(s.buffers.output[:0], topology.Relay), crypt.Downlink, downlink.Append(s.buffers.plaintext[:0]))

@@ -68,7 +68,7 @@ func (s *Spine) handleControl(now clock.Time, frame *node.Frame) {
 }
 
 // copyAcrossSplit also sends a downward frame to the relays of region from which the relay chosen reports that it is cut off.
-func (s *Spine) copyAcrossSplit(region topology.GroupID, chosen topology.RouterID, class node.Class, deadline clock.Time, payload []byte) {
+func (s *Spine) copyAcrossSplit(region topology.GroupID, chosen topology.RouterID, class wire.Class, deadline clock.Time, payload []byte) {
 	silentSiblings := s.health.GetFaults(chosen)
 	if silentSiblings == 0 {
 		return

@@ -11,6 +11,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/wire"
 	"github.com/vanterra/mist/internal/testutil/codectest"
 )
 
@@ -46,7 +47,7 @@ const tombstoneOption, tombstoneSize = 0xb8, 51
 
 func (f *snapshotFixture) sendTombstone(number int) {
 	record := append([]byte{byte(number >> 8), byte(number)}, codectest.Repeat(1, tombstoneSize-2)...)
-	f.HandleFrame(f.now, node.Frame{From: &firstLighthouse, Class: node.ClassControl, Payload: codec.AppendOption(nil, tombstoneOption, record)})
+	f.HandleFrame(f.now, node.Frame{From: &firstLighthouse, Class: wire.ClassControl, Payload: codec.AppendOption(nil, tombstoneOption, record)})
 }
 
 func TestSnapshotShowsNeitherTheOrderNorTheTimeOfTombstones(t *testing.T) {

@@ -101,7 +101,7 @@ func (s *Spine) HandleFrame(now clock.Time, frame node.Frame) {
 	var down wire.Down
 	var envelope wire.SpineEnvelope
 	switch {
-	case frame.From.Level == topology.Relay && frame.Class == node.ClassControl:
+	case frame.From.Level == topology.Relay && frame.Class == wire.ClassControl:
 		s.handleControl(now, &frame)
 	case frame.From.Level == topology.Relay && up.Parse(frame.Payload, topology.Relay) && envelope.Parse(up.Payload, frame.Class):
 		s.forwardUp(now, &frame, &up, &envelope)

@@ -49,18 +49,18 @@ func newFixture(t testing.TB) *fixture {
 	return &fixture{Spine: New(network.NewEnvironment(), network.View, keyring), t: t, network: network, publicKey: publicKey, lifetime: timing.CoreLifetime}
 }
 
-func (f *fixture) sendUp(class node.Class, envelope *wire.SpineEnvelope) {
+func (f *fixture) sendUp(class wire.Class, envelope *wire.SpineEnvelope) {
 	up := wire.Up{Tag: 7, Route: relayHandle, Payload: envelope.Append(nil, class)}
 	f.lastFrame = node.Frame{From: &relayRouter, Class: class, Deadline: f.now.Add(f.lifetime), Payload: up.Append(nil, topology.Relay)}
 	f.HandleFrame(f.now, f.lastFrame)
 }
 
-func (f *fixture) sendCall(phone *testPhone, class node.Class) nodetest.Sent {
+func (f *fixture) sendCall(phone *testPhone, class wire.Class) nodetest.Sent {
 	f.sendUp(class, &wire.SpineEnvelope{Uplink: phone.uplink, Sealed: phone.key.Seal(nil, crypt.Uplink, innerPayload)})
 	return f.network.TakeOne(f.t)
 }
 
-func (f *fixture) sendDown(phone *testPhone, from *topology.Router, class node.Class, flags wire.Flags) {
+func (f *fixture) sendDown(phone *testPhone, from *topology.Router, class wire.Class, flags wire.Flags) {
 	down := wire.Down{Flags: flags, Kind: wire.DownlinkDelivery, Route: phone.spineHandle, Payload: innerPayload}
 	if flags.Has(wire.FlagRegistered) {
 		down.Kind = wire.DownlinkCommitted
@@ -73,8 +73,8 @@ func (f *fixture) sendDown(phone *testPhone, from *topology.Router, class node.C
 func (f *fixture) register(lighthouse *topology.Router) *testPhone {
 	encapsulation, key, err := crypt.Encapsulate(f.publicKey, wire.SpineKeyLabel, f.Random)
 	require.NoError(f.t, err)
-	plaintext := (&wire.SpineUplink{LighthouseGroup: lighthouse.Group, Payload: innerPayload}).Append(nil, node.ClassRegister)
-	f.sendUp(node.ClassRegister, &wire.SpineEnvelope{Encapsulation: encapsulation, Sealed: key.Seal(nil, crypt.Uplink, plaintext)})
+	plaintext := (&wire.SpineUplink{LighthouseGroup: lighthouse.Group, Payload: innerPayload}).Append(nil, wire.ClassRegister)
+	f.sendUp(wire.ClassRegister, &wire.SpineEnvelope{Encapsulation: encapsulation, Sealed: key.Seal(nil, crypt.Uplink, plaintext)})
 	sent := f.network.TakeOne(f.t)
 	var up wire.Up
 	require.True(f.t, sent.To == lighthouse.ID && up.Parse(sent.Payload, topology.Spine))
@@ -82,7 +82,7 @@ func (f *fixture) register(lighthouse *topology.Router) *testPhone {
 	require.NotContains(f.t, string(sent.Payload), string(relayHandle[:8]))
 
 	phone := &testPhone{key: key, spineHandle: up.Route}
-	f.sendDown(phone, lighthouse, node.ClassInCall, wire.FlagRegistered)
+	f.sendDown(phone, lighthouse, wire.ClassInCall, wire.FlagRegistered)
 	var down wire.Down
 	require.True(f.t, down.Parse(f.network.TakeOne(f.t).Payload, topology.Relay))
 	require.Equal(f.t, relayHandle, down.Route)
@@ -125,9 +125,9 @@ func TestCallLeavesNoCopy(t *testing.T) {
 	f := newFixture(t)
 	phone := f.register(&firstLighthouse)
 	f.network.RequireNoAllocation(t, func() { f.HandleFrame(f.now, f.lastFrame) })
-	f.sendCall(phone, node.ClassInvite)
+	f.sendCall(phone, wire.ClassInvite)
 	f.network.RequireNoAllocation(t, func() { f.HandleFrame(f.now, f.lastFrame) })
-	f.sendDown(phone, &firstLighthouse, node.ClassInvite, 0)
+	f.sendDown(phone, &firstLighthouse, wire.ClassInvite, 0)
 	f.network.RequireNoAllocation(t, func() { f.HandleFrame(f.now, f.lastFrame) })
 	_, err := f.Advance(f.now)
 	require.NoError(t, err)
@@ -149,7 +149,7 @@ func TestUpwardLifetimeShowsNoDistance(t *testing.T) {
 	f := newFixture(t)
 	phone := f.register(&firstLighthouse)
 	for f.lifetime = timing.CoreLifetime; f.lifetime <= timing.MaxFrameLifetime; f.lifetime += 70 * time.Millisecond {
-		require.Equal(t, f.now.Add(timing.CoreLifetime), f.sendCall(phone, node.ClassInvite).Deadline)
+		require.Equal(t, f.now.Add(timing.CoreLifetime), f.sendCall(phone, wire.ClassInvite).Deadline)
 	}
 	f.lastFrame.Deadline = f.now.Add(timing.CoreLifetime - 1)
 	f.HandleFrame(f.now, f.lastFrame)
@@ -162,14 +162,14 @@ func TestDownwardLifetimeShowsNoLighthouseGroup(t *testing.T) {
 	const step = timing.CoreTransitStep
 	for transit, expected := range map[time.Duration]time.Duration{0: step, time.Millisecond: step, step: step, step + 1: 2 * step} {
 		f.lifetime = timing.CoreLifetime - transit
-		f.sendDown(phone, &firstLighthouse, node.ClassInvite, 0)
+		f.sendDown(phone, &firstLighthouse, wire.ClassInvite, 0)
 		require.Equal(t, f.now.Add(timing.CoreLifetime-expected), f.network.TakeOne(t).Deadline, "transit %s", transit)
 	}
 }
 
 func TestUnknownUplinkHandleIsRefused(t *testing.T) {
 	f := newFixture(t)
-	require.Equal(t, wire.Refusal{Reason: wire.ReasonStaleKey, Tag: 7}, f.parseRefusal(f.sendCall(&testPhone{}, node.ClassInCall)))
+	require.Equal(t, wire.Refusal{Reason: wire.ReasonStaleKey, Tag: 7}, f.parseRefusal(f.sendCall(&testPhone{}, wire.ClassInCall)))
 }
 
 func TestSlowLighthouseGroupCostsOnlyItsOwnInvites(t *testing.T) {
@@ -179,12 +179,12 @@ func TestSlowLighthouseGroupCostsOnlyItsOwnInvites(t *testing.T) {
 	refusalCount := 0
 	for range 2000 {
 		f.now = f.now.Add(time.Millisecond)
-		if sent := f.sendCall(slowPhone, node.ClassInvite); sent.To == relayRouter.ID {
+		if sent := f.sendCall(slowPhone, wire.ClassInvite); sent.To == relayRouter.ID {
 			require.Equal(t, wire.Refusal{Reason: wire.ReasonOverload, Tag: 7}, f.openRefusal(slowPhone, sent))
 			refusalCount++
 		}
-		require.Equal(t, firstLighthouse.ID, f.sendCall(slowPhone, node.ClassInCall).To)
-		require.Equal(t, secondLighthouse.ID, f.sendCall(otherPhone, node.ClassInvite).To)
+		require.Equal(t, firstLighthouse.ID, f.sendCall(slowPhone, wire.ClassInCall).To)
+		require.Equal(t, secondLighthouse.ID, f.sendCall(otherPhone, wire.ClassInvite).To)
 	}
 	require.Greater(t, refusalCount, 1000)
 }
@@ -195,7 +195,7 @@ func TestInvitesToAnOverloadedRegionAreShedWithoutAReply(t *testing.T) {
 	f.setDelay(&relayRouter, time.Second)
 	for range 2000 {
 		f.now = f.now.Add(time.Millisecond)
-		f.sendDown(phone, &firstLighthouse, node.ClassInvite, 0)
+		f.sendDown(phone, &firstLighthouse, wire.ClassInvite, 0)
 	}
 	require.Greater(t, f.network.GetCount(t, "region_overload"), 1000)
 	for _, sent := range f.network.TakeSent() {
@@ -212,7 +212,7 @@ func TestCallerLearnsThatItsInviteWasShed(t *testing.T) {
 		f.setDelay(&relayRouter, time.Second)
 		for range inviteCount {
 			f.now = f.now.Add(time.Millisecond)
-			f.sendDown(phone, &firstLighthouse, node.ClassInvite, 0)
+			f.sendDown(phone, &firstLighthouse, wire.ClassInvite, 0)
 		}
 		require.Zero(t, inviteCount-len(f.network.TakeSent()), "invites that were neither forwarded nor refused")
 	})
@@ -223,7 +223,7 @@ func TestDelayIsReportedOnlyIfEveryLighthouseGroupIsSlow(t *testing.T) {
 	phone := f.register(&firstLighthouse)
 	getReportedDelay := func() time.Duration {
 		f.now = f.now.Add(time.Second)
-		f.sendDown(phone, &firstLighthouse, node.ClassInCall, 0)
+		f.sendDown(phone, &firstLighthouse, wire.ClassInCall, 0)
 		var down wire.Down
 		require.True(t, down.Parse(f.network.TakeOne(t).Payload, topology.Relay))
 		return down.Delay
@@ -241,19 +241,19 @@ func TestIdleRegionalGroupHidesNoOverloadOfTheCore(t *testing.T) {
 	f.SetView(f.now, f.network.View)
 	f.setDelay(&firstLighthouse, 50*time.Millisecond)
 	f.now = f.now.Add(time.Second)
-	f.sendDown(phone, &firstLighthouse, node.ClassInCall, 0)
+	f.sendDown(phone, &firstLighthouse, wire.ClassInCall, 0)
 	var down wire.Down
 	require.True(t, down.Parse(f.network.TakeOne(t).Payload, topology.Relay))
 	require.InDelta(t, 50*time.Millisecond, down.Delay, float64(time.Millisecond))
 }
 
 func FuzzHandleFrame(f *testing.F) {
-	f.Add(make([]byte, 300), uint8(node.ClassRegister))
-	f.Add(make([]byte, 300), uint8(node.ClassInvite))
+	f.Add(make([]byte, 300), uint8(wire.ClassRegister))
+	f.Add(make([]byte, 300), uint8(wire.ClassInvite))
 	f.Fuzz(func(t *testing.T, data []byte, class uint8) {
 		spine := newFixture(t)
 		for _, from := range []*topology.Router{&relayRouter, &firstLighthouse} {
-			spine.HandleFrame(0, node.Frame{From: from, Class: node.Class(class) % node.ClassCount, Deadline: clock.Never, Payload: data})
+			spine.HandleFrame(0, node.Frame{From: from, Class: wire.Class(class) % wire.ClassCount, Deadline: clock.Never, Payload: data})
 		}
 		for _, sent := range spine.network.TakeSent() {
 			require.Equal(t, wire.ReasonStaleKey, spine.parseRefusal(sent).Reason, "only a refusal answers an unauthenticated frame")
@@ -265,13 +265,13 @@ func TestLoginBacklogIsReportedDownwardAndNotToLighthouses(t *testing.T) {
 	f := newFixture(t)
 	phone := f.register(&firstLighthouse)
 	envelope := wire.SpineEnvelope{Uplink: phone.uplink, Sealed: phone.key.Seal(nil, crypt.Uplink, innerPayload)}
-	up := wire.Up{Flags: wire.FlagLoginBacklog, Route: relayHandle, Payload: envelope.Append(nil, node.ClassInCall)}
-	f.HandleFrame(f.now, node.Frame{From: &relayRouter, Class: node.ClassInCall, Deadline: f.now.Add(f.lifetime), Payload: up.Append(nil, topology.Relay)})
+	up := wire.Up{Flags: wire.FlagLoginBacklog, Route: relayHandle, Payload: envelope.Append(nil, wire.ClassInCall)}
+	f.HandleFrame(f.now, node.Frame{From: &relayRouter, Class: wire.ClassInCall, Deadline: f.now.Add(f.lifetime), Payload: up.Append(nil, topology.Relay)})
 	require.True(t, up.Parse(f.network.TakeOne(t).Payload, topology.Spine))
 	require.Zero(t, up.Flags)
 
 	for _, expected := range []wire.Flags{wire.FlagLoginBacklog, 0} {
-		f.sendDown(phone, &firstLighthouse, node.ClassInCall, 0)
+		f.sendDown(phone, &firstLighthouse, wire.ClassInCall, 0)
 		var down wire.Down
 		require.True(t, down.Parse(f.network.TakeOne(t).Payload, topology.Relay))
 		require.Equal(t, expected, down.Flags)

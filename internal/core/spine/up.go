@@ -30,7 +30,7 @@ func (s *Spine) forwardUp(now clock.Time, frame *node.Frame, up *wire.Up, envelo
 	// Regions share the capacity fairly, so a hot one absorbs the refusals.
 	request := frameCosts.NewRequest(frame.Class, up.Priority, up.Tag, len(up.Payload))
 	request.Source = uint8(frame.From.Group)
-	isNewWork := frame.Class != node.ClassInCall
+	isNewWork := frame.Class != wire.ClassInCall
 	if isNewWork && !s.limiter.Admit(now, s.Network.GetQueueDelay(), request) {
 		s.refuse(now, frame, up, s.limiter.NewRefusal(now, request), "spine_overload")
 		return
@@ -46,9 +46,9 @@ func (s *Spine) forwardUp(now clock.Time, frame *node.Frame, up *wire.Up, envelo
 		return
 	}
 
-	route := contents{frame.From.Group, phone.key, up.Route}
-	policy := up.Flags.GetPolicy(node.SelectNearest)
-	if frame.Class == node.ClassRegister {
+	route := handlePlaintext{frame.From.Group, phone.key, up.Route}
+	policy := node.SelectPolicy(up.Flags, node.SelectNearest)
+	if frame.Class == wire.ClassRegister {
 		phone.group, policy = uplink.LighthouseGroup, node.SelectLeader
 	}
 	if s.groupHomes[phone.group].IsRegional() {
@@ -65,13 +65,13 @@ func (s *Spine) forwardUp(now clock.Time, frame *node.Frame, up *wire.Up, envelo
 		defer s.sendSealedRefusal(now, frame, &route, wire.Refusal{Reason: wire.ReasonDataLoss}, 0, wire.CallReplySize)
 	}
 	switch gate := s.lighthouseGates[phone.group]; {
-	case frame.Class == node.ClassRegister && !uplink.IsOneWay && s.isReportedDown(now, phone.group, nextHop, found):
+	case frame.Class == wire.ClassRegister && !uplink.IsOneWay && s.isReportedDown(now, phone.group, nextHop, found):
 		s.refuseForGroup(now, frame, up, &route, wire.NewGroupDownRefusal(uint32(len(s.missingGroups))), "no_lighthouse")
 		return
-	case !found && gate != nil && frame.Class == node.ClassRegister && !uplink.IsOneWay:
+	case !found && gate != nil && frame.Class == wire.ClassRegister && !uplink.IsOneWay:
 		s.refuseForGroup(now, frame, up, &route, wire.Refusal{Reason: wire.ReasonUnavailable}, "no_lighthouse")
 		return
-	case gate == nil && frame.Class != node.ClassRegister:
+	case gate == nil && frame.Class != wire.ClassRegister:
 		// The uplink handle names a group that has been removed.
 		s.refuseForGroup(now, frame, up, &route, wire.Refusal{Reason: wire.ReasonStaleKey}, "no_lighthouse")
 		return
@@ -99,12 +99,12 @@ func (s *Spine) forwardUp(now clock.Time, frame *node.Frame, up *wire.Up, envelo
 }
 
 // openKey returns the phone-spine key of envelope, and the lighthouse group of an uplink handle.
-func (s *Spine) openKey(class node.Class, envelope *wire.SpineEnvelope) (contents, bool) {
-	if class != node.ClassRegister {
+func (s *Spine) openKey(class wire.Class, envelope *wire.SpineEnvelope) (handlePlaintext, bool) {
+	if class != wire.ClassRegister {
 		return s.openHandle(handle.KindUplink, envelope.Uplink[:])
 	}
 	key, opened := s.keyring.Decapsulate(envelope.Generation, envelope.Encapsulation, wire.SpineKeyLabel)
-	return contents{key: key}, opened
+	return handlePlaintext{key: key}, opened
 }
 
 // refuse answers along the frame's relay handle, in the clear.
@@ -112,22 +112,22 @@ func (s *Spine) refuse(now clock.Time, frame *node.Frame, up *wire.Up, refusal w
 	s.Metrics.CountRefusal(metricReason)
 	refusal.Tag = up.Tag
 	down := wire.Down{Flags: wire.FlagRefusal, Delay: s.getRegionDelay(now, frame.From.Group), Route: up.Route, Payload: refusal.Append(s.buffers.refusal[:0])}
-	s.Network.Send(frame.From.ID, node.ClassInCall, roundDeadline(now, frame.Deadline), down.Append(s.buffers.output[:0], topology.Relay))
+	s.Network.Send(frame.From.ID, wire.ClassInCall, roundDeadline(now, frame.Deadline), down.Append(s.buffers.output[:0], topology.Relay))
 }
 
 // refuseForGroup answers with a refusal that depends on the phone's lighthouse group. It has the flags,
 // class, deadline and length of the reply that it replaces.
-func (s *Spine) refuseForGroup(now clock.Time, frame *node.Frame, up *wire.Up, route *contents, refusal wire.Refusal, metricReason string) {
+func (s *Spine) refuseForGroup(now clock.Time, frame *node.Frame, up *wire.Up, route *handlePlaintext, refusal wire.Refusal, metricReason string) {
 	s.Metrics.CountRefusal(metricReason)
 	refusal.Tag = up.Tag
-	if frame.Class == node.ClassRegister {
+	if frame.Class == wire.ClassRegister {
 		s.sendSealedRefusal(now, frame, route, refusal, wire.FlagRegistered|up.Flags&wire.RegistrationReplyFlags, wire.RegistrationReplySize)
 	} else {
 		s.sendSealedRefusal(now, frame, route, refusal, up.Flags.GetReplyFlags(frame.Class), wire.CallReplySize)
 	}
 }
 
-func (s *Spine) sendSealedRefusal(now clock.Time, frame *node.Frame, route *contents, refusal wire.Refusal, flags wire.Flags, paddedSize int) {
+func (s *Spine) sendSealedRefusal(now clock.Time, frame *node.Frame, route *handlePlaintext, refusal wire.Refusal, flags wire.Flags, paddedSize int) {
 	downlink := wire.SpineDownlink{Kind: wire.DownlinkSpineRefusal, Payload: refusal.Append(s.buffers.refusal[:0]), PaddedSize: paddedSize}
-	s.Network.Send(frame.From.ID, node.ClassInCall, roundDeadline(now, frame.Deadline), s.sealDownlink(now, route, flags, &downlink))
+	s.Network.Send(frame.From.ID, wire.ClassInCall, roundDeadline(now, frame.Deadline), s.sealDownlink(now, route, flags, &downlink))
 }

@@ -3,10 +3,10 @@ package tombstone
 import (
 	"time"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // A lighthouse that needs all records fetches them, with one batch per link in flight. Each of these optional fields has no
@@ -64,7 +64,7 @@ func (s *Store) FetchRecords(now clock.Time) (isComplete bool) {
 
 func (s *Store) sendOption(l *link, option byte) bool {
 	network := s.environment.Network
-	return network.GetPeer(l.neighbor).Connected && network.Send(l.neighbor, node.ClassControl, clock.Never, []byte{option, 0})
+	return network.GetPeer(l.neighbor).Connected && network.Send(l.neighbor, wire.ClassControl, clock.Never, []byte{option, 0})
 }
 
 // handleFetchFrame returns false unless payload is a request to a spine, or a reply to a lighthouse.

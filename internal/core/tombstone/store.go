@@ -8,6 +8,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 const (
@@ -110,7 +111,7 @@ func (s *Store) GetReceivedCount() uint64 { return s.receivedCount }
 
 // HandleFrame returns false unless frame holds records or belongs to FetchRecords. It ignores any other optional fields after them.
 func (s *Store) HandleFrame(frame *node.Frame) bool {
-	if frame.Class != node.ClassControl {
+	if frame.Class != wire.ClassControl {
 		return false
 	}
 	sender := s.findLink(frame.From.ID)
@@ -194,7 +195,7 @@ func (s *Store) sendBatch(l *link, newRecords []record) (isSent bool) {
 		bucket := []byte{byte(int(s.self.ID)*stride + l.sentBucketCount)}
 		payload = appendRecords(appendRecords(payload, s.sets[l.group].selectPrefix(bucket)), l.unconfirmed.selectPrefix(bucket))
 	}
-	if payload = appendRecords(payload, newRecords); payload != nil && !s.environment.Network.Send(l.neighbor, node.ClassControl, clock.Never, payload) {
+	if payload = appendRecords(payload, newRecords); payload != nil && !s.environment.Network.Send(l.neighbor, wire.ClassControl, clock.Never, payload) {
 		l.sentBucketCount = 0
 		return false
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 var (
@@ -37,7 +38,7 @@ func (n *recordingNetwork) GetPeer(topology.RouterID) node.Peer {
 	return node.Peer{Connected: true, StartTime: n.startTime}
 }
 
-func (n *recordingNetwork) Send(to topology.RouterID, _ node.Class, _ clock.Time, payload []byte) bool {
+func (n *recordingNetwork) Send(to topology.RouterID, _ wire.Class, _ clock.Time, payload []byte) bool {
 	n.payloads[to] = append(n.payloads[to], slices.Clone(payload))
 	return true
 }

@@ -97,7 +97,7 @@ func TestRecordOfRegistrationsIsFound(t *testing.T) {
 	clustertest.SkipIfShort(t)
 	t.Parallel()
 	executable, _ := buildPlantedBinary(t, []overlaytest.Patch{
-		{Package: "portal", Function: "forwardUp", Statement: `if request.Class == node.ClassRegister { planted.CountPacket(now, entry.endpoint.IP) }`},
+		{Package: "portal", Function: "forwardUp", Statement: `if request.Class == wire.ClassRegister { planted.CountPacket(now, entry.endpoint.IP) }`},
 	})
 	result := runCallAudit(t, runPhones(t, clustertest.Start(t, cluster.Options{Executable: executable})))
 	require.Contains(t, listFindings(result), "portal memory: order of arrivals")

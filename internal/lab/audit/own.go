@@ -73,9 +73,9 @@ func (p *ownPortal) attachSession(ctx context.Context, portalKey [32]byte) (wire
 		if reply.Kind == access.PacketCookie {
 			cookie = reply.Cookie
 			time.Sleep(min(reply.RetryAfter, handshakeTimeout))
-		} else if session, welcome, isAuthentic := initiator.Finish(&reply); isAuthentic {
+		} else if session, handshakeResponse, isAuthentic := initiator.Finish(&reply); isAuthentic {
 			p.sessions = append(p.sessions, session)
-			return welcome.Token, nil
+			return handshakeResponse.Token, nil
 		}
 	}
 	return wire.Token{}, fmt.Errorf("the portal at %v accepted no attachment within %v", p.connection.RemoteAddr(), stallTimeout)

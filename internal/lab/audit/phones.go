@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/vanterra/mist/internal/config/authority"
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/crypt"
@@ -23,6 +22,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/push"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 const (
@@ -169,7 +169,7 @@ func (s *testPhones) addPhone(ctx context.Context, issuer *authority.Authority, 
 	})
 	p.host = phone.NewHost(phone.HostConfig{
 		Directory: directory, ObserveLayer: p.recordBytes, Random: crypt.NewRandom(), ReadWallClock: time.Now,
-		SendPacket: func(_ *phone.Phone, portal *topology.PortalEntry, _ node.Class, packet []byte) {
+		SendPacket: func(_ *phone.Phone, portal *topology.PortalEntry, _ wire.Class, packet []byte) {
 			p.recordBytes(packet)
 			p.recordFirstPacket(packet)
 			if p.isLosingPackets {

@@ -75,7 +75,7 @@ func TestPhonesKnowWhomTheyReachDuringACut(t *testing.T) {
 	for index, kind := range kinds {
 		require.True(t, network.Phones[index].IsHomeReachable(topology.GlobalHome), "%s", kind)
 	}
-	requireRing(t, network, network.Phones[3], network.Phones[0]) // Advice that is out of date stops no call.
+	requireRing(t, network, network.Phones[3], network.Phones[0]) // PortalStatus that is out of date stops no call.
 	network.Run(timing.MaxKeepaliveInterval)
 	for index, kind := range kinds {
 		require.Equal(t, [3]bool{true, true, true}, getReach(network.Phones[index]), "%s", kind)

@@ -8,11 +8,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 func TestKeepalivesHoldTheNATOpenAndStopAtThePortal(t *testing.T) {
@@ -287,7 +287,7 @@ func TestPhoneStaysReachableWhileBothItsPortalsDrain(t *testing.T) {
 func TestPhoneStaysReachableWhileItsPortalsDropKeepalives(t *testing.T) {
 	t.Parallel()
 	network, alice, bob := startPair(t)
-	network.Drop(simnet.From(bob), simnet.OfClass(node.ClassControl))
+	network.Drop(simnet.From(bob), simnet.OfClass(wire.ClassControl))
 	network.Conditions.NATTimeout = time.Hour
 	requireRing(t, network, alice, bob)
 	requireRing(t, network, bob, alice)
@@ -316,7 +316,7 @@ func TestPhoneReportsAnUnreachableRegionAndRecovers(t *testing.T) {
 	network, alice, bob := startPair(t)
 	outage := network.Isolate(bob)
 	network.WaitUntil(hasEvent(bob, phone.EventUnreachable))
-	packets := network.Copy(simnet.From(bob), simnet.OfClass(node.ClassControl))
+	packets := network.Copy(simnet.From(bob), simnet.OfClass(wire.ClassControl))
 	network.Run(2 * time.Minute)
 	require.Less(t, len(packets.Messages), 34, "the handshakes did not back off")
 

@@ -7,11 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/location/access"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 func isInitiation(message *simnet.Message) bool {
@@ -20,7 +20,7 @@ func isInitiation(message *simnet.Message) bool {
 }
 
 func hasEarlyFrame(message *simnet.Message) bool {
-	return isInitiation(message) && message.Class == node.ClassRegister
+	return isInitiation(message) && message.Class == wire.ClassRegister
 }
 
 func isHandshakeResponse(message *simnet.Message) bool {
@@ -61,7 +61,7 @@ func replayAsFresh(network *simnet.Network, rule *simnet.Rule) {
 }
 
 func copyForwardedRequests(network *simnet.Network) *simnet.Rule {
-	return network.Copy(simnet.AtHop(simnet.PortalToRelay), simnet.OfClass(node.ClassRegister))
+	return network.Copy(simnet.AtHop(simnet.PortalToRelay), simnet.OfClass(wire.ClassRegister))
 }
 
 func getBindingVersion(network *simnet.Network, p *simnet.Phone) uint64 {
@@ -272,7 +272,7 @@ func TestOneRequestOfAWakeSurvivesTheCrashOfEitherPortal(t *testing.T) {
 				callee.Wake()
 				network.Run(5 * time.Second)
 				require.Equal(t, version+1, callee.Version)
-				network.Drop(simnet.From(callee), simnet.OfClass(node.ClassRegister))
+				network.Drop(simnet.From(callee), simnet.OfClass(wire.ClassRegister))
 				callee.GetPortals()[index].Crash()
 				require.True(t, network.RunUntil(caller.Call(callee).HasRingback, 3*time.Second))
 			})
@@ -287,7 +287,7 @@ func TestRepeatedRequestOfAWakeDrawsItsInviteAgain(t *testing.T) {
 	network.WaitUntil(callee.IsPowered)
 	lost := network.Drop(simnet.AtHop(simnet.LighthouseToSpine), simnet.IsSignaling)
 	network.Schedule(500*time.Millisecond, lost.Remove)
-	network.Drop(simnet.From(caller), simnet.OfClass(node.ClassInvite))
+	network.Drop(simnet.From(caller), simnet.OfClass(wire.ClassInvite))
 	require.Less(t, measureRingback(network, call, callee), ringTarget)
 }
 
@@ -296,9 +296,9 @@ func TestCallersRequestSurvivesTheCrashOfItsLeaderBeforeTheCommit(t *testing.T) 
 	network, caller, callee := startSleepingWideAreaPair(t)
 	leader := network.GetLeader(caller.Identity.Group)
 	network.Drop(simnet.From(leader))
-	requests := network.Copy(simnet.To(leader), simnet.OfClass(node.ClassRegister))
+	requests := network.Copy(simnet.To(leader), simnet.OfClass(wire.ClassRegister))
 	call := wakeAndCall(caller, callee)
-	network.Drop(simnet.From(caller), simnet.OfClass(node.ClassRegister))
+	network.Drop(simnet.From(caller), simnet.OfClass(wire.ClassRegister))
 	network.WaitUntil(requests.HasMatched)
 	network.Run(150 * time.Millisecond) // The spine has its acknowledgment.
 	leader.Crash()

@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // answerDuringLongLoss returns at the end of a loss of all responses that has outlasted timing.GoneNoticePeriod.
@@ -43,7 +43,7 @@ func TestConnectedCallSurvivesALongLossOfItsAcknowledgment(t *testing.T) {
 	network, alice, bob := startPair(t)
 	call := startCall(t, alice, bob, simnet.CallOptions{Timeout: 4 * time.Second})
 	network.Run(time.Second)
-	rule := network.Drop(simnet.SentBy(alice), simnet.AtHop(simnet.PortalToRelay), simnet.OfClass(node.ClassInCall))
+	rule := network.Drop(simnet.SentBy(alice), simnet.AtHop(simnet.PortalToRelay), simnet.OfClass(wire.ClassInCall))
 	require.NoError(t, call.Answer())
 	network.Run(timing.GoneNoticePeriod + time.Minute)
 	rule.Remove()

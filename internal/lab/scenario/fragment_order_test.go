@@ -9,10 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // fragmentedAttempt is an attempt to a suspended callee, whose fragments are dropped before the callee's group until a test admits them.
@@ -34,7 +34,7 @@ func startFragmentedAttempt(t *testing.T) *fragmentedAttempt {
 	a.call = startCall(t, alice, bob, simnet.CallOptions{Timeout: timing.MaxAttempt, DescriptionSize: 2200})
 	id := a.call.GetID()
 	for index := range byte(3) {
-		a.rules = append(a.rules, network.Drop(simnet.AtHop(simnet.LighthouseToLighthouse), simnet.OfClass(node.ClassInvite), func(m *simnet.Message) bool {
+		a.rules = append(a.rules, network.Drop(simnet.AtHop(simnet.LighthouseToLighthouse), simnet.OfClass(wire.ClassInvite), func(m *simnet.Message) bool {
 			return m.From.Group != m.To.Group && bytes.Contains(m.Data, append(id[:], index, 3))
 		}))
 	}

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/mist/internal/core/admission"
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/crypt"
@@ -19,7 +18,7 @@ import (
 
 // appearance is what a portal or relay sees of a downward frame.
 type appearance struct {
-	class node.Class
+	class wire.Class
 	flags wire.Flags
 	size  int
 }
@@ -42,7 +41,7 @@ func TestRegistrationsAndTheirRepliesLookAlike(t *testing.T) {
 	network, alice, _ := startPair(t)
 	requests := network.Copy(simnet.AtHop(simnet.PortalToRelay), isRegistration)
 	requireUsualReplies := func(name string, action func()) {
-		expected := []appearance{{node.ClassInCall, wire.FlagRegistered, wire.RegistrationReplySize}}
+		expected := []appearance{{wire.ClassInCall, wire.FlagRegistered, wire.RegistrationReplySize}}
 		appearances := listAppearances(t, network, func() { action(); network.Run(2 * time.Second) })
 		for index := range appearances {
 			appearances[index].flags &^= wire.FlagRetransmission // It repeats the flag of the request.
@@ -93,19 +92,19 @@ func TestRefusalOfAnInviteLooksLikeItsReceipt(t *testing.T) {
 	t.Parallel()
 	network, alice, bob := startPair(t)
 	invites := network.Copy(simnet.AtHop(simnet.SpineToLighthouse), isInvite).Limit(1)
-	receipt := appearance{node.ClassInCall, wire.FlagBestEffort, wire.CallReplySize}
+	receipt := appearance{wire.ClassInCall, wire.FlagBestEffort, wire.CallReplySize}
 	require.Contains(t, listAppearances(t, network, func() { network.WaitUntil(alice.Call(bob).HasRingback) }), receipt,
 		"wire.CallReplySize must follow the size of a receipt")
 
 	responses := network.Drop(simnet.SentBy(bob), simnet.AtHop(simnet.PortalToRelay))
 	appearances := listAppearances(t, network, func() {
-		for range admission.SenderLimits[node.ClassInvite] + 1 {
+		for range admission.SenderLimits[wire.ClassInvite] + 1 {
 			invites.Release()
 		}
 		network.Run(time.Second)
 	})
 	responses.Remove()
-	require.Equal(t, []appearance{receipt}, slices.Compact(slices.DeleteFunc(appearances, func(a appearance) bool { return a.class == node.ClassInvite })))
+	require.Equal(t, []appearance{receipt}, slices.Compact(slices.DeleteFunc(appearances, func(a appearance) bool { return a.class == wire.ClassInvite })))
 }
 
 // TestBytesOnTheUplink logs the figures in journal/lean-frames.md.

@@ -8,15 +8,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 const (
-	// outageReportTime is the time from the failure of a group until the portals' advice has it.
+	// outageReportTime is the time from the failure of a group until the portals' portal status has it.
 	outageReportTime = timing.HealthDelay + 4*timing.HealthInterval
 	// returnNoticeTime is the time from the return of a group until every phone has had the notice, and a round trip.
 	returnNoticeTime = 3*timing.HealthInterval + timing.NoticePeriod + time.Second
@@ -58,7 +58,7 @@ func TestLostNoticeOfAReturnDelaysTheRegistrationUntilAKeepalive(t *testing.T) {
 	bob.Roam(1)
 	network.Run(time.Minute)
 	restartGroup(network, members)
-	network.Schedule(returnNoticeTime, network.Drop(simnet.To(bob), simnet.OfClass(node.ClassControl)).Remove)
+	network.Schedule(returnNoticeTime, network.Drop(simnet.To(bob), simnet.OfClass(wire.ClassControl)).Remove)
 	require.True(t, network.RunUntil(bob.IsCallable, returnNoticeTime+timing.MaxKeepaliveInterval))
 }
 
@@ -171,7 +171,7 @@ func TestLossOfTheOnlyPortalThatReportedAnOutageEndsTheWait(t *testing.T) {
 	bob.Roam(1)
 	network.Run(time.Second)
 	portals := bob.GetPortals()
-	network.Drop(simnet.To(portals[0]), simnet.AtHop(simnet.RelayToPortal), simnet.OfClass(node.ClassControl))
+	network.Drop(simnet.To(portals[0]), simnet.AtHop(simnet.RelayToPortal), simnet.OfClass(wire.ClassControl))
 	network.Run(time.Minute)
 
 	network.Drop(simnet.From(portals[1]), simnet.To(bob))

@@ -7,19 +7,19 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/lab/simnet/oracle"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // ringTarget is the time within which an eligible attempt must have its ringback.
 const ringTarget = 2 * time.Second
 
 var (
-	isInvite       = simnet.OfClass(node.ClassInvite)
-	isInCall       = simnet.OfClass(node.ClassInCall)
-	isRegistration = simnet.OfClass(node.ClassRegister)
+	isInvite       = simnet.OfClass(wire.ClassInvite)
+	isInCall       = simnet.OfClass(wire.ClassInCall)
+	isRegistration = simnet.OfClass(wire.ClassRegister)
 	isUplink       = simnet.AtHop(simnet.PhoneToPortal)
 
 	sideNames = map[phone.Side]string{phone.SideCaller: "caller", phone.SideCallee: "callee"}

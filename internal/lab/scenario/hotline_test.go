@@ -8,10 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/mist/internal/core/admission"
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // Each caller stays within its own quota, and together they exceed the callee's.
@@ -35,7 +35,7 @@ func TestFloodedCalleeCanStillHangUp(t *testing.T) {
 		}
 		network.Run(interval)
 	}
-	limit := admission.SenderLimits[node.ClassInCall]
+	limit := admission.SenderLimits[wire.ClassInCall]
 	require.Greater(t, len(invites.Messages), limit)
 	require.LessOrEqual(t, len(responses.Messages), limit*2/3)
 	require.NoError(t, call.Hangup(phone.SideCallee))

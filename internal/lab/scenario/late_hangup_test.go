@@ -6,10 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 func TestHangupArrivesAsSoonAsALongRoamEnds(t *testing.T) {
@@ -25,7 +25,7 @@ func TestHangupArrivesAsSoonAsALongRoamEnds(t *testing.T) {
 	require.NoError(t, call.Answer())
 	network.Run(10 * time.Second)
 
-	registrations := network.Drop(simnet.SentBy(bob), simnet.OfClass(node.ClassRegister))
+	registrations := network.Drop(simnet.SentBy(bob), simnet.OfClass(wire.ClassRegister))
 	bob.Roam(2)
 	require.NoError(t, call.Hangup(phone.SideCallee))
 	network.Run(timing.HangupTimeout + 10*time.Second)
@@ -63,7 +63,7 @@ func TestLaterAttemptsDoNotEvictATimedOutAttemptThatWasAnswered(t *testing.T) {
 			carol := network.AddPhone("carol")
 			carol.MaxCalls = 2
 			network.Register(carol)
-			responses := network.Drop(simnet.SentBy(bob), simnet.AtHop(simnet.PortalToRelay), simnet.OfClass(node.ClassInCall), func(*simnet.Message) bool {
+			responses := network.Drop(simnet.SentBy(bob), simnet.AtHop(simnet.PortalToRelay), simnet.OfClass(wire.ClassInCall), func(*simnet.Message) bool {
 				return len(network.Calls) > 0 && hasOutageStarted(network.Calls[0])
 			})
 			call := startCall(t, alice, bob, simnet.CallOptions{Timeout: time.Second})

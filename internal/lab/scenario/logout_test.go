@@ -6,10 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 func TestLogoutDuringALoginLeavesNoRouteToTheDevice(t *testing.T) {
@@ -78,7 +78,7 @@ func TestLogoutTellsThePeerOfItsCall(t *testing.T) {
 			network.Schedule(20*time.Second, network.Isolate(bob).Heal)
 		},
 		"after a lost hang-up": func(network *simnet.Network, bob *simnet.Phone) {
-			network.Drop(simnet.SentBy(bob), simnet.AtHop(simnet.PortalToRelay), simnet.OfClass(node.ClassInCall)).Limit(1)
+			network.Drop(simnet.SentBy(bob), simnet.AtHop(simnet.PortalToRelay), simnet.OfClass(wire.ClassInCall)).Limit(1)
 		},
 	} {
 		runCase(name, func(t *testing.T) {

@@ -7,12 +7,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // The calls do not fit in the suspension's list of acknowledgments.
@@ -234,7 +234,7 @@ func TestLateWakeForADeadCallerSendsNoLateFrame(t *testing.T) {
 	bob.Wake()
 	network.Run(10 * time.Second)
 	// The periodic refresh of the binding has a random phase, and writes no version.
-	frames, version := network.Copy(simnet.SentBy(bob), simnet.AtHop(simnet.PortalToRelay), simnet.OfClass(node.ClassInCall, node.ClassInvite)), bob.Version
+	frames, version := network.Copy(simnet.SentBy(bob), simnet.AtHop(simnet.PortalToRelay), simnet.OfClass(wire.ClassInCall, wire.ClassInvite)), bob.Version
 	network.Run(time.Minute)
 	require.Equal(t, version, bob.Version)
 	require.Len(t, call.Misses, 1)

@@ -13,6 +13,7 @@ import (
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/lab/simnet/oracle"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // startFourGroups returns a network with four lighthouse groups, in which alice belongs to group 1 and bob to group 2.
@@ -55,7 +56,7 @@ func TestUnknownCalleeReachesOnlyTheGroupsOfItsSlot(t *testing.T) {
 	require.Empty(t, atTarget.Messages)
 	carol.Call(moved)
 	network.Run(ringTarget)
-	require.True(t, slices.ContainsFunc(atTarget.Messages, func(m *simnet.Message) bool { return m.Class == node.ClassInvite }))
+	require.True(t, slices.ContainsFunc(atTarget.Messages, func(m *simnet.Message) bool { return m.Class == wire.ClassInvite }))
 	require.Empty(t, atThird.Messages)
 }
 

@@ -7,18 +7,18 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // refreshTime lets every phone fetch a new directory and register again.
 const refreshTime = 2*timing.KeepaliveInterval + timing.MoveRefreshWindow
 
 func isMoveMessage(m *simnet.Message) bool {
-	return m.GetHop() == simnet.LighthouseToLighthouse && m.Class == node.ClassControl && m.From.Group != m.To.Group
+	return m.GetHop() == simnet.LighthouseToLighthouse && m.Class == wire.ClassControl && m.From.Group != m.To.Group
 }
 
 // isServedBy returns the condition that the leader of group serves p's slot.

@@ -7,10 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 func TestInviteHeldAcrossARoamIsNotDelivered(t *testing.T) {
@@ -60,7 +60,7 @@ func TestLateTeardownLeavesTheNewBinding(t *testing.T) {
 	t.Parallel()
 	network, alice, bob := startPair(t)
 	drained := bob.GetPortals()[0]
-	teardown := network.Hold(simnet.From(bob), simnet.To(drained), simnet.OfClass(node.ClassControl))
+	teardown := network.Hold(simnet.From(bob), simnet.To(drained), simnet.OfClass(wire.ClassControl))
 	drain(t, drained)
 	network.WaitUntil(hasReplaced(bob, drained))
 	require.True(t, teardown.HasMatched())

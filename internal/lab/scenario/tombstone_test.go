@@ -7,10 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
@@ -275,7 +275,7 @@ func TestDisplacedDeviceThatResumesDuringADataLossIsNotRestored(t *testing.T) {
 	t.Parallel()
 	network, _, displaced, holder := startDisplacedPair(t)
 	suspendPhone(t, network, holder)
-	tombstones := network.Hold(simnet.AtHop(simnet.SpineToLighthouse), simnet.OfClass(node.ClassControl))
+	tombstones := network.Hold(simnet.AtHop(simnet.SpineToLighthouse), simnet.OfClass(wire.ClassControl))
 	wipeGroupOf(network, holder)
 	displaced.Wake()
 	require.False(t, network.RunUntil(displaced.IsRegistered, 2*time.Second), "the displaced device is online")

@@ -72,7 +72,7 @@ func TestCallerOnASlowPathGetsBusyBeforeItsTimeout(t *testing.T) {
 	require.Less(t, call.OutcomeTime-call.StartTime, 22*time.Second)
 }
 
-// The advice of an outage that ends just after its report reaches only some phones.
+// The portal status of an outage that ends just after its report reaches only some phones.
 func TestEndArrivesSoonAfterAnOutageOfAnyDuration(t *testing.T) {
 	t.Parallel()
 	runCase := newSweep(t)

@@ -5,9 +5,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 func TestRebootSucceedsWithAnyVersionHint(t *testing.T) {
@@ -25,7 +25,7 @@ func TestRebootSucceedsWithAnyVersionHint(t *testing.T) {
 			network.WaitUntil(alice.IsRegistered)
 			network.Run(2 * timing.FrameLifetime)
 
-			requests := network.Copy(simnet.SentBy(alice), simnet.AtHop(simnet.PhoneToPortal), simnet.OfClass(node.ClassRegister))
+			requests := network.Copy(simnet.SentBy(alice), simnet.AtHop(simnet.PhoneToPortal), simnet.OfClass(wire.ClassRegister))
 			firstVersion := alice.Version
 			alice.SavedVersion = 0
 			if test.hint != 0 {

@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/lab/simnet/oracle"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // failoverTarget is ringTarget less the time that one more lost packet would take.
@@ -43,11 +43,11 @@ func TestNextLeaderCommitsAWakeWithoutARetransmission(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			network, caller, callee := startWideAreaPair(t)
-			requests := network.Copy(simnet.SentBy(callee), simnet.OfClass(node.ClassRegister), simnet.AtHop(hop))
+			requests := network.Copy(simnet.SentBy(callee), simnet.OfClass(wire.ClassRegister), simnet.AtHop(hop))
 			call := caller.Call(callee)
 			network.WaitUntil(requests.HasMatched)
-			network.Drop(simnet.From(callee), simnet.OfClass(node.ClassRegister))
-			network.Drop(simnet.From(network.GetLeader(1)), simnet.OfClass(node.ClassControl))
+			network.Drop(simnet.From(callee), simnet.OfClass(wire.ClassRegister))
+			network.Drop(simnet.From(network.GetLeader(1)), simnet.OfClass(wire.ClassControl))
 			network.Run(5 * time.Millisecond)
 			network.GetLeader(1).Crash()
 			requireRingbackAfterPush(t, network, call, callee)
@@ -62,7 +62,7 @@ func TestInviteSurvivesTheCrashOfBothEndsOfAnUplink(t *testing.T) {
 			t.Parallel()
 			network, caller, callee := startWideAreaPair(t)
 			callee.PushDelay = 1100 * time.Millisecond
-			invites := network.Copy(simnet.OfClass(node.ClassInvite), simnet.AtHop(hop))
+			invites := network.Copy(simnet.OfClass(wire.ClassInvite), simnet.AtHop(hop))
 			call := caller.Call(callee)
 			network.WaitUntil(invites.HasMatched)
 			network.Run(75 * time.Millisecond) // The previous hop has its acknowledgment, and the invite is still in flight.
@@ -76,7 +76,7 @@ func TestInviteSurvivesTheCrashOfBothEndsOfAnUplink(t *testing.T) {
 func TestCallerLeavesADeadPortalAtTheFirstTimeout(t *testing.T) {
 	t.Parallel()
 	network, caller, callee := startWideAreaPair(t)
-	invites := network.Copy(simnet.From(caller), simnet.OfClass(node.ClassInvite))
+	invites := network.Copy(simnet.From(caller), simnet.OfClass(wire.ClassInvite))
 	call := caller.Call(callee)
 	findRouter(network, invites.Messages[0].To).Crash()
 	requireRingbackAfterPush(t, network, call, callee)
@@ -88,7 +88,7 @@ func TestWakeReplacesALostHandshakeBeforeItRegisters(t *testing.T) {
 	for _, lostCount := range []int{1, 2} {
 		network, caller, callee := startWideAreaPair(t)
 		version := callee.SavedVersion
-		network.Drop(simnet.From(callee), simnet.OfClass(node.ClassControl)).Limit(lostCount)
+		network.Drop(simnet.From(callee), simnet.OfClass(wire.ClassControl)).Limit(lostCount)
 		requireRingbackAfterPush(t, network, caller.Call(callee), callee)
 		if lostCount == 1 {
 			network.Run(10 * time.Second)
@@ -100,8 +100,8 @@ func TestWakeReplacesALostHandshakeBeforeItRegisters(t *testing.T) {
 func TestReleasedInviteTakesBothPortalsAndDrawsNoFurtherResponse(t *testing.T) {
 	t.Parallel()
 	network, caller, callee := startWideAreaPair(t)
-	invites := network.Copy(simnet.To(callee), simnet.OfClass(node.ClassInvite))
-	responses := network.Copy(simnet.From(callee), simnet.OfClass(node.ClassInCall))
+	invites := network.Copy(simnet.To(callee), simnet.OfClass(wire.ClassInvite))
+	responses := network.Copy(simnet.From(callee), simnet.OfClass(wire.ClassInCall))
 	requireRingbackAfterPush(t, network, caller.Call(callee), callee)
 	require.Len(t, invites.Messages, 2)
 	require.NotSame(t, invites.Messages[0].From, invites.Messages[1].From)
@@ -112,7 +112,7 @@ func TestRingingOfAWakeLeavesADeadPortalAtTheFirstTimeout(t *testing.T) {
 	t.Parallel()
 	network, caller, callee := startWideAreaPair(t)
 	callee.PushDelay = 1500 * time.Millisecond // The caller's next transmission is too late.
-	responses := network.Copy(simnet.From(callee), simnet.OfClass(node.ClassInCall))
+	responses := network.Copy(simnet.From(callee), simnet.OfClass(wire.ClassInCall))
 	call := caller.Call(callee)
 	network.WaitUntil(responses.HasMatched)
 	findRouter(network, responses.Messages[0].To).CutPower()
@@ -135,8 +135,8 @@ func TestRefreshThatCrossesTheRingingOfAWakeDrawsNoResponse(t *testing.T) {
 	t.Parallel()
 	network, caller, callee := startWideAreaPair(t)
 	callee.PushDelay = 400 * time.Millisecond
-	invites := network.Copy(simnet.To(callee), simnet.OfClass(node.ClassInvite))
-	responses := network.Copy(simnet.From(callee), simnet.OfClass(node.ClassInCall))
+	invites := network.Copy(simnet.To(callee), simnet.OfClass(wire.ClassInvite))
+	responses := network.Copy(simnet.From(callee), simnet.OfClass(wire.ClassInCall))
 	requireRingbackAfterPush(t, network, caller.Call(callee), callee)
 	network.Run(time.Second)
 	require.Len(t, invites.Messages, 4, "the released invite and the refresh, through both portals")
@@ -146,7 +146,7 @@ func TestRefreshThatCrossesTheRingingOfAWakeDrawsNoResponse(t *testing.T) {
 func TestInviteCrossesAnUplinkTwiceBeforeTheWake(t *testing.T) {
 	t.Parallel()
 	network, caller, callee := startWideAreaPair(t)
-	invites := network.Copy(simnet.AtHop(simnet.RelayToSpine), simnet.OfClass(node.ClassInvite))
+	invites := network.Copy(simnet.AtHop(simnet.RelayToSpine), simnet.OfClass(wire.ClassInvite))
 	requireRingbackAfterPush(t, network, caller.Call(callee), callee)
 	require.Len(t, invites.Messages, 2)
 }

@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/history"
 	"github.com/vanterra/mist/internal/lab/sim/accessnet"
@@ -17,6 +16,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/location/access"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 	"github.com/vanterra/mist/internal/router/udp"
 )
 
@@ -107,9 +107,9 @@ func newWorker(world *world, index int, identities []history.Identity) (*worker,
 	}
 	w.host = phone.NewHost(phone.HostConfig{
 		Directory: w.directory, Random: crypt.NewRandom(), FetchDirectory: true, ReadWallClock: time.Now,
-		SendPacket: func(sender *phone.Phone, portal *topology.PortalEntry, class node.Class, packet []byte) {
+		SendPacket: func(sender *phone.Phone, portal *topology.PortalEntry, class wire.Class, packet []byte) {
 			// workload.Population.RegisterOnce applies from the end of the initial registration.
-			if class != node.ClassRegister || !w.load.Population.RegisterOnce || w.isInSetup() {
+			if class != wire.ClassRegister || !w.load.Population.RegisterOnce || w.isInSetup() {
 				w.network.Send(w.now, sender.GetIndex(), portal, packet)
 			}
 		},

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/lab/bottleneck"
 	"github.com/vanterra/mist/internal/protocol/location/access"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // natMapping names the NAT's permission for one portal to reach one of the phone's sockets.
@@ -23,7 +23,7 @@ func (p *Phone) getProbeAddress() netip.AddrPort {
 }
 
 // sendUplink carries a packet from the phone's public address source to a portal.
-func (p *Phone) sendUplink(source netip.AddrPort, entry *topology.PortalEntry, class node.Class, packet []byte) {
+func (p *Phone) sendUplink(source netip.AddrPort, entry *topology.PortalEntry, class wire.Class, packet []byte) {
 	n, portal := p.network, p.network.GetRouter(entry.ID)
 	p.natExpiries[natMapping{portal.ID, source}] = n.now + n.Conditions.NATTimeout
 	message := &Message{From: &p.Machine, To: &portal.Machine, Class: class, Origin: p}
@@ -90,7 +90,7 @@ func (n *Network) sendDatagram(p *Phone, portal *Router, message *Message, packe
 		}
 		return
 	}
-	if message.Class != node.ClassControl {
+	if message.Class != wire.ClassControl {
 		n.framePackets[string(packet)] = message
 	}
 	n.send(message)

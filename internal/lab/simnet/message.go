@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // Message is a packet between a phone and a portal, or a frame between two routers.
@@ -17,7 +17,7 @@ type Message struct {
 	Via *Machine
 	// Class is ClassControl for handshakes, keepalives and replication. Replies to registrations, and
 	// refusals, are ClassInCall.
-	Class node.Class
+	Class wire.Class
 	// Cause is the message that a router was handling when it sent this one, or nil.
 	Cause *Message
 	// Origin is the phone whose packet began the chain of causes. It is nil for replication, and for the
@@ -53,7 +53,7 @@ func (m *Message) Send() {
 	}
 }
 
-var classNames = [node.ClassCount]string{"control", "in-call", "register", "invite"}
+var classNames = [wire.ClassCount]string{"control", "in-call", "register", "invite"}
 
 func (m *Message) String() string {
 	return fmt.Sprintf("%s #%d to %s, %d bytes, crc %08x", classNames[m.Class], m.id, m.To, len(m.Data), crc32.ChecksumIEEE(m.Data))
@@ -80,7 +80,7 @@ func (n *Network) send(m *Message) {
 	for _, rule := range n.rules {
 		m.isTaken = !m.bypassesRules && rule.take(m)
 		if m.isTaken {
-			if m.Origin != nil && m.Class == node.ClassInCall {
+			if m.Origin != nil && m.Class == wire.ClassInCall {
 				m.Origin.InterceptionTime = n.now
 			}
 			return
@@ -146,12 +146,12 @@ func From(sender Node) Filter { return func(m *Message) bool { return m.From == 
 func To(receiver Node) Filter { return func(m *Message) bool { return m.To == receiver.getMachine() } }
 
 // OfClass selects the messages of any of classes.
-func OfClass(classes ...node.Class) Filter {
+func OfClass(classes ...wire.Class) Filter {
 	return func(m *Message) bool { return slices.Contains(classes, m.Class) }
 }
 
 // IsSignaling is the Filter of registrations, call messages and their replies.
-func IsSignaling(m *Message) bool { return m.Class != node.ClassControl }
+func IsSignaling(m *Message) bool { return m.Class != wire.ClassControl }
 
 // IsGrant is the Filter of the grants and invites that permit a ring. It needs the oracle.
 func IsGrant(m *Message) bool { return m.GrantedCall != nil }
@@ -160,7 +160,7 @@ func IsGrant(m *Message) bool { return m.GrantedCall != nil }
 // A caller that gets none of them keeps inviting.
 func IsResponseTo(caller *Phone) Filter {
 	return func(m *Message) bool {
-		return m.To == &caller.Machine && m.Class == node.ClassInCall && m.Origin != caller
+		return m.To == &caller.Machine && m.Class == wire.ClassInCall && m.Origin != caller
 	}
 }
 

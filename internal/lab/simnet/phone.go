@@ -6,13 +6,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/bottleneck"
 	"github.com/vanterra/mist/internal/lab/history"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // MembershipLifetime is the time after which the certificate of every identity expires.
@@ -167,12 +167,12 @@ func (p *Phone) powerOn() {
 		DeferRinging:   p.DeferRinging,
 		PreviewCall:    p.adaptPreview(),
 		Random:         n.newRandom(),
-		SendPacket: func(_ *phone.Phone, portal *topology.PortalEntry, class node.Class, packet []byte) {
+		SendPacket: func(_ *phone.Phone, portal *topology.PortalEntry, class wire.Class, packet []byte) {
 			p.sendUplink(p.address, portal, class, packet)
 		},
 		SendMappingProbe: func(_ *phone.Phone, portal *topology.PortalEntry, packet []byte) bool {
 			if !p.UsesWebSocket {
-				p.sendUplink(p.getProbeAddress(), portal, node.ClassControl, packet)
+				p.sendUplink(p.getProbeAddress(), portal, wire.ClassControl, packet)
 			}
 			return !p.UsesWebSocket
 		},
@@ -340,7 +340,7 @@ func (p *Phone) mustAct(description string, call func(now clock.Time) error) {
 }
 
 func (p *Phone) handlePacket(message *Message) {
-	if message.Origin != nil && message.Origin != p && message.Class == node.ClassInCall {
+	if message.Origin != nil && message.Origin != p && message.Class == wire.ClassInCall {
 		message.Origin.DeliveryTime = p.network.now
 	}
 	p.network.deliver(message, func() {

@@ -21,6 +21,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/handle"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // process is one run of a router: the simulated counterpart of the production driver.
@@ -217,12 +218,12 @@ type interceptedNetwork struct {
 	process *process
 }
 
-func (i interceptedNetwork) Send(to topology.RouterID, class node.Class, deadline clock.Time, payload []byte) bool {
+func (i interceptedNetwork) Send(to topology.RouterID, class wire.Class, deadline clock.Time, payload []byte) bool {
 	return i.Forward(node.Route{Neighbor: to}, class, deadline, payload)
 }
 
 // Forward shows a detour to the rules as one message, to the first member of its destination.
-func (i interceptedNetwork) Forward(route node.Route, class node.Class, deadline clock.Time, payload []byte) bool {
+func (i interceptedNetwork) Forward(route node.Route, class wire.Class, deadline clock.Time, payload []byte) bool {
 	p, to, isQueued := i.process, route.Neighbor, true
 	receiver := p.network.GetRouter(to)
 	if route.IsDetour {
@@ -245,7 +246,7 @@ func (i interceptedNetwork) Forward(route node.Route, class node.Class, deadline
 				return // The link has dropped its queue, and the next one would extend the deadline.
 			}
 			isQueued = i.Mesh.Forward(route, class, deadline, message.Data)
-			if isQueued && class != node.ClassControl {
+			if isQueued && class != wire.ClassControl {
 				p.expectFrame(message)
 			}
 		})
@@ -264,7 +265,7 @@ type interceptedCore struct {
 
 func (i interceptedCore) HandleFrame(now clock.Time, frame node.Frame) {
 	var message *Message
-	if frame.Class != node.ClassControl {
+	if frame.Class != wire.ClassControl {
 		message = i.process.network.expectedFrames[frameKey{node.GetDestination(frame.From), string(frame.Payload)}]
 	}
 	sender, receiver := &i.process.network.GetRouter(frame.From.ID).Machine, &i.process.router.Machine

@@ -8,11 +8,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 func startPair(t *testing.T) (network *simnet.Network, alice, bob *simnet.Phone) {
@@ -25,7 +25,7 @@ func startPair(t *testing.T) (network *simnet.Network, alice, bob *simnet.Phone)
 
 func TestCallTakesEveryHop(t *testing.T) {
 	network, alice, bob := startPair(t)
-	invites := network.Copy(simnet.SentBy(alice), simnet.OfClass(node.ClassInvite), func(message *simnet.Message) bool {
+	invites := network.Copy(simnet.SentBy(alice), simnet.OfClass(wire.ClassInvite), func(message *simnet.Message) bool {
 		return message.GetHop() != simnet.LighthouseToLighthouse || message.From.Group != message.To.Group // Members also share it.
 	})
 	network.WaitUntil(alice.Call(bob).HasRung)
@@ -51,7 +51,7 @@ func TestPortalForwardsEveryPacketInItsReportedClass(t *testing.T) {
 		require.NoError(t, call.Hangup(phone.SideCallee))
 		network.WaitUntil(call.HasEnded, alice.IsRegistered)
 	}
-	classes := map[node.Class]bool{}
+	classes := map[wire.Class]bool{}
 	for _, frame := range frames.Messages {
 		require.Equal(t, frame.Class, frame.Cause.Class, "packet of %d bytes", len(frame.Cause.Data))
 		classes[frame.Class] = true

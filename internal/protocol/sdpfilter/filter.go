@@ -61,9 +61,9 @@ func (f *Filter) Clone() Filter {
 	}
 }
 
-// NoteFailedUpdate reports that a description which the peer may have seen is not in effect. Until the next description, a
+// RecordFailedUpdate reports that a description which the peer may have seen is not in effect. Until the next description, a
 // candidate without a username fragment passes only if the peer has none for its component.
-func (f *Filter) NoteFailedUpdate() { f.isGenerationUnknown = true }
+func (f *Filter) RecordFailedUpdate() { f.isGenerationUnknown = true }
 
 // HasCandidate reports whether data holds an ICE candidate or another part of a description.
 func HasCandidate(data []byte) (isFound bool) {

@@ -129,7 +129,7 @@ func TestDescriptionAfterAFailedRestartRepeatsTheCandidateOfItsGeneration(t *tes
 	f := &Filter{RelayAddresses: filter.RelayAddresses}
 	filterText(t, f, header+formatStream("first", 9, formatCandidate(1, tcpPriority, 5002)))
 	filterText(t, f, header+formatStream("second", 9, formatCandidate(1, tcpPriority, 6000)))
-	f.NoteFailedUpdate()
+	f.RecordFailedUpdate()
 	require.NotContains(t, filterText(t, f, header+formatStream("first", 9, formatCandidate(1, udpPriority, 5000), formatCandidate(1, tcpPriority, 5002))), " 5000 ")
 }
 
@@ -137,7 +137,7 @@ func TestCandidateAfterAFailedRestartCountsForEveryGeneration(t *testing.T) {
 	f := &Filter{RelayAddresses: filter.RelayAddresses}
 	filterText(t, f, header+formatStream("first", 9))
 	filterText(t, f, header+formatStream("second", 9))
-	f.NoteFailedUpdate()
+	f.RecordFailedUpdate()
 	require.NotEmpty(t, selectInText(t, f, formatCandidate(1, udpPriority, 5000)))
 	require.Empty(t, selectInText(t, f, formatCandidate(1, tcpPriority, 5002)))
 	filterText(t, f, header+formatStream("first", 9))

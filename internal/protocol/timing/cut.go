@@ -14,7 +14,7 @@ const (
 	// the way from a spine at another site, whose delay a frame from a regional home would otherwise lack.
 	ForwardLifetime = CoreLifetime - 100*time.Millisecond
 	// CutAttemptTimeout ends an attempt without a receipt while the portals report that a party's home is cut off. Their
-	// advice lags behind a repair, so the first transmissions must have the time to disprove it.
+	// portal status lags behind a repair, so the first transmissions must have the time to disprove it.
 	CutAttemptTimeout = 2 * time.Second
 	// RouteTimeout is the time without a receipt after which a message takes another transit group. It outlasts most
 	// elections, and leaves an attempt several groups within ReceiptTimeout.

@@ -24,8 +24,8 @@ const (
 // ErrUntrusted reports a document that no trusted authority, and no successor of one, signed.
 var ErrUntrusted = errors.New("not signed by a trusted authority")
 
-// Succession is one authority key in the history of a network.
-type Succession struct {
+// AuthorityKeyRecord is one authority key in the history of a network.
+type AuthorityKeyRecord struct {
 	PublicKey ed25519.PublicKey `cbor:"1,keyasint"`
 	// Endorsement is the preceding key's signature of PublicKey. The first key has none.
 	Endorsement []byte `cbor:"2,keyasint,omitempty"`
@@ -37,19 +37,19 @@ type Succession struct {
 type Signer struct {
 	PrivateKey ed25519.PrivateKey
 	// History lists the network's keys from the first to that of PrivateKey.
-	History []Succession
+	History []AuthorityKeyRecord
 }
 
 // NewSigner returns the signer of a network's first authority key.
 func NewSigner(privateKey ed25519.PrivateKey) Signer {
-	return Signer{privateKey, []Succession{{PublicKey: getPublicKey(privateKey)}}}
+	return Signer{privateKey, []AuthorityKeyRecord{{PublicKey: getPublicKey(privateKey)}}}
 }
 
 // Endorse returns the signer of the key that succeeds s.
 func (s Signer) Endorse(successor ed25519.PrivateKey) Signer {
 	publicKey := getPublicKey(successor)
 	endorsement := ed25519.Sign(s.PrivateKey, addLabel(successionLabel, publicKey))
-	return Signer{successor, append(slices.Clone(s.History), Succession{publicKey, endorsement})}
+	return Signer{successor, append(slices.Clone(s.History), AuthorityKeyRecord{publicKey, endorsement})}
 }
 
 // GetPublicKey returns the key that verifies the signer's documents.
@@ -63,10 +63,10 @@ func addLabel(label string, message []byte) []byte { return append([]byte(label+
 
 // envelope is the encoding of every signed document.
 type envelope struct {
-	Version   uint8        `cbor:"1,keyasint"`
-	History   []Succession `cbor:"2,keyasint"`
-	Payload   []byte       `cbor:"3,keyasint"`
-	Signature []byte       `cbor:"4,keyasint"`
+	Version   uint8                `cbor:"1,keyasint"`
+	History   []AuthorityKeyRecord `cbor:"2,keyasint"`
+	Payload   []byte               `cbor:"3,keyasint"`
+	Signature []byte               `cbor:"4,keyasint"`
 }
 
 func (s Signer) signDocument(label string, document any) ([]byte, error) {
@@ -114,7 +114,7 @@ func (e *envelope) verify(label string, trusted []ed25519.PublicKey) error {
 
 // VerifyThroughHistory verifies a signature of the last key of history, and follows the endorsements back
 // from it until it reaches a trusted key.
-func VerifyThroughHistory(history []Succession, message, signature []byte, trusted []ed25519.PublicKey) error {
+func VerifyThroughHistory(history []AuthorityKeyRecord, message, signature []byte, trusted []ed25519.PublicKey) error {
 	for _, succession := range slices.Backward(history) {
 		if len(succession.PublicKey) != ed25519.PublicKeySize || !ed25519.Verify(succession.PublicKey, message, signature) {
 			break

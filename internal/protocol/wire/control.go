@@ -23,7 +23,7 @@ const (
 	ControlGroupReturn
 )
 
-// Control is a node.ClassControl frame between a portal and a relay, or from a spine to a relay.
+// Control is a ClassControl frame between a portal and a relay, or from a spine to a relay.
 type Control struct {
 	Kind ControlKind
 	// Faults is a spine's count of unreachable lighthouse groups, or a relay's set of unreachable spine groups.

@@ -10,7 +10,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/handle"
 	"github.com/vanterra/mist/internal/protocol/topology"
@@ -70,19 +69,11 @@ func (f Flags) With(flags Flags, isSet bool) Flags {
 
 // GetReplyFlags returns the flags of a receipt, or of a refusal in its place, for a frame of class with f. A caller transmits
 // until it has one, so access links need not repeat it.
-func (f Flags) GetReplyFlags(class node.Class) Flags {
-	if class == node.ClassInvite {
+func (f Flags) GetReplyFlags(class Class) Flags {
+	if class == ClassInvite {
 		return f | FlagBestEffort
 	}
 	return f
-}
-
-// GetPolicy returns the policy for a frame whose first transmission uses initial.
-func (f Flags) GetPolicy(initial node.Policy) node.Policy {
-	if f.Has(FlagRetransmission) {
-		return node.SelectAlternate
-	}
-	return initial
 }
 
 // Up is a frame from a portal, relay or spine to the level above.

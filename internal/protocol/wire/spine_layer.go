@@ -3,7 +3,6 @@ package wire
 import (
 	"bytes"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/handle"
@@ -25,8 +24,8 @@ type SpineEnvelope struct {
 	Sealed []byte
 }
 
-func (e *SpineEnvelope) transcode(c *codec.Codec, class node.Class) {
-	if class == node.ClassRegister {
+func (e *SpineEnvelope) transcode(c *codec.Codec, class Class) {
+	if class == ClassRegister {
 		codec.Uint8(c, &e.Generation)
 		c.Array(e.Encapsulation[:])
 	} else {
@@ -36,12 +35,12 @@ func (e *SpineEnvelope) transcode(c *codec.Codec, class node.Class) {
 }
 
 // Append appends the encoding to destination.
-func (e *SpineEnvelope) Append(destination []byte, class node.Class) []byte {
+func (e *SpineEnvelope) Append(destination []byte, class Class) []byte {
 	return codec.Append(destination, func(c *codec.Codec) { e.transcode(c, class) })
 }
 
 // Parse overwrites e and reports whether source is well formed.
-func (e *SpineEnvelope) Parse(source []byte, class node.Class) bool {
+func (e *SpineEnvelope) Parse(source []byte, class Class) bool {
 	*e = SpineEnvelope{}
 	return codec.Parse(source, func(c *codec.Codec) { e.transcode(c, class) })
 }
@@ -56,8 +55,8 @@ type SpineUplink struct {
 	Payload []byte
 }
 
-func (u *SpineUplink) transcode(c *codec.Codec, class node.Class) {
-	if class == node.ClassRegister {
+func (u *SpineUplink) transcode(c *codec.Codec, class Class) {
+	if class == ClassRegister {
 		c.Bool(&u.IsOneWay)
 		codec.Uint16(c, &u.LighthouseGroup)
 	}
@@ -65,12 +64,12 @@ func (u *SpineUplink) transcode(c *codec.Codec, class node.Class) {
 }
 
 // Append appends the encoding to destination.
-func (u *SpineUplink) Append(destination []byte, class node.Class) []byte {
+func (u *SpineUplink) Append(destination []byte, class Class) []byte {
 	return codec.Append(destination, func(c *codec.Codec) { u.transcode(c, class) })
 }
 
 // Parse overwrites u and reports whether source is well formed.
-func (u *SpineUplink) Parse(source []byte, class node.Class) bool {
+func (u *SpineUplink) Parse(source []byte, class Class) bool {
 	*u = SpineUplink{}
 	return codec.Parse(codec.SkipOptions(source), func(c *codec.Codec) { u.transcode(c, class) })
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/handle"
@@ -26,7 +25,7 @@ func getVectors() []vector {
 		{"Up frame", (&Up{Flags: FlagRetransmission, SpineGroup: 2, RelayGeneration: 5, Tag: 3, Route: append(token[:], make([]byte, TokenSize)...), Payload: []byte("mist")}).Append(nil, topology.Portal)},
 		{"Down frame", (&Down{Flags: FlagRefusal, Delay: 20 * time.Millisecond, Route: token[:], Payload: (&Refusal{ReasonOverload, 3, time.Second}).Append(nil)}).Append(nil, topology.Portal)},
 		{"Health report", (&Control{Kind: ControlHealth, Faults: 5}).Append(nil)},
-		{"Spine envelope", (&SpineEnvelope{Generation: 1, Encapsulation: crypt.Encapsulation(codectest.Repeat(0xee, 32)), Sealed: []byte("mist")}).Append(nil, node.ClassRegister)},
+		{"Spine envelope", (&SpineEnvelope{Generation: 1, Encapsulation: crypt.Encapsulation(codectest.Repeat(0xee, 32)), Sealed: []byte("mist")}).Append(nil, ClassRegister)},
 	}
 }
 
@@ -41,7 +40,7 @@ func TestUnknownOptionsAreSkipped(t *testing.T) {
 	codectest.RequireSkipsOptions(t, up, up.Append(nil, topology.Relay), func(u *Up, data []byte) bool { return u.Parse(data, topology.Relay) })
 	codectest.RequireSkipsOptions(t, down, down.Append(nil, topology.Portal), func(d *Down, data []byte) bool { return d.Parse(data, topology.Portal) })
 	uplink := SpineUplink{LighthouseGroup: 0xffff, Payload: []byte("mist")}
-	codectest.RequireSkipsOptions(t, uplink, uplink.Append(nil, node.ClassRegister), func(u *SpineUplink, data []byte) bool { return u.Parse(data, node.ClassRegister) })
+	codectest.RequireSkipsOptions(t, uplink, uplink.Append(nil, ClassRegister), func(u *SpineUplink, data []byte) bool { return u.Parse(data, ClassRegister) })
 	downlink := SpineDownlink{Kind: DownlinkDelivery, Payload: []byte{0xff, 0}, PaddedSize: 20}
 	codectest.RequireSkipsOptions(t, downlink, downlink.Append(nil), (*SpineDownlink).Parse)
 	for _, control := range []Control{
@@ -66,7 +65,7 @@ func FuzzParse(f *testing.F) {
 				require.Equal(t, message, down.Append(nil, level))
 			}
 		}
-		for class := range node.ClassCount {
+		for class := range ClassCount {
 			if envelope := new(SpineEnvelope); envelope.Parse(data, class) {
 				require.Equal(t, data, envelope.Append(nil, class))
 			}

@@ -21,6 +21,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // testRouter is a running Loop whose core passes frames to a channel.
@@ -113,10 +114,10 @@ func TestFramesSurviveAFullWindow(t *testing.T) {
 	spine.Call(t.Context(), func() {
 		relay.Call(t.Context(), func() {
 			for _, payload := range expected {
-				assert.True(t, relay.Mesh.Send(spine.self.ID, node.ClassControl, clock.Never, payload))
+				assert.True(t, relay.Mesh.Send(spine.self.ID, wire.ClassControl, clock.Never, payload))
 			}
 		})
-		relay.Call(t.Context(), func() { isBlocked = relay.Mesh.GetCounts().Sent[node.ClassControl] == 1 })
+		relay.Call(t.Context(), func() { isBlocked = relay.Mesh.GetCounts().Sent[wire.ClassControl] == 1 })
 	})
 	require.True(t, isBlocked)
 	for index, payload := range expected {
@@ -137,7 +138,7 @@ func TestTimeInTheSocketCountsAsQueueDelay(t *testing.T) {
 		var delay time.Duration
 		spine.Call(t.Context(), func() {
 			delay = spine.Mesh.GetQueueDelay()
-			relay.Call(t.Context(), func() { relay.Mesh.Send(spine.self.ID, node.ClassInvite, clock.Never, make([]byte, 1000)) })
+			relay.Call(t.Context(), func() { relay.Mesh.Send(spine.self.ID, wire.ClassInvite, clock.Never, make([]byte, 1000)) })
 			<-time.After(2 * stall) // The load on the spine.
 		})
 		<-spine.payloads
@@ -189,7 +190,7 @@ func TestRedialLeavesASourcePortThatCarriesNoDatagrams(t *testing.T) {
 
 	waitUntil(t, func() bool { return spine.getPeer(relay).Healthy && relay.getPeer(spine).Healthy })
 	waitUntil(t, func() (isSent bool) {
-		relay.Call(t.Context(), func() { isSent = relay.Mesh.Send(otherSpine.self.ID, node.ClassControl, clock.Never, []byte("frame")) })
+		relay.Call(t.Context(), func() { isSent = relay.Mesh.Send(otherSpine.self.ID, wire.ClassControl, clock.Never, []byte("frame")) })
 		return isSent
 	})
 	require.Equal(t, "frame", string(<-otherSpine.payloads))

@@ -15,12 +15,13 @@ import (
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/handle"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // Sent is one frame that the core sent.
 type Sent struct {
 	To       topology.RouterID
-	Class    node.Class
+	Class    wire.Class
 	Deadline clock.Time
 	Payload  []byte
 }
@@ -57,7 +58,7 @@ func (n *Network) NewEnvironment() node.Environment {
 }
 
 // Send implements node.Network.
-func (n *Network) Send(to topology.RouterID, class node.Class, deadline clock.Time, payload []byte) bool {
+func (n *Network) Send(to topology.RouterID, class wire.Class, deadline clock.Time, payload []byte) bool {
 	if n.isDiscarding {
 		n.discardedCount++
 	} else if n.Peers[to].Connected {
@@ -87,7 +88,7 @@ func (n *Network) SelectRoute(destination node.Destination, policy node.Policy) 
 }
 
 // Forward implements node.Network.
-func (n *Network) Forward(route node.Route, class node.Class, deadline clock.Time, payload []byte) bool {
+func (n *Network) Forward(route node.Route, class wire.Class, deadline clock.Time, payload []byte) bool {
 	return n.Send(route.Neighbor, class, deadline, payload)
 }
 

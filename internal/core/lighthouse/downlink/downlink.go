@@ -87,15 +87,15 @@ func (s *Sender) SendSuperseded(route *registry.Route, version, tenure uint64, f
 
 // SendEnvelopeRefusal answers an envelope whose key the lighthouse may not have.
 func (s *Sender) SendEnvelopeRefusal(route *registry.Route, refusal wire.Refusal, framing Framing) {
-	s.sendDown(route, node.ClassInCall, wire.DownlinkLighthouseRefusal, refusal.Append(s.buffers.plaintext[:0]), framing, false)
+	s.sendDown(route, wire.ClassInCall, wire.DownlinkLighthouseRefusal, refusal.Append(s.buffers.plaintext[:0]), framing, false)
 }
 
 // SendPlaintext seals a message that is no Delivery.
 func (s *Sender) SendPlaintext(route *registry.Route, plaintext []byte, framing Framing) {
-	s.sendDown(route, node.ClassInCall, wire.DownlinkDelivery, route.Key.Seal(s.buffers.sealed[:0], crypt.Downlink, plaintext), framing, false)
+	s.sendDown(route, wire.ClassInCall, wire.DownlinkDelivery, route.Key.Seal(s.buffers.sealed[:0], crypt.Downlink, plaintext), framing, false)
 }
 
-func (s *Sender) sendDown(route *registry.Route, class node.Class, kind wire.DownlinkKind, payload []byte, framing Framing, needsLease bool) bool {
+func (s *Sender) sendDown(route *registry.Route, class wire.Class, kind wire.DownlinkKind, payload []byte, framing Framing, needsLease bool) bool {
 	// Only a link that started before the lease shows that the lease has expired while this machine's clock stood still.
 	latestStartTime := clock.Never
 	if needsLease {
@@ -105,7 +105,7 @@ func (s *Sender) sendDown(route *registry.Route, class node.Class, kind wire.Dow
 		latestStartTime = min(latestStartTime, framing.ConfirmationTime)
 	}
 	network := s.environment.Network
-	nextHop, found := network.SelectRoute(node.NewGroupDestination(topology.Spine, route.SpineGroup), framing.Flags.GetPolicy(node.SelectNearest))
+	nextHop, found := network.SelectRoute(node.NewGroupDestination(topology.Spine, route.SpineGroup), node.SelectPolicy(framing.Flags, node.SelectNearest))
 	if found && latestStartTime != clock.Never && network.GetPeer(nextHop.Neighbor).StartTime > latestStartTime {
 		nextHop.IsDetour = false
 		nextHop.Neighbor, found = s.findSpine(route.SpineGroup, latestStartTime)

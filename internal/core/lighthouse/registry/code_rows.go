@@ -59,7 +59,7 @@ func (c *codeRegistrar) submitRow(codeRow *enrollment.CodeRow) {
 	}
 }
 
-func (c *codeRegistrar) noteAppliedRows(rows []byte) {
+func (c *codeRegistrar) recordAppliedRows(rows []byte) {
 	if len(c.pending) == 0 {
 		return
 	}

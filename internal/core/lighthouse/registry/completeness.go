@@ -20,7 +20,7 @@ type firstCheckpoint struct {
 	hasEnded    bool
 }
 
-func (c *firstCheckpoint) noteRecord(kind recordKind) {
+func (c *firstCheckpoint) countRecord(kind recordKind) {
 	c.recordCount++
 	if c.recordCount == 1 {
 		c.kind = kind

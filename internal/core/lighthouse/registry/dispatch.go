@@ -332,7 +332,7 @@ func (r *Replica) applyEntry(now clock.Time, entry *raftpb.Entry) {
 	case entry.GetTerm() != r.election.term:
 		// Whoever proposed the entry has lost its pending requests together with its leadership.
 	case r.leadership != nil:
-		r.leadership.noteAppliedEntry(now, entry, bounds)
+		r.leadership.recordAppliedEntry(now, entry, bounds)
 	case r.election.leader != nil && len(bounds) > 0:
 		r.group.send(now, r.election.leader, kindFenceReport, func(buffer []byte) []byte { return appendFenceReport(buffer, now, entry.GetIndex(), bounds) })
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 const (
@@ -213,7 +214,7 @@ func (g *group) flushOutbox(now clock.Time, peer *peer) {
 		header.Status.IsReceiverSpare = peer.isSpare
 		g.frame = appendFixed(g.frame[:0], &header)
 		g.frame = append(g.frame, peer.outbox...)
-		g.environment.Network.Send(peer.router.ID, node.ClassControl, now.Add(timing.FrameLifetime), g.frame)
+		g.environment.Network.Send(peer.router.ID, wire.ClassControl, now.Add(timing.FrameLifetime), g.frame)
 		clear(g.frame)
 	}
 	peer.clearOutbox()

@@ -20,6 +20,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 	"github.com/vanterra/mist/internal/testutil/registrytest"
 )
 
@@ -351,7 +352,7 @@ func (m *testMember) GetConfirmationTime() clock.Time { return clock.Never }
 
 func (m *testMember) GetQueueDelay() time.Duration { return m.queueDelay }
 
-func (m *testMember) Send(to topology.RouterID, _ node.Class, _ clock.Time, payload []byte) bool {
+func (m *testMember) Send(to topology.RouterID, _ wire.Class, _ clock.Time, payload []byte) bool {
 	g := m.group
 	receiver, expiry, payload := g.members[to-1], g.now+timing.FrameLifetime, bytes.Clone(payload)
 	if len(payload) > node.MaxPayload {

@@ -17,6 +17,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 	"github.com/vanterra/mist/internal/testutil/registrytest"
 )
 
@@ -292,7 +293,7 @@ func (m *testMember) SelectRoute(node.Destination, node.Policy) (node.Route, boo
 }
 
 // Forward delivers a frame to the other group, and sometimes again much later.
-func (m *testMember) Forward(route node.Route, _ node.Class, _ clock.Time, payload []byte) bool {
+func (m *testMember) Forward(route node.Route, _ wire.Class, _ clock.Time, payload []byte) bool {
 	g, payload := m.group, bytes.Clone(payload)
 	require.LessOrEqual(g.t, len(payload), node.MaxPayload)
 	receiver := g.partner.members[route.Neighbor-1]

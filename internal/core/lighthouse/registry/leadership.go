@@ -92,14 +92,14 @@ func (l *leadership) handleLeaseRequest(now clock.Time, peer *peer, body []byte)
 	return err
 }
 
-// noteAppliedEntry must be called after each applied entry of this term.
-func (l *leadership) noteAppliedEntry(now clock.Time, entry *raftpb.Entry, ownBounds []clearBounds) {
+// recordAppliedEntry must be called after each applied entry of this term.
+func (l *leadership) recordAppliedEntry(now clock.Time, entry *raftpb.Entry, ownBounds []clearBounds) {
 	l.isCurrent = true
 	if batch := l.registrar.commitBatch(now, entry.GetIndex(), ownBounds); batch != nil {
 		l.recorder.commitBatch(batch)
 	}
-	l.codes.noteAppliedRows(getEntryRows(entry))
-	if hasSlotChanged := l.mover.noteAppliedRows(getEntryRows(entry)); hasSlotChanged {
+	l.codes.recordAppliedRows(getEntryRows(entry))
+	if hasSlotChanged := l.mover.recordAppliedRows(getEntryRows(entry)); hasSlotChanged {
 		l.registrar.dropMovedRequests(now)
 	}
 }

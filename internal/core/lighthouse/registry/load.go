@@ -37,7 +37,7 @@ func loadStore(storage Storage) (*store, error) {
 func (s *store) replayRecord(record []byte, checkpoint *firstCheckpoint) error {
 	kind, format, body, err := splitRecord(record)
 	isFirst := s.storedSize == 0
-	checkpoint.noteRecord(kind)
+	checkpoint.countRecord(kind)
 	switch {
 	case err != nil:
 		return err

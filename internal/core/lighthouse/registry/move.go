@@ -9,6 +9,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // This is the move rule: the target of a move acquires a slot only after the source has committed its release,
@@ -225,7 +226,7 @@ func (m *mover) sendMessage(now clock.Time, message *moveMessage, appendBody fun
 		m.frame = appendBody(m.frame)
 	}
 	if route, found := m.selectRoute(message.Move); found {
-		m.environment.Network.Forward(route, node.ClassControl, now.Add(timing.FrameLifetime), m.frame)
+		m.environment.Network.Forward(route, wire.ClassControl, now.Add(timing.FrameLifetime), m.frame)
 	}
 	clear(m.frame)
 	return len(m.frame)
@@ -273,8 +274,8 @@ func (m *mover) takeEntry(entryIndex uint64) []byte {
 	return appendSection(appendSection(nil, sectionRows, entry.rows), sectionInboxImport, entry.inboxes)
 }
 
-// noteAppliedRows must be called after each applied entry, and reports whether a slot record has changed.
-func (m *mover) noteAppliedRows(rows []byte) (hasSlotChanged bool) {
+// recordAppliedRows must be called after each applied entry, and reports whether a slot record has changed.
+func (m *mover) recordAppliedRows(rows []byte) (hasSlotChanged bool) {
 	m.extendExports(rows)
 	if m.slotChangeCount == m.table.slotChangeCount {
 		return false

@@ -34,8 +34,8 @@ func (t *Table[Invite]) IsOwnClaim(delivery *signaling.Delivery) bool {
 	return delivery.State == signaling.RecordClaimed && delivery.Nonce == t.nonce
 }
 
-// NoteDelivery must follow each delivery that shows the record of attempt.
-func (t *Table[Invite]) NoteDelivery(attempt *Attempt[Invite], delivery *signaling.Delivery) {
+// RecordDelivery must follow each delivery that shows the record of attempt.
+func (t *Table[Invite]) RecordDelivery(attempt *Attempt[Invite], delivery *signaling.Delivery) {
 	attempt.mayBeGranted = attempt.mayBeGranted || t.IsOwnClaim(delivery)
 }
 
@@ -152,7 +152,7 @@ func (t *Table[Invite]) ReceiveRecord(now clock.Time, response *signaling.Delive
 		return nil
 	}
 	attempt := t.FindOrInsert(now, response.CallID)
-	t.NoteDelivery(attempt, response)
+	t.RecordDelivery(attempt, response)
 	switch {
 	case attempt.state >= StateAcknowledging:
 		// An earlier acknowledgment was lost, unless the response has crossed it.

@@ -13,17 +13,17 @@ import (
 type login struct {
 	// needsRegion is set until UseRegion has started it in the phone.
 	needsRegion bool
-	origin      origin
+	origin      loginCause
 	// previousCause is the error that ended the previous tenure while needsRegion was set.
 	previousCause error
 }
 
-// origin decides what becomes of a login whose operations are all cancelled.
-type origin uint8
+// loginCause decides what becomes of a login whose operations are all cancelled.
+type loginCause uint8
 
 const (
 	// originOffline: the phone goes offline again.
-	originOffline origin = iota
+	originOffline loginCause = iota
 	// originRegistered: the phone keeps its registration.
 	originRegistered
 	// originSuspended: the login continues, because it may already have replaced the suspension. That includes one
@@ -35,7 +35,7 @@ const (
 	originTakeoverSent
 )
 
-func (l *Lifecycle) getOrigin() origin {
+func (l *Lifecycle) getOrigin() loginCause {
 	switch {
 	case l.state == StateLoggingOut:
 		return originLoggingOut

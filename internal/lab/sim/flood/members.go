@@ -3,20 +3,20 @@ package flood
 import (
 	"time"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/workload"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/identity"
+	"github.com/vanterra/mist/internal/protocol/wire"
 	"github.com/vanterra/mist/internal/router/udp"
 )
 
 // burstInterval is the time between the bursts of one member. It keeps a partner within its quota.
 const burstInterval = 50 * time.Millisecond
 
-var classes = map[string]node.Class{
-	workload.FloodInvite: node.ClassInvite, workload.FloodInCall: node.ClassInCall, workload.FloodRegister: node.ClassRegister,
+var classes = map[string]wire.Class{
+	workload.FloodInvite: wire.ClassInvite, workload.FloodInCall: wire.ClassInCall, workload.FloodRegister: wire.ClassRegister,
 }
 
 // members are registered phones that send each frame of one class many times. Each copy is valid, and
@@ -26,7 +26,7 @@ var classes = map[string]node.Class{
 // Phone 2n floods. Phone 2n+1 is its partner in another region, and behaves.
 type members struct {
 	*Config
-	class node.Class
+	class wire.Class
 	host  *phone.Host
 	*multiplier
 	phones []member
@@ -70,7 +70,7 @@ func (m *members) logIn(index int) {
 	_ = m.phones[index].phone.Login(m.now, regions[index%2*(len(regions)-1)].ID, true) // The region is in the directory.
 }
 
-func (m *members) getCopyCount(sender *phone.Phone, class node.Class) int {
+func (m *members) getCopyCount(sender *phone.Phone, class wire.Class) int {
 	index := sender.GetIndex()
 	if class != m.class || index%2 == 1 || !m.phones[index].isRegistered {
 		return 1
@@ -116,9 +116,9 @@ func (m *members) advance(now clock.Time) {
 func (m *members) startBurst(index int) {
 	flooder, partner := &m.phones[index], &m.phones[index+1]
 	switch m.class {
-	case node.ClassRegister:
+	case wire.ClassRegister:
 		m.logIn(index)
-	case node.ClassInvite:
+	case wire.ClassInvite:
 		flooder.replaceAttempt(m.now, partner.id)
 	default:
 		partner.replaceAttempt(m.now, flooder.id) // The responses to an invite are in-call messages.

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/sim/accessnet"
 	"github.com/vanterra/mist/internal/lab/workload"
@@ -12,6 +11,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/location/access"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 	"github.com/vanterra/mist/internal/router/udp"
 )
 
@@ -23,7 +23,7 @@ type multiplier struct {
 	random       *crypt.Random
 	key          *crypt.PrivateKey
 	portalKeys   map[topology.RouterID][32]byte
-	getCopyCount func(*phone.Phone, node.Class) int
+	getCopyCount func(*phone.Phone, wire.Class) int
 	deliver      func(index uint32, packet []byte)
 	// attachments has each element under the IDs of both its sessions.
 	attachments     map[access.AttachmentID]*relayedAttachment
@@ -36,7 +36,7 @@ type relayedAttachment struct {
 	toPhone, toPortal access.Session
 }
 
-func newMultiplier(socket *udp.Socket, random *crypt.Random, getCopyCount func(*phone.Phone, node.Class) int, deliver func(uint32, []byte)) *multiplier {
+func newMultiplier(socket *udp.Socket, random *crypt.Random, getCopyCount func(*phone.Phone, wire.Class) int, deliver func(uint32, []byte)) *multiplier {
 	m := &multiplier{
 		now: clock.Now(), random: random, key: crypt.ImportPrivateKey(crypt.Key{1}), getCopyCount: getCopyCount, deliver: deliver,
 		portalKeys: map[topology.RouterID][32]byte{}, attachments: map[access.AttachmentID]*relayedAttachment{},
@@ -67,7 +67,7 @@ func (m *multiplier) trackAttachment(owner *phone.Phone, id access.AttachmentID,
 	}
 }
 
-func (m *multiplier) forwardUp(sender *phone.Phone, portal *topology.PortalEntry, class node.Class, data []byte) {
+func (m *multiplier) forwardUp(sender *phone.Phone, portal *topology.PortalEntry, class wire.Class, data []byte) {
 	var packet access.Packet
 	packet.Parse(data)
 	a := m.attachments[packet.ID]
@@ -100,10 +100,10 @@ func (m *multiplier) forwardDown(index uint32, data []byte) {
 			m.deliver(index, a.toPhone.Seal(nil, incoming.Message))
 		}
 	case access.PacketResponse:
-		if session, welcome, isAuthentic := a.initiator.Finish(&packet); isAuthentic {
+		if session, handshakeResponse, isAuthentic := a.initiator.Finish(&packet); isAuthentic {
 			a.toPortal = session
 			var response []byte
-			a.toPhone, response, _ = access.Respond(nil, m.key, &a.phoneInitiation, &welcome, m.random)
+			a.toPhone, response, _ = access.Respond(nil, m.key, &a.phoneInitiation, &handshakeResponse, m.random)
 			m.deliver(index, response)
 		}
 	default:

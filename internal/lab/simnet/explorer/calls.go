@@ -3,10 +3,10 @@ package explorer
 import (
 	"time"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // crossCallsAfterLogin makes a phone call back as soon as it has rebooted, while the attempt to it, which
@@ -62,7 +62,7 @@ func (a actor) silenceCall() {
 		dropMessages := func() {
 			sender, duration := c.GetPhone(phone.Side(a.IntN(2))), a.drawUniform(timing.SilenceTimeout, timing.UpdateTimeout+2*timing.FrameLifetime)
 			a.logf("silence %s for %s", sender, duration)
-			a.schedule(duration, a.network.Drop(simnet.SentBy(sender), simnet.AtHop(simnet.PortalToRelay), simnet.OfClass(node.ClassInCall)).Remove)
+			a.schedule(duration, a.network.Drop(simnet.SentBy(sender), simnet.AtHop(simnet.PortalToRelay), simnet.OfClass(wire.ClassInCall)).Remove)
 		}
 		a.scheduleCallAction(c, phone.SideCallee, 10*time.Millisecond, c.Answer)
 		if a.drawBool(0.3) {

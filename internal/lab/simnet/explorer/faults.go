@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 var errDiskFull = errors.New("no space left on the simulated device")
@@ -42,15 +42,15 @@ func (a actor) listPeers(router *simnet.Router) []*simnet.Router {
 // steerMessages drops, delays or replays some of the messages of one hop for a while.
 func (a actor) steerMessages() {
 	hop, duration := drawElement(a.random, simnet.CallPath), a.drawFaultDuration()
-	class, share := node.Class(a.IntN(int(node.ClassCount))), drawElement(a.random, []float64{0.2, 0.5, 1, 1})
-	if class == node.ClassControl {
+	class, share := wire.Class(a.IntN(int(wire.ClassCount))), drawElement(a.random, []float64{0.2, 0.5, 1, 1})
+	if class == wire.ClassControl {
 		hop = drawElement(a.random, []simnet.Hop{simnet.PhoneToPortal, simnet.PortalToPhone, simnet.LighthouseToLighthouse})
 	}
 	filters := []simnet.Filter{simnet.AtHop(hop), simnet.OfClass(class), func(*simnet.Message) bool { return a.drawBool(share) }}
 	a.logf("steer a share of %.1f of class %d at %s for %s", share, class, hop, duration)
 	switch choice := a.IntN(4); {
 	// A link never reorders or duplicates replication, though it loses frames when it reconnects.
-	case choice == 0 || hop == simnet.LighthouseToLighthouse && class == node.ClassControl:
+	case choice == 0 || hop == simnet.LighthouseToLighthouse && class == wire.ClassControl:
 		a.schedule(duration, a.network.Drop(filters...).Remove)
 	case choice == 1:
 		a.schedule(duration, a.network.Delay(a.drawFaultDuration(), filters...).Remove)

@@ -3,9 +3,9 @@ package explorer
 import (
 	"time"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // callFromSleep suspends a phone, and later wakes it for a call. The first packet of that wake may be delayed or replayed.
@@ -17,7 +17,7 @@ func (a actor) callFromSleep() {
 				return
 			}
 			intercept := drawElement(a.random, []func(...simnet.Filter) *simnet.Rule{a.network.Copy, a.network.Hold})
-			initiation := intercept(simnet.From(p), simnet.OfClass(node.ClassRegister)).Limit(1)
+			initiation := intercept(simnet.From(p), simnet.OfClass(wire.ClassRegister)).Limit(1)
 			p.WakeToCall()
 			a.startCall(p, callee.Identity)
 			initiation.Remove()

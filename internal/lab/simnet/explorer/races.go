@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // A promise breaks only if three or four rare things meet at one binding, which independent steps seldom
@@ -24,7 +24,7 @@ var downwardHops = simnet.CallPath[slices.Index(simnet.CallPath, simnet.Lighthou
 // replaceBinding replaces the binding of member. Mostly the old phone does not learn of it, and so would ring.
 func (a actor) replaceBinding(member *simnet.Identity) {
 	if old := a.drawOnlinePhone(member); old != nil && a.drawBool(0.8) {
-		a.schedule(raceDuration, a.network.Drop(simnet.To(old), simnet.OfClass(node.ClassInCall), func(message *simnet.Message) bool { return !simnet.IsGrant(message) }).Remove)
+		a.schedule(raceDuration, a.network.Drop(simnet.To(old), simnet.OfClass(wire.ClassInCall), func(message *simnet.Message) bool { return !simnet.IsGrant(message) }).Remove)
 	}
 	drawElement(a.random, []func(*simnet.Identity){
 		a.takeOverIdentity, a.takeOverIdentity, a.takeOverIdentity, a.replaceProcess, a.rebootIdentity, a.roamIdentity,
@@ -35,7 +35,7 @@ func (a actor) replaceBinding(member *simnet.Identity) {
 func (a actor) raceInviteWithMove() {
 	member, delay := a.drawIdentity(), a.drawFaultDuration()
 	hop := drawElement(a.random, drawElement(a.random, [][]simnet.Hop{downwardHops, downwardHops, simnet.CallPath}))
-	a.schedule(delay, a.network.Hold(simnet.AtHop(hop), simnet.OfClass(node.ClassInvite)).Release)
+	a.schedule(delay, a.network.Hold(simnet.AtHop(hop), simnet.OfClass(wire.ClassInvite)).Release)
 	a.callIdentity(member)
 	a.schedule(a.drawLogUniform(20*time.Millisecond, 2*time.Second), func() { a.replaceBinding(member) })
 }
@@ -44,7 +44,7 @@ func (a actor) raceInviteWithMove() {
 // Only the margin for clock drift then keeps the receiver from accepting it.
 func (a actor) raceDeadline() {
 	hop := drawElement(a.random, simnet.CallPath[1:len(simnet.CallPath)-1])
-	a.schedule(2*time.Second, a.network.Hold(simnet.AtHop(hop), simnet.OfClass(node.ClassInvite), func(message *simnet.Message) bool {
+	a.schedule(2*time.Second, a.network.Hold(simnet.AtHop(hop), simnet.OfClass(wire.ClassInvite), func(message *simnet.Message) bool {
 		remaining := message.Deadline - a.network.GetTime() - a.Conditions.LinkDelay
 		a.schedule(max(remaining, 0)+a.drawLogUniform(time.Microsecond, time.Millisecond), message.Send)
 		return true
@@ -77,7 +77,7 @@ func (a actor) raceStaleReplica() {
 
 // dropInvitesToPeers leaves replica as the only member of its group that gets to ring anyone.
 func (a actor) dropInvitesToPeers(replica *simnet.Router) {
-	a.schedule(raceDuration, a.network.Drop(simnet.OfClass(node.ClassInvite), func(message *simnet.Message) bool {
+	a.schedule(raceDuration, a.network.Drop(simnet.OfClass(wire.ClassInvite), func(message *simnet.Message) bool {
 		return message.To.Level == topology.Lighthouse && message.To.Group == replica.Group && message.To != &replica.Machine
 	}).Remove)
 }
@@ -107,7 +107,7 @@ func (a actor) raceStoppedLease() {
 func (a actor) raceStoppedDeadline() {
 	member, isStarted := a.drawIdentity(), false
 	hops := []simnet.Hop{simnet.SpineToLighthouse, simnet.LighthouseToSpine, simnet.SpineToRelay}
-	watch := a.network.Copy(simnet.AtHop(drawElement(a.random, hops)), simnet.OfClass(node.ClassInvite), func(message *simnet.Message) bool {
+	watch := a.network.Copy(simnet.AtHop(drawElement(a.random, hops)), simnet.OfClass(wire.ClassInvite), func(message *simnet.Message) bool {
 		if !isStarted {
 			partition := a.network.Separate(simnet.ToNodes(message.From), simnet.ToNodes(message.To))
 			a.schedule(raceDuration, partition.Heal)
@@ -135,7 +135,7 @@ func (a actor) raceStoppedDeadline() {
 func (a actor) raceStoppedRedelivery() {
 	member, isStarted := a.drawIdentity(), false
 	replicas := a.network.GetGroup(topology.Lighthouse, member.Group)
-	watch := a.network.Copy(simnet.OfClass(node.ClassInvite), func(message *simnet.Message) bool {
+	watch := a.network.Copy(simnet.OfClass(wire.ClassInvite), func(message *simnet.Message) bool {
 		index := slices.IndexFunc(replicas, func(replica *simnet.Router) bool { return &replica.Machine == message.To })
 		if isStarted || index < 0 || !replicas[index].IsRunning() {
 			return false

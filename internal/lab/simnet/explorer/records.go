@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 const (
@@ -40,7 +40,7 @@ func (a actor) awaitClaim(member *simnet.Identity, react func(claimant *simnet.P
 		a.callIdentity(member)
 	}
 	isStarted := false
-	a.schedule(raceDuration, a.network.Copy(simnet.AtHop(simnet.SpineToLighthouse), simnet.OfClass(node.ClassInCall, node.ClassRegister), func(message *simnet.Message) bool {
+	a.schedule(raceDuration, a.network.Copy(simnet.AtHop(simnet.SpineToLighthouse), simnet.OfClass(wire.ClassInCall, wire.ClassRegister), func(message *simnet.Message) bool {
 		if !isStarted && message.Origin != nil && message.Origin.Identity == member {
 			isStarted = true
 			a.schedule(a.Conditions.LinkDelay+a.drawLogUniform(100*time.Microsecond, 500*time.Millisecond), func() { react(message.Origin) })
@@ -131,7 +131,7 @@ func (a actor) raceGrantWithMove() {
 	a.schedule(a.drawFaultDuration(), a.network.Hold(simnet.AtHop(drawElement(a.random, downwardHops)), simnet.IsGrant).Release)
 	// A late claim separates the grant from the invite, whose own fence would otherwise cover it.
 	if p := a.drawOnlinePhone(member); p != nil && a.drawBool(0.5) {
-		a.schedule(a.drawUniform(0, timing.CoreLifetime), a.network.Hold(simnet.To(p), simnet.OfClass(node.ClassInvite)).Release)
+		a.schedule(a.drawUniform(0, timing.CoreLifetime), a.network.Hold(simnet.To(p), simnet.OfClass(wire.ClassInvite)).Release)
 		a.schedule(a.drawUniform(0, time.Second), func() { a.endAttempts(member) })
 	}
 	a.awaitClaim(member, func(*simnet.Phone) { a.replaceBinding(member) })

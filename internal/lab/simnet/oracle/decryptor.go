@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/handle"
@@ -37,7 +36,7 @@ func newDecryptor(network *simnet.Network) decryptor {
 func (d *decryptor) openRegistration(message *simnet.Message) *signaling.Registration {
 	var up wire.Up
 	var envelope signaling.Envelope
-	if message.Class != node.ClassRegister {
+	if message.Class != wire.ClassRegister {
 		return nil
 	}
 	requireDecoded(up.Parse(message.Data, topology.Spine) && envelope.Parse(up.Payload), message)

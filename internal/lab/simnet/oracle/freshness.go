@@ -5,12 +5,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // maxLinkRoundTrip exceeds the round trip of every simulated link. A longer stop of a clock closes the link.
@@ -83,7 +83,7 @@ func (o *Oracle) checkFence(rule string, member *simnet.Identity, record *fenceR
 // callee's lighthouse sent it. checkLiveness joins those two parts.
 func (o *Oracle) checkExpiry(message *simnet.Message) {
 	// A router whose clock has stood still may accept an expired invite, but must not pass it on.
-	if message.Class != node.ClassInvite && message.GrantedCall == nil || message.To.HasClockStopped() {
+	if message.Class != wire.ClassInvite && message.GrantedCall == nil || message.To.HasClockStopped() {
 		return
 	}
 	if message.GrantedCall != nil {
@@ -94,7 +94,7 @@ func (o *Oracle) checkExpiry(message *simnet.Message) {
 		if hop.From.HasClockStopped() || hop.Via != nil && hop.Via.HasClockStopped() {
 			tolerance = o.getStopTolerance()
 		}
-		if hop.GetHop() == simnet.PhoneToPortal && hop.Class == node.ClassRegister && message.To.Level == topology.Lighthouse {
+		if hop.GetHop() == simnet.PhoneToPortal && hop.Class == wire.ClassRegister && message.To.Level == topology.Lighthouse {
 			return // A provisional invite has no deadline at the phone. It counts as no transmission, so checkLiveness refuses a ring for it.
 		}
 		deadline := cmp.Or(hop.Deadline, hop.Time+clock.Stretch(timing.MaxFrameLifetime))

@@ -4,13 +4,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/lab/checker"
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 const (
@@ -104,7 +104,7 @@ func (o *Oracle) readReplicas(record *callRecord) {
 
 // observeTransmission takes a frame that a lighthouse receives from a spine.
 func (o *Oracle) observeTransmission(message *simnet.Message) {
-	if message.Class != node.ClassInvite {
+	if message.Class != wire.ClassInvite {
 		return
 	}
 	submission := o.decryptor.openSubmission(message)
@@ -128,7 +128,7 @@ func (o *Oracle) observeTransmission(message *simnet.Message) {
 // lifetime before its deadline.
 func (o *Oracle) checkFrameLifetime(delivery *signaling.Delivery, message *simnet.Message) {
 	if delivery.Kind != signaling.KindInvite || signaling.IsCancelBody(delivery.Body) || message.From.HasClockStopped() ||
-		message.Cause == nil || message.Cause.Class != node.ClassInvite {
+		message.Cause == nil || message.Cause.Class != wire.ClassInvite {
 		return
 	}
 	if from := message.Cause.From; from.Level == topology.Lighthouse && from.Group == message.From.Group && message.Deadline > message.Cause.Deadline {

@@ -1,6 +1,6 @@
 package signaling
 
-import "github.com/vanterra/mist/internal/core/node"
+import "github.com/vanterra/mist/internal/protocol/wire"
 
 // Kind is the first byte of a Submission, Forward or Delivery, and of every other message between lighthouse cores.
 type Kind uint8
@@ -64,9 +64,9 @@ func (k Kind) IsAddressedByIdentity() bool { return k == KindInvite || k == Kind
 
 // GetClass returns the traffic class that carries a Submission, Forward or Delivery of this kind. Replies and claims are
 // served with in-call messages, because they complete work that has been admitted.
-func (k Kind) GetClass() node.Class {
+func (k Kind) GetClass() wire.Class {
 	if k.IsAddressedByIdentity() {
-		return node.ClassInvite
+		return wire.ClassInvite
 	}
-	return node.ClassInCall
+	return wire.ClassInCall
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/handle"
@@ -137,7 +136,7 @@ func TestUnpaddedBodyIsRejected(t *testing.T) {
 func TestUplinkFrameSizes(t *testing.T) {
 	addLayer := func(plaintext []byte) []byte { return new(crypt.LayerKey).Seal(nil, crypt.Uplink, plaintext) }
 	route, body := make([]byte, handle.RelaySize), PadBody(nil)
-	measureUp := func(class node.Class, kind EnvelopeKind, plaintext []byte) int {
+	measureUp := func(class wire.Class, kind EnvelopeKind, plaintext []byte) int {
 		uplink := wire.SpineUplink{Payload: (&Envelope{Kind: kind, Sealed: addLayer(plaintext)}).Append(nil)}
 		envelope := wire.SpineEnvelope{Sealed: addLayer(uplink.Append(nil, class))}
 		return len((&wire.Up{Route: route, Payload: envelope.Append(nil, class)}).Append(nil, topology.Relay))
@@ -146,7 +145,7 @@ func TestUplinkFrameSizes(t *testing.T) {
 		return measureUp(kind.GetClass(), EnvelopeCall, (&Submission{Kind: kind, Body: body}).Append(nil)) - len(body)
 	}
 	measureRegistration := func(kind EnvelopeKind) int {
-		return measureUp(node.ClassRegister, kind, sampleRegistration.Append(nil, kind))
+		return measureUp(wire.ClassRegister, kind, sampleRegistration.Append(nil, kind))
 	}
 	measureDown := func(kind wire.DownlinkKind, delivery Delivery) int {
 		downlink := wire.SpineDownlink{Kind: kind, Payload: addLayer(delivery.Append(nil))}
@@ -180,7 +179,7 @@ func TestLargestBodyFitsADatagram(t *testing.T) {
 	record := Delivery{Kind: KindInboxResponse, State: RecordMissed, Body: make([]byte, MaxBodySize)}
 	require.LessOrEqual(t, len(addLayer((&wire.SpineDownlink{Payload: addLayer(record.Append(nil))}).Append(nil))), wire.MaxPayloadSize)
 	payload := make([]byte, wire.MaxPayloadSize)
-	require.LessOrEqual(t, len((&access.Request{Kind: access.MessageFrame, Class: node.ClassInvite, Payload: payload}).Append(nil))+access.DataOverhead, access.MaxPacketSize)
+	require.LessOrEqual(t, len((&access.Request{Kind: access.MessageFrame, Class: wire.ClassInvite, Payload: payload}).Append(nil))+access.DataOverhead, access.MaxPacketSize)
 	require.LessOrEqual(t, len((&access.Reply{Kind: access.MessageFrame, Payload: payload}).Append(nil))+access.DataOverhead, access.MaxPacketSize)
 }
 

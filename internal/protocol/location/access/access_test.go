@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/wire"
@@ -23,7 +22,7 @@ func runHandshake(t require.TestingT) handshake {
 	random, staticKey := crypt.NewSeededRandom([32]byte{}), crypt.ImportPrivateKey(crypt.Key(codectest.Repeat(0x33, 32)))
 	initiator, err := NewInitiator(staticKey.Public, random)
 	require.NoError(t, err)
-	expected := Welcome{Token: wire.NewToken(7, 8, 9), ResetToken: ResetToken(codectest.Repeat(0x44, 16)), PortalTime: 10, DirectoryVersion: 11}
+	expected := HandshakeResponse{Token: wire.NewToken(7, 8, 9), ResetToken: ResetToken(codectest.Repeat(0x44, 16)), PortalTime: 10, DirectoryVersion: 11}
 	var response Packet
 	portal, encoded, authentic := Respond(nil, staticKey, &initiator.Packet, &expected, random)
 	require.True(t, authentic && response.Parse(encoded))
@@ -32,9 +31,9 @@ func runHandshake(t require.TestingT) handshake {
 	_, _, authentic = initiator.Finish(&forged)
 	require.False(t, authentic)
 
-	phone, welcome, authentic := initiator.Finish(&response)
+	phone, handshakeResponse, authentic := initiator.Finish(&response)
 	require.True(t, authentic)
-	require.Equal(t, expected, welcome)
+	require.Equal(t, expected, handshakeResponse)
 	return handshake{initiator.Packet.Append(nil), response.Append(nil), phone, portal}
 }
 
@@ -57,7 +56,9 @@ func TestRespondLeavesNothingOnTheHeap(t *testing.T) {
 	initiator, err := NewInitiator(staticKey.Public, random)
 	require.NoError(t, err)
 	var isAuthentic bool
-	require.Zero(t, testing.AllocsPerRun(1, func() { _, _, isAuthentic = Respond(buffer, staticKey, &initiator.Packet, &Welcome{}, random) }))
+	require.Zero(t, testing.AllocsPerRun(1, func() {
+		_, _, isAuthentic = Respond(buffer, staticKey, &initiator.Packet, &HandshakeResponse{}, random)
+	}))
 	require.True(t, isAuthentic)
 }
 
@@ -110,7 +111,7 @@ func TestSessionAcceptsEachPacketInTheWindowOnce(t *testing.T) {
 // FuzzParse checks that each message has exactly one encoding.
 func FuzzParse(f *testing.F) {
 	f.Add(runHandshake(f).initiation)
-	f.Add((&Request{Kind: MessageFrame, Class: node.ClassRegister, Payload: make([]byte, minPayloadSize)}).Append(nil))
+	f.Add((&Request{Kind: MessageFrame, Class: wire.ClassRegister, Payload: make([]byte, minPayloadSize)}).Append(nil))
 	f.Add((&Reply{Kind: MessageDirectory}).Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if packet := new(Packet); packet.Parse(data) {

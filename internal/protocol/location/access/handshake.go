@@ -14,25 +14,25 @@ import (
 )
 
 const (
-	welcomeSize = wire.TokenSize + len(ResetToken{}) + 8 + 1 + 8 + 4
+	handshakeResponseSize = wire.TokenSize + len(ResetToken{}) + 8 + 1 + 8 + 4
 	// handshakeMessageSize is the length of both Noise messages. The first is padded to it.
-	handshakeMessageSize = 32 + welcomeSize + crypt.TagSize
+	handshakeMessageSize = 32 + handshakeResponseSize + crypt.TagSize
 )
 
-// Welcome is the payload of the portal's handshake message.
-type Welcome struct {
+// HandshakeResponse is the payload of the portal's handshake message.
+type HandshakeResponse struct {
 	Token      wire.Token
 	ResetToken ResetToken
 	// PortalTime is a sample for clock.Bounds. Deadlines in both directions are in the portal's clock,
 	// so a portal learns nothing about a phone's.
 	PortalTime       clock.Time
-	ClockEpoch       uint8 // as in Advice
+	ClockEpoch       uint8 // as in PortalStatus
 	DirectoryVersion uint64
 	// UnixTime is the portal's wall clock, rounded to the second.
 	UnixTime uint32
 }
 
-func (w *Welcome) transcode(c *codec.Codec) {
+func (w *HandshakeResponse) transcode(c *codec.Codec) {
 	c.Array(w.Token[:])
 	c.Array(w.ResetToken[:])
 	codec.Uint64(c, &w.PortalTime)
@@ -77,17 +77,17 @@ func NewInitiatorWithHello(portalKey [32]byte, hello Hello, random *crypt.Random
 }
 
 // Finish processes a PacketResponse. After a failure it can process another.
-func (i *Initiator) Finish(response *Packet) (Session, Welcome, bool) {
+func (i *Initiator) Finish(response *Packet) (Session, HandshakeResponse, bool) {
 	payload, uplink, downlink, err := i.handshake.ReadMessage(nil, response.Ciphertext)
 	if err != nil {
-		return Session{}, Welcome{}, false
+		return Session{}, HandshakeResponse{}, false
 	}
-	var welcome Welcome
-	isValid := codec.Parse(payload, func(c *codec.Codec) { welcome.transcode(c) })
+	var handshakeResponse HandshakeResponse
+	isValid := codec.Parse(payload, func(c *codec.Codec) { handshakeResponse.transcode(c) })
 	session, _ := newSessions(i.Packet.ID, &crypt.Transport{
 		InitiatorKey: uplink.UnsafeKey(), ResponderKey: downlink.UnsafeKey(), Hash: crypt.Key(i.handshake.ChannelBinding()),
 	})
-	return session, welcome, isValid
+	return session, handshakeResponse, isValid
 }
 
 // Responder is the portal's side of one handshake. It leaves nothing on the heap.
@@ -106,23 +106,23 @@ func (r *Responder) ReadInitiation(buffer []byte, staticKey *crypt.PrivateKey, i
 }
 
 // WriteResponse appends the PacketResponse to destination. It costs two X25519 operations.
-func (r *Responder) WriteResponse(destination []byte, welcome *Welcome, random *crypt.Random) (Session, []byte) {
+func (r *Responder) WriteResponse(destination []byte, handshakeResponse *HandshakeResponse, random *crypt.Random) (Session, []byte) {
 	response := slices.Grow(destination, headerSize+handshakeMessageSize)
 	response = binary.BigEndian.AppendUint64(append(response, Version, byte(PacketResponse)), uint64(r.id))
 	// The welcome is encrypted in place, behind the ephemeral key.
 	start := len(response) + crypt.PublicKeySize
-	encoded := codec.Append(response[start:start], func(c *codec.Codec) { welcome.transcode(c) })
+	encoded := codec.Append(response[start:start], func(c *codec.Codec) { handshakeResponse.transcode(c) })
 	response, transport := r.noise.WriteResponse(response, encoded, random)
 	_, session := newSessions(r.id, &transport)
 	return session, response
 }
 
 // Respond is both steps of a Responder, for a welcome that does not depend on the Hello.
-func Respond(destination []byte, staticKey *crypt.PrivateKey, initiation *Packet, welcome *Welcome, random *crypt.Random) (Session, []byte, bool) {
+func Respond(destination []byte, staticKey *crypt.PrivateKey, initiation *Packet, handshakeResponse *HandshakeResponse, random *crypt.Random) (Session, []byte, bool) {
 	var responder Responder
 	if !responder.ReadInitiation(destination[len(destination):], staticKey, initiation) {
 		return Session{}, nil, false
 	}
-	session, response := responder.WriteResponse(destination, welcome, random)
+	session, response := responder.WriteResponse(destination, handshakeResponse, random)
 	return session, response, true
 }

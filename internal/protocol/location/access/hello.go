@@ -4,10 +4,10 @@ import (
 	"encoding/binary"
 	"time"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 const helloSize = 4 + crypt.LayerKeySize + 1 + 3
@@ -30,7 +30,7 @@ func (h *Hello) transcode(c *codec.Codec) {
 	c.Array(h.Seed[:])
 	c.Bool(&h.IsRetry)
 	h.Lease.transcode(c)
-	c.Padding(welcomeSize - helloSize)
+	c.Padding(handshakeResponseSize - helloSize)
 }
 
 // NewTimestamp rounds wallTime to timing.TimestampStep, so that it does not show the error of a phone's clock.
@@ -57,5 +57,5 @@ func (h *Hello) SealEarlyFrame(request []byte) []byte {
 // OpenEarlyFrame decrypts sealed into buffer, and parses it into request.
 func (h *Hello) OpenEarlyFrame(buffer, sealed []byte, request *Request) bool {
 	plaintext, isAuthentic := h.Seed.Open(buffer[:0], crypt.Uplink, sealed)
-	return isAuthentic && request.Parse(plaintext) && request.Kind == MessageFrame && request.Class == node.ClassRegister
+	return isAuthentic && request.Parse(plaintext) && request.Kind == MessageFrame && request.Class == wire.ClassRegister
 }

@@ -3,7 +3,6 @@ package access
 import (
 	"math"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/topology"
@@ -15,11 +14,11 @@ const DirectoryChunkSize = 1024
 
 // Requests are padded to the length of their replies, so that a forged source address gains nothing.
 const (
-	keepaliveReplySize   = 1 + adviceSize + 4 + 8 + 4
+	keepaliveReplySize   = 1 + portalStatusSize + 4 + 8 + 4
 	keepalivePaddingSize = keepaliveReplySize - (1 + 4 + 1 + 3)
 	// fullSizePaddingSize fills the packet of a keepalive.
 	fullSizePaddingSize  = MaxPacketSize - DataOverhead - keepaliveReplySize
-	directoryPaddingSize = adviceSize + 8 + 4 + DirectoryChunkSize
+	directoryPaddingSize = portalStatusSize + 8 + 4 + DirectoryChunkSize
 	minPayloadSize       = 64
 )
 
@@ -35,7 +34,7 @@ const (
 	MessageDirectory
 	// MessageDetach ends the attachment. Only a phone sends it.
 	MessageDetach
-	// MessageEmpty carries only what every packet does: the Acknowledgment, and a portal's Advice.
+	// MessageEmpty carries only what every packet does: the Acknowledgment, and a portal's PortalStatus.
 	MessageEmpty
 	// MessageMappingTest asks for a PacketProbeReply to another port of the phone's IP address, like
 	// RESPONSE-PORT in RFC 5780. It arrives if the NAT still has that port's mapping.
@@ -73,7 +72,7 @@ type Request struct {
 
 	// The remaining fields belong to MessageFrame.
 
-	Class      node.Class
+	Class      wire.Class
 	Flags      wire.Flags
 	Priority   wire.Priority
 	SpineGroup topology.GroupID
@@ -81,7 +80,7 @@ type Request struct {
 	Tag uint32
 	// Deadline is in the portal's clock.
 	Deadline clock.Time
-	// ClockEpoch is the Advice.ClockEpoch of the sample from which Deadline was computed. Only ClassInvite has it.
+	// ClockEpoch is the PortalStatus.ClockEpoch of the sample from which Deadline was computed. Only ClassInvite has it.
 	ClockEpoch uint8
 	// OtherToken is the token of the phone's other attachment, or zero.
 	OtherToken wire.Token
@@ -110,14 +109,14 @@ func (r *Request) transcode(c *codec.Codec) {
 		codec.Uint64(c, &r.Deadline)
 		c.Array(r.OtherToken[:])
 		r.Lease.transcode(c)
-		if r.Class == node.ClassRegister {
+		if r.Class == wire.ClassRegister {
 			codec.Uint8(c, &r.RelayGeneration)
 		}
-		if r.Class == node.ClassInvite {
+		if r.Class == wire.ClassInvite {
 			codec.Uint8(c, &r.ClockEpoch)
 		}
 		c.Rest(&r.Payload)
-		c.Require(r.Class != node.ClassControl && r.Class < node.ClassCount)
+		c.Require(r.Class != wire.ClassControl && r.Class < wire.ClassCount)
 		c.Require(r.Flags&^wire.PhoneFlags == 0 && len(r.Payload) >= minPayloadSize)
 	case MessageDirectory:
 		codec.Uint32(c, &r.Offset)
@@ -143,10 +142,10 @@ func (r *Request) Parse(source []byte) bool {
 	return codec.Parse(codec.SkipOptions(source), func(c *codec.Codec) { r.transcode(c) })
 }
 
-const adviceSize = 1 + 1 + 1 + 4
+const portalStatusSize = 1 + 1 + 1 + 4
 
-// Advice is the portal's state, which is the same for all its phones. Every Reply carries it, and replaces the previous one.
-type Advice struct {
+// PortalStatus is the portal's state, which is the same for all its phones. Every Reply carries it, and replaces the previous one.
+type PortalStatus struct {
 	// Isolated reports that the portal has no usable relay. The phone prefers its other portal.
 	Isolated bool
 	// Draining reports that the portal will stop. The phone replaces the attachment.
@@ -178,14 +177,14 @@ const ReturnEpochCount = 4
 
 // Reply is the plaintext of a PacketData from a portal.
 type Reply struct {
-	Kind   MessageKind
-	Advice Advice
+	Kind         MessageKind
+	PortalStatus PortalStatus
 
 	Echo       uint32     // MessageKeepalive
 	PortalTime clock.Time // MessageKeepalive
 	// HasMoved reports that the keepalive came from another endpoint than the previous packet.
 	HasMoved bool // MessageKeepalive
-	// HasBriefOutage reports that a relay has recently lacked a spine group, for too short a time to change the Advice, or that a
+	// HasBriefOutage reports that a relay has recently lacked a spine group, for too short a time to change the PortalStatus, or that a
 	// lighthouse group has recently returned.
 	HasBriefOutage bool // MessageKeepalive, MessageEmpty
 	// LostPortals holds the portals that all relays of the region have just lost, as bits ID mod 32.
@@ -206,17 +205,17 @@ type Reply struct {
 
 func (r *Reply) transcode(c *codec.Codec) {
 	codec.Uint8(c, &r.Kind)
-	outage := &r.Advice.GroupOutage
+	outage := &r.PortalStatus.GroupOutage
 	epochBits := [...]bool{outage.ReturnEpoch&1 != 0, outage.ReturnEpoch&2 != 0}
-	c.Bits(&r.Advice.Isolated, &r.Advice.Draining, &r.Advice.Stalling, &r.HasMoved, &outage.IsActive, &outage.IsCountOdd, &epochBits[0], &epochBits[1])
+	c.Bits(&r.PortalStatus.Isolated, &r.PortalStatus.Draining, &r.PortalStatus.Stalling, &r.HasMoved, &outage.IsActive, &outage.IsCountOdd, &epochBits[0], &epochBits[1])
 	for index, isSet := range epochBits {
 		if isSet {
 			outage.ReturnEpoch |= 1 << index
 		}
 	}
-	codec.Uint8(c, &r.Advice.Throttle)
-	codec.Uint8(c, &r.Advice.ClockEpoch)
-	codec.Uint32(c, &r.Advice.UnreachableSpines)
+	codec.Uint8(c, &r.PortalStatus.Throttle)
+	codec.Uint8(c, &r.PortalStatus.ClockEpoch)
+	codec.Uint32(c, &r.PortalStatus.UnreachableSpines)
 	switch r.Kind {
 	case MessageKeepalive:
 		codec.Uint32(c, &r.Echo)
@@ -246,13 +245,13 @@ const optionBriefOutage = codec.OptionBit | 0x30
 // optionLostPortals encodes Reply.LostPortals.
 const optionLostPortals = codec.OptionBit | 0x31
 
-// optionUnreachableHomes encodes Advice.UnreachableHomes, unless that is empty.
+// optionUnreachableHomes encodes PortalStatus.UnreachableHomes, unless that is empty.
 const optionUnreachableHomes = codec.OptionBit | 0x36
 
 // Append appends the encoding to destination.
 func (r *Reply) Append(destination []byte) []byte {
 	// No lighthouse sends a payload that leaves no room.
-	if homes := r.Advice.UnreachableHomes; homes != (topology.HomeSet{}) && len(r.Payload) <= wire.MaxPayloadSize-2-topology.MaxHomeSetSize {
+	if homes := r.PortalStatus.UnreachableHomes; homes != (topology.HomeSet{}) && len(r.Payload) <= wire.MaxPayloadSize-2-topology.MaxHomeSetSize {
 		destination = codec.Append(append(destination, optionUnreachableHomes, byte(1+2*len(homes.List()))), func(c *codec.Codec) { homes.Transcode(c) })
 	}
 	if r.HasBriefOutage {
@@ -265,7 +264,7 @@ func (r *Reply) Append(destination []byte) []byte {
 // Parse overwrites r and reports whether source is well formed.
 func (r *Reply) Parse(source []byte) bool {
 	*r = Reply{HasBriefOutage: codec.HasOption(source, optionBriefOutage), LostPortals: codec.GetUint32Option(source, optionLostPortals)}
-	if value, isFound := codec.FindOption(source, optionUnreachableHomes); isFound && !codec.Parse(value, func(c *codec.Codec) { r.Advice.UnreachableHomes.Transcode(c) }) {
+	if value, isFound := codec.FindOption(source, optionUnreachableHomes); isFound && !codec.Parse(value, func(c *codec.Codec) { r.PortalStatus.UnreachableHomes.Transcode(c) }) {
 		return false
 	}
 	return codec.Parse(codec.SkipOptions(source), func(c *codec.Codec) { r.transcode(c) })

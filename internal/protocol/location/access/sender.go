@@ -3,10 +3,10 @@ package access
 import (
 	"time"
 
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 const (
@@ -68,7 +68,7 @@ type Outgoing struct {
 
 type outgoingHeader struct {
 	// Class and Tag are for the Sender's owner.
-	Class node.Class
+	Class wire.Class
 	Tag   uint32
 	// IsDeferrable keeps the message from being duplicated in advance.
 	IsDeferrable bool
@@ -189,7 +189,7 @@ func (s *Sender) Enqueue(pool *Pool, message []byte, deadline clock.Time) *Outgo
 func (s *Sender) Clear(pool *Pool) { s.removeIf(pool, func(*Outgoing) bool { return true }) }
 
 // Discard discards the messages of class.
-func (s *Sender) Discard(pool *Pool, class node.Class) {
+func (s *Sender) Discard(pool *Pool, class wire.Class) {
 	s.removeIf(pool, func(o *Outgoing) bool { return o.Class == class })
 }
 

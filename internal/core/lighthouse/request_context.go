@@ -3,17 +3,16 @@ package lighthouse
 import (
 	"github.com/vanterra/mist/internal/core/lighthouse/downlink"
 	"github.com/vanterra/mist/internal/core/lighthouse/registry"
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/handle"
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
-// origin describes the frame in which a phone's envelope arrived.
-type origin struct {
+// requestContext describes the frame in which a phone's envelope arrived.
+type requestContext struct {
 	// route leads back to the phone. Its Key is set once the envelope is opened.
 	route    registry.Route
-	class    node.Class
+	class    wire.Class
 	flags    wire.Flags
 	deadline clock.Time
 	// priority is wire.PriorityNewCall or wire.PriorityAdmittedCall in a spine's frame, and zero after a referral.
@@ -31,8 +30,8 @@ type origin struct {
 }
 
 // getReplyFraming returns the framing with which a refusal looks like any other reply.
-func (o *origin) getReplyFraming(now clock.Time) downlink.Framing {
-	if o.class != node.ClassRegister {
+func (o *requestContext) getReplyFraming(now clock.Time) downlink.Framing {
+	if o.class != wire.ClassRegister {
 		return downlink.NewCallFraming(now, o.flags.GetReplyFlags(o.class))
 	}
 	reply := downlink.NewRegistrationFraming(now, o.flags)
@@ -43,7 +42,7 @@ func (o *origin) getReplyFraming(now clock.Time) downlink.Framing {
 }
 
 // refuseEnvelope answers an envelope whose key the lighthouse may not have.
-func (l *Lighthouse) refuseEnvelope(now clock.Time, origin *origin, refusal wire.Refusal, metricReason string) {
+func (l *Lighthouse) refuseEnvelope(now clock.Time, origin *requestContext, refusal wire.Refusal, metricReason string) {
 	l.Metrics.CountRefusal(metricReason)
 	l.downlink.SendEnvelopeRefusal(&origin.route, refusal, origin.getReplyFraming(now))
 }

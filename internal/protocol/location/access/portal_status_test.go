@@ -9,13 +9,13 @@ import (
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
-func TestAdviceKeepsTheLowestUnreachableHomesAndFitsAPacket(t *testing.T) {
+func TestPortalStatusKeepsTheLowestUnreachableHomesAndFitsAPacket(t *testing.T) {
 	reply := Reply{Kind: MessageFrame, Payload: []byte{1}}
 	for home := range topology.Home(12) {
-		reply.Advice.UnreachableHomes.Add(home * 5 % 12)
-		reply.Advice.UnreachableHomes.Add(home * 5 % 12)
+		reply.PortalStatus.UnreachableHomes.Add(home * 5 % 12)
+		reply.PortalStatus.UnreachableHomes.Add(home * 5 % 12)
 	}
-	require.Equal(t, []topology.Home{0, 1, 2, 3, 4, 5, 6}, reply.Advice.UnreachableHomes.List())
+	require.Equal(t, []topology.Home{0, 1, 2, 3, 4, 5, 6}, reply.PortalStatus.UnreachableHomes.List())
 	var parsed Reply
 	require.True(t, parsed.Parse(reply.Append(nil)))
 	require.Equal(t, reply, parsed)
@@ -34,18 +34,18 @@ func FuzzUnreachableHomes(f *testing.F) {
 		var parsed Reply
 		if parsed.Parse((&Reply{Kind: MessageEmpty}).Append(append([]byte{optionUnreachableHomes, byte(len(value))}, value...))) {
 			var rebuilt topology.HomeSet
-			for _, home := range parsed.Advice.UnreachableHomes.List() {
+			for _, home := range parsed.PortalStatus.UnreachableHomes.List() {
 				rebuilt.Add(home)
 			}
-			require.Equal(t, rebuilt, parsed.Advice.UnreachableHomes)
+			require.Equal(t, rebuilt, parsed.PortalStatus.UnreachableHomes)
 		}
 	})
 }
 
 func TestEveryReturnEpochIsEncoded(t *testing.T) {
 	for epoch := range uint8(ReturnEpochCount) {
-		reply, parsed := Reply{Kind: MessageEmpty, Advice: Advice{GroupOutage: GroupOutage{IsActive: true, ReturnEpoch: epoch}}}, Reply{}
+		reply, parsed := Reply{Kind: MessageEmpty, PortalStatus: PortalStatus{GroupOutage: GroupOutage{IsActive: true, ReturnEpoch: epoch}}}, Reply{}
 		require.True(t, parsed.Parse(reply.Append(nil)))
-		require.Equal(t, reply.Advice, parsed.Advice)
+		require.Equal(t, reply.PortalStatus, parsed.PortalStatus)
 	}
 }

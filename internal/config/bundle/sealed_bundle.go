@@ -47,8 +47,8 @@ func (k *DeliveryKey) takeCipher(version uint64) crypt.SIVKey {
 	return crypt.NewSIVKey(&key)
 }
 
-// parcel is one router's bundle in an update. It is sealed to the router's key, and does not name its router.
-type parcel struct {
+// sealedBundle is one router's bundle in an update. It is sealed to the router's key, and does not name its router.
+type sealedBundle struct {
 	Certificate   []byte `cbor:"1,keyasint"`
 	View          []byte `cbor:"2,keyasint"`
 	DirectoryKey  []byte `cbor:"3,keyasint,omitempty"`
@@ -72,7 +72,7 @@ func NewUpdateBuilder(version uint64) *UpdateBuilder {
 
 // AddRouter adds a router's bundle, and advances contents.DeliveryKey past the version.
 func (u *UpdateBuilder) AddRouter(router *topology.Router, contents *Contents) error {
-	p := parcel{Certificate: contents.Certificate, View: contents.View}
+	p := sealedBundle{Certificate: contents.Certificate, View: contents.View}
 	if len(contents.Directory) > 0 {
 		p.DirectoryKey = u.directoryKey[:]
 	}
@@ -122,7 +122,7 @@ func (b *Bundle) openParcel(update *document.Document) (contents *Contents, seal
 		if !isOwn {
 			continue
 		}
-		var p parcel
+		var p sealedBundle
 		if err := cbor.Unmarshal(encoded, &p); err != nil {
 			return nil, nil, fmt.Errorf("this router's bundle is malformed: %w", err)
 		}

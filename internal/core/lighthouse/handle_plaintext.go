@@ -12,8 +12,8 @@ import (
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
-// contents is the plaintext of a handle that a lighthouse group seals.
-type contents struct {
+// handlePlaintext is the plaintext of a handle that a lighthouse group seals.
+type handlePlaintext struct {
 	identity identity.ID       // KindResume
 	locator  signaling.Locator // KindSender, KindReply
 	tenure   uint64            // KindSender, KindReply
@@ -29,7 +29,7 @@ type contents struct {
 	reply handle.Reply     // KindPeer
 }
 
-func (h *contents) transcode(c *codec.Codec, kind handle.Kind) {
+func (h *handlePlaintext) transcode(c *codec.Codec, kind handle.Kind) {
 	if kind == handle.KindPeer {
 		codec.Uint16(c, &h.group)
 		c.Array(h.reply[:])
@@ -54,12 +54,12 @@ func (l *Lighthouse) readMinute() uint16 { return uint16(l.ReadWallClock().Unix(
 
 // isRecent reports whether reply may still draw wire.ReasonGone. Without a limit, a blocked peer could poll
 // an old handle to learn when the phone is next switched on.
-func (l *Lighthouse) isRecent(reply *contents) bool {
+func (l *Lighthouse) isRecent(reply *handlePlaintext) bool {
 	age := time.Duration(int16(l.readMinute()-reply.issueMinute)) * time.Minute
 	return age.Abs() < timing.GoneNoticePeriod
 }
 
-func (l *Lighthouse) sealHandle(destination []byte, kind handle.Kind, plaintext *contents) {
+func (l *Lighthouse) sealHandle(destination []byte, kind handle.Kind, plaintext *handlePlaintext) {
 	encoded := codec.Append(l.buffers.handleContents[:0], func(c *codec.Codec) { plaintext.transcode(c, kind) })
 	l.keyring.Seal(destination, kind, encoded)
 	if kind == handle.KindReply {
@@ -67,8 +67,8 @@ func (l *Lighthouse) sealHandle(destination []byte, kind handle.Kind, plaintext 
 	}
 }
 
-func (l *Lighthouse) openHandle(kind handle.Kind, sealed []byte) (contents, bool) {
-	var plaintext contents
+func (l *Lighthouse) openHandle(kind handle.Kind, sealed []byte) (handlePlaintext, bool) {
+	var plaintext handlePlaintext
 	if kind == handle.KindReply {
 		sealed = sealed[:handle.SealedReplySize]
 	}
