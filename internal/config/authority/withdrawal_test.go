@@ -90,7 +90,7 @@ func TestRollbackOfAnyChangeIsRefusedBeyondTheLineage(t *testing.T) {
 	require.NoError(t, err)
 	require.ErrorContains(t, loaded.RefusedUpdate, "lists no version as old as the installed version 2", "the relay accepted the rollback")
 
-	// The error's portal status for a router that has only been absent.
+	// The error's advice for a router that has only been absent.
 	require.NoError(t, os.Remove(filepath.Join(relay.Directory, bundle.InstalledFile)))
 	require.NoError(t, os.Remove(filepath.Join(relay.Directory, bundle.AcceptedFile)))
 	require.Greater(t, loadBundle(t, relay).View.Version, uint64(topology.LineageLength))

@@ -8,10 +8,10 @@ import (
 )
 
 const (
-	// toleratedRefusalShare of invites are refused without portal status. The surplus keeps the limiter
-	// supplied while portal status takes effect and expires.
+	// toleratedRefusalShare of invites are refused without a throttle. The surplus keeps the limiter
+	// supplied while a throttle takes effect and expires.
 	toleratedRefusalShare = 0.1
-	// Fewer than minRefusalCount refusals per interval cost nothing, while portal status outlasts their cause.
+	// Fewer than minRefusalCount refusals per interval cost nothing, while a throttle outlasts their cause.
 	minRefusalCount  = 10
 	throttleGain     = 5
 	throttleInterval = 4 * timing.AdmissionInterval

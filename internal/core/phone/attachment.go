@@ -30,7 +30,7 @@ type portalConnections struct {
 	needsUpgrade bool
 	// isClockInSync is the result of compareClock. It outlasts the visit, and a saved record holds it.
 	isClockInSync bool
-	// isAwaitingDirectoryVersion is set from RequestDirectoryVersion to the next welcome or reply to a keepalive.
+	// isAwaitingDirectoryVersion is set from RequestDirectoryVersion to the next handshake response or reply to a keepalive.
 	isAwaitingDirectoryVersion bool
 	// reportedLost holds the attachments in a keepalive exchange that probeLostPortal has started.
 	reportedLost attachmentSet

@@ -11,7 +11,7 @@ import (
 )
 
 // A wake sends its request in the initiation to its first portal. It derives the tokens of both attachments, so the request names
-// both before either portal has answered. An attachment is *reserved* in that route until its welcome confirms the token.
+// both before either portal has answered. An attachment is *reserved* in that route until its handshake response confirms the token.
 // See journal/first-packet.md.
 
 // getSavedRoundTrip returns the savedState.roundTripMilliseconds for the next wake.
@@ -122,7 +122,7 @@ func (v *portalConnections) revokeEarlyFrame(a *attachment) {
 	a.initiator.Packet.EarlyFrame = nil
 }
 
-// confirmReservation follows the welcome at index, and reports whether the newest route names that attachment. isHonored is set if the
+// confirmReservation follows the handshake response at index, and reports whether the newest route names that attachment. isHonored is set if the
 // portal has used the derived token, and so has forwarded the request if hasEarlyFrame is.
 func (v *portalConnections) confirmReservation(now clock.Time, index int, roundTripTime time.Duration, isHonored, hasEarlyFrame bool) (isNamed bool) {
 	g := &v.phone.registration
@@ -141,7 +141,7 @@ func (v *portalConnections) confirmReservation(now clock.Time, index int, roundT
 	case hasEarlyFrame && (isFirst || r.transmissionCount == 0):
 		r.transmissionCount, r.timer = 1, r.scheduledTime
 	case isFirst:
-		// The other portal has the request, unless that is dead or the packet lost. Its welcome may still be on its way.
+		// The other portal has the request, unless that is dead or the packet lost. Its handshake response may still be on its way.
 		r.transmissionCount, r.timer = 0, now.Add(max(timing.RoamPortalWait, roundTripTime/2))
 	}
 	return isNamed

@@ -207,7 +207,7 @@ func (v *portalConnections) establishAttachment(now clock.Time, index int, sessi
 		v.phone.registration.scheduleRequest(now.Add(v.getRequestDelay(index, roundTripTime)))
 	}
 	if v.outage != nil {
-		v.probeAttachment(now, index) // A welcome does not say whether the portal is isolated.
+		v.probeAttachment(now, index) // A handshake response does not say whether the portal is isolated.
 	}
 	v.handleDirectoryVersion(now, index, handshakeResponse.DirectoryVersion)
 }

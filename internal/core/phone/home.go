@@ -102,7 +102,7 @@ func (p *Phone) IsHomeReachable(home topology.Home) bool {
 // IsCutOffFrom reports whether the portals have told that a cut separates the phone from the members of home.
 func (p *Phone) IsCutOffFrom(home topology.Home) bool { return p.visit.isCutOffFrom(home) }
 
-// applyUnreachableHomes adopts that part of a portal's portal status.
+// applyUnreachableHomes adopts that part of a portal's status.
 func (v *portalConnections) applyUnreachableHomes(now clock.Time, homes topology.HomeSet) {
 	previous := v.unreachableHomes
 	if previous != nil && *previous == homes || previous == nil && homes == (topology.HomeSet{}) {
@@ -120,7 +120,7 @@ func (v *portalConnections) applyUnreachableHomes(now clock.Time, homes topology
 	}
 }
 
-// pollHome asks for new portal status while the phone's home is cut off from a region that it visits. Portals announce no change of
+// pollHome asks for a new status while the phone's home is cut off from a region that it visits. Portals announce no change of
 // another region's home, with which that region could make every phone in the world receive packets.
 func (v *portalConnections) pollHome(now clock.Time) {
 	if !v.isAtHome() && v.phone.GetHome().IsRegional() && v.unreachableHomes.Contains(v.phone.GetHome()) {

@@ -20,7 +20,7 @@ type portalSearch struct {
 	foundRegion    topology.GroupID
 }
 
-// handleLastingIsolation follows portal status that the portal of a has been isolated for timing.IsolationTimeout.
+// handleLastingIsolation follows a status that the portal of a has been isolated for timing.IsolationTimeout.
 func (v *portalConnections) handleLastingIsolation(now clock.Time, a *attachment) {
 	switch {
 	case v.getWorking() != 0:

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// outageReportTime is the time from the failure of a group until the portals' portal status has it.
+	// outageReportTime is the time from the failure of a group until the portals' status has it.
 	outageReportTime = timing.HealthDelay + 4*timing.HealthInterval
 	// returnNoticeTime is the time from the return of a group until every phone has had the notice, and a round trip.
 	returnNoticeTime = 3*timing.HealthInterval + timing.NoticePeriod + time.Second

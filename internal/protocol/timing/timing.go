@@ -445,7 +445,7 @@ const (
 	// RedeliveryWindow covers the time from the death of a phone's address to the commit of its roam, on a
 	// satellite link. A later delivery could not ring in time.
 	RedeliveryWindow = 1500 * time.Millisecond
-	// ThrottleDuration is how long a phone follows a portal's portal status to throttle itself.
+	// ThrottleDuration is how long a phone follows a portal's status to throttle itself.
 	ThrottleDuration = 4 * time.Second
 	// MinRetryAfter and MaxOverloadRetryAfter bound the mean delay of a phone whose registration or handshake
 	// is refused for overload.
@@ -461,7 +461,7 @@ const (
 	MaxRetryAfter = 20 * time.Second
 	// StartupGrace is how long a new router waits for all its links before it reports ready.
 	StartupGrace = 2 * time.Second
-	// A portal with new portal status sends a batch of notices every NoticeInterval, and has told all its phones
+	// A portal with a new status sends a batch of notices every NoticeInterval, and has told all its phones
 	// after NoticePeriod.
 	NoticeInterval = 50 * time.Millisecond
 	NoticePeriod   = 7 * time.Second

@@ -62,7 +62,7 @@ var ruleMutants = []mutant{
 	{"detour", insert("link", "findSibling", "return nil"), []string{explorer.RuleLastingOutage}},
 	{"transit", insert("phone", "selectFirstGroup", "if !p.GetHome().IsRegional() { return p.getOwnLighthouseKey() }"), []string{oracle.RuleHomeLeak}},
 	{"regional-spines", insert("phone", "getRegionalSpines", "return nil"), []string{explorer.RuleLastingOutage}},
-	{"cut-portal status", insert("phone", "getCutTimer", "return clock.Never"), []string{explorer.RuleSlowFailure}},
+	{"cut-status", insert("phone", "getCutTimer", "return clock.Never"), []string{explorer.RuleSlowFailure}},
 	{"witness", insert("registry", "hasWitness", "return d.group.peers[0].report != nil || d.group.peers[1].report != nil"), lostRegistrationRules},
 	{"rejoin", insert("registry", "assessReports", "return 0, logPosition{}, true"), lostRegistrationRules},
 }

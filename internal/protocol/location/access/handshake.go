@@ -109,7 +109,7 @@ func (r *Responder) ReadInitiation(buffer []byte, staticKey *crypt.PrivateKey, i
 func (r *Responder) WriteResponse(destination []byte, handshakeResponse *HandshakeResponse, random *crypt.Random) (Session, []byte) {
 	response := slices.Grow(destination, headerSize+handshakeMessageSize)
 	response = binary.BigEndian.AppendUint64(append(response, Version, byte(PacketResponse)), uint64(r.id))
-	// The welcome is encrypted in place, behind the ephemeral key.
+	// The handshake response is encrypted in place, behind the ephemeral key.
 	start := len(response) + crypt.PublicKeySize
 	encoded := codec.Append(response[start:start], func(c *codec.Codec) { handshakeResponse.transcode(c) })
 	response, transport := r.noise.WriteResponse(response, encoded, random)
@@ -117,7 +117,7 @@ func (r *Responder) WriteResponse(destination []byte, handshakeResponse *Handsha
 	return session, response
 }
 
-// Respond is both steps of a Responder, for a welcome that does not depend on the Hello.
+// Respond is both steps of a Responder, for a handshake response that does not depend on the Hello.
 func Respond(destination []byte, staticKey *crypt.PrivateKey, initiation *Packet, handshakeResponse *HandshakeResponse, random *crypt.Random) (Session, []byte, bool) {
 	var responder Responder
 	if !responder.ReadInitiation(destination[len(destination):], staticKey, initiation) {

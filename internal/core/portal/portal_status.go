@@ -7,14 +7,14 @@ import (
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
-// noticeBatchCount divides the notices of new portal status. Sent at once, they would make the portal's phones
+// noticeBatchCount divides the notices of a new status. Sent at once, they would make the portal's phones
 // all register again within a second.
 const noticeBatchCount = uint64(timing.NoticePeriod / timing.NoticeInterval)
 
-// announcer tells every phone that the portal's portal status has changed, so that none waits for its next
+// announcer tells every phone that the portal's status has changed, so that none waits for its next
 // keepalive to learn of it.
 type announcer struct {
-	// portal status is the portal's state, without Throttle and Stalling, for which it has no time to send notices.
+	// portalStatus is the portal's state, without Throttle and Stalling, for which it has no time to send notices.
 	portalStatus access.PortalStatus
 	// lostPortals is the access.Reply.LostPortals of the remaining notices.
 	lostPortals uint32
@@ -49,7 +49,7 @@ func (p *Portal) announcePortalStatus(now clock.Time, portalStatus access.Portal
 	return a.timer
 }
 
-// encodeReply adds the portal's portal status to reply, and returns it in p.plaintext.
+// encodeReply adds the portal's status to reply, and returns it in p.plaintext.
 func (p *Portal) encodeReply(now clock.Time, reply *access.Reply) []byte {
 	reply.PortalStatus = p.announcer.portalStatus
 	reply.PortalStatus.ClockEpoch, reply.PortalStatus.UnreachableHomes = p.clockEpoch.number, p.unreachableHomes
