@@ -52,22 +52,18 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(
 		newAuthorityCommand(),
-		newClusterCommand(),
 		newStatusCommand(),
 		newProbeCommand(),
 		newVersionCommand(),
-		newCheckCommand(),
-		newAuditCommand(),
 		newRouterCommand(),
 		newLighthouseCommand(),
-		newSimCommand(),
-		newDemoCommand(),
 		newPhoneCommand(),
 		newWebCommand(),
 		newSIPGatewayCommand(),
 		newPushGatewayCommand(),
 		newIssuerCommand(),
 	)
+	root.AddCommand(newLabCommands()...)
 	return root
 }
 

@@ -19,7 +19,7 @@ import (
 	"github.com/vanterra/mist/client"
 	"github.com/vanterra/mist/client/contacts"
 	"github.com/vanterra/mist/internal/app/console"
-	"github.com/vanterra/mist/internal/lab/localphone"
+	"github.com/vanterra/mist/internal/app/sourceaddress"
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
@@ -67,7 +67,7 @@ func (f *phoneFlags) openProfile(command *cobra.Command) (*client.Profile, *cont
 func (f *phoneFlags) completeOptions(options client.Options) client.Options {
 	options.Region, options.DirectMedia = f.region, f.directMedia
 	if f.localAddress.IsValid() {
-		localphone.BindSockets(&options, func() netip.Addr { return f.localAddress })
+		sourceaddress.BindSockets(&options, func() netip.Addr { return f.localAddress })
 	}
 	return options
 }

@@ -13,8 +13,6 @@ import (
 	"github.com/vanterra/mist/client"
 	"github.com/vanterra/mist/internal/config/safetext"
 	"github.com/vanterra/mist/internal/config/textfile"
-	"github.com/vanterra/mist/internal/lab/cluster"
-	"github.com/vanterra/mist/internal/lab/localphone"
 )
 
 // profileAction is the body of a subcommand of `mist phone`.
@@ -137,27 +135,6 @@ func installFiles(command *cobra.Command, flags *phoneFlags, paths []string) err
 		}
 	}
 	return nil
-}
-
-func joinTestNetwork(command *cobra.Command, flags *phoneFlags, arguments []string) error {
-	network, err := cluster.Open(arguments[1])
-	if err != nil {
-		return err
-	}
-	profile, err := flags.unlockProfile(command)
-	if errors.Is(err, client.ErrNoIdentity) {
-		profile, err = createProfile(command, flags)
-	}
-	if err == nil && flags.hasRegionalHome() {
-		printHomeOffer(command, client.DescribeHome(flags.home))
-		err = localphone.EnrollInHome(network, profile, arguments[0], flags.home)
-	} else if err == nil {
-		err = localphone.Enroll(network, profile, arguments[0])
-	}
-	if err == nil {
-		fmt.Fprintln(command.OutOrStdout(), profile.GetAddress())
-	}
-	return err
 }
 
 func exportProfile(command *cobra.Command, flags *phoneFlags, arguments []string) error {

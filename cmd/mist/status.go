@@ -13,7 +13,6 @@ import (
 	"github.com/vanterra/mist/internal/app/reachability"
 	"github.com/vanterra/mist/internal/app/turnclient"
 	"github.com/vanterra/mist/internal/config/topologyfile"
-	"github.com/vanterra/mist/internal/lab/cluster"
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/router/status"
 )
@@ -91,13 +90,8 @@ func listStatusRouters(topologyPath, clusterDirectory string, addresses []string
 			routers = append(routers, &status.Router{Name: router.Name, Level: router.Level, HomeName: router.Home, AdminAddress: router.AdminAddress})
 		}
 	case clusterDirectory != "":
-		manifest, err := cluster.Open(clusterDirectory)
-		if err != nil {
+		if routers, spec, err = listClusterRouters(clusterDirectory); err != nil {
 			return nil, nil, err
-		}
-		spec, _ = topologyfile.LoadSpec(manifest.GetTopologyPath()) // A host's share of a cluster may lack the file.
-		for _, router := range manifest.Routers {
-			routers = append(routers, &status.Router{Name: router.Name, Level: router.Level, HomeName: router.HomeName, AdminAddress: router.AdminAddress})
 		}
 	case len(addresses) == 0:
 		addresses = []string{findLocalAdminAddress()}

@@ -12,7 +12,6 @@ import (
 	"github.com/vanterra/mist/internal/app/webphone"
 	"github.com/vanterra/mist/internal/config/pki"
 	"github.com/vanterra/mist/internal/config/textfile"
-	"github.com/vanterra/mist/internal/lab/localweb"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
@@ -114,9 +113,8 @@ func (w *webCommands) newLocalCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		ctx := command.Context()
-		err = localweb.Run(ctx, localweb.Options{Source: source, Translations: translations, Output: command.OutOrStdout()})
-		if ctx.Err() != nil {
+		err = runLocalWebPhone(command, source, translations)
+		if command.Context().Err() != nil {
 			return nil //nolint:nilerr // An interrupt is the normal way to stop, also during start-up.
 		}
 		return markFailure(err)

@@ -89,3 +89,13 @@ func TestIndirectImportIsFound(t *testing.T) {
 	}})
 	require.Contains(t, listViolations(t, "-overlay", overlay), "internal/core/portal reaches internal/protocol/identity")
 }
+
+func TestServerBuildOmitsTheLab(t *testing.T) {
+	for tags, expectsLab := range map[string]bool{"": true, "nolab": false} {
+		command := exec.CommandContext(t.Context(), "go", "list", "-deps", "-tags", tags, "./cmd/mist")
+		command.Dir = moduletest.GetPath(t, ".")
+		output, err := command.Output()
+		require.NoError(t, err)
+		require.Equal(t, expectsLab, strings.Contains(string(output), modulePrefix+"internal/lab/"), "tags %q", tags)
+	}
+}

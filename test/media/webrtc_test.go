@@ -21,6 +21,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/mist/client"
+	"github.com/vanterra/mist/internal/app/sourceaddress"
 	"github.com/vanterra/mist/internal/lab/cluster"
 	"github.com/vanterra/mist/internal/lab/localphone"
 	"github.com/vanterra/mist/internal/testutil/localphonetest"
@@ -66,7 +67,7 @@ func startApplication(t *testing.T, network *cluster.Cluster) *application {
 		candidates: make(chan *webrtc.ICECandidate, 16), remoteTracks: make(chan *webrtc.TrackRemote, 1),
 	}
 	var options client.Options
-	localphone.BindSockets(&options, func() netip.Addr { return a.ip })
+	sourceaddress.BindSockets(&options, func() netip.Addr { return a.ip })
 	a.Member = localphonetest.LogIn(t, network, a.name, options)
 	servers, err := a.GetICEServers(localphonetest.NewContext(t))
 	require.NoError(t, err)

@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vanterra/mist/client"
+	"github.com/vanterra/mist/internal/app/sourceaddress"
 	"github.com/vanterra/mist/internal/lab/cluster"
 	"github.com/vanterra/mist/internal/lab/localphone"
 	"github.com/vanterra/mist/internal/protocol/topology"
@@ -104,7 +105,7 @@ func logInPhones(t *testing.T) []localphonetest.Member {
 	group.SetLimit(concurrency)
 	for index := range members {
 		options, address := client.Options{MaxCalls: 2}, localphone.DrawLoopbackAddress()
-		localphone.BindSockets(&options, func() netip.Addr { return address })
+		sourceaddress.BindSockets(&options, func() netip.Addr { return address })
 		options.ListenPacket = func() (net.PacketConn, error) { return nil, os.ErrPermission }
 		profile := localphonetest.NewProfile(t, &cluster.Cluster{Manifest: manifest}, "Member")
 		members[index] = localphonetest.Member{Phone: localphonetest.StartPhone(t, profile, options), Profile: profile}

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/mist/client"
+	"github.com/vanterra/mist/internal/app/sourceaddress"
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/audit"
 	"github.com/vanterra/mist/internal/lab/cluster"
@@ -75,7 +76,7 @@ func startMembers(t *testing.T, memberCount int) (*cluster.Cluster, []member) {
 	network, members := clustertest.Start(t, cluster.Options{}), make([]member, memberCount)
 	for index := range members {
 		options, address := client.Options{}, localphone.DrawLoopbackAddress()
-		localphone.BindSockets(&options, func() netip.Addr { return address })
+		sourceaddress.BindSockets(&options, func() netip.Addr { return address })
 		options.ListenPacket = func() (net.PacketConn, error) { return nil, os.ErrPermission }
 		profile := localphonetest.NewProfile(t, network, "Member")
 		members[index] = member{localphonetest.Member{Phone: localphonetest.StartPhone(t, profile, options), Profile: profile}, address}

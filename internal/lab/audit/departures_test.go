@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/mist/client"
+	"github.com/vanterra/mist/internal/app/sourceaddress"
 	"github.com/vanterra/mist/internal/lab/audit"
 	"github.com/vanterra/mist/internal/lab/cluster"
 	"github.com/vanterra/mist/internal/lab/localphone"
@@ -41,7 +42,7 @@ func visitAndLeave(t *testing.T, routers *cluster.Cluster, secrets *audit.Secret
 	addresses := []netip.Addr{localphone.DrawLoopbackAddress(), localphone.DrawLoopbackAddress()}
 	var roamCount atomic.Int32
 	var options client.Options
-	localphone.BindSockets(&options, func() netip.Addr { return addresses[roamCount.Load()] })
+	sourceaddress.BindSockets(&options, func() netip.Addr { return addresses[roamCount.Load()] })
 	if usesWebSocket {
 		options.ListenPacket = func() (net.PacketConn, error) { return nil, errors.ErrUnsupported }
 	}

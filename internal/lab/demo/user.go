@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/vanterra/mist/client"
+	"github.com/vanterra/mist/internal/app/sourceaddress"
 	"github.com/vanterra/mist/internal/lab/localphone"
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/topology"
@@ -54,7 +55,7 @@ func (d *demo) addUser(name string, region *topology.Region, isRegional bool) (*
 	d.secrets.Descriptions = append(d.secrets.Descriptions, u.marker)
 	d.assignIP(u)
 	options := client.Options{Region: region.Name}
-	localphone.BindSockets(&options, u.getIP)
+	sourceaddress.BindSockets(&options, u.getIP)
 	u.phone, err = client.Start(profile, options)
 	if err != nil {
 		return nil, err

@@ -2,8 +2,6 @@
 package localphone
 
 import (
-	"context"
-	"net"
 	"net/netip"
 	"os"
 	"time"
@@ -65,18 +63,6 @@ func IssueMembership(network *cluster.Manifest, encodedRequest []byte) ([]byte, 
 	}
 	bootstrap, err := os.ReadFile(network.GetBootstrapPath())
 	return append(bootstrap, membership.EncodeCertificate(&certificate)...), err
-}
-
-// BindSockets makes each new socket of a phone use the source address that getAddress returns, so that
-// phones on one machine have different addresses.
-func BindSockets(options *client.Options, getAddress func() netip.Addr) {
-	options.ListenPacket = func() (net.PacketConn, error) {
-		return net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(getAddress(), 0)))
-	}
-	options.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-		dialer := net.Dialer{LocalAddr: net.TCPAddrFromAddrPort(netip.AddrPortFrom(getAddress(), 0)), Control: client.ConfigureTCPSocket}
-		return dialer.DialContext(ctx, network, address)
-	}
 }
 
 // DrawLoopbackAddress returns a random address from 127.32.0.0 up, where no local router is.
