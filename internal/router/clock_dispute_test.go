@@ -23,7 +23,7 @@ func (c *testCluster) restartWithClockError(router *cluster.Router) *Router {
 
 func (c *testCluster) waitForDispute(instance *Router, isExpected func(node.ClockDispute) bool) {
 	c.waitUntil(func() (isMet bool) {
-		instance.loop.Call(c.t.Context(), func() { isMet = isExpected(node.GetClockDispute(instance.environment.Network)) })
+		instance.loop.Call(c.t.Context(), func() { isMet = isExpected(instance.environment.Network.GetClockDispute()) })
 		return isMet
 	})
 }
@@ -59,7 +59,6 @@ func TestLighthouseWithARightClockAcceptsRegistrationsIfHalfOfAllClocksAreWrong(
 	c.requireLoginDuringDispute(c.restartWithClockOffset(members[1], new(atomic.Int64)))
 }
 
-// node.GetClockDispute hides a Network that does not provide it.
 func TestCoreReadsTheClockDisputeOfItsRouter(t *testing.T) {
 	c := startCluster(t, cluster.Options{})
 	members := c.ListRouters(topology.Lighthouse)

@@ -8,6 +8,7 @@ import (
 	"github.com/vanterra/mist/internal/core/lighthouse"
 	"github.com/vanterra/mist/internal/core/lighthouse/inbox"
 	"github.com/vanterra/mist/internal/core/lighthouse/registry"
+	"github.com/vanterra/mist/internal/core/link"
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/core/portal"
 	"github.com/vanterra/mist/internal/core/relay"
@@ -17,10 +18,17 @@ import (
 	"github.com/vanterra/mist/internal/router/phonenet"
 	"github.com/vanterra/mist/internal/router/status"
 	"github.com/vanterra/mist/internal/router/storage"
+	"github.com/vanterra/mist/internal/router/walltime"
 )
 
 // spineSnapshotFile is in a spine's data directory.
 const spineSnapshotFile = "spine.snapshot"
+
+// monitoredNetwork is the node.Network of a router's core.
+type monitoredNetwork struct {
+	*link.Mesh
+	*walltime.DisputeMonitor
+}
 
 func (r *Router) createCore(loaded *bundle.Bundle, environment node.Environment) error {
 	r.drainCore = func() {}
@@ -28,12 +36,15 @@ func (r *Router) createCore(loaded *bundle.Bundle, environment node.Environment)
 	case topology.Portal:
 		return r.createPortal(loaded, environment)
 	case topology.Relay:
-		r.core = relay.New(environment, loaded.View, &r.keyring)
+		core := relay.New(environment, loaded.View, &r.keyring)
+		r.core, r.directoryServer = core, core
+		r.loop.SetBacklogObserver(core)
 		r.installDirectory(loaded)
 	case topology.Spine:
 		core := spine.New(environment, loaded.View, &r.keyring)
 		core.LoadSnapshot(clock.Now(), r.openSnapshotFile(filepath.Join(loaded.Config.DataDirectory, spineSnapshotFile)))
-		r.core = core
+		r.core, r.isIsolated = core, core.IsIsolated
+		r.loop.SetBacklogObserver(core)
 	case topology.Lighthouse:
 		return r.createLighthouse(loaded, environment)
 	}
@@ -47,8 +58,8 @@ func (r *Router) openSnapshotFile(path string) *storage.SnapshotFile {
 }
 
 func (r *Router) installDirectory(loaded *bundle.Bundle) {
-	if server, isServer := r.core.(node.DirectoryServer); isServer {
-		server.SetDirectory(loaded.DirectoryVersion, loaded.Directory)
+	if r.directoryServer != nil {
+		r.directoryServer.SetDirectory(loaded.DirectoryVersion, loaded.Directory)
 	}
 	// A retiring portal is no longer listed, and keeps its policy.
 	if entry := loaded.FindPortalEntry(); r.sockets != nil && entry.ID != 0 {
@@ -72,6 +83,8 @@ func (r *Router) createPortal(loaded *bundle.Bundle, environment node.Environmen
 	r.portal = portal.New(environment, loaded.View, portal.Config{StaticKey: loaded.StaticKey, Socket: r.sockets, AreCPUsFull: r.loop.AreCPUsFull})
 	r.sockets.SetCore(r.portal)
 	r.core, r.drainCore = r.portal, r.portal.Drain
+	r.directoryServer, r.isIsolated = r.portal, r.portal.IsIsolated
+	r.loop.SetBacklogObserver(r.portal)
 	r.installDirectory(loaded)
 	return nil
 }
@@ -93,12 +106,13 @@ func (r *Router) createLighthouse(loaded *bundle.Bundle, environment node.Enviro
 	inboxLimits := inbox.DefaultLimits
 	inboxLimits.Retention = loaded.Config.GetRecordRetention()
 	replica.SetInboxLimits(inboxLimits)
-	replica.SetMajorityClock(r.wallClock.readMajorityTime)
+	replica.SetMajorityClock(r.wallClock.ReadMajorityTime)
 	core := lighthouse.New(environment, loaded.View, &r.keyring, replica)
 	r.attachPushSockets(core, loaded.Config.SourceAddress)
 	r.loadRevocations(core, loaded.View)
 	r.attachIssuerSocket(core, loaded.Config.SourceAddress)
 	r.reportMove = func() *status.Move { return buildMoveReport(replica, r.configuration.Load().View) }
 	r.core, r.replica, r.drainCore = core, replica, replica.Drain
+	r.enforcer = core
 	return nil
 }

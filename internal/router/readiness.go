@@ -39,8 +39,7 @@ func (r *Router) findCause(report *status.Report, view *topology.View, condition
 			return "no_" + level.String(), fmt.Sprintf("0 of %d neighbors at level %s answer", totalCount, level)
 		}
 	}
-	core, mayBeIsolated := r.core.(interface{ IsIsolated() bool })
-	switch isIsolated := mayBeIsolated && core.IsIsolated(); {
+	switch isIsolated := r.isIsolated != nil && r.isIsolated(); {
 	case isIsolated && report.Level == topology.Portal:
 		return "no_spine", "no relay of the region reaches a spine"
 	case isIsolated:

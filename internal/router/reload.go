@@ -44,7 +44,7 @@ type controlFrame [48 << 10]byte
 // runControl is the control goroutine.
 func (r *Router) runControl(ctx context.Context) {
 	erasure.ClearStack[controlFrame]()
-	clockChanges := r.connector.Clocks.GetChanges()
+	clockChanges := r.neighborClocks.GetChanges()
 	for {
 		// A stop may have kept a bundle that is already on disk from replacing the one that retireKeys would save.
 		r.advanceDistribution(ctx)
@@ -52,7 +52,7 @@ func (r *Router) runControl(ctx context.Context) {
 			return
 		}
 		r.checkCertificate(time.Now())
-		r.wallClock.compareNeighbors(&r.connector.Clocks, r.connector.Clocks.ListVoters(r.configuration.Load().View, clock.Now()))
+		r.wallClock.CompareNeighbors(&r.neighborClocks, r.neighborClocks.ListVoters(r.configuration.Load().View, clock.Now()))
 		r.retireKeys(ctx)
 		r.loop.Wake() // The key clock reads the wall clock again.
 		erasure.ClearStack[controlFrame]()

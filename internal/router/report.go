@@ -125,7 +125,7 @@ func (r *Router) buildReport() *status.Report {
 		Stage: current.Stage.String(), Updates: current.documentVersions, CommittedRevocations: r.distributor.GetCommittedListVersion(),
 		CertificateExpiry: current.Credentials.GetExpiry(), NeighborCount: len(current.View.Neighbors), WallClock: time.Now(),
 	}
-	report.ClockOffset = r.connector.Clocks.GetOffset(r.connector.Clocks.ListVoters(current.View, clock.Now()), clock.Now(), report.WallClock).Round(time.Second)
+	report.ClockOffset = r.neighborClocks.GetOffset(r.neighborClocks.ListVoters(current.View, clock.Now()), clock.Now(), report.WallClock).Round(time.Second)
 	report.Home, report.UnreachableHomes, report.ReachableRevocations = self.Home, r.listUnreachableHomes(current.View), r.distributor.GetReachableListVersion()
 	report.ServiceFailures = r.services.listFailures()
 	if err := current.Credentials.CheckValidity(time.Now()); err != nil {

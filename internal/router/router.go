@@ -34,6 +34,7 @@ import (
 	"github.com/vanterra/mist/internal/router/linksetup"
 	"github.com/vanterra/mist/internal/router/phonenet"
 	"github.com/vanterra/mist/internal/router/status"
+	"github.com/vanterra/mist/internal/router/walltime"
 )
 
 var (
@@ -62,10 +63,16 @@ type Router struct {
 	// configuration is replaced as a whole, by the control goroutine only.
 	configuration atomic.Pointer[configuration]
 
-	loop        *eventloop.Loop
-	core        node.Core
-	keyring     handle.Keyring
-	wallClock   wallClock
+	loop           *eventloop.Loop
+	core           node.Core
+	keyring        handle.Keyring
+	wallClock      walltime.Clock
+	neighborClocks walltime.NeighborClocks
+	// directoryServer is the core of a portal or relay, enforcer that of a lighthouse, and isIsolated asks that of a portal or spine. Otherwise they are nil.
+	directoryServer node.DirectoryServer
+	enforcer        node.RevocationEnforcer
+	isIsolated      func() bool
+
 	environment node.Environment
 	// distributor wraps core, and keyClock wraps distributor unless the router is a portal. The event loop runs outerCore, the last of them.
 	distributor *distribution.Distributor
@@ -120,9 +127,9 @@ type configuration struct {
 // New binds the listeners and loads the stored state. Run releases them.
 func New(loaded *bundle.Bundle, options Options) (*Router, error) {
 	r := &Router{options: options, metrics: metrics.NewSet(), controlTasks: make(chan func(context.Context)), drainRequested: make(chan struct{})}
-	r.wallClock.readSystemClock = time.Now
+	r.wallClock.ReadSystemClock = time.Now
 	if options.readSystemClock != nil {
-		r.wallClock.readSystemClock = options.readSystemClock
+		r.wallClock.ReadSystemClock = options.readSystemClock
 	}
 	r.logLevel.Set(loaded.Config.LogLevel)
 	r.logger = logging.New(options.LogOutput, &r.logLevel).With(logging.KeyRouter, loaded.View.Self.Name)
@@ -162,9 +169,10 @@ func (r *Router) initialize(loaded *bundle.Bundle) (err error) {
 		return err
 	}
 	r.closers = append(r.closers, r.loop.Close)
+	disputeMonitor := walltime.NewDisputeMonitor(&r.wallClock, &r.neighborClocks, func() *topology.View { return r.configuration.Load().View })
 	r.environment = node.Environment{
-		Network: &monitoredNetwork{Mesh: r.loop.Mesh, router: r}, Random: random, Metrics: r.metrics, Logger: r.logger,
-		ReadWallClock: r.wallClock.readTime, GetBatchPeriod: r.loop.GetBatchPeriod,
+		Network: monitoredNetwork{r.loop.Mesh, disputeMonitor}, Random: random, Metrics: r.metrics, Logger: r.logger,
+		ReadWallClock: r.wallClock.ReadTime, GetBatchPeriod: r.loop.GetBatchPeriod,
 	}
 	return r.createCore(loaded, r.environment)
 }
@@ -183,17 +191,14 @@ func (r *Router) Run(ctx context.Context) error {
 	current := r.configuration.Load()
 	r.logger.Info("router started", "topology_version", current.View.Version)
 	r.logLimits(current.Config.Listen.WebSocket.IsValid())
-	r.connector = r.loop.NewConnector(r.linkListener)
+	r.connector = r.loop.NewConnector(r.linkListener, &r.neighborClocks)
 	r.mailbox.signal = make(chan struct{}, 1)
-	if observer, isObserver := r.core.(node.BacklogObserver); isObserver {
-		r.loop.SetBacklogObserver(observer)
-	}
-	r.distributor = distribution.New(r.environment, current.View, r.core, &r.mailbox)
+	r.distributor = distribution.New(r.environment, current.View, r.core, r.enforcer, &r.mailbox)
 	r.distributor.SetStage(current.Stage)
 	if r.revocations.version > 0 { // A lighthouse that starts at the same time relies on the first announcement.
 		r.distributor.SetDocument(r.documents[topology.KindRevocations].Document)
 	}
-	r.distributor.ExchangeClocks(r.wallClock.readSystemClock, r.connector.Clocks.RecordTime)
+	r.distributor.ExchangeClocks(r.wallClock.ReadSystemClock, r.neighborClocks.RecordTime)
 	r.outerCore = r.distributor
 	r.addKeyClock(current.Bundle)
 

@@ -16,12 +16,12 @@ import (
 
 func TestServicesAreComparedWithTheRoutersWallClock(t *testing.T) {
 	r, key := new(Router), crypt.LayerKey{1}
-	r.wallClock.readSystemClock = func() time.Time { return time.Now().Add(-10 * time.Minute) }
+	r.wallClock.ReadSystemClock = func() time.Time { return time.Now().Add(-10 * time.Minute) }
 	socket, err := net.ListenPacket("udp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer socket.Close()
 	go func() {
-		_, _, _ = reachability.AnswerPings(socket, key, r.wallClock.readTime).ReadFrom(make([]byte, 100))
+		_, _, _ = reachability.AnswerPings(socket, key, r.wallClock.ReadTime).ReadFrom(make([]byte, 100))
 	}()
 	address := netip.MustParseAddrPort(socket.LocalAddr().String())
 	endpoints := r.listServices(&bundle.Bundle{View: &topology.View{

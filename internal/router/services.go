@@ -23,11 +23,11 @@ type serviceMonitor struct {
 func (r *Router) listServices(loaded *bundle.Bundle) (endpoints []reachability.Endpoint) {
 	source := loaded.Config.SourceAddress
 	if issuer := loaded.View.Issuer; issuer != nil {
-		endpoints = append(endpoints, reachability.NewServiceEndpoint(reachability.KindIssuer, source, issuer.Address, issuer.ChannelKey, r.wallClock.readTime))
+		endpoints = append(endpoints, reachability.NewServiceEndpoint(reachability.KindIssuer, source, issuer.Address, issuer.ChannelKey, r.wallClock.ReadTime))
 	}
 	if push := loaded.View.Push; push != nil {
 		for _, gateway := range push.Gateways {
-			endpoints = append(endpoints, reachability.NewServiceEndpoint(reachability.KindPushGateway, source, gateway, push.RequestKey, r.wallClock.readTime))
+			endpoints = append(endpoints, reachability.NewServiceEndpoint(reachability.KindPushGateway, source, gateway, push.RequestKey, r.wallClock.ReadTime))
 		}
 	}
 	return endpoints

@@ -16,7 +16,6 @@ import (
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
-	"github.com/vanterra/mist/internal/router/linksetup"
 )
 
 // restartWithClockOffset replaces the process of router with an instance whose system clock is off by offset nanoseconds.
@@ -74,34 +73,5 @@ func TestRouterWithAWrongClockUsesItsNeighborsTime(t *testing.T) {
 		offset.Store(int64(step))
 		require.WithinDuration(t, time.Now(), instance.environment.ReadWallClock(), timing.MaxClockSkew, "offset %s", step)
 		require.True(t, sealsInCurrentEpoch(), "offset %s", step)
-	}
-}
-
-func TestClockCorrectionOutlastsItsMajority(t *testing.T) {
-	neighbors := []topology.Router{
-		{ID: 0, Level: topology.Portal}, {ID: 1, Level: topology.Spine}, {ID: 2, Level: topology.Spine}, {ID: 3, Level: topology.Relay}, {ID: 4, Level: topology.Portal},
-	}
-	for name, test := range map[string]struct {
-		neighborOffsets              []time.Duration
-		systemOffset, expectedOffset time.Duration
-	}{
-		"all neighbors stop":              {nil, clockError, 0},
-		"the other host stops":            {[]time.Duration{clockError, 0, 0}, clockError, 0},
-		"the system clock is set":         {nil, time.Hour, time.Hour},
-		"a spine shows the system's time": {[]time.Duration{clockError, clockError}, clockError, clockError},
-	} {
-		systemOffset := clockError
-		w := wallClock{readSystemClock: func() time.Time { return time.Now().Add(systemOffset) }}
-		announceOffsets := func(offsets ...time.Duration) {
-			var clocks linksetup.NeighborClocks
-			for index, offset := range offsets {
-				clocks.RecordTime(neighbors[index].ID, time.Now().Add(offset))
-			}
-			w.compareNeighbors(&clocks, neighbors)
-		}
-		announceOffsets(clockError, 0, 0, 0, 0)
-		systemOffset = test.systemOffset
-		announceOffsets(test.neighborOffsets...)
-		require.WithinDuration(t, time.Now().Add(test.expectedOffset), w.readTime(), time.Minute, name)
 	}
 }

@@ -58,14 +58,12 @@ type neighbor struct {
 	retryTime    clock.Time
 }
 
-// New returns a Distributor that holds no document. The driver calls SetStage before the first Advance.
-func New(environment node.Environment, view *topology.View, levelCore node.Core, driver Driver) *Distributor {
-	d := &Distributor{environment: environment, levelCore: levelCore, driver: driver}
+// New returns a Distributor that holds no document. enforcer is a lighthouse's core, and nil at other levels.
+// The driver calls SetStage before the first Advance.
+func New(environment node.Environment, view *topology.View, levelCore node.Core, enforcer node.RevocationEnforcer, driver Driver) *Distributor {
+	d := &Distributor{environment: environment, levelCore: levelCore, enforcer: enforcer, driver: driver}
+	d.listWait.core = enforcer
 	d.installView(view)
-	if view.Self.Level == topology.Lighthouse {
-		d.enforcer, _ = levelCore.(node.RevocationEnforcer)
-		d.listWait.core = d.enforcer
-	}
 	return d
 }
 

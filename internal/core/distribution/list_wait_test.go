@@ -39,7 +39,7 @@ func (c *awaitingCore) isServing() bool { return c.HasLease(c.network.now) && !c
 
 func (c *awaitingCore) restart() {
 	c.start()
-	c.distributor = New(c.distributor.environment, c.getView(), c, c.router)
+	c.distributor = New(c.distributor.environment, c.getView(), c, c, c.router)
 	c.distributor.SetStage(c.stage)
 	if stored := c.documents[topology.KindRevocations]; stored != nil {
 		c.distributor.SetDocument(stored)

@@ -169,7 +169,11 @@ func (r *router) getView() *topology.View {
 
 func (r *router) start() {
 	environment := node.Environment{Network: r, Random: r.network.random, Metrics: metrics.NewSet(), Logger: slog.New(slog.DiscardHandler)}
-	r.distributor, r.pending = New(environment, r.getView(), r, r), nil
+	var enforcer node.RevocationEnforcer
+	if r.getView().Self.Level == topology.Lighthouse {
+		enforcer = r
+	}
+	r.distributor, r.pending = New(environment, r.getView(), r, enforcer, r), nil
 	r.distributor.SetStage(r.stage)
 	for _, stored := range r.documents {
 		if stored != nil {
@@ -247,3 +251,5 @@ func (r *router) sendPayload(to *router, payload []byte) {
 	n.inFlight = append(n.inFlight, transmission{r, to, n.now.Add(oneWayDelay), payload})
 	n.sentBytes[[2]*router{r, to}] += len(payload)
 }
+
+func (*router) SetRolloutState(bool, func(topology.RouterID) bool) {}

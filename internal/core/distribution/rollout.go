@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/vanterra/mist/internal/core/logging"
-	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
@@ -127,9 +126,7 @@ func (d *Distributor) reportRolloutState() {
 	if d.rollout.round > 0 {
 		d.isRetirementPending = d.rollout.round < retirementRound
 	}
-	if monitor, isMonitor := d.environment.Network.(node.KeyMonitor); isMonitor {
-		monitor.SetRolloutState(d.isRetirementPending, d.isCurrent)
-	}
+	d.environment.Network.SetRolloutState(d.isRetirementPending, d.isCurrent)
 }
 
 // isCurrent reports whether a neighbor has this router's version or a later one, and has skipped none of its rounds.

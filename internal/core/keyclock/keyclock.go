@@ -96,7 +96,7 @@ func (c *Clock) GetKeyTime() time.Time { return time.Unix(0, int64(c.keyTime)) }
 // Update selects the epoch that seals, and returns when it must run again. The driver calls it after each change of the keyring.
 func (c *Clock) Update(now clock.Time) clock.Time {
 	// Of the clocks that dispute each other, the latest is safe for sealing. It may be a sibling's, so it is no second source for erasing.
-	wallTime, latestTime := c.readWallTime(0), c.readWallTime(node.GetClockDispute(c.environment.Network).MaxLag)
+	wallTime, latestTime := c.readWallTime(0), c.readWallTime(c.environment.Network.GetClockDispute().MaxLag)
 	elapsed := now.Sub(c.updateTime)
 	c.updateTime = now
 	c.keyTime = max(c.keyTime+elapsed, c.getEpochStart(c.config.Keyring.GetOldestEpoch()+1), c.getEpochStart(c.findConfirmedEpoch(wallTime)))

@@ -8,7 +8,7 @@ type Condition struct{ HasStaleKeys, IsRejoining, LacksLease, LacksRevocations, 
 // GetCondition lets a driver explain why the lighthouse is not ready.
 func (l *Lighthouse) GetCondition(now clock.Time) Condition {
 	return Condition{
-		HasStaleKeys: l.hasStaleKeys(), IsRejoining: !l.replica.IsComplete(), LacksLease: !l.replica.HasLease(now), LacksRevocations: !l.hasRevocations,
+		HasStaleKeys: l.Network.HasStaleKeys(), IsRejoining: !l.replica.IsComplete(), LacksLease: !l.replica.HasLease(now), LacksRevocations: !l.hasRevocations,
 		IsLossRecent: l.replica.IsLossRecent(now),
 	}
 }

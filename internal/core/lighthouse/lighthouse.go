@@ -124,7 +124,7 @@ func (l *Lighthouse) installView(view *topology.View) {
 
 // Advance implements node.Core.
 func (l *Lighthouse) Advance(now clock.Time) (clock.Time, error) {
-	l.replica.SetStaleKeys(l.hasStaleKeys())
+	l.replica.SetStaleKeys(l.Network.HasStaleKeys())
 	l.copyDisplacements(now)
 	l.calls.RunTimers(now)
 	next, err := l.replica.Advance(now)
@@ -136,12 +136,6 @@ func (l *Lighthouse) Advance(now clock.Time) (clock.Time, error) {
 	l.Network.SetStatus(node.Status{Ready: ready && l.hasRevocations && l.replica.HasLease(now), Leader: l.replica.IsLeader(), Keys: l.keyring.GetGenerations()})
 	next = min(next, l.senderQuota.Advance(now), l.finalQuota.Advance(now), l.limiter.Advance(now), l.loginRetries.Advance(now), l.groupGates.Advance(now))
 	return min(next, readinessTime, l.deliveries.Advance(now), l.tokenUploads.erase(now), l.callers.erase(now), l.transitGate.Advance(now)), err
-}
-
-// hasStaleKeys takes the verdict of most neighbors, because one seized member could advertise any generations.
-func (l *Lighthouse) hasStaleKeys() bool {
-	monitor, isMonitor := l.Network.(node.KeyMonitor)
-	return isMonitor && monitor.HasStaleKeys()
 }
 
 // HandleFrame implements node.Core.

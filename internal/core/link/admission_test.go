@@ -50,3 +50,5 @@ func TestUplinkStaysFullBehindAdmissionControl(t *testing.T) {
 		})
 	}
 }
+
+func (*testRouter) GetClockDispute() node.ClockDispute { return node.ClockDispute{} }

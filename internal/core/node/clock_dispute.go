@@ -10,13 +10,5 @@ type ClockDispute struct {
 	IsContradicted bool
 }
 
-// ClockMonitor is implemented by a Network that compares wall clocks.
+// ClockMonitor is the part of a Network that compares wall clocks.
 type ClockMonitor interface{ GetClockDispute() ClockDispute }
-
-// GetClockDispute returns no dispute unless network is a ClockMonitor.
-func GetClockDispute(network Network) ClockDispute {
-	if monitor, isMonitor := network.(ClockMonitor); isMonitor {
-		return monitor.GetClockDispute()
-	}
-	return ClockDispute{}
-}

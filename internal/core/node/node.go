@@ -115,6 +115,8 @@ func SelectPolicy(flags wire.Flags, initial Policy) Policy {
 // if it expires, a queue overflows or the link ends. Signaling for a neighbor that fails may also go to
 // another member of its group, or take a detour. Only wire.ClassControl frames stay in order.
 type Network interface {
+	KeyMonitor
+	ClockMonitor
 	// Send copies payload into the queue for the neighbor. It returns false, and counts the drop, if
 	// the neighbor is not connected, the queue is full or the deadline has passed.
 	Send(to topology.RouterID, class wire.Class, deadline clock.Time, payload []byte) bool
@@ -154,7 +156,7 @@ type Environment struct {
 	Metrics *metrics.Set
 	// Logger must never receive an identity, a phone address or an error that may embed one.
 	Logger *slog.Logger
-	// ReadWallClock serves certificate expiry only.
+	// ReadWallClock returns the time of day, as the neighbors have corrected it. No deadline depends on it.
 	ReadWallClock func() time.Time
 	// GetBatchPeriod returns for how long the driver collects input because CPU time is scarce. Nil means zero.
 	GetBatchPeriod func() time.Duration

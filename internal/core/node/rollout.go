@@ -8,5 +8,6 @@ type KeyMonitor interface {
 	// neighbors are as far with updates as this router.
 	SetRolloutState(isRetirementPending bool, isCurrent func(topology.RouterID) bool)
 	// HasStaleKeys reports whether most neighbors say that this router cannot open its group's handles.
+	// One seized member could advertise any generations.
 	HasStaleKeys() bool
 }

@@ -61,12 +61,14 @@ func (r *Router) startProcess() {
 		Network: interceptedNetwork{p.mesh, p}, Random: random, Metrics: p.metrics, Logger: slog.New(n.newLogHandler(r)),
 		ReadWallClock: r.readWallClock,
 	}
+	var enforcer node.RevocationEnforcer
 	switch r.Level {
 	case topology.Portal:
 		p.portal = portal.New(environment, r.view, portal.Config{StaticKey: n.deployment.staticKeys[r.ID], Socket: p})
-		p.core = p.portal
+		p.core, p.directoryServer = p.portal, p.portal
 	case topology.Relay:
-		p.core = relay.New(environment, r.view, &p.keyring)
+		core := relay.New(environment, r.view, &p.keyring)
+		p.core, p.directoryServer = core, core
 	case topology.Spine:
 		core := spine.New(environment, r.view, &p.keyring)
 		core.LoadSnapshot(r.readClock(), snapshotFile{p, "spine"})
@@ -80,11 +82,10 @@ func (r *Router) startProcess() {
 		}
 		core := lighthouse.New(environment, r.view, &p.keyring, p.replica)
 		core.SetPushSender(func(gateway netip.AddrPort, datagram []byte) bool { return p.sendPushRequest(core, gateway, datagram) })
-		p.core = core
+		p.core, enforcer = core, core
 	}
-	p.directoryServer, _ = p.core.(node.DirectoryServer)
 	if n.config.DistributesUpdates {
-		p.distributor = distribution.New(environment, r.view, p.core, p)
+		p.distributor = distribution.New(environment, r.view, p.core, enforcer, p)
 		p.distributor.SetStage(r.GetStage())
 		p.core = p.distributor
 		if r.update != nil {

@@ -22,6 +22,7 @@ import (
 	"github.com/vanterra/mist/internal/router/erasure"
 	"github.com/vanterra/mist/internal/router/linksetup"
 	"github.com/vanterra/mist/internal/router/poll"
+	"github.com/vanterra/mist/internal/router/walltime"
 )
 
 // maxTasks bounds the functions that wait for the loop.
@@ -201,9 +202,9 @@ func (l *Loop) Call(ctx context.Context, task func()) bool {
 }
 
 // NewConnector starts to establish the loop's links. It takes over listener, which is nil for a portal.
-func (l *Loop) NewConnector(listener net.Listener) *linksetup.Connector {
+func (l *Loop) NewConnector(listener net.Listener, clocks *walltime.NeighborClocks) *linksetup.Connector {
 	return linksetup.NewConnector(linksetup.Config{
-		Listener: listener, SourceAddress: l.config.SourceAddress, Metrics: l.config.Metrics, Logger: l.config.Logger,
+		Listener: listener, Clocks: clocks, SourceAddress: l.config.SourceAddress, Metrics: l.config.Metrics, Logger: l.config.Logger,
 		RunOnLoop: func(task func()) { l.Call(context.Background(), task) }, AdoptLink: l.links.adopt,
 	}, l.config.View, l.config.Credentials)
 }

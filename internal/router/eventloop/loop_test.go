@@ -22,6 +22,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/protocol/wire"
+	"github.com/vanterra/mist/internal/router/walltime"
 )
 
 // testRouter is a running Loop whose core passes frames to a channel.
@@ -77,7 +78,7 @@ func (r *testRouter) start(t *testing.T, authority ed25519.PrivateKey, neighbors
 	logger := slog.New(slog.DiscardHandler)
 	r.Loop, err = New(Config{View: view, Credentials: credentials, ListenAddress: netip.MustParseAddrPort(r.listener.Addr().String()), Random: crypt.NewRandom(), Metrics: r.metrics, Logger: logger})
 	require.NoError(t, err)
-	connector := r.NewConnector(r.listener)
+	connector := r.NewConnector(r.listener, new(walltime.NeighborClocks))
 	go func() { assert.NoError(t, r.Run(t.Context(), r)) }()
 	t.Cleanup(func() { <-r.stopped; connector.Close(); r.Close() })
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/vanterra/mist/internal/core/metrics"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/router/walltime"
 )
 
 // maxPendingHandshakes bounds the accepted connections that are not yet authenticated.
@@ -26,6 +27,8 @@ const maxPendingHandshakes = 512
 
 // Config configures a Connector.
 type Config struct {
+	// Clocks records the time that each neighbor states in a handshake.
+	Clocks *walltime.NeighborClocks
 	// Listener accepts the neighbors that dial this router. It is nil for a portal.
 	Listener net.Listener
 	// SourceAddress is the local address of dialed connections. If it is zero, the kernel selects one.
@@ -43,8 +46,6 @@ type Config struct {
 
 // Connector keeps one connection to each neighbor that this router dials, and accepts the others.
 type Connector struct {
-	Clocks NeighborClocks
-
 	config             Config
 	currentCredentials atomic.Pointer[pki.Credentials]
 	ctx                context.Context //nolint:containedctx // It ends the goroutines at Close.

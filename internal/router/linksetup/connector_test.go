@@ -22,6 +22,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/router/walltime"
 )
 
 // fixture is a dialer and a listener whose handshakes the test runs one at a time.
@@ -63,6 +64,7 @@ func (f *fixture) newConnector(self topology.Router, validity time.Duration, nei
 	credentials, err := pki.NewCredentials(f.keys[self], certificate, view)
 	require.NoError(f, err)
 	config := Config{RunOnLoop: func(task func()) { task() }, AdoptLink: func(adopted *Link) { f.Cleanup(adopted.Close) }}
+	config.Clocks = new(walltime.NeighborClocks)
 	return NewConnector(config, &topology.View{}, credentials)
 }
 

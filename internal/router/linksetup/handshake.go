@@ -14,7 +14,6 @@ import (
 
 	"github.com/vanterra/mist/internal/config/pki"
 	"github.com/vanterra/mist/internal/core/link"
-	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
@@ -183,7 +182,7 @@ func (h *handshake) verifyOffer(encoded []byte) (*topology.Router, error) {
 		return nil, rejectionError{err}
 	}
 	h.link.Certificate = certificate
-	h.Clocks.recordSample(peer.ID, clockSample{time.Unix(h.peerOffer.unixTime, 0), clock.Now()})
+	h.config.Clocks.RecordHandshakeTime(peer.ID, time.Unix(h.peerOffer.unixTime, 0))
 	return peer, nil
 }
 

@@ -149,3 +149,12 @@ func NewKeyring(t testing.TB) (*handle.Keyring, [32]byte) {
 
 // IsStalling implements node.Network.
 func (n *Network) IsStalling() bool { return n.Stalling }
+
+// SetRolloutState implements node.KeyMonitor.
+func (*Network) SetRolloutState(bool, func(topology.RouterID) bool) {}
+
+// HasStaleKeys implements node.KeyMonitor.
+func (*Network) HasStaleKeys() bool { return false }
+
+// GetClockDispute implements node.ClockMonitor.
+func (*Network) GetClockDispute() node.ClockDispute { return node.ClockDispute{} }

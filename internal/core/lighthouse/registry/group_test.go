@@ -392,3 +392,5 @@ func (m *testMember) Send(to topology.RouterID, _ wire.Class, _ clock.Time, payl
 func (m *testMember) getPeer(other *testMember) *peer {
 	return m.Replica.group.findPeer(m.group.routers[other.index].ID)
 }
+
+func (*testMember) GetClockDispute() node.ClockDispute { return node.ClockDispute{} }

@@ -1,7 +1,5 @@
 package registry
 
-import "github.com/vanterra/mist/internal/core/node"
-
 // memberStatus describes the sender of a frame between members.
 type memberStatus struct {
 	History historyID
@@ -33,5 +31,5 @@ func (g *group) buildStatus() memberStatus {
 }
 
 func (g *group) isClockContradicted() bool {
-	return node.GetClockDispute(g.environment.Network).IsContradicted
+	return g.environment.Network.GetClockDispute().IsContradicted
 }

@@ -1,4 +1,4 @@
-package linksetup
+package walltime
 
 import (
 	"testing"
@@ -38,6 +38,6 @@ func TestHomeSetsTheTimeOnlyInItsRegionDuringACut(t *testing.T) {
 			view.Neighbors = append(view.Neighbors, neighbor)
 		}
 		const now = clock.Time(time.Second)
-		require.Equal(t, &ClockBounds{test.expected, test.expected}, clocks.GetBounds(clocks.ListVoters(view, now), now), name)
+		require.Equal(t, &Bounds{test.expected, test.expected}, clocks.GetBounds(clocks.ListVoters(view, now), now), name)
 	}
 }

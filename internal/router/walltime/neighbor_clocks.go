@@ -1,4 +1,4 @@
-package linksetup
+package walltime
 
 import (
 	"cmp"
@@ -17,7 +17,7 @@ import (
 type NeighborClocks struct {
 	mutex   sync.Mutex
 	samples map[topology.RouterID]clockSample
-	// announcements holds only the samples that their senders renew. A router of an earlier release announces none.
+	// announcements holds only the samples that their senders renew.
 	announcements map[topology.RouterID]clockSample
 	changes       chan struct{}
 	sampleCount   atomic.Uint64
@@ -34,12 +34,17 @@ type clockSample struct {
 // getOrigin returns the neighbor's wall time at the local clock.Time zero.
 func (s clockSample) getOrigin() time.Time { return s.neighborTime.Add(-time.Duration(s.localTime)) }
 
-// ClockBounds is the range of wall times at clock.Time zero that no majority of neighbors contradicts.
-type ClockBounds struct{ EarliestOrigin, LatestOrigin time.Time }
+// Bounds is the range of wall times at clock.Time zero that no majority of neighbors contradicts.
+type Bounds struct{ EarliestOrigin, LatestOrigin time.Time }
 
 // RecordTime records the time that a neighbor has just announced.
 func (n *NeighborClocks) RecordTime(id topology.RouterID, neighborTime time.Time) {
 	n.recordAnnouncement(id, clockSample{neighborTime, clock.Now()})
+}
+
+// RecordHandshakeTime records the time that a neighbor has just stated in a handshake.
+func (n *NeighborClocks) RecordHandshakeTime(id topology.RouterID, neighborTime time.Time) {
+	n.recordSample(id, clockSample{neighborTime, clock.Now()})
 }
 
 // GetAnnouncedOrigin returns the wall time of neighbor id at clock.Time zero, by its announcement at sampleTime. Both are zero
@@ -71,11 +76,8 @@ func (n *NeighborClocks) recordSample(id topology.RouterID, sample clockSample) 
 	n.sampleCount.Add(1)
 }
 
-// GetSampleCount returns the number of handshakes and announcements so far.
-func (n *NeighborClocks) GetSampleCount() uint64 { return n.sampleCount.Load() }
-
-// IsWithinSkew reports whether a and b differ by at most timing.MaxClockSkew.
-func IsWithinSkew(a, b time.Time) bool { return a.Sub(b).Abs() <= timing.MaxClockSkew }
+// isWithinSkew reports whether a and b differ by at most timing.MaxClockSkew.
+func isWithinSkew(a, b time.Time) bool { return a.Sub(b).Abs() <= timing.MaxClockSkew }
 
 func (n *NeighborClocks) recordAnnouncement(id topology.RouterID, sample clockSample) {
 	n.recordSample(id, sample)
@@ -85,7 +87,7 @@ func (n *NeighborClocks) recordAnnouncement(id topology.RouterID, sample clockSa
 		n.announcements = map[topology.RouterID]clockSample{}
 	}
 	previous := n.announcements[id]
-	if sample.localTime.Sub(previous.localTime) > announcementLifetime || !IsWithinSkew(sample.getOrigin(), previous.getOrigin()) {
+	if sample.localTime.Sub(previous.localTime) > announcementLifetime || !isWithinSkew(sample.getOrigin(), previous.getOrigin()) {
 		select {
 		case n.changes <- struct{}{}:
 		default:
@@ -96,7 +98,7 @@ func (n *NeighborClocks) recordAnnouncement(id topology.RouterID, sample clockSa
 
 // GetBounds returns nil if too few neighbors have announced their time recently. A bound needs a majority of all neighbors and
 // one of those that are not portals, and at least two of each, so that neither one router nor the portals set the time.
-func (n *NeighborClocks) GetBounds(neighbors []topology.Router, now clock.Time) *ClockBounds {
+func (n *NeighborClocks) GetBounds(neighbors []topology.Router, now clock.Time) *Bounds {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	var limits []time.Time
@@ -109,7 +111,7 @@ func (n *NeighborClocks) GetBounds(neighbors []topology.Router, now clock.Time) 
 		slices.SortFunc(origins, time.Time.Compare)
 		limits = append(limits, origins[len(origins)-quorum], origins[quorum-1])
 	}
-	return &ClockBounds{slices.MinFunc(limits, time.Time.Compare), slices.MaxFunc(limits, time.Time.Compare)}
+	return &Bounds{slices.MinFunc(limits, time.Time.Compare), slices.MaxFunc(limits, time.Time.Compare)}
 }
 
 // GetDispute reports whether origin, a wall time at clock.Time zero, is contradicted by at least half of the neighbors that have
@@ -127,7 +129,7 @@ func (n *NeighborClocks) GetDispute(neighbors []topology.Router, now clock.Time,
 		votes.totalCount++
 		switch sample, exists := n.samples[neighbor.ID]; {
 		case !exists:
-		case IsWithinSkew(sample.getOrigin(), origin):
+		case isWithinSkew(sample.getOrigin(), origin):
 			votes.agreeingCount++
 		case now.Sub(sample.localTime) <= announcementLifetime:
 			votes.contradictingCount++
@@ -149,7 +151,7 @@ func (n *NeighborClocks) GetDispute(neighbors []topology.Router, now clock.Time,
 func (n *NeighborClocks) CountSupporters(neighbors []topology.Router, now clock.Time, origin time.Time) int {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	return len(slices.DeleteFunc(n.listRecentOrigins(excludePortals(neighbors), now), func(announced time.Time) bool { return !IsWithinSkew(announced, origin) }))
+	return len(slices.DeleteFunc(n.listRecentOrigins(excludePortals(neighbors), now), func(announced time.Time) bool { return !isWithinSkew(announced, origin) }))
 }
 
 func excludePortals(neighbors []topology.Router) []topology.Router {

@@ -1,4 +1,4 @@
-package linksetup
+package walltime
 
 import (
 	"slices"

@@ -1,4 +1,4 @@
-package linksetup
+package walltime
 
 import (
 	"testing"
@@ -21,7 +21,7 @@ func TestOnlyAMajorityOfNeighborsShowsAWrongClock(t *testing.T) {
 	require.Equal(t, 10*time.Hour, clocks.GetOffset(neighbors, clock.Time(time.Hour), startTime.Add(11*time.Hour)), "the local clock was set after the handshakes")
 }
 
-func TestClockBoundsNeedAMajorityWithAndWithoutPortals(t *testing.T) {
+func TestBoundsNeedAMajorityWithAndWithoutPortals(t *testing.T) {
 	var clocks NeighborClocks
 	rightTime := time.Unix(2_000_000_000, 0)
 	wrongTime := rightTime.Add(72 * time.Hour)
@@ -34,11 +34,11 @@ func TestClockBoundsNeedAMajorityWithAndWithoutPortals(t *testing.T) {
 	require.Nil(t, clocks.GetBounds(neighbors, 0))
 	require.Nil(t, clocks.GetBounds(neighbors[:1], 0))
 	clocks.recordAnnouncement(2, clockSample{rightTime, 0})
-	require.Equal(t, &ClockBounds{rightTime, wrongTime}, clocks.GetBounds(neighbors, 0), "the portals and one spine are wrong")
+	require.Equal(t, &Bounds{rightTime, wrongTime}, clocks.GetBounds(neighbors, 0), "the portals and one spine are wrong")
 	clocks.recordAnnouncement(1, clockSample{rightTime, 0})
-	require.Equal(t, &ClockBounds{rightTime, wrongTime}, clocks.GetBounds(neighbors, 0), "the portals are wrong")
+	require.Equal(t, &Bounds{rightTime, wrongTime}, clocks.GetBounds(neighbors, 0), "the portals are wrong")
 	clocks.recordAnnouncement(3, clockSample{rightTime.Add(time.Second), clock.Time(time.Second)})
-	require.Equal(t, &ClockBounds{rightTime, rightTime}, clocks.GetBounds(neighbors, 0))
+	require.Equal(t, &Bounds{rightTime, rightTime}, clocks.GetBounds(neighbors, 0))
 }
 
 func TestOnlyRecentAnnouncementsBoundTheClock(t *testing.T) {
