@@ -31,6 +31,11 @@ type AuthorityKeyRecord struct {
 	Endorsement []byte `cbor:"2,keyasint,omitempty"`
 }
 
+// IsEndorsedBy reports whether predecessor has signed the key.
+func (s *Succession) IsEndorsedBy(predecessor ed25519.PublicKey) bool {
+	return ed25519.Verify(predecessor, addLabel(successionLabel, s.PublicKey), s.Endorsement)
+}
+
 // Signer signs documents with the newest authority key. Every document carries the whole history,
 // so a phone that was offline during any number of rotations can still verify it, and a retired
 // private key can be destroyed.

@@ -12,5 +12,5 @@ func IsPublicAddress(address netip.Addr) bool {
 
 // HasPublicAddress reports whether phones reach the portal at a public address.
 func (e *PortalEntry) HasPublicAddress() bool {
-	return slices.ContainsFunc(e.Addresses, func(address netip.AddrPort) bool { return IsPublicAddress(address.Addr()) })
+	return IsPublicAddress(e.WebSocketIP) || slices.ContainsFunc(e.Addresses, func(address netip.AddrPort) bool { return IsPublicAddress(address.Addr()) })
 }

@@ -77,6 +77,8 @@ type View struct {
 	ChannelGeneration uint32 `cbor:"42,keyasint,omitempty"`
 	// KeyHistory is zero unless the router is a lighthouse.
 	KeyHistory KeyHistory `cbor:"43,keyasint,omitzero"`
+	// Unlisted is nil unless the router is an unlisted portal.
+	Unlisted *UnlistedView `cbor:"80,keyasint,omitempty"`
 }
 
 // Directory is the part of the topology that phones know. It holds no address above the portals.
@@ -125,6 +127,9 @@ type PortalEntry struct {
 	PublicKey [32]byte `cbor:"4,keyasint,omitempty"`
 	// WebSocketKeepsTraces reports that a kernel or a proxy there shows for minutes which WebSocket carried a call.
 	WebSocketKeepsTraces bool `cbor:"5,keyasint,omitempty"`
+	// IsUnlisted marks an entry from a portal link. Its WebSocketURL is secret, and WebSocketIP, if valid, is the address of that URL's host.
+	IsUnlisted  bool       `cbor:"-" json:",omitempty"`
+	WebSocketIP netip.Addr `cbor:"-" json:",omitzero"`
 }
 
 // GroupKey is the HPKE public key of a spine or lighthouse group.

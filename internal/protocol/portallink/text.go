@@ -1,0 +1,97 @@
+package portallink
+
+import (
+	"encoding/base32"
+	"encoding/binary"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+const (
+	// prefix starts the text of a link, and ends with the version of the format.
+	prefix = "mistportals1"
+	// headerSize holds the signed link's size 2, the code's length 1 and zeros 2. It is a whole number of base32 groups.
+	headerSize = 5
+	// MaxTextSize bounds a message in which Parse looks for a link.
+	MaxTextSize = 64 << 10
+	// maxCandidateCount bounds the signatures that one text can make Parse verify.
+	maxCandidateCount = 16
+)
+
+var (
+	encoding     = base32.NewEncoding("abcdefghijklmnopqrstuvwxyz234567").WithPadding(base32.NoPadding)
+	headerLength = encoding.EncodedLen(headerSize)
+	hostPattern  = regexp.MustCompile(`^[a-z0-9._:\[\]-]+$`)
+	// insertionPattern matches what mail and messengers put into a long word: the percent-encoding of a control character, a space,
+	// a quotation mark or a byte of another script, a line break in HTML, and anything but a letter or digit.
+	insertionPattern = regexp.MustCompile(`%(?:[0189a-f][0-9a-f]|20|3e)|</?w?br ?/?>|&(?:gt|shy|nbsp|#x?[0-9a-f]+);|[^a-z0-9]`)
+
+	errMissing   = fmt.Errorf("%w: the text has no word that starts with %q", ErrMalformed, prefix)
+	errTruncated = fmt.Errorf("%w: its end is missing; copy the whole link", ErrMalformed)
+	errDamaged   = fmt.Errorf("%w: characters are changed or missing; copy the whole link", ErrMalformed)
+)
+
+func normalizeText(text string) string {
+	return insertionPattern.ReplaceAllString(strings.ToLower(text), "")
+}
+
+// Format returns the link as one word of lowercase letters and digits.
+func (l *Link) Format() string { return l.FormatInvitation("") }
+
+// FormatInvitation is [Link.Format] with the letters and digits of an invitation code, which the signature does not cover.
+func (l *Link) FormatInvitation(code string) string {
+	code = normalizeText(code)
+	header := append(binary.BigEndian.AppendUint16(nil, uint16(len(l.signed))), byte(len(code)), 0, 0)
+	return prefix + encoding.EncodeToString(slices.Concat(header, l.signed)) + code
+}
+
+// IsPresent reports whether text holds the start of a link, which may be damaged.
+func IsPresent(text string) bool {
+	return strings.Contains(normalizeText(text[:min(len(text), MaxTextSize)]), prefix)
+}
+
+// Parse returns the first intact link in text, and its invitation code or the empty string. It ignores the surrounding text, letter case,
+// line breaks, punctuation and invisible characters. No error repeats any part of text.
+func Parse(text string) (link *Link, code string, err error) {
+	if len(text) > MaxTextSize {
+		return nil, "", fmt.Errorf("%w: the text has %d bytes, the limit is %d", ErrMalformed, len(text), MaxTextSize)
+	}
+	err, text = errMissing, normalizeText(text)
+	for range maxCandidateCount {
+		var isFound bool
+		if _, text, isFound = strings.Cut(text, prefix); !isFound {
+			break
+		}
+		if link, code, err = parseCandidate(text); err == nil {
+			break
+		}
+	}
+	return link, code, err
+}
+
+// parseCandidate parses the start of text, which has followed prefix.
+func parseCandidate(text string) (*Link, string, error) {
+	if len(text) < headerLength {
+		return nil, "", errTruncated
+	}
+	header, err := encoding.DecodeString(text[:headerLength])
+	if err != nil || header[3]|header[4] != 0 {
+		return nil, "", errDamaged
+	}
+	linkEnd := headerLength + encoding.EncodedLen(int(binary.BigEndian.Uint16(header)))
+	codeEnd := linkEnd + int(header[2])
+	if len(text) < codeEnd {
+		return nil, "", errTruncated
+	}
+	signed, err := encoding.DecodeString(text[headerLength:linkEnd])
+	if err != nil {
+		return nil, "", errDamaged
+	}
+	link, err := decodeLink(signed)
+	if err != nil {
+		return nil, "", err
+	}
+	return link, text[linkEnd:codeEnd], nil
+}
