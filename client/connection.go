@@ -26,6 +26,8 @@ type connection struct {
 	routeTime clock.Time
 	// cancelSearch ends the running search for a route. It is nil if none runs.
 	cancelSearch context.CancelFunc
+	// isSearchOptional reports that runOptionalSearch has started it.
+	isSearchOptional bool
 	// regionName and transportName describe the latest route for the Status, also while the phone looks for the next.
 	regionName, transportName string
 	// searchError is that of the latest search, until the phone has a route or is online.
@@ -83,17 +85,27 @@ func (p *Phone) SetRegion(name string) error {
 }
 
 // ListWebSocketURLs returns those of the portals of Status.Region. A browser stores them, to connect while the SDK next starts.
+// The URLs of unlisted portals are as secret as their link.
 func (p *Phone) ListWebSocketURLs() (urls []string) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if region, err := p.findRegion(p.regionName); err == nil {
-		for _, portal := range region.Portals {
-			if portal.WebSocketURL != "" {
-				urls = append(urls, portal.WebSocketURL)
-			}
+	for _, portal := range p.listRoutePortals() {
+		if portal.WebSocketURL != "" {
+			urls = append(urls, portal.WebSocketURL)
 		}
 	}
 	return urls
+}
+
+// listRoutePortals returns the portals among which the phone chooses in Status.Region.
+func (p *Phone) listRoutePortals() []topology.PortalEntry {
+	if p.unlisted.current != nil && p.regionName != "" {
+		return p.unlisted.current.GetRegion().Portals
+	}
+	if region, err := p.findRegion(p.regionName); err == nil {
+		return region.Portals
+	}
+	return nil
 }
 
 func (p *Phone) changeNetwork() {
@@ -178,7 +190,7 @@ func (p *Phone) handleUnreachable(now clock.Time) {
 	if p.sockets == nil {
 		return
 	}
-	if p.cancelSearch == nil && now.Sub(p.routeTime) >= timing.RouteTrialPeriod+2*p.roundTrip {
+	if (p.cancelSearch == nil || p.isSearchOptional) && now.Sub(p.routeTime) >= timing.RouteTrialPeriod+2*p.roundTrip {
 		p.failedRouteCount++
 		p.startSearch(false)
 	}

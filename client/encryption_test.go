@@ -102,7 +102,7 @@ func requireOnlyCiphertext(t *testing.T, files map[string][]byte) {
 func TestOpensEncryptedVersion1(t *testing.T) {
 	profile, err := OpenProfileWith(ProfileOptions{Directory: "testdata/v1/encrypted", Secret: fixtureSecret})
 	require.NoError(t, err)
-	requireRecords(t, profile, buildPlaintextRecords(t), SIPStateCopyRecord) // That record is newer than the fixture.
+	requireRecords(t, profile, buildPlaintextRecords(t), SIPStateCopyRecord, portalLinksFileName) // Those records are newer than the fixture.
 }
 
 func TestEncryptionSurvivesCrashAtEveryWrite(t *testing.T) {

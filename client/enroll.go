@@ -27,10 +27,11 @@ var errCertified = errors.New("the phone has a new certificate")
 
 // Enroll redeems an invitation code through the network, and installs a membership certificate. A new member gets
 // the global home, and a former one keeps its home, which the code must then offer. See also [Profile.ReadHomeOffer]. The profile needs
-// a bootstrap file, and no running phone. The first identity that redeems a code may repeat that,
+// no running phone, and a bootstrap file unless the invitation has a portal link, which Enroll adds like [Profile.AddPortalLink].
+// The first identity that redeems a code may repeat that,
 // so it is safe to call Enroll again after any error.
 func Enroll(ctx context.Context, profile *Profile, invitationCode string, options Options) error {
-	code, err := enrollment.ParseCode(invitationCode)
+	code, err := profile.acceptInvitation(invitationCode)
 	if err != nil {
 		return err
 	}
@@ -43,7 +44,7 @@ func Enroll(ctx context.Context, profile *Profile, invitationCode string, option
 
 // EnrollInHome is [Enroll] with the regional home that the code offers. The choice is permanent, and a repetition must make the same one.
 func EnrollInHome(ctx context.Context, profile *Profile, invitationCode string, options Options) error {
-	code, err := enrollment.ParseCode(invitationCode)
+	code, err := profile.acceptInvitation(invitationCode)
 	if err != nil {
 		return err
 	}
@@ -51,6 +52,15 @@ func EnrollInHome(ctx context.Context, profile *Profile, invitationCode string, 
 		return ErrNoOfferedHome
 	}
 	return redeemInvitation(ctx, profile, &phone.Enrollment{Code: &code, Home: code.OfferedHome}, options)
+}
+
+// acceptInvitation returns the code of invitation, and stores its portal link if it has one.
+func (p *Profile) acceptInvitation(invitation string) (enrollment.Code, error) {
+	code, link, err := enrollment.ParseInvitation(invitation)
+	if err == nil && link != nil {
+		err = p.addPortalLink(link)
+	}
+	return code, err
 }
 
 func redeemInvitation(ctx context.Context, profile *Profile, request *phone.Enrollment, options Options) (err error) {
@@ -68,9 +78,15 @@ func redeemInvitation(ctx context.Context, profile *Profile, request *phone.Enro
 	}
 	// A cached directory may predate the issuer or its key. Without a slot map, the phone downloads it again.
 	directory := &topology.Directory{Version: cached.Version, Authorities: cached.Authorities, Regions: cached.Regions}
-	result, err := requestCertificate(ctx, profile, directory, identity.Certificate{}, options, request)
+	result, err := requestCertificate(ctx, profile, directory, savedBlock{}, identity.Certificate{}, options, request)
 	if result.signedDirectory != nil {
 		_ = owner.writeDirectory(result.signedDirectory) // The first login downloads a missing one again.
+	}
+	if result.block.Set != 0 {
+		if state, err := owner.loadState(); err == nil {
+			state.Block = result.block
+			_ = owner.writeState(state) // The first login then tries the listed portals first.
+		}
 	}
 	switch {
 	case errors.Is(err, ErrDenied):
@@ -84,10 +100,11 @@ func redeemInvitation(ctx context.Context, profile *Profile, request *phone.Enro
 
 // requestCertificate redeems the code of request, or else renews certificate. It runs a phone that cannot write to profile.
 func requestCertificate(
-	ctx context.Context, profile profileReader, directory *topology.Directory, certificate identity.Certificate, options Options, request *phone.Enrollment,
+	ctx context.Context, profile profileReader, directory *topology.Directory, block savedBlock, certificate identity.Certificate, options Options,
+	request *phone.Enrollment,
 ) (*enrollmentResult, error) {
 	result := new(enrollmentResult)
-	volatile := &store{profile: profile, writer: result, saver: newSaver(options.getLogger()), directory: directory}
+	volatile := &store{profile: profile, writer: result, saver: newSaver(options.getLogger()), directory: directory, state: deviceState{Block: block}}
 	requester := newPhone(volatile, certificate, options, request)
 	requester.renewal.home = request.Home
 	err := requester.Resume(ctx)

@@ -22,16 +22,23 @@ const contactsBlockType = "MIST CONTACTS"
 // directoryBlockType holds DirectoryRecord in an export, because the portals of the bootstrap file may have moved.
 const directoryBlockType = "MIST CACHED DIRECTORY"
 
-// Export returns the private key, the membership certificate, the bootstrap file and the cached directory as one unencrypted text,
-// for [ImportProfile] on another device. Whoever reads it can act as this identity.
+// portalLinksBlockType holds the portal links in an export, because the new device may be blocked too.
+const portalLinksBlockType = "MIST PORTAL LINKS"
+
+// Export returns the private key, the membership certificate, the bootstrap file, the portal links and the cached directory as one
+// unencrypted text, for [ImportProfile] on another device. Whoever reads it can act as this identity.
 func (p *Profile) Export() ([]byte, error) {
 	key, keyErr := pki.EncodeKey(p.privateKey[:])
 	certificate, certificateErr := p.readFile(membershipFileName, ErrNoMembership)
 	bootstrap, bootstrapErr := p.readFile(bootstrapFileName, ErrNoBootstrap)
-	if err := errors.Join(keyErr, certificateErr, bootstrapErr); err != nil {
+	links, linksErr := p.readPortalLinks()
+	if err := errors.Join(keyErr, certificateErr, bootstrapErr, linksErr); err != nil {
 		return nil, err
 	}
 	exported := slices.Concat(key, certificate, bootstrap)
+	if len(links) > 0 {
+		exported = append(exported, pem.EncodeToMemory(&pem.Block{Type: portalLinksBlockType, Bytes: links})...)
+	}
 	if directory, err := p.storage.Read(directoryFileName); err == nil { // A damaged cache must not prevent the export.
 		exported = append(exported, pem.EncodeToMemory(&pem.Block{Type: directoryBlockType, Bytes: directory})...)
 	}
@@ -110,10 +117,12 @@ func parseExport(exported []byte) (ed25519.PrivateKey, map[string][]byte, error)
 	if directory, err := textfile.DecodePEM(exported, directoryBlockType); err == nil {
 		files[directoryFileName] = directory // readDirectory verifies it.
 	}
-	if contacts, err := textfile.DecodePEM(exported, contactsBlockType); err == nil {
-		files[ContactsRecord] = contacts
-	} else if !textfile.IsBlockMissing(err) {
-		return nil, nil, err
+	for name, blockType := range map[string]string{ContactsRecord: contactsBlockType, portalLinksFileName: portalLinksBlockType} {
+		if contents, err := textfile.DecodePEM(exported, blockType); err == nil {
+			files[name] = contents
+		} else if !textfile.IsBlockMissing(err) {
+			return nil, nil, err
+		}
 	}
 	return key, files, nil
 }

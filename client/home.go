@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/vanterra/mist/internal/core/phone/lifecycle"
-	"github.com/vanterra/mist/internal/protocol/identity/enrollment"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
@@ -29,10 +28,10 @@ func DescribeHome(region string) HomeOffer {
 	}
 }
 
-// ReadHomeOffer returns the choice that invitationCode gives this profile, which needs the bootstrap file. It sends nothing. There is
-// no choice if the code offers no home, or the identity has had a membership.
+// ReadHomeOffer returns the choice that invitationCode gives this profile, which needs the bootstrap file unless the invitation has a
+// portal link. It stores such a link, and sends nothing. There is no choice if the code offers no home, or the identity has had a membership.
 func (p *Profile) ReadHomeOffer(invitationCode string) (offer HomeOffer, hasOffer bool, _ error) {
-	code, err := enrollment.ParseCode(invitationCode)
+	code, err := p.acceptInvitation(invitationCode)
 	if err != nil {
 		return offer, false, err
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"time"
 
 	"github.com/vanterra/mist/client/internal/transport"
@@ -31,6 +32,9 @@ func (p *Phone) advanceHomeSearch(now clock.Time) {
 	// It probes every region, so that the probes do not show the home.
 	isWebSocket := p.route.Kind == transport.WebSocket
 	query := transport.Query{Regions: p.store.directory.Regions, Home: home, IsHomeRequired: true, SkipUDP: isWebSocket, SkipWebSocket: !isWebSocket}
+	p.addUnlistedSets(&query)
+	query.Unlisted = slices.DeleteFunc(query.Unlisted, func(set transport.UnlistedSet) bool { return set.Region.ID != home.GetRegion() })
+	query.PrefersUnlisted = false
 	p.runSearch(query, func(now clock.Time, reply transport.Reply, err error) {
 		if err == nil {
 			p.finishSearch(now, reply, nil)

@@ -16,6 +16,7 @@ import (
 type profileReader interface {
 	getPrivateKey() identity.PrivateKey
 	readCertificate() (identity.Certificate, error)
+	readPortalLinks() ([]byte, error)
 	isWiped() bool
 }
 
@@ -24,6 +25,8 @@ type profileWriter interface {
 	writeState(state deviceState) error
 	writeDirectory(signed []byte) error
 	writeCertificate(certificate *identity.Certificate) error
+	addPortalLink(text string) error
+	removePortalLinks() error
 	io.Closer
 }
 
@@ -93,14 +96,24 @@ func (o *profileOwner) writeCertificate(certificate *identity.Certificate) error
 	return o.profile.storage.Write(membershipFileName, membership.EncodeCertificate(certificate))
 }
 
+func (o *profileOwner) addPortalLink(text string) error { return o.profile.AddPortalLink(text) }
+func (o *profileOwner) removePortalLinks() error        { return o.profile.RemovePortalLinks() }
+
 // enrollmentResult is the profileWriter of a phone that only requests a certificate. The profile's owner saves what it holds.
 type enrollmentResult struct {
 	// signedDirectory is nil unless the phone has downloaded one.
 	signedDirectory []byte
 	certificate     identity.Certificate
+	block           savedBlock
 }
 
-func (*enrollmentResult) writeState(deviceState) error { return nil }
+func (r *enrollmentResult) writeState(state deviceState) error {
+	r.block = state.Block
+	return nil
+}
+
+func (*enrollmentResult) addPortalLink(string) error { return errors.ErrUnsupported }
+func (*enrollmentResult) removePortalLinks() error   { return errors.ErrUnsupported }
 
 func (r *enrollmentResult) writeDirectory(signed []byte) error {
 	r.signedDirectory = signed

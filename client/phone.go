@@ -49,6 +49,10 @@ type Options struct {
 	DirectMedia bool
 	// Region restricts the phone to the portals of the named region. Empty means the nearest region.
 	Region string
+	// UnlistedOnly keeps the phone from contacting any listed portal, which would show the access network that it uses mist. It is off
+	// because the phone is then unreachable whenever the few portals of its links are. Set it for a user who must not be seen
+	// to use mist. See journal/unlisted-portals.md.
+	UnlistedOnly bool
 	// SpineGroup restricts the phone to the spine group with this ID, so that a monitor can test that group.
 	// Leave it zero for a user: a restricted phone has no failover, and its visits can be linked. See journal/probe.md.
 	SpineGroup uint16
@@ -97,6 +101,7 @@ type Phone struct {
 	reports       reportQueue
 	waiters       []*waiter
 	renewal       renewal
+	unlisted      unlistedPortals
 	connection
 }
 
@@ -131,6 +136,11 @@ func newPhone(store *store, certificate identity.Certificate, options Options, e
 		statusChanged: make(chan struct{}),
 		media:         media{credentialChanged: make(chan struct{}), failureTimes: map[string]clock.Time{}},
 	}
+	var err error
+	if p.unlisted.record, err = store.profile.readPortalLinks(); err != nil {
+		options.Logger.Warn("cannot read the portal links", "error", err)
+	}
+	p.unlisted.links = parsePortalLinks(p.unlisted.record)
 	p.host = phone.NewHost(phone.HostConfig{
 		Directory:           p.getPermittedDirectory(),
 		Random:              crypt.NewRandom(),
@@ -180,9 +190,11 @@ func (p *Phone) runStep(operation func(now clock.Time) error) error {
 	err := operation(now)
 	p.advanceRetirement(now)
 	p.advanceUDPRetry(now)
+	p.advanceBlockCheck(now)
 	p.advanceRenewal(now)
 	p.handleEvents(now)
 	p.advanceHomeSearch(now)
+	p.advanceListedCheck()
 	p.advanceCalls(now)
 	p.reports.fillChannels()
 	p.publishStatus()

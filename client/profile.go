@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +25,8 @@ type Profile struct {
 	privateKey identity.PrivateKey
 	// home is that of the latest certificate that was read, or nil.
 	home atomic.Pointer[topology.Home]
+	// portalLinkMutex serializes this process's changes of portalLinksFileName.
+	portalLinkMutex sync.Mutex
 }
 
 // ProfileOptions selects where and how a Profile is stored.

@@ -20,11 +20,12 @@ import (
 
 // The records of a profile.
 const (
-	keyFileName        = "identity.key"
-	membershipFileName = "membership.pem"
-	bootstrapFileName  = "bootstrap.pem"
-	directoryFileName  = "directory.cbor"
-	stateFileName      = "state.json"
+	keyFileName         = "identity.key"
+	membershipFileName  = "membership.pem"
+	bootstrapFileName   = "bootstrap.pem"
+	directoryFileName   = "directory.cbor"
+	stateFileName       = "state.json"
+	portalLinksFileName = "portal-links.txt"
 	// pendingFileName exists while an encrypted profile may have unencrypted records. It is encrypted
 	// itself, so that only the holder of the secret can make the profile adopt a record. During a change of
 	// the secret it holds the previous record key.
@@ -52,7 +53,7 @@ const DirectoryRecord = directoryFileName
 // dataRecordNames is every record that a recordStore writes, so none can escape encryption or a wipe.
 var dataRecordNames = []string{
 	ContactsRecord, membershipFileName, stateFileName, ApplicationRecord,
-	SIPPasswordRecord, SIPStateRecord, SIPStateCopyRecord, bootstrapFileName, directoryFileName,
+	SIPPasswordRecord, SIPStateRecord, SIPStateCopyRecord, bootstrapFileName, directoryFileName, portalLinksFileName,
 }
 
 // recordKeyBlockType includes the format version of an encrypted profile.

@@ -115,13 +115,13 @@ func isRenewalDue(certificate *identity.Certificate, directory *topology.Directo
 
 // startRenewal uses a second phone with attachments of its own, so that an issuer which is down delays no roam.
 func (p *Phone) startRenewal(certificate identity.Certificate) {
-	options, profile, directory := p.options, p.store.profile, p.store.directory
+	options, profile, directory, block := p.options, p.store.profile, p.store.directory, savedBlock{Set: p.route.Set}
 	options.Region = p.regionName
 	ctx, cancel := context.WithTimeout(context.Background(), timing.EnrollmentTimeout)
 	p.renewal.cancel = cancel
 	p.goroutines.Go(func() {
 		defer cancel()
-		result, err := requestCertificate(ctx, profile, directory, certificate, options, &phone.Enrollment{Home: certificate.GetHome()})
+		result, err := requestCertificate(ctx, profile, directory, block, certificate, options, &phone.Enrollment{Home: certificate.GetHome()})
 		_ = p.runStep(func(now clock.Time) error {
 			p.renewal.cancel = nil
 			if err == nil {

@@ -27,7 +27,7 @@ const (
 func (p *Phone) stopSearch() {
 	if p.cancelSearch != nil {
 		p.cancelSearch()
-		p.cancelSearch = nil
+		p.cancelSearch, p.isSearchOptional = nil, false
 	}
 }
 
@@ -59,6 +59,12 @@ func (p *Phone) runSearch(query transport.Query, finish func(clock.Time, transpo
 	})
 }
 
+// runOptionalSearch is runSearch for a better route than one that works. A failure of that route ends it.
+func (p *Phone) runOptionalSearch(query transport.Query, finish func(clock.Time, transport.Reply, error)) {
+	p.runSearch(query, finish)
+	p.isSearchOptional = true
+}
+
 func (p *Phone) buildQuery() (transport.Query, error) {
 	query := transport.Query{Regions: p.store.directory.Regions, Home: p.core.GetHome(), Preferred: p.route.Region, Delay: p.searchDelay}
 	// A WebSocket on a slow link does not open within the first search.
@@ -80,6 +86,7 @@ func (p *Phone) buildQuery() (transport.Query, error) {
 			query.Regions = slices.DeleteFunc(slices.Clone(query.Regions), isCurrent)
 		}
 	}
+	p.addUnlistedSets(&query)
 	return query, nil
 }
 
@@ -95,12 +102,13 @@ func (p *Phone) findRegion(name string) (*topology.Region, error) {
 	return nil, fmt.Errorf("%w: %q is not one of %s", ErrUnknownRegion, name, strings.Join(names, ", "))
 }
 
-// getPermittedDirectory applies Options.SpineGroup to the directory, and adds a retained region.
+// getPermittedDirectory applies Options.SpineGroup to the directory, and adds a retained region and the unlisted portals in use.
 func (p *Phone) getPermittedDirectory() *topology.Directory {
 	directory := *p.store.directory
 	if p.isRegionRetained() {
 		directory.Regions = append(slices.Clone(directory.Regions), p.retiredRegion.Region)
 	}
+	p.unlisted.replacePortals(&directory)
 	if p.options.SpineGroup != 0 {
 		p.restrictSpines(&directory)
 	}
@@ -140,6 +148,10 @@ func (p *Phone) finishSearch(now clock.Time, reply transport.Reply, err error) {
 }
 
 func (p *Phone) useRoute(now clock.Time, reply transport.Reply) {
+	if !p.selectPortalSet(reply.Set) {
+		p.startSearch(false)
+		return
+	}
 	var err error
 	previous, route := p.route, reply.Route
 	p.route, p.routeTime, p.roundTrip, p.searchDelay = route, now, reply.RoundTrip, 0

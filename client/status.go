@@ -43,6 +43,8 @@ type Status struct {
 	Region string
 	// Transport is "udp4", "udp6" or "websocket". It is empty until a portal answers.
 	Transport string
+	// UsesUnlistedPortals is set while those portals are from a portal link.
+	UsesUnlistedPortals bool
 	// Home is the name of the region that runs the identity's home. It is empty for the global home.
 	Home string
 	// Cut is not CutNone while the phone's region or home is cut off from the rest of the network.
@@ -109,8 +111,9 @@ func (p *Phone) deriveStatus() Status {
 	state, cause := p.lifecycle.GetState()
 	status := Status{
 		State: State(state.String()), Err: p.explainError(cause), Region: p.regionName, Transport: p.transportName,
-		Home:        findRegionName(p.store.directory, p.core.GetHome()),
-		IsTraceable: p.transportName != "" && p.isTraceable(), DroppedCallCount: int(p.reports.droppedCount),
+		Home:                findRegionName(p.store.directory, p.core.GetHome()),
+		UsesUnlistedPortals: p.transportName != "" && p.unlisted.current != nil,
+		IsTraceable:         p.transportName != "" && p.isTraceable(), DroppedCallCount: int(p.reports.droppedCount),
 	}
 	if state == lifecycle.StateOffline {
 		return status

@@ -37,6 +37,8 @@ type deviceState struct {
 	Suspension *savedRecord `json:"suspension,omitempty"`
 	// Ends is set while the network has not stored the end of a call. It holds no identity and no time.
 	Ends []byte `json:"ends,omitempty"`
+	// Block is zero unless the phone has used unlisted portals.
+	Block savedBlock `json:"block,omitzero"`
 	// ShownCalls and RecentRequests are what earlier releases saved about their last calls and registrations.
 	ShownCalls     json.RawMessage `json:"shown_calls,omitempty"`
 	RecentRequests json.RawMessage `json:"recent_requests,omitempty"`

@@ -5,6 +5,7 @@ import (
 	"syscall"
 
 	"github.com/vanterra/mist/client/internal/transport"
+	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
 // ConfigureTCPSocket is the Control function for the [net.Dialer] of an application that sets Options.DialContext.
@@ -20,13 +21,7 @@ func (p *Phone) isTraceable() bool {
 		return false
 	}
 	attached := p.core.GetPortals()
-	for _, region := range p.store.directory.Regions {
-		for index := range region.Portals {
-			portal := &region.Portals[index]
-			if slices.Contains(attached[:], portal.ID) && (portal.WebSocketKeepsTraces || !transport.CanFixWindow || p.sockets.HasIntermediary(portal)) {
-				return true
-			}
-		}
-	}
-	return false
+	return slices.ContainsFunc(p.listRoutePortals(), func(portal topology.PortalEntry) bool {
+		return slices.Contains(attached[:], portal.ID) && (portal.WebSocketKeepsTraces || !transport.CanFixWindow || p.sockets.HasIntermediary(&portal))
+	})
 }

@@ -28,7 +28,7 @@ func (r *udpRetry) doubleInterval() { r.interval = min(2*r.getInterval(), timing
 func (p *Phone) advanceUDPRetry(now clock.Time) {
 	retry := &p.udpRetry
 	switch {
-	case p.sockets == nil || p.cancelSearch != nil || now < retry.trialEnd:
+	case p.sockets == nil || p.route.Set != 0 || p.cancelSearch != nil || now < retry.trialEnd:
 	case retry.trialEnd != 0:
 		retry.trialEnd = 0
 		if p.sockets.GetDatagramCount() == retry.datagramCount {
@@ -38,7 +38,7 @@ func (p *Phone) advanceUDPRetry(now clock.Time) {
 		p.routeTime = now
 		retry.doubleInterval()
 		isOther := func(region topology.Region) bool { return region.ID != p.route.Region }
-		p.runSearch(transport.Query{Regions: slices.DeleteFunc(slices.Clone(p.store.directory.Regions), isOther), SkipWebSocket: true}, p.startUDPTrial)
+		p.runOptionalSearch(transport.Query{Regions: slices.DeleteFunc(slices.Clone(p.store.directory.Regions), isOther), SkipWebSocket: true}, p.startUDPTrial)
 	}
 }
 

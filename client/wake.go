@@ -10,6 +10,7 @@ import (
 
 	"github.com/vanterra/mist/client/internal/transport"
 	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/portallink"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
@@ -26,6 +27,7 @@ type savedRecord struct {
 type savedRoute struct {
 	Region    topology.GroupID `json:"region"`
 	Kind      transport.Kind   `json:"kind"`
+	Set       portallink.SetID `json:"set,omitempty"`
 	RoundTrip time.Duration    `json:"round_trip"`
 	// Network is the result of getNetworkDigest, and SearchUnix the time of the search.
 	Network    uint32 `json:"network"`
@@ -40,7 +42,7 @@ func (p *Phone) getNetworkDigest(regionOption string) uint32 {
 
 // recordSearchResult keeps the result of a search for the next record.
 func (p *Phone) recordSearchResult(reply transport.Reply) {
-	p.searchResult = &savedRoute{reply.Region, reply.Kind, reply.RoundTrip, p.getNetworkDigest(p.options.Region), time.Now().Unix()}
+	p.searchResult = &savedRoute{reply.Region, reply.Kind, reply.Set, reply.RoundTrip, p.getNetworkDigest(p.options.Region), time.Now().Unix()}
 }
 
 // isSameSearch also holds if Options.Region now names the region that a search among all of them has found.
@@ -59,11 +61,12 @@ func (p *Phone) reuseRoute() bool {
 		return false
 	}
 	saved := p.store.state.Suspension.Route
-	if time.Since(time.Unix(saved.SearchUnix, 0)).Abs() > timing.SavedRouteLifetime || !p.isSameSearch(saved) {
+	isPermitted := saved.Set == p.store.state.Block.Set && (saved.Set != 0 || !p.options.UnlistedOnly)
+	if !isPermitted || time.Since(time.Unix(saved.SearchUnix, 0)).Abs() > timing.SavedRouteLifetime || !p.isSameSearch(saved) {
 		return false
 	}
 	p.route.Region, p.roundTrip = saved.Region, saved.RoundTrip
-	known := transport.Reply{Route: transport.Route{Region: saved.Region, Kind: saved.Kind}, RoundTrip: saved.RoundTrip}
+	known := transport.Reply{Route: transport.Route{Region: saved.Region, Kind: saved.Kind, Set: saved.Set}, RoundTrip: saved.RoundTrip}
 	query, err := p.buildQuery()
 	if err != nil {
 		return false
@@ -80,7 +83,7 @@ func (p *Phone) reuseRoute() bool {
 	if saved.Kind == transport.UDP4 || saved.Kind == transport.UDP6 {
 		finish(p.stepTime, known, nil)
 	} else { // The search opens the WebSockets, so that the handshakes' timers need not cover that.
-		query.SkipUDP, query.Known = true, known
+		query.SkipUDP, query.Known = saved.Set == 0, known
 		p.runSearch(query, finish)
 	}
 	return true

@@ -56,6 +56,7 @@ func (p *Phone) scheduleWipeCheck() {
 		if p.store.profile.isWiped() {
 			_ = p.closeWithCause(ErrProfileChanged) // It fails only to release the lock of a directory that is gone.
 		}
+		p.reloadPortalLinks()
 		p.scheduleWipeCheck()
 	})
 }

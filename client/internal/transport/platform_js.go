@@ -11,6 +11,7 @@ import (
 
 	"github.com/vanterra/mist/internal/protocol/location/access"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
 // CanFixWindow is false, because JavaScript has no socket options.
@@ -38,13 +39,13 @@ func closeWebSocket(connection *websocket.Conn) {
 
 // dialWebSocket uses the host's WebSocket, which applies the host's proxy and verifies the certificate. A
 // cancelled websocket.Dial leaves its connection open too, so an abandoned one completes and is then closed.
-func (*Sockets) dialWebSocket(ctx context.Context, portalURL string) (*websocket.Conn, error) {
+func (*Sockets) dialWebSocket(ctx context.Context, portal *topology.PortalEntry) (*websocket.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, timing.WebSocketOpenTimeout)
 	defer cancel()
 	opened, failed := make(chan *websocket.Conn), make(chan error, 1)
 	go func() {
 		options := &websocket.DialOptions{Subprotocols: []string{access.WebSocketProtocol}}
-		connection, _, err := websocket.Dial(context.WithoutCancel(ctx), portalURL, options)
+		connection, _, err := websocket.Dial(context.WithoutCancel(ctx), portal.WebSocketURL, options)
 		if err != nil {
 			failed <- err
 			return

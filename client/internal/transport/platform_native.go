@@ -19,6 +19,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/location/access"
 	"github.com/vanterra/mist/internal/protocol/proxyurl"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
 // useSystemSockets supplies the default of Config.ListenPacket.
@@ -98,13 +99,22 @@ func checkTunnelResponse(_ context.Context, _ *url.URL, _ *http.Request, respons
 	return nil
 }
 
-// newHTTPTransport returns a transport for one connection to the portal at portalURL.
-func (s *Sockets) newHTTPTransport(portalURL string, proxy *url.URL) *http.Transport {
+// needsCertificate reports whether the phone verifies the TLS certificate of portal. Noise authenticates every portal, so TLS only gets the
+// packets of a listed one through firewalls. An interceptor must not get the secret path of an unlisted one, and has no access to loopback.
+func needsCertificate(portal *topology.PortalEntry) bool {
+	return portal.IsUnlisted && !portal.WebSocketIP.IsLoopback()
+}
+
+// newHTTPTransport returns a transport for one connection to portal.
+func (s *Sockets) newHTTPTransport(portal *topology.PortalEntry, proxy *url.URL) *http.Transport {
 	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		if _, port, _ := net.SplitHostPort(address); proxy == nil && portal.WebSocketIP.IsValid() { // DNS may be blocked too.
+			address = net.JoinHostPort(portal.WebSocketIP.String(), port)
+		}
 		connection, err := s.dialTCP(ctx, network, address)
 		if err == nil {
 			// A portal that erases its sockets performs the TCP handshake itself, and never negotiates timestamps.
-			s.hasIntermediary.Store(portalURL, proxy != nil || hasTCPTimestamps(connection))
+			s.hasIntermediary.Store(portal.WebSocketURL, proxy != nil || hasTCPTimestamps(connection))
 		}
 		return connection, err
 	}
@@ -112,9 +122,7 @@ func (s *Sockets) newHTTPTransport(portalURL string, proxy *url.URL) *http.Trans
 		Proxy:                  http.ProxyURL(proxy),
 		DialContext:            dial,
 		OnProxyConnectResponse: checkTunnelResponse,
-		// TLS only gets the packets through firewalls. The Noise handshake inside it authenticates the
-		// portal against the signed directory, as it does over UDP.
-		TLSClientConfig: &tls.Config{InsecureSkipVerify: true, MinVersion: tls.VersionTLS12}, //nolint:gosec // See above.
+		TLSClientConfig:        &tls.Config{InsecureSkipVerify: !needsCertificate(portal), MinVersion: tls.VersionTLS12}, //nolint:gosec // See needsCertificate.
 	}
 	if proxy != nil {
 		// net/http uses this for the first hop only. An https:// proxy receives the user's password, and
@@ -130,15 +138,15 @@ func (s *Sockets) newHTTPTransport(portalURL string, proxy *url.URL) *http.Trans
 	return transport
 }
 
-func (s *Sockets) dialWebSocket(ctx context.Context, portalURL string) (*websocket.Conn, error) {
+func (s *Sockets) dialWebSocket(ctx context.Context, portal *topology.PortalEntry) (*websocket.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, timing.WebSocketOpenTimeout+getProxyAllowance())
 	defer cancel()
-	proxy, err := selectProxy(portalURL)
+	proxy, err := selectProxy(portal.WebSocketURL)
 	if err != nil {
 		return nil, err
 	}
 	s.setProxyError(proxy, context.Canceled) // The search may end before the dial does.
-	transport := s.newHTTPTransport(portalURL, proxy)
+	transport := s.newHTTPTransport(portal, proxy)
 	defer transport.CloseIdleConnections()
 	client := &http.Client{
 		Transport: transport,
@@ -146,7 +154,7 @@ func (s *Sockets) dialWebSocket(ctx context.Context, portalURL string) (*websock
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
 	options := &websocket.DialOptions{HTTPClient: client, Subprotocols: []string{access.WebSocketProtocol}}
-	connection, _, err := websocket.Dial(ctx, portalURL, options) //nolint:bodyclose // Dial closes the body.
+	connection, _, err := websocket.Dial(ctx, portal.WebSocketURL, options) //nolint:bodyclose // Dial closes the body.
 	s.setProxyError(proxy, err)
 	return connection, err
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
 // preconnection is a WebSocket that opens before the phone exists.
@@ -33,7 +34,7 @@ func Preconnect(portalURLs []string) {
 			continue
 		}
 		go func() {
-			opening.connection, opening.err = dialer.dialWebSocket(context.Background(), portalURL)
+			opening.connection, opening.err = dialer.dialWebSocket(context.Background(), &topology.PortalEntry{WebSocketURL: portalURL})
 			close(opening.done)
 		}()
 		time.AfterFunc(timing.SearchTimeout, func() {

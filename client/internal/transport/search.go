@@ -11,6 +11,7 @@ import (
 
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/location/access"
+	"github.com/vanterra/mist/internal/protocol/portallink"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
@@ -47,6 +48,14 @@ func (noReplyError) Unwrap() error   { return ErrNoReply }
 type Route struct {
 	Region topology.GroupID
 	Kind   Kind
+	// Set is zero for the listed portals.
+	Set portallink.SetID
+}
+
+// UnlistedSet is a region with the portals of one link.
+type UnlistedSet struct {
+	ID     portallink.SetID
+	Region topology.Region
 }
 
 // Reply is the route over which a portal answered a probe.
@@ -59,6 +68,10 @@ type Reply struct {
 // Query describes a search for a Route.
 type Query struct {
 	Regions []topology.Region
+	// Unlisted is probed in order, timing.UnlistedDelay after Regions. With PrefersUnlisted, the first set is probed that
+	// long before all other portals.
+	Unlisted        []UnlistedSet
+	PrefersUnlisted bool
 	// Home is the phone's. A region that is cut off serves only the members of its own.
 	Home topology.Home
 	// IsHomeRequired ignores the replies of every other region than that of Home.
@@ -99,18 +112,27 @@ func (s *Sockets) FindRoute(ctx context.Context, query Query) (route Reply, err 
 	search := &search{sockets: s, query: query, found: make(chan Reply, 1)}
 	defer func() {
 		for _, region := range query.Regions {
-			if region.ID != route.Region || route.Kind != WebSocket {
+			if route.Route != (Route{Region: region.ID, Kind: WebSocket}) {
 				s.closeProbeWebSockets(&region)
+			}
+		}
+		for _, set := range query.Unlisted {
+			if set.ID != route.Set {
+				s.closeProbeWebSockets(&set.Region)
 			}
 		}
 	}()
 	defer search.goroutines.Wait()
 	defer cancel()
 
+	search.scheduleUnlistedRounds(ctx)
 	var delay time.Duration
+	if query.PrefersUnlisted {
+		delay = timing.UnlistedDelay
+	}
 	if s.udp != nil && !query.SkipUDP {
-		search.scheduleRounds(ctx, 0, timing.ProbeHeadStart, timing.UDPProbeInterval, timing.MaxUDPProbeInterval, search.probeUDP)
-		delay = timing.WebSocketDelay
+		search.scheduleRounds(ctx, delay, timing.ProbeHeadStart, timing.UDPProbeInterval, timing.MaxUDPProbeInterval, search.probeUDP)
+		delay += timing.WebSocketDelay
 	}
 	if !query.SkipWebSocket {
 		search.scheduleRounds(ctx, delay, WebSocketProbeRoundTrips*timing.ProbeHeadStart, timing.WebSocketProbeInterval, timing.SearchTimeout, search.probeWebSocket)
@@ -136,8 +158,8 @@ func (s *Sockets) FindRoute(ctx context.Context, query Query) (route Reply, err 
 	}
 }
 
-// probeFunc probes portal, and reports a reply that arrives before ctx ends.
-type probeFunc func(ctx context.Context, region topology.GroupID, portal *topology.PortalEntry)
+// probeFunc probes portal, and reports a reply that arrives before ctx ends. It supplies the Kind of route.
+type probeFunc func(ctx context.Context, route Route, portal *topology.PortalEntry)
 
 // scheduleRounds probes each region after delay, again after interval, and then at doubling intervals up to maxInterval.
 func (s *search) scheduleRounds(ctx context.Context, delay, headStart, interval, maxInterval time.Duration, probe probeFunc) {
@@ -147,17 +169,33 @@ func (s *search) scheduleRounds(ctx context.Context, delay, headStart, interval,
 		if hasPreferred && region.ID != s.query.Preferred {
 			wait += headStart
 		}
+		s.goroutines.Go(func() { s.runRounds(ctx, Route{Region: region.ID}, &region, wait, interval, maxInterval, probe) })
+	}
+}
+
+func (s *search) scheduleUnlistedRounds(ctx context.Context) {
+	for index, set := range s.query.Unlisted {
+		wait := timing.UnlistedDelay + time.Duration(index)*timing.UnlistedSetDelay
+		if index == 0 && s.query.PrefersUnlisted {
+			wait = 0
+		}
+		route := Route{Region: set.Region.ID, Set: set.ID}
 		s.goroutines.Go(func() {
-			order := drawProbeOrder(&region)
-			for round, next := 0, 0; sleep(ctx, wait); round++ {
-				wait = min(interval<<round, maxInterval)
-				for range min(portalsPerRound, len(order)) {
-					portal := &region.Portals[order[next%len(order)]]
-					next++
-					s.goroutines.Go(func() { probe(ctx, region.ID, portal) })
-				}
-			}
+			s.runRounds(ctx, route, &set.Region, wait, timing.WebSocketProbeInterval, timing.SearchTimeout, s.probeWebSocket)
 		})
+	}
+}
+
+// runRounds probes the portals of region after wait, until ctx ends.
+func (s *search) runRounds(ctx context.Context, route Route, region *topology.Region, wait, interval, maxInterval time.Duration, probe probeFunc) {
+	order := drawProbeOrder(region)
+	for round, next := 0, 0; sleep(ctx, wait); round++ {
+		wait = min(interval<<round, maxInterval)
+		for range min(portalsPerRound, len(order)) {
+			portal := &region.Portals[order[next%len(order)]]
+			next++
+			s.goroutines.Go(func() { probe(ctx, route, portal) })
+		}
 	}
 }
 
@@ -205,24 +243,25 @@ func newProbe() access.Packet {
 	return access.Packet{Kind: access.PacketProbe, ID: access.AttachmentID(crypt.NewRandom().Uint64())}
 }
 
-func (s *search) probeUDP(ctx context.Context, region topology.GroupID, portal *topology.PortalEntry) {
+func (s *search) probeUDP(ctx context.Context, route Route, portal *topology.PortalEntry) {
 	if s.sockets.hasNewSourceAddress() {
 		return // The source port would link the two addresses.
 	}
 	for _, address := range portal.Addresses {
 		probe, sendTime := newProbe(), time.Now()
 		s.sockets.trackProbe(ctx, probe.ID, func(reply *access.Packet) {
-			s.handleReply(Route{region, getKind(address)}, time.Since(sendTime), reply)
+			s.handleReply(Route{route.Region, getKind(address), route.Set}, time.Since(sendTime), reply)
 		})
 		s.sockets.sendDatagram(s.sockets.udp, address, probe.Append(nil))
 	}
 }
 
-func (s *search) probeWebSocket(ctx context.Context, region topology.GroupID, portal *topology.PortalEntry) {
+func (s *search) probeWebSocket(ctx context.Context, route Route, portal *topology.PortalEntry) {
 	if portal.WebSocketURL == "" {
 		return
 	}
-	route, probe, sendTime, replies := Route{region, WebSocket}, newProbe(), time.Now(), make(chan access.Packet, 1)
+	route.Kind = WebSocket
+	probe, sendTime, replies := newProbe(), time.Now(), make(chan access.Packet, 1)
 	s.sockets.trackProbe(ctx, probe.ID, func(reply *access.Packet) {
 		select {
 		case replies <- *reply:

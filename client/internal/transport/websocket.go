@@ -92,7 +92,7 @@ func (s *Sockets) openWebSocket(portal *topology.PortalEntry) *webSocket {
 	s.webSockets[portal.ID] = socket
 	s.goroutines.Go(func() {
 		defer cancel()
-		hasDelivered := s.serveWebSocket(ctx, portal.ID, portal.WebSocketURL, socket)
+		hasDelivered := s.serveWebSocket(ctx, portal, socket)
 		s.mutex.Lock()
 		if s.webSockets[portal.ID] == socket {
 			delete(s.webSockets, portal.ID)
@@ -120,17 +120,17 @@ func (s *Sockets) closeProbeWebSockets(region *topology.Region) {
 
 // serveWebSocket runs successive connections until one fails or falls silent. Keepalives prevent the latter while an
 // attachment uses it and the path works. It reports whether a packet other than a probe reply arrived.
-func (s *Sockets) serveWebSocket(ctx context.Context, portal topology.RouterID, portalURL string, socket *webSocket) (hasDelivered bool) {
+func (s *Sockets) serveWebSocket(ctx context.Context, portal *topology.PortalEntry, socket *webSocket) (hasDelivered bool) {
 	var connection *websocket.Conn
 	var err error
 	if socket.preconnection != nil {
 		connection, err = socket.preconnection.waitUntilOpen(ctx)
 	} else {
-		connection, err = s.dialWebSocket(ctx, portalURL)
+		connection, err = s.dialWebSocket(ctx, portal)
 	}
 	// An overloaded portal closes excess connections. Without the pause, each retransmission would open another.
 	if isShed := errors.Is(err, io.EOF) || errors.Is(err, errConnectionReset); isShed && sleep(ctx, timing.WebSocketRedialDelay/2+rand.N(timing.WebSocketRedialDelay)) {
-		connection, err = s.dialWebSocket(ctx, portalURL)
+		connection, err = s.dialWebSocket(ctx, portal)
 	}
 	if err != nil {
 		return false
@@ -144,20 +144,20 @@ func (s *Sockets) serveWebSocket(ctx context.Context, portal topology.RouterID, 
 		hasDelivered = s.dispatchPacket(packet, s.completeProbe) || hasDelivered
 	}
 	for {
-		connection = s.serveConnection(ctx, connection, portalURL, socket.queue, handlePacket)
+		connection = s.serveConnection(ctx, connection, portal, socket.queue, handlePacket)
 		if connection == nil {
 			return hasDelivered
 		}
-		s.config.HandleDisconnect(portal)
+		s.config.HandleDisconnect(portal.ID)
 	}
 }
 
 // serveConnection carries packets until connection fails or its successor, which it returns, is open.
-func (s *Sockets) serveConnection(ctx context.Context, connection *websocket.Conn, portalURL string, queue <-chan []byte, handlePacket func([]byte)) (successor *websocket.Conn) {
+func (s *Sockets) serveConnection(ctx context.Context, connection *websocket.Conn, portal *topology.PortalEntry, queue <-chan []byte, handlePacket func([]byte)) (successor *websocket.Conn) {
 	ctx, cancel := context.WithCancel(ctx)
 	connection.SetReadLimit(access.MaxPacketSize)
 	var goroutines sync.WaitGroup
-	goroutines.Go(func() { successor = s.dialSuccessor(ctx, portalURL); cancel() })
+	goroutines.Go(func() { successor = s.dialSuccessor(ctx, portal); cancel() })
 	goroutines.Go(func() {
 		for ctx.Err() == nil {
 			select {
@@ -179,10 +179,10 @@ func (s *Sockets) serveConnection(ctx context.Context, connection *websocket.Con
 // dialSuccessor returns a new connection after a random lifetime, or nil once ctx ends. That bounds the
 // traces of a call which a portal cannot erase, such as a proxy's byte counts. The lifetime must not depend
 // on traffic, or the successor's age would date the call.
-func (s *Sockets) dialSuccessor(ctx context.Context, portalURL string) *websocket.Conn {
+func (s *Sockets) dialSuccessor(ctx context.Context, portal *topology.PortalEntry) *websocket.Conn {
 	half := s.maxWebSocketLifetime / 2
 	for delay := half + rand.N(half); sleep(ctx, delay); delay = rand.N(half) {
-		if successor, err := s.dialWebSocket(ctx, portalURL); err == nil {
+		if successor, err := s.dialWebSocket(ctx, portal); err == nil {
 			return successor
 		}
 	}

@@ -55,14 +55,14 @@ func TestHTTPSProxyGetsThePasswordOnlyWithATrustedCertificate(t *testing.T) {
 		},
 	})
 	defer sockets.Close()
-	_, err := sockets.dialWebSocket(t.Context(), "wss://portal.invalid/")
+	_, err := sockets.dialWebSocket(t.Context(), &topology.PortalEntry{WebSocketURL: "wss://portal.invalid/"})
 	require.ErrorAs(t, err, new(x509.UnknownAuthorityError))
 	require.Empty(t, credentials)
 
 	// The portal's certificate is for another name, and stays unverified.
 	sockets.proxyRoots = x509.NewCertPool()
 	sockets.proxyRoots.AddCert(proxy.Certificate())
-	connection, err := sockets.dialWebSocket(t.Context(), "wss://portal.invalid/")
+	connection, err := sockets.dialWebSocket(t.Context(), &topology.PortalEntry{WebSocketURL: "wss://portal.invalid/"})
 	require.NoError(t, err)
 	_ = connection.CloseNow()
 	require.Equal(t, "Basic dXNlcjpzZWNyZXQ=", <-credentials)

@@ -115,7 +115,10 @@ func (d *Directory) validate() error {
 }
 
 func (b *Bootstrap) validate() error {
-	return errors.Join(validateAuthorities(b.Authorities), validateRegions(b.Regions))
+	if len(b.Regions) == 0 { // A file that a phone has derived from a portal link has regions without portals.
+		return errors.New("bootstrap file has no region")
+	}
+	return validateAuthorities(b.Authorities)
 }
 
 func validateAuthorities(authorities []ed25519.PublicKey) error {
