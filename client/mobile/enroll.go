@@ -6,8 +6,8 @@ import (
 	"github.com/vanterra/mist/client"
 )
 
-// Enroll redeems an invitation code through the network, and installs the membership, with the global home for a new member. It needs the bootstrap
-// file, and no running phone. It is safe to call again after any error.
+// Enroll redeems an invitation code through the network, and installs the membership, with the global home for a new member. It needs no running
+// phone, and the bootstrap file unless the invitation has a portal link. It is safe to call again after any error.
 func (p *Profile) Enroll(invitationCode string, timeoutMillis int32) error {
 	return runWithTimeout(timeoutMillis, func(ctx context.Context) error {
 		return client.Enroll(ctx, p.profile, invitationCode, client.Options{})
@@ -28,7 +28,7 @@ type HomeOffer struct {
 	Benefit, Price string
 }
 
-// ReadHomeOffer returns the choice that an invitation code gives this profile. It needs the bootstrap file, and sends nothing.
+// ReadHomeOffer returns the choice that an invitation code gives this profile. It needs what Enroll needs, and sends nothing.
 func (p *Profile) ReadHomeOffer(invitationCode string) (*HomeOffer, error) {
 	offer, _, err := p.profile.ReadHomeOffer(invitationCode)
 	if err != nil {

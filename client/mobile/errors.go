@@ -21,6 +21,8 @@ const (
 	ErrorNoOfferedHome       = "no_offered_home"
 	ErrorUnknownHome         = "unknown_home"
 	ErrorOtherHome           = "other_home"
+	ErrorMalformedPortalLink = "malformed_portal_link"
+	ErrorForeignPortalLink   = "foreign_portal_link"
 	ErrorWrongFile           = "wrong_file"
 	ErrorProfileInUse        = "profile_in_use"
 	ErrorProfileChanged      = "profile_changed"
@@ -114,6 +116,8 @@ var errorCodes = []struct {
 	{client.ErrNoOfferedHome, ErrorNoOfferedHome},
 	{client.ErrUnknownHome, ErrorUnknownHome},
 	{client.ErrOtherHome, ErrorOtherHome},
+	{client.ErrMalformedPortalLink, ErrorMalformedPortalLink},
+	{client.ErrForeignPortalLink, ErrorForeignPortalLink},
 	{client.ErrNoPushGateway, ErrorNoPushGateway},
 	{client.ErrUnlistedPushService, ErrorUnlistedPushService},
 	{client.ErrCallInProgress, ErrorCallInProgress},

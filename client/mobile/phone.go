@@ -52,8 +52,10 @@ type PhoneOptions struct {
 	// Set it if the application stores reports, so that a kill loses none.
 	DeferReportAcknowledgment bool
 	// Region restricts the phone to one region's portals.
-	Region   string
-	Screener Screener
+	Region string
+	// UnlistedOnly keeps the phone from contacting any listed portal.
+	UnlistedOnly bool
+	Screener     Screener
 	// Previewer, if set, sees each incoming call in place of a ring, so that it still rings at the next phone of the profile.
 	Previewer Previewer
 	Logger    Logger
@@ -89,8 +91,8 @@ func (p *Profile) StartPhone(options *PhoneOptions) (*Phone, error) {
 	}
 	converted := client.Options{
 		MaxCalls: uint16(settings.MaxCalls), DeferRinging: settings.DeferRinging, DirectMedia: settings.DirectMedia, Region: settings.Region,
-		DeferAcknowledgment: true,
-		ScreenCall:          func(caller client.Peer) client.Verdict { return screenCall(contacts, settings.Screener, caller) },
+		DeferAcknowledgment: true, UnlistedOnly: settings.UnlistedOnly,
+		ScreenCall: func(caller client.Peer) client.Verdict { return screenCall(contacts, settings.Screener, caller) },
 	}
 	if previewer := settings.Previewer; previewer != nil {
 		converted.PreviewCall = func(caller client.Peer) client.Verdict {
@@ -192,6 +194,8 @@ type Status struct {
 	Home, Cut     string
 	IsLinkTooSlow bool
 	IsTraceable   bool
+	// UsesUnlistedPortals is set while the portals are from a portal link.
+	UsesUnlistedPortals bool
 	// IsSubscriptionGone asks the application for a new push subscription.
 	IsSubscriptionGone bool
 	// MembershipExpiry is in Unix seconds, and zero unless the membership ends soon.
@@ -210,7 +214,7 @@ func convertStatus(status client.Status) *Status {
 	converted := &Status{
 		State: string(status.State), Region: status.Region, Transport: status.Transport, Home: status.Home, Cut: string(status.Cut),
 		IsLinkTooSlow: status.IsLinkTooSlow, IsTraceable: status.IsTraceable, IsSubscriptionGone: status.IsSubscriptionGone,
-		DroppedCallCount: int32(min(status.DroppedCallCount, math.MaxInt32)),
+		DroppedCallCount: int32(min(status.DroppedCallCount, math.MaxInt32)), UsesUnlistedPortals: status.UsesUnlistedPortals,
 	}
 	if !status.MembershipExpiry.IsZero() {
 		converted.MembershipExpiry = status.MembershipExpiry.Unix()

@@ -33,6 +33,7 @@ type phoneFlags struct {
 	localAddress   netip.Addr
 	takeover       bool
 	directMedia    bool
+	unlistedOnly   bool
 }
 
 func (f *phoneFlags) addProfileFlag(flags *pflag.FlagSet) {
@@ -47,6 +48,7 @@ func (f *phoneFlags) addProfileFlag(flags *pflag.FlagSet) {
 func (f *phoneFlags) addNetworkFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&f.takeover, "login", false, "take the identity over if another device holds it")
 	flags.StringVar(&f.region, "region", "", "use only the portals of this region (default: the nearest)")
+	flags.BoolVar(&f.unlistedOnly, "unlisted-only", false, "contact only the portals of the profile's portal links, and never a listed one")
 	flags.TextVar(&f.localAddress, "local-address", netip.Addr{}, "send to portals from this IP `address` (default: the system chooses)")
 }
 
@@ -65,7 +67,7 @@ func (f *phoneFlags) openProfile(command *cobra.Command) (*client.Profile, *cont
 }
 
 func (f *phoneFlags) completeOptions(options client.Options) client.Options {
-	options.Region, options.DirectMedia = f.region, f.directMedia
+	options.Region, options.DirectMedia, options.UnlistedOnly = f.region, f.directMedia, f.unlistedOnly
 	if f.localAddress.IsValid() {
 		sourceaddress.BindSockets(&options, func() netip.Addr { return f.localAddress })
 	}
@@ -85,7 +87,7 @@ func addSetupHint(err error) error {
 	case errors.Is(err, client.ErrNoMembership):
 		return fmt.Errorf("%w; run 'mist phone request', then 'mist phone install' with the authority's reply, or pass --invitation", err)
 	case errors.Is(err, client.ErrNoBootstrap):
-		return fmt.Errorf("%w; run 'mist phone install' with the network's bootstrap file", err)
+		return fmt.Errorf("%w; run 'mist phone install' with the network's bootstrap file or a portal link", err)
 	case errors.Is(err, client.ErrSecretRequired):
 		return fmt.Errorf("%w; type it in a terminal, or pass --passphrase-file", err)
 	case errors.Is(err, client.ErrNotEncrypted):

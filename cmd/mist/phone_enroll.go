@@ -16,7 +16,7 @@ import (
 
 // addEnrollment lets command create the profile and redeem an invitation before it runs.
 func addEnrollment(command *cobra.Command, flags *phoneFlags) {
-	code := command.Flags().String("invitation", "", "first create the profile if necessary, and become a member with this `code`")
+	code := command.Flags().String("invitation", "", "first create the profile if necessary, and become a member with this `code`, which may be inside a portal link")
 	bootstrapPath := command.Flags().String("bootstrap", "", "with --invitation: install the network's bootstrap `file`")
 	command.Flags().BoolVar(&flags.skipEncryption, "no-encryption", false, "with --invitation: ask for no passphrase for a new profile")
 	flags.addHomeFlag(command, "with --invitation: ")
@@ -27,10 +27,11 @@ func addEnrollment(command *cobra.Command, flags *phoneFlags) {
 		if *code == "" && flags.home != "" {
 			return errors.New("--home needs --invitation, because a member's home never changes")
 		}
-		if _, err := enrollment.ParseCode(*code); err != nil {
+		_, link, err := enrollment.ParseInvitation(*code)
+		if err != nil {
 			return fmt.Errorf("--invitation: %w", err)
 		}
-		profile, err := prepareProfile(command, flags, *bootstrapPath)
+		profile, err := prepareProfile(command, flags, *bootstrapPath, link != nil)
 		if err == nil {
 			err = redeemInvitation(command, flags, profile, *code)
 		}
@@ -38,28 +39,26 @@ func addEnrollment(command *cobra.Command, flags *phoneFlags) {
 	}
 }
 
-func prepareProfile(command *cobra.Command, flags *phoneFlags, bootstrapPath string) (_ *client.Profile, err error) {
-	if bootstrapPath == "" {
-		profile, err := flags.unlockProfile(command)
-		if errors.Is(err, client.ErrNoIdentity) {
-			err = errors.New("--bootstrap: a new profile needs the network's bootstrap file")
+func prepareProfile(command *cobra.Command, flags *phoneFlags, bootstrapPath string, hasPortalLink bool) (_ *client.Profile, err error) {
+	var bootstrap []byte
+	if bootstrapPath != "" {
+		if bootstrap, err = readTextFile(command, bootstrapPath); err != nil {
+			return nil, fmt.Errorf("--bootstrap: %w", err)
 		}
-		return profile, err
-	}
-	bootstrap, err := readTextFile(command, bootstrapPath)
-	if err != nil {
-		return nil, fmt.Errorf("--bootstrap: %w", err)
 	}
 	profile, err := flags.unlockProfile(command)
 	if errors.Is(err, client.ErrNoIdentity) {
+		if bootstrapPath == "" && !hasPortalLink {
+			return nil, errors.New("--bootstrap: a new profile needs the network's bootstrap file")
+		}
 		// The command opens the profile again, and must not ask a second time.
 		flags.passphrase.secret, err = flags.chooseSecret(command, "profile")
 		if err == nil {
 			profile, err = client.CreateProfileWith(client.ProfileOptions{Directory: flags.directory, Secret: flags.passphrase.secret})
 		}
 	}
-	if err != nil {
-		return nil, err
+	if err != nil || bootstrapPath == "" {
+		return profile, err
 	}
 	if err := profile.InstallBootstrap(bootstrap); err != nil {
 		return nil, fmt.Errorf("%s: %w", bootstrapPath, err)

@@ -36,7 +36,7 @@ func newProfileCommands(flags *phoneFlags) []*cobra.Command {
 		newWipeCommand(flags),
 		offerEncryption(newCommand("create", "Create an identity and print its address", cobra.NoArgs, createIdentity)),
 		flags.addHomeFlag(newCommand("request DISPLAY_NAME", "Print a membership request for the network's authority", cobra.MinimumNArgs(1), requestMembership), ""),
-		newCommand("install FILE...", "Install a bootstrap file and a membership certificate (- is standard input)", cobra.MinimumNArgs(1), installFiles),
+		newCommand("install FILE...", "Install a bootstrap file, a portal link or a membership certificate (- is standard input)", cobra.MinimumNArgs(1), installFiles),
 		flags.addHomeFlag(offerEncryption(newCommand("join DISPLAY_NAME CLUSTER_DIRECTORY", "Create, request and install in one step, for a 'mist cluster up' network", cobra.ExactArgs(2), joinTestNetwork)), ""),
 		offerEncryption(newCommand("export FILE", "Write the private key and the membership to a new file, for another device", cobra.ExactArgs(1), exportProfile)),
 		offerEncryption(newCommand("import FILE", "Create the profile from an exported file (- is standard input)", cobra.ExactArgs(1), importProfile)),
@@ -100,23 +100,32 @@ func readInputFile(command *cobra.Command, path string) ([]byte, error) {
 }
 
 // installFiles accepts the files in any order, and both in one. The bootstrap file goes first, because it
-// verifies the certificate.
+// verifies a portal link. Either verifies the certificate.
 func installFiles(command *cobra.Command, flags *phoneFlags, paths []string) error {
 	profile, err := flags.unlockProfile(command)
 	if err != nil {
 		return err
 	}
-	contents, hasBootstrap := make([][]byte, len(paths)), make([]bool, len(paths))
+	contents, isInstalled := make([][]byte, len(paths)), make([]bool, len(paths))
 	for index, path := range paths {
 		contents[index], err = readInputFile(command, path)
 		if err != nil {
 			return err
 		}
 		if err := profile.InstallBootstrap(contents[index]); err == nil {
-			hasBootstrap[index] = true
+			isInstalled[index] = true
 			fmt.Fprintln(command.OutOrStdout(), "Installed the bootstrap file.")
 		} else if !textfile.IsBlockMissing(err) {
 			return fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	for index, path := range paths {
+		if text := string(textfile.Normalize(contents[index])); client.HasPortalLink(text) {
+			if err := profile.AddPortalLink(text); err != nil {
+				return fmt.Errorf("%s: %w", path, err)
+			}
+			isInstalled[index] = true
+			fmt.Fprintln(command.OutOrStdout(), "Installed the portal link.")
 		}
 	}
 	for index, path := range paths {
@@ -130,7 +139,7 @@ func installFiles(command *cobra.Command, flags *phoneFlags, paths []string) err
 				safetext.Quote(membership.DisplayName), membership.Expiry.Format(time.DateOnly))
 		case !textfile.IsBlockMissing(err):
 			return fmt.Errorf("%s: %w", path, err)
-		case !hasBootstrap[index]:
+		case !isInstalled[index]:
 			return fmt.Errorf("%s: not a bootstrap file or a membership certificate, or not a complete one from its BEGIN line to its END line", path)
 		}
 	}

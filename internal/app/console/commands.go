@@ -48,6 +48,8 @@ func ListCommands() []Command {
 		{"callers", "anyone|contacts", "Let anyone ring, or ignore all but your contacts", true, parsePolicy, (*session).setCallerPolicy},
 		{"status", "", "Show the state of the connection", false, nil, (*session).showStatus},
 		{"roam", "[REGION]", "Move to fresh portals, of the named or else the nearest region", false, func(r *request, text string) { r.Region = text }, (*session).changeNetwork},
+		{"add-portals", "LINK", "Store a portal link, for when the listed portals are blocked", true, func(r *request, text string) { r.Link = text }, (*session).addPortalLink},
+		{"remove-portals", "", "Delete all portal links", true, nil, (*session).removePortalLinks},
 		{"login", "", "Move your identity to this device", false, nil, (*session).logIn},
 		{"logout", "", "Remove your registration from the network", false, nil, (*session).logOut},
 		{"suspend", "URL P256DH AUTH", "Send nothing, and let calls push to this Web Push subscription", false, parseSubscription, (*session).suspendPhone},

@@ -138,7 +138,7 @@ func (s *session) reportStatus() <-chan struct{} {
 		report.IsLinkTooSlow != previous.IsLinkTooSlow || report.IsTraceable != previous.IsTraceable ||
 		report.IsSubscriptionGone != previous.IsSubscriptionGone || report.Cut != previous.Cut ||
 		errors.Is(status.Err, client.ErrRegionIsolated) != errors.Is(s.status.Err, client.ErrRegionIsolated) ||
-		status.State == client.StateOnline && (report.Region != previous.Region || report.Transport != previous.Transport) {
+		status.State == client.StateOnline && (report.Region != previous.Region || report.Transport != previous.Transport || report.IsUnlisted != previous.IsUnlisted) {
 		s.emit(report)
 	}
 	if expiry := status.MembershipExpiry; !expiry.IsZero() && !expiry.Equal(s.status.MembershipExpiry) {

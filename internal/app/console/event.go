@@ -59,6 +59,7 @@ type event struct {
 	IsSubscriptionGone bool       `json:"subscription_gone,omitempty"`
 	IsLinkTooSlow      bool       `json:"link_too_slow,omitempty"`
 	IsTraceable        bool       `json:"traceable,omitempty"`
+	IsUnlisted         bool       `json:"unlisted,omitempty"`
 	Expiry             time.Time  `json:"expiry,omitzero"`
 
 	Call        int            `json:"call,omitempty"`
@@ -98,7 +99,7 @@ func (e *event) setDescription(description []byte) {
 
 func newStatusEvent(status client.Status) *event {
 	report := &event{Event: eventStatus, State: string(status.State), Region: status.Region, Transport: status.Transport, IsLinkTooSlow: status.IsLinkTooSlow, IsTraceable: status.IsTraceable}
-	report.IsSubscriptionGone, report.Home, report.Cut = status.IsSubscriptionGone, status.Home, status.Cut
+	report.IsSubscriptionGone, report.Home, report.Cut, report.IsUnlisted = status.IsSubscriptionGone, status.Home, status.Cut, status.UsesUnlistedPortals
 	if status.Err == nil {
 		return report
 	}

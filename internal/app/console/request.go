@@ -30,6 +30,7 @@ type request struct {
 	Timeout     string  `json:"timeout"`
 	Policy      string  `json:"policy"`
 	Region      string  `json:"region"`
+	Link        string  `json:"link"`
 	Endpoint    string  `json:"endpoint"`
 	PublicKey   string  `json:"p256dh"`
 	AuthSecret  string  `json:"auth"`
@@ -103,6 +104,8 @@ var commandFields = map[string][]string{
 	"callers":  {"policy"},
 	"roam":     {"region"},
 	"suspend":  {"endpoint", "p256dh", "auth"},
+
+	"add-portals": {"link"},
 }
 
 // checkFields refuses a value in another command's field. The command would otherwise act on its default, such as

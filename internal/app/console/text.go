@@ -27,6 +27,9 @@ func formatEvent(e *event) string {
 		return fmt.Sprintf("Your address is %s\nType \"help\" for the commands.", e.Address)
 	case eventStatus:
 		text := formatStatus(e)
+		if e.IsUnlisted && e.State == string(client.StateOnline) {
+			text += " The portals are unlisted ones."
+		}
 		if e.IsLinkTooSlow {
 			text += " The connection is too slow, so calls may fail."
 		}
@@ -42,7 +45,10 @@ func formatEvent(e *event) string {
 	case eventRenewed:
 		return "Your membership was renewed."
 	case eventOK:
-		return map[string]string{"add": "Added.", "remove": "Removed.", "block": "Blocked.", "unblock": "Unblocked.", "withheld": "Saved.", "callers": "Saved."}[e.Command]
+		return map[string]string{
+			"add": "Added.", "remove": "Removed.", "block": "Blocked.", "unblock": "Unblocked.", "withheld": "Saved.", "callers": "Saved.",
+			"add-portals": "Added.", "remove-portals": "Removed.",
+		}[e.Command]
 	case eventError:
 		return "Error: " + safetext.Escape(e.Message)
 	case eventCalling:

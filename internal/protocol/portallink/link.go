@@ -142,8 +142,8 @@ func (c *Contents) validate() error {
 
 // CheckSigner returns ErrForeign unless the link's signer is one of trusted, or the successor of one.
 func (l *Link) CheckSigner(trusted []ed25519.PublicKey) error {
-	succession := topology.Succession{PublicKey: l.Authority, Endorsement: l.Endorsement}
-	if !slices.ContainsFunc(trusted, func(key ed25519.PublicKey) bool { return key.Equal(l.Authority) || succession.IsEndorsedBy(key) }) {
+	record := topology.AuthorityKeyRecord{PublicKey: l.Authority, Endorsement: l.Endorsement}
+	if !slices.ContainsFunc(trusted, func(key ed25519.PublicKey) bool { return key.Equal(l.Authority) || record.IsEndorsedBy(key) }) {
 		return ErrForeign
 	}
 	return nil

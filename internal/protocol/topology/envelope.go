@@ -32,7 +32,7 @@ type AuthorityKeyRecord struct {
 }
 
 // IsEndorsedBy reports whether predecessor has signed the key.
-func (s *Succession) IsEndorsedBy(predecessor ed25519.PublicKey) bool {
+func (s *AuthorityKeyRecord) IsEndorsedBy(predecessor ed25519.PublicKey) bool {
 	return ed25519.Verify(predecessor, addLabel(successionLabel, s.PublicKey), s.Endorsement)
 }
 
