@@ -43,7 +43,7 @@ func TestNoSearchProbeIsSentFromANewSourceAddress(t *testing.T) {
 		sockets.watchSourceAddresses(make([]netip.AddrPort, 1), func(netip.AddrPort) netip.Addr { return source })
 		for portal, expectsPacket := range []bool{true, false} {
 			address := getAddress(1, portal, UDP4)
-			(&search{sockets: sockets}).probeUDP(t.Context(), 1, &topology.PortalEntry{Addresses: []netip.AddrPort{address}})
+			(&search{sockets: sockets}).probeUDP(t.Context(), Route{Region: 1}, &topology.PortalEntry{Addresses: []netip.AddrPort{address}})
 			_, isSent := socket.probed.Load(address)
 			require.Equal(t, expectsPacket, isSent)
 			source = source.Next()

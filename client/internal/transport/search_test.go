@@ -118,13 +118,13 @@ func overIPv4(milliseconds ...int) func(int, int, Kind) time.Duration {
 
 func TestFindRoute(t *testing.T) {
 	const millisecond = time.Millisecond
-	require.Equal(t, searchResult{route: Route{2, UDP4}, duration: 20 * millisecond, hasProbedRegion3: true},
+	require.Equal(t, searchResult{route: Route{Region: 2, Kind: UDP4}, duration: 20 * millisecond, hasProbedRegion3: true},
 		runSearch(t, 0, overIPv4(90, 20, 25)), "the nearest region wins")
-	require.Equal(t, searchResult{route: Route{1, UDP4}, duration: 30 * millisecond},
+	require.Equal(t, searchResult{route: Route{Region: 1, Kind: UDP4}, duration: 30 * millisecond},
 		runSearch(t, 1, overIPv4(30, 5, 5)), "a nearby previous region is kept, and no other is probed")
-	require.Equal(t, searchResult{route: Route{3, UDP4}, duration: timing.ProbeHeadStart + 10*millisecond, hasProbedRegion3: true},
+	require.Equal(t, searchResult{route: Route{Region: 3, Kind: UDP4}, duration: timing.ProbeHeadStart + 10*millisecond, hasProbedRegion3: true},
 		runSearch(t, 1, overIPv4(80, 80, 10)), "a distant previous region is left")
-	require.Equal(t, searchResult{route: Route{2, UDP4}, duration: 650 * millisecond, hasProbedRegion3: true},
+	require.Equal(t, searchResult{route: Route{Region: 2, Kind: UDP4}, duration: 650 * millisecond, hasProbedRegion3: true},
 		runSearch(t, 0, overIPv4(0, 650, 0)), "a satellite link needs no WebSocket")
 
 	result := runSearch(t, 0, func(region, portal int, kind Kind) time.Duration {
@@ -133,7 +133,7 @@ func TestFindRoute(t *testing.T) {
 		}
 		return 0
 	})
-	require.Equal(t, Route{2, UDP6}, result.route, "later rounds reach every portal and both address families")
+	require.Equal(t, Route{Region: 2, Kind: UDP6}, result.route, "later rounds reach every portal and both address families")
 
 	result = runSearch(t, 0, overIPv4(0, 0, 0))
 	require.ErrorIs(t, result.err, ErrNoReply)

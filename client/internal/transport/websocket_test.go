@@ -111,7 +111,7 @@ func TestProbesAndPacketsShareOneConnectionAndOtherRegionsAreClosed(t *testing.T
 	for _, searched := range [][]topology.Region{regions, regions[:1]} {
 		route, err := sockets.FindRoute(t.Context(), Query{Regions: searched})
 		require.NoError(t, err)
-		require.Equal(t, Route{1, WebSocket}, route.Route)
+		require.Equal(t, Route{Region: 1, Kind: WebSocket}, route.Route)
 		require.NotContains(t, sockets.webSockets, topology.RouterID(2))
 		<-otherClosed
 		packet := (&access.Packet{Kind: access.PacketReset, ID: 7}).Append(nil)
