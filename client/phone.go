@@ -47,7 +47,7 @@ type Options struct {
 	// That saves their detour and works in a network without one, but it shows the phone's address to the
 	// other party, even one who never answers. Set it only if the user accepts that. See journal/relayed-media.md.
 	DirectMedia bool
-	// Region restricts the phone to the portals of the named region. Empty means the nearest region.
+	// Region restricts the phone to the listed portals of the named region, and those of its portal links. Empty means the nearest region.
 	Region string
 	// UnlistedOnly keeps the phone from contacting any listed portal, which would show the access network that it uses mist. It is off
 	// because the phone is then unreachable whenever the few portals of its links are. Set it for a user who must not be seen

@@ -3,7 +3,6 @@ package client
 import (
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -74,11 +73,10 @@ func (u *unlistedPortals) replacePortals(directory *topology.Directory) {
 	}
 }
 
-// listUnlistedSets returns the sets that Options.Region permits, the preferred one first.
+// listUnlistedSets returns the sets whose regions exist, the preferred one first. Options.Region does not apply, because the user has chosen them.
 func (p *Phone) listUnlistedSets() (sets []transport.UnlistedSet) {
 	for _, link := range p.unlisted.links {
-		name := findRegionName(p.store.directory, topology.Home(link.Region.ID))
-		if p.store.isComplete() && (name == "" || p.options.Region != "" && !strings.EqualFold(name, p.options.Region)) {
+		if p.store.isComplete() && findRegionName(p.store.directory, topology.Home(link.Region.ID)) == "" {
 			continue
 		}
 		index := len(sets)

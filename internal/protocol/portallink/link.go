@@ -19,8 +19,10 @@ import (
 )
 
 const (
-	// MinPortalCount lets a phone keep two attachments. MaxPortalCount bounds what one link reveals, and its QR code.
-	MinPortalCount, MaxPortalCount = 2, 4
+	// MinPortalCount lets a phone keep two attachments.
+	MinPortalCount = 2
+	// MaxPortalCount bounds what one link reveals, and its QR code.
+	MaxPortalCount = 4
 	// maxSignedSize keeps a link, with an invitation code and a web phone's URL, within one QR code.
 	maxSignedSize = 1200
 
