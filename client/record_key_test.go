@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/mist/internal/testutil/shorttest"
 )
 
 func generateSecret(t *testing.T) Secret {
@@ -18,6 +20,7 @@ func generateSecret(t *testing.T) Secret {
 }
 
 func TestChangeOfSecretReplacesTheRecordKeyDespiteCrashes(t *testing.T) {
+	shorttest.SkipUnlessSelected(t)
 	expected, original := buildPlaintextRecords(t), readFiles(t, "testdata/v1/encrypted")
 	secrets := []Secret{fixtureSecret, generateSecret(t), generateSecret(t)}
 	_, originalKey, err := parseKeyFile(original[keyFileName], fixtureSecret)

@@ -10,9 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/mist/client"
+	"github.com/vanterra/mist/internal/testutil/shorttest"
 )
 
 func TestProfileIsEncryptedMovedAndWipedWithoutTerminal(t *testing.T) {
+	shorttest.SkipUnlessSelected(t)
 	directory := t.TempDir()
 	require.NoError(t, os.CopyFS(filepath.Join(directory, "old"), os.DirFS("../../client/testdata/v1/profile")))
 	t.Chdir(directory)

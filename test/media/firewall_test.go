@@ -20,6 +20,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/protocol/turnrest"
 	"github.com/vanterra/mist/internal/testutil/localphonetest"
+	"github.com/vanterra/mist/internal/testutil/shorttest"
 	"github.com/vanterra/mist/internal/testutil/turntest"
 )
 
@@ -41,6 +42,7 @@ func runInNetworkNamespace(t *testing.T) {
 }
 
 func TestFirewallRulesLimitWhatMembersCanDoWithCoturn(t *testing.T) {
+	shorttest.SkipUnlessSelected(t)
 	nftPath, ipPath := localphonetest.RequireProgram(t, "nft", "nftables"), localphonetest.RequireProgram(t, "ip", "iproute2")
 	localphonetest.RequireProgram(t, "turnserver", "coturn")
 	if os.Getenv(namespaceVariable) == "" {

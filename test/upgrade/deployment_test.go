@@ -18,6 +18,7 @@ import (
 	"github.com/vanterra/mist/internal/lab/localphone"
 	"github.com/vanterra/mist/internal/testutil/localphonetest"
 	"github.com/vanterra/mist/internal/testutil/moduletest"
+	"github.com/vanterra/mist/internal/testutil/shorttest"
 )
 
 const basePort = 17400
@@ -25,6 +26,7 @@ const basePort = 17400
 // buildRelease returns the binary of a commit, and that commit's sources.
 func buildRelease(t *testing.T, commit string) (binary, sourceDirectory string) {
 	t.Helper()
+	shorttest.SkipUnlessSelected(t)
 	root, sourceDirectory := moduletest.GetPath(t, "."), t.TempDir()
 	archive := filepath.Join(t.TempDir(), "source.tar")
 	if output, err := exec.CommandContext(t.Context(), "git", "-C", root, "archive", "--output", archive, commit).CombinedOutput(); err != nil {

@@ -15,6 +15,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/nat64"
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/testutil/dnstest"
+	"github.com/vanterra/mist/internal/testutil/shorttest"
 )
 
 // nat64Examples are those of RFC 6052, section 2.4. No real socket receives these addresses.
@@ -98,6 +99,7 @@ func TestNetworkWithoutNAT64KeepsItsError(t *testing.T) {
 }
 
 func TestFailedSearchLooksUpTheNAT64PrefixAgain(t *testing.T) {
+	shorttest.SkipUnlessSelected(t)
 	t.Parallel()
 	var queryCount atomic.Int32
 	sockets := openIPv6Only(t, dnstest.NewDNS64(nat64.WellKnownPrefix, &queryCount), nat64.EmbedAddress(nat64.WellKnownPrefix, examplePortal))

@@ -12,9 +12,11 @@ import (
 	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/testutil/codectest"
+	"github.com/vanterra/mist/internal/testutil/shorttest"
 )
 
 func TestServiceCheckNamesAWrongKeyAndAWrongClock(t *testing.T) {
+	shorttest.SkipUnlessSelected(t)
 	startService := func(key crypt.LayerKey, clockOffset time.Duration) Endpoint {
 		socket, err := net.ListenPacket("udp", "127.0.0.1:0")
 		require.NoError(t, err)

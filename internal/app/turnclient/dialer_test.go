@@ -17,6 +17,7 @@ import (
 
 	"github.com/vanterra/mist/client"
 	"github.com/vanterra/mist/internal/testutil/dnstest"
+	"github.com/vanterra/mist/internal/testutil/shorttest"
 )
 
 // serverAddress is reserved for documentation. No real socket receives it.
@@ -101,6 +102,7 @@ func TestAllocationThroughProxy(t *testing.T) {
 }
 
 func TestDirectConnectionFollowsAFailedTunnel(t *testing.T) {
+	shorttest.SkipUnlessSelected(t)
 	addresses := startLoopbackServer(t)
 	for name, serveTunnel := range map[string]func(net.Conn){
 		"closed": func(tunnel net.Conn) { _, _ = tunnel.Read(make([]byte, 1)) },

@@ -10,6 +10,7 @@ import (
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/testutil/shorttest"
 )
 
 const documentSize = corePartSize + regionCount*regionPartSize
@@ -78,6 +79,7 @@ func TestUpdateLeavesItsRegionAlthoughItsFirstRecipientsCrash(t *testing.T) {
 }
 
 func TestRoutersConvergeAfterRandomFaults(t *testing.T) {
+	shorttest.SkipUnlessSelected(t)
 	for seed := range byte(24) {
 		n := newNetwork(t, seed)
 		n.filter = func(_, _ *router, _ *message) bool { return n.random.IntN(100) > 0 }

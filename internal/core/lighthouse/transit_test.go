@@ -15,6 +15,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/protocol/wire"
+	"github.com/vanterra/mist/internal/testutil/shorttest"
 )
 
 var regionalLighthouse = topology.Router{ID: 4, Level: topology.Lighthouse, Group: 0x0107, Home: 5}
@@ -115,6 +116,7 @@ func TestCertificateOfAnotherHomeIsDenied(t *testing.T) {
 }
 
 func TestRegionalGroupRefusesCallsToOtherHomesWhileItsUplinkIsFull(t *testing.T) {
+	shorttest.SkipUnlessSelected(t)
 	// 15 calls/s are below the lowest rate of a gate that counts in calls.
 	const callerCount, dialInterval = 150, time.Second / 15
 	for name, test := range map[string]struct {

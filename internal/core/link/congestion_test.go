@@ -12,6 +12,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/wire"
+	"github.com/vanterra/mist/internal/testutil/shorttest"
 )
 
 const testFrameSize = 300
@@ -68,6 +69,7 @@ func TestLoneFrameIsRepairedInOneTimeout(t *testing.T) {
 }
 
 func TestSharedBottleneckStaysFullOfTimelyWork(t *testing.T) {
+	shorttest.SkipUnlessSelected(t)
 	for name, test := range map[string]struct {
 		bufferDelay, maxLatency time.Duration
 		minGoodput              float64

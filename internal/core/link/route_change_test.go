@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/mist/internal/protocol/wire"
+	"github.com/vanterra/mist/internal/testutil/shorttest"
 )
 
 // pathConditions apply to both directions of a link. A zero bytesPerSecond means unlimited capacity.
@@ -36,6 +37,7 @@ func measureAfterChanges(t *testing.T, seed uint64, frameRate float64, changes .
 }
 
 func TestRateDoesNotDependOnEarlierConditions(t *testing.T) {
+	shorttest.SkipUnlessSelected(t)
 	const ms, recoveryTime = time.Millisecond, 40 * time.Second
 	initial := pathConditions{delay: 80 * ms, loss: 0.003, duration: 5 * time.Second}
 	sequences := [][]pathConditions{

@@ -23,6 +23,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/protocol/wire"
 	"github.com/vanterra/mist/internal/router/walltime"
+	"github.com/vanterra/mist/internal/testutil/shorttest"
 )
 
 // testRouter is a running Loop whose core passes frames to a channel.
@@ -175,6 +176,7 @@ func (f portFilter) ReadInput() Input {
 }
 
 func TestRedialLeavesASourcePortThatCarriesNoDatagrams(t *testing.T) {
+	shorttest.SkipUnlessSelected(t)
 	t.Parallel()
 	authority := pki.GenerateKey()
 	relay, spine, otherSpine := newTestRouter(t, 1, topology.Relay), newTestRouter(t, 2, topology.Spine), newTestRouter(t, 3, topology.Spine)

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/vanterra/mist/internal/lab/cluster"
+	"github.com/vanterra/mist/internal/testutil/shorttest"
 )
 
 // buildOnce keeps the binary in the checkout's bin directory, which git ignores. The go command replaces
@@ -76,16 +77,16 @@ func GetBinary() (string, error) {
 	return buildOnce()
 }
 
-// BuildBinary is GetBinary, and fails tb on an error.
+// BuildBinary is GetBinary, and fails tb on an error. With -short it skips a test that -run has not selected.
 func BuildBinary(tb testing.TB) string {
 	tb.Helper()
+	shorttest.SkipUnlessSelected(tb)
 	path, err := GetBinary()
 	require.NoError(tb, err)
 	return path
 }
 
-// SkipIfShort skips a test that takes about a minute or more, if -short is set. On two CPUs, those of one package would
-// together exceed the default timeout of go test.
+// SkipIfShort skips a test that takes about a minute or more, if -short is set.
 func SkipIfShort(tb testing.TB) {
 	tb.Helper()
 	if testing.Short() {

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/vanterra/mist/internal/testutil/shorttest"
 )
 
 // testNameVariable names the test whose body a child process runs.
@@ -26,6 +28,7 @@ var (
 // A failure of a testing.T cannot be undone, so body runs in a child process, which starts t's test function again.
 func ExpectFailure(t *testing.T, failurePattern string, body func(*testing.T)) {
 	t.Helper()
+	shorttest.SkipUnlessSelected(t)
 	if os.Getenv(testNameVariable) == t.Name() {
 		body(t)
 		return

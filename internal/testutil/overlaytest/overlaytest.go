@@ -22,6 +22,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/mist/internal/testutil/moduletest"
+	"github.com/vanterra/mist/internal/testutil/shorttest"
 )
 
 // Patch inserts a statement at the start of a function.
@@ -42,6 +43,7 @@ type Patch struct {
 // Write returns the path of a file for go's -overlay flag that applies patches.
 func Write(tb testing.TB, patches []Patch) string {
 	tb.Helper()
+	shorttest.SkipUnlessSelected(tb)
 	directory, replacements := tb.TempDir(), map[string]string{}
 	for index, patch := range patches {
 		matchCount := 0

@@ -16,9 +16,11 @@ import (
 	"github.com/vanterra/mist/internal/lab/localphone"
 	"github.com/vanterra/mist/internal/lab/turnserver"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/testutil/shorttest"
 )
 
 func TestSilentURLsDoNotExhaustTheSetupTimeout(t *testing.T) {
+	shorttest.SkipUnlessSelected(t)
 	const secret = "secret"
 	address := netip.AddrPortFrom(localphone.DrawLoopbackAddress(), 3478)
 	server, err := turnserver.Start(address, secret)

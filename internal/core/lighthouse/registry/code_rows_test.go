@@ -11,6 +11,7 @@ import (
 
 	"github.com/vanterra/mist/internal/protocol/identity/enrollment"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/testutil/shorttest"
 )
 
 // listModelRowKeys returns keys whose slots inboxModel.publishMove moves.
@@ -74,6 +75,7 @@ func (p *codeRowProposer) proposeRows() {
 }
 
 func TestFirstReportedCodeRowIsFinalThroughMovesAndRandomFaults(t *testing.T) {
+	shorttest.SkipUnlessSelected(t)
 	keys := listModelRowKeys(400)
 	for seed := range *modelSeedCount {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {

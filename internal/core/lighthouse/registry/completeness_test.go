@@ -16,6 +16,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/router/storage"
 	"github.com/vanterra/mist/internal/testutil/registrytest"
+	"github.com/vanterra/mist/internal/testutil/shorttest"
 )
 
 // newCompactedStorage returns a storage whose records follow a discarded one.
@@ -121,6 +122,7 @@ func buildCheckpointedLogs(t *testing.T, rowCount int, hasSnapshot bool) (g *tes
 }
 
 func TestTruncatedLogIsRefusedOrCompleted(t *testing.T) {
+	shorttest.SkipUnlessSelected(t)
 	for _, rowCount := range []int{24, 2 * chunkRowCount, 2*chunkRowCount + 76} {
 		for _, hasSnapshot := range []bool{false, true} {
 			for _, format := range []int{3, 4, 5} {

@@ -19,6 +19,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/protocol/wire"
 	"github.com/vanterra/mist/internal/testutil/registrytest"
+	"github.com/vanterra/mist/internal/testutil/shorttest"
 )
 
 var modelSeedCount = flag.Uint64("inbox-seeds", 6, "the number of random schedules of each inbox model test")
@@ -231,6 +232,7 @@ func (model *inboxModel) publishMove(ownerIndex int) {
 }
 
 func TestInboxesMatchTheModelThroughMovesAndRandomFaults(t *testing.T) {
+	shorttest.SkipUnlessSelected(t)
 	for seed := range *modelSeedCount {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			model := startInboxModel(t, seed, 2)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/vanterra/mist/internal/protocol/identity/revocation"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/testutil/shorttest"
 )
 
 // buildList revokes the identities of makeID from first up to, but not including, end.
@@ -108,6 +109,7 @@ func (model *inboxModel) installListUntilCommit(list revocation.List, isCommitte
 }
 
 func TestCommittedListSurvivesMovesAndRandomFaults(t *testing.T) {
+	shorttest.SkipUnlessSelected(t)
 	const entryCount = 3000
 	list := buildList(0, entryCount, revocation.Never)
 	for seed := range *modelSeedCount {

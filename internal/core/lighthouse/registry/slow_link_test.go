@@ -9,6 +9,7 @@ import (
 
 	"github.com/vanterra/mist/internal/protocol/push"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/testutil/shorttest"
 )
 
 // buildLargeCheckpoint returns the records of a checkpoint with bindingCount bindings.
@@ -27,6 +28,7 @@ func buildLargeCheckpoint(bindingCount int, token *push.SealedToken) [][]byte {
 }
 
 func TestSnapshotToTheOnlyFollowerEndsOnASlowLink(t *testing.T) {
+	shorttest.SkipUnlessSelected(t)
 	const bindingCount, bitRate = 120_000, 5_000_000
 	for _, token := range []*push.SealedToken{nil, {1}} {
 		records := buildLargeCheckpoint(bindingCount, token)

@@ -18,6 +18,7 @@ import (
 
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/lab/simnet/explorer"
+	"github.com/vanterra/mist/internal/testutil/shorttest"
 )
 
 var (
@@ -68,6 +69,7 @@ func runScenarios(count uint64, generate func(uint64) *explorer.Scenario, collec
 }
 
 func TestSeeds(t *testing.T) {
+	shorttest.SkipUnlessSelected(t)
 	var runCount, failureCount int
 	var duration time.Duration
 	counts := map[string]int{}
@@ -103,6 +105,7 @@ func TestSeeds(t *testing.T) {
 // A few attempts in 10,000 lose several retransmissions in a row to routers that are not suspected yet.
 // Those are logged, and only their share is limited.
 func TestFailover(t *testing.T) {
+	shorttest.SkipUnlessSelected(t)
 	const maxSlowShare = 0.01
 	attemptCounts, slowCounts := map[string]int{}, map[string]int{}
 	runScenarios(*seedCount/4, explorer.NewFailoverScenario, func(scenario *explorer.Scenario, result explorer.Result) bool {
@@ -144,6 +147,7 @@ func TestReplay(t *testing.T) {
 // The trace holds the checksum of every message that leaves a level, so equal traces mean equal bytes at
 // equal times.
 func TestSeedDeterminesTrace(t *testing.T) {
+	shorttest.SkipUnlessSelected(t)
 	const count = 6
 	traces := map[string]bool{}
 	for seed := range uint64(count) {
