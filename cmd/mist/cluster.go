@@ -9,6 +9,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -48,6 +49,10 @@ func newClusterUpCommand() *cobra.Command {
 	flags.StringVar(&options.Source, "from", "", "start one host's share of the network that 'mist cluster generate' wrote to this directory")
 	flags.StringVar(&options.Host, "host", "", "the host whose share to start")
 	flags.StringArrayVar(&options.PushServices, "push-service", nil, "give a new cluster a push gateway that may contact this `origin`, as in https://ntfy.sh, or 'simulated' for 'mist sim' (repeatable)")
+	flags.BoolVar(&options.HasIssuer, "issuer", false, "give a new cluster an issuer, for invitations")
+	flags.Uint8Var(&options.UnlistedSetCount, "unlisted-sets", 0, "give a new cluster this `number` of sets of three unlisted portals")
+	command.MarkFlagsMutuallyExclusive("from", "issuer")
+	command.MarkFlagsMutuallyExclusive("from", "unlisted-sets")
 	command.MarkFlagsMutuallyExclusive("from", "push-service")
 	command.MarkFlagsRequiredTogether("from", "host")
 	command.MarkFlagsMutuallyExclusive("from", "topology")
@@ -75,6 +80,12 @@ func runCluster(ctx context.Context, options cluster.Options, output io.Writer) 
 			}
 			for _, gateway := range running.PushGateways {
 				fmt.Fprintf(output, "  push gateway:   %s%s\n", gateway.Address, formatHomeSuffix(gateway.HomeName))
+			}
+			if len(running.ListPortalLinks()) > 0 {
+				fmt.Fprintf(output, "  portal links:   %s\n", running.GetPortalLinksPath())
+			}
+			if running.HasIssuer() {
+				fmt.Fprintf(output, "  invitations:    mist issuer %s invite NAME\n", strings.Join(running.GetIssuerFlags(), " "))
 			}
 			<-ctx.Done()
 		}

@@ -115,7 +115,7 @@ func (i *issuerCommands) newInviteCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := links.prepare(); err != nil {
+		if err := links.prepare(command, file.Authorities); err != nil {
 			return err
 		}
 		codes, err := issuer.New(file, i.database).CreateInvitations(records, time.Now(), time.Now().Add(lifetime))
@@ -133,7 +133,11 @@ func (i *issuerCommands) newCancelCommand() *cobra.Command {
 	command.Flags().TextVar(&listenAddress, "listen", netip.AddrPort{}, "UDP `address` for the lighthouses while the service is stopped (default: the one in the topology)")
 	path := command.Flags().String("file", "", "text or CSV `file` with one code in each row, such as the output of invite (- reads standard input)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		codes, err := parseBatch(command, arguments, *path, enrollment.ParseCode, listfile.ReadCodes)
+		parseCode := func(text string) (enrollment.Code, error) {
+			code, _, err := enrollment.ParseInvitation(text)
+			return code, err
+		}
+		codes, err := parseBatch(command, arguments, *path, parseCode, listfile.ReadCodes)
 		if err != nil {
 			return err
 		}

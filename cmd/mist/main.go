@@ -62,6 +62,7 @@ func newRootCommand() *cobra.Command {
 		newSIPGatewayCommand(),
 		newPushGatewayCommand(),
 		newIssuerCommand(),
+		newPortalLinkCommand(),
 	)
 	root.AddCommand(newLabCommands()...)
 	return root

@@ -18,6 +18,7 @@ func newRouterInitCommand() *cobra.Command {
 	var directory string
 	var listenAddress netip.AddrPort
 	var adminIP netip.Addr
+	var isUnlisted bool
 	config := bundle.NewDefaultConfig()
 	command := &cobra.Command{
 		Use:   "init LEVEL NAME",
@@ -35,8 +36,18 @@ func newRouterInitCommand() *cobra.Command {
 				return fmt.Errorf("--listen: has port %d, expected 1 to %d", listenAddress.Port(), limit)
 			}
 			config.SetListeners(level, listenAddress, adminIP)
-			if err := bundle.CheckExistingConfig(directory, level, func(existing *bundle.Listen) error {
-				if command.Flags().Changed("listen") && existing.Link != listenAddress && !slices.Contains(existing.UDP, listenAddress) {
+			if isUnlisted {
+				if level != topology.Portal {
+					return fmt.Errorf("--unlisted: needs the level portal, but got %s", level)
+				}
+				config.Listen.UDP = nil
+				if !command.Flags().Changed("listen") {
+					config.Listen.WebSocket = netip.MustParseAddrPort("[::]:443")
+				}
+			}
+			if err := bundle.CheckExistingConfig(directory, level, isUnlisted, func(existing *bundle.Listen) error {
+				if command.Flags().Changed("listen") && existing.Link != listenAddress && !slices.Contains(existing.UDP, listenAddress) &&
+					(!isUnlisted || existing.WebSocket != config.Listen.WebSocket) {
 					return fmt.Errorf("it does not have --listen %s", listenAddress)
 				}
 				if command.Flags().Changed("admin-ip") && existing.Admin.Addr() != adminIP {
@@ -60,6 +71,7 @@ func newRouterInitCommand() *cobra.Command {
 	command.Flags().StringVar(&directory, "dir", ".", "the router's directory")
 	command.Flags().TextVar(&listenAddress, "listen", netip.MustParseAddrPort("0.0.0.0:7400"),
 		"local `IP:PORT` of links or UDP; WebSocket uses the next port, and admin the one after")
+	command.Flags().BoolVar(&isUnlisted, "unlisted", false, "configure an unlisted portal: no UDP, and WebSockets on port 443 unless --listen is given")
 	command.Flags().TextVar(&adminIP, "admin-ip", config.Listen.Admin.Addr(), "local `IP` of the admin listener")
 	return command
 }

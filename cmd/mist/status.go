@@ -62,7 +62,11 @@ func listPublicEndpoints(spec *topologyfile.Spec, routers []*status.Router) (end
 		isReady[router.Name] = router.Report != nil && router.Report.Ready
 	}
 	for _, router := range spec.Routers {
-		if isReady[router.Name] {
+		if isReady[router.Name] && router.IsUnlisted() {
+			endpoints = append(endpoints, reachability.NewUnlistedEndpoint(&topology.PortalEntry{
+				WebSocketURL: router.WebSocketURL, WebSocketIP: router.GetWebSocketIP(), WebSocketKeepsTraces: router.WebSocketKeepsTraces,
+			}))
+		} else if isReady[router.Name] {
 			entry := topology.PortalEntry{Addresses: router.UDP, WebSocketURL: router.WebSocketURL, WebSocketKeepsTraces: router.WebSocketKeepsTraces}
 			endpoints = append(endpoints, reachability.ListPortalEndpoints(&entry)...)
 		}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/vanterra/mist/internal/config/bundle"
 	"github.com/vanterra/mist/internal/router/acme"
-	"github.com/vanterra/mist/internal/router/wss"
 )
 
 // newACMEManager returns nil unless the configuration has a certificate authority.
@@ -22,14 +21,12 @@ func (r *Router) newACMEManager() *acme.Manager {
 	})
 }
 
-// selectCertificate falls back to the self-signed certificate until manager has one, so that native phones can connect.
-func (r *Router) selectCertificate(manager *acme.Manager) wss.CertificateSelector {
-	return func(hello *tls.ClientHelloInfo) *tls.Certificate {
-		if manager != nil {
-			if certificate := manager.FindCertificate(hello); certificate != nil {
-				return certificate
-			}
+// selectCertificate falls back to the self-signed certificate until acmeManager has one, so that native phones can connect to a listed portal.
+func (r *Router) selectCertificate(hello *tls.ClientHelloInfo) *tls.Certificate {
+	if r.acmeManager != nil {
+		if certificate := r.acmeManager.FindCertificate(hello); certificate != nil {
+			return certificate
 		}
-		return r.configuration.Load().webSocketCertificate
 	}
+	return r.configuration.Load().webSocketCertificate
 }

@@ -70,7 +70,11 @@ func (r *Router) installDirectory(loaded *bundle.Bundle) {
 func (r *Router) createPortal(loaded *bundle.Bundle, environment node.Environment) error {
 	r.sockets = phonenet.New(r.loop, r.metrics)
 	r.closers = append(r.closers, r.sockets.Close)
-	for _, address := range loaded.Config.Listen.UDP {
+	udpAddresses, isUnlisted := loaded.Config.Listen.UDP, loaded.View.Unlisted != nil
+	if isUnlisted {
+		udpAddresses = nil // Its ports are closed, like those of any web server.
+	}
+	for _, address := range udpAddresses {
 		if err := r.sockets.ListenUDP(address); err != nil {
 			return fmt.Errorf("listen.udp: %w", err)
 		}
@@ -79,6 +83,9 @@ func (r *Router) createPortal(loaded *bundle.Bundle, environment node.Environmen
 		if err := r.sockets.ListenWebSocket(address); err != nil {
 			return fmt.Errorf("listen.websocket: %w", err)
 		}
+	}
+	if isUnlisted {
+		r.sockets.EnableWebsite(filepath.Join(loaded.Config.BundleDirectory, bundle.WebsiteDirectory))
 	}
 	r.portal = portal.New(environment, loaded.View, portal.Config{StaticKey: loaded.StaticKey, Socket: r.sockets, AreCPUsFull: r.loop.AreCPUsFull})
 	r.sockets.SetCore(r.portal)

@@ -27,6 +27,8 @@ func (r *Router) findCause(report *status.Report, view *topology.View, condition
 		return "address_mismatch", report.AddressError
 	case report.CertificateError != "":
 		return "invalid_certificate", report.CertificateError
+	case report.WebSocketCertificateError != "":
+		return "no_tls_certificate", report.WebSocketCertificateError
 	case condition.HasStaleKeys || r.loop.Mesh.HasStaleKeys():
 		return "stale_keys", "the router has missed a key rotation of its group; submit the newest update to it, or wait 2 minutes if it has joined during a rotation"
 	}

@@ -31,7 +31,7 @@ type gauges struct {
 	// published is what other hosts and monitoring systems see of them.
 	published prometheus.Gatherer
 
-	info, cause                            *labelGauge
+	info, cause, unlisted                  *labelGauge
 	slots, draining, retiring, clockOffset *metrics.Gauge
 	revocationsUncommitted                 *metrics.Gauge
 
@@ -61,12 +61,13 @@ func newGauges(set *metrics.Set, self *topology.Router, version string) gauges {
 	info := &labelGauge{description: prometheus.NewDesc("mist_info", "Always 1; the labels describe the router.", []string{"group_name"},
 		prometheus.Labels{"level": self.Level.String(), "group": strconv.Itoa(int(self.Group)), "home": strconv.Itoa(int(self.Home)), "version": version})}
 	cause := &labelGauge{description: prometheus.NewDesc("mist_not_ready", "1 while the router is not ready, and otherwise absent.", []string{"cause"}, nil)}
+	unlisted := &labelGauge{description: prometheus.NewDesc("mist_unlisted", "1 at an unlisted portal, and otherwise absent.", []string{"set"}, nil)}
 	frames := prometheus.NewCounterVec(prometheus.CounterOpts{Name: "mist_frames_total", Help: "Frames on links."}, []string{"class", "direction"})
 	homeReachable := prometheus.NewGaugeVec(prometheus.GaugeOpts{
 		Name: "mist_home_reachable", Help: "Whether a link to a spine or lighthouse of another home is healthy. The core is home 0.",
 	}, []string{"home"})
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(setCollector{set}, info, cause, frames, homeReachable, collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(setCollector{set}, info, cause, unlisted, frames, homeReachable, collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	newOutputCounter := func(name, help string) *prometheus.CounterVec {
 		counter := prometheus.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{"neighbor_level", "link"})
 		registry.MustRegister(counter)
@@ -81,6 +82,7 @@ func newGauges(set *metrics.Set, self *topology.Router, version string) gauges {
 		registry:          registry,
 		info:              info,
 		cause:             cause,
+		unlisted:          unlisted,
 		draining:          set.NewGauge("draining", "Whether the router has been told to stop."),
 		clockOffset:       set.NewGauge("clock_offset_seconds", "How far the wall clock is ahead of those of most neighbors."),
 		slots:             set.NewGauge("slots", "Slots that the topology assigns to a lighthouse's group."),
@@ -140,6 +142,10 @@ func (r *Router) buildReport() *status.Report {
 	if current.addressErr != nil {
 		report.Ready, report.AddressError = false, current.addressErr.Error()
 	}
+	report.UnlistedSet = getUnlistedSet(current.View)
+	if err := r.checkWebSocketCertificate(current, report.WallClock); err != nil {
+		report.Ready, report.WebSocketCertificateError = false, err.Error()
+	}
 	// A router that only detours connect to a level attracts frames, but needs the operator's attention.
 	for _, level := range []topology.Level{self.Level - 1, self.Level + 1} {
 		if healthyCount, totalCount := r.countLinks(current.View, level); healthyCount == 0 && totalCount > 0 {
@@ -169,6 +175,7 @@ func (r *Router) buildReport() *status.Report {
 func (r *Router) updateGauges(report *status.Report) {
 	g, toNumber := &r.gauges, map[bool]float64{true: 1}
 	g.info.label.Store(report.GroupName)
+	g.unlisted.label.Store(report.UnlistedSet)
 	g.cause.label.Store(report.Cause)
 	g.clockOffset.Set(report.ClockOffset.Seconds())
 	g.draining.Set(toNumber[report.Draining])

@@ -29,6 +29,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/handle"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/router/acme"
 	"github.com/vanterra/mist/internal/router/erasure"
 	"github.com/vanterra/mist/internal/router/eventloop"
 	"github.com/vanterra/mist/internal/router/linksetup"
@@ -90,6 +91,8 @@ type Router struct {
 	// portal and sockets are nil above the lowest level.
 	portal  *portal.Portal
 	sockets *phonenet.Sockets
+	// acmeManager is nil unless the portal obtains its certificate itself.
+	acmeManager *acme.Manager
 
 	linkListener, adminListener net.Listener
 	connector                   *linksetup.Connector
@@ -149,6 +152,7 @@ func (r *Router) initialize(loaded *bundle.Bundle) (err error) {
 		return err
 	}
 	r.startConfig = loaded.Config
+	r.acmeManager = r.newACMEManager()
 	r.configuration.Store(&configuration{Bundle: loaded, webSocketCertificate: certificate, addressErr: r.checkAddresses(loaded), installTime: time.Now()})
 	r.loadDocuments(loaded.View)
 	r.gauges = newGauges(r.metrics, &loaded.View.Self, r.options.Version)
@@ -213,10 +217,9 @@ func (r *Router) Run(ctx context.Context) error {
 		goroutines.Go(func() { r.serveAdmin(ctx) })
 	}
 	if r.sockets != nil {
-		manager := r.newACMEManager()
-		goroutines.Go(func() { r.sockets.ServeWebSocket(ctx, r.selectCertificate(manager)) })
-		if manager != nil {
-			goroutines.Go(func() { manager.Run(ctx) })
+		goroutines.Go(func() { r.sockets.ServeWebSocket(ctx, r.selectCertificate) })
+		if r.acmeManager != nil {
+			goroutines.Go(func() { r.acmeManager.Run(ctx) })
 		}
 	}
 	err := r.runLoop(ctx)

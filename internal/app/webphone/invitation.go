@@ -9,7 +9,7 @@ import (
 	"path"
 	"strings"
 
-	"rsc.io/qr"
+	"github.com/vanterra/mist/internal/app/qrcode"
 )
 
 // maxSiteURLLength keeps an invitation's QR code coarse enough for a cheap camera.
@@ -32,6 +32,9 @@ func ParseSiteURL(text string) (SiteURL, error) {
 // FormatInvitation returns the link that redeems code. A browser does not send its fragment to the server.
 func (s SiteURL) FormatInvitation(code string) string { return string(s) + "#join=" + code }
 
+// FormatPortalLink returns the URL at which the web phone stores a portal link.
+func (s SiteURL) FormatPortalLink(link string) string { return string(s) + "#portals=" + link }
+
 // Invitation is one card of a sheet.
 type Invitation struct{ Name, Link string }
 
@@ -49,7 +52,7 @@ var sheetTemplate = template.Must(template.New("sheet").Funcs(template.FuncMap{"
 `))
 
 func encodeQRCode(text string) (template.URL, error) {
-	code, err := qr.Encode(text, qr.M)
+	code, err := qrcode.Encode(text)
 	if err != nil {
 		return "", err
 	}

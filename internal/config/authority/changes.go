@@ -25,7 +25,8 @@ func (a *Authority) ListChanges(publication Publication) ([]string, error) {
 		return nil, err
 	}
 	previous, next := a.getPublishedNetwork(), trial.state.Network
-	changes := slices.Concat(listGroupChanges(previous, next), listRouterChanges(previous, next), a.listServiceChanges(next, publication), a.listUnsignedChanges())
+	changes := slices.Concat(listGroupChanges(previous, next), listRouterChanges(previous, next), listPortalLinkChanges(previous, next),
+		a.listServiceChanges(next, publication), a.listUnsignedChanges())
 	if retiresAuthorityKey(previous, next) {
 		changes = append(changes, "retire an authority key: every membership that it signed ends, and all lighthouse groups get new keys")
 	}
@@ -87,7 +88,7 @@ func listRouterChanges(previous, next *topologyfile.Network) (changes []string) 
 			continue
 		}
 		change := fmt.Sprintf("remove %s %s", old.Level, old.Name)
-		if old.Level == topology.Portal && old.IsListed() {
+		if old.Level == topology.Portal && !old.Revoked && !old.Spec.Retiring {
 			change += ", which is not retiring and may have phones"
 		}
 		changes = append(changes, change)
@@ -113,6 +114,7 @@ func listNodeChanges(old, node *topologyfile.Node) (changes []string) {
 		{"address", old.Address, node.Address},
 		{"udp", fmt.Sprint(old.Spec.UDP), fmt.Sprint(node.Spec.UDP)},
 		{"websocket_url", fmt.Sprintf("%q", old.Spec.WebSocketURL), fmt.Sprintf("%q", node.Spec.WebSocketURL)},
+		{"websocket_ip", old.Spec.WebSocketIP.String(), node.Spec.WebSocketIP.String()},
 		{"websocket_keeps_traces", strconv.FormatBool(old.Spec.WebSocketKeepsTraces), strconv.FormatBool(node.Spec.WebSocketKeepsTraces)},
 		{"retiring", strconv.FormatBool(old.Spec.Retiring), strconv.FormatBool(node.Spec.Retiring)},
 	} {

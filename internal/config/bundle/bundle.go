@@ -230,7 +230,7 @@ func (l *loader) readBundle(name string) (*Bundle, error) {
 	if err != nil {
 		return nil, l.annotateError(name, err)
 	}
-	if err := l.config.Listen.validate(bundle.View.Self.Level); err != nil {
+	if err := l.config.Listen.validate(bundle.View.Self.Level, bundle.View.Unlisted != nil); err != nil {
 		return nil, fmt.Errorf("%s: %w", l.configPath, err)
 	}
 	return bundle, nil

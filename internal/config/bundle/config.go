@@ -27,6 +27,8 @@ const (
 	// AcceptedFile records the newest bundle that was installed, so that a restart notices an
 	// InstalledFile that was overwritten with an older one.
 	AcceptedFile = "router.accepted"
+	// WebsiteDirectory holds the files that an unlisted portal serves to everyone.
+	WebsiteDirectory = "website"
 )
 
 const maxRecordRetentionDays = 365
@@ -115,9 +117,12 @@ func (c *Config) GetRecordRetention() time.Duration {
 	return time.Duration(*c.RecordRetentionDays) * 24 * time.Hour
 }
 
-func (l *Listen) validate(level topology.Level) error {
+// validate accepts UDP addresses for an unlisted portal, which does not bind them.
+func (l *Listen) validate(level topology.Level, isUnlisted bool) error {
 	switch isPortal := level == topology.Portal; {
-	case isPortal && len(l.UDP) == 0:
+	case isUnlisted && !l.WebSocket.IsValid():
+		return errors.New(`listen.websocket: an unlisted portal needs an address, such as "[::]:443"`)
+	case isPortal && !isUnlisted && len(l.UDP) == 0:
 		return errors.New(`listen.udp: a portal needs an address, such as ["0.0.0.0:7400"]`)
 	case isPortal && l.Link.IsValid():
 		return errors.New("listen.link: a portal accepts no links")

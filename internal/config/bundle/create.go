@@ -52,7 +52,7 @@ func CreateConfig(directory string, config *Config) error {
 
 // CheckExistingConfig refuses a ConfigFile in directory that does not suit the level, or that check
 // refuses. A missing file is no error.
-func CheckExistingConfig(directory string, level topology.Level, check func(*Listen) error) error {
+func CheckExistingConfig(directory string, level topology.Level, isUnlisted bool, check func(*Listen) error) error {
 	path := filepath.Join(directory, ConfigFile)
 	config, err := ReadConfig(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -60,7 +60,7 @@ func CheckExistingConfig(directory string, level topology.Level, check func(*Lis
 	} else if err != nil {
 		return err
 	}
-	if err := cmp.Or(config.Listen.validate(level), check(&config.Listen)); err != nil {
+	if err := cmp.Or(config.Listen.validate(level, isUnlisted), check(&config.Listen)); err != nil {
 		return fmt.Errorf("%s already exists: %w; edit the file, or give each router its own --dir", path, err)
 	}
 	return nil

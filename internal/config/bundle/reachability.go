@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
@@ -23,8 +24,15 @@ func canExchangePackets(local, published netip.Addr) bool {
 	return local == netip.IPv6Unspecified() || local.Unmap().Is4() == published.Unmap().Is4()
 }
 
-// FindPortalEntry returns a zero entry unless the router is a portal that the directory lists.
+// FindPortalEntry returns a zero entry unless the router is a portal that the directory lists, or an unlisted one. The URL of
+// the latter lacks its secret path.
 func (b *Bundle) FindPortalEntry() topology.PortalEntry {
+	if unlisted := b.View.Unlisted; unlisted != nil {
+		return topology.PortalEntry{
+			ID: b.View.Self.ID, PublicKey: [32]byte(crypt.NewNoiseKey(b.StaticKey).Public), IsUnlisted: true,
+			WebSocketURL: unlisted.WebSocketURL, WebSocketIP: unlisted.WebSocketIP, WebSocketKeepsTraces: unlisted.WebSocketKeepsTraces,
+		}
+	}
 	if directory := b.record.directory; directory != nil {
 		for _, region := range directory.Regions {
 			for _, entry := range region.Portals {

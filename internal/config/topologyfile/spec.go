@@ -57,6 +57,10 @@ type RouterSpec struct {
 	// It is off because a seized machine then shows for minutes which phone was called. Turn it on only if phones
 	// could not otherwise reach a portal. See journal/socket-renewal.md.
 	WebSocketKeepsTraces bool `toml:"websocket_keeps_traces,omitempty"`
+	// UnlistedSet makes a portal an unlisted one, and names the portals that share its link. It is permanent.
+	UnlistedSet string `toml:"unlisted_set,omitempty" json:",omitempty"`
+	// WebSocketIP is the address of the host of an unlisted portal's WebSocketURL.
+	WebSocketIP netip.Addr `toml:"websocket_ip,omitempty" json:",omitzero"`
 	// Retiring takes a portal out of the directory, or a spine or lighthouse group if all its members have it.
 	// The routers keep working while their phones move elsewhere.
 	Retiring bool `toml:"retiring,omitempty"`
@@ -77,6 +81,8 @@ type Shape struct {
 	// RegionalSpineGroups and RegionalLighthouseGroups count the first region's own groups.
 	RegionalSpineGroups      int `toml:"regional_spine_groups,omitempty"`
 	RegionalLighthouseGroups int `toml:"regional_lighthouse_groups,omitempty"`
+	// UnlistedSets counts the sets of unlisted portals, which belong to the regions in turn.
+	UnlistedSets int `toml:"unlisted_sets,omitempty"`
 }
 
 var presets = map[string]Shape{
@@ -135,6 +141,7 @@ func (s *Spec) generateRouters() error {
 		addMembers(topology.Relay, region, "", index, shape.RelaysPerRegion)
 		addMembers(topology.Portal, region, "", index, shape.getPortalCount(index))
 	}
+	s.GenerateUnlistedSets(shape.UnlistedSets)
 	s.Generate = nil
 	return nil
 }
@@ -160,6 +167,7 @@ func (s Shape) validate() error {
 		{"largest_region_portals", s.getPortalCount(0), minGroupSize},
 		{"regional_spine_groups", s.RegionalSpineGroups, 0},
 		{"regional_lighthouse_groups", s.RegionalLighthouseGroups, 0},
+		{"unlisted_sets", s.UnlistedSets, 0},
 	} {
 		if field.value < field.minimum || field.value > MaxRouters {
 			return fmt.Errorf("generate.%s: is %d, expected %d to %d", field.key, field.value, field.minimum, MaxRouters)
@@ -173,7 +181,7 @@ func (s Shape) validate() error {
 	}
 	routerCount := (s.LighthouseGroups+s.RegionalLighthouseGroups)*topology.LighthouseGroupSize + (s.SpineGroups+s.RegionalSpineGroups)*s.SpinesPerGroup +
 		s.Regions*s.RelaysPerRegion + (s.Regions-1)*s.PortalsPerRegion + s.getPortalCount(0)
-	if routerCount > MaxRouters {
+	if routerCount += s.UnlistedSets * unlistedSetSize; routerCount > MaxRouters {
 		return fmt.Errorf("generate: describes %d routers, the limit is %d", routerCount, MaxRouters)
 	}
 	return nil

@@ -1,6 +1,7 @@
 package topologyfile
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -24,7 +25,7 @@ const (
 
 // Validate checks the spec by itself. [Resolve] also checks it against the previous version.
 func (s *Spec) Validate() error {
-	for _, check := range []func() error{s.validateLimits, s.validateRouters, s.validateGroups, s.validateHomes, s.validateHosts, s.validateServices, s.validateIssuer} {
+	for _, check := range []func() error{s.validateLimits, s.validateRouters, s.validateGroups, s.validateHomes, s.validateHosts, s.validateServices, s.validateIssuer, s.validateUnlistedSets} {
 		if err := check(); err != nil {
 			return fmt.Errorf("%s: %w", s.Source, err)
 		}
@@ -108,7 +109,10 @@ func (r *RouterSpec) validate() error {
 		return errors.New("websocket_keeps_traces: needs a portal with websocket_url")
 	}
 	if r.Level == topology.Portal {
-		return r.validatePortal()
+		return cmp.Or(r.validatePortal(), r.validateUnlisted())
+	}
+	if err := r.validateUnlisted(); err != nil {
+		return err
 	}
 	if len(r.UDP) > 0 || r.WebSocketURL != "" {
 		return fmt.Errorf("udp, websocket_url: only a portal has them, and this is a %s", r.Level)
@@ -123,7 +127,7 @@ func (r *RouterSpec) validatePortal() error {
 	if r.Address != "" {
 		return errors.New("address: a portal accepts no links; list its public endpoints in udp")
 	}
-	if len(r.UDP) == 0 {
+	if len(r.UDP) == 0 && !r.IsUnlisted() {
 		return errors.New(`udp: a portal needs a public endpoint, such as ["192.0.2.1:7400"]`)
 	}
 	for _, address := range r.UDP {
@@ -213,6 +217,9 @@ func (r *RouterSpec) listHosts() []string {
 	if parsed, err := url.Parse(r.WebSocketURL); err == nil {
 		hosts = append(hosts, parsed.Hostname())
 	}
+	if r.WebSocketIP.IsValid() {
+		hosts = append(hosts, r.WebSocketIP.String())
+	}
 	return canonicalizeHosts(hosts)
 }
 
@@ -222,6 +229,9 @@ func (r *RouterSpec) listMachineHosts() []string {
 	hosts := []string{r.Host, linkHost, r.getAdminHost()}
 	for _, address := range r.UDP {
 		hosts = append(hosts, address.Addr().String())
+	}
+	if ip := r.GetWebSocketIP(); r.IsUnlisted() && ip.IsValid() && !r.WebSocketKeepsTraces {
+		hosts = append(hosts, ip.String())
 	}
 	return canonicalizeHosts(hosts)
 }

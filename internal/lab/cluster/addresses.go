@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"strings"
 
 	"github.com/vanterra/mist/internal/config/bundle"
 	"github.com/vanterra/mist/internal/config/topologyfile"
@@ -100,9 +101,14 @@ func reserveFreeBlock(ctx context.Context, isResumable bool) (block netip.Prefix
 func assignEndpoint(router *topologyfile.RouterSpec, endpoint netip.AddrPort, listenAddress, adminAddress netip.Addr) bundle.Config {
 	config := bundle.NewDefaultConfig()
 	config.SetListeners(router.Level, netip.AddrPortFrom(listenAddress, endpoint.Port()), adminAddress)
-	*router = topologyfile.RouterSpec{Name: router.Name, Level: router.Level, Group: router.Group, Home: router.Home, AdminAddress: config.Listen.Admin.String()}
+	*router = topologyfile.RouterSpec{
+		Name: router.Name, Level: router.Level, Group: router.Group, Home: router.Home, UnlistedSet: router.UnlistedSet,
+		AdminAddress: config.Listen.Admin.String(),
+	}
 	if router.Level == topology.Portal {
-		router.UDP = []netip.AddrPort{endpoint}
+		if !router.IsUnlisted() {
+			router.UDP = []netip.AddrPort{endpoint}
+		}
 		router.WebSocketURL = fmt.Sprintf("wss://%s/", addPortOffset(endpoint, bundle.WebSocketPortOffset))
 		router.WebSocketKeepsTraces = phonenet.CheckSocketRenewal() != nil
 	} else {
@@ -113,6 +119,10 @@ func assignEndpoint(router *topologyfile.RouterSpec, endpoint netip.AddrPort, li
 
 // getEndpoint returns the endpoint that assignEndpoint gave to router.
 func getEndpoint(router *topologyfile.RouterSpec) netip.AddrPort {
+	if router.IsUnlisted() {
+		address := netip.MustParseAddrPort(strings.Trim(strings.TrimPrefix(router.WebSocketURL, "wss:"), "/"))
+		return netip.AddrPortFrom(address.Addr(), address.Port()-bundle.WebSocketPortOffset)
+	}
 	if router.Level == topology.Portal {
 		return router.UDP[0]
 	}

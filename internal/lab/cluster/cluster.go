@@ -61,6 +61,8 @@ type Options struct {
 	PushServices []string
 	// HasIssuer gives a new cluster on one machine an issuer, which redeems invitation codes.
 	HasIssuer bool
+	// UnlistedSetCount adds that many sets of unlisted portals to a new cluster on one machine.
+	UnlistedSetCount uint8
 	// OnExit, if set, is told when a router exits without being told to. It may be called concurrently.
 	OnExit func(err error)
 }
@@ -180,6 +182,7 @@ func (c *Cluster) prepareDirectory(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	spec.GenerateUnlistedSets(int(options.UnlistedSetCount))
 	block, reservation, err := reserveFreeBlock(ctx, options.Resume)
 	if err != nil {
 		return err
@@ -219,6 +222,10 @@ func (c *Cluster) resumeManifest(ctx context.Context, existing *Manifest) error 
 		return fmt.Errorf("%s holds a cluster of topology %q, not %q", c.Path, c.Topology, c.options.Topology)
 	case len(c.options.PushServices) > 0 && !slices.Equal(c.options.PushServices, c.PushServices):
 		return fmt.Errorf("%s holds a cluster with the push services %q, not %q", c.Path, c.PushServices, c.options.PushServices)
+	case c.options.HasIssuer && !c.HasIssuer():
+		return fmt.Errorf("%s holds a cluster without an issuer", c.Path)
+	case c.options.UnlistedSetCount > 0 && len(c.ListPortalLinks()) == 0:
+		return fmt.Errorf("%s holds a cluster without unlisted portals", c.Path)
 	case c.options.Host != "" && c.options.Host != c.Host:
 		return fmt.Errorf("%s does not hold the share of host %q", c.Path, c.options.Host)
 	case c.Host != "":

@@ -26,7 +26,7 @@ const workerCount = 32
 
 // generatedEntries is everything that a cluster creates in its directory.
 var generatedEntries = []string{
-	authority.RoutersDirectory, authority.HomesDirectory, authority.BootstrapFile, authority.DirectoryFile, authority.TURNSecretFile,
+	authority.RoutersDirectory, authority.HomesDirectory, authority.BootstrapFile, authority.DirectoryFile, authority.TURNSecretFile, authority.PortalLinksFile,
 	servicefile.PushGatewayName, pushservice.CredentialsFile, servicefile.IssuerName, issuerDirectory,
 	pushGatewayPrefix + ".log", pushGatewayPrefix + ".pid", pushGatewayPrefix + "-2.log", pushGatewayPrefix + "-2.pid",
 	AuthorityDirectory, TopologyFile, savedDisksDirectory, ManifestFile,

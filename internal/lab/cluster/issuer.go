@@ -30,6 +30,12 @@ func (m *Manifest) assignLocalIssuer(spec *topologyfile.Spec, hasIssuer bool) {
 	}
 }
 
+// HasIssuer reports whether the cluster runs an issuer.
+func (m *Manifest) HasIssuer() bool {
+	file, err := textfile.ReadAndParse(m.getSharedPath(servicefile.IssuerName), servicefile.ParseIssuer)
+	return err == nil && file.Address == netip.AddrPortFrom(m.AddressBlock.Addr(), localBasePort+issuerPortOffset)
+}
+
 // GetIssuerFlags returns the flags with which `mist issuer` uses the cluster's issuer.
 func (m *Manifest) GetIssuerFlags() []string {
 	return []string{"--config", m.getSharedPath(servicefile.IssuerName), "--database", m.getIssuerPath("issuer.db")}
@@ -40,7 +46,7 @@ func (m *Manifest) getIssuerPath(name string) string {
 }
 
 func (c *Cluster) startIssuer() error {
-	if !c.options.HasIssuer {
+	if !c.HasIssuer() {
 		return nil
 	}
 	if err := os.MkdirAll(c.getIssuerPath(""), 0o700); err != nil {

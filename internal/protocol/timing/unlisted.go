@@ -12,6 +12,8 @@ const (
 	// BlockCheckInterval is the period at which an awake phone with a portal link probes its portals. With KeepaliveSchedule and
 	// UnlistedDelay, it leaves 7 s of 30 s for the new attachments and the registration.
 	BlockCheckInterval = 12 * time.Second
+	// WebsiteTimeout bounds a response of an unlisted portal's website, and the wait for the next request.
+	WebsiteTimeout = time.Minute
 	// A phone on unlisted portals probes the listed ones after MinListedCheckInterval, and then at doubling intervals.
 	MinListedCheckInterval = time.Minute
 	MaxListedCheckInterval = time.Hour

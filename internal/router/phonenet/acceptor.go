@@ -15,7 +15,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/vanterra/mist/internal/core/metrics"
-	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/router/erasure"
 	"github.com/vanterra/mist/internal/router/wss"
 )
@@ -39,6 +38,9 @@ type acceptor struct {
 	seed       maphash.Seed
 	budget     cpuBudget
 	policy     atomic.Pointer[tracePolicy]
+	// website is nil unless the portal is unlisted. It then opens WebSockets only at secretPath.
+	website    *website
+	secretPath atomic.Pointer[string]
 
 	mutex      sync.Mutex
 	handshakes pool[*handshake]
@@ -102,11 +104,11 @@ func (a *acceptor) serveConnections(ctx context.Context, selectCertificate wss.C
 				a.countFailure(err)
 				continue
 			}
-			h.ctx, h.cancel = context.WithTimeout(ctx, timing.WebSocketSetupTimeout)
+			h.ctx, h.cancel = context.WithCancel(ctx)
 			a.addHandshake(h)
 			goroutines.Go(func() {
 				defer a.removeHandshake(h)
-				if h.establishSession(selectCertificate, adopt) != nil {
+				if a.establishSession(h, selectCertificate, adopt) != nil {
 					a.metrics.CountDrop("websocket_handshake_failed")
 				}
 			})
@@ -190,7 +192,7 @@ func (a *acceptor) removeHandshake(h *handshake) {
 	defer a.mutex.Unlock()
 	a.handshakes.remove(h)
 	h.cancel()
-	h.flowID, h.reply = 0, segmentReply{} // They would link the deadline of h.ctx to the connection.
+	h.flowID, h.reply = 0, segmentReply{} // They would link the deadline of the handshake to the connection.
 }
 
 // findHandshake returns the handshake with flowID, or nil, and the number of all handshakes.

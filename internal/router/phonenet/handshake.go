@@ -2,6 +2,7 @@ package phonenet
 
 import (
 	"context"
+	"crypto/tls"
 	"io"
 	"os"
 	"time"
@@ -31,12 +32,22 @@ type establishedSocket struct {
 	source     uint8
 }
 
-// establishSession passes the result to adopt, and then erases it.
-func (h *handshake) establishSession(selectCertificate wss.CertificateSelector, adopt func(establishedSocket)) error {
+// establishSession passes the result to adopt, and then erases it. It serves the website to a visitor of an unlisted portal instead.
+func (a *acceptor) establishSession(h *handshake, selectCertificate wss.CertificateSelector, adopt func(establishedSocket)) (err error) {
 	defer h.socket.Close()
-	session, err := wss.Handshake(h.ctx, h.socket, selectCertificate, h)
+	ctx, cancel := context.WithTimeout(h.ctx, timing.WebSocketSetupTimeout)
+	defer cancel()
+	var session *wss.Session
+	var visitor *tls.Conn
+	if a.website == nil {
+		session, err = wss.Handshake(ctx, h.socket, selectCertificate, h)
+	} else {
+		session, visitor, err = wss.HandshakeUnlisted(ctx, h.socket, selectCertificate, h, *a.secretPath.Load())
+	}
 	if err != nil {
 		return err
+	} else if visitor != nil {
+		return a.website.serveVisitor(h, visitor)
 	}
 	defer func() { *session = wss.Session{} }()
 	return useDescriptor(h.socket, func(descriptor int) error {

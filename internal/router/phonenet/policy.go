@@ -20,6 +20,9 @@ type tracePolicy struct {
 // SetPortalEntry applies the portal's own entry in the directory to new WebSockets.
 func (s *Sockets) SetPortalEntry(entry *topology.PortalEntry) {
 	w := s.webSockets
+	if w != nil && entry.IsUnlisted {
+		w.acceptor.secretPath.Store(new(topology.DeriveSecretPath(entry.PublicKey)))
+	}
 	switch {
 	case w == nil:
 	case entry.WebSocketKeepsTraces:

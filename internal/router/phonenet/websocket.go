@@ -106,9 +106,11 @@ func (w *webSockets) adoptConnection(socket establishedSocket) {
 	}
 	c.owner, c.source, c.session = w, socket.source, *socket.session
 	c.session.Start(c, &w.scratch)
-	if c.watchSocket(unix.EPOLL_CTL_ADD) != nil {
+	// The session of an unlisted portal already holds the HTTP request.
+	if c.watchSocket(unix.EPOLL_CTL_ADD) != nil || c.session.GetBufferedSize() > 0 && c.receiveBytes(nil) != nil {
 		w.closeConnection(c)
 	}
+	w.FlushOutput()
 	if w.connectionCount > w.maxConnectionCount {
 		w.evictUnregistered()
 	}

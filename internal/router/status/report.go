@@ -67,6 +67,9 @@ type Report struct {
 	AddressError string `json:"address_error,omitempty"`
 	// CertificateError tells why the router's own certificate is not valid now.
 	CertificateError string `json:"certificate_error,omitempty"`
+	// UnlistedSet is empty except at an unlisted portal. WebSocketCertificateError tells why phones refuse its TLS certificate.
+	UnlistedSet               string `json:"unlisted_set,omitempty"`
+	WebSocketCertificateError string `json:"websocket_certificate_error,omitempty"`
 	// ReloadError tells why the last reload was refused.
 	ReloadError          string `json:"reload_error,omitempty"`
 	NeighborCount        int    `json:"neighbors"`

@@ -39,6 +39,20 @@ func IsChallenge(hello *tls.ClientHelloInfo) bool {
 // closes stream only if ctx ends. The copies of the secrets that crypto/tls leaves are all garbage.
 func Handshake(ctx context.Context, stream io.ReadWriteCloser, selectCertificate CertificateSelector, scheduler Scheduler) (*Session, error) {
 	session, transport := new(Session), &handshakeTransport{stream: stream, scheduler: scheduler}
+	connection := tls.Server(transport, newServerConfig(session, selectCertificate))
+	if err := transport.runHandshake(ctx, connection); err != nil {
+		return nil, err
+	}
+	id := connection.ConnectionState().CipherSuite
+	session.suite = suites[id]
+	if session.suite == nil {
+		return nil, fmt.Errorf("cipher suite %#04x is not supported", id)
+	}
+	return session, nil
+}
+
+// newServerConfig returns a configuration that gives session its secrets.
+func newServerConfig(session *Session, selectCertificate CertificateSelector) *tls.Config {
 	config := &tls.Config{
 		MinVersion: tls.VersionTLS13,
 		MaxVersion: tls.VersionTLS13,
@@ -53,21 +67,7 @@ func Handshake(ctx context.Context, stream io.ReadWriteCloser, selectCertificate
 		}
 		return config, nil
 	}
-	connection := tls.Server(transport, config)
-	err := connection.HandshakeContext(ctx)
-	transport.release()
-	if transport.wasScheduled {
-		erasure.ClearStack[handshakeFrame]()
-	}
-	if err != nil {
-		return nil, err
-	}
-	id := connection.ConnectionState().CipherSuite
-	session.suite = suites[id]
-	if session.suite == nil {
-		return nil, fmt.Errorf("cipher suite %#04x is not supported", id)
-	}
-	return session, nil
+	return config
 }
 
 // secretWriter copies the first traffic secrets from key log lines into a Session.
@@ -96,6 +96,16 @@ type handshakeTransport struct {
 	// offset is the number of bytes read of the current record.
 	offset                    int
 	isScheduled, wasScheduled bool
+}
+
+// runHandshake runs that of connection, which uses t.
+func (t *handshakeTransport) runHandshake(ctx context.Context, connection *tls.Conn) error {
+	err := connection.HandshakeContext(ctx)
+	t.release()
+	if t.wasScheduled {
+		erasure.ClearStack[handshakeFrame]()
+	}
+	return err
 }
 
 // getRecordEnd returns the offset at which the next read must stop.

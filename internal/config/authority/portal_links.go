@@ -1,0 +1,45 @@
+package authority
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/vanterra/mist/internal/config/topologyfile"
+	"github.com/vanterra/mist/internal/protocol/portallink"
+)
+
+// PortalLinksFile has a row with the name and the link of each set of unlisted portals. It is secret.
+const PortalLinksFile = "portal-links.txt"
+
+// addPortalLinks derives the links of network, which follows previous. After the removal of the last set it empties the file.
+func (a *Authority) addPortalLinks(documents map[string][]byte, previous, network *topologyfile.Network) error {
+	network.DerivePortalLinks(previous)
+	if len(network.PortalLinks)+len(previous.PortalLinks) == 0 {
+		return nil
+	}
+	var contents []byte
+	for _, name := range slices.Sorted(maps.Keys(network.PortalLinks)) {
+		link, err := portallink.Sign(a.getSigner(), network.PortalLinks[name])
+		if err != nil {
+			return fmt.Errorf("unlisted set %q: %w", name, err)
+		}
+		contents = fmt.Appendf(contents, "%s\t%s\n", name, link.Format())
+	}
+	documents[PortalLinksFile] = contents
+	return nil
+}
+
+func listPortalLinkChanges(previous, next *topologyfile.Network) (changes []string) {
+	for _, name := range slices.Sorted(maps.Keys(previous.PortalLinks)) {
+		if next.PortalLinks[name] == nil {
+			changes = append(changes, fmt.Sprintf("unlisted set %s has no portal left: its members need another link", name))
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(next.PortalLinks)) {
+		if next.PortalLinks[name].Version == next.Version {
+			changes = append(changes, fmt.Sprintf("unlisted set %s has a new link in %s", name, PortalLinksFile))
+		}
+	}
+	return changes
+}
