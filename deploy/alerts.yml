@@ -10,8 +10,9 @@ groups:
             and on (instance) up{job="mist"} unless on (instance) last_over_time(mist_retiring[1d]) == 1
       - record: mist:expected_group
         expr: max by (level, group, group_name) (mist:expected_router)
+      # Most phones cannot use an unlisted portal, so it does not count for its region.
       - record: mist:ready_routers
-        expr: count by (level, group) (mist_info and on (instance) mist_ready == 1)
+        expr: count by (level, group) (mist_info and on (instance) mist_ready == 1 unless on (instance) mist_unlisted)
       # A router that was seen draining has 15 minutes to return, or to leave the targets.
       - alert: MistRouterDown
         expr: |
@@ -40,6 +41,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "One more failure stops {{ $labels.level }} group {{ $labels.group_name }}."
+      - alert: MistUnlistedSetDown
+        expr: |
+          count by (set) (last_over_time(mist_unlisted[1d]) and on (instance) mist:expected_router)
+            unless count by (set) (mist_unlisted and on (instance) mist_ready == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No portal of the unlisted set {{ $labels.set }} is ready, so its members cannot get past a block."
       - alert: MistNoLeader
         expr: mist:expected_group{level="lighthouse"} and on (group) sum by (group) (mist_leader * on (instance) group_left (group) mist_info{level="lighthouse"}) == 0
         for: 1m

@@ -68,6 +68,7 @@ func TestQRCodeShowsEveryModule(t *testing.T) {
 	expected, err := qr.Encode(strings.ToUpper(sampleAddress), qr.M)
 	require.NoError(t, err)
 	lines := strings.Split(strings.TrimSuffix(text, "\n"), "\n")
+	const quietZoneWidth = 4
 	require.Len(t, lines, (expected.Size+2*quietZoneWidth+1)/2)
 	for lineIndex, line := range lines {
 		require.Len(t, []rune(line), expected.Size+2*quietZoneWidth)

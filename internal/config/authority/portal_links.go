@@ -12,10 +12,9 @@ import (
 // PortalLinksFile has a row with the name and the link of each set of unlisted portals. It is secret.
 const PortalLinksFile = "portal-links.txt"
 
-// addPortalLinks derives the links of network, which follows previous. After the removal of the last set it empties the file.
-func (a *Authority) addPortalLinks(documents map[string][]byte, previous, network *topologyfile.Network) error {
-	network.DerivePortalLinks(previous)
-	if len(network.PortalLinks)+len(previous.PortalLinks) == 0 {
+// addPortalLinks signs the links of network. After the removal of the last set it empties the file.
+func (a *Authority) addPortalLinks(documents map[string][]byte, network *topologyfile.Network, hadLinks bool) error {
+	if len(network.PortalLinks) == 0 && !hadLinks {
 		return nil
 	}
 	var contents []byte
