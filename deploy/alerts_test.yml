@@ -403,3 +403,25 @@ tests:
             exp_annotations: {summary: "No lighthouse of another home has a link to home 7, which is down or cut off."}
           - exp_labels: {severity: critical, home: "0"}
             exp_annotations: {summary: "No lighthouse of another home has a link to the core, which is down or cut off."}
+  - name: an unlisted portal does not stand in for the listed ones, and its set has an alert of its own
+    interval: 1m
+    input_series:
+      - {series: 'up{job="mist",instance="listed"}', values: 1x30}
+      - {series: 'mist_info{instance="listed",level="portal",group="1",group_name="de"}', values: 1x30}
+      - {series: 'mist_ready{instance="listed"}', values: 0x30}
+      - {series: 'up{job="mist",instance="unlisted"}', values: 1x9 0x20}
+      - {series: 'mist_info{instance="unlisted",level="portal",group="1",group_name="de"}', values: 1x9 stale}
+      - {series: 'mist_ready{instance="unlisted"}', values: 1x9 stale}
+      - {series: 'mist_unlisted{instance="unlisted",set="a"}', values: 1x9 stale}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: MistUnlistedSetDown}
+      - eval_time: 5m
+        alertname: MistGroupDown
+        exp_alerts:
+          - exp_labels: {severity: critical, level: portal, group: "1", group_name: de}
+            exp_annotations: {summary: "No portal of group de is ready: none answers."}
+      - eval_time: 20m
+        alertname: MistUnlistedSetDown
+        exp_alerts:
+          - exp_labels: {severity: critical, set: a}
+            exp_annotations: {summary: "No portal of the unlisted set a is ready, so its members cannot get past a block."}

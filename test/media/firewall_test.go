@@ -9,7 +9,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -20,34 +19,18 @@ import (
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/protocol/turnrest"
 	"github.com/vanterra/mist/internal/testutil/localphonetest"
+	"github.com/vanterra/mist/internal/testutil/namespacetest"
 	"github.com/vanterra/mist/internal/testutil/shorttest"
 	"github.com/vanterra/mist/internal/testutil/turntest"
 )
-
-const namespaceVariable = "MIST_TEST_IN_NAMESPACE"
-
-// runInNetworkNamespace runs the calling test again in a process that has its own loopback interface and firewall.
-func runInNetworkNamespace(t *testing.T) {
-	command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
-	command.Env = append(os.Environ(), namespaceVariable+"=1")
-	command.SysProcAttr = &syscall.SysProcAttr{
-		Cloneflags:  syscall.CLONE_NEWUSER | syscall.CLONE_NEWNET,
-		UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}}, GidMappings: []syscall.SysProcIDMap{{HostID: os.Getgid(), Size: 1}},
-	}
-	output, err := command.CombinedOutput()
-	if command.Process == nil && os.Getenv("CI") == "" {
-		t.Skip("the kernel permits no user namespace:", err)
-	}
-	require.NoError(t, err, "%s", output)
-}
 
 func TestFirewallRulesLimitWhatMembersCanDoWithCoturn(t *testing.T) {
 	shorttest.SkipUnlessSelected(t)
 	nftPath, ipPath := localphonetest.RequireProgram(t, "nft", "nftables"), localphonetest.RequireProgram(t, "ip", "iproute2")
 	localphonetest.RequireProgram(t, "turnserver", "coturn")
-	if os.Getenv(namespaceVariable) == "" {
+	if !namespacetest.IsInside() {
 		t.Parallel()
-		runInNetworkNamespace(t)
+		namespacetest.Rerun(t)
 		return
 	}
 	require.NoError(t, exec.CommandContext(t.Context(), ipPath, "link", "set", "lo", "up").Run())

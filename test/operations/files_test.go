@@ -179,6 +179,7 @@ func TestDeployFilesNameRealMetrics(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, twoRegionsWithHome, topologyfile.DefaultHandleEpoch)
 	exported := map[string]bool{"mist_refusals_total": true, "mist_drops_total": true, "mist_not_ready": true, "mist_service_failure": true} // They appear with their first event.
+	exported["mist_unlisted"] = true                                                                                                         // Only an unlisted portal has it, which test/blocking checks.
 	probeDescriptions := make(chan *prometheus.Desc)
 	go func() { new(probe.Prober).Describe(probeDescriptions); close(probeDescriptions) }()
 	for description := range probeDescriptions {

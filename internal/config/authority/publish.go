@@ -154,12 +154,14 @@ func (a *Authority) signNextVersion(publication Publication) (map[string][]byte,
 		a.recordSecretHolder(&network.Nodes[index])
 	}
 	a.updateClockHistory(network, publication)
+	network.DerivePortalLinks(a.getPublishedNetwork())
+	hadPortalLinks := len(a.getPublishedNetwork().PortalLinks) > 0
 	a.state.Network, a.state.PublishTime, a.state.Keys.Unpublished = network, publication.Now, false
 	documents := map[string][]byte{BootstrapFile: bootstrap, DirectoryFile: signedDirectory}
 	if signedList != nil {
 		documents[document.GetFileName(topology.KindRevocations)] = signedList
 	}
-	return documents, errors.Join(addHomeFiles(documents, network), a.addIssuerFile(documents, network))
+	return documents, errors.Join(addHomeFiles(documents, network), a.addIssuerFile(documents, network), a.addPortalLinks(documents, network, hadPortalLinks))
 }
 
 func (a *Authority) recordSecretHolder(node *topologyfile.Node) {

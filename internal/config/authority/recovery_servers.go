@@ -75,7 +75,7 @@ func adoptPortalSettings(network *topologyfile.Network, directory *topology.Dire
 		}
 	}
 	for index := range network.Nodes {
-		if node := &network.Nodes[index]; node.Level == topology.Portal && !node.Revoked {
+		if node := &network.Nodes[index]; node.Level == topology.Portal && !node.Revoked && !node.Spec.IsUnlisted() {
 			entry, isListed := entries[node.ID]
 			node.Spec.Retiring = !isListed
 			if isListed {

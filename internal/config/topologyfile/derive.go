@@ -16,7 +16,7 @@ func (n *Network) GetView(node *Node) *topology.View {
 	}
 	group := n.FindGroup(getGroupLevel(node.Level), node.Spec.Group)
 	view.Lineage, view.GroupName, view.IsRetiring = group.Lineage, group.Name, n.isRetiring(node)
-	view.KeyHistory.RevokedRouters = n.RevokedRouters
+	view.KeyHistory.RevokedRouters, view.Unlisted = n.RevokedRouters, node.Spec.getUnlistedView()
 	if node.Level != topology.Portal {
 		view.KeyGeneration = group.Key.Generation
 	}
@@ -91,5 +91,5 @@ func (n *Network) getHomeDirectory(id topology.Home) topology.HomeDirectory {
 	}
 }
 
-// IsListed reports whether phones may choose the router.
-func (n *Node) IsListed() bool { return !n.Revoked && !n.Spec.Retiring }
+// IsListed reports whether the directory offers the router to phones.
+func (n *Node) IsListed() bool { return !n.Revoked && !n.Spec.Retiring && !n.Spec.IsUnlisted() }

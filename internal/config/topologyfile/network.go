@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vanterra/mist/internal/protocol/portallink"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
@@ -34,6 +35,8 @@ type Network struct {
 	// RevokedRouters is topology.KeyHistory.RevokedRouters.
 	RevokedRouters []topology.RouterKeyDigest `json:",omitempty"`
 	Issuer         Issuer                     `json:",omitzero"`
+	// PortalLinks holds the link of each set of unlisted portals, by the set's name.
+	PortalLinks map[string]*portallink.Contents `json:",omitempty"`
 	// FormerGroups and FormerNodes were in an earlier version. They keep their IDs in case they return.
 	FormerGroups []Group
 	FormerNodes  []Node
@@ -73,7 +76,7 @@ type Node struct {
 func (n *Node) getFormerEntry() Node {
 	return Node{
 		Router: topology.Router{ID: n.ID, Name: n.Name, Level: n.Level, Group: n.Group, Home: n.Home},
-		Spec:   RouterSpec{Name: n.Name, Level: n.Level, Group: n.Spec.Group, Home: n.Spec.Home},
+		Spec:   RouterSpec{Name: n.Name, Level: n.Level, Group: n.Spec.Group, Home: n.Spec.Home, UnlistedSet: n.Spec.UnlistedSet},
 	}
 }
 
@@ -98,7 +101,7 @@ func Resolve(spec *Spec, previous *Network) (*Network, error) {
 		}
 	}
 	network.keepConsistentIDs(previous)
-	if err := cmp.Or(network.assignGroupHomes(previous), network.checkSuccession(previous), network.resolveHomes(spec, previous)); err != nil {
+	if err := cmp.Or(network.assignGroupHomes(previous), network.checkSuccession(previous), network.checkUnlistedSets(previous), network.resolveHomes(spec, previous)); err != nil {
 		return nil, fmt.Errorf("%s: %w", spec.Source, err)
 	}
 	return network, nil
