@@ -133,11 +133,7 @@ func (i *issuerCommands) newCancelCommand() *cobra.Command {
 	command.Flags().TextVar(&listenAddress, "listen", netip.AddrPort{}, "UDP `address` for the lighthouses while the service is stopped (default: the one in the topology)")
 	path := command.Flags().String("file", "", "text or CSV `file` with one code in each row, such as the output of invite (- reads standard input)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		parseCode := func(text string) (enrollment.Code, error) {
-			code, _, err := enrollment.ParseInvitation(text)
-			return code, err
-		}
-		codes, err := parseBatch(command, arguments, *path, parseCode, listfile.ReadCodes)
+		codes, err := parseBatch(command, arguments, *path, enrollment.ParseInvitationCode, listfile.ReadCodes)
 		if err != nil {
 			return err
 		}

@@ -36,7 +36,7 @@ func dialServer(t *testing.T, address string, tlsVersion uint16) net.Conn {
 	if tlsVersion == 0 {
 		return connection
 	}
-	return tls.Client(connection, &tls.Config{InsecureSkipVerify: true, MaxVersion: tlsVersion}) //nolint:gosec // The certificates are self-signed.
+	return tls.Client(connection, &tls.Config{InsecureSkipVerify: true, MaxVersion: tlsVersion})
 }
 
 // exchangeBytes returns all that the server sends until its orderly close, without the header Date. tlsVersion is zero for no TLS.
@@ -78,7 +78,9 @@ func TestPortalAnswersLikeAnyWebServerWithoutItsSecret(t *testing.T) {
 				require.Equal(t, exchangeBytes(t, reference.Listener.Addr().String(), version, request), exchangeBytes(t, portals[0].Host, version, request), request)
 			}
 		}
-		require.Contains(t, exchangeBytes(t, portals[0].Host, 0, "GET / HTTP/1.0\r\n\r\n"), "Client sent an HTTP request to an HTTPS server")
+		for _, request := range []string{"GET / HTTP/1.0\r\n\r\n", "SSH-2.0-client\r\n", "\x16\x03\x01\x00\x04\x01\x00\x00\x00"} {
+			require.Equal(t, exchangeBytes(t, reference.Listener.Addr().String(), 0, request), exchangeBytes(t, portals[0].Host, 0, request), request)
+		}
 	}
 	compareServers()
 	require.NoError(t, os.Mkdir(directory, 0o700))

@@ -10,6 +10,8 @@ export type ErrorCode =
   | "no_offered_home"
   | "unknown_home"
   | "other_home"
+  | "malformed_portal_link"
+  | "foreign_portal_link"
   | "wrong_file"
   | "profile_in_use"
   | "profile_changed"

@@ -11,7 +11,7 @@ import (
 )
 
 // keyFormat describes a value with a checksum, which is recognizable in any column.
-type keyFormat[T any] struct {
+type keyFormat[T comparable] struct {
 	name  string
 	parse func(string) (T, error)
 	// pattern matches a cell with a key that is mistyped, or surrounded by other text.
@@ -20,7 +20,7 @@ type keyFormat[T any] struct {
 
 var (
 	addressFormat = keyFormat[identity.Address]{"address", identity.ParseAddress, regexp.MustCompile(`(?i)\bmist1|[a-z2-7]{40}`)}
-	codeFormat    = keyFormat[enrollment.Code]{"code", enrollment.ParseCode, regexp.MustCompile(`(?i)([a-z0-9]{4,6}\p{Pd}){5}|[a-z2-7]{40}`)}
+	codeFormat    = keyFormat[enrollment.Code]{"code", enrollment.ParseInvitationCode, regexp.MustCompile(`(?i)([a-z0-9]{4,6}\p{Pd}){5}|[a-z2-7]{40}`)}
 )
 
 // ReadAddresses reads a list that has exactly one address in each row, all in one column.
@@ -62,8 +62,12 @@ func (f keyFormat[T]) containsKey(cell string) bool {
 
 func (f keyFormat[T]) parseRow(r *row, columnIndex int) (key T, err error) {
 	text := r.getCell(columnIndex)
+	key, err = f.parse(text)
 	for index, cell := range r.cells {
 		// A link may repeat the key of its row.
+		if other, otherErr := f.parse(cell); err == nil && otherErr == nil && other == key {
+			continue
+		}
 		if index != columnIndex && f.containsKey(cell) && (text == "" || f.containsKey(strings.ReplaceAll(cell, text, ""))) {
 			return key, r.newError("column %d also has text in the form of the %s in column %d; keep one %[2]s in each row, all in one column", index+1, f.name, columnIndex+1)
 		}
@@ -71,7 +75,6 @@ func (f keyFormat[T]) parseRow(r *row, columnIndex int) (key T, err error) {
 	if text == "" {
 		return key, r.newError("no %s in %.80q; complete or delete this row", f.name, r.source)
 	}
-	key, err = f.parse(text)
 	if err != nil {
 		return key, r.newError("%w, in column %d", err, columnIndex+1)
 	}

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
@@ -31,9 +32,8 @@ func (s *Sockets) EnableWebsite(directory string) {
 }
 
 func (w *website) ServeHTTP(response http.ResponseWriter, request *http.Request) {
-	if w.limiter.Wait(request.Context()) == nil {
-		http.FileServer(w.directory).ServeHTTP(response, request)
-	}
+	time.Sleep(w.limiter.Reserve().Delay())
+	http.FileServer(w.directory).ServeHTTP(response, request)
 }
 
 // serveVisitor returns when visitor, which is the connection of h, is closed. It keeps its entry among the handshakes, which bounds their number.
@@ -48,7 +48,7 @@ func (w *website) serveVisitor(h *handshake, visitor net.Conn) error {
 	listener := &visitorListener{visitor: visitor}
 	listener.served.Add(1)
 	server := &http.Server{
-		Handler: w, ErrorLog: log.New(io.Discard, "", 0), BaseContext: func(net.Listener) context.Context { return h.ctx },
+		Handler: w, ErrorLog: log.New(io.Discard, "", 0),
 		ReadTimeout: timing.WebSocketSetupTimeout, WriteTimeout: timing.WebsiteTimeout, IdleTimeout: timing.WebsiteTimeout,
 		ConnState: func(_ net.Conn, state http.ConnState) {
 			if state == http.StateClosed {

@@ -1,6 +1,7 @@
 package wss
 
 import (
+	"bytes"
 	"context"
 	"crypto/subtle"
 	"crypto/tls"
@@ -8,6 +9,8 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os"
+	"slices"
 	"time"
 
 	"github.com/vanterra/mist/internal/router/erasure"
@@ -34,10 +37,13 @@ func HandshakeUnlisted(
 	visitor = tls.Server(transport, config)
 	err = transport.runHandshake(ctx, visitor)
 	transport.isHandshakeOver = true
-	if errors.As(err, new(tls.RecordHeaderError)) {
-		return nil, visitor, nil // The HTTP server has its own response to a request without TLS.
-	} else if err != nil {
-		return nil, nil, err
+	switch {
+	case err == nil:
+	case ctx.Err() != nil || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.As(err, new(*os.PathError)):
+		return nil, nil, err // The client may be a phone that has given up.
+	default:
+		transport.discardInput()
+		return nil, visitor, nil // The HTTP server gets the same error, and has its own response to a request without TLS.
 	}
 	if session.suite = suites[visitor.ConnectionState().CipherSuite]; session.suite == nil { // The client uses TLS 1.2.
 		return nil, visitor, nil
@@ -64,7 +70,7 @@ func readRecord(stream io.Reader) ([]byte, error) {
 	if err != nil || record[0] != recordData || record[1] != 3 || record[2] != 3 || size > maxCiphertextSize {
 		return record[:count], errors.Join(err, ErrInvalidRecord)
 	}
-	record = append(record, make([]byte, size)...)
+	record = slices.Concat(record, make([]byte, size))
 	count, err = io.ReadFull(stream, record[recordHeaderSize:])
 	return record[:recordHeaderSize+count], err
 }
@@ -94,9 +100,18 @@ func (t *websiteTransport) Read(buffer []byte) (int, error) {
 		count := copy(buffer, t.unread)
 		t.unread = t.unread[count:]
 		return count, nil
-	default:
-		return t.stream.Read(buffer)
 	}
+	count, err := t.stream.Read(buffer)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		err = os.ErrDeadlineExceeded // A file wraps it in an error that is no net.Error, which crypto/tls takes for a permanent one.
+	}
+	return count, err
+}
+
+// discardInput reads what crypto/tls would have read ahead on a socket of its own. Unread input turns a close into a reset.
+func (t *websiteTransport) discardInput() {
+	_ = t.SetReadDeadline(time.Now().Add(time.Millisecond))
+	_, _ = t.stream.Read(make([]byte, bytes.MinRead))
 }
 
 func (t *websiteTransport) SetDeadline(deadline time.Time) error {

@@ -19,3 +19,9 @@ func ParseInvitation(text string) (code Code, link *portallink.Link, err error) 
 	code, err = ParseCode(text)
 	return code, link, err
 }
+
+// ParseInvitationCode is [ParseInvitation] without the link.
+func ParseInvitationCode(text string) (Code, error) {
+	code, _, err := ParseInvitation(text)
+	return code, err
+}
