@@ -30,7 +30,7 @@ func newCheckCommand() *cobra.Command {
 Several files are merged as the shards of one run. If an identity has logins in more than one of them,
 they are different runs, and each is checked by itself.
 
-The exit code is 1 on a violation, and 2 if a history cannot be read.`,
+The exit code is 1 on a violation, or on an audit finding or a router's exit that a host has recorded, and 2 if a history cannot be read.`,
 		Example: "  mist check run.jsonl\n  mist check --html run.html shard-*.jsonl",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
@@ -84,5 +84,12 @@ func (o *checkOptions) checkRun(output io.Writer, paths []string) (violationCoun
 	summary.Violations = result.Count
 	summary.Print(output)
 	result.Print(output)
-	return result.Count, summary.WriteFiles(o.reportPath, o.htmlPath)
+	if summary.Audit != nil {
+		fmt.Fprintf(output, "P4 unlinkability: %d findings in %d routers\n", summary.Audit.Findings, summary.Audit.Routers)
+	}
+	err = summary.WriteFiles(o.reportPath, o.htmlPath)
+	if err == nil && len(summary.Failures) > 0 {
+		err = markFailure(fmt.Errorf("promise violations: %d, failures on hosts: %d", result.Count, len(summary.Failures)))
+	}
+	return result.Count, err
 }

@@ -108,8 +108,9 @@ func formatHomeSuffix(homeName string) string {
 
 func newClusterGenerateCommand() *cobra.Command {
 	var options cluster.GenerateOptions
+	var emulatesLinks bool
 	command := &cobra.Command{
-		Use:     "generate --output DIR HOST[@SITE][=LEVEL]...",
+		Use:     "generate --output DIR HOST[@SITE][=LEVEL[:COUNTRY]]...",
 		Short:   "Write a test network that is spread over several machines",
 		Example: "  mist cluster generate --topology medium --output net a@east b@east c@west d@north\n  mist cluster up --from net --host a --data-dir /var/tmp/mist   # on each host",
 		Args:    cobra.MinimumNArgs(1),
@@ -120,6 +121,9 @@ func newClusterGenerateCommand() *cobra.Command {
 					return err
 				}
 				options.Hosts = append(options.Hosts, host)
+			}
+			if emulatesLinks {
+				options.LinkAddress = cluster.DefaultLinkAddress
 			}
 			manifest, err := cluster.Generate(options)
 			if err != nil {
@@ -132,6 +136,7 @@ func newClusterGenerateCommand() *cobra.Command {
 	command.Flags().StringVar(&options.Topology, "topology", "", clusterTopologyUsage)
 	command.Flags().StringVar(&options.OutputDirectory, "output", "", "directory for the network's keys and configuration")
 	command.Flags().BoolVar(&options.ExposeAdmin, "expose-admin", false, "let other machines reach the unauthenticated admin listeners, for 'mist status'")
+	command.Flags().BoolVar(&emulatesLinks, "emulate-links", false, "pass all links through a proxy on each host, so that 'mist sim --host' can apply a workload's links and faults")
 	cobra.CheckErr(command.MarkFlagRequired("output"))
 	return command
 }

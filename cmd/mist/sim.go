@@ -24,7 +24,7 @@ type simFlags struct {
 	topology, dataDirectory, routerCPUs  string
 	reportPath, historyPath, htmlPath    string
 	clusterDirectory, shard, coordinator string
-	secretsPath                          string
+	secretsPath, host                    string
 	audit                                bool
 	auditSampleSize                      int
 }
@@ -40,7 +40,8 @@ and check the promises. docs/simulator.md describes the workload file.
 The exit code is 1 on a violation, an audit finding or a failed run, and 2 on bad usage or input.`,
 		Example: `  mist sim workloads/smoke.toml
   mist sim workloads/crisis.toml --topology medium --report report.json --html timeline.html
-  mist sim load.toml --cluster network --shard 2/4 --coordinator 192.0.2.1:7000 --history shard-2.jsonl`,
+  mist sim load.toml --cluster network --shard 2/4 --coordinator 192.0.2.1:7000 --history shard-2.jsonl
+  mist sim load.toml --cluster network --host a --coordinator 192.0.2.1:7000`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return flags.runSimulation(command, arguments[0])
@@ -58,16 +59,18 @@ The exit code is 1 on a violation, an audit finding or a failed run, and 2 on ba
 	set.StringVar(&flags.secretsPath, "secrets", "", "write the phones' secrets to `FILE`, for 'mist audit' on other machines")
 	set.StringVar(&flags.clusterDirectory, "cluster", "", "use the running network whose directory is `DIR`, and start no routers")
 	set.StringVar(&flags.shard, "shard", "", "simulate share `I/N` of the phones; needs --cluster, --coordinator and --history")
+	set.StringVar(&flags.host, "host", "", "run the routers of host `NAME` and no phones; needs --coordinator, and a --cluster with emulated links")
 	set.StringVar(&flags.coordinator, "coordinator", "", "the `HOST:PORT` on which shard 1 listens for the other shards")
 	command.MarkFlagsMutuallyExclusive("cluster", "topology")
-	command.MarkFlagsMutuallyExclusive("cluster", "data-dir")
-	command.MarkFlagsRequiredTogether("shard", "coordinator")
+	for _, name := range []string{"shard", "report", "history", "html", "secrets"} {
+		command.MarkFlagsMutuallyExclusive("host", name)
+	}
 	return command
 }
 
 func (f *simFlags) runSimulation(command *cobra.Command, workloadPath string) (err error) {
 	options := sim.Options{Progress: command.ErrOrStderr(), Audit: f.audit || f.auditSampleSize > 0, AuditSampleSize: f.auditSampleSize}
-	if directory := cmp.Or(f.dataDirectory, f.clusterDirectory); directory != "" && f.shard == "" {
+	if directory := cmp.Or(f.dataDirectory, f.clusterDirectory); directory != "" && f.coordinator == "" {
 		options.SecretsPath = filepath.Join(directory, audit.SecretsFile)
 	}
 	options.SecretsPath = cmp.Or(f.secretsPath, options.SecretsPath)
@@ -80,6 +83,9 @@ func (f *simFlags) runSimulation(command *cobra.Command, workloadPath string) (e
 	}
 	options.Shard, err = f.parseShard()
 	if err != nil {
+		return err
+	}
+	if err := f.checkRole(); err != nil {
 		return err
 	}
 	outputs := map[string]string{"--report": f.reportPath, "--history": f.historyPath, "--html": f.htmlPath, "--secrets": f.secretsPath}
@@ -101,8 +107,13 @@ func (f *simFlags) runSimulation(command *cobra.Command, workloadPath string) (e
 		options.History = file
 	}
 
-	sim.TuneGarbageCollector(options.Workload.Phones)
-	result, err := sim.Run(command.Context(), options)
+	var result *sim.Result
+	if f.host != "" {
+		result, err = sim.RunHost(command.Context(), options, f.coordinator)
+	} else {
+		sim.TuneGarbageCollector(options.Workload.Phones)
+		result, err = sim.Run(command.Context(), options)
+	}
 	if errors.As(err, new(sim.InputError)) {
 		return fmt.Errorf("%s: %w", workloadPath, err)
 	}
@@ -122,6 +133,26 @@ func (f *simFlags) runSimulation(command *cobra.Command, workloadPath string) (e
 	return markFailure(err)
 }
 
+// checkRole checks the flags that make this process a shard or a host.
+func (f *simFlags) checkRole() error {
+	switch isPart := f.shard != "" || f.host != ""; {
+	case f.clusterDirectory != "" && f.dataDirectory != "" && f.host == "":
+		return errors.New("--data-dir cannot be combined with --cluster, except for --host")
+	case isPart != (f.coordinator != ""):
+		return errors.New("--coordinator goes together with --shard or --host")
+	case !isPart:
+		return nil
+	case f.host != "" && f.clusterDirectory == "":
+		return errors.New("--host needs --cluster")
+	case f.shard != "" && (f.clusterDirectory == "" || f.historyPath == ""):
+		return errors.New("--shard needs --cluster, and --history for `mist check` to merge")
+	}
+	if _, _, err := net.SplitHostPort(f.coordinator); err != nil {
+		return fmt.Errorf("--coordinator: %w", err)
+	}
+	return nil
+}
+
 func (f *simFlags) parseShard() (*shard.Config, error) {
 	if f.shard == "" {
 		return nil, nil //nolint:nilnil // The run is not sharded.
@@ -129,12 +160,6 @@ func (f *simFlags) parseShard() (*shard.Config, error) {
 	index, count, err := shard.ParsePosition(f.shard)
 	if err != nil {
 		return nil, fmt.Errorf("--shard: %w", err)
-	}
-	if _, _, err := net.SplitHostPort(f.coordinator); err != nil {
-		return nil, fmt.Errorf("--coordinator: %w", err)
-	}
-	if f.clusterDirectory == "" || f.historyPath == "" {
-		return nil, errors.New("--shard needs --cluster, and --history for `mist check` to merge")
 	}
 	return &shard.Config{Index: index, Count: count, Coordinator: f.coordinator}, nil
 }
@@ -148,28 +173,37 @@ func (f *simFlags) openNetwork(ctx context.Context, options *sim.Options) error 
 	if err != nil {
 		return fmt.Errorf("--router-cpus: %w", err)
 	}
+	start := cluster.Options{
+		DataDirectory: f.dataDirectory, RouterCPUs: cpus, Backbone: options.Workload.Backbone, Partitionable: sim.ChangesLinks(options.Workload),
+		HasSlowDisks: sim.HasAction(options.Workload, workload.ActionSlowDisk),
+	}
 	if f.clusterDirectory != "" {
 		options.Manifest, err = cluster.Open(f.clusterDirectory)
-		if err == nil && options.Manifest.AddressBlock.IsValid() && !options.Manifest.IsRunning() {
+		switch {
+		case err != nil:
+			return err
+		case f.host != "" && options.Manifest.TunnelHosts == nil:
+			return fmt.Errorf("--host: the network in %s was generated without --emulate-links", f.clusterDirectory)
+		case options.Manifest.AddressBlock.IsValid() && !options.Manifest.IsRunning():
 			return fmt.Errorf("--cluster: the cluster in %s is not running; start it with `mist cluster up`", f.clusterDirectory)
+		case f.host == "":
+			return nil
 		}
-		return err
+		fmt.Fprintf(options.Progress, "starting the routers of host %s\n", f.host)
+		start.Source, start.Host = f.clusterDirectory, f.host
+	} else {
+		fmt.Fprintf(options.Progress, "starting the routers of topology %s\n", f.topology)
+		start.Topology, start.FavorCaller = f.topology, true
+		if options.Workload.Handset.Sleep > 0 {
+			start.PushServices = []string{cluster.SimulatedPushService}
+		}
 	}
-	fmt.Fprintf(options.Progress, "starting the routers of topology %s\n", f.topology)
-	var pushServices []string
-	if options.Workload.Handset.Sleep > 0 {
-		pushServices = []string{cluster.SimulatedPushService}
-	}
-	options.Cluster, err = cluster.Start(ctx, cluster.Options{
-		Topology: f.topology, DataDirectory: f.dataDirectory, RouterCPUs: cpus, FavorCaller: true, PushServices: pushServices,
-		Backbone: options.Workload.Backbone, Partitionable: sim.ChangesLinks(options.Workload),
-		HasSlowDisks: sim.HasAction(options.Workload, workload.ActionSlowDisk),
-	})
+	options.Cluster, err = cluster.Start(ctx, start)
 	if errors.As(err, new(cluster.InputError)) {
 		return err
 	} else if err != nil {
 		return markFailure(err)
 	}
-	options.Manifest = options.Cluster.Manifest
+	options.Manifest = cmp.Or(options.Manifest, options.Cluster.Manifest)
 	return nil
 }

@@ -78,6 +78,8 @@ type Shape struct {
 	PortalsPerRegion int `toml:"portals_per_region"`
 	// LargestRegionPortals replaces PortalsPerRegion in the first region, unless it is zero.
 	LargestRegionPortals int `toml:"largest_region_portals,omitempty"`
+	// LargestRegionRelays does the same for RelaysPerRegion.
+	LargestRegionRelays int `toml:"largest_region_relays,omitempty"`
 	// RegionalSpineGroups and RegionalLighthouseGroups count the first region's own groups.
 	RegionalSpineGroups      int `toml:"regional_spine_groups,omitempty"`
 	RegionalLighthouseGroups int `toml:"regional_lighthouse_groups,omitempty"`
@@ -138,7 +140,7 @@ func (s *Spec) generateRouters() error {
 		if index > 0 {
 			region = generateName(fmt.Sprint("region-", index+1))
 		}
-		addMembers(topology.Relay, region, "", index, shape.RelaysPerRegion)
+		addMembers(topology.Relay, region, "", index, shape.getRelayCount(index))
 		addMembers(topology.Portal, region, "", index, shape.getPortalCount(index))
 	}
 	s.GenerateUnlistedSets(shape.UnlistedSets)
@@ -153,6 +155,13 @@ func (s Shape) getPortalCount(regionIndex int) int {
 	return s.PortalsPerRegion
 }
 
+func (s Shape) getRelayCount(regionIndex int) int {
+	if regionIndex == 0 {
+		return cmp.Or(s.LargestRegionRelays, s.RelaysPerRegion)
+	}
+	return s.RelaysPerRegion
+}
+
 func (s Shape) validate() error {
 	for _, field := range []struct {
 		key            string
@@ -165,6 +174,7 @@ func (s Shape) validate() error {
 		{"relays_per_region", s.RelaysPerRegion, minGroupSize},
 		{"portals_per_region", s.PortalsPerRegion, minGroupSize},
 		{"largest_region_portals", s.getPortalCount(0), minGroupSize},
+		{"largest_region_relays", s.getRelayCount(0), minGroupSize},
 		{"regional_spine_groups", s.RegionalSpineGroups, 0},
 		{"regional_lighthouse_groups", s.RegionalLighthouseGroups, 0},
 		{"unlisted_sets", s.UnlistedSets, 0},
@@ -180,7 +190,7 @@ func (s Shape) validate() error {
 		return fmt.Errorf("generate.lighthouse_groups: is %d, expected at least %d with regional groups", s.LighthouseGroups, topology.MinTransitGroups)
 	}
 	routerCount := (s.LighthouseGroups+s.RegionalLighthouseGroups)*topology.LighthouseGroupSize + (s.SpineGroups+s.RegionalSpineGroups)*s.SpinesPerGroup +
-		s.Regions*s.RelaysPerRegion + (s.Regions-1)*s.PortalsPerRegion + s.getPortalCount(0)
+		(s.Regions-1)*(s.RelaysPerRegion+s.PortalsPerRegion) + s.getRelayCount(0) + s.getPortalCount(0)
 	if routerCount += s.UnlistedSets * unlistedSetSize; routerCount > MaxRouters {
 		return fmt.Errorf("generate: describes %d routers, the limit is %d", routerCount, MaxRouters)
 	}

@@ -109,7 +109,7 @@ func newFixture(t *testing.T, conditions workload.Backbone) *fixture {
 	f.relay.Address = netip.AddrPortFrom(address.Next(), 0)
 	f.spine.Address, f.spine.ListenAddress = netip.AddrPortFrom(address, port), netip.AddrPortFrom(address, port+1)
 	var err error
-	f.Proxy, err = Start(t.Context(), []Router{f.relay, f.spine}, conditions)
+	f.Proxy, err = Start(t.Context(), []Router{f.relay, f.spine}, conditions, Tunnel{})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, f.Close()) })
 	f.listener, err = net.ListenTCP("tcp", net.TCPAddrFromAddrPort(f.spine.ListenAddress))
@@ -157,9 +157,11 @@ func TestLateDatagramsAreCounted(t *testing.T) {
 	f, err := newForwarder(proxy)
 	require.NoError(t, err)
 	defer f.close()
-	now := clock.Now()
+	now, source, destination := clock.Now(), *relay, *spine
+	source.Address = netip.MustParseAddrPort("127.0.0.1:0")
+	destination.ListenAddress = source.Address
 	for _, sendTime := range []clock.Time{now, now.Add(MaxLateness)} {
-		f.forwardDatagram(sendTime, relay, spine, route{descriptor: f.back.Descriptor}, nil)
+		f.scheduleDatagram(now, &source, &destination, &entry{time: sendTime})
 	}
 	f.releaseDatagrams(now.Add(time.Second + 3*MaxLateness/2))
 	require.Equal(t, Counts{Datagrams: 2, Late: 1, UplinkBytes: 2 * bottleneck.HeaderSize}, proxy.GetCounts())

@@ -23,7 +23,7 @@ const (
 	maxDelayedDatagrams = 1 << 16
 )
 
-// socket is a forwarder's socket. target is the router whose Address it has, or nil for the back socket.
+// socket is a forwarder's socket. target is the router whose Address it has, or nil for the back socket and the tunnel's.
 type socket struct {
 	*udp.Socket
 	target *Router
@@ -51,9 +51,15 @@ type forwarder struct {
 	sockets           map[int]socket
 	targetDescriptors map[*Router]int
 	// back exchanges datagrams with the targets under each dialer's IP address, so the destination of a
-	// reply names the dialer. dialerPorts completes its address.
+	// reply names the dialer. dialerPorts completes its address, by dialer and target.
 	back        *udp.Socket
-	dialerPorts map[*Router]uint16
+	dialerPorts map[[2]*Router]uint16
+
+	// tunnelSocket is nil on one machine. pendingPeers holds those with a bundle, of which the first is due at bundleDeadline.
+	tunnelSocket   *udp.Socket
+	peers          map[netip.AddrPort]*peer
+	pendingPeers   []*peer
+	bundleDeadline clock.Time
 
 	delayed      *wheel.Wheel[delayedDatagram]
 	delayedCount int
@@ -66,8 +72,8 @@ func newForwarder(proxy *Proxy) (*forwarder, error) {
 	}
 	f := &forwarder{
 		Proxy: proxy, poller: poller, random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		sockets: map[int]socket{}, targetDescriptors: map[*Router]int{}, dialerPorts: map[*Router]uint16{},
-		delayed: wheel.New[delayedDatagram](clock.Now()),
+		sockets: map[int]socket{}, targetDescriptors: map[*Router]int{}, dialerPorts: map[[2]*Router]uint16{},
+		peers: map[netip.AddrPort]*peer{}, bundleDeadline: clock.Never, delayed: wheel.New[delayedDatagram](clock.Now()),
 	}
 	f.back, err = f.openSocket(netip.AddrPortFrom(netip.IPv4Unspecified(), 0), nil)
 	if err != nil {
@@ -111,6 +117,7 @@ func (f *forwarder) runLoop(ctx context.Context) {
 		}
 		now := clock.Now()
 		f.releaseDatagrams(now)
+		f.sendDueBundles(now)
 		for _, socket := range f.sockets {
 			socket.Flush()
 		}
@@ -122,9 +129,9 @@ func (f *forwarder) runLoop(ctx context.Context) {
 
 func (f *forwarder) getNextRelease() clock.Time {
 	if f.delayedCount == 0 {
-		return clock.Never
+		return f.bundleDeadline
 	}
-	return f.delayed.GetNextExpiry(clock.Never)
+	return f.delayed.GetNextExpiry(f.bundleDeadline)
 }
 
 // readDatagrams handles one batch, and reports whether more may be waiting.
@@ -133,50 +140,85 @@ func (f *forwarder) readDatagrams(input socket) bool {
 	now := clock.Now()
 	for index := range datagrams {
 		datagram := &datagrams[index]
-		if source, destination, output := f.routeDatagram(input, datagram); source != nil && destination != nil {
-			for payload := range slices.Chunk(datagram.Payload, datagram.SegmentSize) {
-				f.forwardDatagram(now.Add(-datagram.Wait), source, destination, output, payload)
+		for payload := range slices.Chunk(datagram.Payload, datagram.SegmentSize) {
+			if input.Socket == f.tunnelSocket {
+				f.receiveBundle(now, now.Add(-datagram.Wait), datagram.Remote, payload)
+			} else {
+				f.acceptDatagram(now, input.target, datagram, payload)
 			}
 		}
 	}
 	return len(datagrams) == udp.SegmentedBatchSize
 }
 
-// routeDatagram returns a nil source or destination for an address that is no router's.
-func (f *forwarder) routeDatagram(input socket, datagram *udp.Datagram) (source, destination *Router, output route) {
-	source = f.routersByAddress[datagram.Remote.Addr()]
-	if input.target != nil {
-		f.dialerPorts[source] = datagram.Remote.Port()
-		listener := input.target.ListenAddress
-		return source, input.target, route{f.back.Descriptor, datagram.Remote.Addr().As4(), listener.Addr().As4(), listener.Port()}
+// acceptDatagram takes a segment of what a router of this machine has sent to target, or to the back socket if that is nil.
+func (f *forwarder) acceptDatagram(now clock.Time, target *Router, datagram *udp.Datagram, payload []byte) {
+	source, destination := f.routersByAddress[datagram.Remote.Addr()], target
+	if target == nil {
+		destination = f.routersByAddress[datagram.Local]
 	}
-	descriptor, isTarget := f.targetDescriptors[source]
-	if !isTarget {
-		return nil, nil, route{}
-	}
-	destination = f.routersByAddress[datagram.Local]
-	return source, destination, route{descriptor, datagram.Remote.Addr().As4(), datagram.Local.As4(), f.dialerPorts[destination]}
-}
-
-func (f *forwarder) forwardDatagram(sendTime clock.Time, source, destination *Router, output route, payload []byte) {
-	defer f.datagramCount.Add(1)
-	if source.getLocation() != destination.getLocation() {
-		f.uplinkByteCount.Add(int64(bottleneck.HeaderSize + len(payload)))
-	}
-	if f.findBlockingPartition(source, destination) != nil {
+	if source == nil || destination == nil || !f.isLocal(source) {
 		return
 	}
-	switch delay, isDelivered := f.model.scheduleDatagram(sendTime, source, destination, len(payload), f.random); {
+	if target != nil {
+		f.dialerPorts[[...]*Router{source, target}] = datagram.Remote.Port()
+	}
+	accepted := entry{source: source.ID, destination: destination.ID, isReply: target == nil, time: now.Add(-datagram.Wait), payload: payload}
+	if host := f.getSchedulingHost(source, destination); host != f.tunnel.Address {
+		delay, _ := f.model.getPath(source, destination)
+		f.addToBundle(now, host, delay, &accepted)
+	} else {
+		f.scheduleDatagram(now, source, destination, &accepted)
+	}
+}
+
+// scheduleDatagram applies the partitions and the conditions.
+func (f *forwarder) scheduleDatagram(now clock.Time, source, destination *Router, e *entry) {
+	if source.getLocation() != destination.getLocation() {
+		f.uplinkByteCount.Add(int64(bottleneck.HeaderSize + len(e.payload)))
+	}
+	delay, isDelivered := time.Duration(0), false
+	if f.findBlockingPartition(source, destination) == nil {
+		delay, isDelivered = f.model.scheduleDatagram(e.time, source, destination, len(e.payload), f.random)
+	}
+	e.isScheduled, e.time = true, e.time.Add(delay)
+	switch {
 	case !isDelivered:
-	case delay == 0:
-		f.sendDatagram(clock.Now().Sub(sendTime), output, payload)
+		f.datagramCount.Add(1)
+	case f.isLocal(destination):
+		f.deliverDatagram(now, source, destination, e)
+	default:
+		f.addToBundle(now, destination.Host, e.time.Sub(now), e)
+	}
+}
+
+// deliverDatagram passes a scheduled datagram to a router of this machine, at its time.
+func (f *forwarder) deliverDatagram(now clock.Time, source, destination *Router, e *entry) {
+	defer f.datagramCount.Add(1)
+	switch output, exists := f.findRoute(source, destination, e.isReply); {
+	case !exists:
+	case e.time <= now:
+		f.sendDatagram(clock.Now().Sub(e.time), output, e.payload)
 	case f.delayedCount == maxDelayedDatagrams:
 		f.overflowCount.Add(1)
 	default:
 		f.delayedCount++
-		delayed := f.delayed.Add(sendTime.Add(delay))
-		delayed.route, delayed.length = output, copy(delayed.payload[:], payload)
+		delayed := f.delayed.Add(e.time)
+		delayed.route, delayed.length = output, copy(delayed.payload[:], e.payload)
 	}
+}
+
+func (f *forwarder) findRoute(source, destination *Router, isReply bool) (_ route, exists bool) {
+	output, remote := route{descriptor: f.back.Descriptor, local: source.Address.Addr().As4()}, destination.ListenAddress
+	exists = remote.IsValid()
+	if isReply {
+		output.descriptor, exists = f.targetDescriptors[source]
+		remote = netip.AddrPortFrom(destination.Address.Addr(), f.dialerPorts[[...]*Router{destination, source}])
+	}
+	if exists {
+		output.remote, output.remotePort = remote.Addr().As4(), remote.Port()
+	}
+	return output, exists
 }
 
 func (f *forwarder) releaseDatagrams(now clock.Time) {

@@ -1,9 +1,12 @@
-// Package backbone emulates the links between the routers of one machine, without privileges: delay,
+// Package backbone emulates the links between routers, without privileges: delay,
 // loss, a shared rate for each region's uplink, degraded uplinks, and partitions.
 //
 // A proxy listens on the address that a router's neighbors dial, and recognizes each dialer by its source
 // address. The conditions apply to each datagram. A link's TCP connection, which carries only its
 // handshake and its end, is delayed and cut, but has no loss or rate.
+//
+// On several machines, links still use loopback addresses. Each machine's proxy also listens for the routers of
+// the others, and passes their traffic through a [Tunnel]. The real network's delay adds to the emulated one.
 package backbone
 
 import (
@@ -12,6 +15,7 @@ import (
 	"net"
 	"net/netip"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -39,6 +43,14 @@ type Router struct {
 	ListenAddress netip.AddrPort
 	// Site is the core site of a spine or lighthouse, below workload.SiteCount.
 	Site int
+	// Host is the Tunnel.Address of the router's machine.
+	Host netip.AddrPort
+}
+
+func (r *Router) dials(target *Router) bool {
+	self := topology.Router{ID: r.ID, Level: r.Level, Group: r.Group, Home: r.Home}
+	return target.Level >= r.Level && target.ListenAddress.IsValid() &&
+		self.IsNeighbor(&topology.Router{ID: target.ID, Level: target.Level, Group: target.Group, Home: target.Home})
 }
 
 // Counts is a Proxy's cumulative record of its traffic and of its own accuracy.
@@ -50,38 +62,44 @@ type Counts struct {
 	Overflows int64
 	// UplinkBytes is what routers have sent between the regions and the core, with headers. Unlike their own counters, it is exact.
 	UplinkBytes int64
+	// LostBundles counts the packets of a Tunnel that the real network lost.
+	LostBundles int64
 }
 
 // Subtract returns the counts since earlier.
 func (c Counts) Subtract(earlier Counts) Counts {
-	return Counts{c.Datagrams - earlier.Datagrams, c.Late - earlier.Late, c.Overflows - earlier.Overflows, c.UplinkBytes - earlier.UplinkBytes}
+	return Counts{
+		c.Datagrams - earlier.Datagrams, c.Late - earlier.Late, c.Overflows - earlier.Overflows, c.UplinkBytes - earlier.UplinkBytes, c.LostBundles - earlier.LostBundles,
+	}
 }
 
 // Proxy carries links. It is safe for concurrent use.
 type Proxy struct {
 	model            *model
 	routersByAddress map[netip.Addr]*Router
+	routersByID      map[topology.RouterID]*Router
+	tunnel           Tunnel
 	forwarders       []*forwarder
 	cancel           context.CancelFunc
 	workers          sync.WaitGroup
 
-	datagramCount, lateCount, overflowCount, uplinkByteCount atomic.Int64
+	datagramCount, lateCount, overflowCount, uplinkByteCount, lostBundleCount atomic.Int64
 
 	mutex      sync.RWMutex
 	partitions []*partition
 }
 
-// Start listens on the Address of each router that has a ListenAddress, until Close.
-func Start(ctx context.Context, routers []Router, conditions workload.Backbone) (*Proxy, error) {
-	if err := checkFileLimit(routers); err != nil {
+// Start listens, until Close, on the Address of each router that has a ListenAddress and that one of this machine may dial.
+func Start(ctx context.Context, routers []Router, conditions workload.Backbone, tunnel Tunnel) (*Proxy, error) {
+	p := &Proxy{model: newModel(conditions), routersByAddress: map[netip.Addr]*Router{}, routersByID: map[topology.RouterID]*Router{}, tunnel: tunnel}
+	if err := p.checkFileLimit(routers); err != nil {
 		return nil, err
 	}
-	p := &Proxy{model: newModel(conditions), routersByAddress: map[netip.Addr]*Router{}}
 	ctx, p.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	var targets []*Router
 	for _, router := range routers {
-		p.routersByAddress[router.Address.Addr()] = &router
-		if router.ListenAddress.IsValid() {
+		p.routersByAddress[router.Address.Addr()], p.routersByID[router.ID] = &router, &router
+		if router.ListenAddress.IsValid() && p.isLocal(&router) || slices.ContainsFunc(routers, func(dialer Router) bool { return p.isLocal(&dialer) && dialer.dials(&router) }) {
 			targets = append(targets, &router)
 		}
 	}
@@ -96,7 +114,11 @@ func Start(ctx context.Context, routers []Router, conditions workload.Backbone) 
 }
 
 func (p *Proxy) openSockets(ctx context.Context, targets []*Router) error {
-	for range max(1, runtime.GOMAXPROCS(0)/cpusPerForwarder) {
+	forwarderCount := max(1, runtime.GOMAXPROCS(0)/cpusPerForwarder)
+	if p.tunnel.Address.IsValid() {
+		forwarderCount = 1 // It reads the tunnel, whose datagrams are for every target.
+	}
+	for range forwarderCount {
 		forwarder, err := newForwarder(p)
 		if err != nil {
 			return err
@@ -107,23 +129,24 @@ func (p *Proxy) openSockets(ctx context.Context, targets []*Router) error {
 		if err := p.forwarders[index%len(p.forwarders)].addTarget(target); err != nil {
 			return err
 		}
-		listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(target.Address))
-		if err != nil {
+		if err := p.listenForLinks(ctx, target.Address, func(inbound *net.TCPConn) { p.carryLink(ctx, inbound, target) }); err != nil {
 			return err
 		}
-		p.workers.Go(func() { <-ctx.Done(); _ = listener.Close() })
-		p.workers.Go(func() { p.acceptLinks(ctx, listener, target) })
 	}
-	return nil
+	if !p.tunnel.Address.IsValid() {
+		return nil
+	}
+	if err := p.forwarders[0].openTunnel(); err != nil {
+		return err
+	}
+	return p.listenForLinks(ctx, p.tunnel.ListenAddress, func(inbound *net.TCPConn) { p.carryTunneledLink(ctx, inbound) })
 }
 
-func checkFileLimit(routers []Router) error {
+func (p *Proxy) checkFileLimit(routers []Router) error {
 	fileCount := uint64(spareFileCount + 3*len(routers))
 	for _, dialer := range routers {
-		self := topology.Router{ID: dialer.ID, Level: dialer.Level, Group: dialer.Group, Home: dialer.Home}
 		for _, target := range routers {
-			isDialed := target.Level > dialer.Level || target.Level == dialer.Level && target.ID > dialer.ID
-			if isDialed && target.ListenAddress.IsValid() && self.IsNeighbor(&topology.Router{ID: target.ID, Level: target.Level, Group: target.Group, Home: target.Home}) {
+			if (p.isLocal(&dialer) || p.isLocal(&target)) && (target.Level > dialer.Level || target.ID > dialer.ID) && dialer.dials(&target) {
 				fileCount += 2
 			}
 		}
@@ -140,7 +163,7 @@ func checkFileLimit(routers []Router) error {
 
 // GetCounts must not be called after Close.
 func (p *Proxy) GetCounts() Counts {
-	counts := Counts{p.datagramCount.Load(), p.lateCount.Load(), p.overflowCount.Load(), p.uplinkByteCount.Load()}
+	counts := Counts{p.datagramCount.Load(), p.lateCount.Load(), p.overflowCount.Load(), p.uplinkByteCount.Load(), p.lostBundleCount.Load()}
 	for _, forwarder := range p.forwarders {
 		for _, socket := range forwarder.sockets {
 			dropCount := int64(socket.GetReceiveDrops())

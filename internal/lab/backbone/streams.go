@@ -18,14 +18,24 @@ const (
 	acceptRetryInterval = 50 * time.Millisecond
 )
 
-func (p *Proxy) acceptLinks(ctx context.Context, listener *net.TCPListener, target *Router) {
+// listenForLinks passes each connection to carry, on a goroutine of its own.
+func (p *Proxy) listenForLinks(ctx context.Context, address netip.AddrPort, carry func(*net.TCPConn)) error {
+	listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(address))
+	if err == nil {
+		p.workers.Go(func() { <-ctx.Done(); _ = listener.Close() })
+		p.workers.Go(func() { p.acceptLinks(ctx, listener, carry) })
+	}
+	return err
+}
+
+func (p *Proxy) acceptLinks(ctx context.Context, listener *net.TCPListener, carry func(*net.TCPConn)) {
 	for ctx.Err() == nil {
 		inbound, err := listener.AcceptTCP()
 		if err != nil {
 			sleepUntil(ctx, time.Now().Add(acceptRetryInterval))
 			continue
 		}
-		p.workers.Go(func() { p.carryLink(ctx, inbound, target) })
+		p.workers.Go(func() { carry(inbound) })
 	}
 }
 
@@ -33,8 +43,7 @@ func (p *Proxy) carryLink(ctx context.Context, inbound *net.TCPConn, target *Rou
 	defer inbound.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	sourceAddress := inbound.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()
-	source := p.routersByAddress[sourceAddress]
+	source := p.routersByAddress[inbound.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()]
 	if source == nil {
 		return
 	}
@@ -47,7 +56,7 @@ func (p *Proxy) carryLink(ctx context.Context, inbound *net.TCPConn, target *Rou
 		}
 		return
 	}
-	outbound, err := new(net.Dialer).DialTCP(ctx, "tcp", netip.AddrPortFrom(sourceAddress, 0), target.ListenAddress)
+	outbound, err := p.dialTarget(ctx, source, target)
 	if err != nil {
 		return
 	}

@@ -151,8 +151,8 @@ func (f closerFunc) Close() error { return f() }
 // prepareDirectory locks the cluster's directory, and opens or creates its manifest.
 func (c *Cluster) prepareDirectory(ctx context.Context) (err error) {
 	options := &c.options
-	if (options.Resume || options.Source != "") && options.needsProxy(topology.Lighthouse) {
-		return errors.New("partitions and emulated links need a new cluster on one machine")
+	if options.Resume && options.needsProxy(topology.Lighthouse) {
+		return errors.New("partitions and emulated links need a new cluster")
 	}
 	if err := validateCPUs(options.RouterCPUs); err != nil {
 		return err
@@ -254,12 +254,8 @@ func (c *Cluster) launchRouters(ctx context.Context) (err error) {
 		}
 		c.resources = append(c.resources, c.syncDelayer)
 	}
-	if c.options.needsProxy(topology.Lighthouse) {
-		c.proxy, err = backbone.Start(ctx, c.listLinkEnds(), c.options.Backbone)
-		if err != nil {
-			return err
-		}
-		c.resources = append(c.resources, c.proxy)
+	if err := c.startProxy(ctx); err != nil {
+		return err
 	}
 	for _, router := range c.Routers {
 		c.processes[router] = c.newRouterProcess(router)
@@ -270,23 +266,6 @@ func (c *Cluster) launchRouters(ctx context.Context) (err error) {
 		}
 	}
 	return nil
-}
-
-func (c *Cluster) listLinkEnds() (ends []backbone.Router) {
-	for _, router := range c.Routers {
-		end := backbone.Router{ID: router.ID, Level: router.Level, Group: router.Group, Home: router.Home, Address: router.Address, Site: c.getSite(router)}
-		if c.options.needsProxy(router.Level) {
-			end.ListenAddress = addPortOffset(router.Address, proxiedPortOffset)
-		}
-		ends = append(ends, end)
-	}
-	return ends
-}
-
-// getSite returns the index of a router's core site. The members of a group take the sites in turn.
-func (c *Cluster) getSite(router *Router) int {
-	members := slices.DeleteFunc(c.ListRouters(router.Level), func(other *Router) bool { return other.Group != router.Group })
-	return slices.Index(members, router) % workload.SiteCount
 }
 
 // GetEmulatorCounts returns zeros if no link is emulated.

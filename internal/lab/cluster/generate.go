@@ -124,11 +124,15 @@ func (m *Manifest) publishRouters(signer *authority.Authority, spec *topologyfil
 	if err := signer.Publish(publication); err != nil {
 		return nil, err
 	}
-	for _, node := range signer.GetNetwork().Nodes[first:] {
-		added = append(added, &Router{
+	for index, node := range signer.GetNetwork().Nodes[first:] {
+		router := &Router{
 			ID: node.ID, Name: node.Name, Level: node.Level, Group: node.Group, GroupName: node.Spec.Group, Home: node.Home, HomeName: node.Spec.Home, Host: node.Spec.Host,
 			Address: getEndpoint(&node.Spec), AdminAddress: node.Spec.AdminAddress, Directory: m.getRouterDirectory(node.Name),
-		})
+		}
+		if source := configs[index].SourceAddress; source != router.Address.Addr() {
+			router.SourceAddress = source
+		}
+		added = append(added, router)
 	}
 	return added, tomlfile.Write(m.GetTopologyPath(), spec)
 }

@@ -63,6 +63,8 @@ type Manifest struct {
 	// which holds the files of the authority.
 	Source string `json:"source,omitempty"`
 	Host   string `json:"host,omitempty"`
+	// TunnelHosts lists every host of a network on several machines whose links are emulated.
+	TunnelHosts []TunnelHost `json:"tunnel_hosts,omitempty"`
 	// RouterCount counts the routers on all hosts.
 	RouterCount int `json:"router_count"`
 	// Routers lists the routers in Path, from the lighthouses down.
@@ -87,6 +89,8 @@ type Router struct {
 	// Address is the router's UDP endpoint if it is a portal, and otherwise its link endpoint.
 	Address      netip.AddrPort `json:"address"`
 	AdminAddress string         `json:"admin_address"`
+	// SourceAddress is that of the router's links, if it differs from Address.
+	SourceAddress netip.Addr `json:"source_address,omitzero"`
 	// Directory holds the router's configuration, key, bundle, data, log and pid file.
 	Directory string `json:"-"`
 }

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"fmt"
@@ -32,6 +33,8 @@ type PushGateway struct {
 	// Host is as for a Router.
 	Host    string         `json:"host,omitempty"`
 	Address netip.AddrPort `json:"address"`
+	// EmulatedAddress, if valid, is the one to which lighthouses send. See TunnelHost.
+	EmulatedAddress netip.AddrPort `json:"emulated_address,omitzero"`
 	// ServiceAddress, if valid, is that of a simulated push service. The gateway's supervisor runs it.
 	ServiceAddress netip.AddrPort `json:"service_address,omitzero"`
 }
@@ -84,7 +87,7 @@ func (m *Manifest) buildPushSpec(homeName string) *topologyfile.PushSpec {
 		if gateway.HomeName != homeName {
 			continue
 		}
-		spec.Gateways = append(spec.Gateways, topologyfile.PushGatewaySpec{Address: gateway.Address, Host: gateway.Host})
+		spec.Gateways = append(spec.Gateways, topologyfile.PushGatewaySpec{Address: cmp.Or(gateway.EmulatedAddress, gateway.Address), Host: gateway.Host})
 		if gateway.ServiceAddress.IsValid() {
 			spec.Services = append(spec.Services, pushservice.FormatOrigin(gateway.ServiceAddress))
 		}

@@ -48,15 +48,26 @@ func (c *Cluster) SelectRouters(ctx context.Context, selection Selection, random
 	if !slices.Contains([]Target{TargetBusiest, TargetFollower, TargetRandom}, selection.Target) {
 		return nil, fmt.Errorf("target %q is not busiest, follower or random", selection.Target)
 	}
-	levels, err := c.ListLevels(selection)
+	return c.selectRouters(selection, func(level topology.Level) []*Router { return c.rankRouters(ctx, level, selection.Target, random) })
+}
+
+// DrawRouters is SelectRouters with TargetRandom among the routers for which isWorking holds. It examines no process, so every
+// machine of a network draws the same routers from the same random.
+func (m *Manifest) DrawRouters(selection Selection, random *rand.Rand, isWorking func(*Router) bool) ([]*Router, error) {
+	return m.selectRouters(selection, func(level topology.Level) []*Router { return m.shuffleRouters(level, random, isWorking) })
+}
+
+// selectRouters takes the working routers of each level, best target first, from rankRouters.
+func (m *Manifest) selectRouters(selection Selection, rankRouters func(topology.Level) []*Router) ([]*Router, error) {
+	levels, err := m.ListLevels(selection)
 	if err != nil {
 		return nil, err
 	}
 	var selected []*Router
 	for _, level := range levels {
-		candidates := slices.DeleteFunc(c.rankRouters(ctx, level, selection.Target, random), func(router *Router) bool {
+		candidates := slices.DeleteFunc(rankRouters(level), func(router *Router) bool {
 			return selection.Region != 0 && router.GetLocation() != selection.Region ||
-				selection.Scope == workload.ScopeSite && (router.Home.IsRegional() || c.getSite(router)+1 != selection.Site)
+				selection.Scope == workload.ScopeSite && (router.Home.IsRegional() || m.getSite(router)+1 != selection.Site)
 		})
 		routers, err := selection.chooseRouters(level, candidates)
 		if err != nil {
@@ -65,6 +76,12 @@ func (c *Cluster) SelectRouters(ctx context.Context, selection Selection, random
 		selected = append(selected, routers...)
 	}
 	return selected, nil
+}
+
+func (m *Manifest) shuffleRouters(level topology.Level, random *rand.Rand, isWorking func(*Router) bool) []*Router {
+	routers := m.ListRouters(level)
+	random.Shuffle(len(routers), func(i, j int) { routers[i], routers[j] = routers[j], routers[i] })
+	return slices.DeleteFunc(routers, func(router *Router) bool { return !isWorking(router) })
 }
 
 // ListLevels returns the levels at which s takes routers.
@@ -121,10 +138,8 @@ func (s *Selection) includesRouter(router *Router, selectedGroups map[topology.G
 
 // rankRouters returns the working routers of a level, best target first.
 func (c *Cluster) rankRouters(ctx context.Context, level topology.Level, target Target, random *rand.Rand) []*Router {
-	routers := c.ListRouters(level)
-	random.Shuffle(len(routers), func(i, j int) { routers[i], routers[j] = routers[j], routers[i] })
-	routers = slices.DeleteFunc(routers, func(router *Router) bool {
-		return !c.getProcess(router).isResponsive() || c.proxy != nil && c.proxy.IsPartitioned(router.ID)
+	routers := c.shuffleRouters(level, random, func(router *Router) bool {
+		return c.getProcess(router).isResponsive() && (c.proxy == nil || !c.proxy.IsPartitioned(router.ID))
 	})
 	if target == TargetBusiest {
 		cpuTimes := map[*Router]time.Duration{}

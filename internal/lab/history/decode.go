@@ -73,7 +73,7 @@ func (s *Symbols) decodeEvent(fields *[fieldCount][]byte, event *Event) error {
 	if err := decodeFields(kindFields[event.Kind]...); err != nil {
 		return fmt.Errorf("%s event: %w", event.Kind, err)
 	}
-	if event.Kind == KindPhase || event.Kind == KindFault || event.Kind == KindShard || event.Kind == KindViolation {
+	if event.Kind == KindPhase || event.Kind == KindFault || event.Kind == KindShard || event.Kind == KindViolation || event.Kind == KindMeasurements {
 		event.Note = s.AddNote(note)
 	}
 	return nil

@@ -36,12 +36,14 @@ const (
 	KindReportsDropped                  // Identity, Count
 	KindWakeAbandoned                   // Identity, Incarnation
 	KindTravel                          // Identity, Region
+	KindMeasurements                    // Note
 )
 
 var kindNames = []string{
 	"", "phase", "fault", "shard", "login", "register_ack", "power_off", "logout",
 	"call_start", "ring", "ringback", "outcome", "callee_connected", "hangup", "call_end", "reject", "binding_lost", "violation",
 	"suspend", "killed", "wake", "push", "push_lost", "missed", "report_ack", "reports_dropped", "wake_abandoned", "travel",
+	"measurements",
 }
 
 func (k Kind) String() string { return kindNames[k] }
@@ -174,9 +176,9 @@ type Event struct {
 	State   ReportState
 }
 
-// Note holds the variable-length fields of a phase, fault, shard or violation event.
+// Note holds the variable-length fields of a phase, fault, shard, violation or measurements event.
 type Note struct {
-	// Name is a phase's name, a fault's action, a shard's name or a violation's description.
+	// Name is a phase's name, a fault's action, a shard's name, a violation's description or the JSON of measurements.
 	Name string
 	// Routers names the routers of a fault.
 	Routers []string

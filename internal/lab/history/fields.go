@@ -70,6 +70,7 @@ var kindFields = [...][]field{
 	KindMissed:          {fieldCall, fieldIdentity, fieldState},
 	KindReportAck:       {fieldCall, fieldIdentity},
 	KindReportsDropped:  {fieldIdentity, fieldDropCount},
+	KindMeasurements:    {fieldName},
 	KindTravel:          {fieldIdentity, fieldRegion},
 }
 

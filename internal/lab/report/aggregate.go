@@ -139,6 +139,7 @@ func (b *Builder) Finish() *Report {
 		report.Faults = append(report.Faults, Fault{(event.Time - b.getOrigin()).Seconds(), note.Name, note.Routers})
 	}
 	report.Cuts = b.summarizeCuts()
+	report.AddMeasurements(b.measurements...)
 	return report
 }
 

@@ -24,7 +24,8 @@ type Builder struct {
 	lastTime      time.Duration
 	pendingLogins map[replay.PhoneID]pendingLogin
 	// lastLogins holds the incarnation of each identity's pending login, which its next login replaces.
-	lastLogins map[history.Identity]uint64
+	lastLogins   map[history.Identity]uint64
+	measurements []Measurements
 }
 
 type pendingLogin struct {
@@ -73,6 +74,8 @@ func (b *Builder) Observe(event *history.Event) {
 		b.observePush(event)
 	case history.KindReportsDropped:
 		b.phases[len(b.phases)-1].droppedReportCount += int(event.Count)
+	case history.KindMeasurements:
+		b.addEncodedMeasurements(b.symbols.GetNote(event.Note).Name)
 	default:
 	}
 	call, isRepeated := b.state.Apply(event)

@@ -30,6 +30,13 @@ func (l *Links) listTraffic() [4]*Traffic {
 // Add adds the counts of other.
 func (l *Links) Add(other Links) { l.addMultiple(other, 1) }
 
+// Subtract returns the counts since earlier.
+func (l *Links) Subtract(earlier Links) Links {
+	difference := *l
+	difference.addMultiple(earlier, -1)
+	return difference
+}
+
 func (l *Links) addMultiple(other Links, factor int64) {
 	for index, traffic := range l.listTraffic() {
 		added := other.listTraffic()[index]
@@ -39,10 +46,9 @@ func (l *Links) addMultiple(other Links, factor int64) {
 	}
 }
 
-// SetLinks records the traffic during the phase, from the cumulative counts at its start and its end.
-func (p *Phase) SetLinks(before, after Links) {
-	p.Links = after
-	p.Links.addMultiple(before, -1)
+// addLinks adds to the traffic during the phase.
+func (p *Phase) addLinks(added Links) {
+	p.Links.Add(added)
 	if p.Attempts == 0 {
 		return
 	}

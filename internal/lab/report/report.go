@@ -3,7 +3,7 @@ package report
 import "github.com/vanterra/mist/internal/lab/history"
 
 // Report is the result of a run. [Builder] fills what follows from the history; the fields marked
-// "measured" are the caller's to set.
+// "measured" come from [Measurements], except Violations, which is the caller's to set.
 type Report struct {
 	// Violations is the number of promise violations (measured).
 	Violations int `json:"violations"`
@@ -11,6 +11,10 @@ type Report struct {
 	RouterCount int `json:"router_count"`
 	// Audit is nil if no audit ran (measured).
 	Audit *Audit `json:"audit,omitempty"`
+	// Warnings says why figures may not describe the routers. Failures lists the audit findings and the routers' exits
+	// of a run on several machines (measured).
+	Warnings []string `json:"warnings,omitempty"`
+	Failures []string `json:"failures,omitempty"`
 	// Phases holds the workload's phases, in order.
 	Phases []Phase `json:"phases"`
 	// Setup covers the time before the first phase.
@@ -62,7 +66,7 @@ type Phase struct {
 	RouterCPUMicrosecondsPerCall float64 `json:"router_cpu_us_per_call"`
 	// RouterDiscards counts the packets and frames that routers refused or dropped, by reason (measured).
 	RouterDiscards map[string]int64 `json:"router_discards,omitempty"`
-	// Links is set by SetLinks (measured).
+	// Links is the traffic on each kind of link (measured).
 	Links Links `json:"links,omitzero"`
 	// Generator holds the load generator's figures about itself, by name (measured).
 	Generator map[string]float64 `json:"generator,omitempty"`

@@ -139,6 +139,12 @@ func (r *Report) Print(output io.Writer) {
 		_ = writer.Flush() // As with fmt.Print, a failed write to a terminal has no remedy.
 		fmt.Fprintln(output)
 	}
+	for _, warning := range r.Warnings {
+		fmt.Fprintln(output, "WARNING", safetext.Escape(warning))
+	}
+	for _, failure := range r.Failures {
+		fmt.Fprintln(output, "FAILURE", safetext.Escape(failure))
+	}
 }
 
 func formatRingSuccess(figures RingFigures) string {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"net/netip"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -23,9 +24,10 @@ func (c *controller) collectSecrets() *audit.Secrets {
 		DisplayNames: []string{c.secrets.NameMarker}, Descriptions: []string{c.secrets.DescriptionMarker}, PushTokens: []string{c.secrets.PushMarker},
 	}
 	var deriving sync.WaitGroup
-	for first := range c.workerCount {
+	threadCount := max(1, c.workerCount, runtime.GOMAXPROCS(0)/2) // A host has no workers, and leaves half of its CPUs to its routers.
+	for first := range threadCount {
 		deriving.Go(func() {
-			for index := first; index < c.load.Phones; index += c.workerCount {
+			for index := first; index < c.load.Phones; index += threadCount {
 				secrets.Identities[index] = c.getIdentityKey(history.Identity(index))
 			}
 		})
@@ -81,8 +83,8 @@ func (w *world) getPushAllowance() time.Duration {
 	return w.load.Handset.PushDelay + 5*w.load.Handset.PushJitter
 }
 
-// auditRouters runs between the last phase and the drain, with the calls still up.
-func (c *controller) auditRouters(ctx context.Context) (err error) {
+// auditRouters runs between the last phase and the drain, with the calls still up. A host has no whole path on which to trace calls.
+func (c *controller) auditRouters(ctx context.Context, getSecrets func() *audit.Secrets) (err error) {
 	if !c.options.Audit {
 		return nil
 	}
@@ -91,7 +93,7 @@ func (c *controller) auditRouters(ctx context.Context) (err error) {
 		return err
 	}
 	c.printProgress("auditing the routers")
-	options := audit.Options{Cluster: c.options.Manifest, Secrets: c.collectSecrets(), SampleSize: c.options.AuditSampleSize, PlaceCalls: true}
+	options := audit.Options{Cluster: c.getLocalManifest(), Secrets: getSecrets(), SampleSize: c.options.AuditSampleSize, PlaceCalls: !c.isHost()}
 	c.result.Audit, err = audit.Run(ctx, options)
 	if err != nil {
 		return fmt.Errorf("audit: %w", err)

@@ -34,11 +34,14 @@ func (w *worker) isPathCut(deviceIndex uint32, portal topology.RouterID) bool {
 }
 
 // cutCountry stops the router links, phones' packets and pushes that cross the border of the event's country.
-func (f *fault) cutCountry(region topology.GroupID) error {
+func (f *fault) cutCountry(region topology.GroupID) (err error) {
 	f.recordFault(f.event.Action)
-	healLinks, err := f.options.Cluster.IsolateRegion(region)
-	if err != nil {
-		return err
+	healLinks := func() {}
+	if f.options.Cluster != nil {
+		healLinks, err = f.options.Cluster.IsolateRegion(region)
+		if err != nil {
+			return err
+		}
 	}
 	cutCount := &f.borders.cutCounts[f.event.Country]
 	cutCount.Add(1)

@@ -35,7 +35,7 @@ func checkWorkload(options *Options, directory *topology.Directory) error {
 	if share := options.Workload.Population.LargestCountryShare; share > 0 && share < 1 && len(directory.Regions) == 1 {
 		return fmt.Errorf("key %q: is %v, but the topology has only one region", "population.largest_country_share", share)
 	}
-	if options.Cluster == nil && options.Workload.Backbone.IsEmulated() {
+	if options.Cluster == nil && !options.hasHosts() && options.Workload.Backbone.IsEmulated() {
 		return fmt.Errorf("key %q: needs a cluster that the simulator starts", "backbone")
 	}
 	gatewayCount := len(options.Manifest.ListPushServiceAddresses())
@@ -62,8 +62,12 @@ func checkEvent(options *Options, directory *topology.Directory, event *workload
 		return "count", fmt.Errorf("is %d, but the cluster has %d push gateways", event.Count, gatewayCount)
 	case event.Action == workload.ActionPowerCut || event.Level == workload.LevelPushGateway:
 		return "", nil
-	case options.Cluster == nil:
+	case options.Cluster == nil && !options.hasHosts():
 		return "action", fmt.Errorf("%s needs a cluster that the simulator starts", event.Action)
+	case options.hasHosts() && (event.Action == workload.ActionReshard || cluster.Action(event.Action) == cluster.ActionRestore):
+		return "action", fmt.Errorf("%s needs a cluster on one machine", event.Action)
+	case options.hasHosts() && dependsOnLeaders(event):
+		return "target", fmt.Errorf("is %q, but no host knows all leaders; use %q", event.Target, cluster.TargetRandom)
 	case event.Action == workload.ActionReshard && (load.Backbone.IsEmulated() || ChangesLinks(load)):
 		return "action", fmt.Errorf("%s cannot be combined with partitions or an emulated backbone", event.Action)
 	case cluster.Action(event.Action) == cluster.ActionWipe && event.Scope != workload.ScopeMember && HasAction(load, workload.ActionReshard):
@@ -76,6 +80,11 @@ func checkEvent(options *Options, directory *topology.Directory, event *workload
 		return "", nil
 	}
 	return "count", checkCount(options.Manifest, newSelection(event, directory))
+}
+
+// dependsOnLeaders reports whether the routers of a fault depend on which lighthouses lead their groups.
+func dependsOnLeaders(event *workload.Event) bool {
+	return (event.Level == cluster.LevelEach || event.Level == topology.Lighthouse.String()) && event.Scope == workload.ScopeMember && cluster.Target(event.Target) != cluster.TargetRandom
 }
 
 func checkCount(manifest *cluster.Manifest, selection cluster.Selection) error {
@@ -123,6 +132,9 @@ func (c *controller) runEvents(ctx context.Context, start clock.Time) error {
 	var steps []step
 	for index := range c.load.Events {
 		event, random := &c.load.Events[index], population.NewRandom(c.load.Seed, population.StreamEvent, uint64(index))
+		if c.isHost() && (event.Action == workload.ActionPowerCut || event.Level == workload.LevelPushGateway) {
+			continue
+		}
 		if event.Action == workload.ActionPowerCut {
 			steps = append(steps, c.preparePowerCut(event, random, start))
 			continue
@@ -188,48 +200,81 @@ type fault struct {
 }
 
 func (f *fault) inject(ctx context.Context) (err error) {
-	routers, event := f.options.Cluster, f.event
+	event := f.event
 	if event.Level == workload.LevelPushGateway {
 		return f.killPushGateways(ctx)
 	}
 	selection := newSelection(event, f.initialDirectory)
+	f.recoverRouters = func() error { return nil }
 	if event.Action == workload.ActionCut {
 		return f.cutCountry(selection.Region)
 	}
-	if event.Action == workload.ActionDegrade {
-		f.recordFault(event.Action)
-		f.recoverRouters, err = routers.Degrade(selection.Region, event.Degradation)
-		return err
+	if event.Action != workload.ActionDegrade {
+		if err := f.selectRouters(ctx, selection); err != nil {
+			return err
+		}
 	}
-	f.routers, err = routers.SelectRouters(ctx, selection, f.random)
-	if err != nil {
-		return err
+	local := f.listLocalRouters()
+	f.traffic.readRouters(ctx, local) // The fault may reset their counters or make them unreadable.
+	f.recordFault(event.Action)
+	if cluster.Action(event.Action) == cluster.ActionWipe && (event.Scope == workload.ScopeGroup || event.Scope == workload.ScopeLevel) {
+		f.recordLostBindings()
+	}
+	for _, router := range f.routers {
+		if event.Action == workload.ActionSlow && router.Level == topology.Lighthouse {
+			f.cohorts.addSlowGroup(router.Group)
+		}
+	}
+	switch routers := f.options.Cluster; {
+	case routers == nil:
+	case event.Action == workload.ActionDegrade:
+		f.recoverRouters, err = routers.Degrade(selection.Region, event.Degradation)
+	case event.Action == workload.ActionSlow:
+		f.recoverRouters = routers.Slow(time.Duration(event.CPUShare*float64(event.Period)), event.Period, local...)
+	case event.Action == workload.ActionSlowDisk:
+		f.recoverRouters, err = routers.SlowDisks(event.SyncDelay, local...)
+	case event.Action == workload.ActionPartition:
+		f.recoverRouters, err = routers.Partition(event.Cut, f.routers...)
+	default:
+		f.recoverRouters, err = routers.Inject(cluster.Action(event.Action), local...)
+	}
+	return err
+}
+
+// selectRouters gives every process of a run with hosts the same routers, without a message between them.
+func (f *fault) selectRouters(ctx context.Context, selection cluster.Selection) (err error) {
+	if f.options.hasHosts() {
+		f.routers, err = f.options.Manifest.DrawRouters(selection, f.random, func(router *cluster.Router) bool { return !f.failedRouters[router] })
+	} else {
+		f.routers, err = f.options.Cluster.SelectRouters(ctx, selection, f.random)
 	}
 	f.names = nil
 	for _, router := range f.routers {
 		f.names = append(f.names, router.Name)
 	}
-	f.traffic.readRouters(ctx, f.routers) // The fault may reset their counters or make them unreadable.
-	f.recordFault(event.Action)
-	if cluster.Action(event.Action) == cluster.ActionWipe && (event.Scope == workload.ScopeGroup || event.Scope == workload.ScopeLevel) {
-		f.recordLostBindings()
-	}
-	switch event.Action {
-	case workload.ActionSlow:
-		for _, router := range f.routers {
-			if router.Level == topology.Lighthouse {
-				f.cohorts.addSlowGroup(router.Group)
-			}
-		}
-		f.recoverRouters = routers.Slow(time.Duration(event.CPUShare*float64(event.Period)), event.Period, f.routers...)
-	case workload.ActionSlowDisk:
-		f.recoverRouters, err = routers.SlowDisks(event.SyncDelay, f.routers...)
-	case workload.ActionPartition:
-		f.recoverRouters, err = routers.Partition(event.Cut, f.routers...)
-	default:
-		f.recoverRouters, err = routers.Inject(cluster.Action(event.Action), f.routers...)
-	}
+	f.markRouters(true)
 	return err
+}
+
+func (f *fault) markRouters(hasFailed bool) {
+	if f.event.Action != workload.ActionSlow && f.event.Action != workload.ActionSlowDisk {
+		for _, router := range f.routers {
+			f.failedRouters[router] = hasFailed
+		}
+	}
+}
+
+// listLocalRouters returns those of f.routers that this process runs.
+func (f *fault) listLocalRouters() (local []*cluster.Router) {
+	if f.options.Cluster == nil {
+		return nil
+	}
+	for _, router := range f.options.Cluster.GetRouters() {
+		if slices.ContainsFunc(f.routers, func(selected *cluster.Router) bool { return selected.ID == router.ID }) {
+			local = append(local, router)
+		}
+	}
+	return local
 }
 
 // stopSlowing ends the goroutine of a workload.ActionSlow that has not recovered.
@@ -241,6 +286,7 @@ func (f *fault) stopSlowing() {
 
 func (f *fault) recover() error {
 	f.recordFault(history.ActionRecover)
+	f.markRouters(false)
 	return f.recoverRouters()
 }
 
@@ -259,15 +305,19 @@ func (f *fault) recordLostBindings() {
 	}
 }
 
+// recordFault writes to the history only in the first shard.
 func (f *fault) recordFault(action string) {
-	note := history.Note{Name: action, Routers: f.names}
-	if f.event.Action != workload.ActionCut {
-		f.recorder.submitNote(history.KindFault, note, 0)
+	note, event := history.Note{Name: action, Routers: f.names}, history.Event{Kind: history.KindFault}
+	if f.event.Action == workload.ActionCut {
+		event.Region = history.Region(f.event.Country)
+		f.printLine("%s [country %d]", action, f.event.Country)
+	} else {
 		f.printLine("%s %v", action, note.Routers)
-		return
 	}
-	f.recorder.submitEvent(0, func() history.Event {
-		return history.Event{Kind: history.KindFault, Note: f.recorder.symbols.AddNote(note), Region: history.Region(f.event.Country)}
-	})
-	f.printLine("%s [country %d]", action, f.event.Country)
+	if !f.isHost() && f.shardIndex == 0 {
+		f.recorder.submitEvent(0, func() history.Event {
+			event.Note = f.recorder.symbols.AddNote(note)
+			return event
+		})
+	}
 }

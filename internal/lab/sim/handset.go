@@ -53,6 +53,7 @@ func (w *worker) endLinger(due clock.Time, device *device) {
 	case due != device.lingerEnd:
 	case !w.isInSetup() && w.collection.startTime == 0 && w.random.Float64() < w.load.Handset.Kill:
 		w.disruptionTimes[w.users[device.user].identity].Store(int64(w.now))
+		w.publishUpdate(w.users[device.user].identity, 0)
 		w.endProcess(device, history.KindKilled)
 	default:
 		w.suspendPhone(device)

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/vanterra/mist/internal/lab/backbone"
 	"github.com/vanterra/mist/internal/lab/cluster"
+	"github.com/vanterra/mist/internal/lab/history"
 	"github.com/vanterra/mist/internal/lab/report"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
@@ -45,7 +47,7 @@ func (c *controller) takeSample(ctx context.Context) {
 		accessLinks[w.index].Access = report.Traffic{Bytes: w.network.ByteCount, Packets: w.network.PacketCount}
 		return int(w.socket.GetReceiveDrops()) + int(w.socket.SendFailures)
 	})
-	c.traffic.readRouters(ctx, c.options.Manifest.GetRouters())
+	c.traffic.readRouters(ctx, c.getLocalManifest().GetRouters())
 	current.links, current.discards = c.traffic.getTotal()
 	for index := range c.workers {
 		current.health.add(healths[index])
@@ -54,20 +56,14 @@ func (c *controller) takeSample(ctx context.Context) {
 	c.samples = append(c.samples, current)
 }
 
-// completeReport adds what the history does not hold. The workers have stopped.
-func (c *controller) completeReport() {
-	summary := c.result.Report
-	summary.RouterCount = c.options.Manifest.RouterCount
-	if summary.Setup != nil {
-		c.describeUsage(summary.Setup, c.samples[0], c.samples[1])
-	}
-	for index := range summary.Phases {
-		phase := &summary.Phases[index]
-		for _, worker := range c.workers {
-			phase.Skipped += worker.counters.skipped[index]
-		}
+// collectMeasurements returns what the history's calls do not show. The phases have ended.
+func (c *controller) collectMeasurements() report.Measurements {
+	measured := report.Measurements{RouterCount: c.options.Manifest.RouterCount, Phases: []report.PhaseMeasurements{c.describeUsage(c.samples[0], c.samples[1])}}
+	for index, phase := range c.load.Phases {
 		before, after := c.samples[index+1], c.samples[index+2]
-		c.describeUsage(phase, before, after)
+		usage := c.describeUsage(before, after)
+		usage.Skipped = c.sumOverWorkers(func(w *worker) int { return w.counters.skipped[index] })
+		measured.Phases = append(measured.Phases, usage)
 		// A few late arrivals cannot move a ring success of 99.9%.
 		if health, drops := after.health, after.socketDrops-before.socketDrops; health.lateCount*1000 > health.arrivalCount || drops > 0 {
 			c.addWarning("the simulator did not keep up in phase %q: %d of %d arrivals started more than %v late (at most %v), and its sockets dropped %d packets",
@@ -75,17 +71,28 @@ func (c *controller) completeReport() {
 		}
 		c.checkEmulator(phase.Name, after.emulator.Subtract(before.emulator))
 	}
-	unverifiedCount := 0
-	for _, worker := range c.workers {
-		unverifiedCount += worker.counters.unverifiedCount
-		if c.result.Check == nil {
-			summary.Violations += worker.counters.violationCount
-			c.result.Violations = append(c.result.Violations, worker.counters.violationSamples...)
-		}
+	if count := c.sumOverWorkers(func(w *worker) int { return w.counters.unverifiedCount }); count > 0 {
+		c.addWarning("the roll call gave up on %d identities after %d tries that were refused or found no caller", count, maxRollCallAttempts)
 	}
-	if unverifiedCount > 0 {
-		c.addWarning("the roll call gave up on %d identities after %d tries that were refused or found no caller", unverifiedCount, maxRollCallAttempts)
+	if audited := c.result.Audit; audited != nil {
+		measured.Audit = &report.Audit{Routers: audited.RouterCount, Findings: len(audited.Findings)}
 	}
+	measured.Warnings = c.warnings
+	return measured
+}
+
+// recordMeasurements gives a run on one machine its measurements, and writes those of a shard and of the hosts into the history.
+func (c *controller) recordMeasurements() error {
+	measured := c.collectMeasurements()
+	if c.member == nil {
+		c.measurements = append(c.measurements, measured)
+		return nil
+	}
+	encoded, err := json.Marshal(measured)
+	for _, result := range append([][]byte{encoded}, c.member.ListResults()...) {
+		c.recorder.submitNote(history.KindMeasurements, history.Note{Name: string(result)}, 0)
+	}
+	return err
 }
 
 // checkEmulator warns if more than 1% of a phase's datagrams were late, or any was lost unintentionally.
@@ -97,19 +104,31 @@ func (c *controller) checkEmulator(phaseName string, counts backbone.Counts) {
 }
 
 func (c *controller) addWarning(format string, arguments ...any) {
-	c.result.Warnings = append(c.result.Warnings, fmt.Sprintf(format, arguments...))
+	c.warnings = append(c.warnings, c.getMessagePrefix()+fmt.Sprintf(format, arguments...))
 }
 
-func (c *controller) describeUsage(phase *report.Phase, before, after sample) {
-	phase.SetRouterUsage(
-		collectLevels(func(level topology.Level) float64 {
+// getMessagePrefix names this process among those of a run on several machines.
+func (c *controller) getMessagePrefix() string {
+	switch {
+	case c.member == nil:
+		return ""
+	case c.isHost():
+		return fmt.Sprintf("host %s: ", c.options.Cluster.Host)
+	default:
+		return fmt.Sprintf("shard %d: ", c.shardIndex+1)
+	}
+}
+
+func (c *controller) describeUsage(before, after sample) report.PhaseMeasurements {
+	phase := report.PhaseMeasurements{
+		RouterCPUSeconds: collectLevels(func(level topology.Level) float64 {
 			// The routers of a running cluster may restart, which resets their accounting.
 			return max(0, after.routers[level].CPUTime-before.routers[level].CPUTime).Seconds()
 		}),
-		collectLevels(func(level topology.Level) int64 { return after.routers[level].RSSBytes }))
-	phase.PushGatewayCPUSeconds = (after.pushGatewayCPUTime - before.pushGatewayCPUTime).Seconds()
-	phase.SetLinks(before.links, after.links)
-	phase.RouterDiscards = map[string]int64{}
+		RouterRSSBytes:        collectLevels(func(level topology.Level) int64 { return after.routers[level].RSSBytes }),
+		PushGatewayCPUSeconds: (after.pushGatewayCPUTime - before.pushGatewayCPUTime).Seconds(),
+		Links:                 after.links.Subtract(before.links), RouterDiscards: map[string]int64{},
+	}
 	for reason, count := range after.discards {
 		if count > before.discards[reason] {
 			phase.RouterDiscards[reason] = count - before.discards[reason]
@@ -132,7 +151,11 @@ func (c *controller) describeUsage(phase *report.Phase, before, after sample) {
 		phase.Generator["emulator_late_datagrams"] = float64(counts.Late)
 		phase.Generator["emulator_uplink_bytes"] = float64(counts.UplinkBytes)
 		phase.Generator["emulator_overflows"] = float64(counts.Overflows)
+		if counts.LostBundles > 0 {
+			phase.Generator["emulator_lost_bundles"] = float64(counts.LostBundles)
+		}
 	}
+	return phase
 }
 
 func collectLevels[T int64 | float64](getValue func(topology.Level) T) report.Levels[T] {

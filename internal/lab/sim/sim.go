@@ -29,11 +29,10 @@ const skewInterval = 2 * time.Second
 // Options configures a run.
 type Options struct {
 	Workload *workload.Workload
-	// Manifest describes the network. Cluster is set as well if this process runs the routers, which
-	// router faults require.
+	// Manifest describes the network. Cluster is set as well if this process runs the routers, or in RunHost some of them.
 	Manifest *cluster.Manifest
 	Cluster  *cluster.Cluster
-	// Shard is nil for a run on one machine. Its Fingerprint is set by Run.
+	// Shard is nil for a run on one machine. Run and RunHost set its Fingerprint and what concerns hosts.
 	Shard *shard.Config
 	// History, if set, receives the history. Progress receives a line every few seconds.
 	History, Progress io.Writer
@@ -57,8 +56,6 @@ type Result struct {
 	Audit *audit.Result
 	// Violations samples the violations that a shard's phones observed. Report.Violations counts them all.
 	Violations []string
-	// Warnings says why figures may not describe the routers.
-	Warnings []string
 }
 
 // Print writes the readable summary.
@@ -67,14 +64,11 @@ func (r *Result) Print(output io.Writer) {
 	if r.Audit != nil {
 		r.Audit.Print(output)
 	}
-	for _, warning := range r.Warnings {
-		fmt.Fprintln(output, "WARNING", warning)
-	}
 	for _, violation := range r.Violations {
 		fmt.Fprintln(output, "VIOLATION", violation)
 	}
 	if r.Check == nil {
-		fmt.Fprintln(output, "These figures cover one shard. Run `mist check` on the histories of all shards.")
+		fmt.Fprintln(output, "These figures cover one shard or host. Run `mist check` on the histories of all shards.")
 		return
 	}
 	r.Check.Print(output)
@@ -84,7 +78,6 @@ func (r *Result) Print(output io.Writer) {
 type controller struct {
 	*world
 	options Options
-	member  *shard.Member
 	// probes holds the addresses that only probed a portal.
 	probes audit.Secrets
 
@@ -93,9 +86,14 @@ type controller struct {
 	progressMutex sync.Mutex
 	nextProgress  clock.Time
 	// samples holds the measurements at the start of the setup, of each phase and of the drain.
-	samples          []sample
-	traffic          trafficMeter
-	result           Result
+	samples  []sample
+	traffic  trafficMeter
+	result   Result
+	warnings []string
+	// measurements stays empty in a shard, whose history holds them.
+	measurements []report.Measurements
+	// failedRouters holds those that a fault has stopped or partitioned, in a run with hosts.
+	failedRouters    map[*cluster.Router]bool
 	floodPacketCount atomic.Int64
 }
 
@@ -126,14 +124,16 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	}
 
 	c.result.Report = builder.Finish()
+	c.result.Report.AddMeasurements(c.measurements...)
 	if c.member == nil {
 		c.result.Check = new(promises.Finish())
 		c.result.Report.Violations = c.result.Check.Count
+		return &c.result, nil
 	}
-	if audited := c.result.Audit; audited != nil {
-		c.result.Report.Audit = &report.Audit{Routers: audited.RouterCount, Findings: len(audited.Findings)}
+	for _, worker := range c.workers {
+		c.result.Report.Violations += worker.counters.violationCount
+		c.result.Violations = append(c.result.Violations, worker.counters.violationSamples...)
 	}
-	c.completeReport()
 	return &c.result, nil
 }
 
@@ -149,20 +149,25 @@ func newController(ctx context.Context, options Options, symbols *history.Symbol
 	if err != nil {
 		return nil, InputError{err}
 	}
-	c, nonce := &controller{options: options, eventsStarted: make(chan struct{})}, rand.Text()
+	c, nonce := &controller{options: options, eventsStarted: make(chan struct{}), failedRouters: map[*cluster.Router]bool{}}, rand.Text()
+	var member *shard.Member
 	if options.Shard != nil {
 		config := *options.Shard
+		config.HostCount = len(options.Manifest.TunnelHosts)
 		config.Fingerprint = sha256.Sum256(fmt.Append(nil, *options.Workload, directory.Authorities, len(directory.Regions)))
 		fmt.Fprintf(options.Progress, "joining the coordinator at %s\n", config.Coordinator)
-		c.member, err = shard.Join(ctx, config)
+		member, err = shard.Join(ctx, config)
 		if err != nil {
 			return nil, err
 		}
-		nonce = c.member.Nonce
+		nonce = member.Nonce
 	}
 	c.world = newWorld(options.Workload, directory, authority.GetIssuingKey(), nonce, symbols)
-	if c.member != nil {
-		c.shardIndex, c.shardCount, c.origin = options.Shard.Index, options.Shard.Count, c.member.Origin
+	if !c.isHost() {
+		c.createPopulation()
+	}
+	if options.Shard != nil {
+		c.member, c.shardIndex, c.shardCount, c.origin = member, options.Shard.Index, options.Shard.Count, member.Origin
 	}
 	return c, nil
 }
@@ -195,6 +200,9 @@ func (c *controller) runWorkers(ctx context.Context, symbols *history.Symbols, o
 			agent.Close()
 		}
 	}()
+	if err := c.waitForHosts(ctx); err != nil {
+		return err
+	}
 	if err := c.connectPushServices(ctx, cancel); err != nil {
 		return err
 	}
@@ -204,12 +212,19 @@ func (c *controller) runWorkers(ctx context.Context, symbols *history.Symbols, o
 	if c.member != nil {
 		c.recordSkew()
 		working.Go(func() { c.recordSkewPeriodically(ctx) })
+		working.Go(func() { c.applyUpdatesPeriodically(ctx) })
 	}
 	for _, worker := range c.workers {
 		working.Go(worker.runLoop)
 	}
 
 	err := c.runSteps(ctx)
+	if err == nil {
+		err = c.waitForHosts(ctx)
+	}
+	if err == nil {
+		err = c.recordMeasurements()
+	}
 
 	cancel(nil)
 	for _, worker := range c.workers {

@@ -34,13 +34,9 @@ func (c *controller) runSteps(ctx context.Context) error {
 	if err := c.saveSecrets(time.Time{}); err != nil {
 		return err
 	}
-	start, err := c.waitForShards(ctx)
+	start, err := c.agreeOnStart(ctx)
 	if err != nil {
 		return err
-	}
-	start = start.Add(startDelay + c.getDialLead())
-	if c.member != nil {
-		start = start.Add(shardStartDelay)
 	}
 	c.schedulePhases(start)
 
@@ -67,6 +63,15 @@ func (c *controller) runSteps(ctx context.Context) error {
 		return c.saveSecrets(time.Now())
 	})
 	return group.Wait()
+}
+
+// agreeOnStart returns the start of the first phase.
+func (c *controller) agreeOnStart(ctx context.Context) (clock.Time, error) {
+	start, err := c.waitForShards(ctx)
+	if c.member != nil {
+		start = start.Add(shardStartDelay)
+	}
+	return start.Add(startDelay + c.getDialLead()), err
 }
 
 // waitForShards returns the time at which the last shard reached this point.
@@ -137,7 +142,7 @@ func (c *controller) runPhases(ctx context.Context, start clock.Time) error {
 		return context.Cause(ctx)
 	case <-c.eventsStarted:
 	}
-	return c.auditRouters(ctx)
+	return c.auditRouters(ctx, c.collectSecrets)
 }
 
 func countCalls(w *worker) int { return len(w.calls) }

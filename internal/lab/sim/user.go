@@ -248,6 +248,7 @@ func (w *worker) roam(userIndex uint32, crossesCountry bool) {
 	if crossesCountry {
 		user.country = uint16(w.population.DrawOtherCountry(w.random, int(user.country)))
 		w.roamedRegions[user.identity].Store(uint32(toRegion(user.country)))
+		w.publishUpdate(user.identity, toRegion(user.country))
 		w.recordEvent(history.Event{Kind: history.KindTravel, Identity: user.identity, Region: toRegion(user.country)})
 	}
 	device := w.devices[user.active]
@@ -278,6 +279,7 @@ func (w *worker) swapDevice(userIndex uint32) {
 		w.bootDevice(user.active)
 	}
 	device.isTakingOver = true
+	w.publishUpdate(user.identity, 0)
 	w.logIn(device)
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/vanterra/mist/internal/lab/pushservice"
 	"github.com/vanterra/mist/internal/lab/sim/accessnet"
 	"github.com/vanterra/mist/internal/lab/sim/population"
+	"github.com/vanterra/mist/internal/lab/sim/shard"
 	"github.com/vanterra/mist/internal/lab/workload"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/crypt"
@@ -43,6 +44,8 @@ type world struct {
 	// hasOwnAddresses is set if the portals are on loopback, where each phone can have its own address.
 	hasOwnAddresses bool
 
+	// member is nil for a run on one machine.
+	member                              *shard.Member
 	shardIndex, shardCount, workerCount int
 	locations                           []location
 	totalCallerWeight                   float64
@@ -64,11 +67,11 @@ type world struct {
 	phaseEnds []clock.Time
 	// identityKeys is written by each local identity's worker, before its first login.
 	identityKeys []identity.ID
-	// disruptionTimes holds the time of each identity's last loss of power, or a local one's last login or kill.
+	// disruptionTimes holds the time of each identity's last loss of power, kill or takeover, or a local one's last login.
 	disruptionTimes []atomic.Int64
 	// lostBindings is set for each local identity whose group has lost all its disks.
 	lostBindings []atomic.Bool
-	// roamedRegions holds the history.Region to which each local identity has last roamed, or zero.
+	// roamedRegions holds the history.Region to which each identity has last roamed, or zero.
 	roamedRegions []atomic.Uint32
 }
 
@@ -77,12 +80,9 @@ type world struct {
 func newWorld(load *workload.Workload, directory *topology.Directory, authority ed25519.PrivateKey, nonce string, symbols *history.Symbols) *world {
 	root := crypt.Key(sha256.Sum256(authority))
 	w := &world{
-		load: load, population: population.New(load, len(directory.Regions)),
-		secrets:   population.NewSecrets(root.Derive("simulation", []byte(nonce))),
+		load: load, secrets: population.NewSecrets(root.Derive("simulation", []byte(nonce))),
 		authority: authority, initialDirectory: directory, cohorts: newCohorts(load, symbols), borders: newBorders(directory),
 		shardCount: 1, origin: clock.Now(),
-		identityKeys: make([]identity.ID, load.Phones), disruptionTimes: make([]atomic.Int64, load.Phones), lostBindings: make([]atomic.Bool, load.Phones),
-		roamedRegions: make([]atomic.Uint32, load.Phones),
 	}
 	address, _ := accessnet.FindAddress(&directory.Regions[0].Portals[0])
 	w.hasOwnAddresses = address.Addr().IsLoopback()
@@ -90,6 +90,13 @@ func newWorld(load *workload.Workload, directory *topology.Directory, authority 
 		w.reasons[reason] = symbols.InternReason(phone.Reason(reason).String())
 	}
 	return w
+}
+
+// createPopulation adds what only a process with phones needs.
+func (w *world) createPopulation() {
+	count := w.load.Phones
+	w.population, w.identityKeys = population.New(w.load, len(w.initialDirectory.Regions)), make([]identity.ID, count)
+	w.disruptionTimes, w.lostBindings, w.roamedRegions = make([]atomic.Int64, count), make([]atomic.Bool, count), make([]atomic.Uint32, count)
 }
 
 // assignIdentities deals the identities in random order to the shards, and this shard's to its
@@ -125,7 +132,7 @@ func (w *world) chooseWorkerCount() int {
 // getIdentityKey derives the key of another shard's identity on demand. Deriving all of them would
 // cost each shard a minute of CPU time at 3 million phones.
 func (w *world) getIdentityKey(index history.Identity) identity.ID {
-	if w.locations[index].isLocal {
+	if w.locations != nil && w.locations[index].isLocal {
 		return w.identityKeys[index]
 	}
 	key := w.secrets.DerivePrivateKey(index)
@@ -138,7 +145,7 @@ func (w *world) wasDisruptedSince(index history.Identity, since clock.Time) bool
 	return clock.Time(w.disruptionTimes[index].Load()) >= max(since, firstPhaseStart)
 }
 
-// getCurrentRegion returns where an identity is, or where it started if it belongs to another shard.
+// getCurrentRegion returns where an identity is. It learns of another shard's roam about 0.2 s late.
 func (w *world) getCurrentRegion(index history.Identity) history.Region {
 	return cmp.Or(history.Region(w.roamedRegions[index].Load()), toRegion(w.population.GetCountry(index)))
 }

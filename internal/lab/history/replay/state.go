@@ -33,7 +33,7 @@ type State struct {
 func (s *State) Apply(event *history.Event) (call *Call, isRepeated bool) {
 	switch event.Kind {
 	case history.KindPhase, history.KindFault, history.KindShard, history.KindBindingLost, history.KindViolation, history.KindPush, history.KindPushLost,
-		history.KindReportAck, history.KindReportsDropped:
+		history.KindReportAck, history.KindReportsDropped, history.KindMeasurements:
 		return nil, false
 	case history.KindTravel:
 		s.applyTravel(event)

@@ -1,6 +1,7 @@
 // Package shard coordinates the simulators of one run on several machines. They need three things from
 // each other: a nonce from which to derive the same identities, barriers between the steps of the run,
-// and a common clock with a measured bound on each shard's error.
+// and a common clock with a measured bound on each shard's error. They also tell each other of identities that move or
+// fail. The hosts that run the routers take part in the barriers, and return their results.
 package shard
 
 import (
@@ -8,6 +9,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"net"
+	"net/netip"
 	"net/rpc"
 	"strconv"
 	"strings"
@@ -21,8 +23,9 @@ const (
 	// MaxCount bounds the shards of a run.
 	MaxCount = 1024
 
-	serviceName  = "MistShard1"
-	pollInterval = 100 * time.Millisecond
+	serviceName = "MistShard1"
+	// Hosts outnumber shards, and need no close bound on their clocks.
+	pollInterval, hostPollInterval = 100 * time.Millisecond, 400 * time.Millisecond
 	// calibrationSamples is the number of round trips from which a shard sets its clock.
 	calibrationSamples = 10
 	joinTimeout        = 10 * time.Minute
@@ -34,6 +37,9 @@ const (
 type Config struct {
 	// Index counts from 0, although users count from 1.
 	Index, Count int
+	// HostCount is the number of hosts. IsHost makes this member the host with Index, and Count unused.
+	HostCount int
+	IsHost    bool
 	// Coordinator is the host:port on which the first shard listens, and which every shard dials.
 	Coordinator string
 	// Fingerprint must be equal in all shards.
@@ -68,14 +74,16 @@ type Member struct {
 	reply   Reply
 	bounds  clock.Bounds
 	err     error
+	// updates holds those that have been received and not taken.
+	updates []Update
 }
 
 // Join connects to the coordinator, which it first starts if config.Index is zero, and calibrates the
 // clock. It waits for a coordinator that has not started yet.
 func Join(ctx context.Context, config Config) (*Member, error) {
-	m := &Member{request: Request{Index: config.Index, Count: config.Count, Fingerprint: config.Fingerprint, Session: rand.Text()}}
+	m := &Member{request: Request{Index: config.Index, Count: config.Count, IsHost: config.IsHost, Fingerprint: config.Fingerprint, Session: rand.Text()}}
 	var err error
-	if config.Index == 0 {
+	if config.Index == 0 && !config.IsHost {
 		m.coordinator, err = startCoordinator(ctx, config)
 		if err != nil {
 			return nil, err
@@ -94,8 +102,12 @@ func Join(ctx context.Context, config Config) (*Member, error) {
 	}
 	now := clock.Now()
 	m.Nonce, m.Origin = m.reply.Nonce, now-(m.bounds.GetEarliest(now)+m.bounds.GetLatest(now))/2
+	interval := pollInterval
+	if config.IsHost {
+		interval = hostPollInterval
+	}
 	m.polling.Go(func() {
-		for waitForInterval(ctx) == nil {
+		for waitForInterval(ctx, interval) == nil {
 			if m.synchronize(ctx) != nil {
 				return
 			}
@@ -104,11 +116,11 @@ func Join(ctx context.Context, config Config) (*Member, error) {
 	return m, nil
 }
 
-func waitForInterval(ctx context.Context) error {
+func waitForInterval(ctx context.Context, interval time.Duration) error {
 	select {
 	case <-ctx.Done():
 		return context.Cause(ctx)
-	case <-time.After(pollInterval):
+	case <-time.After(interval):
 		return nil
 	}
 }
@@ -120,9 +132,10 @@ func (m *Member) dial(ctx context.Context, address string) error {
 		connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 		if err == nil {
 			m.client = rpc.NewClient(connection)
+			m.request.Address = connection.LocalAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()
 			return nil
 		}
-		if waitForInterval(ctx) != nil {
+		if waitForInterval(ctx, pollInterval) != nil {
 			return fmt.Errorf("connect to the shards' coordinator: %w", err)
 		}
 	}
@@ -132,6 +145,7 @@ func (m *Member) dial(ctx context.Context, address string) error {
 func (m *Member) synchronize(ctx context.Context) error {
 	m.mutex.Lock()
 	request := m.request
+	m.request.Updates, m.request.Result = nil, nil
 	m.mutex.Unlock()
 
 	var reply Reply
@@ -152,7 +166,8 @@ func (m *Member) synchronize(ctx context.Context) error {
 		m.err = fmt.Errorf("shards' coordinator: %w", err)
 		return m.err
 	}
-	m.reply = reply
+	m.reply, m.updates = reply, append(m.updates, reply.Updates...)
+	m.request.UpdateCount += len(reply.Updates)
 	m.bounds.ObserveRoundTrip(clock.Time(reply.Time), requestTime, clock.Now())
 	return nil
 }
@@ -165,7 +180,7 @@ func (m *Member) WaitForAll(ctx context.Context) (clock.Time, error) {
 	barrier := m.request.Barrier
 	m.mutex.Unlock()
 	for {
-		if err := waitForInterval(ctx); err != nil {
+		if err := waitForInterval(ctx, pollInterval); err != nil {
 			return 0, err
 		}
 		m.mutex.Lock()
@@ -178,6 +193,45 @@ func (m *Member) WaitForAll(ctx context.Context) (clock.Time, error) {
 			return 0, err
 		}
 	}
+}
+
+// PublishUpdate passes update to TakeUpdates in every shard, this one included.
+func (m *Member) PublishUpdate(update Update) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.request.Updates = append(m.request.Updates, update)
+}
+
+// TakeUpdates returns those that have arrived since its previous call.
+func (m *Member) TakeUpdates() (updates []Update) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	updates, m.updates = m.updates, nil
+	return updates
+}
+
+// SubmitResult adds result to the ListResults of the first shard, by the end of the next barrier.
+func (m *Member) SubmitResult(result []byte) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.request.Result = result
+}
+
+// ListResults returns nil, except in the first shard.
+func (m *Member) ListResults() [][]byte {
+	if m.coordinator == nil {
+		return nil
+	}
+	m.coordinator.mutex.Lock()
+	defer m.coordinator.mutex.Unlock()
+	return m.coordinator.results
+}
+
+// ListShardAddresses is for a host, after a barrier.
+func (m *Member) ListShardAddresses() []netip.Addr {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.reply.Addresses
 }
 
 // GetSkewBound bounds the difference between the common clock and the local one less Origin, from now
