@@ -123,7 +123,7 @@ func newClusterGenerateCommand() *cobra.Command {
 				options.Hosts = append(options.Hosts, host)
 			}
 			if emulatesLinks {
-				options.LinkAddress = cluster.DefaultLinkAddress
+				options.LinkAddress = cluster.DrawLinkAddress()
 			}
 			manifest, err := cluster.Generate(options)
 			if err != nil {

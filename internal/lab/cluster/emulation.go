@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"encoding/binary"
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 
@@ -22,8 +23,11 @@ type TunnelHost struct {
 	UplinkCountry int `json:"uplink_country,omitempty"`
 }
 
-// DefaultLinkAddress is a GenerateOptions.LinkAddress below the blocks of the clusters on one machine.
-var DefaultLinkAddress = netip.AddrFrom4([4]byte{127, 0, 32, 1})
+// DrawLinkAddress returns a GenerateOptions.LinkAddress below the blocks of the clusters on one machine. It is random,
+// because an audit would find a constant in every router.
+func DrawLinkAddress() netip.Addr {
+	return netip.AddrFrom4([4]byte{127, 0, byte(32 + rand.IntN(128)), byte(1 + rand.IntN(254))})
+}
 
 // getEmulatedEndpoint returns the endpoint of the router with index. The push gateways are numbered after the routers.
 func (o *GenerateOptions) getEmulatedEndpoint(index int) netip.AddrPort {

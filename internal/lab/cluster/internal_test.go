@@ -91,7 +91,7 @@ func TestHostWithALevelRunsNoOther(t *testing.T) {
 }
 
 func TestHostsOfACountryRunItsRoutersAndServices(t *testing.T) {
-	options := GenerateOptions{Topology: "../../../workloads/regional.topology.toml", OutputDirectory: t.TempDir(), LinkAddress: DefaultLinkAddress}
+	options := GenerateOptions{Topology: "../../../workloads/regional.topology.toml", OutputDirectory: t.TempDir(), LinkAddress: DrawLinkAddress()}
 	for index, role := range []string{"", "=portal:1", "=lighthouse:1", "=push_gateway", "=push_gateway:1", "=uplink:1"} {
 		host, err := ResolveHost(t.Context(), fmt.Sprintf("192.0.2.%d%s", index+1, role))
 		require.NoError(t, err)

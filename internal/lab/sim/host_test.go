@@ -35,9 +35,6 @@ event = [
 
 // All routers have one host, because the proxies of two would need the same loopback addresses.
 func TestHostsApplyTheWorkloadAndReportThroughTheHistory(t *testing.T) {
-	if testing.Short() {
-		t.Skip("runs two shards and three hosts")
-	}
 	t.Parallel()
 	// This cluster only reserves a block of addresses, of which the hosts use the unassigned end.
 	block := clustertest.Start(t, cluster.Options{}).AddressBlock.Addr().As4()
