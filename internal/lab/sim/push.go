@@ -39,7 +39,7 @@ type incomingAttempt struct {
 	hasPush bool
 }
 
-// connectPushServices calls fail if a connection ends early. The caller closes c.pushAgents.
+// connectPushServices calls fail if a connection ends early. The caller calls closePushAgents.
 func (c *controller) connectPushServices(ctx context.Context, fail func(error)) error {
 	if c.load.Handset.Sleep == 0 {
 		return nil
@@ -69,6 +69,12 @@ func (c *controller) connectPushServices(ctx context.Context, fail func(error)) 
 		}
 	}
 	return nil
+}
+
+func (w *world) closePushAgents() {
+	for _, agent := range w.pushAgents {
+		agent.Close()
+	}
 }
 
 func (w *world) getChannel(shardIndex int) string {

@@ -194,12 +194,8 @@ func (c *controller) runWorkers(ctx context.Context, symbols *history.Symbols, o
 		c.workers = append(c.workers, worker)
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
-	defer func() {
-		cancel(nil)
-		for _, agent := range c.pushAgents {
-			agent.Close()
-		}
-	}()
+	defer c.closePushAgents()
+	defer cancel(nil)
 	if err := c.waitForHosts(ctx); err != nil {
 		return err
 	}
@@ -220,6 +216,7 @@ func (c *controller) runWorkers(ctx context.Context, symbols *history.Symbols, o
 
 	err := c.runSteps(ctx)
 	if err == nil {
+		c.closePushAgents() // The push services stop after this barrier.
 		err = c.waitForHosts(ctx)
 	}
 	if err == nil {
