@@ -85,6 +85,20 @@ func (p *Phone) isDirectoryCurrentFor(callTime time.Time) bool {
 
 // screenReport emits report, unless the application blocks its caller or defers that decision.
 func (t *callTable) screenReport(now clock.Time, attempt *incomingAttempt, report incoming.Report) {
+	if !t.admitReport(now, attempt, report) {
+		return
+	}
+	attempt.Advance(now, incoming.StateReported)
+	if attempt.Refusal == 0 && !t.isRingingUnconfirmed() {
+		attempt.Refusal = uint8(recordGone) // The caller may still wait.
+	}
+	t.phone.emitEvent(Event{
+		Kind: EventCallReport, Call: attempt.ID, Side: SideCallee, Caller: report.Caller, Time: report.Time, IsUnconfirmed: report.IsUnconfirmed,
+	})
+}
+
+// admitReport reports whether the application admits the caller of report. Otherwise it acknowledges or defers attempt.
+func (t *callTable) admitReport(now clock.Time, attempt *incomingAttempt, report incoming.Report) bool {
 	screening := t.phone.screenCaller(report.Caller)
 	if report.IsUncertified && !screening.isBlocked() && screening != ScreeningDefer {
 		screening = t.phone.screenCaller(Caller{Withheld: true}) // Any member can make a key without a certificate.
@@ -97,20 +111,17 @@ func (t *callTable) screenReport(now clock.Time, attempt *incomingAttempt, repor
 		report.RetryTime = now.Add(timing.ScreeningRetryInterval)
 		attempt.Report = &report
 	default:
-		attempt.Advance(now, incoming.StateReported)
-		if attempt.Refusal == 0 && !t.isRingingUnconfirmed() {
-			attempt.Refusal = uint8(recordGone) // The caller may still wait.
-		}
-		t.phone.emitEvent(Event{
-			Kind: EventCallReport, Call: attempt.ID, Side: SideCallee, Caller: report.Caller, Time: report.Time, IsUnconfirmed: report.IsUnconfirmed,
-		})
+		return true
 	}
+	return false
 }
 
+// advanceReports repeats the deferred screenings. A report is emitted only at the arrival of its record, which the fence covers:
+// another device may have taken over and acknowledged it during the deferral.
 func (t *callTable) advanceReports(now clock.Time) {
 	for attempt := range t.incoming.Iterate() {
-		if attempt.Report != nil && now >= attempt.Report.RetryTime {
-			t.screenReport(now, attempt, *attempt.Report)
+		if attempt.Report != nil && now >= attempt.Report.RetryTime && t.admitReport(now, attempt, *attempt.Report) {
+			t.incoming.RefetchRecord(now, attempt)
 		}
 	}
 }

@@ -128,8 +128,13 @@ func TestReportIsScreened(t *testing.T) {
 
 		f.setScreening(screening)
 		f.run(timing.ScreeningRetryInterval)
+		require.Empty(t, f.takeEvents(), "the record may have been acknowledged during the deferral")
+		var response signaling.Delivery
+		if isReported {
+			response = newRecord(invite, signaling.RecordMissed)
+		}
+		require.Equal(t, isReported, len(f.answerInboxRequest(request, response).Acknowledged) == 0, screening)
 		require.Equal(t, isReported, len(f.takeEvents()) == 1, screening)
-		require.Equal(t, isReported, len(f.takeSubmissions(request, signaling.KindInboxRequest)) == 0, screening)
 	}
 }
 

@@ -99,10 +99,14 @@ func (g *registration) advanceSuspension(now clock.Time) {
 
 // handleSuspensionReply ends the incarnation if the lighthouses hold its token. A pending fence carries over to the wake.
 func (g *registration) handleSuspensionReply(now clock.Time, reply *signaling.Delivery) {
-	if !g.isReadyToSuspend() || reply.Version != g.heldVersion {
+	if g.state != StateSuspending || reply.Version != g.heldVersion {
 		return
 	}
 	p, h := g.phone, g.pushState
+	if !g.isReadyToSuspend() {
+		h.timer = now // The suspension is sent again as soon as the phone is ready, as after the acknowledgment of a report.
+		return
+	}
 	g.adoptTokenStatus(now, reply.Token)
 	switch {
 	case h.upload != nil: // The suspension is sent again after that commit.

@@ -169,3 +169,21 @@ func TestWaitingCallerRingsASuspendingPhoneAfterDeferredScreening(t *testing.T) 
 		})
 	}
 }
+
+// The first device cannot know of the takeover, so only its lighthouses can tell whether the record still needs a report.
+func TestDisplacedDeviceDoesNotReportACallAfterDeferredScreening(t *testing.T) {
+	t.Parallel()
+	network, bob, call := startCancelledAttempt(t)
+	bob.ScreenCaller = func(phone.Caller) phone.Screening { return phone.ScreeningDefer }
+	bob.Wake()
+	network.Run(5 * time.Second)
+	outage := network.Drop(simnet.To(bob))
+	holder := bob.AddDevice()
+	network.Register(holder)
+	requireMissedOnce(t, network, call)
+	suspendPhone(t, network, holder)
+	bob.ScreenCaller = nil
+	network.Run(5 * timing.ScreeningRetryInterval)
+	require.Len(t, call.Misses, 1, "the displaced device reported a call whose acknowledgment is committed")
+	outage.Remove()
+}

@@ -140,6 +140,12 @@ func (t *Table[Invite]) Release(now clock.Time, attempt *Attempt[Invite]) {
 	t.ResumeRequests()
 }
 
+// RefetchRecord returns attempt from StateReportDeferred to StateReleased, and starts a fetch.
+func (t *Table[Invite]) RefetchRecord(now clock.Time, attempt *Attempt[Invite]) {
+	attempt.state, attempt.changeTime, attempt.Report = StateReleased, now, nil
+	t.StartFetch()
+}
+
 // Acknowledge decides that the application has no further use for the record of attempt.
 func (t *Table[Invite]) Acknowledge(now clock.Time, attempt *Attempt[Invite]) {
 	attempt.Advance(now, StateAcknowledging)
