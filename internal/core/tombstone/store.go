@@ -24,6 +24,10 @@ const (
 	bucketCount = 256
 )
 
+// DeliveryDelay is the time in which a lighthouse's new record reaches the spines, unless more than batchSize records wait.
+// It covers the next batch, and a retransmission on the link.
+const DeliveryDelay = batchInterval + 300*time.Millisecond
+
 // Store holds the records of a lighthouse's group, or at a spine those of all groups. It sends them on each new link between
 // the two levels, and a lighthouse also sends each record that it builds.
 type Store struct {

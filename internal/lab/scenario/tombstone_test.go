@@ -105,20 +105,18 @@ func TestDisplacedDeviceStaysDisplacedIfAllSpinesLoseTheirDisksToo(t *testing.T)
 // A group sends its new tombstones once a second, except for its first.
 func TestDisplacedDeviceStaysDisplacedIfAllDisksAreLostJustAfterTheTakeover(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, "the displaced device rang", func(t *testing.T) {
-		for phase := time.Duration(0); phase < time.Second; phase += 250 * time.Millisecond {
-			network, alice, _, displaced := startDisplacedPair(t)
-			suspendPhone(t, network, displaced)
-			network.Run(20*time.Second + phase)
-			holder := displaced.AddDevice()
-			network.Register(holder)
-			holder.PowerOff()
-			wipeGroupOf(network, holder)
-			displaced.Wake()
-			network.Run(time.Minute)
-			requireNoRingAtDisplaced(t, network, alice, displaced)
-		}
-	})
+	for phase := time.Duration(0); phase < time.Second; phase += 250 * time.Millisecond {
+		network, alice, _, displaced := startDisplacedPair(t)
+		suspendPhone(t, network, displaced)
+		network.Run(20*time.Second + phase)
+		holder := displaced.AddDevice()
+		network.Register(holder)
+		holder.PowerOff()
+		wipeGroupOf(network, holder)
+		displaced.Wake()
+		network.Run(time.Minute)
+		requireNoRingAtDisplaced(t, network, alice, displaced)
+	}
 }
 
 func requireDisplacementAfterLoss(t *testing.T, loseData func(*simnet.Network, *simnet.Phone)) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/vanterra/mist/internal/core/erasable"
+	"github.com/vanterra/mist/internal/core/tombstone"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
@@ -39,7 +40,7 @@ type usage struct {
 	inviteClearTime         clock.Time
 	acknowledgmentClearTime clock.Time
 	// staleClearTime covers the invites to all earlier versions and the acknowledgments to all earlier
-	// tenures, so a pending fence carries over to later versions and leaders.
+	// tenures, and the delivery of a tombstone, so a pending fence carries over to later versions and leaders.
 	staleClearTime clock.Time
 	// groupClearTime is the clearBounds.group of the latest version that came from an entry.
 	groupClearTime clock.Time
@@ -124,6 +125,12 @@ func (u *usageLog) recordCommit(now clock.Time, index rowIndex, needsFence bool)
 
 // recordRow returns the bounds of a row of an entry that is applied now.
 func (u *usageLog) recordRow(now clock.Time, index rowIndex, change change, isFirst bool) clearBounds {
+	if change.displacedDevice != 0 {
+		// Until the spines have the tombstone, a loss of all disks would let that device restore its binding.
+		entry, _ := u.get(index)
+		entry.staleClearTime = max(entry.staleClearTime, now.Add(tombstone.DeliveryDelay))
+		u.current.Set(index, entry)
+	}
 	own := u.recordChange(index, change)
 	return clearBounds{own, u.recordCommit(now, index, change.isNewVersion && !isFirst)}
 }

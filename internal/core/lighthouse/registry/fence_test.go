@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/mist/internal/core/tombstone"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
@@ -52,7 +53,7 @@ func TestFenceWaitsForEachMembersInvites(t *testing.T) {
 
 func TestFenceWaitsForAcknowledgmentsToEarlierTenures(t *testing.T) {
 	g, _, _, _ := startRegisteredGroup(t)
-	require.Less(t, g.register(g.buildTakeover(1, 1, 2)), promptDelay)
+	requireDuration(t, tombstone.DeliveryDelay, g.register(g.buildTakeover(1, 1, 2)))
 	require.Less(t, g.register(g.buildRequest(1, 2+DeviceVersionGap, 2)), promptDelay, "a roam keeps the tenure")
 	requireDuration(t, fenceWindow, g.register(g.buildTakeover(1, 3+DeviceVersionGap, 1)))
 }
