@@ -474,3 +474,6 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [A spine's wrong clock left phones unreachable after its correction](bugs/wrong-clock-strands-phones.md)
 - [A router used its wrong clock until it had a majority, and after it lost one](bugs/wrong-clock-without-a-majority.md)
 - [The round trip of a handshake marked a new attachment's repair policy](bugs/handshake-marks-repair-policy.md)
+- [A displaced device reported a call that its successor had acknowledged](bugs/deferred-report-outlasts-takeover.md)
+- [A takeover was acknowledged before its tombstone had left the group](bugs/acknowledgment-precedes-tombstone.md)
+- [A restored binding returned to an earlier tenure](bugs/restoration-lowers-tenure.md)

@@ -171,8 +171,10 @@ func (r *Request) getNextNumbers(previous *Binding) (version, tenure uint64) {
 		return r.HeldVersion, r.HeldTenure
 	}
 	if r.isAheadOf(previous) {
+		// Another process may have begun a later tenure since the loss of data. It would ignore the notice of an earlier one.
+		keepsTenure := r.HeldTenure != 0 && r.HeldTenure >= previous.Tenure
 		previous = &Binding{Version: r.HeldVersion}
-		if r.HeldTenure != 0 {
+		if keepsTenure {
 			previous.Tenure, previous.Device, previous.Incarnation = r.HeldTenure, r.Device, r.Incarnation
 		}
 	}
