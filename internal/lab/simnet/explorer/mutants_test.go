@@ -64,6 +64,7 @@ var ruleMutants = []mutant{
 	{"regional-spines", insert("phone", "getRegionalSpines", "return nil"), []string{explorer.RuleLastingOutage}},
 	{"cut-status", insert("phone", "getCutTimer", "return clock.Never"), []string{explorer.RuleSlowFailure}},
 	{"witness", insert("registry", "hasWitness", "return d.group.peers[0].report != nil || d.group.peers[1].report != nil"), lostRegistrationRules},
+	{"tombstones", insert("tombstone", "RecordDisplacement", "return"), []string{oracle.RuleDisplacedRing}},
 	{"rejoin", insert("registry", "assessReports", "return 0, logPosition{}, true"), lostRegistrationRules},
 }
 

@@ -24,11 +24,13 @@ type holder struct {
 	takeoverTimes map[uint64]time.Duration
 	logoutTime    time.Duration
 	devices       map[*simnet.Phone]uint64
+	// commitTimes is keyed by device, and holds the first reply that shows a commit.
+	commitTimes map[uint64]time.Duration
 }
 
 func (o *Oracle) getHolder(member *simnet.Identity) *holder {
 	if o.holders[member] == nil {
-		o.holders[member] = &holder{takeoverTimes: map[uint64]time.Duration{}, devices: map[*simnet.Phone]uint64{}}
+		o.holders[member] = &holder{takeoverTimes: map[uint64]time.Duration{}, devices: map[*simnet.Phone]uint64{}, commitTimes: map[uint64]time.Duration{}}
 	}
 	return o.holders[member]
 }
@@ -43,16 +45,25 @@ func (h *holder) addRequest(now time.Duration, sender *simnet.Phone, registratio
 	}
 }
 
+func (h *holder) addReply(now time.Duration, recipient *simnet.Phone, reply *signaling.RegistrationReply) {
+	isCommit := reply.Status == signaling.StatusCommitted || reply.Status == signaling.StatusAcknowledged
+	if device := h.devices[recipient]; isCommit && h.commitTimes[device] == 0 {
+		h.commitTimes[device] = now
+	}
+}
+
 // hasOutlastedLoss reports whether the group has lost all disks at lossTime, and must still know the holder.
 func (h *holder) hasOutlastedLoss(lossTime time.Duration) bool {
 	return h.device != 0 && lossTime != 0 && (h.startTime+tombstoneDelay < lossTime || h.startTime > lossTime)
 }
 
-// addAcknowledgment ignores a device that has restored its binding without a takeover or a logout.
+// addAcknowledgment ignores a device that has restored its binding without a takeover or a logout. A device that has never
+// held the identity restores nothing: an emptied group cannot tell its login from that of a new identity.
 func (h *holder) addAcknowledgment(now time.Duration, p *simnet.Phone) {
 	device := h.devices[p]
 	requestTime := max(h.logoutTime, h.takeoverTimes[device])
-	if device != h.device && (!h.hasOutlastedLoss(p.Identity.LossTime) || requestTime > h.startTime-maxAcknowledgmentDelay) {
+	isFirstLogin := h.commitTimes[device] > max(p.Identity.LossTime, h.startTime)
+	if device != h.device && (isFirstLogin || !h.hasOutlastedLoss(p.Identity.LossTime) || requestTime > h.startTime-maxAcknowledgmentDelay) {
 		h.device, h.startTime = device, now
 	}
 }

@@ -93,6 +93,7 @@ func (o *Oracle) ObserveSend(message *simnet.Message) {
 		o.checkFrameLifetime(delivery, message)
 		o.checkRecordDelivery(recipient, delivery, message)
 		o.getRecord(recipient.Identity).addReply(message.Time, delivery)
+		o.getHolder(recipient.Identity).addReply(message.Time, recipient, &delivery.Reply)
 	}
 }
 
