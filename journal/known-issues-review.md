@@ -146,3 +146,35 @@ No second ring and no stale ring was found within the assumptions.
 | The audit counts a route beside a call record only if it is a party's. | As strict, since any entry has other phones' rows. Its callers are awake, though. A sleeping caller of the callee's own group can have its row in the entry of the record, which the threat model now says. That was not run. |
 | 13 s in place of 11 s to register after a group's return; one equal notice to all phones after a loss; 40 commits a second | Accepted. The first is an ordinary retry interval, the second shows no group, and the third is a cost. |
 | A box's tag of 72 bits, later epochs that open, merged pushes, retries after `overload`, and the counts of frames and commits | None hides a ring, a report or a leak. They were judged by their descriptions, and not rerun. |
+
+## Stops without a witness
+
+This open bug became a limit. The argument is a model's.
+
+**Claim.** Suppose that a woken callee rings without a message that its caller has sent in response to that wake, and that safety does not rest on wall clocks. Then some stop of the routers causes a late ring.
+
+Take two runs of a network in which no other phone is awake. In the first, the caller sends an invite at time `t` and waits, and the callee wakes and rings. In the second, the caller sends the same bytes at `t - T` and
+then loses power, and all routers stop from the invite's arrival until `t`. By its own clock each router has the same state and the same input in both runs, until the caller's next transmission is due. The callee is a new process, whose monotonic
+clock has no earlier reading, so its input is the same too. It therefore rings in the second run, `T` after the attempt has ended. No rule at a router or at the callee can depend on a suspicion, because nobody has one.
+
+A fix must give up one of the premises, or add a witness.
+
+| Option | Why it is no fix under protocol 4 |
+| --- | --- |
+| The callee rings only at the caller's reply to its RINGING. | It is safe, and is another protocol: it removes the claim with a wake's registration, and the refresh that replaced the query to the caller. That query took 534 ms on wide-area links, and 0.7 s for a woken phone, whose p99 became 2.26 s. The target is 2 s for 99.9%. A caller that is briefly out of coverage would also lose its ring. |
+| The invite states the caller's wall time, and only a callee whose clock contradicts it asks. | It fails if the two errors cancel the stop. The time is a fingerprint of a caller that withholds its ID. A modified caller finds the callee's clock error by bisection, and a portal sees that error in the first packet of a wake, which links the identity to an address. |
+| Routers compare their wall clocks. | Those of a paused host stop too, and are corrected after the frame has passed. |
+| Awake phones report a stop to their portal. | The runs above have none. A portal cannot authenticate such a report, so one client could make all routers discard their invites. |
+| Quarantine every link that cannot be compared. | It closes only the two cases with a rebooted or first neighbor, and not the runs above. Each start of a router would take 10 s longer, which [has turned waiting attempts into missed calls](bugs/stopped-clocks.md). |
+
+The effect is one ring for an attempt that has not rung, under the binding that is current. It ends at the caller's CANCEL, at `gone`, or at the attempt's timeout.
+
+Seed 118876 of the explorer at a1934f90 is such a stop. A lighthouse had booted 0.2 s earlier and had links only to two spines, which stopped with it and with both relays for 8.5 s. It then copied the expired invite to siblings
+that had booted meanwhile, before the spine's report of the stop arrived on the same link. No phone rang. The explorer generates such stops, so `expired-invite` now does not apply during one or for 10 s after it. `late-ring` still does.
+
+## A group that fails between the receipt and the record
+
+This was listed as a limit: a call to a phone that is off was said to end as `timed_out` without a report, if the group failed in the second before the record's commit. That is not what happens. A caller counts its
+11 s from the *latest* receipt, and refreshes every 3 s, so the attempt ends as `busy` with `unavailable`, like one that starts a second later (`TestCallerGetsBusyIfTheCalleesGroupFailsBeforeTheRecordCommits`). If the group returns
+before that, it asks for the whole invite and commits the record (`TestCallIsReportedIfTheCalleesGroupRestartsBeforeTheRecordCommits`). A caller that cancels or times out within the 11 s leaves no record, with or without the receipt, which no
+application sees. The entry was removed, and the product did not change.

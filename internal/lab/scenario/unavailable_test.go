@@ -91,3 +91,31 @@ func TestEndArrivesSoonAfterAnOutageOfAnyDuration(t *testing.T) {
 		})
 	}
 }
+
+// The receipt precedes the record's commit by a second, so the caller must not rely on it once the receipts stop.
+func TestCallerGetsBusyIfTheCalleesGroupFailsBeforeTheRecordCommits(t *testing.T) {
+	t.Parallel()
+	network, alice, bob := startPair(t)
+	require.NotEqual(t, alice.Identity.Group, bob.Identity.Group)
+	bob.PowerOff()
+	call := startCall(t, alice, bob, simnet.CallOptions{Timeout: time.Minute})
+	network.Run(timing.AwakePushDelay / 2)
+	require.Zero(t, network.CountRecords(bob.Identity))
+	applyToAll(getLighthouses(network, bob), (*simnet.Router).CutPower)
+	requireUnavailableInTime(t, network, call)
+}
+
+func TestCallIsReportedIfTheCalleesGroupRestartsBeforeTheRecordCommits(t *testing.T) {
+	t.Parallel()
+	network, alice, bob := startPair(t)
+	bob.PowerOff()
+	call := startCall(t, alice, bob, simnet.CallOptions{Timeout: 20 * time.Second})
+	network.Run(timing.AwakePushDelay / 2)
+	applyToAll(getLighthouses(network, bob), (*simnet.Router).CutPower)
+	network.Run(5 * time.Second)
+	applyToAll(getLighthouses(network, bob), (*simnet.Router).Restart)
+	network.WaitUntil(call.HasOutcome)
+	requireOutcome(t, call, phone.OutcomeTimedOut, phone.ReasonTimeout)
+	bob.Reboot()
+	requireMissedOnce(t, network, call)
+}

@@ -9,7 +9,7 @@
 //     acknowledges a registration, or is sent later.
 //   - live-acknowledgment: The same for an acknowledgment of an earlier tenure.
 //   - stale-lease: A leader holds a lease and lacks an acknowledged version other than the first.
-//   - displaced-ring: After a loss of all disks, a device rings although another has been acknowledged since its last takeover.
+//   - displaced-ring: After a loss of all disks, a device rings although another has been acknowledged since its last takeover or first login.
 //   - expired-invite: A router handles an invite or a grant, or a phone rings, after the true deadline of an earlier hop, or
 //     more than 9.5 s after the caller's latest transmission.
 //   - uncommitted-claim: A lighthouse permits a ring, or a caller has a ringback, before any replica has committed that claim.
@@ -34,6 +34,9 @@
 //
 // One seed in 16 has faults that last for minutes. lost-hangup, which allows 60 s, counts from the end of an
 // outage in which one party or the other was unreachable for 60 s.
+//
+// If several clocks stop, and one of those routers has no link to a running one, expired-invite does not apply until 10 s after they resume.
+// All other rules do.
 //
 // One seed in 4 has phones with DeferRinging or PreviewCall. In one of 8, a lighthouse group loses all its disks. The oracle then
 // checks the fence of each history by itself, and not the linearizability of that group's bindings. The roll call follows 15 minutes later.

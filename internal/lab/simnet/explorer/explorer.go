@@ -54,6 +54,8 @@ type run struct {
 	staleReplicas map[*simnet.Router]bool
 	backups       map[*simnet.Router][]simnet.Disk
 	drained       map[*simnet.Router]bool
+	// unwitnessedStops holds the stops of clocks that break an assumption of P3.
+	unwitnessedStops []*unwitnessedStop
 	// failedLinks holds the links that a path scenario has cut or degraded.
 	failedLinks linkSet
 	// triggers holds the reactions that wait for a phone event. Each returns true once it has fired.
@@ -113,8 +115,11 @@ func (s *Scenario) Run(trace io.Writer) (result Result) {
 }
 
 // isOutsideAssumptions reports whether violation rests on an assumption that the scenario breaks: the checker expects
-// that no phone is unreachable for a minute. Its limit then counts from the end of that outage.
+// that no phone is unreachable for a minute. Its limit then counts from the end of that outage. Deadlines assume that each stop of a clock has a witness.
 func (r *run) isOutsideAssumptions(violation simnet.Violation) bool {
+	if violation.Rule == oracle.RuleExpiredInvite {
+		return r.followsUnwitnessedStop(violation.Time)
+	}
 	if violation.Rule != checker.RuleLostHangup.Name {
 		return false
 	}

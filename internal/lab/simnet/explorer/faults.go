@@ -134,7 +134,9 @@ func (a actor) stopHostClocks(router *simnet.Router) (resume func()) {
 	for _, member := range stopped {
 		member.StopClock()
 	}
+	endWindow := a.trackUnwitnessedStop(stopped)
 	return func() {
+		endWindow()
 		for _, member := range stopped {
 			member.Resume()
 		}
