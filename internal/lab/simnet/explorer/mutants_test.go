@@ -64,7 +64,6 @@ var ruleMutants = []mutant{
 	{"regional-spines", insert("phone", "getRegionalSpines", "return nil"), []string{explorer.RuleLastingOutage}},
 	{"cut-status", insert("phone", "getCutTimer", "return clock.Never"), []string{explorer.RuleSlowFailure}},
 	{"witness", insert("registry", "hasWitness", "return d.group.peers[0].report != nil || d.group.peers[1].report != nil"), lostRegistrationRules},
-	{"tombstones", insert("tombstone", "RecordDisplacement", "return"), []string{oracle.RuleDisplacedRing}},
 	{"rejoin", insert("registry", "assessReports", "return 0, logPosition{}, true"), lostRegistrationRules},
 }
 
@@ -179,6 +178,7 @@ var scenarioMutants = []mutant{
 		withoutQuarantine(insert("portal", "updateClockEpoch", "p.clockEpoch.lastStartTime = clock.Never; return")), staleInvitePatterns,
 	},
 	{"TestAttemptThatArrivedOnALinkFromBeforeAStopDoesNotRing", withoutQuarantine(insert("link", "GetConfirmationTime", "return c.now")), staleInvitePatterns},
+	{"TestFormerHolderDoesNotRingAfterALossOfAllDisks", insert("tombstone", "RecordDisplacement", "return"), []string{oracle.RuleDisplacedRing}},
 
 	// A provisional invite has no deadline at the phone, so the oracle must still catch the ring that it would permit.
 	{"TestDelayedFirstPacketOfACallerNeverRings", insert("attempt", "recordTimes", "transmission.Forward.IsProvisional = false"), []string{oracle.RuleExpiredInvite}},
