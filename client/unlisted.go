@@ -97,6 +97,9 @@ func (p *Phone) addUnlistedSets(query *transport.Query) {
 	if len(query.Unlisted) == 0 {
 		return
 	}
+	if p.route.Set != 0 {
+		query.Preferred = 0 // The head start would show listed portals the region of the set.
+	}
 	hasListedPortal := slices.ContainsFunc(query.Regions, func(region topology.Region) bool { return len(region.Portals) > 0 })
 	query.PrefersUnlisted = !hasListedPortal || query.Unlisted[0].ID == p.store.state.Block.Set
 	// The portals in use have answered probes but given no attachment, so they would win the search again.

@@ -75,7 +75,7 @@ func CheckArrivals(ctx context.Context, manifest *cluster.Manifest, options Arri
 
 // checkArrivals adds the findings of an arrivalCheck to the result, or an omission if the network does not permit one.
 func (a *auditor) checkArrivals(ctx context.Context, options Options, issuer *authority.Authority, targets []*target) error {
-	directory, _, err := options.Cluster.ReadDirectory()
+	directory, err := options.readDirectory()
 	if err != nil {
 		return err
 	}

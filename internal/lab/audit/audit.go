@@ -29,6 +29,8 @@ type Options struct {
 	// PlaceCalls makes the audit enroll phones, call and wake them, and search for what that leaves. It takes
 	// about 2 minutes.
 	PlaceCalls bool
+	// UsesUnlistedPortals attaches those phones to unlisted portals.
+	UsesUnlistedPortals bool
 }
 
 // auditor is the state of one audit.
@@ -92,6 +94,12 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 
 // checkOwnPhones runs the checks that need the audit's phones. The others fill the time that the erasure of call records takes.
 func (a *auditor) checkOwnPhones(ctx context.Context, options Options, issuer *authority.Authority, targets, lighthouses []*target) error {
+	if options.UsesUnlistedPortals {
+		return a.checkUnlistedPortals(ctx, options, issuer, targets, lighthouses)
+	}
+	if a.result.hasUnlistedPortals {
+		a.result.Omissions = append(a.result.Omissions, "traces of calls at unlisted portals: repeat the audit with --unlisted")
+	}
 	records := a.checkRecordContents(ctx, options, issuer, targets, lighthouses)
 	if err := a.checkCalls(ctx, options, issuer, targets, lighthouses); err != nil {
 		return err

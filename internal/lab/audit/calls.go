@@ -42,7 +42,7 @@ type callCheck struct {
 // checkCalls adds the findings of a callCheck to the result, or an omission if the network does not
 // permit one.
 func (a *auditor) checkCalls(ctx context.Context, options Options, issuer *authority.Authority, targets, lighthouses []*target) error {
-	directory, _, err := options.Cluster.ReadDirectory()
+	directory, err := options.readDirectory()
 	if err != nil {
 		return err
 	}
@@ -81,7 +81,7 @@ func selectPortals(directory *topology.Directory, targets []*target) (portals []
 	for _, index := range rand.Perm(len(directory.Regions)) {
 		candidate := directory.Regions[index]
 		candidate.Portals = slices.DeleteFunc(candidate.Portals, func(portal topology.PortalEntry) bool {
-			return running[portal.ID] == nil || len(portal.Addresses) == 0 || portal.WebSocketURL == ""
+			return running[portal.ID] == nil || len(portal.Addresses) == 0 && !portal.IsUnlisted || portal.WebSocketURL == ""
 		})
 		candidate.Portals = candidate.Portals[:min(len(candidate.Portals), portalsPerPhone)]
 		if len(candidate.Portals) > len(region.Portals) {

@@ -11,6 +11,7 @@
 //   - session descriptions: text, in pieces of 48 bytes, also inside a compressed description
 //   - push tokens: the same, also for 32 phones that the audit suspends; the gateways' seed
 //   - portals: names, addresses, public keys, and the tokens in the relays' handles
+//   - other unlisted portals: the public key, the secret path and the URL, which only that portal may hold
 //   - regions: names, and the names and addresses of relays
 //   - lighthouses: the names of groups, and the names and addresses of members
 //   - group keys: the HPKE seed, the key chain and the handle keys

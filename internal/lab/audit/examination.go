@@ -166,7 +166,7 @@ func (e *examination) recordPattern(number uint32, at origin) {
 		})
 		return
 	}
-	if subject := e.patterns.subjects[number-identityPatternCount]; subject.owner != e.getGroupID() {
+	if subject := e.patterns.subjects[number-identityPatternCount]; subject.owner != e.getGroupID() && (subject.ownerRouter == 0 || subject.ownerRouter != e.ID) {
 		e.matches[e.source][subject.category].add(value{name: subject.name}, func() string {
 			return e.describe(fmt.Sprintf("%.60q", subject.name), at)
 		})

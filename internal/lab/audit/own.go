@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"net"
+	"net/netip"
 	"time"
 
 	"github.com/vanterra/mist/internal/protocol/crypt"
@@ -22,22 +22,31 @@ type ownAttachments struct {
 }
 
 type ownPortal struct {
-	connection *net.UDPConn
-	sessions   []access.Session
+	sockets  *sockets
+	write    func([]byte) error
+	replies  chan []byte
+	sessions []access.Session
 }
 
 // attachAndDetach makes count attachments at portal, and ends about half as many of its earlier ones. It then ends
 // the last, and returns that one's token.
 func (o *ownAttachments) attachAndDetach(ctx context.Context, portal *topology.PortalEntry, count int) (token wire.Token, err error) {
 	if o.portals[portal.ID] == nil {
-		connection, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(portal.Addresses[0]))
-		if err != nil {
+		p := &ownPortal{replies: make(chan []byte, receiveQueueSize)}
+		p.sockets = newSockets(context.WithoutCancel(ctx), netip.Addr{}, access.TransportUDP, func(packet []byte) {
+			select {
+			case p.replies <- packet:
+			default:
+			}
+		})
+		if p.write, err = p.sockets.connectPortal(portal); err != nil {
+			p.sockets.close()
 			return token, err
 		}
 		if o.portals == nil {
 			o.portals = map[topology.RouterID]*ownPortal{}
 		}
-		o.portals[portal.ID] = &ownPortal{connection: connection}
+		o.portals[portal.ID] = p
 	}
 	p := o.portals[portal.ID]
 	for range count {
@@ -55,21 +64,14 @@ func (o *ownAttachments) attachAndDetach(ctx context.Context, portal *topology.P
 
 func (p *ownPortal) attachSession(ctx context.Context, portalKey [32]byte) (wire.Token, error) {
 	var cookie access.Cookie
-	buffer := make([]byte, access.MaxPacketSize)
 	for deadline := time.Now().Add(stallTimeout); ctx.Err() == nil && time.Now().Before(deadline); {
 		initiator, err := access.NewInitiator(portalKey, crypt.NewRandom())
 		if err != nil {
 			return wire.Token{}, err
 		}
 		initiator.Packet.Cookie = cookie
-		_, _ = p.connection.Write(initiator.Packet.Append(nil)) // A failure is a loss.
-		_ = p.connection.SetReadDeadline(time.Now().Add(handshakeTimeout))
-		var reply access.Packet
-		for err == nil && reply.ID != initiator.Packet.ID {
-			var size int
-			size, err = p.connection.Read(buffer)
-			reply.Parse(buffer[:size])
-		}
+		_ = p.write(initiator.Packet.Append(nil)) // A failure is a loss.
+		reply := p.waitForReply(initiator.Packet.ID)
 		if reply.Kind == access.PacketCookie {
 			cookie = reply.Cookie
 			time.Sleep(min(reply.RetryAfter, handshakeTimeout))
@@ -78,11 +80,25 @@ func (p *ownPortal) attachSession(ctx context.Context, portalKey [32]byte) (wire
 			return handshakeResponse.Token, nil
 		}
 	}
-	return wire.Token{}, fmt.Errorf("the portal at %v accepted no attachment within %v", p.connection.RemoteAddr(), stallTimeout)
+	return wire.Token{}, fmt.Errorf("a portal accepted no attachment within %v", stallTimeout)
+}
+
+// waitForReply returns the zero packet after handshakeTimeout.
+func (p *ownPortal) waitForReply(id access.AttachmentID) access.Packet {
+	for timeout := time.After(handshakeTimeout); ; {
+		select {
+		case data := <-p.replies:
+			if reply := new(access.Packet); reply.Parse(data) && reply.ID == id {
+				return *reply
+			}
+		case <-timeout:
+			return access.Packet{}
+		}
+	}
 }
 
 func (p *ownPortal) detachSession(index int) {
-	_, _ = p.connection.Write(p.sessions[index].Seal(nil, (&access.Request{Kind: access.MessageDetach}).Append(nil))) // Otherwise its lease ends it.
+	_ = p.write(p.sessions[index].Seal(nil, (&access.Request{Kind: access.MessageDetach}).Append(nil))) // Otherwise its lease ends it.
 	last := len(p.sessions) - 1
 	p.sessions[index] = p.sessions[last]
 	p.sessions = p.sessions[:last]
@@ -93,6 +109,6 @@ func (o *ownAttachments) close() {
 		for len(p.sessions) > 0 {
 			p.detachSession(0)
 		}
-		_ = p.connection.Close()
+		p.sockets.close()
 	}
 }

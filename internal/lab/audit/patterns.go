@@ -26,6 +26,8 @@ type subject struct {
 	name     string
 	// owner is the group that may hold a secret of category ForeignKeys.
 	owner groupID
+	// ownerRouter is the portal that may hold one of category UnlistedPortals.
+	ownerRouter topology.RouterID
 }
 
 type groupID struct {
@@ -66,6 +68,7 @@ func newPatterns(secrets *Secrets, network *topologyfile.Network, targets []*tar
 	p.addGroupSecrets(targets)
 	p.addPushSecrets(secrets.PushTokens, network)
 	p.addTokens(network, tokens)
+	p.addUnlistedPortals(network)
 	p.buildTables()
 	return p
 }
@@ -151,7 +154,7 @@ func (p *patterns) addGroupSecrets(targets []*target) {
 	added := make(map[[keyPrefixSize]byte]subject)
 	for _, target := range targets {
 		for _, key := range target.keys {
-			subject := subject{ForeignKeys, target.GroupName, target.getGroupID()}
+			subject := subject{category: ForeignKeys, name: target.GroupName, owner: target.getGroupID()}
 			if prefix := [keyPrefixSize]byte(key[:]); added[prefix] != subject {
 				added[prefix] = subject
 				p.addSubject(subject, prefix[:])

@@ -50,6 +50,8 @@ const (
 	// Homes are a member of another home at a lighthouse, a field that tells a global member's lighthouse that the other party is
 	// regional, or one that tells a portal that a phone is.
 	Homes
+	// UnlistedPortals are the key, secret path and URL of an unlisted portal, at any other router.
+	UnlistedPortals
 	categoryCount
 )
 
@@ -57,7 +59,7 @@ var categoryNames = [categoryCount]string{
 	"identities", "display names", "phone addresses", "departed addresses", "session descriptions", "push tokens", "portals", "regions",
 	"lighthouses", "keys of other groups", "byte strings shared with a portal",
 	"frames of calls", "times of calls", "stale copies", "state of callees", "order of arrivals", "round trips",
-	"contents of call records", "acknowledged call records", "homes",
+	"contents of call records", "acknowledged call records", "homes", "other unlisted portals",
 }
 
 func (c Category) String() string { return categoryNames[c] }

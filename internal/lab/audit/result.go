@@ -79,8 +79,9 @@ type Result struct {
 
 	controlCount int
 	// hasDepartures records that some address was subject to AddressRetention.
-	hasDepartures bool
-	hasPushTokens bool
+	hasUnlistedPortals bool
+	hasDepartures      bool
+	hasPushTokens      bool
 }
 
 // IncludesMemory reports whether any router was running, without which the audit says little.
@@ -155,6 +156,8 @@ func (r *Result) isChecked(category Category, level topology.Level) bool {
 		return r.hasDepartures
 	case PushTokens:
 		return r.hasPushTokens
+	case UnlistedPortals:
+		return r.hasUnlistedPortals
 	case CallFrames, CallTimes, StaleCopies:
 		return r.CallCount > 0 && level != topology.Lighthouse
 	case CalleeState:
@@ -185,6 +188,7 @@ func (r *Result) describeSearch(secrets *Secrets, patterns *patterns) {
 	r.addCheck("%d phone addresses, %d display names or markers, %d descriptions or markers, %d push tokens or markers",
 		patterns.phoneAddressCount, len(secrets.DisplayNames), len(secrets.Descriptions), len(secrets.PushTokens))
 	r.hasPushTokens = len(secrets.PushTokens) > 0
+	r.hasUnlistedPortals = patterns.hasSubject(UnlistedPortals)
 	r.hasDepartures = patterns.departedCount > 0
 	if r.hasDepartures {
 		r.addCheck("%d addresses of phones that left or only probed more than %v ago, in portals too", patterns.departedCount, AddressRetention)

@@ -38,6 +38,9 @@ func listAddresses(node *topologyfile.Node) (addresses []netip.Addr) {
 	for _, endpoint := range node.Spec.UDP {
 		addresses = append(addresses, endpoint.Addr().Unmap())
 	}
+	if address := node.Spec.GetWebSocketIP(); node.Spec.IsUnlisted() && address.IsValid() {
+		addresses = append(addresses, address)
+	}
 	if endpoint, err := netip.ParseAddrPort(node.Address); err == nil {
 		addresses = append(addresses, endpoint.Addr().Unmap())
 	}

@@ -46,7 +46,7 @@ type silenceCheck struct {
 // checkSilence adds the findings of checkRegistrations, a silenceCheck and checkDeletedKeys to the result, or an omission.
 func (a *auditor) checkSilence(ctx context.Context, options Options, issuer *authority.Authority, targets, lighthouses []*target) (err error) {
 	c := &silenceCheck{markCounts: map[*testPhone]int{}}
-	c.directory, _, err = options.Cluster.ReadDirectory()
+	c.directory, err = options.readDirectory()
 	if err != nil {
 		return err
 	}

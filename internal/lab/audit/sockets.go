@@ -94,10 +94,6 @@ func (s *sockets) sendPacket(portal *topology.PortalEntry, packet []byte, delay 
 
 // servePortal sends the packets of queue. It connects before the first, and again after a failure.
 func (s *sockets) servePortal(portal *topology.PortalEntry, queue <-chan delayedPacket) {
-	connect := s.connectUDP
-	if s.transport == access.TransportWebSocket {
-		connect = s.connectWebSocket
-	}
 	var write func([]byte) error
 	for {
 		select {
@@ -106,7 +102,7 @@ func (s *sockets) servePortal(portal *topology.PortalEntry, queue <-chan delayed
 		case packet := <-queue:
 			var err error
 			if write == nil {
-				write, err = connect(portal)
+				write, err = s.connectPortal(portal)
 			}
 			time.Sleep(time.Until(packet.sendTime))
 			if err == nil {
@@ -120,7 +116,14 @@ func (s *sockets) servePortal(portal *topology.PortalEntry, queue <-chan delayed
 	}
 }
 
-// connectUDP returns the function that writes a packet to portal.
+// connectPortal returns the function that writes a packet to portal. An unlisted portal has only WebSockets.
+func (s *sockets) connectPortal(portal *topology.PortalEntry) (func([]byte) error, error) {
+	if s.transport == access.TransportWebSocket || portal.IsUnlisted {
+		return s.connectWebSocket(portal)
+	}
+	return s.connectUDP(portal)
+}
+
 func (s *sockets) connectUDP(portal *topology.PortalEntry) (func([]byte) error, error) {
 	if len(portal.Addresses) == 0 {
 		return nil, errors.New("the portal has no UDP address")
@@ -144,7 +147,6 @@ func (s *sockets) connectUDP(portal *topology.PortalEntry) (func([]byte) error, 
 	}, nil
 }
 
-// connectWebSocket is like connectUDP.
 func (s *sockets) connectWebSocket(portal *topology.PortalEntry) (func([]byte) error, error) {
 	transport := &http.Transport{
 		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {

@@ -1,0 +1,30 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// ExpediteListedCheck makes the phone probe the listed portals at its next step online, also after a restart.
+func (p *Phone) ExpediteListedCheck() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.store.state.Block.CheckUnix = time.Now().Unix()
+	p.store.saveState()
+}
+
+func TestListedCheckIntervalDoublesUntilListedPortalsHaveWorkedForAnHour(t *testing.T) {
+	block, now := savedBlock{}, time.Unix(1e9, 0)
+	for _, expectedMinutes := range []time.Duration{1, 2, 4, 8, 16, 32, 60, 60} {
+		block.scheduleCheck(now) // Set is zero, as after each return to listed portals that fail again.
+		require.Equal(t, expectedMinutes*time.Minute, block.CheckInterval)
+		require.False(t, block.isCheckDue(now.Add(block.CheckInterval/2)))
+		require.True(t, block.isCheckDue(now.Add(-block.CheckInterval)), "the clock was set back")
+		now = now.Add(block.CheckInterval)
+		require.True(t, block.isCheckDue(now))
+	}
+	block.scheduleCheck(now.Add(61 * time.Minute))
+	require.Equal(t, time.Minute, block.CheckInterval)
+}
