@@ -23,8 +23,9 @@ const portalsPerPhone = 2
 // callCheck does what an adversary would who calls a person and then seizes a router: it places calls
 // between its own phones, waits for FrameRetention, and searches the routers on their path.
 type callCheck struct {
-	phones *testPhones
-	region topology.GroupID
+	phones     *testPhones
+	region     topology.GroupID
+	isUnlisted bool
 	// path holds the portals, then the relays and the spines.
 	path, portals, lighthouses []*dump
 	// coversAllGroups records that lighthouses has a member of every group, and so every phone's binding.
@@ -46,7 +47,7 @@ func (a *auditor) checkCalls(ctx context.Context, options Options, issuer *autho
 	if err != nil {
 		return err
 	}
-	c := new(callCheck)
+	c := &callCheck{isUnlisted: options.UsesUnlistedPortals}
 	err = c.selectRouters(directory, targets, lighthouses)
 	if err == nil {
 		c.phones, err = enrollPhones(ctx, issuer, directory, drawSourceAddresses(c.portals[0], options.Secrets, testPhoneCount), len(transports)*callCount)
@@ -205,7 +206,8 @@ func (c *callCheck) applyControls(result *Result) {
 	}
 	check(topology.Portal, c.portals, StaleCopies, stateKey)
 	check(topology.Portal, c.portals, StaleCopies, stateToken)
-	if c.phones.all[0].sockets.address.IsValid() {
+	// Only the kernel has the address of a WebSocket.
+	if c.phones.all[0].sockets.address.IsValid() && !c.isUnlisted {
 		check(topology.Portal, c.portals, StaleCopies, stateAddress)
 	}
 	if c.coversAllGroups {
