@@ -107,10 +107,10 @@ func (p *Phone) listICEServers(now clock.Time) (servers []ICEServer, err error) 
 	case p.core.IsWakeDeferred():
 		return nil, ErrOverloaded
 	case p.getState() == lifecycle.StateLoggingIn && (!hasCredential || !p.lifecycle.IsWaking()):
-	case len(home.TURNServers) == 0:
+	case len(home.TURNServers) == 0 || p.options.UnlistedOnly && p.findUnlistedTURNURL() == "":
 		return nil, ErrNoTURNServer
 	case hasCredential:
-		for _, url := range m.chooseServer(now, home.TURNServers).URLs {
+		for _, url := range p.chooseTURNServer(now).URLs {
 			servers = append(servers, ICEServer{url, m.credential.GetUsername(), m.credential.GetPassword()})
 		}
 	case now >= m.nextRefreshTime:
@@ -118,6 +118,24 @@ func (p *Phone) listICEServers(now clock.Time) (servers []ICEServer, err error) 
 		p.core.RefreshRegistration(now)
 	}
 	return servers, nil
+}
+
+// findUnlistedTURNURL returns that of the portal link in use, or the empty string.
+func (p *Phone) findUnlistedTURNURL() string {
+	if link := p.unlisted.findLink(p.store.state.Block.Set); link != nil {
+		return link.FindTURNURL(p.core.GetHome())
+	}
+	return ""
+}
+
+// chooseTURNServer prefers the URL of the portal link in use, because a censor can block the listed servers too.
+func (p *Phone) chooseTURNServer(now clock.Time) topology.TURNServer {
+	listed := p.media.chooseServer(now, p.getHome().TURNServers)
+	// An unlisted URL that has failed waits for its turn like any other.
+	if url := p.findUnlistedTURNURL(); url != "" && (p.options.UnlistedOnly || p.media.failureTimes[url] <= p.media.failureTimes[listed.URLs[0]]) {
+		return topology.TURNServer{URLs: []string{url}}
+	}
+	return listed
 }
 
 // chooseServer returns a random server without a recent failure, or else the one whose failure is oldest.
@@ -135,6 +153,9 @@ func (m *media) chooseServer(now clock.Time, servers []topology.TURNServer) topo
 func (p *Phone) ReportICEServerFailure(url string) {
 	_ = p.runStep(func(now clock.Time) error { // It fails only for a closed phone.
 		p.core.CheckDirectory(now) // The server or its secret may have been replaced.
+		if url != "" && url == p.findUnlistedTURNURL() {
+			p.media.failureTimes[url] = now
+		}
 		for _, server := range p.getHome().TURNServers {
 			if slices.Contains(server.URLs, url) {
 				p.media.failureTimes[server.URLs[0]] = now

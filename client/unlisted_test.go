@@ -15,12 +15,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/mist/client"
+	"github.com/vanterra/mist/internal/config/authority"
 	"github.com/vanterra/mist/internal/config/membership"
 	"github.com/vanterra/mist/internal/config/pki"
+	"github.com/vanterra/mist/internal/config/topologyfile"
 	"github.com/vanterra/mist/internal/lab/cluster"
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/portallink"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/testutil/authoritytest"
 	"github.com/vanterra/mist/internal/testutil/clustertest"
 	"github.com/vanterra/mist/internal/testutil/localphonetest"
 	"github.com/vanterra/mist/internal/testutil/pushtest"
@@ -219,4 +222,29 @@ func TestInvitationWithALinkOffersAHomeAndAnExportKeepsTheLink(t *testing.T) {
 	phone := localphonetest.StartPhone(t, imported, firewall.getOptions())
 	require.NoError(t, phone.Login(ctx))
 	completeCall(t, localphonetest.LogIn(t, network, "Bob", client.Options{}), localphonetest.Member{Phone: phone, Profile: imported}, 10)
+}
+
+func TestBlockedPhoneGetsTheTURNURLOfItsLink(t *testing.T) {
+	t.Parallel()
+	const unlistedURL = "turns:media.example.org:443"
+	network, firewall, profile := startCensoredNetwork(t, cluster.Options{})
+	authoritytest.Publish(t, network.Manifest, func(_ *authority.Authority, publication *authority.Publication) error {
+		publication.OutputDirectory = network.Path
+		publication.Spec.UnlistedTURNServers = []topologyfile.UnlistedTURNSpec{{Set: "set-1", URL: unlistedURL}}
+		return nil
+	})
+	phone, ctx := localphonetest.StartPhone(t, profile, firewall.getOptions()), localphonetest.NewContext(t)
+	getURL := func() string {
+		servers, err := phone.GetICEServers(ctx)
+		require.NoError(t, err)
+		return servers[0].URL
+	}
+	require.NoError(t, phone.Resume(ctx))
+	listedURL := getURL()
+	require.Contains(t, listedURL, network.TURNAddress.String())
+	require.NoError(t, phone.AddPortalLink(network.ListPortalLinks()[0].Format()))
+	for _, expected := range []string{unlistedURL, listedURL, unlistedURL} {
+		require.Equal(t, expected, getURL())
+		phone.ReportICEServerFailure(expected)
+	}
 }

@@ -76,6 +76,9 @@ func listPublicEndpoints(spec *topologyfile.Spec, routers []*status.Router) (end
 			endpoints = append(endpoints, turnclient.NewEndpoint(client.ICEServer{URL: url}, nil))
 		}
 	}
+	for _, server := range spec.UnlistedTURNServers {
+		endpoints = append(endpoints, turnclient.NewEndpoint(client.ICEServer{URL: server.URL}, nil))
+	}
 	return endpoints
 }
 

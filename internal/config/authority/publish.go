@@ -154,7 +154,7 @@ func (a *Authority) signNextVersion(publication Publication) (map[string][]byte,
 		a.recordSecretHolder(&network.Nodes[index])
 	}
 	a.updateClockHistory(network, publication)
-	network.DerivePortalLinks(a.getPublishedNetwork())
+	network.DerivePortalLinks(publication.Spec, a.getPublishedNetwork())
 	hadPortalLinks := len(a.getPublishedNetwork().PortalLinks) > 0
 	a.state.Network, a.state.PublishTime, a.state.Keys.Unpublished = network, publication.Now, false
 	documents := map[string][]byte{BootstrapFile: bootstrap, DirectoryFile: signedDirectory}

@@ -32,7 +32,8 @@ type Spec struct {
 	Generate *Shape       `toml:"generate,omitempty"`
 	Routers  []RouterSpec `toml:"router"`
 	HomeSpec
-	Issuer *IssuerSpec `toml:"issuer,omitempty"`
+	Issuer              *IssuerSpec        `toml:"issuer,omitempty"`
+	UnlistedTURNServers []UnlistedTURNSpec `toml:"unlisted_turn_server,omitempty"`
 	// Homes holds the settings of regional homes, by region.
 	Homes map[string]RegionalHomeSpec `toml:"home,omitempty"`
 }

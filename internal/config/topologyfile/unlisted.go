@@ -96,7 +96,7 @@ func (s *Spec) validateUnlistedSets() error {
 			return fmt.Errorf("unlisted set %q: %w", name, err)
 		}
 	}
-	return s.validateUnlistedHosts()
+	return cmp.Or(s.validateUnlistedHosts(), s.validateUnlistedTURNServers())
 }
 
 func (s *Spec) validateUnlistedSet(name string) error {
@@ -164,9 +164,9 @@ func (n *Network) checkUnlistedSets(previous *Network) error {
 	return nil
 }
 
-// DerivePortalLinks sets PortalLinks, and requires the routers' keys and OldestDirectoryVersion. A set whose portals are unchanged
+// DerivePortalLinks sets PortalLinks, and requires the routers' keys and OldestDirectoryVersion. A set that is unchanged
 // since previous keeps its link.
-func (n *Network) DerivePortalLinks(previous *Network) {
+func (n *Network) DerivePortalLinks(spec *Spec, previous *Network) {
 	var homes []portallink.RegionName
 	for _, id := range n.ListRegionalHomes() {
 		homes = append(homes, portallink.RegionName{ID: id.GetRegion(), Name: n.GetHomeRegion(id)})
@@ -187,6 +187,7 @@ func (n *Network) DerivePortalLinks(previous *Network) {
 	}
 	for name, link := range n.PortalLinks {
 		slices.SortFunc(link.Portals, func(a, b portallink.Portal) int { return cmp.Compare(a.ID, b.ID) })
+		link.TURNURLs = n.listTURNURLs(spec, name)
 		old := cmp.Or(previous.PortalLinks[name], new(portallink.Contents))
 		if link.Version, link.OldestDirectoryVersion = old.Version, old.OldestDirectoryVersion; !reflect.DeepEqual(link, old) {
 			link.Version, link.OldestDirectoryVersion = n.Version, n.OldestDirectoryVersion

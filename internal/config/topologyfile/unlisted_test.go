@@ -53,7 +53,7 @@ func TestOnlyItsOwnViewAndLinkHaveAnUnlistedPortal(t *testing.T) {
 	spec := newUnlistedSpec(t)
 	network, err := Resolve(spec, nil)
 	require.NoError(t, err)
-	network.DerivePortalLinks(new(Network))
+	network.DerivePortalLinks(spec, new(Network))
 	require.Len(t, network.GetDirectory().Regions[0].Portals, 2)
 	require.Equal(t, "www9.example.org", network.PortalLinks["set-1"].Portals[0].Host)
 	for index := range network.Nodes {
@@ -67,7 +67,7 @@ func TestOnlyItsOwnViewAndLinkHaveAnUnlistedPortal(t *testing.T) {
 	next, err := Resolve(spec, network)
 	require.NoError(t, err)
 	next.Nodes[unlistedIndex].Revoked = true
-	next.DerivePortalLinks(network)
+	next.DerivePortalLinks(spec, network)
 	require.Equal(t, network.PortalLinks["set-2"], next.PortalLinks["set-2"])
 	require.Equal(t, network.PortalLinks["set-1"].Portals[1:], next.PortalLinks["set-1"].Portals)
 	require.Equal(t, next.Version, next.PortalLinks["set-1"].Version)
@@ -84,4 +84,23 @@ func TestUnlistedSetIsPermanentAlsoAfterARemoval(t *testing.T) {
 	spec.Routers = append(spec.Routers, moved)
 	_, err = Resolve(spec, network)
 	require.ErrorContains(t, err, `unlisted_set was "set-2", and is permanent`)
+}
+
+func TestValidateRefusesUnlistedTURNServer(t *testing.T) {
+	valid := UnlistedTURNSpec{Set: "set-1", URL: "turns:media.example.org:443"}
+	for expected, server := range map[string]UnlistedTURNSpec{
+		`set: no portal has unlisted_set = "a"`: {Set: "a", URL: valid.URL},
+		"url: \"https://a\" is not a URL":       {Set: "set-2", URL: "https://a"},
+		`home: "ke" has no turn_server`:         {Set: "set-2", URL: "turn:192.0.2.9", Home: "ke"},
+		"repeats the set and home":              {Set: "set-1", URL: "turn:192.0.2.9"},
+		"shares host media.example.org":         {Set: "set-2", URL: valid.URL},
+		"shares host 192.0.2.1":                 {Set: "set-2", URL: "turn:192.0.2.1:443"},
+		"shares host www9.example.org":          {Set: "set-2", URL: "turns:www9.example.org"},
+	} {
+		spec := newUnlistedSpec(t)
+		spec.TURNServers, spec.UnlistedTURNServers = []TURNServerSpec{{URLs: []string{"turn:192.0.2.1"}}}, []UnlistedTURNSpec{valid}
+		require.NoError(t, spec.Validate())
+		spec.UnlistedTURNServers = append(spec.UnlistedTURNServers, server)
+		require.ErrorContains(t, spec.Validate(), expected)
+	}
 }

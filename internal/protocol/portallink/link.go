@@ -56,6 +56,15 @@ type Contents struct {
 	Portals []Portal   `cbor:"5,keyasint"`
 	// Homes names the regional homes, which an invitation may offer before the phone has a directory.
 	Homes []RegionName `cbor:"6,keyasint,omitempty"`
+	// TURNURLs holds at most one unlisted URL of a TURN server for each home.
+	TURNURLs []TURNURL `cbor:"9,keyasint,omitempty"`
+}
+
+// TURNURL leads to one of the listed TURN servers of Home.
+type TURNURL struct {
+	_    struct{} `cbor:",toarray"`
+	Home topology.Home
+	URL  string
 }
 
 // RegionName is a region without its portals.
@@ -139,7 +148,20 @@ func (c *Contents) validate() error {
 			return fmt.Errorf("portal %d has no valid ID and host", index+1)
 		}
 	}
+	for index := range c.TURNURLs {
+		if _, err := topology.ParseTURNURL(c.TURNURLs[index].URL); err != nil {
+			return fmt.Errorf("TURN URL %d is malformed", index+1)
+		}
+	}
 	return nil
+}
+
+// FindTURNURL returns the empty string if the link has none for the members of home.
+func (c *Contents) FindTURNURL(home topology.Home) string {
+	if index := slices.IndexFunc(c.TURNURLs, func(entry TURNURL) bool { return entry.Home == home }); index >= 0 {
+		return c.TURNURLs[index].URL
+	}
+	return ""
 }
 
 // CheckSigner returns ErrForeign unless the link's signer is one of trusted, or the successor of one.
