@@ -28,7 +28,7 @@ func TestNewMemberEnrollsCallsSleepsAndIsWokenWithOnlyALink(t *testing.T) {
 	if isInside, _ := enterNamespace(t); !isInside {
 		return
 	}
-	n := startNetwork(t)
+	n := startNetwork(t, 0)
 	n.blockListedAddresses()
 	bob := n.startCaller()
 	alice := n.startPhone(true, t.TempDir(), "--invitation", n.createInvitation("Alice", "a"))
@@ -77,7 +77,7 @@ func TestOnlinePhoneRingsAfterABlockAndAfterASecondOne(t *testing.T) {
 	if isInside, _ := enterNamespace(t); !isInside {
 		return
 	}
-	n := startNetwork(t)
+	n := startNetwork(t, 0)
 	bob, alice := n.startCaller(), n.startPhone(true, n.createMember("Alice"))
 	alice.WaitForLine(`"state":"online".*"transport":"udp4"`)
 	alice.WriteLine(fmt.Sprintf(`{"command":"add-portals","link":%q}`, "Your portals:\n> "+n.getLink("a")))
@@ -103,11 +103,14 @@ func TestOnlinePhoneRingsAfterABlockAndAfterASecondOne(t *testing.T) {
 // BenchmarkBlock reports the longest times of 12 phones, whose timers have different phases: from a block to the ring, from a new link after
 // a second block to the ring, and from the start of a killed phone to its ring.
 func BenchmarkBlock(b *testing.B) {
-	for _, roundTrip := range []time.Duration{0, 300 * time.Millisecond} {
-		b.Run(fmt.Sprint("round_trip=", roundTrip), func(b *testing.B) {
+	for _, link := range []struct {
+		transport string
+		roundTrip time.Duration
+	}{{"udp4", 0}, {"udp4", 300 * time.Millisecond}, {"websocket", 300 * time.Millisecond}} {
+		b.Run(fmt.Sprint(link.transport, "_", link.roundTrip), func(b *testing.B) {
 			isInside, output := enterNamespace(b)
 			if isInside {
-				measureBlock(b, roundTrip)
+				measureBlock(b, link.transport, link.roundTrip)
 			}
 			for _, match := range regexp.MustCompile(`([0-9.]+) (s/\S+)`).FindAllStringSubmatch(output, -1) {
 				seconds, _ := strconv.ParseFloat(match[1], 64)
@@ -117,11 +120,12 @@ func BenchmarkBlock(b *testing.B) {
 	}
 }
 
-func measureBlock(b *testing.B, roundTrip time.Duration) {
+// measureBlock starts with phones that use transport to the listed portals.
+func measureBlock(b *testing.B, transport string, roundTrip time.Duration) {
 	const phoneCount = 12
-	n := startNetwork(b)
-	if roundTrip > 0 {
-		n.runCommand("tc", "qdisc", "add", "dev", "country", "root", "netem", "delay", roundTrip.String())
+	n := startNetwork(b, roundTrip)
+	if transport == "websocket" {
+		n.blockUDP()
 	}
 	var callers, callees []*phone
 	for range phoneCount {
@@ -131,7 +135,7 @@ func measureBlock(b *testing.B, roundTrip time.Duration) {
 		time.Sleep(timing.BlockCheckInterval / phoneCount)
 	}
 	for _, callee := range callees {
-		callee.WaitForLine(`"state":"online".*"transport":"udp4"`)
+		require.NotContains(b, callee.WaitForLine(`"state":"online".*"transport":"` + transport + `"`)[0], "unlisted")
 	}
 	time.Sleep(timing.MaxKeepaliveInterval) // The phones are idle, and have begun to lengthen their keepalive interval.
 	measureRings := func(unit string, change func(index int)) {

@@ -72,10 +72,11 @@ func enterNamespace(tb testing.TB) (isInside bool, output string) {
 	return false, namespacetest.Rerun(tb)
 }
 
-// startNetwork returns a network with the unlisted sets "a" and "b", of two portals each, and an open firewall.
-func startNetwork(tb testing.TB) *network {
+// startNetwork returns a network with the unlisted sets "a" and "b", of two portals each, and an open firewall. roundTrip is that of
+// the country's link.
+func startNetwork(tb testing.TB, roundTrip time.Duration) *network {
 	n := &network{tb: tb, binary: clustertest.BuildBinary(tb), lastAddress: netip.MustParseAddr("203.0.113.0")}
-	n.createCountry()
+	n.createCountry(roundTrip)
 	n.createCertificate()
 	n.pushService = pushtest.Start(tb)
 	n.Cluster = clustertest.Start(tb, cluster.Options{HasIssuer: true, PushServices: []string{n.pushService.URL}})
@@ -97,12 +98,17 @@ func (n *network) runCommand(program string, arguments ...string) string {
 }
 
 // createCountry leaves the country's loopback interface down, so that it routes the listed addresses like any others.
-func (n *network) createCountry() {
+func (n *network) createCountry(roundTrip time.Duration) {
 	const allowLoopback = "echo 1 > /proc/sys/net/ipv4/conf/all/route_localnet"
 	holder := localphonetest.StartProcess(n.tb, "unshare", "--net", "sh", "-c", "echo $$; exec cat")
 	n.countryPID = holder.WaitForLine(`^\d+$`)[0]
-	n.runCommand("sh", "-ec", allowLoopback+"; ip link set lo up; ip address add 203.0.113.0/24 dev lo; ip link add country up type veth peer name uplink netns "+
-		n.countryPID+"; ip address add 198.51.100.1/24 dev country")
+	if roundTrip > 0 {
+		n.createDelayedLink(roundTrip)
+	} else {
+		n.runCommand("ip", "link", "add", "country", "type", "veth", "peer", "name", "uplink")
+	}
+	n.runCommand("sh", "-ec", allowLoopback+"; ip link set lo up; ip address add 203.0.113.0/24 dev lo; ip link set uplink netns "+n.countryPID+
+		"; ip link set country up; ip address add 198.51.100.1/24 dev country")
 	n.runCommand("nsenter", "--net", "--target", n.countryPID, "sh", "-ec",
 		allowLoopback+"; ip link set uplink up; ip address add 198.51.100.2/24 dev uplink; ip route add default via 198.51.100.1")
 	n.runCommand("nft", firewall)
@@ -177,8 +183,12 @@ func (n *network) createInvitation(name, set string) string {
 
 // blockListedAddresses also drops all UDP, including DNS.
 func (n *network) blockListedAddresses() {
-	n.runCommand("nft", "add element inet censor blocked { 127.0.0.0/8 }; add rule inet censor censor ip daddr @blocked counter drop; "+
-		"add rule inet censor censor meta l4proto udp counter drop")
+	n.runCommand("nft", "add element inet censor blocked { 127.0.0.0/8 }; add rule inet censor censor ip daddr @blocked counter drop")
+	n.blockUDP()
+}
+
+func (n *network) blockUDP() {
+	n.runCommand("nft", "add rule inet censor censor meta l4proto udp counter drop")
 }
 
 func (n *network) blockSet(set string) {
