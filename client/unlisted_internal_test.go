@@ -17,9 +17,9 @@ func (p *Phone) ExpediteListedCheck() {
 
 func TestListedCheckIntervalDoublesUntilListedPortalsHaveWorkedForAnHour(t *testing.T) {
 	block, now := savedBlock{}, time.Unix(1e9, 0)
-	for _, expectedMinutes := range []time.Duration{1, 2, 4, 8, 16, 32, 60, 60} {
+	for _, expectedMinutes := range []float64{1, 2, 4, 8, 16, 32, 60, 60} {
 		block.scheduleCheck(now) // Set is zero, as after each return to listed portals that fail again.
-		require.Equal(t, expectedMinutes*time.Minute, block.CheckInterval)
+		require.InDelta(t, expectedMinutes, block.CheckInterval.Minutes(), 0)
 		require.False(t, block.isCheckDue(now.Add(block.CheckInterval/2)))
 		require.True(t, block.isCheckDue(now.Add(-block.CheckInterval)), "the clock was set back")
 		now = now.Add(block.CheckInterval)
