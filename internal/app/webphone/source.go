@@ -83,7 +83,11 @@ func (s Source) compileModule(ctx context.Context) (*toolchainOutput, error) {
 	if err != nil {
 		return nil, err
 	}
-	module, moduleErr := os.ReadFile(path)
+	linked, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	module, moduleErr := mergeDataSegments(linked)
 	loader, loaderErr := os.ReadFile(filepath.Join(root, "lib", "wasm", "wasm_exec.js"))
 	const notice = "/*! Includes wasm_exec.js: Copyright The Go Authors, under the license at https://go.dev/LICENSE */\n"
 	return &toolchainOutput{module, notice + string(loader)}, errors.Join(moduleErr, loaderErr)
