@@ -36,11 +36,10 @@ func GenerateKey() ed25519.PrivateKey {
 
 // EncodeKey returns the contents of a key file: PKCS #8 in PEM.
 func EncodeKey(key ed25519.PrivateKey) ([]byte, error) {
-	encoded, err := x509.MarshalPKCS8PrivateKey(key)
-	if err != nil {
-		return nil, fmt.Errorf("encode key: %w", err)
+	if len(key) != ed25519.PrivateKeySize {
+		return nil, fmt.Errorf("encode key: it has %d bytes, expected %d", len(key), ed25519.PrivateKeySize)
 	}
-	return pem.EncodeToMemory(&pem.Block{Type: KeyBlockType, Bytes: encoded}), nil
+	return pem.EncodeToMemory(&pem.Block{Type: KeyBlockType, Bytes: encodePKCS8(key)}), nil
 }
 
 // ReadKey reads a key file.
@@ -54,9 +53,8 @@ func ParseKey(contents []byte) (ed25519.PrivateKey, error) {
 	if err != nil {
 		return nil, err
 	}
-	parsed, err := x509.ParsePKCS8PrivateKey(encoded)
-	key, isEd25519 := parsed.(ed25519.PrivateKey)
-	if err != nil || !isEd25519 {
+	key, isValid := parsePKCS8(encoded)
+	if !isValid {
 		return nil, errors.New("not an Ed25519 key in PKCS #8 form")
 	}
 	return key, nil
