@@ -4,14 +4,13 @@ import (
 	"bytes"
 	"encoding/json"
 	"maps"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 )
 
 // versionLinePattern tells a description from a fragment (RFC 8840), which may also have media lines.
-var versionLinePattern = regexp.MustCompile(`(?m)^\s*v=`)
+var versionLinePattern = compileLazily(`(?m)^\s*v=`)
 
 // SelectInMessage removes each trickled candidate of a component for which the peer already has another, and
 // reports whether anything remains to be sent. message is a result of FilterOutgoing.
@@ -21,7 +20,7 @@ func (f *Filter) SelectInMessage(message []byte) (selected []byte, isAdmitted bo
 
 // selectInValue selects in a JSON value or in text. envelope is what the enclosing objects state besides candidates.
 func (f *Filter) selectInValue(data []byte, envelope string) (selected []byte, isAdmitted bool) {
-	if !candidateFieldsPattern.Match(data) {
+	if !candidateFieldsPattern().Match(data) {
 		return data, true
 	}
 	var text string
@@ -63,7 +62,7 @@ func selectInFields(fields map[string]json.RawMessage, envelope string, selectIn
 	var candidateKeys []string
 	others := maps.Clone(fields)
 	for _, key := range slices.Sorted(maps.Keys(fields)) {
-		if candidateFieldsPattern.Match(fields[key]) {
+		if candidateFieldsPattern().Match(fields[key]) {
 			candidateKeys = append(candidateKeys, key)
 			delete(others, key)
 		}
@@ -81,7 +80,7 @@ func selectInFields(fields map[string]json.RawMessage, envelope string, selectIn
 
 // selectInLines leaves a description alone, because FilterOutgoing has selected in it.
 func (f *Filter) selectInLines(text []byte, envelope string) (selected []byte, isAdmitted bool) {
-	if versionLinePattern.Match(text) {
+	if versionLinePattern().Match(text) {
 		return text, true
 	}
 	if usernameFragment := findUsernameFragment(string(text) + envelope); usernameFragment != "" {
@@ -94,7 +93,7 @@ func (f *Filter) selectInLines(text []byte, envelope string) (selected []byte, i
 		} else if value, isMediaID := strings.CutPrefix(line, "a=mid:"); isMediaID {
 			mediaID = strings.TrimSpace(value)
 		}
-		if candidateFieldsPattern.MatchString(line) {
+		if candidateFieldsPattern().MatchString(line) {
 			if !f.admitCandidate(strings.TrimSpace(line) + "\n" + mediaID + envelope) {
 				continue
 			}

@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"maps"
 	"net/netip"
-	"regexp"
 	"slices"
 	"strings"
 )
@@ -24,19 +23,19 @@ const (
 
 var (
 	// candidatePattern and sdpPattern also match inside an unknown encoding.
-	candidatePattern = regexp.MustCompile(`(?i)\S+\s+\d+\s+typ\s+(host|srflx|prflx|relay)`)
-	sdpPattern       = regexp.MustCompile(`(?i)[aco]=(?:[^\r\n]*\s)?IN\s+IP[46]\s|candidate:\S+\s+\d+\s`)
+	candidatePattern = compileLazily(`(?i)\S+\s+\d+\s+typ\s+(host|srflx|prflx|relay)`)
+	sdpPattern       = compileLazily(`(?i)[aco]=(?:[^\r\n]*\s)?IN\s+IP[46]\s|candidate:\S+\s+\d+\s`)
 	// fragmentPattern recognizes a part of a description that has no address line.
-	fragmentPattern = regexp.MustCompile(`(?:^|[\r\n]|` + escapedLineBreak + `)\s*(?:v=0(?:[\r\n]|` + escapedLineBreak + `)+[a-z]=|o=\S+ \d+ \d+ |` +
+	fragmentPattern = compileLazily(`(?:^|[\r\n]|` + escapedLineBreak + `)\s*(?:v=0(?:[\r\n]|` + escapedLineBreak + `)+[a-z]=|o=\S+ \d+ \d+ |` +
 		`m=(?:audio|video|application|text|image|message) \d+|a=(?:ssrc|ice-\w+|rtcp|mid|msid|fingerprint|rtpmap|fmtp|remote-candidates|source-filter|tool):)`)
 	// escapedLinesPattern matches where several SDP lines would be filtered as one.
-	escapedLinesPattern = regexp.MustCompile(escapedLineBreak + `[a-z]=`)
+	escapedLinesPattern = compileLazily(escapedLineBreak + `[a-z]=`)
 	// candidateStartPattern captures the address if the candidate is a well-formed relayed one.
-	candidateStartPattern = regexp.MustCompile(`(?i)candidate:(?:\S+ \d+ \w+ \d+ (\S+) \d+ typ relay)?`)
+	candidateStartPattern = compileLazily(`(?i)candidate:(?:\S+ \d+ \w+ \d+ (\S+) \d+ typ relay)?`)
 
-	jsonStringPattern = regexp.MustCompile(`"(?:[^"\\]|\\.)*"`)
-	plainStartPattern = regexp.MustCompile(`(?i)^\s*(?:[a-z]=|candidate:)`)
-	linePattern       = regexp.MustCompile(`([^\r\n]+)([\r\n]*)`)
+	jsonStringPattern = compileLazily(`"(?:[^"\\]|\\.)*"`)
+	plainStartPattern = compileLazily(`(?i)^\s*(?:[a-z]=|candidate:)`)
+	linePattern       = compileLazily(`([^\r\n]+)([\r\n]*)`)
 )
 
 // Filter permits the addresses of a network's TURN servers. It belongs to one call.
@@ -109,7 +108,7 @@ func (f *Filter) FilterIncoming(data []byte) []byte {
 
 // HasUnlistedRelay reports whether data has a relay candidate at an IP address that RelayAddresses lacks.
 func (f *Filter) HasUnlistedRelay(data []byte) bool {
-	return slices.ContainsFunc(candidateStartPattern.FindAllSubmatch(data, -1), func(match [][]byte) bool {
+	return slices.ContainsFunc(candidateStartPattern().FindAllSubmatch(data, -1), func(match [][]byte) bool {
 		_, err := netip.ParseAddr(string(match[1]))
 		return err == nil && !f.isRelay(string(match[1]))
 	})
@@ -117,17 +116,17 @@ func (f *Filter) HasUnlistedRelay(data []byte) bool {
 
 // hasDirectCandidate also reports a candidate whose address or type it cannot find.
 func (f *Filter) hasDirectCandidate(text string) bool {
-	if slices.ContainsFunc(candidateStartPattern.FindAllStringSubmatch(text, -1), func(match []string) bool { return !f.isRelay(match[1]) }) {
+	if slices.ContainsFunc(candidateStartPattern().FindAllStringSubmatch(text, -1), func(match []string) bool { return !f.isRelay(match[1]) }) {
 		return true
 	}
-	return slices.ContainsFunc(candidatePattern.FindAllStringSubmatch(text, -1), func(match []string) bool {
+	return slices.ContainsFunc(candidatePattern().FindAllStringSubmatch(text, -1), func(match []string) bool {
 		return !strings.EqualFold(match[1], "relay") || !f.isRelay(strings.Fields(match[0])[0])
 	})
 }
 
 // isPlainText accepts any 8-bit character set, as RFC 8866, 6.10 does.
 func isPlainText(data []byte) bool {
-	return plainStartPattern.Match(data) && !escapedLinesPattern.Match(data)
+	return plainStartPattern().Match(data) && !escapedLinesPattern().Match(data)
 }
 
 // removeZeroBytes makes the ASCII characters of UTF-16 and UTF-32 text match the patterns.
@@ -143,14 +142,14 @@ func rewriteSDP(data []byte, rewrite func([]byte) ([]byte, error)) ([]byte, erro
 		return rewritten, err
 	}
 	if !json.Valid(data) {
-		if text := removeZeroBytes(data); sdpPattern.Match(text) || candidatePattern.Match(text) || fragmentPattern.Match(text) ||
+		if text := removeZeroBytes(data); sdpPattern().Match(text) || candidatePattern().Match(text) || fragmentPattern().Match(text) ||
 			len(listStructuredCandidates(text)) > 0 {
 			return rewrite(data)
 		}
 		return data, nil
 	}
 	var firstErr error
-	result := jsonStringPattern.ReplaceAllFunc(data, func(literal []byte) []byte {
+	result := jsonStringPattern().ReplaceAllFunc(data, func(literal []byte) []byte {
 		var text string
 		_ = json.Unmarshal(literal, &text) // It is a string of a valid document.
 		rewritten, err := rewriteSDP([]byte(text), rewrite)
@@ -173,7 +172,7 @@ func rewriteSDP(data []byte, rewrite func([]byte) ([]byte, error)) ([]byte, erro
 // rewriteLines keeps the line endings, and removes a line that rewrite makes empty.
 func rewriteLines(text []byte, rewrite func(string) (string, error)) ([]byte, error) {
 	var output bytes.Buffer
-	for index, match := range linePattern.FindAllSubmatch(text, -1) {
+	for index, match := range linePattern().FindAllSubmatch(text, -1) {
 		line, err := rewrite(string(match[1]))
 		if err != nil {
 			return nil, fmt.Errorf("line %d: %w", index+1, err)

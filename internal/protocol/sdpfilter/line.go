@@ -5,20 +5,19 @@ import (
 	"fmt"
 	"hash/crc32"
 	"net/netip"
-	"regexp"
 	"slices"
 	"strings"
 )
 
 var (
-	originPattern = regexp.MustCompile(`\s(\d+\s+\d+)\s+IN\s`)
+	originPattern = compileLazily(`\s(\d+\s+\d+)\s+IN\s`)
 	// connectionPattern captures the address of a c= line, or of an attribute such as a=rtcp.
-	connectionPattern = regexp.MustCompile(`(?i)[=\s]IN\s+IP[46]\s+([^\s\\"'<&\x00-\x1f]*)`)
+	connectionPattern = compileLazily(`(?i)[=\s]IN\s+IP[46]\s+([^\s\\"'<&\x00-\x1f]*)`)
 	// relayCandidatePattern captures the prefix, the component, the transport, the address, the port and the
 	// extensions.
-	relayCandidatePattern = regexp.MustCompile(`(?i)^((?:a=)?candidate:)\S+ (\d+) (\w+) \d+ (\S+) (\d+) typ relay( .*)?$`)
-	ipv4Pattern           = regexp.MustCompile(`\d+\.\d+\.\d+\.\d+`)
-	ipv6Pattern           = regexp.MustCompile(`(?i)[0-9a-f]*:[0-9a-f:]+`)
+	relayCandidatePattern = compileLazily(`(?i)^((?:a=)?candidate:)\S+ (\d+) (\w+) \d+ (\S+) (\d+) typ relay( .*)?$`)
+	ipv4Pattern           = compileLazily(`\d+\.\d+\.\d+\.\d+`)
+	ipv6Pattern           = compileLazily(`(?i)[0-9a-f]*:[0-9a-f:]+`)
 
 	// placeholderAddress is the same on every host, and browsers write it into every origin.
 	placeholderAddress = netip.AddrFrom4([4]byte{127, 0, 0, 1})
@@ -33,7 +32,7 @@ func (f *Filter) filterLine(line string) (string, error) {
 	switch {
 	case hasPrefix("o="):
 		session := "0 0"
-		if match := originPattern.FindStringSubmatch(trimmed); match != nil {
+		if match := originPattern().FindStringSubmatch(trimmed); match != nil {
 			session = match[1]
 		}
 		return "o=- " + session + " IN IP4 0.0.0.0", nil
@@ -41,7 +40,7 @@ func (f *Filter) filterLine(line string) (string, error) {
 		return "s=-", nil
 	case hasPrefix("i=", "u=", "e=", "p=", "z=", "a=tool:"):
 		return "", nil
-	case hasPrefix("a=candidate:", "candidate:") || candidatePattern.MatchString(line):
+	case hasPrefix("a=candidate:", "candidate:") || candidatePattern().MatchString(line):
 		return f.filterCandidate(trimmed)
 	case f.hasOtherAddress(line):
 		return "", errors.New("has an address that is not a TURN server's")
@@ -53,7 +52,7 @@ func (f *Filter) filterLine(line string) (string, error) {
 // filterCandidate also replaces the priority and the foundation, which may be a hash of the local address, and
 // removes extensions such as network-cost, which shows a cellular network.
 func (f *Filter) filterCandidate(line string) (string, error) {
-	match := relayCandidatePattern.FindStringSubmatch(line)
+	match := relayCandidatePattern().FindStringSubmatch(line)
 	if match == nil {
 		return "", errors.New("has a host, reflexive or malformed candidate")
 	}
@@ -82,15 +81,15 @@ func (f *Filter) isRelay(text string) bool {
 
 // hasOtherAddress finds a connection address, or an IP address anywhere, that is neither a relay's nor a wildcard.
 func (f *Filter) hasOtherAddress(text string) bool {
-	for _, match := range connectionPattern.FindAllStringSubmatch(text, -1) {
+	for _, match := range connectionPattern().FindAllStringSubmatch(text, -1) {
 		address, _ := netip.ParseAddr(match[1])
 		isPlaceholder := address == placeholderAddress && match[0][0] != '='
 		if !address.IsUnspecified() && !isPlaceholder && !f.isRelay(match[1]) {
 			return true
 		}
 	}
-	tokens := ipv4Pattern.FindAllString(text, -1)
-	for _, token := range ipv6Pattern.FindAllString(text, -1) {
+	tokens := ipv4Pattern().FindAllString(text, -1)
+	for _, token := range ipv6Pattern().FindAllString(text, -1) {
 		if _, value, _ := strings.Cut(token, ":"); !f.isRelay(token) {
 			tokens = append(tokens, token, value) // The token may start with the end of a name, as in "cname:".
 		}

@@ -3,7 +3,6 @@ package sdpfilter
 import (
 	"bytes"
 	"cmp"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,11 +18,11 @@ const maxAnnouncedCount = 256
 
 var (
 	// candidateFieldsPattern captures the component, the priority, the address and the port.
-	candidateFieldsPattern = regexp.MustCompile(`(?i)candidate:\S+ (\d+) \w+ (\d+) (\S+) (\d+) typ relay[^"\r\n\\]*`)
-	mediaPortPattern       = regexp.MustCompile(`^m=\S+ (\d+)`)
-	mediaIndexPattern      = regexp.MustCompile(`(?i)"sdpMLineIndex\\*"\s*:\s*(\d+)`)
+	candidateFieldsPattern = compileLazily(`(?i)candidate:\S+ (\d+) \w+ (\d+) (\S+) (\d+) typ relay[^"\r\n\\]*`)
+	mediaPortPattern       = compileLazily(`^m=\S+ (\d+)`)
+	mediaIndexPattern      = compileLazily(`(?i)"sdpMLineIndex\\*"\s*:\s*(\d+)`)
 	// usernameFragmentPattern matches in a description, in a candidate, and in the JSON around one.
-	usernameFragmentPattern = regexp.MustCompile(`(?:a=ice-ufrag:| ufrag |"usernameFragment\\*"\s*:\s*\\*")([\w+/]+)`)
+	usernameFragmentPattern = compileLazily(`(?:a=ice-ufrag:| ufrag |"usernameFragment\\*"\s*:\s*\\*")([\w+/]+)`)
 )
 
 // component is what needs one candidate. Relays of different IP versions cannot replace each other.
@@ -54,7 +53,7 @@ func parseCandidate(stream string, match []string) candidate {
 }
 
 func findUsernameFragment(text string) string {
-	if match := usernameFragmentPattern.FindStringSubmatch(text); match != nil {
+	if match := usernameFragmentPattern().FindStringSubmatch(text); match != nil {
 		return match[1]
 	}
 	return ""
@@ -84,7 +83,7 @@ func (f *Filter) setUsernameFragment(usernameFragment string) {
 // selectCandidates removes all but one relay candidate of each component from a description. It prefers the one
 // that the peer already has, then the default one, and then that of the highest priority.
 func (f *Filter) selectCandidates(description []byte) []byte {
-	if !versionLinePattern.Match(description) { // SelectInMessage decides what a fragment announces.
+	if !versionLinePattern().Match(description) { // SelectInMessage decides what a fragment announces.
 		f = new(f.Clone())
 	}
 	sections := [][]string{nil}
@@ -107,7 +106,7 @@ func (f *Filter) selectCandidates(description []byte) []byte {
 }
 
 func (f *Filter) selectInStream(stream, usernameFragment string, lines []string) []string {
-	defaultPort := mediaPortPattern.FindStringSubmatch(lines[0])
+	defaultPort := mediaPortPattern().FindStringSubmatch(lines[0])
 	getRank := func(c candidate) int {
 		switch announced := f.announced[c.component]; {
 		case f.history[generation{c.component, usernameFragment}] == announcement{c.address, c.port}:
@@ -122,7 +121,7 @@ func (f *Filter) selectInStream(stream, usernameFragment string, lines []string)
 	}
 	selected := map[component]candidate{}
 	for _, line := range lines {
-		if match := candidateFieldsPattern.FindStringSubmatch(line); match != nil {
+		if match := candidateFieldsPattern().FindStringSubmatch(line); match != nil {
 			c := parseCandidate(stream, match)
 			if best, exists := selected[c.component]; !exists || cmp.Or(cmp.Compare(getRank(c), getRank(best)), cmp.Compare(c.priority, best.priority)) > 0 {
 				selected[c.component] = c
@@ -133,16 +132,16 @@ func (f *Filter) selectInStream(stream, usernameFragment string, lines []string)
 		f.recordAnnouncement(c, usernameFragment)
 	}
 	return slices.DeleteFunc(lines, func(line string) bool {
-		match := candidateFieldsPattern.FindStringSubmatch(line)
+		match := candidateFieldsPattern().FindStringSubmatch(line)
 		return match != nil && selected[parseCandidate(stream, match).component] != parseCandidate(stream, match)
 	})
 }
 
 // admitCandidate reports false if the peer already has another candidate for the component of the one in text.
 func (f *Filter) admitCandidate(text string) bool {
-	fields := candidateFieldsPattern.FindStringSubmatch(text)
+	fields := candidateFieldsPattern().FindStringSubmatch(text)
 	stream := cmp.Or(strings.TrimSpace(strings.TrimPrefix(strings.Replace(text, fields[0], "", 1), "a=")), "0")
-	if match := mediaIndexPattern.FindStringSubmatch(text); match != nil {
+	if match := mediaIndexPattern().FindStringSubmatch(text); match != nil {
 		stream = match[1]
 	}
 	c, usernameFragments := parseCandidate(stream, fields), []string{f.usernameFragment}

@@ -62,7 +62,7 @@ func (c *structuredCandidate) addField(key, text string) {
 	case "foundation":
 		c.hasFoundation = true
 	case "candidate":
-		c.hasCandidateText = c.hasCandidateText || candidatePattern.MatchString(text)
+		c.hasCandidateText = c.hasCandidateText || candidatePattern().MatchString(text)
 	}
 }
 
