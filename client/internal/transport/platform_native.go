@@ -80,7 +80,19 @@ func findProxySourceAddress(ctx context.Context) (source netip.Addr) {
 	return source
 }
 
-func closeWebSocket(connection *websocket.Conn) { _ = connection.CloseNow() }
+// webSocketConnection carries one packet in each message.
+type webSocketConnection struct{ socket *websocket.Conn }
+
+func (c *webSocketConnection) readPacket(ctx context.Context) ([]byte, error) {
+	_, packet, err := c.socket.Read(ctx)
+	return packet, err
+}
+
+func (c *webSocketConnection) writePacket(ctx context.Context, packet []byte) {
+	_ = c.socket.Write(ctx, websocket.MessageBinary, packet) // A failure also ends readPacket.
+}
+
+func (c *webSocketConnection) close() { _ = c.socket.CloseNow() }
 
 // selectProxy returns the proxy for the portal at portalURL, or nil.
 func selectProxy(portalURL string) (*url.URL, error) {
@@ -138,7 +150,7 @@ func (s *Sockets) newHTTPTransport(portal *topology.PortalEntry, proxy *url.URL)
 	return transport
 }
 
-func (s *Sockets) dialWebSocket(ctx context.Context, portal *topology.PortalEntry) (*websocket.Conn, error) {
+func (s *Sockets) dialWebSocket(ctx context.Context, portal *topology.PortalEntry) (*webSocketConnection, error) {
 	ctx, cancel := context.WithTimeout(ctx, timing.WebSocketOpenTimeout+getProxyAllowance())
 	defer cancel()
 	proxy, err := selectProxy(portal.WebSocketURL)
@@ -154,7 +166,11 @@ func (s *Sockets) dialWebSocket(ctx context.Context, portal *topology.PortalEntr
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
 	options := &websocket.DialOptions{HTTPClient: client, Subprotocols: []string{access.WebSocketProtocol}}
-	connection, _, err := websocket.Dial(ctx, portal.WebSocketURL, options) //nolint:bodyclose // Dial closes the body.
+	socket, _, err := websocket.Dial(ctx, portal.WebSocketURL, options) //nolint:bodyclose // Dial closes the body.
 	s.setProxyError(proxy, err)
-	return connection, err
+	if err != nil {
+		return nil, err
+	}
+	socket.SetReadLimit(access.MaxPacketSize)
+	return &webSocketConnection{socket}, nil
 }

@@ -5,8 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/coder/websocket"
-
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
@@ -16,7 +14,7 @@ import (
 type preconnection struct {
 	// done is closed once connection or err is set.
 	done       chan struct{}
-	connection *websocket.Conn
+	connection *webSocketConnection
 	err        error
 }
 
@@ -57,7 +55,7 @@ func takePreconnection(portalURL string) *preconnection {
 	return taken
 }
 
-func (p *preconnection) waitUntilOpen(ctx context.Context) (*websocket.Conn, error) {
+func (p *preconnection) waitUntilOpen(ctx context.Context) (*webSocketConnection, error) {
 	select {
 	case <-p.done:
 		return p.connection, p.err
@@ -70,6 +68,6 @@ func (p *preconnection) waitUntilOpen(ctx context.Context) (*websocket.Conn, err
 func (p *preconnection) discard() {
 	<-p.done
 	if p.err == nil {
-		closeWebSocket(p.connection)
+		p.connection.close()
 	}
 }

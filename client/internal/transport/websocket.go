@@ -9,9 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/coder/websocket"
-
-	"github.com/vanterra/mist/internal/protocol/location/access"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
@@ -121,7 +118,7 @@ func (s *Sockets) closeProbeWebSockets(region *topology.Region) {
 // serveWebSocket runs successive connections until one fails or falls silent. Keepalives prevent the latter while an
 // attachment uses it and the path works. It reports whether a packet other than a probe reply arrived.
 func (s *Sockets) serveWebSocket(ctx context.Context, portal *topology.PortalEntry, socket *webSocket) (hasDelivered bool) {
-	var connection *websocket.Conn
+	var connection *webSocketConnection
 	var err error
 	if socket.preconnection != nil {
 		connection, err = socket.preconnection.waitUntilOpen(ctx)
@@ -153,25 +150,24 @@ func (s *Sockets) serveWebSocket(ctx context.Context, portal *topology.PortalEnt
 }
 
 // serveConnection carries packets until connection fails or its successor, which it returns, is open.
-func (s *Sockets) serveConnection(ctx context.Context, connection *websocket.Conn, portal *topology.PortalEntry, queue <-chan []byte, handlePacket func([]byte)) (successor *websocket.Conn) {
+func (s *Sockets) serveConnection(ctx context.Context, connection *webSocketConnection, portal *topology.PortalEntry, queue <-chan []byte, handlePacket func([]byte)) (successor *webSocketConnection) {
 	ctx, cancel := context.WithCancel(ctx)
-	connection.SetReadLimit(access.MaxPacketSize)
 	var goroutines sync.WaitGroup
 	goroutines.Go(func() { successor = s.dialSuccessor(ctx, portal); cancel() })
 	goroutines.Go(func() {
 		for ctx.Err() == nil {
 			select {
 			case packet := <-queue:
-				_ = connection.Write(ctx, websocket.MessageBinary, packet) // A failure also ends Read.
+				connection.writePacket(ctx, packet)
 			case <-ctx.Done():
 			}
 		}
 	})
-	for _, packet, err := connection.Read(ctx); err == nil; _, packet, err = connection.Read(ctx) {
+	for packet, err := connection.readPacket(ctx); err == nil; packet, err = connection.readPacket(ctx) {
 		handlePacket(packet)
 	}
 	cancel()
-	closeWebSocket(connection)
+	connection.close()
 	goroutines.Wait()
 	return successor
 }
@@ -179,7 +175,7 @@ func (s *Sockets) serveConnection(ctx context.Context, connection *websocket.Con
 // dialSuccessor returns a new connection after a random lifetime, or nil once ctx ends. That bounds the
 // traces of a call which a portal cannot erase, such as a proxy's byte counts. The lifetime must not depend
 // on traffic, or the successor's age would date the call.
-func (s *Sockets) dialSuccessor(ctx context.Context, portal *topology.PortalEntry) *websocket.Conn {
+func (s *Sockets) dialSuccessor(ctx context.Context, portal *topology.PortalEntry) *webSocketConnection {
 	half := s.maxWebSocketLifetime / 2
 	for delay := half + rand.N(half); sleep(ctx, delay); delay = rand.N(half) {
 		if successor, err := s.dialWebSocket(ctx, portal); err == nil {

@@ -64,7 +64,7 @@ func TestHTTPSProxyGetsThePasswordOnlyWithATrustedCertificate(t *testing.T) {
 	sockets.proxyRoots.AddCert(proxy.Certificate())
 	connection, err := sockets.dialWebSocket(t.Context(), &topology.PortalEntry{WebSocketURL: "wss://portal.invalid/"})
 	require.NoError(t, err)
-	_ = connection.CloseNow()
+	connection.close()
 	require.Equal(t, "Basic dXNlcjpzZWNyZXQ=", <-credentials)
 }
 
