@@ -5,12 +5,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/timing"
-	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
-// preconnection is a WebSocket that opens before the phone exists.
+// preconnection is a WebSocket that a browser opens while the SDK starts, which takes as long as its three round trips.
 type preconnection struct {
 	// done is closed once connection or err is set.
 	done       chan struct{}
@@ -22,25 +20,22 @@ type preconnection struct {
 // precedes the profile.
 var preconnections sync.Map
 
-// Preconnect opens WebSockets to a random pair of portalURLs, which must be those of one region, for the next search to use. In a
-// browser, the start of the SDK takes as long as their three round trips. They close unless a search takes them within timing.SearchTimeout.
-func Preconnect(portalURLs []string) {
-	dialer := new(Sockets)
-	for _, index := range crypt.NewRandom().Perm(len(portalURLs))[:min(portalsPerRound, len(portalURLs))] {
-		portalURL, opening := portalURLs[index], &preconnection{done: make(chan struct{})}
-		if _, exists := preconnections.LoadOrStore(portalURL, opening); exists {
-			continue
-		}
-		go func() {
-			opening.connection, opening.err = dialer.dialWebSocket(context.Background(), &topology.PortalEntry{WebSocketURL: portalURL})
-			close(opening.done)
-		}()
-		time.AfterFunc(timing.SearchTimeout, func() {
-			if preconnections.CompareAndDelete(portalURL, opening) {
-				opening.discard()
-			}
-		})
+// addPreconnection gives the result of waitUntilOpen to the next search that probes portalURL. It closes unless one takes it within
+// timing.SearchTimeout.
+func addPreconnection(portalURL string, waitUntilOpen func() (*webSocketConnection, error)) {
+	opening := &preconnection{done: make(chan struct{})}
+	go func() {
+		opening.connection, opening.err = waitUntilOpen()
+		close(opening.done)
+	}()
+	if replaced, exists := preconnections.Swap(portalURL, opening); exists {
+		go replaced.(*preconnection).discard()
 	}
+	time.AfterFunc(timing.SearchTimeout, func() {
+		if preconnections.CompareAndDelete(portalURL, opening) {
+			opening.discard()
+		}
+	})
 }
 
 func hasPreconnection(portalURL string) bool {

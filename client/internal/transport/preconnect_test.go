@@ -32,7 +32,9 @@ func TestPreconnectionsConfirmAKnownRouteWithoutAProbeReply(t *testing.T) {
 		urls = append(urls, strings.Replace(server.URL, "https", "wss", 1)+"/"+strings.Repeat("a", index))
 		region.Portals[index] = topology.PortalEntry{ID: topology.RouterID(index + 1), WebSocketURL: urls[index]}
 	}
-	Preconnect(urls)
+	for _, portal := range region.Portals[7:][:portalsPerRound] {
+		addPreconnection(portal.WebSocketURL, func() (*webSocketConnection, error) { return new(Sockets).dialWebSocket(t.Context(), &portal) })
+	}
 	require.Eventually(t, func() bool { return connectionCount.Load() == portalsPerRound }, time.Minute, time.Millisecond)
 
 	sockets := Open(Config{ListenPacket: func() (net.PacketConn, error) { return nil, os.ErrPermission }})

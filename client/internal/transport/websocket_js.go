@@ -30,6 +30,12 @@ type webSocketConnection struct {
 	opened, closed chan struct{}
 }
 
+// AdoptWebSocket gives the next search a WebSocket to a portal, which the host has created with access.WebSocketProtocol.
+func AdoptWebSocket(socket js.Value) {
+	connection := wrapWebSocket(socket)
+	addPreconnection(socket.Get("url").String(), func() (*webSocketConnection, error) { return connection.waitUntilOpen(context.Background()) })
+}
+
 func (*Sockets) dialWebSocket(ctx context.Context, portal *topology.PortalEntry) (_ *webSocketConnection, err error) {
 	defer func() {
 		if cause := recover(); cause != nil {

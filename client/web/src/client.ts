@@ -21,7 +21,8 @@ export class Client extends Emitter<{ close: [cause: MistError] }> {
    */
   static async open(runtime: Runtime, storage: EncryptedStorage, portalURLs: readonly string[] = []): Promise<Client> {
     const channel = new Channel(runtime, storage);
-    await Promise.all([channel.request("preconnect", { text: portalURLs.join(" ") }), channel.loadRecords()]);
+    runtime.preconnect(portalURLs);
+    await channel.loadRecords();
     return new Client(channel);
   }
 

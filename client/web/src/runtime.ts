@@ -1,5 +1,6 @@
 /// <reference path="./wasm-exec.d.ts" />
 import "go-wasm-exec";
+import { openPreconnections } from "./preconnect.ts";
 
 /** A running instance of the SDK's WebAssembly module. */
 export interface Runtime {
@@ -7,6 +8,8 @@ export interface Runtime {
   readonly port: MessagePort;
   /** Resolves with the cause if the module fails to load, or exits. */
   readonly failure: Promise<unknown>;
+  /** Opens WebSockets to two portals of one region at once, for the next login to use. */
+  preconnect(portalURLs: readonly string[]): void;
   stop(): void;
 }
 
@@ -19,14 +22,14 @@ interface GoProcess {
   run(instance: WebAssembly.Instance): Promise<void>;
 }
 
-/** Runs the module on `port`, and returns the cause of its end. */
-export async function runModule(module: Module, port: MessagePort): Promise<unknown> {
+/** Runs the module on `port`, and returns the cause of its end. It takes each socket of `preconnections` before its next message. */
+export async function runModule(module: Module, port: MessagePort, preconnections: WebSocket[]): Promise<unknown> {
   try {
     const go = new (globalThis as unknown as { Go: new () => GoProcess }).Go();
     const instance = await WebAssembly.instantiate(await module, go.importObject);
-    const portName = crypto.randomUUID();
-    Object.assign(globalThis, { [portName]: port });
-    go.argv = ["mist", portName];
+    const variableName = crypto.randomUUID();
+    Object.assign(globalThis, { [variableName]: { port, preconnections } });
+    go.argv = ["mist", variableName];
     await go.run(instance);
     return "the module has exited";
   } catch (error) {
@@ -37,7 +40,16 @@ export async function runModule(module: Module, port: MessagePort): Promise<unkn
 /** For a service worker, which cannot start a worker. The instance stays in memory until the thread ends. */
 export function startInThisThread(module: Module): Runtime {
   const { port1, port2 } = new MessageChannel();
-  return { port: port1, failure: runModule(module, port2), stop: () => port1.close() };
+  const preconnections: WebSocket[] = [];
+  return {
+    port: port1,
+    failure: runModule(module, port2, preconnections),
+    preconnect: (portalURLs) => preconnections.push(...openPreconnections(portalURLs)),
+    stop() {
+      port1.close();
+      for (const socket of preconnections) socket.close();
+    },
+  };
 }
 
 /**
@@ -53,5 +65,5 @@ export function startInWorker(worker: Worker, module: Module): Runtime {
     worker.onmessage = (event) => resolve(event.data);
     worker.onerror = (event) => resolve(event.message ?? "the worker's script did not load");
   });
-  return { port: port1, failure, stop: () => worker.terminate() };
+  return { port: port1, failure, preconnect: (portalURLs) => worker.postMessage(portalURLs), stop: () => worker.terminate() };
 }

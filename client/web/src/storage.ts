@@ -57,11 +57,10 @@ export class EncryptedStorage {
       const entries = await claimEntries(database, token);
       const header = entries.get(headerKey) as Header | undefined;
       const key = header ? await findKey(header, secret) : await generateKey();
-      const records = new Map<string, Bytes>();
-      for (const [entryKey, ciphertext] of entries) {
-        if (!entryKey.startsWith(recordPrefix)) continue;
-        records.set(entryKey.slice(recordPrefix.length), await decryptEntry(key, entryKey, ciphertext as Ciphertext));
-      }
+      const decryptions = Array.from(entries)
+        .filter(([entryKey]) => entryKey.startsWith(recordPrefix))
+        .map(async ([entryKey, value]) => [entryKey.slice(recordPrefix.length), await decryptEntry(key, entryKey, value as Ciphertext)] as const);
+      const records = new Map(await Promise.all(decryptions));
       const storage = new EncryptedStorage(database, token, records, key, header !== undefined && "derivation" in header);
       if (!header) await storage.setPassphrase(undefined);
       return storage;

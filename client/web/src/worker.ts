@@ -1,6 +1,10 @@
 // The script of the worker that startInWorker takes.
+import { openPreconnections } from "./preconnect.ts";
 import { runModule } from "./runtime.ts";
 
-self.onmessage = async (event: MessageEvent<WebAssembly.Module>) => {
-  postMessage(String(await runModule(event.data, event.ports[0] as MessagePort)));
+const preconnections: WebSocket[] = [];
+
+self.onmessage = async ({ data, ports }: MessageEvent<WebAssembly.Module | string[]>) => {
+  if (Array.isArray(data)) preconnections.push(...openPreconnections(data));
+  else postMessage(String(await runModule(data, ports[0] as MessagePort, preconnections)));
 };

@@ -2,6 +2,7 @@ package webphone
 
 import (
 	"io/fs"
+	"path"
 	"regexp"
 	"testing"
 
@@ -10,14 +11,15 @@ import (
 )
 
 func TestTypeScriptHasEveryConstantOfTheSDK(t *testing.T) {
-	files := findTestSource(t).getFiles("client")
+	files := findTestSource(t).getFiles(".")
 	for _, test := range []struct{ goPath, pattern, typeScriptPath string }{
 		{"mobile/errors.go", `\tError\w+ += (".+")`, "web/src/errors.ts"},
+		{"../internal/protocol/location/access/endpoint.go", `WebSocketProtocol = (".+")`, "web/src/preconnect.ts"},
 		{"result.go", `(?:Reason|Outcome) += (".+")`, "web/src/types.ts"},
 	} {
-		goSource, err := fs.ReadFile(files, test.goPath)
+		goSource, err := fs.ReadFile(files, path.Join("client", test.goPath))
 		require.NoError(t, err)
-		typeScript, err := fs.ReadFile(files, test.typeScriptPath)
+		typeScript, err := fs.ReadFile(files, path.Join("client", test.typeScriptPath))
 		require.NoError(t, err)
 		matches := regexp.MustCompile(test.pattern).FindAllSubmatch(goSource, -1)
 		require.NotEmpty(t, matches, test.goPath)

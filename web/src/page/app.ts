@@ -160,8 +160,9 @@ export class App {
       this.#key = storage.key;
       this.phase = "loading";
       this.isNewDevice = storage.records.size === 0;
+      const opening = Session.open(storage, startRuntime(), this); // Its WebSockets do not wait for the screen.
       this.handleChange();
-      const session = await Session.open(storage, startRuntime(), this);
+      const session = await opening;
       session.client.on("close", (cause) => this.#handleRuntimeEnd(session, cause));
       this.session = session;
       if (isLost) return this.#closeSession("elsewhere");

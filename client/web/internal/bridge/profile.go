@@ -2,21 +2,15 @@ package bridge
 
 import (
 	"encoding/json"
-	"strings"
 
 	"rsc.io/qr"
 
-	"github.com/vanterra/mist/client/internal/transport"
 	"github.com/vanterra/mist/client/mobile"
 )
 
 var bridgeMethods = map[string]func(*Bridge, *parameters) (any, error){
-	"loadRecords":   func(b *Bridge, p *parameters) (any, error) { b.storage.loadRecords(p.Records); return nil, nil },
-	"completeWrite": func(b *Bridge, p *parameters) (any, error) { b.storage.completeWrite(p.Text); return nil, nil },
-	"preconnect": func(_ *Bridge, p *parameters) (any, error) {
-		transport.Preconnect(strings.Fields(p.Text))
-		return nil, nil
-	},
+	"loadRecords":      func(b *Bridge, p *parameters) (any, error) { b.storage.loadRecords(p.Records); return nil, nil },
+	"completeWrite":    func(b *Bridge, p *parameters) (any, error) { b.storage.completeWrite(p.Text); return nil, nil },
 	"normalizeAddress": func(_ *Bridge, p *parameters) (any, error) { return mobile.NormalizeAddress(p.Text) },
 	"encodeQRCode":     func(_ *Bridge, p *parameters) (any, error) { return encodeQRCode(p.Text) },
 	"createProfile":    func(b *Bridge, _ *parameters) (any, error) { return b.setProfile(mobile.CreateProfile(b.getOptions())) },
