@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"net"
 	"net/http"
@@ -21,6 +22,13 @@ import (
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
+
+const hasIPSockets = true
+
+type platformState struct {
+	// proxyRoots verifies an https:// proxy. Nil means the system's roots.
+	proxyRoots *x509.CertPool
+}
 
 // useSystemSockets supplies the default of Config.ListenPacket.
 func (s *Sockets) useSystemSockets() {

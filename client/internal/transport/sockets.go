@@ -4,7 +4,6 @@ package transport
 
 import (
 	"context"
-	"crypto/x509"
 	"errors"
 	"net"
 	"net/netip"
@@ -69,8 +68,7 @@ type Sockets struct {
 	hasIntermediary sync.Map
 	// findProxySource, if set, returns the source address toward the proxy, or the zero value.
 	findProxySource func(ctx context.Context) netip.Addr
-	// proxyRoots verifies an https:// proxy. Nil means the system's roots.
-	proxyRoots           *x509.CertPool
+	platformState
 	maxWebSocketLifetime time.Duration
 
 	ctx        context.Context
@@ -180,7 +178,7 @@ func getKind(address netip.AddrPort) Kind {
 }
 
 func (s *Sockets) sendDatagram(socket net.PacketConn, address netip.AddrPort, packet []byte) {
-	if socket == nil {
+	if !hasIPSockets || socket == nil {
 		return
 	}
 	if _, err := socket.WriteTo(packet, net.UDPAddrFromAddrPort(address)); nat64.IsNeeded(address.Addr(), err) {

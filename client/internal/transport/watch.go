@@ -99,6 +99,9 @@ func (s *Sockets) hasMovedBehindProxy(paths []watchedPath, findSource func(netip
 
 // FindSourceAddresses returns the address that the system would send from to reach each of destinations.
 func FindSourceAddresses(destinations []netip.AddrPort) (sources []netip.Addr) {
+	if !hasIPSockets {
+		return nil
+	}
 	for _, destination := range destinations {
 		sources = append(sources, findSourceAddress(destination))
 	}

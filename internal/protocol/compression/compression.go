@@ -31,15 +31,15 @@ const minSize = 128
 //go:embed dictionary.txt
 var dictionaryLines string
 
-// dictionary has the lines as they appear in a JSON string, and then as they appear in SDP.
-var dictionary = func() []byte {
+// getDictionary returns the lines as they appear in a JSON string, and then as they appear in SDP.
+var getDictionary = sync.OnceValue(func() []byte {
 	lines := strings.ReplaceAll(dictionaryLines, "\r\n", "\n") // Git may have converted the file.
 	return []byte(`{"type":"answer"}{"type":"offer","sdp":"` + strings.ReplaceAll(lines, "\n", `\r\n`) + strings.ReplaceAll(lines, "\n", "\r\n"))
-}()
+})
 
 // writers avoids about 1 MB of allocations for each description.
 var writers = sync.Pool{New: func() any {
-	writer, _ := flate.NewWriterDict(nil, flate.BestCompression, dictionary) // It fails only for an invalid level.
+	writer, _ := flate.NewWriterDict(nil, flate.BestCompression, getDictionary()) // It fails only for an invalid level.
 	return writer
 }}
 
@@ -75,7 +75,7 @@ func Expand(compressed []byte, maxSize int) (description []byte, isValid bool) {
 			return nil, false
 		}
 		values, deflated := contents[headerSize:][:valuesSize], contents[headerSize:][valuesSize:]
-		template, err := io.ReadAll(io.LimitReader(flate.NewReaderDict(bytes.NewReader(deflated), dictionary), int64(maxSize)+1))
+		template, err := io.ReadAll(io.LimitReader(flate.NewReaderDict(bytes.NewReader(deflated), getDictionary()), int64(maxSize)+1))
 		description, isValid := insertValues(template, values, maxSize)
 		return description, isValid && err == nil && len(template) <= maxSize
 	default:

@@ -113,7 +113,7 @@ func TestExpandRefusesOversizedAndDamagedInput(t *testing.T) {
 }
 
 func TestDictionaryVector(t *testing.T) {
-	digest := sha256.Sum256(dictionary)
+	digest := sha256.Sum256(getDictionary())
 	codectest.RequireVector(t, "Dictionary", digest[:])
 }
 
