@@ -21,6 +21,7 @@ import (
 	"github.com/vanterra/mist/internal/config/topologyfile"
 	"github.com/vanterra/mist/internal/lab/cluster"
 	"github.com/vanterra/mist/internal/protocol/identity"
+	"github.com/vanterra/mist/internal/protocol/location/access"
 	"github.com/vanterra/mist/internal/protocol/portallink"
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/testutil/authoritytest"
@@ -32,7 +33,7 @@ import (
 // censor counts a phone's datagrams and connections, and drops those to listed portals while isBlocking is set.
 type censor struct {
 	link                       *portallink.Link
-	isBlocking                 atomic.Bool
+	isBlocking, passesProbes   atomic.Bool
 	listedCount, unlistedCount atomic.Int32
 }
 
@@ -42,10 +43,15 @@ type censoredSocket struct {
 }
 
 func (s censoredSocket) WriteTo(packet []byte, address net.Addr) (int, error) {
-	if s.listedCount.Add(1); s.isBlocking.Load() {
+	if s.listedCount.Add(1); s.isBlocking.Load() && (!s.passesProbes.Load() || !isProbe(packet)) {
 		return len(packet), nil
 	}
 	return s.PacketConn.WriteTo(packet, address)
+}
+
+func isProbe(data []byte) bool {
+	var packet access.Packet
+	return packet.Parse(data) && packet.Kind == access.PacketProbe
 }
 
 func (c *censor) getOptions() client.Options {
@@ -247,4 +253,20 @@ func TestBlockedPhoneGetsTheTURNURLOfItsLink(t *testing.T) {
 		require.Equal(t, expected, getURL())
 		phone.ReportICEServerFailure(expected)
 	}
+}
+
+func TestPhoneLeavesListedPortalsThatAnswerOnlyProbes(t *testing.T) {
+	t.Parallel()
+	network, firewall, profile := startCensoredNetwork(t, cluster.Options{})
+	firewall.passesProbes.Store(true)
+	phone := localphonetest.StartPhone(t, profile, firewall.getOptions())
+	require.NoError(t, phone.Resume(localphonetest.NewContext(t)))
+	start := time.Now()
+	phone.ExpediteListedCheck()
+	phone.ReportNetworkChange()
+	waitForStatus(t, phone, func(s client.Status) bool {
+		t.Log(time.Since(start), s.State, s.UsesUnlistedPortals, s.Transport)
+		return time.Since(start) > 3*time.Second && s.State == client.StateOnline
+	})
+	completeCall(t, localphonetest.LogIn(t, network, "Bob", client.Options{}), localphonetest.Member{Phone: phone, Profile: profile}, 10)
 }
