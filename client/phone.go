@@ -194,7 +194,7 @@ func (p *Phone) runStep(operation func(now clock.Time) error) error {
 	p.advanceRenewal(now)
 	p.handleEvents(now)
 	p.advanceHomeSearch(now)
-	p.advanceListedCheck()
+	p.advanceListedCheck(now)
 	p.advanceCalls(now)
 	p.reports.fillChannels()
 	p.publishStatus()
@@ -237,6 +237,7 @@ func (p *Phone) handleEvent(now clock.Time, event *phone.Event) {
 	switch event.Kind {
 	case phone.EventRegistered, phone.EventResumed:
 		p.media.setCredential(now, event.TURN)
+		p.confirmListedPortals()
 		p.handleRegistered()
 	case phone.EventCommitted:
 		p.media.setCredential(now, event.TURN)

@@ -25,11 +25,14 @@ type unlistedPortals struct {
 	// current is the link of the latest route, or nil if that has listed portals.
 	current        *portallink.Link
 	blockCheckTime clock.Time
+	// listedReply, unless it is nil, is a route to listed portals which the phone takes once it is idle, if it still has replySockets.
+	listedReply  *transport.Reply
+	replySockets *transport.Sockets
 }
 
 // savedBlock is what the profile records of a failure of the listed portals.
 type savedBlock struct {
-	// Set is that of the portals which a search tries first. It is zero once listed portals have answered.
+	// Set is that of the portals which a search tries first. It is zero once the phone has registered through listed ones.
 	Set portallink.SetID `json:"set,omitempty"`
 	// CheckUnix is when the phone next probes the listed portals, and CheckInterval the interval before that.
 	CheckUnix     int64         `json:"check_unix,omitempty"`
@@ -121,8 +124,17 @@ func (p *Phone) selectPortalSet(set portallink.SetID) bool {
 		p.unlisted.current = link
 		p.host.SetDirectory(p.getPermittedDirectory())
 	}
-	p.savePreferredSet(set)
+	if set != 0 {
+		p.savePreferredSet(set)
+	}
 	return true
+}
+
+// confirmListedPortals must follow each registration. Only that ends a block, because a firewall may pass probes and nothing else.
+func (p *Phone) confirmListedPortals() {
+	if p.unlisted.current == nil {
+		p.savePreferredSet(0)
+	}
 }
 
 func (p *Phone) savePreferredSet(set portallink.SetID) {
@@ -182,29 +194,30 @@ func (p *Phone) advanceBlockCheck(now clock.Time) {
 	}
 }
 
-// advanceListedCheck probes the listed portals in the background. Its schedule is in the profile, so a phone that is awake only briefly returns too.
-func (p *Phone) advanceListedCheck() {
-	block := &p.store.state.Block
-	if p.route.Set == 0 || p.options.UnlistedOnly || p.cancelSearch != nil || p.getState() != lifecycle.StateOnline || !block.isCheckDue(time.Now()) {
-		return
+// advanceListedCheck probes the listed portals in the background, and moves to them between calls. Its schedule is in the profile, so a
+// phone that is awake only briefly returns too.
+func (p *Phone) advanceListedCheck(now clock.Time) {
+	u, block := &p.unlisted, &p.store.state.Block
+	if p.route.Set == 0 || p.sockets != u.replySockets {
+		u.listedReply, u.replySockets = nil, nil
 	}
-	block.scheduleCheck(time.Now())
-	p.store.saveState()
-	if query, err := p.buildQuery(); err == nil {
-		query.Unlisted, query.PrefersUnlisted = nil, false
-		p.runOptionalSearch(query, p.returnToListedPortals)
+	switch {
+	case p.route.Set == 0 || p.options.UnlistedOnly || p.cancelSearch != nil || p.getState() != lifecycle.StateOnline:
+	case u.listedReply != nil && p.core.IsIdle():
+		p.finishSearch(now, *u.listedReply, nil)
+		p.handleEvents(now)
+	case block.isCheckDue(time.Now()):
+		block.scheduleCheck(time.Now())
+		p.store.saveState()
+		if query, err := p.buildQuery(); err == nil {
+			query.Unlisted, query.PrefersUnlisted, u.listedReply = nil, false, nil
+			p.runOptionalSearch(query, p.recordListedReply)
+		}
 	}
 }
 
-// returnToListedPortals moves only an idle phone. Any other moves at its next wake or check.
-func (p *Phone) returnToListedPortals(now clock.Time, reply transport.Reply, err error) {
-	if err != nil {
-		return
-	}
-	p.savePreferredSet(0)
-	p.forgetRoute()
-	p.searchResult = nil
-	if p.getState() == lifecycle.StateOnline && p.core.IsIdle() {
-		p.finishSearch(now, reply, nil)
+func (p *Phone) recordListedReply(_ clock.Time, reply transport.Reply, err error) {
+	if err == nil {
+		p.unlisted.listedReply, p.unlisted.replySockets = &reply, p.sockets
 	}
 }

@@ -261,12 +261,19 @@ func TestPhoneLeavesListedPortalsThatAnswerOnlyProbes(t *testing.T) {
 	firewall.passesProbes.Store(true)
 	phone := localphonetest.StartPhone(t, profile, firewall.getOptions())
 	require.NoError(t, phone.Resume(localphonetest.NewContext(t)))
-	start := time.Now()
+	waitForPortals(t, phone, true)
+
+	t.Log("a return that fails leaves the next wake to the unlisted portals")
 	phone.ExpediteListedCheck()
-	phone.ReportNetworkChange()
-	waitForStatus(t, phone, func(s client.Status) bool {
-		t.Log(time.Since(start), s.State, s.UsesUnlistedPortals, s.Transport)
-		return time.Since(start) > 3*time.Second && s.State == client.StateOnline
-	})
+	waitForStatus(t, phone, func(status client.Status) bool { return !status.UsesUnlistedPortals })
+	require.NoError(t, phone.Close())
+	require.Contains(t, readStateFile(t, localphonetest.Member{Profile: profile}), `"set"`)
+	phone = localphonetest.StartPhone(t, profile, firewall.getOptions())
+	require.NoError(t, phone.Resume(localphonetest.NewContext(t)))
+	phone.ExpediteListedCheck()
+	waitForStatus(t, phone, func(status client.Status) bool { return !status.UsesUnlistedPortals })
+	start := time.Now()
+	waitForPortals(t, phone, true)
+	t.Log("the failed return took", time.Since(start))
 	completeCall(t, localphonetest.LogIn(t, network, "Bob", client.Options{}), localphonetest.Member{Phone: phone, Profile: profile}, 10)
 }
