@@ -141,7 +141,12 @@ type invitation struct {
 	description []byte
 	hasRest     bool
 	restKey     crypt.Key
+	// sealedNote is set if the caller uses a referral.
+	sealedNote []byte
 }
+
+// optionReferralNote is the optional field for invitation.sealedNote.
+const optionReferralNote = codec.OptionBit | 0x21
 
 func (i *invitation) transcode(c *codec.Codec, isWithheld bool) {
 	c.Milliseconds(&i.timeout)
@@ -157,11 +162,15 @@ func (i *invitation) transcode(c *codec.Codec, isWithheld bool) {
 }
 
 func (i *invitation) append(destination []byte, isWithheld bool) []byte {
+	if i.sealedNote != nil {
+		destination = codec.AppendOption(destination, optionReferralNote, i.sealedNote)
+	}
 	return codec.Append(destination, func(c *codec.Codec) { i.transcode(c, isWithheld) })
 }
 
 func (i *invitation) parse(source []byte, isWithheld bool) bool {
 	*i = invitation{}
+	i.sealedNote, _ = codec.FindOption(source, optionReferralNote)
 	return codec.Parse(codec.SkipOptions(source), func(c *codec.Codec) { i.transcode(c, isWithheld) })
 }
 

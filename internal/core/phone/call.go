@@ -2,6 +2,7 @@ package phone
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/handle"
@@ -44,6 +45,8 @@ type call struct {
 	isRejectedBeforeRing bool
 	// isWithheld is set at both sides of a call without caller ID.
 	isWithheld bool
+	// isAuxiliary is set by Attempt.IsAuxiliary and SetAuxiliary.
+	isAuxiliary bool
 	// isSuppressed forbids every transmission, before ConfirmRinging and after Ignore.
 	isSuppressed bool
 	// hasSeenRotation is set once a directory has replaced keys during the call.
@@ -64,11 +67,13 @@ type call struct {
 	responseTime clock.Time
 	// tenureCheckTime is the time of the first RINGING, or of the last checkPeerTenure.
 	tenureCheckTime clock.Time
+	// checkInterval is zero unless SetCheckInterval has set it.
+	checkInterval time.Duration
 	// heartbeatTime is that of the latest sendHeartbeat. One heartbeat serves all calls.
 	heartbeatTime clock.Time
 
 	session session
-	// peer is the other party. At the caller only its ID and Home are set.
+	// peer is the other party. At the caller only its ID and Home are set, or Withheld and Home if it uses a referral.
 	peer Caller
 	// peerHandle addresses the other phone, once the session is established.
 	peerHandle handle.Peer

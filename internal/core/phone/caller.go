@@ -19,8 +19,13 @@ const maxUnpacedInviteSize = recordCapacity / 2
 // Attempt describes an outgoing call.
 type Attempt struct {
 	// Callee and CalleeHome are the two parts of the callee's address.
-	Callee      identity.ID
-	CalleeHome  topology.Home
+	Callee     identity.ID
+	CalleeHome topology.Home
+	// Referral, if set, is a result of CreateReferral, and replaces both. referral is its parsed form.
+	Referral []byte
+	referral *referral
+	// IsAuxiliary exempts the call from Config.MaxCalls and from crossing, as SetAuxiliary does.
+	IsAuxiliary bool
 	Description []byte
 	// Timeout is the time until OutcomeTimedOut. Zero means the maximum, timing.MaxAttempt.
 	Timeout          time.Duration
@@ -73,12 +78,20 @@ func (p *Phone) Call(now clock.Time, attempt Attempt) (CallID, error) {
 	if !p.mayCall() {
 		return CallID{}, ErrNotRegistered
 	}
-	if p.calls.isFull() && !p.calls.isClaimingFrom(attempt.Callee, attempt.WithholdCallerID) {
+	if !attempt.IsAuxiliary && p.calls.isFull() && !p.calls.isClaimingFrom(attempt.Callee, attempt.WithholdCallerID) {
 		return CallID{}, ErrTooManyCalls
 	}
 	random := p.host.config.Random
 	var secret cancelSecret
 	random.Fill(secret[:])
+	peer, route := Caller{ID: attempt.Callee, Home: attempt.CalleeHome}, peerRoute{}
+	if attempt.Referral != nil {
+		var err error
+		if attempt.referral, route, err = p.parseReferral(attempt.Referral); err != nil {
+			return CallID{}, err
+		}
+		secret, peer = attempt.referral.secret, Caller{Withheld: true, Home: attempt.referral.home}
+	}
 	id := secret.deriveCallID()
 	isAdmitted := p.registration.takeAdmission(now)
 	if reason := p.calls.getLocalRefusal(now, &attempt, isAdmitted); reason != ReasonNone {
@@ -90,7 +103,7 @@ func (p *Phone) Call(now clock.Time, attempt Attempt) (CallID, error) {
 		attempt.Timeout = timing.MaxAttempt
 	}
 	invite := &outgoingInvite{secret: secret, startTime: now, deadline: now.Add(attempt.Timeout), yieldTime: clock.Never, isAdmittedWithWake: isAdmitted}
-	invite.isHeld = p.registration.binding.attachments == 0
+	invite.peerRoute, invite.isHeld = route, p.registration.binding.attachments == 0
 	// The callee may already distrust the signer of the registered certificate. The reload changes a copy, so that
 	// SetCertificate still registers the new one.
 	caller := p.config
@@ -106,7 +119,7 @@ func (p *Phone) Call(now clock.Time, attempt Attempt) (CallID, error) {
 	}
 	c := &call{
 		id: id, side: SideCaller, finalKind: recordCancel, reference: attempt.Reference, session: callSession,
-		peer: Caller{ID: attempt.Callee, Home: attempt.CalleeHome}, isWithheld: attempt.WithholdCallerID, invite: invite,
+		peer: peer, isWithheld: attempt.WithholdCallerID, isAuxiliary: attempt.IsAuxiliary, invite: invite,
 	}
 	p.calls.insertCall(now, c)
 	c.enterState(stateInviting, c.invite.deadline)

@@ -34,6 +34,8 @@ type HostConfig struct {
 	// ScreenCaller, if set, screens each authenticated invite before it draws any response, again before it rings or is
 	// reported, and the peer of an ended call before a late message does.
 	ScreenCaller func(phone *Phone, caller Caller) Screening
+	// GetReferrer, if set, returns the member whose referrals the phone accepts. ScreenCaller must refuse a referral's second use.
+	GetReferrer func() (referrer identity.Address, exists bool)
 	// NeedsDirectory, if set, reports whether the description of an invite that was complete at firstTime must wait for a
 	// newer directory. It may call RequestDirectoryVersion. The phone asks again at the caller's next transmission.
 	NeedsDirectory func(now, firstTime clock.Time, description []byte) bool

@@ -106,9 +106,15 @@ func (t *callTable) insertInvite(now clock.Time, id CallID) *incomingAttempt {
 	return attempt
 }
 
-// openInvite decrypts the first fragment of an invite to the phone.
+// openInvite decrypts the first fragment of an invite to the phone, or to its key as its referrer has blinded it.
 func (p *Phone) openInvite(id CallID, isWithheld bool, message []byte) (invite openedInvite, ok bool) {
-	return openInvite(id, isWithheld, message, &p.config.PrivateKey, p.directory.ListMemberSigners(), p.host.config.Random)
+	invite, ok = openInvite(id, isWithheld, message, &p.config.PrivateKey, p.directory.ListMemberSigners(), p.host.config.Random)
+	if getReferrer := p.host.config.GetReferrer; invite.handshake == nil && getReferrer != nil {
+		if referrer, exists := getReferrer(); exists {
+			return p.openReferredInvite(id, isWithheld, message, referrer)
+		}
+	}
+	return invite, ok
 }
 
 // processInvite opens what has arrived of an undecided invite, and decides on it if that is complete. isGranted means that a

@@ -1,6 +1,7 @@
 package phone
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/vanterra/mist/internal/protocol/clock"
@@ -19,7 +20,21 @@ type liveness struct {
 	query *callQuery
 }
 
-// getTenureCheckTimer returns when a call that rings next calls checkPeerTenure. The callee does so only
+// checksPerProbe relates the probe interval of a call to its checkInterval.
+const checksPerProbe = 4
+
+// SetCheckInterval makes a connected call end within interval of its peer's restart, and probe only at every fourth check.
+// A check draws no response, so it suits a peer with many calls, whose quota of frames cannot answer frequent probes.
+func (p *Phone) SetCheckInterval(now clock.Time, id CallID, interval time.Duration) {
+	if c, err := p.calls.findActiveCall(id, stateConnected); err == nil {
+		c.checkInterval = interval
+		if c.isProbing() && c.transmissionCount == 0 {
+			c.scheduleProbe(now)
+		}
+	}
+}
+
+// getTenureCheckTimer returns when the call next calls checkPeerTenure. A callee that rings does so only
 // while the caller's own check is overdue.
 func (c *call) getTenureCheckTimer() clock.Time {
 	switch {
@@ -27,6 +42,8 @@ func (c *call) getTenureCheckTimer() clock.Time {
 		return c.tenureCheckTime.Add(timing.RingbackCheckInterval)
 	case c.state == stateRinging && !c.isSuppressed:
 		return max(c.tenureCheckTime, c.receiveTime).Add(timing.RingbackCheckInterval + timing.MaxRoundTrip)
+	case c.checkInterval > 0 && !c.isPeerSilent:
+		return c.tenureCheckTime.Add(c.checkInterval)
 	default:
 		return clock.Never
 	}
@@ -47,10 +64,11 @@ func (c *call) isProbing() bool {
 // getProbeInterval is short enough for the peer to hold a handle of the current key epoch, even if
 // some probes are lost.
 func (c *call) getProbeInterval() time.Duration {
+	interval := cmp.Or(checksPerProbe*c.checkInterval, timing.CallProbeInterval)
 	if epoch := c.phone.directory.HandleEpoch; epoch > 0 {
-		return min(timing.CallProbeInterval, epoch/4)
+		return min(interval, epoch/4)
 	}
-	return timing.CallProbeInterval
+	return interval
 }
 
 // scheduleProbe makes the callee wait longer, so that the caller's probe normally serves both.

@@ -44,7 +44,7 @@ func (c *call) needsHandleRenewal() bool {
 	return c.hasSeenRotation && c.isProbing() && c.transmissionCount > 1
 }
 
-// isQueryDue is false for a call that has a deadline, and for the callee of a call without a caller ID.
+// isQueryDue is false for a call that has a deadline, and for a party that does not know its peer.
 func (c *call) isQueryDue(now clock.Time) bool {
 	return c.isPeerSilent && (c.state == stateAnswered || c.state == stateConnected) && !c.peer.Withheld &&
 		!c.phone.visit.isCutOffFrom(c.peer.Home) && (c.query == nil || now >= c.query.nextTime)
@@ -56,7 +56,7 @@ func (c *call) sendQuery(now clock.Time, via path) {
 		c.query = new(callQuery)
 	}
 	query, interval := c.query, c.getProbeInterval()
-	if query.count = incrementSaturating(query.count); query.count < denseQueryCount {
+	if query.count = incrementSaturating(query.count); query.count < denseQueryCount && c.checkInterval == 0 {
 		interval = min(interval, timing.SilentProbeInterval)
 	}
 	query.nextTime = now.Add(interval)

@@ -92,9 +92,9 @@ func (t *callTable) respondToInvite(now clock.Time, id CallID, invite *incomingI
 }
 
 // isWith reports whether both parties know that the call is between this phone and caller. Reacting to
-// an invite in any other call would reveal who withheld its caller ID.
+// an invite in any other call would reveal who withheld its caller ID, or to whom a referral leads. An auxiliary call is with nobody.
 func (c *call) isWith(caller *Caller) bool {
-	return !c.isWithheld && !caller.Withheld && c.peer.ID == caller.ID
+	return c.peer.ID == caller.ID && !c.isWithheld && !caller.Withheld && c.peer.Referral == nil && caller.Referral == nil && !c.isAuxiliary
 }
 
 // findCallWith returns a call with peer that is in state, or nil.

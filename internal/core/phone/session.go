@@ -75,7 +75,12 @@ func newHandshake(id CallID, callee *identity.ID, isWithheld bool, config noise.
 // so that the callee can screen the caller before it acknowledges anything. It returns false
 // if the callee's key is invalid.
 func sealInvite(id CallID, attempt *Attempt, caller *Config, random *crypt.Random) (session, [][]byte, bool) {
-	calleeKey, ok := attempt.Callee.GetNoisePublicKey()
+	callee := attempt.Callee
+	calleeKey, ok := callee.GetNoisePublicKey()
+	var note []byte
+	if r := attempt.referral; r != nil {
+		callee, calleeKey, note, ok = r.blindedKey, r.blindedKey[:], r.note[:], true
+	}
 	if !ok {
 		return session{}, nil, false
 	}
@@ -84,7 +89,7 @@ func sealInvite(id CallID, attempt *Attempt, caller *Config, random *crypt.Rando
 		config.StaticKeypair, overhead = caller.PrivateKey.GetNoiseKey(), inviteOverhead
 	}
 	description := compression.Compress(attempt.Description)
-	contents := invitation{timeout: attempt.Timeout, certificate: caller.Certificate, description: description}
+	contents := invitation{timeout: attempt.Timeout, certificate: caller.Certificate, description: description, sealedNote: note}
 	payload := contents.append(make([]byte, 0, inviteCapacity), attempt.WithholdCallerID)
 	parts := [][]byte{nil}
 	capacity := inviteCapacity
@@ -104,7 +109,7 @@ func sealInvite(id CallID, attempt *Attempt, caller *Config, random *crypt.Rando
 	payload = append(payload, make([]byte, getPadding(inviteHeaderSize+overhead+len(payload)))...)
 	var ephemeralKey crypt.Key
 	random.Fill(ephemeralKey[:])
-	callee, isWithheld := attempt.Callee, attempt.WithholdCallerID
+	isWithheld := attempt.WithholdCallerID
 	start := func() (handshake *noise.HandshakeState, message []byte, err error) {
 		config.Random = bytes.NewReader(ephemeralKey[:])
 		if handshake, err = newHandshake(id, &callee, isWithheld, config); err == nil {
@@ -159,8 +164,12 @@ type openedInvite struct {
 // openInvite decrypts the first Noise message. Unless the caller ID is withheld, it requires a
 // certificate from one of authorities for the static key that the handshake proved.
 func openInvite(id CallID, isWithheld bool, message []byte, callee *identity.PrivateKey, authorities []ed25519.PublicKey, random *crypt.Random) (invite openedInvite, ok bool) {
-	calleeID := callee.GetID()
-	handshake, err := newHandshake(id, &calleeID, isWithheld, noise.Config{StaticKeypair: callee.GetNoiseKey(), Random: random})
+	return readInvite(id, isWithheld, message, new(callee.GetID()), noise.Config{StaticKeypair: callee.GetNoiseKey(), Random: random}, authorities)
+}
+
+// readInvite is openInvite for the static key in config. callee is the key that the caller has addressed.
+func readInvite(id CallID, isWithheld bool, message []byte, callee *identity.ID, config noise.Config, authorities []ed25519.PublicKey) (invite openedInvite, ok bool) {
+	handshake, err := newHandshake(id, callee, isWithheld, config)
 	if err != nil {
 		return invite, false
 	}

@@ -28,10 +28,24 @@ type callTable struct {
 	rejectionDrainTime clock.Time
 	// hasUnverifiedRecord is set if a record waits for a directory that lists its caller's signer.
 	hasUnverifiedRecord bool
+	// reservedCount is the argument of SetReservedCallCount.
+	reservedCount uint16
 }
 
-// GetCallCount returns the number of calls and attempts in progress. It includes an incoming one that is about to ring.
-func (p *Phone) GetCallCount() int { return p.calls.countCalls((*call).isActive) }
+// GetCallCount returns the number of calls and attempts in progress. It includes an incoming one that is about to ring, and the reserved ones.
+func (p *Phone) GetCallCount() int {
+	return p.calls.countCalls((*call).isActive) + int(p.calls.reservedCount)
+}
+
+// SetAuxiliary decides whether a call is exempt from Config.MaxCalls and from crossing, because no user takes part in it.
+func (p *Phone) SetAuxiliary(id CallID, isAuxiliary bool) {
+	if c := p.calls.findCall(id); c != nil {
+		c.isAuxiliary = isAuxiliary
+	}
+}
+
+// SetReservedCallCount makes the phone count calls of its user that the driver implements by auxiliary ones.
+func (p *Phone) SetReservedCallCount(count int) { p.calls.reservedCount = uint16(count) }
 
 // IsIdle reports whether the phone has no call in progress, and no end of a call that it is still
 // reporting to the peer.
@@ -83,8 +97,9 @@ func (t *callTable) countCalls(condition func(*call) bool) (count int) {
 
 // countOccupyingCalls returns the number of calls that count toward Config.MaxCalls.
 func (t *callTable) countOccupyingCalls() int {
-	silentCount := t.countCalls(func(c *call) bool { return c.isActive() && c.isPeerSilent })
-	return t.countCalls((*call).isActive) - min(silentCount, maxSilentCalls)
+	isCounted := func(c *call) bool { return c.isActive() && !c.isAuxiliary }
+	silentCount := t.countCalls(func(c *call) bool { return isCounted(c) && c.isPeerSilent })
+	return t.countCalls(isCounted) - min(silentCount, maxSilentCalls) + int(t.reservedCount)
 }
 
 // isFull reports whether the phone is busy.

@@ -27,6 +27,9 @@ type peerRoute struct {
 
 // updateRoute seals r again unless it fits the directory. It reports false, and leaves r unchanged, if that lacks a valid key.
 func (p *Phone) updateRoute(r *peerRoute, peer *Caller) bool {
+	if peer.Withheld { // The route is that of a referral.
+		return true
+	}
 	destination := getLighthouseKey(p.directory, peer.GetAddress())
 	isListed := r.groupKey == destination || slices.Contains(p.directory.Lighthouses, r.groupKey) && !p.isOwnGroup(r.groupKey.ID)
 	switch {

@@ -2,6 +2,7 @@ package crypt
 
 import (
 	"io"
+	"slices"
 
 	"github.com/flynn/noise"
 )
@@ -13,6 +14,20 @@ var NoiseSuite = noise.NewCipherSuite(curve{}, noise.CipherChaChaPoly, noise.Has
 func NewNoiseKey(private Key) noise.DHKey {
 	public := private.derivePublicKey()
 	return noise.DHKey{Private: private[:], Public: public[:]}
+}
+
+// BlindPublicKey returns the product of an X25519 public key and factor. Without factor, nobody can link it to public.
+// The result for a key of low order is zero, which every handshake refuses.
+func BlindPublicKey(public []byte, factor Key) [PublicKeySize]byte {
+	blinded, _ := factor.exchange([PublicKeySize]byte(public))
+	return blinded
+}
+
+// BlindNoiseKey returns the key pair of BlindPublicKey, for NoiseSuite. Its private key is the two scalars, because X25519
+// would clamp their product.
+func BlindNoiseKey(key noise.DHKey, factor Key) noise.DHKey {
+	public := BlindPublicKey(key.Public, factor)
+	return noise.DHKey{Private: slices.Concat(key.Private, factor[:]), Public: public[:]}
 }
 
 type curve struct{}
@@ -30,6 +45,9 @@ func (curve) DH(private, public []byte) ([]byte, error) {
 		return nil, errInvalidPublicKey
 	}
 	shared, isValid := (*Key)(private).exchange([PublicKeySize]byte(public))
+	if factor := private[KeySize:]; isValid && len(factor) > 0 {
+		shared, isValid = (*Key)(factor).exchange(shared)
+	}
 	if !isValid {
 		return nil, errInvalidPublicKey
 	}

@@ -49,6 +49,17 @@ type Caller struct {
 	Home     topology.Home
 	// DisplayName is certified by the authority. It may hold control characters.
 	DisplayName string
+	// Referral is nil unless the caller used a referral, and so does not know the callee's identity.
+	Referral *Referral
+}
+
+// ReferralNote is the application's data in a referral.
+type ReferralNote [16]byte
+
+// Referral is the authenticated origin of the referral that a caller used.
+type Referral struct {
+	Referrer identity.Address
+	Note     ReferralNote
 }
 
 // GetAddress returns the address at which the caller can be called.

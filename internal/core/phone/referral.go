@@ -1,0 +1,146 @@
+package phone
+
+import (
+	"crypto/sha256"
+	"errors"
+	"slices"
+
+	"github.com/flynn/noise"
+
+	"github.com/vanterra/mist/internal/core/phone/incoming"
+	"github.com/vanterra/mist/internal/protocol/codec"
+	"github.com/vanterra/mist/internal/protocol/crypt"
+	"github.com/vanterra/mist/internal/protocol/identity"
+	"github.com/vanterra/mist/internal/protocol/topology"
+)
+
+// A referral lets its holder place one call to a callee whose identity it does not learn. The referrer, whom the callee
+// trusts, fixes the call ID, seals the boxes, and blinds the callee's Noise key by a factor that only those two can derive. The
+// referrer lacks the blinded private key, so it can neither read the invite nor forge its caller. To the routers the result is an
+// ordinary call. See journal/hotline.md.
+
+// ErrInvalidReferral is the error of an Attempt whose Referral is malformed, or has no route from the phone's home.
+var ErrInvalidReferral = errors.New("the referral is invalid")
+
+// ReferralNote passes from the referrer to the callee. The caller can neither read nor change it.
+type ReferralNote = incoming.ReferralNote
+
+// maxTransitRoutes leaves a caller one transit group that is not its own.
+const maxTransitRoutes = 2
+
+type sealedNote [len(ReferralNote{}) + crypt.TagSize]byte
+
+type referral struct {
+	secret     cancelSecret
+	blindedKey [crypt.PublicKeySize]byte
+	note       sealedNote
+	home       topology.Home
+	// routes holds the direct route, and then those through transit groups. Only each box and the ID of its groupKey are set.
+	routes []peerRoute
+}
+
+func (r *referral) transcode(c *codec.Codec) {
+	c.Array(r.secret[:])
+	c.Array(r.blindedKey[:])
+	c.Array(r.note[:])
+	codec.Uint16(c, &r.home)
+	routeCount := uint8(len(r.routes))
+	codec.Uint8(c, &routeCount)
+	c.Require(routeCount > 0 && routeCount <= 1+maxTransitRoutes)
+	if r.routes == nil {
+		r.routes = make([]peerRoute, min(routeCount, 1+maxTransitRoutes))
+	}
+	for index := range r.routes {
+		codec.Uint16(c, &r.routes[index].groupKey.ID)
+		c.Array(r.routes[index].box[:])
+	}
+}
+
+// referralKeys are the secrets that a referrer and a callee share for one call.
+type referralKeys struct{ blindingFactor, noteKey crypt.Key }
+
+// deriveReferralKeys gives the same result at the referrer and the callee, each of which passes the other as peer.
+func deriveReferralKeys(own *identity.PrivateKey, peer, callee identity.ID, id CallID) (keys referralKeys, ok bool) {
+	peerKey, ok := peer.GetNoisePublicKey()
+	if !ok {
+		return keys, false
+	}
+	shared, err := crypt.NoiseSuite.DH(own.GetNoiseKey().Private, peerKey)
+	if err != nil {
+		return keys, false
+	}
+	secret, context := crypt.Key(sha256.Sum256(shared)), slices.Concat(callee[:], id[:])
+	return referralKeys{secret.Derive("referral blinding", context), secret.Derive("referral note", context)}, true
+}
+
+// CreateReferral returns the value of Attempt.Referral with which any member can call callee once. That phone must accept this
+// one as its HostConfig.GetReferrer.
+func (p *Phone) CreateReferral(callee identity.Address, note ReferralNote) ([]byte, error) {
+	if p.directory == nil {
+		return nil, ErrNotRegistered
+	}
+	random, r := p.host.config.Random, referral{home: callee.Home}
+	random.Fill(r.secret[:])
+	keys, ok := deriveReferralKeys(&p.config.PrivateKey, callee.ID, callee.ID, r.secret.deriveCallID())
+	if !ok {
+		return nil, ErrInvalidCallee
+	}
+	calleeKey, _ := callee.ID.GetNoisePublicKey() // deriveReferralKeys has checked it.
+	r.blindedKey = crypt.BlindPublicKey(calleeKey, keys.blindingFactor)
+	keys.noteKey.Encrypt(r.note[:0], 0, note[:], nil)
+	for _, first := range p.listFirstGroups(callee) {
+		var route peerRoute
+		if !p.sealRoute(&route, &Caller{ID: callee.ID, Home: callee.Home}, first) {
+			return nil, ErrInvalidCallee
+		}
+		r.routes = append(r.routes, route)
+	}
+	return codec.Append(nil, func(c *codec.Codec) { r.transcode(c) }), nil
+}
+
+// listFirstGroups returns the group of callee, and random transit groups if a caller can have another home.
+func (p *Phone) listFirstGroups(callee identity.Address) []topology.GroupKey {
+	groups := []topology.GroupKey{getLighthouseKey(p.directory, callee)}
+	if len(p.directory.Homes) == 0 {
+		return groups
+	}
+	for _, index := range p.host.config.Random.Perm(len(p.directory.Lighthouses)) {
+		if key := p.directory.Lighthouses[index]; key != groups[0] && len(groups) <= maxTransitRoutes {
+			groups = append(groups, key)
+		}
+	}
+	return groups
+}
+
+// parseReferral returns the referral in encoded, and its route from the phone's home.
+func (p *Phone) parseReferral(encoded []byte) (*referral, peerRoute, error) {
+	r := new(referral)
+	if !codec.Parse(encoded, func(c *codec.Codec) { r.transcode(c) }) || p.calls.findCall(r.secret.deriveCallID()) != nil {
+		return nil, peerRoute{}, ErrInvalidReferral
+	}
+	for index, route := range r.routes {
+		if r.home == p.GetHome() || index > 0 && slices.ContainsFunc(p.directory.Lighthouses, func(key topology.GroupKey) bool {
+			return key.ID == route.groupKey.ID && !p.isOwnGroup(key.ID)
+		}) {
+			return r, route, nil
+		}
+	}
+	return nil, peerRoute{}, ErrInvalidReferral
+}
+
+// openReferredInvite is openInvite for an invite to the key that referrer has blinded for the call with id.
+func (p *Phone) openReferredInvite(id CallID, isWithheld bool, message []byte, referrer identity.Address) (openedInvite, bool) {
+	keys, ok := deriveReferralKeys(&p.config.PrivateKey, referrer.ID, p.config.PrivateKey.GetID(), id)
+	if !ok {
+		return openedInvite{}, false
+	}
+	blinded := crypt.BlindNoiseKey(p.config.PrivateKey.GetNoiseKey(), keys.blindingFactor)
+	config := noise.Config{StaticKeypair: blinded, Random: p.host.config.Random}
+	invite, ok := readInvite(id, isWithheld, message, (*identity.ID)(blinded.Public), config, p.directory.ListMemberSigners())
+	note, isAuthentic := keys.noteKey.Decrypt(nil, 0, invite.sealedNote, nil)
+	if !isAuthentic || len(note) != len(ReferralNote{}) {
+		return openedInvite{}, false
+	}
+	invite.caller.Referral = &incoming.Referral{Referrer: referrer, Note: ReferralNote(note)}
+	return invite, ok
+}

@@ -1,0 +1,101 @@
+package phone
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/mist/internal/core/phone/incoming"
+	"github.com/vanterra/mist/internal/protocol/identity"
+	"github.com/vanterra/mist/internal/protocol/identity/signaling"
+)
+
+var (
+	referrer   = newMember(3, "Hotline")
+	sampleNote = ReferralNote{1, 2, 3}
+)
+
+// referToPhone returns a referral of creator to the phone of f, which accepts those of referrer.
+func (f *fixture) referToPhone(creator Config) []byte {
+	f.host.config.GetReferrer = func() (identity.Address, bool) { return referrer.Certificate.GetAddress(), true }
+	source := Phone{host: f.host, config: creator, directory: f.phone.directory}
+	encoded, err := source.CreateReferral(bob.Certificate.GetAddress(), sampleNote)
+	require.NoError(f, err)
+	return encoded
+}
+
+// openReferredAttempt seals caller's invite for encoded, after edit, and opens it at the phone of f.
+func (f *fixture) openReferredAttempt(encoded []byte, caller Config, isWithheld bool, edit func(*referral)) (Caller, bool) {
+	parsed, _, err := f.phone.parseReferral(encoded)
+	require.NoError(f, err)
+	edit(parsed)
+	id := parsed.secret.deriveCallID()
+	_, parts, ok := sealInvite(id, &Attempt{referral: parsed, WithholdCallerID: isWithheld, Timeout: time.Minute}, &caller, f.random)
+	require.True(f, ok)
+	invite, ok := f.phone.openInvite(id, isWithheld, parts[0])
+	return invite.caller, ok
+}
+
+func TestReferralAuthenticatesTheCallerAndTheReferrer(t *testing.T) {
+	f, _ := newRegisteredFixture(t)
+	encoded, keep := f.referToPhone(referrer), func(*referral) {}
+	origin := &incoming.Referral{Referrer: referrer.Certificate.GetAddress(), Note: sampleNote}
+	caller, ok := f.openReferredAttempt(encoded, alice, false, keep)
+	require.True(t, ok)
+	require.Equal(t, Caller{ID: alice.PrivateKey.GetID(), DisplayName: "Alice", Referral: origin}, caller)
+	caller, ok = f.openReferredAttempt(encoded, alice, true, keep)
+	require.True(t, ok)
+	require.Equal(t, Caller{Withheld: true, Referral: origin}, caller)
+
+	_, ok = f.openReferredAttempt(encoded, Config{PrivateKey: referrer.PrivateKey, Certificate: alice.Certificate}, false, keep)
+	require.False(t, ok, "the referrer presents another member's certificate")
+	_, ok = f.openReferredAttempt(f.referToPhone(alice), alice, false, keep)
+	require.False(t, ok, "another member has made the referral")
+	for name, edit := range map[string]func(*referral){
+		"another call ID": func(r *referral) { r.secret[0]++ },
+		"another note":    func(r *referral) { r.note[0]++ },
+		"an ordinary key": func(r *referral) { r.blindedKey = [32]byte(bob.PrivateKey.GetNoiseKey().Public) },
+	} {
+		_, ok = f.openReferredAttempt(encoded, alice, false, edit)
+		require.False(t, ok, name)
+	}
+}
+
+func TestReferralsShareNoBytesWithTheCalleeOrEachOther(t *testing.T) {
+	f, _ := newRegisteredFixture(t)
+	encoded, id := f.referToPhone(referrer), bob.PrivateKey.GetID()
+	for _, other := range [][]byte{id[:], bob.PrivateKey.GetNoiseKey().Public, f.referToPhone(referrer)} {
+		for offset := range len(other) - 8 { // The home, the group and its key generation take 6 bytes.
+			require.False(t, bytes.Contains(encoded, other[offset:offset+8]))
+		}
+	}
+}
+
+func TestReferredAttemptUsesTheReferrersBoxAndMayExceedTheLimit(t *testing.T) {
+	f, request := newRegisteredFixture(t)
+	encoded := f.referToPhone(referrer)
+	_, route, err := f.phone.parseReferral(encoded)
+	require.NoError(t, err)
+	f.phone.SetReservedCallCount(1)
+	_, err = f.phone.Call(f.now, Attempt{Referral: encoded})
+	require.ErrorIs(t, err, ErrTooManyCalls)
+	_, err = f.phone.Call(f.now, Attempt{Referral: encoded, IsAuxiliary: true})
+	require.NoError(t, err)
+	invite := f.takeSubmission(request, signaling.KindInvite)
+	require.Equal(t, route.box, invite.Callee)
+	require.EqualValues(t, formInvite, invite.Body[0])
+	_, err = f.phone.Call(f.now, Attempt{Referral: encoded, IsAuxiliary: true})
+	require.ErrorIs(t, err, ErrInvalidReferral, "the call ID is in use")
+}
+
+func FuzzParseReferral(f *testing.F) {
+	f.Add(append(make([]byte, 98), append([]byte{1}, make([]byte, 2+len(signaling.Box{}))...)...))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		fixture, _ := newRegisteredFixture(t)
+		if _, err := fixture.phone.Call(fixture.now, Attempt{Referral: append([]byte{}, encoded...)}); err == nil {
+			fixture.run(time.Second)
+		}
+	})
+}
