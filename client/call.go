@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/hotline"
 	"github.com/vanterra/mist/internal/protocol/sdpfilter"
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
@@ -17,7 +19,7 @@ const MaxDescriptionSize = phone.MaxDescriptionSize
 
 // DialOptions configures one call attempt.
 type DialOptions struct {
-	// Timeout is the time until OutcomeTimedOut. Zero means the maximum, two minutes.
+	// Timeout is the time until OutcomeTimedOut. Zero means the maximum, two minutes. It ends when a hotline queues the call.
 	Timeout time.Duration
 	// WithholdCallerID shows the callee only that the caller is a member. The description still reaches
 	// the callee, and its contents can identify the caller.
@@ -27,8 +29,10 @@ type DialOptions struct {
 // Call is one call, from its first invite to its end.
 type Call struct {
 	phone *Phone
-	id    phone.CallID
-	peer  Peer
+	// firstID is that of the invite. It differs from id after a hotline's queue.
+	firstID    CallID
+	peer       Peer
+	isCallback bool
 
 	ringing, decided, done chan struct{}
 	// released is closed when the peer knows of the end, or the core has given up telling it.
@@ -37,6 +41,7 @@ type Call struct {
 	reverted chan struct{}
 
 	// Phone.mutex guards the fields below.
+	id        phone.CallID
 	result    Result
 	endReason Reason
 	isCutOff  bool
@@ -62,12 +67,20 @@ type Call struct {
 	hasWithdrawnOffer bool
 	// updateResult receives the end of the pending Update.
 	updateResult chan *phone.Event
+	// invitation is set at a caller until the outcome, and queue while it waits at a hotline.
+	invitation *invitation
+	queue      *queue
+	// queueChanged is closed and replaced when queueStatus changes.
+	queueStatus  QueueStatus
+	queueChanged chan struct{}
+	// referralKey names the call to the hotline of peer.
+	referralKey hotline.Key
 }
 
 func (p *Phone) addCall(id phone.CallID, peer Peer) *Call {
 	call := &Call{
-		phone: p, id: id, peer: peer, offers: make(chan []byte, 1), reverted: make(chan struct{}, 1),
-		silenceChanged: make(chan struct{}), messageArrived: make(chan struct{}),
+		phone: p, id: id, firstID: CallID(id), peer: peer, offers: make(chan []byte, 1), reverted: make(chan struct{}, 1),
+		silenceChanged: make(chan struct{}), messageArrived: make(chan struct{}), queueChanged: make(chan struct{}),
 		ringing: make(chan struct{}), decided: make(chan struct{}), done: make(chan struct{}), released: make(chan struct{}),
 	}
 	p.calls[id] = call
@@ -97,7 +110,9 @@ func (p *Phone) Dial(ctx context.Context, callee Address, description []byte, op
 			return err
 		}
 		call = p.addCall(id, Peer{Address: callee})
-		call.filter = filter
+		if call.filter = filter; !hotline.IsMessage(description) {
+			call.invitation = &invitation{offer: bytes.Clone(description), isWithheld: options.WithholdCallerID}
+		}
 		p.goroutines.Go(func() {
 			if waitForSignal(ctx, call.decided) != nil {
 				_ = call.Cancel() // It fails if the outcome came first, which then stands.
@@ -109,7 +124,7 @@ func (p *Phone) Dial(ctx context.Context, callee Address, description []byte, op
 }
 
 // GetID returns the ID that the peer has too, and that a [CallReport] of this attempt would have.
-func (c *Call) GetID() CallID { return CallID(c.id) }
+func (c *Call) GetID() CallID { return c.firstID }
 
 // GetPeer returns the other party. For an outgoing call only its Address is set.
 func (c *Call) GetPeer() Peer { return c.peer }
@@ -218,6 +233,9 @@ func (c *Call) ReportGone() error { return c.runOperation((*phone.Phone).ReportG
 // Cancel abandons an outgoing attempt. It returns ErrCallState if the call has connected meanwhile.
 func (c *Call) Cancel() error {
 	return c.runOperation(func(core *phone.Phone, now clock.Time, id phone.CallID) error {
+		if c.queue != nil {
+			return c.hangUp(core, now, id)
+		}
 		if c.result.Outcome == "" && len(c.queuedEvents) > 0 { // Only the core knows of the answer.
 			c.queuedEvents = nil
 			c.handleEvent(&phone.Event{Kind: phone.EventOutcome, Outcome: phone.OutcomeRejected, Reason: phone.ReasonCancelled})
@@ -234,8 +252,16 @@ func (c *Call) Cancel() error {
 // Nil therefore does not mean that the peer knows. The network stores the end, and a peer that has missed it gets it when it next sends,
 // which it does at least every 50 s, also after Close, Logout or Suspend of this phone.
 func (c *Call) HangUp(ctx context.Context) error {
-	_ = c.runOperation((*phone.Phone).Hangup) // It fails only for a call that has ended.
+	_ = c.runOperation(c.hangUp) // It fails only for a call that has ended.
 	return waitForSignal(ctx, c.released)
+}
+
+func (c *Call) hangUp(core *phone.Phone, now clock.Time, id phone.CallID) error {
+	if c.queue == nil {
+		return core.Hangup(now, id)
+	}
+	c.endInQueue(now, OutcomeRejected, ReasonCancelled)
+	return nil
 }
 
 func (c *Call) runOperation(operation func(*phone.Phone, clock.Time, phone.CallID) error) error {

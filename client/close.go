@@ -48,6 +48,10 @@ func (p *Phone) closeWithCause(cause error) (err error) {
 func (p *Phone) hangUpAll(timeout time.Duration) {
 	var calls []phone.CallID
 	_ = p.runStep(func(now clock.Time) error {
+		p.hotline.operator.flushCount++ // The hotline gets the phone's state at its next login.
+		for len(p.hotline.queuedCalls) > 0 {
+			p.hotline.queuedCalls[0].endInQueue(now, OutcomeRejected, ReasonPowerOff)
+		}
 		for id, call := range p.calls {
 			calls = append(calls, id)
 			if call.result.Outcome == OutcomeConnected {

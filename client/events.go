@@ -3,10 +3,15 @@ package client
 import (
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/hotline"
 )
 
 func newPeer(caller phone.Caller) Peer {
-	return Peer{Address: Address{caller.GetAddress()}, DisplayName: caller.DisplayName, IsWithheld: caller.Withheld}
+	peer := Peer{Address: Address{caller.GetAddress()}, DisplayName: caller.DisplayName, IsWithheld: caller.Withheld}
+	if caller.Referral != nil {
+		peer.Hotline = Address{caller.Referral.Referrer}
+	}
+	return peer
 }
 
 func (p *Phone) screenCaller(_ *phone.Phone, caller phone.Caller) phone.Screening {
@@ -14,10 +19,14 @@ func (p *Phone) screenCaller(_ *phone.Phone, caller phone.Caller) phone.Screenin
 	if p.options.ScreenCall != nil {
 		verdict = p.options.ScreenCall(newPeer(caller))
 	}
+	screening := verdict.getScreening()
 	if verdict == VerdictRing && len(p.incoming.channel) == cap(p.incoming.channel) {
-		return phone.ScreeningBusy
+		screening = phone.ScreeningBusy
 	}
-	return verdict.getScreening()
+	if caller.Referral != nil {
+		return p.screenReferral(&caller, screening)
+	}
+	return screening
 }
 
 func (v Verdict) getScreening() phone.Screening {
@@ -41,8 +50,15 @@ func adaptPreview(previewCall func(caller Peer) Verdict) func(phone.Caller) phon
 }
 
 func (p *Phone) handleRing(now clock.Time, event *phone.Event) {
+	isAdmitted, isCallback := p.admitHotlineRing(now, event)
+	if !isAdmitted {
+		return
+	}
 	call := p.addCall(event.Call, newPeer(event.Caller))
-	call.description, call.isUnanswered = event.Data, true
+	call.description, call.isUnanswered, call.isCallback = event.Data, true, isCallback
+	if referral := event.Caller.Referral; referral != nil {
+		call.noteReferredRing(hotline.ParseNote(referral.Note))
+	}
 	close(call.ringing)
 	if !p.incoming.trySend(call.GetID(), call) { // Several calls rang in one step, after screenCaller saw room for one.
 		_ = p.core.RejectBusy(now, event.Call) // It fails only for a call that has ended.
@@ -77,8 +93,7 @@ func (c *Call) handleEvent(event *phone.Event) {
 		close(c.silenceChanged)
 		c.isPeerSilent, c.silenceChanged = event.Kind == phone.EventPeerSilent, make(chan struct{})
 	case phone.EventMessage:
-		close(c.messageArrived)
-		c.messageArrived = make(chan struct{})
+		c.signalMessage()
 	case phone.EventUpdateOffered:
 		c.queueOffer(event.Data)
 	case phone.EventUpdateWithdrawn:
@@ -98,12 +113,20 @@ func (c *Call) handleEvent(event *phone.Event) {
 	}
 }
 
+func (c *Call) signalMessage() {
+	close(c.messageArrived)
+	c.messageArrived = make(chan struct{})
+}
+
 // setResult keeps the first result.
 func (c *Call) setResult(result Result) {
-	if c.result.Outcome == "" {
-		c.result = result
-		close(c.decided)
+	if c.result.Outcome != "" {
+		return
 	}
+	if c.result, c.invitation = result, nil; !c.peer.Hotline.IsZero() {
+		c.noteReferredResult()
+	}
+	close(c.decided)
 }
 
 func (c *Call) setEndReason(reason Reason) {

@@ -37,6 +37,8 @@ func (c *Call) SendMessage(message []byte) error {
 		}
 		mustWait := c.isUnanswered && sdpfilter.HasCandidate(message) || !c.isUnanswered && len(c.heldMessages) > 0
 		switch {
+		case c.invitation != nil:
+			return c.sendBeforeOutcome(now, message)
 		case !mustWait || len(message) > MaxMessageSize: // The core refuses the latter.
 			return c.phone.core.SendMessage(now, c.id, message)
 		case c.endReason != "":
@@ -60,7 +62,7 @@ func (c *Call) sendHeldMessages(now clock.Time) {
 // takeMessage skips a message of which the filter has removed the only candidate. It returns none during a directoryCheck that
 // the message or an earlier description needs.
 func (c *Call) takeMessage(now clock.Time) (message []byte, exists bool, err error) {
-	for len(c.queuedEvents) == 0 {
+	for len(c.queuedEvents) == 0 && c.queue == nil {
 		if c.uncheckedMessage == nil || c.endReason != "" {
 			if message, exists, err = c.phone.core.TakeMessage(c.id); !exists {
 				return nil, false, err

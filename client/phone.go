@@ -47,6 +47,9 @@ type Options struct {
 	// That saves their detour and works in a network without one, but it shows the phone's address to the
 	// other party, even one who never answers. Set it only if the user accepts that. See journal/relayed-media.md.
 	DirectMedia bool
+	// ServesHotline passes the requests of a hotline's operators, callers and standby to Incoming. Only `mist hotline` can answer
+	// them, so any other phone refuses them without a ring. See journal/hotline.md.
+	ServesHotline bool
 	// Region restricts the phone to the listed portals of the named region, and those of its portal links. Empty means the nearest region.
 	Region string
 	// UnlistedOnly keeps the phone from contacting any listed portal, which would show the access network that it uses mist. It is off
@@ -101,6 +104,7 @@ type Phone struct {
 	reports       reportQueue
 	waiters       []*waiter
 	renewal       renewal
+	hotline       hotlineState
 	unlisted      unlistedPortals
 	connection
 }
@@ -148,6 +152,7 @@ func newPhone(store *store, certificate identity.Certificate, options Options, e
 		SendMappingProbe:    p.sendMappingProbe,
 		IsPortalProbed:      p.isPortalProbed,
 		ScreenCaller:        p.screenCaller,
+		GetReferrer:         p.getReferrer,
 		NeedsDirectory:      p.needsDirectory,
 		ReloadCertificate:   p.reloadCertificate,
 		ReadWallClock:       time.Now,
@@ -193,6 +198,7 @@ func (p *Phone) runStep(operation func(now clock.Time) error) error {
 	p.advanceBlockCheck(now)
 	p.advanceRenewal(now)
 	p.handleEvents(now)
+	p.advanceHotline(now)
 	p.advanceHomeSearch(now)
 	p.advanceListedCheck(now)
 	p.advanceCalls(now)
@@ -212,7 +218,7 @@ func (p *Phone) getNextStepTime(now clock.Time) clock.Time {
 	if len(p.waiters) > 0 && p.reports.hasReportSince(now.Add(-timing.ReportAcknowledgmentWait)) {
 		interval = timing.ChannelPollInterval
 	}
-	return min(p.core.GetNextTimer(), p.lifecycle.GetNextTimer(), now.Add(interval))
+	return min(p.core.GetNextTimer(), p.lifecycle.GetNextTimer(), p.getHotlineTimer(now), now.Add(interval))
 }
 
 // handleEvents returns when neither the core nor the lifecycle has anything left to do at now.
@@ -254,7 +260,7 @@ func (p *Phone) handleEvent(now clock.Time, event *phone.Event) {
 	case phone.EventRing:
 		p.handleRing(now, event)
 	default:
-		if call := p.calls[event.Call]; call != nil {
+		if call := p.calls[event.Call]; !p.handleHotlineEvent(now, event) && call != nil {
 			call.queueEvent(now, event)
 		}
 	}

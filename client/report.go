@@ -92,6 +92,10 @@ func (p *Phone) AcknowledgeDroppedCalls(count int) error {
 }
 
 func (p *Phone) handleReport(now clock.Time, event *phone.Event) {
+	if event.Caller.Referral != nil { // The hotline has kept that caller for another operator.
+		p.core.AcknowledgeCall(now, event.Call)
+		return
+	}
 	report := CallReport{ID: CallID(event.Call), Caller: newPeer(event.Caller), Time: event.Time, State: ReportMissed}
 	if event.IsUnconfirmed {
 		report.State = ReportUnconfirmed

@@ -8,6 +8,8 @@ type Peer struct {
 	DisplayName string
 	// IsWithheld means that the caller is a member who withheld the caller ID.
 	IsWithheld bool
+	// Hotline is set for a call that this phone gets as an operator. The caller has dialed that address, and does not know this phone's.
+	Hotline Address
 }
 
 // Verdict is the decision of Options.ScreenCall.
@@ -78,6 +80,14 @@ const (
 	ReasonDenied Reason = "denied"
 	// ReasonLoggedOut means that this phone logged out.
 	ReasonLoggedOut Reason = "logged_out"
+	// ReasonQueueFull means that a hotline has no room for another caller.
+	ReasonQueueFull Reason = "queue_full"
+	// ReasonHotlineClosed means that no operator of a hotline is signed in and reachable.
+	ReasonHotlineClosed Reason = "hotline_closed"
+	// ReasonQueueTimeout means that no operator of a hotline answered within an hour.
+	ReasonQueueTimeout Reason = "queue_timeout"
+	// ReasonCallbackRequested means that Phone.RequestCallback has replaced the call.
+	ReasonCallbackRequested Reason = "callback_requested"
 	// ReasonPowerOff means that this phone was closed, or that its login was abandoned.
 	ReasonPowerOff Reason = "power_off"
 )

@@ -65,6 +65,8 @@ type Status struct {
 	// DroppedCallCount is the number of attempts whose CallReport the network had no room for. Tell the user, and then
 	// call [Phone.AcknowledgeDroppedCalls].
 	DroppedCallCount int
+	// Operator is zero until [Phone.SetOperatorState].
+	Operator OperatorStatus
 }
 
 // GetStatus returns the current status, and a channel that is closed when it next changes.
@@ -115,7 +117,7 @@ func (p *Phone) deriveStatus() Status {
 		UsesUnlistedPortals: p.transportName != "" && p.unlisted.current != nil,
 		IsTraceable:         p.transportName != "" && p.isTraceable(), DroppedCallCount: int(p.reports.droppedCount),
 	}
-	if state == lifecycle.StateOffline {
+	if status.Operator = p.store.state.Operator.OperatorStatus; state == lifecycle.StateOffline {
 		return status
 	}
 	status.IsLinkTooSlow, status.MembershipExpiry = p.core.IsLinkTooSlow(), p.renewal.expiryWarning

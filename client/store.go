@@ -39,6 +39,8 @@ type deviceState struct {
 	Ends []byte `json:"ends,omitempty"`
 	// Block is zero unless the phone has used unlisted portals.
 	Block savedBlock `json:"block,omitzero"`
+	// Operator is zero unless the phone has signed in at a hotline.
+	Operator savedOperator `json:"operator,omitzero"`
 	// ShownCalls and RecentRequests are what earlier releases saved about their last calls and registrations.
 	ShownCalls     json.RawMessage `json:"shown_calls,omitempty"`
 	RecentRequests json.RawMessage `json:"recent_requests,omitempty"`

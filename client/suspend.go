@@ -9,6 +9,7 @@ import (
 	"github.com/vanterra/mist/internal/core/phone/lifecycle"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/push"
+	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
 // Errors of [Phone.Suspend] and [Phone.SetPushSubscription].
@@ -79,6 +80,8 @@ func (p *Phone) Suspend(ctx context.Context, subscription PushSubscription) erro
 	if err := cmp.Or(err, ctx.Err()); err != nil {
 		return err
 	}
+	resumeReports := p.flushReports(ctx, min(timing.OperatorFlushTimeout, getDeadline(ctx, 0).Sub(0)/4))
+	defer resumeReports()
 	return p.runLifecycleOperation(ctx, func(now clock.Time, handleResult lifecycle.ResultHandler) *lifecycle.Operation {
 		return p.lifecycle.Suspend(now, *parsed, getDeadline(ctx, now), handleResult)
 	})

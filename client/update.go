@@ -15,6 +15,9 @@ import (
 func (c *Call) Update(ctx context.Context, description []byte) (answer []byte, err error) {
 	result := make(chan *phone.Event, 1)
 	err = c.phone.runFilteredStep(&c.filter, description, func(now clock.Time, description []byte) error {
+		if c.queue != nil {
+			return ErrCallState
+		}
 		if len(c.queuedEvents) > 0 { // The answer to an earlier offer may be among them.
 			return phone.ErrUpdatePending
 		}

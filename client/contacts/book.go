@@ -150,9 +150,10 @@ func (b *Book) DescribePolicy() string {
 
 // ScreenCall ignores a caller and never rejects one, because any reply shows that the phone is on.
 func (b *Book) ScreenCall(caller client.Peer) client.Verdict {
-	isIgnored := b.IgnoresWithheld()
+	isPrivate := caller.Hotline.IsZero() // An operator takes the calls of strangers and withheld callers.
+	isIgnored := isPrivate && b.IgnoresWithheld()
 	if !caller.IsWithheld {
-		isIgnored = b.IsBlocked(caller.Address) || b.ContactsOnly && b.FindName(caller.Address) == ""
+		isIgnored = b.IsBlocked(caller.Address) || isPrivate && b.ContactsOnly && b.FindName(caller.Address) == ""
 	}
 	if isIgnored {
 		return client.VerdictIgnore

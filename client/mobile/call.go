@@ -17,13 +17,19 @@ type Peer struct {
 	// DisplayName is certified, but several members may have the same one.
 	DisplayName string
 	IsWithheld  bool
+	// Hotline is the address of the hotline, for a call that this phone gets as its operator.
+	Hotline string
 }
 
 func convertPeer(peer client.Peer) *Peer {
-	if peer.IsWithheld {
-		return &Peer{IsWithheld: true}
+	return &Peer{Address: convertAddress(peer.Address), DisplayName: peer.DisplayName, IsWithheld: peer.IsWithheld, Hotline: convertAddress(peer.Hotline)}
+}
+
+func convertAddress(address client.Address) string {
+	if address.IsZero() {
+		return ""
 	}
-	return &Peer{Address: peer.Address.String(), DisplayName: peer.DisplayName}
+	return address.String()
 }
 
 // convertDescription replaces invalid UTF-8, of which Objective-C would make a nil string.
@@ -35,6 +41,7 @@ var lastCallNumber atomic.Int64
 
 // Call is one call, from its first invite to its end.
 type Call struct {
+	phone  *Phone
 	call   *client.Call
 	number int64
 	// offerResolved receives a value when the application has responded to an EventOffer.
@@ -42,8 +49,8 @@ type Call struct {
 	hasOffer      atomic.Bool
 }
 
-func newCall(call *client.Call) *Call {
-	return &Call{call: call, number: lastCallNumber.Add(1), offerResolved: make(chan struct{}, 1)}
+func (p *Phone) newCall(call *client.Call) *Call {
+	return &Call{phone: p, call: call, number: lastCallNumber.Add(1), offerResolved: make(chan struct{}, 1)}
 }
 
 // Dial starts an attempt that offers a session description, and returns at once, or after the wake of a suspended phone. Its outcome is
@@ -53,14 +60,20 @@ func (p *Phone) Dial(address, offer string, withholdCallerID bool, timeoutMillis
 	if err != nil {
 		return nil, err
 	}
+	options := client.DialOptions{Timeout: convertTimeout(timeoutMillis), WithholdCallerID: withholdCallerID}
+	return p.startCall(func() (*client.Call, error) {
+		return p.phone.Dial(context.Background(), callee, []byte(offer), options)
+	})
+}
+
+func (p *Phone) startCall(dial func() (*client.Call, error)) (*Call, error) {
 	p.dialMutex.Lock()
 	defer p.dialMutex.Unlock()
-	options := client.DialOptions{Timeout: convertTimeout(timeoutMillis), WithholdCallerID: withholdCallerID}
-	dialed, err := p.phone.Dial(context.Background(), callee, []byte(offer), options)
+	dialed, err := dial()
 	if err != nil {
 		return nil, addCode(err)
 	}
-	call := newCall(dialed)
+	call := p.newCall(dialed)
 	p.goroutines.Go(func() { p.forwardOutgoingEvents(call) })
 	return call, nil
 }

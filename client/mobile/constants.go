@@ -30,22 +30,42 @@ const (
 
 // The results of Call.GetEndReason.
 const (
-	ReasonCancelled        = string(client.ReasonCancelled)
-	ReasonDeclined         = string(client.ReasonDeclined)
-	ReasonWithheldRefused  = string(client.ReasonWithheldRefused)
-	ReasonUnsupportedMedia = string(client.ReasonUnsupportedMedia)
-	ReasonCalleeBusy       = string(client.ReasonCalleeBusy)
-	ReasonOverload         = string(client.ReasonOverload)
-	ReasonUnavailable      = string(client.ReasonUnavailable)
-	ReasonCrossed          = string(client.ReasonCrossed)
-	ReasonTimeout          = string(client.ReasonTimeout)
-	ReasonHangup           = string(client.ReasonHangup)
-	ReasonPeerHangup       = string(client.ReasonPeerHangup)
-	ReasonGone             = string(client.ReasonGone)
-	ReasonSuperseded       = string(client.ReasonSuperseded)
-	ReasonDenied           = string(client.ReasonDenied)
-	ReasonLoggedOut        = string(client.ReasonLoggedOut)
-	ReasonPowerOff         = string(client.ReasonPowerOff)
+	ReasonCancelled         = string(client.ReasonCancelled)
+	ReasonDeclined          = string(client.ReasonDeclined)
+	ReasonWithheldRefused   = string(client.ReasonWithheldRefused)
+	ReasonUnsupportedMedia  = string(client.ReasonUnsupportedMedia)
+	ReasonCalleeBusy        = string(client.ReasonCalleeBusy)
+	ReasonOverload          = string(client.ReasonOverload)
+	ReasonUnavailable       = string(client.ReasonUnavailable)
+	ReasonCrossed           = string(client.ReasonCrossed)
+	ReasonTimeout           = string(client.ReasonTimeout)
+	ReasonHangup            = string(client.ReasonHangup)
+	ReasonPeerHangup        = string(client.ReasonPeerHangup)
+	ReasonGone              = string(client.ReasonGone)
+	ReasonSuperseded        = string(client.ReasonSuperseded)
+	ReasonDenied            = string(client.ReasonDenied)
+	ReasonLoggedOut         = string(client.ReasonLoggedOut)
+	ReasonQueueFull         = string(client.ReasonQueueFull)
+	ReasonHotlineClosed     = string(client.ReasonHotlineClosed)
+	ReasonQueueTimeout      = string(client.ReasonQueueTimeout)
+	ReasonCallbackRequested = string(client.ReasonCallbackRequested)
+	ReasonPowerOff          = string(client.ReasonPowerOff)
+)
+
+// The results of Call.GetQueueState.
+const (
+	QueueWaiting      = string(client.QueueWaiting)
+	QueueRinging      = string(client.QueueRinging)
+	QueueReconnecting = string(client.QueueReconnecting)
+)
+
+// The values of Status.OperatorState and Status.OperatorReason.
+const (
+	OperatorAvailable  = string(client.OperatorAvailable)
+	OperatorPaused     = string(client.OperatorPaused)
+	OperatorSignedOut  = string(client.OperatorSignedOut)
+	OperatorUnanswered = string(client.OperatorUnanswered)
+	OperatorNotListed  = string(client.OperatorNotListed)
 )
 
 // The values of CallReport.State.

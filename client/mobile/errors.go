@@ -58,6 +58,11 @@ const (
 	ErrorCallInProgress      = "call_in_progress"
 	ErrorSubscriptionGone    = "subscription_gone"
 	ErrorSuspendAbandoned    = "suspend_abandoned"
+	ErrorNotHotline          = "not_hotline"
+	ErrorNotOperator         = "not_operator"
+	ErrorOtherHotline        = "other_hotline"
+	ErrorCallerIDRequired    = "caller_id_required"
+	ErrorCallbacksFull       = "callbacks_full"
 	ErrorInvalidAddress      = "invalid_address"
 	ErrorTimeout             = "timeout"
 	ErrorOther               = "other"
@@ -123,6 +128,11 @@ var errorCodes = []struct {
 	{client.ErrCallInProgress, ErrorCallInProgress},
 	{client.ErrSubscriptionGone, ErrorSubscriptionGone},
 	{client.ErrSuspendAbandoned, ErrorSuspendAbandoned},
+	{client.ErrNotHotline, ErrorNotHotline},
+	{client.ErrNotOperator, ErrorNotOperator},
+	{client.ErrOtherHotline, ErrorOtherHotline},
+	{client.ErrCallerIDRequired, ErrorCallerIDRequired},
+	{client.ErrCallbacksFull, ErrorCallbacksFull},
 	{errInvalidAddress, ErrorInvalidAddress},
 	{context.DeadlineExceeded, ErrorTimeout},
 }

@@ -21,6 +21,8 @@ const (
 	// EventRinging reports that the callee of an outgoing call rings.
 	EventRinging   = "ringing"
 	EventConnected = "connected"
+	// EventQueue reports a change of Call.GetQueueState or Call.GetQueuePosition.
+	EventQueue = "queue"
 	// EventMessage has the peer's next Message.
 	EventMessage = "message"
 	// EventOffer has the peer's Offer. The next one waits for Call.AnswerUpdate or Call.RejectUpdate.
@@ -115,7 +117,7 @@ func (p *Phone) forwardEvents(statusChanged <-chan struct{}) {
 				incomingCalls = nil
 				continue
 			}
-			call := newCall(incoming)
+			call := p.newCall(incoming)
 			p.queueEvent(&Event{Kind: EventIncoming, Call: call})
 			p.goroutines.Go(func() { p.forwardCallEvents(call) })
 		}
@@ -147,7 +149,7 @@ func (p *Phone) forwardCallEvents(c *Call) {
 	reportConnected := sync.OnceFunc(func() { p.queueEvent(&Event{Kind: EventConnected, Call: c}) })
 	var receiver sync.WaitGroup
 	receiver.Go(func() { p.forwardMessages(c, reportConnected) })
-	<-c.call.Decided()
+	p.forwardQueueEvents(c)
 	if c.GetOutcome() == OutcomeConnected {
 		reportConnected()
 		p.forwardConnectedEvents(c)

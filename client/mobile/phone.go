@@ -202,6 +202,9 @@ type Status struct {
 	MembershipExpiry int64
 	// DroppedCallCount is the number of missed calls that have no report. It returns to zero at its acknowledgment.
 	DroppedCallCount int32
+	// These are the fields of client.OperatorStatus. They are empty until Phone.SetOperatorState.
+	OperatorHotline, OperatorState, OperatorReason string
+	IsOperatorConfirmed                            bool
 }
 
 // GetStatus returns the current status.
@@ -216,6 +219,9 @@ func convertStatus(status client.Status) *Status {
 		IsLinkTooSlow: status.IsLinkTooSlow, IsTraceable: status.IsTraceable, IsSubscriptionGone: status.IsSubscriptionGone,
 		DroppedCallCount: int32(min(status.DroppedCallCount, math.MaxInt32)), UsesUnlistedPortals: status.UsesUnlistedPortals,
 	}
+	operator := &status.Operator
+	converted.OperatorHotline, converted.OperatorState = convertAddress(operator.Hotline), string(operator.State)
+	converted.OperatorReason, converted.IsOperatorConfirmed = string(operator.Reason), operator.IsConfirmed
 	if !status.MembershipExpiry.IsZero() {
 		converted.MembershipExpiry = status.MembershipExpiry.Unix()
 	}

@@ -49,6 +49,10 @@ export type Reason =
   | "superseded"
   | "denied"
   | "logged_out"
+  | "queue_full"
+  | "hotline_closed"
+  | "queue_timeout"
+  | "callback_requested"
   | "power_off";
 
 /** An attempt that did not ring, or of which that is unknown. It comes again until it is acknowledged. */

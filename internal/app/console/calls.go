@@ -19,6 +19,7 @@ type trackedCall struct {
 	description                                                  string
 	isIncoming                                                   bool
 	hasReportedRinging, hasReportedConnected, hasReportedSilence bool
+	reportedQueueStatus                                          client.QueueStatus
 }
 
 // callNotice tells the session that call has changed.
@@ -34,6 +35,7 @@ func (s *session) watchCall(ctx context.Context, call *trackedCall) {
 	ringing, decided := call.Ringing(), call.Decided()
 	for notice := (callNotice{call: call}); ; {
 		_, silenceChanged := call.GetPeerSilence()
+		_, queueChanged := call.GetQueueStatus()
 		hasEnded := call.GetEndReason() != ""
 		select {
 		case s.callNotices <- notice:
@@ -52,6 +54,7 @@ func (s *session) watchCall(ctx context.Context, call *trackedCall) {
 		case notice.offer, notice.hasOffer = <-call.Offers():
 		case _, notice.isReverted = <-call.Reverted():
 		case <-silenceChanged:
+		case <-queueChanged:
 		case <-call.Done():
 		case <-ctx.Done():
 		}
@@ -83,12 +86,21 @@ func (s *session) trackCall(ctx context.Context, call *client.Call) *trackedCall
 	return tracked
 }
 
+func (s *session) trackOutgoingCall(ctx context.Context, call *client.Call, description string, isWithheld bool) {
+	tracked := s.trackCall(ctx, call)
+	if tracked.description, s.lastCallee = description, call.GetPeer().Address; isWithheld {
+		s.lastCallee = client.Address{}
+	}
+	s.emit(s.newCallEvent(eventCalling, tracked))
+}
+
 func (s *session) trackIncomingCall(ctx context.Context, call *client.Call) {
 	s.reportCalls()
 	s.isInputPaused = false // A woken phone rings before its login is acknowledged.
 	tracked := s.trackCall(ctx, call)
 	tracked.isIncoming, tracked.hasReportedRinging, s.lastCaller = true, true, call.GetPeer()
 	report := s.newCallEvent(eventIncoming, tracked)
+	report.IsCallback = call.IsCallback()
 	report.setDescription(call.GetPeerDescription())
 	s.emit(report)
 }
@@ -107,6 +119,7 @@ func (s *session) reportProgress(call *trackedCall) (hasEnded bool) {
 		}
 	default:
 	}
+	s.reportQueueStatus(call)
 	if isSilent, _ := call.GetPeerSilence(); isSilent != call.hasReportedSilence {
 		name := eventResponsive
 		call.hasReportedSilence = isSilent
@@ -141,7 +154,7 @@ func (s *session) newCallEvent(name eventName, call *trackedCall) *event {
 }
 
 func (s *session) newPeerEvent(name eventName, peer client.Peer) *event {
-	report := &event{Event: name, Address: peer.Address, DisplayName: peer.DisplayName, IsWithheld: peer.IsWithheld}
+	report := &event{Event: name, Address: peer.Address, DisplayName: peer.DisplayName, IsWithheld: peer.IsWithheld, Hotline: peer.Hotline}
 	if !peer.IsWithheld {
 		report.Contact = s.Contacts.GetBook().FindName(peer.Address)
 	}
@@ -182,11 +195,7 @@ func (s *session) placeCall(ctx context.Context, request *request) error {
 		call, err = s.Phone.Dial(ctx, callee, []byte(description), options)
 		return err
 	}
-	request.handleSuccess = func() {
-		tracked := s.trackCall(ctx, call)
-		tracked.description = description
-		s.emit(s.newCallEvent(eventCalling, tracked))
-	}
+	request.handleSuccess = func() { s.trackOutgoingCall(ctx, call, description, request.Withhold) }
 	if status, _ := s.Phone.GetStatus(); status.State != client.StateOnline && status.State != client.StateReconnecting {
 		return s.runWithPausedInput(request, dialCallee) // Dial may wait for a wake.
 	}
@@ -219,7 +228,9 @@ func (s *session) answerCall(ctx context.Context, request *request) error {
 		return errors.New("no incoming call is ringing")
 	}
 	description := s.chooseDescription(request)
-	call.description = description
+	if call.description = description; call.IsCallback() {
+		return s.acceptCallback(ctx, request, call)
+	}
 	return s.runInBackground(request, func() error { return call.Answer(ctx, []byte(description)) })
 }
 

@@ -41,6 +41,8 @@ type session struct {
 	callCount   int
 	// lastCaller is the peer of the last incoming call.
 	lastCaller client.Peer
+	// lastCallee is the peer of the last outgoing call, unless that withheld the caller ID.
+	lastCallee client.Address
 
 	// results carries the replies of commands that wait for the network.
 	results    chan result
@@ -145,6 +147,9 @@ func (s *session) reportStatus() <-chan struct{} {
 		s.emit(&event{Event: eventExpiring, Expiry: expiry.UTC()})
 	} else if expiry.IsZero() && !s.status.MembershipExpiry.IsZero() && status.State != client.StateOffline {
 		s.emit(&event{Event: eventRenewed})
+	}
+	if operator := status.Operator; operator != s.status.Operator {
+		s.emit(s.newOperatorEvent(operator))
 	}
 	if count := status.DroppedCallCount; count > 0 && s.emitReliably(&event{Event: eventDropped, Count: count}) {
 		_ = s.Phone.AcknowledgeDroppedCalls(count) // After Close, the next session reports them again.

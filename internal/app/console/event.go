@@ -34,6 +34,8 @@ const (
 	eventSilent     eventName = "peer_silent"
 	eventResponsive eventName = "peer_responsive"
 	eventEnded      eventName = "ended"
+	eventQueue      eventName = "queue"
+	eventOperator   eventName = "operator"
 	eventAddress    eventName = "address"
 	eventContacts   eventName = "contacts"
 	eventScreening  eventName = "screening"
@@ -50,7 +52,7 @@ type event struct {
 	Command string          `json:"command,omitempty"`
 	ID      json.RawMessage `json:"id,omitempty"`
 
-	// State is a client.State, or the client.ReportState of eventMissed.
+	// State is a client.State, or the state of a report, a queue or an operator.
 	State              string     `json:"state,omitempty"`
 	Region             string     `json:"region,omitempty"`
 	Transport          string     `json:"transport,omitempty"`
@@ -74,6 +76,10 @@ type event struct {
 	Outcome     client.Outcome `json:"outcome,omitempty"`
 	Reason      string         `json:"reason,omitempty"`
 	IsCutOff    bool           `json:"cut_off,omitempty"`
+	Hotline     client.Address `json:"hotline,omitzero"`
+	IsCallback  bool           `json:"callback,omitempty"`
+	Position    int            `json:"position,omitempty"`
+	IsConfirmed bool           `json:"confirmed,omitempty"`
 	Message     string         `json:"message,omitempty"`
 	// A description that is not UTF-8 is in BinaryDescription.
 	Description       string `json:"description,omitempty"`

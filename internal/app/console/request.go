@@ -96,6 +96,8 @@ var commandFields = map[string][]string{
 	"cancel":   {"call"},
 	"hangup":   {"call"},
 	"update":   {"call", "description"},
+	"callback": {"peer"},
+	"sign-in":  {"peer"},
 	"add":      {"name", "address"},
 	"remove":   {"name"},
 	"block":    {"peer"},

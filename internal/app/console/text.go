@@ -46,7 +46,7 @@ func formatEvent(e *event) string {
 		return "Your membership was renewed."
 	case eventOK:
 		return map[string]string{
-			"add": "Added.", "remove": "Removed.", "block": "Blocked.", "unblock": "Unblocked.", "withheld": "Saved.", "callers": "Saved.",
+			"add": "Added.", "remove": "Removed.", "block": "Blocked.", "unblock": "Unblocked.", "withheld": "Saved.", "callers": "Saved.", "callback": "The hotline will call you back.",
 			"add-portals": "Added.", "remove-portals": "Removed.",
 		}[e.Command]
 	case eventError:
@@ -56,7 +56,11 @@ func formatEvent(e *event) string {
 	case eventRinging:
 		return "Ringing."
 	case eventIncoming:
-		return fmt.Sprintf("\aIncoming call from %s%s\nType \"answer\", \"reject\" or \"block\".", formatPeer(e), formatDescription(e))
+		return formatIncomingCall(e)
+	case eventQueue:
+		return formatQueueStatus(e)
+	case eventOperator:
+		return formatOperatorStatus(e)
 	case eventMissed:
 		return formatMissedCall(e)
 	case eventDropped:
@@ -94,6 +98,17 @@ func formatEvent(e *event) string {
 	default:
 		return ""
 	}
+}
+
+func formatIncomingCall(e *event) string {
+	if e.IsCallback {
+		return fmt.Sprintf("\aCallback from the hotline %s\nType \"answer\" to reach an operator, or \"reject\" to withdraw your request.", formatPeer(e))
+	}
+	kind := "Incoming"
+	if !e.Hotline.IsZero() {
+		kind = "Hotline"
+	}
+	return fmt.Sprintf("\a%s call from %s%s\nType \"answer\", \"reject\" or \"block\".", kind, formatPeer(e), formatDescription(e))
 }
 
 func formatMissedCall(e *event) string {
@@ -166,21 +181,25 @@ func formatDescription(e *event) string {
 }
 
 var endReasonTexts = map[client.Reason]string{
-	client.ReasonCancelled:        "cancelled",
-	client.ReasonDeclined:         "declined",
-	client.ReasonUnsupportedMedia: "the other phone cannot use this kind of media",
-	client.ReasonWithheldRefused:  "the callee accepts no calls without caller ID",
-	client.ReasonCalleeBusy:       "busy",
-	client.ReasonOverload:         "the network is overloaded; try again later",
-	client.ReasonUnavailable:      "a part of the network is down; try again later",
-	client.ReasonCrossed:          "you called each other at the same time",
-	client.ReasonTimeout:          "no answer",
-	client.ReasonHangup:           "you hung up",
-	client.ReasonPeerHangup:       "the other party hung up",
-	client.ReasonGone:             "the other phone restarted or logged out",
-	client.ReasonSuperseded:       "another device took over your identity",
-	client.ReasonDenied:           "your membership ended",
-	client.ReasonLoggedOut:        "you logged out",
+	client.ReasonCancelled:         "cancelled",
+	client.ReasonDeclined:          "declined",
+	client.ReasonUnsupportedMedia:  "the other phone cannot use this kind of media",
+	client.ReasonWithheldRefused:   "the callee accepts no calls without caller ID",
+	client.ReasonCalleeBusy:        "busy",
+	client.ReasonOverload:          "the network is overloaded; try again later",
+	client.ReasonUnavailable:       "a part of the network is down; try again later",
+	client.ReasonCrossed:           "you called each other at the same time",
+	client.ReasonTimeout:           "no answer",
+	client.ReasonHangup:            "you hung up",
+	client.ReasonPeerHangup:        "the other party hung up",
+	client.ReasonGone:              "the other phone restarted or logged out",
+	client.ReasonSuperseded:        "another device took over your identity",
+	client.ReasonDenied:            "your membership ended",
+	client.ReasonQueueFull:         "the hotline's queue is full" + callbackHint,
+	client.ReasonHotlineClosed:     "the hotline is closed" + callbackHint,
+	client.ReasonQueueTimeout:      "no operator has answered within an hour" + callbackHint,
+	client.ReasonCallbackRequested: "you asked for a callback",
+	client.ReasonLoggedOut:         "you logged out",
 }
 
 func formatEnd(e *event) string {

@@ -1,0 +1,130 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/vanterra/mist/internal/core/phone"
+	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/crypt"
+	"github.com/vanterra/mist/internal/protocol/hotline"
+	"github.com/vanterra/mist/internal/protocol/timing"
+)
+
+// ErrNotHotline means that a request for a hotline has reached an ordinary phone.
+var ErrNotHotline = errors.New("the address is not that of a hotline")
+
+// hotlineState is a phone's state as a caller and an operator of hotlines. See journal/hotline.md.
+type hotlineState struct {
+	// attempts holds the handler of the events of each auxiliary attempt, until its outcome.
+	attempts    map[phone.CallID]func(now clock.Time, event *phone.Event)
+	queuedCalls []*Call
+	operator    operator
+}
+
+// CreateReferral returns the data with which a hotline lets one caller reach operator, once and without learning its address.
+// The operator's phone gets note, which the caller can neither read nor change.
+func (p *Phone) CreateReferral(operator Address, note [16]byte) (referral []byte, err error) {
+	err = p.runStep(func(clock.Time) (err error) {
+		referral, err = p.core.CreateReferral(operator.value, note)
+		return err
+	})
+	return referral, err
+}
+
+// DeriveKey returns a secret for purpose, which is the same on every device of the identity and reveals nothing about its key.
+func (p *Profile) DeriveKey(purpose string) [32]byte {
+	return (*crypt.Key)(p.privateKey[:]).Derive("application key", []byte(purpose))
+}
+
+// startAuxiliaryAttempt starts an attempt that the application does not see.
+func (p *Phone) startAuxiliaryAttempt(now clock.Time, attempt phone.Attempt, handleEvent func(clock.Time, *phone.Event)) (phone.CallID, error) {
+	attempt.IsAuxiliary = true
+	id, err := p.core.Call(now, attempt)
+	if err == nil {
+		if p.hotline.attempts == nil {
+			p.hotline.attempts = map[phone.CallID]func(clock.Time, *phone.Event){}
+		}
+		p.hotline.attempts[id] = handleEvent
+	}
+	return id, err
+}
+
+// handleHotlineEvent reports whether event belongs to an auxiliary attempt or to a queue, and so needs no other handler.
+func (p *Phone) handleHotlineEvent(now clock.Time, event *phone.Event) bool {
+	if handleEvent := p.hotline.attempts[event.Call]; handleEvent != nil {
+		if event.Kind == phone.EventOutcome {
+			delete(p.hotline.attempts, event.Call)
+		}
+		handleEvent(now, event)
+		return true
+	}
+	call := p.calls[event.Call]
+	if call == nil || call.endReason != "" {
+		return false
+	}
+	if call.queue == nil && call.invitation != nil && event.Kind == phone.EventOutcome && event.Outcome == phone.OutcomeConnected && hotline.IsMessage(event.Data) {
+		call.enterQueue(now)
+	}
+	if call.queue == nil {
+		return false
+	}
+	call.handleQueueEvent(now, event)
+	return true
+}
+
+// advanceHotline follows the events of a step, and handles those that it causes.
+func (p *Phone) advanceHotline(now clock.Time) {
+	for _, call := range slices.Clone(p.hotline.queuedCalls) {
+		call.advanceQueue(now)
+	}
+	p.advanceOperator(now)
+	p.handleEvents(now)
+}
+
+func (p *Phone) getHotlineTimer(now clock.Time) clock.Time {
+	next := clock.Never
+	for _, call := range p.hotline.queuedCalls {
+		if call.queue.rejoinTime > now {
+			next = min(next, call.queue.rejoinTime)
+		}
+	}
+	return next
+}
+
+// errNoVerdict means that a request may or may not have reached the hotline, and can be repeated.
+var errNoVerdict = errors.New("the hotline does not respond")
+
+// startRequest sends request as an invite, and passes the verdict in its answer to handleVerdict.
+func (p *Phone) startRequest(now clock.Time, address Address, request hotline.Message, handleVerdict func(clock.Time, hotline.Verdict, error)) (phone.CallID, error) {
+	attempt := phone.Attempt{Callee: address.value.ID, CalleeHome: address.value.Home, Description: request.Encode(), Timeout: timing.HotlineRequestTimeout}
+	return p.startAuxiliaryAttempt(now, attempt, func(now clock.Time, event *phone.Event) {
+		if event.Kind != phone.EventOutcome {
+			return
+		}
+		_ = p.core.Hangup(now, event.Call) // It fails unless the attempt has connected.
+		switch reply := hotline.Parse(event.Data); {
+		case reply.Kind == hotline.KindVerdict:
+			handleVerdict(now, reply.Verdict, nil)
+		case event.Outcome == phone.OutcomeConnected || event.Reason == phone.ReasonUnsupportedMedia || address.value.ID == new(p.store.profile.getPrivateKey()).GetID():
+			handleVerdict(now, 0, ErrNotHotline)
+		default:
+			handleVerdict(now, 0, fmt.Errorf("%w: %s", errNoVerdict, event.Reason))
+		}
+	})
+}
+
+// admitHotlineRing prepares the incoming call of event, and reports whether the application gets it.
+func (p *Phone) admitHotlineRing(now clock.Time, event *phone.Event) (isAdmitted, isCallback bool) {
+	if !hotline.IsMessage(event.Data) || p.options.ServesHotline {
+		return true, false
+	}
+	if hotline.Parse(event.Data).Kind == hotline.KindCallback && !event.Caller.Withheld && event.Caller.Referral == nil {
+		event.Data = nil
+		return true, true
+	}
+	p.core.AcknowledgeCall(now, event.Call)
+	_ = p.core.RejectMedia(now, event.Call) // It fails only for a call that has ended.
+	return false, false
+}

@@ -1,0 +1,256 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/vanterra/mist/internal/core/phone"
+	"github.com/vanterra/mist/internal/core/phone/lifecycle"
+	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/hotline"
+	"github.com/vanterra/mist/internal/protocol/identity"
+	"github.com/vanterra/mist/internal/protocol/timing"
+)
+
+// maxUnansweredRings is the number of consecutive calls of its hotline that time out before an operator's phone pauses.
+const maxUnansweredRings = 3
+
+// Errors of [Phone.SetOperatorState].
+var (
+	ErrNotOperator  = errors.New("the hotline's list of operators lacks this phone's address")
+	ErrOtherHotline = errors.New("the phone is signed in at another hotline; sign out there first")
+)
+
+// OperatorState is the state of a hotline's operator.
+type OperatorState string
+
+// The states. It is empty for a phone that has never signed in.
+const (
+	OperatorAvailable OperatorState = "available"
+	// OperatorPaused gets no calls, but keeps the hotline open for 15 minutes.
+	OperatorPaused    OperatorState = "paused"
+	OperatorSignedOut OperatorState = "signed_out"
+)
+
+var presences = map[OperatorState]hotline.Presence{
+	OperatorAvailable: hotline.PresenceAvailable, OperatorPaused: hotline.PresencePaused, OperatorSignedOut: hotline.PresenceSignedOut,
+}
+
+// OperatorReason is why an operator has a state that the user did not choose.
+type OperatorReason string
+
+const (
+	// OperatorUnanswered means that the phone has paused after three calls in a row that nobody answered.
+	OperatorUnanswered OperatorReason = "unanswered"
+	// OperatorNotListed means that the phone has signed out because the hotline does not list it, or is no hotline.
+	OperatorNotListed OperatorReason = "not_listed"
+)
+
+// OperatorStatus describes the phone as an operator.
+type OperatorStatus struct {
+	Hotline Address        `json:"hotline"`
+	State   OperatorState  `json:"state"`
+	Reason  OperatorReason `json:"reason,omitempty"`
+	// IsConfirmed is set once the hotline has State.
+	IsConfirmed bool `json:"confirmed,omitempty"`
+}
+
+// savedOperator is the part of deviceState that lets any process of a sleeping operator open its hotline's referrals.
+type savedOperator struct {
+	OperatorStatus
+	// LastSerial is that of the latest referral that has rung. No referral up to it rings again.
+	LastSerial      uint64 `json:"last_serial,string,omitempty"`
+	UnansweredCount int    `json:"unanswered_count,omitempty"`
+}
+
+// operator is the state of the reports to the hotline. At most one is in flight, so they arrive in order.
+type operator struct {
+	answeredKey hotline.Key
+	// confirmed is the latest report that the hotline has answered. It is repeated at refreshTime.
+	confirmed              hotline.Report
+	refreshTime, retryTime clock.Time
+	reportID               phone.CallID
+	isReporting            bool
+	// flushCount is positive during a suspension and from Close on. No report starts then.
+	flushCount int
+	// err is why the hotline has refused the latest report.
+	err error
+}
+
+// SetOperatorState signs in at a hotline, pauses or signs out. The state applies to the phone at once, and is kept in the
+// profile, so it lasts through Suspend and restarts. The method returns when the hotline has confirmed it. If ctx ends first,
+// the phone keeps trying whenever it is online.
+//
+// The hotline's calls arrive on Incoming with Peer.Hotline set. It learns when an available operator is in any call.
+func (p *Phone) SetOperatorState(ctx context.Context, address Address, state OperatorState) error {
+	if _, isValid := presences[state]; !isValid || address.IsZero() {
+		return fmt.Errorf("state is %q, expected %q, %q or %q with a hotline's address", state, OperatorAvailable, OperatorPaused, OperatorSignedOut)
+	}
+	o := &p.hotline.operator
+	err := p.runStep(func(now clock.Time) error {
+		saved := p.store.state.Operator
+		if saved.Hotline != address {
+			if presences[saved.State] != hotline.PresenceSignedOut {
+				return ErrOtherHotline
+			}
+			saved.LastSerial, o.answeredKey = 0, 0
+			_ = p.core.Hangup(now, o.reportID) // It fails unless a report to the other hotline is in flight.
+		}
+		o.err, o.retryTime = nil, 0
+		p.saveOperator(savedOperator{OperatorStatus: OperatorStatus{Hotline: address, State: state}, LastSerial: saved.LastSerial})
+		p.lifecycle.Wake(now)
+		return nil
+	})
+	if err == nil {
+		err = p.store.flushState()
+	}
+	for err == nil {
+		p.mutex.Lock()
+		status, changed, refusal := p.status, p.statusChanged, o.err
+		p.mutex.Unlock()
+		switch {
+		case status.Operator.IsConfirmed:
+			return refusal
+		case status.State == StateOffline:
+			return addStatusError(ErrNotOnline, status)
+		case waitForSignal(ctx, changed) != nil:
+			return fmt.Errorf("%w: %w, and the phone keeps trying", ctx.Err(), errNoVerdict)
+		}
+	}
+	return err
+}
+
+func (p *Phone) saveOperator(saved savedOperator) {
+	if saved != p.store.state.Operator {
+		p.store.state.Operator = saved
+		p.store.saveState()
+	}
+}
+
+func (p *Phone) getReferrer() (identity.Address, bool) {
+	address := p.store.state.Operator.Hotline
+	return address.value, !address.IsZero()
+}
+
+// screenReferral decides on a referred call, for which the application has chosen screening. The hotline passes a refused caller
+// on at once, and that caller cannot tell who has refused.
+func (p *Phone) screenReferral(caller *phone.Caller, screening phone.Screening) phone.Screening {
+	switch saved, serial := &p.store.state.Operator, hotline.ParseNote(caller.Referral.Note).Serial; {
+	case serial < saved.LastSerial:
+		return phone.ScreeningIgnore
+	case serial == saved.LastSerial: // The call that has rung still responds.
+		return phone.ScreeningBusy
+	case saved.State != OperatorAvailable:
+		p.hotline.operator.refreshTime = 0 // The hotline has an earlier state.
+		return phone.ScreeningBusy
+	case screening == phone.ScreeningIgnore:
+		return phone.ScreeningRefuse
+	default:
+		return screening
+	}
+}
+
+func (c *Call) noteReferredRing(note hotline.Note) {
+	saved := c.phone.store.state.Operator
+	c.referralKey, saved.LastSerial = note.Key, max(saved.LastSerial, note.Serial)
+	c.phone.saveOperator(saved)
+}
+
+func (c *Call) noteReferredResult() {
+	saved := c.phone.store.state.Operator
+	switch c.result.Outcome {
+	case OutcomeConnected:
+		saved.UnansweredCount, c.phone.hotline.operator.answeredKey = 0, c.referralKey
+	case OutcomeTimedOut:
+		if saved.UnansweredCount++; saved.UnansweredCount >= maxUnansweredRings && saved.State == OperatorAvailable {
+			saved.State, saved.Reason, saved.IsConfirmed = OperatorPaused, OperatorUnanswered, false
+		}
+	default:
+	}
+	c.phone.saveOperator(saved)
+}
+
+// deriveReport returns the phone's state, and whether that includes a referral that still rings.
+func (p *Phone) deriveReport() (report hotline.Report, isRinging bool) {
+	saved := &p.store.state.Operator
+	report = hotline.Report{Presence: presences[saved.State], LastSerial: saved.LastSerial, AnsweredKey: p.hotline.operator.answeredKey}
+	for _, call := range p.calls {
+		if isReferred := !call.peer.Hotline.IsZero(); call.endReason == "" && !call.isPeerSilent && (isReferred || saved.State == OperatorAvailable) {
+			report.IsBusy, isRinging = true, isRinging || isReferred && call.result.Outcome == ""
+		}
+	}
+	return report, isRinging
+}
+
+// isReportPending reports whether the phone can reach its hotline, and has news for it.
+func (p *Phone) isReportPending() bool {
+	saved := &p.store.state.Operator
+	if state := p.getState(); saved.Hotline.IsZero() || p.options.PreviewCall != nil || state != lifecycle.StateOnline {
+		return false
+	}
+	if !saved.IsConfirmed {
+		return true
+	}
+	report, isRinging := p.deriveReport()
+	previous := p.hotline.operator.confirmed
+	return !isRinging && report != previous && (saved.State != OperatorSignedOut || report.AnsweredKey != previous.AnsweredKey)
+}
+
+func (p *Phone) advanceOperator(now clock.Time) {
+	saved, o := &p.store.state.Operator, &p.hotline.operator
+	if saved.Hotline.IsZero() || o.isReporting || o.flushCount > 0 || now < o.retryTime {
+		return
+	}
+	report, isRinging := p.deriveReport()
+	isRefreshDue := now >= o.refreshTime && !isRinging && p.options.PreviewCall == nil && p.getState() == lifecycle.StateOnline
+	if !p.isReportPending() && !isRefreshDue {
+		return
+	}
+	address := saved.Hotline
+	id, err := p.startRequest(now, address, hotline.Message{Kind: hotline.KindReport, Report: report}, func(now clock.Time, verdict hotline.Verdict, err error) {
+		if o.isReporting = false; address == p.store.state.Operator.Hotline {
+			p.handleReportVerdict(now, report, verdict, err)
+		}
+	})
+	o.reportID, o.isReporting = id, err == nil
+	if errors.Is(err, ErrInvalidCallee) {
+		p.handleReportVerdict(now, report, 0, err)
+	}
+}
+
+func (p *Phone) handleReportVerdict(now clock.Time, report hotline.Report, verdict hotline.Verdict, err error) {
+	saved, o := p.store.state.Operator, &p.hotline.operator
+	if errors.Is(err, errNoVerdict) {
+		o.retryTime = now.Add(timing.QueueRetryInterval)
+		return
+	}
+	if err == nil && verdict != hotline.VerdictAccepted {
+		err = ErrNotOperator
+	}
+	if err != nil && saved.State != OperatorSignedOut {
+		saved.State, saved.Reason, o.err, report.Presence = OperatorSignedOut, OperatorNotListed, err, hotline.PresenceSignedOut
+	}
+	o.confirmed, o.refreshTime = report, now.Add(timing.OperatorReportInterval)
+	if saved.State == OperatorSignedOut {
+		o.refreshTime = clock.Never
+	}
+	saved.IsConfirmed = report.Presence == presences[saved.State]
+	p.saveOperator(saved)
+}
+
+// flushReports gives the operator's state up to timeout to reach its hotline. No report then runs until a call of the result.
+func (p *Phone) flushReports(ctx context.Context, timeout time.Duration) (resumeReports func()) {
+	o := &p.hotline.operator
+	if status, _ := p.GetStatus(); status.Operator.Hotline.IsZero() {
+		return func() {}
+	}
+	p.waitWhilePending(ctx, timeout, func(clock.Time) bool { return p.isReportPending() })
+	_ = p.runStep(func(now clock.Time) error { // It fails only for a closed phone.
+		o.flushCount++
+		_ = p.core.Hangup(now, o.reportID) // It fails unless a report is in flight.
+		return nil
+	})
+	return func() { _ = p.runStep(func(clock.Time) error { o.flushCount--; return nil }) }
+}

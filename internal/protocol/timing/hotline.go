@@ -1,0 +1,84 @@
+package timing
+
+import "time"
+
+// The timers of a hotline. Those that grow with a caller's position keep the frames for MaxQueueLength callers within the
+// hotline's quota, which is 100 a second.
+const (
+	// MaxQueueLength bounds the callers that wait at one hotline.
+	MaxQueueLength = 2000
+	// MaxHotlineWait is how long a caller may wait.
+	MaxHotlineWait = time.Hour
+	// QueueAbsenceTimeout is how long a hotline keeps the position of a caller that does not respond.
+	QueueAbsenceTimeout = 5 * time.Minute
+	// QueueJoinInterval paces new and returning callers. Each costs the hotline two or three frames.
+	QueueJoinInterval = 50 * time.Millisecond
+	// QueueRetryInterval separates the failed attempts of a caller or an operator to reach its hotline.
+	QueueRetryInterval = 2 * time.Second
+	// HotlineRequestTimeout is the timeout of each such attempt.
+	HotlineRequestTimeout = 30 * time.Second
+	// HotlineTick is the period at which a hotline runs its timers.
+	HotlineTick = 100 * time.Millisecond
+	// HotlineClosingDelay is how long callers stay in the queue of a hotline that has closed. A hotline that has lost its state
+	// hears from its operators before that.
+	HotlineClosingDelay = 2 * OperatorReportInterval
+
+	// DefaultOperatorRingTimeout is how long one operator rings.
+	DefaultOperatorRingTimeout = 20 * time.Second
+	// ReferralConfirmationTimeout is how long an operator stays reserved for a caller that has not confirmed its referral, has
+	// left, or has not reported the result after the ring timeout.
+	ReferralConfirmationTimeout = 5 * time.Second
+	// OperatorRingPause separates a ring that did not connect from the operator's next one.
+	OperatorRingPause = 2 * time.Second
+	// OperatorRetryDelay follows a referral that did not ring, and doubles with each further one up to MaxOperatorRetryDelay.
+	OperatorRetryDelay    = 15 * time.Second
+	MaxOperatorRetryDelay = 4 * time.Minute
+	// OperatorDeclineMemory is how long an operator is not offered a caller whom it has declined.
+	OperatorDeclineMemory = 2 * time.Minute
+	// OperatorReportInterval is the period at which an awake operator repeats its state.
+	OperatorReportInterval = time.Minute
+	// OperatorBusyTimeout is how long a hotline believes a report that an operator is in a call.
+	OperatorBusyTimeout = 2*OperatorReportInterval + HotlineRequestTimeout
+	// OperatorPauseLimit is how long a paused operator keeps the hotline open.
+	OperatorPauseLimit = 15 * time.Minute
+	// OperatorFlushTimeout is how long Suspend waits for the confirmation of an operator's state.
+	OperatorFlushTimeout = 3 * time.Second
+
+	// CallbackRingTimeout is how long a callback rings, and CallbackDialTimeout how long its user then has to dial.
+	CallbackRingTimeout = 40 * time.Second
+	CallbackDialTimeout = 15 * time.Second
+	// CallbackRetryDelay follows the first attempt of a callback, and doubles with each further one.
+	CallbackRetryDelay = 2 * time.Minute
+	// CallbackRetention is how long after its request a hotline remembers that a callback is complete.
+	CallbackRetention = 30 * 24 * time.Hour
+
+	// ReplicationInterval is the least time between two batches for a standby, and ReplicationHeartbeat the greatest.
+	ReplicationInterval  = 200 * time.Millisecond
+	ReplicationHeartbeat = time.Second
+	// StandbyTimeout is how long either instance waits for a batch, and how long a standby's attempt then waits before its takeover.
+	StandbyTimeout = 6 * time.Second
+	// TakeoverTimeout bounds a standby's login.
+	TakeoverTimeout = 20 * time.Second
+)
+
+// GetQueueCheckInterval returns how soon the caller at position notices that its hotline has restarted.
+func GetQueueCheckInterval(position int) time.Duration {
+	return min(max(time.Duration(position)*250*time.Millisecond, 3*time.Second), 40*time.Second)
+}
+
+// GetQueueRejoinDelay returns how long that caller then waits, so that callers return in order and at a bounded rate.
+func GetQueueRejoinDelay(position int) time.Duration {
+	return time.Duration(min(position, MaxQueueLength)) * (QueueJoinInterval + QueueJoinInterval/5)
+}
+
+// GetPositionUpdateInterval returns the least time between two updates of position.
+func GetPositionUpdateInterval(position int) time.Duration {
+	return min(time.Duration(position)*500*time.Millisecond, 2*time.Minute)
+}
+
+// GetQueueRecoveryTimeout returns how long a restarted hotline serves nobody behind the absent caller at position. That caller
+// may know an earlier, higher position.
+func GetQueueRecoveryTimeout(position int) time.Duration {
+	knownPosition := 2*position + 10
+	return 10*time.Second + GetQueueCheckInterval(knownPosition) + GetQueueRejoinDelay(knownPosition)
+}
