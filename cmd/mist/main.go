@@ -60,6 +60,7 @@ func newRootCommand() *cobra.Command {
 		newPhoneCommand(),
 		newWebCommand(),
 		newSIPGatewayCommand(),
+		newHotlineCommand(),
 		newPushGatewayCommand(),
 		newIssuerCommand(),
 		newPortalLinkCommand(),

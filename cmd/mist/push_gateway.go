@@ -1,24 +1,19 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"net"
-	"net/http"
 	"net/netip"
 	"runtime"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vanterra/mist/internal/app/pushgateway"
 	"github.com/vanterra/mist/internal/app/reachability"
 	"github.com/vanterra/mist/internal/config/servicefile"
-	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/router/erasure"
 	"github.com/vanterra/mist/internal/router/tuning"
 )
@@ -82,15 +77,4 @@ func listenOnAny(addresses []netip.AddrPort) (net.PacketConn, error) {
 		errs = append(errs, err)
 	}
 	return nil, errors.Join(errs...)
-}
-
-func serveMetrics(ctx context.Context, address netip.AddrPort, collector prometheus.Collector) error {
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(collector)
-	server := &http.Server{Addr: address.String(), Handler: promhttp.HandlerFor(registry, promhttp.HandlerOpts{}), ReadHeaderTimeout: timing.PushServiceTimeout}
-	context.AfterFunc(ctx, func() { _ = server.Close() })
-	if err := server.ListenAndServe(); !errors.Is(err, http.ErrServerClosed) {
-		return fmt.Errorf("--metrics: %w", err)
-	}
-	return nil
 }

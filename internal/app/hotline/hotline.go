@@ -1,0 +1,186 @@
+// Package hotline is `mist hotline`: a phone on the public SDK that keeps callers in a queue, and refers each to an operator.
+// It takes no part in their call. See docs/hotline.md.
+package hotline
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/vanterra/mist/client"
+	"github.com/vanterra/mist/client/contacts"
+	"github.com/vanterra/mist/internal/app/hotline/queue"
+	"github.com/vanterra/mist/internal/protocol/timing"
+)
+
+const (
+	// spareCallCount is the room for the calls of operators, callbacks, standbys and refused callers.
+	spareCallCount = 1024
+	// joinBurst is the number of callers that may arrive at once.
+	joinBurst = 40
+)
+
+// Config configures one instance of a hotline.
+type Config struct {
+	queue.Config
+	Profile  *client.Profile
+	Contacts *contacts.Store
+	// StandbyProfile is any other member, as which the instance follows the active one. If it is nil, a takeover ends Run.
+	StandbyProfile *client.Profile
+	// Options holds the phones' region and sockets.
+	Options client.Options
+	// Takeover makes the first login displace another instance.
+	Takeover bool
+	Logger   *slog.Logger
+	// ReportRole is called when the instance becomes active or a standby.
+	ReportRole func(Role)
+}
+
+// Validate checks the limits of the policy.
+func (c *Config) Validate() error {
+	switch {
+	case c.MaxWaiting < 1 || c.MaxWaiting > timing.MaxQueueLength:
+		return fmt.Errorf("--max-waiting is %d, expected 1 to %d", c.MaxWaiting, timing.MaxQueueLength)
+	case c.RingTimeout < time.Second || c.RingTimeout > timing.MaxAttempt:
+		return fmt.Errorf("--ring-timeout is %s, expected 1s to %s", c.RingTimeout, timing.MaxAttempt)
+	case c.WrapUpTime < 0 || c.WrapUpTime > time.Hour:
+		return fmt.Errorf("--wrap-up is %s, expected 0s to 1h", c.WrapUpTime)
+	case c.StandbyProfile != nil && c.StandbyProfile.GetAddress().HasSameKey(c.Profile.GetAddress()):
+		return errors.New("--standby-profile has the hotline's own identity, expected that of another member")
+	default:
+		return nil
+	}
+}
+
+// Hotline is one instance. The network's takeover makes at most one instance of an identity active.
+type Hotline struct {
+	config    Config
+	phone     *client.Phone
+	keys      keys
+	joinPacer *rate.Limiter
+	// operators is sorted. Neither they nor lastStandby wait for joinPacer.
+	operators   atomic.Pointer[[]string]
+	lastStandby atomic.Pointer[client.Address]
+
+	// mutex guards the fields below. It is never held during a call of the SDK.
+	mutex sync.Mutex
+	role  Role
+	table *queue.Table
+	// queue is nil unless the instance is active.
+	queue         *queue.Queue
+	counters      queue.Counters
+	sessions      map[queue.SessionID]*session
+	lastSessionID queue.SessionID
+	replicas      []*replica
+	store         store
+	// progress is closed and replaced when the store or a replica has advanced.
+	progress chan struct{}
+}
+
+// Open locks the profile and reads the hotline's state from it.
+func Open(config Config, operators []string) (*Hotline, error) {
+	if err := config.Validate(); err != nil {
+		return nil, err
+	}
+	h := &Hotline{
+		config: config, keys: keys(config.Profile.DeriveKey("hotline")), joinPacer: rate.NewLimiter(rate.Every(timing.QueueJoinInterval), joinBurst),
+		role: RoleStarting, sessions: map[queue.SessionID]*session{}, progress: make(chan struct{}), store: store{writeRequests: make(chan struct{}, 1)},
+	}
+	h.SetOperators(operators)
+	options := h.getPhoneOptions()
+	options.MaxCalls, options.ServesHotline, options.ScreenCall = uint16(config.MaxWaiting+spareCallCount), true, h.screenCall
+	var err error
+	if h.phone, err = client.Start(config.Profile, options); err != nil {
+		return nil, err
+	}
+	if h.table, err = readTable(config.Profile); err != nil {
+		return nil, errors.Join(err, h.phone.Close())
+	}
+	return h, nil
+}
+
+func (h *Hotline) getPhoneOptions() client.Options {
+	options := h.config.Options
+	// A hotline sends no session description, and discards those that it gets, so there is nothing to filter.
+	options.DirectMedia, options.Logger = true, h.config.Logger
+	return options
+}
+
+// SetOperators replaces the list of the operators' addresses.
+func (h *Hotline) SetOperators(addresses []string) {
+	sorted := slices.Sorted(slices.Values(addresses))
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.operators.Store(&sorted); h.queue != nil {
+		h.queue.SetOperators(time.Now(), sorted)
+	}
+}
+
+// screenCall defers the callers beyond the pace at which the phone's quota lets it answer. They repeat their invites.
+func (h *Hotline) screenCall(caller client.Peer) client.Verdict {
+	_, isOperator := slices.BinarySearch(*h.operators.Load(), caller.Address.String())
+	if standby := h.lastStandby.Load(); isOperator || standby != nil && *standby == caller.Address {
+		return client.VerdictRing
+	}
+	switch book := h.config.Contacts.GetBook(); {
+	case caller.IsWithheld && book.RefuseWithheld:
+		return client.VerdictReject
+	case !caller.IsWithheld && book.IsBlocked(caller.Address):
+		return client.VerdictIgnore
+	case h.joinPacer.Tokens() < 1:
+		return client.VerdictDefer
+	default:
+		return client.VerdictRing
+	}
+}
+
+// Run serves, or follows the active instance, until ctx ends. It then leaves the phone open for the process's exit: a hang-up to every
+// caller would exceed its quota, and the next instance's login tells them as much.
+func (h *Hotline) Run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var goroutines sync.WaitGroup
+	defer goroutines.Wait()
+	defer cancel()
+	goroutines.Go(func() { h.writeContinuously(ctx) })
+	err := h.logIn(ctx, h.config.Takeover)
+	for ctx.Err() == nil {
+		switch {
+		case err == nil:
+			err = h.serve(ctx)
+		case errors.Is(err, client.ErrSuperseded) && h.config.StandbyProfile != nil:
+			err = h.standBy(ctx)
+		case errors.Is(err, client.ErrSuperseded):
+			return fmt.Errorf("%w; pass --standby-profile to follow that instance, or --login to replace it", err)
+		default:
+			return err
+		}
+	}
+	return nil
+}
+
+func (h *Hotline) logIn(ctx context.Context, takeover bool) error {
+	if takeover {
+		return h.phone.Login(ctx)
+	}
+	return h.phone.Resume(ctx)
+}
+
+// setRole creates or discards the queue.
+func (h *Hotline) setRole(role Role) {
+	h.mutex.Lock()
+	h.role, h.queue = role, nil
+	if role == RoleActive {
+		h.queue = queue.New(time.Now(), h.config.Config, h.table, *h.operators.Load(), &h.counters)
+	}
+	h.mutex.Unlock()
+	if role != RoleStarting {
+		h.config.ReportRole(role)
+	}
+}

@@ -1,0 +1,170 @@
+package queue
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/vanterra/mist/internal/protocol/hotline"
+	"github.com/vanterra/mist/internal/protocol/timing"
+)
+
+// unreachableMissCount is the number of consecutive referrals without a ring from which an operator no longer keeps the hotline open.
+const unreachableMissCount = 3
+
+// operator is a member on the hotline's list.
+type operator struct {
+	OperatorRecord
+	// idleTime orders the free operators. A ring moves it too.
+	idleTime time.Time
+	// busyTime is until when the report of a call is believed, and readyTime when a pause after a call or ring ends.
+	busyTime, readyTime time.Time
+	// missCount is the number of referrals that have not rung since the operator's last report. It gets none until retryTime.
+	missCount   int
+	retryTime   time.Time
+	lastSerial  uint64
+	reservation *reservation
+}
+
+// OperatorState is how an operator counts in a Status.
+type OperatorState string
+
+// The states.
+const (
+	OperatorFree        OperatorState = "free"
+	OperatorRinging     OperatorState = "ringing"
+	OperatorBusy        OperatorState = "busy"
+	OperatorPaused      OperatorState = "paused"
+	OperatorUnreachable OperatorState = "unreachable"
+	OperatorSignedOut   OperatorState = "signed_out"
+)
+
+// OperatorStates lists them all.
+var OperatorStates = []OperatorState{OperatorFree, OperatorRinging, OperatorBusy, OperatorPaused, OperatorUnreachable, OperatorSignedOut}
+
+func (o *operator) getState(now time.Time) OperatorState {
+	switch {
+	case o.reservation != nil:
+		return OperatorRinging
+	case now.Before(o.busyTime):
+		return OperatorBusy
+	case o.Presence == hotline.PresenceSignedOut:
+		return OperatorSignedOut
+	case o.Presence == hotline.PresencePaused:
+		return OperatorPaused
+	case now.Before(o.retryTime):
+		return OperatorUnreachable
+	case now.Before(o.readyTime):
+		return OperatorBusy
+	default:
+		return OperatorFree
+	}
+}
+
+func (o *operator) load(now time.Time, record OperatorRecord) {
+	if record.IdleTime != o.IdleTime {
+		o.idleTime = now.Add(-getAge(now, record.IdleTime))
+	}
+	if o.OperatorRecord, o.busyTime = record, (time.Time{}); record.IsBusy {
+		o.busyTime = now.Add(timing.OperatorBusyTimeout)
+	}
+}
+
+func (o *operator) pauseAfterRing(now time.Time) {
+	o.idleTime, o.readyTime = now, now.Add(timing.OperatorRingPause)
+}
+
+func (o *operator) countMiss(now time.Time) {
+	o.retryTime = now.Add(min(timing.OperatorRetryDelay<<min(o.missCount, 8), timing.MaxOperatorRetryDelay))
+	o.missCount++
+}
+
+// SetOperators replaces the list. An operator who is removed gets no further call.
+func (q *Queue) SetOperators(now time.Time, addresses []string) {
+	previous := q.operators
+	q.operators = make(map[string]*operator, len(addresses))
+	for _, address := range addresses {
+		o := previous[address]
+		if o == nil {
+			record := q.table.operators[address]
+			record.Address, o = address, new(operator)
+			o.load(now, record)
+		}
+		q.operators[address] = o
+	}
+}
+
+// HandleReport applies the state of the operator with address.
+func (q *Queue) HandleReport(now time.Time, address string, report hotline.Report) hotline.Verdict {
+	o := q.operators[address]
+	if o == nil {
+		if record := q.table.operators[address]; record.Presence != hotline.PresenceSignedOut { // Its phone now signs out.
+			q.writeRecord(Record{Operator: &OperatorRecord{Address: address, Revision: max(record.Revision+1, now.UnixMicro())}})
+		}
+		return hotline.VerdictRefused
+	}
+	isNewAnswer := report.AnsweredKey != 0 && report.AnsweredKey != o.AnsweredKey
+	hasEndedCall := !report.IsBusy && (o.IsBusy || isNewAnswer)
+	record := o.OperatorRecord
+	record.Presence, record.IsBusy, record.AnsweredKey = report.Presence, report.IsBusy, cmp.Or(report.AnsweredKey, o.AnsweredKey)
+	if hasEndedCall || report.Presence != o.Presence {
+		record.IdleTime = now.UnixMicro()
+	}
+	if record != o.OperatorRecord {
+		record.Revision = max(record.Revision+1, now.UnixMicro())
+		q.writeRecord(Record{Operator: &record})
+	}
+	o.load(now, record)
+	o.lastSerial, o.missCount, o.retryTime = max(o.lastSerial, report.LastSerial), 0, time.Time{}
+	if reserved := o.reservation; reserved != nil && reserved.serial != 0 && report.LastSerial >= reserved.serial {
+		if q.releaseOperator(o); !isNewAnswer {
+			o.pauseAfterRing(now)
+		}
+	}
+	if hasEndedCall {
+		o.readyTime = now.Add(q.config.WrapUpTime)
+	}
+	if isNewAnswer {
+		q.handleAnswer(now, report.AnsweredKey)
+	}
+	q.dispatchRequests(now)
+	return hotline.VerdictAccepted
+}
+
+// handleAnswer ends the request with key, which an operator has answered.
+func (q *Queue) handleAnswer(now time.Time, key hotline.Key) {
+	if q.table.requests[key].State >= StateCallback {
+		q.counters.CallbackAnsweredCount++
+	} else {
+		q.counters.countAnswer(getAge(now, int64(key)))
+	}
+	if r := q.findRequest(key); r != nil {
+		q.endRequest(r, hotline.VerdictAccepted)
+	}
+}
+
+// listFreeOperators returns first the one that has been idle longest.
+func (q *Queue) listFreeOperators(now time.Time) (free []*operator) {
+	for _, o := range q.operators {
+		if o.getState(now) == OperatorFree {
+			free = append(free, o)
+		}
+	}
+	slices.SortFunc(free, func(a, b *operator) int {
+		return cmp.Or(a.idleTime.Compare(b.idleTime), cmp.Compare(a.Address, b.Address))
+	})
+	return free
+}
+
+// isOpen reports whether an operator can be expected to take a caller.
+func (q *Queue) isOpen(now time.Time) bool {
+	for _, o := range q.operators {
+		switch {
+		case o.Presence == hotline.PresenceAvailable && (o.missCount < unreachableMissCount || !now.Before(o.retryTime)):
+			return true
+		case o.Presence == hotline.PresencePaused && (now.Before(o.busyTime) || now.Sub(o.idleTime) < timing.OperatorPauseLimit):
+			return true
+		}
+	}
+	return false
+}

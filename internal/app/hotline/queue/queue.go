@@ -1,0 +1,199 @@
+// Package queue is the state machine of a hotline: its callers, callbacks and operators. It has no sockets, goroutines or clock
+// reads. After each call of a [Queue] method, a driver handles [Queue.TakeEffects] and stores [Queue.TakeChanges].
+//
+// Nothing here is needed for safety. A caller's phone connects once, and an operator's phone refuses what it cannot take, so a
+// stale or lost state costs only time and order.
+package queue
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/vanterra/mist/internal/protocol/hotline"
+	"github.com/vanterra/mist/internal/protocol/timing"
+)
+
+// maxUpdatesPerTick bounds the messages that one Advance sends to callers, besides referrals.
+const maxUpdatesPerTick = 3
+
+// Config is a hotline's policy.
+type Config struct {
+	// MaxWaiting bounds the callers in the queue, without the callbacks.
+	MaxWaiting int
+	// RingTimeout is how long one operator rings, and WrapUpTime how long an operator gets no call after one.
+	RingTimeout, WrapUpTime time.Duration
+}
+
+// SessionID names one call of a caller to the hotline. It is never zero.
+type SessionID uint64
+
+// EffectKind is the type of an Effect.
+type EffectKind uint8
+
+// The kinds, each with the fields that it sets.
+const (
+	// EffectPosition tells a caller its ticket and position: Session, Key and Position.
+	EffectPosition EffectKind = iota + 1
+	// EffectReferral is EffectPosition, and refers the caller to the operator with Address, under Serial.
+	EffectReferral
+	// EffectVerdict is the last effect of a session: Session and Verdict.
+	EffectVerdict
+	// EffectCallback calls the member with Address, for the request with Key. HandleCallbackResult must follow.
+	EffectCallback
+)
+
+// Effect is an action of the driver.
+type Effect struct {
+	Kind     EffectKind
+	Session  SessionID
+	Key      hotline.Key
+	Position int
+	Address  string
+	Serial   uint64
+	Verdict  hotline.Verdict
+}
+
+// Queue is the state of the active instance of a hotline.
+type Queue struct {
+	config Config
+	table  *Table
+	// requests is ordered by key.
+	requests  []*request
+	sessions  map[SessionID]*request
+	operators map[string]*operator
+	lastKey   hotline.Key
+	// openTime is when the hotline was last open, or started.
+	openTime time.Time
+	counters *Counters
+	effects  []Effect
+	changes  []Record
+}
+
+// New returns the queue that continues from table. It serves nobody behind a caller who may still return.
+func New(now time.Time, config Config, table *Table, operators []string, counters *Counters) *Queue {
+	q := &Queue{config: config, table: table, sessions: map[SessionID]*request{}, openTime: now, counters: counters}
+	q.SetOperators(now, operators)
+	table.RemoveExpired(now)
+	for key := range table.requests {
+		q.loadRequest(now, key)
+	}
+	for index, r := range q.requests {
+		if !r.isCallback() {
+			r.holdTime = now.Add(timing.GetQueueRecoveryTimeout(index + 1))
+		}
+	}
+	return q
+}
+
+// TakeEffects removes and returns the pending effects.
+func (q *Queue) TakeEffects() (effects []Effect) {
+	effects, q.effects = q.effects, nil
+	return effects
+}
+
+// TakeChanges removes and returns the records that the queue has written to its table.
+func (q *Queue) TakeChanges() (changes []Record) {
+	changes, q.changes = q.changes, nil
+	return changes
+}
+
+func (q *Queue) writeRecord(record Record) {
+	if q.table.Merge(record) {
+		q.changes = append(q.changes, record)
+	}
+}
+
+// Merge applies a record of another instance.
+func (q *Queue) Merge(now time.Time, record Record) {
+	if !q.table.Merge(record) {
+		return
+	}
+	q.changes = append(q.changes, record)
+	if record.Request != nil {
+		q.loadRequest(now, record.Request.Key)
+	} else if o := q.operators[record.Operator.Address]; o != nil {
+		o.load(now, *record.Operator)
+	}
+}
+
+// Advance runs the timers. The driver calls it every timing.HotlineTick.
+func (q *Queue) Advance(now time.Time) {
+	for _, o := range q.operators {
+		if o.reservation != nil && !now.Before(o.reservation.deadline) {
+			q.releaseOperator(o)
+		}
+	}
+	if q.isOpen(now) {
+		q.openTime = now
+	}
+	q.expireRequests(now)
+	q.dispatchRequests(now)
+	q.sendPositions(now)
+}
+
+// dispatchRequests gives the first ready requests the operators that have been idle longest.
+func (q *Queue) dispatchRequests(now time.Time) {
+	free, position := q.listFreeOperators(now), 0
+	for _, r := range q.requests {
+		if len(free) == 0 || now.Before(r.holdTime) {
+			return
+		}
+		if r.hasPosition(now) {
+			position++
+		}
+		index := slices.IndexFunc(free, func(o *operator) bool { return !now.Before(r.declineExpiries[o.Address]) })
+		switch {
+		case index < 0:
+			continue
+		case r.isReadyForReferral(now):
+			q.referCaller(now, r, free[index], position)
+		case r.isReadyForCallback(now):
+			q.startCallback(now, r, free[index])
+		default:
+			continue
+		}
+		free = slices.Delete(free, index, index+1)
+	}
+}
+
+func (q *Queue) sendPositions(now time.Time) {
+	position, sentCount := 0, 0
+	for _, r := range q.requests {
+		if r.hasPosition(now) {
+			position++
+		}
+		isDue := position != r.sentPosition && now.Sub(r.sendTime) >= timing.GetPositionUpdateInterval(position)
+		if isDue && r.session != 0 && !r.isSilent {
+			q.sendStatus(now, r, Effect{Kind: EffectPosition, Position: position})
+			if sentCount++; sentCount == maxUpdatesPerTick {
+				return
+			}
+		}
+	}
+}
+
+func (q *Queue) sendStatus(now time.Time, r *request, effect Effect) {
+	effect.Session, effect.Key = r.session, r.key
+	r.sentPosition, r.sendTime, q.effects = effect.Position, now, append(q.effects, effect)
+}
+
+func (q *Queue) searchRequest(key hotline.Key) (index int, isFound bool) {
+	return slices.BinarySearchFunc(q.requests, key, func(r *request, key hotline.Key) int { return cmp.Compare(r.key, key) })
+}
+
+func (q *Queue) findRequest(key hotline.Key) *request {
+	if index, isFound := q.searchRequest(key); isFound {
+		return q.requests[index]
+	}
+	return nil
+}
+
+func (q *Queue) countRequests(condition func(*request) bool) (count int) {
+	for _, r := range q.requests {
+		if condition(r) {
+			count++
+		}
+	}
+	return count
+}

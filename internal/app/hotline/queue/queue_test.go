@@ -1,0 +1,170 @@
+package queue
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/mist/internal/protocol/hotline"
+	"github.com/vanterra/mist/internal/protocol/timing"
+)
+
+// script is a Queue with a clock.
+type script struct {
+	*testing.T
+	*Queue
+	now time.Time
+}
+
+// newScript signs in operators, one second apart.
+func newScript(t *testing.T, config Config, operators ...string) *script {
+	s := &script{t, New(testStartTime, config, NewTable(), testOperators, new(Counters)), testStartTime}
+	for _, address := range operators {
+		s.report(address, hotline.Report{Presence: hotline.PresenceAvailable})
+		s.run(time.Second)
+	}
+	return s
+}
+
+func (s *script) report(address string, report hotline.Report) {
+	s.HandleReport(s.now, address, report)
+}
+
+func (s *script) run(duration time.Duration) {
+	for endTime := s.now.Add(duration); s.now.Before(endTime); {
+		s.now = s.now.Add(timing.HotlineTick)
+		s.Advance(s.now)
+	}
+}
+
+func (s *script) takeEffects(kind EffectKind) (effects []Effect) {
+	for _, effect := range s.TakeEffects() {
+		if effect.Kind == kind {
+			effects = append(effects, effect)
+		}
+	}
+	return effects
+}
+
+func (s *script) takeEffect(kind EffectKind) Effect {
+	s.Helper()
+	effects := s.takeEffects(kind)
+	require.Len(s, effects, 1)
+	return effects[0]
+}
+
+func (s *script) join(session SessionID, kind EffectKind) Effect {
+	s.Helper()
+	s.Join(s.now, session, "", 0)
+	return s.takeEffect(kind)
+}
+
+func TestLongestIdleOperatorRingsAfterItsWrapUp(t *testing.T) {
+	s := newScript(t, Config{MaxWaiting: 5, RingTimeout: time.Minute, WrapUpTime: 10 * time.Second}, "third", "first")
+	referral := s.join(1, EffectReferral)
+	require.Equal(t, "third", referral.Address)
+	s.Leave(s.now, 1, true)
+	s.report("third", hotline.Report{Presence: hotline.PresenceAvailable, LastSerial: referral.Serial, AnsweredKey: referral.Key})
+	second := s.join(2, EffectReferral)
+	require.Equal(t, "first", second.Address)
+	s.HandleDialing(2, second.Serial)
+	s.join(3, EffectPosition)
+	s.run(10*time.Second - timing.HotlineTick)
+	require.Empty(t, s.takeEffects(EffectReferral))
+	s.run(timing.HotlineTick)
+	require.Equal(t, "third", s.takeEffect(EffectReferral).Address)
+	require.Equal(t, Counters{AnsweredCount: 1, WaitCounts: [...]uint64{1, 1, 1, 1, 1, 1, 1, 1, 1}}, *s.counters)
+}
+
+func TestDeclinedCallerDoesNotBlockTheQueue(t *testing.T) {
+	s := newScript(t, testConfig, "first")
+	referral := s.join(1, EffectReferral)
+	s.join(2, EffectPosition)
+	s.HandleResult(s.now, 1, referral.Serial, hotline.ResultDeclined)
+	s.run(timing.OperatorRingPause)
+	require.Equal(t, SessionID(2), s.takeEffect(EffectReferral).Session)
+}
+
+func TestUnreachableOperatorClosesTheHotlineUntilItsNextReport(t *testing.T) {
+	s := newScript(t, testConfig, "first")
+	referral := s.join(1, EffectReferral)
+	for index := range unreachableMissCount {
+		s.HandleDialing(1, referral.Serial)
+		s.run(testConfig.RingTimeout)
+		if s.HandleResult(s.now, 1, referral.Serial, hotline.ResultUnreachable); index < unreachableMissCount-1 {
+			s.run(timing.OperatorRetryDelay << index)
+			referral = s.takeEffect(EffectReferral)
+		}
+	}
+	require.Equal(t, hotline.VerdictClosed, s.join(2, EffectVerdict).Verdict)
+	s.report("first", hotline.Report{Presence: hotline.PresenceAvailable})
+	s.run(timing.OperatorRingPause)
+	require.Equal(t, SessionID(1), s.takeEffect(EffectReferral).Session)
+}
+
+func TestCallersFalseResultsCloseNothing(t *testing.T) {
+	s := newScript(t, testConfig, "first")
+	for session := range SessionID(10) {
+		s.HandleResult(s.now, session+1, s.join(session+1, EffectReferral).Serial, hotline.ResultUnreachable)
+		s.Leave(s.now, session+1, true)
+		s.run(timing.OperatorRingPause)
+	}
+}
+
+func TestWaitEndsAfterAnHourOrAfterTheLastOperator(t *testing.T) {
+	s := newScript(t, testConfig)
+	busy := hotline.Report{Presence: hotline.PresenceAvailable, IsBusy: true}
+	s.report("first", busy)
+	key := s.join(1, EffectPosition).Key
+	for range timing.MaxHotlineWait / time.Minute {
+		require.Empty(t, s.takeEffects(EffectVerdict))
+		s.report("first", busy)
+		s.run(time.Minute)
+	}
+	require.Equal(t, hotline.VerdictExpired, s.takeEffect(EffectVerdict).Verdict)
+	s.Join(s.now, 2, "", key)
+	require.Equal(t, hotline.VerdictExpired, s.takeEffect(EffectVerdict).Verdict)
+
+	s.join(3, EffectPosition)
+	s.report("first", hotline.Report{})
+	s.run(timing.HotlineClosingDelay)
+	require.Equal(t, hotline.VerdictClosed, s.takeEffect(EffectVerdict).Verdict)
+}
+
+func TestSpentTicketJoinsAtTheEnd(t *testing.T) {
+	s := newScript(t, testConfig)
+	s.report("first", hotline.Report{Presence: hotline.PresencePaused})
+	key := s.join(1, EffectPosition).Key
+	s.join(2, EffectPosition)
+	s.Leave(s.now, 1, true)
+	s.Join(s.now, 3, "", key)
+	require.Equal(t, 2, s.takeEffect(EffectPosition).Position)
+}
+
+func TestUnansweredCallbackIsRepeatedAndThenCounted(t *testing.T) {
+	s := newScript(t, testConfig)
+	require.Equal(t, hotline.VerdictRefused, s.RequestCallback(s.now, "", 0))
+	require.Equal(t, hotline.VerdictAccepted, s.RequestCallback(s.now, "member", 0))
+	s.now = s.now.Add(365 * 24 * time.Hour)
+	s.table.RemoveExpired(s.now)
+	s.Queue = New(s.now, testConfig, s.table, testOperators, s.counters)
+	s.report("first", hotline.Report{Presence: hotline.PresenceAvailable})
+	for index := range maxCallbackAttempts {
+		s.HandleCallbackResult(s.now, s.takeEffect(EffectCallback).Key, CallbackUnanswered)
+		s.now = s.now.Add(timing.CallbackRetryDelay << index)
+		s.Advance(s.now)
+	}
+	require.Empty(t, s.TakeEffects())
+	require.Equal(t, Counters{CallbackRequestedCount: 1, CallbackUnreachedCount: 1}, *s.counters)
+}
+
+// The quota of an identity is 100 frames a second. Each update replaces a probe, so the larger of the two rates counts.
+func TestFullQueueLeavesRoomInTheQuota(t *testing.T) {
+	var frameRate float64
+	for position := 1; position <= timing.MaxQueueLength; position++ {
+		frameRate += 1 / min(timing.GetPositionUpdateInterval(position), 4*timing.GetQueueCheckInterval(position)).Seconds()
+	}
+	require.Less(t, frameRate, maxUpdatesPerTick/timing.HotlineTick.Seconds())
+	require.LessOrEqual(t, frameRate+3/timing.QueueJoinInterval.Seconds(), 90.0)
+}

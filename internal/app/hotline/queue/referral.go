@@ -1,0 +1,80 @@
+package queue
+
+import (
+	"time"
+
+	"github.com/vanterra/mist/internal/protocol/hotline"
+	"github.com/vanterra/mist/internal/protocol/timing"
+)
+
+// reservation keeps an operator for one request.
+type reservation struct {
+	key hotline.Key
+	// serial is that of the referral, or zero while a callback rings.
+	serial   uint64
+	deadline time.Time
+	// hasCallerLeft makes the request count as abandoned, unless the operator reports that it has connected.
+	hasCallerLeft bool
+}
+
+// findReservation returns that for the request's referral, or nil.
+func (r *request) findReservation() *reservation {
+	if o := r.referralOperator; o != nil && o.reservation != nil && o.reservation.serial == r.referralSerial {
+		return o.reservation
+	}
+	return nil
+}
+
+func (q *Queue) referCaller(now time.Time, r *request, o *operator, position int) {
+	o.lastSerial = max(o.lastSerial+1, uint64(now.UnixMicro()))
+	o.reservation = &reservation{key: r.key, serial: o.lastSerial, deadline: now.Add(timing.ReferralConfirmationTimeout)}
+	r.referralSerial, r.referralOperator, r.referralTime = o.lastSerial, o, now
+	q.sendStatus(now, r, Effect{Kind: EffectReferral, Position: position, Address: o.Address, Serial: o.lastSerial})
+}
+
+func (q *Queue) releaseOperator(o *operator) {
+	if o.reservation.hasCallerLeft && o.AnsweredKey != o.reservation.key {
+		q.counters.AbandonedCount++
+	}
+	o.reservation = nil
+}
+
+// HandleDialing keeps the operator of the referral with serial for as long as it can ring.
+func (q *Queue) HandleDialing(session SessionID, serial uint64) {
+	if r := q.sessions[session]; r != nil && r.referralSerial == serial {
+		if reserved := r.findReservation(); reserved != nil {
+			reserved.deadline = r.referralTime.Add(q.config.RingTimeout + 2*timing.ReferralConfirmationTimeout)
+		}
+	}
+}
+
+// HandleResult follows the failure of the referral with serial. The caller keeps its position. Its word costs the operator
+// more than a short pause only after a whole ring timeout, which is no more than a call would.
+func (q *Queue) HandleResult(now time.Time, session SessionID, serial uint64, result hotline.Result) {
+	r := q.sessions[session]
+	if r == nil || serial == 0 || r.referralSerial != serial {
+		return
+	}
+	o, isReserved := r.referralOperator, r.findReservation() != nil
+	r.referralSerial, r.referralOperator = 0, nil
+	isEarly := now.Sub(r.referralTime) < q.config.RingTimeout
+	if result == hotline.ResultDeclined || result == hotline.ResultUnreachable && isEarly {
+		if r.declineExpiries == nil {
+			r.declineExpiries = map[string]time.Time{}
+		}
+		r.declineExpiries[o.Address] = now.Add(timing.OperatorDeclineMemory)
+	}
+	if result >= hotline.ResultNetworkFailure {
+		r.nextReferralTime = now.Add(timing.QueueRetryInterval)
+	}
+	if isReserved {
+		q.releaseOperator(o)
+		if result < hotline.ResultNetworkFailure {
+			o.pauseAfterRing(now)
+		}
+		if result == hotline.ResultUnreachable && !isEarly {
+			o.countMiss(now)
+		}
+	}
+	q.dispatchRequests(now)
+}

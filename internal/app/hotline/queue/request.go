@@ -1,0 +1,206 @@
+package queue
+
+import (
+	"slices"
+	"time"
+
+	"github.com/vanterra/mist/internal/protocol/hotline"
+	"github.com/vanterra/mist/internal/protocol/timing"
+)
+
+// request is a caller who waits, or a callback.
+type request struct {
+	key hotline.Key
+	// startTime is the origin of timing.MaxHotlineWait.
+	startTime time.Time
+	// session is zero while the caller is absent. absenceTime is when it became absent or silent.
+	session     SessionID
+	isSilent    bool
+	absenceTime time.Time
+	// holdTime is until when no later request is served, because this one's caller may be returning after a restart.
+	holdTime time.Time
+	// referralSerial is zero unless the caller has a referral, whose result it has not reported.
+	referralSerial   uint64
+	referralOperator *operator
+	referralTime     time.Time
+	// nextReferralTime follows a failure of the network.
+	nextReferralTime time.Time
+	// declineExpiries holds the operators that the request avoids, by address.
+	declineExpiries map[string]time.Time
+	sentPosition    int
+	sendTime        time.Time
+	callback
+}
+
+func (r *request) hasPosition(now time.Time) bool {
+	return !r.isCallback() || r.session != 0 || r.isRinging || !now.Before(r.retryTime)
+}
+
+func (r *request) isReadyForReferral(now time.Time) bool {
+	return r.session != 0 && !r.isSilent && r.referralSerial == 0 && !now.Before(r.nextReferralTime)
+}
+
+// loadRequest makes the queue agree with the table's record of key.
+func (q *Queue) loadRequest(now time.Time, key hotline.Key) *request {
+	q.lastKey = max(q.lastKey, key)
+	record, r := q.table.requests[key], q.findRequest(key)
+	switch {
+	case record.State == StateCallbackEnded || record.State == StateEnded:
+		if r != nil {
+			q.removeRequest(r, hotline.VerdictExpired)
+		}
+		return nil
+	case r == nil:
+		index, _ := q.searchRequest(key)
+		r = &request{key: key, startTime: now.Add(-getAge(now, int64(key))), absenceTime: now}
+		q.requests = slices.Insert(q.requests, index, r)
+	}
+	if record.AttemptCount > r.attemptCount {
+		r.attemptCount, r.retryTime = record.AttemptCount, now.Add(getCallbackRetryDelay(record.AttemptCount))
+	}
+	if r.address = record.Address; r.isCallback() {
+		r.holdTime = time.Time{}
+	}
+	return r
+}
+
+func (q *Queue) writeRequest(now time.Time, record RequestRecord) *request {
+	q.writeRecord(Record{Request: &record})
+	return q.loadRequest(now, record.Key)
+}
+
+func (q *Queue) drawKey(now time.Time) hotline.Key {
+	return max(q.lastKey+1, hotline.Key(now.UnixMicro()))
+}
+
+// endRequest spends the ticket of r, and gives its caller verdict.
+func (q *Queue) endRequest(r *request, verdict hotline.Verdict) {
+	record := RequestRecord{Key: r.key, State: StateEnded}
+	if r.isCallback() {
+		record.State = StateCallbackEnded
+	}
+	q.writeRecord(Record{Request: &record})
+	q.removeRequest(r, verdict)
+}
+
+func (q *Queue) removeRequest(r *request, verdict hotline.Verdict) {
+	q.dismissCaller(r, verdict)
+	index, _ := q.searchRequest(r.key)
+	q.requests = slices.Delete(q.requests, index, index+1)
+}
+
+func (q *Queue) dismissCaller(r *request, verdict hotline.Verdict) {
+	if r.session != 0 {
+		q.effects = append(q.effects, Effect{Kind: EffectVerdict, Session: r.session, Verdict: verdict})
+		q.detachSession(r)
+	}
+}
+
+func (q *Queue) detachSession(r *request) {
+	delete(q.sessions, r.session)
+	r.session, r.isSilent, r.referralSerial, r.referralOperator = 0, false, 0, nil
+}
+
+// Join adds the caller of session, whose first effect it causes. address is empty if the caller withholds it. ticketKey is that of
+// an authentic ticket, or zero. A caller with a ticket or a callback keeps that position, even if the queue is full or closed.
+func (q *Queue) Join(now time.Time, session SessionID, address string, ticketKey hotline.Key) {
+	r, verdict := q.admitCaller(now, address, ticketKey)
+	if r == nil {
+		q.effects = append(q.effects, Effect{Kind: EffectVerdict, Session: session, Verdict: verdict})
+		return
+	}
+	q.dismissCaller(r, hotline.VerdictExpired) // Its phone has left that call.
+	if r.isCallback() {
+		r.startTime = now
+		q.releaseCallbackOperator(r.key)
+	}
+	r.session, r.holdTime, r.sentPosition, q.sessions[session] = session, time.Time{}, 0, r
+	if q.dispatchRequests(now); r.sentPosition == 0 {
+		position := q.countRequests(func(other *request) bool { return other.key <= r.key && other.hasPosition(now) })
+		q.sendStatus(now, r, Effect{Kind: EffectPosition, Position: position})
+	}
+}
+
+func (q *Queue) admitCaller(now time.Time, address string, ticketKey hotline.Key) (*request, hotline.Verdict) {
+	if r := q.findRequest(ticketKey); r != nil {
+		return r, hotline.VerdictAccepted
+	}
+	_, isSpent := q.table.requests[ticketKey]
+	switch callback := q.findCallback(address); {
+	case ticketKey != 0 && getAge(now, int64(ticketKey)) >= timing.MaxHotlineWait:
+		return nil, hotline.VerdictExpired
+	case ticketKey != 0 && !isSpent: // The instance that issued it had not stored it.
+		return q.writeRequest(now, RequestRecord{Key: ticketKey, State: StateWaiting}), hotline.VerdictAccepted
+	case callback != nil && callback.session == 0 && q.isOpen(now):
+		return callback, hotline.VerdictAccepted
+	case !q.isOpen(now):
+		q.counters.ClosedCount++
+		return nil, hotline.VerdictClosed
+	case q.countRequests(func(r *request) bool { return !r.isCallback() }) >= q.config.MaxWaiting:
+		q.counters.FullCount++
+		return nil, hotline.VerdictFull
+	default:
+		return q.writeRequest(now, RequestRecord{Key: q.drawKey(now), State: StateWaiting}), hotline.VerdictAccepted
+	}
+}
+
+// Leave follows the end of session. isFinal means that its caller will not return: it has hung up, or is connected to its operator.
+func (q *Queue) Leave(now time.Time, session SessionID, isFinal bool) {
+	r := q.sessions[session]
+	if r == nil {
+		return
+	}
+	if r.isCallback() && r.referralSerial != 0 { // The operator's report tells whether it has connected.
+		r.retryTime = now.Add(getCallbackRetryDelay(r.attemptCount))
+	}
+	reserved := r.findReservation()
+	if reserved != nil {
+		reserved.deadline, reserved.hasCallerLeft = now.Add(timing.ReferralConfirmationTimeout), isFinal && !r.isCallback()
+	}
+	q.detachSession(r)
+	if r.absenceTime = now; isFinal && !r.isCallback() {
+		q.endRequest(r, hotline.VerdictAccepted)
+		if reserved == nil {
+			q.counters.AbandonedCount++
+		}
+	}
+}
+
+// SetSilent records whether the caller of session has stopped responding. It keeps its position meanwhile, and gets no operator.
+func (q *Queue) SetSilent(now time.Time, session SessionID, isSilent bool) {
+	if r := q.sessions[session]; r != nil && r.isSilent != isSilent {
+		r.isSilent, r.absenceTime = isSilent, now
+	}
+}
+
+// expireRequests ends the waits that have reached a limit.
+func (q *Queue) expireRequests(now time.Time) {
+	isClosed, sentCount := now.Sub(q.openTime) >= timing.HotlineClosingDelay, 0
+	for _, r := range slices.Clone(q.requests) {
+		verdict, counter := hotline.VerdictExpired, &q.counters.ExpiredCount
+		switch {
+		case r.isCallback() && r.session == 0:
+			q.expireCallback(now, r)
+			continue
+		case (r.session == 0 || r.isSilent) && now.Sub(r.absenceTime) >= timing.QueueAbsenceTimeout:
+			counter = &q.counters.AbandonedCount
+		case r.findReservation() != nil:
+			continue
+		case now.Sub(r.startTime) >= timing.MaxHotlineWait:
+		case isClosed && r.session != 0:
+			verdict, counter = hotline.VerdictClosed, &q.counters.ClosedCount
+		default:
+			continue
+		}
+		if r.session != 0 {
+			if sentCount++; sentCount > maxUpdatesPerTick {
+				return
+			}
+		}
+		if *counter++; r.isCallback() {
+			q.dismissCaller(r, verdict)
+		} else {
+			q.endRequest(r, verdict)
+		}
+	}
+}

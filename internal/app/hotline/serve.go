@@ -1,0 +1,141 @@
+package hotline
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"time"
+
+	"github.com/vanterra/mist/client"
+	"github.com/vanterra/mist/internal/app/hotline/queue"
+	"github.com/vanterra/mist/internal/protocol/hotline"
+	"github.com/vanterra/mist/internal/protocol/timing"
+)
+
+// term is one period in which the instance is active. Its goroutines end with it.
+type term struct {
+	*Hotline
+	ctx        context.Context
+	goroutines sync.WaitGroup
+}
+
+// serve runs one term, and returns why the phone has gone offline.
+func (h *Hotline) serve(ctx context.Context) error {
+	h.setRole(RoleActive)
+	defer h.setRole(RoleStarting)
+	ctx, cancel := context.WithCancel(ctx)
+	t := &term{Hotline: h, ctx: ctx}
+	defer t.goroutines.Wait()
+	defer cancel()
+	ticker := time.NewTicker(timing.HotlineTick)
+	defer ticker.Stop()
+	for {
+		status, statusChanged := h.phone.GetStatus()
+		if status.State == client.StateOffline {
+			return cmp.Or(status.Err, client.ErrNotOnline)
+		}
+		if status.DroppedCallCount > 0 {
+			_ = h.phone.AcknowledgeDroppedCalls(status.DroppedCallCount) // It fails only for a closed phone.
+		}
+		select {
+		case call, isOpen := <-h.phone.Incoming():
+			if isOpen {
+				t.handleCall(call)
+			}
+		case <-h.phone.MissedCalls(): // Its caller has asked for no callback.
+		case <-ticker.C:
+			t.updateQueue(h.queue.Advance)
+		case <-statusChanged:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// updateQueue runs update with exclusive access to the queue, and starts its effects and the storage of its changes.
+func (t *term) updateQueue(update func(now time.Time)) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	update(time.Now())
+	t.publishChanges(t.queue.TakeChanges())
+	for _, effect := range t.queue.TakeEffects() {
+		if effect.Kind == queue.EffectCallback {
+			t.goroutines.Go(func() { t.callBack(effect) })
+		} else {
+			t.sessions[effect.Session].addEffect(effect)
+		}
+	}
+}
+
+// handleCall changes the queue before it returns, so the order of the rings is that of the callers.
+func (t *term) handleCall(call *client.Call) {
+	var address string
+	if peer := call.GetPeer(); !peer.IsWithheld {
+		address = peer.Address.String()
+	}
+	description, verdict := call.GetPeerDescription(), hotline.VerdictRefused
+	request := hotline.Parse(description)
+	if request.Kind != hotline.KindReport {
+		t.joinPacer.Reserve()
+	}
+	switch {
+	case call.GetEndReason() != "":
+		return
+	case !hotline.IsMessage(description) || request.Kind == hotline.KindRejoin:
+		t.startSession(call, address, t.keys.openTicket(request.Ticket))
+		return
+	case request.Kind == hotline.KindStandby && t.keys.isStandbyProof(request.Data, address):
+		t.goroutines.Go(func() { t.serveStandby(call) })
+		return
+	case request.Kind == hotline.KindReport:
+		t.updateQueue(func(now time.Time) { verdict = t.queue.HandleReport(now, address, request.Report) })
+	case request.Kind == hotline.KindCallbackRequest:
+		t.updateQueue(func(now time.Time) {
+			verdict = t.queue.RequestCallback(now, address, t.keys.openTicket(request.Ticket))
+		})
+	}
+	t.goroutines.Go(func() {
+		// An operator repeats its report, so a failed storage need not stop the calls.
+		if verdict == hotline.VerdictAccepted && t.waitUntilStored(t.ctx) != nil && request.Kind == hotline.KindCallbackRequest {
+			_ = call.RejectBusy() // It fails only for a call that has ended.
+			return
+		}
+		t.answerCall(call, hotline.Message{Kind: hotline.KindVerdict, Verdict: verdict})
+		t.closeCall(call)
+	})
+}
+
+// answerCall returns when the call has connected or ended.
+func (t *term) answerCall(call *client.Call, answer hotline.Message) {
+	ctx, cancel := context.WithTimeout(t.ctx, timing.HotlineRequestTimeout)
+	defer cancel()
+	_ = call.Answer(ctx, answer.Encode()) // The call has ended after any error.
+}
+
+// closeCall follows the last message of call. Its peer hangs up on reading that, which a hang-up from here could overtake.
+func (t *term) closeCall(call *client.Call) {
+	select {
+	case <-call.Done():
+	case <-t.ctx.Done():
+	case <-time.After(timing.HotlineRequestTimeout):
+		_ = call.HangUp(t.ctx) // Its only error is that of the context.
+	}
+}
+
+func (t *term) callBack(effect queue.Effect) {
+	result := queue.CallbackUnanswered
+	address, _ := client.ParseAddress(effect.Address) // Dial refuses the zero address.
+	call, err := t.phone.Dial(t.ctx, address, hotline.Message{Kind: hotline.KindCallback}.Encode(), client.DialOptions{Timeout: timing.CallbackRingTimeout})
+	if err == nil {
+		defer t.closeCall(call)
+		switch outcome, _ := call.WaitOutcome(t.ctx); { // The end of the term leaves it unanswered.
+		case outcome.Outcome == client.OutcomeConnected || outcome.Reason == client.ReasonPeerHangup:
+			result = queue.CallbackAccepted
+		case outcome.Reason == client.ReasonDeclined:
+			result = queue.CallbackDeclined
+		}
+	}
+	if t.ctx.Err() == nil {
+		t.updateQueue(func(now time.Time) { t.queue.HandleCallbackResult(now, effect.Key, result) })
+	}
+}
