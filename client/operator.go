@@ -81,7 +81,7 @@ type operator struct {
 
 // SetOperatorState signs in at a hotline, pauses or signs out. The state applies to the phone at once, and is kept in the
 // profile, so it lasts through Suspend and restarts. The method returns when the hotline has confirmed it. If ctx ends first,
-// the phone keeps trying whenever it is online.
+// the phone keeps trying whenever it is online. Like Dial, it wakes a suspended phone.
 //
 // The hotline's calls arrive on Incoming with Peer.Hotline set. It learns when an available operator is in any call.
 func (p *Phone) SetOperatorState(ctx context.Context, address Address, state OperatorState) error {
@@ -137,13 +137,14 @@ func (p *Phone) getReferrer() (identity.Address, bool) {
 // screenReferral decides on a referred call, for which the application has chosen screening. The hotline passes a refused caller
 // on at once, and that caller cannot tell who has refused.
 func (p *Phone) screenReferral(caller *phone.Caller, screening phone.Screening) phone.Screening {
-	switch saved, serial := &p.store.state.Operator, hotline.ParseNote(caller.Referral.Note).Serial; {
+	saved, serial := &p.store.state.Operator, hotline.ParseNote(caller.Referral.Note).Serial
+	if report, _ := p.deriveReport(); serial > saved.LastSerial && (report.IsBusy || saved.State != OperatorAvailable) {
+		p.hotline.operator.refreshTime = 0 // The hotline has an earlier state.
+	}
+	switch {
 	case serial < saved.LastSerial:
 		return phone.ScreeningIgnore
-	case serial == saved.LastSerial: // The call that has rung still responds.
-		return phone.ScreeningBusy
-	case saved.State != OperatorAvailable:
-		p.hotline.operator.refreshTime = 0 // The hotline has an earlier state.
+	case serial == saved.LastSerial || saved.State != OperatorAvailable: // The call that has rung last must still get responses.
 		return phone.ScreeningBusy
 	case screening == phone.ScreeningIgnore:
 		return phone.ScreeningRefuse

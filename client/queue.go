@@ -177,7 +177,7 @@ func (c *Call) handleHotlineMessage(now clock.Time, message hotline.Message) {
 		c.endInQueue(now, OutcomeBusy, ReasonQueueFull)
 	case message.Kind == hotline.KindVerdict && message.Verdict == hotline.VerdictExpired:
 		c.endInQueue(now, OutcomeTimedOut, ReasonQueueTimeout)
-	case message.Kind == hotline.KindVerdict || q.position == 0:
+	case message.Kind == hotline.KindVerdict && message.Verdict != hotline.VerdictAccepted || q.position == 0:
 		c.endInQueue(now, OutcomeBusy, ReasonHotlineClosed)
 	}
 }

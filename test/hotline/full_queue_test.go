@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -80,7 +81,7 @@ func (f *fixture) countRefusals() map[string]float64 {
 	return counts
 }
 
-// BenchmarkFullQueue takes 11 minutes. The callers and the other phones run in the benchmark's process.
+// BenchmarkFullQueue takes 10 minutes. The callers and the other phones run in the benchmark's process.
 func BenchmarkFullQueue(b *testing.B) {
 	const pairCount, operatorCount, callDuration = 30, 30, 130 * time.Second
 	f := newFixture(b, clustertest.Start(b, cluster.Options{Topology: "small"}))
@@ -145,7 +146,13 @@ func BenchmarkFullQueue(b *testing.B) {
 		}
 	})
 	require.True(b, isFull)
-	runPhase("full", func() { <-time.After(3 * time.Minute) })
+	runPhase("full", func() { <-time.After(150 * time.Second) })
+	runPhase("pause", func() { // The hotline's phone then moves to new portals.
+		server.SendSignal(syscall.SIGSTOP)
+		<-time.After(15 * time.Second)
+		server.SendSignal(syscall.SIGCONT)
+		<-time.After(time.Minute)
+	})
 	runPhase("restart", func() {
 		server.Kill()
 		server.start()

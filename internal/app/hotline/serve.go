@@ -123,16 +123,19 @@ func (t *term) closeCall(call *client.Call) {
 }
 
 func (t *term) callBack(effect queue.Effect) {
-	result := queue.CallbackUnanswered
+	result := queue.CallbackNetworkFailure
 	address, _ := client.ParseAddress(effect.Address) // Dial refuses the zero address.
 	call, err := t.phone.Dial(t.ctx, address, hotline.Message{Kind: hotline.KindCallback}.Encode(), client.DialOptions{Timeout: timing.CallbackRingTimeout})
 	if err == nil {
 		defer t.closeCall(call)
-		switch outcome, _ := call.WaitOutcome(t.ctx); { // The end of the term leaves it unanswered.
+		outcome, _ := call.WaitOutcome(t.ctx) // It fails only at the end of the term.
+		switch status, _ := t.phone.GetStatus(); {
 		case outcome.Outcome == client.OutcomeConnected || outcome.Reason == client.ReasonPeerHangup:
 			result = queue.CallbackAccepted
 		case outcome.Reason == client.ReasonDeclined:
 			result = queue.CallbackDeclined
+		case status.State == client.StateOnline && outcome.Reason != client.ReasonOverload && outcome.Reason != client.ReasonUnavailable:
+			result = queue.CallbackUnanswered
 		}
 	}
 	if t.ctx.Err() == nil {

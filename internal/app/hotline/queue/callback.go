@@ -33,6 +33,8 @@ const (
 	CallbackUnanswered CallbackResult = iota
 	CallbackAccepted
 	CallbackDeclined
+	// CallbackNetworkFailure says nothing about the member, and so uses up no attempt.
+	CallbackNetworkFailure
 )
 
 func (c *callback) isCallback() bool { return c.address != "" }
@@ -60,8 +62,9 @@ func (q *Queue) RequestCallback(now time.Time, address string, ticketKey hotline
 	case address == "":
 		return hotline.VerdictRefused
 	case previous != nil && previous.attemptCount == 0:
+		previous.retryTime = time.Time{}
 		return hotline.VerdictAccepted
-	case previous != nil: // The new request gets all its attempts.
+	case previous != nil: // The new request gets all its attempts, so it needs a new record.
 		q.endRequest(previous, hotline.VerdictAccepted)
 	case q.countRequests((*request).isCallback) >= MaxCallbacks:
 		return hotline.VerdictFull
@@ -69,6 +72,9 @@ func (q *Queue) RequestCallback(now time.Time, address string, ticketKey hotline
 		q.counters.CallbackRequestedCount++
 	}
 	key := q.drawKey(now)
+	if previous != nil {
+		key = q.findUnusedKey(previous.key)
+	}
 	if ticketed != nil && !ticketed.isCallback() {
 		key = ticketKey
 	}
@@ -76,8 +82,15 @@ func (q *Queue) RequestCallback(now time.Time, address string, ticketKey hotline
 	return hotline.VerdictAccepted
 }
 
+// findUnusedKey returns the first key after key that has no record.
+func (q *Queue) findUnusedKey(key hotline.Key) hotline.Key {
+	for q.table.requests[key].State != 0 {
+		key++
+	}
+	return key
+}
+
 func (q *Queue) startCallback(now time.Time, r *request, o *operator) {
-	q.writeRequest(now, RequestRecord{Key: r.key, State: StateCallback, Address: r.address, AttemptCount: r.attemptCount + 1})
 	r.isRinging, o.reservation = true, &reservation{key: r.key, deadline: now.Add(timing.CallbackRingTimeout + timing.CallbackDialTimeout)}
 	q.effects = append(q.effects, Effect{Kind: EffectCallback, Key: r.key, Address: r.address})
 }
@@ -86,7 +99,10 @@ func (q *Queue) startCallback(now time.Time, r *request, o *operator) {
 func (q *Queue) HandleCallbackResult(now time.Time, key hotline.Key, result CallbackResult) {
 	r := q.findRequest(key)
 	if r != nil {
-		r.isRinging = false
+		r.isRinging, r.retryTime = false, now.Add(timing.CallbackRetryDelay)
+		if result != CallbackNetworkFailure {
+			q.writeRequest(now, RequestRecord{Key: key, State: StateCallback, Address: r.address, AttemptCount: r.attemptCount + 1})
+		}
 	}
 	if o := q.findCallbackOperator(key); o != nil && r != nil && result == CallbackAccepted {
 		o.reservation.deadline = now.Add(timing.CallbackDialTimeout)

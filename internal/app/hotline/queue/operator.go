@@ -96,6 +96,7 @@ func (q *Queue) SetOperators(now time.Time, addresses []string) {
 
 // HandleReport applies the state of the operator with address.
 func (q *Queue) HandleReport(now time.Time, address string, report hotline.Report) hotline.Verdict {
+	q.noteContact(now)
 	o := q.operators[address]
 	if o == nil {
 		if record := q.table.operators[address]; record.Presence != hotline.PresenceSignedOut { // Its phone now signs out.

@@ -69,7 +69,6 @@ func (m *model) checkEffects() {
 	for _, effect := range m.TakeEffects() {
 		if effect.Kind == EffectCallback {
 			require.True(m, m.owedCallbacks[effect.Address], "a callback needs a request")
-			m.callbackCounts[effect.Address]++
 			m.ringingCallbacks = append(m.ringingCallbacks, effect)
 			continue
 		}
@@ -174,6 +173,9 @@ func (m *model) finishCallback(result CallbackResult) {
 	if r := m.findRequest(effect.Key); r != nil && r.session == 0 && result == CallbackDeclined {
 		delete(m.owedCallbacks, effect.Address)
 	}
+	if result != CallbackNetworkFailure {
+		m.callbackCounts[effect.Address]++
+	}
 	if m.HandleCallbackResult(m.now, effect.Key, result); result == CallbackAccepted {
 		m.checkEffects()
 		m.addCaller(effect.Address)
@@ -236,7 +238,7 @@ func (m *model) listActions() map[string]func(*rapid.T) {
 			if len(m.ringingCallbacks) == 0 {
 				t.Skip("none rings")
 			}
-			m.finishCallback(CallbackResult(rapid.IntRange(0, 2).Draw(t, "result")))
+			m.finishCallback(CallbackResult(rapid.IntRange(0, 3).Draw(t, "result")))
 		},
 		"wait": func(t *rapid.T) {
 			m.advanceTime(rapid.SampledFrom([]time.Duration{timing.HotlineTick, 3 * time.Second, 30 * time.Second, 4 * time.Minute}).Draw(t, "duration"))

@@ -65,6 +65,8 @@ type Queue struct {
 	lastKey   hotline.Key
 	// openTime is when the hotline was last open, or started.
 	openTime time.Time
+	// contactTime is when a caller or an operator last reached the hotline.
+	contactTime time.Time
 	counters *Counters
 	effects  []Effect
 	changes  []Record
@@ -72,7 +74,7 @@ type Queue struct {
 
 // New returns the queue that continues from table. It serves nobody behind a caller who may still return.
 func New(now time.Time, config Config, table *Table, operators []string, counters *Counters) *Queue {
-	q := &Queue{config: config, table: table, sessions: map[SessionID]*request{}, openTime: now, counters: counters}
+	q := &Queue{config: config, table: table, sessions: map[SessionID]*request{}, openTime: now, contactTime: now, counters: counters}
 	q.SetOperators(now, operators)
 	table.RemoveExpired(now)
 	for key := range table.requests {

@@ -168,3 +168,36 @@ func TestFullQueueLeavesRoomInTheQuota(t *testing.T) {
 	require.Less(t, frameRate, maxUpdatesPerTick/timing.HotlineTick.Seconds())
 	require.LessOrEqual(t, frameRate+3/timing.QueueJoinInterval.Seconds(), 90.0)
 }
+
+func TestHotlinesOwnOutageEndsNoRequest(t *testing.T) {
+	s, available := newScript(t, testConfig), hotline.Report{Presence: hotline.PresenceAvailable}
+	s.report("first", hotline.Report{Presence: hotline.PresenceAvailable, IsBusy: true})
+	s.join(1, EffectPosition)
+	s.RequestCallback(s.now, "member", 0)
+	s.SetSilent(s.now, 1, true)
+	for range 2 * maxCallbackAttempts {
+		s.run(3 * time.Minute)
+		s.HandleCallbackResult(s.now, s.takeEffect(EffectCallback).Key, CallbackNetworkFailure)
+	}
+	for range timing.QueueAbsenceTimeout / time.Minute {
+		s.report("first", available)
+		s.run(time.Minute)
+		require.Equal(t, 1, s.GetStatus(s.now).WaitingCount)
+	}
+	s.report("first", available)
+	s.run(time.Second)
+	require.Equal(t, Counters{AbandonedCount: 1, CallbackRequestedCount: 1}, *s.counters)
+}
+
+func TestRepeatedCallbackRequestKeepsItsPosition(t *testing.T) {
+	s := newScript(t, testConfig, "first")
+	s.RequestCallback(s.now, "member", 0)
+	s.run(time.Second)
+	key := s.takeEffect(EffectCallback).Key
+	s.report("first", hotline.Report{Presence: hotline.PresencePaused})
+	s.HandleCallbackResult(s.now, key, CallbackUnanswered)
+	require.Equal(t, 1, s.join(1, EffectPosition).Position)
+	s.RequestCallback(s.now, "member", 0)
+	s.report("first", hotline.Report{Presence: hotline.PresenceAvailable})
+	s.takeEffect(EffectCallback)
+}

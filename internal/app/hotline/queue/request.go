@@ -104,6 +104,7 @@ func (q *Queue) detachSession(r *request) {
 // Join adds the caller of session, whose first effect it causes. address is empty if the caller withholds it. ticketKey is that of
 // an authentic ticket, or zero. A caller with a ticket or a callback keeps that position, even if the queue is full or closed.
 func (q *Queue) Join(now time.Time, session SessionID, address string, ticketKey hotline.Key) {
+	q.noteContact(now)
 	r, verdict := q.admitCaller(now, address, ticketKey)
 	if r == nil {
 		q.effects = append(q.effects, Effect{Kind: EffectVerdict, Session: session, Verdict: verdict})
@@ -173,6 +174,16 @@ func (q *Queue) SetSilent(now time.Time, session SessionID, isSilent bool) {
 	}
 }
 
+// noteContact follows evidence that the hotline is reachable. Without it, a caller's absence may be the hotline's own outage, and does not count.
+func (q *Queue) noteContact(now time.Time) {
+	if now.Sub(q.contactTime) >= timing.OperatorBusyTimeout {
+		for _, r := range q.requests {
+			r.absenceTime = now
+		}
+	}
+	q.contactTime = now
+}
+
 // expireRequests ends the waits that have reached a limit.
 func (q *Queue) expireRequests(now time.Time) {
 	isClosed, sentCount := now.Sub(q.openTime) >= timing.HotlineClosingDelay, 0
@@ -182,12 +193,12 @@ func (q *Queue) expireRequests(now time.Time) {
 		case r.isCallback() && r.session == 0:
 			q.expireCallback(now, r)
 			continue
-		case (r.session == 0 || r.isSilent) && now.Sub(r.absenceTime) >= timing.QueueAbsenceTimeout:
+		case (r.session == 0 || r.isSilent) && q.contactTime.Sub(r.absenceTime) >= timing.QueueAbsenceTimeout:
 			counter = &q.counters.AbandonedCount
 		case r.findReservation() != nil:
 			continue
 		case now.Sub(r.startTime) >= timing.MaxHotlineWait:
-		case isClosed && r.session != 0:
+		case isClosed && r.session != 0 && !r.isSilent:
 			verdict, counter = hotline.VerdictClosed, &q.counters.ClosedCount
 		default:
 			continue
