@@ -48,7 +48,7 @@ func (p *Phone) closeWithCause(cause error) (err error) {
 func (p *Phone) hangUpAll(timeout time.Duration) {
 	var calls []phone.CallID
 	_ = p.runStep(func(now clock.Time) error {
-		p.hotline.operator.flushCount++ // The hotline gets the phone's state at its next login.
+		p.hotline.operator.isClosing = true
 		for len(p.hotline.queuedCalls) > 0 {
 			p.hotline.queuedCalls[0].endInQueue(now, OutcomeRejected, ReasonPowerOff)
 		}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/core/phone/lifecycle"
@@ -73,8 +72,8 @@ type operator struct {
 	refreshTime, retryTime clock.Time
 	reportID               phone.CallID
 	isReporting            bool
-	// flushCount is positive during a suspension and from Close on. No report starts then.
-	flushCount int
+	// isClosing is set from Close on. The hotline then gets the phone's state at its next login.
+	isClosing bool
 	// err is why the hotline has refused the latest report.
 	err error
 }
@@ -201,7 +200,7 @@ func (p *Phone) isReportPending() bool {
 
 func (p *Phone) advanceOperator(now clock.Time) {
 	saved, o := &p.store.state.Operator, &p.hotline.operator
-	if saved.Hotline.IsZero() || o.isReporting || o.flushCount > 0 || now < o.retryTime {
+	if saved.Hotline.IsZero() || o.isReporting || o.isClosing || now < o.retryTime {
 		return
 	}
 	report, isRinging := p.deriveReport()
@@ -239,19 +238,4 @@ func (p *Phone) handleReportVerdict(now clock.Time, report hotline.Report, verdi
 	}
 	saved.IsConfirmed = report.Presence == presences[saved.State]
 	p.saveOperator(saved)
-}
-
-// flushReports gives the operator's state up to timeout to reach its hotline. No report then runs until a call of the result.
-func (p *Phone) flushReports(ctx context.Context, timeout time.Duration) (resumeReports func()) {
-	o := &p.hotline.operator
-	if status, _ := p.GetStatus(); status.Operator.Hotline.IsZero() {
-		return func() {}
-	}
-	p.waitWhilePending(ctx, timeout, func(clock.Time) bool { return p.isReportPending() })
-	_ = p.runStep(func(now clock.Time) error { // It fails only for a closed phone.
-		o.flushCount++
-		_ = p.core.Hangup(now, o.reportID) // It fails unless a report is in flight.
-		return nil
-	})
-	return func() { _ = p.runStep(func(clock.Time) error { o.flushCount--; return nil }) }
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/vanterra/mist/internal/core/phone/lifecycle"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/push"
-	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
 // Errors of [Phone.Suspend] and [Phone.SetPushSubscription].
@@ -67,7 +66,7 @@ func (p *Phone) SetPushSubscription(ctx context.Context, subscription PushSubscr
 // message and [Phone.Resume], the attempt that caused it rings.
 //
 // It first completes a download of the directory, and gives a renewal of the membership up to 20 s or half of
-// the time that ctx has left. It also waits until a hang-up or rejection has reached the peer's lighthouse, for up to 60 s or half of the rest.
+// the time that ctx has left. It also waits until a hang-up or rejection has reached the peer's lighthouse, and an operator's state its hotline, for up to 60 s or half of the rest.
 // It fetches the waiting reports, and sends the acknowledgments that the application has made by its end.
 // It does not complete while ScreenCall returns VerdictDefer for a caller who waits.
 //
@@ -80,8 +79,6 @@ func (p *Phone) Suspend(ctx context.Context, subscription PushSubscription) erro
 	if err := cmp.Or(err, ctx.Err()); err != nil {
 		return err
 	}
-	resumeReports := p.flushReports(ctx, min(timing.OperatorFlushTimeout, getDeadline(ctx, 0).Sub(0)/4))
-	defer resumeReports()
 	return p.runLifecycleOperation(ctx, func(now clock.Time, handleResult lifecycle.ResultHandler) *lifecycle.Operation {
 		return p.lifecycle.Suspend(now, *parsed, getDeadline(ctx, now), handleResult)
 	})

@@ -1,6 +1,7 @@
 package hotline
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"os"
@@ -159,13 +160,19 @@ func TestSleepingOperatorRingsInANewProcess(t *testing.T) {
 	service := pushtest.Start(t)
 	f := startFixture(t, cluster.Options{PushServices: []string{service.URL}})
 	operator, ctx := f.addOperators(1)[0], localphonetest.NewContext(t)
-	f.serve("--ring-timeout", time.Minute.String())
+	server := f.serve("--ring-timeout", time.Minute.String())
 	f.setState(client.OperatorAvailable, operator)
 	key, err := operator.GetVAPIDKey()
 	require.NoError(t, err)
-	for range 2 {
+	suspendOperator := func(timeout time.Duration) *pushtest.Subscription {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
 		subscription := service.Subscribe(key)
 		require.NoError(t, operator.Suspend(ctx, client.PushSubscription{Endpoint: subscription.Endpoint, PublicKey: subscription.PublicKey, AuthSecret: subscription.AuthSecret}))
+		return subscription
+	}
+	for range 2 {
+		subscription := suspendOperator(time.Minute)
 		require.NoError(t, operator.Close())
 		call := f.dial(f.logIn("Caller"), "offer", client.DialOptions{})
 		localphonetest.Receive(t, subscription.Messages)
@@ -173,6 +180,15 @@ func TestSleepingOperatorRingsInANewProcess(t *testing.T) {
 		require.NoError(t, operator.Resume(ctx))
 		hangUp(t, call, answerNext(t, operator, call, "offer"))
 	}
+
+	server.Kill()
+	ended, cancel := context.WithCancel(ctx)
+	cancel()
+	require.ErrorIs(t, operator.SetOperatorState(ended, f.address, client.OperatorPaused), context.Canceled)
+	suspendOperator(20 * time.Second) // It gives up on the report halfway.
+	server.start()
+	require.NoError(t, operator.Resume(ctx))
+	server.waitForStatus(func(s hotline.Status) bool { return s.Queue.OperatorCounts[queue.OperatorPaused] == 1 })
 }
 
 func TestReferralsCrossHomes(t *testing.T) {

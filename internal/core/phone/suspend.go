@@ -36,6 +36,7 @@ func (p *Phone) Suspend(now clock.Time, subscription push.Subscription) error {
 	if err := p.SetSubscription(now, subscription); err != nil {
 		return err
 	}
+	calls.endAuxiliaryCalls(now)
 	h := g.pushState
 	g.state, h.retransmitter = StateSuspending, retransmitter{timer: now}
 	h.awaitsReceipts, h.hasFetched = true, false

@@ -32,9 +32,10 @@ type callTable struct {
 	reservedCount uint16
 }
 
-// GetCallCount returns the number of calls and attempts in progress. It includes an incoming one that is about to ring, and the reserved ones.
+// GetCallCount returns the number of calls and attempts in progress. It includes an incoming one that is about to ring, and the reserved
+// ones in place of the auxiliary ones.
 func (p *Phone) GetCallCount() int {
-	return p.calls.countCalls((*call).isActive) + int(p.calls.reservedCount)
+	return p.calls.countCalls((*call).isCounted) + int(p.calls.reservedCount)
 }
 
 // SetAuxiliary decides whether a call is exempt from Config.MaxCalls and from crossing, because no user takes part in it.
@@ -50,7 +51,8 @@ func (p *Phone) SetReservedCallCount(count int) { p.calls.reservedCount = uint16
 // IsIdle reports whether the phone has no call in progress, and no end of a call that it is still
 // reporting to the peer.
 func (p *Phone) IsIdle() bool {
-	return p.GetCallCount() == 0 && (p.registration.state == StateOffline || !p.outbox.contains((*outgoingEnd).isTransmitting))
+	hasCall := p.calls.reservedCount > 0 || slices.ContainsFunc(p.calls.entries, (*call).isActive)
+	return !hasCall && (p.registration.state == StateOffline || !p.outbox.contains((*outgoingEnd).isTransmitting))
 }
 
 // IsClosing reports whether the phone is still telling the peer that the call has ended.
@@ -86,6 +88,17 @@ func (p *Phone) EndCalls(now clock.Time, reason Reason) {
 	t.advanceInbox(now)
 }
 
+func (c *call) isCounted() bool { return c.isActive() && !c.isAuxiliary }
+
+// endAuxiliaryCalls precedes a suspension, which only the user's calls prevent.
+func (t *callTable) endAuxiliaryCalls(now clock.Time) {
+	for _, c := range t.entries {
+		if c.isActive() && c.isAuxiliary {
+			c.terminate(now, ReasonCancelled)
+		}
+	}
+}
+
 func (t *callTable) countCalls(condition func(*call) bool) (count int) {
 	for _, c := range t.entries {
 		if condition(c) {
@@ -97,9 +110,8 @@ func (t *callTable) countCalls(condition func(*call) bool) (count int) {
 
 // countOccupyingCalls returns the number of calls that count toward Config.MaxCalls.
 func (t *callTable) countOccupyingCalls() int {
-	isCounted := func(c *call) bool { return c.isActive() && !c.isAuxiliary }
-	silentCount := t.countCalls(func(c *call) bool { return isCounted(c) && c.isPeerSilent })
-	return t.countCalls(isCounted) - min(silentCount, maxSilentCalls) + int(t.reservedCount)
+	silentCount := t.countCalls(func(c *call) bool { return c.isCounted() && c.isPeerSilent })
+	return t.countCalls((*call).isCounted) - min(silentCount, maxSilentCalls) + int(t.reservedCount)
 }
 
 // isFull reports whether the phone is busy.

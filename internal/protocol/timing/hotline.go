@@ -41,8 +41,6 @@ const (
 	OperatorBusyTimeout = 2*OperatorReportInterval + HotlineRequestTimeout
 	// OperatorPauseLimit is how long a paused operator keeps the hotline open.
 	OperatorPauseLimit = 15 * time.Minute
-	// OperatorFlushTimeout is how long Suspend waits for the confirmation of an operator's state.
-	OperatorFlushTimeout = 3 * time.Second
 
 	// CallbackRingTimeout is how long a callback rings, and CallbackDialTimeout how long its user then has to dial.
 	CallbackRingTimeout = 40 * time.Second

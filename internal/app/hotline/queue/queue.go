@@ -67,9 +67,9 @@ type Queue struct {
 	openTime time.Time
 	// contactTime is when a caller or an operator last reached the hotline.
 	contactTime time.Time
-	counters *Counters
-	effects  []Effect
-	changes  []Record
+	counters    *Counters
+	effects     []Effect
+	changes     []Record
 }
 
 // New returns the queue that continues from table. It serves nobody behind a caller who may still return.
