@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/vanterra/mist/client/internal/transport"
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/core/phone/lifecycle"
 	"github.com/vanterra/mist/internal/protocol/clock"
@@ -150,6 +151,7 @@ func newPhone(store *store, certificate identity.Certificate, options Options, e
 		Random:              crypt.NewRandom(),
 		SendPacket:          p.sendPacket,
 		SendMappingProbe:    p.sendMappingProbe,
+		UsesWebSocket:       func(*phone.Phone) bool { return p.route.Kind == transport.WebSocket },
 		IsPortalProbed:      p.isPortalProbed,
 		ScreenCaller:        p.screenCaller,
 		GetReferrer:         p.getReferrer,

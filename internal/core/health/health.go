@@ -95,7 +95,7 @@ func HasDetour(network node.Network, destination node.Destination) bool {
 	return found && route.IsDetour
 }
 
-// GetRouterBit returns the bit of a relay or portal in a report. IDs that differ by a multiple of 32 share one.
+// GetRouterBit returns the bit of a relay in a report. IDs that differ by a multiple of 32 share one.
 func GetRouterBit(id topology.RouterID) uint32 { return 1 << (id % 32) }
 
 // SendReport sends faults, unless they are zero, to every neighbor at level.
@@ -108,13 +108,6 @@ func SendReport(now clock.Time, network node.Network, view *topology.View, level
 // SendBriefOutage tells a relay's portals of an outage that has not lasted timing.HealthDelay, by a report without faults.
 func SendBriefOutage(now clock.Time, network node.Network, view *topology.View) {
 	sendHealth(now, network, view, topology.Portal, wire.Control{})
-}
-
-// SendLostPortals tells a relay's portals of lostPortals, unless that is empty. It repeats faults, because each report replaces the previous one.
-func SendLostPortals(now clock.Time, network node.Network, view *topology.View, faults, lostPortals uint32) {
-	if lostPortals != 0 {
-		sendHealth(now, network, view, topology.Portal, wire.Control{Faults: faults, LostPortals: lostPortals})
-	}
 }
 
 func sendHealth(now clock.Time, network node.Network, view *topology.View, level topology.Level, message wire.Control) {

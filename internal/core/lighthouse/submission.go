@@ -157,7 +157,7 @@ func (l *Lighthouse) sealReplyHandle(sender *handlePlaintext) (sealed handle.Rep
 	return sealed
 }
 
-// handleRequest passes a claim, a rejection, an inbox request or a suspension to the leader.
+// handleRequest passes a claim, a rejection, an invite request, an inbox request or a suspension to the leader.
 func (l *Lighthouse) handleRequest(now clock.Time, origin *requestContext, sender *handlePlaintext, id *identity.ID, binding *registry.Binding, submission *signaling.Submission) {
 	if !l.replica.IsLeader() {
 		if leader, found := l.findLeader(); found && !origin.isFromMember {
@@ -178,6 +178,8 @@ func (l *Lighthouse) handleRequest(now clock.Time, origin *requestContext, sende
 		l.calls.HandleClaim(now, &request)
 	case submission.Kind == signaling.KindRejection:
 		l.calls.HandleRejection(now, &request)
+	case submission.Kind == signaling.KindInviteRequest:
+		l.calls.HandleInviteRequest(now, &request)
 	case submission.Kind == signaling.KindInboxRequest:
 		l.calls.HandleInboxRequest(now, &request)
 	case l.calls.HandleSuspension(now, &request, binding):

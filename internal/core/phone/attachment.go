@@ -49,6 +49,8 @@ type portalConnections struct {
 	// unreachableHomes is the latest access.PortalStatus.UnreachableHomes, or nil if that is empty.
 	unreachableHomes *topology.HomeSet
 	outage           *outage
+	// failures is nil unless portals have failed. It outlasts the visit.
+	failures *portalFailures
 }
 
 func (v *portalConnections) getNextTimer() clock.Time {

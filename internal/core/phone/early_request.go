@@ -54,7 +54,7 @@ func (v *portalConnections) maySendEarlyRequest(now clock.Time) bool {
 func (v *portalConnections) startEarlyRequest(now clock.Time) {
 	v.estimate.followsEarlyRequest = true
 	for index := range v.attachments {
-		var hello access.Hello
+		hello := access.Hello{IsStandby: index == 1 && v.getReserved() != 0 && !v.estimate.mayBeThin()}
 		v.phone.host.config.Random.Fill(hello.Seed[:])
 		a := &v.attachments[index]
 		if v.openHandshake(now, index, hello) {
@@ -69,6 +69,32 @@ func (v *portalConnections) startEarlyRequest(now clock.Time) {
 			v.sendInitiation(now, index)
 		}
 	}
+}
+
+// maxPortalSwitchCount leaves one wake in 1,400 with two failed portals if 30% of them have failed.
+const maxPortalSwitchCount = 2
+
+// maySwitchPortals reports whether the timeout of the first handshake would replace both portals of a wake. It is more likely that both have
+// failed than that two packets are lost. A new WebSocket would take longer than the next timeout.
+func (v *portalConnections) maySwitchPortals() bool {
+	first, second, usesWebSocket := &v.attachments[0], &v.attachments[1], v.phone.host.config.UsesWebSocket
+	return v.phone.registration.isWaking() && v.getReserved() == bothAttachments && v.phone.registration.login.portalSwitchCount < maxPortalSwitchCount &&
+		!first.isRefused() && !second.isRefused() && len(getPortals(v.phone.directory, v.region)) >= 2*len(v.attachments) &&
+		(usesWebSocket == nil || !usesWebSocket(v.phone))
+}
+
+// switchPortals starts a new request through two other portals. If the previous one has committed, the new one meets a conflict with the
+// phone's own incarnation, and is repeated.
+func (v *portalConnections) switchPortals(now clock.Time) {
+	v.phone.registration.login.portalSwitchCount++
+	for index := range v.attachments {
+		v.recordSilentPortal(v.attachments[index].portal.ID)
+		v.closeAttachment(index)
+		if v.phone.registration.login.portalSwitchCount == maxPortalSwitchCount {
+			v.attachments[index].unansweredCount = 1 // The link may have become slow, so the last pair gets longer timeouts.
+		}
+	}
+	v.startEarlyRequest(now)
 }
 
 // getReserved returns the attachments that are in a handshake, and whose tokens the phone has derived.
@@ -95,16 +121,21 @@ func (v *portalConnections) retryReservedHandshake(now clock.Time, index int) bo
 }
 
 // sealEarlyFrame returns the request for the initiation at index, or nil. While neither portal has answered, it travels in that to the
-// first portal and in each retry. A copy in the second would cross the uplink at every wake.
+// first portal and in each retry. The second portal gets a standby copy, which crosses the uplink only if the first has failed.
 func (v *portalConnections) sealEarlyFrame(now clock.Time, index int) []byte {
 	g, hello := &v.phone.registration, &v.attachments[index].initiator.Hello
 	r := g.request
-	if r == nil || r.route.attachments != 0 || !r.route.reserved.contains(index) || r.route.reserved == bothAttachments && index == 1 && !hello.IsRetry {
+	isDuplicate := r != nil && r.route.reserved == bothAttachments && index == 1 && !hello.IsRetry
+	if r == nil || r.route.attachments != 0 || !r.route.reserved.contains(index) || isDuplicate && !hello.IsStandby {
 		return nil
 	}
 	r.transmissionCount = 0
 	via := g.startRequestTransmission(now, 1<<index)
 	r.scheduledTime = r.timer
+	if hello.IsStandby {
+		// The copy is no repetition, and a retransmission takes the other portal than the original.
+		via.priority, r.attachmentIndex = v.attachments[0].initiator.Packet.Priority, 0
+	}
 	via.flags = via.flags.With(wire.FlagBothPortals, !hello.IsRetry)
 	// A caller's reply needs no repair: it takes both portals, and on a short link the request's own retransmission still rings in time.
 	// That would not bring a callee its invite.

@@ -20,7 +20,9 @@ func (v *portalConnections) startHandshake(now clock.Time, index int) {
 	if v.attachments[index].unansweredCount > 0 && (index == 0 || v.attachments[0].isEstablished) {
 		v.reportOutage(now)
 	}
-	if v.retryReservedHandshake(now, index) || v.openHandshake(now, index, access.Hello{}) {
+	if v.maySwitchPortals() {
+		v.switchPortals(now)
+	} else if v.retryReservedHandshake(now, index) || v.openHandshake(now, index, access.Hello{}) {
 		v.sendInitiation(now, index)
 	}
 }
@@ -90,29 +92,42 @@ func (v *portalConnections) getHandshakeTimeout(a *attachment) time.Duration {
 	return max(v.phone.host.drawInterval(schedule, a.unansweredCount), v.estimate.getRepairTimeout())
 }
 
-// selectPortal returns a random portal of the region that the other attachment does not use, or nil.
-// It returns the attachment's previous portal only if there is no alternative.
-func (v *portalConnections) selectPortal(index int) *topology.PortalEntry {
+// portalRank orders the candidates for an attachment, the best last.
+type portalRank uint8
+
+const (
+	portalRankPrevious portalRank = iota
+	portalRankLost
+	portalRankOrdinary
+)
+
+// selectPortal returns a random portal of the best rank that the other attachment does not use, or nil.
+func (v *portalConnections) selectPortal(index int) (selected *topology.PortalEntry) {
 	portals := getPortals(v.phone.directory, v.region)
 	previous, other := v.attachments[index].portal, &v.attachments[1-index]
-	var selected, fallback *topology.PortalEntry
-	candidateCount, isProbed := 0, v.phone.host.config.IsPortalProbed
+	bestRank, candidateCount, isProbed := portalRankPrevious, 0, v.phone.host.config.IsPortalProbed
 	for portalIndex := range portals {
-		switch portal := &portals[portalIndex]; {
+		portal, rank := &portals[portalIndex], portalRankOrdinary
+		switch {
 		case (other.isEstablished || other.initiator != nil) && portal.ID == other.portal.ID:
+			continue
 		case previous != nil && portal.ID == previous.ID:
-			fallback = portal
+			rank = portalRankPrevious
 		case isProbed != nil && isProbed(portal.ID):
 			return portal
-		default:
-			candidateCount++
-			if v.phone.host.config.Random.IntN(candidateCount) == 0 {
-				selected = portal
-			}
+		case v.isPortalLost(portal.ID):
+			rank = portalRankLost
 		}
-	}
-	if selected == nil {
-		return fallback
+		if rank < bestRank {
+			continue
+		}
+		if rank > bestRank {
+			bestRank, candidateCount = rank, 0
+		}
+		candidateCount++
+		if rank == portalRankPrevious || v.phone.host.config.Random.IntN(candidateCount) == 0 {
+			selected = portal
+		}
 	}
 	return selected
 }
@@ -173,7 +188,7 @@ func (v *portalConnections) establishAttachment(now clock.Time, index int, sessi
 	v.probeCallsAfterOutage(now, true)
 	a := &v.attachments[index]
 	requestTime, sendTime := a.requestTime, a.sendTime
-	isHonored, hasEarlyFrame := a.token.GetDelivery() == handshakeResponse.Token.GetDelivery(), a.initiator.Packet.EarlyFrame != nil
+	isHonored, hasEarlyFrame := a.token.GetDelivery() == handshakeResponse.Token.GetDelivery(), a.initiator.Packet.EarlyFrame != nil && !a.initiator.Hello.IsStandby
 	*a = attachment{
 		portal: a.portal, session: *session, token: handshakeResponse.Token, resetToken: handshakeResponse.ResetToken,
 		timer: clock.Never, retireTimer: clock.Never, sendTime: sendTime, receiveTime: now, isEstablished: true,

@@ -25,6 +25,8 @@ type HostConfig struct {
 	// SendMappingProbe, if set, transmits packet from a second UDP socket, whose packets the driver also passes
 	// to HandlePacket. It returns false if the portal is not reached by UDP.
 	SendMappingProbe func(phone *Phone, portal *topology.PortalEntry, packet []byte) bool
+	// UsesWebSocket, if set, reports that a packet of phone to another portal must wait for a new connection.
+	UsesWebSocket func(phone *Phone) bool
 	// IsPortalProbed, if set, reports that the driver has a connection to portal which only a probe has used. The phone
 	// prefers such a portal, so the driver must have drawn it at random.
 	IsPortalProbed func(portal topology.RouterID) bool

@@ -156,6 +156,9 @@ func (v *portalConnections) handleMessage(now clock.Time, index int, incoming *a
 	if reply.HasBriefOutage {
 		v.phone.calls.probeQuietCalls(now)
 	}
+	if reply.Flags.Has(wire.FlagRegistered) || !reply.LostPortals.IsEmpty() {
+		v.recordLostPortals(a.portal.ID, &reply.LostPortals)
+	}
 	switch reply.Kind {
 	case access.MessageKeepalive:
 		v.handleKeepaliveReply(now, index, &reply)
@@ -164,7 +167,7 @@ func (v *portalConnections) handleMessage(now clock.Time, index int, incoming *a
 	case access.MessageDirectory:
 		v.handleDirectoryChunk(now, index, &reply)
 	case access.MessageEmpty:
-		v.probeLostPortal(now, 1-index, reply.LostPortals)
+		v.probeLostPortal(now, 1-index, &reply.LostPortals)
 	default:
 	}
 }

@@ -1,9 +1,9 @@
 package phone
 
 import (
-	"github.com/vanterra/mist/internal/core/health"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // While a phone delays the replacement of a lost portal, it watches the other one with heartbeats, because it would miss calls
@@ -46,8 +46,8 @@ func (v *portalConnections) advanceWatch(now clock.Time) {
 }
 
 // probeLostPortal tests the attachment at index if the other portal reports it in lostPortals. A false report costs one keepalive.
-func (v *portalConnections) probeLostPortal(now clock.Time, index int, lostPortals uint32) {
-	if a := &v.attachments[index]; a.isEstablished && a.unansweredCount == 0 && lostPortals&health.GetRouterBit(a.portal.ID) != 0 {
+func (v *portalConnections) probeLostPortal(now clock.Time, index int, lostPortals *wire.PortalSet) {
+	if a := &v.attachments[index]; a.isEstablished && a.unansweredCount == 0 && lostPortals.Contains(a.portal.ID) {
 		v.reportedLost |= 1 << index
 		v.startExchange(now, index)
 	}

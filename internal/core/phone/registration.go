@@ -86,6 +86,8 @@ type login struct {
 	unrefusedCount uint8
 	// isCommitted is set once the login has held the binding. It never displaces anyone afterwards.
 	isCommitted bool
+	// portalSwitchCount is the number of times that a wake has replaced both of its portals.
+	portalSwitchCount uint8
 	// noSpineCount is the number of consecutive refusals for wire.ReasonNoSpine.
 	noSpineCount uint8
 	// validDayCount is the number of whole days after startTime, up to 255, for which the certificate is valid by the time in the

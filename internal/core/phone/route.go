@@ -116,6 +116,11 @@ func (p *Phone) handleDownlink(now clock.Time, via path, r *route, downlink *wir
 		p.calls.handleInboxResponse(now, via, &delivery)
 	case signaling.KindSuspension:
 		p.registration.handleSuspensionReply(now, &delivery)
+	case signaling.KindInviteRefresh:
+		if isPending {
+			p.registration.request.recordCommitted(now)
+		}
+		p.calls.handleInviteRefresh(now, via, &delivery)
 	case signaling.KindInvite, signaling.KindInCall:
 		if isPending && delivery.Kind == signaling.KindInvite && p.registration.state != StateRegistered {
 			p.registration.request.deferInvite(now, earlyInvite{delivery, via, deadline})

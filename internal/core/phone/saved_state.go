@@ -3,10 +3,12 @@ package phone
 import (
 	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/push"
+	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // savedStateFormat is the format that a phone writes. It also reads the earlier ones.
-const savedStateFormat = 3
+const savedStateFormat = 4
 
 // savedState is the record from which the next incarnation on a device wakes. It shows no call and no time.
 type savedState struct {
@@ -21,6 +23,9 @@ type savedState struct {
 	tokenID    push.TokenID
 	// roundTripMilliseconds is that of the access link, or zero if the wake must not send its request in an initiation.
 	roundTripMilliseconds uint16
+	// lostPortals is portalFailures.lost. region is zero if that is empty.
+	region      topology.GroupID
+	lostPortals wire.PortalSet
 }
 
 // encodeRecord returns the phone's savedState. If isFinal is set, the incarnation must end with it.
@@ -30,6 +35,9 @@ func (p *Phone) encodeRecord(isFinal bool) []byte {
 		format: savedStateFormat, device: p.config.Device, version: g.heldVersion, acknowledgedVersion: g.acknowledgedVersion,
 		resumption: g.resumption, digest: g.pushState.digest, tokenID: g.pushState.tokenID,
 		roundTripMilliseconds: p.visit.getSavedRoundTrip(),
+	}
+	if failures := p.visit.findFailures(); failures != nil && !failures.lost.IsEmpty() {
+		saved.region, saved.lostPortals = failures.region, failures.lost
 	}
 	if isFinal {
 		saved.tenure = g.tenure
@@ -52,7 +60,7 @@ func (s *savedState) transcode(c *codec.Codec) {
 	codec.Uint64(c, &s.version)
 	codec.Uint64(c, &s.tenure)
 	c.Require(s.format >= 1 && s.format <= savedStateFormat && s.tenure <= s.version)
-	if s.format == savedStateFormat {
+	if s.format >= 3 {
 		codec.Uint64(c, &s.acknowledgedVersion)
 		codec.Uint16(c, &s.roundTripMilliseconds)
 		c.Bool(&s.resumption.isOutdated)
@@ -73,6 +81,12 @@ func (s *savedState) transcode(c *codec.Codec) {
 	c.Array(s.resumption.handle[:])
 	if s.format == 2 {
 		skipOptionalTime(c)
+	}
+	if s.format >= 4 {
+		codec.Uint16(c, &s.region)
+	}
+	if s.region != 0 {
+		s.lostPortals.Transcode(c)
 	}
 }
 

@@ -84,6 +84,9 @@ func (p *Phone) loadRecord(record []byte) (saved savedState, err error) {
 	case !saved.parse(record) || saved.device != p.config.Device:
 		return saved, ErrInvalidSuspension
 	}
+	if saved.region != 0 {
+		p.visit.failures = &portalFailures{region: saved.region, lost: saved.lostPortals}
+	}
 	g := &p.registration
 	g.heldVersion = max(g.heldVersion, saved.version)
 	p.config.VersionHint = g.heldVersion

@@ -31,10 +31,12 @@ func (p *Portal) HandleFrame(now clock.Time, frame node.Frame) {
 		p.Metrics.CountDrop("unknown_attachment")
 		return
 	}
+	reply := access.Reply{Kind: access.MessageFrame, Flags: down.Flags &^ wire.FlagLoginBacklog, Deadline: frame.Deadline, Payload: down.Payload}
 	if down.Flags.Has(wire.FlagRegistered) {
 		p.markRegistered(entry)
+		reply.LostPortals = p.lostPortals
 	}
-	p.sendFrame(now, entry, &access.Reply{Kind: access.MessageFrame, Flags: down.Flags &^ wire.FlagLoginBacklog, Deadline: frame.Deadline, Payload: down.Payload})
+	p.sendFrame(now, entry, &reply)
 }
 
 // HasLoginBacklog implements node.BacklogObserver.

@@ -36,6 +36,6 @@ func (p *Portal) forwardEarlyFrame(now clock.Time, entry *attachment, hello *acc
 	}
 	request.Deadline = now.Add(timing.FrameLifetime) // The phone has no sample of the portal's clock yet.
 	if relay, found := p.selectRelay(now, entry, &request); found {
-		p.sendUp(now, relay, entry, &request)
+		p.sendUp(now, relay, entry, &request, hello.IsStandby)
 	}
 }

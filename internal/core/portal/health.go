@@ -92,17 +92,14 @@ func (p *Portal) isCutOff() bool { return p.unreachableHomes.Contains(topology.G
 // checkLostPortals announces each portal that all relays have lost, so that its phones need not wait for their next keepalive.
 // All phones get the notice, because a portal must not know their other portals. An overloaded portal sends none.
 func (p *Portal) checkLostPortals(now clock.Time) {
-	lostPortals, hasRelay := ^uint32(0), false
-	for index := range p.view.Neighbors {
-		if id := p.view.Neighbors[index].ID; p.Network.GetPeer(id).Connected {
-			lostPortals, hasRelay = lostPortals&p.portalReports.GetFaults(id), true
-		}
-	}
+	lostPortals, hasRelay := p.portalReports.FindLost(now, p.Network, p.view)
 	if !hasRelay {
 		return
 	}
-	if added := lostPortals &^ p.lostPortals; added != 0 && p.throttle.GetShare(now) == 0 {
-		p.announcer.lostPortals, p.announcer.remainingCount = p.announcer.lostPortals|added, noticeBatchCount
+	added := lostPortals
+	added.RemoveAll(&p.lostPortals)
+	if !added.IsEmpty() && p.throttle.GetShare(now) == 0 {
+		p.announcer.remainingCount = noticeBatchCount
 	}
 	p.lostPortals = lostPortals
 }
@@ -115,11 +112,11 @@ func (p *Portal) handleControl(now clock.Time, frame *node.Frame) {
 	switch isValid := message.Parse(frame.Payload); {
 	case isValid && message.Kind == wire.ControlHealth:
 		p.health.RecordFaults(now, frame.From.ID, message.Faults)
-		if message.LostPortals != 0 {
-			p.portalReports.RecordFaults(now, frame.From.ID, message.LostPortals)
-		} else if message.Faults == 0 {
+		if message.Faults == 0 {
 			p.briefOutageExpiry = now.Add(timing.BriefOutageLifetime)
 		}
+	case isValid && message.Kind == wire.ControlLostPortals:
+		p.portalReports.Record(now, frame.From.ID, &message.LostPortals)
 	case isValid && message.Kind == wire.ControlGroupOutage:
 		if message.Faults < p.outageReports.GetFaults(frame.From.ID) {
 			// The peer of a phone that has stopped repeating an end may not have had the portal status of a short outage.

@@ -14,6 +14,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/location/access"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // Socket sends packets to phones.
@@ -48,8 +49,8 @@ type Portal struct {
 	groupOutage   access.GroupOutage
 	returnEpoch   returnEpoch
 	// portalReports holds each relay's wire.Control.LostPortals, and lostPortals is their intersection.
-	portalReports health.Monitor
-	lostPortals   uint32
+	portalReports health.LostPortalReports
+	lostPortals   wire.PortalSet
 	// briefOutageExpiry ends access.Reply.HasBriefOutage.
 	briefOutageExpiry clock.Time
 
@@ -142,8 +143,6 @@ func (p *Portal) Advance(now clock.Time) (clock.Time, error) {
 	next = min(next, p.quota.Advance(now), p.relayGate.Advance(now), p.throttle.Advance(now), p.loginBacklog.Advance(now), p.yield.Advance(now))
 	if p.health.Check(now) {
 		p.checkHealth(now)
-	}
-	if p.portalReports.Check(now) {
 		p.checkLostPortals(now)
 	}
 	ready = ready && !p.IsIsolated()

@@ -16,8 +16,6 @@ const noticeBatchCount = uint64(timing.NoticePeriod / timing.NoticeInterval)
 type announcer struct {
 	// portalStatus is the portal's state, without Throttle and Stalling, for which it has no time to send notices.
 	portalStatus access.PortalStatus
-	// lostPortals is the access.Reply.LostPortals of the remaining notices.
-	lostPortals uint32
 	// remainingCount batches of attachments, from index on and in cyclic order, have not been told.
 	index, remainingCount uint64
 	timer                 clock.Time
@@ -36,13 +34,13 @@ func (p *Portal) announcePortalStatus(now clock.Time, portalStatus access.Portal
 		a.portalStatus, a.remainingCount = portalStatus, noticeBatchCount
 	}
 	if a.remainingCount == 0 || p.attachments.getCount() == 0 {
-		a.remainingCount, a.lostPortals = 0, 0
+		a.remainingCount = 0
 		return clock.Never
 	}
 	if now >= a.timer {
 		a.timer = now.Add(timing.NoticeInterval)
 		for entry := range p.attachments.visitBatch(a.index, noticeBatchCount) {
-			p.sendReply(now, entry, &access.Reply{Kind: access.MessageEmpty, LostPortals: a.lostPortals, HasBriefOutage: now < p.briefOutageExpiry})
+			p.sendReply(now, entry, &access.Reply{Kind: access.MessageEmpty, LostPortals: p.lostPortals, HasBriefOutage: now < p.briefOutageExpiry})
 		}
 		a.index, a.remainingCount = (a.index+1)%noticeBatchCount, a.remainingCount-1
 	}

@@ -120,7 +120,7 @@ func (p *Portal) forwardUp(now clock.Time, from access.Endpoint, entry *attachme
 			return
 		}
 	}
-	p.sendUp(now, relay, entry, request)
+	p.sendUp(now, relay, entry, request, false)
 }
 
 // selectRelay refuses request if no relay may take it.
@@ -139,13 +139,13 @@ func (p *Portal) selectRelay(now clock.Time, entry *attachment, request *access.
 	return relay, found
 }
 
-func (p *Portal) sendUp(now clock.Time, relay topology.RouterID, entry *attachment, request *access.Request) {
+func (p *Portal) sendUp(now clock.Time, relay topology.RouterID, entry *attachment, request *access.Request, isStandby bool) {
 	token := wire.NewToken(p.view.Self.ID, p.boot, entry.delivery)
 	route := append(append(p.plaintext[:0], token[:]...), request.OtherToken[:]...)
 	flags := request.Flags.With(wire.FlagLoginBacklog, p.relayGate.HasLoginBacklog(now))
 	up := wire.Up{
 		Flags: flags, Priority: request.Priority, SpineGroup: request.SpineGroup, RelayGeneration: request.RelayGeneration,
-		Tag: request.Tag, Route: route, Payload: request.Payload,
+		IsStandby: isStandby, Tag: request.Tag, Route: route, Payload: request.Payload,
 	}
 	p.Network.Send(relay, request.Class, min(request.Deadline, now.Add(timing.MaxFrameLifetime)), up.Append(p.output[:0], topology.Portal))
 }

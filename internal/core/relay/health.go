@@ -60,7 +60,7 @@ func (r *Relay) reportHealth(now clock.Time) {
 		r.hasGroupReturn = false
 		health.SendGroupReturn(now, r.Network, r.view, topology.Portal)
 	}
-	health.SendLostPortals(now, r.Network, r.view, uint32(unreachable), r.findLostPortals(now))
+	r.lostPortalReporter.Send(now, r.Network, r.view)
 	if hasOutage && unreachable == 0 {
 		health.SendBriefOutage(now, r.Network, r.view)
 	}
@@ -125,22 +125,6 @@ func (r *Relay) surveySpines(unreachableHomes *topology.HomeSet) (groups map[top
 		}
 	}
 	return groups, bestCounts
-}
-
-// findLostPortals returns the health.GetRouterBit of each portal that has had no link for timing.HealthDelay.
-func (r *Relay) findLostPortals(now clock.Time) (lostPortals uint32) {
-	var disconnected uint32
-	for index := range r.view.Neighbors {
-		if portal := &r.view.Neighbors[index]; portal.Level == topology.Portal && !r.Network.GetPeer(portal.ID).Connected {
-			disconnected |= health.GetRouterBit(portal.ID)
-		}
-	}
-	for bitIndex := range topology.GroupID(32) {
-		if r.portalMonitor.DebounceFault(now, bitIndex, disconnected>>bitIndex&1 != 0) {
-			lostPortals |= 1 << bitIndex
-		}
-	}
-	return lostPortals
 }
 
 // reportSplit tells the spines which siblings do not answer, while the relay reaches some portal neither directly nor by a detour.

@@ -30,8 +30,9 @@ type Relay struct {
 	hasReachedCore bool
 	// hasGroupReturn is set from a spine's wire.ControlGroupReturn until the next report.
 	hasGroupReturn bool
-	// splitMonitor and portalMonitor only debounce the faults of reportSplit and findLostPortals.
-	splitMonitor, portalMonitor health.Monitor
+	// splitMonitor only debounces the fault of reportSplit.
+	splitMonitor       health.Monitor
+	lostPortalReporter health.LostPortalReporter
 	// uplinkGates refuse what the uplink cannot carry. Portals refuse for the CPUs above, except as homeDelays says.
 	uplinkGates admission.UplinkGates
 	homeDelays  homeDelays
@@ -108,6 +109,9 @@ const loginShare = 0.2
 
 func (r *Relay) forwardUp(now clock.Time, frame *node.Frame, up *wire.Up) {
 	r.regionBacklog.Record(now, up.Flags)
+	if up.IsStandby && isDependable(new(r.Network.GetPeer((*wire.Token)(up.Route[wire.TokenSize:]).GetPortal()))) {
+		return
+	}
 	route, found := r.Network.SelectRoute(node.NewGroupDestination(topology.Spine, up.SpineGroup), node.SelectPolicy(up.Flags, node.SelectUniform))
 	if !found {
 		r.refuse(frame, up, wire.Refusal{Reason: wire.ReasonNoSpine}, "no_spine")

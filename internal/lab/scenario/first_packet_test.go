@@ -92,7 +92,10 @@ func TestCallBetweenSleepingPhonesTakesFiveLegsAndTwoRequests(t *testing.T) {
 			t.Parallel()
 			network, caller, callee := startSleepingWideAreaPair(t)
 			caller.UsesWebSocket, callee.UsesWebSocket = usesWebSocket, usesWebSocket
-			requests := copyForwardedRequests(network)
+			requests := network.Copy(simnet.AtHop(simnet.RelayToSpine), simnet.OfClass(wire.ClassRegister), func(message *simnet.Message) bool {
+				var up wire.Up
+				return up.Parse(message.Data, topology.Relay) && up.Priority != wire.PriorityBackground // A binding refresh has a random phase.
+			})
 			require.Less(t, measureRingback(network, wakeAndCall(caller, callee), callee), 1200*time.Millisecond)
 			network.Run(10 * time.Second)
 			require.Len(t, requests.Messages, 2)
@@ -117,7 +120,7 @@ func TestPortalForwardsNoReplayOfAFirstPacket(t *testing.T) {
 	initiations := network.Copy(hasEarlyFrame)
 	call := wakeAndCall(caller, callee)
 	network.WaitUntil(call.HasRingback)
-	require.Len(t, initiations.Messages, 2)
+	require.Len(t, initiations.Messages, 4)
 	requests := copyForwardedRequests(network)
 	initiations.Release() // The portals have the attachments.
 	require.NoError(t, call.Cancel())
@@ -137,7 +140,7 @@ func TestReplayThatAPortalForwardsCausesNoRingPushOrNewBinding(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			network, caller, callee := startSleepingWideAreaPair(t)
-			initiations := network.Copy(hasEarlyFrame).Limit(2)
+			initiations := network.Copy(hasEarlyFrame).Limit(4)
 			call := wakeAndCall(caller, callee)
 			network.WaitUntil(call.HasRingback)
 			require.NoError(t, call.Cancel())
@@ -157,7 +160,7 @@ func TestReplayThatAPortalForwardsCausesNoRingPushOrNewBinding(t *testing.T) {
 			requests := copyForwardedRequests(network)
 			replayAsFresh(network, initiations)
 			network.Run(20 * time.Second)
-			require.Len(t, requests.Messages, 2)
+			require.Len(t, requests.Messages, 4)
 			require.Equal(t, callerVersion, getBindingVersion(network, caller))
 			require.Equal(t, calleeVersion, getBindingVersion(network, callee))
 			require.Equal(t, 1, callee.PushCount)
@@ -225,7 +228,7 @@ func TestWakeWithAWrongClockTakesOneMoreRoundTripAndThenStatesNoTime(t *testing.
 	t.Parallel()
 	network, caller, callee := startSleepingWideAreaPair(t)
 	caller.WallClockOffset, callee.WallClockOffset = time.Minute, -time.Minute
-	for _, expectedCount := range []int{2, 0} {
+	for _, expectedCount := range []int{4, 0} {
 		initiations := network.Copy(hasEarlyFrame)
 		call := wakeAndCall(caller, callee)
 		require.Less(t, measureRingback(network, call, callee), 1500*time.Millisecond)

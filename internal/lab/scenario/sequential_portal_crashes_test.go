@@ -79,7 +79,9 @@ func TestLostPortalIsAnnouncedOnceAndOnlyIfAllRelaysAgree(t *testing.T) {
 	network.Run(time.Minute)
 	usedPortals := slices.Concat(alice.GetPortals(), bob.GetPortals())
 	spare := slices.DeleteFunc(slices.Clone(network.GetGroup(topology.Portal, bob.Region)), func(portal *simnet.Router) bool { return slices.Contains(usedPortals, portal) })[0]
-	noticeSize := len(new(access.Session).Seal(nil, (&access.Reply{Kind: access.MessageEmpty, LostPortals: 1}).Append(nil)))
+	notice := access.Reply{Kind: access.MessageEmpty}
+	notice.LostPortals.Add(spare.ID)
+	noticeSize := len(new(access.Session).Seal(nil, notice.Append(nil)))
 	noticeCount := 0
 	network.Copy(simnet.To(bob), func(message *simnet.Message) bool {
 		if len(message.Data) == noticeSize {

@@ -59,7 +59,7 @@ func TestCycleOfSleepAndWakeTakesOneRegistration(t *testing.T) {
 	t.Parallel()
 	network, alice, bob := startSubscribedPair(t)
 	version := getBinding(network, bob).Version
-	requests := network.Copy(simnet.SentBy(bob), isUplink, isRegistration)
+	initiations, requests := network.Copy(simnet.SentBy(bob), isUplink, isRegistration), network.Copy(simnet.AtHop(simnet.RelayToSpine), isRegistration)
 	for cycle := range 3 {
 		suspendPhone(t, network, bob)
 		network.Run(2 * timing.RedeliveryWindow)
@@ -68,8 +68,9 @@ func TestCycleOfSleepAndWakeTakesOneRegistration(t *testing.T) {
 	}
 	require.Equal(t, version+3, getBinding(network, bob).Version)
 	require.Len(t, requests.Messages, 3)
+	require.Len(t, initiations.Messages, 6, "each wake has a standby copy")
 	var initiation access.Packet
-	require.True(t, initiation.Parse(requests.Messages[2].Data) && initiation.Kind == access.PacketInitiation)
+	require.True(t, initiation.Parse(initiations.Messages[4].Data) && initiation.Kind == access.PacketInitiation)
 	require.Less(t, len(initiation.EarlyFrame), 512, "a wake must not repeat the token")
 }
 

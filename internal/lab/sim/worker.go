@@ -113,6 +113,7 @@ func newWorker(world *world, index int, identities []history.Identity) (*worker,
 				w.network.Send(w.now, sender.GetIndex(), portal, packet)
 			}
 		},
+		UsesWebSocket: func(sender *phone.Phone) bool { return w.network.UsesWebSocket(sender.GetIndex()) },
 		SendMappingProbe: func(sender *phone.Phone, portal *topology.PortalEntry, packet []byte) bool {
 			if w.network.UsesWebSocket(sender.GetIndex()) {
 				return false

@@ -167,6 +167,7 @@ func (p *Phone) powerOn() {
 		DeferRinging:   p.DeferRinging,
 		PreviewCall:    p.adaptPreview(),
 		Random:         n.newRandom(),
+		UsesWebSocket:  func(*phone.Phone) bool { return p.UsesWebSocket },
 		SendPacket: func(_ *phone.Phone, portal *topology.PortalEntry, class wire.Class, packet []byte) {
 			p.sendUplink(p.address, portal, class, packet)
 		},

@@ -21,17 +21,18 @@ const (
 	ControlGroupOutage
 	// ControlGroupReturn tells the level below that a spine has stopped counting some lighthouse group as down.
 	ControlGroupReturn
+	// ControlLostPortals tells a portal which portals have had no link to a relay for long.
+	ControlLostPortals
 )
 
 // Control is a ClassControl frame between a portal and a relay, or from a spine to a relay.
 type Control struct {
 	Kind ControlKind
 	// Faults is a spine's count of unreachable lighthouse groups, or a relay's set of unreachable spine groups.
-	Faults           uint32 // ControlHealth, ControlGroupOutage
-	DirectoryVersion uint64 // ControlDirectoryPoll
-	SignedDirectory  []byte // ControlDirectory
-	// LostPortals is a relay's set of portals without a link, as bits ID mod 32.
-	LostPortals uint32 // ControlHealth
+	Faults           uint32    // ControlHealth, ControlGroupOutage
+	DirectoryVersion uint64    // ControlDirectoryPoll
+	SignedDirectory  []byte    // ControlDirectory
+	LostPortals      PortalSet // ControlLostPortals
 	// UnreachableHomes has topology.GlobalHome if a relay reaches only its own region's spines.
 	UnreachableHomes topology.HomeSet // ControlHomes
 }
@@ -47,23 +48,21 @@ func (m *Control) transcode(c *codec.Codec) {
 		c.Rest(&m.SignedDirectory)
 	case ControlHomes:
 		m.UnreachableHomes.Transcode(c)
+	case ControlLostPortals:
+		m.LostPortals.Transcode(c)
 	case ControlGroupReturn:
 	default:
 		c.Require(false)
 	}
 }
 
-// optionLostPortals is the optional field that encodes Control.LostPortals.
-const optionLostPortals = codec.OptionBit | 0x31
-
 // Append appends the encoding to destination.
 func (m *Control) Append(destination []byte) []byte {
-	destination = codec.AppendUint32Option(destination, optionLostPortals, m.LostPortals)
 	return codec.Append(destination, func(c *codec.Codec) { m.transcode(c) })
 }
 
 // Parse overwrites m and reports whether source is well formed.
 func (m *Control) Parse(source []byte) bool {
-	*m = Control{LostPortals: codec.GetUint32Option(source, optionLostPortals)}
+	*m = Control{}
 	return codec.Parse(codec.SkipOptions(source), func(c *codec.Codec) { m.transcode(c) })
 }

@@ -85,6 +85,9 @@ type Up struct {
 	// RelayGeneration is the region's key generation in a registering phone's directory. Only a portal
 	// sends it.
 	RelayGeneration uint8
+	// IsStandby marks the copy of a frame that the phone has also sent to the portal of the second token. The relay forwards it only if
+	// that portal has failed. Only a portal sends it.
+	IsStandby bool
 	// Tag is the phone's reference for a Refusal. It ends at the spine.
 	Tag uint32
 	// Route is two Tokens from a portal, a handle.Relay from a relay and a handle.Spine from a spine.
@@ -98,6 +101,7 @@ func (u *Up) transcode(c *codec.Codec, sender topology.Level) {
 	if sender == topology.Portal {
 		codec.Uint16(c, &u.SpineGroup)
 		codec.Uint8(c, &u.RelayGeneration)
+		c.Bool(&u.IsStandby)
 	}
 	if sender != topology.Spine {
 		codec.Uint32(c, &u.Tag)

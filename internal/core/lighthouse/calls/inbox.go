@@ -191,6 +191,9 @@ func (l *Leader) reportEndedAttempt(now clock.Time, id *identity.ID, record *inb
 		l.sendUnsolicited(now, id, record, 0)
 	case hasEnded && tracked != nil && !tracked.State.isReported:
 		tracked.State.isReported = true
+		if tracked.State.isRefreshUnanswered {
+			record = &inbox.Record{} // The phone is probably off. Otherwise it fetches the record at this notice.
+		}
 		l.sendUnsolicited(now, id, record, 0)
 	}
 }

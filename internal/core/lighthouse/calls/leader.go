@@ -58,7 +58,9 @@ type attemptState struct {
 	// hasResponse is set from a response of the callee until the next timer.
 	hasResponse            bool
 	isAppended, isReported bool
-	pushCount              int
+	// isRefreshUnanswered is set from the delivery of a refresh in place of the invite until the callee requests that.
+	isRefreshUnanswered bool
+	pushCount           int
 	// deliveredVersion is that of the latest binding that this member has sent the invite.
 	deliveredVersion uint64
 }

@@ -158,6 +158,10 @@ func (l *Leader) deliverTransmission(now clock.Time, id *identity.ID, binding *r
 	if !mayBeListening(binding) || tracked.IsCancelled && !signaling.IsCancelBody(body) {
 		return
 	}
+	if isCalleeUnresponsive(forward, binding, record, tracked) {
+		l.deliverRefresh(binding, tracked, transmission)
+		return
+	}
 	tracked.State.deliveredVersion = binding.Version
 	delivery := signaling.Delivery{Kind: signaling.KindInvite, Age: forward.Age, State: record.State, Nonce: record.Nonce, From: transmission.From, Body: body}
 	l.sendFenced(now, id, &delivery, downlink.Framing{Flags: forward.Flags, Deadline: transmission.Deadline})
@@ -195,19 +199,24 @@ func (l *Leader) HandleRegistration(now clock.Time, id *identity.ID) {
 func (l *Leader) deliverOnce(now clock.Time, id *identity.ID, binding *registry.Binding, record *inbox.Record, tracked *trackedAttempt) {
 	if mayBeListening(binding) && tracked.State.deliveredVersion < binding.Version {
 		tracked.State.deliveredVersion = binding.Version
-		l.deliverStoredInvite(now, id, record, tracked)
+		l.releaseInvite(now, id, record, tracked)
 	}
 }
 
-func (l *Leader) deliverStoredInvite(now clock.Time, id *identity.ID, record *inbox.Record, tracked *trackedAttempt) {
-	// A short invite takes both portals, like the reply that it follows. Copies of a longer one would congest a thin link.
+// releaseInvite sends the stored invite after a reply to a registration. A short invite takes both portals, like that reply. Copies of a
+// longer one would congest a thin link.
+func (l *Leader) releaseInvite(now clock.Time, id *identity.ID, record *inbox.Record, tracked *trackedAttempt) {
 	_, fragmentCount := signaling.GetFragmentPosition(tracked.GetFirstFragment())
-	framing := getStoredFraming(now, tracked, wire.Flags(0).With(wire.FlagRegistered|wire.FlagBothPortals, fragmentCount == 1))
+	l.deliverStoredInvite(now, id, record, tracked, wire.Flags(0).With(wire.FlagRegistered|wire.FlagBothPortals, fragmentCount == 1))
+	l.Metrics.Events.Get("invite_released").Inc()
+}
+
+func (l *Leader) deliverStoredInvite(now clock.Time, id *identity.ID, record *inbox.Record, tracked *trackedAttempt, flags wire.Flags) {
+	framing := getStoredFraming(now, tracked, flags)
 	delivery := signaling.Delivery{Kind: signaling.KindInvite, Age: tracked.GetAge(now), State: record.State, Nonce: record.Nonce, From: tracked.From}
 	for _, delivery.Body = range tracked.GetFragments() {
 		if delivery.Body != nil {
 			l.sendFenced(now, id, &delivery, framing)
 		}
 	}
-	l.Metrics.Events.Get("invite_released").Inc()
 }

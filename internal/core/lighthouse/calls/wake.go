@@ -150,7 +150,7 @@ func (l *Leader) RedeliverClaims(now clock.Time, id *identity.ID, nonce signalin
 			continue
 		}
 		if tracked := l.findAttempt(id, record.CallID); tracked.IsLive(now) {
-			l.deliverStoredInvite(now, id, &record, tracked)
+			l.releaseInvite(now, id, &record, tracked)
 			hasClaim = true
 		} else if l.getVisibility(now, id, &record, nonce) == visibilityUnknown {
 			hasClaim = true

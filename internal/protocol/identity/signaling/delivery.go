@@ -16,13 +16,13 @@ type Delivery struct {
 
 	// Version and Tenure are those of the binding by which the message was routed. With
 	// wire.ReasonSuperseded they are those of the binding that superseded the phone.
-	Version, Tenure uint64 // KindInvite, KindRefusal, KindGrant, KindInboxResponse; Version also KindSuspension
+	Version, Tenure uint64 // KindInvite, KindInviteRefresh, KindRefusal, KindGrant, KindInboxResponse; Version also KindSuspension
 
 	// Age is an upper bound on the attempt's age at the caller's latest transmission. It serves only the attempt's timeout.
-	Age time.Duration // KindInvite
+	Age time.Duration // KindInvite, KindInviteRefresh
 	// CallID, State and Nonce are those of a committed record. Only RecordClaimed with its own nonce in a KindInvite or
 	// KindGrant lets a process ring. A KindInboxResponse without a record has RecordNone.
-	CallID CallID      // KindGrant, KindInboxResponse
+	CallID CallID      // KindInviteRefresh, KindGrant, KindInboxResponse
 	State  RecordState // KindInvite, KindGrant, KindInboxResponse
 	Nonce  ClaimNonce  // KindInvite, KindGrant, KindInboxResponse
 	// From is a fresh handle for the sender, or zero if omitted. A phone adopts it only from an authentic body.
@@ -65,6 +65,10 @@ func (d *Delivery) transcode(c *codec.Codec) {
 		codec.Uint64(c, &d.Nonce)
 		c.Array(d.From[:])
 		TranscodeBody(c, &d.Body)
+	case KindInviteRefresh:
+		d.transcodeBinding(c)
+		c.Milliseconds(&d.Age)
+		c.Array(d.CallID[:])
 	case KindInCall:
 		transcodeOptionalHandle(c, d.From[:])
 		TranscodeBody(c, &d.Body)

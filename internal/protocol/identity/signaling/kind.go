@@ -17,7 +17,8 @@ const (
 	KindRegistration Kind = 0x04
 	// KindSuspension tells a phone's own group that the phone leaves its route, and confirms that.
 	KindSuspension Kind = 0x05
-	// KindInviteRefresh replaces a transmission of an invite that the callee's leader already has.
+	// KindInviteRefresh replaces a transmission of an invite that the callee's leader already has. As a Delivery, it replaces
+	// a copy of an invite that the callee has left unanswered.
 	KindInviteRefresh Kind = 0x06
 	// KindClaim asks the phone's own leader for the permission to ring.
 	KindClaim Kind = 0x07
@@ -29,6 +30,8 @@ const (
 	KindInboxResponse Kind = 0x0a
 	// KindRejection is a response to an invite that will not ring. The phone's own leader forwards it once the record is decided.
 	KindRejection Kind = 0x0b
+	// KindInviteRequest asks the phone's own leader for the invite that a KindInviteRefresh has named.
+	KindInviteRequest Kind = 0x0c
 )
 
 // The kinds of referrals, which carry a message from the lighthouse that has opened it to the one that must handle it.

@@ -55,6 +55,8 @@ var sampleMessages = map[string]message{
 		Kind: KindInboxResponse, Version: 9, Tenure: 8, Tag: 5, HasMore: true, DroppedCount: 3,
 		CallID: sampleCallID, State: RecordMissed, Cursor: 4, UnixMinute: 30_000_000, Body: PadBody([]byte("mist")),
 	},
+	"invite request":       &Submission{Kind: KindInviteRequest, CallID: sampleCallID},
+	"delivered refresh":    &Delivery{Kind: KindInviteRefresh, Version: 9, Tenure: 8, Age: time.Second, CallID: sampleCallID},
 	"empty inbox response": &Delivery{Kind: KindInboxResponse, Tag: 5},
 	"confirmed suspension": &Delivery{Kind: KindSuspension, Version: 9, HasRecords: true},
 	"registration reply":   &Delivery{Kind: KindRegistration, Reply: RegistrationReply{Status: StatusCommitted, HasRecords: true}},

@@ -23,7 +23,7 @@ type Submission struct {
 	IsProvisional bool             // KindInvite
 	CalleeGroup   topology.GroupID // KindInvite, KindInviteRefresh
 	Callee        Box              // KindInvite, KindInviteRefresh
-	CallID        CallID           // KindInviteRefresh, KindClaim, KindRejection
+	CallID        CallID           // KindInviteRefresh, KindClaim, KindRejection, KindInviteRequest
 	Nonce         ClaimNonce       // KindClaim, KindInboxRequest, KindSuspension
 
 	To handle.Peer // KindInCall, KindClaim, KindRejection
@@ -81,6 +81,8 @@ func (s *Submission) transcode(c *codec.Codec) {
 		c.Array(s.CallID[:])
 		c.Array(s.To[:])
 		TranscodeBody(c, &s.Body)
+	case KindInviteRequest:
+		c.Array(s.CallID[:])
 	case KindInboxRequest:
 		codec.Uint64(c, &s.Nonce)
 		c.Bool(&s.Fetches)

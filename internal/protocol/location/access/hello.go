@@ -21,6 +21,8 @@ type Hello struct {
 	Seed crypt.LayerKey
 	// IsRetry lets the attachment replace that of an earlier handshake with the same Seed, whose response may be lost.
 	IsRetry bool
+	// IsStandby becomes the wire.Up.IsStandby of Packet.EarlyFrame.
+	IsStandby bool
 	// Lease is the first of the attachment.
 	Lease Lease
 }
@@ -28,7 +30,7 @@ type Hello struct {
 func (h *Hello) transcode(c *codec.Codec) {
 	codec.Uint32(c, &h.Timestamp)
 	c.Array(h.Seed[:])
-	c.Bool(&h.IsRetry)
+	c.Bits(&h.IsRetry, &h.IsStandby)
 	h.Lease.transcode(c)
 	c.Padding(handshakeResponseSize - helloSize)
 }

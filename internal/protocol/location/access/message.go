@@ -187,8 +187,9 @@ type Reply struct {
 	// HasBriefOutage reports that a relay has recently lacked a spine group, for too short a time to change the PortalStatus, or that a
 	// lighthouse group has recently returned.
 	HasBriefOutage bool // MessageKeepalive, MessageEmpty
-	// LostPortals holds the portals that all relays of the region have just lost, as bits ID mod 32.
-	LostPortals uint32 // MessageEmpty
+	// LostPortals holds the portals that all relays of the region have lost. Only the notice of a change, which is a MessageEmpty, and
+	// a MessageFrame with wire.FlagRegistered have it.
+	LostPortals wire.PortalSet
 
 	DirectoryVersion uint64 // MessageKeepalive, MessageDirectory
 	DirectorySize    uint32 // MessageDirectory
@@ -257,15 +258,17 @@ func (r *Reply) Append(destination []byte) []byte {
 	if r.HasBriefOutage {
 		destination = codec.AppendOption(destination, optionBriefOutage, nil)
 	}
-	destination = codec.AppendUint32Option(destination, optionLostPortals, r.LostPortals)
+	if len(r.Payload) <= wire.MaxPayloadSize-2-topology.MaxHomeSetSize-2-wire.PortalSetSize {
+		destination = r.LostPortals.AppendOption(destination, optionLostPortals)
+	}
 	return codec.Append(destination, func(c *codec.Codec) { r.transcode(c) })
 }
 
 // Parse overwrites r and reports whether source is well formed.
 func (r *Reply) Parse(source []byte) bool {
-	*r = Reply{HasBriefOutage: codec.HasOption(source, optionBriefOutage), LostPortals: codec.GetUint32Option(source, optionLostPortals)}
+	*r = Reply{HasBriefOutage: codec.HasOption(source, optionBriefOutage)}
 	if value, isFound := codec.FindOption(source, optionUnreachableHomes); isFound && !codec.Parse(value, func(c *codec.Codec) { r.PortalStatus.UnreachableHomes.Transcode(c) }) {
 		return false
 	}
-	return codec.Parse(codec.SkipOptions(source), func(c *codec.Codec) { r.transcode(c) })
+	return r.LostPortals.ParseOption(source, optionLostPortals) && codec.Parse(codec.SkipOptions(source), func(c *codec.Codec) { r.transcode(c) })
 }
