@@ -186,10 +186,13 @@ func TestClosedPageDeclinesMissesAndBlocks(t *testing.T) {
 	alice, bob := n.joinPair(device.browser)
 	bob.hide()
 	bob.close()
+	earlierRequests := n.getRequests()
 
 	alice.click(".dial")
 	worker := device.attachServiceWorker()
 	worker.waitForNotifications(aliceCalls)
+	otherRequests := strings.ReplaceAll(n.getRequests()[len(earlierRequests):], "GET /service-worker.js", "")
+	require.NotContains(t, otherRequests, "GET /", "the web host must not learn of the call")
 	worker.clickNotification("decline")
 	alice.waitForText("The call was declined.")
 	alice.click("#callAgain")

@@ -57,9 +57,10 @@ export class Notifications {
     await this.close("idle");
   }
 
+  /** It has no icon, because the browser would first fetch that from the web host, which may be blocked and would learn of the call. */
   async #show(title: string, options: Options): Promise<void> {
     if (globalThis.Notification?.permission !== "granted") return;
-    await this.#registration.showNotification(title, { icon: "icon-192.png", lang: language, dir: direction, ...options });
+    await this.#registration.showNotification(title, { lang: language, dir: direction, ...options });
   }
 }
 
