@@ -54,8 +54,9 @@ type networkOptions struct {
 	// topology is "minimal" by default.
 	topology string
 	// turnServers is one coturn by default.
-	turnServers  []turntest.Starter
-	isCompressed bool
+	turnServers      []turntest.Starter
+	isCompressed     bool
+	unlistedSetCount uint8
 }
 
 func skipIfShort(tb testing.TB) {
@@ -95,7 +96,9 @@ func startNetwork(tb testing.TB, options networkOptions) *network {
 	}
 	topologyPath := filepath.Join(tb.TempDir(), cluster.TopologyFile)
 	require.NoError(tb, tomlfile.Write(topologyPath, spec))
-	n.Cluster = clustertest.Start(tb, cluster.Options{Topology: topologyPath, KeepTURNServers: true, HasIssuer: true, PushServices: []string{n.pushService.URL}})
+	n.Cluster = clustertest.Start(tb, cluster.Options{
+		Topology: topologyPath, KeepTURNServers: true, HasIssuer: true, PushServices: []string{n.pushService.URL}, UnlistedSetCount: options.unlistedSetCount,
+	})
 	secret, err := n.ReadTURNSecret()
 	require.NoError(tb, err)
 	for index, address := range turnAddresses {

@@ -40,6 +40,14 @@ type slowLink struct {
 	downlink        *rate.Limiter
 	webByteCount    atomic.Int64
 	connectionCount atomic.Int64
+	// blockedHosts has the hosts whose traffic is dropped without a reset.
+	blockedHosts sync.Map
+}
+
+func (n *network) parseHost(text string) string {
+	parsed, err := url.Parse(text)
+	require.NoError(n.tb, err)
+	return parsed.Host
 }
 
 // startSlowLink reaches the portals of onlyRegion, or all if that is zero.
@@ -47,21 +55,21 @@ func (n *network) startSlowLink(onlyRegion topology.GroupID) *slowLink {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(n.tb, err)
 	n.tb.Cleanup(func() { require.NoError(n.tb, listener.Close()) })
-	parseHost := func(text string) string {
-		parsed, err := url.Parse(text)
-		require.NoError(n.tb, err)
-		return parsed.Host
-	}
 	const burstSize = 4 * (segmentSize + headerSize)
 	link := &slowLink{
-		Listener: listener, webHost: parseHost(string(n.site)), portalHosts: map[string]bool{},
+		Listener: listener, webHost: n.parseHost(string(n.site)), portalHosts: map[string]bool{},
 		uplink: rate.NewLimiter(linkBytesPerSecond, burstSize), downlink: rate.NewLimiter(linkBytesPerSecond, burstSize),
 	}
 	directory, _, err := n.ReadDirectory()
 	require.NoError(n.tb, err)
 	for _, region := range directory.Regions {
 		for _, portal := range region.Portals {
-			link.portalHosts[parseHost(portal.WebSocketURL)] = onlyRegion == 0 || region.ID == onlyRegion
+			link.portalHosts[n.parseHost(portal.WebSocketURL)] = onlyRegion == 0 || region.ID == onlyRegion
+		}
+	}
+	for _, portalLink := range n.ListPortalLinks() {
+		for _, portal := range portalLink.Portals {
+			link.portalHosts[portal.Host] = true
 		}
 	}
 	go func() {
@@ -85,6 +93,11 @@ func (l *slowLink) serveConnection(near net.Conn) {
 	if err != nil || request.Host != l.webHost && !l.portalHosts[request.Host] {
 		return
 	}
+	isBlocked := func() bool { _, exists := l.blockedHosts.Load(request.Host); return exists }
+	if isBlocked() {
+		_, _ = io.Copy(io.Discard, near) // It ends when the browser gives up.
+		return
+	}
 	far, err := net.Dial("tcp", request.Host)
 	if err != nil {
 		return
@@ -100,11 +113,11 @@ func (l *slowLink) serveConnection(near net.Conn) {
 		head.Reset()
 		_, _ = io.WriteString(near, "HTTP/1.1 200 OK\r\n\r\n")
 	}
-	go copySlowly(far, io.MultiReader(&head, near), l.uplink, new(atomic.Int64))
-	copySlowly(near, far, l.downlink, byteCount)
+	go copySlowly(far, io.MultiReader(&head, near), l.uplink, new(atomic.Int64), isBlocked)
+	copySlowly(near, far, l.downlink, byteCount, isBlocked)
 }
 
-func copySlowly(destination io.WriteCloser, source io.Reader, limiter *rate.Limiter, byteCount *atomic.Int64) {
+func copySlowly(destination io.WriteCloser, source io.Reader, limiter *rate.Limiter, byteCount *atomic.Int64, isBlocked func() bool) {
 	type segment struct {
 		data        []byte
 		arrivalTime time.Time
@@ -124,7 +137,9 @@ func copySlowly(destination io.WriteCloser, source io.Reader, limiter *rate.Limi
 	}()
 	for segment := range segments {
 		time.Sleep(time.Until(segment.arrivalTime))
-		_, _ = destination.Write(segment.data) // A failure also ends the opposite copy, which closes source.
+		if !isBlocked() {
+			_, _ = destination.Write(segment.data) // A failure also ends the opposite copy, which closes source.
+		}
 	}
 	_ = destination.Close()
 }

@@ -1,7 +1,9 @@
 // A link keeps its data in the fragment, which a browser does not send to the server.
 
 export interface Link {
+  /** It may include a portal link. */
   invitation?: string;
+  portals?: string;
   address?: string;
   name?: string;
 }
@@ -9,7 +11,8 @@ export interface Link {
 /** Accepts a whole link or its fragment, also inside other text. */
 export function parseLink(text: string): Link {
   const fields = new URLSearchParams(/#(\S*)/.exec(text)?.[1]);
-  return { invitation: fields.get("join") ?? undefined, address: fields.get("address") ?? undefined, name: fields.get("name") ?? undefined };
+  const [invitation, portals, address, name] = ["join", "portals", "address", "name"].map((key) => fields.get(key) ?? undefined);
+  return { invitation, portals, address, name };
 }
 
 export function formatContactLink(address: string, name: string): string {

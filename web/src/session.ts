@@ -39,6 +39,7 @@ export class Session {
   data: UserData;
   member: Member | undefined;
   contacts: Contacts = { contacts: [], blocked: [], isContactsOnly: false, ignoresWithheld: false };
+  portalLinkCount = 0;
   readonly #listener: SessionListener;
   #regionTimer: number | undefined;
   #isStoringDroppedCount = false;
@@ -59,12 +60,14 @@ export class Session {
   async startPhone(previewsCalls: boolean): Promise<Member | undefined> {
     try {
       const profile = await this.client.openProfile();
-      const [{ displayName }, contacts, phone] = await Promise.all([
+      const [{ displayName }, contacts, portalLinkCount, phone] = await Promise.all([
         profile.readMembership(),
         profile.readContacts(),
+        profile.countPortalLinks(),
         profile.startPhone({ region: this.data.region, previewsCalls }),
       ]);
       this.contacts = contacts;
+      this.portalLinkCount = portalLinkCount;
       phone.on("status", (status) => this.#handleStatus(phone, status));
       phone.on("report", (report) => this.#storeReport(phone, report));
       this.member = { profile, displayName, phone };
@@ -94,6 +97,17 @@ export class Session {
     await this.changeData({ region: "", portalURLs: [] });
     await this.member?.phone.setRegion("");
     if (this.member?.phone.status.state === "offline") await this.connect();
+  }
+
+  async addPortalLink(profile: Profile, text: string): Promise<void> {
+    await profile.addPortalLink(text);
+    this.portalLinkCount = await profile.countPortalLinks();
+  }
+
+  async removePortalLinks(profile: Profile): Promise<void> {
+    await profile.removePortalLinks();
+    this.portalLinkCount = 0;
+    await this.changeData({ portalURLs: [] }); // They may be those of a link.
   }
 
   /** Resolves in any case. A phone that has not suspended still gets a push, 1.5 s later. */

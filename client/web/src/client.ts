@@ -51,6 +51,11 @@ export class Client extends Emitter<{ close: [cause: MistError] }> {
     return this.#channel.request("normalizeAddress", { text });
   }
 
+  /** Tells whether a message or URL holds a portal link, alone or in an invitation. The link may be damaged. */
+  hasPortalLink(text: string): Promise<boolean> {
+    return this.#channel.request("hasPortalLink", { text });
+  }
+
   /** Returns the modules of a QR code by row and column, without a margin. A dark one is true. */
   encodeQRCode(text: string): Promise<boolean[][]> {
     return this.#channel.request("encodeQRCode", { text });

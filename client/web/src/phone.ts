@@ -7,6 +7,8 @@ import type { CallReport, DialOptions, Peer, Status } from "./types.ts";
 export interface PhoneOptions {
   /** Restricts the phone to one region. Otherwise it opens a WebSocket to every region, to find the nearest. */
   readonly region?: string;
+  /** Keeps the phone from contacting any listed portal, so it needs a portal link. */
+  readonly unlistedOnly?: boolean;
   /**
    * For a service worker, which cannot answer. The phone then emits `preview` in place of `incoming`, and leaves the
    * attempt to ring in the next phone of this profile.
@@ -32,6 +34,7 @@ export class Phone extends Emitter<PhoneEvents> {
     home: "",
     cut: "",
     isLinkTooSlow: false,
+    usesUnlistedPortals: false,
     isTraceable: false,
     isSubscriptionGone: false,
     membershipExpiry: 0,
@@ -77,7 +80,7 @@ export class Phone extends Emitter<PhoneEvents> {
     return this.#channel.request("setRegion", { name });
   }
 
-  /** Returns those of `Status.region`, for the next `Client.open`. */
+  /** Returns those of `Status.region`, for the next `Client.open`. Those of unlisted portals are as secret as their link. */
   listPortalURLs(): Promise<string[]> {
     return this.#channel.request("listPortalURLs");
   }

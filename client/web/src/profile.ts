@@ -19,17 +19,37 @@ export class Profile {
     this.address = address;
   }
 
-  /** The bootstrap file decides whom the phone trusts, so it must come from a trusted source. */
+  /** The bootstrap file decides whom the phone trusts, so it must come from a trusted source. A running phone tries its portals at once. */
   installBootstrap(contents: string): Promise<void> {
     return this.#channel.request("installBootstrap", { text: contents });
   }
 
-  /** Returns the choice that an invitation code gives this profile, if any. It needs the bootstrap file, and sends nothing. */
+  /**
+   * Stores the portal link in `text`, which may be a whole message or URL. The phone uses its portals when the listed ones fail, and a
+   * running one that has none tries them at once. Without a bootstrap file, the link decides whom the phone trusts.
+   */
+  addPortalLink(text: string): Promise<void> {
+    return this.#channel.request("addPortalLink", { text });
+  }
+
+  /** A running phone leaves their portals. Also delete any stored result of `Phone.listPortalURLs`. */
+  removePortalLinks(): Promise<void> {
+    return this.#channel.request("removePortalLinks");
+  }
+
+  countPortalLinks(): Promise<number> {
+    return this.#channel.request("countPortalLinks");
+  }
+
+  /** Returns the choice that an invitation code gives this profile, if any. It needs what `enroll` needs, and sends nothing. */
   readHomeOffer(invitationCode: string): Promise<HomeOffer | null> {
     return this.#channel.request("readHomeOffer", { text: invitationCode });
   }
 
-  /** Redeems an invitation code, with the global home for a new member. It needs no running phone, and is safe to repeat. */
+  /**
+   * Redeems an invitation code, with the global home for a new member. It needs no running phone, and the bootstrap file unless the
+   * invitation has a portal link. It is safe to repeat.
+   */
   async enroll(invitationCode: string, timeoutMillis = 0): Promise<void> {
     this.address = await this.#channel.request<string>("enroll", { text: invitationCode, timeoutMillis });
   }
@@ -60,7 +80,7 @@ export class Profile {
 
   /** Returns an offline phone, which sends nothing before `login` or `resume`. */
   async startPhone(options: PhoneOptions = {}): Promise<Phone> {
-    await this.#channel.request("startPhone", { name: options.region, isEnabled: options.previewsCalls });
+    await this.#channel.request("startPhone", { name: options.region, isEnabled: options.previewsCalls, unlistedOnly: options.unlistedOnly });
     return new Phone(this.#channel);
   }
 

@@ -22,6 +22,8 @@ export interface Status {
   /** With `other_homes` the phone reaches only the members of its home, and with `own_home` nobody. */
   readonly cut: "" | "other_homes" | "own_home";
   readonly isLinkTooSlow: boolean;
+  /** The portals in use are those of a portal link. */
+  readonly usesUnlistedPortals: boolean;
   /** Whoever calls the phone and seizes its portal within 5 minutes can find its address. */
   readonly isTraceable: boolean;
   readonly isSubscriptionGone: boolean;

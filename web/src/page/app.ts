@@ -1,7 +1,9 @@
 import { EncryptedStorage, hasErrorCode, MistError, Ownership, type Peer } from "@vanterra/mist";
+import { parseLink } from "../links.ts";
 import { Notifications } from "../notifications.ts";
 import { type Member, Session, storageName } from "../session.ts";
 import { updateSubscription } from "../subscription.ts";
+import { installBootstrapOnceUnreachable, openOrCreateProfile } from "./bootstrap.ts";
 import { Line } from "./line.ts";
 import { registerServiceWorker, startRuntime } from "./scripts.ts";
 
@@ -29,6 +31,8 @@ export class App {
   #registration: Promise<ServiceWorkerRegistration | undefined> | undefined;
   /** Opens a storage that has a password, until the page closes or the user locks it. */
   #key: CryptoKey | undefined;
+  /** Those that were added before the device joined, which an import would erase. */
+  readonly #earlyPortalLinks: string[] = [];
   #isEnrolling = false;
   #isSubscribing = false;
   #isAwaitingRelease = false;
@@ -69,17 +73,17 @@ export class App {
   }
 
   /**
-   * Redeems an invitation. A member whose membership has ended keeps its identity. If the invitation offers a home and
+   * Redeems the invitation in a code, link or message. A member whose membership has ended keeps its identity. If the invitation offers a home and
    * `acceptsHome` is undefined, it only returns the name of that region.
    */
-  join(invitationCode: string, acceptsHome?: boolean): Promise<string | undefined> {
+  join(invitation: string, acceptsHome?: boolean): Promise<string | undefined> {
     return this.#changeProfile(async (session) => {
-      const bootstrap = await fetch(BOOTSTRAP_PATH);
-      const profile = await session.client.openProfile().catch((error) => {
-        if (hasErrorCode(error, "no_identity")) return session.client.createProfile();
-        throw error;
-      });
-      await profile.installBootstrap(await bootstrap.text());
+      const profile = await openOrCreateProfile(session);
+      let invitationCode = parseLink(invitation).invitation ?? invitation;
+      if (await session.client.hasPortalLink(invitation)) {
+        invitationCode = invitation; // The SDK also finds one that a mail program has wrapped.
+        await profile.addPortalLink(invitation); // It stays if the text turns out to have no code.
+      }
       const offer = acceptsHome === undefined && (await profile.readHomeOffer(invitationCode));
       if (offer) return offer.region;
       if (acceptsHome) await profile.enrollInHome(invitationCode, enrollTimeoutMillis);
@@ -88,11 +92,22 @@ export class App {
     });
   }
 
+  /** Works before the device has joined too. It does not interrupt a running phone. */
+  addPortalLink(text: string): Promise<void> {
+    const { session } = this;
+    if (session?.member) return session.addPortalLink(session.member.profile, text);
+    return this.#changeProfile(async (session) => {
+      await session.addPortalLink(await openOrCreateProfile(session), text);
+      this.#earlyPortalLinks.push(text);
+    });
+  }
+
   importBackup(backup: string, password: string): Promise<void> {
     return this.#changeProfile(async (session) => {
       await session.client.wipeProfile(); // It has no membership, so it is at most the remainder of a failed join.
-      await session.client.importProfile(backup, password);
+      const profile = await session.client.importProfile(backup, password);
       await session.changeData({ needsLogin: true });
+      for (const link of this.#earlyPortalLinks) await profile.addPortalLink(link);
     });
   }
 
@@ -189,6 +204,7 @@ export class App {
     if (!member) return;
     member.phone.on("incoming", (call) => this.line.receive(session, member.phone, call));
     member.phone.on("status", (status) => status.isSubscriptionGone && this.#updatePush());
+    installBootstrapOnceUnreachable(member);
     void this.#connect();
   }
 

@@ -3,6 +3,7 @@ import { language, type StringKey, translate } from "../strings.ts";
 import { isMissed } from "../user-data.ts";
 import { type Context, dial } from "./context.ts";
 import { type Child, createButton, createControl, createElement, createIcon, createName, createText, createTitle } from "./dom.ts";
+import { createUnreachableWarning } from "./portal-screens.ts";
 import { createSettings } from "./settings-screens.ts";
 import { createJoinForm } from "./start-screens.ts";
 import type { Screen, Tab } from "./view.ts";
@@ -27,7 +28,8 @@ function getStatusKey({ state, errorCode, cut, isLinkTooSlow }: Status): StringK
   return isLinkTooSlow ? "statusSlow" : "statusOnline";
 }
 
-function createWarnings({ view, member }: Context): Child[] {
+function createWarnings(context: Context): Child[] {
+  const { view, member } = context;
   const { app } = view;
   const { errorCode, home, cut, membershipExpiry, isTraceable } = member.phone.status;
   const createWarning = (...children: Child[]) => createElement("aside", {}, ...children);
@@ -41,6 +43,7 @@ function createWarnings({ view, member }: Context): Child[] {
   if (errorCode === "denied") return [createWarning(createText("deniedText"), createJoinForm(view))];
   if (view.tab !== "contacts") return [];
   if (cut === "own_home") return [createWarning(createText("cutOffText"))];
+  if (errorCode === "unreachable") return [createWarning(...createUnreachableWarning(context))];
   const formatExpiry = () => new Date(membershipExpiry).toLocaleDateString(language, { dateStyle: "long" });
   return [
     cut === "other_homes" && createWarning(createText("homeOnlyText", { region: home })),

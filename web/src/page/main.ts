@@ -1,9 +1,11 @@
 import { parseLink } from "../links.ts";
+import type { Session } from "../session.ts";
 import { direction, language } from "../strings.ts";
 import { App } from "./app.ts";
 import { buildCallScreen } from "./call-screen.ts";
 import { buildHomeScreen } from "./home-screens.ts";
 import { buildAddScreen, buildPersonScreen, buildShareScreen, openPerson } from "./person-screens.ts";
+import { buildOpenedPortalLinkScreen, buildPortalsScreen } from "./portal-screens.ts";
 import { preloadRuntime } from "./scripts.ts";
 import { buildExportScreen, buildLockScreen, buildTraceableScreen, buildWipeScreen } from "./settings-screens.ts";
 import { buildHomeChoiceScreen, buildImportScreen, buildJoinScreen, buildPhaseScreen, buildUnsupportedScreen } from "./start-screens.ts";
@@ -26,12 +28,17 @@ function buildScreen(view: View): Screen {
   if (dialog?.name === "wipe" && !line.call) return buildWipeScreen(view);
   if (!session || !member) {
     if (app.phase !== "open" && !(app.phase === "loading" && app.isNewDevice)) return buildPhaseScreen(view);
+    if (view.openedPortalLink) return buildOpenedPortalLinkScreen(view, view.openedPortalLink);
+    if (dialog?.name === "portals") return buildPortalsScreen(view);
     if (view.homeOffer) return buildHomeChoiceScreen(view, view.homeOffer.invitation, view.homeOffer.region);
     return dialog?.name === "import" ? buildImportScreen(view) : buildJoinScreen(view);
   }
   const context = { view, session, member };
   if (line.call) return buildCallScreen(context, line.call);
+  if (view.openedPortalLink) return buildOpenedPortalLinkScreen(view, view.openedPortalLink);
   switch (dialog?.name) {
+    case "portals":
+      return buildPortalsScreen(view, context);
     case "person":
       return buildPersonScreen(context, dialog.peer);
     case "add":
@@ -51,13 +58,26 @@ function buildScreen(view: View): Screen {
 
 /** The link stays in the address bar until this device has joined, so that a reload or another browser can still use it. */
 function consumeLink(): void {
-  const { invitation, address, name } = parseLink(location.hash);
+  const { invitation, portals, address, name } = parseLink(location.hash);
   const { session } = app;
   if (invitation) view.invitation = invitation;
+  if (portals && session) {
+    view.openedPortalLink = portals;
+    history.replaceState(null, "", "./");
+  }
   const status = session?.member?.phone.status;
   if (!session || !location.hash || (status?.state !== "online" && !status?.errorCode)) return;
   history.replaceState(null, "", "./");
   if (address) void openPerson(view, session, address, name);
+  if (invitation) offerPortalLink(session, invitation).catch(() => {}); // The session has closed.
+}
+
+/** A member needs no invitation, but can use its portal link. */
+async function offerPortalLink(session: Session, invitation: string): Promise<void> {
+  if (session.member?.phone.status.errorCode === "denied" || !(await session.client.hasPortalLink(invitation))) return;
+  view.openedPortalLink = invitation;
+  view.invitation = undefined;
+  view.render();
 }
 
 function reportNetworkChange(): void {

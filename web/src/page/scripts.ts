@@ -32,6 +32,7 @@ export function startRuntime(): Runtime {
 
 /** Call it after the module has loaded, so that the worker's cache takes the module from the HTTP cache. */
 export async function registerServiceWorker(): Promise<ServiceWorkerRegistration> {
-  await navigator.serviceWorker.register(policy.createScriptURL(serviceWorkerPath));
+  // A registration would wait for the browser's check for an update, which takes minutes if the web host is blocked.
+  if (!(await navigator.serviceWorker.getRegistration())?.active) await navigator.serviceWorker.register(policy.createScriptURL(serviceWorkerPath));
   return navigator.serviceWorker.ready;
 }

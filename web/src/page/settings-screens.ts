@@ -2,6 +2,7 @@ import type { Contacts } from "@vanterra/mist";
 import { type StringKey, translate, UserError } from "../strings.ts";
 import type { Context } from "./context.ts";
 import { type Child, createButton, createControl, createElement, createField, createForm, createText } from "./dom.ts";
+import { createPortalsButton } from "./portal-screens.ts";
 import type { Screen, View } from "./view.ts";
 
 const minPasswordLength = 8;
@@ -32,6 +33,7 @@ export function createSettings({ view, session, member }: Context): Child[] {
       : createButton("lockSet", () => view.openDialog({ name: "lock" })),
     hasPassphrase && createButton("lockRemove", () => view.runAction(() => app.setPassword(undefined))),
     createButton("export", () => view.openDialog({ name: "export" })),
+    createPortalsButton(view),
     createButton("findRegion", () => view.runAction(() => session.findRegion())),
     createButton("wipe", () => view.openDialog({ name: "wipe" }), "danger"),
     blockedRows.length > 0 &&

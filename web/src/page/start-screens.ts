@@ -1,11 +1,13 @@
 import { hasErrorCode, MistError } from "@vanterra/mist";
 import { parseLink } from "../links.ts";
-import { type StringKey, translate } from "../strings.ts";
+import { type StringKey, translate, UserError } from "../strings.ts";
 import { type Child, createButton, createElement, createField, createForm, createText, createTitle } from "./dom.ts";
+import { createPortalsButton } from "./portal-screens.ts";
 import type { Screen, View } from "./view.ts";
 
 /** The SDK's limit for a file. */
 const maxBackupSize = 16 << 20;
+const slowJoinMillis = 30_000;
 
 function buildStartScreen(name: string, titleKey: StringKey, ...children: Child[]): Screen {
   const logo = createElement("img", { class: "logo", src: "icon-192.png", alt: "" });
@@ -34,15 +36,25 @@ export function buildPhaseScreen(view: View): Screen {
   }
 }
 
+async function explainJoinError(view: View, invitation: string, error: unknown): Promise<unknown> {
+  if (hasErrorCode(error, "timeout", "unreachable")) return new UserError("blockedText");
+  if (hasErrorCode(error, "malformed_portal_link")) return new UserError("error_malformed_invitation");
+  const lacksOnlyCode = hasErrorCode(error, "malformed_invitation") && (await view.app.session?.client.hasPortalLink(invitation));
+  return lacksOnlyCode ? new UserError("joinOnlyPortals") : error;
+}
+
 function join(view: View, invitation: string, acceptsHome?: boolean): Promise<void> {
   return view.runAction(async () => {
+    const slowTimer = setTimeout(() => view.showProgress("joiningSlowly"), slowJoinMillis);
     try {
       const region = await view.app.join(invitation, acceptsHome);
       view.homeOffer = region ? { invitation, region } : undefined;
       if (view.homeOffer) return;
     } catch (error) {
-      if (hasErrorCode(error, "malformed_invitation", "invitation_refused")) discardInvitation(view);
-      throw error;
+      if (hasErrorCode(error, "malformed_invitation", "invitation_refused", "malformed_portal_link", "foreign_portal_link")) discardInvitation(view);
+      throw await explainJoinError(view, invitation, error);
+    } finally {
+      clearTimeout(slowTimer);
     }
     discardInvitation(view);
   }, "joining");
@@ -50,10 +62,7 @@ function join(view: View, invitation: string, acceptsHome?: boolean): Promise<vo
 
 /** It asks for an invitation only if the page's link has none. */
 export function createJoinForm(view: View): HTMLFormElement {
-  const submit = (fields: FormData) => {
-    const text = String(fields.get("invitation") ?? view.invitation);
-    return join(view, parseLink(text).invitation ?? text);
-  };
+  const submit = (fields: FormData) => join(view, String(fields.get("invitation") ?? view.invitation));
   return createForm("join", submit, !view.invitation && createField("invitation", { autocapitalize: "none" }));
 }
 
@@ -86,6 +95,7 @@ export function buildJoinScreen(view: View): Screen {
     needsInstallation && createElement("aside", {}, createText("joinInstallFirst")),
     createJoinForm(view),
     createButton("importOpen", () => view.openDialog({ name: "import" }), "plain"),
+    createPortalsButton(view, "plain"),
   );
 }
 

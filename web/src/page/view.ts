@@ -6,7 +6,7 @@ import { type Child, createControl, createElement, createIcon, createTitle, upda
 export type Tab = "contacts" | "history" | "settings";
 
 /** A screen that covers the current tab, until the user goes back. */
-export type Dialog = { name: "add" | "share" | "lock" | "export" | "import" | "wipe" | "traceable" } | { name: "person"; peer: Peer };
+export type Dialog = { name: "add" | "share" | "lock" | "export" | "import" | "wipe" | "traceable" | "portals" } | { name: "person"; peer: Peer };
 
 export interface Screen {
   /** A screen with another name takes the focus. */
@@ -23,6 +23,8 @@ export class View {
   dialog: Dialog | undefined;
   /** The code of the link that opened the page. */
   invitation: string | undefined;
+  /** A portal link that the user has opened, until it is added or dismissed. Like `homeOffer`, it is no dialog. */
+  openedPortalLink: string | undefined;
   /** Set until the user has chosen a home. It is no dialog, whose history entry would leave the link in the one before. */
   homeOffer: { invitation: string; region: string } | undefined;
   readonly #buildScreen: (view: View) => Screen;
@@ -84,11 +86,16 @@ export class View {
     this.#noticeTimer = setTimeout(() => this.#setNotice("", ""), noticeMillis);
   }
 
+  /** Replaces the message of the running action. */
+  showProgress(key: StringKey): void {
+    this.#setNotice("progress", translate(key));
+  }
+
   /** Disables the screen during `action`, and then shows its error, or else the notice whose key it returns. */
   async runAction(action: () => Promise<unknown>, progressKey: StringKey = "working"): Promise<void> {
     const focused = document.activeElement as HTMLElement | null;
     this.#isActionRunning = this.#main.inert = true;
-    this.#setNotice("progress", translate(progressKey));
+    this.showProgress(progressKey);
     try {
       const noticeKey = await action();
       this.#setNotice("", "");

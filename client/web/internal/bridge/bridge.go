@@ -27,7 +27,7 @@ type request struct {
 // parameters has those of all methods. Package json matches the names without regard to case.
 type parameters struct {
 	Address, Name, Text, Passphrase string
-	IsEnabled                       bool
+	IsEnabled, UnlistedOnly         bool
 	Count, TimeoutMillis            int32
 	// Number identifies a call or a write.
 	Number                          int64
@@ -94,7 +94,7 @@ func (b *Bridge) callMethod(name string, p *parameters) (any, error) {
 		return nil, errNoProfile
 	case name == "startPhone":
 		return nil, b.startPhone(profile, p)
-	case profileMethods[name] != nil:
+	case profileMethods[name] != nil && (phoneMethods[name] == nil || phone == nil || phone.isClosed.Load()):
 		return profileMethods[name](profile, p)
 	case contactMethods[name] != nil:
 		return callContactMethod(profile, contactMethods[name], p)

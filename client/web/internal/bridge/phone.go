@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/vanterra/mist/client/mobile"
 )
@@ -20,8 +21,10 @@ type phone struct {
 	declinedCallers sync.Map
 	// eventsEnded is closed after the last event.
 	eventsEnded chan struct{}
+	isClosed    atomic.Bool
 }
 
+// phoneMethods replace the profileMethods of the same name while the phone runs, so that a change reaches it.
 var phoneMethods = map[string]func(*phone, *parameters) (any, error){
 	"login":                   func(m *phone, p *parameters) (any, error) { return nil, m.Login(p.TimeoutMillis) },
 	"resume":                  func(m *phone, p *parameters) (any, error) { return nil, m.Resume(p.TimeoutMillis) },
@@ -34,6 +37,8 @@ var phoneMethods = map[string]func(*phone, *parameters) (any, error){
 	"acknowledgeCallReport":   func(m *phone, p *parameters) (any, error) { return nil, m.AcknowledgeCallReport(p.Text) },
 	"acknowledgeDroppedCalls": func(m *phone, p *parameters) (any, error) { return nil, m.AcknowledgeDroppedCalls(p.Count) },
 	"declinePreview":          func(m *phone, p *parameters) (any, error) { m.declinedCallers.Store(p.Address, true); return nil, nil },
+	"addPortalLink":           func(m *phone, p *parameters) (any, error) { return nil, m.AddPortalLink(p.Text) },
+	"removePortalLinks":       func(m *phone, _ *parameters) (any, error) { return nil, m.RemovePortalLinks() },
 	"dial":                    (*phone).dial,
 	"closePhone":              (*phone).close,
 	"getICEServers": func(m *phone, p *parameters) (any, error) {
@@ -64,7 +69,7 @@ var callMethods = map[string]func(*mobile.Call, *parameters) (any, error){
 // startPhone starts a phone in the region p.Name. If p.IsEnabled is set, it previews calls and never rings.
 func (b *Bridge) startPhone(profile *mobile.Profile, p *parameters) (err error) {
 	started := &phone{bridge: b, eventsEnded: make(chan struct{})}
-	options := &mobile.PhoneOptions{Region: p.Name, DeferReportAcknowledgment: true, Logger: started}
+	options := &mobile.PhoneOptions{Region: p.Name, UnlistedOnly: p.UnlistedOnly, DeferReportAcknowledgment: true, Logger: started}
 	if p.IsEnabled {
 		options.Previewer = started
 	}
@@ -103,6 +108,7 @@ func (m *phone) dial(p *parameters) (any, error) {
 func (m *phone) close(*parameters) (any, error) {
 	err := m.Close()
 	<-m.eventsEnded
+	m.isClosed.Store(true)
 	return nil, err
 }
 
@@ -132,7 +138,7 @@ func encodeEvent(event *mobile.Event) object {
 	if status := event.Status; status != nil {
 		encoded["status"] = object{
 			"state": status.State, "errorCode": status.ErrorCode, "region": status.Region, "home": status.Home, "cut": status.Cut, "isLinkTooSlow": status.IsLinkTooSlow,
-			"isTraceable": status.IsTraceable, "isSubscriptionGone": status.IsSubscriptionGone,
+			"usesUnlistedPortals": status.UsesUnlistedPortals, "isTraceable": status.IsTraceable, "isSubscriptionGone": status.IsSubscriptionGone,
 			"membershipExpiry": status.MembershipExpiry * millisPerSecond, "droppedCallCount": status.DroppedCallCount,
 		}
 	}

@@ -12,6 +12,7 @@ var bridgeMethods = map[string]func(*Bridge, *parameters) (any, error){
 	"loadRecords":      func(b *Bridge, p *parameters) (any, error) { b.storage.loadRecords(p.Records); return nil, nil },
 	"completeWrite":    func(b *Bridge, p *parameters) (any, error) { b.storage.completeWrite(p.Text); return nil, nil },
 	"normalizeAddress": func(_ *Bridge, p *parameters) (any, error) { return mobile.NormalizeAddress(p.Text) },
+	"hasPortalLink":    func(_ *Bridge, p *parameters) (any, error) { return mobile.HasPortalLink(p.Text), nil },
 	"encodeQRCode":     func(_ *Bridge, p *parameters) (any, error) { return encodeQRCode(p.Text) },
 	"createProfile":    func(b *Bridge, _ *parameters) (any, error) { return b.setProfile(mobile.CreateProfile(b.getOptions())) },
 	"openProfile":      func(b *Bridge, _ *parameters) (any, error) { return b.setProfile(mobile.OpenProfile(b.getOptions())) },
@@ -24,6 +25,9 @@ var bridgeMethods = map[string]func(*Bridge, *parameters) (any, error){
 
 var profileMethods = map[string]func(*mobile.Profile, *parameters) (any, error){
 	"installBootstrap":  func(m *mobile.Profile, p *parameters) (any, error) { return nil, m.InstallBootstrap(p.Text) },
+	"addPortalLink":     func(m *mobile.Profile, p *parameters) (any, error) { return nil, m.AddPortalLink(p.Text) },
+	"removePortalLinks": func(m *mobile.Profile, _ *parameters) (any, error) { return nil, m.RemovePortalLinks() },
+	"countPortalLinks":  func(m *mobile.Profile, _ *parameters) (any, error) { return m.CountPortalLinks() },
 	"installMembership": installMembership,
 	"requestMembership": requestMembership,
 	"enroll":            enroll,

@@ -1,0 +1,185 @@
+package web
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
+
+	"github.com/vanterra/mist/internal/config/pki"
+	"github.com/vanterra/mist/internal/protocol/portallink"
+	"github.com/vanterra/mist/internal/protocol/topology"
+)
+
+// censor is a link of unlimited bandwidth that blocks nothing at first.
+type censor struct {
+	*slowLink
+	network *network
+}
+
+func (n *network) startCensor() censor {
+	link := n.startSlowLink(0)
+	link.downlink.SetLimit(rate.Inf)
+	return censor{link, n}
+}
+
+func (c censor) blockListedPortals() {
+	directory, _, err := c.network.ReadDirectory()
+	require.NoError(c.network.tb, err)
+	for _, region := range directory.Regions {
+		for _, portal := range region.Portals {
+			c.blockedHosts.Store(c.network.parseHost(portal.WebSocketURL), true)
+		}
+	}
+}
+
+func (c censor) blockSet(link *portallink.Link) {
+	for _, portal := range link.Portals {
+		c.blockedHosts.Store(portal.Host, true)
+	}
+}
+
+// blockWebHost waits until the service worker has installed the page.
+func (c censor) blockWebHost(p page) {
+	p.waitUntil("navigator.serviceWorker.ready")
+	c.blockedHosts.Store(c.webHost, true)
+}
+
+// requireSecretLinks checks the site's files, the requests to its host and the unencrypted part of the page's storage.
+func (n *network) requireSecretLinks(p page) {
+	n.tb.Helper()
+	texts := map[string]string{"the requests": strings.ToLower(n.getRequests()), "the storage": evaluate[string](p.target, readStorageScript)}
+	for path, contents := range n.files {
+		texts[path] = string(contents)
+	}
+	for _, link := range n.ListPortalLinks() {
+		for _, portal := range link.Portals {
+			for name, text := range texts {
+				for _, secret := range []string{link.Format()[40:80], portal.Host, topology.DeriveSecretPath(portal.PublicKey)} {
+					require.False(n.tb, strings.Contains(text, secret), "%s: found %q", name, secret)
+				}
+			}
+		}
+	}
+	require.Equal(n.tb, string(n.site), evaluate[string](p.target, "location.href"))
+}
+
+// quoteMessage wraps text as a mail program does in a reply.
+func quoteMessage(text string) (quoted string) {
+	for text = "Here it is: " + text + " Take care!"; text != ""; text = text[min(len(text), 70):] {
+		quoted += "> " + text[:min(len(text), 70)] + "\n"
+	}
+	return quoted
+}
+
+func TestBlockedMemberJoinsCallsAndIsWokenWithOnlyAnInvitation(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, networkOptions{unlistedSetCount: 1})
+	censor := n.startCensor()
+	censor.blockListedPortals()
+	device := n.startHandset(censor.getBrowserOptions()...)
+	code, err := n.CreateInvitation("Bob")
+	require.NoError(t, err)
+	bob := device.openPage(n.site.FormatInvitation(strings.ToUpper(n.ListPortalLinks()[0].FormatInvitation(code)))) // As in a QR code.
+	bob.click("#join")
+	alice := n.join(n.startBrowser(aliceFrequency), "Alice")
+	bob.waitForStatus("statusOnline")
+	censor.blockWebHost(bob)
+	bob.addContact(alice.readAddress(), "Alice")
+	bob.click(".dial")
+	alice.click("#answer")
+	requireAudioBothWays(alice, bob)
+	bob.click("#hangUp")
+
+	bob.hide()
+	bob.close()
+	device.stopServiceWorker()
+	alice.click("#history")
+	alice.click(".dial")
+	worker := device.attachServiceWorker()
+	worker.waitForNotifications("Incoming call: Alice")
+	worker.clickNotification("answer")
+	bob = device.openPage(device.site)
+	requireAudioBothWays(alice, bob)
+	alice.click("#hangUp")
+	bob.waitForPushState("enabled")
+	n.requireSecretLinks(bob)
+}
+
+func TestMemberRecoversFromTwoBlocks(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, networkOptions{unlistedSetCount: 2})
+	censor, links := n.startCensor(), n.ListPortalLinks()
+	alice, bob := n.joinPair(n.startBrowser(bobFrequency, censor.getBrowserOptions()...))
+	censor.blockWebHost(bob)
+	bob.close()
+	bob = bob.openPage(n.site.FormatPortalLink(links[0].Format()))
+	bob.waitFor("#cancel")
+	bob.checkScreen("portal-link-opened")
+	bob.click("#portalsAdd")
+	bob.waitForStatus("statusOnline")
+
+	censor.blockListedPortals()
+	blockTime := time.Now()
+	alice.click(".dial")
+	bob.waitForStatus("incoming")
+	t.Logf("the page rang %.1f s after the block", time.Since(blockTime).Seconds())
+	bob.click("#answer")
+	requireAudioBothWays(alice, bob)
+	alice.click("#hangUp")
+	bob.waitFor("nav")
+
+	censor.blockSet(links[0])
+	bob.reload()
+	bob.waitForText("ask your organizer for a new link")
+	bob.checkScreen("blocked")
+	bob.click("#portalsOpen")
+	bob.fill("#portalLink", links[1].Format()[:200])
+	bob.click("#portalsAdd")
+	bob.waitForText("This server link is incomplete")
+	bob.fill("#portalLink", quoteMessage(n.site.FormatPortalLink(links[1].Format())))
+	bob.click("#portalsAdd")
+	bob.waitForStatus("statusOnline")
+	alice.click(".dial")
+	bob.click("#decline")
+	n.requireSecretLinks(bob)
+
+	bob.click("#settings")
+	bob.click("#portalsOpen")
+	bob.waitForText("Saved links: 2. Mist is using one now.")
+	bob.checkScreen("portal-links")
+	bob.click("#portalsRemove")
+	bob.goBack()
+	bob.click("#contacts")
+	bob.waitForText("this network may block Mist")
+}
+
+func TestPortalLinkBeforeAPlainInvitation(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, networkOptions{unlistedSetCount: 1})
+	censor, link := n.startCensor(), n.ListPortalLinks()[0]
+	censor.blockListedPortals()
+	foreignLink, err := portallink.Sign(topology.NewSigner(pki.GenerateKey()), &link.Contents)
+	require.NoError(t, err)
+	p := n.startBrowser(aliceFrequency, append(censor.getBrowserOptions(), chromedp.Flag("accept-lang", "ar"))...).openPage(n.site.FormatPortalLink(foreignLink.Format()))
+	p.click("#portalsAdd")
+	p.waitForText("This link is for another network")
+	p.fill("#invitation", quoteMessage(link.Format()))
+	p.click("#join")
+	p.waitForText("This is a server link, and it is now saved")
+	p.checkScreen("portal-link-as-invitation")
+	p.fill("#invitation", n.createLink("Alice"))
+	p.click("#join")
+	p.waitForStatus("statusOnline")
+
+	// A member gets the portal link of an invitation, and leaves its code unused.
+	code, err := n.CreateInvitation("Bob")
+	require.NoError(t, err)
+	p.call("Page.navigate", object{"url": n.site.FormatInvitation(link.FormatInvitation(code))})
+	p.click("#portalsAdd")
+	p.waitForText("Added.")
+	n.requireSecretLinks(p)
+}
