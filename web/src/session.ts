@@ -1,6 +1,7 @@
 import {
   type CallReport,
   Client,
+  type Contact,
   type Contacts,
   type EncryptedStorage,
   hasErrorCode,
@@ -11,7 +12,7 @@ import {
   type Runtime,
   type Status,
 } from "@vanterra/mist";
-import { translate } from "./strings.ts";
+import { language, translate } from "./strings.ts";
 import { type HistoryEntry, putHistoryEntry, readUserData, type UserData, writeUserData } from "./user-data.ts";
 
 export const storageName = "mist";
@@ -146,14 +147,24 @@ export class Session {
     return this.contacts.blocked.some((blocked) => hasSameKey(blocked, address));
   }
 
+  listContacts(): Contact[] {
+    return [...this.contacts.contacts].sort((a, b) => a.name.localeCompare(b.name, language));
+  }
+
   findContactName(address: string): string | undefined {
     return this.contacts.contacts.find((contact) => contact.address === address)?.name;
   }
 
-  /** `note` marks a name that the user has not chosen, because several members can have the same one. */
+  getHotlineName(address: string): string {
+    return this.findContactName(address) ?? translate("unnamedHotline");
+  }
+
+  /** `note` names the hotline that a call is for, or else marks a name that the user has not chosen, because several members can have the same one. */
   describePeer(peer: Peer): { name: string; note: string } {
-    const name = peer.isWithheld ? translate("withheldCaller") : this.findContactName(peer.address);
-    return name ? { name, note: "" } : { name: peer.displayName || translate("unnamed"), note: translate("notAContact") };
+    const chosenName = peer.isWithheld ? translate("withheldCaller") : this.findContactName(peer.address);
+    const name = chosenName ?? (peer.displayName || translate("unnamed"));
+    if (peer.hotline) return { name, note: translate("forHotline", { name: this.getHotlineName(peer.hotline) }) };
+    return { name, note: chosenName ? "" : translate("notAContact") };
   }
 
   async #storeReport(phone: Phone, { id, caller, time, state }: CallReport): Promise<void> {

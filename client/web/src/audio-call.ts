@@ -5,7 +5,8 @@ import type { Phone } from "./phone.ts";
 import { createConnection, createRelayedAnswer, createRelayedOffer } from "./relay.ts";
 import type { DialOptions, Peer, Reason } from "./types.ts";
 
-export type AudioCallState = "calling" | "ringback" | "incoming" | "connecting" | "connected" | "reconnecting" | "ended";
+/** While a call is `queued` at a hotline, `call.queue` has its position. */
+export type AudioCallState = "calling" | "ringback" | "queued" | "incoming" | "connecting" | "connected" | "reconnecting" | "ended";
 
 export type AudioCallEndReason = Reason | ErrorCode | "cut_off" | "microphone_denied" | "microphone_unavailable" | "media_failed";
 
@@ -23,6 +24,8 @@ const slotRetryMillis = 100;
 export class AudioCall extends Emitter<{ change: [] }> {
   readonly peer: Peer;
   readonly isIncoming: boolean;
+  /** A hotline calls back. After the answer it continues like a call to that hotline, with a new `call`. */
+  readonly isCallback: boolean;
   state: AudioCallState;
   endReason: AudioCallEndReason | undefined;
   isMuted = false;
@@ -35,6 +38,8 @@ export class AudioCall extends Emitter<{ change: [] }> {
 
   readonly #phone: Phone;
   readonly #connection = createConnection();
+  /** This side has made the first offer. */
+  readonly #isCaller: boolean;
   #microphone: MediaStreamTrack | undefined;
   /** Orders the exchanges of descriptions, and the candidates that a peer trickles after one. */
   #lastNegotiation: Promise<unknown> = Promise.resolve();
@@ -44,11 +49,13 @@ export class AudioCall extends Emitter<{ change: [] }> {
   #restartTimer: number | undefined;
   #mediaTimer: number | undefined;
 
-  private constructor(phone: Phone, peer: Peer, isIncoming: boolean) {
+  private constructor(phone: Phone, peer: Peer, isIncoming: boolean, isCallback = false) {
     super();
     this.#phone = phone;
     this.peer = peer;
     this.isIncoming = isIncoming;
+    this.isCallback = isCallback;
+    this.#isCaller = !isIncoming || isCallback;
     this.state = isIncoming ? "incoming" : "calling";
     this.#connection.ontrack = ({ track }) => {
       if (track.kind === "audio") this.remoteStream.addTrack(track);
@@ -65,8 +72,9 @@ export class AudioCall extends Emitter<{ change: [] }> {
 
   /** Takes an incoming call. If a browser cannot use its media, it rejects it, and the result has already ended. */
   static async receive(phone: Phone, call: Call): Promise<AudioCall> {
-    const audioCall = new AudioCall(phone, call.peer, true);
+    const audioCall = new AudioCall(phone, call.peer, true, call.isCallback);
     audioCall.#attachCall(call);
+    if (call.isCallback) return audioCall;
     try {
       await audioCall.#connection.setRemoteDescription({ type: "offer", sdp: call.peerDescription });
       if (audioCall.remoteStream.getTracks().length === 0) throw new Error("the offer sends no audio");
@@ -82,7 +90,8 @@ export class AudioCall extends Emitter<{ change: [] }> {
     this.#setState("connecting");
     this.#negotiateOrEnd(async () => {
       await this.#openMicrophone();
-      await this.call?.answer(await createRelayedAnswer(this.#phone, this.#connection), mediaTimeoutMillis);
+      if (this.isCallback) await this.#acceptCallback(this.call as Call);
+      else await this.call?.answer(await createRelayedAnswer(this.#phone, this.#connection), mediaTimeoutMillis);
     });
   }
 
@@ -100,6 +109,7 @@ export class AudioCall extends Emitter<{ change: [] }> {
 
   /** Finds a new media path at once. Call it after `Phone.reportNetworkChange`. */
   reportNetworkChange(): void {
+    if (this.state === "queued") this.#negotiate(() => this.#replaceOffer()).catch(() => {}); // An ICE restart follows the answer.
     if (this.call?.outcome !== "connected") return;
     this.#remainingRestartCount = maxRestartCount;
     this.#scheduleRestart(0);
@@ -136,12 +146,31 @@ export class AudioCall extends Emitter<{ change: [] }> {
     if (this.endReason) await this.call?.hangUp();
   }
 
+  async #acceptCallback(callback: Call): Promise<void> {
+    const offer = await createRelayedOffer(this.#phone, this.#connection);
+    if (this.endReason) return;
+    this.call = undefined; // Its end is expected.
+    try {
+      this.#attachCall(await callback.acceptCallback(offer));
+    } catch (error) {
+      if (!hasErrorCode(error, "call_ended", "call_state")) throw error;
+      this.#end("timeout");
+    }
+    if (this.endReason) await (this.call ?? callback).hangUp();
+  }
+
+  /** An operator who is being rung has the old offer, and would answer that. */
+  async #replaceOffer(): Promise<void> {
+    if (this.call?.queue.state !== "ringing") await this.call?.replaceOffer(await createRelayedOffer(this.#phone, this.#connection));
+  }
+
   #attachCall(call: Call): void {
     this.call = call;
     call.on("ringing", () => this.#setState("ringback"));
-    call.on("connected", () => this.#handleConnected(call));
+    call.on("queue", () => call.queue.state && this.#setState("queued"));
+    call.on("connected", () => call.isCallback || this.#handleConnected(call));
     call.on("offer", (offer) => this.#handleOffer(call, offer));
-    call.on("ended", () => this.#end(call.isCutOff ? "cut_off" : call.endReason || "other", () => {}));
+    call.on("ended", () => this.call === call && this.#end(call.isCutOff ? "cut_off" : call.endReason || "other", () => {}));
     call.on("message", (message) => {
       // Other applications trickle their candidates. Any other message is ignored.
       this.#negotiate(() => this.#connection.addIceCandidate(JSON.parse(new TextDecoder().decode(message)))).catch(() => {});
@@ -152,7 +181,7 @@ export class AudioCall extends Emitter<{ change: [] }> {
     if (this.connectTime !== undefined) return; // The media can overtake the caller's confirmation.
     this.#setState("connecting");
     this.#awaitMedia(restartDelayMillis.connecting);
-    if (this.isIncoming) return;
+    if (!this.#isCaller) return;
     const answer = call.peerDescription;
     this.#negotiate(() => this.#connection.setRemoteDescription({ type: "answer", sdp: answer })).catch(() => this.#end("unsupported_media"));
   }
@@ -203,7 +232,7 @@ export class AudioCall extends Emitter<{ change: [] }> {
   /** As in the SDK, the caller's offer wins if both parties make one. */
   async #handleOffer(call: Call, offer: string): Promise<void> {
     try {
-      if (this.#isRestarting && !this.isIncoming) throw new MistError("update_crossed", "this side is making an offer");
+      if (this.#isRestarting && this.#isCaller) throw new MistError("update_crossed", "this side is making an offer");
       clearTimeout(this.#restartTimer);
       await this.#renegotiate(async () => {
         await this.#connection.setRemoteDescription({ type: "offer", sdp: offer });

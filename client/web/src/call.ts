@@ -1,11 +1,13 @@
 import { decodeBase64, encodeBase64 } from "./base64.ts";
 import type { CallEvent, CallSnapshot, Channel } from "./channel.ts";
 import { Emitter } from "./emitter.ts";
-import type { Outcome, Peer, Reason } from "./types.ts";
+import type { Outcome, Peer, QueueStatus, Reason } from "./types.ts";
 
 type CallEvents = {
   /** The callee of an outgoing call rings. */
   ringing: [];
+  /** `queue` has changed. */
+  queue: [];
   connected: [];
   message: [message: Uint8Array];
   /** The next offer waits for `answerUpdate` or `rejectUpdate`. */
@@ -21,11 +23,13 @@ type CallEvents = {
 /** The signaling of one call. Its methods are those of the Go type `client.Call`. */
 export class Call extends Emitter<CallEvents> {
   readonly #channel: Channel;
+  readonly #addCall: (snapshot: CallSnapshot) => Call;
   #snapshot: CallSnapshot;
 
   /** @internal */
-  constructor(channel: Channel, snapshot: CallSnapshot) {
+  constructor(channel: Channel, snapshot: CallSnapshot, addCall: (snapshot: CallSnapshot) => Call) {
     super();
+    this.#addCall = addCall;
     this.#channel = channel;
     this.#snapshot = snapshot;
   }
@@ -54,6 +58,25 @@ export class Call extends Emitter<CallEvents> {
   /** The attempt has ended as `unavailable` because of a cut between the two parties. */
   get isCutOff(): boolean {
     return this.#snapshot.isCutOff;
+  }
+
+  get queue(): QueueStatus {
+    return this.#snapshot.queue;
+  }
+
+  /** An incoming call from a hotline that has no description, and needs `acceptCallback`. `reject` withdraws the request. */
+  get isCallback(): boolean {
+    return this.#snapshot.isCallback;
+  }
+
+  /** Ends this call, and returns an outgoing one to its hotline, which holds an operator for it. */
+  async acceptCallback(offer: string): Promise<Call> {
+    return this.#addCall(await this.#request("acceptCallback", { text: offer }));
+  }
+
+  /** Replaces the description that a queued call offers to its next operators. */
+  replaceOffer(description: string): Promise<void> {
+    return this.#request("replaceOffer", { text: description });
   }
 
   /** Resolves when the caller confirms. After the timeout it hangs up. */

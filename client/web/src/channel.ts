@@ -3,7 +3,7 @@ import { Emitter } from "./emitter.ts";
 import { type ErrorCode, MistError } from "./errors.ts";
 import type { Runtime } from "./runtime.ts";
 import type { EncryptedStorage } from "./storage.ts";
-import type { CallReport, Outcome, Peer, Reason, Status } from "./types.ts";
+import type { CallReport, Outcome, Peer, QueueStatus, Reason, Status } from "./types.ts";
 
 export interface CallSnapshot {
   number: number;
@@ -13,10 +13,12 @@ export interface CallSnapshot {
   outcome: Outcome | "";
   endReason: Reason | "";
   isCutOff: boolean;
+  isCallback: boolean;
+  queue: QueueStatus;
 }
 
 export type CallEvent =
-  | { kind: "ringing" | "connected" | "reverted" | "peer_silent" | "peer_responsive" | "ended"; call: CallSnapshot }
+  | { kind: "ringing" | "queue" | "connected" | "reverted" | "peer_silent" | "peer_responsive" | "ended"; call: CallSnapshot }
   | { kind: "message"; call: CallSnapshot; message: string | null }
   | { kind: "offer"; call: CallSnapshot; offer: string };
 

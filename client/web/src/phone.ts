@@ -2,7 +2,7 @@ import { decodeBase64 } from "./base64.ts";
 import { Call } from "./call.ts";
 import type { CallSnapshot, Channel, PhoneEvent } from "./channel.ts";
 import { Emitter } from "./emitter.ts";
-import type { CallReport, DialOptions, Peer, Status } from "./types.ts";
+import type { CallReport, DialOptions, OperatorState, Peer, Status } from "./types.ts";
 
 export interface PhoneOptions {
   /** Restricts the phone to one region. Otherwise it opens a WebSocket to every region, to find the nearest. */
@@ -39,6 +39,7 @@ export class Phone extends Emitter<PhoneEvents> {
     isSubscriptionGone: false,
     membershipExpiry: 0,
     droppedCallCount: 0,
+    operator: { hotline: "", state: "", reason: "", isConfirmed: false },
   };
   readonly #channel: Channel;
   readonly #calls = new Map<number, Call>();
@@ -91,6 +92,16 @@ export class Phone extends Emitter<PhoneEvents> {
     return this.#addCall(await this.#channel.request("dial", parameters));
   }
 
+  /** Gives the hotline this phone's address, and resolves when it has stored the request. A call in its queue ends, and passes on its position. */
+  requestCallback(hotline: string, timeoutMillis = 0): Promise<void> {
+    return this.#channel.request("requestCallback", { address: hotline, timeoutMillis });
+  }
+
+  /** Applies at once, lasts through restarts, and resolves when the hotline confirms. After a timeout the phone keeps trying. */
+  setOperatorState(hotline: string, state: OperatorState, timeoutMillis = 0): Promise<void> {
+    return this.#channel.request("setOperatorState", { address: hotline, text: state, timeoutMillis });
+  }
+
   /** Call it for each call, and set `iceTransportPolicy` to `"relay"`. */
   getICEServers(timeoutMillis = 0): Promise<{ urls: string; username: string; credential: string }[]> {
     return this.#channel.request("getICEServers", { timeoutMillis });
@@ -130,7 +141,7 @@ export class Phone extends Emitter<PhoneEvents> {
   }
 
   #addCall(snapshot: CallSnapshot): Call {
-    const call = new Call(this.#channel, snapshot);
+    const call = new Call(this.#channel, snapshot, (successor) => this.#addCall(successor));
     this.#calls.set(snapshot.number, call);
     return call;
   }

@@ -8,6 +8,28 @@ export interface Peer {
   /** Certified, but several members may have the same one. Empty for an outgoing call. */
   readonly displayName: string;
   readonly isWithheld: boolean;
+  /** The hotline's address, on a call that this phone gets as its operator. */
+  readonly hotline?: string;
+}
+
+/** A caller's state at a hotline. */
+export interface QueueStatus {
+  /** Empty outside a queue. `ringing` means an operator's phone. During `reconnecting` the hotline is down, and the position is kept. */
+  readonly state: "" | "waiting" | "ringing" | "reconnecting";
+  /** The next caller has 1. */
+  readonly position: number;
+}
+
+export type OperatorState = "available" | "paused" | "signed_out";
+
+export interface OperatorStatus {
+  /** Like `state`, it is empty until the first `setOperatorState`. */
+  readonly hotline: string;
+  readonly state: OperatorState | "";
+  /** Why the phone has paused or signed out by itself. */
+  readonly reason: "" | "unanswered" | "not_listed";
+  /** The hotline has `state`. */
+  readonly isConfirmed: boolean;
 }
 
 export type State = "offline" | "logging_in" | "online" | "reconnecting" | "logging_out" | "suspending" | "suspended";
@@ -31,6 +53,7 @@ export interface Status {
   readonly membershipExpiry: number;
   /** The number of missed calls that have no report. */
   readonly droppedCallCount: number;
+  readonly operator: OperatorStatus;
 }
 
 export type Outcome = "connected" | "rejected" | "busy" | "timed_out";

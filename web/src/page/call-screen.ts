@@ -1,18 +1,21 @@
-import type { AudioCall } from "@vanterra/mist";
-import { isStringKey, language, translate } from "../strings.ts";
+import type { AudioCall, QueueStatus } from "@vanterra/mist";
+import { isStringKey, language, type StringKey, translate } from "../strings.ts";
 import { type Context, dial } from "./context.ts";
 import { type Child, createButton, createControl, createElement, createIcon, createName, createText, createTitle } from "./dom.ts";
+import type { Line } from "./line.ts";
 import type { Screen } from "./view.ts";
 
 export function buildCallScreen(context: Context, call: AudioCall): Screen {
-  const { name, note } = context.session.describePeer(call.peer);
+  const { line } = context.view.app;
+  const { name, note } = context.session.describePeer(line.peer);
   const isEnded = call.state === "ended";
   return {
     name: "call",
     children: [
       createTitle(createName(name)),
-      note && createText("notAContact"),
-      createElement("p", { class: "status", "data-status": call.state }, describeState(call)),
+      note && createElement("p", { class: Boolean(line.peer.hotline) && "hotline" }, note),
+      createElement("p", { class: "status", "data-status": call.state }, describeState(call, line.hasRequestedCallback)),
+      ...createQueueTexts(context, call),
       !isEnded && call.connectTime !== undefined && createElement("p", { role: "timer" }, formatDuration(Date.now() - call.connectTime)),
       !isEnded && call.isMuted && createText("muted"),
       createElement("footer", {}, ...createButtons(context, call)),
@@ -20,8 +23,34 @@ export function buildCallScreen(context: Context, call: AudioCall): Screen {
   };
 }
 
-function describeState({ state, endReason }: AudioCall): string {
+function describeState({ state, endReason, isCallback, call }: AudioCall, hasRequestedCallback: boolean): string {
+  if (hasRequestedCallback) return translate("end_callback_requested");
+  if (state === "incoming" && isCallback) return translate("call_callback");
+  if (state === "queued") return describeQueue(call?.queue);
   return translate([`end_${endReason}`, `error_${endReason}`].find(isStringKey) ?? `call_${state}`);
+}
+
+function describeQueue({ state, position }: QueueStatus = { state: "", position: 1 }): string {
+  if (state === "ringing" || state === "reconnecting") return translate(`queue_${state}`);
+  return position > 1 ? translate("queuePosition", { position }) : translate("queueNext");
+}
+
+/** A withheld caller would lose the position, and so gets the offer only after the call. */
+function offersCallback(line: Line, { state, endReason, call }: AudioCall): boolean {
+  if (line.hasRequestedCallback) return false;
+  if (state === "queued") return !line.isWithheld && call?.queue.state === "waiting";
+  return endReason === "queue_full" || endReason === "hotline_closed" || endReason === "queue_timeout";
+}
+
+function createQueueTexts({ view, session }: Context, call: AudioCall): Child[] {
+  const { line, pushState } = view.app;
+  const createWarning = (key: StringKey) => createElement("aside", {}, createText(key));
+  if (line.hasRequestedCallback || call.endReason === "callback_requested") {
+    const isIgnored = session.contacts.isContactsOnly && !session.findContactName(call.peer.address);
+    return [isIgnored && createWarning("callbackNeedsContact"), pushState !== "enabled" && createWarning("callbackKeepOpen")];
+  }
+  if (call.state === "queued") return [createText("queueText")];
+  return [line.isWithheld && offersCallback(line, call) && createWarning("callbackRevealsName")];
 }
 
 function formatDuration(millis: number): string {
@@ -30,18 +59,29 @@ function formatDuration(millis: number): string {
 }
 
 function createButtons(context: Context, call: AudioCall): Child[] {
-  const { line } = context.view.app;
+  const { view, member } = context;
+  const { line } = view.app;
+  const requestCallback = () => view.runAction(() => line.requestCallback(member.phone, call));
+  const isCallbackOffered = offersCallback(line, call);
+  const hangUpButton = createButton("hangUp", () => call.hangUp(), "danger", createIcon("call"));
   switch (call.state) {
+    case "queued":
+      return [isCallbackOffered && createButton("callbackRequest", requestCallback), hangUpButton];
     case "incoming":
       return [
         createButton("answer", () => call.answer(), "primary", createIcon("call")),
         createButton("decline", () => call.hangUp(), "danger", createIcon("call")),
       ];
-    case "ended":
+    case "ended": {
+      const canCallAgain = (!call.isIncoming || call.isCallback) && !line.hasRequestedCallback && call.endReason !== "callback_requested";
       return [
-        !call.isIncoming && createButton("callAgain", () => dial(context, call.peer.address, line.isWithheld), "primary", createIcon("call")),
+        isCallbackOffered && createButton("callbackRequest", requestCallback, "primary"),
+        canCallAgain &&
+          !isCallbackOffered &&
+          createButton("callAgain", () => dial(context, line.peer, line.isWithheld), "primary", createIcon("call")),
         createButton("close", () => line.dismiss()),
       ];
+    }
     default:
       return [
         createControl(
@@ -50,7 +90,7 @@ function createButtons(context: Context, call: AudioCall): Child[] {
           createIcon("microphone"),
           translate(call.isMuted ? "unmute" : "mute"),
         ),
-        createButton("hangUp", () => call.hangUp(), "danger", createIcon("call")),
+        hangUpButton,
       ];
   }
 }

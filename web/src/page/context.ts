@@ -1,3 +1,4 @@
+import type { Peer } from "@vanterra/mist";
 import type { Member, Session } from "../session.ts";
 import type { View } from "./view.ts";
 
@@ -8,6 +9,6 @@ export interface Context {
   readonly member: Member;
 }
 
-export function dial({ view, session, member }: Context, address: string, isWithheld = false): void {
-  view.app.line.dial(session, member.phone, address, isWithheld);
+export function dial({ view, session, member }: Context, peer: Peer, isWithheld = false): void {
+  view.app.line.dial(session, member.phone, peer, isWithheld);
 }

@@ -3,6 +3,7 @@ import { language, type StringKey, translate } from "../strings.ts";
 import { isMissed } from "../user-data.ts";
 import { type Context, dial } from "./context.ts";
 import { type Child, createButton, createControl, createElement, createIcon, createName, createText, createTitle } from "./dom.ts";
+import { createOperatorPanel } from "./operator-screens.ts";
 import { createUnreachableWarning } from "./portal-screens.ts";
 import { createSettings } from "./settings-screens.ts";
 import { createJoinForm } from "./start-screens.ts";
@@ -15,7 +16,13 @@ export function buildHomeScreen(context: Context): Screen {
   const content = { contacts: createContacts, history: createHistory, settings: createSettings }[tab](context);
   return {
     name: tab,
-    children: [createElement("header", {}, createTitle(translate(tab)), status), ...createWarnings(context), ...content, createTabs(context)],
+    children: [
+      createElement("header", {}, createTitle(translate(tab)), status),
+      tab === "contacts" && createOperatorPanel(context),
+      ...createWarnings(context),
+      ...content,
+      createTabs(context),
+    ],
   };
 }
 
@@ -87,15 +94,16 @@ export function createPersonRow(context: Context, peer: Peer, detail = "", isHig
     "li",
     { class: isHighlighted && "missed", "data-address": peer.address },
     createControl({ class: "person", disabled: peer.isWithheld }, openPerson, createName(name), ...details),
+    // A tap must not show an operator's own name to a hotline's caller.
     !peer.isWithheld &&
-      createControl({ class: "primary dial", "aria-label": translate("callName", { name }) }, () => dial(context, peer.address), createIcon("call")),
+      !peer.hotline &&
+      createControl({ class: "primary dial", "aria-label": translate("callName", { name }) }, () => dial(context, peer), createIcon("call")),
   );
 }
 
 function createContacts(context: Context): Child[] {
   const { view, session } = context;
-  const contacts = [...session.contacts.contacts].sort((a, b) => a.name.localeCompare(b.name, language));
-  const rows = contacts.map(({ name, address }) => createPersonRow(context, { address, displayName: name, isWithheld: false }));
+  const rows = session.listContacts().map(({ name, address }) => createPersonRow(context, { address, displayName: name, isWithheld: false }));
   return [
     rows.length > 0 ? createElement("ul", {}, ...rows) : createText("contactsEmpty"),
     createButton("addContact", () => view.openDialog({ name: "add" })),

@@ -1,4 +1,4 @@
-import { AudioCall, type Call, type Phone } from "@vanterra/mist";
+import { AudioCall, type Call, type Peer, type Phone } from "@vanterra/mist";
 import type { CallChoice, Notifications } from "../notifications.ts";
 import type { Session } from "../session.ts";
 import type { HistoryEntry } from "../user-data.ts";
@@ -6,6 +6,7 @@ import { Ringer } from "./ringer.ts";
 
 /** A choice in a notification applies to the call that rings within this time, which covers a slow start of the page. */
 const choiceLifetimeMillis = 20_000;
+const callbackTimeoutMillis = 30_000;
 /** After these the call's screen closes by itself. Any other reason is explained. */
 const expectedEndReasons = ["hangup", "peer_hangup", "cancelled", "crossed"];
 
@@ -20,7 +21,11 @@ export interface LineHost {
 export class Line {
   /** It stays after its end while the reason is shown. */
   call: AudioCall | undefined;
+  /** That of `call`. For an outgoing one it also has the name by which the user chose it. */
+  peer: Peer = { address: "", displayName: "", isWithheld: false };
   isWithheld = false;
+  /** The hotline has stored a request after `call` had ended. */
+  hasRequestedCallback = false;
   readonly #host: LineHost;
   readonly #ringer = new Ringer();
   readonly #speaker = document.querySelector("audio") as HTMLAudioElement;
@@ -34,10 +39,15 @@ export class Line {
     return this.call !== undefined && this.call.state !== "ended";
   }
 
-  dial(session: Session, phone: Phone, address: string, withholdCallerID: boolean): void {
+  dial(session: Session, phone: Phone, { address, displayName }: Peer, withholdCallerID: boolean): void {
     if (this.isBusy) return;
-    this.isWithheld = withholdCallerID;
-    this.#start(session, AudioCall.dial(phone, address, { withholdCallerID }));
+    const call = AudioCall.dial(phone, address, { withholdCallerID });
+    this.#start(session, call, { ...call.peer, displayName }, withholdCallerID);
+  }
+
+  async requestCallback(phone: Phone, call: AudioCall): Promise<void> {
+    await phone.requestCallback(call.peer.address, callbackTimeoutMillis);
+    if (this.call === call) this.hasRequestedCallback = true;
   }
 
   async receive(session: Session, phone: Phone, incoming: Call): Promise<void> {
@@ -46,10 +56,10 @@ export class Line {
     if (this.call?.state === "calling" && this.call.peer.address === call.peer.address) this.call.hangUp();
     if (this.isBusy || call.state === "ended") {
       await incoming.rejectBusy().catch(() => {}); // It has ended.
-      await this.#storeEntry(session, call, Date.now(), "missed");
+      if (!call.peer.hotline) await session.putHistoryEntry({ id: incoming.id, peer: call.peer, time: Date.now(), kind: "missed" });
       return;
     }
-    this.#start(session, call);
+    this.#start(session, call, call.peer, false);
     this.#applyChoice();
     if (call.state === "incoming" && (document.hidden || !this.#ringer.isAudible))
       await this.#host.notifications?.showIncomingCall(session, call.peer);
@@ -74,25 +84,37 @@ export class Line {
     else call.hangUp();
   }
 
-  #start(session: Session, call: AudioCall): void {
+  #start(session: Session, call: AudioCall, peer: Peer, isWithheld: boolean): void {
     this.call = call;
+    this.peer = peer;
+    this.isWithheld = isWithheld;
+    this.hasRequestedCallback = false;
     this.#speaker.srcObject = call.remoteStream;
-    this.#host.handleCallStart(this.#followCall(session, call));
+    this.#host.handleCallStart(this.#followCall(session, call, peer));
   }
 
-  async #followCall(session: Session, call: AudioCall): Promise<void> {
-    const startTime = Date.now();
+  async #followCall(session: Session, call: AudioCall, peer: Peer): Promise<void> {
+    const time = Date.now();
+    let id: string | undefined;
+    const storeEntry = async (kind: HistoryEntry["kind"]) => {
+      id ??= call.call?.id; // A callback changes its call.
+      if (id) await session.putHistoryEntry({ id, peer, time, kind });
+    };
+    // A hotline passes a call that its operator does not answer to the next one, so nobody has missed it.
+    const canBeMissed = call.isIncoming && !peer.hotline;
     // The SDK never reports a call that has rung, so the entry must survive a kill of the page.
-    if (call.isIncoming) void this.#storeEntry(session, call, startTime, "missed");
+    if (canBeMissed) void storeEntry("missed");
     let isAnswered = false;
+    let isAcceptedCallback = false;
     await new Promise<void>((resolve) => {
       const handleChange = () => {
         this.#ringer.setState(call.state);
+        isAcceptedCallback ||= call.isCallback && call.state === "connecting";
         if (call.state !== "incoming") void this.#host.notifications?.close("call");
         if (call.state === "connected" && !isAnswered) {
           isAnswered = true;
           this.#speaker.play().catch(() => {}); // A later call has replaced the stream.
-          void this.#storeEntry(session, call, startTime, call.isIncoming ? "answered" : "outgoing");
+          void storeEntry(call.isIncoming ? "answered" : "outgoing");
         }
         if (call.state === "ended") resolve();
         this.#host.handleChange();
@@ -102,13 +124,9 @@ export class Line {
     });
 
     const wasDeclined = call.isIncoming && call.endReason === "declined";
-    const wasUnanswered = call.isIncoming && ["timeout", "gone", "cancelled"].includes(call.endReason ?? "") && !isAnswered;
+    const wasUnanswered = call.isIncoming && !isAcceptedCallback && ["timeout", "gone", "cancelled"].includes(call.endReason ?? "") && !isAnswered;
     if (this.call === call && (wasDeclined || wasUnanswered || expectedEndReasons.includes(call.endReason ?? ""))) this.dismiss();
-    if (wasUnanswered && document.hidden) await this.#host.notifications?.showMissedCall(session, call.peer);
-    if (!isAnswered && (wasDeclined || !call.isIncoming)) await this.#storeEntry(session, call, startTime, wasDeclined ? "declined" : "unanswered");
-  }
-
-  async #storeEntry(session: Session, call: AudioCall, time: number, kind: HistoryEntry["kind"]): Promise<void> {
-    if (call.call) await session.putHistoryEntry({ id: call.call.id, peer: call.peer, time, kind });
+    if (wasUnanswered && canBeMissed && document.hidden) await this.#host.notifications?.showMissedCall(session, call.peer);
+    if (!isAnswered && (wasDeclined || !call.isIncoming)) await storeEntry(wasDeclined ? "declined" : "unanswered");
   }
 }

@@ -4,6 +4,7 @@ import { direction, language } from "../strings.ts";
 import { App } from "./app.ts";
 import { buildCallScreen } from "./call-screen.ts";
 import { buildHomeScreen } from "./home-screens.ts";
+import { buildSignInScreen } from "./operator-screens.ts";
 import { buildAddScreen, buildPersonScreen, buildShareScreen, openPerson } from "./person-screens.ts";
 import { buildOpenedPortalLinkScreen, buildPortalsScreen } from "./portal-screens.ts";
 import { preloadRuntime } from "./scripts.ts";
@@ -37,6 +38,8 @@ function buildScreen(view: View): Screen {
   if (line.call) return buildCallScreen(context, line.call);
   if (view.openedPortalLink) return buildOpenedPortalLinkScreen(view, view.openedPortalLink);
   switch (dialog?.name) {
+    case "signIn":
+      return buildSignInScreen(context);
     case "portals":
       return buildPortalsScreen(view, context);
     case "person":

@@ -38,7 +38,8 @@ function createAddress(address: string): HTMLElement {
 export function buildPersonScreen(context: Context, peer: Peer): Screen {
   const { view, session, member } = context;
   const { address } = peer;
-  const { name, note } = session.describePeer(peer);
+  const { name } = session.describePeer(peer);
+  const isContact = session.findContactName(address) !== undefined;
   const isBlocked = session.isBlocked(address);
   const saveContact = (fields: FormData) =>
     view.runAction(async () => {
@@ -57,10 +58,11 @@ export function buildPersonScreen(context: Context, peer: Peer): Screen {
   return view.buildDialog(
     `person ${address}`,
     createName(name),
-    (isBlocked || note) && createText(isBlocked ? "blocked" : "notAContact"),
-    createButton("call", () => dial(context, address), "primary", createIcon("call")),
-    createButton("callWithheld", () => dial(context, address, true)),
-    note
+    (isBlocked || !isContact) && createText(isBlocked ? "blocked" : "notAContact"),
+    peer.hotline && createElement("aside", {}, createText("hotlineCallerText")),
+    createButton("call", () => dial(context, peer), "primary", createIcon("call")),
+    createButton("callWithheld", () => dial(context, peer, true)),
+    !isContact
       ? createForm("saveContact", saveContact, createField("name", { value: peer.displayName, maxlength: `${maxNameLength}` }))
       : createButton("removeContact", removeContact),
     createButton(isBlocked ? "unblock" : "block", toggleBlock),

@@ -1,10 +1,10 @@
 import type { AudioCallState } from "@vanterra/mist";
 import { ringVibration } from "../notifications.ts";
 
-const periodSeconds = 3;
 /** Each beep has a start in seconds, a duration and a frequency. */
-const tones: Partial<Record<AudioCallState, { gain: number; beeps: [number, number, number][] }>> = {
+const tones: Partial<Record<AudioCallState, { periodSeconds: number; gain: number; beeps: [number, number, number][] }>> = {
   incoming: {
+    periodSeconds: 3,
     gain: 0.5,
     beeps: [
       [0, 0.25, 880],
@@ -13,10 +13,18 @@ const tones: Partial<Record<AudioCallState, { gain: number; beeps: [number, numb
       [0.9, 0.5, 1100],
     ],
   },
-  ringback: { gain: 0.1, beeps: [[0, 1, 425]] },
+  ringback: { periodSeconds: 3, gain: 0.1, beeps: [[0, 1, 425]] },
+  queued: {
+    periodSeconds: 10,
+    gain: 0.05,
+    beeps: [
+      [0, 0.2, 425],
+      [0.3, 0.2, 530],
+    ],
+  },
 };
 
-/** Plays the ringtone and the ringback. */
+/** Plays the ringtone, the ringback, and the tone that tells a queued caller that the call still waits. */
 export class Ringer {
   #state: AudioCallState | undefined;
   #context: AudioContext | undefined;
@@ -37,7 +45,7 @@ export class Ringer {
     if (!tone || !this.isAudible) return;
 
     const context = new AudioContext();
-    const buffer = context.createBuffer(1, periodSeconds * context.sampleRate, context.sampleRate);
+    const buffer = context.createBuffer(1, tone.periodSeconds * context.sampleRate, context.sampleRate);
     for (const [start, duration, frequency] of tone.beeps) {
       const samples = Float32Array.from({ length: duration * context.sampleRate }, (_, index) => {
         const time = index / context.sampleRate;
@@ -50,6 +58,6 @@ export class Ringer {
     source.connect(context.destination);
     source.start();
     this.#context = context;
-    if (state === "incoming") this.#vibrationTimer = setInterval(() => navigator.vibrate?.(ringVibration), periodSeconds * 1000);
+    if (state === "incoming") this.#vibrationTimer = setInterval(() => navigator.vibrate?.(ringVibration), tone.periodSeconds * 1000);
   }
 }

@@ -33,6 +33,7 @@ export function createSettings({ view, session, member }: Context): Child[] {
       : createButton("lockSet", () => view.openDialog({ name: "lock" })),
     hasPassphrase && createButton("lockRemove", () => view.runAction(() => app.setPassword(undefined))),
     createButton("export", () => view.openDialog({ name: "export" })),
+    createButton("operatorOpen", () => view.openDialog({ name: "signIn" })),
     createPortalsButton(view),
     createButton("findRegion", () => view.runAction(() => session.findRegion())),
     createButton("wipe", () => view.openDialog({ name: "wipe" }), "danger"),

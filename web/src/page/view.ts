@@ -6,7 +6,8 @@ import { type Child, createControl, createElement, createIcon, createTitle, upda
 export type Tab = "contacts" | "history" | "settings";
 
 /** A screen that covers the current tab, until the user goes back. */
-export type Dialog = { name: "add" | "share" | "lock" | "export" | "import" | "wipe" | "traceable" | "portals" } | { name: "person"; peer: Peer };
+export type Dialog =
+  { name: "add" | "share" | "lock" | "export" | "import" | "wipe" | "traceable" | "portals" | "signIn" } | { name: "person"; peer: Peer };
 
 export interface Screen {
   /** A screen with another name takes the focus. */
@@ -56,7 +57,7 @@ export class View {
       this.#main.querySelector("h1")?.focus({ preventScroll: true });
     }
     // A screen reader reads only the changes of a live region that stays in the document.
-    const announcement = this.#main.querySelector(".status")?.textContent ?? "";
+    const announcement = Array.from(this.#main.querySelectorAll(".status, .announced"), ({ textContent }) => textContent).join(" ");
     if (this.#announcement.textContent !== announcement) this.#announcement.textContent = announcement;
   }
 

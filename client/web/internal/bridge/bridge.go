@@ -42,7 +42,7 @@ type Bridge struct {
 	storage *storage
 	profile atomic.Pointer[mobile.Profile]
 	phone   atomic.Pointer[phone]
-	// eventMutex keeps the events of an outgoing call from preceding the response to its "dial".
+	// eventMutex keeps the events of an outgoing call from preceding the response that announces it.
 	eventMutex sync.Mutex
 }
 
@@ -63,7 +63,7 @@ func (b *Bridge) HandleMessage(message []byte) {
 	var r request
 	err := json.Unmarshal(message, &r)
 	go func() {
-		if r.Method == "dial" {
+		if r.Method == "dial" || r.Method == "acceptCallback" {
 			b.eventMutex.Lock()
 			defer b.eventMutex.Unlock()
 		}

@@ -39,11 +39,16 @@ var phoneMethods = map[string]func(*phone, *parameters) (any, error){
 	"declinePreview":          func(m *phone, p *parameters) (any, error) { m.declinedCallers.Store(p.Address, true); return nil, nil },
 	"addPortalLink":           func(m *phone, p *parameters) (any, error) { return nil, m.AddPortalLink(p.Text) },
 	"removePortalLinks":       func(m *phone, _ *parameters) (any, error) { return nil, m.RemovePortalLinks() },
+	"requestCallback":         func(m *phone, p *parameters) (any, error) { return nil, m.RequestCallback(p.Address, p.TimeoutMillis) },
+	"acceptCallback":          (*phone).acceptCallback,
 	"dial":                    (*phone).dial,
 	"closePhone":              (*phone).close,
 	"getICEServers": func(m *phone, p *parameters) (any, error) {
 		servers, err := m.GetICEServers(p.TimeoutMillis)
 		return json.RawMessage(servers), err
+	},
+	"setOperatorState": func(m *phone, p *parameters) (any, error) {
+		return nil, m.SetOperatorState(p.Address, p.Text, p.TimeoutMillis)
 	},
 	"setPushSubscription": func(m *phone, p *parameters) (any, error) {
 		return nil, m.SetPushSubscription(p.Endpoint, p.PublicKey, p.AuthSecret, p.TimeoutMillis)
@@ -62,6 +67,7 @@ var callMethods = map[string]func(*mobile.Call, *parameters) (any, error){
 	"hangUp":       func(c *mobile.Call, _ *parameters) (any, error) { c.HangUp(); return nil, nil },
 	"update":       func(c *mobile.Call, p *parameters) (any, error) { return c.Update(p.Text) },
 	"answerUpdate": func(c *mobile.Call, p *parameters) (any, error) { return nil, c.AnswerUpdate(p.Text) },
+	"replaceOffer": func(c *mobile.Call, p *parameters) (any, error) { return nil, c.ReplaceOffer(p.Text) },
 	"rejectUpdate": func(c *mobile.Call, _ *parameters) (any, error) { return nil, c.RejectUpdate() },
 	"sendMessage":  func(c *mobile.Call, p *parameters) (any, error) { return nil, c.SendMessage(p.Message) },
 }
@@ -97,7 +103,18 @@ func (m *phone) LogWarning(message string) {
 }
 
 func (m *phone) dial(p *parameters) (any, error) {
-	call, err := m.Dial(p.Address, p.Text, p.IsEnabled, p.TimeoutMillis)
+	return m.addCall(m.Dial(p.Address, p.Text, p.IsEnabled, p.TimeoutMillis))
+}
+
+func (m *phone) acceptCallback(p *parameters) (any, error) {
+	callback, exists := m.calls.Load(p.Number)
+	if !exists {
+		return nil, errNoCall
+	}
+	return m.addCall(callback.(*mobile.Call).AcceptCallback(p.Text))
+}
+
+func (m *phone) addCall(call *mobile.Call, err error) (any, error) {
 	if err != nil {
 		return nil, err
 	}
@@ -140,6 +157,7 @@ func encodeEvent(event *mobile.Event) object {
 			"state": status.State, "errorCode": status.ErrorCode, "region": status.Region, "home": status.Home, "cut": status.Cut, "isLinkTooSlow": status.IsLinkTooSlow,
 			"usesUnlistedPortals": status.UsesUnlistedPortals, "isTraceable": status.IsTraceable, "isSubscriptionGone": status.IsSubscriptionGone,
 			"membershipExpiry": status.MembershipExpiry * millisPerSecond, "droppedCallCount": status.DroppedCallCount,
+			"operator": object{"hotline": status.OperatorHotline, "state": status.OperatorState, "reason": status.OperatorReason, "isConfirmed": status.IsOperatorConfirmed},
 		}
 	}
 	return encoded
@@ -149,9 +167,10 @@ func encodeCall(call *mobile.Call) object {
 	return object{
 		"number": call.GetNumber(), "id": call.GetID(), "peer": encodePeer(call.GetPeer()),
 		"peerDescription": call.GetPeerDescription(), "outcome": call.GetOutcome(), "endReason": call.GetEndReason(), "isCutOff": call.IsCutOff(),
+		"isCallback": call.IsCallback(), "queue": object{"state": call.GetQueueState(), "position": call.GetQueuePosition()},
 	}
 }
 
 func encodePeer(peer *mobile.Peer) object {
-	return object{"address": peer.Address, "displayName": peer.DisplayName, "isWithheld": peer.IsWithheld}
+	return object{"address": peer.Address, "displayName": peer.DisplayName, "isWithheld": peer.IsWithheld, "hotline": peer.Hotline}
 }
