@@ -171,7 +171,7 @@ func TestPortalLinkBeforeAPlainInvitation(t *testing.T) {
 	p.click("#join")
 	p.waitForText("This is a server link, and it is now saved")
 	p.checkScreen("portal-link-as-invitation")
-	p.fill("#invitation", n.createLink("Alice"))
+	p.fill("#invitation", n.site.FormatPortalLink(link.Format())+" "+n.createLink("Alice"))
 	p.click("#join")
 	p.waitForStatus("statusOnline")
 

@@ -8,9 +8,9 @@ export interface Link {
   name?: string;
 }
 
-/** Accepts a whole link or its fragment, also inside other text. */
+/** Accepts whole links or their fragments, also inside other text. */
 export function parseLink(text: string): Link {
-  const fields = new URLSearchParams(/#(\S*)/.exec(text)?.[1]);
+  const fields = new URLSearchParams(Array.from(text.matchAll(/#([^\s#]*)/g), (match) => match[1]).join("&"));
   const [invitation, portals, address, name] = ["join", "portals", "address", "name"].map((key) => fields.get(key) ?? undefined);
   return { invitation, portals, address, name };
 }

@@ -79,11 +79,10 @@ export class App {
   join(invitation: string, acceptsHome?: boolean): Promise<string | undefined> {
     return this.#changeProfile(async (session) => {
       const profile = await openOrCreateProfile(session);
-      let invitationCode = parseLink(invitation).invitation ?? invitation;
-      if (await session.client.hasPortalLink(invitation)) {
-        invitationCode = invitation; // The SDK also finds one that a mail program has wrapped.
-        await profile.addPortalLink(invitation); // It stays if the text turns out to have no code.
-      }
+      if (await session.client.hasPortalLink(invitation)) await profile.addPortalLink(invitation); // It stays if the text has no code.
+      // A mail program wraps a long link, of which only the SDK finds the end.
+      const linkedCode = parseLink(invitation).invitation;
+      const invitationCode = linkedCode && !(await session.client.hasPortalLink(linkedCode)) ? linkedCode : invitation;
       const offer = acceptsHome === undefined && (await profile.readHomeOffer(invitationCode));
       if (offer) return offer.region;
       if (acceptsHome) await profile.enrollInHome(invitationCode, enrollTimeoutMillis);
