@@ -59,7 +59,7 @@ func (n *network) requireSecretLinks(p page) {
 		for _, portal := range link.Portals {
 			for name, text := range texts {
 				for _, secret := range []string{link.Format()[40:80], portal.Host, topology.DeriveSecretPath(portal.PublicKey)} {
-					require.False(n.tb, strings.Contains(text, secret), "%s: found %q", name, secret)
+					require.Equal(n.tb, -1, strings.Index(text, secret), "%s: found %q", name, secret)
 				}
 			}
 		}
