@@ -90,8 +90,11 @@ func (e *linkEnd) open(session *link.Session) {
 // Write implements link.Transport.
 func (p *process) Write(to topology.RouterID, datagram []byte) {
 	n, receiver := p.network, p.links[to].peer
-	if loss := n.getPathConditions(p.router, receiver.process.router).Loss; loss == 0 || n.routerRandom.Float64() >= loss {
-		receiver.scheduleInput(datagram)
+	if loss := n.getPathConditions(p.router, receiver.process.router).Loss; loss > 0 && n.routerRandom.Float64() < loss {
+		return
+	}
+	if queueDelay, isCarried := n.crossUplinks(p.router, receiver.process.router, len(datagram)); isCarried {
+		receiver.scheduleInput(datagram, queueDelay)
 	}
 }
 
@@ -110,7 +113,7 @@ func (p *process) closeLink(id topology.RouterID) {
 	end := p.links[id]
 	delete(p.links, id)
 	if end != nil && p.router.powered {
-		end.peer.scheduleInput(nil)
+		end.peer.scheduleInput(nil, 0)
 	}
 }
 
@@ -124,8 +127,8 @@ type linkInput struct {
 	arriveFunc, readFunc func()
 }
 
-// scheduleInput sends a copy of datagram from the peer to e.
-func (e *linkEnd) scheduleInput(datagram []byte) {
+// scheduleInput sends a copy of datagram from the peer to e. It arrives queueDelay later than the path alone would deliver it.
+func (e *linkEnd) scheduleInput(datagram []byte, queueDelay time.Duration) {
 	n := e.process.network
 	if len(n.freeInputs) == 0 {
 		input := new(linkInput)
@@ -136,7 +139,7 @@ func (e *linkEnd) scheduleInput(datagram []byte) {
 	n.freeInputs = n.freeInputs[:len(n.freeInputs)-1]
 	input.receiver, input.datagram = e, append(input.datagram[:0], datagram...)
 	path := n.getPathConditions(e.peer.process.router, e.process.router)
-	n.Schedule(drawDelay(n.routerRandom, path.Delay, path.Jitter), input.arriveFunc)
+	n.Schedule(drawDelay(n.routerRandom, queueDelay+path.Delay, path.Jitter), input.arriveFunc)
 }
 
 // arrive queues the input in the receiver's socket. A partition holds it, or may lose it if it is a datagram.

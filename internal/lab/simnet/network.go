@@ -114,6 +114,7 @@ type Network struct {
 	rules        []*Rule
 	partitions   []*Partition
 	degradations []*Degradation
+	uplinks      map[topology.GroupID]*Uplink
 	// cause is the message that a core is handling now, if any.
 	cause                     *Message
 	messageCount, trafficSize int

@@ -64,7 +64,7 @@ func (n *Network) Heal() {
 	n.Logf(nil, "heal everything")
 	// A NAT's timeout is a property of the access network, and no fault.
 	natTimeout := n.Conditions.NATTimeout
-	n.Conditions, n.rules, n.degradations = DefaultConditions, nil, nil
+	n.Conditions, n.rules, n.degradations, n.uplinks = DefaultConditions, nil, nil, nil
 	n.Conditions.NATTimeout = natTimeout
 	for len(n.partitions) > 0 {
 		n.partitions[0].Heal()
