@@ -42,6 +42,7 @@ describes the code of its time, so its package paths and figures may be outdated
 - [Regional homes, and calls between them](regional-homes.md)
 - [Choosing a home, and showing a cut](choosing-a-home.md)
 - [Overload in a region with a home](home-overload.md)
+- [Admitted calls on a full uplink](full-uplink.md)
 - [Operating regional homes](operating-homes.md)
 
 ## Privacy

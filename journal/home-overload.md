@@ -42,7 +42,7 @@ Measured on the roll call of 3,000 phones in the same network, about 2,600 attem
 
 With 10 Mbit/s, 80 calls a second and four kills or pauses of lighthouses in every group, it refused none of 3,951 attempts.
 
-Most of the remaining timeouts end as `gone`, which is a [known issue](../docs/known-issues.md).
+Most of the remaining timeouts end as `gone`, which [full-uplink.md](full-uplink.md) traces.
 An experiment let saturated links keep invite frames of up to 420 bytes, meant to be the refreshes, for 1 s in place of 100 ms.
 It left 2 and 8 `gone`, against 3 and 8, and 1 `unreachable` in each run, so it was not kept.
 

@@ -6,7 +6,8 @@
 //   - A portal watches itself, its relays, and the delay that spines report, with a target of 16 ms in sum. It refuses
 //     handshakes and invites, and counts the registration that follows a handshake as admitted. Its sources are addresses.
 //   - A relay watches the uplink's backlog, in either direction, with a target of 20 ms. It refuses registrations and invites.
-//     A second limiter of each [UplinkGate] adds the queues of the network, and refuses only background work.
+//     A second limiter of each [UplinkGate] adds the queue of the network, and refuses background work and a surge of calls.
+//   - A regional lighthouse has such a gate for the invites that leave its region.
 //   - A spine watches itself, with a target of 66 ms. It refuses registrations and invites. Its sources are regions.
 //   - A spine watches each lighthouse group, with a target of 66 ms. It refuses that group's registrations and invites.
 //   - A lighthouse watches each other group, with a target of 66 ms. It refuses invites to that group.

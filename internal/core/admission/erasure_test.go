@@ -25,9 +25,17 @@ func TestTimerErasesEveryTraceOfARequest(t *testing.T) {
 	loginBacklog, yield := new(BacklogReport), new(Yield)
 	loginBacklog.Record(requestTime, wire.FlagLoginBacklog)
 	yield.Update(requestTime, true)
+	newUplink := func() *UplinkGate {
+		return &UplinkGate{backlogLimiter: *NewLimiter(timing.UplinkAdmissionTarget), queueLimiter: *NewLimiter(timing.UplinkAdmissionTarget)}
+	}
+	uplink := newUplink()
+	uplink.getBacklog = func() time.Duration { return 0 }
+	uplink.Admit(requestTime, 0, invite)
+	uplink.getBacklog = nil // Functions are never equal.
 	type advancer interface{ Advance(clock.Time) clock.Time }
 	for _, test := range []struct{ used, initial advancer }{
 		{quota, new(Quota)}, {feedback, new(Feedback)}, {throttle, new(Throttle)}, {gates, newGates()}, {loginBacklog, new(BacklogReport)}, {yield, new(Yield)},
+		{uplink, newUplink()},
 	} {
 		expiry := test.used.Advance(requestTime)
 		require.NotEqual(t, test.initial, test.used)

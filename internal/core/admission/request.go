@@ -33,6 +33,11 @@ type FrameCosts struct {
 	Refresh float64
 }
 
+// ContinuesCall reports whether a frame of wire.ClassRegister or wire.ClassInvite belongs to an admitted call, and is too short to start another.
+func ContinuesCall(class wire.Class, priority wire.Priority, payloadSize int) bool {
+	return priority == wire.PriorityAdmittedCall && (payloadSize <= MaxRefreshSize || class == wire.ClassRegister && payloadSize <= MaxPlainRegistrationSize)
+}
+
 // NewRequest returns the request for a frame of wire.ClassRegister or wire.ClassInvite. A false priority
 // does not lower the cost of an invite.
 func (c *FrameCosts) NewRequest(class wire.Class, priority wire.Priority, tag uint32, payloadSize int) Request {
@@ -41,7 +46,7 @@ func (c *FrameCosts) NewRequest(class wire.Class, priority wire.Priority, tag ui
 		return Request{Priority: priority, Tag: tag, Cost: max(c.Registrations[priority], 1)}
 	case class == wire.ClassRegister:
 		return Request{Priority: priority, Tag: tag, Cost: c.Registrations[priority]}
-	case priority == wire.PriorityAdmittedCall && payloadSize <= MaxRefreshSize:
+	case ContinuesCall(class, priority, payloadSize):
 		return Request{Priority: priority, Tag: tag, Cost: c.Refresh}
 	default:
 		return Request{Priority: max(priority, wire.PriorityNewCall), Tag: tag, Cost: 1}

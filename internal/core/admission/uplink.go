@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"slices"
 	"time"
 
 	"github.com/vanterra/mist/internal/core/node"
@@ -10,50 +11,125 @@ import (
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
+// UplinkCostScale makes a short frame the unit of cost on an uplink. The lowest rate of the limiters would otherwise fill a thin one.
+const UplinkCostScale = 8
+
 // uplinkOverbooking shortens the wait of a refused login. A refusal takes nothing of the uplink, and long waits leave it idle at the end of a storm.
 const uplinkOverbooking = 2.5
 
-// UplinkGate admits a relay's frames for one spine group. A link has no backlog until its path has overflowed for seconds, in which
-// calls would miss their time. Background work beyond its share therefore also yields to the queues of the network. Those may be
-// another flow's, so they refuse no call.
+// UplinkGate admits the work that a router sends across its region's uplink.
+//
+// A link has no backlog until its path has overflowed for seconds, in which admitted calls would lose their frames. New work therefore
+// also yields to the queue in the network. That queue may be another flow's, so it refuses neither the logins within their share
+// nor the calls within a callBaseline, and no call at all if refusals do not drain it. See journal/full-uplink.md.
 type UplinkGate struct {
-	gate       *Gate
-	background Limiter
+	network node.Network
+	// neighbors holds the routers beyond the uplink. isUsed selects those to which the work goes now.
+	neighbors []topology.RouterID
+	isUsed    func(node.Peer) bool
+	// getBacklog returns how long the work waits for the links.
+	getBacklog func() time.Duration
+	// samples is all zeros between the calls of GetQueueDelay.
+	samples []time.Duration
+
+	backlogLimiter, queueLimiter Limiter
+	baseline                     callBaseline
 }
 
-// UplinkGates holds the gate of each spine group.
-type UplinkGates map[topology.GroupID]*UplinkGate
-
-// NewUplinkGates returns gates whose targets do not rise for logins, because calls share their delay.
-func NewUplinkGates(network node.Network, view *topology.View) UplinkGates {
-	gates := UplinkGates{}
-	for group, gate := range NewGates(network, view, topology.Spine, timing.UplinkAdmissionTarget, GetLinkDelay) {
-		gate.maxStormDelay = 0
-		gates[group] = &UplinkGate{gate: gate, background: Limiter{targets: gate.targets}}
+// newUplinkGate returns a gate whose target does not rise for logins, because calls share their delay.
+func newUplinkGate(network node.Network, neighbors []topology.RouterID, isUsed func(node.Peer) bool, getBacklog func() time.Duration) *UplinkGate {
+	limiter := Limiter{targets: targets{target: timing.UplinkAdmissionTarget}}
+	return &UplinkGate{
+		network: network, neighbors: neighbors, isUsed: isUsed, getBacklog: getBacklog, samples: make([]time.Duration, len(neighbors)),
+		backlogLimiter: limiter, queueLimiter: limiter,
 	}
-	return gates
 }
 
-// Admit decides on request by the uplink's delay plus extraDelay.
-func (g *UplinkGate) Admit(now clock.Time, extraDelay time.Duration, request Request) (wire.Refusal, bool) {
-	if request.Priority == wire.PriorityBackground {
-		delay := g.gate.getLowestDelay(func(peer node.Peer) time.Duration { return GetLinkDelay(peer) + peer.PathDelay })
-		if !g.background.Admit(now, delay, request) && !g.gate.usage.isBelowMinShare(request) {
-			request.Cost /= uplinkOverbooking
-			return g.background.NewRefusal(now, request), false
+// GetQueueDelay returns how long an exchange waits in the queues of the links and of the network. It is the median of the
+// neighbors, because a queue on the path to only one of them is not the uplink's, and an idle link has not measured it.
+func (g *UplinkGate) GetQueueDelay() time.Duration {
+	defer clear(g.samples)
+	samples := g.samples[:0]
+	for _, id := range g.neighbors {
+		if peer := g.network.GetPeer(id); g.isUsed(peer) {
+			samples = append(samples, GetLinkDelay(peer)+peer.PathDelay)
 		}
 	}
-	if !g.gate.Limiter.Admit(now, g.gate.GetDelay()+extraDelay, request) {
-		return g.gate.NewRefusal(now, request), false
+	if len(samples) == 0 {
+		return 0
+	}
+	slices.Sort(samples)
+	return samples[(len(samples)-1)/2]
+}
+
+// hasStandingQueue reports whether most neighbors are behind a queue that refusals have not drained.
+func (g *UplinkGate) hasStandingQueue() bool {
+	usedCount, standingCount := 0, 0
+	for _, id := range g.neighbors {
+		if peer := g.network.GetPeer(id); g.isUsed(peer) {
+			usedCount++
+			if peer.HasStandingQueue {
+				standingCount++
+			}
+		}
+	}
+	return 2*standingCount > usedCount
+}
+
+// Admit decides on request by the uplink's delays. extraDelay is that of a bottleneck behind the uplink.
+func (g *UplinkGate) Admit(now clock.Time, extraDelay time.Duration, request Request) (wire.Refusal, bool) {
+	if request.Priority != wire.PriorityAdmittedCall && !g.admitByQueue(now, request) {
+		request.Cost /= uplinkOverbooking
+		return g.queueLimiter.NewRefusal(now, request), false
+	}
+	if !g.backlogLimiter.Admit(now, g.getBacklog()+extraDelay, request) {
+		return g.backlogLimiter.NewRefusal(now, request), false
+	}
+	if request.Priority == wire.PriorityNewCall {
+		g.baseline.recordAdmission()
 	}
 	return wire.Refusal{}, true
+}
+
+func (g *UplinkGate) admitByQueue(now clock.Time, request Request) bool {
+	delay := g.GetQueueDelay()
+	g.baseline.update(now)
+	switch {
+	case g.queueLimiter.Admit(now, delay, request):
+		return true
+	case request.Priority == wire.PriorityBackground:
+		return g.backlogLimiter.usage.isBelowMinShare(request)
+	case g.baseline.coversCall() || g.hasStandingQueue():
+		return true
+	default:
+		g.baseline.recordRefusal(now)
+		return false
+	}
+}
+
+// Advance erases the gate if it is idle, and returns when to call it again.
+func (g *UplinkGate) Advance(now clock.Time) clock.Time {
+	return min(g.backlogLimiter.Advance(now), g.queueLimiter.Advance(now), g.baseline.advance(now))
+}
+
+// UplinkGates holds a relay's gate for each spine group.
+type UplinkGates map[topology.GroupID]*UplinkGate
+
+// NewUplinkGates returns the gates of the relay view.Self.
+func NewUplinkGates(network node.Network, view *topology.View) UplinkGates {
+	isUsed := func(spine node.Peer) bool { return spine.Healthy && spine.Ready && !isAvoided(spine) }
+	gates := UplinkGates{}
+	for group, gate := range NewGates(network, view, topology.Spine, timing.UplinkAdmissionTarget, GetLinkDelay) {
+		gates[group] = newUplinkGate(network, gate.members, isUsed, gate.GetDelay)
+	}
+	return gates
 }
 
 // Advance erases the idle gates, and returns when to call it again.
 func (g UplinkGates) Advance(now clock.Time) clock.Time {
 	next := clock.Never
-	for _, uplink := range g {
-		next = min(next, uplink.gate.Advance(now), uplink.background.Advance(now))
+	for _, gate := range g {
+		next = min(next, gate.Advance(now))
 	}
 	return next
 }

@@ -51,7 +51,7 @@ type Lighthouse struct {
 	// loginRetries schedules the logins that found the registry's backlog full.
 	loginRetries admission.RetryQueue
 	groupGates   admission.Gates
-	transitGate  *admission.TransitGate
+	transitGate  *admission.UplinkGate
 	senderQuota  admission.Quota
 	// finalQuota counts each sender's messages with IsFinal.
 	finalQuota admission.Quota

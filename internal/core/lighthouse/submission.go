@@ -87,7 +87,7 @@ func (l *Lighthouse) forwardInvite(now clock.Time, origin *requestContext, sende
 		return
 	}
 	request := forwardCosts.NewRequest(wire.ClassInvite, origin.priority, submission.Tag, len(origin.payload)-handle.SpineSize)
-	if l.isOutsideRegion(submission.CalleeGroup) && !l.transitGate.Admit(now, request) {
+	if l.isOutsideRegion(submission.CalleeGroup) && !l.admitToUplink(now, request, submission) {
 		l.refuseSubmission(now, origin, submission, binding, wire.ReasonOverload, "uplink_overload")
 		return
 	}
@@ -102,6 +102,17 @@ func (l *Lighthouse) forwardInvite(now clock.Time, origin *requestContext, sende
 	}
 	forward.IsLowPriority = submission.IsFinal || !l.callers.recordFrame(now, priorityAttempt{getQuotaKey(sender.locator.Prefix[:]), submission.GetCallID()}, submission.Age)
 	l.sendForward(now, &forward, submission.CalleeGroup, origin.deadline)
+}
+
+// admitToUplink decides on the request for a submission that leaves the region. A provisional invite is a new call there, because
+// the routers have admitted only its wake, which stays in the region.
+func (l *Lighthouse) admitToUplink(now clock.Time, request admission.Request, submission *signaling.Submission) bool {
+	if submission.IsProvisional && submission.Kind == signaling.KindInvite {
+		request.Priority, request.Cost = wire.PriorityNewCall, 1
+	}
+	request.Cost *= admission.UplinkCostScale
+	_, isAdmitted := l.transitGate.Admit(now, 0, request)
+	return isAdmitted
 }
 
 // admitInvite decides by the delay of the callee's group, unless that is this one.
@@ -199,6 +210,7 @@ func (l *Lighthouse) sendForward(now clock.Time, forward *signaling.Forward, gro
 		l.Metrics.CountDrop("no_lighthouse")
 		return
 	}
+	route.IsAdmitted = forward.Kind == signaling.KindInviteRefresh
 	l.Network.Forward(route, forward.Kind.GetClass(), deadline, forward.Append(l.buffers.output[:0]))
 }
 

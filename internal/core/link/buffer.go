@@ -29,6 +29,8 @@ type buffer struct {
 	queueTime clock.Time
 	from      topology.RouterID
 
+	// isAdmitted is node.Route.IsAdmitted.
+	isAdmitted bool
 	// isRedirected marks a frame that is not queued for another member: it has been, or it is on a detour.
 	isRedirected bool
 	// isProbe marks a buffer in flight that holds no fragment, and isPadded one that is a size probe.
@@ -115,7 +117,7 @@ func (p *pool) convertToProbe(b *buffer, reason string) {
 func (p *pool) split(b *buffer, offset int) *buffer {
 	second := p.allocate(b.getPayload())
 	second.fragment, second.splitOffset = fragment{class: b.class, isLast: true}, offset
-	second.deadline, second.isRedirected = b.deadline, b.isRedirected
+	second.deadline, second.isRedirected, second.isAdmitted = b.deadline, b.isRedirected, b.isAdmitted
 	b.isLast, b.splitOffset, b.isRedirected = false, offset, true
 	return second
 }

@@ -124,6 +124,30 @@ func TestSharedBottleneckStaysFullOfTimelyWork(t *testing.T) {
 	}
 }
 
+func TestPathDelayLastsUntilTheQueueCountsAsStanding(t *testing.T) {
+	const queueDelay = 100 * time.Millisecond
+	bottleneck := &testBottleneck{bytesPerSecond: 2_500_000, maxDelay: 2 * queueDelay}
+	n := newTestNetwork(t, 80*time.Millisecond)
+	n.relay.outputs[1].bottleneck = bottleneck
+	rates := [wire.ClassCount]float64{wire.ClassInvite: 100}
+	runWithQueue := func(duration time.Duration) node.Peer {
+		for range duration / (10 * time.Millisecond) {
+			bottleneck.idleTime = max(bottleneck.idleTime, n.elapsed+queueDelay)
+			n.runLoad(10*time.Millisecond, rates)
+		}
+		return n.relay.GetPeer(1)
+	}
+	n.runLoad(5*time.Second, rates)
+	peer := runWithQueue(timing.StandingQueueTime - time.Second)
+	require.InEpsilon(t, queueDelay, peer.PathDelay, 0.15)
+	require.False(t, peer.HasStandingQueue)
+	peer = runWithQueue(timing.LinkRefreshInterval + 2*time.Second)
+	require.Less(t, peer.PathDelay, timing.UplinkAdmissionTarget)
+	require.True(t, peer.HasStandingQueue)
+	n.runLoad(timing.StandingQueueMemory, rates)
+	require.False(t, n.relay.GetPeer(1).HasStandingQueue)
+}
+
 func TestPathDelayReportsAStandingQueue(t *testing.T) {
 	const queueDelay = 100 * time.Millisecond
 	bottleneck := &testBottleneck{bytesPerSecond: 2_500_000, maxDelay: 2 * queueDelay}

@@ -134,6 +134,24 @@ func TestBacklogIsBoundedPrioritizedAndMeasured(t *testing.T) {
 	require.InDeltaSlice(t, []int{0, 480, 80, 80}, counts[:], 4, "the receiver reorders within a round")
 }
 
+func TestAdmittedInviteOvertakesTheBacklogOfNewOnes(t *testing.T) {
+	n := newTestNetwork(t, 0)
+	spine := n.spines[0]
+	pipe := n.relay.outputs[spine.id]
+	pipe.isCut = true
+	n.relay.send(spine, wire.ClassControl, strings.Repeat("x", initialWindow))
+	n.run(10 * time.Millisecond)
+	for n.relay.send(spine, wire.ClassInvite, "new") {
+	}
+	route := node.Route{Neighbor: spine.id, IsAdmitted: true}
+	require.True(t, n.relay.Forward(route, wire.ClassInvite, n.relay.readClock().Add(timing.FrameLifetime), []byte("admitted")))
+	n.run(300 * time.Millisecond)
+	pipe.isCut = false
+	n.run(10 * time.Millisecond)
+	require.Equal(t, wire.ClassInvite, spine.frames[1].Class)
+	require.Equal(t, "admitted", string(spine.frames[1].Payload))
+}
+
 func TestControlFramesContinueAfterOneExpiresHalfSent(t *testing.T) {
 	n := newTestNetwork(t, 40*time.Millisecond)
 	spine := n.spines[0]

@@ -30,6 +30,14 @@ var classLimits = [wire.ClassCount]struct {
 // quotaBytes is about the size of a typical frame.
 const quotaBytes = 256
 
+// selectQueue returns the class of the output queue for a frame of class with node.Route.IsAdmitted.
+func selectQueue(class wire.Class, isAdmitted bool) wire.Class {
+	if isAdmitted && class != wire.ClassControl {
+		return wire.ClassInCall
+	}
+	return class
+}
+
 // hasExpired is the only test of a frame's deadline on a link.
 func hasExpired(deadline, now clock.Time) bool { return deadline <= now }
 

@@ -59,10 +59,11 @@ func (m *Mesh) redirectQueue(failed *peer, q *queue) {
 			continue
 		}
 		route, next := m.findReplacementRoute(failed, b.class)
+		route.IsAdmitted = b.isAdmitted
 		if next != nil && m.Forward(route, b.class, b.deadline, b.getPayload()) {
 			// On a quiet network the other members' links may have failed too, unnoticed, so the copy stays
 			// eligible until it takes a detour.
-			b.isRedirected, next.outbound[b.class].tail.isRedirected = true, route.IsDetour
+			b.isRedirected, next.outbound[selectQueue(b.class, b.isAdmitted)].tail.isRedirected = true, route.IsDetour
 			m.searchForFailures(m.getTime(), failed)
 		}
 	}

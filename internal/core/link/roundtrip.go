@@ -17,12 +17,18 @@ type roundTripEstimator struct {
 	jitter time.Duration
 	// base is the round trip without queueing. periodMin is the lowest sample since the last refresh.
 	base, periodMin time.Duration
-	hasSample       bool
+	// settledBase follows a large rise of base only after timing.StandingQueueTime, so that admission sees the queue of a
+	// surge until it has drained. unsettledCount is the number of refreshes since that rise.
+	settledBase    time.Duration
+	unsettledCount uint8
+	// standingQueueMemory is the number of refreshes for which hasStandingQueue still holds.
+	standingQueueMemory uint8
+	hasSample           bool
 }
 
 // newRoundTripEstimator returns an estimator that reports estimate until its first sample replaces it.
 func newRoundTripEstimator(estimate time.Duration) roundTripEstimator {
-	return roundTripEstimator{latest: estimate, smoothed: estimate, base: estimate, periodMin: noSample}
+	return roundTripEstimator{latest: estimate, smoothed: estimate, base: estimate, settledBase: estimate, periodMin: noSample}
 }
 
 // addSample uses the gains of RFC 6298.
@@ -34,6 +40,7 @@ func (r *roundTripEstimator) addSample(sample time.Duration) {
 	r.deviation += ((r.smoothed - sample).Abs() - r.deviation) / 4
 	r.smoothed += (sample - r.smoothed) / 8
 	r.latest, r.base, r.periodMin, r.hasSample = sample, min(r.base, sample), min(r.periodMin, sample), true
+	r.settledBase = min(r.settledBase, sample)
 }
 
 // raiseBase adapts base to a route that has become longer. On a congested link the likelier cause of an excess
@@ -49,7 +56,30 @@ func (r *roundTripEstimator) raiseBase(isCongested, isOverloaded bool) {
 		r.base += excess / 64
 	}
 	r.periodMin = noSample
+	r.settleBase(isCongested)
 }
+
+// settleBase must follow each raiseBase.
+func (r *roundTripEstimator) settleBase(isCongested bool) {
+	r.standingQueueMemory = max(r.standingQueueMemory, 1) - 1
+	if r.base-r.settledBase >= timing.AdmissionTolerance {
+		if r.unsettledCount++; r.unsettledCount < uint8(timing.StandingQueueTime/timing.LinkRefreshInterval) {
+			return
+		}
+		if !isCongested {
+			r.standingQueueMemory = uint8(timing.StandingQueueMemory / timing.LinkRefreshInterval)
+		}
+	}
+	r.settledBase, r.unsettledCount = r.base, 0
+}
+
+// getSettledPathDelay is getPathDelay by settledBase.
+func (r *roundTripEstimator) getSettledPathDelay() time.Duration {
+	return max(0, min(r.latest, r.smoothed)-r.settledBase)
+}
+
+// hasStandingQueue reports whether a delay has recently lasted for timing.StandingQueueTime without congesting the link.
+func (r *roundTripEstimator) hasStandingQueue() bool { return r.standingQueueMemory > 0 }
 
 // getPathDelay returns the time that a round trip spends in the path's queues.
 func (r *roundTripEstimator) getPathDelay() time.Duration {

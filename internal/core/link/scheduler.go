@@ -27,7 +27,7 @@ func (s *scheduler) pushBuffer(b *buffer, flushTime clock.Time) {
 	if s.queuedBytes == 0 || b.class == wire.ClassControl {
 		s.flushTime = flushTime
 	}
-	s.outbound[b.class].push(b)
+	s.outbound[selectQueue(b.class, b.isAdmitted)].push(b)
 	s.queuedBytes += b.getWireSize()
 }
 
@@ -88,8 +88,9 @@ func (s *scheduler) fillPacket(buffers *pool, now clock.Time, contents *queue, m
 		if size > freeBytes && !isSplit && !isLone {
 			break
 		}
-		contents.push(s.popBuffer(b.class))
-		s.credits[b.class] -= size
+		queueClass := selectQueue(b.class, b.isAdmitted)
+		contents.push(s.popBuffer(queueClass))
+		s.credits[queueClass] -= size
 		if isSplit {
 			return buffers.split(b, freeBytes-frameHeaderSize)
 		}

@@ -10,6 +10,11 @@ import (
 
 // Send implements node.Network.
 func (m *Mesh) Send(to topology.RouterID, class wire.Class, deadline clock.Time, payload []byte) bool {
+	return m.sendFrame(to, class, false, deadline, payload)
+}
+
+// sendFrame is Send for a frame with node.Route.IsAdmitted.
+func (m *Mesh) sendFrame(to topology.RouterID, class wire.Class, isAdmitted bool, deadline clock.Time, payload []byte) bool {
 	maxSize, fragmentSize := node.MaxSignalingPayload, node.MaxSignalingPayload
 	if class == wire.ClassControl {
 		maxSize, fragmentSize = node.MaxPayload, maxFragmentSize
@@ -26,10 +31,10 @@ func (m *Mesh) Send(to topology.RouterID, class wire.Class, deadline clock.Time,
 		reason = "link_quarantined"
 	case len(payload) > maxSize:
 		reason = "link_oversized"
-	case p.outbound[class].length+len(payload)/fragmentSize >= classLimits[class].outboundLength:
+	case p.outbound[selectQueue(class, isAdmitted)].length+len(payload)/fragmentSize >= classLimits[class].outboundLength:
 		reason = classLimits[class].fullReason
 	default:
-		p.enqueueFrame(&m.pool, m.now, class, min(deadline, m.now.Add(timing.MaxFrameLifetime)), payload, fragmentSize)
+		p.enqueueFrame(&m.pool, m.now, class, isAdmitted, min(deadline, m.now.Add(timing.MaxFrameLifetime)), payload, fragmentSize)
 		m.markChanged(p)
 		return true
 	}
@@ -37,7 +42,7 @@ func (m *Mesh) Send(to topology.RouterID, class wire.Class, deadline clock.Time,
 	return false
 }
 
-func (s *sender) enqueueFrame(buffers *pool, now clock.Time, class wire.Class, deadline clock.Time, payload []byte, fragmentSize int) {
+func (s *sender) enqueueFrame(buffers *pool, now clock.Time, class wire.Class, isAdmitted bool, deadline clock.Time, payload []byte, fragmentSize int) {
 	var flushTime clock.Time
 	if class != wire.ClassControl && s.roundTrip.isLongHaul() {
 		flushTime = roundUp(now, timing.LinkFlushPeriod)
@@ -46,6 +51,7 @@ func (s *sender) enqueueFrame(buffers *pool, now clock.Time, class wire.Class, d
 		b := buffers.allocate(payload[:min(len(payload), fragmentSize)])
 		payload = payload[len(b.payload):]
 		b.fragment, b.deadline, b.queueTime = fragment{class: class, isFirst: isFirst, isLast: len(payload) == 0}, deadline, now
+		b.isAdmitted = isAdmitted
 		s.pushBuffer(b, flushTime)
 	}
 }

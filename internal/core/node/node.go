@@ -67,6 +67,9 @@ type Peer struct {
 	SendDelay, ReceiveDelay time.Duration
 	// PathDelay is the time that a round trip spends in the queues of the network, in both directions.
 	PathDelay time.Duration
+	// HasStandingQueue is set for timing.StandingQueueMemory after such a delay has lasted for timing.StandingQueueTime without
+	// congesting the link. PathDelay then starts again from zero.
+	HasStandingQueue bool
 	// PathCost is the round trip to the neighbor, with a penalty for loss.
 	PathCost time.Duration
 	// LossRate is the recent share of this router's packets that did not reach the neighbor.

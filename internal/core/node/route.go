@@ -36,4 +36,7 @@ type Route struct {
 	IsDetour    bool
 	Destination Destination
 	Policy      Policy
+	// IsAdmitted is the sender's mark of a registration or an invite that belongs to an admitted call. A full link sheds new work, and
+	// queues such a frame with the in-call ones.
+	IsAdmitted bool
 }

@@ -57,8 +57,9 @@ type outgoingInvite struct {
 
 	// isHeld is set until the phone has a binding.
 	isHeld bool
-	// isForwarded is set while the only transmission is the refresh that confirms a provisional invite.
-	isForwarded bool
+	// isConfirming is set from the commit of a wake with a provisional invite until the attempt's first receipt. isResendDue
+	// is set while the callee's leader waits for the whole invite meanwhile.
+	isConfirming, isResendDue bool
 	// isAdmittedWithWake is set if the routers have admitted the attempt with the wake of its caller.
 	isAdmittedWithWake bool
 
@@ -170,15 +171,15 @@ func (c *call) getInviteForm() bodyType {
 }
 
 func (c *call) sendInvite(now clock.Time, via path) {
-	if c.confirmProvisionalInvite(now, via) {
-		return
-	}
-	header := body{form: c.getInviteForm(), id: c.id}
 	c.invite.wasRestarted = c.invite.wasRestarted || c.invite.wasSent && c.transmissionCount == 1
 	c.invite.wasSent, c.invite.sendTime = true, now
 	if c.invite.unansweredTime <= c.phone.visit.getReceiveTime() {
 		c.invite.unansweredTime = now
 	}
+	if c.confirmProvisionalInvite(now, via) {
+		return
+	}
+	header := body{form: c.getInviteForm(), id: c.id}
 	if c.mayRefresh() {
 		if now.Sub(c.invite.startTime) < timing.UrgentAgeEnd {
 			// The next one follows at once. On a thin link of the callee, the portals' copies would delay the grant until it expires.
@@ -205,7 +206,10 @@ func (c *call) mayRefresh() bool { return c.invite.hasReceipt && len(c.outgoing.
 // sendByIdentity sends b, or a refresh if b is nil. It stamps the age and the deadline from the same clock reading.
 func (c *call) sendByIdentity(now clock.Time, via path, b *body) {
 	invite := c.invite
-	via.priority = c.getInvitePriority()
+	via.priority = wire.PriorityAdmittedCall // A refresh starts no attempt.
+	if b != nil {
+		via.priority = c.getInvitePriority()
+	}
 	via.isLongLived = invite.isLongLived || b != nil && b.fragment.index > 0
 	if !c.routeInvite(now) {
 		c.phone.requestMissingRoute(now)
@@ -231,7 +235,8 @@ func (c *call) handleInviteReceipt(now clock.Time, isHeld bool) {
 	if c.state != stateInviting {
 		return
 	}
-	mustResend := (c.invite.hasReceipt || c.invite.isForwarded) && !isHeld
+	mustResend, isConfirmed := (c.invite.hasReceipt || c.invite.isConfirming) && !isHeld, c.isFirstConfirmation()
+	c.invite.isConfirming, c.invite.isResendDue, c.isLossKnown = c.invite.isConfirming && !isHeld, mustResend, c.isLossKnown || mustResend
 	c.invite.receiptTime, c.invite.hasReceipt, c.invite.unansweredCount = now, isHeld, 0
 	if c.invite.isRefused {
 		c.invite.isRefused, c.deadline = false, c.invite.deadline
@@ -242,7 +247,7 @@ func (c *call) handleInviteReceipt(now clock.Time, isHeld bool) {
 	switch {
 	case mustResend:
 		c.transmit(now)
-	case c.invite.isForwarded && c.phone.visit.estimate.isLongPath():
+	case isConfirmed && c.phone.visit.estimate.isLongPath():
 		c.postponeTransmission(c.invite.sendTime.Add(timing.WakeRefreshDelay))
 	case c.isPacedForThinLink():
 		c.postponeTransmission(c.invite.sendTime.Add(timing.MinFragmentTimeout))

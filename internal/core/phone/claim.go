@@ -38,7 +38,7 @@ func (c *call) sendFirstRinging(now clock.Time, via path) {
 	v := &c.phone.visit
 	via.attachmentIndex, via.tag = v.selectAttachment(via.attachmentIndex, c.phone.registration.binding.attachments), drawNonzero[uint32](c.phone.host.config.Random)
 	c.startTime, c.tags[0] = now, via.tag
-	via.flags |= wire.FlagBothPortals
+	via.flags = via.flags.With(wire.FlagBothPortals, !via.flags.Has(wire.FlagRetransmission))
 	c.sendMessage(now, via, record{kind: recordRinging})
 	v.hedgeTransmission(via)
 }

@@ -111,13 +111,20 @@ func (v *portalConnections) getReserved() (reserved attachmentSet) {
 // so a lost packet costs no second registration.
 func (v *portalConnections) retryReservedHandshake(now clock.Time, index int) bool {
 	a := &v.attachments[index]
-	if !v.getReserved().contains(index) || a.initiator.Hello.IsRetry || a.isRefused() {
+	if !v.getReserved().contains(index) || a.initiator.Hello.IsRetry && !v.mustRepeatEarlyRequest(index) || a.isRefused() {
 		return false
 	}
 	hello := access.Hello{Seed: a.initiator.Hello.Seed, IsRetry: true}
 	v.trackAttachment(a.initiator.Packet.ID, false)
 	a.unansweredCount++
 	return v.createInitiator(now, a, hello)
+}
+
+// mustRepeatEarlyRequest reports whether the handshake at index carries a provisional invite, and no portal has answered. The packets
+// may have woken the callee although their replies are lost, and only further ones keep the attempt from being reported as
+// missed. The other attachment tries other portals meanwhile.
+func (v *portalConnections) mustRepeatEarlyRequest(index int) bool {
+	return index == 0 && v.getReserved().contains(index) && v.getEstablished() == 0 && v.phone.registration.hasHeldInvite()
 }
 
 // sealEarlyFrame returns the request for the initiation at index, or nil. While neither portal has answered, it travels in that to the
@@ -141,7 +148,7 @@ func (v *portalConnections) sealEarlyFrame(now clock.Time, index int) []byte {
 	// That would not bring a callee its invite.
 	isShortLink := v.estimate.getRepairTimeout() <= timing.MaxUnduplicatedTimeout
 	via.flags = via.flags.With(wire.FlagBestEffort, !hello.IsRetry && g.login.isForCall && isShortLink)
-	frame := v.newFrameRequest(now, via, &r.route, wire.ClassRegister, g.getRequestPayloads()[0])
+	frame := v.newFrameRequest(now, via, &r.route, wire.ClassRegister, g.getRequestPayloads(now)[0])
 	return hello.SealEarlyFrame(frame.Append(v.phone.host.outbound[0][:0]))
 }
 

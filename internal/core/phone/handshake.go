@@ -64,6 +64,9 @@ func (v *portalConnections) sendInitiation(now clock.Time, index int) {
 		// With a dead portal and one lost packet neither handshake completes. The other one stays in flight, in case the link is slow.
 		a.timer = now.Add(max(timing.WakeHandshakeTimeout, v.estimate.getRepairTimeout()))
 	}
+	if v.mustRepeatEarlyRequest(index) {
+		a.timer = min(a.timer, now.Add(timing.MaxRefreshInterval))
+	}
 	packet, class := &a.initiator.Packet, wire.ClassControl
 	packet.Priority, packet.EarlyFrame = v.getHandshakePriority(), v.sealEarlyFrame(now, index)
 	if packet.EarlyFrame != nil {

@@ -21,7 +21,7 @@ func (c *call) releaseHeldAttempt(now clock.Time) {
 	c.deadline = invite.deadline
 	invite.isAdmittedWithWake = invite.isAdmittedWithWake || c.phone.registration.takeAdmission(now)
 	// A lighthouse may have refused the provisional invite. The whole one then gets the usual tries.
-	invite.isForwarded, invite.isRefused = c.phone.registration.hasForwardedInvite(c) && !invite.isRefused, false
+	invite.isConfirming, invite.isRefused = c.phone.registration.hasForwardedInvite(c) && !invite.isRefused, false
 	c.selectInviteMode()
 }
 

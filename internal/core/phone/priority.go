@@ -68,7 +68,8 @@ func (p *Phone) hasAdmittedCall() bool {
 }
 
 func (c *call) getInvitePriority() wire.Priority {
-	if c.invite.isAdmittedWithWake || c.isInviteAdmitted() {
+	// A wake in the phone's home does not cross the uplink, and so admits no call that does.
+	if c.invite.isAdmittedWithWake && !c.leavesHome || c.isInviteAdmitted() {
 		return wire.PriorityAdmittedCall
 	}
 	return wire.PriorityNewCall

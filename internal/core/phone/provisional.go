@@ -5,52 +5,73 @@ import (
 
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
+	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
 // The request of a wake carries the first fragment of a held attempt as a provisional invite, so that the callee's push does not
 // wait for the caller's round trip. The attempt's first transmission after the commit confirms it. An attempt that ends before that
 // needs no CANCEL, because an invite that nothing confirms cannot ring. See journal/first-packet.md.
 
-// encodeProvisionalInvite returns the signaling.Registration.Invite for the first held attempt, or nil.
-func (t *callTable) encodeProvisionalInvite() (submission []byte, id CallID) {
+// encodeProvisionalInvite returns both forms of the signaling.Registration.Invite for the first held attempt, or nil.
+func (t *callTable) encodeProvisionalInvite() (invite, refresh []byte, id CallID) {
 	index := slices.IndexFunc(t.entries, (*call).isHeld)
 	if index < 0 {
-		return nil, id
+		return nil, nil, id
 	}
 	c := t.entries[index]
 	first := body{form: c.getInviteForm(), id: c.id, fragment: fragment{count: uint8(len(c.outgoing.parts))}, ciphertext: c.outgoing.parts[0]}
 	encoded := signaling.PadBody(first.append(nil))
 	if len(encoded) > signaling.MaxProvisionalBodySize || !t.phone.updateRoute(&c.invite.peerRoute, &c.peer) {
-		return nil, id
+		return nil, nil, id
 	}
-	invite := c.invite.newRefresh(c.invite.startTime, path{}, c.id)
-	invite.Kind, invite.Tag, invite.Body, invite.IsProvisional = signaling.KindInvite, c.lighthouseTag, encoded, true
-	return t.phone.host.observeLayer(invite.Append(nil)), c.id
+	submission := c.invite.newRefresh(c.invite.startTime, path{}, c.id)
+	submission.Tag, submission.IsProvisional = c.lighthouseTag, true
+	refresh = t.phone.host.observeLayer(submission.Append(nil))
+	submission.Kind, submission.Body = signaling.KindInvite, encoded
+	return t.phone.host.observeLayer(submission.Append(nil)), refresh, c.id
 }
 
-// getRequestPayloads omits the provisional invite of an attempt that has ended.
-func (g *registration) getRequestPayloads() [][]byte {
-	r := g.request
-	if c := g.phone.calls.findCall(r.inviteID); c != nil && c.isHeld() {
-		return [][]byte{r.invitePayload}
-	}
-	return r.payloads
-}
-
-// hasForwardedInvite reports whether the leader has probably forwarded the whole invite of c with the committed request. A
-// retransmission suggests a change of leader, which may lose the invite.
-func (g *registration) hasForwardedInvite(c *call) bool {
-	r := g.request
-	return r != nil && r.isCommitted && r.inviteID == c.id && r.transmissionCount == 1 && len(c.outgoing.parts) == 1
-}
-
-// confirmProvisionalInvite sends a refresh as the attempt's first transmission, and reports whether it did.
-func (c *call) confirmProvisionalInvite(now clock.Time, via path) bool {
-	if !c.invite.isForwarded || c.invite.wasSent {
-		c.invite.isForwarded = false
+// hasHeldInvite reports whether the request in progress carries the provisional invite of an attempt that has not ended.
+func (g *registration) hasHeldInvite() bool {
+	if g.request == nil {
 		return false
 	}
-	c.invite.wasSent, c.invite.sendTime = true, now
+	c := g.phone.calls.findCall(g.request.inviteID)
+	return c != nil && c.isHeld()
+}
+
+// getRequestPayloads omits the provisional invite of an attempt that has ended. Once the invite can no longer ring in time, a
+// refresh replaces it, which keeps the attempt from being reported as missed and is short enough to pass a full uplink.
+func (g *registration) getRequestPayloads(now clock.Time) [][]byte {
+	r := g.request
+	switch {
+	case !g.hasHeldInvite():
+		return r.payloads
+	case now.Sub(r.startTime) < timing.SpeculationPeriod || g.login.unrefusedCount <= 1:
+		return [][]byte{r.invitePayload}
+	default:
+		return [][]byte{r.refreshPayload}
+	}
+}
+
+// hasForwardedInvite reports whether the leader has probably forwarded the whole invite of c with the committed request.
+func (g *registration) hasForwardedInvite(c *call) bool {
+	r := g.request
+	return r != nil && r.isCommitted && r.inviteID == c.id && len(c.outgoing.parts) == 1
+}
+
+// confirmProvisionalInvite sends a refresh in place of the whole invite, and reports whether it did. A leader that lacks the
+// provisional invite asks for it.
+func (c *call) confirmProvisionalInvite(now clock.Time, via path) bool {
+	invite := c.invite
+	isResendDue := invite.isResendDue
+	invite.isResendDue = false
+	if !invite.isConfirming || isResendDue {
+		return false
+	}
 	c.sendByIdentity(now, via, nil)
 	return true
 }
+
+// isFirstConfirmation reports whether the only transmission is the refresh that confirms a provisional invite.
+func (c *call) isFirstConfirmation() bool { return c.invite.isConfirming && c.transmissionCount == 1 }

@@ -33,6 +33,9 @@ func (p *Phone) handleAccessRefusal(now clock.Time, index int, refusal *wire.Ref
 		}
 	}
 	isRequest := refused != nil && refusedCall == nil && refusedEnd == nil
+	if refused != nil {
+		refused.isLossKnown = true
+	}
 	reason := refusal.Reason
 	if reason == wire.ReasonOverload && p.visit.shouldBypassPortal(index) {
 		reason = wire.ReasonNoRelay

@@ -21,9 +21,9 @@ const maxUnansweredCount = 10
 type request struct {
 	// payloads holds the wire.SpineEnvelope, or one for each part of a push token.
 	payloads [][]byte
-	// invitePayload is the same request with the provisional invite of the attempt inviteID, or nil.
-	invitePayload []byte
-	inviteID      CallID
+	// invitePayload is the same request with the provisional invite of the attempt inviteID, or nil. refreshPayload has its refresh.
+	invitePayload, refreshPayload []byte
+	inviteID                      CallID
 	// earlyInvites wait for the reply.
 	earlyInvites []earlyInvite
 	retransmitter
@@ -113,7 +113,7 @@ func (g *registration) sealRequest(r *request) error {
 	r.route.lighthouseGroup, r.route.lighthouseGeneration = lighthouse.ID, lighthouse.Generation
 	r.route.relayGeneration = getRegion(g.phone.directory, g.phone.visit.region).KeyGeneration
 	if r.invitePayload != nil {
-		r.invitePayload = g.sealForSpine(&r.route, r.invitePayload, false)
+		r.invitePayload, r.refreshPayload = g.sealForSpine(&r.route, r.invitePayload, false), g.sealForSpine(&r.route, r.refreshPayload, false)
 	}
 	for _, envelope := range envelopes {
 		r.payloads = append(r.payloads, g.sealForSpine(&r.route, envelope, false))
@@ -128,7 +128,7 @@ func (g *registration) sealForSpine(r *route, sealed []byte, isOneWay bool) []by
 	return r.spineKey.Seal(envelope.Append(nil, wire.ClassRegister), crypt.Uplink, uplink.Append(g.phone.host.outbound[0][:0], wire.ClassRegister))
 }
 
-// sealRegistration returns the request's signaling.Envelope for each payload, and puts that of invitePayload there. It does not resume
+// sealRegistration returns the request's signaling.Envelope for each payload, and puts those of invitePayload and refreshPayload there. It does not resume
 // across a key generation, so that a seized key opens nothing that follows its replacement.
 func (g *registration) sealRegistration(r *request, lighthouse topology.GroupKey) (envelopes [][]byte, err error) {
 	if g.phone.host.config.Enrollment != nil {
@@ -174,11 +174,14 @@ func (g *registration) sealRegistration(r *request, lighthouse topology.GroupKey
 	token := g.getTokenUpload()
 	if token == nil {
 		envelopes = [][]byte{sealMessage()}
+		var refresh []byte
 		if isCompact {
-			message.Invite, r.inviteID = g.phone.calls.encodeProvisionalInvite()
+			message.Invite, refresh, r.inviteID = g.phone.calls.encodeProvisionalInvite()
 		}
 		if message.Invite != nil {
 			r.invitePayload = sealMessage()
+			message.Invite = refresh
+			r.refreshPayload = sealMessage()
 		}
 		return envelopes, nil
 	}
@@ -257,7 +260,7 @@ func (g *registration) transmitRequest(now clock.Time) {
 	r, isRoam := g.request, g.isRoaming()
 	via := g.startRequestTransmission(now, r.route.attachments)
 	isDuplicated := isRoam && g.phone.visit.isUrgent(now, now.Sub(r.startTime)) && r.unansweredCount > 2
-	for _, payload := range g.getRequestPayloads() {
+	for _, payload := range g.getRequestPayloads(now) {
 		g.phone.visit.sendFrame(now, via, &r.route, wire.ClassRegister, payload)
 		if isDuplicated {
 			g.phone.visit.sendFrame(now, g.phone.visit.getDuplicatePath(via, r.route.attachments), &r.route, wire.ClassRegister, payload)

@@ -13,7 +13,7 @@ import (
 // path is how one transmission leaves the phone, or how one frame reached it.
 type path struct {
 	attachmentIndex int
-	// flags is wire.FlagRetransmission or zero.
+	// flags starts as wire.FlagRetransmission, wire.SpeculativeFlags or zero.
 	flags wire.Flags
 	// priority applies to a registration or an invite.
 	priority wire.Priority
@@ -44,6 +44,8 @@ type retransmitter struct {
 	leavesHome bool
 	// isFirstUnacknowledged is set if the first transmission has wire.FlagBestEffort, so that silent portals mean nothing yet.
 	isFirstUnacknowledged bool
+	// isLossKnown is set once a router has refused a transmission or asked for another, so that none is speculative.
+	isLossKnown bool
 }
 
 func (r *retransmitter) hasTag(tag uint32) bool {
@@ -87,7 +89,9 @@ func (v *portalConnections) startTransmission(now clock.Time, r *retransmitter, 
 	}
 	next.attachmentIndex = v.selectAttachment(next.attachmentIndex, usable)
 	if r.transmissionCount == 0 {
-		r.startTime, r.intervalCount = now, 0
+		r.startTime, r.intervalCount, r.isLossKnown = now, 0, false
+	} else if now.Sub(r.startTime) < timing.SpeculationPeriod && !r.isLossKnown {
+		next.flags = wire.SpeculativeFlags
 	}
 	isSilenceSuspect := r.transmissionCount > 1 || r.transmissionCount == 1 && !r.isFirstUnacknowledged
 	for index := range v.attachments {

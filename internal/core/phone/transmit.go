@@ -31,16 +31,19 @@ func (c *call) transmit(now clock.Time) {
 		via := visit.startInviteTransmission(now, &c.retransmitter, usable, c.invite.startTime)
 		c.sendInvite(now, via)
 		if len(c.outgoing.parts) == 1 {
-			visit.hedgeInvite(now, via, c.invite.isForwarded)
+			visit.hedgeInvite(now, via, c.isFirstConfirmation())
 		}
 		// A long path crosses uplinks, where a duplicate would cost a fifth of the bytes of a call to a sleeping phone.
 		if visit.isUrgent(now, now.Sub(c.invite.startTime)) && len(c.outgoing.parts) == 1 && !visit.estimate.isLongPath() && !c.leavesHome && !c.isPacedForThinLink() {
 			c.sendInvite(now, visit.getDuplicatePath(via, usable))
 		}
-		// The leader counts the attempt as live only for a few seconds after each transmission, also on the slowest link.
-		if latest := now.Add(timing.MaxRefreshInterval); c.invite.hasReceipt && !c.session.isEstablished() && c.timer > latest {
-			c.timer = c.invite.startTime.Add(latest.Sub(c.invite.startTime).Truncate(timing.AgeStep))
-			c.scheduledTime = c.timer
+		// The leader keeps the attempt only for a few seconds after each transmission, also on the slowest link.
+		switch {
+		case c.session.isEstablished():
+		case c.invite.isConfirming:
+			c.advanceInviteTimer(now.Add(timing.MaxConfirmationInterval))
+		case c.invite.hasReceipt:
+			c.advanceInviteTimer(now.Add(timing.MaxRefreshInterval))
 		}
 	default:
 		c.sendRequest(now, visit.startTransmission(now, &c.retransmitter, usable, timing.InCallSchedule))
@@ -50,6 +53,14 @@ func (c *call) transmit(now clock.Time) {
 	}
 	if c.outgoing != nil && c.outgoing.isLong() {
 		c.postponeTransmission(now.Add(timing.MinFragmentTimeout))
+	}
+}
+
+// advanceInviteTimer makes the next transmission of the invite no later than latest, at an age that it can state exactly.
+func (c *call) advanceInviteTimer(latest clock.Time) {
+	if c.timer > latest {
+		c.timer = c.invite.startTime.Add(latest.Sub(c.invite.startTime).Truncate(timing.AgeStep))
+		c.scheduledTime = c.timer
 	}
 }
 

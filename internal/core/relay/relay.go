@@ -9,6 +9,7 @@ import (
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/handle"
+	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
@@ -122,16 +123,25 @@ func (r *Relay) forwardUp(now clock.Time, frame *node.Frame, up *wire.Up) {
 		r.refuse(frame, up, wire.Refusal{Reason: wire.ReasonNoRelay}, "missing_relay_key")
 		return
 	}
+	gate := r.uplinkGates[up.SpineGroup]
+	if up.Flags.IsSpeculative() {
+		if gate.GetQueueDelay() > timing.MaxSpeculativeQueueDelay {
+			r.Metrics.CountDrop("speculative_retransmission")
+			return
+		}
+		up.Flags &^= wire.FlagBothPortals // It would show a lighthouse whom the region has refused.
+	}
 	if frame.Class != wire.ClassInCall {
 		request := frameCosts.NewRequest(frame.Class, up.Priority, up.Tag, len(up.Payload))
 		request.BackgroundShare, request.Cost = loginShare, admission.UplinkCostScale*request.Cost
-		if refusal, isAdmitted := r.uplinkGates[up.SpineGroup].Admit(now, r.homeDelays.getExcess(now, up.SpineGroup), request); !isAdmitted {
+		if refusal, isAdmitted := gate.Admit(now, r.homeDelays.getExcess(now, up.SpineGroup), request); !isAdmitted {
 			r.refuse(frame, up, refusal, "uplink_overload")
 			return
 		}
 	}
 	r.keyring.SealForGeneration(up.RelayGeneration, r.buffers.handle[:], handle.KindRelay, up.Route)
 	up.Flags, up.Route = up.Flags.With(wire.FlagLoginBacklog, r.regionBacklog.IsActive(now)), r.buffers.handle[:]
+	route.IsAdmitted = admission.ContinuesCall(frame.Class, up.Priority, len(up.Payload))
 	r.Network.Forward(route, frame.Class, frame.Deadline, up.Append(r.buffers.output[:0], topology.Relay))
 }
 

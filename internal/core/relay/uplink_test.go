@@ -11,6 +11,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/protocol/wire"
+	"github.com/vanterra/mist/internal/testutil/nodetest"
 )
 
 func TestCallsGetMostOfAFullUplinkAndLoginsTheirShare(t *testing.T) {
@@ -46,22 +47,78 @@ func TestCallsGetMostOfAFullUplinkAndLoginsTheirShare(t *testing.T) {
 	require.Less(t, meanDelay, 2*timing.UplinkAdmissionTarget)
 }
 
-func TestQueueInTheNetworkDefersLoginsAndRefusesNoCall(t *testing.T) {
+// uplinkLoad offers calls and logins to a relay.
+type uplinkLoad struct {
+	t       *testing.T
+	relay   *Relay
+	network *nodetest.Network
+	now     clock.Time
+}
+
+func newUplinkLoad(t *testing.T) *uplinkLoad {
 	relay, network := newRelay(t)
-	spine := healthy
-	spine.PathDelay = 150 * time.Millisecond
-	network.Peers[spineRouter.ID] = spine
-	var refusalCounts [wire.ClassCount]int
-	for step := range 10_000 {
+	return &uplinkLoad{t: t, relay: relay, network: network}
+}
+
+// run offers an invite at each callInterval and, with hasLogins, a login in every other millisecond. It returns the number of refused frames of each class.
+func (l *uplinkLoad) run(duration, callInterval time.Duration, hasLogins bool, spine node.Peer) (refusalCounts [wire.ClassCount]int) {
+	l.network.Peers[spineRouter.ID] = spine
+	for elapsed := time.Duration(0); elapsed < duration; elapsed += time.Millisecond {
+		l.now = l.now.Add(time.Millisecond)
 		class, up := wire.ClassRegister, wire.Up{SpineGroup: spineRouter.Group, Route: make([]byte, 2*wire.TokenSize)}
-		if step%50 == 0 {
+		if elapsed%callInterval == 0 {
 			class = wire.ClassInvite
+		} else if !hasLogins {
+			continue
 		}
-		relay.HandleFrame(clock.Time(step+1)*clock.Time(time.Millisecond), node.Frame{From: &firstPortal, Class: class, Payload: up.Append(nil, topology.Portal)})
-		if network.TakeOne(t).To != spineRouter.ID {
+		l.relay.HandleFrame(l.now, node.Frame{From: &firstPortal, Class: class, Payload: up.Append(nil, topology.Portal)})
+		if l.network.TakeOne(l.t).To != spineRouter.ID {
 			refusalCounts[class]++
 		}
 	}
+	return refusalCounts
+}
+
+func newQueuedPeer(pathDelay time.Duration) node.Peer {
+	peer := healthy
+	peer.PathDelay = pathDelay
+	return peer
+}
+
+func TestQueueInTheNetworkDefersLoginsAndRefusesNoCallOfASteadyLoad(t *testing.T) {
+	load := newUplinkLoad(t)
+	load.run(10*time.Second, 50*time.Millisecond, false, healthy)
+	refusalCounts := load.run(10*time.Second, 50*time.Millisecond, true, newQueuedPeer(150*time.Millisecond))
 	require.Greater(t, refusalCounts[wire.ClassRegister], 5000)
 	require.Zero(t, refusalCounts[wire.ClassInvite])
+}
+
+func TestQueueInTheNetworkRefusesASurgeOfCallsUnlessItIsStanding(t *testing.T) {
+	load, spine := newUplinkLoad(t), newQueuedPeer(150*time.Millisecond)
+	load.run(10*time.Second, 50*time.Millisecond, false, healthy)
+	load.run(2*time.Second, 10*time.Millisecond, false, spine)
+	admittedCount := 1000 - load.run(10*time.Second, 10*time.Millisecond, false, spine)[wire.ClassInvite]
+	require.GreaterOrEqual(t, admittedCount, 200, "the earlier rate passes")
+	require.Less(t, admittedCount, 300)
+	spine.HasStandingQueue = true
+	require.Zero(t, load.run(10*time.Second, 10*time.Millisecond, false, spine)[wire.ClassInvite])
+}
+
+func TestQueueInTheNetworkDropsOnlySpeculativeRetransmissions(t *testing.T) {
+	relay, network := newRelay(t)
+	send := func(pathDelay time.Duration, flags wire.Flags) {
+		network.Peers[spineRouter.ID] = newQueuedPeer(pathDelay)
+		up := wire.Up{Flags: flags, SpineGroup: spineRouter.Group, Route: make([]byte, 2*wire.TokenSize)}
+		relay.HandleFrame(1, node.Frame{From: &firstPortal, Class: wire.ClassInCall, Payload: up.Append(nil, topology.Portal)})
+	}
+	requireRetransmission := func() {
+		var up wire.Up
+		require.True(t, up.Parse(network.TakeOne(t).Payload, topology.Relay))
+		require.Equal(t, wire.FlagRetransmission, up.Flags)
+	}
+	send(timing.MaxSpeculativeQueueDelay, wire.SpeculativeFlags)
+	requireRetransmission()
+	send(2*timing.MaxSpeculativeQueueDelay, wire.SpeculativeFlags)
+	send(2*timing.MaxSpeculativeQueueDelay, wire.FlagRetransmission)
+	requireRetransmission()
 }

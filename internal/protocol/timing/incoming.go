@@ -6,6 +6,9 @@ import "time"
 const (
 	// MaxRefreshInterval bounds the time between two refreshes of a waiting caller.
 	MaxRefreshInterval = 3 * time.Second
+	// MaxConfirmationInterval replaces it until a provisional invite has its first receipt. Rounded down to whole steps of
+	// the attempt's age, it gives one refresh a second.
+	MaxConfirmationInterval = 3 * AgeStep / 2
 	// ReceiptTimeout is how long a caller with a working access link waits for a receipt or a response, before it concludes
 	// that a lighthouse group is down. It exceeds an election and the transmission that follows it.
 	ReceiptTimeout = 11 * time.Second

@@ -12,3 +12,21 @@ const CallAdmissionLifetime = 10 * time.Second
 // DeferredWakeDelay is how long, ± 50%, the wake of a refused caller waits before it continues as background work. Most applications have
 // dialed again or suspended by then.
 const DeferredWakeDelay = 30 * time.Second
+
+// A full uplink.
+const (
+	// CallBaselinePeriod is the time over which a router averages the calls that its uplink has carried. It ends CallBaselineLag
+	// ago, because most frames of the later calls are yet to come.
+	CallBaselinePeriod = 5 * time.Second
+	CallBaselineLag    = 3 * time.Second
+	// SpeculationPeriod is the age of a message up to which its retransmissions are speculative.
+	SpeculationPeriod = 2 * time.Second
+	// MaxSpeculativeQueueDelay is the uplink's queue beyond which a relay drops those. A wake's response then misses its
+	// first timeout without any loss, and each call would double its bytes.
+	MaxSpeculativeQueueDelay = 100 * time.Millisecond
+	// StandingQueueTime is the age at which a queue in the network is another flow's, or a longer route. Admission drains
+	// that of a surge sooner, although the frames of each admitted call follow for seconds.
+	StandingQueueTime = 3 * LinkRefreshInterval
+	// StandingQueueMemory covers the time in which a download refills the queue after a loss.
+	StandingQueueMemory = 30 * time.Second
+)

@@ -50,6 +50,9 @@ const (
 	// FlagPrecedesInvite marks the reply to a wake that an invite probably follows. A portal sends both in one packet if they arrive together.
 	FlagPrecedesInvite
 
+	// SpeculativeFlags together mark a retransmission that only saves a call the time of a fault. A relay drops it if the queue of
+	// its uplink explains the missing response, and otherwise clears FlagBothPortals, which FlagRetransmission implies.
+	SpeculativeFlags = FlagRetransmission | FlagBothPortals
 	// PhoneFlags are those that travel from phone to phone.
 	PhoneFlags = FlagRetransmission | FlagDeferrable | FlagBestEffort | FlagBothPortals
 	// RegistrationReplyFlags are those that the reply to a registration repeats.
@@ -58,6 +61,9 @@ const (
 
 // Has reports whether any of flags is set.
 func (f Flags) Has(flags Flags) bool { return f&flags != 0 }
+
+// IsSpeculative reports whether both of SpeculativeFlags are set.
+func (f Flags) IsSpeculative() bool { return f&SpeculativeFlags == SpeculativeFlags }
 
 // With returns f with flags set or cleared.
 func (f Flags) With(flags Flags, isSet bool) Flags {

@@ -4,6 +4,7 @@ package attempt
 
 import (
 	"container/list"
+	"math"
 	"slices"
 	"time"
 
@@ -47,7 +48,7 @@ type Attempt[State any] struct {
 	ExpiryTime, ConfirmationTime clock.Time
 	// IsLowPriority is that of the first transmission.
 	IsLowPriority, IsCancelled bool
-	// IsProvisional is set while the only transmission is a provisional invite. The attempt is not live then.
+	// IsProvisional is set while every transmission has been provisional. The attempt is not live then.
 	IsProvisional bool
 	// State belongs to the table's owner.
 	State State
@@ -90,6 +91,9 @@ func (a *Attempt[State]) IsLive(now clock.Time) bool {
 	return a != nil && a.fragments[0] != nil && !a.IsCancelled && a.ExpiryTime.Sub(now) >= timing.MinGrantLifetime
 }
 
+// IsConfirmed reports whether the attempt has had a transmission that is not provisional. It is false for nil.
+func (a *Attempt[State]) IsConfirmed() bool { return a != nil && !a.IsProvisional }
+
 // IsScheduled reports whether the timer of Table.Schedule runs.
 func (a *Attempt[State]) IsScheduled() bool { return a.ownerTime != clock.Never }
 
@@ -101,9 +105,13 @@ func (a *Attempt[State]) GetAge(now clock.Time) time.Duration {
 // recordTimes merges the times of transmission, which has passed its spine no earlier than CoreLifetime before its deadline.
 func (a *Attempt[State]) recordTimes(now clock.Time, transmission *Transmission) {
 	spineTime := transmission.Deadline.Add(-timing.CoreLifetime)
-	if a.IsProvisional = transmission.Forward.IsProvisional; a.IsProvisional {
-		a.StartTime, a.erasureTime = timer.RoundDown(spineTime), timer.RoundDown(spineTime.Add(timing.ProvisionalRetention))
+	if transmission.Forward.IsProvisional {
+		a.IsProvisional, a.StartTime = true, timer.RoundDown(spineTime)
+		a.erasureTime = max(a.erasureTime, timer.RoundDown(spineTime.Add(timing.ProvisionalRetention)))
 		return
+	}
+	if a.IsProvisional {
+		a.IsProvisional, a.StartTime = false, math.MinInt64 // No deadline has bounded the delay of those transmissions.
 	}
 	a.erasureTime = max(a.erasureTime, timer.RoundDown(spineTime.Add(timing.AttemptRetention)))
 

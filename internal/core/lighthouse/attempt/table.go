@@ -65,7 +65,7 @@ func (t *Table[State]) HasRoom(isLowPriority bool) bool {
 }
 
 // Add records transmission in the attempt with key, which it creates if that is absent. isNews is false if the attempt has
-// neither gained a fragment or a CANCEL, nor a later ExpiryTime.
+// neither gained a fragment or a CANCEL, nor a later time of its expiry or erasure.
 func (t *Table[State]) Add(now clock.Time, key Key, transmission *Transmission) (attempt *Attempt[State], isNews bool) {
 	forward := transmission.Forward
 	attempt = t.byKey.Get(key)
@@ -89,10 +89,10 @@ func (t *Table[State]) Add(now clock.Time, key Key, transmission *Transmission) 
 		isNews, attempt.IsCancelled = !attempt.IsCancelled, true
 		t.eraseFragments(attempt.fragments[1:])
 	}
-	previousExpiryTime := attempt.ExpiryTime
+	previousExpiryTime, previousErasureTime := attempt.ExpiryTime, attempt.erasureTime
 	attempt.recordTimes(now, transmission)
 	t.Schedule(attempt, attempt.ownerTime)
-	return attempt, isNews || attempt.ExpiryTime > previousExpiryTime
+	return attempt, isNews || attempt.ExpiryTime > previousExpiryTime || attempt.IsProvisional && attempt.erasureTime > previousErasureTime
 }
 
 func (t *Table[State]) insert(key Key, transmission *Transmission) *Attempt[State] {

@@ -22,7 +22,7 @@ func (l *Leader) HandleTransmission(now clock.Time, transmission *attempt.Transm
 	forward := transmission.Forward
 	key := attempt.Key{Callee: transmission.Callee.Prefix, CallID: forward.GetCallID()}
 	tracked := l.attempts.Get(key)
-	if forward.IsProvisional && tracked != nil {
+	if forward.IsProvisional && tracked.IsConfirmed() {
 		return 0, false
 	}
 	if metricReason := l.findOverload(now, key, tracked, forward); metricReason != "" {
@@ -35,8 +35,8 @@ func (l *Leader) HandleTransmission(now clock.Time, transmission *attempt.Transm
 		}
 		return l.getReceipt(now, wire.ReasonForwarded), false
 	}
-	if forward.Kind == signaling.KindInviteRefresh && (tracked == nil || !tracked.IsComplete()) {
-		return l.getReceipt(now, wire.ReasonResend), false
+	if forward.Kind == signaling.KindInviteRefresh && (forward.IsProvisional || tracked == nil || !tracked.IsComplete()) {
+		return l.handleUnconfirmingRefresh(now, key, tracked, transmission)
 	}
 	var isQuery, isWakingQuery bool
 	if forward.Kind == signaling.KindInvite {
@@ -71,6 +71,20 @@ func (l *Leader) HandleTransmission(now clock.Time, transmission *attempt.Transm
 	return l.getReceipt(now, wire.ReasonForwarded), isNews
 }
 
+// handleUnconfirmingRefresh is HandleTransmission for a refresh that is provisional, or whose invite the leader lacks. It shows that the
+// caller still waits, so it keeps a fetch from reporting the record as missed, as a provisional invite does.
+func (l *Leader) handleUnconfirmingRefresh(now clock.Time, key attempt.Key, tracked *trackedAttempt, transmission *attempt.Transmission) (reply wire.Reason, isNews bool) {
+	if !transmission.Forward.IsProvisional {
+		reply = l.getReceipt(now, wire.ReasonResend)
+	}
+	if !tracked.IsConfirmed() {
+		// The whole invite must still pass the checks that precede the opening of its box.
+		transmission.Forward.IsProvisional, transmission.IsBoxOpened = true, false
+		_, isNews = l.attempts.Add(now, key, transmission)
+	}
+	return reply, isNews
+}
+
 func isCancel(forward *signaling.Forward) bool {
 	return forward.Kind == signaling.KindInvite && signaling.IsCancelBody(forward.Body)
 }
@@ -86,9 +100,9 @@ func (l *Leader) getReceipt(now clock.Time, reason wire.Reason) wire.Reason {
 // HandleCopy keeps a transmission that another member has admitted. This one may lead by now.
 func (l *Leader) HandleCopy(now clock.Time, transmission *attempt.Transmission) {
 	key := attempt.Key{Callee: transmission.Callee.Prefix, CallID: transmission.Forward.GetCallID()}
-	isTracked := l.attempts.Get(key) != nil
-	if isTracked && !transmission.Forward.IsProvisional || !isTracked && l.attempts.HasRoom(transmission.Forward.IsLowPriority) {
-		tracked, _ := l.attempts.Add(now, key, transmission)
+	tracked := l.attempts.Get(key)
+	if tracked == nil && l.attempts.HasRoom(transmission.Forward.IsLowPriority) || tracked != nil && (!transmission.Forward.IsProvisional || tracked.IsProvisional) {
+		tracked, _ = l.attempts.Add(now, key, transmission)
 		l.adoptAttempt(now, tracked)
 	}
 }

@@ -15,7 +15,7 @@ type Forward struct {
 
 	Age                time.Duration // KindInvite, KindInviteRefresh
 	IsLifetimeExtended bool          // KindInvite, KindInviteRefresh
-	IsProvisional      bool          // KindInvite
+	IsProvisional      bool          // KindInvite, KindInviteRefresh
 	// IsLowPriority is set if the caller has recently started other attempts. It never reaches the callee.
 	IsLowPriority bool   // KindInvite, KindInviteRefresh
 	Callee        Box    // KindInvite, KindInviteRefresh
@@ -69,7 +69,7 @@ func (f *Forward) transcode(c *codec.Codec) {
 	c.Array(f.From[:])
 	if f.Kind == KindInviteRefresh {
 		c.Array(f.CallID[:])
-		c.Require(!f.IsFinal && !f.IsProvisional)
+		c.Require(!f.IsFinal)
 	} else {
 		TranscodeBody(c, &f.Body)
 		c.Require(!f.IsFinal || len(f.Body) <= MaxFinalBodySize)

@@ -16,15 +16,18 @@ func newRegistrationWithInvite(change func(*Registration, *Submission)) *Registr
 	return registration
 }
 
-func TestRegistrationCarriesOnlyTheProvisionalFirstFragmentOfAWake(t *testing.T) {
+func TestRegistrationCarriesOnlyTheProvisionalFirstFragmentOrRefreshOfAWake(t *testing.T) {
 	var parsed Registration
 	valid := newRegistrationWithInvite(func(*Registration, *Submission) {})
 	require.True(t, parsed.Parse(valid.Append(nil, EnvelopeResume), EnvelopeResume))
 	require.Equal(t, *valid, parsed)
 	require.False(t, parsed.Parse(valid.Append(nil, EnvelopeResume), EnvelopeFull))
+	refresh := newRegistrationWithInvite(func(_ *Registration, s *Submission) { s.Kind = KindInviteRefresh })
+	require.True(t, parsed.Parse(refresh.Append(nil, EnvelopeResume), EnvelopeResume))
 	for name, change := range map[string]func(*Registration, *Submission){
 		"not provisional": func(_ *Registration, s *Submission) { s.IsProvisional = false },
-		"refresh":         func(_ *Registration, s *Submission) { s.Kind = KindInviteRefresh },
+		"plain refresh":   func(_ *Registration, s *Submission) { s.Kind, s.IsProvisional = KindInviteRefresh, false },
+		"final refresh":   func(_ *Registration, s *Submission) { s.Kind, s.IsFinal = KindInviteRefresh, true },
 		"CANCEL":          func(_ *Registration, s *Submission) { s.Body[0] = cancelForm },
 		"second fragment": func(_ *Registration, s *Submission) { s.Body[fragmentIndexOffset] = 1 },
 		"final":           func(_ *Registration, s *Submission) { s.IsFinal, s.Body = true, s.Body[:MaxFinalBodySize] },
@@ -37,6 +40,7 @@ func TestRegistrationCarriesOnlyTheProvisionalFirstFragmentOfAWake(t *testing.T)
 
 func FuzzRegistrationWithInvite(f *testing.F) {
 	f.Add(newRegistrationWithInvite(func(_ *Registration, s *Submission) { s.Body = s.Body[:bodySizes[0]] }).Append(nil, EnvelopeResume))
+	f.Add(newRegistrationWithInvite(func(_ *Registration, s *Submission) { s.Kind = KindInviteRefresh }).Append(nil, EnvelopeResume))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if registration := new(Registration); registration.Parse(data, EnvelopeResume) {
 			require.Equal(t, codec.SkipOptions(data), registration.Append(nil, EnvelopeResume))

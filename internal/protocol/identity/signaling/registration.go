@@ -39,8 +39,8 @@ type Registration struct {
 	// TokenPart is empty, or one part of a new push.SealedToken. A request is sent once with each part.
 	TokenPart      []byte
 	TokenPartIndex uint8
-	// Invite is empty, or an encoded Submission with IsProvisional, which the leader forwards while ExpectedVersion is current. It
-	// replaces the padding of an EnvelopeResume.
+	// Invite is empty, or an encoded Submission with IsProvisional. The leader forwards it while ExpectedVersion is current, and
+	// afterward only its refresh. It replaces the padding of an EnvelopeResume.
 	Invite []byte
 	// IsUnpadded omits that padding. It is for a wake that the phones of every group could resume.
 	IsUnpadded bool

@@ -20,7 +20,7 @@ type Submission struct {
 	IsLifetimeExtended bool // KindInvite, KindInviteRefresh
 	// IsProvisional is set for the Invite of a Registration. No deadline bounds its delay, so it reaches no phone and permits
 	// no ring until another transmission of the attempt has confirmed it.
-	IsProvisional bool             // KindInvite
+	IsProvisional bool             // KindInvite, KindInviteRefresh
 	CalleeGroup   topology.GroupID // KindInvite, KindInviteRefresh
 	Callee        Box              // KindInvite, KindInviteRefresh
 	CallID        CallID           // KindInviteRefresh, KindClaim, KindRejection, KindInviteRequest
@@ -65,7 +65,7 @@ func (s *Submission) transcode(c *codec.Codec) {
 	case KindInviteRefresh:
 		s.transcodeAttempt(c)
 		c.Array(s.CallID[:])
-		c.Require(!s.IsFinal && !s.IsProvisional)
+		c.Require(!s.IsFinal)
 	case KindInCall:
 		c.Array(s.To[:])
 		c.Bits(&s.OmitsFrom, &s.RequestsRenewal, &s.AcknowledgesRecord, &s.IsFinal)
