@@ -478,3 +478,4 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [A displaced device reported a call that its successor had acknowledged](bugs/deferred-report-outlasts-takeover.md)
 - [A takeover was acknowledged before its tombstone had left the group](bugs/acknowledgment-precedes-tombstone.md)
 - [A restored binding returned to an earlier tenure](bugs/restoration-lowers-tenure.md)
+- [The callee of an anonymous call stayed in it after a key rotation](bugs/answer-renews-no-handle.md)

@@ -39,9 +39,9 @@ func (c *call) recordRotation() {
 	}
 }
 
-// needsHandleRenewal reports whether the peer does not respond to PROBEs after a change of keys, and so sends no new handle.
+// needsHandleRenewal reports whether the peer does not respond to requests after a change of keys, and so sends no new handle.
 func (c *call) needsHandleRenewal() bool {
-	return c.hasSeenRotation && c.isProbing() && c.transmissionCount > 1
+	return c.hasSeenRotation && (c.isProbing() || c.state == stateAnswered || c.state == stateConnected) && c.transmissionCount > 1
 }
 
 // isQueryDue is false for a call that has a deadline, and for a party that does not know its peer.

@@ -175,11 +175,12 @@ func (c *call) sendRecord(now clock.Time, via path, message *record) {
 	omitsFrom := (isFirstAck || !c.isActive()) && c.session.noiseResponse == nil && !via.flags.Has(wire.FlagRetransmission)
 	// The messages up to the connection or the rejection carry the acknowledgment, so that one loss does not matter.
 	mayCarry := c.attempt != nil && (c.state == stateAnswered || c.finalKind != recordHangup)
+	isRequest := message.kind == recordProbe || message.kind == recordAnswer || message.kind == recordOffer || message.kind == recordOfferWithdraw
 	via.flags |= getRecordFlags(message.kind, via)
 	sealed := c.session.sealRecord(c.phone.host.outbound[1][:0], c.phone.host.outbound[0][:], c.id, message)
 	c.phone.registration.sendSubmission(now, via, &signaling.Submission{
 		Kind: signaling.KindInCall, Tag: c.lighthouseTag, To: c.peerHandle, OmitsFrom: omitsFrom,
-		AcknowledgesRecord: mayCarry && c.attempt.CarryAcknowledgment(), RequestsRenewal: c.needsHandleRenewal() && message.kind == recordProbe, Body: sealed,
+		AcknowledgesRecord: mayCarry && c.attempt.CarryAcknowledgment(), RequestsRenewal: c.needsHandleRenewal() && isRequest, Body: sealed,
 	})
 	if c.isQueryDue(now) {
 		c.sendQuery(now, via)

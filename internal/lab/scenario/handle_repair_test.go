@@ -259,3 +259,32 @@ func TestAnonymousCallSurvivesARotationAfterALongAbsenceOfItsCallee(t *testing.T
 	require.NoError(t, call.Hangup(phone.SideCallee))
 	require.True(t, network.RunUntil(call.HasEnded, 2*timing.CallProbeInterval), "the caller stays connected")
 }
+
+// The callee of an anonymous call cannot send a query, and it repeats its ANSWER or OFFER in place of a PROBE.
+func TestUnconfirmedRequestOfAnAnonymousCallRenewsItsHandle(t *testing.T) {
+	t.Parallel()
+	for _, isConnected := range []bool{false, true} {
+		t.Run(fmt.Sprint("connected ", isConnected), func(t *testing.T) {
+			t.Parallel()
+			network, alice, bob := startWithOneGroupPerLevel(t)
+			call := startCall(t, alice, bob, simnet.CallOptions{WithholdCallerID: true})
+			network.WaitUntil(call.HasRung)
+			if isConnected {
+				require.NoError(t, call.Answer())
+				network.WaitUntil(call.IsConnected)
+			}
+			alice.PowerOff()
+			if isConnected {
+				require.NoError(t, call.OfferUpdate(phone.SideCallee))
+			} else {
+				require.NoError(t, call.Answer())
+			}
+			network.ReplaceGroupKey(topology.Lighthouse, 1)
+			network.Routers[0].Submit()
+			network.WaitUntil(network.HasCompletedUpdates)
+			alice.Reboot()
+			require.True(t, network.RunUntil(call.HasEnded, 2*timing.CallProbeInterval), "the callee stays in the call")
+			require.Equal(t, phone.ReasonGone, call.EndReasons[phone.SideCallee])
+		})
+	}
+}
