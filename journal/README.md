@@ -52,6 +52,7 @@ describes the code of its time, so its package paths and figures may be outdated
 - [Erasing what Go leaves behind](erasure.md)
 - [Erasing the kernel's record of a WebSocket](socket-renewal.md)
 - [Hiding when, and in which order, attachments arrived](arrival-order.md)
+- [Replacing a portal without a registration](redirects.md)
 - [TCP handshakes without a clock](tcp-handshake.md)
 - [Metrics that do not name a callee's portal](metric-noise.md)
 - [Links that forget](link-erasure.md)
@@ -332,7 +333,7 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [Open: lighthouses that were paused together serve without the list that they have missed](bugs/paused-lighthouses-serve-without-list.md)
 - [A paused lighthouse repeated a push that another had completed](bugs/paused-member-repeats-push.md)
 - [A registration waited for a notice that no portal would send](bugs/paused-request-outlived-its-notice.md)
-- [Open: a stopped portal's phones stand out in a lighthouse's log](bugs/portal-loss-shows-in-log.md)
+- [A stopped portal's phones stood out in a lighthouse's log](bugs/portal-loss-shows-in-log.md)
 - [The profile kept the exact times of calls](bugs/profile-keeps-ring-times.md)
 - [A proxy that closed its tunnel failed the call](bugs/proxy-closes-turn-tunnel.md)
 - [A phone behind a proxy missed a new source address](bugs/proxy-hides-network-change.md)

@@ -69,6 +69,15 @@ func (m *Map[Key, Value]) Clear() {
 	*m = Map[Key, Value]{}
 }
 
+// IterateValues yields the values in no particular order. The loop must not change the map.
+func (m *Map[Key, Value]) IterateValues(yield func(Value) bool) {
+	for index := range m.slots {
+		if entry := &m.slots[index]; entry.isUsed && !yield(entry.value) {
+			return
+		}
+	}
+}
+
 // DeleteFunc erases the entries for which shouldDelete returns true. It may pass a remaining entry twice.
 func (m *Map[Key, Value]) DeleteFunc(shouldDelete func(Key, Value) bool) {
 	for index := 0; index < len(m.slots) && m.count > 0; {

@@ -57,7 +57,7 @@ func (v *portalConnections) getNextTimer() clock.Time {
 	next := min(v.keepaliveTimer, v.mappingTimer, v.mapping.timer, v.getWatchTimer(), v.getSearchTimer(), v.getLeaseCheckTimer())
 	for index := range v.attachments {
 		a := &v.attachments[index]
-		next = min(next, a.timer, a.retireTimer, a.getRepairTimer())
+		next = min(next, a.timer, a.retireTimer, a.getRepairTimer(), v.getRedirectTimer(index))
 	}
 	if v.download != nil {
 		next = min(next, v.download.timer)
@@ -217,6 +217,7 @@ func (v *portalConnections) advance(now clock.Time) {
 	for index := range v.attachments {
 		a := &v.attachments[index]
 		v.advanceRepair(now, index)
+		v.advanceRedirect(now, index)
 		if now >= a.retireTimer {
 			v.retireAttachment(now, index)
 		}

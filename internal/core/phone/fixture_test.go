@@ -158,7 +158,7 @@ func (f *fixture) serveInitiation(portal topology.RouterID, initiation *access.P
 			return
 		}
 	}
-	handshakeResponse := access.HandshakeResponse{Token: wire.NewToken(portal, 1, 1), ResetToken: access.ResetToken{1}, PortalTime: f.now, DirectoryVersion: f.directoryVersion}
+	handshakeResponse := access.HandshakeResponse{Token: wire.NewToken(portal, 1, uint64(initiation.ID)), ResetToken: access.ResetToken{1}, PortalTime: f.now, DirectoryVersion: f.directoryVersion}
 	session, response, ok := access.Respond(nil, portalKey, initiation, &handshakeResponse, f.random)
 	require.True(f, ok)
 	f.sessions[initiation.ID] = &session

@@ -34,9 +34,15 @@ func (v *portalConnections) openHandshake(now clock.Time, index int, hello acces
 	v.closeAttachment(index)
 	a.unansweredCount = incrementSaturating(unansweredCount)
 	a.timer = now.Add(v.getHandshakeTimeout(a))
-	portal := v.selectPortal(index)
+	portal := v.findAwaitedPortal(now, index)
+	if portal == nil {
+		portal = v.selectPortal(index)
+	}
 	if portal == nil {
 		return false
+	}
+	if s := v.findSuccession(index); s != nil {
+		hello.Delivery = s.delivery
 	}
 	a.portal = portal
 	return v.createInitiator(now, a, hello)
@@ -157,7 +163,7 @@ func (v *portalConnections) handleCookie(now clock.Time, index int, packet *acce
 	v.revokeEarlyFrame(a)
 	isRepeated := a.initiator.Packet.Cookie != access.Cookie{} && packet.RetryAfter == 0
 	// A draining or full portal gives the longest delay. Another portal is tried at the timeout.
-	isClosed := packet.RetryAfter >= timing.ClosedRetryAfter && a.unansweredCount <= maxClosedPortalCount
+	isClosed := packet.RetryAfter >= timing.ClosedRetryAfter && (a.unansweredCount <= maxClosedPortalCount || v.findAwaitedPortal(now, index) != nil)
 	if a.isCookiePending || isRepeated || isClosed {
 		return
 	}
@@ -221,7 +227,7 @@ func (v *portalConnections) establishAttachment(now clock.Time, index int, sessi
 	if !v.attachments[1-index].isEstablished {
 		v.preferredIndex = uint8(index)
 	}
-	if isNamed := v.confirmReservation(now, index, roundTripTime, isHonored, hasEarlyFrame); !isNamed {
+	if isNamed := v.confirmReservation(now, index, roundTripTime, isHonored, hasEarlyFrame); !isNamed && !v.adoptSuccessor(now, index) {
 		v.phone.registration.scheduleRequest(now.Add(v.getRequestDelay(index, roundTripTime)))
 	}
 	if v.outage != nil {

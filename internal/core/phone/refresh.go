@@ -27,6 +27,7 @@ func (g *registration) advanceRefresh(now clock.Time, interval time.Duration) (u
 	}
 	if isDue {
 		g.refreshAgeSeconds = 0
+		g.phone.visit.refreshRedirects(now)
 	}
 	g.refreshAgeSeconds += uint16(interval / time.Second)
 	return used

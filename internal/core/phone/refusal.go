@@ -66,6 +66,8 @@ func (p *Phone) handleAccessRefusal(now clock.Time, index int, refusal *wire.Ref
 		if p.registration.login.noSpineCount >= maxNoSpineCount {
 			p.registration.changeSpineGroup(now)
 		}
+	case wire.ReasonRedirected:
+		p.visit.handleRedirectReply(now, index, refusal.Tag)
 	case wire.ReasonStaleKey:
 		if isRequest {
 			p.visit.probeDirectory(now)

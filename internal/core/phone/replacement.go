@@ -8,8 +8,8 @@ import (
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
-// A phone replaces one lost portal slowly, because a burst of registrations would show the lighthouses who was at that
-// portal. It replaces two at once, because it is missing calls (journal/portal-loss.md).
+// A phone replaces one lost portal slowly, because all phones of that portal do so, and their requests cross the
+// uplink. It replaces two at once, because it is missing calls (journal/portal-loss.md).
 
 // suspectCount is the attachment.unansweredCount from which a portal has let a keepalive time out.
 const suspectCount = 2
@@ -22,10 +22,11 @@ const unreportedLossDelay = 2*timing.KeepaliveInterval + 7*time.Second
 func (v *portalConnections) replaceAttachment(now clock.Time, index int) {
 	hadRequest, receiveTime := v.phone.registration.request != nil, v.attachments[index].receiveTime
 	delayStartTime := now
-	if v.reportedLost.contains(index) { // All phones get the report together, so it must not advance their registrations.
+	if v.reportedLost.contains(index) { // All phones get the report together, so it must not advance their requests.
 		delayStartTime = max(now, receiveTime.Add(unreportedLossDelay))
 	}
 	v.rerouteFrames(now, index)
+	v.startSuccession(now, index)
 	v.closeAttachment(index)
 	if hadRequest && v.phone.registration.request == nil {
 		v.phone.registration.scheduleRequest(now)

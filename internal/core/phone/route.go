@@ -22,11 +22,13 @@ type route struct {
 	spineGroup, lighthouseGroup topology.GroupID
 	// The key generations under which the route's handles were sealed.
 	relayGeneration, spineGeneration, lighthouseGeneration uint8
-	// attachments holds the open attachments that the request named. The route's bytes pass through no
+	// attachments holds the open attachments that the request named, and their successors. The route's bytes pass through no
 	// other, so that no portal can link them to an earlier visit. A route without any is erased.
 	attachments attachmentSet
 	// reserved holds the further attachments that it named, whose handshakes are in progress.
 	reserved attachmentSet
+	// successions is nil until the binding loses an attachment.
+	successions *[2]succession
 }
 
 func (r *route) getNamed() attachmentSet { return r.attachments | r.reserved }

@@ -24,7 +24,7 @@ func (p *Portal) HandleFrame(now clock.Time, frame node.Frame) {
 	p.yield.Update(now, down.Flags.Has(wire.FlagLoginBacklog) && p.areCPUsFull != nil && p.areCPUsFull())
 	token := (*wire.Token)(down.Route)
 	entry := p.attachments.findByDelivery(token.GetDelivery())
-	if entry == nil || !token.MatchesBoot(p.boot) {
+	if entry == nil {
 		if token.GetBoot() == wire.UnknownBoot && down.Flags.Has(wire.FlagRegistered) {
 			p.awaitedDeliveries.addDelivery(token.GetDelivery())
 		}

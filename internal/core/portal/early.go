@@ -11,6 +11,9 @@ import (
 
 // assignDelivery returns the delivery ID for hello, or zero if that is a copy of a handshake which a retry has replaced.
 func (p *Portal) assignDelivery(hello *access.Hello, isFresh bool) uint64 {
+	if hello.Delivery != 0 && p.attachments.findByDelivery(hello.Delivery) == nil {
+		return hello.Delivery
+	}
 	if !isFresh {
 		return p.attachments.drawDelivery()
 	}

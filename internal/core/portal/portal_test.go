@@ -410,3 +410,16 @@ func TestHandshakesThatProveTheirAddressNeedNoCookie(t *testing.T) {
 	}
 	require.Zero(t, f.network.GetCount(t, "cookie_required"))
 }
+
+func TestPortalUsesAStatedDeliveryIDOnlyIfItIsFree(t *testing.T) {
+	const delivery = 0x1234
+	f := newFixture(t)
+	for _, isFree := range []bool{true, false} {
+		initiator, err := access.NewInitiatorWithHello(f.staticKey.Public, access.Hello{Delivery: delivery, IsRetry: true}, f.random)
+		require.NoError(t, err)
+		_, response, isAuthentic := initiator.Finish(new(f.exchange(phoneEndpoint, initiator.Packet.Append(nil))))
+		require.True(t, isAuthentic)
+		require.Equal(t, isFree, response.Token.GetDelivery() == delivery)
+	}
+	require.Equal(t, 2, f.GetAttachmentCount())
+}

@@ -160,6 +160,10 @@ func (r *Relay) handleControl(now clock.Time, frame *node.Frame) {
 		r.homeReports.Record(now, frame.From.ID, message.UnreachableHomes)
 	case isValid && message.Kind == wire.ControlHomes && frame.From.Level == topology.Relay && !message.UnreachableHomes.Contains(topology.GlobalHome):
 		r.siblingReports.Record(now, frame.From.ID, message.UnreachableHomes)
+	case isValid && message.Kind == wire.ControlRedirectRequest && frame.From.Level == topology.Relay:
+		r.sendRedirects(now, frame.From.ID, message.Bucket)
+	case isValid && message.Kind == wire.ControlRedirects && frame.From.Level == topology.Relay:
+		r.receiveRedirects(frame.From.ID, &message)
 	case isValid && message.Kind == wire.ControlDirectoryPoll && frame.From.Level == topology.Portal:
 		if message.DirectoryVersion < r.directoryVersion {
 			r.Network.Send(frame.From.ID, wire.ClassControl, now.Add(timing.MaxFrameLifetime), r.directoryFrame)

@@ -1,6 +1,6 @@
 // Package relay is the core of a relay, which connects a region's portals to the spines. It knows
-// portals and spine groups, and never an identity, a phone address or a lighthouse group. It keeps
-// no state per phone: a relay handle holds the phone's two portal tokens.
+// portals and spine groups, and never an identity, a phone address or a lighthouse group. It needs
+// no state to reach a phone: a relay handle holds the phone's two portal tokens.
 package relay
 
 import (
@@ -17,13 +17,16 @@ import (
 // Relay implements node.Core.
 type Relay struct {
 	node.Environment
-	view         *topology.View
-	keyring      *handle.Keyring
-	readiness    node.Readiness
-	buffers      buffers
-	health       health.Monitor
-	homeReports  health.HomeReports
-	homeReporter health.HomeReporter
+	view      *topology.View
+	keyring   *handle.Keyring
+	readiness node.Readiness
+	buffers   buffers
+	redirects redirectTable
+	// redirectCopies lists the siblings whose redirects the relay has yet to copy.
+	redirectCopies []redirectCopy
+	health         health.Monitor
+	homeReports    health.HomeReports
+	homeReporter   health.HomeReporter
 	// siblingReports and siblingReporter carry what the spines report to a relay that reaches them only by a detour.
 	siblingReports  health.HomeReports
 	siblingReporter health.HomeReporter
@@ -50,11 +53,13 @@ type buffers struct {
 	tokens  [2 * wire.TokenSize]byte
 	refusal [wire.RefusalSize]byte
 	output  [wire.MaxFrameSize]byte
+	// listTargets appends unlikelyTokens to likelyTokens.
+	likelyTokens, unlikelyTokens [4]wire.Token
 }
 
 // New returns a relay core. The driver may reload keyring between calls.
 func New(environment node.Environment, view *topology.View, keyring *handle.Keyring) *Relay {
-	relay := &Relay{Environment: environment, keyring: keyring}
+	relay := &Relay{Environment: environment, keyring: keyring, redirectCopies: listRedirectCopies(view)}
 	relay.SetView(0, view)
 	return relay
 }
@@ -68,6 +73,7 @@ func (r *Relay) SetView(_ clock.Time, view *topology.View) {
 
 // Advance implements node.Core.
 func (r *Relay) Advance(now clock.Time) (clock.Time, error) {
+	r.requestRedirects(now)
 	r.buffers = buffers{}
 	ready, next := r.readiness.Check(now, r.Network, r.view)
 	r.Network.SetStatus(node.Status{Ready: ready, Keys: r.keyring.GetGenerations()})
@@ -75,6 +81,7 @@ func (r *Relay) Advance(now clock.Time) (clock.Time, error) {
 		r.reportHealth(now)
 		r.reportSplit(now)
 	}
+	next = min(next, r.redirects.advance(now))
 	return min(next, r.health.Timer, r.uplinkGates.Advance(now), r.homeDelays.advance(now), r.regionBacklog.Advance(now), r.networkBacklog.Advance(now)), nil
 }
 
@@ -156,26 +163,31 @@ func isDependable(portal *node.Peer) bool {
 	return portal.Healthy && portal.Ready && !portal.Stalling && !portal.IsTooNarrow && portal.LossRate <= node.LossyRate
 }
 
-// forwardDown delivers through the first portal that is dependable and still has the token's boot ID. If
-// neither is dependable, or the frame's flags ask for it, it uses both.
+// forwardDown delivers through the first portal that is dependable and likely to have the phone. If
+// there is none, or the frame's flags ask for it, it uses all.
 func (r *Relay) forwardDown(frame *node.Frame, down *wire.Down) {
 	tokens, opened := r.keyring.Open(r.buffers.tokens[:0], handle.KindRelay, down.Route)
 	if !opened {
 		r.Metrics.CountDrop("invalid_relay_handle")
 		return
 	}
+	if !r.recordRedirect(down, wire.Token(tokens)) {
+		r.Metrics.CountDrop("redirect_refused")
+		return
+	}
 	sent := false
-	for ; len(tokens) > 0; tokens = tokens[wire.TokenSize:] {
-		token := (*wire.Token)(tokens)
+	targets, likelyCount := r.listTargets(tokens)
+	for index := range targets {
+		token := &targets[index]
 		portal := r.Network.GetPeer(token.GetPortal())
 		route, found := r.Network.SelectRoute(node.NewPortalDestination(token.GetPortal()), node.SelectNearest)
-		if !found || portal.Connected && !token.MatchesBoot(portal.Boot) {
+		if !found {
 			continue
 		}
 		down.Route = token[:]
 		queued := r.Network.Forward(route, frame.Class, frame.Deadline, down.Append(r.buffers.output[:0], topology.Portal))
 		switch {
-		case !queued || !isDependable(&portal) || down.Flags.Has(wire.FlagRetransmission):
+		case !queued || index >= likelyCount || !isDependable(&portal) || down.Flags.Has(wire.FlagRetransmission):
 		case down.Flags.Has(wire.FlagBothPortals):
 			down.Flags |= wire.FlagBestEffort
 		case !down.Flags.Has(wire.FlagRegistered):

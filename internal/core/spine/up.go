@@ -46,6 +46,11 @@ func (s *Spine) forwardUp(now clock.Time, frame *node.Frame, up *wire.Up, envelo
 		return
 	}
 
+	if frame.Class == wire.ClassInCall && uplink.IsRedirectRequest() {
+		s.grantRedirect(now, frame, up)
+		return
+	}
+
 	route := handlePlaintext{frame.From.Group, phone.key, up.Route}
 	policy := node.SelectPolicy(up.Flags, node.SelectNearest)
 	if frame.Class == wire.ClassRegister {

@@ -134,10 +134,7 @@ func hasEvent(p *simnet.Phone, kind phone.EventKind) func() bool {
 
 // hasReplaced returns the condition that p has two portals other than portal, and has registered them.
 func hasReplaced(p *simnet.Phone, portal *simnet.Router) func() bool {
-	version := p.Version
-	return func() bool {
-		return p.Version > version && len(p.GetPortals()) == 2 && !slices.Contains(p.GetPortals(), portal)
-	}
+	return func() bool { return p.HasTwoBoundPortals() && !slices.Contains(p.GetPortals(), portal) }
 }
 
 // drain drains portal until the end of the test.

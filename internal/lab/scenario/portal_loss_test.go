@@ -11,6 +11,7 @@ import (
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // startLargeRegion returns a network with one region of the full topology's size, and phoneCount registered phones.
@@ -63,8 +64,7 @@ func TestBriefLossOfCoverageReplacesNoPortal(t *testing.T) {
 	}
 }
 
-// A lighthouse's log orders the registrations of about a minute, so a burst would name the portal's phones.
-func TestPhonesOfAStoppedPortalRegisterSlowly(t *testing.T) {
+func TestPhonesOfAStoppedPortalReplaceItSlowly(t *testing.T) {
 	t.Parallel()
 	for name, stop := range map[string]func(*testing.T, *simnet.Router){
 		"drain": drain,
@@ -76,25 +76,26 @@ func TestPhonesOfAStoppedPortalRegisterSlowly(t *testing.T) {
 			network := startLargeRegion(t, 500)
 			portal := network.GetLevel(topology.Portal)[0]
 			affected := slices.DeleteFunc(slices.Clone(network.Phones), func(p *simnet.Phone) bool { return !slices.Contains(p.GetPortals(), portal) })
-			requests := network.Copy(simnet.AtHop(simnet.SpineToLighthouse), isRegistration)
+			requests := network.Copy(simnet.AtHop(simnet.PhoneToPortal), simnet.OfClass(wire.ClassInCall))
 			stop(t, portal)
 			network.Run(timing.MaxReplacementDelay + time.Second)
 			for _, p := range affected {
-				require.Equal(t, 2, countVersions(p, p.Version), p.Name)
-				require.Len(t, p.GetPortals(), 2)
+				require.Equal(t, 1, countVersions(p, p.Version), p.Name)
+				require.True(t, hasReplaced(p, portal)(), p.Name)
 			}
+			require.Len(t, requests.Messages, len(affected))
 			peakCount := 0
 			for index, first := range requests.Messages {
 				later := requests.Messages[index:]
 				peakCount = max(peakCount, len(slices.DeleteFunc(slices.Clone(later), func(m *simnet.Message) bool { return m.Time >= first.Time+window })))
 			}
-			t.Logf("%d of %d phones registered within %s", peakCount, len(affected), window)
+			t.Logf("%d of %d phones requested a redirect within %s", peakCount, len(affected), window)
 			require.Less(t, peakCount, len(affected)*2/5)
 		})
 	}
 }
 
-// A phone watches its remaining portal with heartbeats. If each lost one ended its delay, the registrations would come early.
+// A phone watches its remaining portal with heartbeats. If each lost one ended its delay, the replacements would come early.
 func TestRandomLossSeldomEndsTheWaitForAReplacement(t *testing.T) {
 	t.Parallel()
 	network := startLargeRegion(t, 500)
@@ -103,8 +104,8 @@ func TestRandomLossSeldomEndsTheWaitForAReplacement(t *testing.T) {
 	network.Conditions.Loss = 0.02
 	drain(t, portal)
 	network.Run(15 * time.Second)
-	earlyCount := len(slices.DeleteFunc(slices.Clone(affected), func(p *simnet.Phone) bool { return countVersions(p, p.Version) == 1 }))
-	t.Logf("%d of %d phones have registered", earlyCount, len(affected))
+	earlyCount := len(slices.DeleteFunc(slices.Clone(affected), func(p *simnet.Phone) bool { return !hasReplaced(p, portal)() }))
+	t.Logf("%d of %d phones have replaced it", earlyCount, len(affected))
 	require.Less(t, earlyCount, len(affected)/2)
 }
 

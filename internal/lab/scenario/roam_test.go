@@ -46,9 +46,11 @@ func TestInviteHeldAcrossAPortalReplacementIsNotDelivered(t *testing.T) {
 	alice.PowerOff()
 	held.Remove()
 	network.Drop(simnet.To(bob), isInvite) // The lighthouse also sends the live attempt down the new binding.
-	drained := bob.GetPortals()[0]
+	drained, version := bob.GetPortals()[0], bob.Version
 	drain(t, drained)
-	network.WaitUntil(hasReplaced(bob, drained))
+	redirects := network.Drop(simnet.From(bob), simnet.OfClass(wire.ClassInCall)) // The phone then registers.
+	network.WaitUntil(hasReplaced(bob, drained), func() bool { return bob.Version > version })
+	redirects.Remove()
 
 	held.Release()
 	network.Run(timing.FrameLifetime)

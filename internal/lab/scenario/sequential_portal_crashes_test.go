@@ -12,6 +12,7 @@ import (
 	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/protocol/location/access"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 	"github.com/vanterra/mist/internal/testutil/knownissue"
 )
 
@@ -51,8 +52,8 @@ func requirePromptRingAfterPortalFaults(t *testing.T, firstFault func(*simnet.Ro
 	}
 }
 
-// All phones get the notice within seconds. If they registered as closely together, a lighthouse's log would show who was at the portal.
-func TestNoticeOfALostPortalCausesNoBurstOfRegistrations(t *testing.T) {
+// All phones get the notice within seconds. Their requests cross the uplink, and must not follow as closely together.
+func TestNoticeOfALostPortalCausesNoBurstOfRequests(t *testing.T) {
 	t.Parallel()
 	shape := topologyfile.Shape{LighthouseGroups: 1, SpineGroups: 1, SpinesPerGroup: 2, Regions: 1, RelaysPerRegion: 2, PortalsPerRegion: 3}
 	network := simnet.Start(t, simnet.Config{Shape: shape})
@@ -63,12 +64,12 @@ func TestNoticeOfALostPortalCausesNoBurstOfRegistrations(t *testing.T) {
 	network.Run(time.Minute)
 	network.GetLevel(topology.Portal)[0].Crash()
 	var windowCount, maxWindowCount, totalCount int
-	network.Copy(isUplink, isRegistration, func(*simnet.Message) bool { windowCount++; return false })
+	network.Copy(isUplink, simnet.OfClass(wire.ClassInCall), func(*simnet.Message) bool { windowCount++; return false })
 	for range 8 {
 		network.Run(10 * time.Second)
 		windowCount, maxWindowCount, totalCount = 0, max(maxWindowCount, windowCount), totalCount+windowCount
 	}
-	t.Logf("%d of %d registrations in 10 s", maxWindowCount, totalCount)
+	t.Logf("%d of %d requests in 10 s", maxWindowCount, totalCount)
 	require.Greater(t, totalCount, 150)
 	require.Less(t, maxWindowCount, totalCount/3)
 }

@@ -19,7 +19,9 @@ func TestBindingDoesNotCountItsRegistrations(t *testing.T) {
 		phones[index] = network.AddPhone(fmt.Sprint("phone-", index))
 	}
 	network.Register(phones...)
-	phones[0].GetPortals()[0].Crash()
+	for _, p := range phones[:len(phones)/2] {
+		p.Roam(p.Region)
+	}
 	network.Run(3 * time.Minute)
 
 	// differences holds the values of version minus tenure, for the phones without and with a second registration.
@@ -38,5 +40,5 @@ func TestBindingDoesNotCountItsRegistrations(t *testing.T) {
 			}
 		}
 	}
-	require.InDelta(t, 0.5, float64(higherCount)/float64(len(differences[0])*len(differences[1])), 0.3, "share of pairs in which the crashed portal's phone has the higher difference")
+	require.InDelta(t, 0.5, float64(higherCount)/float64(len(differences[0])*len(differences[1])), 0.3, "share of pairs in which the phone that has roamed has the higher difference")
 }

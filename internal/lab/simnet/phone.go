@@ -238,6 +238,9 @@ func (p *Phone) IsUnreachable() bool {
 // IsIdle reports whether the call table is empty.
 func (p *Phone) IsIdle() bool { return !p.IsPowered() || p.core.IsIdle() }
 
+// HasTwoBoundPortals reports whether the phone's binding leads to it through two portals.
+func (p *Phone) HasTwoBoundPortals() bool { return p.core.HasTwoBoundPortals() }
+
 // GetPortals returns the portals of the established attachments.
 func (p *Phone) GetPortals() (portals []*Router) {
 	for _, id := range p.core.GetPortals() {

@@ -330,10 +330,14 @@ const (
 	// IsolationTimeout is how long a phone keeps a portal, or a region, that reaches no spine.
 	IsolationTimeout = 10 * time.Second
 	// A phone that has lost one portal replaces it within ReplacementDelayPerPortal for each spare portal of its region,
-	// and within MaxReplacementDelay of its last packet. The lighthouses then see no burst of that portal's phones, and
+	// and within MaxReplacementDelay of its last packet. The uplink then carries no burst of that portal's phones, and
 	// the risk of losing the other portal meanwhile is the same in a region of any size.
 	ReplacementDelayPerPortal = 3 * time.Second
 	MaxReplacementDelay       = 75 * time.Second
+	// PortalReturnTimeout is how long a phone waits for the restart of a portal that it cannot replace without a registration.
+	PortalReturnTimeout = 3 * DrainTimeout
+	// RedirectLifetime is the least time for which a relay keeps a redirect. Phones repeat theirs with each binding refresh.
+	RedirectLifetime = 10 * time.Minute
 	// ReplacementJitter spreads the handshakes of the phones that leave one portal.
 	ReplacementJitter = time.Second
 	// LoginPortalWait is how long a login with one attachment waits for the second.

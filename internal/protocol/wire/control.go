@@ -23,9 +23,13 @@ const (
 	ControlGroupReturn
 	// ControlLostPortals tells a portal which portals have had no link to a relay for long.
 	ControlLostPortals
+	// ControlRedirectRequest asks a sibling relay for its redirects.
+	ControlRedirectRequest
+	// ControlRedirects answers that request.
+	ControlRedirects
 )
 
-// Control is a ClassControl frame between a portal and a relay, or from a spine to a relay.
+// Control is a ClassControl frame between a portal and a relay, between relays, or from a spine to a relay.
 type Control struct {
 	Kind ControlKind
 	// Faults is a spine's count of unreachable lighthouse groups, or a relay's set of unreachable spine groups.
@@ -35,6 +39,10 @@ type Control struct {
 	LostPortals      PortalSet // ControlLostPortals
 	// UnreachableHomes has topology.GlobalHome if a relay reaches only its own region's spines.
 	UnreachableHomes topology.HomeSet // ControlHomes
+	// Bucket is a highest byte of delivery IDs: the first that a request asks for, or the first that a reply omits.
+	Bucket uint16 // ControlRedirectRequest, ControlRedirects
+	// Redirects holds the encodings of Redirect.
+	Redirects []byte // ControlRedirects
 }
 
 func (m *Control) transcode(c *codec.Codec) {
@@ -50,6 +58,12 @@ func (m *Control) transcode(c *codec.Codec) {
 		m.UnreachableHomes.Transcode(c)
 	case ControlLostPortals:
 		m.LostPortals.Transcode(c)
+	case ControlRedirectRequest:
+		codec.Uint16(c, &m.Bucket)
+	case ControlRedirects:
+		codec.Uint16(c, &m.Bucket)
+		c.Rest(&m.Redirects)
+		c.Require(len(m.Redirects)%RedirectSize == 0)
 	case ControlGroupReturn:
 	default:
 		c.Require(false)

@@ -36,6 +36,9 @@ const (
 	ReasonResend
 	// ReasonDataLoss is no refusal. A spine answers every refresh with it after any lighthouse group of its home has lost all disks.
 	ReasonDataLoss
+	// ReasonRedirected is no refusal. A spine answers NewRedirectRequest with it, and each relay then redirects the frames
+	// for that message's delivery ID to the portal from which it came.
+	ReasonRedirected
 )
 
 // RefusalSize is the length of an encoded Refusal.

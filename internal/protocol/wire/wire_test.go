@@ -44,6 +44,7 @@ func TestUnknownOptionsAreSkipped(t *testing.T) {
 	downlink := SpineDownlink{Kind: DownlinkDelivery, Payload: []byte{0xff, 0}, PaddedSize: 20}
 	codectest.RequireSkipsOptions(t, downlink, downlink.Append(nil), (*SpineDownlink).Parse)
 	for _, control := range []Control{
+		{Kind: ControlRedirectRequest, Bucket: 3}, {Kind: ControlRedirects, Bucket: 256, Redirects: make([]byte, 2*RedirectSize)},
 		{Kind: ControlGroupReturn}, {Kind: ControlHealth, Faults: math.MaxUint32}, {Kind: ControlDirectoryPoll, DirectoryVersion: math.MaxUint64}, {Kind: ControlDirectory, SignedDirectory: []byte{0xff}},
 	} {
 		codectest.RequireSkipsOptions(t, control, control.Append(nil), (*Control).Parse)

@@ -10,10 +10,10 @@ import (
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
-const helloSize = 4 + crypt.LayerKeySize + 1 + 3
+const helloSize = 4 + crypt.LayerKeySize + 1 + 3 + 8
 
 // Hello is the payload of the phone's handshake message. The portal's static key opens it, and anyone can replay it.
-// It is empty unless the phone wakes.
+// It is empty unless the phone wakes or replaces an attachment.
 type Hello struct {
 	// Timestamp is the result of NewTimestamp. Unless it IsFresh, the portal ignores Seed and Packet.EarlyFrame.
 	Timestamp uint32
@@ -25,6 +25,8 @@ type Hello struct {
 	IsStandby bool
 	// Lease is the first of the attachment.
 	Lease Lease
+	// Delivery, unless it is zero, is the delivery ID of an attachment that the phone has lost. The portal uses it if it is free.
+	Delivery uint64
 }
 
 func (h *Hello) transcode(c *codec.Codec) {
@@ -32,6 +34,7 @@ func (h *Hello) transcode(c *codec.Codec) {
 	c.Array(h.Seed[:])
 	c.Bits(&h.IsRetry, &h.IsStandby)
 	h.Lease.transcode(c)
+	codec.Uint64(c, &h.Delivery)
 	c.Padding(handshakeResponseSize - helloSize)
 }
 

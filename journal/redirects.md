@@ -1,0 +1,40 @@
+# Replacing a portal without a registration
+
+## Problem
+
+When a portal stopped, exactly its phones registered, and a lighthouse's log [showed them](bugs/portal-loss-shows-in-log.md) for a minute. With 25 portals and 5% roams a minute, 51% of that minute's
+registrations were theirs, against a base rate of 8%. Spreading and cover only lower that share. It vanishes only if the binding does not change, and P1 still needs a second portal within 75 s. Something below the lighthouses must then know where
+the phone has gone.
+
+## Options
+
+Only the last was built. The figures of the others are estimates.
+
+| Where that knowledge is | Verdict |
+| --- | --- |
+| Nowhere: the relay sends to all portals if the named ones are gone. | After a rolling restart that is every frame to an awake phone, at 25 times the cost of its last hop, for up to 18 hours. Any portal would also see the calls of the whole region. |
+| In a hash that names the successor. | Phone and relay must agree on the list of portals, and on which of them run. They do not under a block, with unlisted portals, or after a paused portal returns. |
+| At the new portal, which announces its successors to the relays. | The mark dates the attachment's arrival. After a rolling restart, only phones that have woken or roamed since would lack it, which finds a callee. |
+| At all portals, which announce every attachment. | It has no mark and no limit. But each relay holds a table of all its region's attachments, which must not show their order, and every wake pays for it on a day without faults. |
+| At the relays, for both tokens. | A phone is unreachable until its next refresh if the relays restart together, which is what follows a rolling restart of the portals. |
+| At the relays, for one token. The other returns to its restarted portal. | Chosen. The relays' table then only adds redundancy. |
+
+## Details that the design needed
+
+- **The successor keeps the delivery ID.** With a new one, a binding that a refresh restores after a loss of data would name a token that the phone does not redirect.
+- **A spine answers the request.** The new portal must learn that the attachment is a member's, or outsiders could evict it and a dump would show it. A reply from a lighthouse would leave its own trace there. The uplink handle is proof enough, and
+  the spine reaches all three relays, so no crash of one loses a confirmed redirect.
+- **A starting relay copies its siblings' tables.** Without that, a rolling restart of the relays left a phone with one portal for up to 8 minutes, and with none while it waited for that portal's restart. If all relays restart at once and that portal then
+  crashes, a call rang after 22 s.
+- **A phone on a thin link registers after a silence that no portal reports.** A caller can cause that silence, and the only entry in a quiet relay would then name the callee's portal.
+
+## Cost
+
+A relay looks up each downward frame's delivery IDs, in tables that are empty until a portal fails. A phone with a redirect repeats it every 7 minutes until its next registration. A replacement needs no public-key operation above the portal, no commit and no fence.
+
+A seized portal knows its phones' other tokens, and with a membership it can now redirect them. First transmissions are then lost, and retransmissions still reach the named portal. It cannot replace a phone's own redirect, which needs the tag
+of the first request. A member can fill a relay's table, and other phones then register as before.
+
+## What remains
+
+A phone registers if both named portals stay down, or if it loses both attachments together. The promises cover one failure at each level. The fourth option would remove the first case.
