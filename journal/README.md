@@ -480,3 +480,4 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [A takeover was acknowledged before its tombstone had left the group](bugs/acknowledgment-precedes-tombstone.md)
 - [A restored binding returned to an earlier tenure](bugs/restoration-lowers-tenure.md)
 - [The callee of an anonymous call stayed in it after a key rotation](bugs/answer-renews-no-handle.md)
+- [An end was lost if it went by identity while its recipient's binding was lost](bugs/receipt-by-identity-loses-end.md)

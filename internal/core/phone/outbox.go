@@ -54,6 +54,8 @@ type outgoingEnd struct {
 	transmissionTime clock.Time
 
 	hasReceipt, isFirstRound bool
+	// mayBeUnstored is set once a sealed record has been sent by identity, which gets a receipt also from a group that has lost the peer's binding.
+	mayBeUnstored bool
 	// isSpeculative is set for the CANCEL of abandonRefusedAttempt. It is not saved, and a refusal discards it.
 	isSpeculative bool
 }
@@ -126,14 +128,25 @@ func (p *Phone) advanceOutbox(now clock.Time) {
 		isShortRound := !e.isFirstRound || e.isAddressedByIdentity
 		isRoundOver := e.isTransmitting() && (now >= e.getDeadline() || now >= e.timer && (isShortRound && e.transmissionCount >= maxShortRoundCount || p.isEndStalled(now, e)))
 		switch {
-		case now >= e.expiryTime || isRoundOver && e.hasReceipt:
+		case now >= e.expiryTime:
 			p.outbox.remove(e)
+		case isRoundOver && e.hasReceipt:
+			p.retireEnd(now, e)
 		case isRoundOver:
 			e.roundDeadline, e.isFirstRound = 0, false
 		case e.isTransmitting() && now >= e.timer:
 			p.transmitEnd(now, e)
 		}
 	}
+}
+
+// retireEnd follows the receipt of e. If no lighthouse may have stored it, it stays dormant until a peer that has restored its binding can ask for it.
+func (p *Phone) retireEnd(now clock.Time, e *outgoingEnd) {
+	if !e.mayBeUnstored {
+		p.outbox.remove(e)
+		return
+	}
+	e.roundDeadline, e.isFirstRound, e.expiryTime = 0, false, min(e.expiryTime, now.Add(timing.BindingRecoveryTime))
 }
 
 // restart makes the entry due at now, and resets its backoff.
@@ -147,7 +160,7 @@ func (e *outgoingEnd) restart(now clock.Time) {
 // resumeEnds follows a commit after which the phone can send again.
 func (p *Phone) resumeEnds(now clock.Time) {
 	for _, e := range slices.Clone(p.outbox.entries) {
-		if !e.isTransmitting() && (e.isSpeculative || p.visit.isEndCutOff(e)) {
+		if !e.isTransmitting() && (e.isSpeculative || e.hasReceipt || p.visit.isEndCutOff(e)) {
 			continue
 		}
 		// A restored entry does not name the peer's home, so any cut may be the reason for its failure.
@@ -199,6 +212,7 @@ func (p *Phone) resumeEndForPeer(now clock.Time, prefix signaling.CallPrefix, de
 		if delivery.HasFrom() && !signaling.IsCancelBody(e.body) {
 			e.peerHandle, e.isAddressedByIdentity = delivery.From, false
 		}
+		e.hasReceipt, e.mayBeUnstored = false, false
 		e.restart(now)
 	}
 }
@@ -231,6 +245,7 @@ func (p *Phone) sendEnd(now clock.Time, via path, e *outgoingEnd) {
 		p.sealEndBox(e)
 		submission.Kind, submission.CalleeGroup, submission.Callee = signaling.KindInvite, e.groupKey.ID, e.box
 		submission.IsFinal = !signaling.IsCancelBody(e.body)
+		e.mayBeUnstored = submission.IsFinal && e.kind != 0
 		submission.Age, via.priority = getCancelAge(now, e), wire.PriorityAdmittedCall
 		if e.isSpeculative {
 			via.priority = wire.PriorityNewCall
@@ -287,7 +302,7 @@ func (p *Phone) handleEndRefusal(now clock.Time, e *outgoingEnd, reason wire.Rea
 func (p *Phone) handleEndReceipt(now clock.Time, e *outgoingEnd) {
 	switch {
 	case !e.isTransmitting() || e.kind == 0 || e.kind == recordTimeout:
-		p.outbox.remove(e) // The peer needs no further copy to pass a short outage.
+		p.retireEnd(now, e) // The peer needs no further copy to pass a short outage.
 	case !e.hasReceipt && now.Sub(e.startTime) >= timing.ClosingPeriod+p.visit.estimate.getPathTimeout():
 		// An outage has ended, and the links below the peer's lighthouse may recover later. The period starts again.
 		e.restart(now)
