@@ -74,7 +74,7 @@ func (t *callTable) handleEndRecord(now clock.Time, via path, response *signalin
 	case b.form >= formResponse:
 		t.dispatchRecord(now, via, response, &b)
 	}
-	t.incoming.Acknowledge(now, t.incoming.FindOrInsert(now, response.CallID))
+	t.incoming.ReceiveEndRecord(now, response)
 }
 
 // isDirectoryCurrentFor reports whether no later directory can add the signer of a call that was placed at callTime.

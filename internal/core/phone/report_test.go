@@ -269,3 +269,17 @@ func TestSuspensionConfirmsOnlyTheAcknowledgmentsThatItHasCarried(t *testing.T) 
 	require.Equal(t, []string{"suspended"}, f.takeEvents())
 	require.Equal(t, incoming.StateAcknowledging, rung.GetState())
 }
+
+// A deposed leader that lacks the record confirms its acknowledgment without a commit.
+func TestEndRecordThatArrivesAgainIsAcknowledgedAgain(t *testing.T) {
+	f, request := newRegisteredFixture(t)
+	record := signaling.Delivery{
+		Kind: signaling.KindInboxResponse, Version: 1, Tenure: 1, State: signaling.RecordPending, IsEndRecord: true,
+		CallID: signaling.GetEndRecordID(signaling.CallPrefix{1}), Body: signaling.PadBody([]byte{byte(formRecord)}),
+	}
+	for range 2 {
+		f.deliver(request, record)
+		require.Equal(t, []CallID{record.CallID}, f.answerInboxRequest(request, signaling.Delivery{}).Acknowledged)
+		f.run(time.Second)
+	}
+}

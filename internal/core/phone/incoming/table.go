@@ -152,6 +152,15 @@ func (t *Table[Invite]) Acknowledge(now clock.Time, attempt *Attempt[Invite]) {
 	t.ResumeRequests()
 }
 
+// ReceiveEndRecord acknowledges the end record in an inbox response, also if an earlier acknowledgment was confirmed and not committed.
+func (t *Table[Invite]) ReceiveEndRecord(now clock.Time, response *signaling.Delivery) {
+	attempt := t.FindOrInsert(now, response.CallID)
+	t.Acknowledge(now, attempt)
+	if response.State != signaling.RecordAcknowledged {
+		attempt.state = StateAcknowledging
+	}
+}
+
 // ReceiveRecord applies the record in an inbox response. It returns the attempt if that needs a report, and otherwise nil.
 func (t *Table[Invite]) ReceiveRecord(now clock.Time, response *signaling.Delivery) *Attempt[Invite] {
 	if response.State != signaling.RecordClaimed && response.State != signaling.RecordMissed {
