@@ -100,7 +100,7 @@ func (p *Phone) ListWebSocketURLs() (urls []string) {
 // listRoutePortals returns the portals among which the phone chooses in Status.Region.
 func (p *Phone) listRoutePortals() []topology.PortalEntry {
 	if p.unlisted.current != nil && p.regionName != "" {
-		return p.unlisted.current.GetRegion().Portals
+		return getLinkRegion(p.unlisted.current, p.store.directory).Portals
 	}
 	if region, err := p.findRegion(p.regionName); err == nil {
 		return region.Portals

@@ -62,12 +62,21 @@ func (u *unlistedPortals) findLink(set portallink.SetID) *portallink.Link {
 	return nil
 }
 
+// getLinkRegion returns the region of link, without the portals that directory revokes.
+func getLinkRegion(link *portallink.Link, directory *topology.Directory) topology.Region {
+	region := link.GetRegion()
+	region.Portals = slices.DeleteFunc(region.Portals, func(portal topology.PortalEntry) bool {
+		return slices.Contains(directory.RevokedPortals, topology.HashPortalKey(portal.PublicKey))
+	})
+	return region
+}
+
 // replacePortals puts the portals of the current link in place of the listed ones of its region.
 func (u *unlistedPortals) replacePortals(directory *topology.Directory) {
 	if u.current == nil {
 		return
 	}
-	region := u.current.GetRegion()
+	region := getLinkRegion(u.current, directory)
 	directory.Regions = slices.Clone(directory.Regions)
 	if index := slices.IndexFunc(directory.Regions, func(listed topology.Region) bool { return listed.ID == region.ID }); index >= 0 {
 		directory.Regions[index].Portals = region.Portals
@@ -76,17 +85,18 @@ func (u *unlistedPortals) replacePortals(directory *topology.Directory) {
 	}
 }
 
-// listUnlistedSets returns the sets whose regions exist, the preferred one first. Options.Region does not apply, because the user has chosen them.
+// listUnlistedSets returns the sets that have a portal and a region, the preferred one first. Options.Region does not apply, because the user has chosen them.
 func (p *Phone) listUnlistedSets() (sets []transport.UnlistedSet) {
 	for _, link := range p.unlisted.links {
-		if p.store.isComplete() && findRegionName(p.store.directory, topology.Home(link.Region.ID)) == "" {
+		region := getLinkRegion(link, p.store.directory)
+		if len(region.Portals) == 0 || p.store.isComplete() && findRegionName(p.store.directory, topology.Home(link.Region.ID)) == "" {
 			continue
 		}
 		index := len(sets)
 		if link.Set == p.store.state.Block.Set {
 			index = 0
 		}
-		sets = slices.Insert(sets, index, transport.UnlistedSet{ID: link.Set, Region: link.GetRegion()})
+		sets = slices.Insert(sets, index, transport.UnlistedSet{ID: link.Set, Region: region})
 	}
 	return sets
 }

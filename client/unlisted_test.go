@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/mist/client"
@@ -24,6 +25,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/location/access"
 	"github.com/vanterra/mist/internal/protocol/portallink"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/router/status"
 	"github.com/vanterra/mist/internal/testutil/authoritytest"
 	"github.com/vanterra/mist/internal/testutil/clustertest"
 	"github.com/vanterra/mist/internal/testutil/localphonetest"
@@ -276,4 +278,39 @@ func TestPhoneLeavesListedPortalsThatAnswerOnlyProbes(t *testing.T) {
 	waitForPortals(t, phone, true)
 	t.Log("the failed return took", time.Since(start))
 	completeCall(t, localphonetest.LogIn(t, network, "Bob", client.Options{}), localphonetest.Member{Phone: phone, Profile: profile}, 10)
+}
+
+func TestPhoneAvoidsARevokedPortalOfItsLink(t *testing.T) {
+	t.Parallel()
+	network, firewall, profile := startCensoredNetwork(t, cluster.Options{})
+	phone := localphonetest.StartPhone(t, profile, firewall.getOptions())
+	require.NoError(t, phone.Resume(localphonetest.NewContext(t)))
+	revoked := firewall.link.Portals[0].GetEntry()
+	require.Contains(t, phone.ListWebSocketURLs(), revoked.WebSocketURL)
+
+	routers := network.GetRouters()
+	seized := routers[slices.IndexFunc(routers, func(router *cluster.Router) bool { return router.ID == revoked.ID })]
+	authoritytest.Publish(t, network.Manifest, func(signer *authority.Authority, publication *authority.Publication) error {
+		publication.OutputDirectory = network.Path
+		_, err := signer.RevokeRouter(seized.Name, publication.Now)
+		return err
+	})
+	for _, router := range routers {
+		if router != seized {
+			require.NoError(t, status.RequestReload(t.Context(), router.AdminAddress))
+		}
+	}
+	require.Eventually(t, func() bool { return len(phone.ListWebSocketURLs()) == 2 }, localphonetest.Timeout, 10*time.Millisecond)
+	require.NoError(t, phone.Close())
+
+	options := firewall.getOptions()
+	options.DialContext = func(ctx context.Context, protocol, address string) (net.Conn, error) {
+		assert.NotEqual(t, firewall.link.Portals[0].Host, address)
+		return firewall.getOptions().DialContext(ctx, protocol, address)
+	}
+	phone = localphonetest.StartPhone(t, profile, options)
+	for range 8 {
+		require.NoError(t, phone.Resume(localphonetest.NewContext(t)))
+		phone.ReportNetworkChange()
+	}
 }

@@ -63,6 +63,7 @@ describes the code of its time, so its package paths and figures may be outdated
 ## Phones and calls
 
 - [Finding portals, and falling back to WebSocket](finding-portals.md)
+- [Unlisted portals](unlisted-portals.md)
 - [Losing one portal, and losing two](portal-loss.md)
 - [Online means callable](online-means-callable.md)
 - [Learning the NAT's timeout](nat-timeout.md)

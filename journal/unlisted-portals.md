@@ -23,6 +23,10 @@ command refuses a disk. I considered unnamed cards that a person mixes by hand. 
 
 Phones do not fetch replacements through their set. That would be convenient, and would give them to the censor who holds the leaked link.
 
+A seized portal is the exception to "no directory changes". The holders of its link would keep attaching to it, so a revocation puts a hash of its key into the directory.
+
+A relay reports lost portals to the region's others, which tell their phones. I had missed that this lets any member confirm a suspected host by disturbing it. A relay now reports within each set only, and for that learns the sets.
+
 ## The link
 
 A signed document of the existing format has the whole key history and a PEM wrapper. A link has only the signer, one endorsement, and the portals. With three portals and an invitation code it has

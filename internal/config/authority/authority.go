@@ -52,6 +52,8 @@ type state struct {
 	// Routers holds the enrolled routers by name. A nil value marks a revoked router.
 	Routers           map[string]*pki.Request
 	RevokedRouterKeys [][32]byte
+	// RevokedPortals is topology.Directory.RevokedPortals of the next version.
+	RevokedPortals []topology.PortalKeyDigest `json:",omitempty"`
 	// AbsentRouterKeys holds the keys whose enrollment a recovery ended, by name, so that they can still be revoked.
 	AbsentRouterKeys map[string][32]byte `json:",omitempty"`
 	// RevokedMembers holds the hashes of the newest entries of Members.Revocations, oldest first.
@@ -233,6 +235,7 @@ func (a *Authority) RevokeRouter(name string, now time.Time) (group string, err 
 		return "", fmt.Errorf("router %q is already revoked", name)
 	}
 	a.state.RevokedRouterKeys = append(a.state.RevokedRouterKeys, key)
+	a.recordRevokedPortal(name)
 	a.state.Routers[name] = nil
 	delete(a.state.AbsentRouterKeys, name)
 	network := a.getPublishedNetwork()

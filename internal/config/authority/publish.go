@@ -117,7 +117,7 @@ func (a *Authority) signNextVersion(publication Publication) (map[string][]byte,
 	if err := cmp.Or(a.assignRouterKeys(network), a.assignHomeSecrets(network, publication.Spec), a.assignIssuer(network, publication.Spec.Issuer)); err != nil {
 		return nil, fmt.Errorf("%s: %w", publication.Spec.Source, err)
 	}
-	network.Authorities = a.listTrustedKeys()
+	network.Authorities, network.RevokedPortals = a.listTrustedKeys(), slices.Clone(a.state.RevokedPortals)
 	if err := a.invalidateResumptions(network, publication.Now); err != nil {
 		return nil, err
 	}

@@ -55,7 +55,7 @@ func (n *Network) GetDirectory() *topology.Directory {
 	directory := &topology.Directory{
 		Version: n.DirectoryVersion, Authorities: n.Authorities, HandleEpoch: n.HandleEpoch, Issuer: n.Issuer.Directory,
 		Spines: global.Spines, Lighthouses: global.Lighthouses, Slots: global.Slots,
-		TURNServers: global.TURNServers, TURNGeneration: global.TURNGeneration, Push: global.Push,
+		TURNServers: global.TURNServers, TURNGeneration: global.TURNGeneration, Push: global.Push, RevokedPortals: n.RevokedPortals,
 	}
 	for _, id := range n.ListRegionalHomes() {
 		directory.Homes = append(directory.Homes, n.getHomeDirectory(id))

@@ -35,6 +35,8 @@ type Network struct {
 	// RevokedRouters is topology.KeyHistory.RevokedRouters.
 	RevokedRouters []topology.RouterKeyDigest `json:",omitempty"`
 	Issuer         Issuer                     `json:",omitzero"`
+	// RevokedPortals is topology.Directory.RevokedPortals.
+	RevokedPortals []topology.PortalKeyDigest `json:",omitempty"`
 	// PortalLinks holds the link of each set of unlisted portals, by the set's name.
 	PortalLinks map[string]*portallink.Contents `json:",omitempty"`
 	// FormerGroups and FormerNodes were in an earlier version. They keep their IDs in case they return.
@@ -154,6 +156,9 @@ func (n *Network) addNode(spec RouterSpec, previous *Network) error {
 		n.Groups = append(n.Groups, *group)
 	}
 	router := topology.Router{Name: spec.Name, Level: spec.Level, Group: group.Key.ID, Address: spec.Address}
+	if spec.IsUnlisted() {
+		router.UnlistedSet = uint32(portallink.DeriveSetID(spec.UnlistedSet))
+	}
 	switch old := previous.findKnownNode(spec.Name); {
 	case old == nil:
 		n.LastRouterID++

@@ -16,9 +16,10 @@ type LostPortalReporter struct {
 	lossTimes map[topology.RouterID]clock.Time
 }
 
-// Send tells the relay's other portals of those, if there are any.
+// Send tells the other listed portals of the listed ones, and each set of unlisted portals of its own. Anyone else could confirm that
+// a host is an unlisted portal by disturbing it.
 func (r *LostPortalReporter) Send(now clock.Time, network node.Network, view *topology.View) {
-	message, lossTimes := wire.Control{Kind: wire.ControlLostPortals}, map[topology.RouterID]clock.Time{}
+	messages, lossTimes := map[uint32]wire.Control{}, map[topology.RouterID]clock.Time{}
 	for index := range view.Neighbors {
 		portal := &view.Neighbors[index]
 		if portal.Level != topology.Portal || network.GetPeer(portal.ID).Connected {
@@ -30,12 +31,18 @@ func (r *LostPortalReporter) Send(now clock.Time, network node.Network, view *to
 		}
 		lossTimes[portal.ID] = lossTime
 		if now.Sub(lossTime) >= timing.HealthDelay {
+			message := messages[portal.UnlistedSet]
+			message.Kind = wire.ControlLostPortals
 			message.LostPortals.Add(portal.ID)
+			messages[portal.UnlistedSet] = message
 		}
 	}
 	r.lossTimes = lossTimes
-	if !message.LostPortals.IsEmpty() {
-		sendControl(now, network, view, topology.Portal, &message)
+	for index := range view.Neighbors {
+		portal := &view.Neighbors[index]
+		if message, hasLoss := messages[portal.UnlistedSet]; hasLoss && portal.Level == topology.Portal && network.GetPeer(portal.ID).Connected {
+			network.Send(portal.ID, wire.ClassControl, now.Add(timing.HealthLifetime), message.Append(nil))
+		}
 	}
 }
 

@@ -33,6 +33,8 @@ type Router struct {
 	PublicKey [32]byte `cbor:"6,keyasint,omitempty"`
 	// Home is that of a spine's or lighthouse's group. It is GlobalHome for a portal or a relay.
 	Home Home `cbor:"7,keyasint,omitempty" json:",omitempty"`
+	// UnlistedSet is the portallink.SetID of an unlisted portal, and otherwise zero.
+	UnlistedSet uint32 `cbor:"8,keyasint,omitempty" json:",omitempty"`
 }
 
 // View is the part of the topology that one router may know. A lighthouse's slots, moves, TURN secret and
@@ -104,6 +106,8 @@ type Directory struct {
 	Issuer *IssuerDirectory `cbor:"41,keyasint,omitempty"`
 	// Homes lists the regional homes.
 	Homes []HomeDirectory `cbor:"70,keyasint,omitempty"`
+	// RevokedPortals holds the unlisted portals that were revoked last. Only the holder of a link can tell which they are.
+	RevokedPortals []PortalKeyDigest `cbor:"80,keyasint,omitempty"`
 }
 
 // Region lists the portals of one region.

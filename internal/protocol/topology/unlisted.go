@@ -22,3 +22,12 @@ func DeriveSecretPath(staticKey [32]byte) string {
 	digest := sha256.Sum256(append([]byte("mist/1 unlisted path"), staticKey[:]...))
 	return "/" + hex.EncodeToString(digest[:16])
 }
+
+// PortalKeyDigest identifies the static key of an unlisted portal, and reveals neither that nor its secret path.
+type PortalKeyDigest [8]byte
+
+// HashPortalKey returns the digest of staticKey.
+func HashPortalKey(staticKey [32]byte) PortalKeyDigest {
+	digest := sha256.Sum256(append([]byte("mist/1 revoked portal key"), staticKey[:]...))
+	return PortalKeyDigest(digest[:])
+}
