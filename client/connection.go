@@ -24,6 +24,10 @@ type connection struct {
 	route transport.Route
 	// routeTime is when a search last confirmed route.
 	routeTime clock.Time
+	// isRouteProvisional is the result of isProvisional when the phone took route.
+	isRouteProvisional bool
+	// answeringPortal has answered the search for route. It is zero once the phone has registered.
+	answeringPortal topology.RouterID
 	// cancelSearch ends the running search for a route. It is nil if none runs.
 	cancelSearch context.CancelFunc
 	// isSearchOptional reports that runOptionalSearch has started it.
@@ -181,7 +185,7 @@ func (p *Phone) describeRoute() {
 
 func (p *Phone) handleRegistered() {
 	if p.getState() == lifecycle.StateOnline {
-		p.failedRouteCount, p.searchDelay = 0, 0
+		p.failedRouteCount, p.searchDelay, p.answeringPortal, p.bootstrapFile.isPreferred = 0, 0, 0, false
 		p.describeRoute() // A new directory may have renamed the region.
 	}
 }
@@ -194,29 +198,4 @@ func (p *Phone) handleUnreachable(now clock.Time) {
 		p.failedRouteCount++
 		p.startSearch(false)
 	}
-}
-
-func (p *Phone) handleDirectory(now clock.Time, signed []byte) {
-	wasComplete := p.store.isComplete()
-	chosenRegion, _ := p.findRegion(p.options.Region) // It is nil if the user has chosen none.
-	if err := p.store.acceptDirectory(signed); err != nil {
-		p.options.Logger.Warn("rejected a directory from a portal", "error", err)
-		return
-	}
-	p.store.saveDirectory(signed)
-	if wasComplete {
-		p.retainRegion(now, chosenRegion)
-	}
-	p.host.SetDirectory(p.getPermittedDirectory())
-	p.renewal.stopRequest() // It starts again with the new keys.
-
-	isAnyRegionEnough := p.renewal.isEnrolling && p.options.Region == "" // An enrollment is a single request.
-	if !wasComplete && p.getState() == lifecycle.StateLoggingIn && !isAnyRegionEnough {
-		// The bootstrap file listed only some regions. Choose among all before the first registration.
-		// The transport is known by now, and waiting for UDP again would double the time to log in.
-		p.lifecycle.RestartLogin(now)
-		p.route.Region = 0
-		p.startSearch(p.route.Kind == transport.WebSocket)
-	}
-	p.core.Advance(now)
 }

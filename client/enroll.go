@@ -9,7 +9,6 @@ import (
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/identity/enrollment"
-	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
 // Errors of [Enroll].
@@ -72,15 +71,14 @@ func redeemInvitation(ctx context.Context, profile *Profile, request *phone.Enro
 		return err
 	}
 	defer func() { err = errors.Join(err, owner.Close()) }()
-	cached, err := profile.readDirectory()
+	known, err := profile.readKnownDirectory()
 	if err != nil {
 		return err
 	}
-	// A cached directory may predate the issuer or its key. Without a slot map, the phone downloads it again.
-	directory := &topology.Directory{Version: cached.Version, Authorities: cached.Authorities, Regions: cached.Regions}
-	result, err := requestCertificate(ctx, profile, directory, savedBlock{}, identity.Certificate{}, options, request)
-	if result.signedDirectory != nil {
-		_ = owner.writeDirectory(result.signedDirectory) // The first login downloads a missing one again.
+	known.removeKeys() // A cached directory may predate the issuer or its key.
+	result, err := requestCertificate(ctx, profile, known, savedBlock{}, identity.Certificate{}, options, request)
+	if result.encodedDirectory != nil {
+		_ = owner.writeDirectory(result.encodedDirectory) // The first login downloads a missing one again.
 	}
 	if result.block.Set != 0 {
 		if state, err := owner.loadState(); err == nil {
@@ -100,11 +98,11 @@ func redeemInvitation(ctx context.Context, profile *Profile, request *phone.Enro
 
 // requestCertificate redeems the code of request, or else renews certificate. It runs a phone that cannot write to profile.
 func requestCertificate(
-	ctx context.Context, profile profileReader, directory *topology.Directory, block savedBlock, certificate identity.Certificate, options Options,
+	ctx context.Context, profile profileReader, known knownDirectory, block savedBlock, certificate identity.Certificate, options Options,
 	request *phone.Enrollment,
 ) (*enrollmentResult, error) {
 	result := new(enrollmentResult)
-	volatile := &store{profile: profile, writer: result, saver: newSaver(options.getLogger()), directory: directory, state: deviceState{Block: block}}
+	volatile := &store{profile: profile, writer: result, saver: newSaver(options.getLogger()), knownDirectory: known, state: deviceState{Block: block}}
 	requester := newPhone(volatile, certificate, options, request)
 	requester.renewal.home = request.Home
 	err := requester.Resume(ctx)

@@ -16,6 +16,7 @@ import (
 type profileReader interface {
 	getPrivateKey() identity.PrivateKey
 	readCertificate() (identity.Certificate, error)
+	readBootstrap() ([]byte, error)
 	readPortalLinks() ([]byte, error)
 	isWiped() bool
 }
@@ -23,8 +24,9 @@ type profileReader interface {
 // profileWriter receives all that a Phone saves.
 type profileWriter interface {
 	writeState(state deviceState) error
-	writeDirectory(signed []byte) error
+	writeDirectory(encoded []byte) error
 	writeCertificate(certificate *identity.Certificate) error
+	installBootstrap(contents []byte) error
 	addPortalLink(text string) error
 	removePortalLinks() error
 	io.Closer
@@ -88,12 +90,16 @@ func (o *profileOwner) writeState(state deviceState) error {
 	return o.profile.storage.replaceRecord(stateFileName, append(contents, '\n'))
 }
 
-func (o *profileOwner) writeDirectory(signed []byte) error {
-	return o.profile.storage.Write(directoryFileName, signed)
+func (o *profileOwner) writeDirectory(encoded []byte) error {
+	return o.profile.storage.Write(directoryFileName, encoded)
 }
 
 func (o *profileOwner) writeCertificate(certificate *identity.Certificate) error {
 	return o.profile.storage.Write(membershipFileName, membership.EncodeCertificate(certificate))
+}
+
+func (o *profileOwner) installBootstrap(contents []byte) error {
+	return o.profile.InstallBootstrap(contents)
 }
 
 func (o *profileOwner) addPortalLink(text string) error { return o.profile.AddPortalLink(text) }
@@ -101,10 +107,10 @@ func (o *profileOwner) removePortalLinks() error        { return o.profile.Remov
 
 // enrollmentResult is the profileWriter of a phone that only requests a certificate. The profile's owner saves what it holds.
 type enrollmentResult struct {
-	// signedDirectory is nil unless the phone has downloaded one.
-	signedDirectory []byte
-	certificate     identity.Certificate
-	block           savedBlock
+	// encodedDirectory is nil unless the phone has downloaded one.
+	encodedDirectory []byte
+	certificate      identity.Certificate
+	block            savedBlock
 }
 
 func (r *enrollmentResult) writeState(state deviceState) error {
@@ -112,11 +118,12 @@ func (r *enrollmentResult) writeState(state deviceState) error {
 	return nil
 }
 
-func (*enrollmentResult) addPortalLink(string) error { return errors.ErrUnsupported }
-func (*enrollmentResult) removePortalLinks() error   { return errors.ErrUnsupported }
+func (*enrollmentResult) installBootstrap([]byte) error { return errors.ErrUnsupported }
+func (*enrollmentResult) addPortalLink(string) error    { return errors.ErrUnsupported }
+func (*enrollmentResult) removePortalLinks() error      { return errors.ErrUnsupported }
 
-func (r *enrollmentResult) writeDirectory(signed []byte) error {
-	r.signedDirectory = signed
+func (r *enrollmentResult) writeDirectory(encoded []byte) error {
+	r.encodedDirectory = encoded
 	return nil
 }
 

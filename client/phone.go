@@ -107,6 +107,7 @@ type Phone struct {
 	renewal       renewal
 	hotline       hotlineState
 	unlisted      unlistedPortals
+	bootstrapFile bootstrapFile
 	connection
 }
 
@@ -141,6 +142,7 @@ func newPhone(store *store, certificate identity.Certificate, options Options, e
 		statusChanged: make(chan struct{}),
 		media:         media{credentialChanged: make(chan struct{}), failureTimes: map[string]clock.Time{}},
 	}
+	p.bootstrapFile.isPreferred = store.bootstrap.Version > store.directory.Version
 	var err error
 	if p.unlisted.record, err = store.profile.readPortalLinks(); err != nil {
 		options.Logger.Warn("cannot read the portal links", "error", err)
@@ -161,6 +163,7 @@ func newPhone(store *store, certificate identity.Certificate, options Options, e
 		DeferRinging:        options.DeferRinging,
 		DriverSelectsRegion: true,
 		FetchDirectory:      enrollment == nil || enrollment.Code != nil,
+		NeedsDirectoryKey:   func() bool { return p.isRouteProvisional },
 		Enrollment:          enrollment,
 		PreviewCall:         adaptPreview(options.PreviewCall),
 	})
@@ -253,8 +256,8 @@ func (p *Phone) handleEvent(now clock.Time, event *phone.Event) {
 		p.handleCertified(now, identity.Certificate(event.Data))
 	case phone.EventUnreachable:
 		p.handleUnreachable(now)
-	case phone.EventDirectoryFetched:
-		p.handleDirectory(now, event.Data)
+	case phone.EventDirectoryFetched, phone.EventDirectoryKey:
+		p.handleDirectoryEvent(now, event)
 	case phone.EventCallReport:
 		p.handleReport(now, event)
 	case phone.EventDroppedReports:
@@ -273,7 +276,7 @@ func (p *Phone) sendMappingProbe(_ *phone.Phone, portal *topology.PortalEntry, p
 }
 
 func (p *Phone) isPortalProbed(portal topology.RouterID) bool {
-	return p.sockets != nil && p.sockets.HasUnusedWebSocket(portal)
+	return portal == p.answeringPortal || p.sockets != nil && p.sockets.HasUnusedWebSocket(portal)
 }
 
 func (p *Phone) sendPacket(_ *phone.Phone, portal *topology.PortalEntry, _ wire.Class, packet []byte) {

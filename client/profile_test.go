@@ -14,6 +14,7 @@ import (
 
 	"github.com/vanterra/mist/internal/config/membership"
 	"github.com/vanterra/mist/internal/config/pki"
+	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
@@ -164,24 +165,31 @@ func TestDirectoryNeverRollsBack(t *testing.T) {
 		return &directory
 	}
 	sign := func(signer topology.Signer, version uint64) []byte {
-		signed, err := signer.SignDirectory(getDirectory(signer, version))
+		cache, err := signer.SignDirectory(getDirectory(signer, version), nil)
 		require.NoError(t, err)
-		return signed
+		return cache.GetSigned()
 	}
-	bootstrap, err := first.SignBootstrap(getDirectory(first, 5).GetBootstrap())
+	acceptDirectory := func(opened *store, signed []byte) error {
+		cache, err := (&phone.Event{Kind: phone.EventDirectoryFetched, Data: signed}).UpdateDirectory(0, opened.cache, opened.directory)
+		if err == nil {
+			opened.setCache(cache)
+		}
+		return err
+	}
+	bootstrap, err := first.SignBootstrap(getDirectory(first, 5).NewBootstrap([]topology.RouterID{template.Regions[0].Portals[0].ID}))
 	require.NoError(t, err)
 	require.NoError(t, profile.InstallBootstrap(bootstrap))
 
 	opened := openTestStore(t, profile)
 	require.False(t, opened.isComplete(), "the cache is of another network")
-	require.ErrorContains(t, opened.acceptDirectory(sign(first, 4)), "older than version 5")
-	require.ErrorIs(t, opened.acceptDirectory(sign(topology.NewSigner(pki.GenerateKey()), 9)), topology.ErrUntrusted)
-	require.NoError(t, opened.acceptDirectory(sign(second, 7)))
+	require.ErrorContains(t, acceptDirectory(opened, sign(first, 4)), "older than version 5")
+	require.ErrorIs(t, acceptDirectory(opened, sign(topology.NewSigner(pki.GenerateKey()), 9)), topology.ErrUntrusted)
+	require.NoError(t, acceptDirectory(opened, sign(second, 7)))
 	require.NoError(t, opened.writer.writeDirectory(sign(second, 7)))
 
 	opened = openTestStore(t, profile)
-	require.ErrorContains(t, opened.acceptDirectory(sign(second, 6)), "older than version 7")
-	require.ErrorIs(t, opened.acceptDirectory(sign(first, 8)), topology.ErrUntrusted, "the first key is retired")
+	require.ErrorContains(t, acceptDirectory(opened, sign(second, 6)), "older than version 7")
+	require.ErrorIs(t, acceptDirectory(opened, sign(first, 8)), topology.ErrUntrusted, "the first key is retired")
 	require.EqualValues(t, 7, opened.directory.Version)
 
 	require.NoError(t, opened.writer.writeDirectory([]byte("torn")))

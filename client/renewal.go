@@ -115,7 +115,7 @@ func isRenewalDue(certificate *identity.Certificate, directory *topology.Directo
 
 // startRenewal uses a second phone with attachments of its own, so that an issuer which is down delays no roam.
 func (p *Phone) startRenewal(certificate identity.Certificate) {
-	options, profile, directory, block := p.options, p.store.profile, p.store.directory, savedBlock{Set: p.route.Set}
+	options, profile, directory, block := p.options, p.store.profile, p.store.knownDirectory, savedBlock{Set: p.route.Set}
 	options.Region = p.regionName
 	ctx, cancel := context.WithTimeout(context.Background(), timing.EnrollmentTimeout)
 	p.renewal.cancel = cancel

@@ -69,21 +69,27 @@ func (p *Phone) buildQuery() (transport.Query, error) {
 	query := transport.Query{Regions: p.store.directory.Regions, Home: p.core.GetHome(), Preferred: p.route.Region, Delay: p.searchDelay}
 	// A WebSocket on a slow link does not open within the first search.
 	query.MayBeSlow = p.searchDelay > 0 || p.roundTrip > timing.SearchTimeout/(2*transport.WebSocketProbeRoundTrips)
+	query.PreferredPortals = p.listPreferredPortals()
 	if p.options.Region != "" {
 		// A bootstrap file lists only some regions. Any of them can supply the directory.
-		if region, err := p.findUsableRegion(); err == nil {
-			query.Regions = []topology.Region{*region}
-		} else if p.store.isComplete() {
+		switch region, err := p.findUsableRegion(); {
+		case err != nil && p.store.isComplete():
 			return query, err
+		case err != nil || len(region.Portals) == 0:
+		case p.searchDelay > 0 && p.store.isBootstrapAhead(region):
+			isChosen := func(listed topology.Region) bool { return listed.ID == region.ID }
+			query.Regions = append(slices.DeleteFunc(slices.Clone(p.store.bootstrap.Regions), isChosen), *region)
+		default:
+			query.Regions = []topology.Region{*region}
 		}
 	}
 	switch p.failedRouteCount % fallbackCount {
 	case fallbackWebSocket:
 		query.SkipUDP = true
 	case fallbackOtherRegion:
-		isCurrent := func(region topology.Region) bool { return region.ID == p.route.Region }
-		if len(query.Regions) > 1 {
-			query.Regions = slices.DeleteFunc(slices.Clone(query.Regions), isCurrent)
+		isExcluded := func(region topology.Region) bool { return region.ID == p.route.Region || len(region.Portals) == 0 }
+		if others := slices.DeleteFunc(slices.Clone(query.Regions), isExcluded); len(others) > 0 {
+			query.Regions = others
 		}
 	}
 	p.addUnlistedSets(&query)
@@ -155,6 +161,7 @@ func (p *Phone) useRoute(now clock.Time, reply transport.Reply) {
 	var err error
 	previous, route := p.route, reply.Route
 	p.route, p.routeTime, p.roundTrip, p.searchDelay = route, now, reply.RoundTrip, 0
+	p.isRouteProvisional, p.answeringPortal = p.isProvisional(route), reply.Portal
 	if route.Kind == transport.WebSocket {
 		reply.RoundTrip /= transport.WebSocketProbeRoundTrips
 	}

@@ -2,18 +2,15 @@ package client
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
 	"time"
 
-	"github.com/vanterra/mist/internal/config/pki"
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/core/phone/lifecycle"
 	"github.com/vanterra/mist/internal/protocol/clock"
-	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
 const stateVersion = 1
@@ -67,8 +64,7 @@ type store struct {
 	saver   *saver
 	// record is the lifecycle's form of state.Suspension.
 	record *lifecycle.Record
-	// directory is the newest verified directory, or the partial one of the bootstrap file.
-	directory *topology.Directory
+	knownDirectory
 }
 
 // openStore makes the store the owner of profile, until its close.
@@ -78,7 +74,7 @@ func openStore(profile *Profile, logger *slog.Logger) (*store, error) {
 		return nil, err
 	}
 	s := &store{profile: profile, writer: owner, saver: newSaver(logger)}
-	s.directory, err = profile.readDirectory()
+	s.knownDirectory, err = profile.readKnownDirectory()
 	if err == nil {
 		s.state, err = owner.loadState()
 	}
@@ -147,55 +143,4 @@ func (s *store) saveLifecycle(saved lifecycle.SavedState, route *savedRoute, cre
 	}
 	s.record = saved.Record
 	s.saveState()
-}
-
-// isComplete reports whether the directory is more than that of the bootstrap file.
-func (s *store) isComplete() bool { return len(s.directory.Slots) > 0 }
-
-// acceptDirectory replaces the directory in memory with a verified successor.
-func (s *store) acceptDirectory(signed []byte) error {
-	directory, err := verifySuccessor(s.directory, signed)
-	if err == nil {
-		s.directory = directory
-	}
-	return err
-}
-
-func (s *store) saveDirectory(signed []byte) {
-	s.saver.scheduleWrite(directoryFileName, func() error { return s.writer.writeDirectory(signed) })
-}
-
-// verifySuccessor decodes a directory that current's authorities signed, unless it is older.
-func verifySuccessor(current *topology.Directory, signed []byte) (*topology.Directory, error) {
-	directory, err := topology.VerifyDirectory(signed, current.Authorities)
-	if err != nil {
-		return nil, err
-	}
-	if directory.Version < current.Version {
-		return nil, fmt.Errorf("directory has version %d, which is older than version %d", directory.Version, current.Version)
-	}
-	return directory, nil
-}
-
-// readDirectory returns the cached directory if it succeeds the bootstrap file, and otherwise the
-// partial directory of that file, with the oldest version that the phone accepts. The phone downloads a missing or corrupt cache again.
-func (p *Profile) readDirectory() (*topology.Directory, error) {
-	contents, err := p.readFile(bootstrapFileName, ErrNoBootstrap)
-	if err != nil {
-		return nil, err
-	}
-	bootstrap, err := pki.ParseBootstrap(contents)
-	if err != nil {
-		return nil, addLocation(p.storage, bootstrapFileName, err)
-	}
-	directory := &topology.Directory{Version: cmp.Or(bootstrap.OldestVersion, bootstrap.Version), Authorities: bootstrap.Authorities, Regions: bootstrap.Regions}
-	if signed, err := p.storage.Read(directoryFileName); err == nil {
-		if cached, err := verifySuccessor(directory, signed); err == nil {
-			if cached.Version >= bootstrap.Version {
-				return cached, nil
-			}
-			directory.Version = cached.Version
-		}
-	}
-	return directory, nil
 }

@@ -57,6 +57,7 @@ func (p *Phone) scheduleWipeCheck() {
 			_ = p.closeWithCause(ErrProfileChanged) // It fails only to release the lock of a directory that is gone.
 		}
 		p.reloadPortalLinks()
+		p.reloadBootstrap()
 		p.scheduleWipeCheck()
 	})
 }

@@ -64,6 +64,7 @@ describes the code of its time, so its package paths and figures may be outdated
 
 - [Finding portals, and falling back to WebSocket](finding-portals.md)
 - [Unlisted portals](unlisted-portals.md)
+- [A directory for members only, and its difference](directory-for-members.md)
 - [Losing one portal, and losing two](portal-loss.md)
 - [Online means callable](online-means-callable.md)
 - [Learning the NAT's timeout](nat-timeout.md)
@@ -215,7 +216,7 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [A waiting caller that was deferred and then ignored caused a second push](bugs/deferred-caller-pushes-twice.md)
 - [A deferred ring after a fast wake caused a second push](bugs/deferred-ring-pushes-twice.md)
 - [An invite that was delayed in a burst neither rang nor was shown as missed](bugs/delayed-invite-is-never-shown.md)
-- [Open: outsiders can fill a portal, and members can crowd out a callee's invites](bugs/denial-of-service.md)
+- [Outsiders could fill a portal; open: members can crowd out a callee's invites](bugs/denial-of-service.md)
 - [A relay with a detour reported that it reached no spine](bugs/detour-counts-as-isolation.md)
 - [`Dial` failed while an online phone handled a push](bugs/dial-fails-during-wake.md)
 - [A wait for the directory made a superseded device ring](bugs/directory-check-delays-ring.md)

@@ -25,7 +25,7 @@ type authorityCommands struct{ directory string }
 func newAuthorityCommand() *cobra.Command {
 	a := new(authorityCommands)
 	command := newParentCommand("authority", "Sign topologies, credentials and memberships, on an offline machine",
-		a.newInitCommand(), a.newShowCommand(), a.newEnrollCommand(), a.newCheckCommand(), a.newPublishCommand(), a.newSignCommand(), a.newIssueMemberCommand(),
+		a.newInitCommand(), a.newShowCommand(), a.newEnrollCommand(), a.newCheckCommand(), a.newPublishCommand(), a.newSignCommand(), a.newIssueBootstrapCommand(), a.newIssueMemberCommand(),
 		a.newRevokeRouterCommand(), a.newRevokeMemberCommand(), a.newIssueProbeCommand(), a.newPublishRevocationsCommand(), a.newReadRosterCommand(),
 		a.newRotateKeysCommand(), a.newRotateCommand(), a.newRecoverCommand())
 	command.PersistentFlags().StringVar(&a.directory, "dir", "authority", "the authority's directory")

@@ -17,7 +17,7 @@ import (
 // addEnrollment lets command create the profile and redeem an invitation before it runs.
 func addEnrollment(command *cobra.Command, flags *phoneFlags) {
 	code := command.Flags().String("invitation", "", "first create the profile if necessary, and become a member with this `code`, which may be inside a portal link")
-	bootstrapPath := command.Flags().String("bootstrap", "", "with --invitation: install the network's bootstrap `file`")
+	bootstrapPath := command.Flags().String("bootstrap", "", "first install the network's bootstrap `file`, whose portals the phone adds to those that it knows")
 	command.Flags().BoolVar(&flags.skipEncryption, "no-encryption", false, "with --invitation: ask for no passphrase for a new profile")
 	flags.addHomeFlag(command, "with --invitation: ")
 	command.PreRunE = func(command *cobra.Command, _ []string) error {
@@ -26,6 +26,9 @@ func addEnrollment(command *cobra.Command, flags *phoneFlags) {
 		}
 		if *code == "" && flags.home != "" {
 			return errors.New("--home needs --invitation, because a member's home never changes")
+		}
+		if !command.Flags().Changed("invitation") {
+			return addSetupHint(installBootstrap(command, flags, *bootstrapPath))
 		}
 		_, link, err := enrollment.ParseInvitation(*code)
 		if err != nil {
@@ -37,6 +40,22 @@ func addEnrollment(command *cobra.Command, flags *phoneFlags) {
 		}
 		return addSetupHint(err)
 	}
+}
+
+// installBootstrap creates no profile, because that would have no membership.
+func installBootstrap(command *cobra.Command, flags *phoneFlags, path string) error {
+	contents, err := readTextFile(command, path)
+	if err != nil {
+		return fmt.Errorf("--bootstrap: %w", err)
+	}
+	profile, err := flags.unlockProfile(command)
+	if err != nil {
+		return err
+	}
+	if err := profile.InstallBootstrap(contents); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
 }
 
 func prepareProfile(command *cobra.Command, flags *phoneFlags, bootstrapPath string, hasPortalLink bool) (_ *client.Profile, err error) {

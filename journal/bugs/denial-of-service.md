@@ -1,4 +1,4 @@
-# Open: outsiders can fill a portal, and members can crowd out a callee's invites
+# Outsiders could fill a portal; open: members can crowd out a callee's invites
 
 **Found by** a review of the journal and the documents (a model). Each way was then shown in a test. The tests of the open ways are expected to fail.
 
@@ -10,7 +10,7 @@
 | Several members evict it afterwards. | Fixed for an inbox's first 8 records. | `TestLaterCallersCannotEvictARecord` |
 | Two members call both before and after it, or one does so over several minutes, or one evicts those of a frequent caller, such as a SIP gateway. | Open. The phone gets the number of dropped records. | `TestTwoCallersCannotEvictARecordBetweenTheirFloods` |
 | Two members exhaust a callee's quota. | Fixed by a reserve for unmarked attempts. | `TestFewCallersCannotExhaustACallee` |
-| While a lighthouse group is down, outsiders get attachments that count as registered, and fill a portal. | Open | `TestOutsiderGetsNoRegisteredAttachmentWhileAGroupIsDown` |
+| While a lighthouse group is down, outsiders get attachments that count as registered, and fill a portal. | Fixed by a [member pass](../directory-for-members.md#outsiders). | `TestOutsiderGetsNoRegisteredAttachmentWhileAGroupIsDown` |
 
 ## Held invites
 

@@ -50,9 +50,10 @@ func TestFilesOfVersion1StillOpen(t *testing.T) {
 	checkRouters(": topology version 2,")
 	bootstrap, err := pki.ParseBootstrap(readFile(t, directory, "bootstrap.pem"))
 	require.NoError(t, err)
-	phoneDirectory, err := topology.VerifyDirectory(readFile(t, directory, "directory.cbor"), bootstrap.Authorities[:1])
+	cache, err := topology.ParseDirectoryCache(readFile(t, directory, "directory.cbor"), bootstrap.Authorities[:1])
 	require.NoError(t, err)
-	require.Equal(t, bootstrap, phoneDirectory.GetBootstrap())
+	phoneDirectory := cache.Directory
+	require.Equal(t, bootstrap, phoneDirectory.NewBootstrap(cache.SelectBootstrapPortals()))
 	require.Equal(t, "192.0.2.1:7400", phoneDirectory.Regions[0].Portals[0].Addresses[0].String())
 	certificate, err := membership.ParseCertificate(readFile(t, directory, "member.pem"))
 	require.NoError(t, err)
@@ -65,9 +66,11 @@ func TestFilesOfVersion1StillOpen(t *testing.T) {
 	runAuthority("rotate", "activate")
 	runAuthority("sign", getPath("topology.toml"), "--output", directory)
 	checkRouters(": topology version 3,")
-	next, err := topology.VerifyDirectory(readFile(t, directory, "directory.cbor"), bootstrap.Authorities)
+	next, err := topology.ParseDirectoryCache(readFile(t, directory, "directory.cbor"), bootstrap.Authorities)
 	require.NoError(t, err)
-	require.Equal(t, phoneDirectory, next, "the stored secrets must yield the same public keys")
+	// The new signer encrypts the portals and the pass anew.
+	next.Directory.Version, next.Directory.Key, next.Directory.MemberPass = phoneDirectory.Version, phoneDirectory.Key, phoneDirectory.MemberPass
+	require.Equal(t, phoneDirectory, next.Directory, "the stored secrets must yield the same public keys")
 }
 
 func TestFilesOfVersion2StillOpen(t *testing.T) {

@@ -116,9 +116,9 @@ func TestRetiringAnAuthorityKeyReplacesTheLighthouseKeys(t *testing.T) {
 	for index, stage := range []string{"add", "activate", "retire"} {
 		d.mustRunAuthority("rotate", stage)
 		d.mustRunAuthority("publish", d.writeTopology(), "--output", d.path)
-		directory, err := topology.VerifyDirectory([]byte(d.readFile(authority.DirectoryFile)), d.loadBundle("portal-de-1").View.Authorities)
+		cache, err := topology.ParseDirectoryCache([]byte(d.readFile(authority.DirectoryFile)), d.loadBundle("portal-de-1").View.Authorities)
 		require.NoError(t, err)
-		require.EqualValues(t, []int{1, 1, 2}[index], directory.Lighthouses[0].Generation, stage)
+		require.EqualValues(t, []int{1, 1, 2}[index], cache.Directory.Lighthouses[0].Generation, stage)
 	}
 }
 

@@ -39,7 +39,7 @@ func TestPreconnectionsConfirmAKnownRouteWithoutAProbeReply(t *testing.T) {
 
 	sockets := Open(Config{ListenPacket: func() (net.PacketConn, error) { return nil, os.ErrPermission }})
 	defer sockets.Close()
-	known := Reply{Route{Region: region.ID, Kind: WebSocket}, time.Second}
+	known := Reply{Route: Route{Region: region.ID, Kind: WebSocket}, RoundTrip: time.Second}
 	reply, err := sockets.FindRoute(t.Context(), Query{Regions: []topology.Region{region}, Known: known})
 	require.NoError(t, err)
 	require.Equal(t, known, reply)

@@ -63,6 +63,8 @@ type Reply struct {
 	Route
 	// RoundTrip includes the opening of a WebSocket.
 	RoundTrip time.Duration
+	// Portal has answered.
+	Portal topology.RouterID
 }
 
 // Query describes a search for a Route.
@@ -80,6 +82,8 @@ type Query struct {
 	// Sockets have used that region.
 	Preferred              topology.GroupID
 	SkipUDP, SkipWebSocket bool
+	// PreferredPortals are probed before the others of their regions.
+	PreferredPortals []topology.RouterID
 	// Known, if it has a region, is an earlier result. The opening of a WebSocket to that region confirms it, without a probe's round trip.
 	Known Reply
 	// Delay postpones the search.
@@ -188,7 +192,7 @@ func (s *search) scheduleUnlistedRounds(ctx context.Context) {
 
 // runRounds probes the portals of region after wait, until ctx ends.
 func (s *search) runRounds(ctx context.Context, route Route, region *topology.Region, wait, interval, maxInterval time.Duration, probe probeFunc) {
-	order := drawProbeOrder(region)
+	order := drawProbeOrder(region, s.query.PreferredPortals)
 	for round, next := 0, 0; sleep(ctx, wait); round++ {
 		wait = min(interval<<round, maxInterval)
 		for range min(portalsPerRound, len(order)) {
@@ -199,11 +203,11 @@ func (s *search) runRounds(ctx context.Context, route Route, region *topology.Re
 	}
 }
 
-// drawProbeOrder returns the indexes of region's portals in random order, those with a preconnection first.
-func drawProbeOrder(region *topology.Region) []int {
+// drawProbeOrder returns the indexes of region's portals in random order, the preferred ones and those with a preconnection first.
+func drawProbeOrder(region *topology.Region, preferred []topology.RouterID) []int {
 	var first, rest []int
 	for _, index := range crypt.NewRandom().Perm(len(region.Portals)) {
-		if hasPreconnection(region.Portals[index].WebSocketURL) {
+		if portal := &region.Portals[index]; hasPreconnection(portal.WebSocketURL) || slices.Contains(preferred, portal.ID) {
 			first = append(first, index)
 		} else {
 			rest = append(rest, index)
@@ -221,9 +225,9 @@ func sleep(ctx context.Context, duration time.Duration) bool {
 	return ctx.Err() == nil
 }
 
-func (s *search) handleReply(route Route, roundTrip time.Duration, reply *access.Packet) {
+func (s *search) handleReply(route Reply, reply *access.Packet) {
 	if reply.IsOfferTo(s.query.Home, route.Region) {
-		s.reportRoute(Reply{route, roundTrip})
+		s.reportRoute(route)
 	} else {
 		s.hasRefusal.Store(true)
 	}
@@ -250,7 +254,7 @@ func (s *search) probeUDP(ctx context.Context, route Route, portal *topology.Por
 	for _, address := range portal.Addresses {
 		probe, sendTime := newProbe(), time.Now()
 		s.sockets.trackProbe(ctx, probe.ID, func(reply *access.Packet) {
-			s.handleReply(Route{route.Region, getKind(address), route.Set}, time.Since(sendTime), reply)
+			s.handleReply(Reply{Route{route.Region, getKind(address), route.Set}, time.Since(sendTime), portal.ID}, reply)
 		})
 		s.sockets.sendDatagram(s.sockets.udp, address, probe.Append(nil))
 	}
@@ -284,7 +288,7 @@ func (s *search) probeWebSocket(ctx context.Context, route Route, portal *topolo
 		if socket.preconnection != nil { // The measurement lacks the opening, or a part of it.
 			roundTrip = WebSocketProbeRoundTrips * min(roundTrip, time.Since(socket.openTime))
 		}
-		s.handleReply(route, roundTrip, &reply)
+		s.handleReply(Reply{route, roundTrip, portal.ID}, &reply)
 	case <-ctx.Done():
 	}
 }

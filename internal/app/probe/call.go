@@ -48,7 +48,7 @@ func (p *Prober) placeCall(ctx context.Context, call *testCall, profiles [2]*cli
 }
 
 func (p *Prober) startPhone(profile *client.Profile, via path) (*client.Phone, error) {
-	if err := profile.GetStorage().Write(client.DirectoryRecord, p.signedDirectory); err != nil {
+	if err := profile.GetStorage().Write(client.DirectoryRecord, p.encodedDirectory); err != nil {
 		return nil, err
 	}
 	phone, err := client.Start(profile, client.Options{Region: via[kindRegion].name, SpineGroup: uint16(via[kindSpine].id), ScreenCall: p.screenCall})

@@ -5,6 +5,7 @@ package probe
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -24,8 +25,8 @@ type Prober struct {
 	timeout                     time.Duration
 	startTime, membershipExpiry time.Time
 	// directory is the newest that a portal has supplied, or nil.
-	directory       *topology.Directory
-	signedDirectory []byte
+	directory        *topology.Directory
+	encodedDirectory []byte
 
 	// turnCredentials maps a topology.Home to the client.ICEServer of one of its phones of the current round.
 	turnCredentials       sync.Map
@@ -91,7 +92,11 @@ func (p *Prober) downloadDirectory(ctx context.Context, member client.Address) e
 	ctx, cancel := context.WithTimeout(ctx, p.timeout)
 	defer cancel()
 	storage := newMemoryStorage(p.credentials.Profiles[member])
-	storage.handleDirectory = cancel
+	storage.handleDirectory = func(encoded []byte) {
+		if cache, err := topology.ParseDirectoryCache(encoded, p.credentials.Authorities); err != nil || !cache.Directory.NeedsKey {
+			cancel()
+		}
+	}
 	profile, err := client.OpenProfileWith(client.ProfileOptions{Storage: storage})
 	if err != nil {
 		return err
@@ -101,15 +106,20 @@ func (p *Prober) downloadDirectory(ctx context.Context, member client.Address) e
 		return err
 	}
 	loginErr := cmp.Or(phone.Resume(ctx), phone.Close())
-	signed, err := storage.Read(client.DirectoryRecord)
+	encoded, err := storage.Read(client.DirectoryRecord)
 	if err != nil {
 		return cmp.Or(loginErr, err)
 	}
-	directory, err := topology.VerifyDirectory(signed, p.credentials.Authorities)
-	if err == nil && (p.directory == nil || directory.Version > p.directory.Version) {
-		p.directory, p.signedDirectory = directory, signed
+	cache, err := topology.ParseDirectoryCache(encoded, p.credentials.Authorities)
+	switch {
+	case err != nil:
+		return err
+	case cache.Directory.NeedsKey:
+		return cmp.Or(loginErr, errors.New("no lighthouse has sent the key of the directory's portals"))
+	case p.directory == nil || cache.Directory.Version > p.directory.Version:
+		p.directory, p.encodedDirectory = cache.Directory, encoded
 	}
-	return err
+	return nil
 }
 
 // profilePool holds the idle identities of one lighthouse group. Every call takes a caller before a

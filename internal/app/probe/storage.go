@@ -14,8 +14,8 @@ import (
 type memoryStorage struct {
 	mutex   sync.Mutex
 	records map[string][]byte
-	// handleDirectory, if set, is called when a phone has downloaded a directory.
-	handleDirectory func()
+	// handleDirectory, if set, is called when a phone has stored a directory.
+	handleDirectory func(encoded []byte)
 }
 
 func newMemoryStorage(records map[string][]byte) *memoryStorage {
@@ -39,7 +39,7 @@ func (s *memoryStorage) Write(name string, contents []byte) error {
 	defer s.mutex.Unlock()
 	s.records[name] = bytes.Clone(contents)
 	if name == client.DirectoryRecord && s.handleDirectory != nil {
-		s.handleDirectory()
+		s.handleDirectory(contents)
 	}
 	return nil
 }

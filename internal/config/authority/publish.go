@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"reflect"
 	"slices"
 	"time"
 
@@ -27,7 +26,7 @@ import (
 const (
 	// BootstrapFile is what a phone starts from.
 	BootstrapFile = "bootstrap.pem"
-	// DirectoryFile is the signed directory that portals serve.
+	// DirectoryFile is a topology.DirectoryCache, with every portal in cleartext.
 	DirectoryFile = "directory.cbor"
 	// TURNSecretFile holds the static-auth-secret of the TURN servers, if the topology has any.
 	TURNSecretFile = "turn.secret"
@@ -76,7 +75,7 @@ func (a *Authority) Publish(publication Publication) error {
 	if err != nil {
 		return err
 	}
-	update, bundles, err := a.signUpdate(previous, &history, documents[DirectoryFile], publication)
+	update, bundles, err := a.signUpdate(previous, &history, a.state.Network.SignedDirectory, publication)
 	if err != nil {
 		return err
 	}
@@ -138,12 +137,8 @@ func (a *Authority) signNextVersion(publication Publication) (map[string][]byte,
 	if err != nil {
 		return nil, err
 	}
-	directory := a.deriveDirectory(network)
-	signedDirectory, err := a.getSigner().SignDirectory(directory)
+	directory, err := network.SignDirectory(a.getSigner(), a.state.Keys.Keys, a.getPublishedNetwork().SignedDirectory)
 	if err != nil {
-		return nil, err
-	}
-	if _, err := topology.VerifyDirectory(signedDirectory, network.Authorities); err != nil {
 		return nil, fmt.Errorf("%s: phones would refuse the directory: %w", publication.Spec.Source, err)
 	}
 	bootstrap, err := a.signBootstrap(network, directory, publication.Now)
@@ -157,7 +152,7 @@ func (a *Authority) signNextVersion(publication Publication) (map[string][]byte,
 	network.DerivePortalLinks(publication.Spec, a.getPublishedNetwork())
 	hadPortalLinks := len(a.getPublishedNetwork().PortalLinks) > 0
 	a.state.Network, a.state.PublishTime, a.state.Keys.Unpublished = network, publication.Now, false
-	documents := map[string][]byte{BootstrapFile: bootstrap, DirectoryFile: signedDirectory}
+	documents := map[string][]byte{BootstrapFile: bootstrap, DirectoryFile: directory.Encode()}
 	if signedList != nil {
 		documents[document.GetFileName(topology.KindRevocations)] = signedList
 	}
@@ -217,19 +212,6 @@ func (a *Authority) assignGroupKeys(network *topologyfile.Network, now time.Time
 	}
 }
 
-// deriveDirectory keeps the directory's version unless its contents changed, because every phone
-// fetches each new version.
-func (a *Authority) deriveDirectory(network *topologyfile.Network) *topology.Directory {
-	if previous := a.state.Network; previous != nil && previous.DirectoryVersion != 0 {
-		network.DirectoryVersion = previous.DirectoryVersion
-		if directory := network.GetDirectory(); reflect.DeepEqual(directory, previous.GetDirectory()) {
-			return directory
-		}
-	}
-	network.DirectoryVersion = network.Version
-	return network.GetDirectory()
-}
-
 // directoryPublication is the time at which a version of the directory was first signed.
 type directoryPublication struct {
 	Version uint64
@@ -238,7 +220,7 @@ type directoryPublication struct {
 
 // signBootstrap lets new phones accept the directory that portals serve before they have network. The authority
 // cannot tell which updates were submitted, so it takes a publication to be active after timing.SubmissionPeriod.
-func (a *Authority) signBootstrap(network *topologyfile.Network, directory *topology.Directory, now time.Time) ([]byte, error) {
+func (a *Authority) signBootstrap(network *topologyfile.Network, directory *topology.DirectoryCache, now time.Time) ([]byte, error) {
 	previous := a.getPublishedNetwork()
 	network.OldestDirectoryVersion = cmp.Or(previous.OldestDirectoryVersion, previous.DirectoryVersion, 1)
 	recent := a.state.RecentDirectories
@@ -251,7 +233,7 @@ func (a *Authority) signBootstrap(network *topologyfile.Network, directory *topo
 		}
 	}
 	a.state.RecentDirectories = slices.DeleteFunc(recent, func(published directoryPublication) bool { return published.Version <= network.OldestDirectoryVersion })
-	bootstrap := directory.GetBootstrap()
+	bootstrap := directory.Directory.NewBootstrap(directory.SelectBootstrapPortals())
 	bootstrap.OldestVersion = network.OldestDirectoryVersion
 	return a.getSigner().SignBootstrap(bootstrap)
 }

@@ -25,7 +25,7 @@ type InstalledBundle struct {
 	// directoryVersion is that of the directory in use, or zero if the bundle has none.
 	directoryVersion uint64
 	// directory belongs to view, or is nil.
-	directory *topology.Directory
+	directory *topology.DirectoryCache
 	// certificate is signed by the authority's active key.
 	certificate []byte
 }
@@ -42,11 +42,11 @@ func (a *Authority) ParseBundle(encoded []byte) (InstalledBundle, error) {
 	}
 	installed := InstalledBundle{view: view, certificate: contents.Certificate}
 	if len(contents.Directory) > 0 {
-		installed.directory, err = topology.VerifyDirectory(contents.Directory, view.Authorities)
+		installed.directory, err = topology.ParseDirectoryCache(contents.Directory, view.Authorities)
 		if err != nil {
 			return InstalledBundle{}, fmt.Errorf("directory: %w", err)
 		}
-		installed.directoryVersion = installed.directory.Version
+		installed.directoryVersion = installed.directory.Directory.Version
 	}
 	if contents.Previous != nil {
 		installed.directoryVersion = contents.Previous.DirectoryVersion

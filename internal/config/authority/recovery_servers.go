@@ -17,7 +17,11 @@ func (a *Authority) recoverServers(previous *topologyfile.Network, bundles []Ins
 	bundles = slices.DeleteFunc(slices.Clone(bundles), func(installed InstalledBundle) bool { return previous.Includes(installed.view) })
 	for _, installed := range bundles {
 		if installed.directory != nil {
-			adoptPortalSettings(network, installed.directory)
+			if directory := a.decryptDirectory(installed.directory, bundles); !directory.NeedsKey {
+				adoptPortalSettings(network, directory)
+			} else {
+				findings = append(findings, fmt.Sprintf("no key decrypts the portals in the bundle of %s, so check their addresses in the topology file", installed.view.Self.Name))
+			}
 		}
 		if node := network.FindNode(installed.view.Self.Name); node != nil && node.Level == topology.Spine {
 			node.Spec.Retiring = installed.view.IsRetiring
@@ -29,12 +33,31 @@ func (a *Authority) recoverServers(previous *topologyfile.Network, bundles []Ins
 	return findings
 }
 
+// decryptDirectory tries the keys that the authority derives, and those of the lighthouses, which cover a key that was added after the backup.
+func (a *Authority) decryptDirectory(cache *topology.DirectoryCache, bundles []InstalledBundle) *topology.Directory {
+	var keys []topology.DirectoryKey
+	for _, key := range a.state.Keys.Keys {
+		keys = append(keys, topology.Signer{PrivateKey: key}.DeriveDirectoryKey(cache.Directory.Version))
+	}
+	for _, installed := range bundles {
+		if installed.view.Self.Level == topology.Lighthouse {
+			keys = append(keys, installed.view.DirectoryKey)
+		}
+	}
+	for _, key := range keys {
+		if decrypted, err := cache.WithKey(key); err == nil && !decrypted.Directory.NeedsKey {
+			return decrypted.Directory
+		}
+	}
+	return cache.Directory
+}
+
 func recoverHomeServers(id topology.Home, home, previous *topologyfile.HomeState, bundles []InstalledBundle) (findings []string) {
 	pushSpec := *cmp.Or(home.Push, new(topologyfile.PushSpec))
 	hasPush := home.Push != nil
 	for _, installed := range bundles {
 		if installed.directory != nil {
-			entry, _ := installed.directory.GetHome(id)
+			entry, _ := installed.directory.Directory.GetHome(id)
 			entry = cmp.Or(entry, new(topology.HomeDirectory))
 			home.TURNServers, hasPush = entry.TURNServers, entry.Push != nil
 			pushSpec.Services = cmp.Or(entry.Push, new(topology.PushDirectory)).Services

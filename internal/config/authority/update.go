@@ -30,7 +30,7 @@ type unwrittenPublication struct {
 	Changes []string
 }
 
-func (a *Authority) getPredecessor() (_ *predecessor, err error) {
+func (a *Authority) getPredecessor() (*predecessor, error) {
 	if a.state.Unwritten != nil {
 		return a.state.Unwritten.Predecessor, nil
 	}
@@ -40,10 +40,15 @@ func (a *Authority) getPredecessor() (_ *predecessor, err error) {
 		secrets.Keys = slices.Clone(secrets.Keys)
 		p.Secrets[path] = secrets
 	}
-	if p.Network.DirectoryVersion != 0 {
-		p.SignedDirectory, err = a.getSigner().SignDirectory(p.Network.GetDirectory())
+	p.SignedDirectory = p.Network.SignedDirectory
+	if p.SignedDirectory == nil && p.Network.DirectoryVersion != 0 { // A state of an earlier format does not hold it.
+		directory, err := a.getSigner().SignDirectory(p.Network.GetDirectory(), nil)
+		if err != nil {
+			return nil, err
+		}
+		p.SignedDirectory = directory.GetSigned()
 	}
-	return p, err
+	return p, nil
 }
 
 func (p *predecessor) isValid() bool {

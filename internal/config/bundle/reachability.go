@@ -33,7 +33,10 @@ func (b *Bundle) FindPortalEntry() topology.PortalEntry {
 			WebSocketURL: unlisted.WebSocketURL, WebSocketIP: unlisted.WebSocketIP, WebSocketKeepsTraces: unlisted.WebSocketKeepsTraces,
 		}
 	}
-	if directory := b.record.directory; directory != nil {
+	if b.View.Portal != nil {
+		return *b.View.Portal
+	}
+	if directory := b.record.directory; directory != nil { // A bundle with a cleartext directory has no View.Portal.
 		for _, region := range directory.Regions {
 			for _, entry := range region.Portals {
 				if entry.ID == b.View.Self.ID {

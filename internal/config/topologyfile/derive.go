@@ -1,6 +1,7 @@
 package topologyfile
 
 import (
+	"crypto/ed25519"
 	"slices"
 
 	"github.com/vanterra/mist/internal/protocol/topology"
@@ -20,7 +21,14 @@ func (n *Network) GetView(node *Node) *topology.View {
 	if node.Level != topology.Portal {
 		view.KeyGeneration = group.Key.Generation
 	}
+	if node.Level == topology.Portal && node.IsListed() {
+		view.Portal = new(node.getPortalEntry())
+	}
+	if node.Level == topology.Spine {
+		view.MemberPasses = n.MemberPasses
+	}
 	if node.Level == topology.Lighthouse {
+		view.DirectoryKey = n.DirectoryKey
 		home := n.GetHome(node.Home)
 		view.Slots, view.Move, view.InitialSlots, view.IntermediateSlots = home.Slots, home.Move, home.InitialSlots, home.IntermediateSlots
 		view.TURNSecret, view.Push, view.ChannelGeneration = home.TURNSecret, home.getPushView(), home.ChannelGeneration
@@ -49,7 +57,22 @@ func (n *Network) isRetiring(node *Node) bool {
 	})
 }
 
-// GetDirectory returns what phones may know.
+// SignDirectory signs the directory that follows the signed one previous, which may be nil, and records it in the network.
+// Spines accept the pass of each of the private keys authorities, because phones keep theirs while they sleep.
+func (n *Network) SignDirectory(signer topology.Signer, authorities []ed25519.PrivateKey, previous []byte) (*topology.DirectoryCache, error) {
+	n.DirectoryVersion = n.Version
+	cache, err := signer.SignDirectory(n.GetDirectory(), previous)
+	if err != nil {
+		return nil, err
+	}
+	n.DirectoryVersion, n.SignedDirectory, n.DirectoryKey, n.MemberPasses = cache.Directory.Version, cache.GetSigned(), cache.Directory.Key, nil
+	for _, authority := range authorities {
+		n.MemberPasses = append(n.MemberPasses, topology.DeriveMemberPass(authority))
+	}
+	return cache, nil
+}
+
+// GetDirectory returns what members may know.
 func (n *Network) GetDirectory() *topology.Directory {
 	global := n.getHomeDirectory(topology.GlobalHome)
 	directory := &topology.Directory{
@@ -67,10 +90,7 @@ func (n *Network) GetDirectory() *topology.Directory {
 		region := topology.Region{ID: group.Key.ID, Name: group.Name, KeyGeneration: group.Key.Generation}
 		for index := range n.Nodes {
 			if node := &n.Nodes[index]; node.Level == topology.Portal && node.Group == region.ID && node.IsListed() {
-				region.Portals = append(region.Portals, topology.PortalEntry{
-					ID: node.ID, Addresses: node.Spec.UDP, PublicKey: node.StaticKey,
-					WebSocketURL: node.Spec.WebSocketURL, WebSocketKeepsTraces: node.Spec.WebSocketKeepsTraces,
-				})
+				region.Portals = append(region.Portals, node.getPortalEntry())
 			}
 		}
 		if len(region.Portals) > 0 {
@@ -78,6 +98,12 @@ func (n *Network) GetDirectory() *topology.Directory {
 		}
 	}
 	return directory
+}
+
+func (n *Node) getPortalEntry() topology.PortalEntry {
+	return topology.PortalEntry{
+		ID: n.ID, Addresses: n.Spec.UDP, PublicKey: n.StaticKey, WebSocketURL: n.Spec.WebSocketURL, WebSocketKeepsTraces: n.Spec.WebSocketKeepsTraces,
+	}
 }
 
 func (n *Network) getHomeDirectory(id topology.Home) topology.HomeDirectory {

@@ -53,21 +53,21 @@ func TestViewHoldsOnlyNeighbors(t *testing.T) {
 func TestDirectoryIsCompactAndHidesUpperLevels(t *testing.T) {
 	signer := topology.NewSigner(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
 	network := newNetwork(t, "full", signer)
-	signed, err := signer.SignDirectory(network.GetDirectory())
+	cache, err := network.SignDirectory(signer, nil, nil)
 	require.NoError(t, err)
-	directory, err := topology.VerifyDirectory(signed, network.Authorities)
-	require.NoError(t, err)
-	require.Equal(t, network.GetDirectory(), directory)
+	signed, directory, expected := cache.GetSigned(), cache.Directory, network.GetDirectory()
+	expected.Key, expected.MemberPass = network.DirectoryKey, topology.DeriveMemberPass(signer.PrivateKey)
+	require.Equal(t, expected, directory)
 	for _, node := range network.Nodes {
 		require.False(t, bytes.Contains(signed, []byte(node.Name)))
 		require.False(t, node.Level != topology.Portal && bytes.Contains(signed, []byte(node.Address)))
 	}
-	file, err := signer.SignBootstrap(directory.GetBootstrap())
+	file, err := signer.SignBootstrap(directory.NewBootstrap(cache.SelectBootstrapPortals()))
 	require.NoError(t, err)
 	bootstrap, err := pki.ParseBootstrap(bytes.ReplaceAll(append([]byte("\ufeff"), file...), []byte("\n"), []byte("\r\n")))
 	require.NoError(t, err)
-	require.Equal(t, directory.GetBootstrap(), bootstrap)
+	require.Equal(t, directory.NewBootstrap(cache.SelectBootstrapPortals()), bootstrap)
 	t.Logf("directory: %d bytes; bootstrap file: %d bytes", len(signed), len(file))
-	require.Less(t, len(signed), 80_000)
+	require.Less(t, len(signed), 96_000)
 	require.Less(t, len(file), 1500)
 }

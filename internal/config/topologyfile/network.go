@@ -22,8 +22,12 @@ type Network struct {
 	DirectoryVersion uint64
 	// OldestDirectoryVersion is topology.Bootstrap.OldestVersion.
 	OldestDirectoryVersion uint64 `json:",omitempty"`
-	Authorities            []ed25519.PublicKey
-	HandleEpoch            time.Duration
+	// SignedDirectory is what portals serve, and DirectoryKey and MemberPasses belong to it. A version that had cleartext portals has none of them.
+	SignedDirectory []byte                `json:",omitempty"`
+	DirectoryKey    topology.DirectoryKey `json:",omitzero"`
+	MemberPasses    []topology.MemberPass `json:",omitempty"`
+	Authorities     []ed25519.PublicKey
+	HandleEpoch     time.Duration
 	// Groups holds the lighthouse groups, the spine groups and, at level Relay, the regions.
 	Groups []Group
 	Nodes  []Node
@@ -84,7 +88,7 @@ func (n *Node) getFormerEntry() Node {
 
 // Resolve validates spec and returns the version that follows previous, which is nil for the first.
 // Routers and groups keep their IDs by name, also while a version omits them, and as few slots as
-// possible move. The caller fills in Authorities, RevokedMembers, DirectoryVersion, the lineages and the keys.
+// possible move. The caller fills in Authorities, RevokedMembers, the lineages and the keys, and then calls SignDirectory.
 func Resolve(spec *Spec, previous *Network) (*Network, error) {
 	if err := spec.Validate(); err != nil {
 		return nil, err

@@ -110,9 +110,15 @@ func (l *Lighthouse) processRegistration(now clock.Time, origin *requestContext,
 		l.downlink.SendDelivery(&origin.route, &delivery, origin.getReplyFraming(now))
 		return
 	}
+	origin.flags &^= wire.FlagNoMemberPass
 	switch l.senderQuota.Check(now, getQuotaKey(member.identity[:]), wire.ClassRegister) {
 	case admission.Accept:
 		switch {
+		case !l.hasRevocations && registration.IsKeyRequest:
+			l.refuseEnvelope(now, origin, wire.Refusal{Reason: wire.ReasonUnavailable}, "revocations_behind")
+		case registration.IsKeyRequest:
+			reply := signaling.RegistrationReply{Status: signaling.StatusKeyOnly, RequestID: registration.RequestID, DirectoryKey: l.view.DirectoryKey}
+			l.downlink.SendDelivery(&origin.route, &signaling.Delivery{Kind: signaling.KindRegistration, Reply: reply}, origin.getReplyFraming(now))
 		case l.replica.HasMoved(&member.identity):
 			if origin.referralCount == 0 {
 				origin.resume = l.sealResumeHandle(&member.identity, member.certificateExpiry, &member.key)
@@ -231,7 +237,7 @@ func (l *Lighthouse) sendResult(now clock.Time, result *registry.Result) {
 
 	delivery := signaling.Delivery{Kind: signaling.KindRegistration, Reply: signaling.RegistrationReply{
 		Status: statuses[result.Outcome], RequestID: request.RequestID,
-		Version: binding.Version, Tenure: binding.Tenure, Incarnation: binding.Incarnation, Resume: request.Resume,
+		Version: binding.Version, Tenure: binding.Tenure, Incarnation: binding.Incarnation, Resume: request.Resume, DirectoryKey: l.view.DirectoryKey,
 	}}
 	if request.Resume == (handle.Resume{}) {
 		delivery.Reply.Resume = l.sealResumeHandle(&request.Identity, request.CertificateExpiry, &request.Route.Key)

@@ -35,7 +35,7 @@ func (o *requestContext) getReplyFraming(now clock.Time) downlink.Framing {
 		return downlink.NewCallFraming(now, o.flags.GetReplyFlags(o.class))
 	}
 	reply := downlink.NewRegistrationFraming(now, o.flags)
-	if o.isUnauthorized {
+	if o.isUnauthorized || o.flags.Has(wire.FlagNoMemberPass) {
 		reply.Flags &^= wire.FlagRegistered
 	}
 	return reply

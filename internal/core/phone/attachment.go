@@ -242,7 +242,7 @@ func (v *portalConnections) advance(now clock.Time) {
 // while the driver has yet to leave a region that the directory no longer lists.
 func (v *portalConnections) retireAttachment(now clock.Time, index int) {
 	isRegionRemoved := len(getPortals(v.phone.directory, v.region)) == 0
-	if isRegionRemoved {
+	if isRegionRemoved && !v.isAwaitingPortals() {
 		v.phone.emitEvent(Event{Kind: EventUnreachable})
 	}
 	if isRegionRemoved || v.phone.registration.binding.attachments&v.getWorking() == 1<<index {

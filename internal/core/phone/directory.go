@@ -49,6 +49,7 @@ func getLighthouseKey(directory *topology.Directory, member identity.Address) to
 func (p *Phone) adoptDirectory(now clock.Time) {
 	isUrgent := p.directory != nil && invalidatesHandles(p.directory, p.host.config.Directory)
 	affectsAll := isUrgent || p.directory != nil && changesLighthouses(p.directory, p.host.config.Directory)
+	previous := p.directory
 	p.directory = p.host.config.Directory
 	if g := &p.registration; affectsAll {
 		g.resumption.isOutdated = true
@@ -74,6 +75,7 @@ func (p *Phone) adoptDirectory(now clock.Time) {
 	if isBootstrap(p.directory) {
 		return
 	}
+	p.scheduleKeyFetch(now, previous)
 	p.ResumePostponedInvites(now) // The directory may list a new signer.
 	if p.calls.hasUnverifiedRecord {
 		p.calls.hasUnverifiedRecord = false

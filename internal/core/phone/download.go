@@ -1,11 +1,14 @@
 package phone
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/location/access"
 	"github.com/vanterra/mist/internal/protocol/timing"
+	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
 const (
@@ -15,13 +18,15 @@ const (
 	downloadWindow = 8
 )
 
-// download is a transfer of the signed directory from one portal. Every phone fetches the whole
-// directory, so the transfer shows nothing about its lighthouse group.
+// download is a transfer of the signed directory from one portal. Every phone fetches the same difference, or else
+// the whole directory, so the transfer shows neither its lighthouse group nor its version.
 type download struct {
 	version uint64
-	// chunks has one element per chunk, nil until it arrives. Its length is 1 until the size is known.
+	// chunks has one element per chunk to fetch, nil until it arrives. Its length is 1 until the size is known.
 	chunks [][]byte
-	size   int
+	// size is that of the whole directory.
+	size    int
+	isWhole bool
 	// The chunks before windowEnd have been requested.
 	windowEnd       int
 	attachmentIndex int
@@ -47,9 +52,40 @@ func (p *Phone) RecordRegionRetirement(now clock.Time) {
 func (v *portalConnections) handleDirectoryVersion(now clock.Time, index int, version uint64) {
 	current := v.phone.host.config.Directory
 	if v.phone.host.config.FetchDirectory && v.download == nil && (version > current.Version || isBootstrap(current)) {
-		v.download = &download{chunks: make([][]byte, 1), windowEnd: 1, attachmentIndex: index}
-		v.requestChunks(now)
+		v.startDownload(now, index, isBootstrap(current))
 	}
+}
+
+// UpdateDirectory returns the result of an EventDirectoryFetched or EventDirectoryKey for cache, which may be nil before the former. current
+// states the trusted authorities and the oldest acceptable version. If a difference does not suffice, the phone fetches the
+// whole directory, and the result is cache.
+func (e *Event) UpdateDirectory(now clock.Time, cache *topology.DirectoryCache, current *topology.Directory) (*topology.DirectoryCache, error) {
+	if e.Kind == EventDirectoryKey {
+		return cache.WithKey(topology.DirectoryKey(e.Data))
+	}
+	next, err := cache.Update(e.Data, current.Authorities)
+	switch {
+	case e.isPartial && errors.Is(err, topology.ErrIncompleteDirectory):
+		e.Phone.visit.fetchWholeDirectory(now)
+		return cache, nil
+	case err == nil && next.Directory.Version < current.Version:
+		return nil, fmt.Errorf("directory has version %d, which is older than version %d", next.Directory.Version, current.Version)
+	default:
+		return next, err
+	}
+}
+
+func (v *portalConnections) fetchWholeDirectory(now clock.Time) {
+	if index := int(v.preferredIndex); v.attachments[index].isEstablished {
+		v.startDownload(now, index, true)
+	} else if v.attachments[1-index].isEstablished {
+		v.startDownload(now, 1-index, true)
+	}
+}
+
+func (v *portalConnections) startDownload(now clock.Time, index int, isWhole bool) {
+	v.download = &download{chunks: make([][]byte, 1), windowEnd: 1, attachmentIndex: index, isWhole: isWhole}
+	v.requestChunks(now)
 }
 
 func (v *portalConnections) advanceDownload(now clock.Time) {
@@ -82,6 +118,10 @@ func (v *portalConnections) requestChunks(now clock.Time) {
 	}
 }
 
+func countChunks(size int) int {
+	return (size + access.DirectoryChunkSize - 1) / access.DirectoryChunkSize
+}
+
 func (v *portalConnections) handleDirectoryChunk(now clock.Time, attachmentIndex int, reply *access.Reply) {
 	d := v.download
 	size, offset := int(reply.DirectorySize), int(reply.Offset)
@@ -92,18 +132,22 @@ func (v *portalConnections) handleDirectoryChunk(now clock.Time, attachmentIndex
 	if reply.DirectoryVersion > d.version || d.size == 0 {
 		// The first chunk, or the portal has loaded a newer directory during the transfer.
 		d.version, d.size, d.windowEnd = reply.DirectoryVersion, size, 0
-		d.chunks = make([][]byte, (size+access.DirectoryChunkSize-1)/access.DirectoryChunkSize)
+		d.chunks = make([][]byte, countChunks(size))
 	}
 	index := offset / access.DirectoryChunkSize
-	if reply.DirectoryVersion != d.version || size != d.size || d.chunks[index] != nil {
+	if reply.DirectoryVersion != d.version || size != d.size || index >= len(d.chunks) || d.chunks[index] != nil {
 		return
+	}
+	if index == 0 && !d.isWhole {
+		d.chunks = d.chunks[:countChunks(topology.GetDifferenceSize(reply.Payload, size))]
+		d.windowEnd = min(d.windowEnd, len(d.chunks))
 	}
 	d.chunks[index], d.timeoutCount = slices.Clone(reply.Payload), 0
 	v.restartDownloadTimer(now) // On a thin link, the rest of the window is still queued.
 	switch missingIndex := slices.IndexFunc(d.chunks, func(chunk []byte) bool { return chunk == nil }); {
 	case missingIndex < 0:
 		v.download = nil
-		v.phone.emitEvent(Event{Kind: EventDirectoryFetched, Version: d.version, Data: slices.Concat(d.chunks...)})
+		v.phone.emitEvent(Event{Kind: EventDirectoryFetched, Version: d.version, Data: slices.Concat(d.chunks...), isPartial: len(d.chunks) < countChunks(size)})
 	case missingIndex >= d.windowEnd:
 		d.windowEnd = min(missingIndex+downloadWindow, len(d.chunks))
 		v.requestChunks(now)

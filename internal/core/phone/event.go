@@ -24,8 +24,10 @@ const (
 	// EventUnreachable reports that no portal of the region works, or is listed. The phone keeps trying,
 	// and repeats the event while that lasts, so the driver may try another transport or region.
 	EventUnreachable
-	// EventDirectoryFetched carries a signed directory that the driver must verify: Version, Data.
+	// EventDirectoryFetched carries a signed directory, or its difference, for UpdateDirectory: Version, Data.
 	EventDirectoryFetched
+	// EventDirectoryKey carries a topology.DirectoryKey that is new or answers a key request, for UpdateDirectory: Data.
+	EventDirectoryKey
 	// EventSuspended completes Suspend: Version, Data (the record for Wake). The phone is offline.
 	EventSuspended
 	// EventRecord asks the driver to replace the saved record of a phone that has a push token: Version, Data.
@@ -88,7 +90,7 @@ const (
 )
 
 var eventKindNames = [...]string{
-	"", "registered", "superseded", "denied", "logged_out", "unreachable", "directory_fetched", "suspended",
+	"", "registered", "superseded", "denied", "logged_out", "unreachable", "directory_fetched", "directory_key", "suspended",
 	"record", "resumed", "committed", "subscription_gone", "dropped_reports", "call_report",
 	"ring", "ringback", "outcome", "callee_connected", "call_end", "peer_silent", "peer_responsive",
 	"update_offered", "update_answered", "update_failed", "update_withdrawn", "update_reverted", "message", "certified",
@@ -116,6 +118,8 @@ type Event struct {
 	IsUpdateUnconfirmed bool
 	// IsUnconfirmed is set if an earlier process or another device may have rung. Otherwise the call is known to be missed.
 	IsUnconfirmed bool
+	// isPartial is set for the difference of a directory.
+	isPartial bool
 	// Time is the minute at which the callee's lighthouse received the attempt.
 	Time time.Time
 	// Count is a number of attempts.

@@ -27,7 +27,7 @@ type HostConfig struct {
 	SendMappingProbe func(phone *Phone, portal *topology.PortalEntry, packet []byte) bool
 	// UsesWebSocket, if set, reports that a packet of phone to another portal must wait for a new connection.
 	UsesWebSocket func(phone *Phone) bool
-	// IsPortalProbed, if set, reports that the driver has a connection to portal which only a probe has used. The phone
+	// IsPortalProbed, if set, reports that portal has answered the driver's search, or has a connection which only a probe has used. The phone
 	// prefers such a portal, so the driver must have drawn it at random.
 	IsPortalProbed func(portal topology.RouterID) bool
 	// TrackAttachment, if set, reports that packets with id now belong to phone, or no longer do. It
@@ -59,6 +59,8 @@ type HostConfig struct {
 	DriverSelectsRegion bool
 	// FetchDirectory makes a phone download the directory when a portal announces a newer one.
 	FetchDirectory bool
+	// NeedsDirectoryKey, if set, reports that the phone must not register before EventDirectoryKey has shown it the portals of its region.
+	NeedsDirectoryKey func() bool
 	// Enrollment is nil for phones that register.
 	Enrollment *Enrollment
 }

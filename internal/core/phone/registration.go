@@ -194,6 +194,10 @@ func (g *registration) handleRegistrationReply(now clock.Time, reply *signaling.
 	if r == nil || reply.RequestID != r.id {
 		return
 	}
+	g.reportDirectoryKey(reply)
+	if r.isKeyRequest {
+		return
+	}
 	// A lower version is from a delayed reply or a deposed leader. One that persists means that an
 	// operator rebuilt the group from an old disk, and the phone would otherwise never register again.
 	if reply.Version < g.version && !g.isDisplaced() && (r.isCommitted || r.transmissionCount < maxUnansweredCount) {

@@ -40,6 +40,8 @@ type request struct {
 	isRefused, isPrompted bool
 	// isDenied is set after a denial that is not final. The retry is a new request, which has the current certificate.
 	isDenied bool
+	// isKeyRequest is signaling.Registration.IsKeyRequest. needsOtherGroup is set once the group that it drew cannot help.
+	isKeyRequest, needsOtherGroup bool
 	// isPaused is set while the request waits for minutes, after such a denial or for the return of its lighthouse group.
 	isPaused bool
 }
@@ -70,7 +72,7 @@ func (g *registration) startRequest(now clock.Time, transmissionCount uint8) {
 
 // prepareRequest is startRequest without the transmission. It reports false if it has scheduled another try.
 func (g *registration) prepareRequest(now clock.Time, transmissionCount uint8) bool {
-	r := &request{id: drawNonzero[uint64](g.phone.host.config.Random), expectedVersion: g.version}
+	r := &request{id: drawNonzero[uint64](g.phone.host.config.Random), expectedVersion: g.version, isKeyRequest: g.phone.needsKeyRequest()}
 	if g.state == StateLoggingIn {
 		r.expectedVersion = max(g.version, g.phone.config.VersionHint)
 		if g.isDisplaced() {
@@ -94,6 +96,9 @@ func (g *registration) prepareRequest(now clock.Time, transmissionCount uint8) b
 func (g *registration) sealRequest(r *request) error {
 	random := g.phone.host.config.Random
 	lighthouse := g.phone.getOwnLighthouseKey()
+	if r.isKeyRequest {
+		lighthouse = g.phone.drawLighthouseKey()
+	}
 	envelopes, err := g.sealRegistration(r, lighthouse)
 	if err != nil {
 		return err
@@ -124,7 +129,7 @@ func (g *registration) sealRequest(r *request) error {
 // sealForSpine returns the wire.SpineEnvelope of sealed, which may be in outbound[1].
 func (g *registration) sealForSpine(r *route, sealed []byte, isOneWay bool) []byte {
 	envelope := wire.SpineEnvelope{Generation: r.spineGeneration, Encapsulation: r.encapsulation}
-	uplink := wire.SpineUplink{LighthouseGroup: r.lighthouseGroup, IsOneWay: isOneWay, Payload: sealed}
+	uplink := wire.SpineUplink{LighthouseGroup: r.lighthouseGroup, IsOneWay: isOneWay, MemberPass: g.phone.directory.MemberPass, Payload: sealed}
 	return r.spineKey.Seal(envelope.Append(nil, wire.ClassRegister), crypt.Uplink, uplink.Append(g.phone.host.outbound[0][:0], wire.ClassRegister))
 }
 
@@ -147,8 +152,13 @@ func (g *registration) sealRegistration(r *request, lighthouse topology.GroupKey
 	if g.isDisplaced() {
 		message.HeldVersion, message.HeldTenure = 0, 0
 	}
+	token := g.getTokenUpload()
+	if r.isKeyRequest {
+		// Another group has no use for the device's state.
+		message, token = signaling.Registration{IsKeyRequest: true, Device: r.id, Incarnation: r.id, RequestID: r.id}, nil
+	}
 	var envelope signaling.Envelope
-	r.isResumed = g.resumption.group == lighthouse.ID && g.resumption.generation == lighthouse.Generation
+	r.isResumed = !r.isKeyRequest && g.resumption.group == lighthouse.ID && g.resumption.generation == lighthouse.Generation
 	if r.isResumed {
 		envelope.Kind, envelope.Resume = signaling.EnvelopeResume, g.resumption.handle
 		random.Fill(envelope.Salt[:])
@@ -171,7 +181,6 @@ func (g *registration) sealRegistration(r *request, lighthouse topology.GroupKey
 	sealMessage := func() []byte {
 		return key.Seal(envelope.Append(nil), crypt.Uplink, message.Append(g.phone.host.outbound[0][:0], envelope.Kind))
 	}
-	token := g.getTokenUpload()
 	if token == nil {
 		envelopes = [][]byte{sealMessage()}
 		var refresh []byte
@@ -197,7 +206,7 @@ func (g *registration) retransmitRequest(now clock.Time) {
 	case r.unansweredCount >= maxUnansweredCount:
 		g.selectOtherSpineGroup()
 		g.startRequest(now, r.transmissionCount)
-	case r.isDenied:
+	case r.isDenied || r.needsOtherGroup:
 		g.startRequest(now, r.transmissionCount)
 	case r.isRefused && r.route.attachments != g.phone.visit.getEstablished():
 		// The second portal has answered meanwhile. One request for both halves the cost of a storm.
@@ -279,6 +288,8 @@ func (g *registration) handleRequestRefusal(now clock.Time, refusal *wire.Refusa
 	switch {
 	case refusal.Reason == wire.ReasonOverload:
 		g.handleRequestOverload(now, refusal)
+	case refusal.Reason == wire.ReasonUnavailable && r.isKeyRequest:
+		r.needsOtherGroup = true
 	case refusal.Reason == wire.ReasonUnavailable:
 		g.handleGroupDown(now, refusal)
 	case refusal.Reason == wire.ReasonStaleKey && r.isResumed:

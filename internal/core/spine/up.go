@@ -1,6 +1,9 @@
 package spine
 
 import (
+	"crypto/subtle"
+	"slices"
+
 	"github.com/vanterra/mist/internal/core/admission"
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
@@ -55,6 +58,7 @@ func (s *Spine) forwardUp(now clock.Time, frame *node.Frame, up *wire.Up, envelo
 	policy := node.SelectPolicy(up.Flags, node.SelectNearest)
 	if frame.Class == wire.ClassRegister {
 		phone.group, policy = uplink.LighthouseGroup, node.SelectLeader
+		up.Flags = up.Flags.With(wire.FlagNoMemberPass, !uplink.IsOneWay && !s.isValidPass(&uplink.MemberPass))
 	}
 	if s.groupHomes[phone.group].IsRegional() {
 		deadline = now.Add(timing.RegionalLifetime)
@@ -103,6 +107,12 @@ func (s *Spine) forwardUp(now clock.Time, frame *node.Frame, up *wire.Up, envelo
 	s.Network.Forward(nextHop, frame.Class, deadline, up.Append(s.buffers.output[:0], topology.Spine))
 }
 
+// isValidPass accepts any pass while the view is from before the directory had one.
+func (s *Spine) isValidPass(pass *topology.MemberPass) bool {
+	return len(s.view.MemberPasses) == 0 ||
+		slices.ContainsFunc(s.view.MemberPasses, func(valid topology.MemberPass) bool { return subtle.ConstantTimeCompare(valid[:], pass[:]) == 1 })
+}
+
 // openKey returns the phone-spine key of envelope, and the lighthouse group of an uplink handle.
 func (s *Spine) openKey(class wire.Class, envelope *wire.SpineEnvelope) (handlePlaintext, bool) {
 	if class != wire.ClassRegister {
@@ -121,12 +131,13 @@ func (s *Spine) refuse(now clock.Time, frame *node.Frame, up *wire.Up, refusal w
 }
 
 // refuseForGroup answers with a refusal that depends on the phone's lighthouse group. It has the flags,
-// class, deadline and length of the reply that it replaces.
+// class, deadline and length of the reply that it replaces, which for an outsider is a denial.
 func (s *Spine) refuseForGroup(now clock.Time, frame *node.Frame, up *wire.Up, route *handlePlaintext, refusal wire.Refusal, metricReason string) {
 	s.Metrics.CountRefusal(metricReason)
 	refusal.Tag = up.Tag
 	if frame.Class == wire.ClassRegister {
-		s.sendSealedRefusal(now, frame, route, refusal, wire.FlagRegistered|up.Flags&wire.RegistrationReplyFlags, wire.RegistrationReplySize)
+		flags := (up.Flags & wire.RegistrationReplyFlags).With(wire.FlagRegistered, !up.Flags.Has(wire.FlagNoMemberPass))
+		s.sendSealedRefusal(now, frame, route, refusal, flags, wire.RegistrationReplySize)
 	} else {
 		s.sendSealedRefusal(now, frame, route, refusal, up.Flags.GetReplyFlags(frame.Class), wire.CallReplySize)
 	}

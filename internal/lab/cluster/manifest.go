@@ -168,26 +168,35 @@ func (m *Manifest) ReadAuthority() (*authority.Authority, error) {
 	return authority.Read(m.GetAuthorityPath())
 }
 
-// ReadDirectory returns the phones' current directory, decoded and signed.
+// ReadDirectory returns the members' current directory, decoded and as a profile stores it.
 func (m *Manifest) ReadDirectory() (*topology.Directory, []byte, error) {
-	contents, err := os.ReadFile(m.GetBootstrapPath())
+	cache, err := m.ReadDirectoryCache()
 	if err != nil {
 		return nil, nil, err
+	}
+	return cache.Directory, cache.Encode(), nil
+}
+
+// ReadDirectoryCache returns that directory in the form that a phone updates.
+func (m *Manifest) ReadDirectoryCache() (*topology.DirectoryCache, error) {
+	contents, err := os.ReadFile(m.GetBootstrapPath())
+	if err != nil {
+		return nil, err
 	}
 	bootstrap, err := pki.ParseBootstrap(contents)
 	if err != nil {
-		return nil, nil, fmt.Errorf("%s: %w", m.GetBootstrapPath(), err)
+		return nil, fmt.Errorf("%s: %w", m.GetBootstrapPath(), err)
 	}
 	path := m.getSharedPath(authority.DirectoryFile)
-	signed, err := os.ReadFile(path)
+	encoded, err := os.ReadFile(path)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	directory, err := topology.VerifyDirectory(signed, bootstrap.Authorities)
+	cache, err := topology.ParseDirectoryCache(encoded, bootstrap.Authorities)
 	if err != nil {
-		return nil, nil, fmt.Errorf("%s: %w", path, err)
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return directory, signed, nil
+	return cache, nil
 }
 
 // IsRunning reports whether a process is supervising the cluster.

@@ -5,7 +5,6 @@ import (
 
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/history"
-	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
 const (
@@ -74,8 +73,8 @@ func (w *worker) handleEvent(device *device, event *phone.Event) {
 		if !w.hasRegion(w.initialDirectory.Regions[user.country].ID) {
 			w.roam(device.user, false)
 		}
-	case phone.EventDirectoryFetched:
-		w.installDirectory(event.Data)
+	case phone.EventDirectoryFetched, phone.EventDirectoryKey:
+		w.updateDirectory(event)
 	default:
 		w.handleCallEvent(device, event)
 	}
@@ -119,14 +118,17 @@ func (w *worker) handleRegistered(device *device, version uint64) {
 	}
 }
 
-// installDirectory gives all phones of the worker the directory that one of them has fetched. Each
+// updateDirectory gives all phones of the worker the directory or the key that one of them has fetched. Each
 // reacts at its next timer, as if it had learned of the update from its own keepalive.
-func (w *worker) installDirectory(signed []byte) {
-	directory, err := topology.VerifyDirectory(signed, w.directory.Authorities)
+func (w *worker) updateDirectory(event *phone.Event) {
+	if event.Kind == phone.EventDirectoryFetched && event.Version <= w.directory.Version || event.Kind == phone.EventDirectoryKey && !w.directory.NeedsKey {
+		return
+	}
+	cache, err := event.UpdateDirectory(w.now, w.cache, w.directory)
 	if err != nil {
 		w.addViolation("a portal served an invalid directory: %v", err)
-	} else if directory.Version > w.directory.Version {
-		w.directory = directory
-		w.host.SetDirectory(directory)
+		return
 	}
+	w.cache, w.directory = cache, cache.Directory
+	w.host.SetDirectory(w.directory)
 }

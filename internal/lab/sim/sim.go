@@ -138,10 +138,11 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 }
 
 func newController(ctx context.Context, options Options, symbols *history.Symbols) (*controller, error) {
-	directory, _, err := options.Manifest.ReadDirectory()
+	cache, err := options.Manifest.ReadDirectoryCache()
 	if err != nil {
 		return nil, InputError{err}
 	}
+	directory := cache.Directory
 	authority, err := options.Manifest.ReadAuthority()
 	if err == nil {
 		err = errors.Join(checkPortalAddresses(directory), checkWorkload(&options, directory))
@@ -162,7 +163,7 @@ func newController(ctx context.Context, options Options, symbols *history.Symbol
 		}
 		nonce = member.Nonce
 	}
-	c.world = newWorld(options.Workload, directory, authority.GetIssuingKey(), nonce, symbols)
+	c.world = newWorld(options.Workload, cache, authority.GetIssuingKey(), nonce, symbols)
 	if !c.isHost() {
 		c.createPopulation()
 	}

@@ -54,6 +54,7 @@ type worker struct {
 	nextPublish clock.Time
 
 	directory *topology.Directory
+	cache     *topology.DirectoryCache
 	users     []user
 	devices   []*device
 	idle      idleSet
@@ -88,7 +89,7 @@ func newWorker(world *world, index int, identities []history.Identity) (*worker,
 		return nil, err
 	}
 	w := &worker{
-		world: world, index: index, socket: socket, directory: world.initialDirectory,
+		world: world, index: index, socket: socket, directory: world.initialDirectory, cache: world.initialCache,
 		random:   population.NewRandom(world.load.Seed, population.StreamWorker, uint64(index*world.shardCount+world.shardIndex)),
 		commands: make(chan func(), 1), timers: wheel.New[timer](clock.Now()), calls: make(map[callKey]call),
 		notices: make(map[uint32][]incomingAttempt), delayedPushes: make(map[uint32]delayedPush), unsettledAttempts: make(map[phone.CallID]uint32),

@@ -41,6 +41,7 @@ type world struct {
 	// authority issues the membership certificates.
 	authority        ed25519.PrivateKey
 	initialDirectory *topology.Directory
+	initialCache     *topology.DirectoryCache
 	// hasOwnAddresses is set if the portals are on loopback, where each phone can have its own address.
 	hasOwnAddresses bool
 
@@ -77,11 +78,12 @@ type world struct {
 
 // newWorld derives the run's secrets from the authority's key and nonce, so that the nonce, which
 // crosses the network between shards, reveals nothing.
-func newWorld(load *workload.Workload, directory *topology.Directory, authority ed25519.PrivateKey, nonce string, symbols *history.Symbols) *world {
+func newWorld(load *workload.Workload, cache *topology.DirectoryCache, authority ed25519.PrivateKey, nonce string, symbols *history.Symbols) *world {
+	directory := cache.Directory
 	root := crypt.Key(sha256.Sum256(authority))
 	w := &world{
 		load: load, secrets: population.NewSecrets(root.Derive("simulation", []byte(nonce))),
-		authority: authority, initialDirectory: directory, cohorts: newCohorts(load, symbols), borders: newBorders(directory),
+		authority: authority, initialDirectory: directory, initialCache: cache, cohorts: newCohorts(load, symbols), borders: newBorders(directory),
 		shardCount: 1, origin: clock.Now(),
 	}
 	address, _ := accessnet.FindAddress(&directory.Regions[0].Portals[0])

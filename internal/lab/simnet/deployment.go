@@ -32,7 +32,7 @@ type deployment struct {
 	secrets  map[groupName][]handle.Secret
 	versions map[uint64]*version
 	// directory is that of the current version.
-	directory *topology.Directory
+	directory *topology.DirectoryCache
 }
 
 // version is what one publication gives the routers. Its update stands for the file: the routers verify
@@ -88,17 +88,15 @@ func (d *deployment) replaceSecret(name groupName) {
 
 func (d *deployment) publish() {
 	d.Version++
-	d.DirectoryVersion = d.Version
-	d.directory = d.GetDirectory()
 	signer, parts := topology.NewSigner(d.authority), []document.Part{{Audience: topology.Audience{Level: topology.Relay}, Contents: []byte("update")}}
-	signedDirectory := must(signer.SignDirectory(d.directory))
+	d.directory = must(d.SignDirectory(signer, []ed25519.PrivateKey{d.authority}, d.SignedDirectory))
 	published := &version{map[topology.RouterID]routerBundle{}, must(document.Sign(signer, topology.KindTopology, d.Version, parts))}
 	for index := range d.Nodes {
 		node := &d.Nodes[index]
 		view, secrets := d.GetView(node), d.secrets[groupName{node.Level, node.Group}]
 		target := bundle.Selection{KeyGeneration: view.KeyGeneration}
 		if node.Level <= topology.Relay {
-			target.DirectoryVersion, target.Directory = d.Version, signedDirectory
+			target.DirectoryVersion, target.Directory = d.DirectoryVersion, d.SignedDirectory
 		}
 		published.bundles[node.ID] = routerBundle{view, &bundle.Contents{Secrets: secrets[max(len(secrets)-1, 0):]}, target}
 	}
@@ -114,6 +112,17 @@ func (n *Network) ReplaceGroupKey(level topology.Level, group topology.GroupID) 
 	n.deployment.replaceSecret(groupName{level, group})
 	n.deployment.publish()
 }
+
+// MovePortal publishes a version in which the portal has another port. The simulation routes by ID, so the old one keeps working.
+func (n *Network) MovePortal(portal *Router) {
+	n.Logf(portal, "publish another address")
+	spec := &n.deployment.Nodes[slices.IndexFunc(n.deployment.Nodes, func(node topologyfile.Node) bool { return node.ID == portal.ID })].Spec
+	spec.UDP = []netip.AddrPort{netip.AddrPortFrom(spec.UDP[0].Addr(), spec.UDP[0].Port()+1<<12)}
+	n.deployment.publish()
+}
+
+// GetDirectory returns that of the latest version, as a member reads it.
+func (n *Network) GetDirectory() *topology.Directory { return n.deployment.directory.Directory }
 
 // GetGroupSecrets returns every generation of a group's secret, retired or not.
 func (n *Network) GetGroupSecrets(level topology.Level, group topology.GroupID) []handle.Secret {

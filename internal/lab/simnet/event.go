@@ -66,8 +66,8 @@ func (p *Phone) drainEvents() {
 			p.addUnacknowledged(event)
 		case event.Kind >= phone.EventCallReport:
 			n.AddViolation(RuleCorruptCall, "%s reports %s of a call that nobody started", p, event.Kind)
-		case event.Kind == phone.EventDirectoryFetched:
-			p.installDirectory(event.Data)
+		case event.Kind == phone.EventDirectoryFetched || event.Kind == phone.EventDirectoryKey:
+			p.updateDirectory(&event.Event)
 		case event.Kind == phone.EventSuspended:
 			p.saveRecord(event)
 			p.exitSuspended()

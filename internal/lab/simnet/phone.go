@@ -92,7 +92,7 @@ type Phone struct {
 	// savedEnds is the last result of EncodeEnds. It survives a reboot.
 	savedEnds []byte
 	// directory is the newest one that the phone has fetched. It survives a reboot.
-	directory *topology.Directory
+	directory *topology.DirectoryCache
 	host      *phone.Host
 	// core is nil while the phone has no power.
 	core         *phone.Phone
@@ -162,7 +162,7 @@ func (p *Phone) powerOn() {
 	p.stopProcess()
 	p.resetClock()
 	p.host = phone.NewHost(phone.HostConfig{
-		Directory:      p.directory,
+		Directory:      p.directory.Directory,
 		FetchDirectory: true,
 		DeferRinging:   p.DeferRinging,
 		PreviewCall:    p.adaptPreview(),
@@ -355,12 +355,22 @@ func (p *Phone) handlePacket(message *Message) {
 	})
 }
 
-func (p *Phone) installDirectory(signed []byte) {
-	if directory := must(topology.VerifyDirectory(signed, p.directory.Authorities)); directory.Version > p.directory.Version {
-		p.directory = directory
-		p.host.SetDirectory(directory)
-		p.wakeBy(0, p.advance)
+// GetDirectory returns what the phone knows about the network.
+func (p *Phone) GetDirectory() *topology.Directory { return p.directory.Directory }
+
+// RemoveMemberPass makes the phone's requests those of an outsider who has the portals' addresses, until its next directory or reboot.
+func (p *Phone) RemoveMemberPass() {
+	directory := *p.directory.Directory
+	directory.MemberPass = topology.MemberPass{}
+	p.host.SetDirectory(&directory)
+}
+
+func (p *Phone) updateDirectory(event *phone.Event) {
+	if cache := must(event.UpdateDirectory(p.readClock(), p.directory, p.directory.Directory)); cache != p.directory {
+		p.directory = cache
+		p.host.SetDirectory(cache.Directory)
 	}
+	p.wakeBy(0, p.advance)
 }
 
 func (p *Phone) advance() {

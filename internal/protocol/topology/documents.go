@@ -22,11 +22,6 @@ const (
 // SignView returns the signed encoding of view.
 func (s Signer) SignView(view *View) ([]byte, error) { return s.signDocument(viewLabel, view) }
 
-// SignDirectory returns the signed encoding of directory.
-func (s Signer) SignDirectory(directory *Directory) ([]byte, error) {
-	return s.signDocument(directoryLabel, directory)
-}
-
 // SignBootstrap returns the contents of a bootstrap file, which is PEM text.
 func (s Signer) SignBootstrap(bootstrap *Bootstrap) ([]byte, error) {
 	signed, err := s.signDocument(bootstrapLabel, bootstrap)
@@ -42,10 +37,9 @@ func VerifyView(signed []byte, trusted []ed25519.PublicKey) (*View, error) {
 	return verifyDocument[View](viewLabel, signed, trusted)
 }
 
-// VerifyDirectory decodes a directory that one of trusted, or a successor of one, signed. The caller
-// refuses an older Version, and then trusts the directory's Authorities instead.
-func VerifyDirectory(signed []byte, trusted []ed25519.PublicKey) (*Directory, error) {
-	return verifyDocument[Directory](directoryLabel, signed, trusted)
+// VerifyBootstrap decodes the PEM block of a bootstrap file that one of trusted, or a successor of one, signed.
+func VerifyBootstrap(signed []byte, trusted []ed25519.PublicKey) (*Bootstrap, error) {
+	return verifyDocument[Bootstrap](bootstrapLabel, signed, trusted)
 }
 
 // ParseView decodes a view that is a trust anchor, such as the one installed on a router. Its
@@ -111,7 +105,10 @@ func (d *Directory) validate() error {
 	if d.HandleEpoch <= 0 {
 		return errors.New("directory has no handle epoch")
 	}
-	return errors.Join(d.validateHomes(), validateAuthorities(d.Authorities), validateRegions(d.Regions))
+	if len(d.Regions) == 0 {
+		return errors.New("directory has no region")
+	}
+	return errors.Join(d.validateHomes(), validateAuthorities(d.Authorities))
 }
 
 func (b *Bootstrap) validate() error {
@@ -127,13 +124,6 @@ func validateAuthorities(authorities []ed25519.PublicKey) error {
 	}
 	if slices.ContainsFunc(authorities, func(key ed25519.PublicKey) bool { return len(key) != ed25519.PublicKeySize }) {
 		return errMalformedAuthority
-	}
-	return nil
-}
-
-func validateRegions(regions []Region) error {
-	if len(regions) == 0 || slices.ContainsFunc(regions, func(region Region) bool { return len(region.Portals) == 0 }) {
-		return errors.New("document has no region, or a region with no portal")
 	}
 	return nil
 }

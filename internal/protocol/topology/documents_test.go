@@ -51,9 +51,10 @@ func TestAuthoritySuccession(t *testing.T) {
 		"forged endorsement":             {forged, first, ErrUntrusted},
 		"history without the last's key": {Signer{newKey(7), third.History}, third, ErrUntrusted},
 	} {
-		signed, err := test.signer.SignDirectory(directory)
-		require.NoError(t, err)
-		_, err = VerifyDirectory(signed, listPublicKeys(test.trusted))
+		cache, err := test.signer.SignDirectory(directory, nil)
+		if err == nil {
+			_, err = VerifyDirectory(cache.GetSigned(), listPublicKeys(test.trusted))
+		}
 		require.Equal(t, test.expected, err, name)
 	}
 }
@@ -61,15 +62,14 @@ func TestAuthoritySuccession(t *testing.T) {
 func TestChangedOrMislabeledDocumentIsRefused(t *testing.T) {
 	signer := NewSigner(newKey(1))
 	authorities := listPublicKeys(signer)
-	signed, err := signer.SignDirectory(newDirectory(signer))
-	require.NoError(t, err)
+	signed := signDirectory(t, signer, newDirectory(signer), nil).GetSigned()
 	for index := range signed {
 		changed := slices.Clone(signed)
 		changed[index] ^= 1
 		_, err := VerifyDirectory(changed, authorities)
 		require.Error(t, err, "byte %d", index)
 	}
-	_, err = VerifyView(signed, authorities)
+	_, err := VerifyView(signed[directoryHeaderSize:len(signDirectory(t, signer, newDirectory(signer), nil).signed.head)], authorities)
 	require.ErrorIs(t, err, ErrUntrusted)
 }
 
@@ -94,7 +94,7 @@ func FuzzDocuments(f *testing.F) {
 		if signed, err := signer.signDocument(directoryLabel, cbor.RawMessage(input)); err == nil {
 			if directory, err := VerifyDirectory(signed, authorities); err == nil {
 				require.Len(t, directory.Slots, SlotCount)
-				require.NoError(t, directory.GetBootstrap().validate())
+				require.NoError(t, validateAuthorities(directory.NewBootstrap([]RouterID{1}).Authorities))
 			}
 		}
 	})
@@ -141,7 +141,7 @@ func TestUnknownFieldsAreSignedAndSkipped(t *testing.T) {
 	directory := newDirectory(signer)
 	directory.TURNServers, directory.Push, directory.Issuer = []TURNServer{{URLs: []string{"turn:192.0.2.1"}}}, new(PushDirectory), new(IssuerDirectory)
 	requireUnknownFieldsSkipped(t, signer, directoryLabel, directory)
-	requireUnknownFieldsSkipped(t, signer, bootstrapLabel, directory.GetBootstrap())
+	requireUnknownFieldsSkipped(t, signer, bootstrapLabel, directory.NewBootstrap([]RouterID{1}))
 	requireUnknownFieldsSkipped(t, signer, manifestLabel, &Manifest{Version: 1, Blocks: []Block{{Audience: Audience{Level: Relay}, Size: 1}}})
 	requireUnknownFieldsSkipped(t, signer, viewLabel, &View{
 		Version: 1, Self: Router{ID: 1, Level: Relay}, Neighbors: []Router{{ID: 2, Level: Spine}}, Authorities: directory.Authorities, HandleEpoch: time.Hour, Push: new(PushView),

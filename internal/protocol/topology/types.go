@@ -79,6 +79,12 @@ type View struct {
 	ChannelGeneration uint32 `cbor:"42,keyasint,omitempty"`
 	// KeyHistory is zero unless the router is a lighthouse.
 	KeyHistory KeyHistory `cbor:"43,keyasint,omitzero"`
+	// Portal is a listed portal's own entry, which it cannot decrypt in the directory.
+	Portal *PortalEntry `cbor:"92,keyasint,omitempty"`
+	// DirectoryKey is for the replies to members. Only lighthouses have it.
+	DirectoryKey DirectoryKey `cbor:"90,keyasint,omitzero"`
+	// MemberPasses holds one for each trusted authority key. Only spines have them.
+	MemberPasses []MemberPass `cbor:"91,keyasint,omitempty"`
 	// Unlisted is nil unless the router is an unlisted portal.
 	Unlisted *UnlistedView `cbor:"80,keyasint,omitempty"`
 }
@@ -108,6 +114,12 @@ type Directory struct {
 	Homes []HomeDirectory `cbor:"70,keyasint,omitempty"`
 	// RevokedPortals holds the unlisted portals that were revoked last. Only the holder of a link can tell which they are.
 	RevokedPortals []PortalKeyDigest `cbor:"80,keyasint,omitempty"`
+
+	// A DirectoryCache sets the remaining fields. Key is its holder's, and NeedsKey reports that a portal or the pass is in a record which
+	// the holder cannot decrypt. MemberPass is zero if the holder has never decrypted one.
+	Key        DirectoryKey `cbor:"-"`
+	NeedsKey   bool         `cbor:"-"`
+	MemberPass MemberPass   `cbor:"-"`
 }
 
 // Region lists the portals of one region.
@@ -118,6 +130,8 @@ type Region struct {
 	// KeyGeneration is the generation under which the region's relays seal. A phone registers again
 	// when it changes, or that of its spine or lighthouse group.
 	KeyGeneration uint8 `cbor:"4,keyasint,omitempty"`
+	// EncryptedCount is the number of portals that Portals lacks, or has in an earlier version, because the holder cannot decrypt them.
+	EncryptedCount int `cbor:"-"`
 }
 
 // PortalEntry tells a phone how to attach to a portal.
@@ -128,7 +142,7 @@ type PortalEntry struct {
 	// WebSocketURL is the fallback for networks that block UDP. It may be empty.
 	WebSocketURL string `cbor:"3,keyasint,omitempty"`
 	// PublicKey is the portal's static X25519 key.
-	PublicKey [32]byte `cbor:"4,keyasint,omitempty"`
+	PublicKey [32]byte `cbor:"4,keyasint,omitzero"`
 	// WebSocketKeepsTraces reports that a kernel or a proxy there shows for minutes which WebSocket carried a call.
 	WebSocketKeepsTraces bool `cbor:"5,keyasint,omitempty"`
 	// IsUnlisted marks an entry from a portal link. Its WebSocketURL is secret, and WebSocketIP, if valid, is the address of that URL's host.

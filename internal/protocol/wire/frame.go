@@ -31,7 +31,7 @@ const (
 	// FlagRegistered marks a downward reply to a registration, and a short invite that its commit has released.
 	// The relay uses both portals, and each portal
 	// protects the attachment from eviction. Portals retain it, so it is also set if the lighthouse group is
-	// overloaded or unavailable. Only a refusal of the credentials, which anyone can provoke, lacks it.
+	// overloaded or unavailable. It is missing from a refusal of the credentials, and from any refusal of a sender without a topology.MemberPass.
 	FlagRegistered
 	// FlagRefusal marks a downward payload that is a Refusal, not a phone-spine message. Such a refusal
 	// never depends on a lighthouse group.
@@ -53,6 +53,9 @@ const (
 	// SpeculativeFlags together mark a retransmission that only saves a call the time of a fault. A relay drops it if the queue of
 	// its uplink explains the missing response, and otherwise clears FlagBothPortals, which FlagRetransmission implies.
 	SpeculativeFlags = FlagRetransmission | FlagBothPortals
+	// FlagNoMemberPass reuses a bit from a spine to a lighthouse: the registration had no valid topology.MemberPass.
+	FlagNoMemberPass = FlagLoginBacklog
+
 	// PhoneFlags are those that travel from phone to phone.
 	PhoneFlags = FlagRetransmission | FlagDeferrable | FlagBestEffort | FlagBothPortals
 	// RegistrationReplyFlags are those that the reply to a registration repeats.

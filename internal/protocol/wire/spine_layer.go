@@ -51,6 +51,8 @@ type SpineUplink struct {
 	LighthouseGroup topology.GroupID
 	// IsOneWay marks a ClassRegister frame that has no reply, and therefore must draw no refusal that depends on the group.
 	IsOneWay bool
+	// MemberPass is that of the phone's directory, or zero. Only ClassRegister without IsOneWay has it.
+	MemberPass topology.MemberPass
 	// Payload is the phone-lighthouse layer.
 	Payload []byte
 }
@@ -59,6 +61,9 @@ func (u *SpineUplink) transcode(c *codec.Codec, class Class) {
 	if class == ClassRegister {
 		c.Bool(&u.IsOneWay)
 		codec.Uint16(c, &u.LighthouseGroup)
+		if !u.IsOneWay {
+			c.Array(u.MemberPass[:])
+		}
 	}
 	c.Rest(&u.Payload)
 }
@@ -78,7 +83,8 @@ func (u *SpineUplink) Parse(source []byte, class Class) bool {
 // so a portal or relay must not be able to tell it from the reply that it replaces.
 const (
 	// RegistrationReplySize is the length of the reply to a committed registration.
-	RegistrationReplySize = handle.UplinkSize + crypt.LayerOverhead + 40 + handle.SenderSize + handle.ResumeSize + turnrest.CredentialSize + downlinkOverhead
+	RegistrationReplySize = handle.UplinkSize + crypt.LayerOverhead + 40 + handle.SenderSize + handle.ResumeSize + turnrest.CredentialSize + topology.DirectoryKeySize +
+		downlinkOverhead
 	// CallReplySize is the length of the receipt for an invite.
 	CallReplySize = crypt.LayerOverhead + 18 + RefusalSize + downlinkOverhead
 

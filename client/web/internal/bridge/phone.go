@@ -37,6 +37,7 @@ var phoneMethods = map[string]func(*phone, *parameters) (any, error){
 	"acknowledgeCallReport":   func(m *phone, p *parameters) (any, error) { return nil, m.AcknowledgeCallReport(p.Text) },
 	"acknowledgeDroppedCalls": func(m *phone, p *parameters) (any, error) { return nil, m.AcknowledgeDroppedCalls(p.Count) },
 	"declinePreview":          func(m *phone, p *parameters) (any, error) { m.declinedCallers.Store(p.Address, true); return nil, nil },
+	"installBootstrap":        func(m *phone, p *parameters) (any, error) { return nil, m.InstallBootstrap(p.Text) },
 	"addPortalLink":           func(m *phone, p *parameters) (any, error) { return nil, m.AddPortalLink(p.Text) },
 	"removePortalLinks":       func(m *phone, _ *parameters) (any, error) { return nil, m.RemovePortalLinks() },
 	"requestCallback":         func(m *phone, p *parameters) (any, error) { return nil, m.RequestCallback(p.Address, p.TimeoutMillis) },

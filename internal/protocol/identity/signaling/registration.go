@@ -10,6 +10,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/handle"
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/push"
+	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/protocol/turnrest"
 )
 
@@ -44,6 +45,8 @@ type Registration struct {
 	Invite []byte
 	// IsUnpadded omits that padding. It is for a wake that the phones of every group could resume.
 	IsUnpadded bool
+	// IsKeyRequest asks any group of the member's home for the topology.DirectoryKey, and changes no binding.
+	IsKeyRequest bool
 
 	// Certificate and Signature are the proof, which only EnvelopeFull has.
 	Certificate identity.Certificate
@@ -52,7 +55,7 @@ type Registration struct {
 
 func (r *Registration) transcode(c *codec.Codec, kind EnvelopeKind) {
 	hasTokenPart, hasInvite := len(r.TokenPart) > 0, len(r.Invite) > 0
-	c.Bits(&r.Takeover, &r.Logout, &r.RenewsTenure, &hasTokenPart, &hasInvite, &r.IsUnpadded)
+	c.Bits(&r.Takeover, &r.Logout, &r.RenewsTenure, &hasTokenPart, &hasInvite, &r.IsUnpadded, &r.IsKeyRequest)
 	codec.Uint64(c, &r.ExpectedVersion)
 	codec.Uint64(c, &r.HeldVersion)
 	codec.Uint64(c, &r.HeldTenure)
@@ -122,6 +125,8 @@ const (
 	StatusConflict
 	// StatusSuperseded means that another device holds the identity and Takeover was not set.
 	StatusSuperseded
+	// StatusKeyOnly answers Registration.IsKeyRequest. Only RequestID and DirectoryKey are valid.
+	StatusKeyOnly
 )
 
 // DeviceVersionGap is the number of versions that a change of device skips.
@@ -141,7 +146,7 @@ type RegistrationReply struct {
 	Incarnation uint64
 	// Sender is valid for StatusCommitted and StatusAcknowledged, except after a logout.
 	Sender handle.Sender
-	// Resume is valid for every status. It holds the secret of DeriveResumeSecret.
+	// Resume is valid for every status but StatusKeyOnly. It holds the secret of DeriveResumeSecret.
 	Resume handle.Resume
 	// TURN is valid if Sender is, and the network has a TURN server.
 	TURN turnrest.Credential
@@ -149,11 +154,13 @@ type RegistrationReply struct {
 	Token push.TokenStatus
 	// HasRecords is valid if Sender is. It is set if a fetch would return a record or a Delivery.DroppedCount.
 	HasRecords bool
+	// DirectoryKey is valid for every status.
+	DirectoryKey topology.DirectoryKey
 }
 
 func (r *RegistrationReply) transcode(c *codec.Codec) {
 	codec.Uint8(c, &r.Status)
-	c.Require(r.Status >= StatusCommitted && r.Status <= StatusSuperseded)
+	c.Require(r.Status >= StatusCommitted && r.Status <= StatusKeyOnly)
 	codec.Uint64(c, &r.RequestID)
 	codec.Uint64(c, &r.Version)
 	codec.Uint64(c, &r.Tenure)
@@ -163,4 +170,5 @@ func (r *RegistrationReply) transcode(c *codec.Codec) {
 	r.TURN.Transcode(c)
 	r.Token.Transcode(c)
 	c.Bool(&r.HasRecords)
+	c.Array(r.DirectoryKey[:])
 }

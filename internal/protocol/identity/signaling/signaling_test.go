@@ -159,9 +159,9 @@ func TestUplinkFrameSizes(t *testing.T) {
 		"in-call, up":                    {236, measureSubmission(KindInCall)},
 		"in-call, down":                  {143, measureDown(wire.DownlinkDelivery, Delivery{Kind: KindInCall, From: handle.Peer{1}, Body: body})},
 		"in-call without a handle, down": {77, measureDown(wire.DownlinkDelivery, Delivery{Kind: KindInCall, Body: body})},
-		"full registration":              {468, measureRegistration(EnvelopeFull)},
-		"resumed registration":           {468, measureRegistration(EnvelopeResume)},
-		"reply to a registration":        {298, measureDown(wire.DownlinkCommitted, Delivery{Kind: KindRegistration})},
+		"full registration":              {476, measureRegistration(EnvelopeFull)},
+		"resumed registration":           {476, measureRegistration(EnvelopeResume)},
+		"reply to a registration":        {314, measureDown(wire.DownlinkCommitted, Delivery{Kind: KindRegistration})},
 	} {
 		require.Equal(t, size.expected, size.actual, name)
 	}

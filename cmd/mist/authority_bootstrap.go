@@ -1,0 +1,34 @@
+package main
+
+import (
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vanterra/mist/internal/config/authority"
+)
+
+func (a *authorityCommands) newIssueBootstrapCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "issue-bootstrap [PORTAL...]",
+		Short: "Print a bootstrap file with other portals than that of `publish`",
+		Long: "Print a bootstrap file for the last publication. It lists each PORTAL, and two random portals of each --region.\n" +
+			"Without either, it lists two random portals in each region of the file that `publish` has written.\n" +
+			"Anybody who gets a file can block its portals, so give different groups of users different files.",
+	}
+	regions := command.Flags().StringSlice("region", nil, "list two random portals of each of these `regions`")
+	command.RunE = func(command *cobra.Command, portals []string) error {
+		signer, err := authority.Read(a.directory)
+		if err != nil {
+			return err
+		}
+		contents, names, err := signer.IssueBootstrap(portals, *regions)
+		if err != nil {
+			return err
+		}
+		command.PrintErrf("The file lists %s.\n", strings.Join(names, ", "))
+		_, err = command.OutOrStdout().Write(contents)
+		return err
+	}
+	return command
+}
