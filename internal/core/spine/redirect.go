@@ -10,6 +10,7 @@ import (
 // grantRedirect tells every relay of the region of frame that a member holds the attachment from which it came. The frame's uplink
 // handle proves that, because only the reply to a committed registration has one. No lighthouse learns of it.
 func (s *Spine) grantRedirect(now clock.Time, frame *node.Frame, up *wire.Up) {
+	s.Metrics.GetEventCounter("redirect_granted").Inc()
 	reply := wire.Refusal{Reason: wire.ReasonRedirected, Tag: up.Tag}
 	down := wire.Down{
 		Flags: wire.FlagRefusal | wire.FlagRegistered | wire.FlagBestEffort, Delay: s.getRegionDelay(now, frame.From.Group),
