@@ -65,7 +65,8 @@ type Lighthouse struct {
 	registeredIDs []identity.ID
 	tokenUploads  tokenUploads
 	displacements displacementQueue
-	// standbyRequests is in order of arrival.
+	// standbyRequests and heldClaims are in order of arrival.
+	heldClaims      []*heldClaim
 	standbyRequests []standbyRequest
 	buffers         buffers
 }
@@ -129,7 +130,7 @@ func (l *Lighthouse) Advance(now clock.Time) (clock.Time, error) {
 	l.calls.RunTimers(now)
 	next, err := l.replica.Advance(now)
 	l.redeliver(now)
-	next = min(next, l.calls.Advance(now), l.pushes.Advance(now), l.advanceStandbyRequests(now), l.repeatDisplacementNotices(now), l.advanceCodeRows(now))
+	next = min(next, l.calls.Advance(now), l.pushes.Advance(now), l.advanceStandbyRequests(now), l.advanceHeldClaims(now), l.repeatDisplacementNotices(now), l.advanceCodeRows(now))
 	l.buffers = buffers{}
 	l.downlink.Erase()
 	ready, readinessTime := l.readiness.Check(now, l.Network, l.view)

@@ -175,14 +175,14 @@ func (l *Lighthouse) handleRequest(now clock.Time, origin *requestContext, sende
 			message := newSubmissionReferral(origin, sender, submission.Append(l.buffers.plaintext[:0]))
 			l.sendToLeader(leader, message, origin.class, origin.deadline)
 		} else {
-			l.Metrics.CountDrop("no_leader")
+			l.holdClaim(now, origin, sender, submission, "no_leader")
 		}
 		return
 	}
 	request := calls.Request{Submission: *submission, Identity: *id, Tenure: sender.tenure, Route: origin.route, Flags: origin.flags}
 	switch {
 	case !l.replica.HasLease(now):
-		l.Metrics.CountDrop("no_lease")
+		l.holdClaim(now, origin, sender, submission, "no_lease")
 	case binding.Tenure < sender.tenure || binding.Version < submission.Version:
 		l.Metrics.CountDrop("replica_behind")
 	case submission.Kind == signaling.KindClaim:
@@ -210,7 +210,7 @@ func (l *Lighthouse) sendForward(now clock.Time, forward *signaling.Forward, gro
 		l.Metrics.CountDrop("no_lighthouse")
 		return
 	}
-	route.IsAdmitted = forward.Kind == signaling.KindInviteRefresh
+	route.IsAdmitted, route.IsDeferrable = forward.Kind == signaling.KindInviteRefresh, forward.Flags.IsDeferrable(forward.Kind.GetClass())
 	l.Network.Forward(route, forward.Kind.GetClass(), deadline, forward.Append(l.buffers.output[:0]))
 }
 

@@ -36,7 +36,7 @@ func (m *Mesh) Forward(route node.Route, class wire.Class, deadline clock.Time, 
 		payload = codec.Append(append(m.detourFrame[:0], detourMarker), func(c *codec.Codec) { d.transcode(c) })
 		defer clear(payload)
 	}
-	return m.sendFrame(route.Neighbor, class, route.IsAdmitted, deadline, payload)
+	return m.sendFrame(&route, class, deadline, payload)
 }
 
 // handleSiblingFrame returns false unless frame, which p has sent, is a cost table or a detour.

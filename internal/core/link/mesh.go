@@ -116,7 +116,7 @@ func IsDialer(self, neighbor *topology.Router) bool {
 // SetView installs the neighbors of view, and closes the link of every neighbor that was removed or
 // changed its level or group. The driver passes the same view to the core.
 func (m *Mesh) SetView(view *topology.View) {
-	removed := m.setNeighbors(view.Neighbors)
+	removed := m.setNeighbors(&view.Self, view.Neighbors)
 	m.self, m.selector = &view.Self, newSelector(&view.Self, m.peers)
 	m.output.self = m.self
 	m.isInHomeRegion = !m.self.IsInCore() && slices.ContainsFunc(m.peers, func(p *peer) bool { return p.router.Home.IsRegional() })

@@ -15,6 +15,9 @@ type peer struct {
 	timer                clock.Time
 	// isDegraded is set by Mesh.SetDegraded.
 	isDegraded bool
+	// isTransitLink is set between a regional lighthouse and the core. A large home has thousands of those links on its uplink, and some
+	// frame is always a retransmission. A search therefore probes each once, and sets isSearchSuspended until the next refresh.
+	isTransitLink, isSearchSuspended bool
 	clockHistory
 	session
 }

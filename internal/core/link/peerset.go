@@ -20,7 +20,7 @@ type peerSet struct {
 }
 
 // setNeighbors returns the peers that are no longer neighbors, or have changed their level or group.
-func (s *peerSet) setNeighbors(neighbors []topology.Router) (removed []*peer) {
+func (s *peerSet) setNeighbors(self *topology.Router, neighbors []topology.Router) (removed []*peer) {
 	previous, previousByID := s.peers, s.peersByID
 	s.peers, s.peersByID = nil, make(map[topology.RouterID]*peer)
 	for index := range neighbors {
@@ -29,7 +29,7 @@ func (s *peerSet) setNeighbors(neighbors []topology.Router) (removed []*peer) {
 		if p == nil || p.router.Level != router.Level || p.router.Group != router.Group {
 			p = &peer{timer: clock.Never}
 		}
-		p.router = router
+		p.router, p.isTransitLink = router, self.GetLinkKind(router) == topology.LinkUplink && min(self.Level, router.Level) > topology.Relay
 		s.peers, s.peersByID[router.ID] = append(s.peers, p), p
 	}
 	// The list must never grow by itself, which would leave a copy of it.
@@ -98,8 +98,9 @@ func (s *peerSet) probeIdleLinks(now clock.Time, nextTime *clock.Time, isBeyond 
 	}
 	*nextTime = now.Add(timing.LinkSearchInterval)
 	for _, p := range s.peers {
-		if s.isBeyondHomeRegion(p) == isBeyond && !p.isAwaitingAck() && now.Sub(p.newestArrival) >= timing.LinkSuspectTimeout {
+		if s.isBeyondHomeRegion(p) == isBeyond && !p.isAwaitingAck() && now.Sub(p.newestArrival) >= timing.LinkSuspectTimeout && !p.isSearchSuspended {
 			s.sendProbe(p)
+			p.isSearchSuspended = p.isTransitLink
 		}
 	}
 }

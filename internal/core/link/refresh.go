@@ -16,6 +16,7 @@ func (m *Mesh) refreshLinks() {
 	m.stalls.startPeriod()
 	for _, p := range m.peers {
 		p.releaseDelivered(&m.pool, m.now)
+		p.isSearchSuspended = false
 	}
 	m.pool.shrink()
 	for _, g := range m.groups {

@@ -22,9 +22,9 @@ type scheduler struct {
 	blockedSince clock.Time
 }
 
-// pushBuffer queues b. If flushTime is after b.queueTime, a packet that b starts waits until then for more frames.
+// pushBuffer queues b. If flushTime is after b.queueTime, b waits until then for more frames, or leaves with an earlier one.
 func (s *scheduler) pushBuffer(b *buffer, flushTime clock.Time) {
-	if s.queuedBytes == 0 || b.class == wire.ClassControl {
+	if s.queuedBytes == 0 || flushTime < s.flushTime {
 		s.flushTime = flushTime
 	}
 	s.outbound[selectQueue(b.class, b.isAdmitted)].push(b)

@@ -5,6 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
@@ -18,4 +20,23 @@ func TestRetransmissionWithinAHomeProbesNoUplink(t *testing.T) {
 	require.False(t, globalSpine.probePending)
 	set.searchForFailures(now, globalSpine)
 	require.True(t, globalSpine.probePending, "a domestic retransmission must not use up the uplink's search")
+}
+
+func TestRetransmissionsProbeAnIdleTransitLinkOnlyOnceBetweenRefreshes(t *testing.T) {
+	var set peerSet
+	self := &topology.Router{Level: topology.Lighthouse}
+	set.setNeighbors(self, []topology.Router{{ID: 1, Level: topology.Lighthouse, Home: 1}, {ID: 2, Level: topology.Lighthouse}})
+	probeCounts := map[topology.RouterID]int{}
+	for index := range clock.Time(3) {
+		for _, p := range set.peers {
+			p.connected, p.probePending = true, false
+		}
+		set.searchForFailures(1<<40+index*clock.Time(timing.LinkSearchInterval), set.peers[1])
+		for _, p := range set.peers {
+			if p.probePending {
+				probeCounts[p.router.ID]++
+			}
+		}
+	}
+	require.Equal(t, map[topology.RouterID]int{1: 1, 2: 3}, probeCounts)
 }

@@ -10,17 +10,17 @@ import (
 
 // Send implements node.Network.
 func (m *Mesh) Send(to topology.RouterID, class wire.Class, deadline clock.Time, payload []byte) bool {
-	return m.sendFrame(to, class, false, deadline, payload)
+	return m.sendFrame(&node.Route{Neighbor: to}, class, deadline, payload)
 }
 
-// sendFrame is Send for a frame with node.Route.IsAdmitted.
-func (m *Mesh) sendFrame(to topology.RouterID, class wire.Class, isAdmitted bool, deadline clock.Time, payload []byte) bool {
+// sendFrame is Send for a frame with the marks of route.
+func (m *Mesh) sendFrame(route *node.Route, class wire.Class, deadline clock.Time, payload []byte) bool {
 	maxSize, fragmentSize := node.MaxSignalingPayload, node.MaxSignalingPayload
 	if class == wire.ClassControl {
 		maxSize, fragmentSize = node.MaxPayload, maxFragmentSize
 	}
 	var reason string
-	switch p := m.peersByID[to]; {
+	switch p := m.peersByID[route.Neighbor]; {
 	case p == nil || !p.connected:
 		reason = "link_disconnected"
 	case hasExpired(deadline, m.getTime()):
@@ -31,10 +31,10 @@ func (m *Mesh) sendFrame(to topology.RouterID, class wire.Class, isAdmitted bool
 		reason = "link_quarantined"
 	case len(payload) > maxSize:
 		reason = "link_oversized"
-	case p.outbound[selectQueue(class, isAdmitted)].length+len(payload)/fragmentSize >= classLimits[class].outboundLength:
+	case p.outbound[selectQueue(class, route.IsAdmitted)].length+len(payload)/fragmentSize >= classLimits[class].outboundLength:
 		reason = classLimits[class].fullReason
 	default:
-		p.enqueueFrame(&m.pool, m.now, class, isAdmitted, min(deadline, m.now.Add(timing.MaxFrameLifetime)), payload, fragmentSize)
+		p.enqueueFrame(&m.pool, m.now, class, route, min(deadline, m.now.Add(timing.MaxFrameLifetime)), payload, fragmentSize)
 		m.markChanged(p)
 		return true
 	}
@@ -42,16 +42,26 @@ func (m *Mesh) sendFrame(to topology.RouterID, class wire.Class, isAdmitted bool
 	return false
 }
 
-func (s *sender) enqueueFrame(buffers *pool, now clock.Time, class wire.Class, isAdmitted bool, deadline clock.Time, payload []byte, fragmentSize int) {
-	var flushTime clock.Time
-	if class != wire.ClassControl && s.roundTrip.isLongHaul() {
-		flushTime = roundUp(now, timing.LinkFlushPeriod)
+// getFlushTime returns until when a frame waits for others to fill its packet. A deferrable one waits longer only on a link that has
+// just sent a packet, and so probably sends another.
+func (s *sender) getFlushTime(now clock.Time, class wire.Class, isDeferrable bool) clock.Time {
+	switch {
+	case class == wire.ClassControl || !s.roundTrip.isLongHaul():
+		return 0
+	case isDeferrable:
+		return roundUp(max(now, min(now, s.congestion.pacingTime).Add(timing.LinkDeferralPeriod)), timing.LinkFlushPeriod)
+	default:
+		return roundUp(now, timing.LinkFlushPeriod)
 	}
+}
+
+func (s *sender) enqueueFrame(buffers *pool, now clock.Time, class wire.Class, route *node.Route, deadline clock.Time, payload []byte, fragmentSize int) {
+	flushTime := s.getFlushTime(now, class, route.IsDeferrable)
 	for isFirst := true; isFirst || len(payload) > 0; isFirst = false {
 		b := buffers.allocate(payload[:min(len(payload), fragmentSize)])
 		payload = payload[len(b.payload):]
 		b.fragment, b.deadline, b.queueTime = fragment{class: class, isFirst: isFirst, isLast: len(payload) == 0}, deadline, now
-		b.isAdmitted = isAdmitted
+		b.isAdmitted = route.IsAdmitted
 		s.pushBuffer(b, flushTime)
 	}
 }

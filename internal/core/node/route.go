@@ -39,4 +39,6 @@ type Route struct {
 	// IsAdmitted is the sender's mark of a registration or an invite that belongs to an admitted call. A full link sheds new work, and
 	// queues such a frame with the in-call ones.
 	IsAdmitted bool
+	// IsDeferrable is the result of wire.Flags.IsDeferrable. On a long link such a frame waits for a packet to share.
+	IsDeferrable bool
 }

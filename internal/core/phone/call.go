@@ -111,7 +111,7 @@ func (c *call) getNextTimer() clock.Time {
 	if !c.isActive() {
 		return clock.Never
 	}
-	return min(c.timer, c.silenceTimer, c.deadline, c.getReceiptTimer(), c.getCutTimer(), c.getAckTimer(), c.getMessageTimer(), c.getTenureCheckTimer(), c.getHeartbeatTimer())
+	return min(c.timer, c.silenceTimer, c.deadline, c.getReceiptTimer(), c.getCutTimer(), c.getAckTimer(), c.getMessageTimer(), c.getTenureCheckTimer(), c.getHeartbeatTimer(), c.getWatchTimer())
 }
 
 func (c *call) advance(now clock.Time) {
@@ -136,6 +136,7 @@ func (c *call) advance(now clock.Time) {
 	if now >= c.getHeartbeatTimer() {
 		c.phone.visit.sendHeartbeat(now)
 	}
+	c.advanceWatch(now)
 }
 
 func (c *call) checkDeadline(now clock.Time) {

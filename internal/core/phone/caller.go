@@ -52,6 +52,8 @@ type outgoingInvite struct {
 	sendTime clock.Time
 	// unansweredTime is that of the first transmission after the latest packet from a portal, if it is later than that packet.
 	unansweredTime clock.Time
+	// watchTime is that of the first transmission or the latest heartbeat, each of which a portal answers.
+	watchTime clock.Time
 	// hasReceipt is set while the callee's leader is known to hold the first fragment.
 	hasReceipt bool
 
@@ -171,7 +173,13 @@ func (c *call) getInviteForm() bodyType {
 }
 
 func (c *call) sendInvite(now clock.Time, via path) {
+	if !c.invite.wasSent {
+		c.invite.watchTime = now
+	}
 	c.invite.wasRestarted = c.invite.wasRestarted || c.invite.wasSent && c.transmissionCount == 1
+	if c.isRefreshRoutine(now) {
+		via.flags = wire.FlagDeferrable
+	}
 	c.invite.wasSent, c.invite.sendTime = true, now
 	if c.invite.unansweredTime <= c.phone.visit.getReceiveTime() {
 		c.invite.unansweredTime = now
@@ -198,6 +206,12 @@ func (c *call) sendInvite(now clock.Time, via path) {
 	for header.fragment, header.ciphertext = range c.outgoing.takeFragments(c.session.isEstablished(), c.phone.visit.estimate.getMaxWindow()) {
 		c.sendByIdentity(now, getFragmentPath(via, header.fragment), &header)
 	}
+}
+
+// isRefreshRoutine reports whether the next transmission only keeps the attempt live, because the previous one has had its receipt.
+// As a retransmission it would take a random path, and make routers probe their links.
+func (c *call) isRefreshRoutine(now clock.Time) bool {
+	return c.mayRefresh() && c.transmissionCount > 1 && c.invite.receiptTime > c.invite.sendTime && now.Sub(c.invite.startTime) >= timing.RoutineRefreshAge
 }
 
 // mayRefresh reports whether a refresh can replace the invite, because the callee's leader holds all of it.

@@ -25,6 +25,7 @@ func (t *callTable) startClaim(now clock.Time, attempt *incomingAttempt, isGrant
 	t.insertCall(now, c)
 	c.enterState(stateClaiming, invite.getClaimDeadline())
 	if !isGranted {
+		c.responseTime = now // The other portal may deliver the invite too.
 		c.transmit(now)
 		return
 	}
@@ -70,6 +71,7 @@ func (c *call) sendClaim(now clock.Time, via path) {
 		claim.Body = c.session.sealRecord(p.host.outbound[1][:0], p.host.outbound[0][:], c.id, &ringing)
 	}
 	via.attachmentIndex = p.visit.selectAttachment(via.attachmentIndex, usable)
+	via.isCritical = c.transmissionCount == 1 && c.attempt.Invite.via.tookBothPortals && !p.visit.estimate.isThin()
 	p.registration.sendSubmission(now, via, &claim)
 }
 

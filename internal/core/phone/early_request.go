@@ -45,7 +45,7 @@ func (v *portalConnections) compareClock(index int, handshakeResponse *access.Ha
 // needs two frames.
 func (v *portalConnections) maySendEarlyRequest(now clock.Time) bool {
 	g, first, second := &v.phone.registration, &v.attachments[0], &v.attachments[1]
-	return g.isWaking() && first.isDelayed() && second.isDelayed() && now >= max(first.timer, second.timer) &&
+	return g.needsFirstPacket() && first.isDelayed() && second.isDelayed() && now >= max(first.timer, second.timer) &&
 		v.isClockInSync && v.phone.host.config.ReadWallClock != nil && !v.estimate.isSlowerThan(timing.SlowRoundTrip) &&
 		!g.login.takeover && g.getTokenUpload() == nil && !isBootstrap(v.phone.host.config.Directory)
 }
@@ -77,10 +77,18 @@ const maxPortalSwitchCount = 2
 // maySwitchPortals reports whether the timeout of the first handshake would replace both portals of a wake. It is more likely that both have
 // failed than that two packets are lost. A new WebSocket would take longer than the next timeout.
 func (v *portalConnections) maySwitchPortals() bool {
-	first, second, usesWebSocket := &v.attachments[0], &v.attachments[1], v.phone.host.config.UsesWebSocket
-	return v.phone.registration.isWaking() && v.getReserved() == bothAttachments && v.phone.registration.login.portalSwitchCount < maxPortalSwitchCount &&
-		!first.isRefused() && !second.isRefused() && len(getPortals(v.phone.directory, v.region)) >= 2*len(v.attachments) &&
-		(usesWebSocket == nil || !usesWebSocket(v.phone))
+	g, first, second := &v.phone.registration, &v.attachments[0], &v.attachments[1]
+	return g.needsFirstPacket() && v.getReserved() == bothAttachments && g.login.portalSwitchCount < maxPortalSwitchCount &&
+		!first.isRefused() && !second.isRefused() && v.hasSparePair() && !v.usesWebSocket()
+}
+
+func (v *portalConnections) hasSparePair() bool {
+	return len(getPortals(v.phone.directory, v.region)) >= 2*len(v.attachments)
+}
+
+func (v *portalConnections) usesWebSocket() bool {
+	usesWebSocket := v.phone.host.config.UsesWebSocket
+	return usesWebSocket != nil && usesWebSocket(v.phone)
 }
 
 // switchPortals starts a new request through two other portals. If the previous one has committed, the new one meets a conflict with the
@@ -147,7 +155,7 @@ func (v *portalConnections) sealEarlyFrame(now clock.Time, index int) []byte {
 	// A caller's reply needs no repair: it takes both portals, and on a short link the request's own retransmission still rings in time.
 	// That would not bring a callee its invite.
 	isShortLink := v.estimate.getRepairTimeout() <= timing.MaxUnduplicatedTimeout
-	via.flags = via.flags.With(wire.FlagBestEffort, !hello.IsRetry && g.login.isForCall && isShortLink)
+	via.flags = via.flags.With(wire.FlagBestEffort, !hello.IsRetry && g.isWakingToCall() && isShortLink)
 	frame := v.newFrameRequest(now, via, &r.route, wire.ClassRegister, g.getRequestPayloads(now)[0])
 	return hello.SealEarlyFrame(frame.Append(v.phone.host.outbound[0][:0]))
 }

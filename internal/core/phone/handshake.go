@@ -66,7 +66,7 @@ func (v *portalConnections) createInitiator(now clock.Time, a *attachment, hello
 func (v *portalConnections) sendInitiation(now clock.Time, index int) {
 	a := &v.attachments[index]
 	a.timer, a.sendTime = now.Add(v.getHandshakeTimeout(a)), now
-	if v.phone.registration.isWaking() && index == 0 && a.unansweredCount == 1 && !v.attachments[1].isEstablished {
+	if v.phone.registration.needsFirstPacket() && index == 0 && a.unansweredCount == 1 && !v.attachments[1].isEstablished {
 		// With a dead portal and one lost packet neither handshake completes. The other one stays in flight, in case the link is slow.
 		a.timer = now.Add(max(timing.WakeHandshakeTimeout, v.estimate.getRepairTimeout()))
 	}

@@ -88,6 +88,8 @@ type outage struct {
 	probeID     access.AttachmentID
 	probeRegion topology.GroupID
 	search      portalSearch
+	// failoverTime is zero unless scheduleFailover has set it.
+	failoverTime clock.Time
 }
 
 func (v *portalConnections) startOutage(now clock.Time) {
@@ -122,12 +124,12 @@ func (v *portalConnections) reportOutage(now clock.Time) {
 	isExcluded := func(region topology.Region) bool { return region.ID == v.region || len(region.Portals) == 0 }
 	if regions := slices.DeleteFunc(slices.Clone(v.phone.directory.Regions), isExcluded); len(regions) > 0 {
 		region := &regions[config.Random.IntN(len(regions))]
-		v.sendOutageProbe(region.ID, region.Portals)
+		v.sendOutageProbes(region.ID, region.Portals, 1)
 	}
 }
 
-// sendOutageProbe probes one of portals, in place of any earlier probe.
-func (v *portalConnections) sendOutageProbe(region topology.GroupID, portals []topology.PortalEntry) {
+// sendOutageProbes probes up to count of portals, in place of any earlier probes.
+func (v *portalConnections) sendOutageProbes(region topology.GroupID, portals []topology.PortalEntry, count int) {
 	config, next := &v.phone.host.config, outage{startTime: clock.Never}
 	if v.outage != nil {
 		next = *v.outage
@@ -137,7 +139,12 @@ func (v *portalConnections) sendOutageProbe(region topology.GroupID, portals []t
 	next.probeID, next.probeRegion = probe.ID, region
 	v.outage = &next
 	v.trackAttachment(probe.ID, true)
-	config.SendPacket(v.phone, &portals[config.Random.IntN(len(portals))], wire.ClassControl, probe.Append(v.phone.host.outbound[0][:0]))
+	firstIndex, count := config.Random.IntN(len(portals)), min(count, len(portals))
+	for offset := range count {
+		// Portals that are listed together are more likely to fail together.
+		portal := &portals[(firstIndex+offset*len(portals)/count)%len(portals)]
+		config.SendPacket(v.phone, portal, wire.ClassControl, probe.Append(v.phone.host.outbound[0][:0]))
+	}
 }
 
 func (v *portalConnections) handleOutageProbeReply(now clock.Time, reply *access.Packet) {
@@ -146,7 +153,9 @@ func (v *portalConnections) handleOutageProbeReply(now clock.Time, reply *access
 	case o.search.timer != 0 && v.getAnswering() != 0:
 		v.handleSearchResult(now, o.probeRegion)
 	case o.probeRegion == v.region:
-		v.abandonSilentPortals(now)
+		if !v.scheduleFailover(now) {
+			v.abandonSilentPortals(now)
+		}
 	default:
 		v.start(now, o.probeRegion)
 	}

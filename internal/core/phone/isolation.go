@@ -48,7 +48,7 @@ func (v *portalConnections) advanceSearch(now clock.Time) {
 		search.probeCount, search.isOwnRegionDue = incrementSaturating(search.probeCount), !search.isOwnRegionDue
 		interval := v.phone.host.drawInterval(timing.PortalSearchSchedule, search.probeCount)
 		search.timer = now.Add(max(interval, v.estimate.getRepairTimeout()))
-		if !search.isOwnRegionDue || !v.probeSparePortal() {
+		if !search.isOwnRegionDue || !v.probeSparePortals(1) {
 			v.reportOutage(now)
 		}
 	case v.region:
@@ -63,13 +63,13 @@ func (v *portalConnections) advanceSearch(now clock.Time) {
 	}
 }
 
-// probeSparePortal probes a portal of the region that neither attachment uses, and reports whether there is one.
-func (v *portalConnections) probeSparePortal() bool {
+// probeSparePortals probes up to count portals of the region that neither attachment uses, and reports whether there is one.
+func (v *portalConnections) probeSparePortals(count int) bool {
 	spares := slices.DeleteFunc(slices.Clone(getPortals(v.phone.directory, v.region)), func(portal topology.PortalEntry) bool {
 		return slices.ContainsFunc(v.attachments[:], func(a attachment) bool { return a.isEstablished && a.portal.ID == portal.ID })
 	})
 	if len(spares) > 0 {
-		v.sendOutageProbe(v.region, spares)
+		v.sendOutageProbes(v.region, spares, count)
 	}
 	return len(spares) > 0
 }

@@ -14,6 +14,9 @@ import (
 func (v *portalConnections) sendFrame(now clock.Time, via path, r *route, class wire.Class, payload []byte) {
 	a, host := &v.attachments[via.attachmentIndex], v.phone.host
 	deadline := cmp.Or(via.scheduledTime, now).Add(getFrameLifetime(class, via))
+	if via.isCritical && !via.flags.Has(wire.FlagRetransmission) {
+		via.flags |= wire.FlagBothPortals
+	}
 	request := v.newFrameRequest(now, via, r, class, payload)
 	request.Deadline, request.ClockEpoch = a.bounds.GetEarliest(deadline), a.bounds.GetEpoch()
 	a.sendTime = now
@@ -26,6 +29,7 @@ func (v *portalConnections) sendFrame(now clock.Time, via path, r *route, class 
 	// A later copy would not pass the spine. A full queue loses the frame, as a link would.
 	if outgoing := a.sender.Enqueue(&host.pool, request.Append(host.outbound[0][:0]), deadline.Add(-timing.CoreLifetime)); outgoing != nil {
 		outgoing.Class, outgoing.Tag, outgoing.IsDeferrable = class, via.tag, via.flags.Has(wire.FlagDeferrable)
+		outgoing.IsSentTwice = via.isCritical
 	}
 	v.transmitFrames(now, a)
 }
@@ -49,6 +53,10 @@ func (v *portalConnections) transmitFrames(now clock.Time, a *attachment) {
 	host := v.phone.host
 	hasStalled := a.sender.Transmit(now, &host.pool, v.estimate.getRepairPolicy(), &a.session, func(outgoing *access.Outgoing) {
 		host.config.SendPacket(v.phone, a.portal, outgoing.Class, outgoing.GetPacket())
+		if outgoing.IsSentTwice {
+			outgoing.IsSentTwice = false
+			host.config.SendPacket(v.phone, a.portal, outgoing.Class, outgoing.GetPacket())
+		}
 	})
 	if hasStalled {
 		a.hasStalled, a.acknowledgmentTime = true, now

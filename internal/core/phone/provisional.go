@@ -12,9 +12,14 @@ import (
 // wait for the caller's round trip. The attempt's first transmission after the commit confirms it. An attempt that ends before that
 // needs no CANCEL, because an invite that nothing confirms cannot ring. See journal/first-packet.md.
 
-// encodeProvisionalInvite returns both forms of the signaling.Registration.Invite for the first held attempt, or nil.
-func (t *callTable) encodeProvisionalInvite() (invite, refresh []byte, id CallID) {
-	index := slices.IndexFunc(t.entries, (*call).isHeld)
+// needsProvisionalInvite reports whether the attempt is held, or has probably been lost at the portals that the phone is leaving.
+func (c *call) needsProvisionalInvite() bool {
+	return c.isHeld() || c.state == stateInviting && c.phone.registration.login.isFailingOver && c.invite.wasSent && !c.isInviteAdmitted()
+}
+
+// encodeProvisionalInvite returns both forms of the signaling.Registration.Invite for the first attempt that needs one, or nil.
+func (t *callTable) encodeProvisionalInvite(now clock.Time) (invite, refresh []byte, id CallID) {
+	index := slices.IndexFunc(t.entries, (*call).needsProvisionalInvite)
 	if index < 0 {
 		return nil, nil, id
 	}
@@ -24,7 +29,10 @@ func (t *callTable) encodeProvisionalInvite() (invite, refresh []byte, id CallID
 	if len(encoded) > signaling.MaxProvisionalBodySize || !t.phone.updateRoute(&c.invite.peerRoute, &c.peer) {
 		return nil, nil, id
 	}
-	submission := c.invite.newRefresh(c.invite.startTime, path{}, c.id)
+	if c.isHeld() {
+		now = c.invite.startTime // Its age starts at the commit.
+	}
+	submission := c.invite.newRefresh(now, path{}, c.id)
 	submission.Tag, submission.IsProvisional = c.lighthouseTag, true
 	refresh = t.phone.host.observeLayer(submission.Append(nil))
 	submission.Kind, submission.Body = signaling.KindInvite, encoded
@@ -37,7 +45,7 @@ func (g *registration) hasHeldInvite() bool {
 		return false
 	}
 	c := g.phone.calls.findCall(g.request.inviteID)
-	return c != nil && c.isHeld()
+	return c != nil && c.needsProvisionalInvite()
 }
 
 // getRequestPayloads omits the provisional invite of an attempt that has ended. Once the invite can no longer ring in time, a
@@ -69,6 +77,8 @@ func (c *call) confirmProvisionalInvite(now clock.Time, via path) bool {
 	if !invite.isConfirming || isResendDue {
 		return false
 	}
+	estimate := &c.phone.visit.estimate
+	via.isCritical = c.isFirstConfirmation() && estimate.isLongPath() && !estimate.isThin()
 	c.sendByIdentity(now, via, nil)
 	return true
 }

@@ -86,6 +86,8 @@ type login struct {
 	unrefusedCount uint8
 	// isCommitted is set once the login has held the binding. It never displaces anyone afterwards.
 	isCommitted bool
+	// isFailingOver is set from failOver to the next commit.
+	isFailingOver bool
 	// portalSwitchCount is the number of times that a wake has replaced both of its portals.
 	portalSwitchCount uint8
 	// noSpineCount is the number of consecutive refusals for wire.ReasonNoSpine.
@@ -144,6 +146,11 @@ func (g *registration) mayRing(tenure uint64) bool {
 
 // isWaking reports whether an invite may be waiting for the commit of the phone's login.
 func (g *registration) isWaking() bool { return g.state == StateLoggingIn && g.expectsCalls() }
+
+// needsFirstPacket reports whether the phone's next request is so urgent that it travels in an initiation.
+func (g *registration) needsFirstPacket() bool {
+	return g.isWaking() || g.login.isFailingOver && g.expectsCalls() && !g.isLeavingTenure()
+}
 
 // restartRequest abandons the request in progress for a new one.
 func (g *registration) restartRequest(startTime clock.Time) {
@@ -323,7 +330,7 @@ func (g *registration) adoptBinding(now clock.Time, reply *signaling.Registratio
 	r.isCommitted, r.previous, g.binding, g.login.isSpineGroupCommitted = true, g.binding, r.route, true
 	r.timer = now.Add(g.phone.host.drawInterval(timing.FenceSchedule, 1))
 	g.version, g.heldVersion, g.tenure, g.login.isCommitted = reply.Version, reply.Version, reply.Tenure, true
-	g.phone.config.isSuperseded = false
+	g.phone.config.isSuperseded, g.login.isFailingOver = false, false
 	if wasUnreachable {
 		g.phone.calls.resumeCalls(now)
 	}

@@ -84,7 +84,7 @@ func (v *portalConnections) recordKeepalive(now clock.Time, index int) {
 	if !isRoundComplete || v.getAnswering() != bothAttachments {
 		return
 	}
-	v.probeSparePortal()
+	v.probeSparePortals(1)
 }
 
 // abandonSilentPortals ends both keepalive exchanges early. Replies that are already on their way may still arrive.

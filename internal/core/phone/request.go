@@ -175,7 +175,7 @@ func (g *registration) sealRegistration(r *request, lighthouse topology.GroupKey
 		message.Certificate = g.phone.config.Certificate
 		message.Sign(&g.phone.config.PrivateKey, key)
 	}
-	isCompact := r.isResumed && g.isWaking() && !message.Takeover && !g.resumption.isOutdated
+	isCompact := r.isResumed && g.needsFirstPacket() && !message.Takeover && !g.resumption.isOutdated
 	// A killed phone's record can be older than its directory.
 	message.IsUnpadded = isCompact && g.tenure != 0
 	sealMessage := func() []byte {
@@ -185,7 +185,7 @@ func (g *registration) sealRegistration(r *request, lighthouse topology.GroupKey
 		envelopes = [][]byte{sealMessage()}
 		var refresh []byte
 		if isCompact {
-			message.Invite, refresh, r.inviteID = g.phone.calls.encodeProvisionalInvite()
+			message.Invite, refresh, r.inviteID = g.phone.calls.encodeProvisionalInvite(r.startTime)
 		}
 		if message.Invite != nil {
 			r.invitePayload = sealMessage()

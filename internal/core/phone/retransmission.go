@@ -23,6 +23,11 @@ type path struct {
 	scheduledTime clock.Time
 	// isLongLived is set for an invite on a slow link, and for the fragments that may wait behind the first.
 	isLongLived bool
+	// isCritical marks the confirmation of a wake's invite on a long path, and the claim for it. An awake callee then rings so late that
+	// no repair on an access link is in time. Those frames therefore leave the phone twice, and arrive through both portals.
+	isCritical bool
+	// tookBothPortals is set for a frame that has arrived with wire.FlagBothPortals, and is no retransmission.
+	tookBothPortals bool
 	// isFromInbox is set for an end record. Its sender needs no response, which would show when the phone has returned.
 	isFromInbox bool
 }

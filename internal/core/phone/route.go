@@ -84,7 +84,8 @@ func (p *Phone) handleFrame(now clock.Time, index int, frame *access.Reply) {
 		if plaintext, ok := r.spineKey.Open(p.host.inbound[1][:0], crypt.Downlink, frame.Payload); ok && downlink.Parse(p.host.observeLayer(plaintext)) {
 			p.visit.preferredIndex = uint8(index)
 			p.registration.login.noSpineCount = 0
-			p.handleDownlink(now, path{attachmentIndex: index, flags: frame.Flags & wire.FlagRetransmission}, r, &downlink, frame.Deadline)
+			via := path{attachmentIndex: index, flags: frame.Flags & wire.FlagRetransmission, tookBothPortals: frame.Flags&wire.SpeculativeFlags == wire.FlagBothPortals}
+			p.handleDownlink(now, via, r, &downlink, frame.Deadline)
 			return
 		}
 	}

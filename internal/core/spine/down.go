@@ -38,7 +38,7 @@ func (s *Spine) forwardDown(now clock.Time, frame *node.Frame, down *wire.Down) 
 		s.sealHandle(handle.GetGeneration(down.Route), downlink.Uplink[:], handle.KindUplink, &handlePlaintext{group: frame.From.Group, key: phone.key})
 	}
 	deadline, payload := roundDeadline(now, frame.Deadline), s.sealDownlink(now, &phone, down.Flags, &downlink)
-	route.IsAdmitted = down.Flags.Has(wire.FlagRegistered)
+	route.IsAdmitted, route.IsDeferrable = down.Flags.Has(wire.FlagRegistered), down.Flags.IsDeferrable(frame.Class)
 	s.Network.Forward(route, frame.Class, deadline, payload)
 	s.copyAcrossSplit(phone.group, route.Neighbor, frame.Class, deadline, payload)
 }

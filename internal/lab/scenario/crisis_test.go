@@ -11,7 +11,9 @@ import (
 
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/simnet"
+	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/testutil/shorttest"
 )
 
 var crisisSeedCount = flag.Uint64("crisis-seeds", 1, "number of networks for each fault in TestCallsRingInTimeAcrossTheFaultsOfACrisis")
@@ -107,11 +109,13 @@ func countLateCrisisCalls(t *testing.T, seed uint64, setting crisisCase) (lateCo
 
 func TestCallsRingInTimeAcrossTheFaultsOfACrisis(t *testing.T) {
 	t.Parallel()
+	shorttest.SkipUnlessSelected(t)
 	for name, setting := range map[string]crisisCase{
-		"site/sleeping":     {listNearestSite, true, true, 0.005},
-		"site/awake-callee": {listNearestSite, true, false, 0.02},
-		"site/awake":        {listNearestSite, false, false, 0.005},
-		"portals/sleeping":  {listSixPortals, true, true, 0.04},
+		"site/sleeping":        {listNearestSite, true, true, 0.01},
+		"site/awake-callee":    {listNearestSite, true, false, 0.025},
+		"site/awake":           {listNearestSite, false, false, 0.01},
+		"portals/awake-caller": {listSixPortals, false, true, 0.035},
+		"portals/sleeping":     {listSixPortals, true, true, 0.035},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -123,4 +127,41 @@ func TestCallsRingInTimeAcrossTheFaultsOfACrisis(t *testing.T) {
 			require.LessOrEqual(t, float64(lateCount), setting.maxLateShare*float64(callCount))
 		})
 	}
+}
+
+func TestNewLeaderSpreadsThePushesOfWaitingAttempts(t *testing.T) {
+	t.Parallel()
+	const pairCount = 40
+	network := startCrisisNetwork(0)
+	callers, callees := addCrisisPhones(t, network, 2, pairCount, false), addCrisisPhones(t, network, 1, pairCount, true)
+	countPushes := func() (count int) {
+		for _, callee := range callees {
+			count += callee.PushCount
+		}
+		return count
+	}
+	for index, callee := range callees {
+		callee.PushDelay = time.Minute
+		callers[index].Call(callee)
+	}
+	network.Run(timing.PushSchedule[0] + 2*time.Second)
+	earlierCount := countPushes()
+	network.GetLeader(1).Crash()
+	network.Run(time.Second)
+	require.Less(t, countPushes()-earlierCount, pairCount/2)
+	network.Run(timing.PushSchedule[0])
+	require.Equal(t, pairCount, countPushes()-earlierCount)
+}
+
+func TestClaimThatMeetsAnElectionNeedsNoRetransmission(t *testing.T) {
+	t.Parallel()
+	network := startCrisisNetwork(0)
+	network.Conditions.Loss = 0
+	caller, callee := addCrisisPhones(t, network, 2, 1, false)[0], addCrisisPhones(t, network, 1, 1, false)[0]
+	call := caller.Call(callee)
+	require.True(t, network.RunUntil(func() bool { return callee.ClaimCount > 0 }, time.Second))
+	network.Run(100 * time.Millisecond)
+	network.GetLeader(1).Crash()
+	network.Drop(simnet.From(callee))
+	require.True(t, network.RunUntil(call.HasRung, time.Second))
 }

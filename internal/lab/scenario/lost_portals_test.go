@@ -108,3 +108,40 @@ func TestWakeOnALinkThatHasBecomeSlowRegisters(t *testing.T) {
 		require.Len(t, call.Rings, 1)
 	}
 }
+
+func TestCallerLeavesTwoFailedPortalsInTime(t *testing.T) {
+	t.Parallel()
+	for name, crashDelay := range map[string]time.Duration{"before the tap": 0, "while it waits": 2200 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network, callee := startSleeperAmongTenPortals(t, 0)
+			caller := network.AddPhone("caller")
+			network.Register(caller)
+			network.Run(10 * time.Second)
+			failed := caller.GetPortals()
+			callee.PushDelay = 2500 * time.Millisecond
+			network.Schedule(crashDelay, func() { applyToAll(failed, (*simnet.Router).Crash) })
+			call := caller.Call(callee)
+			require.Less(t, measureRingback(network, call, callee), ringTarget)
+			require.Len(t, call.Rings, 1)
+		})
+	}
+}
+
+func TestCallerKeepsItsPortalsThroughAnOutageOfItsOwnLink(t *testing.T) {
+	t.Parallel()
+	network, callee := startSleeperAmongTenPortals(t, 0)
+	caller := network.AddPhone("caller")
+	network.Register(caller)
+	network.Run(10 * time.Second)
+	portals, version := caller.GetPortals(), caller.Version
+	callee.PushDelay = 6 * time.Second
+	call := caller.Call(callee)
+	network.Run(time.Second)
+	outage := network.Drop(simnet.From(caller))
+	network.Run(3 * time.Second)
+	outage.Remove()
+	network.WaitUntil(call.HasRingback)
+	require.Equal(t, portals, caller.GetPortals())
+	require.Equal(t, version, caller.Version)
+}

@@ -40,3 +40,19 @@ func TestPhoneThatReturnsFromAnOutageRequestsTheInvite(t *testing.T) {
 	require.True(t, network.RunUntil(call.HasRingback, timing.MaxRefreshInterval+time.Second/2))
 	require.Len(t, call.Rings, 1)
 }
+
+func TestRoutineRefreshesAreNoRetransmissions(t *testing.T) {
+	t.Parallel()
+	network, alice, bob := startPair(t)
+	bob.PowerOff()
+	alice.Call(bob)
+	network.Run(timing.RoutineRefreshAge)
+	refreshes := network.Copy(simnet.AtHop(simnet.RelayToSpine), simnet.OfClass(wire.ClassInvite))
+	network.Run(3 * timing.MaxRefreshInterval)
+	require.GreaterOrEqual(t, len(refreshes.Messages), 3)
+	for _, refresh := range refreshes.Messages {
+		var up wire.Up
+		require.True(t, up.Parse(refresh.Data, topology.Relay))
+		require.Equal(t, wire.FlagDeferrable, up.Flags)
+	}
+}

@@ -6,6 +6,8 @@ import "time"
 const (
 	// MaxRefreshInterval bounds the time between two refreshes of a waiting caller.
 	MaxRefreshInterval = 3 * time.Second
+	// RoutineRefreshAge is the age by which retransmissions have tried other paths and both portals of the callee.
+	RoutineRefreshAge = 4 * time.Second
 	// MaxConfirmationInterval replaces it until a provisional invite has its first receipt. Rounded down to whole steps of
 	// the attempt's age, it gives one refresh a second.
 	MaxConfirmationInterval = 3 * AgeStep / 2

@@ -110,6 +110,9 @@ const (
 	// LinkLongRoundTrip.
 	LinkFlushPeriod   = 10 * time.Millisecond
 	LinkLongRoundTrip = 10 * LinkFlushPeriod
+	// LinkDeferralPeriod is how long after such a link's latest packet a frame for which no ring waits may start the next one. With a
+	// LinkFlushPeriod it equals the longest wait of an acknowledgment, which takes the frame along.
+	LinkDeferralPeriod = LinkAckDelay + LinkTick - LinkFlushPeriod
 	// LinkInitialRoundTrip stands in for a link's round trip until its first measurement.
 	LinkInitialRoundTrip = 300 * time.Millisecond
 	// LinkMaxEchoRoundTrip bounds the round trip that the listener of an idle link derives from one echo, which a

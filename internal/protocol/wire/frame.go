@@ -68,6 +68,12 @@ func (f Flags) Has(flags Flags) bool { return f&flags != 0 }
 // IsSpeculative reports whether both of SpeculativeFlags are set.
 func (f Flags) IsSpeculative() bool { return f&SpeculativeFlags == SpeculativeFlags }
 
+// IsDeferrable reports whether no ring waits for a frame of class with f. Besides those with FlagDeferrable, these are receipts, hang-ups,
+// probes and the requests to an inbox.
+func (f Flags) IsDeferrable(class Class) bool {
+	return f.Has(FlagDeferrable) || class == ClassInCall && f.Has(FlagBestEffort) && !f.Has(FlagRegistered|FlagBothPortals)
+}
+
 // With returns f with flags set or cleared.
 func (f Flags) With(flags Flags, isSet bool) Flags {
 	if isSet {
@@ -80,7 +86,7 @@ func (f Flags) With(flags Flags, isSet bool) Flags {
 // until it has one, so access links need not repeat it.
 func (f Flags) GetReplyFlags(class Class) Flags {
 	if class == ClassInvite {
-		return f | FlagBestEffort
+		return f.With(FlagBothPortals, f.IsSpeculative()) | FlagBestEffort
 	}
 	return f
 }

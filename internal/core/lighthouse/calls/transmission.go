@@ -2,6 +2,7 @@ package calls
 
 import (
 	"encoding/binary"
+	"time"
 
 	"github.com/vanterra/mist/internal/core/lighthouse/attempt"
 	"github.com/vanterra/mist/internal/core/lighthouse/downlink"
@@ -121,6 +122,11 @@ func (l *Leader) adoptAttempt(now clock.Time, tracked *trackedAttempt) {
 	// The previous leader may have committed the CANCEL, and failed before its push.
 	if tracked.IsCancelled && record.State == signaling.RecordMissed && !tracked.State.isHandled {
 		tracked.State.isHandled, tracked.State.owesPush = true, true
+	}
+	// The previous leader has requested a push together with the record. A burst of repetitions would delay the first pushes of new attempts.
+	if record.State == signaling.RecordPending && !tracked.State.isHandled && tracked.GetAge(now) >= timing.AdoptedPushAge {
+		tracked.State.isHandled, tracked.State.owesPush, tracked.State.pushCount = true, true, 1
+		l.attempts.Schedule(tracked, now.Add(time.Duration(l.Random.Int64N(int64(timing.PushSchedule[0])))))
 	}
 	if tracked.State.owesPush && !tracked.IsScheduled() {
 		l.attempts.Schedule(tracked, now)

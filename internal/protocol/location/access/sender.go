@@ -67,9 +67,10 @@ type Outgoing struct {
 }
 
 type outgoingHeader struct {
-	// Class and Tag are for the Sender's owner.
-	Class wire.Class
-	Tag   uint32
+	// Class, Tag and IsSentTwice are for the Sender's owner.
+	Class       wire.Class
+	Tag         uint32
+	IsSentTwice bool
 	// IsDeferrable keeps the message from being duplicated in advance.
 	IsDeferrable bool
 	// AwaitsPartner lets Sender.Join add another message before the first transmission.
