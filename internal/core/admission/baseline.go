@@ -36,6 +36,11 @@ type callBaseline struct {
 // update must precede the other methods for each request.
 func (b *callBaseline) update(now clock.Time) {
 	b.excess, b.updateTime = max(b.excess-b.rate*now.Sub(b.updateTime).Seconds(), 0), now
+	b.rotateCounts(now)
+}
+
+// rotateCounts forgets the calls from before timing.CallBaselinePeriod, so that nothing shows them after 10 s.
+func (b *callBaseline) rotateCounts(now clock.Time) {
 	elapsedSeconds := int(min(now.Sub(b.secondStart)/time.Second, time.Duration(len(b.counts))))
 	if elapsedSeconds == 0 {
 		return
@@ -51,21 +56,27 @@ func (b *callBaseline) update(now clock.Time) {
 		callCount += float64(count)
 	}
 	b.rate, b.refusalTime = (baselineHeadroom*callCount+baselineDeviations*math.Sqrt(callCount))/float64(baselineSeconds), 0
+	b.excess = min(b.excess, b.getMaxExcess())
 }
 
 func (b *callBaseline) getMaxExcess() float64 { return b.rate * baselineBurst.Seconds() }
 
 // coversCall reports whether one more call is within the baseline.
-func (b *callBaseline) coversCall() bool { return b.excess < b.getMaxExcess() }
+func (b *callBaseline) coversCall() bool { return b.excess+1 <= b.getMaxExcess() }
 
 func (b *callBaseline) recordAdmission() {
 	b.counts[0]++
-	b.excess = min(b.excess, b.getMaxExcess()) + 1
+	b.excess = min(b.excess+1, b.getMaxExcess())
 }
 
 func (b *callBaseline) recordRefusal(now clock.Time) { b.refusalTime = now }
 
-// advance erases an idle callBaseline, and returns when to call it again.
+// advance erases the old calls, and all of an idle callBaseline, and returns when to call it again.
 func (b *callBaseline) advance(now clock.Time) clock.Time {
-	return resetIfIdle(now, b.updateTime, b, func() callBaseline { return callBaseline{} })
+	expiry := resetIfIdle(now, b.updateTime, b, func() callBaseline { return callBaseline{} })
+	if expiry == clock.Never {
+		return expiry
+	}
+	b.rotateCounts(now)
+	return min(expiry, b.secondStart.Add(time.Second))
 }

@@ -39,10 +39,26 @@ func TestTimerErasesEveryTraceOfARequest(t *testing.T) {
 	} {
 		expiry := test.used.Advance(requestTime)
 		require.NotEqual(t, test.initial, test.used)
-		require.Less(t, expiry.Sub(requestTime), 10*time.Second)
-		require.Equal(t, clock.Never, test.used.Advance(expiry))
+		for ; expiry != clock.Never; expiry = test.used.Advance(expiry) {
+			require.Less(t, expiry.Sub(requestTime), 10*time.Second)
+		}
 		require.Equal(t, test.initial, test.used)
 	}
+}
+
+func TestLaterLoginsDoNotPreserveACallInTheBaseline(t *testing.T) {
+	var withCall, withoutCall callBaseline
+	withCall.update(requestTime)
+	withCall.recordAdmission()
+	for _, baseline := range []*callBaseline{&withCall, &withoutCall} {
+		for _, second := range []time.Duration{3, 6, 8} {
+			baseline.update(requestTime.Add(second * time.Second))
+		}
+		for now := baseline.updateTime; now.Sub(requestTime) < 10*time.Second; {
+			now = baseline.advance(now)
+		}
+	}
+	require.Equal(t, withoutCall, withCall)
 }
 
 func TestSparseRequestsDoNotPreserveAnotherSource(t *testing.T) {
