@@ -67,4 +67,4 @@ What remains visible is whether a phone fetches nothing, the prefix or everythin
 The file listed the first and the last portal of four fixed regions. It now follows the records' versions, so it also has the portals that changed last, in any region and at any position in the topology file.
 
 A file that was newer than the cached directory used to replace it. That stranded a working phone if the file's portals were blocked, and cost a whole download. The two are now merged. With many blocked portals in a region, the search
-then found the new one and the handshake drew a blocked one, so the phone now starts with the portal that has answered its probe.
+finds the new one, but a random handshake mostly draws a blocked one. The phone therefore starts with the portal that has answered its probe.

@@ -56,11 +56,13 @@ func (n *network) listKnownAddresses(t require.TestingT, profile *client.Profile
 	})
 }
 
-// addPortal starts a portal of region, which the topology file lists before all other routers.
+// addPortal starts a portal of region, which the topology file lists before the region's other portals.
 func (n *network) addPortal(region string) netip.AddrPort {
 	router := topologyfile.RouterSpec{Name: "replacement", Level: topology.Portal, Group: region}
 	n.prepareMachine(&router)
-	n.spec.Routers = slices.Insert(n.spec.Routers, 0, router)
+	n.spec.Routers = slices.Insert(n.spec.Routers, slices.IndexFunc(n.spec.Routers, func(other topologyfile.RouterSpec) bool {
+		return other.Level == topology.Portal && other.Group == region
+	}), router)
 	n.distributeTopology()
 	n.startRouter(&router)
 	n.waitUntilHealthy()
@@ -173,7 +175,10 @@ func TestNewBootstrapFileBringsAStrandedPhoneBack(t *testing.T) {
 		require.NoError(t, member.Close())
 		profiles = append(profiles, member.Profile)
 	}
-	n.addPortal(chosen)
+	replacement := n.addPortal(chosen)
+	published, err := pki.ParseBootstrap(readFile(t, n.GetBootstrapPath()))
+	require.NoError(t, err)
+	require.Contains(t, listAddresses(published.Regions), replacement)
 	caller := localphonetest.LogIn(t, n.Cluster, "caller", client.Options{})
 	otherRegionFile := writeTemporaryFile(t, n.runAuthority("issue-bootstrap", "--region", regions[0].Name))
 
