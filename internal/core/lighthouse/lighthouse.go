@@ -167,13 +167,15 @@ func (l *Lighthouse) HandleFrame(now clock.Time, frame node.Frame) {
 func (l *Lighthouse) handleEnvelope(now clock.Time, origin requestContext, spineGroup topology.GroupID) {
 	var up wire.Up
 	var envelope signaling.Envelope
-	if !up.Parse(origin.payload, topology.Spine) || !envelope.Parse(up.Payload) ||
+	if !up.Parse(origin.payload, topology.Spine) || !envelope.Parse(up.Payload) || up.OmitsRoute && origin.class == wire.ClassRegister ||
 		(envelope.Kind == signaling.EnvelopeCall) == (origin.class == wire.ClassRegister) {
 		l.Metrics.CountDrop("malformed_frame")
 		return
 	}
-	origin.route, origin.flags = registry.Route{SpineGroup: spineGroup, SpineHandle: handle.Spine(up.Route)}, up.Flags
-	origin.priority = up.Priority
+	if !up.OmitsRoute {
+		origin.route = registry.Route{SpineGroup: spineGroup, SpineHandle: handle.Spine(up.Route)}
+	}
+	origin.flags, origin.priority = up.Flags, up.Priority
 	switch envelope.Kind {
 	case signaling.EnvelopeCall:
 		l.handleSubmission(now, &origin, &envelope)

@@ -10,7 +10,8 @@ import (
 
 // requestContext describes the frame in which a phone's envelope arrived.
 type requestContext struct {
-	// route leads back to the phone. Its Key is set once the envelope is opened.
+	// route leads back to the phone. Its Key is set once the envelope is opened. After wire.Up.OmitsRoute it has only that, unless the
+	// binding has the same key.
 	route    registry.Route
 	class    wire.Class
 	flags    wire.Flags

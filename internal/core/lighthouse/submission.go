@@ -53,6 +53,9 @@ func (l *Lighthouse) routeSubmission(now clock.Time, origin *requestContext, sen
 	}
 	// A replica that lags sees an earlier tenure, never a later one, so this needs no lease.
 	id, binding, found := l.replica.LookupPrefix(sender.locator.Prefix)
+	if origin.route.SpineGroup == 0 && binding.Route.Key == origin.route.Key {
+		origin.route = binding.Route
+	}
 	switch {
 	case !l.servesSlot(int(sender.locator.Slot)):
 		l.referToOwner(int(sender.locator.Slot), newSubmissionReferral(origin, sender, plaintext), origin.class, origin.deadline)

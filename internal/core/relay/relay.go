@@ -146,7 +146,10 @@ func (r *Relay) forwardUp(now clock.Time, frame *node.Frame, up *wire.Up) {
 			return
 		}
 	}
-	r.keyring.SealForGeneration(up.RelayGeneration, r.buffers.handle[:], handle.KindRelay, up.Route)
+	up.OmitsRoute = up.MayOmitRoute(frame.Class)
+	if !up.OmitsRoute {
+		r.keyring.SealForGeneration(up.RelayGeneration, r.buffers.handle[:], handle.KindRelay, up.Route)
+	}
 	up.Flags, up.Route = up.Flags.With(wire.FlagLoginBacklog, r.regionBacklog.IsActive(now)), r.buffers.handle[:]
 	route.IsAdmitted, route.IsDeferrable = admission.ContinuesCall(frame.Class, up.Priority, len(up.Payload)), up.Flags.IsDeferrable(frame.Class)
 	r.Network.Forward(route, frame.Class, frame.Deadline, up.Append(r.buffers.output[:0], topology.Relay))

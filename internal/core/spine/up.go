@@ -24,6 +24,10 @@ var frameCosts = admission.FrameCosts{
 func (s *Spine) forwardUp(now clock.Time, frame *node.Frame, up *wire.Up, envelope *wire.SpineEnvelope) {
 	s.loginBacklog.Record(now, up.Flags)
 	up.Flags &^= wire.FlagLoginBacklog
+	if up.OmitsRoute && frame.Class == wire.ClassRegister {
+		s.Metrics.CountDrop("malformed_frame")
+		return
+	}
 	// What remains of a frame's lifetime depends on the phone's distance, and a deadline must never grow.
 	deadline := now.Add(timing.CoreLifetime)
 	if frame.Deadline < deadline {
@@ -49,7 +53,7 @@ func (s *Spine) forwardUp(now clock.Time, frame *node.Frame, up *wire.Up, envelo
 		return
 	}
 
-	if frame.Class == wire.ClassInCall && uplink.IsRedirectRequest() {
+	if frame.Class == wire.ClassInCall && uplink.IsRedirectRequest() && !up.OmitsRoute {
 		s.grantRedirect(now, frame, up)
 		return
 	}
@@ -98,7 +102,9 @@ func (s *Spine) forwardUp(now clock.Time, frame *node.Frame, up *wire.Up, envelo
 	if isNewWork {
 		s.feedback.Record(now, request)
 	}
-	s.sealHandle(envelope.Generation, s.buffers.spineHandle[:], handle.KindSpine, &route)
+	if !up.OmitsRoute {
+		s.sealHandle(envelope.Generation, s.buffers.spineHandle[:], handle.KindSpine, &route)
+	}
 	if up.Priority != wire.PriorityNewCall {
 		// The difference would tell a lighthouse who replaces a lost portal, and whom an overloaded region has refused.
 		up.Priority = wire.PriorityAdmittedCall
@@ -124,6 +130,10 @@ func (s *Spine) openKey(class wire.Class, envelope *wire.SpineEnvelope) (handleP
 
 // refuse answers along the frame's relay handle, in the clear.
 func (s *Spine) refuse(now clock.Time, frame *node.Frame, up *wire.Up, refusal wire.Refusal, metricReason string) {
+	if up.OmitsRoute {
+		s.Metrics.CountDrop(metricReason)
+		return
+	}
 	s.Metrics.CountRefusal(metricReason)
 	refusal.Tag = up.Tag
 	down := wire.Down{Flags: wire.FlagRefusal, Delay: s.getRegionDelay(now, frame.From.Group), Route: up.Route, Payload: refusal.Append(s.buffers.refusal[:0])}
@@ -133,6 +143,10 @@ func (s *Spine) refuse(now clock.Time, frame *node.Frame, up *wire.Up, refusal w
 // refuseForGroup answers with a refusal that depends on the phone's lighthouse group. It has the flags,
 // class, deadline and length of the reply that it replaces, which for an outsider is a denial.
 func (s *Spine) refuseForGroup(now clock.Time, frame *node.Frame, up *wire.Up, route *handlePlaintext, refusal wire.Refusal, metricReason string) {
+	if up.OmitsRoute {
+		s.Metrics.CountDrop(metricReason)
+		return
+	}
 	s.Metrics.CountRefusal(metricReason)
 	refusal.Tag = up.Tag
 	if frame.Class == wire.ClassRegister {

@@ -299,8 +299,8 @@ var (
 		400 * time.Millisecond, 300 * time.Millisecond, 300 * time.Millisecond, 300 * time.Millisecond, 400 * time.Millisecond,
 		500 * time.Millisecond, 500 * time.Millisecond, 500 * time.Millisecond, time.Second, time.Second, 2 * time.Second, 4 * time.Second, 8 * time.Second,
 	}
-	// FenceSchedule is for a committed registration whose acknowledgment may have been lost.
-	FenceSchedule = Schedule{2 * time.Second}
+	// FenceSchedule is for a committed registration whose acknowledgment may have been lost. Most fences end within its first wait.
+	FenceSchedule = Schedule{4 * time.Second, 2 * time.Second}
 
 	// InviteSchedule makes six transmissions in the first 1.65 s.
 	InviteSchedule = Schedule{

@@ -3,7 +3,7 @@
 //
 // A frame carries a route and a payload. On the way up, each level seals the route that it received
 // into its own handle; on the way down, each level opens its handle to find the next route. Every
-// upward frame therefore arrives with a way back, and no router keeps state for it.
+// upward frame that needs it therefore arrives with a way back, and no router keeps state for it.
 package wire
 
 import (
@@ -103,6 +103,9 @@ type Up struct {
 	// IsStandby marks the copy of a frame that the phone has also sent to the portal of the second token. The relay forwards it only if
 	// that portal has failed. Only a portal sends it.
 	IsStandby bool
+	// OmitsRoute marks a frame of a relay or spine without Tag and Route, which has PriorityAdmittedCall. No spine refuses it, and a lighthouse
+	// answers along the phone's binding. A frame of ClassRegister always has a route.
+	OmitsRoute bool
 	// Tag is the phone's reference for a Refusal. It ends at the spine.
 	Tag uint32
 	// Route is two Tokens from a portal, a handle.Relay from a relay and a handle.Spine from a spine.
@@ -111,19 +114,32 @@ type Up struct {
 }
 
 func (u *Up) transcode(c *codec.Codec, sender topology.Level) {
-	TranscodeUpwardFlags(c, &u.Flags, &u.Priority)
-	c.Require(u.Flags&^(PhoneFlags|FlagLoginBacklog) == 0)
+	priority := u.Priority
+	if u.OmitsRoute {
+		priority = priorityWithoutRoute
+	}
+	transcodePackedFlags(c, &u.Flags, &priority)
+	u.Priority, u.OmitsRoute = min(priority, PriorityAdmittedCall), priority == priorityWithoutRoute
+	c.Require(u.Flags&^(PhoneFlags|FlagLoginBacklog) == 0 && !(u.OmitsRoute && sender == topology.Portal))
 	if sender == topology.Portal {
 		codec.Uint16(c, &u.SpineGroup)
 		codec.Uint8(c, &u.RelayGeneration)
 		c.Bool(&u.IsStandby)
 	}
-	if sender != topology.Spine {
-		codec.Uint32(c, &u.Tag)
+	if !u.OmitsRoute {
+		if sender != topology.Spine {
+			codec.Uint32(c, &u.Tag)
+		}
+		c.Slice(&u.Route, upRouteSizes[sender])
 	}
-	c.Slice(&u.Route, upRouteSizes[sender])
 	c.Rest(&u.Payload)
 	c.Require(len(u.Payload) <= MaxPayloadSize)
+}
+
+// MayOmitRoute reports whether a portal's frame of class can cross the uplink without its route. The phone repeats such a frame unless it has an
+// answer, and the retransmission draws any refusal.
+func (u *Up) MayOmitRoute(class Class) bool {
+	return u.Flags.IsDeferrable(class) && !u.Flags.Has(FlagRetransmission) && (class == ClassInCall || class == ClassInvite && u.Priority == PriorityAdmittedCall)
 }
 
 // Append appends the encoding to destination.

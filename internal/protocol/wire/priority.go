@@ -21,12 +21,18 @@ const (
 const (
 	priorityMask = FlagRegistered | FlagRefusal
 	priorityUnit = FlagRegistered
+	// priorityWithoutRoute is the spare value of those bits, which encodes Up.OmitsRoute.
+	priorityWithoutRoute = PriorityCount
 )
 
 // TranscodeUpwardFlags transcodes the byte that holds the flags and the priority of an upward frame.
 func TranscodeUpwardFlags(c *codec.Codec, flags *Flags, priority *Priority) {
+	transcodePackedFlags(c, flags, priority)
+	c.Require(*priority < PriorityCount)
+}
+
+func transcodePackedFlags(c *codec.Codec, flags *Flags, priority *Priority) {
 	packed := *flags | Flags(*priority)*priorityUnit
 	codec.Uint8(c, &packed)
 	*flags, *priority = packed&^priorityMask, Priority(packed&priorityMask/priorityUnit)
-	c.Require(*priority < PriorityCount)
 }

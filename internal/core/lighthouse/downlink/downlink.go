@@ -96,6 +96,9 @@ func (s *Sender) SendPlaintext(route *registry.Route, plaintext []byte, framing 
 }
 
 func (s *Sender) sendDown(route *registry.Route, class wire.Class, kind wire.DownlinkKind, payload []byte, framing Framing, needsLease bool) bool {
+	if route.SpineGroup == 0 {
+		return false // The phone's frame had no route.
+	}
 	// Only a link that started before the lease shows that the lease has expired while this machine's clock stood still.
 	latestStartTime := clock.Never
 	if needsLease {
