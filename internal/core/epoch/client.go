@@ -5,6 +5,7 @@ import (
 
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
@@ -12,8 +13,8 @@ const (
 	// retryInterval separates the announcements to a spine that has not answered.
 	retryInterval = time.Second
 	// answerTimeout is how long after its first Advance a member waits for the spines. It covers the time in which one
-	// notices that its link to the member's earlier process is dead.
-	answerTimeout = 5 * time.Second
+	// notices that its link to the member's earlier process is dead, even if that link was idle, and connects again.
+	answerTimeout = timing.LinkRefreshInterval + timing.LinkCloseTimeout + 4*timing.LinkRedialInterval
 	// maxLeadTime bounds how far a spine, which may lie, can put the versions of a group ahead of its clock.
 	maxLeadTime = 365 * 24 * time.Hour
 )

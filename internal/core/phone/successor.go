@@ -146,7 +146,8 @@ func (v *portalConnections) advanceRedirect(now clock.Time, index int) {
 		g.scheduleRequest(now)
 		return
 	}
-	via := path{attachmentIndex: index, tag: s.tag, flags: wire.FlagBestEffort.With(wire.FlagRetransmission, s.transmissionCount > 0)}
+	// With this priority the frame keeps its route, which the spine needs for the reply.
+	via := path{attachmentIndex: index, tag: s.tag, priority: wire.PriorityAdmittedCall, flags: wire.FlagBestEffort.With(wire.FlagRetransmission, s.transmissionCount > 0)}
 	s.transmissionCount++
 	s.timer = now.Add(max(v.phone.host.drawInterval(timing.InCallSchedule, s.transmissionCount), v.estimate.getPathTimeout()))
 	// The frame names no other token, so only this attachment gets the reply.

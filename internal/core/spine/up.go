@@ -53,8 +53,10 @@ func (s *Spine) forwardUp(now clock.Time, frame *node.Frame, up *wire.Up, envelo
 		return
 	}
 
-	if frame.Class == wire.ClassInCall && uplink.IsRedirectRequest() && !up.OmitsRoute {
-		s.grantRedirect(now, frame, up)
+	if frame.Class == wire.ClassInCall && uplink.IsRedirectRequest() {
+		if !up.OmitsRoute {
+			s.grantRedirect(now, frame, up)
+		}
 		return
 	}
 

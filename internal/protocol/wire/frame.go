@@ -120,7 +120,7 @@ func (u *Up) transcode(c *codec.Codec, sender topology.Level) {
 	}
 	transcodePackedFlags(c, &u.Flags, &priority)
 	u.Priority, u.OmitsRoute = min(priority, PriorityAdmittedCall), priority == priorityWithoutRoute
-	c.Require(u.Flags&^(PhoneFlags|FlagLoginBacklog) == 0 && !(u.OmitsRoute && sender == topology.Portal))
+	c.Require(u.Flags&^(PhoneFlags|FlagLoginBacklog) == 0 && (!u.OmitsRoute || sender != topology.Portal))
 	if sender == topology.Portal {
 		codec.Uint16(c, &u.SpineGroup)
 		codec.Uint8(c, &u.RelayGeneration)
@@ -137,9 +137,10 @@ func (u *Up) transcode(c *codec.Codec, sender topology.Level) {
 }
 
 // MayOmitRoute reports whether a portal's frame of class can cross the uplink without its route. The phone repeats such a frame unless it has an
-// answer, and the retransmission draws any refusal.
+// answer, and the retransmission draws any refusal. An in-call frame that needs a spine's reply states a priority.
 func (u *Up) MayOmitRoute(class Class) bool {
-	return u.Flags.IsDeferrable(class) && !u.Flags.Has(FlagRetransmission) && (class == ClassInCall || class == ClassInvite && u.Priority == PriorityAdmittedCall)
+	isOrdinary := class == ClassInCall && u.Priority == PriorityBackground || class == ClassInvite && u.Priority == PriorityAdmittedCall
+	return isOrdinary && u.Flags.IsDeferrable(class) && !u.Flags.Has(FlagRetransmission)
 }
 
 // Append appends the encoding to destination.

@@ -27,5 +27,6 @@ func TestRegistrationsNewCallsAndRetransmissionsKeepTheirRoute(t *testing.T) {
 	require.False(t, admitted.MayOmitRoute(ClassRegister))
 	require.False(t, (&Up{Flags: FlagDeferrable, Priority: PriorityNewCall}).MayOmitRoute(ClassInvite))
 	require.False(t, (&Up{Flags: FlagDeferrable | FlagRetransmission}).MayOmitRoute(ClassInCall))
+	require.False(t, (&Up{Flags: FlagBestEffort, Priority: PriorityAdmittedCall}).MayOmitRoute(ClassInCall))
 	require.False(t, new(Up).MayOmitRoute(ClassInCall))
 }
