@@ -26,6 +26,8 @@ Only the last was built. The figures of the others are estimates.
   the spine reaches all three relays, so no crash of one loses a confirmed redirect.
 - **A starting relay copies its siblings' tables.** Without that, a rolling restart of the relays left a phone with one portal for up to 8 minutes, and with none while it waited for that portal's restart. If all relays restart at once and that portal then
   crashes, a call rang after 22 s.
+- **A relay also copies them on each new link, and tells its siblings of each new redirect.** The first version copied only at a start. A relay that was paused with the portal missed the redirect, and later sent first transmissions to the resumed portal.
+  It also drew a tag for each binding, so the relays refused the redirect of a phone that had registered since its previous one. In a simulated region of three portals, with a portal and a relay failing every 40 s, the two cost 6 of 2,400 rings, where registrations had lost none.
 - **A phone on a thin link registers after a silence that no portal reports.** A caller can cause that silence, and the only entry in a quiet relay would then name the callee's portal.
 
 ## Cost

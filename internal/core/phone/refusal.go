@@ -67,7 +67,7 @@ func (p *Phone) handleAccessRefusal(now clock.Time, index int, refusal *wire.Ref
 			p.registration.changeSpineGroup(now)
 		}
 	case wire.ReasonRedirected:
-		p.visit.handleRedirectReply(now, index, refusal.Tag)
+		p.visit.handleRedirectReply(now, index, refusal)
 	case wire.ReasonStaleKey:
 		if isRequest {
 			p.visit.probeDirectory(now)

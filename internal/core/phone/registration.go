@@ -47,7 +47,9 @@ type registration struct {
 	// refreshAgeSeconds sums the keepalive intervals since the last acknowledgment or refresh.
 	refreshAgeSeconds uint16
 	// refusalCount counts the refused handshakes and requests since the last acknowledgment or push.
-	refusalCount         uint8
+	refusalCount uint8
+	// successorCount is the serial number of the latest successor. It outlasts a binding, like the relays' redirects.
+	successorCount       uint8
 	state                State
 	isTenureAcknowledged bool
 	// renewsTenure is set from renewTenureForEnds to the commit of the new tenure, which needs no acknowledgment of its own.

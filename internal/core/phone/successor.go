@@ -1,6 +1,8 @@
 package phone
 
 import (
+	"encoding/binary"
+
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/timing"
@@ -22,11 +24,9 @@ type succession struct {
 	// returnDeadline ends the handshakes with namedPortal.
 	returnDeadline clock.Time
 	// timer sends the request for a redirect, while isRequesting is set.
-	timer clock.Time
-	// tag is that of all requests. The relays let no other replace the redirect.
-	tag               uint32
-	namedPortal       topology.RouterID
-	transmissionCount uint8
+	timer                     clock.Time
+	namedPortal               topology.RouterID
+	serial, transmissionCount uint8
 	// isRedirected is set once a successor has been at another portal than namedPortal.
 	isRedirected bool
 	isRequesting bool
@@ -105,10 +105,8 @@ func (v *portalConnections) adoptSuccessor(now clock.Time, index int) bool {
 		s.delivery = 0
 		return false
 	}
-	if s.tag == 0 {
-		s.tag = drawNonzero[uint32](v.phone.host.config.Random)
-	}
-	s.isRedirected = s.isRedirected || isAway
+	g.successorCount++
+	s.serial, s.isRedirected = g.successorCount, s.isRedirected || isAway
 	v.requestRedirect(now, index)
 	return true
 }
@@ -129,6 +127,12 @@ func (v *portalConnections) refreshRedirects(now clock.Time) {
 	}
 }
 
+// deriveRedirectTag returns the same tag under every binding that names the delivery ID of s.
+func (v *portalConnections) deriveRedirectTag(s *succession) uint32 {
+	derived := (*crypt.Key)(v.phone.config.PrivateKey[:]).Derive("redirect tag", binary.BigEndian.AppendUint64(nil, s.delivery))
+	return binary.BigEndian.Uint32(derived[:])
+}
+
 func (v *portalConnections) getRedirectTimer(index int) clock.Time {
 	if s := v.findSuccession(index); s != nil && s.isRequesting {
 		return s.timer
@@ -147,19 +151,20 @@ func (v *portalConnections) advanceRedirect(now clock.Time, index int) {
 		return
 	}
 	// With this priority the frame keeps its route, which the spine needs for the reply.
-	via := path{attachmentIndex: index, tag: s.tag, priority: wire.PriorityAdmittedCall, flags: wire.FlagBestEffort.With(wire.FlagRetransmission, s.transmissionCount > 0)}
+	via := path{attachmentIndex: index, tag: v.deriveRedirectTag(s), priority: wire.PriorityAdmittedCall}
+	via.flags = wire.FlagBestEffort.With(wire.FlagRetransmission, s.transmissionCount > 0)
 	s.transmissionCount++
 	s.timer = now.Add(max(v.phone.host.drawInterval(timing.InCallSchedule, s.transmissionCount), v.estimate.getPathTimeout()))
 	// The frame names no other token, so only this attachment gets the reply.
-	envelope, uplink := wire.SpineEnvelope{Uplink: g.binding.uplink}, wire.NewRedirectRequest()
+	envelope, uplink := wire.SpineEnvelope{Uplink: g.binding.uplink}, wire.NewRedirectRequest(s.serial)
 	payload := g.binding.spineKey.Seal(envelope.Append(buffers[1][:0], wire.ClassInCall), crypt.Uplink, uplink.Append(buffers[0][:0], wire.ClassInCall))
 	v.sendFrame(now, via, &route{spineGroup: g.binding.spineGroup}, wire.ClassInCall, payload)
 }
 
 // handleRedirectReply adds the successor at index to the binding.
-func (v *portalConnections) handleRedirectReply(now clock.Time, index int, tag uint32) {
+func (v *portalConnections) handleRedirectReply(now clock.Time, index int, grant *wire.Refusal) {
 	s := v.findSuccession(index)
-	if s == nil || !s.isRequesting || s.tag != tag {
+	if s == nil || !s.isRequesting || *grant != wire.NewRedirectGrant(v.deriveRedirectTag(s), s.serial) {
 		return
 	}
 	wasReachable := v.isReachable()

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/vanterra/mist/internal/core/erasable"
+	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/wire"
@@ -20,11 +21,11 @@ type redirectTable struct {
 	rotationTime      clock.Time
 }
 
-// addRedirect reports false if the table is full, or has a redirect of that delivery ID with another tag.
+// addRedirect reports false if the table is full, or has a redirect of that delivery ID that it must keep.
 func (t *redirectTable) addRedirect(redirect wire.Redirect) bool {
 	delivery := redirect.GetSuccessor().GetDelivery()
 	existing, isKnown := t.findRedirect(delivery)
-	if isKnown && existing.GetTag() != redirect.GetTag() || !isKnown && t.countRedirects() >= maxRedirectCount {
+	if isKnown && !redirect.MayReplace(&existing) || !isKnown && t.countRedirects() >= maxRedirectCount {
 		return false
 	}
 	t.current.Set(delivery, redirect)
@@ -37,6 +38,11 @@ func (t *redirectTable) findRedirect(delivery uint64) (redirect wire.Redirect, i
 		redirect, isFound = t.previous.Lookup(delivery)
 	}
 	return redirect, isFound
+}
+
+func (t *redirectTable) containsRedirect(redirect wire.Redirect) bool {
+	existing, isFound := t.findRedirect(redirect.GetSuccessor().GetDelivery())
+	return isFound && existing == redirect
 }
 
 func (t *redirectTable) countRedirects() int { return t.current.Len() + t.previous.Len() }
@@ -52,10 +58,18 @@ func (t *redirectTable) advance(now clock.Time) clock.Time {
 }
 
 // recordRedirect adds the redirect that down grants, if any. It reports false if the phone must not get that reply.
-func (r *Relay) recordRedirect(down *wire.Down, successor wire.Token) bool {
+func (r *Relay) recordRedirect(frame *node.Frame, down *wire.Down, successor wire.Token) bool {
 	var reply wire.Refusal
-	isGrant := down.Flags.Has(wire.FlagRefusal) && reply.Parse(down.Payload) && reply.Reason == wire.ReasonRedirected
-	return !isGrant || r.redirects.addRedirect(wire.NewRedirect(successor, reply.Tag))
+	if !down.Flags.Has(wire.FlagRefusal) || !reply.Parse(down.Payload) || reply.Reason != wire.ReasonRedirected {
+		return true
+	}
+	redirect := wire.NewRedirect(successor, &reply)
+	isNew := !r.redirects.containsRedirect(redirect)
+	isAdded := r.redirects.addRedirect(redirect)
+	if isAdded && isNew {
+		r.shareRedirect(frame.Deadline, redirect)
+	}
+	return isAdded
 }
 
 // listTargets returns the tokens through which a frame may reach the phone of namedTokens. The first likelyCount are its successors and the

@@ -11,7 +11,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
-// A relay that starts copies the redirects of each sibling, so that a rolling restart loses none. It requests them by buckets,
+// A relay copies a sibling's redirects on each new link, so that it misses none after a restart, a pause or a partition. It requests them by buckets,
 // which are the values of a delivery ID's highest byte.
 
 const (
@@ -24,7 +24,8 @@ const (
 type redirectCopy struct {
 	sibling    topology.RouterID
 	nextBucket uint16
-	retryTime  clock.Time
+	// linkStartTime is that of the link on which the copy has started.
+	linkStartTime, retryTime clock.Time
 }
 
 func listRedirectCopies(view *topology.View) (copies []redirectCopy) {
@@ -39,7 +40,12 @@ func listRedirectCopies(view *topology.View) (copies []redirectCopy) {
 // requestRedirects needs no timer of its own, because the health reports run every second.
 func (r *Relay) requestRedirects(now clock.Time) {
 	for index := range r.redirectCopies {
-		if progress := &r.redirectCopies[index]; now >= progress.retryTime && r.Network.GetPeer(progress.sibling).Healthy {
+		progress := &r.redirectCopies[index]
+		link := r.Network.GetPeer(progress.sibling)
+		if link.Healthy && link.StartTime != progress.linkStartTime {
+			*progress = redirectCopy{sibling: progress.sibling, linkStartTime: link.StartTime}
+		}
+		if link.Healthy && progress.nextBucket < bucketCount && now >= progress.retryTime {
 			progress.retryTime = now.Add(timing.HealthInterval)
 			request := wire.Control{Kind: wire.ControlRedirectRequest, Bucket: progress.nextBucket}
 			r.Network.Send(progress.sibling, wire.ClassControl, progress.retryTime, request.Append(r.buffers.output[:0]))
@@ -66,20 +72,26 @@ func (r *Relay) sendRedirects(now clock.Time, sibling topology.RouterID, firstBu
 	r.Network.Send(sibling, wire.ClassControl, now.Add(timing.MaxFrameLifetime), reply.Append(nil))
 }
 
-// receiveRedirects keeps the relay's own entries, which are newer than its start.
-func (r *Relay) receiveRedirects(sibling topology.RouterID, reply *wire.Control) {
-	index := slices.IndexFunc(r.redirectCopies, func(progress redirectCopy) bool { return progress.sibling == sibling })
-	if index < 0 || reply.Bucket <= r.redirectCopies[index].nextBucket {
-		return
+// shareRedirect passes a new redirect to the siblings, of which the spine may not reach all.
+func (r *Relay) shareRedirect(deadline clock.Time, redirect wire.Redirect) {
+	notice := (&wire.Control{Kind: wire.ControlRedirects, Redirects: redirect[:]}).Append(r.buffers.output[:0])
+	for _, progress := range r.redirectCopies {
+		if r.Network.GetPeer(progress.sibling).Connected {
+			r.Network.Send(progress.sibling, wire.ClassControl, deadline, notice)
+		}
 	}
+}
+
+// receiveRedirects prolongs no entry, so that only a phone can keep one.
+func (r *Relay) receiveRedirects(sibling topology.RouterID, reply *wire.Control) {
 	for encoded := range slices.Chunk(reply.Redirects, wire.RedirectSize) {
-		redirect := wire.Redirect(encoded)
-		if _, isKnown := r.redirects.findRedirect(redirect.GetSuccessor().GetDelivery()); !isKnown {
+		if redirect := wire.Redirect(encoded); !r.redirects.containsRedirect(redirect) {
 			r.redirects.addRedirect(redirect)
 		}
 	}
-	r.redirectCopies[index] = redirectCopy{sibling: sibling, nextBucket: reply.Bucket}
-	if reply.Bucket >= bucketCount {
-		r.redirectCopies = slices.Delete(r.redirectCopies, index, index+1)
+	for index := range r.redirectCopies {
+		if progress := &r.redirectCopies[index]; progress.sibling == sibling && reply.Bucket > progress.nextBucket {
+			progress.nextBucket, progress.retryTime = reply.Bucket, 0
+		}
 	}
 }

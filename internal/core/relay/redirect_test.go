@@ -39,7 +39,9 @@ func sendDown(relay *Relay, network *nodetest.Network, down wire.Down, first, se
 	relay.keyring.SealForGeneration(0, down.Route, handle.KindRelay, append(first[:], second[:]...))
 	relay.HandleFrame(0, node.Frame{From: &spineRouter, Class: wire.ClassInCall, Payload: down.Append(nil, topology.Relay)})
 	for _, frame := range network.TakeSent() {
-		portals = append(portals, frame.To)
+		if frame.Class != wire.ClassControl {
+			portals = append(portals, frame.To)
+		}
 	}
 	return portals
 }
@@ -78,12 +80,12 @@ func TestStartingRelayCopiesAllRedirectsOfItsSibling(t *testing.T) {
 	source, sourceNetwork := newSibling(t, 0)
 	random := rand.New(rand.NewPCG(1, 2))
 	for range redirectCount {
-		source.redirects.addRedirect(wire.NewRedirect(wire.NewToken(secondPortal.ID, boot, random.Uint64()), 0))
+		source.redirects.addRedirect(wire.NewRedirect(wire.NewToken(secondPortal.ID, boot, random.Uint64()), &wire.Refusal{}))
 	}
-	source.redirects.addRedirect(wire.NewRedirect(firstToken, 0))
+	source.redirects.addRedirect(wire.NewRedirect(firstToken, &wire.Refusal{}))
 	target, targetNetwork := newSibling(t, 1)
-	target.redirects.addRedirect(wire.NewRedirect(movedToken, 0))
-	for requestCount := 0; len(target.redirectCopies) > 0; requestCount++ {
+	target.redirects.addRedirect(wire.NewRedirect(movedToken, new(wire.NewRedirectGrant(0, 1))))
+	for requestCount := 0; target.redirectCopies[0].nextBucket < bucketCount; requestCount++ {
 		require.Less(t, requestCount, 10)
 		target.requestRedirects(0)
 		source.HandleFrame(0, node.Frame{From: &relayRouters[1], Class: wire.ClassControl, Payload: targetNetwork.TakeOne(t).Payload})
@@ -100,7 +102,7 @@ func TestStartingRelayCopiesAllRedirectsOfItsSibling(t *testing.T) {
 func TestFullTableGrantsNoNewRedirect(t *testing.T) {
 	relay, network := newSibling(t, 0)
 	for delivery := range uint64(maxRedirectCount) {
-		relay.redirects.addRedirect(wire.NewRedirect(wire.NewToken(thirdPortal.ID, boot, delivery+1), 0))
+		relay.redirects.addRedirect(wire.NewRedirect(wire.NewToken(thirdPortal.ID, boot, delivery+1), &wire.Refusal{}))
 	}
 	reply := wire.Down{Flags: wire.FlagRefusal, Payload: redirectReply}
 	require.Empty(t, sendDown(relay, network, reply, movedToken, wire.Token{}))
@@ -108,15 +110,16 @@ func TestFullTableGrantsNoNewRedirect(t *testing.T) {
 }
 
 // The phone's other portal knows the delivery ID.
-func TestRedirectIsReplacedOnlyWithItsTag(t *testing.T) {
+func TestRedirectIsReplacedOnlyWithItsTagAndNoEarlierSerialNumber(t *testing.T) {
 	relay, network := newSibling(t, 0)
-	request := func(portal topology.RouterID, tag uint32) (isGranted bool) {
-		reply := wire.Down{Flags: wire.FlagRefusal, Payload: (&wire.Refusal{Reason: wire.ReasonRedirected, Tag: tag}).Append(nil)}
+	request := func(portal topology.RouterID, tag uint32, serial uint8) (isGranted bool) {
+		reply := wire.Down{Flags: wire.FlagRefusal, Payload: new(wire.NewRedirectGrant(tag, serial)).Append(nil)}
 		return len(sendDown(relay, network, reply, wire.NewToken(portal, boot, firstToken.GetDelivery()), wire.Token{})) > 0
 	}
-	require.True(t, request(thirdPortal.ID, 1))
-	require.False(t, request(secondPortal.ID, 2))
+	require.True(t, request(thirdPortal.ID, 1, 255))
+	require.False(t, request(secondPortal.ID, 2, 0))
+	require.False(t, request(secondPortal.ID, 1, 254))
 	require.Equal(t, []topology.RouterID{thirdPortal.ID}, sendDown(relay, network, wire.Down{}, firstToken, secondToken))
-	require.True(t, request(secondPortal.ID, 1))
+	require.True(t, request(secondPortal.ID, 1, 0))
 	require.Equal(t, []topology.RouterID{secondPortal.ID}, sendDown(relay, network, wire.Down{}, firstToken, wire.Token{}))
 }

@@ -22,7 +22,7 @@ type Relay struct {
 	readiness node.Readiness
 	buffers   buffers
 	redirects redirectTable
-	// redirectCopies lists the siblings whose redirects the relay has yet to copy.
+	// redirectCopies has an element for each sibling.
 	redirectCopies []redirectCopy
 	health         health.Monitor
 	homeReports    health.HomeReports
@@ -59,14 +59,14 @@ type buffers struct {
 
 // New returns a relay core. The driver may reload keyring between calls.
 func New(environment node.Environment, view *topology.View, keyring *handle.Keyring) *Relay {
-	relay := &Relay{Environment: environment, keyring: keyring, redirectCopies: listRedirectCopies(view)}
+	relay := &Relay{Environment: environment, keyring: keyring}
 	relay.SetView(0, view)
 	return relay
 }
 
 // SetView implements node.Core.
 func (r *Relay) SetView(_ clock.Time, view *topology.View) {
-	r.view = view
+	r.view, r.redirectCopies = view, listRedirectCopies(view)
 	r.homeDelays.setView(view)
 	r.uplinkGates = admission.NewUplinkGates(r.Network, view)
 }
@@ -174,7 +174,7 @@ func (r *Relay) forwardDown(frame *node.Frame, down *wire.Down) {
 		r.Metrics.CountDrop("invalid_relay_handle")
 		return
 	}
-	if !r.recordRedirect(down, wire.Token(tokens)) {
+	if !r.recordRedirect(frame, down, wire.Token(tokens)) {
 		r.Metrics.CountDrop("redirect_refused")
 		return
 	}

@@ -9,9 +9,9 @@ import (
 
 // grantRedirect tells every relay of the region of frame that a member holds the attachment from which it came. The frame's uplink
 // handle proves that, because only the reply to a committed registration has one. No lighthouse learns of it.
-func (s *Spine) grantRedirect(now clock.Time, frame *node.Frame, up *wire.Up) {
+func (s *Spine) grantRedirect(now clock.Time, frame *node.Frame, up *wire.Up, serial uint8) {
 	s.Metrics.GetEventCounter("redirect_granted").Inc()
-	reply := wire.Refusal{Reason: wire.ReasonRedirected, Tag: up.Tag}
+	reply := wire.NewRedirectGrant(up.Tag, serial)
 	down := wire.Down{
 		Flags: wire.FlagRefusal | wire.FlagRegistered | wire.FlagBestEffort, Delay: s.getRegionDelay(now, frame.From.Group),
 		Route: up.Route, Payload: reply.Append(s.buffers.refusal[:0]),

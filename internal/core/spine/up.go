@@ -53,9 +53,9 @@ func (s *Spine) forwardUp(now clock.Time, frame *node.Frame, up *wire.Up, envelo
 		return
 	}
 
-	if frame.Class == wire.ClassInCall && uplink.IsRedirectRequest() {
+	if serial, isRedirect := uplink.FindRedirectSerial(); isRedirect && frame.Class == wire.ClassInCall {
 		if !up.OmitsRoute {
-			s.grantRedirect(now, frame, up)
+			s.grantRedirect(now, frame, up, serial)
 		}
 		return
 	}

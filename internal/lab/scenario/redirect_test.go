@@ -195,3 +195,45 @@ func TestRedirectAppliesToARestoredBinding(t *testing.T) {
 	named.CutPower()
 	requireRing(t, network, caller, callee)
 }
+
+// The resumed portal still has its boot ID, so a relay with an outdated table would send it every first transmission.
+func TestRelayThatHasMissedARedirectLearnsItFromASibling(t *testing.T) {
+	t.Parallel()
+	for name, isolate := range map[string]func(*simnet.Network, *simnet.Router) (heal func()){
+		"pause": func(_ *simnet.Network, relay *simnet.Router) func() { relay.Pause(); return relay.Resume },
+		"no spine": func(network *simnet.Network, relay *simnet.Router) func() {
+			return network.Separate(simnet.ToNodes(relay), simnet.ToNodes(network.GetLevel(topology.Spine)...)).Heal
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network, _, callee, _ := startRedirectedPhone(t)
+			caller, successor, relays := network.AddPhone("caller"), callee.GetPortals()[0], network.GetLevel(topology.Relay)
+			heal := isolate(network, relays[0])
+			successor.Pause()
+			network.WaitUntil(hasReplaced(callee, successor))
+			network.Run(timing.MaxFrameLifetime)
+			heal()
+			successor.Resume()
+			network.Run(timing.LinkQuarantineTime)
+			applyToAll(relays[1:], (*simnet.Router).Crash)
+			network.Register(caller)
+			network.Run(timing.NoticePeriod)
+			call := caller.Call(callee)
+			require.True(t, network.RunUntil(call.HasRung, timing.InviteSchedule[0]/2), "the first transmission did not ring")
+		})
+	}
+}
+
+func TestRedirectFollowsARegistrationThatNamesTheSuccessor(t *testing.T) {
+	t.Parallel()
+	network, _, callee, named := startRedirectedPhone(t)
+	named.CutPower()
+	network.WaitUntil(hasReplaced(callee, named))
+	network.Run(timing.MaxFrameLifetime)
+	version, successor := callee.Version, callee.GetPortals()[0]
+	successor.CutPower()
+	network.WaitUntil(hasReplaced(callee, successor))
+	network.Run(timing.MaxFrameLifetime)
+	require.Equal(t, version, callee.Version)
+}

@@ -25,7 +25,7 @@ const (
 	ControlLostPortals
 	// ControlRedirectRequest asks a sibling relay for its redirects.
 	ControlRedirectRequest
-	// ControlRedirects answers that request.
+	// ControlRedirects answers that request. With the Bucket zero it announces a new redirect.
 	ControlRedirects
 )
 
