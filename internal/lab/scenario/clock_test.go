@@ -189,12 +189,15 @@ func TestStoppedPortalClockDoesNotExtendACallersDeadline(t *testing.T) {
 			}
 			held := network.Hold(isInvite, simnet.AtHop(simnet.PhoneToPortal))
 			startCall(t, alice, bob, simnet.CallOptions{Timeout: 100 * time.Millisecond})
-			network.Run(stopDuration)
 			require.True(t, held.HasMatched())
+			held.Remove()
+			cancels := network.Drop(isInvite, simnet.From(alice)) // One that overtook the invite would prevent the claim.
+			network.Run(stopDuration)
 
 			held.Release()
 			network.Run(timing.LinkQuarantineTime)
 			require.Zero(t, bob.ClaimCount, "the stale invite was accepted")
+			cancels.Remove()
 			requireRing(t, network, alice, bob)
 		})
 	}
