@@ -111,9 +111,9 @@ func TestCallsRingInTimeAcrossTheFaultsOfACrisis(t *testing.T) {
 	t.Parallel()
 	shorttest.SkipUnlessSelected(t)
 	for name, setting := range map[string]crisisCase{
-		"site/sleeping":        {listNearestSite, true, true, 0.01},
-		"site/awake-callee":    {listNearestSite, true, false, 0.025},
-		"site/awake":           {listNearestSite, false, false, 0.01},
+		"site/sleeping":        {listNearestSite, true, true, 0.005},
+		"site/awake-callee":    {listNearestSite, true, false, 0.02},
+		"site/awake":           {listNearestSite, false, false, 0.005},
 		"portals/awake-caller": {listSixPortals, false, true, 0.035},
 		"portals/sleeping":     {listSixPortals, true, true, 0.035},
 	} {

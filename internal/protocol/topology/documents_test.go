@@ -94,7 +94,12 @@ func FuzzDocuments(f *testing.F) {
 		if signed, err := signer.signDocument(directoryLabel, cbor.RawMessage(input)); err == nil {
 			if directory, err := VerifyDirectory(signed, authorities); err == nil {
 				require.Len(t, directory.Slots, SlotCount)
-				require.NoError(t, validateAuthorities(directory.NewBootstrap([]RouterID{1}).Authorities))
+				for _, region := range directory.Regions {
+					for _, portal := range region.Portals {
+						require.NoError(t, directory.NewBootstrap([]RouterID{portal.ID}).validate())
+					}
+				}
+				require.NoError(t, validateAuthorities(directory.Authorities))
 			}
 		}
 	})
