@@ -178,3 +178,33 @@ This was listed as a limit: a call to a phone that is off was said to end as `ti
 11 s from the *latest* receipt, and refreshes every 3 s, so the attempt ends as `busy` with `unavailable`, like one that starts a second later (`TestCallerGetsBusyIfTheCalleesGroupFailsBeforeTheRecordCommits`). If the group returns
 before that, it asks for the whole invite and commits the record (`TestCallIsReportedIfTheCalleesGroupRestartsBeforeTheRecordCommits`). A caller that cancels or times out within the 11 s leaves no record, with or without the receipt, which no
 application sees. The entry was removed, and the product did not change.
+
+## Third review
+
+A reviewer (a model) who had written none of the code read the designs since a1934f90. A verdict rests on reading the code, unless it names a test.
+
+### Stops without a witness
+
+The claim stands as stated, but it covers only a woken callee whose wall clock is ignored. The callee of all three tests is awake.
+
+| Case | What the argument misses |
+| --- | --- |
+| An awake callee, and all routers stop | That phone is a witness: `handleKeepaliveReply` finds the stop of its portal's clock, and today only replaces the attachment. The objection to its report does not apply, because it can act alone. It could ask the caller before it rings, for as long as the stop has lasted. No other call would take longer. |
+| A woken callee whose clock agreed with the portals' at its last visit | The portal's answer to its first packet shows a wall clock that is behind by the stop. It could then ask too. That needs no time of the caller, so the objection of a fingerprint does not apply. |
+| A rebooted or first neighbor | The table above says that a quarantine closes these two tests. It was rejected for its delay, and not as impossible. |
+
+What remains is a woken callee, and a host that corrects its wall clock before the frame passes. The rest has untried ideas, so by this page's rule the entry is an open bug again. None was built.
+
+The explorer's exemption matches the stated assumption. It covers every router during such a stop, and not only the frames that have passed a stopped one. `late-ring` still judges each ring.
+
+### Other arguments and designs
+
+| Argument | Verdict |
+| --- | --- |
+| A group that fails between the receipt and the record loses no call. | It stands. |
+| A phone must register if both named portals stay down. | It stands for this design. The fourth option of [redirects](redirects.md#options) would close it, and it needs two failures at one level. |
+| A stated delivery ID costs only first transmissions. | **Refuted.** A portal's dump has each address with its delivery ID. Whoever later attached with that ID got the invites of that phone, and so linked its identity to the address without a running router (`TestDeliveryIDFromADumpAttractsNoInvite`). |
+| Only a current member can have an attachment marked as registered while all groups run. | **Refuted.** A spine grants a redirect for any uplink handle, and knows no revocation. It is listed in the known issues. |
+| A referral does not identify its operator. | **Incomplete.** Its box is not bound to the blinded key, so a caller can send an ordinary invite in it, and test whether a suspected address answers. |
+| A withheld caller stays withheld at a hotline. | **Incomplete.** The caller's choice among a referral's routes depends on its home and its group, and the referrer chooses those routes. |
+| The directory's key, the member pass, a refresh in place of an invite, held claims, provisional refreshes and frames without a route cause no stale ring, and leave no new trace after 10 s. | They stand. The flag of a duplicated confirmation or claim shows a lighthouse and the peer one more class of link. |

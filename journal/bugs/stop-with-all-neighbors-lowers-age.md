@@ -29,7 +29,7 @@
   the stop and with a later call, so no rule at a router can help. The callee would have to ask the caller before every ring, and a
   [round trip before each ring](stopped-phone-clock.md) has failed. By reasoning, a receiver also misses the earlier of two stops of a neighbor that both fall within its own.
 - **Failed attempt.** The caller sent keepalives 500 ms after each invite, so that it would notice the stop and end its attachment. The delayed invite still rang.
-- **Now a limit,** by [this argument](../known-issues-review.md#stops-without-a-witness).
+- **Listed as a limit** by [this argument](../known-issues-review.md#stops-without-a-witness), and as an open bug again after [its review](../known-issues-review.md#third-review).
 - **Tests.** `TestStopOfAPortalWithAllRelaysDoesNotExtendACallersDeadline`, `TestStopOfALighthouseWithAllNeighborsRaisesTheAgeOfAHeldInvite`,
   `TestStopRaisesTheAgeOfAnInviteThatWasInFlight`, `TestStopOfTheSpinesAloneDoesNotExpireAHeldInvite`, `TestOneNeighborCausesOneStopNoticePerInterval`,
   `TestStopThatOnlyPortalsShowRaisesTheAgeOfAHeldInvite`, `TestStopThatOnlyLighthousesShowDoesNotExtendACallersDeadline`, `TestStopIsForwardedOncePerIntervalIfTwoIndependentNeighborsAgree`.
