@@ -18,6 +18,9 @@ func (v *portalConnections) getReceiveTime() clock.Time {
 // needsHeartbeats reports whether the call sends nothing by which it would learn that the peer has ended it.
 func (c *call) needsHeartbeats() bool { return c.isProbing() && !c.isSuppressed }
 
+// needsOutageProbe is false for a call whose next check draws its end anyway. Its peer could not answer all its calls at once.
+func (c *call) needsOutageProbe() bool { return c.needsHeartbeats() && c.checkInterval == 0 }
+
 func (c *call) getHeartbeatTimer() clock.Time {
 	if !c.needsHeartbeats() {
 		return clock.Never
@@ -76,9 +79,10 @@ func (a *attachment) mayFollowLoss(now clock.Time, incoming *access.Incoming, re
 
 // expediteTransmissions makes each call send the invite, PROBE or closing message that an outage may have made necessary.
 func (t *callTable) expediteTransmissions(now clock.Time) {
+	var pacer probePacer
 	for _, c := range t.entries {
-		if c.needsHeartbeats() {
-			c.timer = min(c.timer, now)
+		if c.needsOutageProbe() {
+			c.timer = min(c.timer, now.Add(pacer.takeDelay(c)))
 		}
 	}
 	t.expediteRequests(now)
@@ -99,9 +103,10 @@ func (t *callTable) expediteRequests(now clock.Time) {
 
 // probeQuietCalls starts a probe in each call that has been quiet for long enough to have lost all repetitions of its end.
 func (t *callTable) probeQuietCalls(now clock.Time) {
+	var pacer probePacer
 	for _, c := range t.entries {
-		if c.needsHeartbeats() && c.transmissionCount == 0 && now.Sub(c.receiveTime) >= timing.ClosingPeriod {
-			c.timer = min(c.timer, now)
+		if c.needsOutageProbe() && c.transmissionCount == 0 && now.Sub(c.receiveTime) >= timing.ClosingPeriod {
+			c.timer = min(c.timer, now.Add(pacer.takeDelay(c)))
 		}
 	}
 }

@@ -61,6 +61,20 @@ func (c *call) isProbing() bool {
 	return c.state == stateRingback || c.state == stateRinging || c.state == stateConnected && !c.update.isUnconfirmed()
 }
 
+// maxProbeBurst is a fifth of the in-call frames that a phone may send in timing.QuotaWindow.
+const maxProbeBurst = 60
+
+// probePacer spreads the probes that one event causes in a phone with very many calls, so that its other messages fit the quota.
+type probePacer struct{ count int }
+
+func (p *probePacer) takeDelay(c *call) time.Duration {
+	if c.state != stateConnected || !c.isProbing() {
+		return 0
+	}
+	p.count++
+	return time.Duration(max(p.count-maxProbeBurst, 0)) * timing.PacedProbeInterval
+}
+
 // getProbeInterval is short enough for the peer to hold a handle of the current key epoch, even if
 // some probes are lost.
 func (c *call) getProbeInterval() time.Duration {

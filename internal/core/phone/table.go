@@ -189,9 +189,12 @@ func (t *callTable) resumeCalls(now clock.Time) {
 	if t.inboxRequest != nil {
 		t.inboxRequest.retransmitter = retransmitter{timer: now}
 	}
+	var pacer probePacer
 	for _, c := range t.entries {
 		c.extendReceiptTimeout(now)
-		if c.isActive() && now < c.deadline {
+		if delay := pacer.takeDelay(c); delay > 0 {
+			c.retransmitter = retransmitter{timer: now.Add(delay)}
+		} else if c.isActive() && now < c.deadline {
 			c.restartTransmission(now)
 		}
 	}

@@ -13,6 +13,8 @@ const (
 	QueueAbsenceTimeout = 5 * time.Minute
 	// QueueJoinInterval paces new and returning callers. Each costs the hotline two or three frames.
 	QueueJoinInterval = 50 * time.Millisecond
+	// PacedProbeInterval separates the probes of all calls after a roam or an outage, beyond a first burst.
+	PacedProbeInterval = 25 * time.Millisecond
 	// QueueRetryInterval separates the failed attempts of a caller or an operator to reach its hotline.
 	QueueRetryInterval = 2 * time.Second
 	// HotlineRequestTimeout is the timeout of each such attempt.
