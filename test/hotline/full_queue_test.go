@@ -62,6 +62,13 @@ func (f *fixture) logInMany(name string, count int) []localphonetest.Member {
 		members[index] = localphonetest.Member{Phone: localphonetest.StartPhone(f.tb, profile, client.Options{}), Profile: profile}
 		logins.Go(func() error { return members[index].Login(f.tb.Context()) })
 	}
+	f.tb.Cleanup(func() { // Each phone may wait seconds for the hotline, which has stopped.
+		var closures errgroup.Group
+		for _, member := range members {
+			closures.Go(member.Close)
+		}
+		require.NoError(f.tb, closures.Wait())
+	})
 	require.NoError(f.tb, logins.Wait())
 	return members
 }
@@ -131,13 +138,7 @@ func BenchmarkFullQueue(b *testing.B) {
 	runPhase("filling", func() {
 		for index, caller := range callers {
 			call := f.dial(caller, fmt.Sprint(index), client.DialOptions{})
-			if status, changed := call.GetQueueStatus(); status.State == "" {
-				select {
-				case <-changed:
-				case <-call.Decided():
-				}
-			}
-			if call.GetResult().Reason == client.ReasonQueueFull {
+			if waitForFirstStatus(call); call.GetResult().Reason == client.ReasonQueueFull {
 				isFull = true
 				break
 			}
