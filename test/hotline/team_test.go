@@ -18,6 +18,7 @@ import (
 	"github.com/vanterra/mist/client"
 	"github.com/vanterra/mist/internal/app/hotline"
 	"github.com/vanterra/mist/internal/lab/cluster"
+	labworkload "github.com/vanterra/mist/internal/lab/workload"
 	"github.com/vanterra/mist/internal/testutil/clustertest"
 	"github.com/vanterra/mist/internal/testutil/localphonetest"
 )
@@ -181,6 +182,16 @@ func TestEveryCallerConnectsOnceAndInOrder(t *testing.T) {
 			require.Empty(t, w.run(startFixture(t, cluster.Options{})).violations)
 		})
 	}
+}
+
+// BenchmarkWideAreaRing has the links of workloads/field-wan.toml.
+func BenchmarkWideAreaRing(b *testing.B) {
+	links, err := labworkload.Load("../../workloads/field-wan.toml")
+	require.NoError(b, err)
+	w := workload{callerCount: 60, operatorCount: 10, callDuration: 20 * time.Second, startInterval: time.Second, fault: faultNone}
+	result := w.run(newFixture(b, clustertest.Start(b, cluster.Options{Topology: "small", Backbone: links.Backbone})))
+	require.Empty(b, result.violations)
+	b.ReportMetric(result.maxRingDelay.Seconds(), "max-ring-s")
 }
 
 // BenchmarkTeam takes 17 minutes for each fault.

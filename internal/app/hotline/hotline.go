@@ -23,8 +23,9 @@ import (
 const (
 	// spareCallCount is the room for the calls of operators, callbacks, standbys and refused callers.
 	spareCallCount = 1024
-	// joinBurst is the number of callers that may arrive at once.
-	joinBurst = 40
+	// joinBurst is the number of callers that are answered at once. Up to maxUnansweredJoins more take their positions, and
+	// wait for their answers. The claims of all and the answers of 3 s then fit the phone's quota.
+	joinBurst, maxUnansweredJoins = 20, 180
 )
 
 // Config configures one instance of a hotline.
@@ -68,6 +69,8 @@ type Hotline struct {
 	// operators is sorted. Neither they nor lastStandby wait for joinPacer.
 	operators   atomic.Pointer[[]string]
 	lastStandby atomic.Pointer[client.Address]
+	// standbyClosure holds the goroutine that releases Config.StandbyProfile.
+	standbyClosure sync.WaitGroup
 
 	// mutex guards the fields below. It is never held during a call of the SDK.
 	mutex sync.Mutex
@@ -123,7 +126,7 @@ func (h *Hotline) SetOperators(addresses []string) {
 	}
 }
 
-// screenCall defers the callers beyond the pace at which the phone's quota lets it answer. They repeat their invites.
+// screenCall defers the callers for whose claims the phone's quota has no room. They repeat their invites.
 func (h *Hotline) screenCall(caller client.Peer) client.Verdict {
 	_, isOperator := slices.BinarySearch(*h.operators.Load(), caller.Address.String())
 	if standby := h.lastStandby.Load(); isOperator || standby != nil && *standby == caller.Address {
@@ -134,7 +137,7 @@ func (h *Hotline) screenCall(caller client.Peer) client.Verdict {
 		return client.VerdictReject
 	case !caller.IsWithheld && book.IsBlocked(caller.Address):
 		return client.VerdictIgnore
-	case h.joinPacer.Tokens() < 1:
+	case h.joinPacer.Tokens() < -maxUnansweredJoins:
 		return client.VerdictDefer
 	default:
 		return client.VerdictRing

@@ -75,14 +75,15 @@ func (t *term) handleCall(call *client.Call) {
 	}
 	description, verdict := call.GetPeerDescription(), hotline.VerdictRefused
 	request := hotline.Parse(description)
+	var answerDelay time.Duration
 	if request.Kind != hotline.KindReport {
-		t.joinPacer.Reserve()
+		answerDelay = t.joinPacer.Reserve().Delay()
 	}
 	switch {
 	case call.GetEndReason() != "":
 		return
 	case !hotline.IsMessage(description) || request.Kind == hotline.KindRejoin:
-		t.startSession(call, address, t.keys.openTicket(request.Ticket))
+		t.startSession(call, address, t.keys.openTicket(request.Ticket), answerDelay)
 		return
 	case request.Kind == hotline.KindStandby && t.keys.isStandbyProof(request.Data, address):
 		t.goroutines.Go(func() { t.serveStandby(call) })

@@ -30,7 +30,7 @@ func (s *session) addEffect(effect queue.Effect) {
 	}
 }
 
-func (t *term) startSession(call *client.Call, address string, ticketKey hotline.Key) {
+func (t *term) startSession(call *client.Call, address string, ticketKey hotline.Key, answerDelay time.Duration) {
 	s := &session{call: call, effects: make(chan queue.Effect, maxPendingEffects), hasTicket: ticketKey != 0}
 	t.updateQueue(func(now time.Time) {
 		t.lastSessionID++
@@ -38,7 +38,7 @@ func (t *term) startSession(call *client.Call, address string, ticketKey hotline
 		t.queue.Join(now, s.id, address, ticketKey)
 	})
 	t.goroutines.Go(func() {
-		t.sendEffects(s)
+		t.sendEffects(s, answerDelay)
 		t.updateQueue(func(now time.Time) {
 			t.queue.Leave(now, s.id, s.hasCallerLeft())
 			delete(t.sessions, s.id)
@@ -59,9 +59,26 @@ func (s *session) hasCallerLeft() bool {
 	}
 }
 
+// takeFirstEffect returns the latest effect after delay. A referral does not wait.
+func (t *term) takeFirstEffect(s *session, delay time.Duration) queue.Effect {
+	effect := <-s.effects
+	for timeout := time.After(delay); effect.Kind != queue.EffectReferral; {
+		select {
+		case effect = <-s.effects:
+		case <-timeout:
+			return effect
+		case <-s.call.Done():
+			return effect
+		case <-t.ctx.Done():
+			return effect
+		}
+	}
+	return effect
+}
+
 // sendEffects returns after a verdict, or when the call or the term has ended.
-func (t *term) sendEffects(s *session) {
-	first := t.encodeEffect(s, <-s.effects)
+func (t *term) sendEffects(s *session, answerDelay time.Duration) {
+	first := t.encodeEffect(s, t.takeFirstEffect(s, answerDelay))
 	if t.answerCall(s.call, first); first.Kind == hotline.KindVerdict {
 		return
 	}

@@ -18,11 +18,13 @@ import (
 func (h *Hotline) standBy(ctx context.Context) error {
 	options := h.getPhoneOptions()
 	options.ScreenCall = func(client.Peer) client.Verdict { return client.VerdictIgnore }
+	h.standbyClosure.Wait()
 	phone, err := client.Start(h.config.StandbyProfile, options)
 	if err != nil {
 		return fmt.Errorf("--standby-profile: %w", err)
 	}
-	defer func() { go phone.Close() }() // The takeover must not wait for a hang-up to the failed instance.
+	// The takeover must not wait for a hang-up to the failed instance. The next Start reports a profile that has become unusable.
+	defer h.standbyClosure.Go(func() { _ = phone.Close() })
 	h.setRole(RoleStandby)
 	for {
 		if status, _ := phone.GetStatus(); status.State == client.StateOffline {

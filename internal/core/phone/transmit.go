@@ -48,7 +48,7 @@ func (c *call) transmit(now clock.Time) {
 	default:
 		c.sendRequest(now, visit.startTransmission(now, &c.retransmitter, usable, timing.InCallSchedule))
 		if c.isPeerSilent {
-			c.timer = max(c.timer, now.Add(min(timing.SilentProbeInterval, c.getProbeInterval())))
+			c.timer = max(c.timer, now.Add(min(max(timing.SilentProbeInterval, c.checkInterval), c.getProbeInterval())))
 		}
 	}
 	if c.outgoing != nil && c.outgoing.isLong() {

@@ -32,9 +32,8 @@ const (
 	ReferralConfirmationTimeout = 5 * time.Second
 	// OperatorRingPause separates a ring that did not connect from the operator's next one.
 	OperatorRingPause = 2 * time.Second
-	// OperatorRetryDelay follows a referral that did not ring, and doubles with each further one up to MaxOperatorRetryDelay.
-	OperatorRetryDelay    = 15 * time.Second
-	MaxOperatorRetryDelay = 4 * time.Minute
+	// OperatorRetryDelay follows a referral that did not ring, and doubles with each further one.
+	OperatorRetryDelay = 15 * time.Second
 	// OperatorDeclineMemory is how long an operator is not offered a caller whom it has declined.
 	OperatorDeclineMemory = 2 * time.Minute
 	// OperatorReportInterval is the period at which an awake operator repeats its state.

@@ -9,7 +9,8 @@ import (
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
-// unreachableMissCount is the number of consecutive referrals without a ring from which an operator no longer keeps the hotline open.
+// unreachableMissCount is the number of consecutive referrals without a ring from which an operator gets none, and no longer
+// keeps the hotline open, until its next report.
 const unreachableMissCount = 3
 
 // operator is a member on the hotline's list.
@@ -52,7 +53,7 @@ func (o *operator) getState(now time.Time) OperatorState {
 		return OperatorSignedOut
 	case o.Presence == hotline.PresencePaused:
 		return OperatorPaused
-	case now.Before(o.retryTime):
+	case now.Before(o.retryTime) || o.missCount >= unreachableMissCount:
 		return OperatorUnreachable
 	case now.Before(o.readyTime):
 		return OperatorBusy
@@ -75,7 +76,7 @@ func (o *operator) pauseAfterRing(now time.Time) {
 }
 
 func (o *operator) countMiss(now time.Time) {
-	o.retryTime = now.Add(min(timing.OperatorRetryDelay<<min(o.missCount, 8), timing.MaxOperatorRetryDelay))
+	o.retryTime = now.Add(timing.OperatorRetryDelay << o.missCount)
 	o.missCount++
 }
 
@@ -161,7 +162,7 @@ func (q *Queue) listFreeOperators(now time.Time) (free []*operator) {
 func (q *Queue) isOpen(now time.Time) bool {
 	for _, o := range q.operators {
 		switch {
-		case o.Presence == hotline.PresenceAvailable && (o.missCount < unreachableMissCount || !now.Before(o.retryTime)):
+		case o.Presence == hotline.PresenceAvailable && o.missCount < unreachableMissCount:
 			return true
 		case o.Presence == hotline.PresencePaused && (now.Before(o.busyTime) || now.Sub(o.idleTime) < timing.OperatorPauseLimit):
 			return true

@@ -97,9 +97,10 @@ func TestUnreachableOperatorClosesTheHotlineUntilItsNextReport(t *testing.T) {
 			referral = s.takeEffect(EffectReferral)
 		}
 	}
+	s.run(timing.HotlineClosingDelay - time.Second)
+	require.Empty(t, s.TakeEffects())
 	require.Equal(t, hotline.VerdictClosed, s.join(2, EffectVerdict).Verdict)
 	s.report("first", hotline.Report{Presence: hotline.PresenceAvailable})
-	s.run(timing.OperatorRingPause)
 	require.Equal(t, SessionID(1), s.takeEffect(EffectReferral).Session)
 }
 
