@@ -59,10 +59,13 @@ func (p *Phone) hangUpAll(timeout time.Duration) {
 			}
 		}
 		p.core.EndCalls(now, phone.ReasonPowerOff) // The user has neither declined nor cancelled the other calls.
+		p.handleEvents(now)
+		p.startClosingReport(now)
 		return nil
 	})
 	p.waitWhilePending(context.Background(), timeout, func(now clock.Time) bool {
-		return slices.ContainsFunc(calls, func(id phone.CallID) bool { return p.calls[id] != nil }) || p.isAwaitingAcknowledgment(now)
+		return slices.ContainsFunc(calls, func(id phone.CallID) bool { return p.calls[id] != nil }) || p.isAwaitingAcknowledgment(now) ||
+			p.hotline.operator.isReporting
 	})
 }
 

@@ -72,7 +72,7 @@ type operator struct {
 	refreshTime, retryTime clock.Time
 	reportID               phone.CallID
 	isReporting            bool
-	// isClosing is set from Close on. The hotline then gets the phone's state at its next login.
+	// isClosing is set from Close on. Only startClosingReport sends a report then.
 	isClosing bool
 	// err is why the hotline has refused the latest report.
 	err error
@@ -238,4 +238,21 @@ func (p *Phone) handleReportVerdict(now clock.Time, report hotline.Report, verdi
 	}
 	saved.IsConfirmed = report.Presence == presences[saved.State]
 	p.saveOperator(saved)
+}
+
+// startClosingReport follows the end of all calls. Unless a push can start the phone again, it tells the hotline to send no
+// caller. The saved state stays, and the next login reports it.
+func (p *Phone) startClosingReport(now clock.Time) {
+	saved, o := &p.store.state.Operator, &p.hotline.operator
+	report, _ := p.deriveReport()
+	if p.store.state.Suspension == nil {
+		report.Presence = hotline.PresenceSignedOut
+	}
+	if saved.Hotline.IsZero() || p.options.PreviewCall != nil || p.getState() != lifecycle.StateOnline || saved.IsConfirmed && report == o.confirmed {
+		return
+	}
+	_, err := p.startRequest(now, saved.Hotline, hotline.Message{Kind: hotline.KindReport, Report: report}, func(clock.Time, hotline.Verdict, error) {
+		o.isReporting = false
+	})
+	o.isReporting = err == nil
 }

@@ -142,6 +142,23 @@ func TestOnlyListedMembersSignIn(t *testing.T) {
 	require.Zero(t, server.Stop())
 }
 
+func TestOperatorWhoQuitsGetsNoCallUntilItStartsAgain(t *testing.T) {
+	f := startFixture(t, cluster.Options{})
+	operator, caller := f.addOperators(1)[0], f.logIn("Caller")
+	server := f.serve()
+	f.setState(client.OperatorAvailable, operator)
+	call := f.dial(caller, "offer", client.DialOptions{})
+	answerNext(t, operator, call, "offer")
+	require.NoError(t, operator.Close())
+	localphonetest.Receive(t, call.Done())
+	server.waitForStatus(func(s hotline.Status) bool { return s.Queue.OperatorCounts[queue.OperatorSignedOut] == 1 && !s.Queue.IsOpen })
+
+	operator.Phone = localphonetest.StartPhone(t, operator.Profile, client.Options{})
+	require.NoError(t, operator.Resume(localphonetest.NewContext(t)))
+	server.waitForStatus(func(s hotline.Status) bool { return s.Queue.IsOpen })
+	answerNext(t, operator, f.dial(caller, "offer", client.DialOptions{}), "offer")
+}
+
 func TestOperatorPausesAfterThreeUnansweredRings(t *testing.T) {
 	f := startFixture(t, cluster.Options{})
 	operator := f.addOperators(1)[0]
