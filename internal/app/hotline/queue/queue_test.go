@@ -202,3 +202,15 @@ func TestRepeatedCallbackRequestKeepsItsPosition(t *testing.T) {
 	s.report("first", hotline.Report{Presence: hotline.PresenceAvailable})
 	s.takeEffect(EffectCallback)
 }
+
+func TestAcceptedCallbackGetsItsOperatorAfterAFailureOfTheEarlierCall(t *testing.T) {
+	s := newScript(t, testConfig, "first")
+	referral := s.join(1, EffectReferral)
+	s.HandleResult(s.now, 1, referral.Serial, hotline.ResultNetworkFailure)
+	s.RequestCallback(s.now, "member", referral.Key)
+	s.Leave(s.now, 1, true)
+	s.run(timing.HotlineTick)
+	s.HandleCallbackResult(s.now, s.takeEffect(EffectCallback).Key, CallbackAccepted)
+	s.Join(s.now, 2, "member", 0)
+	require.Equal(t, referral.Key, s.takeEffect(EffectReferral).Key)
+}

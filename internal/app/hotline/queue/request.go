@@ -98,7 +98,7 @@ func (q *Queue) dismissCaller(r *request, verdict hotline.Verdict) {
 
 func (q *Queue) detachSession(r *request) {
 	delete(q.sessions, r.session)
-	r.session, r.isSilent, r.referralSerial, r.referralOperator = 0, false, 0, nil
+	r.session, r.isSilent, r.referralSerial, r.referralOperator, r.nextReferralTime = 0, false, 0, nil, time.Time{}
 }
 
 // Join adds the caller of session, whose first effect it causes. address is empty if the caller withholds it. ticketKey is that of
