@@ -28,10 +28,16 @@ type modelCaller struct {
 	// referral is set until the caller has reported its result.
 	referral *Effect
 	isSilent bool
-	// hasFailed excuses a later caller's referral, because this one may be avoiding that operator.
-	hasFailed bool
+	// retryTime follows a failure of the network.
+	retryTime time.Time
 	// holdTime is until when the caller's absence after a restart must hold back those behind it.
 	holdTime time.Time
+}
+
+// pairing is a request and an operator.
+type pairing struct {
+	key     hotline.Key
+	address string
 }
 
 // model is the phones and the storage around a Queue. It checks each effect.
@@ -46,6 +52,8 @@ type model struct {
 	// referralTimes holds the time of each operator's referral that nothing has released.
 	referralTimes map[string]time.Time
 	lastSerials   map[string]uint64
+	// declineTimes holds when an operator last declined a request, or was unreachable for it.
+	declineTimes map[pairing]time.Time
 	// owedCallbacks holds the members with an acknowledged request, and ringingCallbacks the effects without a result.
 	owedCallbacks    map[string]bool
 	callbackCounts   map[string]int
@@ -107,7 +115,8 @@ func (m *model) checkReferral(caller *modelCaller, effect Effect) {
 	require.Greater(m, effect.Serial, m.lastSerials[effect.Address])
 	require.GreaterOrEqual(m, m.now.Sub(m.referralTimes[effect.Address]), timing.ReferralConfirmationTimeout, "an operator has one caller at a time")
 	for _, other := range m.callers {
-		isReady := other.session != 0 && other.referral == nil && !other.isSilent && !other.hasFailed
+		isReady := other.session != 0 && other.referral == nil && !other.isSilent && !m.now.Before(other.retryTime) &&
+			m.now.Sub(m.declineTimes[pairing{other.key, effect.Address}]) >= timing.OperatorDeclineMemory
 		require.False(m, other.key != 0 && other.key < caller.key && (isReady || m.now.Before(other.holdTime)), "an earlier caller is passed over")
 	}
 	caller.referral, m.referralTimes[effect.Address], m.lastSerials[effect.Address] = &effect, m.now, effect.Serial
@@ -215,10 +224,16 @@ func (m *model) listActions() map[string]func(*rapid.T) {
 		"fail": func(t *rapid.T) {
 			caller := drawElement(m, m.callers, hasReferral)
 			referral := caller.referral
-			if caller.referral, caller.hasFailed = nil, true; referral.Serial == m.lastSerials[referral.Address] {
+			if caller.referral = nil; referral.Serial == m.lastSerials[referral.Address] {
 				delete(m.referralTimes, referral.Address)
 			}
-			m.HandleResult(m.now, caller.session, referral.Serial, hotline.Result(rapid.IntRange(0, 5).Draw(t, "result")))
+			result := hotline.Result(rapid.IntRange(0, 5).Draw(t, "result"))
+			if result >= hotline.ResultNetworkFailure {
+				caller.retryTime = m.now.Add(timing.QueueRetryInterval)
+			} else if result == hotline.ResultDeclined || result == hotline.ResultUnreachable {
+				m.declineTimes[pairing{referral.Key, referral.Address}] = m.now
+			}
+			m.HandleResult(m.now, caller.session, referral.Serial, result)
 		},
 		"connect": func(*rapid.T) { m.connect(drawElement(m, m.callers, hasReferral)) },
 		"report": func(t *rapid.T) {
@@ -286,7 +301,7 @@ func TestQueueKeepsItsInvariantsAndServesEveryRequest(t *testing.T) {
 		m := &model{
 			T: t, Queue: New(testStartTime, testConfig, NewTable(), testOperators, new(Counters)), now: testStartTime,
 			reports: map[string]hotline.Report{}, referralTimes: map[string]time.Time{}, lastSerials: map[string]uint64{},
-			owedCallbacks: map[string]bool{}, callbackCounts: map[string]int{},
+			owedCallbacks: map[string]bool{}, callbackCounts: map[string]int{}, declineTimes: map[pairing]time.Time{},
 		}
 		m.sendReport(testOperators[0], func(r *hotline.Report) { r.Presence = hotline.PresenceAvailable })
 		for range 3 {
