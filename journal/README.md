@@ -96,6 +96,7 @@ describes the code of its time, so its package paths and figures may be outdated
 - [One owner writes a profile](profile-owner.md)
 - [Missed calls at a softphone](sip-missed-calls.md)
 - [A phone in the browser](web-phone.md)
+- [A hotline: referrals, tickets and a standby](hotline.md)
 
 ## Replication
 

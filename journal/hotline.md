@@ -43,6 +43,12 @@ The price is that a modified caller sees the operator's group and home. Always r
 The check is the one-way record that a ringing call already uses. The lighthouse answers it with `gone`, so it costs the hotline's quota nothing. A first draft let callers dial again when the hotline
 fell silent. By calculation that is 200 invite frames a second at a dead hotline, so callers now wait for `gone`.
 
+Two guesses about the quota were wrong.
+
+- The steady rate was within it, but a pause of the hotline for 15 s made its phone roam and probe 2,000 calls at once. The portals dropped 3,331 frames. Probes after a roam or an outage are now spread.
+- Callers beyond 20 a second were first deferred, so that their phones retransmitted. That ordered a burst by its retransmissions: of 200 callers who dialed 10 ms apart, one was 94 positions off. They now
+  join at their ring, which costs one frame, and only the answers are paced. The same run then had at most 4, and one with 1 ms between callers 27 in place of 78 (single runs on a loaded machine).
+
 ## Order after a crash
 
 A signed ticket alone lets a modified caller return to the head for an hour, and does not tell a new process who is missing. A stored list alone loses the callers of the last write, and everything at an
@@ -67,9 +73,20 @@ A withheld caller cannot ask for one. A blinded address of the caller would allo
 
 Two instances have no quorum, so each may run alone. Their tables therefore merge by a maximum, in which a callback outranks a departure. A callback may then be late, or made twice, but is not lost.
 
+The maximum has a trap: an isolated instance also writes. The first version counted its callers as gone after 5 minutes of silence, and used up its callbacks' attempts, and both would have outranked the
+standby's records. Absence now counts only while somebody reaches the hotline, and an attempt only if the phone was online.
+
 A timeout alone is no evidence: the standby's own outage gives one too, and its pending login would displace a healthy instance at the repair. It therefore needs a refusal of `Resume` just before and after.
 
 The state is one record of the profile, written whole. bbolt would write less, but the profile brings encryption and wiping, and a full queue is only 30 KB.
+
+## Tests
+
+The property test catches each of eight defects that were planted in the queue, such as a reversed order or a missing hold after a restart. It found one real bug, an accepted callback that lost its operator to a delay of the earlier call.
+
+A first `Suspend` waited for the operator's report before it started, so a later `Resume` could overtake it. Reports are now auxiliary calls, for which the suspension itself waits as it does for a hang-up.
+
+Nine runs of `BenchmarkTeam` at once, with 2,070 phone processes on two CPUs and one disk, starved and gave no result.
 
 ## Switches
 

@@ -151,7 +151,9 @@ func TestOperatorWhoQuitsGetsNoCallUntilItStartsAgain(t *testing.T) {
 	answerNext(t, operator, call, "offer")
 	require.NoError(t, operator.Close())
 	localphonetest.Receive(t, call.Done())
-	server.waitForStatus(func(s hotline.Status) bool { return s.Queue.OperatorCounts[queue.OperatorSignedOut] == 1 && !s.Queue.IsOpen })
+	server.waitForStatus(func(s hotline.Status) bool {
+		return s.Queue.OperatorCounts[queue.OperatorSignedOut] == 1 && !s.Queue.IsOpen
+	})
 
 	operator.Phone = localphonetest.StartPhone(t, operator.Profile, client.Options{})
 	require.NoError(t, operator.Resume(localphonetest.NewContext(t)))
