@@ -68,7 +68,7 @@ func skipIfShort(tb testing.TB) {
 
 func findSource(tb testing.TB) webphone.Source {
 	// The go command does not reuse a cached result after a change of a file that the test has looked at.
-	for _, pattern := range []string{"web/[sl]*/*", "web/src/*/*", "client/web/src/*"} {
+	for _, pattern := range []string{"web/[sl]*/*", "web/src/*/*", "client/web/src/*", webphone.StartupFunctionsPath} {
 		paths, err := filepath.Glob(moduletest.GetPath(tb, pattern))
 		require.NoError(tb, err)
 		for _, path := range paths {

@@ -15,6 +15,7 @@ func TestTypeScriptHasEveryConstantOfTheSDK(t *testing.T) {
 	for _, test := range []struct{ goPath, pattern, typeScriptPath string }{
 		{"mobile/errors.go", `\tError\w+ += (".+")`, "web/src/errors.ts"},
 		{"../internal/protocol/location/access/endpoint.go", `WebSocketProtocol = (".+")`, "web/src/preconnect.ts"},
+		{"../internal/app/webphone/precompilation.go", `\t(precompilerCount = \d+)`, "web/src/module.ts"},
 		{"result.go", `(?:Reason|Outcome) += (".+")`, "web/src/types.ts"},
 	} {
 		goSource, err := fs.ReadFile(files, path.Join("client", test.goPath))

@@ -69,28 +69,46 @@ type toolchainOutput struct {
 	loader string
 }
 
-func (s Source) compileModule(ctx context.Context) (*toolchainOutput, error) {
+func (s Source) linkModule(ctx context.Context) (*wasmModule, error) {
 	directory, err := os.MkdirTemp("", "mist-wasm-")
 	if err != nil {
 		return nil, err
 	}
 	defer os.RemoveAll(directory)
 	path := filepath.Join(directory, "mist.wasm")
-	if _, err := s.runGo(ctx, "build", "-trimpath", "-ldflags=-s -w -buildid=", "-o", path, "./"+bindingsDirectory+"/internal/wasm"); err != nil {
-		return nil, err
-	}
-	root, err := s.runGo(ctx, "env", "GOROOT")
-	if err != nil {
+	if _, err := s.runGo(ctx, "build", "-trimpath", "-ldflags=-w -buildid=", "-o", path, "./"+bindingsDirectory+"/internal/wasm"); err != nil {
 		return nil, err
 	}
 	linked, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	module, moduleErr := mergeDataSegments(linked)
+	return parseModule(linked)
+}
+
+// ListFunctionNames maps the index of each function of the WebAssembly module to its name.
+func (s Source) ListFunctionNames(ctx context.Context) (map[uint64]string, error) {
+	module, err := s.linkModule(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return module.functionNames, nil
+}
+
+func (s Source) compileModule(ctx context.Context) (*toolchainOutput, error) {
+	module, err := s.linkModule(ctx)
+	if err != nil {
+		return nil, err
+	}
+	root, err := s.runGo(ctx, "env", "GOROOT")
+	if err != nil {
+		return nil, err
+	}
+	startupFunctions, listErr := fs.ReadFile(s.getFiles("."), StartupFunctionsPath)
+	moduleErr := errors.Join(listErr, module.mergeDataSegments(), module.addPrecompilers(strings.Fields(string(startupFunctions))))
 	loader, loaderErr := os.ReadFile(filepath.Join(root, "lib", "wasm", "wasm_exec.js"))
 	const notice = "/*! Includes wasm_exec.js: Copyright The Go Authors, under the license at https://go.dev/LICENSE */\n"
-	return &toolchainOutput{module, notice + string(loader)}, errors.Join(moduleErr, loaderErr)
+	return &toolchainOutput{module.encode(), notice + string(loader)}, errors.Join(moduleErr, loaderErr)
 }
 
 // bundle returns the script or style sheet that entryPath and its imports make. options supplies what differs between bundles.

@@ -1,4 +1,4 @@
-import { type Runtime, startInWorker } from "@vanterra/mist";
+import { precompileInWorkers, type Runtime, startInWorker } from "@vanterra/mist";
 
 const serviceWorkerPath = "service-worker.js";
 
@@ -18,6 +18,11 @@ let preloadedRuntime: Runtime | undefined;
 /** Starts the next runtime early, because that takes longer than everything else that the page does. */
 export function preloadRuntime(): void {
   preloadedRuntime = startRuntime();
+  if (module) precompileInWorkers(createWorker, module);
+}
+
+function createWorker(): Worker {
+  return new Worker(policy.createScriptURL(WORKER_PATH));
 }
 
 export function startRuntime(): Runtime {
@@ -25,7 +30,7 @@ export function startRuntime(): Runtime {
   module.catch(() => {
     module = preloadedRuntime = undefined; // The next runtime downloads it again.
   });
-  const runtime = preloadedRuntime ?? startInWorker(new Worker(policy.createScriptURL(WORKER_PATH)), module);
+  const runtime = preloadedRuntime ?? startInWorker(createWorker(), module);
   preloadedRuntime = undefined;
   return runtime;
 }
