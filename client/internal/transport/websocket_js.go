@@ -14,6 +14,8 @@ import (
 const (
 	// receiveQueueSize is the counterpart of a UDP socket's buffer, because the host cannot stop reading. Further packets are lost.
 	receiveQueueSize = 1024
+	// abandonedOpenTimeout replaces timing.WebSocketOpenTimeout for a connection that nobody waits for.
+	abandonedOpenTimeout = timing.SearchTimeout / 2
 	// Values of a WebSocket's readyState.
 	stateConnecting, stateOpen = 0, 1
 	// normalClosure is the only standard status that JavaScript accepts.
@@ -89,10 +91,10 @@ func (c *webSocketConnection) queuePacket(data js.Value) {
 	}
 }
 
-// waitUntilOpen lets an abandoned connection open before it closes it, because Chromium delays a page's next WebSockets by
-// seconds after many have failed.
+// waitUntilOpen lets a recent connection open before it abandons it, because Chromium delays a page's next WebSockets by seconds
+// after many have failed. It aborts an older one, which may be blocked, because Chromium refuses any beyond 255 that are opening.
 func (c *webSocketConnection) waitUntilOpen(ctx context.Context) (*webSocketConnection, error) {
-	timeout := time.AfterFunc(timing.WebSocketOpenTimeout, c.close)
+	startTime, timeout := time.Now(), time.AfterFunc(timing.WebSocketOpenTimeout, c.close)
 	select {
 	case <-c.opened:
 		timeout.Stop()
@@ -100,6 +102,7 @@ func (c *webSocketConnection) waitUntilOpen(ctx context.Context) (*webSocketConn
 	case <-c.closed:
 		return nil, errWebSocketClosed
 	case <-ctx.Done():
+		timeout.Reset(abandonedOpenTimeout - time.Since(startTime))
 		go func() {
 			select {
 			case <-c.opened:
