@@ -223,6 +223,23 @@ func (p *Profile) InstallBootstrap(contents []byte) error {
 	return p.storage.Write(bootstrapFileName, block)
 }
 
+// VerifyBootstrap returns ErrWrongFile unless contents is a bootstrap file that the profile's network has signed. Such a file is safe to
+// install, whatever its source.
+func (p *Profile) VerifyBootstrap(contents []byte) error {
+	directory, err := p.readDirectory()
+	if err != nil {
+		return err
+	}
+	signed, err := textfile.DecodePEM(contents, topology.BootstrapBlockType)
+	if err == nil {
+		_, err = topology.VerifyBootstrap(signed, directory.Authorities)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: it is no bootstrap file of this profile's network: %w", ErrWrongFile, err)
+	}
+	return nil
+}
+
 // InstallMembership verifies and stores the contents of a certificate file. It needs the bootstrap file,
 // and a running phone uses it for its next call, and registers with it, at the latest, when the previous one has expired.
 func (p *Profile) InstallMembership(contents []byte) error {

@@ -5,3 +5,8 @@ package mobile
 func (p *Phone) InstallBootstrap(contents string) error {
 	return addCode(p.phone.InstallBootstrap([]byte(contents)))
 }
+
+// VerifyBootstrap fails with ErrorWrongFile unless the profile's network has signed the file, which is then safe to install.
+func (p *Profile) VerifyBootstrap(contents string) error {
+	return addCode(p.profile.VerifyBootstrap([]byte(contents)))
+}

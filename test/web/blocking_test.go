@@ -1,6 +1,9 @@
 package web
 
 import (
+	"crypto/ed25519"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -182,4 +185,47 @@ func TestPortalLinkBeforeAPlainInvitation(t *testing.T) {
 	p.click("#portalsAdd")
 	p.waitForText("Added.")
 	n.requireSecretLinks(p)
+}
+
+// TestBootstrapFileBringsAStrandedPageBack lets the files name portals that no directory has, as those of a later publication would be.
+func TestBootstrapFileBringsAStrandedPageBack(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, networkOptions{unlistedSetCount: 2})
+	censor, links := n.startCensor(), n.ListPortalLinks()
+	p := n.join(n.startBrowser(aliceFrequency, censor.getBrowserOptions()...), "Alice")
+	p.waitUntil("navigator.serviceWorker.ready")
+	authority, err := n.ReadAuthority()
+	require.NoError(t, err)
+	signBootstrap := func(signer topology.Signer, link *portallink.Link) []byte {
+		region := link.GetRegion()
+		for index := range region.Portals {
+			region.Portals[index].IsUnlisted = false
+		}
+		contents, err := signer.SignBootstrap(&topology.Bootstrap{Version: 2, Authorities: []ed25519.PublicKey{signer.GetPublicKey()}, Regions: []topology.Region{region}})
+		require.NoError(t, err)
+		return contents
+	}
+
+	// The browser finds the new build at one visit, and uses it at the next.
+	censor.blockListedPortals()
+	n.buildSite(signBootstrap(authority.Signer, links[0]), false)
+	p.reload()
+	p.waitUntil("navigator.serviceWorker.ready.then((registration) => registration.update()).then(({ waiting }) => waiting)")
+	p.close()
+	p = p.openPage(string(n.site))
+	p.waitForStatus("statusOnline")
+
+	censor.blockWebHost(p)
+	censor.blockSet(links[0])
+	p.reload()
+	p.click("#portalsOpen")
+	p.fill("#portalLink", string(signBootstrap(topology.NewSigner(pki.GenerateKey()), links[1])))
+	p.click("#portalsAdd")
+	p.waitForText("not from your network")
+	path := filepath.Join(t.TempDir(), "bootstrap.pem")
+	require.NoError(t, os.WriteFile(path, signBootstrap(authority.Signer, links[1]), 0o600))
+	p.runActions(chromedp.SetUploadFiles(chromedp.ID("portalsFile"), []string{path}))
+	p.checkScreen("server-file")
+	p.click("#portalsAddFile")
+	p.waitForStatus("statusOnline")
 }

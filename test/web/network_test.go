@@ -110,23 +110,31 @@ func startNetwork(tb testing.TB, options networkOptions) *network {
 	return n
 }
 
-func (n *network) startWebHost(isCompressed bool) {
+// buildSite replaces the files that the web host serves.
+func (n *network) buildSite(bootstrap []byte, isCompressed bool) {
 	source := findSource(n.tb)
-	bootstrap, err := os.ReadFile(n.GetBootstrapPath())
-	require.NoError(n.tb, err)
 	translations, err := source.ReadTranslations([]string{"testdata/ar.json"})
 	require.NoError(n.tb, err)
-	n.files, err = source.BuildSite(n.tb.Context(), webphone.Options{Bootstrap: bootstrap, Translations: translations})
+	files, err := source.BuildSite(n.tb.Context(), webphone.Options{Bootstrap: bootstrap, Translations: translations})
 	require.NoError(n.tb, err)
 	if isCompressed {
-		require.NoError(n.tb, n.files.AddCompressedCopies())
+		require.NoError(n.tb, files.AddCompressedCopies())
 	}
-	handler := localweb.NewFileHandler(n.files)
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.files = files
+}
+
+func (n *network) startWebHost(isCompressed bool) {
+	bootstrap, err := os.ReadFile(n.GetBootstrapPath())
+	require.NoError(n.tb, err)
+	n.buildSite(bootstrap, isCompressed)
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		dump, err := httputil.DumpRequest(request, true)
 		assert.NoError(n.tb, err)
 		n.mutex.Lock()
 		n.requests = append(n.requests, dump...)
+		handler := localweb.NewFileHandler(n.files)
 		n.mutex.Unlock()
 		handler.ServeHTTP(writer, request)
 	}))

@@ -100,7 +100,14 @@ export class Session {
     if (this.member?.phone.status.state === "offline") await this.connect();
   }
 
-  async addPortalLink(profile: Profile, text: string): Promise<void> {
+  /** Takes a portal link or a bootstrap file. Neither can make the phone trust another network. */
+  async addPortals(profile: Profile, text: string): Promise<void> {
+    if (text.includes("BEGIN") && !(await this.client.hasPortalLink(text))) {
+      await profile.verifyBootstrap(text);
+      await profile.installBootstrap(text);
+      await this.changeData({ siteBootstrapPath: BOOTSTRAP_PATH });
+      return;
+    }
     await profile.addPortalLink(text);
     this.portalLinkCount = await profile.countPortalLinks();
   }

@@ -22,6 +22,8 @@ export interface UserData {
   region: string;
   /** Those of `region`. */
   portalURLs?: string[];
+  /** The site's bootstrap file that the profile has had, or that a newer one from the user has replaced. */
+  siteBootstrapPath?: string;
   /** Set from an import until its login has displaced the other device. */
   needsLogin: boolean;
   subscription?: PushSubscriptionJSON;

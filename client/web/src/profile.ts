@@ -24,6 +24,11 @@ export class Profile {
     return this.#channel.request("installBootstrap", { text: contents });
   }
 
+  /** Fails with `wrong_file` unless this profile's network has signed the file, which is then safe to install whatever its source. */
+  verifyBootstrap(contents: string): Promise<void> {
+    return this.#channel.request("verifyBootstrap", { text: contents });
+  }
+
   /**
    * Stores the portal link in `text`, which may be a whole message or URL. The phone uses its portals when the listed ones fail, and a
    * running one that has none tries them at once. Without a bootstrap file, the link decides whom the phone trusts.

@@ -31,8 +31,8 @@ export class App {
   #registration: Promise<ServiceWorkerRegistration | undefined> | undefined;
   /** Opens a storage that has a password, until the page closes or the user locks it. */
   #key: CryptoKey | undefined;
-  /** Those that were added before the device joined, which an import would erase. */
-  readonly #earlyPortalLinks: string[] = [];
+  /** What `addPortals` has taken before the device joined. An import would erase it. */
+  readonly #earlyPortalTexts: string[] = [];
   #isEnrolling = false;
   #isSubscribing = false;
   #isAwaitingRelease = false;
@@ -91,13 +91,13 @@ export class App {
     });
   }
 
-  /** Works before the device has joined too. It does not interrupt a running phone. */
-  addPortalLink(text: string): Promise<void> {
+  /** Takes a portal link or a bootstrap file, also before the device has joined. It does not interrupt a running phone. */
+  addPortals(text: string): Promise<void> {
     const { session } = this;
-    if (session?.member) return session.addPortalLink(session.member.profile, text);
+    if (session?.member) return session.addPortals(session.member.profile, text);
     return this.#changeProfile(async (session) => {
-      await session.addPortalLink(await openOrCreateProfile(session), text);
-      this.#earlyPortalLinks.push(text);
+      await session.addPortals(await openOrCreateProfile(session), text);
+      this.#earlyPortalTexts.push(text);
     });
   }
 
@@ -106,7 +106,7 @@ export class App {
       await session.client.wipeProfile(); // It has no membership, so it is at most the remainder of a failed join.
       const profile = await session.client.importProfile(backup, password);
       await session.changeData({ needsLogin: true });
-      for (const link of this.#earlyPortalLinks) await profile.addPortalLink(link);
+      for (const text of this.#earlyPortalTexts) await session.addPortals(profile, text);
     });
   }
 
@@ -203,7 +203,7 @@ export class App {
     if (!member) return;
     member.phone.on("incoming", (call) => this.line.receive(session, member.phone, call));
     member.phone.on("status", (status) => status.isSubscriptionGone && this.#updatePush());
-    installBootstrapOnceUnreachable(member);
+    installBootstrapOnceUnreachable(session, member);
     void this.#connect();
   }
 

@@ -1,33 +1,32 @@
-import { hasErrorCode, type Profile } from "@vanterra/mist";
+import { hasErrorCode, type Profile, type Status } from "@vanterra/mist";
 import type { Member, Session } from "../session.ts";
 
-// The site's bootstrap file is the only one that the page accepts. A pasted one could make the phone trust another network.
-
-async function installBootstrap(profile: Profile): Promise<void> {
+/** The site's file decides whom the phone trusts, as its scripts do. Each is installed once, so that it never replaces a later one from the user. */
+async function installSiteBootstrap(session: Session, profile: Profile): Promise<void> {
+  if (session.data.siteBootstrapPath === BOOTSTRAP_PATH) return;
   const response = await fetch(BOOTSTRAP_PATH);
   await profile.installBootstrap(await response.text());
+  await session.changeData({ siteBootstrapPath: BOOTSTRAP_PATH });
 }
 
 /** Returns a profile that trusts the site's network, and so refuses the portal links of any other. */
-export async function openOrCreateProfile({ client }: Session): Promise<Profile> {
-  const profile = await client.openProfile().catch((error) => {
-    if (hasErrorCode(error, "no_identity")) return client.createProfile();
-    throw error;
+export async function openOrCreateProfile(session: Session): Promise<Profile> {
+  const profile = await session.client.openProfile().catch(async (error) => {
+    if (!hasErrorCode(error, "no_identity")) throw error;
+    await session.changeData({ siteBootstrapPath: undefined }); // A failed import has erased the previous profile.
+    return session.client.createProfile();
   });
-  await installBootstrap(profile);
+  await installSiteBootstrap(session, profile);
   return profile;
 }
 
 /** Brings back a phone whose portals were all replaced while it was off, provided that the browser has a newer build. */
-export function installBootstrapOnceUnreachable({ profile, phone }: Member): void {
+export function installBootstrapOnceUnreachable(session: Session, { profile, phone }: Member): void {
   const installed = new AbortController();
-  phone.on(
-    "status",
-    ({ errorCode }) => {
-      if (errorCode !== "unreachable") return;
-      installed.abort();
-      installBootstrap(profile).catch(console.warn);
-    },
-    installed.signal,
-  );
+  const handleStatus = ({ errorCode }: Status) => {
+    if (errorCode !== "unreachable") return;
+    installed.abort();
+    installSiteBootstrap(session, profile).catch(console.warn);
+  };
+  phone.on("status", handleStatus, installed.signal);
 }

@@ -4,7 +4,7 @@ import type { Session } from "../session.ts";
 import { translate, UserError } from "../strings.ts";
 import { type Context, dial } from "./context.ts";
 import { createButton, createElement, createField, createForm, createIcon, createName, createSVG, createText } from "./dom.ts";
-import { addPortalLink } from "./portal-screens.ts";
+import { addPortals } from "./portal-screens.ts";
 import type { Screen, View } from "./view.ts";
 
 /** The light margin that ISO/IEC 18004 requires, in modules. */
@@ -24,7 +24,7 @@ export function openPerson(view: View, session: Session, addressText: string, na
 export function buildAddScreen({ view, session }: Context): Screen {
   const findPerson = async (fields: FormData) => {
     const text = String(fields.get("contactLink"));
-    if (await session.client.hasPortalLink(text)) return addPortalLink(view, text);
+    if (await session.client.hasPortalLink(text)) return addPortals(view, text);
     const { address = text, name } = parseLink(text);
     return openPerson(view, session, address, name);
   };

@@ -1,5 +1,5 @@
 import { hasErrorCode } from "@vanterra/mist";
-import { translate } from "../strings.ts";
+import { translate, UserError } from "../strings.ts";
 import type { Context } from "./context.ts";
 import { type Child, createButton, createElement, createField, createForm, createText, createTitle } from "./dom.ts";
 import type { Screen, View } from "./view.ts";
@@ -15,9 +15,16 @@ export function createUnreachableWarning({ view, session }: Context): Child[] {
   return [createText(session.portalLinkCount > 0 ? "blockedAgainText" : "blockedText"), createPortalsButton(view, "primary")];
 }
 
-export function addPortalLink(view: View, text: string): Promise<void> {
+/** A bootstrap file has a few kilobytes. */
+const maxFileSize = 1 << 20;
+
+export function addPortals(view: View, source: string | File): Promise<void> {
   return view.runAction(async () => {
-    await view.app.addPortalLink(text);
+    await view.app.addPortals(typeof source === "string" ? source : await source.slice(0, maxFileSize).text()).catch((error) => {
+      throw hasErrorCode(error, "wrong_file") || (source instanceof File && hasErrorCode(error, "malformed_portal_link"))
+        ? new UserError("portalsWrongFile")
+        : error;
+    });
     view.closeDialog();
     return "portalsAdded";
   });
@@ -25,13 +32,14 @@ export function addPortalLink(view: View, text: string): Promise<void> {
 
 /** `context` is undefined on a device that has not joined. */
 export function buildPortalsScreen(view: View, context?: Context): Screen {
-  const submit = (fields: FormData) => addPortalLink(view, String(fields.get("portalLink")));
+  const submit = (fields: FormData) => addPortals(view, String(fields.get("portalLink")));
   return view.buildDialog(
     "portals",
     translate("portalsTitle"),
     createText("portalsText"),
     createForm("portalsAdd", submit, createField("portalLink", { autocapitalize: "none" })),
     ...(context?.session.portalLinkCount ? describeStoredLinks(context) : []),
+    createForm("portalsAddFile", (fields) => addPortals(view, fields.get("portalsFile") as File), createField("portalsFile", { type: "file" })),
   );
 }
 
@@ -56,7 +64,7 @@ export function buildOpenedPortalLinkScreen(view: View, text: string): Screen {
   const addLink = () =>
     view.runAction(async () => {
       try {
-        await view.app.addPortalLink(text);
+        await view.app.addPortals(text);
       } catch (error) {
         if (hasErrorCode(error, "malformed_portal_link", "foreign_portal_link")) dismiss();
         throw error;

@@ -25,6 +25,7 @@ var bridgeMethods = map[string]func(*Bridge, *parameters) (any, error){
 
 var profileMethods = map[string]func(*mobile.Profile, *parameters) (any, error){
 	"installBootstrap":  func(m *mobile.Profile, p *parameters) (any, error) { return nil, m.InstallBootstrap(p.Text) },
+	"verifyBootstrap":   func(m *mobile.Profile, p *parameters) (any, error) { return nil, m.VerifyBootstrap(p.Text) },
 	"addPortalLink":     func(m *mobile.Profile, p *parameters) (any, error) { return nil, m.AddPortalLink(p.Text) },
 	"removePortalLinks": func(m *mobile.Profile, _ *parameters) (any, error) { return nil, m.RemovePortalLinks() },
 	"countPortalLinks":  func(m *mobile.Profile, _ *parameters) (any, error) { return m.CountPortalLinks() },
