@@ -196,6 +196,7 @@ func TestBootstrapFileBringsAStrandedPageBack(t *testing.T) {
 	p.waitUntil("navigator.serviceWorker.ready")
 	authority, err := n.ReadAuthority()
 	require.NoError(t, err)
+	signer := topology.NewSigner(authority.GetIssuingKey())
 	signBootstrap := func(signer topology.Signer, link *portallink.Link) []byte {
 		region := link.GetRegion()
 		for index := range region.Portals {
@@ -208,7 +209,7 @@ func TestBootstrapFileBringsAStrandedPageBack(t *testing.T) {
 
 	// The browser finds the new build at one visit, and uses it at the next.
 	censor.blockListedPortals()
-	n.buildSite(signBootstrap(authority.Signer, links[0]), false)
+	n.buildSite(signBootstrap(signer, links[0]), false)
 	p.reload()
 	p.waitUntil("navigator.serviceWorker.ready.then((registration) => registration.update()).then(({ waiting }) => waiting)")
 	p.close()
@@ -223,7 +224,7 @@ func TestBootstrapFileBringsAStrandedPageBack(t *testing.T) {
 	p.click("#portalsAdd")
 	p.waitForText("not from your network")
 	path := filepath.Join(t.TempDir(), "bootstrap.pem")
-	require.NoError(t, os.WriteFile(path, signBootstrap(authority.Signer, links[1]), 0o600))
+	require.NoError(t, os.WriteFile(path, signBootstrap(signer, links[1]), 0o600))
 	p.runActions(chromedp.SetUploadFiles(chromedp.ID("portalsFile"), []string{path}))
 	p.checkScreen("server-file")
 	p.click("#portalsAddFile")
