@@ -97,6 +97,7 @@ describes the code of its time, so its package paths and figures may be outdated
 - [Missed calls at a softphone](sip-missed-calls.md)
 - [A phone in the browser](web-phone.md)
 - [A hotline: referrals, tickets and a standby](hotline.md)
+- [The start of the web phone](web-start.md)
 
 ## Replication
 
@@ -468,6 +469,7 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [A binding's version showed which phones had lost a portal](bugs/version-counts-registrations.md)
 - [The bindings' `WaitEvent` never reported `closed` after a wipe](bugs/wait-event-blocks-after-wipe.md)
 - [A busy callee ignored calls that started within 7 s of its suspension](bugs/wake-with-full-memory-ignores-calls.md)
+- [Each notification fetched its icon from the web host](bugs/notification-icon-reaches-web-host.md)
 - [Three races in the web phone](bugs/web-phone-races.md)
 - [Without UDP, a phone never logged in above a round trip of 1.8 s](bugs/websocket-on-slow-link.md)
 - [A write beside a wipe brought the contacts back](bugs/wipe-races-with-write.md)

@@ -30,6 +30,16 @@ waiter made the lock unavailable to the next attempt. They now wait on a second 
 - **WebTransport** was not needed. After offers of 0.3 and 15 KB, with an MTU of 1,500 and of 65,536, the portal's sockets showed the windows 65,535 and 24,576, as they did before any call.
   I first took 24,576 for a trace; it is the value that the portal gives each renewed socket.
 
+## Portal links and hotlines
+
+- **An opened portal link waits for a tap.** It is signed, but the holder of a leaked one could otherwise put a seized portal on any phone that opens a URL.
+- **A bootstrap file from the user must verify against the profile's authority.** The SDK installs any file, so a message that says "paste this to get through" could have moved the phone to an attacker's portals.
+- **The site's own file is installed once for each build, and only while no portal answers.** At every start it would cost time, and replace a later file from the user.
+- **The page has no scanner.** A camera application opens the link, and `BarcodeDetector` is missing on iOS, where it would matter. A decoder would add to the download.
+- **`navigator.onLine` does not choose the explanation.** It was false in a test network that worked, and hid the button for a link.
+- **Abandoned WebSockets.** With 160 blocked portals, they filled Chromium's limit of 255 opening connections: 293 failed for it, and a new link took 16.7 s. Aborting those older than 4 s gave none, and 5.4 s (one run each).
+- **An operator's unanswered call leaves no entry,** and an answered one has no button to call, because that call would show the operator's identity.
+
 ## Speed
 
 The targets, with the CPU slowed six times and 1.6 Mbit/s at 150 ms, are 2.5 MB, 25 s from the link to online, 2.5 s and four connections for a later start, and 3 s from a push to the ring.
@@ -70,4 +80,4 @@ What remains is CPU time. In a slowed trace, about 1 s passes before the module 
 JSON's reflection, the key file (mostly Ed25519's table) and the wake's handshakes, and 10 ms each for the directory and the regular expressions. Much of it seems to be the browser's lazy compilation of each function at its first call, so
 the targets probably need less code on that path.
 
-Merging the module's 100,000 data segments into one made it 5% smaller with Brotli (2.23 against 2.35 MB), and no faster in Node. It needs a rewriter for WebAssembly, so it is not kept while the size is within its limit.
+[The start of the web phone](web-start.md) continues this.

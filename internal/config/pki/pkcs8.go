@@ -8,7 +8,7 @@ import (
 	"golang.org/x/crypto/cryptobyte/asn1"
 )
 
-// Package x509 would link RSA and ECDSA into the browser's module, and run reflection at each start. See journal/web-phone.md.
+// Package x509 would link RSA and ECDSA into the browser's module, and run reflection at each start. See journal/web-start.md.
 
 // pkcs8Prefix precedes the seed in the encoding of RFC 8410, and ed25519Algorithm is the contents of its AlgorithmIdentifier.
 const (

@@ -1,0 +1,62 @@
+# The start of the web phone
+
+## Problem
+
+With the CPU slowed six times, a later start took 2.8 to 3.6 s against a target of 2.5 s, and a push 3.05 to 3.36 s to ring against 3 s. The download had 2.40 of 2.5 MB.
+
+A trace at full speed showed about 270 ms of serial CPU time: 35 ms to stream the module, 7 ms to instantiate it, and 180 ms in Go. Of those, 120 ms were Chromium's baseline compiler, which
+compiles each of about 2,000 functions at its first call, on the caller's thread. No Go function stood out.
+
+## Changes
+
+Each row adds to the one above. The figures are medians in seconds, from the benchmark's steps with 8 CPUs for each variant. The first series has four samples, without a first round in which the host was busy. Its first
+four rows and its last three ran in different rounds, so the step between them may hold some drift. Equal runs differ by 0.2 s, so most single gains are within the noise.
+
+| Change | Commit | Start | After a kill | Push |
+| --- | --- | --- | --- | --- |
+| Before | | 3.31 | 3.23 | 3.46 |
+| Merge 100,000 data segments into two (2.35 to 2.24 MB) | c8a10ae7 | 3.27 | 3.21 | 3.36 |
+| Read the key without `x509`, and without building Ed25519's table | a482ffff | 3.27 | 3.18 | 3.36 |
+| Compile the description filter's patterns at their first use | e697f3b6 | 3.14 | 3.08 | 3.12 |
+| The browser's WebSocket without a library, and so without `net/http` | 098fdc47 | 2.79 | 3.02 | 3.17 |
+| JavaScript opens the first two WebSockets | 5b1dc1cb | 2.93 | 3.22 | 3.05 |
+| Leave out the simulated network and the resolver | 2c2edfcf | 2.75 | 3.01 | 3.12 |
+
+The second series has six samples of each variant, all in the same rounds.
+
+| Change | Start | After a kill | Push | From the notification to the page's ring |
+| --- | --- | --- | --- | --- |
+| The above, and [no icon in the notification](bugs/notification-icon-reaches-web-host.md) | 3.03 | 2.79 | 2.89 | 3.22 |
+| Three workers precompile the start's functions | 2.68 | 2.67 | 2.97 | 2.86 |
+
+JavaScript's early WebSockets help only the service worker. A page reads its storage while the module's bytes occupy the main thread, so its URLs arrive after Go has begun to initialize.
+
+### Precompilation
+
+All instances of a module share its compiled code. The build gives each function of a recorded list a first instruction that returns for the argument -1, and adds three exports that call every third of them so. Three
+workers run those while the SDK starts, which leaves it about 280 of 2,000 functions to compile. A service worker can start no workers, so a push gains nothing. It was measured only with 8 and 10 CPUs.
+
+## What did not work
+
+| Option | Result |
+| --- | --- |
+| Chromium's code cache | With default flags, version 156 stored nothing within 7 s, whether the module came from the network, the HTTP cache or the service worker. With flags that force it, a hit still left 1,030 of 1,218 functions to compile, because it holds only optimized code. |
+| The standard section of compilation hints | It would replace the workers, but is off by default. |
+| Stream the module in a worker | 2.76 s against 2.68 s for a start, and 2.62 s against 2.67 s after a kill. It needs another API and loses the preload. Not kept. |
+| Delay the module until the WebSockets are opening | 2.81 s against 2.68 s. Not kept. |
+| A snapshot of the initialized memory | Not built. Every device would share the runtime's random state. |
+
+## What remains
+
+The final benchmark ran beside the commit a1934f90, and also has portal links, hotlines and the encrypted directory.
+
+| Seconds | a1934f90 | Now |
+| --- | --- | --- |
+| A later start | 3.13, 3.37, 4.35 | 2.85, 2.90, 2.92, 3.82 |
+| A start after a kill | 2.89, 3.16, 3.55 | 2.82, 2.83, 2.92, 3.05 |
+| From a push to the notification | 3.26, 3.43, 3.64 | 3.32, 3.32, 3.34, 3.50 |
+
+Two more users of the new commit printed no figures. The probable cause is that Go truncates a benchmark's log after ten lines of console warnings; their logs were not kept.
+
+Both targets are still missed. The encrypted directory arrived after the second series, and the service worker's step that opens the profile grew from about 37 ms to between 54 and 74 ms in traces.
+Each start verifies the bootstrap file and the directory, and decrypts all 160 portals, which is 29 ms in a profile. The next gains are there, and in the page's first rendering of the contacts, which occupies its main thread for 40 ms.
