@@ -202,7 +202,9 @@ func TestBootstrapFileBringsAStrandedPageBack(t *testing.T) {
 		for index := range region.Portals {
 			region.Portals[index].IsUnlisted = false
 		}
-		contents, err := signer.SignBootstrap(&topology.Bootstrap{Version: 2, Authorities: []ed25519.PublicKey{signer.GetPublicKey()}, Regions: []topology.Region{region}})
+		contents, err := signer.SignBootstrap(&topology.Bootstrap{
+			Version: 2, OldestVersion: 1, Authorities: []ed25519.PublicKey{signer.GetPublicKey()}, Regions: []topology.Region{region},
+		})
 		require.NoError(t, err)
 		return contents
 	}
