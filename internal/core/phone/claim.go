@@ -71,7 +71,7 @@ func (c *call) sendClaim(now clock.Time, via path) {
 		claim.Body = c.session.sealRecord(p.host.outbound[1][:0], p.host.outbound[0][:], c.id, &ringing)
 	}
 	via.attachmentIndex = p.visit.selectAttachment(via.attachmentIndex, usable)
-	via.isCritical = c.transmissionCount == 1 && c.attempt.Invite.via.tookBothPortals && !p.visit.estimate.isThin()
+	via.isCritical = c.transmissionCount == 1 && c.attempt.Invite.via.tookBothPortals
 	p.registration.sendSubmission(now, via, &claim)
 }
 

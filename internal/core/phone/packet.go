@@ -29,7 +29,7 @@ func (v *portalConnections) sendFrame(now clock.Time, via path, r *route, class 
 	// A later copy would not pass the spine. A full queue loses the frame, as a link would.
 	if outgoing := a.sender.Enqueue(&host.pool, request.Append(host.outbound[0][:0]), deadline.Add(-timing.CoreLifetime)); outgoing != nil {
 		outgoing.Class, outgoing.Tag, outgoing.IsDeferrable = class, via.tag, via.flags.Has(wire.FlagDeferrable)
-		outgoing.IsSentTwice = via.isCritical
+		outgoing.IsSentTwice = via.isCritical && !v.estimate.isThin() // Only the portal sees the copy.
 	}
 	v.transmitFrames(now, a)
 }

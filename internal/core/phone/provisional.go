@@ -77,8 +77,7 @@ func (c *call) confirmProvisionalInvite(now clock.Time, via path) bool {
 	if !invite.isConfirming || isResendDue {
 		return false
 	}
-	estimate := &c.phone.visit.estimate
-	via.isCritical = c.isFirstConfirmation() && estimate.isLongPath() && !estimate.isThin()
+	via.isCritical = c.isFirstConfirmation() && c.phone.visit.estimate.isLongPath()
 	c.sendByIdentity(now, via, nil)
 	return true
 }

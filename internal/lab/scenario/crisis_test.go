@@ -165,3 +165,24 @@ func TestClaimThatMeetsAnElectionNeedsNoRetransmission(t *testing.T) {
 	network.Drop(simnet.From(callee))
 	require.True(t, network.RunUntil(call.HasRung, time.Second))
 }
+
+func TestNewLeaderSpreadsTheAcknowledgmentsThatWaitedForItsPredecessor(t *testing.T) {
+	t.Parallel()
+	const phoneCount = 20
+	network := startCrisisNetwork(0)
+	phones := addCrisisPhones(t, network, 1, phoneCount, true)
+	network.GetLeader(1).Crash()
+	var acknowledgmentTimes []time.Duration
+	for _, sleeper := range phones {
+		sleeper.HandleEvent = func(event *simnet.Event) {
+			if event.Kind == phone.EventRegistered {
+				acknowledgmentTimes = append(acknowledgmentTimes, event.Time)
+			}
+		}
+		sleeper.Wake()
+		network.Run(400 * time.Millisecond)
+	}
+	network.Run(10 * time.Second)
+	require.Len(t, acknowledgmentTimes, phoneCount)
+	require.Greater(t, acknowledgmentTimes[phoneCount-1]-acknowledgmentTimes[0], timing.AcknowledgmentSpread/2)
+}

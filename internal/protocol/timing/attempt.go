@@ -30,8 +30,9 @@ const (
 	// AwakePushDelay is how long a phone that has not suspended may leave an invite unanswered before it gets a record
 	// and a push. A phone that works has responded by then, unless its link is very long: 99% of claims take 0.75 s on wide-area links.
 	AwakePushDelay = time.Second
-	// AdoptedPushAge is the age, which may be rounded up by RetainedTimeStep, from which a new leader's push cannot make an attempt ring in time.
-	AdoptedPushAge = 3 * time.Second
+	// AdoptedPushAge is the age, which may be rounded up by RetainedTimeStep, from which a new leader spreads an attempt's push over
+	// PushSchedule[0]. The previous leader has then had a second to repeat its request.
+	AdoptedPushAge = 2 * time.Second
 	// PushMergeTime is how long after its request a push also serves repetitions and attempts of low priority, unless the phone shows meanwhile that it runs.
 	PushMergeTime = 2 * time.Second
 	// PushLifetime is how long a leader tries to have a push accepted.

@@ -236,6 +236,8 @@ const (
 	MaxProposalDelay        = 100 * time.Millisecond
 	// CommitNoticeDelay is how long a committed registration may await its fence without a reply.
 	CommitNoticeDelay = 150 * time.Millisecond
+	// AcknowledgmentSpread is the period over which a new leader sends the acknowledgments that have waited for a failed member.
+	AcknowledgmentSpread = 5 * time.Second
 	// LeaderProbeInterval is the silence after which a follower in an active group probes its leader.
 	LeaderProbeInterval = 150 * time.Millisecond
 	// GroupActivityWindow is how long a group counts as active after a registration.

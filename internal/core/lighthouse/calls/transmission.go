@@ -119,14 +119,14 @@ func (l *Leader) adoptAttempt(now clock.Time, tracked *trackedAttempt) {
 	if tracked.IsLive(now) && isUndecided(&record) {
 		l.deliverOnce(now, &id, &binding, &record, tracked)
 	}
-	// The previous leader may have committed the CANCEL, and failed before its push.
-	if tracked.IsCancelled && record.State == signaling.RecordMissed && !tracked.State.isHandled {
+	// The previous leader has requested a push together with the record, or with the CANCEL, but may have failed before a gateway had it.
+	// A burst of those repetitions would delay the first pushes of new attempts.
+	if (record.State == signaling.RecordPending || tracked.IsCancelled && record.State == signaling.RecordMissed) && !tracked.State.isHandled {
 		tracked.State.isHandled, tracked.State.owesPush = true, true
-	}
-	// The previous leader has requested a push together with the record. A burst of repetitions would delay the first pushes of new attempts.
-	if record.State == signaling.RecordPending && !tracked.State.isHandled && tracked.GetAge(now) >= timing.AdoptedPushAge {
-		tracked.State.isHandled, tracked.State.owesPush, tracked.State.pushCount = true, true, 1
-		l.attempts.Schedule(tracked, now.Add(time.Duration(l.Random.Int64N(int64(timing.PushSchedule[0])))))
+		if tracked.IsCancelled || tracked.GetAge(now) >= timing.AdoptedPushAge {
+			tracked.State.pushCount = 1
+			l.attempts.Schedule(tracked, now.Add(time.Duration(l.Random.Int64N(int64(timing.PushSchedule[0])))))
+		}
 	}
 	if tracked.State.owesPush && !tracked.IsScheduled() {
 		l.attempts.Schedule(tracked, now)

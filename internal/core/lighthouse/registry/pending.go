@@ -3,6 +3,7 @@ package registry
 import (
 	"container/heap"
 	"slices"
+	"time"
 
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
@@ -118,7 +119,7 @@ func (r *registrar) commitBatch(now clock.Time, entryIndex uint64, ownBounds []c
 		pending.moveClearTime = r.mover.getMoveClearTime(&pending.request.Identity)
 		pending.expectDelay(now, pending.moveClearTime)
 		for _, peer := range r.group.peers {
-			pending.clearTimes[peer.memberIndex] = min(pending.clearTimes[peer.memberIndex], r.silentClearTime)
+			pending.clearTimes[peer.memberIndex] = min(pending.clearTimes[peer.memberIndex], r.getSilentClearTime(now, &pending.request))
 			if !peer.link.isHealthy {
 				pending.expectDelay(now, pending.clearTimes[peer.memberIndex])
 			}
@@ -193,4 +194,15 @@ func (h *requestHeap) Pop() any {
 	pending := requests[last]
 	requests[last], *h = nil, requests[:last]
 	return pending
+}
+
+// getSilentClearTime returns silentClearTime, or a later time for a request on whose acknowledgment no user waits. All acknowledgments since
+// the election would otherwise leave at once, and fill the regions' uplinks.
+func (r *registrar) getSilentClearTime(now clock.Time, request *Request) clock.Time {
+	if request.Takeover || request.Logout || now >= r.silentClearTime {
+		return r.silentClearTime
+	}
+	fenceDuration := computeLeaseClearTime(now).Sub(now)
+	elapsedShare := 1 - float64(r.getFenceDelay(now))/float64(fenceDuration)
+	return r.silentClearTime.Add(time.Duration(elapsedShare * float64(timing.AcknowledgmentSpread)))
 }
