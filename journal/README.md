@@ -43,6 +43,7 @@ describes the code of its time, so its package paths and figures may be outdated
 - [Choosing a home, and showing a cut](choosing-a-home.md)
 - [Overload in a region with a home](home-overload.md)
 - [Admitted calls on a full uplink](full-uplink.md)
+- [The uplink of a country in crisis](uplink-ledger.md)
 - [Operating regional homes](operating-homes.md)
 
 ## Privacy
@@ -66,6 +67,7 @@ describes the code of its time, so its package paths and figures may be outdated
 - [Unlisted portals](unlisted-portals.md)
 - [A directory for members only, and its difference](directory-for-members.md)
 - [Losing one portal, and losing two](portal-loss.md)
+- [When a region loses 30% of its portals](lost-portals.md)
 - [Online means callable](online-means-callable.md)
 - [Learning the NAT's timeout](nat-timeout.md)
 - [Repairing losses between phone and portal](access-repair.md)
@@ -235,6 +237,7 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [An ended attempt rang at a later wake](bugs/ended-attempt-rings.md)
 - [A suspension just after a call caused a push for that call](bugs/ended-call-causes-push.md)
 - [`Suspend` failed until the attempt's timeout after a short `VerdictDefer`](bugs/ended-deferral-blocks-suspension.md)
+- [A login was reverted because a group stopped waiting for a spine's epoch](bugs/epoch-wait-shorter-than-link-timeout.md)
 - [Two gaps in the phone's table of attempts](bugs/evicted-claim-can-ring.md)
 - [The explorer did not count a partitioned lighthouse group as an outage](bugs/explorer-misses-group-partition.md)
 - [The explorer reported a refused call as lost](bugs/explorer-reports-a-refused-early-invite.md)
