@@ -187,7 +187,9 @@ func (c *Call) sendToHotline(now clock.Time, message hotline.Message) {
 }
 
 func (c *Call) callOperator(now clock.Time, status *hotline.Message) {
-	attempt := phone.Attempt{Referral: status.Data, Description: c.invitation.offer, Timeout: status.RingTimeout, WithholdCallerID: c.invitation.isWithheld}
+	attempt := phone.Attempt{
+		Callee: c.peer.Address.value.ID, Referral: status.Data, Description: c.invitation.offer, Timeout: status.RingTimeout, WithholdCallerID: c.invitation.isWithheld,
+	}
 	id, err := c.phone.startAuxiliaryAttempt(now, attempt, c.handleOperatorEvent)
 	if err != nil {
 		c.sendToHotline(now, hotline.Message{Kind: hotline.KindResult, Serial: status.Serial, Result: hotline.ResultNetworkFailure})

@@ -32,6 +32,9 @@ A referral must not ring twice. The inbox remembers a call ID for only 130 s, an
 
 The price is that a modified caller sees the operator's group and home. Always routing through a transit group would hide the group, but not work in a region that is cut off.
 
+A review found two more. The caller skips its own group among a referral's transit routes, so a callee that chose those groups could find a withheld caller's by trying each. They now follow from the hotline's address.
+And nothing binds a box to the blinded key, so a caller can confirm a guess of the operator. The operator's phone never sees the box, so only its lighthouse could prevent that. It remains.
+
 ## Waiting
 
 | Option | Result |

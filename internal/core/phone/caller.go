@@ -21,7 +21,7 @@ type Attempt struct {
 	// Callee and CalleeHome are the two parts of the callee's address.
 	Callee     identity.ID
 	CalleeHome topology.Home
-	// Referral, if set, is a result of CreateReferral, and replaces both. referral is its parsed form.
+	// Referral, if set, is a result of CreateReferral at Callee, and leads to another member. referral is its parsed form.
 	Referral []byte
 	referral *referral
 	// IsAuxiliary exempts the call from Config.MaxCalls and from crossing, as SetAuxiliary does.
@@ -90,7 +90,7 @@ func (p *Phone) Call(now clock.Time, attempt Attempt) (CallID, error) {
 	peer, route := Caller{ID: attempt.Callee, Home: attempt.CalleeHome}, peerRoute{}
 	if attempt.Referral != nil {
 		var err error
-		if attempt.referral, route, err = p.parseReferral(attempt.Referral); err != nil {
+		if attempt.referral, route, err = p.parseReferral(attempt.Callee, attempt.Referral); err != nil {
 			return CallID{}, err
 		}
 		secret, peer = attempt.referral.secret, Caller{Withheld: true, Home: attempt.referral.home}

@@ -88,7 +88,8 @@ func (p *Phone) CreateReferral(callee identity.Address, note ReferralNote) ([]by
 	calleeKey, _ := callee.ID.GetNoisePublicKey() // deriveReferralKeys has checked it.
 	r.blindedKey = crypt.BlindPublicKey(calleeKey, keys.blindingFactor)
 	keys.noteKey.Encrypt(r.note[:0], 0, note[:], nil)
-	for _, first := range p.listFirstGroups(callee) {
+	destination := getLighthouseKey(p.directory, callee)
+	for _, first := range slices.Insert(p.listTransitGroups(p.config.PrivateKey.GetID(), destination.ID), 0, destination) {
 		var route peerRoute
 		if !p.sealRoute(&route, &Caller{ID: callee.ID, Home: callee.Home}, first) {
 			return nil, ErrInvalidCallee
@@ -98,31 +99,40 @@ func (p *Phone) CreateReferral(callee identity.Address, note ReferralNote) ([]by
 	return codec.Append(nil, func(c *codec.Codec) { r.transcode(c) }), nil
 }
 
-// listFirstGroups returns the group of callee, and random transit groups if a caller can have another home.
-func (p *Phone) listFirstGroups(callee identity.Address) []topology.GroupKey {
-	groups := []topology.GroupKey{getLighthouseKey(p.directory, callee)}
+// listTransitGroups returns the groups through which the referrals of referrer reach destination from another home. A caller
+// skips its own group, and the referrer can see which route it takes. If the referrer could choose the groups, it would find that of
+// a withheld caller by trying each.
+func (p *Phone) listTransitGroups(referrer identity.ID, destination topology.GroupID) (groups []topology.GroupKey) {
 	if len(p.directory.Homes) == 0 {
-		return groups
+		return nil
 	}
-	for _, index := range p.host.config.Random.Perm(len(p.directory.Lighthouses)) {
-		if key := p.directory.Lighthouses[index]; key != groups[0] && len(groups) <= maxTransitRoutes {
+	all := p.directory.Lighthouses
+	for offset := range all {
+		if key := all[(referrer.GetSlot()+offset)%len(all)]; key.ID != destination && len(groups) < maxTransitRoutes {
 			groups = append(groups, key)
 		}
 	}
 	return groups
 }
 
-// parseReferral returns the referral in encoded, and its route from the phone's home.
-func (p *Phone) parseReferral(encoded []byte) (*referral, peerRoute, error) {
+// parseReferral returns the referral of referrer in encoded, and its route from the phone's home.
+func (p *Phone) parseReferral(referrer identity.ID, encoded []byte) (*referral, peerRoute, error) {
 	r := new(referral)
 	if !codec.Parse(encoded, func(c *codec.Codec) { r.transcode(c) }) || p.calls.findCall(r.secret.deriveCallID()) != nil {
 		return nil, peerRoute{}, ErrInvalidReferral
 	}
-	for index, route := range r.routes {
-		if r.home == p.GetHome() || index > 0 && slices.ContainsFunc(p.directory.Lighthouses, func(key topology.GroupKey) bool {
-			return key.ID == route.groupKey.ID && !p.isOwnGroup(key.ID)
-		}) {
-			return r, route, nil
+	home, isListed := p.directory.GetHome(r.home)
+	if !isListed {
+		return nil, peerRoute{}, ErrInvalidReferral
+	}
+	destination, isListed := findGroupKey(home.Lighthouses, r.routes[0].groupKey.ID)
+	if isListed && r.home == p.GetHome() {
+		return r, r.routes[0], nil
+	}
+	isSameGroup := func(route peerRoute, key topology.GroupKey) bool { return route.groupKey.ID == key.ID }
+	if transits := r.routes[1:]; isListed && slices.EqualFunc(transits, p.listTransitGroups(referrer, destination.ID), isSameGroup) {
+		if index := slices.IndexFunc(transits, func(route peerRoute) bool { return !p.isOwnGroup(route.groupKey.ID) }); index >= 0 {
+			return r, transits[index], nil
 		}
 	}
 	return nil, peerRoute{}, ErrInvalidReferral

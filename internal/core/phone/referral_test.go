@@ -2,14 +2,17 @@ package phone
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/vanterra/mist/internal/core/phone/incoming"
+	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
+	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
 var (
@@ -28,7 +31,7 @@ func (f *fixture) referToPhone(creator Config) []byte {
 
 // openReferredAttempt seals caller's invite for encoded, after edit, and opens it at the phone of f.
 func (f *fixture) openReferredAttempt(encoded []byte, caller Config, isWithheld bool, edit func(*referral)) (Caller, bool) {
-	parsed, _, err := f.phone.parseReferral(encoded)
+	parsed, _, err := f.phone.parseReferral(referrer.PrivateKey.GetID(), encoded)
 	require.NoError(f, err)
 	edit(parsed)
 	id := parsed.secret.deriveCallID()
@@ -76,7 +79,7 @@ func TestReferralsShareNoBytesWithTheCalleeOrEachOther(t *testing.T) {
 func TestReferredAttemptUsesTheReferrersBoxAndMayExceedTheLimit(t *testing.T) {
 	f, request := newRegisteredFixture(t)
 	encoded := f.referToPhone(referrer)
-	_, route, err := f.phone.parseReferral(encoded)
+	_, route, err := f.phone.parseReferral(referrer.PrivateKey.GetID(), encoded)
 	require.NoError(t, err)
 	f.phone.SetReservedCallCount(1)
 	_, err = f.phone.Call(f.now, Attempt{Referral: encoded})
@@ -88,6 +91,33 @@ func TestReferredAttemptUsesTheReferrersBoxAndMayExceedTheLimit(t *testing.T) {
 	require.EqualValues(t, formInvite, invite.Body[0])
 	_, err = f.phone.Call(f.now, Attempt{Referral: encoded, IsAuxiliary: true})
 	require.ErrorIs(t, err, ErrInvalidReferral, "the call ID is in use")
+}
+
+func TestReferrerCannotTryEachGroupForTheCallersOwn(t *testing.T) {
+	f, _ := newRegisteredFixture(t)
+	directory := *f.phone.directory
+	directory.Homes = []topology.HomeDirectory{{ID: 1, Lighthouses: []topology.GroupKey{{ID: 99}}}}
+	directory.Lighthouses = slices.Clone(directory.Lighthouses)
+	for id := range topology.GroupID(10) {
+		directory.Lighthouses = append(directory.Lighthouses, topology.GroupKey{ID: 100 + id})
+	}
+	f.phone.directory = &directory
+	var acceptedCount int
+	for _, first := range directory.Lighthouses {
+		for _, transits := range [][]topology.GroupKey{{first}, {first, directory.Lighthouses[0]}, f.phone.listTransitGroups(referrer.PrivateKey.GetID(), 99)} {
+			r := referral{home: 1, routes: []peerRoute{{groupKey: topology.GroupKey{ID: 99}}}}
+			for _, key := range transits {
+				r.routes = append(r.routes, peerRoute{groupKey: key})
+			}
+			_, route, err := f.phone.parseReferral(referrer.PrivateKey.GetID(), codec.Append(nil, r.transcode))
+			if err == nil {
+				acceptedCount++
+				require.Equal(t, f.phone.listTransitGroups(referrer.PrivateKey.GetID(), 99), transits)
+				require.False(t, f.phone.isOwnGroup(route.groupKey.ID))
+			}
+		}
+	}
+	require.NotZero(t, acceptedCount)
 }
 
 func FuzzParseReferral(f *testing.F) {
