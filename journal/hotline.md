@@ -59,6 +59,9 @@ instance without state. The hotline has both: the list says whom to wait for and
 
 While an earlier caller is missing, nobody behind it is served. Reserving only one operator for it would be faster, but the order would then be approximate. The wait is bounded by that caller's position.
 
+A run whose routers starved for 200 s showed that an outage needs the same care as a restart. The hotline referred 30 more callers every 5 s, none of whom confirmed, and then served whoever responded first: the
+caller at position 147 rang first. It now tries one caller at a time while nobody reaches it, and a caller who returns from silence waits for the silent ones before it.
+
 ## Callbacks
 
 If the operator called the member, that call would have to show the hotline's identity. That needs a delegation in the invite, in its reports and in previews. Instead the hotline itself rings the member,

@@ -135,7 +135,7 @@ func (t *term) receiveMessages(s *session) {
 		}
 		switch message := hotline.Parse(data); message.Kind {
 		case hotline.KindDialing:
-			t.updateQueue(func(time.Time) { t.queue.HandleDialing(s.id, message.Serial) })
+			t.updateQueue(func(now time.Time) { t.queue.HandleDialing(now, s.id, message.Serial) })
 		case hotline.KindResult:
 			t.updateQueue(func(now time.Time) { t.queue.HandleResult(now, s.id, message.Serial, message.Result) })
 		default:

@@ -219,7 +219,7 @@ func (m *model) listActions() map[string]func(*rapid.T) {
 		},
 		"dial": func(*rapid.T) {
 			caller := drawElement(m, m.callers, hasReferral)
-			m.HandleDialing(caller.session, caller.referral.Serial)
+			m.HandleDialing(m.now, caller.session, caller.referral.Serial)
 		},
 		"fail": func(t *rapid.T) {
 			caller := drawElement(m, m.callers, hasReferral)

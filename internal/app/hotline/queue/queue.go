@@ -67,9 +67,13 @@ type Queue struct {
 	openTime time.Time
 	// contactTime is when a caller or an operator last reached the hotline.
 	contactTime time.Time
-	counters    *Counters
-	effects     []Effect
-	changes     []Record
+	// mayBeIsolated is set from the expiry of a reservation after whose start nobody has reached the hotline, to the next contact.
+	// Requests then start one at a time, at nextTrialTime, because all their referrals would arrive together after an outage.
+	mayBeIsolated bool
+	nextTrialTime time.Time
+	counters      *Counters
+	effects       []Effect
+	changes       []Record
 }
 
 // New returns the queue that continues from table. It serves nobody behind a caller who may still return.
@@ -123,6 +127,7 @@ func (q *Queue) Merge(now time.Time, record Record) {
 func (q *Queue) Advance(now time.Time) {
 	for _, o := range q.operators {
 		if o.reservation != nil && !now.Before(o.reservation.deadline) {
+			q.mayBeIsolated = q.mayBeIsolated || o.reservation.isUnconfirmed && !q.contactTime.After(o.reservation.startTime)
 			q.releaseOperator(o)
 		}
 	}
@@ -138,7 +143,7 @@ func (q *Queue) Advance(now time.Time) {
 func (q *Queue) dispatchRequests(now time.Time) {
 	free, position := q.listFreeOperators(now), 0
 	for _, r := range q.requests {
-		if len(free) == 0 || now.Before(r.holdTime) {
+		if len(free) == 0 || now.Before(r.holdTime) || q.mayBeIsolated && now.Before(q.nextTrialTime) {
 			return
 		}
 		if r.hasPosition(now) {
@@ -155,7 +160,7 @@ func (q *Queue) dispatchRequests(now time.Time) {
 		default:
 			continue
 		}
-		free = slices.Delete(free, index, index+1)
+		free, q.nextTrialTime = slices.Delete(free, index, index+1), now.Add(timing.ReferralConfirmationTimeout)
 	}
 }
 

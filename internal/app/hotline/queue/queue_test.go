@@ -68,7 +68,7 @@ func TestLongestIdleOperatorRingsAfterItsWrapUp(t *testing.T) {
 	s.report("third", hotline.Report{Presence: hotline.PresenceAvailable, LastSerial: referral.Serial, AnsweredKey: referral.Key})
 	second := s.join(2, EffectReferral)
 	require.Equal(t, "first", second.Address)
-	s.HandleDialing(2, second.Serial)
+	s.HandleDialing(s.now, 2, second.Serial)
 	s.join(3, EffectPosition)
 	s.run(10*time.Second - timing.HotlineTick)
 	require.Empty(t, s.takeEffects(EffectReferral))
@@ -90,7 +90,7 @@ func TestUnreachableOperatorClosesTheHotlineUntilItsNextReport(t *testing.T) {
 	s := newScript(t, testConfig, "first")
 	referral := s.join(1, EffectReferral)
 	for index := range unreachableMissCount {
-		s.HandleDialing(1, referral.Serial)
+		s.HandleDialing(s.now, 1, referral.Serial)
 		s.run(testConfig.RingTimeout)
 		if s.HandleResult(s.now, 1, referral.Serial, hotline.ResultUnreachable); index < unreachableMissCount-1 {
 			s.run(timing.OperatorRetryDelay << index)
@@ -213,4 +213,34 @@ func TestAcceptedCallbackGetsItsOperatorAfterAFailureOfTheEarlierCall(t *testing
 	s.HandleCallbackResult(s.now, s.takeEffect(EffectCallback).Key, CallbackAccepted)
 	s.Join(s.now, 2, "member", 0)
 	require.Equal(t, referral.Key, s.takeEffect(EffectReferral).Key)
+}
+
+func TestOutageOfTheNetworkKeepsTheOrder(t *testing.T) {
+	s := newScript(t, Config{MaxWaiting: 20, RingTimeout: time.Minute}, testOperators...)
+	for session := range SessionID(20) {
+		s.Join(s.now, session+1, "", 0)
+	}
+	s.run(2*timing.ReferralConfirmationTimeout + time.Second)
+	require.Len(t, s.takeEffects(EffectReferral), len(testOperators)+2, "unconfirmed referrals are followed by single ones")
+	for session := range SessionID(20) {
+		s.SetSilent(s.now, session+1, true)
+	}
+	s.run(3 * time.Minute)
+	for session := SessionID(20); session > 0; session-- {
+		s.SetSilent(s.now, session, false)
+		s.run(timing.HotlineTick)
+	}
+	var referred []SessionID
+	for _, effect := range s.takeEffects(EffectReferral) {
+		referred = append(referred, effect.Session)
+	}
+	require.Equal(t, []SessionID{6, 7, 8}, referred)
+}
+
+func TestVanishedCallerHoldsAnOperatorOnlyUntilItsConfirmationIsDue(t *testing.T) {
+	s := newScript(t, testConfig, "first")
+	s.join(1, EffectReferral)
+	s.join(2, EffectPosition)
+	s.run(timing.ReferralConfirmationTimeout)
+	require.Equal(t, SessionID(2), s.takeEffect(EffectReferral).Session)
 }

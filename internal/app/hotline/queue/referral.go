@@ -11,8 +11,10 @@ import (
 type reservation struct {
 	key hotline.Key
 	// serial is that of the referral, or zero while a callback rings.
-	serial   uint64
-	deadline time.Time
+	serial              uint64
+	startTime, deadline time.Time
+	// isUnconfirmed is set until the caller is known to have the referral, or has left.
+	isUnconfirmed bool
 	// hasCallerLeft makes the request count as abandoned, unless the operator reports that it has connected.
 	hasCallerLeft bool
 }
@@ -27,7 +29,7 @@ func (r *request) findReservation() *reservation {
 
 func (q *Queue) referCaller(now time.Time, r *request, o *operator, position int) {
 	o.lastSerial = max(o.lastSerial+1, uint64(now.UnixMicro()))
-	o.reservation = &reservation{key: r.key, serial: o.lastSerial, deadline: now.Add(timing.ReferralConfirmationTimeout)}
+	o.reservation = &reservation{key: r.key, serial: o.lastSerial, startTime: now, deadline: now.Add(timing.ReferralConfirmationTimeout), isUnconfirmed: true}
 	r.referralSerial, r.referralOperator, r.referralTime = o.lastSerial, o, now
 	q.sendStatus(now, r, Effect{Kind: EffectReferral, Position: position, Address: o.Address, Serial: o.lastSerial})
 }
@@ -40,9 +42,11 @@ func (q *Queue) releaseOperator(o *operator) {
 }
 
 // HandleDialing keeps the operator of the referral with serial for as long as it can ring.
-func (q *Queue) HandleDialing(session SessionID, serial uint64) {
+func (q *Queue) HandleDialing(now time.Time, session SessionID, serial uint64) {
+	q.noteContact(now)
 	if r := q.sessions[session]; r != nil && r.referralSerial == serial {
 		if reserved := r.findReservation(); reserved != nil {
+			reserved.isUnconfirmed = false
 			reserved.deadline = r.referralTime.Add(q.config.RingTimeout + 2*timing.ReferralConfirmationTimeout)
 		}
 	}

@@ -17,7 +17,7 @@ type request struct {
 	session     SessionID
 	isSilent    bool
 	absenceTime time.Time
-	// holdTime is until when no later request is served, because this one's caller may be returning after a restart.
+	// holdTime is until when no later request is served, because this one's caller may be returning after a restart or an outage.
 	holdTime time.Time
 	// referralSerial is zero unless the caller has a referral, whose result it has not reported.
 	referralSerial   uint64
@@ -156,6 +156,7 @@ func (q *Queue) Leave(now time.Time, session SessionID, isFinal bool) {
 	}
 	reserved := r.findReservation()
 	if reserved != nil {
+		reserved.isUnconfirmed = false
 		reserved.deadline, reserved.hasCallerLeft = now.Add(timing.ReferralConfirmationTimeout), isFinal && !r.isCallback()
 	}
 	q.detachSession(r)
@@ -168,9 +169,20 @@ func (q *Queue) Leave(now time.Time, session SessionID, isFinal bool) {
 }
 
 // SetSilent records whether the caller of session has stopped responding. It keeps its position meanwhile, and gets no operator.
+// A caller's return may be the end of an outage that others share, so it waits for the silent ones before it as after a restart.
 func (q *Queue) SetSilent(now time.Time, session SessionID, isSilent bool) {
-	if r := q.sessions[session]; r != nil && r.isSilent != isSilent {
-		r.isSilent, r.absenceTime = isSilent, now
+	r := q.sessions[session]
+	if r == nil || r.isSilent == isSilent {
+		return
+	}
+	if r.isSilent, r.absenceTime, r.holdTime = isSilent, now, (time.Time{}); isSilent {
+		return
+	}
+	q.noteContact(now)
+	for index, earlier := range q.requests {
+		if earlier.isSilent && earlier.key < r.key {
+			earlier.holdTime = now.Add(timing.GetQueueRecoveryTimeout(index + 1))
+		}
 	}
 }
 
@@ -181,7 +193,7 @@ func (q *Queue) noteContact(now time.Time) {
 			r.absenceTime = now
 		}
 	}
-	q.contactTime = now
+	q.contactTime, q.mayBeIsolated = now, false
 }
 
 // expireRequests ends the waits that have reached a limit.
