@@ -22,6 +22,8 @@ Only the last was built. The figures of the others are estimates.
 ## Details that the design needed
 
 - **The successor keeps the delivery ID.** With a new one, a binding that a refresh restores after a loss of data would name a token that the phone does not redirect.
+- **The phone proves that the ID is its own.** The first version let any initiation state an ID. A reviewer (a model) showed that an outsider with an old dump of a portal could then attach with each ID in it, call an identity, and see which attachment got the
+  invite. That broke P4 (`TestDeliveryIDFromADumpAttractsNoInvite`). Every ID is now the hash of a secret that only the phone keeps. Whoever has run a portal, or has its key and a recording of the handshake, still knows that secret for the rest of the visit.
 - **A spine answers the request.** The new portal must learn that the attachment is a member's, or outsiders could evict it and a dump would show it. A reply from a lighthouse would leave its own trace there. The uplink handle is proof enough, and
   the spine reaches all three relays, so no crash of one loses a confirmed redirect.
 - **A starting relay copies its siblings' tables.** Without that, a rolling restart of the relays left a phone with one portal for up to 8 minutes, and with none while it waited for that portal's restart. If all relays restart at once and that portal then

@@ -72,9 +72,10 @@ type attachment struct {
 	// initiator is set during the handshake.
 	initiator *access.Initiator
 
-	session    access.Session
-	token      wire.Token
-	resetToken access.ResetToken
+	session        access.Session
+	token          wire.Token
+	deliverySecret access.DeliverySecret
+	resetToken     access.ResetToken
 	// bounds brackets the portal's clock, in which the deadlines of both directions are written.
 	bounds clock.Bounds
 	sender access.Sender

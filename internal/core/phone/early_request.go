@@ -58,7 +58,7 @@ func (v *portalConnections) startEarlyRequest(now clock.Time) {
 		v.phone.host.config.Random.Fill(hello.Seed[:])
 		a := &v.attachments[index]
 		if v.openHandshake(now, index, hello) {
-			a.token = wire.NewToken(a.portal.ID, wire.UnknownBoot, hello.DeriveDelivery())
+			a.token = wire.NewToken(a.portal.ID, wire.UnknownBoot, hello.DeriveStatedSecret().DeriveDelivery())
 		}
 	}
 	if v.getReserved() != 0 {

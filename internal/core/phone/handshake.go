@@ -42,7 +42,7 @@ func (v *portalConnections) openHandshake(now clock.Time, index int, hello acces
 		return false
 	}
 	if s := v.findSuccession(index); s != nil {
-		hello.Delivery = s.delivery
+		hello = access.Hello{Seed: crypt.LayerKey(s.secret), IsSuccessor: true}
 	}
 	a.portal = portal
 	return v.createInitiator(now, a, hello)
@@ -51,7 +51,7 @@ func (v *portalConnections) openHandshake(now clock.Time, index int, hello acces
 // createInitiator completes hello, and starts a handshake with the portal of a.
 func (v *portalConnections) createInitiator(now clock.Time, a *attachment, hello access.Hello) bool {
 	config := &v.phone.host.config
-	if hello.Seed != (crypt.LayerKey{}) {
+	if hello.Seed != (crypt.LayerKey{}) && !hello.IsSuccessor {
 		hello.Timestamp, hello.Lease = access.NewTimestamp(config.ReadWallClock()), v.drawLease(now)
 	}
 	initiator, err := access.NewInitiatorWithHello(a.portal.PublicKey, hello, config.Random)
@@ -201,7 +201,7 @@ func (v *portalConnections) establishAttachment(now clock.Time, index int, sessi
 	*a = attachment{
 		portal: a.portal, session: *session, token: handshakeResponse.Token, resetToken: handshakeResponse.ResetToken,
 		timer: clock.Never, retireTimer: clock.Never, sendTime: sendTime, receiveTime: now, isEstablished: true,
-		leasePolicy: a.initiator.Hello.Lease.Policy,
+		leasePolicy: a.initiator.Hello.Lease.Policy, deliverySecret: a.initiator.Hello.FindSecret(handshakeResponse),
 	}
 	v.needsUpgrade, v.isAwaitingDirectoryVersion = false, false
 	v.compareClock(index, handshakeResponse)

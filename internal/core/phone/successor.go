@@ -5,6 +5,7 @@ import (
 
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/crypt"
+	"github.com/vanterra/mist/internal/protocol/location/access"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/protocol/wire"
@@ -21,6 +22,7 @@ const maxRedirectTransmissions = 5
 type succession struct {
 	// delivery is that of the token, or zero if the next attachment needs a registration.
 	delivery uint64
+	secret   access.DeliverySecret
 	// returnDeadline ends the handshakes with namedPortal.
 	returnDeadline clock.Time
 	// timer sends the request for a redirect, while isRequesting is set.
@@ -62,7 +64,7 @@ func (v *portalConnections) startSuccession(now clock.Time, index int) {
 	}
 	s := &binding.successions[index]
 	if binding.attachments.contains(index) && s.namedPortal == 0 {
-		s.delivery, s.namedPortal = a.token.GetDelivery(), a.portal.ID
+		s.delivery, s.secret, s.namedPortal = a.token.GetDelivery(), a.deliverySecret, a.portal.ID
 	}
 	s.returnDeadline, s.isRequesting = 0, false
 	// Calls can fill a thin link until a portal seems silent, and the relays' entry would then show the callee's portal.

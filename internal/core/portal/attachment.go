@@ -30,6 +30,8 @@ type attachment struct {
 	isRegistered bool
 	// isUnproven is set from a handshake without a cookie until the first packet, registration or sweep.
 	isUnproven bool
+	// awaitsRedirect is set for a successor until it isRegistered. Its initiation may be a replay, whose sender must not see the phone's frames.
+	awaitsRedirect bool
 	// repairNumber is the index in the repairTable plus one, or zero.
 	repairNumber uint32
 	quota        frameQuota
@@ -71,7 +73,7 @@ func (p *Portal) reserveEntry() bool {
 
 func (p *Portal) markRegistered(entry *attachment) {
 	if !entry.isRegistered {
-		entry.isRegistered = true
+		entry.isRegistered, entry.awaitsRedirect = true, false
 		p.attachments.unregisteredCount--
 	}
 	p.markProven(entry) // A wake sends its second portal no packet for seconds. A lighthouse's quota bounds a member's forged ones.

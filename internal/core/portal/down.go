@@ -31,6 +31,10 @@ func (p *Portal) HandleFrame(now clock.Time, frame node.Frame) {
 		p.Metrics.CountDrop("unknown_attachment")
 		return
 	}
+	if entry.awaitsRedirect && !down.Flags.Has(wire.FlagRegistered) && !down.Flags.Has(wire.FlagRefusal) {
+		p.Metrics.CountDrop("unknown_attachment")
+		return
+	}
 	reply := access.Reply{Kind: access.MessageFrame, Flags: down.Flags &^ wire.FlagLoginBacklog, Deadline: frame.Deadline, Payload: down.Payload}
 	if down.Flags.Has(wire.FlagRegistered) {
 		p.markRegistered(entry)

@@ -10,14 +10,18 @@ import (
 // only if it has neither the attachment ID nor the delivery ID. The table is therefore the replay cache. See journal/first-packet.md.
 
 // assignDelivery returns the delivery ID for hello, or zero if that is a copy of a handshake which a retry has replaced.
-func (p *Portal) assignDelivery(hello *access.Hello, isFresh bool) uint64 {
-	if hello.Delivery != 0 && p.attachments.findByDelivery(hello.Delivery) == nil {
-		return hello.Delivery
-	}
+func (p *Portal) assignDelivery(now clock.Time, hello *access.Hello, isFresh bool) uint64 {
 	if !isFresh {
+		secret := hello.DeriveDatedSecret(now)
+		if hello.IsSuccessor {
+			secret = hello.DeriveStatedSecret()
+		}
+		if delivery := secret.DeriveDelivery(); p.attachments.findByDelivery(delivery) == nil {
+			return delivery
+		}
 		return p.attachments.drawDelivery()
 	}
-	delivery := hello.DeriveDelivery()
+	delivery := hello.DeriveStatedSecret().DeriveDelivery()
 	if earlier := p.attachments.findByDelivery(delivery); earlier != nil {
 		if !hello.IsRetry {
 			return 0

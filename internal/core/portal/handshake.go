@@ -55,7 +55,7 @@ func (p *Portal) completeHandshake(now clock.Time, from access.Endpoint, initiat
 	}
 	hello, wallTime := &responder.Hello, p.ReadWallClock()
 	isFresh := hello.IsFresh(wallTime)
-	delivery := p.assignDelivery(hello, isFresh)
+	delivery := p.assignDelivery(now, hello, isFresh)
 	if delivery == 0 {
 		p.Metrics.CountDrop("duplicate_handshake")
 		return
@@ -71,7 +71,7 @@ func (p *Portal) completeHandshake(now clock.Time, from access.Endpoint, initiat
 	session, response := responder.WriteResponse(p.output[:0], &handshakeResponse, p.Random)
 	entry := attachment{
 		session: session, delivery: delivery, endpoint: removeSourceHash(from),
-		remainingSweeps: p.countSweeps(now, timing.InitialLeaseDuration), isUnproven: isUnproven,
+		remainingSweeps: p.countSweeps(now, timing.InitialLeaseDuration), isUnproven: isUnproven, awaitsRedirect: hello.IsSuccessor,
 	}
 	if hello.Lease.Seconds != 0 {
 		p.renewLease(now, &entry, hello.Lease, true)

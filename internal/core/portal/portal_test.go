@@ -412,14 +412,34 @@ func TestHandshakesThatProveTheirAddressNeedNoCookie(t *testing.T) {
 }
 
 func TestPortalUsesAStatedDeliveryIDOnlyIfItIsFree(t *testing.T) {
-	const delivery = 0x1234
+	hello := access.Hello{Seed: crypt.LayerKey{1}, IsSuccessor: true, IsRetry: true}
+	delivery := access.DeliverySecret(hello.Seed).DeriveDelivery()
 	f := newFixture(t)
 	for _, isFree := range []bool{true, false} {
-		initiator, err := access.NewInitiatorWithHello(f.staticKey.Public, access.Hello{Delivery: delivery, IsRetry: true}, f.random)
+		initiator, err := access.NewInitiatorWithHello(f.staticKey.Public, hello, f.random)
 		require.NoError(t, err)
 		_, response, isAuthentic := initiator.Finish(new(f.exchange(phoneEndpoint, initiator.Packet.Append(nil))))
 		require.True(t, isAuthentic)
 		require.Equal(t, isFree, response.Token.GetDelivery() == delivery)
 	}
 	require.Equal(t, 2, f.GetAttachmentCount())
+}
+
+func TestReplayedInitiationGetsAnotherDeliveryID(t *testing.T) {
+	f, hello := newFixture(t), access.Hello{Seed: crypt.LayerKey{1}}
+	require.NotEqual(t, f.assignDelivery(f.now, &hello, false), f.assignDelivery(f.now+1, &hello, false))
+}
+
+func TestSuccessorGetsNoFrameBeforeItsRedirect(t *testing.T) {
+	f := newFixture(t)
+	initiator, err := access.NewInitiatorWithHello(f.staticKey.Public, access.Hello{Seed: crypt.LayerKey{1}, IsSuccessor: true}, f.random)
+	require.NoError(t, err)
+	session, response, _ := initiator.Finish(new(f.exchange(phoneEndpoint, initiator.Packet.Append(nil))))
+	phone := &testPhone{session, response}
+	f.deliver(phone, wire.FlagBestEffort)
+	require.Empty(t, f.sent)
+	for _, flags := range []wire.Flags{wire.FlagRegistered, 0} {
+		f.deliver(phone, flags|wire.FlagBestEffort)
+		f.takePacket()
+	}
 }

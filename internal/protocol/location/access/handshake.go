@@ -1,6 +1,7 @@
 package access
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -59,12 +60,19 @@ func NewInitiator(portalKey [32]byte, random *crypt.Random) (*Initiator, error) 
 	return NewInitiatorWithHello(portalKey, Hello{}, random)
 }
 
-// NewInitiatorWithHello starts a handshake with the portal that has portalKey.
+// NewInitiatorWithHello starts a handshake with the portal that has portalKey. It replaces a zero hello.Seed with a random one.
 func NewInitiatorWithHello(portalKey [32]byte, hello Hello, random *crypt.Random) (*Initiator, error) {
 	id := AttachmentID(random.Uint64())
+	var ephemeralKey crypt.Key
+	random.Fill(ephemeralKey[:])
+	defer clear(ephemeralKey[:])
+	if hello.Seed == (crypt.LayerKey{}) {
+		derived := ephemeralKey.Derive("attachment seed", nil)
+		hello.Seed = crypt.LayerKey(derived[:])
+	}
 	handshake, err := noise.NewHandshakeState(noise.Config{
 		CipherSuite: crypt.NoiseSuite, Pattern: noise.HandshakeNK, Prologue: appendPrologue(nil, id),
-		Initiator: true, PeerStatic: portalKey[:], Random: random,
+		Initiator: true, PeerStatic: portalKey[:], Random: bytes.NewReader(ephemeralKey[:]),
 	})
 	if err != nil {
 		return nil, fmt.Errorf("start portal handshake: %w", err)

@@ -1,7 +1,6 @@
 package access
 
 import (
-	"encoding/binary"
 	"time"
 
 	"github.com/vanterra/mist/internal/protocol/codec"
@@ -10,31 +9,30 @@ import (
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
-const helloSize = 4 + crypt.LayerKeySize + 1 + 3 + 8
+const helloSize = 4 + crypt.LayerKeySize + 1 + 3
 
 // Hello is the payload of the phone's handshake message. The portal's static key opens it, and anyone can replay it.
-// It is empty unless the phone wakes or replaces an attachment.
+// It has only a Seed unless the phone wakes or replaces an attachment.
 type Hello struct {
-	// Timestamp is the result of NewTimestamp. Unless it IsFresh, the portal ignores Seed and Packet.EarlyFrame.
+	// Timestamp is the result of NewTimestamp. Unless it IsFresh, the portal ignores Packet.EarlyFrame.
 	Timestamp uint32
-	// Seed is random. It lets the phone name the attachment before the portal has answered.
+	// Seed is random, or with IsSuccessor a DeliverySecret.
 	Seed crypt.LayerKey
 	// IsRetry lets the attachment replace that of an earlier handshake with the same Seed, whose response may be lost.
 	IsRetry bool
 	// IsStandby becomes the wire.Up.IsStandby of Packet.EarlyFrame.
 	IsStandby bool
+	// IsSuccessor requests the delivery ID of an attachment that the phone has lost.
+	IsSuccessor bool
 	// Lease is the first of the attachment.
 	Lease Lease
-	// Delivery, unless it is zero, is the delivery ID of an attachment that the phone has lost. The portal uses it if it is free.
-	Delivery uint64
 }
 
 func (h *Hello) transcode(c *codec.Codec) {
 	codec.Uint32(c, &h.Timestamp)
 	c.Array(h.Seed[:])
-	c.Bits(&h.IsRetry, &h.IsStandby)
+	c.Bits(&h.IsRetry, &h.IsStandby, &h.IsSuccessor)
 	h.Lease.transcode(c)
-	codec.Uint64(c, &h.Delivery)
 	c.Padding(handshakeResponseSize - helloSize)
 }
 
@@ -46,12 +44,6 @@ func NewTimestamp(wallTime time.Time) uint32 {
 // IsFresh reports whether the phone has sent h within a few seconds of the portal's wallTime.
 func (h *Hello) IsFresh(wallTime time.Time) bool {
 	return h.Timestamp != 0 && wallTime.Sub(time.Unix(int64(h.Timestamp), 0)).Abs() <= timing.InitiationWindow
-}
-
-// DeriveDelivery returns the delivery ID of the attachment, if h IsFresh. A phone can neither choose it nor make it zero.
-func (h *Hello) DeriveDelivery() uint64 {
-	derived := h.Seed.Derive("delivery id", nil)
-	return max(binary.BigEndian.Uint64(derived[:]), 1)
 }
 
 // SealEarlyFrame returns the Packet.EarlyFrame that holds the encoded Request of a registration.
