@@ -13,3 +13,6 @@
   and ended the connected call of `TestConnectedCallSurvivesALongLossOfItsAcknowledgment`.
 - **Tests.** `TestAttemptWhoseOnlyTransmissionWasRefusedIsCancelledAtALateResponse` and `TestAnsweredCallEndsAfterALongLossOfAllItsResponses`.
   `TestAnsweredCallEndsAfterItsCallerHasForgottenTheAttempt` failed until [end records](../end-records.md) replaced the keys.
+- **Third fix.** A run of 4 million phones on starved machines ended with 27 such rings among 3 million attempts, when it was stopped during the overload. Those that were listed had rung 60 to 90 s earlier. The cause is inferred: the only CANCEL was shed, and
+  the caller suspended. In the simulated network the callee's query ends that call 42 s after its answer, once routers admit queries. The callee of an anonymous call has no query, and stayed answered for good. An anonymous caller whose CANCEL has no receipt now
+  starts a new tenure when it leaves, which costs a registration (`TestAnsweredCallEndsAfterItsRefusedCallerHasSuspended`).

@@ -58,6 +58,9 @@ type outgoingEnd struct {
 	mayBeUnstored bool
 	// isSpeculative is set for the CANCEL of abandonRefusedAttempt. It is not saved, and a refusal discards it.
 	isSpeculative bool
+	// isWithheld is set if the peer is the callee of an anonymous call. It cannot send a query, so the phone must not forget a speculative CANCEL
+	// and keep its tenure.
+	isWithheld bool
 }
 
 type outbox struct {
@@ -290,7 +293,9 @@ func (p *Phone) handleEndRefusal(now clock.Time, e *outgoingEnd, reason wire.Rea
 	case wire.ReasonGone:
 		p.outbox.remove(e)
 	case wire.ReasonOverload:
-		if e.isSpeculative {
+		if e.isSpeculative && e.isWithheld {
+			e.roundDeadline, e.isFirstRound = 0, false
+		} else if e.isSpeculative {
 			p.outbox.remove(e)
 		}
 	case wire.ReasonStaleKey:
