@@ -305,10 +305,15 @@ func (p *Phone) handleEndRefusal(now clock.Time, e *outgoingEnd, reason wire.Rea
 }
 
 func (p *Phone) handleEndReceipt(now clock.Time, e *outgoingEnd) {
+	// On a slow path the receipt of an early transmission can follow the period. It cannot after so many transmissions.
+	outageDuration := timing.ClosingPeriod
+	if e.transmissionCount <= maxShortRoundCount {
+		outageDuration += p.visit.estimate.getPathTimeout()
+	}
 	switch {
 	case !e.isTransmitting() || e.kind == 0 || e.kind == recordTimeout:
 		p.retireEnd(now, e) // The peer needs no further copy to pass a short outage.
-	case !e.hasReceipt && now.Sub(e.startTime) >= timing.ClosingPeriod+p.visit.estimate.getPathTimeout():
+	case !e.hasReceipt && now.Sub(e.startTime) >= outageDuration:
 		// An outage has ended, and the links below the peer's lighthouse may recover later. The period starts again.
 		e.restart(now)
 	}
