@@ -51,8 +51,8 @@ func TestLaterLoginsDoNotPreserveACallInTheBaseline(t *testing.T) {
 	withCall.update(requestTime)
 	withCall.recordAdmission()
 	for _, baseline := range []*callBaseline{&withCall, &withoutCall} {
-		for _, second := range []time.Duration{3, 6, 8} {
-			baseline.update(requestTime.Add(second * time.Second))
+		for _, elapsed := range []time.Duration{3 * time.Second, 6 * time.Second, 8 * time.Second} {
+			baseline.update(requestTime.Add(elapsed))
 		}
 		for now := baseline.updateTime; now.Sub(requestTime) < 10*time.Second; {
 			now = baseline.advance(now)
