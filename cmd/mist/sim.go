@@ -111,7 +111,7 @@ func (f *simFlags) runSimulation(command *cobra.Command, workloadPath string) (e
 	if f.host != "" {
 		result, err = sim.RunHost(command.Context(), options, f.coordinator)
 	} else {
-		sim.TuneGarbageCollector(options.Workload.Phones)
+		sim.TuneGarbageCollector(options.Workload.Phones / cmp.Or(options.Shard, &shard.Config{Count: 1}).Count)
 		result, err = sim.Run(command.Context(), options)
 	}
 	if errors.As(err, new(sim.InputError)) {

@@ -2,7 +2,7 @@ package sim
 
 import "runtime/debug"
 
-// TuneGarbageCollector sets this process's collector for a run with phoneCount phones. A cycle marks
+// TuneGarbageCollector sets this process's collector for its phoneCount phones. A cycle marks
 // every phone and delays the workers that assist it, and the default would start one after each
 // doubling of a heap that is small for a small population. This allows about a gigabyte of garbage
 // between cycles instead, and never less than the default.
