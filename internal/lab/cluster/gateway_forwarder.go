@@ -33,6 +33,7 @@ func (c *Cluster) startGatewayForwarders(gateways []PushGateway) error {
 		if err != nil {
 			return err
 		}
+		_ = listener.SetReadBuffer(udp.KernelBufferSize) // The kernel limits the size, and does not refuse it.
 		forwarder := &gatewayForwarder{listener: listener, gateway: gateway.Address}
 		forwarder.requests.Go(forwarder.forwardRequests)
 		c.resources = append(c.resources, forwarder)
@@ -54,6 +55,7 @@ func (f *gatewayForwarder) forwardRequests() {
 			if err != nil {
 				continue
 			}
+			_ = flow.SetReadBuffer(udp.KernelBufferSize)
 			f.flows.Store(lighthouse, flow)
 			f.replying.Go(func() { f.forwardReplies(flow, lighthouse) })
 		}

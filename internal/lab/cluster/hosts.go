@@ -211,22 +211,27 @@ func (m *Manifest) placeServices(spec *topologyfile.Spec, options *GenerateOptio
 }
 
 // placeRouters returns each router's host. It spreads each group over the sites, then over the
-// hosts, and otherwise balances each level and then the total.
+// hosts, and otherwise balances each level and then the total. The first members of the groups, which lead them at first and
+// share an emulated site, are spread too, and so are the second and the third.
 func placeRouters(routers []topologyfile.RouterSpec, hosts []Host) ([]Host, error) {
 	type scope struct {
-		site, host string
-		level      topology.Level
-		group      string
+		site, host   string
+		level        topology.Level
+		group        string
+		memberNumber int
 	}
 	counts, placement, countries := map[scope]int{}, make([]Host, len(routers)), numberRegions(routers)
 	for index, router := range routers {
-		listScopes := func(host Host) [5]scope {
+		group := scope{level: router.Level, group: router.Group, memberNumber: -1}
+		counts[group]++
+		listScopes := func(host Host) [6]scope {
 			return [...]scope{
-				{host.Site, "", router.Level, router.Group},
-				{host.Site, host.Name, router.Level, router.Group},
-				{host.Site, host.Name, router.Level, ""},
-				{host.Site, "", router.Level, ""},
-				{host.Site, host.Name, 0, ""},
+				{host.Site, "", router.Level, router.Group, 0},
+				{host.Site, host.Name, router.Level, router.Group, 0},
+				{host.Site, host.Name, router.Level, "", 0},
+				{host.Site, host.Name, router.Level, "", counts[group]},
+				{host.Site, "", router.Level, "", 0},
+				{host.Site, host.Name, 0, "", 0},
 			}
 		}
 		regionName := router.Home

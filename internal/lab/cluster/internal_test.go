@@ -135,3 +135,11 @@ func FuzzParseHost(f *testing.F) {
 		}
 	})
 }
+
+func TestFirstLeadersDoNotShareAHost(t *testing.T) {
+	spec, err := topologyfile.LoadSpec("small")
+	require.NoError(t, err)
+	placement, err := placeRouters(spec.Routers, []Host{{Name: "a"}, {Name: "b"}, {Name: "c"}})
+	require.NoError(t, err)
+	require.NotEqual(t, placement[0], placement[topology.LighthouseGroupSize])
+}
