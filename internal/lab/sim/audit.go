@@ -24,7 +24,7 @@ func (c *controller) collectSecrets() *audit.Secrets {
 		DisplayNames: []string{c.secrets.NameMarker}, Descriptions: []string{c.secrets.DescriptionMarker}, PushTokens: []string{c.secrets.PushMarker},
 	}
 	var deriving sync.WaitGroup
-	threadCount := max(1, c.workerCount, runtime.GOMAXPROCS(0)/2) // A host has no workers, and leaves half of its CPUs to its routers.
+	threadCount := max(1, c.workerCount, runtime.GOMAXPROCS(0)-1) // A host has no workers, and leaves a CPU to its routers.
 	for first := range threadCount {
 		deriving.Go(func() {
 			for index := first; index < c.load.Phones; index += threadCount {
@@ -33,7 +33,10 @@ func (c *controller) collectSecrets() *audit.Secrets {
 		})
 	}
 	deriving.Wait()
-	if !c.hasOwnAddresses {
+	if c.isHost() {
+		secrets.Addresses = c.member.ListShardAddresses()
+	}
+	if c.isHost() || !c.hasOwnAddresses {
 		return secrets
 	}
 	departureTimes := make([][]clock.Time, len(c.workers))
@@ -84,7 +87,7 @@ func (w *world) getPushAllowance() time.Duration {
 }
 
 // auditRouters runs between the last phase and the drain, with the calls still up. A host has no whole path on which to trace calls.
-func (c *controller) auditRouters(ctx context.Context, getSecrets func() *audit.Secrets) (err error) {
+func (c *controller) auditRouters(ctx context.Context) (err error) {
 	if !c.options.Audit {
 		return nil
 	}
@@ -93,7 +96,7 @@ func (c *controller) auditRouters(ctx context.Context, getSecrets func() *audit.
 		return err
 	}
 	c.printProgress("auditing the routers")
-	options := audit.Options{Cluster: c.getLocalManifest(), Secrets: getSecrets(), SampleSize: c.options.AuditSampleSize, PlaceCalls: !c.isHost()}
+	options := audit.Options{Cluster: c.getLocalManifest(), Secrets: c.collectSecrets(), SampleSize: c.options.AuditSampleSize, PlaceCalls: !c.isHost()}
 	c.result.Audit, err = audit.Run(ctx, options)
 	if err != nil {
 		return fmt.Errorf("audit: %w", err)

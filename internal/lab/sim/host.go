@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/vanterra/mist/internal/lab/audit"
 	"github.com/vanterra/mist/internal/lab/cluster"
 	"github.com/vanterra/mist/internal/lab/history"
 	"github.com/vanterra/mist/internal/lab/report"
@@ -37,11 +36,6 @@ func RunHost(ctx context.Context, options Options, coordinator string) (*Result,
 		return nil, err
 	}
 	c.takeSample(ctx)
-	var secrets *audit.Secrets
-	if options.Audit {
-		secrets = c.collectSecrets()
-		secrets.Addresses = c.member.ListShardAddresses()
-	}
 	start, err := c.agreeOnStart(ctx)
 	if err != nil {
 		return nil, err
@@ -51,7 +45,7 @@ func RunHost(ctx context.Context, options Options, coordinator string) (*Result,
 	group.Go(func() error { return c.runEvents(eventContext, start) })
 	group.Go(func() error {
 		defer stopEvents()
-		return c.followShards(ctx, start, secrets)
+		return c.followShards(ctx, start)
 	})
 	if err := group.Wait(); err != nil {
 		return nil, err
@@ -83,7 +77,7 @@ func (c *controller) waitForHosts(ctx context.Context) (err error) {
 }
 
 // followShards measures the phases, audits the routers while the shards drain, and returns when the run has ended.
-func (c *controller) followShards(ctx context.Context, start clock.Time, secrets *audit.Secrets) error {
+func (c *controller) followShards(ctx context.Context, start clock.Time) error {
 	if err := sleepUntil(ctx, start); err != nil {
 		return err
 	}
@@ -96,7 +90,7 @@ func (c *controller) followShards(ctx context.Context, start clock.Time, secrets
 		c.takeSample(ctx)
 	}
 	var auditing errgroup.Group
-	auditing.Go(func() error { return c.auditRouters(ctx, func() *audit.Secrets { return secrets }) })
+	auditing.Go(func() error { return c.auditRouters(ctx) })
 	var err error
 	for count := 0; count < laterBarrierCount && err == nil; count++ {
 		_, err = c.waitForShards(ctx)

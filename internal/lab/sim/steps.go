@@ -142,7 +142,7 @@ func (c *controller) runPhases(ctx context.Context, start clock.Time) error {
 		return context.Cause(ctx)
 	case <-c.eventsStarted:
 	}
-	return c.auditRouters(ctx, c.collectSecrets)
+	return c.auditRouters(ctx)
 }
 
 func countCalls(w *worker) int { return len(w.calls) }
