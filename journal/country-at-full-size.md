@@ -24,3 +24,7 @@ divides the packets on the real network. Every host derives the same faults from
 
 Two things differed between shards and one machine, and would have distorted a cut. A caller's shard did not know that the callee had roamed abroad, which after 70 s holds for 0.3% of the phones; their calls would
 have counted as inside the country, against a limit of 0.1%. It also did not know that a peer had been killed or replaced, so the drain waited 70 s for that hang-up. Shards now publish both.
+
+## The next question
+
+Does the uplink suffice, and does the home survive a cut, when the routers have CPU time? A ninth of the load on a ninth of the busy links answers that with 60 machines.
