@@ -155,7 +155,8 @@ func (c *Checker) checkRingAfterReport(ring *history.Event, reportTime time.Dura
 	}
 }
 
-// listAttempts returns the attempts of which one has the record of due. It is empty if the history lacks the start of any.
+// listAttempts returns the attempts of which one has the record of due. It is empty if the history lacks the start of any, or
+// if all began after the request of the push. That push then had another cause, such as the query of a silent peer.
 func (c *Checker) listAttempts(due *dueReport) (calls []*replay.Call) {
 	ids := []uint64{due.evidence.Call}
 	if due.evidence.Kind == history.KindPush {
@@ -168,7 +169,15 @@ func (c *Checker) listAttempts(due *dueReport) (calls []*replay.Call) {
 		}
 		calls = append(calls, call)
 	}
+	if due.evidence.Kind == history.KindPush && !slices.ContainsFunc(calls, func(call *replay.Call) bool { return c.hasStartedByRequest(&due.evidence, call) }) {
+		return nil
+	}
 	return calls
+}
+
+// hasStartedByRequest reports whether call may have started before the push service accepted push.
+func (c *Checker) hasStartedByRequest(push *history.Event, call *replay.Call) bool {
+	return call.Times[replay.Start]-c.getSkew(call.Shards[replay.Start], push.Shard) <= push.Time-push.Delay
 }
 
 // isSettled reports whether call has rung, has been reported, or needs no report.
@@ -185,9 +194,7 @@ func (c *Checker) isSettled(call *replay.Call, due *dueReport) bool {
 
 // isPushOf reports whether push may belong to call. A push names no attempt, and the history lists only those that still wait.
 func (c *Checker) isPushOf(push *history.Event, call *replay.Call) bool {
-	requestTime := push.Time - push.Delay
-	return call.Times[replay.Start]-c.getSkew(call.Shards[replay.Start], push.Shard) <= requestTime &&
-		min(call.Times[replay.Ring], call.Times[replay.Missed]) >= requestTime-maxPushLag
+	return c.hasStartedByRequest(push, call) && min(call.Times[replay.Ring], call.Times[replay.Missed]) >= push.Time-push.Delay-maxPushLag
 }
 
 // haveCrossed reports whether reverse, an attempt of the callee of call, was to its caller while an invite of call could arrive.
