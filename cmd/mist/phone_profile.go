@@ -140,7 +140,7 @@ func installFiles(command *cobra.Command, flags *phoneFlags, paths []string) err
 		case !textfile.IsBlockMissing(err):
 			return fmt.Errorf("%s: %w", path, err)
 		case !isInstalled[index]:
-			return fmt.Errorf("%s: not a bootstrap file or a membership certificate, or not a complete one from its BEGIN line to its END line", path)
+			return fmt.Errorf("%s: has no portal link, and is not a bootstrap file or a membership certificate, or not a complete one from its BEGIN line to its END line", path)
 		}
 	}
 	return nil

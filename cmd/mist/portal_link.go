@@ -25,9 +25,14 @@ import (
 type portalLinkList []*portallink.Link
 
 func parsePortalLinkList(contents []byte) (links portalLinkList, _ error) {
-	for index, line := range strings.Split(string(textfile.Normalize(contents)), "\n") {
+	text := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(textfile.Normalize(contents)))
+	for index, line := range strings.Split(text, "\n") {
 		if line = strings.TrimSpace(line); line == "" || strings.HasPrefix(line, "#") {
 			continue
+		}
+		// Parse would return only the first, and all members would get that set.
+		if count := portallink.CountLinks(line); count > 1 {
+			return nil, fmt.Errorf("line %d: it has %d portal links, expected one in each line", index+1, count)
 		}
 		link, _, err := portallink.Parse(line)
 		if err != nil {

@@ -75,6 +75,9 @@ func (f keyFormat[T]) parseRow(r *row, columnIndex int) (key T, err error) {
 	if text == "" {
 		return key, r.newError("no %s in %.80q; complete or delete this row", f.name, r.source)
 	}
+	if strings.HasPrefix(r.getCell(0), "#") {
+		return key, r.newError(`%.80q seems to be a comment; delete this row, or its "#"`, r.source)
+	}
 	if err != nil {
 		return key, r.newError("%w, in column %d", err, columnIndex+1)
 	}

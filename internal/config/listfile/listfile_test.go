@@ -114,6 +114,7 @@ func TestAddressesAreReadFromAnyColumn(t *testing.T) {
 	for _, contents := range []string{
 		"$1\n$2", " $1\t\"Ini\" E\tnote\r\n\r\n$2\t\"unclosed\n", "$1,In\xe9s\r$2,Bob\r", "Lost phones, March\n\nName;Address\nAmara;$1\nBob;$2\n;\n",
 		"\"Testov, Amara\",\"$1\",\"two\nlines\"\n\"Bob\",\"$2\",\"\"\n", "$1\t$1\n$2\n",
+		"#,Name,Link\n1,Amara,https://mist1.example.org/#address=$1&name=Amara+T%2C\n2,Bob,$2\n",
 	} {
 		list, err := ReadAddresses(strings.NewReader(expandAddresses(contents)))
 		require.NoError(t, err, contents)
@@ -131,8 +132,10 @@ func TestNoAddressIsSkipped(t *testing.T) {
 		"Revoke $1\n$2\n":                    "line 1: address must start",
 		firstAddress.String()[1:] + "\n$2\n": "line 1: address must start",
 		"mist1abc\n$2\n":                     "line 1: address has 8 characters",
-		"Amara,$1\nBob,\n":                   "line 2: no address",
-		strings.Repeat("Amara\n", 9) + "$1":  "line 9: no address",
+		"Amara,$1\n#Bob,$2\n":                "line 2: \"#Bob,",
+		"https://example.org/#address=$1&name=A $2\n": "line 1: address must start",
+		"Amara,$1\nBob,\n":                            "line 2: no address",
+		strings.Repeat("Amara\n", 9) + "$1":           "line 9: no address",
 	} {
 		list, err := ReadAddresses(strings.NewReader(expandAddresses(contents)))
 		require.ErrorContains(t, err, expected, contents)

@@ -55,14 +55,25 @@ func (a Address) getChecksum() []byte {
 	return digest[len(digest)-checksumSize:]
 }
 
-// ParseAddress decodes an address. It ignores letter case, whitespace and invisible format characters.
+// extractLinkedAddress returns the address in a link as the web phone shares it, and any other text unchanged.
+// A link that is followed by a second address is such other text, so that no address is dropped.
+func extractLinkedAddress(text string) string {
+	site, fragment, _ := strings.Cut(text, "#address=")
+	if !strings.HasPrefix(site, "http") || strings.Count(fragment, addressPrefix) != 1 {
+		return text
+	}
+	address, _, _ := strings.Cut(fragment, "&name=")
+	return address
+}
+
+// ParseAddress decodes an address, or a web phone's link to one. It ignores letter case, whitespace and invisible format characters.
 func ParseAddress(text string) (Address, error) {
-	text = strings.Map(func(character rune) rune {
+	text = extractLinkedAddress(strings.Map(func(character rune) rune {
 		if unicode.IsSpace(character) || unicode.Is(unicode.Cf, character) {
 			return -1
 		}
 		return unicode.ToLower(character)
-	}, text)
+	}, text))
 	encoded, hasPrefix := strings.CutPrefix(text, addressPrefix)
 	if !hasPrefix {
 		return Address{}, fmt.Errorf("address must start with %q", addressPrefix)

@@ -34,7 +34,10 @@ func TestNoiseKeyPairMatches(t *testing.T) {
 
 func TestParseAddressAcceptsPastedForms(t *testing.T) {
 	address := memberKey.GetID().String()
-	for _, pasted := range []string{address, strings.ToUpper(address), " " + address + "\r\n", "\u200e" + address[:20] + "\u00a0\n" + address[20:]} {
+	for _, pasted := range []string{
+		address, strings.ToUpper(address), " " + address + "\r\n", "\u200e" + address[:20] + "\u00a0\n" + address[20:],
+		"https://phone.example.org/#address=" + address + "&name=In%C3%A9s+E",
+	} {
 		id, err := ParseID(pasted)
 		require.NoError(t, err, "%q", pasted)
 		require.Equal(t, memberKey.GetID(), id)
@@ -79,6 +82,7 @@ func TestIssueCertificateRejectsBadNames(t *testing.T) {
 func FuzzParseAddress(f *testing.F) {
 	f.Add(memberKey.GetID().String())
 	f.Add(Address{memberKey.GetID(), 12}.String())
+	f.Add("https://example.org/#address=" + memberKey.GetID().String() + "&name=A")
 	f.Fuzz(func(t *testing.T, address string) {
 		if id, err := ParseAddress(address); err == nil {
 			reparsed, err := ParseAddress(id.String())

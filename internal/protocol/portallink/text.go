@@ -47,10 +47,13 @@ func (l *Link) FormatInvitation(code string) string {
 	return prefix + encoding.EncodeToString(slices.Concat(header, l.signed)) + code
 }
 
-// IsPresent reports whether text holds the start of a link, which may be damaged.
-func IsPresent(text string) bool {
-	return strings.Contains(normalizeText(text[:min(len(text), MaxTextSize)]), prefix)
+// CountLinks returns the number of starts of a link in text. The links may be damaged.
+func CountLinks(text string) int {
+	return strings.Count(normalizeText(text[:min(len(text), MaxTextSize)]), prefix)
 }
+
+// IsPresent reports whether text holds the start of a link, which may be damaged.
+func IsPresent(text string) bool { return CountLinks(text) > 0 }
 
 // Parse returns the first intact link in text, and its invitation code or the empty string. It ignores the surrounding text, letter case,
 // line breaks, punctuation and invisible characters. No error repeats any part of text.
