@@ -160,6 +160,24 @@ func TestMemberRecoversFromTwoBlocks(t *testing.T) {
 	bob.waitForText("this network may block Mist")
 }
 
+func TestBlockedLinkIsNotShownAsInUse(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, networkOptions{unlistedSetCount: 1})
+	censor, link := n.startCensor(), n.ListPortalLinks()[0]
+	censor.blockListedPortals()
+	code, err := n.CreateInvitation("Bob")
+	require.NoError(t, err)
+	p := n.startBrowser(bobFrequency, censor.getBrowserOptions()...).openPage(n.site.FormatInvitation(link.FormatInvitation(code)))
+	p.click("#join")
+	p.waitForStatus("statusOnline")
+
+	censor.blockSet(link)
+	p.waitForStatus("statusUnreachable")
+	p.click("#portalsOpen")
+	p.waitForText("Saved links: 1.")
+	require.Contains(t, evaluate[string](p.target, "document.body.innerText"), "Mist is not using them now")
+}
+
 func TestPortalLinkBeforeAPlainInvitation(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, networkOptions{unlistedSetCount: 1})

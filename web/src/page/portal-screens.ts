@@ -45,11 +45,12 @@ export function buildPortalsScreen(view: View, context?: Context): Screen {
 
 function describeStoredLinks({ view, session, member }: Context): Child[] {
   const removeLinks = () => view.runAction(() => session.removePortalLinks(member.profile));
+  const { state, usesUnlistedPortals } = member.phone.status;
   return [
     createElement(
       "aside",
       {},
-      createText(member.phone.status.usesUnlistedPortals ? "portalsInUse" : "portalsUnused", { count: session.portalLinkCount }),
+      createText(state === "online" && usesUnlistedPortals ? "portalsInUse" : "portalsUnused", { count: session.portalLinkCount }),
       createButton("portalsRemove", removeLinks),
     ),
   ];
