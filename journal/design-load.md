@@ -1,6 +1,6 @@
 # Carrying the design load
 
-The figures are in `docs/performance.md`. This entry holds the choices behind them and what went wrong.
+The figures are in `protocol-3-figures.md`. This entry holds the choices behind them and what went wrong.
 
 ## The layout on separate machines
 
