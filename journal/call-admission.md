@@ -114,3 +114,24 @@ Three runs of each workload. The first two ran side by side on an otherwise idle
 **The goodput at ten times is 59, 78 and 76% of the best phase's, which misses 80%.** With all rates raised by 40%, one run on the busy machine connected 204, 240 and 167 calls a second, and took 55 s to recover.
 The first phase of the three runs rang only 80 to 84% in time, while the other three runs were in their setup. I did not trace that, nor the run that never reached 99%.
 The `unreachable` attempts of the thin uplink all ended as `gone`, 8 to 9 s after the tap, while the roll call overloaded the uplink. Every identity rang at a later attempt.
+
+## Where the goodput goes at ten times
+
+I had blamed the refused packets. In a profile of a shortened run, the portals' admission and refusal took at most 3% of the CPU. Fifteen such runs, of a1934f90 and 9c4461cf,
+connected 188 to 274 calls a second at ten times, and 200 to 283 at twice the capacity. Ring success is low before the overload only on a slow host, where that load saturates the CPU by itself once the suspensions begin.
+
+A second guess was that throttling starves the cheaper calls of awake phones. In three runs on a busy machine their share of admitted attempts was 0.6 to 1.2 times that of sleeping callers at ten times, so I changed nothing.
+
+The third guess was the deferred wake. A refused caller that cannot tell whether its request has committed finishes the wake as a login, and 1,300 to 4,400 of those ran in the 40 s after an overload. One lost
+packet is enough for that doubt. The standby copy in the second initiation also counts as a transmission. I tried a patch that repeats the initiation unchanged, so that a refusal proves that the request has not left, and that does not count the copy.
+It passed its deterministic test, but left 2,000 and 2,500 such logins in the runs without steal, against 1,300 and 3,200. So most have another cause, which I did not trace. The patch is not in the code.
+
+These runs alternated on one machine of 32 vCPUs, beside other workloads on other CPUs. The host withheld much CPU time during the first pair, and some during the third run without the patch.
+
+| Connected calls a second | Without the patch | With it |
+| --- | --- | --- |
+| Seconds 50 to 70, at five times | 96; 245; 189 | 231; 266; 243 |
+| Seconds 70 to 90, at ten times | 187; 223; 147 | 223; 261; 187 |
+
+The host's speed varies more than that difference. [The figures](../docs/performance.md#overload) for `sleeping-overload.toml`, `thin-uplink-storm.toml`, `satellite-uplink.toml` and `crisis.toml` are from the runs with the patch.
+`field-wan.toml` at 20 Mbit/s had logins of 76 and 71 s, with a simulator that fell behind. Its run on the starved host had violations, which my script did not keep.
