@@ -203,8 +203,17 @@ The explorer's exemption matches the stated assumption. It covers every router d
 | --- | --- |
 | A group that fails between the receipt and the record loses no call. | It stands. |
 | A phone must register if both named portals stay down. | It stands for this design. The fourth option of [redirects](redirects.md#options) would close it, and it needs two failures at one level. |
-| A stated delivery ID costs only first transmissions. | **Refuted.** A portal's dump has each address with its delivery ID. Whoever later attached with that ID got the invites of that phone, and so linked its identity to the address without a running router (`TestDeliveryIDFromADumpAttractsNoInvite`). |
+| A stated delivery ID costs only first transmissions. | **Refuted, and [fixed](redirects.md#details-that-the-design-needed).** A portal's dump has each address with its delivery ID. Whoever later attached with that ID got the invites of that phone, and so linked its identity to the address without a running router (`TestDeliveryIDFromADumpAttractsNoInvite`). |
 | Only a current member can have an attachment marked as registered while all groups run. | **Refuted.** A spine grants a redirect for any uplink handle, and knows no revocation. It is listed in the known issues. |
 | A referral does not identify its operator. | **Incomplete.** Its box is not bound to the blinded key, so a caller can send an ordinary invite in it, and test whether a suspected address answers. |
-| A withheld caller stays withheld at a hotline. | **Incomplete.** The caller's choice among a referral's routes depends on its home and its group, and the referrer chooses those routes. |
-| The directory's key, the member pass, a refresh in place of an invite, held claims, provisional refreshes and frames without a route cause no stale ring, and leave no new trace after 10 s. | They stand. The flag of a duplicated confirmation or claim shows a lighthouse and the peer one more class of link. |
+| A withheld caller stays withheld at a hotline. | **Incomplete.** The caller's choice among a referral's routes depends on its home and its group, and the referrer chose those routes. They now [follow from its address](hotline.md#who-calls-whom), which leaves the home and one bit. |
+| The directory's key, the member pass, a refresh in place of an invite, held claims, provisional refreshes and frames without a route cause no stale ring, and leave no new trace after 10 s. | They stand. The flag of a duplicated confirmation or claim showed a lighthouse and the peer whether the link is thin, which was fixed. |
+
+### Relaxed checks since a1934f90
+
+| Change | Verdict |
+| --- | --- |
+| Higher limits in `TestCallsRingInTimeAcrossTheFaultsOfACrisis`; `FuzzDocuments` validates no derived bootstrap file. | **Too weak, and restored.** Eight seeds had 0, 28 and 1 late calls of 3,200, within the earlier limits. |
+| `displaced-ring` exempts a first login, and `lost-call` a push that was requested before the attempt began. | Accepted. That device has registered last, and such a push proves no record. |
+| Acknowledgments wait up to 15 s after a leader's failure. | Accepted. None leaves before its fence. |
+| The test of preconnections opens its own pair. | Weaker. The choice has moved to TypeScript, where no test checks it. |
