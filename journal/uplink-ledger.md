@@ -79,3 +79,15 @@ The late rings in the other countries had four causes. `go test ./internal/lab/s
 
 Two designs would remove 350 ms from the last case, and I built neither. A confirmation right after the handshake would cross a full uplink for each refused caller. Delivering the provisional invite needs a claim that ends
 without a trace, and then a lost grant leaves a ringback without a ring.
+
+## The runs
+
+No complete run of the workload on one machine was valid, and no run was undisturbed. Its phones, routers and emulated links need about nine cores and wake often, and the host withheld 12 to 25% of the CPU time in the runs that measured it.
+Routers then refused calls, in any window. [performance.md](../docs/performance.md#a-country-in-crisis) has the complete runs. Six more without a roll call had worst windows of 0 to 88% in that country, and two on another virtual machine
+with an overcommitted host had 0%.
+
+In the last five runs, the country had 99.76, 97.67, 98.83, 96.02 and 99.51% in the window before the crashes, and 99.02, 72.67, 91.62, 99.79 and 75.24% in the window after them.
+Before the changes it had 98.07 and 87.72%. These runs are too noisy to prove a gain, and the bad windows after the crashes may hide a defect. No run had both the faults' windows and all others above 99%.
+
+Two kinds of misses remain without any disturbance. One is the [awake callee with two dead portals](lost-portals.md#what-remains). The other, about one attempt in 2,000, waits 1.5 to 3 s for its push or ends as `callee_busy`. Those that I traced
+suggest that the push for a caller of low priority was merged into an earlier, slow one. That merge protects the callee from floods, so I kept it.
