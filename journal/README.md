@@ -32,6 +32,7 @@ describes the code of its time, so its package paths and figures may be outdated
 - [The first figures of protocol 4](early-protocol-4-figures.md)
 - [The independent promise check of protocol 4](promise-check-protocol-4.md)
 - [The independent promise check with regional homes](promise-check-homes.md)
+- [The independent promise check with redirects and a hotline](promise-check-hotline.md)
 - [A silent peer is asked whether the call exists](call-queries.md)
 - [The registration and the invite in a wake's first packet](first-packet.md)
 - [A notice of a group's return replaces retries](group-outage-notice.md)
