@@ -59,6 +59,9 @@ func TestTableInOrderOfArrivalIsFound(t *testing.T) {
 	t.Parallel()
 	executable := overlaytest.BuildBinary(t, []overlaytest.Patch{{
 		Package: "portal", Function: "newTable", Replacement: moduletest.GetPath(t, "internal/lab/audit/testdata/orderedtable/table.go"),
+	}, {
+		// The planted table shows its indexes only in the delivery IDs that it draws.
+		Package: "portal", Function: "assignDelivery", Statement: "if !isFresh && !hello.IsSuccessor { return p.attachments.drawDelivery() }",
 	}})
 	routers := clustertest.Start(t, cluster.Options{Executable: executable, PushServices: []string{pushtest.Start(t).URL}})
 	require.Equal(t, []string{"portal memory: order of arrivals"}, listFindings(runCallAudit(t, runPhones(t, routers))))
