@@ -1,6 +1,6 @@
 // Package audit checks promise P4 on running routers. It reads their memory, disks, logs and metrics,
 // as whoever seizes one would, and searches each for what its level must never hold.
-// docs/promises.md states what each level may hold, and the limits of the audit.
+// docs/audit.md states what each level may hold, and the limits of the audit.
 //
 // # What is searched for
 //

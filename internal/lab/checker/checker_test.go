@@ -100,7 +100,7 @@ func TestResultCountsEveryViolationAndKeepsFew(t *testing.T) {
 }
 
 func TestDocumentationListsEveryRule(t *testing.T) {
-	documentation, err := os.ReadFile("../../../docs/promises.md")
+	documentation, err := os.ReadFile("../../../docs/histories.md")
 	require.NoError(t, err)
 	for _, rule := range checker.Rules {
 		require.Contains(t, string(documentation), "| `"+rule.Name+"` |")

@@ -9,7 +9,7 @@ type Rule struct {
 	Statement string
 }
 
-// The rules. docs/promises.md gives the reasoning, and testdata/invalid has a history for each.
+// The rules. docs/histories.md gives the reasoning, and testdata/invalid has a history for each.
 var (
 	RuleUnreachable = defineRule("P1", "unreachable",
 		"an acknowledged, powered and free identity did not ring in the roll call")

@@ -1,5 +1,5 @@
 // Package history defines the record of what the phones' applications observed during a run, and its
-// JSON Lines encoding. docs/promises.md specifies the format.
+// JSON Lines encoding. docs/histories.md specifies the format.
 package history
 
 import "time"
