@@ -145,11 +145,12 @@ func (v *portalConnections) sealEarlyFrame(now clock.Time, index int) []byte {
 		return nil
 	}
 	r.transmissionCount = 0
+	unrefusedCount := g.login.unrefusedCount
 	via := g.startRequestTransmission(now, 1<<index)
 	r.scheduledTime = r.timer
 	if hello.IsStandby {
-		// The copy is no repetition, and a retransmission takes the other portal than the original.
-		via.priority, r.attachmentIndex = v.attachments[0].initiator.Packet.Priority, 0
+		// The copy is no repetition, and is forwarded only in place of the original. A retransmission takes the other portal than that.
+		via.priority, r.attachmentIndex, g.login.unrefusedCount = v.attachments[0].initiator.Packet.Priority, 0, unrefusedCount
 	}
 	via.flags = via.flags.With(wire.FlagBothPortals, !hello.IsRetry)
 	// A caller's reply needs no repair: it takes both portals, and on a short link the request's own retransmission still rings in time.
@@ -160,9 +161,28 @@ func (v *portalConnections) sealEarlyFrame(now clock.Time, index int) []byte {
 	return hello.SealEarlyFrame(frame.Append(v.phone.host.outbound[0][:0]))
 }
 
+// hasUnrefusedRequest reports whether the initiation of a counts in login.unrefusedCount.
+func (a *attachment) hasUnrefusedRequest() bool {
+	return a.initiator != nil && a.initiator.Packet.EarlyFrame != nil && !a.initiator.Hello.IsStandby
+}
+
+// repeatInitiation sends the first initiation at index again unchanged if only the other portal has refused the call, and reports
+// whether it did. A portal drops the copy of an initiation that it has admitted, so its refusal proves that the request has not
+// left. After a retry the phone could not tell, and would have to finish its wake while the routers are overloaded.
+func (v *portalConnections) repeatInitiation(now clock.Time, index int) bool {
+	a, other := &v.attachments[index], &v.attachments[1-index]
+	if !other.isRefused() || a.isRefused() || !v.getReserved().contains(index) || a.initiator.Packet.Priority != wire.PriorityNewCall || a.unansweredCount != 1 {
+		return false
+	}
+	a.unansweredCount++
+	a.timer = now.Add(max(timing.WakeHandshakeTimeout, v.estimate.getRepairTimeout()))
+	v.transmitInitiation(a)
+	return true
+}
+
 // revokeEarlyFrame follows a cookie, with which the portal has refused the initiation of a and its frame.
 func (v *portalConnections) revokeEarlyFrame(a *attachment) {
-	if count := &v.phone.registration.login.unrefusedCount; a.initiator.Packet.EarlyFrame != nil && *count > 0 && *count < math.MaxUint8 {
+	if count := &v.phone.registration.login.unrefusedCount; a.hasUnrefusedRequest() && *count > 0 && *count < math.MaxUint8 {
 		*count--
 	}
 	a.initiator.Packet.EarlyFrame = nil

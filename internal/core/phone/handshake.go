@@ -16,6 +16,9 @@ const maxClosedPortalCount = 3
 
 // startHandshake abandons any earlier handshake, because a portal answers each ID only once.
 func (v *portalConnections) startHandshake(now clock.Time, index int) {
+	if v.repeatInitiation(now, index) {
+		return
+	}
 	// Of two attachments that both fail to open, only the first reports it.
 	if v.attachments[index].unansweredCount > 0 && (index == 0 || v.attachments[0].isEstablished) {
 		v.reportOutage(now)
@@ -73,8 +76,12 @@ func (v *portalConnections) sendInitiation(now clock.Time, index int) {
 	if v.mustRepeatEarlyRequest(index) {
 		a.timer = min(a.timer, now.Add(timing.MaxRefreshInterval))
 	}
+	a.initiator.Packet.Priority, a.initiator.Packet.EarlyFrame = v.getHandshakePriority(), v.sealEarlyFrame(now, index)
+	v.transmitInitiation(a)
+}
+
+func (v *portalConnections) transmitInitiation(a *attachment) {
 	packet, class := &a.initiator.Packet, wire.ClassControl
-	packet.Priority, packet.EarlyFrame = v.getHandshakePriority(), v.sealEarlyFrame(now, index)
 	if packet.EarlyFrame != nil {
 		class = wire.ClassRegister
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/core/phone/lifecycle"
 	"github.com/vanterra/mist/internal/lab/simnet"
+	"github.com/vanterra/mist/internal/protocol/location/access"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/protocol/wire"
@@ -136,6 +137,47 @@ func TestRefusedCallerSuspendsWithoutAPacketAndRingsAfterAPush(t *testing.T) {
 	packets.Remove()
 
 	require.True(t, network.RunUntil(peer.Call(application.Phone).HasRingback, application.Phone.PushDelay+2*time.Second))
+}
+
+func TestRefusedCallerSuspendsAtOnceAlthoughOnePacketOfItsWakeIsLost(t *testing.T) {
+	t.Parallel()
+	for index := range 4 {
+		isReply, lostIndex := index >= 2, index%2
+		t.Run(fmt.Sprint("reply ", isReply, ", packet ", lostIndex), func(t *testing.T) {
+			t.Parallel()
+			network, application, peer, _ := startRefusedApplication(t)
+			direction := simnet.From(application.Phone)
+			if isReply {
+				direction = simnet.To(application.Phone)
+			}
+			refusalCount := 0
+			for range 10 { // The portals admit a few calls.
+				network.WaitUntil(application.Suspend(time.Minute).HasResult)
+				packetCount := 0
+				held := network.Hold(direction, func(*simnet.Message) bool { packetCount++; return packetCount == lostIndex+1 })
+				application.Wake()
+				network.Run(0)
+				call := application.Phone.Call(peer)
+				// A rule would also drop the repetitions of the packet.
+				network.WaitUntil(held.HasMatched)
+				outage := network.Isolate(application.Phone)
+				held.Release()
+				outage.Heal()
+				network.WaitUntil(func() bool { return call.HasOutcome() || call.HasRingback() })
+				if !call.HasOutcome() {
+					require.NoError(t, call.Cancel())
+					continue
+				}
+				if lost := new(access.Packet); lost.Parse(held.Messages[0].Data) && lost.Kind == access.PacketResponse {
+					continue // That portal has admitted the request.
+				}
+				refusalCount++
+				requireOutcome(t, call, phone.OutcomeBusy, phone.ReasonOverload)
+				require.True(t, application.Suspend(time.Minute).HasResult(), "the phone must finish its wake")
+			}
+			require.Positive(t, refusalCount)
+		})
+	}
 }
 
 func TestRefusedCallerRingsAtOnceAfterAPush(t *testing.T) {
