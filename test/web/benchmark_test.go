@@ -132,7 +132,7 @@ func measureHandset(n *network, caller *client.Phone) map[string]float64 {
 	time.Sleep(idleTime) // An attached debugger would slow the worker's start.
 	worker := device.attachServiceWorker()
 	worker.waitForNotifications(aliceCalls)
-	ringTime := time.UnixMilli(evaluate[int64](worker, "registration.getNotifications().then(([{ timestamp }]) => timestamp)"))
+	ringTime := time.UnixMilli(evaluate[int64](worker, listNotificationsScript+".then(([{ timestamp }]) => timestamp)"))
 	figures["push-to-ring-s"] = ringTime.Sub(*device.pushTime.Load()).Seconds()
 	worker.close()
 	p = open("notification-to-page", device.site, "incoming")

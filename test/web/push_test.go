@@ -103,17 +103,21 @@ func (h *handset) attachServiceWorker() (worker *target) {
 	return worker
 }
 
+// listNotificationsScript results in the shown notifications. Without the application's lock, it would delete one that is being shown.
+const listNotificationsScript = `navigator.locks.request("notifications", () => registration.getNotifications())`
+
 // waitForNotifications waits until the device shows exactly the expected ones, each as its title and body.
 func (t *target) waitForNotifications(expected ...string) {
 	t.tb.Helper()
-	t.waitUntil(`registration.getNotifications().then((shown) => shown.map(({ title, body }) => title + ": " + body).sort().join("|") === %s)`, strings.Join(expected, "|"))
+	t.waitUntil(listNotificationsScript+`.then((shown) => shown.map(({ title, body }) => title + ": " + body).sort().join("|") === %s)`, strings.Join(expected, "|"))
 }
 
 // clickNotification chooses an action of the call's notification. DevTools cannot, so the event is synthetic. A browser
 // opens no window for that, so the test must, and openWindow waits for it.
 func (t *target) clickNotification(action string) {
 	t.tb.Helper()
-	evaluate[bool](t, `registration.getNotifications({ tag: "call" }).then(([notification]) => {
+	evaluate[bool](t, listNotificationsScript+`.then((shown) => {
+		const notification = shown.find(({ tag }) => tag === "call");
 		clients.openWindow = async () => {
 			for (;;) {
 				const [page] = await clients.matchAll({ type: "window" });
@@ -143,7 +147,7 @@ func TestClosedPageRingsAndAnswersTheSameAttempt(t *testing.T) {
 	worker.clickNotification("answer")
 	bob = device.openPage(device.site)
 	requireAudioBothWays(alice, bob)
-	worker.waitUntil(`registration.getNotifications({ tag: "call" }).then((shown) => shown.length === 0)`)
+	worker.waitUntil(listNotificationsScript + `.then((shown) => shown.every(({ tag }) => tag !== "call"))`)
 	worker.close()
 	alice.click("#hangUp")
 	bob.waitFor("nav")

@@ -15,6 +15,10 @@ export interface CallChoice {
 /** TypeScript's declarations omit the options that only some browsers have. */
 type Options = NotificationOptions & { tag: NotificationTag; renotify?: boolean; vibrate?: number[]; actions?: { action: string; title: string }[] };
 
+const lockName = "notifications";
+/** A context that holds the lock for longer is frozen. */
+const lockTimeoutMillis = 2000;
+
 export const ringVibration = [800, 400, 800];
 
 /** Shows and closes the application's notifications, in a page or in the service worker. */
@@ -44,12 +48,14 @@ export class Notifications {
   }
 
   async isAnyShown(): Promise<boolean> {
-    return (await this.#registration.getNotifications()).length > 0;
+    return (await runExclusively(() => this.#registration.getNotifications())).length > 0;
   }
 
   /** Without a tag it closes all. */
-  async close(tag?: NotificationTag): Promise<void> {
-    for (const notification of await this.#registration.getNotifications({ tag })) notification.close();
+  close(tag?: NotificationTag): Promise<void> {
+    return runExclusively(async () => {
+      for (const notification of await this.#registration.getNotifications({ tag })) notification.close();
+    });
   }
 
   async #showCall(title: string, options: Partial<Options>): Promise<void> {
@@ -60,8 +66,21 @@ export class Notifications {
   /** It has no icon, because the browser would first fetch that from the web host, which may be blocked and would learn of the call. */
   async #show(title: string, options: Options): Promise<void> {
     if (globalThis.Notification?.permission !== "granted") return;
-    await this.#registration.showNotification(title, { lang: language, dir: direction, ...options });
+    await runExclusively(() => this.#registration.showNotification(title, { lang: language, dir: direction, ...options }));
   }
+}
+
+/**
+ * Orders the operations of all pages and the service worker. During `showNotification`, Chromium's `getNotifications` deletes the record
+ * of the new notification, which then stays on the screen, but can no longer be listed, closed or answered.
+ */
+function runExclusively<Result>(operation: () => Promise<Result>): Promise<Result> {
+  let result: Promise<Result> | undefined;
+  const startOnce = () => (result ??= operation());
+  return navigator.locks
+    .request(lockName, { signal: AbortSignal.timeout(lockTimeoutMillis) }, startOnce)
+    .catch(() => result ?? navigator.locks.request(lockName, { steal: true }, startOnce))
+    .catch(startOnce); // Another context has stolen the lock, or `operation` has failed.
 }
 
 /** The operating system keeps notifications, so those of a phone with a password name nobody. */

@@ -87,10 +87,10 @@ export class BackgroundPhone {
     const storage = await EncryptedStorage.open(ownership);
     const session = await Session.open(storage, startInThisThread(this.#module), {
       handleChange() {},
-      handleMissedCall: async (caller) => {
-        await this.#notifications.showMissedCall(session, caller);
+      handleMissedCall: (caller) => {
         this.#shownAddresses.delete(caller.address);
-        if (this.#shownAddresses.size === 0) await this.#notifications.close("call");
+        if (this.#shownAddresses.size === 0) void this.#notifications.close("call");
+        void this.#notifications.showMissedCall(session, caller);
       },
     });
     this.#session = session;
