@@ -475,6 +475,7 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [The bindings' `WaitEvent` never reported `closed` after a wipe](bugs/wait-event-blocks-after-wipe.md)
 - [A busy callee ignored calls that started within 7 s of its suspension](bugs/wake-with-full-memory-ignores-calls.md)
 - [Each notification fetched its icon from the web host](bugs/notification-icon-reaches-web-host.md)
+- [Listing notifications deleted one that was being shown](bugs/notification-listing-deletes-notification.md)
 - [Three races in the web phone](bugs/web-phone-races.md)
 - [Without UDP, a phone never logged in above a round trip of 1.8 s](bugs/websocket-on-slow-link.md)
 - [A write beside a wipe brought the contacts back](bugs/wipe-races-with-write.md)
