@@ -60,7 +60,7 @@ const browserOffer = "v=0\r\no=- 1 1 IN IP4 0.0.0.0\r\ns=-\r\nt=0 0\r\nm=audio 9
 	"a=ice-ufrag:test\r\na=ice-pwd:passwordpasswordpassword\r\na=setup:actpass\r\na=mid:0\r\na=sendrecv\r\na=rtcp-mux\r\na=fingerprint:sha-256 " +
 	"00:01:02:03:04:05:06:07:08:09:0A:0B:0C:0D:0E:0F:10:11:12:13:14:15:16:17:18:19:1A:1B:1C:1D:1E:1F\r\n"
 
-// BenchmarkCheapHandset follows one new user for each iteration, and logs that user's figures.
+// BenchmarkCheapHandset follows one new user for each iteration, and prints that user's figures.
 func BenchmarkCheapHandset(b *testing.B) {
 	topologyPath := filepath.Join(b.TempDir(), "forty.toml")
 	require.NoError(b, os.WriteFile(topologyPath, []byte(fortyRegions), 0o600))
@@ -69,11 +69,11 @@ func BenchmarkCheapHandset(b *testing.B) {
 	worst := map[string]float64{}
 	for b.Loop() {
 		figures := measureHandset(n, caller.Phone)
-		var text string
+		text := "user:"
 		for _, unit := range slices.Sorted(maps.Keys(figures)) {
 			text += fmt.Sprintf(" %s=%.2f", unit, figures[unit])
 		}
-		b.Log(text)
+		fmt.Println(text) // The testing package keeps only ten lines of a benchmark's log.
 		for unit, value := range figures {
 			worst[unit] = max(worst[unit], value)
 		}

@@ -97,5 +97,6 @@ func TestStartupFunctionsAreCurrent(t *testing.T) {
 	require.NoError(t, err)
 	listed := strings.Fields(string(contents))
 	missing := slices.DeleteFunc(slices.Clone(called), func(name string) bool { return slices.Contains(listed, name) })
+	t.Logf("the list lacks %d of %d functions", len(missing), len(called))
 	require.Less(t, len(missing), len(called)/4, "run: go test ./test/web -run StartupFunctions -update")
 }

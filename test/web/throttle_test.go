@@ -42,6 +42,8 @@ type slowLink struct {
 	connectionCount atomic.Int64
 	// blockedHosts has the hosts whose traffic is dropped without a reset.
 	blockedHosts sync.Map
+	// openPortalHosts maps each open connection to a portal to its host.
+	openPortalHosts sync.Map
 }
 
 func (n *network) parseHost(text string) string {
@@ -109,6 +111,8 @@ func (l *slowLink) serveConnection(near net.Conn) {
 		time.Sleep(linkRoundTrip) // The TLS handshake that a public host would need.
 	} else {
 		l.connectionCount.Add(1)
+		l.openPortalHosts.Store(near, request.Host)
+		defer l.openPortalHosts.Delete(near)
 		byteCount = new(atomic.Int64)
 		head.Reset()
 		_, _ = io.WriteString(near, "HTTP/1.1 200 OK\r\n\r\n")
