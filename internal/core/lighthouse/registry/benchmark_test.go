@@ -24,12 +24,12 @@ func startPopulatedGroup(b *testing.B) (*testGroup, *testMember) {
 	return g, leader
 }
 
-func BenchmarkLookupForInvite(b *testing.B) {
+func BenchmarkLookupForResponse(b *testing.B) {
 	g, leader := startPopulatedGroup(b)
 	now := leader.readClock()
 	for b.Loop() {
 		id := makeID(g.random.IntN(designBindingCount))
-		leader.LookupForInvite(now, &id)
+		leader.LookupForResponse(now, &id)
 	}
 }
 

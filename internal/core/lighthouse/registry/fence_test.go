@@ -24,6 +24,14 @@ func startRegisteredGroup(t *testing.T) (g *testGroup, leader, first, second *te
 	return g, leader, first, second
 }
 
+// runUntilRoundTime advances the group until LookupForResponse rounds off less than a millisecond of the member's clock.
+func (m *testMember) runUntilRoundTime() {
+	const step = timing.FrameLifetime - timing.CoreLifetime
+	for time.Duration(m.readClock())%step >= time.Millisecond {
+		m.group.run(time.Millisecond / 2)
+	}
+}
+
 func requireDuration(t *testing.T, expected, actual time.Duration) {
 	t.Helper()
 	require.InDelta(t, expected, actual, float64(promptDelay), "expected %v, actual %v", expected, actual)
@@ -35,6 +43,7 @@ func TestFenceWaitsForEachMembersInvites(t *testing.T) {
 			g, _, _, _ := startRegisteredGroup(t)
 			leader := g.findLeader()
 			g.moveLeadership(g.members[index])
+			g.members[index].runUntilRoundTime()
 			inviteTime := g.now
 			require.EqualValues(t, 1, g.members[index].invite(1))
 			g.moveLeadership(leader)
@@ -166,6 +175,7 @@ func TestPendingFenceCarriesOver(t *testing.T) {
 			t.Run(fmt.Sprint(name, " after an invite by member ", index), func(t *testing.T) {
 				g, leader, _, _ := startRegisteredGroup(t)
 				g.moveLeadership(g.members[index])
+				g.members[index].runUntilRoundTime()
 				require.EqualValues(t, 1, g.members[index].invite(1))
 				start, request := g.now, g.buildTakeover(1, 1, 2)
 				g.moveLeadership(leader)

@@ -32,6 +32,9 @@ type identityRecord struct {
 // minFenceDistance is fenceWindow on the fastest clock that the design allows.
 const minFenceDistance = (timing.FrameLifetime + timing.FenceMargin) / 1_000_000 * (1_000_000 - clock.MaxDriftPPM)
 
+// minInviteDistance is the longest lifetime of an invite that a lighthouse sends, and the margin, on that clock.
+const minInviteDistance = (timing.CoreLifetime + timing.FenceMargin) / 1_000_000 * (1_000_000 - clock.MaxDriftPPM)
+
 func (o *oracle) fail(format string, arguments ...any) {
 	require.FailNow(o.group.t, fmt.Sprintf(format, arguments...), "at %v", o.group.now)
 }
@@ -83,7 +86,7 @@ func (o *oracle) checkResult(result *Result) {
 		o.fail("acknowledgment of tenure %d after that of tenure %d", binding.Tenure, record.acknowledged.Tenure)
 	}
 	for version, inviteTime := range record.inviteTimes {
-		if version < binding.Version && now-inviteTime < minFenceDistance {
+		if version < binding.Version && now-inviteTime < minInviteDistance {
 			o.fail("acknowledgment of version %d only %v after an invite to version %d", binding.Version, now-inviteTime, version)
 		}
 	}
@@ -144,7 +147,7 @@ func (m *testMember) invite(identityNumber int) uint64 {
 	if !m.hasLease() {
 		return 0
 	}
-	binding, found := m.LookupForInvite(m.readClock(), &id)
+	binding, found := m.LookupForResponse(m.readClock(), &id)
 	if found && binding.Route.SpineGroup != 0 {
 		m.group.oracle.checkInvite(id, &binding)
 	}

@@ -141,36 +141,21 @@ func (r *Replica) Lookup(id *identity.ID) (Binding, bool) {
 	return binding, found
 }
 
-// LookupForInvite returns the binding of id if the replica has HasLeaderLease and serves its slot, and records
-// that an invite is forwarded to it. The invite's deadline must be at most now + timing.FrameLifetime. With
-// PresenceSuspended nothing is recorded, and no invite may be forwarded.
-func (r *Replica) LookupForInvite(now clock.Time, id *identity.ID) (Binding, bool) {
-	binding, index, found := r.lookupUnderLease(now, id)
-	if binding.Route.SpineGroup != 0 && binding.Presence != PresenceSuspended {
-		r.usage.recordInvite(now, index)
-	}
-	return binding, found
-}
-
-// LookupForResponse is LookupForInvite for a grant or a record that the phone has requested, also after a suspension. The deadline
-// must be at most now + timing.CoreLifetime. The recorded time is rounded down, because it would show the phone's round trip.
+// LookupForResponse returns the binding of id if the replica has HasLeaderLease and serves its slot, and records for the fence that
+// an invite, a grant or a call record is sent to it. That frame's deadline must be at most now + timing.CoreLifetime. The recorded
+// time is rounded down, because it would show the phone's round trip.
 func (r *Replica) LookupForResponse(now clock.Time, id *identity.ID) (Binding, bool) {
-	binding, index, found := r.lookupUnderLease(now, id)
+	if !r.HasLeaderLease(now) || r.HasMoved(id) {
+		return Binding{}, false
+	}
+	binding, index, found := r.store.table.lookup(id)
+	if r.HasLostDisplacement(id, &binding) {
+		return Binding{}, false
+	}
 	if binding.Route.SpineGroup != 0 {
 		r.usage.recordInvite(now-now%clock.Time(timing.FrameLifetime-timing.CoreLifetime), index)
 	}
 	return binding, found
-}
-
-func (r *Replica) lookupUnderLease(now clock.Time, id *identity.ID) (Binding, rowIndex, bool) {
-	if !r.HasLeaderLease(now) || r.HasMoved(id) {
-		return Binding{}, 0, false
-	}
-	binding, index, found := r.store.table.lookup(id)
-	if r.HasLostDisplacement(id, &binding) {
-		return Binding{}, 0, false
-	}
-	return binding, index, found
 }
 
 // FindOwner reports whether this group serves slot. If not, owner is the group that probably does, which

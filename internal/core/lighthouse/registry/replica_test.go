@@ -55,6 +55,7 @@ func TestLogoutKeepsVersionAndDevice(t *testing.T) {
 	g := startTestGroup(t)
 	g.register(g.buildRequest(1, 0, 1))
 	g.run(2 * fenceWindow)
+	g.findLeader().runUntilRoundTime()
 	g.findLeader().invite(1)
 	logout := g.buildRequest(1, 1, 1)
 	logout.Logout = true
@@ -149,7 +150,7 @@ func TestHotPathsDoNotAllocate(t *testing.T) {
 		_, hasRecord := m.LookupRecord(&id, makeCallID(1))
 		_, isFound := m.Lookup(&id)
 		isFound = isFound && hasRecord && len(m.ListRecords(&id)) == 1 && m.GetDroppedCount(&id) == 0
-		_, isRouted := m.LookupForInvite(m.readClock(), &id)
+		_, isRouted := m.LookupForResponse(m.readClock(), &id)
 		if _, err := m.Advance(m.readClock()); err != nil || !isFound || !isRouted {
 			t.Fail()
 		}
