@@ -101,7 +101,7 @@ func getRemainingTime(certificate *identity.Certificate, wallTime time.Time) tim
 }
 
 // isRenewalDue reports whether certificate expires soon, or its signer has a successor. An issuer's certificate
-// that seems to last too long is also due: the phone's clock may be far behind, and an earlier release's lighthouse may send no time.
+// that seems to last too long is also due, because the phone's clock may be far behind.
 func isRenewalDue(certificate *identity.Certificate, directory *topology.Directory, wallTime time.Time) bool {
 	if directory.Issuer == nil {
 		return false

@@ -141,7 +141,7 @@ func (l *Lighthouse) HandleIssuerDatagram(now clock.Time, sealed []byte) {
 		l.Metrics.CountDrop("stale_issuer_reply")
 		return
 	}
-	if issueTime, isFound := enrollment.FindIssueTime(datagram.Message); isFound && issueTime.Sub(l.ReadWallClock()).Abs() > timing.MaxIssuerClockSkew {
+	if enrollment.GetIssueTime(datagram.Message).Sub(l.ReadWallClock()).Abs() > timing.MaxIssuerClockSkew {
 		l.Metrics.CountDrop("issuer_clock")
 		return
 	}

@@ -113,7 +113,7 @@ func TestIssuerRepliesWithoutSeeingTheRoute(t *testing.T) {
 		require.False(t, bytes.Contains(slices.Concat(datagram.Return[:], datagram.Message), secret))
 	}
 	expected := enrollment.Reply{IsGranted: true, Certificate: f.request.Certificate}
-	datagram.Message = expected.Append(nil)
+	datagram.Message = expected.Append(enrollment.AppendIssueTime(nil, f.ReadWallClock()))
 	f.HandleIssuerDatagram(f.now, datagram.Seal(nil, channelKey, crypt.Downlink))
 	require.Equal(t, expected, f.takeReply())
 
@@ -151,4 +151,7 @@ func TestReplyFromAWrongClockReachesNoPhone(t *testing.T) {
 		f.HandleIssuerDatagram(f.now, datagram.Seal(nil, channelKey, crypt.Downlink))
 		require.Len(t, f.network.TakeSent(), expectedCount, "offset %s", offset)
 	}
+	datagram.Message = reply.Append(nil)
+	f.HandleIssuerDatagram(f.now, datagram.Seal(nil, channelKey, crypt.Downlink))
+	require.Empty(t, f.network.TakeSent(), "a reply without a time")
 }

@@ -14,11 +14,11 @@ func AppendIssueTime(destination []byte, issueTime time.Time) []byte {
 	return codec.AppendOption(destination, issueTimeOptionType, binary.BigEndian.AppendUint64(nil, uint64(issueTime.Unix())))
 }
 
-// FindIssueTime returns the time among the optional fields of message. The issuer of an earlier release sends none.
-func FindIssueTime(message []byte) (issueTime time.Time, isFound bool) {
+// GetIssueTime returns the time among the optional fields of message, or the zero time if it has none.
+func GetIssueTime(message []byte) time.Time {
 	value, _ := codec.FindOption(message, issueTimeOptionType)
 	if len(value) != issueTimeSize {
-		return time.Time{}, false
+		return time.Time{}
 	}
-	return time.Unix(int64(binary.BigEndian.Uint64(value)), 0), true
+	return time.Unix(int64(binary.BigEndian.Uint64(value)), 0)
 }
