@@ -131,7 +131,7 @@ func TestEitherEndRejectsBadCredentials(t *testing.T) {
 func TestStrangerReceivesNothing(t *testing.T) {
 	f := newFixture(t)
 	for request, expected := range map[string]error{
-		"\x16\x03\x01\x00": errOlderVersion, "\x80\x03\x00\x00": errOlderVersion, "\x80\x05\x00\x00": errNewerVersion,
+		"\x16\x03\x01\x00": errMalformedMessage, "\x80\x03\x00\x00": errOlderVersion, "\x80\x05\x00\x00": errNewerVersion,
 		"POST": errMalformedMessage, "\x80\x04\x00\x00": errWrongListenerKey,
 	} {
 		results := f.acceptHandshake(f.newConnector(f.spine, time.Hour, f.relay))
@@ -146,13 +146,13 @@ func TestStrangerReceivesNothing(t *testing.T) {
 	}
 }
 
-func TestDialerRecognizesATLSListener(t *testing.T) {
+func TestDialerRefusesATLSListener(t *testing.T) {
 	f := newFixture(t)
 	f.accept(func(connection *net.TCPConn) (*Link, error) {
 		return nil, tls.Server(connection, &tls.Config{MinVersion: tls.VersionTLS13}).HandshakeContext(t.Context())
 	})
 	_, err := f.newConnector(f.relay, time.Hour, f.spine).dial(t.Context(), &f.spine)
-	require.ErrorIs(t, err, errOlderVersion)
+	require.ErrorIs(t, err, errMalformedMessage)
 }
 
 // answerLate answers one DNS query on a stream with the loopback address, after the connect timeout.

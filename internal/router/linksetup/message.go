@@ -16,11 +16,8 @@ import (
 //
 //	marker u8 | link.Version u8 | length u16 | Noise message
 const (
-	// marker makes a TLS server answer with an alert, by which a dialer recognizes link protocol 1.
 	marker         = 0x80
 	maxMessageSize = 2048
-
-	tlsAlert, tlsHandshake, tlsMajorVersion = 21, 22, 3
 )
 
 var (
@@ -41,7 +38,7 @@ func readMessage(reader io.Reader) ([]byte, error) {
 	}
 	size := binary.BigEndian.Uint16(prefix[2:])
 	switch {
-	case (prefix[0] == tlsAlert || prefix[0] == tlsHandshake) && prefix[1] == tlsMajorVersion, prefix[0] == marker && prefix[1] < link.Version:
+	case prefix[0] == marker && prefix[1] < link.Version:
 		return nil, errOlderVersion
 	case prefix[0] == marker && prefix[1] > link.Version:
 		return nil, errNewerVersion

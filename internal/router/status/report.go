@@ -105,9 +105,6 @@ func (r *Report) FormatCause() string {
 	if r.Draining {
 		state = "draining"
 	}
-	if r.Cause == "" { // The router runs an earlier version.
-		return state
-	}
 	return fmt.Sprintf("%s: %s (%s in %s group %s)", state, r.CauseDetail, r.Cause, r.Level, r.GroupName)
 }
 
