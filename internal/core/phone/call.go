@@ -53,7 +53,6 @@ type call struct {
 	hasSeenRotation bool
 	// lighthouseTag is the call's reference for refusals in the phone-lighthouse layer.
 	lighthouseTag uint32
-	reference     uint64
 
 	// retransmitter repeats the state's request, or starts a probe if there is none.
 	retransmitter
@@ -103,7 +102,7 @@ func (c *call) enterState(state callState, deadline clock.Time) {
 }
 
 func (c *call) emitEvent(event Event) {
-	event.Call, event.Side, event.Reference = c.id, c.side, c.reference
+	event.Call, event.Side = c.id, c.side
 	c.phone.emitEvent(event)
 }
 

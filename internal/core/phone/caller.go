@@ -32,8 +32,6 @@ type Attempt struct {
 	WithholdCallerID bool
 	// mayBeProvisional limits the first fragment to signaling.MaxProvisionalBodySize.
 	mayBeProvisional bool
-	// Reference is returned in the caller's events of the call.
-	Reference uint64
 }
 
 // outgoingInvite is what a caller needs until the callee responds.
@@ -98,7 +96,7 @@ func (p *Phone) Call(now clock.Time, attempt Attempt) (CallID, error) {
 	id := secret.deriveCallID()
 	isAdmitted := p.registration.takeAdmission(now)
 	if reason := p.calls.getLocalRefusal(now, &attempt, isAdmitted); reason != ReasonNone {
-		p.emitEvent(Event{Kind: EventOutcome, Call: id, Reference: attempt.Reference, Outcome: OutcomeBusy, Reason: reason})
+		p.emitEvent(Event{Kind: EventOutcome, Call: id, Outcome: OutcomeBusy, Reason: reason})
 		return id, nil
 	}
 
@@ -121,7 +119,7 @@ func (p *Phone) Call(now clock.Time, attempt Attempt) (CallID, error) {
 		return CallID{}, ErrInvalidCallee
 	}
 	c := &call{
-		id: id, side: SideCaller, finalKind: recordCancel, reference: attempt.Reference, session: callSession,
+		id: id, side: SideCaller, finalKind: recordCancel, session: callSession,
 		peer: peer, isWithheld: attempt.WithholdCallerID, isAuxiliary: attempt.IsAuxiliary, invite: invite,
 	}
 	p.calls.insertCall(now, c)

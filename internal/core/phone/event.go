@@ -11,7 +11,7 @@ import (
 type EventKind uint8
 
 // The kinds of event. Each comment names the fields of Event that the kind sets besides Phone. Every
-// event of a call also sets Call, Side and Reference.
+// event of a call also sets Call and Side.
 const (
 	// EventRegistered reports an acknowledged login, roam or refresh: Version, TURN.
 	EventRegistered EventKind = iota + 1
@@ -104,13 +104,11 @@ type Event struct {
 	Kind  EventKind
 
 	// Call is the same at the caller and the callee.
-	Call CallID
-	Side Side
-	// Reference is the value of Attempt.Reference at the caller, and zero at the callee.
-	Reference uint64
-	Outcome   Outcome
-	Reason    Reason
-	Caller    Caller
+	Call    CallID
+	Side    Side
+	Outcome Outcome
+	Reason  Reason
+	Caller  Caller
 	// Crossed is set if the phone abandoned its own attempt to Caller in favor of this call.
 	Crossed bool
 	// IsUpdateUnconfirmed is set if the call ended before the phone knew whether the peer has applied its

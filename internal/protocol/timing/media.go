@@ -15,8 +15,6 @@ const (
 	// its wait for a newer directory.
 	DirectoryVersionTimeout = 2 * time.Second
 	DirectoryCheckTimeout   = 10 * time.Second
-	// SparseInviteAge is the age from which the intervals of InviteSchedule are 4 s or longer.
-	SparseInviteAge = 3 * time.Second
 	// TURNAllocationTimeout bounds the attempt at one URL. The round trips of the access link are added to it.
 	TURNAllocationTimeout = 4 * time.Second
 	// TURNAttemptDelay is how long the attempt at one URL runs before that at the server's next URL starts too.

@@ -47,15 +47,6 @@ func (n *NeighborClocks) RecordHandshakeTime(id topology.RouterID, neighborTime 
 	n.recordSample(id, clockSample{neighborTime, clock.Now()})
 }
 
-// GetAnnouncedOrigin returns the wall time of neighbor id at clock.Time zero, by its announcement at sampleTime. Both are zero
-// if it has sent none.
-func (n *NeighborClocks) GetAnnouncedOrigin(id topology.RouterID) (origin time.Time, sampleTime clock.Time) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	sample := n.announcements[id]
-	return sample.getOrigin(), sample.localTime
-}
-
 // GetChanges returns a channel that is signaled by a neighbor's first announcement after a silence, and by a step of its clock.
 func (n *NeighborClocks) GetChanges() <-chan struct{} {
 	n.mutex.Lock()
