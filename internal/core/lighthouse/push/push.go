@@ -1,5 +1,17 @@
 // Package push has a leader's pushes accepted by a gateway. It merges the pushes for one identity, keeps them within the
 // gateways' limit for a subscription, and tells a gateway nothing but the sealed token.
+//
+// The leader keeps each phone within the gateway's limit of 10 pushes:
+//
+//   - Each attempt gets a first push of its own. For 2 to 3 s, a push also serves repeated pushes, attempts of low priority
+//     and bursts of calls, unless the phone has registered or suspended meanwhile.
+//   - Six of the ten are reserved for the first three pushes of attempts that do not have low priority. A member who calls
+//     without pause therefore causes one push every 10 s, and delays no other caller's.
+//   - If the caller has left, and the push would have to wait more than about 7 s for the limit, none is sent. The attempt
+//     is reported at the next wake.
+//
+// A new leader pushes again for the attempts that are undecided, or were cancelled in the last 11 s. It spreads all but the
+// newest of those pushes over 3 s.
 package push
 
 import (
