@@ -68,7 +68,7 @@ func (g *registration) getSuspensionTimer() clock.Time {
 		return clock.Never
 	}
 	// A wake claims the waiting attempts, for which the lighthouses then send no further push.
-	return max(g.pushState.timer, g.login.startTime.Add(timing.HeldInviteWait+g.phone.visit.estimate.getRepairTimeout()))
+	return max(g.pushState.timer, g.login.startTime.Add(timing.WakeInviteWait+g.phone.visit.estimate.getRepairTimeout()))
 }
 
 // advanceSuspension sends the suspension by the binding's own keys, so that no router needs a public-key operation.

@@ -8,9 +8,9 @@ const (
 	ScreeningRetryInterval = time.Second
 	// SuspendCloseTimeout is how long a driver lets ended calls be confirmed before it suspends the phone.
 	SuspendCloseTimeout = 3 * time.Second
-	// HeldInviteWait, plus one repair on the access link, is how long after a login's commit a phone defers its
+	// WakeInviteWait, plus one repair on the access link, is how long after a login's commit a phone defers its
 	// suspension, so that the invite which has woken it can arrive.
-	HeldInviteWait = time.Second
+	WakeInviteWait = time.Second
 	// EarlyInviteDelay is how long a waking phone waits for the reply to its request after an invite has
 	// overtaken it. The leader reports a commit within CommitNoticeDelay.
 	EarlyInviteDelay = CommitNoticeDelay + 100*time.Millisecond
