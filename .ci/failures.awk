@@ -1,7 +1,8 @@
 # Reads the logs of failed stages, and repeats in about 100 lines what has failed: excerpts of the first tests' output, the end of
 # each log that names no test, and the names of the tests. gotestsum lists each failed test after a line "=== FAIL: package test".
+# The output of a plain `go test` is repeated without the packages that have passed.
 
-BEGIN { max_excerpt_count = 5; max_name_count = 25; head_size = 8; tail_size = 6; log_tail_size = 20; max_line_length = 200 }
+BEGIN { max_excerpt_count = 5; max_name_count = 25; head_size = 8; tail_size = 6; log_tail_size = 40; max_line_length = 200 }
 
 function print_lines(lines, first, last,    line_index) {
   for (line_index = first < 1 ? 1 : first; line_index <= last; line_index++) print substr(lines[line_index], 1, max_line_length)
@@ -32,6 +33,7 @@ function finish_log() {
 }
 
 FNR == 1 { finish_log(); stage = FILENAME; sub(/\.log$/, "", stage) }
+/^(ok  |\?   )\t/ { next }
 { log_lines[++log_line_count] = $0; delete log_lines[log_line_count - log_tail_size] }
 /^(=== (FAIL|SKIP|Failed|Errors)|DONE )/ { finish_test() }
 /^=== FAIL: / { test_name = names[++name_count] = "[" stage "] " $0; has_failed_test = 1; next }
