@@ -136,6 +136,7 @@ describes the code of its time, so its package paths and figures may be outdated
 - [Measurements of protocol version 1](protocol-1-figures.md)
 - [Carrying the design load](design-load.md)
 - [One country in crisis, at full size](country-at-full-size.md)
+- [Where the time goes](where-the-time-goes.md)
 - [Measurements of protocol versions 2 and 3](protocol-3-figures.md)
 - [Admitting a call once](call-admission.md)
 - [The traffic of a call between sleeping phones](call-traffic.md)

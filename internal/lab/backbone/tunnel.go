@@ -23,6 +23,10 @@ const (
 	bundleDelayDivisor = 4
 )
 
+// tunnelBufferSize holds a second of a busy machine's bundles. One socket receives them for all of its routers, so a router's buffer
+// size would turn a short stall of the proxy into a loss on every link. The kernel limits it to net.core.rmem_max.
+const tunnelBufferSize = 64 << 20
+
 // Tunnel connects the proxies of a network on several machines. Its zero value describes a network on one machine.
 type Tunnel struct {
 	// Address is the Router.Host of this machine. The proxy binds ListenAddress, for UDP and TCP.
@@ -62,6 +66,9 @@ func (f *forwarder) openTunnel() (err error) {
 	}
 	for _, host := range f.tunnel.UplinkHosts {
 		f.peers[host] = &peer{address: host}
+	}
+	if err := unix.SetsockoptInt(f.tunnelSocket.Descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, tunnelBufferSize); err != nil {
+		return err
 	}
 	// A bundle may exceed the path's MTU.
 	return unix.SetsockoptInt(f.tunnelSocket.Descriptor, unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_DONT)
