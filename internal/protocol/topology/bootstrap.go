@@ -51,10 +51,13 @@ func (d *Directory) NewBootstrap(portals []RouterID) *Bootstrap {
 }
 
 // MergeBootstrap returns the directory with the portals of bootstrap, except for those that a later version has changed or removed.
-// A holder that can read no portal keeps those too.
+// A holder that can read no portal keeps those too. The result has the Authorities of whichever is newer.
 func (c *DirectoryCache) MergeBootstrap(bootstrap *Bootstrap) *Directory {
 	directory := *c.Directory
 	directory.Regions = slices.Clone(directory.Regions)
+	if bootstrap.Version > directory.Version {
+		directory.Authorities = bootstrap.Authorities
+	}
 	for _, listed := range bootstrap.Regions {
 		for _, portal := range listed.Portals {
 			if bootstrap.Version <= directory.Version && c.HasCleartext() && !c.isUnchangedSince(portal.ID, bootstrap.Version) {

@@ -2,6 +2,7 @@ package topology
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
@@ -242,6 +243,16 @@ func TestBootstrapAddsOnlyPortalsThatMayStillBeListed(t *testing.T) {
 	} {
 		require.Equal(t, test.expected, listPortalIDs(test.cache.MergeBootstrap(test.bootstrap).Regions), name)
 	}
+}
+
+// A phone that has slept through the replacement of the authority's key gets the new one with a bootstrap file.
+func TestNewerOfBootstrapAndDirectoryNamesTheAuthorities(t *testing.T) {
+	p := newPublisher(t, 1, 2)
+	first := p.latest
+	p.directory.Authorities = append(slices.Clone(p.directory.Authorities), make([]byte, ed25519.PublicKeySize))
+	second := p.publish()
+	require.Len(t, first.MergeBootstrap(second.Directory.NewBootstrap(nil)).Authorities, 2)
+	require.Len(t, second.MergeBootstrap(first.Directory.NewBootstrap(nil)).Authorities, 2)
 }
 
 // FuzzDirectory passes its input as a directory, as a cache, and as the contents of validly signed records.
