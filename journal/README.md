@@ -34,6 +34,7 @@ describes the code of its time, so its package paths and figures may be outdated
 - [The independent promise check with regional homes](promise-check-homes.md)
 - [The independent promise check with redirects and a hotline](promise-check-hotline.md)
 - [A silent peer is asked whether the call exists](call-queries.md)
+- [A member keeps a record until it is committed](uncommitted-records.md)
 - [The registration and the invite in a wake's first packet](first-packet.md)
 - [A notice of a group's return replaces retries](group-outage-notice.md)
 - [When a push is repeated](repeated-pushes.md)
@@ -367,6 +368,8 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [A caller forgot an attempt that was refused after a roam](bugs/refusal-after-roam-forgets-attempt.md)
 - [A caller whose age report was refused got `timed_out`, not `busy`](bugs/refused-age-report-gives-timeout.md)
 - [The callee of a refused attempt waited without end](bugs/refused-attempt-strands-callee.md)
+- [Limit: hang-ups took over 60 s while routers were starved](bugs/hangup-outlasts-starvation.md)
+- [A new bootstrap file did not introduce the authority's new key](bugs/newer-bootstrap-lacks-authority.md)
 - [After a refused revocation list, each rejoin of a lighthouse took 15 s](bugs/refused-list-delays-rejoin.md)
 - [A phone without a portal kept the delay of a refused replacement](bugs/refused-replacement-delays-calls.md)
 - [Monitoring missed a portal that refused every WebSocket](bugs/refused-websockets-are-not-reported.md)

@@ -26,6 +26,10 @@ A killed application stays off until a push starts it. One query of each silence
 Only a query that follows a receipt for an earlier one requests it. Without that rule, each call that outlasts an outage of a group would push both of its live phones at the end.
 A phone that has been without a network for 30 s after a PROBE still gets a push that brings no call.
 
+At first only one query requested a push, and the leader kept none. That sufficed for a killed phone, whose login starts a new tenure. A suspended phone keeps its tenure, and had suspended again before the next query, so
+[its peer stayed in the call](bugs/refused-attempt-strands-callee.md). The leader now delivers the latest query after each registration, like a live invite. The push is requested five times, at doubling intervals, because
+one can be lost and overload can delay its wake. Queries keep the priority of a new call: after a power cut, those of all interrupted calls would otherwise displace the new ones.
+
 ## Cost
 
 A silent call sends six queries 10 s apart, and then one with about each PROBE interval. Each costs the two phones a handshake, and may delay the acknowledgment of the peer's login by 7 s.
@@ -36,4 +40,4 @@ A silent call sends six queries 10 s apart, and then one with about each PROBE i
 - A callee's query has no caller ID. With its certificate, any caller whom it had answered got its name by falling silent. A caller that ignores withheld calls therefore does not respond.
   The push still starts it, and its lighthouses then answer within the 15 minutes.
 - A phone that ignores the peer, or that defers ringing and has confirmed no call, does not respond.
-- A phone that was off for over 15 minutes, and then runs for only seconds at a time, may meet no query. A push for each query would wake a phone that ignores its peer for as long as that peer stays.
+- A phone that was off for over 25 minutes, and then runs for only seconds at a time, may meet no query. A push for each query would wake a phone that ignores its peer for as long as that peer stays.

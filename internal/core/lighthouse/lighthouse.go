@@ -93,6 +93,7 @@ func New(environment node.Environment, view *topology.View, keyring *handle.Keyr
 	lighthouse.calls = calls.NewLeader(calls.Config{
 		Environment: environment, Replica: replica, Downlink: lighthouse.downlink, Pushes: lighthouse.pushes,
 		IsRevoked: func(id identity.ID) bool { return lighthouse.isRevoked(&id) }, ForwardBody: lighthouse.forwardBody, SendReceipt: lighthouse.sendFinalReceipt,
+		SendUncommitted: lighthouse.sendUncommitted,
 	})
 	lighthouse.installView(view)
 	replica.SetResultHandler(lighthouse.sendResult)

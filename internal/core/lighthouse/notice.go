@@ -1,6 +1,7 @@
 package lighthouse
 
 import (
+	"github.com/vanterra/mist/internal/core/lighthouse/calls"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/identity"
@@ -8,13 +9,14 @@ import (
 	"github.com/vanterra/mist/internal/protocol/push"
 )
 
-// notice is a hint that one member passes to the others, in case one of them leads next. No promise depends on it.
+// notice is a hint that one member passes to the others, in case one of them leads now or next. It may be lost.
 type notice struct {
 	kind         signaling.Kind
-	phone        identity.ID      // KindSuspensionNotice, KindTokenGoneNotice
-	version      uint64           // KindSuspensionNotice
-	tokenID      push.TokenID     // KindTokenGoneNotice
-	displacement displacementCopy // KindDisplacementNotice
+	phone        identity.ID             // KindSuspensionNotice, KindTokenGoneNotice
+	version      uint64                  // KindSuspensionNotice
+	tokenID      push.TokenID            // KindTokenGoneNotice
+	displacement displacementCopy        // KindDisplacementNotice
+	uncommitted  calls.UncommittedRecord // KindRecordNotice
 }
 
 func (n *notice) transcode(c *codec.Codec) {
@@ -28,6 +30,8 @@ func (n *notice) transcode(c *codec.Codec) {
 		codec.Uint32(c, &n.tokenID)
 	case signaling.KindDisplacementNotice:
 		n.displacement.transcode(c)
+	case signaling.KindRecordNotice:
+		n.uncommitted.Transcode(c)
 	default:
 		c.Require(false)
 	}
@@ -45,6 +49,10 @@ func (l *Lighthouse) broadcastNotice(now clock.Time, message *notice) {
 	l.replica.Broadcast(now, message.append(l.buffers.output[:0]))
 }
 
+func (l *Lighthouse) sendUncommitted(now clock.Time, record *calls.UncommittedRecord) {
+	l.broadcastNotice(now, &notice{kind: signaling.KindRecordNotice, uncommitted: *record})
+}
+
 func (l *Lighthouse) handleNotice(now clock.Time, source []byte) bool {
 	var message notice
 	if !message.parse(source) {
@@ -55,6 +63,8 @@ func (l *Lighthouse) handleNotice(now clock.Time, source []byte) bool {
 		l.replica.MarkSuspended(&message.phone, message.version)
 	case signaling.KindTokenGoneNotice:
 		l.replica.MarkTokenGone(&message.phone, message.tokenID)
+	case signaling.KindRecordNotice:
+		l.calls.HandleUncommitted(now, &message.uncommitted)
 	default:
 		l.displacements.add(now, message.displacement.Displacement, message.displacement.lifetime)
 	}

@@ -64,7 +64,7 @@ func (c *call) announceEnd(now clock.Time) {
 // overload, so it waits for a response to a copy that a router has redirected, or until the phone leaves.
 func (c *call) abandonRefusedAttempt(now clock.Time) {
 	end := c.enqueueEnd(now)
-	end.isSpeculative, end.isWithheld, end.expiryTime = true, c.isWithheld, now.Add(timing.GoneNoticePeriod)
+	end.isSpeculative, end.isIndispensable, end.expiryTime = true, !c.answersQueries(), now.Add(timing.GoneNoticePeriod)
 }
 
 // enqueueEnd ends the call, and returns its new dormant entry of the outbox.

@@ -58,9 +58,8 @@ type outgoingEnd struct {
 	mayBeUnstored bool
 	// isSpeculative is set for the CANCEL of abandonRefusedAttempt. It is not saved, and a refusal discards it.
 	isSpeculative bool
-	// isWithheld is set if the peer is the callee of an anonymous call. It cannot send a query, so the phone must not forget a speculative CANCEL
-	// and keep its tenure.
-	isWithheld bool
+	// isIndispensable is set if no query can replace a speculative CANCEL, so that the phone must not forget that and keep its tenure.
+	isIndispensable bool
 }
 
 type outbox struct {
@@ -293,7 +292,7 @@ func (p *Phone) handleEndRefusal(now clock.Time, e *outgoingEnd, reason wire.Rea
 	case wire.ReasonGone:
 		p.outbox.remove(e)
 	case wire.ReasonOverload:
-		if e.isSpeculative && e.isWithheld {
+		if e.isSpeculative && e.isIndispensable {
 			e.roundDeadline, e.isFirstRound = 0, false
 		} else if e.isSpeculative {
 			p.outbox.remove(e)

@@ -13,14 +13,18 @@ import (
 // denseQueryCount is the number of queries that follow each other like PROBEs, after the start of a silence or a change of keys.
 const denseQueryCount = 6
 
+// maxQueryReceiptCount ends the pushes, of which the fifth follows about 25 minutes of silence.
+const maxQueryReceiptCount = 32
+
 // callQuery is the state of the queries since the peer's latest record.
 type callQuery struct {
 	// session opens the response to the latest query.
 	session  session
 	nextTime clock.Time
 	count    uint8
-	// isDelivered is set once the peer's leader has had a query. The later ones request a push, until hasRequestedPush.
-	isDelivered, isWaking, hasRequestedPush bool
+	// receiptCount is the number of queries that the peer's leader has had. hasReceipt is set if it includes the latest.
+	receiptCount uint8
+	hasReceipt   bool
 }
 
 // invertCallID converts between the ID of a call and that of its queries. A query's age is not that of the attempt, so
@@ -73,7 +77,7 @@ func (c *call) sendQuery(now clock.Time, via path) {
 	}
 	query.session = querySession
 	message := body{form: inviteForm, id: id, fragment: fragment{index: 1, count: 1}, ciphertext: parts[0]}
-	if query.isWaking = query.isDelivered && !query.hasRequestedPush; query.isWaking {
+	if query.hasReceipt = false; query.requestsPush() {
 		message.fragment.serial = signaling.WakingQuerySerial
 	}
 	p.registration.sendSubmission(now, via, &signaling.Submission{
@@ -84,7 +88,20 @@ func (c *call) sendQuery(now clock.Time, via path) {
 }
 
 func (q *callQuery) handleReceipt() {
-	q.isDelivered, q.hasRequestedPush = true, q.hasRequestedPush || q.isWaking
+	if !q.hasReceipt {
+		q.hasReceipt, q.receiptCount = true, min(q.receiptCount+1, maxQueryReceiptCount)
+	}
+}
+
+// requestsPush is true after 1, 3, 7, 15 and 31 receipts. A push may be lost, and overload may delay its wake until the query has expired.
+// The backoff spares a phone that ignores this peer.
+func (q *callQuery) requestsPush() bool {
+	return q.receiptCount > 0 && q.receiptCount&(q.receiptCount+1) == 0
+}
+
+// answersQueries reports whether the callee of c, which has ended, can learn that from a later process by a query.
+func (c *call) answersQueries() bool {
+	return !c.isWithheld && !c.phone.host.config.DeferRinging
 }
 
 // isQuery reports whether an invite's fragment is a query. No invite of one fragment requests an acknowledgment.
@@ -100,8 +117,10 @@ func (t *callTable) handleQuery(now clock.Time, via path, delivery *signaling.De
 	switch c := t.findCall(id); {
 	case c != nil:
 		c.receiveRecord(now, via, delivery, &probe)
-	case p.outbox.contains(func(e *outgoingEnd) bool { return e.callID.GetPrefix() == id.GetPrefix() && e.kind != 0 }):
-		p.resumeEndForPeer(now, id.GetPrefix(), delivery)
+	case p.outbox.contains(func(e *outgoingEnd) bool {
+		return e.callID.GetPrefix() == id.GetPrefix() && (e.kind != 0 || e.isTransmitting())
+	}):
+		p.resumeEndForPeer(now, id.GetPrefix(), delivery) // GONE would overtake an end that has the true reason.
 	case isCertified && p.registration.acceptsInvites(delivery.Tenure) && !t.isRingingUnconfirmed() &&
 		!p.screenCaller(opened.caller).isSilent() && t.claimRejection(now):
 		t.respondToInvite(now, query.id, &incomingInvite{assembly: assembly{via: via}, delivery: *delivery, opened: &opened}, record{kind: recordGone})

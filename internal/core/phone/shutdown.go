@@ -33,5 +33,5 @@ func (g *registration) renewTenureForEnds(now clock.Time) {
 
 // needsNewTenure reports whether the peer may not get e, and still reaches the phone under tenure.
 func (e *outgoingEnd) needsNewTenure(tenure uint64) bool {
-	return !e.hasReceipt && (!e.isSpeculative || e.isWithheld) && e.tenure == tenure
+	return !e.hasReceipt && (!e.isSpeculative || e.isIndispensable) && e.tenure == tenure
 }

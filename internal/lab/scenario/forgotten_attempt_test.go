@@ -1,7 +1,6 @@
 package scenario
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -54,38 +53,61 @@ func TestConnectedCallSurvivesALongLossOfItsAcknowledgment(t *testing.T) {
 	require.False(t, alice.IsIdle() || bob.IsIdle(), "the connected call has ended")
 }
 
-// The invite rings although its caller gets only refusals. That caller suspends, and its only CANCEL is shed.
+// ringForRefusedCaller returns an attempt that rings although its caller has had only refusals. That caller has suspended, and its only CANCEL was shed.
+func ringForRefusedCaller(t *testing.T, network *simnet.Network, caller, callee *simnet.Phone, isWithheld bool) *simnet.Call {
+	t.Helper()
+	network.Run(time.Minute)
+	var invite wire.Up
+	network.Copy(simnet.SentBy(caller), simnet.AtHop(simnet.PortalToRelay), isInvite, func(message *simnet.Message) bool {
+		require.True(t, invite.Parse(message.Data, topology.Portal))
+		return false
+	})
+	refusals := network.Copy(simnet.AtHop(simnet.RelayToPortal), simnet.IsSignaling, func(message *simnet.Message) bool {
+		if message.To.Group == caller.Region {
+			refusal := wire.Refusal{Reason: wire.ReasonOverload, Tag: invite.Tag}
+			var down wire.Down
+			require.True(t, down.Parse(message.Data, topology.Portal))
+			down.Flags, down.Payload = wire.FlagRefusal, refusal.Append(nil)
+			message.Data = down.Append(nil, topology.Portal)
+		}
+		return false
+	})
+	require.NotEqual(t, caller.Region, callee.Region)
+	call := startCall(t, caller, callee, simnet.CallOptions{Timeout: 20 * time.Second, WithholdCallerID: isWithheld})
+	network.WaitUntil(call.HasRung, call.HasOutcome)
+	requireOutcome(t, call, phone.OutcomeBusy, phone.ReasonOverload)
+	cancels := network.Drop(simnet.SentBy(caller), simnet.AtHop(simnet.PortalToRelay), isInvite)
+	network.Run(2 * timing.RedeliveryWindow) // A registration would deliver the callee's RINGING again.
+	refusals.Remove()
+	suspendPhone(t, network, caller)
+	cancels.Remove()
+	return call
+}
+
+// suspendAfterEachWake makes p suspend as soon as a wake is acknowledged, as an application does whose push brings no call.
+func suspendAfterEachWake(network *simnet.Network, p *simnet.Phone) {
+	p.HandleEvent = func(event *simnet.Event) {
+		if event.Kind == phone.EventRegistered {
+			network.Schedule(0, func() { _ = p.StartSuspension() })
+		}
+	}
+}
+
 func TestAnsweredCallEndsAfterItsRefusedCallerHasSuspended(t *testing.T) {
 	t.Parallel()
-	for _, isWithheld := range []bool{false, true} {
-		t.Run(fmt.Sprint("withheld ", isWithheld), func(t *testing.T) {
+	for name, caller := range map[string]struct {
+		isWithheld, defersRinging bool
+		pushLossCount             int
+	}{"ordinary": {}, "withheld": {isWithheld: true}, "defers ringing": {defersRinging: true}, "loses a push": {pushLossCount: 1}} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			network, bob, alice := startSubscribedPair(t)
-			network.Run(time.Minute)
-			var invite wire.Up
-			network.Copy(simnet.SentBy(alice), simnet.AtHop(simnet.PortalToRelay), isInvite, func(message *simnet.Message) bool {
-				require.True(t, invite.Parse(message.Data, topology.Portal))
-				return false
-			})
-			refusals := network.Copy(simnet.AtHop(simnet.RelayToPortal), simnet.IsSignaling, func(message *simnet.Message) bool {
-				if message.To.Group == alice.Region {
-					refusal := wire.Refusal{Reason: wire.ReasonOverload, Tag: invite.Tag}
-					var down wire.Down
-					require.True(t, down.Parse(message.Data, topology.Portal))
-					down.Flags, down.Payload = wire.FlagRefusal, refusal.Append(nil)
-					message.Data = down.Append(nil, topology.Portal)
-				}
-				return false
-			})
-			require.NotEqual(t, alice.Region, bob.Region)
-			call := startCall(t, alice, bob, simnet.CallOptions{Timeout: 20 * time.Second, WithholdCallerID: isWithheld})
-			network.WaitUntil(call.HasRung, call.HasOutcome)
-			requireOutcome(t, call, phone.OutcomeBusy, phone.ReasonOverload)
-			cancels := network.Drop(simnet.From(alice), isInvite)
-			network.Run(time.Second)
-			refusals.Remove()
-			suspendPhone(t, network, alice)
-			cancels.Remove()
+			if alice.DeferRinging = caller.defersRinging; caller.defersRinging {
+				alice.Reboot()
+			}
+			call := ringForRefusedCaller(t, network, alice, bob, caller.isWithheld)
+			alice.PushLossCount = caller.pushLossCount
+			suspendAfterEachWake(network, alice)
 			require.NoError(t, call.Answer())
 			require.True(t, network.RunUntil(call.HasEnded, timing.HangupTimeout), "the answered call has not ended")
 		})

@@ -44,7 +44,7 @@ func TestCallEndsWhenAKilledPhoneLogsInAnHourLater(t *testing.T) {
 		bob.PowerOff()
 		bob.IgnoresPush = true
 		network.Run(time.Hour)
-		require.Equal(t, 1, bob.PushCount)
+		require.Equal(t, 5, bob.PushCount)
 		require.Zero(t, network.CountRecords(bob.Identity))
 		bob.Reboot()
 		require.True(t, network.RunUntil(call.HasEnded, timing.CallProbeInterval+2*timing.SilentProbeInterval), "the peer stays connected")

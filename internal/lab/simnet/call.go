@@ -37,6 +37,9 @@ type Call struct {
 	// MayBeScreenedOut is set once the callee's application has ignored or refused the caller after the start. Such an attempt
 	// needs no report.
 	MayBeScreenedOut bool
+	// HasReceipt is set once a lighthouse has sent the caller a receipt for the invite, and HasRecord once a replica has had the
+	// attempt's call ID. Package oracle sets both.
+	HasReceipt, HasRecord bool
 	// Outcome is zero until the caller has one.
 	Outcome phone.Outcome
 	Reason  phone.Reason

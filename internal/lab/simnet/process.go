@@ -275,5 +275,9 @@ func (i interceptedCore) HandleFrame(now clock.Time, frame node.Frame) {
 		message = new(*message)
 		message.To, message.Via = receiver, sender
 	}
-	i.process.network.deliver(message, func() { i.Core.HandleFrame(now, frame) })
+	i.process.network.deliver(message, func() {
+		if !i.process.shedFrame(&frame) {
+			i.Core.HandleFrame(now, frame)
+		}
+	})
 }

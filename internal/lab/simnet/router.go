@@ -10,6 +10,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/document"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 	"github.com/vanterra/mist/internal/testutil/registrytest"
 )
 
@@ -25,6 +26,8 @@ type Router struct {
 	ExtraSyncDelay time.Duration
 	// ReportedQueueDelay is what the core is told about the wait of its input. It delays nothing.
 	ReportedQueueDelay time.Duration
+	// ShouldShed, if set, makes a relay refuse each invite or registration for whose priority it returns true.
+	ShouldShed func(wire.Priority) bool
 
 	routerBundle
 	// update is the stored update, or nil.

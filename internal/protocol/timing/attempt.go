@@ -17,6 +17,10 @@ const (
 	ProvisionalRetention = CoreLifetime + RetainedTimeStep
 	// AttemptRecoveryTime is how long a new leader waits for the callers of pending records to transmit again.
 	AttemptRecoveryTime = 10 * time.Second
+	// UncommittedLifetime is how long after an attempt's start a member tries to have its record committed.
+	UncommittedLifetime = 5 * time.Minute
+	// UncommittedBatchInterval separates the batches of such records.
+	UncommittedBatchInterval = 100 * time.Millisecond
 	// DisplacementCopyInterval separates the batches of notices of takeovers for a member that has reconnected.
 	DisplacementCopyInterval = 20 * time.Millisecond
 	// PriorityAge is the age below which a frame can start an attempt with priority.

@@ -54,8 +54,10 @@ type Attempt[State any] struct {
 	State State
 
 	fragments [MaxFragments][]byte
-	slot      uint16
-	box       signaling.Box
+	// query is the body of the latest transmission that is a query.
+	query []byte
+	slot  uint16
+	box   signaling.Box
 	// erasureTime follows from the latest transmission, and ownerTime is that of Table.Schedule, or clock.Never.
 	erasureTime, ownerTime clock.Time
 	// element is in the callee's list for IsLowPriority.
@@ -67,6 +69,14 @@ func (a *Attempt[State]) GetFirstFragment() []byte { return a.fragments[0] }
 
 // GetFragments returns the fragments by index. A missing one is nil.
 func (a *Attempt[State]) GetFragments() [][]byte { return a.fragments[:] }
+
+// GetQuery returns the latest query, or nil if there is none or it can no longer arrive in time.
+func (a *Attempt[State]) GetQuery(now clock.Time) []byte {
+	if a.ExpiryTime.Sub(now) < timing.MinGrantLifetime {
+		return nil
+	}
+	return a.query
+}
 
 // IsComplete reports whether the attempt has every fragment that the table can hold.
 func (a *Attempt[State]) IsComplete() bool {

@@ -88,6 +88,10 @@ func (t *Table[State]) Add(now clock.Time, key Key, transmission *Transmission) 
 	case forward.Kind == signaling.KindInvite && signaling.IsCancelBody(forward.Body):
 		isNews, attempt.IsCancelled = !attempt.IsCancelled, true
 		t.eraseFragments(attempt.fragments[1:])
+	case forward.Kind == signaling.KindInvite:
+		if isQuery, _ := signaling.IsQueryBody(forward.Body); isQuery {
+			t.setQuery(attempt, slices.Clone(forward.Body))
+		}
 	}
 	previousExpiryTime, previousErasureTime := attempt.ExpiryTime, attempt.erasureTime
 	attempt.recordTimes(now, transmission)
@@ -147,10 +151,11 @@ func (t *Table[State]) Schedule(attempt *Attempt[State], dueTime clock.Time) {
 // GetNextTime returns when Advance must run.
 func (t *Table[State]) GetNextTime() clock.Time { return t.timers.GetNextTime() }
 
-// Advance erases the expired attempts, and calls handleTimer for the scheduled ones.
-func (t *Table[State]) Advance(now clock.Time, handleTimer func(clock.Time, *Attempt[State])) {
+// Advance calls handleTimer for the scheduled attempts, and erases the expired ones after a call of handleErasure.
+func (t *Table[State]) Advance(now clock.Time, handleTimer, handleErasure func(clock.Time, *Attempt[State])) {
 	for attempt := range t.timers.IterateDue(now) {
 		if now >= attempt.erasureTime {
+			handleErasure(now, attempt)
 			t.remove(attempt)
 			continue
 		}
@@ -171,8 +176,15 @@ func (t *Table[State]) remove(attempt *Attempt[State]) {
 	t.unindexBox(attempt)
 	t.byKey.Delete(attempt.Key)
 	t.eraseFragments(attempt.fragments[:])
+	t.setQuery(attempt, nil)
 	t.size -= attemptOverhead
 	*attempt = Attempt[State]{}
+}
+
+func (t *Table[State]) setQuery(attempt *Attempt[State], query []byte) {
+	t.size += len(query) - len(attempt.query)
+	clear(attempt.query)
+	attempt.query = query
 }
 
 // unindexBox leaves the box to a later attempt that has reused it.

@@ -42,7 +42,7 @@ func TestExpiredAttemptLeavesNothing(t *testing.T) {
 	attempt := addFragment(&table, startTime, 1, false, 0)
 	fragment := attempt.GetFirstFragment()
 	require.Greater(t, table.GetNextTime().Sub(startTime), timing.MaxFrameLifetime)
-	table.Advance(startTime.Add(timing.AttemptRetention), nil)
+	table.Advance(startTime.Add(timing.AttemptRetention), nil, func(clock.Time, *Attempt[struct{}]) {})
 	require.Zero(t, *attempt)
 	require.Zero(t, slices.Max(fragment))
 	require.Zero(t, table.size+table.byKey.Len()+table.byCallee.Len()+table.byBox.Len())
@@ -59,6 +59,6 @@ func TestLowPriorityAttemptsLeaveRoomAndHideNoOther(t *testing.T) {
 	recent := slices.Collect(table.IterateRecent(expected.Callee))
 	require.Len(t, recent, 1+maxListedAttempts)
 	require.Same(t, expected, recent[0])
-	table.Advance(startTime.Add(timing.AttemptRetention), nil)
+	table.Advance(startTime.Add(timing.AttemptRetention), nil, func(clock.Time, *Attempt[struct{}]) {})
 	require.Zero(t, table.size)
 }

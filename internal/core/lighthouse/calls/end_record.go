@@ -60,6 +60,7 @@ func (l *Leader) storeEndByIdentity(now clock.Time, id *identity.ID, binding *re
 	_, isStored := l.Replica.LookupRecord(id, change.Record.CallID)
 	if !isStored && binding.Presence != registry.PresenceSuspended && len(forward.Body) <= signaling.MaxFinalBodySize {
 		l.proposeEnd(now, id, &change)
+		l.keepUncommitted(now, &UncommittedRecord{identity: *id, record: change.Record, position: l.uncommitted.position}, now)
 	}
 }
 

@@ -32,14 +32,17 @@ type Config struct {
 	ForwardBody func(now clock.Time, request Request)
 	// SendReceipt answers the sender of a final message.
 	SendReceipt func(now clock.Time, receipt Receipt)
+	// SendUncommitted passes record to HandleUncommitted at the other members.
+	SendUncommitted func(now clock.Time, record *UncommittedRecord)
 }
 
 // Leader exists at every member. At a follower it only keeps copies of the recent transmissions.
 type Leader struct {
 	Config
-	attempts attempt.Table[attemptState]
-	requests requestTable
-	pacer    admission.CalleePacer
+	attempts    attempt.Table[attemptState]
+	requests    requestTable
+	uncommitted uncommittedTable
+	pacer       admission.CalleePacer
 	// recoveryEndTime is when the callers of all pending records have had the time to transmit to this leader. It is
 	// clock.Never while this member does not serve.
 	recoveryEndTime clock.Time
@@ -63,6 +66,8 @@ type attemptState struct {
 	pushCount           int
 	// deliveredVersion is that of the latest binding that this member has sent the invite.
 	deliveredVersion uint64
+	// position is UncommittedRecord.position.
+	position inbox.Position
 }
 
 // NewLeader returns a leader that receives the inbox and proposal events of config.Replica.
@@ -74,7 +79,9 @@ func NewLeader(config Config) *Leader {
 }
 
 // RunTimers must precede registry.Replica.Advance, which sends the changes that it proposes.
-func (l *Leader) RunTimers(now clock.Time) { l.attempts.Advance(now, l.wakeCallee) }
+func (l *Leader) RunTimers(now clock.Time) {
+	l.attempts.Advance(now, l.wakeCallee, l.keepErasedAttempt)
+}
 
 // Advance must follow registry.Replica.Advance. It returns when it must run again.
 func (l *Leader) Advance(now clock.Time) clock.Time {
@@ -93,7 +100,7 @@ func (l *Leader) Advance(now clock.Time) clock.Time {
 		}
 		return now // The replica must propose the changes.
 	}
-	return min(l.attempts.GetNextTime(), l.requests.removeExpired(now), l.pacer.Advance(now))
+	return min(l.attempts.GetNextTime(), l.requests.removeExpired(now), l.pacer.Advance(now), l.advanceUncommitted(now))
 }
 
 func (l *Leader) isServing(now clock.Time) bool {
@@ -109,6 +116,15 @@ func (l *Leader) FindCallee(box *signaling.Box) (signaling.Locator, bool) {
 func (l *Leader) HasAttempts(id *identity.ID) bool { return l.attempts.HasCallee(getPrefix(id)) }
 
 func getPrefix(id *identity.ID) [handle.PrefixSize]byte { return [handle.PrefixSize]byte(id[:]) }
+
+// addTransmission is attempt.Table.Add.
+func (l *Leader) addTransmission(now clock.Time, key attempt.Key, transmission *attempt.Transmission) (tracked *trackedAttempt, isNews bool) {
+	tracked, isNews = l.attempts.Add(now, key, transmission)
+	if tracked.State.position == (inbox.Position{}) {
+		tracked.State.position = l.uncommitted.position
+	}
+	return tracked, isNews
+}
 
 // findAttempt returns nil if the caller has not transmitted recently.
 func (l *Leader) findAttempt(id *identity.ID, callID signaling.CallID) *trackedAttempt {

@@ -44,7 +44,7 @@ func (l *Leader) HandleTransmission(now clock.Time, transmission *attempt.Transm
 		isQuery, isWakingQuery = signaling.IsQueryBody(forward.Body)
 	}
 	hasPassedPacer := tracked == nil || tracked.IsLowPriority
-	tracked, isNews = l.attempts.Add(now, key, transmission)
+	tracked, isNews = l.addTransmission(now, key, transmission)
 	// An attempt of priority uses the callee's reserve only for news, so its own retransmissions cannot carry a flood.
 	hasPassedPacer = hasPassedPacer || l.pacer.Admit(now, getPacerKey(key), !isNews, isNews)
 	if id, binding, found := l.lookupCallee(now, key.Callee); found {
@@ -81,7 +81,7 @@ func (l *Leader) handleUnconfirmingRefresh(now clock.Time, key attempt.Key, trac
 	if !tracked.IsConfirmed() {
 		// The whole invite must still pass the checks that precede the opening of its box.
 		transmission.Forward.IsProvisional, transmission.IsBoxOpened = true, false
-		_, isNews = l.attempts.Add(now, key, transmission)
+		_, isNews = l.addTransmission(now, key, transmission)
 	}
 	return reply, isNews
 }
@@ -103,7 +103,7 @@ func (l *Leader) HandleCopy(now clock.Time, transmission *attempt.Transmission) 
 	key := attempt.Key{Callee: transmission.Callee.Prefix, CallID: transmission.Forward.GetCallID()}
 	tracked := l.attempts.Get(key)
 	if tracked == nil && l.attempts.HasRoom(transmission.Forward.IsLowPriority) || tracked != nil && (!transmission.Forward.IsProvisional || tracked.IsProvisional) {
-		tracked, _ = l.attempts.Add(now, key, transmission)
+		tracked, _ = l.addTransmission(now, key, transmission)
 		l.adoptAttempt(now, tracked)
 	}
 }
@@ -212,6 +212,16 @@ func (l *Leader) HandleRegistration(now clock.Time, id *identity.ID) {
 		if record := l.lookupRecord(id, tracked.CallID); tracked.IsLive(now) && record.State <= signaling.RecordClaimed {
 			l.deliverOnce(now, id, &binding, &record, tracked)
 		}
+		l.releaseQuery(now, id, &binding, tracked)
+	}
+}
+
+// releaseQuery sends a recent query down a new binding. A phone that its push has woken would suspend again before the next one.
+func (l *Leader) releaseQuery(now clock.Time, id *identity.ID, binding *registry.Binding, tracked *trackedAttempt) {
+	if query := tracked.GetQuery(now); query != nil && mayBeListening(binding) && tracked.State.deliveredVersion < binding.Version {
+		tracked.State.deliveredVersion = binding.Version
+		delivery := signaling.Delivery{Kind: signaling.KindInvite, From: tracked.From, Body: query}
+		l.sendFenced(now, id, &delivery, getStoredFraming(now, tracked, wire.FlagRegistered|wire.FlagBothPortals))
 	}
 }
 

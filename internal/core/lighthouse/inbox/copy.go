@@ -119,6 +119,7 @@ func (s *Store) MergeCopy(applied Position, incoming *Copy) {
 			s.replaceInbox(key, parsed)
 		}
 	})
+	s.MarkSweepsUnknown(incoming.Position)
 	s.copied.raiseRange(&incoming.keys, incoming.Position)
 	s.MarkApplied(applied)
 }

@@ -219,7 +219,7 @@ func (b *inbox) transcode(c *codec.Codec) {
 		record := &b.records[index]
 		codec.Uint32(c, &record.Sequence)
 		codec.Uint8(c, &record.State)
-		record.transcode(c)
+		record.Transcode(c)
 		c.Require(record.State >= signaling.RecordPending && record.State < signaling.RecordAcknowledged && len(record.Body) > 0)
 	})
 	transcodeList(c, &b.retainedIDs, maxRetainedCount+maxCount, func(index int) {

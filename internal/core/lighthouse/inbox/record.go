@@ -72,7 +72,7 @@ const (
 type Change struct {
 	Operation Operation
 	// Record names the record. Its Kind, IsLowPriority and Body take effect if the inbox has not had a body for the call ID.
-	// Its Sequence and State are ignored, and the registry sets its UnixMinute.
+	// Its Sequence and State are ignored, and the registry sets its UnixMinute if that is zero.
 	Record    Record
 	DropCount uint32
 
@@ -100,8 +100,8 @@ func getLaterPosition(first, second Position) Position {
 	return first
 }
 
-// transcode omits Sequence and State, which a change lacks.
-func (r *Record) transcode(c *codec.Codec) {
+// Transcode omits Sequence and State, which a change lacks.
+func (r *Record) Transcode(c *codec.Codec) {
 	codec.Uint8(c, &r.Kind)
 	c.Array(r.CallID[:])
 	codec.Uint64(c, &r.Nonce)
@@ -129,7 +129,7 @@ func (l *LoggedChange) transcode(c *codec.Codec) {
 	codec.Uint8(c, &l.Operation)
 	codec.Uint8(c, &l.RecordLimit)
 	codec.Uint32(c, &l.DropCount)
-	l.Record.transcode(c)
+	l.Record.Transcode(c)
 	c.Require(l.Operation < operationCount && l.RecordLimit <= MaxRecordCount)
 }
 

@@ -16,6 +16,8 @@ type Store struct {
 	totals Totals
 	// copied holds the positions of the ranges that are ahead of the applied entries.
 	copied positionMap
+	// sweepPositions holds those of the latest sweeps of each step, the earliest first. A copy replaces the earlier ones by its own.
+	sweepPositions [SweepStepCount][retainedSweepCount]Position
 }
 
 // Totals sums up a store.
@@ -35,7 +37,7 @@ func (t *Totals) add(b *inbox, sign int) {
 // GetTotals returns the current totals.
 func (s *Store) GetTotals() Totals { return s.totals }
 
-// IsInitial reports whether the store equals its zero value.
+// IsInitial reports whether the store has the contents of its zero value.
 func (s *Store) IsInitial() bool { return s.totals.InboxCount == 0 && len(s.copied.steps) == 0 }
 
 func (s *Store) getSlot(slot int) []*inbox {

@@ -3,6 +3,7 @@ package inbox
 import (
 	"slices"
 
+	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
@@ -39,12 +40,29 @@ func (s *Store) NeedsSweep(sweep *Sweep) bool {
 
 // ApplySweep applies the sweep of the entry at position.
 func (s *Store) ApplySweep(position Position, sweep *Sweep) {
+	positions := s.sweepPositions[sweep.Step%SweepStepCount][:]
+	copy(positions, positions[1:])
+	positions[retainedSweepCount-1] = getLaterPosition(positions[retainedSweepCount-1], position)
 	for slot := int(sweep.Step); slot < topology.SlotCount; slot += SweepStepCount {
 		s.updateSlot(slot, func(key *Key, b *inbox) {
 			if s.lacksEntry(key, position) {
 				b.applySweep(sweep)
 			}
 		})
+	}
+}
+
+// MayHaveErasedID reports whether a sweep may have erased a call ID of id that an entry after position has added.
+func (s *Store) MayHaveErasedID(id *identity.ID, position Position) bool {
+	return position.IsBefore(s.sweepPositions[id.GetSlot()%SweepStepCount][0])
+}
+
+// MarkSweepsUnknown must be called if the store includes the entries up to position without having applied them.
+func (s *Store) MarkSweepsUnknown(position Position) {
+	for step := range s.sweepPositions {
+		for index, known := range s.sweepPositions[step] {
+			s.sweepPositions[step][index] = getLaterPosition(known, position)
+		}
 	}
 }
 

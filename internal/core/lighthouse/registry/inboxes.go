@@ -49,6 +49,14 @@ func (r *Replica) LookupRecord(id *identity.ID, callID signaling.CallID) (inbox.
 // ListRecords returns the committed records of id that have a body, by Sequence. The result is read-only, and valid as long as a body.
 func (r *Replica) ListRecords(id *identity.ID) []inbox.Record { return r.store.inboxes.ListRecords(id) }
 
+// GetAppliedPosition returns that of the latest entry that LookupRecord reflects.
+func (r *Replica) GetAppliedPosition() inbox.Position { return r.store.getAppliedPosition() }
+
+// MayHaveErasedID is inbox.Store.MayHaveErasedID.
+func (r *Replica) MayHaveErasedID(id *identity.ID, position inbox.Position) bool {
+	return r.store.inboxes.MayHaveErasedID(id, position)
+}
+
 // GetDroppedCount returns the number of calls to id whose records were evicted or have expired, since it last acknowledged that count.
 func (r *Replica) GetDroppedCount(id *identity.ID) uint32 { return r.store.inboxes.GetDroppedCount(id) }
 

@@ -2,6 +2,7 @@ package registry
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/vanterra/mist/internal/core/lighthouse/inbox"
@@ -109,7 +110,8 @@ func (r *recorder) appendSections(now clock.Time, data []byte, batch *batch) []b
 		if change.Operation == inbox.Void {
 			*change = inbox.LoggedChange{}
 		} else {
-			change.Record.UnixMinute, change.RecordLimit = inbox.GetUnixMinute(wallTime), r.limits.GetRecordLimit(r.store.inboxes.GetTotals())
+			change.Record.UnixMinute = cmp.Or(change.Record.UnixMinute, inbox.GetUnixMinute(wallTime))
+			change.RecordLimit = r.limits.GetRecordLimit(r.store.inboxes.GetTotals())
 		}
 		changes = change.Append(changes)
 		*change = inbox.LoggedChange{}

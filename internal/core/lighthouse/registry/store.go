@@ -165,6 +165,7 @@ func (s *store) resetLog(base logPosition) {
 	_ = s.log.ApplySnapshot(buildSnapshot(base)) // It refuses only an older snapshot, which callers exclude.
 	s.state.AppliedIndex, s.appliedSize = base.Index, 0
 	s.inboxes.MarkApplied(inbox.Position(base))
+	s.inboxes.MarkSweepsUnknown(inbox.Position(base))
 }
 
 // markApplied applies entry to the inboxes, and accounts for it. The caller merges its rows.

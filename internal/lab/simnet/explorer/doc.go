@@ -29,6 +29,9 @@
 //     seed in 16 is such a scenario. Half of those have a regional home, which in most is also cut off.
 //   - slow-failure: An attempt that this cut separates from a lighthouse group of either party does not
 //     end as busy within 2.1 s, or 5 s if some route is very long.
+//   - stranded-party, unrecorded-attempt: Two minutes after a starvation, a phone is in a call that its peer has left, or an attempt
+//     that has had a receipt has no record. One seed in 16 is such a scenario: lighthouses and spines run only in short slices,
+//     queues overflow, relays shed new work, and phones suspend whenever they are idle.
 //   - router-failed, oversized-packet, panic: A router stops without a disk fault, a datagram exceeds 1,200 bytes, or
 //     a core panics or loops.
 //

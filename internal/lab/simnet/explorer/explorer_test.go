@@ -95,7 +95,7 @@ func TestSeeds(t *testing.T) {
 		for _, name := range []string{
 			"phone callee_connected", "phone superseded", "phone logged_out", "phone outcome busy crossed", "phone call_end gone",
 			"phone resumed", "phone call_report", "phone dropped_reports", "phone directory_fetched", "drops link_expired", "drops no_leader", "drops attempt_not_live", "empty disk", "old disk",
-			"lost all disks", "confirmed ring", "previewed call", "cut region", "call across a cut", "events redirect_granted",
+			"lost all disks", "confirmed ring", "previewed call", "cut region", "call across a cut", "events redirect_granted", "phone outcome busy overload",
 		} {
 			require.Positive(t, counts[name], "no scenario reached %q", name)
 		}

@@ -141,6 +141,9 @@ func NewScenario(seed uint64) *Scenario {
 	if seed%pathScenarioPeriod == 0 {
 		return newPathScenario(seed)
 	}
+	if seed%starvationScenarioPeriod == starvationSeed {
+		return newStarvationScenario(seed)
+	}
 	r := newRandom(seed)
 	s := &Scenario{Parameters: Parameters{
 		Seed: seed,

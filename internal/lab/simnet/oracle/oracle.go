@@ -68,7 +68,7 @@ func Attach(network *simnet.Network) { network.AddObserver(newOracle(network)) }
 func newOracle(network *simnet.Network) *Oracle {
 	return &Oracle{
 		network: network, decryptor: newDecryptor(network), records: map[*simnet.Identity]*record{}, holders: map[*simnet.Identity]*holder{},
-		calls: callRecords{records: map[*simnet.Call]*callRecord{}},
+		calls: callRecords{records: map[*simnet.Call]*callRecord{}, inviteTags: map[uint32]*simnet.Call{}},
 	}
 }
 
@@ -90,6 +90,7 @@ func (o *Oracle) ObserveSend(message *simnet.Message) {
 	}
 	if recipient, delivery := o.decryptor.openDelivery(message); delivery != nil {
 		o.checkDelivery(recipient.Identity, delivery, message)
+		o.observeReceipt(delivery)
 		o.checkFrameLifetime(delivery, message)
 		o.checkRecordDelivery(recipient, delivery, message)
 		o.getRecord(recipient.Identity).addReply(message.Time, delivery)

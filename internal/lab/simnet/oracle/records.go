@@ -24,8 +24,10 @@ const (
 type callRecords struct {
 	records map[*simnet.Call]*callRecord
 	// unrecorded holds those of the network's first callCount attempts that may still get a record.
-	unrecorded   []*callRecord
-	callCount    int
+	unrecorded []*callRecord
+	callCount  int
+	// inviteTags holds the attempt of each tag with which an invite has reached a lighthouse.
+	inviteTags   map[uint32]*simnet.Call
 	nextPollTime time.Duration
 }
 
@@ -88,6 +90,7 @@ func (o *Oracle) readReplicas(record *callRecord) {
 		}
 		stored, _ := router.GetReplica().LookupRecord(&call.Callee.ID, call.GetID())
 		record.isCommitted = record.isCommitted || len(stored.Body) > 0
+		call.HasRecord = call.HasRecord || stored.State != signaling.RecordNone
 		switch {
 		case stored.State == signaling.RecordMissed && record.missTime == 0:
 			record.missTime = now
@@ -112,6 +115,7 @@ func (o *Oracle) observeTransmission(message *simnet.Message) {
 	if call == nil || submission.Kind == signaling.KindInvite && signaling.IsCancelBody(submission.Body) {
 		return
 	}
+	o.calls.inviteTags[submission.Tag] = call
 	for message.Cause != nil {
 		message = message.Cause
 	}
@@ -122,6 +126,13 @@ func (o *Oracle) observeTransmission(message *simnet.Message) {
 	}
 	record.transmissionTime = max(record.transmissionTime, message.Time)
 	record.frameDeadline = max(record.frameDeadline, message.Time+clock.Stretch(lifetime))
+}
+
+// observeReceipt takes any delivery.
+func (o *Oracle) observeReceipt(delivery *signaling.Delivery) {
+	if call := o.calls.inviteTags[delivery.Refusal.Tag]; call != nil && delivery.Kind == signaling.KindRefusal && delivery.Refusal.Reason == wire.ReasonForwarded {
+		call.HasReceipt = true
+	}
 }
 
 // checkFrameLifetime checks what a leader assumes of each transmission that it passes on: the caller sent it at most its stated

@@ -60,6 +60,8 @@ const (
 	KindTokenGoneNotice Kind = 0x22
 	// KindDisplacementNotice passes the route of a displaced device to a member that has restarted.
 	KindDisplacementNotice Kind = 0x23
+	// KindRecordNotice passes the leader a record that another member has accepted, and that is not committed.
+	KindRecordNotice Kind = 0x24
 )
 
 // IsAddressedByIdentity reports whether a Submission or Forward of this kind names its recipient by a Box.

@@ -1,0 +1,44 @@
+# A member keeps a record until it is committed
+
+## Problem
+
+The [run at full size](country-at-full-size.md) had 200 `lost-call` violations. The ten that the checker printed had their pushes accepted within 0.2 s of each other, 8 s after the loss of a site. Seven
+of their callers got `busy` for `unavailable` 8 to 12 s later. So a leader had served for a moment, and its group then had none for over 11 s.
+
+A receipt and a push do not wait for the commit. A deposed leader discards its queue of changes, and a caller gives up 11 s after its last receipt. All members erased the attempt at about that time, so nobody was left to
+create its record. The promise covered only committed records, but the callee had been woken for a call of which it never learned. A CANCEL had the same gap between its receipt and its end record.
+
+The explorer could not show this, because it asked for a report only after a commit. Its starvation scenarios now require a record for each attempt that has had a receipt. Seven of the first 100 failed.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| The checker excuses a push near an election. | A history shows no elections, and the call would still be lost. |
+| The push and the receipt wait for the commit. | It adds a commit to every ring of a sleeping phone. It only hides the loss, because the attempt still has no record. |
+| Members erase no attempt while their group has no leader. | It keeps handles and times for as long as the outage. It also fails if only the deposed leader has the attempt, which is the usual case of a partition. |
+| Each member keeps the bare record, and repeats it to the leader until its own replica has it. | Chosen. None of 400 starvation scenarios then failed. |
+
+When a member erases an attempt, it looks the record up once. In normal operation that is the whole cost. An attempt that reaches a group without a quorum is now reported too, with its own minute.
+
+The record is appended as pending, and not as missed, so that a caller who was only out of coverage can still ring. The leader requests one push after the commit. Members send 320 records a second, and none while
+their input waits for over 66 ms, so the wakes after an outage stay below a group's usual load.
+
+## A late record must not report a ring
+
+A follower can miss a claim, its acknowledgment and the sweeps that erase the call ID, and then find no record. The callee would get `missed` for a call that has rung.
+
+| Guard | Why not |
+| --- | --- |
+| The attempt's age | A paused virtual machine understates it, and links cannot show a stop after a gap of two minutes. All copies at that member would become false reports. |
+| The member counts the sweeps that it applies, and drops its records after a snapshot. | The first 100 starvation scenarios had 112 snapshots, so that would lose the records when they matter. |
+| The member states the position that it had applied when it first saw the attempt. The leader knows the positions of its last three sweeps of that inbox. | Chosen. It needs no clock (`TestMemberThatHasMissedARingDoesNotReportItsAttempt`, with a mutant). |
+
+The position is sampled once a second. An exact one, next to the claim's entry, would show the callee's round trip.
+
+## What remains
+
+- The records are in memory, for 5 minutes and up to 32 MiB. They are lost if every member that has them restarts, or if the slot moves meanwhile.
+- A leader that has restarted or received a snapshot after that position refuses the record, because it does not know the sweeps before that.
+- The guard assumes that the attempt had no record when the member first saw it, or that the member still has that record when it erases the attempt. Breaking both needs a caller that repeats an acknowledged
+  invite, and a stop of that member for over two minutes in the next 11 s.
