@@ -2,6 +2,7 @@
 
 One entry for each design decision: the problem, the options with their measurements, the failures and the choice. An entry
 describes the code of its time, so its package paths and figures may be outdated. [docs/](../docs) describes the present.
+Every developer, tester and reviewer that an entry mentions is a language model.
 
 ## Architecture
 
@@ -169,6 +170,8 @@ describes the code of its time, so its package paths and figures may be outdated
 - [Faults from outside, without root](cluster-faults.md)
 - [Tests on a busy machine](flaky-tests.md)
 - [Which known issues are limits](known-issues-review.md)
+- [What replaced mechanisms left behind](dead-code.md)
+- [The manual's length and its readers](manual.md)
 
 ## Bugs
 
