@@ -16,7 +16,7 @@ type peer struct {
 	// isDegraded is set by Mesh.SetDegraded.
 	isDegraded bool
 	// isTransitLink is set between a regional lighthouse and the core. A large home has thousands of those links on its uplink, and some
-	// frame is always a retransmission. A search therefore probes each once, and sets isSearchSuspended until the next refresh.
+	// frame is always a retransmission. Only a search for the link's own group therefore probes it, and sets isSearchSuspended until the next refresh.
 	isTransitLink, isSearchSuspended bool
 	clockHistory
 	session

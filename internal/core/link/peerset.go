@@ -3,6 +3,7 @@ package link
 import (
 	"slices"
 
+	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
@@ -87,6 +88,19 @@ func (s *peerSet) searchForFailures(now clock.Time, target *peer) {
 	if s.isBeyondHomeRegion(target) {
 		s.probeIdleLinks(now, &s.nextCoreSearch, true)
 	}
+	if !target.isTransitLink {
+		return
+	}
+	for _, p := range s.peers {
+		if !p.isSearchSuspended && node.GetDestination(p.router) == node.GetDestination(target.router) && p.isIdle(now) {
+			s.sendProbe(p)
+			p.isSearchSuspended = true
+		}
+	}
+}
+
+func (s *session) isIdle(now clock.Time) bool {
+	return !s.isAwaitingAck() && now.Sub(s.newestArrival) >= timing.LinkSuspectTimeout
 }
 
 func (s *peerSet) isBeyondHomeRegion(p *peer) bool { return s.isInHomeRegion && p.router.IsInCore() }
@@ -98,9 +112,8 @@ func (s *peerSet) probeIdleLinks(now clock.Time, nextTime *clock.Time, isBeyond 
 	}
 	*nextTime = now.Add(timing.LinkSearchInterval)
 	for _, p := range s.peers {
-		if s.isBeyondHomeRegion(p) == isBeyond && !p.isAwaitingAck() && now.Sub(p.newestArrival) >= timing.LinkSuspectTimeout && !p.isSearchSuspended {
+		if s.isBeyondHomeRegion(p) == isBeyond && !p.isTransitLink && p.isIdle(now) {
 			s.sendProbe(p)
-			p.isSearchSuspended = p.isTransitLink
 		}
 	}
 }

@@ -22,21 +22,25 @@ func TestRetransmissionWithinAHomeProbesNoUplink(t *testing.T) {
 	require.True(t, globalSpine.probePending, "a domestic retransmission must not use up the uplink's search")
 }
 
-func TestRetransmissionsProbeAnIdleTransitLinkOnlyOnceBetweenRefreshes(t *testing.T) {
+func TestRetransmissionsProbeOnlyTheTransitLinksOfTheirGroupAndOnceBetweenRefreshes(t *testing.T) {
 	var set peerSet
-	self := &topology.Router{Level: topology.Lighthouse}
-	set.setNeighbors(self, []topology.Router{{ID: 1, Level: topology.Lighthouse, Home: 1}, {ID: 2, Level: topology.Lighthouse}})
+	set.setNeighbors(&topology.Router{Level: topology.Lighthouse}, []topology.Router{
+		{ID: 1, Level: topology.Lighthouse, Group: 1, Home: 1},
+		{ID: 2, Level: topology.Lighthouse, Group: 1, Home: 1},
+		{ID: 3, Level: topology.Lighthouse, Group: 2, Home: 1},
+		{ID: 4, Level: topology.Lighthouse, Group: 3},
+	})
 	probeCounts := map[topology.RouterID]int{}
 	for index := range clock.Time(3) {
 		for _, p := range set.peers {
 			p.connected, p.probePending = true, false
 		}
-		set.searchForFailures(1<<40+index*clock.Time(timing.LinkSearchInterval), set.peers[1])
+		set.searchForFailures(1<<40+index*clock.Time(timing.LinkSearchInterval), set.peers[0])
 		for _, p := range set.peers {
 			if p.probePending {
 				probeCounts[p.router.ID]++
 			}
 		}
 	}
-	require.Equal(t, map[topology.RouterID]int{1: 1, 2: 3}, probeCounts)
+	require.Equal(t, map[topology.RouterID]int{1: 1, 2: 1, 4: 3}, probeCounts)
 }

@@ -1,7 +1,6 @@
 package phone
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"github.com/vanterra/mist/internal/protocol/clock"
@@ -40,7 +39,7 @@ func (p *Phone) updateRoute(r *peerRoute, peer *Caller) bool {
 	case peer.Home == p.GetHome():
 		return p.sealRoute(r, peer, destination)
 	default:
-		return p.sealRoute(r, peer, p.selectFirstGroup(p.getTransitSeed(peer), destination.ID))
+		return p.sealRoute(r, peer, p.selectFirstGroup(p.getTransitPosition(peer), destination.ID))
 	}
 }
 
@@ -58,7 +57,7 @@ func (p *Phone) changeRoute(r *peerRoute, peer *Caller) {
 	if peer.Home != p.GetHome() {
 		excluded = append(excluded, destination.ID)
 	}
-	p.sealRoute(r, peer, p.selectFirstGroup(p.host.config.Random.Uint64(), excluded...))
+	p.sealRoute(r, peer, p.selectFirstGroup(p.host.config.Random.Float64(), excluded...))
 }
 
 func (p *Phone) sealRoute(r *peerRoute, peer *Caller, first topology.GroupKey) bool {
@@ -75,19 +74,20 @@ func (p *Phone) isOwnGroup(group topology.GroupID) bool {
 	return group == p.registration.binding.lighthouseGroup || group == p.getOwnLighthouseKey().ID
 }
 
-// getTransitSeed depends only on the regional party. All calls of a global member with one peer therefore pass through one group,
-// whichever home the peer has.
-func (p *Phone) getTransitSeed(peer *Caller) uint64 {
+// getTransitPosition returns the regional party's slot as a fraction of all slots. All calls of a global member with one peer therefore pass
+// through one group, whichever home the peer has. Groups own ranges of slots, so each regional group uses only a few transit groups, and
+// the frames on its links share packets. See journal/uplink-ledger.md.
+func (p *Phone) getTransitPosition(peer *Caller) float64 {
 	id := peer.ID
 	if !peer.Home.IsRegional() {
 		id = p.config.PrivateKey.GetID()
 	}
-	return binary.BigEndian.Uint64(id[:])
+	return float64(id.GetSlot()) / topology.SlotCount
 }
 
-// selectFirstGroup returns a global group that is neither the phone's nor excluded, or the zero key. seed selects a slot, so the result
-// is distributed like the group of a random global member. A group without slots is the last resort.
-func (p *Phone) selectFirstGroup(seed uint64, excluded ...topology.GroupID) topology.GroupKey {
+// selectFirstGroup returns a global group that is neither the phone's nor excluded, or the zero key. position, in [0, 1), selects a slot, so
+// the result is distributed like the group of a random global member. A group without slots is the last resort.
+func (p *Phone) selectFirstGroup(position float64, excluded ...topology.GroupID) topology.GroupKey {
 	excluded = append(excluded, p.registration.binding.lighthouseGroup, p.getOwnLighthouseKey().ID)
 	groups := slices.Clone(p.directory.Slots)
 	groups = slices.DeleteFunc(groups, func(group topology.GroupID) bool { return slices.Contains(excluded, group) })
@@ -101,7 +101,7 @@ func (p *Phone) selectFirstGroup(seed uint64, excluded ...topology.GroupID) topo
 	if len(groups) == 0 {
 		return topology.GroupKey{}
 	}
-	key, _ := findGroupKey(p.directory.Lighthouses, groups[seed%uint64(len(groups))])
+	key, _ := findGroupKey(p.directory.Lighthouses, groups[int(position*float64(len(groups)))])
 	return key
 }
 

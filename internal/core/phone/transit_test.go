@@ -40,3 +40,30 @@ func TestCallToAnotherHomeStartsSoonAfterAMoveBetweenTwoGroups(t *testing.T) {
 	require.NotEmpty(t, invites)
 	require.EqualValues(t, 1, invites[0].CalleeGroup)
 }
+
+func TestEachRegionalGroupUsesFewTransitGroupsAndAllGetEqualShares(t *testing.T) {
+	const globalCount, regionalCount, peerCount = 25, 14, 10000
+	f, _ := newRegisteredFixture(t)
+	directory := *f.phone.directory
+	groups := make([]topology.GroupID, globalCount)
+	directory.Lighthouses = nil
+	for index := range groups {
+		groups[index] = topology.GroupID(index + 1)
+		directory.Lighthouses = append(directory.Lighthouses, topology.GroupKey{ID: groups[index]})
+	}
+	directory.Slots = topology.NewSlotMap(groups)
+	f.phone.directory, f.phone.registration.binding.lighthouseGroup = &directory, 0
+	pairs, peerCounts := map[[2]int]bool{}, map[topology.GroupID]int{}
+	for range peerCount {
+		peer := Caller{Home: 1}
+		f.random.Fill(peer.ID[:])
+		transit := f.phone.selectFirstGroup(f.phone.getTransitPosition(&peer)).ID
+		pairs[[2]int{peer.ID.GetSlot() * regionalCount / topology.SlotCount, int(transit)}] = true
+		peerCounts[transit]++
+	}
+	require.Less(t, len(pairs), globalCount+regionalCount)
+	require.Len(t, peerCounts, globalCount-1)
+	for group, count := range peerCounts {
+		require.InEpsilon(t, peerCount/(globalCount-1), count, 0.2, "group %d", group)
+	}
+}

@@ -267,14 +267,6 @@ func TestGlobalLighthouseSeesAnOrdinaryCall(t *testing.T) {
 	}
 }
 
-// registerLike returns the phone of a new identity with the group and the region of model.
-func registerLike(network *simnet.Network, model *simnet.Phone) *simnet.Phone {
-	p := network.AddPhoneInGroup(fmt.Sprint("member-", len(network.Identities)), model.Identity.Group)
-	p.Region = model.Region
-	network.Register(p)
-	return p
-}
-
 func TestTransitGroupIsDrawnAmongTheOtherGlobalGroups(t *testing.T) {
 	t.Parallel()
 	runForPairs(t, crossHomePairs, func(t *testing.T, network *simnet.Network, alice, bob *simnet.Phone) {
@@ -286,9 +278,9 @@ func TestTransitGroupIsDrawnAmongTheOtherGlobalGroups(t *testing.T) {
 		require.Len(t, findTransitGroups(frames.Messages, alice, bob), 1, "the calls with one peer must use one group, as with a global peer")
 		for range 16 {
 			if bob.Identity.Home.IsRegional() {
-				requireRing(t, network, alice, registerLike(network, bob))
+				requireRing(t, network, alice, member{bob.Identity.Home.GetRegion(), bob.Region}.register(network, "callee"))
 			} else {
-				requireRing(t, network, registerLike(network, alice), bob)
+				requireRing(t, network, member{alice.Identity.Home.GetRegion(), alice.Region}.register(network, "caller"), bob)
 			}
 			network.Run(time.Second)
 		}
