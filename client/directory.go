@@ -43,7 +43,8 @@ func (p *Profile) readKnownDirectory() (known knownDirectory, err error) {
 		}
 	}
 	if known.directory.Version < anchor.Version {
-		anchor.Regions, known.directory = known.directory.Regions, anchor
+		known.removeKeys()
+		known.directory.Version, known.directory.Authorities = anchor.Version, anchor.Authorities
 	}
 	return known, nil
 }
@@ -64,9 +65,11 @@ func (k *knownDirectory) setCache(cache *topology.DirectoryCache) {
 	k.cache, k.directory = cache, cache.MergeBootstrap(k.bootstrap)
 }
 
-// removeKeys makes a phone download the directory before it registers.
+// removeKeys makes a phone download the directory before it registers. It still avoids the revoked portals of its links.
 func (k *knownDirectory) removeKeys() {
-	k.directory = &topology.Directory{Version: k.directory.Version, Authorities: k.directory.Authorities, Regions: k.directory.Regions}
+	k.directory = &topology.Directory{
+		Version: k.directory.Version, Authorities: k.directory.Authorities, Regions: k.directory.Regions, RevokedPortals: k.directory.RevokedPortals,
+	}
 }
 
 // setBootstrap adopts the portals of bootstrap, and not its authorities.

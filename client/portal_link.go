@@ -43,7 +43,7 @@ func (p *Profile) addPortalLink(link *portallink.Link) error {
 	defer p.portalLinkMutex.Unlock()
 	directory, err := p.readDirectory()
 	if errors.Is(err, ErrNoBootstrap) {
-		err = p.installTrustAnchor(link)
+		directory, err = new(topology.Directory), p.installTrustAnchor(link)
 	} else if err == nil {
 		err = link.CheckSigner(directory.Authorities)
 	}
@@ -56,8 +56,9 @@ func (p *Profile) addPortalLink(link *portallink.Link) error {
 	}
 	links := parsePortalLinks(record)
 	if index := slices.IndexFunc(links, func(stored *portallink.Link) bool { return stored.Set == link.Set }); index >= 0 {
-		if links[index].Version > link.Version {
-			link = links[index]
+		// The stored link may be of a network that the profile has left, whose versions are unrelated.
+		if stored := links[index]; stored.Version > link.Version && stored.CheckSigner(directory.Authorities) == nil {
+			link = stored
 		}
 		links = slices.Delete(links, index, index+1)
 	}

@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/vanterra/mist/internal/protocol/portallink"
+	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
 // ExpediteListedCheck makes the phone probe the listed portals at its next step online, also after a restart.
@@ -27,4 +30,12 @@ func TestListedCheckIntervalDoublesUntilListedPortalsHaveWorkedForAnHour(t *test
 	}
 	block.scheduleCheck(now.Add(61 * time.Minute))
 	require.Equal(t, time.Minute, block.CheckInterval)
+}
+
+func TestDirectoryWithoutItsKeysStillRevokesPortals(t *testing.T) {
+	link := new(portallink.Link)
+	link.Portals = []portallink.Portal{{ID: 1, PublicKey: [32]byte{1}}, {ID: 2, PublicKey: [32]byte{2}}}
+	known := knownDirectory{directory: &topology.Directory{RevokedPortals: []topology.PortalKeyDigest{topology.HashPortalKey([32]byte{1})}}}
+	known.removeKeys()
+	require.Equal(t, []topology.PortalEntry{link.Portals[1].GetEntry()}, getLinkRegion(link, known.directory).Portals)
 }

@@ -203,6 +203,23 @@ func TestProfileKeepsTheNewestLinksOfItsOwnNetwork(t *testing.T) {
 	require.ErrorIs(t, profile.AddPortalLink(signPortalLink(t, topology.NewSigner(pki.GenerateKey()), "a", 4)), client.ErrForeignPortalLink)
 }
 
+func TestLinkOfAFormerNetworkDoesNotOutrankANewOne(t *testing.T) {
+	profile, err := client.CreateProfile(t.TempDir())
+	require.NoError(t, err)
+	require.NoError(t, profile.AddPortalLink(signPortalLink(t, topology.NewSigner(pki.GenerateKey()), "a", 9)))
+	signer := topology.NewSigner(pki.GenerateKey())
+	text := signPortalLink(t, signer, "a", 1)
+	link, _, err := portallink.Parse(text)
+	require.NoError(t, err)
+	bootstrap, err := signer.SignBootstrap(link.GetTrustAnchor())
+	require.NoError(t, err)
+	require.NoError(t, profile.InstallBootstrap(bootstrap))
+	require.NoError(t, profile.AddPortalLink(text))
+	stored, err := os.ReadFile(filepath.Join(profile.GetDirectory(), "portal-links.txt"))
+	require.NoError(t, err)
+	require.Equal(t, text+"\n", string(stored))
+}
+
 func TestInvitationWithALinkOffersAHomeAndAnExportKeepsTheLink(t *testing.T) {
 	t.Parallel()
 	topologyPath := filepath.Join(t.TempDir(), "topology.toml")
