@@ -57,7 +57,7 @@ func (p *Phone) handleRing(now clock.Time, event *phone.Event) {
 	call := p.addCall(event.Call, newPeer(event.Caller))
 	call.description, call.isUnanswered, call.isCallback = event.Data, true, isCallback
 	if referral := event.Caller.Referral; referral != nil {
-		call.noteReferredRing(hotline.ParseNote(referral.Note))
+		call.recordReferredRing(hotline.ParseNote(referral.Note))
 	}
 	close(call.ringing)
 	if !p.incoming.trySend(call.GetID(), call) { // Several calls rang in one step, after screenCaller saw room for one.
@@ -124,7 +124,7 @@ func (c *Call) setResult(result Result) {
 		return
 	}
 	if c.result, c.invitation = result, nil; !c.peer.Hotline.IsZero() {
-		c.noteReferredResult()
+		c.recordReferredResult()
 	}
 	close(c.decided)
 }

@@ -72,3 +72,10 @@ func (p *Phone) BlockSteps(done <-chan struct{}) {
 		<-done
 	}()
 }
+
+// GetAcknowledgedVersion returns the core's, which lets a login ring at its commit.
+func (p *Phone) GetAcknowledgedVersion() uint64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.core.GetAcknowledgedVersion()
+}

@@ -81,6 +81,19 @@ func (p *Phone) advanceHotline(now clock.Time) {
 	}
 	p.advanceOperator(now)
 	p.handleEvents(now)
+	p.saveAcknowledgedVersion()
+}
+
+// saveAcknowledgedVersion lets a hotline's next process answer without waiting for the fence.
+func (p *Phone) saveAcknowledgedVersion() {
+	var version uint64
+	if p.options.ServesHotline {
+		version = p.core.GetAcknowledgedVersion()
+	}
+	if version != p.store.state.AcknowledgedVersion {
+		p.store.state.AcknowledgedVersion = version
+		p.store.saveState()
+	}
 }
 
 func (p *Phone) getHotlineTimer(now clock.Time) clock.Time {

@@ -68,6 +68,22 @@ func TestResumeOfAKilledPhoneRings(t *testing.T) {
 	}
 }
 
+func TestKilledHotlineKeepsItsAcknowledgedVersionUntilItIsSuperseded(t *testing.T) {
+	t.Parallel()
+	f := startWakeFixture(t)
+	f.options.ServesHotline = true
+	f.killCallee(t)
+	require.Zero(t, f.callee.GetAcknowledgedVersion(), "an ordinary phone saves none")
+	f.resumeCallee(t)
+	f.killCallee(t)
+	require.NotZero(t, f.callee.GetAcknowledgedVersion())
+
+	require.NoError(t, addDevice(t, f.callee).Login(localphonetest.NewContext(t)))
+	require.ErrorIs(t, f.callee.Resume(localphonetest.NewContext(t)), client.ErrSuperseded)
+	f.killCallee(t)
+	require.Zero(t, f.callee.GetAcknowledgedVersion())
+}
+
 func TestCallThatAKilledApplicationHadNotTakenIsReportedAsUnconfirmed(t *testing.T) {
 	t.Parallel()
 	for name, defersAcknowledgment := range map[string]bool{"unread": false, "read but not acknowledged": true} {

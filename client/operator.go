@@ -152,13 +152,13 @@ func (p *Phone) screenReferral(caller *phone.Caller, screening phone.Screening) 
 	}
 }
 
-func (c *Call) noteReferredRing(note hotline.Note) {
+func (c *Call) recordReferredRing(note hotline.Note) {
 	saved := c.phone.store.state.Operator
 	c.referralKey, saved.LastSerial = note.Key, max(saved.LastSerial, note.Serial)
 	c.phone.saveOperator(saved)
 }
 
-func (c *Call) noteReferredResult() {
+func (c *Call) recordReferredResult() {
 	saved := c.phone.store.state.Operator
 	switch c.result.Outcome {
 	case OutcomeConnected:

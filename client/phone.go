@@ -173,6 +173,9 @@ func newPhone(store *store, certificate identity.Certificate, options Options, e
 	}
 	config.SetSupersedingVersion(store.state.SupersedingVersion)
 	p.core.Initialize(p.host, config)
+	if options.ServesHotline {
+		p.core.RestoreAcknowledgedVersion(store.state.AcknowledgedVersion)
+	}
 	p.lifecycle = lifecycle.New(&p.core, driver{p}, store.loadLifecycle(clock.Now()))
 	p.media.restoreCredential(clock.Now(), store.state.Suspension)
 	p.timer = time.AfterFunc(math.MaxInt64, func() {

@@ -46,6 +46,8 @@ type queue struct {
 	deadline clock.Time
 	// rejoinTime is clock.Never while the call to the hotline is active.
 	rejoinTime clock.Time
+	// failureCount is the number of consecutive attempts to return that the hotline has not answered.
+	failureCount int
 	// isConnected is set from the hotline's answer to the end of that call, and isSilent while it does not respond.
 	isConnected, isSilent bool
 	// attempt is nil unless the phone is calling an operator.
@@ -131,7 +133,7 @@ func (c *Call) handleQueueEvent(now clock.Time, event *phone.Event) {
 	q := c.queue
 	switch {
 	case event.Kind == phone.EventOutcome && event.Outcome == phone.OutcomeConnected:
-		q.isConnected = true
+		q.isConnected, q.failureCount = true, 0
 		c.handleHotlineMessage(now, hotline.Parse(event.Data))
 	case event.Kind == phone.EventOutcome && event.Reason == phone.ReasonUnsupportedMedia: // An ordinary phone has the identity now.
 		c.endInQueue(now, OutcomeBusy, ReasonHotlineClosed)
@@ -157,9 +159,11 @@ func (c *Call) handleHotlineLoss(now clock.Time, reason Reason) {
 		c.endInQueue(now, OutcomeRejected, reason)
 		return
 	}
-	q.rejoinTime = now.Add(timing.GetQueueRejoinDelay(q.position))
-	if !q.isConnected {
-		q.rejoinTime = q.rejoinTime.Add(timing.QueueRetryInterval)
+	if q.isConnected {
+		q.rejoinTime = now.Add(timing.GetQueueRejoinDelay(q.position))
+	} else {
+		q.failureCount++
+		q.rejoinTime = now.Add(timing.GetQueueRetryDelay(q.position, q.failureCount))
 	}
 	q.isConnected, q.isSilent = false, false
 }

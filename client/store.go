@@ -38,6 +38,8 @@ type deviceState struct {
 	Block savedBlock `json:"block,omitzero"`
 	// Operator is zero unless the phone has signed in at a hotline.
 	Operator savedOperator `json:"operator,omitzero"`
+	// AcknowledgedVersion is zero unless the latest process has served a hotline, and was online at its end.
+	AcknowledgedVersion uint64 `json:"acknowledged_version,omitempty"`
 	// ShownCalls and RecentRequests are what earlier releases saved about their last calls and registrations.
 	ShownCalls     json.RawMessage `json:"shown_calls,omitempty"`
 	RecentRequests json.RawMessage `json:"recent_requests,omitempty"`

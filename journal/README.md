@@ -102,6 +102,7 @@ Every developer, tester and reviewer that an entry mentions is a language model.
 - [Missed calls at a softphone](sip-missed-calls.md)
 - [A phone in the browser](web-phone.md)
 - [A hotline: referrals, tickets and a standby](hotline.md)
+- [A hotline's recovery after a restart](hotline-recovery.md)
 - [The start of the web phone](web-start.md)
 
 ## Replication

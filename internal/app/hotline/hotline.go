@@ -152,11 +152,11 @@ func (h *Hotline) Run(ctx context.Context) error {
 	defer goroutines.Wait()
 	defer cancel()
 	goroutines.Go(func() { h.writeContinuously(ctx) })
-	err := h.logIn(ctx, h.config.Takeover)
+	earlyCall, err := h.logIn(ctx, &goroutines)
 	for ctx.Err() == nil {
 		switch {
 		case err == nil:
-			err = h.serve(ctx)
+			earlyCall, err = nil, h.serve(ctx, earlyCall)
 		case errors.Is(err, client.ErrSuperseded) && h.config.StandbyProfile != nil:
 			err = h.standBy(ctx)
 		case errors.Is(err, client.ErrSuperseded):
@@ -168,11 +168,19 @@ func (h *Hotline) Run(ctx context.Context) error {
 	return nil
 }
 
-func (h *Hotline) logIn(ctx context.Context, takeover bool) error {
-	if takeover {
-		return h.phone.Login(ctx)
+// logIn returns at the login's result, or with a call that rings earlier. After a restart that is seconds before the acknowledgment,
+// and shows as well that this instance holds the identity. The login then continues in goroutines, and the phone's status has its result.
+func (h *Hotline) logIn(ctx context.Context, goroutines *sync.WaitGroup) (earlyCall *client.Call, err error) {
+	if h.config.Takeover {
+		return nil, h.phone.Login(ctx)
 	}
-	return h.phone.Resume(ctx)
+	result := make(chan error, 1)
+	goroutines.Go(func() { result <- h.phone.Resume(ctx) })
+	select {
+	case earlyCall = <-h.phone.Incoming():
+	case err = <-result:
+	}
+	return earlyCall, err
 }
 
 // setRole creates or discards the queue.

@@ -19,8 +19,8 @@ type term struct {
 	goroutines sync.WaitGroup
 }
 
-// serve runs one term, and returns why the phone has gone offline.
-func (h *Hotline) serve(ctx context.Context) error {
+// serve runs one term, which starts with earlyCall unless that is nil. It returns why the phone has gone offline.
+func (h *Hotline) serve(ctx context.Context, earlyCall *client.Call) error {
 	h.setRole(RoleActive)
 	defer h.setRole(RoleStarting)
 	ctx, cancel := context.WithCancel(ctx)
@@ -29,6 +29,9 @@ func (h *Hotline) serve(ctx context.Context) error {
 	defer cancel()
 	ticker := time.NewTicker(timing.HotlineTick)
 	defer ticker.Stop()
+	if earlyCall != nil {
+		t.handleCall(earlyCall)
+	}
 	for {
 		status, statusChanged := h.phone.GetStatus()
 		if status.State == client.StateOffline {

@@ -277,3 +277,18 @@ func TestKilledPhoneRingsAtTheCommitUnlessATakeoverFollowsItsLastAcknowledgment(
 		})
 	}
 }
+
+func TestLoginWithARestoredVersionRingsAtTheCommitUnlessATakeoverFollowsIt(t *testing.T) {
+	for currentVersion, ringsAtCommit := range map[uint64]bool{5: true, 5 + signaling.TakeoverVersionGap: false} {
+		f := newFixture(t)
+		f.phone.RestoreAcknowledgedVersion(5)
+		require.NoError(t, f.phone.Login(f.now, 1, false))
+		f.reply(f.takeRequest(), signaling.RegistrationReply{Status: signaling.StatusConflict, Version: currentVersion, Incarnation: 1})
+		request, version := f.takeRequest(), currentVersion+1
+		f.reply(request, signaling.RegistrationReply{Status: signaling.StatusCommitted, Version: version, Tenure: version, Incarnation: request.Incarnation})
+		invite, _, _ := f.newInvite()
+		invite.Version, invite.Tenure = version, version
+		f.deliver(request, invite)
+		require.Equal(t, ringsAtCommit, f.phone.GetCallCount() == 1, "the current version is %d", currentVersion)
+	}
+}

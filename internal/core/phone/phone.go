@@ -93,6 +93,17 @@ func (p *Phone) GetIndex() uint32 { return p.config.Index }
 // GetHeldVersion returns the value for the next Config.VersionHint. It includes a commit that no event has reported.
 func (p *Phone) GetHeldVersion() uint64 { return p.registration.heldVersion }
 
+// GetAcknowledgedVersion returns the device's newest acknowledged version, or zero after the phone has gone offline.
+func (p *Phone) GetAcknowledgedVersion() uint64 { return p.registration.acknowledgedVersion }
+
+// RestoreAcknowledgedVersion gives a new phone the result of GetAcknowledgedVersion in the device's previous process. Its Login then rings
+// at the commit, as the Wake of a killed phone does, unless another device has held the identity since.
+func (p *Phone) RestoreAcknowledgedVersion(version uint64) {
+	if !p.config.isSuperseded {
+		p.registration.acknowledgedVersion = version
+	}
+}
+
 // GetState returns the state of the registration.
 func (p *Phone) GetState() State {
 	if p.isLogoutDeferred() {

@@ -15,7 +15,7 @@ const (
 	QueueJoinInterval = 50 * time.Millisecond
 	// PacedProbeInterval separates the probes of all calls after a roam or an outage, beyond a first burst.
 	PacedProbeInterval = 25 * time.Millisecond
-	// QueueRetryInterval separates the failed attempts of a caller or an operator to reach its hotline.
+	// QueueRetryInterval is the least time between the failed attempts of a caller or an operator to reach its hotline.
 	QueueRetryInterval = 2 * time.Second
 	// HotlineRequestTimeout is the timeout of each such attempt.
 	HotlineRequestTimeout = 30 * time.Second
@@ -30,6 +30,8 @@ const (
 	// ReferralConfirmationTimeout is how long an operator stays reserved for a caller that has not confirmed its referral, has
 	// left, or has not reported the result after the ring timeout.
 	ReferralConfirmationTimeout = 5 * time.Second
+	// OperatorReportTimeout is how long a hotline waits to hear whether a caller who has left with a referral has connected.
+	OperatorReportTimeout = 2 * HotlineRequestTimeout
 	// OperatorRingPause separates a ring that did not connect from the operator's next one.
 	OperatorRingPause = 2 * time.Second
 	// OperatorRetryDelay follows a referral that did not ring, and doubles with each further one.
@@ -62,12 +64,18 @@ const (
 
 // GetQueueCheckInterval returns how soon the caller at position notices that its hotline has restarted.
 func GetQueueCheckInterval(position int) time.Duration {
-	return min(max(time.Duration(position)*250*time.Millisecond, 3*time.Second), 40*time.Second)
+	return min(max(time.Duration(position)*250*time.Millisecond, time.Second), 40*time.Second)
 }
 
 // GetQueueRejoinDelay returns how long that caller then waits, so that callers return in order and at a bounded rate.
 func GetQueueRejoinDelay(position int) time.Duration {
 	return time.Duration(min(position, MaxQueueLength)) * (QueueJoinInterval + QueueJoinInterval/5)
+}
+
+// GetQueueRetryDelay returns how long that caller waits after failureCount consecutive attempts have failed. A short fault thus costs
+// seconds at any position, and during a long one the delay grows to that of the first attempt. See journal/hotline-recovery.md.
+func GetQueueRetryDelay(position, failureCount int) time.Duration {
+	return QueueRetryInterval + min(QueueRetryInterval<<min(failureCount, 8), GetQueueRejoinDelay(position))
 }
 
 // GetPositionUpdateInterval returns the least time between two updates of position.

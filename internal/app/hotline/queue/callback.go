@@ -127,7 +127,7 @@ func (q *Queue) findCallbackOperator(key hotline.Key) *operator {
 
 func (q *Queue) releaseCallbackOperator(key hotline.Key) {
 	if o := q.findCallbackOperator(key); o != nil {
-		q.releaseOperator(o)
+		o.reservation = nil
 	}
 }
 

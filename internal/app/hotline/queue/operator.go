@@ -21,10 +21,11 @@ type operator struct {
 	// busyTime is until when the report of a call is believed, and readyTime when a pause after a call or ring ends.
 	busyTime, readyTime time.Time
 	// missCount is the number of referrals that have not rung since the operator's last report. It gets none until retryTime.
-	missCount   int
-	retryTime   time.Time
-	lastSerial  uint64
-	reservation *reservation
+	missCount int
+	retryTime time.Time
+	// lastSerial is that of the latest referral, and rungSerial of the latest that the operator has reported as rung.
+	lastSerial, rungSerial uint64
+	reservation            *reservation
 }
 
 // OperatorState is how an operator counts in a Status.
@@ -97,7 +98,7 @@ func (q *Queue) SetOperators(now time.Time, addresses []string) {
 
 // HandleReport applies the state of the operator with address.
 func (q *Queue) HandleReport(now time.Time, address string, report hotline.Report) hotline.Verdict {
-	q.noteContact(now)
+	q.recordContact(now)
 	o := q.operators[address]
 	if o == nil {
 		if record := q.table.operators[address]; record.Presence != hotline.PresenceSignedOut { // Its phone now signs out.
@@ -117,9 +118,9 @@ func (q *Queue) HandleReport(now time.Time, address string, report hotline.Repor
 		q.writeRecord(Record{Operator: &record})
 	}
 	o.load(now, record)
-	o.lastSerial, o.missCount, o.retryTime = max(o.lastSerial, report.LastSerial), 0, time.Time{}
+	o.lastSerial, o.rungSerial, o.missCount, o.retryTime = max(o.lastSerial, report.LastSerial), report.LastSerial, 0, time.Time{}
 	if reserved := o.reservation; reserved != nil && reserved.serial != 0 && report.LastSerial >= reserved.serial {
-		if q.releaseOperator(o); !isNewAnswer {
+		if o.reservation = nil; !isNewAnswer {
 			o.pauseAfterRing(now)
 		}
 	}
@@ -129,6 +130,7 @@ func (q *Queue) HandleReport(now time.Time, address string, report hotline.Repor
 	if isNewAnswer {
 		q.handleAnswer(now, report.AnsweredKey)
 	}
+	q.settleDepartures(now)
 	q.dispatchRequests(now)
 	return hotline.VerdictAccepted
 }

@@ -62,11 +62,15 @@ type Queue struct {
 	requests  []*request
 	sessions  map[SessionID]*request
 	operators map[string]*operator
-	lastKey   hotline.Key
+	// departures holds the callers that count neither as answered nor as abandoned yet.
+	departures []departure
+	lastKey    hotline.Key
 	// openTime is when the hotline was last open, or started.
 	openTime time.Time
 	// contactTime is when a caller or an operator last reached the hotline.
 	contactTime time.Time
+	// returnTime is when an absent caller last returned. The others may have been delayed by the same fault, so their absence counts from then.
+	returnTime time.Time
 	// mayBeIsolated is set from the expiry of a reservation after whose start nobody has reached the hotline, to the next contact.
 	// Requests then start one at a time, at nextTrialTime, because all their referrals would arrive together after an outage.
 	mayBeIsolated bool
@@ -128,12 +132,13 @@ func (q *Queue) Advance(now time.Time) {
 	for _, o := range q.operators {
 		if o.reservation != nil && !now.Before(o.reservation.deadline) {
 			q.mayBeIsolated = q.mayBeIsolated || o.reservation.isUnconfirmed && !q.contactTime.After(o.reservation.startTime)
-			q.releaseOperator(o)
+			o.reservation = nil
 		}
 	}
 	if q.isOpen(now) {
 		q.openTime = now
 	}
+	q.settleDepartures(now)
 	q.expireRequests(now)
 	q.dispatchRequests(now)
 	q.sendPositions(now)

@@ -244,3 +244,60 @@ func TestVanishedCallerHoldsAnOperatorOnlyUntilItsConfirmationIsDue(t *testing.T
 	s.run(timing.ReferralConfirmationTimeout)
 	require.Equal(t, SessionID(2), s.takeEffect(EffectReferral).Session)
 }
+
+func TestCallerWhoLeavesWithAReferralCountsOnce(t *testing.T) {
+	available := hotline.Report{Presence: hotline.PresenceAvailable}
+	for name, test := range map[string]struct {
+		// stall precedes the caller's hang-up, and reportDelay the operator's report.
+		stall, reportDelay   time.Duration
+		hasRung, isConnected bool
+	}{
+		"late report":             {0, timing.HotlineRequestTimeout, true, true},
+		"expired reservation":     {2 * timing.ReferralConfirmationTimeout, time.Second, true, true},
+		"hang-up during the ring": {0, time.Second, true, false},
+		"hang-up before the ring": {0, timing.OperatorReportTimeout, false, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, report := newScript(t, testConfig, "first"), available
+			referral := s.join(1, EffectReferral)
+			s.run(test.stall)
+			s.Leave(s.now, 1, true)
+			s.run(test.reportDelay)
+			if test.hasRung {
+				report.LastSerial = referral.Serial
+			}
+			expectedCounts := [2]uint64{0, 1}
+			if test.isConnected {
+				report.AnsweredKey, expectedCounts = referral.Key, [2]uint64{1, 0}
+			}
+			s.report("first", report)
+			require.Equal(t, expectedCounts, [2]uint64{s.counters.AnsweredCount, s.counters.AbandonedCount})
+			require.Empty(t, s.departures)
+		})
+	}
+}
+
+func TestAbsentCallerKeepsItsPositionWhileOthersStillReturn(t *testing.T) {
+	s, busy := newScript(t, testConfig), hotline.Report{Presence: hotline.PresenceAvailable, IsBusy: true}
+	runWithReports := func(duration time.Duration) {
+		for range duration / time.Minute {
+			s.run(time.Minute)
+			s.report("first", busy)
+		}
+		s.run(timing.HotlineTick)
+	}
+	s.report("first", busy)
+	var keys []hotline.Key
+	for session := range SessionID(3) {
+		keys = append(keys, s.join(session+1, EffectPosition).Key)
+	}
+	s.Queue = New(s.now, testConfig, s.table, testOperators, s.counters)
+	for index, key := range keys[:2] {
+		runWithReports(timing.QueueAbsenceTimeout - time.Minute)
+		s.Join(s.now, SessionID(index+1), "", key)
+		require.Equal(t, key, s.takeEffect(EffectPosition).Key)
+	}
+	require.Zero(t, s.counters.AbandonedCount)
+	runWithReports(timing.QueueAbsenceTimeout)
+	require.Equal(t, Counters{AbandonedCount: 1}, *s.counters)
+}

@@ -1,6 +1,7 @@
 package queue
 
 import (
+	"slices"
 	"time"
 
 	"github.com/vanterra/mist/internal/protocol/hotline"
@@ -15,8 +16,26 @@ type reservation struct {
 	startTime, deadline time.Time
 	// isUnconfirmed is set until the caller is known to have the referral, or has left.
 	isUnconfirmed bool
-	// hasCallerLeft makes the request count as abandoned, unless the operator reports that it has connected.
-	hasCallerLeft bool
+}
+
+// departure is a caller who has hung up while it had a referral. Only the operator can tell whether they have connected.
+type departure struct {
+	key      hotline.Key
+	operator *operator
+	serial   uint64
+	deadline time.Time
+}
+
+// settleDepartures counts as abandoned each departure whose operator has reported a ring without a connection, or nothing in time.
+func (q *Queue) settleDepartures(now time.Time) {
+	q.departures = slices.DeleteFunc(q.departures, func(d departure) bool {
+		isAnswered := d.operator.AnsweredKey == d.key
+		isAbandoned := !isAnswered && (d.operator.rungSerial >= d.serial || !now.Before(d.deadline))
+		if isAbandoned {
+			q.counters.AbandonedCount++
+		}
+		return isAnswered || isAbandoned
+	})
 }
 
 // findReservation returns that for the request's referral, or nil.
@@ -34,16 +53,9 @@ func (q *Queue) referCaller(now time.Time, r *request, o *operator, position int
 	q.sendStatus(now, r, Effect{Kind: EffectReferral, Position: position, Address: o.Address, Serial: o.lastSerial})
 }
 
-func (q *Queue) releaseOperator(o *operator) {
-	if o.reservation.hasCallerLeft && o.AnsweredKey != o.reservation.key {
-		q.counters.AbandonedCount++
-	}
-	o.reservation = nil
-}
-
 // HandleDialing keeps the operator of the referral with serial for as long as it can ring.
 func (q *Queue) HandleDialing(now time.Time, session SessionID, serial uint64) {
-	q.noteContact(now)
+	q.recordContact(now)
 	if r := q.sessions[session]; r != nil && r.referralSerial == serial {
 		if reserved := r.findReservation(); reserved != nil {
 			reserved.isUnconfirmed = false
@@ -72,7 +84,7 @@ func (q *Queue) HandleResult(now time.Time, session SessionID, serial uint64, re
 		r.nextReferralTime = now.Add(timing.QueueRetryInterval)
 	}
 	if isReserved {
-		q.releaseOperator(o)
+		o.reservation = nil
 		if result < hotline.ResultNetworkFailure {
 			o.pauseAfterRing(now)
 		}

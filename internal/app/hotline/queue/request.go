@@ -104,7 +104,7 @@ func (q *Queue) detachSession(r *request) {
 // Join adds the caller of session, whose first effect it causes. address is empty if the caller withholds it. ticketKey is that of
 // an authentic ticket, or zero. A caller with a ticket or a callback keeps that position, even if the queue is full or closed.
 func (q *Queue) Join(now time.Time, session SessionID, address string, ticketKey hotline.Key) {
-	q.noteContact(now)
+	q.recordContact(now)
 	r, verdict := q.admitCaller(now, address, ticketKey)
 	if r == nil {
 		q.effects = append(q.effects, Effect{Kind: EffectVerdict, Session: session, Verdict: verdict})
@@ -124,6 +124,7 @@ func (q *Queue) Join(now time.Time, session SessionID, address string, ticketKey
 
 func (q *Queue) admitCaller(now time.Time, address string, ticketKey hotline.Key) (*request, hotline.Verdict) {
 	if r := q.findRequest(ticketKey); r != nil {
+		q.returnTime = now
 		return r, hotline.VerdictAccepted
 	}
 	_, isSpent := q.table.requests[ticketKey]
@@ -154,17 +155,20 @@ func (q *Queue) Leave(now time.Time, session SessionID, isFinal bool) {
 	if r.isCallback() && r.referralSerial != 0 { // The operator's report tells whether it has connected.
 		r.retryTime = now.Add(getCallbackRetryDelay(r.attemptCount))
 	}
-	reserved := r.findReservation()
-	if reserved != nil {
-		reserved.isUnconfirmed = false
-		reserved.deadline, reserved.hasCallerLeft = now.Add(timing.ReferralConfirmationTimeout), isFinal && !r.isCallback()
+	if reserved := r.findReservation(); reserved != nil {
+		reserved.isUnconfirmed, reserved.deadline = false, now.Add(timing.ReferralConfirmationTimeout)
 	}
+	referralOperator, referralSerial := r.referralOperator, r.referralSerial
 	q.detachSession(r)
-	if r.absenceTime = now; isFinal && !r.isCallback() {
-		q.endRequest(r, hotline.VerdictAccepted)
-		if reserved == nil {
-			q.counters.AbandonedCount++
-		}
+	r.absenceTime = now
+	if !isFinal || r.isCallback() {
+		return
+	}
+	q.endRequest(r, hotline.VerdictAccepted)
+	if referralOperator == nil {
+		q.counters.AbandonedCount++
+	} else {
+		q.departures = append(q.departures, departure{r.key, referralOperator, referralSerial, now.Add(timing.OperatorReportTimeout)})
 	}
 }
 
@@ -178,7 +182,7 @@ func (q *Queue) SetSilent(now time.Time, session SessionID, isSilent bool) {
 	if r.isSilent, r.absenceTime, r.holdTime = isSilent, now, (time.Time{}); isSilent {
 		return
 	}
-	q.noteContact(now)
+	q.recordContact(now)
 	for index, earlier := range q.requests {
 		if earlier.isSilent && earlier.key < r.key {
 			earlier.holdTime = now.Add(timing.GetQueueRecoveryTimeout(index + 1))
@@ -186,8 +190,8 @@ func (q *Queue) SetSilent(now time.Time, session SessionID, isSilent bool) {
 	}
 }
 
-// noteContact follows evidence that the hotline is reachable. Without it, a caller's absence may be the hotline's own outage, and does not count.
-func (q *Queue) noteContact(now time.Time) {
+// recordContact follows evidence that the hotline is reachable. Without it, a caller's absence may be the hotline's own outage, and does not count.
+func (q *Queue) recordContact(now time.Time) {
 	if now.Sub(q.contactTime) >= timing.OperatorBusyTimeout {
 		for _, r := range q.requests {
 			r.absenceTime = now
@@ -205,7 +209,7 @@ func (q *Queue) expireRequests(now time.Time) {
 		case r.isCallback() && r.session == 0:
 			q.expireCallback(now, r)
 			continue
-		case (r.session == 0 || r.isSilent) && q.contactTime.Sub(r.absenceTime) >= timing.QueueAbsenceTimeout:
+		case (r.session == 0 || r.isSilent) && min(q.contactTime.Sub(r.absenceTime), q.contactTime.Sub(q.returnTime)) >= timing.QueueAbsenceTimeout:
 			counter = &q.counters.AbandonedCount
 		case r.findReservation() != nil:
 			continue
