@@ -171,6 +171,7 @@ Every developer, tester and reviewer that an entry mentions is a language model.
 - [Faults from outside, without root](cluster-faults.md)
 - [Tests on a busy machine](flaky-tests.md)
 - [Which known issues are limits](known-issues-review.md)
+- [Package boundaries, the server's binary and the short tests](structure.md)
 - [What replaced mechanisms left behind](dead-code.md)
 - [The manual's length and its readers](manual.md)
 - [The full lists of changes in 42c8ca2a and 569f4cb](earlier-release-notes.md)

@@ -36,3 +36,9 @@ That test now waits for its address. Two others that found a free port by closin
 CI required that 90% of each window's attempts rang within 2 s, and that each procedure ended before its load. Both failed beside other work. With `-ignore-speed` no callee ignores a call
 and no caller cancels, so a timeout is an attempt that the network has lost. Of the attempts that are not busy, 90% must get a response, and every window must connect calls. That misses an outage
 shorter than the caller's 10 s, which only the run without the flag detects.
+
+## A failure of the short stage that named no test
+
+One CI run failed in `go test -short ./...`, and its summary repeated only the log's last 20 lines, which were packages that had passed. The failure did not return in
+six whole runs, in about 100 runs of each small package and 10 to 55 of each large one, with the processes stopped at random for 70% of the time, or beside 12,000 sockets that changed their ports.
+**The cause is unknown.** That stage ran beside the load stage, which the README's command never does, so it now runs alone. The summary omits the packages that have passed, and so names a failed test.
