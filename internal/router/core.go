@@ -3,6 +3,7 @@ package router
 import (
 	"fmt"
 	"path/filepath"
+	"time"
 
 	"github.com/vanterra/mist/internal/config/bundle"
 	"github.com/vanterra/mist/internal/core/lighthouse"
@@ -113,7 +114,7 @@ func (r *Router) createLighthouse(loaded *bundle.Bundle, environment node.Enviro
 	inboxLimits := inbox.DefaultLimits
 	inboxLimits.Retention = loaded.Config.GetRecordRetention()
 	replica.SetInboxLimits(inboxLimits)
-	replica.SetMajorityClock(r.wallClock.ReadMajorityTime)
+	replica.SetMajorityClock(func() time.Time { return r.wallClock.ReadMajorityTime(r.loop.Mesh.GetTime()) })
 	core := lighthouse.New(environment, loaded.View, &r.keyring, replica)
 	r.attachPushSockets(core, loaded.Config.SourceAddress)
 	r.loadRevocations(core, loaded.View)

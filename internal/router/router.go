@@ -173,10 +173,11 @@ func (r *Router) initialize(loaded *bundle.Bundle) (err error) {
 		return err
 	}
 	r.closers = append(r.closers, r.loop.Close)
-	disputeMonitor := walltime.NewDisputeMonitor(&r.wallClock, &r.neighborClocks, func() *topology.View { return r.configuration.Load().View })
+	mesh := r.loop.Mesh
+	disputeMonitor := walltime.NewDisputeMonitor(&r.wallClock, &r.neighborClocks, func() *topology.View { return r.configuration.Load().View }, mesh.GetTime)
 	r.environment = node.Environment{
-		Network: monitoredNetwork{r.loop.Mesh, disputeMonitor}, Random: random, Metrics: r.metrics, Logger: r.logger,
-		ReadWallClock: r.wallClock.ReadTime, GetBatchPeriod: r.loop.GetBatchPeriod,
+		Network: monitoredNetwork{mesh, disputeMonitor}, Random: random, Metrics: r.metrics, Logger: r.logger,
+		ReadWallClock: func() time.Time { return r.wallClock.ReadTimeAt(mesh.GetTime()) }, GetBatchPeriod: r.loop.GetBatchPeriod,
 	}
 	return r.createCore(loaded, r.environment)
 }

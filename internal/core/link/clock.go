@@ -29,8 +29,8 @@ func newLocalClock(read func() clock.Time) localClock {
 
 func (c *localClock) readClock() { c.now, c.isTimeCurrent = c.read(), true }
 
-// getTime returns now. A portal sends between steps, when the last reading may be seconds old.
-func (c *localClock) getTime() clock.Time {
+// GetTime returns the latest reading, unless the driver may have waited since. A portal sends between steps, when that may be seconds old.
+func (c *localClock) GetTime() clock.Time {
 	if !c.isTimeCurrent {
 		c.readClock()
 	}
@@ -44,7 +44,7 @@ func (c *localClock) startedAfterConfirmation(p *peer) bool {
 }
 
 // GetConfirmationTime implements node.Network.
-func (c *localClock) GetConfirmationTime() clock.Time { return min(c.confirmationTime, c.getTime()) }
+func (c *localClock) GetConfirmationTime() clock.Time { return min(c.confirmationTime, c.GetTime()) }
 
 // roundUp aligns a timer to period, so that the timers of all links share their wake-ups.
 func roundUp(deadline clock.Time, period time.Duration) clock.Time {

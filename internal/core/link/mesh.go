@@ -135,7 +135,7 @@ func (m *Mesh) Connect(id topology.RouterID, established *Session) bool {
 		return false
 	}
 	m.resetLink(p)
-	p.open, p.isDialer, p.remoteIndex, p.awaitingSince = true, IsDialer(m.self, p.router), established.RemoteIndex, m.getTime()
+	p.open, p.isDialer, p.remoteIndex, p.awaitingSince = true, IsDialer(m.self, p.router), established.RemoteIndex, m.GetTime()
 	p.sendKey.initialize(&established.Secret, "link dialer")
 	p.receiveKey.initialize(&established.Secret, "link listener")
 	if !p.isDialer {
@@ -150,7 +150,7 @@ func (m *Mesh) Connect(id topology.RouterID, established *Session) bool {
 // Disconnect reports the end of the link to a neighbor.
 func (m *Mesh) Disconnect(id topology.RouterID) {
 	if p := m.peersByID[id]; p != nil {
-		p.releaseDelivered(&m.pool, m.getTime())
+		p.releaseDelivered(&m.pool, m.GetTime())
 		m.redirectQueue(p, &p.delivered)
 		m.redirectFrames(p)
 		m.resetLink(p)
@@ -176,7 +176,7 @@ func (m *Mesh) resetLink(p *peer) {
 	m.pool.releaseAll(&p.inFlight)
 	m.pool.releaseAll(&p.delivered)
 	p.releaseFragments(&m.pool)
-	p.recordLinkEnd(m.getTime(), &p.peerClock.Bounds, p.peerClock.GetConfirmationTime(), p.bootID)
+	p.recordLinkEnd(m.GetTime(), &p.peerClock.Bounds, p.peerClock.GetConfirmationTime(), p.bootID)
 	p.session, m.hasPeerChanged = session{}, true
 }
 

@@ -46,7 +46,7 @@ func (m *Mesh) redirectFromSuspects() {
 // redirectFrames queues the signaling that a failed neighbor has not acknowledged for another member of its
 // group, or for a detour. The phones' own retransmission would ring too late (journal/redelivery.md).
 func (m *Mesh) redirectFrames(failed *peer) {
-	m.getTime()
+	m.GetTime()
 	m.redirectQueue(failed, &failed.inFlight)
 	for class := range failed.outbound {
 		m.redirectQueue(failed, &failed.outbound[class])
@@ -64,7 +64,7 @@ func (m *Mesh) redirectQueue(failed *peer, q *queue) {
 			// On a quiet network the other members' links may have failed too, unnoticed, so the copy stays
 			// eligible until it takes a detour.
 			b.isRedirected, next.outbound[selectQueue(b.class, b.isAdmitted)].tail.isRedirected = true, route.IsDetour
-			m.searchForFailures(m.getTime(), failed)
+			m.searchForFailures(m.GetTime(), failed)
 		}
 	}
 }

@@ -121,12 +121,12 @@ func (m *Mesh) SelectRoute(destination node.Destination, policy node.Policy) (no
 }
 
 func (m *Mesh) selectHop(destination node.Destination, policy node.Policy) selectedNextHop {
-	g, now := m.groups[destination], m.getTime()
+	g, now := m.groups[destination], m.GetTime()
 	if g == nil {
 		return selectedNextHop{}
 	}
 	if policy == node.SelectAlternate {
-		m.searchForFailures(m.getTime(), g.members[0])
+		m.searchForFailures(m.GetTime(), g.members[0])
 	}
 	return m.getChoice(g, &criteria{now, policy, m.startedAfterConfirmation}, m.config.Random)
 }

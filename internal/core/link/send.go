@@ -23,7 +23,7 @@ func (m *Mesh) sendFrame(route *node.Route, class wire.Class, deadline clock.Tim
 	switch p := m.peersByID[route.Neighbor]; {
 	case p == nil || !p.connected:
 		reason = "link_disconnected"
-	case hasExpired(deadline, m.getTime()):
+	case hasExpired(deadline, m.GetTime()):
 		reason = "link_expired"
 	case class != wire.ClassControl && m.startedAfterConfirmation(p):
 		reason = "link_too_new"

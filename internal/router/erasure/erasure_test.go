@@ -35,12 +35,12 @@ func TestStackIsErasedBeforeALongWaitAndPeriodicallyUnderLoad(t *testing.T) {
 	var stack Stack
 	isErasedBefore := func(wakeTime clock.Time) bool {
 		address, contents := markStack(), make([]byte, markedSize+1)
-		stack.Erase(wakeTime)
+		stack.Erase(clock.Now(), wakeTime)
 		_, err := memory.ReadAt(contents, address)
 		require.NoError(t, err)
 		return !bytes.Contains(contents, bytes.Repeat([]byte{0xA5}, 64))
 	}
-	stack.Erase(clock.Never)
+	stack.Erase(clock.Now(), clock.Never)
 	require.True(t, isErasedBefore(clock.Never))
 	require.Zero(t, stack, "an idle loop keeps no time")
 	stack.deadline = clock.Never
@@ -57,11 +57,11 @@ func TestLatestPacketIsErasedBeforeEveryWait(t *testing.T) {
 	const depth = 6 << 10
 	contents, descriptor := make([]byte, depth), memory.Fd()
 	var stack Stack
-	stack.Erase(clock.Never)
+	stack.Erase(clock.Now(), clock.Never)
 	stack.deadline = clock.Never
 
 	address := markStack() + markedSize - depth
-	stack.Erase(0)
+	stack.Erase(clock.Now(), 0)
 	_, err = unix.Pread(int(descriptor), contents, address)
 	require.NoError(t, err)
 	require.False(t, bytes.Contains(contents, bytes.Repeat([]byte{0xA5}, 64)))

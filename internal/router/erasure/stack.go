@@ -32,16 +32,16 @@ type Stack struct {
 }
 
 // Erase is called by the loop's outermost function at its start, and before each wait that may last
-// until wakeTime. It clears the stack if a trace could otherwise outlast timing.ErasureInterval.
+// from now until wakeTime. It clears the stack if a trace could otherwise outlast timing.ErasureInterval.
 //
 // It always clears the traces of the latest packet. A woken phone tests and refreshes its NAT mapping at
 // fixed offsets from the wake, so a caller knows when that packet is the target's.
-func (s *Stack) Erase(wakeTime clock.Time) {
-	if wakeTime < s.deadline && clock.Now() < s.deadline {
+func (s *Stack) Erase(now, wakeTime clock.Time) {
+	if wakeTime < s.deadline && now < s.deadline {
 		ClearStack[packetFrame]()
 		return
 	}
-	s.deadline = clock.Now().Add(timing.ErasureInterval)
+	s.deadline = now.Add(timing.ErasureInterval)
 	if wakeTime >= s.deadline {
 		s.deadline = 0 // It would date the last activity.
 	}

@@ -118,7 +118,7 @@ func (l *Loop) Run(ctx context.Context, core node.Core) error {
 	defer close(l.stopped)
 	defer l.links.closeAll()
 	var stack erasure.Stack
-	stack.Erase(clock.Never)
+	stack.Erase(clock.Now(), clock.Never)
 	for !isCancelled.Load() {
 		for range len(l.tasks) {
 			(<-l.tasks)()
@@ -130,16 +130,16 @@ func (l *Loop) Run(ctx context.Context, core node.Core) error {
 		for _, source := range l.sources {
 			source.FlushOutput()
 		}
-		stack.Erase(next)
-		l.awaitInput(next)
+		now := clock.Now()
+		stack.Erase(now, next)
+		l.awaitInput(now, next)
 	}
 	return nil
 }
 
 // awaitInput reads the sockets that are ready by deadline, after any pause that the pacer asks for.
-func (l *Loop) awaitInput(deadline clock.Time) {
+func (l *Loop) awaitInput(now, deadline clock.Time) {
 	var paused, lateness time.Duration
-	now := clock.Now()
 	if resumeTime := l.pacer.getResumeTime(now, deadline); resumeTime > now {
 		l.poller.Sleep(resumeTime)
 		paused, now = resumeTime.Sub(now), clock.Now()

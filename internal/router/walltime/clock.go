@@ -29,16 +29,16 @@ type clockCorrection struct {
 	offset       time.Duration
 }
 
-// getOrigin returns the wall time at clock.Time zero of a clock that now shows wallTime.
-func getOrigin(wallTime time.Time) time.Time {
-	return wallTime.Round(0).Add(-time.Duration(clock.Now()))
+// getOrigin returns the wall time at clock.Time zero of a clock that shows wallTime at now.
+func getOrigin(wallTime time.Time, now clock.Time) time.Time {
+	return wallTime.Round(0).Add(-time.Duration(now))
 }
 
 // CompareNeighbors applies the latest announcements in clocks.
 func (c *Clock) CompareNeighbors(clocks *NeighborClocks, neighbors []topology.Router) {
 	now := clock.Now()
 	c.majorityOrigin.Store(new(clocks.GetMedianOrigin(neighbors, now, c.ReadSystemClock())))
-	bounds, systemOrigin := clocks.GetBounds(neighbors, now), getOrigin(c.ReadSystemClock())
+	bounds, systemOrigin := clocks.GetBounds(neighbors, now), getOrigin(c.ReadSystemClock(), now)
 	if offset := getOffsetToBounds(bounds, systemOrigin); offset != 0 {
 		c.lastCorrection.Store(&clockCorrection{systemOrigin, offset})
 	} else if last := c.lastCorrection.Load(); last != nil {
@@ -53,22 +53,24 @@ func (c *Clock) CompareNeighbors(clocks *NeighborClocks, neighbors []topology.Ro
 
 // ReadMajorityTime returns the median of the system clock and the announced ones. Unlike ReadTime, it also corrects
 // small errors, and does not wait for absent neighbors.
-func (c *Clock) ReadMajorityTime() time.Time {
+func (c *Clock) ReadMajorityTime(now clock.Time) time.Time {
 	if origin := c.majorityOrigin.Load(); origin != nil {
-		return origin.Add(time.Duration(clock.Now()))
+		return origin.Add(time.Duration(now))
 	}
 	return c.ReadSystemClock()
 }
 
 // ReadTime returns the system's time, corrected if most neighbors contradict it.
-func (c *Clock) ReadTime() time.Time {
+func (c *Clock) ReadTime() time.Time { return c.ReadTimeAt(clock.Now()) }
+
+// ReadTimeAt is ReadTime for an event loop that has just read now. It makes no system call.
+func (c *Clock) ReadTimeAt(now clock.Time) time.Time {
 	systemTime := c.ReadSystemClock()
-	return systemTime.Add(c.getCorrection(systemTime))
+	return systemTime.Add(c.getCorrection(getOrigin(systemTime, now)))
 }
 
-// getCorrection returns what ReadTime adds to systemTime.
-func (c *Clock) getCorrection(systemTime time.Time) time.Duration {
-	origin := getOrigin(systemTime)
+// getCorrection returns what ReadTime adds to a system clock with origin.
+func (c *Clock) getCorrection(origin time.Time) time.Duration {
 	offset := getOffsetToBounds(c.bounds.Load(), origin)
 	if last := c.lastCorrection.Load(); offset == 0 && last != nil && isWithinSkew(origin, last.systemOrigin) {
 		return last.offset

@@ -15,6 +15,7 @@ type DisputeMonitor struct {
 	clock     *Clock
 	neighbors *NeighborClocks
 	getView   func() *topology.View
+	getTime   func() clock.Time
 
 	// dispute is the cached result for the other fields, until expiry.
 	dispute     node.ClockDispute
@@ -24,14 +25,16 @@ type DisputeMonitor struct {
 }
 
 // NewDisputeMonitor returns a monitor of wallClock, whose voters are the neighbors in the result of getView.
-func NewDisputeMonitor(wallClock *Clock, neighbors *NeighborClocks, getView func() *topology.View) *DisputeMonitor {
-	return &DisputeMonitor{clock: wallClock, neighbors: neighbors, getView: getView}
+// getTime returns the event loop's latest reading of clock.Now.
+func NewDisputeMonitor(wallClock *Clock, neighbors *NeighborClocks, getView func() *topology.View, getTime func() clock.Time) *DisputeMonitor {
+	return &DisputeMonitor{clock: wallClock, neighbors: neighbors, getView: getView, getTime: getTime}
 }
 
 // GetClockDispute implements node.ClockMonitor. It does not wait for Clock.CompareNeighbors, so a handshake's time counts from the
 // link's first frame.
 func (m *DisputeMonitor) GetClockDispute() node.ClockDispute {
-	now, sampleCount, origin := clock.Now(), m.neighbors.sampleCount.Load(), getOrigin(m.clock.ReadTime())
+	now := m.getTime()
+	sampleCount, origin := m.neighbors.sampleCount.Load(), getOrigin(m.clock.ReadTimeAt(now), now)
 	if sampleCount != m.sampleCount || !isWithinSkew(origin, m.origin) || now >= m.expiry {
 		m.sampleCount, m.origin, m.expiry = sampleCount, origin, now.GetNextMultiple(timing.WallClockCheckInterval)
 		m.dispute = m.neighbors.GetDispute(m.neighbors.ListVoters(m.getView(), now), now, origin)
