@@ -162,7 +162,7 @@ func getRecordFlags(kind recordKind, via path) wire.Flags {
 		return 0
 	case recordFragmentAck:
 		return wire.FlagBestEffort // The next one replaces it.
-	case recordHangup, recordTimeout, recordHangupAck, recordProbe, recordProbeAck:
+	case recordAck, recordHangup, recordTimeout, recordHangupAck, recordProbe, recordProbeAck:
 		return wire.Flags(0).With(wire.FlagBestEffort, !via.flags.Has(wire.FlagRetransmission))
 	default:
 		return wire.FlagDeferrable
