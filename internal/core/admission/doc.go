@@ -7,7 +7,8 @@
 //     handshakes and invites, and counts the registration that follows a handshake as admitted. Its sources are addresses.
 //   - A relay watches the uplink's backlog, in either direction, with a target of 20 ms. It refuses registrations and invites.
 //     A second limiter of each [UplinkGate] adds the queue of the network, and refuses background work and a surge of calls.
-//   - A regional lighthouse has such a gate for the invites that leave its region.
+//   - A relay of a region with a home watches the delay that only the home or only the core has, with a target of 16 ms.
+//   - A regional lighthouse has an [UplinkGate] for the invites that leave its region.
 //   - A spine watches itself, with a target of 66 ms. It refuses registrations and invites. Its sources are regions.
 //   - A spine watches each lighthouse group, with a target of 66 ms. It refuses that group's registrations and invites.
 //   - A lighthouse watches each other group, with a target of 66 ms. It refuses invites to that group.
@@ -19,8 +20,9 @@
 // reports its own delay plus that of its fastest lighthouse group's leader, scaled by each region's share of its work. The
 // backlogs of a disk and of the push gateways have bounds in the packages registry and push.
 //
-// A limiter starts after 50 to 100 ms above its target, admits at the rate that holds the delay there, and stops 2 s
-// after its last refusal. No priority is limited below the cost of 20 calls between awake phones a second.
+// A limiter starts once its delay has been 50 ms above the target for 1 s without draining, or at once in a surge. That of an uplink, or of a
+// portal whose CPUs are full, waits only 100 ms. It admits at the rate that holds the delay at the target, and stops 2 s after its last refusal.
+// No priority is limited below the cost of 20 calls between awake phones a second.
 //
 // # Priorities
 //

@@ -30,7 +30,7 @@ func (l *Limiter) Advance(now clock.Time) clock.Time {
 		}
 		clear(l.usage.sources[:])
 	}
-	return resetIfIdle(now, l.interval.start, l, func() Limiter { return Limiter{targets: l.targets} })
+	return resetIfIdle(now, l.interval.start, l, func() Limiter { return Limiter{settings: l.settings} })
 }
 
 // Advance erases the idle gates, and returns when to call it again.

@@ -30,7 +30,7 @@ func TestTimerErasesEveryTraceOfARequest(t *testing.T) {
 	}
 	uplink := newUplink()
 	uplink.getBacklog = func() time.Duration { return 0 }
-	uplink.Admit(requestTime, 0, invite)
+	uplink.Admit(requestTime, invite)
 	uplink.getBacklog = nil // Functions are never equal.
 	type advancer interface{ Advance(clock.Time) clock.Time }
 	for _, test := range []struct{ used, initial advancer }{

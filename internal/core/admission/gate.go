@@ -33,13 +33,23 @@ type Gates map[topology.GroupID]*Gate
 
 // NewGates returns a gate for each group of the view's neighbors at level.
 func NewGates(network node.Network, view *topology.View, level topology.Level, target time.Duration, getDelay DelayFunc) Gates {
+	return newGates(network, view, level, NewLimiter(target), getDelay)
+}
+
+// NewGatesAcrossUplink is NewGates for neighbors at the other end of a region's uplink.
+func NewGatesAcrossUplink(network node.Network, view *topology.View, level topology.Level, getDelay DelayFunc) Gates {
+	return newGates(network, view, level, newUplinkLimiter(), getDelay)
+}
+
+// newGates gives each gate a copy of limiter.
+func newGates(network node.Network, view *topology.View, level topology.Level, limiter *Limiter, getDelay DelayFunc) Gates {
 	gates := Gates{}
 	for _, neighbor := range view.Neighbors {
 		if neighbor.Level != level {
 			continue
 		}
 		if gates[neighbor.Group] == nil {
-			gates[neighbor.Group] = &Gate{Limiter: NewLimiter(target), network: network, getDelay: getDelay}
+			gates[neighbor.Group] = &Gate{Limiter: new(*limiter), network: network, getDelay: getDelay}
 		}
 		gates[neighbor.Group].members = append(gates[neighbor.Group].members, neighbor.ID)
 	}

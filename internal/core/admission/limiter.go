@@ -12,20 +12,15 @@ import (
 const (
 	// drainTime is the time constant at which the rate works off delay above the target.
 	drainTime = 4 * timing.AdmissionInterval
-	// capacityGain is the relative change of the capacity estimate per interval, for a delay that is
-	// one target away from the target. maxCapacityError bounds that distance.
-	capacityGain     = 0.03
-	maxCapacityError = 3
-	// congestedIntervalLimit consecutive intervals beyond timing.AdmissionTolerance start
-	// limiting. A shorter spike, such as a pause of the process, drains by itself.
-	congestedIntervalLimit = 2
-	// maxDrainTime is how long a shrinking backlog may take to reach the target without limiting.
-	maxDrainTime = time.Second
-	// surgeFactor times the recent rate is a surge, for which one interval above the target is enough.
-	surgeFactor = 1.3
-	// Below minSurgeRate, the standard deviation of an interval's count is as large as a surge.
-	minSurgeRate   = 10 * minRate
-	recentRateTime = time.Second
+	// The gains are the relative change of the capacity estimate per interval, for a delay that is one target away from the target.
+	// maxCapacityError bounds that distance. Most work of a sleeping phone's call comes seconds after its admission, so higher gains
+	// make the rate oscillate (journal/stalls.md).
+	decreaseGain, increaseGain = 0.0075, 0.015
+	maxCapacityError           = 3
+	// increaseGain doubles once refusals have left the delay below the target for accelerationTime, which shows an estimate that is
+	// far too low. It then grows quadratically, up to maxIncreaseGain.
+	accelerationTime = 2 * time.Second
+	maxIncreaseGain  = 0.15
 	// minRate, in calls per second, is one call per interval: the least from which the controller can learn
 	// anything. It is never refused at any priority.
 	minRate = float64(time.Second / timing.AdmissionInterval)
@@ -41,24 +36,23 @@ const (
 	maxDecisionRepeatCount = 24
 )
 
-// Limiter admits work at the rate that holds a queueing delay at its target. It admits everything until the delay
-// has stayed well above the target.
+// Limiter admits work at the rate that holds a queueing delay at its target. It admits everything until its
+// detector finds an overload.
 //
 // While it limits, urgent work borrows tokens, which the less urgent work then lacks. Any other request needs
 // a fuller token bucket the more its priority and its source have recently been given. The heaviest users therefore
 // absorb the refusals, and the shares converge to max-min fairness.
 type Limiter struct {
-	targets
+	settings
 
-	interval           interval
-	previousDelay      time.Duration
-	congestedIntervals int
-	// recentRate is the admitted rate, averaged over recentRateTime, while everything is admitted.
-	recentRate float64
+	interval interval
+	detector detector
 
 	// capacity estimates the rate that holds the delay constant, and rate is the one in force. Both are
 	// in calls per second, and zero while everything is admitted.
 	capacity, rate float64
+	// increaseTime is for how long capacity has risen since the delay last exceeded the target.
+	increaseTime time.Duration
 
 	tokens      float64
 	refillTime  clock.Time
@@ -69,8 +63,21 @@ type Limiter struct {
 	decisions [2][decisionCount]decision
 }
 
-// targets holds the delay that a Limiter keeps, and the most that it adds to that while logins wait.
-type targets struct{ target, maxStormDelay time.Duration }
+// settings describes the resource that a Limiter protects.
+type settings struct {
+	// target is the delay that the Limiter keeps, and maxStormDelay the most that it adds to that while logins wait.
+	target, maxStormDelay time.Duration
+	// isEager is set if the resource has no room to wait and see whether a backlog drains.
+	isEager bool
+}
+
+// getDetectionLimits returns for how long an intolerable delay may stand, and by how much that of a surge may exceed the target.
+func (s *settings) getDetectionLimits() (detectionTime, surgeTolerance time.Duration) {
+	if s.isEager {
+		return timing.EagerDetectionTime, 0
+	}
+	return timing.OverloadDetectionTime, timing.AdmissionTolerance
+}
 
 type decision struct {
 	tag         uint32
@@ -80,18 +87,26 @@ type decision struct {
 
 // interval accumulates the samples of one timing.AdmissionInterval.
 type interval struct {
-	start                 clock.Time
-	firstDelay, lastDelay time.Duration
-	minDelay, delaySum    time.Duration
-	sampleCount           int
-	admittedCost          float64
-	refused               bool
+	start              clock.Time
+	minDelay, delaySum time.Duration
+	sampleCount        int
+	admittedCost       float64
+	refused            bool
 }
 
-// NewLimiter returns a limiter that holds the delay at target.
+// NewLimiter returns a limiter that holds the delay of CPUs at target.
 func NewLimiter(target time.Duration) *Limiter {
-	return &Limiter{targets: targets{target, timing.MaxStormDelay}}
+	return &Limiter{settings: settings{target: target, maxStormDelay: timing.MaxStormDelay}}
 }
+
+// newUplinkLimiter returns a limiter for the delay of an uplink. It starts early, because the buffer of a network is too short to
+// wait in. Its target does not rise for logins, because calls share their delay.
+func newUplinkLimiter() *Limiter {
+	return &Limiter{settings: settings{target: timing.UplinkAdmissionTarget, isEager: true}}
+}
+
+// SetCPUsFull makes the limiter start early while the router's CPUs have no idle time. They cannot drain a backlog, and its retransmissions would add to it.
+func (l *Limiter) SetCPUsFull(areFull bool) { l.isEager = areFull }
 
 // IsLimiting reports whether the limiter has a rate in force.
 func (l *Limiter) IsLimiting() bool { return l.rate > 0 }
@@ -101,9 +116,9 @@ func (l *Limiter) Admit(now clock.Time, delay time.Duration, request Request) bo
 	if now.Sub(l.interval.start) >= timing.AdmissionInterval || l.interval.sampleCount == 0 {
 		l.adjustRate(now)
 		l.decisions = [2][decisionCount]decision{1: l.decisions[0]}
-		l.interval = interval{start: now, firstDelay: delay, minDelay: delay}
+		l.interval = interval{start: now, minDelay: delay}
 	}
-	l.interval.lastDelay, l.interval.minDelay = delay, min(l.interval.minDelay, delay)
+	l.interval.minDelay = min(l.interval.minDelay, delay)
 	l.interval.delaySum += delay
 	l.interval.sampleCount++
 	if l.IsLimiting() && !l.decide(now, request) {
@@ -173,31 +188,35 @@ func (l *Limiter) adjustRate(now clock.Time) {
 		return
 	}
 	elapsed := now.Sub(l.interval.start)
-	delay := l.interval.delaySum / time.Duration(l.interval.sampleCount)
-	growth := float64(delay-l.previousDelay) / float64(elapsed)
+	l.detector.addInterval(&l.settings, &l.interval, elapsed, l.IsLimiting())
 	target := l.getTarget(now)
-	excess := delay - target
+	excess := l.detector.delay - l.detector.idleDelay - target
 	relativeExcess := float64(excess) / float64(target)
-	l.previousDelay = delay
 	l.usage.decay(getDecayFactor(elapsed))
 	// That factor omits a partial interval, which could double the retention of a source.
 	l.usage.decaySources(math.Pow(usageDecay, float64(elapsed%timing.AdmissionInterval)/float64(timing.AdmissionInterval)))
 
 	switch {
 	case !l.IsLimiting():
-		if !l.detectCongestion(elapsed, growth) {
+		admittedRate := l.interval.admittedCost / elapsed.Seconds()
+		if !l.detector.isOverloaded || admittedRate <= minRate {
 			return
 		}
+		l.capacity = l.detector.estimateCapacity(admittedRate)
 		l.tokens, l.refillTime, l.refusalTime = minBucketDepth, now, now
 	case now.Sub(l.refusalTime) > timing.AdmissionHold && excess <= 0:
-		*l = Limiter{targets: l.targets, recentRate: l.interval.admittedCost / elapsed.Seconds()}
+		*l = Limiter{settings: l.settings, detector: l.detector}
 		return
 	// The estimate stays put while a backlog drains or the rate is unused, or it would wind up.
-	case excess > 0 && growth >= 0:
-		l.capacity *= 1 - capacityGain*min(relativeExcess, maxCapacityError)
+	case excess > 0 && l.detector.delayGrowth >= 0:
+		l.capacity *= 1 - decreaseGain*min(relativeExcess, maxCapacityError)
 	case excess < 0 && l.interval.refused:
-		// The cubic term makes a far too low estimate, which leaves the queue empty, recover quickly.
-		l.capacity *= 1 - capacityGain*(relativeExcess+4*relativeExcess*relativeExcess*relativeExcess)
+		l.increaseTime += timing.AdmissionInterval
+		acceleration := l.increaseTime.Seconds() / accelerationTime.Seconds()
+		l.capacity *= 1 - relativeExcess*min(increaseGain*(1+acceleration*acceleration), maxIncreaseGain)
+	}
+	if excess > 0 {
+		l.increaseTime = 0
 	}
 	l.capacity = max(l.capacity, minRate)
 	l.rate = max(l.capacity*(1-float64(max(excess, -drainTime/4))/float64(drainTime)), minRate)
@@ -213,29 +232,4 @@ func (l *Limiter) HasLoginBacklog(now clock.Time) bool {
 func (l *Limiter) getTarget(now clock.Time) time.Duration {
 	wait := max(l.retryQueues[wire.PriorityBackground].endTime.Sub(now), 0)
 	return l.target + time.Duration(float64(l.maxStormDelay)*min(wait.Seconds()/stormWait.Seconds(), 1))
-}
-
-// detectCongestion reports whether limiting must start, and then sets the first capacity estimate.
-func (l *Limiter) detectCongestion(elapsed time.Duration, delayGrowth float64) bool {
-	admittedRate := l.interval.admittedCost / elapsed.Seconds()
-	l.recentRate += (admittedRate - l.recentRate) * min(float64(elapsed)/float64(recentRateTime), 1)
-	isSurge := admittedRate > surgeFactor*max(l.recentRate, minSurgeRate) && l.interval.minDelay > l.target
-	l.congestedIntervals++
-	if l.interval.minDelay <= l.target+timing.AdmissionTolerance || admittedRate <= minRate {
-		l.congestedIntervals = 0
-	}
-	if !isSurge && l.congestedIntervals < congestedIntervalLimit || l.isDraining(elapsed) {
-		return false
-	}
-	// One queue's delay grows at admittedRate / capacity - 1. A path of several hides part of the
-	// excess at first, so the rate that it was just carrying is the safer bound.
-	l.capacity = min(admittedRate/(1+max(delayGrowth, 0)), surgeFactor*l.recentRate)
-	return true
-}
-
-// isDraining reports whether the delay has fallen fast enough in this interval to reach the target within
-// maxDrainTime. The backlog after a stall is admitted at the rate of a surge, but needs no refusal.
-func (l *Limiter) isDraining(elapsed time.Duration) bool {
-	decrease := l.interval.firstDelay - l.interval.lastDelay
-	return decrease > 0 && (l.interval.lastDelay-l.target).Seconds() < decrease.Seconds()/elapsed.Seconds()*maxDrainTime.Seconds()
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
-	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
@@ -36,12 +35,10 @@ type UplinkGate struct {
 	baseline                     callBaseline
 }
 
-// newUplinkGate returns a gate whose target does not rise for logins, because calls share their delay.
 func newUplinkGate(network node.Network, neighbors []topology.RouterID, isUsed func(node.Peer) bool, getBacklog func() time.Duration) *UplinkGate {
-	limiter := Limiter{targets: targets{target: timing.UplinkAdmissionTarget}}
 	return &UplinkGate{
 		network: network, neighbors: neighbors, isUsed: isUsed, getBacklog: getBacklog, samples: make([]time.Duration, len(neighbors)),
-		backlogLimiter: limiter, queueLimiter: limiter,
+		backlogLimiter: *newUplinkLimiter(), queueLimiter: *newUplinkLimiter(),
 	}
 }
 
@@ -76,13 +73,13 @@ func (g *UplinkGate) hasStandingQueue() bool {
 	return 2*standingCount > usedCount
 }
 
-// Admit decides on request by the uplink's delays. extraDelay is that of a bottleneck behind the uplink.
-func (g *UplinkGate) Admit(now clock.Time, extraDelay time.Duration, request Request) (wire.Refusal, bool) {
+// Admit decides on request by the uplink's delays.
+func (g *UplinkGate) Admit(now clock.Time, request Request) (wire.Refusal, bool) {
 	if request.Priority != wire.PriorityAdmittedCall && !g.admitByQueue(now, request) {
 		request.Cost /= uplinkOverbooking
 		return g.queueLimiter.NewRefusal(now, request), false
 	}
-	if !g.backlogLimiter.Admit(now, g.getBacklog()+extraDelay, request) {
+	if !g.backlogLimiter.Admit(now, g.getBacklog(), request) {
 		return g.backlogLimiter.NewRefusal(now, request), false
 	}
 	if request.Priority == wire.PriorityNewCall {
@@ -119,7 +116,7 @@ type UplinkGates map[topology.GroupID]*UplinkGate
 func NewUplinkGates(network node.Network, view *topology.View) UplinkGates {
 	isUsed := func(spine node.Peer) bool { return spine.Healthy && spine.Ready && !isAvoided(spine) }
 	gates := UplinkGates{}
-	for group, gate := range NewGates(network, view, topology.Spine, timing.UplinkAdmissionTarget, GetLinkDelay) {
+	for group, gate := range NewGatesAcrossUplink(network, view, topology.Spine, GetLinkDelay) {
 		gates[group] = newUplinkGate(network, gate.members, isUsed, gate.GetDelay)
 	}
 	return gates

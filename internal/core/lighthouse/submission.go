@@ -114,7 +114,7 @@ func (l *Lighthouse) admitToUplink(now clock.Time, request admission.Request, su
 		request.Priority, request.Cost = wire.PriorityNewCall, 1
 	}
 	request.Cost *= admission.UplinkCostScale
-	_, isAdmitted := l.transitGate.Admit(now, 0, request)
+	_, isAdmitted := l.transitGate.Admit(now, request)
 	return isAdmitted
 }
 

@@ -12,7 +12,6 @@ import (
 	"github.com/vanterra/mist/internal/core/admission"
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
-	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
@@ -27,7 +26,7 @@ func TestUplinkStaysFullBehindAdmissionControl(t *testing.T) {
 			for _, p := range u.relay.peers {
 				view.Neighbors = append(view.Neighbors, *p.router)
 			}
-			gates := admission.NewGates(u.relay, view, topology.Spine, timing.UplinkAdmissionTarget, admission.GetLinkDelay)
+			gates := admission.NewGatesAcrossUplink(u.relay, view, topology.Spine, admission.GetLinkDelay)
 			start, payload, result := u.elapsed, make([]byte, frameSize), uplinkResult{}
 			u.runEach(seconds*time.Second, func() {
 				now := u.relay.readClock()

@@ -102,6 +102,9 @@ func New(environment node.Environment, view *topology.View, config Config) *Port
 		repairs:         repairTable{pool: access.Pool{Limit: maxRepairPackets}, timer: clock.Never},
 		attachmentGauge: environment.Metrics.NewGauge("attachments", "Attachments in the portal's table."),
 	}
+	if portal.areCPUsFull == nil {
+		portal.areCPUsFull = func() bool { return false }
+	}
 	environment.Random.Fill(portal.cookieKey[:])
 	portal.SetStaticKey(config.StaticKey)
 	portal.SetView(0, view)

@@ -5,7 +5,9 @@ import (
 
 	"github.com/vanterra/mist/internal/core/admission"
 	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // homeDelays separates the overload of a region's home from that of the core. A portal decides before it knows a phone's home, and
@@ -13,7 +15,13 @@ import (
 type homeDelays struct {
 	// spineHomes is nil in a region without a home.
 	spineHomes       map[topology.GroupID]topology.Home
-	global, regional admission.ReportedDelay
+	global, regional homeDelay
+}
+
+type homeDelay struct {
+	admission.ReportedDelay
+	// limiter refuses by the part of the delay that the portals are not told.
+	limiter *admission.Limiter
 }
 
 func (d *homeDelays) setView(view *topology.View) {
@@ -24,12 +32,13 @@ func (d *homeDelays) setView(view *topology.View) {
 		}
 	}
 	d.spineHomes = nil
+	d.global.limiter, d.regional.limiter = admission.NewLimiter(timing.AdmissionTarget), admission.NewLimiter(timing.AdmissionTarget)
 	if hasHome {
 		d.spineHomes = spineHomes
 	}
 }
 
-func (d *homeDelays) selectDelay(spineGroup topology.GroupID) *admission.ReportedDelay {
+func (d *homeDelays) selectDelay(spineGroup topology.GroupID) *homeDelay {
 	if d.spineHomes[spineGroup].IsRegional() {
 		return &d.regional
 	}
@@ -49,11 +58,15 @@ func (d *homeDelays) recordReport(now clock.Time, spineGroup topology.GroupID, d
 	return d.getCommonDelay(now)
 }
 
-// getExcess returns the part of the delay behind spineGroup that the portals are not told.
-func (d *homeDelays) getExcess(now clock.Time, spineGroup topology.GroupID) time.Duration {
-	return d.selectDelay(spineGroup).Get(now) - d.getCommonDelay(now)
+// admit decides on a request for spineGroup.
+func (d *homeDelays) admit(now clock.Time, spineGroup topology.GroupID, request admission.Request) (wire.Refusal, bool) {
+	home := d.selectDelay(spineGroup)
+	if d.spineHomes == nil || home.limiter.Admit(now, home.Get(now)-d.getCommonDelay(now), request) {
+		return wire.Refusal{}, true
+	}
+	return home.limiter.NewRefusal(now, request), false
 }
 
 func (d *homeDelays) advance(now clock.Time) clock.Time {
-	return min(d.global.Advance(now), d.regional.Advance(now))
+	return min(d.global.Advance(now), d.regional.Advance(now), d.global.limiter.Advance(now), d.regional.limiter.Advance(now))
 }

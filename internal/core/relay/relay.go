@@ -140,8 +140,12 @@ func (r *Relay) forwardUp(now clock.Time, frame *node.Frame, up *wire.Up) {
 	}
 	if frame.Class != wire.ClassInCall {
 		request := frameCosts.NewRequest(frame.Class, up.Priority, up.Tag, len(up.Payload))
+		if refusal, isAdmitted := r.homeDelays.admit(now, up.SpineGroup, request); !isAdmitted {
+			r.refuse(frame, up, refusal, "home_overload")
+			return
+		}
 		request.BackgroundShare, request.Cost = loginShare, admission.UplinkCostScale*request.Cost
-		if refusal, isAdmitted := gate.Admit(now, r.homeDelays.getExcess(now, up.SpineGroup), request); !isAdmitted {
+		if refusal, isAdmitted := gate.Admit(now, request); !isAdmitted {
 			r.refuse(frame, up, refusal, "uplink_overload")
 			return
 		}

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -121,4 +122,20 @@ func TestQueueInTheNetworkDropsOnlySpeculativeRetransmissions(t *testing.T) {
 	send(2*timing.MaxSpeculativeQueueDelay, wire.SpeculativeFlags)
 	send(2*timing.MaxSpeculativeQueueDelay, wire.FlagRetransmission)
 	requireRetransmission()
+}
+
+// A path through a virtual machine or a radio link has such a delay at any load.
+func TestJitterOfAnIdleUplinkRefusesNoSurge(t *testing.T) {
+	load, random := newUplinkLoad(t), rand.New(rand.NewPCG(1, 2))
+	offerCalls := func(callInterval time.Duration) (refusalCount int) {
+		for range 250 {
+			pathDelay := timing.UplinkAdmissionTarget*3/4 + time.Duration(random.Int64N(int64(timing.UplinkAdmissionTarget)))
+			for range 2 {
+				refusalCount += load.run(callInterval, callInterval, false, newQueuedPeer(pathDelay))[wire.ClassInvite]
+			}
+		}
+		return refusalCount
+	}
+	offerCalls(50 * time.Millisecond)
+	require.Zero(t, offerCalls(10*time.Millisecond))
 }

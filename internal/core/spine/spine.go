@@ -74,7 +74,7 @@ func (s *Spine) SetView(_ clock.Time, view *topology.View) {
 	s.lighthouseGates = admission.NewGates(s.Network, view, topology.Lighthouse, timing.InteriorAdmissionTarget, admission.GetExchangeDelay)
 	s.homeGates = maps.Clone(s.lighthouseGates)
 	maps.DeleteFunc(s.homeGates, func(group topology.GroupID, _ *admission.Gate) bool { return s.groupHomes[group] != view.Self.Home })
-	s.regionGates = admission.NewGates(s.Network, view, topology.Relay, timing.UplinkAdmissionTarget, getRelayDelay)
+	s.regionGates = admission.NewGatesAcrossUplink(s.Network, view, topology.Relay, getRelayDelay)
 }
 
 // Advance implements node.Core.

@@ -38,7 +38,7 @@ func TestOverloadOfOneHomeRefusesNoCallOfTheOther(t *testing.T) {
 				}
 			}
 			// The spines themselves refuse nothing at this delay.
-			setSpineDelay(timing.InteriorAdmissionTarget - time.Millisecond)
+			setSpineDelay(timing.InteriorAdmissionTarget + timing.AdmissionTolerance/2)
 			defer setSpineDelay(0)
 
 			var stormCalls []*simnet.Call

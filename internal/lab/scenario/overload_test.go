@@ -54,7 +54,9 @@ func startCallStorm(t *testing.T, network *simnet.Network, region topology.Group
 	for _, portal := range network.GetGroup(topology.Portal, region) {
 		portal.ReportedQueueDelay = 10 * timing.AdmissionTarget
 	}
-	network.Run(3 * time.Second)
+	network.Run(time.Second + timing.OverloadDetectionTime)
+	storm.calls, storm.dialTimes = nil, nil
+	network.Run(2 * time.Second)
 	t.Cleanup(func() { storm.stop(network) })
 	return storm
 }

@@ -13,6 +13,17 @@ const CallAdmissionLifetime = 10 * time.Second
 // dialed again or suspended by then.
 const DeferredWakeDelay = 30 * time.Second
 
+// An overload, as against the backlog after a stall.
+const (
+	// OverloadDetectionTime is how long a CPU's delay must stay high without draining before a limiter starts. After a stall of 500 ms, the delay
+	// behind the stalled router rises for up to as long, while the backlog passes.
+	OverloadDetectionTime = time.Second
+	// EagerDetectionTime is the same for an uplink, whose buffer overflows sooner, and for CPUs without idle time.
+	EagerDetectionTime = 2 * AdmissionInterval
+	// MaxBacklogDrainTime is the longest time in which a falling delay must become tolerable. A stall of 500 ms at 85% of the capacity takes that long.
+	MaxBacklogDrainTime = 3 * time.Second
+)
+
 // A full uplink.
 const (
 	// CallBaselinePeriod is the time over which a router averages the calls that its uplink has carried. It ends CallBaselineLag

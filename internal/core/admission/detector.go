@@ -1,0 +1,77 @@
+package admission
+
+import (
+	"time"
+
+	"github.com/vanterra/mist/internal/protocol/timing"
+)
+
+const (
+	// recentRateTime is the longest stall whose backlog does not look like a surge. usualRateTime outlasts the start of an overload.
+	recentRateTime = time.Second / 2
+	usualRateTime  = 3 * time.Second
+	// surgeFactor exceeds what the retransmissions after a stall, or the load of a failed sibling, add to the recent rate.
+	surgeFactor = 1.5
+	// Below minUsualRate, the standard deviation of an interval's count is as large as a surge.
+	minUsualRate = 10 * minRate
+	// capacityHeadroom times the rate that a path has just carried bounds the first estimate of its capacity.
+	capacityHeadroom = 1.3
+	// idleDelayGrowth is the derivative at which idleDelay may rise. The delay of a load that exceeds the capacity by 1% outruns it.
+	idleDelayGrowth = 0.01
+)
+
+// detector tells an overload from the backlog after a stall. Both raise the delay, but after a stall it falls for as long as
+// the service rate exceeds the demand. journal/stalls.md has the measurements. The zero value has seen no request.
+type detector struct {
+	// recentRate and usualRate average the admitted rate over recentRateTime and usualRateTime. The backlog of a stall only makes up for
+	// the gap before it. carriedRate is the recentRate of the last interval whose delay was within the target.
+	recentRate, usualRate, carriedRate float64
+	// delay is the mean of the last interval, and delayGrowth its derivative.
+	delay       time.Duration
+	delayGrowth float64
+	// idleDelay is the part of the delay that has neither followed the load nor started the limiter, such as that of another process.
+	idleDelay time.Duration
+	// standingTime is for how long the delay has been intolerable without draining, less the time in which it has drained.
+	standingTime time.Duration
+	isOverloaded bool
+}
+
+func smoothRate(average, sample float64, elapsed, timeConstant time.Duration) float64 {
+	return average + (sample-average)*min(float64(elapsed)/float64(timeConstant), 1)
+}
+
+// addInterval takes an interval that has lasted for elapsed.
+func (d *detector) addInterval(settings *settings, ended *interval, elapsed time.Duration, isLimiting bool) {
+	admittedRate, delay := ended.admittedCost/elapsed.Seconds(), ended.delaySum/time.Duration(ended.sampleCount)
+	d.recentRate = smoothRate(d.recentRate, admittedRate, elapsed, recentRateTime)
+	d.usualRate = max(smoothRate(d.usualRate, admittedRate, elapsed, usualRateTime), minUsualRate)
+	d.delay, d.delayGrowth = delay, float64(delay-d.delay)/float64(elapsed)
+	if delay <= settings.target+d.idleDelay {
+		d.carriedRate = d.recentRate
+	}
+
+	excess := ended.minDelay - settings.target - timing.AdmissionTolerance
+	if !isLimiting && excess <= 0 {
+		d.idleDelay += time.Duration(idleDelayGrowth * float64(elapsed))
+	}
+	d.idleDelay = min(d.idleDelay, ended.minDelay, timing.AdmissionTolerance)
+
+	isDraining := d.delayGrowth < 0 && (delay-settings.target).Seconds() < -d.delayGrowth*timing.MaxBacklogDrainTime.Seconds()
+	detectionTime, surgeTolerance := settings.getDetectionLimits()
+	switch {
+	case excess <= 0:
+		d.standingTime = 0
+	case isDraining:
+		d.standingTime = max(d.standingTime-timing.AdmissionInterval, 0)
+	default:
+		d.standingTime = min(d.standingTime+timing.AdmissionInterval, detectionTime)
+	}
+	isSurge := d.recentRate > surgeFactor*d.usualRate && ended.minDelay > settings.target+d.idleDelay+surgeTolerance
+	d.isOverloaded = !isDraining && (isSurge || d.standingTime >= detectionTime)
+}
+
+// estimateCapacity takes the admitted rate of the last interval. One queue's delay grows at admittedRate / capacity - 1, and a steeper
+// rise is a stall. A path of several queues hides part of the excess at first, so the rate that it has just carried is the safer bound.
+func (d *detector) estimateCapacity(admittedRate float64) float64 {
+	return min(admittedRate/(1+min(max(d.delayGrowth, 0), 1)), capacityHeadroom*max(d.usualRate, d.carriedRate))
+}
