@@ -234,34 +234,42 @@ func TestPhoneRingsAtOnceAfterItsPortalRestarts(t *testing.T) {
 	}
 }
 
+// A replacement has a random delay, so every seed must meet the bound of the design, and their mean the usual delay.
 func TestPhoneReplacesAFailedPortal(t *testing.T) {
 	t.Parallel()
+	const seedCount, exchangeTime = 7, 200 * time.Millisecond
 	for name, test := range map[string]struct {
-		fail    func(*simnet.Network, *simnet.Router)
-		timeout time.Duration
+		fail                 func(*simnet.Network, *simnet.Router)
+		usualDelay, maxDelay time.Duration
 	}{
-		"dead": {func(_ *simnet.Network, portal *simnet.Router) { portal.CutPower() }, 2 * timing.KeepaliveInterval},
+		"dead": {func(_ *simnet.Network, portal *simnet.Router) { portal.CutPower() }, 2 * timing.KeepaliveInterval, 2*timing.KeepaliveInterval + 7*time.Second + timing.ReplacementDelayPerPortal + exchangeTime},
 		"draining": {func(network *simnet.Network, portal *simnet.Router) {
 			// The time of the notice depends on the attachment's random index in the portal's table.
 			notice := network.Copy(simnet.From(portal), simnet.To(network.Phones[1]))
 			portal.Drain()
 			network.RunUntil(notice.HasMatched, timing.NoticePeriod)
-		}, 3 * timing.ReplacementJitter},
+		}, 3 * timing.ReplacementJitter, timing.ReplacementJitter + timing.ReplacementDelayPerPortal + exchangeTime},
 		"isolated": {func(network *simnet.Network, portal *simnet.Router) {
 			network.Separate(simnet.ToNodes(portal), simnet.ToNodes(network.GetLevel(topology.Relay)...))
-		}, 3 * timing.KeepaliveInterval},
+		}, 3 * timing.KeepaliveInterval, 3 * timing.KeepaliveInterval},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			network, alice, bob := startPair(t)
-			failed, survivor := bob.GetPortals()[0], bob.GetPortals()[1]
-			test.fail(network, failed)
-			t.Cleanup(failed.Restart)
-			require.True(t, network.RunUntil(hasReplaced(bob, failed), test.timeout))
+			var totalDelay time.Duration
+			for seed := range uint64(seedCount) {
+				network, alice, bob := startSeededPair(t, seed)
+				failed, survivor := bob.GetPortals()[0], bob.GetPortals()[1]
+				test.fail(network, failed)
+				t.Cleanup(failed.Restart)
+				startTime := network.GetTime()
+				require.True(t, network.RunUntil(hasReplaced(bob, failed), test.maxDelay), "seed %d", seed)
+				totalDelay += network.GetTime() - startTime
 
-			// The replacement alone now keeps the phone reachable.
-			survivor.CutPower()
-			requireRing(t, network, alice, bob)
+				// The replacement alone now keeps the phone reachable.
+				survivor.CutPower()
+				requireRing(t, network, alice, bob)
+			}
+			require.LessOrEqual(t, totalDelay/seedCount, test.usualDelay)
 		})
 	}
 }
@@ -287,6 +295,13 @@ func TestPhoneStaysReachableWhileBothItsPortalsDrain(t *testing.T) {
 func TestPhoneStaysReachableWhileItsPortalsDropKeepalives(t *testing.T) {
 	t.Parallel()
 	network, alice, bob := startPair(t)
+	// A lease has a random length, and only a keepalive renews it once the visit's first leases have passed.
+	network.Run(timing.KeepaliveInterval)
+	network.WaitUntil(func() bool {
+		return !slices.ContainsFunc(bob.GetPortals(), func(portal *simnet.Router) bool {
+			return time.Duration(portal.GetLease(bob).Seconds)*time.Second < 4*timing.KeepaliveInterval
+		})
+	})
 	network.Drop(simnet.From(bob), simnet.OfClass(wire.ClassControl))
 	network.Conditions.NATTimeout = time.Hour
 	requireRing(t, network, alice, bob)

@@ -10,7 +10,17 @@ import (
 
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/simnet"
+	"github.com/vanterra/mist/internal/protocol/timing"
 )
+
+// waitForRefresh returns just after a binding refresh of p, which replaces a keepalive. On a thin link, either can delay a fragment until it expires.
+func waitForRefresh(t *testing.T, network *simnet.Network, p *simnet.Phone) {
+	t.Helper()
+	refreshes := network.Copy(simnet.From(p), isRegistration)
+	require.True(t, network.RunUntil(refreshes.HasMatched, timing.BindingRefreshInterval+timing.MaxKeepaliveInterval))
+	refreshes.Remove()
+	network.Run(3 * time.Second)
+}
 
 func TestLargeDescriptionsConnectOverAThinLink(t *testing.T) {
 	t.Parallel()
@@ -26,11 +36,13 @@ func TestLargeDescriptionsConnectOverAThinLink(t *testing.T) {
 				network.Conditions.LinkDelay = 50 * time.Millisecond
 				[]*simnet.Phone{alice, bob}[side].BitRate = float64(test.bitRate)
 				network.Run(5 * time.Minute) // The phone measures its new round trip.
+				waitForRefresh(t, network, []*simnet.Phone{alice, bob}[side])
 				// Three times the time that the description's own bytes take, and three round trips.
 				timeout, startTime := time.Duration(3*8*test.size)*time.Second/time.Duration(test.bitRate)+2400*time.Millisecond, network.GetTime()
 				call := startCall(t, alice, bob, simnet.CallOptions{DescriptionSize: test.size, Timeout: 2 * time.Minute})
 				require.True(t, network.RunUntil(isRinging(call), timeout))
 				ringbackDelay := network.GetTime() - startTime
+				network.Run(3 * time.Second) // The copies of the invite leave the link.
 				require.NoError(t, call.Answer())
 				require.True(t, network.RunUntil(call.IsConnected, timeout))
 				t.Logf("ringback after %s, connected after %s", ringbackDelay, network.GetTime()-startTime)

@@ -64,6 +64,53 @@ func TestBriefLossOfCoverageReplacesNoPortal(t *testing.T) {
 	}
 }
 
+// measureRedirectDelays stops a portal of a large region, and returns when each of its phones requested a redirect. Phones roam until
+// that portal has a sample whose peak varies little.
+func measureRedirectDelays(t *testing.T, stop func(*testing.T, *simnet.Router)) (delays []time.Duration) {
+	t.Helper()
+	network := startLargeRegion(t, 150)
+	portal := network.GetLevel(topology.Portal)[0]
+	for roamers := slices.Clone(network.Phones); len(roamers) > 0; network.Run(time.Second) {
+		roamers = slices.DeleteFunc(roamers, func(p *simnet.Phone) bool { return slices.Contains(p.GetPortals(), portal) })
+		for _, p := range roamers {
+			p.Roam(1)
+		}
+	}
+	network.Run(time.Minute)
+	versions := map[*simnet.Phone]uint64{}
+	for _, p := range network.Phones {
+		versions[p] = p.Version
+	}
+	// A phone repeats its request with each binding refresh.
+	hasRequested, refreshTimes := map[*simnet.Machine]bool{}, map[*simnet.Machine]time.Duration{}
+	network.Copy(simnet.AtHop(simnet.PhoneToPortal), isRegistration, func(message *simnet.Message) bool {
+		refreshTimes[message.From] = message.Time
+		return false
+	})
+	requests := network.Copy(simnet.AtHop(simnet.PhoneToPortal), simnet.OfClass(wire.ClassInCall), func(message *simnet.Message) bool {
+		isRepetition := hasRequested[message.From] && refreshTimes[message.From] == message.Time
+		hasRequested[message.From] = true
+		return !isRepetition
+	})
+	stopTime, notices := network.GetTime(), network.Copy(simnet.From(portal), simnet.AtHop(simnet.PortalToPhone))
+	stop(t, portal)
+	network.Run(timing.NoticePeriod + timing.MaxReplacementDelay + time.Second)
+	for _, p := range network.Phones {
+		require.Equal(t, versions[p], p.Version, p.Name)
+		require.True(t, hasReplaced(p, portal)(), p.Name)
+	}
+	require.Len(t, requests.Messages, len(network.Phones))
+	for _, request := range requests.Messages {
+		startTime := stopTime // A phone's delay starts at the notice of a drain.
+		if index := slices.IndexFunc(notices.Messages, func(notice *simnet.Message) bool { return notice.To == request.From }); index >= 0 {
+			startTime = notices.Messages[index].Time
+		}
+		require.LessOrEqual(t, request.Time-startTime, timing.MaxReplacementDelay+time.Second, request.From.Name)
+		delays = append(delays, request.Time-stopTime)
+	}
+	return delays
+}
+
 func TestPhonesOfAStoppedPortalReplaceItSlowly(t *testing.T) {
 	t.Parallel()
 	for name, stop := range map[string]func(*testing.T, *simnet.Router){
@@ -73,24 +120,13 @@ func TestPhonesOfAStoppedPortalReplaceItSlowly(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			const window = 10 * time.Second
-			network := startLargeRegion(t, 500)
-			portal := network.GetLevel(topology.Portal)[0]
-			affected := slices.DeleteFunc(slices.Clone(network.Phones), func(p *simnet.Phone) bool { return !slices.Contains(p.GetPortals(), portal) })
-			requests := network.Copy(simnet.AtHop(simnet.PhoneToPortal), simnet.OfClass(wire.ClassInCall))
-			stop(t, portal)
-			network.Run(timing.MaxReplacementDelay + time.Second)
-			for _, p := range affected {
-				require.Equal(t, 1, countVersions(p, p.Version), p.Name)
-				require.True(t, hasReplaced(p, portal)(), p.Name)
-			}
-			require.Len(t, requests.Messages, len(affected))
+			requestDelays := measureRedirectDelays(t, stop)
 			peakCount := 0
-			for index, first := range requests.Messages {
-				later := requests.Messages[index:]
-				peakCount = max(peakCount, len(slices.DeleteFunc(slices.Clone(later), func(m *simnet.Message) bool { return m.Time >= first.Time+window })))
+			for _, first := range requestDelays {
+				peakCount = max(peakCount, len(slices.DeleteFunc(slices.Clone(requestDelays), func(delay time.Duration) bool { return delay < first || delay >= first+window })))
 			}
-			t.Logf("%d of %d phones requested a redirect within %s", peakCount, len(affected), window)
-			require.Less(t, peakCount, len(affected)*2/5)
+			t.Logf("%d of %d phones requested a redirect within %s", peakCount, len(requestDelays), window)
+			require.Less(t, peakCount, len(requestDelays)*2/5)
 		})
 	}
 }
