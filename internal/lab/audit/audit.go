@@ -31,6 +31,8 @@ type Options struct {
 	PlaceCalls bool
 	// UsesUnlistedPortals attaches those phones to unlisted portals.
 	UsesUnlistedPortals bool
+	// UsesRedirects makes each of them replace one portal before the calls.
+	UsesRedirects bool
 }
 
 // auditor is the state of one audit.
@@ -94,6 +96,10 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 
 // checkOwnPhones runs the checks that need the audit's phones. The others fill the time that the erasure of call records takes.
 func (a *auditor) checkOwnPhones(ctx context.Context, options Options, issuer *authority.Authority, targets, lighthouses []*target) error {
+	if options.UsesRedirects {
+		return a.checkRedirects(ctx, options, issuer, targets, lighthouses)
+	}
+	a.result.Omissions = append(a.result.Omissions, "the relays' redirects and the phones' delivery secrets: repeat the audit with --redirects")
 	if options.UsesUnlistedPortals {
 		return a.checkUnlistedPortals(ctx, options, issuer, targets, lighthouses)
 	}

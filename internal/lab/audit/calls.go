@@ -26,6 +26,8 @@ type callCheck struct {
 	phones     *testPhones
 	region     topology.GroupID
 	isUnlisted bool
+	// nextDirectory, if set, makes the phones replace one portal after their logins.
+	nextDirectory *topology.Directory
 	// path holds the portals, then the relays and the spines.
 	path, portals, lighthouses []*dump
 	// coversAllGroups records that lighthouses has a member of every group, and so every phone's binding.
@@ -37,7 +39,8 @@ type callCheck struct {
 	hasInnermostLayer bool
 
 	suspendedCount int
-	pushFindings   []Finding
+	// secretFindings are those of push tokens and delivery secrets.
+	secretFindings []Finding
 }
 
 // checkCalls adds the findings of a callCheck to the result, or an omission if the network does not
@@ -48,13 +51,15 @@ func (a *auditor) checkCalls(ctx context.Context, options Options, issuer *autho
 		return err
 	}
 	c := &callCheck{isUnlisted: options.UsesUnlistedPortals}
-	err = c.selectRouters(directory, targets, lighthouses)
+	err = c.selectRouters(directory, targets, lighthouses, options.UsesRedirects)
 	if err == nil {
 		c.phones, err = enrollPhones(ctx, issuer, directory, drawSourceAddresses(c.portals[0], options.Secrets, testPhoneCount), len(transports)*callCount)
 	}
 	if err == nil {
 		err = c.callAndDump(ctx)
-		if err == nil && directory.Push != nil {
+		if err == nil && options.UsesRedirects {
+			err = c.searchDeliverySecrets(ctx)
+		} else if err == nil && directory.Push != nil {
 			if pushErr := c.checkPushTokens(ctx, directory); pushErr != nil {
 				a.result.Omissions = append(a.result.Omissions, fmt.Sprintf("%s of the audit's phones: %v", PushTokens, pushErr))
 			}
@@ -70,7 +75,11 @@ func (a *auditor) checkCalls(ctx context.Context, options Options, issuer *autho
 }
 
 // selectPortals reduces directory to running portals of this machine in one random region, and returns those.
-func selectPortals(directory *topology.Directory, targets []*target) (portals []*dump, err error) {
+func selectPortals(directory *topology.Directory, targets []*target) ([]*dump, error) {
+	return selectPortalsUpTo(directory, targets, portalsPerPhone)
+}
+
+func selectPortalsUpTo(directory *topology.Directory, targets []*target, maxCount int) (portals []*dump, err error) {
 	running := make(map[topology.RouterID]*target)
 	for _, router := range targets {
 		router.pid, _ = router.ReadPID()
@@ -84,7 +93,7 @@ func selectPortals(directory *topology.Directory, targets []*target) (portals []
 		candidate.Portals = slices.DeleteFunc(candidate.Portals, func(portal topology.PortalEntry) bool {
 			return running[portal.ID] == nil || len(portal.Addresses) == 0 && !portal.IsUnlisted || portal.WebSocketURL == ""
 		})
-		candidate.Portals = candidate.Portals[:min(len(candidate.Portals), portalsPerPhone)]
+		candidate.Portals = candidate.Portals[:min(len(candidate.Portals), maxCount)]
 		if len(candidate.Portals) > len(region.Portals) {
 			region = candidate
 		}
@@ -100,8 +109,12 @@ func selectPortals(directory *topology.Directory, targets []*target) (portals []
 }
 
 // selectRouters calls selectPortals, and selects the routers that the frames of their phones can pass through.
-func (c *callCheck) selectRouters(directory *topology.Directory, targets, lighthouses []*target) (err error) {
-	c.portals, err = selectPortals(directory, targets)
+func (c *callCheck) selectRouters(directory *topology.Directory, targets, lighthouses []*target, usesRedirects bool) (err error) {
+	if !usesRedirects {
+		c.portals, err = selectPortals(directory, targets)
+	} else if c.portals, err = selectPortalsUpTo(directory, targets, portalsPerPhone+1); err == nil {
+		err = c.prepareRedirects(directory)
+	}
 	if err != nil {
 		return err
 	}
@@ -131,6 +144,11 @@ func (c *callCheck) callAndDump(ctx context.Context) error {
 	}
 	if err := c.phones.logIn(ctx, c.region); err != nil {
 		return err
+	}
+	if c.nextDirectory != nil {
+		if err := c.phones.replacePortal(ctx, c.nextDirectory); err != nil {
+			return err
+		}
 	}
 	state := newStateIndex(c.phones.all)
 	readDumps := func(dumps []*dump, frames *frameIndex) error {
@@ -177,7 +195,7 @@ func (c *callCheck) indexFrames(before, during map[*testPhone][][]byte) {
 }
 
 func (c *callCheck) report(result *Result) {
-	findings := slices.Concat(compareRecords(c.portals, c.phones.all, c.window), findRoundTrips(c.lighthouses, c.window), c.pushFindings)
+	findings := slices.Concat(compareRecords(c.portals, c.phones.all, c.window), findRoundTrips(c.lighthouses, c.window), c.secretFindings)
 	for _, d := range c.path {
 		findings = append(findings, d.findResidue(c.window)...)
 	}
@@ -190,6 +208,9 @@ func (c *callCheck) report(result *Result) {
 		"for %d pieces of their frames, and for times and stale copies", callCount, phone.MaxDescriptionSize, FrameRetention, len(c.path), len(c.frames.owners))
 	result.addCheck("the portals' records of the callees against those of %d control phones, and %d lighthouses for the callers' round trips",
 		len(c.phones.all)-len(c.phones.parties), len(c.lighthouses))
+	if c.nextDirectory != nil {
+		c.reportRedirects(result)
+	}
 	if c.suspendedCount > 0 {
 		result.hasPushTokens = true
 		result.addCheck("the same routers for the push tokens of %d suspended phones", c.suspendedCount)

@@ -54,6 +54,9 @@
 // Without a push gateway, those phones log in instead. The finding order of arrivals is any field, location, token,
 // descriptor or inode that tells them from 144 awake phones, and the first packet of a wake, which has a timestamp.
 //
+// With --redirects each phone replaces a portal before those 16 calls, and no other check follows. The relays' redirects are then compared like
+// the portals' records, and any 16-byte secret of a delivery ID in a router is a finding of delivery secrets.
+//
 // # Silent parties and registrations
 //
 // Finally, 96 more phones register again, by a roam and without one, if the network has several spine groups. A byte beside

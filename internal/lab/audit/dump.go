@@ -67,14 +67,14 @@ func (d *dump) hasNewControlToken() bool {
 	})
 }
 
-// linkCopies gives each copy the context that it had in previousCopies. A portal's table moves its records, so a new
+// linkCopies gives each copy the context that it had in previousCopies. The tables of portals and relays move their records, so a new
 // copy there also continues one that has vanished, if the bytes on one side of both are the same.
 func (d *dump) linkCopies(previousCopies map[copyLocation]*stateCopy) {
 	vanished := make(map[uint32][]*stateCopy)
 	for location, previous := range previousCopies {
 		if found := d.copies[location]; found != nil {
 			found.previous = previous.context
-		} else if d.Level == topology.Portal {
+		} else if d.Level == topology.Portal || d.Level == topology.Relay {
 			vanished[location.number] = append(vanished[location.number], previous)
 		}
 	}

@@ -52,6 +52,8 @@ const (
 	Homes
 	// UnlistedPortals are the key, secret path and URL of an unlisted portal, at any other router.
 	UnlistedPortals
+	// DeliverySecrets are the preimages of delivery IDs, which only phones keep.
+	DeliverySecrets
 	categoryCount
 )
 
@@ -59,7 +61,7 @@ var categoryNames = [categoryCount]string{
 	"identities", "display names", "phone addresses", "departed addresses", "session descriptions", "push tokens", "portals", "regions",
 	"lighthouses", "keys of other groups", "byte strings shared with a portal",
 	"frames of calls", "times of calls", "stale copies", "state of callees", "order of arrivals", "round trips",
-	"contents of call records", "acknowledged call records", "homes", "other unlisted portals",
+	"contents of call records", "acknowledged call records", "homes", "other unlisted portals", "delivery secrets",
 }
 
 func (c Category) String() string { return categoryNames[c] }

@@ -104,7 +104,7 @@ func (c *callCheck) searchPushTokens(ctx context.Context, d *dump, source Source
 	if len(matches.values) > 0 {
 		finding := d.newFinding(PushTokens, len(matches.values), matches.example)
 		finding.Source = source
-		c.pushFindings = append(c.pushFindings, finding)
+		c.secretFindings = append(c.secretFindings, finding)
 	}
 	return err
 }
