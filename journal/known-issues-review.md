@@ -217,3 +217,37 @@ The explorer's exemption matches the stated assumption. It covers every router d
 | `displaced-ring` exempts a first login, and `lost-call` a push that was requested before the attempt began. | Accepted. That device has registered last, and such a push proves no record. |
 | Acknowledgments wait up to 15 s after a leader's failure. | Accepted. None leaves before its fence. |
 | The test of preconnections opens its own pair. | Weaker. The choice has moved to TypeScript, where no test checks it. |
+
+## Two entries that were examined and not fixed
+
+The arguments are a model's, by reading. No second reviewer has tried to refute them.
+
+### Stops of many routers' clocks
+
+The third review proposed that an awake callee which sees its portal's clock stop asks the caller before it rings. That is safe, and it would close little.
+
+| Case | Does the callee see the stop? |
+| --- | --- |
+| All routers stop, and the callee is awake (`TestStopOfAllRoutersDoesNotExtendACallersDeadline`). | Yes. |
+| All routers stop, and the callee sleeps, as nine in ten do. | No. It has no earlier reading of the portal's clock. |
+| Lighthouses and spines stop, or spines and relays (the other two tests). | No. Its portals keep running. |
+
+The first case needs every router of the path on one paused host, and an invite that an access network holds for longer than its lifetime. No existing message can serve as the question. A refresh and a fragment are not bound to anything
+that the callee has sent, so they may be as old as the invite, and a caller takes any other record for a ringback. The fix is therefore a new exchange before the claim, with its own state at both phones and its own traces at a portal.
+
+The other two tests need a router to withhold older links' invites from each link that it cannot compare, for 10 s. After a restart of a whole group that adds 10 s to its outage, which is a common fault, to prevent one late ring after a rare one.
+
+Neither was built. The entry stays an open bug, because both are possible. A deployment that keeps the members of a group on different hosts meets the promises' assumption.
+
+### A revoked member fills a portal through redirects
+
+A spine cannot tell a revoked member's uplink handle from any other, so a fix can only bound what one handle obtains.
+
+| Option | What a former member can still hold |
+| --- | --- |
+| A spine limits the grants for each handle. | Any number of attachments, more slowly. An attachment stays registered for as long as its keepalives continue. |
+| A relay accepts two delivery IDs for each handle, by a pseudonym in the grant. | Two more for each handle whenever those entries expire, every 10 to 20 minutes. |
+| The registration commits to its two delivery IDs, and the relay checks the successor's. | Two at every portal of the region for each handle. It adds 8 bytes to each registration, and changes the key of every frame. |
+
+A member may register 8 times a second, and each registration gives a handle and two registered attachments. In 18 hours that fills a portal without any redirect, and a revocation evicts none of them. So each option only makes the attack
+slower to prepare. Replacing the spine groups' keys voids all handles at once. The entry stays a limit.
