@@ -14,6 +14,9 @@ import (
 // maxClosedPortalCount is the number of portals that a phone skips before it waits for one.
 const maxClosedPortalCount = 3
 
+// maxQuickHandshakeCount leaves one login in 37 to timing.HandshakeSchedule if 30% of the portals have failed.
+const maxQuickHandshakeCount = 3
+
 // startHandshake abandons any earlier handshake, because a portal answers each ID only once.
 func (v *portalConnections) startHandshake(now clock.Time, index int) {
 	if v.repeatInitiation(now, index) {
@@ -105,7 +108,18 @@ func (v *portalConnections) getHandshakeTimeout(a *attachment) time.Duration {
 	if v.phone.registration.expectsCalls() {
 		schedule = timing.RoamHandshakeSchedule
 	}
+	if v.isLoginAwaitingSecondPortal(a) {
+		return max(timing.WakeHandshakeTimeout, v.estimate.getRepairTimeout())
+	}
 	return max(v.phone.host.drawInterval(schedule, a.unansweredCount), v.estimate.getRepairTimeout())
+}
+
+// isLoginAwaitingSecondPortal reports whether the other handshake of a login has measured the round trip that a needs, and no portal has
+// deferred one. A phone that was off knows no lost portal, and the schedule's timeout would add a second for each that it draws.
+func (v *portalConnections) isLoginAwaitingSecondPortal(a *attachment) bool {
+	g := &v.phone.registration
+	return g.state == StateLoggingIn && g.request == nil && g.login.deferralEnd == 0 && v.getEstablished() != 0 && !a.isEstablished &&
+		a.unansweredCount <= maxQuickHandshakeCount && !v.estimate.isThin() && !v.usesWebSocket()
 }
 
 // portalRank orders the candidates for an attachment, the best last.
@@ -229,6 +243,8 @@ func (v *portalConnections) establishAttachment(now clock.Time, index int, sessi
 	// The other handshake of a login now has a higher priority, and need not wait for its turn.
 	if other := &v.attachments[1-index]; v.phone.registration.state == StateLoggingIn && other.isCookiePending {
 		other.timer = now
+	} else if other.initiator != nil && v.isLoginAwaitingSecondPortal(other) {
+		other.timer = min(other.timer, other.sendTime.Add(v.getHandshakeTimeout(other)))
 	}
 
 	if !v.attachments[1-index].isEstablished {
