@@ -36,6 +36,10 @@ func (l *Lighthouse) deliverForward(now clock.Time, forward *signaling.Forward, 
 	if l.passToLeader(signaling.KindReferForward, &handlePlaintext{}, forward, source) {
 		return
 	}
+	if forward.IsShortRefresh() {
+		l.handleShortRefresh(now, forward, source)
+		return
+	}
 	if forward.Kind.IsAddressedByIdentity() {
 		l.openInvite(now, forward, source)
 		return
@@ -86,7 +90,7 @@ func (l *Lighthouse) deliverByTenure(now clock.Time, forward *signaling.Forward,
 }
 
 func (l *Lighthouse) deliverToBinding(now clock.Time, id *identity.ID, binding *registry.Binding, forward *signaling.Forward, source forwardSource) {
-	delivery := signaling.Delivery{Kind: forward.Kind, Version: binding.Version, Tenure: binding.Tenure, Body: forward.Body, Refusal: forward.Refusal}
+	delivery := signaling.Delivery{Kind: forward.Kind, Version: binding.Version, Tenure: binding.Tenure, Body: forward.Body, Refusal: forward.Refusal, Attempt: forward.Attempt}
 	framing := downlink.Framing{Flags: forward.Flags, Deadline: source.deadline}
 	if forward.HasFrom() {
 		delivery.From = l.sealPeerHandle(forward, source.group)
@@ -195,15 +199,26 @@ func (l *Lighthouse) deliverInvite(now clock.Time, forward *signaling.Forward, c
 	if isNews {
 		l.sendCopies(forward, callee, source)
 	}
-	if reply != 0 {
-		l.answerForward(now, forward, source.group, reply)
+	if reply == 0 {
+		return
 	}
+	answer := newRefusalForward(newReceipt(forward, source.group), reply)
+	// After a referral, the caller addresses a group that does not keep the attempt.
+	if reply == wire.ReasonForwarded && hasOpenedBox(forward, source) && !forward.IsFinal {
+		answer.Attempt = l.keyring.NewAttempt(l.Random)
+	}
+	l.sendForward(now, &answer, source.group, now.Add(l.getForwardLifetime(source.group)))
+}
+
+// hasOpenedBox reports whether this group has found the callee of forward by its box.
+func hasOpenedBox(forward *signaling.Forward, source forwardSource) bool {
+	return source.referralCount == 0 && forward.Callee != signaling.Box{}
 }
 
 func (l *Lighthouse) newTransmission(forward *signaling.Forward, callee *signaling.Locator, source forwardSource) attempt.Transmission {
 	return attempt.Transmission{
 		Callee: *callee, Forward: forward, From: l.sealPeerHandle(forward, source.group),
-		Deadline: source.deadline, ConfirmationTime: l.Network.GetConfirmationTime(), IsBoxOpened: source.referralCount == 0,
+		Deadline: source.deadline, ConfirmationTime: l.Network.GetConfirmationTime(), IsBoxOpened: hasOpenedBox(forward, source),
 	}
 }
 
@@ -216,12 +231,18 @@ func newReceipt(forward *signaling.Forward, senderGroup topology.GroupID) calls.
 	return calls.Receipt{Group: senderGroup, To: forward.From, Tag: forward.Tag, Flags: forward.Flags.GetReplyFlags(forward.Kind.GetClass())}
 }
 
-// answerForward answers forward along its reply handle.
+// answerForward answers forward along its reply handle, if it has one.
 func (l *Lighthouse) answerForward(now clock.Time, forward *signaling.Forward, senderGroup topology.GroupID, reason wire.Reason) {
-	l.sendReceipt(now, newReceipt(forward, senderGroup), reason)
+	if !forward.IsOneWay() && !forward.IsShortRefresh() {
+		l.sendReceipt(now, newReceipt(forward, senderGroup), reason)
+	}
+}
+
+func newRefusalForward(receipt calls.Receipt, reason wire.Reason) signaling.Forward {
+	return signaling.Forward{Kind: signaling.KindRefusal, Flags: receipt.Flags, To: receipt.To, Refusal: wire.Refusal{Reason: reason, Tag: receipt.Tag}}
 }
 
 func (l *Lighthouse) sendReceipt(now clock.Time, receipt calls.Receipt, reason wire.Reason) {
-	refusal := signaling.Forward{Kind: signaling.KindRefusal, Flags: receipt.Flags, To: receipt.To, Refusal: wire.Refusal{Reason: reason, Tag: receipt.Tag}}
+	refusal := newRefusalForward(receipt, reason)
 	l.sendForward(now, &refusal, receipt.Group, now.Add(l.getForwardLifetime(receipt.Group)))
 }

@@ -73,6 +73,7 @@ type Lighthouse struct {
 
 // buffers holds what a lighthouse copies from a frame. Advance erases it.
 type buffers struct {
+	sender            handle.Sender
 	handleContents    [handle.PeerSize]byte
 	opened, plaintext [wire.MaxPayloadSize]byte
 	output            [wire.MaxFrameSize]byte
@@ -169,7 +170,7 @@ func (l *Lighthouse) handleEnvelope(now clock.Time, origin requestContext, spine
 	var up wire.Up
 	var envelope signaling.Envelope
 	if !up.Parse(origin.payload, topology.Spine) || !envelope.Parse(up.Payload) || up.OmitsRoute && origin.class == wire.ClassRegister ||
-		(envelope.Kind == signaling.EnvelopeCall) == (origin.class == wire.ClassRegister) {
+		envelope.Kind.HasSubmission() == (origin.class == wire.ClassRegister) {
 		l.Metrics.CountDrop("malformed_frame")
 		return
 	}
@@ -180,6 +181,12 @@ func (l *Lighthouse) handleEnvelope(now clock.Time, origin requestContext, spine
 	switch envelope.Kind {
 	case signaling.EnvelopeCall:
 		l.handleSubmission(now, &origin, &envelope)
+	case signaling.EnvelopeAbbreviatedCall:
+		if l.completeSenderHandle(&envelope.Sender) {
+			l.handleSubmission(now, &origin, &envelope)
+		} else {
+			l.Metrics.CountDrop("outdated_sender_handle")
+		}
 	case signaling.EnvelopeEnrollment:
 		l.handleEnrollment(now, &origin, &envelope)
 	case signaling.EnvelopeRefresh:

@@ -100,7 +100,7 @@ func (l *Lighthouse) forwardInvite(now clock.Time, origin *requestContext, sende
 	}
 	forward := signaling.Forward{
 		Kind: submission.Kind, Flags: origin.flags, Age: submission.Age, IsLifetimeExtended: submission.IsLifetimeExtended,
-		Callee: submission.Callee, CallID: submission.CallID, Tag: submission.Tag, From: l.sealReplyHandle(sender), Body: submission.Body,
+		Callee: submission.Callee, Attempt: submission.Attempt, CallID: submission.CallID, Tag: submission.Tag, From: l.sealReplyHandle(sender), Body: submission.Body,
 		IsFinal: submission.IsFinal, IsProvisional: submission.IsProvisional,
 	}
 	forward.IsLowPriority = submission.IsFinal || !l.callers.recordFrame(now, priorityAttempt{getQuotaKey(sender.locator.Prefix[:]), submission.GetCallID()}, submission.Age)

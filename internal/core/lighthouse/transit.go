@@ -51,7 +51,9 @@ func (l *Lighthouse) getMaxLifetime(sender *topology.Router) time.Duration {
 
 // handleRegionalForward serves a forward of a regional group at any member.
 func (l *Lighthouse) handleRegionalForward(now clock.Time, forward *signaling.Forward, source forwardSource) {
-	if !forward.Kind.IsAddressedByIdentity() {
+	if forward.IsShortRefresh() {
+		l.transitShortRefresh(now, forward, source)
+	} else if !forward.Kind.IsAddressedByIdentity() {
 		if !l.transitByHandle(now, forward, source) {
 			l.rejectReplyHandle(now, forward, source)
 		}
@@ -83,6 +85,9 @@ func (l *Lighthouse) transitByHandle(now clock.Time, forward *signaling.Forward,
 	}
 	next := *forward
 	next.To = original
+	if next.Attempt != (handle.Attempt{}) {
+		next.Attempt = l.keyring.WrapAttempt(source.group, &forward.Attempt)
+	}
 	l.sendTransit(now, &next, group, source)
 	return true
 }

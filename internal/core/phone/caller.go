@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/handle"
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/timing"
@@ -223,12 +224,16 @@ func (c *call) sendByIdentity(now clock.Time, via path, b *body) {
 		via.priority = c.getInvitePriority()
 	}
 	via.isLongLived = invite.isLongLived || b != nil && b.fragment.index > 0
+	isPreviousAnswered := invite.unansweredCount == 0
 	if !c.routeInvite(now) {
 		c.phone.requestMissingRoute(now)
 		return
 	}
 	submission := invite.newRefresh(now, via, c.id)
-	submission.Tag = c.lighthouseTag
+	if b != nil || !isPreviousAnswered {
+		invite.attempt = handle.Attempt{} // Only the box lets a leader that lacks the attempt ask for it.
+	}
+	submission.Tag, submission.Attempt = c.lighthouseTag, invite.attempt
 	if b != nil {
 		submission.Kind, submission.Body = signaling.KindInvite, signaling.PadBody(b.append(c.phone.host.outbound[1][:0]))
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/handle"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/wire"
@@ -109,6 +110,9 @@ func (p *Phone) handleLighthouseRefusal(now clock.Time, isPending bool, delivery
 			switch {
 			case c.lighthouseTag != refusal.Tag:
 			case !delivery.HasFrom():
+				if c.invite != nil && delivery.Attempt != (handle.Attempt{}) {
+					c.invite.attempt = delivery.Attempt
+				}
 				p.handleCallRefusal(now, c, refusal.Reason)
 			case c.needsHandleRenewal():
 				c.peerHandle = delivery.From

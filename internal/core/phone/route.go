@@ -48,6 +48,9 @@ func (g *registration) sendSubmission(now clock.Time, via path, submission *sign
 	host, buffers, class := g.phone.host, &g.phone.host.outbound, submission.Kind.GetClass()
 	plaintext := host.observeLayer(submission.Append(buffers[0][:0]))
 	envelope := signaling.Envelope{Kind: signaling.EnvelopeCall, Sender: g.binding.sender}
+	if frame := (wire.Up{Flags: via.flags, Priority: via.priority}); frame.MayOmitRoute(class) {
+		envelope.Kind = signaling.EnvelopeAbbreviatedCall // Its reply already depends on the binding.
+	}
 	uplink := wire.SpineUplink{Payload: g.binding.lighthouseKey.Seal(envelope.Append(buffers[1][:0]), crypt.Uplink, plaintext)}
 	plaintext = host.observeLayer(uplink.Append(buffers[0][:0], class))
 	spineEnvelope := wire.SpineEnvelope{Uplink: g.binding.uplink}

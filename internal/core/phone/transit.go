@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/vanterra/mist/internal/protocol/clock"
+	"github.com/vanterra/mist/internal/protocol/handle"
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/timing"
@@ -22,6 +23,8 @@ type peerRoute struct {
 	// box names the peer to the group with destinationKey. It goes to the one with groupKey, which differs for a transit.
 	box                      signaling.Box
 	groupKey, destinationKey topology.GroupKey
+	// attempt is from a receipt since the last transmission of box, or zero.
+	attempt handle.Attempt
 }
 
 // updateRoute seals r again unless it fits the directory. It reports false, and leaves r unchanged, if that lacks a valid key.
@@ -64,7 +67,7 @@ func (p *Phone) sealRoute(r *peerRoute, peer *Caller, first topology.GroupKey) b
 	destination := getLighthouseKey(p.directory, peer.GetAddress())
 	box, err := signaling.SealTransitBox(first, destination, peer.ID, p.host.config.Random)
 	if err == nil {
-		*r = peerRoute{box, first, destination}
+		*r = peerRoute{box: box, groupKey: first, destinationKey: destination}
 	}
 	return err == nil
 }

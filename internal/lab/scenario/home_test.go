@@ -14,6 +14,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
+	"github.com/vanterra/mist/internal/protocol/wire"
 )
 
 // The regions of startHomes. The first two have a home.
@@ -238,7 +239,7 @@ func TestGlobalLighthouseSeesAnOrdinaryCall(t *testing.T) {
 	network.SetUplinkDelay(homeRegion, 120*time.Millisecond)
 	network.Run(10 * time.Second)
 	target := globalOutside.register(network, "target")
-	observeCalls := func(kind member) (frames []string) {
+	observeCalls := func(kind member, peerDelay, targetDelay time.Duration) (frames, retransmissions []string) {
 		peer := kind.register(network, "peer")
 		if peer.Identity.Group == target.Identity.Group {
 			peer = kind.register(network, "peer")
@@ -246,24 +247,36 @@ func TestGlobalLighthouseSeesAnOrdinaryCall(t *testing.T) {
 		network.Run(timing.CallerWindow)
 		rule := network.Copy(simnet.AtHop(simnet.LighthouseToLighthouse), simnet.IsSignaling)
 		defer rule.Remove()
+		defer network.Delay(peerDelay, simnet.To(peer), simnet.IsSignaling).Remove()
+		defer network.Delay(targetDelay, simnet.To(target), simnet.IsSignaling).Remove()
 		requireHangup(t, network, network.Connect(peer, target), phone.SideCaller)
 		requireHangup(t, network, network.Connect(target, peer), phone.SideCaller)
 		for _, message := range rule.Messages {
 			if isInbound := message.To.Group == target.Identity.Group; isInbound != (message.From.Group == target.Identity.Group) {
 				require.False(t, message.From.Home.IsRegional() || message.To.Home.IsRegional(), "%s", message)
-				require.InDelta(t, timing.ForwardLifetime, message.Deadline-message.Time, float64(3*time.Millisecond), "%s", message)
-				if kind := signaling.Kind(message.Data[0]); kind != signaling.KindInviteRefresh {
-					frames = append(frames, fmt.Sprint(isInbound, kind, len(message.Data)))
+				if peerDelay+targetDelay == 0 {
+					require.InDelta(t, timing.ForwardLifetime, message.Deadline-message.Time, float64(3*time.Millisecond), "%s", message)
+				}
+				frame := fmt.Sprint(isInbound, signaling.Kind(message.Data[0]), len(message.Data))
+				if wire.Flags(message.Data[1]).Has(wire.FlagRetransmission) {
+					retransmissions = append(retransmissions, frame)
+				} else {
+					frames = append(frames, frame)
 				}
 			}
 		}
 		slices.Sort(frames)
-		return slices.Compact(frames) // A long path adds retransmissions and refreshes.
+		return slices.Compact(frames), retransmissions
 	}
-	expected := observeCalls(globalInside)
+	expected, _ := observeCalls(globalInside, 0, 0)
 	require.NotEmpty(t, expected)
+	// A long path adds retransmissions, whatever the home.
+	_, slowPeerRetransmissions := observeCalls(globalInside, 800*time.Millisecond, 0)
+	_, slowTargetRetransmissions := observeCalls(globalInside, 0, 800*time.Millisecond)
 	for _, kind := range []member{atHome, abroad, atOtherHome} {
-		require.Equal(t, expected, observeCalls(kind), "%s", kind)
+		frames, retransmissions := observeCalls(kind, 0, 0)
+		require.Equal(t, expected, frames, "%s", kind)
+		require.Subset(t, slices.Concat(slowPeerRetransmissions, slowTargetRetransmissions), retransmissions, "%s", kind)
 	}
 }
 

@@ -65,6 +65,11 @@ func (k *GroupKey) Open(destination []byte, purpose uint8, sealed []byte) ([]byt
 	return verifyIV(opened, len(destination), k.computeIV(purpose, opened[len(destination):]), sealed)
 }
 
+// ApplyKeystream encrypts or decrypts in place what follows the IV of sealed. It authenticates nothing.
+func (k *GroupKey) ApplyKeystream(sealed []byte) {
+	k.appendCounterMode(sealed[:SIVOverhead], nonce(sealed), sealed[SIVOverhead:])
+}
+
 func (k *GroupKey) computeIV(purpose uint8, plaintext []byte) nonce {
 	mac := k.computeMAC(&block{purpose}, plaintext)
 	return nonce(mac[:])

@@ -41,9 +41,11 @@ const (
 	SpineSize  = Overhead + 2 + RelaySize + crypt.LayerKeySize
 	UplinkSize = Overhead + 2 + crypt.LayerKeySize
 	SenderSize = Overhead + LocatorSize + 8 + crypt.LayerKeySize
-	ResumeSize = Overhead + 32 + 8 + crypt.LayerKeySize
-	ReplySize  = SealedReplySize + replySpareSize
-	PeerSize   = Overhead + 2 + ReplySize
+	// AbbreviatedSenderSize is the length of the start of a Sender, up to its locator. The binding has the rest.
+	AbbreviatedSenderSize = Overhead + LocatorSize
+	ResumeSize            = Overhead + 32 + 8 + crypt.LayerKeySize
+	ReplySize             = SealedReplySize + replySpareSize
+	PeerSize              = Overhead + 2 + ReplySize
 )
 
 type (

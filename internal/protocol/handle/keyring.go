@@ -149,6 +149,20 @@ func (k *Keyring) Open(destination []byte, kind Kind, handle []byte) ([]byte, bo
 	return k.keys[index].handleKeys[handle[1]].Open(destination, uint8(kind), handle[headerSize:])
 }
 
+// Complete restores a handle of which only the start is known. fill gets the decrypted contents, and writes their remainder. Only Open
+// shows whether both parts are authentic. Complete fails for a retired generation.
+func (k *Keyring) Complete(handle []byte, fill func(contents []byte)) bool {
+	index := k.findGeneration(GetGeneration(handle))
+	if index < 0 {
+		return false
+	}
+	key := &k.keys[index].handleKeys[handle[1]]
+	key.ApplyKeystream(handle[headerSize:])
+	fill(handle[Overhead:])
+	key.ApplyKeystream(handle[headerSize:])
+	return true
+}
+
 // ListHeaders returns the leading bytes of the handles that the keyring opens, up to the epoch after the one that seals.
 func (k *Keyring) ListHeaders() (headers [][]byte) {
 	for index := range k.keys {

@@ -38,3 +38,32 @@ func (k *Keyring) UnwrapReply(wrapped *Reply) (group topology.GroupID, original 
 	copy(original[SealedReplySize:], wrapped[headerSize:])
 	return topology.GroupID(binary.BigEndian.Uint16(route[:])), original, true
 }
+
+// Attempt leads a caller's refreshes to the callee's lighthouse group, which finds the attempt by its call ID. That group
+// issues its header and random bytes. A transit group wraps those like the start of a Reply, and so keeps no state.
+type Attempt [wrappedCiphertextOffset]byte
+
+// NewAttempt returns a handle that looks like a result of WrapAttempt to all but this group.
+func (k *Keyring) NewAttempt(random *crypt.Random) (issued Attempt) {
+	keys := &k.keys[k.activeIndex]
+	issued[0], issued[1] = keys.generation, byte(k.getSealingEpoch(keys))
+	random.Fill(issued[headerSize:])
+	return issued
+}
+
+// WrapAttempt returns the handle that leads through this group to group, which has issued original.
+func (k *Keyring) WrapAttempt(group topology.GroupID, original *Attempt) Attempt {
+	var padded Reply
+	copy(padded[:], original[:])
+	padded = k.WrapReply(group, &padded)
+	return Attempt(padded[:])
+}
+
+// UnwrapAttempt is UnwrapReply for a result of WrapAttempt.
+func (k *Keyring) UnwrapAttempt(wrapped *Attempt) (group topology.GroupID, original Attempt, ok bool) {
+	var padded Reply
+	copy(padded[:], wrapped[:])
+	group, padded, ok = k.UnwrapReply(&padded)
+	copy(padded[Overhead:], padded[SealedReplySize:])
+	return group, Attempt(padded[:]), ok
+}

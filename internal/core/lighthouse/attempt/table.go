@@ -42,9 +42,11 @@ type Table[State any] struct {
 	byKey    erasable.Map[Key, *Attempt[State]]
 	byCallee erasable.Map[[handle.PrefixSize]byte, *calleeLists]
 	// byBox lets the fragments and refreshes of an attempt share one public-key operation.
-	byBox  erasable.Map[signaling.Box, *Attempt[State]]
-	timers timer.Queue[*Attempt[State]]
-	size   int
+	byBox erasable.Map[signaling.Box, *Attempt[State]]
+	// byCallID serves the short refreshes. It holds the earliest attempt with each ID, so that a later one cannot displace it.
+	byCallID erasable.Map[signaling.CallID, *Attempt[State]]
+	timers   timer.Queue[*Attempt[State]]
+	size     int
 }
 
 // Get returns the attempt with key, or nil.
@@ -57,6 +59,15 @@ func (t *Table[State]) FindCallee(box *signaling.Box) (signaling.Locator, bool) 
 		return signaling.Locator{}, false
 	}
 	return signaling.Locator{Prefix: attempt.Callee, Slot: attempt.slot}, true
+}
+
+// FindParties returns the callee of the attempt with id, and its handle for the caller. It finds no provisional attempt.
+func (t *Table[State]) FindParties(id signaling.CallID) (callee signaling.Locator, from handle.Peer, found bool) {
+	attempt := t.byCallID.Get(id)
+	if !attempt.IsConfirmed() {
+		return callee, from, false
+	}
+	return signaling.Locator{Prefix: attempt.Callee, Slot: attempt.slot}, attempt.From, true
 }
 
 // HasRoom reports whether the table takes a further attempt. Those that it has may grow to MaxFragments.
@@ -110,6 +121,9 @@ func (t *Table[State]) insert(key Key, transmission *Transmission) *Attempt[Stat
 	}
 	attempt.element = lists.getList(attempt.IsLowPriority).PushFront(attempt)
 	t.byKey.Set(key, attempt)
+	if t.byCallID.Get(key.CallID) == nil {
+		t.byCallID.Set(key.CallID, attempt)
+	}
 	t.size += attemptOverhead
 	return attempt
 }
@@ -175,6 +189,9 @@ func (t *Table[State]) remove(attempt *Attempt[State]) {
 	}
 	t.unindexBox(attempt)
 	t.byKey.Delete(attempt.Key)
+	if t.byCallID.Get(attempt.CallID) == attempt {
+		t.byCallID.Delete(attempt.CallID)
+	}
 	t.eraseFragments(attempt.fragments[:])
 	t.setQuery(attempt, nil)
 	t.size -= attemptOverhead

@@ -112,6 +112,11 @@ func (l *Leader) FindCallee(box *signaling.Box) (signaling.Locator, bool) {
 	return l.attempts.FindCallee(box)
 }
 
+// FindParties returns the callee of a confirmed attempt, and its handle for the caller.
+func (l *Leader) FindParties(id signaling.CallID) (callee signaling.Locator, from handle.Peer, found bool) {
+	return l.attempts.FindParties(id)
+}
+
 // HasAttempts reports whether id has recently been called.
 func (l *Leader) HasAttempts(id *identity.ID) bool { return l.attempts.HasCallee(getPrefix(id)) }
 

@@ -15,7 +15,7 @@ type Delivery struct {
 	Kind Kind
 
 	// Version and Tenure are those of the binding by which the message was routed. With
-	// wire.ReasonSuperseded they are those of the binding that superseded the phone.
+	// wire.ReasonSuperseded they are those of the binding that superseded the phone. A receipt has neither.
 	Version, Tenure uint64 // KindInvite, KindInviteRefresh, KindRefusal, KindGrant, KindInboxResponse; Version also KindSuspension
 
 	// Age is an upper bound on the attempt's age at the caller's latest transmission. It serves only the attempt's timeout.
@@ -42,6 +42,8 @@ type Delivery struct {
 	Cursor, UnixMinute uint32 // KindInboxResponse
 	IsEndRecord        bool   // KindInboxResponse
 
+	// Attempt is zero, or a handle for the next refreshes of the invite that has drawn wire.ReasonForwarded.
+	Attempt handle.Attempt    // KindRefusal
 	Refusal wire.Refusal      // KindRefusal
 	Reply   RegistrationReply // KindRegistration
 	Token   push.TokenStatus  // KindSuspension
@@ -73,9 +75,7 @@ func (d *Delivery) transcode(c *codec.Codec) {
 		transcodeOptionalHandle(c, d.From[:])
 		TranscodeBody(c, &d.Body)
 	case KindRefusal:
-		d.transcodeBinding(c)
-		d.Refusal.Transcode(c)
-		transcodeOptionalHandle(c, d.From[:])
+		d.transcodeRefusal(c)
 	case KindRegistration:
 		d.Reply.transcode(c)
 	case KindSuspension:
@@ -97,6 +97,19 @@ func (d *Delivery) transcode(c *codec.Codec) {
 func (d *Delivery) transcodeBinding(c *codec.Codec) {
 	codec.Uint64(c, &d.Version)
 	codec.Uint64(c, &d.Tenure)
+}
+
+// transcodeRefusal keeps a receipt within wire.CallReplySize.
+func (d *Delivery) transcodeRefusal(c *codec.Codec) {
+	codec.Uint8(c, &d.Refusal.Reason)
+	codec.Uint32(c, &d.Refusal.Tag)
+	if d.Refusal.Reason == wire.ReasonForwarded {
+		c.Array(d.Attempt[:])
+		return
+	}
+	c.Milliseconds(&d.Refusal.RetryAfter)
+	d.transcodeBinding(c)
+	transcodeOptionalHandle(c, d.From[:])
 }
 
 func (d *Delivery) transcodeInboxResponse(c *codec.Codec) {

@@ -28,7 +28,13 @@ const (
 	EnvelopeRefresh
 	// EnvelopeEnrollment carries a signed enrollment.Request. It has the fields of EnvelopeFull.
 	EnvelopeEnrollment
+	// EnvelopeAbbreviatedCall is EnvelopeCall with only the first handle.AbbreviatedSenderSize bytes of the sender handle. A lighthouse
+	// drops it unless that handle belongs to the current binding.
+	EnvelopeAbbreviatedCall
 )
+
+// HasSubmission reports whether an Envelope of this kind carries a Submission.
+func (k EnvelopeKind) HasSubmission() bool { return k == EnvelopeCall || k == EnvelopeAbbreviatedCall }
 
 // Salt makes each resumed key fresh.
 type Salt [16]byte
@@ -41,7 +47,7 @@ type Envelope struct {
 	Encapsulation crypt.Encapsulation // EnvelopeFull
 	Resume        handle.Resume       // EnvelopeResume, EnvelopeRefresh
 	Salt          Salt                // EnvelopeResume
-	Sender        handle.Sender       // EnvelopeCall
+	Sender        handle.Sender       // EnvelopeCall, EnvelopeAbbreviatedCall
 
 	Sealed []byte
 }
@@ -59,6 +65,8 @@ func (e *Envelope) transcode(c *codec.Codec) {
 		c.Array(e.Resume[:])
 	case EnvelopeCall:
 		c.Array(e.Sender[:])
+	case EnvelopeAbbreviatedCall:
+		c.Array(e.Sender[:handle.AbbreviatedSenderSize])
 	default:
 		c.Require(false)
 	}

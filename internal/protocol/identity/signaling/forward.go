@@ -20,6 +20,8 @@ type Forward struct {
 	IsLowPriority bool   // KindInvite, KindInviteRefresh
 	Callee        Box    // KindInvite, KindInviteRefresh
 	CallID        CallID // KindInviteRefresh
+	// Attempt, unless it is zero, replaces the Callee and From of a KindInviteRefresh. A KindRefusal with wire.ReasonForwarded may issue one.
+	Attempt handle.Attempt
 
 	To                         handle.Reply // KindInCall, KindRefusal
 	OmitsFrom, RequestsRenewal bool         // KindInCall
@@ -37,6 +39,17 @@ func (f *Forward) HasFrom() bool {
 	return !f.OmitsFrom && (f.Kind != KindRefusal || f.From != handle.Reply{})
 }
 
+// IsShortRefresh reports whether f is a KindInviteRefresh that has an Attempt.
+func (f *Forward) IsShortRefresh() bool {
+	return f.Kind == KindInviteRefresh && f.Attempt != handle.Attempt{}
+}
+
+// IsOneWay reports whether f has no Tag and From, and gets no refusal. It is the first transmission of an in-call message whose
+// recipient needs no handle, and a retransmission draws any refusal.
+func (f *Forward) IsOneWay() bool {
+	return f.Kind == KindInCall && f.OmitsFrom && !f.RequestsRenewal && !f.IsFinal && !f.Flags.Has(wire.FlagRetransmission)
+}
+
 // GetCallID returns the attempt of a parsed KindInvite or KindInviteRefresh.
 func (f *Forward) GetCallID() CallID {
 	if f.Kind == KindInvite {
@@ -52,21 +65,31 @@ func (f *Forward) transcode(c *codec.Codec) {
 	switch f.Kind {
 	case KindInvite, KindInviteRefresh:
 		c.Milliseconds(&f.Age)
-		c.Bits(&f.IsLifetimeExtended, &f.IsLowPriority, &f.IsFinal, &f.IsProvisional)
-		c.Array(f.Callee[:])
+		isShort := f.IsShortRefresh()
+		c.Bits(&f.IsLifetimeExtended, &f.IsLowPriority, &f.IsFinal, &f.IsProvisional, &isShort)
+		transcodeCallee(c, isShort, &f.Callee, &f.Attempt)
+		c.Require(!isShort || f.Kind == KindInviteRefresh && !f.IsProvisional)
 	case KindInCall:
 		c.Array(f.To[:])
 		c.Bits(&f.OmitsFrom, &f.RequestsRenewal, &f.IsFinal)
 	case KindRefusal:
 		c.Array(f.To[:])
 		f.Refusal.Transcode(c)
-		transcodeOptionalHandle(c, f.From[:])
+		if f.Refusal.Reason == wire.ReasonForwarded {
+			transcodeOptionalHandle(c, f.Attempt[:])
+		} else {
+			transcodeOptionalHandle(c, f.From[:])
+		}
 		return
 	default:
 		c.Require(false)
 	}
-	codec.Uint32(c, &f.Tag)
-	c.Array(f.From[:])
+	if !f.IsOneWay() {
+		codec.Uint32(c, &f.Tag)
+	}
+	if !f.IsOneWay() && !f.IsShortRefresh() {
+		c.Array(f.From[:])
+	}
 	if f.Kind == KindInviteRefresh {
 		c.Array(f.CallID[:])
 		c.Require(!f.IsFinal)

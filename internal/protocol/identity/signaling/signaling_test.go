@@ -34,23 +34,28 @@ type message interface {
 var sampleCallID = CallID(codectest.Repeat(0xcc, len(CallID{})))
 
 var sampleMessages = map[string]message{
-	"invite":                  &sampleSubmission,
-	"refresh":                 &Submission{Kind: KindInviteRefresh, Tag: 5, Age: time.Second, IsLifetimeExtended: true, CalleeGroup: 6, Callee: Box{1}, CallID: sampleCallID},
-	"final message":           &Submission{Kind: KindInCall, To: handle.Peer{1}, AcknowledgesRecord: true, IsFinal: true, Body: PadBody(nil)},
-	"claim":                   &Submission{Kind: KindClaim, CallID: sampleCallID, Nonce: 7, Body: PadBody(nil)},
-	"claim without a body":    &Submission{Kind: KindClaim, Tag: 5, CallID: sampleCallID, Nonce: 7, To: handle.Peer(codectest.Repeat(0xdd, handle.PeerSize)), Body: []byte{}},
-	"rejection":               &Submission{Kind: KindRejection, CallID: sampleCallID, To: handle.Peer{1}, Body: PadBody(nil)},
-	"inbox request":           &Submission{Kind: KindInboxRequest, Tag: 5, Nonce: 7, Fetches: true, Cursor: 2, AcknowledgedDropCount: 3, Acknowledged: []CallID{sampleCallID}},
-	"release":                 &Submission{Kind: KindInboxRequest, Released: make([]CallID, MaxListedCalls)},
-	"suspension":              &Submission{Kind: KindSuspension, Version: 9, Acknowledged: []CallID{{1}, {2}}},
-	"forwarded invite":        &Forward{Kind: KindInvite, IsLowPriority: true, Body: PadBody(nil)},
-	"forwarded refresh":       &Forward{Kind: KindInviteRefresh, IsLifetimeExtended: true, CallID: sampleCallID},
-	"forwarded final message": &Forward{Kind: KindInCall, RequestsRenewal: true, IsFinal: true, Body: PadBody(nil)},
-	"forwarded renewal":       &Forward{Kind: KindRefusal, From: handle.Reply{1}},
-	"refusal":                 &sampleDelivery,
-	"claimed invite":          &Delivery{Kind: KindInvite, State: RecordClaimed, Nonce: 7, From: handle.Peer{1}, Body: PadBody(nil)},
-	"in-call message":         &Delivery{Kind: KindInCall, From: handle.Peer{1}, Body: PadBody(nil)},
-	"grant":                   &Delivery{Kind: KindGrant, Version: 9, Tenure: 8, CallID: sampleCallID, State: RecordClaimed, Nonce: 7},
+	"invite":                    &sampleSubmission,
+	"refresh":                   &Submission{Kind: KindInviteRefresh, Tag: 5, Age: time.Second, IsLifetimeExtended: true, CalleeGroup: 6, Callee: Box{1}, CallID: sampleCallID},
+	"final message":             &Submission{Kind: KindInCall, To: handle.Peer{1}, AcknowledgesRecord: true, IsFinal: true, Body: PadBody(nil)},
+	"claim":                     &Submission{Kind: KindClaim, CallID: sampleCallID, Nonce: 7, Body: PadBody(nil)},
+	"claim without a body":      &Submission{Kind: KindClaim, Tag: 5, CallID: sampleCallID, Nonce: 7, To: handle.Peer(codectest.Repeat(0xdd, handle.PeerSize)), Body: []byte{}},
+	"rejection":                 &Submission{Kind: KindRejection, CallID: sampleCallID, To: handle.Peer{1}, Body: PadBody(nil)},
+	"inbox request":             &Submission{Kind: KindInboxRequest, Tag: 5, Nonce: 7, Fetches: true, Cursor: 2, AcknowledgedDropCount: 3, Acknowledged: []CallID{sampleCallID}},
+	"release":                   &Submission{Kind: KindInboxRequest, Released: make([]CallID, MaxListedCalls)},
+	"suspension":                &Submission{Kind: KindSuspension, Version: 9, Acknowledged: []CallID{{1}, {2}}},
+	"forwarded invite":          &Forward{Kind: KindInvite, IsLowPriority: true, Body: PadBody(nil)},
+	"forwarded refresh":         &Forward{Kind: KindInviteRefresh, IsLifetimeExtended: true, CallID: sampleCallID},
+	"forwarded final message":   &Forward{Kind: KindInCall, RequestsRenewal: true, IsFinal: true, Body: PadBody(nil)},
+	"short refresh":             &Submission{Kind: KindInviteRefresh, Tag: 5, CalleeGroup: 6, Attempt: handle.Attempt{1}, CallID: sampleCallID},
+	"forwarded short refresh":   &Forward{Kind: KindInviteRefresh, Tag: 5, Attempt: handle.Attempt{1}, CallID: sampleCallID},
+	"forwarded one-way message": &Forward{Kind: KindInCall, To: handle.Reply{1}, OmitsFrom: true, Body: PadBody(nil)},
+	"forwarded receipt":         &Forward{Kind: KindRefusal, Refusal: wire.Refusal{Reason: wire.ReasonForwarded}, Attempt: handle.Attempt{1}},
+	"receipt":                   &Delivery{Kind: KindRefusal, Refusal: wire.Refusal{Reason: wire.ReasonForwarded, Tag: 5}, Attempt: handle.Attempt{1}},
+	"forwarded renewal":         &Forward{Kind: KindRefusal, From: handle.Reply{1}},
+	"refusal":                   &sampleDelivery,
+	"claimed invite":            &Delivery{Kind: KindInvite, State: RecordClaimed, Nonce: 7, From: handle.Peer{1}, Body: PadBody(nil)},
+	"in-call message":           &Delivery{Kind: KindInCall, From: handle.Peer{1}, Body: PadBody(nil)},
+	"grant":                     &Delivery{Kind: KindGrant, Version: 9, Tenure: 8, CallID: sampleCallID, State: RecordClaimed, Nonce: 7},
 	"inbox response": &Delivery{
 		Kind: KindInboxResponse, Version: 9, Tenure: 8, Tag: 5, HasMore: true, DroppedCount: 3,
 		CallID: sampleCallID, State: RecordMissed, Cursor: 4, UnixMinute: 30_000_000, Body: PadBody([]byte("mist")),
@@ -190,6 +195,7 @@ func FuzzParse(f *testing.F) {
 	f.Add(sampleRegistration.Append(nil, EnvelopeFull))
 	f.Add((&Refresh{Version: 2, Tenure: 1, Device: 3, Incarnation: 4}).Append(nil))
 	f.Add((&Envelope{Kind: EnvelopeResume}).Append(nil))
+	f.Add((&Envelope{Kind: EnvelopeAbbreviatedCall}).Append(nil))
 	for _, sample := range sampleMessages {
 		f.Add(sample.Append(nil))
 	}

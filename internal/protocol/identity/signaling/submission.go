@@ -25,6 +25,8 @@ type Submission struct {
 	Callee        Box              // KindInvite, KindInviteRefresh
 	CallID        CallID           // KindInviteRefresh, KindClaim, KindRejection, KindInviteRequest
 	Nonce         ClaimNonce       // KindClaim, KindInboxRequest, KindSuspension
+	// Attempt, unless it is zero, is that of a receipt, and replaces Callee. A leader that lacks the attempt then sends no reply.
+	Attempt handle.Attempt // KindInviteRefresh
 
 	To handle.Peer // KindInCall, KindClaim, KindRejection
 	// OmitsFrom is set if the recipient needs no fresh handle for the sender.
@@ -102,9 +104,21 @@ func (s *Submission) transcode(c *codec.Codec) {
 
 func (s *Submission) transcodeAttempt(c *codec.Codec) {
 	c.Milliseconds(&s.Age)
-	c.Bits(&s.IsLifetimeExtended, &s.IsFinal, &s.IsProvisional)
+	isShort := s.Attempt != handle.Attempt{}
+	c.Bits(&s.IsLifetimeExtended, &s.IsFinal, &s.IsProvisional, &isShort)
 	codec.Uint16(c, &s.CalleeGroup)
-	c.Array(s.Callee[:])
+	transcodeCallee(c, isShort, &s.Callee, &s.Attempt)
+	c.Require(!isShort || s.Kind == KindInviteRefresh && !s.IsProvisional)
+}
+
+// transcodeCallee transcodes attempt, which must not be zero, if isShort is set, and otherwise box.
+func transcodeCallee(c *codec.Codec, isShort bool, box *Box, attempt *handle.Attempt) {
+	if isShort {
+		c.Array(attempt[:])
+		c.Require(*attempt != handle.Attempt{})
+	} else {
+		c.Array(box[:])
+	}
 }
 
 // GetCallID returns the attempt of a parsed KindInvite or KindInviteRefresh.
