@@ -14,7 +14,7 @@ const (
 	surgeFactor = 1.5
 	// Below minUsualRate, the standard deviation of an interval's count is as large as a surge.
 	minUsualRate = 10 * minRate
-	// capacityHeadroom times the rate that a path has just carried bounds the first estimate of its capacity.
+	// capacityHeadroom times the usual rate bounds the first estimate of the capacity, unless the path has just carried more.
 	capacityHeadroom = 1.3
 	// idleDelayGrowth is the derivative at which idleDelay may rise. The delay of a load that exceeds the capacity by 1% outruns it.
 	idleDelayGrowth = 0.01
@@ -43,6 +43,8 @@ func smoothRate(average, sample float64, elapsed, timeConstant time.Duration) fl
 // addInterval takes an interval that has lasted for elapsed.
 func (d *detector) addInterval(settings *settings, ended *interval, elapsed time.Duration, isLimiting bool) {
 	admittedRate, delay := ended.admittedCost/elapsed.Seconds(), ended.delaySum/time.Duration(ended.sampleCount)
+	// A backlog and its retransmissions arrive in one burst, whereas a surge continues.
+	isSurge := min(d.recentRate, admittedRate) > surgeFactor*max(d.usualRate, minUsualRate)
 	d.recentRate = smoothRate(d.recentRate, admittedRate, elapsed, recentRateTime)
 	d.usualRate = max(smoothRate(d.usualRate, admittedRate, elapsed, usualRateTime), minUsualRate)
 	d.delay, d.delayGrowth = delay, float64(delay-d.delay)/float64(elapsed)
@@ -57,21 +59,19 @@ func (d *detector) addInterval(settings *settings, ended *interval, elapsed time
 	d.idleDelay = min(d.idleDelay, ended.minDelay, timing.AdmissionTolerance)
 
 	isDraining := d.delayGrowth < 0 && (delay-settings.target).Seconds() < -d.delayGrowth*timing.MaxBacklogDrainTime.Seconds()
-	detectionTime, surgeTolerance := settings.getDetectionLimits()
 	switch {
 	case excess <= 0:
 		d.standingTime = 0
 	case isDraining:
 		d.standingTime = max(d.standingTime-timing.AdmissionInterval, 0)
 	default:
-		d.standingTime = min(d.standingTime+timing.AdmissionInterval, detectionTime)
+		d.standingTime = min(d.standingTime+timing.AdmissionInterval, settings.getDetectionTime())
 	}
-	isSurge := d.recentRate > surgeFactor*d.usualRate && ended.minDelay > settings.target+d.idleDelay+surgeTolerance
-	d.isOverloaded = !isDraining && (isSurge || d.standingTime >= detectionTime)
+	d.isOverloaded = excess > 0 && !isDraining && (isSurge || d.standingTime >= settings.getDetectionTime())
 }
 
-// estimateCapacity takes the admitted rate of the last interval. One queue's delay grows at admittedRate / capacity - 1, and a steeper
-// rise is a stall. A path of several queues hides part of the excess at first, so the rate that it has just carried is the safer bound.
-func (d *detector) estimateCapacity(admittedRate float64) float64 {
-	return min(admittedRate/(1+min(max(d.delayGrowth, 0), 1)), capacityHeadroom*max(d.usualRate, d.carriedRate))
+// estimateCapacity returns the first estimate of an overload. The growth of the delay would be no measure, because a stall or one busy
+// router among several distorts it.
+func (d *detector) estimateCapacity() float64 {
+	return min(d.recentRate, max(capacityHeadroom*d.usualRate, d.carriedRate))
 }

@@ -17,7 +17,7 @@ const (
 	// make the rate oscillate (journal/stalls.md).
 	decreaseGain, increaseGain = 0.0075, 0.015
 	maxCapacityError           = 3
-	// increaseGain doubles once refusals have left the delay below the target for accelerationTime, which shows an estimate that is
+	// increaseGain doubles once the delay has stayed below the target for accelerationTime, after which a refusal shows an estimate that is
 	// far too low. It then grows quadratically, up to maxIncreaseGain.
 	accelerationTime = 2 * time.Second
 	maxIncreaseGain  = 0.15
@@ -26,6 +26,8 @@ const (
 	minRate = float64(time.Second / timing.AdmissionInterval)
 	// minBucketDepth, in calls, keeps the thresholds of heavy and light senders apart at low rates.
 	minBucketDepth = 30
+	// bucketHeadroom times the depth lets the bursts of a load below the rate pass, because a heavy sender leaves three quarters of the depth unused.
+	bucketHeadroom = 2
 	// newCallBurst is the number of new calls that may borrow tokens, beyond the debt of admitted calls.
 	newCallBurst = 8
 	// stormWait is the wait of logins at which the target has risen by timing.MaxStormDelay.
@@ -51,7 +53,7 @@ type Limiter struct {
 	// capacity estimates the rate that holds the delay constant, and rate is the one in force. Both are
 	// in calls per second, and zero while everything is admitted.
 	capacity, rate float64
-	// increaseTime is for how long capacity has risen since the delay last exceeded the target.
+	// increaseTime is the time since the delay last exceeded the target.
 	increaseTime time.Duration
 
 	tokens      float64
@@ -71,12 +73,12 @@ type settings struct {
 	isEager bool
 }
 
-// getDetectionLimits returns for how long an intolerable delay may stand, and by how much that of a surge may exceed the target.
-func (s *settings) getDetectionLimits() (detectionTime, surgeTolerance time.Duration) {
+// getDetectionTime returns for how long an intolerable delay may stand.
+func (s *settings) getDetectionTime() time.Duration {
 	if s.isEager {
-		return timing.EagerDetectionTime, 0
+		return timing.EagerDetectionTime
 	}
-	return timing.OverloadDetectionTime, timing.AdmissionTolerance
+	return timing.OverloadDetectionTime
 }
 
 type decision struct {
@@ -161,7 +163,7 @@ func (l *Limiter) decide(now clock.Time, request Request) bool {
 
 func (l *Limiter) takeTokens(now clock.Time, request Request) bool {
 	depth := max(2*l.capacity*timing.AdmissionInterval.Seconds(), minBucketDepth)
-	l.tokens = min(l.tokens+l.rate*now.Sub(l.refillTime).Seconds(), depth)
+	l.tokens = min(l.tokens+l.rate*now.Sub(l.refillTime).Seconds(), bucketHeadroom*depth)
 	l.refillTime = now
 	switch mayBorrow := l.usage.mayBorrow(request); {
 	case mayBorrow && request.Priority == wire.PriorityAdmittedCall:
@@ -198,11 +200,10 @@ func (l *Limiter) adjustRate(now clock.Time) {
 
 	switch {
 	case !l.IsLimiting():
-		admittedRate := l.interval.admittedCost / elapsed.Seconds()
-		if !l.detector.isOverloaded || admittedRate <= minRate {
+		if !l.detector.isOverloaded || l.interval.admittedCost <= minRate*elapsed.Seconds() {
 			return
 		}
-		l.capacity = l.detector.estimateCapacity(admittedRate)
+		l.capacity = l.detector.estimateCapacity()
 		l.tokens, l.refillTime, l.refusalTime = minBucketDepth, now, now
 	case now.Sub(l.refusalTime) > timing.AdmissionHold && excess <= 0:
 		*l = Limiter{settings: l.settings, detector: l.detector}
@@ -211,10 +212,10 @@ func (l *Limiter) adjustRate(now clock.Time) {
 	case excess > 0 && l.detector.delayGrowth >= 0:
 		l.capacity *= 1 - decreaseGain*min(relativeExcess, maxCapacityError)
 	case excess < 0 && l.interval.refused:
-		l.increaseTime += timing.AdmissionInterval
 		acceleration := l.increaseTime.Seconds() / accelerationTime.Seconds()
 		l.capacity *= 1 - relativeExcess*min(increaseGain*(1+acceleration*acceleration), maxIncreaseGain)
 	}
+	l.increaseTime += timing.AdmissionInterval
 	if excess > 0 {
 		l.increaseTime = 0
 	}

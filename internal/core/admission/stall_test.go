@@ -112,6 +112,20 @@ func TestStallBelowCapacityRefusesNothing(t *testing.T) {
 	}
 }
 
+func TestRetransmissionsDuringAStallAreNoSurge(t *testing.T) {
+	const stall = 500 * time.Millisecond
+	for offset := time.Duration(0); offset < timing.AdmissionInterval; offset += 5 * time.Millisecond {
+		p := newPath(0.2)
+		p.run(offset)
+		p.portalStallEnd = p.now.Add(stall)
+		p.rate *= 2
+		p.run(stall)
+		p.rate /= 2
+		p.run(5 * time.Second)
+		assert.Zero(t, p.refusalCount, "stall at %v of an interval", offset)
+	}
+}
+
 func TestFrequentStallsBelowCapacityRefuseNothing(t *testing.T) {
 	for _, utilization := range []float64{0.3, 0.5, 0.7} {
 		p := newPath(utilization)
@@ -142,4 +156,16 @@ func TestDelayThatNoLoadCausesDoesNotProlongRefusals(t *testing.T) {
 	p.resetCounts()
 	p.run(10 * time.Second)
 	require.Less(t, p.refusalCount, capacity/100)
+}
+
+func TestRefusalsEndAfterAnOverloadDespiteFrequentStalls(t *testing.T) {
+	for _, utilization := range []float64{0.3, 0.5} {
+		p := newPath(utilization)
+		p.rate = 2 * capacity
+		p.runWithSteal(20 * time.Second)
+		p.rate = utilization * capacity
+		p.resetCounts()
+		p.runWithSteal(20 * time.Second)
+		assert.False(t, p.limiter.IsLimiting(), "utilization %v", utilization)
+	}
 }

@@ -127,15 +127,8 @@ func TestQueueInTheNetworkDropsOnlySpeculativeRetransmissions(t *testing.T) {
 // A path through a virtual machine or a radio link has such a delay at any load.
 func TestJitterOfAnIdleUplinkRefusesNoSurge(t *testing.T) {
 	load, random := newUplinkLoad(t), rand.New(rand.NewPCG(1, 2))
-	offerCalls := func(callInterval time.Duration) (refusalCount int) {
-		for range 250 {
-			pathDelay := timing.UplinkAdmissionTarget*3/4 + time.Duration(random.Int64N(int64(timing.UplinkAdmissionTarget)))
-			for range 2 {
-				refusalCount += load.run(callInterval, callInterval, false, newQueuedPeer(pathDelay))[wire.ClassInvite]
-			}
-		}
-		return refusalCount
+	for range 250 {
+		pathDelay := time.Duration(random.Int64N(int64(3 * timing.UplinkAdmissionTarget)))
+		require.Zero(t, load.run(40*time.Millisecond, 10*time.Millisecond, false, newQueuedPeer(pathDelay))[wire.ClassInvite])
 	}
-	offerCalls(50 * time.Millisecond)
-	require.Zero(t, offerCalls(10*time.Millisecond))
 }
