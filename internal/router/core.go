@@ -88,7 +88,7 @@ func (r *Router) createPortal(loaded *bundle.Bundle, environment node.Environmen
 	if isUnlisted {
 		r.sockets.EnableWebsite(filepath.Join(loaded.Config.BundleDirectory, bundle.WebsiteDirectory))
 	}
-	r.portal = portal.New(environment, loaded.View, portal.Config{StaticKey: loaded.StaticKey, Socket: r.sockets, AreCPUsFull: r.loop.AreCPUsFull})
+	r.portal = portal.New(environment, loaded.View, portal.Config{StaticKey: loaded.StaticKey, Socket: r.sockets})
 	r.sockets.SetCore(r.portal)
 	r.core, r.drainCore = r.portal, r.portal.Drain
 	r.directoryServer, r.isIsolated = r.portal, r.portal.IsIsolated

@@ -62,7 +62,7 @@ func (d *detector) addInterval(settings *settings, ended *interval, elapsed time
 	switch {
 	case excess <= 0:
 		d.standingTime = 0
-	case isDraining:
+	case isDraining && excess < timing.OverloadDetectionTime: // Behind a longer delay no call rings in time, and a fall may be noise.
 		d.standingTime = max(d.standingTime-timing.AdmissionInterval, 0)
 	default:
 		d.standingTime = min(d.standingTime+timing.AdmissionInterval, settings.getDetectionTime())

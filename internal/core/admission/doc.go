@@ -21,7 +21,7 @@
 // backlogs of a disk and of the push gateways have bounds in the packages registry and push.
 //
 // A limiter starts once its delay has been 50 ms above the target for 1 s without draining, or at once in a surge. That of an uplink, or of a
-// portal whose CPUs are full, waits only 100 ms. It admits at the rate that holds the delay at the target, and stops 2 s after its last refusal.
+// router whose own CPUs are full, waits only 100 ms. It admits at the rate that holds the delay at the target, and stops 2 s after its last refusal.
 // No priority is limited below the cost of 20 calls between awake phones a second.
 //
 // # Priorities

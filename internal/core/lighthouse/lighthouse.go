@@ -137,6 +137,7 @@ func (l *Lighthouse) Advance(now clock.Time) (clock.Time, error) {
 	l.downlink.Erase()
 	ready, readinessTime := l.readiness.Check(now, l.Network, l.view)
 	l.Network.SetStatus(node.Status{Ready: ready && l.hasRevocations && l.replica.HasLease(now), Leader: l.replica.IsLeader(), Keys: l.keyring.GetGenerations()})
+	l.limiter.SetCPUsFull(l.AreCPUsFull())
 	next = min(next, l.senderQuota.Advance(now), l.finalQuota.Advance(now), l.limiter.Advance(now), l.loginRetries.Advance(now), l.groupGates.Advance(now))
 	return min(next, readinessTime, l.deliveries.Advance(now), l.tokenUploads.erase(now), l.callers.erase(now), l.transitGate.Advance(now)), err
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/handle"
+	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/protocol/wire"
 )
@@ -163,6 +164,11 @@ type Environment struct {
 	ReadWallClock func() time.Time
 	// GetBatchPeriod returns for how long the driver collects input because CPU time is scarce. Nil means zero.
 	GetBatchPeriod func() time.Duration
+}
+
+// AreCPUsFull reports whether the CPUs that the router may use have almost no idle time, even with batching.
+func (e *Environment) AreCPUsFull() bool {
+	return e.GetBatchPeriod != nil && e.GetBatchPeriod() >= timing.FullCPUBatchPeriod
 }
 
 // Core is the protocol logic of one router.

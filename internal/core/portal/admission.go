@@ -72,7 +72,7 @@ func (p *Portal) admit(now clock.Time, from access.Endpoint, request admission.R
 		return false
 	}
 	request.Source, request.MaxSourceShare = p.hashSource(from), maxSourceShare
-	p.relayGate.SetCPUsFull(p.areCPUsFull())
+	p.relayGate.SetCPUsFull(p.AreCPUsFull())
 	return p.relayGate.Limiter.Admit(now, p.Network.GetQueueDelay()+p.relayGate.GetDelay()+p.spineDelay.Get(now), request)
 }
 

@@ -21,7 +21,7 @@ func (p *Portal) HandleFrame(now clock.Time, frame node.Frame) {
 	}
 	p.spineDelay.Record(now, down.Delay)
 	p.loginBacklog.Record(now, down.Flags)
-	p.yield.Update(now, down.Flags.Has(wire.FlagLoginBacklog) && p.areCPUsFull())
+	p.yield.Update(now, down.Flags.Has(wire.FlagLoginBacklog) && p.AreCPUsFull())
 	token := (*wire.Token)(down.Route)
 	entry := p.attachments.findByDelivery(token.GetDelivery())
 	if entry == nil {

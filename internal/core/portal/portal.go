@@ -28,8 +28,6 @@ type Config struct {
 	// StaticKey is the private X25519 key of the portal's entry in the directory.
 	StaticKey crypt.Key
 	Socket    Socket
-	// AreCPUsFull reports whether the CPUs that the portal may use have almost no idle time. Nil means never.
-	AreCPUsFull func() bool
 }
 
 // Portal implements node.Core.
@@ -75,7 +73,6 @@ type Portal struct {
 	throttle       admission.Throttle
 	loginBacklog   admission.BacklogReport
 	yield          admission.Yield
-	areCPUsFull    func() bool
 	sourceSeed     uint64
 
 	directory        []byte
@@ -95,15 +92,11 @@ func New(environment node.Environment, view *topology.View, config Config) *Port
 	portal := &Portal{
 		Environment:     environment,
 		socket:          config.Socket,
-		areCPUsFull:     config.AreCPUsFull,
 		boot:            1 + environment.Random.Uint32N(math.MaxUint32),
 		sourceSeed:      environment.Random.Uint64() | 1,
 		attachments:     newTable(environment.Random),
 		repairs:         repairTable{pool: access.Pool{Limit: maxRepairPackets}, timer: clock.Never},
 		attachmentGauge: environment.Metrics.NewGauge("attachments", "Attachments in the portal's table."),
-	}
-	if portal.areCPUsFull == nil {
-		portal.areCPUsFull = func() bool { return false }
 	}
 	environment.Random.Fill(portal.cookieKey[:])
 	portal.SetStaticKey(config.StaticKey)

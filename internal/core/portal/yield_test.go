@@ -46,7 +46,9 @@ func TestPortalYieldsOnlyInvitesAndOnlyOnFullCPUsDuringALoginBacklog(t *testing.
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			f := newFixture(t)
-			f.areCPUsFull = func() bool { return test.areCPUsFull }
+			if test.areCPUsFull {
+				f.GetBatchPeriod = func() time.Duration { return timing.FullCPUBatchPeriod }
+			}
 			phone := f.attach()
 			for range 20 {
 				f.advance(100 * time.Millisecond)

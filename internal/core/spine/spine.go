@@ -88,6 +88,7 @@ func (s *Spine) Advance(now clock.Time) (clock.Time, error) {
 	}
 	ready, next := s.readiness.Check(now, s.Network, s.view)
 	s.Network.SetStatus(node.Status{Ready: ready && !s.isIsolated, Keys: s.keyring.GetGenerations()})
+	s.limiter.SetCPUsFull(s.AreCPUsFull())
 	next = min(next, s.limiter.Advance(now), s.lighthouseGates.Advance(now), s.regionGates.Advance(now), s.feedback.Advance(now), s.loginBacklog.Advance(now))
 	return min(next, s.health.Timer, s.tombstones.Advance(now), s.saveSnapshot(now)), nil
 }

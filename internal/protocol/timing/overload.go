@@ -6,6 +6,9 @@ import "time"
 // the requests for a gateway that has just failed are no overload.
 const MaxPushQueueDelay = time.Second
 
+// FullCPUBatchPeriod is the shortest period of a router's batches that only full CPUs cause.
+const FullCPUBatchPeriod = MaxBatchPeriod / 2
+
 // CallAdmissionLifetime is how long after the commit of a caller's wake its first attempt counts as admitted. It covers a TURN allocation.
 const CallAdmissionLifetime = 10 * time.Second
 

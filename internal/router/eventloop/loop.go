@@ -166,9 +166,6 @@ func (l *Loop) GetBatchPeriod() time.Duration { return l.pacer.getPeriod() }
 // SetBacklogObserver lets the loop run less often on full CPUs while logins wait. It must be called before Run.
 func (l *Loop) SetBacklogObserver(observer node.BacklogObserver) { l.pacer.observer = observer }
 
-// AreCPUsFull reports whether the CPUs that the router may use have almost no idle time, even with batching.
-func (l *Loop) AreCPUsFull() bool { return l.pacer.getPeriod() >= fullCPUPeriod }
-
 // Wake makes the loop run an iteration, and therefore the core's Advance. It does not block.
 func (l *Loop) Wake() { l.poller.Wake() }
 

@@ -12,9 +12,6 @@ import (
 // minSampleIterations keeps a router that rarely runs from sampling the CPUs in every interval.
 const minSampleIterations = 10
 
-// fullCPUPeriod is the shortest of the periods that only full CPUs cause.
-const fullCPUPeriod = timing.MaxBatchPeriod / 2
-
 // periods is the sequence through which a pacer steps, one step per sample of the CPUs' utilization.
 // Each period divides the next, so that routers on different steps still wake together. A call crosses
 // 16 routers before it rings, and waits half a period at each. journal/batching.md has the measurements.
@@ -30,7 +27,7 @@ var periods = [...]struct {
 	// Beyond this step the gain is small unless dozens of routers share each CPU, and a reply may come too late to
 	// carry the acknowledgment of its request. Only full CPUs keep the pacer there.
 	{timing.MaxBatchPeriod / 4, 0.50, 0.94},
-	{timing.MaxBatchPeriod / 2, 0.91, 0.96},
+	{timing.FullCPUBatchPeriod, 0.91, 0.96},
 	{timing.MaxBatchPeriod, 0.92, 0.97},
 	// This step also needs a login backlog, because it costs calls their latency and goodput (journal/full-cpus.md).
 	{timing.StormBatchPeriod, 0.88, 1},
