@@ -110,6 +110,9 @@ func FuzzRestoreEnds(f *testing.F) {
 	cancel := body{form: formCancel, secret: cancelSecret{1}}
 	p := Phone{outbox: outbox{entries: []*outgoingEnd{{savedEnd: savedEnd{body: signaling.PadBody(cancel.append(nil))}, expiryTime: clock.Never, saveTime: clock.Never}}}}
 	f.Add(bytes.Repeat(p.EncodeEnds(), 2))
+	// The length of the body is 0x0909, which exceeds that of any body.
+	headerSize := len(p.EncodeEnds()) - lengthSize - len(p.outbox.entries[0].body)
+	f.Add(append(p.EncodeEnds()[:headerSize], bytes.Repeat([]byte{9}, lengthSize+0x0909)...))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		x := newFixture(t)
 		if x.phone.RestoreEnds(encoded) != nil {

@@ -36,7 +36,7 @@ func (s *savedEnd) transcode(c *codec.Codec) {
 	codec.Uint16(c, &s.groupKey.ID)
 	c.Array(s.box[:])
 	transcodeData(c, &s.body, signaling.MaxFinalBodySize)
-	c.Require(s.resumptionCount <= maxResumptionCount && getPadding(len(s.body)) == 0)
+	c.Require(s.resumptionCount <= maxResumptionCount && len(s.body) <= signaling.MaxFinalBodySize && getPadding(len(s.body)) == 0)
 }
 
 // markEndAsSaved adds the address that outlasts the peer's handle.
