@@ -37,6 +37,14 @@ Other phones without a subscription still wait for the fence, because nobody wai
 
 The first callers also check the hotline every second, in place of every 3 s. That adds about 5 frames a second, to which the hotline sends no response.
 
+Together, the two changes moved the first ring from 6.2 to 7 s after the restart to 0.8 to 1.7 s, in three runs each. The fence accounts for about 5.5 s of that. What remains is the process's start and login, up to a second
+until the first caller's check, and two call setups.
+
+## Rings later than 2 s
+
+Those follow the load, and not the design. The same binary's slowest ring took 0.5 s in three runs, and 3.0 to 3.8 s in three runs on CPUs that were 2% idle, where a one-way hang-up took up to 2.6 s.
+A ring needs three messages in sequence, two of them with a commit: the operator's report, the referral and the caller's invite. That takes 0.3 s on one machine, and up to 1.9 s on a worldwide backbone.
+
 ## Wrong guesses
 
 The other phones' 97% while the hotline was paused suggested that the pause harms them. The same code on loaded CPUs later had 100% in that phase, and 99.3 to 99.9% in three others, so the misses follow the load.

@@ -73,5 +73,5 @@ A proxy to a listed server has that server's relay address, so the link only nee
 
 [docs/unlisted-portals.md](../docs/unlisted-portals.md#measurements) has the figures of `BenchmarkBlock`.
 
-Three earlier runs of the same commit with 300 ms, while another load saturated the disk that held the profiles, took 20.7, 22.5 and 23.9 s from the block, 4.3 to 6.8 s from a new link and 2.7 to 6.2 s from a start.
+Three runs of 446df3dc with 300 ms, while another load saturated the disk that held the profiles, took 20.7, 22.5 and 23.9 s from the block, 4.3 to 6.8 s from a new link and 2.7 to 6.2 s from a start.
 Their WebSocket runs had not finished after 10 minutes, and I stopped them. The published runs with 300 ms kept their files in memory.
