@@ -29,6 +29,18 @@ with 6 of 20 portals lost after 3 s and both parties in that region.
 
 The last column has 6 and 11 late calls of 1,200. Only a call in progress at the crash can be late there, and I did not establish whether the difference is chance.
 
+## Logins of phones that were off
+
+A phone that reboots knows of no loss, so half of those logins drew a dead portal and waited for the handshake's timeout of 1 s, and then 2 s. At full size that raised their median from 440 to 1,290 ms for the whole storm.
+A login now replaces its second portal about one round trip after the first has answered, at most three times, unless a portal has deferred it (710bf087). It needs no report, so no single portal can steer its choice.
+
+| `TestLoginReplacesALostPortalSoonAfterTheOtherHasAnswered`, 200 logins | Median | 75% | 90% | 99% |
+| --- | --- | --- | --- | --- |
+| Before | 1,383 ms | 1,691 | 3,064 | 4,133 |
+| After | 767 ms | 1,039 | 1,510 | 3,857 |
+
+The slowest have drawn two dead portals, and have no measured round trip to go by.
+
 ## Why it is built this way
 
 - **The relay decides on the standby copy.** It knows of a portal's crash at once and exactly, while the portals hear of it after 4 s. The copy costs access bytes and no packet, and crosses the uplink only after a failure.

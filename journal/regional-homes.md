@@ -74,7 +74,7 @@ A review with three core sites refuted that. A direct forward has lost the way f
 so a single frame marked a regional peer. The test had allowed 30 ms. Every forward between global groups is now cut to 4.4 s, which a spine's rounding to 4.0 s absorbs.
 
 The same review found that a random transit group for each attempt marks a redial: with four groups, two calls of one regional peer came through different ones two times in three, and those
-of a global peer never. The regional party's identity now selects the group. The price is that the calls to one regional hotline load one transit group, as those to a global one load its own.
+of a global peer never. The regional party's [slot](uplink-ledger.md#the-second-round) now selects the group. The price is that the calls to one regional hotline load one transit group, as those to a global one load its own.
 
 It found nothing against the shortened tag. The key seals one plaintext, so the IV need not resist collisions, and a forger gets one online try in 2⁷² for a box that it could have made itself. The three
 spare bytes are not authenticated, which is the known active test for a transit.

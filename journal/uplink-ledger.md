@@ -64,7 +64,51 @@ the core, which that would have cost about 6 Mbit/s. Such a link is now probed o
 | Shorter relay handles | They are part of the stored bindings. |
 | A longer flush period | Each 10 ms adds 30 ms to a ring. |
 
-The refreshes and their receipts are still a quarter of the outbound frames, and are the next limit.
+## The second round
+
+The first complete run at [full size](country-at-full-size.md) uploaded 152 Mbit/s before the peak of the storm. Its lighthouses sent 68 of them, in 39,000 packets a second for 36,000 frames. The goal was 15% of slack, or 128 Mbit/s.
+
+**Headers.** The transit group followed from the bytes of the regional party's identity, and its regional group from its slot. So all 14 × 25 pairs of groups were busy, and their frames seldom shared a packet.
+The slot now selects both (8e78312f). Groups own ranges of slots, so about 50 pairs are busy, and each transit group has the same share as before. A retransmission also probes only the idle transit links of its own target.
+One machine has one regional group and cannot show this gain.
+
+**Frames** (ba09dfe2). The gains are the ledger's rates from 120 to 150 s times the bytes saved, in kbit/s.
+
+| Change | Bytes | Outbound | Inbound |
+| --- | --- | --- | --- |
+| A refresh after a receipt has an attempt handle of 18 bytes in place of the box, from the phone | 255 to 210 | 100 | |
+| The same between lighthouses, where it also omits the reply handle | 140 to 45 | 230 | 160 |
+| The receipt of a transmission with a box carries that handle | 62 to 80 | −16 | −25 |
+| Frames without a route abbreviate the sender handle | 24 fewer | 125 | |
+| First acknowledgments and hang-ups omit the reply handle and tag between lighthouses | 143 to 89 | 70 | 60 |
+
+In valid runs the peak fell from 6.16 to 5.53 Mbit/s outbound, and from 6.00 to 5.67 inbound. That includes 89e8359c, which sends the first ACK as best effort. A transit group also no longer needs an X25519 operation for two thirds of the refreshes.
+A ninth of the full size on separate machines then peaked at 15.7 Mbit/s outbound where it had needed 19, which is 141 at full size. **That is 6% of slack, so the goal is missed.**
+
+| Option that was not built | Why not |
+| --- | --- |
+| The transit group remembers each attempt's next group, so a refresh needs no handle | A dump would then tie call IDs to a region for 11 s. |
+| A handle of 4 bytes, which fits the receipt's unused field | A running lighthouse could change or compare such handles, and so learn the next group. One AES block is the least that hides it. |
+| A dictionary on each link for the repeated handles | It could save a fifth of the frames' bytes, but only if a phone's frames kept to one link, which would triple the relays' packets. |
+| Invites to the nearest member of the transit group | A provisional invite of a global caller always comes from a leader, so one from a follower would mark a regional peer. |
+
+**What stands in the way.** Frames alone are now 4.5 Mbit/s outbound and 4.7 inbound, or 113 and 117 at full size. No kind of frame has more than about an eighth of that except invites, which are compressed and have a quarter.
+Each upward frame still has 90 to 164 bytes of handles and IVs, and each downward one about 75. The relay handle is part of the stored bindings. The rest is about 70 bytes for each packet, of which 44 are IP, UDP and the authentication tag.
+
+## After the repair of a cut
+
+`country-cut.toml` is back at 99% within 5 s of its repair, but a ninth of the full size, cut during the storm, took about 30 s. One machine shows the same with that cut, from 70 to 140 s, added to `country-crisis.toml`.
+
+| Size | Uplink | Slack at the storm's peak | Calls across the border are back at 99% |
+| --- | --- | --- | --- |
+| The workload's | 6 Mbit/s | 5% | not within 40 s |
+| Half | 3.4 Mbit/s | about 15% | after 27 s |
+
+The cause is capacity. Every global member who has rebooted during the cut still has to log in, which is 5,600 phones at the workload's size. Their replies alone take 28 Mbit, or half a minute of 15% of slack.
+The start makes it worse. The relays' gates are open when the links return, so at half size the first 3 s offered 6.5 to 8.0 Mbit/s, of which the links' repairs were up to half. The links then limited their rates to 60 to 70% of the uplink for 8 s.
+
+**Wrong guess: the waiting ends of calls,** which no router refuses, were about 1 Mbit/s of that burst. Spreading them over 15 s left an offered load of 5.9 Mbit/s, because the logins and repairs alone overflow the uplink. That one run was
+on a busy host and not valid, and I did not keep the change.
 
 ## The loss of the core site
 
@@ -82,12 +126,24 @@ without a trace, and then a lost grant leaves a ringback without a ring.
 
 ## The runs
 
-No complete run of the workload on one machine was valid, and no run was undisturbed. Its phones, routers and emulated links need about nine cores and wake often, and the host withheld 12 to 25% of the CPU time in the runs that measured it.
-Routers then refused calls, in any window. [performance.md](../docs/performance.md#a-country-in-crisis) has the complete runs. Six more without a roll call had worst windows of 0 to 88% in that country, and two on another virtual machine
+In the first round, no complete run of the workload on one machine was valid, and no run was undisturbed. Its phones, routers and emulated links need about nine cores and wake often, and the host withheld 12 to 25% of the CPU time in the runs that measured it.
+Routers then refused calls, in any window. Three complete runs had worst windows of 50 to 68% in that country. Six more without a roll call had worst windows of 0 to 88% in that country, and two on another virtual machine
 with an overcommitted host had 0%.
 
 In the last five runs, the country had 99.76, 97.67, 98.83, 96.02 and 99.51% in the window before the crashes, and 99.02, 72.67, 91.62, 99.79 and 75.24% in the window after them.
 Before the changes it had 98.07 and 87.72%. These runs are too noisy to prove a gain, and the bad windows after the crashes may hide a defect. No run had both the faults' windows and all others above 99%.
+
+**They hid none.** I ran the same code (f8a7db84) on an idle machine of 32 vCPUs, and recorded each second's steal time and the longest delay of a sleeping thread. These runs end 12 s after the storm, so they check no promise.
+
+| Code | Steal | Valid | The country's worst window | The others, over the run | Misses in the country: awake callee, push, other |
+| --- | --- | --- | --- | --- | --- |
+| f8a7db84 | 3% | yes | 99.57% | 99.98% | 2, 2, 2 |
+| f8a7db84 | 14% | no | 99.38% | 99.90% | 5, 5, 6 |
+| f8a7db84 | 19% | no | 99.26% | 99.97% | 3, 10, 6 |
+| ba09dfe2 | 0.2% | yes | 99.39% | 99.96% | 4, 5, 1 |
+
+No attempt of that country was refused. The workload uses 12 to 13 cores there, so the earlier runs on 12 to 16 shared CPUs were saturated, and their refusals were right. The worst window has 400 to 500 attempts,
+and comes just before or after the crashes. It had 2 or 3 misses, and 5 would miss the target.
 
 Two kinds of misses remain without any disturbance. One is the [awake callee with two dead portals](lost-portals.md#what-remains). The other, about one attempt in 2,000, waits 1.5 to 3 s for its push or ends as `callee_busy`. Those that I traced
 suggest that the push for a caller of low priority was merged into an earlier, slow one. That merge protects the callee from floods, so I kept it.
