@@ -56,8 +56,8 @@ recorded too little to say why. The next one samples every machine each second, 
 
 ## What it shows
 
-**Typical requests are within 1.5 times their limit, and no router was busy.** The excess is about 10 ms for each process on the path. That includes the [batching period](../docs/links.md#batching), which was at its
-maximum of 6 ms at nearly every router, the real network's 1 ms or more, and two link emulators. The time goes into the tail, which has three causes.
+**Typical requests are within 1.5 times their limit, and no router was busy.** The excess is about 10 ms for each process on the path. That includes the [batching period](../docs/links.md#batching), which averaged
+6 ms at portals and 1 ms elsewhere, the real network's 1 ms or more, and two link emulators. The time goes into the tail, which has three causes.
 
 1. **The uplink collapses once it is full.** The surge uploaded 134 of its 150 Mbit/s, and the storm passed that limit at about 95 s. The regional lighthouses' retransmissions rose from 350 to 19,000 a second between 101 and 106 s. When the site returned at 130 s, they reached 180,000, and
    detours added 120 Mbit/s, so that 440 were offered. Each of the 448 links between leaders recovers its losses alone, and is too thin to notice the queue. For 10 s, 2% of the calls over the uplink rang in time.
