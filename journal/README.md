@@ -351,6 +351,7 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [A paused lighthouse repeated a push that another had completed](bugs/paused-member-repeats-push.md)
 - [A registration waited for a notice that no portal would send](bugs/paused-request-outlived-its-notice.md)
 - [A stopped portal's phones stood out in a lighthouse's log](bugs/portal-loss-shows-in-log.md)
+- [The probes of idle links kept an uplink full](bugs/probes-fill-uplink.md)
 - [The profile kept the exact times of calls](bugs/profile-keeps-ring-times.md)
 - [A proxy that closed its tunnel failed the call](bugs/proxy-closes-turn-tunnel.md)
 - [A phone behind a proxy missed a new source address](bugs/proxy-hides-network-change.md)

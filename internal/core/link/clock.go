@@ -16,8 +16,8 @@ type localClock struct {
 	isTimeCurrent bool
 	// confirmationTime is that of the frame that the core is handling, or clock.Never.
 	confirmationTime clock.Time
-	// latestStartTime is the highest node.Peer.StartTime so far.
-	latestStartTime clock.Time
+	// requiredConfirmationTime is the latest start of a link that frames have needed. See confirmRequiredLinks.
+	requiredConfirmationTime clock.Time
 	// provenStopTime is when two neighbors last showed that this clock had stopped. One alone could be lying. The core then sees
 	// every link as new, because a stored attempt outlasts a quarantine.
 	provenStopTime clock.Time
@@ -62,6 +62,8 @@ type peerClock struct {
 	echo, echoArrival clock.Time
 	// nextClockTime is when a header must next state this router's clock.
 	nextClockTime clock.Time
+	// requestTime is when requestConfirmation has probed the link, or zero once that probe has been echoed.
+	requestTime clock.Time
 	clock.Confirmation
 }
 
@@ -115,15 +117,13 @@ func (m *Mesh) observeClock(p *peer, h *header) bool {
 	case hasEcho && m.checkContinuity(p, h) && isStarted:
 		return false // The link's queues hold frames that it must not carry.
 	case hasEcho:
-		if !isStarted {
-			m.latestStartTime = m.now
-			m.probeAllLinks() // Their frames may take this link once they have confirmed the clock.
-		}
+		m.hasPeerChanged = m.hasPeerChanged || !isStarted
 		hold := time.Duration(h.echoHold) * time.Microsecond
 		p.peerClock.ObserveRoundTrip(h.time.Add(-hold), h.echo, m.now)
 		p.peerClock.AddRoundTrip(&p.peerClock.Bounds, h.time.Add(-hold), h.echo)
-		if h.echo >= m.latestStartTime && p.peerClock.GetConfirmationTime() < m.latestStartTime {
-			p.probePending = true // The round trip was too long to confirm the clock.
+		if h.echo >= p.peerClock.requestTime {
+			p.peerClock.requestTime = 0
+			m.requestConfirmation(p) // A newer link may be required by now, or the round trip may have been too long.
 		}
 		if !p.roundTrip.hasSample {
 			// The listener of an idle link gets no acknowledgments.

@@ -93,7 +93,7 @@ func TestSharedBottleneckStaysFullOfTimelyWork(t *testing.T) {
 			inCall, registrations, invites := latencies[wire.ClassInCall], latencies[wire.ClassRegister], latencies[wire.ClassInvite]
 			goodput := float64((len(inCall)+len(registrations)+len(invites))*testFrameSize) / float64(seconds*bottleneck.bytesPerSecond)
 			// The delays follow the rate's sawtooth, so one reading shows little.
-			const sampleCount = 40
+			const sampleCount = 400
 			var relayView, spineView node.Peer
 			var bottleneckDelay time.Duration
 			for range sampleCount {

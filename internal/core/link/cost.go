@@ -24,6 +24,8 @@ const (
 	// lossWeight makes a path of 160 ms that loses 12% of its packets cost more than timing.LinkDistanceTolerance
 	// above one that loses none (journal/detours.md).
 	lossWeight = 40
+	// maxLossProbeCount bounds the lossy links that a router probes in each timing.LinkCostInterval.
+	maxLossProbeCount = 6
 
 	// costTableMarker starts the control frame that holds a cost table. No core's frame starts with it.
 	costTableMarker = 0x72
@@ -132,21 +134,37 @@ type costMonitor struct {
 	frame         []byte
 }
 
-// maintainCosts probes the lossy links, whose estimates would otherwise end with the traffic that avoids them. It
-// sends this router's table to each sibling whose copy is out of date, and returns when it must run again.
+// probeLossyLinks keeps the estimates that would otherwise end with the traffic that avoids those links. It reports whether there
+// are any. More than maxLossProbeCount take turns: an overflow makes every link of an uplink lossy, and their probes would keep it full.
+func (m *Mesh) probeLossyLinks() (hasLossyLinks bool) {
+	lossyCount := 0
+	for _, p := range m.peers {
+		if p.getLossRate() > node.LossyRate {
+			lossyCount++
+		}
+	}
+	stride, turn := (lossyCount+maxLossProbeCount-1)/maxLossProbeCount, int(m.now/clock.Time(timing.LinkCostInterval))
+	for _, p := range m.peers {
+		if p.getLossRate() <= node.LossyRate {
+			continue
+		}
+		if carriesFrames := p.inFlight.tail != nil && !p.inFlight.tail.isProbe; turn%stride == 0 && !carriesFrames {
+			m.sendProbe(p)
+		}
+		turn++
+	}
+	return lossyCount > 0
+}
+
+// maintainCosts sends this router's table to each sibling whose copy is out of date, and returns when it must run again.
 func (m *Mesh) maintainCosts() clock.Time {
 	monitor := &m.costs
-	if m.now >= monitor.checkTime {
-		monitor.checkTime, monitor.hasLossyLinks = roundUp(m.now+1, timing.LinkCostInterval), false
-		for _, p := range m.peers {
-			isLossy, carriesFrames := p.getLossRate() > node.LossyRate, p.inFlight.tail != nil && !p.inFlight.tail.isProbe
-			monitor.hasLossyLinks = monitor.hasLossyLinks || isLossy
-			if isLossy && !carriesFrames {
-				m.sendProbe(p)
-			}
-		}
-		m.advertiseCosts()
-	} else if m.hasPeerChanged {
+	isDue := m.now >= monitor.checkTime
+	if isDue {
+		monitor.checkTime, monitor.hasLossyLinks = roundUp(m.now+1, timing.LinkCostInterval), m.probeLossyLinks()
+	}
+	if isDue || m.hasPeerChanged {
+		m.confirmRequiredLinks()
 		m.advertiseCosts()
 	}
 	if monitor.hasLossyLinks {

@@ -145,6 +145,7 @@ func TestLinkWithJitterSoonConfirmsTheClockForANewLink(t *testing.T) {
 	n := newTestNetwork(t, 10*time.Millisecond, 10*time.Millisecond)
 	old, renewed := n.relay.peers[0], n.relay.peers[1]
 	n.relay.outputs[1].jitter = 3 * clock.ConfirmationTolerance
+	n.spines[1].SetStatus(node.Status{Ready: true, Leader: true}) // Frames cannot do without the link to a leader.
 	for range 20 {
 		n.reconnect(n.spines[1])
 		require.Less(t, n.runUntil(func() bool { return renewed.isConfirmedBy(old) }), time.Second)
