@@ -67,3 +67,7 @@ recorded too little to say why. The next one samples every machine each second, 
 3. **Dead portals stay in the directory.** From their crash to the end of the run, the median login at the regional home takes three times as long.
 
 Ring success was 96.7% in the surge and 82.6% in the storm, and the slowest login took 93 s. All 20,000 identities of the roll call rang, and the audit of 8 routers had no finding.
+
+## The next question
+
+The collapse came from [the probes of idle links](bugs/probes-fill-uplink.md). With that fixed, and with fewer bytes on the uplink, does the storm fit? A ninth of the load tests that first, because it costs a tenth as much.
