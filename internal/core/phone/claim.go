@@ -64,8 +64,9 @@ func (c *call) sendClaim(now clock.Time, via path) {
 	claim := signaling.Submission{Kind: signaling.KindClaim, Tag: c.lighthouseTag, CallID: c.id, Nonce: p.calls.incoming.GetNonce(), To: c.peerHandle}
 	if !c.isSuppressed {
 		// RINGING ends the caller's transmissions, and a grant expires at most 9.5 s after the last of them.
-		ringing := record{kind: recordRinging}
-		if now.Sub(c.startTime) >= timing.SlowRoundTrip || p.visit.estimate.roundTrip > timing.SlowRoundTrip {
+		// Fragments that queue on this phone's link use up much of that time.
+		ringing, hasQueued := record{kind: recordRinging}, len(c.attempt.Invite.parts) > 1 && p.visit.estimate.isThin()
+		if hasQueued || now.Sub(c.startTime) >= timing.SlowRoundTrip || p.visit.estimate.roundTrip > timing.SlowRoundTrip {
 			ringing.kind = recordRingingRefresh
 		}
 		claim.Body = c.session.sealRecord(p.host.outbound[1][:0], p.host.outbound[0][:], c.id, &ringing)
