@@ -112,8 +112,8 @@ var frameCosts = admission.FrameCosts{
 	Registrations: [...]float64{wire.PriorityBackground: 1.0 / 6, wire.PriorityNewCall: 1, wire.PriorityAdmittedCall: 1.0 / 6}, Refresh: 1.0 / 16,
 }
 
-// loginShare is the share of the uplink's new work that logins get although calls could use it. journal/call-admission.md has the measurements.
-const loginShare = 0.2
+// loginShare is the share of the uplink's new work that logins get although calls could use it. journal/stalls.md has the measurements.
+const loginShare = 0.3
 
 func (r *Relay) forwardUp(now clock.Time, frame *node.Frame, up *wire.Up) {
 	r.regionBacklog.Record(now, up.Flags)

@@ -43,7 +43,7 @@ func TestCallsGetMostOfAFullUplinkAndLoginsTheirShare(t *testing.T) {
 		}
 	}
 	t.Logf("registrations took %v and invites %v, at a mean delay of %v", usage[wire.ClassRegister], usage[wire.ClassInvite], meanDelay)
-	require.Greater(t, usage[wire.ClassRegister], measuredDuration*18/100)
+	require.Greater(t, usage[wire.ClassRegister], measuredDuration*28/100)
 	require.Greater(t, usage[wire.ClassInvite], measuredDuration*7/10)
 	require.Less(t, meanDelay, 2*timing.UplinkAdmissionTarget)
 }
