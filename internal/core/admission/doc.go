@@ -7,7 +7,7 @@
 //     handshakes and invites, and counts the registration that follows a handshake as admitted. Its sources are addresses.
 //   - A relay watches the uplink's backlog, in either direction, with a target of 20 ms. It refuses registrations and invites.
 //     A second limiter of each [UplinkGate] adds the queue of the network, and refuses background work and a surge of calls.
-//   - A relay of a region with a home watches the delay that only the home or only the core has, with a target of 16 ms.
+//   - A relay of a region with a home watches the delay that only the home or only the core has, with a target of 50 ms.
 //   - A regional lighthouse has an [UplinkGate] for the invites that leave its region.
 //   - A spine watches itself, with a target of 66 ms. It refuses registrations and invites. Its sources are regions.
 //   - A spine watches each lighthouse group, with a target of 66 ms. It refuses that group's registrations and invites.

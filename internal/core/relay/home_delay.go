@@ -32,7 +32,7 @@ func (d *homeDelays) setView(view *topology.View) {
 		}
 	}
 	d.spineHomes = nil
-	d.global.limiter, d.regional.limiter = admission.NewLimiter(timing.AdmissionTarget), admission.NewLimiter(timing.AdmissionTarget)
+	d.global.limiter, d.regional.limiter = admission.NewLimiter(timing.HomeAdmissionTarget), admission.NewLimiter(timing.HomeAdmissionTarget)
 	if hasHome {
 		d.spineHomes = spineHomes
 	}

@@ -38,7 +38,7 @@ func TestOverloadOfOneHomeRefusesNoCallOfTheOther(t *testing.T) {
 				}
 			}
 			// The spines themselves refuse nothing at this delay.
-			setSpineDelay(timing.InteriorAdmissionTarget + timing.AdmissionTolerance/2)
+			setSpineDelay(timing.InteriorAdmissionTarget + timing.AdmissionTolerance - time.Millisecond)
 			defer setSpineDelay(0)
 
 			var stormCalls []*simnet.Call

@@ -9,6 +9,10 @@ const MaxPushQueueDelay = time.Second
 // FullCPUBatchPeriod is the shortest period of a router's batches that only full CPUs cause.
 const FullCPUBatchPeriod = MaxBatchPeriod / 2
 
+// HomeAdmissionTarget is the delay of one home alone that a relay permits. With the AdmissionTarget that both homes may have, it is
+// the tolerable delay, so a busy home that carries its load is not throttled. The relay still starts to refuse before a spine.
+const HomeAdmissionTarget = AdmissionTolerance
+
 // CallAdmissionLifetime is how long after the commit of a caller's wake its first attempt counts as admitted. It covers a TURN allocation.
 const CallAdmissionLifetime = 10 * time.Second
 
