@@ -53,7 +53,7 @@ type Limiter struct {
 	// capacity estimates the rate that holds the delay constant, and rate is the one in force. Both are
 	// in calls per second, and zero while everything is admitted.
 	capacity, rate float64
-	// increaseTime is the time since the delay last exceeded the target.
+	// increaseTime is for how long the delay has been within the target, less the time in which jitter has exceeded it.
 	increaseTime time.Duration
 
 	tokens      float64
@@ -69,6 +69,8 @@ type Limiter struct {
 type settings struct {
 	// target is the delay that the Limiter keeps, and maxStormDelay the most that it adds to that while logins wait.
 	target, maxStormDelay time.Duration
+	// maxJitter is the excess over target that may be noise, and so does not end the acceleration of the capacity estimate.
+	maxJitter time.Duration
 	// isEager is set if the resource has no room to wait and see whether a backlog drains.
 	isEager bool
 }
@@ -104,7 +106,7 @@ func NewLimiter(target time.Duration) *Limiter {
 // newUplinkLimiter returns a limiter for the delay of an uplink. It starts early, because the buffer of a network is too short to
 // wait in. Its target does not rise for logins, because calls share their delay.
 func newUplinkLimiter() *Limiter {
-	return &Limiter{settings: settings{target: timing.UplinkAdmissionTarget, isEager: true}}
+	return &Limiter{settings: settings{target: timing.UplinkAdmissionTarget, maxJitter: timing.AdmissionTolerance, isEager: true}}
 }
 
 // SetCPUsFull makes the limiter start early while the router's CPUs have no idle time. They cannot drain a backlog, and its retransmissions would add to it.
@@ -215,9 +217,13 @@ func (l *Limiter) adjustRate(now clock.Time) {
 		acceleration := l.increaseTime.Seconds() / accelerationTime.Seconds()
 		l.capacity *= 1 - relativeExcess*min(increaseGain*(1+acceleration*acceleration), maxIncreaseGain)
 	}
-	l.increaseTime += timing.AdmissionInterval
-	if excess > 0 {
+	switch {
+	case excess <= 0:
+		l.increaseTime = min(l.increaseTime+timing.AdmissionInterval, 3*accelerationTime)
+	case excess > l.maxJitter:
 		l.increaseTime = 0
+	default:
+		l.increaseTime = max(l.increaseTime-timing.AdmissionInterval, 0)
 	}
 	l.capacity = max(l.capacity, minRate)
 	l.rate = max(l.capacity*(1-float64(max(excess, -drainTime/4))/float64(drainTime)), minRate)
