@@ -504,3 +504,4 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [The callee of an anonymous call stayed in it after a key rotation](bugs/answer-renews-no-handle.md)
 - [An end was lost if it went by identity while its recipient's binding was lost](bugs/receipt-by-identity-loses-end.md)
 - [An end record stayed in the inbox of a running phone](bugs/end-record-is-acknowledged-once.md)
+- [An operator's hang-up was lost once its next caller had rung](bugs/operator-ignores-earlier-caller.md)

@@ -137,9 +137,10 @@ func (c *call) close(now clock.Time) {
 }
 
 // isPeerIgnored reports whether the peer of an ended call must get no response, which would show a blocked peer that the phone is on.
-// A peer whom the user called is not screened, so that a phone that ignores strangers still ends its calls to them.
+// A peer whom the user called is not screened, so that a phone that ignores strangers still ends its calls to them. Neither is a referred
+// peer: an operator ignores only new attempts with an old referral, and that peer has no query by which to learn of the end otherwise.
 func (p *Phone) isPeerIgnored(side Side, peer Caller) bool {
-	return side == SideCallee && p.screenCaller(peer).isSilent()
+	return side == SideCallee && peer.Referral == nil && p.screenCaller(peer).isSilent()
 }
 
 func (c *call) handleEnded(now clock.Time, via path, r *record) {

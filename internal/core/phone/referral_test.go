@@ -12,6 +12,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
+	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
@@ -128,4 +129,22 @@ func FuzzParseReferral(f *testing.F) {
 			fixture.run(time.Second)
 		}
 	})
+}
+
+// An operator's driver ignores every referral that is older than the latest ring.
+func TestReferredCallerGetsALostHangUpAfterItsReferralHasBecomeOld(t *testing.T) {
+	for _, delay := range []time.Duration{timing.CallLinger / 2, 4 * timing.CallLinger} {
+		for _, origin := range []*incoming.Referral{nil, {Note: sampleNote}} {
+			f, request := newRegisteredFixture(t)
+			id, caller := f.connectIncomingCall(request)
+			f.phone.calls.findCall(id).peer.Referral = origin
+			require.NoError(t, f.phone.Hangup(f.now, id))
+			f.run(delay)
+			f.takeRecordKinds(request, caller) // These are lost.
+			f.setScreening(ScreeningIgnore)
+			f.deliver(request, signaling.Delivery{Kind: signaling.KindInCall, Body: caller.sealRecord(nil, nil, id, &record{kind: recordProbe})})
+			f.run(0)
+			require.Equal(t, origin != nil, slices.Contains(f.takeRecordKinds(request, caller), recordHangup), "after %s", delay)
+		}
+	}
 }
