@@ -141,7 +141,11 @@ func dialWithPlainOffer(t *testing.T, caller localphonetest.Member, callee clien
 func TestUnansweredCallsAreExplained(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, networkOptions{})
-	alice, bob := n.joinPair(n.startBrowser(bobFrequency))
+	bobBrowser := n.startBrowser(bobFrequency)
+	bobBrowser.setPermission("notifications", "denied")
+	alice, bob := n.joinPair(bobBrowser)
+	bob.waitForText("Notifications are blocked")
+	bob.checkScreen("notifications-denied")
 
 	alice.click(".dial")
 	bob.click("#decline")
