@@ -1,5 +1,10 @@
 export function encodeBase64(bytes: Uint8Array): string {
-  return btoa(Array.from(bytes, (byte) => String.fromCharCode(byte)).join(""));
+  const chunkSize = 8192; // A call takes a limited number of arguments.
+  let text = "";
+  for (let offset = 0; offset < bytes.length; offset += chunkSize) {
+    text += Reflect.apply(String.fromCharCode, undefined, bytes.subarray(offset, offset + chunkSize));
+  }
+  return btoa(text);
 }
 
 /** Accepts the standard and the URL-safe alphabet. */

@@ -2,6 +2,7 @@ import { AudioCall, type Call, type Peer, type Phone } from "@vanterra/mist";
 import type { CallChoice, Notifications } from "../notifications.ts";
 import type { Session } from "../session.ts";
 import type { HistoryEntry } from "../user-data.ts";
+import { createElement } from "./dom.ts";
 import { Ringer } from "./ringer.ts";
 
 /** A choice in a notification applies to the call that rings within this time, which covers a slow start of the page. */
@@ -28,7 +29,8 @@ export class Line {
   hasRequestedCallback = false;
   readonly #host: LineHost;
   readonly #ringer = new Ringer();
-  readonly #speaker = document.querySelector("audio") as HTMLAudioElement;
+  /** It is created at the first call, because Chromium then builds its media controls, which would delay the start. */
+  #speaker: HTMLAudioElement | undefined;
   #choice: (CallChoice & { expiry: number }) | undefined;
 
   constructor(host: LineHost) {
@@ -89,6 +91,7 @@ export class Line {
     this.peer = peer;
     this.isWithheld = isWithheld;
     this.hasRequestedCallback = false;
+    this.#speaker ??= document.body.appendChild(createElement("audio", { autoplay: true }));
     this.#speaker.srcObject = call.remoteStream;
     this.#host.handleCallStart(this.#followCall(session, call, peer));
   }
@@ -113,7 +116,7 @@ export class Line {
         if (call.state !== "incoming") void this.#host.notifications?.close("call");
         if (call.state === "connected" && !isAnswered) {
           isAnswered = true;
-          this.#speaker.play().catch(() => {}); // A later call has replaced the stream.
+          this.#speaker?.play().catch(() => {}); // A later call has replaced the stream.
           void storeEntry(call.isIncoming ? "answered" : "outgoing");
         }
         if (call.state === "ended") resolve();
