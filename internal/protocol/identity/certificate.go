@@ -9,6 +9,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
@@ -93,7 +94,7 @@ func (c *Certificate) GetDisplayName() string {
 func (c *Certificate) Verify(authorities []ed25519.PublicKey) bool {
 	signed := c.getSignedBytes()
 	return c[0] == getCertificateVersion(c.GetHome()) && slices.ContainsFunc(authorities, func(authority ed25519.PublicKey) bool {
-		return ed25519.Verify(authority, signed, c[signatureOffset:])
+		return crypt.VerifyAuthoritySignature(authority, signed, c[signatureOffset:])
 	})
 }
 

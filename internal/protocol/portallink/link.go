@@ -15,6 +15,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
@@ -125,7 +126,7 @@ func decodeLink(signed []byte) (*Link, error) {
 	}
 	link, size := &Link{signed: signed}, len(signed)-ed25519.SignatureSize
 	if cbor.Unmarshal(signed[:size], &link.payload) != nil || len(link.Authority) != ed25519.PublicKeySize ||
-		!ed25519.Verify(link.Authority, append([]byte(signatureLabel), signed[:size]...), signed[size:]) {
+		!crypt.VerifyAuthoritySignature(link.Authority, append([]byte(signatureLabel), signed[:size]...), signed[size:]) {
 		return nil, errDamaged
 	}
 	if err := link.validate(); err != nil {
@@ -144,7 +145,7 @@ func (c *Contents) validate() error {
 		}
 	}
 	for index := range c.Portals {
-		if portal := &c.Portals[index]; portal.ID == 0 || !hostPattern.MatchString(portal.Host) {
+		if portal := &c.Portals[index]; portal.ID == 0 || !getHostPattern().MatchString(portal.Host) {
 			return fmt.Errorf("portal %d has no valid ID and host", index+1)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 )
 
 const (
@@ -23,10 +24,13 @@ const (
 var (
 	encoding     = base32.NewEncoding("abcdefghijklmnopqrstuvwxyz234567").WithPadding(base32.NoPadding)
 	headerLength = encoding.EncodedLen(headerSize)
-	hostPattern  = regexp.MustCompile(`^[a-z0-9._:\[\]-]+$`)
-	// insertionPattern matches what mail and messengers put into a long word: the percent-encoding of a control character, a space,
+	// The patterns are compiled at their first use, which keeps them out of the start of a phone in a browser.
+	getHostPattern = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`^[a-z0-9._:\[\]-]+$`) })
+	// getInsertionPattern returns a pattern for what mail and messengers put into a long word: the percent-encoding of a control character, a space,
 	// a quotation mark or a byte of another script, a line break in HTML, and anything but a letter or digit.
-	insertionPattern = regexp.MustCompile(`%(?:[0189a-f][0-9a-f]|20|3e)|</?w?br ?/?>|&(?:gt|shy|nbsp|#x?[0-9a-f]+);|[^a-z0-9]`)
+	getInsertionPattern = sync.OnceValue(func() *regexp.Regexp {
+		return regexp.MustCompile(`%(?:[0189a-f][0-9a-f]|20|3e)|</?w?br ?/?>|&(?:gt|shy|nbsp|#x?[0-9a-f]+);|[^a-z0-9]`)
+	})
 
 	errMissing   = fmt.Errorf("%w: the text has no word that starts with %q", ErrMalformed, prefix)
 	errTruncated = fmt.Errorf("%w: its end is missing; copy the whole link", ErrMalformed)
@@ -34,7 +38,7 @@ var (
 )
 
 func normalizeText(text string) string {
-	return insertionPattern.ReplaceAllString(strings.ToLower(text), "")
+	return getInsertionPattern().ReplaceAllString(strings.ToLower(text), "")
 }
 
 // Format returns the link as one word of lowercase letters and digits.

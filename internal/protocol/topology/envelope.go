@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"github.com/fxamacker/cbor/v2"
+
+	"github.com/vanterra/mist/internal/protocol/crypt"
 )
 
 const (
@@ -33,7 +35,7 @@ type AuthorityKeyRecord struct {
 
 // IsEndorsedBy reports whether predecessor has signed the key.
 func (s *AuthorityKeyRecord) IsEndorsedBy(predecessor ed25519.PublicKey) bool {
-	return ed25519.Verify(predecessor, addLabel(successionLabel, s.PublicKey), s.Endorsement)
+	return crypt.VerifyAuthoritySignature(predecessor, addLabel(successionLabel, s.PublicKey), s.Endorsement)
 }
 
 // Signer signs documents with the newest authority key. Every document carries the whole history,
@@ -121,7 +123,7 @@ func (e *envelope) verify(label string, trusted []ed25519.PublicKey) error {
 // from it until it reaches a trusted key.
 func VerifyThroughHistory(history []AuthorityKeyRecord, message, signature []byte, trusted []ed25519.PublicKey) error {
 	for _, succession := range slices.Backward(history) {
-		if len(succession.PublicKey) != ed25519.PublicKeySize || !ed25519.Verify(succession.PublicKey, message, signature) {
+		if !crypt.VerifyAuthoritySignature(succession.PublicKey, message, signature) {
 			break
 		}
 		if slices.ContainsFunc(trusted, func(key ed25519.PublicKey) bool { return key.Equal(succession.PublicKey) }) {
