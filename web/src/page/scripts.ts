@@ -26,7 +26,7 @@ function createWorker(): Worker {
 }
 
 export function startRuntime(): Runtime {
-  module ??= WebAssembly.compileStreaming(fetch(WASM_PATH));
+  module ??= fetch(WASM_PATH).then((response) => response.arrayBuffer()).then((bytes) => WebAssembly.compile(bytes));
   module.catch(() => {
     module = preloadedRuntime = undefined; // The next runtime downloads it again.
   });
