@@ -22,6 +22,15 @@ export function precompileInWorkers(createWorker: () => Worker, module: Promise<
   }
 }
 
+/** Downloads and compiles the module on `worker`, which runs this package's `worker.js`. The page's thread can meanwhile start the SDK's workers and read the storage. */
+export function compileInWorker(worker: Worker, url: URL): Promise<WebAssembly.Module> {
+  return new Promise<WebAssembly.Module>((resolve, reject) => {
+    worker.onmessage = ({ data }) => (data instanceof WebAssembly.Module ? resolve(data) : reject(new Error(data)));
+    worker.onerror = (event) => reject(new Error(event.message ?? "the worker's script did not load"));
+    worker.postMessage(url.href);
+  }).finally(() => worker.terminate());
+}
+
 /** The instance runs no Go code, so it calls no import. */
 export async function precompile({ module, precompilerIndex }: Precompilation): Promise<void> {
   const { exports } = await WebAssembly.instantiate(module, { gojs: new Proxy({}, { get: () => () => {} }) });

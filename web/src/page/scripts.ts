@@ -1,4 +1,4 @@
-import { precompileInWorkers, type Runtime, startInWorker } from "@vanterra/mist";
+import { compileInWorker, precompileInWorkers, type Runtime, startInWorker } from "@vanterra/mist";
 
 const serviceWorkerPath = "service-worker.js";
 
@@ -26,7 +26,7 @@ function createWorker(): Worker {
 }
 
 export function startRuntime(): Runtime {
-  module ??= fetch(WASM_PATH).then((response) => response.arrayBuffer()).then((bytes) => WebAssembly.compile(bytes));
+  module ??= compileInWorker(createWorker(), new URL(WASM_PATH, location.href));
   module.catch(() => {
     module = preloadedRuntime = undefined; // The next runtime downloads it again.
   });

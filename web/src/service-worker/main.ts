@@ -9,7 +9,7 @@ declare const self: ServiceWorkerGlobalScope;
 const pageRingMillis = 4000;
 
 const notifications = new Notifications(self.registration);
-const backgroundPhone = new BackgroundPhone(self.registration, notifications, () => fetchFile(WASM_PATH).then((response) => response.arrayBuffer()).then((bytes) => WebAssembly.compile(bytes)));
+const backgroundPhone = new BackgroundPhone(self.registration, notifications, () => WebAssembly.compileStreaming(fetchFile(WASM_PATH)));
 
 // A new build waits until every page of the old one has closed, so that a page and its worker always match.
 self.addEventListener("install", (event) => event.waitUntil(Promise.all([cacheFiles(), bypassWorker(event)])));
