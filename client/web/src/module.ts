@@ -1,5 +1,5 @@
 /** The number of the module's exports that precompile a part of the SDK's start. */
-const precompilerCount = 3;
+const precompilerCount = 6;
 
 /** The message that makes a worker run one of them. */
 export interface Precompilation {
