@@ -3,7 +3,7 @@ export { AudioCall, type AudioCallEndReason, type AudioCallState } from "./audio
 export { Call } from "./call.ts";
 export { Client } from "./client.ts";
 export { type ErrorCode, hasErrorCode, MistError } from "./errors.ts";
-export { compileInWorker, precompileInWorkers } from "./module.ts";
+export { precompileInWorkers } from "./module.ts";
 export { Ownership, type OwnershipOptions } from "./ownership.ts";
 export { Phone, type PhoneOptions } from "./phone.ts";
 export { Profile } from "./profile.ts";

@@ -1,5 +1,5 @@
 /** The number of the module's exports that precompile a part of the SDK's start. */
-const precompilerCount = 6;
+const precompilerCount = 3;
 
 /** The message that makes a worker run one of them. */
 export interface Precompilation {
@@ -20,15 +20,6 @@ export function precompileInWorkers(createWorker: () => Worker, module: Promise<
       () => worker.terminate(),
     );
   }
-}
-
-/** Downloads and compiles the module on `worker`, which runs this package's `worker.js`. The page's thread can meanwhile start the SDK's workers and read the storage. */
-export function compileInWorker(worker: Worker, url: URL): Promise<WebAssembly.Module> {
-  return new Promise<WebAssembly.Module>((resolve, reject) => {
-    worker.onmessage = ({ data }) => (data instanceof WebAssembly.Module ? resolve(data) : reject(new Error(data)));
-    worker.onerror = (event) => reject(new Error(event.message ?? "the worker's script did not load"));
-    worker.postMessage(url.href);
-  }).finally(() => worker.terminate());
 }
 
 /** The instance runs no Go code, so it calls no import. */

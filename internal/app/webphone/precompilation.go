@@ -17,7 +17,7 @@ const StartupFunctionsPath = bindingsDirectory + "/internal/wasm/startup-functio
 
 const (
 	// precompilerCount is the number of exports "precompile0", "precompile1" and so on. client/web/src/module.ts calls them.
-	precompilerCount = 6
+	precompilerCount = 3
 	// goFunctionType is the index of (i32) -> i32. The parameter selects where a goroutine resumes, and is never negative.
 	goFunctionType = 0
 	// returnIfNegative is: i32.const 0, local.get 0, i32.const 0, i32.lt_s, br_if 0, drop.

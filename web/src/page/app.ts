@@ -175,7 +175,7 @@ export class App {
       this.phase = "loading";
       this.isNewDevice = storage.records.size === 0;
       const opening = Session.open(storage, startRuntime(), this); // Its WebSockets do not wait for the screen.
-      if (this.isNewDevice || password !== undefined) this.handleChange();
+      this.handleChange();
       const session = await opening;
       session.client.on("close", (cause) => this.#handleRuntimeEnd(session, cause));
       this.session = session;

@@ -1,4 +1,4 @@
-import { compileInWorker, precompileInWorkers, type Runtime, startInWorker } from "@vanterra/mist";
+import { precompileInWorkers, type Runtime, startInWorker } from "@vanterra/mist";
 
 const serviceWorkerPath = "service-worker.js";
 
@@ -26,7 +26,7 @@ function createWorker(): Worker {
 }
 
 export function startRuntime(): Runtime {
-  module ??= compileInWorker(createWorker(), new URL(WASM_PATH, location.href));
+  module ??= WebAssembly.compileStreaming(fetch(WASM_PATH));
   module.catch(() => {
     module = preloadedRuntime = undefined; // The next runtime downloads it again.
   });
