@@ -75,6 +75,7 @@ export class Channel extends Emitter<{ event: [PhoneEvent]; close: [MistError] }
 
   #handleMessage(message: Message): void {
     if ("event" in message) {
+      if (message.event.kind === "status" && message.event.status.state === "logging_in") this.#runtime.handleLoginStart?.();
       this.emit("event", message.event);
     } else if ("write" in message) {
       const { name, contents } = message.write;

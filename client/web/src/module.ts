@@ -24,6 +24,14 @@ export function precompileInWorkers(createWorker: () => Worker, module: Promise<
 
 /** The instance runs no Go code, so it calls no import. */
 export async function precompile({ module, precompilerIndex }: Precompilation): Promise<void> {
-  const { exports } = await WebAssembly.instantiate(module, { gojs: new Proxy({}, { get: () => () => {} }) });
+  runPrecompiler(await WebAssembly.instantiate(module, { gojs: new Proxy({}, { get: () => () => {} }) }), precompilerIndex);
+}
+
+/** Compiles the rest of the start on this thread. It changes no state, so `instance` may be running the SDK. */
+export function precompileInThisThread(instance: WebAssembly.Instance): void {
+  for (let precompilerIndex = 0; precompilerIndex < precompilerCount; precompilerIndex++) runPrecompiler(instance, precompilerIndex);
+}
+
+function runPrecompiler({ exports }: WebAssembly.Instance, precompilerIndex: number): void {
   (exports[`precompile${precompilerIndex}`] as () => void)();
 }

@@ -1,5 +1,6 @@
 /// <reference path="./wasm-exec.d.ts" />
 import "go-wasm-exec";
+import { precompileInThisThread } from "./module.ts";
 import { openPreconnections } from "./preconnect.ts";
 
 /** A running instance of the SDK's WebAssembly module. */
@@ -10,6 +11,8 @@ export interface Runtime {
   readonly failure: Promise<unknown>;
   /** Opens WebSockets to two portals of one region at once, for the next login to use. */
   preconnect(portalURLs: readonly string[]): void;
+  /** Called when a login has begun, so that the SDK's thread is about to wait for the network. */
+  handleLoginStart?(): void;
   stop(): void;
 }
 
@@ -23,10 +26,16 @@ interface GoProcess {
 }
 
 /** Runs the module on `port`, and returns the cause of its end. It takes each socket of `preconnections` before its next message. */
-export async function runModule(module: Module, port: MessagePort, preconnections: WebSocket[]): Promise<unknown> {
+export async function runModule(
+  module: Module,
+  port: MessagePort,
+  preconnections: WebSocket[],
+  handleInstance?: (instance: WebAssembly.Instance) => void,
+): Promise<unknown> {
   try {
     const go = new (globalThis as unknown as { Go: new () => GoProcess }).Go();
     const instance = await WebAssembly.instantiate(await module, go.importObject);
+    handleInstance?.(instance);
     const variableName = crypto.randomUUID();
     Object.assign(globalThis, { [variableName]: { port, preconnections } });
     go.argv = ["mist", variableName];
@@ -41,9 +50,16 @@ export async function runModule(module: Module, port: MessagePort, preconnection
 export function startInThisThread(module: Module): Runtime {
   const { port1, port2 } = new MessageChannel();
   const preconnections: WebSocket[] = [];
+  let precompile: (() => void) | undefined;
   return {
     port: port1,
-    failure: runModule(module, port2, preconnections),
+    failure: runModule(module, port2, preconnections, (instance) => {
+      precompile = () => precompileInThisThread(instance);
+    }),
+    handleLoginStart() {
+      if (precompile) setTimeout(precompile, 1); // The SDK's pending tasks send its first packets before that.
+      precompile = undefined;
+    },
     preconnect: (portalURLs) => preconnections.push(...openPreconnections(portalURLs)),
     stop() {
       port1.close();
