@@ -36,9 +36,10 @@ A follower can miss a claim, its acknowledgment and the sweeps that erase the ca
 
 The position is sampled once a second. An exact one, next to the claim's entry, would show the callee's round trip.
 
+That guard covers only a call ID that was added after the position. A caller could repeat an acknowledged invite just before the last sweep of its ID, and so cause a second record and a push 13 s after its last frame.
+A member therefore keeps no record for an attempt whose ID it had when it first saw it (`TestRepeatedInviteOfAnAcknowledgedCallCausesNoLatePush`).
+
 ## What remains
 
 - The records are in memory, for 5 minutes and up to 32 MiB. They are lost if every member that has them restarts, or if the slot moves meanwhile.
 - A leader that has restarted or received a snapshot after that position refuses the record, because it does not know the sweeps before that.
-- The guard assumes that the attempt had no record when the member first saw it, or that the member still has that record when it erases the attempt. Breaking both needs a caller that repeats an acknowledged
-  invite, and a stop of that member for over two minutes in the next 11 s.

@@ -243,3 +243,23 @@ func TestWaitingCallerIsPushedOnceTheBudgetPermits(t *testing.T) {
 	f.keepCalling(invite, 20*time.Second)
 	require.NotEmpty(t, f.pushTimes)
 }
+
+// The last sweep of the call ID falls between the repetition of the invite and the erasure of its attempt.
+func TestRepeatedInviteOfAnAcknowledgedCallCausesNoLatePush(t *testing.T) {
+	for delay := timing.InboxIDRetention - 20*time.Second; delay < 2*timing.InboxIDRetention; delay += 5 * time.Second {
+		f := newCallFixture(t)
+		invite := f.newInvite(f.callee)
+		f.deliverInvite(invite)
+		f.requestInbox(signaling.Submission{Acknowledged: []signaling.CallID{invite.GetCallID()}})
+		f.suspendCallee()
+		f.run(delay)
+		if f.lookupRecord(invite).State != signaling.RecordAcknowledged {
+			return
+		}
+		f.exchange(f.caller, invite)
+		f.run(time.Minute)
+		require.Empty(t, f.pushTimes, "delay %s", delay)
+		require.Empty(t, f.lookupRecord(invite).Body, "delay %s", delay)
+	}
+	require.Fail(t, "no sweep has erased the call ID")
+}

@@ -68,6 +68,8 @@ type attemptState struct {
 	deliveredVersion uint64
 	// position is UncommittedRecord.position.
 	position inbox.Position
+	// hadRecord is set if the replica had the call ID when this member first saw the attempt. position does not show the erasure of that ID.
+	hadRecord bool
 }
 
 // NewLeader returns a leader that receives the inbox and proposal events of config.Replica.
@@ -127,6 +129,9 @@ func (l *Leader) addTransmission(now clock.Time, key attempt.Key, transmission *
 	tracked, isNews = l.attempts.Add(now, key, transmission)
 	if tracked.State.position == (inbox.Position{}) {
 		tracked.State.position = l.uncommitted.position
+		if id, _, found := l.Replica.LookupPrefix(key.Callee); found {
+			_, tracked.State.hadRecord = l.Replica.LookupRecord(&id, key.CallID)
+		}
 	}
 	return tracked, isNews
 }

@@ -107,7 +107,7 @@ func (l *Leader) keepUncommitted(now clock.Time, uncommitted *UncommittedRecord,
 // keepErasedAttempt precedes the erasure of tracked. A provisional invite needs a record only if it has caused a push. The call ID of an
 // attempt beyond timing.MaxAttempt may have been erased already.
 func (l *Leader) keepErasedAttempt(now clock.Time, tracked *trackedAttempt) {
-	if tracked.GetFirstFragment() == nil || tracked.IsProvisional && !tracked.State.isHandled || tracked.GetAge(now) > timing.MaxAttempt {
+	if tracked.GetFirstFragment() == nil || tracked.State.hadRecord || tracked.IsProvisional && !tracked.State.isHandled || tracked.GetAge(now) > timing.MaxAttempt {
 		return
 	}
 	if id, _, found := l.Replica.LookupPrefix(tracked.Callee); found {
