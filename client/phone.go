@@ -31,6 +31,7 @@ type Options struct {
 	// ScreenCall decides what happens to each incoming call before it rings. Nil lets every call ring.
 	// It is asked again before the phone responds to a retransmission of a call that is not in progress,
 	// and before it reports a missed call, so that a block takes effect at once.
+	// When overload refuses an outgoing call, it is also asked once about a withheld caller.
 	// It must return quickly, and must not use the Phone or its calls.
 	ScreenCall func(caller Peer) Verdict
 	// DeferRinging keeps an incoming call from its caller until [Call.ConfirmRinging], Answer or a

@@ -18,6 +18,6 @@
   starts a new tenure when it leaves, which costs a registration (`TestAnsweredCallEndsAfterItsRefusedCallerHasSuspended`).
 - **Fourth fix.** That account was wrong in two points. By the run's report those rings were 160 to 180 s old at its end, after 69 s without load. The query had ended the simulated call only because the test's phone stayed awake after its push.
   An application suspends again within seconds, the next query came 10 s later, and no further one requested a push. A wake keeps the tenure, so no lighthouse answered `gone` either. The callee stayed answered for good, also in an ordinary call.
-  The leader now [delivers the query at the wake](../call-queries.md#the-push), and the push is repeated. A caller that defers ringing answers no query, and so starts a new tenure like an anonymous one.
+  The leader now [delivers the query at the wake](../call-queries.md#the-push), and the push is repeated. A caller that defers ringing or ignores withheld calls answers no query, and so starts a new tenure like an anonymous one.
 - **Rejected.** Lighthouses could answer `gone` for any suspended phone, which would stop the ring at once. A blocked peer could then poll for 15 minutes whether the phone sleeps, and a replica that lags behind a wake would end a new call.
   A new tenure for every refused caller would add a registration to most refusals under overload.

@@ -99,9 +99,9 @@ func (q *callQuery) requestsPush() bool {
 	return q.receiptCount > 0 && q.receiptCount&(q.receiptCount+1) == 0
 }
 
-// answersQueries reports whether the callee of c, which has ended, can learn that from a later process by a query.
+// answersQueries reports whether the callee of c, which has ended, can learn that from a later process by a query. A callee's query is withheld.
 func (c *call) answersQueries() bool {
-	return !c.isWithheld && !c.phone.host.config.DeferRinging
+	return !c.isWithheld && !c.phone.host.config.DeferRinging && !c.phone.screenCaller(Caller{Withheld: true}).isSilent()
 }
 
 // isQuery reports whether an invite's fragment is a query. No invite of one fragment requests an acknowledgment.

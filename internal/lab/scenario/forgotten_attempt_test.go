@@ -96,14 +96,23 @@ func suspendAfterEachWake(network *simnet.Network, p *simnet.Phone) {
 func TestAnsweredCallEndsAfterItsRefusedCallerHasSuspended(t *testing.T) {
 	t.Parallel()
 	for name, caller := range map[string]struct {
-		isWithheld, defersRinging bool
-		pushLossCount             int
-	}{"ordinary": {}, "withheld": {isWithheld: true}, "defers ringing": {defersRinging: true}, "loses a push": {pushLossCount: 1}} {
+		isWithheld, defersRinging, ignoresWithheld bool
+		pushLossCount                              int
+	}{
+		"ordinary": {}, "withheld": {isWithheld: true}, "defers ringing": {defersRinging: true}, "loses a push": {pushLossCount: 1},
+		"ignores withheld calls": {ignoresWithheld: true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			network, bob, alice := startSubscribedPair(t)
 			if alice.DeferRinging = caller.defersRinging; caller.defersRinging {
 				alice.Reboot()
+			}
+			alice.ScreenCaller = func(peer phone.Caller) phone.Screening {
+				if caller.ignoresWithheld && peer.Withheld {
+					return phone.ScreeningIgnore
+				}
+				return phone.ScreeningRing
 			}
 			call := ringForRefusedCaller(t, network, alice, bob, caller.isWithheld)
 			alice.PushLossCount = caller.pushLossCount
