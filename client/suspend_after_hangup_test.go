@@ -12,10 +12,11 @@ import (
 	"github.com/vanterra/mist/internal/testutil/localphonetest"
 )
 
-// dropHangups is a filterFunc.
+// dropHangups is a filterFunc. A hang-up's first transmission abbreviates the sender's handle, and its repetitions do not.
 func dropHangups(packet []byte, _ netip.AddrPort) (time.Duration, bool) {
-	const minHangupSize, maxHangupSize = 284, 294
-	return 0, len(packet) < minHangupSize || len(packet) > maxHangupSize
+	const minHangupSize, maxHangupSize, abbreviationSize = 284, 294, 24
+	isHangupSize := func(size int) bool { return size >= minHangupSize && size <= maxHangupSize }
+	return 0, !isHangupSize(len(packet)) && !isHangupSize(len(packet)+abbreviationSize)
 }
 
 func TestSuspendSucceedsWithinItsContextAfterAHangupWithoutAReceipt(t *testing.T) {
