@@ -144,6 +144,7 @@ Every developer, tester and reviewer that an entry mentions is a language model.
 - [Admitting a call once](call-admission.md)
 - [The traffic of a call between sleeping phones](call-traffic.md)
 - [CPU time of a call between sleeping phones](cpu-per-wake.md)
+- [The ledger of a call, and what stands between it and the cost gates](cost-ledger.md)
 
 ## Operations
 

@@ -71,7 +71,9 @@ func TestRouterWithAWrongClockUsesItsNeighborsTime(t *testing.T) {
 	c.waitUntil(sealsInCurrentEpoch)
 	for _, step := range []time.Duration{400 * day, -3 * day, 3 * day, 0} {
 		offset.Store(int64(step))
-		require.WithinDuration(t, time.Now(), instance.environment.ReadWallClock(), timing.MaxClockSkew, "offset %s", step)
+		var wallTime time.Time
+		require.True(t, instance.loop.Call(t.Context(), func() { wallTime = instance.environment.ReadWallClock() }))
+		require.WithinDuration(t, time.Now(), wallTime, timing.MaxClockSkew, "offset %s", step)
 		require.True(t, sealsInCurrentEpoch(), "offset %s", step)
 	}
 }

@@ -160,7 +160,7 @@ type Environment struct {
 	Metrics *metrics.Set
 	// Logger must never receive an identity, a phone address or an error that may embed one.
 	Logger *slog.Logger
-	// ReadWallClock returns the time of day, as the neighbors have corrected it. No deadline depends on it.
+	// ReadWallClock returns the time of day, as the neighbors have corrected it. No deadline depends on it. Only the core's goroutine may call it.
 	ReadWallClock func() time.Time
 	// GetBatchPeriod returns for how long the driver collects input because CPU time is scarce. Nil means zero.
 	GetBatchPeriod func() time.Duration
