@@ -46,6 +46,7 @@ Every developer, tester and reviewer that an entry mentions is a language model.
 - [Choosing a home, and showing a cut](choosing-a-home.md)
 - [Overload in a region with a home](home-overload.md)
 - [Admitted calls on a full uplink](full-uplink.md)
+- [Stalls, jitter and the start of a limiter](stalls.md)
 - [The uplink of a country in crisis](uplink-ledger.md)
 - [Operating regional homes](operating-homes.md)
 

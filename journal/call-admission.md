@@ -124,7 +124,7 @@ A second guess was that throttling starves the cheaper calls of awake phones. In
 
 The third guess was the deferred wake. A refused caller that cannot tell whether its request has committed finishes the wake as a login, and 1,300 to 4,400 of those ran in the 40 s after an overload. One lost
 packet is enough for that doubt. The standby copy in the second initiation also counts as a transmission. I tried a patch that repeats the initiation unchanged, so that a refusal proves that the request has not left, and that does not count the copy.
-It passed its deterministic test, but left 2,000 and 2,500 such logins in the runs without steal, against 1,300 and 3,200. So most have another cause, which I did not trace. The patch is not in the code.
+It passed its deterministic test, but left 2,000 and 2,500 such logins in the runs without steal, against 1,300 and 3,200. So most have another cause, which I did not trace. The patch is ae87f080. [stalls.md](stalls.md#the-gains) found that the admitted rate oscillated.
 
 These runs alternated on one machine of 32 vCPUs, beside other workloads on other CPUs. The host withheld much CPU time during the first pair, and some during the third run without the patch.
 
