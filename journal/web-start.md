@@ -46,17 +46,59 @@ workers run those while the SDK starts, which leaves it about 280 of 2,000 funct
 | Delay the module until the WebSockets are opening | 2.81 s against 2.68 s. Not kept. |
 | A snapshot of the initialized memory | Not built. Every device would share the runtime's random state. |
 
-## What remains
+## With the encrypted directory
 
-The final benchmark ran beside the commit a1934f90, and also has portal links, hotlines and the encrypted directory.
+This benchmark ran beside the commit a1934f90, and also has portal links, hotlines and the encrypted directory.
 
-| Seconds | a1934f90 | Now |
+| Seconds | a1934f90 | f8a7db84 |
 | --- | --- | --- |
 | A later start | 3.13, 3.37, 4.35 | 2.85, 2.90, 2.92, 3.82 |
 | A start after a kill | 2.89, 3.16, 3.55 | 2.82, 2.83, 2.92, 3.05 |
 | From a push to the notification | 3.26, 3.43, 3.64 | 3.32, 3.32, 3.34, 3.50 |
 
-Two more users of the new commit printed no figures. The probable cause is that Go truncates a benchmark's log after ten lines of console warnings; their logs were not kept.
+Two more users of the later commit printed no figures, because Go keeps ten lines of a benchmark's log, which console warnings can fill. The benchmark now prints them.
 
-Both targets are still missed. The encrypted directory arrived after the second series, and the service worker's step that opens the profile grew from about 37 ms to between 54 and 74 ms in traces.
-Each start verifies the bootstrap file and the directory, and decrypts all 160 portals, which is 29 ms in a profile. The next gains are there, and in the page's first rendering of the contacts, which occupies its main thread for 40 ms.
+## Where the time goes
+
+I had blamed the directory, which was wrong: it is a tenth of the CPU time. These are marks in the service worker of a slowed browser, as medians from before the changes below, beside the
+CPU time of a trace at full speed. A slowed step takes about nine times its CPU time. The probable causes are cold caches after each pause, and tracing on another machine.
+
+| Step of a push | Slowed, ms | CPU, ms | Of that, the compiler |
+| --- | --- | --- | --- |
+| Start the worker, and take the storage | 90 | 10 | |
+| Stream and instantiate 11 MB | 360 | 42 | |
+| Initialize Go, and load the records | 1,050 | 105 | 76 |
+| Open the profile and the directory | 1,000 | 66 | 33 |
+| Build the first packet | 170 | 25 | 19 |
+| Wait for the first reply | 190 | | |
+| Get the invite, open it and show it | 450 | 35 | 20 |
+
+The floor is about 0.35 s of network, and 0.6 s for the 100 ms that the module runs if the browser has compiled it in advance. The rest is the compiler, which takes 140 ms for 1,750 functions, and the stream.
+Its largest shares are Go's runtime (a sixth), the phone's core (a tenth), and JSON, CBOR, reflection and regular expressions (a fifth together). No function stands out.
+A page has its module after 0.8 s, its records after 1.7 s and its phone after 2.3 s, and is online 0.8 s later.
+
+## The third series
+
+Each variant has nine samples with 8 CPUs, and the figures are medians in seconds. Two copies of the same variant differed by up to 0.1 s.
+
+| Change | Commit | Start | Push |
+| --- | --- | --- | --- |
+| Before | 6a2e2f40 | 3.07 | 3.23 |
+| No audio element and a faster base64 encoder; no table for Ed25519's verification (13 ms of CPU); lazy patterns | 37b19048, 98090a3b | 2.88, 2.91 | 3.05, 3.14 |
+| The service worker compiles the rest while it waits for the network | 7fbfdfa9 | | 2.99, 2.99, 2.99 |
+
+The changes of the second row were measured only together. The audio element cannot affect a push.
+
+| Not kept | Commit | Start | Push |
+| --- | --- | --- | --- |
+| Compile from a buffer, in an earlier run whose baseline had 3.27 and 3.34 | d9967105 | 3.34 | 3.41 |
+| Compile in a worker | ce332462 | 2.92 | |
+| That, with six precompilers | 224d9d38 | 2.97 | |
+| No loading screen, with and without the preload | 224d9d38 | 2.99, 2.85 | |
+| Leave `x509` out with build tags. It removes 1.5% of the module, so it was not timed. | not committed | | |
+
+## What stands in the way
+
+Chromium compiles lazily, keeps no baseline code between processes, and lets a service worker start no threads. Compilation hints, once it enables them, would remove most of that time.
+Until then two larger changes are left, and neither was built. A snapshot of the initialized memory would save up to 0.5 s, but needs an interpreter in the build and a new random state at each start.
+Storing the directory in its verified and decrypted form would save about 0.2 s, and changes the profile's format.
