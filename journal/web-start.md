@@ -61,19 +61,18 @@ Two more users of the later commit printed no figures, because Go keeps ten line
 ## Where the time goes
 
 I had blamed the directory, which was wrong: it is a tenth of the CPU time. These are marks in the service worker of a slowed browser, as medians from before the changes below, beside the
-CPU time of a trace at full speed. A slowed step takes about nine times its CPU time. The probable causes are cold caches after each pause, and tracing on another machine.
+CPU times in traces from another machine. A slowed step takes about nine times its CPU time, perhaps because the caches are cold after each pause. A tight loop was slowed 4.7 to 8.6 times, with a median of 7.
 
 | Step of a push | Slowed, ms | CPU, ms | Of that, the compiler |
 | --- | --- | --- | --- |
 | Start the worker, and take the storage | 90 | 10 | |
 | Stream and instantiate 11 MB | 360 | 42 | |
-| Initialize Go, and load the records | 1,050 | 105 | 76 |
+| Initialize Go, and load the records | 1,050 | 109 | 76 |
 | Open the profile and the directory | 1,000 | 66 | 33 |
-| Build the first packet | 170 | 25 | 19 |
-| Wait for the first reply | 190 | | |
-| Get the invite, open it and show it | 450 | 35 | 20 |
+| Send the first packets, until the first reply | 360 | 53 | 41 |
+| Get the invite, open it and show it | 450 | 37 | 15 |
 
-The floor is about 0.35 s of network, and 0.6 s for the 100 ms that the module runs if the browser has compiled it in advance. The rest is the compiler, which takes 140 ms for 1,750 functions, and the stream.
+The floor is about 0.35 s of network, and 0.6 s for the 100 ms that the module runs if the browser has compiled it in advance. The rest is the compiler, which takes 165 ms for about 2,000 functions, and the stream.
 Its largest shares are Go's runtime (a sixth), the phone's core (a tenth), and JSON, CBOR, reflection and regular expressions (a fifth together). No function stands out.
 A page has its module after 0.8 s, its records after 1.7 s and its phone after 2.3 s, and is online 0.8 s later.
 
