@@ -96,6 +96,14 @@ The changes of the second row were measured only together. The audio element can
 | No loading screen, with and without the preload | 224d9d38 | 2.99, 2.85 | |
 | Leave `x509` out with build tags. It removes 1.5% of the module, so it was not timed. | not committed | | |
 
+The whole benchmark then ran three times, each with two users of the new code beside one of the old. The gains are no larger than the differences between users, and both targets are still missed.
+
+| Seconds | f8a7db84 | c78c7244 |
+| --- | --- | --- |
+| A later start | 2.89, 3.01, 3.71 | 2.87, 2.90, 2.92, 3.03, 3.29, 3.40 |
+| A start after a kill | 2.91, 3.04, 3.04 | 2.77, 2.77, 2.79, 2.91, 2.91, 2.96 |
+| From a push to the notification | 3.06, 3.25, 3.32 | 2.87, 3.06, 3.11, 3.15, 3.17, 3.24 |
+
 ## What stands in the way
 
 Chromium compiles lazily, keeps no baseline code between processes, and lets a service worker start no threads. Compilation hints, once it enables them, would remove most of that time.
