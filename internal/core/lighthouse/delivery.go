@@ -84,7 +84,8 @@ func (l *Lighthouse) deliverByTenure(now clock.Time, forward *signaling.Forward,
 	default:
 		l.Metrics.CountDrop("gone")
 	}
-	if forward.IsFinal && found && l.replica.IsLeader() {
+	// After a loss of data, an earlier process may have restored the binding, and would acknowledge the record in place of its recipient.
+	if forward.IsFinal && found && binding.Tenure >= recipient.tenure && l.replica.IsLeader() {
 		l.calls.HandleFinalMessage(now, &id, forward.Body, binding.Tenure > recipient.tenure, newReceipt(forward, source.group))
 	}
 }
