@@ -113,6 +113,7 @@ func FuzzParse(f *testing.F) {
 	f.Add(runHandshake(f).initiation)
 	f.Add((&Request{Kind: MessageFrame, Class: wire.ClassRegister, Payload: make([]byte, minPayloadSize)}).Append(nil))
 	f.Add((&Reply{Kind: MessageDirectory}).Append(nil))
+	f.Add((&Reply{Kind: MessageDirectory, HasBriefOutage: true}).Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if packet := new(Packet); packet.Parse(data) {
 			require.Equal(t, data, packet.Append(nil))
@@ -121,7 +122,11 @@ func FuzzParse(f *testing.F) {
 			require.Equal(t, codec.SkipOptions(data), request.Append(nil))
 		}
 		if reply := new(Reply); reply.Parse(data) {
-			require.Equal(t, codec.SkipOptions(data), reply.Append(nil))
+			// Append repeats the optional fields that Parse knows, and no others.
+			encoded, reparsed := reply.Append(nil), new(Reply)
+			require.Equal(t, codec.SkipOptions(data), codec.SkipOptions(encoded))
+			require.True(t, reparsed.Parse(encoded))
+			require.Equal(t, reply, reparsed)
 		}
 	})
 }
