@@ -91,7 +91,7 @@ The gains are estimates, unless they are marked.
 | A lease of a few seconds in the suspension, in place of the detach | 2 packets | The short lease would show the phone for more than 10 s after its call. |
 | The second portal only marks the attachment, and sends no copy | 2 packets | A lost welcome of the first portal would cost the ring a round trip, and its crash 650 ms. |
 | No second handshake until the first portal fails | 11 packets | It gives up the second path while the ring depends on it. |
-| ACK without acknowledgments | 2 packets | At 1% loss, the callee of one call in 50 would connect 1.4 s late. |
+| ACK without acknowledgments | 2 packets | At 1% loss, the callee of one call in 50 would connect 1.4 s late. It was [built later](cost-ledger.md#access-packets). |
 | The second portal holds its copy for 20 ms, so that the response acknowledges the first | 0.7 packets (measured) | It gives up the earlier of two arrivals, and the simulation's rules cannot attribute a packet that a timer sends. |
 | The leader skips a refresh that crosses a released invite | about 180 bytes with varying push delays | It needs a time that is finer than the attempt table's seconds. |
 | No way back for ACK, HANGUP and its confirmation | 140 bytes | Three levels would need a second frame format for 2%. |

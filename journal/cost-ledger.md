@@ -23,7 +23,7 @@ An attempt has 1.8 wakes, and 0.88 of the attempts connect. The floor is that of
 
 **Wrong guess:** the standby first packet and the caller's watch of its portal had added packets. The first adds bytes to a handshake that existed before. The second took 0.06 keepalives, because the receipt arrives within 750 ms.
 
-**The first ACK is now best effort** (89e8359c), like the confirmation of a hang-up. That removes two acknowledgments from each connected call. A lost ACK now costs a retransmission of the ANSWER, and the gain is 1.4 packets.
+**The first ACK is now best effort** (89e8359c), like the confirmation of a hang-up. That removes two acknowledgments from each connected call. A lost ACK now costs a retransmission of the ANSWER, and the gain is 1.0 to 1.4 packets. The whole workload has no run just before the change, and takes as many after it as 68b264eb did.
 At 1% loss on each access link, the callee of one call in 50 learns about 1 s later that it is connected. I had the same objection as [before](call-traffic.md#not-built), until I checked that neither the web phone nor the SIP gateway holds
 media back for the ACK. An application that starts its media only when `Answer` returns does lose that second.
 
@@ -62,7 +62,7 @@ The comparisons below ran side by side on an idle machine, each cluster on its o
 | `GOGC=400` at lighthouses and gateways | 2,934 and 2,706 µs, against 2,854 to 2,918 and 2,708 to 2,728 | No gain. |
 | No huge pages | 3,003 and 2,765 µs | They stay, although their collapse is 1 to 2% of the samples. |
 | A flat index of the bindings, and a prefix of the identity beside each inbox's pointer | 0.53% before and after; 0.67% before and 0.85% after | No gain with 10,000 phones. The second may gain 1.6% at a full-size regional lighthouse. |
-| A batch period of 12 ms in place of 6 | 2,810 and 2,449 µs: **3 to 10% less** | Not adopted. It would meet the gate, but adds about 85 ms to each ring. Its threshold would have to be fitted to this workload's 60% of two CPUs. |
+| A batch period of 12 ms in place of 6 | 2,810 and 2,449 µs: **3 to 10% less** | Not adopted. It would probably meet the gate, but adds about 85 ms to each ring. Its threshold would have to be fitted to this workload's 60% of two CPUs. |
 | Profile-guided optimization | Not run again. It [gained 2 to 2.7%](call-cost.md#timers-the-period-and-huge-pages). | It changes the stack depths on which erasure relies, and every build would recompile all packages. |
 
 ## Awake calls at saturation

@@ -134,7 +134,7 @@ Its batch period moves between 6 and 24 ms, because a leader's delay makes the p
 - **The admitted rate oscillates.** About every 5 s a leader's delay reached 100 to 370 ms, and a portal's capacity estimate then fell by up to half and took 4 s to return. The collapse of huge pages has that period, and took up to
   190 ms of CPU time within a second, summed over the six lighthouses. The pause cut its busiest quarter of a second from 65 to 20 ms, but connected no more calls.
 
-Equal goodput needs less work for each call. These are the candidates, none of them measured:
+Equal goodput needs less work for each call. These are the candidates. [A later profile](cost-ledger.md#awake-calls-at-saturation) bounds the gains of the first three.
 
 1. Send the acknowledgment of a ring to the log in larger batches, or with the callee's next change. It is the second of a call's two changes, and usually needs a referral to the leader.
 2. Route a phone's claims and invites to its leader. A follower now opens most of them, and refers the claims and the invites within its group.
