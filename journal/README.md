@@ -34,6 +34,7 @@ Every developer, tester and reviewer that an entry mentions is a language model.
 - [The independent promise check of protocol 4](promise-check-protocol-4.md)
 - [The independent promise check with regional homes](promise-check-homes.md)
 - [The independent promise check with redirects and a hotline](promise-check-hotline.md)
+- [The independent promise check of the final protocol 4](promise-check-final.md)
 - [A silent peer is asked whether the call exists](call-queries.md)
 - [A member keeps a record until it is committed](uncommitted-records.md)
 - [The registration and the invite in a wake's first packet](first-packet.md)
