@@ -83,7 +83,7 @@ One machine has one regional group and cannot show this gain.
 | First acknowledgments and hang-ups omit the reply handle and tag between lighthouses | 143 to 89 | 70 | 60 |
 
 In valid runs the peak fell from 6.16 to 5.53 Mbit/s outbound, and from 6.00 to 5.67 inbound. That includes 89e8359c, which sends the first ACK as best effort. A transit group also no longer needs an X25519 operation for two thirds of the refreshes.
-A ninth of the full size on separate machines then peaked at 15.7 Mbit/s outbound where it had needed 19, which is 141 at full size. **That is 6% of slack, so the goal is missed.**
+With a fix of the idle links' probes, a ninth of the full size on separate machines then peaked at 15.7 Mbit/s outbound where it had needed 19, which is 141 at full size. **That is 6% of slack, so the goal is missed.**
 
 | Option that was not built | Why not |
 | --- | --- |
@@ -108,7 +108,9 @@ The cause is capacity. Every global member who has rebooted during the cut still
 The start makes it worse. The relays' gates are open when the links return, so at half size the first 3 s offered 6.5 to 8.0 Mbit/s, of which the links' repairs were up to half. The links then limited their rates to 60 to 70% of the uplink for 8 s.
 
 **Wrong guess: the waiting ends of calls,** which no router refuses, were about 1 Mbit/s of that burst. Spreading them over 15 s left an offered load of 5.9 Mbit/s, because the logins and repairs alone overflow the uplink. That one run was
-on a busy host and not valid, and I did not keep the change.
+on a busy host and not valid, and I did not keep the change. All these runs precede the changes that let an uplink's limiter recover faster.
+
+An earlier valid run of `country-cut.toml` had only 99.81% within the home. Of its 19 misses, 18 were refusals within 2.5 s, 20 s after the last fault. That fits a stall of the host, for whose backlog routers no longer refuse ([stalls.md](stalls.md)). I did not reproduce it.
 
 ## The loss of the core site
 
@@ -133,7 +135,7 @@ with an overcommitted host had 0%.
 In the last five runs, the country had 99.76, 97.67, 98.83, 96.02 and 99.51% in the window before the crashes, and 99.02, 72.67, 91.62, 99.79 and 75.24% in the window after them.
 Before the changes it had 98.07 and 87.72%. These runs are too noisy to prove a gain, and the bad windows after the crashes may hide a defect. No run had both the faults' windows and all others above 99%.
 
-**They hid none.** I ran the same code (f8a7db84) on an idle machine of 32 vCPUs, and recorded each second's steal time and the longest delay of a sleeping thread. These runs end 12 s after the storm, so they check no promise.
+**They hid none.** I ran the same code (f8a7db84) on an idle machine of 32 vCPUs, and recorded each second's steal time and the longest delay of a sleeping thread. The first four runs end 12 s after the storm, so they check no promise. The last two are complete, and ran side by side.
 
 | Code | Steal | Valid | The country's worst window | The others, over the run | Misses in the country: awake callee, push, other |
 | --- | --- | --- | --- | --- | --- |
@@ -141,9 +143,12 @@ Before the changes it had 98.07 and 87.72%. These runs are too noisy to prove a 
 | f8a7db84 | 14% | no | 99.38% | 99.90% | 5, 5, 6 |
 | f8a7db84 | 19% | no | 99.26% | 99.97% | 3, 10, 6 |
 | ba09dfe2 | 0.2% | yes | 99.39% | 99.96% | 4, 5, 1 |
+| ab2b8d99 | 3% | yes | 99.40% | 99.94% | 4, 4, 4 |
+| ab2b8d99 | 3% | yes | 99.40% | 99.96% | 5, 9, 1 |
 
 No attempt of that country was refused. The workload uses 12 to 13 cores there, so the earlier runs on 12 to 16 shared CPUs were saturated, and their refusals were right. The worst window has 400 to 500 attempts,
-and comes just before or after the crashes. It had 2 or 3 misses, and 5 would miss the target.
+and comes just before or after the crashes. It had 2 or 3 misses, and 5 or 6 would miss the target, so chance alone will fail about one run in eight.
+Commit ba09dfe2 on 10 CPUs, with 8% of steal time, refused a tenth of that country's calls, and had a worst window of 34%.
 
 Two kinds of misses remain without any disturbance. One is the [awake callee with two dead portals](lost-portals.md#what-remains). The other, about one attempt in 2,000, waits 1.5 to 3 s for its push or ends as `callee_busy`. Those that I traced
 suggest that the push for a caller of low priority was merged into an earlier, slow one. That merge protects the callee from floods, so I kept it.
