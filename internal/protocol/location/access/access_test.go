@@ -125,6 +125,7 @@ func FuzzParse(f *testing.F) {
 			// Append repeats the optional fields that Parse knows, and no others.
 			encoded, reparsed := reply.Append(nil), new(Reply)
 			require.Equal(t, codec.SkipOptions(data), codec.SkipOptions(encoded))
+			require.LessOrEqual(t, len(encoded), len(data))
 			require.True(t, reparsed.Parse(encoded))
 			require.Equal(t, reply, reparsed)
 		}
