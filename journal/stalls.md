@@ -88,6 +88,25 @@ The logins need the same bytes either way, so a larger share only moves the refu
 
 So single stalls seldom misled the old code on an idle host either. They did where the CPUs had little to spare.
 
+## The gates
+
+[performance.md](../docs/performance.md#overload) has three valid runs of each workload. **`sleeping-overload.toml` misses three gates, and is worse than before at the step to twice the capacity.**
+
+| Figure | Before, two valid runs | After, three |
+| --- | --- | --- |
+| Refusals within 2 s, at twice the capacity | 95.9; 98.9% | 87.0; 85.7; 87.7% |
+| Goodput at twice the capacity, of the best phase's | 93; 100% | 76; 73; 100% |
+| Goodput at ten times | 95; 70% | 68; 64; 77% |
+
+The two sets did not alternate. The model's gain in goodput therefore did not appear on real processes. Two shortened runs of earlier steps, which had 86 and 80% at ten times and 95% of the refusals in time, had misled me.
+The likely cause at the step is that the first phase no longer starts the limiters, that the pacer needs some samples to find the CPUs full, and that the estimate then falls by at most 2.25% per interval.
+In a trace, a portal kept an estimate of 450 to 490 for 3 s after the step, where about 300 was right. I would next try the old decrease of 3% on full CPUs alone, and alternate it with this code.
+
+One run had one `unreachable`: an attempt of the roll call, in which about a tenth of the attempts were repeated, timed out after 15.8 s. Its callee got the report 4.7 s later.
+
+Three earlier runs of each, on 0c496647, met 800 s of steal. `sleeping-overload.toml` connected 87 to 95 calls a second at ten times, and was stopped before its check. In `thin-uplink-storm.toml` the simulator fell behind,
+the worst windows were 3 to 18%, and logins took 47 to 84 s. One of those runs had 3 violations, whose kind my script did not keep.
+
 ## What remains
 
 - A capacity that falls without a surge is noticed after 1 s. In the model, a leader that became four times too slow delayed calls by up to 3.9 s once, against 1.4 s.
