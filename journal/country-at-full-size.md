@@ -68,3 +68,4 @@ Run 6 had no faults and no limit on the uplink, and a quarter of the country reb
 - **Unexplained:** in run 5 the relays refused 1,134 eligible attempts at the surge's start, with at most a tenth of the uplink in use. In run 4, calls across the border were not back at 99% within the 20 s that followed the repair.
 
 For another run at full size, use dedicated cores, or the rules in `docs/performance.md` with about 42 global spines. Reduce the upload first, because more groups increase it.
+[Where the time goes](where-the-time-goes.md) has the later runs.
