@@ -267,3 +267,9 @@ device the newest directory, but a phone that roams into a region just after tha
 
 Seeds 1 to 100,000 at e5087d6 had four failures: 57381 and 15601 (fixed in the phone), and 53212 and 5343 (errors of the harness, each checked by a second reader).
 At d2d0d77 all 100,000 pass, in 3,772 hours of virtual time and 40 shards of 2,500, and every mutant is caught.
+
+## The mutant without deadlines became rare
+
+Five seeds of 300 once exposed the removal of deadlines. After the latest changes of links, admission and call records, a search through an estimated 4,000 seeds found none, and took CI past its time limit.
+Which change did that was not traced. `TestTakeoverWaitsForADelayedGrant` shows the same defect at once, as a ring of the superseded phone, so the mutant is now one of `TestScenarioMutants`.
+The random seeds are therefore weak evidence about deadlines.

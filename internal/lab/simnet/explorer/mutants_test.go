@@ -42,7 +42,6 @@ var (
 // ruleMutants must each break a promise in a way that a user would notice.
 var ruleMutants = []mutant{
 	{"fence", insert("registry", "getFenceTime", "return distantPast"), staleRingRules},
-	{"deadline", append(insert("link", "hasExpired", "return false"), insert("phone", "isExpired", "return false")...), staleRingRules},
 	{"slewed-clock", insert("clock", "ReadTime", "return Time(r.kernel.ReadBootClock())"), lateInviteRules},
 	{
 		"silence", insert("phone", "checkSilence", "if now >= c.silenceTimer { c.terminate(now, ReasonTimeout) }"),
@@ -172,6 +171,10 @@ var partMutants = []mutant{
 // Each of scenarioMutants is exposed by the test of package scenario that has its name. Its failure must match one of rules, which are patterns.
 var scenarioMutants = []mutant{
 	// Fewer than one in several thousand seeds expose these.
+	{
+		"TestTakeoverWaitsForADelayedGrant", append(insert("link", "hasExpired", "return false"), insert("phone", "isExpired", "return false")...),
+		[]string{`Should be empty, but was \[bob/1\]`},
+	},
 	{"TestPartitionDoesNotHideAStoppedClock", withoutQuarantine(insert("clock", "isUsualLength", "return true")), staleInvitePatterns},
 	{
 		"TestStoppedPortalClockDoesNotExtendACallersDeadline",
