@@ -110,7 +110,11 @@ The start makes it worse. The relays' gates are open when the links return, so a
 **Wrong guess: the waiting ends of calls,** which no router refuses, were about 1 Mbit/s of that burst. Spreading them over 15 s left an offered load of 5.9 Mbit/s, because the logins and repairs alone overflow the uplink. That one run was
 on a busy host and not valid, and I did not keep the change. All these runs precede the changes that let an uplink's limiter recover faster.
 
-An earlier valid run of `country-cut.toml` had only 99.81% within the home. Of its 19 misses, 18 were refusals within 2.5 s, 20 s after the last fault. That fits a stall of the host, for whose backlog routers no longer refuse ([stalls.md](stalls.md)). I did not reproduce it.
+An earlier valid run of `country-cut.toml` had only 99.81% within the home. Of its 19 misses, 18 were refusals within 2.5 s, 20 s after the last fault. That fits a stall of the host, for whose backlog routers no longer refuse ([stalls.md](stalls.md)). I did not reproduce it:
+three complete runs of d5f6c75c had 99.97 to 100%.
+
+**One `lost-call` is unexplained.** It came in a run of ab2b8d99 on 10 CPUs, 25 s after the repair, when a test suite started on the same CPUs. A global caller dialed a killed regional callee, which was pushed after 2.9 s.
+The caller got `overload` after 5.6 s and redialed. The callee's wake took 5 s to commit, and it then rang for the redial. It reported the first attempt neither then nor at its next wake. No other attempt explains the push, and the routers' logs were not kept.
 
 ## The loss of the core site
 
@@ -146,7 +150,7 @@ Before the changes it had 98.07 and 87.72%. These runs are too noisy to prove a 
 | ab2b8d99 | 3% | yes | 99.40% | 99.94% | 4, 4, 4 |
 | ab2b8d99 | 3% | yes | 99.40% | 99.96% | 5, 9, 1 |
 
-No attempt of that country was refused. The workload uses 12 to 13 cores there, so the earlier runs on 12 to 16 shared CPUs were saturated, and their refusals were right. The worst window has 400 to 500 attempts,
+No attempt of that country was refused. The workload uses 12 to 13 cores there, so the earlier runs on 12 to 16 shared CPUs, with their steal time, were saturated. The worst window has 400 to 500 attempts,
 and comes just before or after the crashes. It had 2 or 3 misses, and 5 or 6 would miss the target, so chance alone will fail about one run in eight.
 Commit ba09dfe2 on 10 CPUs, with 8% of steal time, refused a tenth of that country's calls, and had a worst window of 34%.
 
