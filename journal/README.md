@@ -508,3 +508,4 @@ An entry gives the state of its bug at the time of writing. [The known issues](.
 - [An end was lost if it went by identity while its recipient's binding was lost](bugs/receipt-by-identity-loses-end.md)
 - [An end record stayed in the inbox of a running phone](bugs/end-record-is-acknowledged-once.md)
 - [An operator's hang-up was lost once its next caller had rung](bugs/operator-ignores-earlier-caller.md)
+- [Open: three seeds of the explorer fail](bugs/seeds-that-still-fail.md)
