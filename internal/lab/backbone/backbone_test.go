@@ -101,10 +101,30 @@ type fixture struct {
 	listener     *net.TCPListener
 }
 
+// findFreePorts returns the first of three consecutive UDP ports below the ephemeral range.
+// Another program may have bound one of those on all addresses.
+func findFreePorts(t *testing.T) uint16 {
+	t.Helper()
+	isBound := func(port int) bool {
+		socket, err := net.ListenUDP("udp4", &net.UDPAddr{Port: port})
+		if err == nil {
+			require.NoError(t, socket.Close())
+		}
+		return err != nil
+	}
+	for range 100 {
+		if port := 20000 + rand.IntN(10000); !isBound(port) && !isBound(port+1) && !isBound(port+2) {
+			return uint16(port)
+		}
+	}
+	require.FailNow(t, "no three consecutive UDP ports are free")
+	return 0
+}
+
 func newFixture(t *testing.T, conditions workload.Backbone) *fixture {
 	t.Helper()
-	// Nothing else uses 127.0.1.0 to 127.0.255.255, and the ports are below the ephemeral range.
-	address, port := netip.AddrFrom4([4]byte{127, 0, byte(1 + rand.IntN(255)), byte(1 + rand.IntN(250))}), uint16(20000+rand.IntN(10000))
+	// Nothing else uses 127.0.1.0 to 127.0.255.255.
+	address, port := netip.AddrFrom4([4]byte{127, 0, byte(1 + rand.IntN(255)), byte(1 + rand.IntN(250))}), findFreePorts(t)
 	f := &fixture{relay: *relay, spine: *spine}
 	f.relay.Address = netip.AddrPortFrom(address.Next(), 0)
 	f.spine.Address, f.spine.ListenAddress = netip.AddrPortFrom(address, port), netip.AddrPortFrom(address, port+1)

@@ -27,7 +27,7 @@ type machine struct {
 // startMachines returns the machines of the first relay, the second relay, the spine and the region's uplink.
 func startMachines(t *testing.T, conditions workload.Backbone) (machines [4]machine) {
 	t.Helper()
-	subnet, port := byte(1+rand.IntN(255)), uint16(20000+rand.IntN(10000))
+	subnet, port := byte(1+rand.IntN(255)), findFreePorts(t)
 	getAddress := func(machineIndex, index int) netip.AddrPort {
 		return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, subnet, byte(1 + 4*machineIndex + index)}), port)
 	}
