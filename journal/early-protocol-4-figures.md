@@ -97,3 +97,8 @@ These are both directions with IPv4 and UDP headers, from `go test ./internal/la
 | A call with short descriptions, at the caller | 13 | 2,603 |
 | The invite with Chromium's offer of 5,879 bytes, with video and two relay candidates | 1 | 990 |
 | A roam | 15 | 2,314 |
+
+## `tap-to-ring.toml` at af9bbab9
+
+Three runs alternated with protocol 3. Ring success was 99.965, 99.952 and 99.965%, against 78.6, 77.9 and 77.8%. The worst window had 99.81, 99.84 and 99.89%, against 62.6, 63.6 and 63.2%.
+All 1,722 attempts to killed callees rang in time.
