@@ -2,6 +2,7 @@ package link
 
 import (
 	"encoding/binary"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/wire"
+	"github.com/vanterra/mist/internal/testutil/shorttest"
 )
 
 const megabit = 1_000_000 / 8
@@ -222,6 +224,9 @@ func TestThinUplinkStaysFullWithAShortQueue(t *testing.T) {
 
 // Heavy loss must not keep ending the limit of a path that is full.
 func TestFullLossyUplinkKeepsItsLimit(t *testing.T) {
+	shorttest.SkipUnlessSelected(t)
+	// The goodput of one seed has a standard deviation of 0.03. minGoodput bounds the mean, and no seed may be maxShortfall below it.
+	const seedCount, maxShortfall = 24, 0.09
 	const capacity, duration = 10 * megabit, 60 * time.Second
 	for name, test := range map[string]struct {
 		policerBytes     int
@@ -234,13 +239,19 @@ func TestFullLossyUplinkKeepsItsLimit(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			u := newTestUplink(t, 6, capacity)
-			u.upward.policerBytes = test.policerBytes
-			u.updatePipes(func(pipe *testPipe) { pipe.loss = test.loss })
-			u.offerLoad(15*time.Second, 2*capacity, false)
-			goodput := float64(u.offerLoad(duration, 2*capacity, false).payloadBytes) / capacity / duration.Seconds()
-			t.Logf("goodput %.2f", goodput)
-			require.Greater(t, goodput, test.minGoodput)
+			meanGoodput := 0.0
+			for seed := range uint64(seedCount) {
+				u := newTestUplink(t, 6, capacity)
+				u.random = rand.New(rand.NewPCG(seed, 0))
+				u.upward.policerBytes = test.policerBytes
+				u.updatePipes(func(pipe *testPipe) { pipe.loss = test.loss })
+				u.offerLoad(15*time.Second, 2*capacity, false)
+				goodput := float64(u.offerLoad(duration, 2*capacity, false).payloadBytes) / capacity / duration.Seconds()
+				require.Greater(t, goodput, test.minGoodput-maxShortfall, "seed %d", seed)
+				meanGoodput += goodput / seedCount
+			}
+			t.Logf("mean goodput %.2f", meanGoodput)
+			require.Greater(t, meanGoodput, test.minGoodput)
 		})
 	}
 }

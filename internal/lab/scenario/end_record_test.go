@@ -9,6 +9,7 @@ import (
 
 	"github.com/vanterra/mist/internal/core/phone"
 	"github.com/vanterra/mist/internal/lab/simnet"
+	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
@@ -42,7 +43,7 @@ func TestEndOfAPhoneThatLeftWithoutANetworkArrivesAtItsNextLogin(t *testing.T) {
 		"close": func(_ *testing.T, _ *simnet.Network, call *simnet.Call, side phone.Side) { call.GetPhone(side).Close() },
 		"kill after the hang-up": func(t *testing.T, network *simnet.Network, call *simnet.Call, side phone.Side) {
 			require.NoError(t, call.Hangup(side))
-			network.Run(timing.ClosingPeriod)
+			network.Run(timing.ClosingPeriod + timing.ClosingPeriod*2*clock.MaxDriftPPM/1e6) // The phone's clock may be slow.
 			call.GetPhone(side).PowerOff()
 		},
 	} {

@@ -328,17 +328,24 @@ func TestPhoneReplacesBothPortalsIfBothDie(t *testing.T) {
 
 func TestPhoneReportsAnUnreachableRegionAndRecovers(t *testing.T) {
 	t.Parallel()
-	network, alice, bob := startPair(t)
-	outage := network.Isolate(bob)
-	network.WaitUntil(hasEvent(bob, phone.EventUnreachable))
-	packets := network.Copy(simnet.From(bob), simnet.OfClass(wire.ClassControl))
-	network.Run(2 * time.Minute)
-	require.Less(t, len(packets.Messages), 34, "the handshakes did not back off")
+	const seedCount = 8 // The intervals have jitter.
+	packetCount := 0
+	for seed := range uint64(seedCount) {
+		network, alice, bob := startSeededPair(t, seed)
+		outage := network.Isolate(bob)
+		network.WaitUntil(hasEvent(bob, phone.EventUnreachable))
+		packets := network.Copy(simnet.From(bob), simnet.OfClass(wire.ClassControl))
+		network.Run(2 * time.Minute)
+		packetCount += len(packets.Messages)
+		network.Run(time.Minute) // The longest lease expires too, so that the phone must register.
 
-	outage.Heal()
-	version := bob.Version
-	network.WaitUntil(func() bool { return bob.Version > version })
-	requireRing(t, network, alice, bob)
+		outage.Heal()
+		version := bob.Version
+		network.WaitUntil(func() bool { return bob.Version > version })
+		requireRing(t, network, alice, bob)
+	}
+	t.Logf("%.1f packets on average", float64(packetCount)/seedCount)
+	require.Less(t, packetCount, 34*seedCount, "the handshakes did not back off")
 }
 
 func TestCallerLeavesADeadSpineGroup(t *testing.T) {

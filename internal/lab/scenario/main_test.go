@@ -1,10 +1,12 @@
 package scenario
 
 import (
+	"flag"
 	"log"
 	"runtime/debug"
 	"testing"
 
+	"github.com/vanterra/mist/internal/lab/simnet"
 	"github.com/vanterra/mist/internal/testutil/shorttest"
 )
 
@@ -15,6 +17,7 @@ const garbagePercent = 300
 const shortPattern = "Once|Twice|Takeover|Crash|Roam|Promise"
 
 func TestMain(m *testing.M) {
+	flag.Uint64Var(&simnet.SeedOffset, "seed-offset", 0, "number that is added to the seed of each scenario")
 	debug.SetGCPercent(garbagePercent)
 	if err := shorttest.SelectSample(shortPattern); err != nil {
 		log.Fatal(err)

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -30,11 +31,25 @@ func TestPhonesKeepTheirPortalsWhileNoRegionReachesASpine(t *testing.T) {
 	network.Run(30 * time.Second)
 	require.False(t, phones[0].IsCallable())
 	require.Less(t, len(probes.Messages), 15*len(network.Phones))
-	cut.Heal()
-	network.Run(timing.NoticePeriod + 3*time.Second)
-	requireAllRing(t, network, caller, phones)
 	require.Empty(t, initiations.Messages)
 	require.Empty(t, requests.Messages, "a caller has changed its spine group")
+
+	cut.Heal()
+	deadline := network.GetTime() + timing.NoticePeriod + 3*time.Second
+	// The repair reaches the portals one by one. A phone that meanwhile finds a portal that works, while its own does not, is right to move.
+	portals := network.GetLevel(topology.Portal)
+	network.WaitUntil(func() bool { return slices.ContainsFunc(portals, (*simnet.Router).IsReady) })
+	earlyPackets := network.Copy(isUplink)
+	network.WaitUntil(network.IsReady)
+	earlyPackets.Remove()
+	isFromEarlyPhone := func(message *simnet.Message) bool {
+		return slices.ContainsFunc(earlyPackets.Messages, func(early *simnet.Message) bool { return early.From == message.From })
+	}
+	require.Less(t, network.GetTime(), deadline)
+	network.Run(deadline - network.GetTime())
+	requireAllRing(t, network, caller, phones)
+	require.Empty(t, slices.DeleteFunc(initiations.Messages, isFromEarlyPhone))
+	require.Empty(t, slices.DeleteFunc(requests.Messages, isFromEarlyPhone))
 }
 
 func TestPhonesOfTwoIsolatedPortalsMoveToAnotherOfTheirRegion(t *testing.T) {

@@ -3,6 +3,7 @@ package scenario
 import (
 	"bytes"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -18,25 +19,33 @@ import (
 func TestBytesOnTheAir(t *testing.T) {
 	t.Parallel()
 	network, alice, bob := startPair(t)
-	measure := func(name string, byteLimit int, action func()) {
-		alice.PacketCount, alice.ByteCount = 0, 0
-		action()
-		byteCount := alice.ByteCount
-		t.Logf("%s: %d packets, %d bytes", name, alice.PacketCount, byteCount)
-		require.Positive(t, byteCount, name)
-		require.Less(t, byteCount, byteLimit, name)
+	// A short window now and then includes an unrelated keepalive, so measure judges the median of sampleCount windows.
+	measure := func(name string, byteLimit, sampleCount int, action func()) {
+		type sample struct{ packetCount, byteCount int }
+		samples := make([]sample, sampleCount)
+		for index := range samples {
+			alice.PacketCount, alice.ByteCount = 0, 0
+			action()
+			samples[index] = sample{alice.PacketCount, alice.ByteCount}
+			network.Run(timing.KeepaliveInterval)
+		}
+		slices.SortFunc(samples, func(a, b sample) int { return a.byteCount - b.byteCount })
+		median := samples[sampleCount/2]
+		t.Logf("%s: %d packets, %d bytes", name, median.packetCount, median.byteCount)
+		require.Positive(t, median.byteCount, name)
+		require.Less(t, median.byteCount, byteLimit, name)
 	}
-	measure("call", 2700, func() {
+	measure("call", 2700, 7, func() {
 		call := network.Connect(alice, bob)
 		require.NoError(t, call.Hangup(phone.SideCaller))
 		network.Run(2 * timing.RedeliveryWindow)
 	})
 	// The window includes the keepalives that install the new attachments' leases.
-	measure("roam", 2500, func() { alice.Roam(1); network.Run(timing.KeepaliveInterval / 4) })
-	measure("idle hour", 54_000, func() { network.Run(time.Hour) })
+	measure("roam", 2500, 7, func() { alice.Roam(1); network.Run(timing.KeepaliveInterval / 4) })
+	measure("idle hour", 54_000, 1, func() { network.Run(time.Hour) })
 	network.Conditions.NATTimeout = 2 * time.Minute
 	alice.Roam(1)
-	measure("idle hour behind a 120 s NAT", 36_300, func() { network.Run(time.Hour) })
+	measure("idle hour behind a 120 s NAT", 36_300, 1, func() { network.Run(time.Hour) })
 }
 
 func TestBrowserOfferWithVideoFitsOnePacket(t *testing.T) {

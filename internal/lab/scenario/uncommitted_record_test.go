@@ -76,7 +76,8 @@ func TestMemberThatHasMissedARingDoesNotReportItsAttempt(t *testing.T) {
 			network.WaitUntil(call.HasRung)
 			require.NoError(t, call.Reject())
 			network.Run(timing.UncommittedLifetime - time.Minute)
-			require.Zero(t, network.GetRecord(call).State, "the call ID has not been erased")
+			// The erasure depends on the phase of the sweeps.
+			require.True(t, network.RunUntil(func() bool { return network.GetRecord(call).State == 0 }, 30*time.Second), "the call ID has not been erased")
 			bob.Reboot() // Its process may still remember the ring.
 			isolation.Heal()
 			follower.Resume()

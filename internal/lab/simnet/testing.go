@@ -8,6 +8,9 @@ import (
 // WaitTimeout is the virtual time after which WaitUntil fails the test.
 const WaitTimeout = 5 * time.Minute
 
+// SeedOffset is added to the seed of each network from Start. A test binary may set it before its tests run.
+var SeedOffset uint64
+
 // TestingT is the part of testing.TB that Start needs.
 type TestingT interface {
 	Helper()
@@ -22,6 +25,7 @@ type TestingT interface {
 // on any violation, and logs the trace if the test has failed.
 func Start(t TestingT, config Config) *Network {
 	t.Helper()
+	config.Seed += SeedOffset
 	var trace strings.Builder
 	if config.Trace == nil {
 		config.Trace = &trace
