@@ -101,9 +101,11 @@ func TestRateLimitCoversEverySealOfASubscription(t *testing.T) {
 	require.Equal(t, resultRateLimited, f.sendRequest(f.sealToken(f.service.URL)))
 	require.Empty(t, f.sendRequest(f.sealToken(otherOrigin)))
 	f.now = f.now.Add(timing.PushRefillInterval + time.Second)
-	require.Empty(t, f.sendRequest(f.sealToken(f.service.URL)))
+	for range push.BudgetCount {
+		require.Empty(t, f.sendRequest(f.sealToken(f.service.URL)))
+	}
 	require.Equal(t, resultRateLimited, f.sendRequest(f.sealToken(f.service.URL)))
-	require.Len(t, f.subscription.Messages, burstSize+1)
+	require.Len(t, f.subscription.Messages, burstSize+push.BudgetCount)
 	require.Len(t, f.limits.buckets, 1, "a full bucket is removed")
 }
 

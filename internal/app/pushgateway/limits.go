@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	// burstSize is the number of pushes that a subscription may get ahead of timing.PushRefillInterval.
-	burstSize = push.BurstSize
+	// burstSize is the number of pushes that a subscription may get ahead of refillInterval. Both cover all budgets of a leader.
+	burstSize      = push.UrgentBurstSize + push.OrdinaryBurstSize
+	refillInterval = timing.PushRefillInterval / push.BudgetCount
 	// maxEntryCount bounds buckets and retryTimes.
 	maxEntryCount = 1 << 19
 )
@@ -78,7 +79,7 @@ func (l *limits) admitPush(now time.Time, endpoint string) bool {
 		if len(l.buckets) >= maxEntryCount {
 			return false
 		}
-		l.buckets[key] = rate.NewLimiter(rate.Every(timing.PushRefillInterval), burstSize)
+		l.buckets[key] = rate.NewLimiter(rate.Every(refillInterval), burstSize)
 	}
 	return l.buckets[key].AllowN(now, 1)
 }

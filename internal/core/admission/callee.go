@@ -2,28 +2,29 @@ package admission
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
 const (
-	// CalleeLimit is the number of invite frames that a lighthouse passes to one callee per
+	// CalleeLimit is the number of invite frames of each priority that a lighthouse passes to one callee per
 	// timing.QuotaWindow, and also the burst after an idle window. It exceeds what one caller can send
 	// through the three members of its group, so one member cannot keep another unreachable.
 	CalleeLimit = 240
-	// calleeReserve is the further burst for attempts that have begun, so that a flood does not separate the
-	// fragments of an invite. It holds two of the largest.
+	// calleeReserve is the further burst for attempts that have begun, so that a flood neither separates the
+	// fragments of an invite nor refuses an end. It holds two of the largest invites.
 	calleeReserve = 48
-	// priorityReserve is the further burst for callers who call seldom. The others cannot use it, however many they are.
+	// priorityReserve is the further burst that the repetitions of attempts of priority cannot use.
 	priorityReserve = CalleeLimit / 2
 
 	calleeInterval = timing.QuotaWindow / CalleeLimit
 )
 
-// CalleePacer is a leaky bucket for each callee. Under a flood it admits one frame per calleeInterval, so
-// a callee that becomes free gets the next call at once. Its size is fixed, and it erases a bucket soon
-// after the bucket has drained.
+// CalleePacer is a leaky bucket for each callee and priority, so neither priority uses the other's budget.
+// Under a flood it admits one frame per calleeInterval, so a callee that becomes free gets the next call at once. Its size is
+// fixed, and it erases a bucket soon after the bucket has drained.
 type CalleePacer struct {
 	// sets is a set-associative table. An ordinary callee's bucket drains within milliseconds, and a new
 	// callee replaces the emptiest bucket of its set.
@@ -33,25 +34,39 @@ type CalleePacer struct {
 }
 
 type calleeBucket struct {
-	key       uint64
-	drainTime clock.Time
+	key                                     uint64
+	priorityDrainTime, lowPriorityDrainTime clock.Time
 }
 
-// Admit decides on one invite frame for the callee with the uniformly distributed key. isFurtherFragment is set if
-// another fragment of the same invite was admitted.
-func (p *CalleePacer) Admit(now clock.Time, key uint64, isLowPriority, isFurtherFragment bool) bool {
-	bucket, capacity := p.claimBucket(key), timing.QuotaWindow
-	if !isLowPriority {
-		capacity += priorityReserve * calleeInterval
+func (b *calleeBucket) getDrainTime() clock.Time {
+	return max(b.priorityDrainTime, b.lowPriorityDrainTime)
+}
+
+// Admit decides on one invite frame for the callee with the uniformly distributed key. isContinuation is set for a further
+// fragment of an admitted invite, and for the end of a call.
+func (p *CalleePacer) Admit(now clock.Time, key uint64, isLowPriority, isContinuation bool) bool {
+	bucket, burstSize := p.claimBucket(key), CalleeLimit
+	if isContinuation {
+		burstSize += calleeReserve
 	}
-	if isFurtherFragment {
-		capacity += calleeReserve * calleeInterval
+	if isLowPriority {
+		return p.chargeFrame(now, &bucket.lowPriorityDrainTime, burstSize)
 	}
-	drainTime := max(bucket.drainTime, now).Add(calleeInterval)
-	if drainTime.Sub(now) > capacity {
+	return p.chargeFrame(now, &bucket.priorityDrainTime, burstSize+priorityReserve)
+}
+
+// AdmitRepetition decides on a frame that adds nothing to an attempt of priority. It uses no reserve.
+func (p *CalleePacer) AdmitRepetition(now clock.Time, key uint64) bool {
+	return p.chargeFrame(now, &p.claimBucket(key).priorityDrainTime, CalleeLimit)
+}
+
+// chargeFrame adds one frame to drainTime, unless that would exceed burstSize frames.
+func (p *CalleePacer) chargeFrame(now clock.Time, drainTime *clock.Time, burstSize int) bool {
+	nextDrainTime := max(*drainTime, now).Add(calleeInterval)
+	if nextDrainTime.Sub(now) > time.Duration(burstSize)*calleeInterval {
 		return false
 	}
-	bucket.drainTime, p.sweepTime = drainTime, cmp.Or(p.sweepTime, now.Add(timing.QuotaWindow))
+	*drainTime, p.sweepTime = nextDrainTime, cmp.Or(p.sweepTime, now.Add(timing.QuotaWindow))
 	return true
 }
 
@@ -62,7 +77,7 @@ func (p *CalleePacer) claimBucket(key uint64) *calleeBucket {
 		if set[index].key == key {
 			return &set[index]
 		}
-		if set[index].drainTime < emptiest.drainTime {
+		if set[index].getDrainTime() < emptiest.getDrainTime() {
 			emptiest = &set[index]
 		}
 	}
@@ -76,7 +91,7 @@ func (p *CalleePacer) Advance(now clock.Time) clock.Time {
 		p.sweepTime = 0
 		for setIndex := range p.sets {
 			for index, bucket := range p.sets[setIndex] {
-				if bucket.drainTime > now {
+				if bucket.getDrainTime() > now {
 					p.sweepTime = now.Add(timing.QuotaWindow)
 				} else {
 					p.sets[setIndex][index] = calleeBucket{}

@@ -57,3 +57,14 @@ func TestFloodOfLowPriorityLeavesAReserve(t *testing.T) {
 		require.True(t, pacer.Admit(0, 1, false, false))
 	}
 }
+
+func TestFramesOfPriorityLeaveTheBudgetOfLowPriority(t *testing.T) {
+	var pacer CalleePacer
+	for range 10 * CalleeLimit {
+		pacer.AdmitRepetition(0, 1)
+		pacer.Admit(0, 1, false, true)
+	}
+	for range CalleeLimit {
+		require.True(t, pacer.Admit(0, 1, true, false))
+	}
+}

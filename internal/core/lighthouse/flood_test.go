@@ -10,6 +10,7 @@ import (
 	"github.com/vanterra/mist/internal/core/admission"
 	"github.com/vanterra/mist/internal/core/lighthouse/inbox"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
+	"github.com/vanterra/mist/internal/protocol/push"
 	"github.com/vanterra/mist/internal/protocol/timing"
 	"github.com/vanterra/mist/internal/protocol/topology"
 	"github.com/vanterra/mist/internal/protocol/wire"
@@ -113,7 +114,8 @@ func TestCallToASleepingPhoneRingsDuringAnEndlessFlood(t *testing.T) {
 	for f.now.Sub(start) < floodDuration {
 		f.floodFromAllMembers(flooder)
 	}
-	require.LessOrEqual(t, len(f.pushTimes), 10+int(floodDuration/timing.PushRefillInterval), "the gateway's limit")
+	priorityAttemptCount := 2 * maxPriorityAttempts * len(f.members)
+	require.LessOrEqual(t, len(f.pushTimes), push.OrdinaryBurstSize+int(floodDuration/timing.PushRefillInterval)+priorityAttemptCount)
 	require.Len(t, f.replica.ListRecords(&f.calleeID), inbox.MaxRecordCount)
 	t.Logf("pushes: %d; inboxes: %+v", len(f.pushTimes), f.replica.GetInboxTotals())
 

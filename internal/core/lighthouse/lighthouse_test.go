@@ -249,8 +249,9 @@ func TestHotCalleeIsCappedWhetherOrNotItExists(t *testing.T) {
 				}
 			}
 		}
-		require.Equal(t, admission.CalleeLimit, receiptCount)
-		require.Equal(t, exists, len(f.openDeliveries(callee, sent)) == admission.CalleeLimit)
+		expectedCount := admission.CalleeLimit + len(callers)*maxPriorityAttempts
+		require.Equal(t, expectedCount, receiptCount)
+		require.Equal(t, exists, len(f.openDeliveries(callee, sent)) == expectedCount)
 		invite := f.newInvite(callee)
 		f.submit(callers[0], wire.ClassInvite, invite)
 		require.Equal(t, wire.Refusal{Reason: wire.ReasonOverload, Tag: invite.Tag}, f.takeDelivery(callers[0]).Refusal)

@@ -200,22 +200,16 @@ func TestNoTimerSendsAFrameAfterTheCallerIsSilent(t *testing.T) {
 	require.Equal(t, signaling.RecordPending, f.lookupRecord(invite).State)
 }
 
-// exhaustPushBudget leaves the callee no push for an attempt of low priority, for about 25 s.
+// exhaustPushBudget leaves the callee no push for an attempt of low priority, for about timing.PushRefillInterval.
 func (f *callFixture) exhaustPushBudget() {
-	var callers []*testPhone
-	for index := range push.BurstSize {
-		callers = append(callers, f.register(f.newPhone(byte(3+index)), full))
-	}
-	for range maxPriorityAttempts {
-		f.exchange(f.caller, f.newInvite(callers[0]))
-	}
-	for _, caller := range callers {
+	f.usePriorityAttempts()
+	for range push.OrdinaryBurstSize {
 		invite := f.newInvite(f.callee)
-		f.exchange(caller, invite)
-		f.exchange(caller, newCancel(invite))
-		f.run(timing.PushMergeTime + 2*timing.RetainedTimeStep)
+		f.exchange(f.caller, invite)
+		f.wakeCallee(testNonce)
+		f.exchange(f.callee, f.newSuspension(invite.GetCallID()))
 	}
-	require.Len(f.t, f.pushTimes, push.BurstSize)
+	require.Len(f.t, f.pushTimes, push.OrdinaryBurstSize)
 	f.pushTimes = nil
 }
 
@@ -229,6 +223,7 @@ func TestSilentCallerCannotScheduleALatePush(t *testing.T) {
 	f.run(2 * timing.PushLifetime)
 	require.Empty(t, f.pushTimes)
 	require.NotEmpty(t, f.lookupRecord(invite).Body)
+	require.Equal(t, 1, f.network.GetCount(t, "push_over_budget"))
 }
 
 func TestWaitingCallerIsPushedOnceTheBudgetPermits(t *testing.T) {
@@ -238,9 +233,9 @@ func TestWaitingCallerIsPushedOnceTheBudgetPermits(t *testing.T) {
 	f.exhaustPushBudget()
 	invite := f.newInvite(f.callee)
 	f.exchange(f.caller, invite)
-	f.keepCalling(invite, 15*time.Second)
+	f.keepCalling(invite, timing.PushRefillInterval/2)
 	require.Empty(t, f.pushTimes)
-	f.keepCalling(invite, 20*time.Second)
+	f.keepCalling(invite, timing.PushRefillInterval/2+2*timing.RetainedTimeStep)
 	require.NotEmpty(t, f.pushTimes)
 }
 

@@ -15,8 +15,15 @@ const (
 	ReplySize = 1 + crypt.LayerOverhead + 1 + 1 + len(AttemptID{})
 )
 
-// BurstSize is the number of pushes that a gateway lets a subscription get ahead of timing.PushRefillInterval.
-const BurstSize = 10
+// A leader has two budgets for each subscription, which each gain one push per timing.PushRefillInterval. A gateway permits their sum.
+const (
+	// UrgentBurstSize is the budget for the first pushes of attempts of priority.
+	UrgentBurstSize = 10
+	// OrdinaryBurstSize is the budget for all other pushes.
+	OrdinaryBurstSize = 4
+	// BudgetCount is the number of those budgets.
+	BudgetCount = 2
+)
 
 // AttemptID names one push to a gateway, which merges the requests that have it. It is random.
 type AttemptID [16]byte

@@ -43,7 +43,7 @@ const (
 	PushServiceTimeout = 5 * time.Second
 	// PushIdleTimeout closes an unused connection to a push service.
 	PushIdleTimeout = 90 * time.Second
-	// PushRefillInterval is the sustained interval between the pushes to one subscription.
+	// PushRefillInterval is the sustained interval between the pushes that one budget of a subscription permits.
 	PushRefillInterval = 10 * time.Second
 )
 

@@ -58,6 +58,8 @@ type attemptState struct {
 	isHandled bool
 	// owesPush is set from the first sight of an undecided attempt until its first push, or the callee's response.
 	owesPush bool
+	// isOverBudget is set once the callee's budget has postponed a push. The first one then needs an attempt that has not expired.
+	isOverBudget bool
 	// hasResponse is set from a response of the callee until the next timer.
 	hasResponse            bool
 	isAppended, isReported bool
@@ -82,7 +84,15 @@ func NewLeader(config Config) *Leader {
 
 // RunTimers must precede registry.Replica.Advance, which sends the changes that it proposes.
 func (l *Leader) RunTimers(now clock.Time) {
-	l.attempts.Advance(now, l.wakeCallee, l.keepErasedAttempt)
+	l.attempts.Advance(now, l.wakeCallee, l.handleErasure)
+}
+
+// handleErasure precedes the erasure of tracked.
+func (l *Leader) handleErasure(now clock.Time, tracked *trackedAttempt) {
+	if tracked.State.owesPush && tracked.State.isOverBudget {
+		l.Metrics.CountDrop("push_over_budget")
+	}
+	l.keepErasedAttempt(now, tracked)
 }
 
 // Advance must follow registry.Replica.Advance. It returns when it must run again.

@@ -45,8 +45,7 @@ func (l *Leader) HandleTransmission(now clock.Time, transmission *attempt.Transm
 	}
 	hasPassedPacer := tracked == nil || tracked.IsLowPriority
 	tracked, isNews = l.addTransmission(now, key, transmission)
-	// An attempt of priority uses the callee's reserve only for news, so its own retransmissions cannot carry a flood.
-	hasPassedPacer = hasPassedPacer || l.pacer.Admit(now, getPacerKey(key), !isNews, isNews)
+	hasPassedPacer = hasPassedPacer || l.paceAdmittedAttempt(now, key, isNews)
 	if id, binding, found := l.lookupCallee(now, key.Callee); found {
 		record := l.lookupRecord(&id, key.CallID)
 		if hasPassedPacer && !forward.IsProvisional {
@@ -56,7 +55,7 @@ func (l *Leader) HandleTransmission(now clock.Time, transmission *attempt.Transm
 			l.storeEndByIdentity(now, &id, &binding, forward)
 		}
 		if isWakingQuery {
-			l.Pushes.Request(now, &id, push.CauseUnresponsive, false) // Beyond the budget it gets no push, which would be late.
+			l.requestSinglePush(now, &id, push.CauseUnresponsive)
 		}
 		l.updateAttempt(now, &id, &binding, &record, tracked)
 	} else if l.isServing(now) {
@@ -137,7 +136,7 @@ func (l *Leader) adoptAttempt(now clock.Time, tracked *trackedAttempt) {
 // findOverload returns the metric's reason for refusing forward, or nothing. tracked is nil for a new attempt. One that has been
 // admitted with priority is never refused, and neither is the first CANCEL of any other.
 func (l *Leader) findOverload(now clock.Time, key attempt.Key, tracked *trackedAttempt, forward *signaling.Forward) string {
-	mayUseReserve := tracked == nil && !forward.IsLowPriority && forward.Kind == signaling.KindInvite
+	isLowPriority := tracked != nil || forward.IsLowPriority || forward.Kind != signaling.KindInvite
 	switch {
 	case tracked != nil && (!tracked.IsLowPriority || isCancel(forward) && !tracked.IsCancelled):
 		return ""
@@ -145,11 +144,20 @@ func (l *Leader) findOverload(now clock.Time, key attempt.Key, tracked *trackedA
 		return "attempts_full"
 	case tracked == nil && l.Replica.IsLeader() && !l.Replica.HasInboxCapacity():
 		return "inbox_backlog"
-	case !l.pacer.Admit(now, getPacerKey(key), !mayUseReserve, tracked != nil && tracked.LacksFragment(forward.Body)):
+	case !l.pacer.Admit(now, getPacerKey(key), isLowPriority, tracked != nil && tracked.LacksFragment(forward.Body)):
 		return "callee_quota"
 	default:
 		return ""
 	}
+}
+
+// paceAdmittedAttempt reports whether a frame of an attempt of priority may be delivered. It uses the callee's reserve only if
+// isNews, so that the attempt's own retransmissions cannot carry a flood.
+func (l *Leader) paceAdmittedAttempt(now clock.Time, key attempt.Key, isNews bool) bool {
+	if isNews {
+		return l.pacer.Admit(now, getPacerKey(key), false, true)
+	}
+	return l.pacer.AdmitRepetition(now, getPacerKey(key))
 }
 
 func getPacerKey(key attempt.Key) uint64 { return binary.LittleEndian.Uint64(key.Callee[:]) }

@@ -155,7 +155,7 @@ func (l *Leader) checkUncommitted(now clock.Time, entry *uncommittedEntry) bool 
 	switch {
 	case isStored:
 		if entry.isProposed && entry.record.Kind == inbox.KindCall && record.State == signaling.RecordPending && l.isServing(now) {
-			l.Pushes.Request(now, id, push.CauseRepeated, false)
+			l.requestSinglePush(now, id, push.CauseRepeated)
 		}
 		return false
 	case now.Sub(entry.startTime) >= timing.UncommittedLifetime:

@@ -12,7 +12,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
-// urgentPushCount is the number of an attempt's pushes that may use the reserve of its callee, unless it has low priority.
+// urgentPushCount is the number of an attempt's pushes that use the urgent budget of its callee, unless it has low priority.
 const urgentPushCount = 3
 
 var pushCauses = [...]push.Cause{
@@ -60,7 +60,9 @@ func (l *Leader) wakeCallee(now clock.Time, tracked *trackedAttempt) {
 		return
 	}
 	isWaiting := tracked.IsLive(now) && isUndecided(&record)
-	if !state.owesPush && !isWaiting || state.pushCount > len(timing.PushSchedule) {
+	// A caller that uses up the budget could otherwise choose the time of a wake, long after its last frame.
+	isDue := state.owesPush && (!state.isOverBudget || now < tracked.ExpiryTime)
+	if !isDue && !isWaiting || state.pushCount > len(timing.PushSchedule) {
 		return
 	}
 	if token := binding.PushToken.GetStatus(); token.ID != 0 && !token.IsGone {
@@ -69,8 +71,7 @@ func (l *Leader) wakeCallee(now clock.Time, tracked *trackedAttempt) {
 			cause = push.CauseRepeated
 		}
 		if retryTime := l.Pushes.Request(now, &id, cause, !tracked.IsLowPriority && state.pushCount < urgentPushCount); retryTime != 0 {
-			// A caller that uses up the budget could otherwise choose the time of a wake, long after its last frame.
-			state.owesPush = state.owesPush && retryTime < tracked.ExpiryTime
+			state.isOverBudget = true
 			l.attempts.Schedule(tracked, retryTime)
 			return
 		}
@@ -80,6 +81,13 @@ func (l *Leader) wakeCallee(now clock.Time, tracked *trackedAttempt) {
 	}
 	state.owesPush = false
 	state.pushCount++
+}
+
+// requestSinglePush requests a push for which no caller waits. Beyond the budget there is none, because it would be late.
+func (l *Leader) requestSinglePush(now clock.Time, id *identity.ID, cause push.Cause) {
+	if l.Pushes.Request(now, id, cause, false) != 0 {
+		l.Metrics.CountDrop("push_over_budget")
+	}
 }
 
 // recordResponse suppresses the next push for an attempt that has reached its callee. It does nothing for nil. The timer runs until

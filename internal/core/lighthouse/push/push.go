@@ -1,12 +1,13 @@
 // Package push has a leader's pushes accepted by a gateway. It merges the pushes for one identity, keeps them within the
 // gateways' limit for a subscription, and tells a gateway nothing but the sealed token.
 //
-// The leader keeps each phone within the gateway's limit of 10 pushes:
+// The leader keeps each phone within the gateway's limit:
 //
 //   - Each attempt gets a first push of its own. For 2 to 3 s, a push also serves repeated pushes, attempts of low priority
 //     and bursts of calls, unless the phone has registered or suspended meanwhile.
-//   - Six of the ten are reserved for the first three pushes of attempts that do not have low priority. A member who calls
-//     without pause therefore causes one push every 10 s, and delays no other caller's.
+//   - The first three pushes of an attempt that does not have low priority are urgent. Those have a budget of 10, and all others
+//     one of 4. Each budget gains a push every 10 s, whatever the other has used. A member who calls without pause therefore causes
+//     one push every 10 s, and no caller who waits has to wait longer than that.
 //   - If the caller has left, and the push would have to wait more than about 7 s for the limit, none is sent. The attempt
 //     is reported at the next wake.
 //
@@ -31,8 +32,8 @@ import (
 const (
 	// maxTargetCount bounds a Client at about 50 MiB.
 	maxTargetCount = 1 << 17
-	// urgentReserve is the part of protocol.BurstSize that only urgent pushes use.
-	urgentReserve = 6
+	// maxUnmergedCount is the part of protocol.UrgentBurstSize that pushes may use although a recent one has been accepted.
+	maxUnmergedCount = 4
 	// backlogBatchSize per timing.PushBacklogInterval is about what one CPU of a gateway sends.
 	backlogBatchSize = 12
 )
@@ -51,14 +52,30 @@ const (
 // target is an identity that is being pushed, or has been recently.
 type target struct {
 	timer.Timer
-	id identity.ID
-	// refillTime is when the budget is full. It and mergeEndTime are multiples of timing.RetainedTimeStep.
-	refillTime, mergeEndTime clock.Time
+	id                           identity.ID
+	urgentBudget, ordinaryBudget budget
+	// mergeEndTime is a multiple of timing.RetainedTimeStep.
+	mergeEndTime clock.Time
 	// request is repeated until a gateway reports a result, and is then zero.
 	request request
 	// cancelledID and cancelledTokenID are those of the latest request that Cancel has ended. Its result may still arrive.
 	cancelledID      protocol.AttemptID
 	cancelledTokenID protocol.TokenID
+}
+
+// budget is a token bucket that gains one push per timing.PushRefillInterval.
+type budget struct {
+	// refillTime is when the bucket is full. It is a multiple of timing.RetainedTimeStep.
+	refillTime clock.Time
+}
+
+// getPermitTime returns when a bucket of burstSize pushes permits the next one.
+func (b *budget) getPermitTime(burstSize int) clock.Time {
+	return b.refillTime.Add(-time.Duration(burstSize-1) * timing.PushRefillInterval)
+}
+
+func (b *budget) chargePush(now clock.Time) {
+	b.refillTime = max(b.refillTime, timer.RoundUp(now)).Add(timing.PushRefillInterval)
 }
 
 type request struct {
@@ -94,14 +111,17 @@ func NewClient(environment node.Environment, getToken func(*identity.ID) *protoc
 }
 
 // Request makes a later Advance push id, unless another push serves the purpose, and returns zero. If the identity's budget
-// does not permit that, it returns when it will. A push that is not urgent leaves urgentReserve, so a flood of calls cannot use up the
-// pushes that other callers need.
+// does not permit that, it returns when it will. Urgent pushes and the others have separate budgets, so neither kind delays the other.
 func (c *Client) Request(now clock.Time, id *identity.ID, cause Cause, isUrgent bool) (retryTime clock.Time) {
 	t := c.targets.Get(*id)
 	if t == nil {
 		t = c.insert(id)
 	}
-	switch budgetTime := t.getBudgetTime(isUrgent); {
+	selected, burstSize := &t.ordinaryBudget, protocol.OrdinaryBurstSize
+	if isUrgent {
+		selected, burstSize = &t.urgentBudget, protocol.UrgentBurstSize
+	}
+	switch budgetTime := selected.getPermitTime(burstSize); {
 	case t.isRequested():
 		if isUrgent && t.request.element == nil {
 			// The backoff of an earlier push must not delay a caller who waits now.
@@ -113,6 +133,7 @@ func (c *Client) Request(now clock.Time, id *identity.ID, cause Cause, isUrgent 
 	case now < budgetTime:
 		return budgetTime
 	default:
+		selected.chargePush(now)
 		c.start(now, t, cause)
 	}
 	t.request.expiryTime = timer.RoundUp(now.Add(timing.PushLifetime))
@@ -120,22 +141,12 @@ func (c *Client) Request(now clock.Time, id *identity.ID, cause Cause, isUrgent 
 }
 
 // maySkipMerge reports whether an attempt's first push follows a recent one, because a push service may delay each by seconds.
-// It never uses urgentReserve.
 func (t *target) maySkipMerge(now clock.Time, cause Cause, isUrgent bool) bool {
-	return isUrgent && cause != CauseRepeated && now >= t.getBudgetTime(false)
+	return isUrgent && cause != CauseRepeated && now >= t.urgentBudget.getPermitTime(maxUnmergedCount)
 }
 
-// isRequested is false for a target that is only kept until its budget is full again.
+// isRequested is false for a target that is only kept until its budgets are full again.
 func (t *target) isRequested() bool { return t.request.cause != "" }
-
-// getBudgetTime returns when the budget permits a request.
-func (t *target) getBudgetTime(isUrgent bool) clock.Time {
-	usableCount := protocol.BurstSize
-	if !isUrgent {
-		usableCount -= urgentReserve
-	}
-	return t.refillTime.Add(-time.Duration(usableCount-1) * timing.PushRefillInterval)
-}
 
 // Cancel ends the push of a phone that has shown that it runs. The next Request is not merged with an earlier one.
 func (c *Client) Cancel(id *identity.ID) {
@@ -176,7 +187,7 @@ func (c *Client) finish(t *target) {
 	c.window.remove(&t.request)
 	c.byRequest.Delete(t.request.id)
 	t.request = request{}
-	c.timers.Set(t, max(t.refillTime, t.mergeEndTime))
+	c.timers.Set(t, max(t.urgentBudget.refillTime, t.ordinaryBudget.refillTime, t.mergeEndTime))
 }
 
 func (c *Client) remove(t *target) {
@@ -211,7 +222,7 @@ func (c *Client) Advance(now clock.Time) clock.Time {
 }
 
 func (c *Client) start(now clock.Time, t *target, cause Cause) {
-	t.request.cause, t.refillTime = cause, max(t.refillTime, timer.RoundUp(now)).Add(timing.PushRefillInterval)
+	t.request.cause = cause
 	c.environment.Random.Fill(t.request.id[:])
 	// The first gateway is random, so that a repeated push can avoid one whose host the push service refuses.
 	t.request.gatewayIndex, t.request.startTime = int(binary.BigEndian.Uint16(t.request.id[:])), now
@@ -227,6 +238,7 @@ func (c *Client) sendRequest(now clock.Time, t *target) {
 	token := c.getToken(&t.id)
 	status := token.GetStatus()
 	if status.ID == 0 || status.IsGone {
+		c.environment.Metrics.CountDrop("push_without_token")
 		c.finish(t)
 		return
 	}
@@ -298,6 +310,7 @@ func (c *Client) HandleReply(now clock.Time, datagram []byte) (id identity.ID, g
 		id, goneTokenID = t.id, t.request.tokenID
 		c.finish(t)
 	case protocol.StatusRefused:
+		c.environment.Metrics.CountDrop("push_refused")
 		c.finish(t)
 	}
 	return id, goneTokenID

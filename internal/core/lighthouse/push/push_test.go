@@ -87,12 +87,12 @@ func TestPushesMergeUntilThePhoneRuns(t *testing.T) {
 
 func TestEachNewAttemptGetsItsOwnPushOutsideTheReserve(t *testing.T) {
 	f := newFixture(t, protocol.StatusAccepted)
-	for range protocol.BurstSize {
+	for range protocol.UrgentBurstSize {
 		require.Zero(t, f.Request(f.now, newID(1), CauseSuspended, true))
 		f.run(50 * time.Millisecond)
 	}
 	// The budget's time is rounded up, which withholds the last of them.
-	require.Len(t, f.requests, protocol.BurstSize-urgentReserve-1)
+	require.Len(t, f.requests, maxUnmergedCount-1)
 }
 
 func TestFloodStaysWithinTheGatewaysLimitAndLeavesAReserve(t *testing.T) {
@@ -107,12 +107,11 @@ func TestFloodStaysWithinTheGatewaysLimitAndLeavesAReserve(t *testing.T) {
 		requestPush(false)
 	}
 	floodCount := len(f.requests)
-	require.InDelta(t, protocol.BurstSize-urgentReserve+int(floodDuration/timing.PushRefillInterval), floodCount, 1)
-	for range 2 * protocol.BurstSize {
+	require.InDelta(t, protocol.OrdinaryBurstSize+int(floodDuration/timing.PushRefillInterval), floodCount, 1)
+	for range 2 * protocol.UrgentBurstSize {
 		requestPush(true)
 	}
-	require.InDelta(t, urgentReserve, len(f.requests)-floodCount, 1)
-	require.GreaterOrEqual(t, len(f.requests)-floodCount, urgentReserve)
+	require.Len(t, f.requests, floodCount+protocol.UrgentBurstSize)
 }
 
 // A push service may refuse one gateway's host, so not all pushes for a token may start there.
