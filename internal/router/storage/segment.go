@@ -26,7 +26,7 @@ const (
 	envelopeMagic = "mist"
 	// FormatVersion is the version in which records are written. A log may also hold earlier versions,
 	// which differ only within their records.
-	FormatVersion = 5
+	FormatVersion = 6
 
 	magicOffset         = 4
 	formatVersionOffset = magicOffset + len(envelopeMagic)

@@ -26,6 +26,8 @@ type consensus struct {
 	store *store
 	// raft is nil until the replica has joined.
 	raft *raft.RawNode
+	// snapshotTime is when the latest snapshot replaced the log.
+	snapshotTime clock.Time
 }
 
 func (c *consensus) isStarted() bool { return c.raft != nil }
@@ -62,6 +64,9 @@ func (c *consensus) start(term uint64) error {
 // leader's own, wait for the disk. MsgStorageAppendResp does not: it only lets Raft apply the entries
 // once they commit, and they are then durable on a majority. One slow disk thus delays no commit.
 func (c *consensus) appendToLog(now clock.Time, message *raftpb.Message) {
+	if message.GetSnapshot().GetMetadata().GetIndex() != 0 {
+		c.snapshotTime = now
+	}
 	c.store.saveRaftState(message.GetTerm(), message.GetSnapshot().GetMetadata(), message.GetEntries())
 	for _, response := range message.GetResponses() {
 		if response.GetType() == raftpb.MsgStorageAppendResp {

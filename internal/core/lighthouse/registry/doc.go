@@ -7,7 +7,7 @@
 // spent or canceled invitation code and each revoked identity of the group's slots.
 //
 // The Replica only passes events to state machines that own their fields: rejoin, demotion, election and lease
-// in every member, and in a leader a registrar, a recorder, a grantor, a handover, a snapshotSender and a mover.
+// in every member, and in a leader a registrar, a recorder, a sweeper, a grantor, a handover, a snapshotSender and a mover.
 //
 // Three rules carry the promises, and docs/replication.md states each:
 //

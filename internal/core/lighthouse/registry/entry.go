@@ -95,6 +95,7 @@ func (s *store) applyToInboxes(entry *raftpb.Entry) {
 		case sectionInboxSweep:
 			sweep, _ := parseExact[inbox.Sweep](body)
 			s.inboxes.ApplySweep(position, &sweep)
+			s.state.SweepCursor = sweepCursor{IsKnown: true, NextStep: (sweep.Step + 1) % inbox.SweepStepCount}
 		case sectionInboxImport:
 			s.inboxes.ApplyImport(position, body)
 		}

@@ -25,6 +25,7 @@ type leadership struct {
 
 	registrar   *registrar
 	recorder    *recorder
+	sweeper     *sweeper
 	grantor     *grantor
 	handover    *handover
 	snapshots   *snapshotSender
@@ -49,7 +50,8 @@ func newLeadership(now clock.Time, r *Replica) *leadership {
 		group: r.group, store: r.store, scheduler: r.scheduler, consensus: r.consensus, demotion: r.demotion, election: r.election, lease: r.lease,
 		proposals:     r.metrics.proposals,
 		registrar:     registrar,
-		recorder:      newRecorder(now, r, registrar),
+		recorder:      newRecorder(r, registrar),
+		sweeper:       newSweeper(r),
 		grantor:       &grantor{group: r.group, consensus: r.consensus, lease: r.lease, registrar: registrar, term: r.election.term, renewalTime: distantPast},
 		handover:      newHandover(r.consensus, r.scheduler, r.demotion),
 		snapshots:     &snapshotSender{group: r.group, store: r.store, scheduler: r.scheduler, consensus: r.consensus},
@@ -113,7 +115,7 @@ func (l *leadership) advance(now clock.Time) {
 	if mayAnswer {
 		l.registrar.reportDueRequests(now)
 		l.recorder.reportCommittedChanges(now)
-		l.recorder.prepareSweep(now)
+		l.sweeper.advance(now)
 		l.mover.advance(now)
 		l.scheduler.requestAdvance(now, l.revocations.advance(now))
 	}
@@ -156,7 +158,7 @@ func (l *leadership) retransmit(now clock.Time) {
 // it waits longer.
 func (l *leadership) scheduleProposal(now clock.Time) {
 	switch {
-	case len(l.registrar.queue) == 0 && !l.recorder.hasWork():
+	case len(l.registrar.queue) == 0 && !l.recorder.hasWork() && l.sweeper.sweep == nil:
 		l.proposalTime = clock.Never
 	case l.proposalTime == clock.Never:
 		l.proposalTime = clock.Time(now.Sub(0).Truncate(timing.ProposalInterval) + timing.ProposalInterval)
@@ -180,7 +182,7 @@ func (l *leadership) proposeNextEntry(now clock.Time) {
 	} else {
 		l.proposalTime = clock.Never
 		rows := l.registrar.evaluateQueue(now, batch, l.recorder.hasRoomToJoin)
-		data = l.recorder.appendSections(now, appendSection(nil, sectionRows, rows), batch)
+		data = l.sweeper.appendSection(now, l.recorder.appendSection(now, appendSection(nil, sectionRows, rows), batch))
 	}
 	l.isMoveTurn, l.scheduler.hasWork = !isMove, true
 	if len(data) == 0 {

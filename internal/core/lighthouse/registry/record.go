@@ -47,6 +47,8 @@ const (
 	unusedFlag = 0x40
 	// sectionsFlag is set from storage format 5 on. Without it an entry is only rows, and a logHeader has a state of oldStateSize.
 	sectionsFlag = 0x20
+	// sweepCursorFlag is set from storage format 6 on. Without it a durableState ends before SweepCursor.
+	sweepCursorFlag = 0x10
 )
 
 var firstRouteFormat = routeFormat{WireVersion: 1, Size: 168}
@@ -54,12 +56,24 @@ var firstRouteFormat = routeFormat{WireVersion: 1, Size: 168}
 // recordFormat describes the encoding of a record's body.
 type recordFormat struct {
 	routeFormat
-	hasSections bool
+	hasSections, hasSweepCursor bool
+}
+
+// getStateSize returns the size of the durableState in a logHeader.
+func (f recordFormat) getStateSize() int {
+	switch {
+	case !f.hasSections:
+		return oldStateSize
+	case !f.hasSweepCursor:
+		return binary.Size(durableState{}) - binary.Size(sweepCursor{})
+	default:
+		return binary.Size(durableState{})
+	}
 }
 
 // startRecord returns what precedes the body of a record.
 func startRecord(kind recordKind) []byte {
-	return appendFixed([]byte{byte(kind) | routeFormatFlag | sectionsFlag}, &currentRouteFormat)
+	return appendFixed([]byte{byte(kind) | routeFormatFlag | sectionsFlag | sweepCursorFlag}, &currentRouteFormat)
 }
 
 func splitRecord(record []byte) (kind recordKind, format recordFormat, body []byte, err error) {
@@ -67,9 +81,9 @@ func splitRecord(record []byte) (kind recordKind, format recordFormat, body []by
 	if err != nil || kind&routeFormatFlag == 0 {
 		return kind, recordFormat{routeFormat: firstRouteFormat}, body, err
 	}
-	format.hasSections = kind&sectionsFlag != 0
+	format.hasSections, format.hasSweepCursor = kind&sectionsFlag != 0, kind&sweepCursorFlag != 0
 	format.routeFormat, body, err = parseFixed[routeFormat](body)
-	return kind &^ (routeFormatFlag | unusedFlag | sectionsFlag), format, body, err
+	return kind &^ (routeFormatFlag | unusedFlag | sectionsFlag | sweepCursorFlag), format, body, err
 }
 
 // convertEntry returns a copy of the data of a stored entry in the current format.
@@ -99,6 +113,8 @@ type durableState struct {
 	RecoveryTime uint32
 	// IsSettled is set once this member has outlasted every attempt from before the history's start and the latest forced recovery.
 	IsSettled bool
+	// SweepCursor is that at AppliedIndex.
+	SweepCursor sweepCursor
 }
 
 // oldStateSize is the size of the durableState of storage formats 1 to 4, which ends before RecoveryTime.
@@ -123,8 +139,8 @@ func encodeLogRecord(kind recordKind, header *logHeader, entries []*raftpb.Entry
 
 // parseLogRecord decodes a body of format. The entries do not alias body.
 func parseLogRecord(body []byte, format recordFormat) (logHeader, []*raftpb.Entry, error) {
-	if !format.hasSections && len(body) >= oldStateSize {
-		body = slices.Concat(body[:oldStateSize], make([]byte, binary.Size(durableState{})-oldStateSize), body[oldStateSize:])
+	if size := format.getStateSize(); !format.hasSweepCursor && len(body) >= size {
+		body = slices.Concat(body[:size], make([]byte, binary.Size(durableState{})-size), body[size:])
 	}
 	header, rest, err := parseFixed[logHeader](body)
 	var entries []*raftpb.Entry

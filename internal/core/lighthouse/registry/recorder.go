@@ -9,7 +9,6 @@ import (
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
-	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
 // Bounds on the encoded size of the queued changes. Each entry takes the whole queue, and must fit in a frame.
@@ -24,10 +23,9 @@ const (
 	maxJoinedChangeSize = 640 << 10
 )
 
-// recorder takes each inbox change of a leader through its evaluation and its commit, and proposes the sweeps.
+// recorder takes each inbox change of a leader through its evaluation and its commit.
 type recorder struct {
 	store        *store
-	scheduler    *scheduler
 	registrar    *registrar
 	losses       *lossHorizon
 	limits       *inbox.Limits
@@ -41,11 +39,6 @@ type recorder struct {
 	changeCount uint64
 	// committed holds the changes that await handleChange.
 	committed []changeKey
-
-	// sweep awaits its proposal, unless it is nil.
-	sweep     *inbox.Sweep
-	sweepStep uint8
-	sweepTime clock.Time
 }
 
 // changeKey names the record of a proposed change.
@@ -54,11 +47,9 @@ type changeKey struct {
 	callID   signaling.CallID
 }
 
-// newRecorder waits a whole period for its first sweep, because the previous leader may just have swept any inbox.
-func newRecorder(now clock.Time, r *Replica, registrar *registrar) *recorder {
+func newRecorder(r *Replica, registrar *registrar) *recorder {
 	return &recorder{
-		store: r.store, scheduler: r.scheduler, registrar: registrar, losses: r.losses, limits: &r.inboxLimits, handleChange: r.handleInboxChange,
-		sweepTime: now.Add(clock.Stretch(timing.InboxSweepPeriod)),
+		store: r.store, registrar: registrar, losses: r.losses, limits: &r.inboxLimits, handleChange: r.handleInboxChange,
 	}
 }
 
@@ -91,7 +82,7 @@ func (r *recorder) enqueue(id *identity.ID, change *inbox.Change) bool {
 	return true
 }
 
-func (r *recorder) hasWork() bool { return len(r.queue) > 0 || r.sweep != nil }
+func (r *recorder) hasWork() bool { return len(r.queue) > 0 }
 
 // hasRoomToJoin reports whether the entry has room for the claims of another registration. A full queue leaves room for some.
 func (r *recorder) hasRoomToJoin() bool {
@@ -100,8 +91,8 @@ func (r *recorder) hasRoomToJoin() bool {
 
 func (r *recorder) isFull() bool { return r.queuedSize >= fullChangeSize }
 
-// appendSections appends the queued changes and the sweep to the entry of batch, whose requests must have been evaluated.
-func (r *recorder) appendSections(now clock.Time, data []byte, batch *batch) []byte {
+// appendSection appends the queued changes to the entry of batch, whose requests must have been evaluated.
+func (r *recorder) appendSection(now clock.Time, data []byte, batch *batch) []byte {
 	wallTime := r.losses.readWallClock()
 	changes := make([]byte, 0, r.queuedSize)
 	for _, change := range r.queue {
@@ -116,13 +107,8 @@ func (r *recorder) appendSections(now clock.Time, data []byte, batch *batch) []b
 		changes = change.Append(changes)
 		*change = inbox.LoggedChange{}
 	}
-	data = appendSection(data, sectionInboxChanges, changes)
-	if r.sweep != nil {
-		data = appendSection(data, sectionInboxSweep, appendFixed(nil, r.sweep))
-		r.scheduleSweep(now)
-	}
-	r.queue, r.queuedSize, r.sweep = nil, 0, nil
-	return data
+	r.queue, r.queuedSize = nil, 0
+	return appendSection(data, sectionInboxChanges, changes)
 }
 
 // evaluateChange resolves the conditions of change that depend on more than its inbox.
@@ -157,25 +143,4 @@ func (r *recorder) commitBatch(batch *batch) {
 	r.committed = slices.Concat(r.committed, batch.changes)
 	clear(batch.changes)
 	batch.changes = nil
-}
-
-// prepareSweep queues the next sweep that is due and would change an inbox.
-func (r *recorder) prepareSweep(now clock.Time) {
-	totals := r.store.inboxes.GetTotals()
-	if totals.InboxCount == 0 || r.sweep != nil {
-		return
-	}
-	if now >= r.sweepTime {
-		sweep := r.limits.BuildSweep(r.sweepStep, totals, r.losses.readWallClock())
-		r.sweepStep = (r.sweepStep + 1) % inbox.SweepStepCount
-		if r.store.inboxes.NeedsSweep(&sweep) {
-			r.sweep = &sweep
-		}
-		r.scheduleSweep(now)
-	}
-	r.scheduler.requestAdvance(now, r.sweepTime)
-}
-
-func (r *recorder) scheduleSweep(now clock.Time) {
-	r.sweepTime = now.Add(clock.Stretch(timing.InboxSweepPeriod / inbox.SweepStepCount))
 }

@@ -77,7 +77,7 @@ func New(environment node.Environment, view *topology.View, storage Storage) (*R
 		inboxLimits:        inbox.DefaultLimits,
 		handleNotice:       func(clock.Time, []byte) bool { return true },
 	}
-	r.consensus = &consensus{group: r.group, store: store}
+	r.consensus = &consensus{group: r.group, store: store, snapshotTime: distantPast}
 	r.demotion = newDemotion(r.group, store, r.scheduler)
 	r.rejoin = newRejoin(r.consensus, r.scheduler, r.demotion, r.usage, r.losses)
 	r.election = newElection(r.consensus, r.scheduler, r.rejoin)

@@ -64,7 +64,7 @@ type store struct {
 // bindToGroup initializes an empty store, and refuses one that belongs to another group.
 func (s *store) bindToGroup(group topology.GroupID, newHistory historyID) error {
 	if s.lastIndex == 0 {
-		s.state.Group = group
+		s.state.Group, s.state.SweepCursor.IsKnown = group, true
 		s.appendRecord(encodeLogRecord(recordCheckpoint, &logHeader{State: s.state}, nil))
 		s.saveHistory(newHistory)
 	}
@@ -163,7 +163,7 @@ func (s *store) requestSync() {
 // resetLog replaces the log by an empty one after base, whose effects the table and the inboxes must hold.
 func (s *store) resetLog(base logPosition) {
 	_ = s.log.ApplySnapshot(buildSnapshot(base)) // It refuses only an older snapshot, which callers exclude.
-	s.state.AppliedIndex, s.appliedSize = base.Index, 0
+	s.state.AppliedIndex, s.state.SweepCursor, s.appliedSize = base.Index, sweepCursor{}, 0
 	s.inboxes.MarkApplied(inbox.Position(base))
 	s.inboxes.MarkSweepsUnknown(inbox.Position(base))
 }
