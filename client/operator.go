@@ -141,9 +141,9 @@ func (p *Phone) screenReferral(caller *phone.Caller, screening phone.Screening) 
 		p.hotline.operator.refreshTime = 0 // The hotline has an earlier state.
 	}
 	switch {
-	case serial < saved.LastSerial:
+	case serial <= saved.LastSerial: // A response would show an earlier caller that the phone is on.
 		return phone.ScreeningIgnore
-	case serial == saved.LastSerial || saved.State != OperatorAvailable: // The call that has rung last must still get responses.
+	case saved.State != OperatorAvailable:
 		return phone.ScreeningBusy
 	case screening == phone.ScreeningIgnore:
 		return phone.ScreeningRefuse

@@ -56,7 +56,7 @@ func TestReferralRingsOnceAndOnlyWhileItsOperatorIsAvailable(t *testing.T) {
 	require.NoError(t, operator.Close())
 	operator.Phone = localphonetest.StartPhone(t, operator.Profile, client.Options{ScreenCall: book.ScreenCall})
 	require.NoError(t, operator.Resume(ctx))
-	require.Equal(t, hotline.ResultBusy, refer(caller, 5, false))
+	require.Equal(t, hotline.ResultUnreachable, refer(caller, 5, false))
 	require.Equal(t, hotline.ResultUnreachable, refer(caller, 4, false))
 	require.Equal(t, hotline.ResultDeclined, refer(blocked, 6, false))
 	f.setState(client.OperatorPaused, operator)

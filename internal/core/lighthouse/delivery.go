@@ -45,6 +45,7 @@ func (l *Lighthouse) deliverForward(now clock.Time, forward *signaling.Forward, 
 		return
 	}
 	if recipient, opened := l.openHandle(handle.KindReply, forward.To[:]); opened {
+		l.maskByHandle(forward, &recipient)
 		l.deliverByTenure(now, forward, &recipient, source)
 		l.renewReplyHandle(now, forward, &recipient, source.group)
 	} else if !l.transitByHandle(now, forward, source) {
@@ -151,6 +152,9 @@ func (l *Lighthouse) openInvite(now clock.Time, forward *signaling.Forward, sour
 		if callee, isOpened = forward.Callee.OpenCallee(&key); !isOpened {
 			l.transitInvite(now, forward, &key, source)
 			return
+		}
+		if callee.IsMasked {
+			l.maskByBox(forward, &key)
 		}
 		// The refusal precedes the lookup, because it must not show whether the callee needs a push.
 		if forward.Kind == signaling.KindInvite && !forward.IsFinal && !signaling.IsCancelBody(forward.Body) && l.pushes.IsOverloaded(now) {

@@ -21,7 +21,8 @@ type handlePlaintext struct {
 	// certificateExpiry is in Unix seconds.
 	certificateExpiry int64 // KindResume
 	// key is the phone-lighthouse key or the resume secret.
-	key  crypt.LayerKey        // KindSender, KindResume
+	key crypt.LayerKey // KindSender, KindResume
+	// salt is the Tag of the sender's submission if locator.IsMasked is set.
 	salt [handle.SaltSize]byte // KindReply
 	// issueMinute is in Unix minutes, modulo 2^16.
 	issueMinute uint16 // KindReply

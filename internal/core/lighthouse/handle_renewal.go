@@ -23,7 +23,9 @@ func (l *Lighthouse) renewReplyHandle(now clock.Time, forward *signaling.Forward
 		}
 		renewed.issueMinute = minute
 	}
-	l.Random.Fill(renewed.salt[:])
+	if !renewed.locator.IsMasked {
+		l.Random.Fill(renewed.salt[:])
+	}
 	reply := signaling.Forward{
 		Kind: signaling.KindRefusal, Flags: forward.Flags, To: forward.From, Refusal: wire.Refusal{Reason: wire.ReasonUnavailable, Tag: forward.Tag},
 	}

@@ -77,6 +77,7 @@ type buffers struct {
 	handleContents    [handle.PeerSize]byte
 	opened, plaintext [wire.MaxPayloadSize]byte
 	output            [wire.MaxFrameSize]byte
+	maskedBody        [signaling.MaxBodySize]byte
 }
 
 // New returns a lighthouse core that drives replica. The driver may reload keyring between calls.

@@ -1,6 +1,8 @@
 package lighthouse
 
 import (
+	"encoding/binary"
+
 	"github.com/vanterra/mist/internal/core/admission"
 	"github.com/vanterra/mist/internal/core/lighthouse/calls"
 	"github.com/vanterra/mist/internal/core/lighthouse/registry"
@@ -76,7 +78,7 @@ func (l *Lighthouse) routeSubmission(now clock.Time, origin *requestContext, sen
 		l.refuseSubmission(now, origin, &submission, &binding, wire.ReasonOverload, "sender_quota")
 	case submission.Kind.IsAddressedByIdentity():
 		l.forwardInvite(now, origin, sender, &binding, &submission)
-		l.calls.RepeatEndRecord(now, &id, &binding, submission.GetCallID().GetPrefix(), &origin.route, origin.flags)
+		l.calls.RepeatEndRecord(now, &id, &binding, submission.GetDeliveredPrefix(submission.GetCallID().GetPrefix()), &origin.route, origin.flags)
 	case submission.Kind == signaling.KindInCall:
 		l.handleInCall(now, origin, sender, &id, &binding, &submission)
 	default:
@@ -100,7 +102,7 @@ func (l *Lighthouse) forwardInvite(now clock.Time, origin *requestContext, sende
 	}
 	forward := signaling.Forward{
 		Kind: submission.Kind, Flags: origin.flags, Age: submission.Age, IsLifetimeExtended: submission.IsLifetimeExtended,
-		Callee: submission.Callee, Attempt: submission.Attempt, CallID: submission.CallID, Tag: submission.Tag, From: l.sealReplyHandle(sender), Body: submission.Body,
+		Callee: submission.Callee, Attempt: submission.Attempt, CallID: submission.CallID, Tag: submission.Tag, From: l.sealReplyHandle(sender, submission), Body: submission.Body,
 		IsFinal: submission.IsFinal, IsProvisional: submission.IsProvisional,
 	}
 	forward.IsLowPriority = submission.IsFinal || !l.callers.recordFrame(now, priorityAttempt{getQuotaKey(sender.locator.Prefix[:]), submission.GetCallID()}, submission.Age)
@@ -133,7 +135,7 @@ func (l *Lighthouse) handleInCall(now clock.Time, origin *requestContext, sender
 		l.answerSubmission(now, origin, submission, binding, wire.ReasonResend)
 	}
 	prefix := signaling.GetCallPrefix(submission.Body)
-	l.calls.RepeatEndRecord(now, id, binding, prefix, &origin.route, origin.flags)
+	l.calls.RepeatEndRecord(now, id, binding, submission.GetDeliveredPrefix(prefix), &origin.route, origin.flags)
 	if !submission.AcknowledgesRecord {
 		return
 	}
@@ -145,7 +147,7 @@ func (l *Lighthouse) handleInCall(now clock.Time, origin *requestContext, sender
 // forwardInCall reports false if this group cannot open the peer handle of submission.
 func (l *Lighthouse) forwardInCall(now clock.Time, sender *handlePlaintext, submission *signaling.Submission, flags wire.Flags, deadline clock.Time) bool {
 	forward := signaling.Forward{
-		Kind: signaling.KindInCall, Flags: flags, Tag: submission.Tag, From: l.sealReplyHandle(sender), Body: submission.Body,
+		Kind: signaling.KindInCall, Flags: flags, Tag: submission.Tag, From: l.sealReplyHandle(sender, submission), Body: submission.Body,
 		OmitsFrom: submission.OmitsFrom, RequestsRenewal: submission.RequestsRenewal, IsFinal: submission.IsFinal,
 	}
 	peer, opened := l.openHandle(handle.KindPeer, submission.To[:])
@@ -164,9 +166,13 @@ func (l *Lighthouse) forwardBody(now clock.Time, request calls.Request) {
 	l.forwardInCall(now, &sender, &request.Submission, request.Flags, now.Add(timing.RegionalLifetime))
 }
 
-func (l *Lighthouse) sealReplyHandle(sender *handlePlaintext) (sealed handle.Reply) {
+func (l *Lighthouse) sealReplyHandle(sender *handlePlaintext, submission *signaling.Submission) (sealed handle.Reply) {
 	reply := handlePlaintext{locator: sender.locator, tenure: sender.tenure, issueMinute: l.readMinute()}
 	l.Random.Fill(reply.salt[:])
+	if submission.HidesSender {
+		reply.locator.IsMasked = true
+		binary.BigEndian.PutUint32(reply.salt[:], submission.Tag)
+	}
 	l.sealHandle(sealed[:], handle.KindReply, &reply)
 	return sealed
 }

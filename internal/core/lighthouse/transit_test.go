@@ -55,7 +55,7 @@ func TestFollowerCarriesATransitAndChangesOnlyItsAddresses(t *testing.T) {
 	expected := *invite
 	expected.Callee, expected.From = passed.Callee, passed.From
 	require.Equal(t, expected, passed)
-	own := f.sealReplyHandle(&handlePlaintext{})
+	own := f.sealReplyHandle(&handlePlaintext{}, &signaling.Submission{})
 	require.Equal(t, own[:2], passed.From[:2], "the header must be that of the group's own handles")
 	require.False(t, bytes.Contains(passed.From[:], invite.From[:4]))
 
@@ -92,7 +92,7 @@ func TestRegionalGroupReachesNoGlobalMemberDirectly(t *testing.T) {
 	recipient := handlePlaintext{locator: signaling.NewLocator(&id), tenure: callee.reply.Tenure}
 	for _, forward := range []*signaling.Forward{
 		{Kind: signaling.KindInvite, Callee: invite.Callee, Body: invite.Body},
-		{Kind: signaling.KindInCall, To: f.sealReplyHandle(&recipient), Body: invite.Body},
+		{Kind: signaling.KindInCall, To: f.sealReplyHandle(&recipient, &signaling.Submission{}), Body: invite.Body},
 	} {
 		for _, from := range []*topology.Router{&regionalLighthouse, &otherLighthouse} {
 			referred := referral{kind: signaling.KindReferForward, senderGroup: otherLighthouse.Group, payload: forward.Append(nil)}

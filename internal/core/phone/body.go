@@ -221,6 +221,10 @@ const (
 	recordKindCount
 )
 
+func (k recordKind) endsCall() bool {
+	return k >= recordReject && k <= recordHangup || k == recordRejectMedia
+}
+
 // recordNone is the call.finalKind of an ignored call, which ends without a message.
 const recordNone recordKind = 0
 

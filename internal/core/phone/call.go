@@ -36,6 +36,7 @@ const (
 // call is the state machine of one side of a call.
 type call struct {
 	phone *Phone
+	// id names the call to the application, and is unique in the table. It has the prefix of the attempt's ID, and usually equals that.
 	id    CallID
 	side  Side
 	state callState
@@ -162,6 +163,9 @@ func (c *call) receiveRecord(now clock.Time, via path, delivery *signaling.Deliv
 	isNewest, ok := c.session.openRecord(c.phone.host.inbound[1][:], b, &r)
 	if !ok {
 		return false
+	}
+	if via.isFromInbox && !r.kind.endsCall() {
+		return true // A response would show the peer whether the inbox has had room for the record's ID.
 	}
 	// The driver may not have run the timer yet. An attempt must not connect after its timeout.
 	c.checkDeadline(now)

@@ -75,7 +75,7 @@ func TestTablesStayBoundedUnderAFlood(t *testing.T) {
 		invite, id, _ := f.newInvite()
 		f.deliver(request, invite)
 		require.NoError(t, f.phone.Reject(f.now, id))
-		partial := body{form: formInvite, id: CallID{byte(number)}, fragment: fragment{index: 1, count: 2}}
+		partial := body{form: formInvite, id: CallID{byte(number), 15: 1}, fragment: fragment{index: 1, count: 2}}
 		invite.Body = signaling.PadBody(partial.append(nil))
 		f.deliver(request, invite)
 	}

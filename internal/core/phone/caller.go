@@ -37,7 +37,12 @@ type Attempt struct {
 
 // outgoingInvite is what a caller needs until the callee responds.
 type outgoingInvite struct {
+	// id is the attempt's ID in the phone's messages.
+	id     CallID
 	secret cancelSecret
+	// tag and hidesSender are those of each submission. The call has another tag from the callee's decision on.
+	tag         uint32
+	hidesSender bool
 	inviteRoute
 	// startTime is the origin of the invite's age, and deadline the attempt's timeout.
 	startTime, deadline clock.Time
@@ -94,7 +99,12 @@ func (p *Phone) Call(now clock.Time, attempt Attempt) (CallID, error) {
 		}
 		secret, peer = attempt.referral.secret, Caller{Withheld: true, Home: attempt.referral.home}
 	}
-	id := secret.deriveCallID()
+	inviteID := secret.deriveCallID()
+	id := inviteID
+	if attempt.referral != nil {
+		// The referrer has chosen the ID, which may be that of another call.
+		inviteID, id = attempt.referral.id, p.drawLocalID(attempt.referral.id)
+	}
 	isAdmitted := p.registration.takeAdmission(now)
 	if reason := p.calls.getLocalRefusal(now, &attempt, isAdmitted); reason != ReasonNone {
 		p.emitEvent(Event{Kind: EventOutcome, Call: id, Outcome: OutcomeBusy, Reason: reason})
@@ -104,8 +114,8 @@ func (p *Phone) Call(now clock.Time, attempt Attempt) (CallID, error) {
 	if attempt.Timeout <= 0 || attempt.Timeout > timing.MaxAttempt {
 		attempt.Timeout = timing.MaxAttempt
 	}
-	invite := &outgoingInvite{secret: secret, startTime: now, deadline: now.Add(attempt.Timeout), yieldTime: clock.Never, isAdmittedWithWake: isAdmitted}
-	invite.peerRoute, invite.isHeld = route, p.registration.binding.attachments == 0
+	invite := &outgoingInvite{id: inviteID, secret: secret, startTime: now, deadline: now.Add(attempt.Timeout), yieldTime: clock.Never, isAdmittedWithWake: isAdmitted}
+	invite.peerRoute, invite.isHeld, invite.hidesSender = route, p.registration.binding.attachments == 0, attempt.WithholdCallerID
 	// The callee may already distrust the signer of the registered certificate. The reload changes a copy, so that
 	// SetCertificate still registers the new one.
 	caller := p.config
@@ -115,7 +125,7 @@ func (p *Phone) Call(now clock.Time, attempt Attempt) (CallID, error) {
 		caller.Certificate = certificate
 	}
 	attempt.mayBeProvisional = invite.isHeld && p.registration.isWaking() && p.registration.request == nil
-	callSession, parts, ok := sealInvite(id, &attempt, &caller, random)
+	callSession, parts, ok := sealInvite(inviteID, &attempt, &caller, random)
 	if !ok {
 		return CallID{}, ErrInvalidCallee
 	}
@@ -124,6 +134,7 @@ func (p *Phone) Call(now clock.Time, attempt Attempt) (CallID, error) {
 		peer: peer, isWithheld: attempt.WithholdCallerID, isAuxiliary: attempt.IsAuxiliary, invite: invite,
 	}
 	p.calls.insertCall(now, c)
+	invite.tag = c.lighthouseTag
 	c.enterState(stateInviting, c.invite.deadline)
 	c.outgoing = newTransfer(parts) // It is encrypted once; only the age outside it changes.
 	c.selectInviteMode()
@@ -186,7 +197,7 @@ func (c *call) sendInvite(now clock.Time, via path) {
 	if c.confirmProvisionalInvite(now, via) {
 		return
 	}
-	header := body{form: c.getInviteForm(), id: c.id}
+	header := body{form: c.getInviteForm(), id: c.invite.id}
 	if c.mayRefresh() {
 		if now.Sub(c.invite.startTime) < timing.UrgentAgeEnd {
 			// The next one follows at once. On a thin link of the callee, the portals' copies would delay the grant until it expires.
@@ -229,20 +240,20 @@ func (c *call) sendByIdentity(now clock.Time, via path, b *body) {
 		c.phone.requestMissingRoute(now)
 		return
 	}
-	submission := invite.newRefresh(now, via, c.id)
+	submission := invite.newRefresh(now, via)
 	if b != nil || !isPreviousAnswered {
 		invite.attempt = handle.Attempt{} // Only the box lets a leader that lacks the attempt ask for it.
 	}
-	submission.Tag, submission.Attempt = c.lighthouseTag, invite.attempt
+	submission.Attempt = invite.attempt
 	if b != nil {
 		submission.Kind, submission.Body = signaling.KindInvite, signaling.PadBody(b.append(c.phone.host.outbound[1][:0]))
 	}
 	c.phone.registration.sendSubmission(now, via, submission)
 }
 
-func (i *outgoingInvite) newRefresh(now clock.Time, via path, id CallID) *signaling.Submission {
+func (i *outgoingInvite) newRefresh(now clock.Time, via path) *signaling.Submission {
 	return &signaling.Submission{
-		Kind: signaling.KindInviteRefresh, CallID: id, CalleeGroup: i.groupKey.ID, Callee: i.box,
+		Kind: signaling.KindInviteRefresh, Tag: i.tag, HidesSender: i.hidesSender, CallID: i.id, CalleeGroup: i.groupKey.ID, Callee: i.box,
 		Age: getInviteAge(now, i.startTime, via), IsLifetimeExtended: via.isLongLived,
 	}
 }
@@ -325,7 +336,7 @@ func (c *call) checkAccess(now clock.Time) {
 // discardInvite follows the callee's decision. With a new tag, no late refusal of the invite affects the call.
 func (c *call) discardInvite() {
 	if c.invite != nil {
-		c.invite, c.lighthouseTag = nil, drawNonzero[uint32](c.phone.host.config.Random)
+		c.invite, c.lighthouseTag = nil, c.drawNextTag(1)
 		c.session.finishHandshake()
 	}
 }

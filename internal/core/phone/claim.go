@@ -21,6 +21,8 @@ func (t *callTable) startClaim(now clock.Time, attempt *incomingAttempt, isGrant
 		return
 	}
 	attempt.Advance(now, incoming.StateClaiming)
+	c.id = t.selectLocalID(attempt.ID)
+	attempt.LocalID = c.id
 	c.attempt, c.finalKind, c.isRejectedBeforeRing, c.isSuppressed = attempt, recordGone, true, t.phone.host.config.DeferRinging
 	t.insertCall(now, c)
 	c.enterState(stateClaiming, invite.getClaimDeadline())
@@ -61,7 +63,9 @@ func (c *call) sendClaim(now clock.Time, via path) {
 	if usable == 0 {
 		return
 	}
-	claim := signaling.Submission{Kind: signaling.KindClaim, Tag: c.lighthouseTag, CallID: c.id, Nonce: p.calls.incoming.GetNonce(), To: c.peerHandle}
+	claim := signaling.Submission{
+		Kind: signaling.KindClaim, Tag: c.lighthouseTag, HidesSender: c.isHidden(), CallID: c.attempt.ID, Nonce: p.calls.incoming.GetNonce(), To: c.peerHandle,
+	}
 	if !c.isSuppressed {
 		// RINGING ends the caller's transmissions, and a grant expires at most 9.5 s after the last of them.
 		// Fragments that queue on this phone's link use up much of that time.
@@ -143,5 +147,5 @@ func (c *call) refreshForGrant(now clock.Time, via path) {
 		return
 	}
 	via.attachmentIndex, via.isLongLived = c.phone.visit.selectAttachment(via.attachmentIndex, usable), c.claimedInvite.isLongLived
-	c.phone.registration.sendSubmission(now, via, c.claimedInvite.newRefresh(now, via, c.id))
+	c.phone.registration.sendSubmission(now, via, c.claimedInvite.newRefresh(now, via))
 }

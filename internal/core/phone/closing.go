@@ -75,12 +75,13 @@ func (c *call) enqueueEnd(now clock.Time) *outgoingEnd {
 		callID: c.id, kind: c.finalKind, tag: c.lighthouseTag, peer: c.peer, side: c.side,
 		expiryTime: c.peerExpiryTime, saveTime: now.Add(timing.ClosingPeriod), isFirstRound: true, tenure: p.registration.tenure,
 	}
+	end.isIdentityKnown = !c.isHidden()
 	if invite := c.invite; invite != nil {
 		// Without a handle for the callee, CANCEL takes the route of the invite.
 		cancel := body{form: formCancel, secret: invite.secret, isTimeout: c.finalKind == recordTimeout}
 		end.body, end.peerRoute = signaling.PadBody(cancel.append(nil)), invite.peerRoute
 		end.isAddressedByIdentity, end.attemptStartTime = true, invite.startTime
-		end.tag = drawNonzero[uint32](p.host.config.Random) // A late receipt for the invite must not count for it.
+		end.tag = c.drawNextTag(2) // A late receipt for the invite must not count for it.
 	} else {
 		end.body = c.session.sealRecord(nil, p.host.outbound[0][:], c.id, &record{kind: c.finalKind, precedesRing: c.isRejectedBeforeRing})
 		end.peerHandle = c.peerHandle

@@ -103,7 +103,7 @@ type Event struct {
 	Phone *Phone
 	Kind  EventKind
 
-	// Call is the same at the caller and the callee.
+	// Call is the same at the caller and the callee, unless they use a referral or the callee already has a call with that ID.
 	Call    CallID
 	Side    Side
 	Outcome Outcome

@@ -70,11 +70,12 @@ func (t *callTable) handleInviteFragment(now clock.Time, via path, delivery *sig
 		t.handleQuery(now, via, delivery, b)
 		return
 	}
-	if c := t.findCall(b.id); c != nil {
+	if c := t.findIncomingCall(b.id); c != nil {
 		c.handleRepeatedInvite(now, via, delivery, b)
 		return
 	}
-	if !t.phone.registration.acceptsInvites(delivery.Tenure) {
+	// A response to an invite with the ID of an end record would show whether the inbox has had that.
+	if !t.phone.registration.acceptsInvites(delivery.Tenure) || signaling.IsEndRecordID(b.id) {
 		return
 	}
 	switch attempt := t.incoming.Find(b.id); {
@@ -210,14 +211,12 @@ func (t *callTable) advanceInvites(now clock.Time) {
 
 // handleBlindCancel ends the call or the attempt. If the CANCEL has overtaken the invite, its entry keeps that from ringing.
 func (t *callTable) handleBlindCancel(now clock.Time, via path, delivery *signaling.Delivery, b *body) {
-	if c := t.findCall(b.id); c != nil {
+	if c := t.findIncomingCall(b.id); c != nil {
 		end := record{kind: recordCancel}
 		if b.isTimeout {
 			end.kind = recordTimeout
 		}
-		if c.side == SideCallee {
-			c.handleRecord(now, via, &end)
-		}
+		c.handleRecord(now, via, &end)
 		return
 	}
 	attempt := t.incoming.FindOrInsert(now, b.id)

@@ -46,7 +46,9 @@ func (t *callTable) sendRefusal(now clock.Time, attempt *incomingAttempt, invite
 		via := invite.via
 		via.attachmentIndex = p.visit.selectAttachment(via.attachmentIndex, usable)
 		sealed := c.session.sealRecord(p.host.outbound[1][:0], p.host.outbound[0][:], c.id, &refusal)
-		p.registration.sendSubmission(now, via, &signaling.Submission{Kind: signaling.KindRejection, CallID: c.id, To: c.peerHandle, Body: sealed})
+		p.registration.sendSubmission(now, via, &signaling.Submission{
+			Kind: signaling.KindRejection, Tag: c.lighthouseTag, HidesSender: c.isHidden(), CallID: c.id, To: c.peerHandle, Body: sealed,
+		})
 	}
 }
 

@@ -205,7 +205,7 @@ func (p *Phone) expediteEnds(now clock.Time) {
 // The peer of a restored entry cannot be screened, and so gets no response.
 func (p *Phone) resumeEndForPeer(now clock.Time, prefix signaling.CallPrefix, delivery *signaling.Delivery) {
 	for _, e := range p.outbox.entries {
-		if e.callID.GetPrefix() != prefix || e.isTransmitting() || e.kind == 0 || p.isPeerIgnored(e.side, e.peer) {
+		if !e.hasDeliveredPrefix(prefix) || e.isTransmitting() || e.kind == 0 || p.isPeerIgnored(e.side, e.peer) {
 			continue
 		}
 		if e.isSpeculative {
@@ -238,7 +238,7 @@ func (p *Phone) transmitEnd(now clock.Time, e *outgoingEnd) {
 // sendEnd requires a binding. A retransmission is final, and so draws a receipt.
 func (p *Phone) sendEnd(now clock.Time, via path, e *outgoingEnd) {
 	via.attachmentIndex, e.transmissionTime = p.visit.selectAttachment(via.attachmentIndex, p.registration.binding.attachments), now
-	submission := signaling.Submission{Kind: signaling.KindInCall, Tag: e.tag, Body: e.body, IsFinal: via.flags.Has(wire.FlagRetransmission)}
+	submission := signaling.Submission{Kind: signaling.KindInCall, Tag: e.tag, HidesSender: !e.isIdentityKnown, Body: e.body, IsFinal: via.flags.Has(wire.FlagRetransmission)}
 	changesRoute := p.shouldChangeEndRoute(now, e)
 	if changesRoute {
 		p.changeRoute(&e.peerRoute, &e.peer)

@@ -24,7 +24,7 @@ func (t *callTable) encodeProvisionalInvite(now clock.Time) (invite, refresh []b
 		return nil, nil, id
 	}
 	c := t.entries[index]
-	first := body{form: c.getInviteForm(), id: c.id, fragment: fragment{count: uint8(len(c.outgoing.parts))}, ciphertext: c.outgoing.parts[0]}
+	first := body{form: c.getInviteForm(), id: c.invite.id, fragment: fragment{count: uint8(len(c.outgoing.parts))}, ciphertext: c.outgoing.parts[0]}
 	encoded := signaling.PadBody(first.append(nil))
 	if len(encoded) > signaling.MaxProvisionalBodySize || !t.phone.updateRoute(&c.invite.peerRoute, &c.peer) {
 		return nil, nil, id
@@ -32,8 +32,8 @@ func (t *callTable) encodeProvisionalInvite(now clock.Time) (invite, refresh []b
 	if c.isHeld() {
 		now = c.invite.startTime // Its age starts at the commit.
 	}
-	submission := c.invite.newRefresh(now, path{}, c.id)
-	submission.Tag, submission.IsProvisional = c.lighthouseTag, true
+	submission := c.invite.newRefresh(now, path{})
+	submission.IsProvisional = true
 	refresh = t.phone.host.observeLayer(submission.Append(nil))
 	submission.Kind, submission.Body = signaling.KindInvite, encoded
 	return t.phone.host.observeLayer(submission.Append(nil)), refresh, c.id

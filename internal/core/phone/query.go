@@ -1,6 +1,9 @@
 package phone
 
 import (
+	"crypto/sha256"
+	"slices"
+
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/timing"
@@ -36,6 +39,17 @@ func invertCallID(id CallID) CallID {
 	return id
 }
 
+// getQueryID returns the ID of the call's queries, of which the peer compares only the prefix. The caller of a referral must not learn the
+// rest of its callee's call ID.
+func (c *call) getQueryID() CallID {
+	id := c.id
+	if c.peer.Referral != nil {
+		digest := sha256.Sum256(id[:])
+		copy(id[signaling.CallPrefixSize:], digest[:])
+	}
+	return invertCallID(id)
+}
+
 // recordRotation follows a directory that has replaced keys.
 func (c *call) recordRotation() {
 	if c.hasSeenRotation = true; c.query != nil {
@@ -55,7 +69,7 @@ func (c *call) isQueryDue(now clock.Time) bool {
 }
 
 func (c *call) sendQuery(now clock.Time, via path) {
-	p, id := c.phone, invertCallID(c.id)
+	p, id := c.phone, c.getQueryID()
 	if c.query == nil {
 		c.query = new(callQuery)
 	}
@@ -81,7 +95,7 @@ func (c *call) sendQuery(now clock.Time, via path) {
 		message.fragment.serial = signaling.WakingQuerySerial
 	}
 	p.registration.sendSubmission(now, via, &signaling.Submission{
-		Kind: signaling.KindInvite, Tag: c.lighthouseTag, IsLifetimeExtended: via.isLongLived, CalleeGroup: route.groupKey.ID, Callee: route.box,
+		Kind: signaling.KindInvite, Tag: c.lighthouseTag, HidesSender: c.isHidden(), IsLifetimeExtended: via.isLongLived, CalleeGroup: route.groupKey.ID, Callee: route.box,
 		Age:  timing.PriorityAge, // It leaves the priority to the phone's attempts.
 		Body: signaling.PadBody(message.append(nil)),
 	})
@@ -108,28 +122,32 @@ func (c *call) answersQueries() bool {
 func (f fragment) isQuery() bool { return f.index == 1 && f.count == 1 }
 
 func (t *callTable) handleQuery(now clock.Time, via path, delivery *signaling.Delivery, query *body) {
-	p, id := t.phone, invertCallID(query.id)
+	p, prefix := t.phone, invertCallID(query.id).GetPrefix()
 	opened, isCertified := p.openInvite(query.id, query.form == formWithheldInvite, query.ciphertext)
 	var probe body
 	if !isCertified && !opened.hasUnlistedSigner || !opened.openRest(nil) || !probe.parse(opened.description) {
 		return
 	}
-	switch c := t.findCall(id); {
-	case c != nil:
-		c.receiveRecord(now, via, delivery, &probe)
-	case p.outbox.contains(func(e *outgoingEnd) bool {
-		return e.callID.GetPrefix() == id.GetPrefix() && (e.kind != 0 || e.isTransmitting())
-	}):
-		p.resumeEndForPeer(now, id.GetPrefix(), delivery) // GONE would overtake an end that has the true reason.
-	case isCertified && p.registration.acceptsInvites(delivery.Tenure) && !t.isRingingUnconfirmed() &&
+	// No lighthouse masks the prefix of a query, so it names no hidden call.
+	switch {
+	case slices.ContainsFunc(t.entries, func(c *call) bool { return c.getDeliveredPrefix(c.id.GetPrefix()) == prefix }):
+		t.dispatchRecord(now, via, delivery, &probe)
+	case p.outbox.contains(func(e *outgoingEnd) bool { return e.hasDeliveredPrefix(prefix) && (e.kind != 0 || e.isTransmitting()) }):
+		p.resumeEndForPeer(now, prefix, delivery) // GONE would overtake an end that has the true reason.
+	case isCertified && p.registration.acceptsInvites(delivery.Tenure) && t.maySendGone() &&
 		!p.screenCaller(opened.caller).isSilent() && t.claimRejection(now):
 		t.respondToInvite(now, query.id, &incomingInvite{assembly: assembly{via: via}, delivery: *delivery, opened: &opened}, record{kind: recordGone})
 	}
 }
 
+// maySendGone is false for a phone that defers ringing, unless the peer of one of its calls knows that this identity is online.
+func (t *callTable) maySendGone() bool {
+	return !t.phone.host.config.DeferRinging || slices.ContainsFunc(t.entries, func(c *call) bool { return c.isActive() && !c.isSuppressed && !c.isHidden() })
+}
+
 // receiveQueryResponse reports whether b is an authentic response to the latest query, which ends the call.
 func (c *call) receiveQueryResponse(now clock.Time, b *body) bool {
-	if c.query == nil || !c.isActive() || b.id.GetPrefix() != invertCallID(c.id).GetPrefix() {
+	if c.query == nil || !c.isActive() || b.id.GetPrefix() != c.getDeliveredPrefix(invertCallID(c.id).GetPrefix()) {
 		return false
 	}
 	var response record

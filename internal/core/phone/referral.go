@@ -11,13 +11,14 @@ import (
 	"github.com/vanterra/mist/internal/protocol/codec"
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/identity"
+	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
 // A referral lets its holder place one call to a callee whose identity it does not learn. The referrer, whom the callee
 // trusts, fixes the call ID, seals the boxes, and blinds the callee's Noise key by a factor that only those two can derive. The
-// referrer lacks the blinded private key, so it can neither read the invite nor forge its caller. To the routers the result is an
-// ordinary call. See journal/hotline.md.
+// referrer lacks the blinded private key, so it can neither read the invite nor forge its caller. The boxes are masked, so the
+// caller cannot combine a part of the referral with a guess of its callee. See journal/hotline.md and journal/hidden-calls.md.
 
 // ErrInvalidReferral is the error of an Attempt whose Referral is malformed, or has no route from the phone's home.
 var ErrInvalidReferral = errors.New("the referral is invalid")
@@ -31,6 +32,8 @@ const maxTransitRoutes = 2
 type sealedNote [len(ReferralNote{}) + crypt.TagSize]byte
 
 type referral struct {
+	// The callee's group masks id and secret. Only then is the former derived from the latter.
+	id         CallID
 	secret     cancelSecret
 	blindedKey [crypt.PublicKeySize]byte
 	note       sealedNote
@@ -40,6 +43,7 @@ type referral struct {
 }
 
 func (r *referral) transcode(c *codec.Codec) {
+	c.Array(r.id[:])
 	c.Array(r.secret[:])
 	c.Array(r.blindedKey[:])
 	c.Array(r.note[:])
@@ -81,7 +85,8 @@ func (p *Phone) CreateReferral(callee identity.Address, note ReferralNote) ([]by
 	}
 	random, r := p.host.config.Random, referral{home: callee.Home}
 	random.Fill(r.secret[:])
-	keys, ok := deriveReferralKeys(&p.config.PrivateKey, callee.ID, callee.ID, r.secret.deriveCallID())
+	r.id = r.secret.deriveCallID()
+	keys, ok := deriveReferralKeys(&p.config.PrivateKey, callee.ID, callee.ID, r.id)
 	if !ok {
 		return nil, ErrInvalidCallee
 	}
@@ -89,13 +94,16 @@ func (p *Phone) CreateReferral(callee identity.Address, note ReferralNote) ([]by
 	r.blindedKey = crypt.BlindPublicKey(calleeKey, keys.blindingFactor)
 	keys.noteKey.Encrypt(r.note[:0], 0, note[:], nil)
 	destination := getLighthouseKey(p.directory, callee)
-	for _, first := range slices.Insert(p.listTransitGroups(p.config.PrivateKey.GetID(), destination.ID), 0, destination) {
-		var route peerRoute
-		if !p.sealRoute(&route, &Caller{ID: callee.ID, Home: callee.Home}, first) {
-			return nil, ErrInvalidCallee
-		}
-		r.routes = append(r.routes, route)
+	firstKeys := slices.Insert(p.listTransitGroups(p.config.PrivateKey.GetID(), destination.ID), 0, destination)
+	boxes, mask, err := signaling.SealMaskedBoxes(firstKeys, destination, callee.ID, random)
+	if err != nil {
+		return nil, ErrInvalidCallee
 	}
+	for index, box := range boxes {
+		r.routes = append(r.routes, peerRoute{box: box, groupKey: firstKeys[index]})
+	}
+	mask.MaskCallID(&r.id)
+	mask.MaskCancelSecret((*[len(r.secret)]byte)(&r.secret))
 	return codec.Append(nil, func(c *codec.Codec) { r.transcode(c) }), nil
 }
 
@@ -118,7 +126,7 @@ func (p *Phone) listTransitGroups(referrer identity.ID, destination topology.Gro
 // parseReferral returns the referral of referrer in encoded, and its route from the phone's home.
 func (p *Phone) parseReferral(referrer identity.ID, encoded []byte) (*referral, peerRoute, error) {
 	r := new(referral)
-	if !codec.Parse(encoded, func(c *codec.Codec) { r.transcode(c) }) || p.calls.findCall(r.secret.deriveCallID()) != nil {
+	if !codec.Parse(encoded, func(c *codec.Codec) { r.transcode(c) }) {
 		return nil, peerRoute{}, ErrInvalidReferral
 	}
 	home, isListed := p.directory.GetHome(r.home)
@@ -138,6 +146,12 @@ func (p *Phone) parseReferral(referrer identity.ID, encoded []byte) (*referral, 
 	return nil, peerRoute{}, ErrInvalidReferral
 }
 
+// getReferredHandshakeID returns the part of id that both parties of a referral know. The blinded key binds their handshake to the rest.
+func getReferredHandshakeID(id CallID) CallID {
+	clear(id[signaling.CallPrefixSize:])
+	return id
+}
+
 // openReferredInvite is openInvite for an invite to the key that referrer has blinded for the call with id.
 func (p *Phone) openReferredInvite(id CallID, isWithheld bool, message []byte, referrer identity.Address) (openedInvite, bool) {
 	keys, ok := deriveReferralKeys(&p.config.PrivateKey, referrer.ID, p.config.PrivateKey.GetID(), id)
@@ -146,7 +160,7 @@ func (p *Phone) openReferredInvite(id CallID, isWithheld bool, message []byte, r
 	}
 	blinded := crypt.BlindNoiseKey(p.config.PrivateKey.GetNoiseKey(), keys.blindingFactor)
 	config := noise.Config{StaticKeypair: blinded, Random: p.host.config.Random}
-	invite, ok := readInvite(id, isWithheld, message, (*identity.ID)(blinded.Public), config, p.directory.ListMemberSigners())
+	invite, ok := readInvite(getReferredHandshakeID(id), isWithheld, message, (*identity.ID)(blinded.Public), config, p.directory.ListMemberSigners())
 	note, isAuthentic := keys.noteKey.Decrypt(nil, 0, invite.sealedNote, nil)
 	if !isAuthentic || len(note) != len(ReferralNote{}) {
 		return openedInvite{}, false

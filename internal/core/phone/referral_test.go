@@ -10,6 +10,7 @@ import (
 
 	"github.com/vanterra/mist/internal/core/phone/incoming"
 	"github.com/vanterra/mist/internal/protocol/codec"
+	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
 	"github.com/vanterra/mist/internal/protocol/timing"
@@ -35,8 +36,11 @@ func (f *fixture) openReferredAttempt(encoded []byte, caller Config, isWithheld 
 	parsed, _, err := f.phone.parseReferral(referrer.PrivateKey.GetID(), encoded)
 	require.NoError(f, err)
 	edit(parsed)
-	id := parsed.secret.deriveCallID()
-	_, parts, ok := sealInvite(id, &Attempt{referral: parsed, WithholdCallerID: isWithheld, Timeout: time.Minute}, &caller, f.random)
+	key, isOpened := groupKey.Decapsulate(crypt.Encapsulation(parsed.routes[0].box[1:]), "mist/2 callee box")
+	require.True(f, isOpened)
+	id, mask := parsed.id, signaling.DeriveBoxMask(&key)
+	mask.MaskCallID(&id)
+	_, parts, ok := sealInvite(parsed.id, &Attempt{referral: parsed, WithholdCallerID: isWithheld, Timeout: time.Minute}, &caller, f.random)
 	require.True(f, ok)
 	invite, ok := f.phone.openInvite(id, isWithheld, parts[0])
 	return invite.caller, ok
@@ -58,7 +62,7 @@ func TestReferralAuthenticatesTheCallerAndTheReferrer(t *testing.T) {
 	_, ok = f.openReferredAttempt(f.referToPhone(alice), alice, false, keep)
 	require.False(t, ok, "another member has made the referral")
 	for name, edit := range map[string]func(*referral){
-		"another call ID": func(r *referral) { r.secret[0]++ },
+		"another call ID": func(r *referral) { r.id[len(r.id)-1]++ },
 		"another note":    func(r *referral) { r.note[0]++ },
 		"an ordinary key": func(r *referral) { r.blindedKey = [32]byte(bob.PrivateKey.GetNoiseKey().Public) },
 	} {
@@ -85,13 +89,14 @@ func TestReferredAttemptUsesTheReferrersBoxAndMayExceedTheLimit(t *testing.T) {
 	f.phone.SetReservedCallCount(1)
 	_, err = f.phone.Call(f.now, Attempt{Referral: encoded})
 	require.ErrorIs(t, err, ErrTooManyCalls)
-	_, err = f.phone.Call(f.now, Attempt{Referral: encoded, IsAuxiliary: true})
+	id, err := f.phone.Call(f.now, Attempt{Referral: encoded, IsAuxiliary: true})
 	require.NoError(t, err)
 	invite := f.takeSubmission(request, signaling.KindInvite)
 	require.Equal(t, route.box, invite.Callee)
 	require.EqualValues(t, formInvite, invite.Body[0])
-	_, err = f.phone.Call(f.now, Attempt{Referral: encoded, IsAuxiliary: true})
-	require.ErrorIs(t, err, ErrInvalidReferral, "the call ID is in use")
+	otherID, err := f.phone.Call(f.now, Attempt{Referral: encoded, IsAuxiliary: true})
+	require.NoError(t, err, "a refusal would show the referrer that one phone has both calls")
+	require.NotEqual(t, id, otherID)
 }
 
 func TestReferrerCannotTryEachGroupForTheCallersOwn(t *testing.T) {
@@ -122,7 +127,7 @@ func TestReferrerCannotTryEachGroupForTheCallersOwn(t *testing.T) {
 }
 
 func FuzzParseReferral(f *testing.F) {
-	f.Add(append(make([]byte, 98), append([]byte{1}, make([]byte, 2+len(signaling.Box{}))...)...))
+	f.Add(append(make([]byte, 114), append([]byte{1}, make([]byte, 2+len(signaling.Box{}))...)...))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		fixture, _ := newRegisteredFixture(t)
 		if _, err := fixture.phone.Call(fixture.now, Attempt{Referral: append([]byte{}, encoded...)}); err == nil {
@@ -137,12 +142,17 @@ func TestReferredCallerGetsALostHangUpAfterItsReferralHasBecomeOld(t *testing.T)
 		for _, origin := range []*incoming.Referral{nil, {Note: sampleNote}} {
 			f, request := newRegisteredFixture(t)
 			id, caller := f.connectIncomingCall(request)
-			f.phone.calls.findCall(id).peer.Referral = origin
+			c := f.phone.calls.findCall(id)
+			c.peer.Referral = origin
 			require.NoError(t, f.phone.Hangup(f.now, id))
 			f.run(delay)
 			f.takeRecordKinds(request, caller) // These are lost.
 			f.setScreening(ScreeningIgnore)
-			f.deliver(request, signaling.Delivery{Kind: signaling.KindInCall, Body: caller.sealRecord(nil, nil, id, &record{kind: recordProbe})})
+			probe := caller.sealRecord(nil, nil, id, &record{kind: recordProbe})
+			if c.isHidden() {
+				signaling.MaskBodyPrefix(probe, c.lighthouseTag)
+			}
+			f.deliver(request, signaling.Delivery{Kind: signaling.KindInCall, Body: probe})
 			f.run(0)
 			require.Equal(t, origin != nil, slices.Contains(f.takeRecordKinds(request, caller), recordHangup), "after %s", delay)
 		}

@@ -13,7 +13,7 @@ import (
 // reports the call. It is valid in every state, and has no effect for any other id.
 func (p *Phone) AcknowledgeCall(now clock.Time, id CallID) {
 	table := &p.calls.incoming
-	if attempt := table.Find(id); attempt != nil && (attempt.GetState() == incoming.StateRung || attempt.GetState() == incoming.StateReported) {
+	if attempt := table.FindUnacknowledged(id); attempt != nil {
 		table.Acknowledge(now, attempt)
 		// One request confirms a full list of the acknowledgments that in-call messages have carried.
 		table.FlushAcknowledgments(signaling.MaxListedCalls - 1)
@@ -33,7 +33,7 @@ func (t *callTable) handleRecord(now clock.Time, via path, response *signaling.D
 		t.handleEndRecord(now, via, response)
 		return
 	}
-	if c := t.findCall(response.CallID); c != nil && c.state == stateClaiming && !t.incoming.IsOwnClaim(response) {
+	if c := t.findIncomingCall(response.CallID); c != nil && c.state == stateClaiming && !t.incoming.IsOwnClaim(response) {
 		c.abandonClaim(now)
 	}
 	attempt := t.incoming.ReceiveRecord(now, response)

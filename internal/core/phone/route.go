@@ -115,7 +115,7 @@ func (p *Phone) handleDownlink(now clock.Time, via path, r *route, downlink *wir
 	case signaling.KindRefusal:
 		p.handleLighthouseRefusal(now, isPending, &delivery)
 	case signaling.KindGrant:
-		if c := p.calls.findCall(delivery.CallID); c != nil {
+		if c := p.calls.findIncomingCall(delivery.CallID); c != nil {
 			c.handleGrant(now, &delivery)
 		}
 	case signaling.KindInboxResponse:

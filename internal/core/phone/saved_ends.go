@@ -24,6 +24,16 @@ type savedEnd struct {
 	resumptionCount uint8
 	// isAddressedByIdentity selects box in place of peerHandle.
 	isAddressedByIdentity bool
+	// isIdentityKnown is false if the call may have been hidden.
+	isIdentityKnown bool
+}
+
+// hasDeliveredPrefix reports whether a body that has arrived with prefix names the call of e.
+func (e *outgoingEnd) hasDeliveredPrefix(prefix signaling.CallPrefix) bool {
+	if !e.isIdentityKnown {
+		prefix = signaling.MaskPrefix(prefix, e.tag)
+	}
+	return prefix == e.callID.GetPrefix()
 }
 
 func (s *savedEnd) transcode(c *codec.Codec) {
@@ -31,7 +41,7 @@ func (s *savedEnd) transcode(c *codec.Codec) {
 	codec.Uint8(c, &format)
 	c.Require(format == savedEndFormat)
 	codec.Uint8(c, &s.resumptionCount)
-	c.Bool(&s.isAddressedByIdentity)
+	c.Bits(&s.isAddressedByIdentity, &s.isIdentityKnown)
 	c.Array(s.peerHandle[:])
 	codec.Uint16(c, &s.groupKey.ID)
 	c.Array(s.box[:])

@@ -80,7 +80,11 @@ func (t *callTable) newIncomingCall(id CallID, invite *incomingInvite) *call {
 		}
 	}
 	caller := invite.opened.caller
-	return &call{phone: t.phone, id: id, side: SideCallee, session: invite.session, peer: caller, isWithheld: caller.Withheld, peerHandle: invite.delivery.From}
+	c := &call{phone: t.phone, id: id, side: SideCallee, session: invite.session, peer: caller, isWithheld: caller.Withheld, peerHandle: invite.delivery.From}
+	if c.isHidden() {
+		c.lighthouseTag = drawNonzero[uint32](t.phone.host.config.Random) // A response that keeps no call needs a secret mask too.
+	}
+	return c
 }
 
 // respondToInvite sends response once, and keeps no call.

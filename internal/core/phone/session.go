@@ -80,6 +80,7 @@ func sealInvite(id CallID, attempt *Attempt, caller *Config, random *crypt.Rando
 	var note []byte
 	if r := attempt.referral; r != nil {
 		callee, calleeKey, note, ok = r.blindedKey, r.blindedKey[:], r.note[:], true
+		id = getReferredHandshakeID(id)
 	}
 	if !ok {
 		return session{}, nil, false

@@ -1,7 +1,6 @@
 package phone
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/vanterra/mist/internal/core/phone/incoming"
@@ -221,7 +220,7 @@ func (t *callTable) handleBody(now clock.Time, via path, delivery *signaling.Del
 // dispatchRecord passes the record in b to the call whose keys open it.
 func (t *callTable) dispatchRecord(now clock.Time, via path, delivery *signaling.Delivery, b *body) {
 	for _, c := range t.entries {
-		if bytes.HasPrefix(c.id[:], b.id[:idPrefixSize]) && c.receiveRecord(now, via, delivery, b) || c.receiveQueryResponse(now, b) {
+		if b.id.GetPrefix() == c.getDeliveredPrefix(c.id.GetPrefix()) && c.receiveRecord(now, via, delivery, b) || c.receiveQueryResponse(now, b) {
 			return
 		}
 	}

@@ -179,7 +179,7 @@ func (c *call) sendRecord(now clock.Time, via path, message *record) {
 	via.flags |= getRecordFlags(message.kind, via)
 	sealed := c.session.sealRecord(c.phone.host.outbound[1][:0], c.phone.host.outbound[0][:], c.id, message)
 	c.phone.registration.sendSubmission(now, via, &signaling.Submission{
-		Kind: signaling.KindInCall, Tag: c.lighthouseTag, To: c.peerHandle, OmitsFrom: omitsFrom,
+		Kind: signaling.KindInCall, Tag: c.lighthouseTag, HidesSender: c.isHidden(), To: c.peerHandle, OmitsFrom: omitsFrom,
 		AcknowledgesRecord: mayCarry && c.attempt.CarryAcknowledgment(), RequestsRenewal: c.needsHandleRenewal() && isRequest, Body: sealed,
 	})
 	if c.isQueryDue(now) {

@@ -80,6 +80,8 @@ type Report struct {
 // Attempt is an entry of a Table. Invite is the phone's type for an invite that may still ring.
 type Attempt[Invite any] struct {
 	ID signaling.CallID
+	// LocalID is the ID of the attempt's call at the application, from StateClaiming on.
+	LocalID signaling.CallID
 	// Invite is set up to StateClaiming, and Report in StateReportDeferred.
 	Invite *Invite
 	Report *Report

@@ -49,6 +49,16 @@ func (t *Table[Invite]) Find(id signaling.CallID) *Attempt[Invite] {
 	return nil
 }
 
+// FindUnacknowledged returns the attempt whose ring or report the application has received with id and has not acknowledged, or nil.
+func (t *Table[Invite]) FindUnacknowledged(id signaling.CallID) *Attempt[Invite] {
+	for _, attempt := range slices.Backward(t.attempts) {
+		if attempt.state == StateRung && attempt.LocalID == id || attempt.state == StateReported && attempt.ID == id {
+			return attempt
+		}
+	}
+	return nil
+}
+
 // Iterate yields the attempts, the oldest first. The loop must not insert or remove any.
 func (t *Table[Invite]) Iterate() iter.Seq[*Attempt[Invite]] { return slices.Values(t.attempts) }
 

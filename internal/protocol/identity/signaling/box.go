@@ -23,7 +23,12 @@ type Locator struct {
 	Prefix [handle.PrefixSize]byte
 	// Slot lets a group that has no binding of the identity find the group that does.
 	Slot uint16
+	// IsMasked is set in a box or a reply handle whose group must mask the call IDs of the messages that use it.
+	IsMasked bool
 }
+
+// maskedSlotBit encodes Locator.IsMasked.
+const maskedSlotBit = 1 << 15
 
 // NewLocator returns the locator of id.
 func NewLocator(id *identity.ID) Locator {
@@ -33,7 +38,12 @@ func NewLocator(id *identity.ID) Locator {
 // Transcode encodes or parses the locator.
 func (l *Locator) Transcode(c *codec.Codec) {
 	c.Array(l.Prefix[:])
-	codec.Uint16(c, &l.Slot)
+	encoded := l.Slot
+	if l.IsMasked {
+		encoded |= maskedSlotBit
+	}
+	codec.Uint16(c, &encoded)
+	l.Slot, l.IsMasked = encoded&^maskedSlotBit, encoded&maskedSlotBit != 0
 	c.Require(l.Slot < topology.SlotCount)
 }
 
@@ -58,25 +68,49 @@ func SealTransitBox(transitKey, groupKey topology.GroupKey, callee identity.ID, 
 	var ephemeralSeed crypt.Key
 	defer clear(ephemeralSeed[:])
 	random.Fill(ephemeralSeed[:])
+	box, _, err := sealBox(transitKey, groupKey, NewLocator(&callee), &ephemeralSeed, random)
+	return box, err
+}
+
+// SealMaskedBoxes returns a box of SealTransitBox for each of transitKeys, and the mask that the callee's group applies for all of them.
+func SealMaskedBoxes(transitKeys []topology.GroupKey, groupKey topology.GroupKey, callee identity.ID, random *crypt.Random) ([]Box, BoxMask, error) {
+	var ephemeralSeed crypt.Key
+	defer clear(ephemeralSeed[:])
+	random.Fill(ephemeralSeed[:])
+	locator := NewLocator(&callee)
+	locator.IsMasked = true
+	boxes := make([]Box, len(transitKeys))
+	var key BoxKey
+	for index, transitKey := range transitKeys {
+		var err error
+		if boxes[index], key, err = sealBox(transitKey, groupKey, locator, &ephemeralSeed, random); err != nil {
+			return nil, BoxMask{}, err
+		}
+	}
+	return boxes, DeriveBoxMask(&key), nil
+}
+
+// sealBox also returns the key that the box shares with the callee's group.
+func sealBox(transitKey, groupKey topology.GroupKey, locator Locator, ephemeralSeed *crypt.Key, random *crypt.Random) (Box, BoxKey, error) {
 	encapsulation, key, err := crypt.Encapsulate(groupKey.PublicKey, boxLabel, bytes.NewReader(ephemeralSeed[:]))
 	if err != nil {
-		return Box{}, err
+		return Box{}, BoxKey{}, err
 	}
 	box := Box{transitKey.Generation}
 	copy(box[1:], encapsulation[:])
-	locator := NewLocator(&callee)
 	key.SealWithSpare(box[:boxSealedOffset], codec.Append(make([]byte, 0, handle.LocatorSize), func(c *codec.Codec) { locator.Transcode(c) }))
 	if transitKey == groupKey {
 		random.Fill(box.getSpare())
-		return box, nil
+		return box, key, nil
 	}
-	if _, key, err = crypt.Encapsulate(transitKey.PublicKey, boxLabel, bytes.NewReader(ephemeralSeed[:])); err != nil {
-		return Box{}, err
+	_, blockKey, err := crypt.Encapsulate(transitKey.PublicKey, boxLabel, bytes.NewReader(ephemeralSeed[:]))
+	if err != nil {
+		return Box{}, BoxKey{}, err
 	}
 	binary.BigEndian.PutUint16(box.getSpare(), uint16(groupKey.ID))
 	box.getSpare()[2] = groupKey.Generation
-	*box.getBlock() = key.EncryptBlock(*box.getBlock())
-	return box, nil
+	*box.getBlock() = blockKey.EncryptBlock(*box.getBlock())
+	return box, key, nil
 }
 
 func (b *Box) getSpare() []byte {

@@ -35,6 +35,9 @@ func GetEndRecordID(prefix CallPrefix) (id CallID) {
 	return id
 }
 
+// IsEndRecordID reports whether id is a result of GetEndRecordID.
+func IsEndRecordID(id CallID) bool { return id == GetEndRecordID(id.GetPrefix()) }
+
 const (
 	// MaxListedCalls bounds Submission.Acknowledged and Submission.Released in a KindInboxRequest.
 	MaxListedCalls = 16

@@ -13,6 +13,9 @@ type Submission struct {
 	Kind Kind
 	// Tag is the phone's reference for a refusal or response. It must be unrelated to the tag in the access layer.
 	Tag uint32
+	// HidesSender is set if the recipient does not know the sender's identity. The group then applies MaskPrefix, with Tag, to each body
+	// that returns by the sender's handle.
+	HidesSender bool
 
 	// Age is an upper bound on the time since the attempt's first transmission.
 	Age time.Duration // KindInvite, KindInviteRefresh
@@ -55,8 +58,24 @@ type Submission struct {
 	Body []byte // KindInvite, KindInCall, KindClaim, KindRejection
 }
 
+// hidesSenderBit encodes Submission.HidesSender in the byte of its Kind.
+const hidesSenderBit Kind = 0x40
+
+// GetDeliveredPrefix returns the prefix with which the sender of a parsed submission receives the bodies of its call, which has prefix.
+func (s *Submission) GetDeliveredPrefix(prefix CallPrefix) CallPrefix {
+	if s.HidesSender {
+		return MaskPrefix(prefix, s.Tag)
+	}
+	return prefix
+}
+
 func (s *Submission) transcode(c *codec.Codec) {
-	codec.Uint8(c, &s.Kind)
+	encoded := s.Kind
+	if s.HidesSender {
+		encoded |= hidesSenderBit
+	}
+	codec.Uint8(c, &encoded)
+	s.Kind, s.HidesSender = encoded&^hidesSenderBit, encoded&hidesSenderBit != 0
 	codec.Uint32(c, &s.Tag)
 	switch s.Kind {
 	case KindInvite:
