@@ -26,7 +26,9 @@ var (
 	ErrWrongSecret       = errors.New("wrong passphrase or key")
 	ErrNotEncrypted      = errors.New("a passphrase or key was given, but the profile is not encrypted")
 	ErrUnencryptedRecord = errors.New("file is not encrypted, but the profile is")
-	errEmptySecret       = errors.New("secret has neither a passphrase nor a key")
+	// ErrEncryptionIncomplete is the only error after which a new Secret is in effect. Keep the old one too, until the profile has opened with the new one.
+	ErrEncryptionIncomplete = errors.New("the encryption continues when the profile is next opened, which now takes the new passphrase or key")
+	errEmptySecret          = errors.New("secret has neither a passphrase nor a key")
 )
 
 // Errors about a [Phone].

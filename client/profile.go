@@ -87,9 +87,7 @@ func createProfile(options ProfileOptions, key ed25519.PrivateKey, files map[str
 		return nil, err
 	}
 	if options.Storage == nil {
-		if err := storage.Remove(incompleteFileName); err != nil {
-			return nil, err
-		}
+		_ = storage.Remove(incompleteFileName) // The identity exists now, and beside a key file the marker has no effect.
 	}
 	return &Profile{storage: records, privateKey: identity.PrivateKey(key)}, nil
 }
@@ -101,7 +99,10 @@ func prepareStorage(storage Storage) (err error) {
 	if !ok {
 		return removeRecords(storage)
 	}
-	state, _ := directory.Read(stateFileName) // Start reports an unreadable one.
+	state, readErr := directory.Read(stateFileName)
+	if readErr != nil && !errors.Is(readErr, fs.ErrNotExist) {
+		return readErr
+	}
 	if _, stateErr := parseState(textfile.Normalize(state)); directory.hasFile(incompleteFileName) {
 		err = directory.eraseDataRecords()
 	} else if stateErr == nil {
@@ -163,7 +164,7 @@ func (p *Profile) IsEncrypted() bool { return p.storage.isEncrypted() }
 
 // Encrypt encrypts every record under secret, which replaces any previous one and its record key. It fails with
 // ErrProfileInUse while a phone runs. After a crash the profile opens whole, either as before or with
-// secret, and opening it then completes the encryption.
+// secret, and opening it then completes the encryption. Every error but ErrEncryptionIncomplete leaves the previous secret in effect.
 func (p *Profile) Encrypt(secret Secret) error {
 	if secret.IsZero() {
 		return errEmptySecret

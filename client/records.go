@@ -73,8 +73,9 @@ type recordStore struct {
 	keyFile []byte
 	// recordKey is nil in an unencrypted profile.
 	recordKey *age.X25519Identity
-	// previousKey is nil unless some records may still be encrypted under it.
-	previousKey *age.X25519Identity
+	// isEncryptionPending is set while some records may be unencrypted or, if previousKey is not nil, encrypted under that.
+	isEncryptionPending bool
+	previousKey         *age.X25519Identity
 }
 
 func (r *recordStore) Read(name string) ([]byte, error) {
@@ -88,7 +89,7 @@ func (r *recordStore) readRecord(name string) ([]byte, error) {
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil, cmp.Or(r.checkKeyFile(), err) // A wiped record must not pass for one that was never written.
-	case err != nil || r.recordKey == nil && !hasAgeHeader(contents):
+	case err != nil || (r.recordKey == nil || r.isEncryptionPending) && !hasAgeHeader(contents):
 		return contents, err
 	case !hasAgeHeader(contents):
 		return nil, addLocation(r, name, ErrUnencryptedRecord)
@@ -174,7 +175,7 @@ func (r *recordStore) isEncrypted() bool {
 	return r.recordKey != nil
 }
 
-// openRecords decrypts the key file, and completes an encryption that a crash has interrupted.
+// openRecords decrypts the key file, and tries to complete an interrupted encryption.
 func openRecords(backend Storage, secret Secret) (*recordStore, ed25519.PrivateKey, error) {
 	keyFile, err := backend.Read(keyFileName)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -187,21 +188,39 @@ func openRecords(backend Storage, secret Secret) (*recordStore, ed25519.PrivateK
 		return nil, nil, addLocation(backend, keyFileName, err)
 	}
 	r := &recordStore{backend: backend, keyFile: keyFile, recordKey: recordKey}
-	if pending, err := r.Read(pendingFileName); recordKey != nil && err == nil {
-		if len(pending) > 0 {
-			r.previousKey, err = age.ParseX25519Identity(string(pending))
-			if err != nil {
-				return nil, nil, addLocation(backend, pendingFileName, errors.New("malformed record key"))
+	if err := r.readPendingEncryption(); err != nil || !r.isEncryptionPending {
+		return r, privateKey, err
+	}
+	lock, err := backend.Lock()
+	if err != nil {
+		return nil, nil, err
+	}
+	defer lock.Close()
+	_ = r.encryptRecords() // Every record stays readable, for example on a full disk, and the next open tries again.
+	return r, privateKey, r.checkKeyFile()
+}
+
+// readPendingEncryption sets isEncryptionPending and previousKey. It fails if it cannot read pendingFileName, which may have the only copy of that key.
+func (r *recordStore) readPendingEncryption() error {
+	if r.recordKey == nil {
+		return nil
+	}
+	contents, err := r.backend.Read(pendingFileName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	// A record under another key belongs to an encryption that never replaced the key file.
+	if encodedKey, err := decryptBytes(contents, r.recordKey); err == nil {
+		r.isEncryptionPending = true
+		if len(encodedKey) > 0 {
+			if r.previousKey, err = age.ParseX25519Identity(string(encodedKey)); err != nil {
+				return addLocation(r, pendingFileName, errors.New("malformed record key"))
 			}
 		}
-		lock, err := backend.Lock()
-		if err != nil {
-			return nil, nil, err
-		}
-		defer lock.Close()
-		return r, privateKey, r.encryptRecords()
 	}
-	return r, privateKey, nil
+	return nil
 }
 
 func parseKeyFile(keyFile []byte, secret Secret) (ed25519.PrivateKey, *age.X25519Identity, error) {
@@ -237,7 +256,7 @@ func encodeKeyFile(privateKey ed25519.PrivateKey, recordKey *age.X25519Identity,
 func (r *recordStore) commitKey(privateKey ed25519.PrivateKey, secret Secret, records map[string][]byte) (err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.previousKey != nil { // An earlier call has failed, and pendingFileName has the only copy of that key.
+	if r.isEncryptionPending { // The records that an earlier call has left are readable only through the current pendingFileName.
 		if err := r.encryptRecords(); err != nil {
 			return err
 		}
@@ -263,14 +282,26 @@ func (r *recordStore) commitKey(privateKey ed25519.PrivateKey, secret Secret, re
 			return err
 		}
 	}
-	if err := writeConditionally(r.backend, keyFileName, keyFile, r.checkProfile); err != nil {
+	err = writeConditionally(r.backend, keyFileName, keyFile, r.checkProfile)
+	if err != nil { // A write can fail after it has replaced the file.
+		stored, readErr := r.backend.Read(keyFileName)
+		if readErr != nil && !errors.Is(readErr, fs.ErrNotExist) && recordKey != nil {
+			return fmt.Errorf("%w, unless the key file is unchanged, which cannot be read: %w", ErrEncryptionIncomplete, err)
+		} else if !bytes.Equal(stored, keyFile) {
+			return err
+		}
+	}
+	r.keyFile, r.recordKey, r.previousKey, r.isEncryptionPending = keyFile, recordKey, r.recordKey, recordKey != nil
+	if recordKey == nil {
 		return err
 	}
-	r.keyFile, r.recordKey, r.previousKey = keyFile, recordKey, r.recordKey
-	if recordKey == nil {
-		return nil
+	if err == nil {
+		err = r.encryptRecords()
 	}
-	return r.encryptRecords()
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrEncryptionIncomplete, err)
+	}
+	return nil
 }
 
 // encryptRecords replaces each record that is unencrypted or under previousKey. It requires the storage's lock.
@@ -286,7 +317,7 @@ func (r *recordStore) encryptRecords() error {
 	if err := r.backend.Remove(pendingFileName); err != nil {
 		return err
 	}
-	r.previousKey = nil
+	r.isEncryptionPending, r.previousKey = false, nil
 	return nil
 }
 

@@ -156,6 +156,7 @@ func (p *Profile) ReadMembership() (*Membership, error) {
 func (p *Profile) IsEncrypted() bool { return p.profile.IsEncrypted() }
 
 // Encrypt encrypts the profile, or replaces its Secret. No phone may be running.
+// After ErrorEncryptionIncomplete, keep both secrets until the profile has opened with the new one.
 func (p *Profile) Encrypt(secret *Secret) error { return addCode(p.profile.Encrypt(secret.getValue())) }
 
 // ExportEncrypted returns the identity and the contacts as text, for ImportProfile.

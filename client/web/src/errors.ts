@@ -19,6 +19,7 @@ export type ErrorCode =
   | "wrong_secret"
   | "not_encrypted"
   | "unencrypted_record"
+  | "encryption_incomplete"
   | "closed"
   | "not_online"
   | "logout_abandoned"
