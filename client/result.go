@@ -20,7 +20,8 @@ const (
 	VerdictRing Verdict = iota
 	// VerdictReject gives the caller OutcomeRejected at once.
 	VerdictReject
-	// VerdictIgnore sends no reply, so the caller cannot tell the phone from one that is switched off.
+	// VerdictIgnore sends no reply, so the caller cannot tell the phone from one that is switched off. It erases the
+	// network's record of the call, so return it only for a caller whom the user has blocked.
 	VerdictIgnore
 	// VerdictDefer sends no reply either, but ScreenCall is asked again, so the call may still ring or be reported as missed.
 	VerdictDefer

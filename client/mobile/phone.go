@@ -125,10 +125,10 @@ func convertVerdict(verdict int32) client.Verdict {
 		return client.VerdictRing
 	case VerdictReject:
 		return client.VerdictReject
-	case VerdictDefer:
-		return client.VerdictDefer
-	default:
+	case VerdictIgnore:
 		return client.VerdictIgnore
+	default: // An unknown verdict neither reveals the phone nor erases the call's record.
+		return client.VerdictDefer
 	}
 }
 

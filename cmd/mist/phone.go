@@ -167,7 +167,9 @@ func runConsole(command *cobra.Command, flags *phoneFlags, config console.Config
 		defer terminal.Close()
 		input, config.Output, warnings, config.HasColor = terminal.ReadLine, terminal, terminal, true
 	}
-	config.Phone, err = flags.startPhone(config.Profile, client.Options{ScreenCall: config.Contacts.ScreenCall, Logger: newClientLogger(openLog(warnings))})
+	config.Phone, err = flags.startPhone(config.Profile, client.Options{
+		ScreenCall: config.Contacts.ScreenCall, DeferAcknowledgment: true, Logger: newClientLogger(openLog(warnings)),
+	})
 	if err != nil {
 		return err
 	}
@@ -203,7 +205,8 @@ func newPhoneLogoutCommand(flags *phoneFlags) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			phone, err := flags.startPhone(profile, client.Options{ScreenCall: func(client.Peer) client.Verdict { return client.VerdictIgnore }})
+			// Waiting and missed calls stay in the network for the next login.
+			phone, err := flags.startPhone(profile, client.Options{ScreenCall: func(client.Peer) client.Verdict { return client.VerdictDefer }})
 			if err != nil {
 				return err
 			}

@@ -102,7 +102,9 @@ func (s *session) trackIncomingCall(ctx context.Context, call *client.Call) {
 	report := s.newCallEvent(eventIncoming, tracked)
 	report.IsCallback = call.IsCallback()
 	report.setDescription(call.GetPeerDescription())
-	s.emit(report)
+	if s.emitReliably(report) {
+		_ = call.Acknowledge() // After Close, the next session reports the call.
+	}
 }
 
 // reportCalls emits what has happened to each call, and removes those that have ended.

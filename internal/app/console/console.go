@@ -17,7 +17,7 @@ import (
 type Config struct {
 	Profile  *client.Profile
 	Contacts *contacts.Store
-	// Phone is nil if only the commands that need no network will run.
+	// Phone is nil if only the commands that need no network will run. It must have client.Options.DeferAcknowledgment.
 	Phone *client.Phone
 	// Takeover makes the first login displace another device.
 	Takeover bool
