@@ -24,7 +24,7 @@ type deviceState struct {
 	Device uint64 `json:"device,string"`
 	// HasLostDevice is set from the replacement of an erased state to the next registration.
 	HasLostDevice bool `json:"lost_device,omitempty"`
-	// IsSubscriptionRefused is set from an ErrSubscriptionGone to the next suspension.
+	// IsSubscriptionRefused is set from an ErrSubscriptionGone until the phone accepts a subscription.
 	IsSubscriptionRefused bool `json:"subscription_refused,omitempty"`
 	// BindingVersion is that of the last registration, which saves the next start a round trip.
 	BindingVersion uint64 `json:"binding_version,omitempty"`

@@ -50,7 +50,8 @@ func (p *Phone) GetVAPIDKey() (key string, err error) {
 // application that was killed before its first [Phone.Suspend]. The message is repeated while the caller waits.
 //
 // It wakes a suspended phone first, and returns when the network holds the subscription. If ctx ends first,
-// a phone that was online keeps trying.
+// a phone that was online keeps trying. It fails with ErrSubscriptionGone if the push service has ended the subscription. Subscribe
+// again then. The next call of either method accepts the result even if it is the same endpoint, which some services issue again.
 func (p *Phone) SetPushSubscription(ctx context.Context, subscription PushSubscription) error {
 	parsed, err := push.ParseSubscription(subscription.Endpoint, subscription.PublicKey, subscription.AuthSecret)
 	if err := cmp.Or(err, ctx.Err()); err != nil {
@@ -71,9 +72,7 @@ func (p *Phone) SetPushSubscription(ctx context.Context, subscription PushSubscr
 // It does not complete while ScreenCall returns VerdictDefer for a caller who waits.
 //
 // Suspend fails with ErrCallInProgress during a call or if one comes in, with ErrSuspendAbandoned after a later call of Login, Resume or Dial, and
-// with ErrSubscriptionGone if the push service has ended the subscription. Subscribe again then. The next call accepts the
-// result even if it is the same endpoint, which some services issue again.
-// The phone then stays awake, as it does if ctx ends first. Overlapping calls of Suspend share one suspension.
+// with the errors of SetPushSubscription. The phone then stays awake, as it does if ctx ends first. Overlapping calls of Suspend share one suspension.
 func (p *Phone) Suspend(ctx context.Context, subscription PushSubscription) error {
 	parsed, err := push.ParseSubscription(subscription.Endpoint, subscription.PublicKey, subscription.AuthSecret)
 	if err := cmp.Or(err, ctx.Err()); err != nil {

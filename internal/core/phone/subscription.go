@@ -96,6 +96,15 @@ func (p *Phone) IsSubscriptionGone() bool {
 	return p.registration.pushState != nil && p.registration.pushState.isGone
 }
 
+// CheckSubscription returns ErrSubscriptionGone if subscription is the one that the push service has ended.
+func (p *Phone) CheckSubscription(subscription push.Subscription) error {
+	digest, err := p.getSubscriptionDigest(&subscription)
+	if err == nil && p.IsSubscriptionGone() && p.registration.pushState.digest == digest {
+		return ErrSubscriptionGone
+	}
+	return err
+}
+
 func (p *Phone) getSubscriptionDigest(subscription *push.Subscription) (subscriptionDigest, error) {
 	directory := p.findHome(p.host.config.Directory).Push
 	if directory == nil {

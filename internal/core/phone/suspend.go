@@ -19,14 +19,11 @@ var ErrCallInProgress = errors.New("a call is in progress")
 // suspension, and so do Login and HandlePush.
 func (p *Phone) Suspend(now clock.Time, subscription push.Subscription) error {
 	g, calls := &p.registration, &p.calls
-	digest, err := p.getSubscriptionDigest(&subscription)
-	switch {
+	switch err := p.CheckSubscription(subscription); {
 	case p.GetState() != StateRegistered:
 		return ErrNotRegistered
 	case err != nil:
 		return err
-	case p.IsSubscriptionGone() && g.pushState.digest == digest:
-		return ErrSubscriptionGone
 	case p.GetCallCount() > 0 || slices.ContainsFunc(calls.incoming.ListUndecided(), func(attempt *incomingAttempt) bool {
 		invite := attempt.Invite
 		return invite.isAccepted && invite.isComplete() && now < min(invite.getSilenceTime(), invite.getExpiryTime())

@@ -66,7 +66,7 @@ type SavedState struct {
 	Version, SupersedingVersion uint64
 	// Record is set for as long as a push can start the phone.
 	Record *Record
-	// IsSubscriptionRefused is set from a phone.ErrSubscriptionGone to the next suspension.
+	// IsSubscriptionRefused is set from a phone.ErrSubscriptionGone until the phone accepts a subscription.
 	IsSubscriptionRefused bool
 	// Ends is the result of phone.Phone.EncodeEnds.
 	Ends string

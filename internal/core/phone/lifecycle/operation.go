@@ -29,7 +29,9 @@ type Operation struct {
 
 	// The remaining fields belong to kindSubscribe and kindSuspend.
 	subscription push.Subscription
-	phase        phase
+	// followsRefusal is SavedState.IsSubscriptionRefused at the operation's start.
+	followsRefusal bool
+	phase          phase
 	// deadline is when the application will give up, and timer when the phase ends. Either may be clock.Never.
 	deadline, timer clock.Time
 }

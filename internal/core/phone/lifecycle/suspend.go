@@ -41,7 +41,7 @@ func (l *Lifecycle) Suspend(now clock.Time, subscription push.Subscription, dead
 }
 
 func (l *Lifecycle) startSubscriber(now clock.Time, operation *Operation, subscription push.Subscription) *Operation {
-	operation.subscription = subscription
+	operation.subscription, operation.followsRefusal = subscription, l.saved.IsSubscriptionRefused
 	if l.canWake() {
 		l.startLogin(now)
 	} else {
@@ -65,7 +65,7 @@ func (l *Lifecycle) advanceSubscriber(now clock.Time, operation *Operation) {
 	switch {
 	case operation.phase == phaseSubmitted:
 	case l.state == StateSuspending || l.state == StateOnline && operation.kind == kindSubscribe:
-		l.recordSubmission(now, operation, l.core.SetSubscription(now, operation.subscription))
+		l.recordSubmission(now, operation, l.setSubscription(now, operation))
 	case operation.kind == kindSuspend && l.abandonWake(now, operation.subscription):
 		return
 	case operation.kind == kindSuspend:
@@ -99,7 +99,7 @@ func (l *Lifecycle) prepareSuspension(now clock.Time, operation *Operation) {
 	}
 	for !l.isPhasePending(now, operation) {
 		if operation.phase == phaseClosingCalls {
-			l.recordSubmission(now, operation, l.startSuspension(now, operation.subscription))
+			l.recordSubmission(now, operation, l.startSuspension(now, operation))
 			return
 		}
 		operation.enterPhase(now, operation.phase+1)
@@ -141,14 +141,25 @@ func (o *Operation) enterPhase(now clock.Time, next phase) {
 	}
 }
 
-// startSuspension refuses a subscription that is gone only once, because some services issue the same endpoint again.
-func (l *Lifecycle) startSuspension(now clock.Time, subscription push.Subscription) error {
-	if l.saved.IsSubscriptionRefused && l.core.IsSubscriptionGone() {
-		if err := l.core.SetSubscription(now, subscription); err != nil {
+// setSubscription refuses a subscription that is gone only once, because some services issue the same endpoint again.
+func (l *Lifecycle) setSubscription(now clock.Time, operation *Operation) error {
+	if err := l.core.CheckSubscription(operation.subscription); err != nil && !operation.followsRefusal {
+		return err
+	}
+	err := l.core.SetSubscription(now, operation.subscription)
+	if err == nil {
+		l.saved.IsSubscriptionRefused = false
+	}
+	return err
+}
+
+func (l *Lifecycle) startSuspension(now clock.Time, operation *Operation) error {
+	if l.core.IsSubscriptionGone() {
+		if err := l.setSubscription(now, operation); err != nil {
 			return err
 		}
 	}
-	err := l.core.Suspend(now, subscription)
+	err := l.core.Suspend(now, operation.subscription)
 	if err == nil {
 		l.setState(now, StateSuspending, nil)
 	}
