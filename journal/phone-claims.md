@@ -40,7 +40,8 @@ removed the tombstones and the list of sent refusals.
 
 **A retired signer.** A record that stays until its signer is listed is lost if that signer was retired, and a forged one causes a fetch at each
 registration for a week. Erasing it loses a real call. The handshake proves the caller's key without a certificate, so after 5 minutes the phone reports the
-address without a name. Any member can make such a key, so the report must also pass the screening of a withheld call.
+address without a name. Any member can make such a key, so the report at first had to pass the screening of a withheld call too. That erased real calls at every phone that had blocked anybody,
+and was removed. A list of retired signers in the directory would tell the two apart, but a recovery of the authority would have to rebuild it.
 
 **No release by a timer after the caller's silence.** It would send a frame at a time that the caller chooses. An awake phone that was still undecided
 when its caller vanished therefore gets that report at its next fetch or refresh, up to 7.5 minutes later. 42c8ca2a showed it at the attempt's timeout.
@@ -53,8 +54,8 @@ when its caller vanished therefore gets that report at its next fetch or refresh
 - **Expediting an invite after an outage**, by adding `stateInviting` to `expediteTransmissions`, repeated every first invite: the first packet to an idle phone looks
   like the end of an outage. It applies only to an attempt that is 3 s old and has no session.
 - **Ending a dial that crosses a claim at once** left the user with neither call if the claim failed (6% of the explorer's seeds). The dial now waits for the claim.
-- **Dropping the report of every crossed attempt** lost calls when the phone's own attempt failed, and again when the user called back later. It needs the own attempt's
-  ringback while the other caller still transmits.
+- **Dropping the report of every crossed attempt** lost calls when the phone's own attempt failed, and again when the user called back later. Requiring the own attempt's
+  ringback still lost a call back after `Ignore`. Only the caller knows that it has yielded, so its CANCEL now says so.
 - **Sending BUSY together with the release.** If the phone was killed before that commit, its successor rang for a caller that had discarded its keys, and stayed in the
   answered call. A refusal now follows the commit. The phone first waited for that itself, which cost a round trip; the leader now holds the refusal. Keeping every refused attempt open at its caller would have cost a registration at its next suspension.
 - **Dense refreshes with loss repair** queued about 20 KB for a callee at 20 kbit/s, behind which its grant expired. Those of the first 2 s are now best effort.

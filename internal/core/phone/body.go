@@ -91,6 +91,7 @@ type body struct {
 	fragment      fragment     // formInvite, formWithheldInvite
 	secret        cancelSecret // formCancel
 	isTimeout     bool         // formCancel
+	hasYielded    bool         // formCancel
 	noiseResponse []byte       // formResponse
 	// counter is the record's nonce. Every transmission but that of an outgoingEnd has a new one.
 	counter uint32 // formResponse, formRecord
@@ -107,7 +108,7 @@ func (b *body) transcode(c *codec.Codec) {
 		c.Rest(&b.ciphertext)
 	case formCancel:
 		c.Array(b.secret[:])
-		c.Bool(&b.isTimeout)
+		c.Bits(&b.isTimeout, &b.hasYielded)
 		b.id = b.secret.deriveCallID()
 		transcodeTrailer(c)
 	case formResponse, formRecord:

@@ -72,6 +72,8 @@ type outgoingInvite struct {
 	wasSent, isFirstRefused, isLongLived bool
 	// wasRestarted is set if transmissionCount omits earlier transmissions, which may have rung.
 	wasRestarted bool
+	// hasYielded is set if the attempt has ended because the phone rings for the callee's own.
+	hasYielded bool
 	// isRefused is set if a router refused a transmission while another may still be delivered.
 	isRefused bool
 }
@@ -412,7 +414,6 @@ func (c *call) handleInviting(now clock.Time, via path, r *record) {
 		// Every other record comes from a callee whose claim is committed.
 		c.enterState(stateRingback, invite.deadline)
 		c.claimedInvite = invite
-		c.phone.calls.markCrossedInvites(now, c)
 		c.scheduleProbe(now)
 		c.tenureCheckTime = now
 		c.emitEvent(Event{Kind: EventRingback})

@@ -45,6 +45,7 @@ func (c *call) terminate(now clock.Time, reason Reason) {
 
 // yield ends an attempt because the phone rings for the callee's own.
 func (c *call) yield(now clock.Time) {
+	c.invite.hasYielded = true
 	c.reportEnd(now, OutcomeBusy, ReasonCrossed)
 	c.announceEnd(now)
 }
@@ -78,7 +79,7 @@ func (c *call) enqueueEnd(now clock.Time) *outgoingEnd {
 	end.isIdentityKnown = !c.isHidden()
 	if invite := c.invite; invite != nil {
 		// Without a handle for the callee, CANCEL takes the route of the invite.
-		cancel := body{form: formCancel, secret: invite.secret, isTimeout: c.finalKind == recordTimeout}
+		cancel := body{form: formCancel, secret: invite.secret, isTimeout: c.finalKind == recordTimeout, hasYielded: invite.hasYielded}
 		end.body, end.peerRoute = signaling.PadBody(cancel.append(nil)), invite.peerRoute
 		end.isAddressedByIdentity, end.attemptStartTime = true, invite.startTime
 		end.tag = c.drawNextTag(2) // A late receipt for the invite must not count for it.

@@ -126,7 +126,6 @@ func (t *callTable) processInvite(now clock.Time, attempt *incomingAttempt, isGr
 		switch opened, ok := t.phone.openInvite(attempt.ID, invite.isWithheld, invite.parts[0]); {
 		case ok:
 			invite.opened = &opened
-			attempt.IsCrossed = t.findCallWith(&opened.caller, stateRingback) != nil
 		case !opened.hasUnlistedSigner:
 			t.incoming.Acknowledge(now, attempt)
 			return
@@ -216,11 +215,13 @@ func (t *callTable) handleBlindCancel(now clock.Time, via path, delivery *signal
 		if b.isTimeout {
 			end.kind = recordTimeout
 		}
+		c.attempt.HasYielded = b.hasYielded
 		c.handleRecord(now, via, &end)
 		return
 	}
 	attempt := t.incoming.FindOrInsert(now, b.id)
 	t.incoming.RecordDelivery(attempt, delivery)
+	attempt.HasYielded = b.hasYielded
 	switch {
 	case attempt.Invite != nil && attempt.Invite.opened != nil:
 		t.releaseInvite(now, attempt)

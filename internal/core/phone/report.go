@@ -50,13 +50,15 @@ func (t *callTable) handleRecord(now clock.Time, via path, response *signaling.D
 		Caller: opened.caller, Time: time.Unix(60*int64(response.UnixMinute), 0), IsUnconfirmed: response.State == signaling.RecordClaimed,
 	}
 	switch {
+	case isAuthentic && attempt.HasYielded && t.isCalling(&opened.caller):
+		t.incoming.Acknowledge(now, attempt) // The caller's statement alone would let any member call without a report.
 	case isAuthentic:
 		t.screenReport(now, attempt, report)
 	case !opened.hasUnlistedSigner:
 		t.incoming.Acknowledge(now, attempt)
 	case t.phone.isDirectoryCurrentFor(report.Time):
 		// The signer has been retired since the call. The handshake still proves the caller's key.
-		report.Caller.DisplayName, report.IsUncertified = "", true
+		report.Caller.DisplayName = ""
 		t.screenReport(now, attempt, report)
 	default:
 		t.hasUnverifiedRecord = true
@@ -99,11 +101,7 @@ func (t *callTable) screenReport(now clock.Time, attempt *incomingAttempt, repor
 
 // admitReport reports whether the application admits the caller of report. Otherwise it acknowledges or defers attempt.
 func (t *callTable) admitReport(now clock.Time, attempt *incomingAttempt, report incoming.Report) bool {
-	screening := t.phone.screenCaller(report.Caller)
-	if report.IsUncertified && !screening.isBlocked() && screening != ScreeningDefer {
-		screening = t.phone.screenCaller(Caller{Withheld: true}) // Any member can make a key without a certificate.
-	}
-	switch {
+	switch screening := t.phone.screenCaller(report.Caller); {
 	case screening.isBlocked():
 		t.incoming.Acknowledge(now, attempt)
 	case screening == ScreeningDefer:

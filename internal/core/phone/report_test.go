@@ -95,21 +95,28 @@ func TestRingIsAcknowledgedByTheNextMessageOrByARequest(t *testing.T) {
 	require.Equal(t, []CallID{ignoredID}, f.answerInboxRequest(request, signaling.Delivery{}).Acknowledged)
 }
 
-func TestOnlyAnAttemptThatHasCrossedARingbackNeedsNoReport(t *testing.T) {
-	for name, test := range map[string]struct {
-		dialDelay               time.Duration
-		hasRingback, isReported bool
-	}{
-		"crossed": {0, true, false}, "the own attempt fails": {0, false, true}, "a later call back": {timing.CallerSilenceTimeout, true, true},
+func TestOnlyAnAttemptThatHasYieldedToACallOfThePhoneNeedsNoReport(t *testing.T) {
+	for name, test := range map[string]struct{ hasYielded, isCalling, hasRingback, isReported bool }{
+		"crossed":                             {true, true, true, false},
+		"crossed, and RINGING is late":        {true, true, false, false},
+		"a call back during the ringback":     {false, true, true, true},
+		"the own attempt gets no response":    {false, true, false, true},
+		"the caller's statement has no basis": {true, false, false, true},
 	} {
 		f, request := newRegisteredFixture(t)
-		f.setScreening(ScreeningDefer)
-		invite, _, _ := f.newUnclaimedInvite()
-		f.deliver(request, invite)
-		f.run(test.dialDelay)
-		if id := f.callAlice(); test.hasRingback {
-			f.deliver(request, f.newRinging(id))
+		if test.isCalling {
+			if id := f.callAlice(); test.hasRingback {
+				f.deliver(request, f.newRinging(id))
+			}
 		}
+		f.setScreening(ScreeningDefer)
+		cancel := body{form: formCancel, secret: cancelSecret{1}, hasYielded: test.hasYielded}
+		id := cancel.secret.deriveCallID()
+		_, parts, _ := sealInvite(id, newAttempt(false), &alice, f.random)
+		first := body{form: formInvite, id: id, fragment: fragment{count: 1}, ciphertext: parts[0]}
+		invite := signaling.Delivery{Kind: signaling.KindInvite, Version: 1, Tenure: 1, Body: first.append(nil)}
+		f.deliver(request, invite)
+		f.deliver(request, signaling.Delivery{Kind: signaling.KindInvite, Version: 1, Tenure: 1, Body: signaling.PadBody(cancel.append(nil))})
 		f.setScreening(ScreeningRing)
 		f.deliver(request, newRecord(invite, signaling.RecordMissed))
 		require.Equal(t, test.isReported, slices.Contains(f.takeEvents(), "call_report"), name)
@@ -232,22 +239,23 @@ func TestRecordOfANewSignerStaysUntilTheDirectoryListsIt(t *testing.T) {
 	require.Equal(t, "Alice", f.events[0].Caller.DisplayName)
 }
 
-func TestOldRecordOfARetiredSignerIsReportedWithoutAName(t *testing.T) {
-	for _, refusesWithheld := range []bool{false, true} {
+func TestOldRecordOfARetiredSignerIsScreenedByItsKeyAndReportedWithoutAName(t *testing.T) {
+	for _, isBlocked := range []bool{false, true} {
 		f, request, _ := newOutdatedFixture(t)
 		f.host.config.ReadWallClock = func() time.Time { return sampleCallTime.Add(6 * dayDuration) }
 		f.host.config.ScreenCaller = func(_ *Phone, caller Caller) Screening {
-			if caller.Withheld && refusesWithheld {
-				return ScreeningRefuse
+			if caller.Withheld || isBlocked && caller.ID == alice.PrivateKey.GetID() {
+				return ScreeningIgnore
 			}
 			return ScreeningRing
 		}
 		invite, id, _ := f.newUnclaimedInvite()
 		f.deliver(request, newRecord(invite, signaling.RecordMissed))
-		if refusesWithheld {
+		if isBlocked {
 			require.Equal(t, []CallID{id}, f.answerInboxRequest(request, signaling.Delivery{}).Acknowledged)
 			require.Empty(t, f.events)
 		} else {
+			require.Len(t, f.events, 1)
 			require.Equal(t, Caller{ID: alice.PrivateKey.GetID()}, f.events[0].Caller)
 		}
 	}

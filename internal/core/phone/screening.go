@@ -2,6 +2,7 @@ package phone
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/identity/signaling"
@@ -116,13 +117,9 @@ func (t *callTable) findCrossedAttempt(caller *Caller) *call {
 	return t.findCallWith(caller, stateInviting)
 }
 
-// markCrossedInvites follows the ringback of c. Its callee abandons its own attempts to this phone, which need no report.
-func (t *callTable) markCrossedInvites(now clock.Time, c *call) {
-	for _, attempt := range t.incoming.ListUndecided() {
-		if invite := attempt.Invite; invite.opened != nil && now < invite.getSilenceTime() && c.isWith(&invite.opened.caller) {
-			attempt.IsCrossed = true
-		}
-	}
+// isCalling reports whether the phone has an outgoing call to peer that has not ended.
+func (t *callTable) isCalling(peer *Caller) bool {
+	return slices.ContainsFunc(t.entries, func(c *call) bool { return c.side == SideCaller && c.isActive() && c.isWith(peer) })
 }
 
 // claimPriority notes that the attempt has crossed one with a higher call ID, and reports whether that one

@@ -71,8 +71,6 @@ type Report struct {
 	Time   time.Time
 	// IsUnconfirmed is set if another process may have rung.
 	IsUnconfirmed bool
-	// IsUncertified is set if the directory lists no signer of the caller's certificate. Caller then has no DisplayName.
-	IsUncertified bool
 	// RetryTime is when the screening is repeated in StateReportDeferred.
 	RetryTime clock.Time
 }
@@ -89,8 +87,8 @@ type Attempt[Invite any] struct {
 	changeTime clock.Time
 	// Refusal is the response that the phone repeats to each transmission of the invite, or zero.
 	Refusal uint8
-	// IsCrossed is set if the phone's own attempt to the caller has had its ringback meanwhile. This one then needs no report.
-	IsCrossed bool
+	// HasYielded is set if the caller's CANCEL states that its phone rings for a call of this one.
+	HasYielded bool
 
 	state State
 	// isShown is set once the application has had the ring or the report, and hasRung if it was the ring.

@@ -187,8 +187,6 @@ func (t *Table[Invite]) ReceiveRecord(now clock.Time, response *signaling.Delive
 	case t.IsOwnClaim(response) && attempt.Invite != nil: // It may still ring.
 	case t.IsOwnClaim(response) && attempt.state < StateReleased:
 		t.Release(now, attempt) // By the invariant it has not rung.
-	case attempt.IsCrossed:
-		t.Acknowledge(now, attempt)
 	default:
 		attempt.Advance(now, StateReleased)
 		return attempt
