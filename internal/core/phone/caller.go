@@ -46,6 +46,8 @@ type outgoingInvite struct {
 	inviteRoute
 	// startTime is the origin of the invite's age, and deadline the attempt's timeout.
 	startTime, deadline clock.Time
+	// latestStartTime bounds the startTime of a held attempt. It is clock.Never until that has a provisional invite.
+	latestStartTime clock.Time
 
 	// yieldTime is when the attempt loses its priority over the callee's own. It is clock.Never until they cross.
 	yieldTime clock.Time
@@ -116,7 +118,9 @@ func (p *Phone) Call(now clock.Time, attempt Attempt) (CallID, error) {
 	if attempt.Timeout <= 0 || attempt.Timeout > timing.MaxAttempt {
 		attempt.Timeout = timing.MaxAttempt
 	}
-	invite := &outgoingInvite{id: inviteID, secret: secret, startTime: now, deadline: now.Add(attempt.Timeout), yieldTime: clock.Never, isAdmittedWithWake: isAdmitted}
+	invite := &outgoingInvite{
+		id: inviteID, secret: secret, startTime: now, deadline: now.Add(attempt.Timeout), latestStartTime: clock.Never, yieldTime: clock.Never, isAdmittedWithWake: isAdmitted,
+	}
 	invite.peerRoute, invite.isHeld, invite.hidesSender = route, p.registration.binding.attachments == 0, attempt.WithholdCallerID
 	// The callee may already distrust the signer of the registered certificate. The reload changes a copy, so that
 	// SetCertificate still registers the new one.

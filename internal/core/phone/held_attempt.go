@@ -13,11 +13,12 @@ import (
 func (c *call) isHeld() bool { return c.state == stateInviting && c.invite.isHeld }
 
 // releaseHeldAttempt starts the attempt's age and timeout at now. An age that included the wake would tell the callee and its
-// lighthouses the phone's distance, and the callee derives its own timeout from the age.
+// lighthouses the phone's distance, and the callee derives its own timeout from the age. After a long outage they start earlier,
+// because the lighthouses must remember the call ID from the provisional invite to the last transmission.
 func (c *call) releaseHeldAttempt(now clock.Time) {
 	invite := c.invite
-	delay := now.Sub(invite.startTime)
-	invite.startTime, invite.deadline, invite.isHeld = now, invite.deadline.Add(delay), false
+	delay := min(now, invite.latestStartTime).Sub(invite.startTime)
+	invite.startTime, invite.deadline, invite.isHeld = invite.startTime.Add(delay), invite.deadline.Add(delay), false
 	c.deadline = invite.deadline
 	invite.isAdmittedWithWake = invite.isAdmittedWithWake || c.phone.registration.takeAdmission(now)
 	// A lighthouse may have refused the provisional invite. The whole one then gets the usual tries.

@@ -30,6 +30,7 @@ func (t *callTable) encodeProvisionalInvite(now clock.Time) (invite, refresh []b
 		return nil, nil, id
 	}
 	if c.isHeld() {
+		c.invite.latestStartTime = min(c.invite.latestStartTime, now.Add(timing.MaxUncountedHold))
 		now = c.invite.startTime // Its age starts at the commit.
 	}
 	submission := c.invite.newRefresh(now, path{})

@@ -11,6 +11,9 @@ const (
 	// MaxConfirmationInterval replaces it until a provisional invite has its first receipt. Rounded down to whole steps of
 	// the attempt's age, it gives one refresh a second.
 	MaxConfirmationInterval = 3 * AgeStep / 2
+	// MaxUncountedHold is the longest time from a held attempt's provisional invite to the origin of its age and timeout. It covers a
+	// wake on the slowest path with one retransmission, so that the age does not show the caller's distance.
+	MaxUncountedHold = 10 * time.Second
 	// ReceiptTimeout is how long a caller with a working access link waits for a receipt or a response, before it concludes
 	// that a lighthouse group is down. It exceeds an election and the transmission that follows it.
 	ReceiptTimeout = 11 * time.Second
