@@ -39,7 +39,21 @@ The position is sampled once a second. An exact one, next to the claim's entry, 
 That guard covers only a call ID that was added after the position. A caller could repeat an acknowledged invite just before the last sweep of its ID, and so cause a second record and a push 13 s after its last frame.
 A member therefore keeps no record for an attempt whose ID it had when it first saw it (`TestRepeatedInviteOfAnAcknowledgedCallCausesNoLatePush`).
 
+## Digests in place of positions alone
+
+The position guard refused every record once its inbox had had three sweeps, which a busy group reaches in 130 s. [A partition of 200 s lost a pushed call](bugs/record-lost-after-partition.md).
+
+| Option | Result |
+| --- | --- |
+| Commit the record as `unconfirmed` if the guard fails. | A process would get a report for a call that it has rung. |
+| Keep call IDs for 5 minutes longer, or pause the sweeps while a member is absent. | It ties a call to its callee for longer, and doubles the IDs of a flooded inbox. |
+| The holder watches the entries that it applies when it returns. | After minutes it usually gets a snapshot, and applies none. |
+| Each member keeps 8 bytes of a digest of each erased call ID, without the identity, for as long as a record may wait. | Chosen. The position now only has to follow the member's last snapshot or restart. A holder that has applied every entry advances it, and so vouches for a leader that has not. |
+
+Members no longer hold records back while their input waits for over 66 ms, because an overloaded leader's limiter aims at 132 ms, and so held them until they expired.
+
 ## What remains
 
-- The records are in memory, for 5 minutes and up to 32 MiB. They are lost if every member that has them restarts, or if the slot moves meanwhile.
-- A leader that has restarted or received a snapshot after that position refuses the record, because it does not know the sweeps before that.
+- The records are in memory, for 5 minutes and up to 32 MiB. They are lost if every member that has them restarts.
+- A record is refused if both its holder and the leader have restarted or received a snapshot since the attempt.
+- A record follows its slot to another group only until it is a minute old. That limit relies on the clock of the old group's leader, and the new group's digests extend its margin to 6 minutes.

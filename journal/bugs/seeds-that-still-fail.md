@@ -1,6 +1,6 @@
-# Open: three seeds of the explorer fail
+# Three seeds of the explorer failed
 
-Of 20,000 new seeds from 3,100,000 at f5446ff5, two fail. Of 13,950 earlier ones from 3,000,000, two had failed, and [one of those is fixed](receipt-by-identity-loses-end.md). No rule was relaxed for them.
+Of 20,000 new seeds from 3,100,000 at f5446ff5, two failed. Of 13,950 earlier ones from 3,000,000, two had failed, and [one of those is fixed](receipt-by-identity-loses-end.md). No rule was relaxed for them.
 
 | Seed | Rule | What the trace shows |
 | --- | --- | --- |
@@ -9,8 +9,9 @@ Of 20,000 new seeds from 3,100,000 at f5446ff5, two fail. Of 13,950 earlier ones
 | 3012586, at d253e816 | `lost-hangup` | The callee's whole group was down for 62 s, except for 2 s. The hang-up arrived 3 s after its return. |
 
 In seed 3117047 the callee sent no query, so the call was anonymous. By reading, the emptied group confirmed the TIMEOUT as for an unknown identity, and the caller then discarded it. A sealed end is kept for 15 minutes after such a receipt
-(`mayBeUnstored`), and a CANCEL is not. Keeping that of an anonymous caller too should fix it, and was not tried.
+(`mayBeUnstored`), and a CANCEL was not. [It is now kept too](end-had-one-chance.md) (`TestTimeoutThatMeetsALostBindingArrivesAfterItsRestoration`).
 
-In seed 3112264 nothing was stale. The reported deadline is earlier than the invite's by about the length of the stop, so the simulation has probably subtracted that stop from a frame that followed it. That was not confirmed.
+In seed 3112264 nothing was stale, and the error was the simulation's. It dated every frame of a lighthouse from before a stop while that lighthouse's lease could predate the stop. That is right for the frames to phones, which the lease covers,
+but a forward to another lighthouse has the deadline of the caller's frame. With that rule limited to frames for spines, the seed passes at 8bd45e4d (`TestStopBeforeAFrameShortensOnlyTheFramesThatALeaseCovers`).
 
 In seed 3012586 the 2 s of service reset the explorer's count of the outage, which would otherwise have exempted the call.

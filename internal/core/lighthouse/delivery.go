@@ -157,7 +157,7 @@ func (l *Lighthouse) openInvite(now clock.Time, forward *signaling.Forward, sour
 			l.maskByBox(forward, &key)
 		}
 		// The refusal precedes the lookup, because it must not show whether the callee needs a push.
-		if forward.Kind == signaling.KindInvite && !forward.IsFinal && !signaling.IsCancelBody(forward.Body) && l.pushes.IsOverloaded(now) {
+		if forward.Kind == signaling.KindInvite && !calls.IsEnd(forward) && l.pushes.IsOverloaded(now) {
 			l.refuseForward(now, forward, source.group, wire.ReasonOverload, "push_backlog")
 			return
 		}
@@ -177,11 +177,11 @@ func (l *Lighthouse) openBoxKey(now clock.Time, forward *signaling.Forward, sour
 	return key, isOpened
 }
 
-// newBoxRequest takes a refresh for a part of an admitted call. A transit group keeps no attempt, and so opens the box of each.
+// newBoxRequest takes a refresh or an end for a part of an admitted call. A transit group keeps no attempt, and so opens the box of each.
 // Homes share the capacity fairly, so one that floods absorbs the refusals.
 func (l *Lighthouse) newBoxRequest(forward *signaling.Forward, source forwardSource) admission.Request {
 	request := admission.Request{Priority: wire.PriorityNewCall, Cost: 1, Source: uint8(l.groupHomes[source.group])}
-	if forward.Kind == signaling.KindInviteRefresh {
+	if forward.Kind == signaling.KindInviteRefresh || calls.IsEnd(forward) {
 		request.Priority = wire.PriorityAdmittedCall
 	}
 	if l.isRegionalNeighbor(source.group) {

@@ -95,8 +95,9 @@ func New(environment node.Environment, view *topology.View, keyring *handle.Keyr
 	lighthouse.calls = calls.NewLeader(calls.Config{
 		Environment: environment, Replica: replica, Downlink: lighthouse.downlink, Pushes: lighthouse.pushes,
 		IsRevoked: func(id identity.ID) bool { return lighthouse.isRevoked(&id) }, ForwardBody: lighthouse.forwardBody, SendReceipt: lighthouse.sendFinalReceipt,
-		SendUncommitted: lighthouse.sendUncommitted,
+		SendUncommitted: lighthouse.sendUncommitted, ReferUncommitted: lighthouse.referUncommitted,
 	})
+	lighthouse.pushes.SetGroup(push.Group{SendNotice: lighthouse.sendPushNotice, NeedsPush: lighthouse.calls.NeedsPush})
 	lighthouse.installView(view)
 	replica.SetResultHandler(lighthouse.sendResult)
 	replica.SetNoticeHandler(lighthouse.handleNotice)

@@ -1,6 +1,8 @@
 package lighthouse
 
 import (
+	"time"
+
 	"github.com/vanterra/mist/internal/core/lighthouse/calls"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/codec"
@@ -11,12 +13,13 @@ import (
 
 // notice is a hint that one member passes to the others, in case one of them leads now or next. It may be lost.
 type notice struct {
-	kind         signaling.Kind
-	phone        identity.ID             // KindSuspensionNotice, KindTokenGoneNotice
-	version      uint64                  // KindSuspensionNotice
-	tokenID      push.TokenID            // KindTokenGoneNotice
-	displacement displacementCopy        // KindDisplacementNotice
-	uncommitted  calls.UncommittedRecord // KindRecordNotice
+	kind            signaling.Kind
+	phone           identity.ID             // KindSuspensionNotice, KindTokenGoneNotice, KindPushNotice
+	version         uint64                  // KindSuspensionNotice
+	tokenID         push.TokenID            // KindTokenGoneNotice
+	displacement    displacementCopy        // KindDisplacementNotice
+	uncommitted     calls.UncommittedRecord // KindRecordNotice
+	lifetimeSeconds uint8                   // KindPushNotice
 }
 
 func (n *notice) transcode(c *codec.Codec) {
@@ -32,6 +35,9 @@ func (n *notice) transcode(c *codec.Codec) {
 		n.displacement.transcode(c)
 	case signaling.KindRecordNotice:
 		n.uncommitted.Transcode(c)
+	case signaling.KindPushNotice:
+		c.Array(n.phone[:])
+		codec.Uint8(c, &n.lifetimeSeconds)
 	default:
 		c.Require(false)
 	}
@@ -53,6 +59,10 @@ func (l *Lighthouse) sendUncommitted(now clock.Time, record *calls.UncommittedRe
 	l.broadcastNotice(now, &notice{kind: signaling.KindRecordNotice, uncommitted: *record})
 }
 
+func (l *Lighthouse) sendPushNotice(now clock.Time, id *identity.ID, lifetime time.Duration) {
+	l.broadcastNotice(now, &notice{kind: signaling.KindPushNotice, phone: *id, lifetimeSeconds: uint8(lifetime / time.Second)})
+}
+
 func (l *Lighthouse) handleNotice(now clock.Time, source []byte) bool {
 	var message notice
 	if !message.parse(source) {
@@ -65,6 +75,8 @@ func (l *Lighthouse) handleNotice(now clock.Time, source []byte) bool {
 		l.replica.MarkTokenGone(&message.phone, message.tokenID)
 	case signaling.KindRecordNotice:
 		l.calls.HandleUncommitted(now, &message.uncommitted)
+	case signaling.KindPushNotice:
+		l.pushes.HandleNotice(now, &message.phone, time.Duration(message.lifetimeSeconds)*time.Second)
 	default:
 		l.displacements.add(now, message.displacement.Displacement, message.displacement.lifetime)
 	}

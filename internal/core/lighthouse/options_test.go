@@ -23,6 +23,7 @@ func FuzzNotice(f *testing.F) {
 	f.Add((&notice{kind: signaling.KindSuspensionNotice, version: 2}).append(nil))
 	f.Add((&notice{kind: signaling.KindTokenGoneNotice, tokenID: 3}).append(nil))
 	f.Add((&notice{kind: signaling.KindDisplacementNotice, displacement: displacementCopy{lifetime: time.Second}}).append(nil))
+	f.Add((&notice{kind: signaling.KindPushNotice, lifetimeSeconds: 4}).append(nil))
 	f.Add(slices.Concat([]byte{byte(signaling.KindRecordNotice)}, make([]byte, 80), []byte{0, 1, 7}))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if message := new(notice); message.parse(encoded) {

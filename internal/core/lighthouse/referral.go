@@ -1,6 +1,7 @@
 package lighthouse
 
 import (
+	"github.com/vanterra/mist/internal/core/lighthouse/calls"
 	"github.com/vanterra/mist/internal/core/lighthouse/registry"
 	"github.com/vanterra/mist/internal/core/node"
 	"github.com/vanterra/mist/internal/protocol/clock"
@@ -43,7 +44,7 @@ func (r *referral) transcode(c *codec.Codec) {
 	codec.Uint8(c, &r.kind)
 	codec.Uint8(c, &r.count)
 	codec.Uint8(c, &r.flags)
-	c.Require(r.kind >= signaling.KindReferRegistration && r.kind <= signaling.KindReferCopy && r.flags&^wire.PhoneFlags == 0)
+	c.Require(r.kind >= signaling.KindReferRegistration && r.kind <= signaling.KindReferRecord && r.flags&^wire.PhoneFlags == 0)
 	if r.kind <= signaling.KindReferSubmission {
 		codec.Uint16(c, &r.route.SpineGroup)
 		c.Array(r.route.SpineHandle[:])
@@ -188,6 +189,25 @@ func (l *Lighthouse) referIfMoved(recipient *handlePlaintext, forward *signaling
 	return true
 }
 
+func (l *Lighthouse) referUncommitted(now clock.Time, record *calls.UncommittedRecord) {
+	message := referral{kind: signaling.KindReferRecord, payload: codec.Append(l.buffers.plaintext[:0], func(c *codec.Codec) { record.Transcode(c) })}
+	l.referToOwner(int(record.GetLocator().Slot), &message, wire.ClassInvite, now.Add(timing.CoreLifetime))
+}
+
+// handleReferredRecord reports whether payload is well formed.
+func (l *Lighthouse) handleReferredRecord(now clock.Time, referrer topology.GroupID, payload []byte) bool {
+	var record calls.UncommittedRecord
+	if !codec.Parse(payload, func(c *codec.Codec) { record.Transcode(c) }) {
+		return false
+	}
+	if l.mayRefer(referrer, new(record.GetLocator())) {
+		l.calls.HandleReferredRecord(now, &record)
+	} else {
+		l.Metrics.CountDrop("foreign_referral")
+	}
+	return true
+}
+
 // mayRefer reports whether group is an earlier or later owner of the phone's slot. A referral proves nothing,
 // so any other group could use one to act as that phone.
 func (l *Lighthouse) mayRefer(group topology.GroupID, phone *signaling.Locator) bool {
@@ -220,6 +240,8 @@ func (l *Lighthouse) handleReferral(now clock.Time, frame *node.Frame) bool {
 		l.handleReferredRegistration(now, &origin, frame.From.Group, message.payload)
 	case message.kind == signaling.KindReferSubmission:
 		l.routeSubmission(now, &origin, &message.phone, message.payload)
+	case message.kind == signaling.KindReferRecord:
+		return l.handleReferredRecord(now, frame.From.Group, message.payload)
 	case !forward.Parse(message.payload) || forward.Kind.GetClass() != frame.Class:
 		return false
 	case message.kind == signaling.KindReferForward:

@@ -65,7 +65,7 @@ func (c *call) announceEnd(now clock.Time) {
 // overload, so it waits for a response to a copy that a router has redirected, or until the phone leaves.
 func (c *call) abandonRefusedAttempt(now clock.Time) {
 	end := c.enqueueEnd(now)
-	end.isSpeculative, end.isIndispensable, end.expiryTime = true, !c.answersQueries(), now.Add(timing.GoneNoticePeriod)
+	end.isSpeculative, end.expiryTime = true, now.Add(timing.GoneNoticePeriod)
 }
 
 // enqueueEnd ends the call, and returns its new dormant entry of the outbox.
@@ -81,7 +81,7 @@ func (c *call) enqueueEnd(now clock.Time) *outgoingEnd {
 		// Without a handle for the callee, CANCEL takes the route of the invite.
 		cancel := body{form: formCancel, secret: invite.secret, isTimeout: c.finalKind == recordTimeout, hasYielded: invite.hasYielded}
 		end.body, end.peerRoute = signaling.PadBody(cancel.append(nil)), invite.peerRoute
-		end.isAddressedByIdentity, end.attemptStartTime = true, invite.startTime
+		end.isAddressedByIdentity, end.attemptStartTime, end.isIndispensable = true, invite.startTime, !c.answersQueries()
 		end.tag = c.drawNextTag(2) // A late receipt for the invite must not count for it.
 	} else {
 		end.body = c.session.sealRecord(nil, p.host.outbound[0][:], c.id, &record{kind: c.finalKind, precedesRing: c.isRejectedBeforeRing})

@@ -54,11 +54,11 @@ type outgoingEnd struct {
 	transmissionTime clock.Time
 
 	hasReceipt, isFirstRound bool
-	// mayBeUnstored is set once a sealed record has been sent by identity, which gets a receipt also from a group that has lost the peer's binding.
+	// mayBeUnstored is set once a sealed record or an indispensable CANCEL has been sent by identity, which gets a receipt also from a group that has lost the peer's binding.
 	mayBeUnstored bool
 	// isSpeculative is set for the CANCEL of abandonRefusedAttempt. It is not saved, and a refusal discards it.
 	isSpeculative bool
-	// isIndispensable is set if no query can replace a speculative CANCEL, so that the phone must not forget that and keep its tenure.
+	// isIndispensable is set for a CANCEL that no query can replace, so that the phone must not forget it and keep its tenure.
 	isIndispensable bool
 }
 
@@ -67,6 +67,11 @@ type outbox struct {
 }
 
 func (e *outgoingEnd) isTransmitting() bool { return e.roundDeadline != 0 }
+
+// mayBeHangup includes a restored entry that is no CANCEL, whose kind is unknown.
+func (e *outgoingEnd) mayBeHangup() bool {
+	return e.kind == recordHangup || e.kind == 0 && !signaling.IsCancelBody(e.body)
+}
 
 // awaitsReceipt reports whether the round in progress has yet to reach the peer's lighthouses.
 func (e *outgoingEnd) awaitsReceipt() bool { return e.isTransmitting() && !e.hasReceipt }
@@ -104,7 +109,7 @@ func (o *outbox) insert(entry *outgoingEnd, maxCount int) {
 	if len(o.entries) >= maxCount {
 		index := slices.IndexFunc(o.entries, func(e *outgoingEnd) bool { return e.isSpeculative })
 		if index < 0 {
-			index = slices.IndexFunc(o.entries, func(e *outgoingEnd) bool { return e.kind != recordHangup })
+			index = slices.IndexFunc(o.entries, func(e *outgoingEnd) bool { return !e.mayBeHangup() })
 		}
 		o.remove(o.entries[max(index, 0)])
 	}
@@ -247,7 +252,7 @@ func (p *Phone) sendEnd(now clock.Time, via path, e *outgoingEnd) {
 		p.sealEndBox(e)
 		submission.Kind, submission.CalleeGroup, submission.Callee = signaling.KindInvite, e.groupKey.ID, e.box
 		submission.IsFinal = !signaling.IsCancelBody(e.body)
-		e.mayBeUnstored = submission.IsFinal && e.kind != 0
+		e.mayBeUnstored = e.kind != 0 && (submission.IsFinal || e.isIndispensable)
 		submission.Age, via.priority = getCancelAge(now, e), wire.PriorityAdmittedCall
 		if e.isSpeculative {
 			via.priority = wire.PriorityNewCall

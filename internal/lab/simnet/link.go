@@ -33,7 +33,7 @@ func (r *Router) IsLinkQuarantined(neighbor *Router) bool {
 
 // getDeadlineReduction returns by how much stops of the clock shorten a frame that the process sends to a neighbor now. A
 // link translates deadlines as if neither clock had stood still since linkStart, so stops of both ends cancel out. A lease
-// from before such a stop still dates its frames from before it.
+// from before such a stop still dates its frames to phones from before it. A frame to another lighthouse relies on no lease.
 func (p *process) getDeadlineReduction(to topology.RouterID, linkStart clock.Time) time.Duration {
 	k := p.router.kernel
 	reduction := k.getStoppedTime(linkStart)
@@ -41,7 +41,7 @@ func (p *process) getDeadlineReduction(to topology.RouterID, linkStart clock.Tim
 		peer := end.peer.kernel
 		reduction = max(0, k.removeDrift(reduction)-peer.removeDrift(peer.getStoppedTime(end.peer.openTime)))
 	}
-	if p.replica != nil {
+	if p.replica != nil && p.network.GetRouter(to).Level == topology.Spine {
 		reduction = max(reduction, k.getStoppedTime(max(linkStart, p.replica.GetLeaseStart(), p.router.readClock().Add(-timing.ReadLease))))
 	}
 	return reduction

@@ -22,3 +22,23 @@ func TestEqualClockStopsCancelOutDespiteDrift(t *testing.T) {
 		}
 	}
 }
+
+// A lighthouse passes on a caller's frame with that frame's deadline, however old its own lease is.
+func TestStopBeforeAFrameShortensOnlyTheFramesThatALeaseCovers(t *testing.T) {
+	const stopDuration = 25 * time.Second
+	network := Start(t, Config{})
+	for _, router := range network.Routers {
+		router.StopClock()
+	}
+	network.Run(stopDuration)
+	for _, router := range network.Routers {
+		router.Resume()
+	}
+	for _, lighthouse := range network.GetLevel(topology.Lighthouse) {
+		require.NotEmpty(t, lighthouse.process.links)
+		for id, end := range lighthouse.process.links {
+			reduction := lighthouse.process.getDeadlineReduction(id, end.openTime)
+			require.Equal(t, network.GetRouter(id).Level == topology.Spine, reduction > stopDuration/2, "frame from %s to router %d", lighthouse, id)
+		}
+	}
+}

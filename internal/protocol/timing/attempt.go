@@ -19,6 +19,11 @@ const (
 	AttemptRecoveryTime = 10 * time.Second
 	// UncommittedLifetime is how long after an attempt's start a member tries to have its record committed.
 	UncommittedLifetime = 5 * time.Minute
+	// UncommittedReferralAge is the age up to which such a record follows its slot to another group. That group still has the call ID
+	// if the attempt has rung there.
+	UncommittedReferralAge = time.Minute
+	// ErasureMemoryStep is the precision with which a member forgets the digest of a call ID, UncommittedLifetime after its erasure.
+	ErasureMemoryStep = time.Minute
 	// UncommittedBatchInterval separates the batches of such records.
 	UncommittedBatchInterval = 100 * time.Millisecond
 	// DisplacementCopyInterval separates the batches of notices of takeovers for a member that has reconnected.
@@ -41,9 +46,14 @@ const (
 	PushMergeTime = 2 * time.Second
 	// PushLifetime is how long a leader tries to have a push accepted.
 	PushLifetime = MaxAttempt
+	// PushNoticeSpacing is the mean interval between the repeated notices of a leader that has many pending pushes.
+	PushNoticeSpacing = 4 * time.Millisecond
 	// PushBacklogInterval separates the batches of pushes that have waited for a gateway.
 	PushBacklogInterval = 10 * time.Millisecond
 )
+
+// EndRecordSchedule separates a leader's repetitions of an end record that its recipient has not acknowledged. It does not repeat.
+var EndRecordSchedule = Schedule{8 * time.Second, 8 * time.Second, 16 * time.Second}
 
 // PushSchedule separates the pushes for an attempt whose caller waits. It does not repeat.
 var PushSchedule = Schedule{3 * time.Second, 5 * time.Second, 6 * time.Second, 8 * time.Second, 15 * time.Second, 25 * time.Second, 30 * time.Second}

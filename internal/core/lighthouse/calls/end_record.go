@@ -64,6 +64,16 @@ func (l *Leader) storeEndByIdentity(now clock.Time, id *identity.ID, binding *re
 	}
 }
 
+// storeEnd follows a transmission for which IsEnd holds. It stores a CANCEL only if its attempt may have rung.
+func (l *Leader) storeEnd(now clock.Time, id *identity.ID, binding *registry.Binding, forward *signaling.Forward) {
+	if forward.IsFinal || mayHaveRung(new(l.lookupRecord(id, forward.GetCallID())), forward.Age) {
+		l.storeEndByIdentity(now, id, binding, forward)
+	}
+}
+
+// IsEnd reports whether forward, which is addressed by identity, is a CANCEL or a final message. Neither is admitted as a new call.
+func IsEnd(forward *signaling.Forward) bool { return forward.IsFinal || isCancel(forward) }
+
 // discardEndRecords follows the acceptance of a new incarnation, which has no calls. A peer can store so many end records that
 // fetching them would keep the phone awake, and mark it at its portal, for minutes.
 func (l *Leader) discardEndRecords(now clock.Time, id *identity.ID) {
@@ -80,13 +90,21 @@ func mayHaveRung(record *inbox.Record, age time.Duration) bool {
 	return record.State == signaling.RecordClaimed || record.State == signaling.RecordAcknowledged || record.State == signaling.RecordNone && age > timing.MaxAttempt
 }
 
-// answerFinalMessage follows a commit, also a void one. A recipient could otherwise prolong the sender's retransmissions by filling
-// its own inbox.
-func (l *Leader) answerFinalMessage(now clock.Time, id *identity.ID, callID signaling.CallID) {
-	if waiting := l.requests.byKey.Get(requestKey{*id, signaling.KindInCall, callID}); waiting != nil {
-		l.SendReceipt(now, waiting.receipt)
-		l.requests.remove(waiting)
+// answerFinalMessage follows the commit of a change of record. A change that follows the release of its slot is void, and gets no
+// receipt, so the sender's retransmission is referred to the next owner. One that a full inbox has made void gets its receipt,
+// because a recipient could otherwise prolong the sender's retransmissions.
+func (l *Leader) answerFinalMessage(now clock.Time, id *identity.ID, record *inbox.Record) {
+	waiting := l.requests.byKey.Get(requestKey{*id, signaling.KindInCall, record.CallID})
+	if waiting == nil {
+		return
 	}
+	if !l.Replica.HasMoved(id) {
+		if record.State == signaling.RecordNone {
+			l.Metrics.CountDrop("record_void")
+		}
+		l.SendReceipt(now, waiting.receipt)
+	}
+	l.requests.remove(waiting)
 }
 
 // RepeatEndRecord sends the end record of the call with prefix, if id has one, down route. Any member may call it: a phone that

@@ -34,20 +34,22 @@ type Config struct {
 	SendReceipt func(now clock.Time, receipt Receipt)
 	// SendUncommitted passes record to HandleUncommitted at the other members.
 	SendUncommitted func(now clock.Time, record *UncommittedRecord)
+	// ReferUncommitted passes record to HandleReferredRecord at the group that serves its slot.
+	ReferUncommitted func(now clock.Time, record *UncommittedRecord)
 }
 
 // Leader exists at every member. At a follower it only keeps copies of the recent transmissions.
 type Leader struct {
 	Config
-	attempts    attempt.Table[attemptState]
-	requests    requestTable
-	uncommitted uncommittedTable
-	pacer       admission.CalleePacer
+	attempts       attempt.Table[attemptState]
+	requests       requestTable
+	uncommitted    uncommittedTable
+	endRepetitions endRepetitions
+	pacer          admission.CalleePacer
 	// recoveryEndTime is when the callers of all pending records have had the time to transmit to this leader. It is
 	// clock.Never while this member does not serve.
 	recoveryEndTime clock.Time
 	moveProgress    registry.MoveProgress
-	hadLease        bool
 }
 
 type trackedAttempt = attempt.Attempt[attemptState]
@@ -70,8 +72,10 @@ type attemptState struct {
 	deliveredVersion uint64
 	// position is UncommittedRecord.position.
 	position inbox.Position
-	// hadRecord is set if the replica had the call ID when this member first saw the attempt. position does not show the erasure of that ID.
-	hadRecord bool
+	// mayHaveHadRecord is set if the call ID may have been committed before position, which does not show the erasure of that ID.
+	mayHaveHadRecord bool
+	// wasCalleeSuspended is set if the leader pushes even a provisional invite, as far as this member knew at its first sight.
+	wasCalleeSuspended bool
 }
 
 // NewLeader returns a leader that receives the inbox and proposal events of config.Replica.
@@ -89,19 +93,13 @@ func (l *Leader) RunTimers(now clock.Time) {
 
 // handleErasure precedes the erasure of tracked.
 func (l *Leader) handleErasure(now clock.Time, tracked *trackedAttempt) {
-	if tracked.State.owesPush && tracked.State.isOverBudget {
-		l.Metrics.CountDrop("push_over_budget")
-	}
-	l.keepErasedAttempt(now, tracked)
+	l.keepOwedPush(now, tracked)
+	l.keepAttemptRecord(now, tracked)
 }
 
 // Advance must follow registry.Replica.Advance. It returns when it must run again.
 func (l *Leader) Advance(now clock.Time) clock.Time {
-	hasLease := l.Replica.HasLease(now)
-	if l.hadLease && !hasLease {
-		l.Pushes.CancelAll() // Another member may have completed them meanwhile.
-	}
-	l.hadLease = hasLease
+	l.Pushes.SetServing(now, l.isServing(now))
 	switch progress := l.Replica.GetMoveProgress(); {
 	case !l.isServing(now):
 		l.recoveryEndTime = clock.Never
@@ -112,7 +110,7 @@ func (l *Leader) Advance(now clock.Time) clock.Time {
 		}
 		return now // The replica must propose the changes.
 	}
-	return min(l.attempts.GetNextTime(), l.requests.removeExpired(now), l.pacer.Advance(now), l.advanceUncommitted(now))
+	return min(l.attempts.GetNextTime(), l.requests.removeExpired(now), l.pacer.Advance(now), l.advanceUncommitted(now), l.repeatEndRecords(now))
 }
 
 func (l *Leader) isServing(now clock.Time) bool {
@@ -139,8 +137,9 @@ func (l *Leader) addTransmission(now clock.Time, key attempt.Key, transmission *
 	tracked, isNews = l.attempts.Add(now, key, transmission)
 	if tracked.State.position == (inbox.Position{}) {
 		tracked.State.position = l.uncommitted.position
-		if id, _, found := l.Replica.LookupPrefix(key.Callee); found {
-			_, tracked.State.hadRecord = l.Replica.LookupRecord(&id, key.CallID)
+		if id, binding, found := l.Replica.LookupPrefix(key.Callee); found {
+			tracked.State.mayHaveHadRecord = l.hasCommittedID(&id, key.CallID) || tracked.GetAge(now) > timing.MaxAttempt
+			tracked.State.wasCalleeSuspended = binding.Presence == registry.PresenceSuspended
 		}
 	}
 	return tracked, isNews
@@ -180,8 +179,12 @@ func (l *Leader) handleCommit(now clock.Time, id *identity.ID, callID signaling.
 	if tracked != nil && !isUndecided(&record) && !tracked.State.owesPush {
 		l.attempts.Schedule(tracked, clock.Never)
 	}
+	if tracked != nil && record.State == signaling.RecordNone {
+		l.Metrics.CountDrop("record_void")
+	}
 	l.reportEndedAttempt(now, id, &record, tracked)
-	l.answerFinalMessage(now, id, callID)
+	l.updateEndRepetition(now, id, &record)
+	l.answerFinalMessage(now, id, &record)
 	for _, key := range [...]requestKey{
 		{*id, signaling.KindClaim, callID}, {*id, signaling.KindRejection, callID},
 		{identity: *id, kind: signaling.KindInboxRequest}, {identity: *id, kind: signaling.KindSuspension},

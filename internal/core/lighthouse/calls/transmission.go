@@ -30,9 +30,9 @@ func (l *Leader) HandleTransmission(now clock.Time, transmission *attempt.Transm
 		l.Metrics.CountRefusal(metricReason)
 		return wire.ReasonOverload, false
 	}
-	if forward.IsFinal {
+	if forward.IsFinal || isCancel(forward) && tracked == nil && !l.attempts.HasRoom(forward.IsLowPriority) {
 		if id, binding, found := l.lookupCallee(now, key.Callee); found {
-			l.storeEndByIdentity(now, &id, &binding, forward)
+			l.storeEnd(now, &id, &binding, forward)
 		}
 		return l.getReceipt(now, wire.ReasonForwarded), false
 	}
@@ -51,8 +51,8 @@ func (l *Leader) HandleTransmission(now clock.Time, transmission *attempt.Transm
 		if hasPassedPacer && !forward.IsProvisional {
 			l.deliverTransmission(now, &id, &binding, &record, tracked, transmission)
 		}
-		if isCancel(forward) && mayHaveRung(&record, forward.Age) {
-			l.storeEndByIdentity(now, &id, &binding, forward)
+		if isCancel(forward) {
+			l.storeEnd(now, &id, &binding, forward)
 		}
 		if isWakingQuery {
 			l.requestSinglePush(now, &id, push.CauseUnresponsive)
@@ -111,6 +111,9 @@ func (l *Leader) HandleCopy(now clock.Time, transmission *attempt.Transmission) 
 func (l *Leader) adoptAttempt(now clock.Time, tracked *trackedAttempt) {
 	id, binding, found := l.lookupCallee(now, tracked.Callee)
 	if !found {
+		if binding.Version != 0 && l.Replica.HasMoved(&id) {
+			l.keepAttemptRecord(now, tracked) // The binding, which alone has the whole identity, is about to be erased.
+		}
 		return
 	}
 	record := l.lookupRecord(&id, tracked.CallID)
@@ -134,17 +137,18 @@ func (l *Leader) adoptAttempt(now clock.Time, tracked *trackedAttempt) {
 }
 
 // findOverload returns the metric's reason for refusing forward, or nothing. tracked is nil for a new attempt. One that has been
-// admitted with priority is never refused, and neither is the first CANCEL of any other.
+// admitted with priority is never refused, and neither is the first CANCEL of any other. Only a flood of ends refuses an end.
 func (l *Leader) findOverload(now clock.Time, key attempt.Key, tracked *trackedAttempt, forward *signaling.Forward) string {
+	isNewCall := tracked == nil && !IsEnd(forward)
 	isLowPriority := tracked != nil || forward.IsLowPriority || forward.Kind != signaling.KindInvite
 	switch {
 	case tracked != nil && (!tracked.IsLowPriority || isCancel(forward) && !tracked.IsCancelled):
 		return ""
-	case tracked == nil && !l.attempts.HasRoom(forward.IsLowPriority):
+	case isNewCall && !l.attempts.HasRoom(forward.IsLowPriority):
 		return "attempts_full"
-	case tracked == nil && l.Replica.IsLeader() && !l.Replica.HasInboxCapacity():
+	case isNewCall && l.Replica.IsLeader() && !l.Replica.HasInboxCapacity():
 		return "inbox_backlog"
-	case !l.pacer.Admit(now, getPacerKey(key), isLowPriority, tracked != nil && tracked.LacksFragment(forward.Body)):
+	case !l.pacer.Admit(now, getPacerKey(key), isLowPriority, IsEnd(forward) || tracked != nil && tracked.LacksFragment(forward.Body)):
 		return "callee_quota"
 	default:
 		return ""

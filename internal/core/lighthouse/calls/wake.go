@@ -90,6 +90,38 @@ func (l *Leader) requestSinglePush(now clock.Time, id *identity.ID, cause push.C
 	}
 }
 
+// keepOwedPush precedes the erasure of tracked. While the group has no leader, the previous one may have committed the record and
+// failed before a gateway had the push.
+func (l *Leader) keepOwedPush(now clock.Time, tracked *trackedAttempt) {
+	state := &tracked.State
+	switch {
+	case state.isOverBudget && state.owesPush:
+		l.Metrics.CountDrop("push_over_budget")
+	case !l.Replica.HasLease(now) && (state.owesPush || !state.isHandled):
+		if id, _, found := l.Replica.LookupPrefix(tracked.Callee); found && isUnknownToCallee(l.lookupRecord(&id, tracked.CallID)) {
+			l.Pushes.HandleNotice(now, &id, timing.PushLifetime-timing.AttemptRetention)
+		}
+	}
+}
+
+// isUnknownToCallee reports whether record is that of a call that no process has claimed or acknowledged.
+func isUnknownToCallee(record inbox.Record) bool {
+	return record.Kind == inbox.KindCall && len(record.Body) > 0 && record.Nonce == 0
+}
+
+// NeedsPush implements push.Group.NeedsPush.
+func (l *Leader) NeedsPush(now clock.Time, id *identity.ID) bool {
+	if _, _, found := l.lookupCallee(now, getPrefix(id)); !found {
+		return false
+	}
+	for tracked := range l.attempts.IterateRecent(getPrefix(id)) {
+		if tracked.GetFirstFragment() != nil && l.lookupRecord(id, tracked.CallID).State == signaling.RecordNone {
+			return true
+		}
+	}
+	return slices.ContainsFunc(l.Replica.ListRecords(id), isUnknownToCallee)
+}
+
 // recordResponse suppresses the next push for an attempt that has reached its callee. It does nothing for nil. The timer runs until
 // the response's change is committed, so the attempt gets its record and its later pushes if that change is void.
 func recordResponse(tracked *trackedAttempt) {
@@ -103,7 +135,7 @@ func (l *Leader) handleProposal(now clock.Time, request *registry.Request, previ
 	if request.IsRefresh {
 		return
 	}
-	l.Pushes.Cancel(&request.Identity)
+	l.Pushes.Cancel(now, &request.Identity)
 	holdsBinding := previous.Device == request.Device && previous.Incarnation != 0
 	if request.ClaimNonce != 0 && !request.Takeover && !request.Logout && holdsBinding {
 		l.claimForWake(now, request, next)
@@ -138,7 +170,7 @@ func (l *Leader) HandleSuspension(now clock.Time, request *Request, binding *reg
 	l.Replica.MarkSuspended(id, request.Version)
 	if isNew {
 		// The phone has ignored the invites that went down its route while the suspension was on its way up.
-		l.Pushes.Cancel(id)
+		l.Pushes.Cancel(now, id)
 		for tracked := range l.attempts.IterateRecent(getPrefix(id)) {
 			if tracked.IsLive(now) && !slices.Contains(request.Acknowledged, tracked.CallID) {
 				tracked.State.hasResponse = false

@@ -15,9 +15,8 @@ type Store struct {
 	slots  *[topology.SlotCount][]*inbox
 	totals Totals
 	// copied holds the positions of the ranges that are ahead of the applied entries.
-	copied positionMap
-	// sweepPositions holds those of the latest sweeps of each step, the earliest first. A copy replaces the earlier ones by its own.
-	sweepPositions [SweepStepCount][retainedSweepCount]Position
+	copied   positionMap
+	erasures erasureLog
 }
 
 // Totals sums up a store.
@@ -145,11 +144,20 @@ func (s *Store) ApplyChanges(position Position, data []byte) {
 
 // EraseSlot erases the inboxes of slot for the entry at position.
 func (s *Store) EraseSlot(position Position, slot int) {
+	var digests []uint64
 	s.updateSlot(slot, func(key *Key, b *inbox) {
-		if s.lacksEntry(key, position) {
-			*b = inbox{}
+		if !s.lacksEntry(key, position) {
+			return
 		}
+		for index := range b.records {
+			digests = append(digests, computeDigest(b.records[index].CallID))
+		}
+		for _, retained := range b.retainedIDs {
+			digests = append(digests, computeDigest(retained.callID))
+		}
+		*b = inbox{}
 	})
+	s.erasures.addBatch(slot, position, digests)
 }
 
 // MarkApplied must be called once the store includes every entry up to position.

@@ -3,7 +3,6 @@ package inbox
 import (
 	"slices"
 
-	"github.com/vanterra/mist/internal/protocol/identity"
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
@@ -40,35 +39,25 @@ func (s *Store) NeedsSweep(sweep *Sweep) bool {
 
 // ApplySweep applies the sweep of the entry at position.
 func (s *Store) ApplySweep(position Position, sweep *Sweep) {
-	positions := s.sweepPositions[sweep.Step%SweepStepCount][:]
-	copy(positions, positions[1:])
-	positions[retainedSweepCount-1] = getLaterPosition(positions[retainedSweepCount-1], position)
+	var digests []uint64
 	for slot := int(sweep.Step); slot < topology.SlotCount; slot += SweepStepCount {
 		s.updateSlot(slot, func(key *Key, b *inbox) {
 			if s.lacksEntry(key, position) {
-				b.applySweep(sweep)
+				digests = b.applySweep(sweep, digests)
 			}
 		})
 	}
+	s.erasures.addBatch(int(sweep.Step), position, digests)
 }
 
-// MayHaveErasedID reports whether a sweep may have erased a call ID of id that an entry after position has added.
-func (s *Store) MayHaveErasedID(id *identity.ID, position Position) bool {
-	return position.IsBefore(s.sweepPositions[id.GetSlot()%SweepStepCount][0])
-}
-
-// MarkSweepsUnknown must be called if the store includes the entries up to position without having applied them.
-func (s *Store) MarkSweepsUnknown(position Position) {
-	for step := range s.sweepPositions {
-		for index, known := range s.sweepPositions[step] {
-			s.sweepPositions[step][index] = getLaterPosition(known, position)
-		}
-	}
-}
-
-func (b *inbox) applySweep(sweep *Sweep) {
+// applySweep appends to digests those of the call IDs that it erases.
+func (b *inbox) applySweep(sweep *Sweep, digests []uint64) []uint64 {
 	for index := range b.retainedIDs {
-		b.retainedIDs[index].sweepCount++
+		retained := &b.retainedIDs[index]
+		retained.sweepCount++
+		if retained.sweepCount >= retainedSweepCount {
+			digests = append(digests, computeDigest(retained.callID))
+		}
 	}
 	b.retainedIDs = slices.DeleteFunc(b.retainedIDs, func(retained retainedID) bool { return retained.sweepCount >= retainedSweepCount })
 	for index, record := range slices.Backward(b.records) {
@@ -83,4 +72,5 @@ func (b *inbox) applySweep(sweep *Sweep) {
 	if len(b.records) == 0 {
 		b.records = nil
 	}
+	return digests
 }

@@ -12,7 +12,7 @@
 //     is reported at the next wake.
 //
 // A new leader pushes again for the attempts that are undecided, or were cancelled in the last 11 s. It spreads all but the
-// newest of those pushes over 3 s.
+// newest of those pushes over 3 s. It also continues the older pushes that no gateway has accepted, until their lifetime ends.
 package push
 
 import (
@@ -99,10 +99,15 @@ type Client struct {
 	targets     erasable.Map[identity.ID, *target]
 	byRequest   erasable.Map[protocol.AttemptID, *target]
 	timers      timer.Queue[*target]
-	// backlog lists the requests that found every gateway down, the oldest first. They cost nothing until one answers a probe.
+	// backlog lists the requests that found every gateway down, or that an earlier leader has left, the oldest first. They cost nothing until one answers a probe.
 	backlog     list.List
 	backlogTime clock.Time
 	window      window
+
+	group         Group
+	isServing     bool
+	pendingPushes erasable.Map[identity.ID, *pendingPush]
+	pendingTimers timer.Queue[*pendingPush]
 }
 
 // NewClient returns a client that reads each identity's current token, or nil, from getToken.
@@ -113,10 +118,7 @@ func NewClient(environment node.Environment, getToken func(*identity.ID) *protoc
 // Request makes a later Advance push id, unless another push serves the purpose, and returns zero. If the identity's budget
 // does not permit that, it returns when it will. Urgent pushes and the others have separate budgets, so neither kind delays the other.
 func (c *Client) Request(now clock.Time, id *identity.ID, cause Cause, isUrgent bool) (retryTime clock.Time) {
-	t := c.targets.Get(*id)
-	if t == nil {
-		t = c.insert(id)
-	}
+	t := c.getTarget(now, id)
 	selected, burstSize := &t.ordinaryBudget, protocol.OrdinaryBurstSize
 	if isUrgent {
 		selected, burstSize = &t.urgentBudget, protocol.UrgentBurstSize
@@ -137,6 +139,7 @@ func (c *Client) Request(now clock.Time, id *identity.ID, cause Cause, isUrgent 
 		c.start(now, t, cause)
 	}
 	t.request.expiryTime = timer.RoundUp(now.Add(timing.PushLifetime))
+	c.keepPending(id, t.request.expiryTime, now.Add(timing.AdoptedPushAge))
 	return 0
 }
 
@@ -149,13 +152,14 @@ func (t *target) maySkipMerge(now clock.Time, cause Cause, isUrgent bool) bool {
 func (t *target) isRequested() bool { return t.request.cause != "" }
 
 // Cancel ends the push of a phone that has shown that it runs. The next Request is not merged with an earlier one.
-func (c *Client) Cancel(id *identity.ID) {
+func (c *Client) Cancel(now clock.Time, id *identity.ID) {
+	c.completePending(now, id)
 	t := c.targets.Get(*id)
 	if t == nil {
 		return
 	}
 	cancelled := t.request
-	c.finish(t)
+	c.stopRequest(t)
 	t.mergeEndTime = 0
 	if cancelled.tokenID != 0 { // A gateway has been asked, and may yet report that the token is gone.
 		c.byRequest.Delete(t.cancelledID)
@@ -164,25 +168,30 @@ func (c *Client) Cancel(id *identity.ID) {
 	}
 }
 
-// CancelAll ends every push.
-func (c *Client) CancelAll() {
-	for _, t := range c.timers.ListElements() {
-		c.finish(t)
+// getTarget creates the target of id if it is absent. It evicts one that is idle or backs off, if it must, so that the outage of one
+// push service does not stop the others.
+func (c *Client) getTarget(now clock.Time, id *identity.ID) *target {
+	if t := c.targets.Get(*id); t != nil {
+		return t
 	}
-}
-
-// insert evicts a target that is idle or backs off, if it must, so that the outage of one push service does not stop the others.
-func (c *Client) insert(id *identity.ID) *target {
 	if c.targets.Len() == maxTargetCount {
 		c.environment.Metrics.CountDrop("pending_pushes_full")
-		c.remove(c.timers.GetLateElement())
+		evicted := c.timers.GetLateElement()
+		c.completePending(now, &evicted.id)
+		c.remove(evicted)
 	}
 	t := &target{id: *id}
 	c.targets.Set(*id, t)
 	return t
 }
 
-func (c *Client) finish(t *target) {
+// finish ends the push of t at all members.
+func (c *Client) finish(now clock.Time, t *target) {
+	c.completePending(now, &t.id)
+	c.stopRequest(t)
+}
+
+func (c *Client) stopRequest(t *target) {
 	c.leaveBacklog(t)
 	c.window.remove(&t.request)
 	c.byRequest.Delete(t.request.id)
@@ -191,11 +200,17 @@ func (c *Client) finish(t *target) {
 }
 
 func (c *Client) remove(t *target) {
-	c.finish(t)
+	c.stopRequest(t)
 	c.timers.Stop(t)
 	c.byRequest.Delete(t.cancelledID)
 	c.targets.Delete(t.id)
 	*t = target{}
+}
+
+func (c *Client) enterBacklog(t *target) {
+	t.request.element = c.backlog.PushBack(t)
+	c.window.remove(&t.request)
+	c.timers.Set(t, t.request.expiryTime)
 }
 
 func (c *Client) leaveBacklog(t *target) {
@@ -207,18 +222,23 @@ func (c *Client) leaveBacklog(t *target) {
 
 // Advance sends the requests that are due, and returns when it must run again.
 func (c *Client) Advance(now clock.Time) clock.Time {
+	next := clock.Never
+	if now >= c.pendingTimers.GetNextTime() {
+		c.advancePending(now)
+		next = now // The replica must send the notices.
+	}
 	for t := range c.timers.IterateDue(now) {
 		switch {
 		case !t.isRequested():
 			c.remove(t)
 		case now >= t.request.expiryTime:
 			c.environment.Metrics.CountDrop("push_expired")
-			c.finish(t)
+			c.finish(now, t)
 		default:
 			c.sendRequest(now, t)
 		}
 	}
-	return min(c.advanceBacklog(now), c.timers.GetNextTime())
+	return min(next, c.advanceBacklog(now), c.timers.GetNextTime(), c.pendingTimers.GetNextTime())
 }
 
 func (c *Client) start(now clock.Time, t *target, cause Cause) {
@@ -239,19 +259,17 @@ func (c *Client) sendRequest(now clock.Time, t *target) {
 	status := token.GetStatus()
 	if status.ID == 0 || status.IsGone {
 		c.environment.Metrics.CountDrop("push_without_token")
-		c.finish(t)
+		c.finish(now, t)
 		return
 	}
 	if !c.Gateways.isConfigured() {
 		c.environment.Metrics.CountDrop("no_push_gateway")
-		c.finish(t)
+		c.finish(now, t)
 		return
 	}
 	index, isUp := c.Gateways.selectGateway(now, t.request.gatewayIndex)
 	if !isUp {
-		t.request.element = c.backlog.PushBack(t)
-		c.window.remove(&t.request)
-		c.timers.Set(t, t.request.expiryTime)
+		c.enterBacklog(t)
 		return
 	}
 	t.request.gatewayIndex, t.request.tokenID = index, status.ID
@@ -305,13 +323,13 @@ func (c *Client) HandleReply(now clock.Time, datagram []byte) (id identity.ID, g
 	case protocol.StatusAccepted:
 		c.environment.Metrics.Events.Get(string(t.request.cause)).Inc()
 		t.mergeEndTime = timer.RoundUp(t.request.startTime.Add(timing.PushMergeTime))
-		c.finish(t)
+		c.finish(now, t)
 	case protocol.StatusGone:
 		id, goneTokenID = t.id, t.request.tokenID
-		c.finish(t)
+		c.finish(now, t)
 	case protocol.StatusRefused:
 		c.environment.Metrics.CountDrop("push_refused")
-		c.finish(t)
+		c.finish(now, t)
 	}
 	return id, goneTokenID
 }

@@ -28,6 +28,7 @@ type fixture struct {
 	requests      []protocol.Request
 	unanswered    []protocol.Request
 	datagramCount int
+	noticeCount   int
 }
 
 func newFixture(t *testing.T, status protocol.Status) *fixture {
@@ -35,6 +36,11 @@ func newFixture(t *testing.T, status protocol.Status) *fixture {
 	token := protocol.SealedToken{60: 1}
 	f.Client = NewClient(f.network.NewEnvironment(), func(*identity.ID) *protocol.SealedToken { return &token })
 	f.network.View.Push = &topology.PushView{Gateways: make([]netip.AddrPort, 2)}
+	f.SetGroup(Group{
+		SendNotice: func(clock.Time, *identity.ID, time.Duration) { f.noticeCount++ },
+		NeedsPush:  func(clock.Time, *identity.ID) bool { return true },
+	})
+	f.SetServing(f.now, true)
 	f.Gateways.SetView(f.network.View)
 	f.Gateways.SetSender(func(_ netip.AddrPort, datagram []byte) bool {
 		var request protocol.Request
@@ -77,7 +83,7 @@ func TestPushesMergeUntilThePhoneRuns(t *testing.T) {
 		f.run(timing.PushMergeTime / 5)
 	}
 	require.Len(t, f.requests, 1)
-	f.Cancel(newID(1))
+	f.Cancel(f.now, newID(1))
 	f.Request(f.now, newID(1), CauseSuspended, true)
 	f.run(time.Millisecond)
 	require.Len(t, f.requests, 2)
@@ -99,7 +105,7 @@ func TestFloodStaysWithinTheGatewaysLimitAndLeavesAReserve(t *testing.T) {
 	const floodDuration = 10 * time.Minute
 	f := newFixture(t, protocol.StatusAccepted)
 	requestPush := func(isUrgent bool) {
-		f.Cancel(newID(1))
+		f.Cancel(f.now, newID(1))
 		f.Request(f.now, newID(1), CauseSuspended, isUrgent)
 		f.run(100 * time.Millisecond)
 	}
@@ -165,8 +171,8 @@ func TestGoneTokenIsReportedIfAWakeOvertakesTheReply(t *testing.T) {
 	}
 	f.Request(f.now, newID(1), CauseSuspended, true)
 	f.run(time.Millisecond)
-	f.Cancel(newID(1))
-	f.Cancel(newID(1))
+	f.Cancel(f.now, newID(1))
+	f.Cancel(f.now, newID(1))
 	f.run(timing.PushServiceTimeout)
 	require.Len(t, f.requests, 1)
 	f.Request(f.now, newID(1), CauseSuspended, true)
@@ -178,7 +184,7 @@ func TestGoneTokenIsReportedIfAWakeOvertakesTheReply(t *testing.T) {
 
 	f.run(time.Millisecond)
 	require.Len(t, f.requests, 2, "the result of the cancelled request has ended the next one")
-	f.Cancel(newID(1))
+	f.Cancel(f.now, newID(1))
 	f.run(3 * timing.PushRefillInterval)
 	require.Zero(t, f.targets.Len()+f.byRequest.Len())
 }
@@ -194,6 +200,7 @@ func TestOutageOfAllGatewaysCostsOnlyProbes(t *testing.T) {
 		f.run(outage / pushCount)
 	}
 	require.LessOrEqual(t, f.datagramCount, len(f.statuses)*int(outage/timing.PushPollInterval))
+	require.Less(t, f.noticeCount, pushCount+2*int(outage/timing.PushNoticeSpacing))
 
 	f.requests, f.statuses[1] = nil, protocol.StatusAccepted
 	latestID := f.targets.Get(*newID(pushCount - 1)).request.id
@@ -214,7 +221,7 @@ func TestPushExpires(t *testing.T) {
 func TestNewPushReplacesAnotherAtTheLimit(t *testing.T) {
 	f := newFixture(t, protocol.StatusAccepted)
 	for number := range maxTargetCount {
-		f.timers.Set(f.insert(newID(number)), f.now.Add(time.Minute))
+		f.timers.Set(f.getTarget(f.now, newID(number)), f.now.Add(time.Minute))
 	}
 	require.Zero(t, f.network.GetCount(t, "pending_pushes_full"))
 	f.Request(f.now, newID(maxTargetCount), CauseSuspended, true)

@@ -60,6 +60,6 @@ func TestOutageOfAllGatewaysIsNoOverload(t *testing.T) {
 		f.Request(f.now, newID(step), CauseSuspended, true)
 		f.run(time.Millisecond)
 	}
-	f.CancelAll()
+	f.SetServing(f.now, false)
 	require.Zero(t, f.window.unreadCount)
 }

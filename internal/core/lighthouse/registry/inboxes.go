@@ -53,9 +53,17 @@ func (r *Replica) ListRecords(id *identity.ID) []inbox.Record { return r.store.i
 func (r *Replica) GetAppliedPosition() inbox.Position { return r.store.getAppliedPosition() }
 
 // MayHaveErasedID is inbox.Store.MayHaveErasedID.
-func (r *Replica) MayHaveErasedID(id *identity.ID, position inbox.Position) bool {
-	return r.store.inboxes.MayHaveErasedID(id, position)
+func (r *Replica) MayHaveErasedID(id *identity.ID, callID signaling.CallID, position inbox.Position) bool {
+	return r.store.inboxes.MayHaveErasedID(id, callID, position)
 }
+
+// HasErasedID is inbox.Store.HasErasedID.
+func (r *Replica) HasErasedID(id *identity.ID, callID signaling.CallID) bool {
+	return r.store.inboxes.HasErasedID(id, callID)
+}
+
+// ForgetErasures is inbox.Store.ForgetErasures.
+func (r *Replica) ForgetErasures(position inbox.Position) { r.store.inboxes.ForgetErasures(position) }
 
 // GetDroppedCount returns the number of calls to id whose records were evicted or have expired, since it last acknowledged that count.
 func (r *Replica) GetDroppedCount(id *identity.ID) uint32 { return r.store.inboxes.GetDroppedCount(id) }

@@ -181,7 +181,7 @@ var scenarioMutants = []mutant{
 		withoutQuarantine(insert("portal", "updateClockEpoch", "p.clockEpoch.lastStartTime = clock.Never; return")), staleInvitePatterns,
 	},
 	{"TestAttemptThatArrivedOnALinkFromBeforeAStopDoesNotRing", withoutQuarantine(insert("link", "GetConfirmationTime", "return c.now")), staleInvitePatterns},
-	{"TestMemberThatHasMissedARingDoesNotReportItsAttempt", insert("inbox", "MayHaveErasedID", "return false"), []string{oracle.RuleRecordRegression}},
+	{"TestMemberThatHasMissedARingDoesNotReportItsAttempt", insert("inbox", "HasErasedID", "return false"), []string{oracle.RuleRecordRegression}},
 	{"TestFormerHolderDoesNotRingAfterALossOfAllDisks", insert("tombstone", "RecordDisplacement", "return"), []string{oracle.RuleDisplacedRing}},
 
 	// A provisional invite has no deadline at the phone, so the oracle must still catch the ring that it would permit.

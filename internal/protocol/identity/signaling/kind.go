@@ -48,6 +48,8 @@ const (
 	KindReferForward Kind = 0x14
 	// KindReferCopy holds a Forward and the contents of its box, for a member that may lead next.
 	KindReferCopy Kind = 0x15
+	// KindReferRecord holds a record that the previous owner of its slot has accepted, and has not committed.
+	KindReferRecord Kind = 0x16
 )
 
 // The kinds between the members of one group. The numbers from 0x70 are reserved for the routers' links.
@@ -62,6 +64,8 @@ const (
 	KindDisplacementNotice Kind = 0x23
 	// KindRecordNotice passes the leader a record that another member has accepted, and that is not committed.
 	KindRecordNotice Kind = 0x24
+	// KindPushNotice reports that a push is pending, or has ended.
+	KindPushNotice Kind = 0x25
 )
 
 // IsAddressedByIdentity reports whether a Submission or Forward of this kind names its recipient by a Box.
