@@ -1,12 +1,15 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
+	"github.com/vanterra/mist/internal/core/phone/lifecycle"
 	"github.com/vanterra/mist/internal/protocol/clock"
 	"github.com/vanterra/mist/internal/protocol/hotline"
 	"github.com/vanterra/mist/internal/protocol/timing"
@@ -23,6 +26,9 @@ var (
 //
 // A call that waits at that hotline passes its position to the request, and ends with ReasonCallbackRequested. A member has at most
 // one request, so a repetition is harmless. The callback is an incoming call for which [Call.IsCallback] is true.
+//
+// Until the request has ended, the phone keeps a copy in memory, with which it restores the request at a hotline that has lost its
+// disk. The profile has no copy, because it would show the request on a seized device.
 func (p *Phone) RequestCallback(ctx context.Context, address Address) error {
 	for {
 		result := make(chan error, 1)
@@ -47,7 +53,7 @@ func (p *Phone) RequestCallback(ctx context.Context, address Address) error {
 }
 
 func (p *Phone) startCallbackRequest(now clock.Time, address Address, result chan<- error) error {
-	request := hotline.Message{Kind: hotline.KindCallbackRequest}
+	request := hotline.Message{Kind: hotline.KindCallbackRequest, Data: []byte{1}}
 	var call *Call
 	if index := slices.IndexFunc(p.hotline.queuedCalls, func(call *Call) bool { return call.peer.Address == address }); index >= 0 {
 		if call = p.hotline.queuedCalls[index]; call.invitation.isWithheld {
@@ -55,9 +61,12 @@ func (p *Phone) startCallbackRequest(now clock.Time, address Address, result cha
 		}
 		request.Ticket = call.queue.ticket
 	}
-	_, err := p.startRequest(now, address, request, func(now clock.Time, verdict hotline.Verdict, err error) {
-		if err == nil && verdict != hotline.VerdictAccepted {
+	_, err := p.startRequest(now, address, request, func(now clock.Time, reply hotline.Message, err error) {
+		if err == nil && reply.Verdict != hotline.VerdictAccepted {
 			err = ErrCallbacksFull
+		}
+		if err == nil {
+			p.keepReceipt(now, address, reply.Data)
 		}
 		if err == nil && call != nil && call.queue != nil {
 			call.endInQueue(now, OutcomeRejected, ReasonCallbackRequested)
@@ -65,6 +74,50 @@ func (p *Phone) startCallbackRequest(now clock.Time, address Address, result cha
 		result <- err
 	})
 	return err
+}
+
+// receipt is a phone's copy of its callback request, which only the hotline can read.
+type receipt struct {
+	data []byte
+	// sendTime is clock.Never while the receipt is in flight.
+	sendTime clock.Time
+	interval time.Duration
+}
+
+// scheduleSend draws the time, so that it does not date the request.
+func (r *receipt) scheduleSend(now clock.Time) {
+	r.interval = min(max(2*r.interval, timing.MinReceiptInterval), timing.MaxReceiptInterval)
+	r.sendTime = now.Add(r.interval - rand.N(r.interval/2))
+}
+
+func (p *Phone) keepReceipt(now clock.Time, address Address, data []byte) {
+	if p.hotline.receipts == nil {
+		p.hotline.receipts = map[Address]*receipt{}
+	}
+	p.hotline.receipts[address] = &receipt{data: bytes.Clone(data)}
+	p.hotline.receipts[address].scheduleSend(now)
+}
+
+// advanceReceipts returns each receipt that is due to its hotline. It never wakes the phone.
+func (p *Phone) advanceReceipts(now clock.Time) {
+	for address, r := range p.hotline.receipts {
+		if now < r.sendTime || p.getState() != lifecycle.StateOnline || p.hotline.operator.isClosing {
+			continue
+		}
+		r.sendTime = clock.Never
+		_, err := p.startRequest(now, address, hotline.Message{Kind: hotline.KindCallbackReceipt, Data: r.data}, func(now clock.Time, reply hotline.Message, err error) {
+			switch r.scheduleSend(now); {
+			case errors.Is(err, errNoVerdict) || p.hotline.receipts[address] != r:
+			case err == nil && reply.Verdict == hotline.VerdictAccepted:
+				r.data = bytes.Clone(reply.Data)
+			default:
+				delete(p.hotline.receipts, address)
+			}
+		})
+		if err != nil {
+			r.scheduleSend(now)
+		}
+	}
 }
 
 // IsCallback reports whether an incoming call is a hotline's response to [Phone.RequestCallback]. It has no description. Use

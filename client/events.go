@@ -126,6 +126,9 @@ func (c *Call) setResult(result Result) {
 	if c.result, c.invitation = result, nil; !c.peer.Hotline.IsZero() {
 		c.recordReferredResult()
 	}
+	if c.isCallback && result.Reason == ReasonDeclined {
+		delete(c.phone.hotline.receipts, c.peer.Address)
+	}
 	close(c.decided)
 }
 

@@ -21,6 +21,8 @@ type hotlineState struct {
 	attempts    map[phone.CallID]func(now clock.Time, event *phone.Event)
 	queuedCalls []*Call
 	operator    operator
+	// receipts holds that of each hotline's pending callback.
+	receipts map[Address]*receipt
 }
 
 // CreateReferral returns the data with which a hotline lets one caller reach operator, once and without learning its address.
@@ -80,6 +82,7 @@ func (p *Phone) advanceHotline(now clock.Time) {
 		call.advanceQueue(now)
 	}
 	p.advanceOperator(now)
+	p.advanceReceipts(now)
 	p.handleEvents(now)
 	p.saveAcknowledgedVersion()
 }
@@ -109,8 +112,8 @@ func (p *Phone) getHotlineTimer(now clock.Time) clock.Time {
 // errNoVerdict means that a request may or may not have reached the hotline, and can be repeated.
 var errNoVerdict = errors.New("the hotline does not respond")
 
-// startRequest sends request as an invite, and passes the verdict in its answer to handleVerdict.
-func (p *Phone) startRequest(now clock.Time, address Address, request hotline.Message, handleVerdict func(clock.Time, hotline.Verdict, error)) (phone.CallID, error) {
+// startRequest sends request as an invite, and passes its answer, which is a verdict, to handleVerdict.
+func (p *Phone) startRequest(now clock.Time, address Address, request hotline.Message, handleVerdict func(clock.Time, hotline.Message, error)) (phone.CallID, error) {
 	attempt := phone.Attempt{Callee: address.value.ID, CalleeHome: address.value.Home, Description: request.Encode(), Timeout: timing.HotlineRequestTimeout}
 	return p.startAuxiliaryAttempt(now, attempt, func(now clock.Time, event *phone.Event) {
 		if event.Kind != phone.EventOutcome {
@@ -119,11 +122,11 @@ func (p *Phone) startRequest(now clock.Time, address Address, request hotline.Me
 		_ = p.core.Hangup(now, event.Call) // It fails unless the attempt has connected.
 		switch reply := hotline.Parse(event.Data); {
 		case reply.Kind == hotline.KindVerdict:
-			handleVerdict(now, reply.Verdict, nil)
+			handleVerdict(now, reply, nil)
 		case event.Outcome == phone.OutcomeConnected || event.Reason == phone.ReasonUnsupportedMedia || address.value.ID == new(p.store.profile.getPrivateKey()).GetID():
-			handleVerdict(now, 0, ErrNotHotline)
+			handleVerdict(now, hotline.Message{}, ErrNotHotline)
 		default:
-			handleVerdict(now, 0, fmt.Errorf("%w: %s", errNoVerdict, event.Reason))
+			handleVerdict(now, hotline.Message{}, fmt.Errorf("%w: %s", errNoVerdict, event.Reason))
 		}
 	})
 }

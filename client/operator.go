@@ -209,9 +209,9 @@ func (p *Phone) advanceOperator(now clock.Time) {
 		return
 	}
 	address := saved.Hotline
-	id, err := p.startRequest(now, address, hotline.Message{Kind: hotline.KindReport, Report: report}, func(now clock.Time, verdict hotline.Verdict, err error) {
+	id, err := p.startRequest(now, address, hotline.Message{Kind: hotline.KindReport, Report: report}, func(now clock.Time, reply hotline.Message, err error) {
 		if o.isReporting = false; address == p.store.state.Operator.Hotline {
-			p.handleReportVerdict(now, report, verdict, err)
+			p.handleReportVerdict(now, report, reply.Verdict, err)
 		}
 	})
 	o.reportID, o.isReporting = id, err == nil
@@ -251,7 +251,7 @@ func (p *Phone) startClosingReport(now clock.Time) {
 	if saved.Hotline.IsZero() || p.options.PreviewCall != nil || p.getState() != lifecycle.StateOnline || saved.IsConfirmed && report == o.confirmed {
 		return
 	}
-	_, err := p.startRequest(now, saved.Hotline, hotline.Message{Kind: hotline.KindReport, Report: report}, func(clock.Time, hotline.Verdict, error) {
+	_, err := p.startRequest(now, saved.Hotline, hotline.Message{Kind: hotline.KindReport, Report: report}, func(clock.Time, hotline.Message, error) {
 		o.isReporting = false
 	})
 	o.isReporting = err == nil

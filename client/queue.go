@@ -217,6 +217,9 @@ func (c *Call) handleOperatorEvent(now clock.Time, event *phone.Event) {
 		c.sendToHotline(now, hotline.Message{Kind: hotline.KindResult, Serial: attempt.serial, Result: attempt.classifyFailure(event.Reason)})
 		return
 	}
+	if !c.invitation.isWithheld { // The call has taken the position of any callback request, which its answer ends.
+		delete(c.phone.hotline.receipts, c.peer.Address)
+	}
 	c.leaveQueue(now)
 	c.setCoreID(attempt.id)
 	c.phone.core.SetAuxiliary(attempt.id, false)

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -57,7 +58,15 @@ func (p *Phone) advanceRenewal(now clock.Time) {
 	if isCutOff {
 		r.stopRequest()
 	}
-	if p.getState() != lifecycle.StateOnline || r.cancel != nil || now < r.checkTime {
+	if p.getState() == lifecycle.StateOnline {
+		p.checkMembership(now, isCutOff)
+	}
+}
+
+// checkMembership starts a renewal if one is due, unless isCutOff is set. It does nothing between two checks.
+func (p *Phone) checkMembership(now clock.Time, isCutOff bool) {
+	r := &p.renewal
+	if r.cancel != nil || now < r.checkTime {
 		return
 	}
 	// A random interval keeps the phones that learn of a new key together from renewing together.
@@ -116,7 +125,7 @@ func isRenewalDue(certificate *identity.Certificate, directory *topology.Directo
 // startRenewal uses a second phone with attachments of its own, so that an issuer which is down delays no roam.
 func (p *Phone) startRenewal(certificate identity.Certificate) {
 	options, profile, directory, block := p.options, p.store.profile, p.store.knownDirectory, savedBlock{Set: p.route.Set}
-	options.Region = p.regionName
+	options.Region = cmp.Or(p.regionName, options.Region)
 	ctx, cancel := context.WithTimeout(context.Background(), timing.EnrollmentTimeout)
 	p.renewal.cancel = cancel
 	p.goroutines.Go(func() {

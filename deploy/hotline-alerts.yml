@@ -21,6 +21,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The callback requests of hotline {{ $labels.hotline }} are stored on one machine."
+      - alert: MistHotlineStandbyCannotTakeOver
+        expr: max by (hotline, instance) (mist_hotline_takeover_blocked) == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} could not log in as its hotline."
       - alert: MistHotlineStorageFails
         expr: max by (hotline, instance) (mist_hotline_storage_failing) == 1
         labels: {severity: critical}

@@ -9,7 +9,14 @@ tests:
       - {series: 'mist_hotline_online{job="mist-hotline",hotline="relief",instance="a"}', values: 1x4 stale}
       - {series: 'mist_hotline_online{job="mist-hotline",hotline="relief",instance="b"}', values: 0x4 1x9 0x10}
       - {series: 'mist_hotline_replicas{job="mist-hotline",hotline="relief",instance="b"}', values: 1x4 0x20}
+      - {series: 'mist_hotline_takeover_blocked{job="mist-hotline",hotline="relief",instance="b"}', values: 0 1x3 0x20}
     alert_rule_test:
+      - {eval_time: 2m, alertname: MistHotlineStandbyCannotTakeOver}
+      - eval_time: 4m
+        alertname: MistHotlineStandbyCannotTakeOver
+        exp_alerts:
+          - exp_labels: {severity: warning, hotline: relief, instance: b}
+            exp_annotations: {summary: b could not log in as its hotline.}
       - {eval_time: 4m, alertname: MistHotlineInstanceDown}
       - {eval_time: 9m, alertname: MistHotlineWithoutStandby}
       - {eval_time: 14m, alertname: MistHotlineDown}

@@ -83,7 +83,7 @@ func newHotlineServeCommand() *cobra.Command {
 }
 
 func readOperators(command *cobra.Command, path string) (operators []string, err error) {
-	addresses, err := parseBatch(command, nil, path, identity.ParseAddress, listfile.ReadAddresses)
+	addresses, err := parseBatch(command, nil, path, identity.ParseAddress, listfile.ReadConfidentialAddresses)
 	for _, address := range addresses {
 		operators = append(operators, address.String())
 	}

@@ -82,7 +82,9 @@ func TestFormerInstanceReturnsTheCallbacksThatOnlyItHas(t *testing.T) {
 	f.addOperators(1)
 	active, standby := f.servePair()
 	standby.Kill()
-	require.NoError(t, f.logIn("Requesting").RequestCallback(localphonetest.NewContext(t), f.address))
+	requesting := f.logIn("Requesting")
+	require.NoError(t, requesting.RequestCallback(localphonetest.NewContext(t), f.address))
+	require.NoError(t, requesting.Close()) // Its phone would restore the request.
 	active.Kill()
 	standby.start()
 	standby.waitForStatus(func(s hotline.Status) bool { return s.Queue.CallbackCount == 0 })

@@ -3,10 +3,12 @@
 package hotline
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -62,15 +64,15 @@ func (c *Config) Validate() error {
 
 // Hotline is one instance. The network's takeover makes at most one instance of an identity active.
 type Hotline struct {
-	config    Config
-	phone     *client.Phone
-	keys      keys
-	joinPacer *rate.Limiter
+	config Config
+	phone  *client.Phone
+	// standbyPhone is nil without Config.StandbyProfile.
+	standbyPhone *client.Phone
+	keys         keys
+	joinPacer    *rate.Limiter
 	// operators is sorted. Neither they nor lastStandby wait for joinPacer.
 	operators   atomic.Pointer[[]string]
 	lastStandby atomic.Pointer[client.Address]
-	// standbyClosure holds the goroutine that releases Config.StandbyProfile.
-	standbyClosure sync.WaitGroup
 
 	// mutex guards the fields below. It is never held during a call of the SDK.
 	mutex sync.Mutex
@@ -83,11 +85,15 @@ type Hotline struct {
 	lastSessionID queue.SessionID
 	replicas      []*replica
 	store         store
+	// reachableTime is when the active instance last had evidence that its lighthouses work.
+	reachableTime time.Time
+	// takeoverErr is why the hotline's profile could not log in now, or nil.
+	takeoverErr error
 	// progress is closed and replaced when the store or a replica has advanced.
 	progress chan struct{}
 }
 
-// Open locks the profile and reads the hotline's state from it.
+// Open locks the profiles, and reads the hotline's state.
 func Open(config Config, operators []string) (*Hotline, error) {
 	if err := config.Validate(); err != nil {
 		return nil, err
@@ -103,9 +109,13 @@ func Open(config Config, operators []string) (*Hotline, error) {
 	if h.phone, err = client.Start(config.Profile, options); err != nil {
 		return nil, err
 	}
-	if h.table, err = readTable(config.Profile); err != nil {
+	if h.table, err = readTable(config.Profile); err == nil && config.StandbyProfile != nil {
+		err = h.startStandbyPhone()
+	}
+	if err != nil {
 		return nil, errors.Join(err, h.phone.Close())
 	}
+	h.store.recordPresences(h.table.ListRecords())
 	return h, nil
 }
 
@@ -144,21 +154,58 @@ func (h *Hotline) screenCall(caller client.Peer) client.Verdict {
 	}
 }
 
-// Run serves, or follows the active instance, until ctx ends. It then leaves the phone open for the process's exit: a hang-up to every
+// Run serves, or follows the active instance, until parent ends or a profile is wiped. It then leaves the phones open for the process's exit: a hang-up to every
 // caller would exceed its quota, and the next instance's login tells them as much.
-func (h *Hotline) Run(ctx context.Context) error {
-	ctx, cancel := context.WithCancel(ctx)
+func (h *Hotline) Run(parent context.Context) error {
+	ctx, cancel := context.WithCancelCause(parent)
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
-	defer cancel()
+	defer cancel(nil)
 	goroutines.Go(func() { h.writeContinuously(ctx) })
-	earlyCall, err := h.logIn(ctx, &goroutines)
-	for ctx.Err() == nil {
+	goroutines.Go(func() { cancel(waitForWipe(ctx, h.phone)) })
+	if h.standbyPhone != nil {
+		h.refreshProfiles()
+		goroutines.Go(func() { h.refreshContinuously(ctx) })
+		goroutines.Go(func() { cancel(waitForWipe(ctx, h.standbyPhone)) })
+	}
+	err := h.runRoles(ctx, &goroutines)
+	if parent.Err() != nil {
+		return nil
+	}
+	return cmp.Or(context.Cause(ctx), err)
+}
+
+// Close releases the profiles, for a process that continues after Run.
+func (h *Hotline) Close() error {
+	if h.standbyPhone == nil {
+		return h.phone.Close()
+	}
+	return errors.Join(h.phone.Close(), h.standbyPhone.Close())
+}
+
+// waitForWipe returns the error of a phone that has closed because its profile is gone, or nil at the end of ctx.
+func waitForWipe(ctx context.Context, phone *client.Phone) error {
+	for {
+		status, changed := phone.GetStatus()
+		if errors.Is(status.Err, client.ErrProfileChanged) {
+			return status.Err
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (h *Hotline) runRoles(ctx context.Context, goroutines *sync.WaitGroup) error {
+	earlyCall, err := h.logIn(ctx, goroutines)
+	for wasActive := false; ctx.Err() == nil; {
 		switch {
 		case err == nil:
-			earlyCall, err = nil, h.serve(ctx, earlyCall)
+			earlyCall, wasActive, err = nil, true, h.serve(ctx, earlyCall)
 		case errors.Is(err, client.ErrSuperseded) && h.config.StandbyProfile != nil:
-			err = h.standBy(ctx)
+			err = h.standBy(ctx, wasActive)
 		case errors.Is(err, client.ErrSuperseded):
 			return fmt.Errorf("%w; pass --standby-profile to follow that instance, or --login to replace it", err)
 		default:
@@ -188,7 +235,8 @@ func (h *Hotline) setRole(role Role) {
 	h.mutex.Lock()
 	h.role, h.queue = role, nil
 	if role == RoleActive {
-		h.queue = queue.New(time.Now(), h.config.Config, h.table, *h.operators.Load(), &h.counters)
+		h.queue = queue.New(time.Now(), h.config.Config, h.table, *h.operators.Load(), &h.counters, rand.Int64())
+		h.reachableTime = time.Now()
 	}
 	h.mutex.Unlock()
 	if role != RoleStarting {

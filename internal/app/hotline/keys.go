@@ -3,7 +3,9 @@ package hotline
 import (
 	"crypto/hmac"
 	"encoding/binary"
+	"slices"
 
+	"github.com/vanterra/mist/internal/app/hotline/queue"
 	"github.com/vanterra/mist/internal/protocol/crypt"
 	"github.com/vanterra/mist/internal/protocol/hotline"
 )
@@ -22,6 +24,21 @@ func (k *keys) openTicket(ticket hotline.Ticket) hotline.Key {
 		return 0
 	}
 	return ticket.Key
+}
+
+// sealReceipt returns the copy of record that its member's phone keeps. It lacks the address, which the phone's call authenticates.
+func (k *keys) sealReceipt(record queue.CallbackRecord) []byte {
+	receipt, _ := binary.Append(nil, binary.BigEndian, [3]int64{int64(record.Key), record.Term, record.Serial}) // The type has a fixed size.
+	mac := (*crypt.Key)(k).Derive("hotline receipt", slices.Concat(receipt, []byte(record.Address)))
+	return append(receipt, mac[:16]...)
+}
+
+// openReceipt reports whether the hotline has issued receipt to the member with address.
+func (k *keys) openReceipt(receipt []byte, address string) (_ queue.CallbackRecord, isAuthentic bool) {
+	var fields [3]int64
+	_, err := binary.Decode(receipt, binary.BigEndian, &fields)
+	record := queue.CallbackRecord{Key: hotline.Key(fields[0]), Term: fields[1], Serial: fields[2], Address: address}
+	return record, err == nil && hmac.Equal(receipt, k.sealReceipt(record))
 }
 
 // createStandbyProof shows that the member with address has the hotline's key. The call authenticates that member.

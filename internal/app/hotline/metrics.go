@@ -11,10 +11,11 @@ func describeMetric(name, help string, labels ...string) *prometheus.Desc {
 }
 
 var (
-	onlineMetric         = describeMetric("online", "Whether this instance is active, and connected to the network.")
+	onlineMetric         = describeMetric("online", "Whether this instance is active, and callers can reach it.")
 	standbyMetric        = describeMetric("standby", "Whether this instance is a standby.")
-	replicasMetric       = describeMetric("replicas", "Other instances to which this one is connected.")
-	storageMetric        = describeMetric("storage_failing", "Whether the last write of the profile has failed.")
+	replicasMetric       = describeMetric("replicas", "Other instances to which this one is connected, and that have its whole table.")
+	takeoverMetric       = describeMetric("takeover_blocked", "Whether this instance is a standby that could not log in as the hotline.")
+	storageMetric        = describeMetric("storage_failing", "Whether the last write of the profile has failed, or hangs.")
 	expiryMetric         = describeMetric("membership_expiry_timestamp_seconds", "End of the first of the instance's memberships.")
 	openMetric           = describeMetric("open", "Whether an operator is signed in and reachable.")
 	waitingMetric        = describeMetric("waiting_callers", "Callers in the queue.")
@@ -46,6 +47,7 @@ func (h *Hotline) Collect(metrics chan<- prometheus.Metric) {
 	}
 	sendFlag(onlineMetric, status.IsOnline)
 	sendFlag(standbyMetric, status.Role == RoleStandby)
+	sendFlag(takeoverMetric, status.TakeoverProblem != "")
 	sendFlag(storageMetric, status.IsStorageFailing)
 	sendGauge(replicasMetric, float64(status.ReplicaCount))
 	sendGauge(expiryMetric, float64(h.readMembershipExpiry()))

@@ -29,6 +29,7 @@ func (h *Hotline) serve(ctx context.Context, earlyCall *client.Call) error {
 	defer cancel()
 	ticker := time.NewTicker(timing.HotlineTick)
 	defer ticker.Stop()
+	t.goroutines.Go(t.checkReachability)
 	if earlyCall != nil {
 		t.handleCall(earlyCall)
 	}
@@ -55,6 +56,31 @@ func (h *Hotline) serve(ctx context.Context, earlyCall *client.Call) error {
 	}
 }
 
+// checkReachability notices an outage of the hotline's lighthouses, which the phone's status does not show.
+func (t *term) checkReachability() {
+	for t.ctx.Err() == nil {
+		t.mutex.Lock()
+		delay := timing.RegistrationCheckInterval - time.Since(t.reachableTime)
+		t.mutex.Unlock()
+		if delay > 0 {
+			sleep(t.ctx, delay)
+			continue
+		}
+		ctx, cancel := context.WithTimeout(t.ctx, timing.RegistrationCheckTimeout)
+		err := t.phone.CheckRegistration(ctx)
+		if cancel(); err == nil {
+			t.recordReachability()
+		}
+		sleep(t.ctx, timing.HotlineTick)
+	}
+}
+
+func (t *term) recordReachability() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.reachableTime = time.Now()
+}
+
 // updateQueue runs update with exclusive access to the queue, and starts its effects and the storage of its changes.
 func (t *term) updateQueue(update func(now time.Time)) {
 	t.mutex.Lock()
@@ -79,6 +105,8 @@ func (t *term) handleCall(call *client.Call) {
 	description, verdict := call.GetPeerDescription(), hotline.VerdictRefused
 	request := hotline.Parse(description)
 	var answerDelay time.Duration
+	var callback queue.CallbackRecord
+	t.recordReachability()
 	if request.Kind != hotline.KindReport {
 		answerDelay = t.joinPacer.Reserve().Delay()
 	}
@@ -95,16 +123,25 @@ func (t *term) handleCall(call *client.Call) {
 		t.updateQueue(func(now time.Time) { verdict = t.queue.HandleReport(now, address, request.Report) })
 	case request.Kind == hotline.KindCallbackRequest:
 		t.updateQueue(func(now time.Time) {
-			verdict = t.queue.RequestCallback(now, address, t.keys.openTicket(request.Ticket))
+			callback, verdict = t.queue.RequestCallback(now, address, t.keys.openTicket(request.Ticket))
 		})
+	case request.Kind == hotline.KindCallbackReceipt:
+		if record, isAuthentic := t.keys.openReceipt(request.Data, address); isAuthentic {
+			t.updateQueue(func(now time.Time) { callback, verdict = t.queue.RestoreCallback(now, record) })
+		}
+	}
+	answer := hotline.Message{Kind: hotline.KindVerdict, Verdict: verdict}
+	if verdict == hotline.VerdictAccepted && len(request.Data) > 0 {
+		answer.Data = t.keys.sealReceipt(callback)
 	}
 	t.goroutines.Go(func() {
-		// An operator repeats its report, so a failed storage need not stop the calls.
-		if verdict == hotline.VerdictAccepted && t.waitUntilStored(t.ctx) != nil && request.Kind == hotline.KindCallbackRequest {
+		// A failed storage stops no calls: a report applies anyway, and only a new presence has to be repeated until it is durable.
+		if verdict == hotline.VerdictAccepted && t.waitUntilStored(t.ctx) != nil &&
+			(request.Kind != hotline.KindReport || !t.hasStoredPresence(address, request.Report.Presence)) {
 			_ = call.RejectBusy() // It fails only for a call that has ended.
 			return
 		}
-		t.answerCall(call, hotline.Message{Kind: hotline.KindVerdict, Verdict: verdict})
+		t.answerCall(call, answer)
 		t.closeCall(call)
 	})
 }
@@ -143,6 +180,6 @@ func (t *term) callBack(effect queue.Effect) {
 		}
 	}
 	if t.ctx.Err() == nil {
-		t.updateQueue(func(now time.Time) { t.queue.HandleCallbackResult(now, effect.Key, result) })
+		t.updateQueue(func(now time.Time) { t.queue.HandleCallbackResult(now, effect, result) })
 	}
 }

@@ -117,7 +117,7 @@ func (t *term) encodeEffect(s *session, effect queue.Effect) hotline.Message {
 	operator, err := client.ParseAddress(effect.Address)
 	if err == nil {
 		status.Serial, status.RingTimeout = effect.Serial, t.config.RingTimeout
-		status.Data, err = t.phone.CreateReferral(operator, hotline.Note{Serial: effect.Serial, Key: effect.Key}.Encode())
+		status.Data, err = t.phone.CreateReferral(operator, hotline.Note{Serial: effect.Serial, Key: effect.AnswerKey}.Encode())
 	}
 	if err != nil {
 		t.config.Logger.Warn("cannot refer a caller to an operator", "error", err)

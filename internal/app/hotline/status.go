@@ -11,6 +11,7 @@ import (
 
 	"github.com/vanterra/mist/client"
 	"github.com/vanterra/mist/internal/app/hotline/queue"
+	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
 // Role is what an instance does.
@@ -28,9 +29,11 @@ type Status struct {
 	Role Role `json:"role"`
 	// IsOnline is set while callers can reach this instance.
 	IsOnline bool `json:"online"`
-	// ReplicaCount is the number of other instances to which this one is connected.
+	// ReplicaCount is the number of other instances to which this one is connected, and with which it has exchanged the whole table.
 	ReplicaCount     int  `json:"replicas"`
 	IsStorageFailing bool `json:"storage_failing"`
+	// TakeoverProblem is why a standby could not log in as the hotline now, or empty.
+	TakeoverProblem string `json:"takeover_problem,omitempty"`
 	// Queue is nil unless the instance is active.
 	Queue    *queue.Status  `json:"queue,omitempty"`
 	Counters queue.Counters `json:"counters"`
@@ -41,9 +44,18 @@ func (h *Hotline) GetStatus() Status {
 	phoneStatus, _ := h.phone.GetStatus()
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	status := Status{Role: h.role, ReplicaCount: len(h.replicas), IsStorageFailing: h.store.err != nil, Counters: h.counters}
+	status := Status{Role: h.role, IsStorageFailing: h.store.err != nil, Counters: h.counters}
+	for _, r := range h.replicas {
+		if r.isSynchronized {
+			status.ReplicaCount++
+		}
+	}
+	if h.role == RoleStandby && h.takeoverErr != nil {
+		status.TakeoverProblem = h.takeoverErr.Error()
+	}
 	if h.queue != nil {
-		status.Queue, status.IsOnline = new(h.queue.GetStatus(time.Now())), phoneStatus.State == client.StateOnline
+		isReachable := time.Since(h.reachableTime) < timing.RegistrationCheckInterval+timing.RegistrationCheckTimeout
+		status.Queue, status.IsOnline = new(h.queue.GetStatus(time.Now())), phoneStatus.State == client.StateOnline && isReachable
 	}
 	return status
 }
@@ -80,9 +92,11 @@ func (s *Status) FindProblem() string {
 	case s.IsStorageFailing:
 		return "the hotline cannot write its profile"
 	case s.Role == RoleStandby && s.ReplicaCount == 0:
-		return "the standby is not connected to the active instance"
+		return "the standby is not connected to the active instance, or is still copying its state"
+	case s.TakeoverProblem != "":
+		return "the standby cannot take over: " + s.TakeoverProblem
 	case s.Role != RoleStandby && !s.IsOnline:
-		return "the hotline is not connected to the network"
+		return "the hotline is not connected to the network, or its lighthouses do not respond"
 	default:
 		return ""
 	}

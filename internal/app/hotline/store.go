@@ -15,12 +15,15 @@ import (
 
 	"github.com/vanterra/mist/client"
 	"github.com/vanterra/mist/internal/app/hotline/queue"
+	"github.com/vanterra/mist/internal/protocol/hotline"
 	"github.com/vanterra/mist/internal/protocol/timing"
 )
 
 // The table is the profile's client.ApplicationRecord, so it is encrypted and wiped with the profile. It holds fileHeader, the
 // records as a CBOR sequence, and the SHA-256 of both.
-const fileHeader = "mist hotline 1\n"
+const fileHeader = "mist hotline 2\n"
+
+var errWriteTimeout = fmt.Errorf("the write has not completed within %s", timing.HotlineWriteTimeout)
 
 // store is the progress of the writes of the table.
 type store struct {
@@ -29,6 +32,24 @@ type store struct {
 	// err is that of the latest write.
 	err           error
 	writeRequests chan struct{}
+	// presences holds that of each operator in the file.
+	presences map[string]hotline.Presence
+}
+
+func (s *store) recordPresences(records []queue.Record) {
+	s.presences = map[string]hotline.Presence{}
+	for _, record := range records {
+		if record.Operator != nil {
+			s.presences[record.Operator.Address] = record.Operator.Presence
+		}
+	}
+}
+
+// hasStoredPresence reports whether a restart would give the operator with address that presence.
+func (h *Hotline) hasStoredPresence(address string, presence hotline.Presence) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.store.presences[address] == presence
 }
 
 func appendRecord(destination []byte, record queue.Record) []byte {
@@ -42,9 +63,8 @@ func parseRecords(data []byte) (records []queue.Record, err error) {
 		if data, err = cbor.UnmarshalFirst(data, &record); err != nil {
 			return nil, err
 		}
-		if request := record.Request; (request == nil) == (record.Operator == nil) || request != nil &&
-			(request.State < queue.StateWaiting || request.State > queue.StateCallbackEnded || (request.State == queue.StateCallback) == (request.Address == "")) {
-			return nil, fmt.Errorf("record %d is neither a request nor an operator", len(records)+1)
+		if !record.IsValid() {
+			return nil, fmt.Errorf("record %d is not exactly one of a wait, a callback and an operator", len(records)+1)
 		}
 		records = append(records, record)
 	}
@@ -62,11 +82,13 @@ func encodeFile(records []queue.Record) []byte {
 
 func parseFile(contents []byte) ([]queue.Record, error) {
 	size := len(contents) - sha256.Size
-	switch {
-	case !bytes.HasPrefix(contents, []byte(fileHeader)):
+	switch isVersion1 := bytes.HasPrefix(contents, []byte(version1Header)); {
+	case !isVersion1 && !bytes.HasPrefix(contents, []byte(fileHeader)):
 		return nil, errors.New("file is corrupt, or belongs to another program or a newer version")
 	case size < len(fileHeader) || sha256.Sum256(contents[:size]) != [sha256.Size]byte(contents[size:]):
 		return nil, errors.New("file is corrupt")
+	case isVersion1:
+		return parseVersion1Records(contents[len(version1Header):size])
 	default:
 		return parseRecords(contents[len(fileHeader):size])
 	}
@@ -140,13 +162,25 @@ func (h *Hotline) writeTable() {
 	h.table.RemoveExpired(time.Now())
 	revision, records := h.store.revision, h.table.ListRecords()
 	h.mutex.Unlock()
-	err := h.config.Profile.GetStorage().Write(client.ApplicationRecord, encodeFile(records))
+	result := make(chan error, 1)
+	go func() { result <- h.config.Profile.GetStorage().Write(client.ApplicationRecord, encodeFile(records)) }()
+	select {
+	case err := <-result:
+		h.recordWrite(revision, records, err)
+	case <-time.After(timing.HotlineWriteTimeout):
+		h.recordWrite(revision, records, errWriteTimeout)
+		h.recordWrite(revision, records, <-result)
+	}
+}
+
+func (h *Hotline) recordWrite(revision uint64, records []queue.Record, err error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if err == nil {
 		h.store.storedRevision = revision
+		h.store.recordPresences(records)
 	} else if h.store.err == nil {
-		h.config.Logger.Error("cannot store the queue, so callback requests are refused", "error", err)
+		h.config.Logger.Error("cannot store the queue, so callback requests and sign-ins are not confirmed", "error", err)
 	}
 	h.store.err = err
 	h.signalProgress()

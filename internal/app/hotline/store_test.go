@@ -1,6 +1,7 @@
 package hotline
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,7 +13,7 @@ import (
 
 var sampleRecords = []queue.Record{
 	{Operator: &queue.OperatorRecord{Address: "operator", Revision: 5, Presence: hotline.PresencePaused, IsBusy: true, IdleTime: 4, AnsweredKey: 3}},
-	{Request: &queue.RequestRecord{Key: 2, State: queue.StateCallback, AttemptCount: 1, Address: "member"}},
+	{Callback: &queue.CallbackRecord{Key: 2, Term: -3, Serial: 4, AttemptCount: 1, Address: "member"}},
 	{Request: &queue.RequestRecord{Key: 1, State: queue.StateWaiting}},
 }
 
@@ -36,9 +37,9 @@ func TestBatchesSendConfirmedRecordsFirstAndOmitNone(t *testing.T) {
 	for range 100 {
 		r.addRecords(sampleRecords)
 	}
-	for batch := r.takeBatch(); len(batch) > 0; batch = r.takeBatch() {
+	for batch := r.takeBatch(); len(batch) > 1; batch = r.takeBatch() {
 		require.LessOrEqual(t, len(batch), client.MaxMessageSize)
-		records, err := parseRecords(batch)
+		records, _, err := parseBatch(batch)
 		require.NoError(t, err)
 		for _, record := range records {
 			if record.IsConfirmed() {
@@ -68,7 +69,9 @@ func FuzzParseRecords(f *testing.F) {
 		f.Add(appendRecord(nil, record))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		records, _ := parseRecords(data)
+		records, _, _ := parseBatch(slices.Concat([]byte{0}, data))
+		converted, _ := parseVersion1Records(data)
+		records = append(records, converted...)
 		table := queue.NewTable()
 		for _, record := range records {
 			table.Merge(record)

@@ -25,13 +25,20 @@ var (
 
 // ReadAddresses reads a list that has exactly one address in each row, all in one column.
 func ReadAddresses(input io.Reader) (List[identity.Address], error) {
-	return addressFormat.readList(input)
+	return addressFormat.readList(input, false)
+}
+
+// ReadConfidentialAddresses is [ReadAddresses] for a service, whose log must name no member. Its errors and notices quote no row.
+func ReadConfidentialAddresses(input io.Reader) (List[identity.Address], error) {
+	return addressFormat.readList(input, true)
 }
 
 // ReadCodes is [ReadAddresses] for invitation codes.
-func ReadCodes(input io.Reader) (List[enrollment.Code], error) { return codeFormat.readList(input) }
+func ReadCodes(input io.Reader) (List[enrollment.Code], error) {
+	return codeFormat.readList(input, false)
+}
 
-func (f keyFormat[T]) readList(input io.Reader) (List[T], error) {
+func (f keyFormat[T]) readList(input io.Reader, isConfidential bool) (List[T], error) {
 	t, err := readTable(input)
 	if err != nil {
 		return List[T]{}, err
@@ -39,6 +46,7 @@ func (f keyFormat[T]) readList(input io.Reader) (List[T], error) {
 	var list List[T]
 	columnIndex := -1
 	for r := range t.iterateRows() {
+		r.isConfidential = isConfidential
 		if columnIndex < 0 {
 			columnIndex = slices.IndexFunc(r.cells, f.containsKey)
 		}
@@ -73,10 +81,10 @@ func (f keyFormat[T]) parseRow(r *row, columnIndex int) (key T, err error) {
 		}
 	}
 	if text == "" {
-		return key, r.newError("no %s in %.80q; complete or delete this row", f.name, r.source)
+		return key, r.newError("no %s in %s; complete or delete this row", f.name, r.quoteSource())
 	}
 	if strings.HasPrefix(r.getCell(0), "#") {
-		return key, r.newError(`%.80q seems to be a comment; delete this row, or its "#"`, r.source)
+		return key, r.newError(`%s seems to be a comment; delete this row, or its "#"`, r.quoteSource())
 	}
 	if err != nil {
 		return key, r.newError("%w, in column %d", err, columnIndex+1)

@@ -43,6 +43,8 @@ type row struct {
 	cells []string
 	// hasInvalidQuotes is set if a cell starts with a quote and the row violates RFC 4180. The row is then one line, split at every separator.
 	hasInvalidQuotes bool
+	// isConfidential keeps source out of errors and notices.
+	isConfidential bool
 }
 
 func (r *row) getCell(index int) string {
@@ -65,8 +67,19 @@ func (r *row) newError(format string, arguments ...any) error {
 	return fmt.Errorf("line %d: %w", r.lineNumber, fmt.Errorf(format, arguments...))
 }
 
+func (r *row) quoteSource() string {
+	if r.isConfidential {
+		return "this row"
+	}
+	return fmt.Sprintf("%.80q", r.source)
+}
+
 func (r *row) describeAsTitle() string {
-	return fmt.Sprintf("line %d is a title or a header, and was skipped: %.80q", r.lineNumber, r.source)
+	notice := fmt.Sprintf("line %d is a title or a header, and was skipped", r.lineNumber)
+	if r.isConfidential {
+		return notice
+	}
+	return notice + ": " + r.quoteSource()
 }
 
 // table is a decoded file.

@@ -25,16 +25,18 @@ const (
 	// KindDialing and KindResult are a caller's messages about a referral: Serial, and Result.
 	KindDialing
 	KindResult
-	// KindVerdict ends any exchange: Verdict.
+	// KindVerdict ends any exchange: Verdict, and in Data a callback's receipt, or for a standby the address of the sender's standby profile.
 	KindVerdict
 	// KindReport is the invite of an operator: Presence, IsBusy, Serial and AnsweredKey.
 	KindReport
-	// KindCallbackRequest is the invite of a member who asks for a callback: Ticket, which may be zero.
+	// KindCallbackRequest is the invite of a member who asks for a callback: Ticket, which may be zero. Any Data asks for a receipt.
 	KindCallbackRequest
 	// KindCallback is the hotline's invite to that member.
 	KindCallback
 	// KindStandby is the invite of a standby: Data, which proves that it has the hotline's key.
 	KindStandby
+	// KindCallbackReceipt is the invite of a member who returns the receipt of its callback request: Data.
+	KindCallbackReceipt
 	kindCount
 )
 
@@ -125,13 +127,14 @@ func (m *Message) transcode(c *codec.Codec) {
 		codec.Uint8(c, &m.Result)
 	case KindVerdict:
 		codec.Uint8(c, &m.Verdict)
+		c.Rest(&m.Data)
 	case KindReport:
 		codec.Uint8(c, &m.Report.Presence)
 		c.Require(m.Report.Presence <= PresencePaused)
 		c.Bool(&m.Report.IsBusy)
 		codec.Uint64(c, &m.Report.LastSerial)
 		codec.Uint64(c, &m.Report.AnsweredKey)
-	case KindStandby:
+	case KindStandby, KindCallbackRequest, KindCallbackReceipt:
 		c.Rest(&m.Data)
 	default:
 	}

@@ -12,11 +12,12 @@ var sampleMessages = []Message{
 	{Kind: KindStatus, Ticket: Ticket{Key: 1}, Position: 2, Serial: 3, RingTimeout: time.Second, Data: []byte("referral")},
 	{Kind: KindDialing, Serial: 1},
 	{Kind: KindResult, Serial: 1, Result: ResultBusy},
-	{Kind: KindVerdict, Verdict: VerdictClosed},
+	{Kind: KindVerdict, Verdict: VerdictClosed, Data: []byte{}},
 	{Kind: KindReport, Report: Report{Presence: PresencePaused, IsBusy: true, LastSerial: 1, AnsweredKey: 2}},
-	{Kind: KindCallbackRequest, Ticket: Ticket{Key: 1}},
+	{Kind: KindCallbackRequest, Ticket: Ticket{Key: 1}, Data: []byte{1}},
 	{Kind: KindCallback},
 	{Kind: KindStandby, Data: []byte("proof")},
+	{Kind: KindCallbackReceipt, Data: []byte("receipt")},
 }
 
 func TestMessagesRoundTrip(t *testing.T) {

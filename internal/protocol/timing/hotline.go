@@ -52,15 +52,38 @@ const (
 	CallbackRetryDelay = 2 * time.Minute
 	// CallbackRetention is how long after its request a hotline remembers that a callback is complete.
 	CallbackRetention = 30 * 24 * time.Hour
+	// MinReceiptInterval is how long after its request a phone first returns the receipt of a callback. The interval doubles up to
+	// MaxReceiptInterval, at which 5,000 receipts take 3 of the 20 calls that a hotline admits in a second.
+	MinReceiptInterval = 30 * time.Second
+	MaxReceiptInterval = 30 * time.Minute
 
 	// ReplicationInterval is the least time between two batches for a standby, and ReplicationHeartbeat the greatest.
 	ReplicationInterval  = 200 * time.Millisecond
 	ReplicationHeartbeat = time.Second
-	// StandbyTimeout is how long either instance waits for a batch, and how long a standby's attempt then waits before its takeover.
-	StandbyTimeout = 6 * time.Second
-	// TakeoverTimeout bounds a standby's login.
+	// StandbyTimeout is the least result of GetStandbyTimeout, and MaxStandbyTimeout the greatest. That allows for two batches between
+	// instances that both have MaxRoundTrip.
+	StandbyTimeout    = 6 * time.Second
+	MaxStandbyTimeout = 4*MaxRoundTrip + 2*ReplicationHeartbeat
+	// NewInstanceDelay is how long the fence may keep an instance from answering after its takeover.
+	NewInstanceDelay = 9 * time.Second
+	// TakeoverTimeout bounds a standby's login, besides the time to reach the lighthouses.
 	TakeoverTimeout = 20 * time.Second
+	// ProfileRefreshInterval is the period at which an instance updates the profile with which it is not online.
+	ProfileRefreshInterval = time.Second
+
+	// RegistrationCheckInterval is how long a hotline that nobody calls waits until it checks that its lighthouses work, and
+	// RegistrationCheckTimeout how long they then have.
+	RegistrationCheckInterval = 20 * time.Second
+	RegistrationCheckTimeout  = 20 * time.Second
+	// HotlineWriteTimeout is the duration from which a write of a hotline's table counts as failed, until it completes.
+	HotlineWriteTimeout = 10 * time.Second
 )
+
+// GetStandbyTimeout returns how long either instance waits for a batch, and how long a standby's attempt then waits before its takeover.
+// exchangeTime is how long the other instance took to respond to the previous batch.
+func GetStandbyTimeout(exchangeTime time.Duration) time.Duration {
+	return min(max(3*exchangeTime, StandbyTimeout), MaxStandbyTimeout)
+}
 
 // GetQueueCheckInterval returns how soon the caller at position notices that its hotline has restarted.
 func GetQueueCheckInterval(position int) time.Duration {

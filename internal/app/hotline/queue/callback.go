@@ -1,6 +1,7 @@
 package queue
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -19,10 +20,14 @@ const (
 // request's position. The request lasts until an operator reports the connection, so no crash loses it.
 type callback struct {
 	// address is empty unless the request is a callback.
-	address      string
+	address string
+	// pending holds the member's records at the request's key that have not ended, and attemptCount is the least of their counts.
+	pending      []CallbackRecord
 	attemptCount uint8
 	retryTime    time.Time
 	isRinging    bool
+	// referred holds the records that an answer to the latest referral ends.
+	referred []CallbackRecord
 }
 
 // CallbackResult is how the ring of a callback has ended.
@@ -54,66 +59,155 @@ func (q *Queue) findCallback(address string) *request {
 	return nil
 }
 
-// RequestCallback adds a callback for address, at the position of the authentic ticket with ticketKey if that is not zero.
-// The driver must store the changes before it passes on the verdict.
-func (q *Queue) RequestCallback(now time.Time, address string, ticketKey hotline.Key) hotline.Verdict {
-	previous, ticketed := q.findCallback(address), q.findRequest(ticketKey)
-	switch {
+// loadRecords makes c agree with the records of its key. If two instances have given that key to two members, it serves them in turn.
+func (c *callback) loadRecords(now time.Time, records []CallbackRecord) {
+	pending := slices.DeleteFunc(slices.Clone(records), CallbackRecord.isEnded)
+	if !slices.ContainsFunc(pending, func(record CallbackRecord) bool { return record.Address == c.address }) {
+		if *c = (callback{isRinging: c.isRinging}); len(pending) == 0 {
+			return
+		}
+		c.address = pending[0].Address
+	}
+	c.pending = slices.DeleteFunc(pending, func(record CallbackRecord) bool { return record.Address != c.address })
+	previousCount := c.attemptCount
+	c.attemptCount = slices.MinFunc(c.pending, func(a, b CallbackRecord) int { return cmp.Compare(a.AttemptCount, b.AttemptCount) }).AttemptCount
+	if c.attemptCount > previousCount {
+		c.retryTime = now.Add(getCallbackRetryDelay(c.attemptCount))
+	}
+}
+
+// hasRecordOutside reports whether c has a confirmation that records lacks.
+func (c *callback) hasRecordOutside(records []CallbackRecord) bool {
+	return slices.ContainsFunc(c.pending, func(pending CallbackRecord) bool { return findRecord(records, getAnswerKey(pending)) == nil })
+}
+
+// findRecord returns the one of records that has answerKey, or nil.
+func findRecord(records []CallbackRecord, answerKey hotline.Key) []CallbackRecord {
+	if index := slices.IndexFunc(records, func(record CallbackRecord) bool { return getAnswerKey(record) == answerKey }); index >= 0 {
+		return []CallbackRecord{records[index]}
+	}
+	return nil
+}
+
+// listPendingRecords returns those of address, the latest confirmation first. Two instances may have given them different keys.
+func (q *Queue) listPendingRecords(address string) (records []CallbackRecord) {
+	for _, r := range q.requests {
+		if r.address == address {
+			records = append(records, r.pending...)
+		}
+	}
+	slices.SortStableFunc(records, func(a, b CallbackRecord) int { return cmp.Compare(b.Serial, a.Serial) })
+	return records
+}
+
+func (q *Queue) writeCallback(now time.Time, record CallbackRecord) *request {
+	q.writeRecord(Record{Callback: &record})
+	return q.loadRequest(now, record.Key)
+}
+
+// endCallbacks ends records, and no later confirmation.
+func (q *Queue) endCallbacks(now time.Time, records []CallbackRecord) {
+	for _, record := range records {
+		q.spendTicket(record.Key)
+		q.writeCallback(now, CallbackRecord{Key: record.Key, Term: record.Term, Serial: record.Serial})
+	}
+}
+
+// RequestCallback adds a callback for address, at the position of its pending one, or else of the authentic ticket with ticketKey if
+// that is not zero. Each accepted request has a new record, which the driver must store before it passes on the verdict.
+func (q *Queue) RequestCallback(now time.Time, address string, ticketKey hotline.Key) (CallbackRecord, hotline.Verdict) {
+	serial := q.drawKey(now)
+	record := CallbackRecord{Key: serial, Term: q.term, Serial: int64(serial), Address: address}
+	switch previous, ticketed := q.findCallback(address), q.findRequest(ticketKey); {
 	case address == "":
-		return hotline.VerdictRefused
-	case previous != nil && previous.attemptCount == 0:
-		previous.retryTime = time.Time{}
-		return hotline.VerdictAccepted
-	case previous != nil: // The new request gets all its attempts, so it needs a new record.
-		q.endRequest(previous, hotline.VerdictAccepted)
+		return CallbackRecord{}, hotline.VerdictRefused
+	case previous != nil:
+		record.Key = previous.key
 	case q.countRequests((*request).isCallback) >= MaxCallbacks:
-		return hotline.VerdictFull
+		return CallbackRecord{}, hotline.VerdictFull
+	case ticketed != nil && !ticketed.isCallback() || q.isUnknownTicket(now, ticketKey):
+		record.Key = ticketKey
+		fallthrough
 	default:
 		q.counters.CallbackRequestedCount++
 	}
-	key := q.drawKey(now)
-	if previous != nil {
-		key = q.findUnusedKey(previous.key)
-	}
-	if ticketed != nil && !ticketed.isCallback() {
-		key = ticketKey
-	}
-	q.writeRequest(now, RequestRecord{Key: key, State: StateCallback, Address: address})
-	return hotline.VerdictAccepted
+	q.writeCallback(now, record).retryTime = time.Time{}
+	q.spendTicket(record.Key)
+	return record, hotline.VerdictAccepted
 }
 
-// findUnusedKey returns the first key after key that has no record.
-func (q *Queue) findUnusedKey(key hotline.Key) hotline.Key {
-	for q.table.requests[key].State != 0 {
-		key++
+// RestoreCallback merges the authentic copy of record that its member's phone has kept. It returns the member's latest pending
+// record, or hotline.VerdictExpired if there is none.
+func (q *Queue) RestoreCallback(now time.Time, record CallbackRecord) (CallbackRecord, hotline.Verdict) {
+	if getAge(now, record.Serial) < timing.CallbackRetention { // The table still has the end of such a record.
+		q.Merge(now, Record{Callback: &record})
 	}
-	return key
+	if pending := q.listPendingRecords(record.Address); len(pending) > 0 {
+		return pending[0], hotline.VerdictAccepted
+	}
+	return CallbackRecord{}, hotline.VerdictExpired
 }
 
 func (q *Queue) startCallback(now time.Time, r *request, o *operator) {
 	r.isRinging, o.reservation = true, &reservation{key: r.key, deadline: now.Add(timing.CallbackRingTimeout + timing.CallbackDialTimeout)}
-	q.effects = append(q.effects, Effect{Kind: EffectCallback, Key: r.key, Address: r.address})
+	q.effects = append(q.effects, Effect{Kind: EffectCallback, Key: r.key, Address: r.address, records: q.listPendingRecords(r.address)})
 }
 
-// HandleCallbackResult follows each EffectCallback.
-func (q *Queue) HandleCallbackResult(now time.Time, key hotline.Key, result CallbackResult) {
-	r := q.findRequest(key)
+// HandleCallbackResult follows each EffectCallback. The result applies only to the requests that were confirmed before that effect.
+func (q *Queue) HandleCallbackResult(now time.Time, effect Effect, result CallbackResult) {
+	r := q.findRequest(effect.Key)
 	if r != nil {
-		r.isRinging, r.retryTime = false, now.Add(timing.CallbackRetryDelay)
-		if result != CallbackNetworkFailure {
-			q.writeRequest(now, RequestRecord{Key: key, State: StateCallback, Address: r.address, AttemptCount: r.attemptCount + 1})
+		r.isRinging = false
+		if result == CallbackAccepted || result == CallbackNetworkFailure || !r.hasRecordOutside(effect.records) {
+			r.retryTime = now.Add(timing.CallbackRetryDelay)
 		}
 	}
-	if o := q.findCallbackOperator(key); o != nil && r != nil && result == CallbackAccepted {
+	switch {
+	case result == CallbackDeclined && r != nil && r.session == 0:
+		q.counters.CallbackDeclinedCount++
+		q.endCallbacks(now, effect.records)
+	case result != CallbackNetworkFailure:
+		for _, record := range effect.records {
+			record.AttemptCount++
+			q.writeCallback(now, record)
+		}
+	}
+	if o := q.findCallbackOperator(effect.Key); o != nil && r != nil && result == CallbackAccepted {
 		o.reservation.deadline = now.Add(timing.CallbackDialTimeout)
 		return
 	}
-	q.releaseCallbackOperator(key)
-	if r != nil && r.session == 0 && result == CallbackDeclined {
-		q.counters.CallbackDeclinedCount++
-		q.endRequest(r, hotline.VerdictAccepted)
-	}
+	q.releaseCallbackOperator(effect.Key)
 	q.dispatchRequests(now)
+}
+
+// prepareAnswerKey returns the value by which an operator reports its answer to a referral of r.
+func (q *Queue) prepareAnswerKey(r *request) hotline.Key {
+	if !r.isCallback() {
+		return r.key
+	}
+	r.referred = q.listPendingRecords(r.address)
+	return getAnswerKey(r.referred...)
+}
+
+// endAnsweredCallback reports whether answerKey names a pending callback. A member who waits for another operator than o stays in the queue.
+func (q *Queue) endAnsweredCallback(now time.Time, o *operator, answerKey hotline.Key) bool {
+	for _, r := range q.requests {
+		records := findRecord(r.pending, answerKey)
+		for _, candidate := range [][]CallbackRecord{r.referred, r.pending} {
+			if getAnswerKey(candidate...) == answerKey {
+				records = candidate
+			}
+		}
+		if records == nil {
+			continue
+		}
+		if r.referralOperator == o {
+			q.dismissCaller(r, hotline.VerdictAccepted)
+		}
+		q.endCallbacks(now, records)
+		return true
+	}
+	return false
 }
 
 func (q *Queue) findCallbackOperator(key hotline.Key) *operator {
@@ -134,6 +228,6 @@ func (q *Queue) releaseCallbackOperator(key hotline.Key) {
 func (q *Queue) expireCallback(now time.Time, r *request) {
 	if r.attemptCount >= maxCallbackAttempts && !r.isRinging && !now.Before(r.retryTime) {
 		q.counters.CallbackUnreachedCount++
-		q.endRequest(r, hotline.VerdictExpired)
+		q.endCallbacks(now, r.pending)
 	}
 }

@@ -26,6 +26,8 @@ type operator struct {
 	// lastSerial is that of the latest referral, and rungSerial of the latest that the operator has reported as rung.
 	lastSerial, rungSerial uint64
 	reservation            *reservation
+	// hasReported is set by the first report to this queue, which is later than every report to another instance.
+	hasReported bool
 }
 
 // OperatorState is how an operator counts in a Status.
@@ -96,13 +98,32 @@ func (q *Queue) SetOperators(now time.Time, addresses []string) {
 	}
 }
 
-// HandleReport applies the state of the operator with address.
+// writeOperator returns record with a revision that outranks the table's.
+func (q *Queue) writeOperator(now time.Time, record OperatorRecord) OperatorRecord {
+	record.Revision = max(q.table.operators[record.Address].Revision+1, now.UnixMicro())
+	q.writeRecord(Record{Operator: new(record)})
+	return record
+}
+
+// loadOperator follows the merge of another instance's record, whose clock may be ahead.
+func (q *Queue) loadOperator(now time.Time, record OperatorRecord) {
+	switch o := q.operators[record.Address]; {
+	case o == nil:
+	case o.hasReported:
+		o.OperatorRecord = q.writeOperator(now, o.OperatorRecord)
+	default:
+		o.load(now, record)
+	}
+}
+
+// HandleReport applies the state of the operator with address. Its first report has a new revision even if it changes nothing,
+// because another instance may have a later record than this table.
 func (q *Queue) HandleReport(now time.Time, address string, report hotline.Report) hotline.Verdict {
 	q.recordContact(now)
 	o := q.operators[address]
 	if o == nil {
 		if record := q.table.operators[address]; record.Presence != hotline.PresenceSignedOut { // Its phone now signs out.
-			q.writeRecord(Record{Operator: &OperatorRecord{Address: address, Revision: max(record.Revision+1, now.UnixMicro())}})
+			q.writeOperator(now, OperatorRecord{Address: address})
 		}
 		return hotline.VerdictRefused
 	}
@@ -113,9 +134,8 @@ func (q *Queue) HandleReport(now time.Time, address string, report hotline.Repor
 	if hasEndedCall || report.Presence != o.Presence {
 		record.IdleTime = now.UnixMicro()
 	}
-	if record != o.OperatorRecord {
-		record.Revision = max(record.Revision+1, now.UnixMicro())
-		q.writeRecord(Record{Operator: &record})
+	if record != o.OperatorRecord || !o.hasReported {
+		record, o.hasReported = q.writeOperator(now, record), true
 	}
 	o.load(now, record)
 	o.lastSerial, o.rungSerial, o.missCount, o.retryTime = max(o.lastSerial, report.LastSerial), report.LastSerial, 0, time.Time{}
@@ -128,21 +148,21 @@ func (q *Queue) HandleReport(now time.Time, address string, report hotline.Repor
 		o.readyTime = now.Add(q.config.WrapUpTime)
 	}
 	if isNewAnswer {
-		q.handleAnswer(now, report.AnsweredKey)
+		q.handleAnswer(now, o, report.AnsweredKey)
 	}
 	q.settleDepartures(now)
 	q.dispatchRequests(now)
 	return hotline.VerdictAccepted
 }
 
-// handleAnswer ends the request with key, which an operator has answered.
-func (q *Queue) handleAnswer(now time.Time, key hotline.Key) {
-	if q.table.requests[key].State >= StateCallback {
+// handleAnswer ends the request that o has answered. It keeps a callback that the member has requested since the referral.
+func (q *Queue) handleAnswer(now time.Time, o *operator, answerKey hotline.Key) {
+	if q.endAnsweredCallback(now, o, answerKey) || answerKey < 0 {
 		q.counters.CallbackAnsweredCount++
-	} else {
-		q.counters.countAnswer(getAge(now, int64(key)))
+		return
 	}
-	if r := q.findRequest(key); r != nil {
+	q.counters.countAnswer(getAge(now, int64(answerKey)))
+	if r := q.findRequest(answerKey); r != nil && !r.isCallback() {
 		q.endRequest(r, hotline.VerdictAccepted)
 	}
 }

@@ -58,6 +58,8 @@ type model struct {
 	owedCallbacks    map[string]bool
 	callbackCounts   map[string]int
 	ringingCallbacks []Effect
+	// laterRequests holds the members who have repeated their request since the start of their callback's ring.
+	laterRequests map[string]bool
 }
 
 func drawElement[T any](m *model, elements []T, condition func(T) bool) T {
@@ -77,7 +79,7 @@ func (m *model) checkEffects() {
 	for _, effect := range m.TakeEffects() {
 		if effect.Kind == EffectCallback {
 			require.True(m, m.owedCallbacks[effect.Address], "a callback needs a request")
-			m.ringingCallbacks = append(m.ringingCallbacks, effect)
+			m.ringingCallbacks, m.laterRequests[effect.Address] = append(m.ringingCallbacks, effect), false
 			continue
 		}
 		index := slices.IndexFunc(m.callers, func(caller *modelCaller) bool { return caller.session == effect.Session })
@@ -144,13 +146,15 @@ func (m *model) connect(caller *modelCaller) {
 	referral := caller.referral
 	m.removeCaller(caller)
 	m.Leave(m.now, caller.session, true)
-	if m.table.requests[referral.Key].State >= StateCallback {
+	if referral.AnswerKey != referral.Key {
 		delete(m.owedCallbacks, caller.address)
 	}
 	if referral.Serial == m.lastSerials[referral.Address] {
 		delete(m.referralTimes, referral.Address)
 	}
-	m.sendReport(referral.Address, func(r *hotline.Report) { r.IsBusy, r.LastSerial, r.AnsweredKey = true, referral.Serial, referral.Key })
+	m.sendReport(referral.Address, func(r *hotline.Report) {
+		r.IsBusy, r.LastSerial, r.AnsweredKey = true, referral.Serial, referral.AnswerKey
+	})
 }
 
 func (m *model) advanceTime(duration time.Duration) {
@@ -164,9 +168,9 @@ func (m *model) restart() {
 	for _, record := range rapid.Permutation(m.stored).Draw(m.T, "records") {
 		table.Merge(record)
 	}
-	require.Equal(m, m.table.requests, table.requests, "the changes must describe the table")
+	require.Equal(m, m.table.ListRecords(), table.ListRecords(), "the changes must describe the table")
 	m.now = m.now.Add(time.Second)
-	m.Queue, m.ringingCallbacks, m.referralTimes = New(m.now, testConfig, table, testOperators, m.counters), nil, map[string]time.Time{}
+	m.Queue, m.ringingCallbacks, m.referralTimes = New(m.now, testConfig, table, testOperators, m.counters, m.term+1), nil, map[string]time.Time{}
 	m.stored = table.ListRecords()
 	for _, caller := range m.callers {
 		*caller = modelCaller{address: caller.address, key: caller.key}
@@ -179,13 +183,13 @@ func (m *model) restart() {
 func (m *model) finishCallback(result CallbackResult) {
 	effect := m.ringingCallbacks[0]
 	m.ringingCallbacks = m.ringingCallbacks[1:]
-	if r := m.findRequest(effect.Key); r != nil && r.session == 0 && result == CallbackDeclined {
+	if r := m.findRequest(effect.Key); r != nil && r.session == 0 && result == CallbackDeclined && !m.laterRequests[effect.Address] {
 		delete(m.owedCallbacks, effect.Address)
 	}
-	if result != CallbackNetworkFailure {
+	if result != CallbackNetworkFailure && !m.laterRequests[effect.Address] {
 		m.callbackCounts[effect.Address]++
 	}
-	if m.HandleCallbackResult(m.now, effect.Key, result); result == CallbackAccepted {
+	if m.HandleCallbackResult(m.now, effect, result); result == CallbackAccepted {
 		m.checkEffects()
 		m.addCaller(effect.Address)
 	}
@@ -243,8 +247,9 @@ func (m *model) listActions() map[string]func(*rapid.T) {
 		},
 		"request a callback": func(*rapid.T) {
 			caller := drawElement(m, m.callers, func(caller *modelCaller) bool { return isPresent(caller) && caller.address != "" })
-			m.owedCallbacks[caller.address], m.callbackCounts[caller.address] = true, 0
-			require.Equal(m, hotline.VerdictAccepted, m.RequestCallback(m.now, caller.address, caller.key))
+			m.owedCallbacks[caller.address], m.callbackCounts[caller.address], m.laterRequests[caller.address] = true, 0, true
+			_, verdict := m.RequestCallback(m.now, caller.address, caller.key)
+			require.Equal(m, hotline.VerdictAccepted, verdict)
 			m.checkEffects()
 			m.removeCaller(caller)
 			m.Leave(m.now, caller.session, true)
@@ -299,9 +304,9 @@ func (m *model) drain() {
 func TestQueueKeepsItsInvariantsAndServesEveryRequest(t *testing.T) {
 	propertytest.Check(t, func(t *rapid.T) {
 		m := &model{
-			T: t, Queue: New(testStartTime, testConfig, NewTable(), testOperators, new(Counters)), now: testStartTime,
+			T: t, Queue: New(testStartTime, testConfig, NewTable(), testOperators, new(Counters), 1), now: testStartTime,
 			reports: map[string]hotline.Report{}, referralTimes: map[string]time.Time{}, lastSerials: map[string]uint64{},
-			owedCallbacks: map[string]bool{}, callbackCounts: map[string]int{}, declineTimes: map[pairing]time.Time{},
+			owedCallbacks: map[string]bool{}, callbackCounts: map[string]int{}, laterRequests: map[string]bool{}, declineTimes: map[pairing]time.Time{},
 		}
 		m.sendReport(testOperators[0], func(r *hotline.Report) { r.Presence = hotline.PresenceAvailable })
 		for range 3 {

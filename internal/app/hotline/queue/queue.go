@@ -7,6 +7,7 @@ package queue
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -35,7 +36,7 @@ type EffectKind uint8
 const (
 	// EffectPosition tells a caller its ticket and position: Session, Key and Position.
 	EffectPosition EffectKind = iota + 1
-	// EffectReferral is EffectPosition, and refers the caller to the operator with Address, under Serial.
+	// EffectReferral is EffectPosition, and refers the caller to the operator with Address, under Serial and AnswerKey.
 	EffectReferral
 	// EffectVerdict is the last effect of a session: Session and Verdict.
 	EffectVerdict
@@ -52,12 +53,18 @@ type Effect struct {
 	Address  string
 	Serial   uint64
 	Verdict  hotline.Verdict
+	// AnswerKey is the hotline.Report.AnsweredKey of an operator who answers. It is Key unless the request is a callback.
+	AnswerKey hotline.Key
+	// records holds the callback requests for which the member's phone rings.
+	records []CallbackRecord
 }
 
 // Queue is the state of the active instance of a hotline.
 type Queue struct {
 	config Config
 	table  *Table
+	// term is negative, so that the answer key of a callback is no caller's key.
+	term int64
 	// requests is ordered by key.
 	requests  []*request
 	sessions  map[SessionID]*request
@@ -80,12 +87,16 @@ type Queue struct {
 	changes       []Record
 }
 
-// New returns the queue that continues from table. It serves nobody behind a caller who may still return.
-func New(now time.Time, config Config, table *Table, operators []string, counters *Counters) *Queue {
-	q := &Queue{config: config, table: table, sessions: map[SessionID]*request{}, openTime: now, contactTime: now, counters: counters}
+// New returns the queue that continues from table. It serves nobody behind a caller who may still return. term must be
+// random, so that no other queue of the hotline has it.
+func New(now time.Time, config Config, table *Table, operators []string, counters *Counters, term int64) *Queue {
+	q := &Queue{config: config, table: table, term: term | math.MinInt64, sessions: map[SessionID]*request{}, openTime: now, contactTime: now, counters: counters}
 	q.SetOperators(now, operators)
 	table.RemoveExpired(now)
 	for key := range table.requests {
+		q.loadRequest(now, key)
+	}
+	for key := range table.callbacks {
 		q.loadRequest(now, key)
 	}
 	for index, r := range q.requests {
@@ -120,10 +131,13 @@ func (q *Queue) Merge(now time.Time, record Record) {
 		return
 	}
 	q.changes = append(q.changes, record)
-	if record.Request != nil {
+	switch {
+	case record.Request != nil:
 		q.loadRequest(now, record.Request.Key)
-	} else if o := q.operators[record.Operator.Address]; o != nil {
-		o.load(now, *record.Operator)
+	case record.Callback != nil:
+		q.loadRequest(now, record.Callback.Key)
+	default:
+		q.loadOperator(now, *record.Operator)
 	}
 }
 

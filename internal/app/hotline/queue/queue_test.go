@@ -19,7 +19,7 @@ type script struct {
 
 // newScript signs in operators, one second apart.
 func newScript(t *testing.T, config Config, operators ...string) *script {
-	s := &script{t, New(testStartTime, config, NewTable(), testOperators, new(Counters)), testStartTime}
+	s := &script{t, New(testStartTime, config, NewTable(), testOperators, new(Counters), 1), testStartTime}
 	for _, address := range operators {
 		s.report(address, hotline.Report{Presence: hotline.PresenceAvailable})
 		s.run(time.Second)
@@ -145,14 +145,16 @@ func TestSpentTicketJoinsAtTheEnd(t *testing.T) {
 
 func TestUnansweredCallbackIsRepeatedAndThenCounted(t *testing.T) {
 	s := newScript(t, testConfig)
-	require.Equal(t, hotline.VerdictRefused, s.RequestCallback(s.now, "", 0))
-	require.Equal(t, hotline.VerdictAccepted, s.RequestCallback(s.now, "member", 0))
+	_, verdict := s.RequestCallback(s.now, "", 0)
+	require.Equal(t, hotline.VerdictRefused, verdict)
+	_, verdict = s.RequestCallback(s.now, "member", 0)
+	require.Equal(t, hotline.VerdictAccepted, verdict)
 	s.now = s.now.Add(365 * 24 * time.Hour)
 	s.table.RemoveExpired(s.now)
-	s.Queue = New(s.now, testConfig, s.table, testOperators, s.counters)
+	s.Queue = New(s.now, testConfig, s.table, testOperators, s.counters, 2)
 	s.report("first", hotline.Report{Presence: hotline.PresenceAvailable})
 	for index := range maxCallbackAttempts {
-		s.HandleCallbackResult(s.now, s.takeEffect(EffectCallback).Key, CallbackUnanswered)
+		s.HandleCallbackResult(s.now, s.takeEffect(EffectCallback), CallbackUnanswered)
 		s.now = s.now.Add(timing.CallbackRetryDelay << index)
 		s.Advance(s.now)
 	}
@@ -178,7 +180,7 @@ func TestHotlinesOwnOutageEndsNoRequest(t *testing.T) {
 	s.SetSilent(s.now, 1, true)
 	for range 2 * maxCallbackAttempts {
 		s.run(3 * time.Minute)
-		s.HandleCallbackResult(s.now, s.takeEffect(EffectCallback).Key, CallbackNetworkFailure)
+		s.HandleCallbackResult(s.now, s.takeEffect(EffectCallback), CallbackNetworkFailure)
 	}
 	for range timing.QueueAbsenceTimeout / time.Minute {
 		s.report("first", available)
@@ -194,9 +196,9 @@ func TestRepeatedCallbackRequestKeepsItsPosition(t *testing.T) {
 	s := newScript(t, testConfig, "first")
 	s.RequestCallback(s.now, "member", 0)
 	s.run(time.Second)
-	key := s.takeEffect(EffectCallback).Key
+	effect := s.takeEffect(EffectCallback)
 	s.report("first", hotline.Report{Presence: hotline.PresencePaused})
-	s.HandleCallbackResult(s.now, key, CallbackUnanswered)
+	s.HandleCallbackResult(s.now, effect, CallbackUnanswered)
 	require.Equal(t, 1, s.join(1, EffectPosition).Position)
 	s.RequestCallback(s.now, "member", 0)
 	s.report("first", hotline.Report{Presence: hotline.PresenceAvailable})
@@ -210,7 +212,7 @@ func TestAcceptedCallbackGetsItsOperatorAfterAFailureOfTheEarlierCall(t *testing
 	s.RequestCallback(s.now, "member", referral.Key)
 	s.Leave(s.now, 1, true)
 	s.run(timing.HotlineTick)
-	s.HandleCallbackResult(s.now, s.takeEffect(EffectCallback).Key, CallbackAccepted)
+	s.HandleCallbackResult(s.now, s.takeEffect(EffectCallback), CallbackAccepted)
 	s.Join(s.now, 2, "member", 0)
 	require.Equal(t, referral.Key, s.takeEffect(EffectReferral).Key)
 }
@@ -291,7 +293,7 @@ func TestAbsentCallerKeepsItsPositionWhileOthersStillReturn(t *testing.T) {
 	for session := range SessionID(3) {
 		keys = append(keys, s.join(session+1, EffectPosition).Key)
 	}
-	s.Queue = New(s.now, testConfig, s.table, testOperators, s.counters)
+	s.Queue = New(s.now, testConfig, s.table, testOperators, s.counters, 2)
 	for index, key := range keys[:2] {
 		runWithReports(timing.QueueAbsenceTimeout - time.Minute)
 		s.Join(s.now, SessionID(index+1), "", key)

@@ -50,7 +50,7 @@ func (q *Queue) referCaller(now time.Time, r *request, o *operator, position int
 	o.lastSerial = max(o.lastSerial+1, uint64(now.UnixMicro()))
 	o.reservation = &reservation{key: r.key, serial: o.lastSerial, startTime: now, deadline: now.Add(timing.ReferralConfirmationTimeout), isUnconfirmed: true}
 	r.referralSerial, r.referralOperator, r.referralTime = o.lastSerial, o, now
-	q.sendStatus(now, r, Effect{Kind: EffectReferral, Position: position, Address: o.Address, Serial: o.lastSerial})
+	q.sendStatus(now, r, Effect{Kind: EffectReferral, Position: position, Address: o.Address, Serial: o.lastSerial, AnswerKey: q.prepareAnswerKey(r)})
 }
 
 // HandleDialing keeps the operator of the referral with serial for as long as it can ring.

@@ -40,50 +40,58 @@ func (r *request) isReadyForReferral(now time.Time) bool {
 	return r.session != 0 && !r.isSilent && r.referralSerial == 0 && !now.Before(r.nextReferralTime)
 }
 
-// loadRequest makes the queue agree with the table's record of key.
+// loadRequest makes the queue agree with the table's records of key. No record ends the wait of a caller who has a session.
 func (q *Queue) loadRequest(now time.Time, key hotline.Key) *request {
 	q.lastKey = max(q.lastKey, key)
-	record, r := q.table.requests[key], q.findRequest(key)
-	switch {
-	case record.State == StateCallbackEnded || record.State == StateEnded:
-		if r != nil {
-			q.removeRequest(r, hotline.VerdictExpired)
-		}
-		return nil
-	case r == nil:
-		index, _ := q.searchRequest(key)
-		r = &request{key: key, startTime: now.Add(-getAge(now, int64(key))), absenceTime: now}
-		q.requests = slices.Insert(q.requests, index, r)
+	index, isFound := q.searchRequest(key)
+	r := &request{key: key, startTime: now.Add(-getAge(now, int64(key))), absenceTime: now}
+	if isFound {
+		r = q.requests[index]
 	}
-	if record.AttemptCount > r.attemptCount {
-		r.attemptCount, r.retryTime = record.AttemptCount, now.Add(getCallbackRetryDelay(record.AttemptCount))
-	}
-	if r.address = record.Address; r.isCallback() {
+	switch r.loadRecords(now, q.table.callbacks[key]); {
+	case r.isCallback():
 		r.holdTime = time.Time{}
+	case q.table.requests[key].State == StateWaiting:
+	case r.session != 0:
+		q.recordJoin(key)
+	case isFound:
+		q.requests = slices.Delete(q.requests, index, index+1)
+		return nil
+	default:
+		return nil
+	}
+	if !isFound {
+		q.requests = slices.Insert(q.requests, index, r)
 	}
 	return r
 }
 
-func (q *Queue) writeRequest(now time.Time, record RequestRecord) *request {
-	q.writeRecord(Record{Request: &record})
-	return q.loadRequest(now, record.Key)
+// recordJoin writes a wait at key that outranks every end in the table.
+func (q *Queue) recordJoin(key hotline.Key) {
+	q.writeRecord(Record{Request: &RequestRecord{Key: key, State: StateWaiting, JoinCount: q.table.requests[key].JoinCount + 1}})
+}
+
+// spendTicket writes the end of the wait at key, if the table has one.
+func (q *Queue) spendTicket(key hotline.Key) {
+	if record := q.table.requests[key]; record.State == StateWaiting {
+		record.State = StateEnded
+		q.writeRecord(Record{Request: &record})
+	}
+}
+
+func (q *Queue) addRequest(now time.Time, key hotline.Key) *request {
+	q.recordJoin(key)
+	return q.loadRequest(now, key)
 }
 
 func (q *Queue) drawKey(now time.Time) hotline.Key {
-	return max(q.lastKey+1, hotline.Key(now.UnixMicro()))
+	q.lastKey = max(q.lastKey+1, hotline.Key(now.UnixMicro()))
+	return q.lastKey
 }
 
-// endRequest spends the ticket of r, and gives its caller verdict.
+// endRequest spends the ticket of r, which is no callback, and gives its caller verdict.
 func (q *Queue) endRequest(r *request, verdict hotline.Verdict) {
-	record := RequestRecord{Key: r.key, State: StateEnded}
-	if r.isCallback() {
-		record.State = StateCallbackEnded
-	}
-	q.writeRecord(Record{Request: &record})
-	q.removeRequest(r, verdict)
-}
-
-func (q *Queue) removeRequest(r *request, verdict hotline.Verdict) {
+	q.spendTicket(r.key)
 	q.dismissCaller(r, verdict)
 	index, _ := q.searchRequest(r.key)
 	q.requests = slices.Delete(q.requests, index, index+1)
@@ -122,17 +130,23 @@ func (q *Queue) Join(now time.Time, session SessionID, address string, ticketKey
 	}
 }
 
+// isUnknownTicket reports whether the ticket with key is valid, and the instance that issued it has not stored it here.
+func (q *Queue) isUnknownTicket(now time.Time, key hotline.Key) bool {
+	return key != 0 && getAge(now, int64(key)) < timing.MaxHotlineWait && !q.table.hasKey(key)
+}
+
 func (q *Queue) admitCaller(now time.Time, address string, ticketKey hotline.Key) (*request, hotline.Verdict) {
 	if r := q.findRequest(ticketKey); r != nil {
-		q.returnTime = now
+		if q.returnTime = now; !r.isCallback() {
+			q.recordJoin(r.key)
+		}
 		return r, hotline.VerdictAccepted
 	}
-	_, isSpent := q.table.requests[ticketKey]
 	switch callback := q.findCallback(address); {
 	case ticketKey != 0 && getAge(now, int64(ticketKey)) >= timing.MaxHotlineWait:
 		return nil, hotline.VerdictExpired
-	case ticketKey != 0 && !isSpent: // The instance that issued it had not stored it.
-		return q.writeRequest(now, RequestRecord{Key: ticketKey, State: StateWaiting}), hotline.VerdictAccepted
+	case q.isUnknownTicket(now, ticketKey):
+		return q.addRequest(now, ticketKey), hotline.VerdictAccepted
 	case callback != nil && callback.session == 0 && q.isOpen(now):
 		return callback, hotline.VerdictAccepted
 	case !q.isOpen(now):
@@ -142,7 +156,7 @@ func (q *Queue) admitCaller(now time.Time, address string, ticketKey hotline.Key
 		q.counters.FullCount++
 		return nil, hotline.VerdictFull
 	default:
-		return q.writeRequest(now, RequestRecord{Key: q.drawKey(now), State: StateWaiting}), hotline.VerdictAccepted
+		return q.addRequest(now, q.drawKey(now)), hotline.VerdictAccepted
 	}
 }
 
@@ -152,7 +166,7 @@ func (q *Queue) Leave(now time.Time, session SessionID, isFinal bool) {
 	if r == nil {
 		return
 	}
-	if r.isCallback() && r.referralSerial != 0 { // The operator's report tells whether it has connected.
+	if r.isCallback() && r.referralSerial != 0 && !r.hasRecordOutside(r.referred) { // The operator's report tells whether it has connected.
 		r.retryTime = now.Add(getCallbackRetryDelay(r.attemptCount))
 	}
 	if reserved := r.findReservation(); reserved != nil {
