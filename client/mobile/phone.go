@@ -53,7 +53,7 @@ type PhoneOptions struct {
 	DeferReportAcknowledgment bool
 	// Region restricts the phone to one region's portals.
 	Region string
-	// UnlistedOnly keeps the phone from contacting any listed portal.
+	// UnlistedOnly keeps the phone from contacting any listed portal. Pass it to Profile.EnrollWithOptions too.
 	UnlistedOnly bool
 	Screener     Screener
 	// Previewer, if set, sees each incoming call in place of a ring, so that it still rings at the next phone of the profile.

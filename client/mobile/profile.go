@@ -8,7 +8,10 @@ import (
 )
 
 // Secret encrypts a profile or an export. Null means no encryption.
-type Secret struct{ value client.Secret }
+type Secret struct {
+	// readValue is a function, because package fmt would print the contents of an unexported field.
+	readValue func() client.Secret
+}
 
 // WrapPassphrase returns the Secret of a person's passphrase. Each use of it needs 256 MiB of memory.
 func WrapPassphrase(passphrase string) (*Secret, error) {
@@ -23,14 +26,14 @@ func wrapSecret(value client.Secret) (*Secret, error) {
 	if value.IsZero() {
 		return nil, addCode(errors.New("passphrase or key is empty"))
 	}
-	return &Secret{value}, nil
+	return &Secret{func() client.Secret { return value }}, nil
 }
 
 func (s *Secret) getValue() client.Secret {
-	if s == nil {
+	if s == nil || s.readValue == nil {
 		return client.Secret{}
 	}
-	return s.value
+	return s.readValue()
 }
 
 // GenerateKey returns a random key, for the application to keep in the Android Keystore or the Keychain.
