@@ -97,7 +97,7 @@ func TestInvitationLeadsToACallWithOneCommand(t *testing.T) {
 	callee := localphonetest.NewProfile(t, n.Cluster, "callee")
 	n.listIssuer(0)
 	n.startIssuer()
-	batch := mustRunMist(t, n.getIssuerArguments("invite", "--file", writeTemporaryFile(t, "\uFEFFЗоя Example\tnorth\r\n\r\nЗоя Example\tsouth\r\n"))...)
+	batch := mustRunMist(t, n.getIssuerArguments("invite", "--file", writeTemporaryFile(t, "\uFEFFname\tnote\r\nЗоя Example\tnorth\r\n\r\nЗоя Example\tsouth\r\n"))...)
 	require.Equal(t, 2, strings.Count(batch, "\n"))
 	code, directory, source := strings.Fields(batch)[0], t.TempDir(), localphone.DrawLoopbackAddress()
 	member := localphonetest.Member{Profile: callee, Phone: localphonetest.StartPhone(t, callee, client.Options{})}

@@ -14,7 +14,7 @@ import (
 	"github.com/vanterra/mist/internal/protocol/topology"
 )
 
-const headerPortalStatus = `put a header row with the columns "name" and "note" above the first invitee`
+const missingHeaderHint = `put a header row with the columns "name" and "note" above the first invitee`
 
 var (
 	nameHeadingPattern = regexp.MustCompile(`(?i)^((display|full|member)[ _-]?)?names?:?$|^(member|invitee|nom|nombre|nome|naam|имя|фио|ім'я|姓名|名前|الاسم|نام)$`)
@@ -38,8 +38,8 @@ func NewInvitee(name, note string) (enrollment.Record, error) {
 	return record, record.Validate()
 }
 
-// ReadInvitees reads a list of display names and notes. A header row names their columns. Without one, the name is
-// in the first column and the note in the second. findHome resolves each row's offered home, whose name is empty if the row has none.
+// ReadInvitees reads a list of display names and notes. A header row names their columns. A list without one may have
+// only names, because either of two columns could hold the private notes. findHome resolves each row's offered home, whose name is empty if the row has none.
 func ReadInvitees(input io.Reader, findHome func(name string) (topology.Home, error)) (list List[enrollment.Record], err error) {
 	t, err := readTable(input)
 	if err != nil {
@@ -48,15 +48,12 @@ func ReadInvitees(input io.Reader, findHome func(name string) (topology.Home, er
 	if err := textfile.CheckUTF8([]byte(t.text)); err != nil {
 		return list, err
 	}
-	rows, columns := slices.Collect(t.iterateRows()), inviteeColumns{nameIndex: 0, noteIndex: 1, homeIndex: -1, count: 2}
+	rows, columns := slices.Collect(t.iterateRows()), inviteeColumns{nameIndex: 0, noteIndex: -1, homeIndex: -1, count: 1}
 	if headerIndex := slices.IndexFunc(rows, isHeader); headerIndex >= 0 {
 		columns, list.Notices, err = parseHeader(rows[:headerIndex], &rows[headerIndex])
 		rows = rows[headerIndex+1:]
 	} else {
 		err = checkRowsWithoutHeader(rows, t.separator)
-		if t.separator != '\t' && slices.ContainsFunc(rows, func(r row) bool { return r.getCell(1) != "" }) {
-			list.Notices = []string{"the list has no header, so column 1 is the display name and column 2 the private note"}
-		}
 	}
 	if err != nil {
 		return List[enrollment.Record]{}, err
@@ -116,28 +113,20 @@ func parseHeader(titles []row, header *row) (columns inviteeColumns, notices []s
 
 // checkRowsWithoutHeader refuses rows in which the first column may be something else than a whole name.
 func checkRowsWithoutHeader(rows []row, separator rune) error {
-	noteCount := 0
+	if len(rows) > 1 && (slices.ContainsFunc(rows[0].cells, noteHeadingPattern.MatchString) || slices.ContainsFunc(rows[0].cells, otherHeadingPattern.MatchString)) {
+		return rows[0].newError(`%.80q seems to be a header, but has no column "name"; give that heading to the column of the display name`, rows[0].source)
+	}
 	for _, r := range rows {
-		isQuoted, isTabSeparated := strings.HasPrefix(strings.TrimSpace(r.source), `"`), separator == '\t' && len(r.cells) > 1
-		if !isQuoted && !isTabSeparated && (strings.Contains(r.cells[0], ",") || separator == ',' && typedCommaPattern.MatchString(r.source)) {
-			return r.newError("the comma in %.80q may be part of a name, or start a note; put the name in double quotes, or %s", r.source, headerPortalStatus)
+		isQuoted := strings.HasPrefix(strings.TrimSpace(r.source), `"`)
+		if !isQuoted && (strings.Contains(r.cells[0], ",") || separator == ',' && typedCommaPattern.MatchString(r.source)) {
+			return r.newError("the comma in %.80q may be part of a name, or start a note; put the name in double quotes, or %s", r.source, missingHeaderHint)
 		}
-		if r.getCell(1) != "" {
-			noteCount++
+		if !r.hasInvalidQuotes && strings.Join(r.cells[1:], "") != "" {
+			return r.newError("this row has several columns, and no header tells the display name from a private note; %s", missingHeaderHint)
 		}
 	}
-	if len(rows) < 2 {
-		return nil
-	}
-	first := &rows[0]
-	if slices.ContainsFunc(first.cells, noteHeadingPattern.MatchString) || slices.ContainsFunc(first.cells, otherHeadingPattern.MatchString) {
-		return first.newError(`%.80q seems to be a header, but has no column "name"; give that heading to the column of the display name`, first.source)
-	}
-	// A typed list omits the tab of an empty note, and a spreadsheet does not.
-	isTyped := separator == '\t' && len(first.cells) == 1
-	isOnlyRowWithoutNote := noteCount > 1 && noteCount == len(rows)-1
-	if first.getCell(1) == "" && (rows[1].lineNumber > first.lineNumber+1 || isOnlyRowWithoutNote || noteCount > 0 && !isTyped) {
-		return first.newError("%.80q may be a title or a name; %s", first.cells[0], headerPortalStatus)
+	if len(rows) > 1 && rows[1].lineNumber > rows[0].lineNumber+1 {
+		return rows[0].newError("%.80q may be a title or a name; %s", rows[0].cells[0], missingHeaderHint)
 	}
 	return nil
 }
